@@ -28,8 +28,8 @@ GOTEST = $(GO) test -vet=off -timeout 40m
 
 # The longest packages go first. GOGC trades memory for a fifth to a third of a step's time.
 test: lint
-	$(GOTEST) -race $(AT_ONCE) ./internal/server/node ./test/... ./...
-	GOGC=300 $(GOTEST) ./internal/server/node
+	$(GOTEST) -race $(AT_ONCE) ./internal/node ./test/... ./...
+	GOGC=300 $(GOTEST) ./internal/node
 	CGO_ENABLED=0 $(GOTEST) ./internal/storage/segment
 	GOGC=1600 $(GOTEST) ./internal/lab/sim -run Seeds -seeds 3000
 	$(MAKE) check

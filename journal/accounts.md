@@ -17,6 +17,6 @@ What is left open: a program that rewrites the file in place and stalls at the e
 an earlier line). Nothing tells that from a removal. `twinbox account` renames a finished file into place, and has no such gap.
 
 **Memory.** The file's text is kept as it is, with an open-addressed table of line offsets, and a line is parsed when it is asked for.
-400,000 PLAIN accounts load in 159 ms and take 17 MB in 12 allocations (`go test ./internal/frontend/auth -bench .`). Longer hashes add their own length.
+400,000 PLAIN accounts load in 159 ms and take 17 MB in 12 allocations (`go test ./internal/accounts/auth -bench .`). Longer hashes add their own length.
 
 **Logins.** At first only failures were delayed, so a guesser with many connections needn't wait for the "no". [Fair shares](fair-shares.md) has what replaced that.

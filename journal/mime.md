@@ -6,7 +6,7 @@ users who move from Dovecot keep the envelopes and part numbers that their clien
 **Options.** go-imap's `imapserver.Extract*` functions over go-message, or a scanner of our own that records offsets.
 One run of `go test -bench` on a busy machine, with a two-part message (half text, half base64) in memory:
 
-| | go-imap beta.9 | `internal/frontend/message` |
+| | go-imap beta.9 | `internal/mail/message` |
 | --- | --- | --- |
 | envelope | 13-26 µs, 17 kB allocated | 6-11 µs, 5 kB |
 | structure, 32 KiB | 91 µs, 96 kB | 58 µs, 43 kB |

@@ -51,4 +51,4 @@ The last round is [with the others](checks/separate-machines.md#the-check-of-the
   We didn't try arming the stricter figure only when a client has run out of patience: under the second rule, a disk that slowed during a partition had its first promotion cut off.
 - A large join that itself makes a disk slow is given up once, as the healthy side's clients must not wait for it, and finishes when the disk has been idle for 20 s.
   With 8,000 changes and syncs of 200, 300 and 450 ms it took 30, 31 and 38 s, against 5, 8 and 10 s before (two runs each).
-- `twinlab chaos` has no slow disk. The stories in `internal/server/node/loose_test.go` guard this, and the runs above were by hand.
+- `twinlab chaos` has no slow disk. The stories in `internal/node/loose_test.go` guard this, and the runs above were by hand.

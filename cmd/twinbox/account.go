@@ -12,12 +12,12 @@ import (
 
 	"golang.org/x/term"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/accounts/roster"
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/server"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 type accountCommand struct {

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/accounts/roster"
 	"twinbox.dev/twinbox/internal/fleet/directory"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/roster"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 

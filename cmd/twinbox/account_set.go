@@ -6,9 +6,9 @@ import (
 	"os"
 	"strings"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 // quotaFlag is a size, or "unlimited".

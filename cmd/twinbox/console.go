@@ -3,8 +3,8 @@ package main
 import (
 	"fmt"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/ops/console"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 type consoleCommand struct{ adminFlags }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 // directoryFlags is how a command finds the fleet's directory: from these, or else from a server's configuration.

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"sync"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/maildir"
 	"twinbox.dev/twinbox/internal/support/amount"
 )

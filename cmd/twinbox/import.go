@@ -19,12 +19,12 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/imapimport"
-	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
 

@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/config"
 )
 
 type initCommand struct {

@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 func TestInitWritesAGoodPair(t *testing.T) {

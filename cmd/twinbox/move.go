@@ -7,9 +7,9 @@ import (
 	"log/slog"
 	"os"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
 type accountMoveCommand struct {

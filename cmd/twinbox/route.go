@@ -8,12 +8,12 @@ import (
 	"os/signal"
 	"syscall"
 
+	"twinbox.dev/twinbox/internal/accounts/userdb"
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/route"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/sieve/manage"
-	"twinbox.dev/twinbox/internal/frontend/userdb"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 type routeCommand struct {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/server"
-	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 // damagedPair has one message, which is damaged on the disk of side b. That side is stopped.

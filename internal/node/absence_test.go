@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/server/node"
+	"twinbox.dev/twinbox/internal/node"
 )
 
 func TestBugO9ALateDiskKeepsMailThatItHadGivenUpAsLost(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/pop3"
-	"twinbox.dev/twinbox/internal/frontend/share"
 )
 
 // The answers to pipelined commands wait in the session's buffer, which dies with the process.
@@ -20,7 +20,7 @@ func TestBugB1AQuitChangesNoMailThatHasYetToLeaveTheServer(t *testing.T) {
 		story(t, func(r *rig) {
 			r.pair()
 			r.must(r.send(a, "ann", "small", 100))
-			s := pop3.NewServer(pop3.Options{Store: r.sides[a], Auth: anyPOP3User{}, Fairness: share.NewPool(share.Limits{}), Log: slog.New(slog.DiscardHandler)})
+			s := pop3.NewServer(pop3.Options{Store: r.sides[a], Auth: anyPOP3User{}, Fairness: fairness.NewPool(fairness.Limits{}), Log: slog.New(slog.DiscardHandler)})
 			c := r.connect(s.Serve, func() { s.Shutdown(context.Background()) })
 			for _, line := range []string{"USER ann", "PASS secret"} {
 				fmt.Fprintf(c, "%s\r\n", line)

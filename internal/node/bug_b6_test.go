@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/lmtp"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // oneMessageEach has every account, with room for one message.

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/server/node"
+	"twinbox.dev/twinbox/internal/node"
 )
 
 // returnToABacklog restarts b after a has served alone, and has taken mail that needs half a

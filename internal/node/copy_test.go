@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 const copyParts, copyPart = 4, 3

@@ -12,7 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // saveDraft appends to u0's inbox. Unlike a delivery's, the tombstone of such a message is pruned at once.

@@ -11,8 +11,8 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
-	"twinbox.dev/twinbox/internal/frontend/backend"
-	"twinbox.dev/twinbox/internal/server/node"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/node"
 )
 
 const source, target = "ann", "bob"

@@ -9,7 +9,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/server/node"
+	"twinbox.dev/twinbox/internal/node"
 )
 
 // haunt boots a replaced machine in b's place until it says that it may be switched off, and then its successor again.

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/pop3"
-	"twinbox.dev/twinbox/internal/frontend/share"
 )
 
 // These stories are about commands that name a message whose UID has been withdrawn or promoted.
@@ -123,7 +123,7 @@ func TestBugP1AQuitThatSparesHiddenMailSaysSo(t *testing.T) {
 		atEachHome(t, read, func(r *rig, account string) {
 			r.strand(b, account, func() {})
 			r.part()
-			s := pop3.NewServer(pop3.Options{Store: r.sides[a], Auth: anyPOP3User{}, Fairness: share.NewPool(share.Limits{}), Log: slog.New(slog.DiscardHandler)})
+			s := pop3.NewServer(pop3.Options{Store: r.sides[a], Auth: anyPOP3User{}, Fairness: fairness.NewPool(fairness.Limits{}), Log: slog.New(slog.DiscardHandler)})
 			c := r.connect(s.Serve, func() { s.Shutdown(context.Background()) })
 			for _, line := range []string{"USER " + account, "PASS secret"} {
 				fmt.Fprintf(c, "%s\r\n", line)

@@ -20,7 +20,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/must"
-	"twinbox.dev/twinbox/internal/server/node/nodetest"
+	"twinbox.dev/twinbox/internal/node/nodetest"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 

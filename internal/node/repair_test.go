@@ -13,9 +13,9 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/replication/replica"
-	"twinbox.dev/twinbox/internal/server/node"
 )
 
 // damageBody overwrites a side's copy of a message.

@@ -15,8 +15,8 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
-	"twinbox.dev/twinbox/internal/server/node"
-	"twinbox.dev/twinbox/internal/server/node/nodetest"
+	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/node/nodetest"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 

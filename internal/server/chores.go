@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/junk"
 	"twinbox.dev/twinbox/internal/ops/manage"
-	"twinbox.dev/twinbox/internal/server/config"
-	"twinbox.dev/twinbox/internal/server/node"
 )
 
 func (s *Server) manager(n *node.Node) manage.Server {

@@ -11,8 +11,8 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/fleet/move"
+	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/replication/replica"
-	"twinbox.dev/twinbox/internal/server/node"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/roster"
-	"twinbox.dev/twinbox/internal/server/node"
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/accounts/roster"
+	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 

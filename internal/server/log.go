@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // flushPatience is all that a blocked log can add to a stop.

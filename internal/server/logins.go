@@ -5,9 +5,9 @@ import (
 	"net/netip"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/accounts/oidc"
 	"twinbox.dev/twinbox/internal/frontend/access"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/oidc"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 

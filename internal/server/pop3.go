@@ -1,9 +1,9 @@
 package server
 
 import (
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/frontend/pop3"
-	"twinbox.dev/twinbox/internal/server/config"
-	"twinbox.dev/twinbox/internal/server/node"
+	"twinbox.dev/twinbox/internal/node"
 )
 
 // servePOP3 answers on the ports, if there are any, until the server is shut down.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"syscall"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/frontend/listen"
-	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/openfiles"
 )
 

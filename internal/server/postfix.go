@@ -4,11 +4,11 @@ import (
 	"context"
 	"sync"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/frontend/lmtp"
 	"twinbox.dev/twinbox/internal/frontend/postfix"
-	"twinbox.dev/twinbox/internal/server/config"
-	"twinbox.dev/twinbox/internal/server/node"
+	"twinbox.dev/twinbox/internal/node"
 )
 
 func (s *Server) quota(n *node.Node) lmtp.Quota {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/config"
 )
 
 // reloadable reports whether a key is read from Server.latest. All others are read from Server.config, and so take a restart.

@@ -15,23 +15,23 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/accounts/roster"
+	"twinbox.dev/twinbox/internal/accounts/userdb"
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/frontend/access"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/imap"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/lmtp"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
-	"twinbox.dev/twinbox/internal/frontend/roster"
-	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/frontend/sieve/filter"
-	"twinbox.dev/twinbox/internal/frontend/userdb"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/status"
-	"twinbox.dev/twinbox/internal/server/config"
-	"twinbox.dev/twinbox/internal/server/node"
 	"twinbox.dev/twinbox/internal/support/logqueue"
 	"twinbox.dev/twinbox/internal/support/uptime"
 )
@@ -61,7 +61,7 @@ type Server struct {
 	database *userdb.DB // nil if there is none
 	masters  *auth.File // nil if there are none
 	filter   *filter.Filter
-	fairness *share.Pool
+	fairness *fairness.Pool
 	monitor  *status.Monitor
 	tls      *tls.Config // nil without a certificate
 
@@ -81,7 +81,7 @@ func New(c *config.Config, version string, logTo io.Writer) (*Server, error) {
 	s.latest.Store(c)
 	s.log = slog.New(s.logHandler(s.logQueue, s.logLevel, nameAccount))
 	keys, keyErr := access.OpenKeyFiles(c, s.log)
-	s.fairness = share.NewPool(share.Limits{
+	s.fairness = fairness.NewPool(fairness.Limits{
 		Cores: c.Fairness.Cores, LoginRate: c.Fairness.LoginRate,
 		Memory: int64(c.Fairness.Memory), Upload: int64(c.Fairness.Upload), UploadRate: int64(c.Fairness.UploadRate),
 	})

@@ -7,17 +7,17 @@ import (
 	"sync"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/merge"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/frontend/sieve/filter"
 	"twinbox.dev/twinbox/internal/frontend/sieve/manage"
 	"twinbox.dev/twinbox/internal/frontend/sieve/relay"
-	"twinbox.dev/twinbox/internal/server/config"
-	"twinbox.dev/twinbox/internal/server/node"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/node"
 )
 
 func (s *Server) sieveSite() sieve.Site {

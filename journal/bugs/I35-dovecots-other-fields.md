@@ -6,4 +6,4 @@
 - **Showed:** With `userdb_quota_rule2=*:storage=0` or `userdb_quota_storage_size` an account had the default quota. With `check_client_fp`, `nologin:default` or `allow_nets:default` it logged in. `config check` only noted them.
 - **Cause:** Only the first rule, and the fields of Dovecot 2.3, were known.
 - **Fix:** The quotas and the suffix are obeyed, and a line that asks for a client's certificate lets nobody in. No Dovecot 2.4 was run to confirm its names.
-- **Test:** internal/frontend/auth/quota_test.go and login_fields_test.go.
+- **Test:** internal/accounts/auth/quota_test.go and login_fields_test.go.

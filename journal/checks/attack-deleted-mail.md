@@ -18,7 +18,7 @@ Somebody who had written none of it tried undelete, the purge, the legal hold an
 | `twinlab chaos` with full file systems, empty disks and kills, and the default `keep_deleted` (seed 31, 60 s), before the fixes | 1 | Held. 425 deleted, 678 returns, 77 only on disks that were lost or full. |
 | The same with its default faults (seed 32, 120 s), after them | 1 | Held. 796 deleted, 1,392 returns, 147 only on disks that were lost or damaged. |
 | Undeleting 100,000 messages, after the fixes | 1 | 22 s. |
-| All of `test/clients` under `-race`, before the fixes; all of `internal/server/node`, after them | 1 each | Passed. |
+| All of `test/clients` under `-race`, before the fixes; all of `internal/node`, after them | 1 each | Passed. |
 
 Not run: slow and hung disks, power cuts, and T11's new case, B12, B15 and K1 on real processes. S31's fix has not run with three real machines.
 

@@ -5,15 +5,15 @@
 ## The problem
 The simulator drives the pure packages, and `twinlab chaos` kills processes. Neither loses the page cache, hangs one half of a disk, or
 starves the link, and neither is written by someone who is trying to break the code between them. So that code was read line by line, and each
-suspicion was written as a test of two whole servers, in `internal/server/node`.
+suspicion was written as a test of two whole servers, in `internal/node`.
 
 The tests run on a fake clock (`testing/synctest`), with disks and a network in memory. So they use the default lease, check the 3 s
 bound exactly on any machine, and fail if a goroutine is left over. On two cores they take 8 s, and 16 s more for a part of them with `-race`.
 The race detector of Go 1.26 crashes when two threads fire one fake clock's timers (golang/go#78156), so it gets one thread there.
 
 ## Power loss
-    go test ./internal/server/node -run EverySync              # about 300 outages: one kind at each sync, in turn
-    go test ./internal/server/node -run EverySync -thorough    # about 1,500: every kind at each
+    go test ./internal/node -run EverySync              # about 300 outages: one kind at each sync, in turn
+    go test ./internal/node -run EverySync -thorough    # about 1,500: every kind at each
 
 Six plots: first start, live traffic, apart and catching up, an empty disk, an old disk, and collection. Just before the nth sync, that side, the
 other or both lose power, with none or a random half of what was unsynced. **This found no bug.** It does fail with each of these taken out:
@@ -148,7 +148,7 @@ Someone who wrote none of it read the changes to the protocol and the storage si
 The simulator had missed the first, as its judge didn't hold a linked read to what the peer had acknowledged alone. Now it does, and a mutation shows that.
 The one exception is a delivery that was acknowledged from one disk after that link was opened. Without it 129 seeds of 20,000 fail, and `visible` now names L1.
 
-These were left. By our reading, a long step can still keep the next link away if the old link was itself waiting for that account. Only `internal/server/node`, and not the
+These were left. By our reading, a long step can still keep the next link away if the old link was itself waiting for that account. Only `internal/node`, and not the
 simulator, tests deletions that go first. Each link shows a full peer only the first 1,024 deletions beyond an account's window.
 
 | change to a test or a checker | as strict? |
@@ -192,7 +192,7 @@ Someone who wrote none of it read the changes to the protocol and the storage si
 The first two would have widened L10 without a word of it changing. Each new excuse needs a test with a slow peer *and* live mail; the old tests had one or the other.
 
 Nothing was found in the filter of bodies, the order of frames on the new connection, the throttle, the flush of a calm log, moves of busy accounts, or entries
-that are shown without a round. The simulator doesn't model that last short cut, so only `internal/server/node` and the fault tests check it.
+that are shown without a round. The simulator doesn't model that last short cut, so only `internal/node` and the fault tests check it.
 
 | change to a test or a checker | as strict? |
 | --- | --- |

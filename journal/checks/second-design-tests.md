@@ -1,6 +1,6 @@
 # The tests of the first design, and what replaced them
 
-The second design made about fifteen tests of whole servers fail (`internal/server/node`), and left more with names that meant nothing. Someone who
+The second design made about fifteen tests of whole servers fail (`internal/node`), and left more with names that meant nothing. Someone who
 had not written it replaced them. Each keeps its faults and its workload, and asserts what clients see. "0.6 s" is the longest answer on the healthy side.
 
 | old test | now | stricter, or changed | no longer asserted |

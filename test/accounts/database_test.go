@@ -17,7 +17,7 @@ import (
 
 	"github.com/emersion/go-sasl"
 
-	"twinbox.dev/twinbox/internal/frontend/roster"
+	"twinbox.dev/twinbox/internal/accounts/roster"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/frontend/roster"
+	"twinbox.dev/twinbox/internal/accounts/roster"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 

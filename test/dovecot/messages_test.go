@@ -10,7 +10,7 @@ import (
 )
 
 // allowed lists, by message, the questions that may get other answers than Dovecot's.
-// internal/frontend/message tests what those answers are.
+// internal/mail/message tests what those answers are.
 var allowed = []struct{ reason, message, question string }{
 	{"bytes-kept", "bare-lf", `.`},
 	{"bytes-kept", "nul", `BODY\.PEEK|RFC822`},

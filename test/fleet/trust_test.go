@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
@@ -23,7 +24,6 @@ import (
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/inspect"
-	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
 

@@ -1,4 +1,4 @@
-// Package layout_test holds the packages to the order that ARCHITECTURE.md describes.
+// Package layout_test holds the packages to the order that docs/internals.md describes.
 package layout_test
 
 import (
@@ -12,17 +12,18 @@ import (
 
 const module = "twinbox.dev/twinbox/"
 
-// layers lists folders from the inside out. A package belongs to the longest that
+// layers lists folders from the inside out. A package belongs to the one that
 // contains it, and may import only its own layer and those before it.
 var layers = []string{
 	"internal/core",
 	"internal/support",
-	"internal/frontend/backend", // the contract between the store and the front ends
-	"internal/server/config",
+	"internal/mail",
+	"internal/config",
 	"internal/storage",
 	"internal/replication",
+	"internal/accounts",
+	"internal/node",
 	"internal/frontend",
-	"internal/server/node",
 	"internal/fleet",
 	"internal/ops",
 	"internal/server",

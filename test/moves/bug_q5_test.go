@@ -5,12 +5,12 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 func TestBugQ5ACancelLeavesNoPartnerWaiting(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/lab/chaos"
@@ -26,7 +27,6 @@ import (
 	"twinbox.dev/twinbox/internal/lab/history"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/watch"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 const (

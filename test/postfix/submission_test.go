@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/oidc/oidctest"
 	"twinbox.dev/twinbox/internal/frontend/listen"
-	"twinbox.dev/twinbox/internal/frontend/oidc/oidctest"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"

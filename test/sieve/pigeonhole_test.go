@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/message"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // These run the same scripts on the same messages here and in Pigeonhole's sieve-test, and compare what is to be done.

@@ -3,7 +3,7 @@ package auth_test
 import (
 	"testing"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 func TestOnlyAHashWithChanceInItIsSalted(t *testing.T) {

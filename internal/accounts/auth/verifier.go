@@ -23,7 +23,7 @@ const (
 	secondTryDoubt = int(maxHashWait / doubtCost)
 )
 
-// A Ticket is a connection's place among those who are logging in, as share.Ticket is.
+// A Ticket is a connection's place among those who are logging in, as fairness.Ticket is.
 type Ticket interface {
 	BeginHash(context.Context) (again bool, _ error)
 	EndHash()

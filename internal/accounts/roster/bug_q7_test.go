@@ -6,7 +6,7 @@ import (
 	"os"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // The commands change one side's files, and most need no server: see apart.go. Add and Remove may be repeated once on the

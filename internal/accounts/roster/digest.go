@@ -6,7 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // The sides compare their accounts by buckets of names, so that what crosses the link follows what differs.

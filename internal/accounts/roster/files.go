@@ -6,7 +6,7 @@ import (
 	"os"
 	"strings"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Files says where a side keeps its accounts. None of it is in the data folder, so no old disk rolls it back.

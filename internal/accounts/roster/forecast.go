@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 
-	"twinbox.dev/twinbox/internal/frontend/userdb"
+	"twinbox.dev/twinbox/internal/accounts/userdb"
 )
 
 // Known returns the accounts as the database's next answer will find them. It changes nothing.

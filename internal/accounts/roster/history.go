@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // state is what the commands have made of an account.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // A hold is written in the account's line, so an old file would lift it, and give the name's mail to its last owner.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // An account that a database has taken over has its id in its line, and not in its key. An old file would take any id for it,

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/ledger"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
 // displacedOwner is a removal that no command has made. Its Turn is before the first, so that any command for the key stands against it.

@@ -3,7 +3,7 @@ package roster
 import (
 	"slices"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Names returns those of the accounts, sorted.

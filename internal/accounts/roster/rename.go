@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Rename gives an account another name. Its key stays, and with it the mail and the memberships.

@@ -1,6 +1,6 @@
 package roster
 
-import "twinbox.dev/twinbox/internal/frontend/auth"
+import "twinbox.dev/twinbox/internal/accounts/auth"
 
 // holdReturned takes over the peer's holds on rows that have come back with another password.
 // A side that was away while such a row was gone would take it for the owner's new password.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // doubt is why a name's mail is deferred, in the words of status.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // errDryRun keeps an edit from being saved.

@@ -9,7 +9,7 @@ import (
 	"os"
 	"slices"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 

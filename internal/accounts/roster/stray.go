@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // markReused has all the mail of a removed account count as stray, if we hear of its name's new owner before the sides have confirmed

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Only a restore that has seen a removal undoes it. Commands are ranked by Turn, so a rename, or the restore of another

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Verdict is what a server would make of the database now.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 

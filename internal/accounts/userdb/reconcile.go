@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // The database says what an account is like. It never says whose mail is whose: an answer that loses a known name, or

@@ -11,7 +11,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Account is the directory's record of one.

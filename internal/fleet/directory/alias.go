@@ -9,7 +9,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Each alias is among the places, so that routers find it and other pairs don't bounce its mail.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Atlas is a router's copy: the pairs, their public keys, and the place of every account. It has no passwords.

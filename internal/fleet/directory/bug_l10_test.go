@@ -5,7 +5,7 @@ package directory_test
 import (
 	"testing"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // A claim says that a pair has a mailbox of an account which the directory has put elsewhere: before that pair joined, or

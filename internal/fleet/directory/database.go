@@ -12,8 +12,8 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/userdb"
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/accounts/userdb"
 )
 
 // In a fleet the directory is the copy of a database's answers. `twinbox account follow` writes it.

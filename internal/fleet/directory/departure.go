@@ -12,7 +12,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // A key is given out once. A name's place has only its last owner, and removals only those that were removed

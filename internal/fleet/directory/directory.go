@@ -18,8 +18,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
-	"twinbox.dev/twinbox/internal/frontend/userdb"
-	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/accounts/userdb"
+	"twinbox.dev/twinbox/internal/config"
 )
 
 // The keys. Each reader's part is a range of its own, so that it watches nothing else,

@@ -9,7 +9,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // A shared mailbox carries its members' password hashes, so that its pair can let them in

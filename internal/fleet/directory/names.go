@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Names returns those of the accounts that the pair owns, sorted.

@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/frontend/access"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
 // Portion is a server's durable copy of its pair's accounts, and of those that are moving in or out.

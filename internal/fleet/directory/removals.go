@@ -10,7 +10,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Removals is a server's copy of its pair's removed accounts. It has no file: nothing is erased while the directory is away.

@@ -10,8 +10,8 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
 

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory/embedded"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/must"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 func TestALongScanSeesEachKeyOnceAtOneRevision(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Set changes an account's quota or members, and returns it as it then is.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Otherwise the pair would note the removal as newly seen, over and over, until that time came.

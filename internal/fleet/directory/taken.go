@@ -9,7 +9,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // An import that has no history can't see that a lone pair has removed an account whose key the fleet has given

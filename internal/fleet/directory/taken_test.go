@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/roster"
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/accounts/roster"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 

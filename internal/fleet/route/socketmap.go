@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Postfix's socketmap protocol is in socketmap_table(5): a netstring each way.

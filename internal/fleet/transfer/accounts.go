@@ -5,8 +5,8 @@ import (
 	"errors"
 	"io"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/frontend/access"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
 // ServeSync serves SyncAccounts. The error of sync is about the peer.

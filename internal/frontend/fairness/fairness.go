@@ -1,8 +1,8 @@
-// Package share keeps one account's clients from taking the machine: its cores, its memory or its disk.
+// Package fairness keeps one account's clients from taking the machine: its cores, its memory or its disk.
 //
 // An account that asks for little is never delayed. One that asks for more waits for its
 // turn, or for its own earlier commands. Deliveries and replication don't pass through here; only scripts do.
-package share
+package fairness
 
 import (
 	"cmp"

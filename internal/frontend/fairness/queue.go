@@ -1,4 +1,4 @@
-package share
+package fairness
 
 import (
 	"container/list"

@@ -1,4 +1,4 @@
-package share
+package fairness
 
 import (
 	"context"
@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // By the count of their work.

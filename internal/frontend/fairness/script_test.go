@@ -1,4 +1,4 @@
-package share
+package fairness
 
 import (
 	"errors"
@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // uncounted runs a script that takes so long, in steps of which the count knows nothing.

@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
-	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/support/openfiles"
 )
 
@@ -38,7 +38,7 @@ type appending struct {
 	messages []backend.NewMessage
 	bytes    int64 // that those count for against the quota
 	metadata int64 // about, of those and the one that is on its way
-	upload   share.Claim
+	upload   fairness.Claim
 	// syncing, if set, waits until the first message is on disk, and returns its body.
 	syncing func() (backend.Body, error)
 }

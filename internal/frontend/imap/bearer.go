@@ -5,7 +5,7 @@ import (
 	"errors"
 	"net"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 )
 

@@ -3,7 +3,7 @@ package imap_test
 import (
 	"testing"
 
-	"twinbox.dev/twinbox/internal/server/node/nodetest"
+	"twinbox.dev/twinbox/internal/node/nodetest"
 )
 
 // A COPY was staged until it met the quota, and then dropped. So refusals wrote without end, and the store had that to compact.

@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
-	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // catenation reads the parts of a CATENATE (RFC 4469) as one message, and the command as it goes.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/listen"
-	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // How a session keeps to its account's allowance of the server. A loop that may run long calls pace,
@@ -30,9 +30,9 @@ const (
 
 // allotment is what a session has of its account's allowance.
 type allotment struct {
-	turn share.Seat
+	turn fairness.Seat
 
-	longCommand, memory, parsing share.Claim // a stranger's have no limit, or a few could hold up the rest
+	longCommand, memory, parsing fairness.Claim // a stranger's have no limit, or a few could hold up the rest
 
 	holdingRows bool      // the command can't wait for memory, as it can't drop what it has
 	checkAt     time.Time // zero if the work must go on without the client
@@ -128,7 +128,7 @@ func (s *session) watchingClient(call func()) {
 }
 
 // claim raises a claim, and waits for that if it must.
-func (s *session) claim(c *share.Claim, n int64) error {
+func (s *session) claim(c *fairness.Claim, n int64) error {
 	if !c.Try(n) {
 		if c == &s.memory && s.holdingRows {
 			return errShortOfMemory
@@ -236,7 +236,7 @@ var errNoTurn = errors.New("the cores are wanted for other work")
 // pacedBody paces whoever reads a message, however long that is.
 type pacedBody struct {
 	io.ReaderAt
-	turn *share.Turn
+	turn *fairness.Turn
 	pace func() error
 }
 

@@ -11,10 +11,10 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 	"twinbox.dev/twinbox/internal/frontend/namespace"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // decodeText returns the UTF-8 of a folder name or a pattern.

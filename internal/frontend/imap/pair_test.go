@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/imap"
 	"twinbox.dev/twinbox/internal/frontend/namespace"
-	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
-	"twinbox.dev/twinbox/internal/server/node/nodetest"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/node/nodetest"
 )
 
 const patience = time.Minute
@@ -71,10 +71,10 @@ func startPair(t *testing.T, limits imap.Limits) *pair {
 }
 
 func serve(t testing.TB, limits imap.Limits, a, b backend.Store) *pair {
-	return serveSharing(t, limits, share.Limits{}, a, b)
+	return serveSharing(t, limits, fairness.Limits{}, a, b)
 }
 
-func serveSharing(t testing.TB, limits imap.Limits, allowances share.Limits, a, b backend.Store) *pair {
+func serveSharing(t testing.TB, limits imap.Limits, allowances fairness.Limits, a, b backend.Store) *pair {
 	certificate, err := tls.LoadX509KeyPair(pairtest.Certificate(t))
 	if err != nil {
 		t.Fatal(err)
@@ -84,7 +84,7 @@ func serveSharing(t testing.TB, limits imap.Limits, allowances share.Limits, a, 
 	p := &pair{}
 	for i, store := range []backend.Store{a, b} {
 		s := &side{store: store, trust: trust}
-		s.Server = imap.NewServer(imap.Options{Store: store, Auth: passwords{}, Limits: limits, Fairness: share.NewPool(allowances), Sharing: sharing,
+		s.Server = imap.NewServer(imap.Options{Store: store, Auth: passwords{}, Limits: limits, Fairness: fairness.NewPool(allowances), Sharing: sharing,
 			TLS: &tls.Config{Certificates: []tls.Certificate{certificate}}})
 		t.Cleanup(func() { s.Close() })
 		l := nodetest.Listen(t)

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
-	"twinbox.dev/twinbox/internal/frontend/message"
-	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // A command that reads many messages has its answers prepared a group at a time, side by side. That is only
@@ -104,7 +104,7 @@ func (p *preparing) handOut() {
 }
 
 // lendHand fills groups for as long as that keeps nobody else from a core.
-func (p *preparing) lendHand(turn *share.Turn) {
+func (p *preparing) lendHand(turn *fairness.Turn) {
 	defer turn.Rest()
 	pace := func() error {
 		if p.abandoned() || !turn.TryWork() {
@@ -140,7 +140,7 @@ func (p *preparing) await(g *group) {
 	}
 }
 
-func (p *preparing) fillOne(turn *share.Turn, pace func() error) bool {
+func (p *preparing) fillOne(turn *fairness.Turn, pace func() error) bool {
 	select {
 	case g := <-p.todo:
 		p.fill(g, turn, pace)
@@ -151,7 +151,7 @@ func (p *preparing) fillOne(turn *share.Turn, pace func() error) bool {
 }
 
 // fill prepares a group's answers, up to the first that fails or doesn't fit.
-func (p *preparing) fill(g *group, turn *share.Turn, pace func() error) {
+func (p *preparing) fill(g *group, turn *fairness.Turn, pace func() error) {
 	defer close(g.done)
 	memory := p.s.srv.workshop.memory
 	if p.abandoned() || !memory.TryAcquire(groupMemory) {

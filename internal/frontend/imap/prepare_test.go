@@ -10,10 +10,10 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
-	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/lab/awkward"
-	"twinbox.dev/twinbox/internal/server/node/nodetest"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/node/nodetest"
 )
 
 // skimStore passes each skimmed body through spoil, which may return nil to leave it out. It counts the other
@@ -76,7 +76,7 @@ func TestPreparedAnswersAreThoseOfOneMessageAtATime(t *testing.T) {
 	plain, _ := open(func(mailbox.Entry, io.ReaderAt) io.ReaderAt { return nil })
 	// A helper that finds no spare core leaves the rest of its group to the session. This server always has one, whatever the machine's load.
 	quickStore := &skimStore{Store: a, spoil: func(_ mailbox.Entry, body io.ReaderAt) io.ReaderAt { return body }}
-	quick := serveSharing(t, testLimits(), share.Limits{Cores: 1000}, quickStore, quickStore).sides[0]
+	quick := serveSharing(t, testLimits(), fairness.Limits{Cores: 1000}, quickStore, quickStore).sides[0]
 	spoilt, _ := open(func(e mailbox.Entry, body io.ReaderAt) io.ReaderAt {
 		return []io.ReaderAt{body, nil, damagedAt{body, e.Size / 3}, damagedAt{body, e.Size - 1}, body, body, buggy{}}[e.UID%7]
 	})

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"strings"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
-	"twinbox.dev/twinbox/internal/frontend/message"
 	"twinbox.dev/twinbox/internal/frontend/namespace"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // no is the text of a tagged NO, and bad of a tagged BAD.

@@ -16,13 +16,13 @@ import (
 	"sync"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/frontend/namespace"
-	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // Authenticator checks passwords. It fails with auth.ErrDenied if the credentials are
@@ -42,7 +42,7 @@ type Options struct {
 	MailLog  *maillog.Log
 	Version  string // shown by ID
 	Limits   Limits
-	Fairness *share.Pool // nil for one of its own
+	Fairness *fairness.Pool // nil for one of its own
 	Sharing  namespace.Options
 	// PlainFrom, if set, names the proxies whose connections may carry passwords without TLS.
 	PlainFrom func(netip.Addr) bool
@@ -89,7 +89,7 @@ type Server struct {
 	buffers   wire.Buffers
 	workshop  workshop
 	orders    orders
-	pool      *share.Pool
+	pool      *fairness.Pool
 	strangers *listen.Strangers
 	wordy     *listen.Strangers // those of them that have sent much, and so may be holding it in memory
 	evicted   *listen.Strangers // former ones that have yet to hear why
@@ -112,7 +112,7 @@ func NewServer(opts Options) *Server {
 	return &Server{
 		opts:      opts,
 		workshop:  newWorkshop(),
-		pool:      cmp.Or(opts.Fairness, share.NewPool(share.Limits{})),
+		pool:      cmp.Or(opts.Fairness, fairness.NewPool(fairness.Limits{})),
 		strangers: listen.NewStrangers(strangers),
 		evicted:   listen.NewSubset(min(strangers, mostEvicted)),
 		wordy:     listen.NewSubset(max(1, opts.Limits.Strangers/wordyOneIn)),

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap"
 	"twinbox.dev/twinbox/internal/lab/must"
-	"twinbox.dev/twinbox/internal/server/node/nodetest"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/node/nodetest"
 )
 
 func (s *side) selected(t testing.TB, user string) *client {

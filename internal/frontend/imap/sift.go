@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
-	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 var errUnread = errors.New("a key needs the message's bytes")

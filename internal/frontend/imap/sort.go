@@ -11,7 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
-	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // SORT and THREAD hold something of every message that they find.

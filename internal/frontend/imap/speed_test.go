@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/lab/mail"
-	"twinbox.dev/twinbox/internal/server/node"
-	"twinbox.dev/twinbox/internal/server/node/nodetest"
+	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/node/nodetest"
 )
 
 // BenchmarkLargeFolder reads a folder of the lab's mail, on the disk of the temporary folder.

@@ -11,8 +11,8 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/must"
-	"twinbox.dev/twinbox/internal/server/node"
-	"twinbox.dev/twinbox/internal/server/node/nodetest"
+	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/node/nodetest"
 )
 
 // The message is in Pebble's log by then. A client that got NO would append it again, and have it twice.

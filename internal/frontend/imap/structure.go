@@ -2,7 +2,7 @@ package imap
 
 import (
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
-	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // The grammar of these is in RFC 9051, section 9: "envelope" and "body".

@@ -8,7 +8,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
-	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // THREAD follows RFC 5256, section 3. Nothing here recurses, as strangers decide how deep a thread is.

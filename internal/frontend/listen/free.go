@@ -7,7 +7,7 @@ import (
 	"net"
 	"syscall"
 
-	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/config"
 )
 
 var errFree = errors.New("the address is free")

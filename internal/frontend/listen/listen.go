@@ -13,7 +13,7 @@ import (
 	"github.com/pires/go-proxyproto"
 	"golang.org/x/time/rate"
 
-	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/config"
 )
 
 const (

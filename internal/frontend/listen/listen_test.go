@@ -16,8 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/lab/must"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 func networks(prefix string) config.Networks {

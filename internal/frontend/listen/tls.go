@@ -8,7 +8,7 @@ import (
 	"os"
 	"sync"
 
-	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/config"
 )
 
 // TLS returns a server's TLS settings, or nil if it has no certificate. Each handshake

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/lab/must"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 func TestASocketReplacesOnlyADeadOne(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"io"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // nullStore reads messages and drops them.

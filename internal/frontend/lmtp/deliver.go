@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // scriptsAtOnce is for how many of a message's recipients scripts run at a time. If all queued for the server's memory together, other mail would wait behind them all.

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // users knows every name but "nobody", and is unsure about "unsure".

@@ -15,7 +15,7 @@ import (
 	"testing/iotest"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 const envelope = "MAIL FROM:<s@y>\r\nRCPT TO:<u@x>\r\n"

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
 // Quota says how mail for a full account is refused. The zero value defers it, after the message.

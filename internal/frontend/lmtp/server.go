@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // Recipients finds the account for an address, as auth.Accounts does.

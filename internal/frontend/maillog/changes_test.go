@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
 func TestOneAccountsFloodCostsOthersNoLines(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Login writes how a login has gone. user is the name as the client gave it, and err is from auth, or any other reason to refuse.

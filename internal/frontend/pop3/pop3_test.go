@@ -14,14 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/pop3"
-	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
-	"twinbox.dev/twinbox/internal/server/node/nodetest"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/node/nodetest"
 )
 
 // passwords lets anybody in with "a secret".
@@ -53,7 +53,7 @@ type server struct {
 func serve(t *testing.T, store backend.Store, wrap func(net.Listener) net.Listener) *server {
 	certificate := must.Get(tls.LoadX509KeyPair(pairtest.Certificate(t)))(t)
 	s, l := &server{T: t, store: store}, nodetest.Listen(t)
-	s.Server = pop3.NewServer(pop3.Options{Store: store, Auth: &s.passwords, Fairness: share.NewPool(share.Limits{}),
+	s.Server = pop3.NewServer(pop3.Options{Store: store, Auth: &s.passwords, Fairness: fairness.NewPool(fairness.Limits{}),
 		TLS: &tls.Config{Certificates: []tls.Certificate{certificate}}, AccountConnections: 3})
 	t.Cleanup(func() { s.Shutdown(context.Background()) })
 	if s.address = l.Addr().String(); wrap != nil {

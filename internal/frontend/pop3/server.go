@@ -14,11 +14,11 @@ import (
 	"sync"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
-	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 const (
@@ -40,8 +40,8 @@ type Authenticator interface {
 type Options struct {
 	Store    backend.Store
 	Auth     Authenticator
-	Fairness *share.Pool // the one that IMAP has, so that an account has one share
-	TLS      *tls.Config // nil if there is no certificate
+	Fairness *fairness.Pool // the one that IMAP has, so that an account has one share
+	TLS      *tls.Config    // nil if there is no certificate
 	Log      *slog.Logger
 	MailLog  *maillog.Log
 	// PlainFrom, if set, names the proxies whose connections may carry passwords without TLS.

@@ -11,11 +11,11 @@ import (
 	"strings"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
-	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 const (
@@ -42,7 +42,7 @@ type session struct {
 
 	ctx   context.Context // of calls to the backend
 	abort context.CancelFunc
-	turn  share.Seat
+	turn  fairness.Seat
 
 	loginBy    time.Time
 	recognised func() // takes it off the list of strangers

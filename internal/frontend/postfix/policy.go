@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
 // Policy is a policy service (Postfix's SMTPD_POLICY_README) that refuses mail for a full account.

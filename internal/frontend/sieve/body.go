@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // body follows RFC 5173.

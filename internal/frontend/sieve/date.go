@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // date is date and currentdate (RFC 5260, sections 4 and 5).

@@ -7,7 +7,7 @@ import (
 	"time"
 	"unicode"
 
-	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // flow says whether the next command runs.

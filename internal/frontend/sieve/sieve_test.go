@@ -14,7 +14,7 @@ import (
 	"testing/iotest"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // test/sieve compares the language with Pigeonhole's. These are for what sieve-test can't show.

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // The tests of the header, the envelope and the account. Sections are RFC 5228's, unless they say otherwise.

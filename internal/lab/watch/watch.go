@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"twinbox.dev/twinbox/internal/server/config"
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/support/sleep"
 	"twinbox.dev/twinbox/internal/support/trust"
 )

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/frontend/message"
 	"twinbox.dev/twinbox/internal/lab/awkward"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // flaky fails one read, after half of its bytes.

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/lab/must"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 // askBeside asks the console of a fleet whose other pair, "bad", answers as it likes.

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/frontend/access"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 const (

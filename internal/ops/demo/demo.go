@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/ops/console"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 // Options says what to start.

@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/frontend/listen"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 const (

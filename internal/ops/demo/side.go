@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/ops/admin"
-	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/mail/message"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 

@@ -1,9 +1,9 @@
 package removal
 
 import (
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/merge"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 )
 
 // awaitsRelease reports whether an account would be erased now, but for a legal hold.

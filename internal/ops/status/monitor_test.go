@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/lab/must"
-	"twinbox.dev/twinbox/internal/server/node"
-	"twinbox.dev/twinbox/internal/server/node/nodetest"
+	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/node/nodetest"
 )
 
 func TestAnAccountThatIsSetAsideIsNamedUntilItJoins(t *testing.T) {

@@ -5,8 +5,8 @@ package status
 import (
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/auth"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 

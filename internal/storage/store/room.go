@@ -3,7 +3,7 @@ package store
 import (
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // stuckAfter is how long a sync may take on a full disk before it is presumed to be waiting for room.

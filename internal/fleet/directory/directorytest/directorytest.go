@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/directory/embedded"
 	"twinbox.dev/twinbox/internal/frontend/listen"
-	"twinbox.dev/twinbox/internal/server/config"
 )
 
 // Directory is an etcd member, and a client of it.

@@ -8,7 +8,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
-	"twinbox.dev/twinbox/internal/frontend/message"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 type Fetch struct {

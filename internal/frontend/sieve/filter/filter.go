@@ -14,12 +14,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
-	"twinbox.dev/twinbox/internal/frontend/message"
-	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // Options configures a Filter.
@@ -27,8 +27,8 @@ type Options struct {
 	sieve.Site
 	// Before and After are the operator's scripts: files, or folders whose *.sieve files run in order of name.
 	Before, After []string
-	Global        string      // the folder for `include :global`, or ""
-	Fairness      *share.Pool // nil for one of its own
+	Global        string         // the folder for `include :global`, or ""
+	Fairness      *fairness.Pool // nil for one of its own
 	Log           *slog.Logger
 	// Keys returns the pair's secrets, newest first. They seal redirected mail. If it is nil, the filter makes one up.
 	Keys func() []string
@@ -46,7 +46,7 @@ type Filter struct {
 
 // New reads the operator's scripts, which must all be sound.
 func New(opts Options) (*Filter, error) {
-	opts.Fairness = cmp.Or(opts.Fairness, share.NewPool(share.Limits{}))
+	opts.Fairness = cmp.Or(opts.Fairness, fairness.NewPool(fairness.Limits{}))
 	if opts.Keys == nil {
 		own := []string{rand.Text()}
 		opts.Keys = func() []string { return own }

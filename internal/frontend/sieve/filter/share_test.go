@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
-	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // slowly is a delivery whose script takes so long.
@@ -31,7 +31,7 @@ func (s slowly) HasFolder(string, string) bool {
 
 func TestAnAccountRunsOnlyAFewScriptsAtOnce(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
-		f := must.Get(New(Options{Log: slog.New(slog.DiscardHandler), Fairness: share.NewPool(share.Limits{Cores: 3})}))(t)
+		f := must.Get(New(Options{Log: slog.New(slog.DiscardHandler), Fairness: fairness.NewPool(fairness.Limits{Cores: 3})}))(t)
 		run := func(account string, takes time.Duration) error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()

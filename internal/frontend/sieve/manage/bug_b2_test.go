@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
-	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // unconfirmingStore activates a script, and then can't confirm that.
@@ -26,7 +26,7 @@ func (unconfirmingStore) ActivateScript(context.Context, string, string) error {
 func TestBugB2AChangeOfScriptsThatWasMadeNeverGetsNo(t *testing.T) {
 	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	log := maillog.New(maillog.Options{Handler: slog.DiscardHandler})
-	go NewServer(Options{Store: unconfirmingStore{}, Auth: anybody{}, Fairness: share.NewPool(share.Limits{}), Strangers: 10, MailLog: log}).Serve(t.Context(), l)
+	go NewServer(Options{Store: unconfirmingStore{}, Auth: anybody{}, Fairness: fairness.NewPool(fairness.Limits{}), Strangers: 10, MailLog: log}).Serve(t.Context(), l)
 	c := must.Get(net.Dial("tcp", l.Addr().String()))(t)
 	defer c.Close()
 	c.SetDeadline(time.Now().Add(time.Minute))

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
-	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // anybody lets everybody in.
@@ -42,7 +42,7 @@ func (s waitingStore) PutScript(ctx context.Context, _, _, _ string) error {
 func TestBugI6AnEndedEditorsCommandIsCancelledAndTheNextIsNotRun(t *testing.T) {
 	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	store, log := waitingStore{begun: make(chan context.Context, 2)}, maillog.New(maillog.Options{Handler: slog.DiscardHandler})
-	go NewServer(Options{Store: store, Auth: anybody{}, Fairness: share.NewPool(share.Limits{}), Strangers: 10, MailLog: log}).Serve(t.Context(), l)
+	go NewServer(Options{Store: store, Auth: anybody{}, Fairness: fairness.NewPool(fairness.Limits{}), Strangers: 10, MailLog: log}).Serve(t.Context(), l)
 	c := must.Get(net.Dial("tcp", l.Addr().String()))(t)
 	defer c.Close()
 	c.SetDeadline(time.Now().Add(time.Minute))

@@ -17,8 +17,8 @@ import (
 	"github.com/pires/go-proxyproto"
 	"golang.org/x/time/rate"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/share"
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/support/sleep"
 	"twinbox.dev/twinbox/internal/support/trust"
@@ -49,7 +49,7 @@ type proxy struct {
 // NewProxy returns a proxy that is not listening yet. Before the login it can't know which extensions a server has, and lists all.
 func NewProxy(opts ProxyOptions) *Server {
 	everything := sieve.Site{Relay: true, SpamField: "any"}
-	srv := NewServer(Options{Site: everything, Fairness: share.NewPool(share.Limits{}), TLS: opts.TLS, Strangers: maxSessions})
+	srv := NewServer(Options{Site: everything, Fairness: fairness.NewPool(fairness.Limits{}), TLS: opts.TLS, Strangers: maxSessions})
 	srv.proxy = &proxy{ProxyOptions: opts, quiet: rate.Sometimes{Interval: 10 * time.Second}}
 	return srv
 }

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/listen"
-	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/lab/must"
-	"twinbox.dev/twinbox/internal/server/config"
 	"twinbox.dev/twinbox/internal/support/client"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
@@ -42,7 +42,7 @@ func TestARouterGivesNoPasswordToAnImpostor(t *testing.T) {
 	} {
 		accounts := new(listening)
 		back := must.Get(listen.Open(config.Listener{Listen: config.Addresses{"127.0.0.1:0"}, ProxyFrom: config.Everyone()}, quiet))(t)
-		go NewServer(Options{Auth: accounts, Identity: c.identity, Fairness: share.NewPool(share.Limits{}), Strangers: 10}).Serve(t.Context(), back)
+		go NewServer(Options{Auth: accounts, Identity: c.identity, Fairness: fairness.NewPool(fairness.Limits{}), Strangers: 10}).Serve(t.Context(), back)
 		front := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 		go NewProxy(ProxyOptions{Log: quiet, Find: func(string) (string, []trust.PublicKey, error) {
 			return back.Addr().String(), ours.Keys, nil

@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 var (

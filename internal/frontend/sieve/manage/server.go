@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"twinbox.dev/twinbox/internal/frontend/auth"
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
-	"twinbox.dev/twinbox/internal/frontend/share"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
+	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
 
@@ -43,7 +43,7 @@ type Options struct {
 	sieve.Site
 	Store    backend.ScriptStore
 	Auth     Authenticator
-	Fairness *share.Pool
+	Fairness *fairness.Pool
 	TLS      *tls.Config // for STARTTLS
 	// Identity returns what proves to a router that this is a server of its pair.
 	Identity func() trust.Identity

@@ -12,11 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/auth"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
-	"twinbox.dev/twinbox/internal/frontend/share"
 )
 
 // session is one client's connection.
@@ -28,7 +28,7 @@ type session struct {
 	stream     net.Conn // raw, or TLS over it
 	in         *bufio.Reader
 	out        *bufio.Writer
-	turn       share.Seat
+	turn       fairness.Seat
 	encrypted  bool
 	loginBy    time.Time
 	recognised func()           // ends its count among the strangers

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/sink"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 func TestBugB11OnlyAnAddressAsksForSMTPUTF8(t *testing.T) {

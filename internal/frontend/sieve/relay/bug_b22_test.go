@@ -11,9 +11,9 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/sink"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // queue has one post for each account, to an address of that name.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/backend"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/sink"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // onePost is a queue of one.

@@ -13,7 +13,7 @@ import (
 	"time"
 	"unicode"
 
-	"twinbox.dev/twinbox/internal/frontend/backend"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 const (
