@@ -19,7 +19,8 @@ import (
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
-func TestBugK7UnknownNamesBounceAgainOnceThePeerIsDeclaredGone(t *testing.T) {
+// Bug K7.
+func TestUnknownNamesBounceAgainOnceThePeerIsDeclaredGone(t *testing.T) {
 	t.Parallel()
 	p := startTwoFiles(t, "")
 	p.account(p.A, "a", "add ann@x")
@@ -42,7 +43,8 @@ func TestBugK7UnknownNamesBounceAgainOnceThePeerIsDeclaredGone(t *testing.T) {
 	p.account(p.A, "n", "add ann@x") // there is no peer to wait for
 }
 
-func TestBugF10AnAliasIsDeferredForAsLongAsEitherSideMayHaveIt(t *testing.T) {
+// Bug F10.
+func TestAnAliasIsDeferredForAsLongAsEitherSideMayHaveIt(t *testing.T) {
 	t.Parallel()
 	const plain, aliased = firstLine + "ann@x:{PLAIN}a\n", firstLine + "ann@x:{PLAIN}a::::::aliases=sales@x\n"
 	p := startTwoFiles(t, "")
@@ -67,7 +69,8 @@ func TestBugF10AnAliasIsDeferredForAsLongAsEitherSideMayHaveIt(t *testing.T) {
 	awaitAnswer(t, p.B, "sales@x", 550)
 }
 
-func TestBugF14AnAliasOrAMissingLineComesBeforeAnothersDetail(t *testing.T) {
+// Bug F14.
+func TestAnAliasOrAMissingLineComesBeforeAnothersDetail(t *testing.T) {
 	t.Parallel()
 	const lines = firstLine + "carl@x:{PLAIN}c::::::aliases=first+sales@x\n"
 	p := newTwoFiles(t, "")
@@ -84,7 +87,8 @@ func TestBugF14AnAliasOrAMissingLineComesBeforeAnothersDetail(t *testing.T) {
 	}
 }
 
-func TestBugF14AnAddressWhoseLineHasJustGoneMissingIsNotTakenForADetail(t *testing.T) {
+// Bug F14.
+func TestAnAddressWhoseLineHasJustGoneMissingIsNotTakenForADetail(t *testing.T) {
 	t.Parallel()
 	const lines = firstLine + "carl@x:{PLAIN}c::::::aliases=first+sales@x\n"
 	p := newTwoFiles(t, "")
@@ -100,7 +104,8 @@ func TestBugF14AnAddressWhoseLineHasJustGoneMissingIsNotTakenForADetail(t *testi
 	}
 }
 
-func TestBugF8ALineThatComesBackWithoutItsKeyTakesNoMail(t *testing.T) {
+// Bug F8.
+func TestALineThatComesBackWithoutItsKeyTakesNoMail(t *testing.T) {
 	t.Parallel()
 	p := startTwoFiles(t, "")
 	p.account(p.A, "a", "add ann@x")
@@ -115,7 +120,8 @@ func TestBugF8ALineThatComesBackWithoutItsKeyTakesNoMail(t *testing.T) {
 	}
 }
 
-func TestBugK13NoCommandOnTheOtherSideUndoesAPasswordOrAShutOutMember(t *testing.T) {
+// Bug K13.
+func TestNoCommandOnTheOtherSideUndoesAPasswordOrAShutOutMember(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ apart, later []string }{
 		"renamed and back":       {apart: []string{"rename ann@x anne@x", "rename anne@x ann@x"}},
@@ -148,7 +154,8 @@ func TestBugK13NoCommandOnTheOtherSideUndoesAPasswordOrAShutOutMember(t *testing
 	}
 }
 
-func TestBugL13ARenamedAccountsNameIsFreeOnceBothSidesHaveHeard(t *testing.T) {
+// Bug L13.
+func TestARenamedAccountsNameIsFreeOnceBothSidesHaveHeard(t *testing.T) {
 	t.Parallel()
 	p := startTwoFiles(t, "")
 	awaitAnswer(t, p.A, "nobody@x", 550)
@@ -164,7 +171,8 @@ func TestBugL13ARenamedAccountsNameIsFreeOnceBothSidesHaveHeard(t *testing.T) {
 	}
 }
 
-func TestBugL19ALonePairsNewOwnerHasHigherUIDValiditiesAfterARename(t *testing.T) {
+// Bug L19.
+func TestALonePairsNewOwnerHasHigherUIDValiditiesAfterARename(t *testing.T) {
 	t.Parallel()
 	p := startTwoFiles(t, "")
 	p.account(p.A, "", "rename first@x second@x")
@@ -205,12 +213,14 @@ func reuseApart(t *testing.T, ahead time.Duration) twoFiles {
 	return p
 }
 
-func TestBugL13MailInTheVerySecondOfAReuseIsNoticed(t *testing.T) {
+// Bug L13.
+func TestMailInTheVerySecondOfAReuseIsNoticed(t *testing.T) {
 	p := reuseApart(t, 0)
 	p.awaitWarning(p.A, "took mail for the name's new owner")
 }
 
-func TestBugL13MailForANewOwnerIsNoticedWhateverTheClocksSay(t *testing.T) {
+// Bug L13.
+func TestMailForANewOwnerIsNoticedWhateverTheClocksSay(t *testing.T) {
 	p := reuseApart(t, time.Hour)
 	must.Await(t, "the keeper has read the old account", func() bool {
 		removed, _ := roster.Files{Accounts: p.file(p.A)}.Removed()
@@ -220,8 +230,8 @@ func TestBugL13MailForANewOwnerIsNoticedWhateverTheClocksSay(t *testing.T) {
 	expect(t, p.A, "status", 1, "took mail for the name's new owner")
 }
 
-// The side that takes the mail is started again before the two meet, and the new owner is renamed, which hides the reuse's date.
-func TestBugL13StrayMailIsKeptThroughARestartARenameAndAnErase(t *testing.T) {
+// Bug L13. The side that takes the mail is started again before the two meet, and the new owner is renamed, which hides the reuse's date.
+func TestStrayMailIsKeptThroughARestartARenameAndAnErase(t *testing.T) {
 	t.Parallel()
 	p := startTwoFiles(t, "")
 	awaitAnswer(t, p.B, "nobody@x", 550)
@@ -239,7 +249,8 @@ func TestBugL13StrayMailIsKeptThroughARestartARenameAndAnErase(t *testing.T) {
 	expect(t, p.A, "export --key first@x first@x "+t.TempDir(), 0, "Wrote 1 message")
 }
 
-func TestBugL13MailFromBeforeASideWasDownIsNoStray(t *testing.T) {
+// Bug L13.
+func TestMailFromBeforeASideWasDownIsNoStray(t *testing.T) {
 	t.Parallel()
 	p := startTwoFiles(t, "")
 	answers(t, p.B, "first@x", 250)
@@ -251,8 +262,8 @@ func TestBugL13MailFromBeforeASideWasDownIsNoStray(t *testing.T) {
 	expect(t, p.A, "account erase first@x", 0, "^Erased the mail")
 }
 
-// A machine that has been replaced never hears of the reuse, and so notes nothing.
-func TestBugL13AReplacedMachinesMailIsNoticedWhateverTheClocksSay(t *testing.T) {
+// Bug L13. A machine that has been replaced never hears of the reuse, and so notes nothing.
+func TestAReplacedMachinesMailIsNoticedWhateverTheClocksSay(t *testing.T) {
 	p := startTwoFiles(t, quickLease)
 	p.reuse(time.Hour)
 	p.B.Kill()
@@ -266,8 +277,8 @@ func TestBugL13AReplacedMachinesMailIsNoticedWhateverTheClocksSay(t *testing.T) 
 	expect(t, p.A, "status", 1, "took mail for the name's new owner")
 }
 
-// The old account has been erased, and the new owner renamed, by the time that the machine boots again.
-func TestBugL13AReplacedMachinesMailOutlastsAnEarlierErase(t *testing.T) {
+// Bug L13. The old account has been erased, and the new owner renamed, by the time that the machine boots again.
+func TestAReplacedMachinesMailOutlastsAnEarlierErase(t *testing.T) {
 	t.Parallel()
 	p := startTwoFiles(t, quickLease)
 	awaitAnswer(t, p.B, "nobody@x", 550)
@@ -292,7 +303,8 @@ func TestBugL13AReplacedMachinesMailOutlastsAnEarlierErase(t *testing.T) {
 	awaitStatus(t, p.A, "the warning has gone", func(p status.Pair) bool { return p.Health == status.OK })
 }
 
-func TestBugL13NamingTheConfiguredFileSkipsNoCheck(t *testing.T) {
+// Bug L13.
+func TestNamingTheConfiguredFileSkipsNoCheck(t *testing.T) {
 	t.Parallel()
 	p := startTwoFiles(t, "")
 	pairtest.Part(t, p.Pair)
@@ -300,7 +312,8 @@ func TestBugL13NamingTheConfiguredFileSkipsNoCheck(t *testing.T) {
 	expect(t, p.A, "account add first@x --members second@x --file "+p.file(p.A), 1, "has not heard")
 }
 
-func TestBugF14AnAddressThatWasAddedWhileApartIsNotTakenForADetail(t *testing.T) {
+// Bug F14.
+func TestAnAddressThatWasAddedWhileApartIsNotTakenForADetail(t *testing.T) {
 	t.Parallel()
 	p := startTwoFiles(t, "")
 	p.account(p.A, "a", "add ann@x")
@@ -325,7 +338,8 @@ func TestBugF14AnAddressThatWasAddedWhileApartIsNotTakenForADetail(t *testing.T)
 	p.account(p.A, "l", "add first+last@x")
 }
 
-func TestBugF14ASideThatHasJustStartedAsksItsPeerBeforeItTakesADetail(t *testing.T) {
+// Bug F14.
+func TestASideThatHasJustStartedAsksItsPeerBeforeItTakesADetail(t *testing.T) {
 	t.Parallel()
 	p := startTwoFiles(t, "")
 	must.Succeed(t, p.B.Stop())
@@ -364,7 +378,8 @@ func TestAnAddressWrittenInOnOneSideIsADetailOnTheOtherUntilTheyMeet(t *testing.
 	}
 }
 
-func TestBugL10ANewOwnerTakesNoIDOfAnOwnerWhoWasRenamed(t *testing.T) {
+// Bug L10.
+func TestANewOwnerTakesNoIDOfAnOwnerWhoWasRenamed(t *testing.T) {
 	t.Parallel()
 	for _, removed := range []bool{false, true} {
 		files, id := roster.Files{Accounts: filepath.Join(t.TempDir(), "passwd")}, auth.HashID("old")

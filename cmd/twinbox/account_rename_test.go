@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/ops/status"
 )
 
@@ -78,5 +80,50 @@ func TestANameGivenToTwoAccountsApartIsDeferred(t *testing.T) {
 		if ann, sales := inbox(s.IMAP, "anne@x", "a"), inbox(s.IMAP, "sales@x", "b"); ann != 1 || sales != 2 {
 			t.Errorf("side %v has %d messages for Anne and %d for sales, want 1 and 2", s.Side, ann, sales)
 		}
+	}
+}
+
+// Bug K13. An account is renamed on one side while the sides are apart, and is later given a new password on the other, as after a
+// theft of the old one. When they meet, the rename's entry wins as a whole: the new password is dropped, and the stolen one works again.
+func TestARenameOnTheOtherSideBringsNoOldPasswordBack(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"first@x", "renamed@x"} {
+		t.Run(map[string]string{"first@x": "control: no rename", "renamed@x": "a rename"}[name], func(t *testing.T) {
+			t.Parallel()
+			p := startTwoFiles(t, "")
+			answers(t, p.B, "first@x", 250)
+			pairtest.Part(t, p.Pair)
+			alone := func(s *pair.Server, password string, args ...string) {
+				cmd := command(t, append(append([]string{"account"}, args...), "--config", s.ConfigFile)...)
+				cmd.Stdin = strings.NewReader(password + "\n")
+				if out, _ := cmd.CombinedOutput(); !strings.Contains(string(out), "makes the same change when the two are next linked") {
+					t.Fatalf("account %s: %s", args[0], out)
+				}
+			}
+			if name != "first@x" {
+				p.unasked(p.A, "", "rename first@x "+name)
+			}
+			alone(p.B, "new", "passwd", "first@x", "--scheme", "SSHA")
+			p.Wire.Heal()
+			awaitCalm(t, p.Pair)
+			must.Await(t, "side b knows the name", func() bool { return deliver(p.B.LMTP, name, "hello") == nil })
+			for _, s := range p.Servers() {
+				if inbox(s.IMAP, name, "first") >= 0 || inbox(s.IMAP, name, "new") < 0 {
+					t.Errorf("side %v takes the old password, or not the new one", s.Side)
+				}
+			}
+		})
+	}
+}
+
+// Bug Q14.
+func TestARenameHasEndedTheSessionsWhenItReturns(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	onA, _ := session(t, p.A, "first@x", "first")
+	onB, _ := session(t, p.B, "first@x", "first")
+	p.account(p.A, "", "rename first@x second@x")
+	if a, b := ended(onA), ended(onB); !a || !b {
+		t.Errorf("the session has ended on a: %v, and on b: %v", a, b)
 	}
 }

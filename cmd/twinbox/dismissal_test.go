@@ -52,8 +52,8 @@ func TestAnEndedDownloadHasNoTimeOfGrace(t *testing.T) {
 	}
 }
 
-// A change may go unanswered, but the answers that do come are true, and the session's later commands are never run.
-func TestBugI6ADismissalInMidPipelineGivesNoWrongAnswer(t *testing.T) {
+// Bug I6. A change may go unanswered, but the answers that do come are true, and the session's later commands are never run.
+func TestADismissalInMidPipelineGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	ann := pair.User(0)
 	p := pairtest.Start(t, pair.Options{Users: 1})

@@ -151,8 +151,8 @@ func TestAReplacedMachineOnlyHandsOverItsMail(t *testing.T) {
 	awaitStatus(t, p.B, "the successor is the replaced one", func(p status.Pair) bool { return p.Sides[1].Replaced })
 }
 
-// The successor is down, so only side a's disk takes the mail, and that is then lost.
-func TestBugO1AReplacedMachineIsNeededUntilBothDisksHaveItsMail(t *testing.T) {
+// Bug O1. The successor is down, so only side a's disk takes the mail, and that is then lost.
+func TestAReplacedMachineIsNeededUntilBothDisksHaveItsMail(t *testing.T) {
 	t.Parallel()
 	p := pairtest.Start(t, pair.Options{Config: quickLease})
 	awaitCalm(t, p)
@@ -180,8 +180,8 @@ func TestBugO1AReplacedMachineIsNeededUntilBothDisksHaveItsMail(t *testing.T) {
 	must.Await(t, "the successor alone can show the mail", func() bool { return inbox(p.B.IMAP, pair.User(0), pair.Password) == 1 })
 }
 
-// Each of these accounts always has a change on its way, and a round trip for each would take too long.
-func TestBugO1AReplacedMachineIsLetGoByABusyPair(t *testing.T) {
+// Bug O1. Each of these accounts always has a change on its way, and a round trip for each would take too long.
+func TestAReplacedMachineIsLetGoByABusyPair(t *testing.T) {
 	t.Parallel()
 	const users = 100
 	p := pairtest.Start(t, pair.Options{Users: users})
@@ -212,8 +212,8 @@ func TestBugO1AReplacedMachineIsLetGoByABusyPair(t *testing.T) {
 	awaitStatus(t, old, "it may be switched off", func(p status.Pair) bool { return p.Sides[1].HandedOver })
 }
 
-// An empty folder has nothing to hand over, but the disk that belongs there has.
-func TestBugH2AReplacedMachineWithoutItsDiskIsStillNeeded(t *testing.T) {
+// Bug H2. An empty folder has nothing to hand over, but the disk that belongs there has.
+func TestAReplacedMachineWithoutItsDiskIsStillNeeded(t *testing.T) {
 	t.Parallel()
 	p := pairtest.Start(t, pair.Options{Config: quickLease})
 	awaitCalm(t, p)

@@ -9,5 +9,5 @@
 - **Fix:** the new pair says that a late disk has brought mail, and to export it and repeat the move with `--discard`, as for such mail at any other moment.
   If the move has been cancelled, that command says to cancel it again, which ends it.
 - **Cost:** none.
-- **Test:** `TestBugA2...` (`moves`).
+- **Test:** `TestAMoveBackSaysThatALateDiskHoldsItUp` (`moves`).
 - **Attack:** it only picks between two refusals, so it can drop nothing. [Random stories](../checks/attack-fleet.md) of moves beside restored disks broke nothing.

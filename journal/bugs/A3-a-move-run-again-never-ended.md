@@ -10,4 +10,4 @@
   And a move that is taken along records for which account (`with`). That account's command watches those from its start, unless it has `--alone`.
 - **Cost:** a new field in the directory's record of a move, and one read for each account that is moving when the command starts. A server or clerk of an earlier release drops the field: run the command for an account that is still waiting.
   A `pair drain` that was interrupted while it took partners along says to run it again, but then exits with 1 each time, and moves nothing (an outside tester's find). Run `account move` for the account that it names, to the pair that it is on its way to, and then the drain.
-- **Test:** `TestBugA3...` (`moves`).
+- **Test:** the tests marked `Bug A3` (`moves`).

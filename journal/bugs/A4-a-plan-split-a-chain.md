@@ -9,7 +9,7 @@
   If the command was interrupted, the next one gives up such moves first, and `account move` takes them over.
 - **Cost:** a new field in the directory's record of a move.
   `rebalance` no longer moves a group that happens to be wholly in its plan, and `pair drain` moves one group at a time.
-- **Test:** `TestBugA4...` (`moves`).
+- **Test:** the tests marked `Bug A4` (`moves`).
 - **Attack:** 18 runs with deliveries, Ctrl-C, kills and old servers parted no group.
 - **Two commands at once:** `account move` during a `rebalance` still parted a chain, as the plan gave up a move that the other command had taken over.
   Now a plan cancels only a move that is still `planned`, in the same transaction. And the commands take a lock in etcd: a plan alone, and `account move` shared.

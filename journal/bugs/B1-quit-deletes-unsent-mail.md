@@ -7,6 +7,6 @@
 - **Cause:** answers stay in the session's buffer while another command is waiting, and QUIT made its changes first. It is [I2](I2-seen-but-unsent.md)'s mistake, in POP3.
 - **Fix:** a session that has read mail flushes before QUIT changes anything, and changes nothing if that fails.
 - **Cost:** one more write.
-- **Test:** `TestBugB1...` (`node`).
+- **Test:** `TestAQuitChangesNoMailThatHasYetToLeaveTheServer` (`stories`).
 - **Left:** POP3 can't tell that a client has what the kernel has taken. A client that must be sure waits for the message before its QUIT.
 - **Attack:** read again; nothing was found.

@@ -7,5 +7,5 @@
 - **Cause:** names are compared in lower case, and only the signs that turn into ASCII were refused.
 - **Fix:** a token's owner may hold no character that turns into a letter with another capital.
 - **Cost:** a provider that spells a name with one, such as `ẞ`, gets no token accepted for it.
-- **Test:** `TestBugB10...` (`auth`).
+- **Test:** `TestATokenForALookalikeOfAnyLetterOpensNothing` (`auth`).
 - **Attack:** read, and its test repeated. Nothing was found.

@@ -7,4 +7,4 @@
 - **Cause:** Go's SMTP client asks for SMTPUTF8 whenever the relay offers it.
 - **Fix:** we write MAIL ourselves, and ask only if an address is not ASCII.
 - **Cost:** none.
-- **Test:** `TestBugB11...` (`relay`). The tester's case, with a real Postfix, passes too.
+- **Test:** `TestOnlyAnAddressAsksForSMTPUTF8` (`relay`). The tester's case, with a real Postfix, passes too.

@@ -7,5 +7,5 @@
 - **Cause:** [I5](I5-queued-commands.md)'s fix looks for queued commands, and the inflater gives up one at a time.
 - **Fix:** compressed input that is more than the rest of a flush counts as a queued UID command.
 - **Cost:** a compressed NOOP with any command behind it leaves the news of a promotion to a later one.
-- **Test:** `TestBugB13...` (`node`).
+- **Test:** `TestCompressedCommandsStillReachPromotedMail` (`stories`).
 - **Attack:** another tester tried seven kinds of flush, over TLS too. A repeated command that packed into five bytes passed for a flush, and no longer does. That case has only the tester's script, as Go can't make a partial flush.

@@ -7,4 +7,4 @@
 - **Cause:** the session kept a copy of its own account. Only others' were looked up again.
 - **Fix:** each command begins by reading the quota.
 - **Cost:** a lookup in memory for each command.
-- **Test:** `TestBugB14...` (`clients`).
+- **Test:** `TestAnOpenSessionFollowsItsQuota` (`clients`).

@@ -10,5 +10,5 @@
 - **Fix:** a message remembers its UIDL in each of the last eight accounts that it has left. It takes one again only in that account, and only if no live message has it.
   Such mail passes for no restored copy's original, unless the copy names it. See [the design](../mail-between-accounts.md).
 - **Cost:** tag 130 in the fact of a message that has changed accounts, and one reading of an account's messages when mail first comes back to it.
-- **Test:** `TestBugB15...` and `TestMailThatComesBack...` (`merge`), which have both of the first cure's harms; `facts-other-accounts.txt`; the simulator's `flagWhileMoved`.
+- **Test:** the tests marked `Bug B15` and `TestMailThatComesBack...` (`merge`), which have both of the first cure's harms; `facts-other-accounts.txt`; the simulator's `flagWhileMoved`.
 - **Limit:** if one side restores or rescues the message while the other, apart, takes it back, both stay, with one UIDL. So they do if a disk is lost when only its return has crossed. They have the same bytes, which RFC 1939 allows.

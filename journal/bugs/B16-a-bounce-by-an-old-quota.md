@@ -7,6 +7,6 @@
 - **Cause:** [B6](B6-lagging-side-bounces.md)'s fix waits for the peer's mail, but account commands cross by themselves. And the second try used the quota of the RCPT.
 - **Fix:** before a 552, a lone pair's side hears its peer's commands. Any side then reads the quota again.
 - **Cost:** one more round trip before a 552, within the same 2 s. A side that can't carry out its peer's commands gives 452.
-- **Test:** `TestBugB16...` (`clients`, `roster`).
+- **Test:** the tests marked `Bug B16` (`clients`, `roster`).
 - **Attack:** another tester had a side bounce by a database's old quota, which its peer had seen raised. A side now gives 452 while the account's line differs from the peer's, or the database can't be read.
   Until either side has listed the change, for up to `refresh`, both go by their copy.

@@ -7,5 +7,5 @@
 - **Cause:** `ErrUnconfirmed` wraps `ErrUnavailable`, and only IMAP told them apart.
 - **Fix:** it gets `BYE (TRYLATER)`, as other changes of unknown fate do.
 - **Cost:** none.
-- **Test:** `TestBugB2...` (`manage`), with a stand-in for the store.
+- **Test:** `TestAChangeOfScriptsThatWasMadeNeverGetsNo` (`manage`), with a stand-in for the store.
 - **Attack:** its other errors after a change were read, and all get BYE.

@@ -7,4 +7,4 @@
 - **Cause:** a server remembers the name of each key whose account was renamed, and corrects that when it sees a record with that key in it. A restored record whose key is its name has none.
 - **Fix:** `Share.NameNow` answers with the name whose record has the key, as `WithKey` did, and goes by its memory only if there is none.
 - **Cost:** a renamed account's record is read once more for each look-up by key.
-- **Test:** `TestBugB21...` (`internal/fleet/directory`).
+- **Test:** `TestAnAccountThatReturnsIsKnownByItsPresentName` (`internal/fleet/directory`).

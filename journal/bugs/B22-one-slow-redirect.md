@@ -7,4 +7,4 @@
 - **Cause:** the sender looked for new posts only once all that it had found were done.
 - **Fix:** it goes on looking, and passes over those that a connection has in hand. Bob's now takes 0.03 s.
 - **Cost:** none. Eight slow posts still take all connections. And if a new connection fails meanwhile, the next try waits until the slow post is done, as before.
-- **Test:** `TestBugB22...` (`internal/frontend/sieve/relay`).
+- **Test:** `TestASlowPostHoldsUpNoOtherAndIsSentOnce` (`internal/frontend/sieve/relay`).

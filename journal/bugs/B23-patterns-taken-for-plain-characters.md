@@ -7,5 +7,5 @@
 - **Cause:** Go's parser knows neither, and has no error for them.
 - **Fix:** `{,n}`, `[.x.]` and `[=x=]` are respelled first. If the result doesn't compile, as with `.{,2000}`, the pattern is read as before: an error would stop every rule of a script that is stored already.
 - **Cost:** stored rules that have one begin to match. They count for their true size, so a script at the limit for all its patterns could now be over it, and leave its mail in INBOX.
-- **Test:** `TestBugB23...` (`test/sieve`).
+- **Test:** the tests marked `Bug B23` (`test/sieve`).
 - **Not changed:** `\d`, whole characters, case beyond ASCII, and the rest of [the list](../../docs/sieve.md#beside-pigeonhole). Scripts that were written here may rely on those.

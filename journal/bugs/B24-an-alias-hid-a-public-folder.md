@@ -7,4 +7,4 @@
 - **Cause:** the filter asked whose name that is for the address that the mail came to, and not for the account.
 - **Fix:** it asks for the account's present name. The mail goes to INBOX, as that to the account's own address does.
 - **Cost:** none. A folder that was made that way stays the user's.
-- **Test:** `TestBugB24...` (`test/sieve`).
+- **Test:** `TestMailToAnAliasCreatesNoFolderInAPublicName` (`test/sieve`).

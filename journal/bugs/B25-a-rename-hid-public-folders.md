@@ -7,4 +7,4 @@
 - **Cause:** only the new name was checked, and not those that its children get.
 - **Fix:** the rename is refused, as one into another account is, if a child would get a name that is another's. Names that the user has had before stay theirs.
 - **Cost:** none. The check is not one step with the rename, so a child that another session creates at that moment, or the other side while apart, can escape it.
-- **Test:** `TestBugB25...` (`test/sieve`).
+- **Test:** `TestARenamePutsNoChildInAnothersName` (`test/sieve`).

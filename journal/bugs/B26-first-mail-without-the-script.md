@@ -7,4 +7,4 @@
 - **Cause:** a delivery gave the peer its second to bring the scripts only if there was a link, so a side that had yet to try for one passed for one that is apart.
 - **Fix:** it also does so before the first link, in the first lease after a start.
 - **Cost:** with `sieve.listen`, a side whose disk is not known to be current, and whose peer is down, answers the deliveries of its first 2 s a second later.
-- **Test:** `TestBugB26...` (`internal/node`).
+- **Test:** `TestAnOldDiskThatHasJustStartedWaitsForTheScripts` (`internal/node`).

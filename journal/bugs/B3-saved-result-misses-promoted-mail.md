@@ -7,5 +7,5 @@
 - **Cause:** the fixes of U4 and I5 look only at the UIDs that a command spells out.
 - **Fix:** `$` spells out all that the search found, so such a command gets `NO [EXPUNGEISSUED]`. Hidden mail that is marked `\Deleted` is still expunged or undeleted by it.
 - **Cost:** the client must search again. A lookup for each saved UID that has gone.
-- **Test:** `TestBugB3...` (`node`).
+- **Test:** the tests marked `Bug B3` (`stories`).
 - **Attack:** the model of two sessions, which uses `$`, with one that hears of things later still and a disk that fills. Nothing broke.

@@ -7,5 +7,5 @@
 - **Cause:** `VANISHED (EARLIER)` was sent only for a modseq below the session's own.
 - **Fix:** it is always sent, for all UIDs below the folder's UIDNEXT.
 - **Cost:** none.
-- **Test:** `TestBugB4...` (`imap`).
+- **Test:** `TestVanishedNamesMailThatOnlyAnotherConnectionHasSeen` (`imap`).
 - **Attack:** read for a UID that is named and later appears, and for a modseq below the horizon. Nothing was found.

@@ -7,5 +7,5 @@
 - **Cause:** the second step's error was passed on as if it were a refusal.
 - **Fix:** any error after the first step is `ErrUnconfirmed`, which gets BYE and no NO.
 - **Cost:** none. That session was ended before too.
-- **Test:** `TestBugB5...` (`node`). Its set-up, `moveHalfWay`, had pinned the bare refusal, and now demands both errors.
+- **Test:** `TestAMoveThatHasLeftItsAccountIsNotRefused` (`stories`). Its set-up, `moveHalfWay`, had pinned the bare refusal, and now demands both errors.
 - **Attack:** the same mistake was in a change whose wait is cut off: [B9](B9-no-for-a-change-that-was-cut-off.md).

@@ -7,6 +7,6 @@
 - **Cause:** both lines named the folder after its variables had been put in.
 - **Fix:** they give such a name as the script spells it. A folder that the owner made, and that the script only chose, is named as before.
 - **Cost:** for `fileinto :create` with variables, the `delivered` line doesn't say which folder it was.
-- **Test:** `TestBugB7...` (test/sieve).
+- **Test:** `TestAFolderNameMadeFromMailStaysOutOfTheLog` (test/sieve).
 - **Left:** once it exists it is a folder like any other, so the lines for a client's changes in it have its name.
 - **Attack:** read, and its test repeated. Nothing was found.

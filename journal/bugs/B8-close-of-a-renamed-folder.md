@@ -7,5 +7,5 @@
 - **Cause:** CLOSE took a folder that had gone for one that was deleted. One with a new UIDVALIDITY has gone too, but keeps its mail.
 - **Fix:** if the folder had marked mail at the session's last look, CLOSE gets the BYE and NO that EXPUNGE gets. Otherwise it says OK, as before.
 - **Cost:** that BYE also comes if the folder really was deleted.
-- **Test:** `TestBugB8...` (`node`).
+- **Test:** `TestCloseSaysNoOKWhileItsMarkedMailLivesOn` (`stories`).
 - **Attack:** six orders of marking, expunging, moving, deleting and renaming, beside Dovecot. That says BYE in all six. Twinbox does only if marked mail was in a folder that was deleted.

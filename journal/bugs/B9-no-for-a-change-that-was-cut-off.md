@@ -7,5 +7,5 @@
 - **Cause:** the end of the call's context passed for a refusal.
 - **Fix:** after a change that is `ErrUnconfirmed`, which gets BYE and no NO.
 - **Cost:** none.
-- **Test:** `TestBugB9...` (`node`). It forces the order, which is otherwise a narrow race.
+- **Test:** `TestAShutdownThatCutsOffAChangeDoesNotDenyIt` (`stories`). It forces the order, which is otherwise a narrow race.
 - **Attack:** read, and its test repeated. Nothing was found.

@@ -7,5 +7,5 @@
 - **Cause:** the import knew only what `LIST "" *` gave, and took only names that begin with the whole prefix.
 - **Fix:** a namespace of which that shows nothing is listed by its prefix, and its root is opened. If that has mail, it becomes a folder of its name.
 - **Cost:** up to two more commands for each namespace. One that is virtual, and is not `hidden`, is imported too.
-- **Test:** `TestBugC1...` (test/clients).
-- **Attack:** an unlisted alias of the user's namespace (`alias_for`, not `hidden`) brought every message twice, with exit 0, where 101206c brought it once. Such a folder is now compared with its namesake, and left out if it is the same. `TestBugC1AnotherName...`.
+- **Test:** the tests marked `Bug C1` (test/clients).
+- **Attack:** an unlisted alias of the user's namespace (`alias_for`, not `hidden`) brought every message twice, with exit 0, where 101206c brought it once. Such a folder is now compared with its namesake, and left out if it is the same. `TestAnotherName...`.

@@ -8,5 +8,5 @@
 - **Cause:** the join gave the folder the peer's name and UIDVALIDITY, and raised that only at its end. Once the peer had raised it, this side took the folder for one that it had been showing, and waited for a verdict.
 - **Fix:** the join leaves such a folder without a name, so whoever shows it next gives it a new UIDVALIDITY.
 - **Cost:** none.
-- **Test:** `TestBugE10...` (`merge`).
+- **Test:** `TestAJoinThatIsCutShortLowersNoUIDValidity` (`merge`).
 - **Attack:** only read, and played by 15,000 fresh seeds. Nothing broke.

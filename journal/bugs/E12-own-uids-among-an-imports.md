@@ -8,5 +8,5 @@
 - **Cause:** the sides' lanes keep their own UIDs apart, but the source's keep to no lane.
 - **Fix:** a side that may lack its peer's views numbers above the source's UIDNEXT, as the import has announced it.
 - **Cost:** none beyond E11's.
-- **Test:** `TestBugE12...` (`merge`).
+- **Test:** the tests marked `Bug E12` (`merge`).
 - **Attack:** as for E11. New mail that home takes alone, after an import has broken off, now gets a UID above the source's. The rest of that folder is then renumbered, as it was before. After a whole import nothing differs.

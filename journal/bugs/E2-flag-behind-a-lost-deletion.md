@@ -12,7 +12,7 @@
   A late disk's other lines still give their flags to a message that is alive here, unless that arrived later: it is a repeat, or has been on another pair.
 - **Cost:** a short change and a passing record for each message that is deleted before it has crossed (tags 47, ledger key `g`). A peer of protocol 11 ignores them. A backup brings back mail whose deletion was lost, as it would if nothing had crossed.
   While an account lists any, a replaced machine hands its lines over again at each visit. A chain of over 64 costs a line for each copy, each time that the stream catches up with it while it still grows (tags 48).
-- **Test:** `TestBugE2...` in `merge`, one of which tries 3,000 random histories, backups and cuts; the seed in `lab/sim`, and its act `longChain` with a mutation.
+- **Test:** the tests marked `Bug E2` in `merge`, one of which tries 3,000 random histories, backups and cuts; the seed in `lab/sim`, and its act `longChain` with a mutation.
 - **Attack:** a `\Deleted` that was left out was given to the message in whatever folder a crossing move had put it. It now stays with its folder.
   A second attack broke two more, each of which takes two old disks. A deletion's omission was listed for mail whose tombstone had been pruned, so a backup revived it. And the deletion was forgotten once a backup had brought the message, so a later backup left its original beside the copy. Both are fixed.
   On real processes it held: a catch-up that was cut short, and then a backup or a replaced machine, each twice; and a peer of 101206c, also when that was upgraded half way.

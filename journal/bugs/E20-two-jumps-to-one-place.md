@@ -9,5 +9,5 @@
 - **A second case:** if a's witness survives, the later jump is the shorter, or there is none. So the witness now keeps the birth of the peer's disk.
   A disk from before that is old: the meeting is a gap, status says that mail may be missing, and folders get a new UIDVALIDITY.
 - **Cost:** up to 4 million more UIDs for each jump, and one sync a minute on an idle pair. Both sides must speak protocol 13.
-- **Test:** `TestNoUIDIsUsedAgainWhenThePairGoesBackToAReplacedMachine` (`node`). It fails without the extra, without the witness's birth, and if the time is not stored.
+- **Test:** `TestNoUIDIsUsedAgainWhenThePairGoesBackToAReplacedMachine` (`stories`). It fails without the extra, without the witness's birth, and if the time is not stored.
   The simulator's jumps have the extra, but it does not play this story.

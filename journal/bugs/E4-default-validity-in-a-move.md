@@ -7,5 +7,5 @@
 - **Cause:** home had the copy, and stopped before its verdict had crossed. Its peer then led, and kept the higher UIDVALIDITY of each default folder: the one that it had ready.
 - **Fix:** in an account that a move has brought, a default folder's untouched view gives way to the peer's, as it does to an import's.
 - **Cost:** none.
-- **Test:** `TestBugE4...` in `merge`, and the seed in `lab/sim`.
+- **Test:** the tests marked `Bug E4` in `merge`, and the seed in `lab/sim`.
 - **Attack:** nothing was found, by reading only. A view that clients have seen is kept until the peer has absorbed it, and the peer's UIDVALIDITY is then no lower.

@@ -8,4 +8,4 @@
 - **Fix:** a message that is alive under the identity that the import would give it is that message. It gets the source's UID if the folder can still keep those.
   Where the importer has counted messages by their bytes, as after a source was put back, its word stands.
 - **Cost:** none. One that a user has deleted between the two runs comes again, as its tombstone can't be told from that of a folder which an import has replaced.
-- **Test:** `TestBugE7...` (`merge`), which cuts the log at every line.
+- **Test:** `TestAnImportThatIsRunAgainAfterALostDiskDoublesNothing` (`merge`), which cuts the log at every line.

@@ -7,5 +7,5 @@
 - **Cause:** the pair counted those UIDs as imported, and the next run took their absence for a user's deletion.
 - **Fix:** if the account hides or awaits any body, a run asks the pair which are lost. It reads the source's messages that aren't here under their UIDs, and supplies those, as `restore account` does. It notes any that it did not find.
 - **Cost:** such a run has the server read all of the account's mail, and may read much of the source's. That includes one that begins just as a body is crossing. A field in a parcel.
-- **Test:** `TestBugE8...` (`clients`).
+- **Test:** the tests marked `Bug E8` (`clients`).
 - **Attack:** the run supplied last, so hidden mail was not counted among what is here. After a new UIDVALIDITY at the source it asked for `--replace`, and under that it doubled the mail. It now supplies first. A lost witness, and an earlier run, changed nothing.

@@ -10,7 +10,7 @@
   It does so at once if the deletion comes from a late disk that never stored the drop. If the peer has deleted the double too, nothing is rescued.
 - **Cost:** the double's fact in the record of the copy that is kept (tags 48), and a mark on a change that is its sender's own deletion (tag 49). This side can't tell whether the lost disk had shown the double. So a user who deleted the only copy that they saw, in that very moment, sees the mail again.
   That record is on one disk, so if both have been replaced before the late one turns up, its deletion stands.
-- **Test:** `TestBugE9...` in `merge`, and the seed in `lab/sim`.
-- **Attack:** four things broke, and are fixed (`TestBugE9...`). Two lost the mail: a replaced machine's deletion that came in mid-rebuild, and an earlier line of the peer's that carried our own drop back, ahead of its rescue.
+- **Test:** the tests marked `Bug E9` in `merge`, and the seed in `lab/sim`.
+- **Attack:** four things broke, and are fixed (the tests marked `Bug E9`). Two lost the mail: a replaced machine's deletion that came in mid-rebuild, and an earlier line of the peer's that carried our own drop back, ahead of its rescue.
   Two revived it: a late disk's deletions of both copies, if they came in two parts; and a deletion on any later disk, which had long had the drop. An older build marks no deletion as its own, so there the double is kept.
   Those four were then only read, beside 18,000 seeds and E11's imports, and nothing more was found.

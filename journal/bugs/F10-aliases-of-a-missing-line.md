@@ -7,5 +7,5 @@
 - **Cause:** A side remembered, and heard from its peer, only names.
 - **Fix:** It remembers the aliases of accounts whose lines are in doubt, and defers any alias that its peer's file has.
 - **Cost:** Format: the file `<witness>.aliases`, and aliases in the lists that the sides compare.
-- **Test:** `TestBugF10...`.
+- **Test:** the tests marked `Bug F10`.
 - **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

@@ -7,5 +7,5 @@
 - **Cause:** `arrive` stamped the subscription as the import's own.
 - **Fix:** `arrive` keeps a user's choice above the arrival's stamp, so it outlasts moves too.
 - **Cost:** none.
-- **Test:** `TestBugF11...` (test/clients).
+- **Test:** `TestRepeatedImportsLeaveASubscriptionAlone` (test/clients).
 - **Attack:** the code was read for variants, and none was found.

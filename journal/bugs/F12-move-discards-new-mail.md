@@ -10,12 +10,12 @@
   if the new pair shows just the same, or after `--reopen`. A freeze that a restore brought back says nothing, as the directory's history is broken there.
 - **Cost:** one more replicated write before each freeze and one in it, and one at an account's first use after a move. New fields in a name's fact and in the directory's record.
   `--assume` of the old pair after the owner has changed now needs `--reopen` too. A move that an earlier build began needs `--discard` once, and no seal is set while one of the four servers, or the clerk, runs that build.
-- **Test:** `TestBugF12...` (`moves`, `merge`).
+- **Test:** the tests marked `Bug F12` (`moves`, `merge`).
 - **Attack:** a restored directory still destroyed two things. An account with no messages was dropped from its real pair, with its folders, scripts and UIDs.
   And a snapshot from `freeing` dropped an account that had since moved back, new mail and all. A copy now says when it came, later than its source whatever the clocks say, and the later one is never dropped.
-  So an empty copy from earlier needs `--discard` too (`TestBugF12ARestoredDirectoryDrops...` in `moves`).
+  So an empty copy from earlier needs `--discard` too (`TestARestoredDirectoryDrops...` in `moves`).
 - **Second attack:** the seal locked live accounts out in two ways, both fixed. A side on 101206c ended a freeze without lifting it, and took mail; the move then stuck, and only `--reopen` helped.
-  And a move that was ended in its freeze left its seal on disk, so that any later loss of the directory's word shut the account. Its home side now takes that away (`TestBugF12NoSealIsSet...`, `...LeavesNoSealBehind`).
+  And a move that was ended in its freeze left its seal on disk, so that any later loss of the directory's word shut the account. Its home side now takes that away (`TestNoSealIsSet...`, `...LeavesNoSealBehind`).
 - **Third attack:** a seal that only a replaced disk had locked the account out when that disk turned up after a second failed freeze, as the directory remembers only the last.
-  Each freeze now begins with a write that outranks all earlier seals, whatever the clocks say (`TestBugF12ALateDisksSeal...`, `...TheNextFreezeOutranks...`).
+  Each freeze now begins with a write that outranks all earlier seals, whatever the clocks say (`TestALateDisksSeal...`, `...TheNextFreezeOutranks...`).
 - **Fourth attack:** that write hung the move of a busy account after an outage of its home side, which is [V2](V2-a-busy-account-never-moved.md). The order of the stamps held by reading, and no [lost disk in a move](../checks/attack-late-disks.md#in-a-fleet-that-is-moving-accounts) locked an account out.

@@ -7,5 +7,5 @@
 - **Cause:** As [K7](K7-bounce-while-apart.md), before the first try at a link.
 - **Fix:** That of K7. A lookup of an unknown name also gives the first link its second, so that it seldom has to defer.
 - **Cost:** Unknown names wait up to 1 s after a start.
-- **Test:** `TestBugF13...`.
+- **Test:** `TestASideThatHasJustStartedBouncesNoNameThatItsPeerKnows`.
 - **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

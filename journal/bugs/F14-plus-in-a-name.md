@@ -7,7 +7,7 @@
 - **Cause:** The whole address was tried only if the part before the `+` failed.
 - **Fix:** A whole address comes first if it is known as a name or an alias: here, on the peer, as a missing line, at the router, or on another pair.
 - **Cost:** In a fleet, each recipient with a `+detail` is one read of the directory, of at most a second.
-- **Test:** `TestBugF14...`, `TestBugN5AnotherPairsAddressComesBeforeADetail`.
+- **Test:** the tests marked `Bug F14`, `TestAnotherPairsAddressComesBeforeADetail`.
 - **Limit:** An address that no command gave is still filed as a detail by a side that has had no word of it: one that is written into the other side's file while they are apart (`TestAnAddressWrittenInOnOneSideIsADetail...`), a database's before the next listing, or another pair's if mail reaches the wrong pair with the directory away.
 - **Tried:** A side that is apart deferred every `+detail`. That passed the open test, and failed two others: it stops all tagged mail of known users for the whole outage, which D28 and the promise that either side takes mail forbid.
   Nothing in between can work. Side b's disk, files and messages are the same whether or not a's file was edited, so its answer is too. Holding the new line on side a changes nothing on b.

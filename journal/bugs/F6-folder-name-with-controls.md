@@ -7,5 +7,5 @@
 - **Cause:** the import took any name, and IMAP takes none with such characters.
 - **Fix:** they become `_`, with a note. Two names that would then be the same fail the account.
 - **Cost:** clients fetch that folder again. One that an earlier release imported stays beside the new one.
-- **Test:** `TestBugF6...` (test/clients).
+- **Test:** `TestAnImportedFolderCanBeOpened` (test/clients).
 - **Attack:** the code was read for variants, and none was found.

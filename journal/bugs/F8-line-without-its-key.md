@@ -7,5 +7,5 @@
 - **Cause:** A lookup took the new file's line with the old file's review.
 - **Fix:** A line counts only once a review has seen that name with that key; a lookup makes the review if need be. That also covers a line that comes back, and a start.
 - **Cost:** The first delivery to a new line, and those just after a start, wait for a review of the file.
-- **Test:** `TestBugF8...`.
+- **Test:** the tests marked `Bug F8`.
 - **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

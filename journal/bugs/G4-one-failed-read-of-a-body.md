@@ -7,5 +7,5 @@
 - **Cause:** [S1](S1-one-failed-read.md) had the metadata's reads repeated before they count as damage, but not those of bodies.
 - **Fix:** they are too, and so is the opening of their files: five tries in 110 ms. A disk that fails for longer still counts as damaged.
 - **Cost:** a bad sector is read five times before the peer is asked.
-- **Test:** `TestBugG4...` (`node`).
+- **Test:** `TestAReadThatFailsForAMomentCostsNoUID` (`stories`).
 - **Attack:** reads that fail for longer, on one side or both, cost a UID but no mail, in [G5](G5-hidden-for-good.md)'s random stories.

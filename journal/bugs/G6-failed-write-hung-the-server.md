@@ -7,5 +7,5 @@
 - **Cause:** if no sync is waiting, Pebble reports that by a panic in a later commit, and keeps the lock that all commits need. A step recovers from a panic, as from any bug.
 - **Fix:** the file system that Pebble is given stops the store as soon as such a write fails.
 - **Cost:** none.
-- **Test:** `TestBugG6...` (`store`).
+- **Test:** `TestAFailedWriteOfTheLogStopsTheStore` (`store`).
 - **Attack:** EIO at each write of a running store, once or for good, ended its process or was survived. None hung it, and the next start had all that was acknowledged.

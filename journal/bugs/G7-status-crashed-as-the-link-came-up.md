@@ -3,8 +3,8 @@
 **Fixed.**
 
 - **Found by:** one of us, in a test for another bug.
-- **Showed:** once, on a very busy machine, as a nil pointer in `Status` during `TestBugR13...`. The monitor asks for the status all the time.
+- **Showed:** once, on a very busy machine, as a nil pointer in `Status` during `TestAPairHasCaughtUpOnlyOnceTheBacklogsBodiesHaveCrossed`. The monitor asks for the status all the time.
 - **Cause:** it loaded the last link's error twice, and a new link clears that.
 - **Fix:** it loads it once. No other pointer that can be cleared is read in that way.
 - **Cost:** none.
-- **Test:** `TestBugG7...` (`replica`), which sets and clears the error in a tight loop. Without the fix it crashed in 20 runs of 20.
+- **Test:** `TestTheStatusMayBeAskedForAsALinkClearsTheLastError` (`replica`), which sets and clears the error in a tight loop. Without the fix it crashed in 20 runs of 20.

@@ -8,5 +8,5 @@
 - **Fix:** the outbox's copies say since when the peer has lacked their lines, and a recovery takes that, or what the damaged records say. The count at a start notes the earliest such time, for the monitor.
   An earlier build's copies don't say. With those, and no readable records, the age is that of the oldest message in them that the peer lacks.
 - **Cost:** six bytes or so in each copy, under a new tag.
-- **Test:** `TestBugG8...` (`node`, `ledger`). D36 then held in ten rounds of `test/check -operator -faults metadata,kill-apart`.
+- **Test:** the tests marked `Bug G8` (`stories`, `ledger`). D36 then held in ten rounds of `test/check -operator -faults metadata,kill-apart`.
 - **Limits:** with an earlier build's copies, mail that was restored or moved in may count as older than it is, and changes that bring no mail count from the recovery.

@@ -7,4 +7,4 @@
 - **Cause:** a repair goes to the end of the open file, which is the one that the scrub was reading. So it ended only once that file was full.
 - **Fix:** the scrub takes up a body once in each file. It reads its repair back, and counts one that fails in `awaited_bodies`, so `verify` exits with 1.
 - **Cost:** one more read for each repair. That may come from the kernel's cache.
-- **Test:** `TestBugG9...` (`node`).
+- **Test:** `TestAScrubDoesNotChaseItsOwnRepairs` (`stories`).

@@ -7,5 +7,5 @@
 - **Cause:** the tombstones from which such a move rescues went when the account left. K2's fix names the mail only while the account is away.
 - **Fix:** a move carries those tombstones whole, as it does pinned ones.
 - **Cost:** the other pair keeps them for good too. A new field in a parcel, which an earlier release passes over.
-- **Test:** `TestBugH1...` (`merge`).
+- **Test:** `TestAMoveOnALateDiskRescuesThoughTheAccountHasBeenAway` (`merge`).
 - **Attack:** read, and played by the simulator's moves and late disks. Nothing broke.

@@ -7,5 +7,5 @@
 - **Cause:** an empty folder has nothing to hand over, and being replaced hid the advice to mount the disk.
 - **Fix:** status says to keep the disk and mount it, and `handed_over` is false.
 - **Cost:** none.
-- **Test:** `TestBugH2...` (`cmd/twinbox`).
+- **Test:** `TestAReplacedMachineWithoutItsDiskIsStillNeeded` (`cmd/twinbox`).
 - **Attack:** read, and its test repeated. Nothing was found.

@@ -8,5 +8,5 @@
 - **Cause:** doubles were looked for when a twin was poured, but not when that was undone.
 - **Fix:** both sides look then too.
 - **Cost:** none.
-- **Test:** `TestBugH3...` (`merge`).
+- **Test:** `TestAMergeThatIsTakenBackShowsNoDouble` (`merge`).
 - **Attack:** it held in the random histories of [E3](E3-drop-of-the-last-copy.md), where either side renames its twin.

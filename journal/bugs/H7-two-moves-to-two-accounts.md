@@ -10,7 +10,7 @@
   If two claims cross, home's goes first. A claim is only in memory and only delays a command, so it can lose nothing.
 - **Cost:** a round trip for each part of a MOVE to another account, and as long as a delivery waits if the peer is slow. A MOVE within an account sends nothing more, and waits only if the peer has claimed one of its messages: half a lease at most for each claim.
   Messages on the link have three new fields (tags 29 to 31), which a peer of version 11 is never sent. An earlier build of version 12 ignores them, so each such MOVE beside it waits for `peer.wait`.
-- **Test:** `TestBugH7...` and `TestRivalMovesLoseNothingWheneverTheLinkBreaks` (`node`). The simulator makes no claims.
+- **Test:** the tests marked `Bug H7` and `TestRivalMovesLoseNothingWheneverTheLinkBreaks` (`stories`). The simulator makes no claims.
 - **Attack:** nothing broke. Six sessions moved mail at random, both ways between two accounts, through hang-ups, cuts, a slow peer and restarts: none was lost, none doubled on a sound link, and no account stayed busy. Also tried: a wiped or restored peer, a promotion at the join, and real servers of 101206c and 2fa5c33 as the peer.
   A MOVE of 8,192 messages to another account takes up to half as long again: 1.7 s for 1.2 s at a round trip of 20 ms, and 10 s for 7 s at 150 ms.
 - **The rule:** both moves are still made if the sides are apart, if the link breaks during them, or if the peer is more than `peer.wait` behind. Each folder then has the message once, as its user asked (`TestTwoMovesToTwoAccounts...`).

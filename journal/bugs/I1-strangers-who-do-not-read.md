@@ -8,5 +8,5 @@
 - **Fix:** an evicted connection is closed after a second, whatever it is doing: a write, a TLS handshake or TLS's goodbye. At most 256 get that second, and the oldest of any more is closed at once, so the rate of the attack doesn't matter.
   One address gets at most a quarter of `imap.max_connections`, and all strangers half. POP3 and ManageSieve already closed the socket.
 - **Cost:** in a storm, or on a starved machine, an evicted stranger may miss its BYE. A site with fewer than 40,000 connections allows fewer strangers than `max_address_connections` says.
-- **Test:** `TestBugI1...` (`imap`), and the bully's `deaf`.
+- **Test:** the tests marked `Bug I1` (`imap`), and the bully's `deaf`.
 - **Attack:** nobody was refused in one timed `deaf`.

@@ -9,5 +9,5 @@
   unless an empty STORE has just been refused. With CONDSTORE it is told afterwards, with its modseq.
 - **Cost:** one more write and one empty change for each batch of unread mail. If the server or the connection dies first, up to 64 messages that were sent, and shown as `\Seen`, stay unseen.
   No server can know whether what it has written to a connection was read.
-- **Test:** `TestBugI2...` (`node`).
+- **Test:** the tests marked `Bug I2` (`stories`).
 - **Attack:** the first fix marked first, and took the flag back from what it could not send. A crash took nothing back, and a FETCH that was cut off undid another client's acknowledged STORE. Marking afterwards cures both.

@@ -7,5 +7,5 @@
 - **Cause:** the answers to MOVE, EXPUNGE, APPEND, STATUS and NOOP told of the promotion, and only the session's own buffer counted as a queue.
 - **Fix:** while a command has come, over TLS too, only expunges of mail that has left the folder are told. A command that was still on its way, and spells out an old UID, is refused.
 - **Cost:** a lookup for each expunged UID while commands are queued.
-- **Test:** `TestBugI5...` (`node`).
+- **Test:** the tests marked `Bug I5` (`stories`).
 - **Attack:** nothing was found, by reading and by repeating its tests; see [the check](../checks/attack-clients.md).

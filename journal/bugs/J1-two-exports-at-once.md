@@ -7,5 +7,5 @@
 - **Cause:** each run clears `.partial` of what a broken run has left, and so deleted the files that the other had written. `restore server` did the same in the data folder.
 - **Fix:** the export takes a lock in `.partial`. The restore takes the server's own, so no server starts under it either.
 - **Cost:** the export's file system must have locks.
-- **Test:** `TestBugJ1...` (test/clients).
+- **Test:** `TestASecondRunLeavesTheFirstsFilesAlone` (test/clients).
 - **Attack:** none broke it. Exports to a file system that really filled up, at eleven sizes, failed, and the next run was whole.

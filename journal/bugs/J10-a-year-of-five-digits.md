@@ -7,4 +7,4 @@
 - **Cause:** dates are shown in UTC. APPEND refuses one whose year then has no four digits, but an import must take the mail.
 - **Fix:** FETCH shows the nearest date that IMAP can spell.
 - **Cost:** such a date is shown less than a day off.
-- **Test:** `TestBugJ10...` (test/clients).
+- **Test:** `TestAnImportedDateIsShownWithAYearOfFourDigits` (test/clients).

@@ -8,4 +8,4 @@
 - **Cause:** only IMAP and Sieve checked a new name. In a Maildir that name is spelt `..`.
 - **Fix:** `--into` takes only what CREATE would, and the export escapes that name.
 - **Cost:** none.
-- **Test:** `TestBugJ11...` (test/clients, ops/maildir).
+- **Test:** the tests marked `Bug J11` (test/clients, ops/maildir).

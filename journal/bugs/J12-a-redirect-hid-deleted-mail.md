@@ -7,4 +7,4 @@
 - **Cause:** a message counts as present if any of the account's has its bytes. A redirect or a vacation reply is such a message, in no folder.
 - **Fix:** those don't count.
 - **Cost:** a second scan of the account's records for each restore.
-- **Test:** `TestBugJ12...` (test/sieve).
+- **Test:** `TestMailThatOnlyWaitsForTheRelayIsRestored` (test/sieve).

@@ -7,4 +7,4 @@
 - **Cause:** a folder that couldn't be opened counted as empty.
 - **Fix:** the run then fails with that folder's error.
 - **Cost:** none.
-- **Test:** `TestBugJ13...` (test/clients).
+- **Test:** `TestABrokenConnectionIsNoReasonToReplace` (test/clients).

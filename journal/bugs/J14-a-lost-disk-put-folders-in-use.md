@@ -11,7 +11,7 @@
   The server goes by it only if the command has too, as that saves what is to be deleted.
 - **Cost:** three fields in an import's request, and tag 30 in a name's arrival. The first run after a lost disk reads each folder's entries, and writes a record for it.
   A folder that an earlier build imported has no sum until a run next has something to do there.
-- **Test:** `TestBugJ14...` (test/clients, `merge`).
+- **Test:** the tests marked `Bug J14` (test/clients, `merge`).
 - **Attack:** a second lost disk put a folder in use, if no run had had anything to do there since the first.
   And `test/check -operator -lease 1s -seed 1022 -faults empty-disk,old-disk,new-machine,restored,kill` left the account with ever more messages than its source. None was doubled: all were in one folder, and the source had deleted them.
   The peer's disk had been lost while a batch of that folder was crossing. Home promoted the batch, and that passed for a change. No note said so, as the notes counted only mail with the source's UIDs.

@@ -8,5 +8,5 @@
 - **Cause:** mail in other folders counted only if some was missing that the last run had counted. That count knew nothing of earlier UIDVALIDITYs, or of mail that the source had deleted.
 - **Fix:** a folder that was in use when its UIDVALIDITY changed stays so, and its count proves nothing from then on. And mail whose identity shows that it was imported to the folder counts, wherever it is.
 - **Cost:** a field in `Arrival`. If such a folder's UIDVALIDITY changes again, new mail needs `--replace`, and isn't added if another folder has been given the same bytes here.
-- **Test:** `TestBugJ16...` (test/clients).
+- **Test:** the tests marked `Bug J16` (test/clients).
 - **Attack:** see [the random runs](../checks/attack-commands.md#those-fixes-attacked). Old bytes under a UID above all that a run has seen are taken for a new copy, as they must be.

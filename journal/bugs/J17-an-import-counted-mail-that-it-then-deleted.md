@@ -14,4 +14,4 @@
   At first it did so only for a folder that held such mail. Another tester moved the mail out before the run, and back after it. Now every changed folder loses its sum.
   A third renamed the folder here before the run, and back after it. That takes no modseq, so the next run deleted the only copy, with no fault at all.
   Now a run forgets the modseq too, also for a name that has no folder. So a folder that a run has found renamed no longer follows the source's flag changes and deletions once it is renamed back.
-- **Test:** `TestBugJ17...` (test/clients).
+- **Test:** the tests marked `Bug J17` (test/clients).

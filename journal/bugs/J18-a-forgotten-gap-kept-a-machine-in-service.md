@@ -10,4 +10,4 @@
 - **Tried:** comparing the gaps' dates. Alone, that dismissed the wrong machine ([J25](J25-the-later-gap-dismissed-the-only-side.md)). With more conditions, as in 1.0.0, it missed
   a pair of two new machines, and a wrong clock. That rule is gone.
 - **Cost:** the hand-over takes a command, also in the case that the dates had covered.
-- **Test:** `TestBugJ18...` (`protocol`), and `TestTwoSparesThatHaveLinkedDismissNobody`.
+- **Test:** the tests marked `Bug J18` (`protocol`), and `TestTwoSparesThatHaveLinkedDismissNobody`.

@@ -9,4 +9,4 @@
 - **Cost:** in an account that has had restored mail, the server reads its records once more for each restore or import. A field each in the inventory and in the request that adds mail. An earlier server behaves as before.
 - **Attack:** an outside tester found two faults in the server's check for a second restore, both new, and both fixed. It took a user's COPY of mail that was just back for another restore's, and failed the folder.
   And it took time by the square of the number of identical messages: with 3,584 of them, deliveries waited 8 s.
-- **Test:** `TestBugJ19...` (test/clients, cmd/twinbox).
+- **Test:** the tests marked `Bug J19` (test/clients, cmd/twinbox).

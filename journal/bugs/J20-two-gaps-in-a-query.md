@@ -7,4 +7,4 @@
 - **Cause:** no `--larger` counted as "larger than 0". The pattern's beginning was put in capitals, as a whole name would be.
 - **Fix:** a size counts only if it is given, and a beginning also matches as it is spelt.
 - **Cost:** none.
-- **Test:** `TestBugJ20...` (`manage`).
+- **Test:** the tests marked `Bug J20` (`manage`).

@@ -8,4 +8,4 @@
 - **Cause:** a deletion is weighed against the stamp of the last restore. The mark was not.
 - **Fix:** a mark that was made without knowledge of the last restore is removed, unless the restored copy has one too. The removal has the least stamp that will do, so a client's later mark wins.
 - **Cost:** a mark that crosses a restore has to be made again. One with no stamp that comes over the link after its message stays, as a peer on 101206c keeps no stamps.
-- **Test:** `TestBugJ21...`, and the guard `TestAMarkThatKnowsOfTheRestoreStays` (`merge`).
+- **Test:** the tests marked `Bug J21`, and the guard `TestAMarkThatKnowsOfTheRestoreStays` (`merge`).

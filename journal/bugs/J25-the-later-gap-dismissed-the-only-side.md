@@ -6,4 +6,4 @@
 - **Showed:** a pair had had two meetings with no sound disk. A new side a knew only of the first, from a backup or from a repaired b. The b of the second told it that it was replaced, and it stopped serving.
 - **Cause:** the later gap was taken for the later history. But a pair can go back to an earlier one.
 - **Fix:** when each knows of a gap that the other lacks, neither dismisses the other. Dates no longer count: see [Spares](../spares.md).
-- **Test:** `TestBugJ25...` (`protocol`).
+- **Test:** `TestTheLaterGapAloneDismissesNobody` (`protocol`).

@@ -9,4 +9,4 @@
 - **Fix:** a sound machine obeys an unlinked one only if that is its peer, and nobody obeys a machine that it knows as replaced. Side a goes on serving, and names the other in status. See [Spares](../spares.md).
 - **Tried:** in 1.0.0 each disk kept the date of its last meeting or `resume`, and the later was spared. That missed a gap between two new machines, and a wrong clock. The date is gone.
 - **Cost:** the two histories come together only on `twinbox admit`.
-- **Test:** `TestBugJ26...` and `TestNobodyObeysAMachineThatItKnowsAsReplaced` (`protocol`).
+- **Test:** the tests marked `Bug J26` and `TestNobodyObeysAMachineThatItKnowsAsReplaced` (`protocol`).

@@ -10,4 +10,4 @@
   only its log, and then say that it can be switched off, with mail that nobody else has.
 - **Fix:** a linked pair tells it to stand by, and names it in status. After `twinbox admit` it lists all its mail, and the pair takes what it lacks. See [Spares](../spares.md).
 - **Cost:** mail that users deleted long ago can come back with it.
-- **Test:** `TestBugJ27...` (`protocol`), and `TestTwoSparesThatHaveLinkedDismissNobody`.
+- **Test:** `TestAMachineWithAGapThatThePairNeverHadIsTold` (`protocol`), and `TestTwoSparesThatHaveLinkedDismissNobody`.

@@ -7,5 +7,5 @@
 - **Cause:** of a repeated `--before`, `--since` or `--larger` only the last counted. Two flags in one argument passed for a keyword, which every message lacks.
 - **Fix:** all of them count, and a keyword that no message can have is refused. So is an import whose list names no account, which exited with 0.
 - **Cost:** none.
-- **Test:** `TestBugJ3...` (test/clients).
+- **Test:** `TestNoConditionIsPassedOver` (test/clients).
 - **Attack:** read, and its test repeated. Nothing was found.

@@ -8,4 +8,4 @@
 - **Fix:** an idle side already syncs once a minute, to save when it last heard its peer. Heartbeats now carry the count of syncs, and the rules for spares go by that. It costs a few bytes, and no sync.
 - **Not taken:** raising `PeerSeq` itself. An unused copy of an idle side would then be rebuilt, with a jump of the UIDs, though it has lost nothing.
 - **Left:** a clone from the last minute of a link, or the last two if the peer then crashes. And one that was made while the sides were apart, and arrives first: that is just what a moved machine looks like.
-- **Test:** `TestACloneOfAnIdlePairDeletesNothing` (`node`), and a row of `TestWhichMachinesASoundSideLinksWith`.
+- **Test:** `TestACloneOfAnIdlePairDeletesNothing` (`stories`), and a row of `TestWhichMachinesASoundSideLinksWith`.

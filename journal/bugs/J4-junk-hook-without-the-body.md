@@ -7,6 +7,6 @@
 - **Cause:** the hook read only its own disk.
 - **Fix:** it reads through to the peer, as a client does, and waits while that is away.
 - **Cost:** calls are made in order, so the later ones wait too.
-- **Test:** `TestBugJ4...` (test/clients).
+- **Test:** the tests marked `Bug J4` (test/clients).
 - **Attack:** a call for mail that had been deleted and collected held up all later ones for as long as the peer was away. It is dropped again, as it was before.
-  That also dropped every waiting call after a disk swap, if the peer was away for 2 s. A disk that may be old or empty now waits (`TestBugJ4ACallOutlivesADiskSwap...`).
+  That also dropped every waiting call after a disk swap, if the peer was away for 2 s. A disk that may be old or empty now waits (`TestACallOutlivesADiskSwap...`).

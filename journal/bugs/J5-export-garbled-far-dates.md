@@ -7,5 +7,5 @@
 - **Cause:** the file's time went through nanoseconds, which overflow.
 - **Fix:** it is set in seconds. A Maildir has no other place for the date, so where the file system can't hold it, the file has the nearest, and the command says so.
 - **Cost:** a `stat` for each message.
-- **Test:** `TestBugJ5...` (ops/maildir).
+- **Test:** `TestADateFarAheadDoesNotBecomeOneLongAgo` (ops/maildir).
 - **Attack:** read, and its test repeated. Nothing was found.

@@ -7,5 +7,5 @@
 - **Cause:** to the target account that is new mail, like an APPEND, which the hook passes over.
 - **Fix:** the session tells the hook which folder it came from. `Deliver-To` is the account that it went to.
 - **Cost:** such a command lists the source's folders once.
-- **Test:** `TestBugJ6...` (test/clients).
+- **Test:** `TestTheJunkHookHearsOfMovesBetweenAccounts` (test/clients).
 - **Attack:** read, and its test repeated. Nothing was found.

@@ -7,7 +7,7 @@
 - **Cause:** the flush of the replayed log starts a compaction, and the collection of statistics. If Pebble's `Open` then fails, it closes its caches under those.
 - **Fix:** while Pebble opens for writing, or writes a recovery's draft, a call that fails never returns to it. It stops the store with its error, as a failed sync does in one that is open. A backup's checkpoint is opened with no such work.
 - **Cost:** a start fails at one passing error in its flush, which Pebble used to repeat. It keeps its lock until the process exits, which is at once.
-- **Test:** `TestBugJ8...` (`store`).
+- **Test:** the tests marked `Bug J8` (`store`).
 - **Attack:** the first cure made that flush in an `Open` of its own, with no such work. But the second `Open` flushes its empty log too, and panicked in the same way if the failure came then. It has been replaced.
   The second began at the end of a flush that had succeeded, and an error at each call of a start broke it in four ways. The flush of an empty log, as after a failed start, didn't count, so the panic was back.
   A failed sync of the folder panicked in the flush, or on a new disk passed for damage. A flush that kept failing hung the start. And a recovery's draft had no guard. All are fixed, with tests.

@@ -7,4 +7,4 @@
 - **Cause:** an import, or two sides that are apart, can give a message more than a client may. A restore lifted the folder's limit, but not the message's.
 - **Fix:** it lifts both.
 - **Cost:** none.
-- **Test:** `TestBugJ9...` (test/clients).
+- **Test:** `TestAMessageWithManyKeywordsStopsNoRestore` (test/clients).

@@ -9,7 +9,7 @@
   A line that is left out of the stream still has its position noted, or a backup could bring its mail back. A message whose body a replaced machine can't read is handed over without it, so the pair names it as lost.
 - **Cost:** about 30 bytes for each account and each start that has changed it, for good. New ledger key `k`, and new fields in changes and bequests.
   What an earlier build had written off counts as unheard: a backup from then may offer deleted mail that had not been confirmed when it was taken.
-- **Test:** `TestBugK1...` and `TestABackupBringsBackNoMailThatWasDeletedBeforeItCrossed` (`node`); the simulator's `turnUpLate`, whose judge no longer excuses a second loss.
+- **Test:** the tests marked `Bug K1` and `TestABackupBringsBackNoMailThatWasDeletedBeforeItCrossed` (`stories`); the simulator's `turnUpLate`, whose judge no longer excuses a second loss.
 - **Attack:** the record was followed through a salvage, `resume`, an inheritance and an emptying, and held.
 - **Quarantine:** that second cost was a wrong answer. 101206c kept no record that tells deleted mail from an only copy, so no rule can. Such mail is now hidden, status names its account,
   and `twinbox quarantine` releases or discards it. A disk knows such a line of its log because it hasn't noted the line as heard itself, which every later build does. That needs no migration, and holds if 50b7ed17 has opened the disk since.

@@ -7,5 +7,5 @@
 - **Cause:** `Empty` dropped the facts a round before the resupply.
 - **Fix:** it sets them aside as *doubted* (`ledger/doubted.go`), and they hold on to their bodies. The verdict that ends the account's rebuild drops them. `resume`, a salvage and a recovery put back those that the peer has not spoken of, but never offer them to a sound peer.
 - **Cost:** two more writes for each message that an old disk has, and none for an empty one. A new kind of key, which an earlier release would leave lying.
-- **Test:** `TestBugK10...`, `gap_test.go` (`node`), and the simulator, whose excuse for this is gone.
+- **Test:** `TestARebuildThatLosesItsPeerKeepsTheMailThatItsOwnDiskHad`, `gap_test.go` (`stories`), and the simulator, whose excuse for this is gone.
 - **Attack:** held on real processes, with either side killed or resumed in a rebuild.

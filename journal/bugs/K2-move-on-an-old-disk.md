@@ -11,14 +11,14 @@
   A tombstone that meets a move also keeps the moved fact, and holds on to the body, until the deletion is agreed (`ledger/escape.go`). If the mover's disk is lost first, the deleting side rescues it at the rebuild, and pins the copy.
   A late disk that had gone on to delete the message takes that copy too. The model, with this rule added, loses no move that has crossed. It does keep a message that the mover had gone on to move back into the deletion's folder, if only the first move had crossed. At the rebuild the pair's records are the same as if there had been no second move, so no rule can do better.
 - **Cost:** those tombstones, and the rescued copies', are kept for good. New fields in a message's fact and record, a change and an account's head.
-- **Test:** `TestBugK2...` and the guard `TestBugZ2...` (`node`); the simulator's `turnUpLate`. Both checkers now demand the rescue.
+- **Test:** the tests marked `Bug K2` and the guard `TestAnOldDisksMoveRevivesNoMailThatWasDeletedLater` (`stories`); the simulator's `turnUpLate`. Both checkers now demand the rescue.
 - **Attack:** two things broke. A lost disk whose clock had been ahead revived mail that was deleted at a later loss: a moved message now travels with the last rebuild that its disk had seen, which no clock affects.
-  And the marks go when an account moves to another pair, so a late disk's move was dropped: the old pair now keeps that message, and its status names it (`TestBugK2AFastClock...`, `TestBugK2AMoveOnALateDisk...` in `merge`).
-  A second attack broke three more. A busy follower's acknowledgement overtook its rescue, and the leader let go of the move: the rescue now goes first, whatever the window (`TestBugK2ARescueBehindAFullWindow...` in `protocol`). That can send more than a window at once.
-  A late disk's deletion spared the rescued copy if it had moved the message again first, as to Trash. And it took a rescued double, if it only retold the drop (`TestBugK2ALateDeletion...`, `TestBugK2ALateTombstone...` in `merge`).
+  And the marks go when an account moves to another pair, so a late disk's move was dropped: the old pair now keeps that message, and its status names it (`TestAFastClock...`, `TestAMoveOnALateDisk...` in `merge`).
+  A second attack broke three more. A busy follower's acknowledgement overtook its rescue, and the leader let go of the move: the rescue now goes first, whatever the window (`TestARescueBehindAFullWindow...` in `protocol`). That can send more than a window at once.
+  A late disk's deletion spared the rescued copy if it had moved the message again first, as to Trash. And it took a rescued double, if it only retold the drop (`TestALateDeletion...`, `TestALateTombstone...` in `merge`).
   When a replaced machine took the rescued copy, that deletion crossed ahead of the copy that it had made first. It is fixed with [U10](U10-deletion-overtakes-copy.md)'s variant.
-  A third found that both sides said "caught up" a round trip before a rescued message's body had crossed. That body now counts as backlog, though it is still pulled first (`TestBugK2AMoveWhoseBody...` in `node`).
-  And a deletion that [N6](N6-copies-of-copies.md) had logged again got no mark if the lost disk had confirmed its first line, which is left out (`TestBugK2AMoveRescuesFromADeletionThat...` in `merge`).
+  A third found that both sides said "caught up" a round trip before a rescued message's body had crossed. That body now counts as backlog, though it is still pulled first (`TestAMoveWhoseBody...` in `test/stories`).
+  And a deletion that [N6](N6-copies-of-copies.md) had logged again got no mark if the lost disk had confirmed its first line, which is left out (`TestAMoveRescuesFromADeletionThat...` in `merge`).
 - **The last part:** if the deleting side had collected the body before the move crossed, the mover's disk had the only one. Lost in the next round trips, it took the message with it.
   Each side now [keeps deleted mail](../deleted-mail.md). A deletion that the peer has not confirmed neither expires nor gives way to a crowded disk (`TestAMoveThatHasCrossedADeletionOutlastsItsDisk`).
 - **Left:** on a full disk that body does go, as new mail comes first (D3, D30). With `keep_deleted = 0` it goes at once. The pair then names the message as lost, and a late disk or a backup brings it back.

@@ -10,6 +10,6 @@
   A vacation reply waits for an eighth of a lease. After that the mail is filed, and the reply carries the scripts' digest, which its sender checks.
   A folder that a script creates could likewise inherit rights that the peer had revoked. That waits as long, and then makes the folder private.
 - **Cost:** such mail waits up to 1.5 leases on a side that is behind, and is deferred on an old disk with no peer. A reply is dropped if any of the account's scripts changed before the check, even if the new one would have replied; the sender's next mail is then answered. Two new fields in a post.
-- **Test:** `TestBugK4...`, the guard `TestBugZ3...`, and stale_script_test.go (`node`).
+- **Test:** the tests marked `Bug K4`, the guard `TestAScriptThatOnlyFilesMailDefersNone`, and stale_script_test.go (`stories`).
 - **Left:** by decision, a sound side that serves alone uses the scripts that it has, and a side that is behind files mail without a redirect that was just added.
 - **Attack:** a retry was rejected with 550 though the side had just learnt that its peer had taken the mail. The check now looks for that too. Aliases, includes and a script that fails were read; nothing was found.

@@ -9,7 +9,7 @@
   A retry is known by that copy, or else by a memo that names one of the filing's parts. The simulator checks that no identity is filed in two folders.
 - **Cost:** stored identities change; older copies keep theirs, and their retries are still known. Each delivery reads one more key. One that is filed elsewhere than INBOX, or comes to an alias, writes a small memo that lasts for the retry window and goes along in a move.
   A retry that the sides filed differently is now in every folder that either chose.
-- **Test:** `TestBugK5Deleting...`, `TestBugM3...`, filing_test.go (`node`), facts-filters.txt, and the mutation "copies named by their folders".
+- **Test:** `TestDeleting...`, `TestDeletingOneCopyOfARetryTakesThatCopyAndNoOther`, filing_test.go (`stories`), facts-filters.txt, and the mutation "copies named by their folders".
 - **Attack:** the fix had left two corners, one of them new. A filtered copy of `user+Folder@` mail shared its identity with its stand-in in INBOX, and merged twins each brought a copy.
   Such mail is now named by its folder too, and a folder that gets one delivery under two identities drops one (merge/doubles.go). The simulator's judge lets just that copy go.
   That costs a read for each delivery that crosses, and a client of the side that filed the dropped copy sees one message go and another come. If a client had moved either, both stay, as any copies in two folders do.

@@ -8,6 +8,6 @@
 - **Fix:** a meeting with no sound disk, a `resume` on an incomplete recovery, and a recovery that may have lost unconfirmed changes are each stored as a gap ([O1](O1-source-lost-in-a-rebuild.md)). Until `twinbox loss acknowledge`, both sides keep every body, `status` and `verify` are critical, and `loss` says what may be missing. Beside a sound peer an ordinary recovery still needs no operator.
 - **Fix, for the files:** a start opens the metadata read-only, and checks it, before Pebble may write or delete. With a damaged or missing MANIFEST the recovery merges the tables by their sequence numbers, and replays the logs, so all 200 messages are kept. The scrub, `verify` and a backup compare the MANIFEST, logs, options and outbox with what was written, and look for the markers. They replace all but the MANIFEST in place. Nothing that was set aside is deleted ([S2](S2-endless-recovery.md)).
 - **Cost:** no space is freed until then, even on a full disk. Each start replays the log twice. A recovery without a MANIFEST needs room for a third set of metadata.
-- **Test:** `TestBugK6...` (`node`, `cmd/twinbox`), `gap_test.go` and `recovery_test.go` (`node`), `TestTablesAndLogsSayAllWithoutTheirManifest` and `TestAGapIsCriticalUntilItIsAcknowledged`.
+- **Test:** the tests marked `Bug K6` (`stories`, `cmd/twinbox`), `gap_test.go` and `recovery_test.go` (`stories`), `TestTablesAndLogsSayAllWithoutTheirManifest` and `TestAGapIsCriticalUntilItIsAcknowledged`.
 - **Left:** no command turns a kept body that has lost its record back into a message. Only a backup or another disk does. Nothing shows whether a table is missing, so a recovery without a MANIFEST always counts as incomplete. The scrub reads neither the label nor the witness: a start can do without both.
-- **Attack:** on the files: a table that a long read had kept on the disk did bring deleted keys back in the merge. Obsolete tables are now listed in `meta/obsolete` before any is removed, at one small sync for each compaction (`TestBugK6AnObsoleteTable...`). 308 runs of `verify` under load and 51 kills, power cuts and bad disks raised no false alarm.
+- **Attack:** on the files: a table that a long read had kept on the disk did bring deleted keys back in the merge. Obsolete tables are now listed in `meta/obsolete` before any is removed, at one small sync for each compaction (`TestAnObsoleteTable...`). 308 runs of `verify` under load and 51 kills, power cuts and bad disks raised no false alarm.

@@ -7,5 +7,5 @@
 - **Cause:** Having no link counted as having heard the peer.
 - **Fix:** A name is unknown to LMTP only if the peer has just answered, or after `declare-gone` or `resume`. Logins are refused as before, and the database is still asked, so its new accounts work apart.
 - **Cost:** Availability: while a lone pair's sides are apart, misaddressed mail and mail for removed accounts gets 451, and waits in the MTA's queue.
-- **Test:** `TestBugK7...`. `TestANameThatOnlyThePeerKnowsIsNeverBounced` asserted that 550: it now wants 451 apart, and 550 once linked.
+- **Test:** the tests marked `Bug K7`. `TestANameThatOnlyThePeerKnowsIsNeverBounced` asserted that 550: it now wants 451 apart, and 550 once linked.
 - **Attack:** Held. Its sibling for names with a `+` is under [F14](F14-plus-in-a-name.md).

@@ -9,7 +9,7 @@
   The witness has a hash of it too, synced before the client is told, and kept until the witness is next clear. An old or empty disk sends those in its hello, and the peer honours them in the rebuild.
 - **Cost:** one more change, and a sync of the witness, for each such withdrawal. The witness's file grows by 8 bytes for each, into 512 KiB that a start reserves.
   With 65,536 in it, a side withdraws no more, and a FETCH of a damaged message waits for the peer. New tags in the witness and the hello.
-- **Test:** `TestBugK9...` (`node`, `store`). The simulator doesn't play the witness's part.
+- **Test:** the tests marked `Bug K9` (`stories`, `store`). The simulator doesn't play the witness's part.
 - **Attack:** the first fix lost the fact with a replaced disk, and the second kept only the last 20. The third had to grow the file, so a full disk under the witness held up every sync. The room is now reserved, where the file system can.
   That could take a small disk's last room from the record of the accounts, so it is done only with 768 KiB free. Servers start with the witness on 16 KiB, on a full disk, and on ramfs.
   By reading, a torn write leaves only hashes that match nothing, and 101206c takes a witness that has grown for a missing one, which is safe.

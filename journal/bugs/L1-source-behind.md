@@ -13,7 +13,7 @@
   A user who deletes and unsubscribes the youngest folder (or any folder, if the source's UIDVALIDITYs are no dates), or deletes a folder and does nothing else, costs a `--replace`.
   Deleted folders' mail lies in clear text on one disk of the machine that imports, until the operator deletes it. In the account it would be seen by clients, or need hiding from every command.
   Single messages are saved too: see [J15](J15-an-import-destroyed-single-messages.md).
-- **Test:** `TestBugL1...` (test/clients).
+- **Test:** the tests marked `Bug L1` (test/clients).
 - **Attack:** these broke, and are fixed (`reimport_doubt_test.go`). A source from before a folder was made deleted it with exit 0; then still did if it had had mail since, had an old deletion in a folder that is in use here, or had UIDVALIDITYs in no order.
   A source whose bytes vary between fetches was refused in every run. A `--replace` that broke off left out a second copy of a message. See also L11.
   In a folder that is in use here, old-dated mail under a reused UID passed for mail that its user had deleted here, and never came, with exit 0. Now more old messages than the last run counted, or another last one, show that the source has gone back.

@@ -7,5 +7,5 @@
 - **Cause:** only the size of a shared file was checked.
 - **Fix:** each file is hashed before it is shared, encrypted ones as they are stored, and copied afresh if it differs.
 - **Cost:** each run reads the whole of the last backup.
-- **Test:** `TestBugL12...`.
+- **Test:** `TestABackupThatExitsWithZeroCanBeRestored`.
 - **Attack:** the code was read for variants, and none was found.

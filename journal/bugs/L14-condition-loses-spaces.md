@@ -7,5 +7,5 @@
 - **Cause:** the server trimmed a header's text.
 - **Fix:** only the command trims, and only the one space after the colon of `--header`.
 - **Cost:** none.
-- **Test:** `TestBugL14...` (test/clients).
+- **Test:** `TestAConditionKeepsItsSpaces` (test/clients).
 - **Attack:** the code was read for variants, and none was found.

@@ -7,5 +7,5 @@
 - **Cause:** the IMAP library drops a message's answer after an unsolicited FETCH of it, and the import only counted answers.
 - **Fix:** the listing is made again unless every message that EXAMINE announced, and every UID that was mentioned at all, has its answer.
 - **Cost:** none.
-- **Test:** `TestBugL15...` (test/clients).
+- **Test:** `TestNewsOfAFlagDeletesNoMessage` (test/clients).
 - **Attack:** the code was read for variants, and none was found.

@@ -7,5 +7,5 @@
 - **Cause:** rights were imported by name.
 - **Fix:** `Arrival.Folder` keeps the imported folder's identity, and no other gets rights. A note says so. Nor do rights follow a source that the import has refused.
 - **Cost:** a new field on disk and on the link.
-- **Test:** `TestBugL20...` (test/clients).
+- **Test:** `TestAnImportSharesNoFolderThatItHasNotBrought` (test/clients).
 - **Attack:** the code was read for variants, and none was found.

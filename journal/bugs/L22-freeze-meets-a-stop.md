@@ -7,5 +7,5 @@
 - **Cause:** `AwaitHandoffs` read the store even if that was closed.
 - **Fix:** it returns its step's error, and counts among the workers that a stop waits for.
 - **Cost:** none.
-- **Test:** `TestBugL22...` (`node`).
+- **Test:** `TestAFreezeThatMeetsAStopDoesNotPanic` (`stories`).
 - **Attack:** read, and its test repeated with `-race`; it held.

@@ -7,5 +7,5 @@
 - **Cause:** it obeyed APPEND's limit, and stopped at the first error.
 - **Fix:** restored mail keeps its keywords, as moved mail does. A folder that fails, or a body that can't be read, is named and stops nothing else.
 - **Cost:** none.
-- **Test:** `TestBugL4...` (test/clients), which now checks the keywords too.
+- **Test:** `TestAFolderWithManyKeywordsIsRestored` (test/clients), which now checks the keywords too.
 - **Attack:** the code was read for variants, and none was found.

@@ -7,8 +7,8 @@
 - **Cause:** only a counter noted it.
 - **Fix:** status names each vacated account that holds mail, after a restart too, and says how to save it. If such mail comes between the freeze and the end of the move, the old pair keeps its copy, and the move says why it waits.
 - **Cost:** a new field in a name's fact.
-- **Test:** `TestBugL5...` (`fleet`, `merge`).
+- **Test:** the tests marked `Bug L5` (`fleet`, `merge`).
 - **Left:** the mail is named, not forwarded. `pair remove` doesn't look for it.
-- **Attack:** two losses. Mail that a replaced machine gave to one side was wiped there by home's emptying, if that had not crossed yet; and the sides then differed. That side now keeps it (`TestBugL5AReplacedMachines...` in `node`).
-  And a late disk at the new pair hid one at the old, whose mail was then dropped (`TestBugL5TheNewPairsOwn...` in `merge`).
-  A disk that turns up in `frozen` or `freeing` was tried on real processes, and held (`TestBugL5ADiskThatTurnsUp...` in `moves`).
+- **Attack:** two losses. Mail that a replaced machine gave to one side was wiped there by home's emptying, if that had not crossed yet; and the sides then differed. That side now keeps it (`TestAReplacedMachines...` in `test/stories`).
+  And a late disk at the new pair hid one at the old, whose mail was then dropped (`TestTheNewPairsOwn...` in `merge`).
+  A disk that turns up in `frozen` or `freeing` was tried on real processes, and held (`TestADiskThatTurnsUp...` in `moves`).

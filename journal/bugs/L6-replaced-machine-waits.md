@@ -7,5 +7,5 @@
 - **Cause:** the host turned down, in silence, what the directory didn't give it.
 - **Fix:** it takes everything. A moved account's mail is then [named](L5-late-mail-of-a-moved-account.md), and a removed one's shares that account's fate.
 - **Cost:** none.
-- **Test:** `TestBugL6...` (`fleet`).
+- **Test:** `TestAReplacedMachineHandsOverMailOfAnAccountThatHasMoved` (`fleet`).
 - **Attack:** read, and its test repeated under load; it held.

@@ -7,5 +7,5 @@
 - **Cause:** The login bound to the DN, and never looked at the id.
 - **Fix:** What stands for the password now has the hashed id beside the DN. After a good bind the server reads the entry's id, as the user who lists the accounts, and compares.
 - **Cost:** With `attributes.id`, a second bind and a search for each login. The stored value changes once, which ends those sessions and forgets the remembered passwords.
-- **Test:** `TestBugL9...` in test/accounts, against slapd.
+- **Test:** `TestANewEntryOfTheSameNameDoesNotOpenTheOldOwnersMail` in test/accounts, against slapd.
 - **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

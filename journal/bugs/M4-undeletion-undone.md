@@ -7,5 +7,5 @@
 - **Cause:** the earlier mover's record of `\Deleted` was dropped, whether it was on or off.
 - **Fix:** only a mark stays behind. A side that takes a removal from an earlier mover tells its peer, so that the facts stay equal. Both checkers now demand that outcome.
 - **Cost:** none.
-- **Test:** `TestBugM4...` (`node`), `facts-deleted-flag.txt` (`merge`), and two tales in `lab/history`. Without the rule, one simulator seed in 10,000 failed.
+- **Test:** `TestAnUndeletionSurvivesAMoveOnTheOtherSide` (`stories`), `facts-deleted-flag.txt` (`merge`), and two tales in `lab/history`. Without the rule, one simulator seed in 10,000 failed.
 - **Attack:** nothing was found, by reading and by repeating its tests; see [the check](../checks/attack-clients.md).

@@ -7,5 +7,5 @@
 - **Cause:** the side that led the next join found its own unused UIDVALIDITY higher.
 - **Fix:** it gives way to a later era that an import has begun, unless it has shown the folder alone. Then the third one is right, as the folder is in use, and each later run says what it leaves out.
 - **Cost:** none.
-- **Test:** `TestBugM5...` (node).
+- **Test:** the tests marked `Bug M5` (node).
 - **Attack:** the third UIDVALIDITY stays, as the source's is lower than the one that a client has just seen. A test now shows that it is higher, and that no mail is lost or doubled.

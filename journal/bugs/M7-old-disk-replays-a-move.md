@@ -7,5 +7,5 @@
 - **Cause:** a move's lines were handed over like any others, however old.
 - **Fix:** they are marked, and are left out once they have been on an old disk (`Head.Reborn`), even after `resume` or a rebuild that was cut short. A replaced machine's are dropped by its host. Clients' changes on that disk are still handed over.
 - **Cost:** a new field in a log line, and one in an account's head.
-- **Test:** `TestBugM7...`, with the guards `TestBugZ1...` and `TestBugZ10...` (`node`); the simulator's `loseDiskInMove`.
+- **Test:** the tests marked `Bug M7`, with the guards `TestALateDiskHandsOverItsMailThoughTheAccountHasMovedAwayAndBack` and `TestAMovesLateLinesDoNoHarmByOtherWays` (`stories`); the simulator's `loseDiskInMove`.
 - **Attack:** held, on real processes too. A line that empties the account could still cross an inheritance: see [L5](L5-late-mail-of-a-moved-account.md).

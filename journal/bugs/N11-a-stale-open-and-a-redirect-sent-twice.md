@@ -11,7 +11,7 @@
   D26 allows both cases. That the relay's answer was not yet on disk for those two is inferred: the logs were not kept. None was sent twice without a fault.
 - **Fix:** R1's. None for the redirect: SMTP can't tell a sender that has crashed whether its message was taken.
 - **Cost:** none.
-- **Test:** `TestBugR1...`. `twinlab chaos` holds each repeated redirect to D26's cases.
+- **Test:** the tests marked `Bug R1`. `twinlab chaos` holds each repeated redirect to D26's cases.
 - **Left:** a side that is alone still serves while the sides greet each other, and the benchmark counts such an open as stale, as it begins once the handshakes' bytes have crossed.
   That showed in 2 of 3 [later runs](../cost-of-the-fixes.md) of the fixed tree, once each, and as often on 101206c. In six small runs with the time noted, the only stale open was the very first, begun within 1 ms of those bytes.
   So the open of 7,094 may well have been such a one, which limit 2 allows, and not R1.

@@ -7,7 +7,7 @@
 - **Cause:** a client's work queues with twenty catch-ups. Once a call waited a lease behind the neighbours', its server had finished nothing for that long, and took its disk for hung. Both sides did, and each then served apart.
 - **Fix:** heartbeats say whether the sender's disk has lately taken half a lease for something. A side leaves so that its peer's clients need not wait, so beside such a peer it stays, until one call has taken fifteen leases. Slow reads that end also show that a sync is only queueing.
 - **Cost:** one field in a heartbeat; 101206c never sets it. A side whose own disk is that slow waits 30 s for a peer that has really hung.
-- **Test:** `TestBugN2BusyHostsEndNoLink...`, `TestAHungSideLeavesAPeerThatIsSlow`; and `TestBugN2ClientsDoNotWait...`, expected to fail.
+- **Test:** `TestBusyHostsEndNoLink...`, `TestAHungSideLeavesAPeerThatIsSlow`; and `TestClientsDoNotWait...`, expected to fail.
 - **Left:** the wait. No cure was built. Once the link is back a look must have its account's records from both disks, which takes some reads and syncs in a row, each behind the neighbours' queue. A server can hold back only its own share of that queue, and at one call each the twenty still make every call five times as slow. It would take a limit that a host's servers share.
   If only one host is that busy, a call that waits a lease with nothing else ending still passes for a hang, as the promise allows.
 - **Attack:** at 400 ms no listing is stale, but some links end just after the model lifts its fault: new calls are then quick, while those in its queue wait seconds more, which is a hang. None ended before that. A disk that hangs wholly leaves in 2.3 s, also if it was slow before, and in 3.6 s if its peer has just had a sync of 1.2 s.

@@ -7,5 +7,5 @@
 - **Cause:** Those of [F14](F14-plus-in-a-name.md) and [F3](F3-aliases-in-a-fleet.md).
 - **Fix:** Theirs, which treat an alias as its account's name.
 - **Cost:** As theirs.
-- **Test:** `TestBugN5AnotherPairsAddressComesBeforeADetail`, `TestBugN5AnAliasThatADatabaseHasLostIsDeferredOnEveryPair`, `TestBugF14AnAliasOrAMissingLineComesBeforeAnothersDetail`.
+- **Test:** `TestAnotherPairsAddressComesBeforeADetail`, `TestAnAliasThatADatabaseHasLostIsDeferredOnEveryPair`, `TestAnAliasOrAMissingLineComesBeforeAnothersDetail`.
 - **Attack:** Held, on reading. The tests fail with the fix taken out.

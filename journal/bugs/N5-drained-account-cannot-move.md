@@ -7,6 +7,6 @@
 - **Cause:** every pass, the frozen one too, carried all deleted deliveries of the retry window.
 - **Fix:** a pass carries only those that no earlier pass of that attempt has.
 - **Cost:** the driver remembers some 40 bytes for each, while it copies.
-- **Test:** `TestBugN5APassCarriesOnlyTheDeletionsSinceTheLast` (`merge`).
+- **Test:** `TestAPassCarriesOnlyTheDeletionsSinceTheLast` (`merge`).
 - **Attack:** the frozen pass still read every record of the account. The old pair now notes which messages change while it copies, and passes after the first read only those
-  (`TestBugN5AFrozenPassReads...` in `merge`, `TestBugN5AMoveHears...` in `node`). With real processes, an account with 400,000 deletions moved in 16 s, and was frozen for 29 ms.
+  (`TestAFrozenPassReads...` in `merge`, `TestAMoveHears...` in `test/stories`). With real processes, an account with 400,000 deletions moved in 16 s, and was frozen for 29 ms.

@@ -9,7 +9,7 @@
   as a MOVE does, which files the copy if its own log was lost. A handoff ends only once any deletion of its copy is stored too. A script's line takes all scripts along.
 - **Cost:** up to 64 more lines for a copy of a copy. A longer chain that the peer has yet to store gets `NO [LIMIT]`; copies that were expunged before they could be sent don't count. There is one handoff for each message copied between accounts while apart. Such a copy's tombstone is kept as a delivery's is.
   A lagging peer may show an original until its deletion's second line has come.
-- **Test:** `TestBugN6...` (`node`, `merge`), which cut the log at every line.
+- **Test:** the tests marked `Bug N6` (`stories`, `merge`), which cut the log at every line.
 - **Left:** a client that itself fetches and APPENDs to another account gets no handoff, as the server can't know that it is a copy. That is new mail on one disk.
 - **Attack:** a message that was copied and expunged 64 times in an outage could not be copied again. That is fixed. The order held in 40,000 random histories that were cut at every line, and copies that the peer files from their handoffs merge with the real ones.
   The refusal came back with [E2](E2-flag-behind-a-lost-deletion.md)'s longer chain, once the account had been closed and opened. A tombstone now remembers that its message was never sent (tag 22).

@@ -19,7 +19,7 @@
   Staging the verdict on the follower's disk was weighed. It leaves the same last message, and a side that is alone would need rules for a verdict that it holds and has not applied.
 - **Cost:** peer protocol 12. If a join promotes something and has over 32 changes, it takes a round trip or a few more, and 80 bytes of memory a message on the leader and 130 on the follower.
   The leader's clients now wait as long as the follower's, for up to 15 leases: behind 5,000 messages of its own at 1 Mbit/s, 6 s where it was 1 s. In one run each of `scenario size --of promotion --messages 10000`, the owner waited 4.7 s before and 6.2 s after.
-- **Test:** `TestBugN9...` in `protocol`, which fail without drafts, and in `node`, whose cut follows the leader's answer and so tests the wait. 32,000 simulator seeds from 540000001 held, with 20,916 parts of verdicts in runs.
+- **Test:** the tests marked `Bug N9` in `protocol`, which fail without drafts, and in `test/stories`, whose cut follows the leader's answer and so tests the wait. 32,000 simulator seeds from 540000001 held, with 20,916 parts of verdicts in runs.
   So did `twinlab chaos --flood 200`, and `test/check` with 101206c as either side. `test/check` under `withdraw,flap,slow-join,reset` found no cascade in 65 rounds, and R11 once.
 - **Attack:** the wait broke. Beside a follower whose syncs took 0.9 s or 1.5 s, a healthy leader's clients waited 3.6 s and 6 s, where they had waited 0.9 s and 1.5 s. Nor had it any limit.
   `test/check -faults starve` broke D16 in two runs of two, and in neither without drafts.
@@ -27,6 +27,6 @@
   Under `starve` the waits now match those without drafts: up to 2.2 s beside a starved follower, and 3.7 s beside a starved leader, in 2 rounds of 13 over 3 s either way (limit 4).
   Deletions, long keywords and a request for the lead, after each message of a join, broke nothing. Renames, withdrawals and moves in a draft were left to the simulator.
 - **Left:** a link that ends between the leader's promotion and the follower's storing it. That takes the path's queue (a second at 128 kbit/s) and both sides' writes, which do grow with the backlog.
-  Entries with over 128 bytes of keywords are not drafted, nor is anything for a peer on 11, nor the rest of a draft that a client has ended. `TestBugN9LinksThatEachEndAtTheVerdictItself...` is expected to fail.
+  Entries with over 128 bytes of keywords are not drafted, nor is anything for a peer on 11, nor the rest of a draft that a client has ended. `TestLinksThatEachEndAtTheVerdictItself...` is expected to fail.
 - **Why some moment must be left:** a side that is cut off must serve (B9). At first each would show its old UIDs, and in the end both would show the new. A side changes only by its own steps, so one of them
   changes first. If the link ends then, a client that goes from that side to the other is told that the new UIDs are gone, and they may never return (B6).

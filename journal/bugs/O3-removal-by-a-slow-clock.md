@@ -7,5 +7,5 @@
 - **Cause:** Both sides counted `keep_removed` from the command's date.
 - **Fix:** The keeper notes when it first sees a removal, by the later of the two sides' clocks. Both sides count from that too.
 - **Cost:** The time starts only when the sides are linked, and anew for removals by an earlier release. Format: `seen` in a removal's notes, and a question on the link.
-- **Test:** `TestBugO3...`.
+- **Test:** `TestARemovalByAClockThatWasBehindCanBeUndone`.
 - **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

@@ -7,5 +7,5 @@
 - **Cause:** a dropped error of `ParseUint`, and settings that were taken without their options or the blocks that override them.
 - **Fix:** an age is carried exactly or listed. A quota is carried only if deliveries load its plugin, and no option, later rule or protocol block changes it. The same mistake was in `listen = ::`, mixed socket modes, `lazy_expunge`, Sieve scripts that Dovecot never ran, post-login scripts and submission; each is now left out or named.
 - **Cost:** some sites have more to do by hand.
-- **Test:** `TestBugO5...` (ops/doveconf).
+- **Test:** the tests marked `Bug O5` (ops/doveconf).
 - **Attack:** the code was read for variants, and none was found.

@@ -7,5 +7,5 @@
 - **Cause:** a withdrawn message got its next UID only from the join.
 - **Fix:** a retry makes it due for a UID at once.
 - **Cost:** [Y4](Y4-second-renumbering.md).
-- **Test:** `TestBugP3...` (`node`).
+- **Test:** `TestASideShowsMailThatItHasAcknowledgedThoughItHadHiddenIt` (`stories`).
 - **Attack:** nothing was found, by reading and by repeating its tests; see [the check](../checks/attack-clients.md).

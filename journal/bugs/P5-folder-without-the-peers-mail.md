@@ -1,5 +1,5 @@
 # P5: a linked side showed a folder without its peer's mail
 
-**Fixed.** It is [R1](R1-own-view-on-a-link.md). `TestBugP5...` shows it.
+**Fixed.** It is [R1](R1-own-view-on-a-link.md). `TestALinkedSideShowsThePeersMailThoughTheJoinTakesTwoSeconds` shows it.
 
 - **Found by:** the review of 101206c.

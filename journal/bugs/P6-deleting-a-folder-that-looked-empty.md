@@ -7,5 +7,5 @@
 - **Cause:** the stance Contested hid the peer's changes from the view, but DELETE went by the facts.
 - **Fix:** that stance [is gone](R1-own-view-on-a-link.md). No view leaves out facts that have crossed, but for mail whose body is missing, which DELETE spares.
 - **Cost:** as R1.
-- **Test:** `TestBugP6...`.
+- **Test:** `TestDeletingAFolderSparesThePeersMailThatItsSideHoldsBack`.
 - **Attack:** read, and its tests repeated under load; nothing broke.

@@ -7,5 +7,5 @@
 - **Cause:** the stance Contested published the rescue, which was this side's own change, and held back the peer's tombstone.
 - **Fix:** that stance [is gone](R1-own-view-on-a-link.md), so both are published together.
 - **Cost:** as R1.
-- **Test:** both `TestBugP7...`.
+- **Test:** both tests marked `Bug P7`.
 - **Attack:** read, and its tests repeated under load; nothing broke.

@@ -7,4 +7,4 @@
 - **Cause:** since [K2](K2-move-on-an-old-disk.md), a late disk's move rescues only if that disk had seen the pair's last rebuild (`Renewed`). A recovery did not carry that over, so it said "none". K2's tests used pairs that had never been rebuilt, where that is true.
 - **Fix:** the outbox's copies have the stamp, and a recovery takes it from those or from what can be read of the account.
 - **Cost:** a new field in the outbox, of a few bytes for each copy, once the pair has been rebuilt.
-- **Test:** `TestBugQ1...` (`node`).
+- **Test:** `TestAMoveRescuesAfterDamageOnAPairThatHasBeenRebuiltBefore` (`stories`).

@@ -8,6 +8,6 @@
 - **Cause:** logins waited for the peer's news of the accounts after a start, but a recipient that the file had did not. The delivery itself then waited for the link, with the old key.
 - **Fix:** after a start, a recipient is looked up again once the peer has been heard, or a lease has passed.
 - **Cost:** none that was measured: a start holds deliveries until the link, or for that lease, anyway. The wait is now at RCPT, and Postfix's quota check has it too.
-- **Test:** `TestBugQ10ASideThatStartsBesideItsPeerFilesNoMailByAnOldLine` (`cmd/twinbox`).
+- **Test:** `TestASideThatStartsBesideItsPeerFilesNoMailByAnOldLine` (`cmd/twinbox`).
 - **Limits:** as in [L13](L13-name-reused-while-apart.md), a side that was declared gone, can't reach its peer and is sent mail knows of no later rename.
 - **Attack:** a first start, and a restart with the peer down or declared gone, hold a delivery for one lease, as at 2fa5c33. New machines with PostgreSQL, MariaDB and LDAP accounts and aliases were run too. Nothing broke.

@@ -7,7 +7,7 @@
 - **Cause:** a replaced machine hands over mail, but not the account file or its history.
 - **Fix:** a key for which a late disk or a replaced machine brings mail, and which neither side knows, counts as an account whose line is missing. Status names it, its mail is deferred, and `account add` gives it that mail.
 - **Cost:** none.
-- **Test:** `TestBugQ11...` (`cmd/twinbox`).
+- **Test:** the tests marked `Bug Q11` (`cmd/twinbox`).
 - **Attack:** if the name had another owner on the pair, the key was only logged, and a later owner could get it and its mail. It is now recorded as removed, with stray mail, in a turn before the first: any real command stands against that,
   so a machine that is reinstated has its account back. And a key was forgotten at a restart if the peer was away: it is now recorded at once.
 - **Limits:** the machine's other commands, such as a new password, are lost with it, as any change is that only one disk had. If the pair gives the same key out before that machine is back, it is one account, as when both sides are given one command.

@@ -8,4 +8,4 @@
 - **Cause:** a rename was looked for only under the name that this side's history had, or else the account's first.
 - **Fix:** a line with the key under any of its earlier names gives way to the peer's.
 - **Cost:** none.
-- **Test:** `TestBugQ12...` (`roster`).
+- **Test:** `TestANewMachineFollowsTheSecondRenameOfAnAccount` (`roster`).

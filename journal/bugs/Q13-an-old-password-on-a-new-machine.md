@@ -7,4 +7,4 @@
 - **Cause:** with no history, the line was looked for under the account's first name.
 - **Fix:** it is looked for under its present name too.
 - **Cost:** none.
-- **Test:** `TestBugQ13...` (`roster`).
+- **Test:** `TestANewMachineTakesARenamedAccountsNewPassword` (`roster`).

@@ -7,4 +7,4 @@
 - **Cause:** a line that has gone from the account file counts for half a second more, as the file may be half written. The history overruled that for a removal, and not for a rename.
 - **Fix:** it does for a rename too.
 - **Cost:** none.
-- **Test:** `TestBugQ14...` (`cmd/twinbox`), which shows the cause by a rename alone. Nobody else has attacked this fix.
+- **Test:** `TestARenameHasEndedTheSessionsWhenItReturns` (`cmd/twinbox`), which shows the cause by a rename alone. Nobody else has attacked this fix.

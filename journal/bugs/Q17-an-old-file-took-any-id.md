@@ -11,12 +11,12 @@
   The copy outlasts a return to the plain file, so a second takeover from a table that is numbered anew holds the accounts until it is deleted: `docs/databases.md` has the steps (`TestATableThatIsNumberedAnew...`).
   It is not dropped at a start without a database, as a configuration that was rolled back by mistake would then bring this bug back.
   A side that was down during `account accept --keep-mail`, and starts with an old file, needs that command too.
-- **Test:** `TestBugQ17...` (`roster`).
-- **Attack:** it still happened if the account had been renamed, as the lines were judged before the rename was carried out. They are now judged after (`TestBugQ17ANewMachineLearnsWhoseARenamed...`).
-  And the copy was made only at a listing, so a file that was overwritten before the first one still took any id. An id that the copy lacks is now added whenever the file is read, at the cost of one more pass over its lines (`TestBugQ17AFileThatIsOverwrittenBefore...`).
+- **Test:** the tests marked `Bug Q17` (`roster`).
+- **Attack:** it still happened if the account had been renamed, as the lines were judged before the rename was carried out. They are now judged after (`TestANewMachineLearnsWhoseARenamed...`).
+  And the copy was made only at a listing, so a file that was overwritten before the first one still took any id. An id that the copy lacks is now added whenever the file is read, at the cost of one more pass over its lines (`TestAFileThatIsOverwrittenBefore...`).
 - **Until the next listing** an old file still lifted a hold. A side now keeps its held lines in `<witness>.holds`, and defers a name whose line has lost its hold.
   Only that side's own listing, or a command, lifts one: the peer's may come from a stale replica. The listing starts from the kept line, so it judges as if the file had never been touched.
-  The cost is a line for each account that is on hold, and one more pass over the file at each change (`TestBugQ17AnOldFileLiftsNoHold...`, `TestAHoldOutlastsAnOldFileAndARestart...`).
+  The cost is a line for each account that is on hold, and one more pass over the file at each change (`TestAnOldFileLiftsNoHold...`, `TestAHoldOutlastsAnOldFileAndARestart...`).
 - **Tried before that:** to doubt a line whose id is missing, or is not the copy's, on a side that has a database. The test then passes, but the copy doesn't say who was on hold.
   So an old file shut out every account that had been taken over, for as long as the database was away. And one that the table no longer had stayed shut out after any number of listings. That was not kept.
 - **Limits:** a side that has lost its files, and whose peer is gone, knows no ids: that is D29's "database without ids".

@@ -9,5 +9,5 @@
 - **Fix:** the comparison counts their names, though not their times. The warning that the files differ still leaves them out.
   It counts the names of missing lines too, and a side that has no such line remembers the name and its aliases.
 - **Cost:** a new field in the sides' exchange, which an earlier release ignores and doesn't send.
-- **Test:** `TestBugQ18...` (`roster`).
-- **Attack:** an alias still bounced if a known account had got it in that time, and its line had then gone missing. The comparison now counts the aliases of missing lines, and a side takes them though it has a line (`TestBugQ18ASideHearsOfAnAliasThatAMissing...`).
+- **Test:** the tests marked `Bug Q18` (`roster`).
+- **Attack:** an alias still bounced if a known account had got it in that time, and its line had then gone missing. The comparison now counts the aliases of missing lines, and a side takes them though it has a line (`TestASideHearsOfAnAliasThatAMissing...`).

@@ -7,5 +7,5 @@
 - **Cause:** only present names and aliases came before a detail ([F14](F14-plus-in-a-name.md)).
 - **Fix:** so does a name that a command has taken from an account, on a lone pair, in a fleet and at the router. It gets 550.
 - **Cost:** such an address never becomes a detail again. If smith is to have its mail, make it an alias.
-- **Test:** `TestBugQ19...` (`cmd/twinbox`, `directory`).
+- **Test:** the tests marked `Bug Q19` (`cmd/twinbox`, `directory`).
 - **Limits:** as in F14, a pair that can't reach the directory knows only the addresses that it has had itself.

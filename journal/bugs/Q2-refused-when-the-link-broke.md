@@ -7,5 +7,5 @@
 - **Cause:** a client is refused after 7.5 leases if only the peer's return can help it. Time on a link counted too, and since [R1](R1-own-view-on-a-link.md) that can be long. A side needs up to a lease after a break to go on alone.
 - **Fix:** only time with no link, or in an account that is set aside, counts.
 - **Cost:** on a side that can't serve alone, such a client hears its `NO` up to 15 s later.
-- **Test:** `TestBugQ2...` (`node`).
-- **Attack:** breaks that were each too short for the side to go on alone still added up, to a `NO` after 31 s of flapping. Now each link starts that count again, if the side could serve the account alone (`TestBugQ2ShortBreaks...`).
+- **Test:** the tests marked `Bug Q2` (`stories`).
+- **Attack:** breaks that were each too short for the side to go on alone still added up, to a `NO` after 31 s of flapping. Now each link starts that count again, if the side could serve the account alone (`TestShortBreaks...`).

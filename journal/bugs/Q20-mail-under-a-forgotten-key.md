@@ -9,9 +9,9 @@
 - **Fix:** at each start a side lists the keys that have mail. Those, and any that it drops in that way, are treated as Q11's once the peer has answered: status calls the account missing or, if the name is another's, removed with stray mail.
   Of several such keys of one name, the latest owner's gets the name.
 - **Cost:** one pass over the store's accounts after each start, in the background, as in a fleet. If both sides have lost the history, status now names the removed accounts that still have mail.
-- **Test:** `TestBugQ20...` (three, `cmd/twinbox`).
+- **Test:** the tests marked `Bug Q20` (three, `cmd/twinbox`).
 - **With a database** a side didn't look for such keys. It does now, after a round with the peer and a listing that both began later. The key is recorded as removed, with stray mail, and never gets its name by itself:
-  a row of that name waits for `account restore` or `accept` (`TestBugQ20MailForARow...`, `TestMailThatNoAccountHasGoesToNoLaterRow...`).
+  a row of that name waits for `account restore` or `accept` (`TestMailForARow...`, `TestMailThatNoAccountHasGoesToNoLaterRow...`).
 - **With no peer,** or the database away, status names the key and nothing is recorded. A removal that was made up then would remove an account that only the peer's file has (`TestASideWithNoPeerNamesTheMail...`).
 - **Tried first:** to call them missing with a database too. The test then passes, but a key that is claimed has no line, and so takes any id unless it has one in it.
   With PostgreSQL, a name that had gone to somebody new meanwhile got the last owner's key, and the new password opened that mail. That is worse than hiding it, and was not kept.

@@ -15,6 +15,6 @@
 
   Now no merge forgets a restore. A listing makes no account with the id of one whose removal has yet to cross. And the renaming side carries the removal out itself, before the other commands of that round, so the name is free for its new owner's line.
 - **Cost:** 20 bytes of history for each restore.
-- **Test:** `TestBugQ30...`, and `undoing_test.go`: a test for each other harm, and 20,000 random stories against a model (`roster`).
+- **Test:** the tests marked `Bug Q30`, and `undoing_test.go`: a test for each other harm, and 20,000 random stories against a model (`roster`).
 - **Limits:** 50b7ed17 keeps no such record, so its commands are still ranked by turn, and a side whose removal gives way to its rename logs an error. To guess from the line's `restored=` would remove a live account whose file is generated.
   And if a side undoes its own removal after the peer has made it again, the account ends removed, with the warning.

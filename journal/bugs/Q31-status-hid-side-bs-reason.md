@@ -7,4 +7,4 @@
 - **Cause:** status gave side a's reason alone, whenever a answered.
 - **Fix:** it gives side b's too, if that is another.
 - **Cost:** a longer line.
-- **Test:** `TestBugQ31...` (`status`).
+- **Test:** `TestStatusGivesSideBsReasonForBeingApart` (`status`).

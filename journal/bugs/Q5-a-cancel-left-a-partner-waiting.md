@@ -9,5 +9,5 @@
 - **Fix:** it first cancels the others that have not changed their owner, but for any that is to move `--alone`.
   A move needs no command, so after Ctrl-C each account must be cancelled by name. The log says which are waiting, and [grow.md](../../docs/runbook/grow.md) says so.
 - **Cost:** none.
-- **Test:** `TestBugQ5...` (`moves`).
-- **Attack:** a partner that was in its freeze was passed over, and if that freeze failed it waited for ever after all. The first repair waited for the freeze to end, and did so in silence, for good, if no server could end it. The command now cancels that move too, as `--cancel` would (`TestBugQ5ACancelReaches...`, `...Ends...`).
+- **Test:** the tests marked `Bug Q5` (`moves`).
+- **Attack:** a partner that was in its freeze was passed over, and if that freeze failed it waited for ever after all. The first repair waited for the freeze to end, and did so in silence, for good, if no server could end it. The command now cancels that move too, as `--cancel` would (`TestACancelReaches...`, `...Ends...`).

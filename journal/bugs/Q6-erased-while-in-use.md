@@ -9,14 +9,14 @@
 - **Fix:** a side that hears of a removal or erasure which overrules a later `add`, `restore` or `rename` of its own marks the account. Its mail is then kept, and status warns, until the next `account erase`.
   The keeper asks its peer for such a mark before it empties an erased account again.
 - **Cost:** one more `erase` in that case. The account itself stays erased: its mail can be exported.
-- **Test:** `TestBugQ6...` (`cmd/twinbox`).
+- **Test:** the tests marked `Bug Q6` (`cmd/twinbox`).
 - **Attack:** the mail still went if a new machine's clock was behind the first owner's `add`, or if clients had stored all of it. Both are fixed, and tested there.
-  It also went if the erasing side had itself restored the account, later, and removed it again. A side's own restore or rename now counts unless the peer's entry still has its date (`TestBugQ6MailOutlastsAnEraseByASide...`).
+  It also went if the erasing side had itself restored the account, later, and removed it again. A side's own restore or rename now counts unless the peer's entry still has its date (`TestMailOutlastsAnEraseByASide...`).
   So if one side has renamed or restored an account, and the other does so again and removes it before the first hears of that, its mail also waits for an `erase`.
-  If both sides' commands had the same turn and the erasing side heard first, it took the other's date, which hid the conflict; it no longer does (`TestBugQ6AnOverruledCommand...`, `roster`).
+  If both sides' commands had the same turn and the erasing side heard first, it took the other's date, which hid the conflict; it no longer does (`TestAnOverruledCommand...`, `roster`).
   Renames, a repeated command, a restart and swapped sides kept the mail.
 - **Second attack:** the mail still went, unwarned, if its own side had removed the account again after the other's later restore, removal and `erase`. That was a real loss: it had come after the erasure, and a removal promises to keep mail for `keep_removed`.
-  A restore or rename now counts though a removal has followed it (`TestBugQ6MailOutlastsAnEraseThoughItsOwnSide...`, `TestBugQ6ARestoreIsMarked...`).
-- **Third attack:** a rename and a removal that were each run on both sides gave a false warning, and `keep_removed` erased nothing. Two removals now mark nothing, as that time begins only at the meeting (`TestBugQ6TheSameRename...`).
+  A restore or rename now counts though a removal has followed it (`TestMailOutlastsAnEraseThoughItsOwnSide...`, `TestARestoreIsMarked...`).
+- **Third attack:** a rename and a removal that were each run on both sides gave a false warning, and `keep_removed` erased nothing. Two removals now mark nothing, as that time begins only at the meeting (`TestTheSameRename...`).
 - **Limits:** a side that has only not heard of a removal goes on taking the account's mail. That is its owner's, and an `erase` takes it like the rest.
   Both sides must be on this release: a side on 101206c that erases doesn't wait for the mark.

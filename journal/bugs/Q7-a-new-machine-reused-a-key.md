@@ -10,14 +10,14 @@
   A new machine that has mail for an account that was added on it first asks its peer about that key. It makes no link until mail that would go to a renamed account has been exported and deleted.
   A machine that begins with a backup or a witness defers the mail of the accounts that are added on it, until it has heard its peer or is resumed.
 - **Cost:** an operator, in that case. Format: `origin` and `blind` in the history. That question needs the new side to reach `peer.address`. If both sides add an account while apart, and one has renamed or removed it, the other's line is dropped if it was added after that, or has not been changed since.
-- **Test:** `TestBugQ7...`, `TestANewPairsFirstSide...` and `TestANewMachineWithACopy...` (`cmd/twinbox`, `roster`).
+- **Test:** the tests marked `Bug Q7`, `TestANewPairsFirstSide...` and `TestANewMachineWithACopy...` (`cmd/twinbox`, `roster`).
 - **Attack:** the first fix deferred that mail. So a new pair's first side took none, nor did a new machine that had been given the history, and one that was resumed still gave it to the earlier owner. The question replaces that.
   The meeting went by the two commands' dates, and a slow clock gave the new password Anne's mailbox: a new side's `add` is now known without them. And a side that linked in its first moment forgot that it was new.
 - **Second attack:** a machine that began with a restored backup or a witness didn't count as new, so a slow clock still gave the new password Anne's mailbox. And a `rename` or `remove` of the new Ann was taken for one of Anne.
   A key's first rename or removal now records which `add` it was about, and the meeting drops any other `add` of that key with the commands that followed it, whatever the dates. An `erase` still stands, but status warns and Anne's mail is kept.
   Where an earlier release ran the rename, any side that has never heard its peer's names counts as new.
 - **Third attack:** the second fix did harm. If both sides added an account while apart and one renamed it, the other's new password and `account set` were dropped with its `add`.
-  An `add` now records that its side knew the name to be free (`fresh` in the history). Once such an account has been changed, the dates decide, as they did before (`TestBugQ7ARenameUndoesNoChange...`).
+  An `add` now records that its side knew the name to be free (`fresh` in the history). Once such an account has been changed, the dates decide, as they did before (`TestARenameUndoesNoChange...`).
 - **The last case:** where nothing recorded which `add` a rename was about, a `remove` or `rename` of the new account was taken for one of the earlier owner.
   A machine that has never linked now [refuses both](../account-commands-apart.md) (`TestAMachineThatHasNeverLinkedAddsButRemovesNothing`). A peer on 101206c, which couldn't be asked, no longer links.
   Nothing was done here about a delivery that is under way just as the peer is asked. It now also takes `twinbox admit`, as a sound side refuses a new machine that has run an account command.

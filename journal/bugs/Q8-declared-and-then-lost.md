@@ -7,7 +7,7 @@
 - **Cause:** a had jumped once, and b never heard of that. At the rebuild b jumped once too, to the same place.
 - **Fix:** the witness counts the declarations since it was last clear, and the rebuild jumps once more for each.
 - **Cost:** 16 million more UIDs in that case. New tags in the witness and the hello; both sides must be on this release.
-- **Test:** `TestBugQ8...` (`cmd/twinbox`), and the simulator's `declareWrongly`, which now ends by losing that side's disk.
+- **Test:** the tests marked `Bug Q8` (`cmd/twinbox`), and the simulator's `declareWrongly`, which now ends by losing that side's disk.
 - **Attack:** that much was read, with its tests run without the fix, where they fail. Nothing broke.
 - **The rest:** a's witness is lost too, so nobody knows of the jump. A loss with no witness now always ends two jumps up, also on a side that has declared, whose mail still keeps its UIDs.
   And a side makes no second declared jump until its witness has been clear, so two are enough. [How far to jump](../how-far-to-jump.md) has the sums.

@@ -8,6 +8,6 @@
 - **Fix:** the server gives the name that the key has now. `loss --json` has it in a new field, `names`.
   In the same pass: the refusal of the other side's data folder advised emptying it, which destroys both copies if two disks were swapped. It now says to keep the contents.
 - **Cost:** none.
-- **Test:** `TestBugQ9LostMailIsListedUnderItsOwnersPresentName` (`test/clients`).
+- **Test:** `TestLostMailIsListedUnderItsOwnersPresentName` (`test/clients`).
 - **Limits:** some lines of the log, and a backup's list of what it lacks, still have the first name.
 - **Attack:** its test fails without the fix.

@@ -7,5 +7,5 @@
 - **Cause:** `Whole` compared the count of lacking bodies with a list of new mail that still had some which had come, so the two could agree by chance.
 - **Fix:** it prunes that list first.
 - **Cost:** none.
-- **Test:** `TestBugR13...`.
+- **Test:** `TestAPairHasCaughtUpOnlyOnceTheBacklogsBodiesHaveCrossed`.
 - **Attack:** held, with a cut just as a busy account had caught up ([the attack](../checks/attack-leases.md)).

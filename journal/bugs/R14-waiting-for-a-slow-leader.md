@@ -7,5 +7,5 @@
 - **Cause:** a follower asked for the lead only once it had sent all its log, which a full window prevents. And a witness that hung was masked by the bodies that were still being written to the other disk.
 - **Fix:** what a full window holds back counts as the leader's delay, so the follower asks for the lead. The witness's write is timed by itself, and at a lease the side [says goodbye](Z12-peer-whose-reads-hang.md).
 - **Cost:** more hand-overs on narrow links. A witness that takes 2 s for one write ends the link.
-- **Test:** the three `TestBugR14...`, and `TestASideLeavesTheLinkWhenOnlyAPartOfItsDisksHangs`.
+- **Test:** the three tests marked `Bug R14`, and `TestASideLeavesTheLinkWhenOnlyAPartOfItsDisksHangs`.
 - **Attack:** held, in five forms of `twinlab scenario slow-disk`.

@@ -7,5 +7,5 @@
 - **Cause:** the note of the overflow was cleared only when no body at all was lacking, and no later arrival was tracked until then.
 - **Fix:** arrivals are tracked whenever there is room, and the overflow ends once only those are lacking. Until then the side confirms no further than the first change that didn't fit.
 - **Cost:** none. If the account also has a backlog of bodies, the overflow lasts until that has crossed.
-- **Test:** `TestBugR2...`.
+- **Test:** `TestAPeerThatHasCaughtUpWithABurstIsWaitedForAgain`.
 - **Attack:** held, with a reset, a restart, deletions or a lost body in the overflow ([the attack](../checks/attack-leases.md)).

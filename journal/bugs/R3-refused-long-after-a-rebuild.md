@@ -7,5 +7,5 @@
 - **Cause:** the refill ended only when no body was lacking, and that counted new mail on its way.
 - **Fix:** it ends when only new mail's bodies are lacking. For bodies that had come but were not crossed off, see [U7](U7-half-rebuilt-side.md).
 - **Cost:** none.
-- **Test:** `TestBugR3...`.
+- **Test:** `TestASideServesABusyAccountAloneOnceItsRebuildIsOver`.
 - **Attack:** held, with a cut just as a busy account had caught up ([the attack](../checks/attack-leases.md)).

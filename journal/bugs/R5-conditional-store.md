@@ -7,5 +7,5 @@
 - **Cause:** the follower asked again, and failed on its own first change.
 - **Fix:** once a request has gone unanswered, by a reset or an account that is set aside, any outcome but full success ends the session with BYE.
 - **Cost:** that client must connect again and look.
-- **Test:** `TestBugR5...`, `TestBugP2...` (`node`).
+- **Test:** `TestAConditionalStoreThatWasCarriedOutIsNotReportedAsFailed`, `TestAConditionalStoreThatReportsModifiedHasChangedNothing` (`stories`).
 - **Attack:** nothing was found, by reading and by repeating its tests; see [the check](../checks/attack-clients.md).

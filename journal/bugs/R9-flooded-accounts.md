@@ -10,13 +10,13 @@
   Bodies give way for a second after late work, and a link that is known to be narrow no longer gets a first window again.
   The longest wait in 64 runs was 1.2 s, where with the slowing alone it was up to 3.3 s. After 15 s some 1,100 bodies are on one disk, where 3,000 were.
 - **Cost:** that wait, in a flooded account only. On a crowded link every delivery's body takes another round trip. A round trip of over 400 ms looks like a full link.
-- **Test:** `TestBugR9...`, the review's among them.
-- **Attack:** beside a slow disk, at 60 deliveries a second, a round trip of 300 ms held every answer for 2.5 s, and each pause of the peer's held them for a second after it. The limit was 250 ms; and now a late report counts afterwards only if new work is held back (`TestBugR9ABusyAccount...`). With 50 a second on each side nothing else changed, nor beside a silent peer. A message's recipients wait together.
-  Random bursts on narrow links found that bodies which had given way could stay on one disk, on an idle link, in 4 runs of 413. The window's alarm had always overflowed until it first admitted something, which now mattered (`TestBugR9BodiesThatHaveGivenWay...`).
-  And bodies that waited for any reason prolonged the crowding. Beside a slow disk some always do, so after one pause of a second every answer took 2.5 s for as long as the flood lasted, on a wide link. Now they count only on a narrow path, and such a pause costs up to 8 s of that (`TestBugR9AFloodBesideASlowDisk...`).
+- **Test:** the tests marked `Bug R9`, the review's among them.
+- **Attack:** beside a slow disk, at 60 deliveries a second, a round trip of 300 ms held every answer for 2.5 s, and each pause of the peer's held them for a second after it. The limit was 250 ms; and now a late report counts afterwards only if new work is held back (`TestABusyAccount...`). With 50 a second on each side nothing else changed, nor beside a silent peer. A message's recipients wait together.
+  Random bursts on narrow links found that bodies which had given way could stay on one disk, on an idle link, in 4 runs of 413. The window's alarm had always overflowed until it first admitted something, which now mattered (`TestBodiesThatHaveGivenWay...`).
+  And bodies that waited for any reason prolonged the crowding. Beside a slow disk some always do, so after one pause of a second every answer took 2.5 s for as long as the flood lasted, on a wide link. Now they count only on a narrow path, and such a pause costs up to 8 s of that (`TestAFloodBesideASlowDisk...`).
   To ask instead whether pings queue made the review's test wait up to 2.6 s: their baseline can itself be measured in the queue.
 - **Tried:** pacing the link alone, which only moved the queue. Putting changes ahead of bodies without slowing the flood for those, which left a tenth more mail on one disk.
-- **Left:** each connection may still bring a message every 2.5 s, which with 600 of them is more than 16 KB/s carry (`TestBugR9ReadersDoNotWaitLongThough...`, expected to fail).
+- **Left:** each connection may still bring a message every 2.5 s, which with 600 of them is more than 16 KB/s carry (`TestReadersDoNotWaitLongThough...`, expected to fail).
   Such a link leaves a stale look, a long wait for the reader or for the MTA, or a 451, and each breaks a promise. After an outage it is limit 4.
 - **Also seen, and not traced:** in `twinlab chaos --faults all --timing --flood 200`, flooded accounts on the sound side waited up to 8.8 s as its peer began a rebuild ([seeds 913, 1210 and 1403](../checks/after-the-last-fixes.md)).
   Each time the machine was overloaded. It may be another bug, and has no test of its own.

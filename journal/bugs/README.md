@@ -1,7 +1,7 @@
 # Bugs
 
 One page for each bug: who found it, how it showed, its cause, the fix, what that cost, and its test.
-They come from the reviews of 101206c and 50b7ed17, and from attacks on the fixes. To find a bug's test, look on its page, or search the tests for its id.
+They come from the reviews of 101206c and 50b7ed17, and from attacks on the fixes. To find a bug's test, look on its page, or search the tests' comments for its id: `git grep -w K2 '*_test.go'`.
 Tests of a Y or a Z that has no page mostly guard against fixes that were tried and did harm.
 
 | state | means |

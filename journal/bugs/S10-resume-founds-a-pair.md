@@ -7,6 +7,6 @@
 - **Cause:** with no witness, `resume` made up a pair id that counted like a real one.
 - **Fix:** that id is provisional until the first meeting, in the disk's record and the witness, and neither the label nor a fleet's directory is told of it. It gives way to the peer's, and the real disk may still be mounted. An empty folder whose witness does name a pair is now refused by any other (a part of N8).
 - **Cost:** a new tag in the disk's record and the witness.
-- **Test:** `TestBugS10...`, and `gap_test.go` (`protocol`, `node`).
+- **Test:** `TestMailTakenAfterResumeReachesAPeerThatComesBack`, and `gap_test.go` (`protocol`, `stories`).
 - **Left:** if that side first meets a second new machine, they are a new pair, and the old disks are refused, untouched. The error now says to keep them.
 - **Attack:** read, and its tests repeated: nothing found.

@@ -7,5 +7,5 @@
 - **Cause:** `Empty` kept every message with any line that had not crossed, and noting a lost body logs one. The peer ignores that line.
 - **Fix:** it keeps only what such a line creates or deletes. The peer resupplies all else.
 - **Cost:** none.
-- **Test:** `TestBugS11...` and `TestBugM2...` (`node`). The simulator now compares the two sides' facts at the end of every run.
+- **Test:** `TestAnOldDiskThatLacksABodyBringsNoDeletedMailBack` and `TestAnOldDiskThatLacksABodyKeepsNoDeletedMail` (`stories`). The simulator now compares the two sides' facts at the end of every run.
 - **Attack:** read, and played in fresh seeds; it held.

@@ -7,5 +7,5 @@
 - **Cause:** collection's sync wrote no frame to the outbox, so a log that had lost it passed for an old one, and nothing was reindexed.
 - **Fix:** that sync forces a frame (`SyncInBoth`). And before a segment with no lines is removed, any sound record in it whose body is in use and has no other copy is adopted.
 - **Cost:** one small frame for each segment that is removed.
-- **Test:** `TestBugS12...`, and `TestABodyThatTheIndexHasLostTrackOfIsAdopted` for the second guard.
+- **Test:** `TestADamagedLogLosesNoMailThatCollectionHasMoved`, and `TestABodyThatTheIndexHasLostTrackOfIsAdopted` for the second guard.
 - **Attack:** read only; nothing found.

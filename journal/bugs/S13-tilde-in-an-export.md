@@ -7,5 +7,5 @@
 - **Cause:** listescape escapes a `~` that begins a level, and the export did not.
 - **Fix:** it is written as `\7e`.
 - **Cost:** none.
-- **Test:** `TestBugS13...` (test/clients).
+- **Test:** `TestDovecotReadsAnExportedFolderWhoseNameBeginsWithATilde` (test/clients).
 - **Attack:** held: Dovecot read back names with `~`, `.`, `&`, spaces and `cur` (`TestMailSurvives...`).

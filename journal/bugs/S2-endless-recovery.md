@@ -7,5 +7,5 @@
 - **Cause:** the draft stayed behind the outbox's last frame, was called damaged, and took the original's place.
 - **Fix:** the draft records the epochs whose frames it has used, and no later start holds those against it. A draft that has not served is thrown away and made again, and if it is damaged the start fails. What an earlier recovery set aside moves to `meta-damaged/earlier`.
 - **Cost:** room, until the operator deletes `meta-damaged`. A new key, `e`.
-- **Test:** `TestBugS2...`, `TestADraftThatHasNotServedReplacesNothing`, `TestDamagedMetadataIsSetAsideAsItWasFound`. `TestPowerLossAtEverySyncOfARecovery` now deletes every table, and asserts that there was a recovery.
+- **Test:** `TestARecoveryEndsThoughTheOutboxIsDamagedToo`, `TestADraftThatHasNotServedReplacesNothing`, `TestDamagedMetadataIsSetAsideAsItWasFound`. `TestPowerLossAtEverySyncOfARecovery` now deletes every table, and asserts that there was a recovery.
 - **Attack:** a recovery without a manifest on a full tmpfs ended, with all mail. What it had set aside misled the next one: see [S3](S3-damaged-outbox.md).

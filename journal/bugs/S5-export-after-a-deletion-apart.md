@@ -7,5 +7,5 @@
 - **Cause:** a deleted folder keeps its entries until the next verdict, and `Pack` packed them.
 - **Fix:** `PackShown` leaves them out, without changing any view. An export also checks each body against its hash, and the count at the end.
 - **Cost:** none.
-- **Test:** `TestBugS5...` (test/clients).
+- **Test:** the tests marked `Bug S5` (test/clients).
 - **Attack:** the code was read for variants, and none was found.

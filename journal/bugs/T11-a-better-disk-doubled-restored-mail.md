@@ -9,7 +9,7 @@
   A side that gets both drops the copy as it does any double, and gives its flags to the original. Of two copies it keeps the later in their chain of identities.
   A copy that a client has moved is that client's own, and stays. An original is never dropped: if the copy has been deleted, it is shown.
 - **Cost:** tags 49 and 50 in a message's fact, and 49 in an account's head. In an account that has had restored mail, each new message from the peer takes four more lookups. The copy's UID goes when its original comes.
-- **Test:** `TestBugT11...` (`moves`, `merge`), and five guards in `merge/restore_test.go`.
+- **Test:** the tests marked `Bug T11` (`moves`, `merge`), and five guards in `merge/restore_test.go`.
 - **Attack:** some 8,000 random stories on whole servers (restores, deletions, moves, short links, old and empty disks on one side or both), and originals with damaged bodies. Three ways left neither copy, and are fixed:
   - A second restore, on a side that had not heard of the first, had the identity of a deleted copy, and went at the meeting.
   - One better disk brought the original, and the next its deletion from before the restore.
@@ -18,7 +18,7 @@
   For the first two, a message and its tombstone have the stamp of the last restore. A deletion that knew only of an earlier one, or a late disk's that knew of none, leaves a rescued copy.
   So a deletion that crosses a restore may have to be repeated. Imports, moves between pairs and a peer of 101206c were only read.
 - **Restored twice:** at first a copy's identity followed from that of the message in the backup, so a copy of a copy, or a rescued one, stayed beside its original.
-  Of 30,000 random stories of one message (`TestBugT11AnyStory...`), 3,757 ended with two or three, and 28 with none though it had been restored last. The 28, and more that longer runs found, had three causes:
+  Of 30,000 random stories of one message (`TestAnyStory...`), 3,757 ended with two or three, and 28 with none though it had been restored last. The 28, and more that longer runs found, had three causes:
   - A late disk's copy was dropped at once, for an original that the peer had deleted. The peer never had the copy, and so couldn't rescue it. The side that dropped it now does, until the drop is agreed.
     Without that bound, as an outside tester found, a peer on 101206c, which keeps no stamp, had to delete the original twice.
   - The identity for a rescued copy was taken by the tombstone of an earlier restore's. The rescue now takes the next.

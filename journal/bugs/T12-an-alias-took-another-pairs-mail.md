@@ -9,4 +9,4 @@
 - **Fix:** `account add`, `rename` and `restore` take the alias away in the transaction that gives the name. An import and `account follow` do so once they have added their accounts. A restored account leaves out an alias that has become a name.
 - **Cost:** The alias doesn't come back when that account is removed. Such a command fails while the alias's owner is moving. An import into a fleet with aliases reads all names once more.
   In a directory that has such an alias already, any import takes it away.
-- **Test:** `TestBugT12...` (`directory`), for each way to give a name.
+- **Test:** `TestNoPairTakesAnotherPairsAccountForAnAlias` (`directory`), for each way to give a name.

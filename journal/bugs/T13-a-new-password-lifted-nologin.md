@@ -7,4 +7,4 @@
 - **Cause:** A fleet had no other way to lift it, so the command did both.
 - **Fix:** It refuses such an account, and lifts `nologin` only with `--enable`. It can't just store the password, as the shared mailboxes that the account is a member of would take that.
 - **Cost:** A script that opened accounts with `account passwd` needs that flag.
-- **Test:** `TestBugT13...` (`directory`).
+- **Test:** `TestANewPasswordLiftsNoNologin` (`directory`).

@@ -7,7 +7,7 @@
 - **Cause:** any test that passed cleared the mark, and most test only the checksums.
 - **Fix:** a marked copy is always compared with its id. It is not offered to the peer, which takes an offer on its checksums.
 - **Cost:** none for sound copies.
-- **Test:** `TestBugT2...` (`body`).
+- **Test:** the tests marked `Bug T2` (`body`).
 - **Attack:** a mark that the scrub set while collection was copying the body was left behind, and the wrong bytes were served. It now moves with the copy.
   If the verdict came just after the move, it marked nothing, and the scrub counted a repair. The new copy is now tested too. And a marked copy that had moved kept its space after its repair, until the next scrub.
   A client that opened a marked copy just as its repair landed was served the old bytes. And an ENVELOPE or the like that had been made from those outlived the repair. All fixed, with a test each. A second reader found nothing in those repairs, or in the order of their locks.

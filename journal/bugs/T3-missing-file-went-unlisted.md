@@ -7,5 +7,5 @@
 - **Cause:** `Hold` vouched from memory for a body that had come ahead of its message, as in a catch-up, and `CheckFiles` passed over it as unused. And if collection missed the file first, it forgot the segment, so `CheckFiles` saw nothing missing.
 - **Fix:** `CheckFiles` drops such a body from memory. Collection lists the bodies of a file that it can't find.
 - **Cost:** none.
-- **Test:** `TestBugT3...` (`body`), one for each.
+- **Test:** the tests marked `Bug T3` (`body`), one for each.
 - **Attack:** by reading only: both marks are set only while the entry still names the missing file, and a read clears them if it is back. Nothing broke. Then 200 [random stories](../checks/attack-fleet.md) of files that go and come back: each missing body was listed.

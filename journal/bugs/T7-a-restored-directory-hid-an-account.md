@@ -8,5 +8,5 @@
 - **Cause:** only the old pair looked out for a move that the directory had forgotten.
 - **Fix:** a side notes each key that leaves its share while its pair is the owner. Unless that was a removal, or the copy is sealed or vacated, status names it for as long as it has mail.
 - **Cost:** format: one more entry in `<witness>.share` for each such key. A side that has lost that file can't tell, and its peer does. No mail was destroyed before either, as a move back asks for `--discard`.
-- **Test:** `TestBugT7...` (`moves`). Without the note in the share it fails, as neither side warns.
+- **Test:** `TestAPairNamesAnAccountThatARestoredDirectoryHasTakenFromIt` (`moves`). Without the note in the share it fails, as neither side warns.
 - **Attack:** 1,800 moves among three pairs, with double cancels and sides that were down or on earlier builds, left no false warning.

@@ -8,5 +8,5 @@
 - **Cause:** a move copies the counter, and each restart goes the same distance beyond it.
 - **Fix:** an account that a move has brought, or that is reopened, goes further by up to 2^20, taken from the server's random epoch. The pairs can't ask each other, as one may be gone, so this leaves a chance of about one in 100,000.
 - **Cost:** none.
-- **Test:** `TestBugT8...` (`merge`).
+- **Test:** `TestTwoPairsThatRenumberAnAccountGiveItOtherUIDValidities` (`merge`).
 - **Attack:** Read, and nothing found. The test fails without the fix.

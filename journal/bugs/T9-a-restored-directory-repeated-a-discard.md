@@ -7,5 +7,5 @@
 - **Cause:** the operator's word was for what the new pair held then, and the record doesn't say when that was.
 - **Fix:** it counts only while the directory's history reaches back to the record's last change, as for a freeze. A restore compacts that.
 - **Cost:** a move that waits with an unused `--discard` for longer than etcd keeps its history, an hour, asks for it again. One more read at each change of such a move.
-- **Test:** `TestBugT9...` (`moves`).
+- **Test:** `TestARestoredDirectoryDoesNotRepeatADiscard` (`moves`).
 - **Attack:** About 60 moves that needed `--discard` went on under faults. Every write of a moving account's record takes a lapsed one away first. The test fails without the fix.

@@ -7,5 +7,5 @@
 - **Cause:** the new message's identity follows from the old one's, and any record of it passed for the same move.
 - **Fix:** that record counts only while its message is in the folder and unmarked. Otherwise the MOVE takes a new identity, even if the first handoff is still waiting.
 - **Cost:** if both sides make the same MOVE, and the first copy is moved on before the second is made, there are two.
-- **Test:** `TestBugU2...` (`node`, `merge`).
+- **Test:** the tests marked `Bug U2` (`stories`, `merge`).
 - **Attack:** nothing was found, by reading and by repeating its tests; see [the check](../checks/attack-clients.md).

@@ -7,7 +7,7 @@
 - **Cause:** a RENAME that makes a folder anew copied only the live entries, and a merge copied nothing.
 - **Fix:** the RENAME repeats revocations too. A merge keeps the special use, both folders' revocations, and at most the rights that both gave.
 - **Cost:** a merge can drop grants, and taking it back does not restore them. The simulator's judge allows that.
-- **Test:** `TestBugU3...`, and the guard `TestBugY3...` (`node`).
+- **Test:** the tests marked `Bug U3`, and the guard tests marked `Bug Y3` (`stories`).
 - **The rule:** a grant that only one of the folders had is dropped, as carrying it over leaked mail (Y3). `TestAFolderThatIsMadeAgain...` asserts that.
   There one side shares `Work`, while the other side has filed mail in a `Work` that was never shared. If that mail ends in `Work`, the merge has added a grant. If it doesn't, folders of one name no longer merge.
 - **Tried:** keeping twins apart if the newer one has grants that the older lacks, with the older as `Work (conflict)`. That passed the test, the guards and 2,000 seeds. But a CREATE can cross without its SETACL. One side then merges while the other

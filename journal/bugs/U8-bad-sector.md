@@ -7,5 +7,5 @@
 - **Cause:** measuring a record reads beyond its end.
 - **Fix:** segments, logs and the outbox are read sector by sector around an error, with zeros for what can't be had (`disk.Gleaner`). Checksums and the hash still decide.
 - **Cost:** none.
-- **Test:** `TestBugU8...`.
+- **Test:** `TestABadSectorCostsARecoveryOnlyTheMailThatLiesInIt`.
 - **Attack:** read, and its tests repeated; nothing found.

@@ -7,4 +7,4 @@
 - **Cause:** both went by the folders' UIDs, and a hidden message has none.
 - **Fix:** both name such a message, and exit with 1. `twinbox mail` does so if its size, date and flags meet the conditions.
 - **Cost:** a nightly `mail expunge` that meets such a message fails until the loss is repaired or acknowledged.
-- **Test:** `TestBugV4...` (`clients`). The tester's case passes too.
+- **Test:** `TestCommandsNameLostMailThatTheyPassOver` (`clients`). The tester's case passes too.

@@ -9,5 +9,5 @@
 - **Fix:** none was built. A sender learns that the path has narrowed only after it has sent. To keep within 30 s at 16 KB/s it could have 480 KB in flight, so a long, wide link would carry a few MB/s of new mail.
   A longer reprieve would keep the link, but every client on both sides would wait for the whole queue, a minute or more, where a partition costs them 2 s.
 - **Cost:** none.
-- **Test:** `TestBugW2...`, expected to fail.
+- **Test:** `TestAPathThatHasNarrowedAHundredfoldEndsNoLink`, expected to fail.
 - **Left:** all of it. Nothing is lost, and the next link measures the path afresh.

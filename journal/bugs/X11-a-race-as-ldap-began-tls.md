@@ -7,4 +7,4 @@
 - **Cause:** we ended a question by closing the library's connection, which `StartTLS` replaces without a lock.
 - **Fix:** with `start_tls` we dial ourselves, and close the socket.
 - **Cost:** none.
-- **Test:** `TestBugX11...` (`userdb`), with the race detector.
+- **Test:** `TestAQuestionMayEndJustAsTLSBegins` (`userdb`), with the race detector.

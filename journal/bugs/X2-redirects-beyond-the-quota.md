@@ -7,7 +7,7 @@
 - **Cause:** only the copies were checked, and a filing without any adds nothing. The text of a vacation reply, up to 200 KB, counted for nothing either.
 - **Fix:** a filing that makes only posts is taken while the account is not yet over its quota. So it exceeds that by one delivery at most, and a full account still forwards. A post's text is charged.
 - **Cost:** an account that is over its quota forwards nothing, and one that is full forwards a message at a time. The rest gets 452, and no bounce while the queue holds any. A new field in a post, so that older ones are charged as they were.
-- **Test:** `TestBugX2...` (test/sieve).
+- **Test:** the tests marked `Bug X2` (test/sieve).
 - **Left:** memos count against no quota. They are small, at most 18 for a delivery, and lapse.
 - **Attack:** with `quota.reply = 552`, ordinary mail bounced because redirects that waited for the relay took the room, and at RCPT even mail that would only be forwarded did. Now nothing bounces while the account's queue holds any.
   That is now decided in the step that refuses: see [B6](B6-lagging-side-bounces.md).

@@ -7,5 +7,5 @@
 - **Cause:** the copy's identity followed from the post's, which has the address in it.
 - **Fix:** a post carries its delivery's identity, and the copy takes that. So it is also the same message as one that the other side, or another alias, has put in INBOX.
 - **Cost:** a new field in a post. Those that an older server queued still come back one by one.
-- **Test:** `TestBugX3...` (test/sieve).
+- **Test:** `TestMailWhoseRedirectsAreAllRefusedIsInTheInboxOnce` (test/sieve).
 - **Attack:** held. The copy in INBOX also gives way to one that a script has filed there for `user+Folder@`.

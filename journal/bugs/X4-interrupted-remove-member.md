@@ -7,5 +7,5 @@
 - **Cause:** The members' passwords, which logins go by, were changed in a second write.
 - **Fix:** One write changes both. A run that finds him no member gathers the passwords too, which repairs what an earlier release left.
 - **Cost:** `account set` reads each member.
-- **Test:** `TestBugX4...`.
+- **Test:** `TestAMemberWhoIsNoLongerListedCanNotLogIn`.
 - **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

@@ -7,5 +7,5 @@
 - **Cause:** the way for large folders used CREATE, which inherits rights.
 - **Fix:** it makes a folder that inherits none, as the small way does.
 - **Cost:** none.
-- **Test:** `TestBugX8...` (`test/clients`).
+- **Test:** `TestARenamedInboxIsSharedWithNobodyNew` (`test/clients`).
 - **Attack:** Held, with real processes; see [the check](../checks/attack-names.md#with-real-processes).

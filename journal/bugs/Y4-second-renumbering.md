@@ -14,4 +14,4 @@
   Nor can the first withdrawal be left out. The side would have to refuse that FETCH, which makes mbsync skip the message for good, or end each session that asks, for the whole outage.
   This takes it that a linked side shows a UID before it has the body. Otherwise its listings would wait for all of the account's bodies, however long the backlog.
 - **Cost:** clients fetch that message once more.
-- **Test:** `TestBugY4...` (`node`), which is expected to fail.
+- **Test:** `TestARetryOfHiddenMailCostsNoSecondRenumbering` (`stories`), which is expected to fail.

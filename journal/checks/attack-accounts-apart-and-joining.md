@@ -46,5 +46,5 @@ Read again, by somebody who didn't make the change:
 | test | verdict |
 | --- | --- |
 | `addOnANewMachine` | Looser in one case, where it passed the command by and only said that it would refuse. It now demands that refusal. |
-| `TestTheGuidesRoles`, `TestBugF2AJoiningPairThatMayNotEndAMembership...` | As strict. The same commands and assertions, moved into helpers. |
+| `TestTheGuidesRoles`, `TestAJoiningPairThatMayNotEndAMembership...` | As strict. The same commands and assertions, moved into helpers. |
 | `TestARenameKeepsTheMail...` | Looser: `account rename` no longer ran against a database. It now renames by the command, and then again with the peer dead. |

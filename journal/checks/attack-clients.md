@@ -26,14 +26,14 @@ By somebody who wrote none of them: U10 N6 U1 P1 U4 I2 I4 I5 R5 P2 M4 U2 U5 U3 X
 | U2's set-up | As strict: it forces the order that the story needs, and still demands that it came about. |
 | `TestTheSecondCopyShrinks...` | As strict: it measures afresh if a file has gone, and skips none. |
 | `TestAUIDThatOnlyThePeerWithdrew...` | As strict for IMAP, and its mutation still fails it. POP3's deletion now reaches hidden mail on purpose (P1). |
-| `TestBugY4...` | Marked as expected to fail, as was decided. Its check is unchanged. |
+| `TestARetryOfHiddenMailCostsNoSecondRenumbering` | Marked as expected to fail, as was decided. Its check is unchanged. |
 | Roundcube and moves (4e76d02) | As strict. They only wait for conditions, and Roundcube's asserts one thing more. A strike counts as a start only after the last move has ended. |
 | `directorytest.Restart` | As strict: it retries only "address in use", for 10 s, and then fails. |
 
 ## Tests that this attack changed
 - Both `condstore.txt`: the same flag, UID and modseq are demanded, in a response after the body's.
-- `TestBugN6AVeryLongChain...` reads each copy for the peer, since only those count towards the limit now.
-- `TestBugI2MailThatACrash...` is no longer expected to fail, and also demands the first message, and CONDSTORE.
+- `TestAVeryLongChain...` reads each copy for the peer, since only those count towards the limit now.
+- `TestMailThatACrash...` is no longer expected to fail, and also demands the first message, and CONDSTORE.
 
 ## A second look
 Read, with their packages' tests run again; no new tests. Nothing was found in I2's marking after sending, U4's ranges, N6's count of a chain, or N1's glossary.

@@ -31,7 +31,7 @@ Two cases were left then, of M1 and L1: see the third look.
 ## Tests that were changed
 The fixes took no line out of the review's tests for these bugs, so they are as strict. The attack changed these:
 - `TestRotOnBothDisksIsFoundByARestoreOrAcknowledged` demanded exit 0 of a backup with rotten mail. It now demands the error, after the restore.
-- `TestBugF5EachNamespace...` gives its source new mail with the deletion, which would otherwise need `--replace`.
+- `TestEachNamespace...` gives its source new mail with the deletion, which would otherwise need `--replace`.
 - The clock's case of a step that leaves older mail alone lets the clocks agree after that mail.
 - M5's story has a third case, and a call of `Missing` in `node` follows its new signature.
 

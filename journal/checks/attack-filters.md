@@ -29,7 +29,7 @@ K4, K5, M3, X1, X2, X3, X6, X7, N7, I1 and I6, by somebody who wrote none of the
 With their fixes taken out, the tests of K4, X2 and I1 fail (I1's by not ending), and so do the new ones of K5, X6, N3 and ManageSieve's I6.
 
 ## Tests that this attack changed
-The judge lets a poured copy go, and its flags pass on, only if the same delivery has a copy in the lower twin. `TestBugN7AForgedLoopSkipsNoScript` makes its loop with a real seal,
+The judge lets a poured copy go, and its flags pass on, only if the same delivery has a copy in the lower twin. `TestAForgedLoopSkipsNoScript` makes its loop with a real seal,
 as the forged field now stops nothing. The test of a redirect's header expects the seal too.
 
 ## A second look

@@ -59,5 +59,5 @@ On real servers, with PROXY headers for clients elsewhere. The tests are in `tes
 | D41 | 12 paths without a token; the log at `debug`; the modes in the data folder. | No name, password, key or mail. A script that made a folder's name from a message had that name logged: [B7](../bugs/B7-mail-text-in-the-log.md). |
 
 ## Tests that this attack changed
-`moveHalfWay` (`node`) demanded a bare `ErrMoved`, which was B5. It now demands that error and `ErrUnconfirmed`.
+`moveHalfWay` (`stories`) demanded a bare `ErrMoved`, which was B5. It now demands that error and `ErrUnconfirmed`.
 The mutation "no COPY between two numbers" makes the same edit where that rule now is, and its test still fails with it.

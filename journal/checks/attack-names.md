@@ -20,10 +20,10 @@ The other fixes were then only read, and their tests run. `accept` was followed 
 
 ## Changed tests
 - `TestANameThatOnlyThePeerKnowsIsNeverBounced`: as strict. It wants 451 apart, as was decided, and still the 550 once linked.
-- `TestARenameOutlastsWhatASideDidApart`: as strict. It no longer reuses the name while apart, and `TestBugL13ARenamedAccountsName...` wants that refused.
+- `TestARenameOutlastsWhatASideDidApart`: as strict. It no longer reuses the name while apart, and `TestARenamedAccountsName...` wants that refused.
   It hung once in these runs, waiting for a calm status. K13's half-way rename would explain that, and it has not hung since that fix.
 - `TestReconcile`: as strict. Two that swap names are still both on hold, under the hold that `accept` refuses.
-- `TestBugF14AnAddressThatWasAddedWhileApart...` was expected to fail. It now wants the commands to refuse, and its old demand is kept in `...WrittenInWhileApart...`.
+- `TestAnAddressThatWasAddedWhileApart...` was expected to fail. It now wants the commands to refuse, and its old demand is kept in `...WrittenInWhileApart...`.
 
 ## Tests against their fixes
 Fifteen fixes were taken out in turn, eight of them the authors' in the directory and the fleet (F1, F2, F3, F9, L8, L13, N5). Each time a test failed, or timed out waiting.

@@ -35,8 +35,8 @@ So each account under way takes about twice its largest message.
 ## Tests that had been changed
 | test | verdict |
 | --- | --- |
-| `TestAnImportThatBreaksOff…`, `TestBugL1AReplaceThatBreaksOff…` | The same assertions. The source now stays away, as the import connects again. That left a line that keeps breaking untested, so `TestALineThatKeepsBreaking…` is new. |
-| `TestBugJ7…` | Rightly gone. Its date is now a case that must be imported. |
+| `TestAnImportThatBreaksOff…`, `TestAReplaceThatBreaksOff…` | The same assertions. The source now stays away, as the import connects again. That left a line that keeps breaking untested, so `TestALineThatKeepsBreaking…` is new. |
+| `Bug J7` | Rightly gone. Its date is now a case that must be imported. |
 | `TestTheOperatorsScriptsRunAroundTheUsers`, the detail in filing_test.go, `TestQuotas` | As strict, with the values that were decided. |
 | `TestScriptsAreExported…`, `TestReconcile` | Stricter. |
 | The SQL fixture | A row that is put back keeps its salt, which the new rule needs. Another password, and the shipped queries, have tests of their own. |

@@ -12,8 +12,8 @@ bound exactly on any machine, and fail if a goroutine is left over. On two cores
 The race detector of Go 1.26 crashes when two threads fire one fake clock's timers (golang/go#78156), so it gets one thread there.
 
 ## Power loss
-    go test ./internal/node -run EverySync              # about 300 outages: one kind at each sync, in turn
-    go test ./internal/node -run EverySync -thorough    # about 1,500: every kind at each
+    go test ./test/stories/... -run EverySync              # about 300 outages: one kind at each sync, in turn
+    go test ./test/stories/... -run EverySync -thorough    # about 1,500: every kind at each
 
 Six plots: first start, live traffic, apart and catching up, an empty disk, an old disk, and collection. Just before the nth sync, that side, the
 other or both lose power, with none or a random half of what was unsynced. **This found no bug.** It does fail with each of these taken out:

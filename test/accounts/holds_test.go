@@ -80,3 +80,16 @@ func TestAnAcceptThatIsCutOffSaysHowFarItGotAndCanBeRepeated(t *testing.T) {
 	s.awaitCalm()
 	s.has("ann@x", "new", 0)
 }
+
+// Bug F14. The database lists the address, but it gets no account until a command says whose it is.
+func TestAnAddressThatWaitsForACommandIsNotTakenForADetail(t *testing.T) {
+	t.Parallel()
+	ann := person{id: 2, name: "ann@x", password: "a"}
+	s := startSite(t, "postgres", true, "100ms", first, ann)
+	ann.name, ann.alias = "first+last@x", "first+sales@x"
+	s.db.put(ann)
+	s.awaitStatus("has the id of an account with another name")
+	s.answers(ann.name, 451)
+	s.answers(ann.alias, 451)
+	s.answers("first+Lists@x", 250)
+}

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -239,4 +240,114 @@ func homeOf(t *testing.T, s *pair.Server) string {
 	c.do("SELECT INBOX")
 	c.do("LOGOUT")
 	return must.Get(filepath.Glob(s.Data + "/mail/*/u0"))(t)[0]
+}
+
+// Bug S6. Pebble reads a log up to the first record that is damaged, and calls that its end. A server's start catches that, but a
+// backup does not. `twinbox backup` copies a damaged log as it is, and `backup --check` then calls the copy sound, though
+// it lacks all mail from the damage on. And `restore account` doesn't compare a backup's files with its manifest,
+// so from a backup whose log is damaged it restores only some of the mail, and exits with 0.
+
+const backedUpMessages = 20
+
+func pairToBackUp(t *testing.T) *pair.Pair {
+	p := operated(t, stayLinked)
+	for i := range backedUpMessages {
+		deliver(t, p.A, fmt.Sprint(i))
+	}
+	awaitSafe(t, p)
+	return p
+}
+
+// flipBitInLog flips a bit in the middle of the latest log.
+func flipBitInLog(t *testing.T, pattern string) {
+	path := slices.Max(must.Get(filepath.Glob(pattern))(t))
+	data := must.Get(os.ReadFile(path))(t)
+	log := must.Get(os.OpenFile(path, os.O_WRONLY, 0))(t)
+	defer log.Close()
+	must.Get(log.WriteAt([]byte{data[len(data)/2] ^ 1}, int64(len(data)/2)))(t)
+}
+
+// emptyAndRestore empties the inbox and restores it. A command that says that it has failed has told the truth.
+func emptyAndRestore(t *testing.T, p *pair.Pair, backups string) {
+	s := login(t, p.B, user)
+	s.do("SELECT INBOX")
+	s.do(`STORE 1:* +FLAGS (\Deleted)`)
+	s.do("EXPUNGE")
+	out, err := twinbox(t, p.B, "", "restore", "account", backups, user)
+	if n := len(converged(t, p, user)["INBOX"].Mail); err == nil && n != backedUpMessages {
+		t.Errorf("every command has exited with 0, and %d of %d messages are back:\n%s", n, backedUpMessages, out)
+	}
+}
+
+// Bug S6.
+func TestABackupThatIsCalledSoundHoldsAllTheMail(t *testing.T) {
+	t.Parallel()
+	p, backups := pairToBackUp(t), t.TempDir()
+	flipBitInLog(t, p.A.Data+"/meta/*.log")
+	if _, err := twinbox(t, p.A, "", "backup", backups); err != nil {
+		return // it has noticed
+	}
+	if _, err := twinbox(t, p.A, "", "backup", "--check", backups); err == nil {
+		emptyAndRestore(t, p, backups)
+	}
+}
+
+// Bug S6.
+func TestARestoreFromADamagedBackupSaysSo(t *testing.T) {
+	t.Parallel()
+	for _, damaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("damaged=", damaged), func(t *testing.T) {
+			t.Parallel()
+			p, backups := pairToBackUp(t), t.TempDir()
+			must.Get(twinbox(t, p.A, "", "backup", backups))(t)
+			if damaged {
+				flipBitInLog(t, backups+"/2*/meta/*.log")
+			}
+			emptyAndRestore(t, p, backups)
+		})
+	}
+}
+
+// Bug S6.
+func TestABackupOfABodyThatHasRottedUnnoticedFails(t *testing.T) {
+	t.Parallel()
+	p, backups := operated(t, ""), t.TempDir()
+	deliver(t, p.A, "rotten")
+	awaitSafe(t, p)
+	spoil(t, p.A, "rotten", rot)
+	must.Succeed(t, p.B.Stop()) // so that nothing is repaired
+	must.Succeed(t, errors.Join(p.A.Start(), p.A.WaitReady(t.Context())))
+	for range 2 { // the second shares that file
+		says(t, fails(t, p.A, "backup", backups), "lacks 1 message", user)
+		says(t, fails(t, p.A, "backup", "--check", backups), "lacks 1 message", user)
+	}
+	must.Succeed(t, p.B.Start())
+	must.Eventually(t, func() error { _, err := twinbox(t, p.A, "", "backup", backups); return err })
+	says(t, must.Get(twinbox(t, p.A, "", "backup", "--check", backups))(t), "is sound")
+}
+
+// Bug T1.
+func TestABackupDoesNotShareAFileThatWasCopiedWithDamage(t *testing.T) {
+	t.Parallel()
+	p, backups := operated(t, ""), t.TempDir()
+	deliver(t, p.A, "precious")
+	awaitSafe(t, p)
+	must.Succeed(t, p.B.Stop()) // so that nothing is repaired
+	sound := map[string][]byte{}
+	spoil(t, p.A, "precious", func(path string, data []byte) error {
+		sound[path] = data
+		return rot(path, data)
+	})
+	must.Succeed(t, errors.Join(p.A.Start(), p.A.WaitReady(t.Context())))
+	says(t, fails(t, p.A, "backup", backups), "lacks 1 message")
+
+	// The fault passes, and the operator does as the backup has said.
+	must.Succeed(t, p.A.Stop())
+	for path, data := range sound {
+		must.Succeed(t, os.WriteFile(path, data, 0o600))
+	}
+	must.Succeed(t, errors.Join(p.A.Start(), p.A.WaitReady(t.Context())))
+	_, _ = twinbox(t, p.A, "", "verify") // it may complain that the peer is away
+	must.Get(twinbox(t, p.A, "", "backup", backups))(t)
+	must.Get(twinbox(t, p.A, "", "backup", "--check", backups))(t)
 }

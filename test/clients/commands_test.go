@@ -35,7 +35,8 @@ func running(t *testing.T, lock, written string) io.Closer {
 	return must.Get(vfs.Default.Lock(lock))(t)
 }
 
-func TestBugJ1ASecondRunLeavesTheFirstsFilesAlone(t *testing.T) {
+// Bug J1.
+func TestASecondRunLeavesTheFirstsFilesAlone(t *testing.T) {
 	t.Parallel()
 	p, backups, vmail := filled(t, 1), t.TempDir(), t.TempDir()
 	second := func(lock, written string, args ...string) {
@@ -55,7 +56,8 @@ func TestBugJ1ASecondRunLeavesTheFirstsFilesAlone(t *testing.T) {
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "a0000")
 }
 
-func TestBugJ2TwoRestoresAtOnceBringMailBackOnce(t *testing.T) {
+// Bug J2.
+func TestTwoRestoresAtOnceBringMailBackOnce(t *testing.T) {
 	t.Parallel()
 	const messages = 300
 	p, backups := filled(t, messages), t.TempDir()
@@ -72,7 +74,8 @@ func TestBugJ2TwoRestoresAtOnceBringMailBackOnce(t *testing.T) {
 	}
 }
 
-func TestBugJ3NoConditionIsPassedOver(t *testing.T) {
+// Bug J3.
+func TestNoConditionIsPassedOver(t *testing.T) {
 	t.Parallel()
 	p := filled(t, 1) // its date is in 1996
 	expunge := []string{"mail", "expunge", user, "--folder", "INBOX"}
@@ -91,7 +94,8 @@ func TestBugJ3NoConditionIsPassedOver(t *testing.T) {
 	says(t, fails(t, p.A, "import", "imap", "imap://127.0.0.1:1", "-"), "names no account")
 }
 
-func TestBugJ4TheJunkHookHearsOfMailThatOnlyThePeerCanRead(t *testing.T) {
+// Bug J4.
+func TestTheJunkHookHearsOfMailThatOnlyThePeerCanRead(t *testing.T) {
 	t.Parallel()
 	var heard atomic.Value
 	filter := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -112,8 +116,8 @@ func TestBugJ4TheJunkHookHearsOfMailThatOnlyThePeerCanRead(t *testing.T) {
 	must.Await(t, "the filter has heard of it", func() bool { return heard.Load() == "pills" })
 }
 
-// The call for a message whose space has been reused is still on the disk when the side starts, without its peer.
-func TestBugJ4ACallForMailThatIsGoneHoldsUpNoOtherWhileApart(t *testing.T) {
+// Bug J4. The call for a message whose space has been reused is still on the disk when the side starts, without its peer.
+func TestACallForMailThatIsGoneHoldsUpNoOtherWhileApart(t *testing.T) {
 	t.Parallel()
 	var heard atomic.Bool
 	filter := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { heard.Store(true) }))
@@ -132,8 +136,8 @@ func TestBugJ4ACallForMailThatIsGoneHoldsUpNoOtherWhileApart(t *testing.T) {
 	must.Await(t, "the filter has heard of it", heard.Load)
 }
 
-// The calls are kept beside the witness, so they outlive the disk. An empty one can't tell that a message has gone.
-func TestBugJ4ACallOutlivesADiskSwapWhileApart(t *testing.T) {
+// Bug J4. The calls are kept beside the witness, so they outlive the disk. An empty one can't tell that a message has gone.
+func TestACallOutlivesADiskSwapWhileApart(t *testing.T) {
 	t.Parallel()
 	var up atomic.Bool
 	var heard atomic.Value
@@ -165,7 +169,8 @@ func TestBugJ4ACallOutlivesADiskSwapWhileApart(t *testing.T) {
 	must.Await(t, "the filter has heard of it", func() bool { return heard.Load() == "pills" })
 }
 
-func TestBugJ6TheJunkHookHearsOfMovesBetweenAccounts(t *testing.T) {
+// Bug J6.
+func TestTheJunkHookHearsOfMovesBetweenAccounts(t *testing.T) {
 	t.Parallel()
 	heard := make(chan string, 16)
 	filter := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -197,7 +202,8 @@ func TestBugJ6TheJunkHookHearsOfMovesBetweenAccounts(t *testing.T) {
 	}
 }
 
-func TestBugJ2MailThatBothSidesRestoreWhileApartComesBackOnce(t *testing.T) {
+// Bug J2.
+func TestMailThatBothSidesRestoreWhileApartComesBackOnce(t *testing.T) {
 	t.Parallel()
 	p, backups := operated(t, ""), t.TempDir()
 	s := login(t, p.A, user)
@@ -229,8 +235,8 @@ func TestBugJ2MailThatBothSidesRestoreWhileApartComesBackOnce(t *testing.T) {
 	}
 }
 
-// An import can give a message more keywords than a client may. So can two sides that each add some while apart.
-func TestBugJ9AMessageWithManyKeywordsStopsNoRestore(t *testing.T) {
+// Bug J9. An import can give a message more keywords than a client may. So can two sides that each add some while apart.
+func TestAMessageWithManyKeywordsStopsNoRestore(t *testing.T) {
 	t.Parallel()
 	source, p, backups := scripted(t), operated(t, stayLinked), t.TempDir()
 	source.change(func() {
@@ -245,7 +251,8 @@ func TestBugJ9AMessageWithManyKeywordsStopsNoRestore(t *testing.T) {
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), before...)
 }
 
-func TestBugJ10AnImportedDateIsShownWithAYearOfFourDigits(t *testing.T) {
+// Bug J10.
+func TestAnImportedDateIsShownWithAYearOfFourDigits(t *testing.T) {
 	t.Parallel()
 	source, p := scripted(t), operated(t, stayLinked)
 	for _, date := range [][2]string{
@@ -260,7 +267,8 @@ func TestBugJ10AnImportedDateIsShownWithAYearOfFourDigits(t *testing.T) {
 	}
 }
 
-func TestBugJ11ARestoreMakesNoFolderThatAClientCouldNot(t *testing.T) {
+// Bug J11.
+func TestARestoreMakesNoFolderThatAClientCouldNot(t *testing.T) {
 	t.Parallel()
 	p, backups := filled(t, 1), t.TempDir()
 	must.Get(twinbox(t, p.A, "", "backup", backups))(t)

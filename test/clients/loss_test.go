@@ -173,3 +173,80 @@ func TestRotOnBothDisksIsFoundByARestoreOrAcknowledged(t *testing.T) {
 	awaitStatus(t, p.A, "OK: linked")
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "later", "saved")
 }
+
+// Bug Q9. The operator restores, and tells, whomever these name. The old name may be somebody else's by now.
+func TestLostMailIsListedUnderItsOwnersPresentName(t *testing.T) {
+	t.Parallel()
+	const renamed = "renamed@example.test"
+	p := operated(t, "")
+	deliver(t, p.A, "precious")
+	converged(t, p, user)
+	must.Get(twinbox(t, p.A, "", "account", "rename", user, renamed))(t)
+	must.Succeed(t, errors.Join(p.B.Stop(), p.B.Wipe()))
+	spoil(t, p.A, "precious", remove)
+	must.Succeed(t, p.A.Start())
+	awaitStatus(t, p.A, "CRITICAL: side a has 1 damaged message")
+	for _, command := range []string{"status", "loss"} {
+		if out := fails(t, p.A, command); !strings.Contains(out, renamed) || strings.Contains(out, user) {
+			t.Errorf("%s says:\n%s", command, out)
+		}
+	}
+}
+
+// Bug S4. `twinbox verify` exits with 0 and says "both copies are whole and the same" while one side lacks messages. The scrub finds
+// each body that has yet to arrive and asks the peer for it, but ignores a failure to store it, as on a full disk, and
+// counts only the bodies that are on the list of losses. The other disk then has the only copy of that mail.
+func TestVerifyDoesNotCallASideWholeThatLacksMail(t *testing.T) {
+	t.Parallel()
+	p := operated(t, stayLinked)
+	deliver(t, p.A, "on both")
+	awaitSafe(t, p)
+	says(t, must.Get(twinbox(t, p.A, "", "verify"))(t), "whole and the same")
+
+	must.Succeed(t, p.B.Stop())
+	must.Succeed(t, p.B.Configure(fmt.Sprintf("admin.peer = %q\ndisk_budget = \"1B\"\n%s", p.A.Admin, stayLinked)))
+	must.Succeed(t, p.B.Start())
+	awaitStatus(t, p.A, "side b is out of disk", "linked")
+	deliver(t, p.A, "only on a", "only on a too")
+	awaitStatus(t, p.A, "on this disk only          2 messages")
+
+	if out, err := twinbox(t, p.A, "", "verify"); err == nil {
+		t.Errorf("side b lacks two of the three messages, yet verify exits with 0:\n%s", out)
+	}
+}
+
+// Bug V4.
+func TestCommandsNameLostMailThatTheyPassOver(t *testing.T) {
+	t.Parallel()
+	p, late := operated(t, ""), t.TempDir()
+	deliver(t, p.A, "precious")
+	deliver(t, p.A, "sound")
+	awaitSafe(t, p)
+	spoil(t, p.A, "precious", rotOf("precious"))
+	spoil(t, p.B, "precious", rotOf("precious"))
+	must.Succeed(t, errors.Join(p.A.Start(), p.B.Start()))
+	awaitStatus(t, p.A, "linked")
+	must.Eventually(t, func() error {
+		_, _ = twinbox(t, p.A, "", "verify") // it fails, as the mail is lost
+		if out, _ := twinbox(t, p.A, "", "status", "--json"); strings.Count(out, `"lost_bodies":1`) != 2 {
+			return errors.New(out)
+		}
+		if out, _ := twinbox(t, p.A, "", "mail", "expunge", user, "--folder", "*", "--since", "1d", "--dry-run"); !strings.Contains(out, "is hidden") {
+			return errors.New(out)
+		}
+		return nil
+	})
+	says(t, fails(t, p.A, "mail", "search", user, "--folder", "*", "--since", "1d"), "is hidden")
+	must.Get(twinbox(t, p.A, "", "mail", "search", user, "--folder", "*", "--larger", "1MiB"))(t)
+
+	fails(t, p.A, "backup", late)
+	must.Get(twinbox(t, p.A, "", "loss", "acknowledge", "--yes"))(t)
+	says(t, fails(t, p.A, "restore", "account", late, user), "INBOX: the backup has no sound copy of a hidden message", "this backup lacks 1 message too")
+}
+
+// rotOf damages only the letter with that subject.
+func rotOf(subject string) func(string, []byte) error {
+	return func(path string, data []byte) error {
+		return os.WriteFile(path, bytes.ReplaceAll(data, []byte("About "+subject), []byte("Abuot "+subject)), 0o600)
+	}
+}

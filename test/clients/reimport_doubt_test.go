@@ -31,7 +31,8 @@ func putBackBeforeAFolder(t *testing.T) (*pair.Server, *pair.Pair) {
 	return source, p
 }
 
-func TestBugL1ASourceThatLacksOnlyAFolderDeletesNothingUnasked(t *testing.T) {
+// Bug L1.
+func TestASourceThatLacksOnlyAFolderDeletesNothingUnasked(t *testing.T) {
 	t.Parallel()
 	source, p := putBackBeforeAFolder(t)
 	importRefuses(t, source, p, "Later: ", "--replace")
@@ -39,7 +40,8 @@ func TestBugL1ASourceThatLacksOnlyAFolderDeletesNothingUnasked(t *testing.T) {
 	says(t, must.Get(importWith(t, source, p, "--replace"))(t), "deleted the folder Later, with 1 message")
 }
 
-func TestBugL1ASourceThatLacksOnlyAFolderAndHasHadMailSinceDeletesNothingUnasked(t *testing.T) {
+// Bug L1.
+func TestASourceThatLacksOnlyAFolderAndHasHadMailSinceDeletesNothingUnasked(t *testing.T) {
 	t.Parallel()
 	source, p := putBackBeforeAFolder(t)
 	deliver(t, source, "3")
@@ -58,7 +60,8 @@ func TestBugL1ASourceThatLacksOnlyAFolderAndHasHadMailSinceDeletesNothingUnasked
 	expect(t, "Later", converged(t, p, user)["Later"].contents(), "2")
 }
 
-func TestBugL1AFolderThatWasRenamedAndThinnedOutIsStillFollowed(t *testing.T) {
+// Bug L1.
+func TestAFolderThatWasRenamedAndThinnedOutIsStillFollowed(t *testing.T) {
 	t.Parallel()
 	source, p := dovecot(t, ""), operated(t, stayLinked)
 	deliver(t, source, "1")
@@ -104,7 +107,8 @@ func savedPlace(t *testing.T, out string) string {
 	return found[1]
 }
 
-func TestBugL1ASourceThatLacksAFolderButHasAYoungerOneDestroysNothing(t *testing.T) {
+// Bug L1.
+func TestASourceThatLacksAFolderButHasAYoungerOneDestroysNothing(t *testing.T) {
 	t.Parallel()
 	for _, command := range []string{"CREATE Younger", "SUBSCRIBE Lost"} {
 		t.Run(command, func(t *testing.T) {
@@ -146,7 +150,8 @@ func TestBugL1ASourceThatLacksAFolderButHasAYoungerOneDestroysNothing(t *testing
 	}
 }
 
-func TestBugL1AFolderComesBackWholeWithTheSources(t *testing.T) {
+// Bug L1.
+func TestAFolderComesBackWholeWithTheSources(t *testing.T) {
 	t.Parallel()
 	source, p := losingAFolder(t, "CREATE Younger")
 	saved := savedPlace(t, importFrom(t, source, p))
@@ -158,7 +163,8 @@ func TestBugL1AFolderComesBackWholeWithTheSources(t *testing.T) {
 	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", saved, user))(t), "0 messages restored")
 }
 
-func TestBugL1ASavedFolderThatHasRottedSaysSo(t *testing.T) {
+// Bug L1.
+func TestASavedFolderThatHasRottedSaysSo(t *testing.T) {
 	t.Parallel()
 	source, p := losingAFolder(t, "CREATE Younger")
 	saved := savedPlace(t, importFrom(t, source, p))
@@ -167,7 +173,8 @@ func TestBugL1ASavedFolderThatHasRottedSaysSo(t *testing.T) {
 	says(t, fails(t, p.A, "restore", "account", saved, user), "3 messages restored", "no sound copy of UID 4")
 }
 
-func TestBugL1AFolderThatWasRenamedOrDeletedIsStillFollowed(t *testing.T) {
+// Bug L1.
+func TestAFolderThatWasRenamedOrDeletedIsStillFollowed(t *testing.T) {
 	t.Parallel()
 	source, p := dovecot(t, ""), operated(t, stayLinked)
 	old := login(t, source, user)
@@ -285,7 +292,8 @@ func (s *scriptedSource) importTo(t *testing.T, p *pair.Pair, flags ...string) (
 	return importWith(t, &pair.Server{IMAP: s.address}, p, flags...)
 }
 
-func TestBugL1ASourceWhoseBytesVaryCanBeImportedAgain(t *testing.T) {
+// Bug L1.
+func TestASourceWhoseBytesVaryCanBeImportedAgain(t *testing.T) {
 	t.Parallel()
 	source, p := scripted(t), operated(t, stayLinked)
 	source.change(func() { source.varies, source.subjects = true, []string{"1", "2"} })
@@ -306,7 +314,8 @@ func numbered(prefix string, n int) (subjects []string) {
 	return subjects
 }
 
-func TestBugL1AReplaceThatBreaksOffGoesOnWhereItWas(t *testing.T) {
+// Bug L1.
+func TestAReplaceThatBreaksOffGoesOnWhereItWas(t *testing.T) {
 	t.Parallel()
 	source, p := scripted(t), operated(t, stayLinked)
 	source.change(func() { source.subjects = numbered("a", 1100) })
@@ -336,8 +345,8 @@ func TestBugL1AReplaceThatBreaksOffGoesOnWhereItWas(t *testing.T) {
 	}
 }
 
-// Mail that was delivered to both servers, or copied at the source, has the same bytes in two folders.
-func TestBugL11ACopyInAnotherFolderDoesNotStandForNewMail(t *testing.T) {
+// Bug L11. Mail that was delivered to both servers, or copied at the source, has the same bytes in two folders.
+func TestACopyInAnotherFolderDoesNotStandForNewMail(t *testing.T) {
 	t.Parallel()
 	source, p := dovecot(t, ""), operated(t, stayLinked)
 	deliver(t, source, "inbox")
@@ -359,7 +368,8 @@ func TestBugL11ACopyInAnotherFolderDoesNotStandForNewMail(t *testing.T) {
 	expect(t, "Work", converged(t, p, user)["Work"].contents(), `1 \Seen`, "new")
 }
 
-func TestBugS7DovecotsOldMaildirDoesNotPassForAnExport(t *testing.T) {
+// Bug S7.
+func TestDovecotsOldMaildirDoesNotPassForAnExport(t *testing.T) {
 	t.Parallel()
 	source, p := dovecot(t, "mail_location = maildir:~/vmail/%u\n"), operated(t, stayLinked)
 	deliver(t, source, "1")
@@ -373,7 +383,8 @@ func TestBugS7DovecotsOldMaildirDoesNotPassForAnExport(t *testing.T) {
 	}
 }
 
-func TestBugC1AnImportTakesAllOfANamespace(t *testing.T) {
+// Bug C1.
+func TestAnImportTakesAllOfANamespace(t *testing.T) {
 	t.Parallel()
 	for _, listed := range []string{"yes", "no"} {
 		t.Run("list = "+listed, func(t *testing.T) {
@@ -401,7 +412,8 @@ func TestBugC1AnImportTakesAllOfANamespace(t *testing.T) {
 	}
 }
 
-func TestBugC1AnotherNameForTheUsersFoldersDoublesNothing(t *testing.T) {
+// Bug C1.
+func TestAnotherNameForTheUsersFoldersDoublesNothing(t *testing.T) {
 	t.Parallel()
 	const alias = "namespace compat {\nseparator = /\nprefix = %s/\nlist = no\nalias_for =\n}\n"
 	for _, prefix := range []string{"mail", "INBOX"} {
@@ -421,8 +433,8 @@ func TestBugC1AnotherNameForTheUsersFoldersDoublesNothing(t *testing.T) {
 	}
 }
 
-// A folder that is in use here keeps what the source has deleted, so every later run finds that missing again.
-func TestBugL1AnOldDeletionIsNoSignThatTheSourceHasGoneOn(t *testing.T) {
+// Bug L1. A folder that is in use here keeps what the source has deleted, so every later run finds that missing again.
+func TestAnOldDeletionIsNoSignThatTheSourceHasGoneOn(t *testing.T) {
 	t.Parallel()
 	source, p := dovecot(t, ""), operated(t, stayLinked)
 	deliver(t, source, "1", "2")
@@ -444,8 +456,8 @@ func TestBugL1AnOldDeletionIsNoSignThatTheSourceHasGoneOn(t *testing.T) {
 	expect(t, "Later", converged(t, p, user)["Later"].contents(), "3")
 }
 
-// With a Maildir, Dovecot also lists the inbox as the root of the user's namespace.
-func TestBugC2AnInboxThatIsListedTwiceIsImportedOnce(t *testing.T) {
+// Bug C2. With a Maildir, Dovecot also lists the inbox as the root of the user's namespace.
+func TestAnInboxThatIsListedTwiceIsImportedOnce(t *testing.T) {
 	t.Parallel()
 	const maildir = "mail_location = maildir:~/vmail/%u"
 	for name, config := range map[string]string{
@@ -473,8 +485,8 @@ func TestBugC2AnInboxThatIsListedTwiceIsImportedOnce(t *testing.T) {
 	}
 }
 
-// Each source has gained folders from run to run. It is then put back to before Later was made, and has new mail.
-func TestBugL1UIDValiditiesThatAreInNoOrderShowNothing(t *testing.T) {
+// Bug L1. Each source has gained folders from run to run. It is then put back to before Later was made, and has new mail.
+func TestUIDValiditiesThatAreInNoOrderShowNothing(t *testing.T) {
 	t.Parallel()
 	type folders = map[string]scriptedFolder
 	older, later := scriptedFolder{90, []string{"older"}}, []string{"1", "only here"}
@@ -502,7 +514,8 @@ func TestBugL1UIDValiditiesThatAreInNoOrderShowNothing(t *testing.T) {
 	}
 }
 
-func TestBugL1AFolderThatWasMadeBetweenRunsShowsThatAnOlderOneWasDeleted(t *testing.T) {
+// Bug L1.
+func TestAFolderThatWasMadeBetweenRunsShowsThatAnOlderOneWasDeleted(t *testing.T) {
 	t.Parallel()
 	source, p := dovecot(t, ""), operated(t, stayLinked)
 	deliver(t, source, "1")
@@ -518,8 +531,8 @@ func TestBugL1AFolderThatWasMadeBetweenRunsShowsThatAnOlderOneWasDeleted(t *test
 	says(t, importFrom(t, source, p), "1 folder deleted")
 }
 
-// In a folder that is in use here, a message that we lack under an old UID may be one that its user has deleted.
-func TestBugL1OldMailUnderAReusedUIDIsNotTakenForDeletedHere(t *testing.T) {
+// Bug L1. In a folder that is in use here, a message that we lack under an old UID may be one that its user has deleted.
+func TestOldMailUnderAReusedUIDIsNotTakenForDeletedHere(t *testing.T) {
 	t.Parallel()
 	const old, older = "17-Jul-1996 02:44:25 +0000", "17-Jul-1995 02:44:25 +0000"
 	for name, since := range map[string][]string{
@@ -562,7 +575,8 @@ func TestBugL1OldMailUnderAReusedUIDIsNotTakenForDeletedHere(t *testing.T) {
 	}
 }
 
-func TestBugL1MailThatTheSourceHasGotBackIsNotTakenForDeletedHere(t *testing.T) {
+// Bug L1.
+func TestMailThatTheSourceHasGotBackIsNotTakenForDeletedHere(t *testing.T) {
 	t.Parallel()
 	source, p := dovecot(t, ""), operated(t, stayLinked)
 	deliver(t, source, "1", "2")
@@ -580,7 +594,8 @@ func TestBugL1MailThatTheSourceHasGotBackIsNotTakenForDeletedHere(t *testing.T) 
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "1", "2", "ours")
 }
 
-func TestBugJ13ABrokenConnectionIsNoReasonToReplace(t *testing.T) {
+// Bug J13.
+func TestABrokenConnectionIsNoReasonToReplace(t *testing.T) {
 	t.Parallel()
 	source, p := scripted(t), operated(t, stayLinked)
 	source.change(func() { source.subjects = []string{"1"} })
@@ -591,8 +606,8 @@ func TestBugJ13ABrokenConnectionIsNoReasonToReplace(t *testing.T) {
 	}
 }
 
-// The source's new mail is also in another folder here, and must not pass for the imported message that is missing.
-func TestBugL11ACopyInAnotherFolderDoesNotStandForMailThatWasDeletedHere(t *testing.T) {
+// Bug L11. The source's new mail is also in another folder here, and must not pass for the imported message that is missing.
+func TestACopyInAnotherFolderDoesNotStandForMailThatWasDeletedHere(t *testing.T) {
 	t.Parallel()
 	source, p := scripted(t), operated(t, stayLinked)
 	source.change(func() {
@@ -610,8 +625,8 @@ func TestBugL11ACopyInAnotherFolderDoesNotStandForMailThatWasDeletedHere(t *test
 	expect(t, "Work", converged(t, p, user)["Work"].contents())
 }
 
-// Nor must mail that both servers have taken for the same folder.
-func TestBugL11MailOfOurOwnDoesNotStandForMailThatWasDeletedHere(t *testing.T) {
+// Bug L11. Nor must mail that both servers have taken for the same folder.
+func TestMailOfOurOwnDoesNotStandForMailThatWasDeletedHere(t *testing.T) {
 	t.Parallel()
 	source, p := scripted(t), operated(t, stayLinked)
 	source.change(func() {

@@ -27,7 +27,8 @@ func whileStopped(t *testing.T, s *pair.Server, do func(string) error, snapshot 
 	must.Succeed(t, errors.Join(s.Stop(), do(snapshot), s.Start(), s.WaitReady(t.Context())))
 }
 
-func TestBugL1ReplaceFollowsASourceThatWasPutBack(t *testing.T) {
+// Bug L1.
+func TestReplaceFollowsASourceThatWasPutBack(t *testing.T) {
 	t.Parallel()
 	source, p := dovecot(t, ""), operated(t, stayLinked)
 	deliver(t, source, "1")
@@ -54,7 +55,8 @@ func TestBugL1ReplaceFollowsASourceThatWasPutBack(t *testing.T) {
 	}
 }
 
-func TestBugL1MailUnderAReusedUIDIsFetched(t *testing.T) {
+// Bug L1.
+func TestMailUnderAReusedUIDIsFetched(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ here, want []string }{
 		"nothing has changed here": {nil, []string{"1", "8", "9"}},
@@ -88,7 +90,8 @@ func TestBugL1MailUnderAReusedUIDIsFetched(t *testing.T) {
 	}
 }
 
-func TestBugL1AReusedUIDIsNoticedThoughItsDateAndSizeAreTheSame(t *testing.T) {
+// Bug L1.
+func TestAReusedUIDIsNoticedThoughItsDateAndSizeAreTheSame(t *testing.T) {
 	t.Parallel()
 	source, p := dovecot(t, ""), operated(t, stayLinked)
 	add := func(subjects ...string) {
@@ -109,7 +112,8 @@ func TestBugL1AReusedUIDIsNoticedThoughItsDateAndSizeAreTheSame(t *testing.T) {
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "1", "8", "9")
 }
 
-func TestBugL11ANewUIDValidityNeitherLosesNorRevivesMailUnasked(t *testing.T) {
+// Bug L11.
+func TestANewUIDValidityNeitherLosesNorRevivesMailUnasked(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		here, copied string
@@ -150,7 +154,8 @@ func TestBugL11ANewUIDValidityNeitherLosesNorRevivesMailUnasked(t *testing.T) {
 	}
 }
 
-func TestBugF5EachNamespaceFollowsOnlyItsOwnFolders(t *testing.T) {
+// Bug F5.
+func TestEachNamespaceFollowsOnlyItsOwnFolders(t *testing.T) {
 	t.Parallel()
 	source := dovecot(t, "namespace {\ntype = public\nseparator = /\nprefix = Team/\nlocation = maildir:~/team\n}\n")
 	home := homeOf(t, source)

@@ -58,7 +58,8 @@ func joinBesideBob(t *testing.T, i int, erased bool) (f *fleet.Fleet, run func(l
 	}
 }
 
-func TestBugF2AJoiningPairTakesARemovedAccountsRightsFromTheFleetsOwnOnce(t *testing.T) {
+// Bug F2.
+func TestAJoiningPairTakesARemovedAccountsRightsFromTheFleetsOwnOnce(t *testing.T) {
 	t.Parallel()
 	f, run := joinBesideBob(t, 1, true)
 	p := f.Pairs[0]
@@ -96,7 +97,8 @@ func TestBugF2AJoiningPairTakesARemovedAccountsRightsFromTheFleetsOwnOnce(t *tes
 	})
 }
 
-func TestBugF2AnAccountOfTheFleetGetsNoMailOfOneThatAJoiningPairHadOnlyRemoved(t *testing.T) {
+// Bug F2.
+func TestAnAccountOfTheFleetGetsNoMailOfOneThatAJoiningPairHadOnlyRemoved(t *testing.T) {
 	t.Parallel()
 	f, run := joinBesideBob(t, 0, false)
 	p := f.Pairs[0]
@@ -110,8 +112,8 @@ func TestBugF2AnAccountOfTheFleetGetsNoMailOfOneThatAJoiningPairHadOnlyRemoved(t
 	must.Eventually(t, func() error { return holds(p.A, "bob@x", "other", 1) })
 }
 
-// With the guide's roles a pair can write no account.
-func TestBugF2AJoiningPairThatMayNotEndAMembershipWaitsForTheOperator(t *testing.T) {
+// Bug F2. With the guide's roles a pair can write no account.
+func TestAJoiningPairThatMayNotEndAMembershipWaitsForTheOperator(t *testing.T) {
 	t.Parallel()
 	g := startGuarded(t, "root", "router", "clerk", "p17")
 	g.makeRoles("p17")
@@ -144,8 +146,8 @@ func restoreBobInTheFile(t *testing.T, p *pair.Pair) {
 	must.Get(twinbox(t, "account", "restore", "bob@x", "--config", os.DevNull, "--file", p.Accounts).CombinedOutput())(t)
 }
 
-// The sides' own records still call Bob removed, as the command came after they had stopped.
-func TestBugF2AnAccountThatWasRestoredJustBeforeItsPairJoinedKeepsAllThatItHad(t *testing.T) {
+// Bug F2. The sides' own records still call Bob removed, as the command came after they had stopped.
+func TestAnAccountThatWasRestoredJustBeforeItsPairJoinedKeepsAllThatItHad(t *testing.T) {
 	t.Parallel()
 	f := must.Get(fleet.New(t.Context(), fleet.Options{Pairs: 1, Options: pairtest.WithDefaults(t, pair.Options{Users: 1})}))(t)
 	t.Cleanup(f.Close)
@@ -175,8 +177,8 @@ func TestBugF2AnAccountThatWasRestoredJustBeforeItsPairJoinedKeepsAllThatItHad(t
 	hasAll("back")
 }
 
-// No password tells the sides that this is the Bob whom they have as removed.
-func TestBugF2ARestoredAccountWithANewPasswordKeepsAllThatItHadInTheFleet(t *testing.T) {
+// Bug F2. No password tells the sides that this is the Bob whom they have as removed.
+func TestARestoredAccountWithANewPasswordKeepsAllThatItHadInTheFleet(t *testing.T) {
 	t.Parallel()
 	f := must.Get(fleet.New(t.Context(), fleet.Options{Pairs: 1, Options: pairtest.WithDefaults(t, pair.Options{Users: 1})}))(t)
 	t.Cleanup(f.Close)

@@ -31,7 +31,8 @@ func (s *scene) exports(i int, message []byte) (found bool) {
 	return found
 }
 
-func TestBugL5ADiskThatTurnsUpInAMovesLastPhasesLosesNothing(t *testing.T) {
+// Bug L5.
+func TestADiskThatTurnsUpInAMovesLastPhasesLosesNothing(t *testing.T) {
 	t.Parallel()
 	for _, phase := range []directory.Phase{directory.Frozen, directory.Freeing} {
 		t.Run(string(phase), func(t *testing.T) {
@@ -66,7 +67,8 @@ func TestBugL5ADiskThatTurnsUpInAMovesLastPhasesLosesNothing(t *testing.T) {
 	}
 }
 
-func TestBugA2AMoveBackSaysThatALateDiskHoldsItUp(t *testing.T) {
+// Bug A2.
+func TestAMoveBackSaysThatALateDiskHoldsItUp(t *testing.T) {
 	s := newScene(t)
 	p, late := s.fleet.Pairs[0], s.NewMessage().Bytes
 	start := func() { s.must(errors.Join(p.B.Start(), p.B.WaitReady(s.ctx), watch.AwaitSafe(s.ctx, p.A.Admin))) }

@@ -14,7 +14,8 @@ import (
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
-func TestBugK8AnAccountThatWasGivenAwayIsNamedAndRefusedUntilItIsReopened(t *testing.T) {
+// Bug K8.
+func TestAnAccountThatWasGivenAwayIsNamedAndRefusedUntilItIsReopened(t *testing.T) {
 	s := newScene(t)
 	old := s.fleet.Pairs[0]
 	s.deliver(a)

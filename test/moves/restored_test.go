@@ -68,8 +68,8 @@ func (s *scene) abandon(want int) {
 	}
 }
 
-// A user who fetches and deletes all mail still has folders, scripts and UIDs.
-func TestBugF12ARestoredDirectoryDropsNoAccountThatHasNoMessages(t *testing.T) {
+// Bug F12. A user who fetches and deletes all mail still has folders, scripts and UIDs.
+func TestARestoredDirectoryDropsNoAccountThatHasNoMessages(t *testing.T) {
 	s := newScene(t)
 	s.must(s.command(0, "CREATE Receipts", "SELECT Probe", `STORE 1:* +FLAGS (\Deleted)`, "CLOSE"))
 	s.arrives(s.account, s.start(s.account))
@@ -81,7 +81,8 @@ func TestBugF12ARestoredDirectoryDropsNoAccountThatHasNoMessages(t *testing.T) {
 	}
 }
 
-func TestBugF12ARestoredDirectoryDropsNoAccountThatHasComeBackSince(t *testing.T) {
+// Bug F12.
+func TestARestoredDirectoryDropsNoAccountThatHasComeBackSince(t *testing.T) {
 	s := newScene(t)
 	s.deliver(a)
 	s.abandon(0)
@@ -94,8 +95,8 @@ func TestBugF12ARestoredDirectoryDropsNoAccountThatHasComeBackSince(t *testing.T
 	}
 }
 
-// The old pair has yet to drop its copy, and the restored directory names it as the owner.
-func TestBugF12ARestoredDirectoryHasNoOutdatedCopyServed(t *testing.T) {
+// Bug F12. The old pair has yet to drop its copy, and the restored directory names it as the owner.
+func TestARestoredDirectoryHasNoOutdatedCopyServed(t *testing.T) {
 	s := newScene(t)
 	s.abandon(1)
 	s.deliver(a)
@@ -105,8 +106,8 @@ func TestBugF12ARestoredDirectoryHasNoOutdatedCopyServed(t *testing.T) {
 	}
 }
 
-// The snapshot is from before the move, so no move is there to notice anything.
-func TestBugF12AnOutdatedCopyIsNamedAndRefusedUntilItIsReopened(t *testing.T) {
+// Bug F12. The snapshot is from before the move, so no move is there to notice anything.
+func TestAnOutdatedCopyIsNamedAndRefusedUntilItIsReopened(t *testing.T) {
 	s := newScene(t)
 	old := s.fleet.Pairs[0]
 	s.abandon(1)
@@ -138,7 +139,8 @@ func TestBugF12AnOutdatedCopyIsNamedAndRefusedUntilItIsReopened(t *testing.T) {
 	}
 }
 
-func TestBugF12ASealedCopyThatTheNewPairStillMatchesIsMovedAgain(t *testing.T) {
+// Bug F12.
+func TestASealedCopyThatTheNewPairStillMatchesIsMovedAgain(t *testing.T) {
 	s := newScene(t)
 	s.deliver(a)
 	s.abandon(1)
@@ -147,8 +149,8 @@ func TestBugF12ASealedCopyThatTheNewPairStillMatchesIsMovedAgain(t *testing.T) {
 	s.finish()
 }
 
-// A freeze that is ended lifts its seal, unless the directory has only been put back to it.
-func TestBugF12OnlyAFreezeWithAnUnbrokenHistoryIsKnownToHaveChangedNothing(t *testing.T) {
+// Bug F12. A freeze that is ended lifts its seal, unless the directory has only been put back to it.
+func TestOnlyAFreezeWithAnUnbrokenHistoryIsKnownToHaveChangedNothing(t *testing.T) {
 	t.Parallel()
 	d, ctx := directorytest.Start(t), t.Context()
 	side := directory.Side{IMAP: "h:1", LMTP: "h:2", Admin: "h:3"}
@@ -199,8 +201,8 @@ func (s *scene) refreeze() {
 	}))(s.t)
 }
 
-// The driver has sealed the copy and died. The other side must serve it with no help from any server.
-func TestBugF12ASealIsLiftedByTheEndOfItsFreezeAlone(t *testing.T) {
+// Bug F12. The driver has sealed the copy and died. The other side must serve it with no help from any server.
+func TestASealIsLiftedByTheEndOfItsFreezeAlone(t *testing.T) {
 	s := newScene(t)
 	s.abandon(1)
 	old, home := s.fleet.Pairs[0], mailbox.Home(s.account)
@@ -213,8 +215,8 @@ func TestBugF12ASealIsLiftedByTheEndOfItsFreezeAlone(t *testing.T) {
 	})
 }
 
-// No step of the move is left to take the seal away. A snapshot from before the move, or an earlier release's command, then loses the word that had lifted it.
-func TestBugF12AMoveThatEndsInItsFreezeLeavesNoSealBehind(t *testing.T) {
+// Bug F12. No step of the move is left to take the seal away. A snapshot from before the move, or an earlier release's command, then loses the word that had lifted it.
+func TestAMoveThatEndsInItsFreezeLeavesNoSealBehind(t *testing.T) {
 	s := newScene(t)
 	s.abandon(1)
 	old := s.fleet.Pairs[0]
@@ -241,7 +243,8 @@ func TestBugF12AMoveThatEndsInItsFreezeLeavesNoSealBehind(t *testing.T) {
 	}
 }
 
-func TestBugL7AnErasureReachesTheCopyThatASecondCancelLeft(t *testing.T) {
+// Bug L7.
+func TestAnErasureReachesTheCopyThatASecondCancelLeft(t *testing.T) {
 	s := newScene(t)
 	s.deliver(a)
 	s.abandon(1)

@@ -56,8 +56,8 @@ func (s *scene) failFreeze(cutNow func(freeze string) bool) (freeze string, stay
 	return "", false
 }
 
-// The directory remembers only the last freeze that an account has stayed through.
-func TestBugF12ALateDisksSealOfAnEarlierFreezeLocksNobodyOut(t *testing.T) {
+// Bug F12. The directory remembers only the last freeze that an account has stayed through.
+func TestALateDisksSealOfAnEarlierFreezeLocksNobodyOut(t *testing.T) {
 	s := newScene(t)
 	s.deliver(a)
 	old, side := s.fleet.Pairs[0], mailbox.Home(s.account)

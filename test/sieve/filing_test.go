@@ -13,6 +13,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/lab/sink"
 	"twinbox.dev/twinbox/internal/support/client"
 )
@@ -232,7 +233,8 @@ func TestScriptsAreExportedBackedUpAndImported(t *testing.T) {
 	sc.wantScripts(sc.B, "Grüße*", "spare")
 }
 
-func TestBugJ12MailThatOnlyWaitsForTheRelayIsRestored(t *testing.T) {
+// Bug J12.
+func TestMailThatOnlyWaitsForTheRelayIsRestored(t *testing.T) {
 	sc, backups := start(t, stayLinked), t.TempDir()
 	sc.relay.Answer(func(string, sink.Mail) string { return "451 Not now" })
 	sc.install(sc.A, "forward", `redirect :copy "boss@example.net";`)
@@ -251,4 +253,55 @@ func TestBugJ12MailThatOnlyWaitsForTheRelayIsRestored(t *testing.T) {
 		}
 	}
 	sc.wantMail("INBOX/hello")
+}
+
+const publicByDomain = "[sharing]\npublic = \"u2@%d\"\n" + stayLinked
+
+// Bug B24. The alias's domain has no public account, but the user's has.
+func TestMailToAnAliasCreatesNoFolderInAPublicName(t *testing.T) {
+	const alias = "sales@other.test"
+	t.Parallel()
+	sc := scene{T: t, Pair: pairtest.New(t, pair.Options{Config: "[sieve]\n" + publicByDomain})}
+	lines := user + ":{PLAIN}" + pair.Password + "::::::aliases=" + alias + "\nu2@example.test:{PLAIN}public\n"
+	must.Succeed(t, os.WriteFile(sc.Accounts, []byte(lines), 0o600))
+	pairtest.Link(t, sc.Pair)
+	sc.install(sc.A, "main", `fileinto :create "Public/News";`)
+	must.Succeed(t, sc.try(sc.A, alias, letter("hello")))
+	sc.wantMail("INBOX/hello")
+}
+
+// Bug B25.
+func TestARenamePutsNoChildInAnothersName(t *testing.T) {
+	sc := start(t, publicByDomain)
+	c := must.Get(client.DialIMAP(sc.A.IMAP, patience))(t)
+	defer c.Close()
+	must.Succeed(t, c.Login(user, pair.Password))
+	for _, name := range []string{"Old/News", "Team/u1@example.test/INBOX", "Older", "Trips/Holiday", "INBOX/News"} {
+		must.Get(c.Do("CREATE %s", name))(t)
+	}
+	for _, names := range []string{"Old Public", "Team Shared"} {
+		if _, err := c.Do("RENAME %s", names); err == nil || !strings.Contains(err.Error(), "another account") {
+			t.Errorf("RENAME %s: %v", names, err)
+		}
+	}
+	// These take no name that is another's.
+	for _, names := range []string{"Trips Shared", "Shared Trips", "Older Public", "Public Older", "INBOX Public"} {
+		if _, err := c.Do("RENAME %s", names); err != nil {
+			t.Errorf("RENAME %s: %v", names, err)
+		}
+	}
+}
+
+// Bug B7.
+func TestAFolderNameMadeFromMailStaysOutOfTheLog(t *testing.T) {
+	sc := start(t, stayLinked)
+	sc.install(sc.A, "main", `require ["fileinto", "variables", "mailbox"];
+		if header :matches "subject" "*" { fileinto "Absent/${1}"; fileinto :create "Made/${1}"; fileinto "Plain"; }`)
+	sc.deliver(sc.A, "diagnosis")
+	sc.awaitLog(sc.A, `named a folder that doesn't exist.*Absent/.*Plain`)
+	sc.awaitLog(sc.A, `msg=delivered .*Made/`)
+	if log := sc.A.Log(); strings.Contains(log, "diagnosis") {
+		t.Errorf("the subject is in the log:\n%s", log)
+	}
+	sc.wantMail("INBOX/diagnosis Made/diagnosis/diagnosis")
 }

@@ -245,3 +245,58 @@ func TestRandomComparisonsAnswerAsInPigeonhole(t *testing.T) {
 		p.compareTests("", []byte("Subject: any\r\n\r\n"), tests)
 	}
 }
+
+// Bug B23. Go's parser takes these for plain characters, with no error, so the rule never matched.
+func TestRegularExpressionsAreReadAsInPigeonhole(t *testing.T) {
+	t.Parallel()
+	p := newPigeonhole(t)
+	tests := []string{"true"}
+	for _, pattern := range []string{
+		`#[0-9]{,2}x`, `^#[0-9]{,}x`, `\\<(1|2){,2}x`, `[{,2}]x`, `#\\{,2}x`, `#[{],2}x`,
+		`#[[.1.]]`, `#[[=1=]]2`, `#[^[.1.]]`, `#[[.0.]-[.9.]]+x`, `#[a[.-.]z]`, `#[[.^.]1]`, `#[[:digit:][.-.]]{,2}x`, `#[.1.]`,
+	} {
+		tests = append(tests, `header :regex "subject" "`+pattern+`"`)
+	}
+	for _, subject := range []string{"#x", "#12x", "#123x", "#{,2}x", "#-x", "#m", "#.]", "#0x"} {
+		t.Run(subject, func(t *testing.T) {
+			pigeonhole{t, p.dir}.compareTests("", []byte("Subject: "+subject+"\r\n\r\ntext\r\n"), tests)
+		})
+	}
+}
+
+// Bug B23. A script that was stored with such a pattern must not be broken now, as none of its rules would run.
+func TestAStoredScriptStillRuns(t *testing.T) {
+	for _, pattern := range []string{`a.{,2000}b`, `{,2}`, `a*{,2}`} {
+		got := ours(requireAll+`if header :regex "subject" "`+pattern+`" { stop; } fileinto "Later";`, letter("hello"))
+		if _, filed := got["store Later"]; !filed {
+			t.Errorf("after %s: %q", pattern, got)
+		}
+	}
+}
+
+// Bug H5. A script that discards or rejects all but what it knows must know it in untidy mail too.
+func TestUntidyMailIsTestedAsInPigeonhole(t *testing.T) {
+	t.Parallel()
+	p := newPigeonhole(t)
+	compare := func(before, after string, values []string, tests ...string) {
+		for _, value := range values {
+			t.Run(value, func(t *testing.T) {
+				pigeonhole{t, p.dir}.compareTests("", []byte(before+value+after), append(tests, "true"))
+			})
+		}
+	}
+	const rest = "\r\n\r\ntext\r\n"
+	compare("To: ", rest, []string{"a@x.test, bare", "Doe, John <a@x.test>", "b@y.test,,a@x.test", ",a@x.test", "bare, none", `"a b"@x.test`},
+		`address :is "to" "a@x.test"`, `address :domain :is "to" "x.test"`, `address :is "to" "\"a b\"@x.test"`, `address :contains "to" "bare"`,
+		`address :count "eq" :comparator "i;ascii-numeric" "to" "1"`)
+	compare("Subject: ", rest, []string{"a\r\n\tb", "a\r\n\t\tb", "a\tb", "=?utf-8?q?a_b_?="}, `header :is "subject" "a b"`, "header :contains \"subject\" \"\t\"")
+	compare("Subject: ", rest, []string{"pay now", "repay now", "<pay>"}, `header :regex "subject" "\\<pay\\>"`, `header :regex "subject" "[\\<]pay"`)
+	compare("Subject: ", rest, []string{"<>", "a b", "--a", "a--", "a/b"}, `header :regex "subject" "\\<\\>"`, `header :regex "subject" "\\< *\\>"`,
+		`header :regex "subject" "--\\>"`, `header :regex "subject" "\\</b\\>"`, `header :regex "subject" "(\\<|x)A\\>.*$"`)
+	compare("Content-Type: ", "", []string{"multipart/mixed; boundary=b\r\n\r\n--b\r\none\r\n--b--\r\n", "multipart/mixed; boundary=b\r\n\r\n--b\r\n\r\n--b--\r\n",
+		"message/rfc822\r\n\r\nSubject: one\r\n"}, `body :is ""`)
+	compare("Date: ", rest, []string{"Mon, 7 Feb 1994\r\n\t10:00:00 +0100", "Mon,7 Feb 1994 10:00:00 +0100", "(x) Mon, (y) 7 Feb 1994 09:00:00 Z", "7 February 1994 09:00:00"},
+		`date :zone "+0000" :is "date" "iso8601" "1994-02-07T09:00:00Z"`, `date :originalzone :is "date" "zone" "+0100"`)
+	compare("Subject: s\r\n", "", []string{"", "Content-Type: multipart/mixed; boundary=b\r\n\r\none\r\n", "Content-Type: application/xhtml+xml\r\n\r\n<p>one</p>"},
+		`body :is ""`, `body :raw :is ""`, `body :contains "one"`, `body :contains "<p>"`)
+}

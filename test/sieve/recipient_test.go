@@ -2,11 +2,21 @@ package sieve
 
 import (
 	"bytes"
+	"fmt"
+	"os"
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/lab/fleet"
+	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/sink"
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
@@ -86,4 +96,65 @@ func TestMailThatBouncesIsNotLoggedAsDeferred(t *testing.T) {
 		reply, _ := sc.try(sc.A, user, append(letter("large"), bytes.Repeat([]byte("x\r\n"), 1000)...)).(client.Reply)
 		return reply.Code == 552 && strings.Contains(sc.A.Log(), `msg="bounced a delivery"`)
 	})
+}
+
+// Bug X6. A delivery's identity has the account and the detail, but not the address. So when one message is sent to two aliases
+// of an account, the second recipient passes for a retry: it gets a 250, and its script never runs. What a script does by
+// `envelope "to"`, such as forwarding the mail for one alias, or filing it apart from a spam trap's, is silently left out.
+func TestAScriptSeesEachRecipientOfAMessage(t *testing.T) {
+	for name, to := range map[string][]string{
+		"control": {"u0+old@example.test", "u0+sales@example.test"},
+		"aliases": {"old@example.test", "sales@example.test"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relay := must.Get(sink.Start())(t)
+			t.Cleanup(func() { relay.Close() })
+			sc := scene{t, pairtest.New(t, pair.Options{Config: fmt.Sprintf("[sieve]\nrelay = %q\n%s", relay.Addr(), stayLinked)}), relay}
+			line := user + ":{PLAIN}" + pair.Password + "::::::aliases=old@example.test,sales@example.test\n"
+			must.Succeed(t, os.WriteFile(sc.Accounts, []byte(line), 0o600))
+			pairtest.Link(t, sc.Pair)
+			sc.install(sc.A, "main", `if envelope :contains "to" "old@" { fileinto "Trash"; }
+				if envelope :contains "to" "sales@" { fileinto :create "Sales"; }`)
+
+			mta := must.Get(client.DialLMTP(sc.A.LMTP, patience))(t)
+			defer mta.Close()
+			for i, reply := range must.Get(mta.DeliverAll(sender, to, letter("order")))(t) {
+				if !reply.OK() {
+					t.Fatalf("%s: %v", to[i], reply)
+				}
+			}
+			if got, want := must.Get(sc.contents(sc.A))(t), "Sales/order Trash/order"; got != want {
+				t.Errorf("both recipients got a 250, and the account has %q, want %q", got, want)
+			}
+		})
+	}
+}
+
+// Bug X6. At the end of a move the old pair forwards the account's mail to the new one.
+func TestAScriptSeesEachAliasOfForwardedMail(t *testing.T) {
+	t.Parallel()
+	f := fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: 1, Config: "[sieve]\n" + stayLinked}})
+	owner, former := scene{T: t, Pair: f.Pairs[0]}, scene{T: t, Pair: f.Pairs[1]}
+	owner.install(owner.A, "main", `if envelope :contains "to" "old@" { fileinto "Trash"; } else { fileinto "Sent"; }`)
+	d := must.Get(directory.Open(config.Directory{Endpoints: []string{f.Endpoint}}))(t)
+	defer d.Close()
+	must.Get(d.Update(t.Context(), user, func(record *directory.Account) error {
+		record.Aliases = []auth.Alias{{Name: "old@example.test"}, {Name: "sales@example.test"}}
+		return nil
+	}))(t)
+	// The move stays at its last step, as the side that would end it is paused.
+	home := former.Servers()[mailbox.Home(user)]
+	home.Pause()
+	defer home.Resume()
+	must.Get(d.Update(t.Context(), user, func(record *directory.Account) error {
+		record.Move = &directory.Move{From: fleet.PairName(1), To: record.Pair, Phase: directory.Freeing, Step: "not over"}
+		return nil
+	}))(t)
+	for _, alias := range []string{"old@example.test", "sales@example.test"} {
+		must.Eventually(t, func() error { return former.try(former.Servers()[mailbox.Home(user).Peer()], alias, letter("order")) })
+	}
+	if got, want := must.Get(owner.contents(owner.A))(t), "Sent/order Trash/order"; got != want {
+		t.Errorf("both recipients got a 250, and the account has %q, want %q", got, want)
+	}
 }

@@ -17,7 +17,8 @@ func TestMembershipFollowsTheKey(t *testing.T) {
 	})
 }
 
-func TestBugF2AnOwnerAfterASafeGenerationBeginsAboveIt(t *testing.T) {
+// Bug F2.
+func TestAnOwnerAfterASafeGenerationBeginsAboveIt(t *testing.T) {
 	const base, highest = 1000, 1000 + 100<<20
 	if key := KeyOf("ann", GenerationAbove(KeyOf("ann", SafeGeneration), highest, base)); base+ValidityOffset(key) <= highest {
 		t.Errorf("%s begins too low", key)

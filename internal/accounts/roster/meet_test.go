@@ -42,7 +42,8 @@ func apart(r *Roster) Files {
 	return f
 }
 
-func TestBugK13TheLastPasswordStandsInWhateverOrderTheSidesHear(t *testing.T) {
+// Bug K13.
+func TestTheLastPasswordStandsInWhateverOrderTheSidesHear(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(250) {
 		random, sides := rand.New(rand.NewPCG(seed, 0)), twoRosters(t, "ann:{PLAIN}first\n")
@@ -101,7 +102,8 @@ func TestBugK13TheLastPasswordStandsInWhateverOrderTheSidesHear(t *testing.T) {
 	}
 }
 
-func TestBugK13ASideThatIsHalfWayThroughARenameStillPassesItsPasswordOn(t *testing.T) {
+// Bug K13.
+func TestASideThatIsHalfWayThroughARenameStillPassesItsPasswordOn(t *testing.T) {
 	t.Parallel()
 	sides := twoRosters(t, "ann:{PLAIN}first\n")
 	a, b := sides[0], sides[1]
@@ -114,7 +116,8 @@ func TestBugK13ASideThatIsHalfWayThroughARenameStillPassesItsPasswordOn(t *testi
 	}
 }
 
-func TestBugK13ALoginAtTheStartWaitsForASlowFirstRound(t *testing.T) {
+// Bug K13.
+func TestALoginAtTheStartWaitsForASlowFirstRound(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		sides := twoRosters(t, "ann:{PLAIN}old\n")
@@ -136,7 +139,8 @@ func TestBugK13ALoginAtTheStartWaitsForASlowFirstRound(t *testing.T) {
 	})
 }
 
-func TestBugQ11AMachineThatIsReinstatedHasItsAccountBack(t *testing.T) {
+// Bug Q11.
+func TestAMachineThatIsReinstatedHasItsAccountBack(t *testing.T) {
 	t.Parallel()
 	for first := range 2 {
 		sides := twoRosters(t, "ann:{PLAIN}first\n")
@@ -154,7 +158,8 @@ func TestBugQ11AMachineThatIsReinstatedHasItsAccountBack(t *testing.T) {
 	}
 }
 
-func TestBugQ12ANewMachineFollowsTheSecondRenameOfAnAccount(t *testing.T) {
+// Bug Q12.
+func TestANewMachineFollowsTheSecondRenameOfAnAccount(t *testing.T) {
 	t.Parallel()
 	sides := twoRosters(t, "ann:{PLAIN}first\n")
 	old, fresh := sides[0], sides[1]
@@ -166,7 +171,8 @@ func TestBugQ12ANewMachineFollowsTheSecondRenameOfAnAccount(t *testing.T) {
 	}
 }
 
-func TestBugQ13ANewMachineTakesARenamedAccountsNewPassword(t *testing.T) {
+// Bug Q13.
+func TestANewMachineTakesARenamedAccountsNewPassword(t *testing.T) {
 	t.Parallel()
 	sides := twoRosters(t, "ann:{PLAIN}first\n")
 	old, fresh := sides[0], sides[1]

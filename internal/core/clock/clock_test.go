@@ -104,8 +104,8 @@ func TestAReadingCountsFromWhenItsClockWasKnownToBeRight(t *testing.T) {
 	}
 }
 
-// A machine that is paused goes on where it was, and neither its process nor its clock shows that.
-func TestBugM1AClockThatStoodStillInARunningProcess(t *testing.T) {
+// Bug M1. A machine that is paused goes on where it was, and neither its process nor its clock shows that.
+func TestAClockThatStoodStillInARunningProcess(t *testing.T) {
 	const resumed = today + 40*day
 	for name, noticed := range map[string]func(p *pair){
 		"it is set":       func(p *pair) { p[0].Step(today+300, resumed+300) },

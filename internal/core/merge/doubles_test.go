@@ -45,8 +45,8 @@ func (r race) endsWithCopies(want int64) {
 	}
 }
 
-// The link ends when each side has heard of the other's copy, and no more. A user who is shown both deletes either.
-func TestBugK5DeletingOneOfTwoCopiesLeavesTheOther(t *testing.T) {
+// Bug K5. The link ends when each side has heard of the other's copy, and no more. A user who is shown both deletes either.
+func TestDeletingOneOfTwoCopiesLeavesTheOther(t *testing.T) {
 	for which := range 2 {
 		t.Run(fmt.Sprint("copy ", which), func(t *testing.T) {
 			eachDouble(t, func(r race, folder string) {
@@ -65,7 +65,8 @@ func TestBugK5DeletingOneOfTwoCopiesLeavesTheOther(t *testing.T) {
 	}
 }
 
-func TestBugK5ADoubleThatWasMovedWhileThePeerDroppedItStays(t *testing.T) {
+// Bug K5.
+func TestADoubleThatWasMovedWhileThePeerDroppedItStays(t *testing.T) {
 	eachDouble(t, func(r race, folder string) {
 		tell(r.b, r.a)
 		r.a.Tree()
@@ -74,8 +75,8 @@ func TestBugK5ADoubleThatWasMovedWhileThePeerDroppedItStays(t *testing.T) {
 	})
 }
 
-// The copy that was kept is copied and expunged before it has crossed, and then a's disk is lost at any line.
-func TestBugK5ADropDoesNotOvertakeTheCopyThatWasKept(t *testing.T) {
+// Bug K5. The copy that was kept is copied and expunged before it has crossed, and then a's disk is lost at any line.
+func TestADropDoesNotOvertakeTheCopyThatWasKept(t *testing.T) {
 	eachDouble(t, func(r race, folder string) {
 		tell(r.b, r.a)
 		ref, uids := r.sole(folder)
@@ -93,8 +94,8 @@ func TestBugK5ADropDoesNotOvertakeTheCopyThatWasKept(t *testing.T) {
 	})
 }
 
-// A client has put the double beside the copy that would be kept, so both are its own. Then the account goes to another pair.
-func TestBugE1CopiesThatAClientPutTogetherSurviveAMove(t *testing.T) {
+// Bug E1. A client has put the double beside the copy that would be kept, so both are its own. Then the account goes to another pair.
+func TestCopiesThatAClientPutTogetherSurviveAMove(t *testing.T) {
 	eachDouble(t, func(r race, folder string) {
 		r.moveAll(r.b, folder, "Sent")
 		r.moveAll(r.a, folder, "Drafts")
@@ -114,8 +115,8 @@ func TestBugE1CopiesThatAClientPutTogetherSurviveAMove(t *testing.T) {
 	})
 }
 
-// One side drops the double. The other has cause to show both, and its user deletes the one that was kept.
-func TestBugE3ADropSparesTheLastCopy(t *testing.T) {
+// Bug E3. One side drops the double. The other has cause to show both, and its user deletes the one that was kept.
+func TestADropSparesTheLastCopy(t *testing.T) {
 	for name, take := range map[string]func(*merge.Account, []merge.Change){
 		"on a link": (*merge.Account).Merge, "from an old disk": (*merge.Account).MergeLate, "from a replaced machine": (*merge.Account).Inherit} {
 		t.Run(name, func(t *testing.T) {
@@ -137,7 +138,8 @@ func TestBugE3ADropSparesTheLastCopy(t *testing.T) {
 	}
 }
 
-func TestBugE3ATwinThatWasRenamedKeepsTheLastCopy(t *testing.T) {
+// Bug E3.
+func TestATwinThatWasRenamedKeepsTheLastCopy(t *testing.T) {
 	r := newRace(t)
 	r.must(r.b.Create("Work", ""))
 	r.must(r.b.Delete("Work"))
@@ -157,8 +159,8 @@ func TestBugE3ATwinThatWasRenamedKeepsTheLastCopy(t *testing.T) {
 	r.endsWithCopies(1)
 }
 
-// The side that dropped the double has only the other copy, so to delete that is to delete the mail.
-func TestBugE3ADeletionAfterTheDropIsFinal(t *testing.T) {
+// Bug E3. The side that dropped the double has only the other copy, so to delete that is to delete the mail.
+func TestADeletionAfterTheDropIsFinal(t *testing.T) {
 	eachDouble(t, func(r race, folder string) {
 		tell(r.b, r.a)
 		r.a.Tree()
@@ -167,8 +169,8 @@ func TestBugE3ADeletionAfterTheDropIsFinal(t *testing.T) {
 	})
 }
 
-// A replaced machine brings the copy that is kept, and its host's disk is lost at any line.
-func TestBugE3ADropDoesNotOvertakeAnInheritedCopy(t *testing.T) {
+// Bug E3. A replaced machine brings the copy that is kept, and its host's disk is lost at any line.
+func TestADropDoesNotOvertakeAnInheritedCopy(t *testing.T) {
 	eachDouble(t, func(r race, _ string) {
 		successor := emptyAccount(3)
 		handOver(r.b, successor)
@@ -188,8 +190,8 @@ func TestBugE3ADropDoesNotOvertakeAnInheritedCopy(t *testing.T) {
 	})
 }
 
-// A MOVE within the folder is no refuge from a client's deletion, but it makes its side show both copies.
-func TestBugE3ADoubleThatWasMovedInItsFolderIsKeptAsTheLastCopy(t *testing.T) {
+// Bug E3. A MOVE within the folder is no refuge from a client's deletion, but it makes its side show both copies.
+func TestADoubleThatWasMovedInItsFolderIsKeptAsTheLastCopy(t *testing.T) {
 	eachDouble(t, func(r race, folder string) {
 		kept, _ := r.a.ChangesAfter(0, math.MaxInt)
 		handOver(r.b, r.a)
@@ -207,9 +209,9 @@ func TestBugE3ADoubleThatWasMovedInItsFolderIsKeptAsTheLastCopy(t *testing.T) {
 	})
 }
 
-// A script files two copies. A client moves one beside the other, and deletes it there. The link ends
+// Bug E1. A script files two copies. A client moves one beside the other, and deletes it there. The link ends
 // between the two, so the peer has the move only as a passage, and its client deletes the same copy.
-func TestBugE1ACopyThatCameByAPassageDropsNoOther(t *testing.T) {
+func TestACopyThatCameByAPassageDropsNoOther(t *testing.T) {
 	id := mailbox.ID{'x'}
 	r := newRace(t)
 	_, err := r.b.File(id, merge.Mail{}, mailbox.Filing{Copies: []mailbox.Copy{{Folder: mailbox.Inbox}, {Folder: "Junk"}}}, mailbox.Quota{})
@@ -231,9 +233,9 @@ func TestBugE1ACopyThatCameByAPassageDropsNoOther(t *testing.T) {
 	r.endsWithCopies(1)
 }
 
-// Side a pours the copy that is kept out of a twin, and back when it hears that b has renamed that. The double has come there meanwhile.
+// Bug H3. Side a pours the copy that is kept out of a twin, and back when it hears that b has renamed that. The double has come there meanwhile.
 // A user who was shown both might delete the first, and b would then drop the other as a retry.
-func TestBugH3AMergeThatIsTakenBackShowsNoDouble(t *testing.T) {
+func TestAMergeThatIsTakenBackShowsNoDouble(t *testing.T) {
 	for _, doubleCrosses := range []bool{true, false} {
 		r := newRace(t)
 		r.must(r.a.Create("Work", ""))
@@ -268,7 +270,8 @@ func TestBugH3AMergeThatIsTakenBackShowsNoDouble(t *testing.T) {
 // pass lets so many retry windows go by on one side.
 func pass(on *merge.Account, windows ledger.Age) { on.Self.Age += windows * on.Self.RetryWindow }
 
-func TestBugE5ADoubleIsDroppedAfterALongOutage(t *testing.T) {
+// Bug E5.
+func TestADoubleIsDroppedAfterALongOutage(t *testing.T) {
 	for _, bWasDown := range []bool{false, true} {
 		eachDouble(t, func(r race, _ string) {
 			if pass(r.a, 3); !bWasDown {
@@ -279,8 +282,8 @@ func TestBugE5ADoubleIsDroppedAfterALongOutage(t *testing.T) {
 	}
 }
 
-// The same mail that comes over a retry window later is new mail. So it is if only a wrong clock says otherwise.
-func TestBugE5ARepeatIsNoDouble(t *testing.T) {
+// Bug E5. The same mail that comes over a retry window later is new mail. So it is if only a wrong clock says otherwise.
+func TestARepeatIsNoDouble(t *testing.T) {
 	for _, linked := range []bool{false, true} {
 		r := newRace(t)
 		r.deliver(r.a, 'x', "Junk")
@@ -298,8 +301,8 @@ func TestBugE5ARepeatIsNoDouble(t *testing.T) {
 	}
 }
 
-// The side that has the kept copy shows both, as it has had its own confirmed. Its user deletes that as the peer drops the other.
-func TestBugE5ALateDropSparesTheLastCopy(t *testing.T) {
+// Bug E5. The side that has the kept copy shows both, as it has had its own confirmed. Its user deletes that as the peer drops the other.
+func TestALateDropSparesTheLastCopy(t *testing.T) {
 	eachDouble(t, func(r race, folder string) {
 		pass(r.b, 3)
 		doubles, _ := r.b.ChangesAfter(0, math.MaxInt)
@@ -318,8 +321,8 @@ func TestBugE5ALateDropSparesTheLastCopy(t *testing.T) {
 	})
 }
 
-// The copy that would be kept has no body when the double comes, so both stay. It is repaired, and its user deletes it.
-func TestBugE3ADoubleThatStayedForALostCopyOutlastsIt(t *testing.T) {
+// Bug E3. The copy that would be kept has no body when the double comes, so both stay. It is repaired, and its user deletes it.
+func TestADoubleThatStayedForALostCopyOutlastsIt(t *testing.T) {
 	eachDouble(t, func(r race, folder string) {
 		id := r.a.Recount()[0].ID
 		r.a.SetLost(id, true)
@@ -333,9 +336,9 @@ func TestBugE3ADoubleThatStayedForALostCopyOutlastsIt(t *testing.T) {
 	})
 }
 
-// Side b has dropped the double. Side a, which has moved the other copy, shows both, and its user deletes that one, or both.
+// Bug E9. Side b has dropped the double. Side a, which has moved the other copy, shows both, and its user deletes that one, or both.
 // Its disk is lost before it has stored the drop, and its deletions cross before the rebuild or after it.
-func TestBugE9ADropThatALostDiskNeverStoredSparesTheLastCopy(t *testing.T) {
+func TestADropThatALostDiskNeverStoredSparesTheLastCopy(t *testing.T) {
 	for _, c := range []struct {
 		late    bool
 		deleted []int // 0 is the copy that b keeps, and 1 the double
@@ -374,8 +377,8 @@ func (r race) showBoth(folder string) {
 	r.a.Merge(doubles)
 }
 
-// The lost disk's deletions come a line at a time, from an old disk or a replaced machine, before, in or after the rebuild.
-func TestBugE9ALateDiskLeavesWhatItsUserKeptHoweverItsLogIsCut(t *testing.T) {
+// Bug E9. The lost disk's deletions come a line at a time, from an old disk or a replaced machine, before, in or after the rebuild.
+func TestALateDiskLeavesWhatItsUserKeptHoweverItsLogIsCut(t *testing.T) {
 	takers := map[string]func(*merge.Account, []merge.Change){"disk": (*merge.Account).MergeLate, "machine": (*merge.Account).Inherit}
 	for name, take := range takers {
 		for _, deleted := range [][]int{{0}, {0, 1}, {1, 0}} { // 0 is the copy that b keeps, and 1 the double
@@ -409,8 +412,8 @@ func TestBugE9ALateDiskLeavesWhatItsUserKeptHoweverItsLogIsCut(t *testing.T) {
 	}
 }
 
-// The disk that was rebuilt has had the drop, and has shown one copy. Its user deletes that, and it turns up late in its turn.
-func TestBugE9ALaterDisksDeletionRevivesNoDouble(t *testing.T) {
+// Bug E9. The disk that was rebuilt has had the drop, and has shown one copy. Its user deletes that, and it turns up late in its turn.
+func TestALaterDisksDeletionRevivesNoDouble(t *testing.T) {
 	for _, moved := range []bool{false, true} {
 		eachDouble(t, func(r race, folder string) {
 			r.showBoth(folder)
@@ -432,9 +435,9 @@ func TestBugE9ALaterDisksDeletionRevivesNoDouble(t *testing.T) {
 	}
 }
 
-// Side a flags the double, deletes the other copy, and then stores the drop. So the flag's line carries a tombstone.
+// Bug E9. Side a flags the double, deletes the other copy, and then stores the drop. So the flag's line carries a tombstone.
 // Its disk is lost for good when any part of its log has crossed.
-func TestBugE9ADropThatIsRetoldAheadOfItsRescueLeavesACopy(t *testing.T) {
+func TestADropThatIsRetoldAheadOfItsRescueLeavesACopy(t *testing.T) {
 	for lines, more := 0, true; more; lines++ {
 		more = false
 		eachDouble(t, func(r race, folder string) {

@@ -26,8 +26,8 @@ func importRest(t *testing.T, a *merge.Account, batch mailbox.UID) {
 	}
 }
 
-// Home's disk is lost when any part of its log has crossed. The import is run again, in batches of another size, and then that disk turns up.
-func TestBugE7AnImportThatIsRunAgainAfterALostDiskDoublesNothing(t *testing.T) {
+// Bug E7. Home's disk is lost when any part of its log has crossed. The import is run again, in batches of another size, and then that disk turns up.
+func TestAnImportThatIsRunAgainAfterALostDiskDoublesNothing(t *testing.T) {
 	home := emptyAccount(1)
 	importRest(t, home, 3)
 	log, _ := home.ChangesAfter(0, math.MaxInt)
@@ -108,8 +108,8 @@ func (c cache) bring(home, peer *merge.Account, validity uint32, next mailbox.UI
 	}
 }
 
-// Home shows a folder's first batch alone, with new mail above it. Its disk is lost when any part of that has crossed, and the import is run again.
-func TestBugE11AFirstBatchOnALostDiskLeavesNoUIDWithTwoMessages(t *testing.T) {
+// Bug E11. Home shows a folder's first batch alone, with new mail above it. Its disk is lost when any part of that has crossed, and the import is run again.
+func TestAFirstBatchOnALostDiskLeavesNoUIDWithTwoMessages(t *testing.T) {
 	eachImport(t, func(t *testing.T, folder string, validity uint32) {
 		for _, ends := range [][]mailbox.UID{{4}, {2, 4}} {
 			for _, again := range [][]mailbox.UID{{4}, {6}, {5, 6}} {
@@ -150,8 +150,8 @@ func eachImport(t *testing.T, story func(t *testing.T, folder string, validity u
 	}
 }
 
-// The link ends when any part of the log has crossed, and no verdict. The other side takes mail, and shows the folder alone.
-func TestBugE12ASideThatLacksAnImportsNumbersIssuesNoneUnderItsUIDValidity(t *testing.T) {
+// Bug E12. The link ends when any part of the log has crossed, and no verdict. The other side takes mail, and shows the folder alone.
+func TestASideThatLacksAnImportsNumbersIssuesNoneUnderItsUIDValidity(t *testing.T) {
 	const next = mailbox.BlockUIDs + 10 // the source has used some of that side's UIDs
 	eachImport(t, func(t *testing.T, folder string, validity uint32) {
 		for lines, more := 0, true; more; lines++ {
@@ -175,8 +175,8 @@ func (c cache) agree() {
 	c.b.Apply(views(c.a), c.b.Seq)
 }
 
-// Both sides have the first batch. The link ends when a part of the next has crossed, in the same run or a later one, and no verdict.
-func TestBugE12ASideThatIsAloneIssuesNoUIDThatAnImportMayHaveBrought(t *testing.T) {
+// Bug E12. Both sides have the first batch. The link ends when a part of the next has crossed, in the same run or a later one, and no verdict.
+func TestASideThatIsAloneIssuesNoUIDThatAnImportMayHaveBrought(t *testing.T) {
 	const next = mailbox.BlockUIDs + 10
 	eachImport(t, func(t *testing.T, folder string, validity uint32) {
 		for _, firstNext := range []mailbox.UID{2, next} {
@@ -196,8 +196,8 @@ func TestBugE12ASideThatIsAloneIssuesNoUIDThatAnImportMayHaveBrought(t *testing.
 	})
 }
 
-// A later batch has gone further than a jump does, and is lost with its disk, with new mail above it.
-func TestBugE11AJumpPassesTheUIDsThatAnImportMayHaveBrought(t *testing.T) {
+// Bug E11. A later batch has gone further than a jump does, and is lost with its disk, with new mail above it.
+func TestAJumpPassesTheUIDsThatAnImportMayHaveBrought(t *testing.T) {
 	const next = 100_000_000
 	eachImport(t, func(t *testing.T, folder string, validity uint32) {
 		for _, part := range []int{0, 1, 2} {
@@ -221,8 +221,8 @@ func TestBugE11AJumpPassesTheUIDsThatAnImportMayHaveBrought(t *testing.T) {
 	})
 }
 
-// Home has imported a batch, and loses its peer's disk before that is agreed. So the batch is promoted, which is no user's change.
-func TestBugJ14APromotionAfterALostDiskPutsNoFolderInUse(t *testing.T) {
+// Bug J14. Home has imported a batch, and loses its peer's disk before that is agreed. So the batch is promoted, which is no user's change.
+func TestAPromotionAfterALostDiskPutsNoFolderInUse(t *testing.T) {
 	for name, c := range map[string]struct {
 		flagged, senderKnows bool
 		left                 int64
@@ -255,8 +255,8 @@ func TestBugJ14APromotionAfterALostDiskPutsNoFolderInUse(t *testing.T) {
 	}
 }
 
-// Home's disk is lost after any number of messages to its peer, of any size, and the import is run again.
-func TestBugJ14NorDoesABatchThatHadHalfCrossed(t *testing.T) {
+// Bug J14. Home's disk is lost after any number of messages to its peer, of any size, and the import is run again.
+func TestNorDoesABatchThatHadHalfCrossed(t *testing.T) {
 	batch := merge.Import{Name: "Old", Validity: 7, HighWater: mailbox.HighWater{Next: 9}, From: 7, Through: 9,
 		Entries: []mailbox.Entry{{UID: 2, Flags: []string{mailbox.Seen}}, {UID: 3, Flags: []string{mailbox.Seen}}, {UID: 7}, {UID: 8}}, Vanished: []mailbox.UID{1}}
 	for room := 1; room < 8; room++ {

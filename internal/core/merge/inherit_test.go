@@ -19,7 +19,8 @@ func handOver(from, to *merge.Account) {
 	from.Confirm(through)
 }
 
-func TestBugL16ALateDiskBringsBackNoImportedMailThatWasDeleted(t *testing.T) {
+// Bug L16.
+func TestALateDiskBringsBackNoImportedMailThatWasDeleted(t *testing.T) {
 	first, second := emptyAccount(1), emptyAccount(2)
 	second.Self.Birth, second.Birth = 1, 1
 	second.Self.Age = 10 * second.Self.RetryWindow // the import is run again long after the loss
@@ -39,8 +40,8 @@ func TestBugL16ALateDiskBringsBackNoImportedMailThatWasDeleted(t *testing.T) {
 	}
 }
 
-// Side a has the move, and leaves the rescue to b. But b turns out to be an old disk before it has stored the deletion.
-func TestBugK2AMoveThatHadCrossedStillRescues(t *testing.T) {
+// Bug K2. Side a has the move, and leaves the rescue to b. But b turns out to be an old disk before it has stored the deletion.
+func TestAMoveThatHadCrossedStillRescues(t *testing.T) {
 	a, b, id := emptyAccount(1), emptyAccount(2), mailbox.ID{1}
 	b.Self.Side = mailbox.B
 	takeMail(t, a, 1)
@@ -84,8 +85,8 @@ func movedApart(t *testing.T, id mailbox.ID, ahead time.Duration) (a, b *merge.A
 	return a, b
 }
 
-// The deletion is made while b's second disk is out, to have the first put back. That one's clock had been ahead.
-func TestBugK2AFastClockDoesNotMakeAnOldMoveRescue(t *testing.T) {
+// Bug K2. The deletion is made while b's second disk is out, to have the first put back. That one's clock had been ahead.
+func TestAFastClockDoesNotMakeAnOldMoveRescue(t *testing.T) {
 	id := mailbox.ID{1}
 	a, first := movedApart(t, id, time.Hour)
 	second := emptyAccount(3)
@@ -105,8 +106,8 @@ func TestBugK2AFastClockDoesNotMakeAnOldMoveRescue(t *testing.T) {
 	}
 }
 
-// Side a knows where the message was moved to, and nobody else is left to rescue it.
-func TestBugK2AMoveThatCrossedBeforeItsDiskWasLostForGoodStillRescues(t *testing.T) {
+// Bug K2. Side a knows where the message was moved to, and nobody else is left to rescue it.
+func TestAMoveThatCrossedBeforeItsDiskWasLostForGoodStillRescues(t *testing.T) {
 	id := mailbox.ID{1}
 	a, b := movedApart(t, id, 0)
 	a.Discard(id)
@@ -117,8 +118,8 @@ func TestBugK2AMoveThatCrossedBeforeItsDiskWasLostForGoodStillRescues(t *testing
 	}
 }
 
-// The deletion waits behind a copy of its copy. The mover's disk confirms its first line, which was left out, and turns up after the rebuild.
-func TestBugK2AMoveRescuesFromADeletionThatWasLoggedAgain(t *testing.T) {
+// Bug K2. The deletion waits behind a copy of its copy. The mover's disk confirms its first line, which was left out, and turns up after the rebuild.
+func TestAMoveRescuesFromADeletionThatWasLoggedAgain(t *testing.T) {
 	id := mailbox.ID{1}
 	a, b := movedApart(t, id, 0)
 	r := race{t, a, b}
@@ -140,8 +141,8 @@ func TestBugK2AMoveRescuesFromADeletionThatWasLoggedAgain(t *testing.T) {
 	}
 }
 
-// The mover went on to delete the message. Its disk says so before the rebuild, or long after.
-func TestBugK2AMoveThatWasFollowedByADeletionRevivesNothing(t *testing.T) {
+// Bug K2. The mover went on to delete the message. Its disk says so before the rebuild, or long after.
+func TestAMoveThatWasFollowedByADeletionRevivesNothing(t *testing.T) {
 	for _, late := range []bool{false, true} {
 		id := mailbox.ID{1}
 		a, b := movedApart(t, id, 0)
@@ -159,8 +160,8 @@ func TestBugK2AMoveThatWasFollowedByADeletionRevivesNothing(t *testing.T) {
 	}
 }
 
-// Only the first move had crossed. A user who has moved the rescued copy since wants it, whatever the late disk's clock said.
-func TestBugK2ALateDeletionAfterASecondMoveTakesTheRescuedCopy(t *testing.T) {
+// Bug K2. Only the first move had crossed. A user who has moved the rescued copy since wants it, whatever the late disk's clock said.
+func TestALateDeletionAfterASecondMoveTakesTheRescuedCopy(t *testing.T) {
 	move := func(a *merge.Account, id mailbox.ID, to string) {
 		f, err := a.OpenName("Sent")
 		if err == nil {
@@ -192,8 +193,8 @@ func TestBugK2ALateDeletionAfterASecondMoveTakesTheRescuedCopy(t *testing.T) {
 	}
 }
 
-// A double that had been moved away and back is rescued in the very folder of its tombstone, and with the same stamps.
-func TestBugK2ALateTombstoneSparesWhatWasRescuedFromIt(t *testing.T) {
+// Bug K2. A double that had been moved away and back is rescued in the very folder of its tombstone, and with the same stamps.
+func TestALateTombstoneSparesWhatWasRescuedFromIt(t *testing.T) {
 	id, moves := mailbox.ID{1}, [2]mailbox.Stamp{2}
 	tombstone := mailbox.Message{ID: id, Gone: true, Folder: mailbox.InboxID, Moves: moves}
 	a := emptyAccount(1)
@@ -206,8 +207,8 @@ func TestBugK2ALateTombstoneSparesWhatWasRescuedFromIt(t *testing.T) {
 	}
 }
 
-// The tombstone that would have told of the rescue went with the account's old copy.
-func TestBugK2AMoveOnALateDiskIsKeptThoughTheAccountHasLeft(t *testing.T) {
+// Bug K2. The tombstone that would have told of the rescue went with the account's old copy.
+func TestAMoveOnALateDiskIsKeptThoughTheAccountHasLeft(t *testing.T) {
 	id := mailbox.ID{1}
 	a, late := movedApart(t, id, 0)
 	a.Discard(id)
@@ -219,8 +220,8 @@ func TestBugK2AMoveOnALateDiskIsKeptThoughTheAccountHasLeft(t *testing.T) {
 	}
 }
 
-// The old pair's tombstones go when the account leaves, so they must come back with it.
-func TestBugH1AMoveOnALateDiskRescuesThoughTheAccountHasBeenAway(t *testing.T) {
+// Bug H1. The old pair's tombstones go when the account leaves, so they must come back with it.
+func TestAMoveOnALateDiskRescuesThoughTheAccountHasBeenAway(t *testing.T) {
 	for _, deletedInTime := range []bool{true, false} {
 		id := mailbox.ID{1}
 		a, late := movedApart(t, id, 0)
@@ -246,8 +247,8 @@ func TestBugH1AMoveOnALateDiskRescuesThoughTheAccountHasBeenAway(t *testing.T) {
 	}
 }
 
-// The host's disk is lost when its peer has a message, and none of the lines that follow it.
-func TestBugO1MailThatWasHalfPassedOnIsNeitherLostNorRevived(t *testing.T) {
+// Bug O1. The host's disk is lost when its peer has a message, and none of the lines that follow it.
+func TestMailThatWasHalfPassedOnIsNeitherLostNorRevived(t *testing.T) {
 	old, host, successor := emptyAccount(1), emptyAccount(2), emptyAccount(3)
 	takeMail(t, old, 1)
 	takeMail(t, old, 2)
@@ -275,8 +276,8 @@ func TestBugO1MailThatWasHalfPassedOnIsNeitherLostNorRevived(t *testing.T) {
 	}
 }
 
-// A recovery keeps the lines that the machine has handed over too.
-func TestBugO1AMachineWhoseMetadataWasRecoveredStillHandsOverAgain(t *testing.T) {
+// Bug O1. A recovery keeps the lines that the machine has handed over too.
+func TestAMachineWhoseMetadataWasRecoveredStillHandsOverAgain(t *testing.T) {
 	old, recovered, successor := emptyAccount(1), emptyAccount(2), emptyAccount(3)
 	takeMail(t, old, 1)
 	changes, through := old.ChangesAfter(old.Stored, 1000)
@@ -306,7 +307,8 @@ func flaggedBehindADeletion(r race, flag string) (backup []merge.Change) {
 	return backup
 }
 
-func TestBugE2AnOldDiskHandsOverAFlagThatWasLeftOut(t *testing.T) {
+// Bug E2.
+func TestAnOldDiskHandsOverAFlagThatWasLeftOut(t *testing.T) {
 	id := mailbox.ID{'x'}
 	for name, take := range map[string]func(*merge.Account, []merge.Change){"restored": (*merge.Account).MergeLate, "replaced": (*merge.Account).Inherit} {
 		t.Run(name, func(t *testing.T) {
@@ -323,7 +325,8 @@ func TestBugE2AnOldDiskHandsOverAFlagThatWasLeftOut(t *testing.T) {
 	}
 }
 
-func TestBugE2AFlagThatWasLeftOutUndoesNothing(t *testing.T) {
+// Bug E2.
+func TestAFlagThatWasLeftOutUndoesNothing(t *testing.T) {
 	for name, since := range map[string]func(race){
 		"a move": func(r race) { r.moveAll(r.b, mailbox.Inbox, "Sent") },
 		"a later change": func(r race) {
@@ -351,8 +354,8 @@ func TestBugE2AFlagThatWasLeftOutUndoesNothing(t *testing.T) {
 	}
 }
 
-// Both sides move the message, a later than b, and a marks it there. Only b's folder is left, where nobody has marked it.
-func TestBugE2AMarkThatWasLeftOutStaysInItsFolder(t *testing.T) {
+// Bug E2. Both sides move the message, a later than b, and a marks it there. Only b's folder is left, where nobody has marked it.
+func TestAMarkThatWasLeftOutStaysInItsFolder(t *testing.T) {
 	r := newRace(t)
 	r.deliver(r.a, 'x', "")
 	handOver(r.a, r.b)
@@ -372,9 +375,9 @@ func TestBugE2AMarkThatWasLeftOutStaysInItsFolder(t *testing.T) {
 	}
 }
 
-// One message is copied, moved and deleted at random, but never its last copy. Then the disk is lost when some of its log has crossed,
+// Bug E2. One message is copied, moved and deleted at random, but never its last copy. Then the disk is lost when some of its log has crossed,
 // and a backup from any earlier time turns up. That leaves the pair a copy, and adds none if all had crossed.
-func TestBugE2ABackupAndAnyPartOfTheLogLeaveACopy(t *testing.T) {
+func TestABackupAndAnyPartOfTheLogLeaveACopy(t *testing.T) {
 	folders := []string{"Trash", "Sent", "Junk"}
 	for seed := range uint64(3000) {
 		r, random := newRace(t), rand.New(rand.NewPCG(seed, 0))
@@ -440,8 +443,8 @@ func (r race) copyToAndFro(times int) {
 	}
 }
 
-// A backup's mail is taken once. Neither it nor the original that it had expunged comes back when it turns up again.
-func TestBugE2MailThatWasLeftOutComesOnlyOnce(t *testing.T) {
+// Bug E2. A backup's mail is taken once. Neither it nor the original that it had expunged comes back when it turns up again.
+func TestMailThatWasLeftOutComesOnlyOnce(t *testing.T) {
 	r := newRace(t)
 	_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
 	r.must(err)
@@ -467,8 +470,8 @@ func TestBugE2MailThatWasLeftOutComesOnlyOnce(t *testing.T) {
 	}
 }
 
-// So long a chain stops logging its oldest deletions again with each copy. They must still cross behind the last.
-func TestBugE2ABackupFromBeforeAVeryLongChainOfCopies(t *testing.T) {
+// Bug E2. So long a chain stops logging its oldest deletions again with each copy. They must still cross behind the last.
+func TestABackupFromBeforeAVeryLongChainOfCopies(t *testing.T) {
 	r := newRace(t)
 	_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
 	r.must(err)
@@ -485,8 +488,8 @@ func TestBugE2ABackupFromBeforeAVeryLongChainOfCopies(t *testing.T) {
 	}
 }
 
-// The chain goes on while its log crosses, through restarts and recoveries. At every line, a backup from any time leaves the pair a copy.
-func TestBugE2ABackupAndAnyPartOfAVeryLongChainLeaveACopy(t *testing.T) {
+// Bug E2. The chain goes on while its log crosses, through restarts and recoveries. At every line, a backup from any time leaves the pair a copy.
+func TestABackupAndAnyPartOfAVeryLongChainLeaveACopy(t *testing.T) {
 	for seed := range uint64(4) {
 		r, kv, random := newRace(t), new(memkv.KV), rand.New(rand.NewPCG(seed, 0))
 		r.a.Ledger = ledger.Open(kv, 3000)
@@ -548,8 +551,8 @@ func wholeLog(a *merge.Account) (all []merge.Change) {
 	return all
 }
 
-// The backup has mail that had not crossed. It is then copied and expunged, and the log crosses as far as the line before the copy.
-func TestBugE2AnOldDiskHandsOverMailThatWasLeftOutForItsCopy(t *testing.T) {
+// Bug E2. The backup has mail that had not crossed. It is then copied and expunged, and the log crosses as far as the line before the copy.
+func TestAnOldDiskHandsOverMailThatWasLeftOutForItsCopy(t *testing.T) {
 	r := newRace(t)
 	r.deliver(r.a, 'x', "")
 	backup, _ := r.a.ChangesAfter(0, 1000)
@@ -569,8 +572,8 @@ func TestBugE2AnOldDiskHandsOverMailThatWasLeftOutForItsCopy(t *testing.T) {
 	}
 }
 
-// The pair has deleted the message, and pruned its tombstone. A replaced machine had deleted it too, and gets no further than to say so by an omission.
-func TestBugE2ADeletionThatWasLeftOutRevivesNothing(t *testing.T) {
+// Bug E2. The pair has deleted the message, and pruned its tombstone. A replaced machine had deleted it too, and gets no further than to say so by an omission.
+func TestADeletionThatWasLeftOutRevivesNothing(t *testing.T) {
 	r := newRace(t)
 	_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
 	r.must(err)
@@ -585,8 +588,8 @@ func TestBugE2ADeletionThatWasLeftOutRevivesNothing(t *testing.T) {
 	}
 }
 
-// The replaced machine had gone on to copy and expunge the message that its host has rescued. The host's disk is lost at any line.
-func TestBugK2TheDeletionOfARescuedCopyDoesNotOvertakeAnInheritedOne(t *testing.T) {
+// Bug K2. The replaced machine had gone on to copy and expunge the message that its host has rescued. The host's disk is lost at any line.
+func TestTheDeletionOfARescuedCopyDoesNotOvertakeAnInheritedOne(t *testing.T) {
 	id, successor := mailbox.ID{1}, emptyAccount(3)
 	host, old := movedApart(t, id, 0)
 	host.Discard(id)
@@ -611,8 +614,8 @@ func TestBugK2TheDeletionOfARescuedCopyDoesNotOvertakeAnInheritedOne(t *testing.
 	}
 }
 
-// A replaced machine has flagged, copied and expunged old mail. Its host has flagged it too, in a line that has yet to cross.
-func TestBugU10AnInheritedDeletionDoesNotOvertakeItsCopy(t *testing.T) {
+// Bug U10. A replaced machine has flagged, copied and expunged old mail. Its host has flagged it too, in a line that has yet to cross.
+func TestAnInheritedDeletionDoesNotOvertakeItsCopy(t *testing.T) {
 	r, successor := newRace(t), emptyAccount(3)
 	r.deliver(r.a, 'x', "")
 	handOver(r.a, r.b)
@@ -636,8 +639,8 @@ func TestBugU10AnInheritedDeletionDoesNotOvertakeItsCopy(t *testing.T) {
 	}
 }
 
-// Two backups turn up, the older first. The later has copied and expunged what the older brings.
-func TestBugE2ALaterBackupExpungesWhatAnEarlierOneBrought(t *testing.T) {
+// Bug E2. Two backups turn up, the older first. The later has copied and expunged what the older brings.
+func TestALaterBackupExpungesWhatAnEarlierOneBrought(t *testing.T) {
 	for _, rebuilt := range []bool{false, true} {
 		r := newRace(t)
 		_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})

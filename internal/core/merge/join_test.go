@@ -36,8 +36,8 @@ func TestANumberThatWasRestoredStaysInAClientsCache(t *testing.T) {
 	}
 }
 
-// The new pair is younger, so its default folders are ready with higher UIDVALIDITYs. Home has the copy, and stops before its verdict has crossed.
-func TestBugE4ACopysUIDValiditySurvivesThePeersLeading(t *testing.T) {
+// Bug E4. The new pair is younger, so its default folders are ready with higher UIDVALIDITYs. Home has the copy, and stops before its verdict has crossed.
+func TestACopysUIDValiditySurvivesThePeersLeading(t *testing.T) {
 	source, next := newRace(t), newRace(t)
 	source.deliver(source.a, 'x', "")
 	source.must(source.a.Rename("Drafts", "Notes"))
@@ -63,8 +63,8 @@ func TestBugE4ACopysUIDValiditySurvivesThePeersLeading(t *testing.T) {
 	}
 }
 
-// Side a has shown another folder under the name, with a higher UIDVALIDITY than b's. The link ends in mid-join, and the next when only b's log has crossed.
-func TestBugE10AJoinThatIsCutShortLowersNoUIDValidity(t *testing.T) {
+// Bug E10. Side a has shown another folder under the name, with a higher UIDVALIDITY than b's. The link ends in mid-join, and the next when only b's log has crossed.
+func TestAJoinThatIsCutShortLowersNoUIDValidity(t *testing.T) {
 	r := newRace(t)
 	r.must(r.a.Create("Old", ""))
 	handOver(r.a, r.b)

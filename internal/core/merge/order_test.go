@@ -60,7 +60,8 @@ func (r race) workIsGone() {
 	}
 }
 
-func TestBugN6EveryPartOfTheLogLeavesThePeerACopy(t *testing.T) {
+// Bug N6.
+func TestEveryPartOfTheLogLeavesThePeerACopy(t *testing.T) {
 	folders := []string{"Trash", "Sent", "Junk"}
 	for _, hops := range []int{1, 2, 3, 40} {
 		atEachCut(t, race.mailInWork, func(r race) {
@@ -86,7 +87,8 @@ func TestBugN6EveryPartOfTheLogLeavesThePeerACopy(t *testing.T) {
 	}
 }
 
-func TestBugU10ADeletionThatWaitsForItsLineBringsNoFolderBack(t *testing.T) {
+// Bug U10.
+func TestADeletionThatWaitsForItsLineBringsNoFolderBack(t *testing.T) {
 	atEachCut(t, race.mailInWork, func(r race) {
 		ref, uids := r.sole("Work")
 		_, _, err := r.a.Move(ref, uids, "Trash")
@@ -96,7 +98,8 @@ func TestBugU10ADeletionThatWaitsForItsLineBringsNoFolderBack(t *testing.T) {
 	}, func(race) {}, race.workIsGone)
 }
 
-func TestBugN6EveryPartOfTheLogLeavesThePeerTheActiveScript(t *testing.T) {
+// Bug N6.
+func TestEveryPartOfTheLogLeavesThePeerTheActiveScript(t *testing.T) {
 	hasIt := func(r race) {
 		if r.b.ActiveScript().Text == "" {
 			r.Error("the peer has no active script")
@@ -112,7 +115,8 @@ func TestBugN6EveryPartOfTheLogLeavesThePeerTheActiveScript(t *testing.T) {
 	}, hasIt, hasIt)
 }
 
-func TestBugU5APartOfADeleteSparesAFolderThatHasBeenRenamed(t *testing.T) {
+// Bug U5.
+func TestAPartOfADeleteSparesAFolderThatHasBeenRenamed(t *testing.T) {
 	r := newRace(t)
 	r.mailInWork()
 	r.a.Confirm(r.a.Seq)
@@ -126,8 +130,8 @@ func TestBugU5APartOfADeleteSparesAFolderThatHasBeenRenamed(t *testing.T) {
 	}
 }
 
-// The source's disk has forgotten the first MOVE, and somebody has tidied its copy away.
-func TestBugU2AMoveIsFiledAgainOnceItsFirstCopyHasGone(t *testing.T) {
+// Bug U2. The source's disk has forgotten the first MOVE, and somebody has tidied its copy away.
+func TestAMoveIsFiledAgainOnceItsFirstCopyHasGone(t *testing.T) {
 	mark := mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Deleted}}
 	for name, tidy := range map[string]func(*merge.Account, mailbox.Ref, []mailbox.UID) error{
 		"deleted": (*merge.Account).Remove,
@@ -164,7 +168,8 @@ func TestBugU2AMoveIsFiledAgainOnceItsFirstCopyHasGone(t *testing.T) {
 	}
 }
 
-func TestBugF4AnImportAfterAMoveGrantsNothingThatWasRevoked(t *testing.T) {
+// Bug F4.
+func TestAnImportAfterAMoveGrantsNothingThatWasRevoked(t *testing.T) {
 	from, to := newRace(t), newRace(t)
 	lists := map[string]map[string]mailbox.Rights{mailbox.Inbox: {"bob": mailbox.MayList | mailbox.MayRead}}
 	from.a.ImportRights(lists)
@@ -177,8 +182,8 @@ func TestBugF4AnImportAfterAMoveGrantsNothingThatWasRevoked(t *testing.T) {
 	}
 }
 
-// Each copy is sent. The peer has one from the middle of the chain, and its word of that was lost.
-func TestBugN6AVeryLongChainOfCopiesLeavesThePeerOne(t *testing.T) {
+// Bug N6. Each copy is sent. The peer has one from the middle of the chain, and its word of that was lost.
+func TestAVeryLongChainOfCopiesLeavesThePeerOne(t *testing.T) {
 	r := newRace(t)
 	r.deliver(r.a, 'x', "Trash")
 	folders := []string{"Trash", "Sent"}
@@ -209,8 +214,8 @@ func TestBugN6AVeryLongChainOfCopiesLeavesThePeerOne(t *testing.T) {
 	}
 }
 
-// While nothing crosses, the copies in the middle of a chain never will, and so don't count.
-func TestBugN6MailCanBeCopiedToAndFroAnyNumberOfTimesInAnOutage(t *testing.T) {
+// Bug N6. While nothing crosses, the copies in the middle of a chain never will, and so don't count.
+func TestMailCanBeCopiedToAndFroAnyNumberOfTimesInAnOutage(t *testing.T) {
 	folders := []string{"Trash", "Sent"}
 	atEachCut(t, func(r race) { r.deliver(r.a, 'x', "Trash") }, func(r race) {
 		for i := range 70 {
@@ -226,8 +231,8 @@ func TestBugN6MailCanBeCopiedToAndFroAnyNumberOfTimesInAnOutage(t *testing.T) {
 	}, func(race) {})
 }
 
-// One message is copied, moved, flagged and deleted at random, but never its last copy, while its log crosses and is confirmed in pieces.
-func TestBugN6APeerThatHasHadAnOriginalAlwaysHasACopy(t *testing.T) {
+// Bug N6. One message is copied, moved, flagged and deleted at random, but never its last copy, while its log crosses and is confirmed in pieces.
+func TestAPeerThatHasHadAnOriginalAlwaysHasACopy(t *testing.T) {
 	folders := []string{"Trash", "Sent", "Junk"}
 	for seed := range uint64(1000) {
 		r, random := newRace(t), rand.New(rand.NewPCG(seed, 0))
@@ -286,8 +291,8 @@ func TestBugN6APeerThatHasHadAnOriginalAlwaysHasACopy(t *testing.T) {
 	}
 }
 
-// An account that is opened again no longer knows how far its log has been sent.
-func TestBugN6ALongChainThatNeverCrossedCanGoOnAfterARestart(t *testing.T) {
+// Bug N6. An account that is opened again no longer knows how far its log has been sent.
+func TestALongChainThatNeverCrossedCanGoOnAfterARestart(t *testing.T) {
 	r, kv := newRace(t), new(memkv.KV)
 	r.a.Ledger = ledger.Open(kv, 3000)
 	_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})

@@ -97,7 +97,8 @@ func (s *restoreStory) meet() {
 	}
 }
 
-func TestBugT11AnyStoryOfRestoresLeavesOneCopy(t *testing.T) {
+// Bug T11.
+func TestAnyStoryOfRestoresLeavesOneCopy(t *testing.T) {
 	for story := range 2 * *restoreStories {
 		seed := story / 2
 		s := restoreStory{race: newRace(t), Rand: rand.New(rand.NewPCG(seed, 11)), lost: newRace(t).b, told: map[*merge.Account]uint64{}, wanted: true, moves: seed%3 == 0}

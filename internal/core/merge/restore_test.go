@@ -23,8 +23,8 @@ func (r race) removeFirst(on *merge.Account, folder string) {
 	r.must(on.Remove(f.Ref(), []mailbox.UID{on.Entries(f, 0, mailbox.MaxUID)[0].UID}))
 }
 
-// Side a is away with the original, and b restores it. Any part of each log crosses, and neither side ever has both.
-func TestBugT11ASideThatWasAwayDoublesNoRestoredMail(t *testing.T) {
+// Bug T11. Side a is away with the original, and b restores it. Any part of each log crosses, and neither side ever has both.
+func TestASideThatWasAwayDoublesNoRestoredMail(t *testing.T) {
 	for _, folder := range []string{mailbox.Inbox, "Junk"} {
 		for crossed := range 9 {
 			t.Run(fmt.Sprint(folder, crossed), func(t *testing.T) {
@@ -44,7 +44,8 @@ func TestBugT11ASideThatWasAwayDoublesNoRestoredMail(t *testing.T) {
 	}
 }
 
-func TestBugT11ALateDiskDoublesNoRestoredMail(t *testing.T) {
+// Bug T11.
+func TestALateDiskDoublesNoRestoredMail(t *testing.T) {
 	for _, lateHasTheCopy := range []bool{false, true} {
 		r := newRace(t)
 		r.deliver(r.a, 'x', "")
@@ -98,8 +99,8 @@ func TestRestoredMailStaysBesideTheSameMailSentAgain(t *testing.T) {
 	r.endsWithCopies(2)
 }
 
-// Side b has restored mail on a new disk. Side a comes back with the original, and is lost at any line of the rebuild.
-func TestBugT11ADropDoesNotOvertakeTheOriginalInARebuild(t *testing.T) {
+// Bug T11. Side b has restored mail on a new disk. Side a comes back with the original, and is lost at any line of the rebuild.
+func TestADropDoesNotOvertakeTheOriginalInARebuild(t *testing.T) {
 	r := newRace(t)
 	r.deliver(r.a, 'x', "")
 	r.a.Trim(r.a.Seq, 0)
@@ -117,8 +118,8 @@ func TestBugT11ADropDoesNotOvertakeTheOriginalInARebuild(t *testing.T) {
 	r.endsWithCopies(1)
 }
 
-// Both disks were lost. One machine then brings the original, and another its deletion. If that was made after the drop, it is final.
-func TestBugT11RestoredMailOutlastsADeletionThatTurnsUpAfterItsOriginal(t *testing.T) {
+// Bug T11. Both disks were lost. One machine then brings the original, and another its deletion. If that was made after the drop, it is final.
+func TestRestoredMailOutlastsADeletionThatTurnsUpAfterItsOriginal(t *testing.T) {
 	for _, afterTheDrop := range []bool{false, true} {
 		lost, r := newRace(t), newRace(t)
 		r.a.Self.Epoch, r.b.Self.Epoch = 3, 4
@@ -139,8 +140,8 @@ func TestBugT11RestoredMailOutlastsADeletionThatTurnsUpAfterItsOriginal(t *testi
 	}
 }
 
-// The second restore is on a side that has not heard of the first, nor that its copy has been deleted.
-func TestBugT11RestoredMailOutlastsTheDeletionOfAnEarlierCopy(t *testing.T) {
+// Bug T11. The second restore is on a side that has not heard of the first, nor that its copy has been deleted.
+func TestRestoredMailOutlastsTheDeletionOfAnEarlierCopy(t *testing.T) {
 	for name, take := range map[string]func(*merge.Account, []merge.Change){
 		"on a link": (*merge.Account).Merge, "from an old disk": (*merge.Account).MergeLate, "from a replaced machine": (*merge.Account).Inherit} {
 		t.Run(name, func(t *testing.T) {
@@ -168,8 +169,8 @@ func TestDeletingMailThatBothSidesRestoredIsFinalOnceTheyHaveMet(t *testing.T) {
 	r.endsWithCopies(0)
 }
 
-// The copy has been deleted, and is restored from a later backup, which knows nothing of the original.
-func TestBugT11MailThatWasRestoredTwiceIsNotDoubledByItsOriginal(t *testing.T) {
+// Bug T11. The copy has been deleted, and is restored from a later backup, which knows nothing of the original.
+func TestMailThatWasRestoredTwiceIsNotDoubledByItsOriginal(t *testing.T) {
 	r := newRace(t)
 	r.deliver(r.a, 'x', "")
 	r.restore(r.b, 'x', mailbox.Inbox)
@@ -179,8 +180,8 @@ func TestBugT11MailThatWasRestoredTwiceIsNotDoubledByItsOriginal(t *testing.T) {
 	r.endsWithCopies(1)
 }
 
-// Side a has deleted the original, and has yet to say so. A late disk brings b a copy, which b drops for that original before a has had it.
-func TestBugT11ACopyThatWasDroppedAtOnceOutlastsItsOriginalsDeletion(t *testing.T) {
+// Bug T11. Side a has deleted the original, and has yet to say so. A late disk brings b a copy, which b drops for that original before a has had it.
+func TestACopyThatWasDroppedAtOnceOutlastsItsOriginalsDeletion(t *testing.T) {
 	lost, r := newRace(t), newRace(t)
 	lost.b.Self.Epoch = 3
 	r.deliver(r.a, 'x', "")
@@ -201,8 +202,8 @@ func TestBothOfTwoMessagesWithOneUIDLAreRestored(t *testing.T) {
 	r.endsWithCopies(2)
 }
 
-// An earlier release keeps no stamp of a restore, so its deletions never seem to know of one.
-func TestBugT11ADeletionWithNoStampIsFinalOnceTheDropIsAgreed(t *testing.T) {
+// Bug T11. An earlier release keeps no stamp of a restore, so its deletions never seem to know of one.
+func TestADeletionWithNoStampIsFinalOnceTheDropIsAgreed(t *testing.T) {
 	r := newRace(t)
 	r.deliver(r.b, 'x', "")
 	r.restore(r.a, 'x', mailbox.Inbox)
@@ -235,8 +236,8 @@ func (r race) endsMarked(want bool) {
 	}
 }
 
-// Side a has marked the mail \Deleted, and b restores it without having heard of that.
-func TestBugJ21RestoredMailTakesNoEarlierMark(t *testing.T) {
+// Bug J21. Side a has marked the mail \Deleted, and b restores it without having heard of that.
+func TestRestoredMailTakesNoEarlierMark(t *testing.T) {
 	for what, get := range map[string]func(race){
 		"the original":    func(r race) { r.deliver(r.a, 'x', "") },
 		"an earlier copy": func(r race) { r.restore(r.a, 'x', mailbox.Inbox) },
@@ -264,8 +265,8 @@ func TestBugJ21RestoredMailTakesNoEarlierMark(t *testing.T) {
 	}
 }
 
-// Both disks were lost. One machine then brings the original, and another its mark.
-func TestBugJ21RestoredMailTakesNoMarkThatTurnsUpAfterItsOriginal(t *testing.T) {
+// Bug J21. Both disks were lost. One machine then brings the original, and another its mark.
+func TestRestoredMailTakesNoMarkThatTurnsUpAfterItsOriginal(t *testing.T) {
 	lost, r := newRace(t), newRace(t)
 	r.a.Self.Epoch, r.b.Self.Epoch = 3, 4
 	lost.deliver(lost.a, 'x', "")
@@ -298,8 +299,8 @@ func TestAMarkThatKnowsOfTheRestoreStays(t *testing.T) {
 	})
 }
 
-// Side b has restored imported mail from the backup of an earlier copy. That had been moved between pairs, and so did not name its original.
-func TestBugT11ALateCopyOfImportedMailThatNamesNoOriginalIsDropped(t *testing.T) {
+// Bug T11. Side b has restored imported mail from the backup of an earlier copy. That had been moved between pairs, and so did not name its original.
+func TestALateCopyOfImportedMailThatNamesNoOriginalIsDropped(t *testing.T) {
 	const uidl = "0000000158a4b1c2"
 	r := newRace(t)
 	r.must(r.a.Deliver(mailbox.ID{'x'}, merge.Mail{UIDL: uidl}, "", mailbox.Quota{}))

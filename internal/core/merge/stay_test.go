@@ -29,7 +29,8 @@ func mirror(from, to *merge.Account) error {
 	return to.Mirror(p)
 }
 
-func TestBugF12OnlyWhatAMoveHasBroughtCountsAsItsCopy(t *testing.T) {
+// Bug F12.
+func TestOnlyWhatAMoveHasBroughtCountsAsItsCopy(t *testing.T) {
 	for name, use := range map[string]func(*merge.Account){
 		"a delivery": func(a *merge.Account) { takeMail(t, a, 2) },
 		"a deletion": func(a *merge.Account) { a.Watch(func() { a.Discard(mailbox.ID{1}) }) },
@@ -56,7 +57,8 @@ func TestBugF12OnlyWhatAMoveHasBroughtCountsAsItsCopy(t *testing.T) {
 	}
 }
 
-func TestBugL5ACopyTellsWhetherItHasALateDisksMail(t *testing.T) {
+// Bug L5.
+func TestACopyTellsWhetherItHasALateDisksMail(t *testing.T) {
 	from, to, late := emptyAccount(1), emptyAccount(2), emptyAccount(3)
 	takeMail(t, late, 1)
 	changes, _ := late.ChangesAfter(0, 10)
@@ -70,7 +72,8 @@ func TestBugL5ACopyTellsWhetherItHasALateDisksMail(t *testing.T) {
 	}
 }
 
-func TestBugN5APassCarriesOnlyTheDeletionsSinceTheLast(t *testing.T) {
+// Bug N5.
+func TestAPassCarriesOnlyTheDeletionsSinceTheLast(t *testing.T) {
 	from, to, carried := emptyAccount(1), emptyAccount(2), merge.NewCarried()
 	to.Vacate()
 	for id := range byte(3) {
@@ -89,7 +92,8 @@ func TestBugN5APassCarriesOnlyTheDeletionsSinceTheLast(t *testing.T) {
 	}
 }
 
-func TestBugL5TheNewPairsOwnLateDiskDoesNotHideTheOldPairs(t *testing.T) {
+// Bug L5.
+func TestTheNewPairsOwnLateDiskDoesNotHideTheOldPairs(t *testing.T) {
 	from, to := emptyAccount(1), emptyAccount(2)
 	to.Vacate()
 	if err := mirror(from, to); err != nil {
@@ -107,7 +111,8 @@ func TestBugL5TheNewPairsOwnLateDiskDoesNotHideTheOldPairs(t *testing.T) {
 	}
 }
 
-func TestBugF12ACopyIsLaterThanItsSourceWhateverTheClocksSay(t *testing.T) {
+// Bug F12.
+func TestACopyIsLaterThanItsSourceWhateverTheClocksSay(t *testing.T) {
 	first, fast, slow := emptyAccount(1), emptyAccount(2), emptyAccount(3)
 	fast.Self.Now = time.Unix(1e9, 0)
 	fast.Vacate()
@@ -120,8 +125,8 @@ func TestBugF12ACopyIsLaterThanItsSourceWhateverTheClocksSay(t *testing.T) {
 	}
 }
 
-// The side's clock was fast when it sealed a disk that was then lost, and has been put right.
-func TestBugF12TheNextFreezeOutranksASealThatItNeverHeardOf(t *testing.T) {
+// Bug F12. The side's clock was fast when it sealed a disk that was then lost, and has been put right.
+func TestTheNextFreezeOutranksASealThatItNeverHeardOf(t *testing.T) {
 	lost, fresh := emptyAccount(1), emptyAccount(2)
 	lost.Self.Now = time.Unix(2e9, 0)
 	lost.OutrankSeals()
@@ -134,8 +139,8 @@ func TestBugF12TheNextFreezeOutranksASealThatItNeverHeardOf(t *testing.T) {
 	}
 }
 
-// A restored directory names the old pair, and a migration is run once more.
-func TestBugK8AnImportDoesNotReopenAnAccountUnderItsOldUIDs(t *testing.T) {
+// Bug K8. A restored directory names the old pair, and a migration is run once more.
+func TestAnImportDoesNotReopenAnAccountUnderItsOldUIDs(t *testing.T) {
 	a := emptyAccount(1)
 	a.Vacate()
 	in := &merge.Import{Name: mailbox.Inbox, Validity: 7, Through: 2, Entries: []mailbox.Entry{{UID: 1}}}
@@ -161,7 +166,8 @@ func (c *scanCounter) Scan(from, to []byte, visit func(key, value []byte) bool) 
 	})
 }
 
-func TestBugN5AFrozenPassReadsOnlyWhatHasChanged(t *testing.T) {
+// Bug N5.
+func TestAFrozenPassReadsOnlyWhatHasChanged(t *testing.T) {
 	const old = 200
 	kv, from, to := new(scanCounter), emptyAccount(1), emptyAccount(2)
 	from.Ledger = ledger.Open(kv, 3000)
@@ -191,8 +197,8 @@ func TestBugN5AFrozenPassReadsOnlyWhatHasChanged(t *testing.T) {
 	}
 }
 
-// Each filtered delivery leaves a memo for the retry window.
-func TestBugK5APassCarriesOnlyTheMemosSinceTheLast(t *testing.T) {
+// Bug K5. Each filtered delivery leaves a memo for the retry window.
+func TestAPassCarriesOnlyTheMemosSinceTheLast(t *testing.T) {
 	from, to, carried := emptyAccount(1), emptyAccount(2), merge.NewCarried()
 	to.Vacate()
 	for id := range byte(3) {
@@ -212,8 +218,8 @@ func TestBugK5APassCarriesOnlyTheMemosSinceTheLast(t *testing.T) {
 	}
 }
 
-// Its counter is ahead of the clock, as after a lost disk or for a name's later owner. Either pair may be named as the owner next.
-func TestBugT8TwoPairsThatRenumberAnAccountGiveItOtherUIDValidities(t *testing.T) {
+// Bug T8. Its counter is ahead of the clock, as after a lost disk or for a name's later owner. Either pair may be named as the owner next.
+func TestTwoPairsThatRenumberAnAccountGiveItOtherUIDValidities(t *testing.T) {
 	reopen, salvage := (*merge.Account).Reopen, (*merge.Account).Salvage
 	for name, c := range map[string]struct{ old, now func(*merge.Account) }{
 		"the old pair is reopened, and the new one has lost both disks": {reopen, salvage},
@@ -235,7 +241,8 @@ func TestBugT8TwoPairsThatRenumberAnAccountGiveItOtherUIDValidities(t *testing.T
 	}
 }
 
-func TestBugT6ACopyIsNotMirroredIntoFromAPairThatHasLostBothDisksSince(t *testing.T) {
+// Bug T6.
+func TestACopyIsNotMirroredIntoFromAPairThatHasLostBothDisksSince(t *testing.T) {
 	from, to := emptyAccount(1), emptyAccount(2)
 	from.Self.Salvaged = true
 	takeMail(t, from, 1)
@@ -248,7 +255,8 @@ func TestBugT6ACopyIsNotMirroredIntoFromAPairThatHasLostBothDisksSince(t *testin
 	}
 }
 
-func TestBugT6ANewPairThatWasRolledBackUnseenDoesNotPassForHavingTheAccount(t *testing.T) {
+// Bug T6.
+func TestANewPairThatWasRolledBackUnseenDoesNotPassForHavingTheAccount(t *testing.T) {
 	from, rolledBack := emptyAccount(1), &merge.Account{Ledger: ledger.Open(new(memkv.KV), 6000)}
 	if takeMail(t, from, 1); !from.PredatesSalvageOf(rolledBack.Outline().Stay()) {
 		t.Error("the old pair would drop the only copy")

@@ -94,16 +94,18 @@ func TestAnOldBackupCannotCallItsSoundPeerReplaced(t *testing.T) {
 	}
 }
 
-// The pair has had a gap. Side a is then put back to before that, or starts afresh, and gets a new peer. So each of a and the old b lacks a gap of the other's.
-func TestBugJ18AMachineIsToldThoughItKnowsOfAGapThatThePairHasForgotten(t *testing.T) {
+// Bug J18. The pair has had a gap. Side a is then put back to before that, or starts afresh, and gets a new peer. So each of a and the old b lacks a gap of the other's.
+func TestAMachineIsToldThoughItKnowsOfAGapThatThePairHasForgotten(t *testing.T) {
 	toldAfterTwoGaps(t, map[string]secondGap{"from a backup": {later: 1}, "afresh": {afresh: true, later: 1}, "within a second": {}})
 }
 
-func TestBugJ18AMachineIsToldByTwoNewOnes(t *testing.T) {
+// Bug J18.
+func TestAMachineIsToldByTwoNewOnes(t *testing.T) {
 	toldAfterTwoGaps(t, map[string]secondGap{"on a new machine": {newA: true, later: 1}})
 }
 
-func TestBugJ18AMachineIsToldThoughAClockWasWrong(t *testing.T) {
+// Bug J18.
+func TestAMachineIsToldThoughAClockWasWrong(t *testing.T) {
 	toldAfterTwoGaps(t, map[string]secondGap{"the first gap has the later date": {firstAhead: 1}})
 }
 

@@ -59,3 +59,74 @@ func TestAHandOverThatIsCutRenumbersNothingThatHasLeft(t *testing.T) {
 		}
 	}
 }
+
+// Bug K2. The mover is busy when the deletion comes, so its rescue is many windows from being sent. Its disk may be lost at any moment.
+func TestARescueBehindAFullWindowOutlastsItsDisk(t *testing.T) {
+	id := mailbox.ID{9}
+	flood := func(s *server, n int) {
+		for i := range n {
+			_ = s.account.Deliver(mailbox.ID{byte(s.self.Side), byte(i >> 8), byte(i)}, merge.Mail{}, "", mailbox.Quota{})
+		}
+	}
+	for side := range 2 {
+		pair := [2]*server{newServer(0), newServer(1)}
+		mover, deleter := pair[side], pair[1-side]
+		mover.deliver(id)
+		exchange(pair, 100, func(int, []byte) {})
+		mover.alone(func() {
+			f, _ := mover.account.OpenName(mailbox.Inbox)
+			_, _, _ = mover.account.Move(f.Ref(), []mailbox.UID{mover.account.Message(id).UIDIn(f.ID())}, "Sent")
+		})
+		deleter.alone(func() {
+			flood(deleter, 3000)
+			deleter.account.Discard(id)
+		})
+
+		var flooded, crossed bool
+		exchangeWith(pair, 10_000, func(int, []byte) {}, func(s *server, after int) [][]byte {
+			if s == mover && !flooded && s.account.phase != unjoined {
+				flooded = true
+				return s.step(func() { flood(s, 8000) })
+			}
+			kept := deleter.account.Message(id).Escape != nil || deleter.account.Survivor(id) != nil
+			if crossed && !kept {
+				t.Fatalf("side %d: after %d messages only the mover's disk has the mail", side, after)
+			}
+			crossed = kept
+			return nil
+		})
+		if a := deleter.account; !flooded || a.Survivor(id) == nil || a.Message(id).Escape != nil || !a.Idle() {
+			t.Errorf("side %d: the sides have not agreed on the rescue", side)
+		}
+	}
+}
+
+// Bug Y6. A guard for the fix of O1: it passes on 101206c and on a right fix. Both disks are lost, and a is restored from a backup. The link
+// breaks in the first meeting, after a has stored the outcome and before b has. So a is in mid-rebuild beside an empty folder.
+// That folder hides no disk, as a has met it. If the next meeting is refused, the pair serves nobody until an operator comes.
+func TestAMeetingThatOnlyTheRestoredSideHasStoredCanBeRepeated(t *testing.T) {
+	a, b := machine{disk: Disk{Side: mailbox.A}}.boot(t, 1), machine{disk: Disk{Side: mailbox.B}}.boot(t, 2)
+	if err := meeting(a, b); err != nil {
+		t.Fatal(err)
+	}
+	backup := a.disk.Clone()
+	a, b = a.boot(t, 3), b.boot(t, 4)
+	if err := meeting(a, b); err != nil {
+		t.Fatal(err)
+	}
+	a, b = machine{disk: backup, witness: a.witness}.boot(t, 5), machine{disk: Disk{Side: mailbox.B}, witness: b.witness}.boot(t, 6)
+	if !a.disk.Old || b.disk.Awaits == 0 {
+		t.Fatalf("the story needs an old disk and an empty one: %+v, %+v", a.disk, b.disk)
+	}
+
+	var err error
+	if a.disk, err = Meet(a.disk.Hello(0), b.disk.Hello(0)); err != nil {
+		t.Fatal(err)
+	}
+	a.sync()
+	for name, empty := range map[string]*machine{"at once": b, "after b's restart": b.boot(t, 7)} {
+		if _, err := Meet(a.disk.Hello(0), empty.disk.Hello(0)); err != nil {
+			t.Errorf("the next meeting, %s, is refused: %v", name, err)
+		}
+	}
+}

@@ -46,7 +46,8 @@ func background(t *testing.T, run func(context.Context)) {
 	t.Cleanup(running.Wait)
 }
 
-func TestBugF2AnImportGivesNoKeyOutTwice(t *testing.T) {
+// Bug F2.
+func TestAnImportGivesNoKeyOutTwice(t *testing.T) {
 	d := start(t)
 	add(t, d, "eve", "p")
 	must.Succeed(t, d.AddFormerOwners(t.Context(), []auth.Removed{{Name: "gone", Key: "gone"}}))
@@ -63,7 +64,8 @@ func TestBugF2AnImportGivesNoKeyOutTwice(t *testing.T) {
 	hasKey(t, d, "ann", "ann*1")
 }
 
-func TestBugF2ALonePairsFormerOwnersAreNotForgotten(t *testing.T) {
+// Bug F2.
+func TestALonePairsFormerOwnersAreNotForgotten(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	must.Succeed(t, d.AddFormerOwners(ctx, []auth.Removed{{Name: "ann", Key: "ann*2", Notes: auth.Notes{Next: 5}}}))
 	must.Succeed(t, d.NoteFormerOwners(ctx, "q", []auth.Removed{{Name: "bob", Key: "bob"}, {Name: "cy", Key: "cy"}}))
@@ -80,7 +82,8 @@ func TestBugF2ALonePairsFormerOwnersAreNotForgotten(t *testing.T) {
 	hasKey(t, d, "cy", "cy*1")
 }
 
-func TestBugF1ANameRemembersAnOwnerWhoseKeyWasMadeForAnother(t *testing.T) {
+// Bug F1.
+func TestANameRemembersAnOwnerWhoseKeyWasMadeForAnother(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	importText(t, d, "sales:\ncarl:::::::key=carl*3\n")
 	must.Succeed(t, errors.Join(d.Remove(ctx, "sales"), d.Rename(ctx, "carl", "sales"), d.Rename(ctx, "sales", "carl")))
@@ -89,7 +92,8 @@ func TestBugF1ANameRemembersAnOwnerWhoseKeyWasMadeForAnother(t *testing.T) {
 	hasKey(t, d, "sales", "sales*4")
 }
 
-func TestBugF3AliasesFollowTheirAccount(t *testing.T) {
+// Bug F3.
+func TestAliasesFollowTheirAccount(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	var aliases []string
 	for i := range 200 { // more than fit into a transaction
@@ -126,7 +130,8 @@ func TestBugF3AliasesFollowTheirAccount(t *testing.T) {
 	lead(nil, auth.ErrBusy)
 }
 
-func TestBugN5AnAliasThatADatabaseHasLostIsDeferredOnEveryPair(t *testing.T) {
+// Bug N5.
+func TestAnAliasThatADatabaseHasLostIsDeferredOnEveryPair(t *testing.T) {
 	d := start(t)
 	add(t, d, "ann", "q")
 	for _, aliases := range [][]auth.Alias{{{Name: "info"}}, nil} {
@@ -137,7 +142,8 @@ func TestBugN5AnAliasThatADatabaseHasLostIsDeferredOnEveryPair(t *testing.T) {
 	f.answers(t, map[string]error{"info": auth.ErrBusy})
 }
 
-func TestBugN5AnotherPairsAddressComesBeforeADetail(t *testing.T) {
+// Bug N5.
+func TestAnotherPairsAddressComesBeforeADetail(t *testing.T) {
 	d := start(t)
 	importText(t, d, "anne:::::::pair=p\nanne+left:::::::pair=p\nanne+own:::::::pair=q\ncarl:::::::pair=q aliases=anne+sales\n")
 	f := follow(t, d, "")
@@ -157,7 +163,8 @@ func TestBugN5AnotherPairsAddressComesBeforeADetail(t *testing.T) {
 	gives(map[string]error{"anne+Lists": nil, "anne+left": auth.ErrBusy})
 }
 
-func TestBugQ19ARemovedAddressIsNotTakenForADetailInAFleet(t *testing.T) {
+// Bug Q19.
+func TestARemovedAddressIsNotTakenForADetailInAFleet(t *testing.T) {
 	d := start(t)
 	importText(t, d, "anne:::::::pair=p\nanne+here:::::::pair=p\nanne+there:::::::pair=q\n")
 	must.Succeed(t, errors.Join(d.Remove(t.Context(), "anne+there"), d.Remove(t.Context(), "anne+here")))
@@ -170,7 +177,8 @@ func TestBugQ19ARemovedAddressIsNotTakenForADetailInAFleet(t *testing.T) {
 	}
 }
 
-func TestBugL8RemovalsFollowNoDirectoryThatTheShareRefuses(t *testing.T) {
+// Bug L8.
+func TestRemovalsFollowNoDirectoryThatTheShareRefuses(t *testing.T) {
 	d, path, ctx := start(t), filepath.Join(t.TempDir(), "share"), t.Context()
 	add(t, d, "ann", "p")
 	must.Succeed(t, d.Remove(ctx, "ann"))
@@ -197,7 +205,8 @@ func TestBugL8RemovalsFollowNoDirectoryThatTheShareRefuses(t *testing.T) {
 	}
 }
 
-func TestBugF9ARemovalWithNoSealRestoresOnlyTrueMembers(t *testing.T) {
+// Bug F9.
+func TestARemovalWithNoSealRestoresOnlyTrueMembers(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	add(t, d, "ann", "q")
 	add(t, d, "boss", "q")
@@ -216,7 +225,8 @@ func TestBugF9ARemovalWithNoSealRestoresOnlyTrueMembers(t *testing.T) {
 	}
 }
 
-func TestBugF9ARemovalWithNoSealRestoresNoForgedPassword(t *testing.T) {
+// Bug F9.
+func TestARemovalWithNoSealRestoresNoForgedPassword(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	add(t, d, "ann", "p")
 	add(t, d, "team", "q", "ann")
@@ -233,7 +243,8 @@ func TestBugF9ARemovalWithNoSealRestoresNoForgedPassword(t *testing.T) {
 	}
 }
 
-func TestBugF9ARemovalThatNothingVouchesForComesBackLocked(t *testing.T) {
+// Bug F9.
+func TestARemovalThatNothingVouchesForComesBackLocked(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	importText(t, d, "ann:{PLAIN}ann::::::pair=p members=left\nleft:{PLAIN}secret::::::pair=q\nteam:::::::pair=q members=ann\n")
 	must.Get(d.Update(ctx, "ann", func(a *directory.Account) error { a.Members = nil; return nil }))(t)
@@ -257,7 +268,8 @@ func TestBugF9ARemovalThatNothingVouchesForComesBackLocked(t *testing.T) {
 	}
 }
 
-func TestBugL13ARenameByAnEarlierReleaseIsConfirmedToo(t *testing.T) {
+// Bug L13.
+func TestARenameByAnEarlierReleaseIsConfirmedToo(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	add(t, d, "ann", "p")
 	must.Succeed(t, errors.Join(d.Announce(ctx, "p", mailbox.A, []trust.PublicKey{"k"}), d.Rename(ctx, "ann", "anne")))
@@ -279,7 +291,8 @@ func TestBugL13ARenameByAnEarlierReleaseIsConfirmedToo(t *testing.T) {
 	hasKey(t, d, "ann", "ann*3")
 }
 
-func TestBugF14ADirectoryThatHangsHoldsUpOneDetailAndNotEach(t *testing.T) {
+// Bug F14.
+func TestADirectoryThatHangsHoldsUpOneDetailAndNotEach(t *testing.T) {
 	d := start(t)
 	importText(t, d, "anne:::::::pair=p\nanne+own:::::::pair=q\n")
 	network := must.Get(wire.New(d.Options.Listen, d.Options.Listen))(t)
@@ -305,8 +318,8 @@ func TestBugF14ADirectoryThatHangsHoldsUpOneDetailAndNotEach(t *testing.T) {
 	must.Await(t, "the directory is asked again", func() bool { return f.Claims("anne+own") })
 }
 
-// Nothing but the pair's own machines knows of its erased names.
-func TestBugF2ANameAddedBetweenAnImportWithNoHistoryAndThePairsStartGetsAKeyOfItsOwn(t *testing.T) {
+// Bug F2. Nothing but the pair's own machines knows of its erased names.
+func TestANameAddedBetweenAnImportWithNoHistoryAndThePairsStartGetsAKeyOfItsOwn(t *testing.T) {
 	d := startBeforePairs(t)
 	importText(t, d, "payroll:::::::pair=p members=bob\n")
 	add(t, d, "bob", "q")
@@ -316,7 +329,8 @@ func TestBugF2ANameAddedBetweenAnImportWithNoHistoryAndThePairsStartGetsAKeyOfIt
 	}
 }
 
-func TestBugF2OnlyWhileAPairIsJoiningAreKeysSetApart(t *testing.T) {
+// Bug F2.
+func TestOnlyWhileAPairIsJoiningAreKeysSetApart(t *testing.T) {
 	d, ctx := startBeforePairs(t), t.Context()
 	importText(t, d, "anne:::::::pair=p key=ann\n") // there may have been an ann*1 since
 	add(t, d, "ann", "q")
@@ -328,7 +342,8 @@ func TestBugF2OnlyWhileAPairIsJoiningAreKeysSetApart(t *testing.T) {
 	hasKey(t, d, "bob", "bob")
 }
 
-func TestBugF2AHistoryIsRefusedIfTheFleetHasGivenOutARemovedKey(t *testing.T) {
+// Bug F2.
+func TestAHistoryIsRefusedIfTheFleetHasGivenOutARemovedKey(t *testing.T) {
 	d := start(t)
 	add(t, d, "bob", "q")
 	if err := d.AddFormerOwners(t.Context(), []auth.Removed{{Name: "bob", Key: "bob", At: time.Now()}}); !errors.Is(err, directory.ErrKeyTaken) {
@@ -336,8 +351,8 @@ func TestBugF2AHistoryIsRefusedIfTheFleetHasGivenOutARemovedKey(t *testing.T) {
 	}
 }
 
-// The fleet's Bob was there first, and the line names him just as it would if he were meant.
-func TestBugF2AnImportWithNoHistoryGivesAnAccountOfTheFleetNoRightsOfAnErasedOne(t *testing.T) {
+// Bug F2. The fleet's Bob was there first, and the line names him just as it would if he were meant.
+func TestAnImportWithNoHistoryGivesAnAccountOfTheFleetNoRightsOfAnErasedOne(t *testing.T) {
 	d := start(t)
 	add(t, d, "bob", "q")
 	importText(t, d, "payroll:::::::pair=p members=bob\n")
@@ -351,7 +366,8 @@ func TestBugF2AnImportWithNoHistoryGivesAnAccountOfTheFleetNoRightsOfAnErasedOne
 	}
 }
 
-func TestBugA1AnAliasHasOneOwnerForRoutersAndServersAlike(t *testing.T) {
+// Bug A1.
+func TestAnAliasHasOneOwnerForRoutersAndServersAlike(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	leads := func(alias, want string) {
 		t.Helper()
@@ -381,8 +397,8 @@ func TestBugA1AnAliasHasOneOwnerForRoutersAndServersAlike(t *testing.T) {
 	leads("sales", "cy")
 }
 
-// A follower writes each account by itself, so for a moment two may have an alias.
-func TestBugA1AnAliasIsFoundAfterTheOtherAccountThatHadItHasLostIt(t *testing.T) {
+// Bug A1. A follower writes each account by itself, so for a moment two may have an alias.
+func TestAnAliasIsFoundAfterTheOtherAccountThatHadItHasLostIt(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	importText(t, d, "ann:::::::pair=p aliases=info\nbob:::::::pair=p\n")
 	f := follow(t, d, "")
@@ -400,8 +416,8 @@ func TestBugA1AnAliasIsFoundAfterTheOtherAccountThatHadItHasLostIt(t *testing.T)
 	}
 }
 
-// An earlier release's import left an alias in the record of each line that had it.
-func TestBugA1AnAliasThatTwoRecordsAlreadyHaveGoesWhereRoutersSendIt(t *testing.T) {
+// Bug A1. An earlier release's import left an alias in the record of each line that had it.
+func TestAnAliasThatTwoRecordsAlreadyHaveGoesWhereRoutersSendIt(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	importText(t, d, "ann:::::::pair=p\nbob:::::::pair=p aliases=info\ncy:::::::pair=p\n")
 	f := follow(t, d, "")
@@ -423,7 +439,8 @@ func TestBugA1AnAliasThatTwoRecordsAlreadyHaveGoesWhereRoutersSendIt(t *testing.
 	f.awaitAnswer(t, "info", auth.ErrBusy)
 }
 
-func TestBugF14ADatabasesAddressThatWaitsForACommandIsDeferredInAFleet(t *testing.T) {
+// Bug F14.
+func TestADatabasesAddressThatWaitsForACommandIsDeferredInAFleet(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	must.Succeed(t, d.RemovePair(ctx, "q"))
 	listed := []auth.Record{{Account: auth.Account{Name: "first"}, FromDatabase: true}, {Account: auth.Account{Name: "ann"}, FromDatabase: true, ID: "2"}}
@@ -439,8 +456,8 @@ func TestBugF14ADatabasesAddressThatWaitsForACommandIsDeferredInAFleet(t *testin
 	f.awaitAnswer(t, "first+last", nil)
 }
 
-// A side that runs an earlier release writes a removal back without the fields that it doesn't know.
-func TestBugF9AnEarlierReleasesNoteIsNotTakenForAForgery(t *testing.T) {
+// Bug F9. A side that runs an earlier release writes a removal back without the fields that it doesn't know.
+func TestAnEarlierReleasesNoteIsNotTakenForAForgery(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	add(t, d, "ann", "p")
 	must.Get(d.Update(ctx, "ann", func(a *directory.Account) error {
@@ -465,7 +482,8 @@ func TestBugF9AnEarlierReleasesNoteIsNotTakenForAForgery(t *testing.T) {
 	}
 }
 
-func TestBugF2AMemberWhoWasNamedWhileAPairWasJoiningGetsThatKeyLater(t *testing.T) {
+// Bug F2.
+func TestAMemberWhoWasNamedWhileAPairWasJoiningGetsThatKeyLater(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	importText(t, d, "bob:::::::pair=p\n")
 	add(t, d, "team", "p", "ann")
@@ -478,8 +496,8 @@ func TestBugF2AMemberWhoWasNamedWhileAPairWasJoiningGetsThatKeyLater(t *testing.
 	hasKey(t, d, "cy", "cy")
 }
 
-// An earlier release's commands neither take a seal away at a restore, nor write one at the next removal.
-func TestBugF9ASealOfAnEarlierRemovalIsNotHeldAgainstTheNext(t *testing.T) {
+// Bug F9. An earlier release's commands neither take a seal away at a restore, nor write one at the next removal.
+func TestASealOfAnEarlierRemovalIsNotHeldAgainstTheNext(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	raw := must.Get(etcd.NewFromURLs(d.Config.Endpoints))(t)
 	defer raw.Close()

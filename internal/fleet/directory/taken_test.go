@@ -11,7 +11,8 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
-func TestBugF2OnlyTheLineThatWasRestoredHasARemovedAccountsKeyByRight(t *testing.T) {
+// Bug F2.
+func TestOnlyTheLineThatWasRestoredHasARemovedAccountsKeyByRight(t *testing.T) {
 	d, at := start(t), time.Now()
 	add(t, d, "fleets", "p")
 	line := func(name string) string { return name + ":{PLAIN}pw::::::pair=p\n" }
@@ -62,13 +63,15 @@ func removeApart(remove func(side int), _, restore func()) {
 	restore()
 }
 
-func TestBugF2ASideKnowsARestoredAccountThatItHadRemovedByItself(t *testing.T) {
+// Bug F2.
+func TestASideKnowsARestoredAccountThatItHadRemovedByItself(t *testing.T) {
 	if missRestore(t, true, removeApart) {
 		t.Error("Bob is taken for a namesake")
 	}
 }
 
-func TestBugF2ASideKnowsAnAccountThatWasRestoredTwice(t *testing.T) {
+// Bug F2.
+func TestASideKnowsAnAccountThatWasRestoredTwice(t *testing.T) {
 	if missRestore(t, false, func(remove func(side int), copyFiles, restore func()) {
 		remove(0)
 		copyFiles()

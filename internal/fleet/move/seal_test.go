@@ -11,7 +11,8 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
-func TestBugT10APassThatFailsHalfWayLeavesTheCopySealed(t *testing.T) {
+// Bug T10.
+func TestAPassThatFailsHalfWayLeavesTheCopySealed(t *testing.T) {
 	for _, phase := range []directory.Phase{directory.Copying, directory.Frozen} {
 		from, to := &merge.Account{Ledger: ledger.Open(new(memkv.KV), 3000), Stance: merge.Joined}, &merge.Account{Ledger: ledger.Open(new(memkv.KV), 3000), Stance: merge.Joined}
 		must.Succeed(t, from.Deliver(mailbox.ID{1}, merge.Mail{}, "", mailbox.Quota{}))

@@ -179,7 +179,8 @@ func TestASideThatLagsIsUsedOnlyIfTheOtherIsNoBetter(t *testing.T) {
 	})
 }
 
-func TestBugO8TheRouterUsesAHinderedSideOnlyIfTheOtherIsNoBetter(t *testing.T) {
+// Bug O8.
+func TestTheRouterUsesAHinderedSideOnlyIfTheOtherIsNoBetter(t *testing.T) {
 	slow, stuck := conditionOf("ready as a last resort: its disk is very slow"), conditionOf("ready as a last resort: its disk hangs")
 	expectInUse(t, []probed{
 		{[2]condition{current, current}, [2]bool{true, true}},
@@ -193,7 +194,8 @@ func TestBugO8TheRouterUsesAHinderedSideOnlyIfTheOtherIsNoBetter(t *testing.T) {
 	})
 }
 
-func TestBugO4TheRouterPrefersASlowSideToOneThatRefusesAccounts(t *testing.T) {
+// Bug O4.
+func TestTheRouterPrefersASlowSideToOneThatRefusesAccounts(t *testing.T) {
 	slow, lacking := conditionOf("ready as a last resort: its disk is very slow"), conditionOf("ready as a last resort: it needs its peer for some accounts")
 	expectInUse(t, []probed{
 		{[2]condition{current, current}, [2]bool{true, true}},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -203,4 +204,13 @@ func TestMain(m *testing.M) {
 	} else if err := new(Attacker).Run(context.Background()); err != nil {
 		panic(err)
 	}
+}
+
+// Bug N3. The servers and the attacker get two cores each, so that the attack upsets no other test.
+func TestOtherUsersKeepTheirTargetBesideAFloodOfFilteredMail(t *testing.T) {
+	if isolate.KnownBug(t) {
+		return
+	}
+	t.Setenv("GOMAXPROCS", "2")
+	passes("bully --scheme PLAIN --mean 2000 --rate 30 --calm 1s --duration 3s --attacks sieve-crowd")(t)
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -101,5 +102,61 @@ func TestWhatIsNotCarriedIsRanked(t *testing.T) {
 		if _, rest, found = strings.Cut(rest, want); !found {
 			t.Fatalf("%q is not in its place:\n%s", want, text)
 		}
+	}
+}
+
+// Bug O5. Two settings are counted as carried, and so are named nowhere in the notes, though they mean something else here. An autoexpunge age of
+// over 4,095 of its unit becomes 4,095, so mail is deleted early. A quota that Dovecot only counts (noenforcing) is enforced, with bounces.
+func TestAnAutoexpungeAgeIsNeverShortened(t *testing.T) {
+	for printed, age := range map[string]time.Duration{"30 days": 30 * day, "7300 days": 7300 * day, "10000 mins": 10000 * time.Minute} {
+		c, _ := load(t, "namespace inbox {\n  inbox = yes\n  mailbox Archive {\n    autoexpunge = "+printed+"\n  }\n}\n")
+		if got, carried := c.Autoexpunge["Archive"]; carried && got.Duration != age {
+			t.Errorf("Dovecot keeps mail for %s, and Twinbox for %.1f days", printed, got.Hours()/24)
+		}
+	}
+}
+
+// Bug O5.
+func TestAQuotaThatDovecotDoesNotEnforceBouncesNoMail(t *testing.T) {
+	c, text := load(t, "mail_plugins = quota\nplugin {\n  quota = count:User quota:noenforcing\n  quota_rule = *:storage=1G\n}\n")
+	if c.Quota.Default > 0 && c.Quota.Reply == config.BounceFull && !strings.Contains(text, "noenforcing") {
+		t.Errorf("mail for an account of over %v gets %v, and no note says so:\n%s", c.Quota.Default, c.Quota.Reply, text)
+	}
+}
+
+// Bug O5.
+func TestASettingIsCarriedExactlyOrNamed(t *testing.T) {
+	const rule = "  quota_rule = *:storage=1G\n"
+	const quota = "plugin {\n  quota = count:User\n" + rule + "}\n"
+	expire := func(name, age string) string {
+		return "namespace inbox {\n  inbox = yes\n  mailbox " + name + " {\n    autoexpunge = " + age + "\n  }\n}\n"
+	}
+	for doveconf, named := range map[string]string{
+		quota: "quota_rule",
+		"mail_plugins = quota\nprotocol lmtp {\n  mail_plugins = sieve\n}\n" + quota:                     "quota_rule",
+		"protocol imap {\n  mail_plugins = quota\n}\n" + quota:                                           "quota_rule",
+		"mail_plugins = quota\nprotocol lmtp {\n  quota_full_tempfail = yes\n}\n" + quota:                "quota_rule",
+		"mail_plugins = quota\nplugin {\n  quota = fs:Disk\n" + rule + "}\n":                             "quota_rule",
+		"mail_plugins = quota\nplugin {\n  quota = count:Shared:ns=Team/\n" + rule + "}\n":               "quota_rule",
+		"mail_plugins = quota\nplugin {\n  quota = count:U\n" + rule + "  quota_rule2 = *:bytes=9G\n}\n": "quota_rule =",
+		"mail_plugins = quota\nplugin {\n  quota = count:U\n  quota_rule = *:storage=1G:messages=x\n}\n": "quota_rule",
+		expire("Trash", "99999 days"): "autoexpunge",
+		expire(`\Junk`, "1 days"):     "autoexpunge",
+		expire("Trash", "1 days") + "protocol imap {\n" + expire("Trash", "0") + "}\n": "autoexpunge = 1 days",
+		expire("Trash", "1 days") + "plugin {\n  lazy_expunge = Kept\n}\n":             "autoexpunge",
+		"plugin {\n  sieve_before = /etc/old.sieve\n}\n":                               "sieve_before",
+		"protocols = imap submission\n":                                                "submissions",
+		"service postlogin {\n  executable = script-login /bin/deny\n}\n":              "/bin/deny",
+	} {
+		c, text := load(t, doveconf)
+		if notes, _, _ := strings.Cut(text, "Not needed"); c.Quota.Default > 0 || len(c.Autoexpunge) > 0 || !strings.Contains(notes, named) {
+			t.Errorf("from\n%s\nit made\n%s", doveconf, text)
+		}
+	}
+	if c, _ := load(t, expire("Trash", "7300 days")); c.Autoexpunge["Trash"].Duration != 7300*day {
+		t.Errorf("20 years became %v", c.Autoexpunge)
+	}
+	if c, text := load(t, "listen = 192.0.2.1, ::\n"); fmt.Sprint(c.IMAP.Listen) != "192.0.2.1:143,[::1]:143" || !strings.Contains(text, "every IPv6") {
+		t.Errorf("one IPv4 address became %v", c.IMAP.Listen)
 	}
 }

@@ -31,7 +31,8 @@ func TestFoldersWithLongNamesStayApart(t *testing.T) {
 	must.Get(os.Stat(filepath.Join(root, "."+names[3])))(t)
 }
 
-func TestBugJ5ADateFarAheadDoesNotBecomeOneLongAgo(t *testing.T) {
+// Bug J5.
+func TestADateFarAheadDoesNotBecomeOneLongAgo(t *testing.T) {
 	date := time.Date(2300, 1, 1, 0, 0, 0, 0, time.UTC)
 	var f merge.Packed
 	f.Name, f.Entries = mailbox.Inbox, []mailbox.Entry{{UID: 1, Date: date.Unix()}}
@@ -44,7 +45,8 @@ func TestBugJ5ADateFarAheadDoesNotBecomeOneLongAgo(t *testing.T) {
 	}
 }
 
-func TestBugJ11NoFolderIsWrittenOutsideTheExport(t *testing.T) {
+// Bug J11.
+func TestNoFolderIsWrittenOutsideTheExport(t *testing.T) {
 	var f merge.Packed
 	f.Name, f.Entries = mailbox.Separator, []mailbox.Entry{{UID: 1}}
 	root := filepath.Join(t.TempDir(), "ann")

@@ -42,8 +42,8 @@ func (r *register) Note(_ context.Context, account auth.Removed) error {
 
 func (*register) Renamed() []auth.Removed { return nil }
 
-// The old account is erased. Its name may have been reused on the other side, whose news is slower than the late mail.
-func TestBugL13LateMailIsKeptThoughHomeHasYetToHearOfTheReuse(t *testing.T) {
+// Bug L13. The old account is erased. Its name may have been reused on the other side, whose news is slower than the late mail.
+func TestLateMailIsKeptThoughHomeHasYetToHearOfTheReuse(t *testing.T) {
 	t.Parallel()
 	const key = "first@x"
 	for _, reused := range []bool{true, false} {

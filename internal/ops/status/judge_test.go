@@ -54,7 +54,8 @@ func TestJudge(t *testing.T) {
 	}
 }
 
-func TestBugQ31StatusGivesSideBsReasonForBeingApart(t *testing.T) {
+// Bug Q31.
+func TestStatusGivesSideBsReasonForBeingApart(t *testing.T) {
 	sides := [2]Side{{Side: "a", Ready: true, For: 9, Trouble: "the peer closed the link"}, {Side: "b", Ready: true, Trouble: "a link would mix two people's mail"}}
 	const want = "WARNING: apart for 9s: the peer closed the link; side b says: a link would mix two people's mail"
 	if got := Judge("", sides).Headline(); !strings.HasPrefix(got, want) {

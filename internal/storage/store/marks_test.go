@@ -45,7 +45,8 @@ func TestALiveMarkIsWitnessedThroughALossOfPower(t *testing.T) {
 	}
 }
 
-func TestBugK9TheWitnessKeepsEachWithdrawalUntilItIsClear(t *testing.T) {
+// Bug K9.
+func TestTheWitnessKeepsEachWithdrawalUntilItIsClear(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s := must.Get(Open(Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}))(t)
 	defer s.Close()
@@ -78,7 +79,8 @@ func TestBugK9TheWitnessKeepsEachWithdrawalUntilItIsClear(t *testing.T) {
 	}
 }
 
-func TestBugS3AnOldDiskSaysThatTheLastOneHadUnconfirmedMail(t *testing.T) {
+// Bug S3.
+func TestAnOldDiskSaysThatTheLastOneHadUnconfirmedMail(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	run := func(fs vfs.FS, work func(*Store)) (warned bool) {
 		var log strings.Builder

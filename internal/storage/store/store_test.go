@@ -87,8 +87,8 @@ func TestACalmServerHasLittleToReplayAfterACrash(t *testing.T) {
 	})
 }
 
-// A restored folder has no outbox, so a start refuses a damaged label there.
-func TestBugS6ABackupDoesNotCopyADamagedLabel(t *testing.T) {
+// Bug S6. A restored folder has no outbox, so a start refuses a damaged label there.
+func TestABackupDoesNotCopyADamagedLabel(t *testing.T) {
 	fs := vfs.NewMem()
 	options := store.Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}
 	s := must.Get(store.Open(options))(t)

@@ -61,8 +61,8 @@ func TestTablesAndLogsSayAllWithoutTheirManifest(t *testing.T) {
 	}
 }
 
-// A long read keeps a table on the disk after the one that had its keys' deletions has gone.
-func TestBugK6AnObsoleteTableBringsNothingBack(t *testing.T) {
+// Bug K6. A long read keeps a table on the disk after the one that had its keys' deletions has gone.
+func TestAnObsoleteTableBringsNothingBack(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s := must.Get(Open(Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}))(t)
 	set := func(key, value string) { must.Succeed(t, s.db.Set([]byte(key), []byte(value), pebble.NoSync)) }

@@ -17,7 +17,8 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk/disktest"
 )
 
-func TestBugK9TheWitnessTakesWithdrawalsThoughItsDiskHasFilledUp(t *testing.T) {
+// Bug K9.
+func TestTheWitnessTakesWithdrawalsThoughItsDiskHasFilledUp(t *testing.T) {
 	dir := t.TempDir()
 	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=1m"); err != nil {
 		t.Skip("it needs to mount a tmpfs:", err)
@@ -36,7 +37,8 @@ func TestBugK9TheWitnessTakesWithdrawalsThoughItsDiskHasFilledUp(t *testing.T) {
 	}
 }
 
-func TestBugK9TheWitnessLeavesASmallDiskRoomForTheFilesBesideIt(t *testing.T) {
+// Bug K9.
+func TestTheWitnessLeavesASmallDiskRoomForTheFilesBesideIt(t *testing.T) {
 	dir := t.TempDir()
 	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=520k"); err != nil {
 		t.Skip("it needs to mount a tmpfs:", err)

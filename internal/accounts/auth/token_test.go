@@ -1,0 +1,38 @@
+package auth_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+// namesAsTokens is a provider whose tokens are their owners' names.
+type namesAsTokens struct{}
+
+func (namesAsTokens) Owner(_ context.Context, token string) (string, error) { return token, nil }
+
+// Bug B10.
+func TestATokenForALookalikeOfAnyLetterOpensNothing(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "passwd")
+	must.Succeed(t, os.WriteFile(path, []byte("åsa@x:{PLAIN}a\nωμέγα@x:{PLAIN}a\n"), 0o600))
+	for owner, want := range map[string]error{
+		"åsa@x": nil, "ÅSA@x": nil, "Ωμέγα@x": nil,
+		"\u212bsa@x": auth.ErrDenied, "\u2126μέγα@x": auth.ErrDenied, // the signs for ångström and ohm
+	} {
+		t.Run(owner, func(t *testing.T) {
+			t.Parallel()
+			accounts := auth.New(must.Get(auth.OpenFile(path, slog.New(slog.DiscardHandler)))(t))
+			accounts.SetTokens(namesAsTokens{})
+			if grant, err := accounts.LoginWithToken(t.Context(), new(net.TCPAddr), "", owner); !errors.Is(err, want) {
+				t.Errorf("a token for %+q has opened %q: %v", owner, grant.Name, err)
+			}
+		})
+	}
+}

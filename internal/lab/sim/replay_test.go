@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+)
+
+func playSeed(t *testing.T, seed uint64) {
+	t.Helper()
+	if _, err := Run(seed, nil); err != nil {
+		t.Error(err)
+	}
+}
+
+// Bug E1. A client has put two copies of one delivery in one folder, and the account then moves.
+func TestAMoveKeepsBothCopiesOfADelivery(t *testing.T) {
+	playSeed(t, 410042697)
+	playSeed(t, 410061705)
+}
+
+// Bug E2. The link ends between a line that was left out and the deletion that stood for it, and the sender goes back to a backup.
+func TestAnOldDiskHandsOverItsDeletedMark(t *testing.T) {
+	playSeed(t, 410046668)
+}
+
+// Bug E4. After a gap the sides' records have different default UIDVALIDITYs, and home crashes in a move.
+func TestAMoveKeepsItsUIDValiditiesThroughACrash(t *testing.T) { playSeed(t, 510173367) }
+
+// Bug E3. The drop is on a lost disk, and its successor's client deletes the other copy before that turns up.
+func TestALateDropSparesTheLastCopy(t *testing.T) { playSeed(t, 510196150) }
+
+// Bug E9. The side that was to get the drop, and rescue the double, loses its disk once its deletion of the other copy has crossed.
+func TestADropThatALostDiskNeverStoredSparesTheLastCopy(t *testing.T) { playSeed(t, 720039955) }
+
+// Bug E13. A copy of a copy logs a drop again, behind the same side's deletion of the message that was kept.
+func TestADropStaysAheadOfItsSidesDeletionOfTheOtherCopy(t *testing.T) { playSeed(t, 810020890) }
+
+// Bug E14. The link ends when the peer's pouring of a delivery has crossed, and its drop of the double has not.
+func TestADoubleIsDroppedWhenThePeerPoursItsDeliveryIn(t *testing.T) { playSeed(t, 840162175) }
+
+// Bug E15. The side that filed the double has it in another folder, with no MOVE, when its user deletes the copy that the peer keeps.
+func TestADoubleThatWasShiftedAwayIsTheLastCopy(t *testing.T) { playSeed(t, 860207585) }
+
+// Bug E16.
+func TestSeedsThatUndoAChange(t *testing.T) {
+	for _, seed := range []uint64{860088274, 860202807, 860237360} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSeed(t, seed) })
+	}
+}

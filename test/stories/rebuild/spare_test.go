@@ -1,0 +1,91 @@
+package rebuild_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/mail/backend"
+)
+
+func TestAnAdmissionThatBreaksOffLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, victim := range []int{a, b} {
+		for after := time.Duration(0); after < 3*time.Second; after += 170 * time.Millisecond {
+			rig.Story(t, func(r *rig.Rig) {
+				rig.Stock(r)
+				snapshot := r.Image(b, 100)
+				r.Must(r.Send(b, "u0", "after the snapshot", 100))
+				r.Wire.Cut()
+				r.Restart(b, snapshot)
+				rig.Together(func(account string) {
+					r.Must(r.Send(b, account, "on the spare", 100))
+					r.Must(r.Read(b, account))
+				})
+				r.Wire.SetRoundTrip(60 * time.Millisecond)
+				r.Wire.Repair()
+				r.Admit(a)
+				time.Sleep(after)
+				r.Restart(victim, r.Sides[victim].FS)
+				r.Await("the link", func() bool {
+					for _, m := range r.Sides[a].Refused() {
+						_ = r.Sides[a].AdmitMachine(m.Machine) // its last run may drop off the list just now
+					}
+					return r.Sides[a].Status().Linked && r.Sides[b].Status().Linked
+				})
+				r.Converge()
+			})
+		}
+	}
+}
+
+// Bug J32.
+func TestAMachineThatStandsByDefersADeliveryThatHadBegun(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		rig.Stock(r)
+		snapshot := r.Image(b, 100)
+		r.Must(r.Send(b, "u0", "after the snapshot", 100))
+		r.Wire.Cut()
+		r.Restart(b, snapshot)
+		r.Must(r.Read(b, "u0"))
+		body, err := r.Sides[b].Receive(r.T.Context(), strings.NewReader("slow\n"))
+		r.Must(err)
+		defer body.Release()
+		r.Wire.Repair()
+		r.Await("it stands by", r.Sides[b].OutOfService)
+		err = r.Sides[b].Deliver(r.T.Context(), backend.Delivery{Account: "u0", Body: body})
+		if !errors.Is(err, backend.ErrOutOfService) {
+			r.T.Errorf("the delivery ends with %v, though a hand-over may have passed its account", err)
+		}
+	})
+}
+
+// Bug J33.
+func TestACloneOfAnIdlePairDeletesNothing(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		r.Must(r.Send(a, "u0", "precious", 100))
+		r.Settle()
+		time.Sleep(10 * time.Minute)
+		clone := r.Image(b, 100)
+		time.Sleep(65 * time.Second)
+		r.Wire.Cut()
+		r.Restart(a, r.Image(a, 0))
+		r.Restart(b, clone)
+		rig.MoveNamed(r, b, mailbox.Inbox, "", "precious")
+		r.Wire.Repair()
+		r.Admit(a)
+		r.Settle()
+		for side, s := range r.Sides {
+			_, has, err := rig.Inbox(r.T.Context(), s.Node, "u0")
+			if err != nil || len(has) != 1 {
+				r.T.Errorf("side %d has %d messages (%v)", side, len(has), err)
+			}
+		}
+	})
+}
