@@ -14,55 +14,17 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
-type filingAccounts struct{}
+type allAccounts struct{}
 
-func (filingAccounts) Named(name string) (auth.Account, error) { return auth.Account{Name: name}, nil }
-func (filingAccounts) Here(name string) (auth.Account, bool)   { return auth.Account{Name: name}, true }
-func (filingAccounts) WithKey(key string) (auth.Account, bool) { return auth.Account{Name: key}, true }
+func (allAccounts) Named(name string) (auth.Account, error) { return auth.Account{Name: name}, nil }
+func (allAccounts) Here(name string) (auth.Account, bool)   { return auth.Account{Name: name}, true }
+func (allAccounts) WithKey(key string) (auth.Account, bool) { return auth.Account{Name: key}, true }
 
 // RunCommands logs in, and runs some commands that must succeed.
 func RunCommands(r *Rig, side int, account string, commands ...string) *Client {
 	r.T.Helper()
 	s := imap.NewServer(imap.Options{Store: r.Sides[side], Auth: Anybody{},
-		Sharing: namespace.Options{Accounts: filingAccounts{}, Between: func(_, _ string) bool { return true }}})
-	c := r.Connect(s.Serve, func() { s.Close() })
-	r.Must(errors.Join(c.Do("LOGIN "+account+" secret"), c.Do("SELECT INBOX")))
-	for _, command := range commands {
-		r.Must(c.Do(command))
-	}
-	return c
-}
-
-type mergingAccounts struct{}
-
-func (mergingAccounts) Named(name string) (auth.Account, error) { return auth.Account{Name: name}, nil }
-func (mergingAccounts) Here(name string) (auth.Account, bool)   { return auth.Account{Name: name}, true }
-func (mergingAccounts) WithKey(key string) (auth.Account, bool) { return auth.Account{Name: key}, true }
-
-// DoWhileMerging logs in, and runs some commands that must succeed.
-func DoWhileMerging(r *Rig, side int, account string, commands ...string) *Client {
-	r.T.Helper()
-	s := imap.NewServer(imap.Options{Store: r.Sides[side], Auth: Anybody{},
-		Sharing: namespace.Options{Accounts: mergingAccounts{}, Between: func(_, _ string) bool { return true }}})
-	c := r.Connect(s.Serve, func() { s.Close() })
-	r.Must(errors.Join(c.Do("LOGIN "+account+" secret"), c.Do("SELECT INBOX")))
-	for _, command := range commands {
-		r.Must(c.Do(command))
-	}
-	return c
-}
-
-type pouringAccounts struct{}
-
-func (pouringAccounts) Named(name string) (auth.Account, error) { return auth.Account{Name: name}, nil }
-func (pouringAccounts) Here(name string) (auth.Account, bool)   { return auth.Account{Name: name}, true }
-func (pouringAccounts) WithKey(key string) (auth.Account, bool) { return auth.Account{Name: key}, true }
-
-// DoWhilePouring logs in, and runs some commands that must succeed.
-func DoWhilePouring(r *Rig, side int, account string, commands ...string) *Client {
-	r.T.Helper()
-	s := imap.NewServer(imap.Options{Store: r.Sides[side], Auth: Anybody{},
-		Sharing: namespace.Options{Accounts: pouringAccounts{}, Between: func(_, _ string) bool { return true }}})
+		Sharing: namespace.Options{Accounts: allAccounts{}, Between: func(_, _ string) bool { return true }}})
 	c := r.Connect(s.Serve, func() { s.Close() })
 	r.Must(errors.Join(c.Do("LOGIN "+account+" secret"), c.Do("SELECT INBOX")))
 	for _, command := range commands {

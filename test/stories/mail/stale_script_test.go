@@ -171,14 +171,14 @@ func TestAFolderThatAScriptCreatesInheritsNoRevokedRight(t *testing.T) {
 				})
 			}
 			r.Pair()
-			rig.DoWhilePouring(r, a, staleAccount, "CREATE Team", "SETACL Team bob lr")
+			rig.RunCommands(r, a, staleAccount, "CREATE Team", "SETACL Team bob lr")
 			if r.Settle(); revoked {
 				r.Wire.HoldUpAllButSignals(a, 1500*time.Millisecond)
-				rig.DoWhilePouring(r, a, staleAccount, "DELETEACL Team bob")
+				rig.RunCommands(r, a, staleAccount, "DELETEACL Team bob")
 			}
 			r.Must(offerToStaleSide(r, "salaries"))
 			r.Settle()
-			if acl := rig.DoWhilePouring(r, a, staleAccount).Ask("GETACL Team/New"); strings.Contains(acl, "bob") == revoked {
+			if acl := rig.RunCommands(r, a, staleAccount).Ask("GETACL Team/New"); strings.Contains(acl, "bob") == revoked {
 				r.T.Errorf("revoked is %v, and the new folder has %q", revoked, acl)
 			}
 		})

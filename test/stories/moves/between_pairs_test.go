@@ -129,33 +129,6 @@ func TestALateDiskHandsOverItsMailThoughTheAccountHasMovedAwayAndBack(t *testing
 // empty the account, and the machine must not bring back what was deleted after the move. Without a fix the first case FAILS,
 // and the others pass: a replaced machine's Vacate is dropped already, but not the lines of the copy that was given up.
 
-const lateMessages = 3
-
-func vacateLate(acc *merge.Account) error {
-	acc.Vacate()
-	return nil
-}
-
-// copyLate sends the bodies, and returns the step that copies the rest.
-func copyLate(from, to *rig.Rig, account string) func(*merge.Account) error {
-	ctx := from.T.Context()
-	var outline, parcel *merge.Parcel
-	to.Must(to.Sides[a].Survey(ctx, account, func(acc *merge.Account) { outline = acc.Outline() }))
-	from.Must(from.Sides[a].Survey(ctx, account, func(acc *merge.Account) { parcel, _ = acc.Pack(outline) }))
-	var pins []backend.Body
-	for i := range lateMessages {
-		pin, err := to.Sides[a].Keep(ctx, strings.NewReader(fmt.Sprint("message ", i)))
-		to.Must(err)
-		pins = append(pins, pin)
-	}
-	return func(acc *merge.Account) error {
-		for _, pin := range pins {
-			defer pin.Release()
-		}
-		return acc.Mirror(parcel)
-	}
-}
-
 // Bug Z10.
 func TestAMovesLateLinesDoNoHarmByOtherWays(t *testing.T) {
 	t.Parallel()
@@ -173,7 +146,7 @@ func playLateLines(r *rig.Rig, machine, inCopy bool) {
 	r.Pair()
 	old.Pair()
 	h := old.Sides[a].Open(account)
-	for i := range lateMessages {
+	for i := range rig.MovedMessages {
 		body, err := old.Sides[a].Receive(ctx, strings.NewReader(fmt.Sprint("message ", i)))
 		old.Must(err)
 		_, err = h.Append(ctx, mailbox.Inbox, mailbox.Quota{}, backend.NewMessage{Body: body, Date: time.Now()})
@@ -182,10 +155,10 @@ func playLateLines(r *rig.Rig, machine, inCopy bool) {
 	}
 	h.Close()
 
-	step := vacateLate
+	step := rig.VacateAccount
 	if inCopy {
-		r.Must(r.Sides[a].Install(ctx, account, vacateLate))
-		step = copyLate(old, r, account)
+		r.Must(r.Sides[a].Install(ctx, account, rig.VacateAccount))
+		step = rig.CopyAccount(old, r, account)
 	}
 	var mover sync.WaitGroup
 	mover.Go(func() {
@@ -208,9 +181,9 @@ func playLateLines(r *rig.Rig, machine, inCopy bool) {
 	}
 	r.Settle()
 
-	r.Must(r.Sides[a].Install(ctx, account, vacateLate))
-	r.Must(r.Sides[a].Install(ctx, account, copyLate(old, r, account)))
-	want := lateMessages
+	r.Must(r.Sides[a].Install(ctx, account, rig.VacateAccount))
+	r.Must(r.Sides[a].Install(ctx, account, rig.CopyAccount(old, r, account)))
+	want := rig.MovedMessages
 	if machine { // with no sound side, a deletion may be undone
 		v, err := r.List(b, account)
 		r.Must(err)

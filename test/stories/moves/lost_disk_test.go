@@ -9,9 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"twinbox.dev/twinbox/internal/accounts/auth"
-	"twinbox.dev/twinbox/internal/frontend/imap"
-	"twinbox.dev/twinbox/internal/frontend/namespace"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
@@ -233,20 +230,6 @@ func TestCopiesThatThePeerFiledFromTheirHandoffsMergeWithTheRealOnes(t *testing.
 // for the same move. After a lost disk a moved message can be in both folders. If somebody deletes the spare copy in the new folder,
 // and the message is then moved there again, that MOVE gets OK, takes it out of its folder, and files nothing.
 
-type movingAccounts struct{}
-
-func (movingAccounts) Named(name string) (auth.Account, error) { return auth.Account{Name: name}, nil }
-func (movingAccounts) Here(name string) (auth.Account, bool)   { return auth.Account{Name: name}, true }
-func (movingAccounts) WithKey(key string) (auth.Account, bool) { return auth.Account{Name: key}, true }
-
-func loginToMove(r *rig.Rig, side int, account string) *rig.Client {
-	s := imap.NewServer(imap.Options{Store: r.Sides[side], Auth: rig.Anybody{},
-		Sharing: namespace.Options{Accounts: movingAccounts{}, Between: func(_, _ string) bool { return true }}})
-	c := r.Connect(s.Serve, func() { s.Close() })
-	r.Must(errors.Join(c.Do("LOGIN "+account+" secret"), c.Do("SELECT INBOX")))
-	return c
-}
-
 // Bug U2.
 func TestAMoveBetweenAccountsThatIsRepeatedAfterALostDiskLosesNoMail(t *testing.T) {
 	rig.Long(t)
@@ -257,16 +240,16 @@ func TestAMoveBetweenAccountsThatIsRepeatedAfterALostDiskLosesNoMail(t *testing.
 			rig.Story(t, func(r *rig.Rig) {
 				const shared = "Shared/team/INBOX"
 				has := func(folder string, n int) bool {
-					return strings.Contains(loginToMove(r, b, "ann").Ask("STATUS "+folder+" (MESSAGES)"), fmt.Sprintf("(MESSAGES %d)", n))
+					return strings.Contains(rig.RunCommands(r, b, "ann").Ask("STATUS "+folder+" (MESSAGES)"), fmt.Sprintf("(MESSAGES %d)", n))
 				}
 				r.Pair()
-				r.Must(loginToMove(r, a, "team").Do("SETACL INBOX ann lrswite"))
+				r.Must(rig.RunCommands(r, a, "team").Do("SETACL INBOX ann lrswite"))
 				r.Must(r.Send(a, "ann", "the contract", 100))
 				r.Settle()
 
 				// While b is away, Ann works on a, and at last moves the message.
 				r.Stop(b)
-				ann := loginToMove(r, a, "ann")
+				ann := rig.RunCommands(r, a, "ann")
 				for i := range 1500 {
 					r.Must(ann.Do(fmt.Sprintf("APPEND Drafts {4+}\r\n%04d", i)))
 				}
@@ -292,10 +275,10 @@ func TestAMoveBetweenAccountsThatIsRepeatedAfterALostDiskLosesNoMail(t *testing.
 				}
 
 				if tidied {
-					team := loginToMove(r, b, "team")
+					team := rig.RunCommands(r, b, "team")
 					r.Must(errors.Join(team.Do(`STORE 1 +FLAGS (\Deleted)`), team.Do("EXPUNGE")))
 				}
-				r.Must(loginToMove(r, b, "ann").Do("MOVE 1 " + shared))
+				r.Must(rig.RunCommands(r, b, "ann").Do("MOVE 1 " + shared))
 				time.Sleep(time.Minute)
 				if has("INBOX", 0) && has(shared, 0) {
 					t.Error("on a healthy pair a MOVE got OK, and the message is in neither folder")

@@ -157,21 +157,21 @@ func TestARevocationHoldsWhenTwoFoldersOfOneNameAreMerged(t *testing.T) {
 		"it is created a second time, at the top": {"CREATE Pay", "DELETE Pay", "CREATE Pay", "DELETEACL Pay bob", "APPEND Pay {8+}\r\nsalaries"},
 	} {
 		rig.AtEachHome(t, name, func(r *rig.Rig, account string) {
-			rig.DoWhileMerging(r, a, account, "CREATE Team", "SETACL Team bob lrswik")
+			rig.RunCommands(r, a, account, "CREATE Team", "SETACL Team bob lrswik")
 			r.Settle()
 			r.Part()
-			rig.DoWhileMerging(r, a, account, onA...)
+			rig.RunCommands(r, a, account, onA...)
 			folder := "Team/Pay"
 			if strings.Contains(name, "top") {
 				folder = "Pay"
-				rig.DoWhileMerging(r, b, account, "CREATE Pay", "SETACL Pay bob lr")
+				rig.RunCommands(r, b, account, "CREATE Pay", "SETACL Pay bob lr")
 			} else {
-				rig.DoWhileMerging(r, b, "bob", "CREATE Shared/"+account+"/Team/Pay")
+				rig.RunCommands(r, b, "bob", "CREATE Shared/"+account+"/Team/Pay")
 			}
 			r.Rejoin()
 			r.Settle()
 			for side := range r.Sides {
-				bob := rig.DoWhileMerging(r, side, "bob")
+				bob := rig.RunCommands(r, side, "bob")
 				if got := bob.Ask("SELECT Shared/"+account+"/"+folder) + bob.Ask("FETCH 1:* BODY.PEEK[]"); strings.Contains(got, "salaries") {
 					r.T.Errorf("on side %d the guest reads mail that was saved after his rights were revoked", side)
 				}
@@ -185,22 +185,22 @@ func TestAFolderThatIsMadeAgainKeepsItsUseButNoNewGrantWhenMailReachesTheOldOne(
 	t.Parallel()
 	for name, onB := range map[string]string{"control: no mail does": "NOOP", "mail does": "APPEND Work {3+}\r\nnew"} {
 		rig.AtEachHome(t, name, func(r *rig.Rig, account string) {
-			rig.DoWhileMerging(r, a, account, "CREATE Work")
+			rig.RunCommands(r, a, account, "CREATE Work")
 			r.Settle()
 			r.Part()
-			rig.DoWhileMerging(r, a, account, "DELETE Work", `CREATE Work (USE (\Archive))`, "SETACL Work bob lr")
-			rig.DoWhileMerging(r, b, account, onB)
+			rig.RunCommands(r, a, account, "DELETE Work", `CREATE Work (USE (\Archive))`, "SETACL Work bob lr")
+			rig.RunCommands(r, b, account, onB)
 			r.Rejoin()
 			r.Settle()
 			for _, side := range []int{a, b} {
-				owner, merged := rig.DoWhileMerging(r, side, account), onB != "NOOP"
+				owner, merged := rig.RunCommands(r, side, account), onB != "NOOP"
 				got := owner.Ask("GETACL Work") + owner.Ask(`LIST "" Work`) + owner.Ask("STATUS Work (MESSAGES)")
 				if strings.Contains(got, "bob lr") == merged || strings.Contains(got, "MESSAGES 1") != merged || !strings.Contains(got, `\Archive`) {
 					r.T.Errorf("on side %d the folder is %q", side, got)
 				}
 			}
-			rig.DoWhileMerging(r, a, account, "SETACL Work bob lr")
-			rig.DoWhileMerging(r, b, "bob", "SELECT Shared/"+account+"/Work")
+			rig.RunCommands(r, a, account, "SETACL Work bob lr")
+			rig.RunCommands(r, b, "bob", "SELECT Shared/"+account+"/Work")
 		})
 	}
 }
@@ -210,12 +210,12 @@ func TestAMergeKeepsTheSpecialUseAndShowsNoPrivateMailToTheTwinsGuests(t *testin
 	t.Parallel()
 	rig.AtEachHome(t, "one is private, and nothing was revoked", func(r *rig.Rig, account string) {
 		r.Part()
-		rig.DoWhileMerging(r, a, account, "CREATE Pay", "DELETE Pay", `CREATE Pay (USE (\Archive))`, "SETACL Pay eve lr", "APPEND Pay {8+}\r\nsalaries")
-		rig.DoWhileMerging(r, b, account, "CREATE Pay", "SETACL Pay bob lr", "SETACL Pay eve lr")
+		rig.RunCommands(r, a, account, "CREATE Pay", "DELETE Pay", `CREATE Pay (USE (\Archive))`, "SETACL Pay eve lr", "APPEND Pay {8+}\r\nsalaries")
+		rig.RunCommands(r, b, account, "CREATE Pay", "SETACL Pay bob lr", "SETACL Pay eve lr")
 		r.Rejoin()
 		r.Settle()
 		for side := range r.Sides {
-			owner := rig.DoWhileMerging(r, side, account)
+			owner := rig.RunCommands(r, side, account)
 			if got := owner.Ask("GETACL Pay") + owner.Ask(`LIST "" Pay`); strings.Contains(got, "bob") || !strings.Contains(got, `\Archive`) {
 				r.T.Errorf("on side %d the folder is %q", side, got)
 			}
@@ -234,15 +234,15 @@ func TestARevocationBeatsAGrantInAFolderThatIsPouredIntoItsTwin(t *testing.T) {
 		"control: it is granted":   {"SETACL Team/Work bob lrs"},
 	} {
 		rig.AtEachHome(t, name, func(r *rig.Rig, account string) {
-			rig.DoWhilePouring(r, a, account, "CREATE Team", "SETACL Team bob lr", "CREATE Team/Work")
+			rig.RunCommands(r, a, account, "CREATE Team", "SETACL Team bob lr", "CREATE Team/Work")
 			r.Settle()
 			r.Part()
-			rig.DoWhilePouring(r, b, account, onB...)
-			rig.DoWhilePouring(r, a, account, "DELETEACL Team/Work bob", "APPEND Team/Work {8+}\r\nsalaries")
+			rig.RunCommands(r, b, account, onB...)
+			rig.RunCommands(r, a, account, "DELETEACL Team/Work bob", "APPEND Team/Work {8+}\r\nsalaries")
 			r.Rejoin()
 			r.Settle()
 			for side := range r.Sides {
-				bob := rig.DoWhilePouring(r, side, "bob")
+				bob := rig.RunCommands(r, side, "bob")
 				if got := bob.Ask("SELECT Shared/"+account+"/Team/Work") + bob.Ask("FETCH 1:* BODY.PEEK[]"); strings.Contains(got, "salaries") {
 					r.T.Errorf("on side %d the guest reads mail that was saved after his rights were revoked", side)
 				}
@@ -255,15 +255,15 @@ func TestARevocationBeatsAGrantInAFolderThatIsPouredIntoItsTwin(t *testing.T) {
 func TestAMergeThatIsTakenBackLeavesNoGuestInTheOtherFolder(t *testing.T) {
 	t.Parallel()
 	rig.AtEachHome(t, "a cut in the catch-up", func(r *rig.Rig, account string) {
-		rig.DoWhilePouring(r, a, account, "CREATE Work")
+		rig.RunCommands(r, a, account, "CREATE Work")
 		r.Settle()
 		r.Part()
-		rig.DoWhilePouring(r, b, account, "DELETE Work", "CREATE Work", "SETACL Work bob lr")
+		rig.RunCommands(r, b, account, "DELETE Work", "CREATE Work", "SETACL Work bob lr")
 		r.Must(r.Send(b, account, "the last of b's", 0))
 		for i := range 1000 {
 			r.Must(r.Send(a, account, fmt.Sprint("other mail ", i), 0))
 		}
-		rig.DoWhilePouring(r, a, account, "APPEND Work {8+}\r\nsalaries")
+		rig.RunCommands(r, a, account, "APPEND Work {8+}\r\nsalaries")
 		before, err := r.Sides[a].Usage(account)
 		r.Must(err)
 
@@ -274,15 +274,15 @@ func TestAMergeThatIsTakenBackLeavesNoGuestInTheOtherFolder(t *testing.T) {
 			return err == nil && used.Messages > before.Messages
 		})
 		r.Part()
-		rig.DoWhilePouring(r, a, account, `LIST "" *`)
-		rig.DoWhilePouring(r, b, account, "RENAME Work Team")
+		rig.RunCommands(r, a, account, `LIST "" *`)
+		rig.RunCommands(r, b, account, "RENAME Work Team")
 		r.RejoinAtFullSpeed()
 		r.Settle()
 		for side := range r.Sides {
-			if got := rig.DoWhilePouring(r, side, account).Ask(`LIST "" *`); !strings.Contains(got, "Work") || !strings.Contains(got, "Team") {
+			if got := rig.RunCommands(r, side, account).Ask(`LIST "" *`); !strings.Contains(got, "Work") || !strings.Contains(got, "Team") {
 				r.T.Fatalf("the story needs both folders: %q", got)
 			}
-			bob := rig.DoWhilePouring(r, side, "bob")
+			bob := rig.RunCommands(r, side, "bob")
 			if got := bob.Ask("SELECT Shared/"+account+"/Work") + bob.Ask("FETCH 1:* BODY.PEEK[]"); strings.Contains(got, "salaries") {
 				r.T.Errorf("on side %d the guest of Team reads Work, which was never shared", side)
 			}

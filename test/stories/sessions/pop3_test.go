@@ -2,16 +2,13 @@ package sessions_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"strings"
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/pop3"
@@ -47,21 +44,13 @@ func TestAQuitChangesNoMailThatHasYetToLeaveTheServer(t *testing.T) {
 // the answer to RETR. If that RETR fails for want of the body, and QUIT then deletes the hidden message, mail that nobody
 // has ever read is destroyed on the side that has it.
 
-type anyQuitter struct{ rig.Anybody }
-
-func (anyQuitter) TakesTokens() bool { return false }
-
-func (anyQuitter) LoginWithToken(context.Context, net.Addr, string, string) (auth.Grant, error) {
-	return auth.Grant{}, errors.ErrUnsupported
-}
-
 // Bug Y2.
 func TestAQuitDeletesNoMailThatItsSideCouldNotSend(t *testing.T) {
 	t.Parallel()
 	rig.AtEachHome(t, "RETR, DELE and QUIT", func(r *rig.Rig, account string) {
 		r.Strand(b, account, func() {})
 		r.Part()
-		s := pop3.NewServer(pop3.Options{Store: r.Sides[a], Auth: anyQuitter{}, Fairness: fairness.NewPool(fairness.Limits{}), Log: slog.New(slog.DiscardHandler)})
+		s := pop3.NewServer(pop3.Options{Store: r.Sides[a], Auth: anyPOP3User{}, Fairness: fairness.NewPool(fairness.Limits{}), Log: slog.New(slog.DiscardHandler)})
 		c := r.Connect(s.Serve, func() { s.Shutdown(context.Background()) })
 		for _, line := range []string{"USER " + account, "PASS secret"} {
 			fmt.Fprintf(c, "%s\r\n", line)

@@ -225,7 +225,7 @@ func TestHomeGetsTheLeadOfABusyAccountToInstall(t *testing.T) {
 		r.Stop(home)
 		time.Sleep(rig.Bound)
 		r.Must(r.Send(1-home, account, "while alone", 0))
-		rig.DoWhileMerging(r, 1-home, account)
+		rig.RunCommands(r, 1-home, account)
 		stop := r.Every(50*time.Millisecond, func(i int, _ *sync.WaitGroup) {
 			if err := r.Send(1-home, account, fmt.Sprint("busy ", i), 0); err != nil {
 				r.T.Error(err)
