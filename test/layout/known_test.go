@@ -12,8 +12,8 @@ import (
 )
 
 var (
-	expectedToFail = regexp.MustCompile(`(?m)^func TestBug([A-Z]\d+)\w*\(t \*testing\.T\) \{\n(?:\t.*\n)*?\tif isolate\.KnownBug\(t\)`)
-	journalLink    = regexp.MustCompile(`\]\(journal/bugs/([A-Z]\d+)-`)
+	expectedToFail = regexp.MustCompile(`isolate\.KnownBug\(t, "([A-Z]+\d+)"`)
+	journalLink    = regexp.MustCompile(`\]\(\.\./journal/bugs/([A-Z]+\d+)-`)
 )
 
 func idsIn(pattern *regexp.Regexp, text string) (ids []string) {
@@ -32,17 +32,15 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 		}
 		return err
 	}))
-	_, section, _ := strings.Cut(string(must.Get(fs.ReadFile(tree, "README.md"))(t)), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	listed := idsIn(journalLink, section)
+	listed := idsIn(journalLink, string(must.Get(fs.ReadFile(tree, "docs/known-issues.md"))(t)))
 	for _, id := range open {
 		if !slices.Contains(listed, id) {
-			t.Errorf("a test of %s is expected to fail, and the README's known issues don't link to its journal file", id)
+			t.Errorf("a test of %s is expected to fail, and docs/known-issues.md doesn't link to its journal file", id)
 		}
 	}
 	for _, id := range listed {
 		if !slices.Contains(open, id) {
-			t.Errorf("the README lists %s, and no test of it is expected to fail", id)
+			t.Errorf("docs/known-issues.md lists %s, and no test of it is expected to fail", id)
 		}
 	}
 }

@@ -149,7 +149,7 @@ func TestLinksThatEndAmongThePromotedEntriesPromoteNothing(t *testing.T) {
 
 // Bug N9. Some message is the one after which the sides would show different UIDs, and every link may end just there.
 func TestLinksThatEachEndAtTheVerdictItselfPromoteOnce(t *testing.T) {
-	if isolate.KnownBug(t) {
+	if isolate.KnownBug(t, "N9", `side \d has shown a message as`) {
 		return
 	}
 	flap(t, func(m *Message) bool { return m.Verdict != nil })

@@ -33,7 +33,7 @@ func twinlab(t *testing.T, line string) (map[string]string, error) {
 		t.Fatal(err)
 	}
 	err = cli.Run()
-	t.Log(out.String())
+	fmt.Fprint(t.Output(), out.String())
 	figures := map[string]string{}
 	for _, word := range strings.Fields(out.String()) {
 		key, value, _ := strings.Cut(word, "=")
@@ -208,7 +208,7 @@ func TestMain(m *testing.M) {
 
 // Bug N3. The servers and the attacker get two cores each, so that the attack upsets no other test.
 func TestOtherUsersKeepTheirTargetBesideAFloodOfFilteredMail(t *testing.T) {
-	if isolate.KnownBug(t) {
+	if isolate.KnownBug(t, "N3", `sieve-crowd: wrong answer: (the others' p99|\S+ cores were still at work)`) {
 		return
 	}
 	t.Setenv("GOMAXPROCS", "2")

@@ -133,7 +133,7 @@ func TestKeywordsThatTheSidesHaveChangedApartAreAllKept(t *testing.T) {
 
 // Bug N1. Each line of the log still crosses with all of its message's keywords.
 func TestKeywordsCrossOnceHoweverOftenTheirMessageHasChanged(t *testing.T) {
-	if isolate.KnownBug(t) {
+	if isolate.KnownBug(t, "N1", `the sides took \S+ to agree`) {
 		return
 	}
 	rig.Long(t)
@@ -206,7 +206,7 @@ func TestALongPromotionBesideASlowDiskDelaysNoClientOfTheLeader(t *testing.T) {
 // shows it under a UID of its own, and the join gives it a third.
 func TestADeliveryThatIsCrossingAtTheCutGetsOneNewUID(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t) {
+	if isolate.KnownBug(t, "R11", `a message was renumbered 2 times`) {
 		return
 	}
 	for _, after := range []time.Duration{rig.FarAway / 4, rig.FarAway * 3 / 4} { // the first is the control: its fact has not arrived
@@ -232,7 +232,7 @@ func TestADeliveryThatIsCrossingAtTheCutGetsOneNewUID(t *testing.T) {
 // a retry brings its body, the join may have to take that back too. One break then renumbers the message twice.
 func TestARetryOfHiddenMailCostsNoSecondRenumbering(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t) {
+	if isolate.KnownBug(t, "Y4", `a message was renumbered 2 times`) {
 		return
 	}
 	t.Parallel()

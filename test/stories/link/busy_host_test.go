@@ -84,7 +84,7 @@ func TestAttemptsThatHangDoNotDelayTheLink(t *testing.T) {
 // Bug R10. Side b gets the processor for a moment every 2.6 s, which to a looks like this.
 func TestSidesThatRunOnlyNowAndThenStayLinked(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t) {
+	if isolate.KnownBug(t, "R10", `the link ended`) {
 		return
 	}
 	rig.Story(t, func(r *rig.Rig) {
@@ -151,7 +151,7 @@ func busyHosts(t *testing.T, pairs int, each, longestWait time.Duration) {
 // Bug N2.
 func TestClientsDoNotWaitLongWhileAllOfAHostsServersCatchUp(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t) {
+	if isolate.KnownBug(t, "N2", `a \w+ at \S+ took \S+, with error <nil>`) {
 		return
 	}
 	for _, pairs := range []int{1, 20} { // the first is the control

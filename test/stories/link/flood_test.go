@@ -73,7 +73,7 @@ func TestAFloodedAccountsReadersDoNotWaitLong(t *testing.T) {
 // Bug R9. This link carries far less than that.
 func TestReadersDoNotWaitLongThoughAFloodHasMoreConnectionsThanTheLinkCarries(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t) {
+	if isolate.KnownBug(t, "R9", `a STATUS on side \d waited`) {
 		return
 	}
 	floodAccount(t, a, 16<<10, 600, 400)

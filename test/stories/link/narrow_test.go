@@ -303,7 +303,7 @@ func TestNoticesThatCrossPromptlyKeepNoStuckLink(t *testing.T) {
 // coming, so the link stays. A sender that dies meanwhile can't be told from one that lives until the queue is empty.
 func TestABurstOnANarrowLinkDelaysNoClientOfAnotherAccount(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t) {
+	if isolate.KnownBug(t, "W1", `a listing on b at \S+ took \S+, with error <nil>`) {
 		return
 	}
 	rig.Story(t, func(r *rig.Rig) {
@@ -327,7 +327,7 @@ func TestABurstOnANarrowLinkDelaysNoClientOfAnotherAccount(t *testing.T) {
 // has become a hundred times narrower meanwhile, heartbeats wait behind them for longer than any reprieve.
 func TestAPathThatHasNarrowedAHundredfoldEndsNoLink(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t) {
+	if isolate.KnownBug(t, "W2", `the link ended`) {
 		return
 	}
 	rig.Story(t, func(r *rig.Rig) {

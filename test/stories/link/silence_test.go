@@ -15,7 +15,7 @@ import (
 // for a command that has been waiting. So a healthy server's client waits for two leases, where the promise is 3 s.
 func TestTwoSilencesCostNoCommandMoreThanThreeSeconds(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t) {
+	if isolate.KnownBug(t, "P4", `a STORE at \S+ took \S+, with error <nil>`) {
 		return
 	}
 	t.Parallel()
@@ -37,7 +37,7 @@ func TestTwoSilencesCostNoCommandMoreThanThreeSeconds(t *testing.T) {
 // lease, a moment's contact that is too short for a command, and a second silence keep a client waiting for two leases.
 func TestTwoSilencesWithAMomentBetweenThemDelayNoClientForLong(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t) {
+	if isolate.KnownBug(t, "R8", `the command at \S+ took \S+, with error <nil>`) {
 		return
 	}
 	for _, first := range []time.Duration{500 * time.Millisecond, 1600 * time.Millisecond} { // the first is the control
@@ -115,7 +115,7 @@ func TestStuckStreamsDelayNoReaderOfABodyForLong(t *testing.T) {
 // Bug R7. The detour carries 4 KiB in a round trip.
 func TestAStuckStreamDelaysNoReaderOfALargeMessageOnALongLink(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t) {
+	if isolate.KnownBug(t, "R7", `a read on b at \S+ took \S+, with error <nil>`) {
 		return
 	}
 	rig.AtEachHome(t, "a read on b", func(r *rig.Rig, account string) {

@@ -332,7 +332,7 @@ func TestASideThatIsAloneAndSaturatedWithReadsTakesItsPeerBack(t *testing.T) {
 // Bug Z12. No read takes a lease, so the peer stays. To leave would end a link for a disk that is only slow.
 func TestAPeerWhoseReadsAreOnlySlowDelaysNoClientForLong(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t) {
+	if isolate.KnownBug(t, "Z12", `a listing on a at \S+ took \S+, with error <nil>`) {
 		return
 	}
 	rig.Story(t, func(r *rig.Rig) {
