@@ -9,7 +9,7 @@ VERSION ?= $(shell sed -n 's/^## \([0-9][^ ]*\).*/\1/p' CHANGELOG.md | head -n 1
 ARCHES ?= amd64 arm64
 STATIC ?= bin/twinbox
 
-.PHONY: check fuzz mutations build static release test lint clean
+.PHONY: check fuzz mutations build static release quick test lint clean
 
 # Both programs, into bin/.
 build:
@@ -26,10 +26,17 @@ release:
 # Lint has run all of vet. On two cores, or a busy machine, a package can take longer than Go's default of ten minutes.
 GOTEST = $(GO) test -vet=off -timeout 40m
 
+# The stories on a fake clock, the longest first. Under the race detector each of these packages has one thread.
+STORIES = $(addprefix ./test/stories/,damage rebuild sessions durability link ...)
+
+# About a minute on four cores: all that needs no real server process, but for the longest stories.
+quick:
+	GOGC=300 $(GOTEST) -short $(STORIES) ./internal/lab/sim $$($(GO) list ./internal/... | grep -v /lab/) ./test/layout
+
 # The longest packages go first. GOGC trades memory for a fifth to a third of a step's time.
 test: lint
-	$(GOTEST) -race $(AT_ONCE) ./internal/node ./test/... ./...
-	GOGC=300 $(GOTEST) ./internal/node
+	$(GOTEST) -race $(AT_ONCE) $(STORIES) ./test/... ./...
+	GOGC=300 $(GOTEST) $(STORIES)
 	CGO_ENABLED=0 $(GOTEST) ./internal/storage/segment
 	GOGC=1600 $(GOTEST) ./internal/lab/sim -run Seeds -seeds 3000
 	$(MAKE) check

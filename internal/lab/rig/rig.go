@@ -53,10 +53,10 @@ type Server struct {
 	removed sync.Map
 }
 
-// The race detector has only one thread, so the longest tests run without it.
+// Long marks one of the longest tests. They are left out with -short, and under the race detector, which has only one thread.
 func Long(t *testing.T) {
-	if fakeclock.Racing() && !*Thorough {
-		t.Skip("run it without -race, as make test does, or with -thorough")
+	if (testing.Short() || fakeclock.Racing()) && !*Thorough {
+		t.Skip("run it without -race and -short, as make test does, or with -thorough")
 	}
 }
 
