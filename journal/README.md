@@ -94,3 +94,5 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Measuring a rebuild](measuring-a-rebuild.md) | The rebuild of an aged store as a row of `bench old`, and what it doesn't measure yet. |
 | [Clients that wait cost nothing](waiting-clients.md) | The working day, the stall that it showed, and split locks that gained nothing. |
 | [Cyrus as a second rival](cyrus-as-a-rival.md) | Running it beside Dovecot, and first figures. |
+| [Sorting the packages and the tests](sorting-the-tests.md) | Stories in nine packages by subject: under the race detector the longest takes 238 s of 860. Why `auth` stays whole. |
+| [What the fixes since 1.0.0 cost](cost-of-the-known-bugs.md) | The catch-up and steady load beside 50b7ed17. |

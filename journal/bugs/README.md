@@ -67,6 +67,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [E20](E20-two-jumps-to-one-place.md) | fixed; a limit | one UID named two messages after the pair went back to a replaced machine |
 | [E21](E21-a-lease-outlasted-a-suspend.md) | fixed | a side that woke from a suspend trusted its old lease |
 | [E22](E22-a-snapshot-refused-its-rebuilt-peer.md) | fixed | a snapshot refused its real peer over an idle sync |
+| [E23](E23-a-snapshot-refuses-its-peer.md) | open | a machine that was rolled back can take its real peer for a spare |
 | [F1](F1-key-of-a-renamed-account.md) | fixed | in a fleet, `account add` could give out a key that a renamed account had |
 | [F2](F2-keys-after-joining-a-fleet.md) | fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
 | [F3](F3-aliases-in-a-fleet.md) | fixed | in a fleet, aliases got 550 or NOTFOUND |

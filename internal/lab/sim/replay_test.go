@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 func playSeed(t *testing.T, seed uint64) {
@@ -45,5 +47,15 @@ func TestADoubleThatWasShiftedAwayIsTheLastCopy(t *testing.T) { playSeed(t, 8602
 func TestSeedsThatUndoAChange(t *testing.T) {
 	for _, seed := range []uint64{860088274, 860202807, 860237360} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSeed(t, seed) })
+	}
+}
+
+// Bug E23.
+func TestASnapshotLinksWithItsRealPeer(t *testing.T) {
+	if isolate.KnownBug(t, "E23", `seed \d+: (an old disk went unnoticed|the pair did not converge: . is turned away)`) {
+		return
+	}
+	for _, seed := range []uint64{700007851, 700008857, 700026278, 700046247, 700091698} {
+		playSeed(t, seed)
 	}
 }
