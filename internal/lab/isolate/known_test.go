@@ -19,6 +19,8 @@ func TestAKnownBugMayFailOnlyAsExpected(t *testing.T) {
 		"in a subtest":     {true, func(t *testing.T) { t.Run("sub", func(t *testing.T) { t.Error(expected) }) }},
 		"in setting up":    {false, func(t *testing.T) { t.Fatal("no disk") }},
 		"in two ways":      {false, func(t *testing.T) { t.Error(expected); t.Error("mail was lost") }},
+		"on two lines":     {true, func(t *testing.T) { t.Error(expected + "\n" + expected) }},
+		"on a later line":  {false, func(t *testing.T) { t.Error(expected + "\nmail was lost") }},
 		"without a reason": {false, func(t *testing.T) { t.Fail() }},
 		"and then panics":  {false, func(t *testing.T) { t.Error(expected); panic(expected) }},
 		"and then exits":   {false, func(t *testing.T) { t.Error(expected); os.Exit(1) }},

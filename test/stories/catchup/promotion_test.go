@@ -133,10 +133,10 @@ func TestKeywordsThatTheSidesHaveChangedApartAreAllKept(t *testing.T) {
 
 // Bug N1. Each line of the log still crosses with all of its message's keywords.
 func TestKeywordsCrossOnceHoweverOftenTheirMessageHasChanged(t *testing.T) {
+	rig.Long(t)
 	if isolate.KnownBug(t, "N1", `the sides took \S+ to agree`) {
 		return
 	}
-	rig.Long(t)
 	rig.Story(t, func(r *rig.Rig) {
 		rig.Stock(r)
 		showKeywordsApart(r, rig.AccountAt(a), keywordMessages)
