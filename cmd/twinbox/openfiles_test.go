@@ -69,8 +69,8 @@ func TestSessionsLeaveFilesForMail(t *testing.T) {
 	must.Await(t, "another session takes its place", logIn)
 }
 
-// stall logs in, sends the text, and reads no further than a line that has one of the words.
-func stall(t *testing.T, s *pair.Server, user int, text string, words ...string) net.Conn {
+// stall logs in, sends the text, and reads no further than a line that has one of the words, which it returns.
+func stall(t *testing.T, s *pair.Server, user int, text string, words ...string) (net.Conn, string) {
 	conn := must.Get(net.Dial("tcp", s.IMAP))(t)
 	t.Cleanup(func() { conn.Close() })
 	must.Succeed(t, conn.SetDeadline(time.Now().Add(patience)))
@@ -79,43 +79,76 @@ func stall(t *testing.T, s *pair.Server, user int, text string, words ...string)
 		line := must.Get(lines.ReadString('\n'))(t)
 		for _, word := range words {
 			if strings.Contains(line, word) {
-				return conn
+				return conn, line
 			}
 		}
+	}
+}
+
+// unbufferable returns a message that is too large for a socket's buffers, and for a spool's.
+func unbufferable() string {
+	var large strings.Builder
+	for large.WriteString("Subject: large\r\n\r\n"); large.Len() < 12<<20; {
+		large.WriteString(rand.Text() + "\r\n")
+	}
+	return large.String()
+}
+
+// Bug N22.
+func TestADownloadThatGetsNoFileIsOnlyPutOff(t *testing.T) {
+	const files = 160
+	p, large := startWithFiles(t, files, pair.Options{}), unbufferable()
+	mta := must.Get(client.DialLMTP(p.A.LMTP, patience))(t)
+	defer mta.Close()
+	must.Succeed(t, mta.Deliver("a@example.test", pair.User(0), []byte(large)))
+	var stalled []net.Conn
+	var answer string
+	begins := func() bool {
+		conn, line := stall(t, p.A, 0, "b SELECT INBOX\r\nc FETCH 1 BODY.PEEK[]\r\n", "FETCH", "BYE", "c NO", "c BAD")
+		stalled, answer = append(stalled, conn), line
+		return strings.HasPrefix(line, "* 1 FETCH (BODY[] {")
+	}
+	for len(stalled) < files/4 && begins() {
+	}
+	if !strings.HasPrefix(answer, "* BYE [UNAVAILABLE]") {
+		t.Fatalf("download %d got %q", len(stalled), answer)
+	}
+	for _, conn := range stalled {
+		conn.Close()
+	}
+	for range len(stalled) - 1 { // as many as before, since the sessions that have ended make some room too
+		must.Await(t, "the files have come back, and the message is still there", begins)
 	}
 }
 
 // Bugs N23 and N24.
 func TestStalledTransfersLeaveFilesForOtherAccounts(t *testing.T) {
 	const files = 160
-	var large strings.Builder // too large for a socket's buffers, and for a spool's
-	for large.WriteString("Subject: large\r\n\r\n"); large.Len() < 12<<20; {
-		large.WriteString(rand.Text() + "\r\n")
-	}
+	large := unbufferable()
 	for name, transfer := range map[string]func(*testing.T, *pair.Server){
 		"downloads": func(t *testing.T, s *pair.Server) {
 			stall(t, s, 0, "b SELECT INBOX\r\nc FETCH 1 BODY.PEEK[]\r\n", "FETCH", "BYE")
 		},
 		"uploads": func(t *testing.T, s *pair.Server) {
-			conn := stall(t, s, 0, "", "a OK")
-			must.Get(fmt.Fprintf(conn, "b APPEND INBOX {%d+}\r\n%s", 5<<20, large.String()[:5<<20-1]))(t)
+			conn, _ := stall(t, s, 0, "", "a OK")
+			must.Get(fmt.Fprintf(conn, "b APPEND INBOX {%d+}\r\n%s", 5<<20, large[:5<<20-1]))(t)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := startWithFiles(t, files, pair.Options{Users: 2})
 			mta := must.Get(client.DialLMTP(p.A.LMTP, patience))(t)
 			defer mta.Close()
-			must.Succeed(t, mta.Deliver("a@example.test", pair.User(0), []byte(large.String())))
+			must.Succeed(t, mta.Deliver("a@example.test", pair.User(0), []byte(large)))
 			other := must.Get(client.DialIMAP(p.A.IMAP, patience))(t)
 			defer other.Close()
 			must.Succeed(t, other.Login(pair.User(1), pair.Password))
 			for range 66 {
 				transfer(t, p.A)
 			}
-			must.Succeed(t, mta.Deliver("a@example.test", pair.User(1), []byte("X: y\r\n"+large.String())))
+			must.Succeed(t, mta.Deliver("a@example.test", pair.User(1), []byte("X: y\r\n"+large)))
 			must.Get(other.Do("SELECT INBOX"))(t)
 			got := must.Get(other.Do("FETCH 1 BODY.PEEK[]"))(t).Messages()
-			if len(got) != 1 || !strings.HasSuffix(string(got[0].Body), large.String()) {
+			if len(got) != 1 || !strings.HasSuffix(string(got[0].Body), large) {
 				t.Error("the other account didn't get its message")
 			}
 		})

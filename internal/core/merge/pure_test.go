@@ -13,7 +13,7 @@ import (
 // TestPure keeps I/O, clocks, randomness and goroutines out of the packages that the
 // simulator drives. With any of them, a seed would no longer replay a failure.
 func TestPure(t *testing.T) {
-	pure := []string{"mailbox", "codec", "ledger", "merge", "protocol"}
+	pure := []string{"mailbox", "codec", "clock", "ledger", "merge", "protocol"}
 	imports := strings.Fields(`bytes cmp crypto/sha256 encoding/binary encoding/hex errors fmt maps math math/bits
 		slices strconv strings sync sync/atomic time github.com/cespare/xxhash/v2 github.com/RoaringBitmap/roaring/v2 google.golang.org/protobuf/encoding/protowire`)
 	for _, name := range pure {
@@ -21,7 +21,7 @@ func TestPure(t *testing.T) {
 	}
 	// Of these packages, only so much is pure.
 	partly := map[string][]string{
-		"time": {"Time", "Duration", "Second", "Millisecond", "Microsecond"},
+		"time": {"Time", "Duration", "Hour", "Minute", "Second", "Millisecond", "Microsecond"},
 		"fmt":  {"Errorf", "Sprintf", "Sprint"},
 		// In the simulator's one thread these never wait.
 		"sync":   {"Mutex"},
@@ -47,6 +47,9 @@ func TestPure(t *testing.T) {
 				case *ast.ImportSpec:
 					if !slices.Contains(imports, strings.Trim(n.Path.Value, `"`)) {
 						t.Errorf("%v: imports %s", fset.Position(n.Pos()), n.Path.Value)
+					}
+					if n.Name != nil {
+						t.Errorf("%v: imports %s under another name, which hides what is used of it", fset.Position(n.Pos()), n.Path.Value)
 					}
 				case *ast.GoStmt, *ast.ChanType:
 					t.Errorf("%v: a goroutine or a channel", fset.Position(n.Pos()))

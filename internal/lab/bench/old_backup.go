@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -136,7 +137,8 @@ func (t *trialOfStore) awaitResumed(ctx context.Context, account int) error {
 	return t.session(wire.B, account, func(c *client.IMAP) error {
 		return eventually(ctx, t.Patience, func() error {
 			_, err := t.examine(c, account)
-			if _, refused := errors.AsType[client.Refusal](err); refused {
+			refusal, refused := errors.AsType[client.Refusal](err)
+			if refused && strings.HasPrefix(refusal.Error(), "NO [UNAVAILABLE]") {
 				return fmt.Errorf("%w: %w", tally.ErrBehind, err)
 			}
 			return err
