@@ -40,7 +40,7 @@ Milliseconds in two runs, ours / Dovecot's; "repeated" is a median of seven.
 - Measured again at a load of 97, in ms against Dovecot's: repeated sorts 3 to 4 against 31 to 79, and THREAD REFERENCES 95 against 132. The first sort by date ever took 1,386 against 1,050, and the first after a restart 420 against 125.
 - Summaries don't count against the quota.
 
-## The rest of the round
+## What came with it
 - **THREAD doesn't recurse**, and keeps 64 references of a message, since strangers choose how deep a thread is. It matched Dovecot on 20 made-up conversations at the first try.
 - **COMPRESS borrows a compressor** (500 KB) for each piece of output, so a session holds only the 35 KB that inflate its input.
 - **SAVEDATE is in the entry**, worked out once by whoever numbers the message, so the sides can't differ. It comes from the fact's stamps, so a promotion keeps it.

@@ -9,6 +9,6 @@
 - **Fix:** a large COPY that can't fit is refused before any of it is staged.
 - **Cost:** a large COPY reads the account's usage first, and if its whole folder would not fit, its entries twice.
 - **Test:** the tests marked `Bug N3` (`imap`).
-- **Left:** the missed 100 ms, as this round does no speed work. On a loaded machine `sieve-crowd` (382 ms) and `forwards` (162 ms) missed it too, and the first left 1.5 cores at work, which the 20 s for a message's scripts bound.
+- **Left:** the missed 100 ms, as no speed work was done. On a loaded machine `sieve-crowd` (382 ms) and `forwards` (162 ms) missed it too, and the first left 1.5 cores at work, which the 20 s for a message's scripts bound.
   Nobody was refused, and no answer was wrong. `TestOtherUsers...` (`bench`) shows it for `sieve-crowd` on two cores, and is expected to fail. The slow logins take thousands of connections, idle cores and several runs of
   `twinlab bench bully --attacks spray,botnet,renames`. A COPY that has been committed is finished without its client, as it must make all of its copies or none.

@@ -17,7 +17,7 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [`make test` on two cores](two-cores.md) | Where its time goes, what was saved, and what failed there. |
 | [A review before the release](release-review.md) | Two faults in the newest code, and whether the tests that changed are as strict. |
 | [600 pairs](600-pairs.md) | The second design as a routed fleet under faults, and a pair's cost at 20 and at 600. |
-| [The last check from outside](last-check.md) | The hunt for a stale look, and the whole check again on the round's last commit. |
+| [The last check from outside](last-check.md) | The hunt for a stale look, and the whole check again after the last fix. |
 | [The promises, frozen](PROMISES.md) | What 101206c promised. [test/check](../../test/check/README.md) holds a running pair to that list. |
 | Attacks on the fixes for [its bugs](../bugs/README.md) | By others than their authors: [links](attack-leases.md), [IMAP](attack-clients.md), [unsound disks](attack-gaps.md), [late disks](attack-late-disks.md), [storage](attack-storage.md), [names](attack-names.md), [filters](attack-filters.md), [commands](attack-commands.md), [the front ends](attack-front-ends.md), [the fleet](attack-fleet.md), [the link again](attack-link.md), [the merge](attack-merge.md) and [the operator's procedures](attack-operator.md). |
 | [Outside testers](attack-testers.md) | What they found in the system and in its last fixes, two of which were undone. |
@@ -32,3 +32,4 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [The attack on imports and logins](attack-site.md) | Odd sources, Sieve, charsets, login fields and databases; the import's speed and memory. |
 | [The promises, after the known bugs were fixed](after-the-known-bugs.md) | What was weakened, every run, restore drills, upgrades, and a probe for clients that oversleep. |
 | [The attack on the door](attack-the-door.md) | Crowds by each protocol and from one address, stalled clients, few open files, and status on mixed releases. |
+| [The last changed tests before 1.1.0](changed-tests-before-1.1.md) | Whether each is as strict as before, a hole in the mark for known bugs, and a reading of the manual. |

@@ -1,6 +1,6 @@
 # The promises, after the last fixes
 
-05353bf is the round's last change of the server. Only documents, one test of an open bug and `packaging/frozen-commit` have changed since.
+05353bf is the last of these fixes to change the server. Only documents, one test of an open bug and `packaging/frozen-commit` have changed since.
 One outside tester chose the runs below, one of us started them, and another outsider judged their records.
 
 The first had made about 80 runs on 90f9672 to 9421e44, at loads of 70 to 230. None lost, doubled or revived mail beyond the documents' limits, or gave one UID to two messages.

@@ -1,6 +1,6 @@
 # Outside testers
 
-Fourteen testers, none of whom wrote the code. Each had the brief, the promises and the known bugs, and showed each find on the unchanged programs, as separate processes, with a control.
+Fourteen testers, none of whom wrote the code. Each had the requirements, the promises and the known bugs, and showed each find on the unchanged programs, as separate processes, with a control.
 Four took a part each, on 90f9672 and just after. Ten then attacked the fixes. Their scripts are not in the tree.
 
 ## The system

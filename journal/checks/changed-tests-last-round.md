@@ -1,4 +1,4 @@
-# The tests that changed in the last round
+# The tests that changed with the fixes for 101206c's bugs
 
 Checked by someone who wrote none of these changes, against 101206c, the review's original, or the test's first version.
 
