@@ -120,3 +120,27 @@ The code was read, and the checker was not run again.
 | Imports with `--more` | **Accepted:** no judge changed, and [the promises](../../docs/promises.md#the-limits) now state the limit. But every run has the flag, so the runbook's last run, without it, is never under faults here. |
 | No account command on a machine that has not linked | **Accepted:** the rule for spares refuses such a machine, and no judge changed. It is wider than the runbook asks: the pause lasts until the pair has caught up, so no command runs on a new machine during its rebuild. Those on the other side, and on a new disk, still do. |
 | `-busy` | **Looser, so `make check` is no check of the promises of time.** Without the flag nothing changes. Beyond the list above, it excuses `/readyz` leaving out both sides (D36), and the loss of a damaged body as a cut would. `make check` damages none. The check before a release must run without it. |
+
+## Two late rules
+Nobody had tried to break these. Each broke.
+
+**An import keeps its UIDs when home's peer is lost in a batch.** On real processes, the link was cut when b had 40 UIDs and lacked their bodies. A client fetched there, and b's disk was then lost.
+Seven cases ran twice. In the first run the probe dialled a restarted b too early.
+
+| before the fetch | result |
+| --- | --- |
+| Nothing; the cut comes during it; b restarts; b gets a delivery; `resume`, which b declines | Held. The session was ended or refused, and saw no UID go. |
+| `declare-gone` on b, whose witness is then kept, or lost | **Broken:** 16 UIDs went, and came back. [V12](../bugs/V12-an-imported-uid-came-back.md), open. |
+
+**Which spares link unasked (J38 and E22).** A throwaway test of `protocol` drew 150,000 histories of up to seven steps. Production restarted, changed mail, or lost disks and machines. Spares were cloned, copied or restored from it,
+linked with each other, restarted, or lost a disk or a witness. After production's next idle sync, a used spare a met the real b, which had to refuse it. No history had half a meeting, a memory snapshot or a rollback of production.
+
+| rules | distinct histories in which it linked |
+| --- | --- |
+| 57f0e6a4 | **29**: [V11](../bugs/V11-a-drill-that-replaced-its-clone.md) |
+| without J38's | 29 |
+| without E22's | 0 |
+| 57f0e6a4, and b may also restart before the meeting | **30** |
+| the same, with V11's fix | 0 |
+
+With that fix the simulator's 30,000 seeds pass, E22's three among them.

@@ -1,12 +1,15 @@
 package clients
 
 import (
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"regexp"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 )
@@ -62,6 +65,65 @@ func TestAnImportKeepsItsUIDsThoughHomesPeerIsLostInTheFirstBatch(t *testing.T) 
 	inbox := converged(t, p, user)["INBOX"]
 	if n, last := len(inbox.contents()), inbox.uidOf("0.1200"); n != messages || last != messages {
 		t.Errorf("INBOX has %d messages, and the last has UID %d: %s", n, last, out)
+	}
+}
+
+// Bug V12.
+func TestAnImportedUIDThatAClientSawGoStaysGone(t *testing.T) {
+	t.Parallel()
+	if isolate.KnownBug(t, "V12", "the message is back under UID") {
+		return
+	}
+	const last = 40
+	source, p := inboxOf(last), operated(t, "")
+	var padding []byte
+	for range 4000 {
+		padding = fmt.Appendf(padding, "%s\r\n", rand.Text())
+	}
+	literal := regexp.MustCompile(`(?s)\{\d+\}\r\n(From.*?About \S+\r\n)`)
+	source.edit = func(answer string) string {
+		return literal.ReplaceAllStringFunc(answer, func(whole string) string {
+			text := literal.FindStringSubmatch(whole)[1] + string(padding)
+			return fmt.Sprintf("{%d}\r\n%s", len(text), text)
+		})
+	}
+	lost := p.Servers()[mailbox.Home(user).Peer()]
+	awaitSafe(t, p)
+	p.Wire.SetRate(50 << 10)
+	ended := make(chan error, 1)
+	go func() {
+		_, err := source.importTo(t, p, "--more")
+		ended <- err
+	}()
+	awaitLast := func(item string, answers int) {
+		must.Await(t, "the answer for "+item, func() bool {
+			s := login(t, lost, user)
+			defer s.Close()
+			_, unopened := s.Do("EXAMINE INBOX")
+			result, err := s.Do("UID FETCH %d %s", last, item)
+			return unopened == nil && err == nil && len(result.Messages()) == answers
+		})
+	}
+	awaitLast("FLAGS", 1)
+	p.Wire.Cut()
+	must.Await(t, "the override", func() bool {
+		_, err := twinbox(t, lost, "", "declare-gone", "--yes")
+		return err == nil
+	})
+	awaitLast("BODY.PEEK[]", 0)
+	awaitLast("FLAGS", 0)
+
+	lost.Kill()
+	<-ended
+	p.Wire.SetRate(0)
+	p.Wire.Heal()
+	must.Succeed(t, errors.Join(lost.Wipe(), lost.Start()))
+	inbox := converged(t, p, user)["INBOX"]
+	if n := len(inbox.contents()); n != last {
+		t.Fatalf("INBOX has %d messages", n)
+	}
+	if uid := inbox.uidOf("0.40"); uid <= last {
+		t.Errorf("the message is back under UID %d", uid)
 	}
 }
 

@@ -124,8 +124,10 @@ func (d *Disk) knowsMoreOf(host *Disk) bool {
 	return len(d.PeerEpochs) > 0 && !host.accountsFor(d.PeerPosition())
 }
 
-// metCopyOf reports whether this disk last met a copy of host's that host has gone beyond.
-func (d *Disk) metCopyOf(host *Disk) bool { return d.PeerEnds.fallsShortOf(host.Epochs) }
+// metCopyOf reports whether this disk last met, or stems by a rebuild from, a copy of host's that host has gone beyond.
+func (d *Disk) metCopyOf(host *Disk) bool {
+	return slices.Concat(d.PeerEnds, d.Gaps.Ends).fallsShortOf(host.Epochs)
+}
 
 // wentOnFrom reports whether this is host's peer at a later time, so that it is host which has been rolled back.
 func (d *Disk) wentOnFrom(host *Disk) bool {

@@ -242,3 +242,30 @@ func TestTwoClonesOfAnIdlePairAreRefused(t *testing.T) {
 		t.Errorf("the meeting ends with %v", err)
 	}
 }
+
+// Bug V11.
+func TestASpareOfAnIdlePairIsRefusedThoughItsOwnPeerWasReplaced(t *testing.T) {
+	for name, c := range map[string]struct{ withWitness, restarted bool }{
+		"a copy of b's disk":          {},
+		"a clone of b":                {withWitness: true},
+		"a copy, and b has restarted": {restarted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFork(t, false)
+			spare, copied, b := f.boot(machine{}), snapshot(f.b1, f.a), f.b1
+			if !c.withWitness {
+				copied.witness = nil
+			}
+			f.link(spare, f.boot(copied))
+			f.link(spare, f.newB())
+			b.disk.PeerSynced = b.disk.PeerSeq + 1
+			if c.restarted {
+				b = f.boot(*b)
+			}
+			err := meeting(used(spare), b)
+			if !errors.Is(err, ErrSpare) || b.disk.MustStandBy(&spare.disk, false) {
+				t.Errorf("the meeting ends with %v, or the real b gives way", err)
+			}
+		})
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/mail/backend"
@@ -86,6 +88,39 @@ func TestACloneOfAnIdlePairDeletesNothing(t *testing.T) {
 			if err != nil || len(has) != 1 {
 				r.T.Errorf("side %d has %d messages (%v)", side, len(has), err)
 			}
+		}
+	})
+}
+
+// Bug V11.
+func TestADrillThatReplacesItsCloneOfAnIdlePairDeletesNothing(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		r.Must(r.Send(a, "u0", "precious", 100))
+		r.Settle()
+		time.Sleep(10 * time.Minute)
+		copied := r.Image(b, 100)
+		r.Must(copied.RemoveAll("/state"))
+		time.Sleep(10 * time.Minute)
+		r.Wire.Cut()
+		production := r.Image(b, 100)
+		r.Restart(b, copied)
+		for _, side := range []int{a, b} {
+			r.Restart(side, vfs.NewCrashableMem())
+			r.Wire.Repair()
+			r.Settle()
+			time.Sleep(time.Minute)
+		}
+		r.Wire.Cut()
+		rig.MoveNamed(r, a, mailbox.Inbox, "", "precious")
+
+		r.Restart(b, production)
+		r.Wire.Repair()
+		time.Sleep(time.Minute)
+		_, has, err := rig.Inbox(r.T.Context(), r.Sides[b].Node, "u0")
+		if err != nil || len(has) != 1 || len(r.Sides[b].Refused()) != 1 {
+			r.T.Errorf("the real b has %d messages (%v), and refuses %v", len(has), err, r.Sides[b].Refused())
 		}
 	})
 }

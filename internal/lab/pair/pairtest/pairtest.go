@@ -134,7 +134,7 @@ func Review(t testing.TB, p *pair.Pair) {
 	if t.Failed() {
 		for _, s := range p.Servers() {
 			log := s.Log()
-			t.Logf("the log of side %v ends:\n%s", s.Side, log[max(0, len(log)-logTail):])
+			fmt.Fprintf(t.Output(), "the log of side %v ends:\n%s\n", s.Side, log[max(0, len(log)-logTail):])
 		}
 	}
 }
