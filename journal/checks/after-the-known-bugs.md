@@ -4,7 +4,7 @@ Checked against [the frozen list](PROMISES.md) by someone who had written none o
 **No run lost, doubled or revived mail beyond the documents' limits, or gave one UID to two messages.** Two known bugs still break promises, as they do at 50b7ed17:
 R8 (waits of up to 3.8 s after two silences) and [R11](../bugs/R11-three-uids.md) (three UIDs). Reading found one small new one, [V10](../bugs/V10-a-client-overslept-a-retry.md), which is fixed.
 
-Fixes were still arriving, so each run names its commit, and this check must be repeated after the last. The 32 cores had a load of 26 to 125. Data was on a tmpfs, or on ext4 over one, but for `make check`'s.
+Fixes were still arriving, so each run names its commit, and the check was [repeated after the last](#repeated-after-the-last-fixes). That found [V11](../bugs/V11-a-drill-that-replaced-its-clone.md), which lost mail and is fixed, and [V12](../bugs/V12-an-imported-uid-came-back.md), which is open. The 32 cores had a load of 26 to 125. Data was on a tmpfs, or on ext4 over one, but for `make check`'s.
 
 ## What is promised now
 The brief's B1 to B13 stand. The documents add these to D1 to D41. Each now has its row in [test/README.md](../../test/README.md).
@@ -120,6 +120,64 @@ The code was read, and the checker was not run again.
 | Imports with `--more` | **Accepted:** no judge changed, and [the promises](../../docs/promises.md#the-limits) now state the limit. But every run has the flag, so the runbook's last run, without it, is never under faults here. |
 | No account command on a machine that has not linked | **Accepted:** the rule for spares refuses such a machine, and no judge changed. It is wider than the runbook asks: the pause lasts until the pair has caught up, so no command runs on a new machine during its rebuild. Those on the other side, and on a new disk, still do. |
 | `-busy` | **Looser, so `make check` is no check of the promises of time.** Without the flag nothing changes. Beyond the list above, it excuses `/readyz` leaving out both sides (D36), and the loss of a damaged body as a cut would. `make check` damages none. The check before a release must run without it. |
+
+## Repeated after the last fixes
+By another who had written none of the code, at 57f0e6a4, with no change to any judge, and never with `-busy`. *V11* is that commit with the one-line fix that this check led to, which nobody else has checked.
+**No run under load lost, doubled or revived mail beyond the limits, or gave one UID to two messages.** [Aimed cases](#two-late-rules) broke two promises that these runs did not.
+Up to ten runs shared 16 cores with the simulator, and the machine's load was 26 to 131. Data was on a tmpfs, or on ext4 over one.
+
+### test/check: 13 runs with 2.63 million requests, and 2 of 50b7ed17
+| seed | commit | load and faults | rounds | result |
+| --- | --- | --- | --- | --- |
+| 31 | 57f0e6a4 | default | 63 | **D9** (2): R11. **D16** (78): R8. **D16** (5): `starve` |
+| 32 | 57f0e6a4 | `all` | 62 | **D9** (1): R11. **D16** (3): R8 |
+| 33 | 57f0e6a4 | `drill,admit,new-machine` | 19 | held |
+| 34 | 50b7ed17 to 57f0e6a4 | `upgrade,kill-apart` | 20 | held |
+| 35 | 57f0e6a4 | operator; `all` | 43 | **D16** (20): R8. **D16** (6): `starve` |
+| 36 | 57f0e6a4 | fast; `withdraw,flap` | 85 | held |
+| 37 | 57f0e6a4 | bulk; default | 79 | **D25** (2): the relay |
+| 38 | 57f0e6a4 | 1 s lease; `drill,admit,new-machine,kill-linking,old-disk,restored` | 44 | held |
+| 39 | 57f0e6a4 | operator; 1 s lease; `new-machine,empty-disk,old-disk,withdraw,cut` | 39 | held |
+| 40 | V11 | `drill,admit,new-machine,empty-disk,old-disk,restored` | 43 | **D9** (2): R11, for one COPY |
+| 41 | 50b7ed17 to V11 | `upgrade,new-machine,empty-disk,old-disk` | 32 | held |
+| 42, 43 | V11 | `starve` | 11 each | **D16** (15, 4): in 4 rounds, up to 4.2 s |
+| 42, 43 | 50b7ed17, beside those | `starve` | 11 each | **D16** (7, 3): in 3 rounds, up to 3.9 s |
+
+Breaches were put down to R8, R11 and the relay by their round's fault and their shape, and were not traced.
+The waits in `starve` reached 4.5 s. In 31 and 35 all were the flooded account's on b, as [before](after-the-third-fixes.md#waits-of-3-to-5-s-beside-a-starved-side-limit-4): that is limit 4, which the checker doesn't excuse.
+
+### twinlab: 2 runs of chaos, 17 scenarios and 57,000 seeds
+| run | commit | result |
+| --- | --- | --- |
+| `chaos --faults all --duration 0 --timing`, seeds 3 and 4 | 57f0e6a4, V11 | No violation in 43 and 44 faults. The longest wait was 2.6 s. |
+| `scenario backlog`, three times | 57f0e6a4 | All ok. An open's p99 was 185, 222 and 920 ms. Compilers, tests and the simulator shared the third's four cores throughout. |
+| `scenario backlog --after partition --mbit 20`, and `--mbit 10` | 57f0e6a4 | Ok: 190 and 95 ms. |
+| `scenario silence`, `restart`, `mbsync`, `list-status` | 57f0e6a4 | All ok. The longest wait in a silence was 2,038 ms. |
+| `scenario slow-disk`: running, returning, power-cuts, partition | 57f0e6a4 | All ok. |
+| `scenario size`: message, store, views, promotion | 57f0e6a4 | All ok. But the promoted account's owner waited 57 s, and all was on both disks only after 92 s: N1. |
+| `sim`, 30,000 seeds from 1 | V11 | None failed. |
+| `sim`, 27,000 seeds from 700000001 | V11 | **Three failed**, the same as without the fix: [E23](../bugs/E23-a-snapshot-refuses-its-peer.md). |
+
+### Promise by promise, again
+| promise | verdict |
+| --- | --- |
+| B1, D1 | Held under load. **Broken** by an aimed drill, and fixed: V11. |
+| B3, B4, D2 to D5 | Held, through power cuts and full disks too. |
+| B2, D17 | Held, but for the huge promotion: N1. |
+| B5, D6, D8 | Held. No real process had its whole machine rolled back, which E23 needs. |
+| B6, D7, D10 | Held under load. **Broken** by an aimed import: V12. |
+| B7, B8, B13, D11, D12, D13 | Held. The size of metadata was not measured. |
+| B9, B10, D14, D15, D18 | Held. |
+| B11, D9 | **Broken** for five messages: R11. |
+| D16 | **Broken** in `two-silences` rounds: R8. Beside a starved peer it held only by limit 4. Its p99 behind a backlog held in all five runs. |
+| D19, D21 to D24 | Held. D20 has no judge of its own. |
+| D25 | Held with the default lease. |
+| D26, D27 | Held, in chaos. |
+| D28, D29 | Held for an account file. No run had a database. |
+| D30, D31, D32 | Held under load, with drills too. No such run used `declare-gone`. |
+| D33 | Exports held, and imports with `--more`. The upgrades lost nothing, and were again made in a partition. |
+| D35 to D41 | Held, but for D39's p99, which was not measured. |
+| B12, D34 | Not run. |
 
 ## Two late rules
 Nobody had tried to break these. Each broke.
