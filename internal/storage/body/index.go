@@ -27,7 +27,8 @@ func entryKey(id mailbox.ContentID) []byte {
 	return append(append(make([]byte, 0, keySize), prefix), id[:]...)
 }
 
-func referenceKey(id mailbox.ContentID, owner []byte) []byte {
+// ReferenceKey is the key that Refer writes. Its value is empty.
+func ReferenceKey(id mailbox.ContentID, owner []byte) []byte {
 	key := append(make([]byte, 0, keySize+1+len(owner)), prefix)
 	return append(append(append(key, id[:]...), 0), owner...)
 }
@@ -35,13 +36,18 @@ func referenceKey(id mailbox.ContentID, owner []byte) []byte {
 // Link records in batch that owner uses a body. Until the batch is committed, the caller must hold a
 // pin or another reference. A repeat changes nothing. Scrub reports a linked body that is not here.
 func Link(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
-	_ = batch.Set(referenceKey(id, owner), nil, nil) // a batch only appends to memory
+	Refer(batch, id, owner)
 	_ = batch.Delete(suspectKey(id, nil), nil)
+}
+
+// Refer is Link for a body that is probably still to come. If it is here, collection will find that it is in use.
+func Refer(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
+	_ = batch.Set(ReferenceKey(id, owner), nil, nil) // a batch only appends to memory
 }
 
 // Unlink undoes Link. Tell Freed once the batch is committed.
 func Unlink(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
-	_ = batch.Delete(referenceKey(id, owner), nil)
+	_ = batch.Delete(ReferenceKey(id, owner), nil)
 	_ = batch.Set(suspectKey(id, owner), nil, nil)
 }
 
@@ -216,6 +222,6 @@ func (v view) find(id mailbox.ContentID) (it item, err error) {
 
 // referenced reports whether anything uses a body.
 func (v view) referenced(id mailbox.ContentID) (bool, error) {
-	first := referenceKey(id, nil)
+	first := ReferenceKey(id, nil)
 	return v.SeekGE(first) && bytes.HasPrefix(v.Key(), first), v.Error()
 }
