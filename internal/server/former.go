@@ -82,7 +82,7 @@ func (s *Server) revokeRights(ctx context.Context, n *node.Node, key string, bef
 // sealMail keeps a removed account's mail from the one that the fleet has put here under its key, unless that has arrived or been reopened since a stamp.
 func (s *Server) sealMail(ctx context.Context, n *node.Node, key string, before mailbox.Stamp) error {
 	return n.ChangeUngated(ctx, key, func(a *merge.Account) error {
-		if a.Name(mailbox.Inbox).Fact.Arrival.At < before {
+		if a.Ledger.Name(mailbox.Inbox).Fact.Arrival.At < before {
 			s.log.Error("an account is not served, as it has the key of an earlier owner of its name: see docs/fleet.md", "key", key)
 			a.Seal(removedSeal)
 		}

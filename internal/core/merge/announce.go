@@ -13,7 +13,7 @@ func (a *Account) Announce(in *Import) error {
 	if a.Vacated() {
 		return ErrVacated
 	}
-	name := a.Name(in.Name).Fact
+	name := a.Ledger.Name(in.Name).Fact
 	last, now := name.Arrival, name.Announced
 	if now.Validity != in.Validity {
 		now = mailbox.Announcement{Validity: in.Validity}
@@ -47,7 +47,7 @@ func (a *Account) passImport(f *ledger.Folder) {
 	if f.Name == "" || f.Validity == 0 {
 		return
 	}
-	name := a.Name(f.Name).Fact
+	name := a.Ledger.Name(f.Name).Fact
 	if name.Announced.Validity == f.Validity {
 		f.Next = max(f.Next, min(name.Announced.Next, mailbox.MaxUID))
 	}
@@ -58,7 +58,7 @@ func (a *Account) passImport(f *ledger.Folder) {
 
 // countJumps is for the folders whose first batch only a lost disk may have had. They jump when they are imported again.
 func (a *Account) countJumps(n uint64) {
-	for _, name := range a.Names() {
+	for _, name := range a.Ledger.Names() {
 		if fact := name.Fact; fact.Announced.Through != 0 {
 			fact.Announced.Jumps += uint32(n)
 			a.recordName(fact, ours)

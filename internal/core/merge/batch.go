@@ -32,20 +32,20 @@ func (a *Account) Stage(id *ledger.BatchID, from mailbox.FolderID, entries []mai
 		return err
 	}
 	if *id == (ledger.BatchID{}) {
-		*id = a.NewBatch(a.Self.Epoch, from, to).BatchID
+		*id = a.Ledger.NewBatch(a.Self.Epoch, from, to).BatchID
 	}
-	b := a.Batch(*id)
+	b := a.Ledger.Batch(*id)
 	if b == nil || a.orphan(*b) {
 		return ErrBatchGone
 	}
 	b.To = to // the name may have passed to another folder
-	a.AddPage(b, entries)
+	a.Ledger.AddPage(b, entries)
 	return nil
 }
 
 // FilePage commits a batch, and makes the copies of its next page. If the folder has been deleted since, they bring it back.
 func (a *Account) FilePage(id ledger.BatchID) (to mailbox.FolderID, sent []Sent, more bool, err error) {
-	b := a.Batch(id)
+	b := a.Ledger.Batch(id)
 	if b == nil || a.orphan(*b) {
 		return 0, nil, false, ErrBatchGone
 	}
@@ -57,7 +57,7 @@ func (a *Account) FilePage(id ledger.BatchID) (to mailbox.FolderID, sent []Sent,
 func (a *Account) takePage(b *ledger.Batch) (sent []Sent, more bool) {
 	var made []derivation
 	foreign := b.From == 0 // see Mail
-	more = a.TakePage(b, func(id mailbox.ID, e *mailbox.Entry) {
+	more = a.Ledger.TakePage(b, func(id mailbox.ID, e *mailbox.Entry) {
 		a.create(mailbox.Message{ID: id, Folder: b.To, Delivered: foreign}, Mail{Content: e.Content, Size: e.Size, Date: e.Date, Flags: e.Flags})
 		if sent = append(sent, Sent{e.UID, id}); !foreign {
 			a.didCopy(b.From)
@@ -70,7 +70,7 @@ func (a *Account) takePage(b *ledger.Batch) (sent []Sent, more bool) {
 
 // Abandon leaves what is left of a batch to the account.
 func (a *Account) Abandon(id ledger.BatchID) {
-	if b := a.Batch(id); b != nil {
+	if b := a.Ledger.Batch(id); b != nil {
 		b.Abandoned = true
 	}
 }
@@ -79,19 +79,19 @@ func (a *Account) orphan(b ledger.Batch) bool { return b.Abandoned || b.Epoch !=
 
 // Copying reports whether a COPY has made only some of its copies.
 func (a *Account) Copying() bool {
-	return slices.ContainsFunc(a.Batches, func(b ledger.Batch) bool { return b.Committed })
+	return slices.ContainsFunc(a.Ledger.Batches, func(b ledger.Batch) bool { return b.Committed })
 }
 
 // OwesCopies reports whether a COPY has ended half way, so that the account must not be shown yet.
 func (a *Account) OwesCopies() bool {
-	return slices.ContainsFunc(a.Batches, func(b ledger.Batch) bool { return b.Committed && a.orphan(b) })
+	return slices.ContainsFunc(a.Ledger.Batches, func(b ledger.Batch) bool { return b.Committed && a.orphan(b) })
 }
 
 // FinishBatches files or drops a page that no command will, and reports whether any is left. Only records that are trusted may be filed.
 func (a *Account) FinishBatches(trusted bool) (more bool) {
 	due := func(b ledger.Batch) bool { return a.orphan(b) && (trusted || !b.Committed) }
-	if i := slices.IndexFunc(a.Batches, due); i >= 0 {
-		a.takePage(&a.Batches[i])
+	if i := slices.IndexFunc(a.Ledger.Batches, due); i >= 0 {
+		a.takePage(&a.Ledger.Batches[i])
 	}
-	return slices.ContainsFunc(a.Batches, due)
+	return slices.ContainsFunc(a.Ledger.Batches, due)
 }

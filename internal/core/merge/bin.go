@@ -20,7 +20,7 @@ type BinRules struct {
 func (a *Account) binDeleted(m, tombstone *mailbox.Message, from origin) {
 	var line uint64
 	if from == ours {
-		line = a.Seq + 1
+		line = a.Ledger.Seq + 1
 	}
 	a.bin(m, tombstone.Disposal, line)
 }
@@ -30,12 +30,12 @@ func (a *Account) bin(m *mailbox.Message, how mailbox.Disposal, line uint64) {
 	if !a.bins(m, how) {
 		return
 	}
-	folder := a.Folder(m.Folder).Fact
+	folder := a.Ledger.Folder(m.Folder).Fact
 	var marked mailbox.Stamp
 	if mark := deletedMark(m); mark.On {
 		marked = mark.Changed
 	}
-	a.PutBinned(ledger.Binned{
+	a.Ledger.PutBinned(ledger.Binned{
 		ID: m.ID, Content: m.Content, Size: m.Size, Date: m.Date, UIDL: m.UIDL, Arrived: m.Arrived, Marked: marked,
 		Flags:    slices.DeleteFunc(m.FlagsOn(), func(flag string) bool { return flag == mailbox.Deleted }),
 		FolderID: m.Folder, Folder: cmp.Or(folder.Name, mailbox.Inbox), Use: folder.Use,
@@ -47,7 +47,7 @@ func (a *Account) bins(m *mailbox.Message, how mailbox.Disposal) bool {
 	switch {
 	case m.Gone, m.Folder == 0, m.Lost(), how == mailbox.Unreadable, how == mailbox.Mirrored:
 		return false
-	case a.Bin.Held: // even what was moved to another account, which may be under none
+	case a.Ledger.Bin.Held: // even what was moved to another account, which may be under none
 		return true
 	}
 	return a.Self.Bin.Keeps && how != mailbox.Purged && how != mailbox.HandedOff
@@ -55,13 +55,13 @@ func (a *Account) bins(m *mailbox.Message, how mailbox.Disposal) bool {
 
 // binDoubted ends a rebuild. What the old disk had, and the peer has not, is taken for deleted.
 func (a *Account) binDoubted() {
-	if (a.Rebuilding || a.Doubts) && a.Vacated() { // the old disk has missed an erasure, or a move
-		a.DropDoubted()
-		a.EmptyBin()
+	if (a.Ledger.Rebuilding || a.Ledger.Doubts) && a.Vacated() { // the old disk has missed an erasure, or a move
+		a.Ledger.DropDoubted()
+		a.Ledger.EmptyBin()
 		return
 	}
-	a.TakeDoubted(func(old *ledger.Message) {
-		switch m := a.Message(old.ID); {
+	a.Ledger.TakeDoubted(func(old *ledger.Message) {
+		switch m := a.Ledger.Message(old.ID); {
 		case m == nil:
 			a.bin(&old.Message, mailbox.Ordinary, 0)
 		case m.Gone:

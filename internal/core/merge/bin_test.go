@@ -18,8 +18,8 @@ func TestMailThatIsPurgedDuringAMoveIsNotKeptByTheNewPair(t *testing.T) {
 	r.must(mirror(from, to))
 	from.Watch(func() { r.must(from.Purge(r.sole(mailbox.Inbox))) })
 	r.must(mirror(from, to))
-	if to.Messages != 0 || to.Bin.Messages != 0 {
-		t.Errorf("the new pair has %d messages, and keeps %d deleted ones", to.Messages, to.Bin.Messages)
+	if to.Ledger.Messages != 0 || to.Ledger.Bin.Messages != 0 {
+		t.Errorf("the new pair has %d messages, and keeps %d deleted ones", to.Ledger.Messages, to.Ledger.Bin.Messages)
 	}
 }
 

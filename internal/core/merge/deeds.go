@@ -6,8 +6,8 @@ import "twinbox.dev/twinbox/internal/core/mailbox"
 func (a *Account) Watch(command func()) (deeds []mailbox.Deed) {
 	a.deeds = &deeds
 	defer func() { a.deeds = nil }()
-	seq := a.Seq
-	if command(); a.Own > seq {
+	seq := a.Ledger.Seq
+	if command(); a.Ledger.Own > seq {
 		a.noteUsed()
 	}
 	return deeds
@@ -46,6 +46,6 @@ func (a *Account) place(id mailbox.FolderID) mailbox.Place {
 	if id == 0 {
 		return mailbox.Place{}
 	}
-	f := a.Folder(id).Fact
+	f := a.Ledger.Folder(id).Fact
 	return mailbox.Place{Name: f.Name, Use: f.Use}
 }

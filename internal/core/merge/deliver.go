@@ -38,7 +38,7 @@ func (a *Account) DeliverTo(delivery mailbox.ID, mail Mail, to mailbox.Recipient
 func (a *Account) retried(m *ledger.Message) {
 	a.Arrived(m.ID)
 	if m.Withdrawn && !m.Gone && a.holds(m.Content) { // to hide it until the link is back is worse than a UID that the join may replace
-		a.Unwithdraw(m)
+		a.Ledger.Unwithdraw(m)
 	}
 }
 
@@ -46,17 +46,17 @@ func (a *Account) retried(m *ledger.Message) {
 func (a *Account) deliver(m mailbox.Message, mail Mail) *ledger.Message {
 	delivery := m.ID
 	m.Delivered = true
-	for a.Message(m.ID) != nil { // both sides walk the same chain, so a retry of the repeat is one message too
+	for a.Ledger.Message(m.ID) != nil { // both sides walk the same chain, so a retry of the repeat is one message too
 		m.ID, m.Repeats = m.ID.Repeated(), delivery
 	}
 	made := a.create(m, mail)
-	a.NoteDelivery(made, 0, a.Self.Age)
+	a.Ledger.NoteDelivery(made, 0, a.Self.Age)
 	return made
 }
 
 // Delivered returns the message, or tombstone, that a delivery has made within the retry window, or nil.
 func (a *Account) Delivered(delivery mailbox.ID) *ledger.Message {
-	for _, m := range [...]*ledger.Message{a.Message(delivery), a.Repeat(delivery)} {
+	for _, m := range [...]*ledger.Message{a.Ledger.Message(delivery), a.Ledger.Repeat(delivery)} {
 		if m != nil && m.Elapsed(a.Self.Age) < a.Self.RetryWindow {
 			return m
 		}
@@ -67,7 +67,7 @@ func (a *Account) Delivered(delivery mailbox.ID) *ledger.Message {
 // comesAgain reports whether the peer's new message is a repeat, under an identity that it has pruned
 // and we have yet to. It can't be a retry: the peer has stored our tombstone, and has lost no disk since.
 func (a *Account) comesAgain(held *ledger.Message, fact mailbox.Message) bool {
-	return !fact.Gone && !fact.Pinned && a.Prunable(held) && a.Health() == Sound && !a.OwesResupply()
+	return !fact.Gone && !fact.Pinned && a.Ledger.Prunable(held) && a.Health() == Sound && !a.OwesResupply()
 }
 
 // lingerSince returns the age from which a retry window ends a little while from now. A delivery's tombstone stays that long after
@@ -82,9 +82,9 @@ func (a *Account) FolderNamed(name string) mailbox.FolderID {
 	if name == "" {
 		return 0
 	}
-	candidates := []*ledger.Folder{a.Lookup(name)}
-	if a.TreeStale {
-		candidates = append(candidates, a.Folders()...)
+	candidates := []*ledger.Folder{a.Ledger.Lookup(name)}
+	if a.Ledger.TreeStale {
+		candidates = append(candidates, a.Ledger.Folders()...)
 	}
 	for _, f := range candidates {
 		if f != nil && f.Fact.Exists && f.Fact.Name == name {

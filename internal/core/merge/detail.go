@@ -30,7 +30,7 @@ func (a *Account) OpenToDetails(name string) bool {
 	levels := strings.Split(name, mailbox.Separator)
 	for i, level := range levels {
 		id := a.FolderNamed(strings.Join(levels[:i+1], mailbox.Separator))
-		if id != 0 && slices.Contains(ownersUses, a.Folder(id).Fact.Use) {
+		if id != 0 && slices.Contains(ownersUses, a.Ledger.Folder(id).Fact.Use) {
 			return false
 		}
 		if slices.Contains(ownersNames, strings.ToLower(level)) {

@@ -37,7 +37,7 @@ func (a *Account) dropDoubles(kept *ledger.Message) {
 	if kept.Gone || kept.Moved != 0 || kept.Folder == mailbox.InboxID {
 		return
 	}
-	for twin := a.Folder(firstFolderID(a.Folder(kept.Folder).Fact.Name)); twin.Fact.Name != ""; twin = a.Folder(twin.ID() + 1) {
+	for twin := a.Ledger.Folder(firstFolderID(a.Ledger.Folder(kept.Folder).Fact.Name)); twin.Fact.Name != ""; twin = a.Ledger.Folder(twin.ID() + 1) {
 		if twin.Fact.Merged != 0 && twin.Fact.LastRename() == 0 && twin.ID() > kept.Folder {
 			a.dropDouble(a.retryOf(kept, id.Beside(kept.Folder, twin.ID())), kept)
 			a.dropDouble(a.retryOf(kept, id.CopiedTo(twin.ID())), kept)
@@ -46,7 +46,7 @@ func (a *Account) dropDoubles(kept *ledger.Message) {
 }
 
 // mayMeetLate reports whether this side may have filed mail that the peer knew nothing of.
-func (a *Account) mayMeetLate() bool { return a.Own > a.Covered && !a.Rebuilding }
+func (a *Account) mayMeetLate() bool { return a.Ledger.Own > a.Ledger.Covered && !a.Ledger.Rebuilding }
 
 // retryOf returns the message that another attempt at kept's delivery has made under an identity, or nil.
 // After the retry window the same mail is new mail. But two attempts may meet after any time: each side has then filed one while apart, at about the same date.
@@ -57,8 +57,8 @@ func (a *Account) retryOf(kept *ledger.Message, id mailbox.ID) *ledger.Message {
 	if kept.Gone || !a.mayMeetLate() {
 		return nil
 	}
-	m := cmp.Or(a.Repeat(id), a.Message(id))
-	if m == nil || m.Arrived.Side() == kept.Arrived.Side() || max(m.Origin, kept.Origin) <= a.Covered ||
+	m := cmp.Or(a.Ledger.Repeat(id), a.Ledger.Message(id))
+	if m == nil || m.Arrived.Side() == kept.Arrived.Side() || max(m.Origin, kept.Origin) <= a.Ledger.Covered ||
 		max(m.Date-kept.Date, kept.Date-m.Date) >= int64(a.Self.RetryWindow) {
 		return nil
 	}
@@ -70,7 +70,7 @@ func (a *Account) dropIfDouble(m *ledger.Message) {
 	if m.StandsFor == (mailbox.ID{}) {
 		return
 	}
-	if kept := cmp.Or(a.Delivered(m.StandsFor), a.Repeat(m.StandsFor), a.Message(m.StandsFor)); kept != nil {
+	if kept := cmp.Or(a.Delivered(m.StandsFor), a.Ledger.Repeat(m.StandsFor), a.Ledger.Message(m.StandsFor)); kept != nil {
 		a.dropDoubles(kept)
 	}
 }
@@ -99,13 +99,13 @@ func (a *Account) dropFor(double, kept *ledger.Message) {
 		return
 	}
 	if !filedHere { // the peer may have only the double yet; see order.go
-		a.NoteOriginals(kept, append(slices.Clip(kept.Originals), double.ID))
+		a.Ledger.NoteOriginals(kept, append(slices.Clip(kept.Originals), double.ID))
 	}
 	tombstone := double.Tombstone()
 	tombstone.Disposal = mailbox.Doubled
 	if !kept.Gone {
 		tombstone.DroppedFor = kept.ID
-		a.NoteDoubles(kept, append(slices.Clip(kept.Doubles), double.Message))
+		a.Ledger.NoteDoubles(kept, append(slices.Clip(kept.Doubles), double.Message))
 		if missedRestore(&kept.Message, &double.Message) {
 			a.unmark(kept)
 		}
@@ -125,7 +125,7 @@ func (a *Account) isLastCopy(double mailbox.Message, droppedFor mailbox.ID) bool
 	if droppedFor == (mailbox.ID{}) {
 		return false
 	}
-	kept := a.Message(droppedFor)
+	kept := a.Ledger.Message(droppedFor)
 	if kept == nil || !kept.Gone {
 		return false
 	}
@@ -137,14 +137,14 @@ func (a *Account) isLastCopy(double mailbox.Message, droppedFor mailbox.ID) bool
 func (a *Account) mayShowBoth(double mailbox.Message, kept *ledger.Message, tombstone *mailbox.Message) bool {
 	id := cmp.Or(kept.Repeats, kept.ID)
 	return !asFiled(&ledger.Message{Message: *tombstone}) || !asFiled(&ledger.Message{Message: double}) || double.Folder != tombstone.Folder ||
-		a.Delivered(id) != kept || a.Delivered(id.CopiedTo(tombstone.Folder)) != a.Message(double.ID)
+		a.Delivered(id) != kept || a.Delivered(id.CopiedTo(tombstone.Folder)) != a.Ledger.Message(double.ID)
 }
 
 // spareDoubles comes before a tombstone of the peer's is merged. It keeps what it takes to rescue a double that we have dropped
 // for that message, as the peer's user may have kept that one, and the peer's disk may be lost before it has stored the drop.
 // If that has happened already, it rescues the double now. A disk that has seen the rebuild since has had the drop.
 func (a *Account) spareDoubles(ch *Change, late bool) {
-	m := a.Message(ch.Message.ID)
+	m := a.Ledger.Message(ch.Message.ID)
 	if m == nil || m.Gone {
 		return
 	}
@@ -153,34 +153,34 @@ func (a *Account) spareDoubles(ch *Change, late bool) {
 		return
 	}
 	for _, fact := range m.Doubles {
-		double := a.Message(fact.ID)
-		if double == nil || !double.Gone || double.Escape != nil || a.Message(fact.ID.Rescued()) != nil || !a.mayShowBoth(fact, m, ch.Message) {
+		double := a.Ledger.Message(fact.ID)
+		if double == nil || !double.Gone || double.Escape != nil || a.Ledger.Message(fact.ID.Rescued()) != nil || !a.mayShowBoth(fact, m, ch.Message) {
 			continue
 		}
 		fact.Flags = withoutDeleted(fact.Flags)
 		// The peer may never have had a restored copy, if it came from a late disk and was dropped at once.
 		// A deletion that comes after the drop has been agreed is final, whatever its stamp: an earlier release keeps none.
-		if late && ch.Renewed < double.Unheard || fact.Restored > ch.Message.Restored && double.DeletionAt > a.Covered {
+		if late && ch.Renewed < double.Unheard || fact.Restored > ch.Message.Restored && double.DeletionAt > a.Ledger.Covered {
 			a.keepAsNew(fact, true)
 		} else {
-			a.NoteEscape(double, ledger.Escape{Message: fact, Held: a.holds(fact.Content), LastCopy: true})
+			a.Ledger.NoteEscape(double, ledger.Escape{Message: fact, Held: a.holds(fact.Content), LastCopy: true})
 		}
 	}
 }
 
 // forgetDouble undoes that, if the peer has deleted the double too. A tombstone that only retells our drop may come ahead of its rescue.
 func (a *Account) forgetDouble(ch *Change, late bool) {
-	m := a.Message(ch.Message.ID)
+	m := a.Ledger.Message(ch.Message.ID)
 	if !ch.Deletes || m == nil || !m.Gone || m.DroppedFor == (mailbox.ID{}) || restoredAgain(&m.Message, ch.Message) {
 		return
 	}
 	if m.Escape != nil && m.Escape.LastCopy {
-		a.DropEscape(m)
+		a.Ledger.DropEscape(m)
 	}
-	if kept := a.Message(m.DroppedFor); kept != nil {
-		a.NoteDoubles(kept, slices.DeleteFunc(kept.Doubles, func(double mailbox.Message) bool { return double.ID == m.ID }))
+	if kept := a.Ledger.Message(m.DroppedFor); kept != nil {
+		a.Ledger.NoteDoubles(kept, slices.DeleteFunc(kept.Doubles, func(double mailbox.Message) bool { return double.ID == m.ID }))
 	}
-	rescued := a.Message(m.ID.Rescued())
+	rescued := a.Ledger.Message(m.ID.Rescued())
 	if late && rescued != nil && !rescued.Gone && rescued.LastMove() == 0 && ch.Message.DroppedFor == (mailbox.ID{}) && !restoredAgain(&rescued.Message, ch.Message) {
 		a.recordMessage(rescued.Tombstone(), false, ours)
 	}

@@ -40,8 +40,8 @@ func (r race) endsWithCopies(want int64) {
 		tell(r.b, r.a)
 		r.a.Tree()
 	}
-	if r.a.Messages != want || r.b.Messages != want {
-		r.Errorf("the sides end with %d and %d copies, want %d", r.a.Messages, r.b.Messages, want)
+	if r.a.Ledger.Messages != want || r.b.Ledger.Messages != want {
+		r.Errorf("the sides end with %d and %d copies, want %d", r.a.Ledger.Messages, r.b.Ledger.Messages, want)
 	}
 }
 
@@ -56,7 +56,7 @@ func TestDeletingOneOfTwoCopiesLeavesTheOther(t *testing.T) {
 				r.a.Merge(doubles)
 				f, err := r.a.OpenName(folder)
 				r.must(err)
-				if shown := r.a.Entries(f, 0, mailbox.MaxUID); len(shown) > 1 {
+				if shown := r.a.Ledger.Entries(f, 0, mailbox.MaxUID); len(shown) > 1 {
 					r.must(r.a.Remove(f.Ref(), []mailbox.UID{shown[which].UID}))
 				}
 				r.endsWithCopies(1)
@@ -83,10 +83,10 @@ func TestADropDoesNotOvertakeTheCopyThatWasKept(t *testing.T) {
 		_, _, err := r.a.Copy(ref, uids, "Sent", mailbox.Quota{})
 		r.must(err)
 		r.must(r.a.Remove(ref, uids))
-		for through := uint64(0); through < r.a.Own; {
+		for through := uint64(0); through < r.a.Ledger.Own; {
 			var changes []merge.Change
 			changes, through = r.a.ChangesAfter(through, 1)
-			if r.b.Merge(changes); r.b.Messages == 0 {
+			if r.b.Merge(changes); r.b.Ledger.Messages == 0 {
 				r.Fatalf("the log through line %d leaves the peer no copy", through)
 			}
 		}
@@ -127,8 +127,8 @@ func TestADropSparesTheLastCopy(t *testing.T) {
 				drop, _ := r.b.ChangesAfter(0, math.MaxInt)
 				r.moveAll(r.a, folder, "Sent")
 				r.a.Merge(doubles)
-				if r.a.Tree(); r.a.Messages != 2 || r.b.Messages != 1 {
-					r.Fatalf("the sides have %d and %d copies", r.a.Messages, r.b.Messages)
+				if r.a.Tree(); r.a.Ledger.Messages != 2 || r.b.Ledger.Messages != 1 {
+					r.Fatalf("the sides have %d and %d copies", r.a.Ledger.Messages, r.b.Ledger.Messages)
 				}
 				r.must(r.a.Remove(r.sole("Sent")))
 				take(r.a, drop)
@@ -152,8 +152,8 @@ func TestATwinThatWasRenamedKeepsTheLastCopy(t *testing.T) {
 	r.a.Tree()
 	r.must(r.b.Rename("Work", "Old"))
 	r.b.Merge(kept)
-	if r.b.Tree(); r.a.Messages != 1 || r.b.Messages != 2 {
-		t.Fatalf("the sides have %d and %d copies", r.a.Messages, r.b.Messages)
+	if r.b.Tree(); r.a.Ledger.Messages != 1 || r.b.Ledger.Messages != 2 {
+		t.Fatalf("the sides have %d and %d copies", r.a.Ledger.Messages, r.b.Ledger.Messages)
 	}
 	r.must(r.b.Delete("Work"))
 	r.endsWithCopies(1)
@@ -177,15 +177,15 @@ func TestADropDoesNotOvertakeAnInheritedCopy(t *testing.T) {
 		kept, _ := r.a.ChangesAfter(0, math.MaxInt)
 		r.b.Inherit(kept)
 		r.b.Tree()
-		for through := r.b.Stored; through < r.b.Own; {
+		for through := r.b.Ledger.Stored; through < r.b.Ledger.Own; {
 			var changes []merge.Change
 			changes, through = r.b.ChangesAfter(through, 1)
-			if successor.Merge(changes); successor.Messages == 0 {
+			if successor.Merge(changes); successor.Ledger.Messages == 0 {
 				r.Fatalf("the log through line %d leaves the peer no copy", through)
 			}
 		}
-		if successor.Messages != 1 {
-			r.Errorf("the peer ends with %d copies", successor.Messages)
+		if successor.Ledger.Messages != 1 {
+			r.Errorf("the peer ends with %d copies", successor.Ledger.Messages)
 		}
 	})
 }
@@ -200,8 +200,8 @@ func TestADoubleThatWasMovedInItsFolderIsKeptAsTheLastCopy(t *testing.T) {
 		r.b.Merge(kept)
 		f, err := r.b.OpenName(folder)
 		r.must(err)
-		for _, e := range r.b.Entries(f, 0, mailbox.MaxUID) {
-			if r.a.Survivor(e.Message) != nil {
+		for _, e := range r.b.Ledger.Entries(f, 0, mailbox.MaxUID) {
+			if r.a.Ledger.Survivor(e.Message) != nil {
 				r.must(r.b.Remove(f.Ref(), []mailbox.UID{e.UID}))
 			}
 		}
@@ -221,10 +221,10 @@ func TestACopyThatCameByAPassageDropsNoOther(t *testing.T) {
 	remove := func(on *merge.Account) {
 		f, err := on.OpenName("Junk")
 		r.must(err)
-		r.must(on.Remove(f.Ref(), []mailbox.UID{on.Message(id).UIDIn(f.ID())}))
+		r.must(on.Remove(f.Ref(), []mailbox.UID{on.Ledger.Message(id).UIDIn(f.ID())}))
 	}
 	remove(r.a)
-	for through := uint64(0); r.b.Message(id).Folder == mailbox.InboxID; {
+	for through := uint64(0); r.b.Ledger.Message(id).Folder == mailbox.InboxID; {
 		var changes []merge.Change
 		changes, through = r.a.ChangesAfter(through, 1)
 		r.b.Merge(changes)
@@ -260,8 +260,8 @@ func TestAMergeThatIsTakenBackShowsNoDouble(t *testing.T) {
 			r.a.Tree()
 			handOver(r.a, r.b)
 		}
-		if hasBoth.Messages != 1 {
-			t.Errorf("side %v has %d copies", hasBoth.Self.Side, hasBoth.Messages)
+		if hasBoth.Ledger.Messages != 1 {
+			t.Errorf("side %v has %d copies", hasBoth.Self.Side, hasBoth.Ledger.Messages)
 		}
 		r.endsWithCopies(1)
 	}
@@ -290,7 +290,7 @@ func TestARepeatIsNoDouble(t *testing.T) {
 		mail := merge.Mail{Date: int64(3 * r.a.Self.RetryWindow)}
 		if linked {
 			handOver(r.a, r.b)
-			r.a.Trim(r.a.Seq, 0)
+			r.a.Ledger.Trim(r.a.Ledger.Seq, 0)
 			mail.Date = 0
 		}
 		pass(r.a, 3)
@@ -306,17 +306,17 @@ func TestALateDropSparesTheLastCopy(t *testing.T) {
 	eachDouble(t, func(r race, folder string) {
 		pass(r.b, 3)
 		doubles, _ := r.b.ChangesAfter(0, math.MaxInt)
-		id := r.a.Recount()[0].ID
+		id := r.a.Ledger.Recount()[0].ID
 		handOver(r.a, r.b)
 		r.b.Tree()
-		r.a.Trim(r.a.Seq, 0)
+		r.a.Ledger.Trim(r.a.Ledger.Seq, 0)
 		r.a.Merge(doubles)
 		f, err := r.a.OpenName(folder)
 		r.must(err)
-		if r.a.Messages != 2 || r.b.Messages != 1 {
-			r.Fatalf("the sides have %d and %d copies", r.a.Messages, r.b.Messages)
+		if r.a.Ledger.Messages != 2 || r.b.Ledger.Messages != 1 {
+			r.Fatalf("the sides have %d and %d copies", r.a.Ledger.Messages, r.b.Ledger.Messages)
 		}
-		r.must(r.a.Remove(f.Ref(), []mailbox.UID{r.a.Message(id).UIDIn(f.ID())}))
+		r.must(r.a.Remove(f.Ref(), []mailbox.UID{r.a.Ledger.Message(id).UIDIn(f.ID())}))
 		r.endsWithCopies(1)
 	})
 }
@@ -324,14 +324,14 @@ func TestALateDropSparesTheLastCopy(t *testing.T) {
 // Bug E3. The copy that would be kept has no body when the double comes, so both stay. It is repaired, and its user deletes it.
 func TestADoubleThatStayedForALostCopyOutlastsIt(t *testing.T) {
 	eachDouble(t, func(r race, folder string) {
-		id := r.a.Recount()[0].ID
+		id := r.a.Ledger.Recount()[0].ID
 		r.a.SetLost(id, true)
 		r.endsWithCopies(2)
 		r.a.SetLost(id, false)
 		r.endsWithCopies(2)
 		f, err := r.a.OpenName(folder)
 		r.must(err)
-		r.must(r.a.Remove(f.Ref(), []mailbox.UID{r.a.Message(id).UIDIn(f.ID())}))
+		r.must(r.a.Remove(f.Ref(), []mailbox.UID{r.a.Ledger.Message(id).UIDIn(f.ID())}))
 		r.endsWithCopies(1)
 	})
 }
@@ -357,11 +357,11 @@ func TestADropThatALostDiskNeverStoredSparesTheLastCopy(t *testing.T) {
 					handOver(r.a, r.b)
 				}
 				r.b.Resupply(new(merge.Offering), math.MaxInt)
-				if changes, _ := r.a.ChangesAfter(r.a.Stored, math.MaxInt); c.late {
+				if changes, _ := r.a.ChangesAfter(r.a.Ledger.Stored, math.MaxInt); c.late {
 					r.b.MergeLate(changes)
 				}
-				if want := int64(2 - len(c.deleted)); r.b.Messages != want {
-					r.Errorf("the pair has %d copies, want %d", r.b.Messages, want)
+				if want := int64(2 - len(c.deleted)); r.b.Ledger.Messages != want {
+					r.Errorf("the pair has %d copies, want %d", r.b.Ledger.Messages, want)
 				}
 			})
 		})
@@ -390,11 +390,11 @@ func TestALateDiskLeavesWhatItsUserKeptHoweverItsLogIsCut(t *testing.T) {
 							r.must(r.a.Remove(r.sole([]string{"Sent", folder}[which])))
 						}
 						var offering merge.Offering
-						r.b.PeerNeedsAll = true
+						r.b.Ledger.PeerNeedsAll = true
 						for _, room := range []int{1, math.MaxInt}[:steps] {
 							r.b.Resupply(&offering, room)
 						}
-						for through := r.a.Stored; through < r.a.Own; {
+						for through := r.a.Ledger.Stored; through < r.a.Ledger.Own; {
 							var changes []merge.Change
 							changes, through = r.a.ChangesAfter(through, 1)
 							take(r.b, changes)
@@ -402,8 +402,8 @@ func TestALateDiskLeavesWhatItsUserKeptHoweverItsLogIsCut(t *testing.T) {
 						if r.b.OwesResupply() {
 							r.b.Resupply(&offering, math.MaxInt)
 						}
-						if want := int64(2 - len(deleted)); r.b.Messages != want {
-							r.Errorf("the pair has %d copies, want %d", r.b.Messages, want)
+						if want := int64(2 - len(deleted)); r.b.Ledger.Messages != want {
+							r.Errorf("the pair has %d copies, want %d", r.b.Ledger.Messages, want)
 						}
 					})
 				})
@@ -428,7 +428,7 @@ func TestALaterDisksDeletionRevivesNoDouble(t *testing.T) {
 			r.must(r.a.Remove(r.sole(folder)))
 			r.b.Self.Age += 10 * r.b.Self.RetryWindow
 			r.b.Resupply(new(merge.Offering), math.MaxInt)
-			if r.b.MergeLate(wholeLog(r.a)); r.b.Messages != 0 {
+			if r.b.MergeLate(wholeLog(r.a)); r.b.Ledger.Messages != 0 {
 				r.Errorf("the deleted mail is back (moved: %v)", moved)
 			}
 		})
@@ -442,7 +442,7 @@ func TestADropThatIsRetoldAheadOfItsRescueLeavesACopy(t *testing.T) {
 		more = false
 		eachDouble(t, func(r race, folder string) {
 			r.showBoth(folder)
-			r.a.Confirm(r.a.Seq)
+			r.a.Ledger.Confirm(r.a.Ledger.Seq)
 			ref, uids := r.sole(folder)
 			_, err := r.a.Store(ref, uids, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{"read"}})
 			r.must(err)
@@ -451,7 +451,7 @@ func TestADropThatIsRetoldAheadOfItsRescueLeavesACopy(t *testing.T) {
 			log := wholeLog(r.a)
 			more = more || lines < len(log)
 			r.b.Merge(log[:min(lines, len(log))])
-			if r.b.Resupply(new(merge.Offering), math.MaxInt); r.b.Messages == 0 {
+			if r.b.Resupply(new(merge.Offering), math.MaxInt); r.b.Ledger.Messages == 0 {
 				r.Errorf("%d of %d changes leave the pair no copy", lines, len(log))
 			}
 		})

@@ -18,13 +18,13 @@ func (a *Account) Foresee(report *Views) (agreed Forecast, promotes bool) {
 	agreed = Forecast{}
 	for i := range report.Folders {
 		peer := &report.Folders[i]
-		f := a.Folder(peer.ID)
+		f := a.Ledger.Folder(peer.ID)
 		if peer.Era != f.Era {
 			continue
 		}
 		both := f.Agreed.Max(peer.Agreed)
 		agreed[peer.ID] = both.ModSeq
-		promotes = promotes || report.Absorbed < f.Served && a.Absorbed < peer.Served && both.Next < max(f.Next, peer.Next)
+		promotes = promotes || report.Absorbed < f.Served && a.Ledger.Absorbed < peer.Served && both.Next < max(f.Next, peer.Next)
 	}
 	return agreed, promotes
 }
@@ -34,10 +34,10 @@ func (a *Account) Foresee(report *Views) (agreed Forecast, promotes bool) {
 func (a *Account) Draft(agreed Forecast, after uint64, room int) (entries []mailbox.Entry, through uint64) {
 	due, through := a.due(after, room)
 	for _, id := range slices.Sorted(maps.Keys(due)) {
-		f := a.Folder(id)
+		f := a.Ledger.Folder(id)
 		var messages []*ledger.Message
 		for _, message := range due[id] {
-			if m := a.Message(message); m != nil && m.ShownIn(id) && !a.agreedOn(f, m, max(f.Agreed.ModSeq, agreed[id])) {
+			if m := a.Ledger.Message(message); m != nil && m.ShownIn(id) && !a.agreedOn(f, m, max(f.Agreed.ModSeq, agreed[id])) {
 				messages = append(messages, m)
 			}
 		}
@@ -54,6 +54,6 @@ func (a *Account) agreedOn(f *ledger.Folder, m *ledger.Message, agreed mailbox.M
 	if uid == 0 {
 		return false
 	}
-	e, ok := a.Entry(f, uid)
+	e, ok := a.Ledger.Entry(f, uid)
 	return ok && e.ModSeq <= agreed && slices.Equal(e.Flags, m.FlagsOn())
 }

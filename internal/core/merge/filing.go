@@ -37,7 +37,7 @@ func (a *Account) File(delivery mailbox.ID, mail Mail, want mailbox.Filing, quot
 		return nil, nil
 	}
 	places := distinct(a.placements(want.Copies))
-	replies := want.Reply != nil && a.Posts < maxPosts && !a.memo(want.Reply.Once.Name).Exists
+	replies := want.Reply != nil && a.Ledger.Posts < maxPosts && !a.memo(want.Reply.Once.Name).Exists
 	var parts []part
 	for _, p := range want.Redirects {
 		p.Sole = len(places) == 0
@@ -50,7 +50,7 @@ func (a *Account) File(delivery mailbox.ID, mail Mail, want mailbox.Filing, quot
 	if err := a.checkFiling(quota, mail, a.unfilled(delivery, want.For, places), posts); err != nil {
 		return nil, err
 	}
-	if a.Posts >= maxPosts && posts {
+	if a.Ledger.Posts >= maxPosts && posts {
 		return nil, ErrManyPosts
 	}
 
@@ -122,7 +122,7 @@ func (a *Account) plainID(delivery mailbox.ID, folder mailbox.FolderID) mailbox.
 func (a *Account) copyParts(delivery mailbox.ID, to mailbox.Recipient, mail Mail, places []placement) []part {
 	var others, own []part
 	for _, p := range places {
-		mail.Flags = spellOrDrop(a.Folder(p.folder), p.Flags)
+		mail.Flags = spellOrDrop(a.Ledger.Folder(p.folder), p.Flags)
 		if c := (part{mailbox.Message{ID: a.copyID(delivery, to, p.folder), Folder: p.folder}, mail}); c.ID == delivery {
 			own = append(own, c)
 		} else {
@@ -199,7 +199,7 @@ func (a *Account) makeFolders(places []placement, quota mailbox.Quota) (missing 
 
 // WouldShare reports whether a filing may create a folder that inherits an access list.
 func (a *Account) WouldShare(want mailbox.Filing) bool {
-	return a.Grants > 0 && slices.ContainsFunc(a.placements(want.Copies), func(p placement) bool { return p.folder == 0 && p.Create && !p.Private })
+	return a.Ledger.Grants > 0 && slices.ContainsFunc(a.placements(want.Copies), func(p placement) bool { return p.folder == 0 && p.Create && !p.Private })
 }
 
 // createForScript returns 0 if the folder can't be made. It subscribes, or many clients would never show the
@@ -210,7 +210,7 @@ func (a *Account) createForScript(c mailbox.Copy) mailbox.FolderID {
 		create = a.createFolderAs
 	}
 	id, err := create(c.Folder, c.Use, a.sharedValidity)
-	if name := a.Name(c.Folder).Fact; err == nil && !name.Subscribed {
+	if name := a.Ledger.Name(c.Folder).Fact; err == nil && !name.Subscribed {
 		name.Subscribed, name.Changed = true, a.justAbove(name.Changed)
 		a.recordName(name, ours)
 	}
@@ -235,7 +235,7 @@ func (a *Account) FolderFor(use string) mailbox.FolderID {
 	if use == "" {
 		return 0
 	}
-	for _, f := range a.Folders() {
+	for _, f := range a.Ledger.Folders() {
 		if f.Fact.Exists && f.Fact.Use == use {
 			return f.ID()
 		}
@@ -246,7 +246,7 @@ func (a *Account) FolderFor(use string) mailbox.FolderID {
 // DuePost returns a post if it is waiting, and is this side's to send. The side that took the delivery
 // sends it, so the two never race. The other does only once the operator has declared that one gone.
 func (a *Account) DuePost(id mailbox.ID) *ledger.Message {
-	m := a.Message(id)
+	m := a.Ledger.Message(id)
 	if m == nil || m.Post == nil || m.Lost() || m.Arrived.Side() != a.Self.Side && !a.Self.PeerGone {
 		return nil
 	}
@@ -261,14 +261,14 @@ func (a *Account) CalledOff(p *mailbox.Post) bool {
 // EndPost deletes a post that the relay has taken, or refused for good. Refused mail that is
 // nowhere else goes to INBOX, in the room that the post took; EndPost reports whether it did.
 func (a *Account) EndPost(id mailbox.ID, refused bool) (returned bool) {
-	m := a.Message(id)
+	m := a.Ledger.Message(id)
 	if m == nil || m.Post == nil {
 		return false
 	}
 	if returned = refused && m.Post.Sole; returned {
 		// All of a delivery's redirects share one copy, even if they are refused more than a retry window apart.
 		copyID := a.plainID(cmp.Or(m.Post.Delivery, id.Returned()), mailbox.InboxID)
-		if made := a.Message(copyID); made == nil || made.Gone || made.Date != m.Date {
+		if made := a.Ledger.Message(copyID); made == nil || made.Gone || made.Date != m.Date {
 			a.deliverOnce(mailbox.Message{ID: copyID, Folder: mailbox.InboxID}, Mail{Content: m.Content, Size: m.Size, Date: m.Date})
 		}
 	}

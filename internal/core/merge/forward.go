@@ -27,7 +27,7 @@ func laterFlags(flags, changes []mailbox.Flag) (_ []mailbox.Flag, changed bool) 
 // hearFlags puts our later stamps above theirs.
 func (a *Account) hearFlags(flags []mailbox.Flag) {
 	for _, flag := range flags {
-		a.Clock = max(a.Clock, flag.Changed)
+		a.Ledger.Clock = max(a.Ledger.Clock, flag.Changed)
 	}
 }
 
@@ -63,7 +63,7 @@ func (a *Account) forwardFlags(m *ledger.Message, fact *mailbox.Message, late bo
 	}
 	tombstone, changed := a.reflagged(m, changes)
 	if changed {
-		a.PutFact(tombstone, a.Self.Age)
+		a.Ledger.PutFact(tombstone, a.Self.Age)
 	}
 }
 
@@ -72,7 +72,7 @@ func (a *Account) reflagged(m *ledger.Message, changes []mailbox.Flag) (fact mai
 	fact = m.Message
 	switch {
 	case !m.Gone:
-		fact.Flags, changed = laterFlags(m.Flags, fitFlags(a.Folder(m.Folder), changes))
+		fact.Flags, changed = laterFlags(m.Flags, fitFlags(a.Ledger.Folder(m.Folder), changes))
 	case m.Went != nil:
 		fact.Went = new(*m.Went)
 		fact.Went.Flags, changed = laterFlags(m.Went.Flags, stampedFlags(changes, m.Went.Rights))
@@ -116,18 +116,18 @@ func (a *Account) flagNews(taken *ledger.Message, h Handed) (facts []mailbox.Mes
 
 // forwarded is Handed for a forward.
 func (a *Account) forwarded(id mailbox.ID) (_ Handed, waiting bool) {
-	d := a.Forward(id)
+	d := a.Ledger.Forward(id)
 	if d == nil {
 		return Handed{}, false
 	}
-	handoff := a.Message(d.Handoff)
+	handoff := a.Ledger.Message(d.Handoff)
 	return Handed{Handoff: mailbox.Handoff{Account: d.Account}, Sent: Sent{ID: id}, Stamped: d.Flags, follows: d.Handoff, early: handoff != nil && !handoff.Gone}, true
 }
 
 // endForward keeps one that has had more flags since it was read.
 func (a *Account) endForward(h Handed) {
-	d := a.Forward(h.ID)
+	d := a.Ledger.Forward(h.ID)
 	if d != nil && slices.Equal(d.Flags, h.Stamped) {
-		a.EndForward(d)
+		a.Ledger.EndForward(d)
 	}
 }

@@ -17,9 +17,9 @@ import (
 // A session may also name one by the UID that it had before a promotion.
 func (a *Account) hiddenAmong(f *ledger.Folder, uids []mailbox.UID) (found []*ledger.Message) {
 	for _, uid := range uids {
-		m := a.Hidden(f, uid)
+		m := a.Ledger.Hidden(f, uid)
 		if m == nil {
-			if m = a.Promoted(f, uid); m != nil && m.UIDIn(f.ID()) != 0 {
+			if m = a.Ledger.Promoted(f, uid); m != nil && m.UIDIn(f.ID()) != 0 {
 				continue // Resolve finds it
 			}
 		}
@@ -33,9 +33,9 @@ func (a *Account) hiddenAmong(f *ledger.Folder, uids []mailbox.UID) (found []*le
 // Displaced returns those of the UIDs that have been promoted or withdrawn, while their messages are still in the folder.
 func (a *Account) Displaced(f *ledger.Folder, uids []mailbox.UID) (found []mailbox.Withdrawal) {
 	for _, uid := range uids {
-		m := a.Promoted(f, uid)
+		m := a.Ledger.Promoted(f, uid)
 		if m == nil {
-			m = a.Hidden(f, uid)
+			m = a.Ledger.Hidden(f, uid)
 		}
 		if m != nil && m.In(f.ID()) && m.UIDIn(f.ID()) != uid {
 			found = append(found, mailbox.Withdrawal{Was: uid, Now: m.UIDIn(f.ID())})
@@ -49,11 +49,11 @@ func (a *Account) HiddenDeleted(f *ledger.Folder) (found []mailbox.Withdrawal) {
 	if !f.Withholds && f.Lost == 0 && f.Deleted == 0 {
 		return nil
 	}
-	for _, p := range a.PromotionsIn(f) {
+	for _, p := range a.Ledger.PromotionsIn(f) {
 		if p.Why != mailbox.NoBody {
 			continue
 		}
-		if m := a.Survivor(p.Message); m != nil && m.In(f.ID()) && m.Has(mailbox.Deleted) {
+		if m := a.Ledger.Survivor(p.Message); m != nil && m.In(f.ID()) && m.Has(mailbox.Deleted) {
 			found = append(found, mailbox.Withdrawal{Was: p.UID, Now: m.UIDIn(f.ID())})
 		}
 	}

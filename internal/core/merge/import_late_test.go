@@ -14,7 +14,7 @@ func importOfThree(t *testing.T, a *merge.Account, repaired bool) {
 	entry := func(uid mailbox.UID) mailbox.Entry {
 		return mailbox.Entry{UID: uid, Content: mailbox.ContentID{byte(uid)}}
 	}
-	last := a.Name("Old").Fact.Arrival
+	last := a.Ledger.Name("Old").Fact.Arrival
 	in := &merge.Import{Name: "Old", Validity: 7, HighWater: mailbox.HighWater{Next: 4}, From: max(last.Next, 1), Through: 4}
 	switch {
 	case !repaired:
@@ -40,14 +40,14 @@ func TestASkippedMessageComesOnceWhereverHomesDiskIsLost(t *testing.T) {
 		survivor := emptyAccount(2)
 		wantThree := func(when string) {
 			f, err := survivor.OpenName("Old")
-			if err != nil || survivor.Messages != 3 || f.Messages != 3 {
-				t.Fatalf("after %d changes and %s, the account has %d messages of 3 (%v)", lines, when, survivor.Messages, err)
+			if err != nil || survivor.Ledger.Messages != 3 || f.Messages != 3 {
+				t.Fatalf("after %d changes and %s, the account has %d messages of 3 (%v)", lines, when, survivor.Ledger.Messages, err)
 			}
 			// No view crosses here. So a survivor that has the whole batch numbers it, and must not do that under the source's UIDVALIDITY.
 			if (f.Validity == 7) != (lines < len(firstBatch)) {
 				t.Fatalf("after %d changes and %s, UIDVALIDITY is %d", lines, when, f.Validity)
 			}
-			for _, e := range survivor.Entries(f, 1, 3) {
+			for _, e := range survivor.Ledger.Entries(f, 1, 3) {
 				if f.Validity == 7 && e.Content != (mailbox.ContentID{byte(e.UID)}) {
 					t.Fatalf("after %d changes and %s, UID %d names another message than at the source", lines, when, e.UID)
 				}

@@ -15,7 +15,7 @@ import (
 func importRest(t *testing.T, a *merge.Account, batch mailbox.UID) {
 	t.Helper()
 	const through = 7
-	for from := max(a.Name("Old").Fact.Arrival.Next, 1); from < through; from = min(from+batch, through) {
+	for from := max(a.Ledger.Name("Old").Fact.Arrival.Next, 1); from < through; from = min(from+batch, through) {
 		in := &merge.Import{Name: "Old", Validity: 7, HighWater: mailbox.HighWater{Next: 7}, From: from, Through: min(from+batch, through)}
 		for uid := from; uid < in.Through; uid++ {
 			in.Entries = append(in.Entries, mailbox.Entry{UID: uid, Content: mailbox.ContentID{byte(uid / 2)}}) // some have the same bytes
@@ -39,8 +39,8 @@ func TestAnImportThatIsRunAgainAfterALostDiskDoublesNothing(t *testing.T) {
 			importRest(t, survivor, batch)
 			survivor.MergeLate(log)
 			f, err := survivor.OpenName("Old")
-			if err != nil || f.Messages != 6 || survivor.Messages != 6 {
-				t.Fatalf("after %d changes, and batches of %d, the account has %d messages of 6 (%v)", lines, batch, survivor.Messages, err)
+			if err != nil || f.Messages != 6 || survivor.Ledger.Messages != 6 {
+				t.Fatalf("after %d changes, and batches of %d, the account has %d messages of 6 (%v)", lines, batch, survivor.Ledger.Messages, err)
 			}
 		}
 	}
@@ -52,8 +52,8 @@ func TestAnImportTakesTheMailThatItsSenderHasFoundAbsent(t *testing.T) {
 	importRest(t, a, 6)
 	again := mailbox.Entry{UID: 6, Content: mailbox.ContentID{3}}
 	_, err := a.Import(&merge.Import{Name: "Old", Validity: 7, HighWater: mailbox.HighWater{Next: 7}, From: 6, Through: 7, Rewinds: true, Repeats: 7, Entries: []mailbox.Entry{again}})
-	if err != nil || a.Messages != 7 {
-		t.Errorf("the account has %d messages (%v)", a.Messages, err)
+	if err != nil || a.Ledger.Messages != 7 {
+		t.Errorf("the account has %d messages (%v)", a.Ledger.Messages, err)
 	}
 }
 
@@ -72,7 +72,7 @@ func (c cache) look(a *merge.Account, mayFall bool) *ledger.Folder {
 	if err != nil {
 		return nil
 	}
-	for _, e := range a.Entries(f, 0, mailbox.MaxUID) {
+	for _, e := range a.Ledger.Entries(f, 0, mailbox.MaxUID) {
 		number := [2]uint32{f.Validity, uint32(e.UID)}
 		if was, seen := c.messages[number]; seen && was != e.Message {
 			c.Fatalf("UID %d of UIDVALIDITY %d has named another message", e.UID, f.Validity)
@@ -92,14 +92,14 @@ func (c cache) bring(home, peer *merge.Account, validity uint32, next mailbox.UI
 	for _, through := range ends {
 		home.Tree()
 		in := &merge.Import{Name: c.folder, Validity: validity, HighWater: mailbox.HighWater{Next: next}, From: 1, Through: through}
-		if last := home.Name(c.folder).Fact.Arrival; last.Validity == validity {
+		if last := home.Ledger.Name(c.folder).Fact.Arrival; last.Validity == validity {
 			in.From = last.Next
 		}
 		for uid := in.From; uid < min(through, in.From+2*mailbox.BlockUIDs); uid++ {
 			in.Entries = append(in.Entries, mailbox.Entry{UID: uid, Content: mailbox.ContentID{byte(uid)}})
 		}
-		seq := home.Seq
-		if c.must(home.Announce(in)); home.Seq > seq {
+		seq := home.Ledger.Seq
+		if c.must(home.Announce(in)); home.Ledger.Seq > seq {
 			handOver(home, peer)
 		}
 		_, err := home.Import(in)
@@ -118,7 +118,7 @@ func TestAFirstBatchOnALostDiskLeavesNoUIDWithTwoMessages(t *testing.T) {
 					c.bring(c.a, c.b, validity, 4, ends...)
 					c.deliver(c.a, 'a', folder)
 					c.look(c.a, false)
-					log, _ := c.a.ChangesAfter(c.a.Stored, math.MaxInt)
+					log, _ := c.a.ChangesAfter(c.a.Ledger.Stored, math.MaxInt)
 					c.b.Merge(log[:lines])
 					more = lines < len(log)
 
@@ -128,7 +128,7 @@ func TestAFirstBatchOnALostDiskLeavesNoUIDWithTwoMessages(t *testing.T) {
 					c.bring(c.b, emptyAccount(9), validity, again[len(again)-1], again...)
 					c.deliver(c.b, 'b', folder)
 					f := c.look(c.b, false)
-					if got, _ := c.b.Entry(f, 1); lines == 0 && (f.Validity != validity || got.Content != mailbox.ContentID{1}) {
+					if got, _ := c.b.Ledger.Entry(f, 1); lines == 0 && (f.Validity != validity || got.Content != mailbox.ContentID{1}) {
 						t.Fatalf("the first batch has not kept the source's numbers: %+v", f.View)
 					}
 					c.b.MergeLate(log)
@@ -157,7 +157,7 @@ func TestASideThatLacksAnImportsNumbersIssuesNoneUnderItsUIDValidity(t *testing.
 		for lines, more := 0, true; more; lines++ {
 			c := cache{newRace(t), folder, map[[2]uint32]mailbox.ID{}, map[uint32]mailbox.HighWater{}}
 			c.bring(c.a, c.b, validity, next, next)
-			log, _ := c.a.ChangesAfter(c.a.Stored, math.MaxInt)
+			log, _ := c.a.ChangesAfter(c.a.Ledger.Stored, math.MaxInt)
 			if lines > 0 {
 				lines = max(lines, len(log)-3)
 			}
@@ -172,7 +172,7 @@ func TestASideThatLacksAnImportsNumbersIssuesNoneUnderItsUIDValidity(t *testing.
 // agree ends a round that a leads.
 func (c cache) agree() {
 	handOver(c.a, c.b)
-	c.b.Apply(views(c.a), c.b.Seq)
+	c.b.Apply(views(c.a), c.b.Ledger.Seq)
 }
 
 // Bug E12. Both sides have the first batch. The link ends when a part of the next has crossed, in the same run or a later one, and no verdict.
@@ -238,7 +238,7 @@ func TestAPromotionAfterALostDiskPutsNoFolderInUse(t *testing.T) {
 				a.Overtake()
 			}
 			f := must.Get(a.OpenName("Old"))(t)
-			entries := a.Entries(f, 0, mailbox.MaxUID)
+			entries := a.Ledger.Entries(f, 0, mailbox.MaxUID)
 			if entries[0].UID < 8 {
 				t.Fatalf("nothing was promoted: %v", entries)
 			}
@@ -248,8 +248,8 @@ func TestAPromotionAfterALostDiskPutsNoFolderInUse(t *testing.T) {
 			}
 			must.Get(a.Import(&merge.Import{Name: "Old", Validity: 7, HighWater: mailbox.HighWater{Next: 8}, From: 8, Through: 8,
 				Untouched: c.senderKnows, Removed: []mailbox.UID{entries[1].UID}}))(t)
-			if a.Messages != c.left {
-				t.Errorf("%d messages are left, want %d", a.Messages, c.left)
+			if a.Ledger.Messages != c.left {
+				t.Errorf("%d messages are left, want %d", a.Ledger.Messages, c.left)
 			}
 		})
 	}
@@ -266,17 +266,17 @@ func TestNorDoesABatchThatHadHalfCrossed(t *testing.T) {
 			importRest(t, c.a, 3)
 			c.agree()
 			must.Get(c.a.Import(&batch))(t)
-			through := c.a.Stored
+			through := c.a.Ledger.Stored
 			for range messages {
 				var log []merge.Change
 				log, through = c.a.ChangesAfter(through, room)
 				c.b.Merge(log)
 			}
-			more = through < c.a.Own
+			more = through < c.a.Ledger.Own
 			c.b.Self.Harmful++
 			c.b.Overtake()
 			f := must.Get(c.b.OpenName("Old"))(t)
-			if !merge.AsImported(f.View, c.b.Name("Old").Fact.Arrival, func() []mailbox.Entry { return c.b.Entries(f, 0, mailbox.MaxUID) }) {
+			if !merge.AsImported(f.View, c.b.Ledger.Name("Old").Fact.Arrival, func() []mailbox.Entry { return c.b.Ledger.Entries(f, 0, mailbox.MaxUID) }) {
 				t.Fatalf("after %d messages of %d changes, the folder counts as in use", messages, room)
 			}
 		}

@@ -15,21 +15,21 @@ import (
 
 // BeginImporting does nothing to an account that is in use.
 func (a *Account) BeginImporting() {
-	if !a.Importing.On && !slices.ContainsFunc(a.Folders(), a.inUse) {
+	if !a.Ledger.Importing.On && !slices.ContainsFunc(a.Ledger.Folders(), a.inUse) {
 		a.setImporting(true)
 	}
 }
 
 // EndImporting lets a side serve the account alone again, once the sides have agreed on that.
 func (a *Account) EndImporting() {
-	if a.Importing.On {
+	if a.Ledger.Importing.On {
 		a.setImporting(false)
 	}
 }
 
 // inUse reports whether a folder has had mail of its own, or an import has found it changed.
 func (a *Account) inUse(f *ledger.Folder) bool {
-	last := a.Name(f.Fact.Name).Fact.Arrival
+	last := a.Ledger.Name(f.Fact.Name).Fact.Arrival
 	if last.Validity == 0 || last.Validity != f.Validity {
 		return f.Name != "" && f.Next > 1
 	}
@@ -38,30 +38,32 @@ func (a *Account) inUse(f *ledger.Folder) bool {
 
 func (a *Account) setImporting(on bool) {
 	inbox := a.stay()
-	a.Clock = max(a.Clock, inbox.Importing.At)
+	a.Ledger.Clock = max(a.Ledger.Clock, inbox.Importing.At)
 	inbox.Importing = mailbox.Importing{On: on, At: a.stamp()}
 	a.recordName(inbox, ours)
 }
 
 // noteImporting follows the line of a name's fact, so that the account's head alone can tell.
 func (a *Account) noteImporting(name *mailbox.Name) {
-	if name.Name != mailbox.Inbox || name.Importing == a.Importing {
+	if name.Name != mailbox.Inbox || name.Importing == a.Ledger.Importing {
 		return
 	}
-	if name.Importing.On || a.Importing.On {
-		a.ImportingLine = a.Seq
+	if name.Importing.On || a.Ledger.Importing.On {
+		a.Ledger.ImportingLine = a.Ledger.Seq
 	}
-	a.Importing = name.Importing
+	a.Ledger.Importing = name.Importing
 }
 
 // NeedsPeer reports whether the peer may count on this side to show no view of its own.
 func (a *Account) NeedsPeer() bool {
 	overridden := a.Self.PeerGone || a.Self.Resumed
-	return a.UnderImport() && !overridden
+	return a.Ledger.UnderImport() && !overridden
 }
 
 // peerShowsNothing is the other half of that.
-func (a *Account) peerShowsNothing() bool { return a.Importing.On && a.ImportingLine <= a.Covered }
+func (a *Account) peerShowsNothing() bool {
+	return a.Ledger.Importing.On && a.Ledger.ImportingLine <= a.Ledger.Covered
+}
 
 // jumpUIDs puts a folder's next UID of our own so far on.
 func (a *Account) jumpUIDs(f *ledger.Folder, distance uint64) {
@@ -85,9 +87,9 @@ func passLanding(f *ledger.Folder) {
 
 // doubtImporting is for the view of a stale disk. One that was rolled back to before the import may have shown UIDs after all.
 func (a *Account) doubtImporting(f *ledger.Folder, stale *mailbox.View) {
-	if a.Importing.On && stale.Served != 0 && stale.Next > stale.Agreed.Next {
+	if a.Ledger.Importing.On && stale.Served != 0 && stale.Next > stale.Agreed.Next {
 		passLanding(f)
 		f.Next = max(f.Next, stale.Next)
-		a.Touch(f)
+		a.Ledger.Touch(f)
 	}
 }

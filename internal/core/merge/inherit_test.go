@@ -14,28 +14,28 @@ import (
 )
 
 func handOver(from, to *merge.Account) {
-	changes, through := from.ChangesAfter(from.Stored, 1000)
+	changes, through := from.ChangesAfter(from.Ledger.Stored, 1000)
 	to.Merge(changes)
-	from.Confirm(through)
+	from.Ledger.Confirm(through)
 }
 
 // Bug L16.
 func TestALateDiskBringsBackNoImportedMailThatWasDeleted(t *testing.T) {
 	first, second := emptyAccount(1), emptyAccount(2)
-	second.Self.Birth, second.Birth = 1, 1
+	second.Self.Birth, second.Ledger.Birth = 1, 1
 	second.Self.Age = 10 * second.Self.RetryWindow // the import is run again long after the loss
 	for _, a := range []*merge.Account{first, second} {
 		if _, err := a.Import(&merge.Import{Name: mailbox.Inbox, Validity: 7, Through: 2, Entries: []mailbox.Entry{{UID: 1}}}); err != nil {
 			t.Fatal(err)
 		}
 	}
-	second.Discard(second.Recount()[0].ID)
+	second.Discard(second.Ledger.Recount()[0].ID)
 	if _, err := second.OpenName(mailbox.Inbox); err != nil {
 		t.Fatal(err)
 	}
-	second.Trim(second.Seq, 1000)
+	second.Ledger.Trim(second.Ledger.Seq, 1000)
 	changes, _ := first.ChangesAfter(0, 1000)
-	if second.MergeLate(changes); second.Messages != 0 {
+	if second.MergeLate(changes); second.Ledger.Messages != 0 {
 		t.Error("the deleted message is back")
 	}
 }
@@ -48,7 +48,7 @@ func TestAMoveThatHadCrossedStillRescues(t *testing.T) {
 	handOver(a, b)
 	inbox, err := b.OpenName(mailbox.Inbox)
 	if err == nil {
-		_, _, err = b.Move(inbox.Ref(), []mailbox.UID{b.Message(id).UIDIn(mailbox.InboxID)}, "Sent")
+		_, _, err = b.Move(inbox.Ref(), []mailbox.UID{b.Ledger.Message(id).UIDIn(mailbox.InboxID)}, "Sent")
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -56,12 +56,12 @@ func TestAMoveThatHadCrossedStillRescues(t *testing.T) {
 	a.Discard(id)
 	handOver(b, a)
 
-	b.Empty(b.Own)
+	b.Empty(b.Ledger.Own)
 	a.Resupply(new(merge.Offering), 1000)
 	handOver(a, b)
 	handOver(b, a)
 	for side, acc := range []*merge.Account{a, b} {
-		if m := acc.Survivor(id); m == nil || acc.Folder(m.Folder).Fact.Name != "Sent" {
+		if m := acc.Ledger.Survivor(id); m == nil || acc.Ledger.Folder(m.Folder).Fact.Name != "Sent" {
 			t.Errorf("side %d has %+v", side, m)
 		}
 	}
@@ -77,7 +77,7 @@ func movedApart(t *testing.T, id mailbox.ID, ahead time.Duration) (a, b *merge.A
 	handOver(a, b)
 	inbox, err := b.OpenName(mailbox.Inbox)
 	if err == nil {
-		_, _, err = b.Move(inbox.Ref(), []mailbox.UID{b.Message(id).UIDIn(mailbox.InboxID)}, "Sent")
+		_, _, err = b.Move(inbox.Ref(), []mailbox.UID{b.Ledger.Message(id).UIDIn(mailbox.InboxID)}, "Sent")
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -97,12 +97,12 @@ func TestAFastClockDoesNotMakeAnOldMoveRescue(t *testing.T) {
 	a.NoteLostPeer()
 	changes, _ := first.ChangesAfter(0, 1000)
 	a.MergeLate(changes)
-	first.Confirm(first.Own)
-	first.Empty(first.Own)
+	first.Ledger.Confirm(first.Ledger.Own)
+	first.Empty(first.Ledger.Own)
 	a.Resupply(new(merge.Offering), 1000)
 	handOver(a, first)
-	if a.Messages != 0 || first.Messages != 0 {
-		t.Errorf("the deleted message is back: the sides have %d and %d", a.Messages, first.Messages)
+	if a.Ledger.Messages != 0 || first.Ledger.Messages != 0 {
+		t.Errorf("the deleted message is back: the sides have %d and %d", a.Ledger.Messages, first.Ledger.Messages)
 	}
 }
 
@@ -113,7 +113,7 @@ func TestAMoveThatCrossedBeforeItsDiskWasLostForGoodStillRescues(t *testing.T) {
 	a.Discard(id)
 	handOver(b, a)
 	a.Resupply(new(merge.Offering), 1000)
-	if a.Survivor(id) == nil {
+	if a.Ledger.Survivor(id) == nil {
 		t.Error("the moved message is gone")
 	}
 }
@@ -129,14 +129,14 @@ func TestAMoveRescuesFromADeletionThatWasLoggedAgain(t *testing.T) {
 		r.must(err)
 		r.must(a.Remove(ref, uids))
 	}
-	for !b.Omitted(id) {
-		changes, through := a.ChangesAfter(a.Stored, 1)
+	for !b.Ledger.Omitted(id) {
+		changes, through := a.ChangesAfter(a.Ledger.Stored, 1)
 		b.Merge(changes)
-		a.Confirm(through)
+		a.Ledger.Confirm(through)
 	}
 	a.Resupply(new(merge.Offering), 1000)
-	changes, _ := b.ChangesAfter(b.Stored, 1000)
-	if a.MergeLate(changes); a.Survivor(id) == nil {
+	changes, _ := b.ChangesAfter(b.Ledger.Stored, 1000)
+	if a.MergeLate(changes); a.Ledger.Survivor(id) == nil {
 		t.Error("the moved message is gone")
 	}
 }
@@ -152,9 +152,9 @@ func TestAMoveThatWasFollowedByADeletionRevivesNothing(t *testing.T) {
 		if late {
 			a.Resupply(new(merge.Offering), 1000)
 		}
-		changes, _ := b.ChangesAfter(b.Stored, 1000)
+		changes, _ := b.ChangesAfter(b.Ledger.Stored, 1000)
 		a.MergeLate(changes)
-		if a.Resupply(new(merge.Offering), 1000); a.Messages != 0 {
+		if a.Resupply(new(merge.Offering), 1000); a.Ledger.Messages != 0 {
 			t.Errorf("late=%v: the deleted message is back", late)
 		}
 	}
@@ -165,7 +165,7 @@ func TestALateDeletionAfterASecondMoveTakesTheRescuedCopy(t *testing.T) {
 	move := func(a *merge.Account, id mailbox.ID, to string) {
 		f, err := a.OpenName("Sent")
 		if err == nil {
-			_, _, err = a.Move(f.Ref(), []mailbox.UID{a.Message(id).UIDIn(f.ID())}, to)
+			_, _, err = a.Move(f.Ref(), []mailbox.UID{a.Ledger.Message(id).UIDIn(f.ID())}, to)
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -186,9 +186,9 @@ func TestALateDeletionAfterASecondMoveTakesTheRescuedCopy(t *testing.T) {
 			a.Self.Side = mailbox.B // as the successor would
 			move(a, id.Rescued(), "Drafts")
 		}
-		changes, _ := b.ChangesAfter(b.Stored, 1000)
-		if a.MergeLate(changes); (a.Survivor(id) != nil) != c.movedSince {
-			t.Errorf("%+v: the account has %d messages", c, a.Messages)
+		changes, _ := b.ChangesAfter(b.Ledger.Stored, 1000)
+		if a.MergeLate(changes); (a.Ledger.Survivor(id) != nil) != c.movedSince {
+			t.Errorf("%+v: the account has %d messages", c, a.Ledger.Messages)
 		}
 	}
 }
@@ -202,7 +202,7 @@ func TestALateTombstoneSparesWhatWasRescuedFromIt(t *testing.T) {
 		{Position: ledger.Position{Epoch: 2, Seq: 1}, Message: &tombstone},
 		{Position: ledger.Position{Epoch: 2, Seq: 2}, Creates: true, Message: &mailbox.Message{ID: id.Rescued(), Folder: mailbox.InboxID, Moves: moves}},
 	})
-	if a.MergeLate([]merge.Change{{Position: ledger.Position{Epoch: 3, Seq: 1}, Message: &tombstone}}); a.Survivor(id) == nil {
+	if a.MergeLate([]merge.Change{{Position: ledger.Position{Epoch: 3, Seq: 1}, Message: &tombstone}}); a.Ledger.Survivor(id) == nil {
 		t.Error("the rescued copy is lost")
 	}
 }
@@ -215,7 +215,7 @@ func TestAMoveOnALateDiskIsKeptThoughTheAccountHasLeft(t *testing.T) {
 	a.Resupply(new(merge.Offering), 1000)
 	a.Vacate()
 	changes, _ := late.ChangesAfter(0, 1000)
-	if a.MergeLate(changes); a.Survivor(id) == nil || !a.HasLateMailBeside(merge.Stay{}) {
+	if a.MergeLate(changes); a.Ledger.Survivor(id) == nil || !a.HasLateMailBeside(merge.Stay{}) {
 		t.Error("the only copy of the moved message is dropped, and nobody is told")
 	}
 }
@@ -241,8 +241,8 @@ func TestAMoveOnALateDiskRescuesThoughTheAccountHasBeenAway(t *testing.T) {
 			}
 		}
 		changes, _ := late.ChangesAfter(0, 1000)
-		if a.MergeLate(changes); (a.Survivor(id) != nil) != deletedInTime {
-			t.Errorf("deleted before the rebuild=%v, and the account has %d messages", deletedInTime, a.Messages)
+		if a.MergeLate(changes); (a.Ledger.Survivor(id) != nil) != deletedInTime {
+			t.Errorf("deleted before the rebuild=%v, and the account has %d messages", deletedInTime, a.Ledger.Messages)
 		}
 	}
 }
@@ -252,26 +252,26 @@ func TestMailThatWasHalfPassedOnIsNeitherLostNorRevived(t *testing.T) {
 	old, host, successor := emptyAccount(1), emptyAccount(2), emptyAccount(3)
 	takeMail(t, old, 1)
 	takeMail(t, old, 2)
-	changes, through := old.ChangesAfter(old.Stored, 1000)
+	changes, through := old.ChangesAfter(old.Ledger.Stored, 1000)
 	host.Inherit(changes)
-	backlog := old.Backlog
-	old.Bequeath(through, changes[len(changes)-1].Position)
-	for successor.Messages == 0 {
-		passed, through := host.ChangesAfter(host.Stored, 1)
+	backlog := old.Ledger.Backlog
+	old.Ledger.Bequeath(through, changes[len(changes)-1].Position)
+	for successor.Ledger.Messages == 0 {
+		passed, through := host.ChangesAfter(host.Ledger.Stored, 1)
 		successor.Merge(passed)
-		host.Confirm(through)
+		host.Ledger.Confirm(through)
 	}
-	successor.Forget(successor.Message(mailbox.ID{1})) // as when it is deleted, and its tombstone pruned
+	successor.Ledger.Forget(successor.Ledger.Message(mailbox.ID{1})) // as when it is deleted, and its tombstone pruned
 
-	if successor.HasHeard(old.Bequest.Last) {
+	if successor.Ledger.HasHeard(old.Ledger.Bequest.Last) {
 		t.Fatal("the machine would not offer the rest again")
 	}
-	if old.Reclaim(); old.Backlog != backlog {
-		t.Errorf("the backlog is %+v, and was %+v", old.Backlog, backlog)
+	if old.Ledger.Reclaim(); old.Ledger.Backlog != backlog {
+		t.Errorf("the backlog is %+v, and was %+v", old.Ledger.Backlog, backlog)
 	}
-	changes, _ = old.ChangesAfter(old.Stored, 1000)
+	changes, _ = old.ChangesAfter(old.Ledger.Stored, 1000)
 	successor.Inherit(changes)
-	if first, second := successor.Survivor(mailbox.ID{1}), successor.Survivor(mailbox.ID{2}); first != nil || second == nil {
+	if first, second := successor.Ledger.Survivor(mailbox.ID{1}), successor.Ledger.Survivor(mailbox.ID{2}); first != nil || second == nil {
 		t.Errorf("the deleted message is %+v, and the other %+v", first, second)
 	}
 }
@@ -280,12 +280,12 @@ func TestMailThatWasHalfPassedOnIsNeitherLostNorRevived(t *testing.T) {
 func TestAMachineWhoseMetadataWasRecoveredStillHandsOverAgain(t *testing.T) {
 	old, recovered, successor := emptyAccount(1), emptyAccount(2), emptyAccount(3)
 	takeMail(t, old, 1)
-	changes, through := old.ChangesAfter(old.Stored, 1000)
-	old.Bequeath(through, changes[len(changes)-1].Position)
-	recovered.Recover(old.Ledger, nil, 0, 0)
-	recovered.Reclaim()
-	changes, _ = recovered.ChangesAfter(recovered.Stored, 1000)
-	if successor.Inherit(changes); successor.Messages != 1 {
+	changes, through := old.ChangesAfter(old.Ledger.Stored, 1000)
+	old.Ledger.Bequeath(through, changes[len(changes)-1].Position)
+	recovered.Ledger.Recover(old.Ledger, nil, 0, 0)
+	recovered.Ledger.Reclaim()
+	changes, _ = recovered.ChangesAfter(recovered.Ledger.Stored, 1000)
+	if successor.Inherit(changes); successor.Ledger.Messages != 1 {
 		t.Error("the pair lacks mail that the replaced machine still has")
 	}
 }
@@ -297,11 +297,11 @@ func flaggedBehindADeletion(r race, flag string) (backup []merge.Change) {
 	handOver(r.a, r.b)
 	_, err := r.a.Store(ref, uids, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{flag}})
 	r.must(err)
-	backup, _ = r.a.ChangesAfter(r.a.Stored, 1000)
+	backup, _ = r.a.ChangesAfter(r.a.Ledger.Stored, 1000)
 	r.must(r.a.Create("Work", ""))
 	r.must(r.a.Remove(ref, uids))
-	crossed, _ := r.a.ChangesAfter(r.a.Stored, 1)
-	if r.b.Merge(crossed); !r.b.HasHeard(backup[0].Position) || r.b.Messages != 1 || r.b.Message(mailbox.ID{'x'}).Has(flag) {
+	crossed, _ := r.a.ChangesAfter(r.a.Ledger.Stored, 1)
+	if r.b.Merge(crossed); !r.b.Ledger.HasHeard(backup[0].Position) || r.b.Ledger.Messages != 1 || r.b.Ledger.Message(mailbox.ID{'x'}).Has(flag) {
 		r.Fatal("the flag's line should count as heard, and no more")
 	}
 	return backup
@@ -318,7 +318,7 @@ func TestAnOldDiskHandsOverAFlagThatWasLeftOut(t *testing.T) {
 			r.b.Retell()
 			handOver(r.b, successor)
 			take(r.b, backup)
-			if handOver(r.b, successor); !r.b.Message(id).Has(mailbox.Flagged) || !successor.Message(id).Has(mailbox.Flagged) {
+			if handOver(r.b, successor); !r.b.Ledger.Message(id).Has(mailbox.Flagged) || !successor.Ledger.Message(id).Has(mailbox.Flagged) {
 				t.Error("the flag is lost")
 			}
 		})
@@ -333,7 +333,7 @@ func TestAFlagThatWasLeftOutUndoesNothing(t *testing.T) {
 			f, err := r.b.OpenName(mailbox.Inbox)
 			r.must(err)
 			for _, op := range []mailbox.FlagOp{mailbox.AddFlags, mailbox.RemoveFlags} {
-				_, err = r.b.Store(f.Ref(), []mailbox.UID{r.b.Entries(f, 0, mailbox.MaxUID)[0].UID}, mailbox.FlagChange{Op: op, Flags: []string{mailbox.Deleted}})
+				_, err = r.b.Store(f.Ref(), []mailbox.UID{r.b.Ledger.Entries(f, 0, mailbox.MaxUID)[0].UID}, mailbox.FlagChange{Op: op, Flags: []string{mailbox.Deleted}})
 				r.must(err)
 			}
 		},
@@ -347,7 +347,7 @@ func TestAFlagThatWasLeftOutUndoesNothing(t *testing.T) {
 			r := newRace(t)
 			backup := flaggedBehindADeletion(r, mailbox.Deleted)
 			since(r)
-			if r.b.MergeLate(backup); r.b.Message(mailbox.ID{'x'}).Has(mailbox.Deleted) {
+			if r.b.MergeLate(backup); r.b.Ledger.Message(mailbox.ID{'x'}).Has(mailbox.Deleted) {
 				t.Error("the message is marked")
 			}
 		})
@@ -364,13 +364,13 @@ func TestAMarkThatWasLeftOutStaysInItsFolder(t *testing.T) {
 	ref, uids := r.sole("Trash")
 	_, err := r.a.Store(ref, uids, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Deleted}})
 	r.must(err)
-	backup, _ := r.a.ChangesAfter(r.a.Stored, 1000)
+	backup, _ := r.a.ChangesAfter(r.a.Ledger.Stored, 1000)
 	r.must(r.a.Create("Work", ""))
 	r.must(r.a.Remove(ref, uids))
-	crossed, _ := r.a.ChangesAfter(r.a.Stored, 1000)
+	crossed, _ := r.a.ChangesAfter(r.a.Ledger.Stored, 1000)
 	r.b.Merge(slices.DeleteFunc(crossed, func(ch merge.Change) bool { return ch.Message != nil }))
 	r.b.MergeLate(backup)
-	if m := r.b.Message(mailbox.ID{'x'}); m.In(r.b.FolderNamed("Sent")) && m.Has(mailbox.Deleted) {
+	if m := r.b.Ledger.Message(mailbox.ID{'x'}); m.In(r.b.FolderNamed("Sent")) && m.Has(mailbox.Deleted) {
 		t.Error("the next EXPUNGE would take the message from a folder in which nobody marked it")
 	}
 }
@@ -385,33 +385,33 @@ func TestABackupAndAnyPartOfTheLogLeaveACopy(t *testing.T) {
 		r.must(err)
 		var backups [][]merge.Change
 		for range 30 {
-			exported := r.a.Exported
+			exported := r.a.Ledger.Exported
 			backup, _ := r.a.ChangesAfter(0, math.MaxInt)
-			backups, r.a.Exported = append(backups, backup), exported
+			backups, r.a.Ledger.Exported = append(backups, backup), exported
 			f, err := r.a.OpenName(folders[random.IntN(len(folders))])
 			r.must(err)
 			var uids []mailbox.UID
-			if all := r.a.Entries(f, 0, mailbox.MaxUID); len(all) > 0 {
+			if all := r.a.Ledger.Entries(f, 0, mailbox.MaxUID); len(all) > 0 {
 				uids = append(uids, all[random.IntN(len(all))].UID)
 			}
 			switch n, to := random.IntN(10), folders[random.IntN(len(folders))]; {
 			case n < 3:
 				_, _, err = r.a.Copy(f.Ref(), uids, to, mailbox.Quota{})
-			case n < 9 && r.a.Messages > 1:
+			case n < 9 && r.a.Ledger.Messages > 1:
 				err = r.a.Remove(f.Ref(), uids)
 			case n == 9:
 				_, _, err = r.a.Move(f.Ref(), uids, to)
 			}
 			r.must(err)
 		}
-		crossed, through := r.a.ChangesAfter(0, 1+random.IntN(int(r.a.Own)))
+		crossed, through := r.a.ChangesAfter(0, 1+random.IntN(int(r.a.Ledger.Own)))
 		host := r.b
 		if host.Merge(crossed); random.IntN(2) == 0 { // it has been rebuilt from its peer since
 			host = emptyAccount(3)
 			r.b.Resupply(new(merge.Offering), math.MaxInt)
 			handOver(r.b, host)
 		}
-		host.Trim(host.Seq, 0)
+		host.Ledger.Trim(host.Ledger.Seq, 0)
 		successor := emptyAccount(4)
 		host.Retell()
 		handOver(host, successor)
@@ -419,15 +419,15 @@ func TestABackupAndAnyPartOfTheLogLeaveACopy(t *testing.T) {
 			host.MergeLate(backup)
 		} else {
 			host.Inherit(backup)
-			if handOver(host, successor); successor.Messages != host.Messages || successor.Omissions != host.Omissions {
+			if handOver(host, successor); successor.Ledger.Messages != host.Ledger.Messages || successor.Ledger.Omissions != host.Ledger.Omissions {
 				t.Fatalf("seed %d: the replaced machine's successor differs from its host", seed)
 			}
 		}
-		if host.Messages == 0 {
+		if host.Ledger.Messages == 0 {
 			t.Fatalf("seed %d: the pair lacks mail that the backup has", seed)
 		}
-		if through >= r.a.Own && (host.Messages != r.a.Messages || host.Omissions != 0) {
-			t.Fatalf("seed %d: %d copies of %d, and %d omissions, though all had crossed", seed, host.Messages, r.a.Messages, host.Omissions)
+		if through >= r.a.Ledger.Own && (host.Ledger.Messages != r.a.Ledger.Messages || host.Ledger.Omissions != 0) {
+			t.Fatalf("seed %d: %d copies of %d, and %d omissions, though all had crossed", seed, host.Ledger.Messages, r.a.Ledger.Messages, host.Ledger.Omissions)
 		}
 	}
 }
@@ -455,17 +455,17 @@ func TestMailThatWasLeftOutComesOnlyOnce(t *testing.T) {
 	_, _, err = r.a.Copy(ref, uids, "Junk", mailbox.Quota{})
 	r.must(err)
 	r.must(r.a.Remove(ref, uids))
-	crossed, _ := r.a.ChangesAfter(r.a.Stored, 2)
+	crossed, _ := r.a.ChangesAfter(r.a.Ledger.Stored, 2)
 	r.b.Merge(crossed)
 	r.b.MergeLate(backup)
 	f, err := r.b.OpenName("Sent")
-	if r.must(err); f.Holds != 1 || r.b.Messages != 1 {
-		t.Fatalf("the pair has %d copies, %d of them where the backup has its one", r.b.Messages, f.Holds)
+	if r.must(err); f.Holds != 1 || r.b.Ledger.Messages != 1 {
+		t.Fatalf("the pair has %d copies, %d of them where the backup has its one", r.b.Ledger.Messages, f.Holds)
 	}
 	r.must(r.b.Delete("Sent"))
 	r.b.Tree()
-	r.b.Trim(r.b.Seq, 0)
-	if r.b.MergeLate(backup); r.b.Messages != 0 {
+	r.b.Ledger.Trim(r.b.Ledger.Seq, 0)
+	if r.b.MergeLate(backup); r.b.Ledger.Messages != 0 {
 		t.Error("the deleted mail is back")
 	}
 }
@@ -476,14 +476,14 @@ func TestABackupFromBeforeAVeryLongChainOfCopies(t *testing.T) {
 	_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
 	r.must(err)
 	backup, _ := r.a.ChangesAfter(0, math.MaxInt)
-	r.a.Exported = 0
+	r.a.Ledger.Exported = 0
 	r.copyToAndFro(70)
-	for through := uint64(0); r.b.Message(backup[0].Message.ID) == nil; {
+	for through := uint64(0); r.b.Ledger.Message(backup[0].Message.ID) == nil; {
 		var changes []merge.Change
 		changes, through = r.a.ChangesAfter(through, 1)
 		r.b.Merge(changes)
 	}
-	if r.b.MergeLate(backup); r.b.Messages == 0 {
+	if r.b.MergeLate(backup); r.b.Ledger.Messages == 0 {
 		t.Error("the pair lacks mail that the backup has")
 	}
 }
@@ -497,7 +497,7 @@ func TestABackupAndAnyPartOfAVeryLongChainLeaveACopy(t *testing.T) {
 		r.must(err)
 		var backups [][]merge.Change
 		backUp := func() {
-			r.a.Flush()
+			r.a.Ledger.Flush()
 			kv.Commit()
 			old := merge.Account{Ledger: ledger.Open(kv.Survivor(kv.Unsynced()), 3000), Self: r.a.Self}
 			old.Self.Epoch += 1000
@@ -506,19 +506,19 @@ func TestABackupAndAnyPartOfAVeryLongChainLeaveACopy(t *testing.T) {
 		for range 4 {
 			backUp()
 			if r.copyToAndFro(2 * (10 + random.IntN(20))); random.IntN(4) == 0 {
-				r.a.Flush()
+				r.a.Ledger.Flush()
 				r.a.Ledger = ledger.Open(kv, 3000)
 				r.a.Self.Epoch += 2
 			}
 		}
 		recovered := seed%3 == 0
 		if recovered {
-			copies := []*ledger.Unconfirmed{r.a.CopyAll()}
+			copies := []*ledger.Unconfirmed{r.a.Ledger.CopyAll()}
 			r.a.Ledger = ledger.Open(new(memkv.KV), 3000)
-			r.a.Recover(nil, copies, 0, 0)
+			r.a.Ledger.Recover(nil, copies, 0, 0)
 		}
 		var crossed []merge.Change
-		for through, more := uint64(0), 3; through < r.a.Own; {
+		for through, more := uint64(0), 3; through < r.a.Ledger.Own; {
 			var changes []merge.Change
 			changes, through = r.a.ChangesAfter(through, 1)
 			if crossed = append(crossed, changes...); !recovered && more > 0 && random.IntN(40) == 0 {
@@ -530,20 +530,20 @@ func TestABackupAndAnyPartOfAVeryLongChainLeaveACopy(t *testing.T) {
 			for lines := 0; lines <= len(crossed); lines += 1 + random.IntN(24) {
 				host := emptyAccount(3)
 				host.Merge(crossed[:lines])
-				if host.MergeLate(backup); host.Messages == 0 {
+				if host.MergeLate(backup); host.Ledger.Messages == 0 {
 					t.Fatalf("seed %d: after %d of %d changes, the pair lacks mail that the backup has", seed, lines, len(crossed))
 				}
 			}
 			r.b.Merge(crossed)
-			if r.b.MergeLate(backup); r.b.Messages != 1 || r.b.Omissions != 0 {
-				t.Fatalf("seed %d: %d copies and %d omissions, though all had crossed", seed, r.b.Messages, r.b.Omissions)
+			if r.b.MergeLate(backup); r.b.Ledger.Messages != 1 || r.b.Ledger.Omissions != 0 {
+				t.Fatalf("seed %d: %d copies and %d omissions, though all had crossed", seed, r.b.Ledger.Messages, r.b.Ledger.Omissions)
 			}
 		}
 	}
 }
 
 func wholeLog(a *merge.Account) (all []merge.Change) {
-	for through := a.Stored; through < a.Own; {
+	for through := a.Ledger.Stored; through < a.Ledger.Own; {
 		var changes []merge.Change
 		changes, through = a.ChangesAfter(through, math.MaxInt)
 		all = append(all, changes...)
@@ -564,10 +564,10 @@ func TestAnOldDiskHandsOverMailThatWasLeftOutForItsCopy(t *testing.T) {
 	crossed, _ := r.a.ChangesAfter(0, 1)
 	r.b.Merge(crossed)
 	last := backup[len(backup)-1].Position
-	if r.b.HasAllThrough(last) {
+	if r.b.Ledger.HasAllThrough(last) {
 		t.Error("a replaced machine would be told that it needn't hand its lines over again")
 	}
-	if r.b.MergeLate(backup); r.b.Messages != 1 || !r.b.HasAllThrough(last) {
+	if r.b.MergeLate(backup); r.b.Ledger.Messages != 1 || !r.b.Ledger.HasAllThrough(last) {
 		t.Error("the pair lacks mail that the backup has")
 	}
 }
@@ -580,10 +580,10 @@ func TestADeletionThatWasLeftOutRevivesNothing(t *testing.T) {
 	backup, _ := r.a.ChangesAfter(0, math.MaxInt)
 	handOver(r.a, r.b)
 	r.copyToAndFro(2)
-	r.b.Forget(r.b.Message(backup[0].Message.ID))
-	crossed, _ := r.a.ChangesAfter(r.a.Stored, 2)
+	r.b.Ledger.Forget(r.b.Ledger.Message(backup[0].Message.ID))
+	crossed, _ := r.a.ChangesAfter(r.a.Ledger.Stored, 2)
 	r.b.Inherit(crossed)
-	if r.b.MergeLate(backup); r.b.Messages != 0 {
+	if r.b.MergeLate(backup); r.b.Ledger.Messages != 0 {
 		t.Error("the deleted message is back")
 	}
 }
@@ -601,16 +601,16 @@ func TestTheDeletionOfARescuedCopyDoesNotOvertakeAnInheritedOne(t *testing.T) {
 	_, _, err := old.Copy(ref, uids, "Junk", mailbox.Quota{})
 	r.must(err)
 	r.must(old.Remove(ref, uids))
-	changes, _ := old.ChangesAfter(old.Stored, 1000)
+	changes, _ := old.ChangesAfter(old.Ledger.Stored, 1000)
 	host.Inherit(changes)
-	for through := host.Stored; through < host.Own; {
+	for through := host.Ledger.Stored; through < host.Ledger.Own; {
 		changes, through = host.ChangesAfter(through, 1)
-		if successor.Merge(changes); successor.Messages == 0 {
+		if successor.Merge(changes); successor.Ledger.Messages == 0 {
 			t.Fatalf("the log through line %d leaves the peer no copy", through)
 		}
 	}
-	if successor.Messages != 1 {
-		t.Errorf("the peer ends with %d copies", successor.Messages)
+	if successor.Ledger.Messages != 1 {
+		t.Errorf("the peer ends with %d copies", successor.Ledger.Messages)
 	}
 }
 
@@ -626,16 +626,16 @@ func TestAnInheritedDeletionDoesNotOvertakeItsCopy(t *testing.T) {
 	r.must(err)
 	r.must(r.a.Remove(ref, uids))
 	r.moveAll(r.b, mailbox.Inbox, mailbox.Inbox)
-	changes, _ := r.a.ChangesAfter(r.a.Stored, 1000)
+	changes, _ := r.a.ChangesAfter(r.a.Ledger.Stored, 1000)
 	r.b.Inherit(changes)
-	for through := r.b.Stored; through < r.b.Own; {
+	for through := r.b.Ledger.Stored; through < r.b.Ledger.Own; {
 		changes, through = r.b.ChangesAfter(through, 1)
-		if successor.Merge(changes); successor.Messages == 0 {
+		if successor.Merge(changes); successor.Ledger.Messages == 0 {
 			t.Fatalf("the log through line %d leaves the peer no copy", through)
 		}
 	}
-	if successor.Messages != 1 {
-		t.Errorf("the peer ends with %d copies", successor.Messages)
+	if successor.Ledger.Messages != 1 {
+		t.Errorf("the peer ends with %d copies", successor.Ledger.Messages)
 	}
 }
 
@@ -662,8 +662,8 @@ func TestALaterBackupExpungesWhatAnEarlierOneBrought(t *testing.T) {
 			handOver(r.b, host)
 		}
 		host.MergeLate(older)
-		if host.MergeLate(later); host.Messages != 1 || host.Omissions != 0 {
-			t.Errorf("rebuilt=%v: the pair has %d copies, and %d omissions", rebuilt, host.Messages, host.Omissions)
+		if host.MergeLate(later); host.Ledger.Messages != 1 || host.Ledger.Omissions != 0 {
+			t.Errorf("rebuilt=%v: the pair has %d copies, and %d omissions", rebuilt, host.Ledger.Messages, host.Ledger.Omissions)
 		}
 	}
 }

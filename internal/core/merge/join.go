@@ -9,7 +9,7 @@ import (
 
 // absorb notes that our views now account for all that the peer has shown. Its mark may have fallen, with a lost disk.
 func (a *Account) absorb(views *Views) {
-	a.Absorbed, a.Confirmed = views.Mark, max(a.Confirmed, min(views.Absorbed, a.Mark))
+	a.Ledger.Absorbed, a.Ledger.Confirmed = views.Mark, max(a.Ledger.Confirmed, min(views.Absorbed, a.Ledger.Mark))
 }
 
 // A folder counts as shown only under a live mark: one that the other side has yet to absorb.
@@ -41,9 +41,9 @@ func (a *Account) follow(f *ledger.Folder, own, peer mailbox.Delta) {
 
 // overtaken returns the entries that are now older than what our view had said of their UIDs. A client that asks for changes would miss them.
 func (a *Account) overtaken(f *ledger.Folder, said mailbox.Delta) []mailbox.Entry {
-	entries := a.Find(f, uidsOf(said.Vanished))
+	entries := a.Ledger.Find(f, uidsOf(said.Vanished))
 	for _, e := range said.Entries {
-		if now, ok := a.Entry(f, e.UID); ok && now.ModSeq < e.ModSeq {
+		if now, ok := a.Ledger.Entry(f, e.UID); ok && now.ModSeq < e.ModSeq {
 			entries = append(entries, now)
 		}
 	}
@@ -53,9 +53,9 @@ func (a *Account) overtaken(f *ledger.Folder, said mailbox.Delta) []mailbox.Entr
 // overrule is for a folder that the peer has not shown. Ours stands, and the peer's mail is added above. It announces
 // how our view has each number that the peer's has otherwise, so that the verdict puts it right.
 func (a *Account) overrule(f *ledger.Folder, ours, theirs mailbox.Delta) {
-	d := mailbox.Delta{Entries: a.Find(f, uidsOf(theirs.Vanished))}
+	d := mailbox.Delta{Entries: a.Ledger.Find(f, uidsOf(theirs.Vanished))}
 	for _, e := range without(theirs, mailbox.Delta{Vanished: ours.Vanished}).Entries {
-		switch own, ok := a.Entry(f, e.UID); {
+		switch own, ok := a.Ledger.Entry(f, e.UID); {
 		case !ok:
 			d.Vanished = append(d.Vanished, mailbox.Vanished{UID: e.UID, Why: mailbox.Unshown})
 		case own.ModSeq < e.ModSeq, // the peer may have restored it, and only the later modseq hides its removal there
@@ -87,7 +87,7 @@ func (a *Account) announce(f *ledger.Folder, d mailbox.Delta) {
 	f.ModSeq++
 	for _, e := range d.Entries {
 		e.ModSeq = f.ModSeq
-		a.PutEntry(f, e)
+		a.Ledger.PutEntry(f, e)
 	}
 	for _, v := range d.Vanished {
 		v.ModSeq = f.ModSeq
@@ -97,8 +97,8 @@ func (a *Account) announce(f *ledger.Folder, d mailbox.Delta) {
 
 // adopt copies d into our view.
 func (a *Account) adopt(f *ledger.Folder, d mailbox.Delta) {
-	a.LoadEntries(f, len(d.Vanished), func(i int) mailbox.UID { return d.Vanished[i].UID })
-	a.LoadEntries(f, len(d.Entries), func(i int) mailbox.UID { return d.Entries[i].UID })
+	a.Ledger.LoadEntries(f, len(d.Vanished), func(i int) mailbox.UID { return d.Vanished[i].UID })
+	a.Ledger.LoadEntries(f, len(d.Entries), func(i int) mailbox.UID { return d.Entries[i].UID })
 	for _, v := range d.Vanished {
 		if v.Why == mailbox.NoBody {
 			a.adoptWithdrawal(f, v)
@@ -107,7 +107,7 @@ func (a *Account) adopt(f *ledger.Folder, d mailbox.Delta) {
 		}
 	}
 	for _, e := range d.Entries {
-		a.PutEntry(f, e)
+		a.Ledger.PutEntry(f, e)
 	}
 }
 
@@ -147,13 +147,13 @@ func (a *Account) importedByPeer(f *ledger.Folder, peer *FolderView) bool {
 	if peer.Era <= f.Era || peer.Validity >= f.Validity || peer.Name == "" || peer.Name != f.Name {
 		return false
 	}
-	name := a.Name(peer.Name).Fact
+	name := a.Ledger.Name(peer.Name).Fact
 	return name.Arrival.Validity == peer.Validity && name.Highest == mailbox.Ref{Folder: f.ID(), Validity: peer.Validity}
 }
 
 // mirroredByPeer is the same for a move. All that we have is the UIDVALIDITY which a default folder is ready with.
 func (a *Account) mirroredByPeer(f *ledger.Folder, peer *FolderView) bool {
-	return a.stay().Arrival.Copy && a.IsUntouchedDefault(f) && peer.Validity != 0 && peer.Validity < f.Validity
+	return a.stay().Arrival.Copy && a.Ledger.IsUntouchedDefault(f) && peer.Validity != 0 && peer.Validity < f.Validity
 }
 
 // nameToTake returns the name of the peer's view, or "" if another folder has borne that with a UIDVALIDITY which is no lower.
@@ -162,7 +162,7 @@ func (a *Account) nameToTake(f *ledger.Folder, peer *FolderView) string {
 	if peer.Name == "" || peer.Name != f.Fact.Name {
 		return peer.Name
 	}
-	if highest := a.Name(peer.Name).Fact.Highest; highest.Folder != f.ID() && highest.Validity >= max(f.Validity, peer.Validity) {
+	if highest := a.Ledger.Name(peer.Name).Fact.Highest; highest.Folder != f.ID() && highest.Validity >= max(f.Validity, peer.Validity) {
 		return ""
 	}
 	return peer.Name
@@ -170,9 +170,9 @@ func (a *Account) nameToTake(f *ledger.Folder, peer *FolderView) string {
 
 // joinFolder settles name and numbering, and plans the rest.
 func (a *Account) joinFolder(j *Joining, peer *FolderView) {
-	f := a.Folder(peer.ID)
-	a.Touch(f)
-	weShowed, theyShowed, news := f.Served > j.report.Absorbed, peer.Served > a.Absorbed, peer.Delta
+	f := a.Ledger.Folder(peer.ID)
+	a.Ledger.Touch(f)
+	weShowed, theyShowed, news := f.Served > j.report.Absorbed, peer.Served > a.Ledger.Absorbed, peer.Delta
 	if !weShowed && (a.importedByPeer(f, peer) || theyShowed && a.mirroredByPeer(f, peer)) {
 		f.Validity = 0
 	}
@@ -180,23 +180,23 @@ func (a *Account) joinFolder(j *Joining, peer *FolderView) {
 	if peer.Validity != 0 && (peer.Name != f.Name || peer.Validity != f.Validity) {
 		// It is new to us, or clients saw it go, or it came to the peer with its name and its numbers.
 		if f.Validity == 0 || peer.Name == "" || peer.Name == f.Fact.Name && peer.Validity == f.Validity && f.Next == 1 {
-			a.Show(f, a.nameToTake(f, peer))
+			a.Ledger.Show(f, a.nameToTake(f, peer))
 		}
 		f.Validity = max(f.Validity, peer.Validity)
-		a.TreeStale = true
+		a.Ledger.TreeStale = true
 	}
 
 	// Views of different eras share no numbers, and the later one replaces the other.
 	// It can't take over a UIDVALIDITY under which clients know the other's numbers.
 	if peer.Era < f.Era && peer.Validity >= ours || peer.Era > f.Era && ours >= peer.Validity {
-		f.Validity, a.TreeStale = a.newValidity(), true
+		f.Validity, a.Ledger.TreeStale = a.newValidity(), true
 	}
 	switch {
 	case peer.Era < f.Era:
 		a.recheck(f, messagesOf(peer.Entries))
 		return
 	case peer.Era > f.Era:
-		a.recheck(f, a.Clear(f))
+		a.recheck(f, a.Ledger.Clear(f))
 		f.Era, weShowed, theyShowed = peer.Era, false, true
 	default:
 		// The peer may not have heard that we stored its last verdict, and report that too. We may have changed those entries since.

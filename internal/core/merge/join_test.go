@@ -20,18 +20,18 @@ func TestANumberThatWasRestoredStaysInAClientsCache(t *testing.T) {
 	r := newRace(t)
 	r.deliver(r.b, 'b', "")
 	theirs, _ := r.b.OpenName(mailbox.Inbox)
-	shown := r.b.Entries(theirs, 0, mailbox.MaxUID)[0]
+	shown := r.b.Ledger.Entries(theirs, 0, mailbox.MaxUID)[0]
 	tell(r.b, r.a)
 
-	ours, restored := r.a.Folder(mailbox.InboxID), shown
-	r.a.Vanish(ours, mailbox.Vanished{UID: shown.UID, ModSeq: shown.ModSeq + 1, Why: mailbox.Unshown}, 0, 0)
+	ours, restored := r.a.Ledger.Folder(mailbox.InboxID), shown
+	r.a.Ledger.Vanish(ours, mailbox.Vanished{UID: shown.UID, ModSeq: shown.ModSeq + 1, Why: mailbox.Unshown}, 0, 0)
 	restored.ModSeq += 2
 	ours.HighWater = mailbox.HighWater{Next: theirs.Next, ModSeq: restored.ModSeq}
-	r.a.PutEntry(ours, restored)
+	r.a.Ledger.PutEntry(ours, restored)
 
 	r.b.Join(r.b.BeginJoin(views(r.a), 10), 10)
-	r.a.Apply(views(r.b), r.a.Seq)
-	if changes := r.a.Since(ours, shown.ModSeq); ours.Messages != 1 || len(changes.Vanished) > 0 {
+	r.a.Apply(views(r.b), r.a.Ledger.Seq)
+	if changes := r.a.Ledger.Since(ours, shown.ModSeq); ours.Messages != 1 || len(changes.Vanished) > 0 {
 		t.Errorf("it has %d messages, and tells a client that has them %+v", ours.Messages, changes)
 	}
 }

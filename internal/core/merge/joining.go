@@ -49,7 +49,7 @@ func (a *Account) plan(j *Joining, f *ledger.Folder, peer mailbox.Delta, withdra
 		return
 	}
 	var changed []mailbox.UID
-	own, unread := a.SinceAtMost(f, f.Agreed.ModSeq, 0)
+	own, unread := a.Ledger.SinceAtMost(f, f.Agreed.ModSeq, 0)
 	if j.renumbers = j.renumbers || withdraws; withdraws {
 		changed = entryUIDs(own.Entries)
 		if unread != nil {
@@ -107,12 +107,12 @@ func (a *Account) Join(j *Joining, room int) (done bool) {
 			return false
 		}
 		s := &j.stretches[0]
-		f := a.Folder(s.folder)
-		own := mailbox.Delta{Entries: a.Find(f, s.changed), Vanished: s.vanished}
+		f := a.Ledger.Folder(s.folder)
+		own := mailbox.Delta{Entries: a.Ledger.Find(f, s.changed), Vanished: s.vanished}
 		if len(own.Entries) < len(s.changed) {
 			f.ForgetRecent() // if one is damaged, the verdict must lack it too, so that the digests differ
 		}
-		due := slices.Concat(s.peer.Entries, own.Entries, a.Find(f, uidsOf(s.peer.Vanished)))
+		due := slices.Concat(s.peer.Entries, own.Entries, a.Ledger.Find(f, uidsOf(s.peer.Vanished)))
 		s.rule(f, own, s.peer)
 		a.recheck(f, messagesOf(due))
 		for i := range due {

@@ -36,9 +36,9 @@ func ExtraAfter(seconds uint32) uint64 {
 
 // takeOwed returns how far the numbers have yet to go for the pair's losses, and notes that they have.
 func (a *Account) takeOwed() (distance uint64) {
-	jumped, extra := max(a.Jumped, a.Self.Harmful), max(a.Extra, a.Self.Extra)
-	distance = uint64(jumped-a.Jumped)*jump + extra - a.Extra
-	a.Jumped, a.Extra = jumped, extra
+	jumped, extra := max(a.Ledger.Jumped, a.Self.Harmful), max(a.Ledger.Extra, a.Self.Extra)
+	distance = uint64(jumped-a.Ledger.Jumped)*jump + extra - a.Ledger.Extra
+	a.Ledger.Jumped, a.Ledger.Extra = jumped, extra
 	return distance
 }
 
@@ -53,13 +53,13 @@ func (a *Account) jumpAll(least uint64) {
 }
 
 func (a *Account) jumpBy(distance uint64) {
-	a.Floor = max(a.Floor, a.Counter) + uint32(distance/(jump/ValidityJump))
-	a.Counter = a.Floor
-	for _, f := range a.Folders() {
+	a.Ledger.Floor = max(a.Ledger.Floor, a.Ledger.Counter) + uint32(distance/(jump/ValidityJump))
+	a.Ledger.Counter = a.Ledger.Floor
+	for _, f := range a.Ledger.Folders() {
 		a.jumpUIDs(f, distance)
 		f.ModSeq += mailbox.ModSeq(distance)
 		f.Horizon = f.ModSeq // nobody remembers what the lost disk showed and we lack
-		a.Touch(f)
+		a.Ledger.Touch(f)
 	}
 	if !a.peerShowsNothing() {
 		a.countJumps((distance + jump - 1) / jump)
@@ -68,9 +68,9 @@ func (a *Account) jumpBy(distance uint64) {
 
 // overtake puts all our numbers above any that a lost disk may have shown, which are within a distance.
 func (a *Account) overtake(distance uint64) {
-	a.Mark++
-	for _, f := range a.Folders() {
-		for _, e := range a.Entries(f, f.Agreed.Next, mailbox.MaxUID) { // to be numbered again
+	a.Ledger.Mark++
+	for _, f := range a.Ledger.Folders() {
+		for _, e := range a.Ledger.Entries(f, f.Agreed.Next, mailbox.MaxUID) { // to be numbered again
 			a.log(ledger.Change{Message: e.Message, To: f.ID()}, theirs)
 		}
 	}
@@ -81,7 +81,7 @@ func (a *Account) overtake(distance uint64) {
 
 // foresee does now what the peer's rebuild would do, so that the numbers shown until then can stay.
 func (a *Account) foresee() {
-	a.Declared = a.Self.Declared
+	a.Ledger.Declared = a.Self.Declared
 	a.overtake(jump + a.Self.Advance)
 }
 
@@ -89,7 +89,7 @@ func (a *Account) foresee() {
 // before the account's rebuild, and before a leader shows anything while that is still to come.
 func (a *Account) Overtake() {
 	harmful := a.Self.Harmful
-	foreseen := a.Jumped+1 == harmful && a.Self.Foreseen == harmful && a.Declared == a.Self.Declared
+	foreseen := a.Ledger.Jumped+1 == harmful && a.Self.Foreseen == harmful && a.Ledger.Declared == a.Self.Declared
 	owed, gone := a.takeOwed(), jump+a.Self.Advance
 	switch {
 	case foreseen && owed > gone:

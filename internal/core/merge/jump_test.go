@@ -34,10 +34,10 @@ func TestASecondJumpClearsAllThatFollowsTheLongestFirst(t *testing.T) {
 func restoredAt(t *testing.T, now int64) uint32 {
 	a := emptyAccount(uint64(now))
 	takeMail(t, a, 1)
-	a.Counter = 2000 * merge.ValidityJump
+	a.Ledger.Counter = 2000 * merge.ValidityJump
 	a.Self.Now = time.Unix(now, 0)
 	a.Salvage()
-	return a.Folder(mailbox.InboxID).Validity
+	return a.Ledger.Folder(mailbox.InboxID).Validity
 }
 
 // Bug V3.

@@ -34,7 +34,7 @@ func (m maker) String() string {
 
 // memo returns a script's memo that has not lapsed. Its text is its maker.
 func (a *Account) memo(name string) mailbox.Note {
-	n := a.Note(memoKey(name))
+	n := a.Ledger.Note(memoKey(name))
 	n.Exists = n.Exists && a.Self.Now.Unix() < n.Until
 	return n
 }
@@ -43,7 +43,7 @@ func (a *Account) memo(name string) mailbox.Note {
 func (a *Account) Remembers(name string, delivery mailbox.ID) bool {
 	n := a.memo(name)
 	_, made := cutID(n.Text)
-	return n.Exists && (!strings.HasPrefix(n.Text, delivery.String()) || a.Message(made) != nil)
+	return n.Exists && (!strings.HasPrefix(n.Text, delivery.String()) || a.Ledger.Message(made) != nil)
 }
 
 func (a *Account) remember(r mailbox.Remembrance, by maker) {
@@ -73,7 +73,7 @@ func laterFiling(delivery mailbox.ID, alias string) mailbox.NoteKey {
 
 // filed returns the alias that a memo is about and the part that it names, which is nil if the memo doesn't count.
 func (a *Account) filed(key mailbox.NoteKey) (alias string, made *ledger.Message) {
-	n := a.Note(key)
+	n := a.Ledger.Note(key)
 	if !n.Exists {
 		return "", nil
 	}

@@ -15,7 +15,7 @@ func (r race) only(a *merge.Account, name string) (mailbox.Ref, mailbox.Entry) {
 	r.Helper()
 	f, err := a.OpenName(name)
 	r.must(err)
-	entries := a.Entries(f, 1, mailbox.MaxUID)
+	entries := a.Ledger.Entries(f, 1, mailbox.MaxUID)
 	if len(entries) != 1 {
 		r.Fatalf("%s has %v", name, entries)
 	}
@@ -86,8 +86,8 @@ func TestAddAllAddsAllOrNone(t *testing.T) {
 	r := newRace(t)
 	mail := []merge.Mail{{Size: 1000, Flags: []string{"Work"}}, {Size: 1000, Flags: []string{"work"}}}
 	_, _, err := r.a.AddAll(mailbox.Inbox, mail, mailbox.Quota{Bytes: 1999})
-	if r.wantError("two that fit only one by one", err, mailbox.ErrOverQuota); r.a.Messages != 0 {
-		t.Errorf("%d were added", r.a.Messages)
+	if r.wantError("two that fit only one by one", err, mailbox.ErrOverQuota); r.a.Ledger.Messages != 0 {
+		t.Errorf("%d were added", r.a.Ledger.Messages)
 	}
 	_, _, err = r.a.AddAll(mailbox.Inbox, mail, mailbox.Quota{Bytes: 2000})
 	r.must(err)

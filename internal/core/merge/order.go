@@ -33,8 +33,8 @@ func (a *Account) checkChain(id mailbox.ID) error {
 // originalsOf returns the messages that the peer, or a backup, may have in place of a copy.
 // If they are too many to list, the oldest of those that the peer can't have are unlisted.
 func (a *Account) originalsOf(id mailbox.ID) (listed, unlisted []mailbox.ID) {
-	m := a.Message(id)
-	if m == nil || m.Origin <= a.Stored {
+	m := a.Ledger.Message(id)
+	if m == nil || m.Origin <= a.Ledger.Stored {
 		return nil, nil
 	}
 	for _, id := range m.Originals {
@@ -49,8 +49,8 @@ func (a *Account) originalsOf(id mailbox.ID) (listed, unlisted []mailbox.ID) {
 
 // neverSent reports whether a message was deleted before it was sent.
 func (a *Account) neverSent(id mailbox.ID) bool {
-	m := a.Message(id)
-	return m != nil && m.Gone && (m.NeverSent || m.Origin > a.Exported && m.ID == a.idAt(m.Origin))
+	m := a.Ledger.Message(id)
+	return m != nil && m.Gone && (m.NeverSent || m.Origin > a.Ledger.Exported && m.ID == a.idAt(m.Origin))
 }
 
 // derivation is an original, and a message that has just been made from it.
@@ -61,23 +61,23 @@ func (a *Account) keepOrder(all []derivation) {
 	var emptied []mailbox.FolderID
 	for _, d := range all {
 		listed, unlisted := a.originalsOf(d.original)
-		made := a.Message(d.made)
+		made := a.Ledger.Message(d.made)
 		if len(listed)+len(unlisted) >= maxOriginals {
-			a.LongChain = max(a.LongChain, made.Origin)
+			a.Ledger.LongChain = max(a.Ledger.LongChain, made.Origin)
 		}
 		for _, id := range slices.Concat(unlisted, listed) {
-			if m := a.Message(id); m != nil && m.Gone && m.DeletionAt > a.Stored {
+			if m := a.Ledger.Message(id); m != nil && m.Gone && m.DeletionAt > a.Ledger.Stored {
 				m.NeverSent = a.neverSent(id) // which can't be told once the account has been closed
 				a.deleteAgain(m)
 				emptied = append(emptied, m.Folder)
 			}
 		}
-		a.NoteOriginals(made, append(listed, d.original))
+		a.Ledger.NoteOriginals(made, append(listed, d.original))
 	}
 	// Until then the peer has mail in those folders, which brings back one that has been deleted.
 	slices.Sort(emptied)
 	for _, id := range slices.Compact(emptied) {
-		if fact := a.Folder(id).Fact; fact.Name != "" && !fact.Exists && fact.Changed != fact.Merged {
+		if fact := a.Ledger.Folder(id).Fact; fact.Name != "" && !fact.Exists && fact.Changed != fact.Merged {
 			fact.Changed = a.stamp()
 			a.recordFolder(fact, ours)
 		}
@@ -88,24 +88,24 @@ func (a *Account) keepOrder(all []derivation) {
 // of the copy that was kept: behind that, the peer would take the double for the last copy, and rescue it.
 func (a *Account) deleteAgain(m *ledger.Message) {
 	was := m.DeletionAt
-	a.NoteDeletion(a.recordMessage(m.Message, false, ours))
+	a.Ledger.NoteDeletion(a.recordMessage(m.Message, false, ours))
 	if m.DroppedFor == (mailbox.ID{}) {
 		return
 	}
-	if kept := a.Message(m.DroppedFor); kept != nil && kept.Gone && kept.DeletionAt > was {
+	if kept := a.Ledger.Message(m.DroppedFor); kept != nil && kept.Gone && kept.DeletionAt > was {
 		a.deleteAgain(kept)
 	}
 }
 
 // crossesAt reports whether a line is the one at which a deletion of ours crosses. The peer may have confirmed the earlier ones without it.
 func (a *Account) crossesAt(line *ledger.Change) bool {
-	m := a.Message(line.Message)
+	m := a.Ledger.Message(line.Message)
 	return m != nil && m.DeletionAt == line.Seq
 }
 
 // overtakesChain reports whether a tombstone is due to cross ahead of a copy that may no longer list it among its originals.
 func (a *Account) overtakesChain(line *ledger.Change, m *ledger.Message) bool {
-	return m.NeverSent && line.Seq == m.DeletionAt && line.Seq < a.LongChain
+	return m.NeverSent && line.Seq == m.DeletionAt && line.Seq < a.Ledger.LongChain
 }
 
 // inSteadOf returns what crosses for a line whose message is deleted by a later one.
@@ -139,8 +139,8 @@ func (p *Passage) Code(c *codec.Coder) {
 
 // mergePassage leaves alone a message that a move of ours may rescue from that deletion.
 func (a *Account) mergePassage(p *Passage) {
-	m := a.Message(p.Message)
-	if m == nil || !m.In(p.From) || a.Folder(p.To).Fact.Name == "" || m.Moves[mailbox.A] > p.Moves[mailbox.A] || m.Moves[mailbox.B] > p.Moves[mailbox.B] {
+	m := a.Ledger.Message(p.Message)
+	if m == nil || !m.In(p.From) || a.Ledger.Folder(p.To).Fact.Name == "" || m.Moves[mailbox.A] > p.Moves[mailbox.A] || m.Moves[mailbox.B] > p.Moves[mailbox.B] {
 		return
 	}
 	fact := m.Message
@@ -156,5 +156,5 @@ func isScript(ch *ledger.Change) bool {
 
 // scriptsNow returns the scripts and the choice among them, without one note.
 func (a *Account) scriptsNow(but mailbox.NoteKey) []mailbox.Note {
-	return slices.DeleteFunc(append(a.Scripts(), a.Note(activeKey)), func(n mailbox.Note) bool { return n.NoteKey == but || n.Changed == 0 })
+	return slices.DeleteFunc(append(a.Scripts(), a.Ledger.Note(activeKey)), func(n mailbox.Note) bool { return n.NoteKey == but || n.Changed == 0 })
 }

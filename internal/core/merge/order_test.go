@@ -20,15 +20,15 @@ func atEachCut(t *testing.T, setUp, change func(race), atCut, atEnd func(race)) 
 			setUp(r)
 			r.a.Tree()
 			tell(r.a, r.b)
-			r.a.Confirm(r.a.Seq)
+			r.a.Ledger.Confirm(r.a.Ledger.Seq)
 			change(r)
-			through := r.a.Stored
+			through := r.a.Ledger.Stored
 			for range lines {
 				var changes []merge.Change
 				changes, through = r.a.ChangesAfter(through, 1)
 				r.b.Merge(changes)
 			}
-			more = through < r.a.Own
+			more = through < r.a.Ledger.Own
 			r.b.Tree()
 			atCut(r)
 			for range 2 {
@@ -46,7 +46,7 @@ func atEachCut(t *testing.T, setUp, change func(race), atCut, atEnd func(race)) 
 func (r race) sole(name string) (mailbox.Ref, []mailbox.UID) {
 	f, err := r.a.OpenName(name)
 	r.must(err)
-	return f.Ref(), []mailbox.UID{r.a.Entries(f, 0, mailbox.MaxUID)[0].UID}
+	return f.Ref(), []mailbox.UID{r.a.Ledger.Entries(f, 0, mailbox.MaxUID)[0].UID}
 }
 
 func (r race) mailInWork() {
@@ -55,7 +55,7 @@ func (r race) mailInWork() {
 }
 
 func (r race) workIsGone() {
-	if r.a.Lookup("Work") != nil || r.b.Lookup("Work") != nil {
+	if r.a.Ledger.Lookup("Work") != nil || r.b.Ledger.Lookup("Work") != nil {
 		r.Error("the folder that was deleted is back")
 	}
 }
@@ -76,12 +76,12 @@ func TestEveryPartOfTheLogLeavesThePeerACopy(t *testing.T) {
 				from = folders[i%3]
 			}
 		}, func(r race) {
-			if r.b.Messages == 0 {
+			if r.b.Ledger.Messages == 0 {
 				r.Errorf("after %d copies, the peer has none", hops)
 			}
 		}, func(r race) {
-			if r.workIsGone(); r.b.Messages != 1 {
-				r.Errorf("the peer has %d copies in the end", r.b.Messages)
+			if r.workIsGone(); r.b.Ledger.Messages != 1 {
+				r.Errorf("the peer has %d copies in the end", r.b.Ledger.Messages)
 			}
 		})
 	}
@@ -119,13 +119,13 @@ func TestEveryPartOfTheLogLeavesThePeerTheActiveScript(t *testing.T) {
 func TestAPartOfADeleteSparesAFolderThatHasBeenRenamed(t *testing.T) {
 	r := newRace(t)
 	r.mailInWork()
-	r.a.Confirm(r.a.Seq)
+	r.a.Ledger.Confirm(r.a.Ledger.Seq)
 	ref, uids := r.sole("Work")
 	r.must(r.a.Rename("Work", "Kept"))
 	r.must(r.a.Create("Work", ""))
 	for _, part := range [][]mailbox.UID{uids, nil} {
-		if err := r.a.DeletePart("Work", ref, part); err != mailbox.ErrNoFolder || r.a.Messages != 1 {
-			t.Errorf("the part %v got %v, and leaves %d messages", part, err, r.a.Messages)
+		if err := r.a.DeletePart("Work", ref, part); err != mailbox.ErrNoFolder || r.a.Ledger.Messages != 1 {
+			t.Errorf("the part %v got %v, and leaves %d messages", part, err, r.a.Ledger.Messages)
 		}
 	}
 }
@@ -162,7 +162,7 @@ func TestAMoveIsFiledAgainOnceItsFirstCopyHasGone(t *testing.T) {
 		team.must(tidy(team.a, ref, uids))
 		move()
 		team.must(team.a.Expunge(ref, nil))
-		if n := team.a.Folder(mailbox.InboxID).Holds; n != 1 {
+		if n := team.a.Ledger.Folder(mailbox.InboxID).Holds; n != 1 {
 			t.Errorf("the first copy was %s, and the folder has %d", name, n)
 		}
 	}
@@ -177,7 +177,7 @@ func TestAnImportAfterAMoveGrantsNothingThatWasRevoked(t *testing.T) {
 	to.a.Vacate()
 	parcel, _ := from.a.Pack(to.a.Outline())
 	to.must(to.a.Mirror(parcel))
-	if to.a.ImportRights(lists); to.a.RightsOf(mailbox.InboxID, "bob") != 0 {
+	if to.a.ImportRights(lists); to.a.Ledger.RightsOf(mailbox.InboxID, "bob") != 0 {
 		t.Error("the guest has his rights again")
 	}
 }
@@ -201,15 +201,15 @@ func TestAVeryLongChainOfCopiesLeavesThePeerOne(t *testing.T) {
 		r.must(r.a.Remove(ref, uids))
 		if r.a.ChangesAfter(0, math.MaxInt); i == 20 {
 			tell(r.a, r.b)
-			through = r.a.Seq
+			through = r.a.Ledger.Seq
 		}
 	}
-	for through < r.a.Own && r.b.Messages > 0 {
+	for through < r.a.Ledger.Own && r.b.Ledger.Messages > 0 {
 		var changes []merge.Change
 		changes, through = r.a.ChangesAfter(through, 1)
 		r.b.Merge(changes)
 	}
-	if r.b.Messages == 0 {
+	if r.b.Ledger.Messages == 0 {
 		t.Error("a part of the log leaves the peer no copy")
 	}
 }
@@ -225,7 +225,7 @@ func TestMailCanBeCopiedToAndFroAnyNumberOfTimesInAnOutage(t *testing.T) {
 			r.must(r.a.Remove(ref, uids))
 		}
 	}, func(r race) {
-		if r.b.Messages == 0 {
+		if r.b.Ledger.Messages == 0 {
 			r.Error("a part of the log leaves the peer no copy")
 		}
 	}, func(race) {})
@@ -243,11 +243,11 @@ func TestAPeerThatHasHadAnOriginalAlwaysHasACopy(t *testing.T) {
 			var changes []merge.Change
 			changes, sent = r.a.ChangesAfter(sent, 1)
 			r.b.Merge(changes)
-			for _, m := range r.b.Recount() {
+			for _, m := range r.b.Ledger.Recount() {
 				held[m.ID] = held[m.ID] || !m.Gone
 			}
-			for _, m := range r.a.Recount() {
-				for id := m.ID; !m.Gone && r.b.Messages == 0 && id != (mailbox.ID{}); id = original[id] {
+			for _, m := range r.a.Ledger.Recount() {
+				for id := m.ID; !m.Gone && r.b.Ledger.Messages == 0 && id != (mailbox.ID{}); id = original[id] {
 					if held[id] {
 						t.Fatalf("seed %d: the peer has had an original of %v, and has no copy now", seed, m.ID)
 					}
@@ -259,7 +259,7 @@ func TestAPeerThatHasHadAnOriginalAlwaysHasACopy(t *testing.T) {
 			r.must(err)
 			var uids []mailbox.UID
 			var e mailbox.Entry
-			if all := r.a.Entries(f, 0, mailbox.MaxUID); len(all) > 0 {
+			if all := r.a.Ledger.Entries(f, 0, mailbox.MaxUID); len(all) > 0 {
 				e = all[random.IntN(len(all))]
 				uids = append(uids, e.UID)
 			}
@@ -269,24 +269,24 @@ func TestAPeerThatHasHadAnOriginalAlwaysHasACopy(t *testing.T) {
 				if _, made, err = r.a.Copy(f.Ref(), uids, to, mailbox.Quota{}); len(made) > 0 {
 					original[made[0].ID] = e.Message
 				}
-			case n < 9 && r.a.Messages > 1:
+			case n < 9 && r.a.Ledger.Messages > 1:
 				err = r.a.Remove(f.Ref(), uids)
 			case n == 9:
 				_, _, err = r.a.Move(f.Ref(), uids, to)
 			case n == 10:
 				_, err = r.a.Store(f.Ref(), uids, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{to}})
 			case n == 11:
-				r.a.Confirm(max(r.a.Stored, sent-min(sent, random.Uint64N(20))))
+				r.a.Ledger.Confirm(max(r.a.Ledger.Stored, sent-min(sent, random.Uint64N(20))))
 			case n >= 12 && random.Uint64N(4) <= seed%4:
 				cross()
 			}
 			r.must(err)
 		}
-		for sent < r.a.Own {
+		for sent < r.a.Ledger.Own {
 			cross()
 		}
-		if r.b.Messages != r.a.Messages {
-			t.Fatalf("seed %d: the peer ends with %d copies of %d", seed, r.b.Messages, r.a.Messages)
+		if r.b.Ledger.Messages != r.a.Ledger.Messages {
+			t.Fatalf("seed %d: the peer ends with %d copies of %d", seed, r.b.Ledger.Messages, r.a.Ledger.Messages)
 		}
 	}
 }
@@ -299,7 +299,7 @@ func TestALongChainThatNeverCrossedCanGoOnAfterARestart(t *testing.T) {
 	r.must(err)
 	for range 3 {
 		r.copyToAndFro(70)
-		r.a.Flush()
+		r.a.Ledger.Flush()
 		r.a.Ledger = ledger.Open(kv, 3000)
 		r.a.Self.Epoch += 2
 	}

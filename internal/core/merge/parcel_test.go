@@ -19,8 +19,8 @@ func TestWhatAnAccountLeftBehindIsNotMirrored(t *testing.T) {
 	left.Vacate()
 	_, err := owned.Import(&merge.Import{Name: mailbox.Inbox, Validity: 7, Through: 2, Entries: []mailbox.Entry{{UID: 1}}})
 	p, _ := left.Pack(owned.Outline())
-	if mirrored := owned.Mirror(p); err != nil || !errors.Is(mirrored, merge.ErrDiverged) || owned.Messages != 1 {
-		t.Errorf("got %v and %v, and %d messages are left", err, mirrored, owned.Messages)
+	if mirrored := owned.Mirror(p); err != nil || !errors.Is(mirrored, merge.ErrDiverged) || owned.Ledger.Messages != 1 {
+		t.Errorf("got %v and %v, and %d messages are left", err, mirrored, owned.Ledger.Messages)
 	}
 }
 
@@ -34,13 +34,13 @@ func TestARetryLastsAfterAMoveFromAPairThatLostADisk(t *testing.T) {
 	if err := moved.Mirror(p); err != nil {
 		t.Fatal(err)
 	}
-	moved.Flush()
+	moved.Ledger.Flush()
 	moved.Ledger = ledger.Open(kv, 3000)
 	for day, want := range []bool{true, true, true, false} {
 		id := mailbox.ID{byte(day)}
 		moved.Self.Age = ledger.Age(900 + day)
-		if err := moved.Deliver(id, merge.Mail{}, "", mailbox.Quota{}); err != nil || moved.Message(id).Pinned != want {
-			t.Errorf("day %d: got %+v and %v, want pinned to be %v", day, moved.Message(id), err, want)
+		if err := moved.Deliver(id, merge.Mail{}, "", mailbox.Quota{}); err != nil || moved.Ledger.Message(id).Pinned != want {
+			t.Errorf("day %d: got %+v and %v, want pinned to be %v", day, moved.Ledger.Message(id), err, want)
 		}
 	}
 }
@@ -84,13 +84,13 @@ func TestImport(t *testing.T) {
 		for _, step := range c.steps {
 			a.Begin(merge.Self{Epoch: 1, Base: base})
 			err = step(a)
-			a.Number(0, int(a.Seq))
+			a.Number(0, int(a.Ledger.Seq))
 			a.Agree(a.Issue())
-			a.Flush()
+			a.Ledger.Flush()
 		}
-		f := a.Folder(mailbox.InboxID)
+		f := a.Ledger.Folder(mailbox.InboxID)
 		got := fmt.Sprint(f.Validity, ":")
-		for _, e := range a.Entries(f, 0, mailbox.MaxUID) {
+		for _, e := range a.Ledger.Entries(f, 0, mailbox.MaxUID) {
 			got += fmt.Sprintf(" %d=%d", e.UID, e.Size)
 		}
 		if got != c.want || !errors.Is(err, c.err) || len(a.Unsound()) > 0 {

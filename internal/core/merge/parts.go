@@ -17,18 +17,18 @@ type Bookmark struct {
 // NextPart returns about room more entries of this side's views beyond the agreed point. The views may change between
 // parts. Once none is left, the part is the last, unless wait says that more changes are coming; it then names every folder.
 func (a *Account) NextPart(b *Bookmark, room int, wait bool) (part *Views, last bool) {
-	part = &Views{Floor: a.Floor, Counter: a.Counter, Mark: a.Mark, Absorbed: a.Absorbed}
-	cursors := make([]ledger.Cursor, len(a.Touched))
-	for i, id := range a.Touched {
-		f := a.Folder(id)
+	part = &Views{Floor: a.Ledger.Floor, Counter: a.Ledger.Counter, Mark: a.Ledger.Mark, Absorbed: a.Ledger.Absorbed}
+	cursors := make([]ledger.Cursor, len(a.Ledger.Touched))
+	for i, id := range a.Ledger.Touched {
+		f := a.Ledger.Folder(id)
 		cursors[i] = b.folders[id]
-		part.Folders = append(part.Folders, FolderView{id, f.View, a.Unagreed(f, &cursors[i], &room)})
+		part.Folders = append(part.Folders, FolderView{id, f.View, a.Ledger.Unagreed(f, &cursors[i], &room)})
 	}
 	if room > 0 && !wait {
 		return part, true
 	}
 	b.folders = make(map[mailbox.FolderID]ledger.Cursor, len(cursors))
-	for i, id := range a.Touched {
+	for i, id := range a.Ledger.Touched {
 		b.folders[id] = cursors[i]
 	}
 	part.Folders = slices.DeleteFunc(part.Folders, func(f FolderView) bool { return len(f.Entries)+len(f.Vanished) == 0 })
@@ -42,11 +42,11 @@ func (a *Account) ApplyPart(part *Views) {
 	a.raiseCounters(part)
 	for i := range part.Folders {
 		v := &part.Folders[i]
-		f := a.Folder(v.ID)
-		due := messagesOf(slices.Concat(v.Entries, a.Find(f, uidsOf(v.Vanished))))
+		f := a.Ledger.Folder(v.ID)
+		due := messagesOf(slices.Concat(v.Entries, a.Ledger.Find(f, uidsOf(v.Vanished))))
 		if v.Era != f.Era || v.Validity != f.Validity {
-			f.Validity, a.TreeStale = v.Validity, true // its numbers must never be shown under the old one
-			a.Show(f, v.Name)
+			f.Validity, a.Ledger.TreeStale = v.Validity, true // its numbers must never be shown under the old one
+			a.Ledger.Show(f, v.Name)
 		}
 		a.recheck(f, append(due, a.take(f, v)...))
 	}
@@ -55,7 +55,7 @@ func (a *Account) ApplyPart(part *Views) {
 // recheck logs those of some messages that a view has otherwise than their facts say, for whoever numbers next.
 func (a *Account) recheck(f *ledger.Folder, ids []mailbox.ID) {
 	for _, id := range ids {
-		if m := a.Message(id); m != nil && !a.showsAsItIs(f, m) {
+		if m := a.Ledger.Message(id); m != nil && !a.showsAsItIs(f, m) {
 			a.log(ledger.Change{Message: id, To: f.ID()}, theirs)
 		}
 	}
@@ -67,7 +67,7 @@ func (a *Account) showsAsItIs(f *ledger.Folder, m *ledger.Message) bool {
 	if uid == 0 || !m.ShownIn(f.ID()) {
 		return uid == 0 && !m.ShownIn(f.ID())
 	}
-	e, ok := a.Entry(f, uid)
+	e, ok := a.Ledger.Entry(f, uid)
 	return ok && slices.Equal(e.Flags, m.FlagsOn()) && m.Left != mailbox.Number{Era: f.Era, UID: uid}
 }
 
@@ -76,9 +76,9 @@ func (a *Account) showsAsItIs(f *ledger.Folder, m *ledger.Message) bool {
 func (a *Account) Thin(part *Views) {
 	for i := range part.Folders {
 		v := &part.Folders[i]
-		if f := a.Folder(v.ID); v.Era == f.Era && v.Served <= a.Absorbed && !a.OwesResupply() {
+		if f := a.Ledger.Folder(v.ID); v.Era == f.Era && v.Served <= a.Ledger.Absorbed && !a.OwesResupply() {
 			v.Entries = slices.DeleteFunc(v.Entries, func(e mailbox.Entry) bool {
-				own, ok := a.Entry(f, e.UID)
+				own, ok := a.Ledger.Entry(f, e.UID)
 				return ok && own.ModSeq == e.ModSeq && own.Message == e.Message && slices.Equal(own.Flags, e.Flags)
 			})
 		}

@@ -17,7 +17,7 @@ func (a *Account) hasLostADisk() bool { return a.Self.Birth != 0 || a.Self.PeerB
 
 // wary returns how much longer a new delivery may be the retry of one on a lost disk.
 func (a *Account) wary() ledger.Age {
-	until := a.WaryUntil
+	until := a.Ledger.WaryUntil
 	if a.hasLostADisk() {
 		until = max(until, a.Self.Latest+a.Self.RetryWindow)
 	}
@@ -27,10 +27,10 @@ func (a *Account) wary() ledger.Age {
 // mirrorPinned takes over what a parcel's pair knew of lost disks, as the account may go back there.
 func (a *Account) mirrorPinned(p *Parcel) {
 	if p.Wary > 0 {
-		a.WaryUntil = max(a.WaryUntil, a.Self.Age+p.Wary)
+		a.Ledger.WaryUntil = max(a.Ledger.WaryUntil, a.Self.Age+p.Wary)
 	}
 	for _, id := range p.Pinned {
-		if m := a.Message(id); m != nil && !m.Pinned {
+		if m := a.Ledger.Message(id); m != nil && !m.Pinned {
 			fact := m.Message
 			fact.Pinned = true
 			a.recordMessage(fact, false, ours)

@@ -13,14 +13,14 @@ import (
 func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 	modseq, changed := f.ModSeq+1, false
 	var fresh []*ledger.Message
-	a.LoadEntries(f, len(ids), func(i int) mailbox.UID {
-		if m := a.Message(ids[i]); m != nil {
+	a.Ledger.LoadEntries(f, len(ids), func(i int) mailbox.UID {
+		if m := a.Ledger.Message(ids[i]); m != nil {
 			return m.UIDIn(f.ID())
 		}
 		return 0
 	})
 	for _, id := range ids {
-		m := a.Message(id)
+		m := a.Ledger.Message(id)
 		if m == nil {
 			continue
 		}
@@ -37,12 +37,12 @@ func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 			a.vanish(f, mailbox.Vanished{UID: uid, ModSeq: modseq, Why: why})
 			changed = true
 		default:
-			if e, ok := a.Entry(f, uid); ok && m.Left == (mailbox.Number{Era: f.Era, UID: uid}) {
+			if e, ok := a.Ledger.Entry(f, uid); ok && m.Left == (mailbox.Number{Era: f.Era, UID: uid}) {
 				a.vanish(f, mailbox.Vanished{UID: uid, ModSeq: modseq})
 				fresh, changed = append(fresh, m), true
 			} else if ok && !slices.Equal(e.Flags, m.FlagsOn()) {
 				e.Flags, e.ModSeq = m.FlagsOn(), modseq
-				a.PutEntry(f, e)
+				a.Ledger.PutEntry(f, e)
 				changed = true
 			}
 		}
@@ -84,11 +84,11 @@ func (a *Account) number(f *ledger.Folder, messages []*ledger.Message, modseq ma
 		uid := a.inLane(f.Next)
 		e := a.entryOf(m)
 		e.UID, e.ModSeq = uid, modseq
-		a.PutEntry(f, e)
+		a.Ledger.PutEntry(f, e)
 		f.Next = uid + 1
 	}
 	f.ModSeq = modseq
-	a.Touch(f)
+	a.Ledger.Touch(f)
 }
 
 // entryOf returns a message's entry, but for its numbers.
@@ -104,24 +104,24 @@ func (a *Account) saveDate(m *ledger.Message) int64 {
 // renumber starts a folder again from UID 1 under a new UIDVALIDITY, with the
 // messages that belong in it: those that it shows or is due to, and these.
 func (a *Account) renumber(f *ledger.Folder, also []mailbox.ID) {
-	messages := slices.DeleteFunc(a.belonging(f, slices.Concat(also, a.unnumbered(f), a.Clear(f))), (*ledger.Message).Lost)
+	messages := slices.DeleteFunc(a.belonging(f, slices.Concat(also, a.unnumbered(f), a.Ledger.Clear(f))), (*ledger.Message).Lost)
 	f.Validity = a.newValidity()
 	f.Era = f.Validity
 	a.number(f, messages, f.ModSeq+1)
 	if f.Name == f.Fact.Name {
 		a.show(f)
 	} else {
-		a.TreeStale = true
+		a.Ledger.TreeStale = true
 	}
 }
 
 func (a *Account) vanish(f *ledger.Folder, v mailbox.Vanished) {
-	a.Vanish(f, v, a.Self.Age, a.Self.Now.Unix())
+	a.Ledger.Vanish(f, v, a.Self.Age, a.Self.Now.Unix())
 }
 
 // notePromoted lets sessions go on using a number that leaves the view in some other way than by vanish.
 func (a *Account) notePromoted(f *ledger.Folder, e mailbox.Entry, why mailbox.Reason) {
-	a.NotePromotion(ledger.Promotion{Place: ledger.Place{Folder: f.ID(), UID: e.UID}, Message: e.Message, Why: why, At: a.Self.Now.Unix()}, a.Self.Age)
+	a.Ledger.NotePromotion(ledger.Promotion{Place: ledger.Place{Folder: f.ID(), UID: e.UID}, Message: e.Message, Why: why, At: a.Self.Now.Unix()}, a.Self.Age)
 }
 
 // pending returns the messages whose facts may be ahead of a folder's view.
@@ -131,7 +131,7 @@ func (a *Account) pending(f *ledger.Folder) []mailbox.ID { return a.logged(f, f.
 func (a *Account) unnumbered(f *ledger.Folder) []mailbox.ID {
 	var ids []mailbox.ID
 	if f.Lost > 0 {
-		ids = a.AllLost()
+		ids = a.Ledger.AllLost()
 	}
 	if f.Withholds {
 		return append(ids, a.logged(f, 0)...)
@@ -141,7 +141,7 @@ func (a *Account) unnumbered(f *ledger.Folder) []mailbox.ID {
 
 func (a *Account) logged(f *ledger.Folder, after uint64) []mailbox.ID {
 	var ids []mailbox.ID
-	a.Log(after, func(ch *ledger.Change) bool {
+	a.Ledger.Log(after, func(ch *ledger.Change) bool {
 		if affects(ch, f) {
 			ids = append(ids, ch.Message)
 		}

@@ -18,7 +18,7 @@ func (a *Account) quarantine(changes []Change) []Change {
 		if !ch.Unrecorded || !ch.NeedsBody() || ch.Message.Folder == 0 {
 			return false
 		}
-		return !a.reflects(&ch) && a.Message(ch.Message.ID) == nil
+		return !a.reflects(&ch) && a.Ledger.Message(ch.Message.ID) == nil
 	}
 	// With no sound disk all mail is kept. So is that of an account which has left, where no client sees it.
 	if a.Health() != Sound || !slices.ContainsFunc(changes, doubtful) || a.Vacated() {
@@ -39,15 +39,15 @@ func (a *Account) quarantine(changes []Change) []Change {
 
 // unrecorded reports whether a line of ours was logged in format 4, which noted none of its own as heard.
 func (a *Account) unrecorded(line *ledger.Change) bool {
-	return line.Creates && line.Seq > a.HeardForgotten && !a.HasHeard(line.Position)
+	return line.Creates && line.Seq > a.Ledger.HeardForgotten && !a.Ledger.HasHeard(line.Position)
 }
 
 // Quarantined returns the mail that waits for the operator. It may read the whole account.
 func (a *Account) Quarantined() (all []Handed) {
-	if a.Handoffs == 0 {
+	if a.Ledger.Handoffs == 0 {
 		return nil
 	}
-	for _, m := range inOrder(a.MessagesWhere(func(m *ledger.Message) bool { return m.Handoff != nil && m.Handoff.Quarantined })) {
+	for _, m := range inOrder(a.Ledger.MessagesWhere(func(m *ledger.Message) bool { return m.Handoff != nil && m.Handoff.Quarantined })) {
 		h, _ := a.Handed(m.ID)
 		all = append(all, h)
 	}
@@ -75,7 +75,7 @@ func (a *Account) Release(all []Handed, into string) error {
 
 // DiscardQuarantined deletes that mail for good.
 func (a *Account) DiscardQuarantined(all []Handed) error {
-	if a.Bin.Held {
+	if a.Ledger.Bin.Held {
 		return ErrHeld
 	}
 	for _, h := range all {

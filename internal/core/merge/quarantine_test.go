@@ -15,7 +15,7 @@ func logOfFormat4(t *testing.T) []merge.Change {
 	old := emptyAccount(7)
 	takeMail(t, old, 1)
 	takeMail(t, old, 2)
-	old.Heard, old.Self.Epoch = ledger.Heard{}, 8
+	old.Ledger.Heard, old.Self.Epoch = ledger.Heard{}, 8
 	log, _ := old.ChangesAfter(0, math.MaxInt)
 	return log
 }
@@ -62,7 +62,7 @@ func TestMailThatASoundFormat4DiskHasYetToSendIsShown(t *testing.T) {
 func TestMailThatIsRecoveredFromDamagedMetadataIsShown(t *testing.T) {
 	damaged, recovered, r := emptyAccount(7), emptyAccount(8), newRace(t)
 	takeMail(t, damaged, 1)
-	recovered.Recover(nil, []*ledger.Unconfirmed{damaged.CopyAll()}, 0, 0)
+	recovered.Ledger.Recover(nil, []*ledger.Unconfirmed{damaged.Ledger.CopyAll()}, 0, 0)
 	log, _ := recovered.ChangesAfter(0, math.MaxInt)
 	r.a.Inherit(log)
 	r.shows(mailbox.Inbox, 1, 0)

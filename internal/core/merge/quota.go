@@ -6,18 +6,18 @@ import "twinbox.dev/twinbox/internal/core/mailbox"
 
 // Usage returns what counts against the account's quota.
 func (a *Account) Usage() mailbox.Usage {
-	batched := a.Batched()
-	return mailbox.Usage{Bytes: a.Bytes + a.Surcharge + batched.Bytes, Messages: a.Messages + batched.Messages, Names: a.NameBytes,
-		Passing: a.Posts > 0 || a.movesOut() || batched.Messages > 0, HoldIsFull: a.holdIsFull()}
+	batched := a.Ledger.Batched()
+	return mailbox.Usage{Bytes: a.Ledger.Bytes + a.Ledger.Surcharge + batched.Bytes, Messages: a.Ledger.Messages + batched.Messages, Names: a.Ledger.NameBytes,
+		Passing: a.Ledger.Posts > 0 || a.movesOut() || batched.Messages > 0, HoldIsFull: a.holdIsFull()}
 }
 
 // movesOut reports whether a handoff takes room, as that of a MOVE does and that of a COPY doesn't. Such mail is in no folder.
 func (a *Account) movesOut() bool {
-	if a.Handoffs == 0 {
+	if a.Ledger.Handoffs == 0 {
 		return false
 	}
-	elsewhere := a.Messages - a.Posts
-	for _, f := range a.Folders() {
+	elsewhere := a.Ledger.Messages - a.Ledger.Posts
+	for _, f := range a.Ledger.Folders() {
 		elsewhere -= f.Holds
 	}
 	return elsewhere > 0
@@ -25,7 +25,7 @@ func (a *Account) movesOut() bool {
 
 // checkNames holds every account to the most that a quota allows, as all of these records are read to change one.
 func (a *Account) checkNames() error {
-	if a.NameBytes >= mailbox.MaxNameBytes {
+	if a.Ledger.NameBytes >= mailbox.MaxNameBytes {
 		return mailbox.ErrLimit
 	}
 	return nil

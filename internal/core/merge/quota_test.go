@@ -46,17 +46,17 @@ func TestRecordsOfFoldersAreBoundedWithNoQuota(t *testing.T) {
 	r := newRace(t)
 	r.must(r.a.Create("Old", ""))
 	r.must(r.a.Delete("Old"))
-	if tell(r.a, r.b); r.a.NameBytes == 0 || r.b.NameBytes != r.a.NameBytes {
-		t.Errorf("the sides count %d and %d bytes", r.a.NameBytes, r.b.NameBytes)
+	if tell(r.a, r.b); r.a.Ledger.NameBytes == 0 || r.b.Ledger.NameBytes != r.a.Ledger.NameBytes {
+		t.Errorf("the sides count %d and %d bytes", r.a.Ledger.NameBytes, r.b.Ledger.NameBytes)
 	}
-	r.a.NameBytes = mailbox.MaxNameBytes
+	r.a.Ledger.NameBytes = mailbox.MaxNameBytes
 	r.wantError("CREATE", r.a.Create("New", ""), mailbox.ErrLimit)
 	r.wantError("RENAME", r.a.Rename("Trash", "New"), mailbox.ErrLimit)
 	r.wantError("SUBSCRIBE", r.a.Subscribe("New", true), mailbox.ErrLimit)
 	r.wantError("SUBSCRIBE of a known name", r.a.Subscribe(mailbox.Inbox, true), nil)
 
 	r.must(r.b.Create("New", ""))
-	if tell(r.b, r.a); r.a.NameBytes == mailbox.MaxNameBytes {
+	if tell(r.b, r.a); r.a.Ledger.NameBytes == mailbox.MaxNameBytes {
 		t.Error("the peer's folder was refused")
 	}
 }

@@ -20,9 +20,9 @@ func (a *Account) restore(f *ledger.Folder, mail Mail) *ledger.Message {
 	first := mail.Restores.First(mail.UIDL, mail.Content)
 	mail.UIDL = mail.Restores.UIDL(mail.UIDL)
 	m := mailbox.Message{ID: first.Restored(), Folder: f.ID(), Restored: a.stamp()}
-	if a.Message(mail.Restores) == nil {
+	if a.Ledger.Message(mail.Restores) == nil {
 		m.Replaces = mail.Restores
-	} else if first.String() == mail.UIDL && a.Message(first) == nil {
+	} else if first.String() == mail.UIDL && a.Ledger.Message(first) == nil {
 		m.Replaces = first
 	}
 	// The backup may have had two, if a client had moved one. Both are asked for, so neither is the other's double.
@@ -39,7 +39,7 @@ func sameMail(k *ledger.Message, like *mailbox.Message) bool {
 // withRescues returns the records of an identity and of the rescues that follow it. The first two may have been pruned.
 func (a *Account) withRescues(id mailbox.ID) (records []*ledger.Message) {
 	for depth := range maxRestores {
-		if m := a.Message(id); m != nil {
+		if m := a.Ledger.Message(id); m != nil {
 			records = append(records, m)
 		} else if len(records) > 0 || depth > 1 {
 			break
@@ -52,7 +52,7 @@ func (a *Account) withRescues(id mailbox.ID) (records []*ledger.Message) {
 // restoredCopies returns the live ones of a message's mail, in the order of their chain.
 func (a *Account) restoredCopies(like *mailbox.Message) (copies []*ledger.Message) {
 	id := like.ID.First(like.UIDL, like.Content).Restored()
-	latest := a.Repeat(id) // the tombstones before it may have been pruned
+	latest := a.Ledger.Repeat(id) // the tombstones before it may have been pruned
 	for range maxRestores {
 		records := a.withRescues(id)
 		if len(records) == 0 && latest == nil {
@@ -71,7 +71,7 @@ func (a *Account) storedLike(like *mailbox.Message) []*ledger.Message {
 	if like.UIDL == "" {
 		return nil
 	}
-	return slices.DeleteFunc(a.WithStoredUIDL(like.UIDL), func(k *ledger.Message) bool { return !sameMail(k, like) })
+	return slices.DeleteFunc(a.Ledger.WithStoredUIDL(like.UIDL), func(k *ledger.Message) bool { return !sameMail(k, like) })
 }
 
 // originalOf returns the live message that some copies stand for, or nil. One that has regained its UIDL,
@@ -95,7 +95,7 @@ func (a *Account) originalOf(m *ledger.Message, copies []*ledger.Message) *ledge
 // dropRestored is for a message that has come from the peer, and may be a restored copy or the original of one.
 // It drops the doubles, whichever folders they are in. A copy that a client has moved is that client's own, and stays.
 func (a *Account) dropRestored(m *ledger.Message) {
-	if !a.Replacements {
+	if !a.Ledger.Replacements {
 		return
 	}
 	copies := a.restoredCopies(&m.Message)
@@ -129,7 +129,7 @@ func (a *Account) markCrossesRestore(fact *mailbox.Message, late bool) bool {
 	if fact.Gone || fact.Restored == 0 && !late {
 		return false
 	}
-	m := a.Message(fact.ID)
+	m := a.Ledger.Message(fact.ID)
 	return m != nil && !m.Gone && (missedRestore(fact, &m.Message) || m.Restored != 0 && missedRestore(&m.Message, fact))
 }
 

@@ -30,7 +30,7 @@ type restoreStory struct {
 }
 
 func (s *restoreStory) copies(on *merge.Account) (live []mailbox.Message) {
-	for _, m := range on.Recount() {
+	for _, m := range on.Ledger.Recount() {
 		if !m.Gone {
 			live = append(live, m.Message)
 		}
@@ -68,10 +68,10 @@ func (s *restoreStory) step() {
 		s.must(err)
 		s.wanted, did = true, fmt.Sprintf("restores %.4v", old.ID)
 	case what < 2 && len(live) > 0:
-		s.removeFirst(on, on.Folder(live[0].Folder).Fact.Name)
+		s.removeFirst(on, on.Ledger.Folder(live[0].Folder).Fact.Name)
 		s.wanted, did = false, "deletes"
 	case what == 4 && len(live) > 0 && s.moves:
-		s.moveAll(on, on.Folder(live[0].Folder).Fact.Name, []string{"Sent", "Drafts"}[s.IntN(2)])
+		s.moveAll(on, on.Ledger.Folder(live[0].Folder).Fact.Name, []string{"Sent", "Drafts"}[s.IntN(2)])
 		did = "moves"
 	case on == s.lost:
 	case what == 3 && s.lost != nil:
@@ -114,11 +114,11 @@ func TestAnyStoryOfRestoresLeavesOneCopy(t *testing.T) {
 			s.turnUp(s.a)
 		}
 		s.meet()
-		if n := s.a.Messages; n != s.b.Messages || n > 1 && !s.moves || n == 0 && s.wanted {
-			t.Errorf("seed %d: %d and %d copies after: %s", seed, n, s.b.Messages, strings.Join(s.steps, "; "))
+		if n := s.a.Ledger.Messages; n != s.b.Ledger.Messages || n > 1 && !s.moves || n == 0 && s.wanted {
+			t.Errorf("seed %d: %d and %d copies after: %s", seed, n, s.b.Ledger.Messages, strings.Join(s.steps, "; "))
 		} else if n == 1 {
-			s.removeFirst(s.b, s.b.Folder(s.copies(s.b)[0].Folder).Fact.Name)
-			if s.meet(); s.a.Messages+s.b.Messages != 0 {
+			s.removeFirst(s.b, s.b.Ledger.Folder(s.copies(s.b)[0].Folder).Fact.Name)
+			if s.meet(); s.a.Ledger.Messages+s.b.Ledger.Messages != 0 {
 				t.Errorf("seed %d: a deletion is not final after: %s", seed, strings.Join(s.steps, "; "))
 			}
 		}

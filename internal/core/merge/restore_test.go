@@ -20,7 +20,7 @@ func (r race) restore(to *merge.Account, letter byte, folder string) {
 func (r race) removeFirst(on *merge.Account, folder string) {
 	f, err := on.OpenName(folder)
 	r.must(err)
-	r.must(on.Remove(f.Ref(), []mailbox.UID{on.Entries(f, 0, mailbox.MaxUID)[0].UID}))
+	r.must(on.Remove(f.Ref(), []mailbox.UID{on.Ledger.Entries(f, 0, mailbox.MaxUID)[0].UID}))
 }
 
 // Bug T11. Side a is away with the original, and b restores it. Any part of each log crosses, and neither side ever has both.
@@ -35,8 +35,8 @@ func TestASideThatWasAwayDoublesNoRestoredMail(t *testing.T) {
 				ofB, _ := r.b.ChangesAfter(0, math.MaxInt)
 				r.b.Merge(ofA[:min(len(ofA), crossed/3)])
 				r.a.Merge(ofB[:min(len(ofB), crossed%3)])
-				if r.a.Messages != 1 || r.b.Messages != 1 {
-					t.Errorf("half way the sides have %d and %d copies", r.a.Messages, r.b.Messages)
+				if r.a.Ledger.Messages != 1 || r.b.Ledger.Messages != 1 {
+					t.Errorf("half way the sides have %d and %d copies", r.a.Ledger.Messages, r.b.Ledger.Messages)
 				}
 				r.endsWithCopies(1)
 			})
@@ -55,8 +55,8 @@ func TestALateDiskDoublesNoRestoredMail(t *testing.T) {
 			late, host = host, late
 		}
 		log, _ := late.ChangesAfter(0, math.MaxInt)
-		if host.MergeLate(log); host.Messages != 1 || host.Survivor(mailbox.ID{'x'}) == nil {
-			t.Errorf("with the copy on the late disk (%v), %d messages are left, want the original", lateHasTheCopy, host.Messages)
+		if host.MergeLate(log); host.Ledger.Messages != 1 || host.Ledger.Survivor(mailbox.ID{'x'}) == nil {
+			t.Errorf("with the copy on the late disk (%v), %d messages are left, want the original", lateHasTheCopy, host.Ledger.Messages)
 		}
 	}
 }
@@ -68,10 +68,10 @@ func TestRestoredMailOutlastsItsOriginalsDeletion(t *testing.T) {
 		r.deliver(r.b, 'x', "")
 		tell(r.b, r.a)
 		r.removeFirst(r.b, mailbox.Inbox)
-		before := r.b.Seq
+		before := r.b.Ledger.Seq
 		r.restore(r.b, 'x', mailbox.Inbox)
 		onlyTheCopy, _ := r.b.ChangesAfter(before, math.MaxInt)
-		if r.a.Merge(onlyTheCopy); r.a.Survivor(mailbox.ID{'x'}.Restored()) == nil {
+		if r.a.Merge(onlyTheCopy); r.a.Ledger.Survivor(mailbox.ID{'x'}.Restored()) == nil {
 			t.Error("the copy was dropped for a message that is about to go")
 		}
 	})
@@ -103,16 +103,16 @@ func TestRestoredMailStaysBesideTheSameMailSentAgain(t *testing.T) {
 func TestADropDoesNotOvertakeTheOriginalInARebuild(t *testing.T) {
 	r := newRace(t)
 	r.deliver(r.a, 'x', "")
-	r.a.Trim(r.a.Seq, 0)
+	r.a.Ledger.Trim(r.a.Ledger.Seq, 0)
 	r.restore(r.b, 'x', mailbox.Inbox)
 	r.a.Self.PeerBirth++
 	log, _ := r.b.ChangesAfter(0, math.MaxInt)
 	r.a.MergeLate(log)
 	r.a.Resupply(new(merge.Offering), math.MaxInt)
-	for through := r.a.Covered; through < r.a.Own; {
+	for through := r.a.Ledger.Covered; through < r.a.Ledger.Own; {
 		log, through = r.a.ChangesAfter(through, 1)
-		if r.b.Merge(log); r.b.Messages != 1 {
-			t.Fatalf("the log through line %d leaves the peer %d copies", through, r.b.Messages)
+		if r.b.Merge(log); r.b.Ledger.Messages != 1 {
+			t.Fatalf("the log through line %d leaves the peer %d copies", through, r.b.Ledger.Messages)
 		}
 	}
 	r.endsWithCopies(1)
@@ -150,7 +150,7 @@ func TestRestoredMailOutlastsTheDeletionOfAnEarlierCopy(t *testing.T) {
 			r.removeFirst(r.a, mailbox.Inbox)
 			r.restore(r.b, 'x', mailbox.Inbox)
 			log, _ := r.b.ChangesAfter(0, math.MaxInt)
-			if take(r.a, log); name != "on a link" && r.a.Messages != 1 {
+			if take(r.a, log); name != "on a link" && r.a.Ledger.Messages != 1 {
 				t.Error("the copy is left to a disk that will never store the deletion")
 			}
 			r.endsWithCopies(1)
@@ -208,9 +208,9 @@ func TestADeletionWithNoStampIsFinalOnceTheDropIsAgreed(t *testing.T) {
 	r.deliver(r.b, 'x', "")
 	r.restore(r.a, 'x', mailbox.Inbox)
 	tell(r.b, r.a)
-	r.a.Trim(r.a.Seq, 0)
+	r.a.Ledger.Trim(r.a.Ledger.Seq, 0)
 	r.removeFirst(r.b, mailbox.Inbox)
-	if tell(r.b, r.a); r.a.Messages != 0 {
+	if tell(r.b, r.a); r.a.Ledger.Messages != 0 {
 		t.Error("the mail is back")
 	}
 }
@@ -219,7 +219,7 @@ func TestADeletionWithNoStampIsFinalOnceTheDropIsAgreed(t *testing.T) {
 func (r race) markFirst(on *merge.Account) {
 	f, err := on.OpenName(mailbox.Inbox)
 	r.must(err)
-	_, err = on.Store(f.Ref(), []mailbox.UID{on.Entries(f, 0, mailbox.MaxUID)[0].UID}, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Deleted}})
+	_, err = on.Store(f.Ref(), []mailbox.UID{on.Ledger.Entries(f, 0, mailbox.MaxUID)[0].UID}, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Deleted}})
 	r.must(err)
 }
 
@@ -230,7 +230,7 @@ func (r race) endsMarked(want bool) {
 	for _, side := range []*merge.Account{r.a, r.b} {
 		f, err := side.OpenName(mailbox.Inbox)
 		r.must(err)
-		if marked := slices.Contains(side.Entries(f, 0, mailbox.MaxUID)[0].Flags, mailbox.Deleted); marked != want {
+		if marked := slices.Contains(side.Ledger.Entries(f, 0, mailbox.MaxUID)[0].Flags, mailbox.Deleted); marked != want {
 			r.Errorf(`on side %v \Deleted is %v, want %v`, side.Self.Side, marked, want)
 		}
 	}
@@ -308,8 +308,8 @@ func TestALateCopyOfImportedMailThatNamesNoOriginalIsDropped(t *testing.T) {
 	_, _, err := r.b.Add(mailbox.Inbox, merge.Mail{Restores: earlierCopy, UIDL: uidl}, mailbox.Quota{})
 	r.must(err)
 	log, _ := r.b.ChangesAfter(0, math.MaxInt)
-	if r.a.Inherit(log); r.a.Messages != 1 {
-		t.Errorf("there are %d copies", r.a.Messages)
+	if r.a.Inherit(log); r.a.Ledger.Messages != 1 {
+		t.Errorf("there are %d copies", r.a.Ledger.Messages)
 	}
 }
 

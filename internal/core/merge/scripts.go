@@ -17,13 +17,13 @@ var activeKey = mailbox.NoteKey{Kind: mailbox.ActiveScript}
 func scriptKey(name string) mailbox.NoteKey { return mailbox.NoteKey{Kind: mailbox.Script, Name: name} }
 
 func (a *Account) recordNote(fact mailbox.Note, from origin) {
-	a.PutNote(fact, a.Self.Age, a.Self.Now.Unix())
+	a.Ledger.PutNote(fact, a.Self.Age, a.Self.Now.Unix())
 	a.log(ledger.Change{Note: &fact.NoteKey}, from)
 }
 
 func (a *Account) mergeNote(fact mailbox.Note) {
-	a.Clock = max(a.Clock, fact.Changed)
-	if merged, changed := a.Note(fact.NoteKey).With(fact); changed {
+	a.Ledger.Clock = max(a.Ledger.Clock, fact.Changed)
+	if merged, changed := a.Ledger.Note(fact.NoteKey).With(fact); changed {
 		if a.recordNote(merged, theirs); merged.Kind == mailbox.Granted {
 			a.revokeInHeir(merged)
 		}
@@ -32,14 +32,14 @@ func (a *Account) mergeNote(fact mailbox.Note) {
 
 // writeNote records a change of ours. An old disk's clock may be behind its own notes.
 func (a *Account) writeNote(fact mailbox.Note) {
-	a.Clock = max(a.Clock, a.Note(fact.NoteKey).Changed)
+	a.Ledger.Clock = max(a.Ledger.Clock, a.Ledger.Note(fact.NoteKey).Changed)
 	fact.Changed = a.stamp()
 	a.recordNote(fact, ours)
 }
 
 // Script returns a script's text.
 func (a *Account) Script(name string) (string, error) {
-	if n := a.Note(scriptKey(name)); n.Exists {
+	if n := a.Ledger.Note(scriptKey(name)); n.Exists {
 		return n.Text, nil
 	}
 	return "", mailbox.ErrNoScript
@@ -47,8 +47,8 @@ func (a *Account) Script(name string) (string, error) {
 
 // ActiveScript returns the script that filters the account's mail, if there is one. If not, that costs no read.
 func (a *Account) ActiveScript() mailbox.Note {
-	if a.Filtered {
-		if n := a.Note(scriptKey(a.Note(activeKey).Text)); n.Exists {
+	if a.Ledger.Filtered {
+		if n := a.Ledger.Note(scriptKey(a.Ledger.Note(activeKey).Text)); n.Exists {
 			return n
 		}
 	}
@@ -57,13 +57,13 @@ func (a *Account) ActiveScript() mailbox.Note {
 
 // Scripts returns the scripts, by name.
 func (a *Account) Scripts() []mailbox.Note {
-	return slices.DeleteFunc(a.Notes(mailbox.Script), func(n mailbox.Note) bool { return !n.Exists })
+	return slices.DeleteFunc(a.Ledger.Notes(mailbox.Script), func(n mailbox.Note) bool { return !n.Exists })
 }
 
 // ScriptsDigest changes whenever a script does, or the choice among them.
 func (a *Account) ScriptsDigest() string {
 	sum := sha256.New()
-	for _, n := range a.Notes(mailbox.Script, mailbox.ActiveScript) {
+	for _, n := range a.Ledger.Notes(mailbox.Script, mailbox.ActiveScript) {
 		sum.Write([]byte(fmt.Sprintf("%q %t %d\n%s", n.Name, n.Exists, len(n.Text), n.Text)))
 	}
 	return fmt.Sprintf("%.16x", sum.Sum(nil))
@@ -96,7 +96,7 @@ func (a *Account) PutScript(name, text string) error {
 }
 
 func (a *Account) putScript(name, text string) {
-	if a.Note(activeKey).Text == name && !a.ActiveScript().Exists { // a new script must not inherit the choice of a deleted one
+	if a.Ledger.Note(activeKey).Text == name && !a.ActiveScript().Exists { // a new script must not inherit the choice of a deleted one
 		a.writeNote(mailbox.Note{NoteKey: activeKey})
 	}
 	a.writeNote(mailbox.Note{NoteKey: scriptKey(name), Text: text, Exists: true})
@@ -142,7 +142,7 @@ func (a *Account) RenameScript(from, to string) error {
 // mirrorNotes takes over a parcel's notes, so that they beat all that either side knew of them.
 func (a *Account) mirrorNotes(notes []mailbox.Note) {
 	for _, fact := range notes {
-		if held := a.Note(fact.NoteKey); held.Changed == 0 || !sameNote(held, fact) {
+		if held := a.Ledger.Note(fact.NoteKey); held.Changed == 0 || !sameNote(held, fact) {
 			a.writeNote(fact)
 		}
 	}

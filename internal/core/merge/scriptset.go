@@ -54,7 +54,7 @@ var errEdited = errors.New("it has been changed here")
 // client has changed here stays, so an import after the switch undoes nothing.
 func (a *Account) ImportScripts(from ScriptSet) (refused []error) {
 	follow := func(key mailbox.NoteKey, text string, exists bool) error {
-		switch held := a.Note(key); {
+		switch held := a.Ledger.Note(key); {
 		case held.Text == text && held.Exists == exists:
 		case held.Changed != 0 && !held.Imported:
 			return errEdited
@@ -86,7 +86,7 @@ func (a *Account) ImportScripts(from ScriptSet) (refused []error) {
 // RestoreScripts adds those that the account lacks, and says which it could not. It activates none: that could forward or reject mail.
 func (a *Account) RestoreScripts(from ScriptSet) (refused []error) {
 	for _, name := range slices.Sorted(maps.Keys(from.Texts)) {
-		if a.Note(scriptKey(name)).Exists {
+		if a.Ledger.Note(scriptKey(name)).Exists {
 			continue
 		}
 		if err := a.PutScript(name, from.Texts[name]); err != nil {

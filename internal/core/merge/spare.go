@@ -11,7 +11,7 @@ import (
 
 // MailFrom returns about so many of the messages, as changes with no position, and where to go on from.
 func (a *Account) MailFrom(first mailbox.ID, room int) (mail []Change, next mailbox.ID, more bool) {
-	messages, next, more := a.MessagesFrom(first, room)
+	messages, next, more := a.Ledger.MessagesFrom(first, room)
 	for _, m := range messages {
 		mail = append(mail, Change{Creates: true, Message: new(m.Message), Elapsed: m.Receipt(a.Self.Age).Elapsed})
 	}
@@ -28,7 +28,7 @@ func (a *Account) onlyMail(changes []Change) []Change {
 	mail := slices.DeleteFunc(changes, func(ch Change) bool { return !ch.NeedsBody() })
 	for i, ch := range mail {
 		if ch.Message.Folder > mailbox.InboxID {
-			mail[i].Folder = new(a.Folder(ch.Message.Folder).Fact)
+			mail[i].Folder = new(a.Ledger.Folder(ch.Message.Folder).Fact)
 		}
 	}
 	return mail
@@ -37,18 +37,18 @@ func (a *Account) onlyMail(changes []Change) []Change {
 // WouldAdopt reports whether a spare's message has never been here, for all that we know.
 func (a *Account) WouldAdopt(ch *Change) bool {
 	heard := ch.Seq != 0 && a.reflects(ch)
-	return ch.NeedsBody() && !heard && a.Message(ch.Message.ID) == nil
+	return ch.NeedsBody() && !heard && a.Ledger.Message(ch.Message.ID) == nil
 }
 
 // Adopt takes those messages as our own. They are pinned, as a hand-over that breaks off begins again.
 func (a *Account) Adopt(mail []Change) {
-	before := a.Seq
+	before := a.Ledger.Seq
 	for _, ch := range mail {
 		if !a.WouldAdopt(&ch) {
 			continue
 		}
-		if f := ch.Folder; f != nil && a.Folder(f.ID).Fact.Name == "" {
-			a.Clock = max(a.Clock, f.Renamed, f.Changed)
+		if f := ch.Folder; f != nil && a.Ledger.Folder(f.ID).Fact.Name == "" {
+			a.Ledger.Clock = max(a.Ledger.Clock, f.Renamed, f.Changed)
 			a.recordFolder(*f, ours)
 		}
 		fact := *ch.Message
@@ -56,23 +56,23 @@ func (a *Account) Adopt(mail []Change) {
 		a.passStampsOf(&fact)
 		m := a.recordMessage(fact, true, ours)
 		if !a.holds(m.Content) {
-			a.Lack(m)
+			a.Ledger.Lack(m)
 		}
 		if m.Delivered {
-			a.NoteDelivery(m, ch.Elapsed, a.Self.Age)
+			a.Ledger.NoteDelivery(m, ch.Elapsed, a.Self.Age)
 		}
 	}
-	if a.Seq > before {
+	if a.Ledger.Seq > before {
 		a.noteLateMail()
 	}
 }
 
 // TreeFacts returns those of the folders and their names, for a spare's Disown.
 func (a *Account) TreeFacts() (tree []Change) {
-	for _, f := range a.Folders() {
+	for _, f := range a.Ledger.Folders() {
 		tree = append(tree, Change{Folder: new(f.Fact)})
 	}
-	for _, n := range a.Names() {
+	for _, n := range a.Ledger.Names() {
 		tree = append(tree, Change{Name: new(n.Fact)})
 	}
 	return tree
@@ -81,23 +81,23 @@ func (a *Account) TreeFacts() (tree []Change) {
 // Disown runs on a spare once the pair has its mail. It drops all that an old disk would tell at its rebuild: the log, and
 // what it has made of the pair's tree. The views stay, so that the pair learns which numbers they have shown.
 func (a *Account) Disown(tree []Change) {
-	for _, f := range a.Folders() {
+	for _, f := range a.Ledger.Folders() {
 		was := f.Fact
 		f.Fact = mailbox.Folder{ID: was.ID, Name: was.Name, Renamed: was.Renamed, FirstValidity: was.FirstValidity}
-		a.PutFolder(f)
+		a.Ledger.PutFolder(f)
 	}
-	for _, n := range a.Names() {
+	for _, n := range a.Ledger.Names() {
 		n.Fact = mailbox.Name{Name: n.Fact.Name, Highest: n.Fact.Highest}
-		a.PutName(n)
+		a.Ledger.PutName(n)
 	}
 	for _, ch := range tree {
 		if ch.Folder != nil {
 			a.recordFolder(*ch.Folder, theirs)
 		} else if ch.Name != nil {
-			a.recordName(mergeName(*ch.Name, a.Name(ch.Name.Name).Fact), theirs)
+			a.recordName(mergeName(*ch.Name, a.Ledger.Name(ch.Name.Name).Fact), theirs)
 		}
 	}
-	a.DropNotes()
-	a.CancelBatches()
-	a.Trim(a.Seq, a.Self.Age)
+	a.Ledger.DropNotes()
+	a.Ledger.CancelBatches()
+	a.Ledger.Trim(a.Ledger.Seq, a.Self.Age)
 }

@@ -12,7 +12,7 @@ import (
 // ErrVacated refuses an import, which would bring back UIDVALIDITYs whose later UIDs only another pair knows.
 var ErrVacated = errors.New("this pair has given the account away: see `twinbox account move --assume` and `--reopen` in docs/runbook/grow.md")
 
-func (a *Account) stay() mailbox.Name { return a.Name(mailbox.Inbox).Fact }
+func (a *Account) stay() mailbox.Name { return a.Ledger.Name(mailbox.Inbox).Fact }
 
 // Vacated reports whether the account has left this pair. Its numbers begin again from 1, so no client may see it.
 func (a *Account) Vacated() bool { return a.stay().Arrival.Vacated }
@@ -58,7 +58,7 @@ func (a *Account) OnlyACopy() bool {
 // Unused reports whether there is nothing here to lose. An account that a move has brought has folders, scripts and UIDs, even with no messages.
 func (a *Account) Unused() bool {
 	arrival := a.stay().Arrival
-	return a.Messages == 0 && (arrival.Vacated || arrival.At == 0)
+	return a.Ledger.Messages == 0 && (arrival.Vacated || arrival.At == 0)
 }
 
 // Stay is what one pair's copy says of itself, for the other pair of a move.
@@ -105,7 +105,7 @@ func (p *Parcel) Source() string {
 // PredatesSalvageOf reports whether another pair has lost both disks since one of the two copies was made from the other.
 // What it has now came from a backup, and this copy may be all that is left of the rest.
 func (a *Account) PredatesSalvageOf(other Stay) bool {
-	return !a.Unused() && other.Salvaged != 0 && other.Salvaged != a.Folder(mailbox.InboxID).Validity
+	return !a.Unused() && other.Salvaged != 0 && other.Salvaged != a.Ledger.Folder(mailbox.InboxID).Validity
 }
 
 // CameAfter reports whether a move has brought the account here since it came to another pair.
@@ -138,10 +138,10 @@ func (a *Account) noteLateMail() {
 
 // beginCopy reports whether a move may write here.
 func (a *Account) beginCopy(from Stay) bool {
-	if a.Clock = max(a.Clock, from.Since); a.PredatesSalvageOf(from) {
+	if a.Ledger.Clock = max(a.Ledger.Clock, from.Since); a.PredatesSalvageOf(from) {
 		return false
 	}
-	if n := a.stay(); n.Arrival.Vacated && a.Messages == 0 {
+	if n := a.stay(); n.Arrival.Vacated && a.Ledger.Messages == 0 {
 		n.Arrival.Vacated, n.Arrival.Copy = false, true
 		a.arrive(n)
 	}

@@ -86,7 +86,7 @@ func TestAPassCarriesOnlyTheDeletionsSinceTheLast(t *testing.T) {
 		carried.Note(p)
 	}
 	for id := range byte(3) {
-		if takeMail(t, to, id+1); to.Messages != 0 {
+		if takeMail(t, to, id+1); to.Ledger.Messages != 0 {
 			t.Errorf("the retry of delivery %d has made a message", id)
 		}
 	}
@@ -130,11 +130,11 @@ func TestTheNextFreezeOutranksASealThatItNeverHeardOf(t *testing.T) {
 	lost, fresh := emptyAccount(1), emptyAccount(2)
 	lost.Self.Now = time.Unix(2e9, 0)
 	lost.OutrankSeals()
-	fresh.Self.Now, fresh.Clock = time.Unix(1e9, 0), lost.Clock // as the peer has heard that much
+	fresh.Self.Now, fresh.Ledger.Clock = time.Unix(1e9, 0), lost.Ledger.Clock // as the peer has heard that much
 	lost.Self.Now = lost.Self.Now.Add(time.Second)
 	lost.Seal("first")
 	fresh.OutrankSeals()
-	if seal, later := lost.Name(mailbox.Inbox).Fact.Seal, fresh.Name(mailbox.Inbox).Fact.Seal; lost.Sealed() != "first" || later.At <= seal.At {
+	if seal, later := lost.Ledger.Name(mailbox.Inbox).Fact.Seal, fresh.Ledger.Name(mailbox.Inbox).Fact.Seal; lost.Sealed() != "first" || later.At <= seal.At {
 		t.Errorf("%+v would not give way to %+v", seal, later)
 	}
 }
@@ -148,7 +148,7 @@ func TestAnImportDoesNotReopenAnAccountUnderItsOldUIDs(t *testing.T) {
 		t.Errorf("the import said %v; vacated: %v", err, a.Vacated())
 	}
 	a.Reopen()
-	if _, err := a.Import(in); err != nil || a.Messages != 1 {
+	if _, err := a.Import(in); err != nil || a.Ledger.Messages != 1 {
 		t.Errorf("after a reopening, the import said %v", err)
 	}
 }
@@ -174,7 +174,7 @@ func TestAFrozenPassReadsOnlyWhatHasChanged(t *testing.T) {
 	drain := func(id byte) {
 		takeMail(t, from, id)
 		from.Discard(mailbox.ID{id})
-		from.Trim(from.Seq, 1000)
+		from.Ledger.Trim(from.Ledger.Seq, 1000)
 	}
 	for id := range byte(old) {
 		drain(id + 1)
@@ -191,7 +191,7 @@ func TestAFrozenPassReadsOnlyWhatHasChanged(t *testing.T) {
 		t.Errorf("the pass has read %d records (%v)", kv.visited, err)
 	}
 	for id := range byte(old + 1) {
-		if takeMail(t, to, id+1); to.Messages != 0 {
+		if takeMail(t, to, id+1); to.Ledger.Messages != 0 {
 			t.Fatalf("the retry of delivery %d has made a message", id+1)
 		}
 	}
@@ -235,7 +235,7 @@ func TestTwoPairsThatRenumberAnAccountGiveItOtherUIDValidities(t *testing.T) {
 		from.Seal("the move")
 		c.old(from)
 		c.now(to)
-		if v := from.Folder(mailbox.InboxID).Validity; v == to.Folder(mailbox.InboxID).Validity {
+		if v := from.Ledger.Folder(mailbox.InboxID).Validity; v == to.Ledger.Folder(mailbox.InboxID).Validity {
 			t.Errorf("%s: each numbers its own mail under UIDVALIDITY %d", name, v)
 		}
 	}

@@ -57,7 +57,7 @@ func (r race) twins(loser, holder *merge.Account) {
 	r.deliver(r.a, 'a', "Work")
 	r.deliver(r.b, 'b', "Work")
 	tell(r.b, r.a)
-	r.b.Confirm(r.b.Seq)
+	r.b.Ledger.Confirm(r.b.Ledger.Seq)
 }
 
 // ends lets the sides meet, and checks the folders that clients made, and INBOX.
@@ -72,14 +72,14 @@ func (r race) ends(want string) {
 	}
 	for _, side := range []*merge.Account{r.a, r.b} {
 		var shown []string
-		for _, n := range side.Names() {
+		for _, n := range side.Ledger.Names() {
 			f, err := side.OpenName(n.Fact.Name)
 			if err != nil || f.ID() <= mailbox.LastDefaultID && f.Messages == 0 {
 				continue
 			}
 			var letters []byte
 			for letter := byte('a'); letter <= 'z'; letter++ {
-				if m := side.Message(mailbox.ID{letter}); m != nil && m.UIDIn(f.ID()) != 0 {
+				if m := side.Ledger.Message(mailbox.ID{letter}); m != nil && m.UIDIn(f.ID()) != 0 {
 					letters = append(letters, letter)
 				}
 			}
@@ -95,7 +95,7 @@ func (r race) moveAll(on *merge.Account, from, to string) {
 	f, err := on.OpenName(from)
 	r.must(err)
 	var all []mailbox.UID
-	for _, e := range on.Entries(f, 0, mailbox.MaxUID) {
+	for _, e := range on.Ledger.Entries(f, 0, mailbox.MaxUID) {
 		all = append(all, e.UID)
 	}
 	_, _, err = on.Move(f.Ref(), all, to)

@@ -37,8 +37,8 @@ func (a *Account) regainedUIDL(h Handed, account string) string {
 
 // withUIDL returns the live messages that have one.
 func (a *Account) withUIDL(uidl string) []*ledger.Message {
-	all := a.WithStoredUIDL(uidl)
-	m := a.Message(mailbox.ID{}.First(uidl, mailbox.ContentID{}))
+	all := a.Ledger.WithStoredUIDL(uidl)
+	m := a.Ledger.Message(mailbox.ID{}.First(uidl, mailbox.ContentID{}))
 	if m != nil && !m.Gone {
 		all = append(all, m)
 	}

@@ -31,15 +31,15 @@ func (a *Account) Undelete(b *ledger.Binned, folder string) (returned bool, err 
 	}
 	mail := mailOf(b.Entry())
 	mail.Restores = b.ID
-	mail.Flags, _ = spell(a.Folder(id), mail.Flags) // it keeps its keywords, however many the folder has
-	a.restore(a.Folder(id), mail)
+	mail.Flags, _ = spell(a.Ledger.Folder(id), mail.Flags) // it keeps its keywords, however many the folder has
+	a.restore(a.Ledger.Folder(id), mail)
 	return true, nil
 }
 
 // returnOf returns the live message that a deleted one has come back as, or nil.
 func (a *Account) returnOf(b *ledger.Binned) *ledger.Message {
 	like := &mailbox.Message{ID: b.ID, UIDL: b.UIDL, Content: b.Content, Date: b.Date}
-	if m := a.Message(b.Lineage().First.Restored()); sameMail(m, like) { // the usual case, in one lookup and not six
+	if m := a.Ledger.Message(b.Lineage().First.Restored()); sameMail(m, like) { // the usual case, in one lookup and not six
 		return m
 	}
 	if copies := a.restoredCopies(like); len(copies) > 0 {
@@ -51,12 +51,12 @@ func (a *Account) returnOf(b *ledger.Binned) *ledger.Message {
 // HasUndeleted reports whether a deleted message has come back, and this disk has its body.
 func (a *Account) HasUndeleted(b *ledger.Binned) bool {
 	m := a.returnOf(b)
-	return m != nil && !m.Lost() && !a.Lacks(m.ID)
+	return m != nil && !m.Lost() && !a.Ledger.Lacks(m.ID)
 }
 
 // Purge is Remove, but neither side keeps the messages.
 func (a *Account) Purge(ref mailbox.Ref, uids []mailbox.UID) error {
-	if a.Bin.Held {
+	if a.Ledger.Bin.Held {
 		return ErrHeld
 	}
 	f, err := a.openFor(ref, mailbox.MayRemove)
@@ -76,5 +76,5 @@ func (a *Account) SetLegalHold(held bool) {
 
 // holdIsFull reports whether an account has as much deleted mail as a legal hold may keep.
 func (a *Account) holdIsFull() bool {
-	return a.Bin.Held && a.Self.Bin.MaxHeld > 0 && a.Bin.Bytes >= a.Self.Bin.MaxHeld
+	return a.Ledger.Bin.Held && a.Self.Bin.MaxHeld > 0 && a.Ledger.Bin.Bytes >= a.Self.Bin.MaxHeld
 }

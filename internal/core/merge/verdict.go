@@ -47,7 +47,7 @@ func (a *Account) Repair(broken []mailbox.FolderID) {
 	a.Stance = Joined
 	a.publishTree()
 	for _, id := range broken {
-		if f := a.Folder(id); f.Fact.Name != "" {
+		if f := a.Ledger.Folder(id); f.Fact.Name != "" {
 			a.renumber(f, nil)
 		}
 	}
@@ -59,12 +59,12 @@ func (a *Account) Number(after uint64, room int) (through uint64, all bool) {
 	a.Stance = Joined
 	a.publishTree()
 	due, through := a.due(after, room)
-	all = through == a.Seq
+	all = through == a.Ledger.Seq
 	for _, id := range slices.Sorted(maps.Keys(due)) {
-		f := a.Folder(id)
+		f := a.Ledger.Folder(id)
 		if a.publish(f, due[id]); !all { // or a client that can't wait would go through it all again
 			f.Published = max(f.Published, through)
-			a.PutFolder(f)
+			a.Ledger.PutFolder(f)
 		}
 	}
 	return through, all
@@ -72,9 +72,9 @@ func (a *Account) Number(after uint64, room int) (through uint64, all bool) {
 
 // due reads about room lines of the log, from after on. It returns the messages that each folder's view may have otherwise, and how far it got.
 func (a *Account) due(after uint64, room int) (due map[mailbox.FolderID][]mailbox.ID, through uint64) {
-	through = max(after, a.Covered)
+	through = max(after, a.Ledger.Covered)
 	due = map[mailbox.FolderID][]mailbox.ID{}
-	a.Log(after, func(ch *ledger.Change) bool {
+	a.Ledger.Log(after, func(ch *ledger.Change) bool {
 		through, room = ch.Seq, room-1
 		if ch.To != 0 {
 			due[ch.To] = append(due[ch.To], ch.Message)
@@ -98,17 +98,17 @@ func (a *Account) subject(ch *ledger.Change) *ledger.Message {
 	if ch.From == 0 && ch.To == 0 && !ch.Deletes {
 		return nil
 	}
-	return a.Message(ch.Message)
+	return a.Ledger.Message(ch.Message)
 }
 
 func (a *Account) raiseCounters(v *Views) {
-	a.Floor, a.Counter = max(a.Floor, v.Floor), max(a.Counter, v.Counter)
+	a.Ledger.Floor, a.Ledger.Counter = max(a.Ledger.Floor, v.Floor), max(a.Ledger.Counter, v.Counter)
 }
 
 // take copies the leader's changes into a view. If that starts a new era, it returns the messages that the old one had.
 func (a *Account) take(f *ledger.Folder, v *FolderView) (displaced []mailbox.ID) {
 	if v.Era != f.Era {
-		displaced = a.Clear(f)
+		displaced = a.Ledger.Clear(f)
 	}
 	f.Era, f.HighWater, f.Horizon = v.Era, f.HighWater.Max(v.HighWater), max(f.Horizon, v.Horizon)
 	f.Restamped = max(f.Restamped, v.Restamped)
@@ -118,12 +118,12 @@ func (a *Account) take(f *ledger.Folder, v *FolderView) (displaced []mailbox.ID)
 		if gone.Why != mailbox.Unshown || f.Served == 0 {
 			continue
 		}
-		if e, ok := a.Entry(f, gone.UID); ok {
+		if e, ok := a.Ledger.Entry(f, gone.UID); ok {
 			a.notePromoted(f, e, mailbox.BothAlone)
 		}
 	}
 	a.adopt(f, v.Delta)
-	a.Touch(f)
+	a.Ledger.Touch(f)
 	return displaced
 }
 
@@ -133,10 +133,10 @@ func (a *Account) Apply(verdict *Views, through uint64) (broken []mailbox.Folder
 	a.raiseCounters(verdict)
 	for i := range verdict.Folders {
 		v := &verdict.Folders[i]
-		f := a.Folder(v.ID)
+		f := a.Ledger.Folder(v.ID)
 		a.take(f, v)
 		f.Validity = v.Validity
-		a.Show(f, v.Name)
+		a.Ledger.Show(f, v.Name)
 		if f.Digest != v.Digest || f.HighWater != v.HighWater {
 			broken = append(broken, v.ID)
 		}
@@ -152,7 +152,7 @@ func (a *Account) Apply(verdict *Views, through uint64) (broken []mailbox.Folder
 // heard of. The digests would agree, and hide it: it takes a disk that was rolled back unseen.
 func (a *Account) Orphans(views *Views) (broken []mailbox.FolderID) {
 	for _, v := range views.Folders {
-		if slices.ContainsFunc(v.Entries, func(e mailbox.Entry) bool { return a.Message(e.Message) == nil }) {
+		if slices.ContainsFunc(v.Entries, func(e mailbox.Entry) bool { return a.Ledger.Message(e.Message) == nil }) {
 			broken = append(broken, v.ID)
 		}
 	}
@@ -176,9 +176,9 @@ type issuedFolder struct {
 
 // Issue describes the verdict that has just been made.
 func (a *Account) Issue() Issued {
-	v := Issued{Revision: a.Revision(), through: a.Seq, mark: a.Mark, counter: a.Counter}
-	for _, id := range a.Touched {
-		f := a.Folder(id)
+	v := Issued{Revision: a.Ledger.Revision(), through: a.Ledger.Seq, mark: a.Ledger.Mark, counter: a.Ledger.Counter}
+	for _, id := range a.Ledger.Touched {
+		f := a.Ledger.Folder(id)
 		v.folders = append(v.folders, issuedFolder{id, f.Era, f.HighWater, f.Unagreed})
 	}
 	return v
@@ -188,40 +188,40 @@ func (a *Account) Issue() Issued {
 func (a *Account) Agree(v Issued) {
 	var agreed []mailbox.FolderID
 	for _, then := range v.folders {
-		f := a.Folder(then.id)
+		f := a.Ledger.Folder(then.id)
 		if f.Era == then.era {
 			f.Agreed, f.Unagreed = then.HighWater, f.Unagreed-min(f.Unagreed, then.unagreed)
 		}
-		if a.PutFolder(f); f.Revision <= v.Revision {
+		if a.Ledger.PutFolder(f); f.Revision <= v.Revision {
 			f.Served, f.Revision, agreed = 0, 0, append(agreed, then.id)
-			a.PruneVanished(f)
+			a.Ledger.PruneVanished(f)
 		}
 	}
-	a.Touched = slices.DeleteFunc(a.Touched, func(id mailbox.FolderID) bool {
+	a.Ledger.Touched = slices.DeleteFunc(a.Ledger.Touched, func(id mailbox.FolderID) bool {
 		_, found := slices.BinarySearch(agreed, id)
 		return found
 	})
-	if a.TreeRevision <= v.Revision {
-		a.TreeRevision = 0
+	if a.Ledger.TreeRevision <= v.Revision {
+		a.Ledger.TreeRevision = 0
 	}
-	a.Confirmed, a.AgreedCounter = max(a.Confirmed, v.mark), v.counter
+	a.Ledger.Confirmed, a.Ledger.AgreedCounter = max(a.Ledger.Confirmed, v.mark), v.counter
 	a.binDoubted()
-	a.Rebuilding, a.Refilling = false, a.Refilling && a.Lacking.Messages > 0
-	a.Trim(v.through, a.lingerSince())
-	a.TreeStale = a.TreeStale && a.Covered < a.Seq
+	a.Ledger.Rebuilding, a.Ledger.Refilling = false, a.Ledger.Refilling && a.Ledger.Lacking.Messages > 0
+	a.Ledger.Trim(v.through, a.lingerSince())
+	a.Ledger.TreeStale = a.Ledger.TreeStale && a.Ledger.Covered < a.Ledger.Seq
 }
 
 // Audit makes the next verdict carry every folder's digest.
 func (a *Account) Audit() {
-	for _, f := range a.Folders() {
-		a.Touch(f)
+	for _, f := range a.Ledger.Folders() {
+		a.Ledger.Touch(f)
 	}
 }
 
 // Unsound returns the folders whose records no longer agree with each other.
 func (a *Account) Unsound() (broken []mailbox.FolderID) {
-	for _, f := range a.Folders() {
-		if !a.Sound(f) {
+	for _, f := range a.Ledger.Folders() {
+		if !a.Ledger.Sound(f) {
 			broken = append(broken, f.ID())
 		}
 	}

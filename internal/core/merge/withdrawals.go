@@ -30,7 +30,7 @@ func (a *Account) honourWithdrawals(m *ledger.Message) {
 		return
 	}
 	for _, place := range slices.Clone(m.Places) {
-		f := a.Folder(place.Folder)
+		f := a.Ledger.Folder(place.Folder)
 		if _, withdrawn := slices.BinarySearch(a.Self.PeerWithdrew, withdrawalOf(m.ID, f, place.UID)); withdrawn {
 			a.withdrawLost(f, place.UID)
 		}

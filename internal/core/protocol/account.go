@@ -13,9 +13,10 @@ import (
 // A step is Begin; then a client's call, or Receive, or nothing; then End, Flush, the commit and Committed.
 // An account that is Idle can be dropped from memory between steps.
 type Account struct {
-	merge.Account
-	name string
-	side *Side
+	Rules  merge.Account
+	Ledger *ledger.Ledger // the rules' own
+	name   string
+	side   *Side
 
 	step
 	session
@@ -124,8 +125,9 @@ const (
 
 // Open loads an account.
 func Open(name string, kv ledger.KV, base uint32, side *Side) *Account {
-	a := &Account{Account: merge.Account{Ledger: ledger.Open(kv, base), Key: name}, name: name, side: side, exported: true}
-	a.durable = a.Own // if it isn't yet, the peer only waits a little for it
+	l := ledger.Open(kv, base)
+	a := &Account{Rules: merge.Account{Ledger: l, Key: name}, Ledger: l, name: name, side: side, exported: true}
+	a.durable = a.Ledger.Own // if it isn't yet, the peer only waits a little for it
 	return a
 }
 
@@ -139,42 +141,42 @@ func (a *Account) Begin(place Place, setting Setting) {
 	for ; len(a.unsynced) > 0 && a.unsynced[0].ticket <= setting.Synced; a.unsynced = a.unsynced[1:] {
 		a.durable = a.unsynced[0].own
 	}
-	births := [...]uint32{a.Birth, a.PeerBirth}
-	a.Home = mailbox.Home(a.name) == setting.Side
-	a.Account.Begin(setting.Self)
-	a.Refilling = a.Refilling && !setting.Resumed && !setting.PeerGone // the operator says that no more bodies will come
-	a.loud = births != [...]uint32{a.Birth, a.PeerBirth}
+	births := [...]uint32{a.Ledger.Birth, a.Ledger.PeerBirth}
+	a.Rules.Home = mailbox.Home(a.name) == setting.Side
+	a.Rules.Begin(setting.Self)
+	a.Ledger.Refilling = a.Ledger.Refilling && !setting.Resumed && !setting.PeerGone // the operator says that no more bodies will come
+	a.loud = births != [...]uint32{a.Ledger.Birth, a.Ledger.PeerBirth}
 	if place.sitting != was.sitting {
 		a.sit()
 	} else if place.term != was.term {
 		a.term = term{}
 	}
-	a.Roomy = a.settled || place.link == 0
+	a.Ledger.Roomy = a.settled || place.link == 0
 }
 
 // sit starts a session, or takes one up again for an account that was dropped from memory.
 func (a *Account) sit() {
-	a.session, a.exported = session{stream: stream{sent: a.Stored, backlog: a.Own}}, true
+	a.session, a.exported = session{stream: stream{sent: a.Ledger.Stored, backlog: a.Ledger.Own}}, true
 	if t := a.place.seat; t != nil && t.kept.spoken {
 		a.kept, a.wanted = t.kept, true
 		if a.idleIn == a.place.term+1 {
-			a.phase, a.covers = current, position{a.Own, a.received}
+			a.phase, a.covers = current, position{a.Ledger.Own, a.received}
 		}
 	}
 }
 
 func (a *Account) progress() progress {
-	return progress{a.Seq, a.Revision(), a.Mark, a.Lacking.Messages}
+	return progress{a.Ledger.Seq, a.Ledger.Revision(), a.Ledger.Mark, a.Ledger.Lacking.Messages}
 }
 
-func (a *Account) sound() bool { return a.Health() == merge.Sound }
+func (a *Account) sound() bool { return a.Rules.Health() == merge.Sound }
 
 func (a *Account) bothSound() bool {
-	return a.sound() && a.peer.health == merge.Sound && !a.OwesResupply() && !a.peer.owes
+	return a.sound() && a.peer.health == merge.Sound && !a.Rules.OwesResupply() && !a.peer.owes
 }
 
 // clean reports whether the account has nothing to tell the peer.
-func (a *Account) clean() bool { return !a.Dirty() && a.sound() && !a.OwesResupply() }
+func (a *Account) clean() bool { return !a.Ledger.Dirty() && a.sound() && !a.Rules.OwesResupply() }
 
 // Want asks for the account to be joined. Urgent means that a client is waiting.
 func (a *Account) Want(urgent bool) {
@@ -204,7 +206,7 @@ func (a *Account) Idle() bool {
 	if a.place.link == 0 || a.place.aside || !a.wanted {
 		return true
 	}
-	return a.phase == current && !a.Dirty() && a.flight == nil && !a.gathered.Begun() && !a.torn && len(a.results)+len(a.holds) == 0 && !a.arrivals.pending()
+	return a.phase == current && !a.Ledger.Dirty() && a.flight == nil && !a.gathered.Begun() && !a.torn && len(a.results)+len(a.holds) == 0 && !a.arrivals.pending()
 }
 
 // Receive takes a message that Side.Heard has returned.
@@ -218,9 +220,9 @@ func (a *Account) Receive(link uint64, m *Message) {
 	}
 	a.wanted, a.urgent, a.taken = true, a.urgent || m.Urgent, m.Number
 	// Only the first word of that counts. If both are stale we salvage and report at once, and a second salvage would change what we reported.
-	if m.Health == merge.Stale && a.peer.health != merge.Stale && !a.PeerNeedsAll {
-		a.PeerNeedsAll, a.loud = true, true
-		a.NoteLostPeer()
+	if m.Health == merge.Stale && a.peer.health != merge.Stale && !a.Ledger.PeerNeedsAll {
+		a.Ledger.PeerNeedsAll, a.loud = true, true
+		a.Rules.NoteLostPeer()
 	}
 	a.peer.health, a.peer.owes = m.Health, a.peer.owes || m.Owes
 	if m.Bid != nil && a.place.role == Unelected {
@@ -250,7 +252,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 		if m.More {
 			a.gathered.Add(m.Report)
 		} else {
-			a.Suspect(a.gathered.Finish(m.Report))
+			a.Rules.Suspect(a.gathered.Finish(m.Report))
 		}
 	case m.Term != a.place.term:
 	case a.place.role == Leading:
@@ -267,9 +269,9 @@ func (a *Account) Receive(link uint64, m *Message) {
 
 // End ends a step, and returns what to send. A quiet step has written nothing that anybody relies on: if that is lost, the next join repeats it.
 func (a *Account) End() (out []*Message, quiet bool) {
-	batchesLeft := a.FinishBatches(a.Trusted())
+	batchesLeft := a.Rules.FinishBatches(a.Trusted())
 	a.wanted = a.wanted || a.progress() != a.began
-	a.due = a.due || a.Lacking.Messages != a.began.lacking && a.place.role != Unelected
+	a.due = a.due || a.Ledger.Lacking.Messages != a.began.lacking && a.place.role != Unelected
 	a.advance()
 	a.unfinished = a.unfinished || batchesLeft
 	if a.speak(); a.spoken && a.Idle() {
@@ -286,17 +288,17 @@ func (a *Account) Unfinished() bool { return a.unfinished }
 // Committed says which sync will make the step durable.
 func (a *Account) Committed(ticket uint64) {
 	switch n := len(a.unsynced); {
-	case a.Own == a.durable || n > 0 && a.unsynced[n-1].own == a.Own:
+	case a.Ledger.Own == a.durable || n > 0 && a.unsynced[n-1].own == a.Ledger.Own:
 	case n > 0 && a.unsynced[n-1].ticket == ticket:
-		a.unsynced[n-1].own = a.Own
+		a.unsynced[n-1].own = a.Ledger.Own
 	default:
-		a.unsynced = append(a.unsynced, commit{ticket, a.Own})
+		a.unsynced = append(a.unsynced, commit{ticket, a.Ledger.Own})
 	}
 }
 
 // advance does whatever is due.
 func (a *Account) advance() {
-	a.Stance, a.Marked = merge.Following, false
+	a.Rules.Stance, a.Rules.Marked = merge.Following, false
 	if a.place.link == 0 || a.place.aside || !a.wanted || a.unfinished {
 		return
 	}
@@ -327,16 +329,16 @@ func (a *Account) speak() {
 
 // ready reports whether the peer has been sent all that our views rest on.
 func (a *Account) ready() bool {
-	return a.Health() != merge.Stale && !a.OwesResupply() && a.sent >= a.Own && !(a.Trusted() && a.OwesCopies())
+	return a.Rules.Health() != merge.Stale && !a.Rules.OwesResupply() && a.sent >= a.Ledger.Own && !(a.Trusted() && a.Rules.OwesCopies())
 }
 
 func (a *Account) emit(m Message) {
 	a.numbered++
 	m.Account, m.Attempt, m.Number, m.Taken, m.Term, m.Urgent = a.name, a.place.attempt, a.numbered, a.taken, a.place.term, a.Urgent()
-	if m.Health = a.Health(); m.Health == merge.Sound && a.Self.Resumed {
+	if m.Health = a.Rules.Health(); m.Health == merge.Sound && a.Rules.Self.Resumed {
 		m.Health = merge.Rebuilding // a stale peer must not trust us enough to forget its own
 	}
-	m.Owes = m.Bid == nil && a.OwesResupply() // a bid doesn't wait until that is stored
+	m.Owes = m.Bid == nil && a.Rules.OwesResupply() // a bid doesn't wait until that is stored
 	if a.draft != nil && m.Verdict != nil {
 		if a.draft.abridge(&m); !m.More {
 			a.draft = nil
@@ -348,23 +350,23 @@ func (a *Account) emit(m Message) {
 
 // rebuild takes the next step after an old or empty disk, on either side, if one is due. All of them come before the join.
 func (a *Account) rebuild() {
-	switch stale, peer := a.Health() == merge.Stale, a.peer.health; {
+	switch stale, peer := a.Rules.Health() == merge.Stale, a.peer.health; {
 	case a.place.role == Unelected:
 		return
-	case stale && peer != merge.Sound, a.Health() == merge.Rebuilding && a.OwesResupply() && peer != merge.Stale:
-		a.Salvage()
+	case stale && peer != merge.Sound, a.Rules.Health() == merge.Rebuilding && a.Rules.OwesResupply() && peer != merge.Stale:
+		a.Rules.Salvage()
 	case stale && a.peer.owes && a.peer.Whole && a.peer.Fresh >= a.backlog:
-		a.Empty(a.peer.Fresh) // the peer has what only this disk held, bodies too
-	case !stale && a.OwesResupply() && peer != merge.Stale:
-		a.Resupply(&a.offering, a.sizes().slice)
-		if a.unfinished = a.OwesResupply(); a.unfinished {
-			a.backlog = a.Own
+		a.Rules.Empty(a.peer.Fresh) // the peer has what only this disk held, bodies too
+	case !stale && a.Rules.OwesResupply() && peer != merge.Stale:
+		a.Rules.Resupply(&a.offering, a.sizes().slice)
+		if a.unfinished = a.Rules.OwesResupply(); a.unfinished {
+			a.backlog = a.Ledger.Own
 			return
 		}
-	case a.Mark < a.promised && !a.OwesResupply():
-		a.Mark = a.promised // none was needed after all, and the lead can't change hands until the peer has absorbed this
+	case a.Ledger.Mark < a.promised && !a.Rules.OwesResupply():
+		a.Ledger.Mark = a.promised // none was needed after all, and the lead can't change hands until the peer has absorbed this
 	default:
 		return
 	}
-	a.backlog, a.due, a.loud = a.Own, true, true
+	a.backlog, a.due, a.loud = a.Ledger.Own, true, true
 }

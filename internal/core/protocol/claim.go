@@ -98,21 +98,21 @@ func (a *Account) AwaitsTurn(t *Turn, folder mailbox.Ref, uids []mailbox.UID) bo
 	if !slices.Contains(a.turns, t) {
 		return a.Claimed(folder, uids)
 	}
-	return !a.over(t.wait) && a.place.now < a.place.overdue || !a.Home && a.Claimed(folder, uids)
+	return !a.over(t.wait) && a.place.now < a.place.overdue || !a.Rules.Home && a.Claimed(folder, uids)
 }
 
 // EndTurn releases a claim, if it is open.
 func (a *Account) EndTurn(t *Turn) {
 	if i := slices.Index(a.turns, t); i >= 0 {
 		a.turns = slices.Delete(a.turns, i, i+1)
-		a.next.Released, a.due = append(a.next.Released, Clearance{t.id, a.Own}), true
+		a.next.Released, a.due = append(a.next.Released, Clearance{t.id, a.Ledger.Own}), true
 	}
 }
 
 func (a *Account) hearClaims(m *Message) {
 	for _, c := range m.Claims {
 		a.holds = append(a.holds, hold{c, wait{lapses: a.place.now + a.side.Lease/2}})
-		a.next.Conceded, a.due = append(a.next.Conceded, Clearance{c.ID, a.Own}), true
+		a.next.Conceded, a.due = append(a.next.Conceded, Clearance{c.ID, a.Ledger.Own}), true
 	}
 	for _, c := range m.Conceded {
 		if i := slices.IndexFunc(a.turns, func(t *Turn) bool { return t.id == c.ID }); i >= 0 {

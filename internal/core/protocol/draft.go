@@ -96,15 +96,15 @@ func (a *Account) drafted() bool {
 	}
 	few := uint64(a.sizes().undrafted)
 	if a.draft == nil {
-		if !a.bothSound() || a.Seq-a.Covered <= few {
+		if !a.bothSound() || a.Ledger.Seq-a.Ledger.Covered <= few {
 			return true
 		}
-		forecast, promotes := a.Foresee(a.report)
+		forecast, promotes := a.Rules.Foresee(a.report)
 		if !promotes {
 			return true
 		}
 		a.draftBegan = a.place.now
-		a.draft = &drafting{forecast: forecast, places: map[string]int{}, through: a.Covered, goal: a.Seq, lines: a.Seq - a.Covered}
+		a.draft = &drafting{forecast: forecast, places: map[string]int{}, through: a.Ledger.Covered, goal: a.Ledger.Seq, lines: a.Ledger.Seq - a.Ledger.Covered}
 	}
 	d := a.draft
 	if d.through >= d.goal {
@@ -112,13 +112,13 @@ func (a *Account) drafted() bool {
 			return false
 		}
 		// Each pass must halve what is left, or a busy account on a narrow link would never join.
-		left := a.Seq - d.through
+		left := a.Ledger.Seq - d.through
 		if left <= few || left > d.lines/2 {
 			a.promoting = true
 			a.urgent = true // the verdict must not queue behind other accounts' backlog
 			return true
 		}
-		d.goal, d.lines = a.Seq, left
+		d.goal, d.lines = a.Ledger.Seq, left
 	}
 	if a.send(); a.maySendPart() {
 		a.sendDraft(d)
@@ -129,7 +129,7 @@ func (a *Account) drafted() bool {
 // sendDraft sends a slice of the log's entries. It sends a message even if there are none, as the answer shows that all our facts have crossed.
 func (a *Account) sendDraft(d *drafting) {
 	var entries []mailbox.Entry
-	entries, d.through = a.Draft(d.forecast, d.through, a.sizes().slice)
+	entries, d.through = a.Rules.Draft(d.forecast, d.through, a.sizes().slice)
 	for more := true; more; more = len(entries) > 0 {
 		part := &Draft{Known: len(d.places)}
 		for ; len(entries) > 0 && len(part.Entries) < a.sizes().part; entries = entries[1:] {

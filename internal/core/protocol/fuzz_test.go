@@ -15,15 +15,15 @@ func diverged() (pair [2]*server) {
 		s := newServer(side)
 		a := s.account
 		s.alone(func() {
-			_ = a.Create("Work", "")
+			_ = a.Rules.Create("Work", "")
 			for i := range byte(3) {
-				_ = a.Deliver(mailbox.ID{byte(side) + i}, merge.Mail{Size: 1}, "", mailbox.Quota{})
+				_ = a.Rules.Deliver(mailbox.ID{byte(side) + i}, merge.Mail{Size: 1}, "", mailbox.Quota{})
 			}
-			f, _ := a.OpenName(mailbox.Inbox)
-			first := a.Entries(f, 0, mailbox.MaxUID)[0].UID
-			_, _, _ = a.Move(f.Ref(), []mailbox.UID{first}, "Work")
-			_, _ = a.Store(f.Ref(), []mailbox.UID{first + 1}, mailbox.FlagChange{Flags: []string{mailbox.Seen}})
-			_, _ = a.OpenName(mailbox.Inbox)
+			f, _ := a.Rules.OpenName(mailbox.Inbox)
+			first := a.Ledger.Entries(f, 0, mailbox.MaxUID)[0].UID
+			_, _, _ = a.Rules.Move(f.Ref(), []mailbox.UID{first}, "Work")
+			_, _ = a.Rules.Store(f.Ref(), []mailbox.UID{first + 1}, mailbox.FlagChange{Flags: []string{mailbox.Seen}})
+			_, _ = a.Rules.OpenName(mailbox.Inbox)
 		})
 		pair[side] = s
 	}
@@ -53,9 +53,9 @@ func FuzzMessage(f *testing.F) {
 		m.Account, m.Number = "u", s.account.taken+1
 		s.receive(&m)
 		s.alone(func() {
-			for _, folder := range s.account.Tree() {
-				_, _ = s.account.OpenName(folder.Name)
-				s.account.Index(folder)
+			for _, folder := range s.account.Rules.Tree() {
+				_, _ = s.account.Rules.OpenName(folder.Name)
+				s.account.Ledger.Index(folder)
 			}
 		})
 		exchange(pair, 20, func(int, []byte) {})

@@ -52,9 +52,9 @@ func TestAGlossaryThatDoesNotFitSetsTheAccountAside(t *testing.T) {
 		exchange(pair, 100, func(int, []byte) {})
 		s := pair[1]
 		part := &merge.Views{Folders: []merge.FolderView{{ID: mailbox.InboxID, Delta: mailbox.Delta{Entries: []mailbox.Entry{{UID: 9000}}}}}}
-		revision := s.account.Revision()
+		revision := s.account.Ledger.Revision()
 		s.receive(&Message{Account: "u", Number: s.account.taken + 1, Verdict: part, More: true, Glossary: &g})
-		if len(s.Side.Aside()) != 1 || s.account.Revision() != revision {
+		if len(s.Side.Aside()) != 1 || s.account.Ledger.Revision() != revision {
 			t.Errorf("%+v was taken", g)
 		}
 	}

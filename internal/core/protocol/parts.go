@@ -53,7 +53,7 @@ func (a *Account) confess() {
 	var bookmark merge.Bookmark
 	for last := false; !last; {
 		var part *merge.Views
-		part, last = a.NextPart(&bookmark, a.sizes().part, false)
+		part, last = a.Rules.NextPart(&bookmark, a.sizes().part, false)
 		a.emit(Message{Report: part, More: !last})
 	}
 }

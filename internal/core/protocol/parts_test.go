@@ -15,7 +15,7 @@ const manyMessages = 1100 // more than one slice
 
 func deliverMany(a *Account, folder string) {
 	for i := range manyMessages {
-		_ = a.Deliver(mailbox.ID{1, byte(i >> 8), byte(i)}, merge.Mail{}, folder, mailbox.Quota{})
+		_ = a.Rules.Deliver(mailbox.ID{1, byte(i >> 8), byte(i)}, merge.Mail{}, folder, mailbox.Quota{})
 	}
 }
 
@@ -28,9 +28,9 @@ func TestAVerdictThatIsCutLeavesAViewThatCanBeServed(t *testing.T) {
 		leader.alone(func() {
 			a := leader.account
 			deliverMany(a, "Junk")
-			_ = a.Deliver(mailbox.ID{2}, merge.Mail{}, "", mailbox.Quota{})
-			f, _ := a.OpenName(mailbox.Inbox)
-			_ = a.Remove(f.Ref(), []mailbox.UID{inboxOf(a)[0].UID})
+			_ = a.Rules.Deliver(mailbox.ID{2}, merge.Mail{}, "", mailbox.Quota{})
+			f, _ := a.Rules.OpenName(mailbox.Inbox)
+			_ = a.Rules.Remove(f.Ref(), []mailbox.UID{inboxOf(a)[0].UID})
 		})
 		exchange(pair, cut, func(_ int, data []byte) {
 			var m Message
@@ -44,13 +44,13 @@ func TestAVerdictThatIsCutLeavesAViewThatCanBeServed(t *testing.T) {
 			if entries := inboxOf(a); len(entries) > 0 {
 				t.Errorf("cut after %d: deleted mail is listed: %v", cut, entries)
 			}
-			if f, _ := a.OpenName("Junk"); int64(f.Messages) != f.Holds {
+			if f, _ := a.Rules.OpenName("Junk"); int64(f.Messages) != f.Holds {
 				t.Errorf("cut after %d: %d of %d messages are listed", cut, f.Messages, f.Holds)
 			}
 		})
 		exchange(pair, 1000, func(int, []byte) {})
 		for _, s := range pair {
-			if f, _ := s.account.OpenName("Junk"); f.Messages != manyMessages || !s.account.Idle() || s.account.Repairs > 0 {
+			if f, _ := s.account.Rules.OpenName("Junk"); f.Messages != manyMessages || !s.account.Idle() || s.account.Repairs > 0 {
 				t.Fatalf("cut after %d: it ends with %d messages, and %d repairs", cut, f.Messages, s.account.Repairs)
 			}
 		}
@@ -111,10 +111,10 @@ func TestSendingABacklogDoesNotReadThePeersLines(t *testing.T) {
 	s.deliver(mailbox.ID{2})
 	peer := newServer(1)
 	peer.step(func() { deliverMany(peer.account, "") })
-	changes, _ := peer.account.ChangesAfter(0, manyMessages)
-	s.step(func() { s.account.Merge(changes) })
+	changes, _ := peer.account.Rules.ChangesAfter(0, manyMessages)
+	s.step(func() { s.account.Rules.Merge(changes) })
 	s.account = Open("u", kv, s.self.Base, s.Side) // with none of the log in memory
-	for _, sent := range []uint64{0, s.account.Own} {
+	for _, sent := range []uint64{0, s.account.Ledger.Own} {
 		if kv.read = 0; !s.account.onlyAddsAfter(sent) || kv.read > kv.written/4 {
 			t.Errorf("with %d changes sent, it has read %d bytes of a log of %d", sent, kv.read, kv.written)
 		}
@@ -133,7 +133,7 @@ func TestDozensOfAVerdictsPartsLeaveBeforeTheFollowerAnswers(t *testing.T) {
 	parts := 0
 	for _, data := range leader.step(func() {
 		for i := range 400 {
-			_ = leader.account.Deliver(mailbox.ID{1, byte(i >> 8), byte(i)}, merge.Mail{Flags: keywords}, "", mailbox.Quota{})
+			_ = leader.account.Rules.Deliver(mailbox.ID{1, byte(i >> 8), byte(i)}, merge.Mail{Flags: keywords}, "", mailbox.Quota{})
 		}
 	}) {
 		if decode(data).Verdict != nil {

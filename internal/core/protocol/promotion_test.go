@@ -19,7 +19,7 @@ func splitBrain(messages int, drafts bool) (pair [2]*server) {
 		s.hurried, pair[side] = !drafts, s
 		s.alone(func() {
 			for i := range messages {
-				_ = s.account.Deliver(mailbox.ID{byte(side), byte(i >> 8), byte(i)}, merge.Mail{Size: int64(i)}, "", mailbox.Quota{})
+				_ = s.account.Rules.Deliver(mailbox.ID{byte(side), byte(i >> 8), byte(i)}, merge.Mail{Size: int64(i)}, "", mailbox.Quota{})
 			}
 			inboxOf(s.account)
 		})
@@ -86,11 +86,11 @@ func TestAJoinComesThoughItsDraftIsAlwaysOutOfDate(t *testing.T) {
 		return s.step(func() {
 			a := s.account
 			for i := range 40 {
-				_ = a.Deliver(mailbox.ID{2, byte(crossed >> 8), byte(crossed), byte(i)}, merge.Mail{}, "", mailbox.Quota{})
+				_ = a.Rules.Deliver(mailbox.ID{2, byte(crossed >> 8), byte(crossed), byte(i)}, merge.Mail{}, "", mailbox.Quota{})
 			}
-			inbox, entries := a.Folder(mailbox.InboxID).Ref(), inboxOf(a)
-			_, _ = a.Store(inbox, []mailbox.UID{entries[2*crossed].UID}, mailbox.FlagChange{Flags: []string{mailbox.Seen}})
-			_ = a.Remove(inbox, []mailbox.UID{entries[2*crossed+1].UID})
+			inbox, entries := a.Ledger.Folder(mailbox.InboxID).Ref(), inboxOf(a)
+			_, _ = a.Rules.Store(inbox, []mailbox.UID{entries[2*crossed].UID}, mailbox.FlagChange{Flags: []string{mailbox.Seen}})
+			_ = a.Rules.Remove(inbox, []mailbox.UID{entries[2*crossed+1].UID})
 		})
 	})
 }
@@ -165,10 +165,10 @@ func TestRunsThatDoNotFitTheDraftSetTheAccountAside(t *testing.T) {
 		pair := diverged()
 		exchange(pair, 100, func(int, []byte) {})
 		s := pair[1]
-		revision := s.account.Revision()
+		revision := s.account.Ledger.Revision()
 		m.Account, m.Number, m.More = "u", s.account.taken+1, true
 		m.Verdict = &merge.Views{Folders: []merge.FolderView{{ID: mailbox.InboxID}}}
-		if s.receive(&m); len(s.Side.Aside()) != 1 || s.account.Revision() != revision {
+		if s.receive(&m); len(s.Side.Aside()) != 1 || s.account.Ledger.Revision() != revision {
 			t.Errorf("%+v with %+v was taken", m.Runs, m.Draft)
 		}
 	}
@@ -229,15 +229,15 @@ func TestAJoinWithADraftSurvivesWhateverHappensMeanwhile(t *testing.T) {
 		}
 		return uids
 	}
-	inbox := func(a *Account) mailbox.Ref { return a.Folder(mailbox.InboxID).Ref() }
+	inbox := func(a *Account) mailbox.Ref { return a.Ledger.Folder(mailbox.InboxID).Ref() }
 	for name, befall := range map[string]func(*server){
-		"a deletion": func(s *server) { _ = s.account.Remove(inbox(s.account), someUIDs(s.account)) },
+		"a deletion": func(s *server) { _ = s.account.Rules.Remove(inbox(s.account), someUIDs(s.account)) },
 		"long keywords": func(s *server) {
-			_, _ = s.account.Store(inbox(s.account), someUIDs(s.account), mailbox.FlagChange{Flags: []string{strings.Repeat("k", 100), strings.Repeat("l", 100)}})
+			_, _ = s.account.Rules.Store(inbox(s.account), someUIDs(s.account), mailbox.FlagChange{Flags: []string{strings.Repeat("k", 100), strings.Repeat("l", 100)}})
 		},
 		"a slow disk": func(s *server) { s.lagging = never },
 		"a request for the lead": func(s *server) {
-			s.link.send(&Signal{Kind: Take, Account: "u", Position: s.account.Absorbed})
+			s.link.send(&Signal{Kind: Take, Account: "u", Position: s.account.Ledger.Absorbed})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 func TestAHandOverThatIsCutRenumbersNothingThatHasLeft(t *testing.T) {
 	id := mailbox.ID{1}
 	numbers := func(a *Account, name string) (ref mailbox.Ref, uids []mailbox.UID) {
-		f, _ := a.OpenName(name)
-		for _, e := range a.Entries(f, 0, mailbox.MaxUID) {
+		f, _ := a.Rules.OpenName(name)
+		for _, e := range a.Ledger.Entries(f, 0, mailbox.MaxUID) {
 			uids = append(uids, e.UID)
 		}
 		return f.Ref(), uids
@@ -25,13 +25,13 @@ func TestAHandOverThatIsCutRenumbersNothingThatHasLeft(t *testing.T) {
 	}
 	move := func(a *Account, from, to string) {
 		ref, uids := numbers(a, from)
-		_, _, _ = a.Move(ref, uids, to)
+		_, _, _ = a.Rules.Move(ref, uids, to)
 		numbers(a, from)
 	}
 	for name, leave := range map[string]func(*Account){
 		"deleted": func(a *Account) {
 			ref, uids := numbers(a, mailbox.Inbox)
-			_ = a.Expunge(ref, uids)
+			_ = a.Rules.Expunge(ref, uids)
 		},
 		"moved": func(a *Account) { move(a, mailbox.Inbox, "Trash") },
 		"back":  func(a *Account) { move(a, mailbox.Inbox, "Trash"); move(a, "Trash", mailbox.Inbox) },
@@ -40,7 +40,9 @@ func TestAHandOverThatIsCutRenumbersNothingThatHasLeft(t *testing.T) {
 			for cut := range 20 {
 				pair := [2]*server{newServer(0), newServer(1)}
 				old, sound := pair[restored], pair[1-restored]
-				old.alone(func() { _ = old.account.Deliver(id, merge.Mail{Flags: []string{mailbox.Deleted}}, "", mailbox.Quota{}) })
+				old.alone(func() {
+					_ = old.account.Rules.Deliver(id, merge.Mail{Flags: []string{mailbox.Deleted}}, "", mailbox.Quota{})
+				})
 				exchange(pair, 100, func(int, []byte) {})
 				agreed := inbox(sound)
 				old.alone(func() { leave(old.account) })
@@ -52,7 +54,7 @@ func TestAHandOverThatIsCutRenumbersNothingThatHasLeft(t *testing.T) {
 					t.Errorf("%s on side %d, cut after %d: the peer shows it as %v, not %v", name, restored, cut, uids, agreed)
 				}
 				exchange(pair, 100, func(int, []byte) {})
-				if uids := inbox(sound); old.account.Health() != merge.Sound || (len(uids) > 0) != (name == "back") || slices.Equal(uids, agreed) {
+				if uids := inbox(sound); old.account.Rules.Health() != merge.Sound || (len(uids) > 0) != (name == "back") || slices.Equal(uids, agreed) {
 					t.Errorf("%s on side %d, cut after %d: it was %v, and ends as %v", name, restored, cut, agreed, uids)
 				}
 			}
@@ -65,7 +67,7 @@ func TestARescueBehindAFullWindowOutlastsItsDisk(t *testing.T) {
 	id := mailbox.ID{9}
 	flood := func(s *server, n int) {
 		for i := range n {
-			_ = s.account.Deliver(mailbox.ID{byte(s.self.Side), byte(i >> 8), byte(i)}, merge.Mail{}, "", mailbox.Quota{})
+			_ = s.account.Rules.Deliver(mailbox.ID{byte(s.self.Side), byte(i >> 8), byte(i)}, merge.Mail{}, "", mailbox.Quota{})
 		}
 	}
 	for side := range 2 {
@@ -74,12 +76,12 @@ func TestARescueBehindAFullWindowOutlastsItsDisk(t *testing.T) {
 		mover.deliver(id)
 		exchange(pair, 100, func(int, []byte) {})
 		mover.alone(func() {
-			f, _ := mover.account.OpenName(mailbox.Inbox)
-			_, _, _ = mover.account.Move(f.Ref(), []mailbox.UID{mover.account.Message(id).UIDIn(f.ID())}, "Sent")
+			f, _ := mover.account.Rules.OpenName(mailbox.Inbox)
+			_, _, _ = mover.account.Rules.Move(f.Ref(), []mailbox.UID{mover.account.Ledger.Message(id).UIDIn(f.ID())}, "Sent")
 		})
 		deleter.alone(func() {
 			flood(deleter, 3000)
-			deleter.account.Discard(id)
+			deleter.account.Rules.Discard(id)
 		})
 
 		var flooded, crossed bool
@@ -88,14 +90,14 @@ func TestARescueBehindAFullWindowOutlastsItsDisk(t *testing.T) {
 				flooded = true
 				return s.step(func() { flood(s, 8000) })
 			}
-			kept := deleter.account.Message(id).Escape != nil || deleter.account.Survivor(id) != nil
+			kept := deleter.account.Ledger.Message(id).Escape != nil || deleter.account.Ledger.Survivor(id) != nil
 			if crossed && !kept {
 				t.Fatalf("side %d: after %d messages only the mover's disk has the mail", side, after)
 			}
 			crossed = kept
 			return nil
 		})
-		if a := deleter.account; !flooded || a.Survivor(id) == nil || a.Message(id).Escape != nil || !a.Idle() {
+		if a := deleter.account; !flooded || a.Ledger.Survivor(id) == nil || a.Ledger.Message(id).Escape != nil || !a.Idle() {
 			t.Errorf("side %d: the sides have not agreed on the rescue", side)
 		}
 	}

@@ -40,7 +40,7 @@ func (s *server) step(do func()) (sent [][]byte) {
 		a.urgent, a.draftBegan = true, s.now-s.longestQueue()-1
 	}
 	out, _ := a.End()
-	a.Flush()
+	a.Ledger.Flush()
 	a.Committed(1)
 	for _, m := range out {
 		s.Sent(s.id, s.now, m)

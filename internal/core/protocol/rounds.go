@@ -26,8 +26,8 @@ type flight struct {
 
 func (a *Account) hearFollower(m *Message) {
 	if f := a.flight; f != nil && m.Ack == f.round {
-		a.Agree(f.Issued)
-		a.Absorbed = max(a.Absorbed, m.Mark)
+		a.Rules.Agree(f.Issued)
+		a.Ledger.Absorbed = max(a.Ledger.Absorbed, m.Mark)
 		a.flight, a.promoting = nil, false
 		a.settle()
 		if f.audit {
@@ -35,9 +35,9 @@ func (a *Account) hearFollower(m *Message) {
 		}
 	}
 	if m.Report != nil {
-		a.suspect = append(a.suspect, a.Orphans(m.Report)...)
+		a.suspect = append(a.suspect, a.Rules.Orphans(m.Report)...)
 		if m.More {
-			a.Thin(m.Report)
+			a.Rules.Thin(m.Report)
 			a.gathered.Add(m.Report)
 			a.due = true
 		} else {
@@ -56,13 +56,13 @@ func (a *Account) settle() {
 }
 
 func (a *Account) lead() {
-	if a.report != nil && a.Health() != merge.Stale && !a.OwesResupply() && a.drafted() {
+	if a.report != nil && a.Rules.Health() != merge.Stale && !a.Rules.OwesResupply() && a.drafted() {
 		a.complain(a.takeBroken())
-		a.report, a.joining = nil, a.BeginJoin(a.report, a.sizes().slice)
+		a.report, a.joining = nil, a.Rules.BeginJoin(a.report, a.sizes().slice)
 		a.joinUp()
 	}
 	if j := a.joining; j != nil {
-		if a.loud, a.unfinished = true, !a.Join(j, a.sizes().slice); !a.unfinished {
+		if a.loud, a.unfinished = true, !a.Rules.Join(j, a.sizes().slice); !a.unfinished {
 			a.joining, a.phase, a.owed, a.through = nil, joined, true, j.Numbered
 		}
 	}
@@ -70,7 +70,7 @@ func (a *Account) lead() {
 		a.decide()
 	}
 	a.send()
-	if a.phase != unjoined && a.flight == nil && a.maySendPart() && (a.owed || a.audit || len(a.broken) > 0 || a.Dirty()) {
+	if a.phase != unjoined && a.flight == nil && a.maySendPart() && (a.owed || a.audit || len(a.broken) > 0 || a.Ledger.Dirty()) {
 		a.issue()
 	}
 }
@@ -78,18 +78,18 @@ func (a *Account) lead() {
 // issue numbers a slice of the log, and sends a part of the views. Most often that is all of both, and so a whole verdict.
 func (a *Account) issue() {
 	if a.audit {
-		a.Audit()
+		a.Rules.Audit()
 	}
 	if len(a.broken) > 0 {
-		a.Repair(a.broken)
+		a.Rules.Repair(a.broken)
 		a.broken, a.owed = nil, true
 	}
 	var numbered bool
-	a.through, numbered = a.Number(a.through, a.sizes().slice)
+	a.through, numbered = a.Rules.Number(a.through, a.sizes().slice)
 	if a.send(); !a.ready() { // numbering has added more to the log than the window takes
 		return
 	}
-	verdict, last := a.NextPart(&a.bookmark, a.sizes().part, !numbered)
+	verdict, last := a.Rules.NextPart(&a.bookmark, a.sizes().part, !numbered)
 	if !last {
 		a.sendPart(verdict, &a.next.Verdict)
 		return
@@ -97,8 +97,8 @@ func (a *Account) issue() {
 	a.rounds++
 	a.next.Verdict, a.next.Round, a.next.Audit = verdict, a.rounds, a.audit
 	a.next.live = a.next.live || a.settled
-	a.leader, a.bookmark = leader{flight: &flight{a.Issue(), a.rounds, a.audit}}, merge.Bookmark{}
-	a.phase, a.covers, a.due, a.exported = current, position{a.Own, a.received}, true, true
+	a.leader, a.bookmark = leader{flight: &flight{a.Rules.Issue(), a.rounds, a.audit}}, merge.Bookmark{}
+	a.phase, a.covers, a.due, a.exported = current, position{a.Ledger.Own, a.received}, true, true
 }
 
 func (a *Account) follow() {
@@ -106,7 +106,7 @@ func (a *Account) follow() {
 		return
 	}
 	a.joinUp()
-	if report, last := a.NextPart(&a.bookmark, a.sizes().part, false); last {
+	if report, last := a.Rules.NextPart(&a.bookmark, a.sizes().part, false); last {
 		a.next.Report, a.due = report, true
 		a.phase, a.exported = joined, true
 	} else {
@@ -123,20 +123,20 @@ func (a *Account) hearLeader(m *Message) {
 		return
 	}
 	a.due, a.loud, a.torn = true, true, m.More
-	if a.suspect = append(a.suspect, a.Orphans(verdict)...); m.More {
-		a.ApplyPart(verdict)
+	if a.suspect = append(a.suspect, a.Rules.Orphans(verdict)...); m.More {
+		a.Rules.ApplyPart(verdict)
 		a.next.stored = true
 		return
 	}
 	// The leader's changes all came ahead of the verdict. Ours are in it as far as it has stored them.
-	through := a.Stored
-	if a.Stored >= a.Own {
-		through = a.Seq
+	through := a.Ledger.Stored
+	if a.Ledger.Stored >= a.Ledger.Own {
+		through = a.Ledger.Seq
 	}
-	a.suspect = append(a.suspect, a.Apply(verdict, through)...)
-	a.phase, a.covers = current, position{a.Stored, a.received}
+	a.suspect = append(a.suspect, a.Rules.Apply(verdict, through)...)
+	a.phase, a.covers = current, position{a.Ledger.Stored, a.received}
 	a.settle()
-	a.next.Ack, a.next.Absorbed, a.next.Mark = m.Round, a.Absorbed, a.Mark
+	a.next.Ack, a.next.Absorbed, a.next.Mark = m.Round, a.Ledger.Absorbed, a.Ledger.Mark
 	if a.complain(a.takeBroken()); m.Audit {
 		a.Audits++
 	}
@@ -145,15 +145,15 @@ func (a *Account) hearLeader(m *Message) {
 // decide answers the follower's requests.
 func (a *Account) decide() {
 	for _, r := range a.toDecide {
-		modified, err := a.Store(r.Folder, r.UIDs, r.Change)
-		a.next.Results, a.due = append(a.next.Results, Result{r.ID, err != nil, modified, a.Own}), true
+		modified, err := a.Rules.Store(r.Folder, r.UIDs, r.Change)
+		a.next.Results, a.due = append(a.next.Results, Result{r.ID, err != nil, modified, a.Ledger.Own}), true
 	}
 	a.toDecide = nil
 }
 
 // Agreed reports whether the account has joined, and both sides have agreed on its log up to seq.
 func (a *Account) Agreed(seq uint64) bool {
-	return a.phase == current && a.Covered >= seq && (a.Covered > seq || a.flight == nil && !a.Dirty())
+	return a.phase == current && a.Ledger.Covered >= seq && (a.Ledger.Covered > seq || a.flight == nil && !a.Ledger.Dirty())
 }
 
 // Check asks for a round that compares this side's records with the peer's. If they are doubted, it first compares them with each other.
@@ -164,7 +164,7 @@ func (a *Account) Check(doubted bool) (outcome func() (compared, void bool)) {
 		return func() (bool, bool) { return false, true }
 	}
 	if doubted {
-		a.complain(a.Unsound())
+		a.complain(a.Rules.Unsound())
 	}
 	if a.place.role == Leading {
 		a.audit = true
@@ -185,8 +185,8 @@ func (a *Account) complain(broken []mailbox.FolderID) {
 // retell offers every fact again, so that the repair errs towards keeping mail.
 func (a *Account) retell(broken []mailbox.FolderID) {
 	a.Repairs += len(broken)
-	a.Retell()
-	if a.backlog = a.Own; a.place.role == Leading {
+	a.Rules.Retell()
+	if a.backlog = a.Ledger.Own; a.place.role == Leading {
 		a.broken = append(a.broken, broken...)
 	}
 }

@@ -16,7 +16,7 @@ import (
 func (s *server) deliverTo(id mailbox.ID, folder string) (sent [][]byte) {
 	return s.step(func() {
 		s.account.Admit(&Call{Command: new(Command), Need: ToDeliver}, func() {
-			_ = s.account.Deliver(id, merge.Mail{}, folder, mailbox.Quota{})
+			_ = s.account.Rules.Deliver(id, merge.Mail{}, folder, mailbox.Quota{})
 		})
 	})
 }
@@ -33,7 +33,7 @@ func TestASideThatIsAloneShowsAMessageWhoseBodyHasCome(t *testing.T) {
 			history{}.lookAlone(lacks)
 
 			lacks.self.Holds = nil
-			if shown.lookAlone(lacks); lacks.account.Message(id) != nil && len(shown[id]) != 1 {
+			if shown.lookAlone(lacks); lacks.account.Ledger.Message(id) != nil && len(shown[id]) != 1 {
 				t.Errorf("side %d, cut after %d: the message is still hidden", side, cut)
 			}
 		}
@@ -57,13 +57,13 @@ func TestAFolderThatIsMadeDuringASalvageIsTheSameOnBothSides(t *testing.T) {
 					}
 					return taker.step(func() {
 						taker.account.Admit(&Call{Command: new(Command), Need: ToDeliver}, func() {
-							_, _ = taker.account.File(mailbox.ID{1}, merge.Mail{}, mailbox.Filing{Copies: []mailbox.Copy{{Folder: "New", Create: true}}}, mailbox.Quota{})
+							_, _ = taker.account.Rules.File(mailbox.ID{1}, merge.Mail{}, mailbox.Filing{Copies: []mailbox.Copy{{Folder: "New", Create: true}}}, mailbox.Quota{})
 						})
 					})
 				})
 				exchange(pair, 100, func(int, []byte) {})
-				for _, f := range taker.account.Folders() {
-					if other := pair[1-side].account.Folder(f.ID()); f.Digest != other.Digest || f.Validity != other.Validity || taker.account.Repairs+pair[1-side].account.Repairs > 0 {
+				for _, f := range taker.account.Ledger.Folders() {
+					if other := pair[1-side].account.Ledger.Folder(f.ID()); f.Digest != other.Digest || f.Validity != other.Validity || taker.account.Repairs+pair[1-side].account.Repairs > 0 {
 						t.Fatalf("side %d, mail after %d, cut after %d: the sides differ on %s", side, at, cut, f.Name)
 					}
 				}
@@ -83,7 +83,7 @@ func TestARetryThatWasFiledElsewhereIsShownInOneFolder(t *testing.T) {
 	var in []string
 	follower.alone(func() {
 		for _, name := range []string{mailbox.Inbox, "Junk"} {
-			if f, _ := follower.account.OpenName(name); len(follower.account.Entries(f, 0, mailbox.MaxUID)) > 0 {
+			if f, _ := follower.account.Rules.OpenName(name); len(follower.account.Ledger.Entries(f, 0, mailbox.MaxUID)) > 0 {
 				in = append(in, name)
 			}
 		}
@@ -126,10 +126,10 @@ func TestAUIDThatAnOldDiskShowedAloneStillAddressesItsMessage(t *testing.T) {
 		exchange(pair, 100, func(int, []byte) {})
 
 		old.alone(func() {
-			f, _ := old.account.OpenName(mailbox.Inbox)
-			_, _ = old.account.Store(f.Ref(), shown[id], mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Seen}})
+			f, _ := old.account.Rules.OpenName(mailbox.Inbox)
+			_, _ = old.account.Rules.Store(f.Ref(), shown[id], mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Seen}})
 		})
-		if !old.account.Message(id).Has(mailbox.Seen) {
+		if !old.account.Ledger.Message(id).Has(mailbox.Seen) {
 			t.Errorf("on side %d, a STORE by the UID %v did nothing", side, shown[id])
 		}
 	}
@@ -141,14 +141,14 @@ func TestAUIDThatTheLeaderTookForUnshownStillAddressesItsMessage(t *testing.T) {
 	s.deliver(id)
 	shown.lookAlone(s)
 	s.step(func() {
-		f := s.account.Folder(mailbox.InboxID)
+		f := s.account.Ledger.Folder(mailbox.InboxID)
 		for _, why := range []mailbox.Reason{mailbox.Unshown, mailbox.BothAlone} {
 			view := f.View
 			view.ModSeq++
 			gone := mailbox.Delta{Vanished: []mailbox.Vanished{{UID: shown[id][0], ModSeq: view.ModSeq, Why: why}}}
-			s.account.ApplyPart(&merge.Views{Folders: []merge.FolderView{{ID: f.ID(), View: view, Delta: gone}}})
+			s.account.Rules.ApplyPart(&merge.Views{Folders: []merge.FolderView{{ID: f.ID(), View: view, Delta: gone}}})
 		}
-		if s.account.Promoted(f, shown[id][0]) == nil {
+		if s.account.Ledger.Promoted(f, shown[id][0]) == nil {
 			t.Error("a command by that UID would miss it")
 		}
 	})
@@ -192,10 +192,10 @@ func TestADamagedEntryDoesNotDoubleAMessageOnTheFollower(t *testing.T) {
 func TestAPartOfAVerdictBringsItsUIDVALIDITY(t *testing.T) {
 	s := newServer(0)
 	s.step(func() {
-		f := s.account.Folder(mailbox.InboxID)
+		f := s.account.Ledger.Folder(mailbox.InboxID)
 		view := f.View
 		view.Validity--
-		if s.account.ApplyPart(&merge.Views{Folders: []merge.FolderView{{ID: f.ID(), View: view}}}); f.Validity != view.Validity {
+		if s.account.Rules.ApplyPart(&merge.Views{Folders: []merge.FolderView{{ID: f.ID(), View: view}}}); f.Validity != view.Validity {
 			t.Errorf("it has %d, and the leader %d", f.Validity, view.Validity)
 		}
 	})

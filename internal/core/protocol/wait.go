@@ -26,7 +26,7 @@ func (a *Account) Wakes(c *Call) bool { return a.way(c) != waiting || a.nextLook
 func (a *Account) nextLook(c *Call) Moment {
 	p := &a.place
 	switch {
-	case p.link == 0 && a.Refilling:
+	case p.link == 0 && a.Ledger.Refilling:
 		return p.now + a.side.Interval() // for LookForRefill
 	case p.link == 0:
 		return p.free

@@ -206,8 +206,8 @@ func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel)
 	c.SealArrival = true
 	if err := t.Replica.Survey(ctx, t.Key(), func(a *merge.Account) {
 		parcel, ids = pack(a, outlines[0])
-		lost, posts = len(a.AllLost()), int(a.Posts)
-		heard, wentBack = a.Heard, a.WentBack(outlines[0].Source())
+		lost, posts = len(a.Ledger.AllLost()), int(a.Ledger.Posts)
+		heard, wentBack = a.Ledger.Heard, a.Ledger.WentBack(outlines[0].Source())
 	}); err != nil {
 		return nil, err
 	}

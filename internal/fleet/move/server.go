@@ -189,7 +189,7 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 	if err := s.Replica.Survey(ctx, c.Account, func(a *merge.Account) {
 		outline = a.Outline()
 		if record.Pair == s.Pair && mailbox.Home(c.Account) != s.Side {
-			outline.Heard = a.AllHeard()
+			outline.Heard = a.Ledger.AllHeard()
 		}
 	}); err != nil {
 		return err
@@ -245,8 +245,8 @@ func (s *Server) errInTheWay(a *merge.Account, c call) error {
 	kept := directory.NeverHandedOver(s.Portion.NameNow(c.Account), s.Pair)
 	ownersIsLater := c.Owner.Arrived() && !a.CameAfter(c.Owner)
 	switch {
-	case a.Vacated(), a.Sealed() != "", ownersIsLater && c.OwnerValidity == a.Folder(mailbox.InboxID).Validity:
-		return fmt.Errorf("pair %s still holds a copy of this account from earlier, with %s; %s", s.Pair, amount.Count(a.Messages, "message"), discard)
+	case a.Vacated(), a.Sealed() != "", ownersIsLater && c.OwnerValidity == a.Ledger.Folder(mailbox.InboxID).Validity:
+		return fmt.Errorf("pair %s still holds a copy of this account from earlier, with %s; %s", s.Pair, amount.Count(a.Ledger.Messages, "message"), discard)
 	case ownersIsLater && a.Self.Salvaged: // which has changed our UIDVALIDITY
 		return fmt.Errorf("if pair %s was restored from before the account left it, it has only an old copy: %s; otherwise %w", s.Pair, discard, kept)
 	}

@@ -55,7 +55,7 @@ func (b *Bodies) Body(id mailbox.ContentID) (*body.Pin, error) {
 // Cover checks that the bytes have come for each of the entries that would be new to an account.
 func (b *Bodies) Cover(a *merge.Account, entries []mailbox.Entry) error {
 	for _, e := range entries {
-		if a.Message(e.Message) == nil {
+		if a.Ledger.Message(e.Message) == nil {
 			if _, err := b.Body(e.Content); err != nil {
 				return err
 			}

@@ -87,7 +87,7 @@ func (s mail) setHold(ctx context.Context, r Reader, _ *Writer) error {
 		change = s.replica.ChangeUngated
 	}
 	err := change(ctx, request.Account, func(a *merge.Account) error {
-		if unknown != nil && !a.Bin.Held && a.Messages+a.Bin.Messages == 0 {
+		if unknown != nil && !a.Ledger.Bin.Held && a.Ledger.Messages+a.Ledger.Bin.Messages == 0 {
 			return unknown
 		}
 		a.SetLegalHold(request.Held)

@@ -52,7 +52,7 @@ func (s mail) quarantine(ctx context.Context, r Reader, w *Writer) error {
 		all := a.Quarantined()
 		listed = make([]Quarantined, len(all))
 		for i, h := range all {
-			listed[i] = Quarantined{cmp.Or(a.Folder(h.To).Fact.Name, mailbox.Inbox), h.Date, h.Size}
+			listed[i] = Quarantined{cmp.Or(a.Ledger.Folder(h.To).Fact.Name, mailbox.Inbox), h.Date, h.Size}
 		}
 		return all
 	}

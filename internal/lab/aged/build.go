@@ -126,13 +126,13 @@ func (b *builder) tidy(_ context.Context, account, m, from, to int) error {
 				continue
 			}
 			id := mailbox.DeliveryID(pair.User(account), mail.Sender, sha256.Sum256(b.message(account, ordinal)))
-			if uid := a.Message(id).UIDIn(mailbox.InboxID); deleted(ordinal) {
+			if uid := a.Ledger.Message(id).UIDIn(mailbox.InboxID); deleted(ordinal) {
 				gone = append(gone, uid)
 			} else {
 				read = append(read, uid)
 			}
 		}
-		inbox := a.Folder(mailbox.InboxID).Ref()
+		inbox := a.Ledger.Folder(mailbox.InboxID).Ref()
 		_, err := a.Store(inbox, read, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Seen}})
 		return errors.Join(err, a.Remove(inbox, gone))
 	})
@@ -154,7 +154,7 @@ func (b *builder) expire(m int) error {
 			steps.Go(func() error {
 				return b.step(name, m, func(a *merge.Account, kv *store.Account) error {
 					for _, r := range due {
-						a.Expire(r.Key, ageIn(m))
+						a.Ledger.Expire(r.Key, ageIn(m))
 						kv.Dismiss(r)
 					}
 					return nil
@@ -176,19 +176,19 @@ func (b *builder) step(name string, m int, change func(*merge.Account, *store.Ac
 	kv.Begin()
 	a := &merge.Account{Ledger: ledger.Open(kv, base), Home: true}
 	a.Begin(merge.Self{Side: mailbox.Home(name), Epoch: 1, Base: base, Now: b.began.Add(time.Duration(m) * month), Age: ageIn(m), Births: merge.Births{Rebuilt: true}})
-	bytes := a.Bytes
+	bytes := a.Ledger.Bytes
 	if err := change(a, kv); err != nil {
 		kv.Discard()
 		return err
 	}
-	a.Confirm(a.Own)
+	a.Ledger.Confirm(a.Ledger.Own)
 	a.Number(0, math.MaxInt)
 	a.Agree(a.Issue())
-	a.Safe = a.Seq
-	a.Flush()
+	a.Ledger.Safe = a.Ledger.Seq
+	a.Ledger.Flush()
 	_, err := kv.Commit()
-	if a.Bytes < bytes {
-		b.bodies.Freed(bytes - a.Bytes)
+	if a.Ledger.Bytes < bytes {
+		b.bodies.Freed(bytes - a.Ledger.Bytes)
 	}
 	return err
 }

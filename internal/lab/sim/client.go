@@ -63,12 +63,12 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 				posts, err = r.file(a, l, change)
 				return
 			}
-			delivery, seq := judge.Delivery{ID: l.id, Round: l.round}, a.Seq
-			err = a.Deliver(l.id, l.mail, l.folder, mailbox.Quota{})
-			if a.Seq == seq {
-				change.Retried(delivery, a.Delivered(l.id).ID)
+			delivery, seq := judge.Delivery{ID: l.id, Round: l.round}, a.Ledger.Seq
+			err = a.Rules.Deliver(l.id, l.mail, l.folder, mailbox.Quota{})
+			if a.Ledger.Seq == seq {
+				change.Retried(delivery, a.Rules.Delivered(l.id).ID)
 			}
-			a.Log(seq, func(made *ledger.Change) bool {
+			a.Ledger.Log(seq, func(made *ledger.Change) bool {
 				change.Delivered(delivery, made.Message, l.mail.Content, made.To)
 				return true
 			})
@@ -98,7 +98,7 @@ type session struct {
 func changed(a *protocol.Account, f *ledger.Folder, since mailbox.ModSeq) mailbox.Delta {
 	survey := ledger.Survey{Since: since}
 	for done := false; !done; {
-		survey, done = a.Survey(f, survey, 16, math.MaxInt)
+		survey, done = a.Ledger.Survey(f, survey, 16, math.MaxInt)
 	}
 	d := mailbox.Delta{Entries: survey.Entries}
 	for _, uid := range survey.Vanished {
@@ -113,13 +113,13 @@ func (r *request) look(name string, cache *judge.Cache) (view *judge.View, err e
 	var tooOld bool
 	if !r.read(func(a *protocol.Account, v judge.Visit) {
 		var f *ledger.Folder
-		if f, err = a.OpenName(name); err != nil {
+		if f, err = a.Rules.OpenName(name); err != nil {
 			return
 		}
 		r.acc.judge.Served(v, f.ID())
-		view = &judge.View{Visit: v, Name: name, Ref: f.Ref(), HighWater: f.HighWater, Entries: f.Restamp(a.Entries(f, 0, mailbox.MaxUID))}
+		view = &judge.View{Visit: v, Name: name, Ref: f.Ref(), HighWater: f.HighWater, Entries: f.Restamp(a.Ledger.Entries(f, 0, mailbox.MaxUID))}
 		if v.Alone {
-			for _, lack := range a.AllLacking(math.MaxInt) {
+			for _, lack := range a.Ledger.AllLacking(math.MaxInt) {
 				if !r.bodies[lack.Content] {
 					view.Bodiless = append(view.Bodiless, lack.Message)
 				}
@@ -164,7 +164,7 @@ func (t *task) fetch(se *session, acc *account, e mailbox.Entry) {
 	}
 	_ = t.serve(s, acc, func(r *request) error { // the judge knows what came of it
 		r.read(func(a *protocol.Account, v judge.Visit) {
-			if m := a.Message(e.Message); m != nil && !m.Gone && !s.bodies[e.Content] && v.Alone && a.Withdraw(e.Message) {
+			if m := a.Ledger.Message(e.Message); m != nil && !m.Gone && !s.bodies[e.Content] && v.Alone && a.Rules.Withdraw(e.Message) {
 				s.log("%s: WITHDRAWS %s", acc.name, judge.Short(e.Message))
 				s.w.stats["withdrawals"]++
 				acc.judge.Served(v, m.Folder)
@@ -191,10 +191,10 @@ func (t *task) list(s *server, acc *account) (names, subscribed []string, err er
 	err = t.serve(s, acc, func(r *request) error {
 		if !r.read(func(a *protocol.Account, _ judge.Visit) {
 			names, subscribed = nil, nil
-			for _, f := range a.Tree() {
+			for _, f := range a.Rules.Tree() {
 				names = append(names, f.Name)
 			}
-			for _, n := range a.Names() {
+			for _, n := range a.Ledger.Names() {
 				if n.Fact.Subscribed {
 					subscribed = append(subscribed, n.Fact.Name)
 				}
@@ -306,24 +306,24 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 	if c.session != nil {
 		j.Served(change.Visit, c.session.Folder)
 	}
-	a.Tree() // settling names may move mail, which is not the command's doing
-	before, seq := map[mailbox.ID]mailbox.Message{}, a.Seq
+	a.Rules.Tree() // settling names may move mail, which is not the command's doing
+	before, seq := map[mailbox.ID]mailbox.Message{}, a.Ledger.Seq
 	for _, id := range c.named() {
-		for _, m := range []*ledger.Message{a.Message(id), a.Survivor(id)} { // its old UID means the copy that rescued it
+		for _, m := range []*ledger.Message{a.Ledger.Message(id), a.Ledger.Survivor(id)} { // its old UID means the copy that rescued it
 			if m != nil {
 				before[m.ID] = m.Message
 			}
 		}
 	}
 	folders := map[mailbox.FolderID]mailbox.Folder{}
-	for _, f := range a.Folders() {
+	for _, f := range a.Ledger.Folders() {
 		folders[f.ID()] = f.Fact
 	}
 	err := c.run(a)
-	change.Logged = a.Own
+	change.Logged = a.Ledger.Own
 
 	hit, copied := map[mailbox.ID]bool{}, false
-	a.Log(seq, func(ch *ledger.Change) bool {
+	a.Ledger.Log(seq, func(ch *ledger.Change) bool {
 		// A command that has made a copy may repeat an earlier deletion, of a message or a folder. That takes nothing from any folder.
 		f := ch.Folder
 		if copied && (ch.Deletes && ch.From == 0 || f != nil && !f.Exists && folders[f.ID].Name != "" && !folders[f.ID].Exists) {
@@ -344,16 +344,16 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 				change.Renamed(old.ID, ch.Folder.Name)
 			}
 		case ch.Name != nil:
-			if ch.Name.Changed > 0 && ch.Name.Changed == a.Clock {
+			if ch.Name.Changed > 0 && ch.Name.Changed == a.Ledger.Clock {
 				change.Subscribed(ch.Name.Name, ch.Name.Subscribed)
 			}
 		case ch.Note != nil && ch.Note.Kind == mailbox.Granted:
-			noteRights(change, a.Note(*ch.Note))
+			noteRights(change, a.Ledger.Note(*ch.Note))
 		case ch.Note != nil:
-			change.Wrote(ch.Note.Name, a.Note(*ch.Note).Text)
+			change.Wrote(ch.Note.Name, a.Ledger.Note(*ch.Note).Text)
 		case ch.Creates && ch.To == 0: // a handoff
 		case ch.Creates:
-			m := a.Message(ch.Message)
+			m := a.Ledger.Message(ch.Message)
 			change.Created(m.ID, m.Content, m.Folder, m.FlagsOn())
 		case c.uids != nil && !named:
 			if !j.Waived(judge.Numbers) {
@@ -367,7 +367,7 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 		case ch.Moves:
 			change.Carried(ch.Message, ch.To)
 		default:
-			for _, f := range a.Message(ch.Message).Flags {
+			for _, f := range a.Ledger.Message(ch.Message).Flags {
 				if f.On != was.Has(f.Name) {
 					change.Flagged(ch.Message, f.Name, f.On)
 				}
@@ -391,5 +391,5 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 
 // withheld reports whether a message has lost its number and gets no other until its body has come. Clients are told that it is gone.
 func withheld(a *protocol.Account, id mailbox.ID) bool {
-	return a.Lacks(id) && len(a.Message(id).Places) == 0
+	return a.Ledger.Lacks(id) && len(a.Ledger.Message(id).Places) == 0
 }

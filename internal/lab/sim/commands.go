@@ -21,7 +21,7 @@ func (se *session) store(uids []mailbox.UID, op mailbox.FlagOp, flags ...string)
 		return slices.ContainsFunc(flags, func(f string) bool { return m.Has(f) == (op == mailbox.RemoveFlags) })
 	}
 	c.run = func(a *protocol.Account) error {
-		_, err := a.Store(se.Ref, uids, mailbox.FlagChange{Op: op, Flags: flags})
+		_, err := a.Rules.Store(se.Ref, uids, mailbox.FlagChange{Op: op, Flags: flags})
 		return err
 	}
 	return c
@@ -39,7 +39,7 @@ func (se *session) swap(e mailbox.Entry) command {
 	}
 	c.forward = &protocol.Request{Folder: se.Ref, UIDs: c.uids, Change: change}
 	c.run = func(a *protocol.Account) error {
-		_, err := a.Store(se.Ref, c.uids, change)
+		_, err := a.Rules.Store(se.Ref, c.uids, change)
 		return err
 	}
 	return c
@@ -48,14 +48,14 @@ func (se *session) swap(e mailbox.Entry) command {
 func (se *session) expunge(uids []mailbox.UID) command {
 	c := se.command(uids, "EXPUNGE")
 	c.hits = func(m mailbox.Message) bool { return m.Has(mailbox.Deleted) }
-	c.run = func(a *protocol.Account) error { return a.Expunge(se.Ref, uids) }
+	c.run = func(a *protocol.Account) error { return a.Rules.Expunge(se.Ref, uids) }
 	return c
 }
 
 func (se *session) copy(uids []mailbox.UID, to string) command {
 	c := se.command(uids, "COPY %s", to)
 	c.run = func(a *protocol.Account) error {
-		_, _, err := a.Copy(se.Ref, uids, to, mailbox.Quota{})
+		_, _, err := a.Rules.Copy(se.Ref, uids, to, mailbox.Quota{})
 		return err
 	}
 	return c
@@ -65,7 +65,7 @@ func (se *session) move(uids []mailbox.UID, to string) command {
 	c := se.command(uids, "MOVE %s", to)
 	c.hits = func(mailbox.Message) bool { return true }
 	c.run = func(a *protocol.Account) error {
-		_, _, err := a.Move(se.Ref, uids, to)
+		_, _, err := a.Rules.Move(se.Ref, uids, to)
 		return err
 	}
 	return c
@@ -78,24 +78,24 @@ func appendTo(name string, mail ...merge.Mail) command {
 	}
 	return command{text: "APPEND " + name, bodies: bodies, run: func(a *protocol.Account) (err error) {
 		for i := 0; i < len(mail) && err == nil; i++ {
-			_, _, err = a.Add(name, mail[i], mailbox.Quota{})
+			_, _, err = a.Rules.Add(name, mail[i], mailbox.Quota{})
 		}
 		return err
 	}}
 }
 
 func create(name string) command {
-	return command{text: "CREATE " + name, run: func(a *protocol.Account) error { return a.Create(name, "") }}
+	return command{text: "CREATE " + name, run: func(a *protocol.Account) error { return a.Rules.Create(name, "") }}
 }
 
 func remove(name string) command {
-	return command{text: "DELETE " + name, run: func(a *protocol.Account) error { return a.Delete(name) }}
+	return command{text: "DELETE " + name, run: func(a *protocol.Account) error { return a.Rules.Delete(name) }}
 }
 
 func rename(from, to string) command {
-	return command{text: "RENAME " + from + " " + to, renames: from != mailbox.Inbox, run: func(a *protocol.Account) error { return a.Rename(from, to) }}
+	return command{text: "RENAME " + from + " " + to, renames: from != mailbox.Inbox, run: func(a *protocol.Account) error { return a.Rules.Rename(from, to) }}
 }
 
 func subscribe(name string, on bool) command {
-	return command{text: fmt.Sprint("SUBSCRIBE ", name, " ", on), run: func(a *protocol.Account) error { return a.Subscribe(name, on) }}
+	return command{text: fmt.Sprint("SUBSCRIBE ", name, " ", on), run: func(a *protocol.Account) error { return a.Rules.Subscribe(name, on) }}
 }

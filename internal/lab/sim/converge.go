@@ -143,9 +143,9 @@ func (w *world) copyOf(t *task, s *server, acc *account) (c judge.Copy) {
 
 // inspect checks an idle account's records, once every retry window has ended.
 func (s *server) inspect(acc *account, a *protocol.Account) {
-	kv, live := s.kvs[acc.index], len(a.AllLost())
-	for _, f := range a.Folders() {
-		entries, index := a.Entries(f, 0, mailbox.MaxUID), a.Index(f)
+	kv, live := s.kvs[acc.index], len(a.Ledger.AllLost())
+	for _, f := range a.Ledger.Folders() {
+		entries, index := a.Ledger.Entries(f, 0, mailbox.MaxUID), a.Ledger.Index(f)
 		var want [3]uint32
 		var size int64
 		for _, e := range entries {
@@ -157,7 +157,7 @@ func (s *server) inspect(acc *account, a *protocol.Account) {
 					want[set]++
 				}
 			}
-			if m := a.Message(e.Message); m == nil || !kv.Linked(m.ID) || !slices.Equal(m.Places, []ledger.Place{{Folder: f.ID(), UID: e.UID}}) {
+			if m := a.Ledger.Message(e.Message); m == nil || !kv.Linked(m.ID) || !slices.Equal(m.Places, []ledger.Place{{Folder: f.ID(), UID: e.UID}}) {
 				s.w.fail(Records, "%s on %v: entry %d of %s has the message %+v", acc.name, s.side, e.UID, f.Name, m)
 			}
 		}
@@ -171,29 +171,29 @@ func (s *server) inspect(acc *account, a *protocol.Account) {
 		}
 		live += len(entries)
 	}
-	if kv.Links() != live || a.Messages != int64(live) {
-		s.w.fail(Records, "%s on %v shows %d messages, counts %d, and holds %d bodies", acc.name, s.side, live, a.Messages, kv.Links())
+	if kv.Links() != live || a.Ledger.Messages != int64(live) {
+		s.w.fail(Records, "%s on %v shows %d messages, counts %d, and holds %d bodies", acc.name, s.side, live, a.Ledger.Messages, kv.Links())
 	}
-	if kv.Shares() != len(a.AllAccess()) {
-		s.w.fail(Records, "%s on %v lists %d entries of the access lists %v", acc.name, s.side, kv.Shares(), a.AllAccess())
+	if kv.Shares() != len(a.Ledger.AllAccess()) {
+		s.w.fail(Records, "%s on %v lists %d entries of the access lists %v", acc.name, s.side, kv.Shares(), a.Ledger.AllAccess())
 	}
-	a.Flush()
+	a.Ledger.Flush()
 	log, records := len(kv.Keys(string(ledger.LogKey))), len(kv.Keys(string(ledger.MessageKey)))
-	for _, m := range a.Recount() {
+	for _, m := range a.Ledger.Recount() {
 		if m.Gone && len(m.Places) == 0 && s.mayKeep(acc, m) {
 			records--
 		}
 	}
 	for _, key := range kv.Keys(string(ledger.RepeatKey)) {
-		if a.Repeat(mailbox.ID([]byte(key[1:]))) == nil {
+		if a.Ledger.Repeat(mailbox.ID([]byte(key[1:]))) == nil {
 			records++
 		}
 	}
-	if left := a.AllOmissions(); int64(len(left)) != a.Omissions || len(left) > 0 && s.disk.Birth+s.disk.PeerBirth == 0 {
-		s.w.fail(Leftovers, "%s on %v counts %d omissions, and has %v", acc.name, s.side, a.Omissions, left)
+	if left := a.Ledger.AllOmissions(); int64(len(left)) != a.Ledger.Omissions || len(left) > 0 && s.disk.Birth+s.disk.PeerBirth == 0 {
+		s.w.fail(Leftovers, "%s on %v counts %d omissions, and has %v", acc.name, s.side, a.Ledger.Omissions, left)
 	}
-	if log > 0 || records > live || len(a.Promotions()) > 0 {
-		s.w.fail(Leftovers, "%s on %v has %d changes, %d tombstones and %d promotions", acc.name, s.side, log, records-live, len(a.Promotions()))
+	if log > 0 || records > live || len(a.Ledger.Promotions()) > 0 {
+		s.w.fail(Leftovers, "%s on %v has %d changes, %d tombstones and %d promotions", acc.name, s.side, log, records-live, len(a.Ledger.Promotions()))
 	}
 }
 

@@ -166,10 +166,10 @@ func (w *world) exhaust(acc *account, left mailbox.UID) {
 	acc.judge.Waive(judge.Validities)
 	for _, s := range w.servers {
 		s.step(acc, func(a *protocol.Account) {
-			f := a.Folder(mailbox.InboxID)
+			f := a.Ledger.Folder(mailbox.InboxID)
 			f.Next = mailbox.MaxUID - left
 			f.Agreed = f.HighWater
-			a.PutFolder(f)
+			a.Ledger.PutFolder(f)
 		})
 		s.sync()
 	}

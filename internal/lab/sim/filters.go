@@ -59,12 +59,12 @@ func (st *storm) deliverFiltered() {
 
 // file is the part of a delivery that differs if scripts have seen it.
 func (r *request) file(a *protocol.Account, l letter, change *judge.Change) (posts []*post, err error) {
-	seq, retry := a.Seq, a.Retry(l.id, "")
+	seq, retry := a.Ledger.Seq, a.Rules.Retry(l.id, "")
 	if retry != nil && retry.Folder != 0 { // posts have checks of their own
 		change.Retried(judge.Delivery{ID: l.id}, retry.ID)
 	}
-	_, err = a.File(l.id, l.mail, l.script(), mailbox.Quota{})
-	a.Log(seq, func(made *ledger.Change) bool {
+	_, err = a.Rules.File(l.id, l.mail, l.script(), mailbox.Quota{})
+	a.Ledger.Log(seq, func(made *ledger.Change) bool {
 		switch {
 		case made.Folder != nil:
 			r.acc.judge.FolderChanged(made.Folder.ID, made.Folder.Name, true)
@@ -82,7 +82,7 @@ func (r *request) file(a *protocol.Account, l letter, change *judge.Change) (pos
 				}
 				r.acc.filedIn[made.Message] = made.To
 			}
-			change.Delivered(judge.Delivery{ID: cmp.Or(a.Message(made.Message).Repeats, made.Message)}, made.Message, l.mail.Content, made.To)
+			change.Delivered(judge.Delivery{ID: cmp.Or(a.Ledger.Message(made.Message).Repeats, made.Message)}, made.Message, l.mail.Content, made.To)
 		}
 		return true
 	})
@@ -93,20 +93,20 @@ func (st *storm) editScript() {
 	name, other, text := pick(st.world, []string{"s", "t"}), pick(st.world, []string{"s", "t", "u"}), fmt.Sprint(st.rand.Uint32())
 	st.change(st.server(), st.account(), pick(st.world, []command{
 		putScript(name, text), putScript(other, text), activateScript(name), activateScript(""), deleteScript(name),
-		{text: "RENAMESCRIPT " + name + " " + other, run: func(a *protocol.Account) error { return a.RenameScript(name, other) }},
+		{text: "RENAMESCRIPT " + name + " " + other, run: func(a *protocol.Account) error { return a.Rules.RenameScript(name, other) }},
 	}))
 }
 
 func putScript(name, text string) command {
-	return command{text: "PUTSCRIPT " + name + " " + text, run: func(a *protocol.Account) error { return a.PutScript(name, text) }}
+	return command{text: "PUTSCRIPT " + name + " " + text, run: func(a *protocol.Account) error { return a.Rules.PutScript(name, text) }}
 }
 
 func activateScript(name string) command {
-	return command{text: "SETACTIVE " + name, run: func(a *protocol.Account) error { return a.ActivateScript(name) }}
+	return command{text: "SETACTIVE " + name, run: func(a *protocol.Account) error { return a.Rules.ActivateScript(name) }}
 }
 
 func deleteScript(name string) command {
-	return command{text: "DELETESCRIPT " + name, run: func(a *protocol.Account) error { return a.DeleteScript(name) }}
+	return command{text: "DELETESCRIPT " + name, run: func(a *protocol.Account) error { return a.Rules.DeleteScript(name) }}
 }
 
 func (st *storm) sendPosts() {
@@ -126,7 +126,7 @@ func (t *task) sendPosts(s *server, acc *account) {
 		_ = t.serve(s, acc, func(r *request) error { // what is left is sent later
 			var due *ledger.Message
 			look := r.call(protocol.ToLearn)
-			if s.process != of || !r.admit(look, func(a *protocol.Account, _ judge.Visit) { due = a.DuePost(id) }) ||
+			if s.process != of || !r.admit(look, func(a *protocol.Account, _ judge.Visit) { due = a.Rules.DuePost(id) }) ||
 				r.confirm(look) != protocol.Answer || due == nil {
 				return nil
 			}
@@ -134,7 +134,7 @@ func (t *task) sendPosts(s *server, acc *account) {
 			p, end := acc.posts[id], r.call(protocol.ToDeliver)
 			p.sent++
 			p.excuses++
-			if r.admit(end, func(a *protocol.Account, _ judge.Visit) { a.EndPost(id, false) }) && r.confirm(end) == protocol.Answer {
+			if r.admit(end, func(a *protocol.Account, _ judge.Visit) { a.Rules.EndPost(id, false) }) && r.confirm(end) == protocol.Answer {
 				p.excuses--
 			}
 			s.w.stats["posts"]++

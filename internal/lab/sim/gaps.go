@@ -165,7 +165,7 @@ func (g *gapAct) haunt(s *server, ghost backup) {
 		kv := disk.kvs[acc.index]
 		a := merge.Account{Ledger: ledger.Open(kv, disk.synced.Base)}
 		a.Begin(merge.Self{Side: s.side, Epoch: disk.synced.Position().Epoch, Base: disk.synced.Base, Now: s.timeOfDay(), Age: disk.synced.Age, Births: disk.synced.Births})
-		a.Flush()
+		a.Ledger.Flush()
 		if err := kv.Commit(); err != nil {
 			g.fail(Records, "%s on the replaced machine: %v", acc.name, err)
 		}

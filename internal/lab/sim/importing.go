@@ -35,17 +35,17 @@ func (w *world) importLetter(acc *account, l letter) mailbox.UID {
 		}
 	}
 	w.atHome(acc, protocol.ToChange, func(_ *server, a *protocol.Account, _ judge.Visit) {
-		inbox := a.Name(mailbox.Inbox).Fact
-		in.Validity, in.From, in.Subscribed = a.Folder(mailbox.InboxID).Validity, max(1, inbox.Arrival.Next), inbox.Subscribed
+		inbox := a.Ledger.Name(mailbox.Inbox).Fact
+		in.Validity, in.From, in.Subscribed = a.Ledger.Folder(mailbox.InboxID).Validity, max(1, inbox.Arrival.Next), inbox.Subscribed
 		in.Next, in.Through = in.From+1, in.From+1
 		in.Entries = []mailbox.Entry{{UID: in.From, Content: l.mail.Content, Size: l.mail.Size}}
-		check(a.Announce(in))
+		check(a.Rules.Announce(in))
 	})
 	var change *judge.Change
 	w.atHome(acc, protocol.ToImport, func(s *server, a *protocol.Account, v judge.Visit) {
 		s.log("%s: imports UID %d", acc.name, in.From)
 		s.bodies[l.mail.Content] = true
-		_, err := a.Import(in)
+		_, err := a.Rules.Import(in)
 		check(err)
 		change = acc.judge.Change(v)
 		change.Created(mailbox.ImportedID(in.Name, in.Validity, in.From, l.mail.Content), l.mail.Content, mailbox.InboxID, nil)
@@ -57,7 +57,7 @@ func (w *world) importLetter(acc *account, l letter) mailbox.UID {
 }
 
 func (w *world) endImport(acc *account) {
-	w.atHome(acc, protocol.ToChange, func(_ *server, a *protocol.Account, _ judge.Visit) { a.EndImporting() })
+	w.atHome(acc, protocol.ToChange, func(_ *server, a *protocol.Account, _ judge.Visit) { a.Rules.EndImporting() })
 }
 
 // importing is an act for a new pair. Mail and clients may come too early, on a slow link or none, and machines are lost between the runs.

@@ -169,14 +169,14 @@ func (st *storm) loseDiskInMove() {
 	gone := st.newLetter(acc, 1000, mailbox.Inbox)
 	st.do(func(t *task) { _ = t.deliver(home, acc, gone) })
 	st.join(acc)
-	state, step := home.snapshot(acc), (*protocol.Account).Vacate
+	state, step := home.snapshot(acc), vacate
 	if st.chance(0.5) {
 		st.install(acc, home, step)
 		st.settle()
 		step = func(a *protocol.Account) {
 			source := merge.Account{Ledger: ledger.Open(copyKV(state.kv), home.disk.Base), Self: state.self}
-			parcel, _ := source.Pack(a.Outline())
-			_ = a.Mirror(parcel) // the copy is given up anyway
+			parcel, _ := source.Pack(a.Rules.Outline())
+			_ = a.Rules.Mirror(parcel) // the copy is given up anyway
 		}
 	}
 	st.install(acc, home, func(a *protocol.Account) {

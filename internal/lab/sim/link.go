@@ -301,11 +301,11 @@ func (s *server) pullBodies() {
 			continue
 		}
 		s.step(acc, func(a *protocol.Account) {
-			for _, lack := range a.AllLacking(s.w.bodiesAtOnce()) {
-				s.fetch(acc, a, a.Message(lack.Message))
+			for _, lack := range a.Ledger.AllLacking(s.w.bodiesAtOnce()) {
+				s.fetch(acc, a, a.Ledger.Message(lack.Message))
 			}
-			for _, id := range a.AllLost() {
-				if m := a.Message(id); s.bodies[m.Content] || peer.bodies[m.Content] {
+			for _, id := range a.Ledger.AllLost() {
+				if m := a.Ledger.Message(id); s.bodies[m.Content] || peer.bodies[m.Content] {
 					s.fetch(acc, a, m)
 				}
 			}
@@ -332,6 +332,6 @@ func (s *server) fetch(acc *account, a *protocol.Account, m *ledger.Message) {
 			acc.judge.BodyLost(m.ID)
 		}
 	}
-	a.SetLost(m.ID, !found)
-	a.Arrived(m.ID)
+	a.Rules.SetLost(m.ID, !found)
+	a.Rules.Arrived(m.ID)
 }

@@ -54,7 +54,7 @@ func (w *world) bring(acc *account, home *server, states ...*snapshot) (same boo
 		}
 		w.settle()
 	}
-	install((*protocol.Account).Vacate)
+	install(vacate)
 	var sent *merge.Parcel
 	var err error
 	for _, state := range states {
@@ -63,17 +63,17 @@ func (w *world) bring(acc *account, home *server, states ...*snapshot) (same boo
 			if err == nil {
 				// Home's age may have leapt since then, or have begun again with another disk.
 				source.Self.Age = max(home.age(), state.self.Age+ledger.Age((w.now-state.at)/time.Second))
-				sent, _ = source.Pack(a.Outline())
+				sent, _ = source.Pack(a.Rules.Outline())
 				for _, content := range state.kv.Contents() { // a move brings the bodies first
 					home.bodies[content] = true
 				}
-				err = a.Mirror(sent)
+				err = a.Rules.Mirror(sent)
 			}
 		})
 	}
 	same = err == nil && sent != nil
 	for _, s := range w.servers {
-		s.step(acc, func(a *protocol.Account) { same = same && sent.Matches(a.Outline()) })
+		s.step(acc, func(a *protocol.Account) { same = same && sent.Matches(a.Rules.Outline()) })
 	}
 	return same
 }
@@ -95,3 +95,5 @@ func (w *world) join(acc *account) {
 	}
 	w.settle()
 }
+
+func vacate(a *protocol.Account) { a.Rules.Vacate() }

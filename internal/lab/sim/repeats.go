@@ -44,7 +44,7 @@ func (st *storm) repeats() {
 	s := st.server()
 	s.step(acc, func(a *protocol.Account) {
 		for _, l := range letters {
-			a.Expire(append([]byte{ledger.MessageKey}, l.id[:]...), s.age())
+			a.Ledger.Expire(append([]byte{ledger.MessageKey}, l.id[:]...), s.age())
 		}
 	})
 	attempt(s)

@@ -84,7 +84,7 @@ func (r *request) admit(c *protocol.Call, do func(*protocol.Account, judge.Visit
 				r.disk.NoteUse()
 			}
 			do(a, visit)
-			r.own = a.Own
+			r.own = a.Ledger.Own
 		})
 		r.sleep = sleep{c, c.LookAgain()}
 		if admitted {
@@ -112,7 +112,7 @@ func (r *request) confirm(c *protocol.Call) (outcome protocol.Outcome) {
 	return outcome
 }
 
-func (r *request) stored() bool { return r.open[r.acc.index].Stored >= r.own }
+func (r *request) stored() bool { return r.open[r.acc.index].Ledger.Stored >= r.own }
 
 // read reports whether the client is shown what the last call of look saw.
 func (r *request) read(look func(*protocol.Account, judge.Visit)) bool {

@@ -124,20 +124,20 @@ func (sc *Script) onSide(s *server, verb string, args []string) {
 	case "clock":
 		s.skew = time.Duration(number(args[0])) * day
 	case "forget-heard":
-		s.step(sc.acc, func(a *protocol.Account) { a.Heard = ledger.Heard{} })
+		s.step(sc.acc, func(a *protocol.Account) { a.Ledger.Heard = ledger.Heard{} })
 		s.sync()
 	case "discard":
 		s.step(sc.acc, func(a *protocol.Account) {
-			for _, h := range a.Quarantined() {
+			for _, h := range a.Rules.Quarantined() {
 				fmt.Fprintf(&sc.out, "%v discards %s\n", s.side, sc.subjects[h.Content])
-				a.EndHandoff(h, false)
+				a.Rules.EndHandoff(h, false)
 			}
 			a.Want(true)
 		})
 	case "records":
 		s.step(sc.acc, func(a *protocol.Account) {
-			tombstones := len(s.kvs[0].Keys(string(ledger.MessageKey))) - int(a.Messages)
-			fmt.Fprintf(&sc.out, "%v keeps: messages %d, tombstones %d\n", s.side, a.Messages, tombstones)
+			tombstones := len(s.kvs[0].Keys(string(ledger.MessageKey))) - int(a.Ledger.Messages)
+			fmt.Fprintf(&sc.out, "%v keeps: messages %d, tombstones %d\n", s.side, a.Ledger.Messages, tombstones)
 		})
 	default:
 		sc.do(func(t *task) {
@@ -295,7 +295,7 @@ func (sc *Script) changes(t *task, s *server, name string, since mailbox.ModSeq)
 	var tooOld bool
 	err := t.serve(s, sc.acc, func(r *request) error {
 		if !r.read(func(a *protocol.Account, _ judge.Visit) {
-			f, _ := a.OpenName(name)
+			f, _ := a.Rules.OpenName(name)
 			delta = changed(a, f, since)
 			tooOld = since < f.Horizon
 		}) {

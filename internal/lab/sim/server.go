@@ -210,7 +210,7 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 		s.open[i] = protocol.Open(acc.name, kv, s.disk.Base, s.Side)
 	}
 	a, place := s.open[i], s.Place(acc.name, s.readClocks())
-	mark, seq, began := a.Mark, a.Seq, s.w.clock.Tick()
+	mark, seq, began := a.Ledger.Mark, a.Ledger.Seq, s.w.clock.Tick()
 	defer func() {
 		if a.Aside() {
 			acc.judge.Parted(s.side)
@@ -224,18 +224,18 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 	out, quiet := a.End()
 	s.noteMerges(acc, a, seq)
 	s.noteLines(acc, a, seq, began)
-	a.Flush()
+	a.Ledger.Flush()
 	if err := kv.Commit(); err != nil {
 		s.w.fail(Records, "%s on %v: %v", acc.name, s.side, err)
 	}
 	a.Committed(uint64(s.syncs + 1))
 	s.stepped(acc, a)
-	s.disk.Highest, s.disk.Clear = max(s.disk.Highest, a.Counter), s.disk.Clear && a.Mark == mark
-	s.needsBodies[i] = a.Lacking.Messages > 0 || s.w.stats["lost_bodies"] > 0 && s.w.chance(0.9) && len(a.AllLost()) > 0
+	s.disk.Highest, s.disk.Clear = max(s.disk.Highest, a.Ledger.Counter), s.disk.Clear && a.Ledger.Mark == mark
+	s.needsBodies[i] = a.Ledger.Lacking.Messages > 0 || s.w.stats["lost_bodies"] > 0 && s.w.chance(0.9) && len(a.Ledger.AllLost()) > 0
 	if a.Repairs > 0 && !acc.damaged {
 		s.w.fail(Mismatch, "%s on %v", acc.name, s.side)
 	}
-	if a.Home && a.Settled() && a.Idle() && a.Seq < 8+s.w.seed%32 && len(a.AllLost()) == 0 {
+	if a.Rules.Home && a.Settled() && a.Idle() && a.Ledger.Seq < 8+s.w.seed%32 && len(a.Ledger.AllLost()) == 0 {
 		acc.earlier = s.snapshot(acc)
 	}
 	if !quiet {
@@ -270,14 +270,14 @@ func (s *server) step(acc *account, do func(*protocol.Account)) {
 
 // noteLines looks at the messages that a side has made and deleted in a step, with a client or without.
 func (s *server) noteLines(acc *account, a *protocol.Account, since uint64, began judge.Tick) {
-	if a.Own <= since {
+	if a.Ledger.Own <= since {
 		return
 	}
 	shows := func(id mailbox.ID) bool {
-		m := a.Message(id)
+		m := a.Ledger.Message(id)
 		return m != nil && !m.Gone && m.UIDIn(m.Folder) != 0
 	}
-	a.Log(since, func(ch *ledger.Change) bool {
+	a.Ledger.Log(since, func(ch *ledger.Change) bool {
 		if !ch.Own {
 			return true
 		}
@@ -324,7 +324,7 @@ func (s *server) evict(acc *account) {
 		s.open[acc.index] = nil
 		s.Rest(acc.name)
 	default:
-		a.Shrink()
+		a.Ledger.Shrink()
 	}
 }
 
@@ -344,7 +344,7 @@ func (s *server) expire() {
 			s.step(acc, func(a *protocol.Account) {
 				s.log("%s: %d records expire", acc.name, len(due))
 				for _, key := range due {
-					a.Expire(key, s.disk.Age-window)
+					a.Ledger.Expire(key, s.disk.Age-window)
 				}
 			})
 		}

@@ -35,9 +35,9 @@ func (s *server) admit() {
 		var mail, tree []merge.Change
 		s.step(acc, func(a *protocol.Account) {
 			if all {
-				mail, _, _ = a.MailFrom(mailbox.ID{}, math.MaxInt)
+				mail, _, _ = a.Rules.MailFrom(mailbox.ID{}, math.MaxInt)
 			} else {
-				mail, _ = a.LoggedMail(a.Stored, math.MaxInt)
+				mail, _ = a.Rules.LoggedMail(a.Ledger.Stored, math.MaxInt)
 			}
 		})
 		for _, ch := range mail {
@@ -47,10 +47,10 @@ func (s *server) admit() {
 		}
 		host.step(acc, func(a *protocol.Account) {
 			a.Want(false)
-			a.Adopt(mail)
-			tree = a.TreeFacts()
+			a.Rules.Adopt(mail)
+			tree = a.Rules.TreeFacts()
 		})
-		s.step(acc, func(a *protocol.Account) { a.Disown(tree) })
+		s.step(acc, func(a *protocol.Account) { a.Rules.Disown(tree) })
 	}
 	host.sync()
 	s.disk.Yield(&host.disk, s.w.rand.Uint64()|1, protocol.Admitted)
@@ -99,8 +99,8 @@ func (st *storm) placesOn(s *server) map[place]bool {
 	places := map[place]bool{}
 	for _, acc := range st.accounts {
 		s.step(acc, func(a *protocol.Account) {
-			for _, f := range a.Tree() {
-				for _, e := range a.Entries(f, 1, mailbox.MaxUID) {
+			for _, f := range a.Rules.Tree() {
+				for _, e := range a.Ledger.Entries(f, 1, mailbox.MaxUID) {
 					places[place{acc.name, f.Name, e.Message}] = true
 				}
 			}
@@ -116,7 +116,7 @@ func (s *server) wreck(acc *account) {
 	a.Begin(s.self())
 	a.Stance = merge.Apart
 	highest := map[string]mailbox.Ref{}
-	for _, n := range a.Names() {
+	for _, n := range a.Ledger.Names() {
 		highest[n.Fact.Name] = n.Fact.Highest
 	}
 	_ = a.Rename("INBOX", "Drill") // each may be refused, as a client's may
@@ -127,12 +127,12 @@ func (s *server) wreck(acc *account) {
 			_ = a.Delete(f.Name)
 		}
 	}
-	for _, n := range a.Names() {
+	for _, n := range a.Ledger.Names() {
 		if was := highest[n.Fact.Name]; was.Validity != 0 && was != n.Fact.Highest {
 			acc.judge.NameRaised(n.Fact.Name) // a client may have seen the folder made anew here, so the pair must follow
 		}
 	}
-	a.Flush()
+	a.Ledger.Flush()
 	if err := kv.Commit(); err != nil {
 		s.w.fail(Records, "%s on the spare: %v", acc.name, err)
 	}

@@ -66,14 +66,14 @@ func (s *server) tellOneWay(acc *account) { s.sendSome(acc, math.MaxInt)() }
 func (s *server) sendSome(acc *account, lines int) (arrive func()) {
 	var changes []merge.Change
 	var through uint64
-	s.step(acc, func(a *protocol.Account) { changes, through = a.ChangesAfter(a.Stored, lines) })
+	s.step(acc, func(a *protocol.Account) { changes, through = a.Rules.ChangesAfter(a.Ledger.Stored, lines) })
 	s.sync()
 	s.noteTold(acc, changes)
 	return func() {
 		peer := s.peer()
-		peer.step(acc, func(a *protocol.Account) { a.Merge(changes) })
+		peer.step(acc, func(a *protocol.Account) { a.Rules.Merge(changes) })
 		peer.sync()
-		s.step(acc, func(a *protocol.Account) { a.Confirm(through) })
+		s.step(acc, func(a *protocol.Account) { a.Ledger.Confirm(through) })
 	}
 }
 

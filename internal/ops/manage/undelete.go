@@ -97,10 +97,10 @@ func (j job) undelete(ctx context.Context, owner auth.Account) error {
 
 func (u *undeletion) takeStock(a *merge.Account) {
 	u.lineages, u.bodies, u.folders = map[ledger.Lineage]bool{}, map[mailbox.ContentID]presence{}, map[mailbox.FolderID]mailbox.Folder{}
-	for _, f := range a.Folders() {
+	for _, f := range a.Ledger.Folders() {
 		u.folders[f.ID()] = f.Fact
 	}
-	a.MessagesWhere(func(m *ledger.Message) bool {
+	a.Ledger.MessagesWhere(func(m *ledger.Message) bool {
 		if m.Gone || m.Folder == 0 {
 			return false
 		}

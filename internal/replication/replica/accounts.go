@@ -82,8 +82,8 @@ func (a *account) release() {
 	if a.users--; a.users > 0 {
 		return
 	}
-	if a.Account != nil {
-		a.Shrink()
+	if a.rounds != nil {
+		a.ledger.Shrink()
 	}
 	if a.idle = sh.idle.PushBack(a); sh.idle.Len() > idlePerShard {
 		oldest := sh.idle.Remove(sh.idle.Front()).(*account)

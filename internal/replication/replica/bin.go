@@ -301,7 +301,7 @@ func naming(bodies []mailbox.ContentID) []ledger.Binned {
 }
 
 func (b *Bins) purge(_ context.Context, q binRequest) error {
-	b.drop(q, func(a *account, _ *ledger.Binned) bool { return !a.Bin.Held })
+	b.drop(q, func(a *account, _ *ledger.Binned) bool { return !a.ledger.Bin.Held })
 	b.lastPurge.Store(q.account, new(byte))
 	return b.r.store.Sync()
 }
@@ -312,7 +312,7 @@ func (b *Bins) Tidy(ctx context.Context, account string, bodies []mailbox.Conten
 }
 
 func (b *Bins) tidy(_ context.Context, q binRequest) error {
-	b.drop(q, func(a *account, m *ledger.Binned) bool { return !a.Bin.Held && a.HasUndeleted(m) })
+	b.drop(q, func(a *account, m *ledger.Binned) bool { return !a.ledger.Bin.Held && a.rules.HasUndeleted(m) })
 	return nil
 }
 
@@ -340,14 +340,14 @@ func (b *Bins) drop(q binRequest, goes func(*account, *ledger.Binned) bool) {
 		read = 0
 		b.r.nudge(q.account, func(a *account) {
 			var dropped []*ledger.Binned
-			a.EachBinned(q.after, func(m *ledger.Binned) bool {
+			a.ledger.EachBinned(q.after, func(m *ledger.Binned) bool {
 				if named[m.Content] && goes(a, m) {
 					dropped = append(dropped, m)
 				}
 				q.after, read = m.Serial, read+1
 				return read < binStep
 			})
-			a.Unbin(dropped...)
+			a.ledger.Unbin(dropped...)
 		})
 	}
 }

@@ -47,7 +47,7 @@ func (c *binCopy) add(ctx context.Context, messages []ledger.Binned) error {
 // readOurs reads on in the bin, and reports whether it has got to the end.
 func (c *binCopy) readOurs(a *account) bool {
 	read := 0
-	a.EachBinned(c.ours, func(m *ledger.Binned) bool {
+	a.ledger.EachBinned(c.ours, func(m *ledger.Binned) bool {
 		c.unmatched[deletionOf(m)]++
 		c.ours, read = m.Serial, read+1
 		return read < binStep
@@ -63,13 +63,13 @@ func (c *binCopy) put(a *account, messages []ledger.Binned) {
 			c.unmatched[key]--
 		case n == 1:
 			delete(c.unmatched, key)
-		case isLive(a.Message(m.ID)): // its deletion is on its way
+		case isLive(a.ledger.Message(m.ID)): // its deletion is on its way
 		default:
-			m.Age, m.Line = m.Age+int64(a.Self.Age), 0
-			a.PutBinned(m)
+			m.Age, m.Line = m.Age+int64(a.rules.Self.Age), 0
+			a.ledger.PutBinned(m)
 		}
 	}
-	c.ours = a.Bin.Last
+	c.ours = a.ledger.Bin.Last
 }
 
 func isLive(m *ledger.Message) bool { return m != nil && !m.Gone }

@@ -106,7 +106,7 @@ func (k *binKeeper) expire() error {
 func (k *binKeeper) shed(bin store.Bin, goes func(b *ledger.Binned, left int64) bool) (bytes int64) {
 	for k.r.ctx.Err() == nil {
 		var shed []*ledger.Binned
-		k.r.nudge(bin.Account, func(a *account) { shed = a.Shed(bin.State, binStep, goes) })
+		k.r.nudge(bin.Account, func(a *account) { shed = a.ledger.Shed(bin.State, binStep, goes) })
 		for _, b := range shed {
 			bytes += b.Charge()
 			k.missed(time.UnixMicro(b.At))

@@ -62,7 +62,7 @@ func (h *handle) obtainAll(ctx context.Context, lacking []ledger.Lack) error {
 			absent, withdrawn = false, false
 			for _, line := range lacking {
 				if !a.holds(line.Content) {
-					absent, withdrawn = true, a.Withdraw(line.Message) || withdrawn
+					absent, withdrawn = true, a.rules.Withdraw(line.Message) || withdrawn
 				}
 			}
 			return nil

@@ -70,7 +70,7 @@ func (c *call) change(need protocol.Need, change func() error) (*protocol.Call, 
 	}
 	var deeds []mailbox.Deed
 	admitted, err := c.pass(need, func() (err error) {
-		deeds = c.Watch(func() { err = change() })
+		deeds = c.rules.Watch(func() { err = change() })
 		return err
 	})
 	if err == nil {
@@ -106,7 +106,7 @@ func nowhere() backend.Placed { return backend.Placed{} }
 // landed returns the look that finds the numbers of sent messages.
 func (c *call) landed(folder mailbox.FolderID, sent []merge.Sent) func() backend.Placed {
 	return func() (p backend.Placed) {
-		p.Validity, p.From, p.To = c.Landed(folder, sent)
+		p.Validity, p.From, p.To = c.rules.Landed(folder, sent)
 		return p
 	}
 }
@@ -121,7 +121,7 @@ func (c *call) pass(need protocol.Need, work func() error) (*protocol.Call, erro
 				return
 			}
 			c.r.noteUse(need)
-			c.As(c.guest, func() { result = work() })
+			c.rules.As(c.guest, func() { result = work() })
 		})
 		if err != nil {
 			return nil, err
@@ -160,16 +160,16 @@ func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 			if barred = !c.committed && !c.ungated && !c.r.Owns(c.name); barred {
 				return
 			}
-			if admitted = c.Admit(p, work); !admitted {
+			if admitted = c.rounds.Admit(p, work); !admitted {
 				switch seen = s; {
 				case s.link == nil:
 					inVain = &noLink
-				case c.Aside():
+				case c.rounds.Aside():
 					inVain = &aside
-				case c.Trusted() && !c.Refilling:
+				case c.rounds.Trusted() && !c.ledger.Refilling:
 					noLink = 0
 				}
-				ready = c.when(func() bool { return c.Wakes(p) })
+				ready = c.when(func() bool { return c.rounds.Wakes(p) })
 			}
 		})
 		switch {

@@ -163,8 +163,8 @@ func (l *link) join(name string, done func()) {
 	defer l.takeTurn(a, nil)()
 	done = sync.OnceFunc(done)
 	if _, err := a.step(func(*state) {
-		a.Want(false)
-		a.waiters = append(a.waiters, &waiter{func() bool { return a.Settled() || a.Aside() || a.Link() != l.id }, done})
+		a.rounds.Want(false)
+		a.waiters = append(a.waiters, &waiter{func() bool { return a.rounds.Settled() || a.rounds.Aside() || a.rounds.Link() != l.id }, done})
 	}); err != nil {
 		done()
 	}
@@ -173,7 +173,7 @@ func (l *link) join(name string, done func()) {
 func (l *link) retryAside() {
 	for sleep.For(l.ctx, l.r.timing.Lease) {
 		for _, name := range l.r.side.Aside() {
-			l.r.nudge(name, func(a *account) { a.Want(false) })
+			l.r.nudge(name, func(a *account) { a.rounds.Want(false) })
 		}
 	}
 }

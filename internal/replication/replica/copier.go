@@ -31,11 +31,11 @@ func (k *copier) Add(ctx context.Context, uids []mailbox.UID) error {
 	a := k.target.a
 	if k.source == k.target {
 		_, err := k.source.change(ctx, func() error {
-			entries, err := a.Sources(k.from, uids, mailbox.MayRead)
+			entries, err := a.rules.Sources(k.from, uids, mailbox.MayRead)
 			if err != nil {
 				return err
 			}
-			return a.Stage(&k.batch, k.from.Folder, entries, k.to.Name, k.to.Quota)
+			return a.rules.Stage(&k.batch, k.from.Folder, entries, k.to.Name, k.to.Quota)
 		})
 		return err
 	}
@@ -47,7 +47,7 @@ func (k *copier) Add(ctx context.Context, uids []mailbox.UID) error {
 	for _, e := range entries {
 		k.originals[e.UID] = e.Message
 	}
-	_, err = k.target.change(ctx, func() error { return a.Stage(&k.batch, 0, entries, k.to.Name, k.to.Quota) })
+	_, err = k.target.change(ctx, func() error { return a.rules.Stage(&k.batch, 0, entries, k.to.Name, k.to.Quota) })
 	return err
 }
 
@@ -60,7 +60,7 @@ func (k *copier) File(ctx context.Context) (p backend.Placed, more bool, err err
 	c := k.target.call(ctx)
 	c.committed = k.committed
 	if _, err = c.change(protocol.ToChange, func() (err error) {
-		folder, sent, more, err = c.FilePage(k.batch)
+		folder, sent, more, err = c.rules.FilePage(k.batch)
 		k.committed = k.committed || err == nil
 		return err
 	}); err != nil {
@@ -80,8 +80,8 @@ func (k *copier) Close() (committed bool) {
 	c := k.target.call(context.Background())
 	for left := true; left; {
 		_, err := c.step(func(*state) {
-			c.Abandon(k.batch)
-			left = !k.committed && c.Batch(k.batch) != nil
+			c.rules.Abandon(k.batch)
+			left = !k.committed && c.ledger.Batch(k.batch) != nil
 		})
 		left = left && err == nil // if the server is stopping, its next start sees to the batch
 	}

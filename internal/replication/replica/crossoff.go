@@ -149,16 +149,16 @@ func (l *link) crossOffAll(accounts []string) {
 func (l *link) crossOff(a *account, from mailbox.ID) (rest errand, next mailbox.ID, more bool, err error) {
 	defer l.takeTurn(a, nil)()
 	_, err = a.step(func(*state) {
-		listed := a.LackingFrom(from, crossAtOnce+1)
+		listed := a.ledger.LackingFrom(from, crossAtOnce+1)
 		if more = len(listed) > crossAtOnce; more {
 			listed, next = listed[:crossAtOnce], listed[crossAtOnce].Message
 		}
 		ids := contentsLacking(listed)
 		pins := a.r.opts.Bodies.HoldAll(ids)
 		a.held, a.pins = pinsByID(ids, pins), append(a.pins, pins...)
-		a.unhurried = len(a.Pressing(1)) == 0
-		rest = a.errand(slices.DeleteFunc(listed, a.CrossOff))
-		if a.Whole() {
+		a.unhurried = len(a.rounds.Pressing(1)) == 0
+		rest = a.errand(slices.DeleteFunc(listed, a.rules.CrossOff))
+		if a.rounds.Whole() {
 			rest, more = errand{}, false
 		}
 	})

@@ -14,7 +14,7 @@ type headroom struct{ accounts sync.Map }
 // noteHeadroom ends a step.
 func (a *account) noteHeadroom() {
 	near := &a.r.headroom.accounts
-	folder, fraction := a.NearLimit()
+	folder, fraction := a.rules.NearLimit()
 	if fraction == 0 {
 		if _, was := near.Load(a.name); was {
 			near.Delete(a.name)

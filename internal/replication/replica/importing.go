@@ -11,7 +11,7 @@ func (r *Replica) PeerKnowsImporting() bool {
 
 // Importing reports whether an account does so, as far as this side knows.
 func (r *Replica) Importing(name string) (on bool) {
-	r.nudge(name, func(a *account) { on = a.Importing.On })
+	r.nudge(name, func(a *account) { on = a.ledger.Importing.On })
 	return on
 }
 
@@ -26,7 +26,7 @@ func (r *Replica) unserved(s *state) []string {
 // explainRefusal is for a client that has waited in vain.
 func (a *account) explainRefusal() {
 	_, _ = a.step(func(*state) { // the client gets its own error
-		if a.NeedsPeer() {
+		if a.rules.NeedsPeer() {
 			a.r.log.Warn("refused a client, as its account is being imported and needs both sides: bring the peer back, or see `twinbox declare-gone`; "+
 				"then run `twinbox import imap` without --more", "account", a.name)
 		}

@@ -105,8 +105,8 @@ func (r *Replica) recheck(ctx context.Context, ids []mailbox.ContentID) {
 func (r *Replica) setLost(users []store.User, lost bool) {
 	for _, u := range users {
 		r.nudge(u.Account, func(a *account) {
-			a.SetLost(u.Message, lost)
-			a.Arrived(u.Message)
+			a.rules.SetLost(u.Message, lost)
+			a.rules.Arrived(u.Message)
 		})
 	}
 }

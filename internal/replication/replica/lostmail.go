@@ -87,7 +87,7 @@ func (r *Replica) discard(ctx context.Context, u store.User) error {
 	h := r.Open(u.Account).(*handle)
 	defer h.Close()
 	return h.write(ctx, func() error {
-		h.a.Discard(u.Message)
+		h.a.rules.Discard(u.Message)
 		return nil
 	}, nothing)
 }
@@ -138,7 +138,9 @@ func (r *Replica) describe(u store.User, loss body.Loss) (LostMessage, error) {
 // them, and those that can't be had from either disk. It reads them all. Mail that only waits for the relay, or is deleted and held, is not in use.
 func (r *Replica) Inventory(ctx context.Context, account string) (used, lacking []mailbox.ContentID, err error) {
 	var all []mailbox.ContentID
-	if err := r.Look(ctx, account, func(a *merge.Account) { used, all = a.KeptContents(), append(a.Contents(), a.HeldContents()...) }); err != nil {
+	if err := r.Look(ctx, account, func(a *merge.Account) {
+		used, all = a.Ledger.KeptContents(), append(a.Ledger.Contents(), a.Ledger.HeldContents()...)
+	}); err != nil {
 		return nil, nil, err
 	}
 	for _, id := range all {
@@ -171,10 +173,10 @@ type Returned struct {
 func (r *Replica) Returned(ctx context.Context, account string) (all []Returned, err error) {
 	uidls, ordinary := map[mailbox.ContentID][]string{}, map[mailbox.ContentID]bool{}
 	err = r.Look(ctx, account, func(a *merge.Account) {
-		if !a.Replacements {
+		if !a.Ledger.Replacements {
 			return
 		}
-		restored := a.MessagesWhere(func(m *ledger.Message) bool {
+		restored := a.Ledger.MessagesWhere(func(m *ledger.Message) bool {
 			if m.Gone || m.Post != nil {
 				return false
 			}
@@ -221,7 +223,7 @@ func (r *Replica) UsesAny(ctx context.Context, account string, absent, returned 
 	}
 	err = r.Look(ctx, account, func(a *merge.Account) {
 		uses = slices.ContainsFunc(messages, func(id mailbox.ID) bool {
-			m := a.Message(id)
+			m := a.Ledger.Message(id)
 			return m != nil && !m.Gone && m.Post == nil && (anyCounts[m.Content] || m.Restored != 0) && !excepted[m.ID.UIDL(m.UIDL)]
 		})
 	})

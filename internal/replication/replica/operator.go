@@ -94,10 +94,10 @@ type stopwatch struct {
 // timeLag ends each step.
 func (a *account) timeLag(now time.Time) {
 	w := &a.stopwatch
-	if w.running && w.next.IsZero() && a.Own > w.seq {
+	if w.running && w.next.IsZero() && a.ledger.Own > w.seq {
 		w.next = now
 	}
-	if w.running && (a.Safe >= w.seq || a.Stored >= w.seq && a.PeerLacks.Messages == 0) {
+	if w.running && (a.ledger.Safe >= w.seq || a.ledger.Stored >= w.seq && a.ledger.PeerLacks.Messages == 0) {
 		w.running = false
 		if observe := a.r.hooks.lag.Load(); observe != nil {
 			(*observe)(now.Sub(w.started))
@@ -106,14 +106,14 @@ func (a *account) timeLag(now time.Time) {
 	if w.running {
 		return
 	}
-	if a.Backlog.Changes+a.PeerLacks.Messages == 0 {
+	if a.ledger.Backlog.Changes+a.ledger.PeerLacks.Messages == 0 {
 		w.next = time.Time{}
 		return
 	}
-	if w.started.IsZero() && a.Backlog.Since < now.Unix()-1 { // it was loaded with this backlog
-		now = time.Unix(a.Backlog.Since, 0)
+	if w.started.IsZero() && a.ledger.Backlog.Since < now.Unix()-1 { // it was loaded with this backlog
+		now = time.Unix(a.ledger.Backlog.Since, 0)
 	}
-	*w = stopwatch{seq: a.Own, started: now, running: true, oldest: cmp.Or(w.next, now)}
+	*w = stopwatch{seq: a.ledger.Own, started: now, running: true, oldest: cmp.Or(w.next, now)}
 }
 
 // Oldest returns the account that has waited longest for the peer to store a change or a body,
@@ -131,7 +131,7 @@ func (r *Replica) Oldest(ctx context.Context) (account string, since time.Time, 
 		defer a.mu.Unlock()
 		if a.stopwatch.running {
 			began = a.stopwatch.oldest
-		} else if a.Account != nil {
+		} else if a.rounds != nil {
 			return nil // it has caught up since the page was read
 		}
 		if older(began) {

@@ -45,7 +45,7 @@ func (r *Replica) Look(ctx context.Context, name string, look func(*merge.Accoun
 	c := a.call(ctx, nil)
 	c.ungated = true
 	return c.read(func() error {
-		look(&a.Account.Account)
+		look(a.rules)
 		return nil
 	})
 }
@@ -59,13 +59,13 @@ func (r *Replica) Survey(ctx context.Context, name string, look func(*merge.Acco
 	var release func()
 	err := a.settle(ctx, func() bool {
 		// While the gate is open, a busy account may never be idle.
-		if a.Want(true); !a.Current() || !a.Idle() && !r.Owns(name) {
+		if a.rounds.Want(true); !a.rounds.Current() || !a.rounds.Idle() && !r.Owns(name) {
 			return false
 		}
 		r.surveys.RLock()
 		var kv ledger.KV
 		kv, release = a.kv.Snapshot()
-		then = merge.Account{Ledger: ledger.Open(kv, a.Base), Self: a.Self}
+		then = merge.Account{Ledger: ledger.Open(kv, a.ledger.Base), Self: a.rules.Self}
 		then.Self.Changed = maps.Clone(a.changed)
 		return true
 	})
@@ -104,10 +104,10 @@ func (a *account) settle(ctx context.Context, try func() bool) error {
 	var seq uint64
 	if err := a.whileLinked(ctx, func() bool {
 		if !done {
-			done, seq = try(), a.Seq
-			return done && a.Agreed(seq) && a.Idle()
+			done, seq = try(), a.ledger.Seq
+			return done && a.rounds.Agreed(seq) && a.rounds.Idle()
 		}
-		return a.Agreed(seq)
+		return a.rounds.Agreed(seq)
 	}); err != nil {
 		return err
 	}
@@ -139,15 +139,15 @@ func (r *Replica) onBothDisks(ctx context.Context, name string, need protocol.Ne
 	var own uint64
 	var lost int
 	err := a.settle(ctx, func() bool {
-		a.Want(true)
-		return a.Admit(&call, func() { result, own, lost = rule(&a.Account.Account), a.Own, len(a.AllLost()) })
+		a.rounds.Want(true)
+		return a.rounds.Admit(&call, func() { result, own, lost = rule(a.rules), a.ledger.Own, len(a.ledger.AllLost()) })
 	})
 	if err == nil && result == nil {
 		err = a.whileLinked(ctx, func() bool {
-			if a.Safe >= own && len(a.AllLost()) > lost { // the peer no longer waits for a body that we could not read
+			if a.ledger.Safe >= own && len(a.ledger.AllLost()) > lost { // the peer no longer waits for a body that we could not read
 				result = errUnreadable
 			}
-			return a.Safe >= own
+			return a.ledger.Safe >= own
 		})
 	}
 	return cmp.Or(result, err)

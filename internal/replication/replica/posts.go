@@ -32,9 +32,9 @@ func (r *Replica) OpenPost(ctx context.Context, id backend.PostID) (*backend.Pos
 	var due *mailbox.Message
 	var calledOff bool
 	look := func() error {
-		if due = nil; a.DuePost(id.Message) != nil {
-			due = new(a.Message(id.Message).Message)
-			calledOff = a.CalledOff(due.Post)
+		if due = nil; a.rules.DuePost(id.Message) != nil {
+			due = new(a.ledger.Message(id.Message).Message)
+			calledOff = a.rules.CalledOff(due.Post)
 		}
 		return nil
 	}
@@ -68,7 +68,7 @@ func (r *Replica) EndPost(id backend.PostID, refused bool) (returned bool, err e
 	defer a.release()
 	call := protocol.Call{Command: new(protocol.Command), Need: protocol.ToDeliver}
 	ticket, err := a.step(func(*state) {
-		a.Admit(&call, func() { returned = a.EndPost(id.Message, refused) })
+		a.rounds.Admit(&call, func() { returned = a.rules.EndPost(id.Message, refused) })
 	})
 	if err != nil {
 		return false, err

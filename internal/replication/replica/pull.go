@@ -32,7 +32,7 @@ type errand struct {
 
 // errand must run in a step.
 func (a *account) errand(lines []ledger.Lack) errand {
-	return errand{lines, a.Lacking.Bytes / max(1, a.Lacking.Messages)}
+	return errand{lines, a.ledger.Lacking.Bytes / max(1, a.ledger.Lacking.Messages)}
 }
 
 // pullPressing ends each step. One errand is under way at a time, and the step that ends it starts the next.
@@ -40,13 +40,13 @@ func (l *link) pullPressing(a *account) {
 	if a.pulling {
 		return
 	}
-	e := a.errand(a.Pressing(pullAtOnce))
+	e := a.errand(a.rounds.Pressing(pullAtOnce))
 	if len(e.lines) == 0 || !l.r.enlist() {
 		return
 	}
 	a.pulling = true
 	// Once new mail has taken too long, the peer no longer waits for it. It is backlog, and must leave the link to what clients do wait for.
-	began, urgent := l.r.now(), !a.late && !a.PeerWentAhead()
+	began, urgent := l.r.now(), !a.late && !a.rounds.PeerWentAhead()
 	a.retain()
 	go func() {
 		defer l.r.workers.Done()
@@ -72,11 +72,11 @@ func (l *link) runErrand(a *account, e errand, urgent bool, then func()) (ok boo
 	}
 	defer body.ReleaseAll(pins)
 	_, err = a.step(func(*state) {
-		a.held, a.unhurried = pinsByID(ids, pins), !urgent && len(a.Pressing(1)) == 0
+		a.held, a.unhurried = pinsByID(ids, pins), !urgent && len(a.rounds.Pressing(1)) == 0
 		for _, line := range e.lines {
-			a.Arrived(line.Message)
+			a.rules.Arrived(line.Message)
 		}
-		if ok = !a.Lacks(e.lines[0].Message); ok {
+		if ok = !a.ledger.Lacks(e.lines[0].Message); ok {
 			then()
 		}
 	})
@@ -97,7 +97,7 @@ func (l *link) stillLacking(a *account) (e errand, err error) {
 func (l *link) pullRest(a *account, e errand, messages int64) (err error) {
 	for ; err == nil && len(e.lines) > 0 && messages > 0; messages -= int64(len(e.lines)+1) / 2 {
 		var whole bool
-		if !l.runErrand(a, e, false, func() { whole = a.Whole() }) {
+		if !l.runErrand(a, e, false, func() { whole = a.rounds.Whole() }) {
 			return errNoProgress
 		}
 		if whole {

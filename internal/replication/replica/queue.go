@@ -117,7 +117,7 @@ func (a *account) quick(messages []*protocol.Message) bool {
 		return false
 	}
 	defer a.mu.Unlock()
-	return a.Account == nil || a.Seq-a.Covered <= few
+	return a.rounds == nil || a.ledger.Seq-a.ledger.Covered <= few
 }
 
 func (l *link) take(a *account, messages []*protocol.Message) {
@@ -131,7 +131,7 @@ func (l *link) take(a *account, messages []*protocol.Message) {
 	_, _ = a.step(func(*state) { // the server is stopping, or the account is set aside
 		a.held, a.eventful = pinsByID(ids, pins), true
 		for _, m := range messages {
-			a.Receive(l.id, m)
+			a.rounds.Receive(l.id, m)
 		}
 		l.expected.note(a, messages, a.held)
 	})

@@ -134,7 +134,9 @@ func (r *Replica) retire(other *protocol.Disk) error {
 
 func (r *Replica) visitAsReplaced(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
 	for _, name := range told.bodiless { // first, so that status never says that all has been handed over
-		r.nudge(name, func(a *account) { a.PeerLacks.Messages = max(a.PeerLacks.Messages, min(1, a.Messages)) })
+		r.nudge(name, func(a *account) {
+			a.ledger.PeerLacks.Messages = max(a.ledger.PeerLacks.Messages, min(1, a.ledger.Messages))
+		})
 	}
 	stands, err := r.unlessChanged(asked, func() error { return r.retire(&told.host) })
 	if err != nil || !stands {
@@ -195,7 +197,7 @@ func (r *Replica) offerBodies(v *peer.Visit, name string) error {
 			return err
 		}
 	}
-	r.nudge(name, func(a *account) { a.PeerLacks = ledger.Tally{} })
+	r.nudge(name, func(a *account) { a.ledger.PeerLacks = ledger.Tally{} })
 	return r.store.Sync()
 }
 
@@ -254,8 +256,8 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 	for {
 		b, through := bequest{account: name, clock: r.ReadClock().Record}, uint64(0)
 		ticket, err := a.step(func(s *state) {
-			if s.retired() && a.Stored < a.Own {
-				b.changes, through = a.ChangesAfter(a.Stored, bequestChanges)
+			if s.retired() && a.ledger.Stored < a.ledger.Own {
+				b.changes, through = a.rules.ChangesAfter(a.ledger.Stored, bequestChanges)
 			}
 		})
 		if err != nil || len(b.changes) == 0 {
@@ -271,7 +273,7 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 		if taken, err := hear(v); !taken {
 			return err
 		}
-		if ticket, err = a.step(func(*state) { a.Bequeath(through, b.changes[len(b.changes)-1].Position) }); err != nil {
+		if ticket, err = a.step(func(*state) { a.ledger.Bequeath(through, b.changes[len(b.changes)-1].Position) }); err != nil {
 			return err
 		}
 		r.store.After(ticket, func() {})
@@ -281,7 +283,7 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 // reclaimUnheard goes back to the start of what has been handed over, unless the host still has it. It passes over what it has heard.
 func (a *account) reclaimUnheard(v *peer.Visit) error {
 	var last ledger.Position
-	if _, err := a.step(func(*state) { last = a.Bequest.Last }); err != nil || last.Seq == 0 {
+	if _, err := a.step(func(*state) { last = a.ledger.Bequest.Last }); err != nil || last.Seq == 0 {
 		return err
 	}
 	if err := v.Send(codec.Append(nil, &bequest{account: a.name, taken: &last})); err != nil {
@@ -290,7 +292,7 @@ func (a *account) reclaimUnheard(v *peer.Visit) error {
 	if heard, err := hear(v); heard || err != nil {
 		return err
 	}
-	_, err := a.step(func(*state) { a.Reclaim() })
+	_, err := a.step(func(*state) { a.ledger.Reclaim() })
 	return err
 }
 
@@ -352,7 +354,7 @@ func (r *Replica) takeFromReplaced(v *peer.Visit, b bequest, told *dismissal, be
 	case len(b.deleted) > 0:
 		return r.inheritBin(v, b)
 	case b.taken != nil:
-		r.nudge(b.account, func(a *account) { taken = a.Health() == merge.Sound && a.HasAllThrough(*b.taken) })
+		r.nudge(b.account, func(a *account) { taken = a.rules.Health() == merge.Sound && a.ledger.HasAllThrough(*b.taken) })
 	case len(b.offer) == 0:
 		return r.inherit(v, b, (*merge.Account).Inherit)
 	case r.isSound(b.account):
@@ -400,8 +402,8 @@ func (r *Replica) awaitBothDisks(began *state) error {
 		}
 		a := r.acquire(name)
 		err = a.whileLinked(ctx, func() bool {
-			a.Want(false)
-			return a.Safe >= own || a.Stored >= own && a.PeerLacks.Messages == 0
+			a.rounds.Want(false)
+			return a.ledger.Safe >= own || a.ledger.Stored >= own && a.ledger.PeerLacks.Messages == 0
 		})
 		a.release()
 	}
@@ -410,7 +412,7 @@ func (r *Replica) awaitBothDisks(began *state) error {
 
 // isSound reports whether our records of an account say which bodies it needs.
 func (r *Replica) isSound(name string) (sound bool) {
-	r.nudge(name, func(a *account) { sound = a.Trusted() })
+	r.nudge(name, func(a *account) { sound = a.rounds.Trusted() })
 	return sound
 }
 
@@ -477,9 +479,9 @@ func (r *Replica) inherit(v *peer.Visit, b bequest, rule func(*merge.Account, []
 	a := r.acquire(b.account)
 	defer a.release()
 	ticket, err := a.step(func(s *state) {
-		if taken = s.mayServe && a.Health() == merge.Sound; taken {
-			a.Want(false)
-			rule(&a.Account.Account, b.changes)
+		if taken = s.mayServe && a.rules.Health() == merge.Sound; taken {
+			a.rounds.Want(false)
+			rule(a.rules, b.changes)
 		}
 	})
 	if err != nil {

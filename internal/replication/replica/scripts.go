@@ -15,7 +15,7 @@ func (r *Replica) Scripts(ctx context.Context, name string) (all []mailbox.Note,
 	a := r.acquire(name)
 	defer a.release()
 	err = a.call(ctx, nil).read(func() error {
-		all, active = a.Scripts(), a.ActiveScript().Name
+		all, active = a.rules.Scripts(), a.rules.ActiveScript().Name
 		return nil
 	})
 	return all, active, err
@@ -25,7 +25,7 @@ func (r *Replica) Scripts(ctx context.Context, name string) (all []mailbox.Note,
 func (r *Replica) CheckScript(ctx context.Context, name, script string, size int64) error {
 	a := r.acquire(name)
 	defer a.release()
-	return a.call(ctx, nil).read(func() error { return a.CheckScript(script, size) })
+	return a.call(ctx, nil).read(func() error { return a.rules.CheckScript(script, size) })
 }
 
 // PutScript adds or replaces a script.
@@ -63,7 +63,7 @@ func (r *Replica) change(ctx context.Context, name string, ungated bool, change 
 	defer a.release()
 	c := a.call(ctx, nil)
 	c.ungated = ungated
-	if _, err := c.change(protocol.ToChange, func() error { return change(&a.Account.Account) }); err != nil {
+	if _, err := c.change(protocol.ToChange, func() error { return change(a.rules) }); err != nil {
 		return err
 	}
 	return c.read(nothing)

@@ -40,7 +40,7 @@ type numbered struct {
 
 // sendEarly sends those of a step's messages that need not wait for its commit, each when its ticket is durable. It returns the rest.
 func (l *link) sendEarly(a *account, messages []*protocol.Message) (rest []*protocol.Message) {
-	if a.Urgent() {
+	if a.rounds.Urgent() {
 		l.hurry(a)
 	}
 	for ; len(messages) > 0 && messages[0].Early; messages = messages[1:] {

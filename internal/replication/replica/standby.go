@@ -196,15 +196,15 @@ func enquire(v *peer.Visit, b bequest) ([]byte, error) {
 func (a *account) offerLoggedMail(v *peer.Visit) error {
 	var through uint64
 	return a.offerMail(v, func() (mail []merge.Change, more bool) {
-		mail, through = a.LoggedMail(max(through, a.Stored), bequestChanges)
-		return mail, through < a.Own
+		mail, through = a.rules.LoggedMail(max(through, a.ledger.Stored), bequestChanges)
+		return mail, through < a.ledger.Own
 	})
 }
 
 func (a *account) offerAllMail(v *peer.Visit) error {
 	var next mailbox.ID
 	return a.offerMail(v, func() (mail []merge.Change, more bool) {
-		mail, next, more = a.MailFrom(next, bequestChanges)
+		mail, next, more = a.rules.MailFrom(next, bequestChanges)
 		return mail, more
 	})
 }
@@ -252,8 +252,8 @@ func (a *account) disown(v *peer.Visit) error {
 		return err
 	}
 	_, err = a.step(func(*state) {
-		a.Disown(tree.changes)
-		a.PeerLacks = ledger.Tally{}
+		a.rules.Disown(tree.changes)
+		a.ledger.PeerLacks = ledger.Tally{}
 	})
 	return err
 }
@@ -272,14 +272,14 @@ func (r *Replica) takeFromSpare(v *peer.Visit, b bequest, admitted admission, be
 	}
 	answer := make([]byte, len(b.listed))
 	r.nudge(b.account, func(a *account) {
-		sound = a.Health() == merge.Sound
+		sound = a.rules.Health() == merge.Sound
 		for i := range b.listed {
-			if a.WouldAdopt(&b.listed[i]) {
+			if a.rules.WouldAdopt(&b.listed[i]) {
 				answer[i] = 1
 			}
 		}
 		if b.wantsTree {
-			answer = codec.Append(nil, &bequest{changes: a.TreeFacts()})
+			answer = codec.Append(nil, &bequest{changes: a.rules.TreeFacts()})
 		}
 	})
 	return sound, v.Send(answer)

@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -31,7 +33,11 @@ type account struct {
 	flooded  atomic.Bool // as of the last step
 
 	mu lock
-	*protocol.Account
+	// The three layers of the pure core. All are nil until a step loads them.
+	rounds *protocol.Account
+	rules  *merge.Account
+	ledger *ledger.Ledger
+
 	kv        *store.Account
 	ticket    store.Ticket // covers all that clients or the peer may learn of
 	busy      bool         // it holds itself in memory until its round is over
@@ -80,22 +86,22 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	}()
 	a.load(s)
 	if !s.retired() {
-		a.Reclaim() // a machine that has been reinstated hands over its log as any old disk does
+		a.ledger.Reclaim() // a machine that has been reinstated hands over its log as any old disk does
 	}
-	bytes, repairs, mark, empty := a.Bytes+a.Bin.Bytes, a.Repairs, a.Mark, a.Messages == 0
-	handoffs, forwards, lateMail := a.Handoffs, a.Forwards, a.LateMail
-	a.Begin(place, a.setting(s))
+	bytes, repairs, mark, empty := a.ledger.Bytes+a.ledger.Bin.Bytes, a.rounds.Repairs, a.ledger.Mark, a.ledger.Messages == 0
+	handoffs, forwards, lateMail := a.ledger.Handoffs, a.ledger.Forwards, a.rules.LateMail
+	a.rounds.Begin(place, a.setting(s))
 	work(s)
-	if a.Forwards > forwards {
+	if a.ledger.Forwards > forwards {
 		defer r.noteForward()()
 	}
-	out, quiet := a.End()
+	out, quiet := a.rounds.End()
 	l := r.conn.Load()
 	linked := l != nil && l.id == place.Link()
 	if linked { // even with no sync, a commit waits for the disk whenever Pebble starts a new log
 		out = l.sendEarly(a, out)
 	}
-	if err := a.commit(quiet, a.Mark != mark); err != nil {
+	if err := a.commit(quiet, a.ledger.Mark != mark); err != nil {
 		return 0, err
 	}
 
@@ -104,22 +110,22 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 		l.pullPressing(a)
 	}
 	a.goOn()
-	if a.Handoffs > handoffs && s.link != nil { // without one, none can end
+	if a.ledger.Handoffs > handoffs && s.link != nil { // without one, none can end
 		r.noteHandoffs()
 	}
-	if freed := bytes - a.Bytes - a.Bin.Bytes; freed > 0 {
+	if freed := bytes - a.ledger.Bytes - a.ledger.Bin.Bytes; freed > 0 {
 		r.opts.Bodies.Freed(freed)
 	}
-	if empty && a.Messages > 0 && a.Vacated() {
+	if empty && a.ledger.Messages > 0 && a.rules.Vacated() {
 		r.counts.revived.Add(1)
 	}
-	if a.LateMail > lateMail {
+	if a.rules.LateMail > lateMail {
 		r.late.Store(a.name, nil)
 		r.counts.lateMail.Add(1)
 		r.noteHandoffs() // it may be in quarantine
 	}
-	r.noteVacated(a.name, a.Ledger)
-	if n := a.Repairs - repairs; n > 0 {
+	r.noteVacated(a.name, a.ledger)
+	if n := a.rounds.Repairs - repairs; n > 0 {
 		r.counts.repairs.Add(int64(n))
 		r.log.Error("the two sides' views of a folder differ, which takes a bug or a bad disk: repairing it under a new UIDVALIDITY", "account", a.name, "folders", n)
 	}
@@ -134,17 +140,18 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	a.steps++
 	a.noteHeadroom()
 	a.noteFlood(linked)
-	a.timeLag(a.Self.Now)
-	a.setBusy(!a.Idle())
+	a.timeLag(a.rules.Self.Now)
+	a.setBusy(!a.rounds.Idle())
 	return a.ticket, nil
 }
 
 func (a *account) load(s *state) {
-	if a.Account == nil {
+	if a.rounds == nil {
 		a.kv = a.r.store.Account(a.name)
 	}
-	if a.kv.Begin(); a.Account == nil {
-		a.Account = protocol.Open(a.name, a.kv, a.r.base(s, a.name), a.r.side)
+	if a.kv.Begin(); a.rounds == nil {
+		a.rounds = protocol.Open(a.name, a.kv, a.r.base(s, a.name), a.r.side)
+		a.rules, a.ledger = &a.rounds.Rules, a.rounds.Ledger
 	}
 }
 
@@ -167,17 +174,17 @@ func (a *account) holds(id mailbox.ContentID) bool {
 
 // commit stores a step. A quiet one needs no sync of its own, and wakes no session.
 func (a *account) commit(quiet, marked bool) error {
-	a.kv.Keep(a.Ledger)
+	a.kv.Keep(a.ledger)
 	if marked {
 		a.kv.Vouch()
 	}
-	a.Flush()
-	a.r.store.NoteValidity(a.Counter)
+	a.ledger.Flush()
+	a.r.store.NoteValidity(a.ledger.Counter)
 	ticket, err := a.kv.Commit()
 	if err != nil {
 		return err
 	}
-	a.Committed(uint64(ticket))
+	a.rounds.Committed(uint64(ticket))
 	if marked { // after the commit, so that whoever clears the witness sees either the mark or this
 		ticket = max(ticket, a.r.store.NoteLiveMark())
 	}
@@ -200,7 +207,7 @@ func (a *account) setAside(panicked any) error {
 	for _, w := range a.waiters {
 		w.done()
 	}
-	a.Account, a.waiters = nil, nil
+	a.rounds, a.rules, a.ledger, a.waiters = nil, nil, nil, nil
 	a.setBusy(false)
 	return fmt.Errorf("%w (%v)", backend.ErrUnavailable, panicked)
 }
@@ -247,7 +254,7 @@ func (a *account) cancel(w *signal) {
 
 // goOn does an account's long work a step at a time, so that its clients get their turns. Call it in a step.
 func (a *account) goOn() {
-	if a.going || !a.Unfinished() {
+	if a.going || !a.rounds.Unfinished() {
 		return
 	}
 	a.going = true
@@ -257,7 +264,7 @@ func (a *account) goOn() {
 		for more := true; more; {
 			_, err := a.step(func(*state) {})
 			a.mu.Lock()
-			a.going = err == nil && a.Account != nil && a.Unfinished()
+			a.going = err == nil && a.rounds != nil && a.rounds.Unfinished()
 			more = a.going
 			a.mu.Unlock()
 		}

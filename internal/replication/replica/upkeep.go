@@ -54,7 +54,7 @@ func (r *Replica) expire(l *link, before ledger.Age) error {
 			a := r.acquire(page[0].Account)
 			_, err := a.step(func(*state) {
 				for _, due := range page[:n] {
-					a.Expire(due.Key, before)
+					a.ledger.Expire(due.Key, before)
 					a.kv.Dismiss(due)
 				}
 			})
@@ -76,13 +76,13 @@ func (r *Replica) audit(ctx context.Context, name string) (compared bool) {
 	defer a.release()
 	var outcome func() (compared, void bool)
 	err := a.whileLinked(ctx, func() (void bool) {
-		if a.Want(false); outcome == nil && a.Current() {
-			outcome = a.Check(doubted)
+		if a.rounds.Want(false); outcome == nil && a.rounds.Current() {
+			outcome = a.rounds.Check(doubted)
 		}
 		if outcome != nil {
 			compared, void = outcome()
 		}
-		return compared || void || a.Aside() // the next scrub will get to it
+		return compared || void || a.rounds.Aside() // the next scrub will get to it
 	})
 	return err == nil && compared
 }

@@ -72,7 +72,7 @@ func (r *Replica) findVacated() {
 }
 
 // givenAway reports whether clients must be refused, whatever the directory says. An old disk's word doesn't count: the account may be back.
-func (a *account) givenAway() bool { return a.r.GivenAway(a.name, &a.Account.Account) }
+func (a *account) givenAway() bool { return a.r.GivenAway(a.name, a.rules) }
 
 // GivenAway is givenAway, for a caller of Look.
 func (r *Replica) GivenAway(name string, a *merge.Account) bool {

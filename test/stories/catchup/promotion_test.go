@@ -317,9 +317,9 @@ func TestStatusWarnsBeforeAnOutageUsesUpAFoldersUIDs(t *testing.T) {
 			t.Error("one message is cause for a warning")
 		}
 		r.Must(r.Sides[a].Look(t.Context(), "u0", func(account *merge.Account) {
-			inbox := account.Folder(mailbox.InboxID)
+			inbox := account.Ledger.Folder(mailbox.InboxID)
 			inbox.Unagreed = merge.MaxUnagreed * 601 / 1000
-			account.PutFolder(inbox)
+			account.Ledger.PutFolder(inbox)
 		}))
 		if !warned() {
 			t.Error("there is no warning")

@@ -175,7 +175,7 @@ func TestADeliverysTombstoneLingersOnAnIdleLink(t *testing.T) {
 			time.Sleep(step.pause)
 			for side, s := range r.Sides {
 				r.Must(s.Look(ctx, account, func(acc *merge.Account) {
-					if kept := acc.Message(messages[0].Message) != nil; kept != step.kept {
+					if kept := acc.Ledger.Message(messages[0].Message) != nil; kept != step.kept {
 						r.T.Errorf("side %d has the tombstone: %v, want %v", side, kept, step.kept)
 					}
 				}))

@@ -288,7 +288,7 @@ func TestAnAccountThatIsNeverIdleIsAmended(t *testing.T) {
 func importInbox(ctx context.Context, r *rig.Rig, account string, validity uint32, total, batch mailbox.UID) (done bool, err error) {
 	s := r.Sides[mailbox.Home(account)]
 	in := merge.Import{Name: mailbox.Inbox, Validity: validity, HighWater: mailbox.HighWater{Next: total + 1, ModSeq: 1}}
-	if err := s.Look(ctx, account, func(acc *merge.Account) { in.From = max(acc.Name(mailbox.Inbox).Fact.Arrival.Next, 1) }); err != nil {
+	if err := s.Look(ctx, account, func(acc *merge.Account) { in.From = max(acc.Ledger.Name(mailbox.Inbox).Fact.Arrival.Next, 1) }); err != nil {
 		return false, err
 	}
 	in.Through = min(in.From+batch, in.Next)
