@@ -47,6 +47,7 @@ type Options struct {
 	MayMeet                                 func(context.Context, *replica.Replica) error // the same
 	Accounts                                replica.Accounts                              // the same
 	Uptime                                  func() time.Duration                          // the same
+	Accepted                                func()                                        // is called once the data folder has been, and before the peer is looked for
 	Filter                                  backend.Filter
 	AwaitScripts                            bool // see replica.Options
 	Dial                                    func(ctx context.Context, network, address string) (net.Conn, error)
@@ -92,6 +93,9 @@ func Open(o Options) (*Node, error) {
 		Budget: o.DiskBudget, KeepAll: keepAll, Sync: meta.SyncInBoth, Fail: meta.Fail, Log: o.Log})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the bodies in %s: %w", o.Data, err), meta.Close())
+	}
+	if o.Accepted != nil {
+		o.Accepted()
 	}
 	found := meta.Disk()
 	n := &Node{New: found.NamedPair() == 0, fs: o.FS, store: meta, bodies: bodies, failed: make(chan error, 1)}

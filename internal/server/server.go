@@ -127,7 +127,7 @@ func (s *Server) Run(ctx context.Context) error {
 		Filter: s.filter, AwaitScripts: len(c.Sieve.Listen) > 0,
 	}
 	if s.roster != nil {
-		options.MayMeet, options.Accounts = s.roster.MayMeet, s.roster
+		options.Accepted, options.MayMeet, options.Accounts = s.roster.Prepare, s.roster.MayMeet, s.roster
 	}
 	var n *node.Node
 	if err := unlessStopped(ctx, stopPatience, func() (err error) {

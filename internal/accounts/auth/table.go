@@ -11,10 +11,11 @@ import (
 // table is a passwd-file in memory: its text, and a hash table of where the lines
 // start. That adds 8 bytes an account, and no pointers for the collector to follow.
 type table struct {
-	text  string
-	seed  maphash.Seed
-	slots []uint32 // a line's offset + 1, or 0; linear probing, at most half full
-	bad   []BadLine
+	text    string
+	seed    maphash.Seed
+	slots   []uint32 // a line's offset + 1, or 0; linear probing, at most half full
+	bad     []BadLine
+	repeats map[int]bool // the offsets of the lines whose name an earlier one has
 
 	aliases map[string]string // to the account's name
 	renamed map[string]bool   // by key
@@ -35,7 +36,7 @@ func newTable(text string) (_ *table, err error) {
 		text, err = "", fmt.Errorf("%d bytes are too many for one file", len(text))
 	}
 	t := &table{text: text, seed: maphash.MakeSeed(), slots: make([]uint32, 2*strings.Count(text, "\n")+2),
-		aliases: map[string]string{}, renamed: map[string]bool{}}
+		aliases: map[string]string{}, renamed: map[string]bool{}, repeats: map[int]bool{}}
 	offset, number := 0, 0
 	for line := range strings.Lines(text) {
 		number++
@@ -47,6 +48,8 @@ func newTable(text string) (_ *table, err error) {
 			if slot := t.slot(r.Name); r.Name != "" && *slot == 0 {
 				*slot = uint32(offset) + 1
 				t.indexOtherNames(r)
+			} else {
+				t.repeats[offset] = true
 			}
 		}
 		offset += len(line)
@@ -84,12 +87,12 @@ func (t *table) slot(name string) *uint32 {
 
 // all visits the lines that count, in their order.
 func (t *table) all(visit func(Record, string) bool) {
-	var offset uint32
+	offset := 0
 	for line := range strings.Lines(t.text) {
-		if r, _, _ := ParseLine(line); r.Name != "" && *t.slot(r.Name) == offset+1 && !visit(r, line) {
+		if r, _, _ := ParseLine(line); r.Name != "" && !t.repeats[offset] && !visit(r, line) {
 			return
 		}
-		offset += uint32(len(line))
+		offset += len(line)
 	}
 }
 

@@ -98,6 +98,7 @@ type listed struct {
 // Connect comes before Run and any lookup.
 func (r *Roster) Connect(link Link) {
 	r.link, r.status, r.started = link, link.Replica.Status, make(chan struct{})
+	r.suspect(r.view.Load().forgotten)
 	r.ask = replica.Topic(link.Replica, topic, r.answer)
 	replica.Topic(link.Replica, copyTopic, r.answerCopy)
 	replica.Topic(link.Replica, warnTopic, r.answerWarning)

@@ -108,6 +108,10 @@ type news struct {
 	late    names // of accounts that only their mail tells of
 }
 
+// Prepare makes the first review, for which every lookup and the peer's first question would otherwise wait.
+// It writes the roster's files, so call it only once the data folder has been accepted, and before Connect.
+func (r *Roster) Prepare() { r.review() }
+
 // review returns a view of the files as they are now.
 func (r *Roster) review() *view { return r.reviewWith(nil) }
 
@@ -212,8 +216,11 @@ func (v *view) judge(known names, peers map[string]listed) names {
 		}
 	}
 	for name, key := range known.all {
+		if r, _ := v.contents.Find(name); r.Key() == key {
+			continue
+		}
 		expect(name, key)
-		if r, _ := v.contents.Find(name); r.Key() != key && v.unmatched[name] != key && v.history[key].Key == "" {
+		if v.unmatched[name] != key && v.history[key].Key == "" {
 			v.forgotten = append(v.forgotten, strings.Clone(key))
 		}
 	}

@@ -62,6 +62,7 @@ func Open(f Files, log *slog.Logger) (*Roster, error) {
 	h, _ := f.history() // the first review reports any damage
 	r.view.Store(&view{history: h})
 	r.next.Store(newRound())
+	r.link.Changed = func() {}
 	r.hurry, r.briefed, r.heard = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
 	return r, nil
 }
