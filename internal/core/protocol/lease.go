@@ -54,6 +54,8 @@ type lease struct {
 	// Of the present link.
 	born      Moment
 	mature    bool
+	answered  Moment // when the peer last answered a heartbeat
+	recovery  recovery
 	queued    Moment // the last sign that answers which are late are only waiting in the network's queue
 	roundTrip time.Duration
 	distance  time.Duration // the shortest round trip, which no queue of ours has lengthened
@@ -100,7 +102,10 @@ func (l *lease) shook(now Moment, took time.Duration) {
 // free returns from when this side may become alone, if there is no link by then.
 func (l *lease) free() Moment { return max(l.silent, l.rested+l.grace, l.given) }
 
-func (l *lease) connect(now Moment) { l.born, l.mature, l.roundTrip = now, false, 0 }
+func (l *lease) connect(now Moment) {
+	l.born, l.mature, l.roundTrip = now, false, 0
+	l.answered, l.recovery = 0, recovery{}
+}
 
 // youngEnd is when a young link's leases run out. It leaves time for the heartbeat that finds the link mature.
 func (l *lease) youngEnd() Moment { return l.born + l.Lease*3/8 }
@@ -109,7 +114,7 @@ func (l *lease) youngEnd() Moment { return l.born + l.Lease*3/8 }
 func (l *lease) grant(now Moment) time.Duration {
 	until := l.youngEnd()
 	if l.mature {
-		until = min(now+l.Lease, l.silent+l.Interval())
+		until = min(now+l.length(now), l.silent+l.Interval())
 	}
 	l.given = max(l.given, until)
 	return max(0, until-now)
@@ -122,12 +127,17 @@ func usable(length time.Duration) time.Duration { return length - length/16 }
 func (l *lease) granted(now, asked Moment, length time.Duration) {
 	l.held = max(l.held, asked+usable(length))
 	if l.roundTrip == 0 {
-		l.roundTrip, l.distance = now-asked, now-asked
+		l.roundTrip = now - asked
+	}
+	if l.answered == 0 {
+		l.distance = now - asked
 	}
 	l.roundTrip += (now - asked - l.roundTrip) / 4
 	l.distance = min(l.distance, now-asked)
-	if l.mature = l.mature || now >= l.born+l.youth(); l.mature {
-		l.silent = now + l.Lease
+	l.noteAnswer(now)
+	l.mature = l.mature || now >= l.born+l.youth()
+	if l.mature {
+		l.silent = now + l.length(now)
 	}
 }
 
@@ -151,7 +161,7 @@ func (l *lease) ends(alone bool, traffic Moment) Moment {
 	if traffic < l.born+l.youth() {
 		return lapses
 	}
-	return min(max(lapses, traffic+l.Lease/2), max(lapses, l.queued)+l.reprieve(), lapses+l.longestQueue())
+	return min(max(lapses, traffic+min(l.Lease/2, l.length(traffic))), max(lapses, l.queued)+l.reprieve(), lapses+l.longestQueue())
 }
 
 // fragile reports whether the link came so late in a silence that one late answer would end it. That lasts until it is mature.

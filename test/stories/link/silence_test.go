@@ -11,13 +11,10 @@ import (
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
-// Bug P4. The link is silent for just under a lease, works for a moment, and then fails. That moment renews the lease, but is too short
-// for a command that has been waiting. So a healthy server's client waits for two leases, where the promise is 3 s.
+// Bug P4. The link is silent for just under a lease, works for a moment, and then fails. That moment renewed the lease, but was too short
+// for a command that had been waiting. So a healthy server's client waited for two leases, where the promise is 3 s.
 func TestTwoSilencesCostNoCommandMoreThanThreeSeconds(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t, "P4", `a STORE at \S+ took \S+, with error <nil>`) {
-		return
-	}
 	t.Parallel()
 	for contact := time.Duration(0); contact < 100*time.Millisecond; contact += 10 * time.Millisecond { // with none it is one silence
 		rig.AtEachHome(t, fmt.Sprint("a contact of ", contact), func(r *rig.Rig, account string) {
@@ -33,24 +30,17 @@ func TestTwoSilencesCostNoCommandMoreThanThreeSeconds(t *testing.T) {
 	}
 }
 
-// Bug R8. One answer to a heartbeat renews a mature link's lease in full, however long the silence before it was. So a silence of nearly a
-// lease, a moment's contact that is too short for a command, and a second silence keep a client waiting for two leases.
+// Bug R8. One answer to a heartbeat renewed a mature link's lease in full, however long the silence before it was. So a silence of nearly a
+// lease, a moment's contact that is too short for a command, and a second silence kept a client waiting for two leases.
 func TestTwoSilencesWithAMomentBetweenThemDelayNoClientForLong(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t, "R8", `the command at \S+ took \S+, with error <nil>`) {
-		return
-	}
 	for _, first := range []time.Duration{500 * time.Millisecond, 1600 * time.Millisecond} { // the first is the control
 		rig.AtEachHome(t, fmt.Sprint("a first silence of ", first), func(r *rig.Rig, account string) {
 			c := r.Login(account)
 			r.Wire.SetRoundTrip(rig.FarAway)
 			time.Sleep(2 * time.Second)
-			silence := func(while time.Duration) {
-				r.Wire.HoldUp(a, while)
-				r.Wire.HoldUp(b, while)
-			}
-			silence(first)
-			time.AfterFunc(first+rig.FarAway/2+10*time.Millisecond, func() { silence(5 * time.Second) })
+			stall(r, first)
+			time.AfterFunc(first+rig.FarAway/2+10*time.Millisecond, func() { stall(r, 5*time.Second) })
 			r.Promptly("the command", func() error { return c.Do(`STORE 1 +FLAGS (\Flagged)`) })
 			time.Sleep(8 * time.Second)
 			r.Converge()
@@ -130,7 +120,7 @@ func TestAStuckStreamDelaysNoReaderOfALargeMessageOnALongLink(t *testing.T) {
 
 // Bug Z4. A guard against the fix of R8. It PASSES without any fix, and fails if an answer that comes late in the lease makes the
 // link young again. A path that stalls for 1.4 s at a time is never silent for 2 s, so the sides must stay linked, show
-// nothing stale and renumber nothing. R8 asks that such a link should end, so no fix can pass both tests.
+// nothing stale and renumber nothing.
 func TestStallsThatAreShorterThanALeaseEndNoLink(t *testing.T) {
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {

@@ -1,0 +1,59 @@
+package link_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/rig"
+)
+
+// stall holds up the link both ways.
+func stall(r *rig.Rig, while time.Duration) {
+	r.Wire.HoldUp(a, while)
+	r.Wire.HoldUp(b, while)
+}
+
+// Bug R8. Whatever the moment's length, it is either enough for the command, or renews no whole lease.
+func TestNoLengthOfContactBetweenTwoSilencesDelaysAClientForLong(t *testing.T) {
+	rig.Long(t)
+	t.Parallel()
+	const ms = time.Millisecond
+	for _, roundTrip := range []time.Duration{ms, 20 * ms, rig.FarAway} {
+		rig.AtEachHome(t, fmt.Sprint("a round trip of ", roundTrip), func(r *rig.Rig, account string) {
+			c := r.Login(account)
+			r.Wire.SetRoundTrip(roundTrip)
+			for first := 500 * ms; first < 2*time.Second; first += 330 * ms {
+				for contact := ms; contact < time.Second; contact += contact/2 + 10*ms {
+					time.Sleep(2 * time.Second)
+					stall(r, first)
+					time.AfterFunc(first+contact, func() { stall(r, rig.Bound) })
+					what := fmt.Sprintf("after %v of silence and %v of contact, a STORE", first, contact)
+					r.Promptly(what, func() error { return c.Do(fmt.Sprintf(`STORE 1 FLAGS (k%d)`, contact)) })
+					time.Sleep(time.Second + rig.Bound)
+					r.Settle()
+				}
+			}
+			r.Converge()
+		})
+	}
+}
+
+// Bug R8. Its cure must not shorten the lease for a link that has recovered.
+func TestLongStallsEndNoLinkThatRecoversBetweenThem(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{0, rig.FarAway} {
+		rig.Story(t, func(r *rig.Rig) {
+			r.Wire.SetRoundTrip(roundTrip)
+			r.Pair()
+			time.Sleep(rig.Bound)
+			r.KeepsTheLink(func() {
+				const silence = 1650 * time.Millisecond
+				for range 20 {
+					stall(r, silence)
+					time.Sleep(silence + 270*time.Millisecond + 7*roundTrip)
+				}
+			})
+		})
+	}
+}
