@@ -16,7 +16,7 @@ const (
 	crowdProof = 8
 
 	maxHashWait = 20 * time.Second
-	// doubtCost is how far back in the queue each degree of doubt puts a login. All get their turn.
+	// doubtCost is how far back in the queue each degree of doubt puts a login, at least. All get their turn.
 	doubtCost   = 25 * time.Millisecond
 	maxPassword = 1024 // the cost of SHA-crypt grows with the square of the length
 	// secondTryDoubt puts a connection's later passwords behind all first ones, for which others are waiting to be let in.
@@ -47,18 +47,21 @@ type verifier struct {
 	free    int64      // of memory
 	waiting []*hashing // by due
 	running int
-	proven  int // right passwords since it was last idle, less some for each wrong one
+	proven  int           // right passwords since it was last idle, less some for each wrong one
+	took    time.Duration // by the last hash
 }
 
 type hashing struct {
 	memory int64
+	doubt  int
 	due    time.Time
+	began  time.Time
 	begun  chan struct{}
 	right  bool // set before its end
 }
 
 func newHashing(memory int64, doubt int) *hashing {
-	return &hashing{memory: memory, due: time.Now().Add(time.Duration(doubt) * doubtCost), begun: make(chan struct{})}
+	return &hashing{memory: memory, doubt: doubt, begun: make(chan struct{})}
 }
 
 func newVerifier() *verifier { return verifierFor(runtime.GOMAXPROCS(0)) }
@@ -119,6 +122,8 @@ func (v *verifier) verifySlowly(ctx context.Context, try *attempt, h storedHash,
 
 func (v *verifier) begin(ctx context.Context, job *hashing) bool {
 	v.mu.Lock()
+	// If guesses fell due faster than they are hashed, they would soon all be ahead of any newcomer.
+	job.due = time.Now().Add(time.Duration(job.doubt) * max(doubtCost, 2*v.took))
 	i, _ := slices.BinarySearchFunc(v.waiting, job.due, func(h *hashing, due time.Time) int { return h.due.Compare(due) })
 	v.waiting = slices.Insert(v.waiting, i, job)
 	v.startNext()
@@ -139,6 +144,7 @@ func (v *verifier) end(job *hashing) {
 	case <-job.begun:
 		v.free += job.memory
 		v.running--
+		v.took = time.Since(job.began)
 		v.weigh(job)
 	default:
 		v.waiting = slices.DeleteFunc(v.waiting, func(h *hashing) bool { return h == job })
@@ -157,14 +163,22 @@ func (v *verifier) weigh(done *hashing) {
 	}
 }
 
-func (v *verifier) startNext() {
-	most := v.usual
-	if v.proven >= crowdProof {
-		most = v.forCrowd
+// most is how many may run with a job. Guessers also bring a storm of connections, which may take half of the cores. Some must stay free.
+func (v *verifier) most(job *hashing) int {
+	switch {
+	case v.proven >= crowdProof:
+		return v.forCrowd
+	case job.doubt > 1:
+		return max(1, v.usual/2)
 	}
-	for len(v.waiting) > 0 && v.running < most && v.waiting[0].memory <= v.free {
+	return v.usual
+}
+
+func (v *verifier) startNext() {
+	for len(v.waiting) > 0 && v.running < v.most(v.waiting[0]) && v.waiting[0].memory <= v.free {
 		v.running++
 		v.free -= v.waiting[0].memory
+		v.waiting[0].began = time.Now()
 		close(v.waiting[0].begun)
 		v.waiting = v.waiting[1:]
 	}
