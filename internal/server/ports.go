@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/support/openfiles"
@@ -20,6 +21,7 @@ type port struct {
 	key         string          // in the configuration
 	rules       config.Listener // as at the start
 	latest      func() config.Listener
+	familiar    func(net.Addr) bool
 	implicitTLS bool
 }
 
@@ -31,10 +33,14 @@ type readersServer interface {
 
 func (p *port) serve(srv readersServer) error {
 	if p.implicitTLS {
-		return srv.ServeTLS(listen.Fair(p))
+		return srv.ServeTLS(p.fair())
 	}
-	return srv.Serve(listen.Fair(p))
+	return srv.Serve(p.fair())
 }
+
+func (p *port) fair() net.Listener { return listen.Fair(p, p.familiar) }
+
+func (s *Server) familiar(from net.Addr) bool { return s.fairness.Familiar(auth.Origin(from)) }
 
 type ports struct {
 	lmtp, admin, peer *port
@@ -62,7 +68,7 @@ func (s *Server) ports() ports {
 }
 
 func (s *Server) port(key string, rules func(*config.Config) config.Listener) *port {
-	return &port{key: key, rules: rules(s.config), latest: func() config.Listener { return rules(s.latest.Load()) }}
+	return &port{key: key, rules: rules(s.config), familiar: s.familiar, latest: func() config.Listener { return rules(s.latest.Load()) }}
 }
 
 func (s *Server) readersPorts(name string, table func(*config.Config) config.IMAP) []*port {

@@ -11,7 +11,6 @@ import (
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/merge"
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/frontend/sieve/filter"
 	"twinbox.dev/twinbox/internal/frontend/sieve/manage"
@@ -51,7 +50,7 @@ func (s *Server) serveSieve(ps ports, n *node.Node) (stop func()) {
 			PlainFrom: s.among(func(c *config.Config) config.Networks { return c.Sieve.PlainFrom }),
 			Strangers: c.Login.MaxAddressConnections,
 		})
-		work.Go(func() { editors.Serve(stopping, listen.Fair(ps.sieve)) })
+		work.Go(func() { editors.Serve(stopping, ps.sieve.fair()) })
 	}
 	if c.Sieve.Relay != "" {
 		options := relay.Options{Store: n, Address: c.Sieve.Relay, Hostname: hostname(), Log: s.log}

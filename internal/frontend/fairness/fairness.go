@@ -1,7 +1,7 @@
 // Package fairness keeps one account's clients from taking the machine: its cores, its memory or its disk.
 //
 // An account that asks for little is never delayed. One that asks for more waits for its
-// turn, or for its own earlier commands. Deliveries and replication don't pass through here; only scripts do.
+// turn, or for its own earlier commands. Replication doesn't pass through here, and of deliveries only scripts and large messages do.
 package fairness
 
 import (
@@ -9,6 +9,7 @@ import (
 	"context"
 	"net/netip"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -39,7 +40,8 @@ type Pool struct {
 	door         door
 	scriptMemory scriptMemory
 	// All strangers together get no more cores than one account, which leaves some to accept the next connections.
-	strangersRunning int // under the lock of the cores
+	// The same goes for all scripts and large messages, as anybody can send mail.
+	strangersRunning, mailRunning int // under the lock of the cores
 
 	mu       sync.Mutex
 	accounts map[string]*Account
@@ -91,14 +93,22 @@ func (p *Pool) Open(key string) *Account {
 			logins:     rate.NewLimiter(rate.Limit(p.limits.LoginRate), p.limits.LoginRate),
 			scriptRate: rate.NewLimiter(leastRate, scriptBurst),
 			uploadRate: rate.NewLimiter(rate.Limit(p.limits.UploadRate), int(p.limits.Upload))}
-		a.work.allowed, a.slowScripts.allowed, a.queue.running = allowance, slowScriptAllowance, new(int)
-		if key == strangers || key == wordyStrangers {
-			a.queue.running = &p.strangersRunning
-		}
+		a.work.allowed, a.slowScripts.allowed, a.queue.running = allowance, slowScriptAllowance, p.running(key)
 		p.accounts[key] = a
 	}
 	a.users++
 	return a
+}
+
+// running returns the count of cores that an account's turns go on.
+func (p *Pool) running(key string) *int {
+	switch {
+	case key == strangers, key == familiarStrangers, key == wordyStrangers:
+		return &p.strangersRunning
+	case key == largeMail, strings.HasPrefix(key, scriptsOf):
+		return &p.mailRunning
+	}
+	return new(int)
 }
 
 // Close undoes Open.

@@ -9,7 +9,7 @@ import (
 // queue is an account's standing with the cores. Its turns wait in a line for each
 // address that they come from, and the lines go by turns. Only strangers have more than one.
 type queue struct {
-	running *int          // turns with a core; the strangers' two accounts have one count
+	running *int          // turns with a core; some accounts share a count: see Pool.running
 	served  time.Duration // how long it has had cores for; the least goes first
 
 	lines  list.List // of *line, the next to go first

@@ -9,6 +9,9 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
+// scriptsOf begins the key under which an account's scripts are counted.
+const scriptsOf = "SIEVE "
+
 // By the count of their work.
 const (
 	// quickScript is about a thousand times what a usual script takes.
@@ -53,7 +56,7 @@ type Script struct {
 // message share its limits on waiting, which run from when it came. The caller calls End, whatever the error.
 func (p *Pool) BeginScript(ctx context.Context, key string, came time.Time, memory int64) (*Script, error) {
 	// Scripts have an allowance apart from the account's sessions, so its mail never waits for its IMAP.
-	a := p.Open("SIEVE " + key)
+	a := p.Open(scriptsOf + key)
 	s := &Script{account: a, turn: a.Turn(), place: Claim{of: a.scripts, most: 1}, only: Claim{of: a.slowScript, most: 1},
 		ownMemory: a.Memory(), sharedMemory: p.scriptMemory.claim(memory)}
 	waited := time.Since(came)
@@ -77,6 +80,7 @@ func (p *Pool) BeginScript(ctx context.Context, key string, came time.Time, memo
 		return s, err
 	}
 	s.began = time.Now()
+	s.turn.heavy = memory > scriptClasses[1].each // its first step may read all of a large message
 	return s, s.Work(ctx, 0)
 }
 
@@ -96,6 +100,8 @@ func awaitUntil(ctx context.Context, deadline time.Time, c *Claim, n int64) erro
 // Work is Turn.Work, after so much more of it by the count.
 func (s *Script) Work(ctx context.Context, more time.Duration) error {
 	s.worked += more
+	// A stranger can start a run in any number of accounts, so only a usual one, which ends before its first count, goes on the allowance.
+	s.turn.heavy = s.turn.heavy || more > 0
 	slowWork := min(more, max(0, s.worked-quickScript))
 	switch lasted := time.Since(s.began); {
 	case lasted > longestScript:

@@ -11,11 +11,14 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/listen"
 )
 
-// Those who have not logged in have two accounts between them, under keys that no user has. The second
-// is for any that send more than it takes to log in, so that a flood of commands delays no login.
+// Those who have not logged in have three accounts between them, under keys that no user has.
 const (
-	strangers, wordyStrangers = "STRANGERS", "WORDY STRANGERS"
-	loginInput                = 1 << 10
+	strangers = "STRANGERS"
+	// familiarStrangers come from where somebody has logged in, so a storm from thousands of other addresses doesn't delay them.
+	familiarStrangers = "FAMILIAR STRANGERS"
+	// wordyStrangers have sent more than loginInput, so a flood of commands delays no login.
+	wordyStrangers = "WORDY STRANGERS"
+	loginInput     = 1 << 10
 )
 
 // Seat is a session's place in the pool: first among the strangers, and then in its account. It is for one goroutine.
@@ -31,8 +34,19 @@ func (p *Pool) Seat(from netip.Addr) Seat {
 	s := Seat{pool: p}
 	ticket := &Ticket{door: &p.door}
 	ticket.turn = &Turn{from: from, ticket: ticket}
-	s.Turn = &Turn{account: p.Open(strangers), from: from, ticket: ticket}
+	key := strangers
+	if p.Familiar(from) {
+		key = familiarStrangers
+	}
+	s.Turn = &Turn{account: p.Open(key), from: from, ticket: ticket}
 	return s
+}
+
+// Familiar reports whether somebody has logged in from an origin.
+func (p *Pool) Familiar(from netip.Addr) bool {
+	p.door.mu.Lock()
+	defer p.door.mu.Unlock()
+	return p.door.familiar[from]
 }
 
 // Ticket returns a stranger's.
@@ -63,7 +77,7 @@ func (s *Seat) Heard(n int) int {
 	if s.ticket != nil && s.input > ticketInput {
 		s.ticket.end(false)
 	}
-	if s.input > loginInput && s.account.key == strangers {
+	if s.input > loginInput && s.ticket != nil && s.account.key != wordyStrangers {
 		s.move(&Turn{account: s.pool.Open(wordyStrangers), from: s.from, ticket: s.ticket})
 	}
 	return s.input

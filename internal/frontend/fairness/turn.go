@@ -26,6 +26,7 @@ type Turn struct {
 	began   time.Time  // zero while it rests
 	ioBegan time.Time  // zero unless BeginIO was the last call
 	counted bool       // this slice began with a core
+	heavy   bool       // it needs a core, however little its account has worked
 
 	granted   chan struct{}
 	grantedAt time.Time     // under the lock of the cores, as is place
@@ -143,7 +144,7 @@ func (t *Turn) charge() (busy bool) {
 	if !t.began.IsZero() {
 		took, t.began = time.Since(t.began), time.Time{}
 	}
-	return t.account.work.add(took) > allowance
+	return t.account.work.add(took) > allowance || t.heavy
 }
 
 func (t *Turn) giveUpCore() {

@@ -17,20 +17,22 @@ const (
 // is a single line, in which a login would wait for every session that a storm of connections has begun.
 type fair struct {
 	net.Listener
-	most int
+	most     int
+	familiar func(net.Addr) bool
 
 	mu       sync.Mutex
 	changed  sync.Cond
 	lines    map[netip.Addr][]net.Conn // oldest first
-	order    []netip.Addr              // of the lines, the next to go first
+	order    [2][]netip.Addr           // of the lines, the next to go first: unfamiliar and familiar ones, which go by turns
 	unserved int
 	served   uint
 	closed   bool
 }
 
 // Fair is for a port that strangers can reach. It takes a listener whose Accept fails only once it is closed.
-func Fair(l net.Listener) net.Listener {
-	f := &fair{Listener: l, most: max(1, min(maxUnserved, everyStranger.limit/4)), lines: map[netip.Addr][]net.Conn{}}
+// Those from familiar addresses wait for no storm from thousands of others. familiar may be nil.
+func Fair(l net.Listener, familiar func(net.Addr) bool) net.Listener {
+	f := &fair{Listener: l, familiar: familiar, most: max(1, min(maxUnserved, everyStranger.limit/4)), lines: map[netip.Addr][]net.Conn{}}
 	f.changed.L = &f.mu
 	go func() {
 		for conn, err := l.Accept(); err == nil && f.add(conn); conn, err = l.Accept() {
@@ -42,7 +44,11 @@ func Fair(l net.Listener) net.Listener {
 
 // add waits for room, so that the rest stay in the kernel's backlog. It reports whether the listener is still open.
 func (f *fair) add(conn net.Conn) bool {
-	from := ipOf(hopOf(conn).RemoteAddr()) // a proxy has yet to name its client
+	hop := hopOf(conn).RemoteAddr() // a proxy has yet to name its client
+	from, order := ipOf(hop), &f.order[0]
+	if f.familiar != nil && f.familiar(hop) {
+		order = &f.order[1]
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for f.unserved >= f.most && !f.closed {
@@ -53,7 +59,7 @@ func (f *fair) add(conn net.Conn) bool {
 		return false
 	}
 	if len(f.lines[from]) == 0 {
-		f.order = append(f.order, from)
+		*order = append(*order, from)
 	}
 	f.lines[from] = append(f.lines[from], conn)
 	f.unserved++
@@ -74,10 +80,15 @@ func (f *fair) Accept() (net.Conn, error) {
 	if f.closed {
 		return nil, net.ErrClosed
 	}
-	from := f.order[0]
+	order := &f.order[f.served%2]
+	if len(*order) == 0 {
+		order = &f.order[1-f.served%2]
+	}
+	from := (*order)[0]
 	line := f.lines[from]
-	if f.order = f.order[1:]; len(line) > 1 {
-		f.order, f.lines[from] = append(f.order, from), line[1:]
+	*order = (*order)[1:]
+	if len(line) > 1 {
+		*order, f.lines[from] = append(*order, from), line[1:]
 	} else {
 		delete(f.lines, from)
 	}

@@ -25,7 +25,9 @@ var (
 func (s *session) accept(message io.Reader) {
 	tx := s.tx
 	s.tx = nil
-	r := &limitedReader{r: message, left: s.server.opts.MaxMessageSize}
+	intake := s.server.opts.Fairness.Intake(s.server.aborted, message)
+	defer intake.End()
+	r := &limitedReader{r: intake, left: s.server.opts.MaxMessageSize}
 	stored := withReturnPath(tx.sender, r)
 	defer stored.release()
 	body, err := s.server.opts.Store.Receive(s.server.aborted, stored)

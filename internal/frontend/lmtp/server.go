@@ -5,6 +5,7 @@
 package lmtp
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/mail/backend"
 )
@@ -30,7 +32,8 @@ type Options struct {
 	Recipients Recipients
 	Hostname   string
 	Quota      Quota
-	TLS        *tls.Config // offers STARTTLS
+	Fairness   *fairness.Pool // nil for one of its own
+	TLS        *tls.Config    // offers STARTTLS
 	Log        *slog.Logger
 	MailLog    *maillog.Log
 	// Answered, if set, hears how long each message waited for its answer, and how many recipients were refused.
@@ -60,6 +63,7 @@ type Server struct {
 
 // NewServer returns a server that is not listening yet.
 func NewServer(opts Options) *Server {
+	opts.Fairness = cmp.Or(opts.Fairness, fairness.NewPool(fairness.Limits{}))
 	s := &Server{opts: opts, slots: make(chan struct{}, opts.MaxConnections), quiet: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.aborted, s.abort = context.WithCancel(context.Background())

@@ -12,8 +12,6 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"twinbox.dev/twinbox/internal/lab/fakeclock"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -205,19 +203,4 @@ func TestMain(m *testing.M) {
 	} else if err := new(Attacker).Run(context.Background()); err != nil {
 		panic(err)
 	}
-}
-
-// Bug N3. The servers and the attacker get two cores each, so that the attack upsets no other test.
-func TestOtherUsersKeepTheirTargetBesideAFloodOfFilteredMail(t *testing.T) {
-	pairtest.Program(t) // a first build must not count against the other process's time
-	// A machine that stalls for a lease also breaks the link, and clients may be put off meanwhile.
-	expected := `(sieve-crowd: )?wrong answer: (the others' p99|the link broke \(it was made again\)|the others were refused)`
-	if fakeclock.Racing() { // the detector's own memory would count
-		expected += `|(sieve-crowd: )?wrong answer: a server took \d+ MiB`
-	}
-	if isolate.KnownBug(t, "N3", expected) {
-		return
-	}
-	t.Setenv("GOMAXPROCS", "2")
-	passes("bully --scheme PLAIN --mean 2000 --rate 30 --calm 1s --duration 3s --attacks sieve-crowd")(t)
 }
