@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -27,8 +28,11 @@ type serveCommand struct {
 }
 
 func (c serveCommand) Run() error {
-	ctx, stop := untilSignal()
+	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
+	unhurried, hurry := context.WithCancel(context.Background())
+	defer hurry()
+	release := onSignals(stop, hurry)
 	reloads := make(chan os.Signal, 1)
 	signal.Notify(reloads, syscall.SIGHUP)
 	signal.Ignore(syscall.SIGPIPE) // a log whose reader has gone must stop no mail
@@ -43,7 +47,7 @@ func (c serveCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	s.Demo, s.DiskWarning = c.Demo, c.DiskWarning
+	s.Demo, s.DiskWarning, s.Unhurried = c.Demo, c.DiskWarning, unhurried
 	go func() {
 		for range reloads {
 			s.Reload(c.Config)
@@ -52,12 +56,31 @@ func (c serveCommand) Run() error {
 	if err := s.Run(ctx); !errors.Is(err, store.ErrDamaged) {
 		return err
 	}
-	told := ctx.Err() != nil
-	stop() // from here on a signal ends the process, and isn't lost in the restart
-	if told {
+	release() // so that a signal isn't lost in the restart
+	if ctx.Err() != nil {
 		return nil
 	}
 	return restart()
+}
+
+// onSignals takes the next step at each SIGINT or SIGTERM. After the last step, or after release, such a signal ends the process.
+func onSignals(steps ...func()) (release func()) {
+	signals, done := make(chan os.Signal, len(steps)), make(chan struct{})
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() {
+		defer close(done)
+		defer signal.Stop(signals)
+		for _, step := range steps {
+			if _, came := <-signals; came {
+				step()
+			}
+		}
+	}()
+	return func() {
+		signal.Stop(signals)
+		close(signals)
+		<-done
+	}
 }
 
 // restart runs this program afresh under the same process id, so that recovering from damage needs no supervisor.

@@ -37,6 +37,8 @@ import (
 )
 
 const (
+	// drainTime is the most that a stop spends on sending a crowd away. With stopPatience and the 15 s for handing over mail, it must fit in exitPatience.
+	drainTime = 6 * time.Second
 	// stopPatience is how long commands that are under way may take, once we are told to stop.
 	stopPatience = 3 * time.Second
 	// exitPatience is how long a stop waits for the disk. The last words to the directory and the logs can add 4 s, and the shipped systemd unit allows 30 s.
@@ -49,6 +51,8 @@ type Server struct {
 	DiskWarning uint
 	// Demo is the address of the controls of `twinbox up`, if that started the server.
 	Demo string
+	// Unhurried lasts for as long as a stop may send its clients away gradually.
+	Unhurried context.Context
 
 	config   *config.Config                // as at the start
 	latest   atomic.Pointer[config.Config] // as at the last Reload
@@ -77,7 +81,7 @@ type Server struct {
 
 // New reads the key, the accounts and the certificate. It opens no port and writes nothing.
 func New(c *config.Config, version string, logTo io.Writer) (*Server, error) {
-	s := &Server{config: c, logQueue: logqueue.New(logTo), version: version}
+	s := &Server{Unhurried: context.Background(), config: c, logQueue: logqueue.New(logTo), version: version}
 	s.latest.Store(c)
 	s.log = slog.New(s.logHandler(s.logQueue, s.logLevel, nameAccount))
 	keys, keyErr := access.OpenKeyFiles(c, s.log)
@@ -106,7 +110,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer s.logQueue.Flush(flushPatience)
 	s.warnOfExposures()
 	// The ports come first, so that a start which fails on one has not touched the disk.
-	// The clients' stay closed while the store opens: a client that is refused goes to the other side, and one that is not would wait.
+	// The clients' stay closed while the store opens and the link comes up: a client that is refused goes to the other side, and one that is not would wait.
 	ports := s.ports()
 	defer ports.close()
 	if err := ports.free(listen.Free); err != nil {
@@ -141,9 +145,6 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	s.keepPrivate(c.Data)
 	backup.AuditRestore(c.Data, s.log)
-	if err := ports.open(ports.forClients()...); err != nil {
-		return errors.Join(err, n.Close())
-	}
 	s.mover = s.newMover(n)
 	refuted, leaveFleet := s.joinFleet(n, heard)
 	var exitBy time.Time // zero unless the stop is an orderly one
@@ -160,6 +161,11 @@ func (s *Server) Run(ctx context.Context) error {
 
 	imapServer, lmtpServer := s.imapServer(n), s.lmtpServer(n)
 	defer s.followAccounts(n, imapServer)()
+	defer s.getBriefed(ctx, n)()
+	if err := ports.open(ports.forClients()...); err != nil {
+		stopMailLog()
+		return errors.Join(err, n.Close())
+	}
 	stopExpiring := s.keepExpiring(n)
 	defer stopExpiring()
 	stopPostfix := s.servePostfix(ports, lmtpServer)
@@ -199,7 +205,7 @@ func (s *Server) Run(ctx context.Context) error {
 	stopping.Go(stopPostfix)
 	stopping.Go(stopExpiring)
 	stopping.Go(stopSieve)
-	stopping.Go(func() { imapServer.Shutdown(patience) })
+	stopping.Go(func() { s.stopIMAP(imapServer) })
 	stopping.Go(func() { pop3Server.Shutdown(patience) })
 	stopping.Go(func() { lmtpServer.Shutdown(patience) })
 	// A command whose change waits for a full or a hung disk can't be cut off, so the limit is on all of it.
@@ -212,6 +218,13 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	stopped = true
 	return nil
+}
+
+func (s *Server) stopIMAP(sessions *imap.Server) {
+	sessions.Drain(s.Unhurried, drainTime)
+	patience, cancel := context.WithTimeout(context.Background(), stopPatience)
+	defer cancel()
+	sessions.Shutdown(patience)
 }
 
 var errAbandoned = errors.New("gave up waiting for the disk; all that was confirmed is on it")

@@ -213,15 +213,9 @@ func (srv *Server) Stats() Stats {
 // Shutdown stops accepting, lets commands finish, and says BYE. Sessions that are
 // left when ctx ends are cut off. Either way none is running when it returns.
 func (srv *Server) Shutdown(ctx context.Context) error {
-	srv.mu.Lock()
-	srv.closed = true
-	for l := range srv.listeners {
-		l.Close()
+	for _, s := range srv.stopAccepting() {
+		s.end(shuttingDown)
 	}
-	for s := range srv.sessions {
-		s.end("[UNAVAILABLE] The server is shutting down")
-	}
-	srv.mu.Unlock()
 
 	stop := context.AfterFunc(ctx, func() {
 		srv.mu.Lock()

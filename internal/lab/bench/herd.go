@@ -28,9 +28,10 @@ import (
 // herd is a failover at peak: side a goes, and all its clients come to side b.
 type herd struct {
 	Sessions    int           `default:"2000" help:"TLS sessions in IDLE, each with its own account and address."`
-	Event       string        `default:"kill" enum:"kill,stop,restart" help:"Side a is killed, or is stopped as planned, or both sides restart and so remember no login."`
+	Event       string        `default:"kill" enum:"kill,stop,restart" help:"Side a is killed, or is stopped as planned and started again, or both sides restart and so remember no login."`
 	Scheme      string        `default:"ARGON2ID" help:"How passwords are stored."`
 	Certificate string        `default:"rsa" enum:"rsa,p256" help:"RSA-2048, or ECDSA."`
+	NoTickets   bool          `help:"The clients resume no TLS session, so that each costs a signature."`
 	Cores       int           `default:"8" help:"For each side, or 0 to confine nothing. Side b has its own; side a and the clients share if they must."`
 	Deadline    time.Duration `default:"60s" help:"How long the clients keep trying."`
 	Rate        float64       `default:"100" help:"Deliveries a second meanwhile."`
@@ -53,7 +54,7 @@ func (h *herd) run(ctx context.Context, r *rig) error {
 	if err != nil {
 		return err
 	}
-	clients := &flock{rig: r}
+	clients := &flock{rig: r, noTickets: h.NoTickets}
 	if clients.imaps, err = h.certify(r); err != nil {
 		return err
 	}
@@ -186,17 +187,19 @@ func (h *herd) failOver(ctx context.Context, r *rig, clients *flock, hash string
 
 	r.say("%s, with %d sessions on side a", h.Event, h.Sessions)
 	began, cpuBefore := time.Now(), r.pair.B.Usage().CPU
+	var restart errgroup.Group
 	switch h.Event {
 	case "kill":
 		r.pair.A.Kill()
 	case "stop":
-		others.Go(r.pair.A.Stop)
+		restart.Go(func() error { return restartA(ctx, r) })
 	}
 	clients.move(ctx, began.Add(h.Deadline))
 	ended, usage := time.Now(), r.pair.B.Usage()
-	_ = load.Sleep(ctx, time.Until(began.Add(h.Lease+time.Second)))
+	err := restart.Wait()
+	_ = load.Sleep(ctx, max(time.Until(began.Add(h.Lease)), 0)+time.Second)
 	stop()
-	err := errors.Join(others.Wait(), clients.disperse(), ctx.Err())
+	err = errors.Join(err, others.Wait(), clients.disperse(), ctx.Err())
 
 	clients.addFigures(began, ended, hashRate)
 	r.figures.add("cpu_s", (usage.CPU - cpuBefore).Seconds())
@@ -205,6 +208,21 @@ func (h *herd) failOver(ctx context.Context, r *rig, clients *flock, hash string
 	// If this is near ack_p99_ms, it is the lab that was short of cores.
 	r.figures.add("lab_late_p99_ms", milliseconds(late.Between(began.Add(h.Lease), time.Now()).Quantile(0.99)))
 	r.figures.add("longest_wait_ms", milliseconds(acks.Quantile(1)))
+	return err
+}
+
+func restartA(ctx context.Context, r *rig) error {
+	began := time.Now()
+	if err := r.pair.A.Stop(); err != nil {
+		return err
+	}
+	r.figures.add("stop_s", time.Since(began).Seconds())
+	began = time.Now()
+	if err := r.pair.A.Start(); err != nil {
+		return err
+	}
+	err := r.pair.A.WaitReady(ctx)
+	r.figures.add("start_s", time.Since(began).Seconds())
 	return err
 }
 

@@ -25,9 +25,10 @@ const noticeWithin, retryAfter = time.Second, 5 * time.Second
 
 // A flock is the mail clients of a herd.
 type flock struct {
-	rig   *rig
-	imaps [2]string
-	size  int
+	rig       *rig
+	imaps     [2]string
+	size      int
+	noTickets bool
 
 	mayMove chan struct{}
 	end     context.CancelFunc
@@ -43,7 +44,7 @@ func (f *flock) gather(ctx context.Context, size int) error {
 	ctx, f.end = context.WithCancel(ctx)
 	return f.rig.each(ctx, "opening sessions", size, func(_ context.Context, account int) error {
 		c := &mailClient{flock: f, account: account, secure: &tls.Config{
-			ServerName: "twinbox.test", InsecureSkipVerify: true, ClientSessionCache: tls.NewLRUClientSessionCache(1),
+			ServerName: "twinbox.test", InsecureSkipVerify: true, ClientSessionCache: tls.NewLRUClientSessionCache(1), SessionTicketsDisabled: f.noTickets,
 		}}
 		opened := make(chan error, 2)
 		f.running.Go(func() error {

@@ -1,0 +1,34 @@
+package imap_test
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/imap"
+)
+
+func TestADrainTakesItsTimeAndServesThoseWhoAreLeft(t *testing.T) {
+	const few, more, perCore = 200, 500, 250
+	s := startPair(t, imap.Limits{}).sides[0]
+	var clients []*client
+	for range few + more {
+		clients = append(clients, s.login(t))
+	}
+	began := time.Now()
+	s.Drain(t.Context(), time.Hour)
+	least := (more - 1) * time.Second / time.Duration(perCore*runtime.GOMAXPROCS(0))
+	if took := time.Since(began); took < least {
+		t.Errorf("%d clients were sent away in %v", more, took)
+	}
+	served := 0
+	for _, c := range clients {
+		c.send("t NOOP")
+		if line, _ := c.read(); line == "t OK NOOP completed" {
+			served++
+		}
+	}
+	if served != few {
+		t.Errorf("%d clients are still served, want %d", served, few)
+	}
+}
