@@ -4,9 +4,11 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -84,5 +86,23 @@ func TestAStopSendsACrowdAwayGraduallyUntilASecondSignal(t *testing.T) {
 	must.Succeed(t, clients.Wait())
 	if !strings.Contains(p.A.Log(), "sending the other clients away at once") {
 		t.Errorf("the second signal found no clients to hurry:\n%s", p.A.Log())
+	}
+}
+
+// Bug L46. It took deliveries at once, and held them until the link was up.
+func TestARestartedSideIsLinkedWhenItsPortsOpen(t *testing.T) {
+	t.Parallel()
+	p := patientPair(t)
+	awaitLink(t, p)
+	must.Succeed(t, p.A.Stop())
+	must.Await(t, "side b is alone", func() bool { return readyz(p.B) == "ready, alone" })
+	p.Wire.SetDelay(25 * time.Millisecond)
+	logged, began := len(p.A.Log()), time.Now()
+	start(t, p.A)
+	waitedEnough := time.Since(began) > time.Second
+	must.Await(t, "side a logs its start", func() bool { return strings.Contains(p.A.Log()[logged:], "msg=serving") })
+	before, _, _ := strings.Cut(p.A.Log()[logged:], "msg=serving")
+	if !waitedEnough && !regexp.MustCompile("linked to the peer|cannot link").MatchString(before) {
+		t.Errorf("side a took clients before it had tried its peer:\n%s", before)
 	}
 }
