@@ -1,5 +1,7 @@
 package ledger
 
+import "slices"
+
 // blank is the KV of an account that had no records when it was opened, as all are on a disk that
 // is being rebuilt. It spares the search for every kind of key that has not been written since.
 type blank struct {
@@ -28,9 +30,8 @@ func (b *blank) Get(key []byte) []byte {
 	return b.KV.Get(key)
 }
 
-// Scan takes its range to be of one kind, as Ledger.scan makes it.
 func (b *blank) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	if b.written[from[0]] {
+	if b.written[from[0]] || slices.Contains(b.written[from[0]:to[0]], true) {
 		b.KV.Scan(from, to, visit)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // Doubt is Forget, but for keeping the record until DropDoubted or RestoreDoubted.
 func (l *Ledger) Doubt(m *Message) {
-	was := Message{Message: m.Message, Seen: m.Seen, Prior: m.Prior}
+	was := Message{Message: m.Message, Seen: m.Seen, Prior: m.Prior, pinnings: l.Pins.Deliveries}
 	l.Forget(m)
 	if earlier := l.Doubted(was.ID); earlier != nil {
 		l.dropDoubted(earlier)

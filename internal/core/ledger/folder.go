@@ -227,5 +227,9 @@ func (l *Ledger) Names() []*Name {
 	return slices.SortedFunc(maps.Values(l.names.items), func(a, b *Name) int { return cmp.Compare(a.Fact.Name, b.Fact.Name) })
 }
 
+func (l *Ledger) flushNames() {
+	l.names.flush(func(name string, n *Name) { l.set(append(l.key(nameKey), name...), n) })
+}
+
 // PutName saves a name.
 func (l *Ledger) PutName(n *Name) { l.names.put(n.Fact.Name, n) }

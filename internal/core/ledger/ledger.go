@@ -31,6 +31,8 @@ type KV interface {
 	// Link and Unlink record whether a message needs a body.
 	Link(mailbox.ContentID, mailbox.ID)
 	Unlink(mailbox.ContentID, mailbox.ID)
+	// LinkAll is Link for many bodies that are probably still to come. It may reorder them.
+	LinkAll([]Reference)
 	// Retain records whether the bin keeps a body, which it can do without.
 	Retain(content mailbox.ContentID, owner mailbox.ID, retained bool)
 	// ListBin changes the account's line in the list of bins.
@@ -124,6 +126,7 @@ type Head struct {
 	Reborn                   uint64 // where the log stood when these records were last an old disk's
 	Rebuilding               bool   // the views were discarded, and no verdict has replaced them
 	PeerNeedsAll             bool   // the peer has said that its records are stale
+	SnapshotOwed             bool   // all of a resupply is done but its snapshot, which the peer has yet to confirm
 	Refilling                bool   // since then, this side has never had all of the account's bodies
 	Doubts                   bool   // it has doubted facts; see doubted.go
 	Partial                  bool   // its facts were taken for all there is, in a salvage or by an override
@@ -134,6 +137,7 @@ type Head struct {
 
 	// WaryUntil is set if the account came from a pair that had just lost a disk. See package merge's pinned.go.
 	WaryUntil Age
+	Pins      Pins
 
 	// Importing is that of INBOX's name. It last changed at a line of the log. See package merge's importing.go.
 	Importing     mailbox.Importing
@@ -240,6 +244,8 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Nested(c, 132, &h.Importing)
 	codec.Int(c, 133, &h.ImportingLine)
 	codec.Int(c, 134, &h.HeardForgotten)
+	codec.Nested(c, 150, &h.Pins)
+	codec.Bool(c, 151, &h.SnapshotOwed)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.
@@ -314,7 +320,7 @@ func (l *Ledger) SetBase(base uint32) {
 // Flush writes what has changed.
 func (l *Ledger) Flush() {
 	l.folders.flush(func(id mailbox.FolderID, f *Folder) { l.set(l.key(folderKey, uint64(id)), f) })
-	l.names.flush(func(name string, n *Name) { l.set(append(l.key(nameKey), name...), n) })
+	l.flushNames()
 	l.flushMessages()
 	l.chunks.flush(l.writeChunk)
 	l.writeLines()

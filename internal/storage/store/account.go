@@ -146,6 +146,14 @@ func (a *Account) Link(content mailbox.ContentID, id mailbox.ID) {
 	body.Link(a.writer(), content, a.full(id[:]))
 }
 
+// LinkAll implements ledger.KV.
+func (a *Account) LinkAll(references []ledger.Reference) {
+	slices.SortFunc(references, func(x, y ledger.Reference) int { return bytes.Compare(x.Content[:], y.Content[:]) })
+	for _, r := range references {
+		body.Refer(a.writer(), r.Content, a.full(r.Message[:]))
+	}
+}
+
 // Unlink implements ledger.KV.
 func (a *Account) Unlink(content mailbox.ContentID, id mailbox.ID) {
 	body.Unlink(a.writer(), content, a.full(id[:]))

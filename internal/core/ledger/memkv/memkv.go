@@ -114,6 +114,13 @@ func (kv *KV) Link(content mailbox.ContentID, id mailbox.ID) {
 	}
 }
 
+// LinkAll implements ledger.KV.
+func (kv *KV) LinkAll(references []ledger.Reference) {
+	for _, r := range references {
+		kv.Link(r.Content, r.Message)
+	}
+}
+
 // Unlink implements ledger.KV.
 func (kv *KV) Unlink(content mailbox.ContentID, id mailbox.ID) {
 	if !bytes.Equal(kv.write(linkKey+string(id[:]), nil), content[:]) {
