@@ -50,5 +50,20 @@ The tables stay, as batched joins are meant to double the rate of steps. If that
 - The machine is now simply full: the servers use 20 of its 32 cores, and the lab much of the rest. A change costs 0.21 to 0.26 ms, with the live load's share.
 - A client that moves still waits up to 5 s, and an open up to 7.5 s, against the promised 3. Neither is traced. An open includes listing the new mail's headers, whose bodies are on the peer.
 - The whole day has not been run.
-- **The slow acks after a restart** are read, and not measured. The clients' ports open before the first review of the account file, and `Roster.Find` then holds each delivery for that review, the link and one round.
-  Reviewing first should cure most of it. It must come before the link too, or the peer's logins go on without this side's news for that long. And it must write nothing until the data folder has been accepted.
+
+## The slow acks after a restart
+The ports opened before the first review of the account file, and `Roster.Find` held each delivery for that review, the link and one round. So did the peer's logins, which ask on each new link.
+For 100,000 accounts the review took 300 ms (`BenchmarkStart`), which is the regression that had been measured. The first round then looked at every key that has mail, before it let logins go on.
+
+The review now comes once the data folder is accepted, before the link and the ports. The keys are sifted outside the round.
+
+| `catchup --shape wide --mailboxes 5000 --messages 15000 --unchanged 95000 --mean 2048` | before, 3f5f28d9 | after, 5df5f898 |
+| --- | --- | --- |
+| ack p99, ms | 476; 496; 507 | 53; 58; 39 |
+| open p99, ms | 460; 485; 502 | 65; 72; 58 |
+| until current, s | 0.74; 0.75; 0.85 | **1.02; 1.07; 1.08** |
+
+**It costs the start what the clients no longer wait.** The review used to run beside the catch-up. Meanwhile the ports are closed, so clients and the MTA use the other side.
+Two of the review's four passes parsed every line to find aliases and ids, and now parse only the lines that have any. That takes a further third off it, and leaves about 0.14 s for 100,000 accounts.
+
+**Not built:** linking during the review, and opening only the ports after it. The catch-up would start as early as before, but the healthy side's logins would wait for the review again.

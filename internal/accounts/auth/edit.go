@@ -18,7 +18,7 @@ func List(path string) ([]Record, error) {
 		return nil, err
 	}
 	var records []Record
-	for r := range v.all {
+	for r := range v.containing("") {
 		records = append(records, r)
 	}
 	return records, nil

@@ -143,7 +143,13 @@ func (c Contents) BadLines() []BadLine { return c.lines.bad }
 func (c Contents) Renamed(key string) bool { return c.lines.renamed[key] }
 
 // All returns the accounts, each with its line.
-func (c Contents) All() iter.Seq2[Record, string] { return c.lines.all }
+func (c Contents) All() iter.Seq2[Record, string] { return c.lines.containing("") }
+
+// WithAliases is All, but may leave out those that have none.
+func (c Contents) WithAliases() iter.Seq2[Record, string] { return c.lines.containing(aliasesKey) }
+
+// FromDatabase is All, but may leave out those that are not.
+func (c Contents) FromDatabase() iter.Seq2[Record, string] { return c.lines.containing(databaseKey) }
 
 func (s *fileState) settled() bool { return s.err == nil && !s.checked.Before(s.settles) }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/maphash"
+	"iter"
 	"math"
 	"strings"
 )
@@ -85,14 +86,21 @@ func (t *table) slot(name string) *uint32 {
 	}
 }
 
-// all visits the lines that count, in their order.
-func (t *table) all(visit func(Record, string) bool) {
-	offset := 0
-	for line := range strings.Lines(t.text) {
-		if r, _, _ := ParseLine(line); r.Name != "" && !t.repeats[offset] && !visit(r, line) {
-			return
+// containing returns the lines that count and have a text, in their order. It parses no others.
+func (t *table) containing(text string) iter.Seq2[Record, string] {
+	return func(visit func(Record, string) bool) {
+		offset := 0
+		for line := range strings.Lines(t.text) {
+			counts := !t.repeats[offset]
+			offset += len(line)
+			if !counts || !strings.Contains(line, text) {
+				continue
+			}
+			r, _, _ := ParseLine(line)
+			if r.Name != "" && !visit(r, line) {
+				return
+			}
 		}
-		offset += len(line)
 	}
 }
 

@@ -40,7 +40,7 @@ func recallIDs(kept names, accounts map[string]auth.Record, answer []auth.Record
 // Only a listing changes or drops one.
 func (r *Roster) keepNewIDs(contents auth.Contents) error {
 	fresh := map[string]string{} // by key
-	for line := range contents.All() {
+	for line := range contents.FromDatabase() {
 		if idOnlyInLine(line) {
 			fresh[line.Key()] = line.ID
 		}

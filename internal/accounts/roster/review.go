@@ -281,7 +281,7 @@ func (v *view) judgeAliases(known names) names {
 		inDoubt[key] = max(inDoubt[key], name)
 	}
 	var text strings.Builder
-	for r := range v.contents.All() {
+	for r := range v.contents.WithAliases() {
 		for _, alias := range r.Aliases {
 			writeName(&text, alias.Name, r.Key())
 		}
