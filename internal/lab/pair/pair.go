@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"twinbox.dev/twinbox/internal/lab/sites"
 	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
@@ -37,6 +38,8 @@ type Options struct {
 	Config string
 	// Env is added to the servers' environment, as "NAME=value".
 	Env []string
+	// Line, if set, puts each Twinbox in a site of its own, with that in place of the wire. Only IMAP, LMTP and the admin port can be reached.
+	Line *sites.Line
 }
 
 // A product is what differs between Twinbox and its rivals.
@@ -59,6 +62,7 @@ type Pair struct {
 	Dovecot bool
 
 	ports ports
+	sites *sites.Network
 }
 
 // New writes a pair's files and reserves its ports. It starts no server.
@@ -102,13 +106,30 @@ func (p *Pair) prepare(opts Options) error {
 	if p.Wire, err = wire.New(p.A.Peer, p.B.Peer); err != nil {
 		return err
 	}
-	err = p.each(func(s *Server) error {
-		s.dials = p.Wire.Address(s.Side)
-		return s.Configure(opts.Config)
-	})
+	p.A.dials, p.B.dials = p.Wire.Address(wire.A), p.Wire.Address(wire.B)
+	if opts.Line != nil {
+		if err := p.moveToSites(*opts.Line); err != nil {
+			return err
+		}
+	}
+	err = p.each(func(s *Server) error { return s.Configure(opts.Config) })
 	if c, ok := product.(*cyrus); ok && err == nil {
 		return c.provision(p, opts.Users)
 	}
+	return err
+}
+
+func (p *Pair) moveToSites(line sites.Line) (err error) {
+	p.sites, err = sites.New(line)
+	if err != nil {
+		return err
+	}
+	for _, s := range p.Servers() {
+		s.Site = p.sites[s.Side]
+		s.Peer = s.Site.Address + ":7070"
+		err = errors.Join(err, s.Site.Forward(s.IMAP), s.Site.Forward(s.LMTP), s.Site.Forward(s.Admin))
+	}
+	p.A.dials, p.B.dials = p.B.Peer, p.A.Peer
 	return err
 }
 
@@ -166,6 +187,10 @@ func (p *Pair) Close() {
 			s.Kill()
 		}
 		p.Wire.Close()
+	}
+	if p.sites != nil {
+		p.sites.Close()
+		p.sites = nil
 	}
 	p.ports.release()
 }

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"twinbox.dev/twinbox/internal/lab/sites"
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
@@ -35,6 +36,8 @@ type Server struct {
 	Dir, Data, Witness, ConfigFile, LogFile string
 	// Volume is nil unless MountVolume has been called.
 	Volume *Volume
+	// Site is nil without Options.Line.
+	Site *sites.Site
 
 	// Program, if set, runs in place of Options.Program, from its next start.
 	Program string

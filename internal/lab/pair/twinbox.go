@@ -66,7 +66,11 @@ func merge(into, from table) {
 }
 
 func (t *twinbox) command(s *Server) (*exec.Cmd, error) {
-	return exec.Command(cmp.Or(s.Program, t.program), "serve", "--config", s.ConfigFile), nil
+	words := []string{cmp.Or(s.Program, t.program), "serve", "--config", s.ConfigFile}
+	if s.Site != nil {
+		return s.Site.Command(words...), nil
+	}
+	return exec.Command(words[0], words[1:]...), nil
 }
 
 func (*twinbox) kick(context.Context, *Server) error { return nil }

@@ -88,6 +88,9 @@ func (s *stage) mute(side history.Side) repair {
 }
 
 func (s *stage) cut() repair {
+	if s.lab != nil && s.lab.Pair.A.Site != nil {
+		return s.onLink(history.Link, "cut the link", healLink, func(l *chaos.Lab) chaos.Repair { return l.Drop("", a, b) })
+	}
 	return s.onLink(history.Link, "cut the link", healLink, (*chaos.Lab).Cut)
 }
 

@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"sync"
+	"time"
 
 	"twinbox.dev/twinbox/internal/lab/history"
 	"twinbox.dev/twinbox/internal/lab/watch"
@@ -78,6 +79,21 @@ func (l *linkLog) ended(span history.Span) int {
 		last[sample.side] = sample.Link
 	}
 	return max(ended[a], ended[b])
+}
+
+// longestApart returns the longest that side a has said, during a span, that it had no link.
+func (l *linkLog) longestApart(span history.Span) (longest time.Duration) {
+	up := span.Start
+	for _, sample := range l.from(span.Start) {
+		if sample.side != a || sample.at > span.End {
+			continue
+		}
+		if sample.Up {
+			up = sample.at
+		}
+		longest = max(longest, history.Span{Start: up, End: sample.at}.Length())
+	}
+	return longest
 }
 
 // over counts the links of a process that are no more.

@@ -18,6 +18,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/chaos"
 	"twinbox.dev/twinbox/internal/lab/history"
+	"twinbox.dev/twinbox/internal/lab/sites"
 )
 
 // Command is the command line of `twinlab scenario`.
@@ -28,6 +29,7 @@ type Command struct {
 	SlowDisk   slowDisk   `cmd:"" help:"Deliver and read beside a peer whose disk is slow. Needs root."`
 	Size       size       `cmd:"" help:"See that a huge message, command or account ends no link."`
 	Silence    silence    `cmd:"" help:"Silence the link, hang a disk or freeze a side, singly and in pairs. Needs root."`
+	Network    network    `cmd:"" help:"Lose packets between the sides, on real TCP in network namespaces. Needs root."`
 	Restart    restart    `cmd:"" help:"See that a crash, a restart or a new disk renumbers nothing. Needs root."`
 	Mbsync     mbsync     `cmd:"" help:"Cut the link under mbsync while bodies are crossing."`
 	ListStatus listStatus `cmd:"" help:"List the status of many folders of a busy account, over a long link."`
@@ -70,7 +72,9 @@ type scenario interface {
 
 type needs struct {
 	accounts int
-	volumes  bool // disks that can be slowed, hung or left without power
+	volumes  bool        // disks that can be slowed, hung or left without power
+	line     *sites.Line // in place of the wire
+	untimed  bool        // the promises about time are left out, as a test must pass on a loaded machine
 }
 
 // ErrMissed says that a run came to its end, and missed a limit or broke a promise.
@@ -114,7 +118,7 @@ func run(ctx context.Context, name string, chosen scenario, o Options, console c
 	}
 	assess := chosen.play(s)
 	s.finish()
-	report, err := s.check(history.Options{Timing: true})
+	report, err := s.check(history.Options{Timing: !chosen.needs().untimed})
 	if ctx.Err() != nil || report == nil {
 		return errors.Join(ctx.Err(), err)
 	}

@@ -67,7 +67,7 @@ func (s *stage) startPair(needs needs) (err error) {
 			return err
 		}
 	}
-	p, err := pair.New(pair.Options{Dir: s.Dir, Program: program, Users: needs.accounts + 1})
+	p, err := pair.New(pair.Options{Dir: s.Dir, Program: program, Users: needs.accounts + 1, Line: needs.line})
 	if err != nil {
 		return err
 	}
@@ -89,6 +89,9 @@ func (s *stage) startPair(needs needs) (err error) {
 }
 
 func (s *stage) joinPair(needs needs, console console) (err error) {
+	if needs.line != nil {
+		return errors.New("this scenario starts its own servers: leave out --imap, --lmtp and --admin")
+	}
 	at := s.Running
 	target := chaos.Target{Password: pair.Password, Admin: at.Admin[0], Sides: map[history.Side]chaos.Endpoint{}}
 	s.admin = map[history.Side]string{}

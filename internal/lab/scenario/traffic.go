@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	mathrand "math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -89,6 +90,28 @@ func (t *traffic) open(side history.Side, accounts []string, rate float64) {
 			return nil
 		})
 	})
+}
+
+// follow gives each account a client that looks at its inbox twice a second, downloads all that is new, and marks one as seen.
+func (t *traffic) follow(side history.Side, accounts []string) {
+	for _, account := range accounts {
+		has := map[uint32]bool{}
+		download := func(session *chaos.Session) error {
+			view, err := session.Look(chaos.Inbox)
+			if err != nil {
+				return err
+			}
+			news := slices.DeleteFunc(slices.Clone(view.Entries), func(e history.Entry) bool { return has[e.UID] })
+			for _, entry := range news {
+				has[entry.UID] = session.Fetch(entry) == nil
+			}
+			if len(news) == 0 {
+				return nil
+			}
+			return session.Store(news[0], `\Seen`, true)
+		}
+		t.repeat(time.Second/2, func() { _ = t.Visit(side, account, download) })
+	}
 }
 
 // everyday is light traffic for all accounts, on these sides.

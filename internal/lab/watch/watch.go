@@ -30,6 +30,7 @@ const (
 type Side struct {
 	Error      string `json:"error"`
 	Linked     bool   `json:"linked"`
+	Trouble    string `json:"trouble"`
 	CaughtUp   bool   `json:"caught_up"`
 	Rebuilding bool   `json:"rebuilding"`
 	// Current is nil for a server whose bodies cross before their facts, and which so has only one clock.

@@ -1,0 +1,155 @@
+// Package sites puts each side of a pair in a network namespace of its own, with a line for IP packets between the two.
+// Unlike package wire, it has the kernel's TCP run from end to end, so that a lost packet costs what it really does.
+//
+// The namespaces have no names, and end with their last user, however that ends. Nothing changes in the caller's own.
+// It needs root, iproute2 and nftables.
+package sites
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Network is two sites, indexed by wire.Side.
+type Network [2]*Site
+
+// A Site is one namespace.
+type Site struct {
+	// Address is the site's on the line.
+	Address string
+
+	jobs       chan func() // for the thread that lives there
+	thread     int
+	line       *os.File
+	listeners  []net.Listener
+	forwarding sync.WaitGroup
+}
+
+// New makes both sites and the line.
+func New(line Line) (*Network, error) {
+	n := new(Network)
+	addresses := [2]string{"10.77.9.1", "10.77.9.2"}
+	for i := range n {
+		n[i] = &Site{Address: addresses[i], jobs: make(chan func())}
+		err := n[i].open(addresses[1-i])
+		if err != nil {
+			n.Close()
+			return nil, fmt.Errorf("making a network namespace, which takes root, iproute2 and nftables: %w", err)
+		}
+	}
+	go line.carry(n[0].line, n[1].line)
+	go line.carry(n[1].line, n[0].line)
+	return n, nil
+}
+
+// Close lets go of the namespaces.
+func (n *Network) Close() {
+	for _, s := range n {
+		if s == nil {
+			continue
+		}
+		for _, l := range s.listeners {
+			l.Close()
+		}
+		s.forwarding.Wait()
+		s.line.Close()
+		close(s.jobs)
+	}
+}
+
+const setUp = `
+ip link set lo up
+ip address add %s/24 dev wan
+ip link set wan txqueuelen 5000 up
+ip route add %s/32 dev wan congctl cubic
+nft add table inet faults
+nft add chain inet faults arriving '{ type filter hook input priority 0; }'`
+
+func (s *Site) open(other string) error {
+	go func() {
+		runtime.LockOSThread() // for good, so that the thread ends with this goroutine
+		for job := range s.jobs {
+			job()
+		}
+	}()
+	return s.do(func() (err error) {
+		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+			return err
+		}
+		s.thread = unix.Gettid()
+		s.line, err = openTunnel("wan")
+		if err != nil {
+			return err
+		}
+		return s.run("sh", "-ec", fmt.Sprintf(setUp, s.Address, other))
+	})
+}
+
+// do runs a job in the site.
+func (s *Site) do(job func() error) error {
+	done := make(chan error)
+	s.jobs <- func() { done <- job() }
+	return <-done
+}
+
+// Command is exec.Command in the site.
+func (s *Site) Command(words ...string) *exec.Cmd {
+	namespace := fmt.Sprintf("--net=/proc/%d/task/%d/ns/net", os.Getpid(), s.thread)
+	return exec.Command("nsenter", append([]string{namespace}, words...)...)
+}
+
+func (s *Site) run(words ...string) error {
+	out, err := s.Command(words...).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%s: %w: %s", words[0], err, out)
+	}
+	return nil
+}
+
+// Drop loses the packets that come from the other site and match, in the words of nftables. An empty match is all of them.
+func (s *Site) Drop(match string) error {
+	return s.run("nft", "add rule inet faults arriving iifname wan "+match+" drop")
+}
+
+// Heal undoes every Drop.
+func (s *Site) Heal() error { return s.run("nft", "flush chain inet faults arriving") }
+
+// Forward has a loopback address of the caller's lead to the same one in the site.
+func (s *Site) Forward(address string) error {
+	l, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	s.listeners = append(s.listeners, l)
+	s.forwarding.Go(func() {
+		for outer, err := l.Accept(); err == nil; outer, err = l.Accept() {
+			s.forward(outer, address)
+		}
+	})
+	return nil
+}
+
+func (s *Site) forward(outer net.Conn, address string) {
+	var inner net.Conn
+	err := s.do(func() (err error) {
+		inner, err = net.Dial("tcp", address)
+		return err
+	})
+	if err != nil {
+		outer.Close()
+		return
+	}
+	pump := func(to, from net.Conn) {
+		io.Copy(to, from)
+		to.Close()
+	}
+	go pump(inner, outer)
+	go pump(outer, inner)
+}
