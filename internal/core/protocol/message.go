@@ -247,6 +247,7 @@ type Signal struct {
 	Through bool          // it has joined every account that it had changes for when the link came up
 	Slow    bool          // its disk is
 	Lagging bool          // its disk or its processor has lately held it up, if only for a fraction of a second
+	Redial  bool          // in a goodbye: the network is at fault, and the sender is dialling again; it may overtake other signals
 	Synced  uint64        // in a heartbeat, how far its disk has got; the driver fills that in, and takes it
 
 	Account                 string
@@ -267,4 +268,5 @@ func (s *Signal) Code(c *codec.Coder) {
 	codec.Bool(c, 10, &s.Slow)
 	codec.Bool(c, 27, &s.Lagging)
 	codec.Int(c, 29, &s.Synced)
+	codec.Bool(c, 30, &s.Redial)
 }

@@ -22,6 +22,8 @@ type end struct {
 	free   time.Duration // when a narrow link will have carried what it has taken
 	closed bool
 	heard  protocol.Moment // when the last frame came
+	// When TCP was last asked, when the connection for our messages stuck, and when we abandoned the link; or 0.
+	sampled, stuck, abandoned time.Duration
 
 	hello    protocol.Hello // ours
 	knew     judge.Tick     // what our disk had heard by then; another may be in its place when the hello arrives
@@ -44,8 +46,12 @@ type frame struct {
 }
 
 func (e *end) send(f frame) {
-	if e.closed {
+	if e.closed || f.acc != nil && e.stuck != 0 {
 		return
+	}
+	overtakes := f.acc != nil
+	if f.signal != nil && f.signal.Redial {
+		overtakes, e.abandoned = true, e.w.now
 	}
 	f.sent, f.due = e.w.clock.Tick(), e.w.now+e.w.upTo(e.w.delay)
 	if f.acc != nil {
@@ -53,7 +59,7 @@ func (e *end) send(f frame) {
 		f.due += e.free - e.w.now
 	}
 	for _, earlier := range e.far.queue {
-		if f.acc == nil && earlier.acc == nil {
+		if !overtakes && earlier.acc == nil {
 			f.due = max(f.due, earlier.due)
 		}
 	}
@@ -80,7 +86,7 @@ func (w *world) dial() {
 	ends, opened := [2]end{}, w.clock.Tick()
 	for i, s := range w.servers {
 		e := &ends[i]
-		*e = end{w: w, far: &ends[1-i], number: w.links, opened: opened}
+		*e = end{w: w, far: &ends[1-i], number: w.links, opened: opened, sampled: w.now}
 		s.link, e.knew = e, s.heard
 	}
 	for _, s := range w.servers {
@@ -124,13 +130,16 @@ func (s *server) leave(why string) {
 func (s *server) tick() {
 	c := protocol.Condition{Trusted: s.disk.MayServe()}
 	if s.link != nil {
-		c.Traffic = s.link.heard
+		c.Traffic, c.Network = s.link.heard, s.link.sample()
 	}
 	if len(s.unsynced) > 0 {
 		c.Stalled = s.w.now - s.syncFrom
 	}
 	if _, ended := s.Tick(s.readClocks(), c); ended != nil {
-		s.unlink(ended.Error())
+		s.hangUp(ended)
+	}
+	if e := s.link; e != nil && e.abandoned != 0 && s.w.now > e.abandoned+leaseLength/4 {
+		s.unlink("no answer came")
 	}
 	if s.Leased(s.moment()) {
 		s.notePeerHeard()
@@ -182,7 +191,7 @@ func (s *server) noteStanding() {
 		return
 	}
 	was := e.standing
-	if e.standing = s.Standing(s.moment()); e.standing.Link == was.Link {
+	if e.standing = s.Standing(s.moment()); e.standing.Link == was.Link || e.standing.Link == 0 {
 		return
 	}
 	s.log("link %d is up, %+v", e.number, s.disk.Births)

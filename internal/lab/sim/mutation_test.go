@@ -173,6 +173,9 @@ var rareMutations = []struct {
 	{"one salvage", "TestAFolderThatIsMadeDuringASalvageIsTheSameOnBothSides", []edit{{"core/protocol/account.go", " && a.peer.health != merge.Stale && ", " && "}}},
 	{"logging a filing that loses", "TestARetryThatWasFiledElsewhereIsShownInOneFolder", []edit{{"core/merge/facts.go", "now.Moved == fact.Moved", "false"}}},
 	{"no notice of what waits for our disk", "TestThePeerOwesNothingForAMessageThatItCannotTakeYet", []edit{{"core/protocol/call.go", "t.inOrder < c.own", "false"}}},
+	{"an abandoned link's lease", "TestAnAbandonedLinksLeaseStandsUntilThePeerAnswers", []edit{{"core/protocol/network.go", "Redial: true})\n", "Redial: true})\n	s.given, s.silent = now, now\n"}}},
+	{"ending a link that is stuck", "TestAStuckConnectionCostsNoMoreThanACut", []edit{{"core/protocol/network.go", "min(n.stalled, n.moving) >= stuckTime", "false"}}},
+	{"a full queue explains loss", "TestWhatEndsNoLink", []edit{{"core/protocol/network.go", "if s.Queued {", "if false {"}}},
 	{"a whole lease after a reset in a catch-up", "TestALinkThatIsResetInACatchUpLeavesNobodyAlone", []edit{{"core/protocol/side.go", "s.contact == linked && s.mature {", "false {"}}},
 	{"an old disk's word on machines", "TestAnOldBackupCannotCallItsSoundPeerReplaced", []edit{{"core/protocol/machine.go", "other.knowsMoreOf(d)", "false"}}},
 }

@@ -54,6 +54,9 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 	if err == nil && seed%13 == 0 {
 		err = runImport(seed, trace, w.stats)
 	}
+	if err == nil && seed%7 == 3 {
+		err = runBadNetwork(seed, trace, w.stats)
+	}
 	return w.stats, err
 }
 

@@ -20,6 +20,8 @@ type conn struct {
 	tls    *tls.Conn
 	in     *bufio.Reader // reads from tls
 	socket *socket
+	// handshake is how long that took.
+	handshake time.Duration
 }
 
 // A socket lies under TLS. It counts bytes, notes how long a read has been
@@ -73,14 +75,19 @@ func (s *socket) flush() error {
 // reset closes the socket and drops what the kernel has yet to send, which
 // would only compete with the next link.
 func (s *socket) reset() {
+	if tcp, ok := s.tcp(); ok {
+		tcp.SetLinger(0)
+	}
+	s.Close()
+}
+
+func (s *socket) tcp() (*net.TCPConn, bool) {
 	raw := s.Conn
 	if p, ok := raw.(*peeked); ok {
 		raw = p.Conn
 	}
-	if tcp, ok := raw.(*net.TCPConn); ok {
-		tcp.SetLinger(0)
-	}
-	s.Close()
+	tcp, ok := raw.(*net.TCPConn)
+	return tcp, ok
 }
 
 func (s *socket) now() int64 { return int64(time.Since(s.opened)) + 1 }

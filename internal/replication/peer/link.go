@@ -66,6 +66,12 @@ type Link struct {
 	ctx       context.Context
 	end       context.CancelCauseFunc
 
+	sampler    sampler
+	abandoned  chan struct{}
+	abandoning sync.Once
+	givenUp    atomic.Bool // either side has abandoned it
+	stalled    atomic.Bool // by the last sample
+
 	detours        bool // this side takes them
 	askingDetours  sync.Once
 	detourAnswered chan bool // whether with any bytes
@@ -74,7 +80,7 @@ type Link struct {
 
 func newLink(conns [streamCount]conn, version int64, opts Options) *Link {
 	l := &Link{Version: version, reportDue: make(chan struct{}, 1), detourAnswered: make(chan bool, 1), began: time.Now(), silence: opts.Silence}
-	l.detours = !opts.noDetours
+	l.detours, l.abandoned = !opts.noDetours, make(chan struct{})
 	l.window = newWindow(func(number int64) { l.sendNote(note{ping: number}) })
 	l.ctx, l.end = context.WithCancelCause(context.Background())
 	add := func(index int, name string, limit, ahead int) *Stream {
@@ -144,11 +150,7 @@ func (l *Link) Goodbye(wait time.Duration) {
 	// The peer closes first. If we did, the end of another stream could
 	// overtake the last frames.
 	l.Control.sayGoodbye()
-	select {
-	case <-l.Done():
-	case <-time.After(wait):
-	}
-	l.Close(nil)
+	l.CloseAfter(wait)
 }
 
 // Bytes totals Stream.Sent and Stream.Received.

@@ -165,6 +165,10 @@ func (s *Stream) read() {
 	}
 	for {
 		frame, err := in.frame()
+		if err == ErrGoodbye && s.index != controlStream {
+			s.link.noteAbandoned()
+			return
+		}
 		if err != nil {
 			s.fail(err)
 			return

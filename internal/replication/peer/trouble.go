@@ -25,10 +25,17 @@ type trouble struct {
 }
 
 func (t *trouble) refused(address string, why error) {
+	t.explain(fmt.Errorf("refused the server at %s: %w", address, why))
+}
+
+func (t *trouble) diagnosed(address string, why error) {
+	t.explain(fmt.Errorf("refused the path to the peer at %s: %w", address, why))
+}
+
+func (t *trouble) explain(refusal error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.err = fmt.Errorf("refused the server at %s: %w", address, why)
-	t.refusedAt = time.Now()
+	t.err, t.refusedAt = refusal, time.Now()
 	if due(&t.loggedRefusal) {
 		t.log.Error("cannot link", "error", t.err)
 	}

@@ -1,0 +1,51 @@
+package scenario
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/sites"
+	"twinbox.dev/twinbox/internal/lab/watch"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// statusSays waits until side a's gives a reason for being apart.
+func statusSays(reason string) func(context.Context, *stage) error {
+	return func(ctx context.Context, s *stage) error {
+		for !strings.Contains(s.whyApart(a), reason) && sleep.For(ctx, watch.Every) {
+		}
+		return ctx.Err()
+	}
+}
+
+// mailCrosses waits until mail from a second into the fault is on both disks.
+func mailCrosses(ctx context.Context, s *stage) error {
+	s.sleep(time.Second)
+	return watch.AwaitSafe(ctx, s.admin[a])
+}
+
+// Bugs R15 and R16. Each fault lasts until the servers have done what it calls for. Every answer is checked, but no time.
+func TestBadNetworks(t *testing.T) {
+	pairtest.Need(t, "nft", "nftables")
+	line := sites.Line{RoundTrip: 20 * time.Millisecond, Mbit: 200, Queue: 50 * time.Millisecond}
+	trial, err := sites.New(line)
+	if err != nil {
+		t.Skip(err)
+	}
+	trial.Close()
+	for _, c := range []network{
+		{Fault: "mtu", Towards: "both", MTU: 1420, until: statusSays("MTU")},
+		{Fault: "path", Towards: "both", Paths: 4, until: mailCrosses},
+	} {
+		t.Run(c.Fault, func(t *testing.T) {
+			t.Parallel()
+			c.Line, c.Rate = line, 5
+			o := Options{Dir: t.TempDir(), Seed: 1, Patience: time.Minute, Server: pairtest.Program(t)}
+			must.Succeed(t, run(t.Context(), "network", &c, o, console{nil, t.Output(), t.Output()}))
+		})
+	}
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package peer
+
+func kernelStateOf(uintptr) kernelState { return kernelState{} }

@@ -1,0 +1,98 @@
+package peer
+
+import (
+	"math"
+	"time"
+)
+
+// kernelState is what TCP knows of a connection. Its word concerns the network alone: the kernel of a peer that is slow or frozen still acknowledges.
+type kernelState struct {
+	segment      int    // the most bytes in a packet
+	sent, resent uint32 // packets so far; these wrap
+	acked        uint64 // bytes so far
+	unacked      int    // packets
+	timeouts     int    // in a row
+
+	roundTrip, shortest time.Duration
+}
+
+// kernel returns the zero value unless the socket is an open one of TCP's.
+func (s *socket) kernel() (state kernelState) {
+	tcp, ok := s.tcp()
+	if !ok {
+		return state
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { state = kernelStateOf(fd) })
+	}
+	return state
+}
+
+// A Sample is how the network has treated what this side sent, since the last one. protocol.Sample explains the fields.
+type Sample struct {
+	Length        time.Duration
+	Sent, Lost    int
+	Stalled       time.Duration
+	Moved, Queued bool
+}
+
+const (
+	// leastSample is about TCP's shortest timeout.
+	leastSample = 200 * time.Millisecond
+	// ackDelay is how long Linux may keep back the acknowledgement of a lone packet.
+	ackDelay = 40 * time.Millisecond
+	// leastQueue is more than a busy machine adds to a round trip.
+	leastQueue = 8 * time.Millisecond
+)
+
+// A sampler remembers the last states of a link's connections.
+type sampler struct {
+	at     time.Duration // in the link's life
+	states [streamCount]kernelState
+	moved  [streamCount]time.Duration // when each last got on, or had nothing to send
+}
+
+// Sample returns the zero value if the last was only just taken. It is for one goroutine.
+func (l *Link) Sample() Sample {
+	now := time.Since(l.began)
+	if now < l.sampler.at+leastSample {
+		return Sample{}
+	}
+	var states [streamCount]kernelState
+	for i, s := range l.streams {
+		states[i] = s.conn.socket.kernel()
+		if states[i] == (kernelState{}) {
+			return Sample{}
+		}
+	}
+	sample := l.sampler.take(now, states)
+	l.stalled.Store(sample.Stalled > 0)
+	return sample
+}
+
+func (p *sampler) take(now time.Duration, states [streamCount]kernelState) Sample {
+	sample, shortest := Sample{Length: now - p.at}, time.Duration(math.MaxInt64)
+	var acked, delayed float64 // bytes, and each one's round trip
+	for i, is := range states {
+		was := p.states[i]
+		if was.timeouts == 0 { // or it is only making up for an earlier loss
+			sample.Sent += int(is.sent - was.sent)
+			sample.Lost += int(is.resent - was.resent)
+		}
+		if is.acked > was.acked || is.unacked == 0 {
+			p.moved[i] = now
+		}
+		if is.timeouts >= 2 { // one is an everyday loss
+			sample.Stalled = max(sample.Stalled, now-p.moved[i])
+		}
+		bytes := float64(is.acked - was.acked)
+		acked, delayed, shortest = acked+bytes, delayed+bytes*float64(is.roundTrip), min(shortest, is.shortest)
+	}
+	p.at, p.states = now, states
+	if acked > 0 {
+		// A full path has a packet or more in its queue. With few packets, late acknowledgements look the same.
+		perPacket := min(time.Duration(float64(sample.Length)*ethernetFrame/acked), ackDelay)
+		sample.Moved, sample.Queued = true, time.Duration(delayed/acked) > shortest+shortest/8+leastQueue+perPacket
+	}
+	return sample
+}

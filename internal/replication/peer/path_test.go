@@ -1,0 +1,32 @@
+package peer
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWhatASampleSays(t *testing.T) {
+	const ms, length = time.Millisecond, 250 * time.Millisecond
+	for name, c := range map[string]struct {
+		was, is kernelState
+		want    Sample
+	}{
+		"random loss":           {is: kernelState{sent: 50, resent: 10, acked: 60_000, roundTrip: 25 * ms}, want: Sample{Sent: 50, Lost: 10, Moved: true}},
+		"a full path":           {is: kernelState{sent: 50, resent: 10, acked: 60_000, roundTrip: 60 * ms}, want: Sample{Sent: 50, Lost: 10, Moved: true, Queued: true}},
+		"late acknowledgements": {is: kernelState{sent: 2, acked: 100, roundTrip: 60 * ms}, want: Sample{Sent: 2, Moved: true}},
+		"one timeout":           {is: kernelState{sent: 2, resent: 1, unacked: 1, timeouts: 1}, want: Sample{Sent: 2, Lost: 1}},
+		"another":               {was: kernelState{timeouts: 1}, is: kernelState{sent: 1, resent: 1, unacked: 1, timeouts: 2}, want: Sample{Stalled: length}},
+		"a count that wraps":    {was: kernelState{sent: 1<<32 - 1}, is: kernelState{sent: 2}, want: Sample{Sent: 3}},
+	} {
+		var p sampler
+		var states [streamCount]kernelState
+		p.states[urgentStream], states[urgentStream] = c.was, c.is
+		for i := range states {
+			states[i].shortest = 20 * ms
+		}
+		c.want.Length = length
+		if got := p.take(length, states); got != c.want {
+			t.Errorf("%s: %+v, want %+v", name, got, c.want)
+		}
+	}
+}
