@@ -1,0 +1,79 @@
+package durability_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"twinbox.dev/twinbox/internal/lab/rig"
+)
+
+// series is how many syncs of each kind an answer waits for, one after another.
+type series struct{ bodies, metadata, outbox int }
+
+// Each kind of sync takes ten times as long as the last, and on the fake clock nothing else takes as long as the
+// quickest. So the digits of a call's time are its series.
+const (
+	outboxSync   = 100 * time.Microsecond
+	metadataSync = 10 * outboxSync
+	bodySync     = 10 * metadataSync
+)
+
+func timeSyncs(_ int, op errorfs.Op) error {
+	switch {
+	case rig.IsSync(op) && strings.Contains(op.Path, "/outbox/"):
+		time.Sleep(outboxSync)
+	case rig.Syncs(op, rig.Metadata):
+		time.Sleep(metadataSync)
+	case rig.Syncs(op, rig.Bodies):
+		time.Sleep(bodySync)
+	}
+	return nil
+}
+
+// wantSeries goes by the quickest of a few calls, since a sync that some timer has started may be in the way of one.
+func wantSeries(r *rig.Rig, what string, want series, call func(i int) error) {
+	r.T.Helper()
+	quickest := time.Hour
+	for i := range 5 {
+		time.Sleep(130 * time.Millisecond)
+		began := time.Now()
+		r.Must(call(i))
+		quickest = min(quickest, time.Since(began))
+	}
+	got := series{int(quickest / bodySync), int(quickest % bodySync / metadataSync), int(quickest % metadataSync / outboxSync)}
+	if got != want {
+		r.T.Errorf("%s waits for %+v (%v), want %+v", what, got, quickest, want)
+	}
+}
+
+// docs/internals.md has this table. A sync less may lose mail, and a sync more slows every client.
+func TestSyncsInSeries(t *testing.T) {
+	for _, c := range []struct {
+		name            string
+		side            int
+		alone           bool
+		delivery, store series
+	}{
+		{name: "on the leader", side: a, delivery: series{1, 2, 0}, store: series{0, 2, 1}},
+		{name: "on the follower", side: b, delivery: series{1, 2, 0}, store: series{0, 3, 1}},
+		{name: "alone", side: a, alone: true, delivery: series{1, 1, 1}, store: series{0, 2, 1}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			rig.Story(t, func(r *rig.Rig) {
+				rig.Stock(r)
+				account := rig.AccountAt(a)
+				if c.alone {
+					r.Part()
+				}
+				client := r.LoginAt(c.side, account)
+				r.Inject(timeSyncs)
+				wantSeries(r, "a delivery", c.delivery, func(i int) error { return r.Send(c.side, account, fmt.Sprint("new ", i), 1000) })
+				wantSeries(r, "a STORE", c.store, func(i int) error { return client.Do(fmt.Sprintf("STORE 1 +FLAGS (k%d)", i)) })
+			})
+		})
+	}
+}
