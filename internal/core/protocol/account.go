@@ -10,7 +10,7 @@ import (
 
 // Account runs one account's rounds.
 //
-// A step is Begin; then a client's call, or Receive, or nothing; then End, Flush, the commit and Committed.
+// A step is Begin; then a client's call, or Receive, or nothing; then End, which says what the driver must do (see Ready).
 // An account that is Idle can be dropped from memory between steps.
 type Account struct {
 	Rules  merge.Account
@@ -25,7 +25,7 @@ type Account struct {
 	// durable is how much of our own log is, and unsynced the commits beyond that.
 	durable  uint64
 	unsynced []commit
-	opened   uint64 // the ticket that covers what it was loaded with
+	opened   Ticket // the ticket that covers what it was loaded with
 	requests uint64 // numbers ours
 
 	// Audits counts finished comparisons of all digests, and Repairs the folders found broken.
@@ -35,9 +35,11 @@ type Account struct {
 // Setting is what a step needs to know of the server.
 type Setting struct {
 	merge.Self
-	Trusted bool   // Disk.MayServe
-	Synced  uint64 // commits up to this ticket are durable
-	Pending uint64 // the ticket that covers the account's earlier steps
+	Trusted bool // Disk.MayServe
+	Service Service
+	Synced  Ticket // commits up to this one are durable
+	Pending Ticket // the last step's Ready.Ticket, or any later one
+	CopyAll bool   // the outbox can't be relied on to have the account's earlier changes
 	// Small makes chunks, parts and verdicts as small as they go, so that the simulator's short logs need several.
 	Small bool
 }
@@ -47,10 +49,12 @@ type step struct {
 	place   Place
 	setting Setting
 	began   progress
+	gauged  gauges
 	loud    bool // it has written something that isn't in its progress, and that a message or a client may rely on
 	out     []*Message
 	// unfinished says that it has done a slice of some long work, and leaves all else to the next step, which is due at once.
 	unfinished bool
+	copyPutOff bool // see AdmitDelivery
 }
 
 // progress moves with each change of a fact or a view, and with each body that arrives.
@@ -59,7 +63,10 @@ type progress struct {
 	lacking             int64
 }
 
-type commit struct{ ticket, own uint64 }
+type commit struct {
+	ticket Ticket
+	own    uint64
+}
 
 // session is what is forgotten when the sitting ends.
 type session struct {
@@ -137,7 +144,10 @@ func (a *Account) Begin(place Place, setting Setting) {
 	if was.now == 0 {
 		a.opened = setting.Pending
 	}
-	a.step = step{place: place, setting: setting, began: a.progress()}
+	if setting.Service != Replaced {
+		a.Ledger.Reclaim() // a machine that has been reinstated hands over its log as any old disk does
+	}
+	a.step = step{place: place, setting: setting, began: a.progress(), gauged: a.gauges()}
 	for ; len(a.unsynced) > 0 && a.unsynced[0].ticket <= setting.Synced; a.unsynced = a.unsynced[1:] {
 		a.durable = a.unsynced[0].own
 	}
@@ -267,34 +277,22 @@ func (a *Account) Receive(link uint64, m *Message) {
 	}
 }
 
-// End ends a step, and returns what to send. A quiet step has written nothing that anybody relies on: if that is lost, the next join repeats it.
-func (a *Account) End() (out []*Message, quiet bool) {
+// conclude does what is due at the end of a step.
+func (a *Account) conclude() {
 	batchesLeft := a.Rules.FinishBatches(a.Trusted())
 	a.wanted = a.wanted || a.progress() != a.began
 	a.due = a.due || a.Ledger.Lacking.Messages != a.began.lacking && a.place.role != Unelected
 	a.advance()
 	a.unfinished = a.unfinished || batchesLeft
-	if a.speak(); a.spoken && a.Idle() {
+	a.speak()
+	if a.spoken && a.Idle() {
 		a.idleIn = a.place.term + 1
 		a.place.seat.kept = a.kept
 	}
-	out, a.out = a.out, nil
-	return out, !a.loud && a.progress() == a.began
 }
 
 // Unfinished reports whether the step that has ended should be followed by another, once clients have had their turn.
 func (a *Account) Unfinished() bool { return a.unfinished }
-
-// Committed says which sync will make the step durable.
-func (a *Account) Committed(ticket uint64) {
-	switch n := len(a.unsynced); {
-	case a.Ledger.Own == a.durable || n > 0 && a.unsynced[n-1].own == a.Ledger.Own:
-	case n > 0 && a.unsynced[n-1].ticket == ticket:
-		a.unsynced[n-1].own = a.Ledger.Own
-	default:
-		a.unsynced = append(a.unsynced, commit{ticket, a.Ledger.Own})
-	}
-}
 
 // advance does whatever is due.
 func (a *Account) advance() {

@@ -5,12 +5,12 @@
 //   - side.go and lease.go: links, leases and silence, for the whole server.
 //   - seat.go: who leads each account on a link, and the notices about it.
 //   - account.go: an account's rounds.
+//   - ready.go: what a step asks of its driver.
 //   - call.go: when a client may be answered.
 //   - claim.go: how two moves of one message take turns.
 //
 // Whoever drives them keeps these rules. Signals arrive in order. Messages may overtake each other or come twice, but
-// none is lost unless the link ends. A message leaves only once the writes of its step, and of the account's earlier
-// steps, are durable; but an Early one waits only for its Ticket, and a Quiet step's writes don't count.
+// none is lost unless the link ends. Each step returns a Ready, which says what to store, and what may leave when.
 package protocol
 
 import (
@@ -69,9 +69,9 @@ type Message struct {
 	live bool
 	// stored says that it answers a part of a verdict or of its draft, so the next is the leader's to send. It doesn't travel.
 	stored bool
-	// An Early message rests on no write after Ticket, which is 0 for a bid. They come first in their step. Neither field travels.
-	Early  bool
-	Ticket uint64
+	// Ticket must be durable before it leaves, and is 0 for a bid. An early message has one from the start, and comes first in its step. Neither field travels.
+	Ticket Ticket
+	early  bool
 }
 
 // Code implements codec.Record.

@@ -39,14 +39,13 @@ func (s *server) step(do func()) (sent [][]byte) {
 	if s.hurried {
 		a.urgent, a.draftBegan = true, s.now-s.longestQueue()-1
 	}
-	out, _ := a.End()
-	a.Ledger.Flush()
-	a.Committed(1)
-	for _, m := range out {
+	rd := a.End()
+	a.Committed(&rd, 1)
+	for _, m := range append(rd.Early, rd.Messages...) {
 		s.Sent(s.id, s.now, m)
 		sent = append(sent, codec.Append(nil, m))
 	}
-	if a.Unfinished() {
+	if rd.Events.Has(EventUnfinished) {
 		sent = append(sent, s.step(func() {})...)
 	}
 	return sent

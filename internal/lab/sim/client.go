@@ -52,7 +52,7 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 		var change *judge.Change
 		var posts []*post
 		call := r.call(protocol.ToDeliver)
-		r.admit(call, func(a *protocol.Account, v judge.Visit) {
+		err = r.admitDelivery(call, l.id, func(a *protocol.Account, v judge.Visit) (err error) {
 			change, s.bodies[l.mail.Content] = acc.judge.Change(v), true
 			if s.linked() && s.peer().process != nil && !s.w.chance(s.w.bodyLag) {
 				s.peer().bodies[l.mail.Content] = true // it was pushed ahead
@@ -61,7 +61,7 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 			l.mail.Date = s.timeOfDay().Unix()
 			if l.script != nil {
 				posts, err = r.file(a, l, change)
-				return
+				return err
 			}
 			delivery, seq := judge.Delivery{ID: l.id, Round: l.round}, a.Ledger.Seq
 			err = a.Rules.Deliver(l.id, l.mail, l.folder, mailbox.Quota{})
@@ -72,6 +72,7 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 				change.Delivered(delivery, made.Message, l.mail.Content, made.To)
 				return true
 			})
+			return err
 		})
 		if r.confirm(call) != protocol.Answer || err != nil {
 			return errUnavailable

@@ -144,6 +144,11 @@ var mutations = []struct {
 	{"a spare's disowning its changes", judge.Lost, []edit{{"lab/sim/spares.go", "a.Rules.Disown(tree)", "_ = tree"}}},
 	{"the witness", judge.Backwards, []edit{{"core/protocol/witness.go", "case d.has(w.Epochs.last()):", "case true:"}}},
 	{"the peer's memory of a disk", Unnoticed, []edit{{"core/protocol/disk.go", "!d.accountsFor(peer.PeerPosition())", "false"}}},
+	{"a second copy before the answer", StoredOnce, []edit{{"core/protocol/ready.go", "whole || awaited", "whole || awaited && false"}}},
+	{"the outbox standing in for a late peer", StoredOnce, []edit{{"core/protocol/delivery.go", " || c.copyPutOff && !c.stored", ""}}},
+	{"a retry waiting for the first attempt's copy", StoredOnce, []edit{{"core/protocol/delivery.go", "c.retry || ", ""}}},
+	{"telling the witness of a mark", judge.Backwards, []edit{{"core/protocol/ready.go", "a.Ledger.Mark != a.began.mark", "false"}}},
+	{"fsync before a message", judge.Lost, []edit{{"core/protocol/ready.go", "m.Ticket = rd.Ticket", "m.Ticket = 0"}}},
 	// These rules are the driver's, so here it is the simulator's own driver that is changed.
 	{"no expiry while apart", judge.Undeleted, []edit{expireApart}},
 	{"fsync before the ack", judge.Lost, []edit{{"lab/sim/request.go", "return r.syncs >= ticket }", "return ticket >= 0 }"}}},

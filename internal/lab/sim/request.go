@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
@@ -23,6 +24,7 @@ type request struct {
 	command protocol.Command
 	sleep   sleep
 	own     uint64 // how long our log was at its last call
+	changed uint64 // and at the last that changed it, or was a retry
 }
 
 // serve runs a command on a server.
@@ -65,15 +67,31 @@ func (r *request) call(need protocol.Need) *protocol.Call {
 
 // admit runs do in a step, once the call may go on.
 func (r *request) admit(c *protocol.Call, do func(*protocol.Account, judge.Visit)) bool {
+	return r.admitBy((*protocol.Account).Admit, c, do)
+}
+
+// admitDelivery is admit for an MTA's mail.
+func (r *request) admitDelivery(c *protocol.Call, id mailbox.ID, file func(*protocol.Account, judge.Visit) error) (refusal error) {
+	r.admitBy(func(a *protocol.Account, c *protocol.Call, work func()) bool {
+		a.AdmitDelivery(c, id, "", func() error {
+			work()
+			return refusal
+		})
+		if c.Retry() {
+			r.changed = r.own
+		}
+		return true
+	}, c, func(a *protocol.Account, v judge.Visit) { refusal = file(a, v) })
+	return refusal
+}
+
+func (r *request) admitBy(admit func(*protocol.Account, *protocol.Call, func()) bool, c *protocol.Call, do func(*protocol.Account, judge.Visit)) bool {
 	return r.poll(func(a *protocol.Account) bool {
 		slept := r.sleep
-		admitted := a.Admit(c, func() {
+		admitted := admit(a, c, func() {
 			visit := r.acc.judge.Visit(r.side, r.asked)
 			// The judge excuses only a side with no link, whatever the rules made of the call.
 			visit.Alone, visit.Marked = c.Alone() && r.Standing(r.moment()).Link == 0, c.Marked()
-			if visit.Marked {
-				r.disk.Clear = false
-			}
 			if r.Standing(r.moment()).Alone {
 				r.acc.judge.Split()
 			}
@@ -83,8 +101,12 @@ func (r *request) admit(c *protocol.Call, do func(*protocol.Account, judge.Visit
 			if !r.met() && c.Need != protocol.ToDeliver && c.Need != protocol.ToLearn {
 				r.disk.NoteUse()
 			}
+			before := a.Ledger.Own
 			do(a, visit)
 			r.own = a.Ledger.Own
+			if r.own > before {
+				r.changed = r.own
+			}
 		})
 		r.sleep = sleep{c, c.LookAgain()}
 		if admitted {
@@ -94,7 +116,7 @@ func (r *request) admit(c *protocol.Call, do func(*protocol.Account, judge.Visit
 	})
 }
 
-// confirm waits for our disk, and then for the peer. It returns Wait if the client is gone first.
+// confirm waits for our disk, then for the peer, and then for the outbox if that must stand in. It returns Wait if the client is gone first.
 func (r *request) confirm(c *protocol.Call) (outcome protocol.Outcome) {
 	if ticket := r.tickets[r.acc.index]; !r.wait(func() bool { return r.syncs >= ticket }) {
 		return protocol.Wait
@@ -109,6 +131,13 @@ func (r *request) confirm(c *protocol.Call) (outcome protocol.Outcome) {
 	}) {
 		return protocol.Wait
 	}
+	if outcome != protocol.Answer {
+		return outcome
+	}
+	if c.OwesCopy() {
+		r.outbox.frame() // in no time, so that older seeds play as they did
+	}
+	r.checkSecondCopy()
 	return outcome
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/ledger/memkv"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -60,11 +59,13 @@ type process struct {
 	sentAt  map[*protocol.Message]judge.Tick
 
 	// By account: the sync that its answers wait for, how often something has happened to it, and whether it may lack bodies.
-	tickets, news []int
-	needsBodies   []bool
+	tickets     []protocol.Ticket
+	news        []int
+	needsBodies []bool
 
+	outbox   outbox
 	unsynced []func() // what to do once the steps so far are durable
-	syncs    int
+	syncs    protocol.Ticket
 	syncedAt judge.Tick
 	syncFrom time.Duration
 	syncAt   time.Duration
@@ -101,8 +102,8 @@ func (s *server) log(format string, args ...any) {
 func (s *server) start() {
 	s.process = &process{
 		started: s.w.now, rate: 0.98 + 0.04*s.w.rand.Float64(),
-		disk: s.synced.Clone(), ageWas: s.synced.Age, open: make([]*protocol.Account, len(s.kvs)),
-		tickets: make([]int, len(s.kvs)), news: make([]int, len(s.kvs)), needsBodies: make([]bool, len(s.kvs)), sentAt: map[*protocol.Message]judge.Tick{},
+		disk: s.synced.Clone(), ageWas: s.synced.Age, open: make([]*protocol.Account, len(s.kvs)), outbox: newOutbox(),
+		tickets: make([]protocol.Ticket, len(s.kvs)), news: make([]int, len(s.kvs)), needsBodies: make([]bool, len(s.kvs)), sentAt: map[*protocol.Message]judge.Tick{},
 	}
 	s.disk.Highest = 0 // it is not on the disk
 	s.Side = protocol.NewSide(timing, 1, s.moment())
@@ -195,76 +196,12 @@ func (s *server) sync() {
 	for _, kv := range s.kvs {
 		kv.Sync()
 	}
+	s.outbox.sync()
 	witness, due := s.disk.Witness(), s.unsynced
 	s.witness, s.unsynced = &witness, nil
 	s.syncs, s.syncedAt = s.syncs+1, s.w.clock.Tick()
 	for _, f := range due {
 		f()
-	}
-}
-
-// step runs one step of an account. do may be nil.
-func (s *server) step(acc *account, do func(*protocol.Account)) {
-	i, kv, e := acc.index, s.kvs[acc.index], s.link
-	if s.open[i] == nil {
-		s.open[i] = protocol.Open(acc.name, kv, s.disk.Base, s.Side)
-	}
-	a, place := s.open[i], s.Place(acc.name, s.readClocks())
-	mark, seq, began := a.Ledger.Mark, a.Ledger.Seq, s.w.clock.Tick()
-	defer func() {
-		if a.Aside() {
-			acc.judge.Parted(s.side)
-		}
-	}()
-	a.Begin(place, protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), Synced: uint64(s.syncs),
-		Pending: uint64(s.tickets[i]), Small: s.w.seed/3%3 == 2})
-	if do != nil {
-		do(a)
-	}
-	out, quiet := a.End()
-	s.noteMerges(acc, a, seq)
-	s.noteLines(acc, a, seq, began)
-	a.Ledger.Flush()
-	if err := kv.Commit(); err != nil {
-		s.w.fail(Records, "%s on %v: %v", acc.name, s.side, err)
-	}
-	a.Committed(uint64(s.syncs + 1))
-	s.stepped(acc, a)
-	s.disk.Highest, s.disk.Clear = max(s.disk.Highest, a.Ledger.Counter), s.disk.Clear && a.Ledger.Mark == mark
-	s.needsBodies[i] = a.Ledger.Lacking.Messages > 0 || s.w.stats["lost_bodies"] > 0 && s.w.chance(0.9) && len(a.Ledger.AllLost()) > 0
-	if a.Repairs > 0 && !acc.damaged {
-		s.w.fail(Mismatch, "%s on %v", acc.name, s.side)
-	}
-	if a.Rules.Home && a.Settled() && a.Idle() && a.Ledger.Seq < 8+s.w.seed%32 && len(a.Ledger.AllLost()) == 0 {
-		acc.earlier = s.snapshot(acc)
-	}
-	if !quiet {
-		s.tickets[i] = s.syncs + 1
-	}
-	if !quiet || len(out) > 0 {
-		s.news[i]++
-	}
-	for _, m := range out {
-		s.noteTold(acc, m.Changes)
-		if slices.ContainsFunc(m.Runs, func(r protocol.Run) bool { return r.From != 0 }) {
-			s.w.stats["drafted_verdicts"]++
-		}
-		f := frame{acc: acc, message: codec.Append(nil, m)}
-		s.after(s.tickets[i] > s.syncs && (!m.Early || m.Ticket > uint64(s.syncs)), func() {
-			f.seq, f.synced = s.disk.Position().Seq, s.syncedAt
-			s.Sent(e.id, s.moment(), m)
-			e.send(f)
-		})
-	}
-	if kv.Unsynced() > 0 {
-		s.whenDurable(func() {})
-	}
-	if settled := a.Settled(); place.Link() != 0 && (settled || a.Aside()) {
-		s.after(s.tickets[i] > s.syncs, func() {
-			if e.unjoined = slices.DeleteFunc(e.unjoined, func(o *account) bool { return o == acc }); settled {
-				acc.judge.Joined(s.side, e.opened)
-			}
-		})
 	}
 }
 
@@ -292,15 +229,6 @@ func (s *server) noteLines(acc *account, a *protocol.Account, since uint64, bega
 		}
 		return true
 	})
-}
-
-// after runs f at the next sync if it has to wait for one, and otherwise now.
-func (s *server) after(waits bool, f func()) {
-	if waits {
-		s.whenDurable(f)
-	} else {
-		f()
-	}
 }
 
 // collect frees the bodies that no message uses. A disk that is being rebuilt puts that off, unless it is full.

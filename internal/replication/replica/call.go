@@ -130,19 +130,38 @@ func (c *call) pass(need protocol.Need, work func() error) (*protocol.Call, erro
 			c.committed = true
 			return p, nil
 		}
-		durable := c.r.store.WaitUnlessFull
-		if c.committed {
-			durable = c.r.store.Wait
-		}
-		if err := durable(ticket); err != nil {
+		answer, err := c.awaitAnswer(p, ticket)
+		if err != nil {
 			return nil, err
 		}
-		if answer, err := c.confirm(c.ctx, p); err != nil {
-			return nil, err
-		} else if answer {
+		if answer {
 			return p, result
 		}
 	}
+}
+
+// awaitAnswer is the one way from an admitted call's step to its answer. It waits for our disk, then
+// for the peer, and then for the outbox if that must stand in. It reports false if the call has to be admitted again.
+func (c *call) awaitAnswer(p *protocol.Call, ticket store.Ticket) (bool, error) {
+	durable := c.r.store.WaitUnlessFull
+	if c.committed {
+		durable = c.r.store.Wait
+	}
+	if err := durable(ticket); err != nil {
+		return false, err
+	}
+	answer, err := c.confirm(p)
+	if answer && p.OwesCopy() {
+		err = c.r.store.SyncCopies()
+	}
+	return answer, err
+}
+
+// awaitDelivered is awaitAnswer for a delivery, which is never admitted again.
+func (a *account) awaitDelivered(ctx context.Context, p *protocol.Call, ticket store.Ticket) error {
+	c := call{account: a, ctx: ctx, committed: true}
+	_, err := c.awaitAnswer(p, ticket)
+	return err
 }
 
 // admit waits until the call may go on, and runs work in a step.
@@ -195,20 +214,20 @@ func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 	}
 }
 
-// confirm waits until the client may be answered. It reports false if the call has to be admitted again.
-func (a *account) confirm(ctx context.Context, p *protocol.Call) (bool, error) {
+// confirm waits until the peer lets the client be answered.
+func (c *call) confirm(p *protocol.Call) (bool, error) {
 	var stirred, news <-chan struct{} // most calls never wait, so the first look asks for neither
 	for {
-		outcome, again := a.r.side.Confirm(p, a.r.leaseTime())
+		outcome, again := c.r.side.Confirm(p, c.r.leaseTime())
 		if outcome != protocol.Wait {
 			return outcome == protocol.Answer, nil
 		}
 		if news != nil {
-			if err := a.r.sleepUntil(ctx, stirred, news, again); err != nil {
+			if err := c.r.sleepUntil(c.ctx, stirred, news, again); err != nil {
 				return false, err
 			}
 		}
-		stirred, news = a.shard.stirred.listen(), a.news.listen()
+		stirred, news = c.shard.stirred.listen(), c.news.listen()
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/protocol"
-	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 // Accounts' messages take three connections, so that neither kind of backlog holds up new work:
@@ -38,29 +37,34 @@ type numbered struct {
 	frame  []byte
 }
 
-// sendEarly sends those of a step's messages that need not wait for its commit, each when its ticket is durable. It returns the rest.
-func (l *link) sendEarly(a *account, messages []*protocol.Message) (rest []*protocol.Message) {
+// sendEarly queues a step's Ready.Early.
+func (a *account) sendEarly(messages []*protocol.Message) {
+	if a.link == nil {
+		return
+	}
 	if a.rounds.Urgent() {
-		l.hurry(a)
+		a.link.hurry(a)
 	}
-	for ; len(messages) > 0 && messages[0].Early; messages = messages[1:] {
-		l.sendAfter(store.Ticket(messages[0].Ticket), a, messages[:1])
+	for i := range messages {
+		a.link.sendAfter(a, messages[i:i+1])
 	}
-	return messages
 }
 
-// send sends the rest, when all the account's writes are durable.
-func (l *link) send(a *account, messages []*protocol.Message) {
+// send queues its Ready.Messages.
+func (a *account) send(messages []*protocol.Message) {
+	if a.link == nil || len(messages) == 0 {
+		return
+	}
 	if a.unhurried && len(messages) == 1 && messages[0].OnlyHolding() {
 		messages[0].Urgent = false
 	}
-	if len(messages) > 0 {
-		l.sendAfter(a.ticket, a, messages)
-	}
+	a.link.sendAfter(a, messages)
 }
 
-func (l *link) sendAfter(ticket store.Ticket, a *account, messages []*protocol.Message) {
-	if frames := encode(messages); ticket == 0 {
+// sendAfter sends messages that have one ticket, once that is durable. They are encoded now, before the next step can change what they point to.
+func (l *link) sendAfter(a *account, messages []*protocol.Message) {
+	frames, ticket := encode(messages), messages[0].Ticket
+	if ticket == 0 {
 		l.dispatch(a, messages, frames)
 	} else {
 		l.r.store.After(ticket, func() { l.dispatch(a, messages, frames) })

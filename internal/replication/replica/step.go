@@ -52,6 +52,7 @@ type account struct {
 	trackers  int
 
 	// Of the step that is running.
+	link      *link                           // the one that it is on, if that has not ended; set once it has run
 	held      map[mailbox.ContentID]*body.Pin // what the caller has looked up already; nil for a body that isn't here
 	pins      []*body.Pin
 	eventful  bool // it has taken a message from the peer, or changed something
@@ -66,99 +67,114 @@ type waiter struct {
 	done  func()      // called once, under the account's lock
 }
 
-// step is the one path by which an account is read or changed. Whatever work
-// learns may leave the server only once the returned ticket is durable.
+// step is the one path by which an account is read or changed. It does what protocol.Ready asks, in that order.
+// Whatever work learns may leave the server only once the returned ticket is durable.
 func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
-	r := a.r
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	defer a.survive(&err)
+	var one [1]stepped
+	st := &one[0]
+	if *st, err = a.run(work); err != nil {
+		return 0, err
+	}
+	a.sendEarly(st.ready.Early) // even with no sync, a commit waits for the disk whenever Pebble starts a new log
+	if err := a.r.commit(one[:]); err != nil {
+		return 0, err
+	}
+	a.send(st.ready.Messages)
+	return st.ready.Ticket, st.finish()
+}
+
+// stepped is a step that has run. Its account stays locked until it is finished, or its commit has failed.
+type stepped struct {
+	account *account
+	ready   protocol.Ready
+}
+
+// run is the pure part of a step: it commits nothing, and sends no message. It needs the account's lock. Unless it fails, commit must follow.
+func (a *account) run(work func(*state)) (_ stepped, err error) {
+	r := a.r
 	place := r.side.Place(a.name, r.leaseTime())
 	s := r.state.Load()
 	if s.closed {
-		return 0, store.ErrClosed
+		return stepped{}, store.ErrClosed
 	}
-	defer func() {
-		body.ReleaseAll(a.pins)
-		a.held, a.pins, a.eventful, a.unhurried = nil, nil, false, false
-		if panicked := recover(); panicked != nil {
-			err = a.setAside(panicked)
-		}
-	}()
+	defer a.survive(&err)
 	a.load(s)
-	if !s.retired() {
-		a.ledger.Reclaim() // a machine that has been reinstated hands over its log as any old disk does
-	}
-	bytes, repairs, mark, empty := a.ledger.Bytes+a.ledger.Bin.Bytes, a.rounds.Repairs, a.ledger.Mark, a.ledger.Messages == 0
-	handoffs, forwards, lateMail := a.ledger.Handoffs, a.ledger.Forwards, a.rules.LateMail
 	a.rounds.Begin(place, a.setting(s))
 	work(s)
-	if a.ledger.Forwards > forwards {
+	st := stepped{a, a.rounds.End()}
+	a.eventful = a.eventful || !st.ready.Quiet
+	if l := r.conn.Load(); l != nil && l.id == st.ready.Link {
+		a.link = l
+	}
+	return st, nil
+}
+
+// commit stores the steps of different accounts together, and gives their messages their tickets. Unless it fails, each must be finished.
+func (r *Replica) commit(steps []stepped) error {
+	writes, forwards := make([]store.Step, 0, 1), false
+	for i := range steps {
+		st := &steps[i]
+		writes = append(writes, store.Step{Keys: st.account.kv, Writes: st.ready.Writes})
+		forwards = forwards || st.ready.Events.Has(protocol.EventForward)
+	}
+	if forwards { // a subscriber would be too late: this must be known before anybody can see the commit
 		defer r.noteForward()()
 	}
-	out, quiet := a.rounds.End()
-	l := r.conn.Load()
-	linked := l != nil && l.id == place.Link()
-	if linked { // even with no sync, a commit waits for the disk whenever Pebble starts a new log
-		out = l.sendEarly(a, out)
-	}
-	if err := a.commit(quiet, a.ledger.Mark != mark); err != nil {
-		return 0, err
-	}
-
-	if linked {
-		l.send(a, out)
-		l.pullPressing(a)
-	}
-	a.goOn()
-	if a.ledger.Handoffs > handoffs && s.link != nil { // without one, none can end
-		r.noteHandoffs()
-	}
-	if freed := bytes - a.ledger.Bytes - a.ledger.Bin.Bytes; freed > 0 {
-		r.opts.Bodies.Freed(freed)
-	}
-	if empty && a.ledger.Messages > 0 && a.rules.Vacated() {
-		r.counts.revived.Add(1)
-	}
-	if a.rules.LateMail > lateMail {
-		r.late.Store(a.name, nil)
-		r.counts.lateMail.Add(1)
-		r.noteHandoffs() // it may be in quarantine
-	}
-	r.noteVacated(a.name, a.ledger)
-	if n := a.rounds.Repairs - repairs; n > 0 {
-		r.counts.repairs.Add(int64(n))
-		r.log.Error("the two sides' views of a folder differ, which takes a bug or a bad disk: repairing it under a new UIDVALIDITY", "account", a.name, "folders", n)
-	}
-	a.eventful = a.eventful || !quiet
-	a.waiters = slices.DeleteFunc(a.waiters, func(w *waiter) bool {
-		ready := w.ready()
-		if ready {
-			w.done()
+	ticket, err := r.store.Commit(writes...)
+	for i := range steps {
+		a, ready := steps[i].account, &steps[i].ready
+		if err != nil {
+			a.endStep()
+			continue
 		}
-		return ready
-	})
+		a.rounds.Committed(ready, ticket)
+		a.ticket = ready.Ticket
+	}
+	return err
+}
+
+// finish tells the subscribers of a step whose messages have been queued. A feature belongs in events.go, and not here.
+func (st *stepped) finish() (err error) {
+	a := st.account
+	defer a.survive(&err)
+	a.publish(st.ready.Events)
 	a.steps++
-	a.noteHeadroom()
-	a.noteFlood(linked)
-	a.timeLag(a.rules.Self.Now)
 	a.setBusy(!a.rounds.Idle())
-	return a.ticket, nil
+	a.endStep()
+	return nil
+}
+
+func (a *account) endStep() {
+	body.ReleaseAll(a.pins)
+	a.link, a.held, a.pins, a.eventful, a.unhurried = nil, nil, nil, false, false
+}
+
+// survive is deferred by each part of a step. It turns a panic into an error.
+func (a *account) survive(err *error) {
+	if panicked := recover(); panicked != nil {
+		a.endStep()
+		*err = a.setAside(panicked)
+	}
 }
 
 func (a *account) load(s *state) {
 	if a.rounds == nil {
 		a.kv = a.r.store.Account(a.name)
 	}
-	if a.kv.Begin(); a.rounds == nil {
+	a.kv.Begin()
+	if a.rounds == nil {
 		a.rounds = protocol.Open(a.name, a.kv, a.r.base(s, a.name), a.r.side)
 		a.rules, a.ledger = &a.rounds.Rules, a.rounds.Ledger
 	}
 }
 
 func (a *account) setting(s *state) protocol.Setting {
-	set := protocol.Setting{Self: s.self, Trusted: s.mayServe, Synced: a.r.store.Seq(), Pending: uint64(a.ticket)}
+	set := protocol.Setting{Self: s.self, Trusted: s.mayServe, Service: s.service, Synced: store.Ticket(a.r.store.Seq()), Pending: a.ticket}
 	set.Now, set.Age, set.Base, set.Holds = time.Now(), a.r.store.Age(), a.r.base(s, a.name), a.holds
-	set.Changed = a.changed
+	set.Changed, set.CopyAll = a.changed, a.kv.NeedsWholeCopy()
 	return set
 }
 
@@ -170,31 +186,6 @@ func (a *account) holds(id mailbox.ContentID) bool {
 		a.pins = append(a.pins, pin)
 	}
 	return pin != nil
-}
-
-// commit stores a step. A quiet one needs no sync of its own, and wakes no session.
-func (a *account) commit(quiet, marked bool) error {
-	a.kv.Keep(a.ledger)
-	if marked {
-		a.kv.Vouch()
-	}
-	a.ledger.Flush()
-	a.r.store.NoteValidity(a.ledger.Counter)
-	ticket, err := a.kv.Commit()
-	if err != nil {
-		return err
-	}
-	a.rounds.Committed(uint64(ticket))
-	if marked { // after the commit, so that whoever clears the witness sees either the mark or this
-		ticket = max(ticket, a.r.store.NoteLiveMark())
-	}
-	if ticket != 0 && !quiet {
-		a.ticket = ticket
-		for h := range a.watchers {
-			h.notify()
-		}
-	}
-	return nil
 }
 
 // setAside undoes a step that has met a bug, so that it costs only this account, and only until it is tried again.
@@ -216,7 +207,8 @@ func (a *account) setBusy(busy bool) {
 	if busy == a.busy {
 		return
 	}
-	if a.busy = busy; busy {
+	a.busy = busy
+	if busy {
 		a.r.accounts.busy.Add(1)
 		a.retain()
 	} else {
@@ -224,6 +216,16 @@ func (a *account) setBusy(busy bool) {
 		a.sendQueue.forget()
 		a.release() // never the last: whoever steps an account holds it
 	}
+}
+
+func (a *account) wakeWaiters() {
+	a.waiters = slices.DeleteFunc(a.waiters, func(w *waiter) bool {
+		ready := w.ready()
+		if ready {
+			w.done()
+		}
+		return ready
+	})
 }
 
 // signal is a waiter that a goroutine can select on.
@@ -252,9 +254,9 @@ func (a *account) cancel(w *signal) {
 	a.waiters = slices.DeleteFunc(a.waiters, func(other *waiter) bool { return other == &w.waiter })
 }
 
-// goOn does an account's long work a step at a time, so that its clients get their turns. Call it in a step.
+// goOn does an account's long work a step at a time, so that its clients get their turns.
 func (a *account) goOn() {
-	if a.going || !a.rounds.Unfinished() {
+	if a.going {
 		return
 	}
 	a.going = true

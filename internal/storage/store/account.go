@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -32,11 +31,8 @@ type Account struct {
 	seen   uint32 // how many of the batch's writes the finder knows of
 	frozen *pebble.Snapshot
 
-	copy     *ledger.Unconfirmed // for the outbox, with the next commit
-	deferred bool                // and no answer waits for it
-	vouched  bool                // the next commit needs a frame
-	keptAll  bool                // the outbox has had all of the account since the start
-	kept     Ticket              // makes the last copy durable
+	keptAll bool   // the outbox has had all of the account since the start
+	kept    Ticket // makes the last copy durable
 }
 
 // Account returns the keys of an account. The name has no NUL in it.
@@ -204,42 +200,6 @@ func (a *Account) Discard() {
 	if a.batch != nil {
 		_ = a.batch.Close() // which only frees memory
 	}
-}
-
-// Commit applies the writes at once and together. The ticket is zero if there is nothing to wait for.
-func (a *Account) Commit() (Ticket, error) {
-	if a.begun = false; a.finder != nil {
-		a.check(a.finder.Close())
-		a.finder = nil
-	}
-	if a.batch != nil && a.batch.Empty() {
-		a.check(a.batch.Close())
-		a.batch = nil
-	}
-	if err := a.s.Err(); err != nil {
-		return 0, err
-	}
-	wrote := a.batch != nil
-	if wrote {
-		if err := errors.Join(a.s.logHeard(), a.batch.Commit(pebble.NoSync), a.batch.Close()); err != nil {
-			a.s.Fail(err)
-		}
-		a.s.queue.add(a.queued)
-		a.s.bins.commit(a.binned)
-		a.batch, a.queued, a.binned = nil, Queue{}, BinTotals{}
-		if a.vouched {
-			a.s.outbox.demand()
-		}
-	}
-	if a.copy != nil && a.s.outbox.add(a.name, a.copy, a.deferred) {
-		a.kept = a.s.ticket()
-	}
-	// What a step only reads may be an earlier run's change, whose copy has only just been made.
-	if a.copy, a.deferred, a.vouched = nil, false, false; !wrote && uint64(a.kept) <= a.s.Seq() {
-		return 0, nil
-	}
-	a.s.unsynced.Store(true)
-	return a.s.ticket(), a.s.Err()
 }
 
 // Reminder is a record that waits for the retry window to pass.

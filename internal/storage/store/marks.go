@@ -10,12 +10,12 @@ type marks struct {
 	ticket Ticket // at which the witness durably says so
 }
 
-// MarksNoted stands for the calls of NoteLiveMark so far.
+// MarksNoted stands for the calls of noteLiveMark so far.
 type MarksNoted uint64
 
-// NoteLiveMark has the witness say that this side may have a live mark. Call it whenever a view is to be shown under
-// one. It waits for no disk: that is durable with the ticket, and so with that of any commit that is made after the call.
-func (s *Store) NoteLiveMark() Ticket {
+// noteLiveMark has the witness say that this side may have a live mark. It waits for no disk:
+// that is durable with the ticket, and so with that of any commit that is made after the call.
+func (s *Store) noteLiveMark() Ticket {
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
 	if s.marks.noted++; s.disk.Clear {

@@ -29,14 +29,14 @@ func TestALiveMarkIsWitnessedThroughALossOfPower(t *testing.T) {
 	}
 	update(func(d *protocol.Disk) { d.Pair, d.Rebuilt = 1, true })
 	earlier := s.MarksNoted()
-	if s.NoteLiveMark(); s.ClearLiveMarks(earlier) {
+	if s.noteLiveMark(); s.ClearLiveMarks(earlier) {
 		t.Error("a mark that was noted meanwhile is cleared")
 	}
 	s.ClearLiveMarks(s.MarksNoted())
 	must.Await(t, "the witness to be clear", clearAfterCrash)
 
 	hello := s.Disk()
-	must.Succeed(t, s.Wait(s.NoteLiveMark()))
+	must.Succeed(t, s.Wait(s.noteLiveMark()))
 	if clearAfterCrash() {
 		t.Error("the ticket is durable, and the witness is not")
 	}
@@ -73,7 +73,7 @@ func TestTheWitnessKeepsEachWithdrawalUntilItIsClear(t *testing.T) {
 		if note(more); len(want) != min(2+more, maxWithdrawals) {
 			t.Errorf("it has taken %d of %d", len(want), 2+more)
 		}
-		s.NoteLiveMark()
+		s.noteLiveMark()
 		s.ClearLiveMarks(s.MarksNoted())
 		want = nil
 	}

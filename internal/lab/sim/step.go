@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/protocol"
+)
+
+// step runs one step of an account, and does what protocol.Ready asks, in that order. do may be nil.
+func (s *server) step(acc *account, do func(*protocol.Account)) {
+	st := s.run(acc, do)
+	s.commit(&st)
+	s.send(st)
+	s.finish(st)
+}
+
+// stepped is a step that has run.
+type stepped struct {
+	acc   *account
+	ready protocol.Ready
+}
+
+// run is the pure part of a step.
+func (s *server) run(acc *account, do func(*protocol.Account)) stepped {
+	i := acc.index
+	if s.open[i] == nil {
+		s.open[i] = protocol.Open(acc.name, s.kvs[i], s.disk.Base, s.Side)
+	}
+	a, place := s.open[i], s.Place(acc.name, s.readClocks())
+	seq, began := a.Ledger.Seq, s.w.clock.Tick()
+	a.Begin(place, protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), Service: s.disk.Service,
+		Synced: s.syncs, Pending: s.tickets[i], CopyAll: s.outbox.lacks(acc), Small: s.w.seed/3%3 == 2})
+	if do != nil {
+		do(a)
+	}
+	st := stepped{acc, a.End()}
+	s.noteMerges(acc, a, seq)
+	s.noteLines(acc, a, seq, began)
+	s.needsBodies[i] = a.Ledger.Lacking.Messages > 0 || s.w.stats["lost_bodies"] > 0 && s.w.chance(0.9) && len(a.Ledger.AllLost()) > 0
+	return st
+}
+
+// commit is the simulated disk's store.Commit.
+func (s *server) commit(st *stepped) {
+	i, w := st.acc.index, st.ready.Writes
+	kv := s.kvs[i]
+	unsynced := kv.Unsynced()
+	if err := kv.Commit(); err != nil {
+		s.w.fail(Records, "%s on %v: %v", st.acc.name, s.side, err)
+	}
+	s.outbox.add(st.acc, w)
+	s.disk.Highest, s.disk.Clear = max(s.disk.Highest, w.Validity), s.disk.Clear && !w.Marked
+	var ticket protocol.Ticket
+	if kv.Unsynced() > unsynced || w.CopyDue || s.w.syncsEmptyCommits() {
+		ticket = s.syncs + 1
+	}
+	s.open[i].Committed(&st.ready, ticket)
+	s.tickets[i] = st.ready.Ticket
+}
+
+// syncsEmptyCommits reports whether the disks give a ticket even to a commit that wrote nothing, which the server's store spares.
+// The seeds in replay_test.go met their bugs on such disks, and would miss them on others.
+func (w *world) syncsEmptyCommits() bool { return w.seed >= 400_000_000 && w.seed < 900_000_000 }
+
+func (s *server) send(st stepped) {
+	e := s.link
+	if e == nil || e.id != st.ready.Link {
+		return
+	}
+	for _, m := range slices.Concat(st.ready.Early, st.ready.Messages) {
+		s.noteTold(st.acc, m.Changes)
+		if slices.ContainsFunc(m.Runs, func(r protocol.Run) bool { return r.From != 0 }) {
+			s.w.stats["drafted_verdicts"]++
+		}
+		f := frame{acc: st.acc, message: codec.Append(nil, m)}
+		s.after(m.Ticket, func() {
+			f.seq, f.synced = s.disk.Position().Seq, s.syncedAt
+			s.Sent(e.id, s.moment(), m)
+			e.send(f)
+		})
+	}
+}
+
+// finish tells the clients and the judge of a step.
+func (s *server) finish(st stepped) {
+	acc, rd, e := st.acc, &st.ready, s.link
+	i := acc.index
+	a := s.open[i]
+	s.stepped(acc, a)
+	if rd.Events.Has(protocol.EventRepaired) && !acc.damaged {
+		s.w.fail(Mismatch, "%s on %v", acc.name, s.side)
+	}
+	atRest := a.Rules.Home && a.Settled() && a.Idle()
+	if atRest && a.Ledger.Seq < 8+s.w.seed%32 && len(a.Ledger.AllLost()) == 0 {
+		acc.earlier = s.snapshot(acc)
+	}
+	if !rd.Quiet || len(rd.Early)+len(rd.Messages) > 0 {
+		s.news[i]++
+	}
+	if s.kvs[i].Unsynced() > 0 {
+		s.whenDurable(func() {})
+	}
+	settled := a.Settled()
+	if rd.Link != 0 && (settled || a.Aside()) {
+		s.after(rd.Ticket, func() {
+			e.unjoined = slices.DeleteFunc(e.unjoined, func(o *account) bool { return o == acc })
+			if settled {
+				acc.judge.Joined(s.side, e.opened)
+			}
+		})
+	}
+	if a.Aside() {
+		acc.judge.Parted(s.side)
+	}
+}
+
+// after runs f once a ticket is durable.
+func (s *server) after(ticket protocol.Ticket, f func()) {
+	if ticket > s.syncs {
+		s.whenDurable(f)
+	} else {
+		f()
+	}
+}

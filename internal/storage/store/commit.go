@@ -1,0 +1,153 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/core/protocol"
+)
+
+// The order of syncs. This file and sync.go own it: a caller commits, and waits for the ticket.
+//
+// Commit makes writes readable, and waits for no disk. One sync at a time then covers all that was committed before it began:
+//
+//	Pebble's log  ->  a frame in the outbox, if one is due  ->  the witness  ->  the ticket is durable
+//
+// Invariants:
+//
+//  1. A body is durable before a commit records its delivery. Package body returns no pin before that.
+//  2. Tickets become durable in order, so one covers every earlier commit, of any account.
+//  3. A ticket covers all of its step's Writes. It is taken last, after the sync has been told of them.
+//  4. The peer's position is in Pebble's log ahead of any step that took the peer's message. So a step
+//     that survives a crash can't hide that the peer's disk has gone back.
+//  5. The outbox is never ahead of Pebble: a copy is gathered after its commit, and a frame is written after
+//     Pebble's sync. So a log that ends before the last frame is damaged, and not just torn.
+//  6. The witness hears of a mark after the commit that raises it. So whoever clears the witness sees one or the other.
+//  7. A sync that fails is never tried again. The store stops, and no later ticket becomes durable.
+
+// Ticket is the number of the sync that makes a commit durable.
+type Ticket = protocol.Ticket
+
+// Step is what one step of an account has to store.
+type Step struct {
+	Keys   *Account
+	Writes protocol.Writes
+}
+
+// Commit applies the steps of different accounts at once and together. The ticket is zero if there is nothing to wait for.
+func (s *Store) Commit(steps ...Step) (Ticket, error) {
+	for _, step := range steps {
+		step.Keys.endReads()
+		s.noteValidity(step.Writes.Validity)
+	}
+	if err := s.apply(steps); err != nil {
+		return 0, err
+	}
+	var ticket Ticket
+	var unsynced bool
+	for _, step := range steps {
+		a, w := step.Keys, step.Writes
+		wrote := a.endWrites()
+		a.keepCopy(w)
+		if w.Marked {
+			s.outbox.demand()
+			ticket = max(ticket, s.noteLiveMark())
+		}
+		// What a step only reads may be an earlier run's change, whose copy has only just been made.
+		unsynced = unsynced || wrote || uint64(a.kept) > s.Seq()
+	}
+	if unsynced {
+		s.unsynced.Store(true)
+		ticket = s.ticket()
+	}
+	return ticket, s.Err()
+}
+
+// Commit is Store.Commit for writes that are no step's, and so need nothing of the outbox or the witness.
+func (a *Account) Commit() (Ticket, error) { return a.s.Commit(Step{Keys: a}) }
+
+// apply gives Pebble the steps' writes as one batch.
+func (s *Store) apply(steps []Step) error {
+	var all *pebble.Batch
+	for _, step := range steps {
+		own := step.Keys.batch
+		if own == nil {
+			continue
+		}
+		if len(steps) == 1 {
+			all = own
+			break
+		}
+		if all == nil {
+			all = s.db.NewBatch() // not one of theirs, whose index would have to grow
+		}
+		step.Keys.check(all.Apply(own, nil))
+	}
+	if err := s.Err(); err != nil || all == nil {
+		return err
+	}
+	if len(steps) > 1 {
+		defer all.Close()
+	}
+	if err := errors.Join(s.logHeard(), all.Commit(pebble.NoSync)); err != nil {
+		s.Fail(err)
+		return s.Err()
+	}
+	return nil
+}
+
+// endReads lets go of what Begin has kept, and of a batch that is empty.
+func (a *Account) endReads() {
+	a.begun = false
+	if a.finder != nil {
+		a.check(a.finder.Close())
+		a.finder = nil
+	}
+	if a.batch != nil && a.batch.Empty() {
+		a.check(a.batch.Close())
+		a.batch = nil
+	}
+}
+
+// endWrites counts a batch that has been applied in the store's totals. It reports whether there was one.
+func (a *Account) endWrites() bool {
+	if a.batch == nil {
+		return false
+	}
+	a.check(a.batch.Close())
+	a.s.queue.add(a.queued)
+	a.s.bins.commit(a.binned)
+	a.batch, a.queued, a.binned = nil, Queue{}, BinTotals{}
+	return true
+}
+
+// NeedsWholeCopy is protocol.Setting.CopyAll.
+func (a *Account) NeedsWholeCopy() bool { return !a.keptAll && !a.s.outbox.inStep.Load() }
+
+func (a *Account) keepCopy(w protocol.Writes) {
+	if w.Copy == nil {
+		return
+	}
+	a.s.outbox.add(a.name, w.Copy, w.CopyDue)
+	a.keptAll = a.keptAll || w.Copy.After == 0
+	if w.CopyDue {
+		a.kept = a.s.ticket()
+	}
+}
+
+// Sync makes everything that has been committed durable.
+func (s *Store) Sync() error { return s.Wait(s.ticket()) }
+
+// SyncCopies is Sync, for the copies that were not due too. See protocol.Call.OwesCopy.
+func (s *Store) SyncCopies() error {
+	s.outbox.demandGathered()
+	return s.Sync()
+}
+
+// SyncToDestroy is Sync with a frame in the outbox, against which a log that has lost
+// this sync shows as damaged. It comes before anything is destroyed on the word of the metadata.
+func (s *Store) SyncToDestroy() error {
+	s.outbox.demand()
+	return s.Sync()
+}
