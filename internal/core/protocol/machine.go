@@ -55,6 +55,7 @@ type Machines struct {
 	Used       ledger.Position // when it began to serve clients without its peer, in the last run that has since a meeting
 	Earlier    History         // the last few that a later one, a restore or a new witness has set aside
 	PeerUses   History         // the last few that the peer has brought to meetings, as its snapshots may have them too
+	PeerRuns   History         // the earlier runs of the peer's machine, on whatever disk, as its witness has told of them
 	Commanded  bool            // it has run an account command that no peer has heard of; never stored
 	OnceLinked bool            // and had been linked before that; never stored
 	Recovered  bool            // the disk is old only for damage to its metadata
@@ -88,6 +89,7 @@ func (m *Machines) Code(c *codec.Coder) {
 	codec.List(c, 11, &m.Knocks)
 	codec.List(c, 12, (*[]ledger.Position)(&m.Earlier))
 	codec.Bool(c, 13, &m.OnceLinked)
+	codec.List(c, 14, (*[]ledger.Position)(&m.PeerRuns))
 }
 
 // Code implements codec.Record.
@@ -172,6 +174,7 @@ func meetMachines(ours, theirs *Disk) Machines {
 	m.Used, m.Earlier, m.Commanded, m.OnceLinked = ledger.Position{}, nil, false, false
 	m.Knocks = slices.DeleteFunc(slices.Clone(m.Knocks), ours.knockOf(theirs))
 	m.PeerUses = withUses(withUses(m.PeerUses, theirs.Earlier...), theirs.Used)
+	m.PeerRuns = m.PeerRuns.continuedBy(theirs.Witnessed)
 	return m
 }
 

@@ -102,11 +102,7 @@ func (d *Disk) isPresentDiskOf(host *Disk) bool {
 	case slices.ContainsFunc(d.Gaps.Known, host.predates):
 		return false
 	}
-	lacksNothing := d.accountsFor(host.peerLastSeen())
-	if !d.metCopyOf(host) { // host may be a snapshot, and know of idle syncs that no rebuild since has recorded
-		lacksNothing = d.accountsFor(host.PeerPosition()) && d.has(host.peerLastSeen())
-	}
-	return lacksNothing || d.Recovered && d.isPresentMachineOf(host)
+	return d.accountsFor(host.peerLastSeen()) || d.Recovered && d.isPresentMachineOf(host)
 }
 
 // isPresentMachineOf is the same for the machine, whatever its disk. A clone's witness stopped when it was copied.
@@ -124,22 +120,34 @@ func (d *Disk) knowsMoreOf(host *Disk) bool {
 	return len(d.PeerEpochs) > 0 && !host.accountsFor(d.PeerPosition())
 }
 
-// metCopyOf reports whether this disk last met, or stems by a rebuild from, a copy of host's that host has gone beyond.
-func (d *Disk) metCopyOf(host *Disk) bool {
-	return slices.Concat(d.PeerEnds, d.Gaps.Ends).fallsShortOf(host.Epochs)
+// continuedBy returns a witness's runs, behind those of ours that it has had no room for.
+func (h History) continuedBy(witnessed History) History {
+	if len(witnessed) == 0 {
+		return nil
+	}
+	forgotten := slices.IndexFunc(h, func(run ledger.Position) bool { return run.Epoch == witnessed[0].Epoch })
+	return slices.Concat(h[:max(0, forgotten)], witnessed)
 }
 
-// wentOnFrom reports whether this is host's peer at a later time, so that it is host which has been rolled back.
+// peerStemsFrom reports whether the machine that this disk last met had all of host's past, up to the end of host's last link.
+// That is so if host is a snapshot of it. A clone lacks whatever its original has done since.
+func (d *Disk) peerStemsFrom(host *Disk) bool {
+	known, runs := slices.Concat(d.PeerRuns, History{d.peerLastSeen()}), host.Witness().Epochs
+	linked := ledger.Position{Epoch: host.Gaps.MetIn}
+	return runs.has(linked) && known.has(linked) && !known.fallsShortOf(runs)
+}
+
+// wentOnFrom reports whether this is host's peer at a later time, so that it is host which has been rolled back or replaced.
 func (d *Disk) wentOnFrom(host *Disk) bool {
 	switch {
-	case d.Old, d.Resumed, !d.knowsMoreOf(host):
+	case !d.knowsMoreOf(host):
 		return false
-	case d.isPresentMachineOf(host):
+	case d.peerStemsFrom(host), d.isPresentMachineOf(host):
 		return true
 	case d.PeerEnds.endsBefore(*host.Position()):
-		return false // it has met a clone from host's present run, which a rollback would have ended
+		return false // it has met a copy from host's present run
 	}
-	return d.isPresentDiskOf(host) && (d.Birth > host.PeerBirth || d.PeerMachine == host.Machine)
+	return d.isPresentDiskOf(host) && d.Birth > host.PeerBirth // both machines have been replaced, in turn
 }
 
 // usedWithout reports whether clients or commands may have changed this disk or its accounts, other than on host's peer.
@@ -186,9 +194,18 @@ func (d *Disk) judges(other *Disk) bool {
 
 // turnsAway reports whether this side will have no link with other.
 func (d *Disk) turnsAway(other *Disk) bool {
+	return d.Replaces(other) || d.takesForSpare(other) || d.disputes(other)
+}
+
+// disputes reports whether this machine is taken for a spare by one that it knows to be old. Either may be right,
+// so it refuses that one in turn, and the operator can run `twinbox admit` on either.
+func (d *Disk) disputes(other *Disk) bool {
+	contends := d.Service.Active() && d.judges(other) && !other.wentOnFrom(d)
+	return contends && other.outdated(d) && other.takesForSpare(d)
+}
+
+func (d *Disk) takesForSpare(other *Disk) bool {
 	switch {
-	case d.Replaces(other):
-		return true
 	case !d.sound(), other.Service == Reinstated:
 		return false
 	case !d.judges(other):
@@ -216,7 +233,7 @@ func (d *Disk) obeys(host *Disk, hostIsLinked bool) bool {
 	case !d.sound(), !d.judges(host):
 		return true
 	}
-	return host.isPresentDiskOf(d) || host.isPresentMachineOf(d)
+	return host.isPresentDiskOf(d) || host.isPresentMachineOf(d) || host.wentOnFrom(d)
 }
 
 // dismisses reports whether other is to retire, and hand over its log, deletions and all. A drill on a machine that was replaced is not.

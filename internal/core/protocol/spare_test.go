@@ -195,10 +195,11 @@ func TestASnapshotStopsNoSideThatHasGoneOn(t *testing.T) {
 		goOn  func(*fork) (a, b *machine)
 		links bool
 	}{
-		"on a new machine":          {func(f *fork) (a, b *machine) { return f.boot(machine{}), f.b1 }, true},
-		"with its disk moved":       {func(f *fork) (a, b *machine) { return f.boot(machine{disk: f.a.disk}), f.b1 }, true},
-		"after a gap":               {func(f *fork) (a, b *machine) { return f.sameA(), f.boot(f.b1.emptied()) }, true},
-		"after a gap, on a new one": {func(f *fork) (a, b *machine) { return f.newA(), f.boot(f.b1.emptied()) }, false},
+		"on a new machine":             {func(f *fork) (a, b *machine) { return f.boot(machine{}), f.b1 }, true},
+		"with its disk moved":          {func(f *fork) (a, b *machine) { return f.boot(machine{disk: f.a.disk}), f.b1 }, true},
+		"after a gap":                  {func(f *fork) (a, b *machine) { return f.sameA(), f.boot(f.b1.emptied()) }, true},
+		"after a gap, on a new one":    {func(f *fork) (a, b *machine) { return f.newA(), f.boot(f.b1.emptied()) }, true}, // Bug E23.
+		"after a gap, on two new ones": {func(f *fork) (a, b *machine) { return f.newA(), f.newB() }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFork(t, false)
@@ -231,6 +232,18 @@ func TestASnapshotGivesWayToAPeerWhoseIdleMachineWasReplaced(t *testing.T) {
 	a := f.boot(machine{})
 	f.link(a, f.boot(*f.b1))
 	f.link(a, f.boot(copied))
+}
+
+// Bug E23.
+func TestASnapshotIsKnownAfterMoreStartsThanAWitnessHolds(t *testing.T) {
+	f := newFork(t, false)
+	copied := snapshot(f.b1, f.a)
+	a, b := f.newA(), f.boot(f.b1.emptied())
+	for range 2 * maxWitnessed {
+		f.link(a, b)
+		b = f.boot(*b)
+	}
+	f.link(used(a), f.boot(copied))
 }
 
 func TestTwoClonesOfAnIdlePairAreRefused(t *testing.T) {

@@ -204,6 +204,8 @@ func (s *server) mayKeep(acc *account, m *ledger.Message) bool {
 		return acc.unheard[m.ID]
 	case !m.Pinned:
 		return false
+	case acc.adopted[m.ID]: // that spare, or a copy of it, may offer it again
+		return true
 	case m.Delivered: // a lost disk may have another attempt
 		return s.w.serials[cmp.Or(m.Repeats, m.ID)] <= s.w.exposed
 	}

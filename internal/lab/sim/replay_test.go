@@ -3,8 +3,6 @@ package sim
 import (
 	"fmt"
 	"testing"
-
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 func playSeed(t *testing.T, seed uint64) {
@@ -52,9 +50,6 @@ func TestSeedsThatUndoAChange(t *testing.T) {
 
 // Bug E23.
 func TestASnapshotLinksWithItsRealPeer(t *testing.T) {
-	if isolate.KnownBug(t, "E23", `seed \d+: (an old disk went unnoticed|the pair did not converge: . is turned away)`) {
-		return
-	}
 	for _, seed := range []uint64{700007851, 700008857, 700026278, 700046247, 700091698} {
 		playSeed(t, seed)
 	}

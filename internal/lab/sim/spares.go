@@ -47,6 +47,11 @@ func (s *server) admit() {
 		}
 		host.step(acc, func(a *protocol.Account) {
 			a.Want(false)
+			for _, ch := range mail {
+				if a.Rules.WouldAdopt(&ch) {
+					acc.adopted[ch.Message.ID] = true
+				}
+			}
 			a.Rules.Adopt(mail)
 			tree = a.Rules.TreeFacts()
 		})

@@ -17,3 +17,6 @@ func TestASnapshotTakesNoRebuiltPeerForASpare(t *testing.T) {
 	playSeed(t, 18644)
 	playSeed(t, 26228)
 }
+
+// Bug E24. A client appends to a snapshot, which is then admitted, and the message is deleted.
+func TestTheJudgeAllowsTheTombstoneOfASparesMail(t *testing.T) { playSeed(t, 700044608) }

@@ -86,6 +86,7 @@ type account struct {
 	posts    map[mailbox.ID]*post
 	filedIn  map[mailbox.ID]mailbox.FolderID // by a script
 	made     map[mailbox.ID]int              // how much mail there had been by then
+	adopted  map[mailbox.ID]bool             // an admitted spare has handed it over
 	unheard  map[mailbox.ID]bool             // a disk was lost without its deletion
 	damaged  bool
 	earlier  *snapshot // home's records at some moment between rounds, for move
@@ -98,7 +99,7 @@ func newWorld(seed uint64, trace io.Writer, homes ...mailbox.Side) *world {
 		if name := fmt.Sprint("u", n); mailbox.Home(name) == homes[len(w.accounts)] {
 			report := func(p judge.Promise, detail string) { w.fail(p, "%s: %s", name, detail) }
 			w.accounts = append(w.accounts, &account{name: name, index: len(w.accounts), judge: judge.New(&w.clock, report), posts: map[mailbox.ID]*post{},
-				filedIn: map[mailbox.ID]mailbox.FolderID{}, made: map[mailbox.ID]int{}, unheard: map[mailbox.ID]bool{}})
+				filedIn: map[mailbox.ID]mailbox.FolderID{}, made: map[mailbox.ID]int{}, adopted: map[mailbox.ID]bool{}, unheard: map[mailbox.ID]bool{}})
 			w.log("%s has home %v", name, mailbox.Home(name))
 		}
 	}

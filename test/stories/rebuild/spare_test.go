@@ -2,6 +2,7 @@ package rebuild_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -122,5 +123,36 @@ func TestADrillThatReplacesItsCloneOfAnIdlePairDeletesNothing(t *testing.T) {
 		if err != nil || len(has) != 1 || len(r.Sides[b].Refused()) != 1 {
 			r.T.Errorf("the real b has %d messages (%v), and refuses %v", len(has), err, r.Sides[b].Refused())
 		}
+	})
+}
+
+// Bug E23.
+func TestASnapshotIsRebuiltWithAPeerThatWasResumedInMidRebuild(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		for i := range 100 {
+			r.Must(r.Send(b, fmt.Sprint("m", i), fmt.Sprint(i), 10))
+		}
+		rig.SaveDraft(r, "before")
+		snapshot := r.Image(b, 100)
+		rig.SaveDraft(r, "later")
+		r.Wire.Limit(16 << 10)
+		r.Restore(a, vfs.NewCrashableMem())
+		r.Start(a)
+		r.AwaitLink()
+		rig.ExpectDrafts(r, "in the rebuild", "before", "later")
+		r.Stop(b)
+		r.Wire.Limit(0)
+		time.Sleep(rig.Bound)
+		r.Must(r.Sides[a].Resume())
+		if !hasMail(r, a, "later") {
+			t.Fatal("the resumed side lacks mail that had crossed")
+		}
+
+		r.Restart(b, snapshot)
+		r.Settle()
+		rig.ExpectDrafts(r, "with the snapshot", "before", "later")
+		rig.ExpectGaps(r, "with the snapshot", 1)
 	})
 }
