@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 )
@@ -69,11 +69,8 @@ func TestAnImportKeepsItsUIDsThoughHomesPeerIsLostInTheFirstBatch(t *testing.T) 
 }
 
 // Bug V12.
-func TestAnImportedUIDThatAClientSawGoStaysGone(t *testing.T) {
+func TestNoClientSeesAnImportedUIDGoThoughHomeIsDeclaredGone(t *testing.T) {
 	t.Parallel()
-	if isolate.KnownBug(t, "V12", "the message is back under UID") {
-		return
-	}
 	const last = 40
 	source, p := inboxOf(last), operated(t, "")
 	var padding []byte
@@ -95,23 +92,24 @@ func TestAnImportedUIDThatAClientSawGoStaysGone(t *testing.T) {
 		_, err := source.importTo(t, p, "--more")
 		ended <- err
 	}()
-	awaitLast := func(item string, answers int) {
-		must.Await(t, "the answer for "+item, func() bool {
-			s := login(t, lost, user)
-			defer s.Close()
-			_, unopened := s.Do("EXAMINE INBOX")
-			result, err := s.Do("UID FETCH %d %s", last, item)
-			return unopened == nil && err == nil && len(result.Messages()) == answers
-		})
-	}
-	awaitLast("FLAGS", 1)
+	must.Await(t, "the last UID", func() bool {
+		s := login(t, lost, user)
+		defer s.Close()
+		_, unopened := s.Do("EXAMINE INBOX")
+		result, err := s.Do("UID FETCH %d FLAGS", last)
+		return unopened == nil && err == nil && len(result.Messages()) == 1
+	})
+	reader := login(t, lost, user)
+	reader.do("EXAMINE INBOX")
 	p.Wire.Cut()
-	must.Await(t, "the override", func() bool {
+	must.Await(t, "the declaration", func() bool {
 		_, err := twinbox(t, lost, "", "declare-gone", "--yes")
 		return err == nil
 	})
-	awaitLast("BODY.PEEK[]", 0)
-	awaitLast("FLAGS", 0)
+	_, err := reader.Do("UID FETCH %d BODY.PEEK[]", last)
+	if err == nil || strings.Contains(err.Error(), "EXPUNGEISSUED") {
+		t.Errorf("a client has seen the UID go: %v", err)
+	}
 
 	lost.Kill()
 	<-ended
@@ -122,8 +120,8 @@ func TestAnImportedUIDThatAClientSawGoStaysGone(t *testing.T) {
 	if n := len(inbox.contents()); n != last {
 		t.Fatalf("INBOX has %d messages", n)
 	}
-	if uid := inbox.uidOf("0.40"); uid <= last {
-		t.Errorf("the message is back under UID %d", uid)
+	if uid := inbox.uidOf("0.40"); uid != last {
+		t.Errorf("the last message has UID %d", uid)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 
 // A machine that is lost may have shown any UID, so after the jump an import could keep none of its source's. But while an
 // account is being imported, neither side shows a view that the other lacks. The jump then leaves the folders' next UIDs alone. It
-// only notes where it would have landed, and our own UIDs go on from there: an operator may have overridden the refusal.
+// only notes where it would have landed, and our own UIDs go on from there: `twinbox resume` may have overridden the refusal.
 //
 // That ends when the command says so, or by itself with the first UID of our own, as the account is then in use.
 
@@ -55,10 +55,8 @@ func (a *Account) noteImporting(name *mailbox.Name) {
 }
 
 // NeedsPeer reports whether the peer may count on this side to show no view of its own.
-func (a *Account) NeedsPeer() bool {
-	overridden := a.Self.PeerGone || a.Self.Resumed
-	return a.Ledger.UnderImport() && !overridden
-}
+// A peer that has been declared gone may still be running, and can't know of that.
+func (a *Account) NeedsPeer() bool { return a.Ledger.UnderImport() && !a.Self.Resumed }
 
 // peerShowsNothing is the other half of that.
 func (a *Account) peerShowsNothing() bool {

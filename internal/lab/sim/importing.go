@@ -94,6 +94,9 @@ func (st *storm) upsetImport(acc *account) (used bool) {
 	st.pace = pace{tick: st.tick, sync: 50 * time.Millisecond, delay: 50 * time.Millisecond}
 	if st.chance(0.5) {
 		s.sever()
+		if st.chance(0.5) {
+			s.declarePeerGone()
+		}
 	} else {
 		s.peer().slowness = leaseLength/2 + st.upTo(leaseLength/2)
 	}

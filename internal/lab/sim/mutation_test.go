@@ -131,6 +131,7 @@ var mutations = []struct {
 	{"a revocation beating a concurrent grant", judge.Unrevoked, []edit{{"core/mailbox/filter.go", "if n.Kind == Granted {", "if false {"}}},
 	{"flags following a move to another account", judge.Unmerged, []edit{{"core/merge/forward.go", "if m.Went == nil {", "if true {"}}},
 	{"no view alone during an import", judge.Backwards, []edit{{"core/protocol/call.go", " || a.Rules.NeedsPeer() && c.Need != ToLearn", ""}}},
+	{"none after declare-gone either", judge.Backwards, []edit{{"core/merge/importing.go", " && !a.Self.Resumed", " && !a.Self.Resumed && !a.Self.PeerGone"}}},
 	{"no view ahead during an import", judge.Backwards, []edit{{"core/protocol/call.go", "case a.Rules.NeedsPeer():", "case false:"}}},
 	{"a handoff waiting for both disks", judge.Lost, []edit{{"core/merge/handoff.go", "m.Origin <= a.Ledger.Safe && !a.lacks(m)", "true"}}},
 	{"a handoff outlasting the retry window", judge.Doubled, []edit{{"core/merge/handoff.go", "return a.Ledger.Message(h.takenAs", "return a.Delivered(h.takenAs"}}},
@@ -182,6 +183,8 @@ var rareMutations = []struct {
 	{"ending a link that is stuck", "TestAStuckConnectionCostsNoMoreThanACut", []edit{{"core/protocol/network.go", "min(n.stalled, n.moving) >= stuckTime", "false"}}},
 	{"a full queue explains loss", "TestWhatEndsNoLink", []edit{{"core/protocol/network.go", "if s.Queued {", "if false {"}}},
 	{"a whole lease after a reset in a catch-up", "TestALinkThatIsResetInACatchUpLeavesNobodyAlone", []edit{{"core/protocol/side.go", "s.contact == linked && s.mature {", "false {"}}},
+	{"knowing a snapshot by its witness's runs", "TestASnapshotGivesWayWhateverItsPairHasBeenThrough", []edit{{"core/protocol/spare.go", "case d.peerStemsFrom(host), ", "case "}}},
+	{"refusing a snapshot in turn", "TestTheOperatorCanOverruleAnySnapshot", []edit{{"core/protocol/spare.go", " || d.disputes(other)", ""}}},
 	{"an old disk's word on machines", "TestAnOldBackupCannotCallItsSoundPeerReplaced", []edit{{"core/protocol/machine.go", "other.knowsMoreOf(d)", "false"}}},
 }
 

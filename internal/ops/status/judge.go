@@ -53,7 +53,7 @@ func Judge(name string, sides [2]Side) Pair {
 	}
 	importer := slices.MaxFunc(sides[:], func(a, b Side) int { return cmp.Compare(a.Importing, b.Importing) })
 	if importer.Importing > 0 {
-		p.note(Critical, "an import has not ended, so IMAP needs both sides for %s: bring the peer back, or see `twinbox declare-gone`; then run the import without --more",
+		p.note(Critical, "an import has not ended, so IMAP needs both sides for %s: bring the peer back, or replace it; then run the import without --more",
 			amount.Some(importer.ImportingNames, importer.Importing, "account"))
 	}
 	keeper := slices.MaxFunc(sides[:], func(a, b Side) int { return cmp.Compare(a.Quarantines, b.Quarantines) })

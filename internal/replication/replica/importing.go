@@ -17,7 +17,7 @@ func (r *Replica) Importing(name string) (on bool) {
 
 // unserved is merge.Account.NeedsPeer, for all accounts.
 func (r *Replica) unserved(s *state) []string {
-	if s.link != nil || s.self.PeerGone || s.self.Resumed {
+	if s.link != nil || s.self.Resumed {
 		return nil
 	}
 	return r.importing.list()
@@ -27,7 +27,7 @@ func (r *Replica) unserved(s *state) []string {
 func (a *account) explainRefusal() {
 	_, _ = a.step(func(*state) { // the client gets its own error
 		if a.rules.NeedsPeer() {
-			a.r.log.Warn("refused a client, as its account is being imported and needs both sides: bring the peer back, or see `twinbox declare-gone`; "+
+			a.r.log.Warn("refused a client, as its account is being imported and needs both sides: bring the peer back, or replace it; "+
 				"then run `twinbox import imap` without --more", "account", a.name)
 		}
 	})
