@@ -21,8 +21,9 @@ So by default the mark covers a run that brings new mail, and outlasts one that 
 `--more` covers the days between runs. It is off, as forgetting it costs a download, and forgetting to end it costs service.
 
 ## The jump is put off, not dropped
-`declare-gone` and `resume` override the refusal, or a lost peer could shut an account for days. So the folder's fact notes where the jump would have landed, and our own UIDs go on from there.
-Only the source's UIDs are let in below. What is left: a side is wrongly told that its peer is gone, shows a marked account new mail, and is then lost. Its clients miss the mail that later runs bring.
+`resume` overrides the refusal, as it is for serving whatever is left. So the folder's fact notes where the jump would have landed, and our own UIDs go on from there.
+Only the source's UIDs are let in below. `declare-gone` overrode it too at first, lest a lost peer shut an account for days. That hid mail from clients ([V12](bugs/V12-an-imported-uid-came-back.md)).
+What is left is part of the limit on `resume`: a side that is wrongly resumed in mid-rebuild, and then lost, can do the same in an account that had already crossed. Its other accounts get a new UIDVALIDITY.
 
 ## Half a batch
 | option | verdict |

@@ -45,6 +45,32 @@ This made the dates of gaps and meetings dead (`Affirmed`, `hasTheLaterGap`, `su
 
 A refused process is passed over at the TLS handshake, so it can't win the race for the link. Its goodbye is not heard either, as that would end the lease of the real peer.
 
+## A snapshot, or the original of a clone
+A visitor may know of a later state of the host's side. Either the host was rolled back, and must give way, or the visitor has met a clone, and must be refused. The first rule asked whether the visitor was
+the peer that the host remembered, by its disk or its machine. It was mended for J39, E22 and V11, each mend tilting it to the other side, and [E23](bugs/E23-a-snapshot-refuses-its-peer.md) showed that it can't be right: a real peer may have neither.
+
+| option | verdict |
+| --- | --- |
+| Let a resumed peer on its present machine count | Cures three of E23's five seeds. Kept, as it only takes a case out. |
+| Have an admitted machine keep what it knew of the host | The snapshot still serves until then, and an admitted drill would make production old. Not built. |
+| A host that has restarted stops serving for any such visitor | Covers every rollback, but any two spares could stop production. Not built. |
+| **Ask about the host's own machine** | Chosen. |
+
+A witness lists its machine's runs and how far each got, on whatever disk. It was in every hello already, and the peer now keeps the list (`PeerRuns`), beyond the 16 that a witness holds. A snapshot's runs, up to that of its last link,
+are all in that list, and none went further than it says. A clone's original has gone further at its next sync, or has linked in a run that the clone never had. Gaps, rebuilds and `resume` don't touch that, and an idle pair needs no exception, so `metCopyOf` is gone.
+
+Random histories of lost, copied and restored disks and witnesses now hold the rule from both ends (`histories_test.go`):
+
+| failures, of the valid histories among 10,000 | before | after |
+| --- | --- | --- |
+| A snapshot of the side's present machine gives way | 1,474 of 8,529 | 0 |
+| Any other snapshot can be overruled on the real side | 840 of 8,325 | 0 |
+| A used spare gets no link | 0 | 0 |
+
+**What no rule can tell.** Let a pair move on to two new machines from a backup, and then boot a snapshot of the old b. Now let a drill restore the same backup to two spares, while the real b restarts and its peer is away.
+The two machines that meet have the same bytes in both stories, and b must give way in the first and not in the second. The same holds for a later snapshot after an earlier one, which is an original after its clone.
+There each now refuses the other (`disputes`), and the operator decides. A snapshot also goes on serving if the pair has gone back to a machine that it knows as replaced (J26).
+
 ## Wrong guesses
 - **That a recovery from damaged metadata should keep the record of use.** A recovered disk can be a few syncs behind, so it looked like a used clone. Seven tests failed.
 - **That "knows of a later disk of my side" means "was linked elsewhere".** It is also true of the real peer of a snapshot. Both ends of the meeting must be unknown.

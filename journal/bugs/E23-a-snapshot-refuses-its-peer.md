@@ -1,13 +1,14 @@
-# E23: a machine that was rolled back can take its real peer for a spare
+# E23: a machine that was rolled back took its real peer for a spare
 
-**Open.**
+**Fixed.** It came with [the rule for spares](../spares.md), and was never released.
 
-- **Found by:** the simulator, in five of 100,000 fresh seeds from 700000001, at 57f0e6a4. Not reproduced on real processes.
-- **Showed:** a whole machine goes back to a snapshot, witness and all, from before a disk of the pair was replaced. It then refuses its peer.
-  - 700007851, 700008857 and 700026278: that peer had been resumed in mid-rebuild. Once it is admitted, the snapshot never learns that it is old, so nothing keeps it from using a UID again.
-  - 700046247 and 700091698: the peer had not been resumed. The snapshot's side had lost its disk once before. These two are not traced.
-- **Cause** of the first three, by reading: `wentOnFrom` believes only a sound peer, and `Yield` then forgets what that knew of the host. It came with [the rule for spares](../spares.md).
-- **Not tried:** letting the host's present machine count though it is not sound, which would also let in a resumed clone with its deletions; or having an admitted machine keep what it knew, so that the two meet with no sound disk.
-- **Test:** `TestASnapshotLinksWithItsRealPeer`, expected to fail.
+- **Found by:** the simulator, in five of 100,000 fresh seeds from 700000001, at 57f0e6a4. Later reproduced on real processes.
+- **Showed:** a whole machine went back to a snapshot, witness and all. It refused its peer and went on serving, so it could use a UID again. The peer did not refuse it, so the only `admit` to be had was the wrong one.
+  - 700007851, 700008857 and 700026278: the peer had been resumed in mid-rebuild, and a resumed disk's word did not count.
+  - 700046247 and 700091698: the sides had since met with no sound disk, so the peer's was not the disk that the snapshot knew. Nor was its machine: it had been rolled back in the first, and was new in the second.
+- **Cause:** the snapshot asked whether the visitor was the peer that it remembered. After enough repairs nothing of that peer is left. [E22](E22-a-snapshot-refused-its-rebuilt-peer.md) was the same fault.
+- **Fix:** it asks whether the visitor has met this very machine at a later time. Where that can't be shown, the refusal is mutual. [The design](../spares.md#a-snapshot-or-the-original-of-a-clone) has the options, and what is left as a limit.
+- **Test:** `TestASnapshotGivesWayWhateverItsPairHasBeenThrough` and `TestTheOperatorCanOverruleAnySnapshot` (random histories), `TestASnapshotIsRebuiltWithAPeerThatWasResumedInMidRebuild`,
+  `TestASnapshotIsRebuiltThoughBothDisksWereLostSince` (real processes), and the five seeds. One case of `TestASnapshotStopsNoSideThatHasGoneOn` had expected this refusal, and now expects the link.
 
-One more of those seeds, 700044608, ends with one tombstone that is not pruned. It is not traced, and no client can see it.
+A sixth seed, 700044608, was [E24](E24-the-judge-and-a-spares-tombstone.md).
