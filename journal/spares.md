@@ -59,13 +59,13 @@ the peer that the host remembered, by its disk or its machine. It was mended for
 A witness lists its machine's runs and how far each got, on whatever disk. It was in every hello already, and the peer now keeps the list (`PeerRuns`), beyond the 16 that a witness holds. A snapshot's runs, up to that of its last link,
 are all in that list, and none went further than it says. A clone's original has gone further at its next sync, or has linked in a run that the clone never had. Gaps, rebuilds and `resume` don't touch that, and an idle pair needs no exception, so `metCopyOf` is gone.
 
-Random histories of lost, copied and restored disks and witnesses now hold the rule from both ends (`histories_test.go`):
+Random histories of lost, copied and restored disks and witnesses, and of meetings that only one side stores, now hold the rule from both ends (`histories_test.go`). It passes 200,000 of each kind.
 
 | failures, of the valid histories among 10,000 | before | after |
 | --- | --- | --- |
-| A snapshot of the side's present machine gives way | 1,474 of 8,529 | 0 |
-| Any other snapshot can be overruled on the real side | 840 of 8,325 | 0 |
-| A used spare gets no link | 0 | 0 |
+| A snapshot of the side's present machine gives way | 1,631 of 8,457 | 0 |
+| Any other snapshot can be overruled on the real side | 1,004 of 8,303 | 0 |
+| A used spare gets no link | 7 of 8,138 ([E25](bugs/E25-a-run-that-never-ended.md)) | 0 |
 
 **What no rule can tell.** Let a pair move on to two new machines from a backup, and then boot a snapshot of the old b. Now let a drill restore the same backup to two spares, while the real b restarts and its peer is away.
 The two machines that meet have the same bytes in both stories, and b must give way in the first and not in the second. The same holds for a later snapshot after an earlier one, which is an original after its clone.
@@ -82,6 +82,7 @@ There each now refuses the other (`disputes`), and the operator decides. A snaps
   at the price of an `admit` for a side that lost its witness, was resumed, and served.
 - **That both sides store a meeting, or neither.** A new machine that alone had stored one served its clients, and was then refused ([J38](bugs/J38-half-a-meeting-made-a-spare.md)).
 - **That whoever knows a later start of my side is my peer.** It may have met my clone ([J39](bugs/J39-a-spare-filled-from-a-clone.md)).
+- **That a snapshot's peer always knows of a position that the snapshot lacks.** If only the peer stores their meeting, it has forgotten that, and knows only of a later birth. The first fix of E23 missed this. The simulator found it, and the histories then did in one of twenty.
 
 ## What is left
 - An unused spare that first reaches b while a is away is a new machine, for all that b can tell. The real a then needs `reinstate`. That holds even if only the spare has stored their meeting, and what is deleted on it afterwards counts.

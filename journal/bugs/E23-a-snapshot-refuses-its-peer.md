@@ -6,6 +6,7 @@
 - **Showed:** a whole machine went back to a snapshot, witness and all. It refused its peer and went on serving, so it could use a UID again. The peer did not refuse it, so the only `admit` to be had was the wrong one.
   - 700007851, 700008857 and 700026278: the peer had been resumed in mid-rebuild, and a resumed disk's word did not count.
   - 700046247 and 700091698: the sides had since met with no sound disk, so the peer's was not the disk that the snapshot knew. Nor was its machine: it had been rolled back in the first, and was new in the second.
+  - A third way came to light later: only the peer stored their first meeting, at which neither disk was sound.
 - **Cause:** the snapshot asked whether the visitor was the peer that it remembered. After enough repairs nothing of that peer is left. [E22](E22-a-snapshot-refused-its-rebuilt-peer.md) was the same fault.
 - **Fix:** it asks whether the visitor has met this very machine at a later time. Where that can't be shown, the refusal is mutual. [The design](../spares.md#a-snapshot-or-the-original-of-a-clone) has the options, and what is left as a limit.
 - **Test:** `TestASnapshotGivesWayWhateverItsPairHasBeenThrough` and `TestTheOperatorCanOverruleAnySnapshot` (random histories), `TestASnapshotIsRebuiltWithAPeerThatWasResumedInMidRebuild`,

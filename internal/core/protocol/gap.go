@@ -347,7 +347,7 @@ func meetEnds(a, b party) (ends History) {
 	at := make(map[uint64]int, len(all))
 	for _, end := range all {
 		if end.Epoch == a.Position().Epoch || end.Epoch == b.Position().Epoch {
-			end.Seq = math.MaxUint64 // it goes on
+			continue // it goes on, and gets its end when its disk is lost
 		}
 		if i, seen := at[end.Epoch]; seen {
 			ends[i].Seq = max(ends[i].Seq, end.Seq)

@@ -98,7 +98,21 @@ func (c *chronicle) mishap(p *couple, side mailbox.Side, keepsMachine bool) {
 	}
 }
 
+// breakOff is a meeting that only one side stores. The other may then restart.
+func (c *chronicle) breakOff(p *couple) {
+	side, ends := mailbox.Side(c.IntN(2)), *p
+	c.note("%v does not store a meeting", side)
+	ends[side] = &machine{p[side].disk.Clone(), p[side].witness}
+	_ = meeting(ends[mailbox.A], ends[mailbox.B]) // the next one is judged
+	if c.maybe("it restarts") {
+		p[side] = c.boot(*p[side])
+	}
+}
+
 func (c *chronicle) meet(p *couple, finish bool) {
+	if c.IntN(4) == 0 {
+		c.breakOff(p)
+	}
 	c.note("they meet, and finish: %v", finish)
 	c.void = c.void || meeting(p[mailbox.A], p[mailbox.B]) != nil || p[mailbox.A].disk.Pair != c.backup.Pair
 	if finish {
@@ -148,14 +162,18 @@ func (c *chronicle) rollBack(p *couple, bKeepsMachine bool) (a, b *machine) {
 	if c.maybe("a restarts") {
 		a = c.boot(*a)
 	}
-	return used(a), c.boot(c.copies[mailbox.B][1])
+	*p = couple{used(a), c.boot(c.copies[mailbox.B][1])}
+	if c.IntN(3) == 0 {
+		c.breakOff(p)
+	}
+	return used(p[mailbox.A]), p[mailbox.B]
 }
 
 // Bugs E22 and E23.
 func TestASnapshotGivesWayWhateverItsPairHasBeenThrough(t *testing.T) {
 	eachHistory(t, func(c *chronicle, p *couple) error {
 		a, b := c.rollBack(p, true)
-		if c.maybe("the snapshot serves") {
+		if b.disk.Refilled() && c.maybe("the snapshot serves") {
 			used(b)
 		}
 		err := meeting(a, b)

@@ -132,7 +132,10 @@ func (h History) continuedBy(witnessed History) History {
 // peerStemsFrom reports whether the machine that this disk last met had all of host's past, up to the end of host's last link.
 // That is so if host is a snapshot of it. A clone lacks whatever its original has done since.
 func (d *Disk) peerStemsFrom(host *Disk) bool {
-	known, runs := slices.Concat(d.PeerRuns, History{d.peerLastSeen()}), host.Witness().Epochs
+	known, runs := d.PeerRuns, host.Witness().Epochs
+	if d.knowsMoreOf(host) { // otherwise it may have met host itself, whose run has gone on
+		known = slices.Concat(known, History{d.peerLastSeen()})
+	}
 	linked := ledger.Position{Epoch: host.Gaps.MetIn}
 	return runs.has(linked) && known.has(linked) && !known.fallsShortOf(runs)
 }
@@ -141,7 +144,7 @@ func (d *Disk) peerStemsFrom(host *Disk) bool {
 func (d *Disk) wentOnFrom(host *Disk) bool {
 	switch {
 	case !d.knowsMoreOf(host):
-		return false
+		return d.PeerBirth > host.Birth && d.peerStemsFrom(host) // it found host old, at a meeting that host has not stored
 	case d.peerStemsFrom(host), d.isPresentMachineOf(host):
 		return true
 	case d.PeerEnds.endsBefore(*host.Position()):

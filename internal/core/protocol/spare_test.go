@@ -175,6 +175,20 @@ func TestASpareThatWasFilledFromACloneIsRefused(t *testing.T) {
 	}
 }
 
+// Bug E25.
+func TestASpareIsRefusedThoughThePeersRebuildBeganWithHalfAMeeting(t *testing.T) {
+	f := newFork(t, false)
+	a := f.sameA()
+	f.link(&machine{a.disk.Clone(), a.witness}, f.b1)
+	f.link(a, f.b1)
+	spare := f.boot(machine{})
+	f.link(spare, f.boot(snapshot(f.b1, a)))
+	snapshot(a, f.b1)
+	if err := meeting(used(spare), f.boot(*f.b1)); !errors.Is(err, ErrSpare) {
+		t.Errorf("the meeting ends with %v", err)
+	}
+}
+
 // Bug J26.
 func TestNobodyObeysAMachineThatItKnowsAsReplaced(t *testing.T) {
 	f := newFork(t, false)
