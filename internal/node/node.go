@@ -169,3 +169,9 @@ func (n *Node) shutDown() error {
 		}
 	}
 }
+
+// InStep reports whether the sides are linked, and have caught up with each other.
+func (n *Node) InStep() bool {
+	s := n.Status()
+	return s.Linked && s.CaughtUp && !s.Rebuilding
+}

@@ -6,9 +6,9 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -66,7 +66,7 @@ func (s *Server) revokeRights(ctx context.Context, n *node.Node, key string, bef
 		}
 		for _, last = range hosts {
 			var folders int
-			if err := n.ChangeUngated(ctx, last, func(a *merge.Account) error {
+			if err := n.ChangeUngated(ctx, last, func(a replica.Editor) error {
 				folders = a.RevokeFrom(key, before)
 				return nil
 			}); err != nil {
@@ -81,8 +81,8 @@ func (s *Server) revokeRights(ctx context.Context, n *node.Node, key string, bef
 
 // sealMail keeps a removed account's mail from the one that the fleet has put here under its key, unless that has arrived or been reopened since a stamp.
 func (s *Server) sealMail(ctx context.Context, n *node.Node, key string, before mailbox.Stamp) error {
-	return n.ChangeUngated(ctx, key, func(a *merge.Account) error {
-		if a.Ledger.Name(mailbox.Inbox).Fact.Arrival.At < before {
+	return n.ChangeUngated(ctx, key, func(a replica.Editor) error {
+		if a.Arrival().At < before {
 			s.log.Error("an account is not served, as it has the key of an earlier owner of its name: see docs/fleet.md", "key", key)
 			a.Seal(removedSeal)
 		}

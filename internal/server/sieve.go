@@ -9,7 +9,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/config"
-	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/frontend/sieve/filter"
@@ -17,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/sieve/relay"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 func (s *Server) sieveSite() sieve.Site {
@@ -77,7 +77,7 @@ func (s *Server) showBrokenScripts(n *node.Node) *filter.Broken {
 		if unknown != nil || owner.Key() != key || !n.Owns(key) {
 			return set, nil
 		}
-		err = n.Peek(key, func(l *ledger.Ledger) { set = merge.ScriptsInUse(l) })
+		err = n.Consult(key, func(a replica.Reader) { set = a.ScriptsInUse() })
 		return set, err
 	})
 	others := s.monitor.Accounts

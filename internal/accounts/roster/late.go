@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
-	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // displacedOwner is a removal that no command has made. Its Turn is before the first, so that any command for the key stands against it.
@@ -134,7 +134,7 @@ func (r *Roster) settleOrphans(keys map[string]int, listings int, roundErr error
 }
 
 func (r *Roster) hasMail(key string) (has bool) {
-	_ = r.link.Replica.Peek(key, func(l *ledger.Ledger) { has = l.Messages > 0 }) // the next start looks again
+	_ = r.link.Replica.Consult(key, func(a replica.Reader) { has = a.Overview().Messages > 0 }) // the next start looks again
 	return has
 }
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
-	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
@@ -86,8 +85,9 @@ func (r *Roster) addedWithMail(side *replica.Replica) (history, error) {
 		if !e.mayBeAStranger() || e.State == erased {
 			continue
 		}
-		if err := side.Peek(key, func(l *ledger.Ledger) {
-			if l.Messages > 0 && l.Backlog.Messages > 0 { // a backup's mail is the earlier owner's own
+		if err := side.Consult(key, func(a replica.Reader) {
+			has := a.Overview()
+			if has.Messages > 0 && has.Unsent > 0 { // a backup's mail is the earlier owner's own
 				added[key] = e
 			}
 		}); err != nil {

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
@@ -30,7 +29,8 @@ func (p *Parcel) ScriptSet() ScriptSet {
 }
 
 // ScriptsInUse returns an account's scripts if one has been chosen. If not, that costs no read.
-func ScriptsInUse(l *ledger.Ledger) ScriptSet {
+func (a *Account) ScriptsInUse() ScriptSet {
+	l := a.Ledger
 	if !l.Filtered {
 		return ScriptSet{}
 	}

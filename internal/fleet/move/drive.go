@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/amount"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
@@ -131,11 +132,11 @@ func (t trip) copy(ctx context.Context) error {
 	}
 	defer t.Replica.TrackChanges(t.Key())()
 	var err error
-	pack := (*merge.Account).Pack
+	pack := replica.Reader.Pack
 	for passes, took := 0, shortPass; err == nil && took >= shortPass && passes < maxPasses; passes++ {
 		began := time.Now()
 		_, err = t.pass(ctx, pack)
-		took, pack = time.Since(began), (*merge.Account).PackAgain
+		took, pack = time.Since(began), replica.Reader.PackAgain
 	}
 	if err == nil {
 		err = t.forestall(ctx)
@@ -177,7 +178,7 @@ func (t *trip) handOver(ctx context.Context) error {
 func (t trip) lastPass(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, freezeLimit)
 	defer cancel()
-	sent, err := t.pass(ctx, (*merge.Account).PackAgain)
+	sent, err := t.pass(ctx, replica.Reader.PackAgain)
 	if err != nil {
 		return err
 	}
@@ -192,7 +193,7 @@ func (t trip) lastPass(ctx context.Context) error {
 }
 
 // pass brings the new pair up to date, and returns what it sent.
-func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel) (*merge.Parcel, []mailbox.ContentID)) (*merge.Parcel, error) {
+func (t trip) pass(ctx context.Context, pack func(replica.Reader, *merge.Parcel) (*merge.Parcel, []mailbox.ContentID)) (*merge.Parcel, error) {
 	outlines, err := t.settleAll(ctx)
 	if err != nil {
 		return nil, err
@@ -204,10 +205,11 @@ func (t trip) pass(ctx context.Context, pack func(*merge.Account, *merge.Parcel)
 	var wentBack bool
 	c := callFor(t.Account)
 	c.SealArrival = true
-	if err := t.Replica.Survey(ctx, t.Key(), func(a *merge.Account) {
+	if err := t.Replica.Survey(ctx, t.Key(), func(a replica.Reader) {
 		parcel, ids = pack(a, outlines[0])
-		lost, posts = len(a.Ledger.AllLost()), int(a.Ledger.Posts)
-		heard, wentBack = a.Ledger.Heard, a.Ledger.WentBack(outlines[0].Source())
+		has := a.Overview()
+		lost, posts = a.CountLost(), int(has.Posts)
+		heard, wentBack = has.Heard, a.WentBack(outlines[0].Source())
 	}); err != nil {
 		return nil, err
 	}
@@ -294,7 +296,7 @@ func (t trip) vacate(ctx context.Context) error {
 	c := callFor(t.Account)
 	c.Owner, c.OwnerValidity, c.OwnerVacated = outlines[0].Stay(), inboxValidity(outlines[0]), outlines[0].Vacated()
 	if !t.moved() {
-		if err := t.Replica.Peek(t.Key(), func(l *ledger.Ledger) { c.OwnerWentBack = l.WentBack(outlines[1].Source()) }); err != nil {
+		if err := t.Replica.Consult(t.Key(), func(a replica.Reader) { c.OwnerWentBack = a.WentBack(outlines[1].Source()) }); err != nil {
 			return err
 		}
 	}

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -24,7 +24,7 @@ var errOutdated = errors.New("the old pair's copy may be outdated: " + givenAway
 
 // seal comes when the new pair has all of the account, and returns once both our sides have the seal on disk.
 func (t trip) seal(ctx context.Context) error {
-	return t.Replica.Install(ctx, t.Key(), func(a *merge.Account) error {
+	return t.Replica.Install(ctx, t.Key(), func(a replica.Installer) error {
 		a.Seal(t.Move.Step)
 		return nil
 	})
@@ -57,7 +57,7 @@ func lifts(record directory.Account, seal string) bool {
 
 // mirror is a pass on the new pair. It leaves the copy sealed: a directory that is put back to an earlier
 // stay there would have it serve that, without what clients have done since the pass.
-func mirror(a *merge.Account, parcel *merge.Parcel, phase directory.Phase, c call) error {
+func mirror(a replica.Installer, parcel *merge.Parcel, phase directory.Phase, c call) error {
 	closed := func() bool { return a.Vacated() || a.Sealed() != "" }
 	wasClosed := closed()
 	err := a.Mirror(parcel)
@@ -82,7 +82,7 @@ func (s *Server) sealIfFailed(ctx context.Context, frozen directory.Account, rev
 	for frozen.Revision = revision; s.Portion.Thawed(ctx, key) == nil && elsewhere(); {
 		failed, err := s.Directory.FreezeFailed(ctx, s.Pair, frozen)
 		if failed {
-			err = s.Replica.Amend(ctx, key, func(a *merge.Account) error {
+			err = s.Replica.Amend(ctx, key, func(a replica.Editor) error {
 				// No later freeze has had its pass, as our portion would show that first.
 				if elsewhere() && a.OnlyACopy() && !a.Vacated() && (a.Sealed() == "" || isArriving(a.Sealed())) {
 					a.Seal(unfinished)
@@ -100,7 +100,7 @@ func (s *Server) sealIfFailed(ctx context.Context, frozen directory.Account, rev
 // forestall comes before a freeze, whose end has the directory forget the last one. That one's seal may be only on a disk
 // that has been replaced, and may yet turn up.
 func (t trip) forestall(ctx context.Context) error {
-	return t.Replica.Amend(ctx, t.Key(), func(a *merge.Account) error {
+	return t.Replica.Amend(ctx, t.Key(), func(a replica.Editor) error {
 		if freeze := a.Sealed(); freeze != "" && !lifts(t.Account, freeze) {
 			return errOutdated
 		}
@@ -115,7 +115,7 @@ func (t trip) unseal(ctx context.Context) error {
 		return nil
 	}
 	var freeze string
-	if err := t.Replica.Peek(t.Key(), func(l *ledger.Ledger) { freeze = l.Name(mailbox.Inbox).Fact.Sealed() }); err != nil || freeze == "" {
+	if err := t.Replica.Consult(t.Key(), func(a replica.Reader) { freeze = a.Sealed() }); err != nil || freeze == "" {
 		return err
 	}
 	if !lifts(t.Account, freeze) {
@@ -129,7 +129,7 @@ func (t trip) unseal(ctx context.Context) error {
 			}
 		}
 	}
-	return t.Replica.Amend(ctx, t.Key(), func(a *merge.Account) error {
+	return t.Replica.Amend(ctx, t.Key(), func(a replica.Editor) error {
 		a.Unseal()
 		return nil
 	})
@@ -160,14 +160,14 @@ func (s *Server) liftSeals(ctx context.Context) {
 
 // lift is liftSeal on both sides, for the owner's home.
 func (s *Server) lift(ctx context.Context, record directory.Account) error {
-	return s.Replica.Amend(ctx, record.Key(), func(a *merge.Account) error {
+	return s.Replica.Amend(ctx, record.Key(), func(a replica.Editor) error {
 		liftSeal(a, record)
 		return nil
 	})
 }
 
 // liftSeal takes away a seal that the record lifts, and no other.
-func liftSeal(a *merge.Account, record directory.Account) {
+func liftSeal(a replica.Editor, record directory.Account) {
 	if lifts(record, a.Sealed()) {
 		a.Unseal()
 	}

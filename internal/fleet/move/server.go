@@ -186,10 +186,10 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 		return err
 	}
 	var outline *merge.Parcel
-	if err := s.Replica.Survey(ctx, c.Account, func(a *merge.Account) {
+	if err := s.Replica.Survey(ctx, c.Account, func(a replica.Reader) {
 		outline = a.Outline()
 		if record.Pair == s.Pair && mailbox.Home(c.Account) != s.Side {
-			outline.Heard = a.Ledger.AllHeard()
+			outline.Heard = a.AllHeard()
 		}
 	}); err != nil {
 		return err
@@ -203,7 +203,7 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 	if err := r.Checked(s.admit(ctx, &c)).Read(&c, nil); err != nil {
 		return err
 	}
-	return s.overwrite(ctx, c, func(a *merge.Account, m *directory.Move) error {
+	return s.overwrite(ctx, c, func(a replica.Installer, m *directory.Move) error {
 		switch {
 		case a.Unused():
 		case c.OwnerVacated:
@@ -240,14 +240,14 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 
 // errInTheWay tells the operator what the mail is that was here before a move began.
 // Disks from before an earlier move have no mark of that, but the owner then has the same INBOX, and got it later.
-func (s *Server) errInTheWay(a *merge.Account, c call) error {
+func (s *Server) errInTheWay(a replica.Reader, c call) error {
 	discard := fmt.Sprintf("save that mail with `twinbox export --pair %s`, then repeat the move with --discard", s.Pair)
 	kept := directory.NeverHandedOver(s.Portion.NameNow(c.Account), s.Pair)
 	ownersIsLater := c.Owner.Arrived() && !a.CameAfter(c.Owner)
 	switch {
-	case a.Vacated(), a.Sealed() != "", ownersIsLater && c.OwnerValidity == a.Ledger.Folder(mailbox.InboxID).Validity:
-		return fmt.Errorf("pair %s still holds a copy of this account from earlier, with %s; %s", s.Pair, amount.Count(a.Ledger.Messages, "message"), discard)
-	case ownersIsLater && a.Self.Salvaged: // which has changed our UIDVALIDITY
+	case a.Vacated(), a.Sealed() != "", ownersIsLater && c.OwnerValidity == a.InboxValidity():
+		return fmt.Errorf("pair %s still holds a copy of this account from earlier, with %s; %s", s.Pair, amount.Count(a.Overview().Messages, "message"), discard)
+	case ownersIsLater && a.Overview().Salvaged: // which has changed our UIDVALIDITY
 		return fmt.Errorf("if pair %s was restored from before the account left it, it has only an old copy: %s; otherwise %w", s.Pair, discard, kept)
 	}
 	return kept
@@ -273,7 +273,7 @@ func (s *Server) serveMirror(ctx context.Context, r transfer.Reader, _ *transfer
 	if parcel == nil {
 		return errors.New("the call has no parcel")
 	}
-	return s.overwrite(ctx, c, func(a *merge.Account, m *directory.Move) error {
+	return s.overwrite(ctx, c, func(a replica.Installer, m *directory.Move) error {
 		for _, f := range parcel.Folders {
 			if bodies.Cover(a, f.Entries) != nil {
 				return merge.ErrDiverged
@@ -284,8 +284,8 @@ func (s *Server) serveMirror(ctx context.Context, r transfer.Reader, _ *transfer
 }
 
 // overwrite runs a rule that destroys what is here. A call may arrive late, after its move has ended.
-func (s *Server) overwrite(ctx context.Context, c call, rule func(*merge.Account, *directory.Move) error) error {
-	return s.Replica.Install(ctx, c.Account, func(a *merge.Account) error {
+func (s *Server) overwrite(ctx context.Context, c call, rule func(replica.Installer, *directory.Move) error) error {
+	return s.Replica.Install(ctx, c.Account, func(a replica.Installer) error {
 		record, _ := s.Portion.WithKey(c.Account)
 		if record.Move == nil || record.Move.Step != c.Step || record.Pair == s.Pair {
 			return directory.ErrOvertaken

@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 const (
@@ -58,7 +58,7 @@ func Reopen(ctx context.Context, d *directory.Client, name, owner string) error 
 }
 
 func (t trip) reopen(ctx context.Context) error {
-	if err := t.Replica.Install(ctx, t.Key(), func(a *merge.Account) error {
+	if err := t.Replica.Install(ctx, t.Key(), func(a replica.Installer) error {
 		liftSeal(a, t.Account) // such an account was never given away, and keeps its numbers
 		a.Reopen()
 		return nil

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
@@ -53,9 +52,9 @@ func (b *Bodies) Body(id mailbox.ContentID) (*body.Pin, error) {
 }
 
 // Cover checks that the bytes have come for each of the entries that would be new to an account.
-func (b *Bodies) Cover(a *merge.Account, entries []mailbox.Entry) error {
+func (b *Bodies) Cover(a replica.Reader, entries []mailbox.Entry) error {
 	for _, e := range entries {
-		if a.Ledger.Message(e.Message) == nil {
+		if !a.Knows(e.Message) {
 			if _, err := b.Body(e.Content); err != nil {
 				return err
 			}

@@ -86,8 +86,9 @@ func (s mail) setHold(ctx context.Context, r Reader, _ *Writer) error {
 	if unknown != nil {
 		change = s.replica.ChangeUngated
 	}
-	err := change(ctx, request.Account, func(a *merge.Account) error {
-		if unknown != nil && !a.Ledger.Bin.Held && a.Ledger.Messages+a.Ledger.Bin.Messages == 0 {
+	err := change(ctx, request.Account, func(a replica.Editor) error {
+		has := a.Overview()
+		if unknown != nil && !has.Held && has.Messages+has.Bin.Messages == 0 {
 			return unknown
 		}
 		a.SetLegalHold(request.Held)

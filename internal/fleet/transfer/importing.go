@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/frontend/access"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 type endRunRequest struct {
@@ -34,7 +34,7 @@ func (s mail) endRun(ctx context.Context, r Reader, _ *Writer) error {
 	case request.More && !s.replica.PeerKnowsImporting():
 		return errors.New("--more needs both sides linked, and on this release")
 	}
-	return s.replica.Amend(ctx, request.Account, func(a *merge.Account) error {
+	return s.replica.Amend(ctx, request.Account, func(a replica.Editor) error {
 		if !request.More {
 			a.EndImporting()
 		} else if s.replica.Owns(request.Account) {

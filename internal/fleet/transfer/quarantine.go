@@ -7,6 +7,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/frontend/access"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // Ruling is what becomes of an account's quarantined mail.
@@ -48,21 +49,21 @@ func (s mail) quarantine(ctx context.Context, r Reader, w *Writer) error {
 		return err
 	}
 	var listed []Quarantined
-	list := func(a *merge.Account) []merge.Handed {
+	list := func(a replica.Reader) []merge.Handed {
 		all := a.Quarantined()
 		listed = make([]Quarantined, len(all))
 		for i, h := range all {
-			listed[i] = Quarantined{cmp.Or(a.Ledger.Folder(h.To).Fact.Name, mailbox.Inbox), h.Date, h.Size}
+			listed[i] = Quarantined{cmp.Or(a.FolderName(h.To), mailbox.Inbox), h.Date, h.Size}
 		}
 		return all
 	}
 	switch request.Ruling {
 	case Release:
-		err = s.replica.Amend(ctx, request.Account, func(a *merge.Account) error { return a.Release(list(a), request.Into) })
+		err = s.replica.Amend(ctx, request.Account, func(a replica.Editor) error { return a.Release(list(a), request.Into) })
 	case Discard:
-		err = s.replica.Amend(ctx, request.Account, func(a *merge.Account) error { return a.DiscardQuarantined(list(a)) })
+		err = s.replica.Amend(ctx, request.Account, func(a replica.Editor) error { return a.DiscardQuarantined(list(a)) })
 	default:
-		err = s.replica.Look(ctx, request.Account, func(a *merge.Account) { list(a) })
+		err = s.replica.Look(ctx, request.Account, func(a replica.Reader) { list(a) })
 	}
 	if err != nil {
 		return err

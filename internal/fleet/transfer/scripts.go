@@ -51,7 +51,7 @@ func ServeScripts(m *Mux, r *replica.Replica, accounts *auth.Accounts, site siev
 			}
 		}
 		var refused []error
-		if err := r.Change(ctx, request.Account, func(a *merge.Account) error {
+		if err := r.Change(ctx, request.Account, func(a replica.Editor) error {
 			if request.Restore {
 				refused = a.RestoreScripts(request.ScriptSet)
 			} else {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
@@ -52,7 +52,7 @@ func (r *Rig) SendAndDelete(side int, account, name string, n, size int) {
 }
 
 func (r *Rig) SetHold(account string, held bool) {
-	r.Must(r.Sides[A].Change(r.T.Context(), account, func(a *merge.Account) error {
+	r.Must(r.Sides[A].Change(r.T.Context(), account, func(a replica.Editor) error {
 		a.SetLegalHold(held)
 		return nil
 	}))

@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/imap"
 	"twinbox.dev/twinbox/internal/frontend/namespace"
 	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 type allAccounts struct{}
@@ -52,24 +53,24 @@ func StartOldPair(r *Rig) *Rig {
 	return old
 }
 
-func VacateAccount(acc *merge.Account) error {
+func VacateAccount(acc replica.Installer) error {
 	acc.Vacate()
 	return nil
 }
 
 // CopyAccount sends the bodies, and returns the step that copies the rest.
-func CopyAccount(from, to *Rig, account string) func(*merge.Account) error {
+func CopyAccount(from, to *Rig, account string) func(replica.Installer) error {
 	ctx, source, target := from.T.Context(), from.Sides[A], to.Sides[A]
 	var outline, parcel *merge.Parcel
-	to.Must(target.Survey(ctx, account, func(acc *merge.Account) { outline = acc.Outline() }))
-	from.Must(source.Survey(ctx, account, func(acc *merge.Account) { parcel, _ = acc.Pack(outline) }))
+	to.Must(target.Survey(ctx, account, func(acc replica.Reader) { outline = acc.Outline() }))
+	from.Must(source.Survey(ctx, account, func(acc replica.Reader) { parcel, _ = acc.Pack(outline) }))
 	var pins []backend.Body
 	for i := range MovedMessages {
 		pin, err := target.Keep(ctx, strings.NewReader(fmt.Sprint("message ", i)))
 		to.Must(err)
 		pins = append(pins, pin)
 	}
-	return func(acc *merge.Account) error {
+	return func(acc replica.Installer) error {
 		for _, pin := range pins {
 			defer pin.Release()
 		}

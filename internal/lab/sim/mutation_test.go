@@ -149,7 +149,7 @@ var mutations = []struct {
 	{"the outbox standing in for a late peer", StoredOnce, []edit{{"core/protocol/delivery.go", " || c.copyPutOff && !c.stored", ""}}},
 	{"a retry waiting for the first attempt's copy", StoredOnce, []edit{{"core/protocol/delivery.go", "c.retry || ", ""}}},
 	{"telling the witness of a mark", judge.Backwards, []edit{{"core/protocol/ready.go", "a.Ledger.Mark != a.began.mark", "false"}}},
-	{"fsync before a message", judge.Lost, []edit{{"core/protocol/ready.go", "m.Ticket = rd.Ticket", "m.Ticket = 0"}}},
+	{"fsync before a message", Mismatch, []edit{{"core/protocol/ready.go", "m.Ticket = rd.Ticket", "m.Ticket = 0"}}},
 	// These rules are the driver's, so here it is the simulator's own driver that is changed.
 	{"no expiry while apart", judge.Undeleted, []edit{expireApart}},
 	{"fsync before the ack", judge.Lost, []edit{{"lab/sim/request.go", "return r.syncs >= ticket }", "return ticket >= 0 }"}}},

@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
-	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/frontend/namespace"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // Server is what the work needs of one side.
@@ -187,13 +188,13 @@ func (j job) forAccount(ctx context.Context, name string) error {
 }
 
 func (j job) showQuota(owner auth.Account) error {
-	var bin ledger.Bin
+	var has merge.Overview
 	used, err := j.Node.Usage(owner.Key())
 	if err == nil {
-		err = j.Node.Peek(owner.Key(), func(l *ledger.Ledger) { bin = l.Bin })
+		err = j.Node.Consult(owner.Key(), func(a replica.Reader) { has = a.Overview() })
 	}
 	if limit := owner.Limit(j.MaxMessages); err == nil {
-		j.emit(Line{Quota: &Quota{owner.Name, used.Bytes, used.Messages, limit.Bytes, limit.Messages, bin.Bytes, bin.Held}})
+		j.emit(Line{Quota: &Quota{owner.Name, used.Bytes, used.Messages, limit.Bytes, limit.Messages, has.Bin.Bytes, has.Held}})
 	}
 	return err
 }

@@ -15,7 +15,6 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -95,14 +94,11 @@ func (j job) undelete(ctx context.Context, owner auth.Account) error {
 	return nil
 }
 
-func (u *undeletion) takeStock(a *merge.Account) {
-	u.lineages, u.bodies, u.folders = map[ledger.Lineage]bool{}, map[mailbox.ContentID]presence{}, map[mailbox.FolderID]mailbox.Folder{}
-	for _, f := range a.Ledger.Folders() {
-		u.folders[f.ID()] = f.Fact
-	}
-	a.Ledger.MessagesWhere(func(m *ledger.Message) bool {
+func (u *undeletion) takeStock(a replica.Reader) {
+	u.lineages, u.bodies, u.folders = map[ledger.Lineage]bool{}, map[mailbox.ContentID]presence{}, a.FolderFacts()
+	a.EachMessage(func(m *mailbox.Message) {
 		if m.Gone || m.Folder == 0 {
-			return false
+			return
 		}
 		u.lineages[u.filings.first(ledger.Lineage{Content: m.Content, First: m.ID.First(m.UIDL, m.Content)})] = true
 		if m.Restored == 0 {
@@ -110,7 +106,6 @@ func (u *undeletion) takeStock(a *merge.Account) {
 		} else {
 			u.noteBack(m.Content, u.folders[m.Folder].Use)
 		}
-		return false
 	})
 }
 
@@ -236,7 +231,7 @@ func (u *undeletion) complain(m *ledger.Binned, err error) {
 // file makes one change of them all. A folder that can't be made stops only its own mail.
 func (u *undeletion) file(ctx context.Context, chosen []choice) error {
 	if !u.DryRun && len(chosen) > 0 {
-		err := u.Node.Change(ctx, u.owner.Key(), func(a *merge.Account) error {
+		err := u.Node.Change(ctx, u.owner.Key(), func(a replica.Editor) error {
 			for i := range chosen {
 				c := &chosen[i]
 				c.isNew, c.refusal = a.Undelete(&c.Binned, c.result.Folder)
@@ -274,5 +269,5 @@ func (j job) purge(ctx context.Context, owner auth.Account, ref backend.Ref, uid
 	if err != nil && (needsPeer || !errors.Is(err, replica.ErrApart)) {
 		return err
 	}
-	return j.Node.Change(ctx, owner.Key(), func(a *merge.Account) error { return a.Purge(ref, uids) })
+	return j.Node.Change(ctx, owner.Key(), func(a replica.Editor) error { return a.Purge(ref, uids) })
 }

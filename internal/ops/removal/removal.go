@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
-	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/frontend/access"
@@ -189,7 +188,7 @@ func (k *Keeper) confirmRenames(ctx context.Context, heard func(auth.Removed) (b
 	for _, r := range k.register.Renamed() {
 		ok, err := heard(r)
 		if ok {
-			if err = k.node.Peek(r.Key, func(l *ledger.Ledger) { r.Next = k.next(r, l) }); err == nil {
+			if err = k.node.Consult(r.Key, func(a replica.Reader) { r.Next = k.next(r, a) }); err == nil {
 				err = k.register.NoteRenamed(ctx, r)
 			}
 		}
@@ -202,7 +201,7 @@ func (k *Keeper) confirmRenames(ctx context.Context, heard func(auth.Removed) (b
 func (k *Keeper) confirmRemovals(ctx context.Context) (first error) {
 	for _, r := range k.register.Removed() {
 		if r.Next == 0 {
-			err := k.node.Peek(r.Key, func(l *ledger.Ledger) { r.Next = k.next(r, l) })
+			err := k.node.Consult(r.Key, func(a replica.Reader) { r.Next = k.next(r, a) })
 			if err == nil {
 				err = k.register.Note(ctx, r)
 			}
@@ -212,8 +211,8 @@ func (k *Keeper) confirmRemovals(ctx context.Context) (first error) {
 	return first
 }
 
-func (k *Keeper) next(r auth.Removed, l *ledger.Ledger) int {
-	return max(r.Next, auth.GenerationAbove(r.Key, l.Counter, k.node.Disk().Base))
+func (k *Keeper) next(r auth.Removed, a replica.Reader) int {
+	return max(r.Next, auth.GenerationAbove(r.Key, a.Overview().Validity, k.node.Disk().Base))
 }
 
 // tend only looks, unless it may erase.
@@ -266,7 +265,7 @@ var errUnheard = errors.New("one of the sides has not heard of it yet")
 func (k *Keeper) examine(ctx context.Context, r auth.Removed, mayErase bool) (stray bool, err error) {
 	notes, empty := r.Notes, false
 	if r.Emptied {
-		if err := k.node.Peek(r.Key, func(l *ledger.Ledger) { empty = isEmpty(l) }); err != nil {
+		if err := k.node.Consult(r.Key, func(a replica.Reader) { empty = a.Bare() }); err != nil {
 			return false, err
 		}
 	}
@@ -278,9 +277,9 @@ func (k *Keeper) examine(ctx context.Context, r auth.Removed, mayErase bool) (st
 		}
 		notes = notes.With(*theirs)
 	}
-	if err := k.node.Peek(r.Key, func(l *ledger.Ledger) {
-		notes.Next, empty = k.next(r, l), isEmpty(l)
-		stray = noteStrayMail(l, r, &notes)
+	if err := k.node.Consult(r.Key, func(a replica.Reader) {
+		notes.Next, empty = k.next(r, a), a.Bare()
+		stray = noteStrayMail(a, r, &notes)
 	}); err != nil {
 		return false, err
 	}
@@ -297,11 +296,11 @@ func (k *Keeper) examine(ctx context.Context, r auth.Removed, mayErase bool) (st
 		}
 	}
 	if mayErase && r.Erased && !stray && !(empty && r.Emptied) {
-		if err := k.node.Install(ctx, r.Key, func(a *merge.Account) error {
-			if isHeld(a.Ledger) {
+		if err := k.node.Install(ctx, r.Key, func(a replica.Installer) error {
+			if isHeld(a) {
 				return merge.ErrHeld
 			}
-			if stray = noteStrayMail(a.Ledger, r, &notes); !stray { // a replaced machine may have handed some over since
+			if stray = noteStrayMail(a, r, &notes); !stray { // a replaced machine may have handed some over since
 				a.Vacate()
 			}
 			return nil
@@ -320,18 +319,14 @@ func (k *Keeper) examine(ctx context.Context, r auth.Removed, mayErase bool) (st
 	return stray, err
 }
 
-func isEmpty(l *ledger.Ledger) bool {
-	return l.Messages+l.Bin.Messages == 0 && len(l.AllNotes()) == 0 && !slices.ContainsFunc(l.Folders(), func(f *ledger.Folder) bool { return f.ID() > mailbox.LastDefaultID })
-}
-
 // noteStrayMail reports whether mail was delivered to an account after its name had gone to another. Its sender was told that
 // it is safe, so it goes only by an `account erase` that follows the warning: an earlier one was meant for the old owner's mail.
-func noteStrayMail(l *ledger.Ledger, r auth.Removed, notes *auth.Notes) bool {
-	late := uint64(l.Name(mailbox.Inbox).Fact.Late)
+func noteStrayMail(a replica.Reader, r auth.Removed, notes *auth.Notes) bool {
+	late := uint64(a.LastLateMail())
 	if r.Reused.IsZero() && notes.Unheard == [2]int64{} {
 		notes.Late = max(notes.Late, late) // all that has turned up so far is the old owner's
 		return false
-	} else if l.Messages == 0 {
+	} else if a.Overview().Messages == 0 {
 		return false
 	}
 	// A late disk or a replaced machine may never have heard of the change, and nothing says when it lost touch.
@@ -340,13 +335,13 @@ func noteStrayMail(l *ledger.Ledger, r auth.Removed, notes *auth.Notes) bool {
 		unheard = auth.SinceEver
 	}
 	var last int64
-	for _, m := range l.Recount() {
+	a.EachMessage(func(m *mailbox.Message) {
 		if !m.Gone && m.Delivered && (cameAfter(m, r.Reused) || cameUnheard(m, unheard)) {
 			last = max(last, time.Unix(m.Date, 0).UnixNano())
 		} else if !m.Gone && notes.Unheard == auth.SinceEver { // it was in use, so what its clients stored counts too; their dates may be any
 			last = max(last, time.UnixMicro(int64(m.Arrived>>1)).UnixNano())
 		}
-	}
+	})
 	if turnedUp && last != 0 {
 		notes.Late, notes.Unheard, last = late, unheard, max(last, notes.Stray+1) // it is news, whatever its dates
 	}
@@ -357,12 +352,12 @@ func noteStrayMail(l *ledger.Ledger, r auth.Removed, notes *auth.Notes) bool {
 }
 
 // cameAfter goes by the stamp only within the date's second, as a stamp may be far ahead after a clock that ran fast.
-func cameAfter(m *ledger.Message, t time.Time) bool {
+func cameAfter(m *mailbox.Message, t time.Time) bool {
 	return !t.IsZero() && (m.Date > t.Unix() || m.Date == t.Unix() && int64(m.Arrived>>1) > t.UnixMicro())
 }
 
 // cameUnheard compares two readings of one clock: that of the side that took the message.
-func cameUnheard(m *ledger.Message, unheard [2]int64) bool {
+func cameUnheard(m *mailbox.Message, unheard [2]int64) bool {
 	since := unheard[m.Arrived.Side()]
 	return since != 0 && int64(m.Arrived>>1) >= time.Unix(0, since).UnixMicro()
 }

@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/node/nodetest"
 	"twinbox.dev/twinbox/internal/ops/removal"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // register is what one side knows of one removed account.
@@ -61,8 +62,8 @@ func TestLateMailIsKeptThoughHomeHasYetToHearOfTheReuse(t *testing.T) {
 		removal.NewKeeper(other, theirs, time.Hour, log)
 
 		late := mailbox.Message{ID: mailbox.ID{1}, Folder: mailbox.InboxID, Delivered: true, Arrived: 2, Date: 1, Losses: 1} // lost, so that no body is waited for
-		must.Succeed(t, home.Install(t.Context(), key, func(a *merge.Account) error {
-			a.Inherit([]merge.Change{{Position: ledger.Position{Epoch: 1, Seq: 1}, Creates: true, Message: &late}})
+		must.Succeed(t, home.Install(t.Context(), key, func(a replica.Installer) error {
+			a.(*merge.Account).Inherit([]merge.Change{{Position: ledger.Position{Epoch: 1, Seq: 1}, Creates: true, Message: &late}})
 			return nil
 		}))
 		must.Succeed(t, keeper.Pass(t.Context()))

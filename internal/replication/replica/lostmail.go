@@ -138,7 +138,7 @@ func (r *Replica) describe(u store.User, loss body.Loss) (LostMessage, error) {
 // them, and those that can't be had from either disk. It reads them all. Mail that only waits for the relay, or is deleted and held, is not in use.
 func (r *Replica) Inventory(ctx context.Context, account string) (used, lacking []mailbox.ContentID, err error) {
 	var all []mailbox.ContentID
-	if err := r.Look(ctx, account, func(a *merge.Account) {
+	if err := r.look(ctx, account, func(a *merge.Account) {
 		used, all = a.Ledger.KeptContents(), append(a.Ledger.Contents(), a.Ledger.HeldContents()...)
 	}); err != nil {
 		return nil, nil, err
@@ -172,7 +172,7 @@ type Returned struct {
 // Returned lists those of an account.
 func (r *Replica) Returned(ctx context.Context, account string) (all []Returned, err error) {
 	uidls, ordinary := map[mailbox.ContentID][]string{}, map[mailbox.ContentID]bool{}
-	err = r.Look(ctx, account, func(a *merge.Account) {
+	err = r.look(ctx, account, func(a *merge.Account) {
 		if !a.Ledger.Replacements {
 			return
 		}
@@ -221,7 +221,7 @@ func (r *Replica) UsesAny(ctx context.Context, account string, absent, returned 
 	for _, uidl := range except {
 		excepted[uidl] = true
 	}
-	err = r.Look(ctx, account, func(a *merge.Account) {
+	err = r.look(ctx, account, func(a *merge.Account) {
 		uses = slices.ContainsFunc(messages, func(id mailbox.ID) bool {
 			m := a.Ledger.Message(id)
 			return m != nil && !m.Gone && m.Post == nil && (anyCounts[m.Content] || m.Restored != 0) && !excepted[m.ID.UIDL(m.UIDL)]

@@ -39,7 +39,11 @@ func (r *Replica) Owns(account string) bool { return r.opts.Gate == nil || r.opt
 
 // Look runs look on an account as clients would see it, whether or not the gate is open.
 // It may run it more than once.
-func (r *Replica) Look(ctx context.Context, name string, look func(*merge.Account)) error {
+func (r *Replica) Look(ctx context.Context, name string, look func(Reader)) error {
+	return r.look(ctx, name, func(a *merge.Account) { look(a) })
+}
+
+func (r *Replica) look(ctx context.Context, name string, look func(*merge.Account)) error {
 	a := r.acquire(name)
 	defer a.release()
 	c := a.call(ctx, nil)
@@ -52,7 +56,7 @@ func (r *Replica) Look(ctx context.Context, name string, look func(*merge.Accoun
 
 // Survey runs look on a snapshot that both sides have agreed on, so clients don't wait for it.
 // Once the gate has closed, that has all that this side knows.
-func (r *Replica) Survey(ctx context.Context, name string, look func(*merge.Account)) error {
+func (r *Replica) Survey(ctx context.Context, name string, look func(Reader)) error {
 	a := r.acquire(name)
 	defer a.release()
 	var then merge.Account
@@ -115,21 +119,21 @@ func (a *account) settle(ctx context.Context, try func() bool) error {
 }
 
 // Install runs a rule that only home may run, as the leader and between rounds. It returns once both sides have what it changed, bodies too.
-func (r *Replica) Install(ctx context.Context, name string, rule func(*merge.Account) error) error {
+func (r *Replica) Install(ctx context.Context, name string, rule func(Installer) error) error {
 	return r.onBothDisks(ctx, name, protocol.ToInstall, rule)
 }
 
 // Import is Install for a rule that brings mail into an account that is in use. It needs the lead, but no gap between rounds.
-func (r *Replica) Import(ctx context.Context, name string, rule func(*merge.Account) error) error {
+func (r *Replica) Import(ctx context.Context, name string, rule func(Installer) error) error {
 	return r.onBothDisks(ctx, name, protocol.ToImport, rule)
 }
 
 // Amend is Install for a rule that changes only facts. So it needn't wait for a gap between rounds, which a busy account may never have.
-func (r *Replica) Amend(ctx context.Context, name string, rule func(*merge.Account) error) error {
-	return r.onBothDisks(ctx, name, protocol.ToChange, rule)
+func (r *Replica) Amend(ctx context.Context, name string, rule func(Editor) error) error {
+	return r.onBothDisks(ctx, name, protocol.ToChange, func(a Installer) error { return rule(a) })
 }
 
-func (r *Replica) onBothDisks(ctx context.Context, name string, need protocol.Need, rule func(*merge.Account) error) (result error) {
+func (r *Replica) onBothDisks(ctx context.Context, name string, need protocol.Need, rule func(Installer) error) (result error) {
 	if mailbox.Home(name) != r.state.Load().self.Side {
 		return ErrNotHome
 	}

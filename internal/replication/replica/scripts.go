@@ -30,32 +30,32 @@ func (r *Replica) CheckScript(ctx context.Context, name, script string, size int
 
 // PutScript adds or replaces a script.
 func (r *Replica) PutScript(ctx context.Context, name, script, text string) error {
-	return r.Change(ctx, name, func(a *merge.Account) error { return a.PutScript(script, text) })
+	return r.change(ctx, name, false, func(a *merge.Account) error { return a.PutScript(script, text) })
 }
 
 // ActivateScript chooses the script that filters mail.
 func (r *Replica) ActivateScript(ctx context.Context, name, script string) error {
-	return r.Change(ctx, name, func(a *merge.Account) error { return a.ActivateScript(script) })
+	return r.change(ctx, name, false, func(a *merge.Account) error { return a.ActivateScript(script) })
 }
 
 // RenameScript renames a script.
 func (r *Replica) RenameScript(ctx context.Context, name, from, to string) error {
-	return r.Change(ctx, name, func(a *merge.Account) error { return a.RenameScript(from, to) })
+	return r.change(ctx, name, false, func(a *merge.Account) error { return a.RenameScript(from, to) })
 }
 
 // DeleteScript deletes a script.
 func (r *Replica) DeleteScript(ctx context.Context, name, script string) error {
-	return r.Change(ctx, name, func(a *merge.Account) error { return a.DeleteScript(script) })
+	return r.change(ctx, name, false, func(a *merge.Account) error { return a.DeleteScript(script) })
 }
 
 // Change runs a rule that needs no bodies, as a client's command would.
-func (r *Replica) Change(ctx context.Context, name string, change func(*merge.Account) error) error {
-	return r.change(ctx, name, false, change)
+func (r *Replica) Change(ctx context.Context, name string, change func(Editor) error) error {
+	return r.change(ctx, name, false, func(a *merge.Account) error { return change(a) })
 }
 
 // ChangeUngated is Change, whether or not the gate is open.
-func (r *Replica) ChangeUngated(ctx context.Context, name string, change func(*merge.Account) error) error {
-	return r.change(ctx, name, true, change)
+func (r *Replica) ChangeUngated(ctx context.Context, name string, change func(Editor) error) error {
+	return r.change(ctx, name, true, func(a *merge.Account) error { return change(a) })
 }
 
 func (r *Replica) change(ctx context.Context, name string, ungated bool, change func(*merge.Account) error) error {

@@ -75,12 +75,12 @@ func (r *Replica) findVacated() {
 func (a *account) givenAway() bool { return a.r.GivenAway(a.name, a.rules) }
 
 // GivenAway is givenAway, for a caller of Look.
-func (r *Replica) GivenAway(name string, a *merge.Account) bool {
+func (r *Replica) GivenAway(name string, a Reader) bool {
 	return r.opts.Gate != nil && a.Health() == merge.Sound && (a.Vacated() || r.Outdated(name, a))
 }
 
 // Outdated reports whether a move has sealed our copy of an account, and may have gone on to change its owner.
-func (r *Replica) Outdated(name string, a *merge.Account) bool {
+func (r *Replica) Outdated(name string, a Reader) bool {
 	freeze := a.Sealed()
 	return freeze != "" && r.opts.Gate != nil && r.opts.Gate.Forgot(name, freeze)
 }

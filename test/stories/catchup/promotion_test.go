@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // Bug N1. After a split brain, a message's keywords crossed in its fact, again in the follower's report, and again in the leader's verdict.
@@ -316,10 +317,11 @@ func TestStatusWarnsBeforeAnOutageUsesUpAFoldersUIDs(t *testing.T) {
 		if warned() {
 			t.Error("one message is cause for a warning")
 		}
-		r.Must(r.Sides[a].Look(t.Context(), "u0", func(account *merge.Account) {
-			inbox := account.Ledger.Folder(mailbox.InboxID)
+		r.Must(r.Sides[a].Look(t.Context(), "u0", func(account replica.Reader) {
+			records := account.(*merge.Account).Ledger
+			inbox := records.Folder(mailbox.InboxID)
 			inbox.Unagreed = merge.MaxUnagreed * 601 / 1000
-			account.Ledger.PutFolder(inbox)
+			records.PutFolder(inbox)
 		}))
 		if !warned() {
 			t.Error("there is no warning")

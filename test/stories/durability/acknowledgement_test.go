@@ -23,6 +23,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/imap"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
 )
 
@@ -121,7 +122,7 @@ func TestAnImportOfMailThatCannotBeReadBackFails(t *testing.T) {
 		r.Inject(unreadableOn(a))
 		in := merge.Import{Name: mailbox.Inbox, Validity: 7, HighWater: mailbox.HighWater{Next: 2, ModSeq: 1}, From: 1, Through: 2,
 			Entries: []mailbox.Entry{{UID: 1, Content: pin.Content(), Size: pin.Size()}}}
-		if s.Install(ctx, rig.AccountAt(a), func(account *merge.Account) error {
+		if s.Install(ctx, rig.AccountAt(a), func(account replica.Installer) error {
 			if _, err := account.Import(&in); err != nil {
 				r.T.Error(err)
 			}

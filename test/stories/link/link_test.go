@@ -14,12 +14,12 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/node/nodetest"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -156,7 +156,7 @@ func TestALongStepHoldsUpNoOtherAccount(t *testing.T) {
 			<-ended
 		})
 		var clients sync.WaitGroup
-		clients.Go(func() { _ = r.Sides[a].Look(t.Context(), "huge", func(*merge.Account) { hold() }) })
+		clients.Go(func() { _ = r.Sides[a].Look(t.Context(), "huge", func(replica.Reader) { hold() }) })
 		<-begun
 		defer clients.Wait()
 		defer close(ended)

@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 func TestDeletedMailIsKeptUntilItExpires(t *testing.T) {
@@ -74,7 +75,7 @@ func TestDeletedCopiesThatFreeNothingFlushNoOtherAccount(t *testing.T) {
 			r.Pair()
 			r.Must(r.Send(a, "copier", "original", size))
 			r.Multiply("copier", 7)
-			r.Must(r.Sides[a].Change(r.T.Context(), "copier", func(a *merge.Account) error { return a.Delete("Trash") }))
+			r.Must(r.Sides[a].Change(r.T.Context(), "copier", func(a replica.Editor) error { return a.(*merge.Account).Delete("Trash") }))
 			r.SendAndDelete(a, "modest", "mail", 80-size/(10<<10), 10<<10)
 			time.Sleep(5 * time.Minute)
 			if kept, stored := len(r.BinOf(a, "modest")), r.Sides[a].Status().Bodies.Bytes; kept < 30 || stored > budget*3/4 {
@@ -164,7 +165,7 @@ func TestAnOldDiskKeepsWhatARebuildDropsUnlessTheAccountWasErased(t *testing.T) 
 		for home, account := range accounts {
 			r.WantBinned("after a rebuild", account, 2, 2)
 			r.WantBinsReadable(account)
-			r.Must(r.Sides[home].Install(r.T.Context(), account, func(a *merge.Account) error {
+			r.Must(r.Sides[home].Install(r.T.Context(), account, func(a replica.Installer) error {
 				a.Vacate()
 				return nil
 			}))

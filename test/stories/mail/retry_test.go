@@ -8,10 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 func TestARepeatIsNewMailOnceTheRetryWindowIsOver(t *testing.T) {
@@ -174,8 +174,8 @@ func TestADeliverysTombstoneLingersOnAnIdleLink(t *testing.T) {
 		}{{window / 2, true}, {window, false}} {
 			time.Sleep(step.pause)
 			for side, s := range r.Sides {
-				r.Must(s.Look(ctx, account, func(acc *merge.Account) {
-					if kept := acc.Ledger.Message(messages[0].Message) != nil; kept != step.kept {
+				r.Must(s.Look(ctx, account, func(acc replica.Reader) {
+					if kept := acc.Knows(messages[0].Message); kept != step.kept {
 						r.T.Errorf("side %d has the tombstone: %v, want %v", side, kept, step.kept)
 					}
 				}))

@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
@@ -64,10 +65,10 @@ func TestADiskThatTurnsUpLateBringsBackNothingOfAMoveThatStartedAgain(t *testing
 }
 
 // losePowerInStep has a lose power in a step of a move, and returns its disk. Then a is rebuilt on an empty one.
-func losePowerInStep(r *rig.Rig, account string, crosses bool, step func(*merge.Account) error) *vfs.MemFS {
+func losePowerInStep(r *rig.Rig, account string, crosses bool, step func(replica.Installer) error) *vfs.MemFS {
 	var mover sync.WaitGroup
 	mover.Go(func() {
-		_ = r.Sides[a].Install(r.T.Context(), account, func(acc *merge.Account) error { // the move will start again
+		_ = r.Sides[a].Install(r.T.Context(), account, func(acc replica.Installer) error { // the move will start again
 			if !crosses {
 				r.Wire.HoldUp(a, time.Second)
 			}
@@ -107,15 +108,15 @@ func TestALateDiskHandsOverItsMailThoughTheAccountHasMovedAwayAndBack(t *testing
 		home := r.Sides[a]
 		var parcel *merge.Parcel
 		var ids []mailbox.ContentID
-		r.Must(home.Survey(ctx, account, func(acc *merge.Account) { parcel, ids = acc.Pack(new(merge.Parcel)) }))
+		r.Must(home.Survey(ctx, account, func(acc replica.Reader) { parcel, ids = acc.Pack(new(merge.Parcel)) }))
 		var pins []*body.Pin
 		for _, id := range ids {
 			pin, err := home.Hold(ctx, id)
 			r.Must(err)
 			pins = append(pins, pin)
 		}
-		r.Must(home.Install(ctx, account, func(acc *merge.Account) error { acc.Vacate(); return nil }))
-		r.Must(home.Install(ctx, account, func(acc *merge.Account) error { return acc.Mirror(parcel) }))
+		r.Must(home.Install(ctx, account, func(acc replica.Installer) error { acc.Vacate(); return nil }))
+		r.Must(home.Install(ctx, account, func(acc replica.Installer) error { return acc.Mirror(parcel) }))
 		body.ReleaseAll(pins)
 		r.Settle()
 
@@ -162,7 +163,7 @@ func playLateLines(r *rig.Rig, machine, inCopy bool) {
 	}
 	var mover sync.WaitGroup
 	mover.Go(func() {
-		_ = r.Sides[a].Install(ctx, account, func(acc *merge.Account) error {
+		_ = r.Sides[a].Install(ctx, account, func(acc replica.Installer) error {
 			r.Wire.HoldUp(a, time.Second)
 			return step(acc)
 		})
@@ -236,7 +237,7 @@ func TestAReplacedMachinesMailOutlastsTheEmptyingThatItCrosses(t *testing.T) {
 		var mover sync.WaitGroup
 		emptied := make(chan struct{})
 		mover.Go(func() {
-			_ = r.Sides[b].Install(r.T.Context(), account, func(acc *merge.Account) error { // the move takes this step again
+			_ = r.Sides[b].Install(r.T.Context(), account, func(acc replica.Installer) error { // the move takes this step again
 				r.Wire.HoldUp(b, time.Second)
 				close(emptied)
 				return rig.VacateAccount(acc)
@@ -280,7 +281,7 @@ func TestAMoveHearsOfADeletionOnEitherSideBetweenItsPasses(t *testing.T) {
 		defer r.Sides[a].TrackChanges("u0")()
 		drain(a, "here")
 		drain(b, "there")
-		r.Must(r.Sides[a].Survey(r.T.Context(), "u0", func(acc *merge.Account) {
+		r.Must(r.Sides[a].Survey(r.T.Context(), "u0", func(acc replica.Reader) {
 			if p, _ := acc.PackAgain(new(merge.Parcel)); len(p.Deleted) != 2 {
 				t.Errorf("the pass carries %d deletions, want 2", len(p.Deleted))
 			}

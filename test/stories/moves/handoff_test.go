@@ -17,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 func TestTheSameMoveWithinAFolderOnBothLinkedSidesLeavesOneMessage(t *testing.T) {
@@ -61,7 +62,7 @@ func TestABusyAccountCanBeSurveyed(t *testing.T) {
 		defer cancel()
 		for side, s := range r.Sides {
 			var bodies []mailbox.ContentID
-			err := s.Survey(ctx, account, func(a *merge.Account) { _, bodies = a.Pack(new(merge.Parcel)) })
+			err := s.Survey(ctx, account, func(a replica.Reader) { _, bodies = a.Pack(new(merge.Parcel)) })
 			if err != nil || len(bodies) == 0 {
 				t.Errorf("side %d packed %d messages, with error %v", side, len(bodies), err)
 			}
@@ -136,7 +137,7 @@ func TestMailGoesBackIfItsTargetAccountHasLeftThePair(t *testing.T) {
 			}
 			cancel()
 		}
-		r.Must(r.Sides[mailbox.Home(target)].Install(r.T.Context(), target, func(a *merge.Account) error {
+		r.Must(r.Sides[mailbox.Home(target)].Install(r.T.Context(), target, func(a replica.Installer) error {
 			a.Vacate()
 			return nil
 		}))

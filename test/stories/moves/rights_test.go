@@ -10,6 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
@@ -24,15 +25,15 @@ func TestARestoredBackupUndoesNoRevocationAfterAMove(t *testing.T) {
 // moveEmptyAccount takes the steps of package move, for an account that has no mail.
 func moveEmptyAccount(from, to *rig.Rig, account string) {
 	ctx, home := from.T.Context(), mailbox.Home(account)
-	vacate := func(acc *merge.Account) error {
+	vacate := func(acc replica.Installer) error {
 		acc.Vacate()
 		return nil
 	}
 	var outline, parcel *merge.Parcel
 	to.Must(to.Sides[home].Install(ctx, account, vacate))
-	to.Must(to.Sides[home].Survey(ctx, account, func(acc *merge.Account) { outline = acc.Outline() }))
-	from.Must(from.Sides[home].Survey(ctx, account, func(acc *merge.Account) { parcel, _ = acc.Pack(outline) }))
-	to.Must(to.Sides[home].Install(ctx, account, func(acc *merge.Account) error { return acc.Mirror(parcel) }))
+	to.Must(to.Sides[home].Survey(ctx, account, func(acc replica.Reader) { outline = acc.Outline() }))
+	from.Must(from.Sides[home].Survey(ctx, account, func(acc replica.Reader) { parcel, _ = acc.Pack(outline) }))
+	to.Must(to.Sides[home].Install(ctx, account, func(acc replica.Installer) error { return acc.Mirror(parcel) }))
 	from.Must(from.Sides[home].Install(ctx, account, vacate))
 }
 
@@ -88,7 +89,7 @@ func moveAwayAndBack(r *rig.Rig, account string) {
 	ctx, home := r.T.Context(), r.Sides[mailbox.Home(account)]
 	var parcel *merge.Parcel
 	var ids []mailbox.ContentID
-	r.Must(home.Survey(ctx, account, func(a *merge.Account) { parcel, ids = a.Pack(new(merge.Parcel)) }))
+	r.Must(home.Survey(ctx, account, func(a replica.Reader) { parcel, ids = a.Pack(new(merge.Parcel)) }))
 	var pins []*body.Pin
 	for _, id := range ids {
 		pin, err := home.Hold(ctx, id)
@@ -96,11 +97,11 @@ func moveAwayAndBack(r *rig.Rig, account string) {
 		pins = append(pins, pin)
 	}
 	defer body.ReleaseAll(pins)
-	r.Must(home.Install(ctx, account, func(a *merge.Account) error {
+	r.Must(home.Install(ctx, account, func(a replica.Installer) error {
 		a.Vacate()
 		return nil
 	}))
-	r.Must(home.Install(ctx, account, func(a *merge.Account) error { return a.Mirror(parcel) }))
+	r.Must(home.Install(ctx, account, func(a replica.Installer) error { return a.Mirror(parcel) }))
 }
 
 // Bug S9.
@@ -113,8 +114,8 @@ func TestARestoredSideGivesNoRevokedRightBack(t *testing.T) {
 				rig.Stock(r)
 				owner, guest := rig.AccountAt(a), "former"
 				setRights := func(rights mailbox.Rights) {
-					r.Must(r.Sides[a].Change(r.T.Context(), owner, func(a *merge.Account) error {
-						return a.SetRights(mailbox.Inbox, guest, mailbox.Exactly(rights))
+					r.Must(r.Sides[a].Change(r.T.Context(), owner, func(a replica.Editor) error {
+						return a.(*merge.Account).SetRights(mailbox.Inbox, guest, mailbox.Exactly(rights))
 					}))
 					r.Settle()
 				}
@@ -314,9 +315,9 @@ func restoreAfterAMove(t *testing.T, before, after []mailbox.Rights) {
 		share(after)
 
 		var parcel *merge.Parcel
-		r.Must(r.Sides[a].Survey(ctx, account, func(acc *merge.Account) { parcel, _ = acc.Pack(new(merge.Parcel)) }))
-		r.Must(r.Sides[a].Install(ctx, account, func(acc *merge.Account) error { acc.Vacate(); return nil }))
-		r.Must(r.Sides[a].Install(ctx, account, func(acc *merge.Account) error { return acc.Mirror(parcel) }))
+		r.Must(r.Sides[a].Survey(ctx, account, func(acc replica.Reader) { parcel, _ = acc.Pack(new(merge.Parcel)) }))
+		r.Must(r.Sides[a].Install(ctx, account, func(acc replica.Installer) error { acc.Vacate(); return nil }))
+		r.Must(r.Sides[a].Install(ctx, account, func(acc replica.Installer) error { return acc.Mirror(parcel) }))
 
 		r.Restore(b, backup)
 		r.Start(b)

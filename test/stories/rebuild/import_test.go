@@ -22,6 +22,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
 )
 
@@ -118,7 +119,7 @@ func TestADiskThatTurnsUpLateDoublesNoImportedMail(t *testing.T) {
 					defer pin.Release()
 					in := merge.Import{Name: mailbox.Inbox, Validity: 123456, HighWater: mailbox.HighWater{Next: 2, ModSeq: 1},
 						From: 1, Through: 2, Entries: []mailbox.Entry{{UID: 1, Content: pin.Content(), Size: pin.Size()}}}
-					return s.Install(ctx, account, func(acc *merge.Account) (err error) {
+					return s.Install(ctx, account, func(acc replica.Installer) (err error) {
 						meanwhile()
 						_, err = acc.Import(&in)
 						return err
@@ -182,7 +183,7 @@ func breakOffImport(t *testing.T, crash, opened bool) {
 			defer pin.Release()
 			in := merge.Import{Name: mailbox.Inbox, Validity: sourceValidity, HighWater: mailbox.HighWater{Next: 3, ModSeq: 1},
 				From: uid, Through: uid + 1, Entries: []mailbox.Entry{{UID: uid, Content: pin.Content(), Size: pin.Size()}}}
-			return out, s.Install(ctx, account, func(acc *merge.Account) (err error) {
+			return out, s.Install(ctx, account, func(acc replica.Installer) (err error) {
 				meanwhile()
 				out, err = acc.Import(&in)
 				return err

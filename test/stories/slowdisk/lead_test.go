@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 func TestASlowLeaderHandsOverAndRenumbersNothing(t *testing.T) {
@@ -237,7 +238,7 @@ func TestHomeGetsTheLeadOfABusyAccountToInstall(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(r.T.Context(), 3*time.Second)
 		defer cancel()
-		if err := r.Sides[home].Install(ctx, account, func(*merge.Account) error { return nil }); err != nil {
+		if err := r.Sides[home].Install(ctx, account, func(replica.Installer) error { return nil }); err != nil {
 			r.T.Errorf("installing beside 20 deliveries a second: %v", err)
 		}
 		stop()
@@ -269,7 +270,7 @@ func TestAnAccountThatIsNeverIdleIsAmended(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(r.T.Context(), 3*time.Second)
 		defer cancel()
-		if err := r.Sides[home].Amend(ctx, account, func(acc *merge.Account) error {
+		if err := r.Sides[home].Amend(ctx, account, func(acc replica.Editor) error {
 			acc.Seal("a freeze")
 			return nil
 		}); err != nil {
@@ -288,7 +289,7 @@ func TestAnAccountThatIsNeverIdleIsAmended(t *testing.T) {
 func importInbox(ctx context.Context, r *rig.Rig, account string, validity uint32, total, batch mailbox.UID) (done bool, err error) {
 	s := r.Sides[mailbox.Home(account)]
 	in := merge.Import{Name: mailbox.Inbox, Validity: validity, HighWater: mailbox.HighWater{Next: total + 1, ModSeq: 1}}
-	if err := s.Look(ctx, account, func(acc *merge.Account) { in.From = max(acc.Ledger.Name(mailbox.Inbox).Fact.Arrival.Next, 1) }); err != nil {
+	if err := s.Look(ctx, account, func(acc replica.Reader) { in.From = max(acc.Arrival().Next, 1) }); err != nil {
 		return false, err
 	}
 	in.Through = min(in.From+batch, in.Next)
@@ -302,7 +303,7 @@ func importInbox(ctx context.Context, r *rig.Rig, account string, validity uint3
 		r.Note(account, rig.NameOf(text), func(f *rig.Fate) { f.Text, r.Texts[pin.Content()] = text, text })
 		in.Entries = append(in.Entries, mailbox.Entry{UID: uid, Content: pin.Content(), Size: pin.Size()})
 	}
-	if err := s.Heard(s.Import(ctx, account, func(acc *merge.Account) error {
+	if err := s.Heard(s.Import(ctx, account, func(acc replica.Installer) error {
 		_, err := acc.Import(&in)
 		return err
 	})); err != nil {
@@ -351,7 +352,7 @@ func TestAnImportIntoABusyAccountUndoesNoChangeThatHasYetToBeNumbered(t *testing
 		r.Must(err)
 		defer pin.Release()
 		bring := func(in merge.Import) (out merge.Imported) {
-			r.Must(home.Import(ctx, account, func(acc *merge.Account) (err error) {
+			r.Must(home.Import(ctx, account, func(acc replica.Installer) (err error) {
 				out, err = acc.Import(&in)
 				return err
 			}))
