@@ -30,7 +30,8 @@ const (
 
 // allotment is what a session has of its account's allowance.
 type allotment struct {
-	turn fairness.Seat
+	turn     fairness.Seat
+	newcomer fairness.Newcomer
 
 	longCommand, memory, parsing fairness.Claim // a stranger's have no limit, or a few could hold up the rest
 
@@ -43,6 +44,7 @@ type allotment struct {
 // joinAllowance makes the session's work count against an account.
 func (s *session) joinAllowance(key string) {
 	s.turn.Join(key)
+	s.newcomer = s.srv.rush.Join(key)
 	a := s.turn.Account()
 	s.longCommand, s.memory, s.parsing = a.LongCommand(), a.Memory(), a.Parsing()
 }
@@ -57,6 +59,7 @@ func (s *session) leaveAllowance() {
 // rest gives back the turn and the memory, before a wait for the client or for news.
 func (s *session) rest() {
 	s.turn.Rest()
+	s.newcomer.End()
 	s.memory.Release()
 }
 

@@ -90,6 +90,7 @@ type Server struct {
 	workshop  workshop
 	orders    orders
 	pool      *fairness.Pool
+	rush      *fairness.Rush
 	strangers *listen.Strangers
 	wordy     *listen.Strangers // those of them that have sent much, and so may be holding it in memory
 	evicted   *listen.Strangers // former ones that have yet to hear why
@@ -109,10 +110,12 @@ func NewServer(opts Options) *Server {
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
 	// Strangers count among the connections, and twice as many may come from all addresses. That must leave half to the users.
 	strangers := min(opts.Limits.Strangers, max(fewestStrangers, opts.Limits.Connections/4))
+	pool := cmp.Or(opts.Fairness, fairness.NewPool(fairness.Limits{}))
 	return &Server{
 		opts:      opts,
 		workshop:  newWorkshop(),
-		pool:      cmp.Or(opts.Fairness, fairness.NewPool(fairness.Limits{})),
+		pool:      pool,
+		rush:      pool.NewRush(),
 		strangers: listen.NewStrangers(strangers),
 		evicted:   listen.NewSubset(min(strangers, mostEvicted)),
 		wordy:     listen.NewSubset(max(1, opts.Limits.Strangers/wordyOneIn)),

@@ -1,0 +1,99 @@
+package fairness
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// More logins than this in a second, for each core, are a rush.
+	calmLoginsPerCore = 100
+	rushPlacesPerCore = 32
+	// firstCommands is about how many a client sends to find its folders as it left them.
+	firstCommands = 8
+	// A place outlasts the usual lease, but no more. Nobody waits for one for longer than maxRushWait, and that only once.
+	placeTime, maxRushWait = 2500 * time.Millisecond, 10 * time.Second
+)
+
+// A Rush bounds how many of a crowd that has just logged in are at work. No one account of theirs is busy, so turns don't hold them back.
+// Without it, all who waited for a dead peer's lease start at once, and each step of a delivery queues behind thousands (journal/the-rush.md).
+type Rush struct {
+	calm     *rate.Limiter
+	places   chan struct{}
+	file     sync.Mutex
+	accounts sync.Map // those that have a place, or wait for one
+}
+
+// NewRush returns one that suits the pool's cores.
+func (p *Pool) NewRush() *Rush {
+	calm := calmLoginsPerCore * p.limits.Cores
+	return &Rush{calm: rate.NewLimiter(rate.Limit(calm), calm), places: make(chan struct{}, rushPlacesPerCore*p.limits.Cores)}
+}
+
+// giveWay lets newcomers in one at a time, each behind all the work that is ready to run. So they get the cores that are idle, however slow the disk.
+func (r *Rush) giveWay() {
+	r.file.Lock()
+	defer r.file.Unlock()
+	runtime.Gosched()
+}
+
+// A Newcomer is one session's part in a rush. It is for one goroutine. The zero Newcomer never waits.
+type Newcomer struct {
+	rush     *Rush
+	account  string
+	commands int // that will still need a place
+	leave    func()
+}
+
+// Join counts a login.
+func (r *Rush) Join(account string) Newcomer {
+	if r.calm.Allow() {
+		return Newcomer{}
+	}
+	return Newcomer{rush: r, account: account, commands: firstCommands}
+}
+
+// Begin waits for a place for one command, or until ctx ends. An account takes only one, as its other sessions have its turns.
+func (n *Newcomer) Begin(ctx context.Context, turn *Turn) {
+	if n.commands == 0 {
+		return
+	}
+	n.commands--
+	r, account := n.rush, n.account
+	if _, has := r.accounts.LoadOrStore(account, nil); has {
+		return
+	}
+	turn.Rest()
+	ctx, cancel := context.WithTimeout(ctx, maxRushWait)
+	defer cancel()
+	select {
+	case r.places <- struct{}{}:
+	case <-ctx.Done():
+		r.accounts.Delete(account)
+		n.commands = 0
+		return
+	}
+	r.giveWay()
+	vacate := func() {
+		r.accounts.Delete(account)
+		<-r.places
+	}
+	lapse := time.AfterFunc(placeTime, vacate)
+	n.leave = func() {
+		if lapse.Stop() {
+			vacate()
+		}
+	}
+}
+
+// End gives the place up, if there is one.
+func (n *Newcomer) End() {
+	if n.leave != nil {
+		n.leave()
+		n.leave = nil
+	}
+}
