@@ -28,7 +28,21 @@ That machine failed `spray` on login times with every build, and `botnet` in all
 
 ## The design
 The old bound holds until eight passwords have proved right without the verifier falling idle. A wrong one undoes four. So a crowd with a few stale passwords
-gets the cores, and guessers don't. An eighth stays free because Go's scheduler has no priorities: with every core hashing, each step of a delivery would wait for a time slice.
-That core also does the crowd's handshakes. So 95% of the hash rate is out of reach by design.
+gets the cores, and guessers don't.
 
 Memory is 32 MiB for each hashing core, and at least 256. That covers our own Argon2 (19 MiB). Dovecot's, of 64 MiB, gets about half of the cores.
+
+## The last eighth
+At first an eighth stayed free, because Go's scheduler has no priorities: with every core hashing, each step of a delivery would wait for a time slice. Eight cores then gave 77 to 81% of their hash rate, and two could give only 50%.
+
+But the kernel's scheduler does prefer a thread that has been asleep. So a crowd now gets every core, and until the verifier is idle again Go runs more threads than there are cores: one, and a quarter, which the collector may take.
+`herd --sessions 1500 --cores 2 --event restart --deadline 15s`, one run each on a busy machine:
+
+| | logins a second | of the cores' hash rate | ack p50; p99, ms |
+| --- | --- | --- | --- |
+| fcbe0728 | 17.5 | 44% | 3.4; 23 |
+| every core, and more threads | 32.5 | 82% | 5.1; 30 |
+
+Side b's cores were then 97% busy. The rest is the handshakes, the SELECTs and 100 deliveries a second, of which the last weigh less on more cores.
+Two costs: under a CPU quota the extra threads can bring on throttling, which was not measured, and after the first crowd Go no longer follows a quota that changes. Our own pools never did.
+Giving the hashing threads a lower priority was not built: on a shared host they would starve, and hold up the collector's pauses.

@@ -36,7 +36,7 @@ func WithTicket(ctx context.Context, t Ticket) context.Context {
 	return context.WithValue(ctx, ticketKey{}, t)
 }
 
-// verifier checks passwords. It hashes on at most half of the cores, so that guessers slow nothing else, but on seven eighths
+// verifier checks passwords. It hashes on at most half of the cores, so that guessers slow nothing else, but on all of them
 // for a crowd whose passwords prove right (journal/hashing-on-more-cores.md). Those that the throttle doubts least go first.
 type verifier struct {
 	usual, forCrowd int   // how many may run
@@ -47,6 +47,7 @@ type verifier struct {
 	free    int64      // of memory
 	waiting []*hashing // by due
 	running int
+	threads int           // added to GOMAXPROCS, from when a crowd takes every core until it is idle
 	proven  int           // right passwords since it was last idle, less some for each wrong one
 	took    time.Duration // by the last hash
 }
@@ -67,9 +68,8 @@ func newHashing(memory int64, doubt int) *hashing {
 func newVerifier() *verifier { return verifierFor(runtime.GOMAXPROCS(0)) }
 
 func verifierFor(cores int) *verifier {
-	hashing := max(1, cores*7/8)
-	memory := max(hashMemory, int64(hashing)*coreMemory)
-	return &verifier{recent: newRecentLogins(), memory: memory, free: memory, usual: min(max(1, cores/2), maxUsualHashing), forCrowd: hashing}
+	memory := max(hashMemory, int64(cores)*coreMemory)
+	return &verifier{recent: newRecentLogins(), memory: memory, free: memory, usual: min(max(1, cores/2), maxUsualHashing), forCrowd: cores}
 }
 
 // verify returns nil, ErrDenied or ErrBusy.
@@ -156,6 +156,7 @@ func (v *verifier) weigh(done *hashing) {
 	switch {
 	case len(v.waiting) == 0 && v.running == 0:
 		v.proven = 0
+		v.addThreads(0)
 	case done.right:
 		v.proven = min(v.proven+1, 4*crowdProof)
 	default:
@@ -177,9 +178,21 @@ func (v *verifier) most(job *hashing) int {
 func (v *verifier) startNext() {
 	for len(v.waiting) > 0 && v.running < v.most(v.waiting[0]) && v.waiting[0].memory <= v.free {
 		v.running++
+		if v.running > v.usual {
+			v.addThreads(1 + v.forCrowd/4)
+		}
 		v.free -= v.waiting[0].memory
 		v.waiting[0].began = time.Now()
 		close(v.waiting[0].begun)
 		v.waiting = v.waiting[1:]
+	}
+}
+
+// addThreads has Go run so many threads more than it would. Its own scheduler would have each step of a delivery wait
+// for a hash's time slice to end, where the kernel's prefers a thread that has been asleep.
+func (v *verifier) addThreads(n int) {
+	if n != v.threads {
+		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + n - v.threads)
+		v.threads = n
 	}
 }
