@@ -35,7 +35,7 @@ used too. The benchmark's own measure of their hash rate ranged from 20 to 79 a 
 
 ## What is left
 With no hashes, a crowd is bound by its handshakes, which get half of the cores. They were 62% of side b's profile, and the RSA signature alone 44%.
-In such runs the longest delivery took 3.4 s against a lease of 2, and the ack p99 was 0.8 to 1.1 s. The guess, not yet tested, is that the SELECTs which waited for the lease all start at once.
+In such runs the longest delivery took 3.4 s against a lease of 2, and the ack p99 was 0.8 to 1.1 s. The SELECTs which waited for the lease all start at once. [The rush](the-rush.md) deals with both.
 Thousands of new addresses that each try one password for a different name look just like a failover. Unfamiliar addresses queue with them.
 Whoever can finish, within 2 s, as many handshakes as his address may have strangers can get newcomers from that same address turned away.
 

@@ -36,14 +36,16 @@ func (w *work) add(more time.Duration) (total time.Duration) {
 // only way to put other work first is to keep some cores free of theirs.
 type cores struct {
 	each    int          // the most for one account, so that a second one finds a core free
+	inRush  int          // the most for all strangers, while many of them are logging in
 	waiters atomic.Int64 // turns
 
-	mu      sync.Mutex
-	free    int
-	holders []*Turn
-	watched bool // a timer will look for turns that have lapsed
-	waiting []*Account
-	served  time.Duration // of the account that was last given a core
+	mu       sync.Mutex
+	free     int
+	holders  []*Turn
+	watched  bool // a timer will look for turns that have lapsed
+	waiting  []*Account
+	served   time.Duration // of the account that was last given a core
+	rushEnds time.Time
 }
 
 // acquire waits until the turn has a core.
@@ -130,7 +132,7 @@ func (c *cores) handOut() {
 	for c.free > 0 {
 		var next *Account
 		for _, a := range c.waiting {
-			if *a.queue.running < c.each && (next == nil || a.queue.served < next.queue.served) {
+			if *a.queue.running < c.most(a) && (next == nil || a.queue.served < next.queue.served) {
 				next = a
 			}
 		}
@@ -143,6 +145,20 @@ func (c *cores) handOut() {
 		c.grant(t)
 		t.granted <- struct{}{}
 	}
+}
+
+func (c *cores) most(a *Account) int {
+	loggingIn := a.key == strangers || a.key == familiarStrangers
+	if loggingIn && time.Until(c.rushEnds) > 0 {
+		return c.inRush
+	}
+	return c.each
+}
+
+func (c *cores) noteRush() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.rushEnds = time.Now().Add(overstay)
 }
 
 func (c *cores) grant(t *Turn) {

@@ -57,6 +57,7 @@ func NewPool(l Limits) *Pool {
 		UploadRate: cmp.Or(l.UploadRate, 64<<20),
 	}}
 	p.cores.free, p.cores.each = p.limits.Cores, max(1, p.limits.Cores*2/3)
+	p.cores.inRush = max(p.cores.each, runtime.GOMAXPROCS(0)*3/4)
 	p.door = door{places: placesPerCore * p.limits.Cores, taken: map[netip.Addr]int{}, familiar: map[netip.Addr]bool{}}
 	return p
 }

@@ -22,6 +22,7 @@ const (
 // A Rush bounds how many of a crowd that has just logged in are at work. No one account of theirs is busy, so turns don't hold them back.
 // Without it, all who waited for a dead peer's lease start at once, and each step of a delivery queues behind thousands (journal/the-rush.md).
 type Rush struct {
+	cores    *cores
 	calm     *rate.Limiter
 	places   chan struct{}
 	file     sync.Mutex
@@ -31,7 +32,7 @@ type Rush struct {
 // NewRush returns one that suits the pool's cores.
 func (p *Pool) NewRush() *Rush {
 	calm := calmLoginsPerCore * p.limits.Cores
-	return &Rush{calm: rate.NewLimiter(rate.Limit(calm), calm), places: make(chan struct{}, rushPlacesPerCore*p.limits.Cores)}
+	return &Rush{cores: &p.cores, calm: rate.NewLimiter(rate.Limit(calm), calm), places: make(chan struct{}, rushPlacesPerCore*p.limits.Cores)}
 }
 
 // giveWay lets newcomers in one at a time, each behind all the work that is ready to run. So they get the cores that are idle, however slow the disk.
@@ -49,11 +50,12 @@ type Newcomer struct {
 	leave    func()
 }
 
-// Join counts a login.
+// Join counts a login. In a rush the strangers are evidently users, so their handshakes get more cores.
 func (r *Rush) Join(account string) Newcomer {
 	if r.calm.Allow() {
 		return Newcomer{}
 	}
+	r.cores.noteRush()
 	return Newcomer{rush: r, account: account, commands: firstCommands}
 }
 

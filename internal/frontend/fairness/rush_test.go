@@ -2,6 +2,8 @@ package fairness
 
 import (
 	"fmt"
+	"net/netip"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -45,5 +47,36 @@ func TestOnlySomeOfARushWorkAtOnce(t *testing.T) {
 		}
 		time.Sleep(maxRushWait - placeTime)
 		want("in the end", crowd-2*rushPlacesPerCore+1)
+	})
+}
+
+func TestStrangersGetMoreCoresOnlyWhileManyLogIn(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		pool := NewPool(Limits{Cores: 6})
+		pool.cores.inRush = 6 // as on eight cores
+		rush := pool.NewRush()
+		coresAfter := func(logins int) int {
+			for range logins {
+				rush.Join("ann")
+			}
+			const visits = 60
+			var storm sync.WaitGroup
+			began := time.Now()
+			for range visits {
+				storm.Go(func() {
+					seat := pool.Seat(netip.Addr{})
+					defer seat.Leave()
+					seat.Worked(time.Second)
+					seat.Work(t.Context())
+					time.Sleep(time.Millisecond)
+				})
+			}
+			storm.Wait()
+			defer time.Sleep(time.Second)
+			return int(visits * time.Millisecond / time.Since(began))
+		}
+		if got := [...]int{coresAfter(10), coresAfter(1000), coresAfter(10)}; got != [...]int{4, 6, 4} {
+			t.Errorf("before, in and after a rush the strangers had %v cores", got)
+		}
 	})
 }

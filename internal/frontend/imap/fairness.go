@@ -63,6 +63,12 @@ func (s *session) rest() {
 	s.memory.Release()
 }
 
+// beginClientIO comes before a read or a write, which a slow client can drag out.
+func (s *session) beginClientIO() {
+	s.turn.BeginIO()
+	s.newcomer.End()
+}
+
 // work waits for the session's turn. A stranger who is turned away leaves the queue at once, which bounds that.
 func (s *session) work() error {
 	if s.account == nil {
@@ -203,7 +209,7 @@ func (s input) Read(p []byte) (int, error) {
 		}
 		s.probeClient() // if it has left meanwhile, its goodbye is behind the rest of the command
 	}
-	s.turn.BeginIO()
+	s.beginClientIO()
 	n, err := s.conn.Read(p)
 	if all := s.turn.Heard(n); s.account == nil && all > wordyInput && all-n <= wordyInput {
 		s.joinStrangers(s.srv.wordy)
@@ -224,7 +230,7 @@ func (s output) Write(p []byte) (int, error) {
 			return 0, context.Canceled
 		}
 	}
-	s.turn.BeginIO()
+	s.beginClientIO()
 	n, err := s.conn.Write(p)
 	if err != nil {
 		s.abort() // or the command would go on making an answer for nobody
