@@ -480,12 +480,21 @@ func TestWhatAClientWaitsForPassesPushesThatAreLate(t *testing.T) {
 	var between *wire.Wire
 	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { between = w })
 	wanted := a.deliver(1, 100)
+	must.Await(t, "the path passes for a wide one", func() bool {
+		before := a.link.Urgent.Sent()
+		pin := must.Get(a.Put(t.Context(), bytes.NewReader(bodytest.Noise(120<<10)), a.Push))(t)
+		defer pin.Release()
+		pushed := a.link.Urgent.Sent() > before+120<<10
+		b.fetch(t, true, append(a.deliver(1, 100), pin.Content())...)
+		return pushed
+	})
 	between.SetRate(8 << 10)
+	sent := a.link.Urgent.Sent()
 	must.Await(t, "the pushes are late", func() bool {
 		must.Get(a.Put(t.Context(), bytes.NewReader(bodytest.Noise(16<<10)), a.Push))(t).Release()
 		return a.link.Urgent.Clogged()
 	})
-	if b.fetch(t, true, wanted...); b.link.Urgent.Received() > a.link.Urgent.Sent()*3/4 {
+	if b.fetch(t, true, wanted...); b.link.Urgent.Received()-sent > (a.link.Urgent.Sent()-sent)*3/4 {
 		t.Error("the body came after the pushes")
 	}
 	between.SetRate(0)

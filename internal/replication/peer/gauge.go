@@ -24,6 +24,8 @@ const (
 	// New work may make a queue that lasts this long, or is this large.
 	unpacedTime = 250 * time.Millisecond
 	minUnpaced  = 128 << 10
+	// firstHope takes a second on the narrowest path that we allow for.
+	firstHope = 16 << 10
 
 	firstLimit = 64 << 10
 	// Nothing can overtake a piece on its connection, so several cross in the slack.
@@ -52,6 +54,7 @@ type gauge struct {
 	holds int64               // bytes in flight that make a shared queue of just the slack
 	boost time.Duration       // is added to the slack, and doubles for as long as no queue comes of it
 	rates [rateMemory]float64 // bytes a second, the latest first
+	hope  int64               // bytes of new work that the path probably carries in good time, up to minUnpaced
 
 	this round
 }
@@ -71,7 +74,7 @@ type round struct {
 	mostHeld int64         // by any of them
 }
 
-func newGauge() gauge { return gauge{pings: map[int64]ping{}, holds: firstLimit} }
+func newGauge() gauge { return gauge{pings: map[int64]ping{}, holds: firstLimit, hope: firstHope} }
 
 func (g *gauge) slack() time.Duration { return max(minSlack, g.roundTrip/slackDivisor) }
 
@@ -99,6 +102,13 @@ func (g *gauge) byRate() int64 {
 }
 
 func (g *gauge) unpaced() int64 { return max(g.carries(g.roundTrip+unpacedTime), minUnpaced) }
+
+// crossed takes the time in which some bytes did. A calm link shows no rate, so this is all that is known of it.
+func (g *gauge) crossed(n int64, took time.Duration) {
+	if took <= g.roundTrip+unpacedTime {
+		g.hope = min(max(g.hope, 2*n), minUnpaced)
+	}
+}
 
 func (g *gauge) piece() int64 {
 	return min(max(g.carries(g.slack()/piecesPerSlack), minPiece), maxPiece)

@@ -60,6 +60,7 @@ type route struct {
 	asked, reported int64 // how far we have asked the peer to report, and it has
 	timed           int64 // one such place, and when we asked
 	timedAt         time.Time
+	timedBytes      int64   // that were sent with that question
 	taken           int64   // by the peer, as far as we know or assume
 	pieces          []piece // in flight
 	load            int64   // their bytes, and those about to follow
@@ -68,6 +69,8 @@ type route struct {
 type piece struct {
 	end, bytes int64
 	class      Class
+	left       time.Time
+	queue      int64 // what its class had in flight then, itself included
 }
 
 // A line is one class's senders.
@@ -265,11 +268,13 @@ func (w *window) fit(stream int, n int64) (fits, ask bool) {
 		w.overloaded = time.Time{}
 	}
 	sent, room := r.sent.Load(), w.unpacedRoom()
-	if fits = w.overloaded.IsZero() && sent+n-r.reported <= room; fits {
-		sent = r.sent.Add(n)
+	fits = w.overloaded.IsZero() && sent+n-r.reported <= room
+	var pushed int64
+	if fits {
+		sent, pushed = r.sent.Add(n), n
 	}
 	if r.reported >= r.timed && sent > r.reported && time.Since(r.timedAt) > unpacedTime/4 {
-		r.timed, r.timedAt, ask = sent, time.Now(), true
+		r.timed, r.timedAt, r.timedBytes, ask = sent, time.Now(), pushed, true
 	}
 	if ask = ask || sent-r.asked > room/4; ask {
 		r.asked = sent
@@ -277,7 +282,7 @@ func (w *window) fit(stream int, n int64) (fits, ask bool) {
 	return fits, ask
 }
 
-// unpacedRoom is how much such work may be in flight. On a path that has not been seen to be wide, minUnpaced is only a hope.
+// unpacedRoom is how much such work may be in flight. On a path that has not been seen to be wide, there is only a hope.
 // If that is wrong, accounts' changes and what clients wait for lose half a second or more.
 func (w *window) unpacedRoom() int64 {
 	switch room := w.gauge.unpaced(); {
@@ -288,7 +293,7 @@ func (w *window) unpacedRoom() int64 {
 	case w.wasLate:
 		return w.gauge.limit()
 	}
-	return minUnpaced
+	return w.gauge.hope
 }
 
 // emptiest returns the bulk stream with the least in flight, and books n more bytes on it.
@@ -314,7 +319,7 @@ func (w *window) spend(class Class, admitted int64, stream int, n, booked int64)
 	w.booked -= admitted
 	w.lines[class].flying += n - admitted
 	r.load += n - booked
-	r.pieces = append(r.pieces, piece{r.sent.Add(n), n, class})
+	r.pieces = append(r.pieces, piece{r.sent.Add(n), n, class, time.Now(), w.lines[class].flying - w.booked})
 }
 
 // refund takes back bytes that were admitted, and won't be sent.
@@ -336,10 +341,14 @@ func (w *window) report(ctx context.Context, taken []int64, ping int64, arrived 
 		if n > r.sent.Load() {
 			return errBadReport
 		}
+		if r.reported < r.timed && n >= r.timed {
+			w.gauge.crossed(r.timedBytes, time.Since(r.timedAt))
+		}
 		more, r.reported, r.taken = more+max(0, n-r.taken), n, max(r.taken, n)
 		for ; len(r.pieces) > 0 && r.pieces[0].end <= r.taken; r.pieces = r.pieces[1:] {
 			w.lines[r.pieces[0].class].flying -= r.pieces[0].bytes
 			r.load -= r.pieces[0].bytes
+			w.gauge.crossed(r.pieces[0].queue, time.Since(r.pieces[0].left))
 		}
 	}
 	w.reported = time.Now()

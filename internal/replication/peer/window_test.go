@@ -247,7 +247,16 @@ func TestUnpacedWorkLeavesANarrowPathToWhatClientsWaitFor(t *testing.T) {
 		if w.spend(Facts, minPiece, backlogStream, minPiece, 0); fits(1000) {
 			t.Error("it went ahead of facts, on a path that may be narrow")
 		}
-		if allArrives(); !fits(minUnpaced) {
+		allArrives()
+		for hope := int64(firstHope); hope < minUnpaced; hope *= 2 { // Bug W1.
+			time.Sleep(time.Second)
+			if fits(hope+1) || !fits(hope) {
+				t.Errorf("a path that has carried half of %d bytes in good time should take so many, and no more", hope)
+			}
+			allArrives()
+		}
+		time.Sleep(time.Second)
+		if !fits(minUnpaced) {
 			t.Error("it was kept from an idle path")
 		}
 		time.Sleep(2 * unpacedTime)
