@@ -1,6 +1,6 @@
 # R9: readers of a flooded account wait
 
-**Partly fixed.** A flood is slowed to what the link carries, unless it has too many connections. See also [R14](R14-waiting-for-a-slow-leader.md) and [R2](R2-one-burst-and-then-one-disk.md).
+**Fixed, but for [a limit](../../docs/promises.md#times-and-other-features).** A flood is slowed to what the link carries, and deferred if it has too many connections for that. See also [R14](R14-waiting-for-a-slow-leader.md) and [R2](R2-one-burst-and-then-one-disk.md).
 
 - **Found by:** the review of 101206c.
 - **Showed:** with 400 deliveries a second to one account on a link of 64 KB/s, STATUS waited 3.7 to 5.1 s.
@@ -16,7 +16,9 @@
   And bodies that waited for any reason prolonged the crowding. Beside a slow disk some always do, so after one pause of a second every answer took 2.5 s for as long as the flood lasted, on a wide link. Now they count only on a narrow path, and such a pause costs up to 8 s of that (`TestAFloodBesideASlowDisk...`).
   To ask instead whether pings queue made the review's test wait up to 2.6 s: their baseline can itself be measured in the queue.
 - **Tried:** pacing the link alone, which only moved the queue. Putting changes ahead of bodies without slowing the flood for those, which left a tenth more mail on one disk.
-- **Left:** each connection may still bring a message every 2.5 s, which with 600 of them is more than 16 KB/s carry (`TestReadersDoNotWaitLongThough...`, expected to fail).
-  Such a link leaves a stale look, a long wait for the reader or for the MTA, or a 451, and each breaks a promise. After an outage it is limit 4.
+- **Second fix:** each connection could still bring a message every 2.5 s, which with 600 of them is more than 16 KB/s carry. A crowded link is now *swamped* once it holds back more than the peer reads in 2 s.
+  A flooded account's mail then gets `451 4.2.1`, until there has been no queue for 10 s. In a flood of 15 s the longest wait was 28 to 36 s in six runs, and is 6 to 10 s in sixteen. At 64 KB/s nothing is deferred.
+  With a limit of 1 s, half of the mail was deferred there too, for no shorter waits. If the state ended with the crowding, a second wave got in.
+- **Left:** the first wave. Six hundred connections bring seconds of work before the link has been seen to be late.
 - **Also seen, and not traced:** in `twinlab chaos --faults all --timing --flood 200`, flooded accounts on the sound side waited up to 8.8 s as its peer began a rebuild ([seeds 913, 1210 and 1403](../checks/after-the-last-fixes.md)).
   Each time the machine was overloaded. It may be another bug, and has no test of its own.

@@ -32,6 +32,7 @@ const (
 	replyNoLookup      reply = "451 4.3.0 Can't look up the recipient now; try again later"
 	replyNotSaved      reply = "451 4.3.0 Can't store the message now; try again later"
 	replyOutOfService  reply = "451 4.3.2 This server's disk is missing, or the machine has been replaced; try again later"
+	replyFlooded       reply = "451 4.2.1 The recipient gets mail faster than it can be replicated; try again later"
 	replySlowScripts   reply = "451 4.2.1 The recipient's filters are busy; try again later"
 	replyDiskFull      reply = "452 4.3.1 The disk is full; try again later"
 	replyOverQuota     reply = "452 4.2.2 The mailbox is over its quota"
@@ -87,6 +88,8 @@ func outcome(err error) reply {
 		return replyDiskFull
 	case errors.Is(err, backend.ErrSlowScripts):
 		return replySlowScripts
+	case errors.Is(err, backend.ErrFlooded):
+		return replyFlooded
 	case errors.Is(err, backend.ErrOutOfService):
 		return replyOutOfService
 	}

@@ -38,6 +38,9 @@ var ErrStopped = errors.New("the mail store has stopped")
 // ErrSlowScripts means that a delivery would have had to wait too long for its scripts to run. Nothing was changed.
 var ErrSlowScripts = errors.New("the account's Sieve scripts are too slow for the rate of its mail")
 
+// ErrFlooded means that a delivery would have made its account's readers wait too long. Nothing was changed.
+var ErrFlooded = errors.New("the account gets mail faster than the link to the peer carries it")
+
 // ErrDiskFull means that the server takes no new mail until space is freed.
 var ErrDiskFull = errors.New("the disk is full")
 

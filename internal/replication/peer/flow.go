@@ -18,13 +18,15 @@ const (
 	// lateAfter is longer than a long round trip, or a lost packet's delay, and shorter than the queue of a flow that fills its path.
 	lateAfter = 400 * time.Millisecond
 	// crowdedFor outlasts one wait of a flood that is being slowed. The path clears in that, which is not the flood's end.
-	crowdedFor = 3 * time.Second
+	crowdedFor  = 3 * time.Second
+	swampMemory = 10 * time.Second
 )
 
 // A flow paces a stream of new work by what the peer has read, which waits for no disk. The rest of a burst waits
 // here, in order. In the network's queue it would hold up the heartbeats too, and with them every account's clients.
 type flow struct {
 	held        [][]byte
+	heldBytes   int64
 	sent, asked int64     // bytes of frames; how many of them a report has been asked for
 	read        int64     // by the peer's last report
 	readBefore  int64     // the same, flowTime ago
@@ -32,6 +34,8 @@ type flow struct {
 	timed       reading   // what had been sent when the oldest report that we time was asked for
 	wasLate     time.Time // when such a report last came late, with more waiting to go
 	wasCrowded  time.Time // that, or later; see StillCrowded
+	pressed     time.Time // since when no report has made room for all that is held; or zero
+	wasSwamped  time.Time
 }
 
 type reading struct {
@@ -56,6 +60,7 @@ func (s *Stream) sendInTurn(parts [][]byte) {
 		s.letGo(room, parts...)
 	} else {
 		f.held = append(f.held, slices.Concat(parts...))
+		f.heldBytes += int64(length(parts))
 		s.link.window.newWorkWaits.Store(true)
 	}
 }
@@ -92,11 +97,32 @@ func (l *Link) StillCrowded() bool {
 	return l.Crowded()
 }
 
+// Swamped reports whether more new work is held than the peer reads in twice flowTime, though it has been reading for a while.
+// It is for a caller that then refuses work, which hides that state. So it lasts until there has been no sign of a queue for swampMemory.
+func (l *Link) Swamped() bool {
+	crowded := l.StillCrowded()
+	l.Rounds.mu.Lock()
+	defer l.Rounds.mu.Unlock()
+	f := l.Rounds.flow
+	swamped := crowded && f.overrun()
+	if time.Since(f.wasSwamped) < swampMemory {
+		swamped = crowded || len(f.held) > 0
+	}
+	if swamped {
+		f.wasSwamped = time.Now()
+	}
+	return time.Since(f.wasSwamped) < swampMemory
+}
+
+func (f *flow) overrun() bool {
+	return !f.pressed.IsZero() && time.Since(f.pressed) > lateAfter && f.heldBytes > 2*f.room()
+}
+
 // AwaitRead waits until the peer has read all that has been sent on Rounds so far, and reports whether it has.
 func (l *Link) AwaitRead(ctx context.Context) bool {
 	s, f := l.Rounds, l.Rounds.flow
 	s.mu.Lock()
-	end := f.sent + int64(length(f.held))
+	end := f.sent + f.heldBytes
 	s.mu.Unlock()
 	hasRead := func() bool {
 		s.mu.Lock()
@@ -127,7 +153,13 @@ func (s *Stream) peerHasRead(n int64) {
 	}
 	for room := f.room(); len(f.held) > 0 && f.sent-f.read < room; f.held = f.held[1:] {
 		s.letGo(room, f.held[0])
+		f.heldBytes -= int64(len(f.held[0]))
 		f.held[0] = nil
+	}
+	if len(f.held) == 0 {
+		f.pressed = time.Time{}
+	} else if f.pressed.IsZero() {
+		f.pressed = time.Now()
 	}
 	s.link.window.newWorkWaits.Store(len(f.held) > 0 || time.Since(f.wasLate) < flowTime)
 }

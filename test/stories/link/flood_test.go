@@ -1,6 +1,7 @@
 package link_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -11,16 +12,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // Bug R9. Once the peer is 250 ms behind, deliveries are acknowledged with only a notice. Unless their answers are kept
 // back, an account's records can come faster than they cross. Each reader on the other side must wait for all that had been noticed
 // when it came, so its wait grows for as long as the flood lasts.
 
-// floodAccount offers an account so many deliveries a second, on at most so many connections.
-func floodAccount(t *testing.T, home, width, most int, perSecond time.Duration) {
+// floodAccount offers an account so many deliveries a second, on at most so many connections. It returns how many were taken, and how many deferred.
+func floodAccount(t *testing.T, home, width, most int, perSecond, longestWait time.Duration) (taken, deferred int64) {
 	rig.Story(t, func(r *rig.Rig) {
 		rig.Stock(r)
 		account := rig.AccountAt(home)
@@ -31,7 +32,15 @@ func floodAccount(t *testing.T, home, width, most int, perSecond time.Duration) 
 			select {
 			case connections <- struct{}{}:
 				clients.Go(func() {
-					r.Promptly("a delivery", func() error { return r.Send(a, account, fmt.Sprint(i), 100) })
+					r.Promptly("a delivery", func() error {
+						err := r.Send(a, account, fmt.Sprint(i), 100)
+						if errors.Is(err, backend.ErrFlooded) {
+							atomic.AddInt64(&deferred, 1)
+							return nil
+						}
+						atomic.AddInt64(&taken, 1)
+						return err
+					})
 					<-connections
 				})
 			default:
@@ -51,13 +60,14 @@ func floodAccount(t *testing.T, home, width, most int, perSecond time.Duration) 
 			stop()
 		})
 		for side := range longest {
-			if waited := time.Duration(longest[side].Load()); waited > rig.Bound {
+			if waited := time.Duration(longest[side].Load()); waited > longestWait {
 				r.T.Errorf("a STATUS on side %d waited %v", side, waited)
 			}
 		}
 		r.Wire.Limit(0)
 		r.ConvergeWithin(0)
 	})
+	return taken, deferred
 }
 
 // Bug R9. An answer is kept back for 2.5 s at most, and in that time this link barely carries one delivery for each connection.
@@ -65,18 +75,27 @@ func TestAFloodedAccountsReadersDoNotWaitLong(t *testing.T) {
 	rig.Long(t)
 	for _, perSecond := range []time.Duration{20, 400} { // the first is the control
 		for home := range 2 {
-			t.Run(fmt.Sprint(int(perSecond), " a second, home ", home), func(t *testing.T) { floodAccount(t, home, 64<<10, 600, perSecond) })
+			t.Run(fmt.Sprint(int(perSecond), " a second, home ", home), func(t *testing.T) {
+				_, deferred := floodAccount(t, home, 64<<10, 600, perSecond, rig.Bound)
+				if deferred > 0 {
+					t.Errorf("%d deliveries were deferred", deferred)
+				}
+			})
 		}
 	}
 }
 
-// Bug R9. This link carries far less than that.
-func TestReadersDoNotWaitLongThoughAFloodHasMoreConnectionsThanTheLinkCarries(t *testing.T) {
+// Bug R9. This link carries far less than that, and readers waited 35 s. They now wait only for what was taken before that was known.
+func TestAFloodWithMoreConnectionsThanTheLinkCarriesIsDeferred(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t, "R9", `a STATUS on side \d waited`) {
-		return
+	for home := range 2 {
+		t.Run(fmt.Sprint("home ", home), func(t *testing.T) {
+			taken, deferred := floodAccount(t, home, 16<<10, 600, 400, 20*time.Second)
+			if taken < 400 || deferred == 0 {
+				t.Errorf("%d deliveries were taken, and %d deferred", taken, deferred)
+			}
+		})
 	}
-	floodAccount(t, a, 16<<10, 600, 400)
 }
 
 // Bug R9.
