@@ -1,6 +1,6 @@
 # N9: behind a backlog on a flapping link, much of a busy folder's mail gets three UIDs
 
-**Partly fixed.** A link that ends while the bulk of a promotion is crossing now promotes nothing. One that ends in the moment after still does.
+**Fixed, but for [a limit](../../docs/promises.md#2-both-sides-serving-while-apart).** A link that ends while the bulk of a promotion is crossing now promotes nothing. One that ends in the moment after still does.
 
 - **Found by:** the review of 101206c.
 - **Showed:** 2,940 of 7,832 messages in the review. Its program was not kept, so this is a new one of that description, on the fake clock: 50 deliveries a second and a listing a second on each side,
@@ -27,6 +27,6 @@
   Under `starve` the waits now match those without drafts: up to 2.2 s beside a starved follower, and 3.7 s beside a starved leader, in 2 rounds of 13 over 3 s either way (limit 4).
   Deletions, long keywords and a request for the lead, after each message of a join, broke nothing. Renames, withdrawals and moves in a draft were left to the simulator.
 - **Left:** a link that ends between the leader's promotion and the follower's storing it. That takes the path's queue (a second at 128 kbit/s) and both sides' writes, which do grow with the backlog.
-  Entries with over 128 bytes of keywords are not drafted, nor is anything for a peer on 11, nor the rest of a draft that a client has ended. `TestLinksThatEachEndAtTheVerdictItself...` is expected to fail.
+  Entries with over 128 bytes of keywords are not drafted, nor is anything for a peer on 11, nor the rest of a draft that a client has ended. `TestLinksThatEachEndAtTheVerdictItself...` allows one promotion for each such link.
 - **Why some moment must be left:** a side that is cut off must serve (B9). At first each would show its old UIDs, and in the end both would show the new. A side changes only by its own steps, so one of them
   changes first. If the link ends then, a client that goes from that side to the other is told that the new UIDs are gone, and they may never return (B6).

@@ -1,6 +1,6 @@
 # R11: a delivery that is crossing at the cut gets three UIDs
 
-**Open.** It breaks the "once" of [promise 3](../../docs/promises.md) only for a client that uses both sides while they are apart. Each side shows one new UID, which is what D9 of [the list](../checks/PROMISES.md) allows. Every cure breaks a promise or slows every delivery.
+**It is [a limit](../../docs/promises.md#2-both-sides-serving-while-apart).** It breaks the "once" of [promise 3](../../docs/promises.md) only for a client that uses both sides while they are apart. Each side shows one new UID, which is what D9 of [the list](../checks/PROMISES.md) allows. Every cure breaks a promise or slows every delivery.
 
 - **Found by:** the review of 101206c.
 - **Showed:** the follower took a message, the leader stored and numbered it, and the verdict was lost. Each side showed it under its own UID, and the join gave it a third.
@@ -10,7 +10,7 @@
   1. *The fact carries its UID.* The leader must refuse that if it has shown a higher UIDNEXT (B6), which it has whenever it took mail meanwhile. So this cures a quiet folder only. And each change of side wastes a block of 1,024 UIDs, by which 101206c issues too.
   2. *The leader hides the mail until its verdict is acknowledged.* D14 says that a side which is alone shows all that it can serve. If the follower dies with that acknowledgement unsent, mail that has had its 250, or has been read, is hidden for the whole outage, and gets a new UID though it was on both disks (D9).
   3. *The leader reserves the UID, and stores the fact only once the follower has stored that.* This breaks no promise. But half of all mail would stay on one disk for another round trip and two more syncs, and its 250 would wait as long, out of the 250 ms after which it is given from one disk. That buys a rare second download with a wider window of loss. It would also reverse the order of a round, on which rebuilds and joins rest.
-- **Tried:** the second. `TestADeliveryThatIsCrossingAtTheCutGetsOneNewUID` passed. But 20 of 300 simulator seeds failed, 13 of them for acknowledged mail that was not shown, and so did the tests of P3, K1 and O1. The other two were not built.
+- **Tried:** the second. The message got one new UID. But 20 of 300 simulator seeds failed, 13 of them for acknowledged mail that was not shown, and so did the tests of P3, K1 and O1. The other two were not built.
 - **Cost:** none. [N9](N9-three-uids-behind-a-backlog.md)'s drafts don't narrow it, as this verdict is one small message already.
-- **Test:** `TestADeliveryThatIsCrossingAtTheCutGetsOneNewUID`, expected to fail.
+- **Test:** `TestADeliveryThatIsCrossingAtTheCutGetsTwoNewUIDsAtMost`.
 - **Left:** all of it. Such a client fetches the message three times where it would have twice, and never gets a wrong one.

@@ -1,6 +1,6 @@
 # Y4: hidden mail that a retry brings can get two new UIDs in one break
 
-**Open.** It is the price of [P3](P3-retry-of-hidden-mail.md), and no fix keeps the other promises.
+**It is [a limit](../../docs/promises.md#2-both-sides-serving-while-apart).** It is the price of [P3](P3-retry-of-hidden-mail.md), and no fix keeps the other promises.
 
 - **Found by:** the review of 101206c, whose guard test it is.
 - **Showed:** a side withdraws a UID, shows the message again after a retry, and the peer shows new mail in that folder too. The join then promotes it.
@@ -14,4 +14,4 @@
   Nor can the first withdrawal be left out. The side would have to refuse that FETCH, which makes mbsync skip the message for good, or end each session that asks, for the whole outage.
   This takes it that a linked side shows a UID before it has the body. Otherwise its listings would wait for all of the account's bodies, however long the backlog.
 - **Cost:** clients fetch that message once more.
-- **Test:** `TestARetryOfHiddenMailCostsNoSecondRenumbering` (`stories`), which is expected to fail.
+- **Test:** `TestARetryOfHiddenMailCostsOneMoreRenumbering` (`stories`).

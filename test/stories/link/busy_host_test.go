@@ -81,20 +81,26 @@ func TestAttemptsThatHangDoNotDelayTheLink(t *testing.T) {
 	})
 }
 
-// Bug R10. Side b gets the processor for a moment every 2.6 s, which to a looks like this.
-func TestSidesThatRunOnlyNowAndThenStayLinked(t *testing.T) {
+// Bug R10, a limit. Side b gets the processor for a moment every 2.6 s, which to a looks like this, and like b's death.
+func TestSidesThatRunOnlyNowAndThenNeedALongerLeaseToStayLinked(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t, "R10", `the link ended`) {
-		return
-	}
-	rig.Story(t, func(r *rig.Rig) {
-		r.Pair()
-		r.KeepsTheLink(func() {
-			stop := r.Every(2600*time.Millisecond, func(int, *sync.WaitGroup) { r.Wire.HoldUp(b, 2500*time.Millisecond) })
+	for lease, stays := range map[time.Duration]bool{2 * time.Second: false, 5 * time.Second: true} {
+		rig.Story(t, func(r *rig.Rig) {
+			r.Tweak = func(o *node.Options) { o.Lease = lease }
+			r.Pair()
+			links := r.Sides[a].Status().Links
+			stop := r.Every(2600*time.Millisecond, func(i int, clients *sync.WaitGroup) {
+				r.Wire.HoldUp(b, 2500*time.Millisecond)
+				clients.Go(func() { r.Promptly("a delivery", func() error { return r.Send(a, "u0", fmt.Sprint(i), 10) }) })
+			})
 			time.Sleep(20 * time.Second)
 			stop()
+			r.ConvergeWithin(0)
+			if more := r.Sides[a].Status().Links - links; stays != (more == 0) {
+				r.T.Errorf("with a lease of %v the link ended %d times", lease, more)
+			}
 		})
-	})
+	}
 }
 
 // Bug N2. A server leaves half of the processors that it sees to clients, but knows nothing of the other servers on its host. There
