@@ -29,19 +29,35 @@ type Coder struct {
 	buf              []byte
 	last             Tag // the last that Code named in this record
 	decoding, failed bool
+
+	// Most of a record's fields are absent. So a decoder reads each tag once, and the fields before it cost a comparison each.
+	at, end int            // of buf: the next byte, and the end of this record
+	ahead   Tag            // of the field whose value comes next, or noMore
+	kind    protowire.Type // of that value
 }
+
+const noMore = protowire.MaxValidNumber + 1
 
 // Append appends r to buf.
-func Append(buf []byte, r Record) []byte {
-	c := Coder{buf: buf}
-	r.Code(&c)
-	return c.buf
-}
+func Append(buf []byte, r Record) []byte { return new(Coder).Append(buf, r) }
 
 // Decode fills r, which keeps no reference to data.
-func Decode(data []byte, r Record) error {
-	c := Coder{decoding: true}
-	if c.decode(data, r); c.failed {
+func Decode(data []byte, r Record) error { return new(Coder).Decode(data, r) }
+
+// Append is the function of that name, for a caller that keeps a Coder to spare each record an allocation.
+func (c *Coder) Append(buf []byte, r Record) []byte {
+	*c = Coder{buf: buf}
+	r.Code(c)
+	buf, c.buf = c.buf, nil
+	return buf
+}
+
+// Decode is the same for the function Decode.
+func (c *Coder) Decode(data []byte, r Record) error {
+	*c = Coder{buf: data, decoding: true}
+	c.decode(0, len(data), r)
+	c.buf = nil
+	if c.failed {
 		return ErrMalformed
 	}
 	return nil
@@ -50,13 +66,16 @@ func Decode(data []byte, r Record) error {
 // Decoding tells the two directions apart, for a field that is held in another shape than it is coded in.
 func (c *Coder) Decoding() bool { return c.decoding }
 
-func (c *Coder) decode(data []byte, r Record) {
-	rest, last := c.buf, c.last
-	c.buf, c.last = data, 0
+// decode fills r from a part of buf, and then goes on from where it was.
+func (c *Coder) decode(from, to int, r Record) {
+	at, end, last, ahead, kind := c.at, c.end, c.last, c.ahead, c.kind
+	c.at, c.end, c.last = from, to, 0
+	c.skip(0)
 	r.Code(c)
-	c.seek(protowire.MaxValidNumber, protowire.BytesType) // what a later release has added must be well formed too
-	if c.buf, c.last = rest, last; c.failed {
-		c.buf = nil
+	c.passOver(noMore) // what a later release has added must be well formed too
+	c.at, c.end, c.last, c.ahead, c.kind = at, end, last, ahead, kind
+	if c.failed {
+		c.fail()
 	}
 }
 
@@ -75,7 +94,8 @@ func (c *Coder) encode(tag Tag, r Record, needed bool) {
 
 // open begins a field whose length isn't known yet, and returns where its bytes start.
 func (c *Coder) open(tag Tag) int {
-	c.buf = append(protowire.AppendTag(c.buf, tag, protowire.BytesType), 0)
+	c.appendVarint(protowire.EncodeTag(tag, protowire.BytesType))
+	c.buf = append(c.buf, 0)
 	return len(c.buf)
 }
 
@@ -96,45 +116,75 @@ func (c *Coder) name(tag Tag) {
 	c.last = tag
 }
 
-// skip moves past n bytes, where a negative n is protowire's word for malformed ones.
+// appendVarint grows buf in place. Assigning it another function's result would pass the collector's write barrier each time.
+func (c *Coder) appendVarint(v uint64) {
+	for ; v >= 0x80; v >>= 7 {
+		c.buf = append(c.buf, byte(v)|0x80)
+	}
+	c.buf = append(c.buf, byte(v))
+}
+
+func appendBytes[T ~string | []byte](c *Coder, tag Tag, data T) {
+	c.appendVarint(protowire.EncodeTag(tag, protowire.BytesType))
+	c.appendVarint(uint64(len(data)))
+	c.buf = append(c.buf, data...)
+}
+
+func (c *Coder) rest() []byte { return c.buf[c.at:c.end] }
+
+// skip moves past a value of n bytes, and reads the next tag. A negative n is protowire's word for malformed ones.
 func (c *Coder) skip(n int) {
 	if n < 0 {
 		c.fail()
-	} else {
-		c.buf = c.buf[n:]
+		return
 	}
+	c.at += n
+	if c.at == c.end {
+		c.ahead = noMore
+		return
+	}
+	c.ahead, c.kind, n = protowire.ConsumeTag(c.rest())
+	if n < 0 || c.ahead >= noMore || c.kind == protowire.StartGroupType {
+		c.fail()
+		return
+	}
+	c.at += n
 }
 
-func (c *Coder) fail() { c.failed, c.buf = true, nil }
+func (c *Coder) fail() { c.failed, c.at, c.ahead = true, c.end, noMore }
 
 // seek passes over unknown fields, and reports whether the value of this one comes next.
-func (c *Coder) seek(tag Tag, kind protowire.Type) bool {
-	for len(c.buf) > 0 {
-		next, nextKind, n := protowire.ConsumeTag(c.buf)
-		switch {
-		case n < 0, next == tag && nextKind != kind, nextKind == protowire.StartGroupType:
-			c.fail()
-		case next > tag:
-			return false
-		case next == tag:
-			c.skip(n)
-			return true
-		default:
-			c.skip(n)
-			c.skip(protowire.ConsumeFieldValue(next, nextKind, c.buf))
-		}
+func (c *Coder) seek(tag Tag, kind protowire.Type) bool { return c.ahead <= tag && c.reach(tag, kind) }
+
+func (c *Coder) passOver(below Tag) {
+	for c.ahead < below {
+		c.skip(protowire.ConsumeFieldValue(c.ahead, c.kind, c.rest()))
 	}
-	return false
 }
 
-// next returns the bytes of a field, if there is one more with this tag.
-func (c *Coder) next(tag Tag) (data []byte, found bool) {
-	if !c.seek(tag, protowire.BytesType) {
-		return nil, false
+func (c *Coder) reach(tag Tag, kind protowire.Type) bool {
+	c.passOver(tag)
+	if c.ahead == tag && c.kind != kind {
+		c.fail()
 	}
-	data, n := protowire.ConsumeBytes(c.buf)
+	return c.ahead == tag
+}
+
+// span returns where in buf the bytes of a field are, if there is one more with this tag.
+func (c *Coder) span(tag Tag) (from, to int, found bool) {
+	if !c.seek(tag, protowire.BytesType) {
+		return 0, 0, false
+	}
+	data, n := protowire.ConsumeBytes(c.rest())
+	to = c.at + max(n, 0)
 	c.skip(n)
-	return data, n >= 0
+	return to - len(data), to, n >= 0
+}
+
+// next is span, for the bytes themselves.
+func (c *Coder) next(tag Tag) (data []byte, found bool) {
+	from, to, found := c.span(tag)
+	return c.buf[from:to], found
 }
 
 type integer interface {
@@ -155,11 +205,12 @@ func Int[T integer](c *Coder, tag Tag, v *T) {
 	switch c.name(tag); {
 	case !c.decoding:
 		if *v != 0 {
-			c.buf = protowire.AppendVarint(protowire.AppendTag(c.buf, tag, protowire.VarintType), uint64(*v))
+			c.appendVarint(protowire.EncodeTag(tag, protowire.VarintType))
+			c.appendVarint(uint64(*v))
 		}
 	case c.seek(tag, protowire.VarintType):
 		var n int
-		*v, n = consume[T](c.buf)
+		*v, n = consume[T](c.rest())
 		c.skip(n)
 	default:
 		*v = 0
@@ -178,7 +229,7 @@ func Bool(c *Coder, tag Tag, v *bool) {
 func Array(c *Coder, tag Tag, b []byte) {
 	if c.name(tag); !c.decoding {
 		if slices.ContainsFunc(b, func(x byte) bool { return x != 0 }) {
-			c.buf = protowire.AppendBytes(protowire.AppendTag(c.buf, tag, protowire.BytesType), b)
+			appendBytes(c, tag, b)
 		}
 		return
 	}
@@ -195,7 +246,7 @@ func Bytes(c *Coder, tag Tag, b *[]byte) {
 		data, _ := c.next(tag)
 		*b = append([]byte(nil), data...)
 	} else if len(*b) > 0 {
-		c.buf = protowire.AppendBytes(protowire.AppendTag(c.buf, tag, protowire.BytesType), *b)
+		appendBytes(c, tag, *b)
 	}
 }
 
@@ -205,15 +256,15 @@ func String[T ~string](c *Coder, tag Tag, s *T) {
 		data, _ := c.next(tag)
 		*s = T(data)
 	} else if *s != "" {
-		c.buf = protowire.AppendString(protowire.AppendTag(c.buf, tag, protowire.BytesType), string(*s))
+		appendBytes(c, tag, *s)
 	}
 }
 
 // Nested codes a record within a record.
 func Nested(c *Coder, tag Tag, r Record) {
 	if c.name(tag); c.decoding {
-		data, _ := c.next(tag)
-		c.decode(data, r)
+		from, to, _ := c.span(tag)
+		c.decode(from, to, r)
 	} else {
 		c.encode(tag, r, false)
 	}
@@ -233,9 +284,10 @@ func Optional[T any, P recordPointer[T]](c *Coder, tag Tag, p *P) {
 		return
 	}
 	*p = nil
-	if data, found := c.next(tag); found {
+	from, to, found := c.span(tag)
+	if found {
 		*p = new(T)
-		c.decode(data, *p)
+		c.decode(from, to, *p)
 	}
 }
 
@@ -248,9 +300,9 @@ func List[T any, P recordPointer[T]](c *Coder, tag Tag, list *[]T) {
 		return
 	}
 	*list = nil
-	for data, found := c.next(tag); found; data, found = c.next(tag) {
+	for from, to, found := c.span(tag); found; from, to, found = c.span(tag) {
 		*list = append(*list, *new(T))
-		c.decode(data, P(&(*list)[len(*list)-1]))
+		c.decode(from, to, P(&(*list)[len(*list)-1]))
 	}
 }
 
@@ -258,7 +310,7 @@ func List[T any, P recordPointer[T]](c *Coder, tag Tag, list *[]T) {
 func Strings[T ~string](c *Coder, tag Tag, list *[]T) {
 	if c.name(tag); !c.decoding {
 		for _, s := range *list {
-			c.buf = protowire.AppendString(protowire.AppendTag(c.buf, tag, protowire.BytesType), string(s))
+			appendBytes(c, tag, s)
 		}
 		return
 	}
@@ -274,7 +326,7 @@ func Ints[T integer](c *Coder, tag Tag, list *[]T) {
 		if len(*list) > 0 {
 			start := c.open(tag)
 			for _, v := range *list {
-				c.buf = protowire.AppendVarint(c.buf, uint64(v))
+				c.appendVarint(uint64(v))
 			}
 			c.close(start)
 		}

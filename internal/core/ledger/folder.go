@@ -155,7 +155,7 @@ func (l *Ledger) Mention(f *Folder) {
 
 // Show sets the name under which clients see a folder; "" hides it.
 func (l *Ledger) Show(f *Folder, name string) {
-	if name != "" {
+	if name != "" && name != mailbox.Inbox { // Lookup knows that one
 		if n := l.Name(name); n.shows != f.ID() {
 			n.shows = f.ID()
 			l.PutName(n)

@@ -54,14 +54,6 @@ func (l *Ledger) indexed(f *Folder, uid mailbox.UID) bool {
 	return k[All][offset/64]>>(offset%64)&1 == 1
 }
 
-// indexedEntry is Entry for a UID that is about to be written. That needs its chunk anyway, which can save the lookup.
-func (l *Ledger) indexedEntry(f *Folder, uid mailbox.UID) (e mailbox.Entry, ok bool) {
-	if !l.indexed(f, uid) {
-		return e, false
-	}
-	return l.Entry(f, uid)
-}
-
 func (l *Ledger) index(p Place, member [sets]bool) {
 	k, p, offset := l.chunkOf(p)
 	for set, in := range member {

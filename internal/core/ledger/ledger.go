@@ -281,12 +281,15 @@ type Ledger struct {
 	linked      mailbox.ID // a batch has linked this message's body already
 	keyBuf      []byte
 	valueBuf    []byte
+	coder       codec.Coder
 }
 
 // Open reads an account's head. An account with no records is an empty one.
 // base is the pair's first UIDVALIDITY, or 0 if this server has never met its peer.
 func Open(kv KV, base uint32) *Ledger {
-	l := &Ledger{kv: kv}
+	const keyRoom, recordRoom = 32, 160 // which most need
+	room := make([]byte, keyRoom+2*recordRoom)
+	l := &Ledger{kv: kv, keyBuf: room[:0:keyRoom], valueBuf: room[keyRoom:][:0:recordRoom], savedHead: room[keyRoom+recordRoom:][:0]}
 	if !l.get(l.key(headKey), &l.Head) && isEmpty(kv) {
 		l.kv = &blank{KV: kv}
 	}
@@ -295,7 +298,7 @@ func Open(kv KV, base uint32) *Ledger {
 		l.revision, l.TreeRevision = 1, 1
 	}
 	l.SetBase(base)
-	l.savedHead, l.savedBin, l.savedImport = codec.Append(nil, &l.Head), l.binSummary(), l.UnderImport()
+	l.savedHead, l.savedBin, l.savedImport = l.coder.Append(l.savedHead, &l.Head), l.binSummary(), l.UnderImport()
 	return l
 }
 
@@ -325,7 +328,7 @@ func (l *Ledger) Flush() {
 	l.chunks.flush(l.writeChunk)
 	l.writeLines()
 
-	l.valueBuf = codec.Append(l.valueBuf[:0], &l.Head)
+	l.valueBuf = l.coder.Append(l.valueBuf[:0], &l.Head)
 	if !bytes.Equal(l.valueBuf, l.savedHead) {
 		l.savedHead = append(l.savedHead[:0], l.valueBuf...)
 		l.kv.Set(l.key(headKey), l.savedHead)
@@ -376,7 +379,7 @@ func (l *Ledger) get(key []byte, r codec.Record) bool {
 
 func (l *Ledger) decode(key, value []byte, r codec.Record) bool {
 	l.cachedBytes += len(value)
-	err := codec.Decode(value, r)
+	err := l.coder.Decode(value, r)
 	if err != nil {
 		l.kv.Fail(fmt.Errorf("record %q: %w", key, err))
 	}
@@ -384,7 +387,7 @@ func (l *Ledger) decode(key, value []byte, r codec.Record) bool {
 }
 
 func (l *Ledger) set(key []byte, r codec.Record) {
-	l.valueBuf = codec.Append(l.valueBuf[:0], r)
+	l.valueBuf = l.coder.Append(l.valueBuf[:0], r)
 	l.kv.Set(key, l.valueBuf)
 	l.cachedBytes += len(l.valueBuf)
 }
