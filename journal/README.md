@@ -96,3 +96,4 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Cyrus as a second rival](cyrus-as-a-rival.md) | Running it beside Dovecot, and first figures. |
 | [Sorting the packages and the tests](sorting-the-tests.md) | Stories in nine packages by subject: under the race detector the longest takes 238 s of 860. Why `auth` stays whole. |
 | [What the fixes since 1.0.0 cost](cost-of-the-known-bugs.md) | The catch-up and steady load beside 50b7ed17. |
+| [One step](one-step.md) | The server and the simulator carry out the same `Ready`. Where they had drifted, and what outsiders may do with an account. |
