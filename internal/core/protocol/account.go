@@ -42,6 +42,8 @@ type Setting struct {
 	CopyAll bool   // the outbox can't be relied on to have the account's earlier changes
 	// Small makes chunks, parts and verdicts as small as they go, so that the simulator's short logs need several.
 	Small bool
+	// Protocol13 says that the link speaks that version or a later one.
+	Protocol13 bool
 }
 
 // step is what lasts from Begin to End.
@@ -92,6 +94,8 @@ type session struct {
 	words   words
 	sketch  sketch
 	garbled bool // a message made no sense, so none after it counts
+
+	keywords words // of changes
 }
 
 // kept is the part of a session that an idle account leaves at its seat.
@@ -216,6 +220,9 @@ func (a *Account) Idle() bool {
 	if a.place.link == 0 || a.place.aside || !a.wanted {
 		return true
 	}
+	if a.keywords.heard != nil {
+		return false
+	}
 	return a.phase == current && !a.Ledger.Dirty() && a.flight == nil && !a.gathered.Begun() && !a.torn && len(a.results)+len(a.holds) == 0 && !a.arrivals.pending()
 }
 
@@ -224,7 +231,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 	if a.place.sitting != (sitting{link, m.Attempt}) || a.garbled {
 		return
 	}
-	if a.garbled = !a.words.restore(m) || !a.sketch.restore(m); a.garbled {
+	if a.garbled = !a.words.restore(m) || !a.keywords.restoreChanges(m) || !a.sketch.restore(m); a.garbled {
 		a.side.SetAside(a.name, a.place.now)
 		return
 	}
@@ -343,6 +350,7 @@ func (a *Account) emit(m Message) {
 		}
 	}
 	a.words.abridge(&m)
+	a.abridgeChanges(&m)
 	a.out = append(a.out, &m)
 }
 

@@ -12,11 +12,12 @@ import (
 // takes several parts spells each flag once, and then gives its number. That rests on nothing but the order of
 // the messages. An entry could not simply say "as in its fact": the receiver's clients may have changed or deleted that.
 
-// Glossary has the flags of a part whose entries travel without them.
+// Glossary has the flags of a part whose entries travel without them. See keywords.go for those of changes.
 type Glossary struct {
 	Known   int      // how many words earlier parts have spelled; 0 starts afresh
 	Words   []string // the next ones
-	Numbers []int    // for each entry, how many flags it has, and then their numbers
+	Numbers []int    // for each entry, how many flags it has, and then their numbers; for changes, only the numbers
+	GoesOn  bool     // for changes: later ones may use these words
 }
 
 // Code implements codec.Record.
@@ -24,6 +25,7 @@ func (g *Glossary) Code(c *codec.Coder) {
 	codec.Int(c, 1, &g.Known)
 	codec.Strings(c, 2, &g.Words)
 	codec.Ints(c, 3, &g.Numbers)
+	codec.Bool(c, 4, &g.GoesOn)
 }
 
 // maxWords is where a sender starts afresh, so that neither side keeps much more than a megabyte.
@@ -36,6 +38,37 @@ type words struct {
 	heard []string
 }
 
+// glossary begins the next.
+func (w *words) glossary() *Glossary {
+	if w.said == nil || len(w.said) >= maxWords {
+		w.said = map[string]int{}
+	}
+	return &Glossary{Known: len(w.said)}
+}
+
+// say adds a word's number to a glossary, and spells the word if it is new.
+func (w *words) say(g *Glossary, word string) {
+	number, known := w.said[word]
+	if !known {
+		number = len(w.said)
+		w.said[word], g.Words = number, append(g.Words, word)
+	}
+	g.Numbers = append(g.Numbers, number)
+}
+
+// hear returns all the words that a glossary's numbers may stand for.
+func (w *words) hear(g *Glossary, goesOn bool) (all []string, fits bool) {
+	if g.Known == 0 {
+		w.heard = nil
+	}
+	all, fits = append(w.heard, g.Words...), g.Known == len(w.heard)
+	w.heard = nil
+	if goesOn {
+		w.heard = all
+	}
+	return all, fits
+}
+
 // abridge moves the flags of a message's entries to a glossary. A report or a verdict of one part stays as it is.
 func (w *words) abridge(m *Message) {
 	views := &m.Report
@@ -45,22 +78,14 @@ func (w *words) abridge(m *Message) {
 	if *views == nil || !m.More && w.said == nil {
 		return
 	}
-	if w.said == nil || len(w.said) >= maxWords {
-		w.said = map[string]int{}
-	}
-	g, bare := &Glossary{Known: len(w.said)}, **views
+	g, bare := w.glossary(), **views
 	bare.Folders = slices.Clone(bare.Folders)
 	for i := range bare.Folders {
 		entries := slices.Clone(bare.Folders[i].Entries) // the ledger may still have them
 		for j := range entries {
 			g.Numbers = append(g.Numbers, len(entries[j].Flags))
 			for _, flag := range entries[j].Flags {
-				number, known := w.said[flag]
-				if !known {
-					number = len(w.said)
-					w.said[flag], g.Words = number, append(g.Words, flag)
-				}
-				g.Numbers = append(g.Numbers, number)
+				w.say(g, flag)
 			}
 			entries[j].Flags = nil
 		}
@@ -77,17 +102,8 @@ func (w *words) restore(m *Message) bool {
 	if g == nil {
 		return true
 	}
-	if g.Known == 0 {
-		w.heard = nil
-	}
-	if views == nil || g.Known != len(w.heard) {
-		return false
-	}
-	all := append(w.heard, g.Words...)
-	if w.heard = all; !m.More {
-		w.heard = nil
-	}
-	return spell(views, g.Numbers, all)
+	all, fits := w.hear(g, m.More)
+	return fits && views != nil && spell(views, g.Numbers, all)
 }
 
 func spell(views *merge.Views, numbers []int, words []string) bool {

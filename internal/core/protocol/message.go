@@ -38,6 +38,9 @@ type Message struct {
 	Owes   bool // the sender has stored that it must resupply the account
 
 	Changes []merge.Change
+	// Keywords has the names of their flags, if they come without.
+	Keywords *Glossary
+
 	Through uint64 // the sender's log has been sent up to here
 	Backlog uint64 // up to here, that log is from before this link or is a rebuild's
 
@@ -106,6 +109,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.List(c, 29, &m.Claims)
 	codec.List(c, 30, &m.Conceded)
 	codec.List(c, 31, &m.Released)
+	codec.Optional(c, 37, &m.Keywords)
 }
 
 // Bodies returns those that the message's changes bring into use.

@@ -12,7 +12,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/replication/replica"
@@ -132,12 +131,9 @@ func TestKeywordsThatTheSidesHaveChangedApartAreAllKept(t *testing.T) {
 	})
 }
 
-// Bug N1. Each line of the log still crosses with all of its message's keywords.
+// Bug N1. Each line of the log crossed with all of its message's keywords.
 func TestKeywordsCrossOnceHoweverOftenTheirMessageHasChanged(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t, "N1", `the sides took \S+ to agree`) {
-		return
-	}
 	rig.Story(t, func(r *rig.Rig) {
 		rig.Stock(r)
 		showKeywordsApart(r, rig.AccountAt(a), keywordMessages)
