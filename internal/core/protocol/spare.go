@@ -169,8 +169,11 @@ func (d *Disk) usedWithout(host *Disk) bool {
 func (d *Disk) usedAsCopy(host *Disk) bool {
 	last := d.Earlier.last().Epoch
 	used := slices.IndexFunc(d.Epochs, func(e ledger.Position) bool { return e.Epoch == last })
-	heard := slices.Concat(host.PeerEnds, History{host.peerLastSeen()}, host.Gaps.Ends)
-	return used > 0 && !slices.Contains(host.PeerEpochs, last) && d.Epochs[:used].fallsShortOf(heard)
+	if used <= 0 || slices.Contains(host.PeerEpochs, last) {
+		return false
+	}
+	before, heard := d.Epochs[:used], slices.Concat(host.PeerEnds, History{host.peerLastSeen()}, host.Gaps.Ends)
+	return before.fallsShortOf(heard) || before.fallsShortOf(host.PeerRuns)
 }
 
 // linkedWithout reports whether this disk comes from a meeting of two runs that host has never heard of, as of two spares.
@@ -239,6 +242,12 @@ func (d *Disk) obeys(host *Disk, hostIsLinked bool) bool {
 	return host.isPresentDiskOf(d) || host.isPresentMachineOf(d) || host.wentOnFrom(d)
 }
 
+// isFormerPeerOf reports whether host has this machine on record, and its disk is as the pair left it.
+func (d *Disk) isFormerPeerOf(host *Disk) bool {
+	recorded := slices.ContainsFunc(host.Former, func(f Former) bool { return f.Machine == d.Machine })
+	return recorded && !d.Resumed && !d.Epochs.fallsShortOf(host.Gaps.Ends)
+}
+
 // dismisses reports whether other is to retire, and hand over its log, deletions and all. A drill on a machine that was replaced is not.
 func (d *Disk) dismisses(other *Disk) bool {
 	switch {
@@ -246,7 +255,7 @@ func (d *Disk) dismisses(other *Disk) bool {
 		return false
 	case other.Service == Replaced:
 		return true
-	case other.Used.Epoch != 0 && (other.Resumed || other.Epochs.fallsShortOf(d.Gaps.Ends)), other.usedAsCopy(d):
+	case other.Used.Epoch != 0 && !other.isFormerPeerOf(d), other.usedAsCopy(d):
 		return false
 	}
 	return other.obeys(d, false) // two spares can be linked too, and standing by is easier to undo

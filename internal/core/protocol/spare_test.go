@@ -92,6 +92,18 @@ func TestWhichMachinesASoundSideLinksWith(t *testing.T) {
 		"a used clone whose witness is lost": {func(f *fork) *machine {
 			return f.boot(machine{disk: used(f.boot(snapshot(f.a, f.b1))).disk})
 		}, ErrSpare},
+		"the same, once the idle original has had a new disk": {func(f *fork) *machine { // Bug E26.
+			clone := used(f.boot(*f.a))
+			f.a.sync()
+			f.link(f.boot(f.a.emptied()), f.b1)
+			return f.boot(machine{disk: clone.disk})
+		}, ErrSpare},
+		"a used spare from before a gap of the pair's": {func(f *fork) *machine { // Bug E26.
+			spare := used(resumed(f.boot(machine{disk: f.a.disk})))
+			f.b1 = f.boot(f.b1.emptied())
+			f.link(f.sameA(), f.b1)
+			return spare
+		}, ErrSpare},
 		"a used clone whose metadata is damaged": {func(f *fork) *machine {
 			clone := used(f.boot(snapshot(f.a, f.b1)))
 			clone.disk.Recover()
