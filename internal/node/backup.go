@@ -46,7 +46,7 @@ func (n *Node) Filling(ctx context.Context) Filling {
 	for d.Pair == 0 && d.Awaits == 0 && sleep.For(ctx, 50*time.Millisecond) {
 		d = n.store.Disk()
 	}
-	if d.Pair != 0 && !d.Old && d.Awaits == 0 && (d.Refilled() || d.Resumed) {
+	if d.Pair != 0 && d.Awaits == 0 && !d.Fill.Unfilled() {
 		return Filled
 	}
 	return Unfilled

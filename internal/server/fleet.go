@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/node"
@@ -94,7 +95,7 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 			}
 			var t protocol.Testimony
 			t, heard = s.testimony(ctx)
-			if disk := n.Disk(); !disk.Old && disk.Refuted(t) {
+			if disk := n.Disk(); disk.Fill != merge.Old && disk.Refuted(t) {
 				close(found)
 				return
 			}

@@ -56,7 +56,7 @@ func (a *Account) noteImporting(name *mailbox.Name) {
 
 // NeedsPeer reports whether the peer may count on this side to show no view of its own.
 // A peer that has been declared gone may still be running, and can't know of that.
-func (a *Account) NeedsPeer() bool { return a.Ledger.UnderImport() && !a.Self.Resumed }
+func (a *Account) NeedsPeer() bool { return a.Ledger.UnderImport() && a.Self.Fill != Resumed }
 
 // peerShowsNothing is the other half of that.
 func (a *Account) peerShowsNothing() bool {

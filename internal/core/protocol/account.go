@@ -158,7 +158,7 @@ func (a *Account) Begin(place Place, setting Setting) {
 	births := [...]uint32{a.Ledger.Birth, a.Ledger.PeerBirth}
 	a.Rules.Home = mailbox.Home(a.name) == setting.Side
 	a.Rules.Begin(setting.Self)
-	a.Ledger.Refilling = a.Ledger.Refilling && !setting.Resumed && !setting.PeerGone // the operator says that no more bodies will come
+	a.Ledger.Refilling = a.Ledger.Refilling && setting.Fill != merge.Resumed && !setting.PeerGone // the operator says that no more bodies will come
 	a.loud = births != [...]uint32{a.Ledger.Birth, a.Ledger.PeerBirth}
 	if place.sitting != was.sitting {
 		a.sit()
@@ -340,7 +340,7 @@ func (a *Account) ready() bool {
 func (a *Account) emit(m Message) {
 	a.numbered++
 	m.Account, m.Attempt, m.Number, m.Taken, m.Term, m.Urgent = a.name, a.place.attempt, a.numbered, a.taken, a.place.term, a.Urgent()
-	if m.Health = a.Rules.Health(); m.Health == merge.Sound && a.Rules.Self.Resumed {
+	if m.Health = a.Rules.Health(); m.Health == merge.Sound && a.Rules.Self.Fill == merge.Resumed {
 		m.Health = merge.Rebuilding // a stale peer must not trust us enough to forget its own
 	}
 	m.Owes = m.Bid == nil && a.Rules.OwesResupply() // a bid doesn't wait until that is stored

@@ -7,6 +7,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 )
 
 // An old disk may forget its mail because a sound peer has all of it, or knows that a client deleted it. That rests on an
@@ -250,7 +251,7 @@ func (d *Disk) KeepCopy(former *Disk) {
 
 // FinishRebuild notes that every account has been dealt with, on both sides.
 func (d *Disk) FinishRebuild() {
-	d.Rebuilt, d.Resumed, d.Late, d.Survived = true, false, 0, 0
+	d.Fill, d.Late, d.Survived = merge.Rebuilt, 0, 0
 	d.Gaps = Gaps{Known: slices.Clone(d.Gaps.Known), MetIn: d.Gaps.MetIn, Ends: d.Gaps.Ends}
 	for i, gap := range d.Gaps.Known {
 		kept := slices.Clone(gap.Kept)

@@ -45,12 +45,12 @@ func (d *Disk) countLoss(lost, sound *Hello) {
 // witnessedFor reports whether the witness can speak for the disk that d stands in for. It must not itself be old:
 // it must have found the disk old by itself, and have got as far as the peer knows this side to have got.
 func (d *Disk) witnessedFor(peer *Disk) bool {
-	return d.Vouched && d.Witness().Epochs.has(peer.PeerPosition())
+	return d.Finding == Vouched && d.Witness().Epochs.has(peer.PeerPosition())
 }
 
 // harmless reports whether the disk that d stands in for is known to have shown clients nothing beyond what the peer has.
 func (d *Disk) harmless(peer *Disk) bool {
-	if d.Pair == 0 && d.has(peer.PeerPosition()) && !peer.Rebuilt {
+	if d.Pair == 0 && d.has(peer.PeerPosition()) && peer.Fill != merge.Rebuilt {
 		return true // the peer has counted this loss already, at a meeting that broke off
 	}
 	return d.Clear && d.witnessedFor(peer)
@@ -61,5 +61,5 @@ func (h *Hello) leftBehind(peer *Hello) bool {
 	if h.Protocol12 || peer.Protocol12 {
 		return false
 	}
-	return peer.Vouched && peer.WitnessedPeerBirth > h.Birth
+	return peer.Finding == Vouched && peer.WitnessedPeerBirth > h.Birth
 }

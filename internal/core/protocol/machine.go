@@ -6,6 +6,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/merge"
 )
 
 // A machine that was replaced may boot again, with a witness that agrees with its disk. As an old disk it would be
@@ -128,7 +129,7 @@ func (d *Disk) leftBehind(other *Disk) bool {
 	case !d.MayServe(), !other.MayServe(), other.Pair != d.Pair, other.Machine == d.PeerMachine:
 		return false
 	case slices.Contains(d.Former, Former{Machine: other.Machine}):
-	case other.Resumed && d.judges(other):
+	case other.Fill == merge.Resumed && d.judges(other):
 		return false // its backup is from before the gap, but the machine may be new
 	}
 	return d.wentOnWithout(other)
@@ -141,7 +142,7 @@ func (d *Disk) knowsAsReplaced(other *Disk) bool {
 }
 
 // trustedByWitness holds for a disk that has come with its own witness, whatever a fleet's directory has made of the two.
-func (d *Disk) trustedByWitness() bool { return !d.Vouched && !d.Resumed }
+func (d *Disk) trustedByWitness() bool { return d.Finding != Vouched && d.Fill != merge.Resumed }
 
 // predecessor returns the machine whose place next takes, if there is one.
 func (d *Disk) predecessor(next *Disk) (f Former, found bool) {
@@ -182,12 +183,12 @@ func meetMachines(ours, theirs *Disk) Machines {
 // comes as an old disk, and the machine that it takes over from is then the replaced one.
 func (d *Disk) Reinstate(machine uint64) {
 	d.FindOld()
-	d.Machine, d.Service, d.Vouched, d.Clear = machine, Reinstated, false, false
+	d.Machine, d.Service, d.Finding, d.Clear = machine, Reinstated, NoFinding, false
 }
 
 // Recover notes that the disk is old because its metadata was damaged. It is still the disk that its peer knows.
 func (d *Disk) Recover() {
-	own := d.Recovered || !d.Old && !d.Resumed
+	own := d.Recovered || !d.oldOrResumed()
 	d.FindOld()
 	d.Recovered = own
 }

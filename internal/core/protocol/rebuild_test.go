@@ -47,7 +47,7 @@ func TestAHandOverThatIsCutRenumbersNothingThatHasLeft(t *testing.T) {
 				agreed := inbox(sound)
 				old.alone(func() { leave(old.account) })
 				inbox(old)
-				old.self.Births, sound.self.Births = merge.Births{Birth: 1, Harmful: 1}, merge.Births{PeerBirth: 1, Harmful: 1, Whole: true}
+				old.self.Births, sound.self.Births = merge.Births{Birth: 1, Harmful: 1}, merge.Births{PeerBirth: 1, Harmful: 1, Fill: merge.Whole}
 
 				exchange(pair, cut, func(int, []byte) {})
 				if uids := inbox(sound); name != "back" && len(uids) > 0 && !slices.Equal(uids, agreed) {
@@ -117,7 +117,7 @@ func TestAMeetingThatOnlyTheRestoredSideHasStoredCanBeRepeated(t *testing.T) {
 		t.Fatal(err)
 	}
 	a, b = machine{disk: backup, witness: a.witness}.boot(t, 5), machine{disk: Disk{Side: mailbox.B}, witness: b.witness}.boot(t, 6)
-	if !a.disk.Old || b.disk.Awaits == 0 {
+	if a.disk.Fill != merge.Old || b.disk.Awaits == 0 {
 		t.Fatalf("the story needs an old disk and an empty one: %+v, %+v", a.disk, b.disk)
 	}
 

@@ -25,7 +25,7 @@ type server struct {
 
 func newServer(side int) *server {
 	s := &server{now: time.Second, disk: Condition{Trusted: true},
-		self: merge.Self{Side: mailbox.Side(side), Epoch: uint64(side + 1), Base: 1000, Now: time.Unix(1000, 0), Births: merge.Births{Rebuilt: true}}}
+		self: merge.Self{Side: mailbox.Side(side), Epoch: uint64(side + 1), Base: 1000, Now: time.Unix(1000, 0), Births: merge.Births{Fill: merge.Rebuilt}}}
 	s.Side = NewSide(timing, 1, s.now)
 	s.account = Open("u", new(memkv.KV), s.self.Base, s.Side)
 	return s

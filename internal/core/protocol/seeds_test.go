@@ -159,8 +159,8 @@ func TestAUIDThatTheLeaderTookForUnshownStillAddressesItsMessage(t *testing.T) {
 func TestAMarkThatWasBidForAResupplyIsAbsorbedWithoutOne(t *testing.T) {
 	pair := [2]*server{newServer(0), newServer(1)}
 	noteOld(pair[1], pair[0])
-	pair[1].self.Rebuilt = true
-	exchange(pair, 100, func(int, []byte) { pair[0].self.Rebuilt = true })
+	pair[1].self.Fill = merge.Rebuilt
+	exchange(pair, 100, func(int, []byte) { pair[0].self.Fill = merge.Rebuilt })
 	if seat := pair[0].find("u"); seat.role != Leading || seat.mark > seat.absorbed {
 		t.Errorf("with the role %v, the mark is %d, and the peer has absorbed %d", seat.role, seat.mark, seat.absorbed)
 	}

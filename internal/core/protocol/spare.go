@@ -7,6 +7,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/merge"
 )
 
 // A spare has a side's configuration and key, and perhaps a copy of its disk. What was deleted on it, as in a restore
@@ -60,7 +61,7 @@ func withUses(uses History, more ...ledger.Position) History {
 // forgetUse is for a disk that has just been restored, or has come to another machine. What was done after an override stays
 // on record, as no side of the pair was ever in that state.
 func (d *Disk) forgetUse() {
-	if !d.Resumed && !d.Old {
+	if !d.oldOrResumed() {
 		d.Used, d.Earlier = ledger.Position{}, withUses(d.Earlier, d.Used)
 	}
 }
@@ -84,7 +85,7 @@ func (d *Disk) knockOf(other *Disk) func(Knock) bool {
 }
 
 // sound reports whether the disk has all the pair's mail, for all that it knows. Standing by doesn't change that.
-func (d *Disk) sound() bool { return d.current() && d.Refilled() && !d.Resumed }
+func (d *Disk) sound() bool { return d.current() && d.Refilled() }
 
 // peerLastSeen is PeerPosition, with the syncs that changed no mail. An idle side makes one each minute.
 func (d *Disk) peerLastSeen() ledger.Position {
@@ -95,7 +96,7 @@ func (d *Disk) peerLastSeen() ledger.Position {
 
 // isPresentDiskOf reports whether this is the disk that host last linked with, and lacks nothing that host has heard of.
 func (d *Disk) isPresentDiskOf(host *Disk) bool {
-	restored := d.Old || d.Resumed && d.Birth > host.PeerBirth
+	restored := d.Fill == merge.Old || d.Fill == merge.Resumed && d.Birth > host.PeerBirth
 	switch {
 	case d.Pair != host.Pair, d.Birth < host.PeerBirth, restored && !d.Recovered:
 		return false
@@ -178,7 +179,7 @@ func (d *Disk) usedAsCopy(host *Disk) bool {
 
 // linkedWithout reports whether this disk comes from a meeting of two runs that host has never heard of, as of two spares.
 func (d *Disk) linkedWithout(host *Disk) bool {
-	if d.Old || d.Resumed || len(d.PeerEpochs) == 0 {
+	if d.oldOrResumed() || len(d.PeerEpochs) == 0 {
 		return false // a backup only repeats the meetings of its original
 	}
 	return !slices.Contains(host.PeerEpochs, d.Gaps.MetIn) && !host.has(ledger.Position{Epoch: d.PeerPosition().Epoch})
@@ -245,7 +246,7 @@ func (d *Disk) obeys(host *Disk, hostIsLinked bool) bool {
 // isFormerPeerOf reports whether host has this machine on record, and its disk is as the pair left it.
 func (d *Disk) isFormerPeerOf(host *Disk) bool {
 	recorded := slices.ContainsFunc(host.Former, func(f Former) bool { return f.Machine == d.Machine })
-	return recorded && !d.Resumed && !d.Epochs.fallsShortOf(host.Gaps.Ends)
+	return recorded && d.Fill != merge.Resumed && !d.Epochs.fallsShortOf(host.Gaps.Ends)
 }
 
 // dismisses reports whether other is to retire, and hand over its log, deletions and all. A drill on a machine that was replaced is not.
@@ -323,7 +324,7 @@ func (d *Disk) MayHaveMoreThan(host *Disk) bool {
 // no past of its own, under a new random number. next is Admitted if it is to take its side's place, and otherwise Replaced.
 func (d *Disk) Yield(host *Disk, machine uint64, next Service) {
 	d.FindOld()
-	d.Vouched, d.Clear = false, false // it may have shown any UID
+	d.Finding, d.Clear = NoFinding, false // it may have shown any UID
 	d.Machines = Machines{Machine: machine, Service: next}
 	d.PeerEpochs, d.PeerSeq, d.PeerSynced, d.PeerEnds, d.PeerBirth = nil, 0, 0, nil, 0
 	d.Gaps, d.Late = Gaps{Known: host.Gaps.Known, Incomplete: d.Gaps.Incomplete, Reported: true}, 0

@@ -3,6 +3,7 @@ package protocol
 import (
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/merge"
 )
 
 // Testimony is what a second witness, the fleet's directory, has heard of a disk. It is written
@@ -31,7 +32,7 @@ func (d *Disk) Testimony() Testimony {
 		return Testimony{}
 	}
 	t := Testimony{Pair: d.Pair, Position: *d.Position(), Highest: max(d.Highest, d.Base), Birth: d.Birth}
-	if d.Resumed {
+	if d.Fill == merge.Resumed {
 		t.ResumedOn = d.Machine
 	}
 	return t
@@ -40,7 +41,7 @@ func (d *Disk) Testimony() Testimony {
 // Refuted reports whether the disk lacks something that it has had. What was said
 // before its latest birth is of a disk whose loss has been dealt with.
 func (d *Disk) Refuted(t Testimony) bool {
-	if t.ResumedOn != 0 && t.ResumedOn != d.Machine && !d.Unwitnessed {
+	if t.ResumedOn != 0 && t.ResumedOn != d.Machine && d.Finding != Unwitnessed {
 		return false
 	}
 	return d.Pair != 0 && t.Pair == d.Pair && t.Birth >= d.Birth && !d.has(t.Position)
@@ -52,7 +53,9 @@ func (d *Disk) Hear(t Testimony) {
 		used := d.Used // the directory may only now give away a copy that has been running
 		d.FindOld()
 		d.Used = used
-		d.Vouched = d.Vouched && d.Witnessed.has(t.Position)
+		if d.Finding == Vouched && !d.Witnessed.has(t.Position) {
+			d.Finding = NoFinding
+		}
 	}
 	if d.Pair == 0 && d.Awaits == 0 {
 		d.Awaits = t.Pair

@@ -98,7 +98,10 @@ func (d *Disk) Witness() Witness {
 func (d *Disk) Start(epoch uint64, w *Witness) error {
 	switch {
 	case w == nil:
-		d.Unwitnessed, d.Vouched = d.Pair != 0, false
+		d.Finding = NoFinding
+		if d.Pair != 0 {
+			d.Finding = Unwitnessed
+		}
 		d.forgetUse()
 		w = &Witness{Machine: epoch, Leaps: d.Leaps}
 	case d.has(w.Epochs.last()):
@@ -106,7 +109,7 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 		return ErrOtherPair
 	default:
 		d.FindOld()
-		d.Vouched = true
+		d.Finding = Vouched
 	}
 	if d.Awaits = 0; d.Pair == 0 {
 		d.Awaits, d.Provisional = w.Pair, w.Provisional
@@ -115,7 +118,7 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 	}
 	d.Witnessed, d.Highest, d.Machine, d.Clear = w.Epochs, w.Highest, w.Machine, w.Clear
 	d.Withdrew = w.Withdrew
-	if d.Vouched {
+	if d.Finding == Vouched {
 		d.WitnessedPeerBirth = w.PeerBirth
 	}
 	if d.PeerGone {
@@ -129,7 +132,7 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 }
 
 // MayClear reports whether the disk is in a state to say that its side has no live mark.
-func (d *Disk) MayClear() bool { return d.MayServe() && d.Refilled() && !d.Resumed }
+func (d *Disk) MayClear() bool { return d.MayServe() && d.Refilled() }
 
 // SetClear notes that the side has no live mark. While its peer is declared gone, an account that is idle has yet to jump.
 func (d *Disk) SetClear() {

@@ -175,7 +175,7 @@ func (b *builder) step(name string, m int, change func(*merge.Account, *store.Ac
 	kv := b.meta.Account(name)
 	kv.Begin()
 	a := &merge.Account{Ledger: ledger.Open(kv, base), Home: true}
-	a.Begin(merge.Self{Side: mailbox.Home(name), Epoch: 1, Base: base, Now: b.began.Add(time.Duration(m) * month), Age: ageIn(m), Births: merge.Births{Rebuilt: true}})
+	a.Begin(merge.Self{Side: mailbox.Home(name), Epoch: 1, Base: base, Now: b.began.Add(time.Duration(m) * month), Age: ageIn(m), Births: merge.Births{Fill: merge.Rebuilt}})
 	bytes := a.Ledger.Bytes
 	if err := change(a, kv); err != nil {
 		kv.Discard()

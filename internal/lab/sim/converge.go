@@ -8,6 +8,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
@@ -18,7 +19,7 @@ func (w *world) quiet() bool { return w.agreed() && len(w.tasks) == 0 }
 // agreed is quiet, but for the clients.
 func (w *world) agreed() bool {
 	for _, s := range w.servers {
-		if !s.running() || !s.caughtUp() || s.link.far.closed || len(s.Aside()) > 0 || !s.disk.Rebuilt || len(s.unsynced) > 0 ||
+		if !s.running() || !s.caughtUp() || s.link.far.closed || len(s.Aside()) > 0 || s.disk.Fill != merge.Rebuilt || len(s.unsynced) > 0 ||
 			slices.ContainsFunc(s.link.queue, func(f frame) bool { return f.acc != nil }) {
 			return false
 		}

@@ -7,6 +7,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/ledger/memkv"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
@@ -109,7 +110,7 @@ func (s *server) noteUnheard(acc *account) {
 func (w *world) noteRepaired() {
 	a, b := w.servers[0], w.servers[1]
 	whole := func(s *server) bool {
-		return s.process != nil && s.linked() && s.synced.Rebuilt && len(s.unsynced) == 0 &&
+		return s.process != nil && s.linked() && s.synced.Fill == merge.Rebuilt && len(s.unsynced) == 0 &&
 			!slices.ContainsFunc(s.link.queue, func(f frame) bool { return f.acc != nil }) &&
 			!slices.ContainsFunc(s.kvs, func(kv *memkv.KV) bool { return kv.Queued() || ledger.Open(kv, 0).PeerNeedsAll })
 	}

@@ -7,6 +7,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
@@ -176,7 +177,7 @@ func (s *server) tendLink() {
 		s.log("is through its queue")
 		s.Through(e.id, s.moment())
 	}
-	if s.caughtUp() && (!s.disk.Rebuilt || s.disk.Resumed) && len(s.Aside()) == 0 {
+	if s.caughtUp() && s.disk.Fill != merge.Rebuilt && len(s.Aside()) == 0 {
 		s.log("is rebuilt")
 		s.disk.FinishRebuild()
 		s.sync()
@@ -197,7 +198,7 @@ func (s *server) noteStanding() {
 	s.log("link %d is up, %+v", e.number, s.disk.Births)
 	for _, acc := range s.w.accounts {
 		kv := s.kvs[acc.index]
-		if s.needsBodies[acc.index] = true; kv.Queued() || !s.disk.Rebuilt && len(kv.Keys("")) > 0 {
+		if s.needsBodies[acc.index] = true; kv.Queued() || s.disk.Fill != merge.Rebuilt && len(kv.Keys("")) > 0 {
 			e.unjoined, e.uncalled = append(e.unjoined, acc), append(e.uncalled, acc)
 		}
 	}

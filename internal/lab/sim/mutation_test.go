@@ -131,7 +131,7 @@ var mutations = []struct {
 	{"a revocation beating a concurrent grant", judge.Unrevoked, []edit{{"core/mailbox/filter.go", "if n.Kind == Granted {", "if false {"}}},
 	{"flags following a move to another account", judge.Unmerged, []edit{{"core/merge/forward.go", "if m.Went == nil {", "if true {"}}},
 	{"no view alone during an import", judge.Backwards, []edit{{"core/protocol/call.go", " || a.Rules.NeedsPeer() && c.Need != ToLearn", ""}}},
-	{"none after declare-gone either", judge.Backwards, []edit{{"core/merge/importing.go", " && !a.Self.Resumed", " && !a.Self.Resumed && !a.Self.PeerGone"}}},
+	{"none after declare-gone either", judge.Backwards, []edit{{"core/merge/importing.go", " && a.Self.Fill != Resumed", " && a.Self.Fill != Resumed && !a.Self.PeerGone"}}},
 	{"no view ahead during an import", judge.Backwards, []edit{{"core/protocol/call.go", "case a.Rules.NeedsPeer():", "case false:"}}},
 	{"a handoff waiting for both disks", judge.Lost, []edit{{"core/merge/handoff.go", "m.Origin <= a.Ledger.Safe && !a.lacks(m)", "true"}}},
 	{"a handoff outlasting the retry window", judge.Doubled, []edit{{"core/merge/handoff.go", "return a.Ledger.Message(h.takenAs", "return a.Delivered(h.takenAs"}}},

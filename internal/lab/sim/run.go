@@ -426,7 +426,7 @@ func (st *storm) loseDisk() {
 // resume overrides a side that won't serve. Its peer is not really gone, and may come back.
 func (st *storm) resume() {
 	st.onRunning(func(s *server) {
-		if s.lost && !s.blind && !s.met() && (!s.disk.MayServe() || !s.disk.Rebuilt) {
+		if s.lost && !s.blind && !s.met() && (!s.disk.MayServe() || s.disk.Fill != merge.Rebuilt) {
 			st.resumed = true
 			s.resume()
 		}

@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -261,7 +262,7 @@ var errPurgeApart = errors.New("--purge needs both sides, as the other may keep 
 // purge deletes messages so that neither side keeps them, nor any copy that was deleted before.
 func (j job) purge(ctx context.Context, owner auth.Account, ref backend.Ref, uids []mailbox.UID, bodies []mailbox.ContentID) error {
 	disk := j.Node.Disk()
-	needsPeer := !disk.PeerGone && !disk.Resumed
+	needsPeer := !disk.PeerGone && disk.Fill != merge.Resumed
 	if needsPeer && !j.Node.Status().Linked {
 		return errPurgeApart
 	}

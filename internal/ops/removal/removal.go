@@ -146,7 +146,7 @@ func (k *Keeper) Pass(ctx context.Context) (first error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	s := k.node.Status()
-	if disk := k.node.Disk(); !s.Linked && (disk.PeerGone || disk.Resumed) {
+	if disk := k.node.Disk(); !s.Linked && (disk.PeerGone || disk.Fill == merge.Resumed) {
 		// There is nobody else to hear of them.
 		return cmp.Or(k.confirmRenames(ctx, func(auth.Removed) (bool, error) { return true, nil }), k.confirmRemovals(ctx))
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/replication/replica"
@@ -194,7 +195,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		Linked: s.Linked, For: seconds(time.Since(s.Since)), CaughtUp: s.CaughtUp, Current: s.Current,
 		PeerBehind: seconds(s.Behind), PeerKeepsUp: s.KeepsUp, Awaited: s.Backlog.Lacking, Ahead: s.Backlog.Marked,
 		Aside: len(s.Aside), AsideNames: m.someNames(s.Aside),
-		Ready: s.Ready, Refilling: !disk.Rebuilt && !disk.Whole && !disk.Resumed, Rebuilding: s.Rebuilding,
+		Ready: s.Ready, Refilling: disk.Fill.Unfilled(), Rebuilding: s.Rebuilding,
 		AwaitsDisk: disk.Awaits != 0, Replaced: disk.Service == protocol.Replaced, Late: disk.Late != 0, Gaps: m.node.Gaps(), WitnessClear: disk.Clear, PeerGone: disk.PeerGone,
 		MetadataDamaged: m.node.Recovering(), MetadataSetAside: m.node.HasSetAside(), RecordsLost: disk.Gaps.Incomplete,
 		Deleted: deletedOf(s.Deleted), Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()),
@@ -205,7 +206,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		LossAccounts: len(s.Losses.Accounts), LossNames: m.someNames(s.Losses.Accounts),
 	}
 	side.Machine, side.StandingBy, side.Refused = replica.MachineName(&disk), disk.Service == protocol.StandingBy, m.node.Refused()
-	if !disk.Resumed && !disk.PeerGone {
+	if disk.Fill != merge.Resumed && !disk.PeerGone {
 		side.Unfilled = s.Backlog.Refilling
 	}
 	if s.Current {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -49,7 +50,7 @@ func newBinKeeper(r *Replica) *binKeeper {
 	switch {
 	case r.opts.KeepDeleted == 0:
 		k.wholeSince.Store(new(time.Time))
-	case k.saved.IsZero(), r.state.Load().self.Old:
+	case k.saved.IsZero(), r.state.Load().self.Fill == merge.Old:
 		k.wholeSince.Store(new(time.Now()))
 	default:
 		k.wholeSince.Store(new(k.saved))

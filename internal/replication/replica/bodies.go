@@ -12,7 +12,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/support/openfiles"
@@ -236,9 +235,6 @@ func (l *link) noteEarlyBodies() {
 	}
 }
 
-// refilling reports whether our own disk is being rebuilt, which unlinks bodies that it is about to need again.
-func refilling(b merge.Births) bool { return !b.Rebuilt && !b.Whole && !b.Resumed }
-
 // spareBodies pauses collection while a catch-up or a rebuild is about to need
 // such bodies. That only saves sending them again, so a full disk comes first.
 func (r *Replica) spareBodies() {
@@ -248,7 +244,7 @@ func (r *Replica) spareBodies() {
 	if s.link != nil {
 		s.link.noteEarlyBodies()
 	}
-	pause := (int64(r.now()) < r.spare.until.Load() || refilling(s.self.Births)) && !r.opts.Bodies.Full()
+	pause := (int64(r.now()) < r.spare.until.Load() || s.self.Fill.Unfilled()) && !r.opts.Bodies.Full()
 	if pause && !r.spare.paused {
 		r.opts.Bodies.Pause()
 	} else if !pause && r.spare.paused {

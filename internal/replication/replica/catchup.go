@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -86,8 +87,8 @@ func (l *link) catchUp(m meeting) {
 		return
 	}
 	l.workers.Go(func() { r.store.Warm(l.ctx, m.theirs.Dirty, r.opts.Bodies.Throttle()) })
-	l.workers.Go(func() { l.fail(l.backfill.run(refilling(m.disk.Births))) })
-	if l.fail(l.joinAll(m.disk.Rebuilt)) {
+	l.workers.Go(func() { l.fail(l.backfill.run(m.disk.Fill.Unfilled())) })
+	if l.fail(l.joinAll(m.disk.Fill == merge.Rebuilt)) {
 		return
 	}
 	r.side.Through(l.id, r.now())
@@ -96,7 +97,7 @@ func (l *link) catchUp(m meeting) {
 	}
 	current := time.Since(began)
 	l.update(func(s *state) { s.current, s.clocks = true, Clocks{Current: current} })
-	if !m.disk.Rebuilt && l.fail(l.finishRebuild()) {
+	if m.disk.Fill != merge.Rebuilt && l.fail(l.finishRebuild()) {
 		return
 	}
 	if _, err := l.Calls.Call(l.ctx, []byte{callWhole}); err != nil || await(l.ctx, l.whole) != nil {

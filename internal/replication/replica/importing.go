@@ -1,5 +1,7 @@
 package replica
 
+import "twinbox.dev/twinbox/internal/core/merge"
+
 // firstWithImporting is the version from which a side shows nothing alone of an account that is being imported.
 const firstWithImporting = 13
 
@@ -17,7 +19,7 @@ func (r *Replica) Importing(name string) (on bool) {
 
 // unserved is merge.Account.NeedsPeer, for all accounts.
 func (r *Replica) unserved(s *state) []string {
-	if s.link != nil || s.self.Resumed {
+	if s.link != nil || s.self.Fill == merge.Resumed {
 		return nil
 	}
 	return r.importing.list()

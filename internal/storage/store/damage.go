@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
@@ -170,7 +171,7 @@ func (s *Store) behind(seen *protocol.Witness) bool {
 		return true
 	}
 	witnessed := seen.Epochs[len(seen.Epochs)-1]
-	return s.disk.Pair != 0 && !s.disk.Old && s.disk.Epochs.Reached(witnessed.Epoch) < witnessed.Seq
+	return s.disk.Pair != 0 && s.disk.Fill != merge.Old && s.disk.Epochs.Reached(witnessed.Epoch) < witnessed.Seq
 }
 
 // checkBehind tells an old disk from one that has been damaged where checkEnd can't see it. An old disk has a log, of which

@@ -27,7 +27,7 @@ func TestALiveMarkIsWitnessedThroughALossOfPower(t *testing.T) {
 	if clearAfterCrash() || s.ClearLiveMarks(s.MarksNoted()) {
 		t.Error("a new witness is clear, or can be cleared before the disk has met its peer")
 	}
-	update(func(d *protocol.Disk) { d.Pair, d.Rebuilt = 1, true })
+	update(func(d *protocol.Disk) { d.Pair, d.Fill = 1, merge.Rebuilt })
 	earlier := s.MarksNoted()
 	if s.noteLiveMark(); s.ClearLiveMarks(earlier) {
 		t.Error("a mark that was noted meanwhile is cleared")
@@ -50,7 +50,7 @@ func TestTheWitnessKeepsEachWithdrawalUntilItIsClear(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s := must.Get(Open(Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}))(t)
 	defer s.Close()
-	must.Get(s.Update(func(d *protocol.Disk) error { d.Pair, d.Rebuilt = 1, true; return nil }))(t)
+	must.Get(s.Update(func(d *protocol.Disk) error { d.Pair, d.Fill = 1, merge.Rebuilt; return nil }))(t)
 	var want []merge.Withdrawal
 	var next merge.Withdrawal
 	note := func(n int) {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/ops/admin"
@@ -139,7 +140,7 @@ func TestOneSideStaysReadyWhenEachLacksABodyAfterASalvage(t *testing.T) {
 		}
 		r.Wire.Limit(64 << 10)
 		r.Rejoin()
-		r.Await("the records", func() bool { return r.Sides[a].Disk().Rebuilt && r.Sides[b].Disk().Rebuilt })
+		r.Await("the records", func() bool { return r.Sides[a].Disk().Fill == merge.Rebuilt && r.Sides[b].Disk().Fill == merge.Rebuilt })
 		r.Part()
 
 		var said []string

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/status"
@@ -126,7 +127,7 @@ func TestAHalfRebuiltSideTakesNoClientsFromOneThatHasAllTheMail(t *testing.T) {
 				r.Wire.Limit(64 << 10)
 				r.Restore(a, vfs.NewCrashableMem())
 				r.Start(a)
-				r.Await("the records", func() bool { return r.Sides[a].Disk().Rebuilt && r.Sides[a].Status().Current })
+				r.Await("the records", func() bool { return r.Sides[a].Disk().Fill == merge.Rebuilt && r.Sides[a].Status().Current })
 				check := readyz(r)
 				hinder(r)
 				begun := make(chan error, 1)
