@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/load"
@@ -25,7 +26,7 @@ type opener struct {
 	bothSides bool       // have something to learn, not only b
 
 	current  atomic.Pointer[time.Time] // since when status has claimed that
-	linked   atomic.Pointer[time.Time] // since when mail has been crossing
+	linked   atomic.Pointer[time.Time] // since when mail has been crossing, and both sides take clients
 	took     load.Latencies
 	selected load.Latencies // the part of that until the folder was selected, before it was listed
 	refused  atomic.Int64   // opens that were repeated because a command was refused
@@ -35,10 +36,13 @@ type opener struct {
 var errStale = fmt.Errorf("%w: the folder lacks part of its backlog", tally.ErrBehind)
 
 // run begins when mail starts to cross: until then a side is rightly alone.
+// One that starts opens its ports a moment later, and until then clients stay on the other.
 func (o *opener) run(stop context.Context, began mark, rate float64) error {
 	const handshakeBytes = 16 << 10
 	r := o.live.rig
 	for r.wire.Bytes() < began.linkBytes()+handshakeBytes && load.Sleep(stop, tick) == nil {
+	}
+	for !o.serves(wire.B) && load.Sleep(stop, tick) == nil {
 	}
 	o.linked.Store(new(time.Now()))
 	return load.Pace(stop, rate, func(due time.Time) error {
@@ -77,6 +81,11 @@ func (o *opener) run(stop context.Context, began mark, rate float64) error {
 		}
 		return err
 	})
+}
+
+func (o *opener) serves(side wire.Side) bool {
+	err := o.live.rig.session(side, 0, func(*client.IMAP) error { return nil })
+	return !errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // look opens the inbox, and lists the part of it where the backlog should be. It returns how long the listing took.
