@@ -20,5 +20,8 @@
   A flooded account's mail then gets `451 4.2.1`, until there has been no queue for 10 s. In a flood of 15 s the longest wait was 28 to 36 s in six runs, and is 6 to 10 s in sixteen. At 64 KB/s nothing is deferred.
   With a limit of 1 s, half of the mail was deferred there too, for no shorter waits. If the state ended with the crowding, a second wave got in.
 - **Left:** the first wave. Six hundred connections bring seconds of work before the link has been seen to be late.
-- **Also seen, and not traced:** in `twinlab chaos --faults all --timing --flood 200`, flooded accounts on the sound side waited up to 8.8 s as its peer began a rebuild ([seeds 913, 1210 and 1403](../checks/after-the-last-fixes.md)).
-  Each time the machine was overloaded. It may be another bug, and has no test of its own.
+- **Also seen:** in `twinlab chaos --faults all --timing --flood 200`, flooded accounts on the sound side waited up to 8.8 s as its peer began a rebuild ([seeds 913, 1210 and 1403](../checks/after-the-last-fixes.md)).
+  Each time the machine was overloaded. One run of 150 s with `--seed 1403 --faults empty-disk,metadata`, on four busy cores, logged why each call waited. Three commands took over 3 s, all as one disk was lost.
+  The longest, 4.6 s, was a listing of 10,281 messages, and a sum: 1.8 s before the peer was killed, 1.5 s of the lease until it was back, and 1.3 s on the new link.
+  There the sound side can't go alone, and needs the greeting and the empty side's bid before it can lead. No single call was logged as waiting 2.4 s.
+  So this is not the flood's queue, but a lease on top of an overloaded machine's work. The 9 s, at a load of 200, did not recur; that they were the same is an inference.

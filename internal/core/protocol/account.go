@@ -96,6 +96,7 @@ type session struct {
 	garbled bool // a message made no sense, so none after it counts
 
 	keywords words // of changes
+	hurried  bool  // we have told the peer that its bid is late
 }
 
 // kept is the part of a session that an idle account leaves at its seat.
@@ -242,7 +243,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 		a.Rules.NoteLostPeer()
 	}
 	a.peer.health, a.peer.owes = m.Health, a.peer.owes || m.Owes
-	if m.Bid != nil && a.place.role == Unelected {
+	if m.Bid != nil && (a.place.role == Unelected || a.ours != nil) {
 		if !a.spoken {
 			a.bid()
 		}

@@ -166,6 +166,8 @@ type Bid struct {
 	Mark, Absorbed uint64
 	// The sender's log has been confirmed up to From, and is durable up to Position. That makes the bid a notice too.
 	From, Position uint64
+	// Cedes says that the sender has given up the lead already. See cede.go.
+	Cedes bool
 }
 
 // Code implements codec.Record.
@@ -176,6 +178,7 @@ func (b *Bid) Code(c *codec.Coder) {
 	codec.Int(c, 4, &b.Absorbed)
 	codec.Int(c, 5, &b.From)
 	codec.Int(c, 6, &b.Position)
+	codec.Bool(c, 15, &b.Cedes)
 }
 
 // Holding says how much of the receiver's log the sender has on its disk.
@@ -239,6 +242,8 @@ const (
 	Take                  // the follower asks for the lead; it has absorbed the leader's mark up to Position
 	Yield                 // the leader gives it up, and Term begins
 	Aside                 // the sender can't deal with the account for now, and Attempt is over
+	Hurry                 // the receiver's bid is late
+	Cede                  // the sender's will lose, so the receiver leads
 )
 
 // Signal is what a side says from memory. Signals have a connection of their own, and wait for no disk and no account.

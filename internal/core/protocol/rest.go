@@ -46,4 +46,5 @@ func (t *seat) Code(c *codec.Coder) {
 	for i, n := range numbers {
 		codec.Int(c, codec.Tag(5+i), n)
 	}
+	codec.Int(c, 40, &t.ballot)
 }

@@ -35,6 +35,8 @@ type seat struct {
 	// How much of our log has left, and how much of that the peer can take. The rest is behind a message that waits for our disk.
 	left, inOrder uint64
 
+	ballot ballot
+
 	role Role
 	term uint64
 	// Our mark, and how much of it the peer has absorbed. A leader yields only if that is all of it.
@@ -122,6 +124,10 @@ func (s *Side) hearOfAccount(now Moment, g *Signal) bool {
 		s.setAside(t, g.Attempt+1).retry = now + s.asideTime()
 		return true
 	case g.Attempt > t.attempt: // its bid is on its way, so it has no role to give or take
+	case g.Kind == Hurry:
+		s.cede(t)
+	case g.Kind == Cede:
+		return t.hearCede()
 	case g.Kind == Take && g.Term == t.term:
 		t.takes, t.absorbed = true, max(t.absorbed, g.Position)
 		return s.yield(t)
@@ -135,7 +141,7 @@ func (s *Side) hearOfAccount(now Moment, g *Signal) bool {
 // yield gives up the lead, if the follower has asked and may have it. With our mark live, both sides' numbers
 // would have been shown. So the request stands until the follower has stored the verdict that has ours.
 func (s *Side) yield(t *seat) bool {
-	if t.role != Leading || !t.takes || t.mark > t.absorbed {
+	if t.role != Leading || !t.takes || t.ballot == granted || t.mark > t.absorbed {
 		return false
 	}
 	s.newTerm(t, Following)

@@ -38,7 +38,9 @@ func (a *Account) nextLook(c *Call) Moment {
 		return p.now
 	case a.promoting:
 		return p.now + a.side.Interval() // for worthWaiting
-	case p.role == Unelected, !a.Trusted(), !c.known, a.received < c.asked.peer:
+	case p.role == Unelected:
+		return a.hurryAt(c)
+	case !a.Trusted(), !c.known, a.received < c.asked.peer:
 		return never
 	case p.role == Following:
 		return a.nextAskForLead(c)

@@ -248,7 +248,8 @@ func (s *server) receive(f frame) {
 }
 
 var signalNames = map[protocol.Kind]string{protocol.Notice: "notices", protocol.Receipt: "receipts",
-	protocol.Take: "requests_for_the_lead", protocol.Yield: "hand_overs", protocol.Aside: "accounts_set_aside"}
+	protocol.Take: "requests_for_the_lead", protocol.Yield: "hand_overs", protocol.Aside: "accounts_set_aside",
+	protocol.Hurry: "late_bids", protocol.Cede: "leads_ceded"}
 
 func (s *server) take(acc *account, m *protocol.Message) {
 	s.log("%s hears %v", acc.name, said{m})

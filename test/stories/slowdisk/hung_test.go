@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/mail/backend"
 )
@@ -332,14 +331,19 @@ func TestASideThatIsAloneAndSaturatedWithReadsTakesItsPeerBack(t *testing.T) {
 // Bug Z12. No read takes a lease, so the peer stays. To leave would end a link for a disk that is only slow.
 func TestAPeerWhoseReadsAreOnlySlowDelaysNoClientForLong(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t, "Z12", `a listing on a at \S+ took \S+, with error <nil>`) {
-		return
-	}
 	rig.Story(t, func(r *rig.Rig) {
 		coldAccounts(r, 100)
 		queueReads(r, b, 1800*time.Millisecond)
-		r.Must(r.Send(a, "c50", "new", 100))
-		r.Promptly("a listing on a", func() error { return r.Current(a, "c50") })
+		r.KeepsTheLink(func() {
+			for i := 50; i < 90; i += 5 { // of either home
+				account := fmt.Sprint("c", i)
+				r.Must(r.Send(a, account, "new", 100))
+				r.Promptly("a listing on a", func() error { return r.Current(a, account) })
+				r.Promptly("a STORE on a", func() error { return r.Mark(a, account, "new", mailbox.Flagged) })
+			}
+		})
+		r.Fault.Store(nil)
+		r.ConvergeWithin(0)
 	})
 }
 
