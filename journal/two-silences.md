@@ -29,7 +29,9 @@ To sum a whole chain would end the link of any starved machine.
 
 ## A peer on 50b7ed17
 Nothing new crosses the link. A grant has always said its own length, and a side goes alone only once all that it has given has run out. So this is as safe as two sides with different `peer.lease`.
-The older side's clients can still wait 4 s.
+The older side's clients may still wait 4 s.
+
+On real processes, `test/check -faults two-silences -seed 8` ran for a minute with each pair. fcbe0728 had four waits of over 3 s. This build broke no promise, and nor did it beside 50b7ed17.
 
 ## What was wrong
 - **Five round trips, with no upper bound**, made a recovery of 1.6 s on the longest link: 22 breaks there, for five slow commands.

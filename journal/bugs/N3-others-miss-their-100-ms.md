@@ -29,5 +29,7 @@ The others' p99 in ms, for IMAP / logins / deliveries. These are single runs of 
 | with the cost of doubt, and scripts' turns | 33 / 105 / 62 | 95 / 322 / 180; 209 / 636 / 281 | 86 / 113 / 224 |
 | and familiar addresses, and large messages' turns | | 78 / 108 / 94 | 31 / 105 / 55 |
 
+On a quiet machine with the usual four cores a side, `spray`, `botnet`, `sieve-crowd` and `forwards` passed three runs of three, and did so on fcbe0728 too. Under `spray`, deliveries' p99 fell from 21 to 45 ms to 15 to 24.
+
 - **Cost:** mail that is all large messages gets half of the cores for taking them in.
 - **Not done:** 4,500 who hang up at once are closed without turns, which took 0.1 s on two cores. To queue them would delay evictions, which free files.

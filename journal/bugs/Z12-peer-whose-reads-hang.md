@@ -13,4 +13,5 @@
   But once both sides are through their queues, an account that has had no bid has shown none. So from protocol 13, a client that has waited 250 ms for a bid has its side ask the peer to cede, which it does from memory ([cede.go](../../internal/core/protocol/cede.go)).
   The review of 50b7ed17 proposed a whole bid from memory. That has positions of the log too, so it would take a record in memory for every account.
   The trap: a request for the lead can overtake the late bid, and must wait for it, or the election would undo the hand-over.
+  The simulator seldom gets there: 5,000 seeds held, and 2,500 more that asked at once ceded only 22 leads. `cede_test.go`, in `protocol` and in the stories, aims at it.
 - **Left:** while the slow side is catching up, only its disk knows. So does it for a conditional STORE, which needs the join. Both are [limit 4](../../docs/promises.md#4-a-side-that-is-behind-needs-its-peer).
