@@ -15,19 +15,21 @@ var (
 // word, which a peer that is slow or frozen doesn't affect. The zero value says nothing.
 type Sample struct {
 	Length time.Duration
-	// Sent and Lost count packets, on the connections that had no timeout to make up for.
+	// Sent and Lost count small packets, which a path that is merely narrow seldom drops.
 	Sent, Lost int
 	// Stalled is the longest that any connection has been timing out, again and again.
 	Stalled time.Duration
 	// Moved says that some connection has got on, and Queued that its packets had to queue: the path is full, and so drops some.
 	Moved, Queued bool
+	// Overflowed says that some large packets crossed and some were lost, as on a narrow path with a short queue.
+	Overflowed bool
 }
 
 // These follow from TCP's timers, whatever the lease. It tries again after 0.2, 0.6, 1.4 and 3 s.
 const (
 	// stuckTime is how long one connection may stall while others get on.
 	stuckTime = 1250 * time.Millisecond
-	// queueTime is how long a full queue explains lost packets.
+	// queueTime is how long a full queue explains lost packets. That adds up, to four times as long.
 	queueTime = 500 * time.Millisecond
 )
 
@@ -36,7 +38,8 @@ type network struct {
 	stalled time.Duration // by the last one, unless a full queue explains that
 	moving  time.Duration // how long every one has Moved
 	moved   Moment
-	full    Moment
+	// Until when a full path explains any loss; and a stall.
+	full, overflowing Moment
 }
 
 func (n *network) note(now Moment, s Sample) {
@@ -49,10 +52,16 @@ func (n *network) note(now Moment, s Sample) {
 		n.moving = 0
 	}
 	if s.Queued {
-		n.full = now + queueTime
+		n.full = min(max(n.full, now)+queueTime, now+4*queueTime)
+	}
+	if s.Overflowed {
+		n.overflowing = now + 2*queueTime
 	}
 	if now < n.full {
 		s.Lost, s.Stalled = 0, 0
+	}
+	if now < n.overflowing && s.Moved {
+		s.Stalled = 0
 	}
 	n.stalled = s.Stalled
 }

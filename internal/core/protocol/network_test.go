@@ -56,6 +56,9 @@ func TestWhatEndsNoLink(t *testing.T) {
 		"a full path": func(at time.Duration) Sample {
 			return Sample{Sent: 20, Lost: 8, Stalled: at, Moved: true, Queued: true}
 		},
+		"a full path with a short queue": func(at time.Duration) Sample {
+			return Sample{Sent: 35, Lost: 1, Stalled: at, Moved: true, Overflowed: true}
+		},
 		"a little loss": func(time.Duration) Sample { return Sample{Sent: 50, Lost: 2, Moved: true} },
 		"a burst that overflows a queue": func(at time.Duration) Sample {
 			if at%(2*time.Second) < 2*sampleLength {

@@ -37,7 +37,9 @@ const (
 	recoveryLimit  = 10 * time.Second
 )
 
-func (c *network) needs() needs { return needs{accounts: 12, line: &c.Line, untimed: c.until != nil} }
+func (c *network) needs() needs {
+	return needs{accounts: 12, line: &c.Line, untimed: c.until != nil || c.Fault == "none"}
+}
 
 func (c *network) cause(l *chaos.Lab) chaos.Repair {
 	towards := map[string][]history.Side{"a": {a}, "b": {b}, "both": {a, b}}[c.Towards]
@@ -70,7 +72,10 @@ func (c *network) play(s *stage) func(*judge) {
 	} else {
 		s.await("the servers to deal with it", func(ctx context.Context) error { return c.until(ctx, s) })
 	}
-	reason := s.whyApart(a)
+	var reason string
+	if c.Fault == "mtu" { // asking takes seconds, which would lengthen a short break
+		reason = s.whyApart(a)
+	}
 	heal()
 	fault := s.since(began)
 	recovery := history.Span{Start: fault.End, End: s.relink(fault.End)}

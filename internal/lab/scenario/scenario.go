@@ -74,7 +74,7 @@ type needs struct {
 	accounts int
 	volumes  bool        // disks that can be slowed, hung or left without power
 	line     *sites.Line // in place of the wire
-	untimed  bool        // the promises about time are left out, as a test must pass on a loaded machine
+	untimed  bool        // the promises about time are left out, for a test, or a line that is narrower than the mail
 }
 
 // ErrMissed says that a run came to its end, and missed a limit or broke a promise.

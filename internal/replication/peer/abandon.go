@@ -9,7 +9,7 @@ import "time"
 func (l *Link) Abandon() {
 	l.givenUp.Store(true)
 	for _, s := range l.streams[controlStream+1:] {
-		s.sayGoodbye()
+		s.sendMark(markGoodbye)
 	}
 }
 

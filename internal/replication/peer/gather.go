@@ -9,7 +9,7 @@ import (
 // passed the handshake, and a proof if one is due. It then takes the next free stream, so any can stand in for one that is stuck.
 
 const (
-	// Missing connections are dialled again once nothing has come on any for a pause, which doubles while that brings none.
+	// Missing connections are dialled again once nothing has come on any for a pause, which doubles while many are connected and stuck.
 	leastRedialPause, mostRedialPause = 200 * time.Millisecond, time.Second
 	// maxWaves bounds the candidates: a new wave of them ends the oldest.
 	maxWaves = 5
@@ -31,11 +31,10 @@ func (s *search) gather(missing int) {
 		if !s.awaitLull(max(pause, 2*s.took)) {
 			return
 		}
-		left := streamCount - s.gathered()
-		if left == missing {
+		if s.dialled.count() > streamCount {
 			pause = min(2*pause, mostRedialPause)
 		}
-		missing = left
+		missing = streamCount - s.gathered()
 	}
 }
 

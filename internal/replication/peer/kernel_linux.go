@@ -12,8 +12,14 @@ func kernelStateOf(fd uintptr) kernelState {
 		return kernelState{}
 	}
 	return kernelState{
-		segment: int(info.Snd_mss), sent: info.Data_segs_out, resent: info.Total_retrans, acked: info.Bytes_acked,
+		segment: int(info.Snd_mss), sent: info.Data_segs_out, resent: info.Total_retrans, bytes: info.Bytes_sent, acked: info.Bytes_acked, received: info.Bytes_received,
 		unacked: int(info.Unacked), timeouts: int(info.Retransmits),
-		roundTrip: time.Duration(info.Rtt) * time.Microsecond, shortest: time.Duration(info.Min_rtt) * time.Microsecond,
+		roundTrip: time.Duration(info.Rtt) * time.Microsecond, deviation: time.Duration(info.Rttvar) * time.Microsecond,
+		shortest: time.Duration(info.Min_rtt) * time.Microsecond,
 	}
+}
+
+// retrySteadily spares a connection with little in flight the first doublings of its timeout.
+func retrySteadily(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 }

@@ -3,3 +3,5 @@
 package peer
 
 func kernelStateOf(uintptr) kernelState { return kernelState{} }
+
+func retrySteadily(uintptr) {}

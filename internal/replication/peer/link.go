@@ -149,7 +149,7 @@ func (l *Link) Close(reason error) {
 func (l *Link) Goodbye(wait time.Duration) {
 	// The peer closes first. If we did, the end of another stream could
 	// overtake the last frames.
-	l.Control.sayGoodbye()
+	l.Control.sendMark(markGoodbye)
 	l.CloseAfter(wait)
 }
 

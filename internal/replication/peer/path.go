@@ -9,36 +9,46 @@ import (
 type kernelState struct {
 	segment      int    // the most bytes in a packet
 	sent, resent uint32 // packets so far; these wrap
-	acked        uint64 // bytes so far
-	unacked      int    // packets
-	timeouts     int    // in a row
+	bytes, acked uint64 // sent so far, repeats too; and acknowledged
+	received     uint64
+	unacked      int // packets
+	timeouts     int // in a row
 
-	roundTrip, shortest time.Duration
+	roundTrip, deviation, shortest time.Duration
 }
 
 // kernel returns the zero value unless the socket is an open one of TCP's.
 func (s *socket) kernel() (state kernelState) {
+	s.control(func(fd uintptr) { state = kernelStateOf(fd) })
+	return state
+}
+
+func (s *socket) control(do func(fd uintptr)) {
 	tcp, ok := s.tcp()
 	if !ok {
-		return state
+		return
 	}
-	if raw, err := tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { state = kernelStateOf(fd) })
+	raw, err := tcp.SyscallConn()
+	if err == nil {
+		_ = raw.Control(do)
 	}
-	return state
 }
 
 // A Sample is how the network has treated what this side sent, since the last one. protocol.Sample explains the fields.
 type Sample struct {
-	Length        time.Duration
-	Sent, Lost    int
-	Stalled       time.Duration
-	Moved, Queued bool
+	Length                    time.Duration
+	Sent, Lost                int
+	Stalled                   time.Duration
+	Moved, Queued, Overflowed bool
 }
 
 const (
 	// leastSample is about TCP's shortest timeout.
 	leastSample = 200 * time.Millisecond
+	// smallPacket is the mean size up to which a connection is sending no bursts.
+	smallPacket = 500
+	// longestLull is the time of a large packet at 16 kbit/s.
+	longestLull = 750 * time.Millisecond
 	// ackDelay is how long Linux may keep back the acknowledgement of a lone packet.
 	ackDelay = 40 * time.Millisecond
 	// leastQueue is more than a busy machine adds to a round trip.
@@ -50,6 +60,8 @@ type sampler struct {
 	at     time.Duration // in the link's life
 	states [streamCount]kernelState
 	moved  [streamCount]time.Duration // when each last got on, or had nothing to send
+	queued bool                       // when any last got on
+	loaded time.Duration              // when one last carried a large packet, either way
 }
 
 // Sample returns the zero value if the last was only just taken. It is for one goroutine.
@@ -75,9 +87,12 @@ func (p *sampler) take(now time.Duration, states [streamCount]kernelState) Sampl
 	var acked, delayed float64 // bytes, and each one's round trip
 	for i, is := range states {
 		was := p.states[i]
-		if was.timeouts == 0 { // or it is only making up for an earlier loss
-			sample.Sent += int(is.sent - was.sent)
-			sample.Lost += int(is.resent - was.resent)
+		sent, lost := int(is.sent-was.sent), int(is.resent-was.resent)
+		switch {
+		case is.bytes-was.bytes > uint64(sent*smallPacket):
+			sample.Overflowed = sample.Overflowed || lost > 0 && is.acked-was.acked > smallPacket
+		case was.timeouts == 0: // or it is only making up for an earlier loss
+			sample.Sent, sample.Lost = sample.Sent+sent, sample.Lost+lost
 		}
 		if is.acked > was.acked || is.unacked == 0 {
 			p.moved[i] = now
@@ -85,14 +100,21 @@ func (p *sampler) take(now time.Duration, states [streamCount]kernelState) Sampl
 		if is.timeouts >= 2 { // one is an everyday loss
 			sample.Stalled = max(sample.Stalled, now-p.moved[i])
 		}
+		if max(is.acked-was.acked, is.received-was.received) > 2*smallPacket {
+			p.loaded = now
+		}
+		// A queue delays every packet. Lost or late acknowledgements delay only some, and add more to the deviation than to the mean.
+		steady := max(is.roundTrip-is.deviation, is.shortest)
 		bytes := float64(is.acked - was.acked)
-		acked, delayed, shortest = acked+bytes, delayed+bytes*float64(is.roundTrip), min(shortest, is.shortest)
+		acked, delayed, shortest = acked+bytes, delayed+bytes*float64(steady), min(shortest, is.shortest)
 	}
 	p.at, p.states = now, states
 	if acked > 0 {
-		// A full path has a packet or more in its queue. With few packets, late acknowledgements look the same.
-		perPacket := min(time.Duration(float64(sample.Length)*ethernetFrame/acked), ackDelay)
-		sample.Moved, sample.Queued = true, time.Duration(delayed/acked) > shortest+shortest/8+leastQueue+perPacket
+		// A full path has half a packet or more in its queue. With few packets, late acknowledgements look the same.
+		perPacket := min(time.Duration(float64(sample.Length)*ethernetFrame/2/acked), ackDelay)
+		p.queued = time.Duration(delayed/acked) > shortest+shortest/8+leastQueue+perPacket
 	}
+	// A path that carries next to nothing, either way, is not full.
+	sample.Moved, sample.Queued = acked > 0, p.queued && now < p.loaded+longestLull
 	return sample
 }

@@ -11,8 +11,9 @@ func TestWhatASampleSays(t *testing.T) {
 		was, is kernelState
 		want    Sample
 	}{
-		"random loss":           {is: kernelState{sent: 50, resent: 10, acked: 60_000, roundTrip: 25 * ms}, want: Sample{Sent: 50, Lost: 10, Moved: true}},
-		"a full path":           {is: kernelState{sent: 50, resent: 10, acked: 60_000, roundTrip: 60 * ms}, want: Sample{Sent: 50, Lost: 10, Moved: true, Queued: true}},
+		"random loss":           {is: kernelState{sent: 50, resent: 10, bytes: 5000, acked: 4000, roundTrip: 25 * ms}, want: Sample{Sent: 50, Lost: 10, Moved: true}},
+		"a short queue":         {is: kernelState{sent: 50, resent: 10, bytes: 70_000, acked: 60_000, roundTrip: 25 * ms}, want: Sample{Moved: true, Overflowed: true}},
+		"a long one":            {is: kernelState{sent: 50, bytes: 70_000, acked: 60_000, roundTrip: 60 * ms}, want: Sample{Moved: true, Queued: true}},
 		"late acknowledgements": {is: kernelState{sent: 2, acked: 100, roundTrip: 60 * ms}, want: Sample{Sent: 2, Moved: true}},
 		"one timeout":           {is: kernelState{sent: 2, resent: 1, unacked: 1, timeouts: 1}, want: Sample{Sent: 2, Lost: 1}},
 		"another":               {was: kernelState{timeouts: 1}, is: kernelState{sent: 1, resent: 1, unacked: 1, timeouts: 2}, want: Sample{Stalled: length}},

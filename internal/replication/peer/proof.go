@@ -91,7 +91,7 @@ func (s *search) answerProof(c conn) (label, error) {
 
 // awaitProof tells the operator why, if a connection whose handshake has passed gets no further, and nor does any other.
 func (s *search) awaitProof(wait func() error) error {
-	overdue := time.AfterFunc(max(mostRedialPause, 2*streamCount*s.took), func() {
+	overdue := time.AfterFunc(max(mostRedialPause, 4*s.took), func() {
 		if s.gathered() == 0 {
 			s.trouble.diagnosed(s.opts.Address, ErrNoData)
 		}

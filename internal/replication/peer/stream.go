@@ -119,10 +119,10 @@ func (s *Stream) keepAlive() {
 	}
 }
 
-func (s *Stream) sayGoodbye() {
+func (s *Stream) sendMark(mark byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.enqueueMark(markGoodbye)
+	s.enqueueMark(mark)
 }
 
 // take swaps the queue for an empty one.
