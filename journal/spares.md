@@ -67,6 +67,16 @@ Random histories of lost, copied and restored disks and witnesses, and of meetin
 | Any other snapshot can be overruled on the real side | 1,004 of 8,303 | 0 |
 | A used spare gets no link | 7 of 8,138 ([E25](bugs/E25-a-run-that-never-ended.md)) | 0 |
 
+The simulator then played these seeds, and none failed. The first two runs were stopped when the rule changed.
+
+| rule | seeds |
+| --- | --- |
+| The first fix of E23 | 21,204 from 700000001, which had been played before it |
+| With half meetings, E25 and V12 | 17,527 fresh ones from 910000001 |
+| 3077a738, with [E26](bugs/E26-a-drill-outlasted-a-lost-disk.md) and the disk's named states | 50,000 fresh ones from 920000001 |
+
+Naming the states left every count of seeds 1 to 1,500 as it was. J31's six drills pass on real processes, and so does a seventh, whose spare b has a copy of the witness. No history has a snapshot of a machine's memory.
+
 **What no rule can tell.** Let a pair move on to two new machines from a backup, and then boot a snapshot of the old b. Now let a drill restore the same backup to two spares, while the real b restarts and its peer is away.
 The two machines that meet have the same bytes in both stories, and b must give way in the first and not in the second. The same holds for a later snapshot after an earlier one, which is an original after its clone.
 There each now refuses the other (`disputes`), and the operator decides. A snapshot also goes on serving if the pair has gone back to a machine that it knows as replaced (J26).
