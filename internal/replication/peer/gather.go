@@ -54,11 +54,7 @@ func (s *search) awaitLull(length time.Duration) bool {
 // offer is the dialler's end of a candidate.
 func (s *search) offer(c conn) (label, error) {
 	if !s.proves(c) {
-		l, err := s.nextStream()
-		if err != nil {
-			return l, err
-		}
-		return l, l.write(c)
+		return s.assign(func(l label) error { return l.write(c) })
 	}
 	if err := (label{s.link, anyStream}).write(c); err != nil {
 		return label{}, err
@@ -66,10 +62,16 @@ func (s *search) offer(c conn) (label, error) {
 	return s.prove(c)
 }
 
-func (s *search) nextStream() (label, error) {
+// assign gives a candidate the next stream, and tells the peer. If that fails, no other can have it, so the search does too.
+func (s *search) assign(tell func(label) error) (label, error) {
 	stream := s.assigned.Add(1) - 1
 	if stream >= streamCount {
 		return label{}, errNotChosen
 	}
-	return label{s.link, byte(stream)}, nil
+	l := label{s.link, byte(stream)}
+	err := tell(l)
+	if err != nil {
+		s.cancel()
+	}
+	return l, err
 }

@@ -107,7 +107,7 @@ func TestEachConnectionOfTheLinkAfterAnAbandonedOneHasCarriedAFullPacket(t *test
 	}
 }
 
-// Bug R16. No eleven connections in a row are good.
+// Bug R16. No twelve connections in a row are good.
 func TestOneBadPathInFourKeepsNoLinkAway(t *testing.T) {
 	for name, listener := range map[string]versions{"this release": spoken, "the last": {oldestVersion, oldestVersion}} {
 		for dialler := range 2 {
@@ -135,5 +135,38 @@ func TestAbandonmentIsHeardAndCanBeAnswered(t *testing.T) {
 	case <-a.Abandoned():
 	case <-time.After(patience):
 		t.Errorf("no answer came: %v", a.Err())
+	}
+}
+
+// Bug R18. Its stream has been given out, so no other connection can take its place.
+func TestAConnectionThatIsLostAsItTakesItsStreamEndsTheSearch(t *testing.T) {
+	for name, lose := range map[string]func(c conn, expire func()){
+		"its time runs out": func(_ conn, expire func()) { expire() },
+		"it is reset":       func(c conn, _ func()) { c.socket.reset() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.opts[1].Dial = dialNowhere
+			r.next(1)
+			s := newSearch(t.Context(), r.connector(0))
+			eventually(t, "b answers", func() bool {
+				ctx, expire := context.WithCancel(s.ctx)
+				defer expire()
+				s.dial(ctx, func(c conn) (label, error) {
+					return s.assign(func(l label) error {
+						err := l.write(c)
+						lose(c, expire)
+						if ctx.Err() != nil {
+							return err
+						}
+						return l.write(c)
+					})
+				})
+				return s.assigned.Load() > 0
+			})
+			if s.ctx.Err() == nil {
+				t.Error("the search waits for its timeout")
+			}
+		})
 	}
 }

@@ -66,11 +66,10 @@ func (s *search) prove(c conn) (label, error) {
 		}
 		return label{}, err
 	}
-	l, err := s.nextStream()
-	if err == nil {
-		_, err = c.tls.Write([]byte{l.stream})
-	}
-	return l, err
+	return s.assign(func(l label) error {
+		_, err := c.tls.Write([]byte{l.stream})
+		return err
+	})
 }
 
 // answerProof is the listening end of prove.
