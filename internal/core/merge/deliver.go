@@ -56,12 +56,15 @@ func (a *Account) deliver(m mailbox.Message, mail Mail) *ledger.Message {
 
 // Delivered returns the message, or tombstone, that a delivery has made within the retry window, or nil.
 func (a *Account) Delivered(delivery mailbox.ID) *ledger.Message {
-	for _, m := range [...]*ledger.Message{a.Ledger.Message(delivery), a.Ledger.Repeat(delivery)} {
-		if m != nil && m.Elapsed(a.Self.Age) < a.Self.RetryWindow {
-			return m
-		}
+	recent := func(m *ledger.Message) bool { return m != nil && m.Elapsed(a.Self.Age) < a.Self.RetryWindow }
+	m := a.Ledger.Message(delivery)
+	if !recent(m) {
+		m = a.Ledger.Repeat(delivery)
 	}
-	return nil
+	if !recent(m) {
+		return nil
+	}
+	return m
 }
 
 // comesAgain reports whether the peer's new message is a repeat, under an identity that it has pruned

@@ -352,6 +352,7 @@ func (a *Account) emit(m Message) {
 	}
 	a.words.abridge(&m)
 	a.abridgeChanges(&m)
+	m.lingers = a.mayLinger(&m)
 	a.out = append(a.out, &m)
 }
 

@@ -72,6 +72,8 @@ type Message struct {
 	live bool
 	// stored says that it answers a part of a verdict or of its draft, so the next is the leader's to send. It doesn't travel.
 	stored bool
+	// lingers is explained in catchup.go. It doesn't travel.
+	lingers bool
 	// Ticket must be durable before it leaves, and is 0 for a bid. An early message has one from the start, and comes first in its step. Neither field travels.
 	Ticket Ticket
 	early  bool

@@ -21,6 +21,8 @@ type server struct {
 	id      uint64
 	hurried bool      // its clients have waited too long for a draft
 	signals []*Signal // that it has sent, and that have yet to arrive
+
+	lingering [][]byte // see Message.Lingers
 }
 
 func newServer(side int) *server {
@@ -43,7 +45,13 @@ func (s *server) step(do func()) (sent [][]byte) {
 	a.Committed(&rd, 1)
 	for _, m := range append(rd.Early, rd.Messages...) {
 		s.Sent(s.id, s.now, m)
-		sent = append(sent, codec.Append(nil, m))
+		frame := codec.Append(nil, m)
+		sent, s.lingering = append(sent, s.lingering...), nil
+		if m.Lingers(len(frame)) {
+			s.lingering = [][]byte{frame}
+		} else {
+			sent = append(sent, frame)
+		}
 	}
 	if rd.Events.Has(EventUnfinished) {
 		sent = append(sent, s.step(func() {})...)

@@ -32,6 +32,8 @@ type end struct {
 	callAt   time.Duration
 	uncalled []*account
 	unjoined []*account
+
+	lingering map[*account]frame // see protocol.Message.Lingers
 }
 
 // frame is a hello, a signal, an account's message, or else the end of the link. Messages overtake anything; the rest keep their order.
@@ -67,6 +69,14 @@ func (e *end) send(f frame) {
 	e.far.queue = append(e.far.queue, f)
 }
 
+func (e *end) endLingering(acc *account) {
+	f, found := e.lingering[acc]
+	if found {
+		delete(e.lingering, acc)
+		e.send(f)
+	}
+}
+
 // met reports whether there is a connection, even if it isn't a link yet.
 func (s *server) met() bool { return s.link != nil }
 
@@ -87,7 +97,7 @@ func (w *world) dial() {
 	ends, opened := [2]end{}, w.clock.Tick()
 	for i, s := range w.servers {
 		e := &ends[i]
-		*e = end{w: w, far: &ends[1-i], number: w.links, opened: opened, sampled: w.now}
+		*e = end{w: w, far: &ends[1-i], number: w.links, opened: opened, lingering: map[*account]frame{}, sampled: w.now}
 		s.link, e.knew = e, s.heard
 	}
 	for _, s := range w.servers {
@@ -292,13 +302,21 @@ func (s *server) call() {
 	e, due := s.link, s.Aside()
 	if s.w.now >= e.callAt {
 		for _, acc := range e.uncalled {
-			due = append(due, acc.name)
+			if s.Joined(e.id, acc.name) {
+				s.after(s.tickets[acc.index], func() { e.noteJoined(acc) })
+			} else {
+				due = append(due, acc.name)
+			}
 		}
 		e.uncalled = nil
 	}
 	for _, name := range due {
 		s.step(s.w.account(name), func(a *protocol.Account) { a.Want(false) })
 	}
+}
+
+func (e *end) noteJoined(acc *account) {
+	e.unjoined = slices.DeleteFunc(e.unjoined, func(o *account) bool { return o == acc })
 }
 
 // pullBodies fetches some of those that are lacking or lost, at the link's pace.

@@ -68,6 +68,10 @@ func (s *server) send(st stepped) {
 	if e == nil || e.id != st.ready.Link {
 		return
 	}
+	a := s.open[st.acc.index]
+	if a.Urgent() {
+		e.endLingering(st.acc)
+	}
 	for _, m := range slices.Concat(st.ready.Early, st.ready.Messages) {
 		s.noteTold(st.acc, m.Changes)
 		if slices.ContainsFunc(m.Runs, func(r protocol.Run) bool { return r.From != 0 }) {
@@ -77,7 +81,13 @@ func (s *server) send(st stepped) {
 		s.after(m.Ticket, func() {
 			f.seq, f.synced = s.disk.Position().Seq, s.syncedAt
 			s.Sent(e.id, s.moment(), m)
-			e.send(f)
+			e.endLingering(f.acc)
+			if m.Lingers(len(f.message)) && !a.Urgent() {
+				s.w.stats["lingering_backlogs"]++
+				e.lingering[f.acc] = f
+			} else {
+				e.send(f)
+			}
 		})
 	}
 }
@@ -104,7 +114,7 @@ func (s *server) finish(st stepped) {
 	settled := a.Settled()
 	if rd.Link != 0 && (settled || a.Aside()) {
 		s.after(rd.Ticket, func() {
-			e.unjoined = slices.DeleteFunc(e.unjoined, func(o *account) bool { return o == acc })
+			e.noteJoined(acc)
 			if settled {
 				acc.judge.Joined(s.side, e.opened)
 			}

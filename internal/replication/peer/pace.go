@@ -115,10 +115,17 @@ func newQueue(s *Stream, class Class) *Queue {
 }
 
 // Send queues a frame behind those of the same rank or lower. It keeps the frame, which nobody may change any more.
-func (q *Queue) Send(rank int, frame []byte) { q.SendUnless(nil, rank, frame) }
+func (q *Queue) Send(rank int, frame []byte) {
+	q.Add(nil, rank, frame)
+	q.Flush()
+}
 
-// SendUnless is Send for a frame that is dropped if void is set before its turn.
-func (q *Queue) SendUnless(void *atomic.Bool, rank int, frame []byte) {
+// Flush sends the frames that have been added.
+func (q *Queue) Flush() { nudge(q.more) }
+
+// Add is Send for one of many frames, which may wait for Flush. They then share a write to the socket, and a read at the peer.
+// The frame is dropped if void is set before its turn.
+func (q *Queue) Add(void *atomic.Bool, rank int, frame []byte) {
 	if q.check(len(frame)) != nil {
 		return
 	}
@@ -126,7 +133,6 @@ func (q *Queue) SendUnless(void *atomic.Bool, rank int, frame []byte) {
 	defer q.queueing.Unlock()
 	at := sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].rank > rank })
 	q.waiting = slices.Insert(q.waiting, at, ranked{rank, frame, void})
-	nudge(q.more)
 }
 
 // next takes whole frames of about so many bytes in all, or one that is longer.

@@ -12,7 +12,8 @@ import (
 const (
 	shards = 64
 	// A few accounts that nobody is using stay loaded, as mail comes in bursts.
-	idlePerShard = 128
+	idlePerShard  = 128
+	spentPerShard = 16
 )
 
 // accounts is the accounts that are in memory.
@@ -20,20 +21,33 @@ type accounts struct {
 	seedOnce sync.Once
 	seed     maphash.Seed
 	shards   [shards]shard
-	busy     atomic.Int64 // how many have something under way with the peer
+	busy     atomic.Int64  // how many have something under way with the peer
+	batches  atomic.Uint64 // how many have begun
 }
 
 type shard struct {
 	mu     sync.Mutex
 	loaded map[string]*account
 	idle   list.List // of *account, longest idle first
+	spent  list.List // the same, of those that were only passing
 	// An account that is loaded again may have commits that are not durable yet.
 	dropped store.Ticket
 	stirred bell // see Replica.stir; one for all accounts would be a lock that they share
 }
 
 // acquire returns an account, which stays in memory until it is released.
-func (r *Replica) acquire(name string) *account {
+func (r *Replica) acquire(name string) *account { return r.acquireFor(name, toUse) }
+
+// purpose is why an account is acquired. One that only a catch-up has come for is passing: it leaves memory as soon as it has
+// joined. Otherwise those would push out the accounts that clients use, and be marked by each collection until their own turn came.
+type purpose int
+
+const (
+	toUse  purpose = iota
+	toPass         // it is passing, unless it is in memory already
+)
+
+func (r *Replica) acquireFor(name string, why purpose) *account {
 	all := &r.accounts
 	all.seedOnce.Do(func() { all.seed = maphash.MakeSeed() })
 	sh := &all.shards[maphash.String(all.seed, name)%shards]
@@ -45,10 +59,12 @@ func (r *Replica) acquire(name string) *account {
 			sh.loaded = map[string]*account{}
 		}
 		a = &account{r: r, shard: sh, name: name, ticket: sh.dropped, mu: newLock(), clients: newLock()}
+		a.passing = why == toPass
 		sh.loaded[name] = a
 	} else if a.users == 0 {
-		sh.idle.Remove(a.idle)
+		a.shelf().Remove(a.idle)
 	}
+	a.passing = a.passing && why != toUse
 	a.users++
 	return a
 }
@@ -82,15 +98,33 @@ func (a *account) release() {
 	if a.users--; a.users > 0 {
 		return
 	}
-	if a.rounds != nil {
+	if a.rounds != nil && !a.passing {
 		a.ledger.Shrink()
 	}
-	if a.idle = sh.idle.PushBack(a); sh.idle.Len() > idlePerShard {
-		oldest := sh.idle.Remove(sh.idle.Front()).(*account)
-		delete(sh.loaded, oldest.name)
-		a.r.side.Rest(oldest.name)
-		sh.dropped = max(sh.dropped, oldest.ticket)
+	a.idle = a.shelf().PushBack(a)
+	if sh.idle.Len() > idlePerShard {
+		sh.dropFirst(&sh.idle)
 	}
+	// One whose commits aren't durable yet would make the next that is loaded wait for a sync.
+	durable := store.Ticket(a.r.store.Seq())
+	for sh.spent.Len() > spentPerShard || sh.spent.Len() > 0 && sh.spent.Front().Value.(*account).ticket <= durable {
+		sh.dropFirst(&sh.spent)
+	}
+}
+
+// shelf returns where the account is listed while nobody uses it.
+func (a *account) shelf() *list.List {
+	if a.passing {
+		return &a.shard.spent
+	}
+	return &a.shard.idle
+}
+
+func (sh *shard) dropFirst(shelf *list.List) {
+	a := shelf.Remove(shelf.Front()).(*account)
+	delete(sh.loaded, a.name)
+	a.r.side.Rest(a.name)
+	sh.dropped = max(sh.dropped, a.ticket)
 }
 
 // stepAll lets every account that is in use notice a change of state.

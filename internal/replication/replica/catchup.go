@@ -22,6 +22,7 @@ const (
 	timePerAccount = 10 * time.Microsecond
 	changesPerSlot = 4
 	maxSlots       = 64
+	slotsPerBatch  = 64
 
 	// An account's changes travel in order, so the largest start first or they would finish last.
 	largeBacklog = 1024
@@ -30,11 +31,13 @@ const (
 // joins is the accounts that catching up has started to join.
 type joins struct {
 	*link
-	window  *semaphore.Weighted
-	slots   int64 // in the window
-	next    chan turn
-	going   sync.Map // of the accounts' names
-	workers sync.WaitGroup
+	window   *semaphore.Weighted
+	slots    int64 // in the window
+	next     chan []turn
+	gathered []turn   // for the next batch
+	weight   int64    // their slots
+	going    sync.Map // of the accounts' names
+	workers  sync.WaitGroup
 }
 
 // turn is an account, and the length of its backlog.
@@ -47,18 +50,31 @@ func (t turn) slots() int64 { return min(1+t.changes/changesPerSlot, maxSlots) }
 
 func (l *link) startJoins() *joins {
 	slots := minWindow + int64(l.roundTrip/timePerAccount)
-	j := &joins{link: l, window: semaphore.NewWeighted(slots), slots: slots, next: make(chan turn, 32*backgroundWorkers())}
+	j := &joins{link: l, window: semaphore.NewWeighted(slots), slots: slots, next: make(chan []turn, backgroundWorkers())}
 	for range backgroundWorkers() {
 		j.workers.Go(func() {
-			for t := range j.next {
-				l.join(t.account, func() {
-					j.going.Delete(t.account)
-					j.window.Release(t.slots())
-				})
+			for turns := range j.next {
+				j.joinTogether(turns)
 			}
 		})
 	}
 	return j
+}
+
+func (j *joins) joinTogether(turns []turn) {
+	accounts := make([]*account, len(turns))
+	for i, t := range turns {
+		accounts[i] = j.r.acquireFor(t.account, toPass)
+	}
+	j.inBatch(func(b *batch) {
+		for i, t := range turns {
+			j.join(b, accounts[i], func() {
+				j.going.Delete(t.account)
+				j.window.Release(t.slots())
+			})
+			accounts[i].release()
+		}
+	})
 }
 
 // start does nothing if the account is joining already.
@@ -66,17 +82,27 @@ func (j *joins) start(t turn) error {
 	if _, going := j.going.LoadOrStore(t.account, nil); going {
 		return nil
 	}
-	err := j.window.Acquire(j.ctx, t.slots())
-	if err == nil {
-		j.next <- t
+	j.gathered, j.weight = append(j.gathered, t), j.weight+t.slots()
+	if j.weight < slotsPerBatch {
+		return nil
 	}
+	return j.startBatch()
+}
+
+func (j *joins) startBatch() error {
+	err := j.window.Acquire(j.ctx, j.weight)
+	if err == nil {
+		j.next <- j.gathered
+	}
+	j.gathered, j.weight = nil, 0
 	return err
 }
 
 func (j *joins) finish() error {
+	err := j.startBatch()
 	close(j.next)
 	j.workers.Wait()
-	return j.window.Acquire(j.ctx, j.slots)
+	return cmp.Or(err, j.window.Acquire(j.ctx, j.slots))
 }
 
 // catchUp has two clocks. The pair is current once every account that was dirty when the link came up
@@ -158,15 +184,20 @@ func (l *link) passFence() bool {
 }
 
 // join starts an account's join, and calls done when it is over, the account is set aside or the link has ended.
-func (l *link) join(name string, done func()) {
-	a := l.r.acquire(name)
-	defer a.release()
-	defer l.takeTurn(a, nil)()
+func (l *link) join(b *batch, a *account, done func()) {
+	b.lock(a)
+	joined := l.r.side.Joined(l.id, a.name)
+	a.mu.Unlock()
+	if joined {
+		done()
+		return
+	}
 	done = sync.OnceFunc(done)
-	if _, err := a.step(func(*state) {
+	err := b.step(a, func(*state) {
 		a.rounds.Want(false)
 		a.waiters = append(a.waiters, &waiter{func() bool { return a.rounds.Settled() || a.rounds.Aside() || a.rounds.Link() != l.id }, done})
-	}); err != nil {
+	})
+	if err != nil {
 		done()
 	}
 }

@@ -14,6 +14,7 @@ func subscriptions() []subscription {
 	return []subscription{
 		on(protocol.EventChanged, (*account).wakeSessions),
 		on(protocol.EventStepped, (*account).pullBodies),
+		on(protocol.EventStepped, (*account).takeOut),
 		on(protocol.EventUnfinished, (*account).goOn),
 		on(protocol.EventHandoff, (*account).startHandoffs),
 		{protocol.EventFreed, func(a *account, e protocol.Events) { a.r.opts.Bodies.Freed(e.Freed) }},

@@ -2,3 +2,27 @@ package replica
 
 // SetLinkError does what the end of a link does, or with nil the start of one.
 func (r *Replica) SetLinkError(err *error) { r.linkErr.Store(err) }
+
+// StopBatches takes all the turns of the link's background work, as a long catch-up does.
+func (r *Replica) StopBatches() (resume func()) {
+	turns := r.conn.Load().turns
+	for range cap(turns) {
+		turns <- struct{}{}
+	}
+	return func() {
+		for range cap(turns) {
+			<-turns
+		}
+	}
+}
+
+// KeptIdle counts the accounts that stay in memory in case they are used again.
+func (r *Replica) KeptIdle() (n int) {
+	for i := range r.accounts.shards {
+		sh := &r.accounts.shards[i]
+		sh.mu.Lock()
+		n += sh.idle.Len()
+		sh.mu.Unlock()
+	}
+	return n
+}

@@ -16,11 +16,16 @@ type queue struct {
 	messages []*protocol.Message
 	working  bool
 	hurried  chan struct{} // see hurry
+	awaited  uint64        // the link on which a client has waited for the account
 }
 
 // post puts a message in its account's queue. The account must then be served.
 func (l *link) post(m *protocol.Message) (a *account, urgent bool) {
-	a = l.r.acquire(m.Account)
+	why := toPass
+	if m.Urgent {
+		why = toUse
+	}
+	a = l.r.acquireFor(m.Account, why)
 	q := &a.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -30,11 +35,30 @@ func (l *link) post(m *protocol.Message) (a *account, urgent bool) {
 	due := l.r.side.Heard(l.id, l.r.now(), m)
 	q.messages = append(q.messages, due...)
 	a.news.ring()
-	if urgent = anyUrgent(due); urgent && q.hurried != nil {
+	urgent = anyUrgent(due) || q.awaited == l.id
+	if urgent {
+		q.hurryNow()
+	}
+	return a, urgent
+}
+
+func (q *queue) hurryNow() {
+	if q.hurried != nil {
 		close(q.hurried)
 		q.hurried = nil
 	}
-	return a, urgent
+}
+
+// await notes that a client waits for the account. It reports whether that is news, and if so whether there are messages that nobody is serving yet.
+func (q *queue) await(l *link) (first, stranded bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.awaited == l.id {
+		return false, false
+	}
+	q.awaited = l.id
+	q.hurryNow()
+	return true, q.link == l && len(q.messages) > 0 && !q.working
 }
 
 func anyUrgent(messages []*protocol.Message) bool {
@@ -42,11 +66,11 @@ func anyUrgent(messages []*protocol.Message) bool {
 }
 
 // hurry returns what is closed once a client waits for the messages that have been taken, or for any behind them.
-func (q *queue) hurry(taken []*protocol.Message) <-chan struct{} {
+func (q *queue) hurry(l *link, taken []*protocol.Message) <-chan struct{} {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	hurried := make(chan struct{})
-	if anyUrgent(taken) || anyUrgent(q.messages) {
+	if anyUrgent(taken) || anyUrgent(q.messages) || q.awaited == l.id {
 		close(hurried)
 	} else {
 		q.hurried = hurried
@@ -81,12 +105,12 @@ func (q *queue) take(l *link, again bool) (messages []*protocol.Message) {
 }
 
 // serve takes each account's messages. One that would hold up the rest gets a goroutine of its own.
-func (l *link) serve(batch []*account) {
+func (l *link) serve(b *batch, accounts []*account) {
 	const turns = 3 // a bid, and then what came with it, and what has come since
-	for _, a := range batch {
+	for _, a := range accounts {
 		messages := a.queue.take(l, false)
-		for turn := 0; messages != nil && turn < turns && a.quick(messages); turn++ {
-			l.take(a, messages)
+		for turn := 0; messages != nil && turn < turns && a.quick(b, messages); turn++ {
+			l.take(b, a, messages)
 			messages = a.queue.take(l, true)
 		}
 		if messages == nil {
@@ -96,17 +120,20 @@ func (l *link) serve(batch []*account) {
 		l.pool.Go(func() {
 			defer a.release()
 			for ; messages != nil; messages = a.queue.take(l, true) {
-				done := l.takeTurn(a, a.queue.hurry(messages))
-				l.take(a, messages)
+				done := l.takeTurn(a, a.queue.hurry(l, messages))
+				l.take(nil, a, messages)
 				done()
 			}
 		})
 	}
 }
 
-// quick reports whether the messages can be taken at once.
-func (a *account) quick(messages []*protocol.Message) bool {
-	const few = 32
+// quick reports whether the messages can be taken at once. In a batch, no client waits behind them.
+func (a *account) quick(b *batch, messages []*protocol.Message) bool {
+	few := 32
+	if b != nil {
+		few = 2 * stepSize
+	}
 	work := 0
 	for _, m := range messages {
 		if work += m.Size(); m.MayTakeLong() {
@@ -117,24 +144,26 @@ func (a *account) quick(messages []*protocol.Message) bool {
 		return false
 	}
 	defer a.mu.Unlock()
-	return a.rounds == nil || a.ledger.Seq-a.ledger.Covered <= few
+	return a.rounds == nil || a.ledger.Seq-a.ledger.Covered <= uint64(few)
 }
 
-func (l *link) take(a *account, messages []*protocol.Message) {
+func (l *link) take(b *batch, a *account, messages []*protocol.Message) {
 	var ids []mailbox.ContentID
 	for _, m := range messages {
 		ids = append(ids, m.Bodies()...)
 	}
 	pins := l.r.opts.Bodies.HoldAll(ids)
-	defer body.ReleaseAll(pins)
 	a.sendQueue.taken(l, messages[len(messages)-1].Taken)
-	_, _ = a.step(func(*state) { // the server is stopping, or the account is set aside
-		a.held, a.eventful = pinsByID(ids, pins), true
+	err := b.step(a, func(*state) {
+		a.held, a.pins, a.eventful = pinsByID(ids, pins), append(a.pins, pins...), true
 		for _, m := range messages {
 			a.rounds.Receive(l.id, m)
 		}
 		l.expected.note(a, messages, a.held)
 	})
+	if err != nil { // the server is stopping, or the account is set aside
+		body.ReleaseAll(pins)
+	}
 	l.listLost(messages)
 }
 

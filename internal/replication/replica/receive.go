@@ -15,6 +15,7 @@ import (
 const (
 	urgentBatch  = 8
 	quietBatch   = 32
+	batchSize    = 256   // in messages, with their changes and entries
 	quietBatches = 32768 // more than the windows of both sides let wait
 )
 
@@ -46,10 +47,8 @@ func (l *link) receiveAll() {
 	defer close(backlog)
 	for range backgroundWorkers() {
 		l.workers.Go(func() {
-			for batch := range backlog {
-				done := l.takeTurn(nil, nil)
-				l.serve(batch)
-				done()
+			for accounts := range backlog {
+				l.inBatch(func(b *batch) { l.serve(b, accounts) })
 			}
 		})
 	}
@@ -65,6 +64,7 @@ func (l *link) receiveAll() {
 
 func (l *link) receive(s *peer.Stream, backlog chan<- []*account) error {
 	var urgent, quiet []*account
+	var size int // of quiet's messages
 	var u unpacker
 	for {
 		m, err := l.read(s, &u)
@@ -72,18 +72,18 @@ func (l *link) receive(s *peer.Stream, backlog chan<- []*account) error {
 			if a, isUrgent := l.post(m); isUrgent {
 				urgent = append(urgent, a)
 			} else {
-				quiet = append(quiet, a)
+				quiet, size = append(quiet, a), size+m.Size()
 			}
 		}
 		// Even after an error every batch is served, so that no queue keeps anything for the next link.
 		more := err == nil && s.Ready()
 		if batch := urgent; len(batch) == urgentBatch || len(batch) > 0 && !more {
-			l.pool.Go(func() { l.serve(batch) })
+			l.pool.Go(func() { l.serve(nil, batch) })
 			urgent = nil
 		}
-		if len(quiet) == quietBatch || len(quiet) > 0 && !more {
+		if size >= batchSize || len(quiet) > 0 && !more {
 			backlog <- quiet
-			quiet = nil
+			quiet, size = nil, 0
 		}
 		if err != nil {
 			return err

@@ -24,12 +24,13 @@ const short = 8 << 10
 
 // sendQueue is the messages that an account has sent as backlog, and that may still be queueing.
 type sendQueue struct {
-	mu      sync.Mutex
-	link    *link
-	hurried bool
-	long    int // bytes that it has sent on Long since it was last idle
-	frames  []numbered
-	resent  *atomic.Bool // set once they have gone on a faster connection
+	mu        sync.Mutex
+	link      *link
+	hurried   bool
+	long      int // bytes that it has sent on Long since it was last idle
+	frames    []numbered
+	lingering []byte       // the last of those, if it has yet to be queued; see protocol.Message.Lingers
+	resent    *atomic.Bool // set once they have gone on a faster connection
 }
 
 type numbered struct {
@@ -63,12 +64,18 @@ func (a *account) send(messages []*protocol.Message) {
 
 // sendAfter sends messages that have one ticket, once that is durable. They are encoded now, before the next step can change what they point to.
 func (l *link) sendAfter(a *account, messages []*protocol.Message) {
+	batched := a.batched(messages)
 	frames, ticket := encode(messages), messages[0].Ticket
-	if ticket == 0 {
-		l.dispatch(a, messages, frames)
-	} else {
-		l.r.store.After(ticket, func() { l.dispatch(a, messages, frames) })
+	if batched {
+		a.batch.after(ticket, func() { l.dispatch(a, messages, frames) })
+		return
 	}
+	l.r.store.After(ticket, func() {
+		backlog := l.dispatch(a, messages, frames)
+		if backlog {
+			l.Backlog.Flush()
+		}
+	})
 }
 
 // A frame begins with how far our disk has got, so that the peer can tell an old one.
@@ -77,28 +84,55 @@ const positionSize = 8
 func encode(messages []*protocol.Message) []numbered {
 	frames := make([]numbered, len(messages))
 	for i, m := range messages {
-		frames[i] = numbered{m.Number, codec.Append(make([]byte, positionSize, 512), m)}
+		const usual = 128 // bytes of a message, a change or an entry
+		frames[i] = numbered{m.Number, codec.Append(make([]byte, positionSize, usual*min(m.Size(), 2*stepSize)), m)}
 	}
 	return frames
 }
 
-func (l *link) dispatch(a *account, messages []*protocol.Message, frames []numbered) {
+// dispatch reports whether it has added to Backlog, which the caller must then flush.
+func (l *link) dispatch(a *account, messages []*protocol.Message, frames []numbered) (backlog bool) {
 	o, urgent, now := &a.sendQueue, l.urgentSender(a, frames), l.r.now()
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if l.ctx.Err() != nil { // it ended during the sync, and the send queue may be the next link's by now
+		return false
+	}
 	for i, m := range messages {
 		binary.BigEndian.PutUint64(frames[i].frame, l.r.store.Seq())
 		l.r.side.Sent(l.id, now, m)
-		if m.Urgent || o.link == l && o.hurried || !m.AwaitsReply() {
+		backlog = o.endLingering(l) || backlog
+		switch {
+		case !m.Urgent && m.EndsJoin(): // too short to pack, and it would take the dictionary of an account that is in use
+			l.Rounds.Send(frames[i].frame)
+		case m.Urgent || o.link == l && o.hurried || !m.AwaitsReply():
 			urgent(frames[i].frame)
-			continue
+		default:
+			o.addBacklog(l, m, frames[i])
+			backlog = true
 		}
-		if o.link != l {
-			o.link, o.hurried, o.frames, o.resent = l, false, nil, new(atomic.Bool)
-		}
-		l.Backlog.SendUnless(o.resent, 0, l.packAlone(frames[i].frame))
-		o.frames = append(o.frames, frames[i])
 	}
+	return backlog
+}
+
+func (o *sendQueue) addBacklog(l *link, m *protocol.Message, f numbered) {
+	if o.link != l {
+		o.link, o.hurried, o.frames, o.lingering, o.resent = l, false, nil, nil, new(atomic.Bool)
+	}
+	o.frames, o.lingering = append(o.frames, f), f.frame
+	if !m.Lingers(len(f.frame)) || l.Version < 13 {
+		o.endLingering(l)
+	}
+}
+
+// endLingering reports whether there was a frame to add to Backlog.
+func (o *sendQueue) endLingering(l *link) bool {
+	if o.lingering == nil || o.link != l {
+		return false
+	}
+	l.Backlog.Add(o.resent, 0, l.packAlone(o.lingering))
+	o.lingering = nil
+	return true
 }
 
 // urgentSender returns how to send those of the frames that are urgent. Calling that needs the send queue's lock.
@@ -146,7 +180,7 @@ func (l *link) hurry(a *account) {
 			send(f.frame)
 		}
 	}
-	o.link, o.hurried, o.frames = l, true, nil
+	o.link, o.hurried, o.frames, o.lingering = l, true, nil, nil
 }
 
 // taken drops the messages that the peer has received.
@@ -161,5 +195,5 @@ func (o *sendQueue) taken(l *link, number uint64) {
 func (o *sendQueue) forget() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.link, o.long, o.frames = nil, 0, nil
+	o.link, o.long, o.frames, o.lingering = nil, 0, nil, nil
 }

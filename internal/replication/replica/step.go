@@ -24,6 +24,7 @@ type account struct {
 	shard     *shard
 	users     int // under the shard's lock, like idle
 	idle      *list.Element
+	passing   bool // likewise; see purpose
 	queue     queue
 	news      bell // rings when the peer is heard of the account
 	sendQueue sendQueue
@@ -50,8 +51,10 @@ type account struct {
 	expecting *expecting
 	changed   map[mailbox.ID]struct{} // see TrackChanges
 	trackers  int
+	lastBatch uint64 // the number of the last that had begun when its last step ended
 
 	// Of the step that is running.
+	batch     *batch                          // the one that it is part of, or nil
 	link      *link                           // the one that it is on, if that has not ended; set once it has run
 	held      map[mailbox.ContentID]*body.Pin // what the caller has looked up already; nil for a body that isn't here
 	pins      []*body.Pin
@@ -82,7 +85,6 @@ func (a *account) step(work func(*state)) (_ store.Ticket, err error) {
 	if err := a.r.commit(one[:]); err != nil {
 		return 0, err
 	}
-	a.send(st.ready.Messages)
 	return st.ready.Ticket, st.finish()
 }
 
@@ -114,7 +116,7 @@ func (a *account) run(work func(*state)) (_ stepped, err error) {
 
 // commit stores the steps of different accounts together, and gives their messages their tickets. Unless it fails, each must be finished.
 func (r *Replica) commit(steps []stepped) error {
-	writes, forwards := make([]store.Step, 0, 1), false
+	writes, forwards := make([]store.Step, 0, stepsPerCommit), false
 	for i := range steps {
 		st := &steps[i]
 		writes = append(writes, store.Step{Keys: st.account.kv, Writes: st.ready.Writes})
@@ -136,10 +138,11 @@ func (r *Replica) commit(steps []stepped) error {
 	return err
 }
 
-// finish tells the subscribers of a step whose messages have been queued. A feature belongs in events.go, and not here.
+// finish queues the messages of a step that is committed, and tells its subscribers. A feature belongs in events.go, and not here.
 func (st *stepped) finish() (err error) {
 	a := st.account
 	defer a.survive(&err)
+	a.send(st.ready.Messages)
 	a.publish(st.ready.Events)
 	a.steps++
 	a.setBusy(!a.rounds.Idle())
@@ -149,6 +152,7 @@ func (st *stepped) finish() (err error) {
 
 func (a *account) endStep() {
 	body.ReleaseAll(a.pins)
+	a.batch, a.lastBatch = nil, a.r.accounts.batches.Load()
 	a.link, a.held, a.pins, a.eventful, a.unhurried = nil, nil, nil, false, false
 }
 
@@ -165,6 +169,7 @@ func (a *account) load(s *state) {
 		a.kv = a.r.store.Account(a.name)
 	}
 	a.kv.Begin()
+	a.batch.lendReader(a)
 	if a.rounds == nil {
 		a.rounds = protocol.Open(a.name, a.kv, a.r.base(s, a.name), a.r.side)
 		a.rules, a.ledger = &a.rounds.Rules, a.rounds.Ledger

@@ -28,7 +28,8 @@ type Account struct {
 
 	begun  bool
 	finder *pebble.Iterator
-	seen   uint32 // how many of the batch's writes the finder knows of
+	seen   uint32  // how many of the batch's writes the finder knows of
+	loan   *Reader // see Borrow
 	frozen *pebble.Snapshot
 
 	keptAll bool   // the outbox has had all of the account since the start
@@ -92,6 +93,8 @@ func (a *Account) Get(key []byte) (value []byte) {
 		value, _, err = disk.Get(a.reader(), a.full(key), disk.Likely)
 		a.check(err)
 		return value
+	case a.mayBorrow(key[0], key[0]):
+		return a.getBorrowed(key)
 	case a.finder == nil:
 		if a.finder, err = a.writer().NewIter(disk.Finding()); err != nil {
 			a.Fail(err)
@@ -116,14 +119,16 @@ func (a *Account) GetAll(keys [][]byte) [][]byte {
 // Scan implements ledger.KV.
 func (a *Account) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	prefix := a.key[:a.prefix]
-	it, err := a.reader().NewIter(&pebble.IterOptions{LowerBound: slices.Concat(prefix, from), UpperBound: slices.Concat(prefix, to)})
-	if err != nil {
-		a.Fail(err)
-		return
+	bounds := &pebble.IterOptions{LowerBound: slices.Concat(prefix, from), UpperBound: slices.Concat(prefix, to)}
+	walk := func(it *pebble.Iterator) {
+		for ok := it.First(); ok && visit(it.Key()[a.prefix:], it.Value()); ok = it.Next() {
+		}
 	}
-	for ok := it.First(); ok && visit(it.Key()[a.prefix:], it.Value()); ok = it.Next() {
+	if a.mayBorrow(from[0], to[0]) && !a.loan.scanning {
+		a.check(a.loan.scan(bounds, walk))
+	} else {
+		a.check(scanAlone(a.reader(), bounds, walk))
 	}
-	a.check(it.Close())
 }
 
 // Set implements ledger.KV.

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// Reader is iterators that the steps of neighbouring accounts use in turn. Each keeps its place in all of Pebble's
+// levels, where a new one would first have to find each table, its index and its block again.
+//
+// It sees every commit that had ended when it was made, and perhaps no later one. It is not safe for concurrent use.
+type Reader struct {
+	s               *Store
+	finder, scanner *pebble.Iterator // each is nil until it is needed
+	scanning        bool             // a visitor that scans too can't have the scanner
+	borrower
+}
+
+// borrower is what a Reader knows of the step that is using it. A kind is the first byte of one of the account's keys.
+type borrower struct {
+	written [256]bool // by kind; those must be read through the step's own batch
+	noted   int       // how many of that batch's bytes this accounts for
+	misses  [256]uint8
+}
+
+// Each message that comes from the peer is looked for among kinds of record that most accounts have none of.
+// After so many misses in a row a scan finds that out, and the count becomes one of the other two values.
+const (
+	worthAScan = 6
+	hasNone    = worthAScan + 1
+	hasSome    = worthAScan + 2
+)
+
+// NewReader returns one that must be closed soon, as it keeps Pebble from freeing memory and disk.
+func (s *Store) NewReader() *Reader { return &Reader{s: s} }
+
+// Close comes once no step uses the reader.
+func (r *Reader) Close() {
+	for _, it := range [...]*pebble.Iterator{r.finder, r.scanner} {
+		if it != nil {
+			_ = it.Close() // the step that met an error has reported it
+		}
+	}
+}
+
+// Borrow has a step read through r until Return, which must come before another borrows that. The account must have had no commit since r was made.
+func (a *Account) Borrow(r *Reader) { a.loan, r.borrower = r, borrower{noted: batchrepr.HeaderLen} }
+
+// Return ends Borrow.
+func (a *Account) Return() { a.loan = nil }
+
+// mayBorrow reports whether there is a reader that is right about the kinds from first to last.
+func (a *Account) mayBorrow(first, last byte) bool {
+	a.noteWrites()
+	return a.loan != nil && !slices.Contains(a.loan.written[first:int(last)+1], true)
+}
+
+// noteWrites goes by the batch itself, so that no way of writing to it can be overlooked.
+func (a *Account) noteWrites() {
+	if a.loan == nil || a.batch == nil || a.batch.Len() <= a.loan.noted {
+		return
+	}
+	writes := batchrepr.Reader(a.batch.Repr()[a.loan.noted:])
+	a.loan.noted = a.batch.Len()
+	for len(writes) > 0 {
+		how, key, _, _, err := writes.Next()
+		if err != nil || how == pebble.InternalKeyKindRangeDelete {
+			a.Return()
+			return
+		}
+		rest, ours := bytes.CutPrefix(key, a.key[:a.prefix])
+		if ours && len(rest) > 0 {
+			a.loan.written[rest[0]] = true
+		}
+	}
+}
+
+func (a *Account) getBorrowed(key []byte) []byte {
+	kind := key[0]
+	misses := &a.loan.misses[kind]
+	if *misses == hasNone {
+		return nil
+	}
+	value, err := a.loan.get(a.full(key))
+	a.check(err)
+	switch {
+	case value != nil:
+		*misses = hasSome
+	case *misses < worthAScan:
+		*misses++
+	case *misses == worthAScan:
+		*misses = hasNone
+		a.Scan([]byte{kind}, []byte{kind + 1}, func(_, _ []byte) bool {
+			*misses = hasSome
+			return false
+		})
+	}
+	return value
+}
+
+func (r *Reader) get(key []byte) (value []byte, err error) {
+	if r.finder == nil {
+		r.finder, err = r.s.db.NewIter(disk.Finding())
+		if err != nil {
+			return nil, err
+		}
+	}
+	value, _ = disk.Find(r.finder, key)
+	return value, r.finder.Error()
+}
+
+func (r *Reader) scan(bounds *pebble.IterOptions, walk func(*pebble.Iterator)) (err error) {
+	if r.scanner == nil {
+		r.scanner, err = r.s.db.NewIter(bounds)
+		if err != nil {
+			return err
+		}
+	}
+	r.scanner.SetBounds(bounds.LowerBound, bounds.UpperBound)
+	r.scanning = true
+	walk(r.scanner)
+	r.scanning = false
+	return r.scanner.Error()
+}
+
+// scanAlone is Reader.scan with an iterator of its own.
+func scanAlone(from pebble.Reader, bounds *pebble.IterOptions, walk func(*pebble.Iterator)) error {
+	it, err := from.NewIter(bounds)
+	if err != nil {
+		return err
+	}
+	walk(it)
+	return it.Close()
+}
