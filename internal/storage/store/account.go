@@ -93,7 +93,7 @@ func (a *Account) Get(key []byte) (value []byte) {
 		value, _, err = disk.Get(a.reader(), a.full(key), disk.Likely)
 		a.check(err)
 		return value
-	case a.mayBorrow(key[0], key[0]):
+	case a.mayGetBorrowed(key):
 		return a.getBorrowed(key)
 	case a.finder == nil:
 		if a.finder, err = a.writer().NewIter(disk.Finding()); err != nil {
@@ -124,7 +124,7 @@ func (a *Account) Scan(from, to []byte, visit func(key, value []byte) bool) {
 		for ok := it.First(); ok && visit(it.Key()[a.prefix:], it.Value()); ok = it.Next() {
 		}
 	}
-	if a.mayBorrow(from[0], to[0]) && !a.loan.scanning {
+	if a.mayScanBorrowed(from[0], to[0]) && !a.loan.scanning {
 		a.check(a.loan.scan(bounds, walk))
 	} else {
 		a.check(scanAlone(a.reader(), bounds, walk))

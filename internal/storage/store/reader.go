@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
@@ -23,8 +24,9 @@ type Reader struct {
 
 // borrower is what a Reader knows of the step that is using it. A kind is the first byte of one of the account's keys.
 type borrower struct {
-	written [256]bool // by kind; those must be read through the step's own batch
-	noted   int       // how many of that batch's bytes this accounts for
+	written [256]bool  // by kind; those must be read through the step's own batch
+	keys    [1024]bool // the same by a hash of the key, for lookups
+	noted   int        // how many of that batch's bytes this accounts for
 	misses  [256]uint8
 }
 
@@ -54,8 +56,16 @@ func (a *Account) Borrow(r *Reader) { a.loan, r.borrower = r, borrower{noted: ba
 // Return ends Borrow.
 func (a *Account) Return() { a.loan = nil }
 
-// mayBorrow reports whether there is a reader that is right about the kinds from first to last.
-func (a *Account) mayBorrow(first, last byte) bool {
+func (b *borrower) wrote(key []byte) *bool { return &b.keys[xxhash.Sum64(key)%uint64(len(b.keys))] }
+
+// mayGetBorrowed reports whether there is a reader that is right about a key.
+func (a *Account) mayGetBorrowed(key []byte) bool {
+	a.noteWrites()
+	return a.loan != nil && !*a.loan.wrote(key)
+}
+
+// mayScanBorrowed is the same for the kinds from first to last.
+func (a *Account) mayScanBorrowed(first, last byte) bool {
 	a.noteWrites()
 	return a.loan != nil && !slices.Contains(a.loan.written[first:int(last)+1], true)
 }
@@ -75,7 +85,7 @@ func (a *Account) noteWrites() {
 		}
 		rest, ours := bytes.CutPrefix(key, a.key[:a.prefix])
 		if ours && len(rest) > 0 {
-			a.loan.written[rest[0]] = true
+			a.loan.written[rest[0]], *a.loan.wrote(rest) = true, true
 		}
 	}
 }
@@ -89,7 +99,7 @@ func (a *Account) getBorrowed(key []byte) []byte {
 	value, err := a.loan.get(a.full(key))
 	a.check(err)
 	switch {
-	case value != nil:
+	case value != nil, a.loan.written[kind]:
 		*misses = hasSome
 	case *misses < worthAScan:
 		*misses++
