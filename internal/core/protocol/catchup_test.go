@@ -114,3 +114,20 @@ func TestAnAccountHasJoinedOnlyOnceItHasSettledOnThisLink(t *testing.T) {
 		t.Error("it has joined though it is set aside")
 	}
 }
+
+// A young link's record of that outlasts it; a mature one keeps it in the seat.
+func TestAnAccountThatHasJoinedNeverBidsAsAloneAgainOnThatLink(t *testing.T) {
+	for _, mature := range []bool{false, true} {
+		leader, follower := backlogged(1, 1)
+		follower.mature = mature
+		if !follower.Side.isAlone("u") {
+			t.Fatal("it was not alone")
+		}
+		follower.takeTogether(leader.catchUp())
+		follower.Rest("u")
+		follower.SetAside("u", follower.now)
+		if follower.Side.isAlone("u") || !follower.Side.isAlone("other") {
+			t.Errorf("mature %v: the wrong accounts are alone", mature)
+		}
+	}
+}

@@ -47,4 +47,5 @@ func (t *seat) Code(c *codec.Coder) {
 		codec.Int(c, codec.Tag(5+i), n)
 	}
 	codec.Int(c, 40, &t.ballot)
+	codec.Bool(c, 60, &t.together)
 }

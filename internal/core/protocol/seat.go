@@ -27,9 +27,10 @@ const (
 // from memory must not forget it, and notices and hand-overs must not wait for an account's lock. Its table's lock guards it.
 // A new field needs its place in rest.go.
 type seat struct {
-	name    string
-	attempt uint64
-	retry   Moment // if it is set aside, until when
+	name     string
+	attempt  uint64
+	retry    Moment // if it is set aside, until when
+	together bool   // see Side.alone
 
 	heard, sent sequence // the peer's messages, and ours
 	// How much of our log has left, and how much of that the peer can take. The rest is behind a message that waits for our disk.
@@ -157,14 +158,22 @@ func (s *Side) newTerm(t *seat, role Role) {
 
 // joinUp ends an account's being alone.
 func (s *Side) joinUp(name string) {
-	if s.alone {
+	switch {
+	case !s.alone:
+	case s.contact == linked && s.mature: // no account is alone after such a link, so this needn't outlast it
+		s.seat(name).together = true
+	default:
 		put(&s.tableOf(name).together, name, struct{}{})
 	}
 }
 
 func (s *Side) isAlone(name string) bool {
 	_, together := s.tableOf(name).together[name]
-	return s.alone && !together
+	if !s.alone || together {
+		return false
+	}
+	t := s.find(name)
+	return t == nil || !t.together
 }
 
 // Sent notes that a message is leaving now. Debts date from here, so that our own disk's time is not held against the peer.
@@ -282,7 +291,7 @@ func (s *Side) setAside(old *seat, attempt uint64) *seat {
 		s.settle(&old.owed[i])
 	}
 	s.settle(&old.verdict)
-	t := &seat{name: old.name, attempt: attempt, warned: old.warned, receipts: old.receipts}
+	t := &seat{name: old.name, attempt: attempt, together: old.together, warned: old.warned, receipts: old.receipts}
 	table := s.tableOf(t.name)
 	put(&table.seats, t.name, t)
 	put(&table.aside, t.name, t)
