@@ -12,8 +12,10 @@ import (
 const (
 	shards = 64
 	// A few accounts that nobody is using stay loaded, as mail comes in bursts.
-	idlePerShard  = 128
-	spentPerShard = 16
+	idlePerShard = 128
+	// A catch-up takes the room of most of those. It allocates fast, and each collection would have to mark them all.
+	idleInACatchUp = 16
+	spentPerShard  = 16
 )
 
 // accounts is the accounts that are in memory.
@@ -39,7 +41,7 @@ type shard struct {
 func (r *Replica) acquire(name string) *account { return r.acquireFor(name, toUse) }
 
 // purpose is why an account is acquired. One that only a catch-up has come for is passing: it leaves memory as soon as it has
-// joined. Otherwise those would push out the accounts that clients use, and be marked by each collection until their own turn came.
+// joined. Otherwise those would push out all the accounts that clients use, and be marked by each collection until their own turn came.
 type purpose int
 
 const (
@@ -102,7 +104,7 @@ func (a *account) release() {
 		a.ledger.Shrink()
 	}
 	a.idle = a.shelf().PushBack(a)
-	if sh.idle.Len() > idlePerShard {
+	if sh.idle.Len() > idlePerShard || a.passing && sh.idle.Len() > idleInACatchUp {
 		sh.dropFirst(&sh.idle)
 	}
 	// One whose commits aren't durable yet would make the next that is loaded wait for a sync.

@@ -59,7 +59,7 @@ func splitMany(r *rig.Rig, accounts int) {
 	}
 }
 
-func TestACatchUpPushesNoAccountOfAClientsOutOfMemory(t *testing.T) {
+func TestAnAccountThatOnlyACatchUpCameForIsNotKeptInMemory(t *testing.T) {
 	rig.Story(t, func(r *rig.Rig) {
 		const accounts = 100
 		r.Pair()
