@@ -96,6 +96,15 @@ func TestOnlyAShortBacklogThatNobodyWaitsForLingers(t *testing.T) {
 	}
 }
 
+func TestNoConfirmationLingers(t *testing.T) {
+	leader, follower := backlogged(3, 5000)
+	answer, _ := leader.takeTogether(follower.catchUp())
+	more, _ := follower.takeTogether(answer)
+	if !haveChanges(more) {
+		t.Error("the follower's window stays full")
+	}
+}
+
 func TestAnAccountHasJoinedOnlyOnceItHasSettledOnThisLink(t *testing.T) {
 	leader, follower := backlogged(3, 3)
 	sides := [2]*server{follower, leader}

@@ -47,7 +47,7 @@ var mutations = []struct {
 }{
 	{"lanes", judge.WrongMessage, []edit{{"core/merge/publish.go", "if uid.OfHome() != a.Home {", "if false {"}}},
 	{"waiting for the verdict's ack", judge.Renumbered, []edit{{"core/protocol/call.go", "p.role == Leading && a.Rules.Saw != 0 {", "false {"}}},
-	{"passing over only a join that is over", judge.Lost, []edit{{"core/protocol/catchup.go", "t != nil && t.kept.settled", "(t == nil || t.kept.settled)"}}},
+	{"passing over only a join that is over", Stuck, []edit{{"core/protocol/catchup.go", " && t.kept.settled", ""}}},
 	{"no report lingering", Stuck, []edit{{"core/protocol/catchup.go", " && m.Report == nil", ""}}},
 	{"only a whole backlog lingering", Stuck, []edit{{"core/protocol/catchup.go", "confirmsNothing && wholeBacklog &&", "confirmsNothing && (wholeBacklog || true) &&"}}},
 	{"the next message ending the lingering", Stuck, []edit{{"lab/sim/step.go", "e.endLingering(f.acc)", ""}}},
@@ -169,7 +169,8 @@ var rareMutations = []struct {
 	{"leaving our own time out of a verdict's parts", "TestOnlyThePeersTimeCountsInAVerdictOfManyParts", []edit{{"core/protocol/seat.go", "case t.parts.last != 0 &&", "case false &&"}}},
 	{"logging what a part leaves undone", "TestAVerdictThatIsCutLeavesAViewThatCanBeServed", []edit{{"core/merge/parts.go", "m != nil && !a.showsAsItIs(f, m) {", "m != nil && false {"}}},
 	{"no long backlog lingering", "TestOnlyAShortBacklogThatNobodyWaitsForLingers", []edit{{"core/protocol/catchup.go", " && bytes <= longestLinger", ""}}},
-	{"a join that has begun not being over", "TestAnAccountHasJoinedOnlyOnceItHasSettledOnThisLink", []edit{{"core/protocol/catchup.go", " && t.kept.settled", ""}}},
+	{"no confirmation lingering", "TestNoConfirmationLingers", []edit{{"core/protocol/catchup.go", "m.Taken <= 1", "true"}}},
+	{"a seat ending an account's being alone", "TestAnAccountThatHasJoinedNeverBidsAsAloneAgainOnThatLink", []edit{{"core/protocol/seat.go", "s.seat(name).together = true", ""}}},
 	{"a live mark leading", "TestASideWhoseMarkIsLiveLeads", []edit{{"core/protocol/place.go", "case b.Mark > other.Absorbed:", "case false:"}}},
 	{"a side that is alone leading", "TestASideThatIsAloneLeadsThoughItHasShownNothing", []edit{{"core/protocol/place.go", "case b.Alone:", "case false:"}}},
 	{"no second number before the join", "TestAWithdrawnMessageIsNumberedAgainOnlyByTheJoin", []edit{{"core/merge/bodies.go", "return m.Withdrawn || a.Stance", "return a.Stance"}}},

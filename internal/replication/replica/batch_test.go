@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -19,30 +21,71 @@ func TestAClientTakesItsAccountOutOfABatch(t *testing.T) {
 		for n := range 4 {
 			side, home := n%2, n/2
 			t.Run(fmt.Sprint(legs, " legs, side ", side, ", home ", home), func(t *testing.T) {
-				rig.Story(t, func(r *rig.Rig) { lookBehindABatch(r, legs, side, rig.AccountAt(home)) })
+				rig.Story(t, func(r *rig.Rig) {
+					resume := stopAJoin(r, legs, rig.AccountAt(home))
+					lookWithin(r, rig.LinkedBound, side, rig.AccountAt(home))
+					resume()
+				})
 			})
 		}
 	}
 }
 
-func lookBehindABatch(r *rig.Rig, legs, side int, account string) {
+// stopAJoin gives side a one message while apart, and stops both sides' batches so many legs after the link is back.
+func stopAJoin(r *rig.Rig, legs int, account string) (resume func()) {
 	r.Pair()
 	r.DeliverApart(rig.A, account, 1)
 	r.Wire.SetRoundTrip(2 * leg)
 	r.Rejoin()
-	time.Sleep(time.Duration(legs) * leg)
+	time.Sleep(time.Duration(legs)*leg + leg/4)
 	resumeA, resumeB := r.Sides[rig.A].StopBatches(), r.Sides[rig.B].StopBatches()
 	time.Sleep(time.Second)
-
-	ctx, cancel := context.WithTimeout(r.T.Context(), rig.LinkedBound)
-	defer cancel()
-	_, shown, err := rig.Inbox(ctx, r.Sides[side].Node, account)
-	if err != nil || len(shown) != 1 {
-		r.T.Errorf("the client saw %d messages, with error %v", len(shown), err)
+	return func() {
+		resumeA()
+		resumeB()
+		r.ConvergeWithin(0)
 	}
-	resumeA()
-	resumeB()
-	r.ConvergeWithin(0)
+}
+
+func lookWithin(r *rig.Rig, limit time.Duration, side int, account string) {
+	ctx, cancel := context.WithTimeout(r.T.Context(), limit)
+	defer cancel()
+	h := r.Sides[side].Open(account)
+	defer h.Close()
+	status, err := h.Status(ctx, mailbox.Inbox)
+	if err != nil || status.Messages != 1 {
+		r.T.Errorf("the client saw %d messages, with error %v", status.Messages, err)
+	}
+}
+
+// wantNoMailYet shows that a join has stopped before side b stored anything.
+func wantNoMailYet(r *rig.Rig, account string) {
+	r.Must(r.Sides[rig.B].Peek(account, func(l *ledger.Ledger) {
+		if l.Messages != 0 {
+			r.T.Error("the join has got too far")
+		}
+	}))
+}
+
+func TestAVerdictThatWaitsForABatchCostsAClientNoRoundTrip(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		account := rig.AccountAt(rig.A)
+		resume := stopAJoin(r, 1, account)
+		wantNoMailYet(r, account)
+		lookWithin(r, leg, rig.B, account)
+		resume()
+	})
+}
+
+// Side a's account is locked, as by a step that waits for a slow disk.
+func TestABacklogThatLingersNeedsNoStepToReachThePeersClient(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		account := rig.AccountAt(rig.B)
+		resume := stopAJoin(r, 0, account)
+		wantNoMailYet(r, account)
+		r.Must(r.Sides[rig.A].Peek(account, func(*ledger.Ledger) { lookWithin(r, rig.LinkedBound, rig.B, account) }))
+		resume()
+	})
 }
 
 // splitMany gives so many accounts mail on both sides while they are apart. Clients see some of it.
@@ -87,7 +130,7 @@ func TestALossOfPowerAtAnyLegOfABatchLosesNothing(t *testing.T) {
 				splitMany(r, 40)
 				r.Wire.SetRoundTrip(2 * leg)
 				r.Rejoin()
-				time.Sleep(time.Duration(legs) * leg)
+				time.Sleep(time.Duration(legs)*leg + leg/4)
 				r.Wire.Cut()
 				images := [...]*vfs.MemFS{r.Image(rig.A, 0), r.Image(rig.B, 0)}
 				for side, image := range images {

@@ -26,6 +26,9 @@ func (l *link) post(m *protocol.Message) (a *account, urgent bool) {
 		why = toUse
 	}
 	a = l.r.acquireFor(m.Account, why)
+	if m.Urgent {
+		a.sendQueue.letGo(l)
+	}
 	q := &a.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()

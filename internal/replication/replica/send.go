@@ -125,6 +125,16 @@ func (o *sendQueue) addBacklog(l *link, m *protocol.Message, f numbered) {
 	}
 }
 
+// letGo sends what lingers or waits for its batch, once a client of the peer's has come. It needs no step, which may have to wait for the disk.
+func (o *sendQueue) letGo(l *link) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.frames) > 0 {
+		o.endLingering(l)
+		l.Backlog.Flush()
+	}
+}
+
 // endLingering reports whether there was a frame to add to Backlog.
 func (o *sendQueue) endLingering(l *link) bool {
 	if o.lingering == nil || o.link != l {
