@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
@@ -18,23 +19,26 @@ import (
 type batch struct {
 	link   *link
 	reader *store.Reader
-	number uint64       // among the replica's
-	ticket store.Ticket // the last that any of its messages waits for
+	number uint64 // among the replica's
 
-	steps []stepped // that have yet to be committed, and whose accounts are locked
-	since time.Time // when the first of those began
+	ticketMu sync.Mutex
+	ticket   store.Ticket // the last that any of its messages waits for
+
+	mu    lock        // not held while a step runs, so that a slow one keeps no other from its commit
+	steps []stepped   // that have yet to be committed, and whose accounts are locked
+	late  *time.Timer // commits them
 }
 
 // A client may have to wait for the steps that are committed with its account's.
 const (
 	stepsPerCommit = 16
-	timePerCommit  = time.Millisecond
+	timePerCommit  = 2 * time.Millisecond
 )
 
 // inBatch waits for a turn, and runs steps in a batch. Their accounts must have been acquired.
 func (l *link) inBatch(steps func(*batch)) {
 	defer l.takeTurn(nil, nil)()
-	b := &batch{link: l, number: l.r.accounts.batches.Add(1), reader: l.r.store.NewReader()}
+	b := &batch{link: l, number: l.r.accounts.batches.Add(1), reader: l.r.store.NewReader(), mu: newLock()}
 	steps(b)
 	b.commit()
 	b.reader.Close()
@@ -51,20 +55,29 @@ func (b *batch) step(a *account, work func(*state)) error {
 		return err
 	}
 	b.lock(a)
-	if len(b.steps) == 0 {
-		b.since = time.Now()
-	}
 	st, err := b.run(a, work)
 	if err != nil {
 		a.mu.Unlock()
 		return err
 	}
-	a.retain()
-	b.steps = append(b.steps, st)
-	if len(b.steps) == stepsPerCommit || time.Since(b.since) >= timePerCommit || a.rounds.Awaited() {
+	awaited := a.rounds.Awaited()
+	full := b.add(st)
+	if full || awaited {
 		b.commit()
 	}
 	return nil
+}
+
+// add hands a step, and its account's lock, to the next commit.
+func (b *batch) add(st stepped) (full bool) {
+	st.account.retain()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.steps = append(b.steps, st)
+	if len(b.steps) == 1 {
+		b.late = time.AfterFunc(timePerCommit, b.commit)
+	}
+	return len(b.steps) == stepsPerCommit
 }
 
 // lock never waits for one account while it holds another's lock.
@@ -90,9 +103,12 @@ func (b *batch) run(a *account, work func(*state)) (st stepped, err error) {
 
 // commit ends the steps that have run. If it fails, the store has stopped, and the link ends.
 func (b *batch) commit() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	if len(b.steps) == 0 {
 		return
 	}
+	b.late.Stop()
 	err := b.link.r.commit(b.steps)
 	for i := range b.steps {
 		a := b.steps[i].account
@@ -127,7 +143,9 @@ func (a *account) batched(messages []*protocol.Message) bool {
 
 // after calls send once the ticket is durable, and leaves asking for that to the batch's end.
 func (b *batch) after(ticket store.Ticket, send func()) {
+	b.ticketMu.Lock()
 	b.ticket = max(b.ticket, ticket)
+	b.ticketMu.Unlock()
 	b.link.r.store.Whenever(ticket, send)
 }
 

@@ -66,15 +66,43 @@ func (j *joins) joinTogether(turns []turn) {
 	for i, t := range turns {
 		accounts[i] = j.r.acquireFor(t.account, toPass)
 	}
+	var busy []int // to wait for those would waste the batch's turn
 	j.inBatch(func(b *batch) {
-		for i, t := range turns {
-			j.join(b, accounts[i], func() {
-				j.going.Delete(t.account)
-				j.window.Release(t.slots())
-			})
-			accounts[i].release()
+		for i, a := range accounts {
+			if a.mu.TryLock() {
+				j.join(b, a, turns[i])
+			} else {
+				busy = append(busy, i)
+			}
 		}
 	})
+	for _, i := range busy {
+		accounts[i].mu.Lock()
+		j.join(nil, accounts[i], turns[i])
+	}
+}
+
+// join starts an account's join, and frees its slots when that is over, the account is set aside or the link has ended.
+// It is given the account acquired and locked, and leaves it neither.
+func (j *joins) join(b *batch, a *account, t turn) {
+	defer a.release()
+	done := sync.OnceFunc(func() {
+		j.going.Delete(t.account)
+		j.window.Release(t.slots())
+	})
+	joined := j.r.side.Joined(j.id, a.name)
+	a.mu.Unlock()
+	if joined {
+		done()
+		return
+	}
+	err := b.step(a, func(*state) {
+		a.rounds.Want(false)
+		a.waiters = append(a.waiters, &waiter{func() bool { return a.rounds.Settled() || a.rounds.Aside() || a.rounds.Link() != j.id }, done})
+	})
+	if err != nil {
+		done()
+	}
 }
 
 // start does nothing if the account is joining already.
@@ -181,25 +209,6 @@ func (l *link) passFence() bool {
 		close(passed)
 	})
 	return await(l.ctx, passed) == nil
-}
-
-// join starts an account's join, and calls done when it is over, the account is set aside or the link has ended.
-func (l *link) join(b *batch, a *account, done func()) {
-	b.lock(a)
-	joined := l.r.side.Joined(l.id, a.name)
-	a.mu.Unlock()
-	if joined {
-		done()
-		return
-	}
-	done = sync.OnceFunc(done)
-	err := b.step(a, func(*state) {
-		a.rounds.Want(false)
-		a.waiters = append(a.waiters, &waiter{func() bool { return a.rounds.Settled() || a.rounds.Aside() || a.rounds.Link() != l.id }, done})
-	})
-	if err != nil {
-		done()
-	}
 }
 
 func (l *link) retryAside() {

@@ -133,7 +133,7 @@ func (l *link) crossOffAll(accounts []string) {
 	for some := range slices.Chunk(accounts, quietBatch) {
 		workers.Go(func() error {
 			for _, name := range some {
-				a := l.r.acquire(name)
+				a := l.r.acquireFor(name, toPass)
 				for from, more := (mailbox.ID{}), true; more && l.ctx.Err() == nil; {
 					_, from, more, _ = l.crossOff(a, from) // the last pass will meet the error again
 				}

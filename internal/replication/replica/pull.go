@@ -162,7 +162,7 @@ func (l *link) pullPass() bool {
 	var workers, errands errgroup.Group
 	errands.SetLimit(pullers)
 	visit := func(q store.Queued) error {
-		a := l.r.acquire(q.Account)
+		a := l.r.acquireFor(q.Account, toPass)
 		defer a.release()
 		e, err := l.stillLacking(a)
 		slots := int64(len(e.lines))

@@ -131,23 +131,24 @@ func (l *link) serve(b *batch, accounts []*account) {
 	}
 }
 
-// quick reports whether the messages can be taken at once. In a batch, no client waits behind them.
+// quick reports whether the messages can be taken at once. In a batch no client waits behind them, however long they take.
 func (a *account) quick(b *batch, messages []*protocol.Message) bool {
-	few := 32
-	if b != nil {
-		few = 2 * stepSize
-	}
-	work := 0
-	for _, m := range messages {
-		if work += m.Size(); m.MayTakeLong() {
-			return false
-		}
-	}
-	if work > few || !a.mu.TryLock() {
+	if !a.mu.TryLock() {
 		return false
 	}
 	defer a.mu.Unlock()
-	return a.rounds == nil || a.ledger.Seq-a.ledger.Covered <= uint64(few)
+	if b != nil {
+		return true
+	}
+	const few = 32
+	work := 0
+	for _, m := range messages {
+		if m.MayTakeLong() {
+			return false
+		}
+		work += m.Size()
+	}
+	return work <= few && (a.rounds == nil || a.ledger.Seq-a.ledger.Covered <= few)
 }
 
 func (l *link) take(b *batch, a *account, messages []*protocol.Message) {
