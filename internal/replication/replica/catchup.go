@@ -19,6 +19,7 @@ const (
 	// Enough accounts join at once to keep the processors busy, and on a long link more: some 8,000 at 80 ms.
 	// One with many changes counts as several, so that the window also bounds memory.
 	minWindow      = 1024
+	slotsPerWorker = 192
 	timePerAccount = 10 * time.Microsecond
 	changesPerSlot = 4
 	maxSlots       = 64
@@ -49,7 +50,7 @@ type turn struct {
 func (t turn) slots() int64 { return min(1+t.changes/changesPerSlot, maxSlots) }
 
 func (l *link) startJoins() *joins {
-	slots := minWindow + int64(l.roundTrip/timePerAccount)
+	slots := int64(max(minWindow, slotsPerWorker*backgroundWorkers())) + int64(l.roundTrip/timePerAccount)
 	j := &joins{link: l, window: semaphore.NewWeighted(slots), slots: slots, next: make(chan []turn, backgroundWorkers())}
 	for range backgroundWorkers() {
 		j.workers.Go(func() {

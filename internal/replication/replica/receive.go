@@ -20,8 +20,8 @@ const (
 )
 
 // backgroundWorkers is how many goroutines do steps that no client waits for.
-// More than six only fight over the store's memory: a catch-up is no quicker, and clients wait twice as long.
-func backgroundWorkers() int { return min(max(2, runtime.GOMAXPROCS(0)/2), 6) }
+// Each one beyond six makes a catch-up some 4% quicker, and clients' slowest answers a tenth slower. See journal/joining-in-batches.md.
+func backgroundWorkers() int { return min(max(2, runtime.GOMAXPROCS(0)/2), 8) }
 
 // takeTurn waits until such a step may run. However many are due, they leave at least half of the processors to clients and heartbeats.
 // It returns at once if hurry is closed. A step that waited for its account's lock would waste the turn, so that comes first.
