@@ -32,13 +32,14 @@ const (
 // joins is the accounts that catching up has started to join.
 type joins struct {
 	*link
-	window   *semaphore.Weighted
-	slots    int64 // in the window
-	next     chan []turn
-	gathered []turn   // for the next batch
-	weight   int64    // their slots
-	going    sync.Map // of the accounts' names
-	workers  sync.WaitGroup
+	window     *semaphore.Weighted
+	slots      int64 // in the window
+	next       chan []turn
+	gathered   []turn   // for the next batch
+	weight     int64    // their slots
+	going      sync.Map // of the accounts' names
+	rebuilding bool
+	workers    sync.WaitGroup
 }
 
 // turn is an account, and the length of its backlog.
@@ -112,7 +113,8 @@ func (j *joins) start(t turn) error {
 		return nil
 	}
 	j.gathered, j.weight = append(j.gathered, t), j.weight+t.slots()
-	if j.weight < slotsPerBatch {
+	singly := j.rebuilding && j.carriesLittle() // see account.quick
+	if j.weight < slotsPerBatch && !singly {
 		return nil
 	}
 	return j.startBatch()
@@ -176,6 +178,7 @@ func (l *link) joinAll(rebuilt bool) error {
 		list = l.r.store.Accounts
 	}
 	j := l.startJoins()
+	j.rebuilding = !rebuilt
 	err := each(l.ctx, l.r.store.Dirty, func(q store.Queued) error {
 		if q.Changes < largeBacklog {
 			return nil

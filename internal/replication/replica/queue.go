@@ -137,18 +137,17 @@ func (a *account) quick(b *batch, messages []*protocol.Message) bool {
 		return false
 	}
 	defer a.mu.Unlock()
+	long := slices.ContainsFunc(messages, (*protocol.Message).MayTakeLong)
 	if b != nil {
-		return true
+		// The answers to those are long too. On a narrow link a burst of them would hold up the heartbeats, and with them every client.
+		return !long || !b.link.carriesLittle()
 	}
 	const few = 32
 	work := 0
 	for _, m := range messages {
-		if m.MayTakeLong() {
-			return false
-		}
 		work += m.Size()
 	}
-	return work <= few && (a.rounds == nil || a.ledger.Seq-a.ledger.Covered <= few)
+	return !long && work <= few && (a.rounds == nil || a.ledger.Seq-a.ledger.Covered <= few)
 }
 
 func (l *link) take(b *batch, a *account, messages []*protocol.Message) {

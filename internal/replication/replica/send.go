@@ -12,7 +12,7 @@ import (
 
 // Accounts' messages take three connections, so that neither kind of backlog holds up new work:
 //
-//	Rounds   new work, short answers, and a little backlog that a client waits for
+//	Rounds   new work, the last answers of a join, and a little backlog that a client waits for
 //	Long     anything longer that is urgent, as the link has room, and the account with the least to send first
 //	Backlog  the rest, in what room is left
 //
@@ -36,6 +36,7 @@ type sendQueue struct {
 type numbered struct {
 	number uint64
 	frame  []byte
+	kept   bool // its account stays in memory until the peer has it, and so can send it again
 }
 
 // sendEarly queues a step's Ready.Early.
@@ -65,7 +66,7 @@ func (a *account) send(messages []*protocol.Message) {
 // sendAfter sends messages that have one ticket, once that is durable. They are encoded now, before the next step can change what they point to.
 func (l *link) sendAfter(a *account, messages []*protocol.Message) {
 	batched := a.batched(messages)
-	frames, ticket := encode(messages), messages[0].Ticket
+	frames, ticket := encode(messages, !a.rounds.Settled()), messages[0].Ticket
 	if batched {
 		a.batch.after(ticket, func() { l.dispatch(a, messages, frames) })
 		return
@@ -81,11 +82,11 @@ func (l *link) sendAfter(a *account, messages []*protocol.Message) {
 // A frame begins with how far our disk has got, so that the peer can tell an old one.
 const positionSize = 8
 
-func encode(messages []*protocol.Message) []numbered {
+func encode(messages []*protocol.Message, joining bool) []numbered {
 	frames := make([]numbered, len(messages))
 	for i, m := range messages {
 		const usual = 128 // bytes of a message, a change or an entry
-		frames[i] = numbered{m.Number, codec.Append(make([]byte, positionSize, usual*min(m.Size(), 2*stepSize)), m)}
+		frames[i] = numbered{m.Number, codec.Append(make([]byte, positionSize, usual*min(m.Size(), 2*stepSize)), m), joining || m.AwaitsReply()}
 	}
 	return frames
 }
@@ -105,7 +106,7 @@ func (l *link) dispatch(a *account, messages []*protocol.Message, frames []numbe
 		switch {
 		case !m.Urgent && m.EndsJoin(): // too short to pack, and it would take the dictionary of an account that is in use
 			l.Rounds.Send(frames[i].frame)
-		case m.Urgent || o.link == l && o.hurried || !m.AwaitsReply():
+		case m.Urgent || o.link == l && o.hurried || !frames[i].kept:
 			urgent(frames[i].frame)
 		default:
 			o.addBacklog(l, m, frames[i])
@@ -170,6 +171,9 @@ func (l *link) packs(frame []byte) bool {
 	sent, _ := l.Bytes()
 	return l.packer.worthwhile(l.r.now(), sent, len(frame))
 }
+
+// carriesLittle reports whether the link is narrow, or else the processors have time to spare.
+func (l *link) carriesLittle() bool { return l.packs(nil) }
 
 // packAlone is for the queues, which change the order of their frames. A short one has too little that repeats.
 func (l *link) packAlone(frame []byte) []byte {
