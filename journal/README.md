@@ -38,6 +38,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Catching up on two machines](two-machines.md) | The first design over 1 Gbit/s, at 1.5 and 80 ms, and a formula for the time. |
 | [The second design's figures](earlier-runs.md) | Its catch-ups, steady load, large commands and fleet, beside the first design and Dovecot. |
 | [Catching up beside a plain copy](as-fast-as-a-copy.md) | What a catch-up costs beyond its bytes, and what did and did not help. |
+| [Joining in batches](joining-in-batches.md) | What neighbouring accounts share in a catch-up, why there is no second protocol, and trials that gained nothing. |
 | [Joins first](joins-first.md) | Work that no client waits for, why more workers don't help, and a rebuild's empty searches. |
 | [One window for all backlog](one-window.md) | Facts filled a narrow link's queue; why the kernel's pacing was not enough. |
 | [Waits on a narrow link](narrow-waits.md) | Eight things that stood in front of clients at 256 KiB/s, and why each account has its own dictionary. |

@@ -44,7 +44,7 @@ We expected the side's one mutex to be next, as every step and answer took it. T
 | the same with 64 | 11.0; 10.3; 10.3 | 286; 255; 265 | 528; 331; 368 |
 
 The guess was wrong: the mutex was hot only because of the looking. In the first pair of rows the tables had the worse ack p99 each time, so we took all the locks less often, which changed nothing, and then compared again, which showed no difference.
-The tables stay, as batched joins are meant to double the rate of steps. If that shows no gain either, go back to one mutex, which is simpler.
+The tables stayed, and [with batched joins they pay](joining-in-batches.md#on-32-cores): with one mutex a catch-up takes a quarter longer.
 
 ## What is left
 - The machine is now simply full: the servers use 20 of its 32 cores, and the lab much of the rest. A change costs 0.21 to 0.26 ms, with the live load's share.
