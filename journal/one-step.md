@@ -36,8 +36,10 @@ One order has changed. A bid used to be queued before the records were encoded, 
 
 We guessed that the seeds would play exactly as before, and compared the traces of 300. **264 differed.** That is how the second row was found: nobody had seen it by reading.
 With it undone 7 still differed, as the new code started a sync for such a step where the old had not.
-The 17 seeds that stand for old bugs must keep meeting them. So seeds from 400 to 900 million keep a disk that gives every commit a ticket, which is slower but as correct.
+The 17 seeds that stand for old bugs must keep meeting them. So at first seeds from 400 to 900 million kept a disk that gives every commit a ticket, which is slower but as correct.
 Those 17, and 120 more of that range, gave the same traces as fcbe0728, line for line.
+The next changes of the protocol altered them all the same ([the check](checks/attack-batches.md#the-shared-step)), so the range is gone.
+Four seeds in nineteen have such a disk now, because in the server too a step that writes nothing gets a ticket if it shares its commit.
 
 Five new mutations show that the checks can fail. All are edits of the core, so they now speak of the server too.
 

@@ -52,16 +52,16 @@ func (s *server) commit(st *stepped) {
 	s.outbox.add(st.acc, w)
 	s.disk.Highest, s.disk.Clear = max(s.disk.Highest, w.Validity), s.disk.Clear && !w.Marked
 	var ticket protocol.Ticket
-	if kv.Unsynced() > unsynced || w.CopyDue || s.w.syncsEmptyCommits() {
+	if kv.Unsynced() > unsynced || w.CopyDue || s.w.sharesCommits() {
 		ticket = s.syncs + 1
 	}
 	s.open[i].Committed(&st.ready, ticket)
 	s.tickets[i] = st.ready.Ticket
 }
 
-// syncsEmptyCommits reports whether the disks give a ticket even to a commit that wrote nothing, which the server's store spares.
-// The seeds in replay_test.go met their bugs on such disks, and would miss them on others.
-func (w *world) syncsEmptyCommits() bool { return w.seed >= 400_000_000 && w.seed < 900_000_000 }
+// sharesCommits reports whether even a step that wrote nothing gets a ticket. In the server it does when
+// store.Commit takes it together with a step that wrote, and doesn't when it is by itself.
+func (w *world) sharesCommits() bool { return w.seed%19 < 4 }
 
 func (s *server) send(st stepped) {
 	e := s.link
