@@ -17,6 +17,9 @@ func (t *Tally) Code(c *codec.Coder) {
 	codec.Int(c, 2, &t.Bytes)
 }
 
+// Plus returns the sum.
+func (t Tally) Plus(o Tally) Tally { return Tally{t.Messages + o.Messages, t.Bytes + o.Bytes} }
+
 func (t *Tally) add(size, sign int64) {
 	t.Messages += sign
 	t.Bytes += sign * size
@@ -60,6 +63,7 @@ func (l *Ledger) Lack(m *Message) {
 	if !m.Gone && !m.Lost() && !l.Lacks(m.ID) {
 		l.set(l.listKey(lackingKey, m.ID), new(LackOf(&m.Message)))
 		l.Lacking.add(m.Size, +1)
+		l.unawait(m)
 	}
 }
 
@@ -94,8 +98,11 @@ func (l *Ledger) AllLost() (ids []mailbox.ID) {
 
 // listBody keeps both lists in step with a message's new fact.
 func (l *Ledger) listBody(old *Message, fact *mailbox.Message) {
-	if !old.Gone && (fact.Gone || fact.Lost()) && l.Lacks(old.ID) {
-		l.Unlack(LackOf(&old.Message))
+	if !old.Gone && (fact.Gone || fact.Lost()) {
+		l.unawait(old)
+		if l.Lacks(old.ID) {
+			l.Unlack(LackOf(&old.Message))
+		}
 	}
 	switch {
 	case fact.Lost() && !old.Lost():

@@ -48,6 +48,7 @@ type KV interface {
 	// Queue moves the account into, within or out of the queue of dirty accounts.
 	// Nil stands for "not in the queue".
 	Queue(was, now *Due)
+	Watermarks
 	// Remind asks for Expire(key) once the retry window has passed since age.
 	Remind(age Age, key []byte)
 	// Fail reports a record that can't be read. Nothing may be committed after it.
@@ -94,6 +95,7 @@ type Head struct {
 	Safe    uint64 // the peer has said, while joined, that it has the bodies too up to here
 	// The bodies that this side lacks, and those that the peer last said it does.
 	Lacking, PeerLacks Tally
+	Awaited            [Ways]Awaited // more of both; see awaited.go
 	Heard              Heard
 	HeardForgotten     uint64 // where the log stood when that record was last dropped, or lost
 	Omissions          int64  // how many messages are exceptions to that; see omissions.go
@@ -166,7 +168,7 @@ func (h *Head) queued() *Due {
 	if !h.Dirty() && h.Lacking.Messages == 0 && h.PeerLacks.Messages == 0 && len(h.Batches) == 0 {
 		return nil
 	}
-	return &Due{h.Backlog, h.Lacking, h.PeerLacks, h.Mark > h.Confirmed, h.Refilling, h.Bequest.Last.Seq != 0}
+	return &Due{h.Backlog, h.Lacking, h.PeerLacks, h.Mark > h.Confirmed, h.Refilling && h.Awaited[In].Messages == 0, h.Bequest.Last.Seq != 0}
 }
 
 // Due is why an account is in the queue.
@@ -244,6 +246,8 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Nested(c, 132, &h.Importing)
 	codec.Int(c, 133, &h.ImportingLine)
 	codec.Int(c, 134, &h.HeardForgotten)
+	codec.Nested(c, 140, &h.Awaited[In])
+	codec.Nested(c, 141, &h.Awaited[Out])
 	codec.Nested(c, 150, &h.Pins)
 	codec.Bool(c, 151, &h.SnapshotOwed)
 }
@@ -265,6 +269,7 @@ type Ledger struct {
 
 	savedHead   []byte
 	savedQueue  *Due
+	awaiting    awaiting
 	savedBin    BinSummary
 	savedImport bool
 	copied      copied
@@ -294,11 +299,13 @@ func Open(kv KV, base uint32) *Ledger {
 		l.kv = &blank{KV: kv}
 	}
 	l.savedQueue, l.copied, l.Exported = l.queued(), copied{l.Seq, l.Own, l.passedOn()}, l.Seq
+	l.awaiting.queued = [Ways]awaitedLine{l.awaitedLine(In), l.awaitedLine(Out)}
 	if len(l.Touched) > 0 {
 		l.revision, l.TreeRevision = 1, 1
 	}
 	l.SetBase(base)
 	l.savedHead, l.savedBin, l.savedImport = l.coder.Append(l.savedHead, &l.Head), l.binSummary(), l.UnderImport()
+	l.PassWatermarks()
 	return l
 }
 
@@ -337,6 +344,7 @@ func (l *Ledger) Flush() {
 		l.kv.Queue(was, now)
 		l.savedQueue = now
 	}
+	l.flushAwaited()
 	l.flushBin()
 	if now := l.UnderImport(); now != l.savedImport {
 		l.kv.ListImporting(now)

@@ -149,8 +149,8 @@ func (a *Account) makeWay(in *ledger.Intake, crossed uint64) (theirs []*ledger.M
 
 // mergeSnapshot takes the facts that need the rules.
 func (a *Account) mergeSnapshot(in *ledger.Intake, summary *Summary, messages []*ledger.Message) {
-	a.merging = true
-	defer func() { a.merging = false }()
+	a.merging = mergingNews
+	defer func() { a.merging = notMerging }()
 	for _, f := range summary.Folders {
 		a.mergeFolder(f)
 	}

@@ -51,7 +51,7 @@ func (a *Account) returnOf(b *ledger.Binned) *ledger.Message {
 // HasUndeleted reports whether a deleted message has come back, and this disk has its body.
 func (a *Account) HasUndeleted(b *ledger.Binned) bool {
 	m := a.returnOf(b)
-	return m != nil && !m.Lost() && !a.Ledger.Lacks(m.ID)
+	return m != nil && !m.Lost() && !a.lacks(m)
 }
 
 // Purge is Remove, but neither side keeps the messages.

@@ -40,6 +40,8 @@ type Setting struct {
 	Synced  Ticket // commits up to this one are durable
 	Pending Ticket // the last step's Ready.Ticket, or any later one
 	CopyAll bool   // the outbox can't be relied on to have the account's earlier changes
+	// PeerWhole says that the peer has said, on this link, that it has every body that it awaited.
+	PeerWhole bool
 	// Small makes chunks, parts and verdicts as small as they go, so that the simulator's short logs need several.
 	Small bool
 	// Protocol13 says that the link speaks that version or a later one.
@@ -243,6 +245,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 		a.Rules.NoteLostPeer()
 	}
 	a.peer.health, a.peer.owes = m.Health, a.peer.owes || m.Owes
+	a.awaitNoStalePeer()
 	if m.Bid != nil && (a.place.role == Unelected || a.ours != nil) {
 		if !a.spoken {
 			a.bid()

@@ -12,7 +12,7 @@ func (a *Account) AdmitDelivery(c *Call, id mailbox.ID, alias string, file func(
 	a.Admit(c, func() { refusal = file() })
 	c.retry = a.Ledger.Seq == seq && (a.Rules.Delivered(id) != nil || a.Rules.Retry(id, alias) != nil)
 	keepsUp := c.onBoth && a.place.now < a.place.overdue
-	hasBodies := a.peer.Whole || a.Ledger.PeerLacks.Messages == 0
+	hasBodies := a.peer.Whole || a.Ledger.PeerMisses().Messages == 0
 	c.copyPutOff = refusal == nil && keepsUp && hasBodies
 	a.copyPutOff = c.copyPutOff
 }

@@ -48,7 +48,7 @@ func FuzzMessage(f *testing.F) {
 		}
 		pair, side := diverged(), map[bool]int{true: 1}[toB]
 		exchange(pair, int(after), func(int, []byte) {})
-		m.Bodies()
+		m.Bodies(true)
 		s := pair[side]
 		m.Account, m.Number = "u", s.account.taken+1
 		s.receive(&m)

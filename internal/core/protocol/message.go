@@ -114,11 +114,12 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Optional(c, 37, &m.Keywords)
 }
 
-// Bodies returns those that the message's changes bring into use.
-func (m *Message) Bodies() []mailbox.ContentID {
+// Bodies returns those that the message's changes bring into use. If the peer is streaming, it leaves out those that will only be awaited.
+func (m *Message) Bodies(streaming bool) []mailbox.ContentID {
 	var ids []mailbox.ContentID
 	for i := range m.Changes {
-		if m.Changes[i].NeedsBody() {
+		awaited := streaming && m.Changes[i].InBacklog(m.streamed())
+		if m.Changes[i].NeedsBody() && !awaited {
 			ids = append(ids, m.Changes[i].Message.Content)
 		}
 	}
@@ -189,6 +190,9 @@ type Holding struct {
 	Fresh uint64 // and the bodies of those that are no backlog, up to here
 	Whole bool   // it has the backlog's bodies too
 	Lacks ledger.Tally
+	// Awaits counts the bodies that it has yet to look for. WholeOtherwise says that it is Whole once it has found those.
+	Awaits         ledger.Tally
+	WholeOtherwise bool
 }
 
 // Code implements codec.Record.
@@ -197,6 +201,8 @@ func (h *Holding) Code(c *codec.Coder) {
 	codec.Int(c, 2, &h.Fresh)
 	codec.Bool(c, 3, &h.Whole)
 	codec.Nested(c, 4, &h.Lacks)
+	codec.Nested(c, 5, &h.Awaits)
+	codec.Bool(c, 6, &h.WholeOtherwise)
 }
 
 // Request is a conditional STORE, for the leader to decide.

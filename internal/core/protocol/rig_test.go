@@ -14,13 +14,15 @@ var timing = Timing{Lease: 2 * time.Second, Wait: 250 * time.Millisecond}
 // server is one side with one account, whose disk takes no time. Package sim has the full-size rig.
 type server struct {
 	*Side
-	account *Account
-	self    merge.Self
-	now     Moment
-	disk    Condition
-	id      uint64
-	hurried bool      // its clients have waited too long for a draft
-	signals []*Signal // that it has sent, and that have yet to arrive
+	account   *Account
+	kv        *memkv.KV
+	self      merge.Self
+	peerWhole bool
+	now       Moment
+	disk      Condition
+	id        uint64
+	hurried   bool      // its clients have waited too long for a draft
+	signals   []*Signal // that it has sent, and that have yet to arrive
 
 	lingering [][]byte // see Message.Lingers
 }
@@ -29,14 +31,15 @@ func newServer(side int) *server {
 	s := &server{now: time.Second, disk: Condition{Trusted: true},
 		self: merge.Self{Side: mailbox.Side(side), Epoch: uint64(side + 1), Base: 1000, Now: time.Unix(1000, 0), Births: merge.Births{Fill: merge.Rebuilt}}}
 	s.Side = NewSide(timing, 1, s.now)
-	s.account = Open("u", new(memkv.KV), s.self.Base, s.Side)
+	s.kv = new(memkv.KV)
+	s.account = Open("u", s.kv, s.self.Base, s.Side)
 	return s
 }
 
 // step returns what it sends, encoded.
 func (s *server) step(do func()) (sent [][]byte) {
 	a := s.account
-	a.Begin(s.Place("u", s.now), Setting{Self: s.self, Trusted: true, Synced: 1})
+	a.Begin(s.Place("u", s.now), Setting{Self: s.self, Trusted: true, Synced: 1, PeerWhole: s.peerWhole})
 	do()
 	if s.hurried {
 		a.urgent, a.draftBegan = true, s.now-s.longestQueue()-1

@@ -120,11 +120,7 @@ func (r *request) look(name string, cache *judge.Cache) (view *judge.View, err e
 		r.acc.judge.Served(v, f.ID())
 		view = &judge.View{Visit: v, Name: name, Ref: f.Ref(), HighWater: f.HighWater, Entries: f.Restamp(a.Ledger.Entries(f, 0, mailbox.MaxUID))}
 		if v.Alone {
-			for _, lack := range a.Ledger.AllLacking(math.MaxInt) {
-				if !r.bodies[lack.Content] {
-					view.Bodiless = append(view.Bodiless, lack.Message)
-				}
-			}
+			view.Bodiless = r.bodiless(a.Ledger, func(m *ledger.Message) bool { return a.Ledger.Lacks(m.ID) || a.Ledger.Awaits(m) })
 		}
 		if cache != nil {
 			since := cache.Since(f.Validity)

@@ -34,6 +34,9 @@ type end struct {
 	unjoined []*account
 
 	lingering map[*account]frame // see protocol.Message.Lingers
+
+	inflow    inflow
+	peerWhole bool
 }
 
 // frame is a hello, a signal, an account's message, or else the end of the link. Messages overtake anything; the rest keep their order.
@@ -206,6 +209,7 @@ func (s *server) noteStanding() {
 		return
 	}
 	s.log("link %d is up, %+v", e.number, s.disk.Births)
+	s.beginStream()
 	for _, acc := range s.w.accounts {
 		kv := s.kvs[acc.index]
 		if s.needsBodies[acc.index] = true; kv.Queued() || s.disk.Fill != merge.Rebuilt && len(kv.Keys("")) > 0 {
@@ -325,6 +329,7 @@ func (s *server) pullBodies() {
 	if !peer.running() || peer.link != s.link.far || s.w.blocked != [2]bool{} {
 		return
 	}
+	s.tendStream()
 	for _, acc := range s.w.accounts {
 		if !s.needsBodies[acc.index] || s.w.chance(s.w.bodyLag) {
 			continue

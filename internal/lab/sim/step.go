@@ -29,8 +29,8 @@ func (s *server) run(acc *account, do func(*protocol.Account)) stepped {
 	}
 	a, place := s.open[i], s.Place(acc.name, s.readClocks())
 	seq, began := a.Ledger.Seq, s.w.clock.Tick()
-	a.Begin(place, protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), Service: s.disk.Service,
-		Synced: s.syncs, Pending: s.tickets[i], CopyAll: s.outbox.lacks(acc), Small: s.w.seed/3%3 == 2, Protocol13: s.w.seed%7 != 0})
+	a.Begin(place, s.describeStream(protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), Service: s.disk.Service,
+		Synced: s.syncs, Pending: s.tickets[i], CopyAll: s.outbox.lacks(acc), Small: s.w.seed/3%3 == 2, Protocol13: s.w.seed%7 != 0}))
 	if do != nil {
 		do(a)
 	}

@@ -97,7 +97,7 @@ func Look(ctx context.Context, r *replica.Replica, q Request) (Side, error) {
 	was := map[mailbox.ID]mailbox.UID{}
 	err := r.Peek(q.Account, func(l *ledger.Ledger) {
 		side.Pending, side.Folders = l.Backlog.Changes, folders(l)
-		side.Awaited, side.Owed = l.Lacking.Messages, l.PeerLacks.Messages
+		side.Awaited, side.Owed = l.Missing().Messages, l.PeerMisses().Messages
 		all := l.Promotions()
 		slices.SortStableFunc(all, func(a, b ledger.Promotion) int { return cmp.Compare(a.At, b.At) })
 		if q.Folder != "" {

@@ -23,7 +23,6 @@ import (
 type Carrier struct {
 	link     *peer.Link
 	bodies   *body.Store
-	arrived  func(mailbox.ContentID)
 	ctx      context.Context // ends with the link
 	tasks    sync.WaitGroup
 	pool     *workerpool.Pool
@@ -34,10 +33,10 @@ type Carrier struct {
 	serving  atomic.Int64 // workers that are reading for the peer
 }
 
-// New takes over the link's Asks, Urgent and Bulk streams. It tells arrived, which must not block, of each body that it has asked for and stored.
-func New(link *peer.Link, bodies *body.Store, arrived func(mailbox.ContentID)) *Carrier {
+// New takes over the link's Asks, Urgent and Bulk streams.
+func New(link *peer.Link, bodies *body.Store) *Carrier {
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &Carrier{link: link, bodies: bodies, arrived: arrived, ctx: ctx}
+	f := &Carrier{link: link, bodies: bodies, ctx: ctx}
 	f.pool = workerpool.New(&f.tasks, link.Done())
 	f.offers.answered = map[int64]chan struct{}{}
 	f.listings.slots, f.listings.waiting = make(chan struct{}, maxListings), map[int64]*listing{}
@@ -61,6 +60,11 @@ func (f *Carrier) Wait() { f.tasks.Wait() }
 
 // Sent returns the size, as mail, of the small bodies that the peer has asked for and been sent.
 func (f *Carrier) Sent() int64 { return f.sender.sent.Load() }
+
+// Crossed returns about how many bodies of the backlogs have crossed: the peer's, and ours.
+func (f *Carrier) Crossed() (taken, given int64) {
+	return f.receiver.taken.Load(), f.sender.given.Load()
+}
 
 // Serving reports whether the peer is waiting for something that this side is reading.
 func (f *Carrier) Serving() bool { return f.serving.Load() > 0 }

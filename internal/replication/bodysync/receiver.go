@@ -34,6 +34,8 @@ type receiver struct {
 	inlets [tracks]*inlet
 	few    *semaphore.Weighted // the slots of short urgent fetches
 
+	taken atomic.Int64 // see Carrier.Crossed
+
 	mu         sync.Mutex
 	flights    map[mailbox.ContentID]*flight
 	pushes     int64 // taken so far
@@ -271,8 +273,8 @@ func (r *receiver) land(fl *flight, pin *body.Pin, err error) {
 	delete(r.flights, fl.id)
 	r.mu.Unlock()
 	r.listings.forget(fl.id)
-	if pin != nil && fl.slot != nil {
-		r.arrived(fl.id)
+	if pin != nil && fl.offered {
+		r.taken.Add(1)
 	}
 	fl.pin, fl.err = pin, err
 	close(fl.done)

@@ -43,6 +43,7 @@ type sender struct {
 	*Carrier
 	outlets [tracks]*outlet
 	sent    atomic.Int64 // see Carrier.Sent
+	given   atomic.Int64 // see Carrier.Crossed
 	jobs    atomic.Int64 // begun so far
 
 	mu      sync.Mutex
@@ -306,6 +307,9 @@ func (s *sender) claim(id mailbox.ContentID) bool {
 	defer s.mu.Unlock()
 	wanted := s.wanted[id]
 	delete(s.wanted, id)
+	if wanted {
+		s.given.Add(1)
+	}
 	return wanted
 }
 

@@ -157,7 +157,7 @@ func (l *link) catchUp(m meeting) {
 	if m.disk.Fill != merge.Rebuilt && l.fail(l.finishRebuild()) {
 		return
 	}
-	if _, err := l.Calls.Call(l.ctx, []byte{callWhole}); err != nil || await(l.ctx, l.whole) != nil {
+	if l.awaitSafe() != nil {
 		return
 	}
 	l.update(func(s *state) { s.safe, s.rebuilding, s.clocks.Safe = true, false, time.Since(began) })

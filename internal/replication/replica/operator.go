@@ -97,7 +97,7 @@ func (a *account) timeLag(now time.Time) {
 	if w.running && w.next.IsZero() && a.ledger.Own > w.seq {
 		w.next = now
 	}
-	if w.running && (a.ledger.Safe >= w.seq || a.ledger.Stored >= w.seq && a.ledger.PeerLacks.Messages == 0) {
+	if w.running && (a.ledger.Safe >= w.seq || a.ledger.Stored >= w.seq && a.ledger.PeerMisses().Messages == 0) {
 		w.running = false
 		if observe := a.r.hooks.lag.Load(); observe != nil {
 			(*observe)(now.Sub(w.started))
@@ -106,7 +106,7 @@ func (a *account) timeLag(now time.Time) {
 	if w.running {
 		return
 	}
-	if a.ledger.Backlog.Changes+a.ledger.PeerLacks.Messages == 0 {
+	if a.ledger.Backlog.Changes+a.ledger.PeerMisses().Messages == 0 {
 		w.next = time.Time{}
 		return
 	}

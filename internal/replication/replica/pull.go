@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -16,12 +17,13 @@ import (
 )
 
 // Facts never wait for their bodies. Each account's ledger lists those that it lacks, and they are pulled here:
-// new mail's at once, and the backlog's when the peer has offered what it can in the order of its disk.
+// new mail's at once, and what is left of the backlog's when the peer has offered what it can in the order of its disk.
 
 const (
-	pullAtOnce = 2048 // bodies of one account
-	pullWindow = 8192 // and of all, in the backlog
-	pullers    = 1024
+	pullAtOnce  = 2048 // bodies of one account
+	pullWindow  = 8192 // and of all, in the backlog
+	pullers     = 1024
+	crossAtOnce = 512 // lines of an account's list, in one step
 )
 
 // errand is some of an account's lacking bodies.
@@ -83,6 +85,26 @@ func (l *link) runErrand(a *account, e errand, urgent bool, then func()) (ok boo
 	return ok && err == nil
 }
 
+// crossOff goes through a page of an account's list, and takes off the bodies that have come. It returns the rest of that page.
+func (l *link) crossOff(a *account, from mailbox.ID) (rest errand, next mailbox.ID, more bool, err error) {
+	defer l.takeTurn(a, nil)()
+	_, err = a.step(func(*state) {
+		listed := a.ledger.LackingFrom(from, crossAtOnce+1)
+		if more = len(listed) > crossAtOnce; more {
+			listed, next = listed[:crossAtOnce], listed[crossAtOnce].Message
+		}
+		ids := contentsLacking(listed)
+		pins := a.r.opts.Bodies.HoldAll(ids)
+		a.held, a.pins = pinsByID(ids, pins), append(a.pins, pins...)
+		a.unhurried = len(a.rounds.Pressing(1)) == 0
+		rest = a.errand(slices.DeleteFunc(listed, a.rules.CrossOff))
+		if a.rounds.Whole() {
+			rest, more = errand{}, false
+		}
+	})
+	return rest, next, more && err == nil, err
+}
+
 // stillLacking takes the bodies that have come off an account's list, and returns some of the rest. The peer's offers bring most of them.
 func (l *link) stillLacking(a *account) (e errand, err error) {
 	for from, more := (mailbox.ID{}), true; more && len(e.lines) < pullAtOnce; {
@@ -119,16 +141,8 @@ func contentsLacking(lines []ledger.Lack) []mailbox.ContentID {
 }
 
 // pullBacklog goes through the accounts that lack bodies, for as long as the link lives.
-func (l *link) pullBacklog(wantsAll bool) {
-	call := []byte{callBackfillOver}
-	if wantsAll {
-		call = append(call, 1)
-	}
-	err := l.crossOffAsTheyCome(func() error {
-		_, err := l.Calls.Call(l.ctx, call)
-		return err
-	})
-	if err != nil || await(l.ctx, l.r.store.Counted()) != nil {
+func (l *link) pullBacklog(beingRebuilt bool) {
+	if l.takeStream(beingRebuilt) != nil {
 		return
 	}
 	for whole, current := false, false; ; {
@@ -142,6 +156,9 @@ func (l *link) pullBacklog(wantsAll bool) {
 			lacking = !l.pullPass()
 		}
 		if current && !lacking && !whole {
+			if l.r.store.Sync() != nil { // the peer will count on their entries
+				return
+			}
 			whole = true
 			close(l.whole)
 		}

@@ -153,7 +153,7 @@ func (a *account) quick(b *batch, messages []*protocol.Message) bool {
 func (l *link) take(b *batch, a *account, messages []*protocol.Message) {
 	var ids []mailbox.ContentID
 	for _, m := range messages {
-		ids = append(ids, m.Bodies()...)
+		ids = append(ids, m.Bodies(l.crossing.streaming.Load())...)
 	}
 	pins := l.r.opts.Bodies.HoldAll(ids)
 	a.sendQueue.taken(l, messages[len(messages)-1].Taken)
@@ -162,7 +162,6 @@ func (l *link) take(b *batch, a *account, messages []*protocol.Message) {
 		for _, m := range messages {
 			a.rounds.Receive(l.id, m)
 		}
-		l.expected.note(a, messages, a.held)
 	})
 	if err != nil { // the server is stopping, or the account is set aside
 		body.ReleaseAll(pins)

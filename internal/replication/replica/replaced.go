@@ -197,7 +197,7 @@ func (r *Replica) offerBodies(v *peer.Visit, name string) error {
 			return err
 		}
 	}
-	r.nudge(name, func(a *account) { a.ledger.PeerLacks = ledger.Tally{} })
+	r.nudge(name, func(a *account) { a.ledger.ForgetPeerMisses() })
 	return r.store.Sync()
 }
 
@@ -403,7 +403,7 @@ func (r *Replica) awaitBothDisks(began *state) error {
 		a := r.acquire(name)
 		err = a.whileLinked(ctx, func() bool {
 			a.rounds.Want(false)
-			return a.ledger.Safe >= own || a.ledger.Stored >= own && a.ledger.PeerLacks.Messages == 0
+			return a.ledger.Safe >= own || a.ledger.Stored >= own && a.ledger.PeerMisses().Messages == 0
 		})
 		a.release()
 	}

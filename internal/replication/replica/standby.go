@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/codec"
-	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
@@ -253,7 +252,7 @@ func (a *account) disown(v *peer.Visit) error {
 	}
 	_, err = a.step(func(*state) {
 		a.rules.Disown(tree.changes)
-		a.ledger.PeerLacks = ledger.Tally{}
+		a.ledger.ForgetPeerMisses()
 	})
 	return err
 }

@@ -82,6 +82,9 @@ func (r *Replica) Status() Status {
 	if r.forwards.due.Load() > 0 {
 		status.Current, status.CaughtUp = false, false
 	}
+	if s.current && !s.safe {
+		s.link.discountStreamed(&status.Backlog)
+	}
 	status.Quarantines, status.Unserved = r.quarantines.list(), r.unserved(s)
 	status.Checking = status.Bodies.Unchecked || status.Bodies.LossVersion > status.Losses.version
 	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {

@@ -48,7 +48,6 @@ type account struct {
 	waiters   []*waiter
 	watchers  map[*handle]struct{}
 	steps     uint64
-	expecting *expecting
 	changed   map[mailbox.ID]struct{} // see TrackChanges
 	trackers  int
 	lastBatch uint64 // the number of the last that had begun when its last step ended
@@ -181,6 +180,9 @@ func (a *account) setting(s *state) protocol.Setting {
 	set.Protocol13 = s.link != nil && s.link.Version >= 13
 	set.Now, set.Age, set.Base, set.Holds = time.Now(), a.r.store.Age(), a.r.base(s, a.name), a.holds
 	set.Changed, set.CopyAll = a.changed, a.kv.NeedsWholeCopy()
+	if s.link != nil {
+		s.link.crossing.describe(&set)
+	}
 	return set
 }
 

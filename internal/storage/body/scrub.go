@@ -193,11 +193,18 @@ func (s *Store) eachUsed(ctx context.Context, visit func(item) error) error {
 
 // eachBody visits all that the index knows of in order, from an id onwards. No view is open during a visit.
 func (s *Store) eachBody(ctx context.Context, from mailbox.ContentID, visit func(item) error) error {
+	return s.eachBodyWhile(ctx, from, func(mailbox.ContentID) bool { return true }, visit)
+}
+
+func (s *Store) eachBodyWhile(ctx context.Context, from mailbox.ContentID, within func(mailbox.ContentID) bool, visit func(item) error) error {
 	var page []item
 	for more := true; more; {
 		page, more = page[:0], false
 		err := s.withView(func(v view) error {
 			return v.scan(from, func(it item) bool {
+				if !within(it.id) {
+					return false
+				}
 				if len(page) == scrubPage {
 					from, more = it.id, true
 				} else {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -25,6 +24,8 @@ type Account struct {
 	batch  *pebble.Batch // nil until it is first needed
 	queued Queue         // what the batch adds to the totals
 	binned BinTotals     // the same
+
+	awaited [ledger.Ways]awaitedChange
 
 	begun  bool
 	finder *pebble.Iterator
@@ -179,14 +180,7 @@ func Users(owners [][]byte) []User {
 
 // Queue implements ledger.KV.
 func (a *Account) Queue(was, now *ledger.Due) {
-	key := append([]byte{queueKey}, a.name...)
-	if now == nil {
-		a.check(a.writer().Delete(key, nil))
-	} else {
-		a.check(a.writer().Set(key, codec.Append(nil, now), nil))
-	}
-	a.queued.add(was, -1)
-	a.queued.add(now, +1)
+	a.setDue(append([]byte{queueKey}, a.name...), &a.queued, was, now)
 }
 
 // Remind implements ledger.KV.

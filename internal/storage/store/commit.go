@@ -116,6 +116,7 @@ func (a *Account) endWrites() bool {
 		return false
 	}
 	a.check(a.batch.Close())
+	a.s.catchUps.commit(&a.awaited) // first, so that bodies which leave the queue for these lists are never in neither
 	a.s.queue.add(a.queued)
 	a.s.bins.commit(a.binned)
 	a.batch, a.queued, a.binned = nil, Queue{}, BinTotals{}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -42,9 +43,17 @@ type Queued struct {
 
 // Dirty returns the next page of accounts that need a round. Start after "".
 func (s *Store) Dirty(afterAccount string) ([]Queued, error) {
-	return page(s, after(queueKey, afterAccount), []byte{queueKey + 1}, func(it *pebble.Iterator) (Queued, error) {
+	queued, err := s.duePage([]byte{queueKey}, []byte{queueKey + 1}, afterAccount)
+	if err != nil {
+		return nil, err
+	}
+	return s.withAwaited(queued, afterAccount)
+}
+
+func (s *Store) duePage(from, to []byte, afterAccount string) ([]Queued, error) {
+	return page(s, slices.Concat(from, []byte(afterAccount), []byte{1}), to, func(it *pebble.Iterator) (Queued, error) {
 		defer it.Next()
-		q := Queued{Account: string(it.Key()[1:])}
+		q := Queued{Account: string(it.Key()[len(from):])}
 		err := codec.Decode(it.Value(), &q.Due)
 		return q, err
 	})
@@ -114,11 +123,17 @@ func (t *queueTotals) add(q Queue) {
 	}
 }
 
-// Queue returns the totals. They are too low until Counted is closed, a moment after the start.
-func (s *Store) Queue() (q Queue) {
+func (t *queueTotals) load() (q Queue) {
 	for i, n := range q.fields() {
-		*n = max(0, s.queue.fields[i].Load())
+		*n = max(0, t.fields[i].Load())
 	}
+	return q
+}
+
+// Queue returns the totals. They are too low until Counted is closed, a moment after the start.
+func (s *Store) Queue() Queue {
+	q := s.queue.load()
+	s.catchUps.addTo(&q)
 	return q
 }
 
@@ -133,11 +148,30 @@ func (s *Store) FirstBacklog() (since time.Time) {
 	return since
 }
 
-// countQueue adds what was dirty at the start to the totals.
-func (s *Store) countQueue(it *pebble.Iterator) {
-	defer close(s.queue.counted)
-	defer it.Close()
-	var q Queue
+// startCounting has what is dirty now added to the totals, and none of the commits that follow.
+func (s *Store) startCounting() error {
+	lists := map[*queueTotals]*pebble.IterOptions{&s.queue: prefixBounds(queueKey)}
+	for way := range ledger.Ways {
+		from, to := s.awaitedBounds(way, awaitedDue)
+		lists[&s.catchUps[way].Load().totals] = &pebble.IterOptions{LowerBound: from, UpperBound: to}
+	}
+	it, err := s.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	s.queue.counted = make(chan struct{})
+	s.workers.Go(func() {
+		defer close(s.queue.counted)
+		defer it.Close()
+		for totals, bounds := range lists {
+			it.SetOptions(bounds)
+			totals.add(s.countQueue(it))
+		}
+	})
+	return nil
+}
+
+func (s *Store) countQueue(it *pebble.Iterator) (q Queue) {
 	for it.First(); it.Valid(); it.Next() {
 		if b := new(ledger.Due); codec.Decode(it.Value(), b) == nil {
 			q.add(b, +1)
@@ -146,5 +180,5 @@ func (s *Store) countQueue(it *pebble.Iterator) {
 			}
 		}
 	}
-	s.queue.add(q)
+	return q
 }

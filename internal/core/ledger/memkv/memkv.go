@@ -189,14 +189,16 @@ func (kv *KV) listed(prefix string) (ids []mailbox.ID) {
 func (kv *KV) Shares() int { return len(kv.Keys(guestKey)) }
 
 // Queue implements ledger.KV.
-func (kv *KV) Queue(was, now *ledger.Due) {
+func (kv *KV) Queue(was, now *ledger.Due) { kv.queue(queueKey, was, now) }
+
+func (kv *KV) queue(key string, was, now *ledger.Due) {
 	encode := func(b *ledger.Due) []byte {
 		if b == nil {
 			return nil
 		}
 		return codec.Append([]byte{}, b) // never nil, even for a backlog of nothing
 	}
-	if !bytes.Equal(kv.write(queueKey, encode(now)), encode(was)) {
+	if !bytes.Equal(kv.write(key, encode(now)), encode(was)) {
 		kv.Fail(fmt.Errorf("the account was not queued as %+v", was))
 	}
 	if now != nil && (now.Changes < 0 || now.Messages < 0 || now.Bytes < 0) {
@@ -251,7 +253,9 @@ func (kv *KV) Keys(prefix string) (keys []string) {
 }
 
 // Queued reports whether the account is in the queue of dirty accounts.
-func (kv *KV) Queued() bool { return kv.Get([]byte(queueKey)) != nil }
+func (kv *KV) Queued() bool {
+	return kv.Get([]byte(queueKey)) != nil || kv.Awaits(ledger.In) || kv.Awaits(ledger.Out)
+}
 
 // Linked reports whether a message holds on to a body.
 func (kv *KV) Linked(id mailbox.ID) bool { return kv.Get(append([]byte(linkKey), id[:]...)) != nil }

@@ -1,0 +1,73 @@
+package body
+
+import (
+	"context"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// A message may refer to a body that is still to come, with no pin. These find whether it has come. Such a
+// reference must be committed before they are called, and then keeps any body that they find from being collected.
+
+// passDrops returns once collection is deleting no entry by a view from before the call.
+func (s *Store) passDrops() {
+	for first := range s.shards {
+		s.lock(mailbox.ContentID{byte(first)}).Unlock()
+	}
+}
+
+// WhichAbsent returns the indexes of the bodies that are not here, or are known to be damaged.
+func (s *Store) WhichAbsent(ids []mailbox.ContentID) (absent []int, _ error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	s.passDrops()
+	keys := make([][]byte, len(ids))
+	for i := range ids {
+		keys[i] = ids[i][:]
+	}
+	values, err := disk.FindAll(s.db, []byte{prefix}, keys)
+	for i, value := range values {
+		e, badEntry := decodeEntry(value)
+		if !s.seemsSound(item{entry: e, stored: badEntry == nil}) {
+			absent = append(absent, i)
+		}
+	}
+	return absent, err
+}
+
+// EachAbsent goes through the whole index, and passes visit the owners of each such body that has any. The calls take turns.
+func (s *Store) EachAbsent(ctx context.Context, visit func(owners [][]byte) error) error {
+	s.passDrops()
+	turn := make(chan struct{}, 1)
+	return s.eachBodyAtOnce(ctx, func(it item) error {
+		if !it.referenced || s.seemsSound(it) {
+			return nil
+		}
+		owners, err := s.Owners(it.id)
+		if err != nil {
+			return err
+		}
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		return visit(owners)
+	})
+}
+
+// eachBodyAtOnce is eachBody on half of the processors, in no order.
+func (s *Store) eachBodyAtOnce(ctx context.Context, visit func(item) error) error {
+	scans, ctx := errgroup.WithContext(ctx)
+	parts := min(max(2, runtime.GOMAXPROCS(0)/2), 8)
+	for part := range parts {
+		first, end := 256*part/parts, 256*(part+1)/parts
+		scans.Go(func() error {
+			return s.eachBodyWhile(ctx, mailbox.ContentID{byte(first)}, func(id mailbox.ContentID) bool { return int(id[0]) < end }, visit)
+		})
+	}
+	return scans.Wait()
+}
