@@ -27,10 +27,10 @@ type offers struct {
 	taking, taken atomic.Int64 // of the peer's offers
 }
 
-// Offer has the peer pull those of the bodies that it lacks, in bulk. at says where each probably is. It returns
+// Offer has the peer pull those of the bodies that it lacks, in bulk. It returns
 // once the peer has them or has given up, or the link or ctx has ended.
-func (f *Carrier) Offer(ctx context.Context, ids []mailbox.ContentID, at []segment.Location) error {
-	f.sender.hint(ids, at)
+func (f *Carrier) Offer(ctx context.Context, bodies []body.Placed) error {
+	ids := f.sender.hint(bodies)
 	defer f.sender.unhint(ids)
 	pass, err := f.link.Admit(peer.Place{Class: peer.Bodies}, len(ids)*idSize)
 	if err != nil {
@@ -61,9 +61,8 @@ func (f *Carrier) takeOffer(fr frame) error {
 		return errors.New("the peer made too many offers of bodies at once")
 	}
 	f.tasks.Go(func() {
-		pins := make([]*body.Pin, len(fr.ids))
-		_ = f.receiver.fetch(f.ctx, wish{ids: fr.ids, track: bulk, offered: true}, pins) // whoever needs one of them will fetch it, and see the error
-		body.ReleaseAll(pins)
+		_ = f.receiver.fetch(f.ctx, wish{ids: fr.ids, track: bulk, offered: true}, nil) // whoever needs one of them will fetch it, and see the error
+		_ = f.bodies.Sync()                                                             // the peer will not offer them again; if this fails the server is stopping
 		o.taking.Add(-1)
 		f.tell(frame{kind: kindAnswer, count: fr.count})
 	})
@@ -82,15 +81,17 @@ func (o *offers) answer(number int64) error {
 	return nil
 }
 
-func (s *sender) hint(ids []mailbox.ContentID, at []segment.Location) {
+func (s *sender) hint(bodies []body.Placed) (ids []mailbox.ContentID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.hints == nil {
 		s.hints = map[mailbox.ContentID]segment.Location{}
 	}
-	for i, id := range ids {
-		s.hints[id] = at[i]
+	ids = make([]mailbox.ContentID, len(bodies))
+	for i, p := range bodies {
+		ids[i], s.hints[p.ID] = p.ID, p.At
 	}
+	return ids
 }
 
 func (s *sender) unhint(ids []mailbox.ContentID) {

@@ -135,7 +135,7 @@ func (r *receiver) fetch(ctx context.Context, w wish, pins []*body.Pin) error {
 		}
 		if fl.err != nil {
 			return fl.err
-		} else if fl.pin != nil {
+		} else if fl.pin != nil && !w.offered {
 			pins[i] = fl.pin.Clone()
 		}
 	}

@@ -15,8 +15,11 @@ import (
 
 // This file raises the watermarks, by the steps in protocol's awaited.go.
 
-// checkAtOnce bounds the memory that checking takes. The more bodies are looked up together, the more share a block of the index.
-const checkAtOnce = 1 << 17
+const (
+	// checkAtOnce bounds the memory that checking takes. The more bodies are looked up together, the more share a block of the index.
+	checkAtOnce = 1 << 17
+	manyBodies  = 1 << 13
+)
 
 // crossing is how far the backlogs' bodies have got on a link.
 type crossing struct{ streaming, peerWhole atomic.Bool }
@@ -30,19 +33,30 @@ func (l *link) takeStream(beingRebuilt bool) error {
 	if err := await(l.ctx, l.r.store.Counted()); err != nil {
 		return err
 	}
-	call := []byte{callBackfillOver}
-	if beingRebuilt || l.r.store.Queue().Refilling > 0 {
-		call = append(call, 1)
-	}
-	_, err := l.Calls.Call(l.ctx, call)
-	if err == nil && beingRebuilt && l.crossing.streaming.Load() {
-		err = await(l.ctx, l.current) // one pass over the index then checks all, for far less than a lookup each
-	}
-	if err != nil {
+	if err := l.takeOffers(beingRebuilt || l.r.store.Queue().Refilling > 0); err != nil {
 		return err
+	}
+	// To look for many bodies together costs far less than to look for each as its fact comes.
+	taken, _ := l.carrier.Crossed()
+	if l.crossing.streaming.Load() && (beingRebuilt || taken > manyBodies) {
+		if err := await(l.ctx, l.current); err != nil {
+			return err
+		}
 	}
 	l.crossing.streaming.Store(false)
 	return l.raiseWatermark(ledger.In, l.checkAwaited)
+}
+
+// takeOffers returns once the peer has made its last.
+func (l *link) takeOffers(ofAllBodies bool) error {
+	ask := func(call ...byte) error {
+		_, err := l.Calls.Call(l.ctx, call)
+		return err
+	}
+	if !ofAllBodies {
+		return ask(callBackfillOver)
+	}
+	return l.r.opts.Bodies.Refill(l.ctx, func() error { return ask(callBackfillOver, 1) })
 }
 
 // awaitSafe returns once each side has all the bodies of the other's backlog. The pair must be current.

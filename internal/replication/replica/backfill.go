@@ -8,10 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/bodysync"
 	"twinbox.dev/twinbox/internal/storage/body"
-	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
@@ -21,6 +19,9 @@ const (
 	minOffers    = 6
 	timePerOffer = 8 * time.Millisecond
 )
+
+// offerBytes keeps offers of large mail short. One worker reads each, so the last would leave the disks half idle.
+const offerBytes = 24 << 20
 
 // backfill offers the bodies that arrived while the peer was away, or all to one that is being rebuilt, in the order in which they lie on disk:
 // account by account, each would cost a read of its own. It is only a short cut, as the peer pulls any that it still lacks afterwards.
@@ -48,71 +49,112 @@ func (b *backfill) finish(ctx context.Context, wantsAll bool) error {
 func (b *backfill) run(beingRebuilt bool) error {
 	b.bytes.Store(b.r.store.Queue().Bytes)
 	b.awaitSturdy()
-	offers, ctx := errgroup.WithContext(b.ctx)
-	offers.SetLimit(min(minOffers+int(b.roundTrip/timePerOffer), bodysync.MaxOffers))
-	err := b.offerUnsent(ctx, offers)
-	if err == nil && !beingRebuilt {
-		err = b.offerAll(ctx, offers)
+	sieve, err := b.r.opts.Bodies.Sieve()
+	if err != nil {
+		return err
 	}
-	if err = cmp.Or(offers.Wait(), err, b.ctx.Err()); err == nil {
+	o := &offering{link: b.link, sieve: sieve, mu: newLock()}
+	o.group, o.ctx = errgroup.WithContext(b.ctx)
+	o.group.SetLimit(min(minOffers+int(b.roundTrip/timePerOffer), bodysync.MaxOffers))
+	err = o.offerUnsent()
+	if err == nil && !beingRebuilt && b.allIsWanted(o.ctx) {
+		err = o.offerAll()
+	}
+	if err = cmp.Or(o.group.Wait(), err, b.ctx.Err()); err == nil {
 		close(b.over)
 	}
 	return err
 }
 
-func (b *backfill) offerUnsent(ctx context.Context, offers *errgroup.Group) error {
-	for last := (store.Unsent{}); ctx.Err() == nil; {
-		page, err := b.r.store.Unsent(last)
+func (b *backfill) allIsWanted(ctx context.Context) bool {
+	select {
+	case wanted := <-b.wantsAll:
+		return wanted
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// offering is the offers that are under way.
+type offering struct {
+	link  *link
+	sieve *body.Sieve
+	group *errgroup.Group
+	ctx   context.Context // ends if one of them fails
+
+	mu   lock
+	open []*offer // in order, from the first that the peer has yet to answer
+}
+
+type offer struct {
+	bodies   []body.Placed
+	then     func() error // is run once the peer has answered this, and all before it
+	answered bool
+}
+
+func (o *offering) offerUnsent() error {
+	kept := o.link.r.store
+	for last := (store.Unsent{}); o.ctx.Err() == nil; {
+		page, err := kept.Unsent(last)
 		if err != nil || len(page) == 0 {
 			return err
 		}
-		offers.Go(func() error {
-			placed := make([]body.Placed, len(page))
-			for i, u := range page {
-				placed[i] = body.Placed{ID: u.Content, At: u.At}
-			}
-			if err := b.offer(ctx, placed); err != nil {
-				return err
-			}
-			return b.r.store.Sent(page)
-		})
+		placed := make([]body.Placed, len(page))
+		for i, u := range page {
+			placed[i] = body.Placed{ID: u.Content, At: u.At}
+		}
+		o.start(placed, func(from, to int) error { return kept.Sent(page[from:to]) })
 		last = page[len(page)-1]
 	}
 	return nil
 }
 
-func (b *backfill) offerAll(ctx context.Context, offers *errgroup.Group) error {
-	select {
-	case wanted := <-b.wantsAll:
-		if !wanted {
-			return nil
-		}
-	case <-ctx.Done():
-		return nil
-	}
+// offerAll goes on from where an earlier link had got to with the same disk.
+func (o *offering) offerAll() error {
+	r := o.link.r
 	// A rebuild's joins take longer than its bodies, so those need not risk a young link's short leases while the window finds its size.
-	for b.r.side.Young() && sleep.For(ctx, b.r.timing.Glance()) {
+	for r.side.Young() && sleep.For(o.ctx, r.timing.Glance()) {
 	}
-	return b.r.opts.Bodies.InDiskOrder(ctx, bodysync.MaxOffered, func(page []body.Placed) {
-		offers.Go(func() error { return b.offer(ctx, page) })
+	reached, err := r.store.Offered(r.state.Load().self.PeerBirth)
+	if err != nil {
+		return err
+	}
+	return r.opts.Bodies.InDiskOrder(o.ctx, reached.Next, bodysync.MaxOffered, func(page []body.Placed) {
+		o.start(page, func(_, to int) error {
+			return r.store.SaveOffered(store.Offered{PeerBirth: reached.PeerBirth, Next: page[to-1].At})
+		})
 	})
 }
 
-// offer leaves out the mail that has been deleted.
-func (b *backfill) offer(ctx context.Context, page []body.Placed) error {
-	ids, where := make([]mailbox.ContentID, len(page)), make(map[mailbox.ContentID]segment.Location, len(page))
-	for i, p := range page {
-		ids[i], where[p.ID] = p.ID, p.At
+// start cuts a page into offers, and begins each once there is room. It tells taken of those that are answered, in order.
+func (o *offering) start(page []body.Placed, taken func(from, to int) error) {
+	for next := 0; next < len(page); {
+		from := next
+		for size := int64(0); next < len(page) && size < offerBytes; next++ {
+			size += page[next].At.Length
+		}
+		to := next
+		f := &offer{bodies: page[from:to], then: func() error { return taken(from, to) }}
+		o.mu.Lock()
+		o.open = append(o.open, f)
+		o.mu.Unlock()
+		o.group.Go(func() error { return o.make(f) })
 	}
-	ids, err := b.r.opts.Bodies.InUse(ids)
-	if err != nil || len(ids) == 0 {
-		return err
+}
+
+// make leaves out the mail that has been deleted.
+func (o *offering) make(f *offer) error {
+	used, err := o.sieve.InUse(f.bodies)
+	if err == nil && len(used) > 0 {
+		err = o.link.carrier.Offer(o.ctx, used)
 	}
-	at := make([]segment.Location, len(ids))
-	for i, id := range ids {
-		at[i] = where[id]
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	f.answered = err == nil
+	for ; err == nil && len(o.open) > 0 && o.open[0].answered; o.open = o.open[1:] {
+		err = o.open[0].then()
 	}
-	return b.carrier.Offer(ctx, ids, at)
+	return err
 }
 
 func await(ctx context.Context, closed <-chan struct{}) error {

@@ -1,7 +1,7 @@
 // Package body stores message bodies, one copy for each content id.
 //
 // The bytes are in segments. The index is in the caller's Pebble database, under keys
-// that begin with 'b' (and 'l', 'm', 'C', 'G', 'K' and 'N': see where each is defined),
+// that begin with 'b' (and 'l', 'm', 'C', 'G', 'K', 'N', 'R' and 'U': see where each is defined),
 // so that a message and its reference to a body commit together.
 //
 // Three rules make this safe in a crash:
@@ -70,6 +70,7 @@ type Store struct {
 	// replacing keeps a new copy's entry from being written while an old one's is changed.
 	replacing sync.RWMutex
 	filter    *filter
+	refill    atomic.Pointer[[]byte] // the key of the one that is under way
 
 	// open is held for reading during every use of db or segments, as Pebble panics once it is closed.
 	open   sync.RWMutex
@@ -126,6 +127,9 @@ func (s *Store) enter() error {
 }
 
 func (s *Store) leave() { s.open.RUnlock() }
+
+// Sync makes the entries so far durable.
+func (s *Store) Sync() error { return s.collector.sync() }
 
 // Full reports whether new bodies are being refused for want of space.
 func (s *Store) Full() bool { return s.space.admit() != nil }

@@ -89,9 +89,7 @@ func (s *Store) Resume() {
 
 func (c *collector) run(ctx context.Context) {
 	for last := time.Now(); sleep.For(ctx, watchEvery); {
-		if !c.paused() { // a catch-up pauses collection, and its bodies wait long for their messages
-			c.ageEarly()
-		}
+		c.ageEarly()
 		if !c.due(time.Since(last)) {
 			continue
 		}
@@ -100,12 +98,6 @@ func (c *collector) run(ctx context.Context) {
 		}
 		last = time.Now()
 	}
-}
-
-func (c *collector) paused() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.pauses > 0
 }
 
 // forbidden needs c.mu.
@@ -146,7 +138,7 @@ func (c *collector) passUnlessPaused(ctx context.Context) error {
 
 func (c *collector) pass(ctx context.Context) error {
 	if c.earlier != nil {
-		if err := c.fillFilter(ctx); err != nil {
+		if err := c.fillSmallFilter(ctx); err != nil {
 			return err
 		}
 		if err := c.takeOver(ctx); err != nil {
@@ -154,6 +146,9 @@ func (c *collector) pass(ctx context.Context) error {
 		}
 	}
 	if err := c.reviewUnread(ctx); err != nil {
+		return err
+	}
+	if err := c.suspectRefills(ctx); err != nil {
 		return err
 	}
 	if err := c.cull(ctx); err != nil {

@@ -166,7 +166,7 @@ func TestOnlyBodiesWithAReferenceAreInUse(t *testing.T) {
 	must.Succeed(t, batch.Commit(pebble.Sync))
 	s.Delete(pebble.Sync, deleted, shared)
 	for id, want := range map[mailbox.ContentID]int{kept: 1, shared: 1, deleted: 0, refused: 0, elsewhere: 0} {
-		if used := must.Get(s.InUse([]mailbox.ContentID{id}))(t); len(used) != want {
+		if used := sift(t, s, id); len(used) != want {
 			t.Errorf("%v is in use %d times, not %d", id, len(used), want)
 		}
 	}

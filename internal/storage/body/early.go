@@ -6,8 +6,8 @@ import "twinbox.dev/twinbox/internal/core/mailbox"
 // with their sizes. It saves Hold a lookup when the message arrives, and needs the shard's lock.
 type early struct{ new, old map[mailbox.ContentID]uint32 }
 
-// maxEarly allows a million in all, which is some 60 MB.
-const maxEarly = 4096
+// maxEarly allows 65,536 in all: seconds of new mail. A backlog's bodies are looked for all together, in order.
+const maxEarly = 256
 
 func (e *early) put(id mailbox.ContentID, size int64) {
 	if e.new == nil {

@@ -3,40 +3,73 @@ package body
 import (
 	"context"
 	"encoding/binary"
+	"math/bits"
+	"sync"
 	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // A filter is a Bloom filter of the ids that have had an entry in this run. Nearly every body is new, and this tells so more cheaply than
-// the index's own filters. It is only in memory, and of one size. A store that outgrows it, or is too large to be read into it, does without.
+// the index's own filters. It is only in memory, and grows by layers. A store that is too large to be read into it does without.
 type filter struct {
 	complete atomic.Bool // until then it rules nothing out
-	words    [1 << 19]atomic.Uint64
+	added    atomic.Int64
+	growing  sync.Mutex
+	layers   [filterLayers]atomic.Pointer[layer]
 }
 
-// filterIndex is the size of the largest index that is worth reading for it: about a million bodies.
-const filterIndex = 128 << 20
+type layer []atomic.Uint64
+
+const (
+	// Each layer is twice the size of the last. The first takes 4 MiB, for two million ids, and all have room for 266 million.
+	filterLayers = 7
+	firstLayer   = 1 << 19
+	idsPerWord   = 4
+	// filterIndex is the size of the largest index that is worth reading for it, but in a refill: about a million bodies.
+	filterIndex = 128 << 20
+)
 
 // place needs no hash, as an id is one.
-func (f *filter) place(id mailbox.ContentID) (word *atomic.Uint64, bits uint64) {
-	for _, b := range id[8:12] {
-		bits |= 1 << (b % 64)
+func (l layer) place(id mailbox.ContentID) (word *atomic.Uint64, mask uint64) {
+	for _, b := range id[8:14] {
+		mask |= 1 << (b % 64)
 	}
-	return &f.words[binary.LittleEndian.Uint64(id[:])%uint64(len(f.words))], bits
+	return &l[binary.LittleEndian.Uint64(id[:])%uint64(len(l))], mask
 }
 
 func (f *filter) add(id mailbox.ContentID) {
-	word, bits := f.place(id)
-	word.Or(bits)
+	n := bits.Len64(uint64(f.added.Add(1)/(firstLayer*idsPerWord) + 1))
+	word, mask := f.layer(min(n, filterLayers) - 1).place(id)
+	word.Or(mask)
+}
+
+func (f *filter) layer(i int) *layer {
+	if l := f.layers[i].Load(); l != nil {
+		return l
+	}
+	f.growing.Lock()
+	defer f.growing.Unlock()
+	if f.layers[i].Load() == nil {
+		f.layers[i].Store(new(make(layer, firstLayer<<i)))
+	}
+	return f.layers[i].Load()
 }
 
 func (f *filter) lacks(id mailbox.ContentID) bool {
 	if !f.complete.Load() {
 		return false
 	}
-	word, bits := f.place(id)
-	return word.Load()&bits != bits
+	for i := range f.layers {
+		l := f.layers[i].Load()
+		if l == nil {
+			continue
+		}
+		if word, mask := l.place(id); word.Load()&mask == mask {
+			return false
+		}
+	}
+	return true
 }
 
 // startFilter finds the filter complete if the index is empty.
@@ -48,18 +81,28 @@ func (s *Store) startFilter() error {
 	})
 }
 
-// fillFilter adds the bodies of earlier runs.
-func (s *Store) fillFilter(ctx context.Context) error {
+// fillSmallFilter is fillFilter, if the index is small.
+func (s *Store) fillSmallFilter(ctx context.Context) error {
 	size, err := s.db.EstimateDiskUsage([]byte{prefix}, []byte{prefix + 1})
-	if err != nil || size > filterIndex || s.filter.complete.Load() {
+	if err != nil || size > filterIndex {
 		return err
 	}
-	err = s.eachBody(ctx, mailbox.ContentID{}, func(it item) error {
+	return s.fillFilter(ctx)
+}
+
+// fillFilter adds the bodies of earlier runs.
+func (s *Store) fillFilter(ctx context.Context) error {
+	if s.filter.complete.Load() {
+		return nil
+	}
+	err := s.eachBody(ctx, mailbox.ContentID{}, func(it item) error {
 		if it.stored {
 			s.filter.add(it.id)
 		}
 		return nil
 	})
-	s.filter.complete.Store(err == nil)
+	if err == nil {
+		s.filter.complete.Store(true)
+	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -117,27 +118,45 @@ func (s *Store) lookup(id mailbox.ContentID) (entry, error) {
 	return decodeEntry(value)
 }
 
+// origin is how a body has come.
+type origin uint8
+
+const (
+	fromClient origin = iota
+	fromPeer          // just ahead of its message, or because that needs it
+	offered           // by the peer, among its backlog
+)
+
 // setAll points the index at the new, good copies that these pins hold. It skips nil ones.
-func (s *Store) setAll(pins []*Pin, fromPeer bool) error {
+// It writes the keys in order, as Pebble finds each one's place in memory from that of the last.
+func (s *Store) setAll(pins []*Pin, from origin) error {
 	s.replacing.RLock()
 	defer s.replacing.RUnlock()
 	batch := s.db.NewBatch()
 	defer batch.Close()
+	pins = slices.DeleteFunc(slices.Clone(pins), func(pin *Pin) bool { return pin == nil })
 	for _, pin := range pins {
-		if pin != nil {
-			s.filter.add(pin.id)
-			entry{Location: pin.At, size: pin.size}.add(batch, pin.id)
+		s.filter.add(pin.id)
+		line{pin.id, pin.At}.put(batch)
+	}
+	slices.SortFunc(pins, func(a, b *Pin) int { return bytes.Compare(a.id[:], b.id[:]) })
+	if refill := s.refill.Load(); refill != nil && from == offered {
+		_ = batch.Set(*refill, nil, nil) // can't fail without an index
+	} else {
+		for _, pin := range pins {
+			_ = batch.Set(suspectKey(pin.id, nil), nil, nil)
 		}
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil || !fromPeer {
+	for _, pin := range pins {
+		_ = batch.Set(entryKey(pin.id), entry{Location: pin.At, size: pin.size}.encode(), nil)
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil || from != fromPeer {
 		return err
 	}
 	for _, pin := range pins {
-		if pin != nil {
-			shard := s.lock(pin.id)
-			shard.early.put(pin.id, pin.size)
-			shard.Unlock()
-		}
+		shard := s.lock(pin.id)
+		shard.early.put(pin.id, pin.size)
+		shard.Unlock()
 	}
 	return nil
 }

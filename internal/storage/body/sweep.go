@@ -1,14 +1,10 @@
 package body
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -36,6 +32,13 @@ type Loaded struct {
 	// Vouched says that the peer has offered it as a sound copy. Its checksums then show that it has arrived as it was, at a
 	// tenth of the cost of comparing it with its id. The scrub will do that. A copy that is asked for may be a repair, and is compared now.
 	Vouched bool
+}
+
+func (r Loaded) origin() origin {
+	if r.Vouched {
+		return offered
+	}
+	return fromPeer
 }
 
 // Plan sorts bodies into runs, in the order in which they lie on disk. Each has a hint, which
@@ -130,7 +133,7 @@ func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, er
 			}
 			at.Offset += at.Length
 		}
-		return s.setAll(pins, true)
+		return s.setAll(pins, records[0].origin())
 	}); err != nil {
 		ReleaseAll(pins)
 		return nil, s.space.explain(err)
@@ -144,12 +147,16 @@ type Placed struct {
 	At segment.Location
 }
 
-// InDiskOrder passes visit all bodies, in pages that it may keep. Some may be out of use, or have moved.
-func (s *Store) InDiskOrder(ctx context.Context, pageSize int, visit func([]Placed)) error {
+// InDiskOrder passes visit all bodies from a place onwards, in pages that it may keep. Some may be out of use, or have moved.
+func (s *Store) InDiskOrder(ctx context.Context, from segment.Location, pageSize int, visit func([]Placed)) error {
 	last, err := s.lastLines()
+	last = slices.DeleteFunc(last, func(l line) bool { return l.Segment < from.Segment })
 	var page []Placed
 	for i := 0; i < len(last) && err == nil; i++ {
-		err = s.eachLines(ctx, segment.Location{Segment: last[i].Segment}, func(lines []line) error {
+		if last[i].Segment != from.Segment {
+			from = segment.Location{Segment: last[i].Segment}
+		}
+		err = s.eachLines(ctx, from, func(lines []line) error {
 			for _, l := range lines {
 				if page = append(page, Placed{l.id, l.Location}); len(page) == pageSize {
 					visit(page)
@@ -163,58 +170,4 @@ func (s *Store) InDiskOrder(ctx context.Context, pageSize int, visit func([]Plac
 		visit(page)
 	}
 	return err
-}
-
-// InUse returns those of the bodies that some message refers to, for an offer. It sorts ids.
-// It leaves out any that is marked as damaged, as the peer would take that on its checksums alone.
-func (s *Store) InUse(ids []mailbox.ContentID) (used []mailbox.ContentID, err error) {
-	slices.SortFunc(ids, func(a, b mailbox.ContentID) int { return bytes.Compare(a[:], b[:]) })
-	err = s.withView(func(v view) error {
-		suspects, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{suspectPrefix}, UpperBound: []byte{suspectPrefix + 1}})
-		if err != nil {
-			return err
-		}
-		defer suspects.Close()
-		entries, err := s.db.NewIter(disk.Finding())
-		if err != nil {
-			return err
-		}
-		defer entries.Close()
-		suspects.First()
-		retained, err := v.retained()
-		if err != nil {
-			return err
-		}
-		defer retained.Close()
-		retained.First()
-		for _, id := range ids {
-			// One that is here, and neither a suspect nor retained, is in use. Seeking its references would read a block of every level of the index.
-			suspected := mayList(suspects, suspectKey(id, nil)) || mayList(retained.Iterator, retainedKey(id, nil))
-			value, here := disk.Find(entries, entryKey(id))
-			if here {
-				if e, err := decodeEntry(value); err == nil && e.damaged {
-					continue
-				}
-			}
-			inUse := here && !suspected
-			if !inUse {
-				if inUse, err = v.referenced(id); err != nil {
-					return err
-				}
-			}
-			if inUse {
-				used = append(used, id)
-			}
-		}
-		return nil
-	})
-	return used, err
-}
-
-// mayList reports whether a key has a prefix, or the list can't be read. It only moves forwards.
-func mayList(list *pebble.Iterator, prefix []byte) bool {
-	if list.Valid() && bytes.Compare(list.Key(), prefix) < 0 {
-		list.SeekGE(prefix)
-	}
-	return list.Valid() && bytes.HasPrefix(list.Key(), prefix) || list.Error() != nil
 }

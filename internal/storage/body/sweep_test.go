@@ -57,18 +57,22 @@ func TestARunLeavesOutOnlyWhatIsDamagedOrElsewhere(t *testing.T) {
 
 func TestBodiesAreListedInTheOrderOfTheDisk(t *testing.T) {
 	s := bodytest.Open(t, vfs.NewMem(), "")
-	var want, got []mailbox.ContentID
+	var want []mailbox.ContentID
 	for range 10 {
 		want = append(want, s.Deliver(bodytest.Noise(100)))
 	}
-	must.Succeed(t, s.InDiskOrder(t.Context(), 4, func(page []body.Placed) {
-		for _, p := range page {
-			got = append(got, p.ID)
-		}
-	}))
-	if !slices.Equal(got, want) {
-		t.Errorf("it listed %v, not %v", got, want)
+	all := listFrom(t, s, segment.Location{})
+	if !slices.EqualFunc(all, want, func(p body.Placed, id mailbox.ContentID) bool { return p.ID == id }) {
+		t.Fatalf("it listed %v, not %v", all, want)
 	}
+	if rest := listFrom(t, s, all[3].At); !slices.Equal(rest, all[3:]) {
+		t.Errorf("from the fourth it listed %v, not %v", rest, all[3:])
+	}
+}
+
+func listFrom(t *testing.T, s *bodytest.Store, from segment.Location) (all []body.Placed) {
+	must.Succeed(t, s.InDiskOrder(t.Context(), from, 4, func(page []body.Placed) { all = append(all, page...) }))
+	return all
 }
 
 func TestADamagedRecordInARunIsNotTakenForPresent(t *testing.T) {

@@ -43,10 +43,10 @@ func (s *Store) Put(ctx context.Context, r io.Reader, early func(id mailbox.Cont
 		if err := sp.draft.SetHeader(header); err != nil {
 			return nil, s.space.explain(err)
 		}
-		return s.keep(id, size, false, sp.draft.Commit)
+		return s.keep(id, size, fromClient, sp.draft.Commit)
 	}
 	copy(sp.record, header)
-	return s.keep(id, size, false, func(index func(segment.Location) error) error {
+	return s.keep(id, size, fromClient, func(index func(segment.Location) error) error {
 		if early != nil {
 			early(id, sp.record)
 		}
@@ -63,7 +63,7 @@ func (s *Store) Import(r Loaded, urgent bool) (*Pin, error) {
 	if err := s.testImport(r); err != nil {
 		return nil, err
 	}
-	return s.keep(r.ID, segment.BodySize(r.Bytes), true, func(index func(segment.Location) error) error { return s.stream(urgent).Append(r.Bytes, index) })
+	return s.keep(r.ID, segment.BodySize(r.Bytes), r.origin(), func(index func(segment.Location) error) error { return s.stream(urgent).Append(r.Bytes, index) })
 }
 
 func (s *Store) testImport(r Loaded) error {
@@ -81,7 +81,7 @@ func (s *Store) stream(urgent bool) *segment.Stream {
 }
 
 // keep pins a body, and writes it unless a sound copy is here.
-func (s *Store) keep(id mailbox.ContentID, size int64, fromPeer bool, write func(index func(segment.Location) error) error) (*Pin, error) {
+func (s *Store) keep(id mailbox.ContentID, size int64, from origin, write func(index func(segment.Location) error) error) (*Pin, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (s *Store) keep(id mailbox.ContentID, size int64, fromPeer bool, write func
 	}
 	if err := write(func(at segment.Location) error {
 		pin.At = at
-		return s.setAll([]*Pin{pin}, fromPeer)
+		return s.setAll([]*Pin{pin}, from)
 	}); err != nil {
 		pin.Release()
 		return nil, s.space.explain(err)
@@ -170,7 +170,7 @@ func (sp *Spool) Import(id mailbox.ContentID, urgent bool) (*Pin, error) {
 	}
 	size, err := sp.readBack(id, (*segment.Reader).Verify)
 	if err == nil {
-		return sp.store.keep(id, size, true, sp.draft.Commit)
+		return sp.store.keep(id, size, fromPeer, sp.draft.Commit)
 	}
 	// ErrDamaged says that the peer has no sound copy. It has just tested the checksums, so if those fail, or a read does, the fault is ours.
 	if !errors.Is(err, segment.ErrUnreadable) {

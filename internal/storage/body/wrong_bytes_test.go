@@ -62,7 +62,7 @@ func TestChecksumsDoNotClearACopyWithTheWrongBytes(t *testing.T) {
 			if err := s.Load(id, func([]byte) {}); !errors.Is(err, body.ErrDamaged) && !errors.Is(err, body.ErrLarge) {
 				t.Errorf("%d bytes: it is loaded (%v)", size, err)
 			}
-			if offered := must.Get(s.InUse([]mailbox.ContentID{id}))(t); len(offered) > 0 {
+			if offered := sift(t, s, id); len(offered) > 0 {
 				t.Errorf("%d bytes: it is offered", size)
 			}
 

@@ -63,3 +63,30 @@ func (s *Store) Sent(sent []Unsent) error {
 	}
 	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
 }
+
+// Offered is how far a peer that is being rebuilt has been offered all our bodies. It too is only a hint.
+type Offered struct {
+	PeerBirth uint32 // of the disk that has taken them
+	Next      segment.Location
+}
+
+// Code implements codec.Record.
+func (o *Offered) Code(c *codec.Coder) {
+	codec.Int(c, 1, &o.PeerBirth)
+	codec.Int(c, 2, &o.Next.Segment)
+	codec.Int(c, 3, &o.Next.Offset)
+}
+
+// Offered returns what was last saved for one of the peer's disks, or else the start.
+func (s *Store) Offered(peerBirth uint32) (o Offered, err error) {
+	_, err = s.read([]byte{offeredKey}, &o)
+	if o.PeerBirth != peerBirth {
+		o = Offered{PeerBirth: peerBirth}
+	}
+	return o, err
+}
+
+// SaveOffered is durable with the next sync.
+func (s *Store) SaveOffered(o Offered) error {
+	return s.db.Set([]byte{offeredKey}, codec.Append(nil, &o), pebble.NoSync)
+}

@@ -216,3 +216,34 @@ func TestTheMailOnOneDiskIsCountedDownAsItsBodiesCross(t *testing.T) {
 		}
 	})
 }
+
+func TestARebuildsStreamGoesOnFromWhereItBrokeOff(t *testing.T) {
+	t.Parallel()
+	rig.Long(t)
+	const bodies, size = 12_000, 1000 // twice as many as are on offer at once
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		r.Part()
+		for i := range bodies {
+			r.Must(r.Send(a, streamedAccount(i), fmt.Sprint("kept ", i), size))
+		}
+		r.Rejoin()
+		r.Settle()
+		r.Wire.Limit(bodies * size / 10)
+		r.Restart(b, vfs.NewCrashableMem())
+		r.Await("most of the bodies", func() bool { return r.Sides[b].Status().Bodies.Bytes > bodies*size*9/10 })
+		losePower(a)(r)
+		losePower(b)(r)
+
+		had, before := r.Sides[b].Status().Bodies.Bytes, r.Wire.Carried[a].Load()
+		r.Rejoin()
+		r.Settle()
+		const perOffer, perRecord = 32, 45 // its id; that again, and the framing
+		stored := r.Sides[b].Status().Bodies.Bytes - had
+		offered := (r.Wire.Carried[a].Load() - before - stored - stored/size*perRecord) / perOffer
+		if stored == 0 || stored/size > bodies*3/4 || offered > bodies*3/4 {
+			t.Errorf("of %d bodies, some %d were offered again and %d sent", bodies, offered, stored/size)
+		}
+		r.ConvergeApart()
+	})
+}

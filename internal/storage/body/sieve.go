@@ -1,0 +1,118 @@
+package body
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// doubts are the lists of the bodies that may be out of use, or damaged. One that has a line, and is on none of them, is neither.
+var doubts = [...]byte{suspectPrefix, retainedPrefix, lossPrefix}
+
+// bytesPerLookup is how much of those lists can be read in the time that it takes to look up one body.
+const bytesPerLookup = 2048
+
+// A Sieve picks the bodies that are fit to be offered. Bodies in the order of the disk lie all over the index, and a
+// lookup for each would be most of the cost of sending small ones. So it reads those lists instead, now and then, and looks
+// up only the bodies on them. One that is deleted in between may still be offered. It is safe for concurrent use.
+type Sieve struct {
+	store   *Store
+	due     atomic.Int64             // after how many more bodies it reads the lists
+	doubted atomic.Pointer[[]uint32] // how their ids begin, in order; nil until then
+}
+
+// Sieve returns a new one.
+func (s *Store) Sieve() (*Sieve, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	v := &Sieve{store: s}
+	for _, list := range doubts {
+		size, err := s.db.EstimateDiskUsage([]byte{list}, []byte{list + 1})
+		if err != nil {
+			return nil, err
+		}
+		v.due.Add(int64(size / bytesPerLookup))
+	}
+	return v, nil
+}
+
+// InUse returns those of the bodies that some message refers to. It leaves out any
+// that is marked as damaged, as the peer would take that on its checksums alone.
+func (v *Sieve) InUse(page []Placed) (used []Placed, err error) {
+	err = v.store.withView(func(index view) error {
+		lists, err := index.Clone(pebble.CloneOptions{IterOptions: new(pebble.IterOptions)})
+		if err != nil {
+			return err
+		}
+		left := v.due.Add(-int64(len(page)))
+		if left < 0 && left+int64(len(page)) >= 0 {
+			err = v.readDoubts(lists)
+		}
+		var unsure []Placed
+		for _, p := range page {
+			if !v.doubts(p.ID) && hasLine(lists, p) {
+				used = append(used, p)
+			} else {
+				unsure = append(unsure, p)
+			}
+		}
+		slices.SortFunc(unsure, func(a, b Placed) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+		for _, p := range unsure {
+			it, findErr := index.find(p.ID)
+			err = cmp.Or(err, findErr)
+			if it.stored && it.referenced && !it.damaged {
+				used = append(used, Placed{p.ID, it.Location})
+			}
+		}
+		return errors.Join(err, lists.Close())
+	})
+	return used, err
+}
+
+// hasLine is quickest if the body's is the next.
+func hasLine(lines *pebble.Iterator, p Placed) bool {
+	key := lineKey(p.At)
+	end := append(key, 0)
+	isAt := func(state pebble.IterValidityState) bool {
+		return state == pebble.IterValid && bytes.Equal(lines.Key(), key)
+	}
+	found := lines.Valid() && isAt(lines.NextWithLimit(end)) || isAt(lines.SeekGEWithLimit(key, end))
+	return found && bytes.HasPrefix(lines.Value(), p.ID[:])
+}
+
+func (v *Sieve) doubts(id mailbox.ContentID) bool {
+	doubted := v.doubted.Load()
+	if doubted == nil {
+		return true
+	}
+	_, found := slices.BinarySearch(*doubted, binary.BigEndian.Uint32(id[:]))
+	return found
+}
+
+// readDoubts is due again once it has cost each body one key.
+func (v *Sieve) readDoubts(lists *pebble.Iterator) error {
+	var doubted []uint32
+	for _, list := range doubts {
+		lists.SetBounds([]byte{list}, []byte{list + 1})
+		for lists.First(); lists.Valid(); lists.Next() {
+			doubted = append(doubted, binary.BigEndian.Uint32(lists.Key()[1:]))
+		}
+		if err := lists.Error(); err != nil {
+			return err
+		}
+	}
+	lists.SetBounds(nil, nil)
+	slices.Sort(doubted)
+	v.doubted.Store(&doubted)
+	v.due.Store(int64(lists.Stats().InternalStats.PointCount)) // which counts deleted keys too
+	return nil
+}
