@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -44,11 +45,21 @@ func (l *link) takeStream(beingRebuilt bool) error {
 		}
 	}
 	l.crossing.streaming.Store(false)
-	return l.raiseWatermark(ledger.In, l.checkAwaited)
+	return l.raiseWatermark(ledger.In, func() error {
+		if l.r.store.Awaited(ledger.In).Accounts == 0 {
+			return nil
+		}
+		return errors.Join(l.checkAwaited(), l.r.store.Sync()) // an account may tell the peer at once that it has them
+	})
 }
 
 // takeOffers returns once the peer has made its last.
 func (l *link) takeOffers(ofAllBodies bool) error {
+	if !l.crossing.streaming.Load() {
+		ctx, cancel := context.WithCancel(l.ctx)
+		defer cancel()
+		l.workers.Go(func() { l.keepCrossingOff(ctx) })
+	}
 	ask := func(call ...byte) error {
 		_, err := l.Calls.Call(l.ctx, call)
 		return err

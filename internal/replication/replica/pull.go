@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -113,6 +114,23 @@ func (l *link) stillLacking(a *account) (e errand, err error) {
 		e = errand{append(e.lines, rest.lines...), max(e.meanSize, rest.meanSize)}
 	}
 	return e, err
+}
+
+// keepCrossingOff is for the offers of a peer that has no watermark. It learns only from this that they are getting anywhere.
+func (l *link) keepCrossingOff(ctx context.Context) {
+	if await(ctx, l.current) != nil {
+		return
+	}
+	for sleep.For(ctx, 2*l.r.timing.Lease) {
+		_ = each(ctx, l.r.store.Dirty, func(q store.Queued) error { // the last pass will meet any error again
+			if q.Lacking.Messages > 0 {
+				a := l.r.acquire(q.Account)
+				defer a.release()
+				_, _ = l.stillLacking(a)
+			}
+			return ctx.Err()
+		})
+	}
 }
 
 // pullRest runs an errand, and more of them for so many messages: new mail must not keep a pass from ending.
