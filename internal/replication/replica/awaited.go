@@ -16,11 +16,8 @@ import (
 
 // This file raises the watermarks, by the steps in protocol's awaited.go.
 
-const (
-	// checkAtOnce bounds the memory that checking takes. The more bodies are looked up together, the more share a block of the index.
-	checkAtOnce = 1 << 17
-	manyBodies  = 1 << 13
-)
+// checkAtOnce bounds the memory that checking takes.
+const checkAtOnce = 1 << 17
 
 // crossing is how far the backlogs' bodies have got on a link.
 type crossing struct{ streaming, peerWhole atomic.Bool }
@@ -37,9 +34,9 @@ func (l *link) takeStream(beingRebuilt bool) error {
 	if err := l.takeOffers(beingRebuilt || l.r.store.Queue().Refilling > 0); err != nil {
 		return err
 	}
-	// To look for many bodies together costs far less than to look for each as its fact comes.
+	// One scan for all then costs less than to look for each as its fact comes.
 	taken, _ := l.carrier.Crossed()
-	if l.crossing.streaming.Load() && (beingRebuilt || taken > manyBodies) {
+	if l.crossing.streaming.Load() && (beingRebuilt || l.r.opts.Bodies.WorthScanning(taken)) {
 		if err := await(l.ctx, l.current); err != nil {
 			return err
 		}
@@ -120,6 +117,9 @@ func (l *link) raiseUnlessEnded(way ledger.Way) (awaited bool, _ error) {
 // checkAwaited has each awaited body that isn't here listed as lacking.
 func (l *link) checkAwaited() error {
 	c := &bodyCheck{link: l, missing: map[string][]mailbox.ID{}}
+	if l.r.opts.Bodies.WorthScanning(l.r.store.Awaited(ledger.In).Lacking) {
+		return c.scanIndex()
+	}
 	for last := (store.Manifest{}); l.ctx.Err() == nil; {
 		page, err := l.r.store.Manifests(last)
 		if err != nil || len(page) == 0 {

@@ -20,7 +20,7 @@ const (
 	timePerOffer = 8 * time.Millisecond
 )
 
-// offerBytes keeps offers of large mail short. One worker reads each, so the last would leave the disks half idle.
+// offerBytes keeps offers of large mail short. What is on offer may cross again after a loss of power.
 const offerBytes = 24 << 20
 
 // backfill offers the bodies that arrived while the peer was away, or all to one that is being rebuilt, in the order in which they lie on disk:

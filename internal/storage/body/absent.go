@@ -41,6 +41,17 @@ func (s *Store) WhichAbsent(ids []mailbox.ContentID) (absent []int, _ error) {
 	return absent, err
 }
 
+// WorthScanning reports whether EachAbsent would cost less than WhichAbsent does for so many bodies.
+func (s *Store) WorthScanning(bodies int64) bool {
+	const perLookup, unflushed = 512, 8 << 20 // bytes of the index
+	if s.enter() != nil {
+		return false
+	}
+	defer s.leave()
+	size, err := s.db.EstimateDiskUsage([]byte{prefix}, []byte{prefix + 1})
+	return err == nil && bodies*perLookup > int64(size)+unflushed
+}
+
 // EachAbsent goes through the whole index, and passes visit the owners of each such body that has any. The calls take turns.
 func (s *Store) EachAbsent(ctx context.Context, visit func(owners [][]byte) error) error {
 	s.passDrops()
