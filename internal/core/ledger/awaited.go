@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -35,8 +36,9 @@ type Watermarks interface {
 type Awaited struct {
 	CatchUp uint64
 	Tally
-	All  bool   // In: any message's may be among them
-	Safe uint64 // Out: what Head.Safe then becomes
+	All         bool   // In: any message's may be among them
+	First, Last uint64 // In: the lines of the log at which it began, and last grew
+	Safe        uint64 // Out: what Head.Safe then becomes
 }
 
 // Code implements codec.Record.
@@ -45,6 +47,8 @@ func (w *Awaited) Code(c *codec.Coder) {
 	codec.Nested(c, 2, &w.Tally)
 	codec.Bool(c, 3, &w.All)
 	codec.Int(c, 4, &w.Safe)
+	codec.Int(c, 5, &w.First)
+	codec.Int(c, 6, &w.Last)
 }
 
 // Missing counts the bodies that this side is not known to have: the lacking, and the awaited.
@@ -136,8 +140,9 @@ func (l *Ledger) await(way Way) *Awaited {
 func (l *Ledger) Await(m *Message) {
 	w := l.await(In)
 	w.add(m.Size, +1)
+	w.First, w.Last = cmp.Or(w.First, l.Seq), l.Seq
 	if !w.All {
-		m.Awaited = w.CatchUp
+		m.Awaited = l.Seq
 		l.messages.put(m.ID, m)
 		l.awaiting.manifest = append(append(l.awaiting.manifest, m.Content[:]...), m.ID[:]...)
 	}
@@ -150,16 +155,18 @@ func (l *Ledger) AwaitAll() {
 	}
 	w := l.await(In)
 	w.All, w.Tally, l.awaiting.manifest = true, Tally{l.Messages + l.Handoffs, l.Bytes}, nil
+	w.First, w.Last = cmp.Or(w.First, l.Seq), l.Seq
 	l.kv.Await(w.CatchUp, 0, nil)
 }
 
 // Awaits reports whether a message's body may be awaited.
-func (l *Ledger) Awaits(m *Message) bool {
-	w := &l.Awaited[In]
+func (l *Ledger) Awaits(m *Message) bool { return l.Awaited[In].has(m) }
+
+func (w *Awaited) has(m *Message) bool {
 	if w.Messages == 0 || m.Gone || m.Lost() {
 		return false
 	}
-	return w.All || m.Awaited == w.CatchUp
+	return w.All || m.Awaited >= w.First
 }
 
 // unawait takes a message out of the count, if it is known to be in it.
@@ -190,16 +197,21 @@ func (l *Ledger) ListAwaited(holds func(mailbox.ContentID) bool) {
 		return
 	}
 	l.Awaited[In] = Awaited{}
-	if w.All {
-		l.ListAll(holds)
+	for _, m := range l.MessagesWhere(func(m *Message) bool { return w.has(m) && !holds(m.Content) }) {
+		l.Lack(m)
 	}
-	for _, m := range l.MessagesWhere(func(m *Message) bool { return m.Awaited == w.CatchUp }) {
-		m.Awaited = 0 // the catch-up may go on, under the same number
-		l.messages.put(m.ID, m)
-		if !m.Gone && !holds(m.Content) {
-			l.Lack(m)
-		}
-	}
+}
+
+// HasAllAwaited is the same search, but changes nothing, and stops at the first body that isn't here.
+func (l *Ledger) HasAllAwaited(holds func(mailbox.ContentID) bool) bool {
+	all := true
+	l.flushMessages()
+	l.scan(l.key(MessageKey), 0, func(key, value []byte) bool {
+		m := l.decodeMessage(key, value)
+		all = !l.Awaits(m) || holds(m.Content)
+		return all
+	})
+	return all
 }
 
 // NotePeerAwaits records how many bodies the peer says that it awaits.

@@ -38,6 +38,15 @@ func (a *Account) ListAwaited() {
 	a.noteRefilled()
 }
 
+// HasAllAwaited reports whether each of them is here.
+func (a *Account) HasAllAwaited() bool { return a.Ledger.HasAllAwaited(a.holds) }
+
+// EndAwaiting is for when each is known to be here, or is listed as lacking.
+func (a *Account) EndAwaiting() {
+	a.Ledger.Awaited[ledger.In] = ledger.Awaited{}
+	a.noteRefilled()
+}
+
 // LookFor lists a message's body as lacking, if it is awaited and isn't here.
 func (a *Account) LookFor(id mailbox.ID) {
 	if a.Ledger.Awaited[ledger.In].Messages == 0 {

@@ -21,7 +21,29 @@ import (
 //  6. Once no step is without that, it has each account that is set aside ListPeerAwaits, and raises its watermark Out.
 //     The peer may have withdrawn a UID of such an account for want of a body, and not have told us.
 //
-// A watermark must not rise once the next link has begun.
+// A watermark must not rise once the next link has begun. At any time, on a link or not, the driver may check one account by itself.
+
+// CheckedManifests says that each body of the account's manifests, up to the one at a position, is here or has been looked for.
+func (a *Account) CheckedManifests(position uint64) {
+	if w := a.Ledger.Awaited[ledger.In]; !w.All && w.Last <= position {
+		a.endAwaiting()
+	}
+}
+
+// CheckAwaited is for an account whose manifest is empty. It may go through all its messages.
+func (a *Account) CheckAwaited() {
+	if a.Rules.HasAllAwaited() {
+		a.endAwaiting()
+	}
+}
+
+// endAwaiting tells the peer, once the step is durable, and with it the bodies' entries.
+func (a *Account) endAwaiting() {
+	if a.Ledger.Awaited[ledger.In].Messages > 0 {
+		a.Rules.EndAwaiting()
+		a.wanted, a.loud, a.due = true, true, a.due || a.place.role != Unelected
+	}
+}
 
 // streamed returns up to where the bodies of the message's changes are in the sender's stream. Only a sound disk has one.
 func (m *Message) streamed() uint64 {

@@ -37,6 +37,7 @@ type end struct {
 
 	inflow    inflow
 	peerWhole bool
+	swept     func() // see sweep
 }
 
 // frame is a hello, a signal, an account's message, or else the end of the link. Messages overtake anything; the rest keep their order.

@@ -80,6 +80,7 @@ var mutations = []struct {
 	{"a manifest of awaited bodies", NotSafe, []edit{{"core/ledger/awaited.go", "if len(l.awaiting.manifest) > 0 &&", "if false &&"}}},
 	{"a manifest for a rebuilt account", NotSafe, []edit{{"core/ledger/awaited.go", "l.kv.Await(w.CatchUp, 0, nil)", ""}}},
 	{"awaiting only while the peer streams", Stuck, []edit{{"core/merge/awaited.go", " && a.Self.Streaming && ", " && "}}},
+	{"a sweep ending only what it has checked", NotSafe, []edit{{"core/protocol/awaited.go", " && w.Last <= position", ""}}},
 	{"logging a withdrawal", judge.Lost, []edit{{"core/merge/bodies.go", "a.log(ledger.Change{Message: id, To: m.Folder}, theirs)", ""}}},
 	{"promoting both sides", judge.WrongCache, promoteLow},
 	{"restamping", judge.LowModSeq, []edit{{"core/merge/join.go", "		e.ModSeq = f.ModSeq\n", ""}}},

@@ -35,6 +35,10 @@ func (s *server) describeStream(set protocol.Setting) protocol.Setting {
 // tendStream takes the next step towards both watermarks. The link is carrying traffic.
 func (s *server) tendStream() {
 	e := s.link
+	if swept := e.swept; swept != nil && s.w.chance(0.3) {
+		e.swept = nil
+		swept()
+	}
 	switch {
 	case e.inflow == streaming && !s.w.chance(s.w.bodyLag):
 		s.takeOffers()
@@ -63,8 +67,37 @@ func (s *server) takeOffers() {
 			}
 		}
 	}
+	if s.w.chance(0.2) {
+		s.sweep(pick(s.w, s.w.accounts))
+	}
 	if s.w.chance(0.05 + s.w.bodyLag*s.w.bodyLag*s.w.bodyLag/2) {
 		s.link.inflow = unstreamed
+	}
+}
+
+// sweep checks one account by itself, and tells it a while later, when it may have come to await more.
+func (s *server) sweep(acc *account) {
+	kv := s.kvs[acc.index]
+	if !kv.Awaits(ledger.In) {
+		return
+	}
+	missing, checked := s.missing(acc), ledger.Open(kv, 0).Seq
+	s.link.swept = func() {
+		s.step(acc, func(a *protocol.Account) {
+			for _, id := range missing {
+				a.Rules.LookFor(id)
+			}
+			a.CheckedManifests(checked)
+			a.CheckAwaited()
+		})
+		s.checkKnowsWhatItLacks(acc)
+	}
+}
+
+func (s *server) checkKnowsWhatItLacks(acc *account) {
+	l := ledger.Open(copyKV(s.kvs[acc.index]), 0)
+	for _, id := range s.bodiless(l, func(m *ledger.Message) bool { return !l.Lacks(m.ID) && !l.Awaits(m) }) {
+		s.w.fail(NotSafe, "%s on %v has stopped awaiting %s, which it lacks", acc.name, s.side, judge.Short(id))
 	}
 }
 
@@ -119,7 +152,6 @@ func (s *server) lacksBodies() bool {
 	return false
 }
 
-// raiseWatermark checks too that a side knows of every body that it lacks.
 func (s *server) raiseWatermark(way ledger.Way) {
 	for _, acc := range s.w.accounts {
 		kv := s.kvs[acc.index]
@@ -133,10 +165,7 @@ func (s *server) raiseWatermark(way ledger.Way) {
 			s.w.fail(Records, "%s on %v: %v", acc.name, s.side, err)
 		}
 		s.whenDurable(func() {})
-		l := ledger.Open(copyKV(kv), 0)
-		for _, id := range s.bodiless(l, func(m *ledger.Message) bool { return !l.Lacks(m.ID) && !l.Awaits(m) }) {
-			s.w.fail(NotSafe, "%s on %v has passed a watermark without %s", acc.name, s.side, judge.Short(id))
-		}
+		s.checkKnowsWhatItLacks(acc)
 		if s.open[acc.index] != nil {
 			s.step(acc, nil)
 		}

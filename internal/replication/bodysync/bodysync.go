@@ -58,7 +58,7 @@ func New(link *peer.Link, bodies *body.Store) *Carrier {
 // Wait returns once the link has ended and the carrier has stopped using the store.
 func (f *Carrier) Wait() { f.tasks.Wait() }
 
-// Sent returns the size, as mail, of the small bodies that the peer has asked for and been sent.
+// Sent returns the size, as mail, of the bodies that the peer has asked for and been sent.
 func (f *Carrier) Sent() int64 { return f.sender.sent.Load() }
 
 // Crossed returns about how many bodies of the backlogs have crossed: the peer's, and ours.

@@ -32,13 +32,16 @@ func (s *sender) sendLarge(o job, id mailbox.ContentID) {
 	defer record.Close()
 	buffer := bufferpool.Get(partSize)
 	defer bufferpool.Put(buffer)
-	s.sendParts(o, id, int(record.Size()), func(n int) ([]byte, error) {
+	sent := s.sendParts(o, id, int(record.Size()), func(n int) ([]byte, error) {
 		_, err := io.ReadFull(record, buffer[:n])
 		if err != nil {
 			_ = s.bodies.Verify(id) // which marks it: the peer is about to call it lost, and its delivery may still be refused
 		}
 		return buffer[:n], err
 	})
+	if sent {
+		s.sent.Add(record.BodySize())
+	}
 }
 
 // sendInParts is for a record in memory.
@@ -74,6 +77,7 @@ func (s *sender) sendParts(o job, id mailbox.ContentID, left int, next func(n in
 			return false
 		}
 	}
+	s.given.Add(1)
 	return true
 }
 

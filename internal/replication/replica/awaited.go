@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -20,7 +19,7 @@ import (
 const checkAtOnce = 1 << 17
 
 // crossing is how far the backlogs' bodies have got on a link.
-type crossing struct{ streaming, peerWhole atomic.Bool }
+type crossing struct{ streaming, offersOver, peerWhole atomic.Bool }
 
 func (c *crossing) describe(set *protocol.Setting) {
 	set.Streaming, set.PeerWhole = c.streaming.Load(), c.peerWhole.Load()
@@ -34,6 +33,7 @@ func (l *link) takeStream(beingRebuilt bool) error {
 	if err := l.takeOffers(beingRebuilt || l.r.store.Queue().Refilling > 0); err != nil {
 		return err
 	}
+	l.crossing.offersOver.Store(true)
 	// One scan for all then costs less than to look for each as its fact comes.
 	taken, _ := l.carrier.Crossed()
 	if l.crossing.streaming.Load() && (beingRebuilt || l.r.opts.Bodies.WorthScanning(taken)) {
@@ -52,11 +52,6 @@ func (l *link) takeStream(beingRebuilt bool) error {
 
 // takeOffers returns once the peer has made its last.
 func (l *link) takeOffers(ofAllBodies bool) error {
-	if !l.crossing.streaming.Load() {
-		ctx, cancel := context.WithCancel(l.ctx)
-		defer cancel()
-		l.workers.Go(func() { l.keepCrossingOff(ctx) })
-	}
 	ask := func(call ...byte) error {
 		_, err := l.Calls.Call(l.ctx, call)
 		return err
@@ -187,11 +182,7 @@ func (c *bodyCheck) note(u store.User) {
 func (c *bodyCheck) list() error {
 	for _, name := range slices.Sorted(maps.Keys(c.missing)) {
 		for ids := range slices.Chunk(c.missing[name], crossAtOnce) {
-			err := c.link.stepInTurn(name, func(a *account) {
-				for _, id := range ids {
-					a.rules.LookFor(id)
-				}
-			})
+			err := c.link.stepInTurn(name, func(a *account) { a.lookFor(ids) })
 			if err != nil {
 				return err
 			}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 
@@ -116,23 +115,6 @@ func (l *link) stillLacking(a *account) (e errand, err error) {
 	return e, err
 }
 
-// keepCrossingOff is for the offers of a peer that has no watermark. It learns only from this that they are getting anywhere.
-func (l *link) keepCrossingOff(ctx context.Context) {
-	if await(ctx, l.current) != nil {
-		return
-	}
-	for sleep.For(ctx, 2*l.r.timing.Lease) {
-		_ = each(ctx, l.r.store.Dirty, func(q store.Queued) error { // the last pass will meet any error again
-			if q.Lacking.Messages > 0 {
-				a := l.r.acquire(q.Account)
-				defer a.release()
-				_, _ = l.stillLacking(a)
-			}
-			return ctx.Err()
-		})
-	}
-}
-
 // pullRest runs an errand, and more of them for so many messages: new mail must not keep a pass from ending.
 func (l *link) pullRest(a *account, e errand, messages int64) (err error) {
 	for ; err == nil && len(e.lines) > 0 && messages > 0; messages -= int64(len(e.lines)+1) / 2 {
@@ -160,7 +142,7 @@ func contentsLacking(lines []ledger.Lack) []mailbox.ContentID {
 
 // pullBacklog goes through the accounts that lack bodies, for as long as the link lives.
 func (l *link) pullBacklog(beingRebuilt bool) {
-	if l.takeStream(beingRebuilt) != nil {
+	if l.takeStream(beingRebuilt) != nil || !l.passFence() { // a step that lists an awaited body may have yet to count it
 		return
 	}
 	for whole, current := false, false; ; {

@@ -108,6 +108,9 @@ func passing(err error) bool {
 // Absent reports whether an error from reading a body means that there is no sound copy here. After any other, try again.
 func Absent(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing) }
 
+// BodySize returns the size of the body, as mail.
+func (r *Record) BodySize() int64 { return r.entry.size }
+
 // Close closes the record's file.
 func (r *Record) Close() error { return r.file.Close() }
 

@@ -138,10 +138,36 @@ type Manifest struct {
 // Manifests returns the next page of those of the catch-up that is under way. Start after the zero value.
 func (s *Store) Manifests(last Manifest) ([]Manifest, error) {
 	from, to := s.awaitedBounds(ledger.In, awaitedManifest)
-	prefix := len(from)
 	if last.key != nil {
 		from = append(bytes.Clone(last.key), 0)
 	}
+	return s.manifestPage(from, to)
+}
+
+// ManifestsOf returns all of an account's, in order, or none if it awaits nothing.
+func (s *Store) ManifestsOf(account string) (all []Manifest, _ error) {
+	due, _ := s.awaitedBounds(ledger.In, awaitedDue)
+	_, awaits, err := disk.Get(s.db, append(due, account...), disk.Likely)
+	if !awaits {
+		return nil, err
+	}
+	prefix, _ := s.awaitedBounds(ledger.In, awaitedManifest)
+	from, to := slices.Concat(prefix, []byte(account), []byte{0}), slices.Concat(prefix, []byte(account), []byte{1})
+	for {
+		page, err := s.manifestPage(from, to)
+		all = append(all, page...)
+		if err != nil || len(page) < pageSize {
+			return all, err
+		}
+		from = append(bytes.Clone(page[len(page)-1].key), 0)
+	}
+}
+
+// Position returns the one that ledger.KV's Await was given.
+func (m Manifest) Position() uint64 { return binary.BigEndian.Uint64(m.key[len(m.key)-8:]) }
+
+func (s *Store) manifestPage(from, to []byte) ([]Manifest, error) {
+	prefix := len(awaitedPrefix(ledger.In, 0, awaitedManifest))
 	return page(s, from, to, func(it *pebble.Iterator) (Manifest, error) {
 		defer it.Next()
 		account, _, _ := bytes.Cut(it.Key()[prefix:], []byte{0})
