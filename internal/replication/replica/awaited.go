@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -19,7 +20,12 @@ import (
 const checkAtOnce = 1 << 17
 
 // crossing is how far the backlogs' bodies have got on a link.
-type crossing struct{ streaming, offersOver, peerWhole atomic.Bool }
+type crossing struct {
+	streaming, offersOver, peerWhole atomic.Bool
+
+	counted sync.Once
+	all     [ledger.Ways]store.Queue // see countAwaited
+}
 
 func (c *crossing) describe(set *protocol.Setting) {
 	set.Streaming, set.PeerWhole = c.streaming.Load(), c.peerWhole.Load()
@@ -64,6 +70,7 @@ func (l *link) takeOffers(ofAllBodies bool) error {
 
 // awaitSafe returns once each side has all the bodies of the other's backlog. The pair must be current.
 func (l *link) awaitSafe() error {
+	l.countAwaited()
 	if _, err := l.Calls.Call(l.ctx, []byte{callWhole}); err != nil {
 		return err
 	}
@@ -208,9 +215,20 @@ func (l *link) stepInTurn(name string, work func(*account)) error {
 // discountStreamed takes off the totals about as many bodies as have crossed, so that they fall before the watermarks
 // rise. That needs the pair to be current: until then, bodies cross whose messages are not among those that are awaited.
 func (l *link) discountStreamed(q *store.Queue) {
-	in, out := l.r.store.Awaited(ledger.In), l.r.store.Awaited(ledger.Out)
+	in, out, all := l.r.store.Awaited(ledger.In), l.r.store.Awaited(ledger.Out), l.countAwaited()
+	discount := func(total *int64, crossed, atFirst, awaited int64) {
+		swept := atFirst - awaited
+		*total -= max(0, min(crossed-swept, awaited-1, *total-1))
+	}
 	taken, given := l.carrier.Crossed()
-	q.Lacking -= max(0, min(taken, in.Lacking-1, q.Lacking-1))
-	q.Messages -= max(0, min(given, out.Messages-1, q.Messages-1))
-	q.Bytes -= max(0, min(l.carrier.Sent(), out.Bytes-1, q.Bytes-1))
+	discount(&q.Lacking, taken, all[ledger.In].Lacking, in.Lacking)
+	discount(&q.Messages, given, all[ledger.Out].Messages, out.Messages)
+	discount(&q.Bytes, l.carrier.Sent(), all[ledger.Out].Bytes, out.Bytes)
+}
+
+// countAwaited returns what was awaited at its first call, which comes once the pair is current and before any sweep.
+func (l *link) countAwaited() *[ledger.Ways]store.Queue {
+	c := &l.crossing
+	c.counted.Do(func() { c.all = [...]store.Queue{l.r.store.Awaited(ledger.In), l.r.store.Awaited(ledger.Out)} })
+	return &c.all
 }

@@ -27,6 +27,7 @@ func (r *Replica) keepSweeping() {
 		switch s := r.state.Load(); {
 		case r.store.Queue().Lacking == 0:
 		case s.current && !s.link.crossing.offersOver.Load():
+			s.link.countAwaited()
 			r.sweep(s)
 		case s.link == nil && s.links != sweptAfter && time.Since(s.since) >= r.timing.Lease:
 			r.sweep(s)
