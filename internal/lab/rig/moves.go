@@ -21,12 +21,17 @@ func (allAccounts) Named(name string) (auth.Account, error) { return auth.Accoun
 func (allAccounts) Here(name string) (auth.Account, bool)   { return auth.Account{Name: name}, true }
 func (allAccounts) WithKey(key string) (auth.Account, bool) { return auth.Account{Name: key}, true }
 
+// Dial connects to an IMAP server on which all accounts may share folders.
+func Dial(r *Rig, side int) *Client {
+	s := imap.NewServer(imap.Options{Store: r.Sides[side], Auth: Anybody{},
+		Sharing: namespace.Options{Accounts: allAccounts{}, Between: func(_, _ string) bool { return true }}})
+	return r.Connect(s.Serve, func() { s.Close() })
+}
+
 // RunCommands logs in, and runs some commands that must succeed.
 func RunCommands(r *Rig, side int, account string, commands ...string) *Client {
 	r.T.Helper()
-	s := imap.NewServer(imap.Options{Store: r.Sides[side], Auth: Anybody{},
-		Sharing: namespace.Options{Accounts: allAccounts{}, Between: func(_, _ string) bool { return true }}})
-	c := r.Connect(s.Serve, func() { s.Close() })
+	c := Dial(r, side)
 	r.Must(errors.Join(c.Do("LOGIN "+account+" secret"), c.Do("SELECT INBOX")))
 	for _, command := range commands {
 		r.Must(c.Do(command))

@@ -43,8 +43,8 @@ func reachMidStream(r *rig.Rig) {
 	}))
 }
 
-// checkOnceSafe cuts the link and the power as soon as either side says that the pair is safe, and reads each alone.
-func checkOnceSafe(r *rig.Rig) {
+// cutOnceSafe cuts the link and the power as soon as either side says that the pair is safe.
+func cutOnceSafe(r *rig.Rig) {
 	r.T.Helper()
 	for began := time.Now(); !r.Sides[a].Status().CaughtUp && !r.Sides[b].Status().CaughtUp; time.Sleep(time.Millisecond) {
 		if time.Since(began) > time.Minute {
@@ -55,6 +55,12 @@ func checkOnceSafe(r *rig.Rig) {
 	for side, image := range []*vfs.MemFS{r.Image(a, 0), r.Image(b, 0)} {
 		r.Restart(side, image)
 	}
+}
+
+// checkOnceSafe then reads each side alone.
+func checkOnceSafe(r *rig.Rig) {
+	r.T.Helper()
+	cutOnceSafe(r)
 	for _, broken := range r.Check() {
 		r.T.Error(broken)
 	}
