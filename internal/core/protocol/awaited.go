@@ -62,10 +62,14 @@ func (a *Account) awaitNoStalePeer() {
 	}
 }
 
-// notePeerAwaits takes that part of a Holding, which the word that the peer is whole may have overtaken.
-func (a *Account) notePeerAwaits() {
+// notePeerMisses takes that part of a Holding, which the word that the peer is whole may have overtaken.
+// That it misses nothing waits for the join, as noteSafe does: the count keeps the account in the queue, should the link end first.
+func (a *Account) notePeerMisses() {
 	if a.setting.PeerWhole {
 		a.peer.Awaits = ledger.Tally{}
 	}
-	a.Ledger.NotePeerAwaits(a.peer.Awaits)
+	if a.settled || a.peer.Lacks.Plus(a.peer.Awaits).Messages > 0 {
+		a.Ledger.PeerLacks = a.peer.Lacks
+		a.Ledger.NotePeerAwaits(a.peer.Awaits)
+	}
 }

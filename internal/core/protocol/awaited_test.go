@@ -124,3 +124,17 @@ func TestAHoldingThatComesAfterThePeerIsWholeAwaitsNothing(t *testing.T) {
 		}
 	})
 }
+
+// Bug C34.
+func TestAnAccountStaysInTheQueueUntilItsMailIsSafe(t *testing.T) {
+	for cut := range 8 {
+		eachAwaiting(100, func(pair [2]*server, sender, taker *server) {
+			taker.self.Holds = nil
+			taker.step(taker.account.CheckAwaited) // whose word is lost with the link
+			exchange(pair, cut, unheeded)
+			if l := sender.account.Ledger; sender.kv.Queued() == (l.Safe >= l.Own) {
+				t.Errorf("cut after %d: safe up to %d of %d, and queued is %v", cut, l.Safe, l.Own, sender.kv.Queued())
+			}
+		})
+	}
+}
