@@ -13,7 +13,7 @@ import (
 
 const lateMessages = 160 // which take 40 s to cross
 
-// passOneAccount returns half way through a stream, with an account whose bodies all crossed in its first second.
+// passOneAccount returns in the middle of a stream, with an account whose bodies all crossed ten seconds ago.
 func passOneAccount(r *rig.Rig) (early string) {
 	const lateSize = 32 << 10
 	early = rig.AccountAt(a)
@@ -27,7 +27,8 @@ func passOneAccount(r *rig.Rig) (early string) {
 	}
 	r.Wire.Limit(4 * lateSize)
 	r.Rejoin()
-	time.Sleep(20 * time.Second)
+	r.Must(r.Read(b, early)) // as the parts of one offer cross in any order
+	time.Sleep(10 * time.Second)
 	if r.Sides[a].Status().CaughtUp {
 		r.T.Fatal("the stream is over")
 	}
