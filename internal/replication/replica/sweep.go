@@ -43,6 +43,9 @@ func (r *Replica) sweep(s *state) {
 		if r.state.Load().link != s.link || s.link != nil && s.link.crossing.offersOver.Load() {
 			return context.Canceled
 		}
+		if err := r.store.Admit(); err != nil { // its writes would use up the last log, which reading needs
+			return err
+		}
 		began := time.Now()
 		if q.Lacking.Messages > 0 {
 			r.sweepAccount(s.link, q.Account)
