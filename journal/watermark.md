@@ -25,7 +25,7 @@ So a link that ends in mid-stream costs an account nothing but that. Only two ca
 
 ## The gain
 Both sides and the lab had five cores of a busy machine, with the stores on tmpfs, and every answer was checked. The same build's CPU time varies by a fifth there, so the shares of the profile are the better guide.
-"With both" adds [the cheaper stream](streaming-a-rebuild.md).
+These runs are from before the sweep and the batched joins. "With both" adds [the cheaper stream](streaming-a-rebuild.md).
 
 | CPU, s | before | the watermark | with both |
 | --- | --- | --- | --- |
@@ -38,12 +38,15 @@ In `wide`, crossing off was 1.6 s and looking up 0.9, and the sender's second st
 **Where the bodies come first it gains nothing.** There was then little to cross off: 0.4% of `split`'s profile, and 1.6% of `deep`'s. The manifests, the lists and the check take 1 to 2%. `split`'s times look worse, and its profile shows no cause.
 We had expected the review's 10 to 20% there, but its trial checked nothing.
 
-## What it costs
-- **Counts are upper bounds.** Until the watermark rises, nobody knows which bodies have come. While the sides are linked and current, status takes off as many as have crossed on that link. Apart, it counts them all.
-- **No account is safe before all are.** A move to another pair, and the end of a handoff, wait for the whole stream, where they waited for their account's last body. If the receiver's disk is lost in mid-stream, and the loss is one that makes UIDs jump,
-  all of the backlog's mail gets new UIDs. Accounts whose bodies had all come, and been crossed off, used to keep theirs.
-- **With a 50b7ed17 peer** every body is listed, and without the hints they are crossed off by a pass every two leases.
+## All at once was not enough
+At first no account was safe before all were. We took that for the design's price. [The attack on it](checks/attack-the-watermark.md) showed what it meant on a narrow link: mail that had crossed long ago lost its UIDs with the receiver's disk,
+an undelete waited for the whole stream, and after a cut status counted 321 messages as lacking where 38 were.
+
+So a [sweep](../internal/replication/replica/sweep.go) checks accounts' manifests one by one while a stream lasts, resting eight times as long as it works. An account that has all its bodies tells the peer, as before.
+A short stream is over before the sweep has cost anything. It runs once more when the sides are apart, and lists what is lacking. It also crosses off a 50b7ed17 peer's bodies, which are still listed.
+
+**What is left.** With hundreds of thousands of accounts, a sweep takes minutes to come round. Apart, the sender still counts all the backlog of an account that is part way through. A rebuilt account of over 20,000 messages waits for the watermark.
 
 ## Checks
-The simulator's stream leaves out bodies at random, and each watermark is held to the disk. `test/stories/catchup/watermark_test.go` cuts the link and the power within a millisecond of "safe",
+The simulator's stream leaves out bodies at random, and each watermark is held to the disk. Of 300 seeds, 133 fail without manifests, 65 without a rebuilt account's, and 4 if a sweep ends more than it has checked. `test/stories/catchup/watermark_test.go` cuts the link and the power within a millisecond of "safe",
 after a cut or a loss of power in mid-stream, with bodies that the stream leaves out or that collection moves, and reads each side alone.
