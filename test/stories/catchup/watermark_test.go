@@ -77,6 +77,7 @@ func losePower(side int) func(*rig.Rig) {
 
 func TestSafeMeansOnBothDisksWhateverBreaksTheStream(t *testing.T) {
 	t.Parallel()
+	rig.Long(t)
 	backlogs := map[string]func(*rig.Rig){
 		"an outage":   func(r *rig.Rig) { r.Part(); sendBacklog(r, a) },
 		"a partition": func(r *rig.Rig) { r.Part(); sendBacklog(r, a, b) },
@@ -152,6 +153,7 @@ func keepUnused(r *rig.Rig, name string) string {
 
 func TestBodiesThatCollectionMovesInMidStreamStillCross(t *testing.T) {
 	t.Parallel()
+	rig.Long(t)
 	for name, rebuilt := range map[string]bool{"an outage": false, "a rebuild": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
