@@ -32,7 +32,9 @@ These runs are from before the sweep and the batched joins. "With both" adds [th
 | `wide`, 15,000 mailboxes, 16 KiB mail, 400 Mbit/s: the facts come first | 20.5 | not run | 15.5 |
 | `split`, 20,000 mailboxes, 2 KiB mail: the bodies come first | 14.2; 16.5 | 16.7; 20.5 | 17.6; 15.0 |
 | `deep`, 90,000 messages of 2 KiB: the same | 11.1 | 10.9 | 10.2; 10.3 |
+| `day`, 3,000 mailboxes, 2 KiB mail | 21.6 | not run | 19.2 |
 
+In `day`, the bodies' share of the profile went from 17% to 10.
 In `wide`, crossing off was 1.6 s and looking up 0.9, and the sender's second steps about 1.5. The stream's part of that gain is 0.2 s. The pair was safe in 1.08 times the plain copy before, and 1.09 after: the link was the limit.
 
 **Where the bodies come first it gains nothing.** There was then little to cross off: 0.4% of `split`'s profile, and 1.6% of `deep`'s. The manifests, the lists and the check take 1 to 2%. `split`'s times look worse, and its profile shows no cause.

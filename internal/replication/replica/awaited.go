@@ -205,7 +205,7 @@ func (l *link) stepInTurn(name string, work func(*account)) error {
 	if err := l.ctx.Err(); err != nil {
 		return err
 	}
-	a := l.r.acquire(name)
+	a := l.r.acquireFor(name, toPass)
 	defer a.release()
 	defer l.takeTurn(a, nil)()
 	_, err := a.step(func(*state) { work(a) })

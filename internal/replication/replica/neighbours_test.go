@@ -39,6 +39,10 @@ func TestABugInOneStepOfABatchSparesItsNeighbours(t *testing.T) {
 				r.Wire.SetRoundTrip(2 * leg)
 				left.Store(fatal)
 				r.Rejoin()
+				r.Await("that call, or the last", func() bool { return left.Load() <= 0 || r.Sides[side].Status().CaughtUp })
+				if left.Load() > 0 { // the catch-up has needed fewer
+					r.Must(r.Send(1-side, "u23", "one more", 10))
+				}
 				r.Await("the bug", func() bool { return slices.Equal(r.Sides[side].Status().Aside, []string{"u23"}) })
 				r.Await("another try", func() bool { return len(r.Sides[rig.A].Status().Aside)+len(r.Sides[rig.B].Status().Aside) == 0 })
 				r.ConvergeWithin(1)
