@@ -184,6 +184,22 @@ func TestACloneThatLosesItsWitnessAfterADrillDeletesNothing(t *testing.T) {
 	d.unharmed("one", "two")
 }
 
+// Bug E40. Such a clone has all of its original's last run.
+func TestACloneOfAStoppedSideThatLosesItsWitnessDeletesNothing(t *testing.T) {
+	d := newDrill(t)
+	clone := d.spares.A
+	must.Succeed(t, d.A.Stop())
+	must.Succeed(t, exec.Command("cp", "-a", d.A.Data, d.A.Witness, clone.Dir).Run())
+	d.start(d.A)
+	start(t, clone)
+	d.expunge(clone)
+	must.Succeed(t, errors.Join(clone.Stop(), os.Remove(clone.Witness)))
+	start(t, clone)
+	d.A.Kill()
+	d.awaitRefused(clone)
+	d.unharmed("one")
+}
+
 // Bug J37.
 func TestASideThatHasLostOnlyItsWitnessKeepsWhatItDidApart(t *testing.T) {
 	d := newDrill(t)

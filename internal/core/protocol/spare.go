@@ -166,7 +166,7 @@ func (d *Disk) usedWithout(host *Disk) bool {
 }
 
 // usedAsCopy reports whether the use that has been set aside was on a copy, and not on host's peer:
-// it followed a run that ends, on this disk, before host last heard of it.
+// it followed a run that ends, on this disk, before host last heard of it, or from which the peer's machine went on another way.
 func (d *Disk) usedAsCopy(host *Disk) bool {
 	last := d.Earlier.last().Epoch
 	used := slices.IndexFunc(d.Epochs, func(e ledger.Position) bool { return e.Epoch == last })
@@ -174,7 +174,15 @@ func (d *Disk) usedAsCopy(host *Disk) bool {
 		return false
 	}
 	before, heard := d.Epochs[:used], slices.Concat(host.PeerEnds, History{host.peerLastSeen()}, host.Gaps.Ends)
-	return before.fallsShortOf(heard) || before.fallsShortOf(host.PeerRuns)
+	return before.fallsShortOf(heard) || before.fallsShortOf(host.PeerRuns) || host.peerPartedFrom(before, last)
+}
+
+// peerPartedFrom reports whether the peer's machine made one of these runs, and has linked since, but never made the next.
+// A copy of a stopped server lacks nothing of any run, so only that tells it from a backup.
+func (d *Disk) peerPartedFrom(runs History, next uint64) bool {
+	made := func(run ledger.Position) bool { return d.PeerRuns.has(ledger.Position{Epoch: run.Epoch}) }
+	linkedSince := !runs.has(ledger.Position{Epoch: d.PeerPosition().Epoch})
+	return slices.ContainsFunc(runs, made) && linkedSince && !made(ledger.Position{Epoch: next})
 }
 
 // linkedWithout reports whether this disk comes from a meeting of two runs that host has never heard of, as of two spares.

@@ -98,6 +98,11 @@ func TestWhichMachinesASoundSideLinksWith(t *testing.T) {
 			f.link(f.boot(f.a.emptied()), f.b1)
 			return f.boot(machine{disk: clone.disk})
 		}, ErrSpare},
+		"the same, cloned while the original was stopped": {func(f *fork) *machine { // Bug E40.
+			clone := used(f.boot(*f.boot(*f.a)))
+			f.link(f.boot(*f.a), f.b1)
+			return f.boot(machine{disk: clone.disk})
+		}, ErrSpare},
 		"a used spare from before a gap of the pair's": {func(f *fork) *machine { // Bug E26.
 			spare := used(resumed(f.boot(machine{disk: f.a.disk})))
 			f.b1 = f.boot(f.b1.emptied())
