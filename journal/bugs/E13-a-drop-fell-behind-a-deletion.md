@@ -7,4 +7,4 @@
 - **Cause:** a copy of a copy logs its originals' deletions again, so the drop crossed behind the user's deletion. To the peer that looked like [E3](E3-drop-of-the-last-copy.md)'s race.
 - **Fix:** when a drop is logged again, so is that side's later deletion of the copy that was kept.
 - **Cost:** one more line in the log.
-- **Test:** `TestADropStaysAheadOfItsSidesDeletionOfTheOtherCopy` (`lab/sim`).
+- **Test:** `TestADropThatIsLoggedAgainBringsNoDoubleBack` (`merge`). It replaces the seed, which had come to pass without the fix.

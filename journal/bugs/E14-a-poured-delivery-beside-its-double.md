@@ -8,4 +8,4 @@
 - **Cause:** a side looked for doubles when a message was created or when it poured a folder itself, but not when the peer's pouring arrived. [E3](E3-drop-of-the-last-copy.md)'s rescue assumes that such a pair is never shown.
 - **Fix:** it looks then too.
 - **Cost:** none.
-- **Test:** `TestADoubleIsDroppedWhenThePeerPoursItsDeliveryIn` (`lab/sim`).
+- **Test:** `TestADoubleGoesWhenThePeerPoursItsDeliveryIn` (`merge`). It replaces the seed, which had come to pass without the fix.

@@ -7,4 +7,4 @@
 - **Cause:** [E3](E3-drop-of-the-last-copy.md)'s rescue took two copies that no client had moved to be in one folder, where a side never shows both.
 - **Fix:** it compares their folders too.
 - **Cost:** in such a case a user who meant to delete the mail may see it again.
-- **Test:** `TestADoubleThatWasShiftedAwayIsTheLastCopy` (`lab/sim`). Nobody else has attacked the fix.
+- **Test:** `TestADoubleThatARenameTookAwayIsKeptAsTheLastCopy` (`merge`). It replaces the seed, which had come to pass without the fix. Nobody else has attacked the fix.

@@ -10,24 +10,25 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 )
 
+func (r race) fileByScript(on *merge.Account, folder, detail string) {
+	_, err := on.File(mailbox.ID{'x'}, merge.Mail{}, mailbox.Filing{For: mailbox.Recipient{Detail: detail}, Copies: []mailbox.Copy{{Folder: folder, Create: true}}}, mailbox.Quota{})
+	r.must(err)
+}
+
 // eachDouble has both sides take one delivery, so that a has the copy that is kept, and b the double.
 func eachDouble(t *testing.T, story func(r race, folder string)) {
-	file := func(r race, on *merge.Account, folder, detail string) {
-		_, err := on.File(mailbox.ID{'x'}, merge.Mail{}, mailbox.Filing{For: mailbox.Recipient{Detail: detail}, Copies: []mailbox.Copy{{Folder: folder, Create: true}}}, mailbox.Quota{})
-		r.must(err)
-	}
 	t.Run("plus mail", func(t *testing.T) {
 		r := newRace(t)
 		r.deliver(r.a, 'x', "Junk")
-		file(r, r.b, "Junk", "Junk")
+		r.fileByScript(r.b, "Junk", "Junk")
 		story(r, "Junk")
 	})
 	t.Run("twins", func(t *testing.T) {
 		r := newRace(t)
 		r.must(r.b.Create("Work", ""))
 		r.must(r.b.Delete("Work"))
-		file(r, r.a, "Work", "")
-		file(r, r.b, "Work", "")
+		r.fileByScript(r.a, "Work", "")
+		r.fileByScript(r.b, "Work", "")
 		story(r, "Work")
 	})
 }
@@ -456,4 +457,58 @@ func TestADropThatIsRetoldAheadOfItsRescueLeavesACopy(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug E13. A copy of a copy logs the drop again, and its side has deleted the message that was kept since.
+func TestADropThatIsLoggedAgainBringsNoDoubleBack(t *testing.T) {
+	eachDouble(t, func(r race, folder string) {
+		kept, _ := r.a.ChangesAfter(0, math.MaxInt)
+		r.moveAll(r.a, folder, folder) // so that it shows both
+		handOver(r.b, r.a)
+		onB := race{r.T, r.b, r.a}
+		copySole := func(from, to string) {
+			ref, uids := onB.sole(from)
+			_, _, err := r.b.Copy(ref, uids, to, mailbox.Quota{})
+			r.must(err)
+		}
+		copySole(folder, "Sent")
+		r.b.Merge(kept)
+		r.b.Tree()
+		r.must(r.b.Remove(onB.sole(folder)))
+		copySole("Sent", "Drafts")
+		r.endsWithCopies(2)
+	})
+}
+
+// Bug E14. A RENAME there and back puts a's copy in the twin that has b's double. No drop of a's comes with it.
+func TestADoubleGoesWhenThePeerPoursItsDeliveryIn(t *testing.T) {
+	r := newRace(t)
+	r.mailInWork()
+	r.must(r.b.Create("Work", ""))
+	r.must(r.b.Delete("Work"))
+	r.fileByScript(r.b, "Work", "Work")
+	tell(r.a, r.b)
+	r.must(r.a.Rename("Work", "Play"))
+	r.must(r.a.Rename("Play", "Work"))
+	tell(r.a, r.b)
+	r.b.Tree()
+	if r.b.Ledger.Messages != 1 {
+		t.Errorf("side b shows %d copies", r.b.Ledger.Messages)
+	}
+	r.endsWithCopies(1)
+}
+
+// Bug E15. Side b renames the folder with its double. The link ends when a's copy has crossed, and its drop has not.
+func TestADoubleThatARenameTookAwayIsKeptAsTheLastCopy(t *testing.T) {
+	r := newRace(t)
+	r.mailInWork()
+	r.fileByScript(r.b, "Work", "Work")
+	tell(r.b, r.a)
+	r.must(r.b.Rename("Work", "Play"))
+	kept, through := r.a.ChangesAfter(0, 2)
+	r.b.Merge(kept)
+	r.must(r.b.Remove(race{t, r.b, r.a}.sole("Work")))
+	drop, _ := r.a.ChangesAfter(through, math.MaxInt)
+	r.b.Merge(drop)
+	r.endsWithCopies(1)
 }

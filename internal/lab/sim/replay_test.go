@@ -32,15 +32,6 @@ func TestALateDropSparesTheLastCopy(t *testing.T) { playSeed(t, 510196150) }
 // Bug E9. The side that was to get the drop, and rescue the double, loses its disk once its deletion of the other copy has crossed.
 func TestADropThatALostDiskNeverStoredSparesTheLastCopy(t *testing.T) { playSeed(t, 720039955) }
 
-// Bug E13. A copy of a copy logs a drop again, behind the same side's deletion of the message that was kept.
-func TestADropStaysAheadOfItsSidesDeletionOfTheOtherCopy(t *testing.T) { playSeed(t, 810020890) }
-
-// Bug E14. The link ends when the peer's pouring of a delivery has crossed, and its drop of the double has not.
-func TestADoubleIsDroppedWhenThePeerPoursItsDeliveryIn(t *testing.T) { playSeed(t, 840162175) }
-
-// Bug E15. The side that filed the double has it in another folder, with no MOVE, when its user deletes the copy that the peer keeps.
-func TestADoubleThatWasShiftedAwayIsTheLastCopy(t *testing.T) { playSeed(t, 860207585) }
-
 // Bug E16.
 func TestSeedsThatUndoAChange(t *testing.T) {
 	for _, seed := range []uint64{860088274, 860202807, 860237360} {
