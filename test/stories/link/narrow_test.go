@@ -341,9 +341,13 @@ func TestAPathThatHasNarrowedAHundredfoldIsSoonLinkedAgain(t *testing.T) {
 		r.Settle()
 		r.Wire.Limit(16 << 10)
 		r.Wire.OneQueue.Store(true)
+		links := r.Sides[a].Status().Links
 		burst("narrow", 0)
 		time.Sleep(90 * time.Second) // for the path's queue to empty
 		r.KeepsTheLink(func() { time.Sleep(time.Minute) })
+		if ended := r.Sides[a].Status().Links - links; ended > 1 {
+			r.T.Errorf("the link ended %d times", ended)
+		}
 		r.Wire.Limit(0)
 		r.ConvergeWithin(0)
 	})

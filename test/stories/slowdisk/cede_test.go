@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
@@ -39,4 +41,49 @@ func TestClientsOfASideThatCedesTheLeadSeeNothingStaleOrRenumbered(t *testing.T)
 		})
 		r.ConvergeWithin(0)
 	})
+}
+
+// Bug Z12. Side a leads accounts whose bids have yet to come, and then the link ends in one way or another.
+func TestALinkThatEndsBeforeTheLateBidsLosesNothing(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		then    func(*rig.Rig)
+		newUIDs int
+	}{
+		"a cut":                    {(*rig.Rig).Part, 0},
+		"the leader's crash":       {func(r *rig.Rig) { r.Restart(a, r.Image(a, 50)) }, 0},
+		"the other's crash":        {func(r *rig.Rig) { r.Restart(b, r.Image(b, 50)) }, 0},
+		"the other's disk is lost": {func(r *rig.Rig) { r.Restart(b, vfs.NewCrashableMem()) }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			rig.Story(t, func(r *rig.Rig) {
+				useAll := func(side int, name string) {
+					var clients sync.WaitGroup
+					for i := range 20 {
+						clients.Go(func() {
+							r.Must(r.Send(side, fmt.Sprint("m", i), name, 100))
+							r.Must(r.Current(side, fmt.Sprint("m", i)))
+						})
+					}
+					clients.Wait()
+				}
+				r.Pair()
+				useAll(b, "on an earlier link")
+				r.Settle()
+				r.Part()
+				r.Rejoin()
+				time.Sleep(rig.Bound)
+
+				const late = 1800 * time.Millisecond
+				r.Wire.HoldUpAllButSignals(a, late)
+				r.InTime(late/2, "the use of ceded accounts", func() error { useAll(a, "ceded"); return nil })
+				r.Wire.Cut()
+				c.then(r)
+				useAll(a, "apart")
+				r.Rejoin()
+				useAll(b, "linked again")
+				r.ConvergeWithin(c.newUIDs)
+			})
+		})
+	}
 }
