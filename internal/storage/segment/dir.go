@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -61,11 +60,16 @@ type Dir struct {
 
 	mu       sync.RWMutex
 	segments map[ID]*segment
+	unsealed map[ID]*segment // those of them that may take more records
+	listings int64           // how many DropMissing has begun
+
+	lookout lookout
 }
 
 type segment struct {
 	id   ID
 	size atomic.Int64
+	seen int64 // the last listing that had its file, or that began before it was made; guarded by Dir.mu
 
 	// The rest is for segments of this run.
 	file      vfs.File
@@ -77,7 +81,7 @@ type segment struct {
 
 // Open opens or creates a folder of segments. It calls fail if a sync ever fails, and writes nothing after that.
 func Open(fs vfs.FS, path string, fail func(error)) (*Dir, error) {
-	d := &Dir{fs: fs, path: path, fail: fail, Throttle: newThrottle(), segments: map[ID]*segment{}}
+	d := &Dir{fs: fs, path: path, fail: fail, Throttle: newThrottle(), segments: map[ID]*segment{}, unsealed: map[ID]*segment{}}
 	d.Live, d.Bulk = newStream(d, false), newStream(d, true)
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return nil, err
@@ -152,7 +156,10 @@ func (d *Dir) create() (*segment, error) {
 func (d *Dir) list(s *segment) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.segments[s.id] = s
+	d.segments[s.id], s.seen = s, d.listings
+	if !s.sealed {
+		d.unsealed[s.id] = s
+	}
 }
 
 // sync makes a segment's bytes durable, and its name too if it is new.
@@ -262,6 +269,7 @@ func (d *Dir) retire(s *segment) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s.sealed = true
+	delete(d.unsealed, s.id)
 }
 
 // Cut removes whatever follows end in a sealed segment. If a crash brings that back, it is only garbage.
@@ -316,29 +324,8 @@ func (d *Dir) forget(s *segment) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.segments, s.id)
+	delete(d.unsealed, s.id)
 	d.bytes.Add(-s.size.Swap(0))
-}
-
-// DropMissing forgets the segments whose files somebody else has removed, and reports whether there were any.
-func (d *Dir) DropMissing() (dropped bool) {
-	missing := d.Sizes() // first, as a segment's file is made before it is listed
-	names, err := d.fs.List(d.path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return false
-	}
-	for _, name := range names {
-		if id, ok := parseID(name); ok {
-			delete(missing, id)
-		}
-	}
-	for id := range missing {
-		if s := d.find(id); s != nil {
-			d.Seal(id) // or new mail would go on into a file that has no name
-			d.forget(s)
-			dropped = true
-		}
-	}
-	return dropped
 }
 
 // Close closes the files that are open for writing. No append may be running.

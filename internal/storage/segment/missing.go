@@ -1,0 +1,116 @@
+package segment
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// fewSegments take about a millisecond to list, which is not worth saving.
+	fewSegments = 1000
+	// stampTick is the coarsest clock that a file system keeps. Two changes within one may leave the same time on a folder.
+	stampTick = time.Second
+	// listingRest is how many times as long as a listing took the next one waits. A busy server's own files change the folder all day.
+	listingRest = 20
+)
+
+// lookout says when a large folder is worth listing: when its modification time has changed. See journal/upkeep-of-a-large-store.md.
+type lookout struct {
+	mu      sync.Mutex
+	stamp   time.Time // the folder's
+	noticed time.Time // when we first saw that
+	listed  time.Time // when the last listing began
+	rested  time.Time
+}
+
+func (l *lookout) due(stamp time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !stamp.Equal(l.stamp) {
+		l.stamp, l.noticed = stamp, time.Now()
+	}
+	return l.listed.Before(l.noticed.Add(stampTick)) && !time.Now().Before(l.rested)
+}
+
+func (l *lookout) noteListing(began time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.listed, l.rested = began, time.Now().Add(min(listingRest*time.Since(began), time.Minute))
+}
+
+// DropMissing forgets the segments whose files somebody else has removed, and reports whether there were any.
+// While no file comes or goes, its cost does not grow with the folder.
+func (d *Dir) DropMissing() (dropped bool) {
+	var missing []*segment
+	if d.worthListing() {
+		missing = d.unlisted()
+	} else {
+		missing = d.missingUnsealed()
+	}
+	for _, s := range missing {
+		d.Seal(s.id) // or new mail would go on into a file that has no name
+		d.forget(s)
+	}
+	return len(missing) > 0
+}
+
+func (d *Dir) worthListing() bool {
+	d.mu.RLock()
+	few := len(d.segments) <= fewSegments
+	d.mu.RUnlock()
+	if few {
+		return true
+	}
+	info, err := d.fs.Stat(d.path)
+	return err != nil || d.lookout.due(info.ModTime())
+}
+
+// unlisted returns the segments that a listing of the folder lacks.
+func (d *Dir) unlisted() (missing []*segment) {
+	began := time.Now()
+	d.mu.Lock()
+	d.listings++
+	listing := d.listings
+	d.mu.Unlock()
+	names, err := d.fs.List(d.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	defer d.lookout.noteListing(began)
+	for _, name := range names {
+		if id, ok := parseID(name); ok {
+			d.see(id, listing)
+		}
+	}
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for _, s := range d.segments {
+		if s.seen < listing {
+			missing = append(missing, s)
+		}
+	}
+	return missing
+}
+
+func (d *Dir) see(id ID, listing int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if s := d.segments[id]; s != nil {
+		s.seen = max(s.seen, listing)
+	}
+}
+
+// missingUnsealed looks for the files that new mail goes to, which can't wait for a listing.
+func (d *Dir) missingUnsealed() []*segment {
+	d.mu.RLock()
+	unsealed := slices.Collect(maps.Values(d.unsealed))
+	d.mu.RUnlock()
+	return slices.DeleteFunc(unsealed, func(s *segment) bool {
+		_, err := d.fs.Stat(d.name(s.id))
+		return !errors.Is(err, fs.ErrNotExist)
+	})
+}
