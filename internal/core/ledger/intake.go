@@ -21,7 +21,7 @@ type Intake struct {
 	Notes     []mailbox.Note
 	Omissions []Omission
 	// Recent is the messages that were delivered within the retry window.
-	Recent []mailbox.ID
+	Recent []Filed
 
 	window   Age
 	unusual  []*Message
@@ -35,6 +35,13 @@ type Intake struct {
 	balance uint64
 	lastKey []byte
 	err     error
+}
+
+// Filed is a message and its folder.
+type Filed struct {
+	Message  mailbox.ID
+	Folder   mailbox.FolderID
+	StandsIn bool // see mailbox.Message.StandsFor
 }
 
 // rewritten is a message's record as this server will have it.
@@ -121,6 +128,7 @@ func (in *Intake) decode(value []byte, r codec.Record) {
 // adopt drops from a message all that refers to its source's log, and dates it by our age.
 func (x *Extract) adopt(m *Message, now Age) {
 	x.Pins.apply(m)
+	m.DroppedFor = mailbox.ID{} // a drop is judged where it first arrives
 	var prior Age
 	if m.Delivered {
 		prior = m.Receipt(x.Age).Elapsed
@@ -163,7 +171,7 @@ func (in *Intake) addEntry(id mailbox.FolderID, e *mailbox.Entry, digest uint64)
 func (in *Intake) addMessage(values []byte, m *Message) []byte {
 	in.weigh(m)
 	if m.Delivered && m.Prior < in.window {
-		in.Recent = append(in.Recent, m.ID)
+		in.Recent = append(in.Recent, Filed{m.ID, m.Folder, m.StandsFor != mailbox.ID{}})
 	}
 	if !plain(m) {
 		in.unusual = append(in.unusual, new(*m))

@@ -1,6 +1,9 @@
 package merge
 
 import (
+	"bytes"
+	"cmp"
+	"maps"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -43,17 +46,17 @@ func (a *Account) Blank() bool {
 
 // StandDown runs on the stale side once the peer has stored its changes. It returns the report with which to ask for
 // a snapshot, behind all that the log has now. Folder facts are never pruned, so it offers those however old they are.
-func (a *Account) StandDown() *Views {
+func (a *Account) StandDown(peerBase uint32) *Views {
 	l := a.Ledger
 	l.CancelBatches()
-	if !a.Blank() {
+	if !a.Blank() || peerBase != l.Base {
 		a.retellTree()
 	}
 	return &Views{Floor: l.Floor, Counter: l.Counter, Mark: l.Mark}
 }
 
 // Prepare is Resupply for a peer that has asked for a snapshot. It may take several calls, each for so many messages.
-func (a *Account) Prepare(o *Offering, report *Views, room int) (done bool) {
+func (a *Account) Prepare(o *Offering, report *Views, peerBase uint32, room int) (done bool) {
 	if !o.begun {
 		a.beginResupply(o)
 	}
@@ -66,6 +69,9 @@ func (a *Account) Prepare(o *Offering, report *Views, room int) (done bool) {
 	}
 	if len(a.Self.PeerWithdrew) > 0 && !a.goThrough(o, room, honour) {
 		return false
+	}
+	if peerBase != a.Ledger.Base { // the default names have no records to extract, and the peer's are not the same
+		a.retellTree()
 	}
 	a.endResupply(o)
 	a.Ledger.SnapshotOwed = true
@@ -101,16 +107,15 @@ func (a *Account) Install(in *ledger.Intake, summary *Summary, verdict *Views, c
 	if err := in.Check(digests); err != nil {
 		return err
 	}
-	theirs, kept := a.makeWay(in, crossed)
+	unsent := a.unsent(crossed)
+	theirs := a.makeWay(in, verdict, unsent, crossed)
 	for _, v := range verdict.Folders {
 		f := l.Folder(v.ID)
 		f.Era, f.HighWater = v.Era, v.HighWater
 		f.ForgetRecent()
 	}
 	a.mergeSnapshot(in, summary, theirs)
-	if kept {
-		a.meetRecent(in.Recent)
-	}
+	a.meetRecent(unsent, in.Recent)
 	for _, o := range in.Omissions {
 		l.NoteOmission(o)
 	}
@@ -124,17 +129,18 @@ func (a *Account) Install(in *ledger.Intake, summary *Summary, verdict *Views, c
 }
 
 // makeWay writes the bulk of a snapshot, and does to the rest of our records what Empty would.
-// It returns the messages that are left to be merged, and whether any of ours have stayed.
-func (a *Account) makeWay(in *ledger.Intake, crossed uint64) (theirs []*ledger.Message, kept bool) {
+// It returns the messages that are left to be merged.
+func (a *Account) makeWay(in *ledger.Intake, verdict *Views, unsent map[mailbox.ID]bool, crossed uint64) (theirs []*ledger.Message) {
 	l := a.Ledger
-	folders, unsent := l.Folders(), a.unsent(crossed)
-	shown := make([][]mailbox.Entry, len(folders))
-	for i, f := range folders {
-		shown[i] = a.shownAlone(f)
+	shown := map[mailbox.FolderID][]mailbox.Entry{}
+	for _, v := range verdict.Folders {
+		if f := l.Folder(v.ID); f.Served != 0 && f.Era == v.Era { // in another era, the same number may mean another message
+			shown[v.ID] = a.shownAlone(f)
+		}
 	}
 	ours, theirs := l.Replace(in, unsent)
-	for i, f := range folders {
-		a.hideStale(f, shown[i])
+	for _, f := range l.Folders() {
+		a.hideStale(f, shown[f.ID()])
 	}
 	a.doubt(ours, unsent)
 	l.Log(min(l.Stored, crossed), func(ch *ledger.Change) bool {
@@ -144,7 +150,7 @@ func (a *Account) makeWay(in *ledger.Intake, crossed uint64) (theirs []*ledger.M
 		return true
 	})
 	a.reborn()
-	return theirs, len(unsent) > 0
+	return theirs
 }
 
 // mergeSnapshot takes the facts that need the rules.
@@ -168,13 +174,24 @@ func (a *Account) mergeSnapshot(in *ledger.Intake, summary *Summary, messages []
 	}
 }
 
-// meetRecent drops the doubles between mail that we have taken meanwhile, and the deliveries that came in bulk.
-func (a *Account) meetRecent(ids []mailbox.ID) {
-	for _, id := range ids {
-		m := a.Ledger.Message(id)
-		a.dropDoubles(m)
-		if !m.Gone {
-			a.dropIfDouble(m)
+// meetRecent drops the doubles of the deliveries that came in bulk: those that we have taken meanwhile, and those that
+// our lost disk had filed, and was to drop. It reads only the deliveries that can have one.
+func (a *Account) meetRecent(unsent map[mailbox.ID]bool, recent []ledger.Filed) {
+	ours := map[mailbox.ID]bool{}
+	for _, id := range slices.SortedFunc(maps.Keys(unsent), func(x, y mailbox.ID) int { return bytes.Compare(x[:], y[:]) }) {
+		if m := a.Ledger.Message(id); m != nil {
+			ours[cmp.Or(m.Repeats, id)] = true
+			a.dropDoubles(m)
+		}
+	}
+	twins := slices.ContainsFunc(a.Ledger.Folders(), func(f *ledger.Folder) bool { return f.Fact.Merged != 0 })
+	for _, r := range recent {
+		filedHereToo := len(ours) > 0 && ours[r.Message.CopiedTo(r.Folder)]
+		if filedHereToo || twins && r.Folder != mailbox.InboxID {
+			a.dropDoubles(a.Ledger.Message(r.Message))
+		}
+		if r.StandsIn {
+			a.dropIfDouble(a.Ledger.Message(r.Message))
 		}
 	}
 }

@@ -46,6 +46,10 @@ type Setting struct {
 	Small bool
 	// Protocol13 says that the link speaks that version or a later one.
 	Protocol13 bool
+
+	// Snapshots lets an account be rebuilt from one. See snapshot.go for Room and Frozen.
+	Snapshots, Room bool
+	Frozen          *ledger.Ledger
 }
 
 // step is what lasts from Begin to End.
@@ -58,7 +62,11 @@ type step struct {
 	out     []*Message
 	// unfinished says that it has done a slice of some long work, and leaves all else to the next step, which is due at once.
 	unfinished bool
-	copyPutOff bool // see AdmitDelivery
+
+	// For its Events.
+	refusal                               error
+	wasSettled, extractCrossed, installed bool
+	copyPutOff                            bool // see AdmitDelivery
 }
 
 // progress moves with each change of a fact or a view, and with each body that arrives.
@@ -84,10 +92,13 @@ type session struct {
 		bid    Bid // with its mark as we last heard of it
 		Holding
 	}
-	next     Message // what End will add to
-	due      bool    // next has to be sent
-	offering merge.Offering
-	promised uint64 // the mark that our bid said a resupply would raise
+	next        Message // what End will add to
+	due         bool    // next has to be sent
+	offering    merge.Offering
+	supply      supply
+	refill      refill
+	clientWaits bool   // for the account to be rebuilt, on either side
+	promised    uint64 // the mark that our bid said a resupply would raise
 	stream
 	arrivals
 	claims
@@ -168,6 +179,7 @@ func (a *Account) Begin(place Place, setting Setting) {
 	} else if place.term != was.term {
 		a.term = term{}
 	}
+	a.wasSettled = a.settled
 	a.Ledger.Roomy = a.settled || place.link == 0
 }
 
@@ -268,6 +280,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 	if len(m.Broken) > 0 {
 		a.retell(m.Broken)
 	}
+	a.hearOfSnapshot(m)
 	switch {
 	case m.Report != nil && m.Health == merge.Stale:
 		if m.More {
@@ -294,6 +307,7 @@ func (a *Account) conclude() {
 	a.wanted = a.wanted || a.progress() != a.began
 	a.due = a.due || a.Ledger.Lacking.Messages != a.began.lacking && a.place.role != Unelected
 	a.advance()
+	a.sendSnapshot()
 	a.unfinished = a.unfinished || batchesLeft
 	a.speak()
 	if a.spoken && a.Idle() {
@@ -347,6 +361,7 @@ func (a *Account) emit(m Message) {
 	if m.Health = a.Rules.Health(); m.Health == merge.Sound && a.Rules.Self.Fill == merge.Resumed {
 		m.Health = merge.Rebuilding // a stale peer must not trust us enough to forget its own
 	}
+	m.ClientWaits = a.clientWaits && !a.settled
 	m.Owes = m.Bid == nil && a.Rules.OwesResupply() // a bid doesn't wait until that is stored
 	if a.draft != nil && m.Verdict != nil {
 		if a.draft.abridge(&m); !m.More {
@@ -366,8 +381,14 @@ func (a *Account) rebuild() {
 		return
 	case stale && peer != merge.Sound, a.Rules.Health() == merge.Rebuilding && a.Rules.OwesResupply() && peer != merge.Stale:
 		a.Rules.Salvage()
-	case stale && a.peer.owes && a.peer.Whole && a.peer.Fresh >= a.backlog:
-		a.Rules.Empty(a.peer.Fresh) // the peer has what only this disk held, bodies too
+	case a.refill.stage != byLog:
+		a.askForSnapshot()
+		return
+	case a.supply.stage != unasked:
+		a.prepareSnapshot()
+		return
+	case stale && a.handedOver():
+		a.Rules.Empty(a.peer.Fresh)
 	case !stale && a.Rules.OwesResupply() && peer != merge.Stale:
 		a.Rules.Resupply(&a.offering, a.sizes().slice)
 		if a.unfinished = a.Rules.OwesResupply(); a.unfinished {
@@ -381,3 +402,6 @@ func (a *Account) rebuild() {
 	}
 	a.backlog, a.due, a.loud = a.Ledger.Own, true, true
 }
+
+// handedOver reports whether the peer has what only this stale disk held, bodies too.
+func (a *Account) handedOver() bool { return a.peer.owes && a.peer.Whole && a.peer.Fresh >= a.backlog }

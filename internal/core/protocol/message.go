@@ -37,6 +37,13 @@ type Message struct {
 	Health merge.Health
 	Owes   bool // the sender has stored that it must resupply the account
 
+	// See snapshot.go for these.
+	Ask         *merge.Views // a stale side's report, with which it asks for a snapshot
+	ClientWaits bool         // for that, and not only for a change of its own to cross
+	Extract     *ledger.Extract
+	Closing     *Closing
+	Refuses     bool
+
 	Changes []merge.Change
 	// Keywords has the names of their flags, if they come without.
 	Keywords *Glossary
@@ -112,6 +119,11 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.List(c, 30, &m.Conceded)
 	codec.List(c, 31, &m.Released)
 	codec.Optional(c, 37, &m.Keywords)
+	codec.Optional(c, 40, &m.Ask)
+	codec.Bool(c, 41, &m.ClientWaits)
+	codec.Optional(c, 42, &m.Extract)
+	codec.Optional(c, 43, &m.Closing)
+	codec.Bool(c, 44, &m.Refuses)
 }
 
 // Bodies returns those that the message's changes bring into use. If the peer is streaming, it leaves out those that will only be awaited.
@@ -128,8 +140,10 @@ func (m *Message) Bodies(streaming bool) []mailbox.ContentID {
 
 // AwaitsReply reports whether the account stays in memory until the peer has answered the message.
 func (m *Message) AwaitsReply() bool {
-	return m.Bid != nil || m.Through > 0 || m.Report != nil || m.Verdict != nil || m.Draft != nil
+	return m.Bid != nil || m.Through > 0 || m.Report != nil || m.Verdict != nil || m.Draft != nil || m.ofSnapshot()
 }
+
+func (m *Message) ofSnapshot() bool { return m.Ask != nil || m.Extract != nil }
 
 // OnlyHolding reports whether the message says nothing but what its sender holds.
 func (m *Message) OnlyHolding() bool {
@@ -141,6 +155,9 @@ func (m *Message) Size() int {
 	n := 1 + len(m.Changes)
 	if m.Draft != nil {
 		n += len(m.Draft.Entries)
+	}
+	if m.Extract != nil {
+		n += len(m.Extract.Records) / extractBytes
 	}
 	for _, r := range m.Runs {
 		n += r.Count
@@ -171,6 +188,10 @@ type Bid struct {
 	From, Position uint64
 	// Cedes says that the sender has given up the lead already. See cede.go.
 	Cedes bool
+
+	Snapshot bool          // the sender can rebuild the account from one
+	Renewed  mailbox.Stamp // the sender's, which names the last snapshot that it has installed
+	Base     uint32        // likewise, of the default folders
 }
 
 // Code implements codec.Record.
@@ -181,6 +202,9 @@ func (b *Bid) Code(c *codec.Coder) {
 	codec.Int(c, 4, &b.Absorbed)
 	codec.Int(c, 5, &b.From)
 	codec.Int(c, 6, &b.Position)
+	codec.Bool(c, 10, &b.Snapshot)
+	codec.Int(c, 11, &b.Renewed)
+	codec.Int(c, 12, &b.Base)
 	codec.Bool(c, 15, &b.Cedes)
 }
 

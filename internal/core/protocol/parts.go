@@ -29,13 +29,15 @@ func (p *parts) takeBroken() (broken []mailbox.FolderID) {
 }
 
 // maySendPart reports whether the next part of our views can leave.
-func (a *Account) maySendPart() bool {
+func (a *Account) maySendPart() bool { return a.ready() && a.roomForPart() }
+
+func (a *Account) roomForPart() bool {
 	size := a.sizes()
 	windows := 2
 	if a.place.role == Leading {
 		windows = 8 // the follower answers only once it has synced, and neither side should stand idle meanwhile
 	}
-	return a.ready() && len(a.unanswered)*size.part < windows*size.window
+	return len(a.unanswered)*size.part < windows*size.window
 }
 
 // sendPart sends one that is not the last, as the next message's report or verdict.
@@ -50,6 +52,9 @@ func (a *Account) sendPart(part *merge.Views, as **merge.Views) {
 
 // confess sends the views of an old disk, while it still has them; see Suspect.
 func (a *Account) confess() {
+	if a.setting.Snapshots && len(a.Ledger.Touched) == 0 {
+		return
+	}
 	var bookmark merge.Bookmark
 	for last := false; !last; {
 		var part *merge.Views

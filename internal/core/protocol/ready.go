@@ -54,6 +54,10 @@ const (
 	EventLateMail                     // a disk that turned up late has brought mail
 	EventRepaired                     // see Events.Repairs
 	EventFreed                        // see Events.Freed
+	EventExtract                      // a part of a snapshot has reached the side that is being rebuilt
+	EventSettled                      // see Account.Settled
+	EventInstalled                    // it has put a snapshot in place of the account
+	EventRefused                      // see Events.Refusal
 )
 
 // Events is a step's events.
@@ -61,6 +65,7 @@ type Events struct {
 	set     Event
 	Repairs int   // how many folders' views it found to differ from the peer's
 	Freed   int64 // how many bytes of mail it let go of
+	Refusal error // why it could not use the peer's snapshot
 }
 
 // Has reports whether the step had an event.
@@ -122,6 +127,11 @@ func (a *Account) events() Events {
 	e.addIf(now.lateMail > was.lateMail, EventLateMail)
 	e.addIf(e.Repairs > 0, EventRepaired)
 	e.addIf(e.Freed > 0, EventFreed)
+	e.Refusal = a.refusal
+	e.addIf(a.extractCrossed, EventExtract)
+	e.addIf(a.settled && !a.wasSettled, EventSettled)
+	e.addIf(a.installed, EventInstalled)
+	e.addIf(e.Refusal != nil, EventRefused)
 	return e
 }
 

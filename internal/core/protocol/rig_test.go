@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/ledger/memkv"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -14,15 +15,18 @@ var timing = Timing{Lease: 2 * time.Second, Wait: 250 * time.Millisecond}
 // server is one side with one account, whose disk takes no time. Package sim has the full-size rig.
 type server struct {
 	*Side
-	account   *Account
-	kv        *memkv.KV
-	self      merge.Self
-	peerWhole bool
-	now       Moment
-	disk      Condition
-	id        uint64
-	hurried   bool      // its clients have waited too long for a draft
-	signals   []*Signal // that it has sent, and that have yet to arrive
+	account *Account
+	kv      *memkv.KV
+	frozen  *ledger.Ledger
+	self    merge.Self
+	now     Moment
+	disk    Condition
+	id      uint64
+	small   bool
+	hurried bool      // its clients have waited too long for a draft
+	signals []*Signal // that it has sent, and that have yet to arrive
+	frozen  *ledger.Ledger
+	small   bool
 
 	lingering [][]byte // see Message.Lingers
 }
@@ -39,13 +43,14 @@ func newServer(side int) *server {
 // step returns what it sends, encoded.
 func (s *server) step(do func()) (sent [][]byte) {
 	a := s.account
-	a.Begin(s.Place("u", s.now), Setting{Self: s.self, Trusted: true, Synced: 1, PeerWhole: s.peerWhole})
+	a.Begin(s.Place("u", s.now), Setting{Self: s.self, Trusted: true, Synced: 1, PeerWhole: s.peerWhole, Small: s.small, Snapshots: bySnapshot, Room: true, Frozen: s.frozen})
 	do()
 	if s.hurried {
 		a.urgent, a.draftBegan = true, s.now-s.longestQueue()-1
 	}
 	rd := a.End()
 	a.Committed(&rd, 1)
+	s.freeze()
 	for _, m := range append(rd.Early, rd.Messages...) {
 		s.Sent(s.id, s.now, m)
 		frame := codec.Append(nil, m)

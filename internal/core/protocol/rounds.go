@@ -94,9 +94,14 @@ func (a *Account) issue() {
 		a.sendPart(verdict, &a.next.Verdict)
 		return
 	}
-	a.rounds++
-	a.next.Verdict, a.next.Round, a.next.Audit = verdict, a.rounds, a.audit
+	a.launch()
+	a.next.Verdict, a.next.Round, a.next.Audit = verdict, a.rounds, a.flight.audit
 	a.next.live = a.next.live || a.settled
+}
+
+// launch begins the round of a verdict that has just been made.
+func (a *Account) launch() {
+	a.rounds++
 	a.leader, a.bookmark = leader{flight: &flight{a.Rules.Issue(), a.rounds, a.audit}}, merge.Bookmark{}
 	a.phase, a.covers, a.due, a.exported = current, position{a.Ledger.Own, a.received}, true, true
 }
@@ -129,12 +134,16 @@ func (a *Account) hearLeader(m *Message) {
 		return
 	}
 	// The leader's changes all came ahead of the verdict. Ours are in it as far as it has stored them.
-	through := a.Ledger.Stored
-	if a.Ledger.Stored >= a.Ledger.Own {
+	stored := a.Ledger.Stored
+	if m.Closing != nil { // or had, when it took the snapshot
+		stored = m.Closing.Peer
+	}
+	through := stored
+	if stored >= a.Ledger.Own {
 		through = a.Ledger.Seq
 	}
 	a.suspect = append(a.suspect, a.Rules.Apply(verdict, through)...)
-	a.phase, a.covers = current, position{a.Ledger.Stored, a.received}
+	a.phase, a.covers = current, position{stored, a.received}
 	a.settle()
 	a.next.Ack, a.next.Absorbed, a.next.Mark = m.Round, a.Ledger.Absorbed, a.Ledger.Mark
 	if a.complain(a.takeBroken()); m.Audit {

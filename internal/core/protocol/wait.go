@@ -34,7 +34,7 @@ func (a *Account) nextLook(c *Call) Moment {
 		return p.retry
 	case !p.leased:
 		return never
-	case !a.urgent && a.wayOnLink(c) != agreed: // a new sitting, which has yet to hear that a client waits
+	case (!a.urgent || a.mustTellClientWaits(c)) && a.wayOnLink(c) != agreed: // a new sitting, which has yet to hear that a client waits
 		return p.now
 	case a.promoting:
 		return p.now + a.side.Interval() // for worthWaiting

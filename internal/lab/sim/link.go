@@ -210,6 +210,9 @@ func (s *server) noteStanding() {
 		return
 	}
 	s.log("link %d is up, %+v", e.number, s.disk.Births)
+	if peer := s.peer(); s.disk.Fill != merge.Rebuilt && peer.process != nil && peer.link == e.far && e.far.standing.Link != 0 {
+		s.w.rehearse()
+	}
 	s.beginStream()
 	for _, acc := range s.w.accounts {
 		kv := s.kvs[acc.index]
@@ -273,6 +276,9 @@ func (s *server) take(acc *account, m *protocol.Message) {
 	s.step(acc, func(a *protocol.Account) { a.Receive(id, m) })
 	if m.Through > 0 {
 		s.whenDurable(func() { acc.judge.Heard(s.side.Peer(), sent, m.Through) })
+	}
+	if m.Closing != nil && m.Verdict != nil { // it has been installed
+		s.whenDurable(func() { acc.judge.Heard(s.side.Peer(), sent, m.Closing.Own) })
 	}
 }
 

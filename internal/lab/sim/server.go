@@ -62,6 +62,7 @@ type process struct {
 	tickets     []protocol.Ticket
 	news        []int
 	needsBodies []bool
+	supplies    []supply
 
 	outbox   outbox
 	unsynced []func() // what to do once the steps so far are durable
@@ -105,6 +106,7 @@ func (s *server) start() {
 		disk: s.synced.Clone(), ageWas: s.synced.Age, open: make([]*protocol.Account, len(s.kvs)), outbox: newOutbox(),
 		tickets: make([]protocol.Ticket, len(s.kvs)), news: make([]int, len(s.kvs)), needsBodies: make([]bool, len(s.kvs)), sentAt: map[*protocol.Message]judge.Tick{},
 	}
+	s.supplies = make([]supply, len(s.kvs))
 	s.disk.Highest = 0 // it is not on the disk
 	s.Side = protocol.NewSide(timing, 1, s.moment())
 	s.Stirred = s.stirred
@@ -176,6 +178,7 @@ func (s *server) work() {
 		s.tendLink()
 	}
 	for _, acc := range s.w.accounts {
+		s.giveRoom(acc)
 		for a := s.open[acc.index]; a != nil && a.Unfinished() && s.w.chance(0.9); {
 			s.step(acc, nil)
 		}

@@ -30,7 +30,8 @@ func (s *server) run(acc *account, do func(*protocol.Account)) stepped {
 	a, place := s.open[i], s.Place(acc.name, s.readClocks())
 	seq, began := a.Ledger.Seq, s.w.clock.Tick()
 	a.Begin(place, s.describeStream(protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), Service: s.disk.Service,
-		Synced: s.syncs, Pending: s.tickets[i], CopyAll: s.outbox.lacks(acc), Small: s.w.seed/3%3 == 2, Protocol13: s.w.seed%7 != 0}))
+		Synced: s.syncs, Pending: s.tickets[i], CopyAll: s.outbox.lacks(acc), Small: s.w.seed/3%3 == 2,
+		Protocol13: s.w.protocol13(), Snapshots: s.w.protocol13(), Room: s.supplies[i].room, Frozen: s.supplies[i].frozen}))
 	if do != nil {
 		do(a)
 	}
@@ -98,6 +99,7 @@ func (s *server) finish(st stepped) {
 	i := acc.index
 	a := s.open[i]
 	s.stepped(acc, a)
+	s.tendSnapshot(acc, a, rd)
 	if rd.Events.Has(protocol.EventRepaired) && !acc.damaged {
 		s.w.fail(Mismatch, "%s on %v", acc.name, s.side)
 	}

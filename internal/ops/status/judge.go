@@ -216,14 +216,14 @@ func catchUp(sides [2]Side) *CatchUp {
 	return cmp.Or(a.CatchUp, b.CatchUp, &CatchUp{Done: 0.99})
 }
 
-// rebuild goes by the size of the two disks, since only a few accounts are in the backlog at a time.
+// rebuild goes by the records that have crossed, or by the size of the two disks if the bodies are further behind.
 // That is an estimate: either may hold deleted mail.
 func rebuild(sides [2]Side) *CatchUp {
 	behind, ahead := sides[0], sides[1]
 	if behind.Stored > ahead.Stored {
 		behind, ahead = ahead, behind
 	}
-	c := &CatchUp{Done: min(0.99, float64(behind.Stored)/float64(max(1, ahead.Stored)))}
+	c := &CatchUp{Done: min(0.99, 1-max(ahead.Unrebuilt, behind.Unrebuilt), float64(behind.Stored)/float64(max(1, ahead.Stored)))}
 	if gain := behind.Growth - ahead.Growth; gain > 0 {
 		c.ETA = Seconds(float64(ahead.Stored-behind.Stored) / gain)
 	}

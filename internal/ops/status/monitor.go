@@ -131,7 +131,7 @@ func (m *Monitor) sample() replica.Status {
 	s := m.node.Status()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := Sample{at: time.Now(), deliveries: s.Deliveries, work: work(s.Uncrossed, s.Backlog.Changes), stored: s.Bodies.Bytes, crossed: m.crossed.Load(),
+	now := Sample{at: time.Now(), deliveries: s.Deliveries, work: work(s.Uncrossed, s.Backlog.Changes), stored: s.Bodies.Bytes, crossed: m.crossed.Load() + s.Carried,
 		Messages: s.Backlog.Messages, Linked: s.Linked}
 	if s.Backlog.Changes+s.Backlog.Messages == 0 {
 		m.oldest = oldest{phase: phaseOf(s), since: began}
@@ -205,6 +205,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		Importing: len(s.Unserved), ImportingNames: m.someNames(s.Unserved),
 		LossAccounts: len(s.Losses.Accounts), LossNames: m.someNames(s.Losses.Accounts),
 	}
+	side.Unrebuilt = s.Unrebuilt
 	side.Machine, side.StandingBy, side.Refused = replica.MachineName(&disk), disk.Service == protocol.StandingBy, m.node.Refused()
 	if disk.Fill != merge.Resumed && !disk.PeerGone {
 		side.Unfilled = s.Backlog.Refilling

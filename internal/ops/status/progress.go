@@ -15,7 +15,7 @@ func (p *progress) observe(last, now Sample, caughtUp bool) {
 		p.work, p.messages = 0, 0
 	}
 	due := now.Linked && last.Linked && now.work > 0
-	if !due || now.work < last.work || now.crossed > last.crossed {
+	if !due || p.moved.IsZero() || now.work < last.work || now.crossed > last.crossed {
 		p.moved = now.at
 	}
 }

@@ -102,6 +102,7 @@ type Queue struct {
 
 	queueing sync.Mutex
 	waiting  []ranked
+	pack     atomic.Pointer[func([]byte) []byte]
 }
 
 type ranked struct {
@@ -135,6 +136,9 @@ func (q *Queue) Add(void *atomic.Bool, rank int, frame []byte) {
 	q.waiting = slices.Insert(q.waiting, at, ranked{rank, frame, void})
 }
 
+// PackWith has each frame go through pack as its turn comes.
+func (q *Queue) PackWith(pack func(frame []byte) []byte) { q.pack.Store(&pack) }
+
 // next takes whole frames of about so many bytes in all, or one that is longer.
 func (q *Queue) next(room int) (frames [][]byte) {
 	q.queueing.Lock()
@@ -159,6 +163,11 @@ func (q *Queue) run() {
 			frames := q.next(size)
 			if frames == nil {
 				break
+			}
+			if pack := q.pack.Load(); pack != nil {
+				for i := range frames {
+					frames[i] = (*pack)(frames[i])
+				}
 			}
 			for ; len(frames[0]) > size; frames[0] = frames[0][size:] {
 				q.sendPiece([][]byte{frames[0][:size]}, true)

@@ -20,6 +20,7 @@ type batch struct {
 	link   *link
 	reader *store.Reader
 	number uint64 // among the replica's
+	whole  bool   // it is a convoy, and has only one commit
 
 	ticketMu sync.Mutex
 	ticket   store.Ticket // the last that any of its messages waits for
@@ -62,7 +63,7 @@ func (b *batch) step(a *account, work func(*state)) error {
 	}
 	awaited := a.rounds.Awaited()
 	full := b.add(st)
-	if full || awaited {
+	if (full || awaited) && !b.whole {
 		b.commit()
 	}
 	return nil
@@ -74,15 +75,17 @@ func (b *batch) add(st stepped) (full bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.steps = append(b.steps, st)
-	if len(b.steps) == 1 {
+	if len(b.steps) == 1 && !b.whole {
 		b.late = time.AfterFunc(timePerCommit, b.commit)
 	}
 	return len(b.steps) == stepsPerCommit
 }
 
-// lock never waits for one account while it holds another's lock.
+// lock never waits for one account while it holds another's lock. A convoy may, as no two have an account in common.
 func (b *batch) lock(a *account) {
-	if !a.mu.TryLock() {
+	if b.whole {
+		a.mu.Lock()
+	} else if !a.mu.TryLock() {
 		b.commit()
 		a.mu.Lock()
 	}
@@ -108,7 +111,9 @@ func (b *batch) commit() {
 	if len(b.steps) == 0 {
 		return
 	}
-	b.late.Stop()
+	if b.late != nil {
+		b.late.Stop()
+	}
 	err := b.link.r.commit(b.steps)
 	for i := range b.steps {
 		a := b.steps[i].account

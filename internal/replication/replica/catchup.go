@@ -175,7 +175,8 @@ func (l *link) fail(err error) bool {
 func (l *link) joinAll(rebuilt bool) error {
 	list := l.r.store.Dirty
 	if !rebuilt {
-		list = l.r.store.Accounts
+		list = l.allAccounts
+		l.workers.Go(l.takeCensus)
 	}
 	j := l.startJoins()
 	j.rebuilding = !rebuilt

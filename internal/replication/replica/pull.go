@@ -226,7 +226,20 @@ func (l *link) listLost(messages []*protocol.Message) {
 			}
 		}
 	}
-	if r := l.r; len(ids) > 0 && r.enlist() { // it outlasts the link
+	l.r.startRecheck(ids)
+}
+
+// listLost is the same for those of a snapshot.
+func (a *account) listLost() {
+	var ids []mailbox.ContentID
+	for _, id := range a.ledger.AllLost() {
+		ids = append(ids, a.ledger.Message(id).Content)
+	}
+	a.r.startRecheck(ids)
+}
+
+func (r *Replica) startRecheck(ids []mailbox.ContentID) {
+	if len(ids) > 0 && r.enlist() { // it outlasts the link
 		go func() {
 			defer r.workers.Done()
 			r.recheck(r.ctx, ids)

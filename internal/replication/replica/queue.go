@@ -123,7 +123,11 @@ func (l *link) serve(b *batch, accounts []*account) {
 		l.pool.Go(func() {
 			defer a.release()
 			for ; messages != nil; messages = a.queue.take(l, true) {
-				done := l.takeTurn(a, a.queue.hurry(l, messages))
+				hurry := a.queue.hurry(l, messages)
+				if l.takeInConvoy(a, messages, hurry) {
+					continue
+				}
+				done := l.takeTurn(a, hurry)
 				l.take(nil, a, messages)
 				done()
 			}
@@ -133,7 +137,7 @@ func (l *link) serve(b *batch, accounts []*account) {
 
 // quick reports whether the messages can be taken at once. In a batch no client waits behind them, however long they take.
 func (a *account) quick(b *batch, messages []*protocol.Message) bool {
-	if !a.mu.TryLock() {
+	if convoyed(messages) > 0 || !a.mu.TryLock() {
 		return false
 	}
 	defer a.mu.Unlock()

@@ -120,9 +120,11 @@ func (o *sendQueue) addBacklog(l *link, m *protocol.Message, f numbered) {
 	if o.link != l {
 		o.link, o.hurried, o.frames, o.lingering, o.resent = l, false, nil, nil, new(atomic.Bool)
 	}
-	o.frames, o.lingering = append(o.frames, f), f.frame
-	if !m.Lingers(len(f.frame)) || l.Version < 13 {
-		o.endLingering(l)
+	o.frames = append(o.frames, f)
+	if m.Lingers(len(f.frame)) && l.Version >= 13 {
+		o.lingering = f.frame
+	} else {
+		l.Backlog.Add(o.resent, backlogRank(m), f.frame)
 	}
 }
 
@@ -141,7 +143,7 @@ func (o *sendQueue) endLingering(l *link) bool {
 	if o.lingering == nil || o.link != l {
 		return false
 	}
-	l.Backlog.Add(o.resent, 0, l.packAlone(o.lingering))
+	l.Backlog.Add(o.resent, 0, o.lingering)
 	o.lingering = nil
 	return true
 }
@@ -163,7 +165,7 @@ func (l *link) urgentSender(a *account, frames []numbered) func(frame []byte) {
 	}
 	return func(frame []byte) {
 		a.sendQueue.long += len(frame)
-		l.Long.Send(a.sendQueue.long, l.packAlone(frame))
+		l.Long.Send(a.sendQueue.long, frame)
 	}
 }
 
@@ -176,8 +178,13 @@ func (l *link) packs(frame []byte) bool {
 func (l *link) carriesLittle() bool { return l.packs(nil) }
 
 // packAlone is for the queues, which change the order of their frames. A short one has too little that repeats.
+// They call it as a frame leaves, so only what the link really carries counts, and not how much has been queued at once.
 func (l *link) packAlone(frame []byte) []byte {
-	if len(frame) < dictionarySize || !l.packs(frame) {
+	if len(frame) < dictionarySize {
+		return frame
+	}
+	sent, _ := l.Bytes()
+	if !l.packer.worthwhile(l.r.now(), sent, 0) {
 		return frame
 	}
 	return pack(packedAlone, frame, nil)

@@ -42,8 +42,12 @@ type Status struct {
 	Backlog store.Queue
 	// Uncrossed is about how many of the backlog's bytes have yet to be sent. Bodies go long before their messages leave it.
 	Uncrossed int64
-	Bodies    body.Stats
-	Deleted   BinStatus
+	// Unrebuilt is the share of this side's messages whose records a rebuild has yet to send.
+	Unrebuilt float64
+	// Carried rises with each piece of a rebuild that crosses.
+	Carried int64
+	Bodies  body.Stats
+	Deleted BinStatus
 	// Quarantines is the accounts that have mail in quarantine.
 	Quarantines []string
 	// Unserved is the accounts that this side refuses to serve alone, as they are being imported.
@@ -91,6 +95,9 @@ func (r *Replica) Status() Status {
 		if planned := s.link.backfill.bytes.Load(); planned > 0 {
 			status.Uncrossed = min(status.Uncrossed, max(0, planned-s.link.carrier.Sent()))
 		}
+	}
+	if status.Linked && status.Rebuilding {
+		status.Unrebuilt, status.Carried = s.link.census.left(s.current), r.snapshots.crossed.Load()+s.link.carrier.Sent()
 	}
 	if !status.Linked {
 		status.Trouble = cmp.Or(r.rebuffed(), r.opts.Peer.LastError())

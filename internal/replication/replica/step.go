@@ -51,6 +51,7 @@ type account struct {
 	changed   map[mailbox.ID]struct{} // see TrackChanges
 	trackers  int
 	lastBatch uint64 // the number of the last that had begun when its last step ended
+	supply    supply
 
 	// Of the step that is running.
 	batch     *batch                          // the one that it is part of, or nil
@@ -177,12 +178,14 @@ func (a *account) load(s *state) {
 
 func (a *account) setting(s *state) protocol.Setting {
 	set := protocol.Setting{Self: s.self, Trusted: s.mayServe, Service: s.service, Synced: store.Ticket(a.r.store.Seq()), Pending: a.ticket}
-	set.Protocol13 = s.link != nil && s.link.Version >= 13
+	l := a.r.conn.Load() // the state has it only a moment after the first step may speak on it
+	set.Protocol13 = l != nil && l.Version >= 13
 	set.Now, set.Age, set.Base, set.Holds = time.Now(), a.r.store.Age(), a.r.base(s, a.name), a.holds
 	set.Changed, set.CopyAll = a.changed, a.kv.NeedsWholeCopy()
 	if s.link != nil {
 		s.link.crossing.describe(&set)
 	}
+	set.Snapshots, set.Room, set.Frozen = useSnapshots && set.Protocol13, a.supply.hasRoom(), a.supply.frozen
 	return set
 }
 
@@ -202,6 +205,7 @@ func (a *account) setAside(panicked any) error {
 	if a.kv != nil {
 		a.kv.Discard()
 	}
+	a.supply.end()
 	a.r.side.SetAside(a.name, a.r.now())
 	for _, w := range a.waiters {
 		w.done()
@@ -272,7 +276,7 @@ func (a *account) goOn() {
 	a.r.workers.Go(func() {
 		defer a.release()
 		for more := true; more; {
-			_, err := a.step(func(*state) {})
+			err := a.longStep()
 			a.mu.Lock()
 			a.going = err == nil && a.rounds != nil && a.rounds.Unfinished()
 			more = a.going

@@ -107,15 +107,16 @@ func (fs *PebbleFS) LastLog() bool {
 	return fs.Waiting() && fs.started.Load() >= spareLogs-1
 }
 
-func outOfFiles(err error) bool {
+// OutOfFiles reports whether an error is for want of a descriptor.
+func OutOfFiles(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 func (fs *PebbleFS) awaitFiles(attempt func() error) error {
 	err := attempt()
-	if outOfFiles(err) {
+	if OutOfFiles(err) {
 		fs.o.Log.Warn("no file can be opened even for metadata: waiting, but raise the limit on open files", "err", err)
-		for began := time.Now(); outOfFiles(err) && time.Since(began) < filePatience; err = attempt() {
+		for began := time.Now(); OutOfFiles(err) && time.Since(began) < filePatience; err = attempt() {
 			time.Sleep(retryEvery)
 		}
 	}
@@ -166,6 +167,12 @@ func (fs *PebbleFS) Restock() {
 
 // Ample reports whether the disk has room for several more logs.
 func (fs *PebbleFS) Ample() bool { return fs.free() >= 4*fs.logSize() }
+
+// Scarce reports whether the disk is known not to have so much.
+func (fs *PebbleFS) Scarce() bool {
+	_, err := fs.GetDiskUsage(fs.o.Dir)
+	return err == nil && !fs.Ample()
+}
 
 func (fs *PebbleFS) free() int64 {
 	usage, err := fs.GetDiskUsage(fs.o.Dir)
@@ -257,7 +264,7 @@ func (fs *PebbleFS) open(name string, open func() (vfs.File, error)) (f vfs.File
 		fs.started.Add(1)
 	}
 	if err := fs.Retry(func() error { f, err = open(); return err }); err != nil {
-		if isLog(name) && outOfFiles(err) && fs.o.Fatal != nil {
+		if isLog(name) && OutOfFiles(err) && fs.o.Fatal != nil {
 			fs.o.Fatal(err)
 		}
 		return nil, err

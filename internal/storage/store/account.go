@@ -24,6 +24,7 @@ type Account struct {
 	batch  *pebble.Batch // nil until it is first needed
 	queued Queue         // what the batch adds to the totals
 	binned BinTotals     // the same
+	bulk   bool          // the batch has a snapshot in it; see ingest.go
 
 	awaited [ledger.Ways]awaitedChange
 
@@ -150,6 +151,7 @@ func (a *Account) Link(content mailbox.ContentID, id mailbox.ID) {
 
 // LinkAll implements ledger.KV.
 func (a *Account) LinkAll(references []ledger.Reference) {
+	a.bulk = true
 	slices.SortFunc(references, func(x, y ledger.Reference) int { return bytes.Compare(x.Content[:], y.Content[:]) })
 	for _, r := range references {
 		body.Refer(a.writer(), r.Content, a.full(r.Message[:]))

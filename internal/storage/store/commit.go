@@ -69,6 +69,9 @@ func (a *Account) Commit() (Ticket, error) { return a.s.Commit(Step{Keys: a}) }
 
 // apply gives Pebble the steps' writes as one batch.
 func (s *Store) apply(steps []Step) error {
+	if done, err := s.ingest(steps); done || err != nil {
+		return err
+	}
 	var all *pebble.Batch
 	for _, step := range steps {
 		own := step.Keys.batch
@@ -119,7 +122,7 @@ func (a *Account) endWrites() bool {
 	a.s.catchUps.commit(&a.awaited) // first, so that bodies which leave the queue for these lists are never in neither
 	a.s.queue.add(a.queued)
 	a.s.bins.commit(a.binned)
-	a.batch, a.queued, a.binned = nil, Queue{}, BinTotals{}
+	a.batch, a.queued, a.binned, a.bulk = nil, Queue{}, BinTotals{}, false
 	return true
 }
 

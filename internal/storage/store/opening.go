@@ -14,7 +14,8 @@ import (
 // as that starts work in the background. A panic would end the process with no plain error, or pass for damage.
 func (s *Store) stopAtFailures(o *pebble.Options) (lift func()) {
 	var lifted atomic.Bool
-	o.FS = checkedFS{o.FS, func(err error) error {
+	// A pointer, as Pebble compares file systems when it takes a table.
+	o.FS = &checkedFS{o.FS, func(err error) error {
 		if err != nil && !lifted.Load() {
 			pebbleLog{s}.Fatalf("%v", err)
 		}

@@ -184,6 +184,9 @@ func mergeInto(db *pebble.DB, fsys vfs.FS, dir string, tables []string, logs []l
 	}
 	for _, log := range unflushed(logs, uint64(m.highest)) {
 		for _, data := range log.batches {
+			if onlyIngests(data) { // its tables have been read with the rest
+				continue
+			}
 			batch := db.NewBatch()
 			if err := batch.SetRepr(data); err != nil {
 				return err

@@ -62,6 +62,11 @@ var plots = []plot{
 		rig.Stock(r)
 		r.Restore(b, vfs.NewCrashableMem())
 	}, rebuild},
+	{"an empty disk, and accounts that take several steps", func(r *rig.Rig) {
+		rig.Stock(r)
+		rig.Together(func(account string) { r.Multiply(account, 9) })
+		r.Restore(b, vfs.NewCrashableMem())
+	}, rebuild},
 	{"an old disk", func(r *rig.Rig) {
 		rig.Stock(r)
 		r.Wire.Cut()

@@ -133,6 +133,7 @@ func TestASideThatIsBeingRebuiltServesAloneAnAccountThatItHasAllOf(t *testing.T)
 
 				r.Restore(b, vfs.NewCrashableMem())
 				r.Wire.SetRoundTrip(100 * time.Millisecond)
+				delayTables(r, time.Second) // or the large account's records might be no slower than the bodies
 				r.Start(b)
 				r.Await("all bodies", func() bool { return r.Sides[b].Status().Bodies.Bytes >= all })
 				if time.Sleep(pause); r.Sides[b].Status().Current || r.Sides[b].Status().Backlog.Changes > 0 {

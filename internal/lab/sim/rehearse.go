@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/ledger/memkv"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/lab/sim/judge"
+)
+
+// rehearse comes when a rebuild is about to begin. It rebuilds copies of each account twice, with no faults and no
+// clients: through the log, and from a snapshot. Both ways must end in the same records, on both sides.
+func (w *world) rehearse() {
+	for _, acc := range w.accounts {
+		if acc.damaged || acc.judge.Waived(judge.Mail) {
+			continue
+		}
+		byLog, bySnapshot := w.rebuildCopies(acc, false), w.rebuildCopies(acc, true)
+		if bySnapshot[0].hasNumberAgain() {
+			continue
+		}
+		w.stats["rehearsed_rebuilds"]++
+		for side := range byLog {
+			want, got := byLog[side].records(), bySnapshot[side].records()
+			want, got = append(want, byLog[side].unheard(byLog[1-side])...), append(got, bySnapshot[side].unheard(bySnapshot[1-side])...)
+			if !slices.Equal(want, got) {
+				w.fail(Records, "%s on %v: only a rebuild through the log gives %q, and only one from a snapshot %q", acc.name, mailbox.Side(side), without(want, got), without(got, want))
+			}
+		}
+	}
+}
+
+func without(all, some []string) []string {
+	return slices.DeleteFunc(slices.Clone(all), func(s string) bool { return slices.Contains(some, s) })
+}
+
+// understudy is a copy of one side of an account, on a link of its own.
+type understudy struct {
+	*protocol.Side
+	name    string
+	kv      *memkv.KV
+	account *protocol.Account
+	setting protocol.Setting
+	link    uint64
+}
+
+// The clocks stand still in a rehearsal.
+const rehearsalTime = time.Second
+
+func (w *world) rebuildCopies(acc *account, snapshots bool) (pair [2]*understudy) {
+	var due []func() // in order
+	for side, s := range w.servers {
+		u := &understudy{Side: protocol.NewSide(timing, 1, rehearsalTime), name: acc.name, kv: copyKV(s.kvs[acc.index])}
+		u.account = protocol.Open(acc.name, u.kv, s.disk.Base, u.Side)
+		u.setting = protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), Synced: 1, Snapshots: snapshots, Room: true}
+		u.setting.Holds = nil // bodies take no time either
+		u.link = u.Connect(rehearsalTime, func(g *protocol.Signal) {
+			due = append(due, func() { _, _ = pair[1-side].Hear(pair[1-side].link, rehearsalTime, g) })
+		})
+		u.Met(u.link, rehearsalTime, false)
+		pair[side] = u
+	}
+	var step func(side int, work func(*protocol.Account))
+	step = func(side int, work func(*protocol.Account)) {
+		peer := pair[1-side]
+		for _, m := range pair[side].step(work) {
+			due = append(due, func() {
+				for _, m := range peer.Heard(peer.link, rehearsalTime, m) {
+					step(1-side, func(a *protocol.Account) { a.Receive(peer.link, m) })
+				}
+			})
+		}
+	}
+	drain := func() {
+		for ; len(due) > 0; due = due[1:] {
+			due[0]()
+		}
+	}
+	drain()
+	for side := range pair {
+		step(side, func(a *protocol.Account) {
+			a.Rules.LookForRefill()
+			a.Want(false)
+		})
+	}
+	drain()
+	for side, u := range pair {
+		if err := u.kv.Commit(); err != nil || !u.account.Settled() {
+			w.fail(Stuck, "a rehearsal of %s on %v, with snapshots=%v: %v", acc.name, mailbox.Side(side), snapshots, err)
+		}
+	}
+	return pair
+}
+
+// step returns its messages as the peer gets them.
+func (u *understudy) step(work func(*protocol.Account)) (sent []*protocol.Message) {
+	for more := true; more; work = func(*protocol.Account) {} {
+		u.account.Begin(u.Place(u.name, rehearsalTime), u.setting)
+		work(u.account)
+		rd := u.account.End()
+		u.account.Committed(&rd, 1)
+		for _, m := range slices.Concat(rd.Early, rd.Messages) {
+			u.Sent(u.link, rehearsalTime, m)
+			sent = append(sent, new(protocol.Message))
+			_ = codec.Decode(codec.Append(nil, m), sent[len(sent)-1]) // it has never left memory
+		}
+		u.setting.Frozen = freeze(u.setting.Frozen, u.account, u.kv)
+		more = rd.Events.Has(protocol.EventUnfinished)
+	}
+	return sent
+}
+
+// hasNumberAgain reports whether a message has, by chance, a UID that it once gave up in another folder. Only the log then renumbers it, for no gain.
+func (u *understudy) hasNumberAgain() bool {
+	l := ledger.Open(copyKV(u.kv), 0)
+	return slices.ContainsFunc(l.Recount(), func(m *ledger.Message) bool {
+		return m.Left.UID != 0 && m.Left == mailbox.Number{Era: l.Folder(m.Folder).Era, UID: m.UIDIn(m.Folder)}
+	})
+}
+
+// unheard names the epochs of which the peer has heard more.
+func (u *understudy) unheard(peer *understudy) (epochs []string) {
+	for _, p := range peer.account.Ledger.AllHeard() {
+		if !u.account.Ledger.HasHeard(p) {
+			epochs = append(epochs, fmt.Sprint("unheard ", p.Epoch))
+		}
+	}
+	return epochs
+}
+
+// records spells out all that the account has, but for positions in its log, which a rebuild through the log makes longer.
+func (u *understudy) records() (all []string) {
+	add := func(kind string, record ...any) { all = append(all, fmt.Sprintf("%s %+v", kind, record)) }
+	encoded := func(r codec.Record) string { return fmt.Sprintf("%x", codec.Append(nil, r)) }
+	l := ledger.Open(copyKV(u.kv), 0)
+	head := l.Head
+	head.Seq, head.Own, head.Stored, head.Covered, head.Safe, head.Reborn, head.HeardForgotten, head.ImportingLine = 0, 0, 0, 0, 0, 0, 0, 0
+	head.Heard, head.Backlog.Since, head.Clock = ledger.Heard{}, 0, 0
+	head.Bin = ledger.Bin{Tally: head.Bin.Tally, Held: head.Bin.Held, Last: head.Bin.Last}
+	head.UIDLsIndexed = false // a snapshot drops that index, which is made when it is needed
+	add("head", head, l.Dirty())
+	for _, f := range l.Folders() {
+		add("folder", f.Fact, f.View, f.Holds, f.Lost, f.Heaviest, f.Messages, f.Unseen, f.Deleted, f.Size, f.Keywords, l.Index(f))
+		add("changes", f.ID(), l.Since(f, 0))
+		for _, e := range l.Entries(f, 0, mailbox.MaxUID) {
+			add("entry", f.ID(), e)
+		}
+	}
+	for _, n := range l.Names() {
+		add("name", n.Fact, l.Lookup(n.Fact.Name) != nil)
+	}
+	for _, n := range l.AllNotes() {
+		add("note", encoded(&n))
+	}
+	for _, m := range l.Recount() {
+		add("message", judge.Short(m.ID), encoded(&m.Message), m.Places, m.Withdrawn, m.Escape != nil, u.kv.Content(m.ID))
+		if m.Delivered {
+			add("delivery", judge.Short(m.ID), m.Elapsed(u.setting.Age))
+		}
+	}
+	add("lists", l.AllLost(), l.AllOmissions(), l.Promotions(), u.kv.Keys(string(ledger.RepeatKey)), u.kv.Posts(), u.kv.Handoffs(), u.kv.Shares(), u.kv.Links())
+	return all
+}

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/protocol"
+)
+
+// The store writes a large commit straight into tables, at half the cost of its log. So the snapshots
+// that nobody waits for are installed many to a commit. An account is not locked while its convoy gathers.
+const (
+	convoySize = 64 << 10 // messages
+	// A convoy that is not full leaves once none has joined it for so long, or at the latest after convoyPatience.
+	convoyLull     = 100 * time.Millisecond
+	convoyPatience = 2 * time.Second
+)
+
+type convoys struct {
+	mu        sync.Mutex
+	gathering *convoy // or nil
+}
+
+type convoy struct {
+	members  []member
+	messages int64
+	began    time.Time
+	timer    *time.Timer
+	departed bool
+	done     chan struct{}
+}
+
+// member is an account, and the peer's messages that end its snapshot.
+type member struct {
+	account  *account
+	messages []*protocol.Message
+}
+
+// convoyed returns how much mail a snapshot has, if the messages end one that is worth a convoy, or else 0.
+func convoyed(messages []*protocol.Message) int64 {
+	for _, m := range messages {
+		if m.Closing != nil && m.Closing.Messages > protocol.SmallSnapshot && !anyUrgent(messages) {
+			return m.Closing.Messages
+		}
+	}
+	return 0
+}
+
+// takeInConvoy is take, if the messages are convoyed, and hurry stays open until the convoy leaves.
+func (l *link) takeInConvoy(a *account, messages []*protocol.Message, hurry <-chan struct{}) (taken bool) {
+	size := convoyed(messages)
+	if size == 0 {
+		return false
+	}
+	all := &l.convoys
+	c := all.join(member{a, messages}, size)
+	select {
+	case <-c.timer.C:
+		if all.depart(c) {
+			defer close(c.done)
+			l.install(c.members)
+			return true
+		}
+	case <-hurry:
+		if all.leave(c, a) {
+			return false
+		}
+	case <-c.done:
+	}
+	<-c.done
+	return true
+}
+
+func (all *convoys) join(m member, messages int64) *convoy {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.gathering == nil || all.gathering.messages >= convoySize {
+		all.gathering = &convoy{began: time.Now(), timer: time.NewTimer(convoyLull), done: make(chan struct{})}
+	}
+	c := all.gathering
+	c.members, c.messages = append(c.members, m), c.messages+messages
+	if c.messages >= convoySize {
+		c.timer.Reset(0)
+	} else {
+		c.timer.Reset(min(convoyLull, convoyPatience-time.Since(c.began)))
+	}
+	return c
+}
+
+// depart reports whether the caller is the one to install the convoy. Its members can't change after that.
+func (all *convoys) depart(c *convoy) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.gathering == c {
+		all.gathering = nil
+	}
+	first := !c.departed
+	c.departed = true
+	return first
+}
+
+// leave reports false if it is too late.
+func (all *convoys) leave(c *convoy, a *account) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if !c.departed {
+		c.members = slices.DeleteFunc(c.members, func(m member) bool { return m.account == a })
+	}
+	return !c.departed
+}
+
+// install takes the members' messages as one batch, with one commit.
+func (l *link) install(members []member) {
+	l.inBatch(func(b *batch) {
+		b.whole = true
+		for _, m := range members {
+			l.take(b, m.account, m.messages)
+		}
+	})
+}

@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+const useSnapshots = true
+
+// The peer holds a snapshot in memory until it has installed it. So the sound side bounds the messages of those that are under way,
+// whatever has started their accounts' joins. Each degree of haste has room of its own, so none queues behind a lower one.
+var snapshotRoom = [protocol.Hastes]int64{protocol.InTurn: 4 * convoySize, protocol.InUse: convoySize, protocol.Awaited: 2 * convoySize}
+
+// snapshots is a server's share in rebuilds.
+type snapshots struct {
+	room    [protocol.Hastes]*semaphore.Weighted
+	crossed atomic.Int64 // extracts, either way
+}
+
+func newSnapshots() *snapshots {
+	s := new(snapshots)
+	for haste, messages := range snapshotRoom {
+		s.room[haste] = semaphore.NewWeighted(messages)
+	}
+	return s
+}
+
+// supply is what an account holds for its snapshot. Its lock guards that.
+type supply struct {
+	request *roomRequest
+	frozen  *ledger.Ledger
+	thaw    func()
+}
+
+// roomRequest waits for room, and holds it until it is cancelled.
+type roomRequest struct {
+	haste   protocol.Haste
+	granted atomic.Bool
+	cancel  context.CancelFunc
+}
+
+func (s *supply) hasRoom() bool { return s.request != nil && s.request.granted.Load() }
+
+func (s *supply) giveUpRoom() {
+	if s.request != nil {
+		s.request.cancel()
+		s.request = nil
+	}
+}
+
+func (s *supply) unfreeze() {
+	if s.frozen != nil {
+		s.thaw()
+		s.frozen, s.thaw = nil, nil
+	}
+}
+
+// end is for an account that will have no further step, or has forgotten its session.
+func (s *supply) end() {
+	s.giveUpRoom()
+	s.unfreeze()
+}
+
+// tendSnapshot follows the commit of each step.
+func (a *account) tendSnapshot() {
+	s := &a.supply
+	switch messages, haste, needs := a.rounds.NeedsRoom(); {
+	case !needs:
+		s.giveUpRoom()
+	case s.request == nil, haste > s.request.haste && !s.hasRoom():
+		s.giveUpRoom()
+		s.request = a.requestRoom(messages, haste)
+	}
+	switch {
+	case !a.rounds.SendsSnapshot():
+		s.unfreeze()
+	case s.frozen == nil:
+		kv, release := a.kv.Snapshot()
+		s.frozen, s.thaw = ledger.Open(kv, 0), release
+	}
+}
+
+func (a *account) reportRefusal(e protocol.Events) {
+	a.r.log.Warn("can't take an account's records in bulk: rebuilding it message by message, which takes longer", "account", a.name, "err", e.Refusal)
+}
+
+func (a *account) requestRoom(messages int64, haste protocol.Haste) *roomRequest {
+	ctx, cancel := context.WithCancel(a.r.ctx)
+	request := &roomRequest{haste: haste, cancel: cancel}
+	// The largest go one at a time, but leave some room for others to pass.
+	room, share := a.r.snapshots.room[haste], min(messages, snapshotRoom[haste]*3/4)
+	a.retain()
+	a.r.workers.Go(func() {
+		defer a.release()
+		if room.Acquire(ctx, share) != nil {
+			return
+		}
+		defer room.Release(share)
+		request.granted.Store(true)
+		_ = a.longStep() // the server is stopping, or the account is set aside
+		<-ctx.Done()
+	})
+	return request
+}
+
+// longStep is a step of an account's long work. That of a rebuild takes its turn with the catch-up, even if a delivery has set it off.
+func (a *account) longStep() error {
+	a.mu.Lock()
+	background := a.rounds != nil && a.rounds.ResuppliesUnwatched()
+	a.mu.Unlock()
+	if l := a.r.state.Load().link; background && l != nil {
+		defer l.takeTurn(a, nil)()
+	}
+	_, err := a.step(func(*state) {})
+	return err
+}
+
+// endSnapshots comes after the last step, and before the store is closed.
+func (r *Replica) endSnapshots() {
+	r.eachInUse(func(a *account) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.supply.end()
+	})
+}
+
+// allAccounts lists them for a rebuild, each with the changes that it will send. A snapshot has none, as its room bounds it instead.
+func (l *link) allAccounts(after string) ([]store.Queued, error) {
+	page, err := l.r.store.Accounts(after)
+	if useSnapshots && l.Version >= 13 && !l.r.state.Load().self.Fill.Unfilled() {
+		for i := range page {
+			page[i].Changes = 0
+		}
+	}
+	return page, err
+}
+
+// backlogRank lets the rest of the backlog pass a long snapshot.
+func backlogRank(m *protocol.Message) int {
+	if m.Extract != nil && (m.Closing == nil || m.Closing.Messages > protocol.SmallSnapshot) {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,221 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// A large commit of snapshots is sorted into tables, which Pebble takes as they are. That spares the log and the memtable, and no other
+// commit waits for its bytes. It is a commit like any other: Pebble takes all of the tables or none, in order with its log. The heads are in
+// them too, so no account is ever half filled. See journal/snapshots.md.
+
+// minIngest is how many bytes make that worth the flush which it forces.
+const minIngest = 4 << 20
+
+// incomingSuffix ends the name of a table that Pebble has yet to take.
+const incomingSuffix = ".incoming"
+
+type ingests struct {
+	one         sync.Mutex // at a time, as each adds two memtables to Pebble's queue, and four stall all commits
+	tables      atomic.Uint64
+	compactions compactions
+}
+
+// write is one of a batch's.
+type write struct {
+	abbreviated uint64 // its key, for sorting
+	key, value  []byte
+	kind        pebble.InternalKeyKind
+	order       uint32
+}
+
+func compareWrites(a, b write) int {
+	if a.abbreviated != b.abbreviated {
+		return cmp.Compare(a.abbreviated, b.abbreviated)
+	}
+	return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(b.order, a.order))
+}
+
+// settle leaves, of sorted writes, only the last to each key.
+func settle(writes []write) []write {
+	return slices.CompactFunc(writes, func(a, b write) bool { return a.abbreviated == b.abbreviated && bytes.Equal(a.key, b.key) })
+}
+
+// table is what one will hold. Its deleted ranges take only what was there before.
+type table struct{ points, ranges []write }
+
+// ingest commits the steps in that way, if they are large enough and the disk has ample room.
+func (s *Store) ingest(steps []Step) (done bool, err error) {
+	size := 0
+	for _, step := range steps {
+		if a := step.Keys; a.bulk && a.batch != nil {
+			size += a.batch.Len()
+		}
+	}
+	if size < minIngest || s.Err() != nil || s.fs.Scarce() {
+		return false, nil
+	}
+	paths, err := s.writeTables(sortIntoTables(steps))
+	if err == nil {
+		err = s.handToPebble(paths)
+	}
+	if err == nil {
+		return true, nil
+	}
+	for _, path := range paths {
+		_ = s.opts.FS.Remove(path) // or the next start does
+	}
+	if disk.NoSpace(err) || disk.OutOfFiles(err) { // Pebble has taken nothing, and the log can wait for either
+		return false, nil
+	}
+	s.Fail(fmt.Errorf("writing tables of metadata in %s: %w", s.opts.Dir, err))
+	return false, s.Err()
+}
+
+// sortIntoTables returns one for each first byte of a key, so that none overlaps another, or more of the store than it must.
+func sortIntoTables(steps []Step) []*table {
+	steps = slices.SortedFunc(slices.Values(steps), func(a, b Step) int { return strings.Compare(a.Keys.name, b.Keys.name) })
+	var tables [256]table
+	var writes int
+	for _, step := range steps {
+		if step.Keys.batch != nil {
+			writes += int(step.Keys.batch.Count())
+		}
+	}
+	tables[accountKey].points = make([]write, 0, writes)
+	for _, step := range steps {
+		if step.Keys.batch != nil {
+			step.Keys.sortInto(&tables)
+		}
+	}
+	var used []*table
+	for first := range tables {
+		t := &tables[first]
+		if first != accountKey {
+			slices.SortFunc(t.points, compareWrites)
+			t.points = settle(t.points)
+		}
+		if len(t.points) > 0 {
+			used = append(used, t)
+		}
+	}
+	return used
+}
+
+// sortInto adds the account's batch. It settles the account's own keys, which are the only ones that it can delete by range.
+func (a *Account) sortInto(tables *[256]table) {
+	all := &tables[accountKey]
+	own := all.points[len(all.points):]
+	for r := a.batch.Reader(); len(r) > 0; {
+		kind, key, value, _, _ := r.Next() // the batch has never left memory
+		switch t := &tables[key[0]]; {
+		case kind == pebble.InternalKeyKindRangeDelete:
+			own = slices.DeleteFunc(own, func(w write) bool { return bytes.Compare(key, w.key) <= 0 && bytes.Compare(w.key, value) < 0 })
+			all.ranges = append(all.ranges, write{key: key, value: value})
+		case t == all:
+			own = append(own, write{abbreviate(key[a.prefix:]), key, value, kind, uint32(a.batch.Len() - len(r))})
+		default:
+			t.points = append(t.points, write{abbreviate(key[1:]), key, value, kind, uint32(len(t.points))})
+		}
+	}
+	slices.SortStableFunc(own, compareWrites) // which is the quicker if nearly all are in order
+	all.points = all.points[:len(all.points)+len(settle(own))]
+}
+
+var abbreviate = pebble.DefaultComparer.AbbreviatedKey
+
+// writeTables returns their paths, even with an error.
+func (s *Store) writeTables(tables []*table) (paths []string, err error) {
+	var writers errgroup.Group
+	for _, t := range tables {
+		path := s.opts.FS.PathJoin(s.path(metaDir), fmt.Sprint(s.ingests.tables.Add(1), incomingSuffix))
+		paths = append(paths, path)
+		writers.Go(func() error { return s.writeTable(path, t) })
+	}
+	return paths, writers.Wait()
+}
+
+func (s *Store) writeTable(path string, t *table) error {
+	f, err := s.opts.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	o := s.pebbleOptions()
+	o.EnsureDefaults()
+	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: o.BytesPerSync})
+	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), o.MakeWriterOptions(0, s.db.TableFormat()))
+	slices.SortFunc(t.ranges, compareWrites)
+	var end []byte
+	for _, r := range t.ranges { // which must not overlap
+		if bytes.Compare(r.value, end) > 0 {
+			err = cmp.Or(err, w.DeleteRange(slices.MaxFunc([][]byte{r.key, end}, bytes.Compare), r.value))
+			end = r.value
+		}
+	}
+	for i := 0; i < len(t.points) && err == nil; i++ {
+		if p := &t.points[i]; p.kind == pebble.InternalKeyKindSet {
+			err = w.Set(p.key, p.value)
+		} else {
+			err = w.Delete(p.key)
+		}
+	}
+	return errors.Join(err, w.Close()) // which syncs it
+}
+
+func (s *Store) handToPebble(paths []string) error {
+	s.ingests.one.Lock()
+	defer s.ingests.one.Unlock()
+	for patience := time.After(stuckAfter); s.awaitFlush(patience); {
+	}
+	// The steps rest on earlier commits. Pebble keeps that order through a crash only for those that have some of the same keys.
+	if err := cmp.Or(s.logHeard(), s.Sync()); err != nil {
+		return err
+	}
+	s.ingests.compactions.noteBulk()
+	return s.db.Ingest(context.Background(), paths)
+}
+
+// awaitFlush reports whether one was running, and has ended in time.
+func (s *Store) awaitFlush(patience <-chan time.Time) bool {
+	ended := s.flushes.current()
+	if ended == nil {
+		return false
+	}
+	select {
+	case <-ended:
+		return true
+	case <-patience:
+		return false
+	}
+}
+
+// dropIncoming removes the tables that a crash has left, among the files of the metadata.
+func (s *Store) dropIncoming(names []string) {
+	for _, name := range numbered(names, incomingSuffix) {
+		_ = s.opts.FS.Remove(s.opts.FS.PathJoin(s.path(metaDir), name)) // one that stays only takes room
+	}
+}
+
+// onlyIngests reports whether a batch of the log is Pebble's note of such a commit.
+func onlyIngests(batch []byte) bool {
+	r := batchrepr.Read(batch)
+	kind, _, _, ok, _ := r.Next()
+	return ok && kind == pebble.InternalKeyKindIngestSST
+}
