@@ -129,6 +129,7 @@ type Head struct {
 	Rebuilding               bool   // the views were discarded, and no verdict has replaced them
 	PeerNeedsAll             bool   // the peer has said that its records are stale
 	SnapshotOwed             bool   // all of a resupply is done but its snapshot, which the peer has yet to confirm
+	SnapshotsTaken           uint32 // for the resupply that is owed
 	Refilling                bool   // since then, this side has never had all of the account's bodies
 	Doubts                   bool   // it has doubted facts; see doubted.go
 	Partial                  bool   // its facts were taken for all there is, in a salvage or by an override
@@ -250,6 +251,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Nested(c, 141, &h.Awaited[Out])
 	codec.Nested(c, 150, &h.Pins)
 	codec.Bool(c, 151, &h.SnapshotOwed)
+	codec.Int(c, 152, &h.SnapshotsTaken)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

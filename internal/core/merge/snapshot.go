@@ -83,6 +83,7 @@ func (a *Account) Summarize() (*Summary, *Views) {
 	l := a.Ledger
 	a.Audit()
 	l.Exported = l.Seq
+	l.SnapshotsTaken++
 	summary := &Summary{Heard: l.AllHeard(), Renewed: l.Renewed, Clock: l.Clock}
 	verdict := &Views{Floor: l.Floor, Counter: l.Counter, Mark: l.Mark, Absorbed: l.Absorbed}
 	defaults := mailbox.DefaultFolders()
@@ -95,6 +96,9 @@ func (a *Account) Summarize() (*Summary, *Views) {
 	}
 	return summary, verdict
 }
+
+// Supplied notes that the peer has installed the last snapshot, or needs none any more.
+func (a *Account) Supplied() { a.Ledger.SnapshotOwed, a.Ledger.SnapshotsTaken = false, 0 }
 
 // Install is Empty, and the merging of all the peer's facts, and all of the verdict but what Apply does next.
 // If the snapshot doesn't add up, which takes damage on the sound side, it changes nothing.

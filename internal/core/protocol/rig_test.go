@@ -15,18 +15,17 @@ var timing = Timing{Lease: 2 * time.Second, Wait: 250 * time.Millisecond}
 // server is one side with one account, whose disk takes no time. Package sim has the full-size rig.
 type server struct {
 	*Side
-	account *Account
-	kv      *memkv.KV
-	frozen  *ledger.Ledger
-	self    merge.Self
-	now     Moment
-	disk    Condition
-	id      uint64
-	small   bool
-	hurried bool      // its clients have waited too long for a draft
-	signals []*Signal // that it has sent, and that have yet to arrive
-	frozen  *ledger.Ledger
-	small   bool
+	account   *Account
+	kv        *memkv.KV
+	frozen    *ledger.Ledger
+	self      merge.Self
+	now       Moment
+	disk      Condition
+	id        uint64
+	small     bool
+	hurried   bool      // its clients have waited too long for a draft
+	signals   []*Signal // that it has sent, and that have yet to arrive
+	peerWhole bool
 
 	lingering [][]byte // see Message.Lingers
 }

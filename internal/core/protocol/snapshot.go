@@ -10,7 +10,7 @@ import (
 )
 
 // A sound side that owes a resupply offers a snapshot in its bid; merge's snapshot.go has the rules. The log serves
-// instead if the stale side is of an earlier release, or refuses what it gets, or the account is too large for memory.
+// instead if the stale side is of an earlier release, or refuses what it gets, or if the account is too large, or the link too frail.
 //
 // A large snapshot takes many steps, and memory on the peer. So the driver does two things after each step:
 // it queues the account for as long as it NeedsRoom, and keeps its records Frozen for as long as it SendsSnapshot.
@@ -23,6 +23,9 @@ const maxSnapshot = 1 << 20
 
 // maxSnapshotBytes allows as much again for tombstones and keywords, which the sender has not counted.
 const maxSnapshotBytes = 2 * maxSnapshot * extractBytes
+
+// maxTries is how many snapshots of an account may break off. The log is slower, but goes on where it stopped, and in little memory.
+const maxTries = 2
 
 var errLargeSnapshot = errors.New("it is too large to hold in memory")
 
@@ -84,7 +87,7 @@ func (a *Account) offersSnapshot() bool {
 	if !a.setting.Snapshots || a.setting.Fill == merge.Resumed || !a.sound() {
 		return false
 	}
-	return a.Rules.OwesResupply() && a.Ledger.Messages <= maxSnapshot
+	return a.Rules.OwesResupply() && a.Ledger.Messages <= maxSnapshot && a.Ledger.SnapshotsTaken < maxTries
 }
 
 // owesMuch reports whether the peer has yet to get more of the account than anybody should wait for.
@@ -152,7 +155,8 @@ func (a *Account) hearOfSnapshot(m *Message) {
 		}
 	case m.Bid != nil: // the last link may have ended before its acknowledgement came
 		if l.SnapshotOwed && m.Health != merge.Stale && m.Bid.Renewed == l.Renewed {
-			l.SnapshotOwed, a.loud = false, true
+			a.Rules.Supplied()
+			a.loud = true
 		}
 	case m.Ask != nil:
 		a.supply = supply{stage: preparing, report: m.Ask}
@@ -161,7 +165,8 @@ func (a *Account) hearOfSnapshot(m *Message) {
 			m.Verdict = nil // it means nothing without its snapshot
 		}
 	case a.supply.stage == extracted && m.Ack != 0:
-		l.SnapshotOwed, a.sent, a.supply = false, a.supply.closing.Own, supply{}
+		a.Rules.Supplied()
+		a.sent, a.supply = a.supply.closing.Own, supply{}
 	case m.Refuses: // it will empty the account, and report
 		a.term, a.supply = term{}, supply{}
 	}

@@ -81,7 +81,7 @@ func (b *batch) add(st stepped) (full bool) {
 	return len(b.steps) == stepsPerCommit
 }
 
-// lock never waits for one account while it holds another's lock. A convoy may, as no two have an account in common.
+// lock never waits for one account while it holds another's lock. A convoy may, as each goes by their names.
 func (b *batch) lock(a *account) {
 	if b.whole {
 		a.mu.Lock()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -112,6 +113,7 @@ func (all *convoys) leave(c *convoy, a *account) bool {
 
 // install takes the members' messages as one batch, with one commit.
 func (l *link) install(members []member) {
+	slices.SortFunc(members, func(x, y member) int { return strings.Compare(x.account.name, y.account.name) })
 	l.inBatch(func(b *batch) {
 		b.whole = true
 		for _, m := range members {

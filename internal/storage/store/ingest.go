@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -143,21 +142,26 @@ var abbreviate = pebble.DefaultComparer.AbbreviatedKey
 
 // writeTables returns their paths, even with an error.
 func (s *Store) writeTables(tables []*table) (paths []string, err error) {
+	at, err := s.newStamp()
+	if err != nil {
+		return nil, err
+	}
 	var writers errgroup.Group
 	for _, t := range tables {
 		path := s.opts.FS.PathJoin(s.path(metaDir), fmt.Sprint(s.ingests.tables.Add(1), incomingSuffix))
 		paths = append(paths, path)
-		writers.Go(func() error { return s.writeTable(path, t) })
+		writers.Go(func() error { return s.writeTable(path, t, at) })
 	}
 	return paths, writers.Wait()
 }
 
-func (s *Store) writeTable(path string, t *table) error {
+func (s *Store) writeTable(path string, t *table, at stamp) error {
 	f, err := s.opts.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	o := s.pebbleOptions()
+	o.BlockPropertyCollectors = append(o.BlockPropertyCollectors, func() pebble.BlockPropertyCollector { return at })
 	o.EnsureDefaults()
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: o.BytesPerSync})
 	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), o.MakeWriterOptions(0, s.db.TableFormat()))
@@ -211,11 +215,4 @@ func (s *Store) dropIncoming(names []string) {
 	for _, name := range numbered(names, incomingSuffix) {
 		_ = s.opts.FS.Remove(s.opts.FS.PathJoin(s.path(metaDir), name)) // one that stays only takes room
 	}
-}
-
-// onlyIngests reports whether a batch of the log is Pebble's note of such a commit.
-func onlyIngests(batch []byte) bool {
-	r := batchrepr.Read(batch)
-	kind, _, _, ok, _ := r.Next()
-	return ok && kind == pebble.InternalKeyKindIngestSST
 }
