@@ -113,6 +113,7 @@ func (all *convoys) leave(c *convoy, a *account) bool {
 
 // install takes the members' messages as one batch, with one commit.
 func (l *link) install(members []member) {
+	l.r.store.AwaitCompactions(l.ctx)
 	slices.SortFunc(members, func(x, y member) int { return strings.Compare(x.account.name, y.account.name) })
 	l.inBatch(func(b *batch) {
 		b.whole = true

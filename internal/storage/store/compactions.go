@@ -1,16 +1,21 @@
 package store
 
 import (
+	"context"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // Pebble compacts after every second flush, and rewrites all of the next level for that, since the body index has no order of arrival.
 // In a rebuild that would be most of what is written. So while tables keep coming, compactions wait until many have piled up.
 const (
-	maxPile = 16 // flushes; a read may have to look in each
+	maxPile = 48 // flushes, of which each commit of tables makes two; a read may have to look in each
+	// maxDepth is how many tables may overlap before a rebuild waits for compactions. At 100, Pebble would stall every commit.
+	maxDepth = 64
 	// bulkLull is how long after the last flush a rebuild's writing counts as over.
 	bulkLull = 2 * time.Second
 )
@@ -26,6 +31,12 @@ type compactions struct {
 	running   int
 	pile      int // flushes since Pebble last had nothing to compact
 	bulkUntil time.Time
+}
+
+// AwaitCompactions waits while those are far behind. It comes before a large commit that no client waits for.
+func (s *Store) AwaitCompactions(ctx context.Context) {
+	for s.Err() == nil && s.db.Metrics().Levels[0].Sublevels > maxDepth && sleep.For(ctx, glance) {
+	}
 }
 
 // noteBulk comes before Pebble takes tables.
