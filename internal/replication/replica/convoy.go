@@ -41,8 +41,12 @@ type member struct {
 // convoyed returns how much mail a snapshot has, if the messages end one that is worth a convoy, or else 0.
 func convoyed(messages []*protocol.Message) int64 {
 	for _, m := range messages {
-		if m.Closing != nil && m.Closing.Messages > protocol.SmallSnapshot && !anyUrgent(messages) {
-			return m.Closing.Messages
+		if m.Closing == nil || anyUrgent(messages) {
+			continue
+		}
+		// One that would fill a convoy goes alone, or the others would be locked for as long as it takes.
+		if size := m.Closing.Messages; size > protocol.SmallSnapshot && size < convoySize {
+			return size
 		}
 	}
 	return 0

@@ -11,8 +11,6 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-const useSnapshots = true
-
 // The peer holds a snapshot in memory until it has installed it. So the sound side bounds the messages of those that are under way,
 // whatever has started their accounts' joins. Each degree of haste has room of its own, so none queues behind a lower one.
 var snapshotRoom = [protocol.Hastes]int64{protocol.InTurn: 4 * convoySize, protocol.InUse: convoySize, protocol.Awaited: 2 * convoySize}
@@ -20,13 +18,14 @@ var snapshotRoom = [protocol.Hastes]int64{protocol.InTurn: 4 * convoySize, proto
 // snapshots is a server's share in rebuilds.
 type snapshots struct {
 	room    [protocol.Hastes]*semaphore.Weighted
-	crossed atomic.Int64 // extracts, either way
+	large   [protocol.Hastes]*semaphore.Weighted // one at a time
+	crossed atomic.Int64                         // extracts, either way
 }
 
 func newSnapshots() *snapshots {
 	s := new(snapshots)
 	for haste, messages := range snapshotRoom {
-		s.room[haste] = semaphore.NewWeighted(messages)
+		s.room[haste], s.large[haste] = semaphore.NewWeighted(messages), semaphore.NewWeighted(1)
 	}
 	return s
 }
@@ -93,11 +92,17 @@ func (a *account) reportRefusal(e protocol.Events) {
 func (a *account) requestRoom(messages int64, haste protocol.Haste) *roomRequest {
 	ctx, cancel := context.WithCancel(a.r.ctx)
 	request := &roomRequest{haste: haste, cancel: cancel}
-	// The largest go one at a time, but leave some room for others to pass.
 	room, share := a.r.snapshots.room[haste], min(messages, snapshotRoom[haste]*3/4)
 	a.retain()
 	a.r.workers.Go(func() {
 		defer a.release()
+		// Large ones queue apart, and leave some room, so that the others can pass.
+		if large := a.r.snapshots.large[haste]; share > snapshotRoom[haste]/4 {
+			if large.Acquire(ctx, 1) != nil {
+				return
+			}
+			defer large.Release(1)
+		}
 		if room.Acquire(ctx, share) != nil {
 			return
 		}
@@ -133,7 +138,7 @@ func (r *Replica) endSnapshots() {
 // allAccounts lists them for a rebuild, each with the changes that it will send. A snapshot has none, as its room bounds it instead.
 func (l *link) allAccounts(after string) ([]store.Queued, error) {
 	page, err := l.r.store.Accounts(after)
-	if useSnapshots && l.Version >= 13 && !l.r.state.Load().self.Fill.Unfilled() {
+	if l.Version >= 13 && !l.r.state.Load().self.Fill.Unfilled() {
 		for i := range page {
 			page[i].Changes = 0
 		}

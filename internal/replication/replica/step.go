@@ -185,7 +185,7 @@ func (a *account) setting(s *state) protocol.Setting {
 	if s.link != nil {
 		s.link.crossing.describe(&set)
 	}
-	set.Snapshots, set.Room, set.Frozen = useSnapshots && set.Protocol13, a.supply.hasRoom(), a.supply.frozen
+	set.Snapshots, set.Room, set.Frozen = set.Protocol13, a.supply.hasRoom(), a.supply.frozen
 	return set
 }
 
