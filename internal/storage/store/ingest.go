@@ -91,7 +91,7 @@ func (s *Store) ingest(steps []Step) (done bool, err error) {
 // sortIntoTables returns one for each first byte of a key, so that none overlaps another, or more of the store than it must.
 func sortIntoTables(steps []Step) []*table {
 	steps = slices.SortedFunc(slices.Values(steps), func(a, b Step) int { return strings.Compare(a.Keys.name, b.Keys.name) })
-	var tables [256]table
+	tables := [256]table{ingestKey: {points: []write{overlap}}}
 	var writes int
 	for _, step := range steps {
 		if step.Keys.batch != nil {
@@ -189,7 +189,7 @@ func (s *Store) handToPebble(paths []string) error {
 	for patience := time.After(stuckAfter); s.awaitFlush(patience); {
 	}
 	// The steps rest on earlier commits. Pebble keeps that order through a crash only for those that have some of the same keys.
-	if err := cmp.Or(s.logHeard(), s.Sync()); err != nil {
+	if err := cmp.Or(s.logHeard(), s.Sync(), s.ensureNote()); err != nil {
 		return err
 	}
 	s.ingests.compactions.noteBulk()

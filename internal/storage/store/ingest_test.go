@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -134,4 +135,29 @@ func TestALargeCommitSurvivesAPowerLossWholeOrNotAtAll(t *testing.T) {
 	if !maps.Equal(recordsOf(t, openOn(t, fs.CrashClone(vfs.CrashCloneCfg{}))), after) {
 		t.Error("it is lost, though its ticket was durable")
 	}
+}
+
+// Bug S53. The race that spoils a checkpoint has no call on the disk by which to aim at it.
+func TestALargeCommitWaitsForACheckpoint(t *testing.T) {
+	var s *store.Store
+	var begun atomic.Bool
+	committed := make(chan struct{})
+	s = openOn(t, withFault(vfs.NewMem(), func(op errorfs.Op) error {
+		if strings.HasPrefix(op.Path, "/data/checkpoint/meta") && !begun.Swap(true) {
+			go func() {
+				defer close(committed)
+				commitBulk(t, s)
+			}()
+			select {
+			case <-committed:
+				t.Error("Pebble has taken tables in the middle of a checkpoint")
+			case <-time.After(time.Second):
+			}
+		}
+		return nil
+	}))
+	commitOld(t, s)
+	_, err := s.Checkpoint()
+	<-committed
+	must.Succeed(t, err)
 }

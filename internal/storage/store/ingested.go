@@ -50,6 +50,19 @@ func (stamp) FinishDataBlock(buf []byte) ([]byte, error)             { return bu
 func (stamp) AddPrevDataBlockToIndexBlock()                          {}
 func (stamp) FinishIndexBlock(buf []byte) ([]byte, error)            { return buf, nil }
 
+// overlap is among the writes of every such commit.
+var overlap = write{key: []byte{ingestKey}, kind: pebble.InternalKeyKindDelete}
+
+// ensureNote has Pebble note the next tables in its log. It does that only if they overlap a memtable, and its queue of those is short.
+func (s *Store) ensureNote() error {
+	if s.db.Metrics().MemTable.Count > 2 {
+		if err := s.db.Flush(); err != nil {
+			return err
+		}
+	}
+	return s.db.Delete(overlap.key, pebble.NoSync)
+}
+
 // ingestedBy returns the tables, if a batch of the log is Pebble's note that it has taken some.
 func ingestedBy(batch []byte) (tables []string) {
 	for r := batchrepr.Read(batch); ; {
