@@ -92,26 +92,33 @@ func (a *account) reportRefusal(e protocol.Events) {
 func (a *account) requestRoom(messages int64, haste protocol.Haste) *roomRequest {
 	ctx, cancel := context.WithCancel(a.r.ctx)
 	request := &roomRequest{haste: haste, cancel: cancel}
-	room, share := a.r.snapshots.room[haste], min(messages, snapshotRoom[haste]*3/4)
 	a.retain()
 	a.r.workers.Go(func() {
 		defer a.release()
-		// Large ones queue apart, and leave some room, so that the others can pass.
-		if large := a.r.snapshots.large[haste]; share > snapshotRoom[haste]/4 {
-			if large.Acquire(ctx, 1) != nil {
-				return
-			}
-			defer large.Release(1)
-		}
-		if room.Acquire(ctx, share) != nil {
-			return
-		}
-		defer room.Release(share)
-		request.granted.Store(true)
-		_ = a.longStep() // the server is stopping, or the account is set aside
-		<-ctx.Done()
+		a.r.snapshots.holdRoom(ctx, messages, haste, func() {
+			request.granted.Store(true)
+			_ = a.longStep() // the server is stopping, or the account is set aside
+		})
 	})
 	return request
+}
+
+// holdRoom waits for some, calls granted, and keeps the room until ctx ends.
+func (s *snapshots) holdRoom(ctx context.Context, messages int64, haste protocol.Haste, granted func()) {
+	room, share := s.room[haste], min(messages, snapshotRoom[haste]*3/4)
+	// Large ones queue apart, and leave some room, so that the others can pass.
+	if share > snapshotRoom[haste]/4 {
+		if s.large[haste].Acquire(ctx, 1) != nil {
+			return
+		}
+		defer s.large[haste].Release(1)
+	}
+	if room.Acquire(ctx, share) != nil {
+		return
+	}
+	defer room.Release(share)
+	granted()
+	<-ctx.Done()
 }
 
 // longStep is a step of an account's long work. That of a rebuild takes its turn with the catch-up, even if a delivery has set it off.
