@@ -17,7 +17,7 @@
   To ask instead whether pings queue made the review's test wait up to 2.6 s: their baseline can itself be measured in the queue.
 - **Tried:** pacing the link alone, which only moved the queue. Putting changes ahead of bodies without slowing the flood for those, which left a tenth more mail on one disk.
 - **Second fix:** each connection could still bring a message every 2.5 s, which with 600 of them is more than 16 KB/s carry. A crowded link is now *swamped* once it holds back more than the peer reads in 2 s.
-  A flooded account's mail then gets `451 4.2.1`, until there has been no queue for 10 s. In a flood of 15 s the longest wait was 28 to 36 s in six runs, and is 6 to 10 s in sixteen. At 64 KB/s nothing is deferred.
+  A flooded account's deliveries then get `451 4.2.1`, beyond [32 at a time](N40-deferred-for-the-mail-of-others.md), until there has been no queue for 10 s. In a flood of 15 s the longest wait was 28 to 36 s in six runs, and is 6 to 10 s in sixteen. At 64 KB/s nothing is deferred.
   With a limit of 1 s, half of the mail was deferred there too, for no shorter waits. If the state ended with the crowding, a second wave got in.
 - **Left:** the first wave. Six hundred connections bring seconds of work before the link has been seen to be late.
 - **Also seen:** in `twinlab chaos --faults all --timing --flood 200`, flooded accounts on the sound side waited up to 8.8 s as its peer began a rebuild ([seeds 913, 1210 and 1403](../checks/after-the-last-fixes.md)).

@@ -31,7 +31,8 @@ type account struct {
 
 	clients  lock // see call.step
 	incoming incoming
-	flooded  atomic.Bool // as of the last step
+	flooded  atomic.Bool  // as of the last step
+	arriving atomic.Int32 // deliveries that have yet to be answered
 
 	mu lock
 	// The three layers of the pure core. All are nil until a step loads them.

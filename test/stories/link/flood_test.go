@@ -90,12 +90,34 @@ func TestAFloodWithMoreConnectionsThanTheLinkCarriesIsDeferred(t *testing.T) {
 	rig.Long(t)
 	for home := range 2 {
 		t.Run(fmt.Sprint("home ", home), func(t *testing.T) {
-			taken, deferred := floodAccount(t, home, 16<<10, 600, 400, 20*time.Second)
+			taken, deferred := floodAccount(t, home, 16<<10, 600, 400, 15*time.Second)
 			if taken < 400 || deferred == 0 {
 				t.Errorf("%d deliveries were taken, and %d deferred", taken, deferred)
 			}
 		})
 	}
+}
+
+// Bug N40. The account's own mail takes a tenth of the link, and waits behind a mailing list's.
+func TestABurstForOtherAccountsDefersNoOrdinaryMail(t *testing.T) {
+	rig.Long(t)
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		rig.Stock(r)
+		r.Wire.Limit(32 << 10)
+		stop := r.Every(time.Second/10, func(i int, clients *sync.WaitGroup) {
+			clients.Go(func() { r.Promptly("a delivery", func() error { return r.Send(a, "u0", fmt.Sprint(i), 100) }) })
+		})
+		var list sync.WaitGroup
+		for i := range 1500 {
+			list.Go(func() { r.Must(r.Send(a, fmt.Sprint("m", i), "list", 10)) })
+		}
+		list.Wait()
+		time.Sleep(10 * time.Second)
+		stop()
+		r.Wire.Limit(0)
+		r.ConvergeWithin(0)
+	})
 }
 
 // Bug R9.
