@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node"
 )
@@ -153,10 +154,19 @@ func busyHosts(t *testing.T, pairs int, each, longestWait time.Duration) {
 	})
 }
 
-// Bug N2, a limit.
+// Bug N2.
+func TestClientsDoNotWaitLongOnAHostWhoseServersAllCatchUp(t *testing.T) {
+	rig.Long(t)
+	if isolate.KnownBug(t, "N2", `a listing at \S+ took \S+, with error <nil>`) {
+		return
+	}
+	busyHosts(t, 20, 100*time.Millisecond, rig.Bound)
+}
+
+// Bug N2.
 func TestClientsWaitOnlyForTheirShareOfAHostWhoseServersAllCatchUp(t *testing.T) {
 	rig.Long(t)
-	for pairs, longestWait := range map[int]time.Duration{1: rig.Bound, 20: 20 * time.Second} { // the first is the control
+	for pairs, longestWait := range map[int]time.Duration{1: rig.Bound, 20: 13 * time.Second} { // the first is the control
 		t.Run(fmt.Sprint(pairs, " at once"), func(t *testing.T) { busyHosts(t, pairs, 100*time.Millisecond, longestWait) })
 	}
 }

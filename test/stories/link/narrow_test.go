@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -298,10 +299,14 @@ func TestNoticesThatCrossPromptlyKeepNoStuckLink(t *testing.T) {
 	})
 }
 
-// Bug W1, now a limit. While a burst crosses a narrow link, the leases wait behind it, and so do the clients of every account. Bytes keep
+// Bug W1. While a burst crosses a narrow link, the leases wait behind it, and so do the clients of every account. Bytes keep
 // coming, so the link stays. A sender that dies meanwhile can't be told from one that lives until the queue is empty.
-func TestABurstOnANarrowLinkDelaysOtherAccountsOnlyWhileItCrosses(t *testing.T) {
+func TestABurstOnANarrowLinkDelaysNoClientOfAnotherAccount(t *testing.T) {
 	rig.Long(t)
+	const whileItCrosses = `([\d.]+|1m[1-3]?\d(\.\d+)?)s` // under 100 s
+	if isolate.KnownBug(t, "W1", `a listing on b at \S+ took `+whileItCrosses+`, with error <nil>`) {
+		return
+	}
 	rig.Story(t, func(r *rig.Rig) {
 		rig.Stock(r)
 		time.Sleep(5 * time.Second)
@@ -312,8 +317,7 @@ func TestABurstOnANarrowLinkDelaysOtherAccountsOnlyWhileItCrosses(t *testing.T) 
 			senders.Go(func() { r.Must(r.Send(a, fmt.Sprint("m", i), "burst", 20_000*(1-min(i%20, 1)))) })
 		}
 		time.Sleep(rig.Bound)
-		// That is how long the burst takes.
-		r.InTime(100*time.Second, "a listing on b", func() error { return r.Current(b, "u0") })
+		r.Promptly("a listing on b", func() error { return r.Current(b, "u0") })
 		senders.Wait()
 		r.Wire.Limit(0)
 		r.ConvergeWithin(0)
