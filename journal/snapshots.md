@@ -23,7 +23,7 @@ The stale side gathers them in memory, and installs them in one step, together w
 | Pinning | A count in the head, and in each record the count at which it was written. | An age. | Ages are whole seconds, and a pin on only one side swallows a repeat. |
 | The bound on work | Room, in messages, for each of three degrees of haste. | The catch-up's window. | A delivery gets round the window. With only two degrees, deliveries would queue ahead of a client. |
 
-**The cost** is memory: about 300 bytes a message while it crosses, and we allow a kilobyte as it is installed. So an account of over 1,048,576 messages goes through the log.
+**The cost** is memory: about 300 bytes a message while it crosses, and several times that as it is installed: with one account of a million and three of 450,000, the new side peaked at 3.4 GiB. So an account of over 1,048,576 messages goes through the log.
 So does one whose records don't add up, and one whose snapshot has broken off twice: the log goes on where it stopped, and a snapshot starts again.
 
 **The store** sorts a commit of over 4 MiB into tables, heads and all, and Pebble takes them at once. We had meant to commit the heads afterwards, but then a crash
@@ -55,7 +55,19 @@ compactions, and the live load, which costs over a core for as long as the rebui
 | 32,000 copies of one message at 64 KiB/s; at 10 Mbit/s and 80 ms, s | 14.4; 3.5 | 10.6; 1.0 |
 | 98,000 such copies onto an empty disk; onto a backup, CPU s | | 0.93 and 0.90; 0.81 and 0.92 |
 
-**Not measured:** 10 million messages, a real disk, and a quiet machine.
+On 32 quiet cores, three runs of each in turn, before convoys shared their work:
+
+| | safe, s | CPU s | written | sound side's p99: ack; open, ms | new side's | opening 10,000, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 50b7ed17 | 11.5 to 12.4 | 184 to 194 | 6.3 to 6.6 | 83 to 100; 129 to 189 | 46 to 59; 113 to 129 | 1,278 to 1,341 |
+| snapshots | 6.3 to 6.5 | 54 to 56 | 2.4 to 2.5 | 32 to 45; 78 to 108 | **337 to 437; 565 to 645** | 144 to 189 |
+
+So time and CPU miss the target of a fifth at this size. On six cores the records are done after two fifths of the time, and the rest is the bodies' stream.
+
+**The new side's other clients wait longer than they did**, as a convoy's accounts are locked until its tables are taken. Several convoys ran at once, each on one core.
+Now all workers share one at a time. On six busy cores, in one run of each, that took the new side's p99 from 806 to 305 ms for an ack, and from 1,191 to 547 for an open.
+
+**Not measured:** 10 million messages, and a real disk.
 
 ## What we guessed wrong
 - **Snapshots alone gained nothing.** Listing each body as lacking, and crossing it off, cost as much as the log had.

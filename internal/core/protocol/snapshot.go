@@ -18,7 +18,7 @@ import (
 // SmallSnapshot is how many messages one may have that costs no more than the rest of its account's join.
 const SmallSnapshot = 32
 
-// maxSnapshot is how many messages one may have. The receiver needs about a kilobyte for each as it installs them.
+// maxSnapshot is how many messages one may have. The receiver needs one to three kilobytes for each as it installs them.
 const maxSnapshot = 1 << 20
 
 // maxSnapshotBytes allows as much again for tombstones and keywords, which the sender has not counted.

@@ -2,9 +2,10 @@ package replica
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
 )
@@ -60,21 +61,31 @@ func (l *link) takeInConvoy(a *account, messages []*protocol.Message, hurry <-ch
 	}
 	all := &l.convoys
 	c := all.join(member{a, messages}, size)
-	select {
-	case <-c.timer.C:
-		if all.depart(c) {
-			defer close(c.done)
-			l.install(c.members)
+	for {
+		select {
+		case <-c.timer.C:
+			l.pool.Go(func() { l.dispatchConvoy(c) })
+		case <-hurry:
+			if all.leave(c, a) {
+				return false
+			}
+			hurry = nil
+		case <-c.done:
 			return true
 		}
-	case <-hurry:
-		if all.leave(c, a) {
-			return false
-		}
-	case <-c.done:
 	}
-	<-c.done
-	return true
+}
+
+// dispatchConvoy installs one when its turn has come. Until then its members may leave.
+func (l *link) dispatchConvoy(c *convoy) {
+	installing := l.r.snapshots.installing
+	installing.Lock()
+	defer installing.Unlock()
+	l.r.store.AwaitCompactions(l.ctx)
+	if l.convoys.depart(c) {
+		defer close(c.done)
+		l.install(c.members)
+	}
 }
 
 func (all *convoys) join(m member, messages int64) *convoy {
@@ -115,14 +126,19 @@ func (all *convoys) leave(c *convoy, a *account) bool {
 	return !c.departed
 }
 
-// install takes the members' messages as one batch, with one commit.
+// install takes the members' messages as one batch, with one commit. Their clients wait
+// for that, so all the workers share one convoy, and the next stays unlocked until it is done.
 func (l *link) install(members []member) {
-	l.r.store.AwaitCompactions(l.ctx)
-	slices.SortFunc(members, func(x, y member) int { return strings.Compare(x.account.name, y.account.name) })
 	l.inBatch(func(b *batch) {
 		b.whole = true
+		var workers errgroup.Group
+		workers.SetLimit(backgroundWorkers())
 		for _, m := range members {
-			l.take(b, m.account, m.messages)
+			workers.Go(func() error {
+				l.take(b, m.account, m.messages)
+				return nil
+			})
 		}
+		_ = workers.Wait() // none fails
 	})
 }

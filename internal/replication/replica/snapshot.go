@@ -17,13 +17,14 @@ var snapshotRoom = [protocol.Hastes]int64{protocol.InTurn: 4 * convoySize, proto
 
 // snapshots is a server's share in rebuilds.
 type snapshots struct {
-	room    [protocol.Hastes]*semaphore.Weighted
-	large   [protocol.Hastes]*semaphore.Weighted // one at a time
-	crossed atomic.Int64                         // extracts, either way
+	room       [protocol.Hastes]*semaphore.Weighted
+	large      [protocol.Hastes]*semaphore.Weighted // one at a time
+	installing lock                                 // held by a convoy
+	crossed    atomic.Int64                         // extracts, either way
 }
 
 func newSnapshots() *snapshots {
-	s := new(snapshots)
+	s := &snapshots{installing: newLock()}
 	for haste, messages := range snapshotRoom {
 		s.room[haste], s.large[haste] = semaphore.NewWeighted(messages), semaphore.NewWeighted(1)
 	}

@@ -88,34 +88,59 @@ func (s *Store) ingest(steps []Step) (done bool, err error) {
 	return false, s.Err()
 }
 
-// sortIntoTables returns one for each first byte of a key, so that none overlaps another, or more of the store than it must.
-func sortIntoTables(steps []Step) []*table {
-	steps = slices.SortedFunc(slices.Values(steps), func(a, b Step) int { return strings.Compare(a.Keys.name, b.Keys.name) })
-	tables := [256]table{ingestKey: {points: []write{overlap}}}
-	var writes int
-	for _, step := range steps {
-		if step.Keys.batch != nil {
-			writes += int(step.Keys.batch.Count())
+// sortIntoTables returns one for each run of neighbouring accounts, and one for each other first byte of a key.
+// So none overlaps another, and several cores can share the work, for which the accounts are locked.
+func sortIntoTables(steps []Step) (tables []*table) {
+	runs := neighbours(steps)
+	sorted := make([][256]table, len(runs))
+	var sorters sync.WaitGroup
+	for i, run := range runs {
+		sorters.Go(func() {
+			sorted[i][accountKey].points = make([]write, 0, run.writes)
+			for _, a := range run.accounts {
+				a.sortInto(&sorted[i])
+			}
+		})
+	}
+	sorters.Wait()
+	shared := [256]table{ingestKey: {points: []write{overlap}}}
+	for i := range sorted {
+		for first, t := range sorted[i] {
+			if first == accountKey {
+				tables = append(tables, &t)
+			} else {
+				shared[first].points = append(shared[first].points, t.points...)
+			}
 		}
 	}
-	tables[accountKey].points = make([]write, 0, writes)
-	for _, step := range steps {
-		if step.Keys.batch != nil {
-			step.Keys.sortInto(&tables)
-		}
+	for _, t := range shared {
+		slices.SortFunc(t.points, compareWrites)
+		tables = append(tables, &table{points: settle(t.points)})
 	}
-	var used []*table
-	for first := range tables {
-		t := &tables[first]
-		if first != accountKey {
-			slices.SortFunc(t.points, compareWrites)
-			t.points = settle(t.points)
+	return slices.DeleteFunc(tables, func(t *table) bool { return len(t.points)+len(t.ranges) == 0 })
+}
+
+// accountRun is some accounts whose own keys share a table.
+type accountRun struct {
+	accounts []*Account
+	writes   int
+}
+
+// neighbours cuts those that have written anything into runs, in order.
+func neighbours(steps []Step) (runs []accountRun) {
+	const writesPerRun = 48 << 10
+	byName := func(a, b Step) int { return strings.Compare(a.Keys.name, b.Keys.name) }
+	for _, step := range slices.SortedFunc(slices.Values(steps), byName) {
+		if step.Keys.batch == nil {
+			continue
 		}
-		if len(t.points) > 0 {
-			used = append(used, t)
+		if len(runs) == 0 || runs[len(runs)-1].writes >= writesPerRun {
+			runs = append(runs, accountRun{})
 		}
+		last := &runs[len(runs)-1]
+		last.accounts, last.writes = append(last.accounts, step.Keys), last.writes+int(step.Keys.batch.Count())
 	}
-	return used
+	return runs
 }
 
 // sortInto adds the account's batch. It settles the account's own keys, which are the only ones that it can delete by range.
