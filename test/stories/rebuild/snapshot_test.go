@@ -145,3 +145,22 @@ func TestStatusShowsARebuildsRecordsAdvancing(t *testing.T) {
 		}
 	})
 }
+
+func TestAccountsThatShareAConvoyAllArrive(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		const accounts, doublings = 12, 6
+		r.Pair()
+		for i := range accounts {
+			r.Must(r.Send(a, fmt.Sprint("m", i), "stranded", 10))
+			r.Multiply(fmt.Sprint("m", i), doublings)
+		}
+		r.Settle()
+		startSlowRebuild(r, 0)
+		r.ConvergeWithin(0)
+		r.Part()
+		for i := range accounts {
+			r.WantCopies(b, fmt.Sprint("m", i), 1<<doublings)
+		}
+	})
+}
