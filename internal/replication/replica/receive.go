@@ -69,10 +69,12 @@ func (l *link) receive(s *peer.Stream, backlog chan<- []*account) error {
 	for {
 		m, err := l.read(s, &u)
 		if m != nil {
-			if a, isUrgent := l.post(m); isUrgent {
+			n := m.Size() // once it is posted, a step may change it
+			a, isUrgent := l.post(m)
+			if isUrgent {
 				urgent = append(urgent, a)
 			} else {
-				quiet, size = append(quiet, a), size+m.Size()
+				quiet, size = append(quiet, a), size+n
 			}
 		}
 		// Even after an error every batch is served, so that no queue keeps anything for the next link.
