@@ -1,17 +1,21 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/support/amount"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 type verifyCommand struct {
 	adminFlags
-	JSON bool `help:"Print JSON."`
+	JSON   bool `help:"Print JSON."`
+	Resume bool `help:"Go on where the last verify was interrupted. If it got to the end, start a new one."`
 }
 
 func (verifyCommand) Help() string {
@@ -26,10 +30,25 @@ func (c verifyCommand) Run() error {
 	}
 	ctx, stop := untilSignal()
 	defer stop()
-	if !c.JSON {
-		fmt.Fprintln(os.Stderr, "Reading all mail on both sides. Ctrl-C stops that, and does no harm.")
+	var resume int64
+	if c.Resume {
+		pair, err := server.Status(ctx)
+		if err != nil {
+			return err
+		}
+		resume = interruptedVerify(pair)
 	}
-	sides, err := server.Verify(ctx)
+	reading, done := context.WithCancel(ctx)
+	if !c.JSON {
+		what := "all"
+		if resume != 0 {
+			what = "the rest of the"
+		}
+		fmt.Fprintf(os.Stderr, "Reading %s mail on both sides. Ctrl-C stops that, and does no harm; --resume goes on from there.\n", what)
+		go showVerifyProgress(reading, server.Client)
+	}
+	sides, err := server.Verify(ctx, resume)
+	done()
 	if err != nil {
 		return err
 	}
@@ -53,6 +72,33 @@ func (c verifyCommand) Run() error {
 	}
 	fmt.Printf("%v: %s\n", health, verdict)
 	return exitWith(health)
+}
+
+// interruptedVerify returns the name of the latest verify if a side has yet to finish it, and otherwise 0.
+func interruptedVerify(p status.Pair) int64 {
+	latest := max(p.Sides[0].Scrub.Verify.Run, p.Sides[1].Scrub.Verify.Run)
+	for _, s := range p.Sides {
+		if v := s.Scrub.Verify; v.Run == latest && v.Done < 1 {
+			return latest
+		}
+	}
+	return 0
+}
+
+func showVerifyProgress(ctx context.Context, server admin.Client) {
+	for told := ""; sleep.For(ctx, 5*time.Second); {
+		p, err := server.Status(ctx)
+		text := ""
+		for _, s := range p.Sides {
+			if s.Scrub.Verify.Running {
+				text += fmt.Sprintf("  side %s: %d%%", s.Side, int(100*s.Scrub.Verify.Done))
+			}
+		}
+		if err == nil && text != "" && text != told {
+			fmt.Fprintln(os.Stderr, text)
+			told = text
+		}
+	}
 }
 
 func judgeVerified(sides [2]admin.Verified) (status.Health, string) {

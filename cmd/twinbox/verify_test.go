@@ -55,3 +55,12 @@ func TestTheScrubRepairsWhatNobodyReads(t *testing.T) {
 		return strings.Contains(metrics, "\ntwinbox_repaired_bodies_total 1\n") && strings.Contains(metrics, "\ntwinbox_lost_bodies 0\n")
 	})
 }
+
+func TestResumingAVerifyThatEndedReadsEverythingAgain(t *testing.T) {
+	t.Parallel()
+	p := damagedPair(t)
+	must.Succeed(t, p.B.Start())
+	awaitCalm(t, p)
+	expect(t, p.A, "status", 0, "scrub +last pass .* ago +last pass .* ago")
+	expect(t, p.A, "verify --resume", 0, "side b: .* 1 body repaired, 0 lost")
+}

@@ -48,9 +48,9 @@ func (c Client) Inspect(ctx context.Context, q inspect.Request) (p inspect.Pair,
 	return p, c.call(ctx, http.MethodGet, "/api/inspect?"+query.Encode(), nil, &p)
 }
 
-// Verify has both sides check all that they hold. It stops when ctx ends.
-func (c Client) Verify(ctx context.Context) (sides [2]Verified, err error) {
-	return sides, c.call(ctx, http.MethodPost, "/api/verify", nil, &sides)
+// Verify has both sides check all that they hold. It stops when ctx ends. It goes on with the run that resume names, unless that is 0.
+func (c Client) Verify(ctx context.Context, resume int64) (sides [2]Verified, err error) {
+	return sides, c.call(ctx, http.MethodPost, fmt.Sprint("/api/verify?resume=", resume), nil, &sides)
 }
 
 // Resume has this side serve what it has, without its peer.

@@ -27,6 +27,7 @@ type question struct {
 	Inspect  inspect.Request
 	Account  string // its key
 	Sessions SessionFilter
+	Run      int64 // names a verify
 }
 
 type verb string
@@ -55,7 +56,7 @@ func (s *server) answerSelf(ctx context.Context, q question) (any, error) {
 	case inspectVerb:
 		return inspect.Look(ctx, s.Node.Replica, q.Inspect)
 	case verifyVerb:
-		return s.Node.Verify(ctx)
+		return s.Node.VerifyRun(ctx, q.Run)
 	case sessionsVerb, endSessionsVerb:
 		return s.ownSessions(q.Sessions, q.Verb == endSessionsVerb), nil
 	case lossVerb:

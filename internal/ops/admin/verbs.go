@@ -75,8 +75,12 @@ type Verified struct {
 	replica.Findings
 }
 
-func (s *server) verify(ctx context.Context, _ *http.Request) (sides [2]Verified, _ error) {
-	found, errs := askBoth[replica.Findings](ctx, s, question{Verb: verifyVerb})
+func (s *server) verify(ctx context.Context, r *http.Request) (sides [2]Verified, _ error) {
+	run, err := strconv.ParseInt(r.URL.Query().Get("resume"), 10, 64)
+	if err != nil || run == 0 {
+		run = time.Now().UnixMicro()
+	}
+	found, errs := askBoth[replica.Findings](ctx, s, question{Verb: verifyVerb, Run: run})
 	for i, err := range errs {
 		if sides[i] = (Verified{Side: mailbox.Side(i).String(), Findings: found[i]}); err != nil {
 			sides[i].Error = err.Error()

@@ -202,6 +202,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		Duplicates: s.Duplicates, HandedOver: s.HandedOver && disk.Awaits == 0,
 		LostBodies: s.Losses.Lost, DamagedBodies: s.Losses.Damaged, Checking: s.Checking,
 		Quarantines: len(s.Quarantines), QuarantineNames: m.someNames(s.Quarantines),
+		Scrub:     scrubOf(m.node.Scrubs()),
 		Importing: len(s.Unserved), ImportingNames: m.someNames(s.Unserved),
 		LossAccounts: len(s.Losses.Accounts), LossNames: m.someNames(s.Losses.Accounts),
 	}

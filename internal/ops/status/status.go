@@ -108,6 +108,7 @@ type Side struct {
 	DiskNearlyFull bool     `json:"disk_nearly_full"`
 
 	Deleted Deleted `json:"deleted_mail"`
+	Scrub   Scrub   `json:"scrub"`
 
 	// LostBodies can't be had from either side, or are damaged here while the peer is away. DamagedBodies are being fetched from it.
 	LostBodies    int64    `json:"lost_bodies"`

@@ -79,6 +79,7 @@ func (p Pair) Print(out io.Writer) {
 	row("stored", func(s Side) string { return amount.Size(s.Stored) + either(s.DiskFull, " (full)", "") })
 	row("disk", Side.diskUse)
 	row("deleted mail", func(s Side) string { return s.Deleted.String() })
+	row("scrub", func(s Side) string { return s.Scrub.String() })
 	row("a new disk here", func(s Side) string { return either(s.WitnessClear, "keeps every UID", "may change recent UIDs") })
 	row("key", func(s Side) string { return strings.Join(s.Keys, ", replacing ") })
 	row("release", func(s Side) string { return fmt.Sprint(s.Version, ", up ", max(1, s.Uptime)) })

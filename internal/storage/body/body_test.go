@@ -34,7 +34,7 @@ func expect(t *testing.T, err, want error) {
 
 func scrub(t *testing.T, s *bodytest.Store) (bad []mailbox.ContentID) {
 	t.Helper()
-	must.Succeed(t, s.Scrub(t.Context(), body.ScrubPlace{}, 0, func(_ body.ScrubPlace, id mailbox.ContentID, found body.Finding) {
+	must.Succeed(t, s.Scrub(t.Context(), body.ScrubPlace{}, nil, func(_ body.ScrubPlace, id mailbox.ContentID, found body.Finding) {
 		if found != body.Fine {
 			bad = append(bad, id)
 		}
@@ -193,7 +193,7 @@ func TestScrubReportsWhatIsWantedAndLost(t *testing.T) {
 			}
 		}
 		start := time.Now()
-		must.Succeed(t, s.Scrub(t.Context(), body.ScrubPlace{}, 1<<20, func(body.ScrubPlace, mailbox.ContentID, body.Finding) {}))
+		must.Succeed(t, s.Scrub(t.Context(), body.ScrubPlace{}, func(bytes int64) { time.Sleep(time.Duration(bytes) * time.Second >> 20) }, func(body.ScrubPlace, mailbox.ContentID, body.Finding) {}))
 		if took := time.Since(start); took < 3*time.Second {
 			t.Errorf("a paced scrub took %v", took)
 		}

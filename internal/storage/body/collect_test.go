@@ -243,7 +243,7 @@ func halfRead(t *testing.T) (dir string, last mailbox.ContentID) {
 }
 
 func scrubAll(t *testing.T, s *bodytest.Store) error {
-	return s.Scrub(t.Context(), body.ScrubPlace{}, 0, func(body.ScrubPlace, mailbox.ContentID, body.Finding) {})
+	return s.Scrub(t.Context(), body.ScrubPlace{}, nil, func(body.ScrubPlace, mailbox.ContentID, body.Finding) {})
 }
 
 // Bug T4.

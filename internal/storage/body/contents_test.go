@@ -141,10 +141,10 @@ func TestAScrubGoesOnFromAnyPlace(t *testing.T) {
 			}
 		}
 		var places []body.ScrubPlace
-		must.Succeed(t, s.Scrub(t.Context(), body.ScrubPlace{}, 0, func(at body.ScrubPlace, _ mailbox.ContentID, _ body.Finding) { places = append(places, at) }))
+		must.Succeed(t, s.Scrub(t.Context(), body.ScrubPlace{}, nil, func(at body.ScrubPlace, _ mailbox.ContentID, _ body.Finding) { places = append(places, at) }))
 		for i, from := range places {
 			read := 0
-			must.Succeed(t, s.Scrub(t.Context(), from, 0, func(at body.ScrubPlace, _ mailbox.ContentID, _ body.Finding) {
+			must.Succeed(t, s.Scrub(t.Context(), from, nil, func(at body.ScrubPlace, _ mailbox.ContentID, _ body.Finding) {
 				if at.Indexed {
 					read++
 				}

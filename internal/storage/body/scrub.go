@@ -1,15 +1,14 @@
 package body
 
 import (
-	"cmp"
 	"context"
-	"time"
+	"encoding/binary"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/segment"
-	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const (
@@ -17,7 +16,7 @@ const (
 	// for a whole slow scrub would keep Pebble from deleting files.
 	scrubPage = 1024
 	// What the pace counts, in bytes, for a body's keys in the index, and for checking a record beyond reading it.
-	indexCost, recordCost = 128, 2 << 10
+	ScrubIndexCost, ScrubRecordCost = 128, 2 << 10
 )
 
 // ScrubPlace is how far a scrub has got. It goes through the index, and then through the segments. The zero value is its start.
@@ -26,6 +25,7 @@ type ScrubPlace struct {
 	Indexed bool // it is through the index
 	Segment segment.ID
 	Offset  int64
+	Share   float64 // how much of the index, or of the segments, that is; not needed to go on
 }
 
 // A Finding is what a scrub makes of one body.
@@ -40,17 +40,20 @@ const (
 type scrub struct {
 	*Store
 	at      ScrubPlace
-	pace    int64
-	owed    time.Duration
+	rest    func(bytes int64)
+	readers int
 	checked func(ScrubPlace, mailbox.ContentID, Finding)
 	// spoilt is what it has found in this segment. The repairs may go to its end, and on a disk that can't read them it would never get there.
 	spoilt map[mailbox.ContentID]bool
 }
 
 // Scrub checks that every referenced body is here, and then reads each against its content id, in the order of the disk. It tells checked of
-// each, with where it has got to and what it found. It reads about pace bytes a second, or flat out if pace is 0.
-func (s *Store) Scrub(ctx context.Context, from ScrubPlace, pace int64, checked func(at ScrubPlace, id mailbox.ContentID, found Finding)) error {
-	c := &scrub{Store: s, at: from, pace: pace, checked: checked}
+// each, with where it has got to and what it found. After each it calls rest with what that cost. Without a rest it goes at full speed.
+func (s *Store) Scrub(ctx context.Context, from ScrubPlace, rest func(bytes int64), checked func(at ScrubPlace, id mailbox.ContentID, found Finding)) error {
+	c := &scrub{Store: s, at: from, rest: rest, readers: 1, checked: checked, spoilt: map[mailbox.ContentID]bool{}}
+	if rest == nil {
+		c.rest, c.readers = func(int64) {}, scrubReaders
+	}
 	if !from.Indexed {
 		if err := s.readAgain(ctx); err != nil {
 			return err
@@ -60,17 +63,7 @@ func (s *Store) Scrub(ctx context.Context, from ScrubPlace, pace int64, checked 
 		}
 		c.at = ScrubPlace{Indexed: true}
 	}
-	last, err := s.lastLines()
-	for _, l := range last {
-		if err != nil || l.Segment < c.at.Segment {
-			continue
-		} else if l.Segment > c.at.Segment {
-			c.at.Segment, c.at.Offset = l.Segment, 0
-		}
-		c.spoilt = map[mailbox.ContentID]bool{}
-		err = s.eachLines(ctx, segment.Location{Segment: l.Segment, Offset: c.at.Offset}, func(lines []line) error { return c.read(ctx, lines) })
-	}
-	return err
+	return c.readAll(ctx)
 }
 
 func finding(lacks, stored bool) Finding {
@@ -83,16 +76,6 @@ func finding(lacks, stored bool) Finding {
 	return Awaited
 }
 
-func (c *scrub) spend(ctx context.Context, bytes int64) {
-	if c.pace > 0 {
-		c.owed += time.Duration(bytes) * time.Second / time.Duration(c.pace)
-	}
-	if c.owed > 100*time.Millisecond { // few, long sleeps keep an idle server idle
-		sleep.For(ctx, c.owed)
-		c.owed = 0
-	}
-}
-
 // index reads no sound body. It also finds whatever garbage the collector has lost track of.
 func (c *scrub) index(ctx context.Context) error {
 	whole, sizes, live := c.at == ScrubPlace{}, c.segments.Sizes(), map[segment.ID]int64{}
@@ -103,9 +86,9 @@ func (c *scrub) index(ctx context.Context) error {
 		} else if !c.seemsSound(it) {
 			lacks, err = c.Lacks(it.id)
 		}
-		c.at.ID = it.id
+		c.at.ID, c.at.Share = it.id, float64(binary.BigEndian.Uint32(it.id[:]))/math.MaxUint32 // ids are hashes
 		c.checked(c.at, it.id, finding(lacks, it.stored))
-		c.spend(ctx, indexCost)
+		c.rest(ScrubIndexCost)
 		return err
 	})
 	for id, size := range sizes {
@@ -122,51 +105,6 @@ func (c *scrub) suspect(id mailbox.ContentID) error {
 	}
 	defer c.leave()
 	return c.db.Set(suspectKey(id, nil), nil, pebble.NoSync)
-}
-
-// read checks the records of some lines, many with one read.
-func (c *scrub) read(ctx context.Context, lines []line) error {
-	for len(lines) > 0 {
-		n := 1
-		for n < len(lines) && lines[n].Offset+lines[n].Length <= lines[0].Offset+runSize {
-			n++
-		}
-		for i, sound := range c.verifyRun(lines[:n]) {
-			l, lacks := lines[i], false
-			if !sound && !c.spoilt[l.id] {
-				var err error
-				if lacks, err = c.newlyLacks(l); cmp.Or(err, ctx.Err()) != nil {
-					return cmp.Or(err, ctx.Err())
-				}
-				c.spoilt[l.id] = lacks
-			}
-			c.at.Offset = l.Offset + 1
-			c.checked(c.at, l.id, finding(lacks, true))
-			c.spend(ctx, l.Length+recordCost)
-		}
-		if lines = lines[n:]; ctx.Err() != nil {
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-// verifyRun says which of some neighbours are sound. It leaves those that are large, or have moved, to Lacks.
-func (c *scrub) verifyRun(lines []line) []bool {
-	sound, all, last := make([]bool, len(lines)), lines[0].Location, lines[len(lines)-1]
-	if all.Length = last.Offset + last.Length - all.Offset; all.Length > Small {
-		return sound
-	}
-	if file, err := c.segments.Read(all.Segment); err == nil {
-		defer file.Close()
-		_ = segment.Load(file, all, func(records []byte) error {
-			for i, l := range lines {
-				sound[i] = c.testRecord(l.id, records[l.Offset-all.Offset:][:l.Length], (*segment.Reader).Verify) == nil
-			}
-			return nil
-		})
-	}
-	return sound
 }
 
 // newlyLacks is Lacks, but for a body that is known to be damaged, and so was reported with the index.

@@ -1,0 +1,127 @@
+package body
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"sync"
+
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// scrubReaders is how many runs a scrub at full speed reads and checks at once. One core checks much less than a disk reads.
+const scrubReaders = 32
+
+// A scrubRun is some neighbours in a segment, which one read fetches.
+type scrubRun struct {
+	lines []line
+	share float64     // of all segments' bytes, up to its end
+	sound chan []bool // receives once
+}
+
+// readAll checks the records from its place on. It reads ahead, but reports them in order, so that all before a place are done.
+func (c *scrub) readAll(ctx context.Context) error {
+	last, err := c.lastLines()
+	if err != nil {
+		return err
+	}
+	var total, before int64
+	for _, l := range last {
+		total += l.Offset + l.Length
+	}
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	var ahead []scrubRun
+	reportAllBut := func(n int) error {
+		for ; len(ahead) > n; ahead = ahead[1:] {
+			if err := c.report(ctx, ahead[0]); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	begin := func(lines []line) error {
+		for len(lines) > 0 {
+			n := runLength(lines)
+			run := scrubRun{lines[:n], float64(before+lines[n-1].Offset+lines[n-1].Length) / float64(total), make(chan []bool, 1)}
+			readers.Go(func() { run.sound <- c.verifyRun(run.lines) })
+			ahead, lines = append(ahead, run), lines[n:]
+			if err := reportAllBut(c.readers - 1); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	from := c.at
+	for _, l := range last {
+		start := segment.Location{Segment: l.Segment}
+		if l.Segment == from.Segment {
+			start.Offset = from.Offset
+		}
+		if l.Segment >= from.Segment {
+			if err := c.eachLines(ctx, start, begin); err != nil {
+				return err
+			}
+		}
+		before += l.Offset + l.Length
+	}
+	return reportAllBut(0)
+}
+
+func runLength(lines []line) int {
+	n := 1
+	for n < len(lines) && lines[n].Offset+lines[n].Length <= lines[0].Offset+runSize {
+		n++
+	}
+	return n
+}
+
+// report waits for a run, and looks again at whatever did not seem sound.
+func (c *scrub) report(ctx context.Context, run scrubRun) error {
+	if id := run.lines[0].Segment; id != c.at.Segment {
+		c.at.Segment, c.at.Offset = id, 0
+		clear(c.spoilt)
+	}
+	c.at.Share = min(1, run.share)
+	for i, sound := range <-run.sound {
+		l, lacks := run.lines[i], false
+		if !sound && !c.spoilt[l.id] {
+			var err error
+			lacks, err = c.newlyLacks(l)
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+			c.spoilt[l.id] = lacks
+		}
+		c.at.Offset = l.Offset + 1
+		c.checked(c.at, l.id, finding(lacks, true))
+		c.rest(l.Length + ScrubRecordCost)
+	}
+	return ctx.Err()
+}
+
+// verifyRun says which of some neighbours are sound. It leaves those that have moved to Lacks.
+func (c *scrub) verifyRun(lines []line) []bool {
+	sound, all, last := make([]bool, len(lines)), lines[0].Location, lines[len(lines)-1]
+	all.Length = last.Offset + last.Length - all.Offset
+	file, err := c.segments.Read(all.Segment)
+	if err != nil {
+		return sound
+	}
+	defer file.Close()
+	if all.Length > Small { // so it is one record
+		reader, err := c.codec.NewReader(last.id, io.NewSectionReader(file, all.Offset, all.Length), all.Length)
+		if err == nil {
+			defer reader.Release()
+			sound[0] = reader.Verify() == nil
+		}
+		return sound
+	}
+	_ = segment.Load(file, all, func(records []byte) error {
+		for i, l := range lines {
+			sound[i] = c.testRecord(l.id, records[l.Offset-all.Offset:][:l.Length], (*segment.Reader).Verify) == nil
+		}
+		return nil
+	})
+	return sound
+}
