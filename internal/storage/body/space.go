@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/mail/backend"
@@ -19,8 +20,9 @@ import (
 )
 
 const (
-	// The reserve is the free space that bodies leave for Pebble and for collection: an eighth of the disk, up to this.
-	maxReserve = 512 << 20
+	// The reserve is the free space that bodies leave for Pebble and for collection: this, or half the size of
+	// the metadata if that is more, as compaction holds old and new tables at once. It is at most an eighth of the disk.
+	baseReserve = 512 << 20
 	// staleAfter is how long a measurement stands for a store that is being written to.
 	staleAfter = 20 * time.Millisecond
 	// watchEvery is how often an idle store looks at the disk.
@@ -38,9 +40,11 @@ type space struct {
 	dir      string
 	budget   int64
 	segments *segment.Dir
+	db       *pebble.DB
 	log      *slog.Logger
 
-	last atomic.Pointer[measurement]
+	metadata atomic.Int64 // the size of its tables
+	last     atomic.Pointer[measurement]
 
 	mu       sync.Mutex // for measuring
 	ballast  int64      // its size; -1 if unknown
@@ -58,22 +62,35 @@ type measurement struct {
 	free, reserve int64
 }
 
-func (m *measurement) nearlyGone() bool { return m.free < m.reserve/4 }
+// base is the part of the reserve that doesn't grow. The ballast goes by it, as its blocks are for the very end.
+func (m *measurement) base() int64 { return min(m.reserve, baseReserve) }
+
+func (m *measurement) nearlyGone() bool { return m.free < m.base()/4 }
 
 func newSpace(o Options, segments *segment.Dir) *space {
-	s := &space{fs: o.FS, dir: o.Dir, budget: o.Budget, segments: segments, log: o.Log, ballast: -1}
+	s := &space{fs: o.FS, dir: o.Dir, budget: o.Budget, segments: segments, db: o.DB, log: o.Log, ballast: -1}
+	s.weighMetadata()
 	s.measure()
 	return s
 }
 
 func (s *space) watch(ctx context.Context) {
 	for pause := watchEvery; sleep.For(ctx, pause); {
+		s.weighMetadata()
 		s.measure()
 		if m := s.last.Load(); m.nearlyGone() {
 			pause = fillSettles
 		} else {
 			pause = watchEvery
 		}
+	}
+}
+
+// weighMetadata doesn't use Metrics, which waits for any write of the manifest, and so for room on a full disk.
+func (s *space) weighMetadata() {
+	size, err := s.db.EstimateDiskUsage([]byte{0}, []byte{0xff})
+	if err == nil {
+		s.metadata.Store(int64(size))
 	}
 }
 
@@ -87,7 +104,8 @@ func (s *space) measureLocked() {
 	m := &measurement{when: time.Now(), stored: s.segments.Bytes(), free: math.MaxInt64 / 2}
 	// A file system that can't tell still refuses a write when it is full.
 	if usage, err := s.fs.GetDiskUsage(s.dir); err == nil {
-		m.total, m.free, m.reserve = int64(usage.UsedBytes+usage.AvailBytes), int64(usage.AvailBytes), min(int64(usage.TotalBytes/8), maxReserve)
+		m.total, m.free = int64(usage.UsedBytes+usage.AvailBytes), int64(usage.AvailBytes)
+		m.reserve = reserveFor(int64(usage.TotalBytes), s.metadata.Load())
 		s.trim(m)
 	}
 	s.last.Store(m)
@@ -101,9 +119,11 @@ func (s *space) measureLocked() {
 	}
 }
 
+func reserveFor(disk, metadata int64) int64 { return min(disk/8, max(baseReserve, metadata/2)) }
+
 // trim drops the ballast when the reserve is going, and otherwise keeps it near the size of two segments.
 func (s *space) trim(m *measurement) {
-	want := min(2*s.segments.Limit(), m.reserve/2)
+	want := min(2*s.segments.Limit(), m.base()/2)
 	if !m.nearlyGone() {
 		s.lowSince = time.Time{}
 	} else if s.lowSince.IsZero() {
@@ -113,9 +133,9 @@ func (s *space) trim(m *measurement) {
 	// Not at once: whatever is filling the disk would take those blocks too. Pebble spends it sooner if it must.
 	case !s.lowSince.IsZero() && m.when.Sub(s.lowSince) >= fillSettles:
 		s.setBallast(0)
-	case m.free < m.reserve:
+	case m.free < m.base():
 		s.ballast = -1 // Pebble may have spent it
-	case m.free > m.reserve+2*want && (s.ballast < want/2 || s.ballast > 2*want):
+	case m.free > m.base()+2*want && (s.ballast < want/2 || s.ballast > 2*want):
 		s.setBallast(want)
 	}
 }
