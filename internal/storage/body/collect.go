@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,11 +40,12 @@ type collector struct {
 	squeezes             atomic.Int32 // calls of Squeeze that are running
 	doubted              sync.Map     // of segment.ID
 
-	// running is held during a pass, and guards the next three. It is no sync.Mutex, as the tests' fake clock stands still while one is waited for.
+	// running is held during a pass, and guards the next four. It is no sync.Mutex, as the tests' fake clock stands still while one is waited for.
 	running  chan struct{}
 	earlier  map[segment.ID]int64 // the segments that were here at the start; nil once takeOver has seen to them
 	live     map[segment.ID]int64 // the counts
 	reviewed time.Time            // when the unread segments last were
+	budget   copyBudget
 
 	mu     sync.Mutex
 	pauses int
@@ -110,8 +110,10 @@ func (c *collector) due(waited time.Duration) bool {
 	switch {
 	case freed > 0 && (low || freed > c.segments.Bytes()/10):
 		return true
-	case freed > 0 || low:
+	case freed > 0:
 		return waited > patience
+	case low: // a pass looks at every segment's count, so an idle server waits that long for each TiB
+		return waited > patience*time.Duration(1+c.segments.Bytes()>>40)
 	}
 	return waited > leakPatience
 }
@@ -158,13 +160,7 @@ func (c *collector) pass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fraction := worthwhile
-	if c.space.low() || c.squeezes.Load() > 0 {
-		fraction = worthwhileWhenLow
-	}
-	victims := slices.DeleteFunc(all, func(u usage) bool { return !u.wastes(fraction) || c.isUnread(u.segment) })
-	slices.SortFunc(victims, func(a, b usage) int { return cmp.Compare(a.live, b.live) }) // the cheapest first
-	return c.space.explain(c.evacuate(ctx, victims))
+	return c.space.explain(c.evacuate(ctx, c.victims(all)))
 }
 
 // evacuate moves what is live out of the victims and removes them. The counts only
