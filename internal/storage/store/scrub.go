@@ -65,5 +65,8 @@ func (s *Store) SaveScrub(kind ScrubKind, at Scrub) error {
 	return s.db.Set(kind.key(), codec.Append(nil, &at), pebble.NoSync)
 }
 
-// TableBytes returns the size of the metadata's tables.
-func (s *Store) TableBytes() int64 { return s.db.Metrics().Total().TablesSize }
+// TableBytes returns about the size of the metadata's tables. Unlike Pebble's metrics, it never waits for a full disk.
+func (s *Store) TableBytes() int64 {
+	size, _ := s.db.EstimateDiskUsage([]byte{0}, []byte{0xff}) // 0 will do
+	return int64(size)
+}
