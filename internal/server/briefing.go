@@ -35,6 +35,9 @@ func (s *Server) getBriefed(ctx context.Context, n *node.Node) (stop func()) {
 	if s.tls != nil {
 		fetchers = append(fetchers, s.shareTickets(running, n))
 	}
+	if s.remembersLogins() {
+		fetchers = append(fetchers, s.shareProofs(n))
+	}
 	var briefed []<-chan struct{}
 	for _, fetch := range fetchers {
 		done := make(chan struct{})

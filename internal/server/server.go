@@ -69,6 +69,8 @@ type Server struct {
 	monitor  *status.Monitor
 	tls      *tls.Config // nil without a certificate
 
+	proofsInDoubt bell
+
 	roster       *roster.Roster              // nil in a fleet
 	syncAccounts func(context.Context) error // likewise
 
@@ -81,7 +83,7 @@ type Server struct {
 
 // New reads the key, the accounts and the certificate. It opens no port and writes nothing.
 func New(c *config.Config, version string, logTo io.Writer) (*Server, error) {
-	s := &Server{Unhurried: context.Background(), config: c, logQueue: logqueue.New(logTo), version: version}
+	s := &Server{Unhurried: context.Background(), config: c, logQueue: logqueue.New(logTo), version: version, proofsInDoubt: make(bell, 1)}
 	s.latest.Store(c)
 	s.log = slog.New(s.logHandler(s.logQueue, s.logLevel, nameAccount))
 	keys, keyErr := access.OpenKeyFiles(c, s.log)

@@ -111,8 +111,8 @@ func New(source Source) *Accounts {
 // SetFailureLimits replaces the defaults. Call it before any Login.
 func (a *Accounts) SetFailureLimits(l FailureLimits) { a.throttle = newThrottle(l) }
 
-// RememberLogins has a good login count for so long without being hashed again. Call it before any Login.
-func (a *Accounts) RememberLogins(d time.Duration) { a.verifier.recent.keep = d }
+// RememberLogins has a good login count without being hashed again, for so long after its last use. Call it before any Login.
+func (a *Accounts) RememberLogins(d time.Duration) { a.verifier.proofs.keep = d }
 
 // SetDefaultQuota gives so many bytes to each account that has no quota. Call it before any Lookup or Login.
 func (a *Accounts) SetDefaultQuota(bytes int64) { a.quota = bytes }
@@ -205,10 +205,11 @@ func (a *Accounts) login(ctx context.Context, try *attempt, from netip.Addr, nam
 	if err != nil {
 		return Grant{}, err
 	}
-	if err := a.check(ctx, try, holder, user, password); err != nil {
+	grant := Grant{account, user, from, byPassword, holder.Password}
+	if err := a.check(ctx, try, holder, newClaim(grant, password)); err != nil {
 		return Grant{}, err
 	}
-	return Grant{account, user, from, byPassword, holder.Password}, nil
+	return grant, nil
 }
 
 // Exists reports whether a name is known here and now to be an account's. It doesn't wait.

@@ -65,10 +65,10 @@ func TestDovecotsHashes(t *testing.T) {
 	}
 	v := newVerifier()
 	for stored, password := range made {
-		if err := v.verify(t.Context(), new(attempt), stored, "ann@x", password); err != nil {
+		if err := v.verify(t.Context(), new(attempt), claimOf(stored, "ann@x", password)); err != nil {
 			t.Errorf("%s: %v", stored, err)
 		}
-		if err := v.verify(t.Context(), new(attempt), stored, "ann@x", "wrong"); err != ErrDenied {
+		if err := v.verify(t.Context(), new(attempt), claimOf(stored, "ann@x", "wrong")); err != ErrDenied {
 			t.Errorf("%s with a wrong password: %v", stored, err)
 		}
 	}
@@ -117,10 +117,10 @@ func TestHashingIsBounded(t *testing.T) {
 		v := newVerifier()
 		v.free = 32 << 20
 		const needs64MiB = "{ARGON2ID}$argon2id$v=19$m=65536,t=3,p=1$c2FsdHNhbHQ$a2V5a2V5"
-		if err := v.verify(t.Context(), new(attempt), needs64MiB, "u", "p"); err != ErrBusy {
+		if err := v.verify(t.Context(), new(attempt), claimOf(needs64MiB, "u", "p")); err != ErrBusy {
 			t.Errorf("with too little memory left: %v", err)
 		}
-		if err := v.verify(t.Context(), new(attempt), "{PLAIN}p", "u", "p"); err != nil {
+		if err := v.verify(t.Context(), new(attempt), claimOf("{PLAIN}p", "u", "p")); err != nil {
 			t.Errorf("a cheap check: %v", err)
 		}
 	})

@@ -36,10 +36,11 @@ type Binds struct {
 func (a *Accounts) SetBinds(b Binds) { a.binds = b }
 
 // check returns nil, ErrDenied or ErrBusy.
-func (a *Accounts) check(ctx context.Context, try *attempt, holder Record, user, password string) error {
+func (a *Accounts) check(ctx context.Context, try *attempt, holder Record, c claim) error {
+	user, password := c.user, c.password
 	encoded, byBind := strings.CutPrefix(holder.Password, "{"+bindScheme+"}")
 	if !byBind || a.binds.Binder == nil {
-		return a.verifier.verify(ctx, try, holder.Password, user, password)
+		return a.verifier.verify(ctx, try, c)
 	}
 	entry, err := base64.StdEncoding.DecodeString(encoded)
 	// Without a name or a password a bind is anonymous, and succeeds (RFC 4513, section 5.1).
@@ -51,7 +52,8 @@ func (a *Accounts) check(ctx context.Context, try *attempt, holder Record, user,
 	path := filepath.Join(a.binds.Folder, hex.EncodeToString(sum[:16]))
 	verdict := a.binds.Binder(ctx, string(entry), password)
 	remembered, _ := os.ReadFile(path) // "" matches nothing
-	again := a.verifier.verify(ctx, try, string(remembered), user, password)
+	c.hash, c.private = string(remembered), true
+	again := a.verifier.verify(ctx, try, c)
 
 	var trouble error
 	switch {

@@ -13,15 +13,15 @@ type Grant struct {
 	Account
 	user     string // canonical; of a shared mailbox, the member
 	from     netip.Addr
-	by       proof
+	by       means
 	password string // as stored
 }
 
-// proof is how a user has shown who they are.
-type proof int
+// means is how a user has shown who they are.
+type means int
 
 const (
-	byPassword proof = iota
+	byPassword means = iota
 	byToken
 	byMaster // with a master user's password
 )

@@ -33,8 +33,9 @@ func (a *Accounts) loginAsMaster(ctx context.Context, try *attempt, from netip.A
 	if !found {
 		return Grant{}, ErrDenied
 	}
-	if err := a.verifier.verify(ctx, try, master.Password, user, password); err != nil {
-		try.missed = errors.Is(err, ErrDenied) // it counts even if the login goes on to be told to try again
+	grant := Grant{user: user, from: from, by: byMaster, password: master.Password}
+	if err := a.verifier.verify(ctx, try, newClaim(grant, password)); err != nil {
+		try.missed = try.missed || errors.Is(err, ErrDenied) // it counts even if the login goes on to be told to try again
 		return Grant{}, err
 	}
 	r, err := a.find(name)
@@ -42,5 +43,6 @@ func (a *Accounts) loginAsMaster(ctx context.Context, try *attempt, from netip.A
 		return Grant{}, err
 	}
 	a.masters.Opened(user, r.Account, from)
-	return Grant{r.Account, user, from, byMaster, master.Password}, nil
+	grant.Account = r.Account
+	return grant, nil
 }

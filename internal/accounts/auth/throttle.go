@@ -87,7 +87,7 @@ type attempt struct {
 	suspect bool
 	doubt   int // the other attempts under way at its gates, and the failures there
 
-	missed bool // a master's password was tried, and was wrong
+	missed bool // the password was not a master's, or not the one of a proof
 }
 
 type throttle struct {
@@ -112,9 +112,9 @@ func newThrottle(l FailureLimits) *throttle {
 }
 
 // Origin is a client's address or, for IPv6, the /64 in which it can pick any.
-func Origin(remote net.Addr) netip.Addr {
-	tcp, _ := remote.(*net.TCPAddr)
-	ip := tcp.AddrPort().Addr().Unmap()
+func Origin(remote net.Addr) netip.Addr { return originOf(addressOf(remote)) }
+
+func originOf(ip netip.Addr) netip.Addr {
 	if ip.Is6() {
 		return netip.PrefixFrom(ip, 64).Masked().Addr()
 	}

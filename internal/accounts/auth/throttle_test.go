@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
-	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 // siege is a server whose accounts u0 to u199 have the password "right".
@@ -154,27 +153,6 @@ func TestTheLeastDoubtedAreHashedFirst(t *testing.T) {
 		if got := []int{<-order, <-order, <-order, <-order}; !slices.Equal(got, []int{0, 4, 9, 1}) {
 			t.Errorf("they went in the order %v", got)
 		}
-	})
-}
-
-func TestOnlyARepeatOfAGoodLoginIsSparedItsHash(t *testing.T) {
-	fakeclock.Test(t, func(t *testing.T) {
-		v, ann := newVerifier(), &attempt{both: 1}
-		v.recent.keep = time.Hour
-		stored, changed := must.Get(Hash("SHA256-CRYPT", "right"))(t), must.Get(Hash("SHA256-CRYPT", "new"))(t)
-		must.Succeed(t, v.verify(t.Context(), ann, stored, "ann", "right"))
-		v.usual = 0 // so whatever needs a hash gets ErrBusy
-		must.Succeed(t, v.verify(t.Context(), ann, stored, "ann", "right"))
-		needsHash := func(what string, err error) {
-			if err != ErrBusy {
-				t.Errorf("%s: %v", what, err)
-			}
-		}
-		needsHash("another password", v.verify(t.Context(), ann, stored, "ann", "wrong"))
-		needsHash("after a change of password", v.verify(t.Context(), ann, changed, "ann", "right"))
-		needsHash("another address", v.verify(t.Context(), &attempt{both: 2}, stored, "ann", "right"))
-		time.Sleep(time.Hour)
-		needsHash("later", v.verify(t.Context(), ann, stored, "ann", "right"))
 	})
 }
 

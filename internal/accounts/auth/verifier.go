@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -41,7 +42,8 @@ func WithTicket(ctx context.Context, t Ticket) context.Context {
 type verifier struct {
 	usual, forCrowd int   // how many may run
 	memory          int64 // for all of them
-	recent          *recentLogins
+	proofs          *proofs
+	hashes          atomic.Int64 // slow ones, so far
 
 	mu      sync.Mutex
 	free    int64      // of memory
@@ -69,31 +71,38 @@ func newVerifier() *verifier { return verifierFor(runtime.GOMAXPROCS(0)) }
 
 func verifierFor(cores int) *verifier {
 	memory := max(hashMemory, int64(cores)*coreMemory)
-	return &verifier{recent: newRecentLogins(), memory: memory, free: memory, usual: min(max(1, cores/2), maxUsualHashing), forCrowd: cores}
+	return &verifier{proofs: newProofs(), memory: memory, free: memory, usual: min(max(1, cores/2), maxUsualHashing), forCrowd: cores}
 }
 
+// Hashes returns how many passwords have been checked against a slow hash.
+func (a *Accounts) Hashes() int64 { return a.verifier.hashes.Load() }
+
 // verify returns nil, ErrDenied or ErrBusy.
-func (v *verifier) verify(ctx context.Context, try *attempt, stored, user, password string) error {
-	if password == "" || len(password) > maxPassword {
+func (v *verifier) verify(ctx context.Context, try *attempt, c claim) error {
+	if c.password == "" || len(c.password) > maxPassword {
 		return ErrDenied
 	}
-	h, err := parseHash(stored)
+	h, err := parseHash(c.hash)
 	if err != nil {
 		return ErrDenied
 	}
 	if h.slow {
-		return v.verifySlowly(ctx, try, h, v.recent.proof(try.both, stored, password), user, password)
+		return v.verifySlowly(ctx, try, h, c)
 	}
-	if !h.match(user, password) {
+	if !h.match(c.user, c.password) {
 		return ErrDenied
 	}
 	return nil
 }
 
-func (v *verifier) verifySlowly(ctx context.Context, try *attempt, h storedHash, proof []byte, user, password string) error {
-	if v.recent.has(try.both, proof) {
+func (v *verifier) verifySlowly(ctx context.Context, try *attempt, h storedHash, c claim) error {
+	known, same := v.proofs.judge(c)
+	if same {
+		v.proofs.prolong(c.whose)
 		return nil
 	}
+	// That no answer comes at once tells a guesser enough, so this counts even if he hangs up before his hash.
+	try.missed = try.missed || known
 	ctx, cancel := context.WithTimeout(ctx, maxHashWait)
 	defer cancel()
 	doubt := try.doubt
@@ -112,11 +121,12 @@ func (v *verifier) verifySlowly(ctx context.Context, try *attempt, h storedHash,
 	if !v.begin(ctx, job) {
 		return ErrBusy
 	}
-	job.right = h.match(user, password)
+	v.hashes.Add(1)
+	job.right = h.match(c.user, c.password)
 	if !job.right {
 		return ErrDenied
 	}
-	v.recent.add(try.both, proof)
+	v.proofs.add(c)
 	return nil
 }
 
