@@ -43,6 +43,6 @@ But the kernel's scheduler does prefer a thread that has been asleep. So a crowd
 | fcbe0728 | 17.5 | 44% | 3.4; 23 |
 | every core, and more threads | 32.5 | 82% | 5.1; 30 |
 
-Side b's cores were then 97% busy. The rest is the handshakes, the SELECTs and 100 deliveries a second, of which the last weigh less on more cores.
+With bcrypt on three cores it was 87%, and ack p99 was 28 ms. Side b's cores were over 95% busy in both runs. The rest is the handshakes, the SELECTs and 100 deliveries a second, of which the last weigh less on more cores.
 Two costs: under a CPU quota the extra threads can bring on throttling, which was not measured, and after the first crowd Go no longer follows a quota that changes. Our own pools never did.
 Giving the hashing threads a lower priority was not built: on a shared host they would starve, and hold up the collector's pauses.
