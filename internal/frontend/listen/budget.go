@@ -10,6 +10,9 @@ import (
 	"twinbox.dev/twinbox/internal/support/openfiles"
 )
 
+// timeToSpeak is enough for a distant client to begin TLS or a login.
+const timeToSpeak = 2 * time.Second
+
 type budgeted struct {
 	net.Listener
 	use   openfiles.Use
@@ -29,12 +32,7 @@ func (l *budgeted) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		room := files.Room(openfiles.Client)
-		if room <= 0 {
-			everyStranger.thin(0)
-		} else if room < files.Reserve/2 { // ahead of the need, as one who is evicted takes a moment to go
-			everyStranger.thin(files.Reserve / 8)
-		}
+		everyStranger.makeRoom(files)
 		release := files.Take(l.use)
 		if release != nil {
 			return &counted{conn, release}, nil
@@ -43,6 +41,19 @@ func (l *budgeted) Accept() (net.Conn, error) {
 		l.quiet.Do(func() {
 			l.log.Warn("turning connections away: raise the limit on open files", "listen", l.Addr(), "limit", files.Limit, "files_for_sessions", files.Clients())
 		})
+	}
+}
+
+// makeRoom is called for each new connection. It begins ahead of the need, as one who is evicted takes a moment to go.
+func (s *Strangers) makeRoom(files *openfiles.Budget) {
+	room, margin := files.Room(openfiles.Client), files.Reserve/8
+	switch {
+	case room <= 0:
+		s.thin(0, 0)
+	case room < margin:
+		s.thin(margin, 0)
+	case room < files.Reserve/2:
+		s.thin(margin, timeToSpeak)
 	}
 }
 

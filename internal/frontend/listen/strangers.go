@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"net/netip"
 	"sync"
+	"time"
 
 	"twinbox.dev/twinbox/internal/support/openfiles"
 )
@@ -25,6 +26,7 @@ const few = 4
 
 type stranger struct {
 	from            netip.Addr
+	came            time.Time
 	owed            func() bool
 	evict           func()
 	inAll, atOrigin *list.Element // nil once it has left
@@ -64,7 +66,7 @@ func (s *Strangers) add(from netip.Addr, owed func() bool, evict func()) (leave 
 	if s.byAddress[from] == nil {
 		s.byAddress[from] = list.New()
 	}
-	neighbours, c := s.byAddress[from], &stranger{from: from, owed: owed, evict: evict}
+	neighbours, c := s.byAddress[from], &stranger{from: from, came: time.Now(), owed: owed, evict: evict}
 	c.inAll, c.atOrigin = s.all.PushBack(c), neighbours.PushBack(c)
 	switch {
 	case neighbours.Len() > s.limit:
@@ -96,19 +98,23 @@ func (s *Strangers) choose(of *list.List, newcomer *stranger) *stranger {
 	return last
 }
 
-// thin frees a file, if there are more strangers than keep: it evicts the oldest, unless that is owed and its address has only a few.
-func (s *Strangers) thin(keep int) {
+// thin frees a file, if there are more strangers than keep: it evicts the first in line. One whose address has only
+// a few stays if it is owed, or came within grace: as the owed go to the back, the first may have had no time to speak.
+func (s *Strangers) thin(keep int, grace time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.all.Len() <= keep {
 		return
 	}
-	oldest := s.all.Front().Value.(*stranger)
-	if oldest.owed() && s.byAddress[oldest.from].Len() <= few {
-		s.all.MoveToBack(oldest.inAll)
-		return
+	first := s.all.Front().Value.(*stranger)
+	switch {
+	case s.byAddress[first.from].Len() > few:
+		s.evict(first)
+	case first.owed():
+		s.all.MoveToBack(first.inAll)
+	case time.Since(first.came) >= grace:
+		s.evict(first)
 	}
-	s.evict(oldest)
 }
 
 func (s *Strangers) evict(c *stranger) {

@@ -3,6 +3,10 @@ package listen
 import (
 	"net/netip"
 	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
+	"twinbox.dev/twinbox/internal/support/openfiles"
 )
 
 func TestAllProtocolsStrangersAreCountedTogether(t *testing.T) {
@@ -38,5 +42,37 @@ func TestThoseWhoWaitForTheServerAreNotPushedOut(t *testing.T) {
 		if len(evicted) != 1 || evicted[0] != want {
 			t.Errorf("%s: %v had to go, not %d", arrivals, evicted, want)
 		}
+	}
+}
+
+// Bug L49.
+func TestANewcomerGetsTimeToSpeakWhileThereAreFilesToSpare(t *testing.T) {
+	const strangers = 256
+	for name, c := range map[string]struct {
+		room, addresses int
+		silence         time.Duration
+		evicted         bool
+	}{
+		"it has just come":        {200, strangers, time.Second, false},
+		"it stays silent":         {200, strangers, timeToSpeak, true},
+		"its address has many":    {200, 1, 0, true},
+		"the files are almost up": {50, strangers, 0, true},
+	} {
+		fakeclock.Test(t, func(t *testing.T) {
+			files, s, evicted := openfiles.New(20_000), NewSubset(strangers), false
+			for files.Room(openfiles.Client) > c.room {
+				files.Take(openfiles.Client)
+			}
+			for i := range strangers {
+				s.Add(netip.AddrFrom4([4]byte{10, 0, 0, byte(i % c.addresses)}), func() bool { return i < strangers-1 }, func() { evicted = true })
+			}
+			time.Sleep(c.silence)
+			for range strangers {
+				s.makeRoom(files)
+			}
+			if evicted != c.evicted {
+				t.Errorf("%s: evicted is %v", name, evicted)
+			}
+		})
 	}
 }

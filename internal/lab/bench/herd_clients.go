@@ -48,7 +48,8 @@ func (f *flock) gather(ctx context.Context, size int) error {
 		}}
 		opened := make(chan error, 2)
 		f.running.Go(func() error {
-			opened <- c.visit(ctx, wire.A, func() { opened <- nil })
+			err := c.visit(ctx, wire.A, func() { opened <- nil })
+			opened <- fmt.Errorf("side a dropped %s: %w", f.rig.user(account), err)
 			return c.comeBack(ctx)
 		})
 		return <-opened
