@@ -36,11 +36,33 @@ func (s *Server) adminGate() *access.Gate {
 	return access.NewGate(o)
 }
 
-// unready keeps clients away from a server that is stopping, or knows no accounts yet.
-func (s *Server) unready(open context.Context) string {
+// untilStop ends h's requests with serving. The port stays open while clients are sent away, only to
+// tell a load balancer that this is no failure: HAProxy takes a 404, and nothing else, to mean that.
+func untilStop(serving context.Context, h http.Handler) http.Handler {
+	const stopping = "not ready: stopping"
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case serving.Err() == nil:
+			ctx, cancel := context.WithCancel(r.Context())
+			defer cancel()
+			defer context.AfterFunc(serving, cancel)()
+			h.ServeHTTP(w, r.WithContext(ctx))
+			if ctx.Err() != nil {
+				panic(http.ErrAbortHandler) // an answer that was cut short must not end like a whole one
+			}
+		case r.URL.Path == "/healthz":
+			h.ServeHTTP(w, r)
+		case r.URL.Path == "/readyz" && r.URL.Query().Has("drain"):
+			http.Error(w, stopping, http.StatusNotFound)
+		default:
+			http.Error(w, stopping, http.StatusServiceUnavailable)
+		}
+	})
+}
+
+// unready keeps clients away from a server that knows no accounts yet.
+func (s *Server) unready() string {
 	switch {
-	case open.Err() != nil:
-		return "stopping"
 	case s.portion != nil && !s.portion.Loaded():
 		return "waiting for a first copy of the directory"
 	case s.lone.unplaced.Load() != nil && s.portion.Empty():
@@ -49,7 +71,7 @@ func (s *Server) unready(open context.Context) string {
 	return ""
 }
 
-func (s *Server) adminHandler(open context.Context, n *node.Node) http.Handler {
+func (s *Server) adminHandler(n *node.Node) http.Handler {
 	calls := new(transfer.Mux)
 	transfer.ServeMail(calls, n.Replica, s.accounts)
 	transfer.ServeScripts(calls, n.Replica, s.accounts, s.sieveSite(), s.filter.Broken().Check)
@@ -69,7 +91,7 @@ func (s *Server) adminHandler(open context.Context, n *node.Node) http.Handler {
 	mux.Handle("POST "+manage.Path, access.Need(access.Operator, s.manager(n)))
 	ownPair := trust.NewChannel(trust.Ends{We: s.identity, They: func() []trust.PublicKey { return s.identity().Keys }})
 	mux.Handle("/", admin.Handler(admin.Options{
-		Node: n, Monitor: s.monitor, Accounts: s.accounts, Keys: s.keys, Log: s.log, MailLog: s.mailLog, Unready: func() string { return s.unready(open) },
+		Node: n, Monitor: s.monitor, Accounts: s.accounts, Keys: s.keys, Log: s.log, MailLog: s.mailLog, Unready: s.unready,
 		Peer: admin.Client{Address: s.config.AdminAddresses()[s.config.Side().Peer()], Via: ownPair}, Pair: s.config.Pair,
 	}))
 	page := console.Options{Demo: admin.Client{Address: s.Demo, Via: ownPair}}

@@ -176,7 +176,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer stopSieve()
 	adminOpen, closeAdmin := context.WithCancel(context.Background())
 	defer closeAdmin()
-	adminHandler := s.adminHandler(adminOpen, n)
+	adminHandler := untilStop(ctx, s.adminHandler(n))
 	ended := make(chan error, len(ports.imap)+2)
 	for _, l := range ports.imap {
 		go func() { ended <- l.serve(imapServer) }()
@@ -203,11 +203,10 @@ func (s *Server) Run(ctx context.Context) error {
 	patience, cancel := context.WithTimeout(context.Background(), stopPatience)
 	defer cancel()
 	var stopping sync.WaitGroup
-	closeAdmin()
 	stopping.Go(stopPostfix)
 	stopping.Go(stopExpiring)
 	stopping.Go(stopSieve)
-	stopping.Go(func() { s.stopIMAP(imapServer) })
+	stopping.Go(func() { s.stopIMAP(imapServer, closeAdmin) })
 	stopping.Go(func() { pop3Server.Shutdown(patience) })
 	stopping.Go(func() { lmtpServer.Shutdown(patience) })
 	// A command whose change waits for a full or a hung disk can't be cut off, so the limit is on all of it.
@@ -222,8 +221,9 @@ func (s *Server) Run(ctx context.Context) error {
 	return nil
 }
 
-func (s *Server) stopIMAP(sessions *imap.Server) {
+func (s *Server) stopIMAP(sessions *imap.Server, drained func()) {
 	sessions.Drain(s.Unhurried, drainTime)
+	drained()
 	patience, cancel := context.WithTimeout(context.Background(), stopPatience)
 	defer cancel()
 	sessions.Shutdown(patience)

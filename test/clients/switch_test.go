@@ -97,7 +97,7 @@ func startHAProxy(t *testing.T, p *pair.Pair) *pair.Server {
 		fill = append(fill, host+"993 port 7080", s.IMAPS+" port "+admin, host+"995", s.POP3, host+"4190", s.Sieve)
 	}
 	write(t, dir, "haproxy.cfg", strings.NewReplacer(fill...).Replace(string(must.Get(os.ReadFile("../../deploy/haproxy.cfg"))(t))))
-	haproxy := exec.Command("/usr/sbin/haproxy", "-db", "-n", "100", "-f", filepath.Join(dir, "haproxy.cfg"))
+	haproxy := exec.Command("/usr/sbin/haproxy", "-db", "-n", "2000", "-f", filepath.Join(dir, "haproxy.cfg"))
 	haproxy.Stderr = t.Output()
 	must.Succeed(t, haproxy.Start())
 	t.Cleanup(func() {
