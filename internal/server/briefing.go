@@ -91,7 +91,7 @@ func keepFetching(ctx context.Context, n *node.Node, fetch fetcher, briefed func
 func (s *Server) shareTickets(ctx context.Context, n *node.Node) fetcher {
 	tickets := listen.NewTickets(s.tls)
 	go tickets.Run(ctx)
-	ask := replica.Topic(n.Replica, "tickets", tickets.Keys)
+	ask := replica.SecretTopic(n.Replica, "tickets", tickets.Keys)
 	var known [32]byte
 	return func(ctx context.Context) (bool, error) {
 		keys, err := ask(ctx, known)

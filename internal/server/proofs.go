@@ -11,7 +11,7 @@ import (
 
 // shareProofs spares each side the hash of a login that the other has checked.
 func (s *Server) shareProofs(n *node.Node) fetcher {
-	reader := s.accounts.ReadProofs(replica.Topic(n.Replica, "proofs", s.accounts.TellProofs))
+	reader := s.accounts.ReadProofs(replica.SecretTopic(n.Replica, "proofs", s.accounts.TellProofs))
 	var readOn int64 // the link, by its count
 	return func(ctx context.Context) (bool, error) {
 		link := n.Status().Links

@@ -30,6 +30,16 @@ func Topic[Q, A any](r *Replica, name string, answer func(context.Context, Q) (A
 	return func(ctx context.Context, q Q) (A, error) { return askTopic[A](ctx, r.AskPeer, name, q) }
 }
 
+// SecretTopic is a Topic that answers only the linked peer, and no machine that stands by, or was refused or replaced.
+func SecretTopic[Q, A any](r *Replica, name string, answer func(context.Context, Q) (A, error)) (ask func(context.Context, Q) (A, error)) {
+	return Topic(r, name, func(ctx context.Context, q Q) (none A, _ error) {
+		if peer.AskedApart(ctx) {
+			return none, ErrApart
+		}
+		return answer(ctx, q)
+	})
+}
+
 // AskTopicApart asks the peer's Topic with no link.
 func AskTopicApart[A any](ctx context.Context, r *Replica, name string, question any) (A, error) {
 	return askTopic[A](ctx, r.AskApart, name, question)
