@@ -88,7 +88,7 @@ func New(c *config.Config, version string, logTo io.Writer) (*Server, error) {
 	s.log = slog.New(s.logHandler(s.logQueue, s.logLevel, nameAccount))
 	keys, keyErr := access.OpenKeyFiles(c, s.log)
 	s.fairness = fairness.NewPool(fairness.Limits{
-		Cores: c.Fairness.Cores, LoginRate: c.Fairness.LoginRate,
+		Cores: c.Fairness.Cores, LoginRate: c.Fairness.LoginRate, Lease: c.Peer.Lease.Duration,
 		Memory: int64(c.Fairness.Memory), Upload: int64(c.Fairness.Upload), UploadRate: int64(c.Fairness.UploadRate),
 	})
 	source, sourceErr := s.openAccounts()

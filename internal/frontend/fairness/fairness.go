@@ -31,6 +31,8 @@ type Limits struct {
 	Upload     int64 // bytes that one account may be uploading at a time; 512 MiB
 	LoginRate  int   // a second for one account, once it has had as many; 1,000
 	UploadRate int64 // bytes a second for one account, once it has sent as much as Upload; 64 MiB
+
+	Lease time.Duration // for which commands wait for a silent peer; 2 s
 }
 
 // Pool is a server's resources. It is safe for concurrent use.
@@ -55,6 +57,7 @@ func NewPool(l Limits) *Pool {
 		Upload:     cmp.Or(l.Upload, 512<<20),
 		LoginRate:  cmp.Or(l.LoginRate, 1000),
 		UploadRate: cmp.Or(l.UploadRate, 64<<20),
+		Lease:      cmp.Or(l.Lease, 2*time.Second),
 	}}
 	p.cores.free, p.cores.each = p.limits.Cores, max(1, p.limits.Cores*2/3)
 	p.cores.inRush = max(p.cores.each, runtime.GOMAXPROCS(0)*3/4)

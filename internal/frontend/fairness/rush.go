@@ -15,14 +15,16 @@ const (
 	rushPlacesPerCore = 32
 	// firstCommands is about how many a client sends to find its folders as it left them.
 	firstCommands = 8
-	// A place outlasts the usual lease, but no more. Nobody waits for one for longer than maxRushWait, and that only once.
-	placeTime, maxRushWait = 2500 * time.Millisecond, 10 * time.Second
+	// A place outlasts the lease by placeGrace. Nobody waits for one for more than the lease and waitGrace, and that only once.
+	// So those who wait for a catch-up hold up the others for little longer than a silent peer would.
+	placeGrace, waitGrace = 400 * time.Millisecond, 500 * time.Millisecond
 )
 
 // A Rush bounds how many of a crowd that has just logged in are at work. No one account of theirs is busy, so turns don't hold them back.
 // Without it, all who waited for a dead peer's lease start at once, and each step of a delivery queues behind thousands (journal/the-rush.md).
 type Rush struct {
 	cores    *cores
+	lease    time.Duration
 	calm     *rate.Limiter
 	places   chan struct{}
 	file     sync.Mutex
@@ -32,7 +34,7 @@ type Rush struct {
 // NewRush returns one that suits the pool's cores.
 func (p *Pool) NewRush() *Rush {
 	calm := calmLoginsPerCore * p.limits.Cores
-	return &Rush{cores: &p.cores, calm: rate.NewLimiter(rate.Limit(calm), calm), places: make(chan struct{}, rushPlacesPerCore*p.limits.Cores)}
+	return &Rush{cores: &p.cores, lease: p.limits.Lease, calm: rate.NewLimiter(rate.Limit(calm), calm), places: make(chan struct{}, rushPlacesPerCore*p.limits.Cores)}
 }
 
 // giveWay lets newcomers in one at a time, each behind all the work that is ready to run. So they get the cores that are idle, however slow the disk.
@@ -70,7 +72,7 @@ func (n *Newcomer) Begin(ctx context.Context, turn *Turn) {
 		return
 	}
 	turn.Rest()
-	ctx, cancel := context.WithTimeout(ctx, maxRushWait)
+	ctx, cancel := context.WithTimeout(ctx, r.lease+waitGrace)
 	defer cancel()
 	select {
 	case r.places <- struct{}{}:
@@ -84,7 +86,7 @@ func (n *Newcomer) Begin(ctx context.Context, turn *Turn) {
 		r.accounts.Delete(account)
 		<-r.places
 	}
-	lapse := time.AfterFunc(placeTime, vacate)
+	lapse := time.AfterFunc(r.lease+placeGrace, vacate)
 	n.leave = func() {
 		if lapse.Stop() {
 			vacate()

@@ -12,9 +12,9 @@ import (
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
 )
 
-// Bug L48. None of these commands ever ends, as when they wait for the peer.
+// Bugs L48 and L52. None of these commands ever ends, as when they wait for the peer.
 func TestOnlySomeOfARushWorkAtOnce(t *testing.T) {
-	const crowd = 1000
+	const crowd, placeTime, maxRushWait = 1000, 2400 * time.Millisecond, 2500 * time.Millisecond
 	fakeclock.Test(t, func(t *testing.T) {
 		rush := NewPool(Limits{Cores: 1}).NewRush()
 		var begun atomic.Int64
