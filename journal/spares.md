@@ -97,6 +97,7 @@ There each now refuses the other (`disputes`), and the operator decides. A snaps
 ## What is left
 - An unused spare that first reaches b while a is away is a new machine, for all that b can tell. The real a then needs `reinstate`. That holds even if only the spare has stored their meeting, and what is deleted on it afterwards counts.
 - A clone with the witness is the present disk if the peer has heard of no sync since it was made. An idle pair makes one each minute ([J33](bugs/J33-a-clone-of-an-idle-side.md)).
+- A used clone of a stopped side that has lost its witness passes for a backup, once the original's machine has been replaced ([E40](bugs/E40-a-clone-of-a-stopped-side.md)).
 - Of two unlinked machines that refuse each other, both take deliveries. A rule that deferred the spare's would defer production's when an old machine boots after a double loss. `admit` gets that mail back.
 - A side that isn't sound, or speaks protocol 12, links as before.
 - A replaced machine that is booted out of reach still hands over its deletions later. It can't be told from one that was cut off with real users.
