@@ -15,6 +15,8 @@ const (
 	rushPlacesPerCore = 32
 	// firstCommands is about how many a client sends to find its folders as it left them.
 	firstCommands = 8
+	// A session is a newcomer for the lease and so much longer, however few commands it has sent.
+	settlingTime = 3 * time.Second
 	// A place outlasts the lease by placeGrace. Nobody waits for one for more than the lease and waitGrace, and that only once.
 	// So those who wait for a catch-up hold up the others for little longer than a silent peer would.
 	placeGrace, waitGrace = 400 * time.Millisecond, 500 * time.Millisecond
@@ -49,6 +51,7 @@ type Newcomer struct {
 	rush     *Rush
 	account  string
 	commands int // that will still need a place
+	until    time.Time
 	leave    func()
 }
 
@@ -58,12 +61,12 @@ func (r *Rush) Join(account string) Newcomer {
 		return Newcomer{}
 	}
 	r.cores.noteRush()
-	return Newcomer{rush: r, account: account, commands: firstCommands}
+	return Newcomer{rush: r, account: account, commands: firstCommands, until: time.Now().Add(r.lease + settlingTime)}
 }
 
 // Begin waits for a place for one command, or until ctx ends. An account takes only one, as its other sessions have its turns.
 func (n *Newcomer) Begin(ctx context.Context, turn *Turn) {
-	if n.commands == 0 {
+	if n.commands == 0 || time.Now().After(n.until) {
 		return
 	}
 	n.commands--

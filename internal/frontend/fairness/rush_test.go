@@ -80,3 +80,24 @@ func TestStrangersGetMoreCoresOnlyWhileManyLogIn(t *testing.T) {
 		}
 	})
 }
+
+// Bug L52.
+func TestASessionThatCameInAnEarlierRushWaitsForNoPlace(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		rush := NewPool(Limits{Cores: 1}).NewRush()
+		var settled Newcomer
+		for range 2 * calmLoginsPerCore {
+			settled = rush.Join("ann")
+		}
+		time.Sleep(6 * time.Second)
+		for i := range calmLoginsPerCore + rushPlacesPerCore {
+			n := rush.Join(fmt.Sprint(i))
+			n.Begin(t.Context(), nil)
+		}
+		began := time.Now()
+		settled.Begin(t.Context(), nil)
+		if time.Since(began) > 0 {
+			t.Errorf("it waited for %v", time.Since(began))
+		}
+	})
+}
