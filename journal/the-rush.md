@@ -44,4 +44,4 @@ To have all of them waiting on two cores: `--sessions 6000 --cores 2 --certifica
 On the machine's shared disk, with `--sessions 4000 --cores 2`, ack p99 fell from 221 ms to 81. It costs the clients something: 99% were back in 5.1 s against 4.5, and half in 4.8 against 3.0, as each of a client's commands queues anew.
 
 ## What is left
-POP3 and ManageSieve take no part. If hundreds of a crowd's accounts must wait for a rebuild, the rest of that crowd can wait behind them, for half a second more than the lease at most ([L52](bugs/L52-rush-behind-a-catch-up.md)).
+POP3 and ManageSieve take no part. It is suspended during a catch-up or a rebuild, and places now follow the lease's length ([L52](bugs/L52-rush-behind-a-catch-up.md)).

@@ -253,7 +253,7 @@ func (s *Server) imapServer(n *node.Node) *imap.Server {
 	c := s.config
 	return imap.NewServer(imap.Options{
 		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, MailLog: s.mailLog, Version: s.version, Fairness: s.fairness, Sharing: s.sharing(),
-		PlainFrom: s.among(func(c *config.Config) config.Networks { return c.IMAP.PlainFrom }),
+		PlainFrom: s.among(func(c *config.Config) config.Networks { return c.IMAP.PlainFrom }), CatchingUp: n.CatchingUp,
 		Limits: imap.Limits{
 			Connections: c.IMAP.MaxConnections, AccountConnections: c.IMAP.MaxAccountConnections, AccountMessages: c.MaxAccountMessages,
 			MessageSize: int64(c.MaxMessageSize), IdleTimeout: c.IMAP.IdleTimeout.Duration, Strangers: c.Login.MaxAddressConnections,

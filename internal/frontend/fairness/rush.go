@@ -25,6 +25,9 @@ const (
 // A Rush bounds how many of a crowd that has just logged in are at work. No one account of theirs is busy, so turns don't hold them back.
 // Without it, all who waited for a dead peer's lease start at once, and each step of a delivery queues behind thousands (journal/the-rush.md).
 type Rush struct {
+	// CatchingUp, if set, suspends it. Commands then wait for their own accounts, and would hold places that others could use.
+	CatchingUp func() bool
+
 	cores    *cores
 	lease    time.Duration
 	calm     *rate.Limiter
@@ -71,6 +74,9 @@ func (n *Newcomer) Begin(ctx context.Context, turn *Turn) {
 	}
 	n.commands--
 	r, account := n.rush, n.account
+	if r.CatchingUp != nil && r.CatchingUp() {
+		return
+	}
 	if _, has := r.accounts.LoadOrStore(account, nil); has {
 		return
 	}

@@ -101,3 +101,18 @@ func TestASessionThatCameInAnEarlierRushWaitsForNoPlace(t *testing.T) {
 		}
 	})
 }
+
+// Bug L52.
+func TestNobodyWaitsForAPlaceInACatchUp(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		rush, began := NewPool(Limits{Cores: 1}).NewRush(), time.Now()
+		rush.CatchingUp = func() bool { return true }
+		for i := range 1000 {
+			n := rush.Join(fmt.Sprint(i))
+			n.Begin(t.Context(), nil)
+		}
+		if time.Since(began) > 0 {
+			t.Errorf("they waited for %v", time.Since(began))
+		}
+	})
+}

@@ -46,6 +46,8 @@ type Options struct {
 	Sharing  namespace.Options
 	// PlainFrom, if set, names the proxies whose connections may carry passwords without TLS.
 	PlainFrom func(netip.Addr) bool
+	// CatchingUp is for the fairness.Rush.
+	CatchingUp func() bool
 }
 
 // Limits bounds what clients can cost. A zero field takes its default.
@@ -111,11 +113,13 @@ func NewServer(opts Options) *Server {
 	// Strangers count among the connections, and twice as many may come from all addresses. That must leave half to the users.
 	strangers := min(opts.Limits.Strangers, max(fewestStrangers, opts.Limits.Connections/4))
 	pool := cmp.Or(opts.Fairness, fairness.NewPool(fairness.Limits{}))
+	rush := pool.NewRush()
+	rush.CatchingUp = opts.CatchingUp
 	return &Server{
 		opts:      opts,
 		workshop:  newWorkshop(),
 		pool:      pool,
-		rush:      pool.NewRush(),
+		rush:      rush,
 		strangers: listen.NewStrangers(strangers),
 		evicted:   listen.NewSubset(min(strangers, mostEvicted)),
 		wordy:     listen.NewSubset(max(1, opts.Limits.Strangers/wordyOneIn)),

@@ -77,3 +77,9 @@ func (r *Replica) AwaitLink(ctx context.Context) (version int, _ error) {
 		}
 	}
 }
+
+// CatchingUp reports whether there is a link that has yet to carry what either side lacked. It costs far less than Status.
+func (r *Replica) CatchingUp() bool {
+	s := r.state.Load()
+	return s.link != nil && !s.safe
+}
