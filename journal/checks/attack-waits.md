@@ -47,3 +47,8 @@ Deliveries a second in `bench steady --mailboxes 200 --duration 3s`, for fcbe072
 E25 and V12 on real processes, beyond V12's own test; N1 and W1's first push, which were only read; four cores, or a server with cores of its own, where large mail gets half of them.
 
 In `merge` alone, one history left a retried delivery in two folders: the sides filed it in twins, one by a script, and a client renamed one twin there and back before they had merged. Nothing was lost. It was not traced.
+
+## A test that fails now and then
+`TestASnapshotIsRebuiltWithAPeerThatWasResumedInMidRebuild` passed 675 runs on one thread, and failed 1 of 105 on more. It reads one account during a rebuild at 16 KB/s, and counts on the rebuild to be unfinished afterwards.
+In 113 further runs that read mostly took under half a second, but once 3 s, and once 4.7 s, which is the whole rebuild. There is then rightly no gap, where the test expects one. To cut the link before the stop doesn't help.
+Why the client's account did not go first was not traced. The test is unchanged.
