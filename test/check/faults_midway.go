@@ -1,0 +1,64 @@
+package main
+
+import (
+	"errors"
+	"time"
+)
+
+// crashRebuilding gives a side an empty or an old disk after a flood, and has servers crash while it is refilled.
+// The disk is lost at rest, so that nothing may be lost with it.
+func (r *Run) crashRebuilding(side int) error {
+	old := r.dice.IntN(2) == 0
+	var err error
+	if old {
+		err = r.copyDisk(side)
+		if err != nil {
+			return err
+		}
+	}
+	_ = r.hold(r.pour(1, 1), 2000, 3000)
+	r.gate.Lock()
+	loss := Event{Op: "fault", Text: lostDisk, Side: side, On: r.await(Status.safe, time.Minute)}
+	r.lostChanges.Store(!loss.On)
+	defer r.note(chokedLink, 0)()
+	defer r.limit(pick(r.dice, []float64{4, 20}))()
+	started := r.restart(side, func(s *Server) {
+		s.kill()
+		loss.Start = r.now()
+		r.add(loss)
+		r.gate.Unlock()
+		err = s.replaceDisk(old)
+	}, 0, 1000)
+	return errors.Join(err, started, r.crashLinked())
+}
+
+// crashCatchingUp has servers crash while a backlog crosses both ways.
+func (r *Run) crashCatchingUp(int) error {
+	mend := r.cut()
+	_ = r.hold(r.pour(2, 2), 4000, 5000)
+	defer r.note(chokedLink, 0)()
+	defer r.limit(pick(r.dice, []float64{8, 30}))()
+	mend()
+	return r.crashLinked()
+}
+
+// crashLinked kills either side, or cuts its power, soon after each of the next three links has come.
+func (r *Run) crashLinked() error {
+	var err error
+	for range 3 {
+		r.awaitDial()
+		r.rest(0, pick(r.dice, []int{150, 600, 2000}))
+		byPower := r.dice.IntN(2) == 0
+		started := r.restart(r.dice.IntN(2), func(s *Server) {
+			if byPower {
+				err = s.cutPower()
+			} else {
+				s.kill()
+			}
+		}, 0, 500)
+		if err != nil || started != nil {
+			return errors.Join(err, started)
+		}
+	}
+	return nil
+}
