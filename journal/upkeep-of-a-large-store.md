@@ -24,7 +24,8 @@ The other timers, by reading them:
 | --- | --- | --- |
 | Collection's pass | one count in memory for each segment | Hourly. On a nearly full disk it was every 20 s, and is now 20 s for each TiB. |
 | Tombstones, deleted mail, the witness, status | nothing: counters, or a seek to what is due | unchanged |
-| Autoexpunge, the recheck of Sieve scripts, a fleet's search for stranded mail | every account | Unchanged. Each rests in proportion to its work. |
+| The survey of Sieve scripts | every account, once after a start | Unchanged. With 100,000 names a server took 7% of a core for about half a minute, and 1.2% after that. |
+| Autoexpunge, a fleet's search for stranded mail | every account | Unchanged. Each rests in proportion to its work. |
 | The scrub | everything, on purpose | see below |
 
 ## The scrub
