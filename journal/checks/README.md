@@ -33,3 +33,4 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [The promises, after the known bugs were fixed](after-the-known-bugs.md) | What was weakened, every run, restore drills, upgrades, and a probe for clients that oversleep. |
 | [The attack on the door](attack-the-door.md) | Crowds by each protocol and from one address, stalled clients, few open files, and status on mixed releases. |
 | [The last changed tests before 1.1.0](changed-tests-before-1.1.md) | Whether each is as strict as before, a hole in the mark for known bugs, and a reading of the manual. |
+| [The promises, after the faster catch-up](after-the-faster-catch-up.md) | What became a limit, every run, and crashes in mid-rebuild and mid-catch-up. |
