@@ -14,4 +14,4 @@
 - **Tried:** a detour of whole frames, for rounds alone, which cured only listings. To dial the connection again was weighed, and not built: it needs the same kept bytes, and a handshake on a path that is losing packets. In the review's test a new connection is stuck too.
 - **Left:** at a round trip of 80 ms the detour carries 50 KB/s, so a reader of 200 KB waits 5.6 s (`Test...OnALongLink`, expected to fail). More would hold up the leases of a link that is narrow.
   There is none if the round trip is over 400 ms, if the connection has over 256 KiB in flight, or if the one for signals is the one that is stuck. A connection that moves a little starts its 2 s afresh.
-- **Measured again** by the review of 50b7ed17, on real TCP at 20 ms: FETCH waited 17.6 s at 20% loss, and 30.6 s at 30%. A link that dropped 0.4 s in every 0.6 gave waits of 13.8 s and up to 7 UIDs. With packets over 1,420 bytes dropped, the link ended and returned every 8 s: over 200 commands waited more than 3 s, and messages had up to 8 UIDs. The last two have no test yet.
+- **Measured again** by the review of 50b7ed17, on real TCP at 20 ms: FETCH waited 17.6 s at 20% loss, and 30.6 s at 30%. A link that dropped 0.4 s in every 0.6 gave waits of 13.8 s and up to 7 UIDs. With packets over 1,420 bytes dropped, the link ended and returned every 8 s: over 200 commands waited more than 3 s, and messages had up to 8 UIDs. Those are fixed: [R15](R15-an-mtu-black-hole.md), [R17](R17-flapping-and-loss.md).

@@ -173,6 +173,7 @@ func (a *Account) Begin(place Place, setting Setting) {
 	a.Rules.Home = mailbox.Home(a.name) == setting.Side
 	a.Rules.Begin(setting.Self)
 	a.Ledger.Refilling = a.Ledger.Refilling && setting.Fill != merge.Resumed && !setting.PeerGone // the operator says that no more bodies will come
+	a.Rules.Unrivalled = place.unrivalled
 	a.loud = births != [...]uint32{a.Ledger.Birth, a.Ledger.PeerBirth}
 	if place.sitting != was.sitting {
 		a.sit()
@@ -219,7 +220,7 @@ func (a *Account) Want(urgent bool) {
 func (a *Account) Urgent() bool { return a.urgent || a.settled }
 
 // Link returns the id of the link that the step is on, or 0.
-func (a *Account) Link() uint64 { return a.place.link }
+func (a *Account) Link() uint64 { return a.place.Link() }
 
 // Current reports whether a verdict of this term has covered all that came before the term.
 func (a *Account) Current() bool { return a.phase == current }
@@ -232,6 +233,9 @@ func (a *Account) Aside() bool { return a.place.aside }
 
 // Idle reports whether nothing is under way with the peer.
 func (a *Account) Idle() bool {
+	if a.copies() && a.spoken {
+		return a.Ledger.Stored >= a.Ledger.Own
+	}
 	if a.place.link == 0 || a.place.aside || !a.wanted {
 		return true
 	}
@@ -243,7 +247,7 @@ func (a *Account) Idle() bool {
 
 // Receive takes a message that Side.Heard has returned.
 func (a *Account) Receive(link uint64, m *Message) {
-	if a.place.sitting != (sitting{link, m.Attempt}) || a.garbled {
+	if a.place.Link() != link || a.place.attempt != m.Attempt || a.garbled {
 		return
 	}
 	if a.garbled = !a.words.restore(m) || !a.keywords.restoreChanges(m) || !a.sketch.restore(m); a.garbled {
@@ -251,6 +255,10 @@ func (a *Account) Receive(link uint64, m *Message) {
 		return
 	}
 	a.wanted, a.urgent, a.taken = true, a.urgent || m.Urgent, m.Number
+	if a.place.copyOnly != 0 {
+		a.takeCopies(m)
+		return
+	}
 	// Only the first word of that counts. If both are stale we salvage and report at once, and a second salvage would change what we reported.
 	if m.Health == merge.Stale && a.peer.health != merge.Stale && !a.Ledger.PeerNeedsAll {
 		a.Ledger.PeerNeedsAll, a.loud = true, true
@@ -322,6 +330,9 @@ func (a *Account) Unfinished() bool { return a.unfinished }
 // advance does whatever is due.
 func (a *Account) advance() {
 	a.Rules.Stance, a.Rules.Marked = merge.Following, false
+	if a.copies() && a.wanted {
+		a.sendCopies()
+	}
 	if a.place.link == 0 || a.place.aside || !a.wanted || a.unfinished {
 		return
 	}
@@ -343,7 +354,7 @@ func (a *Account) advance() {
 
 // speak emits what advance has made due.
 func (a *Account) speak() {
-	if a.due && a.spoken && a.place.link != 0 && !a.place.aside {
+	if a.due && a.spoken && a.place.Link() != 0 && !a.place.aside {
 		a.next.Holding = a.holding()
 		a.emit(a.next)
 		a.next, a.due = Message{}, false

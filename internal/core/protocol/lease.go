@@ -56,6 +56,7 @@ type lease struct {
 	mature    bool
 	answered  Moment // when the peer last answered a heartbeat
 	recovery  recovery
+	brief     bool   // the network is doubtful, so leases are short: the peer may be unable to hand one back
 	queued    Moment // the last sign that answers which are late are only waiting in the network's queue
 	roundTrip time.Duration
 	distance  time.Duration // the shortest round trip, which no queue of ours has lengthened
@@ -115,6 +116,9 @@ func (l *lease) grant(now Moment) time.Duration {
 	until := l.youngEnd()
 	if l.mature {
 		until = min(now+l.length(now), l.silent+l.Interval())
+	}
+	if l.brief {
+		until = min(until, now+l.Lease/2+l.distance)
 	}
 	l.given = max(l.given, until)
 	return max(0, until-now)

@@ -50,7 +50,7 @@ func put[V any](m *map[string]V, name string, value V) {
 // lockAndLook locks a table, and has the side look at the clock first if that would change anything.
 func (s *Side) lockAndLook(t *table, now Moment) *table {
 	t.Lock()
-	becomesAlone := s.contact == apart && now >= s.free() && (!s.alone || t.together != nil)
+	becomesAlone := s.contact.leaseless() && now >= s.free() && (!s.alone || t.together != nil)
 	if becomesAlone || now > s.awake+s.instant() {
 		t.Unlock()
 		unlock := s.lockToChange(now)

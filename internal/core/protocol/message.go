@@ -282,14 +282,16 @@ const (
 type Signal struct {
 	Kind Kind
 
-	Asked   Moment        // when the heartbeat was sent
-	Lease   time.Duration // granted, counted from Asked
-	Ready   bool          // the sender has stored the outcome of the meeting
-	Through bool          // it has joined every account that it had changes for when the link came up
-	Slow    bool          // its disk is
-	Lagging bool          // its disk or its processor has lately held it up, if only for a fraction of a second
-	Redial  bool          // in a goodbye: the network is at fault, and the sender is dialling again; it may overtake other signals
-	Synced  uint64        // in a heartbeat, how far its disk has got; the driver fills that in, and takes it
+	Asked       Moment        // when the heartbeat was sent
+	Lease       time.Duration // granted, counted from Asked
+	Ready       bool          // the sender has stored the outcome of the meeting
+	Through     bool          // it has joined every account that it had changes for when the link came up
+	Slow        bool          // its disk is
+	Lagging     bool          // its disk or its processor has lately held it up, if only for a fraction of a second
+	Redial      bool          // in a goodbye: the network is at fault, and the sender is dialling again; it may overtake other signals
+	Wish        Wish
+	ShowedAlone bool   // the sender has served a client since it became alone
+	Synced      uint64 // in a heartbeat, how far its disk has got; the driver fills that in, and takes it
 
 	Account                 string
 	Attempt, Term, Position uint64
@@ -310,4 +312,6 @@ func (s *Signal) Code(c *codec.Coder) {
 	codec.Bool(c, 27, &s.Lagging)
 	codec.Int(c, 29, &s.Synced)
 	codec.Bool(c, 30, &s.Redial)
+	codec.Int(c, 31, &s.Wish)
+	codec.Bool(c, 32, &s.ShowedAlone)
 }

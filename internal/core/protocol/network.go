@@ -31,15 +31,45 @@ const (
 	stuckTime = 1250 * time.Millisecond
 	// queueTime is how long a full queue explains lost packets. That adds up, to four times as long.
 	queueTime = 500 * time.Millisecond
+	// stallTime is how long a connection stands still before that is more than a lost packet or two.
+	stallTime = 700 * time.Millisecond
+	// clockSlack is how far a sample's clock may be from the side's.
+	clockSlack = 50 * time.Millisecond
+	// echoTime is how long after a stall TCP may still be finding out what it has lost.
+	echoTime = time.Second
+	// calmTime is how long the network has to behave after a stall, or after it was bad.
+	calmTime = 5 * time.Second
 )
 
-// network is what a side makes of the samples.
+// A score sums the losses beyond one packet in ten, and never falls below zero (a CUSUM). One sample can move it
+// only so far, so that neither one break nor one burst that overflows a queue reaches badScore.
+const (
+	lossWeight = 10
+	mostStep   = 12
+	badScore   = 5 * mostStep
+	// doubtfulScore is more than the start of one break comes to.
+	doubtfulScore = 2 * mostStep
+	// waryScore is enough within calmTime of a stall.
+	waryScore = 3 * mostStep
+)
+
+// network is what a side makes of the samples. It outlasts links.
+//
+// It is bad once it loses packets steadily, or stalls again soon after a stall. It is good again after calmTime of a link with neither.
 type network struct {
 	stalled time.Duration // by the last one, unless a full queue explains that
 	moving  time.Duration // how long every one has Moved
 	moved   Moment
 	// Until when a full path explains any loss; and a stall.
 	full, overflowing Moment
+
+	score      int
+	stalling   bool
+	stallBegan Moment
+	resumed    Moment // when the last stall ended, or 0
+	counts     Moment // from when losses are no longer that stall's
+	bad        bool
+	calm       time.Duration
 }
 
 func (n *network) note(now Moment, s Sample) {
@@ -57,14 +87,67 @@ func (n *network) note(now Moment, s Sample) {
 	if s.Overflowed {
 		n.overflowing = now + 2*queueTime
 	}
+	if n.stalling && s.Stalled == 0 {
+		n.resume(now, echoTime)
+	}
 	if now < n.full {
 		s.Lost, s.Stalled = 0, 0
 	}
 	if now < n.overflowing && s.Moved {
 		s.Stalled = 0
 	}
-	n.stalled = s.Stalled
+	loses, stalls := n.noteLosses(now, s), n.noteStall(now, s.Stalled)
+	if loses || stalls {
+		n.bad, n.calm = true, 0
+		return
+	}
+	if s.Moved || s.Stalled == 0 {
+		n.calm += s.Length
+	}
+	n.bad = n.bad && n.calm < calmTime
 }
+
+func (n *network) wary(at Moment) bool { return n.resumed != 0 && at < n.resumed+calmTime }
+
+// noteLosses reports whether they show the network to be bad. One that has stopped all at once is only broken.
+func (n *network) noteLosses(now Moment, s Sample) bool {
+	broken := !s.Moved && !n.bad && n.score < doubtfulScore
+	if broken || now < n.counts {
+		return false
+	}
+	step := max(-mostStep, min(lossWeight*s.Lost-s.Sent, mostStep))
+	n.score = max(0, min(n.score+step, badScore))
+	switch {
+	case step <= 0:
+		return false
+	case n.bad:
+		return n.score > mostStep
+	case n.wary(now):
+		return n.score >= waryScore
+	}
+	return n.score >= badScore
+}
+
+// noteStall reports whether one has begun that shows the network to be bad.
+func (n *network) noteStall(now Moment, stalled time.Duration) bool {
+	n.stalled = stalled
+	if n.stalling || stalled < stallTime {
+		return false
+	}
+	n.stalling, n.stallBegan = true, now-stalled
+	return n.bad || n.wary(n.stallBegan) && n.stallBegan >= n.resumed-clockSlack
+}
+
+// resume ends a stall. If that was a break of the whole path, what was lost in it is no sign of steady loss.
+func (n *network) resume(now Moment, echo time.Duration) {
+	n.stalling, n.resumed = false, now
+	if !n.bad && n.moving < now-n.stallBegan {
+		n.score, n.counts = 0, now+echo
+	}
+}
+
+// doubtful reports whether the link may be about to end.
+func (n *network) doubtful() bool { return n.stalled > 0 || n.score >= doubtfulScore }
 
 // stuck reports whether a connection stands still on a path that works. A break of the whole path gets a lease, as TCP needs time after that.
 func (n *network) stuck(now Moment, t Timing) bool {
@@ -72,12 +155,20 @@ func (n *network) stuck(now Moment, t Timing) bool {
 }
 
 // connect is for a new link.
-func (n *network) connect() { n.stalled, n.moving = 0, 0 }
+func (n *network) connect(now Moment) {
+	n.stalled, n.moving = 0, 0
+	if n.stalling {
+		n.resume(now, 0)
+	}
+}
 
 // abandon ends a link because of the network. The peer answers in kind, so that neither side has a lease to wait out.
 func (s *Side) abandon(now Moment) {
 	s.link.send(&Signal{Kind: Goodbye, Redial: true})
 	s.end(now)
+	if s.network.bad {
+		s.silent = min(s.silent, now)
+	}
 }
 
 // hearAbandoned leaves the time to make a new link. If the network allows one, nobody serves alone, and nothing is renumbered.

@@ -76,7 +76,7 @@ func TestWhatEndsNoLink(t *testing.T) {
 			return Sample{Sent: 2, Moved: true}
 		},
 	} {
-		if at, ended := sampled(t, calm(t), time.Minute, sample, 0, 1); ended != nil {
+		if at, ended := sampled(t, calmAndAble(t, 0, 1), time.Minute, sample, 0, 1); ended != nil {
 			t.Errorf("%s: after %v, %v", name, at, ended)
 		}
 	}

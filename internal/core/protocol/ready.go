@@ -91,7 +91,7 @@ func (a *Account) gauges() gauges {
 // End does what the step's work has made due, and writes the account's records to its KV. Nothing is committed or sent yet.
 func (a *Account) End() Ready {
 	a.conclude()
-	rd := Ready{Link: a.place.link, Quiet: !a.loud && a.progress() == a.began}
+	rd := Ready{Link: a.place.Link(), Quiet: !a.loud && a.progress() == a.began}
 	early := 0
 	for early < len(a.out) && a.out[early].early {
 		early++

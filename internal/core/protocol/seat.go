@@ -277,7 +277,7 @@ func (s *Side) hear(t *seat, now Moment, m *Message) {
 func (s *Side) SetAside(name string, now Moment) {
 	defer s.Stirred() // the peer says nothing that would wake its calls
 	defer s.tableOf(name).lock().Unlock()
-	if s.contact != linked {
+	if !s.contact.open() {
 		return
 	}
 	if t := s.seat(name); now >= t.retry {

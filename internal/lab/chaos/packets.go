@@ -35,6 +35,12 @@ func (l *Lab) Flap(down, up time.Duration, towards ...history.Side) Repair {
 	})
 }
 
+// Distrust causes nothing. It records the time for which the sides stay apart after a network has been bad.
+func (l *Lab) Distrust() Repair {
+	nothing := infallible(func() {})
+	return l.inject(&history.Event{Fault: history.Link}, nothing, nothing)
+}
+
 func (l *Lab) drop(match string, towards []history.Side) (err error) {
 	for _, side := range towards {
 		err = errors.Join(err, l.Server(side).Site.Drop(match))

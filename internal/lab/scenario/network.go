@@ -78,7 +78,7 @@ func (c *network) play(s *stage) func(*judge) {
 	}
 	heal()
 	fault := s.since(began)
-	recovery := history.Span{Start: fault.End, End: s.relink(fault.End)}
+	recovery := history.Span{Start: fault.End, End: c.recover(s, fault.End)}
 	s.sleep(time.Second)
 	t.end()
 	end := s.Now()
@@ -98,6 +98,15 @@ func (c *network) play(s *stage) func(*judge) {
 		j.atMost("linked_after_ms", int(recovery.Length().Milliseconds()), int(recoveryLimit.Milliseconds()))
 		c.judgeFault(j, during, fault, reason)
 	}
+}
+
+// recover returns when the sides are linked again. After a cut, promise `visible` gives them 2 s; after flapping or loss, recoveryLimit does instead.
+func (c *network) recover(s *stage, healed history.Time) history.Time {
+	if c.Fault == "flap" || c.Fault == "loss" {
+		trust := s.onLink(history.Link, "the sides distrust the network", "they are linked", (*chaos.Lab).Distrust)
+		defer trust()
+	}
+	return s.relink(healed)
 }
 
 func (c *network) judgeFault(j *judge, during requests, fault history.Span, reason string) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/lab/chaos"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/lab/sites"
@@ -28,7 +29,23 @@ func mailCrosses(ctx context.Context, s *stage) error {
 	return watch.AwaitSafe(ctx, s.admin[a])
 }
 
-// Bugs R15 and R16. Each fault lasts until the servers have done what it calls for. Every answer is checked, but no time.
+// mailIsCopied waits for a copy-only link, and then until side a shows a message that b takes.
+func mailIsCopied(ctx context.Context, s *stage) error {
+	if err := statusSays("mail is copied")(ctx, s); err != nil {
+		return err
+	}
+	m := s.NewMessage()
+	s.try(s.Deliver(b, s.Accounts[0], chaos.Inbox, m))
+	for sleep.For(ctx, watch.Every) {
+		view, err := s.Look(a, s.Accounts[0], chaos.Inbox)
+		if err != nil || chaos.EntryOf(view, m).UID != 0 {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// Bugs R15, R16 and R17. Each fault lasts until the servers have done what it calls for. Every answer is checked, but no time.
 func TestBadNetworks(t *testing.T) {
 	pairtest.Need(t, "nft", "nftables")
 	line := sites.Line{RoundTrip: 20 * time.Millisecond, Mbit: 200, Queue: 50 * time.Millisecond}
@@ -40,10 +57,12 @@ func TestBadNetworks(t *testing.T) {
 	for _, c := range []network{
 		{Fault: "mtu", Towards: "both", MTU: 1420, until: statusSays("MTU")},
 		{Fault: "path", Towards: "both", Paths: 4, until: mailCrosses},
+		{Fault: "loss", Towards: "a", Percent: 25, until: mailIsCopied},
+		{Fault: "flap", Towards: "both", Down: 1500 * time.Millisecond, Up: 2 * time.Second, until: mailIsCopied},
 	} {
 		t.Run(c.Fault, func(t *testing.T) {
 			t.Parallel()
-			c.Line, c.Rate = line, 5
+			c.Line, c.Rate = line, 2
 			o := Options{Dir: t.TempDir(), Seed: 1, Patience: time.Minute, Server: pairtest.Program(t)}
 			must.Succeed(t, run(t.Context(), "network", &c, o, console{nil, t.Output(), t.Output()}))
 		})

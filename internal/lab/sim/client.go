@@ -54,7 +54,7 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 		call := r.call(protocol.ToDeliver)
 		err = r.admitDelivery(call, l.id, func(a *protocol.Account, v judge.Visit) (err error) {
 			change, s.bodies[l.mail.Content] = acc.judge.Change(v), true
-			if s.linked() && s.peer().process != nil && !s.w.chance(s.w.bodyLag) {
+			if s.carries() && s.peer().process != nil && !s.w.chance(s.w.bodyLag) {
 				s.peer().bodies[l.mail.Content] = true // it was pushed ahead
 			}
 			s.log("%s: takes %s for %q", acc.name, judge.Short(l.id), l.folder)

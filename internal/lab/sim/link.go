@@ -7,6 +7,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
@@ -15,6 +16,7 @@ import (
 // end is one side's end of a link.
 type end struct {
 	w      *world
+	side   mailbox.Side
 	far    *end
 	number uint64 // among the world's links
 	id     uint64 // as its side knows it; 0 until our hello has left
@@ -29,6 +31,7 @@ type end struct {
 	hello    protocol.Hello // ours
 	knew     judge.Tick     // what our disk had heard by then; another may be in its place when the hello arrives
 	standing protocol.Standing
+	copyOnly bool
 	callAt   time.Duration
 	uncalled []*account
 	unjoined []*account
@@ -61,6 +64,9 @@ func (e *end) send(f frame) {
 		overtakes, e.abandoned = true, e.w.now
 	}
 	f.sent, f.due = e.w.clock.Tick(), e.w.now+e.w.upTo(e.w.delay)
+	if e.w.lossy[e.side] && e.w.chance(0.25) {
+		f.due += e.w.upTo(leaseLength)
+	}
 	if f.acc != nil {
 		e.free = max(e.free, e.w.now) + time.Duration(len(f.message))*e.w.perByte
 		f.due += e.free - e.w.now
@@ -101,7 +107,7 @@ func (w *world) dial() {
 	ends, opened := [2]end{}, w.clock.Tick()
 	for i, s := range w.servers {
 		e := &ends[i]
-		*e = end{w: w, far: &ends[1-i], number: w.links, opened: opened, lingering: map[*account]frame{}, sampled: w.now}
+		*e = end{w: w, side: s.side, far: &ends[1-i], number: w.links, opened: opened, lingering: map[*account]frame{}, sampled: w.now}
 		s.link, e.knew = e, s.heard
 	}
 	for _, s := range w.servers {
@@ -171,7 +177,7 @@ func (s *server) notePeerHeard() {
 func (s *server) tendLink() {
 	e := s.link
 	for i := 0; i < len(e.queue) && !e.closed && !s.w.blocked[s.side.Peer()]; i++ {
-		if f := e.queue[i]; f.due <= s.w.now && (s.linked() || f.acc == nil) {
+		if f := e.queue[i]; f.due <= s.w.now && (s.carries() || f.acc == nil) {
 			if f.acc == nil || !s.w.chance(0.05) { // a message that a client waits for may be sent twice
 				e.queue = slices.Delete(e.queue, i, i+1)
 				i--
@@ -184,7 +190,12 @@ func (s *server) tendLink() {
 			}
 		}
 	}
-	if s.noteStanding(); !s.linked() {
+	s.noteStanding()
+	if s.carries() && !s.linked() {
+		s.call()
+		s.pullCopies()
+	}
+	if !s.linked() {
 		return
 	}
 	if s.call(); !e.standing.Through && len(e.unjoined) == 0 {
@@ -196,6 +207,9 @@ func (s *server) tendLink() {
 		s.disk.FinishRebuild()
 		s.sync()
 	}
+	if s.caughtUp() && s.disk.SelfSufficient() {
+		s.MayCopyOnly(e.id, s.moment())
+	}
 	s.pullBodies()
 }
 
@@ -205,6 +219,7 @@ func (s *server) noteStanding() {
 	if e == nil {
 		return
 	}
+	s.noteCopyOnly()
 	was := e.standing
 	if e.standing = s.Standing(s.moment()); e.standing.Link == was.Link || e.standing.Link == 0 {
 		return
@@ -236,7 +251,7 @@ func (s *server) receive(f frame) {
 			s.log("%s hears the signal %+v", f.signal.Account, *f.signal)
 			s.w.stats[signalNames[f.signal.Kind]]++
 		}
-		if f.signal.Kind == protocol.Heartbeat && s.linked() {
+		if f.signal.Kind == protocol.Heartbeat && s.carries() {
 			s.disk.PeerSynced = f.seq
 		}
 		if f.signal.Kind == protocol.Receipt {
@@ -305,6 +320,9 @@ func (s *server) meet(theirs protocol.Hello) {
 	s.disk, s.doubted = met, false
 	s.notePeerHeard()
 	s.sync()
+	if s.disk.SelfSufficient() {
+		s.MayCopyOnly(e.id, s.moment())
+	}
 	s.Met(e.id, s.moment(), reborn)
 }
 

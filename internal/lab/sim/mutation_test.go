@@ -45,6 +45,11 @@ var mutations = []struct {
 	caughtBy judge.Promise
 	edits    []edit
 }{
+	{"serving alone on a bad network", Hindered, []edit{{"core/protocol/side.go", "return c == apart || c == copying", "return c == apart"}}},
+	{"no lease on a copy-only link", Hindered, []edit{{"core/protocol/side.go", "s.unrivalled = !beat.ShowedAlone", "s.unrivalled, s.given = !beat.ShowedAlone, now+s.Lease"}}},
+	{"sending on a copy-only link", Hindered, []edit{{"core/protocol/copyonly.go", "		a.send()\n", ""}}},
+	{"pulling all bodies on a copy-only link", Hindered, []edit{{"core/protocol/stream.go", " || a.copies()", ""}}},
+	{"showing hidden mail on a copy-only link", Hindered, []edit{{"core/merge/bodies.go", "a.Stance == Apart && a.Unrivalled", "false"}}},
 	{"lanes", judge.WrongMessage, []edit{{"core/merge/publish.go", "if uid.OfHome() != a.Home {", "if false {"}}},
 	{"waiting for the verdict's ack", judge.Renumbered, []edit{{"core/protocol/call.go", "p.role == Leading && a.Rules.Saw != 0 {", "false {"}}},
 	{"passing over only a join that is over", Stuck, []edit{{"core/protocol/catchup.go", " && t.kept.settled", ""}}},
@@ -205,6 +210,10 @@ var rareMutations = []struct {
 	{"logging a filing that loses", "TestARetryThatWasFiledElsewhereIsShownInOneFolder", []edit{{"core/merge/facts.go", "now.Moved == fact.Moved", "false"}}},
 	{"no notice of what waits for our disk", "TestThePeerOwesNothingForAMessageThatItCannotTakeYet", []edit{{"core/protocol/call.go", "t.inOrder < c.own", "false"}}},
 	{"an abandoned link's lease", "TestAnAbandonedLinksLeaseStandsUntilThePeerAnswers", []edit{{"core/protocol/network.go", "Redial: true})\n", "Redial: true})\n	s.given, s.silent = now, now\n"}}},
+	{"a link's kind goes by the first wishes", "TestSidesAgreeOnALinksKindThoughAWishChangesInTheGreeting", []edit{{"core/protocol/side.go", "s.link.ours, s.link.theirs.first", "s.link.ours, s.link.theirs.last"}}},
+	{"no copy-only link in a rebuild", "TestARebuildOrAnOlderPeerKeepsItsFullLink", []edit{{"core/protocol/copyonly.go", "min(ours, theirs) != NeedsFull && ", ""}}},
+	{"a second stall", "TestANetworkIsBadIfItBreaksAgainSoon", []edit{{"core/protocol/network.go", "if loses || stalls {", "if loses || stalls && n.bad {"}}},
+	{"one sample's weight", "TestWhatEndsNoLink", []edit{{"core/protocol/network.go", "s.Sent, mostStep))", "s.Sent, badScore))"}}},
 	{"ending a link that is stuck", "TestAStuckConnectionCostsNoMoreThanACut", []edit{{"core/protocol/network.go", "min(n.stalled, n.moving) >= stuckTime", "false"}}},
 	{"a full queue explains loss", "TestWhatEndsNoLink", []edit{{"core/protocol/network.go", "if s.Queued {", "if false {"}}},
 	{"a whole lease after a reset in a catch-up", "TestALinkThatIsResetInACatchUpLeavesNobodyAlone", []edit{{"core/protocol/side.go", "s.contact == linked && s.mature {", "false {"}}},

@@ -31,6 +31,7 @@ const (
 	Unnoticed  judge.Promise = "an old disk went unnoticed by a peer that knew better"
 	NotSafe    judge.Promise = "a body that was said to be on both disks is not"
 	Disturbed  judge.Promise = "a slow peer ended a link, or held up the healthy side"
+	Hindered   judge.Promise = "a bad network held up a client, or kept mail from crossing"
 	Overslept  judge.Promise = "a waiting call was not woken when it could go on"
 	Panicked   judge.Promise = "a server panicked"
 )
@@ -74,6 +75,7 @@ type pace struct {
 	bodyLag           float64       // the chance that no body crosses in a tick
 	// fragile is the chance that the link breaks just as something of note has crossed it.
 	fragile float64
+	lossy   [2]bool // some of what that side sends has to be sent again
 }
 
 // account is what the world outside the servers knows of an account.

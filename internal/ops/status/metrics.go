@@ -84,6 +84,7 @@ func gauges(s Side) []value {
 	return []value{
 		{"ready", bit(!s.NeedsPeer() && !s.Replaced && !s.DiskStalls()), "1 if the side answers IMAP for every account."},
 		{"linked", bit(s.Linked), "1 while the side is linked with its peer."},
+		{"copy_only", bit(s.CopyOnly), "1 while the sides serve alone because the network is bad, and copy mail across it."},
 		{"current", bit(s.Current), "1 once every mailbox is right on both sides, though bodies may still be crossing."},
 		{"caught_up", bit(s.CaughtUp), "1 once the backlogs that the sides had when they linked are on both disks, bodies too."},
 		{"current_after_seconds", float64(s.CurrentAfter), "From linking until the pair was current; 0 until then."},

@@ -192,7 +192,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 	s, disk := m.node.Status(), m.node.Disk()
 	side := Side{
 		Side: s.Side.String(), Version: m.version, Uptime: seconds(time.Since(m.started)),
-		Linked: s.Linked, For: seconds(time.Since(s.Since)), CaughtUp: s.CaughtUp, Current: s.Current,
+		Linked: s.Linked, CopyOnly: s.CopyOnly, For: seconds(time.Since(s.Since)), CaughtUp: s.CaughtUp, Current: s.Current,
 		PeerBehind: seconds(s.Behind), PeerKeepsUp: s.KeepsUp, Awaited: s.Backlog.Lacking, Ahead: s.Backlog.Marked,
 		Aside: len(s.Aside), AsideNames: m.someNames(s.Aside),
 		Ready: s.Ready, Refilling: disk.Fill.Unfilled(), Rebuilding: s.Rebuilding,

@@ -35,9 +35,10 @@ type Side struct {
 	Version string  `json:"version"`
 	Uptime  Seconds `json:"uptime_seconds"`
 
-	Linked  bool    `json:"linked"`
-	For     Seconds `json:"for_seconds"` // linked, or apart
-	Trouble string  `json:"trouble,omitempty"`
+	Linked   bool    `json:"linked"`
+	For      Seconds `json:"for_seconds"` // linked, or apart
+	Trouble  string  `json:"trouble,omitempty"`
+	CopyOnly bool    `json:"copy_only"` // apart, as the network is bad, but mail crosses it
 	// Ready says that it answers IMAP, and Refilling that it does so only for accounts that its peer has sent.
 	Ready      bool `json:"ready"`
 	Refilling  bool `json:"refilling"`

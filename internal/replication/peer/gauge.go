@@ -55,6 +55,7 @@ type gauge struct {
 	boost time.Duration       // is added to the slack, and doubles for as long as no queue comes of it
 	rates [rateMemory]float64 // bytes a second, the latest first
 	hope  int64               // bytes of new work that the path probably carries in good time, up to minUnpaced
+	floor int64               // of aim; see Link.Persist
 
 	this round
 }
@@ -93,7 +94,7 @@ func (g *gauge) aim() int64 {
 	if time.Since(g.seenEmpty) > easeAfter {
 		limit = min(limit, g.carries(g.roundTrip*3/4))
 	}
-	return max(limit, minPiece)
+	return max(limit, minPiece, g.floor)
 }
 
 // byRate allows for a lost packet, which holds up its connection for a round trip or two more.

@@ -23,3 +23,8 @@ func kernelStateOf(fd uintptr) kernelState {
 func retrySteadily(fd uintptr) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 }
+
+// retryEachSecond does nothing before Linux 6.15.
+func retryEachSecond(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, 1000)
+}

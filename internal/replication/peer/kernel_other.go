@@ -5,3 +5,5 @@ package peer
 func kernelStateOf(uintptr) kernelState { return kernelState{} }
 
 func retrySteadily(uintptr) {}
+
+func retryEachSecond(uintptr) {}

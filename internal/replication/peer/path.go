@@ -34,6 +34,18 @@ func (s *socket) control(do func(fd uintptr)) {
 	}
 }
 
+// Persist has TCP try again at a steady pace, where it would wait twice as long each time. It is for a path whose losses are no sign that it is full.
+// The window stays open too. It would shrink to one piece, and all bodies would wait for each lost packet.
+func (l *Link) Persist() {
+	l.window.mu.Lock()
+	l.window.gauge.floor = firstLimit
+	l.window.mu.Unlock()
+	for _, s := range l.streams {
+		s.conn.socket.control(retrySteadily)
+		s.conn.socket.control(retryEachSecond)
+	}
+}
+
 // A Sample is how the network has treated what this side sent, since the last one. protocol.Sample explains the fields.
 type Sample struct {
 	Length                    time.Duration
@@ -79,7 +91,20 @@ func (l *Link) Sample() Sample {
 	}
 	sample := l.sampler.take(now, states)
 	l.stalled.Store(sample.Stalled > 0)
+	loses := sample.Lost > 0 || sample.Overflowed
+	if loses && sample.Moved && !sample.Queued {
+		l.probe()
+		time.AfterFunc(leastSample/3, l.probe)
+		time.AfterFunc(leastSample*2/3, l.probe)
+	}
 	return sample
+}
+
+// probe sends a small packet on each connection, so that the next sample has enough to go by. Those for bodies need their whole windows.
+func (l *Link) probe() {
+	for _, stream := range [...]int{controlStream, roundsStream, longStream, backlogStream, asksStream, callsStream, paceStream} {
+		l.streams[stream].sendMark(markKeepalive)
+	}
 }
 
 func (p *sampler) take(now time.Duration, states [streamCount]kernelState) Sample {

@@ -161,6 +161,7 @@ func (l *link) catchUp(m meeting) {
 		return
 	}
 	l.update(func(s *state) { s.safe, s.rebuilding, s.clocks.Safe = true, false, time.Since(began) })
+	l.allowCopyOnly(r.store.Disk())
 	r.log.Info("caught up with the peer", "current_after", current.Round(time.Millisecond), "safe_after", time.Since(began).Round(time.Millisecond))
 }
 

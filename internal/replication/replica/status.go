@@ -23,6 +23,8 @@ type Status struct {
 	Since  time.Time // when it last became linked, or apart
 	// Trouble says why the sides are apart.
 	Trouble error
+	// CopyOnly says that they are apart because the network is bad, and that mail crosses it all the same.
+	CopyOnly bool
 	// Ready says that the disk is known to be current, so that IMAP is answered.
 	Ready bool
 	// Current says that both sides have joined every account that was dirty when the link came up, so that every mailbox is right.
@@ -104,6 +106,9 @@ func (r *Replica) Status() Status {
 		if last := r.linkErr.Load(); last != nil && status.Trouble == nil { // a new link may clear it at any moment
 			status.Trouble = *last
 		}
+	}
+	if s.copyOnly != nil {
+		status.CopyOnly, status.Trouble = true, errCopyOnly
 	}
 	return status
 }

@@ -1,0 +1,126 @@
+package protocol
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func lossy(time.Duration) Sample { return Sample{Sent: 35, Lost: 7, Moved: true} }
+func sound(time.Duration) Sample { return Sample{Sent: 2, Moved: true} }
+
+// breaks is a path that is down for the first second of each period.
+func breaks(period time.Duration) func(time.Duration) Sample {
+	return func(at time.Duration) Sample {
+		if phase := at % period; phase > 0 && phase <= time.Second {
+			return Sample{Sent: 2, Lost: 1, Stalled: phase}
+		}
+		return sound(at)
+	}
+}
+
+// redial is connect, for sides of which those listed could do with a copy-only link.
+func redial(pair [2]*server, able ...int) {
+	for _, s := range pair {
+		s.Broken(s.id, s.now)
+		s.id = s.Connect(s.now, func(g *Signal) { s.signals = append(s.signals, g) })
+	}
+	for _, side := range able {
+		pair[side].MayCopyOnly(pair[side].id, pair[side].now)
+	}
+	for _, s := range pair {
+		s.Met(s.id, s.now, false)
+	}
+	signal(pair, 0, 1)
+}
+
+func calmAndAble(t *testing.T, able ...int) [2]*server {
+	pair := [2]*server{newServer(0), newServer(1)}
+	redial(pair, able...)
+	run(t, pair, 2*timing.Lease, 0, 1)
+	return pair
+}
+
+// copyingPair returns one whose side 0 has found the network bad, and whose link has traffic from now on.
+func copyingPair(t *testing.T) [2]*server {
+	t.Helper()
+	pair := calmAndAble(t, 0, 1)
+	if at, ended := sampled(t, pair, 1500*time.Millisecond, lossy, 0, 1); !errors.Is(ended, ErrBadNetwork) {
+		t.Fatalf("after %v the link ended with %v", at, ended)
+	}
+	redial(pair, 0, 1)
+	pair[0].disk.Traffic, pair[1].disk.Traffic = time.Hour, time.Hour
+	return pair
+}
+
+// Bug R17.
+func TestSidesServeAloneForAsLongAsTheNetworkLosesPackets(t *testing.T) {
+	pair := copyingPair(t)
+	for range 2 {
+		for side, s := range pair {
+			if !s.isAlone() || s.CopyOnly() != s.id || s.Leased(s.now) {
+				t.Fatalf("side %d stands %+v, with copy-only link %d", side, s.Standing(s.now), s.CopyOnly())
+			}
+		}
+		if at, ended := sampled(t, pair, time.Minute, lossy, 0, 1); ended != nil {
+			t.Fatalf("after %v the link ended with %v", at, ended)
+		}
+	}
+	if at, ended := sampled(t, pair, calmTime+time.Second, sound, 0, 1); !errors.Is(ended, ErrRecovered) {
+		t.Fatalf("%v after the fault the link ended with %v", at, ended)
+	}
+	redial(pair, 0, 1)
+	if pair[1].Standing(pair[1].now).Link == 0 {
+		t.Error("the next link is not a full one")
+	}
+}
+
+func TestTheEndOfACopyOnlyLinkMakesNobodyWait(t *testing.T) {
+	pair := copyingPair(t)
+	run(t, pair, timing.Lease, 0, 1)
+	s := pair[1]
+	s.Broken(s.id, s.now)
+	if !s.isAlone() || s.given > s.now {
+		t.Errorf("it stands %+v, and has given a lease for %v", s.Standing(s.now), s.given-s.now)
+	}
+}
+
+// Bug R17.
+func TestANetworkIsBadIfItBreaksAgainSoon(t *testing.T) {
+	for period, want := range map[time.Duration]error{1500 * time.Millisecond: ErrBadNetwork, 5 * time.Second: ErrBadNetwork, 8 * time.Second: nil} {
+		if at, ended := sampled(t, calmAndAble(t, 0, 1), period+time.Second, breaks(period), 0, 1); !errors.Is(ended, want) {
+			t.Errorf("with a break every %v, the link ended after %v with %v", period, at, ended)
+		}
+	}
+}
+
+func TestARebuildOrAnOlderPeerKeepsItsFullLink(t *testing.T) {
+	for able := range 2 {
+		pair := calmAndAble(t, able)
+		if _, ended := sampled(t, pair, time.Minute, lossy, 0, 1); ended != nil {
+			t.Errorf("the link ended with %v", ended)
+		}
+		redial(pair, able)
+		if pair[0].CopyOnly()+pair[1].CopyOnly() != 0 {
+			t.Error("the next is copy-only")
+		}
+	}
+}
+
+func TestSidesAgreeOnALinksKindThoughAWishChangesInTheGreeting(t *testing.T) {
+	pair := copyingPair(t)
+	for _, s := range pair {
+		s.Broken(s.id, s.now)
+		s.id = s.Connect(s.now, func(g *Signal) { s.signals = append(s.signals, g) })
+		s.MayCopyOnly(s.id, s.now)
+	}
+	a, b := pair[0], pair[1]
+	a.Met(a.id, a.now, false)
+	a.network.bad = false
+	run(t, pair, timing.Interval(), 0, 1)
+	b.Met(b.id, b.now, false)
+	signal(pair, 0, 1)
+	if a.contact != b.contact {
+		t.Errorf("a has contact %d, and b %d", a.contact, b.contact)
+	}
+}
