@@ -93,7 +93,7 @@ func (c admitCommand) Run() error {
 		return fmt.Errorf("side %s refuses %d machines: name one of those in `twinbox status`", side, len(named))
 	}
 	fmt.Printf(admitRisks, named[0])
-	if here.Linked {
+	if here.Linked || here.CopyOnly {
 		fmt.Print(admitToLinked)
 	} else {
 		fmt.Printf(admitToAlone, side.Peer())

@@ -55,14 +55,14 @@ func TestBadNetworks(t *testing.T) {
 	}
 	trial.Close()
 	for _, c := range []network{
-		{Fault: "mtu", Towards: "both", MTU: 1420, until: statusSays("MTU")},
-		{Fault: "path", Towards: "both", Paths: 4, until: mailCrosses},
-		{Fault: "loss", Towards: "a", Percent: 25, until: mailIsCopied},
-		{Fault: "flap", Towards: "both", Down: 1500 * time.Millisecond, Up: 2 * time.Second, until: mailIsCopied},
+		{Fault: "mtu", Rate: 5, Towards: "both", MTU: 1420, until: statusSays("MTU")},
+		{Fault: "path", Rate: 5, Towards: "both", Paths: 4, until: mailCrosses},
+		{Fault: "loss", Rate: 2, Towards: "a", Percent: 25, until: mailIsCopied},
+		{Fault: "flap", Rate: 2, Towards: "both", Down: 1500 * time.Millisecond, Up: 2 * time.Second, until: mailIsCopied},
 	} {
 		t.Run(c.Fault, func(t *testing.T) {
 			t.Parallel()
-			c.Line, c.Rate = line, 2
+			c.Line = line
 			o := Options{Dir: t.TempDir(), Seed: 1, Patience: time.Minute, Server: pairtest.Program(t)}
 			must.Succeed(t, run(t.Context(), "network", &c, o, console{nil, t.Output(), t.Output()}))
 		})

@@ -1,5 +1,11 @@
 package replica
 
+import (
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/protocol"
+)
+
 // SetLinkError does what the end of a link does, or with nil the start of one.
 func (r *Replica) SetLinkError(err *error) { r.linkErr.Store(err) }
 
@@ -25,4 +31,14 @@ func (r *Replica) KeptIdle() (n int) {
 		sh.mu.Unlock()
 	}
 	return n
+}
+
+// LosePackets says once what TCP would say, which the wire of a rig does not.
+func (r *Replica) LosePackets(lost int) {
+	l := r.conn.Load()
+	lossy := protocol.Sample{Length: 200 * time.Millisecond, Sent: 35, Lost: lost, Moved: true}
+	_, ended := r.side.Tick(r.leaseTime(), protocol.Condition{Trusted: true, Traffic: r.now(), Network: lossy})
+	if l != nil && ended != nil {
+		l.leave(ended)
+	}
 }

@@ -8,7 +8,7 @@ const firstWithImporting = 13
 // PeerKnowsImporting reports whether the sides are linked, and an account may count as being imported.
 func (r *Replica) PeerKnowsImporting() bool {
 	l := r.conn.Load()
-	return l != nil && l.Version >= firstWithImporting
+	return l != nil && l.Version >= firstWithImporting && r.side.CopyOnly() == 0
 }
 
 // Importing reports whether an account does so, as far as this side knows.

@@ -90,7 +90,7 @@ func (r *Replica) turnAway(spare *protocol.Disk, from peer.Remote) admission {
 			"machine", m.Machine, "address", m.Address)
 	}
 	m.seen = time.Now()
-	if m.admission == toTakePlace && r.state.Load().link != nil {
+	if m.admission == toTakePlace && r.state.Load().carrying() != nil {
 		m.admission = toHandOver
 	}
 	return m.admission
@@ -128,7 +128,7 @@ func (r *Replica) AdmitMachine(machine string) error {
 			continue
 		}
 		m.Admitted, m.admission = true, toHandOver
-		if s.link == nil {
+		if s.carrying() == nil {
 			m.admission = toTakePlace
 		}
 		return nil
