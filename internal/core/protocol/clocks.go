@@ -31,10 +31,12 @@ func (s *Side) ReadClocks(now Moment, c Clocks) {
 	if s.knowsClocks(now, c) {
 		return
 	}
-	defer s.lockToChange(now)()
-	if now < s.latest.at {
-		return // another caller has read them since
+	s.looking.Lock()
+	defer s.looking.Unlock()
+	if s.knowsClocks(now, c) {
+		return
 	}
+	defer s.lockToChange(now)()
 	uncounted := c.since(s.latest.Clocks) - (now - s.latest.at)
 	if s.latest.at != 0 && uncounted > s.Lease/2 {
 		s.back(max(now, s.silent)) // a link that has died meanwhile may take a whole silence to end, and only then can the next begin
@@ -46,6 +48,9 @@ func (s *Side) ReadClocks(now Moment, c Clocks) {
 // knowsClocks reports whether a reading says nothing new: no clock has moved by more than an instant, or has ended the lease.
 func (s *Side) knowsClocks(now Moment, c Clocks) bool {
 	defer s.anyTable(now).lock().Unlock()
+	if now < s.latest.at {
+		return true // another caller has read them since
+	}
 	moved := max(now-s.latest.at, c.since(s.latest.Clocks), s.latest.since(c))
 	return s.latest.at != 0 && moved <= s.instant() && (s.held == 0 || c.since(s.heldUntil) < 0)
 }

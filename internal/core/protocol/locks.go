@@ -10,6 +10,7 @@ import (
 //
 //   - A table's lock guards its seats. Holding it also allows reading all else of the Side.
 //   - Changing anything else takes every table's lock. So a lease is still given wholly before a notice, or after it.
+//   - Many callers notice at once that time has passed. They take Side.looking first, so that only one takes every table's lock.
 //   - The link's debts have a lock of their own, which is taken last.
 
 // table is what a side knows of some of the accounts.
@@ -50,8 +51,13 @@ func put[V any](m *map[string]V, name string, value V) {
 // lockAndLook locks a table, and has the side look at the clock first if that would change anything.
 func (s *Side) lockAndLook(t *table, now Moment) *table {
 	t.Lock()
-	becomesAlone := s.contact.leaseless() && now >= s.free() && (!s.alone || t.together != nil)
-	if becomesAlone || now > s.awake+s.instant() {
+	if !s.mustLook(t, now) {
+		return t
+	}
+	t.Unlock()
+	s.looking.Lock()
+	defer s.looking.Unlock()
+	if s.mustLook(t.lock(), now) {
 		t.Unlock()
 		unlock := s.lockToChange(now)
 		s.look(now)
@@ -59,6 +65,12 @@ func (s *Side) lockAndLook(t *table, now Moment) *table {
 		t.Lock()
 	}
 	return t
+}
+
+// mustLook needs the table's lock.
+func (s *Side) mustLook(t *table, now Moment) bool {
+	becomesAlone := s.contact.leaseless() && now >= s.free() && (!s.alone || t.together != nil)
+	return becomesAlone || now > s.awake+s.instant()
 }
 
 // lockToChange is for whatever may change the link or the lease. Unlocking wakes the calls that this concerns.

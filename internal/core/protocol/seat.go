@@ -294,12 +294,16 @@ func (s *Side) setAside(old *seat, attempt uint64) *seat {
 	t := &seat{name: old.name, attempt: attempt, together: old.together, warned: old.warned, receipts: old.receipts}
 	table := s.tableOf(t.name)
 	put(&table.seats, t.name, t)
+	s.timesAside.Add(1)
 	put(&table.aside, t.name, t)
 	return t
 }
 
 // Aside returns the accounts that have been set aside and have not joined since, in order. Wanting one tries it again, if that is due.
 func (s *Side) Aside() []string {
+	if s.timesAside.Load() == 0 {
+		return nil
+	}
 	var names []string
 	for i := range s.tables {
 		table := s.tables[i].lock()
