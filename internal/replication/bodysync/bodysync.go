@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -39,8 +41,8 @@ func New(link *peer.Link, bodies *body.Store) *Carrier {
 	f := &Carrier{link: link, bodies: bodies, ctx: ctx}
 	f.pool = workerpool.New(&f.tasks, link.Done())
 	f.offers.answered = map[int64]chan struct{}{}
-	f.listings.slots, f.listings.waiting = make(chan struct{}, maxListings), map[int64]*listing{}
-	f.listings.kept = map[mailbox.ContentID]*header{}
+	f.listings.room, f.listings.waiting = semaphore.NewWeighted(headersAtOnce), map[int64]*listing{}
+	f.listings.reads, f.listings.kept = make(chan struct{}, readsAtOnce), map[mailbox.ContentID]*header{}
 	f.sender, f.receiver = newSender(f), newReceiver(f)
 	bodies.Throttle().Announce(f.sender.tellPaused)
 	f.tasks.Go(func() {

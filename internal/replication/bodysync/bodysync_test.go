@@ -476,6 +476,28 @@ func TestAHeaderCrossesOnceHoweverManyListIt(t *testing.T) {
 	}
 }
 
+func TestManyShortListingsShareARoundTrip(t *testing.T) {
+	const roundTrip = 400 * time.Millisecond
+	var between *wire.Wire
+	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { between = w })
+	ids := a.deliver(headersAtOnce/leastListing+1, 40)
+	between.SetDelay(roundTrip / 2)
+	began := time.Now()
+	var readers sync.WaitGroup
+	for _, id := range ids {
+		readers.Go(func() {
+			got, err := b.Headers(t.Context(), []mailbox.ContentID{id})
+			if err != nil || len(got[0]) == 0 {
+				t.Errorf("a header is missing: %v", err)
+			}
+		})
+	}
+	readers.Wait()
+	if took := time.Since(began); took > 12*roundTrip {
+		t.Errorf("%d listings took %v", len(ids), took)
+	}
+}
+
 func TestWhatAClientWaitsForPassesPushesThatAreLate(t *testing.T) {
 	var between *wire.Wire
 	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { between = w })

@@ -2,6 +2,7 @@ package bodysync
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,17 +10,21 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/semaphore"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
 // A listing needs a kilobyte or two of each message. Those cross on the urgent track, and are kept only in memory.
 const (
-	maxHeader    = 32 << 10 // a longer one is not sent: whoever needs it fetches the body
-	headerChunk  = 4 << 10  // is read at a time
-	maxHeaderIDs = 128      // in one request
-	maxListings  = 32       // requests that a side has under way
+	maxHeader     = 32 << 10 // a longer one is not sent: whoever needs it fetches the body
+	headerChunk   = 4 << 10  // is read at a time
+	maxHeaderIDs  = 128      // in one request
+	headersAtOnce = 4096     // that a side has asked for, and not got
+	readsAtOnce   = 32       // requests being read from the disk, each with a file open
+	leastListing  = 8        // of those, a request counts for at least so many
 
 	headerMemory   = 32 << 20 // for those that are kept
 	headerOverhead = 128      // of each
@@ -27,12 +32,13 @@ const (
 
 // listings is the requests for headers, ours and the peer's.
 type listings struct {
-	slots chan struct{} // ours
+	room  *semaphore.Weighted // for ours
+	reads chan struct{}       // of the peer's
 
 	mu      sync.Mutex
 	last    int64
 	waiting map[int64]*listing
-	serving int
+	serving int64
 
 	// A folder's readers all list the same messages, again and again, for as long as the bodies take to cross.
 	kept      map[mailbox.ContentID]*header
@@ -47,9 +53,19 @@ type header struct {
 
 // listing is one of our requests. The peer answers each id in turn, in any number of frames.
 type listing struct {
-	due  []mailbox.ContentID
-	into []*header
-	done chan struct{}
+	due    []mailbox.ContentID
+	into   []*header
+	weight int64
+	done   chan struct{}
+}
+
+// weightOf returns how much of headersAtOnce a request takes. Most are short, and their number bounds the folders that
+// can be listed in a round trip. A peer of protocol 12 counts each as a full one.
+func weightOf(link *peer.Link, ids int) int64 {
+	if link.Version < 13 {
+		return maxHeaderIDs
+	}
+	return int64(max(ids, leastListing))
 }
 
 // Headers returns the header of each body as the peer has it, with the blank line that ends it.
@@ -66,15 +82,15 @@ func (f *Carrier) Headers(ctx context.Context, ids []mailbox.ContentID) (headers
 }
 
 func (f *Carrier) askHeaders(ctx context.Context, ids []mailbox.ContentID) ([][]byte, error) {
-	select {
-	case f.listings.slots <- struct{}{}: // the answer frees it, even if we have stopped waiting
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-f.link.Done():
-		return nil, f.link.Err()
+	waiting, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(f.ctx, cancel)()
+	weight := weightOf(f.link, len(ids))
+	if err := f.listings.room.Acquire(waiting, weight); err != nil { // the answer frees it, even if we have stopped waiting
+		return nil, cmp.Or(ctx.Err(), f.link.Err(), err)
 	}
 	texts := make([][]byte, len(ids))
-	for i, h := range f.orderHeaders(ids) {
+	for i, h := range f.orderHeaders(ids, weight) {
 		select {
 		case <-h.done:
 			texts[i] = h.text
@@ -87,9 +103,9 @@ func (f *Carrier) askHeaders(ctx context.Context, ids []mailbox.ContentID) ([][]
 	return texts, nil
 }
 
-// orderHeaders asks for those that nobody has asked for yet. It takes over the caller's slot.
-func (f *Carrier) orderHeaders(ids []mailbox.ContentID) []*header {
-	all, l := &f.listings, &listing{done: make(chan struct{})}
+// orderHeaders asks for those that nobody has asked for yet. It takes over the room that the caller has got.
+func (f *Carrier) orderHeaders(ids []mailbox.ContentID, weight int64) []*header {
+	all, l := &f.listings, &listing{weight: weight, done: make(chan struct{})}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	headers := make([]*header, len(ids))
@@ -101,7 +117,7 @@ func (f *Carrier) orderHeaders(ids []mailbox.ContentID) []*header {
 		headers[i] = all.kept[id]
 	}
 	if len(l.due) == 0 {
-		<-all.slots
+		all.room.Release(l.weight)
 		return headers
 	}
 	all.last++
@@ -128,7 +144,7 @@ func (f *Carrier) takeHeaders(fr frame) (err error) {
 	if len(l.due) == 0 {
 		delete(all.waiting, fr.count)
 		close(l.done)
-		<-all.slots
+		all.room.Release(l.weight)
 	}
 	return nil
 }
@@ -168,14 +184,14 @@ func (l *listings) forget(id mailbox.ContentID) {
 }
 
 func (s *sender) wantHeaders(fr frame) error {
-	if s.listings.serve(+1) > maxListings || len(fr.ids) > maxHeaderIDs {
+	if s.listings.serve(weightOf(s.link, len(fr.ids))) > headersAtOnce || len(fr.ids) > maxHeaderIDs {
 		return errors.New("the peer asked for too many headers at once")
 	}
 	s.tasks.Go(func() { s.sendHeaders(fr.count, fr.ids) })
 	return nil
 }
 
-func (l *listings) serve(more int) int {
+func (l *listings) serve(more int64) int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.serving += more
@@ -189,10 +205,12 @@ func (s *sender) sendHeaders(number int64, ids []mailbox.ContentID) {
 		headers[i].ID = id
 	}
 	defer s.serve()()
+	s.listings.reads <- struct{}{}
 	s.bodies.Skim(ids, func(i int, message io.ReaderAt) bool {
 		headers[i].Bytes = readHeader(message)
 		return s.ctx.Err() == nil
 	})
+	<-s.listings.reads
 	o := s.begin(s.outlets[urgent], shortRequest)
 	stream := s.link.Urgent // one for them all, which keeps them in order
 	if s.crowded() {
@@ -207,7 +225,7 @@ func (s *sender) sendHeaders(number int64, ids []mailbox.ContentID) {
 			return
 		}
 		if headers = rest; len(rest) == 0 {
-			s.listings.serve(-1) // before the peer can ask again
+			s.listings.serve(-weightOf(s.link, len(ids))) // before the peer can ask again
 		}
 		pass.Send(stream, some[0], packed)
 	}
