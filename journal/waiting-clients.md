@@ -48,7 +48,7 @@ The tables stayed, and [with batched joins they pay](joining-in-batches.md#on-32
 
 ## What is left
 - The machine is now simply full: the servers use 20 of its 32 cores, and the lab much of the rest. A change costs 0.21 to 0.26 ms, with the live load's share.
-- A client that moves still waits up to 5 s, and an open up to 7.5 s, against the promised 3. Neither is traced. An open includes listing the new mail's headers, whose bodies are on the peer.
+- A client that moves still waits up to 5 s, and an open up to 7.5 s, against the promised 3. [Both are traced below](#where-clients-waited-in-a-working-day). An open includes listing the new mail's headers, whose bodies are on the peer.
 - The whole day has not been run.
 
 ## The slow acks after a restart
@@ -67,3 +67,24 @@ The review now comes once the data folder is accepted, before the link and the p
 Two of the review's four passes parsed every line to find aliases and ids, and now parse only the lines that have any. That takes a further third off it, and leaves about 0.14 s for 100,000 accounts.
 
 **Not built:** linking during the review, and opening only the ports after it. The catch-up would start as early as before, but the healthy side's logins would wait for the review again.
+
+## Where clients waited in a working day
+We had guessed that the machine was simply full. Two dumps of each side's goroutines, at a twentieth of the day, showed three queues instead.
+
+1. **465 listings waited for one of 32 places** to ask the peer for headers. Each asked for a few, and held its place for a round trip and a cold read.
+   The bound is now on the headers, 4,096 as before, so up to 512 short requests share a round trip. The peer still reads 32 at a time.
+2. **229 steps waited to take all 64 tables' locks**, to note the clocks. A caller that had been delayed found its reading more than an instant from the latest, and took every lock only to learn that it was the older. That delayed the next.
+   It now learns that under one lock, and of those who notice together that time has passed only one goes on. Each login also took the 64 locks in turn, to list the accounts that are set aside.
+3. **692 sessions that had long been attached** waited as a crowd's newcomers. That is [the rush](the-rush.md)'s bug L52, and none of the builds below has all of its fix.
+
+| a fifth of the day, in turn | 19795e80 | with 2 | with 1 and 2 |
+| --- | --- | --- | --- |
+| open p99, s | 6.6; 5.0; 5.4 | 5.3; 4.8; 4.9 | **2.5; 1.9; 2.2** |
+| lag p99, s | 3.9; 3.2; 4.0 | 3.4; 2.3; 3.1 | 1.5; 1.8; 1.8 |
+| ack p99, ms | 771; 555; 376 | 425; 302; 453 | 623; 360; 767 |
+| longest move to the other side, s | 4.4; 3.3; 3.2 | 3.5; 3.0; 3.0 | 3.8; 3.6; 3.4 |
+| until safe, s | 11.2; 9.4; 9.6 | 9.6; 9.3; 9.3 | 9.5; 8.8; 8.9 |
+| CPU, s | 212; 175; 181 | 189; 174; 178 | 194; 171; 174 |
+
+The first run was on a noisy host. The locks gain little with 32 cores, where few callers are delayed; the dump was from seven.
+The listings halve an open, and cost a move some 0.4 s, probably as their work now comes at the same time. A move is a login, a SELECT and more, and still takes over 3 s in all.
