@@ -44,7 +44,7 @@ type Side struct {
 	Refilling  bool `json:"refilling"`
 	Rebuilding bool `json:"rebuilding"` // its disk, or its peer's
 	// Unrebuilt is the share of its messages whose records it has yet to send to that disk.
-	Unrebuilt float64 `json:"unrebuilt,omitempty"`
+	Unrebuilt float64 `json:"unrebuilt"`
 
 	// A catch-up has two clocks. The pair is Current once every mailbox is right on both sides, and CaughtUp, or safe, once their
 	// bodies are on both disks too. Each time counts from when the sides linked, and is 0 until then.

@@ -103,6 +103,9 @@ func (l *link) raiseWatermark(way ledger.Way, prepare func() error) error {
 		return err
 	}
 	r.workers.Go(r.stepAll) // for whoever waits until an account is safe
+	if way == ledger.Out {
+		r.stopIdleWatches()
+	}
 	return r.store.Sync()
 }
 

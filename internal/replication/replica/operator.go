@@ -116,6 +116,24 @@ func (a *account) timeLag(now time.Time) {
 	*w = stopwatch{seq: a.ledger.Own, started: now, running: true, oldest: cmp.Or(w.next, now)}
 }
 
+// stopIdleWatches follows a watermark. An idle account would otherwise count the time until its next step as lag.
+func (r *Replica) stopIdleWatches() {
+	for i := range r.accounts.shards {
+		sh := &r.accounts.shards[i]
+		var timing []string
+		sh.mu.Lock()
+		for name, a := range sh.loaded {
+			if a.users == 0 && a.stopwatch.running {
+				timing = append(timing, name)
+			}
+		}
+		sh.mu.Unlock()
+		for _, name := range timing {
+			r.nudge(name, func(*account) {})
+		}
+	}
+}
+
 // Oldest returns the account that has waited longest for the peer to store a change or a body,
 // and since when at the earliest. It reads the whole queue of dirty accounts.
 func (r *Replica) Oldest(ctx context.Context) (account string, since time.Time, err error) {
