@@ -98,3 +98,13 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Sorting the packages and the tests](sorting-the-tests.md) | Stories in nine packages by subject: under the race detector the longest takes 238 s of 860. Why `auth` stays whole. |
 | [What the fixes since 1.0.0 cost](cost-of-the-known-bugs.md) | The catch-up and steady load beside 50b7ed17. |
 | [One step](one-step.md) | The server and the simulator carry out the same `Ready`. Where they had drifted, and what outsiders may do with an account. |
+| [A watermark for a backlog's bodies](watermark.md) | One number in place of crossing off, and why the receiver trusts no range of bytes. |
+| [Streaming a rebuild's bodies](streaming-a-rebuild.md) | What each small body cost the two indexes, and going on after a crash. |
+| [The rush](the-rush.md) | What a returning client costs, and why a crowd's first commands give way to deliveries. |
+| [Sharing proofs](sharing-proofs.md) | A login that one side has checked costs the other no hash. |
+| [A gradual stop](a-gradual-stop.md) | Clients leave over 6 s, a start links before it listens, and the sides share TLS ticket keys. |
+| [Copy-only links](copy-only-links.md) | On a bad network the sides serve alone and copy logs and bodies; how it is told from a narrow one. |
+| [Connections that the network has stopped](stuck-connections.md) | TCP's own timeouts end the link; the next one's connections prove themselves, and any stands in for another. |
+| [Rebuilding from a snapshot](snapshots.md) | Why it is gathered in memory and installed in one step, pinning by a count, tables instead of the log, and each one's gain. |
+| [The upkeep of a large store](upkeep-of-a-large-store.md) | An idle server, the pace of the scrub, `verify`, the reserve, and a budget for collection. |
+| [Two silences](two-silences.md) | One limit for two stalls in a row, against a shorter lease. |

@@ -48,6 +48,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [C12](C12-remote-backup-needed-a-configuration.md) | fixed | a backup from another machine needed a server's configuration |
 | [C13](C13-btrfs-and-large-sectors.md) | fixed | reserved blocks did not hold on Btrfs, and direct writes failed on large sectors |
 | [C14](C14-memory-limit-ignored.md) | fixed | a container's limit on memory was ignored |
+| [C30](C30-renumbering-in-a-long-stream.md) | fixed | a disk lost in mid-stream renumbered mail whose bodies had long crossed |
+| [C31](C31-operator-waited-for-the-stream.md) | fixed | an operator's change waited for every other account's bodies |
+| [C32](C32-countdown-stood-still.md) | fixed | the sender's count of mail on one disk stood still during a stream |
+| [C33](C33-whole-backlog-counted-as-lacking.md) | fixed | a side that was cut off in mid-stream said that it lacked the whole backlog |
+| [C34](C34-left-the-queue-before-it-was-safe.md) | fixed | an account could leave the queue before its mail was recorded as safe |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |
 | [E2](E2-flag-behind-a-lost-deletion.md) | fixed | a restored disk's mail or flag change was skipped, though the peer never had it |
 | [E3](E3-drop-of-the-last-copy.md) | fixed | a double was dropped for a copy that the peer's user was deleting, and both went |
@@ -67,7 +72,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [E20](E20-two-jumps-to-one-place.md) | fixed; a limit | one UID named two messages after the pair went back to a replaced machine |
 | [E21](E21-a-lease-outlasted-a-suspend.md) | fixed | a side that woke from a suspend trusted its old lease |
 | [E22](E22-a-snapshot-refused-its-rebuilt-peer.md) | fixed | a snapshot refused its real peer over an idle sync |
-| [E23](E23-a-snapshot-refuses-its-peer.md) | open | a machine that was rolled back can take its real peer for a spare |
+| [E23](E23-a-snapshot-refuses-its-peer.md) | fixed | a machine that was rolled back can take its real peer for a spare |
+| [E24](E24-the-judge-and-a-spares-tombstone.md) | fixed | the simulator's judge did not know that a spare's mail is pinned |
+| [E25](E25-a-run-that-never-ended.md) | fixed | after half a meeting, a spare could pass for the peer's present disk |
+| [E26](E26-a-drill-outlasted-a-lost-disk.md) | fixed | a spare's deletions counted if production lost disks after the drill |
+| [E40](E40-a-clone-of-a-stopped-side.md) | fixed | a used clone of a stopped side deleted mail once it had lost its witness |
 | [F1](F1-key-of-a-renamed-account.md) | fixed | in a fleet, `account add` could give out a key that a renamed account had |
 | [F2](F2-keys-after-joining-a-fleet.md) | fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
 | [F3](F3-aliases-in-a-fleet.md) | fixed | in a fleet, aliases got 550 or NOTFOUND |
@@ -91,6 +100,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [G7](G7-status-crashed-as-the-link-came-up.md) | fixed | asking for the status just as the link came up could crash the server |
 | [G8](G8-a-recovery-made-the-backlog-young.md) | fixed | after a recovery, status gave mail on one disk too young an age |
 | [G9](G9-scrub-chased-its-repairs.md) | fixed | `verify` chased its own repairs on a disk that can't read |
+| [G10](G10-idle-server-listed-every-segment.md) | fixed | an idle server listed every segment each second |
+| [G11](G11-a-scrub-took-months.md) | fixed | a scrub of a large store took months |
+| [G12](G12-the-reserve-did-not-grow.md) | fixed | the reserve was 512 MiB for any store |
+| [G13](G13-collection-had-no-budget.md) | fixed | collection rewrote a whole store at once |
 | [H1](H1-late-move-after-a-round-trip.md) | fixed | a late disk's move was dropped if the account had been on another pair meanwhile |
 | [H2](H2-replaced-machine-without-its-disk.md) | fixed | a replaced machine that had booted without its disk said to switch it off |
 | [H3](H3-double-in-a-parted-twin.md) | fixed | a merge that was taken back showed a double, and deleting one copy took both |
@@ -193,6 +206,13 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [L43](L43-who-gets-in.md) | fixed | Dovecot's locks, ID tokens and a proxy's loopback let people in, and mixed crypt hashes kept them out |
 | [L44](L44-config-check-passed.md) | fixed | config check passed what the server then refused |
 | [L45](L45-second-postgres-host.md) | fixed | PostgreSQL's second host was never tried while the first was silent |
+| [L46](L46-start-before-link.md) | fixed | a side that restarts holds deliveries until it has linked |
+| [L47](L47-uncounted-guesses.md) | fixed | guesses at a remembered login escaped the throttle by hanging up |
+| [L48](L48-rush-after-the-lease.md) | fixed | deliveries wait behind a crowd's first commands |
+| [L49](L49-evicted-before-it-spoke.md) | fixed | near the limit on files, a client is evicted before it has spoken |
+| [L50](L50-haproxy-cuts-the-stop-short.md) | fixed | the shipped HAProxy undoes a gradual stop |
+| [L51](L51-secrets-told-to-visitors.md) | fixed | a machine that is refused a link can ask for ticket keys and proofs |
+| [L52](L52-rush-behind-a-catch-up.md) | fixed | a crowd's commands wait behind those that wait for a catch-up |
 | [M1](M1-clock-behind-autoexpunge.md) | fixed | a clock that was behind made autoexpunge destroy fresh mail |
 | [M2](M2-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail |
 | [M3](M3-copies-by-rank.md) | fixed | a retry that Sieve filed differently lost a copy to a deletion in another folder |
@@ -200,16 +220,16 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [M5](M5-import-loses-uidvalidity.md) | fixed | a crash of home in an import's first batch lost the source's UIDVALIDITY |
 | [M6](M6-revocation-after-a-move.md) | fixed | after a move away and back, a restored side gave a revoked right back |
 | [M7](M7-old-disk-replays-a-move.md) | fixed | a disk that was put back replayed a move's "empty this account" |
-| [N1](N1-a-huge-promotion-misses-the-minute.md) | partly fixed | a huge account's promotion misses the 60 s |
+| [N1](N1-a-huge-promotion-misses-the-minute.md) | fixed; a limit | a huge account's promotion misses the 60 s |
 | [N2](N2-a-busy-host-catches-up.md) | partly fixed | clients wait while all of a busy host's servers catch up |
-| [N3](N3-others-miss-their-100-ms.md) | partly fixed | under `spray`, `botnet` and `renames` other users missed their 100 ms, and `copies` worked on after its client had gone |
+| [N3](N3-others-miss-their-100-ms.md) | fixed | under `spray`, `botnet` and `renames` other users missed their 100 ms, and `copies` worked on after its client had gone |
 | [N4](N4-release-with-a-flawed-go.md) | fixed | a release could be built with a Go whose library has known flaws |
 | [N5](N5-aliases.md) | fixed | F14 and F3 each had a sibling in aliases |
 | [N5](N5-drained-account-cannot-move.md) | fixed | an empty account with 400,000 recent deletions could not be moved |
 | [N6](N6-copies-of-copies.md) | fixed | COPY and EXPUNGE twice, or between accounts, lost old mail with one disk |
 | [N7](N7-stuck-redirects-and-forged-loops.md) | fixed | a redirect that always got 4xx was never given up, and a forged X-Sieve-Redirected-From skipped all later scripts |
 | [N8](N8-files-and-empty-backups.md) | fixed | Pebble panicked when files ran out, a nearly empty backup became "the newest", and a side with no room was "ready" |
-| [N9](N9-three-uids-behind-a-backlog.md) | partly fixed | behind a backlog on a flapping link, much of a busy folder's mail gets three UIDs |
+| [N9](N9-three-uids-behind-a-backlog.md) | fixed; a limit | behind a backlog on a flapping link, much of a busy folder's mail gets three UIDs |
 | [N10](N10-a-burst-ends-a-narrow-link.md) | fixed | at 16 KB/s a backlog sometimes ended the link |
 | [N11](N11-a-stale-open-and-a-redirect-sent-twice.md) | fixed | one stale open in a full catch-up, and one redirect that was sent twice |
 | [N20](N20-a-crowd-never-logged-in.md) | fixed | after a failover at peak, almost nobody could log in |
@@ -217,6 +237,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [N22](N22-sessions-used-up-the-files.md) | fixed | ordinary sessions used up the open files, and the server exited |
 | [N23](N23-stalled-downloads-refused-every-read.md) | fixed | one account's stalled downloads had every read refused |
 | [N24](N24-stalled-uploads-used-up-the-files.md) | fixed | stalled uploads used up the open files |
+| [N40](N40-deferred-for-the-mail-of-others.md) | fixed | ordinary mail was deferred for other accounts' burst |
 | [O1](O1-source-lost-in-a-rebuild.md) | fixed | the only whole disk was emptied after it had been away during a rebuild |
 | [O2](O2-planned-change-of-disk.md) | fixed | the planned change of a disk dropped a message that had had its 250 |
 | [O3](O3-removal-by-a-slow-clock.md) | fixed | one clock that was behind had a removed account erased at once |
@@ -229,7 +250,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [P1](P1-expunge-skips-hidden-mail.md) | fixed | EXPUNGE, CLOSE and QUIT said OK, and the deleted mail came back |
 | [P2](P2-conditional-store.md) | fixed | a conditional STORE was carried out, and answered MODIFIED |
 | [P3](P3-retry-of-hidden-mail.md) | fixed | a side went on hiding mail for which it had just given a 250 |
-| [P4](P4-two-silences.md) | open | two silences cost a command 3.5 to 3.9 s |
+| [P4](P4-two-silences.md) | fixed | two silences cost a command 3.5 to 3.9 s |
 | [P5](P5-folder-without-the-peers-mail.md) | fixed | a linked side showed a folder without its peer's mail |
 | [P6](P6-deleting-a-folder-that-looked-empty.md) | fixed | deleting a folder that looked empty destroyed mail that the side was holding back |
 | [P7](P7-rescued-message-shown-twice.md) | fixed | a rescued message was shown twice, and deleting either one destroyed both |
@@ -267,13 +288,18 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [R5](R5-conditional-store.md) | fixed | a conditional STORE was carried out, and answered MODIFIED |
 | [R6](R6-a-reset-beside-a-slow-disk.md) | fixed | beside a slow disk, one TCP reset became a split brain |
 | [R7](R7-a-stuck-stream.md) | partly fixed | a stream that is stuck makes clients wait |
-| [R8](R8-two-silences.md) | open | two silences with a moment between them cost a command nearly 4 s |
-| [R9](R9-flooded-accounts.md) | partly fixed | readers of a flooded account wait |
-| [R10](R10-starved-sides-do-not-link.md) | partly fixed | starved sides did not link |
-| [R11](R11-three-uids.md) | open | a delivery that is crossing at the cut gets three UIDs |
+| [R8](R8-two-silences.md) | fixed; a limit | two silences with a moment between them cost a command nearly 4 s |
+| [R9](R9-flooded-accounts.md) | fixed; a limit | readers of a flooded account wait |
+| [R10](R10-starved-sides-do-not-link.md) | fixed; a limit | starved sides did not link |
+| [R11](R11-three-uids.md) | a limit | a delivery that is crossing at the cut gets three UIDs |
 | [R12](R12-250-for-mail-on-neither-disk.md) | fixed | a 250 for mail that both sides knew to be on neither disk |
 | [R13](R13-caught-up-too-soon.md) | fixed | "caught up" while the backlog's bodies were on one disk |
 | [R14](R14-waiting-for-a-slow-leader.md) | fixed | the healthy side's clients waited for a slow peer's disk, and for ever if its witness hung |
+| [R15](R15-an-mtu-black-hole.md) | fixed | an MTU black hole was much worse than a cut link |
+| [R16](R16-one-bad-path.md) | fixed | one bad path in four kept the pair apart for minutes |
+| [R17](R17-flapping-and-loss.md) | fixed | a flapping or lossy link held clients for up to 30 s |
+| [R18](R18-a-search-that-could-not-end.md) | fixed | a side that had restarted served alone beside a peer that it could reach |
+| [R19](R19-commands-on-a-copy-only-link.md) | fixed | an import and `admit` misjudged a copy-only link |
 | [S1](S1-one-failed-read.md) | fixed | one failed read during a recovery lost mail for good |
 | [S2](S2-endless-recovery.md) | fixed | a recovery restarted itself for ever, and deleted `meta-damaged` |
 | [S3](S3-damaged-outbox.md) | fixed | a damaged outbox overruled metadata that could be read |
@@ -295,6 +321,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S34](S34-a-discard-ignored-a-hold.md) | fixed | `quarantine discard` destroyed mail under a legal hold |
 | [S35](S35-an-old-disk-keeps-purged-mail.md) | a limit | a disk from before a purge lets undelete bring that mail back |
 | [S36](S36-a-hold-on-one-side-said-both.md) | fixed | a legal hold on one side was reported as on both |
+| [S50](S50-ingested-tables-without-the-manifest.md) | fixed | a recovery without the manifest undid a snapshot |
+| [S51](S51-a-snapshot-that-never-crosses.md) | fixed | a rebuild never ended on a link that kept breaking |
+| [S52](S52-a-convoy-that-locked-an-account-twice.md) | fixed | a reset in a rebuild hung the new side for good |
+| [S53](S53-a-backup-during-an-ingest.md) | fixed | a backup during a rebuild failed, and blamed the disk |
+| [S54](S54-small-accounts-behind-a-large-snapshot.md) | fixed | small accounts waited for the largest snapshots |
 | [T1](T1-backup-shared-a-damaged-copy.md) | fixed | a backup shared a damaged copy of a file, and exited with 0 |
 | [T2](T2-checksums-cleared-wrong-bytes.md) | fixed | a copy that was known to have the wrong bytes passed for sound again |
 | [T3](T3-missing-file-went-unlisted.md) | fixed | mail in a file that was deleted under a running server could go unlisted |
@@ -331,9 +362,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [V4](V4-commands-passed-over-lost-mail.md) | fixed | `mail expunge` and `restore account` passed over lost mail, with exit 0 |
 | [V10](V10-a-client-overslept-a-retry.md) | fixed | a client slept past the retry of an account that was set aside |
 | [V11](V11-a-drill-that-replaced-its-clone.md) | fixed | a drill that had replaced its own clone deleted production's mail |
-| [V12](V12-an-imported-uid-came-back.md) | open | an imported UID that a client had seen go came back |
+| [V12](V12-an-imported-uid-came-back.md) | fixed | an imported UID that a client had seen go came back |
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
-| [W2](W2-a-path-that-narrows.md) | open | a path that suddenly narrows a hundredfold can end the link |
+| [W2](W2-a-path-that-narrows.md) | a limit | a path that suddenly narrows a hundredfold can end the link |
 | [X1](X1-uncounted-scripts.md) | fixed | a script could run for minutes without counting as slow, and hold all of the MTA's connections |
 | [X2](X2-redirects-beyond-the-quota.md) | fixed | mail that was only redirected was never checked against the quota |
 | [X3](X3-refused-redirects.md) | fixed | mail whose redirects were all refused was in INBOX once for each of them |
@@ -345,5 +376,5 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [X9](X9-old-ldap-password.md) | fixed | a stranger could make an old LDAP password work |
 | [X10](X10-nologin-and-members.md) | fixed | `nologin` did not keep members out of a shared mailbox |
 | [X11](X11-a-race-as-ldap-began-tls.md) | fixed | a question to LDAP that timed out just as TLS began was a data race |
-| [Y4](Y4-second-renumbering.md) | open | hidden mail that a retry brings can get two new UIDs in one break |
-| [Z12](Z12-peer-whose-reads-hang.md) | partly fixed | a peer whose reads hung made the healthy side's clients wait for ever |
+| [Y4](Y4-second-renumbering.md) | a limit | hidden mail that a retry brings can get two new UIDs in one break |
+| [Z12](Z12-peer-whose-reads-hang.md) | fixed | a peer whose reads hung made the healthy side's clients wait for ever |

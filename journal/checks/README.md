@@ -34,3 +34,9 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [The attack on the door](attack-the-door.md) | Crowds by each protocol and from one address, stalled clients, few open files, and status on mixed releases. |
 | [The last changed tests before 1.1.0](changed-tests-before-1.1.md) | Whether each is as strict as before, a hole in the mark for known bugs, and a reading of the manual. |
 | [The promises, after the faster catch-up](after-the-faster-catch-up.md) | What became a limit, every run, and crashes in mid-rebuild and mid-catch-up. |
+| [The attack on batched joins](attack-batches.md) | Kills, cuts and an older peer in mid-batch; a delivery held by its neighbour; replayed seeds that no longer play as they did. |
+| [The crowd](attack-the-crowd.md) | Old passwords against shared proofs, the gradual stop, and the rush. |
+| [The attack on copy-only links](attack-copy-only-links.md) | Kills and lost disks under loss, an older peer, and healthy lines; a third UID with clients on both sides. |
+| [The attack on the watermark](attack-the-watermark.md) | Clients, faults and upgrades while a backlog's bodies cross, and whether "safe" is true. |
+| [The attack on snapshots](attack-snapshots.md) | Breaks, power cuts, full disks and backups in mid-rebuild, and the memory of large accounts. |
+| [The attack on the shorter waits, and on snapshots](attack-waits.md) | Ceded leads, the 451 to a flood, rollbacks under load, mutual refusals, 50b7ed17's disk states, and which limits have proofs. |
