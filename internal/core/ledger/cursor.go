@@ -18,6 +18,23 @@ type point struct {
 	uid    mailbox.UID
 }
 
+// LastEntry returns the modseq and UID of the entry that a cursor reads last, or zeros.
+func (l *Ledger) LastEntry(f *Folder) (modseq mailbox.ModSeq, uid mailbox.UID) {
+	if f.Messages == 0 {
+		return 0, 0
+	}
+	l.scan(l.modSeqKey(modSeqKey, f, 0, 0), 1, func(key, _ []byte) bool {
+		modseq, uid = mailbox.ModSeq(part(key, 1)), mailbox.UID(part(key, 2))
+		return true
+	})
+	return modseq, uid
+}
+
+// CursorAfter returns one that has read the entries up to this one, and nothing of what has vanished.
+func (f *Folder) CursorAfter(modseq mailbox.ModSeq, uid mailbox.UID) Cursor {
+	return Cursor{f.Era, point{modseq: f.Agreed.ModSeq + 1}, point{modseq, uid + 1}}
+}
+
 // vanishedPerEntry is how many vanished UIDs take the room of one entry.
 const vanishedPerEntry = 8
 

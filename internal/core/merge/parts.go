@@ -3,6 +3,7 @@ package merge
 import (
 	"slices"
 
+	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
@@ -17,7 +18,7 @@ type Bookmark struct {
 // NextPart returns about room more entries of this side's views beyond the agreed point. The views may change between
 // parts. Once none is left, the part is the last, unless wait says that more changes are coming; it then names every folder.
 func (a *Account) NextPart(b *Bookmark, room int, wait bool) (part *Views, last bool) {
-	part = &Views{Floor: a.Ledger.Floor, Counter: a.Ledger.Counter, Mark: a.Ledger.Mark, Absorbed: a.Ledger.Absorbed}
+	part = a.noViews()
 	cursors := make([]ledger.Cursor, len(a.Ledger.Touched))
 	for i, id := range a.Ledger.Touched {
 		f := a.Ledger.Folder(id)
@@ -33,6 +34,62 @@ func (a *Account) NextPart(b *Bookmark, room int, wait bool) (part *Views, last 
 	}
 	part.Folders = slices.DeleteFunc(part.Folders, func(f FolderView) bool { return len(f.Entries)+len(f.Vanished) == 0 })
 	return part, false
+}
+
+func (a *Account) noViews() *Views {
+	return &Views{Floor: a.Ledger.Floor, Counter: a.Ledger.Counter, Mark: a.Ledger.Mark, Absorbed: a.Ledger.Absorbed}
+}
+
+// Reached is the last entry that a side has stored of a folder, from verdicts that broke off.
+type Reached struct {
+	Folder mailbox.FolderID
+	Era    uint32
+	ModSeq mailbox.ModSeq
+	UID    mailbox.UID
+}
+
+// Code implements codec.Record.
+func (r *Reached) Code(c *codec.Coder) {
+	codec.Int(c, 1, &r.Folder)
+	codec.Int(c, 2, &r.Era)
+	codec.Int(c, 3, &r.ModSeq)
+	codec.Int(c, 4, &r.UID)
+}
+
+// HasOnlyPeersViews reports whether they were emptied, and have had nothing since but parts of the sound side's verdicts.
+func (a *Account) HasOnlyPeersViews() bool {
+	l := a.Ledger
+	served := func(id mailbox.FolderID) bool { return l.Folder(id).Served != 0 }
+	return l.Rebuilding && !l.Partial && !slices.ContainsFunc(l.Touched, served)
+}
+
+// ReportProgress is the whole report of such a side. Its entries could tell the leader nothing, so it says only how far they go.
+// The verdict goes on from there, or it would never end on a link that breaks more often than it takes to cross.
+func (a *Account) ReportProgress() *Views {
+	report := a.noViews()
+	for _, id := range a.Ledger.Touched {
+		f := a.Ledger.Folder(id)
+		report.Folders = append(report.Folders, FolderView{ID: id, View: f.View})
+		modseq, uid := a.Ledger.LastEntry(f)
+		if uid != 0 {
+			report.Reached = append(report.Reached, Reached{id, f.Era, modseq, uid})
+		}
+	}
+	return report
+}
+
+// StartOfVerdict returns where the answer to a report begins. Whatever has changed since the last one broke off has a later modseq.
+func (a *Account) StartOfVerdict(report *Views) (b Bookmark) {
+	if len(report.Reached) > 0 {
+		b.folders = map[mailbox.FolderID]ledger.Cursor{}
+	}
+	for _, r := range report.Reached {
+		f := a.Ledger.Folder(r.Folder)
+		if f.Era == r.Era {
+			b.folders[r.Folder] = f.CursorAfter(r.ModSeq, r.UID)
+		}
+	}
+	return b
 }
 
 // ApplyPart stores a part of a verdict that is not the last. Nothing is agreed until that comes, and the link may end

@@ -14,7 +14,8 @@ import (
 type Views struct {
 	Floor, Counter uint32 // of UIDVALIDITY
 	Folders        []FolderView
-	Mark, Absorbed uint64 // see ledger.Head
+	Mark, Absorbed uint64    // see ledger.Head
+	Reached        []Reached // see ReportProgress
 }
 
 // FolderView is one folder's share.
@@ -39,6 +40,7 @@ func (v *Views) Code(c *codec.Coder) {
 	codec.List(c, 3, &v.Folders)
 	codec.Int(c, 4, &v.Mark)
 	codec.Int(c, 5, &v.Absorbed)
+	codec.List(c, 6, &v.Reached)
 }
 
 // Repair starts broken folders afresh from the facts, which both sides retell. Nobody knows

@@ -26,6 +26,7 @@ type server struct {
 	hurried   bool      // its clients have waited too long for a draft
 	signals   []*Signal // that it has sent, and that have yet to arrive
 	peerWhole bool
+	speaks13  bool
 
 	lingering [][]byte // see Message.Lingers
 }
@@ -42,7 +43,8 @@ func newServer(side int) *server {
 // step returns what it sends, encoded.
 func (s *server) step(do func()) (sent [][]byte) {
 	a := s.account
-	a.Begin(s.Place("u", s.now), Setting{Self: s.self, Trusted: true, Synced: 1, PeerWhole: s.peerWhole, Small: s.small, Snapshots: bySnapshot, Room: true, Frozen: s.frozen})
+	a.Begin(s.Place("u", s.now), Setting{Self: s.self, Trusted: true, Synced: 1, PeerWhole: s.peerWhole, Small: s.small,
+		Protocol13: s.speaks13, Snapshots: bySnapshot, Room: true, Frozen: s.frozen})
 	do()
 	if s.hurried {
 		a.urgent, a.draftBegan = true, s.now-s.longestQueue()-1

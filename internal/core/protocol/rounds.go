@@ -58,6 +58,7 @@ func (a *Account) settle() {
 func (a *Account) lead() {
 	if a.report != nil && a.Rules.Health() != merge.Stale && !a.Rules.OwesResupply() && a.drafted() {
 		a.complain(a.takeBroken())
+		a.bookmark = a.Rules.StartOfVerdict(a.report)
 		a.report, a.joining = nil, a.Rules.BeginJoin(a.report, a.sizes().slice)
 		a.joinUp()
 	}
@@ -111,12 +112,20 @@ func (a *Account) follow() {
 		return
 	}
 	a.joinUp()
-	if report, last := a.Rules.NextPart(&a.bookmark, a.sizes().part, false); last {
+	report, last := a.nextOfReport()
+	if last {
 		a.next.Report, a.due = report, true
 		a.phase, a.exported = joined, true
 	} else {
 		a.sendPart(report, &a.next.Report)
 	}
+}
+
+func (a *Account) nextOfReport() (part *merge.Views, last bool) {
+	if a.setting.Protocol13 && a.Rules.HasOnlyPeersViews() {
+		return a.Rules.ReportProgress(), true
+	}
+	return a.Rules.NextPart(&a.bookmark, a.sizes().part, false)
 }
 
 func (a *Account) hearLeader(m *Message) {

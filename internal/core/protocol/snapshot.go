@@ -270,6 +270,8 @@ func (a *Account) gather(m *Message) (installed bool) {
 		return false
 	}
 	a.joinUp()
-	a.received, a.phase, a.exported, a.installed = m.Closing.Own, joined, true, true
+	// The bid may have named a later place, if the log ends in lines that are not the sender's own. A client may be waiting for that.
+	a.received = max(a.received, m.Closing.Own)
+	a.phase, a.exported, a.installed = joined, true, true
 	return true
 }

@@ -151,3 +151,48 @@ func TestADamagedAccountIsRebuiltThroughTheLog(t *testing.T) {
 		}
 	}
 }
+
+// Bug S55. All the mail came by way of the lost disk, so the sound side's log has no line of its own.
+func TestAClientThatAwaitsASnapshotIsAdmittedOnceItIsInstalled(t *testing.T) {
+	useSnapshots(t)
+	pair := [2]*server{newServer(0), newServer(1)}
+	pair[1].deliver(mailbox.ID{1})
+	finish(pair)
+	pair[1] = newServer(1)
+	noteOld(pair[1], pair[0])
+	command, admitted := new(Command), false
+	exchangeWith(pair, 100, func(int, []byte) {}, func(s *server, _ int) [][]byte {
+		if s == pair[0] {
+			return nil
+		}
+		return s.step(func() { admitted = s.account.Admit(&Call{Command: command}, func() {}) })
+	})
+	if !admitted {
+		t.Error("it still waits, and the sides have nothing more to say")
+	}
+}
+
+// Bug S56. Between links the sound side's clients delete mail whose entry has crossed, and mail whose entry has not.
+func TestARebuildsVerdictGoesOnWhereItBrokeOff(t *testing.T) {
+	pair, shown := lostDisk()
+	sound, rebuilt := pair[0], pair[1]
+	sound.small, sound.speaks13, rebuilt.speaks13 = true, true, true
+	for links := 0; !rebuilt.account.Settled(); links++ {
+		if links == 50 {
+			t.Fatalf("not rebuilt after %d links", links)
+		}
+		exchange(pair, 30, func(int, []byte) {})
+		sound.alone(func() {
+			inbox := inboxOf(sound.account)
+			f, _ := sound.account.Rules.OpenName(mailbox.Inbox)
+			_ = sound.account.Rules.Remove(f.Ref(), []mailbox.UID{inbox[0].UID, inbox[len(inbox)-1].UID})
+			shown = inboxOf(sound.account)
+		})
+	}
+	finish(pair)
+	for side, s := range pair {
+		if !reflect.DeepEqual(inboxOf(s.account), shown) || s.account.Repairs > 0 {
+			t.Errorf("side %d ends with another inbox, or after %d repairs", side, s.account.Repairs)
+		}
+	}
+}
