@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"testing/synctest"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
@@ -41,4 +42,20 @@ func (r *Replica) LosePackets(lost int) {
 	if l != nil && ended != nil {
 		l.leave(ended)
 	}
+}
+
+// CopyWindow is how many accounts may pull bodies at once on a copy-only link.
+const CopyWindow = copyWindow
+
+// Pulling counts those that do, at a moment when nothing else runs.
+func (r *Replica) Pulling() (n int) {
+	synctest.Wait()
+	r.eachInUse(func(a *account) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.pulling {
+			n++
+		}
+	})
+	return n
 }

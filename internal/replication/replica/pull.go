@@ -43,7 +43,12 @@ func (l *link) pullPressing(a *account) {
 		return
 	}
 	e := a.errand(a.rounds.Pressing(pullAtOnce))
-	if len(e.lines) == 0 || !l.r.enlist() {
+	if len(e.lines) == 0 {
+		return
+	}
+	vacate, ok := l.roomToPull()
+	if !ok || !l.r.enlist() {
+		vacate()
 		return
 	}
 	a.pulling = true
@@ -53,13 +58,18 @@ func (l *link) pullPressing(a *account) {
 	go func() {
 		defer l.r.workers.Done()
 		defer a.release()
-		if l.runErrand(a, e, urgent, func() { a.pulling, a.late = false, l.r.now()-began > l.standing().Patience }) {
+		arrived := func() {
+			a.pulling, a.late = false, l.r.now()-began > l.standing().Patience
+			vacate()
+		}
+		if l.runErrand(a, e, urgent, arrived) {
 			return
 		}
 		sleep.For(l.ctx, l.r.timing.Interval())
 		a.mu.Lock()
 		a.pulling = false
 		a.mu.Unlock()
+		vacate()
 		_, _ = a.step(func(*state) {}) // to try again, perhaps on another link
 	}()
 }

@@ -76,14 +76,8 @@ func (l *link) answerFetch(ctx context.Context, request []byte) error {
 
 // HandOver waits for new mail to reach the peer's disk, and for the rounds that are under way. It touches no disk.
 func (r *Replica) HandOver() {
-	if s := r.state.Load(); s.link != nil && r.store.Err() == nil {
-		ctx, cancel := context.WithTimeout(s.link.ctx, handOverPatience)
-		defer cancel()
-		if request := r.newBodies.call(s.since.Sub(r.started) - stillNew); !s.safe && len(request) > 1 {
-			_, _ = s.link.Calls.Call(ctx, request) // what it fails to hand over is logged below
-		}
-		for s.safe && r.store.Err() == nil && r.store.Queue().Messages > 0 && sleep.For(ctx, 10*time.Millisecond) {
-		}
+	if s := r.state.Load(); s.carrying() != nil && r.store.Err() == nil {
+		r.handOverMail(s)
 	}
 	for deadline := time.Now().Add(r.opts.Lease / 4); (r.accounts.busy.Load() > 0 || !r.counted()) && r.store.Err() == nil && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
@@ -91,6 +85,21 @@ func (r *Replica) HandOver() {
 	if counted, left := r.counted(), r.store.Queue(); !counted || left.Messages+left.Changes > 0 {
 		r.log.Warn("stopping with mail or changes that may be on this disk only: keep the disk until this side has run again, and caught up",
 			"messages", left.Messages, "bytes", left.Bytes, "changes", left.Changes)
+	}
+}
+
+func (r *Replica) handOverMail(s *state) {
+	l := s.carrying()
+	ctx, cancel := context.WithTimeout(l.ctx, handOverPatience)
+	defer cancel()
+	since, crossing := s.since.Sub(r.started), func() bool { return s.safe && r.store.Queue().Messages > 0 }
+	if s.copyOnly != nil { // that may have lasted for hours, and what it copies stays in the queue
+		since, crossing = r.now(), func() bool { return r.accounts.busy.Load() > 0 }
+	}
+	if request := r.newBodies.call(since - stillNew); !s.safe && len(request) > 1 {
+		_, _ = l.Calls.Call(ctx, request) // HandOver logs what is left
+	}
+	for crossing() && r.store.Err() == nil && sleep.For(ctx, 10*time.Millisecond) {
 	}
 }
 
