@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/merge"
 )
@@ -39,10 +40,29 @@ func (s *Side) wish() Wish {
 	switch {
 	case !s.link.mayCopy:
 		return NeedsFull
-	case s.network.bad:
+	case s.network.bad, s.hearsay != 0:
 		return PrefersCopyOnly
 	}
 	return PrefersFull
+}
+
+// hearsayTime is how long a side remembers that its absent peer found the network bad. It covers a reboot.
+const hearsayTime = 10 * time.Minute
+
+// keepPeersWish is for the end of a link. A peer that restarts forgets what it knew, and perhaps only its packets are lost.
+// The sides would then join until it had found out again, and each join can cost a message its UID.
+func (s *Side) keepPeersWish(now Moment) {
+	if s.contact == copying && s.link.theirs.last == PrefersCopyOnly {
+		s.hearsay = now + hearsayTime
+	}
+}
+
+// ageHearsay drops it once the peer has had the time to judge for itself, or the sides have had to join anyway.
+func (s *Side) ageHearsay(now Moment) {
+	judged := s.contact == copying && now >= s.link.opened+calmTime
+	if judged || s.contact == linked || now >= s.hearsay {
+		s.hearsay = 0
+	}
 }
 
 // MayCopyOnly says that this side could do with a copy-only link: it may serve alone, and no disk is being rebuilt.

@@ -124,3 +124,48 @@ func TestSidesAgreeOnALinksKindThoughAWishChangesInTheGreeting(t *testing.T) {
 		t.Errorf("a has contact %d, and b %d", a.contact, b.contact)
 	}
 }
+
+// restarted returns a copyingPair whose side 0 has been away for a while, and so knows nothing of the network.
+func restarted(t *testing.T, end func(*Side, uint64, Moment), away time.Duration) [2]*server {
+	pair := copyingPair(t)
+	a, b := pair[0], pair[1]
+	end(a.Side, a.id, a.now)
+	run(t, pair, away, 0, 1)
+	b.Broken(b.id, b.now)
+	run(t, pair, away)
+	a.Side, a.signals, b.signals = NewSide(timing, 1, a.now), nil, nil
+	redial(pair, 0, 1)
+	return pair
+}
+
+// Bug R22.
+func TestASideRemembersThatItsPeerFoundTheNetworkBad(t *testing.T) {
+	for name, end := range map[string]func(*Side, uint64, Moment){"a stop": (*Side).Leave, "a kill": (*Side).Broken} {
+		pair := restarted(t, end, timing.Lease)
+		if at, ended := sampled(t, pair, time.Minute, lossy, 0, 1); ended != nil || pair[1].CopyOnly() == 0 {
+			t.Errorf("%v after %s there is no copy-only link: %v", at, name, ended)
+		}
+
+		pair = restarted(t, end, timing.Lease)
+		ended := run(t, pair, calmTime+time.Second, 0, 1)[1]
+		redial(pair, 0, 1)
+		if !errors.Is(ended, ErrRecovered) || pair[0].contact != linked {
+			t.Errorf("after %s and a repair, the link ended with %v, and the next has contact %d", name, ended, pair[0].contact)
+		}
+
+		if restarted(t, end, hearsayTime+time.Second)[0].contact != linked {
+			t.Errorf("long after %s, the link is not a full one", name)
+		}
+	}
+}
+
+func TestBodiesThatACatchUpLeftAwaitedArePulledOnACopyOnlyLink(t *testing.T) {
+	eachAwaiting(100, func(pair [2]*server, sender, taker *server) {
+		sender.network.bad = true
+		redial(pair, 0, 1)
+		taker.catchUp()
+		if pressing := taker.account.Pressing(2); len(pressing) != 1 || pressing[0].Message != awaitedID {
+			t.Errorf("%v are to be pulled", pressing)
+		}
+	})
+}
