@@ -193,7 +193,11 @@ func (p *Pair) judgeReplication(s Side) {
 		if s.For > exposedAfter {
 			health = Critical
 		}
-		p.note(health, "side %s can't show %s, whose bodies only its peer has: bring the peer back", s.Side, amount.Count(s.Awaited, "message"))
+		remedy := "bring the peer back"
+		if s.CopyOnly {
+			remedy = "they are still crossing; repair the network"
+		}
+		p.note(health, "side %s can't show %s, whose bodies only its peer has: %s", s.Side, amount.Count(s.Awaited, "message"), remedy)
 	}
 	switch b := s.Backlog; {
 	case s.CatchUp != nil && s.CatchUp.Idle > stuckAfter:

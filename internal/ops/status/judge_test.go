@@ -24,6 +24,10 @@ func TestJudge(t *testing.T) {
 		{"WARNING: side a's peer is lagging", func(a, _ *Side) { a.PeerLags = true }},
 		{"OK: linked", func(a, _ *Side) { a.PeerBehind, a.Awaited = 0.7, 3 }},
 		{"CRITICAL: side b can't show 3 messages", func(a, b *Side) { apart(a, b); b.Awaited = 3 }},
+		{"CRITICAL: side b can't show 3 messages, whose bodies only its peer has: they are still crossing; repair the network", func(a, b *Side) { // Bug R23.
+			apart(a, b)
+			b.Awaited, a.CopyOnly, b.CopyOnly = 3, true, true
+		}},
 		{"CRITICAL: set aside, and refusing IMAP until a retry succeeds: ann and 1 more account", func(_, b *Side) { b.Aside, b.AsideNames = 2, []string{"ann"} }},
 		{"WARNING: catching up: 50% done, about 10s to go", func(a, b *Side) {
 			a.CaughtUp, a.CatchUp, a.Backlog.Oldest = false, &CatchUp{Done: 0.1, ETA: 90}, 9999
