@@ -300,6 +300,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [R17](R17-flapping-and-loss.md) | fixed | a flapping or lossy link held clients for up to 30 s |
 | [R18](R18-a-search-that-could-not-end.md) | fixed | a side that had restarted served alone beside a peer that it could reach |
 | [R19](R19-commands-on-a-copy-only-link.md) | fixed | an import and `admit` misjudged a copy-only link |
+| [R20](R20-unbounded-pulls-on-a-copy-only-link.md) | fixed | any number of accounts pulled bodies at once on a copy-only link |
+| [R21](R21-a-stop-on-a-copy-only-link.md) | fixed | a planned stop handed over no bodies on a copy-only link |
+| [R22](R22-a-restart-forgot-a-bad-network.md) | fixed | a side that restarted forgot the bad network, and joined for 2 s |
+| [R23](R23-status-for-bodies-that-are-crossing.md) | fixed | status said "bring the peer back" of bodies that were only crossing |
 | [S1](S1-one-failed-read.md) | fixed | one failed read during a recovery lost mail for good |
 | [S2](S2-endless-recovery.md) | fixed | a recovery restarted itself for ever, and deleted `meta-damaged` |
 | [S3](S3-damaged-outbox.md) | fixed | a damaged outbox overruled metadata that could be read |

@@ -15,13 +15,16 @@ The build had batched joins, the watermark and snapshots. None lost, doubled or 
 ## Open
 - **A third UID.** Mail that was withdrawn as the fault began is shown again while the peer has served nobody. If the peer then serves that folder, the join promotes it.
   The second exception in the promises was widened to cover that; the checker was not. The other choice is to hide such mail until the network is repaired.
-- **A restart forgets that the network is bad.** If only that side had seen the loss, the sides join for 2 s and part again. That gave the other message its third UID.
-- **A planned stop hands over no bodies** on a copy-only link.
-- **Nothing bounds how many accounts pull bodies at once** on one. That is from reading; no large backlog was tried.
-- Status says "bring the peer back" of bodies that are only crossing.
 
 ## Fixed
-[R19](../bugs/R19-commands-on-a-copy-only-link.md). Bodies that an interrupted catch-up left awaited are now pulled too; that has no test of its own.
+[R19](../bugs/R19-commands-on-a-copy-only-link.md). Bodies that an interrupted catch-up left awaited are now pulled too.
+
+Four more findings were fixed afterwards, and these runs were not repeated:
+
+- [R20](../bugs/R20-unbounded-pulls-on-a-copy-only-link.md): any number of accounts pulled bodies at once on a copy-only link.
+- [R21](../bugs/R21-a-stop-on-a-copy-only-link.md): a planned stop handed over no bodies on a copy-only link.
+- [R22](../bugs/R22-a-restart-forgot-a-bad-network.md): a side that restarted forgot the bad network, and joined for 2 s.
+- [R23](../bugs/R23-status-for-bodies-that-are-crossing.md): status said "bring the peer back" of bodies that were only crossing.
 
 ## The checkers
 - `visible` gets 10 s after flapping or loss. That is the agreed time to recover, and `linked_after_ms` holds the sides to it.
