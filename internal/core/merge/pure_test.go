@@ -25,7 +25,7 @@ func TestPure(t *testing.T) {
 		"fmt":  {"Errorf", "Sprintf", "Sprint"},
 		// In the simulator's one thread these never wait.
 		"sync":   {"Mutex"},
-		"atomic": {"Int64"},
+		"atomic": {"Bool", "Int64"},
 	}
 
 	fset := token.NewFileSet()
