@@ -36,10 +36,14 @@ func losingABatch(t *testing.T, folder string) (*pair.Server, *pair.Pair) {
 	}()
 	watcher := login(t, other, user)
 	must.Eventually(t, func() error {
-		if _, err := watcher.Do("EXAMINE %s", folder); err != nil || len(watcher.do("UID FETCH 1:* FLAGS").Untagged) == 0 {
+		if _, err := watcher.Do("EXAMINE %s", folder); err != nil {
+			return err
+		}
+		listed, err := watcher.Do("UID FETCH 1:* FLAGS") // refused if the import has just given the folder the source's UIDVALIDITY
+		if err == nil && len(listed.Untagged) == 0 {
 			return errors.New("the batch's records have yet to cross")
 		}
-		return nil
+		return err
 	})
 	home.Kill()
 	must.Succeed(t, home.Wipe())
