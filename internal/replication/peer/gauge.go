@@ -32,6 +32,7 @@ const (
 	piecesPerSlack = 4
 	minPiece       = 8 << 10
 	maxPiece       = 1 << 20
+	narrowPiece    = 1 << 10 // see mayBeNarrow
 )
 
 // A gauge measures the path to the peer, and says how many bytes should be in flight. It has two bounds.
@@ -114,6 +115,10 @@ func (g *gauge) crossed(n int64, took time.Duration) {
 func (g *gauge) piece() int64 {
 	return min(max(g.carries(g.slack()/piecesPerSlack), minPiece), maxPiece)
 }
+
+// mayBeNarrow reports whether the first window could take longer to cross than a lease lasts. No client is answered without
+// one, so accounts' changes keep within the hope, in pieces that heartbeats can pass. A wide path ends that in two round trips.
+func (g *gauge) mayBeNarrow() bool { return g.hope < firstLimit }
 
 // nextPing returns the number of a ping to send.
 func (g *gauge) nextPing(flying int64) int64 {

@@ -152,6 +152,16 @@ func (q *Queue) next(room int) (frames [][]byte) {
 	return frames
 }
 
+func (q *Queue) pieceSize() int {
+	w := q.link.window
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if q.class == Facts && w.gauge.mayBeNarrow() {
+		return narrowPiece
+	}
+	return int(w.gauge.piece())
+}
+
 func (q *Queue) run() {
 	for {
 		select {
@@ -159,7 +169,7 @@ func (q *Queue) run() {
 		case <-q.done:
 			return
 		}
-		for size := q.link.PieceSize(); ; size = q.link.PieceSize() {
+		for size := q.pieceSize(); ; size = q.pieceSize() {
 			frames := q.next(size)
 			if frames == nil {
 				break

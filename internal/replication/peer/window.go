@@ -188,6 +188,9 @@ func (w *window) next() (Class, bool) {
 		if class == Bodies && (flying >= w.gauge.aim() || w.newWorkWaits.Load()) {
 			break
 		}
+		if class == Facts && w.gauge.mayBeNarrow() && l.flying >= w.gauge.hope {
+			break
+		}
 		// What a lower class has in flight may be stuck before the peer's disk. It must not keep back a few pieces of this one.
 		for _, lower := range w.lines[class+1:] {
 			flying -= lower.flying

@@ -331,3 +331,22 @@ func TestOnlyAWidePathIsForgotten(t *testing.T) {
 		}
 	}
 }
+
+// Bug S57. Heartbeats share the queue, and a lease lasts two seconds.
+func TestFactsFillAVeryNarrowLineWithLessThanALeaseOfQueue(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		l := newPath(t, 20*time.Millisecond)
+		l.rate, l.frame = 16<<10, narrowPiece
+		const period = 3 * remeasureAfter
+		var deepest time.Duration
+		for start := time.Now(); time.Since(start) < period; {
+			must.Succeed(l, l.admit(l.ctx, Place{Class: Facts}, l.frame))
+			deepest = max(deepest, l.carry(Facts))
+		}
+		use := float64(l.crossed[Facts].Load()) / period.Seconds() / l.rate
+		if use < 0.95 || deepest > time.Second {
+			t.Errorf("the line was %.2f full, with a queue of up to %v", use, deepest)
+		}
+		time.Sleep(period)
+	})
+}
