@@ -11,7 +11,8 @@
   A wide link is past that in two round trips, and TCP's own first window is no larger.
 - **Test:** `TestFactsFillAVeryNarrowLineWithLessThanALeaseOfQueue`.
 
-That read then took 0.1 to 1.6 s in 156 runs. A harder trial polled a joined account ten times, while 300 were rebuilt at 16 KiB/s:
+**The story still failed in 2 of 1,440 runs**; in the one that was timed, the read took 4.6 s. In the other 696 that were timed it took 1.7 s at most.
+A harder trial polled a joined account ten times, while 300 were rebuilt at 16 KiB/s:
 
 | runs with a wait of over 3 s; the longest | before | after |
 | --- | --- | --- |
