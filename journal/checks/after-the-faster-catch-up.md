@@ -90,4 +90,58 @@ No run had more than a few dozen accounts, or a folder of more than some tens of
 ## What changed in the checker
 It only cut the link during a rebuild, and killed a side only once as a catch-up began. The new faults `mid-rebuild` and `mid-catch-up` flood the pair and narrow the link,
 and then kill either side, or cut its power, soon after each of three links in a row. `mid-rebuild` loses its disk at rest, so that no loss is excused. Neither judges waits on that link.
-`all` has them from 30bc8969 on, so a seed now draws other faults there. Nobody else has read them.
+`all` has them from 30bc8969 on, so a seed now draws other faults there.
+
+## Again, after the last fixes
+Repeated by someone else, who had written neither the server nor the checkers. 442ad6de has the copy-only link with R19 to R23, S55, S56 and the side's locks; ab9c9de1 adds S57.
+**No run lost, doubled or revived mail, gave one UID to two messages, answered wrongly or hung.** Of 21 runs, five failed: two for three UIDs, and three for waits of 3.2 to 4.0 s.
+Up to 14 runs shared twelve cores, and the machine's load reached 72. Data was on a tmpfs, or on ext4 over one. Times were judged in every run.
+
+| seed | commit | run | rounds or faults | requests | result |
+| --- | --- | --- | --- | --- | --- |
+| 9201 | 442ad6de | check, `all`, and reached all | 34 | 287,067 | **D9** (2) |
+| 9202 | 442ad6de | check, `mid-rebuild,mid-catch-up,old-disk,empty-disk,flap,two-silences` | 28 | 105,763 | **D16** (2) |
+| 9203 | 442ad6de | check, fast; `withdraw,flap,kill-linking,empty-disk,old-disk,mid-rebuild` | 58 | 142,166 | held |
+| 9204 | 50b7ed17 to 442ad6de | check, `upgrade,kill-apart,mid-rebuild,flap` | 18 | 60,308 | held |
+| 9210 | ab9c9de1 | check, `all`, but reached no `flap`, `full-disk` or `metadata` | 30 | 255,147 | **D9** (3) |
+| 9212 | ab9c9de1 | check, `mid-rebuild,narrow,slow-join,backlog,empty-disk,old-disk,flap` | 21 | 95,151 | held |
+| 9205 | 442ad6de | chaos, `--faults all --duration 0 --timing` | 42 | | held; longest wait 2.4 s |
+| 9211 | ab9c9de1 | the same | 45 | | held; longest wait 2.2 s |
+
+`twinlab scenario network` refused no delivery, and gave no message more than two UIDs. In the first four rows the first figure is of 442ad6de, and the second of ab9c9de1.
+*Slow* is `--rate 2 --length 60s`, on ab9c9de1. *Crossed* is how much of the mail that b took in the fault a client of a had read by its end.
+
+| seeds | fault | longest wait, s | linked after, s | crossed | result |
+| --- | --- | --- | --- | --- | --- |
+| 9206, 9213 | `mtu` | 1.7, 2.0 | 0.3, 0.3 | | held |
+| 9207, 9214 | `flap` | 1.8, 2.1 | 5.7, 5.9 | 2 of 590, 4 of 599 | held |
+| 9208, 9215 | `loss` | 1.9, 0.8 | 5.6, 5.6 | 133 and 89 of 600 | held |
+| 9209, 9216 | `path` | 1.5, 1.6 | apart for 0.3, 1.1 | | held |
+| 9217 | slow; `loss` towards b | 0.3 | 5.2 | 119 of 120 | held |
+| 9218 to 9221 | slow; `flap` towards a | **4.0, 3.8**, 1.9, 0.6 | 5.3 to 5.5 | 11, 12, 18 and 6 of 120 | **`prompt`** (5), **`prompt`** (1), held, held |
+| 9222 | the same on fcbe0728, for comparison | 7.5 | 0.1 | 1 of 121 | **`prompt`** (32) |
+
+### What broke
+These were read in the records and logs, and not traced in the server.
+
+- **Two silences held commands for 3.7 s,** where 2.75 s is promised. A new link came in the moment between them: [V13](../bugs/V13-a-new-link-between-two-silences.md), open.
+- **A one-way flap held commands for up to 3.98 s** at its start. In 9218 the first link was ended as stuck, and a second full one was made before the network counted as bad.
+  That is the limit for a link that stalls again and again. The scenario allows 4 s itself, but also applies `prompt`'s 3 s, so it fails. Seeds 9219 to 9221 were run to see how often.
+- **Little mail crosses a fast flap,** though the promises said that mail still crosses. No judge looks at that. In 9218 the copy-only link timed out every 17 s.
+- **D9.** A delivery in 9201, and one and two APPENDs in 9210, each begun within 0.3 s after a `one-way` break began. That is [R11](../bugs/R11-three-uids.md), a limit.
+
+**No link became copy-only in any run of test/check**, whose relay loses no packets. So here only the scenario tried that link, with deliveries to both sides and readers on one.
+Flags, moves, deletions, stops and restarts on it, and so R19, R21 and R22, were in no record. Nor did any run have an operator.
+
+### The changed checkers
+| checker | verdict |
+| --- | --- |
+| `mid-rebuild`, `mid-catch-up` | Sound. No judge changed, and the older faults do as they did. They judge no wait. They don't check that a crash fell before the rebuild's end. If status doesn't say safe within a minute, the disk is lost anyway, with the usual excuse. |
+| The simulator's `sharesCommits` | As strict. It changes the disk and no judge, and nothing else goes by a seed's remainder by 19. Most replayed seeds get the other disk, but each of their bugs is also cited by a test with no seed. Only read. |
+| The tests of E13 to E15 | Sound, and better than seeds. We took out each fix, and its own test failed, and neither of the others. |
+| W1's tests | Stricter: the expected failure allows under 100 s, where it allowed any wait. It is 77 s. The new test of a first large message fails with the old 128 KiB. |
+| N2's tests | Stricter: the control is now outside the expected failure, and twenty pairs have a bound of 13 s. They take 9.9 s. |
+| The tests of S55, S56 and R22 | Sound. Each failed when we took out its fix. |
+| Those of R19 to R21, R23 and S57 | They only add; R19's now waits for both sides. They pass. We didn't see them fail. |
+| `TestPure` allows `atomic.Bool` | Looser by one name, and harmless. It can't wait, and `atomic.Int64` was allowed already. |
+| `losingABatch` | As strict. It now looks again after a refused FETCH, but still kills the home only once a listing shows the message. No assertion changed, and both of its tests pass. |
