@@ -108,3 +108,4 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Rebuilding from a snapshot](snapshots.md) | Why it is gathered in memory and installed in one step, pinning by a count, tables instead of the log, and each one's gain. |
 | [The upkeep of a large store](upkeep-of-a-large-store.md) | An idle server, the pace of the scrub, `verify`, the reserve, and a budget for collection. |
 | [Two silences](two-silences.md) | One limit for two stalls in a row, against a shorter lease. |
+| [Where the main job stands](where-the-main-job-stands.md) | Batches, the watermark and snapshots on a quiet machine, and the distance left. |
