@@ -79,7 +79,7 @@ func (n *Node) Backup(ctx context.Context, use func([]File) error) error {
 			break
 		}
 		var more []File
-		more, err = n.files(n.fs.PathJoin(n.store.BodyDir(), name), path.Join(n.fs.PathBase(n.store.BodyDir()), name), true)
+		more, err = n.files(n.bodies.Path(name), path.Join(n.fs.PathBase(n.store.BodyDir()), name), true)
 		if files = append(files, more...); errors.Is(err, fs.ErrNotExist) {
 			err = nil // lost just now: the command will say so, and the rest is still worth saving
 		}

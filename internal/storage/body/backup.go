@@ -18,6 +18,9 @@ import (
 // They stay for as long as collection is paused.
 func (s *Store) Seal() []string { return s.segments.SealAll() }
 
+// Path returns where one of those files lies.
+func (s *Store) Path(file string) string { return s.segments.Path(file) }
+
 // Unfilled returns the bodies that a checkpoint of the database uses, and of which it knows no good copy.
 func (s *Store) Unfilled(ctx context.Context, checkpoint *pebble.DB) (ids []mailbox.ContentID, err error) {
 	err = (&Store{db: checkpoint}).eachUsed(ctx, func(it item) error {

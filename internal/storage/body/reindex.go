@@ -12,10 +12,10 @@ import (
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
-// Reindex gives every sound body in a folder of segments an entry in db, and returns their number. It
+// Reindex gives every sound body in some folders of segments an entry in db, and returns their number. It
 // adds no references: deleted and refused mail lies there too, and only facts can tell which is which.
-func Reindex(fs vfs.FS, dir string, db *pebble.DB) (int64, error) {
-	segments, err := segment.Open(fs, dir, func(error) {}) // Scan returns the error too
+func Reindex(fs vfs.FS, dir string, db *pebble.DB, others ...string) (int64, error) {
+	segments, err := segment.Open(fs, dir, func(error) {}, others...) // Scan returns the error too
 	if err != nil {
 		return 0, err
 	}
@@ -23,7 +23,7 @@ func Reindex(fs vfs.FS, dir string, db *pebble.DB) (int64, error) {
 	codec := segment.NewCodec()
 	var found atomic.Int64
 	var scans errgroup.Group
-	scans.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	scans.SetLimit(min(runtime.GOMAXPROCS(0), 8*(1+len(others))))
 	for id := range segments.Sizes() {
 		scans.Go(func() error {
 			batch := db.NewBatch()

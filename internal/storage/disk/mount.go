@@ -11,12 +11,10 @@ import (
 // whatever the host has put there. It leaves out what it can't look at.
 func FileSystems(fsys vfs.FS, dir, other string) int {
 	devices := map[uint64]bool{}
-	note := func(path string) (at [2]uint64) {
-		if info, err := fsys.Stat(path); err == nil {
-			if stat, known := info.Sys().(*syscall.Stat_t); known {
-				at = [2]uint64{uint64(stat.Dev), stat.Ino}
-				devices[at[0]] = true
-			}
+	note := func(path string) [2]uint64 {
+		at, known := identify(fsys, path)
+		if known {
+			devices[at[0]] = true
 		}
 		return at
 	}
@@ -25,4 +23,36 @@ func FileSystems(fsys vfs.FS, dir, other string) int {
 		dir += "/.." // not cleaned, as it may lead through a symbolic link; the root is its own parent
 	}
 	return len(devices)
+}
+
+// identify returns a file's device and inode.
+func identify(fsys vfs.FS, path string) (at [2]uint64, known bool) {
+	info, err := fsys.Stat(path)
+	if err != nil {
+		return at, false
+	}
+	stat, known := info.Sys().(*syscall.Stat_t)
+	if !known {
+		return at, false
+	}
+	return [2]uint64{uint64(stat.Dev), stat.Ino}, true
+}
+
+// Device returns the number of a path's file system, or 0 if there is no telling.
+func Device(fsys vfs.FS, path string) uint64 {
+	at, _ := identify(fsys, path)
+	return at[0]
+}
+
+// Same reports whether two paths are known to lead to one file or folder.
+func Same(fsys vfs.FS, a, b string) bool {
+	first, known := identify(fsys, a)
+	second, _ := identify(fsys, b)
+	return known && first == second
+}
+
+// Elsewhere reports whether a folder is known to be a mount point, or a symbolic link that leads out of its parent.
+func Elsewhere(fsys vfs.FS, dir string) bool {
+	parent, device := fsys.PathDir(dir), Device(fsys, dir)
+	return device != 0 && (device != Device(fsys, parent) || !Same(fsys, dir+"/..", parent))
 }

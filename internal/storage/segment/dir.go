@@ -8,7 +8,6 @@ package segment
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -39,37 +38,42 @@ func parseID(name string) (ID, bool) {
 	return ID(number), ID(number).String() == name
 }
 
+// IsFile reports whether a name is that of a segment's file.
+func IsFile(name string) bool {
+	_, ok := parseID(name)
+	return ok
+}
+
 // Location is where a record lies.
 type Location struct {
 	Segment        ID
 	Offset, Length int64
 }
 
-// Dir is a folder of segments. It is safe for concurrent use.
+// Dir is the segments in one folder or several. It is safe for concurrent use.
 type Dir struct {
 	// Live is for records that a client waits for, and Bulk for the rest. They never share a file or a sync.
 	Live, Bulk *Stream
 	Throttle   *Throttle
 	Pulse      disk.Pulse
 
-	fs     vfs.FS
-	path   string
-	fail   func(error)
-	failed atomic.Pointer[error]
-	bytes  atomic.Int64
+	fs      vfs.FS
+	volumes []*Volume
+	fail    func(error)
+	failed  atomic.Pointer[error]
+	bytes   atomic.Int64
 
 	mu       sync.RWMutex
 	segments map[ID]*segment
 	unsealed map[ID]*segment // those of them that may take more records
 	listings int64           // how many DropMissing has begun
-
-	lookout lookout
 }
 
 type segment struct {
-	id   ID
-	size atomic.Int64
-	seen int64 // the last listing that had its file, or that began before it was made; guarded by Dir.mu
+	id     ID
+	volume atomic.Pointer[Volume]
+	size   atomic.Int64
+	seen   int64 // the last listing that had its file, or that began before it was made; guarded by Dir.mu
 
 	// The rest is for segments of this run.
 	file      vfs.File
@@ -79,84 +83,46 @@ type segment struct {
 	unindexed sync.WaitGroup // counts appends that have yet to return
 }
 
-// Open opens or creates a folder of segments. It calls fail if a sync ever fails, and writes nothing after that.
-func Open(fs vfs.FS, path string, fail func(error)) (*Dir, error) {
-	d := &Dir{fs: fs, path: path, fail: fail, Throttle: newThrottle(), segments: map[ID]*segment{}, unsealed: map[ID]*segment{}}
+// Open opens or creates a folder of segments, and any others that are named, as one. It calls fail if a sync ever fails, and writes nothing after that.
+func Open(fs vfs.FS, path string, fail func(error), others ...string) (*Dir, error) {
+	d := &Dir{fs: fs, fail: fail, Throttle: newThrottle(1 + len(others)), segments: map[ID]*segment{}, unsealed: map[ID]*segment{}}
+	for _, path := range append([]string{path}, others...) {
+		if err := d.addVolume(path); err != nil {
+			return nil, err
+		}
+	}
 	d.Live, d.Bulk = newStream(d, false), newStream(d, true)
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return nil, err
-	}
-	names, err := fs.List(path)
-	if err != nil {
-		return nil, err
-	}
-	marked := false
-	for _, name := range names {
-		if name == formatFile {
-			marked = true
-		} else if strings.HasPrefix(name, "format-") {
-			return nil, fmt.Errorf("%s holds bodies in %s, which this twinbox can't read; run a newer one", path, name)
-		} else if err := d.load(name); err != nil {
-			return nil, err
-		}
-	}
-	if !marked {
-		if err := d.mark(); err != nil {
-			return nil, err
-		}
-	}
-	return d, errors.Join(d.syncDir(path), d.syncDir(fs.PathDir(path)))
+	return d, nil
 }
-
-// mark records the format in a file's name, where neither a torn write nor a flipped bit can change it.
-func (d *Dir) mark() error {
-	file, err := d.fs.Create(d.fs.PathJoin(d.path, formatFile), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return file.Close()
-}
-
-func (d *Dir) load(name string) error {
-	id, ok := parseID(name)
-	if !ok {
-		return nil
-	}
-	info, err := d.fs.Stat(d.name(id))
-	if err != nil {
-		return err
-	}
-	s := &segment{id: id, sealed: true}
-	d.grow(s, info.Size())
-	d.segments[id] = s
-	return nil
-}
-
-func (d *Dir) name(id ID) string { return d.fs.PathJoin(d.path, id.String()) }
 
 func (d *Dir) grow(s *segment, n int64) {
 	s.size.Add(n)
+	s.volume.Load().bytes.Add(n)
 	d.bytes.Add(n)
 }
 
-// create makes an empty segment, which is neither durable nor listed yet.
+// create makes an empty segment, which is neither durable nor listed yet. It passes over a volume that refuses.
 func (d *Dir) create() (*segment, error) {
 	if err := d.failed.Load(); err != nil {
 		return nil, *err
 	}
-	id := ID(rand.Uint64())
-	name := d.name(id)
-	file, err := d.fs.Create(name, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
+	s, err := &segment{id: ID(rand.Uint64())}, error(syscall.ENOSPC)
+	for _, v := range d.choices() {
+		s.name = d.nameOn(v, s.id)
+		s.file, err = d.fs.Create(s.name, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			s.volume.Store(v)
+			return s, nil
+		}
 	}
-	return &segment{id: id, file: file, name: name}, nil
+	return nil, err
 }
 
 func (d *Dir) list(s *segment) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.segments[s.id], s.seen = s, d.listings
+	s.volume.Load().files.Add(1)
 	if !s.sealed {
 		d.unsealed[s.id] = s
 	}
@@ -167,7 +133,7 @@ func (d *Dir) sync(s *segment, isNew bool) error {
 	if err := d.synced(s.file.SyncData(), s.name); err != nil || !isNew {
 		return err
 	}
-	return d.syncDir(d.path)
+	return d.syncDir(s.volume.Load().path)
 }
 
 func (d *Dir) syncDir(path string) error {
@@ -233,7 +199,20 @@ func (d *Dir) Has(at Location) bool {
 
 // Read opens a segment. The file stays readable if the segment is removed. What fails is
 // repeated for a moment, as a body that counts as damaged can cost its messages their UIDs.
-func (d *Dir) Read(id ID) (vfs.File, error) { return disk.OpenInsistent(d.fs, d.name(id)) }
+func (d *Dir) Read(id ID) (vfs.File, error) {
+	return d.open(id, func(name string) (vfs.File, error) { return disk.OpenInsistent(d.fs, name) })
+}
+
+// open follows a segment that is moved meanwhile.
+func (d *Dir) open(id ID, open func(name string) (vfs.File, error)) (vfs.File, error) {
+	for {
+		v := d.VolumeOf(id)
+		file, err := open(d.nameOn(v, id))
+		if err == nil || d.VolumeOf(id) == v {
+			return file, err
+		}
+	}
+}
 
 // Seal ends the writing of a segment. When it returns, every record in the segment has been indexed or given up.
 func (d *Dir) Seal(id ID) {
@@ -312,7 +291,7 @@ func (d *Dir) Remove(id ID) (int64, error) {
 }
 
 func (d *Dir) remove(s *segment) error {
-	if err := d.fs.RemoveAll(d.name(s.id)); err != nil { // unlike Remove, content with a file that is gone
+	if err := d.fs.RemoveAll(d.nameOn(s.volume.Load(), s.id)); err != nil { // unlike Remove, content with a file that is gone
 		return err
 	}
 	d.forget(s)
@@ -323,9 +302,12 @@ func (d *Dir) remove(s *segment) error {
 func (d *Dir) forget(s *segment) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.segments[s.id] == s {
+		s.volume.Load().files.Add(-1)
+	}
 	delete(d.segments, s.id)
 	delete(d.unsealed, s.id)
-	d.bytes.Add(-s.size.Swap(0))
+	d.grow(s, -s.size.Load())
 }
 
 // Close closes the files that are open for writing. No append may be running.

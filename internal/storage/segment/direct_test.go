@@ -57,7 +57,7 @@ func TestARecordIsSyncedBeforeItIsIndexedOnARealDisk(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	probe, err := vfs.Default.Create(filepath.Join(d.path, "probe"), vfs.WriteCategoryUnspecified)
+	probe, err := vfs.Default.Create(filepath.Join(d.volumes[0].path, "probe"), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		t.Fatal(err)
 	}

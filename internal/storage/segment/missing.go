@@ -46,10 +46,12 @@ func (l *lookout) noteListing(began time.Time) {
 // While no file comes or goes, its cost does not grow with the folder.
 func (d *Dir) DropMissing() (dropped bool) {
 	var missing []*segment
-	if d.worthListing() {
-		missing = d.unlisted()
-	} else {
-		missing = d.missingUnsealed()
+	for _, v := range d.volumes {
+		if d.worthListing(v) {
+			missing = append(missing, d.unlisted(v)...)
+		} else {
+			missing = append(missing, d.missingUnsealed(v)...)
+		}
 	}
 	for _, s := range missing {
 		d.Seal(s.id) // or new mail would go on into a file that has no name
@@ -58,29 +60,26 @@ func (d *Dir) DropMissing() (dropped bool) {
 	return len(missing) > 0
 }
 
-func (d *Dir) worthListing() bool {
-	d.mu.RLock()
-	few := len(d.segments) <= fewSegments
-	d.mu.RUnlock()
-	if few {
+func (d *Dir) worthListing(v *Volume) bool {
+	if v.files.Load() <= fewSegments {
 		return true
 	}
-	info, err := d.fs.Stat(d.path)
-	return err != nil || d.lookout.due(info.ModTime())
+	info, err := d.fs.Stat(v.path)
+	return err != nil || v.lookout.due(info.ModTime())
 }
 
-// unlisted returns the segments that a listing of the folder lacks.
-func (d *Dir) unlisted() (missing []*segment) {
+// unlisted returns the segments that a listing of their volume lacks.
+func (d *Dir) unlisted(v *Volume) (missing []*segment) {
 	began := time.Now()
 	d.mu.Lock()
 	d.listings++
 	listing := d.listings
 	d.mu.Unlock()
-	names, err := d.fs.List(d.path)
+	names, err := d.fs.List(v.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	defer d.lookout.noteListing(began)
+	defer v.lookout.noteListing(began)
 	for _, name := range names {
 		if id, ok := parseID(name); ok {
 			d.see(id, listing)
@@ -89,7 +88,7 @@ func (d *Dir) unlisted() (missing []*segment) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	for _, s := range d.segments {
-		if s.seen < listing {
+		if s.seen < listing && s.volume.Load() == v {
 			missing = append(missing, s)
 		}
 	}
@@ -105,12 +104,15 @@ func (d *Dir) see(id ID, listing int64) {
 }
 
 // missingUnsealed looks for the files that new mail goes to, which can't wait for a listing.
-func (d *Dir) missingUnsealed() []*segment {
+func (d *Dir) missingUnsealed(v *Volume) []*segment {
 	d.mu.RLock()
 	unsealed := slices.Collect(maps.Values(d.unsealed))
 	d.mu.RUnlock()
 	return slices.DeleteFunc(unsealed, func(s *segment) bool {
-		_, err := d.fs.Stat(d.name(s.id))
-		return !errors.Is(err, fs.ErrNotExist)
+		if s.volume.Load() != v {
+			return true
+		}
+		_, err := d.fs.Stat(d.nameOn(v, s.id))
+		return !errors.Is(err, fs.ErrNotExist) || s.volume.Load() != v // or it has just been moved
 	})
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	writers = 2 // of each stream
+	writers = 2 // of each stream, for each volume
 	// bulkPatience is how many milliseconds a bulk group waits to fill.
 	bulkPatience = 8
 	// groupSize bounds one write and sync, unless a single append is larger. With its padding it fits a pooled 4 MiB.
@@ -55,7 +55,7 @@ type request struct {
 
 func newStream(dir *Dir, bulk bool) *Stream {
 	s := &Stream{dir: dir, bulk: bulk}
-	for range writers {
+	for range writers * len(dir.volumes) {
 		s.all = append(s.all, &writer{bulk: bulk})
 	}
 	s.idle = slices.Clone(s.all)
@@ -151,6 +151,11 @@ func (s *Stream) write(w *writer, group []*request, size int) error {
 	if err := w.claim(d, len(group)); err != nil {
 		return err
 	}
+	if s.bulk {
+		v := w.segment.volume.Load()
+		v.writing.Add(1)
+		defer v.writing.Add(-1)
+	}
 	isNew := w.segment.size.Load() == 0
 	err := w.append(d, group, size)
 	if err == nil {
@@ -207,6 +212,10 @@ func (w *writer) append(d *Dir, group []*request, size int) error {
 
 // claim finds w a segment that is not sealed, and holds it for n appends.
 func (w *writer) claim(d *Dir, n int) (err error) {
+	if w.segment != nil && d.crowdedOut(w.segment) {
+		d.retire(w.segment)
+		w.segment.close()
+	}
 	if w.segment != nil {
 		d.mu.RLock()
 		open := !w.segment.sealed

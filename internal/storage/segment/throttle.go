@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// bulkQueue bounds what all reads and writes of a backlog have queued at the disk. Less would leave it idle.
+	// bulkQueue bounds what all reads and writes of a backlog have queued, for each volume. Less would leave it idle.
 	bulkQueue = 2 * writeSize
 	// A delivery is a chain of a dozen trips through that queue. Once it has taken too long
 	// the backlog pauses, and on an empty disk the rest of the chain is soon over.
@@ -43,8 +43,8 @@ type delivery struct {
 	over  chan struct{}
 }
 
-func newThrottle() *Throttle {
-	return &Throttle{queued: semaphore.NewWeighted(bulkQueue), turn: semaphore.NewWeighted(1), waiting: map[*delivery]struct{}{}}
+func newThrottle(volumes int) *Throttle {
+	return &Throttle{queued: semaphore.NewWeighted(bulkQueue * int64(volumes)), turn: semaphore.NewWeighted(1), waiting: map[*delivery]struct{}{}}
 }
 
 // Live notes a delivery that has been waiting for the disks since then. Call done, once, when it no longer does.

@@ -16,7 +16,7 @@ func pause(t *Throttle) time.Duration {
 
 func TestABacklogPausesOnlyWhileADeliveryIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		throttle := newThrottle()
+		throttle := newThrottle(1)
 		var told []bool
 		throttle.Announce(func(paused bool) { told = append(told, paused) })
 		time.AfterFunc(patience+4*time.Millisecond, throttle.Live(time.Now()))
@@ -40,7 +40,7 @@ func TestABacklogPausesOnlyWhileADeliveryIsLate(t *testing.T) {
 func TestDeliveriesThatAreAlwaysLateCannotStarveABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const run = 20 * time.Second
-		throttle := newThrottle()
+		throttle := newThrottle(1)
 		var paused, longest time.Duration
 		for began := time.Now(); time.Since(began) < run; time.Sleep(time.Millisecond) {
 			for range 10 {

@@ -1,0 +1,155 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Shut is the room of a volume that must get no segment, even if all others are full.
+const Shut = math.MinInt64
+
+// A Volume is one of a Dir's folders. No location names it, so a segment's file may lie in any.
+type Volume struct {
+	path    string
+	bytes   atomic.Int64
+	files   atomic.Int64
+	room    atomic.Int64
+	writing atomic.Int32 // bulk writes that are under way
+	lookout lookout
+}
+
+// Bytes returns the size of its segments.
+func (v *Volume) Bytes() int64 { return v.bytes.Load() }
+
+// Empty reports whether it has no segment.
+func (v *Volume) Empty() bool { return v.files.Load() == 0 }
+
+// SetRoom says how many more bytes it should take. One that has no room gets segments only if none has any.
+func (v *Volume) SetRoom(n int64) { v.room.Store(n) }
+
+func (v *Volume) hasRoom() bool { return v.room.Load() > 0 }
+
+// Volumes returns them in the order of the paths that were opened.
+func (d *Dir) Volumes() []*Volume { return d.volumes }
+
+// VolumeOf returns where a segment lies, or the first volume if it is nowhere.
+func (d *Dir) VolumeOf(id ID) *Volume {
+	if s := d.find(id); s != nil {
+		return s.volume.Load()
+	}
+	for _, v := range d.volumes[1:] { // a file that was missed may have been put back
+		if _, err := d.fs.Stat(d.nameOn(v, id)); err == nil {
+			return v
+		}
+	}
+	return d.volumes[0]
+}
+
+// Path returns where a file that SealAll has named lies now.
+func (d *Dir) Path(file string) string {
+	id, _ := parseID(file)
+	return d.fs.PathJoin(d.VolumeOf(id).path, file)
+}
+
+func (d *Dir) name(id ID) string { return d.nameOn(d.VolumeOf(id), id) }
+
+func (d *Dir) nameOn(v *Volume, id ID) string { return d.fs.PathJoin(v.path, id.String()) }
+
+// choices returns the volumes for a new segment, best first. Among those with room that is the least busy, so that a
+// backlog keeps all disks at work. Lots that are weighted by room settle a tie, so that they become full together.
+func (d *Dir) choices() []*Volume {
+	type rank struct{ busy, lot float64 }
+	ranks := map[*Volume]rank{}
+	var open []*Volume
+	for _, v := range d.volumes {
+		switch room := v.room.Load(); {
+		case room == Shut:
+			continue
+		case room > 0:
+			ranks[v] = rank{float64(v.writing.Load()), rand.ExpFloat64() / float64(room)}
+		default:
+			ranks[v] = rank{math.Inf(1), -float64(room)}
+		}
+		open = append(open, v)
+	}
+	slices.SortFunc(open, func(a, b *Volume) int {
+		return cmp.Or(cmp.Compare(ranks[a].busy, ranks[b].busy), cmp.Compare(ranks[a].lot, ranks[b].lot))
+	})
+	return open
+}
+
+// crowdedOut reports whether a segment should end early, as its volume is full and another is not.
+func (d *Dir) crowdedOut(s *segment) bool {
+	return !s.volume.Load().hasRoom() && slices.ContainsFunc(d.volumes, (*Volume).hasRoom)
+}
+
+// addVolume opens or creates a folder.
+func (d *Dir) addVolume(path string) error {
+	v := &Volume{path: path}
+	d.volumes = append(d.volumes, v)
+	if err := d.fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	names, err := d.fs.List(path)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if name != formatFile && strings.HasPrefix(name, "format-") {
+			return fmt.Errorf("%s holds bodies in %s, which this twinbox can't read; run a newer one", path, name)
+		}
+	}
+	for _, name := range names {
+		if err := d.load(v, name); err != nil {
+			return err
+		}
+	}
+	if !slices.Contains(names, formatFile) {
+		if err := d.mark(v); err != nil {
+			return err
+		}
+	}
+	return errors.Join(d.syncDir(path), d.syncDir(d.fs.PathDir(path)))
+}
+
+// mark records the format in a file's name, where neither a torn write nor a flipped bit can change it.
+func (d *Dir) mark(v *Volume) error {
+	file, err := d.fs.Create(d.fs.PathJoin(v.path, formatFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func (d *Dir) load(v *Volume, name string) error {
+	if strings.HasSuffix(name, suffix+movingSuffix) {
+		return d.fs.Remove(d.fs.PathJoin(v.path, name))
+	}
+	id, ok := parseID(name)
+	if !ok {
+		return nil
+	}
+	info, err := d.fs.Stat(d.nameOn(v, id))
+	if err != nil {
+		return err
+	}
+	if twin := d.segments[id]; twin != nil {
+		kept, err := d.dropLesser(twin, v)
+		if err != nil || kept != v {
+			return err
+		}
+	}
+	s := &segment{id: id, sealed: true}
+	s.volume.Store(v)
+	d.grow(s, info.Size())
+	d.list(s)
+	return nil
+}
