@@ -15,7 +15,7 @@ runs, when the metadata next opened a table. A failover doubles a side's session
 | the metadata's tables | 450; Pebble's default of 1,000 from a limit of about 45,000 |
 | the link, the admin port, logs, segments being written or swept | 150, not counted |
 
-A connection beyond the budget is closed before it has cost anything. Near the limit each new connection evicts a stranger, so silent ones can't keep users out.
+A connection beyond the budget is closed before it has cost anything. Near the limit each new connection evicts a silent stranger, so those can't keep users out ([L49](bugs/L49-evicted-before-it-spoke.md)).
 Should files run out all the same, opening a table waits up to 20 s for one, as creating a file did already.
 
 ## Options

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -152,5 +153,24 @@ func TestStalledTransfersLeaveFilesForOtherAccounts(t *testing.T) {
 				t.Error("the other account didn't get its message")
 			}
 		})
+	}
+}
+
+// Bug L49.
+func TestACrowdThatJustFitsLosesNobody(t *testing.T) {
+	const files, together = 160, 20
+	p := startWithFiles(t, files, pair.Options{})
+	for range files/2 - together - 2 { // the start's probes may still hold a file
+		stall(t, p.A, 0, "", "a OK")
+	}
+	var crowd []*client.IMAP
+	for range together {
+		c := client.LenientIMAP(must.Get(net.Dial("tcp", p.A.IMAP))(t).(*net.TCPConn), patience)
+		defer c.Close()
+		crowd = append(crowd, c)
+	}
+	for _, c := range slices.Backward(crowd) {
+		must.Succeed(t, c.Greeting())
+		must.Succeed(t, c.Login(pair.User(0), pair.Password))
 	}
 }

@@ -10,8 +10,12 @@ import (
 	"twinbox.dev/twinbox/internal/support/openfiles"
 )
 
-// timeToSpeak is enough for a distant client to begin TLS or a login.
-const timeToSpeak = 2 * time.Second
+const (
+	// timeToSpeak is enough for a distant client to begin TLS or a login.
+	timeToSpeak = 2 * time.Second
+	// timeToLeave is enough for one who is evicted to hear why, unless it refuses to read.
+	timeToLeave = 50 * time.Millisecond
+)
 
 type budgeted struct {
 	net.Listener
@@ -32,8 +36,7 @@ func (l *budgeted) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		everyStranger.makeRoom(files)
-		release := files.Take(l.use)
+		release := everyStranger.findFile(files, l.use)
 		if release != nil {
 			return &counted{conn, release}, nil
 		}
@@ -44,17 +47,17 @@ func (l *budgeted) Accept() (net.Conn, error) {
 	}
 }
 
-// makeRoom is called for each new connection. It begins ahead of the need, as one who is evicted takes a moment to go.
-func (s *Strangers) makeRoom(files *openfiles.Budget) {
-	room, margin := files.Room(openfiles.Client), files.Reserve/8
-	switch {
-	case room <= 0:
-		s.thin(0, 0)
-	case room < margin:
-		s.thin(margin, 0)
-	case room < files.Reserve/2:
-		s.thin(margin, timeToSpeak)
+// findFile is files.Take for a new connection. While any file is free, only those who have had time to speak are evicted.
+// After that a newcomer waits for the file of the one that it evicts, so that it costs one connection and not both.
+func (s *Strangers) findFile(files *openfiles.Budget, use openfiles.Use) (release func()) {
+	if files.Room(openfiles.Client) < files.Reserve/2 {
+		s.evictSilent(files.Reserve/8, timeToSpeak)
 	}
+	release = files.Take(use)
+	for release == nil && s.evictAny() {
+		release = files.TakeWithin(use, timeToLeave)
+	}
+	return release
 }
 
 type counted struct {

@@ -1,6 +1,7 @@
 package listen
 
 import (
+	"cmp"
 	"container/list"
 	"net/netip"
 	"sync"
@@ -81,11 +82,15 @@ func (s *Strangers) add(from netip.Addr, owed func() bool, evict func()) (leave 
 	}
 }
 
-// choose returns who must go: the oldest that is not owed. Those that it passes go to the back. If a few
-// in a row are owed, it is the newcomer, or else the newest from an address that has more than the newcomer's.
+// choose returns who must go for a newcomer. If a few in a row are owed, and none has more neighbours, that is itself.
 func (s *Strangers) choose(of *list.List, newcomer *stranger) *stranger {
-	last, most := newcomer, s.byAddress[newcomer.from].Len()+1
-	for range min(few, of.Len()-1) {
+	return cmp.Or(s.search(of, min(few, of.Len()-1), s.byAddress[newcomer.from].Len()+1), newcomer)
+}
+
+// search returns the first of the oldest n that is not owed. Those that it passes go to the back. If all are
+// owed, it returns the newest from the largest of their addresses, if that has more than most, and otherwise nil.
+func (s *Strangers) search(of *list.List, n, most int) (last *stranger) {
+	for range n {
 		c := of.Front().Value.(*stranger)
 		if !c.owed() {
 			return c
@@ -98,9 +103,8 @@ func (s *Strangers) choose(of *list.List, newcomer *stranger) *stranger {
 	return last
 }
 
-// thin frees a file, if there are more strangers than keep: it evicts the first in line. One whose address has only
-// a few stays if it is owed, or came within grace: as the owed go to the back, the first may have had no time to speak.
-func (s *Strangers) thin(keep int, grace time.Duration) {
+// evictSilent evicts the first in line, if there are more than keep, and it has kept the server waiting for so long.
+func (s *Strangers) evictSilent(keep int, silence time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.all.Len() <= keep {
@@ -108,13 +112,26 @@ func (s *Strangers) thin(keep int, grace time.Duration) {
 	}
 	first := s.all.Front().Value.(*stranger)
 	switch {
-	case s.byAddress[first.from].Len() > few:
-		s.evict(first)
 	case first.owed():
 		s.all.MoveToBack(first.inAll)
-	case time.Since(first.came) >= grace:
+	case time.Since(first.came) >= silence:
 		s.evict(first)
 	}
+}
+
+// mostPassed bounds the search for one who is not owed, when the alternative is to turn a connection away.
+const mostPassed = 256
+
+// evictAny evicts the first in line who is not owed, or else the newest from an address that has more than a few.
+// It reports whether there was either.
+func (s *Strangers) evictAny() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.search(&s.all, min(mostPassed, s.all.Len()), few)
+	if c != nil {
+		s.evict(c)
+	}
+	return c != nil
 }
 
 func (s *Strangers) evict(c *stranger) {

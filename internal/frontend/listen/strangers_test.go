@@ -2,6 +2,7 @@ package listen
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,32 +47,40 @@ func TestThoseWhoWaitForTheServerAreNotPushedOut(t *testing.T) {
 }
 
 // Bug L49.
-func TestANewcomerGetsTimeToSpeakWhileThereAreFilesToSpare(t *testing.T) {
-	const strangers = 256
+func TestWhoIsEvictedForAFile(t *testing.T) {
+	const strangers, nobody = 256, -1
 	for name, c := range map[string]struct {
 		room, addresses int
+		silent          int // the only one that is not owed
 		silence         time.Duration
-		evicted         bool
+		evicted         []int
+		refused         bool
 	}{
-		"it has just come":        {200, strangers, time.Second, false},
-		"it stays silent":         {200, strangers, timeToSpeak, true},
-		"its address has many":    {200, 1, 0, true},
-		"the files are almost up": {50, strangers, 0, true},
+		"it has just come":                {room: 200, addresses: strangers, silent: 0, silence: time.Second},
+		"it stays silent":                 {room: 200, addresses: strangers, silent: 0, silence: timeToSpeak, evicted: []int{0}},
+		"a crowd shares an address":       {room: 200, addresses: 1, silent: nobody},
+		"one file is left":                {room: 1, addresses: strangers, silent: 0},
+		"none is left":                    {addresses: strangers, silent: 200, evicted: []int{200}},
+		"none is left, and all are owed":  {addresses: strangers, silent: nobody, refused: true},
+		"one address has taken every one": {addresses: 1, silent: nobody, evicted: []int{strangers - 1}},
 	} {
 		fakeclock.Test(t, func(t *testing.T) {
-			files, s, evicted := openfiles.New(20_000), NewSubset(strangers), false
+			files, s := openfiles.New(20_000), NewSubset(strangers)
+			var evicted []int
+			for i := range strangers {
+				release := files.Take(openfiles.Client)
+				s.Add(netip.AddrFrom4([4]byte{10, 0, 0, byte(i % c.addresses)}), func() bool { return i != c.silent }, func() {
+					evicted = append(evicted, i)
+					time.AfterFunc(time.Millisecond, release)
+				})
+			}
 			for files.Room(openfiles.Client) > c.room {
 				files.Take(openfiles.Client)
 			}
-			for i := range strangers {
-				s.Add(netip.AddrFrom4([4]byte{10, 0, 0, byte(i % c.addresses)}), func() bool { return i < strangers-1 }, func() { evicted = true })
-			}
 			time.Sleep(c.silence)
-			for range strangers {
-				s.makeRoom(files)
-			}
-			if evicted != c.evicted {
-				t.Errorf("%s: evicted is %v", name, evicted)
+			refused := s.findFile(files, openfiles.Client) == nil
+			if refused != c.refused || !slices.Equal(evicted, c.evicted) {
+				t.Errorf("%s: %v had to go, and refused is %v", name, evicted, refused)
 			}
 		})
 	}

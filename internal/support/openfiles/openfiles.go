@@ -7,6 +7,7 @@ import (
 	"math"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // A Use is what a file is held for.
@@ -27,6 +28,7 @@ type Budget struct {
 	mu     sync.Mutex
 	held   [uses]int
 	bodies map[string]int // by account
+	freed  chan struct{}  // has a token after a release
 }
 
 // Process is this process's budget.
@@ -38,7 +40,7 @@ var Process = func() *Budget {
 
 // New returns the budget for a limit.
 func New(limit int) *Budget {
-	return &Budget{Limit: limit, Reserve: max(limit/25, min(limit/2, 800)), bodies: map[string]int{}}
+	return &Budget{Limit: limit, Reserve: max(limit/25, min(limit/2, 800)), bodies: map[string]int{}, freed: make(chan struct{}, 1)}
 }
 
 // Clients is the most that can be connected.
@@ -78,7 +80,25 @@ func (b *Budget) Take(use Use) (release func()) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.held[use]--
+		select {
+		case b.freed <- struct{}{}:
+		default:
+		}
 	})
+}
+
+// TakeWithin is Take for a file that is about to be released.
+func (b *Budget) TakeWithin(use Use, patience time.Duration) (release func()) {
+	late := time.After(patience)
+	for release == nil {
+		select {
+		case <-b.freed:
+			release = b.Take(use)
+		case <-late:
+			return b.Take(use)
+		}
+	}
+	return release
 }
 
 // An account leaves others so many times the files that it holds for messages.
