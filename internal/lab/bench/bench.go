@@ -32,6 +32,7 @@ type Command struct {
 	Bully    bully     `cmd:"" help:"Attack a pair as one user or one stranger, and check that the others don't notice."`
 	Bulk     bulk      `cmd:"" help:"Time STORE, COPY, MOVE and EXPUNGE of a large folder, and the account's other clients meanwhile."`
 	Pipeline pipeline  `cmd:"" help:"Time many APPENDs and STOREs that are sent at once. Give it a --round-trip."`
+	Flags    flagging  `cmd:"" help:"Time single flag changes, in many sessions at once."`
 	Sessions sessions  `cmd:"" help:"Measure the memory of an idle TLS session."`
 	Herd     herd      `cmd:"" help:"Take a side away from many TLS sessions, and time their return to the other."`
 }

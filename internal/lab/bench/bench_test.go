@@ -106,6 +106,7 @@ func TestEachBenchmarkRuns(t *testing.T) {
 		"sessions":  passes("sessions --count 10 --rest 0s", "rss_after_mib"),
 		"herd":      passes("herd --sessions 20 --cores 0 --scheme PLAIN --listed 10 --rate 20", "back_99_s", "ack_samples", "first_listing_vs_repeat"),
 		"bulk":      passes("bulk --messages 100", "expunge_s"),
+		"flags":     passes("flags --sessions 8 --duration 300ms", "store_p50_ms"),
 		"pipeline":  passes("pipeline --commands 10 --mean 2000", "b.store_s"),
 		"running":   runningServers,
 	})
