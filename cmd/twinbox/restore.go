@@ -40,7 +40,7 @@ func (c restoreServerCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if err = from.Restore(server.Data, agent()); err == nil {
+	if err = from.Restore(server.Side(), server.Data, agent()); err == nil {
 		fmt.Printf("Restored %s to %s. Start the server: it takes mail at once, and answers IMAP as it catches up from its peer.\n", from.Dir, server.Data)
 	}
 	return err

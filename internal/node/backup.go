@@ -1,15 +1,20 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"path"
+	"slices"
+	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
@@ -23,7 +28,10 @@ type File struct {
 	Size int64
 	// Unique says that no other file, at any time, has the name and size but different bytes.
 	Unique bool
-	Open   func() (vfs.File, error)
+	// Stamp, unless it is 0, tells the file from all others of its name and size.
+	Stamp int64
+	// Copy writes the file, and reports whether all that it wrote is sound. Several may run at once.
+	Copy func(io.Writer) (sound bool, _ error)
 }
 
 // Filling says how much of the pair's mail a disk holds.
@@ -52,9 +60,27 @@ func (n *Node) Filling(ctx context.Context) Filling {
 	return Unfilled
 }
 
-// Backup calls use with the files of a data folder that is this one as it stands now. Mail flows
-// meanwhile, but the space of deleted mail isn't freed.
-func (n *Node) Backup(ctx context.Context, use func([]File) error) error {
+// A Search is how hard a backup looks for messages whose bodies are not on this disk.
+type Search int
+
+// The searches.
+const (
+	Thorough Search = iota // it goes through the index of bodies
+	IfListed               // it does so only if the disk's own lists name any; for when the last backup lacked none
+)
+
+// A Copy is a data folder that is this one as it stood at one moment.
+type Copy struct {
+	Files []File
+
+	node       *Node
+	checkpoint *store.Store
+	mu         sync.Mutex
+	unsound    []body.Placed // with no place, if this disk had no sound copy to begin with
+}
+
+// Backup passes use a copy. Mail flows meanwhile, but the space of deleted mail isn't freed.
+func (n *Node) Backup(ctx context.Context, search Search, use func(*Copy) error) error {
 	if !n.backingUp.TryLock() {
 		return ErrBackingUp
 	}
@@ -62,80 +88,151 @@ func (n *Node) Backup(ctx context.Context, use func([]File) error) error {
 	if err := n.store.Err(); err != nil {
 		return err
 	}
-	// A body is durable before the metadata names it, so bodies that are sealed afterwards lack none.
 	n.bodies.Pause()
 	defer n.bodies.Resume()
+	segments := n.bodies.Segments() // so that one which is lost from now on is missed
+	if n.bodies.Stats().Unchecked {
+		search = Thorough
+	}
 	dir, err := n.store.Checkpoint()
 	if err != nil {
-		return err
+		return n.store.Explain(ctx, err)
 	}
 	defer n.fs.RemoveAll(dir) // or else the next backup does
-	if err := n.fill(ctx, dir); err != nil {
+	c := &Copy{node: n}
+	if err := c.fill(ctx, dir, search); err != nil {
+		return n.store.Explain(ctx, err)
+	}
+	if c.checkpoint, err = store.OpenBackup(n.fs, dir); err != nil {
 		return err
 	}
-	files, err := n.files(dir, "", false)
-	for _, name := range n.bodies.Seal() {
-		if err != nil {
-			break
-		}
-		var more []File
-		more, err = n.files(n.bodies.Path(name), path.Join(n.fs.PathBase(n.store.BodyDir()), name), true)
-		if files = append(files, more...); errors.Is(err, fs.ErrNotExist) {
-			err = nil // lost just now: the command will say so, and the rest is still worth saving
-		}
+	defer c.checkpoint.DB().Close()
+	// A body is durable before the metadata names it, so segments that are sealed afterwards lack none.
+	segments = append(segments, n.bodies.Seal()...)
+	if err := cmp.Or(c.addMetadata(ctx, dir, ""), c.addSegments(ctx, segments)); err != nil {
+		return err
 	}
+	return use(c)
+}
+
+// fill waits for the bodies that the checkpoint uses and this disk lacks, if the peer can send them.
+func (c *Copy) fill(ctx context.Context, dir string, search Search) error {
+	n := c.node
+	ids, err := n.unfilled(ctx, dir, search)
 	if err != nil {
 		return err
 	}
-	return use(files)
-}
-
-// Reread has the server find any damage to some bodies.
-func (n *Node) Reread(ids []mailbox.ContentID) error {
 	for _, id := range ids {
-		if _, err := n.bodies.Lacks(id); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// fill waits for the bodies that a checkpoint uses and this disk lacks, if the peer can send them.
-func (n *Node) fill(ctx context.Context, dir string) error {
-	checkpoint, err := store.OpenBackup(n.fs, dir)
-	if err != nil {
-		return err
-	}
-	ids, err := n.bodies.Unfilled(ctx, checkpoint.DB())
-	if err = errors.Join(err, checkpoint.DB().Close()); err != nil {
-		return err
+		c.unsound = append(c.unsound, body.Placed{ID: id})
 	}
 	if lacking, err := n.Gather(ctx, ids); err != nil || len(lacking) == len(ids) {
 		return err
 	}
-	if checkpoint, err = store.AmendCheckpoint(n.fs, dir); err != nil {
+	checkpoint, err := store.AmendCheckpoint(n.fs, dir)
+	if err != nil {
 		return err
 	}
 	err = n.bodies.Fill(checkpoint.DB(), ids)
 	return errors.Join(err, checkpoint.DB().Close())
 }
 
-// files lists a file, or all in a folder.
-func (n *Node) files(at, name string, unique bool) (files []File, err error) {
-	info, err := n.fs.Stat(at)
+func (n *Node) unfilled(ctx context.Context, dir string, search Search) ([]mailbox.ContentID, error) {
+	checkpoint, err := store.OpenBackup(n.fs, dir)
 	if err != nil {
 		return nil, err
 	}
-	if !info.IsDir() {
-		return []File{{name, info.Size(), unique, func() (vfs.File, error) { return n.fs.Open(at) }}}, nil
-	}
-	children, err := n.fs.List(at)
-	for _, child := range children {
-		more, err := n.files(n.fs.PathJoin(at, child), path.Join(name, child), unique)
-		if err != nil {
-			return nil, err
+	defer checkpoint.DB().Close()
+	if search == IfListed {
+		awaited, err := checkpoint.AwaitsBodies()
+		lost, lossErr := body.ListsLosses(checkpoint.DB())
+		if !awaited && !lost {
+			return nil, errors.Join(err, lossErr)
 		}
-		files = append(files, more...)
 	}
-	return files, err
+	return n.bodies.Unfilled(ctx, checkpoint.DB())
+}
+
+// addMetadata adds a file of the checkpoint, or all in a folder.
+func (c *Copy) addMetadata(ctx context.Context, at, name string) error {
+	fsys := c.node.fs
+	info, err := fsys.Stat(at)
+	if err != nil {
+		return err
+	}
+	if info.IsDir() {
+		children, err := fsys.List(at)
+		for _, child := range children {
+			err = cmp.Or(err, c.addMetadata(ctx, fsys.PathJoin(at, child), path.Join(name, child)))
+		}
+		return err
+	}
+	f := File{Name: name, Size: info.Size(), Copy: func(to io.Writer) (bool, error) { return true, c.copyMetadata(ctx, at, to) }}
+	if store.IsTable(name) {
+		f.Stamp = info.ModTime().UnixNano() // which a hard link keeps
+	}
+	c.Files = append(c.Files, f)
+	return nil
+}
+
+func (c *Copy) copyMetadata(ctx context.Context, at string, to io.Writer) error {
+	if store.IsTable(at) {
+		if err := c.node.store.CheckTable(ctx, at); err != nil {
+			return err
+		}
+	}
+	from, err := c.node.fs.Open(at)
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	_, err = io.Copy(to, disk.Insistent{File: from})
+	return err
+}
+
+// addSegments adds the files of mail. One with bad sectors is still copied: it outlasts the repair of its messages, and would stop every backup until it was collected.
+func (c *Copy) addSegments(ctx context.Context, ids []segment.ID) error {
+	bodies, folder := c.node.bodies, c.node.fs.PathBase(c.checkpoint.BodyDir())
+	c.Files = append(c.Files, File{Name: path.Join(folder, segment.FormatFile), Unique: true, Copy: func(io.Writer) (bool, error) { return true, nil }})
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		length, err := bodies.Length(id)
+		if errors.Is(err, fs.ErrNotExist) { // lost just now: the command will say so, and the rest is still worth saving
+			gone, err := body.Within(ctx, c.checkpoint.DB(), id)
+			if err != nil {
+				return err
+			}
+			c.doubt(gone)
+			continue
+		} else if err != nil {
+			return err
+		}
+		c.Files = append(c.Files, File{Name: path.Join(folder, id.String()), Size: length, Unique: true, Copy: func(to io.Writer) (bool, error) {
+			unsound, whole, err := bodies.CopySegment(ctx, c.checkpoint.DB(), id, length, to)
+			c.doubt(unsound)
+			return whole && len(unsound) == 0, err
+		}})
+	}
+	return nil
+}
+
+func (c *Copy) doubt(unsound []body.Placed) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unsound = append(c.unsound, unsound...)
+}
+
+// Lacking follows the copying. It returns the messages whose bodies this disk lacked, or which were not sound as they were copied.
+func (c *Copy) Lacking() (messages []store.User, _ error) {
+	counted := map[mailbox.ContentID]bool{}
+	for _, unsound := range c.unsound {
+		owners, err := c.node.bodies.Deprived(c.checkpoint.DB(), unsound)
+		if len(owners) > 0 && !counted[unsound.ID] {
+			messages, counted[unsound.ID] = append(messages, store.Users(owners)...), true
+			_, err = c.node.bodies.Lacks(unsound.ID) // the server must know of rot, to repair it
+		}
+		if err != nil {
+			return messages, err
+		}
+	}
+	return messages, nil
 }

@@ -11,10 +11,10 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/amount"
@@ -36,25 +36,17 @@ func openContents(fs vfs.FS, dir string) (c contents, err error) {
 	return c, nil
 }
 
-func contentsOf(files []node.File) (contents, error) {
-	v, err := newView(files)
-	if err != nil {
-		return contents{}, err
-	}
-	return openContents(v, viewRoot)
-}
-
 func (b *Backup) contents() (contents, error) {
 	if !b.encrypted() {
 		return openContents(vfs.Default, b.Dir)
 	} else if b.Locked() {
 		return contents{}, b.errLocked()
 	}
-	var files []node.File
-	for name, f := range b.Files {
-		files = append(files, node.File{Name: name, Size: f.Size, Open: func() (vfs.File, error) { return b.open(name) }})
+	v, err := newView(b)
+	if err != nil {
+		return contents{}, err
 	}
-	return contentsOf(files)
+	return openContents(v, viewRoot)
 }
 
 // Close closes the backup.
@@ -74,8 +66,9 @@ func (b *Backup) Check(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
-	lacking, err := c.lack(ctx, func(string) bool { return true })
-	return cmp.Or(err, b.whole(b.Dir), lacking.of(b.Dir))
+	var lacking []store.User
+	err = c.bodies.Missing(ctx, func(_ mailbox.ContentID, owners [][]byte) { lacking = append(lacking, store.Users(owners)...) })
+	return cmp.Or(err, b.whole(b.Dir), lackOf(lacking).of(b.Dir))
 }
 
 func discard(_ string, content io.Reader) (file, error) { return pass(io.Discard, content) }
@@ -99,23 +92,39 @@ func (b *Backup) asStored() *Backup {
 	return outer
 }
 
-// each visits the files as the server had them. visit describes what it has read.
+// each visits the files as the server had them, several at once. visit describes what it has read.
 func (b *Backup) each(visit func(name string, content io.Reader) (file, error)) error {
 	if b.Locked() {
 		return b.errLocked()
 	}
-	for name, want := range b.Files {
-		content, err := b.open(name)
-		if err != nil {
-			return err
+	visits, failed := errgroup.WithContext(context.Background())
+	visits.SetLimit(filesAtOnce)
+	for name := range b.Files {
+		if failed.Err() == nil {
+			visits.Go(func() error { return b.read(name, visit) })
 		}
-		stored, _ := b.stored(name)
-		got, err := visit(name, content)
-		if content.Close(); err != nil {
-			return fmt.Errorf("%s: %w", filepath.Join(b.Dir, stored), err)
-		} else if got != want {
-			return fmt.Errorf("%s is damaged; other backups may share it, but the next one won't", filepath.Join(b.Dir, stored))
+	}
+	return visits.Wait()
+}
+
+func (b *Backup) read(name string, visit func(name string, content io.Reader) (file, error)) (err error) {
+	stored, _ := b.stored(name)
+	path := filepath.Join(b.Dir, stored)
+	defer func() {
+		if err != nil && b.rotten(name) {
+			err = fmt.Errorf("%w; other backups may share it, %s", err, b.noteDamage())
 		}
+	}()
+	content, err := b.open(name)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	got, err := visit(name, content)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	} else if !got.sameBytes(b.Files[name]) {
+		return fmt.Errorf("%s is damaged", path)
 	}
 	return nil
 }
@@ -128,33 +137,16 @@ type lack struct {
 	Messages, Accounts int
 	Names              []string // of the first few accounts
 	Unknown            string   // why there is no telling
-
-	bodies []mailbox.ContentID
-	files  map[string]bool // in which they should be
 }
 
-// lackOf reads the bodies in the files that were sent. An earlier backup has read the others.
-func lackOf(ctx context.Context, files []node.File, sent map[string]bool) (lack, error) {
-	c, err := contentsOf(files)
-	if err != nil {
-		return lack{}, err
+func lackOf(messages []store.User) lack {
+	accounts := map[string]bool{}
+	for _, m := range messages {
+		accounts[auth.NameOf(m.Account)] = true
 	}
-	defer c.Close()
-	return c.lack(ctx, func(file string) bool { return sent[file] })
-}
-
-func (c contents) lack(ctx context.Context, toRead func(file string) bool) (lack, error) {
-	var bodies []mailbox.ContentID
-	messages, accounts, files := 0, map[string]bool{}, map[string]bool{}
-	err := c.bodies.Missing(ctx, toRead, func(id mailbox.ContentID, owners [][]byte) {
-		bodies, files[c.bodies.FileOf(id)] = append(bodies, id), true
-		for _, u := range store.Users(owners) {
-			messages, accounts[auth.NameOf(u.Account)] = messages+1, true
-		}
-	})
 	const shown = 20
 	names := slices.Sorted(maps.Keys(accounts))
-	return lack{Messages: messages, Accounts: len(names), Names: names[:min(shown, len(names))], bodies: bodies, files: files}, err
+	return lack{Messages: len(messages), Accounts: len(names), Names: names[:min(shown, len(names))]}
 }
 
 func (l lack) of(dir string) error {

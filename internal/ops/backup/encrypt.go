@@ -47,20 +47,19 @@ func ParseRecipients(keysOrFiles []string) (r Recipients, err error) {
 	return r, nil
 }
 
-// save writes one file of a new backup, and enters it in that backup's manifest.
-func (r Recipients) save(dir, name string, content io.Reader, m manifest) (err error) {
+// save writes one file of a new backup, and describes it as it came and as it is stored.
+func (r Recipients) save(dir, name string, content io.Reader) (plain, stored file, err error) {
 	if len(r.keys) == 0 {
-		m.Files[name], err = save(dir, name, content)
-		return err
+		plain, err = save(dir, name, content)
+		return plain, plain, err
 	}
-	plain := newTally()
-	encrypted, err := age.EncryptReader(io.TeeReader(content, plain), r.keys...)
+	seen := newTally()
+	encrypted, err := age.EncryptReader(io.TeeReader(content, seen), r.keys...)
 	if err != nil {
-		return err
+		return plain, stored, err
 	}
-	m.Encrypted[name], err = save(dir, name+ageSuffix, encrypted)
-	m.Files[name] = plain.file()
-	return err
+	stored, err = save(dir, name+ageSuffix, encrypted)
+	return seen.file(), stored, err
 }
 
 // Unlock reads the private keys for an encrypted backup, from a file that age-keygen has written.

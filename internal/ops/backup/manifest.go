@@ -15,6 +15,7 @@ import (
 	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -32,6 +33,9 @@ type manifest struct {
 	// Doubted is the files that were copied with damaged mail or bad sectors in them, or could not be checked. The
 	// next backup must not share them: it would not read them, and the server's may be sound by then.
 	Doubted []string `json:"doubted,omitempty"`
+	// Complete says that no message was found to lack its body.
+	Complete bool `json:"complete,omitempty"`
+	Rota     rota `json:"rota,omitzero"`
 
 	Recipients []string        `json:"recipients,omitempty"`
 	Encrypted  map[string]file `json:"encrypted,omitempty"` // the same files, as they are stored
@@ -40,7 +44,12 @@ type manifest struct {
 type file struct {
 	Size   int64  `json:"size"`
 	SHA256 string `json:"sha256"`
+	Stamp  int64  `json:"stamp,omitempty"` // see node.File
+	// Modified is when the copy was written, by its file system's clock, in Unix nanoseconds.
+	Modified int64 `json:"modified,omitempty"`
 }
+
+func (f file) sameBytes(g file) bool { return f.Size == g.Size && f.SHA256 == g.SHA256 }
 
 func (m manifest) encrypted() bool { return len(m.Recipients) > 0 }
 
@@ -104,11 +113,11 @@ func (t *tally) Write(p []byte) (int, error) {
 	return t.hash.Write(p)
 }
 
-func (t *tally) file() file { return file{t.size, hex.EncodeToString(t.hash.Sum(nil))} }
+func (t *tally) file() file { return file{Size: t.size, SHA256: hex.EncodeToString(t.hash.Sum(nil))} }
 
 // pass copies, and describes what went by.
 func pass(to io.Writer, from io.Reader) (file, error) {
 	seen := newTally()
-	_, err := io.Copy(io.MultiWriter(to, seen), from)
+	err := segment.Pour(to, from, func(piece []byte) { _, _ = seen.Write(piece) }) // a hash can't fail
 	return seen.file(), err
 }

@@ -3,7 +3,9 @@ package body
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,15 +13,23 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
-// Seal returns the names of files that hold every body so far, and will never change.
-// They stay for as long as collection is paused.
-func (s *Store) Seal() []string { return s.segments.SealAll() }
+// Segments returns those that are here.
+func (s *Store) Segments() []segment.ID { return slices.Collect(maps.Keys(s.segments.Sizes())) }
 
-// Path returns where one of those files lies.
-func (s *Store) Path(file string) string { return s.segments.Path(file) }
+// Seal returns segments that hold every body so far, and will never change. They stay for as long as collection is paused.
+func (s *Store) Seal() []segment.ID { return s.segments.SealAll() }
+
+// Length returns how many bytes CopySegment will write.
+func (s *Store) Length(id segment.ID) (int64, error) { return s.segments.Length(id) }
+
+// ListsLosses reports whether a checkpoint of the database knows of any body that is damaged or lost.
+func ListsLosses(checkpoint *pebble.DB) (bool, error) {
+	return disk.HasAny(checkpoint, []byte{lossPrefix}, []byte{lossPrefix + 1})
+}
 
 // Unfilled returns the bodies that a checkpoint of the database uses, and of which it knows no good copy.
 func (s *Store) Unfilled(ctx context.Context, checkpoint *pebble.DB) (ids []mailbox.ContentID, err error) {
@@ -46,6 +56,56 @@ func (s *Store) Fill(checkpoint *pebble.DB, ids []mailbox.ContentID) error {
 	return nil
 }
 
+// CopySegment writes a sealed segment, and tests the checksums of each record that a checkpoint has there as it goes by.
+// It returns those that failed, and whether it met no bad sector.
+func (s *Store) CopySegment(ctx context.Context, checkpoint *pebble.DB, id segment.ID, length int64, to io.Writer) (unsound []Placed, whole bool, _ error) {
+	copier, err := s.segments.Copy(id, length, to)
+	if err != nil {
+		return nil, false, err
+	}
+	unsound, err = selectLines(ctx, checkpoint, id, func(l line) bool {
+		record, err := s.codec.NewReader(l.id, io.NewSectionReader(copier, l.Offset, l.Length), l.Length)
+		if err != nil {
+			return true
+		}
+		defer record.Release()
+		return record.Check() != nil
+	})
+	whole, copyErr := copier.Finish()
+	return unsound, whole, errors.Join(copyErr, err)
+}
+
+// Within returns the bodies that a checkpoint has in a segment.
+func Within(ctx context.Context, checkpoint *pebble.DB, id segment.ID) ([]Placed, error) {
+	return selectLines(ctx, checkpoint, id, func(line) bool { return true })
+}
+
+func selectLines(ctx context.Context, checkpoint *pebble.DB, id segment.ID, takes func(line) bool) (taken []Placed, err error) {
+	err = (&Store{db: checkpoint}).eachLines(ctx, segment.Location{Segment: id}, func(lines []line) error {
+		for _, l := range lines {
+			if takes(l) {
+				taken = append(taken, Placed{ID: l.id, At: l.Location})
+			}
+		}
+		return nil
+	})
+	return taken, err
+}
+
+// Deprived returns the owners that a checkpoint leaves without a body, if that copy of it is unsound or there is none.
+func (s *Store) Deprived(checkpoint *pebble.DB, unsound Placed) (owners [][]byte, err error) {
+	err = (&Store{db: checkpoint}).withView(func(v view) error {
+		it, err := v.find(unsound.ID)
+		if err != nil || s.seemsSound(it) && it.Location != unsound.At {
+			return err
+		}
+		loss, err := v.describe(unsound.ID)
+		owners = loss.Owners
+		return err
+	})
+	return owners, err
+}
+
 // Backup is a copy of a store, open for reading.
 type Backup struct{ store *Store }
 
@@ -61,18 +121,8 @@ func (b Backup) Read(id mailbox.ContentID) (backend.Reader, error) { return b.st
 // Lacks is Store.Lacks.
 func (b Backup) Lacks(id mailbox.ContentID) (bool, error) { return b.store.Lacks(id) }
 
-// FileOf returns the name of the file in which the index puts a body, or "".
-func (b Backup) FileOf(id mailbox.ContentID) string {
-	e, err := b.store.lookup(id)
-	if err != nil {
-		return ""
-	}
-	return e.Segment.String()
-}
-
-// Missing visits each body that the backup lacks, and its owners. Unless its file is one to read, it believes
-// the index about any body that lies within that and was not known to be damaged.
-func (b Backup) Missing(ctx context.Context, toRead func(file string) bool, visit func(id mailbox.ContentID, owners [][]byte)) error {
+// Missing reads every body that is in use, and visits each that the backup lacks, with its owners.
+func (b Backup) Missing(ctx context.Context, visit func(id mailbox.ContentID, owners [][]byte)) error {
 	const sortedAtOnce = 1 << 18 // in the order of their ids, every read would be a seek
 	s := b.store
 	var suspects []item
@@ -93,9 +143,7 @@ func (b Backup) Missing(ctx context.Context, toRead func(file string) bool, visi
 		return nil
 	}
 	if err := s.eachUsed(ctx, func(it item) error {
-		if !s.seemsSound(it) || toRead(it.Segment.String()) {
-			suspects = append(suspects, it)
-		}
+		suspects = append(suspects, it)
 		if len(suspects) < sortedAtOnce {
 			return nil
 		}

@@ -94,3 +94,13 @@ func FindAll(r pebble.Reader, prefix []byte, keys [][]byte) (values [][]byte, er
 	}
 	return values, err
 }
+
+// HasAny reports whether there is a key from one up to, but without, another.
+func HasAny(db pebble.Reader, from, to []byte) (bool, error) {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	if err != nil {
+		return false, err
+	}
+	found := it.First()
+	return found, it.Close()
+}

@@ -98,17 +98,6 @@ func (g *Gleaner) ReadAt(p []byte, at int64) (n int, err error) {
 	return n, err
 }
 
-// Blank puts zeros in bytes that were read from the file at some other time, wherever the Gleaner gave zeros.
-func (g *Gleaner) Blank(p []byte, at int64) {
-	for len(p) > 0 {
-		n := min(len(p), int(sectorSize-at%sectorSize))
-		if g.bad[at/sectorSize] {
-			clear(p[:n])
-		}
-		p, at = p[n:], at+int64(n)
-	}
-}
-
 // readSector waits long only for the first bad sector, as a dying disk has thousands.
 func (g *Gleaner) readSector(p []byte, at int64) (int, error) {
 	if !g.bad[at/sectorSize] {

@@ -234,14 +234,13 @@ func (d *Dir) Sealed(id ID) bool {
 	return !open
 }
 
-// SealAll seals every segment, and returns the names of the files that a copy of the folder needs.
-func (d *Dir) SealAll() []string {
-	names := []string{formatFile}
+// SealAll seals every segment, and returns them.
+func (d *Dir) SealAll() (all []ID) {
 	for id := range d.Sizes() {
 		d.Seal(id)
-		names = append(names, id.String())
+		all = append(all, id)
 	}
-	return names
+	return all
 }
 
 func (d *Dir) retire(s *segment) {

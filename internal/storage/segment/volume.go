@@ -53,12 +53,6 @@ func (d *Dir) VolumeOf(id ID) *Volume {
 	return d.volumes[0]
 }
 
-// Path returns where a file that SealAll has named lies now.
-func (d *Dir) Path(file string) string {
-	id, _ := parseID(file)
-	return d.fs.PathJoin(d.VolumeOf(id).path, file)
-}
-
 func (d *Dir) name(id ID) string { return d.nameOn(d.VolumeOf(id), id) }
 
 func (d *Dir) nameOn(v *Volume, id ID) string { return d.fs.PathJoin(v.path, id.String()) }

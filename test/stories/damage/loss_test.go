@@ -145,15 +145,13 @@ func TestABackupWaitsForBodiesThatAreStillOnThePeer(t *testing.T) {
 		r.AwaitLosses(a, 4, 0, slices.Sorted(slices.Values([]string{rig.AccountAt(a), rig.AccountAt(b)}))...)
 
 		backup := vfs.NewCrashableMem()
-		r.Must(r.Sides[a].Backup(r.T.Context(), func(files []node.File) error {
-			for _, f := range files {
+		r.Must(r.Sides[a].Backup(r.T.Context(), node.IfListed, func(c *node.Copy) error {
+			for _, f := range c.Files {
 				r.Must(backup.MkdirAll(backup.PathDir("/data/"+f.Name), 0o700))
-				from, err := f.Open()
-				r.Must(err)
 				to, err := backup.Create("/data/"+f.Name, vfs.WriteCategoryUnspecified)
 				r.Must(err)
-				_, err = io.Copy(to, from)
-				r.Must(errors.Join(err, from.Close(), to.Close()))
+				_, err = f.Copy(to)
+				r.Must(errors.Join(err, to.Close()))
 			}
 			return nil
 		}))
@@ -161,7 +159,7 @@ func TestABackupWaitsForBodiesThatAreStillOnThePeer(t *testing.T) {
 		r.Must(err)
 		copied, err := body.OpenBackup(backup, meta.BodyDir(), meta.DB())
 		r.Must(err)
-		r.Must(copied.Missing(r.T.Context(), func(string) bool { return true }, func(_ mailbox.ContentID, owners [][]byte) { t.Errorf("the backup lacks %v", store.Users(owners)) }))
+		r.Must(copied.Missing(r.T.Context(), func(_ mailbox.ContentID, owners [][]byte) { t.Errorf("the backup lacks %v", store.Users(owners)) }))
 		r.Must(meta.DB().Close())
 
 		r.Fault.Store(nil)

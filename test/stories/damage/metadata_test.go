@@ -3,6 +3,7 @@ package damage_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"path"
@@ -328,7 +329,15 @@ func TestABackupOfDamagedMetadataFails(t *testing.T) {
 		r.Restart(b, r.Sides[b].FS)
 		r.Settle()
 		r.Spoil(r.Sides[b].FS, r.Files(r.Sides[b].FS, "/data/meta/*.sst")[0], rig.FlipAt(10))
-		if err := r.Sides[b].Backup(r.T.Context(), func([]node.File) error { return nil }); !errors.Is(err, store.ErrDamaged) {
+		err := r.Sides[b].Backup(r.T.Context(), node.IfListed, func(c *node.Copy) error {
+			for _, f := range c.Files {
+				if _, err := f.Copy(io.Discard); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if !errors.Is(err, store.ErrDamaged) {
 			t.Errorf("the backup gave %v", err)
 		}
 		findDamage(r)

@@ -1,0 +1,98 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/support/bufferpool"
+)
+
+// FormatFile is the empty file that a copy of the folder needs beside its segments.
+const FormatFile = formatFile
+
+// copyPiece is one read or write of a copy. With its padding it fits a pooled 4 MiB.
+const copyPiece = 4<<20 - pageSize
+
+// Length returns how much of a sealed segment's file a copy needs: not the room that was made ahead, which the next start cuts off.
+func (d *Dir) Length(id ID) (int64, error) {
+	info, err := d.fs.Stat(d.name(id))
+	if err != nil {
+		return 0, err
+	}
+	s := d.find(id)
+	if s != nil && info.Size() > roundUp(s.size.Load()) {
+		return s.size.Load(), nil
+	}
+	return info.Size(), nil
+}
+
+// A Copier passes a segment to a writer, with zeros for any bad sectors, and shows its caller the very bytes that went by.
+// It reads the disk once, and past the page cache.
+type Copier struct {
+	file   vfs.File
+	from   *disk.Gleaner
+	to     io.Writer
+	length int64
+	err    error
+
+	done            int64     // how many pieces have gone by
+	pieces, buffers [2][]byte // the last two, by their numbers' parity
+}
+
+// Copy begins to copy the first bytes of a segment. The caller must call Finish.
+func (d *Dir) Copy(id ID, length int64, to io.Writer) (*Copier, error) {
+	file, err := d.fs.Open(d.name(id))
+	if err != nil {
+		return nil, err
+	}
+	bypassCache(file)
+	return &Copier{file: file, from: disk.Glean(file), to: to, length: length}, nil
+}
+
+func (c *Copier) next() {
+	at, slot := c.done*copyPiece, c.done%2
+	size := min(copyPiece, c.length-at)
+	bufferpool.Put(c.buffers[slot])
+	c.pieces[slot], c.buffers[slot] = pages(size)
+	n, err := c.from.ReadAt(c.pieces[slot], at) // the file may end within the last page
+	if int64(n) < size {
+		c.err = cmp.Or(err, io.ErrUnexpectedEOF)
+		return
+	}
+	c.pieces[slot], c.done = c.pieces[slot][:size], c.done+1
+	_, c.err = c.to.Write(c.pieces[slot])
+}
+
+// ReadAt copies as far as it has to. It can go back by a block, but not by megabytes.
+func (c *Copier) ReadAt(p []byte, offset int64) (n int, _ error) {
+	for n < len(p) && c.err == nil {
+		at := offset + int64(n)
+		piece := at / copyPiece
+		switch {
+		case at >= c.length:
+			return n, io.EOF
+		case piece >= c.done:
+			c.next()
+		case piece < c.done-2:
+			return n, errors.New("the copy has gone past that place")
+		default:
+			n += copy(p[n:], c.pieces[piece%2][at%copyPiece:])
+		}
+	}
+	return n, c.err
+}
+
+// Finish copies the rest, and reports whether it met no bad sector.
+func (c *Copier) Finish() (whole bool, _ error) {
+	for c.err == nil && c.done*copyPiece < c.length {
+		c.next()
+	}
+	for _, buffer := range c.buffers {
+		bufferpool.Put(buffer)
+	}
+	return c.from.Whole(), errors.Join(c.err, c.file.Close())
+}

@@ -1,0 +1,1 @@
+# Backups that cost what is new
