@@ -77,10 +77,12 @@ type searchBuffer struct {
 
 var searchBuffers = sync.Pool{New: func() any { return new(searchBuffer) }}
 
-// inStream searches the size bytes, or thereabouts, of r.
-func (p Pattern) inStream(r io.Reader, size int64) (bool, error) {
+// anyWindow folds a part's text, and tests it a piece at a time. Each piece begins with so many bytes of the one before.
+func (m *Message) anyWindow(part *Part, overlap int, matches func([]byte) bool) (bool, error) {
+	charset, _ := lookup(part.Params, "charset")
+	r, _ := toUTF8(charset, m.decode(part))
 	b := searchBuffers.Get().(*searchBuffer)
-	buf, window := b.text[:min(size, bodyBuffer)+utf8.UTFMax], b.window[:0]
+	buf, window := b.text[:min(part.Size, bodyBuffer)+utf8.UTFMax], b.window[:0]
 	defer func() {
 		b.window = window
 		searchBuffers.Put(b)
@@ -96,11 +98,11 @@ func (p Pattern) inStream(r io.Reader, size int64) (bool, error) {
 			whole = wholeRunes(text)
 		}
 		window = fold(window, text[:whole])
-		if found := substring.InBytes(window, p.folded); found || err != nil {
+		if found := matches(window); found || err != nil {
 			return found, nil
 		}
 		held = copy(buf, text[whole:])
-		window = slices.Delete(window, 0, max(0, len(window)-len(p.folded)))
+		window = slices.Delete(window, 0, max(0, len(window)-overlap))
 	}
 }
 
@@ -116,8 +118,12 @@ func wholeRunes(text []byte) int {
 
 // HeaderContains is SEARCH's HEADER. It reads only the header.
 func (m *Message) HeaderContains(name string, p Pattern) (bool, error) {
-	return m.anyField(m.all(), func(f field) bool { return f.is(name) && p.in(decodeWords(strings.ReplaceAll(f.value(), "\t", " "))) })
+	return m.anyField(m.all(), func(f field) bool { return f.is(name) && p.in(valueText(f)) })
 }
+
+func valueText(f field) string { return decodeWords(strings.ReplaceAll(f.value(), "\t", " ")) }
+
+func wholeText(f field) string { return decodeWords(unfold(f.raw)) }
 
 // EnvelopeContains is SEARCH's SUBJECT, FROM, TO, CC or BCC, which match the field of
 // that name as an envelope shows it. It reads only the header.
@@ -161,25 +167,29 @@ func (m *Message) contains(p Pattern, headers bool) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return m.partContains(root, p, headers)
+	return anyPart(root, func(part *Part) (found bool, err error) {
+		if headers {
+			found, err = m.anyField(part.header, func(f field) bool { return p.in(wholeText(f)) })
+		}
+		if found || err != nil || !part.searched() {
+			return found, err
+		}
+		return m.anyWindow(part, len(p.folded), func(text []byte) bool { return substring.InBytes(text, p.folded) })
+	})
 }
 
-func (m *Message) partContains(part *Part, p Pattern, headers bool) (bool, error) {
-	if headers {
-		found, err := m.anyField(part.header, func(f field) bool { return p.in(decodeWords(unfold(f.raw))) })
-		if found || err != nil {
-			return found, err
-		}
+// anyPart tests a part, and then all that are inside it.
+func anyPart(part *Part, matches func(*Part) (bool, error)) (bool, error) {
+	if found, err := matches(part); found || err != nil {
+		return found, err
 	}
 	for _, child := range part.inner() {
-		if found, err := m.partContains(child, p, headers); found || err != nil {
+		if found, err := anyPart(child, matches); found || err != nil {
 			return found, err
 		}
 	}
-	if part.inner() != nil || part.Type != "text" && part.Type != "message" {
-		return false, nil
-	}
-	name, _ := lookup(part.Params, "charset")
-	text, _ := toUTF8(name, m.decode(part))
-	return p.inStream(text, part.Size)
+	return false, nil
 }
+
+// searched reports whether the part's own content is text.
+func (p *Part) searched() bool { return p.inner() == nil && (p.Type == "text" || p.Type == "message") }
