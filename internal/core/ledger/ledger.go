@@ -283,6 +283,7 @@ type Ledger struct {
 	entries     cache[Place, mailbox.Entry] // only for large changes; each is written at once
 	cachedBytes int
 	wasClean    bool       // at the last Flush
+	dropped     bool       // see TakeDropped
 	unwritten   int        // of the tail's lines
 	tail        []Change   // the end of the log
 	linked      mailbox.ID // a batch has linked this message's body already
