@@ -31,6 +31,7 @@ type Command struct {
 	Fleet    manyPairs `cmd:"" help:"Deliver to many pairs, here or on other machines, with IMAP clients."`
 	Bully    bully     `cmd:"" help:"Attack a pair as one user or one stranger, and check that the others don't notice."`
 	Bulk     bulk      `cmd:"" help:"Time STORE, COPY, MOVE and EXPUNGE of a large folder, and the account's other clients meanwhile."`
+	Search   search    `cmd:"" help:"Index one large account of real prose, time searches, and compare their answers with a scan's."`
 	Pipeline pipeline  `cmd:"" help:"Time many APPENDs and STOREs that are sent at once. Give it a --round-trip."`
 	Flags    flagging  `cmd:"" help:"Time single flag changes, in many sessions at once."`
 	Sessions sessions  `cmd:"" help:"Measure the memory of an idle TLS session."`

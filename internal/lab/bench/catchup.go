@@ -35,6 +35,7 @@ type catchup struct {
 	Changes   int     `help:"day: single flag changes, moves and expunges during the outage. By default 30 for each mailbox."`
 	Sessions  int     `help:"day: clients that stay attached, of which half change sides. By default one for five mailboxes, and at most 15,000."`
 	Commands  float64 `help:"day: what they all send in a second. By default one for ten mailboxes."`
+	Indexed   bool    `help:"Search every mailbox on both sides beforehand, so that each has a search index."`
 
 	activity mail.Zipf
 }
@@ -90,6 +91,11 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	}
 	if _, err := watch.Status(ctx, r.admin); err != nil {
 		r.admin = "" // an early build
+	}
+	if c.Indexed {
+		if err := r.indexAll(ctx); err != nil {
+			return err
+		}
 	}
 	before, err := r.shelves()
 	if err != nil {

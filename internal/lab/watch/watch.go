@@ -94,6 +94,16 @@ func AwaitSafe(ctx context.Context, admin string) error {
 	return nil
 }
 
+// AwaitIndexed waits until a side has no search index to update.
+func AwaitIndexed(ctx context.Context, admin string) error {
+	for sleep.For(ctx, 2*Every) {
+		if m, err := MetricsOf(ctx, admin); err != nil || !m.Indexing {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
 // Link is what one side says of its link. Unlike a status, it needs no answer from the peer.
 type Link struct {
 	Up    bool
@@ -112,6 +122,7 @@ type Metrics struct {
 	Current, CaughtUp bool
 	Started           float64 // tells one process from the next
 	CPUSeconds, RSS   float64
+	Indexing          bool // for searches
 }
 
 // MetricsOf asks a side.
@@ -134,7 +145,8 @@ func MetricsOf(ctx context.Context, admin string) (Metrics, error) {
 	return Metrics{
 		Link:    Link{Up: values["twinbox_linked"] == 1, Count: int(count)},
 		Current: values["twinbox_current"] == 1, CaughtUp: values["twinbox_caught_up"] == 1,
-		Started: values["process_start_time_seconds"], CPUSeconds: values["process_cpu_seconds_total"], RSS: values["process_resident_memory_bytes"],
+		Started: values["process_start_time_seconds"], Indexing: values["twinbox_search_pending_accounts"] > 0,
+		CPUSeconds: values["process_cpu_seconds_total"], RSS: values["process_resident_memory_bytes"],
 	}, nil
 }
 
