@@ -26,6 +26,7 @@ type Account struct {
 	durable  uint64
 	unsynced []commit
 	opened   Ticket // the ticket that covers what it was loaded with
+	uncopied uint64 // our log's last line whose copy was put off, or 0 once a later one has been due
 	requests uint64 // numbers ours
 
 	// Audits counts finished comparisons of all digests, and Repairs the folders found broken.
@@ -66,7 +67,7 @@ type step struct {
 	// For its Events.
 	refusal                               error
 	wasSettled, extractCrossed, installed bool
-	copyPutOff                            bool // see AdmitDelivery
+	copyPutOff                            bool // see outbox.go
 }
 
 // progress moves with each change of a fact or a view, and with each body that arrives.

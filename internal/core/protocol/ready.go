@@ -113,6 +113,9 @@ func (a *Account) writes() Writes {
 	if w.Copy != nil { // a mere confirmation can be lost
 		whole, awaited := w.Copy.After == 0, len(w.Copy.Lines) > 0 && !a.copyPutOff
 		w.CopyDue = whole || awaited
+		if awaited {
+			a.uncopied = 0
+		}
 	}
 	return w
 }

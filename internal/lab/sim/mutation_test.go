@@ -166,8 +166,9 @@ var mutations = []struct {
 	{"the witness", judge.Backwards, []edit{{"core/protocol/witness.go", "case d.has(w.Epochs.last()):", "case true:"}}},
 	{"the peer's memory of a disk", Unnoticed, []edit{{"core/protocol/disk.go", "!d.accountsFor(peer.PeerPosition())", "false"}}},
 	{"a second copy before the answer", StoredOnce, []edit{{"core/protocol/ready.go", "whole || awaited", "whole || awaited && false"}}},
-	{"the outbox standing in for a late peer", StoredOnce, []edit{{"core/protocol/delivery.go", " || c.copyPutOff && !c.stored", ""}}},
-	{"a retry waiting for the first attempt's copy", StoredOnce, []edit{{"core/protocol/delivery.go", "c.retry || ", ""}}},
+	{"the outbox standing in for a late peer", StoredOnce, []edit{{"core/protocol/outbox.go", " || c.copyPutOff && !c.stored", ""}}},
+	{"the outbox standing in for a command too", StoredOnce, []edit{{"core/protocol/call.go", "c.changed != 0 && a.uncopied > a.Ledger.Safe", "false"}}},
+	{"a retry waiting for the first attempt's copy", StoredOnce, []edit{{"core/protocol/outbox.go", "c.retry || ", ""}}},
 	{"telling the witness of a mark", judge.Backwards, []edit{{"core/protocol/ready.go", "a.Ledger.Mark != a.began.mark", "false"}}},
 	{"fsync before a message", Mismatch, []edit{{"core/protocol/ready.go", "m.Ticket = rd.Ticket", "m.Ticket = 0"}}},
 	// These rules are the driver's, so here it is the simulator's own driver that is changed.
