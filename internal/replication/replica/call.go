@@ -101,7 +101,16 @@ func (c *call) finish(look func() backend.Placed) (backend.Placed, error) {
 	return now()
 }
 
-func nowhere() backend.Placed { return backend.Placed{} }
+// changedIn returns the look that follows a change to a selected folder. A side that goes ahead numbers a change
+// only when its folder is opened. If that were left to the session's next look, it would take a sync of its own.
+func (c *call) changedIn(ref backend.Ref) func() backend.Placed {
+	return func() backend.Placed {
+		if c.rules.Marked {
+			_, _ = c.rules.Open(ref) // that look reports a folder that has gone
+		}
+		return backend.Placed{}
+	}
+}
 
 // landed returns the look that finds the numbers of sent messages.
 func (c *call) landed(folder mailbox.FolderID, sent []merge.Sent) func() backend.Placed {

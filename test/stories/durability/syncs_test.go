@@ -60,7 +60,7 @@ func TestSyncsInSeries(t *testing.T) {
 	}{
 		{name: "on the leader", side: a, delivery: series{1, 2, 0}, store: series{0, 2, 0}},
 		{name: "on the follower", side: b, delivery: series{1, 2, 0}, store: series{0, 3, 0}},
-		{name: "alone", side: a, alone: true, delivery: series{1, 1, 1}, store: series{0, 2, 1}},
+		{name: "alone", side: a, alone: true, delivery: series{1, 1, 1}, store: series{0, 1, 1}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			rig.Story(t, func(r *rig.Rig) {
