@@ -11,7 +11,7 @@ A million messages of some 350 bytes, with both sides and the lab on five busy c
 | µs a body | before | after |
 | --- | --- | --- |
 | **Is it in use?** The sender looked up every entry. Now it reads the short lists of suspects, retained bodies and losses from time to time, and looks up only those ([sieve.go](../internal/storage/body/sieve.go)). | 8.9 | 0.7 |
-| **Writing its keys.** They go in order, and a refill writes no suspects: collection scans the index once afterwards ([refill.go](../internal/storage/body/refill.go)). The table of a million early bodies is gone. | 7.8 | 2.8 to 3.4 |
+| **Writing its keys.** They go in order, and a refill writes no suspects: collection scans the index once afterwards. The table of a million early bodies is gone. | 7.8 | 2.8 to 3.4 |
 | **Has it come?** One scan of the index, where entries and references are neighbours, checks all ([the watermark](watermark.md)). | not measured | 0.8 |
 
 With the records still sent as facts, the new side wrote 7.8 times its metadata's size before, 6.9 with the watermark, and 6.1 with these too.

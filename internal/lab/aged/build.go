@@ -46,7 +46,7 @@ func Build(ctx context.Context, dir string, h History, progress func(month int))
 	if b.meta, err = store.Open(store.Options{FS: vfs.Default, Dir: dir, Witness: filepath.Join(dir, "witness"), Log: slog.Default()}); err != nil {
 		return err
 	}
-	b.bodies, err = body.Open(body.Options{FS: vfs.Default, Dir: b.meta.BodyDir(), DB: b.meta.DB(), Sync: b.meta.Sync, Fail: b.meta.Fail, Log: slog.Default()})
+	b.bodies, err = body.Open(body.Options{FS: vfs.Default, Dir: b.meta.BodyDir(), DB: b.meta.DB(), Claims: b.meta.Claims(), Sync: b.meta.Sync, Fail: b.meta.Fail, Log: slog.Default()})
 	if err != nil {
 		return errors.Join(err, b.meta.Close())
 	}

@@ -1,7 +1,7 @@
 // Package body stores message bodies, one copy for each content id.
 //
 // The bytes are in segments. The index is in the caller's Pebble database, under keys
-// that begin with 'b' (and 'l', 'm', 'C', 'G', 'K', 'N', 'R' and 'U': see where each is defined),
+// that begin with 'b' (and 'l', 'm', 'C', 'G', 'K', 'N' and 'U': see where each is defined),
 // so that a message and its reference to a body commit together.
 //
 // Three rules make this safe in a crash:
@@ -11,6 +11,7 @@
 package body
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,11 +41,13 @@ var (
 	errClosed   = fmt.Errorf("the body store is closed: %w", backend.ErrUnavailable)
 )
 
-// Options says where a store lives. Budget and KeepAll may be left out.
+// Options says where a store lives. Claims, Budget and KeepAll may be left out.
 type Options struct {
 	FS  vfs.FS
 	Dir string
 	DB  *pebble.DB
+	// Claims is where the caller notes the bodies that it links.
+	Claims *Claims
 	// Budget bounds the bytes of all segments; 0 leaves that to the disk.
 	Budget int64
 	// KeepAll forbids collection, even on a full disk, for as long as references may be missing.
@@ -70,7 +73,7 @@ type Store struct {
 	// replacing keeps a new copy's entry from being written while an old one's is changed.
 	replacing sync.RWMutex
 	filter    *filter
-	refill    atomic.Pointer[[]byte] // the key of the one that is under way
+	claims    *Claims
 
 	// open is held for reading during every use of db or segments, as Pebble panics once it is closed.
 	open   sync.RWMutex
@@ -90,6 +93,7 @@ func Open(o Options) (*Store, error) {
 		return nil, fmt.Errorf("opening the message bodies: %w", err)
 	}
 	s := &Store{db: o.DB, log: o.Log, segments: segments, codec: segment.NewCodec(), spare: semaphore.NewWeighted(spareMemory)}
+	s.claims = cmp.Or(o.Claims, new(Claims))
 	if err := s.startFilter(); err != nil {
 		segments.Close()
 		return nil, fmt.Errorf("opening the index of message bodies: %w", err)

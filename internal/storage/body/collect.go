@@ -29,8 +29,8 @@ const (
 	copySize = 1 << 20 // bytes copied by one append
 )
 
-// collector gives back the space of dead bodies. A pass costs what has changed since the last: it looks
-// at the suspects (cull.go), counts the new segments (survey.go), and empties those that are worth it.
+// collector gives back the space of dead bodies. A pass costs what has changed since the last: it vets and
+// counts the new segments (vet.go), looks at the suspects (cull.go), and empties the segments that are worth it.
 type collector struct {
 	*Store
 	sync                 func() error
@@ -40,10 +40,11 @@ type collector struct {
 	squeezes             atomic.Int32 // calls of Squeeze that are running
 	doubted              sync.Map     // of segment.ID
 
-	// running is held during a pass, and guards the next four. It is no sync.Mutex, as the tests' fake clock stands still while one is waited for.
+	// running is held during a pass, and guards the next five. It is no sync.Mutex, as the tests' fake clock stands still while one is waited for.
 	running  chan struct{}
 	earlier  map[segment.ID]int64 // the segments that were here at the start; nil once takeOver has seen to them
 	live     map[segment.ID]int64 // the counts
+	vetted   map[segment.ID]int64 // how far, of those that are still open
 	reviewed time.Time            // when the unread segments last were
 	budget   copyBudget
 
@@ -53,7 +54,7 @@ type collector struct {
 }
 
 func newCollector(s *Store, o Options) *collector {
-	c := &collector{Store: s, running: make(chan struct{}, 1), sync: o.Sync, keepAll: o.KeepAll, cancel: func() {}, earlier: s.segments.Sizes(), live: map[segment.ID]int64{}}
+	c := &collector{Store: s, running: make(chan struct{}, 1), sync: o.Sync, keepAll: o.KeepAll, cancel: func() {}, earlier: s.segments.Sizes(), live: map[segment.ID]int64{}, vetted: map[segment.ID]int64{}}
 	if s.segments.Bytes() > 0 {
 		c.freed.Store(1) // the last run may have left garbage
 	}
@@ -150,7 +151,7 @@ func (c *collector) pass(ctx context.Context) error {
 	if err := c.reviewUnread(ctx); err != nil {
 		return err
 	}
-	if err := c.suspectRefills(ctx); err != nil {
+	if err := c.vet(ctx); err != nil {
 		return err
 	}
 	if err := c.cull(ctx); err != nil {

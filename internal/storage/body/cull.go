@@ -13,9 +13,9 @@ import (
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
-// A body is a suspect from when it is stored until it is linked, and again once it has lost a reference. Only suspects can be dead.
+// A body is a suspect if it had no reference when it was vetted, or has lost one. Only suspects are collected.
 //
-//	'G' id        it has been stored
+//	'G' id        no message had come for it
 //	'G' id owner  that owner has let go of it
 const suspectPrefix = 'G'
 
@@ -145,6 +145,7 @@ func (c *collector) drop(dead []suspect) error {
 			}
 			dropped = append(dropped, it.id)
 		}
+		c.claims.forget(it.id)
 		_ = batch.Delete(key, nil)
 	}
 	return c.commitWithoutSummaries(batch, dropped)

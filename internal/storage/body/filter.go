@@ -90,6 +90,18 @@ func (s *Store) fillSmallFilter(ctx context.Context) error {
 	return s.fillFilter(ctx)
 }
 
+// Refill runs take, during which the peer offers all its bodies. Meanwhile it reads the index into the filter, however large that is.
+func (s *Store) Refill(ctx context.Context, take func() error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	filled := make(chan error)
+	go func() { filled <- s.fillFilter(ctx) }()
+	err := take()
+	cancel()
+	<-filled   // without it there are only more lookups
+	s.Freed(0) // some may have come for no message
+	return err
+}
+
 // fillFilter adds the bodies of earlier runs.
 func (s *Store) fillFilter(ctx context.Context) error {
 	if s.filter.complete.Load() {

@@ -28,7 +28,7 @@ func entryKey(id mailbox.ContentID) []byte {
 	return append(append(make([]byte, 0, keySize), prefix), id[:]...)
 }
 
-// ReferenceKey is the key that Refer writes. Its value is empty.
+// ReferenceKey is the key that Link writes. Its value is empty.
 func ReferenceKey(id mailbox.ContentID, owner []byte) []byte {
 	key := append(make([]byte, 0, keySize+1+len(owner)), prefix)
 	return append(append(append(key, id[:]...), 0), owner...)
@@ -37,12 +37,6 @@ func ReferenceKey(id mailbox.ContentID, owner []byte) []byte {
 // Link records in batch that owner uses a body. Until the batch is committed, the caller must hold a
 // pin or another reference. A repeat changes nothing. Scrub reports a linked body that is not here.
 func Link(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
-	Refer(batch, id, owner)
-	_ = batch.Delete(suspectKey(id, nil), nil)
-}
-
-// Refer is Link for a body that is probably still to come. If it is here, collection will find that it is in use.
-func Refer(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
 	_ = batch.Set(ReferenceKey(id, owner), nil, nil) // a batch only appends to memory
 }
 
@@ -76,12 +70,6 @@ func (e entry) encode() []byte {
 func (e entry) put(batch *pebble.Batch, id mailbox.ContentID) {
 	_ = batch.Set(entryKey(id), e.encode(), nil) // can't fail without an index
 	line{id, e.Location}.put(batch)
-}
-
-// add is put for a body that no message may want.
-func (e entry) add(batch *pebble.Batch, id mailbox.ContentID) {
-	e.put(batch, id)
-	_ = batch.Set(suspectKey(id, nil), nil, nil)
 }
 
 func decodeEntry(value []byte) (e entry, err error) {
@@ -140,13 +128,6 @@ func (s *Store) setAll(pins []*Pin, from origin) error {
 		line{pin.id, pin.At}.put(batch)
 	}
 	slices.SortFunc(pins, func(a, b *Pin) int { return bytes.Compare(a.id[:], b.id[:]) })
-	if refill := s.refill.Load(); refill != nil && from == offered {
-		_ = batch.Set(*refill, nil, nil) // can't fail without an index
-	} else {
-		for _, pin := range pins {
-			_ = batch.Set(suspectKey(pin.id, nil), nil, nil)
-		}
-	}
 	for _, pin := range pins {
 		_ = batch.Set(entryKey(pin.id), entry{Location: pin.At, size: pin.size}.encode(), nil)
 	}

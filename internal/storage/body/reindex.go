@@ -29,7 +29,7 @@ func Reindex(fs vfs.FS, dir string, db *pebble.DB, others ...string) (int64, err
 			batch := db.NewBatch()
 			defer batch.Close()
 			whole, err := segments.Scan(codec, id, func(content mailbox.ContentID, size int64, at segment.Location) {
-				entry{Location: at, size: size}.add(batch, content)
+				entry{Location: at, size: size}.put(batch, content)
 				found.Add(1)
 			})
 			if err != nil {

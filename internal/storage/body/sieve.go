@@ -13,7 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
-// doubts are the lists of the bodies that may be out of use, or damaged. One that has a line, and is on none of them, is neither.
+// doubts are the lists of the bodies that may be out of use, or damaged. One that has a line, was once linked or vetted, and is on none of them, is neither.
 var doubts = [...]byte{suspectPrefix, retainedPrefix, lossPrefix}
 
 // bytesPerLookup is how much of those lists can be read in the time that it takes to look up one body.
@@ -59,7 +59,7 @@ func (v *Sieve) InUse(page []Placed) (used []Placed, err error) {
 		}
 		var unsure []Placed
 		for _, p := range page {
-			if !v.doubts(p.ID) && hasLine(lists, p) {
+			if !p.unvetted && !v.doubts(p.ID) && hasLine(lists, p) {
 				used = append(used, p)
 			} else {
 				unsure = append(unsure, p)
@@ -70,7 +70,7 @@ func (v *Sieve) InUse(page []Placed) (used []Placed, err error) {
 			it, findErr := index.find(p.ID)
 			err = cmp.Or(err, findErr)
 			if it.stored && it.referenced && !it.damaged {
-				used = append(used, Placed{p.ID, it.Location})
+				used = append(used, Placed{ID: p.ID, At: it.Location})
 			}
 		}
 		return errors.Join(err, lists.Close())

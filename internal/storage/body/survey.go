@@ -13,7 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
-// A segment's lines are added up once, when it is sealed, and each drop takes from that. The count only says which
+// A segment's lines are added up once, when it is sealed and vetted, and each drop takes from that. The count only says which
 // segments are worth emptying, so one that is wrong costs time or space, and never mail. The scrub notices those.
 //
 //	'N' segment -> its live bytes
@@ -102,9 +102,9 @@ func (c *collector) survey(ctx context.Context) (all []usage, err error) {
 	return all, err
 }
 
-// recount adds up a segment's lines, and keeps the sum unless more may come.
+// recount adds up a segment's lines, and keeps the sum if that has been vetted.
 func (c *collector) recount(ctx context.Context, id segment.ID, doubted bool) (live int64, err error) {
-	sealed := c.segments.Sealed(id)
+	_, counted := c.live[id]
 	err = c.eachLines(ctx, segment.Location{Segment: id}, func(lines []line) error {
 		if !doubted {
 			for _, l := range lines {
@@ -120,7 +120,7 @@ func (c *collector) recount(ctx context.Context, id segment.ID, doubted bool) (l
 		}
 		return err
 	})
-	if err != nil || !sealed {
+	if err != nil || !counted {
 		return live, err
 	}
 	batch := c.db.NewBatch()

@@ -145,6 +145,8 @@ func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, er
 type Placed struct {
 	ID mailbox.ContentID
 	At segment.Location
+
+	unvetted bool // it may be on no list, though no message has come for it
 }
 
 // InDiskOrder passes visit all bodies from a place onwards, in pages that it may keep. Some may be out of use, or have moved.
@@ -156,9 +158,11 @@ func (s *Store) InDiskOrder(ctx context.Context, from segment.Location, pageSize
 		if last[i].Segment != from.Segment {
 			from = segment.Location{Segment: last[i].Segment}
 		}
+		vetted := s.isVetted(from.Segment)
 		err = s.eachLines(ctx, from, func(lines []line) error {
 			for _, l := range lines {
-				if page = append(page, Placed{l.id, l.Location}); len(page) == pageSize {
+				page = append(page, Placed{ID: l.id, At: l.Location, unvetted: !vetted && !s.claims.has(l.id)})
+				if len(page) == pageSize {
 					visit(page)
 					page = nil
 				}

@@ -103,7 +103,8 @@ func (s *Store) adopt(id mailbox.ContentID, found entry, wanted which) (named bo
 		return false, nil
 	}
 	s.filter.add(id)
-	found.add(batch, id)
+	found.put(batch, id)
+	_ = batch.Set(suspectKey(id, nil), nil, nil) // its segment may have been vetted already
 	s.collector.doubt(found.Segment)
 	defer s.losses.changed() // it may be listed
 	return true, batch.Commit(pebble.NoSync)

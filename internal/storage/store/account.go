@@ -146,6 +146,7 @@ func (a *Account) DeleteRange(from, to []byte) {
 
 // Link implements ledger.KV.
 func (a *Account) Link(content mailbox.ContentID, id mailbox.ID) {
+	a.s.claims.Note(content)
 	body.Link(a.writer(), content, a.full(id[:]))
 }
 
@@ -154,7 +155,7 @@ func (a *Account) LinkAll(references []ledger.Reference) {
 	a.bulk = true
 	slices.SortFunc(references, func(x, y ledger.Reference) int { return bytes.Compare(x.Content[:], y.Content[:]) })
 	for _, r := range references {
-		body.Refer(a.writer(), r.Content, a.full(r.Message[:]))
+		body.Link(a.writer(), r.Content, a.full(r.Message[:]))
 	}
 }
 

@@ -49,7 +49,7 @@ func Open(t testing.TB, fs vfs.FS, dir string, tweaks ...func(*body.Options)) *S
 	db, err := pebble.Open(meta, options)
 	must.Succeed(t, err)
 	s := &Store{t: t, Options: body.Options{
-		FS: fs, Dir: bodies, DB: db,
+		FS: fs, Dir: bodies, DB: db, Claims: new(body.Claims),
 		Sync: func() error { return db.LogData(nil, pebble.Sync) },
 		Fail: func(err error) { t.Error(err) },
 		Log:  log,
@@ -93,6 +93,9 @@ func (s *Store) Deliver(data []byte) mailbox.ContentID {
 
 // Link gives each body a reference.
 func (s *Store) Link(sync *pebble.WriteOptions, ids ...mailbox.ContentID) {
+	for _, id := range ids {
+		s.Options.Claims.Note(id)
+	}
 	s.commit(body.Link, sync, ids)
 }
 
