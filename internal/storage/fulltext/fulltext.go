@@ -27,10 +27,21 @@ import (
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
+// Records is as much of an account's ledger as the index reads.
+type Records interface {
+	Folder(mailbox.FolderID) *ledger.Folder
+	Folders() []*ledger.Folder
+	EntriesFrom(f *ledger.Folder, first mailbox.UID, most int, visit func(e *mailbox.Entry, digest uint64)) (next mailbox.UID)
+	Survey(f *ledger.Folder, s ledger.Survey, room, most int) (_ ledger.Survey, done bool)
+	DigestOf(*mailbox.Entry) uint64
+}
+
 // Mail is the store whose accounts are indexed.
 type Mail interface {
-	// Peek runs look on an account's records.
-	Peek(account string, look func(*ledger.Ledger)) error
+	// Browse runs look on an account's records.
+	Browse(account string, look func(Records)) error
+	// Usage returns what an account holds.
+	Usage(account string) (mailbox.Usage, error)
 	// Skim passes visit those of the bodies that are here, until that returns false.
 	Skim(ids []mailbox.ContentID, visit func(i int, body io.ReaderAt) bool)
 	// GiveWay pauses while the store has more pressing work.
@@ -118,11 +129,11 @@ func (x *Index) resumeDir(dir string) error {
 	if name == "" {
 		return x.FS.RemoveAll(x.FS.PathJoin(x.Dir, dir))
 	}
-	return x.Mail.Peek(name, func(l *ledger.Ledger) {
-		a := x.begin(name)
-		a.leastBytes.Store(l.Bytes)
-		a.tendWithin(atLeisure(l.Bytes))
-	})
+	used, err := x.Mail.Usage(name)
+	a := x.begin(name)
+	a.leastBytes.Store(used.Bytes)
+	a.tendWithin(atLeisure(used.Bytes))
+	return err
 }
 
 // known returns nil for an account that has no index.

@@ -37,7 +37,7 @@ var errUnsettled = errors.New("the folder's entries don't add up, or change too 
 // eachEntry visits a folder's entries. It may miss changes that are made meanwhile.
 func (a *account) eachEntry(id mailbox.FolderID, turn backend.Turn, visit func(*mailbox.Entry, uint64)) (err error) {
 	for next := mailbox.UID(1); next != 0 && err == nil; {
-		err = a.Mail.Peek(a.name, func(l *ledger.Ledger) { next = l.EntriesFrom(l.Folder(id), next, pageSize, visit) })
+		err = a.Mail.Browse(a.name, func(l Records) { next = l.EntriesFrom(l.Folder(id), next, pageSize, visit) })
 		err = errors.Join(err, turn.Work())
 	}
 	return err
@@ -51,7 +51,7 @@ func (a *account) list(id mailbox.FolderID, earlier *listing) (*listing, error) 
 		}
 	}
 	fresh := new(listing)
-	err := a.Mail.Peek(a.name, func(l *ledger.Ledger) {
+	err := a.Mail.Browse(a.name, func(l Records) {
 		f := l.Folder(id)
 		fresh.modSeq, fresh.rows = f.ModSeq, make([]row, 0, f.Messages)
 	})
@@ -69,7 +69,7 @@ func (a *account) follow(id mailbox.FolderID, earlier *listing) (*listing, error
 	var view mailbox.View
 	var changed []row
 	outdated := map[mailbox.UID]bool{}
-	err := a.Mail.Peek(a.name, func(l *ledger.Ledger) {
+	err := a.Mail.Browse(a.name, func(l Records) {
 		f := l.Folder(id)
 		view = f.View
 		if view.Digest == earlier.digest {

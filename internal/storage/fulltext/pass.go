@@ -11,7 +11,6 @@ import (
 	"runtime/debug"
 	"slices"
 
-	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/mail/message"
@@ -52,6 +51,11 @@ func (p *pass) run() (err error) {
 			err = fmt.Errorf("a bug: %v\n%s", bug, debug.Stack())
 		}
 	}()
+	used, err := p.Mail.Usage(p.name)
+	if err != nil {
+		return err
+	}
+	p.leastBytes.Store(used.Bytes)
 	folders, err := p.foldersWithMail()
 	if err != nil {
 		return err
@@ -82,8 +86,7 @@ func (p *pass) run() (err error) {
 }
 
 func (p *pass) foldersWithMail() (folders []mailbox.FolderID, err error) {
-	err = p.Mail.Peek(p.name, func(l *ledger.Ledger) {
-		p.leastBytes.Store(l.Bytes)
+	err = p.Mail.Browse(p.name, func(l Records) {
 		for _, f := range l.Folders() {
 			if f.Messages > 0 {
 				folders = append(folders, f.ID())
