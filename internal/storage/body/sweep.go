@@ -11,7 +11,7 @@ import (
 // A disk serves only so many reads a second, whatever their size. So neighbours are read
 // together, up to runSize bytes at a time, and gaps of up to runGap are read and thrown away.
 const (
-	runSize = 512 << 10
+	runSize = segment.RunSize
 	runGap  = 128 << 10
 )
 
@@ -85,24 +85,20 @@ func (s *Store) LoadRun(run Run, read func(), use func([]Loaded)) (rest []mailbo
 		read()
 		return run.IDs
 	}
-	file, err := s.segments.Read(run.at.Segment)
-	if err == nil {
-		defer file.Close()
-		err = segment.Load(file, run.at, func(all []byte) error {
-			read()
-			sound := make([]Loaded, 0, len(run.IDs))
-			for i, id := range run.IDs {
-				record := all[run.in[i].Offset-run.at.Offset:][:run.in[i].Length]
-				if s.testRecord(id, record, (*segment.Reader).Check) == nil {
-					sound = append(sound, Loaded{ID: id, Bytes: record})
-				} else {
-					rest = append(rest, id)
-				}
+	err := s.segments.LoadRun(run.at, func(all []byte) error {
+		read()
+		sound := make([]Loaded, 0, len(run.IDs))
+		for i, id := range run.IDs {
+			record := all[run.in[i].Offset-run.at.Offset:][:run.in[i].Length]
+			if s.testRecord(id, record, (*segment.Reader).Check) == nil {
+				sound = append(sound, Loaded{ID: id, Bytes: record})
+			} else {
+				rest = append(rest, id)
 			}
-			use(sound)
-			return nil
-		})
-	}
+		}
+		use(sound)
+		return nil
+	})
 	if err != nil {
 		read()
 		return run.IDs

@@ -61,6 +61,7 @@ type Dir struct {
 	volumes []*Volume
 	fail    func(error)
 	failed  atomic.Pointer[error]
+	runs    *hugeBuffers
 	bytes   atomic.Int64
 
 	mu       sync.RWMutex
@@ -91,7 +92,7 @@ func Open(fs vfs.FS, path string, fail func(error), others ...string) (*Dir, err
 			return nil, err
 		}
 	}
-	d.Live, d.Bulk = newStream(d, false), newStream(d, true)
+	d.Live, d.Bulk, d.runs = newStream(d, false), newStream(d, true), newRunBuffers()
 	return d, nil
 }
 

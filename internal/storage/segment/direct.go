@@ -22,12 +22,31 @@ func pages(n int64) (aligned, buffer []byte) {
 	return buffer[skip:][:roundUp(n)], buffer
 }
 
+// RunSize is how much to read at once, of records that are neighbours.
+const RunSize = 512 << 10
+
 // Load passes use a record as it is on the disk itself. Afterwards the file is good only for Load.
 func Load(file vfs.File, at Location, use func(record []byte) error) error {
+	return load(nil, file, at, use)
+}
+
+// LoadRun is Load for one of many runs of records.
+func (d *Dir) LoadRun(at Location, use func(records []byte) error) error {
+	file, err := d.Read(at.Segment)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return load(d.runs, file, at, use)
+}
+
+func newRunBuffers() *hugeBuffers { return &hugeBuffers{size: RunSize + pageSize, count: 24} }
+
+func load(buffers *hugeBuffers, file vfs.File, at Location, use func([]byte) error) error {
 	bypassCache(file)
 	skip := at.Offset % pageSize
-	aligned, buffer := pages(skip + at.Length)
-	defer bufferpool.Put(buffer)
+	aligned, release := buffers.get(skip + at.Length)
+	defer release()
 	// The file may end within the last page.
 	if n, err := file.ReadAt(aligned, at.Offset-skip); int64(n) < skip+at.Length {
 		return unreadable(err)

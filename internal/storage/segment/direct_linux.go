@@ -29,3 +29,5 @@ func pagesWillDo(file vfs.File) bool {
 func extend(file vfs.File, offset, length int64) {
 	_ = unix.Fallocate(int(file.Fd()), 0, offset, length)
 }
+
+func preferHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }

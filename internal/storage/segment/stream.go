@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"twinbox.dev/twinbox/internal/support/bufferpool"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -14,7 +14,7 @@ const (
 	bulkPatience = 8
 	// groupSize bounds one write and sync, unless a single append is larger. With its padding it fits a pooled 4 MiB.
 	groupSize = 4<<20 - 4*pageSize
-	// writeSize bounds what one writer has queued at the disk, where every other sync waits behind it.
+	// writeSize bounds one request to the disk, where every other sync waits behind it.
 	writeSize = 512 << 10
 	// crowd is how much must be waiting before another writer starts. Below it, sharing a sync is cheaper.
 	crowd = 512 << 10
@@ -23,8 +23,9 @@ const (
 // Stream appends records to segments. Appends that arrive during a sync share the next one.
 // An idle stream has no goroutine and no buffer.
 type Stream struct {
-	dir  *Dir
-	bulk bool
+	dir     *Dir
+	bulk    bool
+	buffers *hugeBuffers
 
 	mu     sync.Mutex
 	queue  []*request // bounded by the callers, which wait
@@ -57,6 +58,9 @@ func newStream(dir *Dir, bulk bool) *Stream {
 	s := &Stream{dir: dir, bulk: bulk}
 	for range writers * len(dir.volumes) {
 		s.all = append(s.all, &writer{bulk: bulk})
+	}
+	if bulk {
+		s.buffers = &hugeBuffers{size: groupSize + 4*pageSize, count: len(s.all)}
 	}
 	s.idle = slices.Clone(s.all)
 	return s
@@ -157,7 +161,7 @@ func (s *Stream) write(w *writer, group []*request, size int) error {
 		defer v.writing.Add(-1)
 	}
 	isNew := w.segment.size.Load() == 0
-	err := w.append(d, group, size)
+	err := w.append(s, group, size)
 	if err == nil {
 		err = d.sync(w.segment, isNew)
 	}
@@ -169,11 +173,11 @@ func (s *Stream) write(w *writer, group []*request, size int) error {
 }
 
 // append writes a group at the end of w's segment.
-func (w *writer) append(d *Dir, group []*request, size int) error {
-	end := w.segment.size.Load()
+func (w *writer) append(s *Stream, group []*request, size int) error {
+	d, end := s.dir, w.segment.size.Load()
 	offset := end - int64(len(w.tail))
-	aligned, buffer := pages(int64(len(w.tail) + len(magic) + size))
-	defer bufferpool.Put(buffer)
+	aligned, release := s.buffers.get(int64(len(w.tail) + len(magic) + size))
+	defer release()
 	data := append(aligned[:0], w.tail...)
 	if end == 0 {
 		data = append(data, magic...)
@@ -190,24 +194,43 @@ func (w *writer) append(d *Dir, group []*request, size int) error {
 	w.tail = append(w.tail[:0], data[len(data)&^(pageSize-1):]...)
 	aligned = aligned[:roundUp(int64(len(data)))]
 	clear(aligned[len(data):])
-	if need, limit := offset+int64(len(aligned)), d.Limit(); need > w.length && need < limit {
-		// A write that doesn't lengthen the file syncs in half the time.
-		w.length = min(need+limit/4, limit)
+	if need, limit := offset+int64(len(aligned)), d.Limit(); need > w.length && (need < limit || w.bulk) {
+		// A write that doesn't lengthen the file syncs in half the time, and needn't wait for another.
+		w.length = max(need, min(need+limit/4, limit))
 		extend(w.segment.file, offset, w.length-offset)
 	}
+	if w.bulk {
+		return w.writeSideBySide(d, aligned, offset)
+	}
 	for piece := range slices.Chunk(aligned, writeSize) {
-		done := func() {}
-		if w.bulk {
-			done = d.Throttle.Bulk(int64(len(piece)))
-		}
-		_, err := w.segment.file.WriteAt(piece, offset)
-		if done(); err != nil {
+		if err := w.writePiece(d, piece, offset); err != nil {
 			return err
 		}
-		d.Pulse.Beat()
 		offset += int64(len(piece))
 	}
 	return nil
+}
+
+// writeSideBySide has as many pieces at the disk as the throttle allows.
+func (w *writer) writeSideBySide(d *Dir, aligned []byte, offset int64) error {
+	var writes errgroup.Group
+	for piece := range slices.Chunk(aligned, writeSize) {
+		at, done := offset, d.Throttle.Bulk(int64(len(piece)))
+		writes.Go(func() error {
+			defer done()
+			return w.writePiece(d, piece, at)
+		})
+		offset += int64(len(piece))
+	}
+	return writes.Wait()
+}
+
+func (w *writer) writePiece(d *Dir, piece []byte, offset int64) error {
+	_, err := w.segment.file.WriteAt(piece, offset)
+	if err == nil {
+		d.Pulse.Beat()
+	}
+	return err
 }
 
 // claim finds w a segment that is not sealed, and holds it for n appends.

@@ -11,6 +11,10 @@ import (
 const (
 	// bulkQueue bounds what all reads and writes of a backlog have queued, for each volume. Less would leave it idle.
 	bulkQueue = 2 * writeSize
+	// A disk that gets through its queue within queueTime is given more, up to maxDepth times that.
+	queueTime = 3 * time.Millisecond
+	maxDepth  = 6
+	depthStep = 1.0 / 16
 	// A delivery is a chain of a dozen trips through that queue. Once it has taken too long
 	// the backlog pauses, and on an empty disk the rest of the chain is soon over.
 	patience = 22 * time.Millisecond
@@ -34,6 +38,7 @@ type Throttle struct {
 	mu      sync.Mutex
 	waiting map[*delivery]struct{}
 	tell    func(paused bool)
+	depth   float64   // from 1 to maxDepth
 	bulkAt  time.Time // when a backlog last came for the disk
 }
 
@@ -44,7 +49,7 @@ type delivery struct {
 }
 
 func newThrottle(volumes int) *Throttle {
-	return &Throttle{queued: semaphore.NewWeighted(bulkQueue * int64(volumes)), turn: semaphore.NewWeighted(1), waiting: map[*delivery]struct{}{}}
+	return &Throttle{depth: 1, queued: semaphore.NewWeighted(bulkQueue * int64(volumes)), turn: semaphore.NewWeighted(1), waiting: map[*delivery]struct{}{}}
 }
 
 // Live notes a delivery that has been waiting for the disks since then. Call done, once, when it no longer does.
@@ -73,13 +78,29 @@ func (t *Throttle) PeerPaused() (done func()) { return t.Live(time.Time{}) }
 
 // Bulk waits until n more bytes of a backlog may be queued at the disk. Call done, once, when they have left it.
 func (t *Throttle) Bulk(n int64) (done func()) {
-	n = min(n, bulkQueue)
-	_ = t.queued.Acquire(context.Background(), n) // which never ends
 	t.mu.Lock()
+	share := min(int64(float64(n)/t.depth), bulkQueue)
 	t.bulkAt = time.Now()
 	t.mu.Unlock()
+	_ = t.queued.Acquire(context.Background(), share) // which never ends
 	t.GiveWay()
-	return func() { t.queued.Release(n) }
+	began := time.Now()
+	return func() {
+		t.adjustDepth(time.Since(began))
+		t.queued.Release(share)
+	}
+}
+
+// adjustDepth takes the time that one request has spent at the disk.
+func (t *Throttle) adjustDepth(took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if took < queueTime {
+		t.depth = min(t.depth+depthStep, maxDepth)
+	} else {
+		t.depth = max(t.depth-depthStep*float64(took)/float64(queueTime), 1)
+	}
+	t.bulkAt = time.Now()
 }
 
 // GiveWayBesideBacklog is GiveWay for a client's reads. They are live work too, unless they would fill a backlog's pauses.
