@@ -176,11 +176,13 @@ func (l *listings) drop(id mailbox.ContentID) {
 	}
 }
 
-// forget is for a body that has come.
-func (l *listings) forget(id mailbox.ContentID) {
+// forget is for bodies that have come.
+func (l *listings) forget(landed []*flight) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.drop(id)
+	for _, fl := range landed {
+		l.drop(fl.id)
+	}
 }
 
 func (s *sender) wantHeaders(fr frame) error {

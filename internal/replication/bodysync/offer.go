@@ -12,11 +12,16 @@ import (
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
-// How many calls of Offer may be under way at once, and how many bodies each may have.
-const (
-	MaxOffers  = 16
-	MaxOffered = maxIDs
-)
+// MaxOffered is how many bodies one call of Offer may have.
+const MaxOffered = maxIDs
+
+// MaxOffers returns how many calls of Offer may be under way at once.
+func (f *Carrier) MaxOffers() int {
+	if f.link.Version < 13 {
+		return 16
+	}
+	return 64
+}
 
 // offers lets the side that has a backlog choose the order in which it is pulled.
 type offers struct {
@@ -57,7 +62,7 @@ func (f *Carrier) Offered() bool { return f.offers.taken.Load() > 0 }
 
 func (f *Carrier) takeOffer(fr frame) error {
 	o := &f.offers
-	if o.taken.Add(1); o.taking.Add(1) > MaxOffers {
+	if o.taken.Add(1); o.taking.Add(1) > int64(f.MaxOffers()) {
 		return errors.New("the peer made too many offers of bodies at once")
 	}
 	f.tasks.Go(func() {

@@ -31,7 +31,7 @@ func (in *queue) take(fr frame, raw []byte) error {
 	}
 	if fr.kind == kindAbsent {
 		in.discard(fr.ids[0])
-		if fl := in.claim(fr, fr.ids[0]); fl != nil {
+		if fl := in.claim(fr)[0]; fl != nil {
 			in.land(fl, nil, nil)
 		}
 		return nil
@@ -40,10 +40,7 @@ func (in *queue) take(fr frame, raw []byte) error {
 	if err := memory.Acquire(in.ctx, cost(fr.data)); err != nil {
 		return err
 	}
-	flights := make([]*flight, len(fr.ids))
-	for i, id := range fr.ids {
-		flights[i] = in.claim(fr, id)
-	}
+	flights := in.claim(fr)
 	in.pool.Go(func() {
 		if fr.kind == kindRun {
 			in.storeRun(fr, flights)
@@ -75,13 +72,7 @@ func (in *queue) storeRun(fr frame, flights []*flight) {
 		return
 	}
 	pins, err := in.bodies.ImportRun(wanted, all, fr.track == urgent)
-	for i, fl := range flights[:len(wanted)] {
-		if err != nil {
-			in.land(fl, nil, err)
-		} else {
-			in.land(fl, pins[i], nil)
-		}
-	}
+	in.landAll(flights[:len(wanted)], pins, err)
 }
 
 func (in *queue) takePart(fr frame) error {
@@ -110,7 +101,7 @@ func (in *queue) takePart(fr frame) error {
 		return err
 	}
 	delete(in.partial, id)
-	fl := in.claim(fr, id)
+	fl := in.claim(fr)[0]
 	in.tasks.Go(func() {
 		defer memory.Release(held)
 		defer p.spool.Close()

@@ -31,8 +31,9 @@ func cost(record []byte) int64 { return int64(len(record)) + 8<<10 }
 // receiver is the half of a carrier that wants bodies.
 type receiver struct {
 	*Carrier
-	inlets [tracks]*inlet
-	few    *semaphore.Weighted // the slots of short urgent fetches
+	inlets  [tracks]*inlet
+	few     *semaphore.Weighted // the slots of short urgent fetches
+	onOffer *semaphore.Weighted // and of the peer's offers, which it paces itself
 
 	taken atomic.Int64 // see Carrier.Crossed
 
@@ -81,6 +82,7 @@ func (fl *flight) leave() {
 
 func newReceiver(f *Carrier) *receiver {
 	r := &receiver{Carrier: f, few: semaphore.NewWeighted(maxWanted), flights: map[mailbox.ContentID]*flight{}}
+	r.onOffer = semaphore.NewWeighted(int64(f.MaxOffers() * MaxOffered))
 	for t := range tracks {
 		r.inlets[t] = &inlet{slots: semaphore.NewWeighted(maxWanted), memory: semaphore.NewWeighted(storeMemory)}
 	}
@@ -108,6 +110,8 @@ func (r *receiver) fetch(ctx context.Context, w wish, pins []*body.Pin) error {
 	slots := r.inlets[t].slots
 	if t == urgent && len(ids) <= fewIDs {
 		slots = r.few
+	} else if w.offered {
+		slots = r.onOffer
 	}
 	// The end of the link frees the slots of every fetch that waits, and so comes to be seen here.
 	if err := slots.Acquire(ctx, int64(len(ids))); err != nil {
@@ -225,9 +229,7 @@ func (r *receiver) abandon() {
 		}
 	}
 	r.mu.Unlock()
-	for _, fl := range lost {
-		r.land(fl, nil, r.link.Err())
-	}
+	r.landAll(lost, nil, r.link.Err())
 }
 
 // settle lands a flight, unless a push has come for it.
@@ -243,10 +245,18 @@ func (r *receiver) settle(fl *flight, pin *body.Pin, err error) {
 	}
 }
 
-// claim returns the flight that a frame from the peer ends, or nil if there is nothing to do.
-func (r *receiver) claim(fr frame, id mailbox.ContentID) *flight {
+// claim returns the flight that a frame from the peer ends for each of its ids, or nil if there is nothing to do.
+func (r *receiver) claim(fr frame) []*flight {
+	flights := make([]*flight, len(fr.ids))
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for i, id := range fr.ids {
+		flights[i] = r.claimOne(&fr, id)
+	}
+	return flights
+}
+
+func (r *receiver) claimOne(fr *frame, id mailbox.ContentID) *flight {
 	fl := r.flights[id]
 	if fr.kind == kindPush {
 		if fl == nil {
@@ -266,20 +276,37 @@ func (r *receiver) claim(fr frame, id mailbox.ContentID) *flight {
 
 // land ends a flight, which takes over the pin.
 func (r *receiver) land(fl *flight, pin *body.Pin, err error) {
+	r.landAll([]*flight{fl}, []*body.Pin{pin}, err)
+}
+
+// landAll is land for several. With an error there need be no pins.
+func (r *receiver) landAll(flights []*flight, pins []*body.Pin, err error) {
 	if errors.Is(err, body.ErrDamaged) {
 		err = nil // the peer has no sound copy
 	}
 	r.mu.Lock()
-	delete(r.flights, fl.id)
-	r.mu.Unlock()
-	r.listings.forget(fl.id)
-	if pin != nil && fl.offered {
-		r.taken.Add(1)
+	for _, fl := range flights {
+		delete(r.flights, fl.id)
 	}
-	fl.pin, fl.err = pin, err
-	close(fl.done)
-	fl.leave()
-	if fl.slot != nil {
-		fl.slot.Release(1)
+	r.mu.Unlock()
+	r.listings.forget(flights)
+	var taken int64
+	for i, pin := range pins {
+		flights[i].pin = pin
+		if pin != nil && flights[i].offered {
+			taken++
+		}
+	}
+	r.taken.Add(taken)
+	slots := map[*semaphore.Weighted]int64{}
+	for _, fl := range flights {
+		fl.err = err
+		close(fl.done)
+		fl.leave()
+		slots[fl.slot]++
+	}
+	delete(slots, nil)
+	for slot, n := range slots {
+		slot.Release(n)
 	}
 }

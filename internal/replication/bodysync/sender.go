@@ -22,7 +22,7 @@ const (
 	pushWindow = 32 << 20
 	// readers is how many requests a track serves at once.
 	readers = 16
-	// A track has at most readAhead bytes on order from the disk, and no read counts as
+	// The urgent track has at most readAhead bytes on order from the disk, and no read counts as
 	// less than minRead. That keeps the disk busy; any more would only queue ahead of live syncs.
 	readAhead = 1 << 20
 	minRead   = 32 << 10
@@ -34,7 +34,7 @@ const (
 	maxMeanSize = 64 << 10
 	// retryPause is how long a body that can't be read for the moment waits for the next try.
 	retryPause = time.Second
-	// maxQueued is far more than a receiver asks for at once.
+	// maxQueued is more than a receiver asks for at once.
 	maxQueued = 16 * maxWanted
 )
 
@@ -42,9 +42,10 @@ const (
 type sender struct {
 	*Carrier
 	outlets [tracks]*outlet
-	sent    atomic.Int64 // see Carrier.Sent
-	given   atomic.Int64 // see Carrier.Crossed
-	jobs    atomic.Int64 // begun so far
+	reading *semaphore.Weighted // see readAhead
+	sent    atomic.Int64        // see Carrier.Sent
+	given   atomic.Int64        // see Carrier.Crossed
+	jobs    atomic.Int64        // begun so far
 
 	mu      sync.Mutex
 	wanted  map[mailbox.ContentID]bool // asked for and not yet begun; an id that is hurried is in both queues
@@ -67,9 +68,8 @@ type push struct {
 
 // outlet is the sending end of a track.
 type outlet struct {
-	track   track
-	large   chan struct{}
-	reading *semaphore.Weighted
+	track track
+	large chan struct{}
 
 	// Guarded by sender.mu.
 	queue   []request
@@ -91,8 +91,9 @@ type job struct {
 
 func newSender(f *Carrier) *sender {
 	s := &sender{Carrier: f, wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}, hurried: map[mailbox.ContentID]bool{}}
+	s.reading = semaphore.NewWeighted(readAhead)
 	for t := range tracks {
-		s.outlets[t] = &outlet{track: t, large: make(chan struct{}, maxLarge/tracks), reading: semaphore.NewWeighted(readAhead)}
+		s.outlets[t] = &outlet{track: t, large: make(chan struct{}, maxLarge/tracks)}
 	}
 	return s
 }
@@ -212,21 +213,28 @@ func (s *sender) begin(o *outlet, rank int) job {
 	return job{o, peer.Place{Class: peer.Awaited, Rank: rank, Begun: s.jobs.Add(1)}}
 }
 
-// sendRun ignores errors in sending: they mean that the link has ended, and next then says so.
-func (s *sender) sendRun(o job, run body.Run) {
-	cost := max(run.Size(), minRead)
-	if o.reading.Acquire(s.ctx, cost) != nil {
-		return
+// awaitDisk returns once a track may read n more bytes. Call done, once, when it has.
+func (s *sender) awaitDisk(t track, n int64) (done func(), _ error) {
+	if err := s.ctx.Err(); err != nil {
+		return nil, err
 	}
-	done := func() {}
-	if o.track == bulk {
-		done = s.bodies.Throttle().Bulk(cost)
-	} else if s.link.Flying(peer.Awaited) >= readAhead { // with a backlog that a client has opened; less may be what a late delivery waits for
+	if t == bulk {
+		return s.bodies.Throttle().Bulk(n), nil
+	}
+	if err := s.reading.Acquire(s.ctx, n); err != nil {
+		return nil, err
+	}
+	if s.link.Flying(peer.Awaited) >= readAhead { // with a backlog that a client has opened; less may be what a late delivery waits for
 		s.bodies.Throttle().GiveWay()
 	}
-	read := func() {
-		done()
-		o.reading.Release(cost)
+	return func() { s.reading.Release(n) }, nil
+}
+
+// sendRun ignores errors in sending: they mean that the link has ended, and next then says so.
+func (s *sender) sendRun(o job, run body.Run) {
+	read, err := s.awaitDisk(o.track, max(run.Size(), minRead))
+	if err != nil {
+		return
 	}
 	send := func(run []body.Loaded) {
 		for len(run) > 0 {
@@ -259,7 +267,7 @@ func (s *sender) failed(o job, id mailbox.ContentID, err error) {
 				s.sendRun(o, body.Run{IDs: []mailbox.ContentID{id}})
 			}
 		})
-	} else if s.claim(id) {
+	} else if len(s.claim([]body.Loaded{{ID: id}})) > 0 {
 		_ = s.send(o, s.link.Urgent, kindAbsent, id, nil)
 	}
 }
@@ -270,10 +278,12 @@ func (s *sender) sendLoaded(o job, run []body.Loaded) {
 	if err != nil {
 		return
 	}
-	run = slices.DeleteFunc(run, func(r body.Loaded) bool { return !s.claim(r.ID) })
+	run = s.claim(run)
+	var size int64
 	for _, r := range run {
-		s.sent.Add(segment.BodySize(r.Bytes))
+		size += segment.BodySize(r.Bytes)
 	}
+	s.sent.Add(size)
 	switch parts := (frame{kind: kindRun, track: o.track}).with(run); {
 	case len(run) == 0:
 		pass.Cancel()
@@ -301,16 +311,17 @@ func fitting(run []body.Loaded, room int) int {
 	return len(run)
 }
 
-// claim reports whether a body is still to be sent. Until the last moment, the urgent track may take it.
-func (s *sender) claim(id mailbox.ContentID) bool {
+// claim returns those of the bodies that are still to be sent. Until the last moment, the urgent track may take one.
+func (s *sender) claim(run []body.Loaded) []body.Loaded {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	wanted := s.wanted[id]
-	delete(s.wanted, id)
-	if wanted {
-		s.given.Add(1)
-	}
-	return wanted
+	run = slices.DeleteFunc(run, func(r body.Loaded) bool {
+		wanted := s.wanted[r.ID]
+		delete(s.wanted, r.ID)
+		return !wanted
+	})
+	s.given.Add(int64(len(run)))
+	return run
 }
 
 // next returns the next bodies to send, or retires the worker.

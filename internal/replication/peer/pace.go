@@ -87,6 +87,13 @@ func (l *Link) PieceSize() int {
 	return int(l.window.gauge.piece())
 }
 
+// Wide reports whether the path has been seen to carry several times its first window promptly.
+func (l *Link) Wide() bool {
+	l.window.mu.Lock()
+	defer l.window.mu.Unlock()
+	return l.window.gauge.unpaced() > minUnpaced
+}
+
 // Flying is how many bytes of a class are on their way.
 func (l *Link) Flying(class Class) int {
 	l.window.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"twinbox.dev/twinbox/internal/replication/bodysync"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -17,11 +18,19 @@ import (
 // A long link takes more offers at once: each lasts two round trips, and clients may have pulled most of its bodies already.
 const (
 	minOffers    = 6
+	maxOffers    = 16
 	timePerOffer = 8 * time.Millisecond
 )
 
 // offerBytes keeps offers of large mail short. What is on offer may cross again after a loss of power.
 const offerBytes = 24 << 20
+
+// An offer of small mail spends its life waiting for round trips and syncs. So while offers
+// are answered within promptOffer, more and more of those share the place of one large one.
+const (
+	promptOffer = 200 * time.Millisecond
+	maxSharing  = 8
+)
 
 // backfill offers the bodies that arrived while the peer was away, or all to one that is being rebuilt, in the order in which they lie on disk:
 // account by account, each would cost a read of its own. It is only a short cut, as the peer pulls any that it still lacks afterwards.
@@ -53,9 +62,10 @@ func (b *backfill) run(beingRebuilt bool) error {
 	if err != nil {
 		return err
 	}
-	o := &offering{link: b.link, sieve: sieve, mu: newLock()}
+	o := &offering{link: b.link, sieve: sieve, sharing: 1, mu: newLock()}
 	o.group, o.ctx = errgroup.WithContext(b.ctx)
-	o.group.SetLimit(min(minOffers+int(b.roundTrip/timePerOffer), bodysync.MaxOffers))
+	o.group.SetLimit(b.carrier.MaxOffers())
+	o.room = semaphore.NewWeighted(offerBytes * min(minOffers+int64(b.roundTrip/timePerOffer), maxOffers))
 	err = o.offerUnsent()
 	if err == nil && !beingRebuilt && b.allIsWanted(o.ctx) {
 		err = o.offerAll()
@@ -80,10 +90,12 @@ type offering struct {
 	link  *link
 	sieve *body.Sieve
 	group *errgroup.Group
-	ctx   context.Context // ends if one of them fails
+	room  *semaphore.Weighted // in bytes
+	ctx   context.Context     // ends if one of them fails
 
-	mu   lock
-	open []*offer // in order, from the first that the peer has yet to answer
+	mu      lock
+	sharing int64    // from 1 to maxSharing
+	open    []*offer // in order, from the first that the peer has yet to answer
 }
 
 type offer struct {
@@ -112,8 +124,8 @@ func (o *offering) offerUnsent() error {
 // offerAll goes on from where an earlier link had got to with the same disk.
 func (o *offering) offerAll() error {
 	r := o.link.r
-	// A rebuild's joins take longer than its bodies, so those need not risk a young link's short leases while the window finds its size.
-	for r.side.Young() && sleep.For(o.ctx, r.timing.Glance()) {
+	// On a narrow path, bodies would risk a young link's short leases while the window finds its size.
+	for r.side.Young() && !o.link.Wide() && sleep.For(o.ctx, r.timing.Glance()) {
 	}
 	reached, err := r.store.Offered(r.state.Load().self.PeerBirth)
 	if err != nil {
@@ -130,26 +142,40 @@ func (o *offering) offerAll() error {
 func (o *offering) start(page []body.Placed, taken func(from, to int) error) {
 	for next := 0; next < len(page); {
 		from := next
-		for size := int64(0); next < len(page) && size < offerBytes; next++ {
+		var size int64
+		for ; next < len(page) && size < offerBytes; next++ {
 			size += page[next].At.Length
 		}
 		to := next
 		f := &offer{bodies: page[from:to], then: func() error { return taken(from, to) }}
 		o.mu.Lock()
 		o.open = append(o.open, f)
+		size = min(max(size, offerBytes/o.sharing), offerBytes)
 		o.mu.Unlock()
-		o.group.Go(func() error { return o.make(f) })
+		if o.room.Acquire(o.ctx, size) != nil {
+			return
+		}
+		o.group.Go(func() error {
+			defer o.room.Release(size)
+			return o.make(f)
+		})
 	}
 }
 
 // make leaves out the mail that has been deleted.
 func (o *offering) make(f *offer) error {
+	began := time.Now()
 	used, err := o.sieve.InUse(f.bodies)
 	if err == nil && len(used) > 0 {
 		err = o.link.carrier.Offer(o.ctx, used)
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if time.Since(began) > promptOffer+2*o.link.roundTrip {
+		o.sharing = max(o.sharing-1, 1)
+	} else if len(used) > bodysync.MaxOffered/2 { // a short one is prompt on any link
+		o.sharing = min(o.sharing+1, maxSharing)
+	}
 	f.answered = err == nil
 	for ; err == nil && len(o.open) > 0 && o.open[0].answered; o.open = o.open[1:] {
 		err = o.open[0].then()
