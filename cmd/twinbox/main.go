@@ -24,6 +24,7 @@ type commands struct {
 	DeclareGone declareGoneCommand `cmd:"" help:"Say that the peer's machine is lost, so that mail which comes until it is replaced keeps its UIDs."`
 	Reinstate   reinstateCommand   `cmd:"" help:"Put a machine that has been replaced back into service."`
 	Admit       admitCommand       `cmd:"" help:"Take the mail of a machine that this side refuses, and let it in."`
+	Volume      volumeCommand      `cmd:"" help:"Say that one of a server's volumes has been replaced."`
 	Init        initCommand        `cmd:"" help:"Write the configuration and the key for a new pair."`
 	Config      configCommand      `cmd:"" help:"Work with a configuration file."`
 	Account     accountCommand     `cmd:"" help:"Edit the accounts: in a fleet's directory, or in the file of each side of a lone pair."`

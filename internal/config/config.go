@@ -18,11 +18,12 @@ import (
 
 // Config is a configuration file, with its defaults filled in and its paths made absolute.
 type Config struct {
-	SideName string `toml:"side"`
-	Pair     string `toml:"pair"`
-	Data     string `toml:"data"`
-	Witness  string `toml:"witness"`
-	Accounts string `toml:"accounts"`
+	SideName  string `toml:"side"`
+	Pair      string `toml:"pair"`
+	Data      string `toml:"data"`
+	Witness   string `toml:"witness"`
+	Accounts  string `toml:"accounts"`
+	CacheSize Size   `toml:"cache_size"` // of metadata; 0 follows the machine
 	// Database keeps the accounts in step with SQL or LDAP. The gain was not measured. With 5,000 accounts a side used 1.6 s of CPU in
 	// 30 s, and with 400,000, 7.0 s. It is off because a pair needs no other machine. Set it if the users are already kept in one. See
 	// journal/databases.md.

@@ -33,6 +33,8 @@ type Options struct {
 	Side          mailbox.Side
 	FS            vfs.FS
 	Data, Witness string
+	Volumes       []string           // see store.Options
+	Cache         int64              // the same
 	Testimony     protocol.Testimony // of a second witness, if there is one
 	Keys          func() []string    // see peer.Options
 	PeerListener  net.Listener       // the node closes it, once Open has succeeded
@@ -80,7 +82,8 @@ func Open(o Options) (*Node, error) {
 	}
 
 	var metadataReads, bodyReads disk.Watch
-	meta, err := store.Open(store.Options{FS: metadataReads.Reads(o.FS), Dir: o.Data, Witness: o.Witness, Testimony: o.Testimony, Side: o.Side, Log: o.Log})
+	meta, err := store.Open(store.Options{FS: metadataReads.Reads(o.FS), Dir: o.Data, Volumes: o.Volumes, Cache: o.Cache,
+		Witness: o.Witness, Testimony: o.Testimony, Side: o.Side, Log: o.Log})
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +92,7 @@ func Open(o Options) (*Node, error) {
 		recovering, disk := meta.Recovering(), meta.Disk()
 		return recovering || len(disk.Gaps.Open()) > 0
 	}
-	bodies, err := body.Open(body.Options{FS: bodyReads.Reads(o.FS), Dir: meta.BodyDir(), DB: meta.DB(), Claims: meta.Claims(),
+	bodies, err := body.Open(body.Options{FS: bodyReads.Reads(o.FS), Dir: meta.BodyDir(), Volumes: meta.Volumes(), DB: meta.DB(), Claims: meta.Claims(),
 		Budget: o.DiskBudget, KeepAll: keepAll, Sync: meta.SyncToDestroy, Fail: meta.Fail, Log: o.Log})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the bodies in %s: %w", o.Data, err), meta.Close())

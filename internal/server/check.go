@@ -22,12 +22,13 @@ import (
 func (s *Server) Check(ctx context.Context) (notes []string, _ error) {
 	notes, fileErr := s.unused()
 	more, databaseErr := s.checkDatabase(ctx)
+	volumes, volumesErr := s.checkVolumes()
 	clashes, unusable := s.ports().free(anywhere), s.ports().free(freeButForUs)
 	// The file may be meant for another machine, and a service manager may make a socket's folder. So these are only notes.
 	if unusable != nil && clashes == nil {
 		notes = append(notes, "on this machine, as it is now, the server couldn't listen: "+unusable.Error())
 	}
-	return slices.Concat(notes, s.uneditable(), more), errors.Join(fileErr, databaseErr, clashes,
+	return slices.Concat(notes, s.uneditable(), more, volumes, s.cacheNotes()), errors.Join(fileErr, databaseErr, volumesErr, clashes,
 		checkKind("data", s.config.Data, fs.ModeDir, "a folder"), checkKind("witness", s.config.Witness, 0, "a file"))
 }
 

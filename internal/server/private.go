@@ -4,10 +4,10 @@ import (
 	"os"
 )
 
-// warnOfExposures tells the operator, at the start, of what is less private than it could be.
+// warnOfExposures tells the operator, at the start, of what is less private than it could be, or not as asked for.
 func (s *Server) warnOfExposures() {
-	for _, exposure := range s.config.Exposures() {
-		s.log.Warn(exposure)
+	for _, warning := range append(s.config.Exposures(), s.cacheNotes()...) {
+		s.log.Warn(warning)
 	}
 	if os.Geteuid() == 0 {
 		s.log.Warn("running as root, so a flaw in the server would give away the whole machine: give it a user of its own, as deploy/twinbox.service does")

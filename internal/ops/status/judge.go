@@ -160,6 +160,7 @@ func (p *Pair) judgeSide(s Side) {
 	} else if s.DiskNearlyFull {
 		p.note(Warning, "side %s's disk is filling up (%s), and once it is full deliveries are deferred: add space, or raise disk_budget", s.Side, s.diskUse())
 	}
+	p.judgeVolumes(s)
 	if s.DiskStalls() {
 		p.note(Critical, "side %s has been waiting for its disk for %v", s.Side, s.Stalled)
 	}

@@ -59,6 +59,7 @@ func (s scrape) Collect(to chan<- prometheus.Metric) {
 	side.Linked = counts.Linked // as of the count of links, or one that has just come up would seem to have ended
 	to <- prometheus.MustNewConstMetric(prometheus.NewDesc("twinbox_info", "Which side this is, and its release.", nil,
 		prometheus.Labels{"side": side.Side, "version": side.Version}), prometheus.GaugeValue, 1)
+	collectVolumes(side, to)
 	for kind, values := range map[prometheus.ValueType][]value{prometheus.GaugeValue: gauges(side), prometheus.CounterValue: counters(counts)} {
 		for _, v := range values {
 			to <- prometheus.MustNewConstMetric(prometheus.NewDesc("twinbox_"+v.name, v.help, nil, nil), kind, v.value)

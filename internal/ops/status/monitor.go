@@ -206,7 +206,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		Importing: len(s.Unserved), ImportingNames: m.someNames(s.Unserved),
 		LossAccounts: len(s.Losses.Accounts), LossNames: m.someNames(s.Losses.Accounts),
 	}
-	side.Unrebuilt = s.Unrebuilt
+	side.Unrebuilt, side.Volumes = s.Unrebuilt, s.Bodies.Volumes
 	side.Machine, side.StandingBy, side.Refused = replica.MachineName(&disk), disk.Service == protocol.StandingBy, m.node.Refused()
 	if disk.Fill != merge.Resumed && !disk.PeerGone {
 		side.Unfilled = s.Backlog.Refilling

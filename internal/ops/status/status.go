@@ -107,6 +107,8 @@ type Side struct {
 	// DiskUsed is the share in use of the file system, as df counts it, or of disk_budget if that is more. It is nil if unknown.
 	DiskUsed       *float64 `json:"disk_used"`
 	DiskNearlyFull bool     `json:"disk_nearly_full"`
+	// Volumes begins with the data folder. It is empty if all mail is there.
+	Volumes []Volume `json:"volumes,omitempty"`
 
 	Deleted Deleted `json:"deleted_mail"`
 	Scrub   Scrub   `json:"scrub"`

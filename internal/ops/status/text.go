@@ -78,6 +78,9 @@ func (p Pair) Print(out io.Writer) {
 	})
 	row("stored", func(s Side) string { return amount.Size(s.Stored) + either(s.DiskFull, " (full)", "") })
 	row("disk", Side.diskUse)
+	for _, path := range volumePaths(p.Sides[:]) {
+		row("  "+path, func(s Side) string { return s.volumeUse(path) })
+	}
 	row("deleted mail", func(s Side) string { return s.Deleted.String() })
 	row("scrub", func(s Side) string { return s.Scrub.String() })
 	row("a new disk here", func(s Side) string { return either(s.WitnessClear, "keeps every UID", "may change recent UIDs") })

@@ -26,6 +26,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/storage/volume"
 )
 
 var (
@@ -41,13 +42,15 @@ var (
 	errClosed   = fmt.Errorf("the body store is closed: %w", backend.ErrUnavailable)
 )
 
-// Options says where a store lives. Claims, Budget and KeepAll may be left out.
+// Options says where a store lives. Claims, Volumes, Budget and KeepAll may be left out.
 type Options struct {
 	FS  vfs.FS
 	Dir string
 	DB  *pebble.DB
 	// Claims is where the caller notes the bodies that it links.
 	Claims *Claims
+	// Volumes begins with Dir.
+	Volumes *volume.Set
 	// Budget bounds the bytes of all segments; 0 leaves that to the disk.
 	Budget int64
 	// KeepAll forbids collection, even on a full disk, for as long as references may be missing.
@@ -88,7 +91,10 @@ type Store struct {
 
 // Open opens or creates a store. Its cost does not depend on the number of bodies.
 func Open(o Options) (*Store, error) {
-	segments, err := segment.Open(o.FS, o.Dir, o.Fail)
+	if o.Volumes == nil {
+		o.Volumes = volume.Only(o.FS, o.Dir)
+	}
+	segments, err := segment.Open(o.FS, o.Dir, o.Fail, o.Volumes.Dirs()[1:]...)
 	if err != nil {
 		return nil, fmt.Errorf("opening the message bodies: %w", err)
 	}
@@ -152,6 +158,7 @@ type Stats struct {
 	Reclaimed int64   // bytes of the segments that collection has removed
 	Rewritten int64   // bytes that it copied to do so
 	Damaged   int64   // copies that a read found damaged
+	Volumes   []VolumeStats
 
 	Unchecked   bool  // CheckFiles has work to do
 	LossVersion int64 // rises whenever the list of losses gets worse
@@ -166,6 +173,7 @@ func (s *Store) Stats() Stats {
 		Reclaimed: s.collector.reclaimed.Load(),
 		Rewritten: s.collector.rewritten.Load(),
 		Damaged:   s.damaged.Load(),
+		Volumes:   s.space.volumeStats(),
 
 		Unchecked:   s.losses.unchecked.Load(), // first, as it ends only after the version has risen
 		LossVersion: s.losses.version.Load(),

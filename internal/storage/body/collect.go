@@ -107,7 +107,7 @@ func (c *collector) forbidden() bool {
 }
 
 func (c *collector) due(waited time.Duration) bool {
-	freed, low := c.freed.Load(), c.space.low()
+	freed, low := c.freed.Load(), c.space.low() || c.space.anySheds()
 	switch {
 	case freed > 0 && (low || freed > c.segments.Bytes()/10):
 		return true
@@ -161,7 +161,7 @@ func (c *collector) pass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.space.explain(c.evacuate(ctx, c.victims(all)))
+	return c.space.explain(cmp.Or(c.evacuate(ctx, c.victims(all)), c.drain(ctx)))
 }
 
 // evacuate moves what is live out of the victims and removes them. The counts only

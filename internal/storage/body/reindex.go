@@ -28,6 +28,7 @@ func Reindex(fs vfs.FS, dir string, db *pebble.DB, others ...string) (int64, err
 		scans.Go(func() error {
 			batch := db.NewBatch()
 			defer batch.Close()
+			_ = batch.Delete(countKey(id), nil) // so that collection vets what is found
 			whole, err := segments.Scan(codec, id, func(content mailbox.ContentID, size int64, at segment.Location) {
 				entry{Location: at, size: size}.put(batch, content)
 				found.Add(1)

@@ -55,10 +55,10 @@ func (s *Store) Excess() int64 {
 // excess goes by the limit that would be reached first: the budget, or the disk.
 func (s *space) excess() int64 {
 	m, stored := s.current(), s.segments.Bytes()
-	if s.budget > 0 && s.budget-stored <= s.free(m)-m.reserve {
+	if s.budget > 0 && s.budget-stored <= s.free(m)-m.bodies.reserve {
 		return max(0, stored-s.budget/4*3)
 	}
-	return max(0, max(m.total/4, 2*m.reserve)-s.free(m))
+	return max(0, max(m.bodies.total/4, 2*m.bodies.reserve)-s.free(m))
 }
 
 // Squeeze is Collect, but goes to as much trouble as on a disk that is nearly full.

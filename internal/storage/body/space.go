@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/storage/volume"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -40,6 +40,8 @@ type space struct {
 	dir      string
 	budget   int64
 	segments *segment.Dir
+	volumes  *volume.Set
+	mounts   []mount
 	db       *pebble.DB
 	log      *slog.Logger
 
@@ -56,10 +58,14 @@ type space struct {
 func Ballast(fs vfs.FS, dir string) string { return fs.PathJoin(dir, "ballast") }
 
 type measurement struct {
-	when          time.Time
-	stored        int64 // the segments' bytes at the time
-	total         int64 // as df's percentage counts it: without the blocks that we may not use
-	free, reserve int64
+	when     time.Time
+	stored   int64 // the segments' bytes at the time
+	capacity       // of the metadata's file system
+	volumes  []capacity
+
+	// The rest is of the volumes that take mail.
+	bodies         capacity
+	room, mostFree int64
 }
 
 // base is the part of the reserve that doesn't grow. The ballast goes by it, as its blocks are for the very end.
@@ -69,6 +75,7 @@ func (m *measurement) nearlyGone() bool { return m.free < m.base()/4 }
 
 func newSpace(o Options, segments *segment.Dir) *space {
 	s := &space{fs: o.FS, dir: o.Dir, budget: o.Budget, segments: segments, db: o.DB, log: o.Log, ballast: -1}
+	s.volumes, s.mounts = o.Volumes, mountsOf(o.FS, o.Volumes, segments)
 	s.weighMetadata()
 	s.measure()
 	return s
@@ -76,6 +83,9 @@ func newSpace(o Options, segments *segment.Dir) *space {
 
 func (s *space) watch(ctx context.Context) {
 	for pause := watchEvery; sleep.For(ctx, pause); {
+		for _, v := range s.mounts {
+			s.volumes.Review(v.Volume, v.segments.Empty(), s.log)
+		}
 		s.weighMetadata()
 		s.measure()
 		if m := s.last.Load(); m.nearlyGone() {
@@ -101,18 +111,16 @@ func (s *space) measure() {
 }
 
 func (s *space) measureLocked() {
-	m := &measurement{when: time.Now(), stored: s.segments.Bytes(), free: math.MaxInt64 / 2}
-	// A file system that can't tell still refuses a write when it is full.
-	if usage, err := s.fs.GetDiskUsage(s.dir); err == nil {
-		m.total, m.free = int64(usage.UsedBytes+usage.AvailBytes), int64(usage.AvailBytes)
-		m.reserve = reserveFor(int64(usage.TotalBytes), s.metadata.Load())
+	m := &measurement{when: time.Now(), stored: s.segments.Bytes()}
+	s.measureVolumes(m)
+	if m.reserve > 0 {
 		s.trim(m)
 	}
 	s.last.Store(m)
 	if full := s.full(m); full != s.wasFull {
 		if s.wasFull = full; full {
 			s.log.Warn("the disk is full: new mail is deferred until mail is deleted or space is added",
-				"dir", s.dir, "free", m.free, "reserve", m.reserve, "stored", m.stored, "budget", s.budget)
+				"dir", s.dir, "free", m.free, "reserve", m.reserve, "room_for_mail", m.room, "stored", m.stored, "budget", s.budget)
 		} else {
 			s.log.Info("the disk has room again", "dir", s.dir)
 		}
@@ -166,19 +174,20 @@ func (s *space) current() *measurement {
 	return s.last.Load()
 }
 
-// free estimates the disk's free space, the reserve included.
-func (s *space) free(m *measurement) int64 { return m.free - (s.segments.Bytes() - m.stored) }
+// growth returns what has been stored since a measurement.
+func (s *space) growth(m *measurement) int64 { return s.segments.Bytes() - m.stored }
+
+// free estimates the volumes' free space, the reserve included.
+func (s *space) free(m *measurement) int64 { return m.bodies.free - s.growth(m) }
 
 func (s *space) full(m *measurement) bool {
-	return s.free(m) < m.reserve || s.budget > 0 && s.segments.Bytes() >= s.budget
+	return m.room <= max(0, s.growth(m)) || m.free < m.reserve/2 || s.budget > 0 && s.segments.Bytes() >= s.budget
 }
 
 // used is Stats.Used. It goes by the last measurement, and so never waits for the disk.
 func (s *space) used() float64 {
-	m, fraction := s.last.Load(), -1.0
-	if m.total > 0 {
-		fraction = 1 - float64(m.free)/float64(m.total)
-	}
+	m := s.last.Load()
+	fraction := max(m.used(), m.bodies.used())
 	if s.budget > 0 {
 		fraction = max(fraction, float64(s.segments.Bytes())/float64(s.budget))
 	}
@@ -196,11 +205,14 @@ func (s *space) admit() error {
 // low reports whether the store is full or soon will be.
 func (s *space) low() bool {
 	m := s.current()
-	return s.free(m) < 2*m.reserve || s.budget > 0 && s.segments.Bytes() > s.budget-s.budget/8
+	return s.free(m) < 2*m.bodies.reserve || m.free < m.reserve || s.budget > 0 && s.segments.Bytes() > s.budget-s.budget/8
 }
 
 // canCopy reports whether collection may write n bytes, and still leave Pebble as much again.
-func (s *space) canCopy(n int64) bool { return n == 0 || s.free(s.current()) > 2*n }
+func (s *space) canCopy(n int64) bool {
+	m := s.current()
+	return n == 0 || m.mostFree-s.growth(m) > 2*n
+}
 
 // explain turns the file system's word for a full disk into ours.
 func (s *space) explain(err error) error {

@@ -1,24 +1,27 @@
 package store
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// cacheSize is that of Pebble's cache, and counts the memtables too.
-var cacheSize = sync.OnceValue(func() int64 {
+var memoryLimit = sync.OnceValue(func() uint64 {
 	limit, _ := memlimit.FromCgroup() // 0 if there is none
-	return cacheFor(runtime.GOMAXPROCS(0), limit)
+	return limit
 })
 
-// cacheFor keeps to a quarter of a limit on memory, but leaves room for two memtables and as much as one of blocks.
+// CacheSize returns that of Pebble's cache, which counts the memtables too. wanted is 0 if the operator has not said.
+func CacheSize(wanted int64) int64 { return cacheFor(wanted, runtime.GOMAXPROCS(0), memoryLimit()) }
+
+// cacheFor keeps to a quarter of a limit on memory, as Go's heap gets most of the rest, but leaves room for two memtables and as much as one of blocks.
 // Pebble gives its cache four locks for each CPU, but only four in all unless each then has 4 MiB, and on a large machine those are fought over.
-func cacheFor(cores int, limit uint64) int64 {
-	size := min(max(320, 16*int64(cores)), 1024) << 20
-	if limit == 0 {
-		return size
+func cacheFor(wanted int64, cores int, limit uint64) int64 {
+	size := cmp.Or(wanted, min(max(320, 16*int64(cores)), 1024)<<20)
+	if limit > 0 {
+		size = min(size, int64(limit/4))
 	}
-	return min(size, max(int64(limit/4), 3*memTableSize))
+	return max(size, 3*memTableSize)
 }

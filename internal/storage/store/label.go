@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"strings"
@@ -32,7 +31,7 @@ const beforeRelease1 = "before release 1.0, and has been left as it is: run the 
 
 // RefuseOld fails for a data folder, or a backup of one, from before release 1.0. Those had no checksum in their labels.
 func RefuseOld(fsys vfs.FS, dir string) error {
-	data, _ := readFile(fsys, fsys.PathJoin(dir, labelFile)) // any other trouble is for those who go on to read the folder
+	data, _ := disk.ReadFile(fsys, fsys.PathJoin(dir, labelFile)) // any other trouble is for those who go on to read the folder
 	var format int
 	_, _ = fmt.Sscanf(string(data), "twinbox format %d", &format)
 	if _, rest, ended := strings.Cut(string(data), "\n"); ended && rest == "" && format != 0 && format < oldestFormat {
@@ -43,7 +42,7 @@ func RefuseOld(fsys vfs.FS, dir string) error {
 
 // checkLabel passes over a damaged label if the folder is known to be of our format: the metadata says the rest.
 func (s *Store) checkLabel(seen *protocol.Witness, ours bool) error {
-	data, err := readFile(s.opts.FS, s.labelPath())
+	data, err := disk.ReadFile(s.opts.FS, s.labelPath())
 	if data == nil && err == nil || err != nil && !isDamage(err) {
 		return err
 	}
@@ -82,18 +81,9 @@ func (s *Store) label(d *protocol.Disk) string {
 	return withChecksum(fmt.Sprintf(labelText, Format, s.opts.Side, min(d.Pair, d.NamedPair())))
 }
 
-func writeFile(fsys vfs.FS, name, text string) error {
-	f, err := fsys.Create(name, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write([]byte(text))
-	return errors.Join(err, f.Sync(), f.Close())
-}
-
 func (s *Store) writeLabel(d *protocol.Disk) error {
 	fsys, text := s.opts.FS, s.label(d)
-	if old, _ := readFile(fsys, s.labelPath()); string(old) == text { // one that can't be read is replaced
+	if old, _ := disk.ReadFile(fsys, s.labelPath()); string(old) == text { // one that can't be read is replaced
 		return nil
 	}
 	// A label must never name a pair that the witness might not.
@@ -101,12 +91,7 @@ func (s *Store) writeLabel(d *protocol.Disk) error {
 		return s.witness.explain(err)
 	}
 	// Each attempt starts afresh, so none trusts a sync that has failed.
-	if err := s.fs.Retry(func() error {
-		if err := writeFile(fsys, s.labelPath()+".new", text); err != nil {
-			return err
-		}
-		return fsys.Rename(s.labelPath()+".new", s.labelPath())
-	}); err != nil {
+	if err := s.fs.Retry(func() error { return disk.ReplaceFile(fsys, s.labelPath(), text) }); err != nil {
 		return err
 	}
 	return disk.SyncDir(fsys, s.opts.Dir)

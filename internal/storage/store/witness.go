@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
-	"io/fs"
 	"os"
 	"reflect"
 	"slices"
@@ -38,20 +36,9 @@ type witness struct {
 	writes   disk.Watch // those that a sync of the store waits for
 }
 
-func readFile(fsys vfs.FS, path string) ([]byte, error) {
-	f, err := fsys.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	return io.ReadAll(disk.Insistent{File: f})
-}
-
 // readWitness returns nil if there is none. One that is damaged is as good as none.
 func readWitness(fsys vfs.FS, path string) (*protocol.Witness, error) {
-	data, err := readFile(fsys, path)
+	data, err := disk.ReadFile(fsys, path)
 	if err != nil && !isDamage(err) {
 		return nil, fmt.Errorf("reading the witness: %w", err)
 	}
@@ -106,7 +93,7 @@ func (w *witness) remake(fsys vfs.FS) error {
 	if err != nil || !info.Mode().IsRegular() { // a link may be what keeps it off the mail's disk
 		return err
 	}
-	data, err := readFile(fsys, w.path)
+	data, err := disk.ReadFile(fsys, w.path)
 	if err != nil {
 		return err
 	}

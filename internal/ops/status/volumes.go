@@ -1,0 +1,67 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/volume"
+	"twinbox.dev/twinbox/internal/support/amount"
+)
+
+// Volume is a side's data folder, or one of its volumes.
+type Volume = body.VolumeStats
+
+// volumePaths returns those of both sides, each once.
+func volumePaths(sides []Side) (paths []string) {
+	for _, s := range sides {
+		for _, v := range s.Volumes {
+			if !slices.Contains(paths, v.Path) {
+				paths = append(paths, v.Path)
+			}
+		}
+	}
+	return paths
+}
+
+func (s Side) volumeUse(path string) string {
+	i := slices.IndexFunc(s.Volumes, func(v Volume) bool { return v.Path == path })
+	if i < 0 {
+		return "none"
+	}
+	v := s.Volumes[i]
+	used := fmt.Sprintf("%d%% used", 100*(v.Size-v.Free)/max(v.Size, 1))
+	switch {
+	case v.State == volume.Missing:
+		return "missing"
+	case v.State == volume.Retiring:
+		return amount.Size(v.Stored) + " still to move"
+	case v.State == volume.Retired:
+		return either(v.Data, "metadata, "+used, "retired")
+	}
+	return either(v.Data, "metadata and ", "") + amount.Size(v.Stored) + ", " + either(v.Full, "full", used)
+}
+
+func (p *Pair) judgeVolumes(s Side) {
+	for _, v := range s.Volumes {
+		if v.State == volume.Missing {
+			p.note(Critical, "side %s's volume %s has gone: stop the server, and mount or replace it; see docs/runbook/volumes.md", s.Side, v.Path)
+		}
+	}
+}
+
+func collectVolumes(s Side, to chan<- prometheus.Metric) {
+	for _, v := range s.Volumes {
+		for _, gauge := range []value{
+			{"volume_stored_bytes", float64(v.Stored), "Bodies on a volume, or in the data folder."},
+			{"volume_size_bytes", float64(v.Size), "The size of its file system."},
+			{"volume_free_bytes", float64(v.Free), "The free space of its file system."},
+			{"volume_takes_mail", bit(v.State == volume.Active && !v.Full), "0 if it is full, missing or retiring, or has only metadata."},
+			{"volume_missing", bit(v.State == volume.Missing), "1 if it has been unmounted or emptied, or has failed, while the server runs."},
+		} {
+			to <- prometheus.MustNewConstMetric(prometheus.NewDesc("twinbox_"+gauge.name, gauge.help, []string{"path"}, nil), prometheus.GaugeValue, gauge.value, v.Path)
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package body
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/storage/volume"
+)
+
+// drainTurn is how long one pass moves segments between volumes, before it leaves the rest to the next.
+const drainTurn = 30 * time.Second
+
+// A mount is a volume, with its segments and its file system.
+type mount struct {
+	*volume.Volume
+	segments *segment.Volume
+	device   uint64 // 0 if it isn't known
+	home     bool   // its file system has the metadata too
+}
+
+func mountsOf(fs vfs.FS, volumes *volume.Set, segments *segment.Dir) (mounts []mount) {
+	home := disk.Device(fs, volumes.Data)
+	for i, v := range volumes.All {
+		device := disk.Device(fs, v.Dir)
+		mounts = append(mounts, mount{v, segments.Volumes()[i], device, device == home && (i == 0 || home != 0)})
+	}
+	return mounts
+}
+
+// capacity is that of a file system, or of several together.
+type capacity struct {
+	total         int64 // as df's percentage counts it: without the blocks that we may not use
+	free, reserve int64
+}
+
+func (c capacity) room() int64 { return c.free - c.reserve }
+
+// used is negative if there is no telling.
+func (c capacity) used() float64 {
+	if c.total == 0 {
+		return -1
+	}
+	return 1 - float64(c.free)/float64(c.total)
+}
+
+func (s *space) capacityOf(dir string) capacity {
+	usage, err := s.fs.GetDiskUsage(dir)
+	if err != nil { // a file system that can't tell still refuses a write when it is full
+		return capacity{free: math.MaxInt64 / 2 / int64(len(s.mounts))}
+	}
+	return capacity{int64(usage.UsedBytes + usage.AvailBytes), int64(usage.AvailBytes), reserveFor(int64(usage.TotalBytes), s.metadata.Load())}
+}
+
+// measureVolumes fills in m, and tells the segments where there is room.
+func (s *space) measureVolumes(m *measurement) {
+	spread := slices.ContainsFunc(s.mounts, func(v mount) bool { return !v.home && v.State() == volume.Active })
+	counted := map[uint64]bool{}
+	for _, v := range s.mounts {
+		c := s.capacityOf(v.Dir)
+		switch {
+		case !v.home:
+			c.reserve = min(c.reserve, baseReserve)
+		case spread: // the metadata goes on growing once this volume is full
+			c.reserve *= 2
+		}
+		m.volumes = append(m.volumes, c)
+		if v.State() != volume.Active {
+			v.segments.SetRoom(segment.Shut)
+			continue
+		}
+		v.segments.SetRoom(c.room())
+		if !counted[v.device] {
+			counted[v.device] = v.device != 0
+			m.bodies = capacity{m.bodies.total + c.total, m.bodies.free + c.free, m.bodies.reserve + c.reserve}
+			m.room, m.mostFree = m.room+max(0, c.room()), max(m.mostFree, c.free)
+		}
+	}
+	if m.capacity = m.volumes[0]; spread {
+		m.capacity = s.capacityOf(s.volumes.Data)
+	}
+}
+
+// VolumeStats describes the data folder, or a volume.
+type VolumeStats struct {
+	Path   string       `json:"path"`
+	State  volume.State `json:"state"` // as a place for bodies
+	Data   bool         `json:"metadata"`
+	Stored int64        `json:"stored_bytes"`
+	Size   int64        `json:"size_bytes"` // of its file system; 0 if there is no telling
+	Free   int64        `json:"free_bytes"`
+	Full   bool         `json:"full"`
+}
+
+// volumeStats goes by the last measurement. It returns nothing if all is in the data folder.
+func (s *space) volumeStats() (all []VolumeStats) {
+	if len(s.mounts) == 1 {
+		return nil
+	}
+	for i, c := range s.last.Load().volumes {
+		v := s.mounts[i]
+		all = append(all, VolumeStats{v.Path, v.State(), i == 0, v.segments.Bytes(), c.total, min(c.free, c.total), c.room() <= 0})
+	}
+	return all
+}
+
+// sheds reports whether a volume's segments should move to others, and can without leaving new mail short.
+// It is retiring, or the metadata needs its room.
+func (s *space) sheds(on *segment.Volume) bool {
+	m, i := s.current(), slices.IndexFunc(s.mounts, func(v mount) bool { return v.segments == on })
+	v, c := s.mounts[i], m.volumes[i]
+	crowded := v.home && v.State() == volume.Active && c.free < c.reserve/4*3
+	return (crowded || v.State() == volume.Retiring) && !on.Empty() && m.room > m.bodies.reserve/2
+}
+
+func (s *space) anySheds() bool { return slices.ContainsFunc(s.segments.Volumes(), s.sheds) }
+
+// drain moves whole files, which costs the index nothing, and leaves the next backup nothing to copy.
+// One that can't be read is emptied as collection does it, which saves what it can and has the peer send the rest.
+func (c *collector) drain(ctx context.Context) error {
+	if !c.space.anySheds() {
+		return nil
+	}
+	var moves errgroup.Group
+	moves.SetLimit(len(c.space.mounts))
+	var mu sync.Mutex
+	var unreadable []usage
+	began := time.Now()
+	for id, size := range c.segments.Sizes() {
+		if time.Since(began) > drainTurn || ctx.Err() != nil {
+			c.Freed(c.segments.Bytes()) // for another pass at once
+			break
+		}
+		if !c.space.sheds(c.segments.VolumeOf(id)) {
+			continue
+		}
+		moves.Go(func() error {
+			err := c.segments.Move(ctx, id)
+			if !errors.Is(err, ErrDamaged) || c.isUnread(id) {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			unreadable = append(unreadable, usage{id, size, size})
+			return nil
+		})
+	}
+	err := moves.Wait()
+	return errors.Join(err, c.evacuate(ctx, unreadable))
+}

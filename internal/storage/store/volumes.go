@@ -1,0 +1,73 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/volume"
+)
+
+// stampEvery is how old a copy of a volume may be and pass for the volume after a crash. What it lacks is then repaired as any damage is.
+const stampEvery = time.Minute
+
+// SurveyVolumes says what a start would find. It changes nothing, so the server may be running.
+func SurveyVolumes(o Options) (*volume.Set, error) {
+	seen, err := readWitness(o.FS, o.Witness)
+	if err != nil {
+		return nil, err
+	}
+	layout := volume.Layout{FS: o.FS, Data: o.Dir, Volumes: o.Volumes, Side: o.Side.String()}
+	if seen != nil && !seen.Provisional {
+		layout.Pair = seen.Pair
+	}
+	return volume.Survey(layout)
+}
+
+// Volumes is for package body.
+func (s *Store) Volumes() *volume.Set { return s.volumes }
+
+func (s *Store) findVolumes() (err error) {
+	s.volumes, err = SurveyVolumes(s.opts)
+	if err != nil {
+		return err
+	}
+	return s.volumes.Err()
+}
+
+// takeVolumes follows load. The witness tells older metadata that the stamps are too coarse for.
+func (s *Store) takeVolumes(seen *protocol.Witness) error {
+	restored, err := s.exists(backupFile)
+	knownOld := restored || s.disk.Pair == 0 || s.disk.Fill.Unfilled() || s.Recovering()
+	if !knownOld && s.behind(seen) {
+		s.volumes.FindMetadataOld()
+	}
+	if err := cmp.Or(err, s.volumes.Err()); err != nil {
+		return err
+	}
+	if err := s.volumes.Lock(); err != nil {
+		return err
+	}
+	return s.volumes.Index(func(dirs []string) error {
+		s.opts.Log.Warn("reading every stored message once, so that the peer needn't send it again", "in", dirs)
+		if _, err := body.Reindex(s.opts.FS, dirs[0], s.db, dirs[1:]...); err != nil {
+			return fmt.Errorf("reading the volumes: %w", err)
+		}
+		return s.db.Flush()
+	})
+}
+
+func (s *Store) stampVolumes() error { return s.volumes.Stamp(new(s.Disk()).NamedPair()) }
+
+func (s *Store) keepStamping() {
+	for {
+		select {
+		case <-s.stopped:
+			return
+		case <-time.After(stampEvery):
+			_ = s.stampVolumes() // the last stamps stand
+		}
+	}
+}

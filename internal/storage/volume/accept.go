@@ -1,0 +1,65 @@
+package volume
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// A problem stops the start.
+type problem struct {
+	error
+	path string // that the operator may accept; "" if there is none
+}
+
+func (s *Set) refuse(format string, args ...any) {
+	s.problems = append(s.problems, problem{error: fmt.Errorf(format, args...)})
+}
+
+func (s *Set) doubt(text, path string) {
+	s.problems = append(s.problems, problem{fmt.Errorf("%s: run `twinbox volume accept %s`", text, path), path})
+}
+
+// Err returns what is wrong, and has not been accepted.
+func (s *Set) Err() (err error) {
+	for _, p := range s.problems {
+		if p.path == "" || !slices.Contains(s.markers, marker(p.path)) {
+			err = errors.Join(err, p.error)
+		}
+	}
+	return err
+}
+
+// A marker is an empty file in the data folder, so it doesn't matter which user has made it.
+const markerPrefix = "accept-"
+
+func marker(path string) string {
+	return fmt.Sprintf("%s%.8x", markerPrefix, sha256.Sum256([]byte(filepath.Clean(path))))
+}
+
+// Accept is the operator's word that what is at a path now, if anything, takes the place of what was there. It holds for one start.
+// It fails if nothing is amiss there, as it would then excuse some later mistake.
+func (s *Set) Accept(path string) error {
+	if !slices.ContainsFunc(s.problems, func(p problem) bool { return p.path != "" && marker(p.path) == marker(path) }) {
+		return errors.Join(fmt.Errorf("there is nothing to accept at %s", path), s.Err())
+	}
+	s.markers = append(s.markers, marker(path))
+	return errors.Join(disk.WriteFile(s.FS, s.FS.PathJoin(s.Data, marker(path)), ""), disk.SyncDir(s.FS, s.Data))
+}
+
+func (s *Set) dropMarkers() error {
+	if len(s.markers) == 0 {
+		return nil
+	}
+	for _, name := range s.markers {
+		if err := s.FS.RemoveAll(s.FS.PathJoin(s.Data, name)); err != nil {
+			return err
+		}
+	}
+	s.markers = nil
+	return disk.SyncDir(s.FS, s.Data)
+}

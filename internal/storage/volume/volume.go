@@ -1,0 +1,219 @@
+// Package volume knows which folders hold a server's bodies, and whether the right disks are mounted there.
+//
+// Each volume has a label, and the data folder has a roster of them. Both carry a stamp that rises while the server runs, so an
+// older copy of either shows. A server that finds anything amiss doesn't start: it would hide messages, write new ones where the
+// right disk will cover them, or collect bodies that only the right metadata knows. See journal/volumes.md.
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// Folder, in a volume or in the data folder, has the segments.
+const Folder = "bodies"
+
+// Layout is what a server's configuration and witness say.
+type Layout struct {
+	FS      vfs.FS
+	Data    string
+	Volumes []string // that take new mail; with none, Data does
+	Side    string
+	Pair    uint64 // 0 if it isn't known
+}
+
+// A Volume is a place for bodies.
+type Volume struct {
+	Path string // as the operator knows it
+	Dir  string // of its segments
+
+	listed   bool // in the configuration
+	state    atomic.Value
+	label    *label // nil if it has none
+	inUse    bool   // it had segments when it was surveyed
+	recorded *entry // nil while it isn't in the roster
+	lock     io.Closer
+}
+
+// Blank reports whether it has neither a label nor mail.
+func (v *Volume) Blank() bool { return v.label == nil && !v.inUse }
+
+// Set is a server's volumes. The data folder is always the first, though it may have no bodies.
+type Set struct {
+	Layout
+	All []*Volume
+
+	markers  []string // see Accept
+	problems []problem
+	turn     chan struct{} // guards the rest, and the volumes' own fields, once the server runs
+	saved    []entry       // the roster, as it is on disk
+}
+
+// Survey looks at the volumes and changes nothing. See Err for what it has found.
+func Survey(l Layout) (*Set, error) {
+	l.Data = filepath.Clean(l.Data)
+	s := &Set{Layout: l, turn: make(chan struct{}, 1)}
+	if err := s.readRoster(); err != nil {
+		return nil, err
+	}
+	for i, path := range append([]string{l.Data}, l.Volumes...) {
+		if i > 0 && path == l.Data {
+			continue
+		}
+		v, err := s.look(path)
+		if err != nil {
+			return nil, fmt.Errorf("volume %s: %w", path, err)
+		}
+		s.All = append(s.All, v)
+	}
+	for _, e := range s.saved {
+		s.find(e)
+	}
+	for i, v := range s.All {
+		s.judge(v, s.All[:i])
+	}
+	return s, nil
+}
+
+// Only returns the set of a store that has one folder of segments, and no labels.
+func Only(fsys vfs.FS, dir string) *Set {
+	v := &Volume{Path: dir, Dir: dir, listed: true}
+	v.state.Store(Active)
+	return &Set{Layout: Layout{FS: fsys, Data: dir}, All: []*Volume{v}, turn: make(chan struct{}, 1)}
+}
+
+func (s *Set) look(path string) (*Volume, error) {
+	listed := slices.Contains(s.Volumes, path) || len(s.Volumes) == 0 && path == s.Data
+	v := &Volume{Path: path, Dir: s.FS.PathJoin(path, Folder), listed: listed}
+	v.state.Store(v.intended())
+	names, err := s.FS.List(v.Dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return v, nil
+	}
+	v.inUse = slices.ContainsFunc(names, segment.IsFile)
+	if err == nil && slices.Contains(names, labelFile) {
+		v.label, err = s.readLabel(v)
+	}
+	return v, err
+}
+
+// find looks for a volume of the roster: at any path of the configuration, as mount points may be swapped, and then where it last was.
+func (s *Set) find(e entry) {
+	has := func(v *Volume) bool { return v.label != nil && v.label.ID == e.ID }
+	if i := slices.IndexFunc(s.All, has); i >= 0 {
+		s.All[i].recorded = &e
+		return
+	}
+	v, err := s.look(e.Path)
+	if err == nil && has(v) {
+		v.recorded = &e
+		s.All = append(s.All, v)
+		return
+	}
+	name := s.nameOf(e.Path)
+	s.doubt(fmt.Sprintf("the volume that was at %s is missing: mount it. If it is lost, the peer can send its mail again", name), name)
+}
+
+// nameOf tells the bodies of the data folder from its metadata.
+func (s *Set) nameOf(path string) string {
+	if path == s.Data {
+		return s.FS.PathJoin(path, Folder)
+	}
+	return path
+}
+
+func (s *Set) judge(v *Volume, earlier []*Volume) {
+	name := s.nameOf(v.Path)
+	for _, other := range earlier {
+		sameLabel := v.label != nil && other.label != nil && v.label.ID == other.label.ID
+		if sameLabel || disk.Same(s.FS, v.Path, other.Path) || disk.Same(s.FS, v.Dir, other.Dir) {
+			s.refuse("%s and %s are one volume, or a volume and its copy: list only one of them in `volumes`", s.nameOf(other.Path), name)
+			return
+		}
+	}
+	switch {
+	case v.recorded == nil && v.label == nil:
+		s.judgeUnlabelled(v)
+	case v.recorded == nil:
+		s.judgeStranger(v)
+	case v.label.Stamp < v.recorded.Stamp:
+		s.doubt(fmt.Sprintf("%s is an older copy of its volume: mount the right one. If that is lost, the peer can send what the copy lacks", name), name)
+	case v.label.Stamp > v.recorded.Stamp+1: // labels are stamped first, so a crash leaves them one ahead
+		s.doubtMetadata(v)
+	}
+}
+
+func (s *Set) judgeUnlabelled(v *Volume) {
+	if v.Path == s.Data {
+		return
+	}
+	info, err := s.FS.Stat(v.Path)
+	_, noData := s.FS.Stat(s.FS.PathJoin(v.Path, "meta"))
+	switch {
+	case err != nil || !info.IsDir():
+		s.refuse("volume %s is not a folder: make it and mount its disk, or correct `volumes`", v.Path)
+	case noData == nil:
+		s.refuse("volume %s is a data folder, as it has metadata: correct `volumes` or `data`", v.Path)
+	case v.inUse:
+		s.doubt(fmt.Sprintf("volume %s has mail but no label, and any that is not this server's would be deleted. If you have put its own there", v.Path), v.Path)
+	}
+}
+
+func (s *Set) judgeStranger(v *Volume) {
+	switch {
+	case v.label.Side != s.Side:
+		s.refuse("volume %s belongs to side %s, and this server is side %s: mount its own, or correct `side` or `volumes`", s.nameOf(v.Path), v.label.Side, s.Side)
+	case v.label.Pair != 0 && s.Pair != 0 && v.label.Pair != s.Pair:
+		s.refuse("volume %s belongs to another pair than the witness: mount this server's own, or correct `volumes`", s.nameOf(v.Path))
+	case v.inUse || v.label.Stamp > 1: // or else it was new at a start that broke off
+		s.doubtMetadata(v)
+	}
+}
+
+// doubtMetadata is for a volume that may have bodies which the metadata doesn't know.
+func (s *Set) doubtMetadata(v *Volume) {
+	v.recorded = &entry{ID: v.label.ID, Stamp: v.label.Stamp, Unindexed: true}
+	s.doubt(fmt.Sprintf("the data folder %s is empty, or older than volume %s, or was never used with it: mount the right disks. "+
+		"If the metadata is lost, the peer can send it again", s.Data, s.nameOf(v.Path)), s.Data)
+}
+
+// FindMetadataOld is for a caller who knows that by other means than the stamps.
+func (s *Set) FindMetadataOld() {
+	for _, v := range s.All {
+		if v.label != nil && v.inUse {
+			s.doubtMetadata(v)
+		}
+	}
+}
+
+// Dirs returns the folders of segments.
+func (s *Set) Dirs() (dirs []string) {
+	for _, v := range s.All {
+		dirs = append(dirs, v.Dir)
+	}
+	return dirs
+}
+
+// Index calls index with the folders that may have bodies which the metadata doesn't know, if there are any.
+func (s *Set) Index(index func(dirs []string) error) error {
+	var dirs []string
+	for _, v := range s.All {
+		if v.recorded != nil && v.recorded.Unindexed {
+			dirs, v.recorded.Unindexed = append(dirs, v.Dir), false
+		}
+	}
+	if dirs == nil {
+		return nil
+	}
+	return index(dirs)
+}

@@ -1,0 +1,79 @@
+package durability_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/volume"
+)
+
+func useVolumes(r *rig.Rig, paths ...string) {
+	for _, path := range paths {
+		r.Must(disk.MakeDir(r.Sides[rig.B].FS, path))
+	}
+	r.Tweak = func(o *node.Options) {
+		if o.Side == mailbox.B {
+			o.Volumes = paths
+		}
+	}
+}
+
+func awaitRetirement(r *rig.Rig) {
+	r.Await("the mail has moved", func() bool {
+		return !slices.ContainsFunc(r.Sides[rig.B].Status().Bodies.Volumes, func(v body.VolumeStats) bool { return v.State == volume.Retiring })
+	})
+}
+
+// The peer is away, so b's disks have the only copy.
+func TestPowerIsLostAtEachSyncOfAChangeOfVolumes(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		account := rig.AccountAt(rig.B)
+		useVolumes(r, "/data", "/one")
+		r.Pair()
+		r.Stop(rig.A)
+		const letters, size = 4, 50_000
+		for range letters {
+			r.Restart(rig.B, r.Sides[rig.B].FS) // for a new segment
+			r.Letters(account, 1, size)
+		}
+		r.Stop(rig.B)
+
+		var mu sync.Mutex
+		var images []*vfs.MemFS
+		useVolumes(r, "/two", "/three")
+		r.Inject(func(_ int, op errorfs.Op) error {
+			if rig.IsSync(op) {
+				mu.Lock()
+				defer mu.Unlock()
+				images = append(images, r.Image(rig.B, len(images)%3*50))
+			}
+			return nil
+		})
+		r.Start(rig.B)
+		awaitRetirement(r)
+		r.Stop(rig.B)
+		r.Fault.Store(nil)
+
+		for i, image := range images {
+			r.Restart(rig.B, image)
+			awaitRetirement(r)
+			used, lacking, err := r.Sides[rig.B].Inventory(r.T.Context(), account)
+			r.Must(err)
+			stats := r.Sides[rig.B].Status().Bodies
+			moved := stats.Volumes[1].Stored + stats.Volumes[2].Stored
+			if len(used)-len(lacking) != letters || moved != stats.Bytes || moved/size != letters {
+				t.Fatalf("after sync %d of %d it lacks %d: %+v", i, len(images), len(lacking), stats)
+			}
+			images[i] = nil
+		}
+	})
+}
