@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"sync"
@@ -226,13 +227,22 @@ func (c *Copy) Lacking() (messages []store.User, _ error) {
 	counted := map[mailbox.ContentID]bool{}
 	for _, unsound := range c.unsound {
 		owners, err := c.node.bodies.Deprived(c.checkpoint.DB(), unsound)
-		if len(owners) > 0 && !counted[unsound.ID] {
-			messages, counted[unsound.ID] = append(messages, store.Users(owners)...), true
-			_, err = c.node.bodies.Lacks(unsound.ID) // the server must know of rot, to repair it
-		}
 		if err != nil {
 			return messages, err
 		}
+		if len(owners) > 0 && !counted[unsound.ID] {
+			messages, counted[unsound.ID] = append(messages, store.Users(owners)...), true
+		}
 	}
-	return messages, nil
+	return messages, c.node.Reread(slices.Collect(maps.Keys(counted)))
+}
+
+// Reread has the server find any damage to some bodies, so that it repairs them.
+func (n *Node) Reread(ids []mailbox.ContentID) error {
+	for _, id := range ids {
+		if _, err := n.bodies.Lacks(id); err != nil {
+			return err
+		}
+	}
+	return nil
 }
