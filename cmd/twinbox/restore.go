@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/ops/backup"
+	"twinbox.dev/twinbox/internal/server"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
 
@@ -32,7 +33,7 @@ type restoreServerCommand struct {
 }
 
 func (c restoreServerCommand) Run() error {
-	server, err := config.Load(c.Config)
+	settings, err := config.Load(c.Config)
 	if err != nil {
 		return err
 	}
@@ -40,8 +41,13 @@ func (c restoreServerCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if err = from.Restore(server.Side(), server.Data, agent()); err == nil {
-		fmt.Printf("Restored %s to %s. Start the server: it takes mail at once, and answers IMAP as it catches up from its peer.\n", from.Dir, server.Data)
+	volumes, err := server.SurveyVolumes(settings)
+	if err != nil {
+		return err
+	}
+	err = from.Restore(settings.Side(), volumes, agent())
+	if err == nil {
+		fmt.Printf("Restored %s to %s. Start the server: it takes mail at once, and answers IMAP as it catches up from its peer.\n", from.Dir, settings.Data)
 	}
 	return err
 }

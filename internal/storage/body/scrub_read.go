@@ -6,11 +6,16 @@ import (
 	"io"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
-// scrubReaders is how many runs a scrub at full speed reads and checks at once. One core checks much less than a disk reads.
+// scrubReaders is how many runs a scrub at full speed reads and checks at once, on each volume. One core checks much less than a disk reads.
 const scrubReaders = 32
+
+// runsPerVolume is how far ahead it looks for the other volumes' runs: two segments' worth for each, as neighbours lie on volumes at random.
+const runsPerVolume = 256
 
 // A scrubRun is some neighbours in a segment, which one read fetches.
 type scrubRun struct {
@@ -31,6 +36,12 @@ func (c *scrub) readAll(ctx context.Context) error {
 	}
 	var readers sync.WaitGroup
 	defer readers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	turns := map[*segment.Volume]*semaphore.Weighted{}
+	for _, v := range c.segments.Volumes() {
+		turns[v] = semaphore.NewWeighted(int64(c.readers))
+	}
 	var ahead []scrubRun
 	reportAllBut := func(n int) error {
 		for ; len(ahead) > n; ahead = ahead[1:] {
@@ -42,11 +53,11 @@ func (c *scrub) readAll(ctx context.Context) error {
 	}
 	begin := func(lines []line) error {
 		for len(lines) > 0 {
-			n := runLength(lines)
+			n, turn := runLength(lines), turns[c.segments.VolumeOf(lines[0].Segment)]
 			run := scrubRun{lines[:n], float64(before+lines[n-1].Offset+lines[n-1].Length) / float64(total), make(chan []bool, 1)}
-			readers.Go(func() { run.sound <- c.verifyRun(run.lines) })
+			readers.Go(func() { run.sound <- c.verifyRun(ctx, run.lines, turn) })
 			ahead, lines = append(ahead, run), lines[n:]
-			if err := reportAllBut(c.readers - 1); err != nil {
+			if err := reportAllBut(c.readers - 1 + runsPerVolume*(len(turns)-1)); err != nil {
 				return err
 			}
 		}
@@ -101,9 +112,13 @@ func (c *scrub) report(ctx context.Context, run scrubRun) error {
 }
 
 // verifyRun says which of some neighbours are sound. It leaves those that have moved to Lacks.
-func (c *scrub) verifyRun(lines []line) []bool {
+func (c *scrub) verifyRun(ctx context.Context, lines []line, turn *semaphore.Weighted) []bool {
 	sound, all, last := make([]bool, len(lines)), lines[0].Location, lines[len(lines)-1]
 	all.Length = last.Offset + last.Length - all.Offset
+	if turn.Acquire(ctx, 1) != nil {
+		return sound
+	}
+	defer turn.Release(1)
 	file, err := c.segments.Read(all.Segment)
 	if err != nil {
 		return sound

@@ -51,6 +51,9 @@ func (s *Set) Accept(path string) error {
 	return errors.Join(disk.WriteFile(s.FS, s.FS.PathJoin(s.Data, marker(path)), ""), disk.SyncDir(s.FS, s.Data))
 }
 
+// ReplaceMetadata is Accept of the data folder, for a caller who is about to fill that.
+func (s *Set) ReplaceMetadata() { s.markers = append(s.markers, marker(s.Data)) }
+
 func (s *Set) dropMarkers() error {
 	if len(s.markers) == 0 {
 		return nil

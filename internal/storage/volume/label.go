@@ -172,3 +172,16 @@ func (s *Set) isMounted(v *Volume) bool {
 	now, _ := s.readLabel(v)
 	return now != nil && now.ID == v.recorded.ID
 }
+
+// Made returns the files and folders that Lock and Stamp have written.
+func (s *Set) Made() (paths []string) {
+	for _, v := range s.All {
+		if v.lock != nil {
+			paths = append(paths, v.Dir)
+		}
+	}
+	if len(s.saved) > 0 {
+		paths = append(paths, s.FS.PathJoin(s.Data, rosterFile))
+	}
+	return paths
+}

@@ -1,0 +1,107 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/storage/volume"
+)
+
+// A spread deals a backup's files out to a server's volumes, whatever layout it was taken from. Each gathers its share in a partial folder.
+type spread struct {
+	volumes *volume.Set
+	mu      sync.Mutex
+	takers  []*taker
+}
+
+type taker struct {
+	partial     string
+	free, given float64
+}
+
+func partialOf(dir string) string { return filepath.Join(dir, partialDir) }
+
+// claimVolumes follows claim. A volume may have this server's own mail, if only the metadata was lost.
+func claimVolumes(volumes *volume.Set) (*spread, error) {
+	s := &spread{volumes: volumes}
+	volumes.ReplaceMetadata()
+	if err := volumes.Err(); err != nil {
+		return nil, err
+	}
+	if err := volumes.Lock(); err != nil {
+		return nil, err
+	}
+	for _, v := range volumes.All {
+		err := os.RemoveAll(partialOf(v.Path))
+		usage, usageErr := vfs.Default.GetDiskUsage(v.Path)
+		if err := errors.Join(err, usageErr); err != nil {
+			return nil, err
+		}
+		if v.State() == volume.Active {
+			s.takers = append(s.takers, &taker{partial: partialOf(v.Path), free: float64(usage.AvailBytes + 1)})
+		}
+	}
+	return s, s.giveAway()
+}
+
+func isSegment(name string) bool {
+	return path.Dir(name) == volume.Folder && segment.IsFile(path.Base(name))
+}
+
+// has reports whether a file of the backup is on a volume already.
+func (s *spread) has(name string, _ file) bool {
+	return isSegment(name) && slices.ContainsFunc(s.volumes.All, func(v *volume.Volume) bool {
+		_, err := os.Stat(filepath.Join(v.Path, name))
+		return err == nil
+	})
+}
+
+// folderFor fills the volumes in proportion to their free space.
+func (s *spread) folderFor(name string, size int64) string {
+	if !isSegment(name) {
+		return partialOf(s.volumes.Data)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	share := func(t *taker) float64 { return (t.given + float64(size)) / t.free }
+	t := slices.MinFunc(s.takers, func(a, b *taker) int { return cmp.Compare(share(a), share(b)) })
+	t.given += float64(size)
+	return t.partial
+}
+
+// finish labels the volumes, and puts their shares in place. The data folder's is left to the caller.
+func (s *spread) finish() error {
+	if err := s.volumes.Stamp(s.volumes.Pair); err != nil {
+		return err
+	}
+	for _, v := range s.volumes.All[1:] {
+		share := filepath.Join(partialOf(v.Path), volume.Folder)
+		if err := os.MkdirAll(share, 0o700); err != nil {
+			return err
+		}
+		files, err := os.ReadDir(share)
+		for _, f := range files {
+			err = cmp.Or(err, os.Rename(filepath.Join(share, f.Name()), filepath.Join(v.Dir, f.Name())))
+		}
+		if err := cmp.Or(err, disk.SyncDir(vfs.Default, v.Dir), os.RemoveAll(partialOf(v.Path))); err != nil {
+			return err
+		}
+	}
+	return s.giveAway()
+}
+
+func (s *spread) giveAway() (err error) {
+	for _, path := range s.volumes.Made() {
+		err = errors.Join(err, giveAway(path, s.volumes.Data))
+	}
+	return err
+}
