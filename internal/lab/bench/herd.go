@@ -22,7 +22,6 @@ import (
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
-	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // herd is a failover at peak: side a goes, and all its clients come to side b.
@@ -70,14 +69,14 @@ func (h *herd) run(ctx context.Context, r *rig) error {
 	if err != nil {
 		return err
 	}
-	listing, _, err := h.list(r, wire.A)
+	listing, _, err := r.list(wire.A, h.Sessions, h.Listed, new(figures), "first", "repeat")
 	if err != nil {
 		return err
 	}
 	if err := h.failOver(ctx, r, clients, hash, hashRate); err != nil {
 		return err
 	}
-	if err := h.timeListing(r, listing); err != nil {
+	if err := r.timeListing(h.Sessions, h.Listed, &r.figures, listing); err != nil {
 		return err
 	}
 	if err := restartWith(ctx, r, "{PLAIN}"+pair.Password); err != nil {
@@ -224,41 +223,4 @@ func restartA(ctx context.Context, r *rig) error {
 	err := r.pair.A.WaitReady(ctx)
 	r.figures.add("start_s", time.Since(began).Seconds())
 	return err
-}
-
-// list asks twice for what a mail client shows of the large folder. It returns the answer, and how long each took.
-func (h *herd) list(r *rig, side wire.Side) (listing string, took [2]time.Duration, err error) {
-	err = r.session(side, h.Sessions, func(c *client.IMAP) error {
-		if _, err := c.Do("EXAMINE INBOX"); err != nil {
-			return err
-		}
-		for i := range took {
-			began := time.Now()
-			got, err := c.Do("FETCH 1:* (UID RFC822.SIZE ENVELOPE BODYSTRUCTURE)")
-			took[i] = time.Since(began)
-			if err != nil {
-				return err
-			}
-			text := fmt.Sprint(got.Untagged)
-			if len(got.Messages()) != h.Listed || i > 0 && text != listing {
-				return fmt.Errorf("%w: a listing has %d of %d messages, or differs from the last", errWrong, len(got.Messages()), h.Listed)
-			}
-			listing = text
-		}
-		return nil
-	})
-	return listing, took, err
-}
-
-func (h *herd) timeListing(r *rig, want string) error {
-	listing, took, err := h.list(r, wire.B)
-	if err != nil {
-		return err
-	}
-	if listing != want {
-		return fmt.Errorf("%w: side b's listing is not the one that side a gave", errWrong)
-	}
-	r.figures.add("first_listing_ms", milliseconds(took[0]))
-	r.figures.add("first_listing_vs_repeat", took[0].Seconds()/took[1].Seconds())
-	return nil
 }
