@@ -44,3 +44,7 @@ func (l *lease) length(now Moment) time.Duration {
 	}
 	return min(max(l.recovery.limit-now, l.shortSilence(), 3*l.distance), l.Lease)
 }
+
+// hadRespite reports whether this side was alone, before the present link, for long enough to answer the commands that had waited.
+// If not, that link is only a moment's contact until it is mature, like one that came just before the silence was complete.
+func (s *Side) hadRespite() bool { return s.alone && s.born >= s.parted+s.Interval()/2 }

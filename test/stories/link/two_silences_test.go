@@ -1,7 +1,9 @@
 package link_test
 
 import (
+	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -56,4 +58,36 @@ func TestLongStallsEndNoLinkThatRecoversBetweenThem(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug V13. The first silence ends the link, and the contact is just enough to make another.
+func TestANewLinkBetweenTwoSilencesDelaysNoClientForLong(t *testing.T) {
+	rig.Long(t)
+	t.Parallel()
+	const ms = time.Millisecond
+	rig.AtEachHome(t, "a command of several calls", func(r *rig.Rig, account string) {
+		r.Wire.SetRoundTrip(2 * ms)
+		for first := 1750 * ms; first < 2200*ms; first += 70 * ms {
+			for contact := 10 * ms; contact < 200*ms; contact *= 2 {
+				time.Sleep(2 * time.Second)
+				stall(r, first)
+				time.AfterFunc(first+contact, func() { stall(r, rig.Bound) })
+				var clients sync.WaitGroup
+				for side := range r.Sides {
+					what := fmt.Sprintf("after %v of silence and %v of contact, a command on side %d", first, contact, side)
+					clients.Go(func() {
+						r.Promptly(what, func() error {
+							err := r.Send(side, account, what, 10)
+							time.Sleep(50 * ms) // as on a busy machine
+							return errors.Join(err, r.Status(side, account), r.Send(side, account, "again "+what, 10))
+						})
+					})
+				}
+				clients.Wait()
+				time.Sleep(time.Second + rig.Bound)
+				r.Settle()
+			}
+		}
+		r.Converge()
+	})
 }
