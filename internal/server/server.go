@@ -170,6 +170,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	stopExpiring := s.keepExpiring(n)
 	defer stopExpiring()
+	stopSummarizing := keepSummarizing(ctx, n)
 	stopPostfix := s.servePostfix(ports, lmtpServer)
 	pop3Server := s.servePOP3(ports.pop3, n)
 	stopSieve := s.serveSieve(ports, n)
@@ -205,6 +206,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var stopping sync.WaitGroup
 	stopping.Go(stopPostfix)
 	stopping.Go(stopExpiring)
+	stopping.Go(stopSummarizing)
 	stopping.Go(stopSieve)
 	stopping.Go(func() { s.stopIMAP(imapServer, closeAdmin) })
 	stopping.Go(func() { pop3Server.Shutdown(patience) })

@@ -36,7 +36,7 @@ func (a skimAccount) Read(ctx context.Context, e mailbox.Entry) (backend.Reader,
 	return a.Account.Read(ctx, e)
 }
 
-func (skimAccount) Summaries(_ backend.SummaryKind, entries []mailbox.Entry) []string {
+func (skimAccount) Summaries(_ mailbox.FolderID, _ backend.SummaryKind, entries []mailbox.Entry) []string {
 	return make([]string, len(entries))
 }
 

@@ -2,6 +2,7 @@ package imap
 
 import (
 	"errors"
+	"io"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -11,8 +12,8 @@ import (
 	"twinbox.dev/twinbox/internal/mail/message"
 )
 
-// The summaries that spare us reading a message again. Each is made when a client first needs it, so an account has only those
-// that its clients use. They are stored: when the parser or a response changes what one holds, give it a new number.
+// The summaries that spare us reading a message again. A folder has only the kinds that its clients ask for,
+// on either side. They are stored: when the parser or a response changes what one holds, give it a new number.
 // Disks may still hold some of the numbers 1, 6 and 7.
 const (
 	noSummary        backend.SummaryKind = 0
@@ -25,17 +26,16 @@ const (
 	searchSummary    backend.SummaryKind = 10 // its SearchText
 )
 
+var itemsOfSummaries = map[backend.SummaryKind]command.ItemKind{
+	envelopeSummary: command.Envelope, bodySummary: command.Body, structureSummary: command.BodyStructure, previewSummary: command.Preview,
+}
+
 // summaryFor returns the kind that can answer for an item.
 func summaryFor(item command.Item) backend.SummaryKind {
-	switch item.Kind {
-	case command.Envelope:
-		return envelopeSummary
-	case command.Body:
-		return bodySummary
-	case command.BodyStructure:
-		return structureSummary
-	case command.Preview:
-		return previewSummary
+	for kind, answered := range itemsOfSummaries {
+		if answered == item.Kind {
+			return kind
+		}
 	}
 	s, unlisted := item.Section, func(name string) bool { return !message.Listed(name) }
 	if item.Kind == command.BodySection && s.Piece == message.HeaderFields && len(s.Path) == 0 && !slices.ContainsFunc(s.Fields, unlisted) {
@@ -50,7 +50,7 @@ func (s *session) summaries(entries []mailbox.Entry, kinds ...backend.SummaryKin
 		found := map[backend.SummaryKind][]string{}
 		for _, kind := range kinds {
 			if kind != noSummary && found[kind] == nil {
-				found[kind] = s.account.Summaries(kind, entries)
+				found[kind] = s.account.Summaries(s.view.ref.Folder, kind, entries)
 			}
 		}
 		return found, nil
@@ -120,23 +120,56 @@ func (f *fetching) summarizeItem(i int, e mailbox.Entry, m *message.Message, val
 	case kind == fieldsSummary:
 		f.summarizeHeader(kind, e, m)
 	default:
-		out := &boundedText{room: backend.MaxSummary}
-		w := wire.NewWriter(out, &f.srv.buffers)
-		if writeValue(w, f.ofBytes[i].Kind, value); w.Flush() == nil {
-			f.account.Summarize(kind, e.Content, string(out.text))
-		}
+		f.account.Summarize(f.view.ref.Folder, kind, e, asSent(f.ofBytes[i].Kind, value))
 	}
 }
 
-// summarizeHeader makes a fieldsSummary or a searchSummary. Whoever reads the message next will meet any error.
+// summarizeHeader makes a fieldsSummary or a searchSummary.
 func (s *session) summarizeHeader(kind backend.SummaryKind, e mailbox.Entry, m *message.Message) {
-	if kind == searchSummary {
-		if text, err := m.SearchText(backend.MaxSummary); err == nil {
-			s.account.Summarize(kind, e.Content, string(text))
+	s.account.Summarize(s.view.ref.Folder, kind, e, summarize(kind, m))
+}
+
+// Summarize works out a summary ahead of need. It returns "" for a kind that this release doesn't know, and on any trouble.
+func Summarize(kind backend.SummaryKind, body io.ReaderAt, size int64) string {
+	defer func() { _ = recover() }() // a session will meet the same bug, and report it
+	return summarize(kind, message.New(body, size))
+}
+
+// summarize returns "" on an error, which whoever reads the message next will meet.
+func summarize(kind backend.SummaryKind, m *message.Message) string {
+	item, fetched := itemsOfSummaries[kind]
+	switch {
+	case fetched:
+		if value, err := extract(m, command.Item{Kind: item}); err == nil {
+			return asSent(item, value)
 		}
-	} else if fields, err := m.ListedFields(backend.MaxSummary); err == nil {
-		s.account.Summarize(kind, e.Content, fields)
+	case kind == keysSummary:
+		if keys, err := m.Keys(); err == nil {
+			return keys.Encode()
+		}
+	case kind == searchSummary:
+		if text, err := m.SearchText(backend.MaxSummary); err == nil {
+			return string(text)
+		}
+	case kind == fieldsSummary:
+		if fields, err := m.ListedFields(backend.MaxSummary); err == nil {
+			return fields
+		}
 	}
+	return ""
+}
+
+var summaryBuffers wire.Buffers
+
+// asSent returns an item's value as FETCH sends it, or "" if that is too long to keep.
+func asSent(item command.ItemKind, value any) string {
+	out := &boundedText{room: backend.MaxSummary}
+	w := wire.NewWriter(out, &summaryBuffers)
+	writeValue(w, item, value)
+	if w.Flush() != nil {
+		return ""
+	}
+	return string(out.text)
 }
 
 // keysOf returns the encoded keys of messages. One that has been withdrawn meanwhile has "".
@@ -158,7 +191,7 @@ func (s *session) keysOf(entries []mailbox.Entry) ([]string, error) {
 			return "", err
 		}
 		encoded := k.Encode()
-		s.account.Summarize(keysSummary, e.Content, encoded)
+		s.account.Summarize(s.view.ref.Folder, keysSummary, e, encoded)
 		return encoded, nil
 	}, func(i int, encoded string) { keys[i] = encoded })
 }

@@ -9,11 +9,14 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/imap"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/node/nodetest"
+	"twinbox.dev/twinbox/internal/replication/listed"
 )
 
 // openingStore counts the messages that are opened, in either way.
@@ -75,6 +78,41 @@ func TestAListingReadsEachMessageOnlyOnce(t *testing.T) {
 		if again := store.opened.Swap(0); got != want || first != test.first || again != test.again {
 			t.Errorf("%s opened %d messages, and then %d; it answered\n%.500s\nand then\n%.500s", test.command, first, again, want, got)
 		}
+	}
+}
+
+func TestSummariesThatAreMadeAheadGiveTheSameAnswers(t *testing.T) {
+	t.Parallel()
+	a, b := nodetest.Pair(t)
+	store := &openingStore{Store: b}
+	sides := serve(t, testLimits(), a, store).sides
+	const messages = 10
+	for i := range messages {
+		sides[1].deliver(t, fmt.Sprintf("From: ann%d@example.test\r\nSubject: %d\r\n\r\nhello %[1]d\r\n", i, i%3))
+	}
+	list := func(s *side) (answers string) {
+		c := s.login(t)
+		c.do("EXAMINE INBOX", "OK")
+		for _, command := range []string{"FETCH 1:* (ENVELOPE BODYSTRUCTURE BODY PREVIEW BODY.PEEK[HEADER.FIELDS (Subject)])", "SEARCH FROM ann3", "SORT (SUBJECT) UTF-8 ALL"} {
+			answers += c.do(command, "OK")
+		}
+		return answers
+	}
+	want := list(sides[0])
+
+	b.Listings().Learn(must.Get(a.Listings().News(t.Context(), listed.Cursor{}))(t))
+	ctx, done := context.WithTimeout(t.Context(), time.Minute)
+	defer done()
+	left := 7 * messages
+	b.SummarizeAhead(ctx, func(kind backend.SummaryKind, body io.ReaderAt, size int64) string {
+		left--
+		if left == 0 {
+			done()
+		}
+		return imap.Summarize(kind, body, size)
+	})
+	if got := list(sides[1]); got != want || store.opened.Load() != 0 {
+		t.Errorf("side b opened %d messages, and answered\n%s\nand not\n%s", store.opened.Load(), got, want)
 	}
 }
 

@@ -102,7 +102,7 @@ func TestEachBenchmarkRuns(t *testing.T) {
 		"day-split": passes(catchup+"day-split --depth 5 --mean 2000 --messages 60 --changes 90 --commands 200", "safe_s", "command_samples"),
 		"two":       passes("catchup --shape two --depth 50", "link_bytes"),
 		"churn":     passes("churn --messages 150 --mailboxes 2 --rate 50", "messages"),
-		"old":       passes("old --messages 400 --large 100 --mailboxes 4 --months 2 --stores old --rows catchup,collect --duration 300ms --live 20 --backlog 5", "old.collect.open_samples"),
+		"old":       passes("old --messages 400 --large 100 --mailboxes 4 --months 2 --stores old --rows listing,catchup,collect --duration 300ms --live 20 --backlog 5", "old.collect.open_samples"),
 		"sessions":  passes("sessions --count 10 --rest 0s", "rss_after_mib"),
 		"herd":      passes("herd --sessions 20 --cores 0 --scheme PLAIN --listed 10 --rate 20", "back_99_s", "ack_samples", "first_listing_vs_repeat"),
 		"bulk":      passes("bulk --messages 100", "expunge_s"),

@@ -25,11 +25,14 @@ func (t *trialOfStore) listings(ctx context.Context, found *figures) error {
 		return err
 	}
 	found.add("ahead_cpu_s", (t.pair.B.Usage().CPU - before.CPU).Seconds())
-	if _, _, err := t.coldStart(ctx, ""); err != nil {
-		return err
+	for range 2 { // the first start replays the metadata's log, and so has what was in that in memory
+		if _, _, err := t.coldStart(ctx, ""); err != nil {
+			return err
+		}
 	}
 	t.pair.A.Kill()
-	return cmp.Or(t.timeListing(0, messages, found, want), t.rejoin(ctx))
+	const beyondLease = 3 * time.Second
+	return cmp.Or(load.Sleep(ctx, beyondLease), t.timeListing(0, messages, found, want), t.rejoin(ctx))
 }
 
 // timeListing compares side b's first listing with a repeat.

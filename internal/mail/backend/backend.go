@@ -142,11 +142,11 @@ type Account interface {
 	// It never waits for the peer: a body that only the peer has is passed over, or its ReadAt fails. Its calls may overlap any others.
 	Skim(entries []mailbox.Entry, visit func(i int, body io.ReaderAt) bool)
 
-	// Summaries returns what Summarize was told of each of the entries' bodies, or "". It never waits for the peer.
-	Summaries(kind SummaryKind, entries []mailbox.Entry) []string
+	// Summaries returns what Summarize was told of the bodies of some of a folder's entries, or "". It never waits for the peer.
+	Summaries(f mailbox.FolderID, kind SummaryKind, entries []mailbox.Entry) []string
 	// Summarize offers something that has been worked out from a body, and from nothing else, to be kept for as
 	// long as the body is. It may be dropped at any time, and is if it exceeds MaxSummary. Its calls may overlap any others.
-	Summarize(kind SummaryKind, id mailbox.ContentID, summary string)
+	Summarize(f mailbox.FolderID, kind SummaryKind, e mailbox.Entry, summary string)
 
 	// The changes below also accept withdrawn UIDs. One that went for want of a body can't be copied, moved or marked \Deleted: that is mailbox.ErrExpunged.
 

@@ -114,14 +114,6 @@ func (h *handle) Skim(entries []mailbox.Entry, visit func(int, io.ReaderAt) bool
 	h.a.r.opts.Bodies.Skim(contentsOf(entries), visit)
 }
 
-func (h *handle) Summaries(kind backend.SummaryKind, entries []mailbox.Entry) []string {
-	return h.a.r.opts.Bodies.Summaries(kind, contentsOf(entries))
-}
-
-func (h *handle) Summarize(kind backend.SummaryKind, id mailbox.ContentID, summary string) {
-	h.a.r.opts.Bodies.Summarize(kind, id, summary)
-}
-
 func contentsOf(entries []mailbox.Entry) []mailbox.ContentID {
 	ids := make([]mailbox.ContentID, len(entries))
 	for i, e := range entries {

@@ -13,6 +13,7 @@ type subscription struct {
 func subscriptions() []subscription {
 	return []subscription{
 		on(protocol.EventChanged, (*account).wakeSessions),
+		on(protocol.EventChanged, func(a *account) { a.r.listings.Changed(a.name) }),
 		on(protocol.EventStepped, (*account).pullBodies),
 		on(protocol.EventStepped, (*account).takeOut),
 		on(protocol.EventStepped, (*account).tendSnapshot),

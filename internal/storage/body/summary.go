@@ -3,9 +3,9 @@ package body
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,25 +18,52 @@ import (
 // or sent to the peer, as losing it costs only time. It quotes the mail, so it exists only while its body has an entry:
 // both change under the shard's lock, and go in one batch.
 //
-//	'm' id kind  the summary
-const summaryPrefix = 'm'
+// A folder's lie together, in the order of arrival. An account has one for all its copies of a body, so copies cost no disk.
+//
+//	'M' kind account folder date id -> the summary
+//	'm' id kind account             -> its whereabouts: folder, date
+//	'm' id kind                     -> a summary of format 5 or before, which is only ever deleted
+const summaryPrefix, whereaboutsPrefix = 'M', 'm'
 
-const (
-	summaryMemory   = 64 << 20 // for those of all accounts
-	summaryOverhead = 96       // of each in memory
-	summaryShelves  = 64
-)
-
-func summaryKey(buf []byte, id mailbox.ContentID, kind backend.SummaryKind) []byte {
-	return append(append(append(buf[:0], summaryPrefix), id[:]...), byte(kind))
+// A Series is a folder's summaries of one kind.
+type Series struct {
+	owner  seriesOwner
+	folder mailbox.FolderID
 }
 
-// Summaries returns each body's summary of a kind, or "" if it has none or that can't be read.
-func (s *Store) Summaries(kind backend.SummaryKind, ids []mailbox.ContentID) []string {
-	found := make([]string, len(ids))
+// A seriesOwner is the kind, and a hash of the account. Two accounts that shared one would only share summaries of the same bodies.
+type seriesOwner [1 + 8]byte
+
+// NewSeries names one.
+func NewSeries(account string, folder mailbox.FolderID, kind backend.SummaryKind) Series {
+	series, hash := Series{seriesOwner{byte(kind)}, folder}, sha256.Sum256([]byte(account))
+	copy(series.owner[1:], hash[:])
+	return series
+}
+
+func (s Series) name(e *mailbox.Entry) summaryName {
+	return summaryName{e.Content, backend.SummaryKind(s.owner[0])}
+}
+
+func (s Series) whereabouts(e *mailbox.Entry) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(s.folder)), uint64(e.Date))
+}
+
+func (s Series) whereaboutsKey(id mailbox.ContentID) []byte {
+	return slices.Concat([]byte{whereaboutsPrefix}, id[:], s.owner[:])
+}
+
+func summaryKey(buf, owner, whereabouts []byte, id mailbox.ContentID) []byte {
+	return append(append(append(append(buf[:0], summaryPrefix), owner...), whereabouts...), id[:]...)
+}
+
+// Summaries returns each entry's summary, or "" if it has none or that can't be read.
+func (s *Store) Summaries(series Series, entries []mailbox.Entry) []string {
+	found := make([]string, len(entries))
 	var rest []int
-	for i, id := range ids {
-		if found[i] = s.summaries.get(summaryName{id, kind}); found[i] == "" {
+	for i := range entries {
+		found[i] = s.summaries.get(series.name(&entries[i]))
+		if found[i] == "" {
 			rest = append(rest, i)
 		}
 	}
@@ -45,52 +72,160 @@ func (s *Store) Summaries(kind backend.SummaryKind, ids []mailbox.ContentID) []s
 	}
 	defer s.leave()
 	drops := s.summaries.drops.Load()
-	stored, err := s.db.NewIter(disk.Finding())
-	if err != nil {
-		return found
+	take := func(i int, summary []byte) {
+		found[i] = string(summary)
+		s.summaries.put(series.name(&entries[i]), found[i], drops)
 	}
-	defer stored.Close()
-	slices.SortFunc(rest, func(a, b int) int { return bytes.Compare(ids[a][:], ids[b][:]) })
-	var key []byte
-	for _, i := range rest {
-		key = summaryKey(key, ids[i], kind)
-		if value, ok := disk.Find(stored, key); ok {
-			found[i] = string(value)
-			s.summaries.put(summaryName{ids[i], kind}, found[i], drops)
-		}
-	}
+	s.findElsewhere(series, entries, s.findInSeries(series, entries, rest, take), take)
 	return found
 }
 
-// Summarize keeps a summary, if its body is here. It leaves a disk that is nearly full to the mail.
-func (s *Store) Summarize(kind backend.SummaryKind, id mailbox.ContentID, summary string) {
-	if summary == "" || len(summary) > backend.MaxSummary || s.enter() != nil {
-		return
+// GatherSummaries moves the entries' summaries into the series, as after a MOVE. It returns the entries that have none, one for each body.
+func (s *Store) GatherSummaries(series Series, entries []mailbox.Entry) (lacking []mailbox.Entry) {
+	var distinct []int
+	for i := range entries {
+		if !slices.ContainsFunc(distinct, func(j int) bool { return entries[j].Content == entries[i].Content }) {
+			distinct = append(distinct, i)
+		}
+	}
+	if s.enter() != nil {
+		return nil
 	}
 	defer s.leave()
-	tight := s.space.low()
+	strays := s.findInSeries(series, entries, distinct, func(int, []byte) {})
+	move := func(i int, summary []byte) { s.keepSummary(series, &entries[i], string(summary), onDisk) }
+	for _, i := range s.findElsewhere(series, entries, strays, move) {
+		lacking = append(lacking, entries[i])
+	}
+	return lacking
+}
+
+// findInSeries passes take the summaries of the chosen entries, in one sweep, and returns those that have none there.
+func (s *Store) findInSeries(series Series, entries []mailbox.Entry, chosen []int, take func(int, []byte)) (rest []int) {
+	slices.SortFunc(chosen, func(i, j int) int {
+		a, b := &entries[i], &entries[j]
+		return cmp.Or(cmp.Compare(uint64(a.Date), uint64(b.Date)), bytes.Compare(a.Content[:], b.Content[:]))
+	})
+	keyOf := func(buf []byte, i int) []byte {
+		return summaryKey(buf, series.owner[:], series.whereabouts(&entries[i]), entries[i].Content)
+	}
+	stored, err := s.db.NewIter(&pebble.IterOptions{LowerBound: keyOf(nil, chosen[0]), UpperBound: append(keyOf(nil, chosen[len(chosen)-1]), 0)})
+	if err != nil {
+		return chosen
+	}
+	defer stored.Close()
+	var key []byte
+	stored.First()
+	behind := func() bool { return stored.Valid() && bytes.Compare(stored.Key(), key) < 0 }
+	for _, i := range chosen {
+		key = keyOf(key, i)
+		if behind() {
+			stored.Next() // which is cheaper, and usually enough
+		}
+		if behind() {
+			stored.SeekGE(key)
+		}
+		if stored.Valid() && bytes.Equal(stored.Key(), key) {
+			take(i, stored.Value())
+		} else {
+			rest = append(rest, i)
+		}
+	}
+	return rest
+}
+
+// findElsewhere is findInSeries for the summaries that lie with another of the account's folders.
+func (s *Store) findElsewhere(series Series, entries []mailbox.Entry, chosen []int, take func(int, []byte)) (rest []int) {
+	stored, err := s.db.NewIter(disk.Finding())
+	if err != nil {
+		return chosen
+	}
+	defer stored.Close()
+	for _, i := range chosen {
+		id := entries[i].Content
+		value, found := disk.Find(stored, series.whereaboutsKey(id))
+		if found {
+			value, found = disk.Find(stored, summaryKey(nil, series.owner[:], value, id))
+		}
+		if found {
+			take(i, value)
+		} else {
+			rest = append(rest, i)
+		}
+	}
+	return rest
+}
+
+// RoomForSummaries reports whether they are stored. A disk that is nearly full is left to the mail.
+func (s *Store) RoomForSummaries() bool { return !s.space.low() }
+
+// Summarize keeps a summary that a client has asked for, if its body is here.
+func (s *Store) Summarize(series Series, e mailbox.Entry, summary string) {
+	if s.enter() == nil {
+		defer s.leave()
+		s.keepSummary(series, &e, summary, inMemoryToo)
+	}
+}
+
+// StoreSummary is Summarize for one that is made ahead, and so must push no other out of memory.
+func (s *Store) StoreSummary(series Series, e mailbox.Entry, summary string) {
+	if s.enter() == nil {
+		defer s.leave()
+		s.keepSummary(series, &e, summary, onDisk)
+	}
+}
+
+type keeping int
+
+const (
+	onDisk keeping = iota
+	inMemoryToo
+)
+
+func (s *Store) keepSummary(series Series, e *mailbox.Entry, summary string, where keeping) {
+	if summary == "" || len(summary) > backend.MaxSummary {
+		return
+	}
+	id, room := e.Content, s.RoomForSummaries()
 	shard := s.lock(id)
 	defer shard.Unlock()
 	if _, here, _ := disk.Get(s.db, entryKey(id), disk.Likely); !here {
 		return
 	}
-	s.summaries.put(summaryName{id, kind}, summary, s.summaries.drops.Load())
-	if !tight {
-		_ = s.db.Set(summaryKey(nil, id, kind), []byte(summary), pebble.NoSync) // the next commit that matters will meet the error
+	if where == inMemoryToo {
+		s.summaries.put(series.name(e), summary, s.summaries.drops.Load())
 	}
+	pointer, whereabouts := series.whereaboutsKey(id), series.whereabouts(e)
+	former, moved, err := disk.Get(s.db, pointer, disk.Unlikely)
+	if !room || err != nil {
+		return
+	}
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	if moved {
+		_ = batch.Delete(summaryKey(nil, series.owner[:], former, id), nil)
+	}
+	_ = batch.Set(pointer, whereabouts, nil)
+	_ = batch.Set(summaryKey(nil, series.owner[:], whereabouts, id), []byte(summary), nil)
+	_ = batch.Commit(pebble.NoSync) // the next commit that matters will meet the error
 }
 
 // commitWithoutSummaries commits a batch, and deletes the summaries of some bodies with it. The caller holds their shard's lock.
 func (s *Store) commitWithoutSummaries(batch *pebble.Batch, ids []mailbox.ContentID) error {
-	stored, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{summaryPrefix}, UpperBound: []byte{summaryPrefix + 1}})
+	stored, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{whereaboutsPrefix}, UpperBound: []byte{whereaboutsPrefix + 1}})
 	if err != nil {
 		return err
 	}
 	for _, id := range ids {
 		// The bounds keep each seek from walking over the deletions of earlier passes.
-		stored.SetBounds(summaryKey(nil, id, 0), append(summaryKey(nil, id, 255), 0))
+		first := append([]byte{whereaboutsPrefix}, id[:]...)
+		stored.SetBounds(first, slices.Concat(first, bytes.Repeat([]byte{0xff}, len(seriesOwner{})+1)))
 		for stored.First(); stored.Valid(); stored.Next() {
 			_ = batch.Delete(stored.Key(), nil)
+			owner := stored.Key()[len(first):]
+			if len(owner) == len(seriesOwner{}) {
+				_ = batch.Delete(summaryKey(nil, owner, stored.Value(), id), nil)
+			}
 		}
 		err = cmp.Or(err, stored.Error())
 	}
@@ -100,78 +235,4 @@ func (s *Store) commitWithoutSummaries(batch *pebble.Batch, ids []mailbox.Conten
 	err = batch.Commit(pebble.NoSync)
 	s.summaries.forget(ids)
 	return err
-}
-
-type summaryName struct {
-	id   mailbox.ContentID
-	kind backend.SummaryKind
-}
-
-// summaryCache holds summaries in memory. It makes room at random: clients read whole folders in
-// order, so if it dropped the oldest, a folder that is a little too large would never find any.
-type summaryCache struct {
-	shelves [summaryShelves]summaryShelf
-	drops   atomic.Uint64 // how often bodies have been collected
-}
-
-type summaryShelf struct {
-	sync.RWMutex
-	held  map[summaryName]string
-	kinds []backend.SummaryKind // all that it has had
-	bytes int
-}
-
-func (c *summaryCache) shelf(id mailbox.ContentID) *summaryShelf {
-	return &c.shelves[id[0]%summaryShelves]
-}
-
-func (c *summaryCache) get(name summaryName) string {
-	shelf := c.shelf(name.id)
-	shelf.RLock()
-	defer shelf.RUnlock()
-	return shelf.held[name]
-}
-
-// put does nothing if drops has changed since the summary was read, as its body may have gone.
-func (c *summaryCache) put(name summaryName, summary string, drops uint64) {
-	shelf := c.shelf(name.id)
-	shelf.Lock()
-	defer shelf.Unlock()
-	if c.drops.Load() != drops {
-		return
-	}
-	if shelf.held == nil {
-		shelf.held = map[summaryName]string{}
-	}
-	if !slices.Contains(shelf.kinds, name.kind) {
-		shelf.kinds = append(shelf.kinds, name.kind)
-	}
-	shelf.remove(name)
-	shelf.bytes += summaryOverhead + len(summary)
-	for other := range shelf.held {
-		if shelf.bytes <= summaryMemory/summaryShelves {
-			break
-		}
-		shelf.remove(other)
-	}
-	shelf.held[name] = summary
-}
-
-func (c *summaryCache) forget(ids []mailbox.ContentID) {
-	c.drops.Add(1)
-	for _, id := range ids {
-		shelf := c.shelf(id)
-		shelf.Lock()
-		for _, kind := range shelf.kinds {
-			shelf.remove(summaryName{id, kind})
-		}
-		shelf.Unlock()
-	}
-}
-
-func (s *summaryShelf) remove(name summaryName) {
-	if summary, ok := s.held[name]; ok {
-		delete(s.held, name)
-		s.bytes -= summaryOverhead + len(summary)
-	}
 }

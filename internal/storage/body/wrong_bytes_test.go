@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -178,11 +177,11 @@ func TestASummaryOfTheWrongBytesGoesWithThem(t *testing.T) {
 		data := bodytest.Noise(20_000)
 		id := s.Deliver(data)
 		misdirect(t, s, data)
-		s.Summarize(0, id, "another message's envelope")
+		s.Summarize(inbox(0), entryOf(id), "another message's envelope")
 		expect(t, s.Verify(id), body.ErrDamaged)
 		s.Deliver(data)
 		must.Succeed(t, s.ForgetLoss(id))
-		if kept := s.Summaries(0, []mailbox.ContentID{id}); kept[0] != "" {
+		if kept := s.Summaries(inbox(0), entriesOf(id)); kept[0] != "" {
 			t.Errorf("it still has %q", kept[0])
 		}
 	})

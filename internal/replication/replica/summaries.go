@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/replication/listed"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+const (
+	summariesPerTurn = 64
+	// summaryPause lets new mail gather, and its bodies cross.
+	summaryPause = time.Second / 2
+)
+
+func (h *handle) Summaries(f mailbox.FolderID, kind backend.SummaryKind, entries []mailbox.Entry) []string {
+	if len(entries) >= listed.Least {
+		h.a.r.listings.Note(listed.Folder{Account: h.a.name, ID: f}, kind, entries[0].UID)
+	}
+	return h.a.r.opts.Bodies.Summaries(body.NewSeries(h.a.name, f, kind), entries)
+}
+
+func (h *handle) Summarize(f mailbox.FolderID, kind backend.SummaryKind, e mailbox.Entry, summary string) {
+	h.a.r.opts.Bodies.Summarize(body.NewSeries(h.a.name, f, kind), e, summary)
+}
+
+// Listings has the folders that this side's clients list. Tell it of the peer's too.
+func (r *Replica) Listings() *listed.Book { return r.listings }
+
+// A Summarizer works out a summary from a body. It returns "" if it can't.
+type Summarizer func(kind backend.SummaryKind, body io.ReaderAt, size int64) string
+
+// SummarizeAhead makes the summaries that the Listings call for, until ctx ends. It rests
+// for as long as it has worked, and throughout a catch-up or while the disk is nearly full.
+func (r *Replica) SummarizeAhead(ctx context.Context, summarize Summarizer) {
+	work := func(l listed.Listing, from mailbox.UID) (next mailbox.UID, more bool) {
+		var entries []mailbox.Entry
+		_ = r.Peek(l.Account, func(a *ledger.Ledger) { entries = a.EntriesFrom(a.Folder(l.ID), from, summariesPerTurn) }) // it fails only at a stop
+		if len(entries) == 0 {
+			return from, false
+		}
+		r.summarizeSome(ctx, l, entries, summarize)
+		return entries[len(entries)-1].UID + 1, len(entries) == summariesPerTurn
+	}
+	for await(ctx, r.listings.Due()) == nil {
+		for pause, due := summaryPause, true; due && sleep.For(ctx, pause); {
+			if r.CatchingUp() || !r.opts.Bodies.RoomForSummaries() {
+				pause = summaryPause
+				continue
+			}
+			began := time.Now()
+			for due && time.Since(began) < time.Millisecond { // a shorter rest would cost more than the work
+				due = r.listings.Turn(work)
+			}
+			pause = time.Since(began)
+		}
+	}
+}
+
+// summarizeSome reads a body once for all the kinds that it lacks. One that isn't here is left to whoever lists it.
+func (r *Replica) summarizeSome(ctx context.Context, l listed.Listing, entries []mailbox.Entry, summarize Summarizer) {
+	bodies, lacks := r.opts.Bodies, map[mailbox.UID][]backend.SummaryKind{}
+	for kind, from := range l.From {
+		first := slices.IndexFunc(entries, func(e mailbox.Entry) bool { return e.UID >= from })
+		if first < 0 {
+			continue
+		}
+		for _, e := range bodies.GatherSummaries(body.NewSeries(l.Account, l.ID, kind), entries[first:]) {
+			lacks[e.UID] = append(lacks[e.UID], kind)
+		}
+	}
+	unread := slices.DeleteFunc(slices.Clone(entries), func(e mailbox.Entry) bool { return lacks[e.UID] == nil })
+	bodies.Skim(contentsOf(unread), func(i int, text io.ReaderAt) bool {
+		e := unread[i]
+		for _, kind := range lacks[e.UID] {
+			bodies.StoreSummary(body.NewSeries(l.Account, l.ID, kind), e, summarize(kind, text, e.Size))
+		}
+		return ctx.Err() == nil
+	})
+}
