@@ -42,7 +42,9 @@ type Summarizer func(kind backend.SummaryKind, body io.ReaderAt, size int64) str
 func (r *Replica) SummarizeAhead(ctx context.Context, summarize Summarizer) {
 	work := func(l listed.Listing, from mailbox.UID) (next mailbox.UID, more bool) {
 		var entries []mailbox.Entry
-		_ = r.Peek(l.Account, func(a *ledger.Ledger) { entries = a.EntriesFrom(a.Folder(l.ID), from, summariesPerTurn) }) // it fails only at a stop
+		_ = r.Peek(l.Account, func(a *ledger.Ledger) { // it fails only at a stop
+			a.EntriesFrom(a.Folder(l.ID), from, summariesPerTurn, func(e *mailbox.Entry, _ uint64) { entries = append(entries, *e) })
+		})
 		if len(entries) == 0 {
 			return from, false
 		}
