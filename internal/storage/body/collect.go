@@ -38,6 +38,7 @@ type collector struct {
 	freed                atomic.Int64 // since the last pass began
 	reclaimed, rewritten atomic.Int64
 	squeezes             atomic.Int32 // calls of Squeeze that are running
+	refills              atomic.Int32 // and of Refill
 	doubted              sync.Map     // of segment.ID
 
 	// running is held during a pass, and guards the next five. It is no sync.Mutex, as the tests' fake clock stands still while one is waited for.
@@ -150,6 +151,9 @@ func (c *collector) pass(ctx context.Context) error {
 	}
 	if err := c.reviewUnread(ctx); err != nil {
 		return err
+	}
+	if c.refills.Load() > 0 && !c.space.low() { // one scan at its end vets all that it has brought
+		return c.cull(ctx)
 	}
 	if err := c.vet(ctx); err != nil {
 		return err

@@ -95,7 +95,9 @@ func (s *Store) Refill(ctx context.Context, take func() error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	filled := make(chan error)
 	go func() { filled <- s.fillFilter(ctx) }()
+	s.collector.refills.Add(1)
 	err := take()
+	s.collector.refills.Add(-1)
 	cancel()
 	<-filled   // without it there are only more lookups
 	s.Freed(0) // some may have come for no message

@@ -76,6 +76,9 @@ func (s *Store) places(ids []mailbox.ContentID) []place {
 		}
 		defer index.Close()
 		for more := true; more && i < len(ids); i += step {
+			if s.filter.lacks(ids[i]) {
+				continue
+			}
 			began := time.Now()
 			if value, found := disk.Find(index, entryKey(ids[i])); found {
 				if e, err := decodeEntry(value); err == nil && !e.damaged {

@@ -58,6 +58,7 @@ func TestWhatARefillBringsForNoMessageIsCollectedEvenAfterACrash(t *testing.T) {
 					r.Vouched = true
 					body.ReleaseAll(must.Get(s.ImportRun([]body.Loaded{r}, r.Bytes, true))(t))
 				}
+				must.Succeed(t, s.Collect(t.Context())) // which leaves them for their messages
 				s.Link(pebble.Sync, ids[0], ids[2])
 				if crashes {
 					s = bodytest.Open(t, disk.CrashClone(vfs.CrashCloneCfg{}), "")
