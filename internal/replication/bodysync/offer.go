@@ -15,6 +15,14 @@ import (
 // MaxOffered is how many bodies one call of Offer may have.
 const MaxOffered = maxIDs
 
+// OfferLength returns how many bodies the next offer should have at most. Nothing can overtake its ids, or those of the request that it calls for.
+func (f *Carrier) OfferLength() int {
+	if f.link.Wide() {
+		return MaxOffered
+	}
+	return min(f.link.PieceSize()/idSize, MaxOffered)
+}
+
 // MaxOffers returns how many calls of Offer may be under way at once.
 func (f *Carrier) MaxOffers() int {
 	if f.link.Version < 13 {

@@ -26,6 +26,7 @@ const (
 	minUnpaced  = 128 << 10
 	// firstHope takes a second on the narrowest path that we allow for.
 	firstHope = 16 << 10
+	leastHope = 2 << 10
 
 	firstLimit = 64 << 10
 	// Nothing can overtake a piece on its connection, so several cross in the slack.
@@ -112,7 +113,25 @@ func (g *gauge) crossed(n int64, took time.Duration) {
 	}
 }
 
+// drained takes the time in which all the backlog that was in flight has crossed. It moves the hope below the first one, and back.
+func (g *gauge) drained(n int64, took time.Duration) {
+	goodTime := g.roundTrip + unpacedTime
+	shown := int64(float64(n) * goodTime.Seconds() / max(took, time.Millisecond).Seconds())
+	tooMuch := took > 2*goodTime && n >= g.hope/2
+	if tooMuch && g.mayBeNarrow() {
+		g.hope = min(g.hope, max(shown, leastHope))
+	} else {
+		g.hope = max(g.hope, min(shown, firstHope))
+	}
+}
+
+// veryNarrow reports whether even the first hope has proved too much.
+func (g *gauge) veryNarrow() bool { return g.hope < firstHope }
+
 func (g *gauge) piece() int64 {
+	if g.veryNarrow() {
+		return leastHope
+	}
 	return min(max(g.carries(g.slack()/piecesPerSlack), minPiece), maxPiece)
 }
 

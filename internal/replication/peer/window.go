@@ -188,7 +188,7 @@ func (w *window) next() (Class, bool) {
 		if class == Bodies && (flying >= w.gauge.aim() || w.newWorkWaits.Load()) {
 			break
 		}
-		if class == Facts && w.gauge.mayBeNarrow() && l.flying >= w.gauge.hope {
+		if w.holdsUpHeartbeats(class) {
 			break
 		}
 		// What a lower class has in flight may be stuck before the peer's disk. It must not keep back a few pieces of this one.
@@ -199,6 +199,14 @@ func (w *window) next() (Class, bool) {
 		return class, len(l.waiting) > 0 && (room || few || class == Awaited && l.flying < w.gauge.piece())
 	}
 	return 0, false
+}
+
+// holdsUpHeartbeats reports whether more of a class might, on a narrow path.
+func (w *window) holdsUpHeartbeats(class Class) bool {
+	if class != Awaited && w.gauge.veryNarrow() {
+		return w.lines[class].flying >= w.gauge.hope || time.Until(w.paced) > minSlack/2
+	}
+	return class == Facts && w.gauge.mayBeNarrow() && w.lines[class].flying >= w.gauge.hope
 }
 
 // overdue reports whether a class has given way for long enough.
@@ -230,6 +238,9 @@ func (w *window) pass(class Class) {
 	// After a stall there is room for megabytes. Sent at once they would overflow the path's queue, and the losses would make the next stall.
 	pace := time.Duration(float64(next.bytes) / float64(w.gauge.limit()) * float64(w.gauge.roundTrip))
 	w.paced = time.Now().Add(min(max(0, time.Until(w.paced))+pace, w.gauge.round()))
+	if w.gauge.veryNarrow() { // pieces that leave together would arrive together, as one record of TLS, and so would the next
+		w.paced = time.Now().Add(unpacedTime / 2 * time.Duration(next.bytes) / time.Duration(w.gauge.hope))
+	}
 	close(next.admitted)
 }
 
@@ -352,6 +363,7 @@ func (w *window) report(ctx context.Context, taken []int64, ping int64, arrived 
 			w.lines[r.pieces[0].class].flying -= r.pieces[0].bytes
 			r.load -= r.pieces[0].bytes
 			w.gauge.crossed(r.pieces[0].queue, time.Since(r.pieces[0].left))
+			w.gauge.drained(r.pieces[0].queue, time.Since(r.pieces[0].left))
 		}
 	}
 	w.reported = time.Now()

@@ -350,3 +350,27 @@ func TestFactsFillAVeryNarrowLineWithLessThanALeaseOfQueue(t *testing.T) {
 		time.Sleep(period)
 	})
 }
+
+func TestAWideLineThatStallsAtFirstIsSoonFull(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Millisecond, 80 * time.Millisecond} {
+		fakeclock.Test(t, func(t *testing.T) {
+			l := newPath(t, roundTrip)
+			l.frame = narrowPiece
+			must.Succeed(l, l.admit(l.ctx, Place{Class: Bodies}, l.frame))
+			l.carry(Bodies)
+			time.Sleep(2 * roundTrip)
+			l.change(func() { l.deaf = time.Now().Add(3 * time.Second) })
+			l.send(3 * time.Second)
+			l.change(func() {
+				if !l.gauge.veryNarrow() {
+					t.Error("the stall did not pass for a narrow line")
+				}
+			})
+			l.send(time.Second)
+			l.frame = 100_000
+			l.send(time.Second)
+			l.expectFull(time.Second)
+			time.Sleep(time.Second)
+		})
+	}
+}

@@ -141,9 +141,9 @@ func (o *offering) offerAll() error {
 // start cuts a page into offers, and begins each once there is room. It tells taken of those that are answered, in order.
 func (o *offering) start(page []body.Placed, taken func(from, to int) error) {
 	for next := 0; next < len(page); {
-		from := next
+		from, end := next, min(next+o.link.carrier.OfferLength(), len(page))
 		var size int64
-		for ; next < len(page) && size < offerBytes; next++ {
+		for ; next < end && size < offerBytes; next++ {
 			size += page[next].At.Length
 		}
 		to := next
