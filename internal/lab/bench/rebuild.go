@@ -3,6 +3,8 @@ package bench
 import (
 	"cmp"
 	"context"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +18,29 @@ const deepOpens = 2
 // rebuild empties side b, and times its refilling from a cold side a. When status says safe, the link is cut and both are
 // killed. Side b must then have, alone, all that side a had. The live mail is checked once the two have met again.
 func (t *trialOfStore) rebuild(ctx context.Context, found *figures) error {
+	return t.rebuildAfter(ctx, found, t.emptyB)
+}
+
+// restored is rebuild for a side that starts from a fresh backup of itself.
+func (t *trialOfStore) restored(ctx context.Context, found *figures) error {
+	return t.rebuildAfter(ctx, found, func() error { return t.restoreB(ctx) })
+}
+
+func (t *trialOfStore) restoreB(ctx context.Context) error {
+	root := filepath.Join(t.Dir, "backups")
+	defer os.RemoveAll(root)
+	if _, _, err := t.command(ctx, "backup", root); err != nil {
+		return err
+	}
+	dir, _, err := newestBackup(root)
+	if err := cmp.Or(err, t.emptyB()); err != nil {
+		return err
+	}
+	_, _, err = t.command(ctx, "restore", "server", dir)
+	return err
+}
+
+func (t *trialOfStore) rebuildAfter(ctx context.Context, found *figures, loss func() error) error {
 	before, err := t.settledCensus(ctx)
 	if err != nil {
 		return err
@@ -24,7 +49,7 @@ func (t *trialOfStore) rebuild(ctx context.Context, found *figures) error {
 		return err
 	}
 	stored, err := t.shelves()
-	if err := cmp.Or(err, t.emptyB(), t.dropCache()); err != nil {
+	if err := cmp.Or(err, loss(), t.dropCache()); err != nil {
 		return err
 	}
 	took, err := t.refill(ctx, found)
