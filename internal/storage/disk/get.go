@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -43,7 +44,14 @@ func Get(r pebble.Reader, key []byte, odds Odds) (value []byte, found bool, err 
 }
 
 // Finding returns the options of an iterator for Find.
-func Finding() *pebble.IterOptions { return &pebble.IterOptions{UseL6Filters: true} }
+func Finding() *pebble.IterOptions { return &pebble.IterOptions{UseL6Filters: !outgrown.Load()} }
+
+// outgrown says that the filters of the database that this process serves no longer fit its cache. It changes only what lookups cost.
+var outgrown atomic.Bool
+
+// Weigh is told the sizes of that database's tables and cache. Filters are a fortieth of the tables, and Pebble reads a table's
+// whole, so one that is not cached costs a megabyte, to spare a block of 8 KiB. See journal/new-bodies.md.
+func Weigh(tables, cache int64) { outgrown.Store(tables/40 > cache*2/3) }
 
 // Find returns a key's value, which lasts until the iterator moves.
 func Find(it *pebble.Iterator, key []byte) (value []byte, found bool) {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 // flushes knows when memtables fill faster than Pebble writes them out. Two more, and it would stall every commit.
@@ -87,6 +89,7 @@ func (s *Store) keepLogShort() {
 		case <-time.After(glance):
 		}
 		m := s.db.Metrics()
+		disk.Weigh(m.Total().TablesSize, CacheSize(s.opts.Cache))
 		calm := m.WAL.BytesIn-logged <= calmBytes && m.Flush.NumInProgress == 0 && s.Stalled() < glance/2
 		// A flush starts a new log, and a full disk has few of those.
 		if logged = m.WAL.BytesIn; calm && m.WAL.Size >= shortLog && s.fs.Ample() {
