@@ -10,7 +10,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/replication/replica"
-	"twinbox.dev/twinbox/internal/storage/body"
 )
 
 // deletedPerCall is large, as the new pair reads all that it has of the account's deleted mail at each call.
@@ -34,7 +33,7 @@ func (t trip) passDeleted(ctx context.Context, outlines []*merge.Parcel) error {
 	if err != nil {
 		return err
 	}
-	if !outlines[0].KnowsBins || !outlines[1].KnowsBins {
+	if !outlines[0].KnowsBins || !outlines[1].KnowsBins || !outlines[0].TakesRecords {
 		if held || len(deleted) > 0 {
 			return errors.New("the account has deleted mail or a legal hold, and a side of the new pair runs a release that keeps neither: upgrade it")
 		}
@@ -116,7 +115,9 @@ func (t trip) sendDeleted(ctx context.Context, deleted []ledger.Binned, held boo
 	if err != nil {
 		return err
 	}
-	defer body.ReleaseAll(pins)
+	var bodies transfer.Bodies
+	defer bodies.Release()
+	bodies.Add(pins...)
 	var readable []ledger.Binned
 	for i, pin := range pins {
 		if pin != nil {
@@ -127,14 +128,10 @@ func (t trip) sendDeleted(ctx context.Context, deleted []ledger.Binned, held boo
 		return errors.New("some of the account's deleted mail can't be read: see `twinbox status` and `twinbox loss`")
 	}
 	return t.to[0].Call(ctx, "move/deleted", func(w *transfer.Writer) error {
-		err := errors.Join(w.Record(callFor(t.Account)), w.Annex(readable))
-		sent := map[mailbox.ContentID]bool{}
-		for _, m := range readable {
-			if err == nil && !sent[m.Content] {
-				sent[m.Content], err = true, transfer.SendBody(ctx, t.Replica, w, m.Content, m.Size)
-			}
+		if err := errors.Join(w.Record(callFor(t.Account)), w.Annex(readable)); err != nil {
+			return err
 		}
-		return err
+		return bodies.SendStored(ctx, t.Replica, w)
 	}, func(r transfer.Reader) error { return r.Read(nil, nil) })
 }
 

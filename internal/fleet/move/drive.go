@@ -238,6 +238,9 @@ func (t trip) pass(ctx context.Context, pack func(replica.Reader, *merge.Parcel)
 		if err := errors.Join(w.Record(c), w.Annex(parcel)); err != nil {
 			return err
 		}
+		if outlines[0].TakesRecords {
+			return bodies.SendStored(ctx, t.Replica, w)
+		}
 		return bodies.Send(ctx, t.Replica, w, ids)
 	}, func(r transfer.Reader) error { return r.Read(nil, nil) })
 	if err == nil {

@@ -194,7 +194,7 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 	}); err != nil {
 		return err
 	}
-	outline.KnowsSeals, outline.KnowsArrivals, outline.KnowsBins = true, true, true
+	outline.KnowsSeals, outline.KnowsArrivals, outline.KnowsBins, outline.TakesRecords = true, true, true, true
 	return w.Record(outline)
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
 
 // Bodies up to smallBody are stored side by side, so that they share syncs.
@@ -26,14 +28,19 @@ type Bodies struct {
 	pins map[mailbox.ContentID]*body.Pin
 }
 
-func (b *Bodies) add(pin *body.Pin) {
+// Add takes over pins, of which any may be nil.
+func (b *Bodies) Add(pins ...*body.Pin) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.pins == nil {
 		b.pins = map[mailbox.ContentID]*body.Pin{}
 	}
-	b.pins[pin.Content()].Release()
-	b.pins[pin.Content()] = pin
+	for _, pin := range pins {
+		if pin != nil {
+			b.pins[pin.Content()].Release()
+			b.pins[pin.Content()] = pin
+		}
+	}
 }
 
 // Release lets go of them all.
@@ -67,22 +74,12 @@ func (b *Bodies) Cover(a replica.Reader, entries []mailbox.Entry) error {
 func (b *Bodies) Receive(ctx context.Context, to *replica.Replica, r Reader, record any) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(storeWorkers)
-	keep := func(content io.Reader) error {
-		pin, err := to.Keep(ctx, content)
-		if err == nil {
-			b.add(pin)
-		}
-		return err
-	}
-	err := r.Read(record, func(_ string, size int64, content io.Reader) error {
-		if size > smallBody {
-			return keep(content)
-		}
-		data := make([]byte, size)
-		if _, err := io.ReadFull(content, data); err != nil {
+	err := r.Read(record, func(name string, size int64, content io.Reader) error {
+		store, err := b.take(ctx, to, name, size, content)
+		if err != nil {
 			return err
 		}
-		group.Go(func() error { return keep(bytes.NewReader(data)) })
+		group.Go(store)
 		return ctx.Err()
 	})
 	if failed := group.Wait(); failed != nil {
@@ -91,19 +88,50 @@ func (b *Bodies) Receive(ctx context.Context, to *replica.Replica, r Reader, rec
 	return err
 }
 
+// take reads a file, and returns what is left to do.
+func (b *Bodies) take(ctx context.Context, to *replica.Replica, name string, size int64, content io.Reader) (store func() error, _ error) {
+	keep := func(content io.Reader) error {
+		pin, err := to.Keep(ctx, content)
+		b.Add(pin)
+		return err
+	}
+	switch {
+	case name == runItem:
+		return b.takeRun(to, size, content)
+	case strings.HasPrefix(name, storedPrefix):
+		return b.takeStored(to, name, content)
+	case size > smallBody:
+		return func() error { return nil }, keep(content)
+	}
+	return inMemory(size, content, func(data []byte) error { return keep(bytes.NewReader(data)) })
+}
+
+func inMemory(size int64, content io.Reader, use func([]byte) error) (later func() error, _ error) {
+	data := bufferpool.Get(int(size))
+	_, err := io.ReadFull(content, data)
+	return func() error {
+		defer bufferpool.Put(data)
+		return use(data)
+	}, err
+}
+
 // Hold pins bodies that are about to be sent, as their messages may be deleted meanwhile.
 func (b *Bodies) Hold(ctx context.Context, from *replica.Replica, ids []mailbox.ContentID) error {
+	b.Add(from.Ferry().Bodies.HoldAll(ids)...)
 	for _, id := range ids {
+		if b.pins[id] != nil {
+			continue
+		}
 		pin, err := from.Hold(ctx, id)
 		if err != nil {
 			return fmt.Errorf("message %s: %w", id, err)
 		}
-		b.add(pin)
+		b.Add(pin)
 	}
 	return nil
 }
 
-// Send writes bodies that are held, in the order given, each named by its content id.
+// Send writes bodies that are held, in the order given, each named by its content id. It is for a pair that runs 50b7ed17.
 func (b *Bodies) Send(ctx context.Context, from *replica.Replica, w *Writer, ids []mailbox.ContentID) error {
 	for _, id := range ids {
 		if err := SendBody(ctx, from, w, id, b.pins[id].Size()); err != nil {

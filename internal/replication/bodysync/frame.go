@@ -160,3 +160,20 @@ func (f frame) pieces() []body.Loaded {
 	}
 	return pieces
 }
+
+// only returns some of its pieces. It moves them up in its data, so that they lie end to end in all.
+func (f frame) only(keep func(i int) bool) (kept []body.Loaded, all []byte) {
+	pieces := f.pieces()
+	kept, all = pieces[:0], f.data[:0]
+	for i, r := range pieces {
+		if !keep(i) {
+			continue
+		}
+		place := f.data[len(all):][:len(r.Bytes)]
+		if len(kept) < i {
+			copy(place, r.Bytes)
+		}
+		kept, all = append(kept, body.Loaded{ID: r.ID, Bytes: place}), all[:len(all)+len(place)]
+	}
+	return kept, all
+}

@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/bodysync"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
@@ -170,6 +171,9 @@ func (r *Replica) Keep(ctx context.Context, from io.Reader) (*body.Pin, error) {
 	}
 	return pin, nil
 }
+
+// Ferry is for bodies that go to another pair, or come from one.
+func (r *Replica) Ferry() bodysync.Ferry { return bodysync.Ferry{Bodies: r.opts.Bodies} }
 
 // Hold pins a body, after fetching it from the peer if our copy is damaged or missing.
 func (r *Replica) Hold(ctx context.Context, id mailbox.ContentID) (*body.Pin, error) {

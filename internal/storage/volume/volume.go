@@ -85,11 +85,15 @@ func Survey(l Layout) (*Set, error) {
 	return s, nil
 }
 
-// Only returns the set of a store that has one folder of segments, and no labels.
-func Only(fsys vfs.FS, dir string) *Set {
-	v := &Volume{Path: dir, Dir: dir, listed: true}
-	v.state.Store(Active)
-	return &Set{Layout: Layout{FS: fsys, Data: dir}, All: []*Volume{v}, turn: make(chan struct{}, 1)}
+// Only returns a set of some folders of segments, which get no labels.
+func Only(fsys vfs.FS, dirs ...string) *Set {
+	s := &Set{Layout: Layout{FS: fsys, Data: dirs[0]}, turn: make(chan struct{}, 1)}
+	for _, dir := range dirs {
+		v := &Volume{Path: dir, Dir: dir, listed: true}
+		v.state.Store(Active)
+		s.All = append(s.All, v)
+	}
+	return s
 }
 
 func (s *Set) look(path string) (*Volume, error) {
