@@ -115,3 +115,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Redirects or vacation replies on {{ $labels.instance }} have been waiting for the relay. Its log says why."
+      - alert: TwinboxOffsiteCopyBehind
+        expr: twinbox_offsite_behind_seconds > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The off-site copy of {{ $labels.instance }} is over a minute behind. The log of twinbox backup --follow says why."

@@ -75,7 +75,9 @@ for shell in bash zsh fish; do
 done
 
 # What the .deb wants in another form.
-sed 's|/usr/local/bin/|/usr/bin/|' deploy/twinbox.service >"$work/twinbox.service"
+for unit in twinbox.service twinbox-offsite@.service; do
+	sed 's|/usr/local/bin/|/usr/bin/|' "deploy/$unit" >"$work/$unit"
+done
 gzip -9n <"$common/twinbox.1" >"$work/twinbox.1.gz"
 gzip -9n <CHANGELOG.md >"$work/changelog.gz"
 export WORK="$work"

@@ -17,7 +17,7 @@ type configCommand struct {
 	FromDovecot configFromDovecotCommand `cmd:"" help:"Print a configuration made from what doveconf -n prints, with a list of what it doesn't carry."`
 	Token       configTokenCommand       `cmd:"" help:"Print the admin token, for a script that calls the admin port."`
 	Certificate configCertificateCommand `cmd:"" help:"Print the pair's certificate, by which Prometheus or a command can know its admin ports."`
-	PublicKey   configPublicKeyCommand   `cmd:"" help:"Print the public key of a token, for admin.operators or admin.monitors."`
+	PublicKey   configPublicKeyCommand   `cmd:"" help:"Print the public key of a token, for admin.operators, admin.backups or admin.monitors."`
 }
 
 type configCheckCommand struct {
@@ -62,7 +62,8 @@ func (c configFromDovecotCommand) Run() error {
 
 type configTokenCommand struct {
 	configFlag
-	Monitor bool `help:"Print the read-only one, which shows status and metrics."`
+	Monitor bool `xor:"role" help:"Print the read-only one, which shows status and metrics."`
+	Backup  bool `xor:"role" help:"Print the one that can take backups too, and change nothing."`
 }
 
 func (c configTokenCommand) Run() error {
@@ -74,9 +75,12 @@ func (c configTokenCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if c.Monitor {
+	switch {
+	case c.Monitor:
 		fmt.Println(config.MonitorToken(tokens[0]))
-	} else {
+	case c.Backup:
+		fmt.Println(config.BackupToken(tokens[0]))
+	default:
 		fmt.Println(tokens[0])
 	}
 	return nil

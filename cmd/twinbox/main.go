@@ -39,7 +39,7 @@ type commands struct {
 	Route       routeCommand       `cmd:"" help:"Tell Postfix and nginx which servers of a fleet hold an account."`
 	Import      importCommand      `cmd:"" help:"Move in from another mail server."`
 	Export      exportCommand      `cmd:"" help:"Write an account, or all, as a Maildir."`
-	Backup      backupCommand      `cmd:"" help:"Copy a running server's data, or what is new since its last backup."`
+	Backup      backupCommand      `cmd:"" help:"Copy a running server's data, or keep an off-site copy of a pair up to date."`
 	Restore     restoreCommand     `cmd:"" help:"Bring back a server, or an account's deleted mail, from a backup."`
 	Version     versionCommand     `cmd:"" help:"Print the version, and the formats that it reads."`
 	Help        helpCommand        `cmd:"" help:"Explain a command, or with --man print the man page."`

@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/ops/backup"
+	"twinbox.dev/twinbox/internal/ops/backup/offsite"
 	"twinbox.dev/twinbox/internal/server"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
@@ -23,8 +24,8 @@ type restoreCommand struct {
 }
 
 type backupArg struct {
-	Backup string `arg:"" help:"A backup, or the folder that holds them for the newest."`
-	identityFlag
+	Backup string `arg:"" help:"A backup, the folder that holds them for the newest, or an off-site copy."`
+	readingFlags
 }
 
 type restoreServerCommand struct {
@@ -37,19 +38,27 @@ func (c restoreServerCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	from, err := c.findBackup(c.Backup)
-	if err != nil {
-		return err
-	}
 	volumes, err := server.SurveyVolumes(settings)
 	if err != nil {
 		return err
 	}
-	err = from.Restore(settings.Side(), volumes, agent())
-	if err == nil {
-		fmt.Printf("Restored %s to %s. Start the server: it takes mail at once, and answers IMAP as it catches up from its peer.\n", from.Dir, settings.Data)
+	to := backup.Destination{Side: settings.Side(), Volumes: volumes, Agent: agent()}
+	if offsite.Holds(c.Backup) {
+		return c.fromCopy(settings, to)
 	}
-	return err
+	from, err := c.findBackup(c.Backup)
+	if err != nil {
+		return err
+	}
+	if err := from.Restore(to); err != nil {
+		return err
+	}
+	sayRestored(from.Dir, settings.Data)
+	return nil
+}
+
+func sayRestored(from, to string) {
+	fmt.Printf("Restored %s to %s. Start the server: it takes mail at once, and answers IMAP as it catches up from its peer.\n", from, to)
 }
 
 type restoreAccountCommand struct {
@@ -76,17 +85,27 @@ func intoFolder(flag string) (string, error) {
 	return into, nil
 }
 
+// opener finds the backup, of whichever kind.
+func (c restoreAccountCommand) opener() (func(key string) (*backup.Account, error), error) {
+	switch {
+	case offsite.Holds(c.Backup):
+		ctx := context.Background()
+		copied, err := c.openCopy(ctx, c.Backup)
+		return func(key string) (*backup.Account, error) { return copied.OpenAccount(ctx, key) }, err
+	case backup.IsFolder(c.Backup):
+		return func(key string) (*backup.Account, error) { return backup.OpenFolder(c.Backup, key) }, nil
+	}
+	from, err := c.findBackup(c.Backup)
+	return from.OpenAccount, err
+}
+
 func (c restoreAccountCommand) Run() (err error) {
 	if c.Into, err = intoFolder(c.Into); err != nil {
 		return err
 	}
-	open := func(key string) (*backup.Account, error) { return backup.OpenFolder(c.Backup, key) }
-	if !backup.IsFolder(c.Backup) {
-		from, err := c.findBackup(c.Backup)
-		if err != nil {
-			return err
-		}
-		open = from.OpenAccount
+	open, err := c.opener()
+	if err != nil {
+		return err
 	}
 	key, err := c.keyOf(c.Account)
 	if err != nil {

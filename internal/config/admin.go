@@ -19,6 +19,7 @@ type Admin struct {
 	// default, as the pair's own tokens serve one pair. List them if several people or pairs are involved. See journal/admin-trust.md.
 	Operators map[string]trust.PublicKey `toml:"operators"`
 	Monitors  map[string]trust.PublicKey `toml:"monitors"`
+	Backups   map[string]trust.PublicKey `toml:"backups"`
 }
 
 // AdminAddresses returns where this machine reaches the admin ports of side a and side b.
@@ -47,6 +48,7 @@ func (k *checker) admin(a Admin) {
 	}
 	k.publicKeys("admin.operators", a.Operators)
 	k.publicKeys("admin.monitors", a.Monitors)
+	k.publicKeys("admin.backups", a.Backups)
 }
 
 func (k *checker) publicKeys(table string, keys map[string]trust.PublicKey) {

@@ -70,6 +70,9 @@ func (c *Config) AdminTokens() ([]string, error) {
 // MonitorToken returns the read-only token that goes with an admin token, and doesn't give that away.
 func MonitorToken(admin string) string { return derive(admin, "twinbox monitor token") }
 
+// BackupToken is the same for the one that can only copy the mail.
+func BackupToken(admin string) string { return derive(admin, "twinbox backup token") }
+
 func derive(secret, purpose string) string {
 	mac := hmac.New(sha256.New, []byte(secret))
 	mac.Write([]byte(purpose))

@@ -70,6 +70,7 @@ type Node struct {
 	close  func() error
 
 	backingUp sync.Mutex
+	followed  followed
 }
 
 // Open starts a node.
@@ -108,6 +109,7 @@ func Open(o Options) (*Node, error) {
 		MayMeet: o.MayMeet, Accounts: o.Accounts, Uptime: o.Uptime, Filter: o.Filter, AwaitScripts: o.AwaitScripts, MetadataReads: &metadataReads, BodyReads: &bodyReads,
 		KeepDeleted: o.KeepDeleted, MaxHeld: o.MaxHeld,
 		Timing: protocol.Timing{Lease: o.Lease, Wait: cmp.Or(o.Wait, o.Lease/8)}, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})
+	n.readFollowed(o.Data)
 	n.close = sync.OnceValue(n.shutDown)
 	go func() {
 		if <-meta.Stopped(); !errors.Is(meta.Err(), store.ErrClosed) {
@@ -152,6 +154,8 @@ func (n *Node) shutDown() error {
 		n.Replica.Close()
 		n.backingUp.Lock() // its connection has been closed, so it is about to end
 		defer n.backingUp.Unlock()
+		n.followed.calls.Lock()
+		defer n.followed.calls.Unlock()
 		closed <- errors.Join(n.peer.Close(), n.bodies.Close(), n.store.Close())
 	}()
 	// After a failed sync, whoever is inside Pebble never comes back. On a full disk they may not.

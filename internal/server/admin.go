@@ -10,6 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/backup"
+	"twinbox.dev/twinbox/internal/ops/backup/offsite"
 	"twinbox.dev/twinbox/internal/ops/console"
 	"twinbox.dev/twinbox/internal/ops/manage"
 	"twinbox.dev/twinbox/internal/ops/status"
@@ -76,13 +77,16 @@ func (s *Server) adminHandler(n *node.Node) http.Handler {
 	transfer.ServeMail(calls, n.Replica, s.accounts)
 	transfer.ServeScripts(calls, n.Replica, s.accounts, s.sieveSite(), s.filter.Broken().Check)
 	transfer.ServeRights(calls, n.Replica, s.accounts, s.sharing())
-	backup.Serve(calls, n)
 	if s.roster != nil {
 		transfer.ServeSync(calls, s.syncAccounts)
 		transfer.ServeKeys(calls, s.roster.LastKey)
 	}
 	mux := http.NewServeMux()
 	mux.Handle(transfer.Prefix, access.Need(access.Operator, calls))
+	backups := new(transfer.Mux)
+	backup.Serve(backups, n)
+	mux.Handle(backup.Path, access.Need(access.Backup, backups))
+	mux.Handle(offsite.Calls, access.Need(access.Backup, offsite.Handler(n, AccountPaths(s.config))))
 	if s.mover != nil {
 		moves := new(transfer.Mux)
 		s.mover.Serve(moves)

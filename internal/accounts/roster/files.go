@@ -27,6 +27,14 @@ func (f Files) holdsPath() string       { return f.Memory + ".holds" }
 func (f Files) idsPath() string         { return f.Memory + ".ids" }
 func (f Files) aliasesPath() string     { return f.Memory + ".aliases" }
 
+// Paths returns the files that a new machine needs, by names that an off-site copy stores.
+func (f Files) Paths() map[string]string {
+	return map[string]string{
+		"accounts": auth.RealPath(f.Accounts), "accounts.history": f.historyPath(), "witness.history": f.historyCopyPath(),
+		"witness.names": f.namesPath(), "witness.holds": f.holdsPath(), "witness.ids": f.idsPath(), "witness.aliases": f.aliasesPath(),
+	}
+}
+
 // history returns all that this side has recorded. With an error, that is what could be read.
 func (f Files) history() (history, error) {
 	h, err := readHistory(f.historyPath())

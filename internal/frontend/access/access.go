@@ -27,6 +27,7 @@ const (
 	Stranger Role = iota // health checks, and the console's empty page
 	Viewer               // figures: whoever is on this machine, and the servers of the fleet
 	Monitor              // also the names of accounts in a status
+	Backup               // a copy of all mail and accounts
 	Operator             // mail, profiles, and whatever changes something
 )
 
@@ -171,19 +172,20 @@ func (g *Gate) server(chain []*x509.Certificate) (Caller, bool) {
 
 // holder returns whose token the caller has.
 func (g *Gate) holder(has func(...trust.PublicKey) bool) Caller {
-	for name, key := range g.Latest().Admin.Operators {
-		if has(key) {
-			return Caller{Role: Operator, Name: name}
-		}
-	}
-	for name, key := range g.Latest().Admin.Monitors {
-		if has(key) {
-			return Caller{Role: Monitor, Name: name}
+	admin := g.Latest().Admin
+	listed := [...]map[string]trust.PublicKey{Monitor: admin.Monitors, Backup: admin.Backups, Operator: admin.Operators}
+	for role, keys := range slices.Backward(listed[:]) {
+		for name, key := range keys {
+			if has(key) {
+				return Caller{Role: Role(role), Name: name}
+			}
 		}
 	}
 	switch keys := g.Keys.Keys(); {
 	case has(keys.admin...):
 		return Caller{Role: Operator, Name: "the admin token"}
+	case has(keys.backup...):
+		return Caller{Role: Backup, Name: "the backup token"}
 	case has(keys.monitor...):
 		return Caller{Role: Monitor, Name: "the monitor token"}
 	}
@@ -193,11 +195,11 @@ func (g *Gate) holder(has func(...trust.PublicKey) bool) Caller {
 // CallerOf returns who has made the request that a context belongs to.
 func CallerOf(ctx context.Context) Caller { return visitOf(ctx).caller }
 
-// Need refuses callers below a role. What needs an Operator goes into the audit log.
+// Need refuses callers below a role. What needs more than a Monitor goes into the audit log.
 func Need(role Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		v := visitOf(r.Context())
-		if role == Operator {
+		if role > Monitor {
 			audited := v.watch(w, r)
 			defer audited.report(http.StatusOK)
 			w = audited

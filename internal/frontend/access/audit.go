@@ -61,6 +61,7 @@ type visit struct {
 	from   netip.Addr
 
 	action  string
+	routine bool
 	details []any
 }
 
@@ -74,6 +75,12 @@ func visitOf(ctx context.Context) *visit {
 // Describe gives the audit log the operator's word for a request, in place of the last part of its path.
 // Like Note, it must come before the answer, and from the goroutine that writes that.
 func Describe(ctx context.Context, action string) { visitOf(ctx).action = action }
+
+// Routine is Describe for a request that comes every few seconds, and is logged once a minute.
+func Routine(ctx context.Context, action string) {
+	v := visitOf(ctx)
+	v.action, v.routine = action, true
+}
 
 // Note tells the audit log what a request concerns, or how it has failed. It knows the URL's account and folder by itself.
 func Note(ctx context.Context, key string, value any) {
@@ -122,8 +129,8 @@ func (a *audited) report(code int) {
 	line := append([]any{"action", cmp.Or(v.action, clip(path.Base(r.URL.Path)))}, v.details...)
 	line = append(line, "who", cmp.Or(v.caller.Name, "unknown"), "from", v.from.String(), "agent", clip(r.UserAgent()), "status", code)
 	switch {
-	case r.Method == http.MethodGet && v.audit.seenLately(fmt.Sprintf("%q", line)):
-	case v.caller.Role < Operator && !v.audit.refusals.Allow():
+	case (r.Method == http.MethodGet || v.routine) && v.audit.seenLately(fmt.Sprintf("%q", line)):
+	case v.caller.Role < Backup && !v.audit.refusals.Allow():
 	default:
 		Audit(v.audit.log, line...)
 	}

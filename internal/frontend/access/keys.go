@@ -18,8 +18,8 @@ type Keys struct {
 	// Warnings is what the operator should know of the files that they came from.
 	Warnings []string
 
-	tokens         []string
-	admin, monitor []trust.PublicKey
+	tokens                 []string
+	admin, monitor, backup []trust.PublicKey
 }
 
 // Fingerprints returns a few public characters for each of the pair's keys, by which to compare the sides.
@@ -101,6 +101,7 @@ func readKeys(c *config.Config, last Keys) (Keys, error) {
 	for _, token := range tokens {
 		keys.admin = append(keys.admin, trust.KeyOfToken(token))
 		keys.monitor = append(keys.monitor, trust.KeyOfToken(config.MonitorToken(token)))
+		keys.backup = append(keys.backup, trust.KeyOfToken(config.BackupToken(token)))
 	}
 	return keys, nil
 }

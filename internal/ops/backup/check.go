@@ -155,7 +155,14 @@ func (l lack) of(dir string) error {
 	} else if l.Messages == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s is incomplete: it lacks %s, of %s. That mail was damaged or missing on the server, or had yet to arrive from its peer. "+
+	return fmt.Errorf("%s is incomplete: it lacks %v. That mail was damaged or missing on the server, or had yet to arrive from its peer. "+
 		"The rest can be restored. Keep your older backups, run `twinbox verify`, and take another",
-		dir, amount.Count(l.Messages, "message"), amount.Some(l.Names, l.Accounts, "account"))
+		dir, l)
 }
+
+func (l lack) String() string {
+	return amount.Count(l.Messages, "message") + ", of " + amount.Some(l.Names, l.Accounts, "account")
+}
+
+// DescribeLack says how many some messages are, and whose.
+func DescribeLack(messages []store.User) string { return lackOf(messages).String() }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -62,24 +63,81 @@ func (r Recipients) save(dir, name string, content io.Reader) (plain, stored fil
 	return seen.file(), stored, err
 }
 
-// Unlock reads the private keys for an encrypted backup, from a file that age-keygen has written.
-func (b *Backup) Unlock(identityFile string) error {
-	text, err := os.Open(identityFile)
+// Names returns the public keys, sorted.
+func (r Recipients) Names() []string { return r.names }
+
+// Seal encrypts some bytes, if there is anybody to encrypt them to.
+func (r Recipients) Seal(plain []byte) ([]byte, error) {
+	if len(r.keys) == 0 {
+		return plain, nil
+	}
+	sealed := bytes.NewBuffer(make([]byte, 0, len(plain)+len(plain)/1024+4096))
+	w, err := age.Encrypt(sealed, r.keys...)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	_, err = w.Write(plain)
+	err = errors.Join(err, w.Close())
+	return sealed.Bytes(), err
+}
+
+// Identities is private keys.
+type Identities []age.Identity
+
+// ErrWrongKey means that something is encrypted to none of them.
+var ErrWrongKey = errors.New("no private key fits")
+
+// ReadIdentities reads a file that age-keygen has written. With no file, there are none.
+func ReadIdentities(file string) (Identities, error) {
+	if file == "" {
+		return nil, nil
+	}
+	text, err := os.Open(file)
+	if err != nil {
+		return nil, err
 	}
 	defer text.Close()
-	if b.identities, err = age.ParseIdentities(text); err != nil {
-		return fmt.Errorf("%s: %w", identityFile, err)
+	identities, err := age.ParseIdentities(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file, err)
 	}
-	return nil
+	return identities, nil
+}
+
+// Decrypt opens an age file.
+func (i Identities) Decrypt(sealed io.ReaderAt, size int64) (*io.SectionReader, error) {
+	plain, size, err := age.DecryptReaderAt(sealed, size, i...)
+	if _, wrongKey := errors.AsType[*age.NoIdentityMatchError](err); wrongKey {
+		err = ErrWrongKey
+	}
+	return io.NewSectionReader(plain, 0, size), err
+}
+
+// Unseal is Decrypt in memory.
+func (i Identities) Unseal(sealed []byte) ([]byte, error) {
+	r, err := i.Decrypt(bytes.NewReader(sealed), int64(len(sealed)))
+	if err != nil {
+		return nil, err
+	}
+	plain := make([]byte, r.Size())
+	_, err = io.ReadFull(r, plain)
+	return plain, err
+}
+
+// Unlock reads the private keys for an encrypted backup.
+func (b *Backup) Unlock(identityFile string) (err error) {
+	b.identities, err = ReadIdentities(identityFile)
+	return err
 }
 
 // Locked reports whether the backup is encrypted, and no private key has been given.
 func (b *Backup) Locked() bool { return b.encrypted() && len(b.identities) == 0 }
 
-func (b *Backup) errLocked() error {
-	return fmt.Errorf("%s is encrypted to %s: name the file with the private key, with --identity", b.Dir, strings.Join(b.Recipients, " and "))
+func (b *Backup) errLocked() error { return LockedError(b.Dir, b.Recipients) }
+
+// LockedError asks the operator for the right key.
+func LockedError(backup string, recipients []string) error {
+	return fmt.Errorf("%s is encrypted to %s: name the file with the private key, with --identity", backup, strings.Join(recipients, " and "))
 }
 
 // open returns a file as the server had it.
@@ -89,12 +147,12 @@ func (b *Backup) open(name string) (vfs.File, error) {
 	if err != nil || !b.encrypted() {
 		return f, err
 	}
-	plain, size, err := age.DecryptReaderAt(f, b.Encrypted[name].Size, b.identities...)
+	plain, err := b.identities.Decrypt(f, b.Encrypted[name].Size)
 	if err == nil {
-		return decrypted{f, io.NewSectionReader(plain, 0, size)}, nil
+		return decrypted{f, plain}, nil
 	}
 	f.Close()
-	if _, wrongKey := errors.AsType[*age.NoIdentityMatchError](err); wrongKey {
+	if errors.Is(err, ErrWrongKey) {
 		return nil, b.errLocked()
 	}
 	return nil, fmt.Errorf("%s is damaged: %w", filepath.Join(b.Dir, stored), err)

@@ -93,8 +93,8 @@ func OpenFolder(dir, account string) (*Account, error) {
 	if l.Account != account {
 		return nil, fmt.Errorf("%s holds the mail of %s, under the key %s, and not of this account", dir, auth.NameOf(l.Account), l.Account)
 	}
-	return &Account{Dir: dir, name: account, returned: map[mailbox.ContentID]bool{}, bodies: savedBodies(dir), close: func() error { return nil },
-		parcel: &merge.Parcel{Folders: []merge.Packed{{LastName: l.Folder, Delta: mailbox.Delta{Entries: l.Entries}}}}}, nil
+	parcel := &merge.Parcel{Folders: []merge.Packed{{LastName: l.Folder, Delta: mailbox.Delta{Entries: l.Entries}}}}
+	return NewAccount(dir, account, merge.Restorable{Parcel: parcel}, savedBodies(dir), func() error { return nil }), nil
 }
 
 // savedBodies is the directory of a saved folder.

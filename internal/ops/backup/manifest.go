@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/storage/segment"
@@ -65,7 +64,7 @@ func (m manifest) stored(name string) (string, file) {
 type Backup struct {
 	Dir string
 	manifest
-	identities []age.Identity
+	identities Identities
 }
 
 // newest returns the time in the name of a folder's newest backup.

@@ -27,6 +27,9 @@ type outcome struct {
 	Doubted []string // for the manifest
 }
 
+// Path is that of the call which Serve serves.
+const Path = transfer.Prefix + "backup"
+
 // Serve lets Take copy a node.
 func Serve(m *transfer.Mux, n *node.Node) {
 	m.Handle("backup", func(ctx context.Context, r transfer.Reader, w *transfer.Writer) error {

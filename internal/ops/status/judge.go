@@ -64,6 +64,7 @@ func Judge(name string, sides [2]Side) Pair {
 	for _, g := range replica.AllGaps(sides[0].Gaps, sides[1].Gaps) {
 		p.note(Critical, "mail may be missing, and no space is freed: at %v; start any disk that has more or restore a backup, and then see `twinbox loss`", g)
 	}
+	p.judgeOffsite()
 	slices.SortStableFunc(p.Problems, func(a, b Problem) int { return cmp.Compare(b.Health, a.Health) })
 	return p
 }

@@ -24,11 +24,11 @@ func scrubOf(s replica.ScrubStatus) Scrub {
 	return scrub
 }
 
-func (s Scrub) lastPassAge() float64 {
-	if s.LastPassAge == nil {
+func (s *Seconds) orNaN() float64 {
+	if s == nil {
 		return math.NaN()
 	}
-	return float64(*s.LastPassAge)
+	return float64(*s)
 }
 
 func (s Scrub) String() string {

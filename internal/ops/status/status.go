@@ -112,6 +112,8 @@ type Side struct {
 
 	Deleted Deleted `json:"deleted_mail"`
 	Scrub   Scrub   `json:"scrub"`
+	// OffsiteBehind is the age of what an off-site copy has of this side. It is nil if there is none.
+	OffsiteBehind *Seconds `json:"offsite_behind_seconds"`
 
 	// LostBodies can't be had from either side, or are damaged here while the peer is away. DamagedBodies are being fetched from it.
 	LostBodies    int64    `json:"lost_bodies"`

@@ -83,6 +83,9 @@ func (p Pair) Print(out io.Writer) {
 	}
 	row("deleted mail", func(s Side) string { return s.Deleted.String() })
 	row("scrub", func(s Side) string { return s.Scrub.String() })
+	if p.Sides[0].OffsiteBehind != nil || p.Sides[1].OffsiteBehind != nil {
+		row("off-site copy", Side.offsite)
+	}
 	row("a new disk here", func(s Side) string { return either(s.WitnessClear, "keeps every UID", "may change recent UIDs") })
 	row("key", func(s Side) string { return strings.Join(s.Keys, ", replacing ") })
 	row("release", func(s Side) string { return fmt.Sprint(s.Version, ", up ", max(1, s.Uptime)) })

@@ -1,7 +1,7 @@
 // Package body stores message bodies, one copy for each content id.
 //
 // The bytes are in segments. The index is in the caller's Pebble database, under keys
-// that begin with 'b' (and 'l', 'm', 'C', 'G', 'K', 'M', 'N' and 'U': see where each is defined),
+// that begin with one of ownPrefixes (see where each is defined),
 // so that a message and its reference to a body commit together.
 //
 // Three rules make this safe in a crash:

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/ops/backup"
+	"twinbox.dev/twinbox/internal/ops/backup/offsite"
+	"twinbox.dev/twinbox/internal/ops/backup/target"
+	"twinbox.dev/twinbox/internal/server"
+)
+
+func (c backupCommand) bothSides() (sides [2]transfer.Client, _ error) {
+	all, err := c.sources()
+	if err != nil {
+		return sides, err
+	} else if len(all) != len(sides) || all[0].Address == all[1].Address {
+		return sides, errors.New("an off-site copy follows both sides: give --admin both their addresses, with a comma between")
+	}
+	return [2]transfer.Client(all), nil
+}
+
+func (c backupCommand) follow(ctx context.Context, to backup.Recipients) error {
+	_, noBackups := backup.Find(c.Dir)
+	switch {
+	case noBackups == nil:
+		return fmt.Errorf("%s holds ordinary backups: give --follow a folder of its own", c.Dir)
+	case c.Every.Duration < 100*time.Millisecond || c.Every.Duration > 30*time.Second:
+		return errors.New("--every must be from 100ms to 30s, as status warns once the copy is a minute behind")
+	case c.Keep.Duration < c.Every.Duration:
+		return errors.New("--keep must be longer than --every")
+	}
+	sides, err := c.bothSides()
+	if err != nil {
+		return err
+	}
+	t, err := target.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	return offsite.Follow(ctx, offsite.Options{Target: t, Servers: sides, To: to, Every: c.Every.Duration, Keep: c.Keep.Duration, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))})
+}
+
+func (c backupCommand) unfollow(ctx context.Context) error {
+	sides, err := c.bothSides()
+	if err != nil {
+		return err
+	}
+	return errors.Join(offsite.Retire(ctx, sides[0]), offsite.Retire(ctx, sides[1]))
+}
+
+// instant is the time that --at names.
+type instant struct{ time.Time }
+
+// UnmarshalText takes no time without a zone: in a restore, an hour's mistake can be on the wrong side of a disaster.
+func (m *instant) UnmarshalText(text []byte) (err error) {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "20060102T150405Z"} {
+		m.Time, err = time.Parse(layout, strings.Replace(string(text), " ", "T", 1))
+		if err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%q is no time; write it with its zone, as 2027-01-04T10:29:00Z or 2027-01-04T11:29+01:00", text)
+}
+
+func (f readingFlags) openCopy(ctx context.Context, path string) (*offsite.Copy, error) {
+	identities, err := backup.ReadIdentities(f.Identity)
+	if err != nil {
+		return nil, err
+	}
+	t, err := target.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return offsite.Open(ctx, t, f.At.Time, identities)
+}
+
+func (c backupCommand) checkCopy(ctx context.Context) error {
+	copied, err := c.openCopy(ctx, c.Dir)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	sides, err := copied.Check(ctx)
+	locked := false
+	for _, s := range sides {
+		fmt.Printf("Side %v was copied at %s, %v ago\n", s.Side, offsite.TimeText(s.At), began.Sub(s.At).Round(time.Second))
+		locked = locked || s.Locked
+	}
+	if err == nil {
+		sayChecked(c.Dir, locked)
+	}
+	return err
+}
+
+func (c restoreServerCommand) fromCopy(settings *config.Config, to backup.Destination) error {
+	ctx, stop := untilSignal()
+	defer stop()
+	copied, err := c.openCopy(ctx, c.Backup)
+	if err != nil {
+		return err
+	}
+	r, err := copied.Restore(ctx, to, server.AccountPaths(settings))
+	if err != nil {
+		return err
+	}
+	sayRestored(r.From, settings.Data)
+	if !r.Peer.IsZero() {
+		fmt.Printf("If side %v has lost its disk too, restore it in the same way before you start either. Its copy is from %s, and may have mail that this one lacks.\n",
+			to.Side.Peer(), offsite.TimeText(r.Peer))
+	}
+	if len(r.Kept) > 0 {
+		fmt.Printf("These account files are not as the copy has them, and have been left as they are: %s\n", strings.Join(r.Kept, ", "))
+	}
+	return r.Lack
+}

@@ -1,0 +1,175 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// followedFile, in the data folder, remembers about how far the off-site copy has got, so that a restart doesn't silence the alert.
+const followedFile = "offsite"
+
+var errNotToFollow = errors.New("its data folder is empty, old or being rebuilt, or it is out of service")
+
+type followed struct {
+	calls sync.RWMutex // held for reading by each
+	until atomic.Pointer[time.Time]
+
+	saving sync.Mutex
+	path   string
+	saved  time.Time
+}
+
+func (n *Node) readFollowed(data string) {
+	n.followed.path = n.fs.PathJoin(data, followedFile)
+	text, _, _ := disk.GleanFile(n.fs, n.followed.path) // without it, nobody is known to follow
+	until, err := time.Parse(time.RFC3339, string(text))
+	if err == nil {
+		n.followed.until.Store(&until)
+	}
+}
+
+// CopiedUntil returns the moment up to which an off-site copy has this side's mail, or nil if there is none.
+func (n *Node) CopiedUntil() *time.Time { return n.followed.until.Load() }
+
+// A Feed is what a node gives the follower that keeps an off-site copy. It holds up neither mail nor collection.
+type Feed struct{ n *Node }
+
+// Feed keeps the node open during use.
+func (n *Node) Feed(use func(Feed) error) error {
+	n.followed.calls.RLock()
+	defer n.followed.calls.RUnlock()
+	if err := n.store.Err(); err != nil {
+		return err
+	}
+	return use(Feed{n})
+}
+
+// Copied sets CopiedUntil.
+func (f Feed) Copied(until *time.Time) error {
+	w := &f.n.followed
+	w.until.Store(until)
+	w.saving.Lock()
+	defer w.saving.Unlock()
+	switch {
+	case until == nil:
+		w.saved = time.Time{}
+		return f.n.fs.RemoveAll(w.path)
+	case time.Since(w.saved) < time.Minute:
+		return nil
+	}
+	w.saved = time.Now()
+	return disk.ReplaceFile(f.n.fs, w.path, until.Format(time.RFC3339))
+}
+
+// Changes is store.Store.Changes, unless this disk can't stand for its side.
+func (f Feed) Changes(ctx context.Context, since store.Cursor) ([]store.Part, store.Cursor, error) {
+	if err := f.check(ctx); err != nil {
+		return nil, since, err
+	}
+	parts, next, err := f.n.store.Changes(since)
+	return parts, next, cmp.Or(err, f.check(ctx))
+}
+
+func (f Feed) check(ctx context.Context) error {
+	service := f.n.Disk().Service
+	if f.n.Filling(ctx) != Filled || service == protocol.StandingBy || service == protocol.Replaced {
+		return errNotToFollow
+	}
+	return nil
+}
+
+// Base is store.Store.Base.
+func (f Feed) Base(ctx context.Context, visit func(store.Part, store.Span) error) error {
+	return f.n.store.Base(ctx, visit)
+}
+
+// Label is store.Store.Label.
+func (f Feed) Label() string { return f.n.store.Label() }
+
+// InDiskOrder returns up to so many bodies from a place onwards. Some may be out of use.
+func (f Feed) InDiskOrder(ctx context.Context, from segment.Location, most int) (page []body.Placed, _ error) {
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
+	err := f.n.bodies.InDiskOrder(ctx, from, most, func(some []body.Placed) {
+		if page == nil {
+			page = some
+			enough()
+		}
+	})
+	if page != nil {
+		return page, nil
+	}
+	return nil, err
+}
+
+// A RecordSink takes bodies' records, several at once.
+type RecordSink interface {
+	Small(record []byte) error
+	Large(record *io.SectionReader) error
+}
+
+// Records passes on those of some bodies that are sound here. Of the others it returns those that a message uses.
+func (f Feed) Records(ctx context.Context, ids []mailbox.ContentID, to RecordSink) (lacking []mailbox.ContentID, _ error) {
+	const readers = 8
+	var mu sync.Mutex
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(readers)
+	for _, run := range f.n.bodies.Plan(ids, make([]segment.Location, len(ids))) {
+		reads.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			more, err := f.passRun(run, to)
+			mu.Lock()
+			defer mu.Unlock()
+			lacking = append(lacking, more...)
+			return err
+		})
+	}
+	err := reads.Wait()
+	return lacking, err
+}
+
+func (f Feed) passRun(run body.Run, to RecordSink) (lacking []mailbox.ContentID, err error) {
+	rest := f.n.bodies.LoadRun(run, func() {}, func(records []body.Loaded) {
+		for _, r := range records {
+			err = cmp.Or(err, to.Small(r.Bytes))
+		}
+	})
+	for i := 0; i < len(rest) && err == nil; i++ {
+		var lacks bool
+		if lacks, err = f.passOne(rest[i], to); lacks {
+			lacking = append(lacking, rest[i])
+		}
+	}
+	return lacking, err
+}
+
+func (f Feed) passOne(id mailbox.ContentID, to RecordSink) (lacks bool, passErr error) {
+	err := f.n.bodies.Load(id, func(record []byte) { passErr = to.Small(record) })
+	if errors.Is(err, body.ErrLarge) {
+		var large *body.Record
+		if large, err = f.n.bodies.Export(id); err == nil {
+			passErr = errors.Join(to.Large(large.SectionReader), large.Close())
+		}
+	}
+	if body.Absent(err) {
+		owners, err := f.n.bodies.Owners(id)
+		return len(owners) > 0, err
+	}
+	return false, cmp.Or(err, passErr)
+}

@@ -1,0 +1,217 @@
+package offsite
+
+import (
+	"cmp"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/ops/backup"
+	"twinbox.dev/twinbox/internal/ops/backup/target"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// sameTime is how far apart the two sides' points may be, if both were being followed.
+const sameTime = 5 * time.Minute
+
+// OpenAccount opens one, by its key. If the sides were apart, it has what either had.
+func (c *Copy) OpenAccount(ctx context.Context, key string) (*backup.Account, error) {
+	m, then, err := c.readAccount(ctx, c.newest(), key)
+	if err != nil {
+		return nil, err
+	}
+	others := c.points[m.point.side.Peer()].last()
+	if !m.header.InStep && m.point.at.Sub(others.at) < sameTime {
+		_, more, err := c.readAccount(ctx, others, key)
+		if err != nil {
+			return nil, err
+		}
+		addMail(then.Parcel, more.Parcel)
+	}
+	s, err := newShelf(m)
+	if err != nil {
+		return nil, err
+	}
+	return backup.NewAccount(m.String(), key, then, s, s.file.Close), nil
+}
+
+func (c *Copy) readAccount(ctx context.Context, p point, key string) (m *moment, then merge.Restorable, err error) {
+	if m, err = c.unlock(ctx, p); err != nil {
+		return nil, then, err
+	}
+	a, err := store.Assemble(vfs.NewMem(), "/", store.KeysOf(key))
+	if err != nil {
+		return nil, then, err
+	}
+	defer a.Close()
+	err = m.eachBasePart(ctx, store.KeysOf(key), a.AddBase)
+	if err = cmp.Or(err, m.addChanges(ctx, a)); err != nil {
+		return nil, then, err
+	}
+	return m, merge.ReadBackup(a.Account(key)), a.Err()
+}
+
+// addMail adds the messages of another parcel whose bytes are in none of the first's.
+func addMail(to, more *merge.Parcel) {
+	has := map[mailbox.ContentID]bool{}
+	for _, f := range to.Folders {
+		for _, e := range f.Entries {
+			has[e.Content] = true
+		}
+	}
+	for _, f := range more.Folders {
+		f.Entries = slices.DeleteFunc(f.Entries, func(e mailbox.Entry) bool { return has[e.Content] })
+		to.Folders = append(to.Folders, f)
+	}
+}
+
+// A shelf holds the records that have been fetched for an account. They may be too many
+// for memory, so they are in a file without a name, under a key that is only in memory.
+type shelf struct {
+	*moment
+	file *os.File
+	key  cipher.Block
+
+	mu      sync.Mutex
+	size    int64
+	records map[shortID]*io.SectionReader
+}
+
+func newShelf(m *moment) (*shelf, error) {
+	file, err := os.CreateTemp("", "twinbox")
+	if err != nil {
+		return nil, err
+	}
+	secret := make([]byte, 32)
+	rand.Read(secret)
+	key, _ := aes.NewCipher(secret) // the length is right
+	return &shelf{moment: m, file: file, key: key, records: map[shortID]*io.SectionReader{}}, os.Remove(file.Name())
+}
+
+// Fetch implements backup.Fetcher.
+func (s *shelf) Fetch(ctx context.Context, ids []mailbox.ContentID) error {
+	x, err := s.index(ctx)
+	if err != nil {
+		return err
+	}
+	byPack := map[string][]place{}
+	for _, id := range sortedSet(ids) {
+		pack, at := x.find(id)
+		if pack != "" {
+			byPack[pack] = append(byPack[pack], at)
+		}
+	}
+	return each(ctx, manyAtOnce, slices.Collect(maps.Keys(byPack)), func(ctx context.Context, _ int, pack string) error {
+		return s.fetchFrom(ctx, pack, byPack[pack])
+	})
+}
+
+// fetchFrom reads only some records of a pack, and any small gaps between them. What is damaged is then lacking.
+func (s *shelf) fetchFrom(ctx context.Context, name string, places []place) error {
+	const gap = 16 << 10
+	stored := &remote{ctx: ctx, from: s.Target, Object: s.objects[name]}
+	var pack io.ReaderAt = stored
+	if len(s.header.Recipients) > 0 {
+		plain, err := s.identities.Decrypt(stored, stored.Size)
+		if err != nil {
+			return stored.err
+		}
+		pack = plain
+	}
+	slices.SortFunc(places, func(p, q place) int { return cmp.Compare(p.offset, q.offset) })
+	for n := 1; len(places) > 0; places, n = places[n:], 1 {
+		for n < len(places) && places[n].offset < places[n-1].end()+gap {
+			n++
+		}
+		start := places[0].offset
+		run := make([]byte, places[n-1].end()-start)
+		if _, _ = pack.ReadAt(run, int64(start)); stored.err != nil {
+			return stored.err
+		}
+		for _, p := range places[:n] {
+			if err := s.put(p.id, run[p.offset-start:p.end()-start]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *shelf) crypt(id shortID, record []byte) []byte {
+	cipher.NewCTR(s.key, id[:]).XORKeyStream(record, record)
+	return record
+}
+
+func (s *shelf) put(id shortID, record []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n, err := s.file.WriteAt(s.crypt(id, record), s.size)
+	s.records[id], s.size = io.NewSectionReader(s.file, s.size, int64(n)), s.size+int64(n)
+	return err
+}
+
+func (s *shelf) record(id mailbox.ContentID) ([]byte, error) {
+	at := s.records[short(id)]
+	if at == nil {
+		return nil, body.ErrMissing
+	}
+	record := make([]byte, at.Size())
+	err := segment.ReadFull(at, record, 0)
+	return s.crypt(short(id), record), err
+}
+
+// Lacks implements backup.Bodies.
+func (s *shelf) Lacks(id mailbox.ContentID) (bool, error) {
+	record, err := s.record(id)
+	return err != nil || !isBodyOf(s.codec, id, record), nil
+}
+
+// Read implements backup.Bodies.
+func (s *shelf) Read(id mailbox.ContentID) (backend.Reader, error) {
+	record, err := s.record(id)
+	if err != nil {
+		return nil, err
+	}
+	r, err := s.codec.Parse(id, record)
+	return released{r}, err
+}
+
+type released struct{ *segment.Reader }
+
+func (r released) Close() error {
+	r.Release()
+	return nil
+}
+
+// remote is an object as a file. It remembers a failure of the target's, which is not damage.
+type remote struct {
+	target.Object
+	ctx  context.Context
+	from target.Target
+	err  error
+}
+
+func (r *remote) ReadAt(p []byte, offset int64) (int, error) {
+	n := max(0, min(int64(len(p)), r.Size-offset))
+	if err := r.from.ReadAt(r.ctx, r.Name, p[:n], offset); err != nil {
+		r.err = unlessDamage(err)
+		return 0, err
+	} else if int(n) < len(p) {
+		return int(n), io.EOF
+	}
+	return len(p), nil
+}

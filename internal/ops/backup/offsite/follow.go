@@ -1,0 +1,125 @@
+package offsite
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/ops/backup"
+	"twinbox.dev/twinbox/internal/ops/backup/target"
+	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// Options describes a follower.
+type Options struct {
+	Target  target.Target
+	Servers [2]transfer.Client // in either order
+	To      backup.Recipients
+	Every   time.Duration // between a side's points
+	Keep    time.Duration
+	Log     *slog.Logger
+}
+
+type follower struct {
+	Options
+	codec       *segment.Codec
+	note        string          // of its start
+	notes       map[string]bool // those that it has seen; for keepUp
+	fetching    chan struct{}   // holds a value while bodies are, so that the two sides don't both send one
+	lastCatalog uint64          // for whoever is fetching
+
+	mu       sync.Mutex // never held during I/O
+	pair     uint64
+	sides    [2]trail
+	points   [2]history
+	index    *index
+	breaks   [2]int // how often something that a side's chain needs has been found missing
+	catalogs []catalog
+	rounds   map[*round]bool // those under way
+	lately   map[string]bool // what rounds have needed since the last tidying began
+}
+
+// A refusal is an error that trying again won't mend.
+type refusal struct{ error }
+
+// Follow keeps the target close behind the pair, until ctx ends.
+func Follow(ctx context.Context, o Options) error {
+	f := &follower{Options: o, codec: segment.NewCodec(), fetching: make(chan struct{}, 1), rounds: map[*round]bool{}, lately: map[string]bool{}}
+	claim, err := o.Target.Claim(ctx, 2*o.Keep)
+	if err != nil {
+		return err
+	}
+	defer claim.Close()
+	err = f.load(ctx)
+	if err == nil {
+		all, going := errgroup.WithContext(ctx)
+		all.Go(func() error { return f.follow(going, o.Servers[0], o.Servers[1]) })
+		all.Go(func() error { return f.follow(going, o.Servers[1], o.Servers[0]) })
+		all.Go(func() error { return f.keepUp(going) })
+		err = all.Wait()
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// load takes over from the last follower.
+func (f *follower) load(ctx context.Context) error {
+	l, err := list(ctx, f.Target)
+	if err != nil {
+		return err
+	}
+	f.points = l.histories()
+	for side, h := range f.points {
+		if f.sides[side], err = f.loadTrail(ctx, l, h); err != nil {
+			return err
+		}
+	}
+	if err := f.announce(ctx, l); err != nil {
+		return err
+	}
+	f.catalogs = l.catalogs()[keysOf(f.To.Names())]
+	f.index, err = l.readIndex(ctx, f.catalogs, func(why error) {
+		f.Log.Warn("the mail that a catalog listed will be copied again", "err", why)
+	})
+	for _, c := range f.catalogs {
+		f.lastCatalog = c.last
+	}
+	return err
+}
+
+// follow copies one side. It asks the other for any body that this one lacks.
+func (f *follower) follow(ctx context.Context, server, other transfer.Client) error {
+	log := f.Log.With("server", server.Address, "target", f.Target.String())
+	return f.repeat(ctx, log, "following", "can't follow this side just now", func() error { return f.takeRound(ctx, server, other) })
+}
+
+// repeat does a task at each interval, until it meets a refusal. It logs when the outcome changes, and a lasting failure each minute.
+func (f *follower) repeat(ctx context.Context, log *slog.Logger, good, bad string, task func() error) error {
+	var complained time.Time
+	for working := false; ; {
+		began := time.Now()
+		err := task()
+		_, refused := errors.AsType[refusal](err)
+		switch {
+		case refused || ctx.Err() != nil:
+			return err
+		case err == nil && !working:
+			log.Info(good)
+		case err != nil && (working || time.Since(complained) > time.Minute):
+			log.Warn(bad, "err", err)
+			complained = time.Now()
+		}
+		working = err == nil
+		if !sleep.For(ctx, f.Every-time.Since(began)) {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package offsite
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/ops/backup"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/storage/volume"
+)
+
+// Restored describes a data folder that has been filled.
+type Restored struct {
+	From string
+	// Peer is the time of the other side's copy, which may have mail that this one lacks. It is zero if there is none.
+	Peer time.Time
+	// Kept is the account files that were here, and are not as the copy has them.
+	Kept []string
+	// Lack says which mail is without its bytes.
+	Lack error
+}
+
+// Restore fills a side's empty data folder, and writes the account files that the machine lacks.
+func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts AccountPaths) (r Restored, _ error) {
+	if len(c.points[to.Side]) == 0 {
+		return r, fmt.Errorf("%v has no copy of side %v from then: restore side %v on the other server, which will then refill this one", c, to.Side, to.Side.Peer())
+	}
+	m, err := c.unlock(ctx, c.points[to.Side].last())
+	if err != nil {
+		return r, err
+	}
+	texts, err := m.readAccounts(ctx)
+	if err != nil {
+		return r, err
+	}
+	lacking, different, err := accounts.compare(texts)
+	if err != nil {
+		return r, err
+	} else if len(different) > 0 && !c.at.IsZero() {
+		return r, fmt.Errorf("the accounts here are not as they were then, and an account that has been erased since would be erased again: move %s aside", strings.Join(different, ", "))
+	}
+	var left wants
+	err = to.Fill(m.String(), func(dir string, bodyDirs []string) error {
+		if err := m.fill(ctx, dir, bodyDirs, &left); err != nil {
+			return err
+		}
+		return writeAccounts(lacking, to)
+	})
+	if err != nil {
+		return r, err
+	}
+	return Restored{From: m.String(), Peer: c.points[to.Side.Peer()].last().at, Kept: different, Lack: m.lack(ctx, &left)}, nil
+}
+
+func (m *moment) fill(ctx context.Context, dir string, bodyDirs []string, wanted *wants) (err error) {
+	meta, err := store.Assemble(vfs.Default, dir, store.AllKeys)
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, meta.Close()) }()
+	if err := m.eachUse(ctx, meta.AddBase, wanted.add); err != nil {
+		return err
+	}
+	if err := m.addChanges(ctx, meta); err != nil {
+		return err
+	}
+	bodies, err := body.Open(body.Options{FS: vfs.Default, Dir: bodyDirs[0], Volumes: volume.Only(vfs.Default, bodyDirs...), DB: meta.DB(),
+		KeepAll: func() bool { return true }, Sync: meta.DB().Flush, Fail: meta.Fail, Log: slog.Default()})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(m.importAll(ctx, bodies, wanted), bodies.Close()); err != nil {
+		return err
+	}
+	return meta.Finish(m.label)
+}
+
+func (m *moment) addChanges(ctx context.Context, to store.Assembly) (err error) {
+	for i := 0; i < len(m.changes) && err == nil; i++ {
+		err = cmp.Or(ctx.Err(), to.AddChanges(m.changes[i]))
+	}
+	return err
+}
+
+// importAll asks the catalogs only for what the moment's own packs don't give. It may have been copied since.
+func (m *moment) importAll(ctx context.Context, to *body.Store, wanted *wants) error {
+	if err := m.importPacks(ctx, to, wanted, m.needs); err != nil || len(wanted.ids) == 0 {
+		return err
+	}
+	x, err := m.index(ctx)
+	if err != nil {
+		return err
+	}
+	others := map[string]bool{}
+	for id := range wanted.ids {
+		pack, _ := x.findShort(id)
+		if !m.needs[pack] {
+			others[pack] = true
+		}
+	}
+	return m.importPacks(ctx, to, wanted, others)
+}
+
+func (m *moment) index(ctx context.Context) (*index, error) {
+	return m.readIndex(ctx, m.catalogs()[keysOf(m.header.Recipients)], func(error) {}) // its mail is then lacking
+}
+
+// importPacks passes over one that is damaged, as the rest is still worth having.
+func (m *moment) importPacks(ctx context.Context, to *body.Store, wanted *wants, objects map[string]bool) error {
+	return each(ctx, fewAtOnce, slices.Collect(maps.Keys(objects)), func(ctx context.Context, _ int, name string) error {
+		if !strings.HasPrefix(name, packsDir) {
+			return nil
+		}
+		pack, err := m.open(ctx, name)
+		if err != nil {
+			return unlessDamage(err)
+		}
+		return importPack(to, wanted, pack)
+	})
+}
+
+// importPack moves the records that are wanted together, within the pack.
+func importPack(to *body.Store, wanted *wants, pack []byte) error {
+	var records []body.Loaded
+	run := pack[:0]
+	flush := func() error {
+		if len(records) == 0 {
+			return nil
+		}
+		pins, err := to.ImportRun(records, run, false)
+		body.ReleaseAll(pins)
+		records, run = records[:0], pack[:0]
+		if slices.Contains(pins, nil) {
+			return errors.New("a message has changed in this machine's memory: check that, and try again")
+		}
+		return err
+	}
+	err := eachRecord(pack, func(id mailbox.ContentID, record []byte) error {
+		switch {
+		case !wanted.take(id):
+			return nil
+		case len(record) > body.Small:
+			return importLarge(to, id, record)
+		case len(run)+len(record) > body.Small:
+			if err := flush(); err != nil {
+				return err
+			}
+		}
+		run = append(run, record...)
+		records = append(records, body.Loaded{ID: id, Bytes: run[len(run)-len(record):], Vouched: true})
+		return nil
+	})
+	return cmp.Or(err, flush())
+}
+
+func importLarge(to *body.Store, id mailbox.ContentID, record []byte) error {
+	spool := to.Spool()
+	defer spool.Close()
+	if _, err := spool.Write(record); err != nil {
+		return err
+	}
+	pin, err := spool.Import(id, false)
+	pin.Release()
+	return err
+}

@@ -1,0 +1,184 @@
+package offsite
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/frontend/access"
+	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+const verbPrefix = "follow/"
+
+// Calls begins the paths that Handler serves. None of them changes any mail.
+const Calls = transfer.Prefix + verbPrefix
+
+// The verbs, with their requests and their answers.
+const (
+	askNext    = "next"    // nextRequest -> nextAnswer, and a file for each part of a base
+	askStock   = "stock"   // segment.Location -> stockAnswer
+	askBodies  = "bodies"  // ids -> files of records, and the ids that it uses but lacks
+	tellCopied = "copied"  // how long ago -> nothing
+	tellRetire = "retired" // true -> nothing
+)
+
+type nextRequest struct {
+	Since    [2]store.Cursor // by side
+	Accounts [2]string       // stamps
+}
+
+type nextAnswer struct {
+	Side     mailbox.Side
+	Pair     uint64
+	Label    string
+	InStep   bool
+	Cursor   store.Cursor
+	Changes  []store.Part // if there are none, a base follows
+	Stamp    string
+	Accounts map[string][]byte // unless the caller has the stamp
+}
+
+type sentPart struct {
+	Part store.Part
+	Keys store.Span
+}
+
+type stockAnswer struct {
+	IDs  idList
+	Next segment.Location
+}
+
+// An idList is ids end to end, which gob passes much faster than arrays.
+type idList []byte
+
+func listOf(ids []mailbox.ContentID) (l idList) {
+	for _, id := range ids {
+		l = append(l, id[:]...)
+	}
+	return l
+}
+
+func (l idList) ids() (ids []mailbox.ContentID) {
+	for size := len(mailbox.ContentID{}); len(l) >= size; l = l[size:] {
+		ids = append(ids, mailbox.ContentID(l))
+	}
+	return ids
+}
+
+// Handler lets Follow copy a node, and its account files.
+func Handler(n *node.Node, accounts AccountPaths) http.Handler {
+	m := new(transfer.Mux)
+	handle(m, n, askNext, func(ctx context.Context, f node.Feed, r nextRequest, w *transfer.Writer) (err error) {
+		d := n.Disk()
+		a := nextAnswer{Side: d.Side, InStep: n.InStep()}
+		if a.Changes, a.Cursor, err = f.Changes(ctx, r.Since[d.Side]); err != nil {
+			return err
+		}
+		a.Pair, a.Label, a.Stamp = n.Disk().Pair, f.Label(), accounts.stamp()
+		if a.Stamp != r.Accounts[d.Side] {
+			if a.Accounts, err = accounts.read(); err != nil {
+				return err
+			}
+		}
+		if err := w.Record(a); err != nil || len(a.Changes) > 0 {
+			return err
+		}
+		return f.Base(ctx, func(p store.Part, keys store.Span) error { return writeItem(w, encode(sentPart{p, keys})) })
+	})
+	handle(m, n, askStock, serveStock)
+	handle(m, n, askBodies, serveBodies)
+	handle(m, n, tellCopied, func(_ context.Context, f node.Feed, ago time.Duration, _ *transfer.Writer) error {
+		return f.Copied(new(time.Now().Add(-max(0, ago))))
+	})
+	handle(m, n, tellRetire, func(_ context.Context, f node.Feed, _ bool, _ *transfer.Writer) error { return f.Copied(nil) })
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { m.ServeHTTP(impatient{w}, r) })
+}
+
+func handle[R any](m *transfer.Mux, n *node.Node, verb string, serve func(context.Context, node.Feed, R, *transfer.Writer) error) {
+	m.Handle(verbPrefix+verb, func(ctx context.Context, r transfer.Reader, w *transfer.Writer) error {
+		var request R
+		if err := r.Read(&request, nil); err != nil {
+			return err
+		}
+		if verb != tellRetire {
+			access.Routine(ctx, "follow")
+		}
+		return n.Feed(func(f node.Feed) error { return serve(ctx, f, request, w) })
+	})
+}
+
+// impatient gives up on a follower that has stopped reading, as a base keeps old metadata from being dropped.
+type impatient struct{ http.ResponseWriter }
+
+func (w impatient) Write(p []byte) (int, error) {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(5 * time.Minute)); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(p)
+}
+
+const itemName = "item"
+
+func writeItem(w *transfer.Writer, data []byte) error {
+	return w.File(itemName, int64(len(data)), bytes.NewReader(data))
+}
+
+func serveStock(ctx context.Context, f node.Feed, from segment.Location, w *transfer.Writer) error {
+	const most = 1 << 18
+	page, err := f.InDiskOrder(ctx, from, most)
+	if err != nil {
+		return err
+	}
+	var a stockAnswer
+	for _, p := range page {
+		a.IDs, a.Next = append(a.IDs, p.ID[:]...), segment.Location{Segment: p.At.Segment, Offset: p.At.Offset + 1}
+	}
+	return w.Record(a)
+}
+
+func serveBodies(ctx context.Context, f node.Feed, ids idList, w *transfer.Writer) error {
+	sink := &recordWriter{to: w}
+	lacking, err := f.Records(ctx, ids.ids(), sink)
+	if err == nil {
+		err = writeItem(w, sink.gathered)
+	}
+	if err != nil {
+		return err
+	}
+	return w.Record(listOf(lacking))
+}
+
+// recordWriter sends records as they lie in a pack, many to a file.
+type recordWriter struct {
+	mu       sync.Mutex
+	to       *transfer.Writer
+	gathered []byte
+}
+
+func (w *recordWriter) Small(record []byte) error {
+	const enough = 256 << 10
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.gathered = appendFramed(w.gathered, record)
+	if len(w.gathered) < enough {
+		return nil
+	}
+	defer func() { w.gathered = w.gathered[:0] }()
+	return writeItem(w.to, w.gathered)
+}
+
+func (w *recordWriter) Large(record *io.SectionReader) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	length := binary.BigEndian.AppendUint32(nil, uint32(record.Size()))
+	return w.to.File(itemName, lengthSize+record.Size(), io.MultiReader(bytes.NewReader(length), record))
+}

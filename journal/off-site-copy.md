@@ -1,0 +1,3 @@
+# The off-site copy
+
+## Measurements

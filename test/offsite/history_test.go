@@ -1,0 +1,136 @@
+package offsite_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+)
+
+// timeOf returns the time in a point's name, and that of its parent.
+func timeOf(point string) (at, parent string) {
+	fields := strings.Split(filepath.Base(point), "-")
+	return fields[1], fields[2]
+}
+
+func TestDeletedMailLeavesWithTheHistory(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, `keep_deleted = "0s"`)
+	want := s.deliver(s.A, 0, 1000)
+	s.deliver(s.A, 1, 400<<10, 400<<10) // in the same pack
+	f := s.follow("--keep", "2s")
+	s.awaitCopy(s.A, s.B)
+	s.emptyInbox(s.A, 1)
+	must.Await(t, "the deleted mail to be pruned", func() bool {
+		_, size := s.objects("packs/*")
+		return size < 100<<10
+	})
+	f.kill()
+	s.burnDown("")
+	s.restoreBoth()
+	s.expectInbox(0, want)
+}
+
+func TestALongChainIsShortenedAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	s.encrypt()
+	f := s.follow()
+	s.awaitCopy(s.A, s.B)
+	s.do(s.A, "account", "remove", pair.User(1))
+	var want [][]byte
+	for range 66 {
+		want = append(want, s.deliver(s.A, 0, 1000)...)
+		s.awaitCopy(s.A)
+	}
+	must.Await(t, "catalogs to be merged", func() bool {
+		merged, _ := s.objects("catalogs/*-1-64-*")
+		return merged != nil
+	})
+	f.kill()
+	points, _ := s.objects("points/a-*")
+	_, parent := timeOf(points[64])
+	if base, _ := timeOf(points[0]); parent != base {
+		t.Fatalf("%s doesn't stand for the points before it", points[64])
+	}
+	replaced, _ := s.objects("catalogs/*-[2-9]-[2-9]-*")
+	for _, path := range slices.Concat(points[1:64], replaced) {
+		must.Succeed(t, os.Remove(path))
+	}
+
+	s.emptyInbox(s.A, 0)
+	says(t, s.read(s.A, "restore", "account", s.target, pair.User(0)), "66 messages restored")
+	s.burnDown("")
+	s.read(s.A, "restore", "server", s.target)
+	says(t, s.do(s.A, "account", "list", "--removed"), pair.User(1))
+	must.Succeed(t, s.A.Wipe())
+	s.restoreBoth()
+	s.expectInbox(0, want)
+}
+
+func TestDamageIsFoundAndMended(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"packs/*", "parts/*", "catalogs/*", "points/*-base-*"} {
+		t.Run(filepath.Dir(kind), func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, "")
+			s.encrypt()
+			want := s.deliver(s.A, 0, 1000, 2000)
+			s.follow()
+			s.awaitCopy(s.A, s.B)
+			says(t, s.do(s.A, "backup", "--check", s.target), "as they were written")
+			paths, _ := s.objects(kind)
+			for _, path := range paths {
+				data := must.Get(os.ReadFile(path))(t)
+				data[len(data)-1] ^= 1
+				must.Succeed(t, os.WriteFile(path, data, 0o600))
+			}
+			s.refuses("is damaged", s.A, "backup", "--check", s.target)
+			must.Eventually(t, func() error {
+				_, err := s.run(s.A, append([]string{"backup", "--check", s.target}, s.reading...)...)
+				return err
+			})
+			s.awaitCopy(s.A, s.B)
+			points, _ := s.objects("points/a-*")
+			mended, _ := timeOf(points[len(points)-1])
+			s.emptyInbox(s.A, 0)
+			s.read(s.A, "restore", "account", "--at", mended, s.target, pair.User(0))
+			s.expectInbox(0, want)
+		})
+	}
+}
+
+func TestMailThatIsLostOnBothDisksIsRepaired(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	want := s.deliver(s.A, 0, 1000, 2000)
+	s.follow()
+	s.awaitCopy(s.A, s.B)
+	must.Succeed(t, s.Stop())
+	for _, side := range s.Servers() {
+		for _, segment := range must.Get(filepath.Glob(side.Data + "/bodies/*.seg"))(t) {
+			must.Succeed(t, os.Remove(segment))
+		}
+	}
+	pairtest.Link(t, s.Pair)
+	must.Await(t, "the loss", func() bool {
+		p, _ := statusOf(s.A)
+		return p.Sides[0].LostBodies == 2 && p.Sides[1].LostBodies == 2
+	})
+	s.awaitCopy(s.A, s.B)
+	must.Eventually(t, func() error {
+		out, err := s.run(s.A, "restore", "account", s.target, pair.User(0))
+		if !strings.Contains(out, "2 messages that neither disk had") {
+			return errors.New(out)
+		}
+		return err
+	})
+	s.do(s.A, "verify")
+	s.expectInbox(0, want)
+}
