@@ -12,7 +12,9 @@ import (
 
 const (
 	readAhead    = 32  // how many bodies are ordered at once, from the disk or the peer
-	headersAhead = 128 // and how many headers from the peer
+	headersAhead = 128 // and how many headers from the peer, at least
+	// Later orders grow to what the link brings in this time, so that a client on a narrow one still hears from us.
+	timePerOrder = 500 * time.Millisecond
 )
 
 // opener opens the messages that a command reads itself, in order of UID. It sees to it
@@ -21,6 +23,7 @@ type opener struct {
 	headersOnly bool        // the command reads no further
 	ordered     mailbox.UID // the last that has been asked for ahead
 	headers     map[mailbox.ContentID][]byte
+	nextOrder   int // how many headers to ask for, by how long the last took
 }
 
 // readsPastHeader reports whether an item that needs a message's bytes needs more than its header.
@@ -47,12 +50,14 @@ func (o *opener) open(s *session, e mailbox.Entry, upcoming []mailbox.Entry) (ba
 
 func (o *opener) openHeader(s *session, e mailbox.Entry, upcoming []mailbox.Entry) (backend.Reader, error) {
 	if e.UID > o.ordered {
-		next := append([]mailbox.Entry{e}, upcoming[:min(headersAhead-1, len(upcoming))]...)
+		next := append([]mailbox.Entry{e}, upcoming[:min(max(headersAhead, o.nextOrder)-1, len(upcoming))]...)
 		// Without a link it asks again for the next message, or a link that returned would have to carry all their bodies, one by one.
 		var asked bool
+		began := time.Now()
 		if o.headers, asked = s.account.RemoteHeaders(s.ctx, next); asked {
 			o.ordered = next[len(next)-1].UID
 		}
+		o.nextOrder = min(batchSize, len(o.headers)*int(timePerOrder/(time.Since(began)+time.Millisecond)))
 	}
 	if text, remote := o.headers[e.Content]; remote {
 		return header(text), nil

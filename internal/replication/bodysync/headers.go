@@ -70,27 +70,20 @@ func weightOf(link *peer.Link, ids int) int64 {
 
 // Headers returns the header of each body as the peer has it, with the blank line that ends it.
 // It is empty if it is very long, or the peer can't read it. That says nothing certain about the body.
-func (f *Carrier) Headers(ctx context.Context, ids []mailbox.ContentID) (headers [][]byte, err error) {
-	for some := range slices.Chunk(ids, maxHeaderIDs) {
-		more, err := f.askHeaders(ctx, some)
-		if err != nil {
-			return nil, err
-		}
-		headers = append(headers, more...)
-	}
-	return headers, nil
-}
-
-func (f *Carrier) askHeaders(ctx context.Context, ids []mailbox.ContentID) ([][]byte, error) {
+func (f *Carrier) Headers(ctx context.Context, ids []mailbox.ContentID) ([][]byte, error) {
 	waiting, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(f.ctx, cancel)()
-	weight := weightOf(f.link, len(ids))
-	if err := f.listings.room.Acquire(waiting, weight); err != nil { // the answer frees it, even if we have stopped waiting
-		return nil, cmp.Or(ctx.Err(), f.link.Err(), err)
+	ordered := make([]*header, 0, len(ids))
+	for some := range slices.Chunk(ids, maxHeaderIDs) { // the peer reads these side by side
+		weight := weightOf(f.link, len(some))
+		if err := f.listings.room.Acquire(waiting, weight); err != nil { // the answer frees it, even if we have stopped waiting
+			return nil, cmp.Or(ctx.Err(), f.link.Err(), err)
+		}
+		ordered = append(ordered, f.orderHeaders(some, weight)...)
 	}
 	texts := make([][]byte, len(ids))
-	for i, h := range f.orderHeaders(ids, weight) {
+	for i, h := range ordered {
 		select {
 		case <-h.done:
 			texts[i] = h.text
