@@ -5,10 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"unicode"
 	"unicode/utf8"
-
-	"golang.org/x/text/unicode/norm"
 
 	"twinbox.dev/twinbox/internal/support/substring"
 )
@@ -23,48 +20,6 @@ type Pattern struct {
 func NewPattern(s string) Pattern {
 	text := folded(s)
 	return Pattern{[]byte(text), text}
-}
-
-// fold appends text in the form that is compared: in title case and decomposed, as in
-// the collation i;unicode-casemap (RFC 5051).
-func fold(dst, text []byte) []byte {
-	dst = slices.Grow(dst, len(text))
-	for i := 0; i < len(text); {
-		if c := text[i]; c < utf8.RuneSelf {
-			if 'a' <= c && c <= 'z' {
-				c -= 'a' - 'A'
-			}
-			dst = append(dst, c)
-			i++
-			continue
-		}
-		r, size := utf8.DecodeRune(text[i:])
-		pieces := norm.NFKD.Properties(text[i:]).Decomposition()
-		switch {
-		case pieces != nil:
-			dst = fold(dst, pieces)
-		case firstHangul <= r && r <= lastHangul:
-			dst = appendJamo(dst, r)
-		default:
-			dst = utf8.AppendRune(dst, unicode.ToTitle(likeWindows(r)))
-		}
-		i += size
-	}
-	return dst
-}
-
-const firstHangul, lastHangul = '가', '힣'
-
-// appendJamo decomposes a Hangul syllable. That is by a rule, and so in no table (the Unicode Standard, section 3.12).
-func appendJamo(dst []byte, syllable rune) []byte {
-	const firstLead, firstVowel, noTail, vowels, tails = 0x1100, 0x1161, 0x11a7, 21, 28
-	n := syllable - firstHangul
-	dst = utf8.AppendRune(dst, firstLead+n/tails/vowels)
-	dst = utf8.AppendRune(dst, firstVowel+n/tails%vowels)
-	if n%tails == 0 {
-		return dst
-	}
-	return utf8.AppendRune(dst, noTail+n%tails)
 }
 
 func (p Pattern) in(s string) bool { return substring.InBytes(fold(nil, []byte(s)), p.folded) }
