@@ -38,7 +38,7 @@ type trailer struct {
 }
 
 const (
-	// format is in every checksum, so the lexicons of another are made again. Raise it with any change to this file or words.go.
+	// format is in every checksum, so the lexicons of another are made again. Raise it with any change to this file, saved.go or words.go.
 	format = "1 " + message.TextsVersion
 
 	blockSize = 2 << 10

@@ -34,30 +34,35 @@ const pageSize = 2048
 
 var errUnsettled = errors.New("the folder's entries don't add up, or change too fast")
 
-// eachEntry visits a folder's entries. It may miss changes that are made meanwhile.
-func (a *account) eachEntry(id mailbox.FolderID, turn backend.Turn, visit func(*mailbox.Entry, uint64)) (err error) {
+// readEntries lists a folder, and shows visit each entry. It may miss changes that are made meanwhile, which follow will find.
+func (a *account) readEntries(id mailbox.FolderID, turn backend.Turn, visit func(*mailbox.Entry)) (*listing, error) {
+	fresh := new(listing)
+	add := func(e *mailbox.Entry, digest uint64) {
+		fresh.add(rowOf(e, digest))
+		visit(e)
+	}
+	err := a.Mail.Browse(a.name, func(l Records) {
+		f := l.Folder(id)
+		fresh.modSeq, fresh.rows = f.ModSeq, make([]row, 0, f.Messages)
+	})
 	for next := mailbox.UID(1); next != 0 && err == nil; {
-		err = a.Mail.Browse(a.name, func(l Records) { next = l.EntriesFrom(l.Folder(id), next, pageSize, visit) })
+		err = a.Mail.Browse(a.name, func(l Records) { next = l.EntriesFrom(l.Folder(id), next, pageSize, add) })
 		err = errors.Join(err, turn.Work())
 	}
-	return err
+	return fresh, err
 }
 
-// list returns a folder's listing. An earlier one, unless that is nil, usually saves most of the work.
+// list returns a folder's listing. An earlier one, or else a saved one, usually spares it most of the work.
 func (a *account) list(id mailbox.FolderID, earlier *listing) (*listing, error) {
+	if earlier == nil {
+		earlier = a.savedListing(id)
+	}
 	if earlier != nil {
 		if now, err := a.follow(id, earlier); !errors.Is(err, errUnsettled) {
 			return now, err
 		}
 	}
-	fresh := new(listing)
-	err := a.Mail.Browse(a.name, func(l Records) {
-		f := l.Folder(id)
-		fresh.modSeq, fresh.rows = f.ModSeq, make([]row, 0, f.Messages)
-	})
-	if err == nil {
-		err = a.eachEntry(id, backend.Unpaced, func(e *mailbox.Entry, digest uint64) { fresh.add(rowOf(e, digest)) })
-	}
+	fresh, err := a.readEntries(id, backend.Unpaced, func(*mailbox.Entry) {})
 	if err != nil {
 		return nil, err
 	}

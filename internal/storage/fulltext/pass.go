@@ -122,7 +122,7 @@ func (p *pass) takeStock(folders []mailbox.FolderID) error {
 	for _, v := range s.lexicons {
 		p.holdings = append(p.holdings, &holding{lexicon: v, needed: make([]bool, len(v.keys))})
 	}
-	note := func(e *mailbox.Entry, _ uint64) {
+	note := func(e *mailbox.Entry) {
 		switch at, seen := s.places[keyOf(e.Content)]; {
 		case at.lexicon != 0:
 			p.holdings[at.lexicon-1].needed[at.doc] = true
@@ -130,10 +130,18 @@ func (p *pass) takeStock(folders []mailbox.FolderID) error {
 			p.unlisted, s.places[keyOf(e.Content)] = append(p.unlisted, body{e.Content, e.Size}), place{}
 		}
 	}
-	for i := 0; i < len(folders) && err == nil; i++ {
-		err = p.eachEntry(folders[i], p.turn, note)
+	var saved []string
+	for _, id := range folders {
+		l, err := p.readEntries(id, p.turn, note)
+		if err != nil {
+			return err
+		}
+		if len(l.rows) > pageSize && !p.Mail.Crowded() {
+			_ = p.saveListing(id, l) // searches can do without it
+			saved = append(saved, listingFile(id))
+		}
 	}
-	return err
+	return p.removeListings(saved)
 }
 
 // build writes a lexicon of what is left of the stale ones, then of new mail, and then of the lexicons that are

@@ -41,39 +41,33 @@ func (a *account) ruledOut(ctx context.Context, folder mailbox.FolderID, q backe
 	if err != nil {
 		return nil, err
 	}
-	found := make([]*roaring.Bitmap, len(c.shelf.lexicons))
-	uids := make([]uint32, 0, len(c.rows))
-	var all, unlisted, unindexed int64
-	for i, p := range c.places {
-		all += int64(c.rows[i].size)
-		if p.lexicon == 0 {
-			unlisted += int64(c.rows[i].size) + costOfOpening
-			unindexed++
+	found := make([][]uint64, len(c.shelf.lexicons)) // a bit for each doc, up to the last that was found
+	for i, v := range c.shelf.lexicons {
+		if !c.uses[i] {
 			continue
 		}
-		docs := &found[p.lexicon-1]
-		if *docs == nil {
-			err := a.consult(c.shelf.lexicons[p.lexicon-1], q.Turn, func(r *reader) (err error) {
-				*docs, err = r.find(q.Scopes, needles)
-				return err
-			})
-			if err != nil {
-				return nil, err
+		err := a.consult(v, q.Turn, func(r *reader) error {
+			docs, err := r.find(q.Scopes, needles)
+			if err == nil {
+				found[i] = docs.ToDense()
 			}
-		}
-		if !(*docs).Contains(uint32(p.doc)) {
-			uids = append(uids, uint32(c.rows[i].uid))
+			return err
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
-	if len(found) == 0 || unlisted >= worthIndexing {
+	uids := c.without(found)
+	unindexed := int64(len(c.rows)) - int64(c.indexed.GetCardinality())
+	a.skipped.Add(int64(uids.GetCardinality()))
+	a.unindexed.Add(unindexed)
+	if len(found) == 0 || c.unindexedBytes+unindexed*costOfOpening >= worthIndexing {
 		a.hurry()
 	}
-	if unlisted > 0 {
-		a.tendWithin(soon(all))
+	if unindexed > 0 {
+		a.tendWithin(soon(a.leastBytes.Load()))
 	}
-	a.skipped.Add(int64(len(uids)))
-	a.unindexed.Add(unindexed)
-	return roaring.BitmapOf(uids...), nil
+	return uids, nil
 }
 
 // A catalogue is a listing, with the place of each row's body on a shelf.
@@ -81,6 +75,50 @@ type catalogue struct {
 	*listing
 	shelf  *shelf
 	places []place
+	uses   []bool // for each lexicon, whether any of the places is in it
+
+	indexed        *roaring.Bitmap // the UIDs that have a place
+	unindexedBytes int64
+}
+
+// newCatalogue takes what places it can from an earlier one, which has none unless it is for the same shelf. Each look at the shelf misses the processor's cache.
+func newCatalogue(l *listing, s *shelf, earlier catalogue) catalogue {
+	c := catalogue{listing: l, shelf: s, places: make([]place, len(l.rows)), uses: make([]bool, len(s.lexicons)), indexed: roaring.New()}
+	was := 0
+	for i, r := range l.rows {
+		for was < len(earlier.places) && earlier.rows[was].uid < r.uid {
+			was++
+		}
+		if was < len(earlier.places) && earlier.rows[was].key == r.key {
+			c.places[i] = earlier.places[was]
+		} else {
+			c.places[i] = s.places[r.key]
+		}
+	}
+	for i, p := range c.places {
+		if p.lexicon == 0 {
+			c.unindexedBytes += int64(l.rows[i].size)
+			continue
+		}
+		c.uses[p.lexicon-1] = true
+		c.indexed.Add(uint32(l.rows[i].uid))
+	}
+	return c
+}
+
+// without returns the UIDs that have a place, other than those of some docs.
+func (c catalogue) without(found [][]uint64) *roaring.Bitmap {
+	uids := c.indexed.Clone()
+	for i, p := range c.places {
+		if p.lexicon == 0 {
+			continue
+		}
+		docs, word := found[p.lexicon-1], int(p.doc/64)
+		if word < len(docs) && docs[word]>>(p.doc%64)&1 != 0 {
+			uids.Remove(uint32(c.rows[i].uid))
+		}
+	}
+	return uids
 }
 
 // A desk is what an account's searches keep in memory. One of them has it at a time.
@@ -119,10 +157,7 @@ func (a *account) catalogue(ctx context.Context, folder mailbox.FolderID) (c cat
 	if err != nil || now == c.listing && c.shelf != nil {
 		return c, err
 	}
-	c = catalogue{now, d.shelf, make([]place, len(now.rows))}
-	for i, r := range c.rows {
-		c.places[i] = c.shelf.places[r.key]
-	}
+	c = newCatalogue(now, d.shelf, c)
 	d.folders[folder] = c
 	return c, nil
 }

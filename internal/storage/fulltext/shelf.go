@@ -15,7 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// An account's directory has its lexicons, and a file with its key. Nothing in it is synced: a lexicon
+// An account's directory has its lexicons, some listings, and a file with its key. Nothing in it is synced: a lexicon
 // is true whichever others there are, and one that a power loss has torn fails its checksums.
 const (
 	ownerFile     = "account"
