@@ -25,6 +25,7 @@ import (
 type Carrier struct {
 	link     *peer.Link
 	bodies   *body.Store
+	takeTurn func() (done func())
 	ctx      context.Context // ends with the link
 	tasks    sync.WaitGroup
 	pool     *workerpool.Pool
@@ -35,10 +36,10 @@ type Carrier struct {
 	serving  atomic.Int64 // workers that are reading for the peer
 }
 
-// New takes over the link's Asks, Urgent and Bulk streams.
-func New(link *peer.Link, bodies *body.Store) *Carrier {
+// New takes over the link's Asks, Urgent and Bulk streams. takeTurn waits until some work may be done that no client waits for.
+func New(link *peer.Link, bodies *body.Store, takeTurn func() (done func())) *Carrier {
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &Carrier{link: link, bodies: bodies, ctx: ctx}
+	f := &Carrier{link: link, bodies: bodies, takeTurn: takeTurn, ctx: ctx}
 	f.pool = workerpool.New(&f.tasks, link.Done())
 	f.offers.answered = map[int64]chan struct{}{}
 	f.listings.room, f.listings.waiting = semaphore.NewWeighted(headersAtOnce), map[int64]*listing{}

@@ -56,7 +56,7 @@ func connect(t testing.TB, a, b *bodytest.Store, shape func(*wire.Wire)) (side, 
 		linking.Go(func() {
 			link, err := connector.Next(t.Context())
 			must.Succeed(t, err)
-			sides[i].Carrier = New(link, sides[i].Store.Store)
+			sides[i].Carrier = New(link, sides[i].Store.Store, func() func() { return func() {} })
 			t.Cleanup(func() { connector.Close(); sides[i].Wait() })
 		})
 	}

@@ -31,6 +31,16 @@ func (f *Carrier) MaxOffers() int {
 	return 64
 }
 
+// TurnFor comes before the work on one of so many offers that are under way. A few wait for nothing, as they keep the disks busy.
+// More are of small mail, and would take the processors from clients.
+func (f *Carrier) TurnFor(offers int) (done func()) {
+	const few = 8
+	if offers <= few {
+		return func() {}
+	}
+	return f.takeTurn()
+}
+
 // offers lets the side that has a backlog choose the order in which it is pulled.
 type offers struct {
 	mu       sync.Mutex
@@ -74,8 +84,11 @@ func (f *Carrier) takeOffer(fr frame) error {
 		return errors.New("the peer made too many offers of bodies at once")
 	}
 	f.tasks.Go(func() {
-		_ = f.receiver.fetch(f.ctx, wish{ids: fr.ids, track: bulk, offered: true}, nil) // whoever needs one of them will fetch it, and see the error
-		_ = f.bodies.Sync()                                                             // the peer will not offer them again; if this fails the server is stopping
+		done := f.TurnFor(int(o.taking.Load()))
+		ids := f.bodies.WorthFetching(fr.ids)
+		done()
+		_ = f.receiver.fetch(f.ctx, wish{ids: ids, track: bulk, offered: true}, nil) // whoever needs one of them will fetch it, and see the error
+		_ = f.bodies.Sync()                                                          // the peer will not offer them again; if this fails the server is stopping
 		o.taking.Add(-1)
 		f.tell(frame{kind: kindAnswer, count: fr.count})
 	})

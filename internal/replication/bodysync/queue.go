@@ -108,6 +108,7 @@ func (in *queue) takePart(fr frame) error {
 		if fl != nil && p.err != nil {
 			in.land(fl, nil, p.err)
 		} else if fl != nil {
+			p.spool.Vouched = fl.offered
 			pin, err := p.spool.Import(id, fr.track == urgent)
 			in.land(fl, pin, err)
 		}

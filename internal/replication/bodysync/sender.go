@@ -221,6 +221,7 @@ func (s *sender) awaitDisk(t track, n int64) (done func(), _ error) {
 	if t == bulk {
 		return s.bodies.Throttle().Bulk(n), nil
 	}
+	n = min(n, readAhead)
 	if err := s.reading.Acquire(s.ctx, n); err != nil {
 		return nil, err
 	}

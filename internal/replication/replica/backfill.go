@@ -87,11 +87,12 @@ func (b *backfill) allIsWanted(ctx context.Context) bool {
 
 // offering is the offers that are under way.
 type offering struct {
-	link  *link
-	sieve *body.Sieve
-	group *errgroup.Group
-	room  *semaphore.Weighted // in bytes
-	ctx   context.Context     // ends if one of them fails
+	link   *link
+	sieve  *body.Sieve
+	group  *errgroup.Group
+	making atomic.Int64
+	room   *semaphore.Weighted // in bytes
+	ctx    context.Context     // ends if one of them fails
 
 	mu      lock
 	sharing int64    // from 1 to maxSharing
@@ -164,8 +165,11 @@ func (o *offering) start(page []body.Placed, taken func(from, to int) error) {
 
 // make leaves out the mail that has been deleted.
 func (o *offering) make(f *offer) error {
-	began := time.Now()
+	done := o.link.carrier.TurnFor(int(o.making.Add(1)))
+	defer o.making.Add(-1)
 	used, err := o.sieve.InUse(f.bodies)
+	done()
+	began := time.Now()
 	if err == nil && len(used) > 0 {
 		err = o.link.carrier.Offer(o.ctx, used)
 	}

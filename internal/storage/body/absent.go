@@ -3,6 +3,7 @@ package body
 import (
 	"context"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,6 +40,33 @@ func (s *Store) WhichAbsent(ids []mailbox.ContentID) (absent []int, _ error) {
 		}
 	}
 	return absent, err
+}
+
+// WorthFetching leaves out, of the bodies that the peer offers, some that are very probably here. A restored backup has nearly all,
+// and a lookup for each would take longer than to store them again. So if a sample of those that the filter knows are here,
+// it believes the filter. Whatever that passes over is found, like any body that was never offered, by the other calls in this file.
+func (s *Store) WorthFetching(offered []mailbox.ContentID) []mailbox.ContentID {
+	const perSample = 64
+	if s.collector.refills.Load() == 0 || !s.filter.complete.Load() {
+		return offered
+	}
+	var unknown, sample []mailbox.ContentID
+	for i, id := range offered {
+		if s.filter.lacks(id) {
+			unknown = append(unknown, id)
+		} else if (i-len(unknown))%perSample == 0 {
+			sample = append(sample, id)
+		}
+	}
+	if len(unknown) > len(offered)/8 { // the filter is then wrong about too many of the rest
+		return offered
+	}
+	pins := s.HoldAll(sample)
+	defer ReleaseAll(pins)
+	if slices.Contains(pins, nil) {
+		return offered
+	}
+	return unknown
 }
 
 // WorthScanning reports whether EachAbsent would cost less than WhichAbsent does for so many bodies.

@@ -35,3 +35,6 @@ func TestAFilterThatHasGrownStillRulesOutOnlyWhatItLacks(t *testing.T) {
 		t.Errorf("%d of %d strangers pass", passed, len(sample))
 	}
 }
+
+// FilterComplete is for the tests outside the package.
+func (s *Store) FilterComplete() bool { return s.filter.complete.Load() }

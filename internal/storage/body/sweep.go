@@ -53,10 +53,13 @@ func (s *Store) Plan(ids []mailbox.ContentID, hints []segment.Location) []Run {
 			e, _ := s.lookup(id) // Load will meet the error again
 			at = e.Location
 		}
-		if at.Length > 0 && at.Length <= runSize {
-			items = append(items, item{id: id, entry: entry{Location: at}})
-		} else {
+		switch {
+		case at.Length == 0 || at.Length > Small:
 			runs = append(runs, Run{IDs: []mailbox.ContentID{id}})
+		case at.Length > runSize:
+			runs = append(runs, Run{[]mailbox.ContentID{id}, at, []segment.Location{at}})
+		default:
+			items = append(items, item{id: id, entry: entry{Location: at}})
 		}
 	}
 	if open {

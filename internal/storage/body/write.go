@@ -66,11 +66,13 @@ func (s *Store) Import(r Loaded, urgent bool) (*Pin, error) {
 	return s.keep(r.ID, segment.BodySize(r.Bytes), r.origin(), func(index func(segment.Location) error) error { return s.stream(urgent).Append(r.Bytes, index) })
 }
 
-func (s *Store) testImport(r Loaded) error {
-	if r.Vouched {
-		return s.testRecord(r.ID, r.Bytes, (*segment.Reader).Check)
+func (s *Store) testImport(r Loaded) error { return s.testRecord(r.ID, r.Bytes, importTest(r.Vouched)) }
+
+func importTest(vouched bool) func(*segment.Reader) error {
+	if vouched {
+		return (*segment.Reader).Check
 	}
-	return s.testRecord(r.ID, r.Bytes, (*segment.Reader).Verify)
+	return (*segment.Reader).Verify
 }
 
 func (s *Store) stream(urgent bool) *segment.Stream {
@@ -106,6 +108,8 @@ func (s *Store) keep(id mailbox.ContentID, size int64, from origin, write func(i
 // Spool gathers a record that arrives in pieces: in memory while it can, and then in a
 // segment of its own. It is for one goroutine.
 type Spool struct {
+	Vouched bool // see Loaded
+
 	store    *Store
 	record   []byte
 	borrowed int64 // from Store.spare
@@ -166,9 +170,9 @@ func (sp *Spool) freeMemory() {
 // Import is Store.Import for what has been written.
 func (sp *Spool) Import(id mailbox.ContentID, urgent bool) (*Pin, error) {
 	if sp.draft == nil {
-		return sp.store.Import(Loaded{ID: id, Bytes: sp.record}, urgent)
+		return sp.store.Import(Loaded{ID: id, Bytes: sp.record, Vouched: sp.Vouched}, urgent)
 	}
-	size, err := sp.readBack(id, (*segment.Reader).Verify)
+	size, err := sp.readBack(id, importTest(sp.Vouched))
 	if err == nil {
 		return sp.store.keep(id, size, fromPeer, sp.draft.Commit)
 	}

@@ -40,7 +40,7 @@ func (d *Dir) LoadRun(at Location, use func(records []byte) error) error {
 	return load(d.runs, file, at, use)
 }
 
-func newRunBuffers() *hugeBuffers { return &hugeBuffers{size: RunSize + pageSize, count: 24} }
+func newRunBuffers() *hugeBuffers { return &hugeBuffers{size: hugePageSize, count: 16} }
 
 func load(buffers *hugeBuffers, file vfs.File, at Location, use func([]byte) error) error {
 	bypassCache(file)

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,8 @@ type Stream struct {
 	dir     *Dir
 	bulk    bool
 	buffers *hugeBuffers
+	// indexing keeps a bulk group's appends, which all return at once, to half of the processors.
+	indexing chan struct{}
 
 	mu     sync.Mutex
 	queue  []*request // bounded by the callers, which wait
@@ -60,6 +63,7 @@ func newStream(dir *Dir, bulk bool) *Stream {
 		s.all = append(s.all, &writer{bulk: bulk})
 	}
 	if bulk {
+		s.indexing = make(chan struct{}, min(max(1, runtime.GOMAXPROCS(0)/2), 8))
 		s.buffers = &hugeBuffers{size: groupSize + 4*pageSize, count: len(s.all)}
 	}
 	s.idle = slices.Clone(s.all)
@@ -98,6 +102,10 @@ func (s *Stream) Append(records []byte, index func(Location) error) error {
 	}
 	if r.err != nil {
 		return r.err
+	}
+	if s.bulk {
+		s.indexing <- struct{}{}
+		defer func() { <-s.indexing }()
 	}
 	return index(Location{r.segment.id, r.offset, int64(len(records))})
 }

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,6 +52,34 @@ func TestDeliveriesThatAreAlwaysLateCannotStarveABacklog(t *testing.T) {
 		}
 		if paused < run/6 || paused > run/4 || longest > 150*time.Millisecond {
 			t.Errorf("it paused %v of %v, and %v at once", paused, run, longest)
+		}
+	})
+}
+
+func TestOnlyAQuickDiskGetsADeepQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle := newThrottle(1)
+		// deepest returns the most requests that a disk has had at once, after the first hundred.
+		deepest := func(each time.Duration) (most int64) {
+			var queued atomic.Int64
+			for i := range 200 {
+				done := throttle.Bulk(writeSize)
+				if n := queued.Add(1); i >= 100 {
+					most = max(most, n)
+				}
+				time.AfterFunc(each, func() {
+					queued.Add(-1)
+					done()
+				})
+			}
+			time.Sleep(each)
+			synctest.Wait()
+			return most
+		}
+		const least = bulkQueue / writeSize
+		quick, slow := deepest(queueTime/3), deepest(3*queueTime)
+		if quick != least*maxDepth || slow != least {
+			t.Errorf("a quick disk had %d requests at once, and once it was slow %d", quick, slow)
 		}
 	})
 }
