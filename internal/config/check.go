@@ -1,7 +1,6 @@
 package config
 
 import (
-	"path/filepath"
 	"slices"
 	"time"
 )
@@ -22,10 +21,11 @@ func (k *checker) all(c *Config) {
 		k.required("accounts", c.Accounts)
 	}
 	if k.required("witness", c.Witness) {
-		inside, err := filepath.Rel(c.Data, c.Witness)
-		k.want(err != nil || !filepath.IsLocal(inside), "witness",
+		k.want(!within(c.Data, c.Witness), "witness",
 			"must lie outside the data folder, or it can't tell when that folder is an old copy")
 	}
+	k.volumes(c)
+	k.want(c.CacheSize == 0 || c.CacheSize >= 128<<20, "cache_size", "must be at least 128MiB")
 	k.want(c.MaxMessageSize > 0 && c.MaxMessageSize < 2<<30, "max_message_size", "must be above 0 and below 2GiB")
 	k.want(c.MaxAccountMessages > 0, "max_account_messages", "must be above 0")
 	k.want(c.RetryWindow.Duration > 0, "retry_window", "must be above 0")

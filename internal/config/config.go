@@ -18,12 +18,15 @@ import (
 
 // Config is a configuration file, with its defaults filled in and its paths made absolute.
 type Config struct {
-	SideName  string `toml:"side"`
-	Pair      string `toml:"pair"`
-	Data      string `toml:"data"`
-	Witness   string `toml:"witness"`
-	Accounts  string `toml:"accounts"`
-	CacheSize Size   `toml:"cache_size"` // of metadata; 0 follows the machine
+	SideName string `toml:"side"`
+	Pair     string `toml:"pair"`
+	Data     string `toml:"data"`
+	Witness  string `toml:"witness"`
+	Accounts string `toml:"accounts"`
+	// Volumes puts the bodies on disks of their own, whose space and bandwidth add up. It is off because one folder is simpler to run.
+	// Set it if the mail outgrows a disk, or only the metadata is to have a fast one. See journal/volumes.md.
+	Volumes   []string `toml:"volumes"`
+	CacheSize Size     `toml:"cache_size"` // of metadata; 0 follows the machine
 	// Database keeps the accounts in step with SQL or LDAP. The gain was not measured. With 5,000 accounts a side used 1.6 s of CPU in
 	// 30 s, and with 400,000, 7.0 s. It is off because a pair needs no other machine. Set it if the users are already kept in one. See
 	// journal/databases.md.
@@ -189,6 +192,7 @@ func Load(path string) (*Config, error) {
 		}
 	}
 	c.Sieve.locate(dir)
+	c.locateVolumes(dir)
 	check := checker{path: path, lines: keyLines(text)}
 	check.all(&c)
 	if err := errors.Join(check.problems...); err != nil {

@@ -129,7 +129,7 @@ func (s *Server) Run(ctx context.Context) error {
 		Keys: func() []string { return s.keys.Keys().Link }, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration, Wait: c.Peer.Wait.Duration,
 		RetryWindow: c.RetryWindow.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		KeepDeleted: c.KeepDeleted.Duration, MaxHeld: int64(c.MaxHeldSize),
-		Cache: int64(c.CacheSize), DiskBudget: int64(c.DiskBudget), Log: s.log,
+		Volumes: c.Volumes, Cache: int64(c.CacheSize), DiskBudget: int64(c.DiskBudget), Log: s.log,
 		Filter: s.filter, AwaitScripts: len(c.Sieve.Listen) > 0,
 	}
 	if s.roster != nil {

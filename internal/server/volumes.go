@@ -1,7 +1,9 @@
 package server
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,15 +17,19 @@ import (
 
 // SurveyVolumes says what a server would find at its start.
 func SurveyVolumes(c *config.Config) (*volume.Set, error) {
-	return store.SurveyVolumes(store.Options{FS: vfs.Default, Dir: c.Data, Witness: c.Witness, Side: c.Side()})
+	return store.SurveyVolumes(store.Options{FS: vfs.Default, Dir: c.Data, Volumes: c.Volumes, Witness: c.Witness, Side: c.Side()})
 }
 
 // checkVolumes has a line for each, unless all is in the data folder.
 func (s *Server) checkVolumes() (notes []string, _ error) {
 	volumes, err := SurveyVolumes(s.config)
 	switch {
-	case err != nil:
+	case err != nil && len(s.config.Volumes) == 0:
 		return nil, nil // checkKind has the data folder's troubles
+	case errors.Is(err, fs.ErrPermission):
+		return []string{"this user can't check the volumes: " + err.Error()}, nil
+	case err != nil:
+		return nil, err
 	case len(volumes.All) == 1:
 		return nil, volumes.Err()
 	}
