@@ -256,6 +256,28 @@ func TestNoBodyCrossesAgainWhenTheMetadataIsLost(t *testing.T) {
 	}
 }
 
+func TestABackupIsRestoredOntoVolumes(t *testing.T) {
+	p, backups := newSpreadPair(t, "data", "one"), t.TempDir()
+	expect(t, p.B, "backup "+backups, 0)
+	p.stop()
+	p.unmount("data")
+	p.use("two", "three")
+	expect(t, p.B, "restore server "+backups, 0)
+	if two, three := p.files("two"), p.files("three"); two == 0 || three == 0 || two+three != p.sent {
+		t.Errorf("the volumes have %d and %d files of %d", two, three, p.sent)
+	}
+	mount := p.unmount("two")
+	p.wantRefusal("two is missing")
+	mount()
+	p.wantWhole(0)
+
+	p.send()
+	p.stop()
+	p.unmount("data")
+	expect(t, p.B, "restore server "+backups, 0)
+	p.wantWhole(0)
+}
+
 func TestMailGoesToTheVolumeThatHasRoom(t *testing.T) {
 	one, two := disktest.Mount(t, "ext4", 512), disktest.Mount(t, "ext4", 512)
 	p := newSpreadPair(t, one, two)
