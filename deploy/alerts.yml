@@ -73,6 +73,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }}, or its disk_budget, is {{ $value | humanizePercentage }} full. Add space on both sides."
+      - alert: TwinboxVolumeMissing
+        expr: twinbox_volumes_missing > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A volume of {{ $labels.instance }} has been unmounted, or has failed."
       - alert: TwinboxDiskFull
         expr: twinbox_disk_full == 1
         for: 1m

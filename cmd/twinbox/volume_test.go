@@ -213,6 +213,25 @@ func TestOnlyALostVolumesMailCrossesAgain(t *testing.T) {
 	p.wantWhole(lost)
 }
 
+func TestAVolumeThatGoesWhileTheServerRunsGetsNoMail(t *testing.T) {
+	p := newSpreadPair(t, "one", "two")
+	p.stop()
+	p.start()
+	mount := p.unmount("two")
+	p.awaitB("it is missed", func(b status.Side) bool { return b.Volumes[2].State == volume.Missing })
+	for range 3 {
+		p.send()
+	}
+	expect(t, p.A, "status", 2, "volume .*/two has gone")
+	if left := must.Get(os.ReadDir(p.path("two")))(t); len(left) > 0 {
+		t.Errorf("the bare mount point has %v", left)
+	}
+	expect(t, p.B, "verify", 0, "side b: .* 0 lost")
+	must.Succeed(t, p.B.Stop())
+	mount()
+	p.wantWhole(0)
+}
+
 func TestAnOlderCopyOfAVolumeIsRefusedUntilItIsAccepted(t *testing.T) {
 	p := newSpreadPair(t, "one")
 	p.stop()

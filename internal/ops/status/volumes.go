@@ -44,11 +44,13 @@ func (s Side) volumeUse(path string) string {
 	return either(v.Data, "metadata and ", "") + amount.Size(v.Stored) + ", " + either(v.Full, "full", used)
 }
 
+func (s Side) missingVolumes() []Volume {
+	return slices.DeleteFunc(slices.Clone(s.Volumes), func(v Volume) bool { return v.State != volume.Missing })
+}
+
 func (p *Pair) judgeVolumes(s Side) {
-	for _, v := range s.Volumes {
-		if v.State == volume.Missing {
-			p.note(Critical, "side %s's volume %s has gone: stop the server, and mount or replace it; see docs/runbook/volumes.md", s.Side, v.Path)
-		}
+	for _, v := range s.missingVolumes() {
+		p.note(Critical, "side %s's volume %s has gone: stop the server, and mount or replace it; see docs/runbook/volumes.md", s.Side, v.Path)
 	}
 }
 
@@ -59,7 +61,6 @@ func collectVolumes(s Side, to chan<- prometheus.Metric) {
 			{"volume_size_bytes", float64(v.Size), "The size of its file system."},
 			{"volume_free_bytes", float64(v.Free), "The free space of its file system."},
 			{"volume_takes_mail", bit(v.State == volume.Active && !v.Full), "0 if it is full, missing or retiring, or has only metadata."},
-			{"volume_missing", bit(v.State == volume.Missing), "1 if it has been unmounted or emptied, or has failed, while the server runs."},
 		} {
 			to <- prometheus.MustNewConstMetric(prometheus.NewDesc("twinbox_"+gauge.name, gauge.help, []string{"path"}, nil), prometheus.GaugeValue, gauge.value, v.Path)
 		}
