@@ -115,9 +115,13 @@ func (p *spreadPair) copy(from, to string) {
 }
 
 func (p *spreadPair) stop() {
+	p.awaitSafe()
+	must.Succeed(p.t, p.B.Stop())
+}
+
+func (p *spreadPair) awaitSafe() {
 	awaitCalm(p.t, p.Pair)
 	p.awaitB("side a has every body", func(b status.Side) bool { return b.Backlog.Messages == 0 })
-	must.Succeed(p.t, p.B.Stop())
 }
 
 func (p *spreadPair) wantRefusal(why string) {
@@ -272,6 +276,22 @@ func TestNoBodyCrossesAgainWhenTheMetadataIsLost(t *testing.T) {
 		expect(t, p.B, "volume accept "+p.B.Data, 0)
 		p.wantWhole(0)
 		p.stop()
+	}
+}
+
+func TestMetadataThatOnlyTheWitnessKnowsToBeOldIsRefusedUntilItIsAccepted(t *testing.T) {
+	p := newSpreadPair(t, "one")
+	p.stop()
+	p.copy("data", "older")
+	p.start()
+	p.send()
+	p.awaitSafe()
+	p.B.Kill()
+	p.move("older", "data")
+	expect(t, p.B, "serve", 1, "is empty, or older")
+	expect(t, p.B, "volume accept "+p.B.Data, 0)
+	if !t.Failed() {
+		p.wantWhole(0)
 	}
 }
 

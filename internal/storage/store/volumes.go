@@ -41,8 +41,8 @@ func (s *Store) findVolumes() (err error) {
 func (s *Store) takeVolumes(seen *protocol.Witness) error {
 	restored, err := s.exists(backupFile)
 	knownOld := restored || s.disk.Pair == 0 || s.disk.Fill.Unfilled() || s.Recovering()
-	if !knownOld && s.behind(seen) {
-		s.volumes.FindMetadataOld()
+	if err == nil && !knownOld && s.behind(seen) {
+		err = s.volumes.FindMetadataOld()
 	}
 	if err := cmp.Or(err, s.volumes.Err()); err != nil {
 		return err

@@ -35,10 +35,13 @@ func (s *Set) Err() (err error) {
 }
 
 // A marker is an empty file in the data folder, so it doesn't matter which user has made it.
-const markerPrefix = "accept-"
+const (
+	markerPrefix = "volumes-"
+	oldMarker    = markerPrefix + "are-newer"
+)
 
 func marker(path string) string {
-	return fmt.Sprintf("%s%.8x", markerPrefix, sha256.Sum256([]byte(filepath.Clean(path))))
+	return fmt.Sprintf("%saccept-%.8x", markerPrefix, sha256.Sum256([]byte(filepath.Clean(path))))
 }
 
 // Accept is the operator's word that what is at a path now, if anything, takes the place of what was there. It holds for one start.
@@ -47,8 +50,12 @@ func (s *Set) Accept(path string) error {
 	if !slices.ContainsFunc(s.problems, func(p problem) bool { return p.path != "" && marker(p.path) == marker(path) }) {
 		return errors.Join(fmt.Errorf("there is nothing to accept at %s", path), s.Err())
 	}
-	s.markers = append(s.markers, marker(path))
-	return errors.Join(disk.WriteFile(s.FS, s.FS.PathJoin(s.Data, marker(path)), ""), disk.SyncDir(s.FS, s.Data))
+	return s.mark(marker(path))
+}
+
+func (s *Set) mark(name string) error {
+	s.markers = append(s.markers, name)
+	return errors.Join(disk.WriteFile(s.FS, s.FS.PathJoin(s.Data, name), ""), disk.SyncDir(s.FS, s.Data))
 }
 
 // ReplaceMetadata is Accept of the data folder, for a caller who is about to fill that.

@@ -82,6 +82,9 @@ func Survey(l Layout) (*Set, error) {
 	for i, v := range s.All {
 		s.judge(v, s.All[:i])
 	}
+	if slices.Contains(s.markers, oldMarker) {
+		s.doubtMetadataOfAll()
+	}
 	return s, nil
 }
 
@@ -191,13 +194,22 @@ func (s *Set) doubtMetadata(v *Volume) {
 		"If the metadata is lost, the peer can send it again", s.Data, s.nameOf(v.Path)), s.Data)
 }
 
-// FindMetadataOld is for a caller who knows that by other means than the stamps.
-func (s *Set) FindMetadataOld() {
+// FindMetadataOld is for a caller who knows that by other means than the stamps. It leaves a marker, so that Accept knows it too.
+func (s *Set) FindMetadataOld() error {
+	if !s.doubtMetadataOfAll() {
+		return nil
+	}
+	return s.mark(oldMarker)
+}
+
+func (s *Set) doubtMetadataOfAll() (doubted bool) {
 	for _, v := range s.All {
 		if v.label != nil && v.inUse {
 			s.doubtMetadata(v)
+			doubted = true
 		}
 	}
+	return doubted
 }
 
 // Dirs returns the folders of segments.
