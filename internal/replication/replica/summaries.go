@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/mail/backend"
@@ -18,6 +20,8 @@ const (
 	summariesPerTurn = 64
 	// summaryPause lets new mail gather, and its bodies cross.
 	summaryPause = time.Second / 2
+	// The work gets summaryShare of one core's time, and can save up summaryBurst. Or a user could leave both sides busy with one command.
+	summaryShare, summaryBurst = 1.0 / 8, time.Second
 )
 
 func (h *handle) Summaries(f mailbox.FolderID, kind backend.SummaryKind, entries []mailbox.Entry) []string {
@@ -38,7 +42,7 @@ func (r *Replica) Listings() *listed.Book { return r.listings }
 type Summarizer func(kind backend.SummaryKind, body io.ReaderAt, size int64) string
 
 // SummarizeAhead makes the summaries that the Listings call for, until ctx ends. It rests
-// for as long as it has worked, and throughout a catch-up or while the disk is nearly full.
+// throughout a catch-up or while the disk is nearly full.
 func (r *Replica) SummarizeAhead(ctx context.Context, summarize Summarizer) {
 	work := func(l listed.Listing, from mailbox.UID) (next mailbox.UID, more bool) {
 		var entries []mailbox.Entry
@@ -51,6 +55,7 @@ func (r *Replica) SummarizeAhead(ctx context.Context, summarize Summarizer) {
 		r.summarizeSome(ctx, l, entries, summarize)
 		return entries[len(entries)-1].UID + 1, len(entries) == summariesPerTurn
 	}
+	allowance := rate.NewLimiter(summaryShare*rate.Limit(time.Second), int(summaryBurst))
 	for await(ctx, r.listings.Due()) == nil {
 		for pause, due := summaryPause, true; due && sleep.For(ctx, pause); {
 			if r.CatchingUp() || !r.opts.Bodies.RoomForSummaries() {
@@ -58,10 +63,8 @@ func (r *Replica) SummarizeAhead(ctx context.Context, summarize Summarizer) {
 				continue
 			}
 			began := time.Now()
-			for due && time.Since(began) < time.Millisecond { // a shorter rest would cost more than the work
-				due = r.listings.Turn(work)
-			}
-			pause = time.Since(began)
+			due = r.listings.Turn(work)
+			pause = allowance.ReserveN(time.Now(), int(min(time.Since(began), summaryBurst))).Delay()
 		}
 	}
 }
