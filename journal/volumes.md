@@ -26,6 +26,7 @@ We weighed starting anyway, in a state that neither hides, writes nor collects. 
 What follows is old code: missing files are repaired from the peer, and unknown ones are read as after damaged metadata.
 
 Older copies are told by a stamp, which rises at each start, each stop and once a minute. Labels are written before the roster, so a label may be one ahead. Metadata that is older by less than that is told by the witness.
+At first `accept` could not see that finding, and refused the very command that the server had asked for. The refusal now leaves a marker.
 The roster is a file and no record in Pebble, as a recovery needs it when Pebble can't be read. A backup has neither, so it fits any layout.
 
 ## Bandwidth
