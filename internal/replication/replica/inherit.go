@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// How a side takes what a replaced machine hands over. That machine runs replaced.go.
+
+// takeFromReplaced is the host's end.
+func (r *Replica) takeFromReplaced(v *peer.Visit, b bequest, told *dismissal, began *state) (taken bool, err error) {
+	switch {
+	case b.former != nil:
+		return true, r.keepCopy(b.former)
+	case b.ends:
+		held, err := r.bins.heldAccounts() // the visitor's own log may have brought a hold
+		return err == nil && slices.Equal(held, told.held) && r.awaitBothDisks(began) == nil, err
+	case len(b.deleted) > 0:
+		return r.inheritBin(v, b)
+	case b.taken != nil:
+		r.nudge(b.account, func(a *account) { taken = a.rules.Health() == merge.Sound && a.ledger.HasAllThrough(*b.taken) })
+	case len(b.offer) == 0:
+		return r.inherit(v, b, (*merge.Account).Inherit)
+	case r.isSound(b.account):
+		return true, r.takeOffer(v, b.offer)
+	}
+	return taken, nil
+}
+
+// bodiless returns the accounts that have damaged or lost mail, or are waiting for bodies.
+func (r *Replica) bodiless() ([]string, error) {
+	var names []string
+	err := each(r.ctx, r.store.Dirty, func(q store.Queued) error {
+		if q.Lacking.Messages > 0 {
+			names = append(names, q.Account)
+		}
+		return nil
+	})
+	// Afresh, and second: a body that is no longer waited for may have been found lost just now.
+	losses, reviewErr := r.review(r.ctx)
+	return slices.Concat(names, losses.Accounts), errors.Join(err, reviewErr)
+}
+
+// awaitBothDisks returns nil once the peer has all that we have now, bodies too. The sides must
+// have caught up before the visit began, or we could not tell the visitor all that the pair lacks.
+func (r *Replica) awaitBothDisks(began *state) error {
+	if !began.safe {
+		return ErrApart
+	}
+	ctx, cancel := context.WithTimeout(began.link.ctx, handOverPatience)
+	defer cancel()
+	if _, err := r.review(ctx); err != nil {
+		return err
+	}
+	if _, err := began.link.Calls.Call(ctx, []byte{callRepair}); err != nil { // for the lost bodies that the visitor has brought
+		return err
+	}
+	// A busy account is never done with its later changes. And all are noted first, or each would cost a round trip.
+	due := map[string]uint64{}
+	err := each(ctx, r.store.Dirty, func(q store.Queued) error {
+		return r.Peek(q.Account, func(l *ledger.Ledger) { due[q.Account] = l.Own })
+	})
+	for name, own := range due {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			break
+		}
+		a := r.acquire(name)
+		err = a.whileLinked(ctx, func() bool {
+			a.rounds.Want(false)
+			return a.ledger.Safe >= own || a.ledger.Stored >= own && a.ledger.PeerMisses().Messages == 0
+		})
+		a.release()
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// isSound reports whether our records of an account say which bodies it needs.
+func (r *Replica) isSound(name string) (sound bool) {
+	r.nudge(name, func(a *account) { sound = a.rounds.Trusted() })
+	return sound
+}
+
+// takeOffer asks for the bodies that a message here lacks, and returns once they are durable.
+func (r *Replica) takeOffer(v *peer.Visit, offer []offered) error {
+	wanted := make([]byte, len(offer))
+	for i, o := range offer {
+		if lacks, err := r.opts.Bodies.Lacks(o.content); err != nil {
+			return err
+		} else if lacks {
+			wanted[i] = 1
+		}
+	}
+	if err := v.Send(wanted); err != nil || !slices.Contains(wanted, 1) {
+		return err
+	}
+	for i, o := range offer {
+		if wanted[i] == 0 {
+			continue
+		}
+		pin, err := r.receiveSupplied(v, o.content)
+		if err != nil {
+			return err
+		}
+		if pin != nil {
+			pin.Release() // a message uses it
+		}
+	}
+	return r.store.Sync() // the next review of losses finds them
+}
+
+// receiveSupplied is the other end of supply. The pin is nil if the visitor has no sound copy.
+func (r *Replica) receiveSupplied(v *peer.Visit, id mailbox.ContentID) (*body.Pin, error) {
+	if comes, err := hear(v); !comes {
+		return nil, err
+	}
+	return r.receiveBody(v, id)
+}
+
+func (r *Replica) receiveBody(v *peer.Visit, id mailbox.ContentID) (*body.Pin, error) {
+	pin, err := r.opts.Bodies.Put(r.ctx, &bodyFrames{visit: v}, nil)
+	if err == nil && pin.Content() != id {
+		pin.Release()
+		return nil, body.ErrDamaged
+	}
+	return pin, err
+}
+
+// inherit stores a bequest, unless our own records of the account are being rebuilt. If the account has left, the status names its mail.
+func (r *Replica) inherit(v *peer.Visit, b bequest, rule func(*merge.Account, []merge.Change)) (taken bool, err error) {
+	for _, id := range b.bodies() {
+		pin, err := r.receiveBody(v, id)
+		if err != nil {
+			return false, err
+		}
+		defer pin.Release()
+	}
+	if err := r.store.Admit(); err != nil {
+		return false, err
+	}
+	if err := r.inheritDoubts(b.clock); err != nil {
+		return false, err
+	}
+	a := r.acquire(b.account)
+	defer a.release()
+	ticket, err := a.step(func(s *state) {
+		if taken = s.mayServe && a.rules.Health() == merge.Sound; taken {
+			a.rounds.Want(false)
+			rule(a.rules, b.changes)
+		}
+	})
+	if err != nil {
+		return false, err
+	}
+	return taken, r.store.Wait(ticket)
+}
+
+// bodyFrames reads one body of a bequest.
+type bodyFrames struct {
+	visit *peer.Visit
+	left  []byte
+	ended bool
+}
+
+func (f *bodyFrames) Read(p []byte) (n int, err error) {
+	if len(f.left) == 0 && !f.ended {
+		if f.left, err = f.visit.Receive(); err != nil {
+			return 0, errors.Join(io.ErrUnexpectedEOF, err)
+		}
+		f.ended = len(f.left) == 0
+	}
+	if f.ended {
+		return 0, io.EOF
+	}
+	n = copy(p, f.left)
+	f.left = f.left[n:]
+	return n, nil
+}
