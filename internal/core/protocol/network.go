@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"math/bits"
 	"time"
 )
 
@@ -53,9 +54,13 @@ const (
 	waryScore = 3 * mostStep
 )
 
+// A relapse is a sample that lost over one packet in ten on a path that worked, in that sample or the one before. If a connection
+// has stalled, badRelapses among the last recentSamples show a flap. One break has given two at most, and one bad path three.
+const badRelapses, recentSamples = 5, 12
+
 // network is what a side makes of the samples. It outlasts links.
 //
-// It is bad once it loses packets steadily, or stalls again soon after a stall. It is good again after calmTime of a link with neither.
+// It is bad once it loses packets steadily, stalls among relapses, or stalls again soon after a stall. It is good again after calmTime of a link with neither.
 type network struct {
 	stalled time.Duration // by the last one, unless a full queue explains that
 	moving  time.Duration // how long every one has Moved
@@ -64,6 +69,7 @@ type network struct {
 	full, overflowing Moment
 
 	score      int
+	relapses   uint // a bit for each of the recentSamples
 	stalling   bool
 	stallBegan Moment
 	resumed    Moment // when the last stall ended, or 0
@@ -76,6 +82,7 @@ func (n *network) note(now Moment, s Sample) {
 	if s.Length == 0 {
 		return
 	}
+	worked := n.moving > 0 || s.Moved
 	if s.Moved {
 		n.moving, n.moved = n.moving+s.Length, now
 	} else {
@@ -96,8 +103,8 @@ func (n *network) note(now Moment, s Sample) {
 	if now < n.overflowing && s.Moved {
 		s.Stalled = 0
 	}
-	loses, stalls := n.noteLosses(now, s), n.noteStall(now, s.Stalled)
-	if loses || stalls {
+	loses, stalls, flaps := n.noteLosses(now, s), n.noteStall(now, s.Stalled), n.noteRelapse(s, worked)
+	if loses || stalls || flaps {
 		n.bad, n.calm = true, 0
 		return
 	}
@@ -136,6 +143,17 @@ func (n *network) noteStall(now Moment, stalled time.Duration) bool {
 	}
 	n.stalling, n.stallBegan = true, now-stalled
 	return n.bad || n.wary(n.stallBegan) && n.stallBegan >= n.resumed-clockSlack
+}
+
+// noteRelapse reports whether the network flaps. That keeps the score low, as its good moments make up for the others.
+func (n *network) noteRelapse(s Sample, worked bool) bool {
+	n.relapses = n.relapses << 1 % (1 << recentSamples)
+	if n.bad { // a stall may outlast the fault by seconds
+		n.relapses = 0
+	} else if worked && lossWeight*s.Lost > s.Sent {
+		n.relapses++
+	}
+	return s.Stalled >= stallTime && bits.OnesCount(n.relapses) >= badRelapses
 }
 
 // resume ends a stall. If that was a break of the whole path, what was lost in it is no sign of steady loss.

@@ -51,6 +51,26 @@ func TestAnAbandonedLinksLeaseStandsUntilThePeerAnswers(t *testing.T) {
 	}
 }
 
+// Bug L60. These are samples of real TCP, on a path that dropped one direction for 370 ms in every 540.
+func TestAOneWayFlapIsNotTakenForOneStuckConnection(t *testing.T) {
+	const ms = time.Millisecond
+	samples := []Sample{
+		{Sent: 20, Moved: true},
+		{Sent: 39, Lost: 14, Moved: true},
+		{Sent: 23, Lost: 4, Moved: true},
+		{Sent: 9, Lost: 4, Stalled: 1001 * ms},
+		{Sent: 1, Stalled: 1253 * ms, Moved: true},
+		{Sent: 4, Lost: 2, Stalled: 1503 * ms},
+		{Sent: 1, Lost: 1, Stalled: 1754 * ms, Moved: true},
+		{Sent: 13, Stalled: 2005 * ms},
+	}
+	sample := func(at time.Duration) Sample { return samples[at/sampleLength-1] }
+	at, ended := sampled(t, calmAndAble(t, 0, 1), time.Duration(len(samples))*sampleLength, sample, 0, 1)
+	if !errors.Is(ended, ErrBadNetwork) {
+		t.Errorf("after %v, the link ended with %v", at, ended)
+	}
+}
+
 func TestWhatEndsNoLink(t *testing.T) {
 	for name, sample := range map[string]func(at time.Duration) Sample{
 		"a full path": func(at time.Duration) Sample {

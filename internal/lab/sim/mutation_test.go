@@ -215,7 +215,7 @@ var rareMutations = []struct {
 	{"no copy-only link in a rebuild", "TestARebuildOrAnOlderPeerKeepsItsFullLink", []edit{{"core/protocol/copyonly.go", "min(ours, theirs) != NeedsFull && ", ""}}},
 	{"remembering the peer's wish", "TestASideRemembersThatItsPeerFoundTheNetworkBad", []edit{{"core/protocol/side.go", "s.keepPeersWish(now)", ""}}},
 	{"awaiting nothing on a copy-only link", "TestBodiesThatACatchUpLeftAwaitedArePulledOnACopyOnlyLink", []edit{{"core/protocol/copyonly.go", "a.Rules.ListAwaited()", ""}}},
-	{"a second stall", "TestANetworkIsBadIfItBreaksAgainSoon", []edit{{"core/protocol/network.go", "if loses || stalls {", "if loses || stalls && n.bad {"}}},
+	{"a second stall", "TestANetworkIsBadIfItBreaksAgainSoon", []edit{{"core/protocol/network.go", "if loses || stalls ||", "if loses || stalls && n.bad ||"}}},
 	{"one sample's weight", "TestWhatEndsNoLink", []edit{{"core/protocol/network.go", "s.Sent, mostStep))", "s.Sent, badScore))"}}},
 	{"ending a link that is stuck", "TestAStuckConnectionCostsNoMoreThanACut", []edit{{"core/protocol/network.go", "min(n.stalled, n.moving) >= stuckTime", "false"}}},
 	{"a full queue explains loss", "TestWhatEndsNoLink", []edit{{"core/protocol/network.go", "if s.Queued {", "if false {"}}},
