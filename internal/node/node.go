@@ -43,6 +43,7 @@ type Options struct {
 	Lease, Wait, RetryWindow, ScrubInterval time.Duration
 	KeepDeleted                             time.Duration // 0 keeps no deleted mail
 	MaxHeld                                 int64         // see merge.BinRules
+	Memory                                  int64         // 0 means the machine's
 	DiskBudget                              int64         // for bodies; 0 leaves that to the disk
 	Gate                                    replica.Gate
 	ValidityOffset                          func(account string) uint32                   // see replica.Options
@@ -107,7 +108,7 @@ func Open(o Options) (*Node, error) {
 		Address: o.PeerAddress, Dial: o.Dial, Silence: deadConnection * o.Lease, Log: o.Log})
 	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate, ValidityOffset: o.ValidityOffset,
 		MayMeet: o.MayMeet, Accounts: o.Accounts, Uptime: o.Uptime, Filter: o.Filter, AwaitScripts: o.AwaitScripts, MetadataReads: &metadataReads, BodyReads: &bodyReads,
-		KeepDeleted: o.KeepDeleted, MaxHeld: o.MaxHeld,
+		KeepDeleted: o.KeepDeleted, MaxHeld: o.MaxHeld, Memory: cmp.Or(o.Memory, store.Memory()),
 		Timing: protocol.Timing{Lease: o.Lease, Wait: cmp.Or(o.Wait, o.Lease/8)}, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})
 	n.readFollowed(o.Data)
 	n.close = sync.OnceValue(n.shutDown)

@@ -51,6 +51,8 @@ type Setting struct {
 	// Snapshots lets an account be rebuilt from one. See snapshot.go for Room and Frozen.
 	Snapshots, Room bool
 	Frozen          *ledger.Ledger
+	// MaxGathered is how many bytes of a snapshot the account may hold in memory. It refuses a larger one.
+	MaxGathered int64
 }
 
 // step is what lasts from Begin to End.

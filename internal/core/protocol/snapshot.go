@@ -18,16 +18,14 @@ import (
 // SmallSnapshot is how many messages one may have that costs no more than the rest of its account's join.
 const SmallSnapshot = 32
 
-// maxSnapshot is how many messages one may have. The receiver needs one to three kilobytes for each as it installs them.
+// maxSnapshot is how many messages one may have. No receiver has the memory for more.
 const maxSnapshot = 1 << 20
-
-// maxSnapshotBytes allows as much again for tombstones and keywords, which the sender has not counted.
-const maxSnapshotBytes = 2 * maxSnapshot * extractBytes
 
 // maxTries is how many snapshots of an account may break off. The log is slower, but goes on where it stopped, and in little memory.
 const maxTries = 2
 
-var errLargeSnapshot = errors.New("it is too large to hold in memory")
+// ErrLargeSnapshot is the refusal of one that exceeds Setting.MaxGathered.
+var ErrLargeSnapshot = errors.New("it is too large to hold in memory")
 
 // Closing comes with a snapshot's last extract, and its verdict.
 type Closing struct {
@@ -70,7 +68,7 @@ type refill struct {
 	crossed uint64 // how much of our log the peer had, bodies too, when we stood down
 	report  *merge.Views
 	intake  *ledger.Intake
-	bytes   int
+	bytes   int64
 }
 
 // refillStage goes down this list, and back to the top with the last extract.
@@ -250,15 +248,18 @@ func (a *Account) sendExtracts(source *ledger.Ledger) {
 // extractBytes is about what a plain message takes in a snapshot, with its entry.
 const extractBytes = 2 * mailbox.PlainBytes
 
+// Gathered returns how many bytes of a snapshot the account holds in memory.
+func (a *Account) Gathered() int64 { return a.refill.bytes }
+
 // gather takes an extract, and with the last installs the snapshot.
 func (a *Account) gather(m *Message) (installed bool) {
 	r := &a.refill
 	r.intake.Add(m.Extract, a.setting.Age)
-	r.bytes += len(m.Extract.Records)
+	r.bytes += int64(len(m.Extract.Records))
 	a.due = true
 	switch {
-	case r.bytes > maxSnapshotBytes:
-		a.refusal = errLargeSnapshot
+	case r.bytes > a.setting.MaxGathered:
+		a.refusal = ErrLargeSnapshot
 	case m.Closing != nil:
 		a.refusal = a.Rules.Install(r.intake, &m.Closing.Summary, m.Verdict, r.crossed)
 	default:

@@ -57,7 +57,7 @@ func (w *world) rebuildCopies(acc *account, snapshots bool) (pair [2]*understudy
 	for side, s := range w.servers {
 		u := &understudy{Side: protocol.NewSide(timing, 1, rehearsalTime), name: acc.name, kv: copyKV(s.kvs[acc.index])}
 		u.account = protocol.Open(acc.name, u.kv, s.disk.Base, u.Side)
-		u.setting = protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), Synced: 1, Snapshots: snapshots, Room: true}
+		u.setting = protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), Synced: 1, Snapshots: snapshots, Room: true, MaxGathered: ampleMemory}
 		u.setting.Holds = nil // bodies take no time either
 		u.link = u.Connect(rehearsalTime, func(g *protocol.Signal) {
 			due = append(due, func() { _, _ = pair[1-side].Hear(pair[1-side].link, rehearsalTime, g) })

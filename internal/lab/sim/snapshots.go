@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -19,6 +20,16 @@ type supply struct {
 // protocol13 is false in the runs that have a side of an earlier release. Their accounts are rebuilt through the log.
 func (w *world) protocol13() bool { return w.seed%7 != 0 }
 
+const ampleMemory = 1 << 30
+
+// maxGathered has some worlds refuse snapshots part way, for want of memory.
+func (w *world) maxGathered() int64 {
+	if w.seed%11 == 5 {
+		return 512
+	}
+	return ampleMemory
+}
+
 // tendSnapshot follows each step.
 func (s *server) tendSnapshot(acc *account, a *protocol.Account, rd *protocol.Ready) {
 	supply := &s.supplies[acc.index]
@@ -31,7 +42,8 @@ func (s *server) tendSnapshot(acc *account, a *protocol.Account, rd *protocol.Re
 		s.w.stats["long_snapshots"]++
 	}
 	supply.frozen = freeze(supply.frozen, a, s.kvs[acc.index])
-	if rd.Events.Has(protocol.EventRefused) && !acc.damaged {
+	short := s.w.maxGathered() < ampleMemory && errors.Is(rd.Events.Refusal, protocol.ErrLargeSnapshot)
+	if rd.Events.Has(protocol.EventRefused) && !acc.damaged && !short {
 		s.w.fail(Mismatch, "%v refuses the snapshot of %s: %v", s.side, acc.name, rd.Events.Refusal)
 	}
 }

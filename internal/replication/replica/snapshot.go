@@ -15,27 +15,46 @@ import (
 // whatever has started their accounts' joins. Each degree of haste has room of its own, so none queues behind a lower one.
 var snapshotRoom = [protocol.Hastes]int64{protocol.InTurn: 4 * convoySize, protocol.InUse: convoySize, protocol.Awaited: 2 * convoySize}
 
+// A large account takes far more than its share of that room, so the receiver bounds the bytes too. Each takes
+// installCost in memory by the time that it is installed. An account that doesn't fit goes through the log.
+const (
+	installCost  = 10
+	memoryShare  = 4 // all may take a quarter of the machine's
+	mostGathered = 256 << 20
+	// An account may have this part of the bytes whatever the others hold, so that a large one pushes out no small ones.
+	sureShare = 16
+)
+
 // snapshots is a server's share in rebuilds.
 type snapshots struct {
 	room       [protocol.Hastes]*semaphore.Weighted
 	large      [protocol.Hastes]*semaphore.Weighted // one at a time
 	installing lock                                 // held by a convoy
 	crossed    atomic.Int64                         // extracts, either way
+	gathered   atomic.Int64                         // bytes, by all accounts
+	budget     int64                                // for those
 }
 
-func newSnapshots() *snapshots {
+func newSnapshots(memory int64) *snapshots {
 	s := &snapshots{installing: newLock()}
+	s.budget = min(memory/memoryShare/installCost, mostGathered)
 	for haste, messages := range snapshotRoom {
 		s.room[haste], s.large[haste] = semaphore.NewWeighted(messages), semaphore.NewWeighted(1)
 	}
 	return s
 }
 
+// maxGathered is protocol.Setting's, for an account that holds so many bytes.
+func (s *snapshots) maxGathered(own int64) int64 {
+	return max(s.budget-s.gathered.Load()+own, s.budget/sureShare)
+}
+
 // supply is what an account holds for its snapshot. Its lock guards that.
 type supply struct {
-	request *roomRequest
-	frozen  *ledger.Ledger
-	thaw    func()
+	request  *roomRequest
+	frozen   *ledger.Ledger
+	thaw     func()
+	gathered int64 // its share of snapshots.gathered
 }
 
 // roomRequest waits for room, and holds it until it is cancelled.
@@ -61,14 +80,23 @@ func (s *supply) unfreeze() {
 	}
 }
 
-// end is for an account that will have no further step, or has forgotten its session.
-func (s *supply) end() {
-	s.giveUpRoom()
-	s.unfreeze()
+// endSnapshot is for an account that will have no further step, or has forgotten its session.
+func (a *account) endSnapshot() {
+	a.supply.giveUpRoom()
+	a.supply.unfreeze()
+	a.noteGathered(0)
+}
+
+func (a *account) noteGathered(bytes int64) {
+	if bytes != a.supply.gathered {
+		a.r.snapshots.gathered.Add(bytes - a.supply.gathered)
+		a.supply.gathered = bytes
+	}
 }
 
 // tendSnapshot follows the commit of each step.
 func (a *account) tendSnapshot() {
+	a.noteGathered(a.rounds.Gathered())
 	s := &a.supply
 	switch messages, haste, needs := a.rounds.NeedsRoom(); {
 	case !needs:
@@ -139,7 +167,7 @@ func (r *Replica) endSnapshots() {
 	r.eachInUse(func(a *account) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.supply.end()
+		a.endSnapshot()
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 func TestASmallSnapshotPassesALargeOneThatWaitsForRoom(t *testing.T) {
 	for haste := range protocol.Hastes {
 		synctest.Test(t, func(t *testing.T) {
-			s := newSnapshots()
+			s := newSnapshots(0)
 			var granted atomic.Int64
 			for _, messages := range []int64{1_000_000, 500_000, 1000} {
 				go s.holdRoom(t.Context(), messages, haste, func() { granted.Add(messages) })

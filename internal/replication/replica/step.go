@@ -187,6 +187,7 @@ func (a *account) setting(s *state) protocol.Setting {
 		s.link.crossing.describe(&set)
 	}
 	set.Snapshots, set.Room, set.Frozen = set.Protocol13, a.supply.hasRoom(), a.supply.frozen
+	set.MaxGathered = a.r.snapshots.maxGathered(a.supply.gathered)
 	return set
 }
 
@@ -206,7 +207,7 @@ func (a *account) setAside(panicked any) error {
 	if a.kv != nil {
 		a.kv.Discard()
 	}
-	a.supply.end()
+	a.endSnapshot()
 	a.r.side.SetAside(a.name, a.r.now())
 	for _, w := range a.waiters {
 		w.done()

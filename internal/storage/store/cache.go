@@ -13,6 +13,12 @@ var memoryLimit = sync.OnceValue(func() uint64 {
 	return limit
 })
 
+// Memory returns how many bytes the machine has, or its container.
+func Memory() int64 {
+	total, _ := memlimit.FromSystem() // which every supported system knows
+	return int64(min(cmp.Or(memoryLimit(), total), total))
+}
+
 // CacheSize returns that of Pebble's cache, which counts the memtables too. wanted is 0 if the operator has not said.
 func CacheSize(wanted int64) int64 { return cacheFor(wanted, runtime.GOMAXPROCS(0), memoryLimit()) }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/status"
 )
 
@@ -163,4 +164,26 @@ func TestAccountsThatShareAConvoyAllArrive(t *testing.T) {
 			r.WantCopies(b, fmt.Sprint("m", i), 1<<doublings)
 		}
 	})
+}
+
+func TestOnlyAnAccountThatIsTooLargeForTheMemoryGoesThroughTheLog(t *testing.T) {
+	rig.Long(t)
+	t.Parallel()
+	for memory, wantLog := range map[int64]bool{40 << 20: true, 200 << 20: false} {
+		rig.Story(t, func(r *rig.Rig) {
+			r.Tweak = func(o *node.Options) { o.Memory = memory }
+			account := deepAccounts(r, 1)[0]
+			startSlowRebuild(r, slowRate)
+			logged := false
+			for ; !r.Sides[a].Status().Current; time.Sleep(100 * time.Millisecond) {
+				logged = logged || r.Sides[a].Status().Backlog.Changes >= 1<<doublings/4
+			}
+			if logged != wantLog {
+				t.Errorf("with %d bytes, going through the log was %v", memory, logged)
+			}
+			r.Wire.Limit(0)
+			r.ConvergeWithin(0)
+			wantAllCopies(r, account)
+		})
+	}
 }
