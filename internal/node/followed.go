@@ -145,7 +145,7 @@ func (f Feed) Records(ctx context.Context, ids []mailbox.ContentID, to RecordSin
 }
 
 func (f Feed) passRun(run body.Run, to RecordSink) (lacking []mailbox.ContentID, err error) {
-	rest := f.n.bodies.LoadRun(run, func() {}, func(records []body.Loaded) {
+	rest := f.n.bodies.LoadRun(run, f.n.bodies.Throttle().Bulk(run.Size()), func(records []body.Loaded) {
 		for _, r := range records {
 			err = cmp.Or(err, to.Small(r.Bytes))
 		}

@@ -35,7 +35,7 @@ type oldStore struct {
 	Keep      string        `type:"existingdir" placeholder:"DIR" help:"Keep the stores here, for later runs with the same sizes and --seed. It must be on the file system of --dir."`
 	Share     bool          `help:"Link the sides' files to the built store, and don't copy them. That takes a third of the disk, but each side then warms the other's cache."`
 	Stores    []string      `enum:"new,old" default:"new,old" help:"Which to measure, in order."`
-	Rows      []string      `enum:"start,deliver,open,large,listing,catchup,rebuild,restored,backup,scrub,verify,collect" default:"start,deliver,open,large,catchup,scrub,collect" help:"What to measure."`
+	Rows      []string      `enum:"start,deliver,open,large,listing,catchup,rebuild,restored,backup,offsite,scrub,verify,collect" default:"start,deliver,open,large,catchup,scrub,collect" help:"What to measure."`
 	Duration  time.Duration `default:"30s" help:"Of each row."`
 	Live      float64       `default:"500" help:"Deliveries a second."`
 	Opens     float64       `default:"50" help:"Mailboxes opened a second."`
@@ -81,7 +81,7 @@ func (t *trialOfStore) run(ctx context.Context) error {
 		return err
 	}
 	rows := map[string]func(context.Context, *figures) error{
-		"start": t.idle, "deliver": t.deliveries, "open": t.opens, "large": t.largeOpens, "listing": t.listings, "catchup": t.catchUp, "collect": t.collection, "scrub": t.scrub, "verify": t.verify, "rebuild": t.rebuild, "restored": t.restored, "backup": t.backups,
+		"start": t.idle, "deliver": t.deliveries, "open": t.opens, "large": t.largeOpens, "listing": t.listings, "catchup": t.catchUp, "collect": t.collection, "scrub": t.scrub, "verify": t.verify, "rebuild": t.rebuild, "restored": t.restored, "backup": t.backups, "offsite": t.offsite,
 	}
 	// Collection comes last: a start after it could cut the tail off a segment that is shared with the built store.
 	for _, row := range slices.SortedStableFunc(slices.Values(t.Rows), func(x, y string) int { return strings.Count(x, "collect") - strings.Count(y, "collect") }) {

@@ -80,7 +80,8 @@ func (t *trialOfStore) backUp(ctx context.Context, root string) (b backup, _ err
 		return b, err
 	}
 	var restored figures
-	err = t.onNewMachine(func() error { return t.restore(ctx, &restored, dir, before) })
+	check := func() error { return t.checkCensus(ctx, before, inbox.keepsMail) }
+	err = t.onNewMachine(func() error { return t.restore(ctx, &restored, dir, localCopy, check) })
 	b.found.addUnder("restore", restored)
 	return b, cmp.Or(err, t.start(ctx))
 }
@@ -104,7 +105,7 @@ func newestBackup(root string) (dir string, own int64, _ error) {
 }
 
 // restore keeps side a down, or it would make up for what the backup lacks.
-func (t *trialOfStore) restore(ctx context.Context, found *figures, dir string, before census) error {
+func (t *trialOfStore) restore(ctx context.Context, found *figures, dir string, plain localPass, check func() error) error {
 	if err := dropCacheOf(dir); err != nil {
 		return err
 	}
@@ -113,7 +114,7 @@ func (t *trialOfStore) restore(ctx context.Context, found *figures, dir string, 
 		return err
 	}
 	found.add("took_s", took.Seconds())
-	if err := cmp.Or(t.addLocalPass(found, took, localCopy, dir), t.pair.B.Start()); err != nil {
+	if err := cmp.Or(t.addLocalPass(found, took, plain, dir), t.pair.B.Start()); err != nil {
 		return err
 	}
 	err = eventually(ctx, t.Patience, func() error {
@@ -129,7 +130,7 @@ func (t *trialOfStore) restore(ctx context.Context, found *figures, dir string, 
 	if err := t.each(ctx, "waiting for the resumed accounts", t.Mailboxes, t.awaitResumed); err != nil {
 		return err
 	}
-	return t.checkCensus(ctx, before, inbox.keepsMail)
+	return check()
 }
 
 // awaitResumed is because a resumed side may at first tell a client to try again.

@@ -103,3 +103,14 @@ func (in inbox) unnumbered() inbox {
 	}
 	return bare
 }
+
+// keepsMailInAnyOrder is keepsMail for mail that came to both sides at once. It is numbered afresh by its arrival, which was not quite the order of its UIDs.
+func (in inbox) keepsMailInAnyOrder(before inbox) error {
+	in, before = in.unnumbered(), before.unnumbered()
+	for _, messages := range [][]imprint{in.messages, before.messages} {
+		slices.SortFunc(messages, func(a, b imprint) int {
+			return cmp.Or(cmp.Compare(a.Bytes, b.Bytes), cmp.Compare(a.Date, b.Date), cmp.Compare(a.Flags, b.Flags))
+		})
+	}
+	return cmp.Or(in.keeps(before), before.keeps(in))
+}

@@ -11,13 +11,14 @@ import (
 
 // A localPass is the limit for work that crosses no link. It goes once through the bodies and the tables of metadata.
 type localPass struct {
-	name   string
-	stream func(next <-chan block, scratch string) error
+	name       string
+	extensions []string // of the files
+	stream     func(next <-chan block, scratch string) error
 }
 
-var localRead = localPass{"plain_read", func(next <-chan block, _ string) error { return sendBlocks(next, io.Discard) }}
+var localRead = localPass{"plain_read", []string{".seg", ".sst"}, func(next <-chan block, _ string) error { return sendBlocks(next, io.Discard) }}
 
-var localCopy = localPass{"copy", func(next <-chan block, scratch string) error {
+var localCopy = localPass{"copy", localRead.extensions, func(next <-chan block, scratch string) error {
 	f, err := os.CreateTemp(scratch, "")
 	if err != nil {
 		return err
@@ -30,7 +31,7 @@ var localCopy = localPass{"copy", func(next <-chan block, scratch string) error 
 func (r *rig) addLocalPass(found *figures, took time.Duration, pass localPass, dirs ...string) error {
 	var blocks []block
 	for _, dir := range dirs {
-		stored, err := shelfOf(dir, ".seg", ".sst")
+		stored, err := shelfOf(dir, pass.extensions...)
 		if err != nil {
 			return err
 		}
