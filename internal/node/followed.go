@@ -9,10 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/bodysync"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/segment"
@@ -123,39 +122,22 @@ type RecordSink interface {
 }
 
 // Records passes on those of some bodies that are sound here. Of the others it returns those that a message uses.
-func (f Feed) Records(ctx context.Context, ids []mailbox.ContentID, to RecordSink) (lacking []mailbox.ContentID, _ error) {
-	const readers = 8
+func (f Feed) Records(ctx context.Context, ids []mailbox.ContentID, to RecordSink) (lacking []mailbox.ContentID, err error) {
 	var mu sync.Mutex
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(readers)
-	for _, run := range f.n.bodies.Plan(ids, make([]segment.Location, len(ids))) {
-		reads.Go(func() error {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			more, err := f.passRun(run, to)
+	err = bodysync.Ferry{Bodies: f.n.bodies}.Read(ctx, ids, func(records []body.Loaded) (err error) {
+		for i := 0; i < len(records) && err == nil; i++ {
+			err = to.Small(records[i].Bytes)
+		}
+		return err
+	}, func(id mailbox.ContentID) error {
+		lacks, err := f.passOne(id, to)
+		if lacks {
 			mu.Lock()
 			defer mu.Unlock()
-			lacking = append(lacking, more...)
-			return err
-		})
-	}
-	err := reads.Wait()
-	return lacking, err
-}
-
-func (f Feed) passRun(run body.Run, to RecordSink) (lacking []mailbox.ContentID, err error) {
-	rest := f.n.bodies.LoadRun(run, f.n.bodies.Throttle().Bulk(run.Size()), func(records []body.Loaded) {
-		for _, r := range records {
-			err = cmp.Or(err, to.Small(r.Bytes))
+			lacking = append(lacking, id)
 		}
+		return err
 	})
-	for i := 0; i < len(rest) && err == nil; i++ {
-		var lacks bool
-		if lacks, err = f.passOne(rest[i], to); lacks {
-			lacking = append(lacking, rest[i])
-		}
-	}
 	return lacking, err
 }
 

@@ -30,6 +30,7 @@ func TestAnUpgradeFromTheLastRelease(t *testing.T) {
 		s.Part = nil // or the last reading would wait that long
 		upgradeInTurn(s)
 	})
+	t.Run("its backups are continued and restored", func(t *testing.T) { continueBackups(t, old) })
 	t.Run("half done survives faults", func(t *testing.T) { faultsBetweenReleases(onProgram(t, old, "")) })
 }
 
@@ -39,6 +40,7 @@ const lastOfFormat4 = "101206cb8f06760c0d2db5639979307710c5117f"
 func TestAnUpgradeFromDiskFormat4KeepsAllMailAndItsUIDs(t *testing.T) {
 	t.Parallel()
 	old := build(t, lastOfFormat4)
+	t.Run("its backups are continued and restored", func(t *testing.T) { continueBackups(t, old) })
 	t.Run("with a backlog", func(t *testing.T) { upgradeAtOnce(onProgram(t, old, "peer.lease = '1m'")) })
 }
 

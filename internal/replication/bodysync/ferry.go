@@ -17,9 +17,14 @@ const ferryReaders = 8
 // A Ferry packs and stores the link's runs of records, for bodies that go to another pair.
 type Ferry struct{ Bodies *body.Store }
 
-// Pack passes send the parts of each run's frame, from several goroutines. It passes alone
-// each body that fits in no run or can't be read there, as it is large or damaged, or has moved.
+// Pack is Read, with each run as the parts of a frame.
 func (f Ferry) Pack(ctx context.Context, ids []mailbox.ContentID, send func(parts [][]byte) error, alone func(mailbox.ContentID) error) error {
+	return f.Read(ctx, ids, func(sound []body.Loaded) error { return send(frame{kind: kindRun, track: bulk}.with(sound)) }, alone)
+}
+
+// Read passes send the records of each run, from several goroutines. It passes alone
+// each body that fits in no run or can't be read there, as it is large or damaged, or has moved.
+func (f Ferry) Read(ctx context.Context, ids []mailbox.ContentID, send func([]body.Loaded) error, alone func(mailbox.ContentID) error) error {
 	reads, failed := errgroup.WithContext(ctx)
 	reads.SetLimit(ferryReaders)
 	for _, run := range f.Bodies.Plan(ids, make([]segment.Location, len(ids))) {
@@ -27,7 +32,7 @@ func (f Ferry) Pack(ctx context.Context, ids []mailbox.ContentID, send func(part
 			if failed.Err() != nil {
 				return failed.Err()
 			}
-			rest := f.load(run, func(sound []body.Loaded) { err = send(frame{kind: kindRun, track: bulk}.with(sound)) })
+			rest := f.load(run, func(sound []body.Loaded) { err = send(sound) })
 			for i := 0; i < len(rest) && err == nil; i++ {
 				err = alone(rest[i])
 			}

@@ -120,7 +120,11 @@ func (p *scrubPass) readTables(ctx context.Context) error {
 		return nil
 	}
 	var read int64
-	return p.r.store.CheckFrom(ctx, p.at.Table, func(table uint64, size int64) {
+	atOnce := 1
+	if p.pace == nil {
+		atOnce = 8
+	}
+	return p.r.store.CheckFrom(ctx, p.at.Table, atOnce, func(table uint64, size int64) {
 		p.at.Table, read = table, read+size
 		p.advance(readingTables, float64(read)/float64(p.work[readingTables]))
 		p.rest(size)

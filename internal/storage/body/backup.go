@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,8 +34,11 @@ func ListsLosses(checkpoint *pebble.DB) (bool, error) {
 
 // Unfilled returns the bodies that a checkpoint of the database uses, and of which it knows no good copy.
 func (s *Store) Unfilled(ctx context.Context, checkpoint *pebble.DB) (ids []mailbox.ContentID, err error) {
-	err = (&Store{db: checkpoint}).eachUsed(ctx, func(it item) error {
-		if !s.seemsSound(it) {
+	var mu sync.Mutex
+	err = (&Store{db: checkpoint}).eachBodyAtOnce(ctx, func(it item) error {
+		if it.referenced && !s.seemsSound(it) {
+			mu.Lock()
+			defer mu.Unlock()
 			ids = append(ids, it.id)
 		}
 		return nil

@@ -1,6 +1,7 @@
 package body
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -9,6 +10,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/support/workerpool"
 )
 
 const (
@@ -79,7 +81,11 @@ func finding(lacks, stored bool) Finding {
 // index reads no sound body. It also finds whatever garbage the collector has lost track of.
 func (c *scrub) index(ctx context.Context) error {
 	whole, sizes, live := c.at == ScrubPlace{}, c.segments.Sizes(), map[segment.ID]int64{}
-	err := c.eachBody(ctx, c.at.ID, func(it item) (err error) {
+	walk := c.eachBody
+	if c.readers > 1 {
+		walk = c.eachBodyAhead
+	}
+	err := walk(ctx, c.at.ID, func(it item) (err error) {
 		var lacks bool
 		if live[it.Segment] += it.Length; !it.referenced {
 			err = c.suspect(it.id)
@@ -132,6 +138,44 @@ func (s *Store) eachUsed(ctx context.Context, visit func(item) error) error {
 // eachBody visits all that the index knows of in order, from an id onwards. No view is open during a visit.
 func (s *Store) eachBody(ctx context.Context, from mailbox.ContentID, visit func(item) error) error {
 	return s.eachBodyWhile(ctx, from, func(mailbox.ContentID) bool { return true }, visit)
+}
+
+// eachBodyAhead is eachBody, with several cores that each read a stretch of the index ahead.
+func (s *Store) eachBodyAhead(ctx context.Context, from mailbox.ContentID, visit func(item) error) error {
+	const stretchSize, atOnce, beginnings = 1 << 20, 8, 1 << 16
+	var size uint64
+	if err := s.withView(func(view) (err error) {
+		size, err = s.db.EstimateDiskUsage([]byte{prefix}, []byte{prefix + 1})
+		return err
+	}); err != nil {
+		return err
+	}
+	beginning := func(id mailbox.ContentID) int { return int(binary.BigEndian.Uint16(id[:])) }
+	starts, width := []mailbox.ContentID{from}, max(1, beginnings/int(1+size/stretchSize))
+	for next := beginning(from) + width; next < beginnings; next += width {
+		starts = append(starts, mailbox.ContentID{byte(next >> 8), byte(next)})
+	}
+	type stretch struct {
+		items []item
+		err   error
+	}
+	read := func(start mailbox.ContentID) (r stretch) {
+		within := func(id mailbox.ContentID) bool { return beginning(id) < beginning(start)+width }
+		r.err = s.eachBodyWhile(ctx, start, within, func(it item) error {
+			r.items = append(r.items, it)
+			return nil
+		})
+		return r
+	}
+	for _, r := range workerpool.Ahead(starts, atOnce, read) {
+		for i := 0; i < len(r.items) && r.err == nil; i++ {
+			r.err = cmp.Or(visit(r.items[i]), ctx.Err())
+		}
+		if r.err != nil {
+			return r.err
+		}
+	}
+	return nil
 }
 
 func (s *Store) eachBodyWhile(ctx context.Context, from mailbox.ContentID, within func(mailbox.ContentID) bool, visit func(item) error) error {

@@ -14,27 +14,29 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/support/workerpool"
 )
 
 // Check reads every file that a start needs, so that damage is found before the peer or a backup has to stand in for it.
 // It mends what the running server still knows. If a table or the manifest is damaged, the store fails.
-func (s *Store) Check(ctx context.Context) error { return s.CheckFrom(ctx, 0, func(uint64, int64) {}) }
+func (s *Store) Check(ctx context.Context) error { return s.CheckFrom(ctx, 0, 1, func(uint64, int64) {}) }
 
-// CheckFrom is Check, but leaves out the tables up to a number. It calls read with the number and the size of each other, in order.
-func (s *Store) CheckFrom(ctx context.Context, after uint64, read func(table uint64, size int64)) error {
+// CheckFrom is Check, but leaves out the tables up to a number, and reads so many at once. It calls read with the number and the size of each other, in order.
+func (s *Store) CheckFrom(ctx context.Context, after uint64, atOnce int, read func(table uint64, size int64)) error {
 	if err := cmp.Or(s.Err(), s.checkFiles(ctx)); err != nil {
 		return cmp.Or(s.Err(), err)
 	}
 	tables, err := s.tables()
-	for _, number := range slices.Sorted(maps.Keys(tables)) {
+	maps.DeleteFunc(tables, func(number uint64, _ *pebble.SSTableInfo) bool { return number <= after })
+	nameOf := func(number uint64) string {
+		return s.opts.FS.PathJoin(s.path(metaDir), tables[number].BackingSSTNum.String()+tableSuffix)
+	}
+	check := func(number uint64) error { return s.checkTable(ctx, nameOf(number)) }
+	for number, found := range workerpool.Ahead(slices.Sorted(maps.Keys(tables)), atOnce, check) {
 		if err = errors.Join(err, ctx.Err(), s.Err()); err != nil {
 			break
-		} else if number <= after {
-			continue
 		}
-		table := tables[number]
-		name := s.opts.FS.PathJoin(s.path(metaDir), table.BackingSSTNum.String()+tableSuffix)
-		err = s.checkTable(ctx, name)
+		err = found
 		if errors.Is(err, fs.ErrNotExist) {
 			if now, _ := s.tables(); now[number] == nil {
 				err = nil // a compaction has read it, and replaced it
@@ -42,9 +44,9 @@ func (s *Store) CheckFrom(ctx context.Context, after uint64, read func(table uin
 			}
 		}
 		if err == nil {
-			read(number, int64(table.Size))
+			read(number, int64(tables[number].Size))
 		} else if isDamage(err) && ctx.Err() == nil {
-			s.failRead(fmt.Errorf("%s: %w", name, err))
+			s.failRead(fmt.Errorf("%s: %w", nameOf(number), err))
 		}
 	}
 	return errors.Join(s.Err(), err)
