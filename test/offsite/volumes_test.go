@@ -1,0 +1,32 @@
+package offsite_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+)
+
+func TestARestoreFillsTheVolumes(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	want := s.deliver(s.A, 0, 1000, 3<<20, 3<<20)
+	s.follow()
+	s.awaitCopy(s.A, s.B)
+	s.burnDown("")
+	volumes := t.TempDir()
+	must.Succeed(t, errors.Join(os.Mkdir(volumes+"/1", 0o700), os.Mkdir(volumes+"/2", 0o700)))
+	must.Succeed(t, s.A.Configure(fmt.Sprintf("accounts = %q\nvolumes = [%q, %q]", s.A.Dir+"/accounts", volumes+"/1", volumes+"/2")))
+	s.read(s.A, "restore", "server", s.target)
+	if stray := must.Get(filepath.Glob(s.A.Data + "/bodies/*.seg"))(t); len(stray) > 0 {
+		t.Errorf("the data folder has %v", stray)
+	}
+	must.Succeed(t, os.WriteFile(s.B.Dir+"/accounts", must.Get(os.ReadFile(s.A.Dir+"/accounts"))(t), 0o600))
+	pairtest.Link(t, s.Pair)
+	s.awaitLink()
+	s.expectInbox(0, want)
+}
