@@ -19,7 +19,9 @@ import (
 
 // Check reads every file that a start needs, so that damage is found before the peer or a backup has to stand in for it.
 // It mends what the running server still knows. If a table or the manifest is damaged, the store fails.
-func (s *Store) Check(ctx context.Context) error { return s.CheckFrom(ctx, 0, 1, func(uint64, int64) {}) }
+func (s *Store) Check(ctx context.Context) error {
+	return s.CheckFrom(ctx, 0, 1, func(uint64, int64) {})
+}
 
 // CheckFrom is Check, but leaves out the tables up to a number, and reads so many at once. It calls read with the number and the size of each other, in order.
 func (s *Store) CheckFrom(ctx context.Context, after uint64, atOnce int, read func(table uint64, size int64)) error {
