@@ -17,12 +17,12 @@ import (
 
 type backupCommand struct {
 	adminFlags
-	Dir      string          `arg:"" optional:"" name:"target" help:"The folder that holds this server's backups, each in a folder. With --follow, a folder or s3://BUCKET/FOLDER."`
-	Admin    []string        `placeholder:"HOST:PORT" help:"The server's admin port, if this runs on another machine; with --follow, both sides'. With --token-file and --certificate, no configuration is read."`
-	Follow   bool            `xor:"task" help:"Keep a copy of the whole pair, with its history, less than a minute behind. It runs until it is stopped."`
-	Keep     config.Duration `default:"14d" placeholder:"DURATION" help:"How much history --follow keeps (${default})."`
-	Every    config.Duration `default:"10s" placeholder:"DURATION" help:"How often --follow copies what is new (${default})."`
-	Unfollow bool            `xor:"task" help:"Tell both sides that --follow has been stopped for good, so that status no longer warns of that."`
+	Dir      string           `arg:"" optional:"" name:"target" help:"The folder that holds this server's backups, each in a folder. With --follow, a folder or s3://BUCKET/FOLDER."`
+	Admin    []string         `placeholder:"HOST:PORT" help:"The server's admin port, if this runs on another machine; with --follow, both sides'. With --token-file and --certificate, no configuration is read."`
+	Follow   bool             `xor:"task" help:"Keep a copy of the whole pair, with its history, less than a minute behind. It runs until it is stopped."`
+	Keep     *config.Duration `placeholder:"DURATION" help:"How much history --follow keeps (14d)."`
+	Every    *config.Duration `placeholder:"DURATION" help:"How often --follow copies what is new (10s)."`
+	Unfollow bool             `xor:"task" help:"Tell both sides that --follow has been stopped for good, so that status no longer warns of that."`
 	// Check finds a rotten body before the backup is needed. The gain was not measured. It is off because it reads everything, while a
 	// backup costs only what is new. Run it now and then, and before a restore. See journal/lost-bodies.md.
 	Check bool `xor:"task" help:"Take none, but read the newest (or the one named) and check every file and every message."`
@@ -77,6 +77,8 @@ func (c backupCommand) Run() error {
 		return errors.New("--at is for reading an off-site copy")
 	case c.Follow:
 		return c.follow(ctx, to)
+	case c.Keep != nil || c.Every != nil:
+		return errors.New("--keep and --every are for --follow; delete the other backups that you no longer want yourself")
 	case offsite.Holds(c.Dir):
 		return fmt.Errorf("%s can only hold an off-site copy: add --follow, or name another folder", c.Dir)
 	case len(c.Admin) > 1:

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,13 +29,15 @@ func (c backupCommand) bothSides() (sides [2]transfer.Client, _ error) {
 }
 
 func (c backupCommand) follow(ctx context.Context, to backup.Recipients) error {
+	keep := cmp.Or(c.Keep, &config.Duration{Duration: 14 * 24 * time.Hour}).Duration
+	every := cmp.Or(c.Every, &config.Duration{Duration: 10 * time.Second}).Duration
 	_, noBackups := backup.Find(c.Dir)
 	switch {
 	case noBackups == nil:
 		return fmt.Errorf("%s holds ordinary backups: give --follow a folder of its own", c.Dir)
-	case c.Every.Duration < 100*time.Millisecond || c.Every.Duration > 30*time.Second:
+	case every < 100*time.Millisecond || every > 30*time.Second:
 		return errors.New("--every must be from 100ms to 30s, as status warns once the copy is a minute behind")
-	case c.Keep.Duration < c.Every.Duration:
+	case keep < every:
 		return errors.New("--keep must be longer than --every")
 	}
 	sides, err := c.bothSides()
@@ -45,7 +48,7 @@ func (c backupCommand) follow(ctx context.Context, to backup.Recipients) error {
 	if err != nil {
 		return err
 	}
-	return offsite.Follow(ctx, offsite.Options{Target: t, Servers: sides, To: to, Every: c.Every.Duration, Keep: c.Keep.Duration, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))})
+	return offsite.Follow(ctx, offsite.Options{Target: t, Servers: sides, To: to, Every: every, Keep: keep, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))})
 }
 
 func (c backupCommand) unfollow(ctx context.Context) error {

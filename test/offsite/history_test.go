@@ -1,12 +1,15 @@
 package offsite_test
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
@@ -133,4 +136,50 @@ func TestMailThatIsLostOnBothDisksIsRepaired(t *testing.T) {
 	})
 	s.do(s.A, "verify")
 	s.expectInbox(0, want)
+}
+
+func TestATargetThatIsEmptiedIsFilledAgain(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	want := s.deliver(s.A, 0, 1000)
+	s.follow()
+	s.awaitCopy(s.A, s.B)
+	for _, dir := range []string{"packs", "catalogs", "parts", "points", "notes"} {
+		must.Succeed(t, os.Rename(filepath.Join(s.target, dir), filepath.Join(t.TempDir(), dir)))
+	}
+	must.Await(t, "new bases", func() bool {
+		a, _ := s.objects("points/a-*-base-*")
+		b, _ := s.objects("points/b-*-base-*")
+		return a != nil && b != nil
+	})
+	s.burnDown("")
+	s.restoreBoth()
+	s.expectInbox(0, want)
+}
+
+func TestANewKeyReadsAllFromThenOnAndTheOldOneWhatCameBefore(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	want := s.deliver(s.A, 0, 1000)
+	var readings [][]string
+	for range 2 {
+		s.encrypt()
+		f := s.follow()
+		s.awaitCopy(s.A, s.B)
+		s.awaitCopy(s.A, s.B) // the first may have been the last follower's word
+		f.kill()
+		readings = append(readings, append(s.reading, "--at", time.Now().Format(time.RFC3339Nano)))
+	}
+	id, paths := sha256.Sum256(s.imap(s.A, 0, "EXAMINE INBOX", "FETCH 1 BODY.PEEK[]")[1].Messages()[0].Body), must.Get(filepath.Glob(s.target+"/p*/*"))(t)
+	for _, path := range paths {
+		data := must.Get(os.ReadFile(path))(t)
+		if bytes.Contains(data, id[:]) || !bytes.Contains(data, []byte("age-encryption.org")) {
+			t.Errorf("%s is not encrypted", path)
+		}
+	}
+	for _, s.reading = range readings {
+		s.emptyInbox(s.A, 0)
+		s.read(s.A, "restore", "account", s.target, pair.User(0))
+		s.expectInbox(0, want)
+	}
 }

@@ -102,6 +102,12 @@ func (r Reader) Checked(check func() error) Reader { return Reader{r.from, check
 // WithAnnex returns a reader that fills annex too, if the stream has one.
 func (r Reader) WithAnnex(annex any) Reader { return Reader{r.from, r.check, annex} }
 
+// Tee returns a reader that also writes whatever arrives.
+func (r Reader) Tee(to io.Writer) Reader {
+	r.from = io.TeeReader(r.from, to)
+	return r
+}
+
 // Read fills record, and visits the files. If the record was written first, it is filled
 // before the first visit. Either may be nil if the stream has none.
 func (r Reader) Read(record any, visit Visitor) error {

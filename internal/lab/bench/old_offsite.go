@@ -55,7 +55,8 @@ func (t *trialOfStore) followed(ctx context.Context, found *figures, target stri
 	defer stop(nil)
 	began := time.Now()
 	follower.Go(func() {
-		out, err := t.pair.A.Command(ctx, "backup", "--follow", target, "--admin", line.Address(wire.A)+","+line.Address(wire.B))
+		out, err := t.pair.A.Command(ctx, "backup", "--follow", target, "--every", min(t.Duration, 10*time.Second).String(),
+			"--admin", line.Address(wire.A)+","+line.Address(wire.B))
 		stop(fmt.Errorf("the follower has ended: %v: %s", err, out))
 	})
 	if err := awaitCopy(ctx, target); err != nil {

@@ -20,6 +20,7 @@ func TestAnOldStoreIsRebuiltBackedUpAndVerified(t *testing.T) {
 	together(t, map[string]func(*testing.T){
 		"rebuild": passes(old+"rebuild", "old.rebuild.cpu_ms_per_message", "old.rebuild.safe_vs_copy", "old.rebuild.metadata_written_vs_size",
 			"old.rebuild.b.peak_rss_mib", "old.rebuild.b.deep_open_samples"),
+		"offsite": passes(old+"offsite --duration 1s", "old.offsite.behind_max_s", "old.offsite.sent_vs_stored", "old.offsite.restore.took_vs_copy"),
 		"backup": passes(old+"backup,verify", "old.backup.first.took_vs_copy", "old.backup.next.read_vs_first",
 			"old.backup.next.restore.took_vs_copy", "old.verify.took_vs_plain_read"),
 	})

@@ -31,6 +31,18 @@ func (a AccountPaths) stamp() string {
 	return stamp
 }
 
+// readTogether returns the files as they were at one moment, and their stamp. A command changes one after another.
+func (a AccountPaths) readTogether() (map[string][]byte, string, error) {
+	for range 10 {
+		stamp := a.stamp()
+		texts, err := a.read()
+		if err != nil || a.stamp() == stamp {
+			return texts, stamp, err
+		}
+	}
+	return nil, "", errors.New("the account files keep changing")
+}
+
 // read leaves out the files that don't exist.
 func (a AccountPaths) read() (map[string][]byte, error) {
 	texts := map[string][]byte{}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"twinbox.dev/twinbox/internal/fleet/transfer"
@@ -26,17 +25,22 @@ func call(ctx context.Context, server transfer.Client, verb string, request, ans
 			return errors.New("it has sent a file that nobody asked for")
 		}
 		data := make([]byte, size)
-		for piece := range slices.Chunk(data, 64<<10) {
-			watchdog.Reset(silence)
-			if _, err := io.ReadFull(content, piece); err != nil {
-				return err
-			}
+		if _, err := io.ReadFull(content, data); err != nil {
+			return err
 		}
 		watchdog.Stop()
 		defer watchdog.Reset(silence)
 		return take(data)
 	}
-	return server.Call(ctx, verbPrefix+verb, func(w *transfer.Writer) error { return w.Record(request) }, func(r transfer.Reader) error { return r.Read(answer, visit) })
+	send := func(w *transfer.Writer) error { return w.Record(request) }
+	return server.Call(ctx, verbPrefix+verb, send, func(r transfer.Reader) error { return r.Tee(postponer{watchdog}).Read(answer, visit) })
+}
+
+type postponer struct{ watchdog *time.Timer }
+
+func (p postponer) Write(arrived []byte) (int, error) {
+	p.watchdog.Reset(silence)
+	return len(arrived), nil
 }
 
 // Retire tells a side that nobody follows it any more, so that it stops warning of that.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -20,9 +20,11 @@ import (
 
 // Holds reports whether a path names a bucket, or a folder that a follower has used.
 func Holds(path string) bool {
-	_, noNotes := os.Stat(filepath.Join(path, notesDir))
-	_, noPoints := os.Stat(filepath.Join(path, pointsDir))
-	return noNotes == nil || noPoints == nil || target.IsBucket(path)
+	has := func(pattern string) bool {
+		names, _ := fs.Glob(os.DirFS(path), pattern) // both are sound
+		return len(names) > 0
+	}
+	return target.IsBucket(path) || has(startNote+"*") || has(pointsDir+"/*-"+noParent+"-*")
 }
 
 // A Copy is a target that is open for reading, as it stood at some time.

@@ -73,7 +73,11 @@ func (r *round) fetchFor(ctx context.Context, t *trail) error {
 		return err
 	}
 	_, _ = r.fetch(ctx, r.other, lacking, r.absent) // it may be down; the next round asks again
-	t.lacking = r.absent(lacking)
+	lacking = r.absent(lacking)
+	if len(lacking) > 0 && len(t.lacking) == 0 {
+		r.Log.Warn("neither side has given some messages; asking again each time", "server", r.server.Address, "bodies", len(lacking))
+	}
+	t.lacking = lacking
 	return r.repack(ctx, t)
 }
 

@@ -85,7 +85,7 @@ func Handler(n *node.Node, accounts AccountPaths) http.Handler {
 		}
 		a.Pair, a.Label, a.Stamp = n.Disk().Pair, f.Label(), accounts.stamp()
 		if a.Stamp != r.Accounts[d.Side] {
-			if a.Accounts, err = accounts.read(); err != nil {
+			if a.Accounts, a.Stamp, err = accounts.readTogether(); err != nil {
 				return err
 			}
 		}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"twinbox.dev/twinbox/internal/ops/backup/target"
 )
 
 // The beginnings of the notes' names.
@@ -65,6 +67,10 @@ func (f *follower) keepUp(ctx context.Context) error {
 // readNotes reports whether there is news of damage.
 func (f *follower) readNotes(ctx context.Context) (damage bool, _ error) {
 	notes, err := f.Target.List(ctx, notesDir)
+	if err == nil && !slices.ContainsFunc(notes, func(note target.Object) bool { return note.Name == f.note }) { // the target has been emptied
+		err = f.Target.Put(ctx, f.note, nil)
+		damage = err == nil
+	}
 	for _, note := range notes {
 		if f.notes[note.Name] {
 			continue
