@@ -47,6 +47,9 @@ type gauge struct {
 	number int64          // of the last
 	pinged time.Time
 
+	born      time.Time
+	handshake time.Duration // the quickest
+
 	// The least since the path was last emptied. oneWay includes the difference between the sides' clocks.
 	roundTrip, oneWay time.Duration
 	emptied           int64 // the last ping before that
@@ -108,14 +111,14 @@ func (g *gauge) unpaced() int64 { return max(g.carries(g.roundTrip+unpacedTime),
 
 // crossed takes the time in which some bytes did. A calm link shows no rate, so this is all that is known of it.
 func (g *gauge) crossed(n int64, took time.Duration) {
-	if took <= g.roundTrip+unpacedTime {
+	if took <= g.goodTime() {
 		g.hope = min(max(g.hope, 2*n), minUnpaced)
 	}
 }
 
 // drained takes the time in which all the backlog that was in flight has crossed. It moves the hope below the first one, and back.
 func (g *gauge) drained(n int64, took time.Duration) {
-	goodTime := g.roundTrip + unpacedTime
+	goodTime := g.goodTime()
 	shown := int64(float64(n) * goodTime.Seconds() / max(took, time.Millisecond).Seconds())
 	tooMuch := took > 2*goodTime && n >= g.hope/2
 	if tooMuch && g.mayBeNarrow() {
@@ -123,6 +126,22 @@ func (g *gauge) drained(n int64, took time.Duration) {
 	} else {
 		g.hope = max(g.hope, min(shown, firstHope))
 	}
+}
+
+// shookHands takes the times of the link's handshakes. Together they are about as long as the first hope, so if some have queued for long, that is too high.
+func (g *gauge) shookHands(took []time.Duration) {
+	g.handshake, g.born = slices.Min(took), time.Now()
+	if slices.Max(took) > g.handshake+unpacedTime {
+		g.hope = leastHope
+	}
+}
+
+// goodTime is how long the hope may take to cross. The first pings may have queued behind the handshakes, the quickest of which took a round trip at least.
+func (g *gauge) goodTime() time.Duration {
+	if g.veryNarrow() && time.Since(g.born) < remeasureAfter {
+		return min(g.roundTrip, g.handshake) + unpacedTime
+	}
+	return g.roundTrip + unpacedTime
 }
 
 // veryNarrow reports whether even the first hope has proved too much.

@@ -82,6 +82,11 @@ func newLink(conns [streamCount]conn, version int64, opts Options) *Link {
 	l := &Link{Version: version, reportDue: make(chan struct{}, 1), detourAnswered: make(chan bool, 1), began: time.Now(), silence: opts.Silence}
 	l.detours, l.abandoned = !opts.noDetours, make(chan struct{})
 	l.window = newWindow(func(number int64) { l.sendNote(note{ping: number}) })
+	var handshakes []time.Duration
+	for _, c := range conns {
+		handshakes = append(handshakes, c.handshake)
+	}
+	l.window.gauge.shookHands(handshakes)
 	l.ctx, l.end = context.WithCancelCause(context.Background())
 	add := func(index int, name string, limit, ahead int) *Stream {
 		if conns[index].socket.buffer(); l.detours && index != controlStream {

@@ -307,7 +307,7 @@ func (w *window) unpacedRoom() int64 {
 	case w.wasLate:
 		return w.gauge.limit()
 	}
-	return w.gauge.hope
+	return max(w.gauge.hope, firstHope)
 }
 
 // emptiest returns the bulk stream with the least in flight, and books n more bytes on it.
