@@ -24,9 +24,10 @@ type Account struct {
 	batch  *pebble.Batch // nil until it is first needed
 	queued Queue         // what the batch adds to the totals
 	binned BinTotals     // the same
-	bulk   bool          // the batch has a snapshot in it; see ingest.go
+	bulk   bool          // the batch has a snapshot in it; see shelf.go
 
-	awaited [ledger.Ways]awaitedChange
+	lastOwner []byte
+	awaited   [ledger.Ways]awaitedChange
 
 	begun  bool
 	finder *pebble.Iterator
@@ -39,9 +40,24 @@ type Account struct {
 }
 
 // Account returns the keys of an account. The name has no NUL in it.
-func (s *Store) Account(name string) *Account {
-	key := append(append(append(make([]byte, 0, len(name)+32), accountKey), name...), 0)
-	return &Account{s: s, name: name, prefix: len(key), key: key}
+// A commit may move them, so without the account's lock read only a Snapshot.
+func (s *Store) Account(name string) *Account { return s.accountIn(nil, name) }
+
+// accountIn takes nil for the present.
+func (s *Store) accountIn(frozen *pebble.Snapshot, name string) *Account {
+	a := &Account{s: s, name: name, frozen: frozen}
+	prefix, err := s.locate(a.reader(), name)
+	a.check(err)
+	a.usePrefix(prefix)
+	return a
+}
+
+func (a *Account) usePrefix(prefix []byte) { a.key, a.prefix = prefix, len(prefix) }
+
+// owner names a message to package body, wherever the account's keys lie. It lasts until the next call.
+func (a *Account) owner(id mailbox.ID) []byte {
+	a.lastOwner = append(append(append(append(a.lastOwner[:0], accountKey), a.name...), 0), id[:]...)
+	return a.lastOwner
 }
 
 func (a *Account) full(key []byte) []byte {
@@ -60,8 +76,7 @@ func (a *Account) reader() pebble.Reader {
 
 // Snapshot returns the keys as they are committed now, for reading only, until release is called.
 func (a *Account) Snapshot() (kv ledger.KV, release func()) {
-	then := a.s.Account(a.name)
-	then.frozen = a.s.db.NewSnapshot()
+	then := a.s.accountIn(a.s.db.NewSnapshot(), a.name)
 	return then, func() { then.check(then.frozen.Close()) }
 }
 
@@ -147,7 +162,7 @@ func (a *Account) DeleteRange(from, to []byte) {
 // Link implements ledger.KV.
 func (a *Account) Link(content mailbox.ContentID, id mailbox.ID) {
 	a.s.claims.Note(content)
-	body.Link(a.writer(), content, a.full(id[:]))
+	body.Link(a.writer(), content, a.owner(id))
 }
 
 // LinkAll implements ledger.KV.
@@ -155,13 +170,13 @@ func (a *Account) LinkAll(references []ledger.Reference) {
 	a.bulk = true
 	slices.SortFunc(references, func(x, y ledger.Reference) int { return bytes.Compare(x.Content[:], y.Content[:]) })
 	for _, r := range references {
-		body.Link(a.writer(), r.Content, a.full(r.Message[:]))
+		body.Link(a.writer(), r.Content, a.owner(r.Message))
 	}
 }
 
 // Unlink implements ledger.KV.
 func (a *Account) Unlink(content mailbox.ContentID, id mailbox.ID) {
-	body.Unlink(a.writer(), content, a.full(id[:]))
+	body.Unlink(a.writer(), content, a.owner(id))
 }
 
 // User is a message that uses a body.

@@ -39,9 +39,9 @@ func readBin(it *pebble.Iterator) (Bin, error) {
 // Retain implements ledger.KV.
 func (a *Account) Retain(content mailbox.ContentID, id mailbox.ID, retained bool) {
 	if retained {
-		body.Retain(a.writer(), content, a.full(id[:]))
+		body.Retain(a.writer(), content, a.owner(id))
 	} else {
-		body.Unretain(a.writer(), content, a.full(id[:]))
+		body.Unretain(a.writer(), content, a.owner(id))
 	}
 }
 

@@ -69,7 +69,7 @@ func (a *Account) Commit() (Ticket, error) { return a.s.Commit(Step{Keys: a}) }
 
 // apply gives Pebble the steps' writes as one batch.
 func (s *Store) apply(steps []Step) error {
-	if done, err := s.ingest(steps); done || err != nil {
+	if err := s.shelve(steps); err != nil {
 		return err
 	}
 	var all *pebble.Batch

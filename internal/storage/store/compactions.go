@@ -11,51 +11,59 @@ import (
 )
 
 // Pebble compacts after every second flush, and rewrites all of the next level for that, since the body index has no order of arrival.
-// In a rebuild that would be most of what is written. So while tables keep coming, compactions wait until many have piled up.
+// In a rebuild that would be most of what is written. So while its flushes keep coming, compactions wait until many have piled up.
+// A pile's depth is how many tables overlap; a read may have to look in each.
 const (
-	maxPile = 48 // flushes, of which each commit of tables makes two; a read may have to look in each
-	// maxDepth is how many tables may overlap before a rebuild waits for compactions. At 100, Pebble would stall every commit.
-	maxDepth = 64
+	fullPile    = 48 // compactions begin
+	clearedPile = 16 // and they wait again
+	maxDepth    = 80 // a rebuild waits for them. At 100, Pebble would stall every commit.
 	// bulkLull is how long after the last flush a rebuild's writing counts as over.
-	bulkLull = 2 * time.Second
+	bulkLull = 5 * time.Second
 )
+
+// keepKindsApart ends tables around the shelves, the lines and the body index, so that no compaction of one takes its neighbour along.
+func keepKindsApart(first []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
+	for _, kind := range [...]byte{shelfKey + 1, accountKey, accountKey + 1, chainKey} {
+		if len(first) == 0 || first[0] < kind {
+			return policy, []byte{kind}, nil
+		}
+	}
+	return policy, nil, nil
+}
 
 // compactions is a pebble.CompactionScheduler. But for that waiting, it runs as many as Pebble asks for.
 type compactions struct {
-	db      pebble.DBForCompaction
-	wake    chan struct{}
-	stop    chan struct{}
-	granter sync.WaitGroup
+	refilling func() bool
+	db        *pebble.DB
+	wake      chan struct{}
+	stop      chan struct{}
+	granter   sync.WaitGroup
 
-	mu        sync.Mutex
-	running   int
-	pile      int // flushes since Pebble last had nothing to compact
-	bulkUntil time.Time
+	mu      sync.Mutex
+	running int
+	flushed time.Time
+	piling  bool
 }
+
+func depth(db *pebble.DB) int32 { return db.Metrics().Levels[0].Sublevels }
 
 // AwaitCompactions waits while those are far behind. It comes before a large commit that no client waits for.
 func (s *Store) AwaitCompactions(ctx context.Context) {
-	for s.Err() == nil && s.db.Metrics().Levels[0].Sublevels > maxDepth && sleep.For(ctx, glance) {
+	for s.Err() == nil && depth(s.db) > maxDepth && sleep.For(ctx, glance) {
 	}
 }
 
-// noteBulk comes before Pebble takes tables.
-func (c *compactions) noteBulk() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.bulkUntil = time.Now().Add(bulkLull)
-}
-
 func (c *compactions) Register(_ int, db pebble.DBForCompaction) {
-	c.db, c.wake, c.stop = db, make(chan struct{}, 1), make(chan struct{})
+	c.db, c.wake, c.stop = db.(*pebble.DB), make(chan struct{}, 1), make(chan struct{})
 	c.granter.Go(func() {
 		for {
 			select {
 			case <-c.stop:
 				return
 			case <-c.wake:
-			case <-time.After(bulkLull / 2):
+			case <-time.After(time.Second):
 			}
+			c.lookAtPile()
 			c.grant()
 		}
 	})
@@ -64,6 +72,20 @@ func (c *compactions) Register(_ int, db pebble.DBForCompaction) {
 func (c *compactions) Unregister() {
 	close(c.stop)
 	c.granter.Wait()
+}
+
+// lookAtPile holds no lock while it asks Pebble, which calls us with its own.
+func (c *compactions) lookAtPile() {
+	c.mu.Lock()
+	limit, busy := int32(clearedPile), time.Since(c.flushed) < bulkLull
+	if c.piling {
+		limit = fullPile
+	}
+	c.mu.Unlock()
+	piling := busy && c.refilling() && depth(c.db) < limit
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.piling = piling
 }
 
 // grant starts the compactions that were refused earlier.
@@ -80,40 +102,40 @@ func (c *compactions) grant() {
 func (c *compactions) reserve() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	piling := c.pile < maxPile && time.Now().Before(c.bulkUntil)
-	if piling || c.running >= c.db.GetAllowedWithoutPermission() {
+	if c.piling || c.running >= c.db.GetAllowedWithoutPermission() {
 		return false
 	}
 	c.running++
 	return true
 }
 
-// unreserve is for a grant that Pebble has no use for.
 func (c *compactions) unreserve() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.running--
-	if c.running == 0 {
-		c.pile = 0
-	}
 }
 
 func (c *compactions) TrySchedule() (bool, pebble.CompactionGrantHandle) { return c.reserve(), c }
 
 // UpdateGetAllowedWithoutPermission follows each flush.
-func (c *compactions) UpdateGetAllowedWithoutPermission() { c.change(&c.pile, +1) }
+func (c *compactions) UpdateGetAllowedWithoutPermission() {
+	c.mu.Lock()
+	c.flushed = time.Now()
+	c.mu.Unlock()
+	c.nudge()
+}
 
 // Done implements pebble.CompactionGrantHandle, like the three that follow.
-func (c *compactions) Done() { c.change(&c.running, -1) }
+func (c *compactions) Done() {
+	c.unreserve()
+	c.nudge()
+}
 
 func (c *compactions) Started()                                          {}
 func (c *compactions) MeasureCPU(pebble.CompactionGoroutineKind)         {}
 func (c *compactions) CumulativeStats(pebble.CompactionGrantHandleStats) {}
 
-func (c *compactions) change(count *int, by int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	*count += by
+func (c *compactions) nudge() {
 	select {
 	case c.wake <- struct{}{}:
 	default:

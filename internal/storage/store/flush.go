@@ -15,7 +15,7 @@ import (
 // flushes knows when memtables fill faster than Pebble writes them out. Two more, and it would stall every commit.
 type flushes struct {
 	mu      sync.Mutex
-	running chan struct{} // closed when the flush that is running ends; nil if none is
+	running bool
 	behind  chan struct{} // closed when the flush that is running ends; nil unless another memtable waits for that
 }
 
@@ -25,7 +25,7 @@ func (f *flushes) listen(l *pebble.EventListener) {
 	l.WALCreated = func(pebble.WALCreateInfo) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		if f.running != nil && f.behind == nil {
+		if f.running && f.behind == nil {
 			f.behind = make(chan struct{})
 		}
 	}
@@ -34,24 +34,11 @@ func (f *flushes) listen(l *pebble.EventListener) {
 func (f *flushes) set(running bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.running != nil {
-		close(f.running)
-		f.running = nil
-	}
-	if running {
-		f.running = make(chan struct{})
-	}
+	f.running = running
 	if f.behind != nil {
 		close(f.behind)
 		f.behind = nil
 	}
-}
-
-// current returns what is closed when the flush that is running ends, or nil.
-func (f *flushes) current() <-chan struct{} {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.running
 }
 
 // GiveWay waits while commits are coming too fast. It is for those that no client waits for.

@@ -67,7 +67,7 @@ func commitBulk(t *testing.T, s *store.Store) {
 	must.Succeed(t, s.Wait(must.Get(s.Commit(steps...))(t)))
 }
 
-// recordsOf returns those of the accounts, and of their bodies.
+// recordsOf returns those of the accounts, and of their bodies. It gives those on an account's shelf the keys that they would otherwise have, and leaves any others as they are.
 func recordsOf(t *testing.T, s *store.Store) map[string]string {
 	records := map[string]string{}
 	it := must.Get(s.DB().NewIter(&pebble.IterOptions{UpperBound: []byte("c")}))(t)
@@ -75,6 +75,22 @@ func recordsOf(t *testing.T, s *store.Store) map[string]string {
 		records[string(it.Key())] = string(it.Value())
 	}
 	must.Succeed(t, it.Close())
+	for home, shelf := range maps.Clone(records) {
+		if home[0] != 'a' || !strings.HasSuffix(home, "\x00") {
+			continue
+		}
+		delete(records, home)
+		for key, value := range maps.Clone(records) {
+			if strings.HasPrefix(key, home) {
+				t.Errorf("%q is left behind", key)
+			}
+			rest, shelved := strings.CutPrefix(key, "A"+shelf+home[1:])
+			if shelved {
+				delete(records, key)
+				records[home+rest] = value
+			}
+		}
+	}
 	return records
 }
 
@@ -93,8 +109,10 @@ func TestALargeCommitIsTheSameInTablesAsInTheLog(t *testing.T) {
 	for _, s := range []*store.Store{byTables, byLog} {
 		commitOld(t, s)
 		commitBulk(t, s)
+		commitOld(t, s)
+		commitBulk(t, s)
 	}
-	if ingests := [...]uint64{byTables.DB().Metrics().Ingest.Count, byLog.DB().Metrics().Ingest.Count}; ingests != [...]uint64{1, 0} {
+	if ingests := [...]uint64{byTables.DB().Metrics().Ingest.Count, byLog.DB().Metrics().Ingest.Count}; ingests != [...]uint64{2, 0} {
 		t.Errorf("the stores have taken tables %d times", ingests)
 	}
 	if got, want := recordsOf(t, byTables), recordsOf(t, byLog); !maps.Equal(got, want) || len(want) < 1000 {

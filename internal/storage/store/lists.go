@@ -62,10 +62,12 @@ func (s *Store) duePage(from, to []byte, afterAccount string) ([]Queued, error) 
 // Accounts returns the next page of accounts that have any records. Each
 // counts a change for every message, which is what a rebuild would send.
 func (s *Store) Accounts(afterAccount string) ([]Queued, error) {
+	now := s.db.NewSnapshot()
+	defer now.Close()
 	return page(s, after(accountKey, afterAccount), []byte{accountKey + 1}, func(it *pebble.Iterator) (Queued, error) {
 		name, _, _ := bytes.Cut(it.Key()[1:], []byte{0})
 		q := Queued{Account: string(name)}
-		q.Changes = ledger.Open(s.Account(q.Account), 0).Messages
+		q.Changes = ledger.Open(s.accountIn(now, q.Account), 0).Messages
 		it.SeekGE(after(accountKey, q.Account))
 		return q, nil
 	})

@@ -229,8 +229,8 @@ func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 	for _, name := range slices.Compact(names) {
 		var old *ledger.Ledger
 		copies := saved.copies[name]
-		if readable[name] {
-			old = ledger.Open(damaged.account(name), 0)
+		if readable[name] != nil {
+			old = ledger.Open(damaged.account(name, readable[name]), 0)
 		}
 		if old != nil && continued {
 			copies = old.FillGaps(copies)

@@ -192,23 +192,41 @@ func (s salvage) disk() (*protocol.Disk, progress) {
 	return d, p
 }
 
-// accounts returns those that have a key that can be read.
-func (s salvage) accounts() map[string]bool {
-	found := map[string]bool{}
+// accounts returns those that have a key that can be read, each with what its keys begin with.
+// The shelves speak for themselves, as one damaged table may have said where thousands of accounts are.
+func (s salvage) accounts() map[string][]byte {
+	found := map[string][]byte{}
 	if s.Store == nil {
 		return found
 	}
-	note := func(key []byte) string {
-		name, _, _ := bytes.Cut(key[1:], []byte{0})
-		found[string(name)] = true
-		return string(name)
-	}
-	if s.walk(prefixBounds(accountKey), (*pebble.Iterator).First, func(it *pebble.Iterator) bool { return it.SeekGE(after(accountKey, note(it.Key()))) }) != nil {
-		_ = s.walk(prefixBounds(accountKey), (*pebble.Iterator).Last, func(it *pebble.Iterator) bool {
-			return it.SeekLT(append(append([]byte{accountKey}, note(it.Key())...), 0))
-		}) // it ends at the damage too
-	}
+	s.eachPrefix(accountKey, 0, func(name string, _ []byte) {
+		prefix, err := s.locate(s.db, name)
+		if found[name] = prefix; err != nil {
+			s.failRead(err)
+		}
+	})
+	s.eachPrefix(shelfKey, len(shelf{}), func(name string, prefix []byte) {
+		other := found[name]
+		if other == nil || other[0] != shelfKey || bytes.Compare(prefix, other) > 0 {
+			found[name] = prefix
+		}
+	})
 	return found
+}
+
+// eachPrefix goes through one kind of keys, in which so many bytes come between the first and the account's name.
+func (s salvage) eachPrefix(kind byte, between int, visit func(name string, prefix []byte)) {
+	note := func(key []byte) (upToName []byte) {
+		name, _, _ := bytes.Cut(key[1+between:], []byte{0})
+		end := 1 + between + len(name)
+		visit(string(name), bytes.Clone(key[:end+1]))
+		return bytes.Clone(key[:end])
+	}
+	forwards := func(it *pebble.Iterator) bool { return it.SeekGE(append(note(it.Key()), 1)) }
+	backwards := func(it *pebble.Iterator) bool { return it.SeekLT(append(note(it.Key()), 0)) }
+	if s.walk(prefixBounds(kind), (*pebble.Iterator).First, forwards) != nil {
+		_ = s.walk(prefixBounds(kind), (*pebble.Iterator).Last, backwards) // it ends at the damage too
+	}
 }
 
 // walk calls start, and then step for as long as that leaves the iterator at a key.
@@ -226,7 +244,11 @@ func (s salvage) walk(bounds *pebble.IterOptions, start, step func(*pebble.Itera
 	return err
 }
 
-func (s salvage) account(name string) ledger.KV { return salvagedAccount{s.Account(name), s} }
+func (s salvage) account(name string, prefix []byte) ledger.KV {
+	a := &Account{s: s.Store, name: name}
+	a.usePrefix(prefix)
+	return salvagedAccount{a, s}
+}
 
 type salvagedAccount struct {
 	*Account

@@ -104,7 +104,7 @@ func (m *merger) add(fsys vfs.FS, name string) error {
 	if err := unlessDamage(m.addErased(table)); err != nil {
 		return err
 	}
-	it, err := table.NewIter(sstable.IterTransforms{SyntheticSeqNum: stampOf(table)}, nil, nil, sstable.AssertNoBlobHandles)
+	it, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	if err != nil {
 		return unlessDamage(err)
 	}
@@ -116,7 +116,7 @@ func (m *merger) add(fsys vfs.FS, name string) error {
 }
 
 func (m *merger) addErased(table *sstable.Reader) error {
-	it, err := table.NewRawRangeDelIter(context.Background(), sstable.FragmentIterTransforms{SyntheticSeqNum: stampOf(table)}, sstable.NoReadEnv)
+	it, err := table.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
 	if err != nil || it == nil {
 		return err
 	}
@@ -182,19 +182,15 @@ func mergeInto(db *pebble.DB, fsys vfs.FS, dir string, tables []string, logs []l
 	if err := m.each(func(key, value []byte) error { return db.Set(key, value, pebble.NoSync) }); err != nil {
 		return err
 	}
-	for _, data := range replayable(unflushed(logs, uint64(m.highest)), tables) {
-		batch, ingested := db.NewBatch(), ingestedBy(data)
-		if len(ingested) == 0 {
-			err = batch.SetRepr(data)
-		}
-		for _, name := range ingested {
-			err = cmp.Or(err, replayTable(batch, fsys, fsys.PathJoin(dir, name)))
-		}
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
-			return err
+	for _, log := range unflushed(logs, uint64(m.highest)) {
+		for _, data := range log.batches {
+			batch := db.NewBatch()
+			if err := batch.SetRepr(data); err != nil {
+				return err
+			}
+			if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -1,0 +1,219 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// Pebble rewrites a table at every level where it meets other keys, and in a rebuild live mail is scattered over all the accounts. So accounts that
+// take a snapshot move to a shelf: a range of keys that has never been used. Their tables go straight into the last level, and stay there.
+//
+//	'a' account 0               -> its shelf, if it has one; it then has no other key here
+//	'A' shelf account 0 key     its records
+//	'n' shelf                   it is being filled, so a start empties it
+//
+// Nothing reads a shelf until one ordinary commit points its accounts there, deletes their old keys, and makes
+// the steps' other writes. So no account is ever half filled. See journal/shelves.md.
+
+// shelf is a rising number, and then a random one, so that not even one which has been emptied is used again.
+type shelf [8]byte
+
+// These are sizes of batches.
+const (
+	minShelved = 8 << 10   // of an account that is worth a further lookup whenever it is loaded
+	minShelf   = 128 << 10 // of those that are worth a file
+	largeShelf = 4 << 20   // of those that are worth one on a slow disk too
+)
+
+type shelves struct {
+	last atomic.Uint32
+	none atomic.Bool // which spares that lookup
+}
+
+// homeOf returns what an account's keys begin with unless it has a shelf, and is the key that names that.
+func homeOf(account string) []byte {
+	return append(append(append(make([]byte, 0, len(account)+32), accountKey), account...), 0)
+}
+
+func (h shelf) prefixOf(account string) []byte {
+	key := append(append(make([]byte, 0, len(account)+40), shelfKey), h[:]...)
+	return append(append(key, account...), 0)
+}
+
+// locate returns what an account's keys begin with.
+func (s *Store) locate(from pebble.Reader, account string) ([]byte, error) {
+	home := homeOf(account)
+	if s.shelves.none.Load() {
+		return home, nil
+	}
+	value, found, err := disk.Get(from, home, disk.Likely)
+	if !found {
+		return home, err
+	} else if len(value) != len(shelf{}) {
+		return home, pebble.ErrCorruption
+	}
+	return shelf(value).prefixOf(account), err
+}
+
+// openShelves empties those that a crash has left half filled.
+func (s *Store) openShelves() error {
+	batch := s.db.NewBatch() // it has no index, so no write to it can fail
+	defer batch.Close()
+	lastErr := scanAlone(s.db, prefixBounds(shelfKey), func(it *pebble.Iterator) {
+		if it.Last() {
+			s.shelves.last.Store(binary.BigEndian.Uint32(it.Key()[1:]))
+		}
+		s.shelves.none.Store(!it.Valid())
+	})
+	err := scanAlone(s.db, prefixBounds(fillingKey), func(it *pebble.Iterator) {
+		for it.First(); it.Valid(); it.Next() {
+			from := append([]byte{shelfKey}, it.Key()[1:]...)
+			_ = batch.DeleteRange(from, append(from, 0xff), nil) // a name is UTF-8
+			_ = batch.Delete(it.Key(), nil)
+		}
+	})
+	if err := cmp.Or(lastErr, err); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// worthShelving returns those of the steps' accounts that should move, in order.
+func (s *Store) worthShelving(steps []Step) (accounts []*Account) {
+	size := 0
+	for _, step := range steps {
+		a := step.Keys
+		if a.bulk && a.batch != nil && a.batch.Len() >= minShelved {
+			accounts, size = append(accounts, a), size+a.batch.Len()
+		}
+	}
+	tooSmall := size < minShelf || size < largeShelf && s.ingests.resting()
+	if tooSmall || s.Err() != nil || s.fs.Scarce() {
+		return nil
+	}
+	slices.SortFunc(accounts, func(a, b *Account) int { return strings.Compare(a.name, b.name) })
+	return accounts
+}
+
+// shelve comes before the steps are applied. It fills a shelf for those with snapshots, and leaves in their batches what is still to be done.
+func (s *Store) shelve(steps []Step) error {
+	accounts := s.worthShelving(steps)
+	if accounts == nil {
+		return nil
+	}
+	var to shelf
+	binary.BigEndian.PutUint64(to[:], uint64(s.shelves.last.Add(1))<<32|uint64(rand.Uint32()))
+	s.shelves.none.Store(false)
+	filling := append([]byte{fillingKey}, to[:]...)
+
+	moves := make(chan *pebble.Batch)
+	go func() { moves <- s.moveTo(to, accounts) }()
+	err := s.ingest(tablesOf(to, accounts), func() error {
+		// A recovery may use the shelf even if the commit is lost, so all that the steps rest on is durable first.
+		return cmp.Or(s.db.Set(filling, nil, pebble.NoSync), s.logHeard(), s.Sync())
+	})
+	move := <-moves
+	if err != nil {
+		_ = move.Close()                                 // which only frees memory
+		if !disk.NoSpace(err) && !disk.OutOfFiles(err) { // the log can wait for either
+			s.Fail(fmt.Errorf("writing tables of metadata in %s: %w", s.opts.Dir, err))
+		}
+		return s.Err()
+	}
+	_ = move.Delete(filling, nil) // can't fail without an index
+	for _, a := range accounts {
+		a.check(a.batch.Close())
+		a.batch, move = move, s.db.NewBatch()
+		a.usePrefix(to.prefixOf(a.name))
+	}
+	return cmp.Or(move.Close(), s.Err())
+}
+
+// tablesOf cuts the accounts into several tables, so that cores can share the work for which they are locked.
+func tablesOf(to shelf, accounts []*Account) (tables []table) {
+	const writesPerTable = 64 << 10
+	for len(accounts) > 0 {
+		n := 0
+		for writes := 0; n < len(accounts) && writes < writesPerTable; n++ {
+			writes += int(accounts[n].batch.Count())
+		}
+		some := accounts[:n]
+		accounts = accounts[n:]
+		tables = append(tables, func(w *sstable.Writer) (err error) {
+			for i := 0; i < len(some) && err == nil; i++ {
+				err = some[i].copyTo(w, to)
+			}
+			return err
+		})
+	}
+	return tables
+}
+
+// copyTo writes all of the account's records, as its batch leaves them.
+func (a *Account) copyTo(w *sstable.Writer, to shelf) (err error) {
+	key := to.prefixOf(a.name)
+	prefix := len(key)
+	a.check(scanAlone(a.batch, a.bounds(), func(it *pebble.Iterator) {
+		for it.First(); it.Valid() && err == nil; it.Next() {
+			key = append(key[:prefix], it.Key()[a.prefix:]...)
+			err = w.Set(key, it.Value())
+		}
+	}))
+	return errors.Join(err, a.s.Err())
+}
+
+// bounds are those of all the account's records.
+func (a *Account) bounds() *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: bytes.Clone(a.key[:a.prefix]), UpperBound: append(bytes.Clone(a.key[:a.prefix-1]), 1)}
+}
+
+// moveTo returns a batch that moves the accounts, and has their steps' writes to other keys.
+// Most of those are references. They go in order, as Pebble finds each one's place in memory from that of the last.
+func (s *Store) moveTo(to shelf, accounts []*Account) *pebble.Batch {
+	move, old := s.db.NewBatch(), s.NewReader() // it has no index, so no write to it can fail
+	defer old.Close()
+	var others []write
+	for _, a := range accounts {
+		a.vacate(move, old)
+		_ = move.Set(homeOf(a.name), to[:], nil)
+		for r := a.batch.Reader(); len(r) > 0; {
+			kind, key, value, _, _ := r.Next() // the batch has never left memory
+			if key[0] != a.key[0] {
+				others = append(others, write{abbreviate(key), key, value, kind, uint32(len(others))})
+			}
+		}
+	}
+	slices.SortFunc(others, compareWrites)
+	for _, w := range settle(others) {
+		w.addTo(move)
+	}
+	return move
+}
+
+// vacate deletes the records that are committed. Mostly there are few, and a deleted range costs every reader a little.
+func (a *Account) vacate(batch *pebble.Batch, old *Reader) {
+	const many = 64
+	all := a.bounds()
+	a.check(old.scan(all, func(it *pebble.Iterator) {
+		it.First()
+		for n := 0; it.Valid() && n < many; n++ {
+			_ = batch.Delete(it.Key(), nil)
+			it.Next()
+		}
+		if it.Valid() {
+			_ = batch.DeleteRange(it.Key(), all.UpperBound, nil)
+		}
+	}))
+}

@@ -1,0 +1,180 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+// makeLarge pads an account's writes until they go on a shelf.
+func makeLarge(a *Account) {
+	a.Set([]byte("padding"), make([]byte, largeShelf))
+	a.Delete([]byte("padding"))
+	a.LinkAll(nil)
+}
+
+// Bug S50.
+func TestLargeCommitsKeepTheirOrderWithoutTheManifest(t *testing.T) {
+	contents := func(db *pebble.DB) map[string]string {
+		all, it := map[string]string{}, must.Get(db.NewIter(&pebble.IterOptions{UpperBound: []byte{accountKey + 1}}))(t)
+		for it.First(); it.Valid(); it.Next() {
+			all[string(it.Key())] = string(it.Value())
+		}
+		must.Succeed(t, it.Close())
+		return all
+	}
+	for seed := range uint64(40) {
+		fs, random := vfs.NewMem(), rand.New(rand.NewPCG(seed, 0))
+		s := openIn(t, fs)
+		for i := range 16 {
+			a := s.Account(fmt.Sprint("u", random.IntN(3)))
+			for range 4 {
+				switch key := fmt.Appendf(nil, "%02d", random.IntN(20)); random.IntN(8) {
+				case 0:
+					a.DeleteRange(key, append(bytes.Clone(key[:1]), 'z'))
+				case 1, 2:
+					a.Delete(key)
+				default:
+					a.Set(key, fmt.Append(nil, i))
+				}
+			}
+			if random.IntN(4) == 0 {
+				makeLarge(a)
+			}
+			must.Get(a.Commit())(t)
+			switch random.IntN(12) {
+			case 0:
+				must.Succeed(t, s.db.Flush())
+			case 1:
+				must.Succeed(t, s.db.Compact(t.Context(), a.full(nil), []byte{accountKey + 1}, false))
+			}
+		}
+		want := contents(s.db)
+		must.Succeed(t, s.Close())
+
+		db := must.Get(pebble.Open("new", &pebble.Options{FS: fs, Logger: quiet{pebble.DefaultLogger}}))(t)
+		tables, logs := numbered(must.Get(fs.List("/data/meta"))(t), tableSuffix), must.Get(readLogs(fs, "/data/meta"))(t)
+		must.Succeed(t, mergeInto(db, fs, "/data/meta", tables, logs))
+		if got := contents(db); !maps.Equal(got, want) {
+			t.Errorf("seed %d: the tables and logs say %q, and not %q", seed, got, want)
+		}
+		must.Succeed(t, db.Close())
+	}
+}
+
+func openIn(t *testing.T, fs vfs.FS) *Store {
+	return must.Get(Open(Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}))(t)
+}
+
+// commitKeys sets so many keys to one value.
+func commitKeys(t *testing.T, a *Account, keys int, value string) {
+	for i := range keys {
+		a.Set(fmt.Appendf(nil, "x%03d", i), []byte(value))
+	}
+	must.Get(a.Commit())(t)
+}
+
+func valuesOf(kv ledger.KV) (values string) {
+	kv.Scan([]byte{0}, []byte{0xff}, func(_, value []byte) bool {
+		values += string(value)
+		return true
+	})
+	return values
+}
+
+func TestAnAccountReadsTheSameWhereverItHasMoved(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openIn(t, fs)
+	a := s.Account("ann")
+	commitKeys(t, a, 100, "0")
+	commitKeys(t, s.Account("bob"), 1, "b")
+	want := strings.Repeat("0", 100)
+	for _, value := range []string{"1", "2"} {
+		unlocked := s.Account("ann")
+		before, release := a.Snapshot()
+		makeLarge(a)
+		commitKeys(t, a, 1, value)
+		commitKeys(t, a, 2, value)
+		if got := valuesOf(before); got != want {
+			t.Errorf("a snapshot from before the move has %q", got)
+		}
+		release()
+		after, release := unlocked.Snapshot()
+		want = value + value + want[2:]
+		if got := [...]string{valuesOf(a), valuesOf(s.Account("ann")), valuesOf(after)}; got != [...]string{want, want, want} {
+			t.Errorf("after the move it has %q", got)
+		}
+		release()
+	}
+	must.Succeed(t, s.Close())
+
+	s = openIn(t, fs)
+	defer s.Close()
+	backup := must.Get(OpenBackup(fs, must.Get(s.Checkpoint())(t)))(t)
+	defer backup.DB().Close()
+	for _, s := range []*Store{s, backup} {
+		listed := must.Get(s.Accounts(""))(t)
+		if got := valuesOf(s.Account("ann")) + valuesOf(s.Account("bob")); got != want+"b" || len(listed) != 2 {
+			t.Errorf("once it is opened again, %v have %q", listed, got)
+		}
+	}
+}
+
+func TestShelvesGoStraightIntoTheLastLevelBesideLiveMail(t *testing.T) {
+	s := openIn(t, vfs.NewMem())
+	defer s.Close()
+	names := []string{"max", "ann", "zoe"}
+	for _, name := range names {
+		for _, other := range names {
+			commitKeys(t, s.Account(other), 1, "live")
+		}
+		must.Succeed(t, s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		a := s.Account(name)
+		commitKeys(t, a, 1, "live")
+		before := s.db.Metrics()
+		makeLarge(a)
+		commitKeys(t, a, 100, "old")
+		after := s.db.Metrics()
+		if after.Levels[6].TablesIngested == before.Levels[6].TablesIngested || after.Flush.Count != before.Flush.Count {
+			t.Errorf("%s's snapshot has left\n%v", name, after)
+		}
+	}
+}
+
+func TestASalvageFindsShelvesWithoutTheTableThatNamesThem(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openIn(t, fs)
+	names := []string{"max", "ann", "zoe", "ann"}
+	for _, name := range names {
+		a := s.Account(name)
+		makeLarge(a)
+		commitKeys(t, a, 1, name)
+	}
+	must.Succeed(t, s.db.Flush())
+	tables := must.Get(s.db.SSTables(pebble.WithKeyRangeFilter([]byte{accountKey}, []byte{accountKey + 1})))(t)
+	must.Succeed(t, s.Close())
+	for _, table := range slices.Concat(tables...) {
+		must.Succeed(t, fs.Remove("/data/meta/"+table.FileNum.String()+tableSuffix))
+	}
+	must.Succeed(t, fs.Rename("/data/meta", s.path(damagedDir)))
+
+	damaged := must.Get(s.openSalvage(ledger.Position{}, nil))(t)
+	defer damaged.close()
+	found := damaged.accounts()
+	for _, name := range names {
+		if found[name] == nil || valuesOf(damaged.account(name, found[name])) != name {
+			t.Errorf("%s is lost, among %q", name, found)
+		}
+	}
+}
