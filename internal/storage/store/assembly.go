@@ -1,12 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
@@ -25,6 +26,26 @@ func Assemble(fsys vfs.FS, dir string, keys Span) (Assembly, error) {
 		o.EventListener.BackgroundError = s.Fail // on a full disk, Pebble would try again for ever
 	})
 	return Assembly{s, keys}, err
+}
+
+// AssembleAccount makes one in memory, with only an account's own records. It calls fill for each span that those need.
+func AssembleAccount(account string, fill func(Assembly, Span) error) (Assembly, error) {
+	home := homeOf(account)
+	a, err := Assemble(vfs.NewMem(), "/", spanOf(home))
+	if err != nil {
+		return a, err
+	}
+	err = fill(a, a.keys)
+	prefix, locateErr := a.locate(a.db, account)
+	err = cmp.Or(err, locateErr)
+	if err == nil && !bytes.Equal(prefix, home) {
+		a.keys = spanOf(prefix)
+		err = fill(a, a.keys)
+	}
+	if err != nil {
+		_ = a.Close() // it is only in memory
+	}
+	return a, err
 }
 
 // unlessFailed doesn't wait for work that may be stuck in Pebble.
@@ -47,20 +68,22 @@ func (a Assembly) Close() error { return a.unlessFailed(a.db.Close) }
 
 // AddBase takes the parts of the base in any order, and several at once.
 func (a Assembly) AddBase(p Part) error {
-	var t table
+	var points []write
 	err := p.each(func(w write) {
 		if a.keys.has(w.key) {
-			t.points = append(t.points, w)
+			points = append(points, w)
 		}
 	})
-	if err != nil || len(t.points) == 0 {
+	if err != nil || len(points) == 0 {
 		return err
 	}
-	paths, err := a.writeTables([]*table{&t})
-	if err != nil {
+	fill := func(w *sstable.Writer) (err error) {
+		for i := 0; i < len(points) && err == nil; i++ {
+			err = w.Set(points[i].key, points[i].value)
+		}
 		return err
 	}
-	return a.db.Ingest(context.Background(), paths)
+	return a.ingest([]table{fill}, a.Err)
 }
 
 // AddChanges takes the others, in order.

@@ -21,11 +21,21 @@ const (
 	bulkLull = 5 * time.Second
 )
 
-// keepKindsApart ends tables around the shelves, the lines and the body index, so that no compaction of one takes its neighbour along.
-func keepKindsApart(first []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
-	for _, kind := range [...]byte{shelfKey + 1, accountKey, accountKey + 1, chainKey} {
-		if len(first) == 0 || first[0] < kind {
-			return policy, []byte{kind}, nil
+// Tables end around the shelves, the accounts and the body index, so that no compaction of one takes its neighbour along.
+// A rebuild cuts the index in quarters too, or one core would have to clear all of a pile.
+var (
+	tableEnds     = []string{"B", "a", "b", "c"}
+	bulkTableEnds = []string{"B", "a", "b", "b\x40", "b\x80", "b\xc0", "c"}
+)
+
+func (c *compactions) spanPolicy(first []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
+	ends := tableEnds
+	if c.refilling() {
+		ends = bulkTableEnds
+	}
+	for _, end := range ends {
+		if string(first) < end {
+			return policy, []byte(end), nil
 		}
 	}
 	return policy, nil, nil

@@ -55,11 +55,7 @@ func settleBatches(batches [][]byte) (_ Part, told bool) {
 	flush := func() {
 		slices.SortFunc(points, compareWrites)
 		for _, w := range settle(points) {
-			if w.kind == pebble.InternalKeyKindSet {
-				_ = settled.Set(w.key, w.value, nil)
-			} else {
-				_ = settled.Delete(w.key, nil)
-			}
+			w.addTo(&settled)
 		}
 		points = points[:0]
 	}
@@ -131,9 +127,9 @@ type Span struct{ From, To []byte }
 // AllKeys is the span of a whole store.
 var AllKeys = Span{[]byte{0}, []byte{0xff}}
 
-// KeysOf returns the span of an account's own records.
-func KeysOf(account string) Span {
-	return Span{append(append([]byte{accountKey}, account...), 0), after(accountKey, account)}
+// spanOf returns that of an account's keys, given what they begin with.
+func spanOf(prefix []byte) Span {
+	return Span{bytes.Clone(prefix), append(bytes.Clone(prefix[:len(prefix)-1]), 1)}
 }
 
 // Overlaps reports whether a key could be in both.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -176,7 +175,8 @@ func (a *Account) copyTo(w *sstable.Writer, to shelf) (err error) {
 
 // bounds are those of all the account's records.
 func (a *Account) bounds() *pebble.IterOptions {
-	return &pebble.IterOptions{LowerBound: bytes.Clone(a.key[:a.prefix]), UpperBound: append(bytes.Clone(a.key[:a.prefix-1]), 1)}
+	all := spanOf(a.key[:a.prefix])
+	return &pebble.IterOptions{LowerBound: all.From, UpperBound: all.To}
 }
 
 // moveTo returns a batch that moves the accounts, and has their steps' writes to other keys.

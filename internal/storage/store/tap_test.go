@@ -115,3 +115,19 @@ func TestACommitThatBypassesTheLogIsNotMissed(t *testing.T) {
 	m.catchUp(t, s)
 	m.expectSame(t, s)
 }
+
+func TestOneAccountIsAssembledWhereverItLies(t *testing.T) {
+	s := openOn(t, vfs.NewMem())
+	commitOld(t, s)
+	commitBulk(t, s)
+	for name, want := range map[string]string{"zoe": "last", "bystander": "old", "nobody": ""} {
+		a := must.Get(store.AssembleAccount(name, func(a store.Assembly, _ store.Span) error {
+			return s.Base(t.Context(), func(p store.Part, _ store.Span) error { return a.AddBase(p) })
+		}))(t)
+		own, other := a.Account(name).Get([]byte("h")), a.Account("ann").Get([]byte("h"))
+		if string(own) != want || other != nil {
+			t.Errorf("%s has the head %q, and another account %q", name, own, other)
+		}
+		must.Succeed(t, a.Close())
+	}
+}

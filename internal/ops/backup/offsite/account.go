@@ -13,8 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/mail/backend"
@@ -53,15 +51,14 @@ func (c *Copy) readAccount(ctx context.Context, p point, key string) (m *moment,
 	if m, err = c.unlock(ctx, p); err != nil {
 		return nil, then, err
 	}
-	a, err := store.Assemble(vfs.NewMem(), "/", store.KeysOf(key))
+	a, err := store.AssembleAccount(key, func(a store.Assembly, keys store.Span) error {
+		err := m.eachBasePart(ctx, keys, a.AddBase)
+		return cmp.Or(err, m.addChanges(ctx, a))
+	})
 	if err != nil {
 		return nil, then, err
 	}
 	defer a.Close()
-	err = m.eachBasePart(ctx, store.KeysOf(key), a.AddBase)
-	if err = cmp.Or(err, m.addChanges(ctx, a)); err != nil {
-		return nil, then, err
-	}
 	return m, merge.ReadBackup(a.Account(key)), a.Err()
 }
 
