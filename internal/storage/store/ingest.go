@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -27,14 +26,17 @@ const incomingSuffix = ".incoming"
 type ingests struct {
 	one         sync.Mutex // or a checkpoint
 	tables      atomic.Uint64
-	restUntil   atomic.Pointer[time.Time]
 	compactions compactions
+
+	mu   sync.Mutex
+	next *handover // nil while none waits
 }
 
-// resting reports whether Pebble has lately spent over a quarter of its time in taking tables. Every commit waits for a part of that.
-func (in *ingests) resting() bool {
-	until := in.restUntil.Load()
-	return until != nil && time.Now().Before(*until)
+// A handover is the tables that Pebble takes together. Every commit waits while it syncs its manifest, so those that come meanwhile share the next.
+type handover struct {
+	paths []string
+	done  chan struct{}
+	err   error
 }
 
 // write is one of a batch's.
@@ -104,12 +106,30 @@ func (s *Store) writeTable(path string, fill table) error {
 }
 
 func (s *Store) handToPebble(paths []string) error {
-	s.ingests.one.Lock()
-	defer s.ingests.one.Unlock()
-	began := time.Now()
-	err := s.db.Ingest(context.Background(), paths)
-	s.ingests.restUntil.Store(new(began.Add(4 * time.Since(began))))
-	return err
+	in := &s.ingests
+	h, first := in.join(paths)
+	if first {
+		in.one.Lock()
+		defer in.one.Unlock()
+		in.mu.Lock()
+		in.next = nil
+		in.mu.Unlock()
+		h.err = s.db.Ingest(context.Background(), h.paths)
+		close(h.done)
+	}
+	<-h.done
+	return h.err
+}
+
+func (in *ingests) join(paths []string) (h *handover, first bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	first = in.next == nil
+	if first {
+		in.next = &handover{done: make(chan struct{})}
+	}
+	in.next.paths = append(in.next.paths, paths...)
+	return in.next, first
 }
 
 // dropIncoming removes the tables that a crash has left, among the files of the metadata.

@@ -33,7 +33,6 @@ type shelf [8]byte
 const (
 	minShelved = 8 << 10   // of an account that is worth a further lookup whenever it is loaded
 	minShelf   = 128 << 10 // of those that are worth a file
-	largeShelf = 4 << 20   // of those that are worth one on a slow disk too
 )
 
 type shelves struct {
@@ -98,8 +97,7 @@ func (s *Store) worthShelving(steps []Step) (accounts []*Account) {
 			accounts, size = append(accounts, a), size+a.batch.Len()
 		}
 	}
-	tooSmall := size < minShelf || size < largeShelf && s.ingests.resting()
-	if tooSmall || s.Err() != nil || s.fs.Scarce() {
+	if size < minShelf || s.Err() != nil || s.fs.Scarce() {
 		return nil
 	}
 	slices.SortFunc(accounts, func(a, b *Account) int { return strings.Compare(a.name, b.name) })

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,7 +20,7 @@ import (
 
 // makeLarge pads an account's writes until they go on a shelf.
 func makeLarge(a *Account) {
-	a.Set([]byte("padding"), make([]byte, largeShelf))
+	a.Set([]byte("padding"), make([]byte, minShelf))
 	a.Delete([]byte("padding"))
 	a.LinkAll(nil)
 }
@@ -177,4 +178,22 @@ func TestASalvageFindsShelvesWithoutTheTableThatNamesThem(t *testing.T) {
 			t.Errorf("%s is lost, among %q", name, found)
 		}
 	}
+}
+
+func TestSnapshotsThatComeTogetherAreAllShelved(t *testing.T) {
+	s := openIn(t, vfs.NewMem())
+	defer s.Close()
+	var steps sync.WaitGroup
+	for i := range 32 {
+		steps.Go(func() {
+			name := fmt.Sprint("u", i)
+			a := s.Account(name)
+			makeLarge(a)
+			commitKeys(t, a, 1, name)
+			if again := s.Account(name); valuesOf(again) != name || again.key[0] != shelfKey {
+				t.Errorf("%s has %q under %q", name, valuesOf(again), again.key)
+			}
+		})
+	}
+	steps.Wait()
 }
