@@ -19,29 +19,41 @@ type filter struct {
 	layers   [filterLayers]atomic.Pointer[layer]
 }
 
-type layer []atomic.Uint64
+// An id has one bit in each word of a block, which is a cache line.
+type (
+	layer []block
+	block [8]atomic.Uint64
+)
 
 const (
 	// Each layer is twice the size of the last. The first takes 4 MiB, for two million ids, and all have room for 266 million.
 	filterLayers = 7
-	firstLayer   = 1 << 19
-	idsPerWord   = 4
+	firstLayer   = 1 << 16
+	idsPerBlock  = 32
 	// filterIndex is the size of the largest index that is worth reading for it, but in a refill: about a million bodies.
 	filterIndex = 128 << 20
 )
 
 // place needs no hash, as an id is one.
-func (l layer) place(id mailbox.ContentID) (word *atomic.Uint64, mask uint64) {
-	for _, b := range id[8:14] {
-		mask |= 1 << (b % 64)
+func (l layer) place(id mailbox.ContentID) *block {
+	return &l[binary.LittleEndian.Uint64(id[8:])%uint64(len(l))]
+}
+
+func (b *block) has(id mailbox.ContentID) bool {
+	for i := range b {
+		if b[i].Load()&(1<<(id[i]%64)) == 0 {
+			return false
+		}
 	}
-	return &l[binary.LittleEndian.Uint64(id[:])%uint64(len(l))], mask
+	return true
 }
 
 func (f *filter) add(id mailbox.ContentID) {
-	n := bits.Len64(uint64(f.added.Add(1)/(firstLayer*idsPerWord) + 1))
-	word, mask := f.layer(min(n, filterLayers) - 1).place(id)
-	word.Or(mask)
+	n := bits.Len64(uint64(f.added.Add(1)/(firstLayer*idsPerBlock) + 1))
+	b := f.layer(min(n, filterLayers) - 1).place(id)
+	for i := range b {
+		b[i].Or(1 << (id[i] % 64))
+	}
 }
 
 func (f *filter) layer(i int) *layer {
@@ -62,10 +74,7 @@ func (f *filter) lacks(id mailbox.ContentID) bool {
 	}
 	for i := range f.layers {
 		l := f.layers[i].Load()
-		if l == nil {
-			continue
-		}
-		if word, mask := l.place(id); word.Load()&mask == mask {
+		if l != nil && l.place(id).has(id) {
 			return false
 		}
 	}

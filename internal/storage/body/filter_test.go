@@ -8,7 +8,7 @@ import (
 )
 
 func TestAFilterThatHasGrownStillRulesOutOnlyWhatItLacks(t *testing.T) {
-	const ids = 3 * firstLayer * idsPerWord / 2
+	const ids = 3 * firstLayer * idsPerBlock / 2
 	var f filter
 	f.complete.Store(true)
 	var id mailbox.ContentID
@@ -17,7 +17,7 @@ func TestAFilterThatHasGrownStillRulesOutOnlyWhatItLacks(t *testing.T) {
 	for i := range ids {
 		_, _ = random.Read(id[:])
 		f.add(id)
-		if i%1000 == 0 {
+		if i%100 == 0 {
 			sample = append(sample, id)
 		}
 	}
@@ -31,7 +31,7 @@ func TestAFilterThatHasGrownStillRulesOutOnlyWhatItLacks(t *testing.T) {
 			passed++
 		}
 	}
-	if passed > len(sample)/100 {
+	if passed > len(sample)/400 {
 		t.Errorf("%d of %d strangers pass", passed, len(sample))
 	}
 }

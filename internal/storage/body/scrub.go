@@ -15,8 +15,8 @@ import (
 
 const (
 	// scrubPage is how many bodies a scrub takes from one view. A view that stayed open
-	// for a whole slow scrub would keep Pebble from deleting files.
-	scrubPage = 1024
+	// for a whole slow scrub would keep Pebble from deleting files, but each must find its place in every level.
+	scrubPage = 8192
 	// What the pace counts, in bytes, for a body's keys in the index, and for checking a record beyond reading it.
 	ScrubIndexCost, ScrubRecordCost = 128, 2 << 10
 )
