@@ -9,6 +9,7 @@ package store
 //	5       notes which mail may be a last copy       forget that                            none: the new fields start as zero
 //	6       keeps deleted mail, and legal holds       leave erased mail, collect held mail   none: the bins start empty
 //	        pins deliveries by a count in the head    let their tombstones expire
+//	        puts rebuilt accounts on shelves          take them for empty
 const (
 	oldestFormat = 4
 	// Format is the one that this release writes.

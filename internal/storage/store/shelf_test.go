@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -196,4 +197,55 @@ func TestSnapshotsThatComeTogetherAreAllShelved(t *testing.T) {
 		})
 	}
 	steps.Wait()
+}
+
+// fewFiles lets only so many be open for reading. It is for one goroutine.
+type fewFiles struct {
+	vfs.FS
+	left int
+}
+
+type countedFile struct {
+	vfs.File
+	left *int
+}
+
+func (f *fewFiles) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if f.left == 0 {
+		return nil, syscall.EMFILE
+	}
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	f.left--
+	return countedFile{file, &f.left}, nil
+}
+
+func (f countedFile) Close() error {
+	*f.left++
+	return f.File.Close()
+}
+
+func TestMoreShelvesThanDescriptorsAreReadWithoutTheManifest(t *testing.T) {
+	const accounts = 30
+	fs := vfs.NewMem()
+	s := openIn(t, fs)
+	for i := range accounts {
+		a := s.Account(fmt.Sprint("u", i))
+		makeLarge(a)
+		commitKeys(t, a, 2, "x")
+	}
+	must.Succeed(t, s.Close())
+
+	merged := newStore(s.opts)
+	merged.db = must.Get(pebble.Open("new", &pebble.Options{FS: fs, Logger: quiet{pebble.DefaultLogger}}))(t)
+	defer merged.db.Close()
+	tables, logs := numbered(must.Get(fs.List("/data/meta"))(t), tableSuffix), must.Get(readLogs(fs, "/data/meta"))(t)
+	must.Succeed(t, mergeInto(merged.db, &fewFiles{fs, accounts / 3}, "/data/meta", tables, logs))
+	for i := range accounts {
+		if got := valuesOf(merged.Account(fmt.Sprint("u", i))); got != "xx" {
+			t.Errorf("account %d has %q", i, got)
+		}
+	}
 }

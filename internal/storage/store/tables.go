@@ -37,12 +37,38 @@ func openTable(ctx context.Context, fsys vfs.FS, name string) (*sstable.Reader, 
 	return table, nil
 }
 
-// cursor is a place in one table.
+// cursor is a place in one table. That is open only while the merge is among its keys, as there may be more tables than descriptors.
 type cursor struct {
 	sstable.Iterator
+	table *sstable.Reader // nil while it is closed
+	path  string
 	rank  int // higher for a later table
 	key   pebble.InternalKey
 	value []byte
+}
+
+// open reports false if the table has no first key, or is damaged. So is one that was being written.
+func (c *cursor) open(fsys vfs.FS) (found bool, err error) {
+	if c.table, err = openTable(context.Background(), fsys, c.path); err != nil {
+		return false, unlessDamage(err)
+	}
+	it, err := c.table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return false, unlessDamage(err)
+	}
+	c.Iterator = it
+	return c.advance(true), nil
+}
+
+func (c *cursor) close() (err error) {
+	if c.Iterator != nil {
+		err = cmp.Or(unlessDamage(c.Error()), unlessDamage(c.Close()))
+	}
+	if c.table != nil {
+		_ = c.table.Close() // it was only read
+	}
+	c.Iterator, c.table = nil, nil
+	return err
 }
 
 // advance reports false at the table's end, or at damage.
@@ -87,32 +113,24 @@ type erased struct {
 
 // merger merges tables.
 type merger struct {
-	tables  []*sstable.Reader
-	all     []*cursor
+	fs      vfs.FS
 	next    cursors
 	erased  []erased
 	highest pebble.SeqNum
 }
 
-// add passes over what is damaged. So is a table that was being written.
-func (m *merger) add(fsys vfs.FS, name string) error {
-	table, err := openTable(context.Background(), fsys, name)
-	if err != nil {
-		return unlessDamage(err)
+// add passes over what is damaged.
+func (m *merger) add(path string) error {
+	c := &cursor{path: path, rank: len(m.next)}
+	found, err := c.open(m.fs)
+	if err == nil && c.table != nil {
+		err = unlessDamage(m.addErased(c.table))
 	}
-	m.tables = append(m.tables, table)
-	if err := unlessDamage(m.addErased(table)); err != nil {
-		return err
-	}
-	it, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		return unlessDamage(err)
-	}
-	c := &cursor{Iterator: it, rank: len(m.all)}
-	if m.all = append(m.all, c); c.advance(true) {
+	if found {
+		c.key = c.key.Clone()
 		heap.Push(&m.next, c)
 	}
-	return nil
+	return cmp.Or(err, c.close())
 }
 
 func (m *merger) addErased(table *sstable.Reader) error {
@@ -135,6 +153,15 @@ func (m *merger) each(visit func(key, value []byte) error) error {
 	var over []erased // the ranges that the key lies in
 	for len(m.next) > 0 {
 		c := m.next[0]
+		if c.table == nil {
+			found, err := c.open(m.fs)
+			if err != nil {
+				return err
+			} else if !found { // it has been damaged since
+				_ = heap.Pop(&m.next).(*cursor).close()
+				continue
+			}
+		}
 		if key := c.key.UserKey; !bytes.Equal(key, last) {
 			last, m.highest = append(last[:0], key...), max(m.highest, c.key.SeqNum())
 			for ; len(m.erased) > 0 && bytes.Compare(m.erased[0].from, key) <= 0; m.erased = m.erased[1:] {
@@ -150,7 +177,7 @@ func (m *merger) each(visit func(key, value []byte) error) error {
 		}
 		if c.advance(false) {
 			heap.Fix(&m.next, 0)
-		} else if err := unlessDamage(heap.Pop(&m.next).(*cursor).Error()); err != nil {
+		} else if err := heap.Pop(&m.next).(*cursor).close(); err != nil {
 			return err
 		}
 	}
@@ -158,11 +185,8 @@ func (m *merger) each(visit func(key, value []byte) error) error {
 }
 
 func (m *merger) close() (err error) {
-	for _, c := range m.all {
-		err = cmp.Or(err, unlessDamage(c.Close()))
-	}
-	for _, table := range m.tables {
-		_ = table.Close() // it was only read
+	for _, c := range m.next {
+		err = cmp.Or(err, c.close())
 	}
 	return err
 }
@@ -172,10 +196,10 @@ func mergeInto(db *pebble.DB, fsys vfs.FS, dir string, tables []string, logs []l
 	if tables, err = withoutObsolete(fsys, dir, tables); err != nil {
 		return err
 	}
-	var m merger
+	m := merger{fs: fsys}
 	defer func() { err = cmp.Or(err, m.close()) }()
 	for _, name := range tables {
-		if err := m.add(fsys, fsys.PathJoin(dir, name)); err != nil {
+		if err := m.add(fsys.PathJoin(dir, name)); err != nil {
 			return err
 		}
 	}
