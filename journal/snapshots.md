@@ -27,7 +27,7 @@ The stale side gathers them in memory, and installs them in one step, together w
 So does one whose records don't add up, and one whose snapshot has broken off twice: the log goes on where it stopped, and a snapshot starts again.
 
 **The store** sorts a commit of over 4 MiB into tables, heads and all, and Pebble takes them at once. We had meant to commit the heads afterwards, but then a crash
-leaves records and references that nobody owns. Small accounts wait for each other, unlocked, until they fill such a commit. A catch-up's ordinary batch is too small for that.
+leaves records and references that nobody owns. Small accounts wait for each other, unlocked, until they fill such a commit. A catch-up's ordinary batch is too small for that. [Shelves](shelves.md) have since replaced this.
 
 ## Each change's gain
 `twinlab bench old --stores old --rows rebuild --uneven --large 100000 --messages 1000000 --deep 20`, on tmpfs. Both sides and the lab shared six cores of a machine

@@ -14,7 +14,7 @@ import (
 )
 
 // A new body writes no key to say that it may be unwanted. Its place says so: a segment gets its count (survey.go) only once it
-// has been vetted, which makes a suspect of each body in it that no message has come for.
+// has been vetted, which makes a suspect of each body in it that no message has come for. See journal/new-bodies.md.
 
 // vetAtOnce is how many bodies are sorted and looked up together.
 const vetAtOnce = 1 << 17
