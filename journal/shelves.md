@@ -42,7 +42,7 @@ Each figure is one run, **with the read-back left out**. CPU seconds for one bui
 | now | 1.70; 1.63 | 11.8; 11.2 | 39; 39 | 722; 765 | **252; 484, and 233; 464** |
 
 Acks are slower at a million, and the slowest open of an account of 10,000 took 3.0 s at ten million, against 1.7. Neither is traced. A convoy's references now go through the log in one commit, which others wait behind.
-The last pile is compacted after the clock has stopped, as it was before.
+The last pile is compacted after the clock has stopped, as it was before. One further run at a million, with every message read back, was right and wrote 1.76 times.
 
 **A wrong guess.** Every commit waits while an ingest syncs the manifest, so at first small snapshots went through the log whenever ingests had been busy. At ten million that was 43% of the records.
 Tables that wait now share the next ingest instead. That was not timed on a disk with slow syncs.
