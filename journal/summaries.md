@@ -1,5 +1,7 @@
 # Summaries and sorting
 
+They are now [made ahead, and stored by folder](summaries-ahead.md).
+
 **Problem.** Nothing was cached. From outside, a repeated BODYSTRUCTURE cost 47 times Dovecot's CPU, and SEARCH FROM 15 times. A webmail sorts or
 threads the whole folder for every page, so SORT could not be built on reading each message.
 
