@@ -107,6 +107,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Connections that the network has stopped](stuck-connections.md) | TCP's own timeouts end the link; the next one's connections prove themselves, and any stands in for another. |
 | [Shelves](shelves.md) | Why a rebuild rewrote its metadata seven times, and the fresh keys that bring that to two. |
 | [What a new body writes](new-bodies.md) | No suspects for new bodies, filters that outgrow the cache, and the indexes that we didn't build. |
+| [Keeping the stream full](keeping-the-stream-full.md) | Where the bodies waited, huge pages, a queue that follows the disk, and a restored backup. |
 | [Rebuilding from a snapshot](snapshots.md) | Why it is gathered in memory and installed in one step, pinning by a count, tables instead of the log, and each one's gain. |
 | [The upkeep of a large store](upkeep-of-a-large-store.md) | An idle server, the pace of the scrub, `verify`, the reserve, and a budget for collection. |
 | [Two silences](two-silences.md) | One limit for two stalls in a row, against a shorter lease. |

@@ -332,7 +332,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S54](S54-small-accounts-behind-a-large-snapshot.md) | fixed | small accounts waited for the largest snapshots |
 | [S55](S55-a-client-waited-for-ever-after-a-snapshot.md) | fixed | a client that waited for an account's snapshot went on waiting for ever |
 | [S56](S56-a-verdict-that-never-crosses.md) | fixed | a rebuild's verdict began again on each link |
-| [S57](S57-a-rebuild-that-held-up-the-heartbeats.md) | a limit | on a very narrow link a rebuild holds up the heartbeats |
+| [S57](S57-a-rebuild-that-held-up-the-heartbeats.md) | fixed | on a very narrow link a rebuild held up the heartbeats |
 | [T1](T1-backup-shared-a-damaged-copy.md) | fixed | a backup shared a damaged copy of a file, and exited with 0 |
 | [T2](T2-checksums-cleared-wrong-bytes.md) | fixed | a copy that was known to have the wrong bytes passed for sound again |
 | [T3](T3-missing-file-went-unlisted.md) | fixed | mail in a file that was deleted under a running server could go unlisted |
