@@ -20,7 +20,7 @@ type batch struct {
 	link   *link
 	reader *store.Reader
 	number uint64 // among the replica's
-	whole  bool   // it is a convoy, whose steps run side by side, and have one commit
+	whole  bool   // it is a convoy, whose steps have one commit
 
 	ticketMu sync.Mutex
 	ticket   store.Ticket // the last that any of its messages waits for
@@ -81,7 +81,7 @@ func (b *batch) add(st stepped) (full bool) {
 	return len(b.steps) == stepsPerCommit
 }
 
-// lock never waits for one account while it holds another's lock. A convoy may, as only one runs at a time.
+// lock never waits for one account while it holds another's lock. A convoy may, as all lock theirs in the same order.
 func (b *batch) lock(a *account) {
 	if b.whole {
 		a.mu.Lock()
@@ -129,7 +129,7 @@ func (b *batch) commit() {
 
 // lendReader lets a step read through the batch's iterators, unless they may be older than the account's last commit.
 func (b *batch) lendReader(a *account) {
-	if b != nil && !b.whole && b.number > a.lastBatch {
+	if b != nil && b.number > a.lastBatch {
 		a.kv.Borrow(b.reader)
 	}
 }

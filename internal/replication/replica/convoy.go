@@ -2,18 +2,18 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
 )
 
 // The store writes a large commit straight into tables, at half the cost of its log. So the snapshots
 // that nobody waits for are installed many to a commit. An account is not locked while its convoy gathers.
+// It is while that is installed, so convoys are short, and each worker installs one of its own.
 const (
-	convoySize = 64 << 10 // messages
+	convoySize = 4 << 10 // messages
 	// A convoy that is not full leaves once none has joined it for so long, or at the latest after convoyPatience.
 	convoyLull     = 100 * time.Millisecond
 	convoyPatience = 2 * time.Second
@@ -78,13 +78,16 @@ func (l *link) takeInConvoy(a *account, messages []*protocol.Message, hurry <-ch
 
 // dispatchConvoy installs one when its turn has come. Until then its members may leave.
 func (l *link) dispatchConvoy(c *convoy) {
-	installing := l.r.snapshots.installing
-	installing.Lock()
-	defer installing.Unlock()
 	l.r.store.AwaitCompactions(l.ctx)
-	if l.convoys.depart(c) {
-		defer close(c.done)
-		l.install(c.members)
+	var departed bool
+	l.inBatch(func(b *batch) {
+		departed = l.convoys.depart(c)
+		if departed {
+			l.install(b, c.members)
+		}
+	})
+	if departed {
+		close(c.done)
 	}
 }
 
@@ -126,19 +129,11 @@ func (all *convoys) leave(c *convoy, a *account) bool {
 	return !c.departed
 }
 
-// install takes the members' messages as one batch, with one commit. Their clients wait
-// for that, so all the workers share one convoy, and the next stays unlocked until it is done.
-func (l *link) install(members []member) {
-	l.inBatch(func(b *batch) {
-		b.whole = true
-		var workers errgroup.Group
-		workers.SetLimit(backgroundWorkers())
-		for _, m := range members {
-			workers.Go(func() error {
-				l.take(b, m.account, m.messages)
-				return nil
-			})
-		}
-		_ = workers.Wait() // none fails
-	})
+// install takes the members' messages with one commit. It locks them in order, as a link that has ended may have a convoy of the same accounts.
+func (l *link) install(b *batch, members []member) {
+	b.whole = true
+	slices.SortFunc(members, func(x, y member) int { return strings.Compare(x.account.name, y.account.name) })
+	for _, m := range members {
+		l.take(b, m.account, m.messages)
+	}
 }

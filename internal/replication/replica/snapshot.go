@@ -13,7 +13,7 @@ import (
 
 // The peer holds a snapshot in memory until it has installed it. So the sound side bounds the messages of those that are under way,
 // whatever has started their accounts' joins. Each degree of haste has room of its own, so none queues behind a lower one.
-var snapshotRoom = [protocol.Hastes]int64{protocol.InTurn: 4 * convoySize, protocol.InUse: convoySize, protocol.Awaited: 2 * convoySize}
+var snapshotRoom = [protocol.Hastes]int64{protocol.InTurn: 256 << 10, protocol.InUse: 64 << 10, protocol.Awaited: 128 << 10}
 
 // A large account takes far more than its share of that room, so the receiver bounds the bytes too. Each takes
 // installCost in memory by the time that it is installed. An account that doesn't fit goes through the log.
@@ -27,16 +27,15 @@ const (
 
 // snapshots is a server's share in rebuilds.
 type snapshots struct {
-	room       [protocol.Hastes]*semaphore.Weighted
-	large      [protocol.Hastes]*semaphore.Weighted // one at a time
-	installing lock                                 // held by a convoy
-	crossed    atomic.Int64                         // extracts, either way
-	gathered   atomic.Int64                         // bytes, by all accounts
-	budget     int64                                // for those
+	room     [protocol.Hastes]*semaphore.Weighted
+	large    [protocol.Hastes]*semaphore.Weighted // one at a time
+	crossed  atomic.Int64                         // extracts, either way
+	gathered atomic.Int64                         // bytes, by all accounts
+	budget   int64                                // for those
 }
 
 func newSnapshots(memory int64) *snapshots {
-	s := &snapshots{installing: newLock()}
+	s := new(snapshots)
 	s.budget = min(memory/memoryShare/installCost, mostGathered)
 	for haste, messages := range snapshotRoom {
 		s.room[haste], s.large[haste] = semaphore.NewWeighted(messages), semaphore.NewWeighted(1)
