@@ -108,7 +108,7 @@ func (n *Node) Backup(ctx context.Context, search Search, use func(*Copy) error)
 		return err
 	}
 	defer c.checkpoint.DB().Close()
-	// A body is durable before the metadata names it, so segments that are sealed afterwards lack none.
+	// A body is written before the metadata names it, so segments that are sealed afterwards lack none.
 	segments = append(segments, n.bodies.Seal()...)
 	if err := cmp.Or(c.addMetadata(ctx, dir, ""), c.addSegments(ctx, segments)); err != nil {
 		return err

@@ -82,7 +82,7 @@ func (f *Carrier) serve() (done func()) {
 // and never blocks. If the peer is far behind, or the link too narrow, it sends nothing, and the peer pulls the body.
 func (f *Carrier) Push(id mailbox.ContentID, record []byte) { f.sender.push(id, record) }
 
-// Fetch returns a pin for each id, once its body is durable here. The pin is nil if the peer
+// Fetch returns a pin for each id, once its body is stored here. The pin is nil if the peer
 // has no sound copy. It fails, holding no pins, if the link or ctx ends or the disk does not take a body.
 // Urgent fetches are served in order of size, for which meanSize may be a guess.
 func (f *Carrier) Fetch(ctx context.Context, ids []mailbox.ContentID, meanSize int64, isUrgent bool) ([]*body.Pin, error) {

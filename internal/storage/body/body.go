@@ -5,7 +5,7 @@
 // so that a message and its reference to a body commit together.
 //
 // Three rules make this safe in a crash:
-//   - a record is durable before an index entry names it, and every entry has a line in its segment's table of contents;
+//   - no crash keeps an index entry without its record, and every entry has a line in its segment's table of contents;
 //   - an entry is deleted only while its body has neither a reference nor a pin;
 //   - a segment is removed only when no entry names it, and that is durable.
 package body
@@ -57,6 +57,8 @@ type Options struct {
 	KeepAll func() bool
 	// Sync makes all commits to DB so far durable.
 	Sync func() error
+	// Shared, if set, is the log of DB. Sync then covers the bodies that clients wait for, which have no sync of their own.
+	Shared segment.Log
 	// Fail is called when a sync fails. The store takes nothing after that.
 	Fail func(error)
 	Log  *slog.Logger
@@ -97,6 +99,9 @@ func Open(o Options) (*Store, error) {
 	segments, err := segment.Open(o.FS, o.Dir, o.Fail, o.Volumes.Dirs()[1:]...)
 	if err != nil {
 		return nil, fmt.Errorf("opening the message bodies: %w", err)
+	}
+	if o.Shared != nil {
+		segments.ShareSyncs(o.Shared)
 	}
 	s := &Store{db: o.DB, log: o.Log, segments: segments, codec: segment.NewCodec(), spare: semaphore.NewWeighted(spareMemory)}
 	s.claims = cmp.Or(o.Claims, new(Claims))

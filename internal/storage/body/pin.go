@@ -59,8 +59,7 @@ func (s *Store) pin(id mailbox.ContentID, size int64) *Pin {
 	return &Pin{store: s, id: id, size: size, state: state}
 }
 
-// Hold pins a body, if it is here and not known to be damaged. Its bytes are durable,
-// and its entry is once the database next syncs.
+// Hold pins a body, if it is here and not known to be damaged. It is durable once the database next syncs.
 func (s *Store) Hold(id mailbox.ContentID) (*Pin, bool) {
 	pin := s.HoldAll([]mailbox.ContentID{id})[0]
 	return pin, pin != nil

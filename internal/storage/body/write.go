@@ -20,8 +20,7 @@ const (
 	spareMemory = 64 << 20
 )
 
-// Put stores a body. When it returns, the bytes are durable, and the index entry will be
-// once the database next syncs.
+// Put stores a body. It can be read at once, and is durable once the database next syncs.
 //
 // If the body is new and small, Put calls early (which may be nil) before it waits for the
 // disk. The record that it passes is what Import takes, and is valid only during the call.

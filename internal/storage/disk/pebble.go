@@ -38,6 +38,8 @@ type Options struct {
 	// MemTableSize is Pebble's, which bounds the length of a log.
 	MemTableSize int64
 	Log          *slog.Logger
+	// Settle, if set, is called before each write to the manifest, and so before any table takes the place of a log.
+	Settle func() error
 	// Fatal, if set, is called instead of failing to start a log for want of a descriptor, at which Pebble would panic.
 	Fatal func(error)
 	// LogFailed, if set, is told of a write to a log that has failed. Unless a sync is waiting, Pebble would only panic
@@ -272,7 +274,23 @@ func (fs *PebbleFS) open(name string, open func() (vfs.File, error)) (f vfs.File
 	if isLog(name) {
 		fs.copying.Store(CopiesOnWrite(f))
 	}
-	return patientFile{f, fs, isLog(name)}, nil
+	f = patientFile{f, fs, isLog(name)}
+	if fs.o.Settle != nil && strings.HasPrefix(fs.PathBase(name), "MANIFEST-") {
+		f = manifestFile{f, fs.o.Settle}
+	}
+	return f, nil
+}
+
+type manifestFile struct {
+	vfs.File
+	settle func() error
+}
+
+func (f manifestFile) Write(p []byte) (int, error) {
+	if err := f.settle(); err != nil {
+		return 0, err
+	}
+	return f.File.Write(p)
 }
 
 func isLog(name string) bool { return strings.HasSuffix(name, ".log") }

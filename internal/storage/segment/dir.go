@@ -1,7 +1,7 @@
 // Package segment keeps message bodies in append-only files.
 //
 // A segment is a short header and then records. The caller keeps the index, and learns a
-// record's location only once the record is durable. Nothing is ever added to a segment
+// record's location only once the record is durable, or a Log has been told of it. Nothing is ever added to a segment
 // from an earlier run, or to one whose write failed. So a torn tail is out of reach from
 // the start: no location names it. Cut removes it, once the caller knows where it begins.
 package segment
@@ -64,6 +64,8 @@ type Dir struct {
 	runs    *hugeBuffers
 	bytes   atomic.Int64
 
+	shared sharedSync
+
 	mu       sync.RWMutex
 	segments map[ID]*segment
 	unsealed map[ID]*segment // those of them that may take more records
@@ -80,6 +82,7 @@ type segment struct {
 	file      vfs.File
 	name      string
 	closeFile sync.Once
+	fileUsers atomic.Int32   // beside its writer
 	sealed    bool           // takes no more records; guarded by Dir.mu
 	unindexed sync.WaitGroup // counts appends that have yet to return
 }
@@ -154,6 +157,11 @@ func (d *Dir) synced(result error, path string) error {
 			d.fail(err)
 		}
 	}
+	return d.failure()
+}
+
+// failure returns the error of the sync that has failed, if one has.
+func (d *Dir) failure() error {
 	if err := d.failed.Load(); err != nil {
 		return *err
 	}
@@ -163,9 +171,15 @@ func (d *Dir) synced(result error, path string) error {
 func (s *segment) close() {
 	s.closeFile.Do(func() {
 		if s.file != nil {
-			s.file.Close() // all that matters in it has been synced
+			s.leaveFile()
 		}
 	})
+}
+
+func (s *segment) leaveFile() {
+	if s.fileUsers.Add(-1) < 0 {
+		s.file.Close() // all that matters in it has been synced
+	}
 }
 
 // Bytes returns the size of all segments.

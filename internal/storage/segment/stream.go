@@ -83,7 +83,7 @@ func (s *Stream) Stalled() (longest time.Duration) {
 }
 
 // Append makes one or more records durable and then calls index, whose error it returns.
-// The segment can't be collected before index has returned.
+// If the stream shares its syncs with a Log, they are only written by then. The segment can't be collected before index has returned.
 func (s *Stream) Append(records []byte, index func(Location) error) error {
 	r := &request{records: records}
 	r.done.Add(1)
@@ -170,8 +170,12 @@ func (s *Stream) write(w *writer, group []*request, size int) error {
 	}
 	isNew := w.segment.size.Load() == 0
 	err := w.append(s, group, size)
-	if err == nil {
+	switch {
+	case err != nil:
+	case s.bulk || d.shared.log == nil:
 		err = d.sync(w.segment, isNew)
+	default:
+		err = d.syncLater(w.segment, isNew, group)
 	}
 	if err != nil || w.segment.size.Load() >= d.Limit() {
 		d.retire(w.segment)

@@ -113,6 +113,14 @@ func chainKeyOf(at ledger.Position) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{chainKey}, at.Epoch), at.Seq)
 }
 
+// positionOf undoes chainKeyOf. It reports false for any other key.
+func positionOf(key []byte) (ledger.Position, bool) {
+	if len(key) != 1+8+8 || key[0] != chainKey {
+		return ledger.Position{}, false
+	}
+	return ledger.Position{Epoch: binary.BigEndian.Uint64(key[1:]), Seq: binary.BigEndian.Uint64(key[9:])}, true
+}
+
 // extendChain is part of each sync.
 func (s *Store) extendChain(batch *pebble.Batch, at ledger.Position) {
 	// None of these can fail without an index.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"hash/crc32"
@@ -42,8 +43,10 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type logFile struct {
 	name    string
 	batches [][]byte
-	holed   bool // it has a stretch that can't be read, and that is not simply its end
-	torn    bool // it ends in part of a chunk
+	ends    []int // where each of those ends
+	reach   int   // and the last sound chunk
+	holed   bool  // it has a stretch that can't be read, and that is not simply its end
+	torn    bool  // it ends in part of a chunk
 }
 
 // numberOf returns the number of a file of Pebble's, if its name has that suffix.
@@ -73,36 +76,45 @@ func readLogs(fsys vfs.FS, dir string) (logs []logFile, err error) {
 		return nil, err
 	}
 	for _, name := range numbered(names, logSuffix) {
-		data, whole, err := disk.GleanFile(fsys, fsys.PathJoin(dir, name))
+		log, err := readLog(fsys, dir, name)
 		if err != nil {
 			return nil, err
 		}
-		number, _ := numberOf(name, logSuffix)
-		batches, holed, rest := batchesIn(data, uint32(number))
-		torn := len(rest) > 0 && (len(rest) < shortHeader || binary.LittleEndian.Uint32(rest[7:]) == uint32(number))
-		logs = append(logs, logFile{name, batches, holed || !whole, torn})
+		logs = append(logs, log)
 	}
 	return logs, nil
 }
 
-// batchesIn also returns what follows the last sound chunk.
-func batchesIn(data []byte, number uint32) (batches [][]byte, holed bool, rest []byte) {
+func readLog(fsys vfs.FS, dir, name string) (logFile, error) {
+	data, whole, err := disk.GleanFile(fsys, fsys.PathJoin(dir, name))
+	if err != nil {
+		return logFile{}, err
+	}
+	number, _ := numberOf(name, logSuffix)
+	log := logFile{name: name, holed: !whole}
+	log.parse(data, uint32(number))
+	rest := data[log.reach:]
+	log.torn = len(rest) > 0 && (len(rest) < shortHeader || binary.LittleEndian.Uint32(rest[7:]) == uint32(number))
+	return log, nil
+}
+
+func (l *logFile) parse(data []byte, number uint32) {
 	var begun []byte // nil between batches
 	skipped := false
-	rest = data
 	for at := 0; at < len(data); {
 		room := logBlock - at%logBlock
 		payload, which, size := chunkAt(data[at:min(at+room, len(data))], number)
 		if size == 0 {
-			skipped = skipped || room >= longHeader // less is padding
-			at++
+			next := nextHeader(data, at+1, number)
+			skipped = skipped || room >= longHeader || next > at+room // less is padding
+			at = next
 			continue
 		}
 		if skipped {
-			holed, begun, skipped = true, nil, false
+			l.holed, begun, skipped = true, nil, false
 		}
 		at += size
-		rest = data[at:]
+		l.reach = at
 		switch {
 		case which == onlyPart || which == firstPart:
 			begun = append([]byte{}, payload...)
@@ -111,12 +123,20 @@ func batchesIn(data []byte, number uint32) (batches [][]byte, holed bool, rest [
 		}
 		if which == onlyPart || which == lastPart {
 			if len(begun) >= batchrepr.HeaderLen {
-				batches = append(batches, begun)
+				l.batches, l.ends = append(l.batches, begun), append(l.ends, at)
 			}
 			begun = nil
 		}
 	}
-	return batches, holed, rest
+}
+
+// nextHeader returns the first place from at on where a chunk of this log may begin, or the end.
+func nextHeader(data []byte, at int, number uint32) int {
+	ahead := bytes.Index(data[min(at+7, len(data)):], binary.LittleEndian.AppendUint32(nil, number))
+	if ahead < 0 {
+		return len(data)
+	}
+	return at + ahead
 }
 
 // chunkAt returns a size of 0 unless a sound chunk of this log is at the start of data.

@@ -47,9 +47,6 @@ func (s *Store) takeVolumes(seen *protocol.Witness) error {
 	if err := cmp.Or(err, s.volumes.Err()); err != nil {
 		return err
 	}
-	if err := s.volumes.Lock(); err != nil {
-		return err
-	}
 	return s.volumes.Index(func(dirs []string) error {
 		s.opts.Log.Warn("reading every stored message once, so that the peer needn't send it again", "in", dirs)
 		if _, err := body.Reindex(s.opts.FS, dirs[0], s.db, dirs[1:]...); err != nil {

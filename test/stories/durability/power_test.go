@@ -99,15 +99,15 @@ func rebuild(r *rig.Rig) {
 	r.Settle()
 }
 
-// play cuts the power just before the nth sync of the pair, and brings it back.
+// play cuts the power just before the nth sync of the pair that it strikes, and brings it back.
 // It reports false if the plot ended first.
-func (p plot) play(r *rig.Rig, n int, o outage) bool {
+func (p plot) play(r *rig.Rig, strikes func(errorfs.Op) bool, n int, o outage) bool {
 	p.before(r)
 	var count atomic.Int64
 	var images [2]*vfs.MemFS
 	struck := make(chan struct{})
 	r.Inject(func(syncing int, op errorfs.Op) error {
-		if !rig.IsSync(op) || count.Add(1) != int64(n) {
+		if !strikes(op) || count.Add(1) != int64(n) {
 			return nil
 		}
 		defer close(struck)
@@ -138,7 +138,20 @@ func (p plot) play(r *rig.Rig, n int, o outage) bool {
 	return true
 }
 
-func TestPowerLossAtEverySync(t *testing.T) {
+func TestPowerLossAtEverySync(t *testing.T) { losePowerAtEach(t, rig.IsSync, outages[:]...) }
+
+func TestPowerLossWithTheLogAheadOfTheBodies(t *testing.T) {
+	lateBodies := func(op errorfs.Op) bool {
+		if !rig.Syncs(op, rig.Bodies) {
+			return false
+		}
+		time.Sleep(time.Millisecond)
+		return true
+	}
+	losePowerAtEach(t, lateBodies, outage{true, true, 0}, outage{true, false, 50}, outage{true, false, 0})
+}
+
+func losePowerAtEach(t *testing.T, strikes func(errorfs.Op) bool, outages ...outage) {
 	rig.Long(t)
 	t.Parallel()
 	for _, p := range plots {
@@ -151,10 +164,13 @@ func TestPowerLossAtEverySync(t *testing.T) {
 					}
 					t.Run(fmt.Sprintf("sync %d %v", n, o), func(t *testing.T) {
 						rig.Story(t, func(r *rig.Rig) {
-							more = p.play(r, n, o)
+							more = p.play(r, strikes, n, o)
 							r.Converge()
 							if r.Sides[a].Status().RepairedBodies+r.Sides[b].Status().RepairedBodies > 0 {
 								r.T.Error("a body survived only on the peer")
+							}
+							if r.Sides[a].Status().Bodies.LossVersion+r.Sides[b].Status().Bodies.LossVersion > 0 {
+								r.T.Error("a record survived without its body")
 							}
 						})
 					})

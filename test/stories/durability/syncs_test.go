@@ -11,7 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
-// series is how many syncs of each kind an answer waits for, one after another.
+// series is how many syncs of each kind an answer waits for, one after another. One of the bodies has one of the metadata beside it.
 type series struct{ bodies, metadata, outbox int }
 
 // Each kind of sync takes ten times as long as the last, and on the fake clock nothing else takes as long as the
@@ -58,9 +58,9 @@ func TestSyncsInSeries(t *testing.T) {
 		alone           bool
 		delivery, store series
 	}{
-		{name: "on the leader", side: a, delivery: series{1, 2, 0}, store: series{0, 2, 0}},
-		{name: "on the follower", side: b, delivery: series{1, 2, 0}, store: series{0, 3, 0}},
-		{name: "alone", side: a, alone: true, delivery: series{1, 1, 1}, store: series{0, 1, 1}},
+		{name: "on the leader", side: a, delivery: series{2, 0, 0}, store: series{0, 2, 0}},
+		{name: "on the follower", side: b, delivery: series{2, 0, 0}, store: series{0, 3, 0}},
+		{name: "alone", side: a, alone: true, delivery: series{1, 0, 1}, store: series{0, 1, 1}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			rig.Story(t, func(r *rig.Rig) {

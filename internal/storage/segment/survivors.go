@@ -1,0 +1,70 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// Survivors returns how many of the writes from before a crash are whole, up to the first that isn't. It makes those durable.
+func Survivors(fsys vfs.FS, dirs []string, writes []Write) (whole int, err error) {
+	files := map[ID]vfs.File{}
+	defer func() {
+		for _, file := range files {
+			err = errors.Join(err, file.SyncData(), file.Close())
+		}
+	}()
+	for i, w := range writes {
+		if files[w.Segment] == nil {
+			file, err := openIfThere(fsys, dirs, w.Segment)
+			if err != nil || file == nil {
+				return i, err
+			}
+			files[w.Segment] = file
+		}
+		survived, err := w.repeat(files[w.Segment])
+		if err != nil || !survived {
+			return i, err
+		}
+	}
+	return len(writes), nil
+}
+
+// openIfThere also makes the segment's name durable.
+func openIfThere(fsys vfs.FS, dirs []string, id ID) (vfs.File, error) {
+	for _, dir := range dirs {
+		name := fsys.PathJoin(dir, id.String())
+		_, err := fsys.Stat(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err := cmp.Or(err, disk.SyncDir(fsys, dir)); err != nil {
+			return nil, err
+		}
+		return fsys.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	}
+	return nil, nil
+}
+
+// repeat writes the bytes again, if they are whole. If the last run ended with a failed sync, another would otherwise succeed without doing anything.
+func (w Write) repeat(file vfs.File) (whole bool, err error) {
+	data := make([]byte, w.Length)
+	n, err := disk.Insistent{File: file}.ReadAt(data, w.Offset)
+	if err != nil && err != io.EOF && !disk.Unreadable(err) {
+		return false, err
+	}
+	if xxhash.Sum64(data[:n]) != w.Sum {
+		return false, nil
+	}
+	_, err = file.WriteAt(data, w.Offset)
+	if disk.NoSpace(err) { // the file system copies on write, and a full disk must not keep the server down
+		return true, nil
+	}
+	return true, err
+}

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// dropTorn ends Pebble's log at the first write of bodies that a power cut has torn. It comes before anything else reads the log. See unsynced.go.
+func (s *Store) dropTorn(last *frame, seen *protocol.Witness) error {
+	restored, err := s.exists(backupFile)
+	if err != nil || restored { // a backup has its bodies, but not always where they were
+		return err
+	}
+	tail, err := readTail(s.opts.FS, s.path(metaDir))
+	if err != nil {
+		return unlessDamage(err) // which load will meet
+	}
+	notes := tail.doubtful(last, seen)
+	var writes []segment.Write
+	for _, note := range notes {
+		writes = append(writes, note.write)
+	}
+	whole, err := segment.Survivors(s.opts.FS, s.volumes.Dirs(), writes)
+	if err == nil && whole < len(notes) {
+		s.opts.Log.Info("dropping changes that were only partly on disk when the server stopped")
+		err = tail.endAt(notes[whole])
+	}
+	if err != nil {
+		return fmt.Errorf("checking the mail that was being written when the server stopped: %w", err)
+	}
+	return nil
+}
+
+// foundNote is a note, and where it ends.
+type foundNote struct {
+	writeNote
+	log logFile
+	end int
+}
+
+// logTail is the notes that no later sync vouches for: one begins only when the last has ended.
+type logTail struct {
+	fs   vfs.FS
+	dir  string
+	logs []string // oldest first
+
+	syncs         []ledger.Position // those that have been read, latest first
+	before, after []foundNote       // the latest sync's batch
+}
+
+// readTail goes back from the end. It may come to a log that was flushed long ago, but no durable ticket follows a note that it takes from there.
+func readTail(fsys vfs.FS, dir string) (*logTail, error) {
+	names, err := listIfThere(fsys, dir)
+	t := &logTail{fs: fsys, dir: dir, logs: numbered(names, logSuffix)}
+	for i := len(t.logs) - 1; i >= 0 && len(t.syncs) < 2 && err == nil; i-- {
+		err = t.readLog(t.logs[i])
+	}
+	slices.Reverse(t.before)
+	slices.Reverse(t.after)
+	return t, err
+}
+
+func (t *logTail) readLog(name string) error {
+	log, err := readLog(t.fs, t.dir, name)
+	for i := len(log.batches) - 1; i >= 0 && len(t.syncs) < 2 && err == nil; i-- {
+		err = t.readBatch(log.batches[i], foundNote{log: log, end: log.ends[i]})
+	}
+	return err
+}
+
+func (t *logTail) readBatch(batch []byte, here foundNote) error {
+	for r := batchrepr.Read(batch); len(r) > 0; {
+		kind, key, _, _, err := r.Next()
+		at, chained := positionOf(key)
+		switch {
+		case err != nil:
+			return err
+		case kind == pebble.InternalKeyKindLogData && len(key) > 0:
+			return t.readNote(key, here)
+		case kind == pebble.InternalKeyKindSet && chained:
+			t.syncs = append(t.syncs, at)
+		}
+	}
+	return nil
+}
+
+func (t *logTail) readNote(data []byte, note foundNote) error {
+	err := codec.Decode(data, &note.writeNote)
+	if len(t.syncs) == 0 {
+		t.after = append(t.after, note)
+	} else if note.sync == t.syncs[0] {
+		t.before = append(t.before, note)
+	}
+	return err
+}
+
+// doubtful returns the notes whose writes may be torn. If their sync is known to have ended, they can only be damaged, and
+// are repaired like any other body. A witness that is further on says nothing: this may be a snapshot from the middle of that sync.
+func (t *logTail) doubtful(last *frame, seen *protocol.Witness) []foundNote {
+	return slices.DeleteFunc(slices.Concat(t.before, t.after), func(n foundNote) bool {
+		framed := last != nil && last.at.Epoch == n.sync.Epoch && last.at.Seq >= n.sync.Seq
+		witnessed := seen != nil && seen.Epochs.Reached(n.sync.Epoch) == n.sync.Seq
+		return framed || witnessed && slices.Contains(t.syncs, n.sync)
+	})
+}
+
+// endAt drops all that follows a note. That stays, so a start that is cut short here is simply repeated.
+func (t *logTail) endAt(note foundNote) error {
+	for _, later := range slices.Backward(t.logs[slices.Index(t.logs, note.log.name)+1:]) {
+		if err := cmp.Or(t.fs.Remove(t.fs.PathJoin(t.dir, later)), disk.SyncDir(t.fs, t.dir)); err != nil {
+			return err
+		}
+	}
+	file, err := t.fs.OpenReadWrite(t.fs.PathJoin(t.dir, note.log.name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(make([]byte, note.log.reach-note.end), int64(note.end))
+	return errors.Join(err, file.SyncData(), file.Close())
+}

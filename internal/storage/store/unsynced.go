@@ -1,0 +1,88 @@
+package store
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// New mail's bodies are synced beside Pebble's log, and not before it. So a power cut can leave the log with commits whose
+// bodies are torn. The next start drops the log from there on (torn.go), which leaves just what an earlier power cut would have.
+//
+//  1. Each write of bodies has a note in the log, ahead of every commit that names them.
+//  2. A sync puts its own batch in the log, and then syncs the bodies. So it covers each note ahead of that batch,
+//     and no ticket is durable beyond a torn write.
+//  3. The bodies are synced before Pebble writes to its manifest. So no table names a torn write, and its note is still there.
+//
+// See journal/sharing-a-sync.md.
+
+// bodyPatience is how long a write waits for a commit to share its sync. Only a sync shows that a disk has hung.
+const bodyPatience = 100 * time.Millisecond
+
+// writeNote is such a note. Pebble keeps it in the log only.
+type writeNote struct {
+	write segment.Write
+	sync  ledger.Position // of the next batch of a sync
+}
+
+func (n *writeNote) Code(c *codec.Coder) {
+	codec.Nested(c, 1, &n.write)
+	codec.Nested(c, 2, &n.sync)
+}
+
+type bodySync struct {
+	sync atomic.Pointer[func() error] // nil until the bodies are open
+
+	logging chan struct{}   // holds a value while a note or a sync's batch goes into the log, and guards the rest
+	next    ledger.Position // of the next such batch
+	overdue *time.Timer     // starts that sync; nil until there is a note for it
+}
+
+// run makes the bodies that have been written durable.
+func (b *bodySync) run() error {
+	sync := b.sync.Load()
+	if sync == nil {
+		return nil
+	}
+	return (*sync)()
+}
+
+func (b *bodySync) takeTurn() (done func()) {
+	b.logging <- struct{}{}
+	return func() { <-b.logging }
+}
+
+// SyncWith implements segment.Log.
+func (s *Store) SyncWith(sync func() error) { s.bodies.sync.Store(&sync) }
+
+// Unsynced implements segment.Log.
+func (s *Store) Unsynced(w segment.Write) error {
+	defer s.bodies.takeTurn()()
+	if s.bodies.overdue == nil {
+		s.bodies.overdue = time.AfterFunc(bodyPatience, s.Probe)
+	}
+	return s.db.LogData(codec.Append(nil, &writeNote{w, s.bodies.next}), pebble.NoSync)
+}
+
+// syncLogAndBodies commits a sync's own batch.
+func (s *Store) syncLogAndBodies(batch *pebble.Batch, at ledger.Position) error {
+	if err := s.startLogSync(batch, at); err != nil {
+		return err
+	}
+	return errors.Join(s.bodies.run(), batch.SyncWait())
+}
+
+func (s *Store) startLogSync(batch *pebble.Batch, at ledger.Position) error {
+	defer s.bodies.takeTurn()()
+	if s.bodies.overdue != nil {
+		s.bodies.overdue.Stop()
+	}
+	s.bodies.next, s.bodies.overdue = ledger.Position{Epoch: at.Epoch, Seq: at.Seq + 1}, nil
+	return s.db.ApplyNoSyncWait(batch, pebble.Sync)
+}
