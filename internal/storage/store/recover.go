@@ -253,7 +253,7 @@ func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 		return err
 	}
 
-	bodies, err := body.Reindex(s.opts.FS, s.BodyDir(), s.db)
+	bodies, err := body.Reindex(s.opts.FS, s.BodyDir(), s.db, s.volumes.Dirs()[1:]...)
 	if err != nil {
 		return err
 	}

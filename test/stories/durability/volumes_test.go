@@ -77,3 +77,17 @@ func TestPowerIsLostAtEachSyncOfAChangeOfVolumes(t *testing.T) {
 		}
 	})
 }
+
+// Bug D70.
+func TestUnsentMailOnAVolumeOutlivesDamagedMetadata(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		account := rig.AccountAt(rig.B)
+		useVolumes(r, "/one", "/two")
+		r.Pair()
+		r.DeliverApart(rig.B, account, 3)
+		rig.RecoverSide(r, rig.B)
+		r.Rejoin()
+		r.Converge()
+		rig.ExpectMessages(r, "after the rebuild", account, 3)
+	})
+}
