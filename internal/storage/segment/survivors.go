@@ -13,6 +13,7 @@ import (
 )
 
 // Survivors returns how many of the writes from before a crash are whole, up to the first that isn't. It makes those durable.
+// One that the disk can't read counts as whole: it may have been acknowledged, and is repaired like any other damage.
 func Survivors(fsys vfs.FS, dirs []string, writes []Write) (whole int, err error) {
 	files := map[ID]vfs.File{}
 	defer func() {
@@ -56,7 +57,9 @@ func openIfThere(fsys vfs.FS, dirs []string, id ID) (vfs.File, error) {
 func (w Write) repeat(file vfs.File) (whole bool, err error) {
 	data := make([]byte, w.Length)
 	n, err := disk.Insistent{File: file}.ReadAt(data, w.Offset)
-	if err != nil && err != io.EOF && !disk.Unreadable(err) {
+	if disk.Unreadable(err) {
+		return true, nil
+	} else if err != nil && err != io.EOF {
 		return false, err
 	}
 	if xxhash.Sum64(data[:n]) != w.Sum {

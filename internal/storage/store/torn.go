@@ -27,6 +27,9 @@ func (s *Store) dropTorn(last *frame, seen *protocol.Witness) error {
 	if err != nil {
 		return unlessDamage(err) // which load will meet
 	}
+	if s.volumes.Replaced() { // the last sync may have ended, and its bodies have gone with a disk
+		tail.before = nil
+	}
 	notes := tail.doubtful(last, seen)
 	var writes []segment.Write
 	for _, note := range notes {

@@ -34,6 +34,9 @@ func (s *Set) Err() (err error) {
 	return err
 }
 
+// Replaced reports whether any disk is not as the last run left it. If Err is nil, the operator has accepted that.
+func (s *Set) Replaced() bool { return len(s.problems) > 0 }
+
 // A marker is an empty file in the data folder, so it doesn't matter which user has made it.
 const (
 	markerPrefix = "volumes-"
