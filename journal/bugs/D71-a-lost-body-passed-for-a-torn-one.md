@@ -2,7 +2,7 @@
 
 **Fixed**, as far as a start can tell the two apart. It was never released.
 
-- **Found by:** the test of [the shared sync](../sharing-a-sync.md).
+- **Found by:** the test of the shared sync.
 - **Showed:** the power failed just after a sync, and took a volume with it, or left a sector of the last message unreadable. The start dropped that sync's acknowledged changes, those of other accounts too.
 - **Cause:** only the witness says that the last sync has ended, and it reaches its disk up to a second later. Without that, any body that didn't read back whole counted as torn.
 - **Fix:** a body that can't be read is kept as damaged, and after `volume accept` the last sync is kept whole. The peer sends the bodies again. The price is that a delivery which was never acknowledged may be reported as lost.
