@@ -44,6 +44,22 @@ On 32 quiet cores, one run of each, with every answer checked. All rows have the
 
 Fewer pauses and a longer queue slow the acks, and gain nothing that these runs can show. So they stayed as they were. The growing queue's own gain is within the noise too; it stayed for the bare copy's figures.
 
+## Then the convoys
+Of those 3.86 s, the bodies took 1.9. The rest was one convoy of 65,536 messages after another, each with its accounts locked for 400 ms. They had been that long because each forced a flush, which [a shelf](shelves.md) doesn't.
+Now a convoy has 4,096, and each worker installs one of its own. One run of each, with 400,000 messages on four busy cores:
+
+| | safe, s | CPU, s | the new side's p99: ack; open, ms | its memory, MiB |
+| --- | --- | --- | --- | --- |
+| one long convoy at a time | 4.8 | 15.9 | 563; 558 | 552 |
+| short ones side by side | 4.4 | 14.4 | 187; 402 | 435 |
+
+The price is a table for each convoy, some 50,000 for 220 million messages. That has not been tried.
+**A large account is still locked while it is installed,** for about 5 µs a message. Only writing its shelf before the step would end that.
+
+## Memory
+Each snapshot had a bound, and all together had none. Now the bytes that a side has gathered keep to a fortieth of its memory, and to 256 MiB. An account that finds no room goes through the log, unless it is small.
+That counts each byte ten times. One account of 900,000 messages, which is some 170 MB on the link, took the side from about 0.5 GiB to 2.0. The simulator now refuses snapshots part way in one world of eleven.
+
 ## A restored backup
 It was half as slow again as an empty disk, though no body crossed: each offered body was looked up, at random in the index. For 400,000 small messages on four busy cores:
 

@@ -65,7 +65,7 @@ On 32 quiet cores, three runs of each in turn, before convoys shared their work:
 So time and CPU miss the target of a fifth at this size. On six cores the records are done after two fifths of the time, and the rest is the bodies' stream.
 
 **The new side's other clients wait longer than they did**, as a convoy's accounts are locked until its tables are taken. Several convoys ran at once, each on one core.
-Now all workers share one at a time. On six busy cores, in one run of each, that took the new side's p99 from 806 to 305 ms for an ack, and from 1,191 to 547 for an open.
+Then all workers shared one at a time, until [they became short](keeping-the-stream-full.md#then-the-convoys). On six busy cores, in one run of each, that took the new side's p99 from 806 to 305 ms for an ack, and from 1,191 to 547 for an open.
 
 **Not measured:** 10 million messages, and a real disk.
 
