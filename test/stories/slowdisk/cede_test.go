@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -86,4 +87,22 @@ func TestALinkThatEndsBeforeTheLateBidsLosesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug P60.
+func TestAPeerWhoseReadsAreSlowDelaysNoConditionalStore(t *testing.T) {
+	rig.Long(t)
+	if isolate.KnownBug(t, "P60", `a conditional STORE on a at \S+ took \S+, with error <nil>`) {
+		return
+	}
+	rig.Story(t, func(r *rig.Rig) {
+		coldAccounts(r, 100)
+		queueReads(r, b, 1800*time.Millisecond)
+		client := r.Login("c50")
+		r.KeepsTheLink(func() {
+			r.Promptly("a conditional STORE on a", func() error { return client.Do(`STORE 1 (UNCHANGEDSINCE 1000) +FLAGS (\Flagged)`) })
+		})
+		r.Fault.Store(nil)
+		r.ConvergeWithin(0)
+	})
 }
