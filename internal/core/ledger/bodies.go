@@ -71,6 +71,7 @@ func (l *Ledger) Lack(m *Message) {
 func (l *Ledger) Unlack(line Lack) {
 	l.kv.Delete(l.listKey(lackingKey, line.Message))
 	l.Lacking.add(line.Size, -1)
+	l.CrossedOff++
 }
 
 // AllLacking returns up to so many lines of that list.

@@ -266,8 +266,10 @@ type Ledger struct {
 	Roomy bool
 	// Exported is a position in the log above which no line has been read for the peer.
 	Exported uint64
-	revision uint64
-	kv       KV
+	// CrossedOff counts the bodies that have stopped lacking since the account was opened.
+	CrossedOff uint64
+	revision   uint64
+	kv         KV
 
 	savedHead   []byte
 	savedQueue  *Due
