@@ -332,3 +332,32 @@ func TestMailGoesToTheVolumeThatHasRoom(t *testing.T) {
 	must.Succeed(t, p.B.Start())
 	must.Await(t, "it serves", func() bool { return inbox(p.B.IMAP, pair.User(0), pair.Password) == p.sent+5 })
 }
+
+// Bug D72.
+func TestARestoreReplacesAVolumesDamagedFiles(t *testing.T) {
+	p, backups := newSpreadPair(t, "one", "two"), t.TempDir()
+	expect(t, p.B, "backup "+backups, 0)
+	p.stop()
+	for _, file := range must.Get(filepath.Glob(p.path("*/bodies/*.seg")))(t) {
+		data := must.Get(os.ReadFile(file))(t)
+		clear(data[1000:2000])
+		must.Succeed(t, os.WriteFile(file, data, 0o600))
+	}
+	p.unmount("data")
+	expect(t, p.B, "restore server "+backups, 0)
+	p.wantWhole(0)
+}
+
+// Bug D73.
+func TestAnOlderCopyThatIsMountedWhileTheServerRunsIsNotTakenForTheVolume(t *testing.T) {
+	p := newSpreadPair(t, "one", "two")
+	p.stop()
+	p.copy("two", "older")
+	p.start()
+	mount := p.unmount("two")
+	p.move("older", "two")
+	p.awaitB("it is missed", func(b status.Side) bool { return b.Volumes[2].State == volume.Missing })
+	must.Succeed(t, p.B.Stop())
+	mount()
+	p.wantWhole(0)
+}

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"errors"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/segment"
@@ -57,18 +59,56 @@ func isSegment(name string) bool {
 	return path.Dir(name) == volume.Folder && segment.IsFile(path.Base(name))
 }
 
-// has reports whether a file of the backup is on a volume already.
-func (s *spread) has(name string, _ file) bool {
-	return isSegment(name) && slices.ContainsFunc(s.volumes.All, func(v *volume.Volume) bool {
+// holder returns the volume that has a file of this name already, or "".
+func (s *spread) holder(name string) string {
+	for _, v := range s.volumes.All {
 		_, err := os.Stat(filepath.Join(v.Path, name))
-		return err == nil
-	})
+		if err == nil && isSegment(name) {
+			return v.Path
+		}
+	}
+	return ""
+}
+
+// lacking returns a backup without the files that the volumes have whole. A name says too little: they may be damaged, or older copies.
+func (s *spread) lacking(b *Backup) *Backup {
+	whole := map[string]bool{}
+	var reads errgroup.Group
+	reads.SetLimit(filesAtOnce)
+	for name, want := range b.Files {
+		reads.Go(func() error {
+			has := s.has(name, want)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			whole[name] = has
+			return nil
+		})
+	}
+	_ = reads.Wait() // none fails
+	return b.without(func(name string, _ file) bool { return whole[name] })
+}
+
+func (s *spread) has(name string, want file) bool {
+	holder := s.holder(name)
+	if holder == "" {
+		return false
+	}
+	content, err := os.Open(filepath.Join(holder, name))
+	if err != nil {
+		return false
+	}
+	defer content.Close()
+	got, err := pass(io.Discard, content)
+	return err == nil && got.sameBytes(want)
 }
 
 // folderFor fills the volumes in proportion to their free space.
 func (s *spread) folderFor(name string, size int64) string {
 	if !isSegment(name) {
 		return partialOf(s.volumes.Data)
+	}
+	if holder := s.holder(name); holder != "" { // to take the place of its file
+		return partialOf(holder)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

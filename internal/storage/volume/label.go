@@ -156,21 +156,27 @@ func sameButForStamp(a, b entry) bool {
 func (s *Set) stamp(v *Volume, pair uint64) (entry, error) {
 	e := *cmp.Or(v.recorded, &entry{ID: rand.Text()})
 	e.Path = v.Path
-	if v.recorded != nil && !s.isMounted(v) {
+	if v.recorded != nil && s.checkMount(v) != nil {
 		return e, nil
 	}
-	err := s.write(v.Dir, labelFile, label{e.ID, s.Side, pair, e.Stamp + 1})
+	next := &label{e.ID, s.Side, pair, e.Stamp + 1}
+	err := s.write(v.Dir, labelFile, next)
 	if err == nil {
-		e.Stamp++
+		v.label, e.Stamp = next, next.Stamp
 	} else if v.recorded == nil {
 		return e, err
 	}
 	return e, nil
 }
 
-func (s *Set) isMounted(v *Volume) bool {
-	now, _ := s.readLabel(v)
-	return now != nil && now.ID == v.recorded.ID
+var errOtherDisk = errors.New("its label is damaged, or another disk or an older copy has been mounted there")
+
+func (s *Set) checkMount(v *Volume) error {
+	now, err := s.readLabel(v)
+	if now == nil || now.ID != v.label.ID || now.Stamp < v.label.Stamp {
+		return cmp.Or(err, errOtherDisk)
+	}
+	return nil
 }
 
 // Made returns the files and folders that Lock and Stamp have written.

@@ -22,7 +22,7 @@ const (
 	Active   State = "active"   // it takes new mail
 	Retiring State = "retiring" // its bodies are moving to the others
 	Retired  State = "retired"  // they have, and it may be unmounted
-	Missing  State = "missing"  // it has been unmounted or emptied, or has failed
+	Missing  State = "missing"  // it has been unmounted, emptied or swapped, or has failed
 )
 
 // State touches no disk.
@@ -45,8 +45,10 @@ func (s *Set) Review(v *Volume, empty bool, log *slog.Logger) {
 		}
 		return
 	}
-	_, err := s.FS.Stat(s.FS.PathJoin(v.Dir, labelFile))
+	err := s.checkMount(v)
 	switch {
+	case disk.OutOfFiles(err):
+		now = was
 	case err != nil:
 		now = Missing
 	case now == Retiring && empty && s.release(v) == nil:
@@ -67,7 +69,7 @@ var errNotEmpty = errors.New("the volume may still have mail")
 // release takes a volume off the roster. One that was away for a moment may have segments that the server has forgotten.
 func (s *Set) release(v *Volume) error {
 	names, err := s.FS.List(v.Dir)
-	if err != nil || slices.ContainsFunc(names, segment.IsFile) || !s.isMounted(v) {
+	if err != nil || slices.ContainsFunc(names, segment.IsFile) || s.checkMount(v) != nil {
 		return errNotEmpty
 	}
 	roster := slices.DeleteFunc(slices.Clone(s.saved), func(e entry) bool { return e.ID == v.recorded.ID })
