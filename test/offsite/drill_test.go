@@ -2,6 +2,7 @@ package offsite_test
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -204,5 +205,37 @@ func TestStatusKnowsOfTheCopyUntilItIsToldNotTo(t *testing.T) {
 		if must.Get(statusOf(side))(t).Sides[side.Side].OffsiteBehind != nil {
 			t.Errorf("side %s still expects a follower", side.Side)
 		}
+	}
+}
+
+// The two sides' points are never of the same moment.
+func TestWhatHappensBetweenTheSidesPointsDoublesAndRevivesNothing(t *testing.T) {
+	t.Parallel()
+	for _, earlier := range []string{"a", "b"} {
+		t.Run(earlier, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, "")
+			want := s.deliver(s.A, 0, 100, 100, 100, 100, 100)[:1]
+			f := s.follow()
+			s.awaitCopy(s.A, s.B)
+			before, _ := s.objects("points/" + earlier + "-*")
+			s.imap(s.A, 0, "CREATE Work", "SELECT INBOX", "MOVE 5 Work", `STORE 4 +FLAGS (\Deleted)`, "EXPUNGE")
+			s.imap(s.B, 0, "SELECT INBOX", "MOVE 3 Work", `STORE 2 +FLAGS (\Deleted)`, "EXPUNGE")
+			want = slices.Concat(want, s.deliver(s.A, 0, 100), s.deliver(s.B, 0, 100))
+			s.expectInbox(0, want)
+			s.awaitCopy(s.A, s.B)
+			f.kill()
+			all, _ := s.objects("points/" + earlier + "-*")
+			for _, later := range all[len(before):] {
+				must.Succeed(t, os.Remove(later))
+			}
+
+			s.burnDown("")
+			s.restoreBoth()
+			s.expectInbox(0, want)
+			if moved := s.imap(s.A, 0, "EXAMINE Work")[0].Folder().Messages; moved != 2 {
+				t.Errorf("Work has %d messages, want 2", moved)
+			}
+		})
 	}
 }

@@ -18,7 +18,7 @@ import (
 // if it can't keep up, or the log doesn't tell all, it ends, and the followers start again from a base. See journal/off-site-copy.md.
 const (
 	tapRoom   = 64 << 20 // bytes of parts, and as many again of the log that are yet to be folded into one
-	tapFold   = 8 << 20  // bytes of the log that make a part
+	tapFold   = 1 << 20  // bytes of the log that make a part, in a few milliseconds
 	tapMemory = time.Hour
 )
 

@@ -59,8 +59,8 @@ func Follow(ctx context.Context, o Options) error {
 	err = f.load(ctx)
 	if err == nil {
 		all, going := errgroup.WithContext(ctx)
-		all.Go(func() error { return f.follow(going, o.Servers[0], o.Servers[1]) })
-		all.Go(func() error { return f.follow(going, o.Servers[1], o.Servers[0]) })
+		all.Go(func() error { return f.follow(going, o.Servers[0], o.Servers[1], 0) })
+		all.Go(func() error { return f.follow(going, o.Servers[1], o.Servers[0], o.Every/2) }) // in turn, so that one is always recent
 		all.Go(func() error { return f.keepUp(going) })
 		err = all.Wait()
 	}
@@ -96,13 +96,13 @@ func (f *follower) load(ctx context.Context) error {
 }
 
 // follow copies one side. It asks the other for any body that this one lacks.
-func (f *follower) follow(ctx context.Context, server, other transfer.Client) error {
+func (f *follower) follow(ctx context.Context, server, other transfer.Client, phase time.Duration) error {
 	log := f.Log.With("server", server.Address, "target", f.Target.String())
-	return f.repeat(ctx, log, "following", "can't follow this side just now", func() error { return f.takeRound(ctx, server, other) })
+	return f.repeat(ctx, phase, log, "following", "can't follow this side just now", func() error { return f.takeRound(ctx, server, other) })
 }
 
-// repeat does a task at each interval, until it meets a refusal. It logs when the outcome changes, and a lasting failure each minute.
-func (f *follower) repeat(ctx context.Context, log *slog.Logger, good, bad string, task func() error) error {
+// repeat does a task now, and so far into each interval, until it meets a refusal. It logs when the outcome changes, and a lasting failure each minute.
+func (f *follower) repeat(ctx context.Context, phase time.Duration, log *slog.Logger, good, bad string, task func() error) error {
 	var complained time.Time
 	for working := false; ; {
 		began := time.Now()
@@ -118,7 +118,8 @@ func (f *follower) repeat(ctx context.Context, log *slog.Logger, good, bad strin
 			complained = time.Now()
 		}
 		working = err == nil
-		if !sleep.For(ctx, f.Every-time.Since(began)) {
+		late := (time.Duration(began.UnixNano()) - phase) % f.Every
+		if !sleep.For(ctx, f.Every-late-time.Since(began)) {
 			return nil
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -107,10 +108,18 @@ func (r *round) fetchSome(ctx context.Context, from transfer.Client, ids []mailb
 	p := &packer{round: r}
 	p.puts, p.ctx = errgroup.WithContext(ctx)
 	p.puts.SetLimit(fewAtOnce)
-	err := call(p.ctx, from, askBodies, listOf(ids), &lacking, p.add)
+	err := call(p.ctx, from, askBodies, bodiesRequest{listOf(ids), r.gap()}, &lacking, p.add)
 	p.flush()
 	putErr := p.puts.Wait()
 	return append(lacking, listOf(p.wrong)...), cmp.Or(putErr, r.addCatalog(ctx, p.stored), err)
+}
+
+// gap spreads a usual round's bodies over some of its interval, as a burst would delay the side's clients. A backlog goes at full speed.
+func (r *round) gap() time.Duration {
+	if len(r.answer.Changes) == 0 {
+		return 0
+	}
+	return min(time.Millisecond, r.Every/5/time.Duration(1+len(r.missing)))
 }
 
 // A packer stores the records of one call.

@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const verbPrefix = "follow/"
@@ -26,7 +27,7 @@ const Calls = transfer.Prefix + verbPrefix
 const (
 	askNext    = "next"    // nextRequest -> nextAnswer, and a file for each part of a base
 	askStock   = "stock"   // segment.Location -> stockAnswer
-	askBodies  = "bodies"  // ids -> files of records, and the ids that it uses but lacks
+	askBodies  = "bodies"  // bodiesRequest -> files of records, and the ids that it uses but lacks
 	tellCopied = "copied"  // how long ago -> nothing
 	tellRetire = "retired" // true -> nothing
 )
@@ -50,6 +51,11 @@ type nextAnswer struct {
 type sentPart struct {
 	Part store.Part
 	Keys store.Span
+}
+
+type bodiesRequest struct {
+	IDs idList
+	Gap time.Duration // the least time for each
 }
 
 type stockAnswer struct {
@@ -145,9 +151,9 @@ func serveStock(ctx context.Context, f node.Feed, from segment.Location, w *tran
 	return w.Record(a)
 }
 
-func serveBodies(ctx context.Context, f node.Feed, ids idList, w *transfer.Writer) error {
-	sink := &recordWriter{to: w}
-	lacking, err := f.Records(ctx, ids.ids(), sink)
+func serveBodies(ctx context.Context, f node.Feed, r bodiesRequest, w *transfer.Writer) error {
+	sink := &recordWriter{ctx: ctx, to: w, gap: r.Gap, due: time.Now()}
+	lacking, err := f.Records(ctx, r.IDs.ids(), sink)
 	if err == nil {
 		err = writeItem(w, sink.gathered)
 	}
@@ -162,16 +168,21 @@ type recordWriter struct {
 	mu       sync.Mutex
 	to       *transfer.Writer
 	gathered []byte
+
+	ctx context.Context
+	gap time.Duration
+	due time.Time
 }
 
 func (w *recordWriter) Small(record []byte) error {
 	const enough = 256 << 10
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.gathered = appendFramed(w.gathered, record)
+	w.gathered, w.due = appendFramed(w.gathered, record), w.due.Add(w.gap)
 	if len(w.gathered) < enough {
 		return nil
 	}
+	sleep.For(w.ctx, time.Until(w.due))
 	defer func() { w.gathered = w.gathered[:0] }()
 	return writeItem(w.to, w.gathered)
 }
