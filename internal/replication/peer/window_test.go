@@ -52,12 +52,12 @@ func (l *path) carry(class Class) (queued time.Duration) {
 	l.sending.Lock()
 	defer l.sending.Unlock()
 	l.spend(class, l.frame, 0, l.frame, 0)
-	end := l.routes[0].sent.Load()
+	end, frame := l.routes[0].sent.Load(), l.frame
 	l.change(func() {
 		queued = l.queue()
 		l.free = time.Now().Add(queued + time.Duration(float64(l.frame)/l.rate*1e9))
 		l.answer(func() {
-			l.crossed[class].Add(l.frame)
+			l.crossed[class].Add(frame)
 			_ = l.report(l.ctx, []int64{end}, 0, time.Time{})
 		})
 	})
