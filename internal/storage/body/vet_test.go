@@ -2,10 +2,13 @@ package body_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
@@ -41,4 +44,48 @@ func TestABodyThatComesAfterItsMessageHasGoneIsCollected(t *testing.T) {
 		must.Succeed(t, s.Collect(t.Context()))
 		expect(t, s.Get(bodytest.ID(data)), body.ErrMissing)
 	})
+}
+
+func TestInAnyOrderOfEventsJustTheLinkedBodiesStay(t *testing.T) {
+	for seed := range uint64(8) {
+		fakeclock.Test(t, func(t *testing.T) {
+			disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 0))
+			s := bodytest.Open(t, disk, "")
+			var texts [8][]byte
+			var linked [len(texts)]bool
+			for i := range texts {
+				texts[i] = bodytest.Noise(100 << i)
+			}
+			for range 60 {
+				i := random.IntN(len(texts))
+				switch random.IntN(8) {
+				case 0:
+					s.Deliver(texts[i])
+					linked[i] = true
+				case 1, 2:
+					abandon(t, s, texts[i])
+				case 3, 4: // perhaps before its body has come
+					s.Link(pebble.NoSync, bodytest.ID(texts[i]))
+					s.Delete(pebble.Sync, bodytest.ID(texts[i]))
+					linked[i] = false
+				case 5:
+					s.Seal()
+				case 6:
+					must.Succeed(t, s.Collect(t.Context()))
+				case 7:
+					s.Pause()
+					disk = disk.CrashClone(vfs.CrashCloneCfg{})
+					s.Stop()
+					s = bodytest.Open(t, disk, "")
+				}
+			}
+			must.Succeed(t, s.Collect(t.Context()))
+			for i, text := range texts {
+				err := s.Get(bodytest.ID(text))
+				if linked[i] != (err == nil) {
+					t.Errorf("seed %d: body %d is linked: %v, and reading it gives the error %v", seed, i, linked[i], err)
+				}
+			}
+		})
+	}
 }

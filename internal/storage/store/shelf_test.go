@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -247,5 +248,32 @@ func TestMoreShelvesThanDescriptorsAreReadWithoutTheManifest(t *testing.T) {
 		if got := valuesOf(merged.Account(fmt.Sprint("u", i))); got != "xx" {
 			t.Errorf("account %d has %q", i, got)
 		}
+	}
+}
+
+// Bug B70.
+func TestAShelfThatIsCompactedEarlyHidesNoLogWithoutTheManifest(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := openIn(t, fs)
+	for _, neighbour := range []shelf{{1}, {3}} {
+		must.Succeed(t, s.db.Set(append(neighbour.prefixOf("max"), 'x'), nil, pebble.NoSync))
+	}
+	must.Succeed(t, s.db.Flush())
+	commitKeys(t, s.Account("ann"), 1, "only in the log")
+	reader := s.db.NewSnapshot() // which has the compaction keep sequence numbers
+	late := func(w *sstable.Writer) error { return w.Set(append(shelf{2}.prefixOf("zoe"), 'x'), nil) }
+	must.Succeed(t, s.ingest([]table{late}, s.Sync))
+	must.Succeed(t, s.db.Compact(t.Context(), []byte{shelfKey}, []byte{shelfKey + 1}, false))
+	must.Succeed(t, reader.Close())
+	defer s.Close()
+
+	merged := newStore(s.opts)
+	merged.db = must.Get(pebble.Open("new", &pebble.Options{FS: fs, Logger: quiet{pebble.DefaultLogger}}))(t)
+	defer merged.db.Close()
+	image := fs.CrashClone(vfs.CrashCloneCfg{})
+	tables, logs := numbered(must.Get(image.List("/data/meta"))(t), tableSuffix), must.Get(readLogs(image, "/data/meta"))(t)
+	must.Succeed(t, mergeInto(merged.db, image, "/data/meta", tables, logs))
+	if got := valuesOf(merged.Account("ann")); got != "only in the log" {
+		t.Errorf("the account has %q", got)
 	}
 }

@@ -163,7 +163,10 @@ func (m *merger) each(visit func(key, value []byte) error) error {
 			}
 		}
 		if key := c.key.UserKey; !bytes.Equal(key, last) {
-			last, m.highest = append(last[:0], key...), max(m.highest, c.key.SeqNum())
+			last = append(last[:0], key...)
+			if key[0] != shelfKey { // a shelf never was in a log, so it may be later than one that is still to be flushed
+				m.highest = max(m.highest, c.key.SeqNum())
+			}
 			for ; len(m.erased) > 0 && bytes.Compare(m.erased[0].from, key) <= 0; m.erased = m.erased[1:] {
 				over = append(over, m.erased[0])
 			}
