@@ -183,3 +183,34 @@ func TestANewKeyReadsAllFromThenOnAndTheOldOneWhatCameBefore(t *testing.T) {
 		s.expectInbox(0, want)
 	}
 }
+
+// Bug K60.
+func TestDamageThatNobodyMendsCostsOnlyTheMailThatItTouches(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	s.encrypt()
+	want := s.deliver(s.A, 0, 200<<10, 200<<10, 200<<10)
+	s.awaitLink()
+	f := s.follow()
+	s.awaitCopy(s.A, s.B)
+	f.kill()
+	spoil := func(pattern string) {
+		paths, _ := s.objects(pattern)
+		data := must.Get(os.ReadFile(paths[0]))(t)
+		data[len(data)/2] ^= 1
+		must.Succeed(t, os.WriteFile(paths[0], data, 0o600))
+		s.refuses("is damaged", s.A, "backup", "--check", s.target)
+	}
+	spoil("catalogs/*")
+	s.emptyInbox(s.A, 0)
+	s.read(s.A, "restore", "account", s.target, pair.User(0))
+	s.expectInbox(0, want)
+
+	must.Succeed(t, os.RemoveAll(s.target))
+	f = s.follow()
+	s.awaitCopy(s.A, s.B)
+	f.kill()
+	spoil("packs/*")
+	s.burnDown("")
+	s.refuses("lacks 1 message,", s.A, append([]string{"restore", "server", s.target}, s.reading...)...)
+}

@@ -17,7 +17,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/ops/backup"
-	"twinbox.dev/twinbox/internal/ops/backup/target"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/store"
@@ -105,47 +104,24 @@ func (s *shelf) Fetch(ctx context.Context, ids []mailbox.ContentID) error {
 	if err != nil {
 		return err
 	}
-	byPack := map[string][]place{}
-	for _, id := range sortedSet(ids) {
-		pack, at := x.find(id)
-		if pack != "" {
-			byPack[pack] = append(byPack[pack], at)
-		}
+	wanted := wants{ids: map[shortID]wish{}}
+	for _, id := range ids {
+		wanted.ids[short(id)] = forAMessage
 	}
-	return each(ctx, manyAtOnce, slices.Collect(maps.Keys(byPack)), func(ctx context.Context, _ int, pack string) error {
-		return s.fetchFrom(ctx, pack, byPack[pack])
-	})
-}
-
-// fetchFrom reads only some records of a pack, and any small gaps between them. What is damaged is then lacking.
-func (s *shelf) fetchFrom(ctx context.Context, name string, places []place) error {
-	const gap = 16 << 10
-	stored := &remote{ctx: ctx, from: s.Target, Object: s.objects[name]}
-	var pack io.ReaderAt = stored
-	if len(s.header.Recipients) > 0 {
-		plain, err := s.identities.Decrypt(stored, stored.Size)
-		if err != nil {
-			return stored.err
+	keep := func(id mailbox.ContentID, record []byte) error {
+		if !wanted.take(id) {
+			return nil
 		}
-		pack = plain
+		return s.put(short(id), record)
 	}
-	slices.SortFunc(places, func(p, q place) int { return cmp.Compare(p.offset, q.offset) })
-	for n := 1; len(places) > 0; places, n = places[n:], 1 {
-		for n < len(places) && places[n].offset < places[n-1].end()+gap {
-			n++
-		}
-		start := places[0].offset
-		run := make([]byte, places[n-1].end()-start)
-		if _, _ = pack.ReadAt(run, int64(start)); stored.err != nil {
-			return stored.err
-		}
-		for _, p := range places[:n] {
-			if err := s.put(p.id, run[p.offset-start:p.end()-start]); err != nil {
-				return err
-			}
-		}
+	if err := s.pick(ctx, x, &wanted, keep); err != nil || len(wanted.ids) == 0 {
+		return err
 	}
-	return nil
+	unlisted := maps.Clone(s.needs) // a catalog may be damaged
+	for _, pack := range x.packs {
+		delete(unlisted, pack.name)
+	}
+	return s.eachPack(ctx, unlisted, func(pack []byte) error { return eachRecord(pack, keep) })
 }
 
 func (s *shelf) crypt(id shortID, record []byte) []byte {
@@ -192,23 +168,4 @@ type released struct{ *segment.Reader }
 func (r released) Close() error {
 	r.Release()
 	return nil
-}
-
-// remote is an object as a file. It remembers a failure of the target's, which is not damage.
-type remote struct {
-	target.Object
-	ctx  context.Context
-	from target.Target
-	err  error
-}
-
-func (r *remote) ReadAt(p []byte, offset int64) (int, error) {
-	n := max(0, min(int64(len(p)), r.Size-offset))
-	if err := r.from.ReadAt(r.ctx, r.Name, p[:n], offset); err != nil {
-		r.err = unlessDamage(err)
-		return 0, err
-	} else if int(n) < len(p) {
-		return int(n), io.EOF
-	}
-	return len(p), nil
 }

@@ -131,8 +131,8 @@ func (x *index) drop(among int, gone func(pack string) bool) {
 	}
 }
 
-// readIndex also describes the catalogs. It passes over packs that are missing or damaged, and tells of the catalogs that are.
-func (l listing) readIndex(ctx context.Context, catalogs []catalog, unsound func(error)) (*index, error) {
+// readIndex also describes the catalogs. It tells of those that are missing or damaged.
+func (l listing) readIndex(ctx context.Context, catalogs []catalog, takes func(pack string) bool, unsound func(error)) (*index, error) {
 	x := new(index)
 	for some := range slices.Chunk(catalogs, manyAtOnce) {
 		read, faults := make([][]contents, len(some)), make([]error, len(some))
@@ -152,7 +152,7 @@ func (l listing) readIndex(ctx context.Context, catalogs []catalog, unsound func
 			}
 			some[i].describe(all)
 			for _, pack := range all {
-				if l.sound(pack.Pack) {
+				if takes(pack.Pack) {
 					x.add(pack)
 				}
 			}

@@ -86,7 +86,7 @@ func (f *follower) load(ctx context.Context) error {
 		return err
 	}
 	f.catalogs = l.catalogs()[keysOf(f.To.Names())]
-	f.index, err = l.readIndex(ctx, f.catalogs, func(why error) {
+	f.index, err = l.readIndex(ctx, f.catalogs, l.sound, func(why error) {
 		f.Log.Warn("the mail that a catalog listed will be copied again", "err", why)
 	})
 	for _, c := range f.catalogs {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -93,40 +92,18 @@ func (m *moment) addChanges(ctx context.Context, to store.Assembly) (err error) 
 	return err
 }
 
-// importAll asks the catalogs only for what the moment's own packs don't give. It may have been copied since.
+// importAll asks the catalogs only for what the moment's sound packs don't give. That may be in a damaged one, or have been copied since.
 func (m *moment) importAll(ctx context.Context, to *body.Store, wanted *wants) error {
-	if err := m.importPacks(ctx, to, wanted, m.needs); err != nil || len(wanted.ids) == 0 {
+	err := m.eachPack(ctx, m.needs, func(pack []byte) error { return importPack(to, wanted, pack) })
+	if err != nil || len(wanted.ids) == 0 {
 		return err
 	}
 	x, err := m.index(ctx)
 	if err != nil {
 		return err
 	}
-	others := map[string]bool{}
-	for id := range wanted.ids {
-		pack, _ := x.findShort(id)
-		if !m.needs[pack] {
-			others[pack] = true
-		}
-	}
-	return m.importPacks(ctx, to, wanted, others)
-}
-
-func (m *moment) index(ctx context.Context) (*index, error) {
-	return m.readIndex(ctx, m.catalogs()[keysOf(m.header.Recipients)], func(error) {}) // its mail is then lacking
-}
-
-// importPacks passes over one that is damaged, as the rest is still worth having.
-func (m *moment) importPacks(ctx context.Context, to *body.Store, wanted *wants, objects map[string]bool) error {
-	return each(ctx, fewAtOnce, slices.Collect(maps.Keys(objects)), func(ctx context.Context, _ int, name string) error {
-		if !strings.HasPrefix(name, packsDir) {
-			return nil
-		}
-		pack, err := m.open(ctx, name)
-		if err != nil {
-			return unlessDamage(err)
-		}
-		return importPack(to, wanted, pack)
+	return m.pick(ctx, x, wanted, func(_ mailbox.ContentID, record []byte) error {
+		return importPack(to, wanted, appendFramed(nil, record))
 	})
 }
 

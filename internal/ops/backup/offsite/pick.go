@@ -1,0 +1,115 @@
+package offsite
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/ops/backup/target"
+)
+
+// eachPack visits the packs among some objects, several at once. It passes over one that is damaged.
+func (m *moment) eachPack(ctx context.Context, objects map[string]bool, visit func(pack []byte) error) error {
+	return each(ctx, fewAtOnce, slices.Collect(maps.Keys(objects)), func(ctx context.Context, _ int, name string) error {
+		if !strings.HasPrefix(name, packsDir) {
+			return nil
+		}
+		pack, err := m.open(ctx, name)
+		if err != nil {
+			return unlessDamage(err)
+		}
+		return visit(pack)
+	})
+}
+
+// index has the damaged packs too, as most of their records are sound.
+func (m *moment) index(ctx context.Context) (*index, error) {
+	listed := func(pack string) bool { return m.objects[pack].Size > 0 }
+	return m.readIndex(ctx, m.catalogs()[keysOf(m.header.Recipients)], listed, func(error) {})
+}
+
+// pick reads only the wanted records, and visits those that are sound, several at once.
+func (m *moment) pick(ctx context.Context, x *index, wanted *wants, visit func(mailbox.ContentID, []byte) error) error {
+	byPack := map[string][]place{}
+	for id := range wanted.ids {
+		pack, at := x.findShort(id)
+		if pack != "" {
+			byPack[pack] = append(byPack[pack], at)
+		}
+	}
+	return each(ctx, manyAtOnce, slices.Collect(maps.Keys(byPack)), func(ctx context.Context, _ int, pack string) error {
+		return m.pickFrom(ctx, pack, byPack[pack], visit)
+	})
+}
+
+// pickFrom also reads any small gaps between the records.
+func (m *moment) pickFrom(ctx context.Context, name string, places []place, visit func(mailbox.ContentID, []byte) error) error {
+	const gap = 16 << 10
+	stored := &remote{ctx: ctx, from: m.Target, Object: m.objects[name]}
+	var pack io.ReaderAt = stored
+	if len(m.header.Recipients) > 0 {
+		plain, err := m.identities.Decrypt(stored, stored.Size)
+		if err != nil {
+			return stored.err
+		}
+		pack = plain
+	}
+	slices.SortFunc(places, func(p, q place) int { return cmp.Compare(p.offset, q.offset) })
+	for n := 1; len(places) > 0; places, n = places[n:], 1 {
+		for n < len(places) && places[n].offset < places[n-1].end()+gap {
+			n++
+		}
+		start := places[0].offset
+		run := make([]byte, places[n-1].end()-start)
+		readPastDamage(pack, run, int64(start))
+		if stored.err != nil {
+			return stored.err
+		}
+		for _, p := range places[:n] {
+			record := run[p.offset-start : p.end()-start]
+			id := mailbox.ContentID(record)
+			if !isBodyOf(m.codec, id, record) {
+				continue
+			}
+			if err := visit(id, record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readPastDamage leaves out each chunk of an age file that can't be decrypted.
+func readPastDamage(pack io.ReaderAt, p []byte, offset int64) {
+	const chunk = 64 << 10
+	for at := offset; at < offset+int64(len(p)); at += chunk - at%chunk {
+		n, _ := pack.ReadAt(p[at-offset:], at) // the records' own checks will tell
+		at += int64(n)
+	}
+}
+
+// remote is an object as a file. It remembers a failure of the target's, which is not damage.
+type remote struct {
+	target.Object
+	ctx  context.Context
+	from target.Target
+	err  error
+}
+
+func (r *remote) ReadAt(p []byte, offset int64) (int, error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	n := max(0, min(int64(len(p)), r.Size-offset))
+	if err := r.from.ReadAt(r.ctx, r.Name, p[:n], offset); err != nil {
+		r.err = unlessDamage(err)
+		return 0, err
+	} else if int(n) < len(p) {
+		return int(n), io.EOF
+	}
+	return len(p), nil
+}
