@@ -71,6 +71,16 @@ It was half as slow again as an empty disk, though no body crossed: each offered
 Now, if the Bloom filter knows seven eighths of an offer, and one in 64 of those are really here, the side believes it about the rest. That is safe because offers are only a short cut:
 [the watermark's check](watermark.md) looks at every entry before the pair is safe. The sample catches a disk that has its index but has lost segments. With large mail a backup saves the bytes too.
 
+## Narrow and long links
+`wide` on four busy cores, in turn, against 294e0dbc. The later build has other changes too.
+
+| safe, s | before | after |
+| --- | --- | --- |
+| 10 Mbit/s and 20 ms | 6.76; 6.76 | 6.80; 6.69 |
+| 1 Gbit/s and 80 ms | 6.54; 6.70 | **7.19; 7.02** |
+
+That loss is not traced. One suspect is that half of such a link's 16 offers now take turns. A trial without that took 6.78 s once, and the machine was then too busy to repeat it.
+
 ## What we didn't
 - **Runs sent unasked to a blank disk.** Offering and asking were under a tenth of the CPU for bodies of 350 bytes, and next to nothing for real mail. It would be a second path, and a restored backup needs the first. Their locks are now taken once for each run.
 - **Reading records of over 512 KiB in the order of the disk,** with the rest. They go first, as they did. In the other order a FETCH behind a backlog on a narrow link took 179 ms, where its story allows 160.
