@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/ops/manage"
 	"twinbox.dev/twinbox/internal/support/client"
 )
@@ -202,4 +203,22 @@ func TestCommandsUnderLoadAndCrashesTakeOnlyWhatTheyName(t *testing.T) {
 		expect(t, p.A, "mail search "+pair.User(u)+" --folder INBOX", 0, `^(.* kind-keep\d+\n)+$`)
 	}
 	t.Logf("%d rounds for one user, and %d commands", rounds[0].Load(), commandsDone.Load())
+}
+
+func TestAnOperatorsSearchUsesTheIndexButBeginsNoneForAllAccounts(t *testing.T) {
+	t.Parallel()
+	p, ann, bob := pairtest.Start(t, pair.Options{Users: 2}), pair.User(0), pair.User(1)
+	awaitLink(t, p)
+	for _, user := range []string{ann, bob} {
+		must.Succeed(t, deliver(p.A.LMTP, user, "Dinner"))
+		must.Succeed(t, deliver(p.A.LMTP, user, "Luncheon"))
+	}
+	expect(t, p.A, "mail search --all --text unche", 0, `^(.* Luncheon\n){2}$`)
+	expect(t, p.A, "mail search "+ann+" --text unche", 0, `^.* Luncheon\n$`)
+	must.Succeed(t, watch.AwaitIndexed(t.Context(), p.A.Admin))
+	expect(t, p.A, "mail search --all --text unche", 0, `^(.* Luncheon\n){2}$`)
+	expect(t, p.A, "mail search "+ann+" --subject inner", 0, `^.* Dinner\n$`)
+	if n := must.Get(watch.MetricsOf(t.Context(), p.A.Admin))(t).RuledOut; n != 2 {
+		t.Errorf("the index ruled out %d messages; want one of Ann's for each search", n)
+	}
 }

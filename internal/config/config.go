@@ -38,6 +38,7 @@ type Config struct {
 	MaxHeldSize        Size     `toml:"max_held_size"` // of one account's deleted mail, under a legal hold
 	KeepRemoved        Duration `toml:"keep_removed"`
 	ScrubInterval      Duration `toml:"scrub_interval"`
+	SearchIndex        bool     `toml:"search_index"`
 	// DiskBudget defers new mail before the bodies take more than this. The gain was not measured. It is off because mail is deferred
 	// anyway when the disk is nearly full. Set it if other programs or servers share the disk. journal/full-disk.md has that reserve; no
 	// entry weighs this key.
@@ -148,6 +149,7 @@ func defaults() Config {
 		MaxHeldSize:        50 << 30,
 		KeepRemoved:        Duration{30 * day},
 		ScrubInterval:      Duration{7 * day},
+		SearchIndex:        true,
 		MailLog:            true,
 		LogFormat:          "text",
 		IMAP: IMAP{

@@ -21,6 +21,7 @@ import (
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/fulltext"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -53,6 +54,8 @@ type Options struct {
 	Accepted                                func()                                        // is called once the data folder has been, and before the peer is looked for
 	Filter                                  backend.Filter
 	AwaitScripts                            bool // see replica.Options
+	NoSearchIndex                           bool
+	IndexingShare                           func(ctx context.Context, account string) (backend.Turn, func()) // see fulltext.Options
 	Dial                                    func(ctx context.Context, network, address string) (net.Conn, error)
 	Log                                     *slog.Logger
 }
@@ -109,6 +112,7 @@ func Open(o Options) (*Node, error) {
 	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate, ValidityOffset: o.ValidityOffset,
 		MayMeet: o.MayMeet, Accounts: o.Accounts, Uptime: o.Uptime, Filter: o.Filter, AwaitScripts: o.AwaitScripts, MetadataReads: &metadataReads, BodyReads: &bodyReads,
 		KeepDeleted: o.KeepDeleted, MaxHeld: o.MaxHeld, Memory: cmp.Or(o.Memory, store.Memory()),
+		Search: fulltext.Options{FS: o.FS, Dir: o.FS.PathJoin(o.Data, "search"), Off: o.NoSearchIndex, Share: o.IndexingShare, Log: o.Log},
 		Timing: protocol.Timing{Lease: o.Lease, Wait: cmp.Or(o.Wait, o.Lease/8)}, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})
 	n.readFollowed(o.Data)
 	n.close = sync.OnceValue(n.shutDown)

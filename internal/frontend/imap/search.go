@@ -215,11 +215,15 @@ func (s *session) find(c command.Search, found *hits) error {
 			return err
 		}
 	}
-	matches, err := s.compile(c.Key, c.Charset)
+	uids, err := s.candidates(c.Key)
 	if err != nil {
 		return err
 	}
-	uids, err := s.candidates(c.Key)
+	index, err := s.askIndex(c, uids.GetCardinality())
+	if err != nil {
+		return err
+	}
+	matches, err := s.compile(c.Key, c.Charset, index)
 	if err != nil {
 		return err
 	}
@@ -228,6 +232,7 @@ func (s *session) find(c command.Search, found *hits) error {
 		return err
 	}
 	uids.AndNot(skipped)
+	uids.AndNot(index.ruledOut(c.Key))
 	// A webmail asks one of these for each page that it shows.
 	if s.view.gone.IsEmpty() && !slices.ContainsFunc(c.Key.Keys, func(k command.Key) bool { return !isAll(k) && !isUndeleted(k) }) {
 		if slices.ContainsFunc(c.Key.Keys, isUndeleted) {
@@ -295,11 +300,11 @@ func (s *session) candidates(all command.Key) (*roaring.Bitmap, error) {
 
 type predicate func(*candidate) bool
 
-func (s *session) compile(k command.Key, charset string) (predicate, error) {
+func (s *session) compile(k command.Key, charset string, index exclusions) (predicate, error) {
 	within := func(n int64) bool { return k.Least <= n && n <= k.Most }
 	switch k.Kind {
 	case command.And, command.Or, command.Not:
-		return s.compileGroup(k, charset)
+		return s.compileGroup(k, charset, index)
 	case command.InSequence, command.InUIDs:
 		// Ranges, as a bitmap for each of thousands of keys could take a gigabyte.
 		ranges, saved := s.view.ranges(k.Set, k.Kind == command.InUIDs), s.view.saved
@@ -337,9 +342,11 @@ func (s *session) compile(k command.Key, charset string) (predicate, error) {
 		day, err := m.SentDay()
 		return within(day.Unix()), err
 	}
-	kind := summaryForKey(k)
+	kind, ruledOut := summaryForKey(k), index[textKeyOf(k)]
 	return func(c *candidate) bool {
 		switch {
+		case ruledOut != nil && ruledOut.Contains(uint32(c.UID)):
+			return false
 		case c.parsed == nil && kind == searchSummary && c.text != "":
 			return c.text.Contains(k.Field, pattern)
 		case c.parsed == nil && kind == fieldsSummary:
@@ -350,10 +357,10 @@ func (s *session) compile(k command.Key, charset string) (predicate, error) {
 }
 
 // compileGroup puts the cheap keys first, so that most messages are never opened.
-func (s *session) compileGroup(k command.Key, charset string) (predicate, error) {
+func (s *session) compileGroup(k command.Key, charset string, index exclusions) (predicate, error) {
 	var members []predicate
 	for _, inner := range slices.SortedStableFunc(slices.Values(k.Keys), func(a, b command.Key) int { return cost(a) - cost(b) }) {
-		member, err := s.compile(inner, charset)
+		member, err := s.compile(inner, charset, index)
 		if err != nil {
 			return nil, err
 		}

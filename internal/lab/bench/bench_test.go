@@ -95,7 +95,7 @@ func TestEachBenchmarkRuns(t *testing.T) {
 	together(t, map[string]func(*testing.T){
 		"steady":    passes("steady --mailboxes 10 --rate 50 --duration 1s", "replicated_per_s", "lag_samples", "disk_mib_s"),
 		"kill":      passes("steady --mailboxes 10 --rate 20 --duration 2s --kill", "after_samples"),
-		"wide":      passes(catchup+"wide --unchanged 5 --depth 2", "catchup_s", "current_s", "safe_s", "copy_s", "peak_rss_mib"),
+		"wide":      passes(catchup+"wide --unchanged 5 --depth 2 --indexed", "catchup_s", "current_s", "safe_s", "copy_s", "peak_rss_mib"),
 		"rebuild":   passes(catchup+"rebuild", "safe_s", "copy_s"),
 		"split":     passes(catchup+"split --round-trip 10ms --link-mbit 100", "catchup_s", "link_full_percent"),
 		"day":       passes(catchup+"day --depth 5 --mean 2000 --messages 60 --changes 90 --commands 200", "safe_s", "cpu_ms_per_change", "command_samples"),
@@ -105,6 +105,7 @@ func TestEachBenchmarkRuns(t *testing.T) {
 		"old":       passes("old --messages 400 --large 100 --mailboxes 4 --months 2 --stores old --rows listing,catchup,collect --duration 300ms --live 20 --backlog 5", "old.collect.open_samples"),
 		"sessions":  passes("sessions --count 10 --rest 0s", "rss_after_mib"),
 		"herd":      passes("herd --sessions 20 --cores 0 --scheme PLAIN --listed 10 --rate 20", "back_99_s", "ack_samples", "first_listing_vs_repeat"),
+		"search":    passes("search --mib 0.3 --mean 2000 --queries 1 --prose ../../../docs", "index_percent", "word.found", "part.scan_p50_ms"),
 		"bulk":      passes("bulk --messages 100", "expunge_s"),
 		"flags":     passes("flags --sessions 8 --duration 300ms", "store_p50_ms"),
 		"pipeline":  passes("pipeline --commands 10 --mean 2000", "b.store_s"),

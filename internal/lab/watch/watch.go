@@ -123,6 +123,7 @@ type Metrics struct {
 	Started           float64 // tells one process from the next
 	CPUSeconds, RSS   float64
 	Indexing          bool // for searches
+	RuledOut          int  // messages that the index has spared them
 }
 
 // MetricsOf asks a side.
@@ -146,6 +147,7 @@ func MetricsOf(ctx context.Context, admin string) (Metrics, error) {
 		Link:    Link{Up: values["twinbox_linked"] == 1, Count: int(count)},
 		Current: values["twinbox_current"] == 1, CaughtUp: values["twinbox_caught_up"] == 1,
 		Started: values["process_start_time_seconds"], Indexing: values["twinbox_search_pending_accounts"] > 0,
+		RuledOut:   int(values["twinbox_search_skipped_messages_total"]),
 		CPUSeconds: values["process_cpu_seconds_total"], RSS: values["process_resident_memory_bytes"],
 	}, nil
 }

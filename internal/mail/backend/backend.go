@@ -147,6 +147,9 @@ type Account interface {
 	// Summarize offers something that has been worked out from a body, and from nothing else, to be kept for as
 	// long as the body is. It may be dropped at any time, and is if it exceeds MaxSummary. Its calls may overlap any others.
 	Summarize(f mailbox.FolderID, kind SummaryKind, e mailbox.Entry, summary string)
+	// RuledOut returns UIDs that the account's search index knows not to match a term. Any others may, or may not.
+	// It checks no rights and never waits for the peer, so use it only on UIDs that another call has returned.
+	RuledOut(ctx context.Context, f Ref, q Inquiry) *roaring.Bitmap
 
 	// The changes below also accept withdrawn UIDs. One that went for want of a body can't be copied, moved or marked \Deleted: that is mailbox.ErrExpunged.
 

@@ -212,7 +212,11 @@ func (j job) forFolder(ctx context.Context, account backend.Account, of auth.Acc
 		return err
 	}
 	matcher := j.Query.matcher()
-	err := eachBatch(ctx, account, f.Name, func(ref backend.Ref, entries []mailbox.Entry) (err error) {
+	var inquiries []backend.Inquiry
+	for _, term := range matcher.terms {
+		inquiries = append(inquiries, backend.Inquiry{Term: term, Turn: backend.Unpaced, Passing: j.All})
+	}
+	err := eachBatch(ctx, account, f.Name, inquiries, func(ref backend.Ref, entries []mailbox.Entry) (err error) {
 		var found []*Message
 		var uids []mailbox.UID
 		var bodies []mailbox.ContentID
@@ -256,11 +260,14 @@ func (j job) reportLost(of auth.Account, folder string) error {
 // batchSize bounds one change, which all accounts' mail waits behind.
 const batchSize = 256
 
-// eachBatch visits the messages that a folder has now, in order of UID, until visit fails.
-func eachBatch(ctx context.Context, account backend.Account, folder string, visit func(backend.Ref, []mailbox.Entry) error) error {
+// eachBatch visits the messages that a folder has now, in order of UID, until visit fails. It skips those that any of the inquiries rules out.
+func eachBatch(ctx context.Context, account backend.Account, folder string, inquiries []backend.Inquiry, visit func(backend.Ref, []mailbox.Entry) error) error {
 	status, index, err := account.Select(ctx, folder)
 	if err != nil {
 		return err
+	}
+	for _, q := range inquiries {
+		index.All.AndNot(account.RuledOut(ctx, status.Ref, q))
 	}
 	for all := index.All.Iterator(); all.HasNext() && err == nil; {
 		var uids []mailbox.UID

@@ -24,6 +24,7 @@ func subscriptions() []subscription {
 		on(protocol.EventUnfinished, (*account).goOn),
 		on(protocol.EventHandoff, (*account).startHandoffs),
 		{protocol.EventFreed, func(a *account, e protocol.Events) { a.r.opts.Bodies.Freed(e.Freed) }},
+		{protocol.EventStepped, (*account).tellSearchIndex},
 		on(protocol.EventRevived, func(a *account) { a.r.counts.revived.Add(1) }),
 		on(protocol.EventLateMail, (*account).noteLateMail),
 		on(protocol.EventStepped, func(a *account) { a.r.noteVacated(a.name, a.ledger) }),

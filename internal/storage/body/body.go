@@ -149,6 +149,9 @@ func (s *Store) Sync() error { return s.collector.sync() }
 // Full reports whether new bodies are being refused for want of space.
 func (s *Store) Full() bool { return s.space.admit() != nil }
 
+// NearlyFull reports whether they are, or soon will be.
+func (s *Store) NearlyFull() bool { return s.space.low() }
+
 // Quiet returns how long ago the disk last finished a write.
 func (s *Store) Quiet() time.Duration { return s.segments.Pulse.Quiet() }
 
