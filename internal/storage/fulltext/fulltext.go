@@ -71,6 +71,7 @@ type Index struct {
 	urgent, routine *queue
 	desks           desks
 
+	stored             atomic.Int64 // the accounts' sizes
 	skipped, unindexed atomic.Int64
 }
 
@@ -97,6 +98,7 @@ func (x *Index) Run(ctx context.Context) {
 			}
 		})
 	}
+	x.watchRoom(ctx)
 	workers.Wait()
 	for _, a := range x.accounts.Range {
 		a.(*account).end()
@@ -131,6 +133,7 @@ func (x *Index) resumeDir(dir string) error {
 	}
 	used, err := x.Mail.Usage(name)
 	a := x.begin(name)
+	a.weigh()
 	a.leastBytes.Store(used.Bytes)
 	a.tendWithin(atLeisure(used.Bytes))
 	return err
@@ -170,6 +173,7 @@ func (x *Index) Changed(name string, bytes int64, dropped bool) {
 
 // Stats describes the indexes. The counters start at zero, and count a message once for each term that is searched for.
 type Stats struct {
+	Bytes     int64 // on the disk
 	Pending   int64 // accounts that are being indexed, or wait for a worker
 	RuledOut  int64 // messages that searches did not have to read
 	Unindexed int64 // messages that searches found in no index
@@ -177,7 +181,7 @@ type Stats struct {
 
 // Stats takes a step for each account that has an index.
 func (x *Index) Stats() Stats {
-	s := Stats{RuledOut: x.skipped.Load(), Unindexed: x.unindexed.Load()}
+	s := Stats{Bytes: x.stored.Load(), RuledOut: x.skipped.Load(), Unindexed: x.unindexed.Load()}
 	for _, a := range x.accounts.Range {
 		if a.(*account).pending() {
 			s.Pending++

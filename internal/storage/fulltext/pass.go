@@ -60,7 +60,7 @@ func (p *pass) run() (err error) {
 	if err != nil {
 		return err
 	}
-	if len(folders) == 0 {
+	if len(folders) == 0 || p.excess() > 0 {
 		return p.removeIndex()
 	}
 	if err := errors.Join(p.remove(draftFile), p.takeStock(folders)); err != nil {
@@ -70,7 +70,7 @@ func (p *pass) run() (err error) {
 		return nil
 	}
 	defer p.edition.Add(1)
-	if p.Mail.Crowded() {
+	if p.crowded() {
 		return p.removeEach((*holding).stale)
 	}
 	switch err := p.build(); {
@@ -136,7 +136,7 @@ func (p *pass) takeStock(folders []mailbox.FolderID) error {
 		if err != nil {
 			return err
 		}
-		if len(l.rows) > pageSize && !p.Mail.Crowded() {
+		if len(l.rows) > pageSize && !p.crowded() {
 			_ = p.saveListing(id, l) // searches can do without it
 			saved = append(saved, listingFile(id))
 		}

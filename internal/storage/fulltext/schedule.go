@@ -35,6 +35,7 @@ type account struct {
 	name       string
 	atDesk     *semaphore.Weighted
 	edition    atomic.Int64 // rises after its lexicons have changed
+	size       atomic.Int64 // of its files
 	leastBytes atomic.Int64 // of mail that it has had since its last pass began
 
 	mu    sync.Mutex
@@ -134,6 +135,7 @@ func (a *account) takeTurn(ctx context.Context) {
 		a.Log.Warn("can't update a search index yet, so the account's searches may be slow", "account", a.name, "error", err)
 		a.tendWithin(retryAfter)
 	}
+	a.weigh()
 	if p.unfinished && a.advance(tended, hurried) {
 		a.urgent.add(a)
 	} else {
