@@ -109,12 +109,8 @@ func (r *rig) restartIndexed(ctx context.Context) error {
 }
 
 // beginIndex searches an account. Dovecot answers once it has indexed it; Twinbox scans it, and indexes it meanwhile.
-func (r *rig) beginIndex(side wire.Side, account int) error {
+func (r *rig) beginIndex(side wire.Side, account int, key string) error {
 	return r.session(side, account, func(c *client.IMAP) error {
-		key := "SUBJECT"
-		if r.RivalOnly {
-			key = "BODY"
-		}
 		_, err := do(c, "EXAMINE INBOX", "SEARCH "+key+" xyzzyx")
 		return err
 	})
@@ -125,7 +121,7 @@ func (r *rig) indexAll(ctx context.Context) error {
 	if r.pair == nil || r.RivalOnly {
 		return errNotOurs
 	}
-	err := r.each(ctx, "searching", 2*r.tally.Accounts(), func(_ context.Context, i int) error { return r.beginIndex(wire.Side(i%2), i/2) })
+	err := r.each(ctx, "searching", 2*r.tally.Accounts(), func(_ context.Context, i int) error { return r.beginIndex(wire.Side(i%2), i/2, "BODY") })
 	return errors.Join(err, watch.AwaitIndexed(ctx, r.pair.A.Admin), watch.AwaitIndexed(ctx, r.pair.B.Admin))
 }
 
@@ -135,8 +131,12 @@ func (r *rig) timeIndexing(ctx context.Context, text float64) error {
 	}
 	r.say("indexing")
 	a := r.pair.A
+	key := "SUBJECT" // so that Twinbox's scan adds little
+	if r.RivalOnly {
+		key = "BODY"
+	}
 	began, before := time.Now(), a.Usage().CPU
-	err := r.beginIndex(wire.A, 0)
+	err := r.beginIndex(wire.A, 0, key)
 	if err == nil && !r.RivalOnly {
 		err = watch.AwaitIndexed(ctx, a.Admin)
 	}

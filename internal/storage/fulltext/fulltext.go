@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
@@ -84,11 +85,6 @@ func New(o Options, mail Mail) *Index {
 
 // Run keeps the indexes current until ctx ends.
 func (x *Index) Run(ctx context.Context) {
-	sleep.For(ctx, moment) // a catch-up may be about to begin
-	for err := x.resume(); err != nil && ctx.Err() == nil; err = x.resume() {
-		x.Log.Warn("can't read the search indexes, so searches may be slow; it is safe to delete their folder", "folder", x.Dir, "error", err)
-		sleep.For(ctx, retryAfter)
-	}
 	// Each takes at most a core, and the memory of a builder. So neither kind of work can starve the other.
 	var workers sync.WaitGroup
 	for _, q := range []*queue{x.urgent, x.routine} {
@@ -98,6 +94,13 @@ func (x *Index) Run(ctx context.Context) {
 			}
 		})
 	}
+	for pause := moment; sleep.For(ctx, pause); pause = retryAfter { // a catch-up may be about to begin
+		err := x.resume(ctx)
+		if err == nil || ctx.Err() != nil {
+			break
+		}
+		x.Log.Warn("can't read the search indexes, so searches may be slow; it is safe to delete their folder", "folder", x.Dir, "error", err)
+	}
 	x.watchRoom(ctx)
 	workers.Wait()
 	for _, a := range x.accounts.Range {
@@ -106,7 +109,7 @@ func (x *Index) Run(ctx context.Context) {
 }
 
 // resume finds the indexes that an earlier run has left. It may have stopped before it had taken deleted mail out of them.
-func (x *Index) resume() error {
+func (x *Index) resume(ctx context.Context) error {
 	if x.Off {
 		return x.FS.RemoveAll(x.Dir)
 	}
@@ -114,9 +117,11 @@ func (x *Index) resume() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	for i := 0; i < len(dirs) && err == nil; i++ {
-		if i%256 == 0 {
+	const eachSecond = 256 // a few hundredths of a core, as clients are coming back just now
+	for i := 0; i < len(dirs) && err == nil && ctx.Err() == nil; i++ {
+		if i%eachSecond == 0 {
 			x.Mail.GiveWay()
+			sleep.For(ctx, time.Second)
 		}
 		err = x.resumeDir(dirs[i])
 	}
