@@ -112,7 +112,7 @@ func Open(o Options) (*Node, error) {
 	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate, ValidityOffset: o.ValidityOffset,
 		MayMeet: o.MayMeet, Accounts: o.Accounts, Uptime: o.Uptime, Filter: o.Filter, AwaitScripts: o.AwaitScripts, MetadataReads: &metadataReads, BodyReads: &bodyReads,
 		KeepDeleted: o.KeepDeleted, MaxHeld: o.MaxHeld, Memory: cmp.Or(o.Memory, store.Memory()),
-		Search: fulltext.Options{FS: o.FS, Dir: o.FS.PathJoin(o.Data, "search"), Off: o.NoSearchIndex, Share: o.IndexingShare, Log: o.Log},
+		Search: fulltext.Options{FS: o.FS, Dir: meta.SearchDir(), Off: o.NoSearchIndex, Share: o.IndexingShare, Log: o.Log},
 		Timing: protocol.Timing{Lease: o.Lease, Wait: cmp.Or(o.Wait, o.Lease/8)}, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})
 	n.readFollowed(o.Data)
 	n.close = sync.OnceValue(n.shutDown)

@@ -337,3 +337,17 @@ func TestIndexesLeaveRoomForMetadata(t *testing.T) {
 		wantStored(r, "with a third of that")
 	})
 }
+
+func TestAStartDoesNotGoThroughTheIndexes(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		begin(r)
+		r.Inject(func(_ int, op errorfs.Op) error {
+			if strings.HasPrefix(op.Path, indexes) {
+				t.Errorf("it has waited for %s", op.Path)
+			}
+			return nil
+		})
+		r.Restart(b, r.Sides[b].FS)
+	})
+}
