@@ -34,27 +34,42 @@ func (l *Ledger) HasAllThrough(p Position) bool { return l.HasHeard(p) && l.Omis
 // NoteOmission lists a message, unless the facts have what its lines would have brought.
 // A deletion finds no message if its tombstone has been pruned, and to list that would let a backup revive it.
 func (l *Ledger) NoteOmission(o Omission) {
-	m, was := l.Message(o.Message), l.omission(o.Message)
-	o.Creates = (o.Creates || was.Creates) && m == nil
-	o.Deletes = (o.Deletes || was.Deletes) && (o.Creates || m != nil && !m.Gone)
-	if l.dropOmission(o.Message); o.Creates || o.Deletes {
-		l.set(l.listKey(omittedKey, o.Message), &o)
-		l.Omissions++
-	}
+	was, listed := l.omission(o.Message)
+	o.Creates, o.Deletes = o.Creates || was.Creates, o.Deletes || was.Deletes
+	l.relist(o, listed)
 }
 
 // settleOmission is for a message that has just come, or been deleted.
 func (l *Ledger) settleOmission(id mailbox.ID) {
-	if l.Omitted(id) {
-		l.NoteOmission(Omission{Message: id})
+	o, listed := l.omission(id)
+	if listed {
+		l.relist(o, listed)
 	}
 }
 
-func (l *Ledger) omission(id mailbox.ID) (o Omission) {
-	if l.Omissions > 0 {
-		l.get(l.listKey(omittedKey, id), &o)
+// relist keeps as much of an omission as the facts still lack.
+func (l *Ledger) relist(o Omission, listed bool) {
+	m := l.Message(o.Message)
+	o.Creates = o.Creates && m == nil
+	o.Deletes = o.Deletes && (o.Creates || m != nil && !m.Gone)
+	if listed {
+		l.Omissions--
 	}
-	return o
+	if o.Creates || o.Deletes {
+		l.set(l.listKey(omittedKey, o.Message), &o)
+		l.Omissions++
+	} else if listed {
+		l.kv.Delete(l.listKey(omittedKey, o.Message))
+	}
+}
+
+func (l *Ledger) omission(id mailbox.ID) (_ Omission, listed bool) {
+	if l.Omissions <= 0 {
+		return Omission{}, false
+	}
+	var o Omission // which is on the heap
+	listed = l.get(l.listKey(omittedKey, id), &o)
+	return o, listed
 }
 
 func (l *Ledger) dropOmission(id mailbox.ID) {
