@@ -43,11 +43,15 @@ type Queued struct {
 
 // Dirty returns the next page of accounts that need a round. Start after "".
 func (s *Store) Dirty(afterAccount string) ([]Queued, error) {
-	queued, err := s.duePage([]byte{queueKey}, []byte{queueKey + 1}, afterAccount)
+	queued, err := s.queuePage(afterAccount)
 	if err != nil {
 		return nil, err
 	}
 	return s.withAwaited(queued, afterAccount)
+}
+
+func (s *Store) queuePage(afterAccount string) ([]Queued, error) {
+	return s.duePage([]byte{queueKey}, []byte{queueKey + 1}, afterAccount)
 }
 
 func (s *Store) duePage(from, to []byte, afterAccount string) ([]Queued, error) {
