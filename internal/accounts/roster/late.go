@@ -96,8 +96,8 @@ func (r *Roster) suspect(keys []string) {
 // suspectStored is for a start, as a data folder may have outlasted its machine's account files.
 func (r *Roster) suspectStored() {
 	if r.link.Replica != nil {
-		keys, _ := r.link.Replica.AccountsWithMail()               // the server is stopping, or its store has failed
-		r.suspect(slices.DeleteFunc(keys, r.review().accountsFor)) // here, as logins wait for a round
+		keys, _ := r.link.Replica.AccountsWithMail(r.review().accountsFor) // the server is stopping, or its store has failed
+		r.suspect(slices.DeleteFunc(keys, r.review().accountsFor))         // here, as logins wait for a round
 	}
 }
 

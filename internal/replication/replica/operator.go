@@ -63,13 +63,14 @@ func (r *Replica) Peek(name string, look func(*ledger.Ledger)) error {
 	return nil
 }
 
-// AccountsWithMail reads the whole store's list of them.
-func (r *Replica) AccountsWithMail() (names []string, _ error) {
+// AccountsWithMail reads the whole store's list of them, and leaves out those that are known.
+func (r *Replica) AccountsWithMail(known func(account string) bool) (names []string, _ error) {
 	if !r.enlist() {
 		return nil, store.ErrClosed
 	}
 	defer r.workers.Done()
-	err := each(r.ctx, r.store.Accounts, func(q store.Queued) error {
+	unknown := func(after string) ([]store.Queued, error) { return r.store.AccountsBut(after, known) }
+	err := each(r.ctx, unknown, func(q store.Queued) error {
 		if q.Changes > 0 {
 			names = append(names, q.Account)
 		}

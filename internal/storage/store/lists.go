@@ -66,12 +66,19 @@ func (s *Store) duePage(from, to []byte, afterAccount string) ([]Queued, error) 
 // Accounts returns the next page of accounts that have any records. Each
 // counts a change for every message, which is what a rebuild would send.
 func (s *Store) Accounts(afterAccount string) ([]Queued, error) {
+	return s.AccountsBut(afterAccount, func(string) bool { return false })
+}
+
+// AccountsBut is Accounts, but counts nothing for some, which spares reading them.
+func (s *Store) AccountsBut(afterAccount string, uncounted func(account string) bool) ([]Queued, error) {
 	now := s.db.NewSnapshot()
 	defer now.Close()
 	return page(s, after(accountKey, afterAccount), []byte{accountKey + 1}, func(it *pebble.Iterator) (Queued, error) {
 		name, _, _ := bytes.Cut(it.Key()[1:], []byte{0})
 		q := Queued{Account: string(name)}
-		q.Changes = ledger.Open(s.accountIn(now, q.Account), 0).Messages
+		if !uncounted(q.Account) {
+			q.Changes = ledger.Open(s.accountIn(now, q.Account), 0).Messages
+		}
 		it.SeekGE(after(accountKey, q.Account))
 		return q, nil
 	})
