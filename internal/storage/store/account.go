@@ -30,6 +30,7 @@ type Account struct {
 	awaited   [ledger.Ways]awaitedChange
 
 	begun  bool
+	misses misses
 	finder *pebble.Iterator
 	seen   uint32  // how many of the batch's writes the finder knows of
 	loan   *Reader // see Borrow
@@ -103,13 +104,18 @@ func (a *Account) Fail(err error) {
 func (a *Account) Begin() { a.begun = true }
 
 // Get implements ledger.KV.
-func (a *Account) Get(key []byte) (value []byte) {
+func (a *Account) Get(key []byte) []byte {
+	if a.begun {
+		return a.getInStep(key)
+	}
+	value, _, err := disk.Get(a.reader(), a.full(key), disk.Likely)
+	a.check(err)
+	return value
+}
+
+func (a *Account) find(key []byte) (value []byte) {
 	var err error
 	switch {
-	case !a.begun:
-		value, _, err = disk.Get(a.reader(), a.full(key), disk.Likely)
-		a.check(err)
-		return value
 	case a.mayGetBorrowed(key):
 		return a.getBorrowed(key)
 	case a.finder == nil:
@@ -149,7 +155,10 @@ func (a *Account) Scan(from, to []byte, visit func(key, value []byte) bool) {
 }
 
 // Set implements ledger.KV.
-func (a *Account) Set(key, value []byte) { a.check(a.writer().Set(a.full(key), value, nil)) }
+func (a *Account) Set(key, value []byte) {
+	a.misses[key[0]] = hasSome
+	a.check(a.writer().Set(a.full(key), value, nil))
+}
 
 // Delete implements ledger.KV.
 func (a *Account) Delete(key []byte) { a.check(a.writer().Delete(a.full(key), nil)) }

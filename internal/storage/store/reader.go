@@ -27,16 +27,7 @@ type borrower struct {
 	written [256]bool  // by kind; those must be read through the step's own batch
 	keys    [1024]bool // the same by a hash of the key, for lookups
 	noted   int        // how many of that batch's bytes this accounts for
-	misses  [256]uint8
 }
-
-// Each message that comes from the peer is looked for among kinds of record that most accounts have none of.
-// After so many misses in a row a scan finds that out, and the count becomes one of the other two values.
-const (
-	worthAScan = 6
-	hasNone    = worthAScan + 1
-	hasSome    = worthAScan + 2
-)
 
 // NewReader returns one that must be closed soon, as it keeps Pebble from freeing memory and disk.
 func (s *Store) NewReader() *Reader { return &Reader{s: s} }
@@ -91,25 +82,8 @@ func (a *Account) noteWrites() {
 }
 
 func (a *Account) getBorrowed(key []byte) []byte {
-	kind := key[0]
-	misses := &a.loan.misses[kind]
-	if *misses == hasNone {
-		return nil
-	}
 	value, err := a.loan.get(a.full(key))
 	a.check(err)
-	switch {
-	case value != nil, a.loan.written[kind]:
-		*misses = hasSome
-	case *misses < worthAScan:
-		*misses++
-	case *misses == worthAScan:
-		*misses = hasNone
-		a.Scan([]byte{kind}, []byte{kind + 1}, func(_, _ []byte) bool {
-			*misses = hasSome
-			return false
-		})
-	}
 	return value
 }
 

@@ -75,3 +75,26 @@ func TestAStepThatBorrowsAReaderSeesItsOwnWritesAndAllEarlierCommits(t *testing.
 		}
 	}
 }
+
+func TestAnAccountFindsTheFirstKeyOfAKindThatItHadNoneOf(t *testing.T) {
+	s := openOn(t, vfs.NewMem())
+	missOften := func(account *store.Account) {
+		for i := range byte(20) {
+			account.Begin()
+			account.Get([]byte{'r', i})
+			must.Get(account.Commit())(t)
+		}
+	}
+	writer := s.Account("u")
+	missOften(writer)
+	writer.Set([]byte("rare"), []byte("found"))
+	must.Get(writer.Commit())(t)
+	for _, account := range []*store.Account{writer, s.Account("u")} {
+		missOften(account)
+		account.Begin()
+		if string(account.Get([]byte("rare"))) != "found" {
+			t.Error("it is missed")
+		}
+		must.Get(account.Commit())(t)
+	}
+}
