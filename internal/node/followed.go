@@ -91,6 +91,12 @@ func (f Feed) check(ctx context.Context) error {
 	return nil
 }
 
+// Pair returns the id of the pair, unless this disk can't stand for its side.
+func (f Feed) Pair(ctx context.Context) (uint64, error) {
+	err := f.check(ctx)
+	return f.n.Disk().Pair, err
+}
+
 // Base is store.Store.Base.
 func (f Feed) Base(ctx context.Context, visit func(store.Part, store.Span) error) error {
 	return f.n.store.Base(ctx, visit)

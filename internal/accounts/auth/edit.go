@@ -32,12 +32,20 @@ type Editor struct {
 	changed bool
 }
 
-// RealPath follows symbolic links, as edits do.
+// RealPath follows symbolic links, as edits do, even to a file that is yet to be made.
 func RealPath(path string) string {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
+	target, err := filepath.EvalSymlinks(path)
+	if err == nil {
 		return target
 	}
-	return path
+	target, notALink := os.Readlink(path)
+	if notALink != nil || !errors.Is(err, os.ErrNotExist) { // such as a loop
+		return path
+	}
+	if !filepath.IsAbs(target) {
+		target = filepath.Join(RealPath(filepath.Dir(path)), target)
+	}
+	return RealPath(target)
 }
 
 // Edit calls change, and then saves the file, which it creates if need be.

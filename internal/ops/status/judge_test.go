@@ -23,6 +23,7 @@ func TestJudge(t *testing.T) {
 		{"WARNING: catching up: 99% done; every mailbox is current", func(a, _ *Side) { a.CaughtUp, a.Current = false, true }},
 		{"OK: linked", func(a, b *Side) { a.OffsiteBehind, b.OffsiteBehind = new(Seconds(90)), new(Seconds(9)) }},
 		{"WARNING: the off-site copy is 1m1s behind", func(a, b *Side) { a.OffsiteBehind, b.OffsiteBehind = new(Seconds(90)), new(Seconds(61)) }},
+		{"WARNING: side b is not in the off-site copy", func(a, _ *Side) { a.OffsiteBehind = new(Seconds(9)) }}, // Bug K73.
 		{"WARNING: side a's peer is lagging", func(a, _ *Side) { a.PeerLags = true }},
 		{"OK: linked", func(a, _ *Side) { a.PeerBehind, a.Awaited = 0.7, 3 }},
 		{"CRITICAL: side b can't show 3 messages", func(a, b *Side) { apart(a, b); b.Awaited = 3 }},

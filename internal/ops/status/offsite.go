@@ -33,6 +33,11 @@ func (p *Pair) judgeOffsite() {
 	if len(ages) == 0 {
 		return
 	}
+	for _, s := range p.Sides {
+		if s.OffsiteBehind == nil && s.Error == "" && p.State != Rebuilding {
+			p.note(Warning, "side %s is not in the off-site copy yet: if that lasts, see the log of `twinbox backup --follow`", s.Side)
+		}
+	}
 	behind := slices.Max(ages)
 	if p.State == Linked {
 		behind = slices.Min(ages)

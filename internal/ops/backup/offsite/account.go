@@ -6,6 +6,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -31,19 +32,36 @@ func (c *Copy) OpenAccount(ctx context.Context, key string) (*backup.Account, er
 	if err != nil {
 		return nil, err
 	}
-	others := c.points[m.point.side.Peer()].last()
-	if !m.header.InStep && m.point.at.Sub(others.at) < sameTime {
-		_, more, err := c.readAccount(ctx, others, key)
-		if err != nil {
-			return nil, err
-		}
-		addMail(then.Parcel, more.Parcel)
+	from, err := m.addPeersMail(ctx, key, then.Parcel)
+	if isDamage(err) {
+		from = fmt.Sprintf("%v; the other side's copy may have had more, but is damaged", m)
+	} else if err != nil {
+		return nil, err
 	}
 	s, err := newShelf(m)
 	if err != nil {
 		return nil, err
 	}
-	return backup.NewAccount(m.String(), key, then, s, s.file.Close), nil
+	return backup.NewAccount(from, key, then, s, s.file.Close), nil
+}
+
+// addPeersMail adds what only the other side may have had, which can have been lost long before. It says where the mail is then from.
+func (m *moment) addPeersMail(ctx context.Context, key string, to *merge.Parcel) (from string, _ error) {
+	last := m.points[m.point.side.Peer()].last()
+	if m.header.InStep || last.at.IsZero() {
+		return m.String(), nil
+	}
+	h, err := last.header(ctx, m.Target)
+	outdated := h.InStep && m.point.at.Sub(last.at) >= sameTime
+	if err != nil || outdated || !slices.Equal(h.Recipients, m.header.Recipients) {
+		return m.String(), err
+	}
+	_, more, err := m.readAccount(ctx, last, key)
+	if err != nil {
+		return "", err
+	}
+	addMail(to, more.Parcel)
+	return fmt.Sprintf("%v, and side %v at %s", m, last.side, TimeText(last.at)), nil
 }
 
 func (c *Copy) readAccount(ctx context.Context, p point, key string) (m *moment, then merge.Restorable, err error) {

@@ -3,6 +3,7 @@ package offsite
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -36,6 +37,7 @@ type follower struct {
 
 	mu       sync.Mutex // never held during I/O
 	pair     uint64
+	met      bool // a side has answered as that pair; until then Keep may be meant for another's history
 	sides    [2]trail
 	points   [2]history
 	index    *index
@@ -82,6 +84,9 @@ func (f *follower) load(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := f.meet(ctx); err != nil {
+		return err
+	}
 	if err := f.announce(ctx, l); err != nil {
 		return err
 	}
@@ -93,6 +98,29 @@ func (f *follower) load(ctx context.Context) error {
 		f.lastCatalog = c.last
 	}
 	return err
+}
+
+// meet keeps a follower that has been given the wrong target from ousting the right one.
+func (f *follower) meet(ctx context.Context) (stranger error) {
+	for i := 0; i < len(f.Servers) && f.pair != 0; i++ {
+		var pair uint64
+		soon, cancel := context.WithTimeout(ctx, silence/4)
+		err := call(soon, f.Servers[i], askPair, true, &pair, nil)
+		cancel()
+		switch {
+		case err != nil: // its rounds will say why
+		case pair == f.pair:
+			f.met = true
+			return nil
+		default:
+			stranger = f.errOtherPair()
+		}
+	}
+	return stranger
+}
+
+func (f *follower) errOtherPair() error {
+	return fmt.Errorf("%v has the copy of another pair: give each its own target", f.Target)
 }
 
 // follow copies one side. It asks the other for any body that this one lacks.

@@ -31,6 +31,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -64,6 +65,9 @@ func nameFor(prefix string, data []byte) string {
 	return prefix + strings.ToLower(rand.Text()[:6]) + sumOf(data)
 }
 
+// ourName matches those. A target may hold other files too, which must never be pruned.
+var ourName = regexp.MustCompile(`^[a-z]+/([^/]+-)?[a-z2-7]{6}[0-9a-f]{24}$`)
+
 // fieldsOf returns what an object's name says, if that is in a folder and has so many fields before its hash.
 func fieldsOf(name, dir string, n int) []string {
 	rest, within := strings.CutPrefix(name, dir+"/")
@@ -89,7 +93,9 @@ func list(ctx context.Context, t target.Target) (listing, error) {
 			return l, err
 		}
 		for _, o := range objects {
-			l.objects[o.Name] = o
+			if ourName.MatchString(o.Name) {
+				l.objects[o.Name] = o
+			}
 		}
 	}
 	return l, nil

@@ -56,6 +56,7 @@ func parsePoint(o target.Object) (p point, ok bool) {
 type header struct {
 	Format     int
 	Pair       uint64
+	Validity   uint32 // the pair's first UIDVALIDITY, which changes whenever it goes on from a copy
 	Recipients []string
 	Cursor     store.Cursor
 	InStep     bool     // the sides were linked, and had caught up

@@ -32,10 +32,11 @@ type Restored struct {
 
 // Restore fills a side's empty data folder, and writes the account files that the machine lacks.
 func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts AccountPaths) (r Restored, _ error) {
-	if len(c.points[to.Side]) == 0 {
-		return r, fmt.Errorf("%v has no copy of side %v from then: restore side %v on the other server, which will then refill this one", c, to.Side, to.Side.Peer())
+	p, err := c.pointFor(ctx, to.Side)
+	if err != nil {
+		return r, err
 	}
-	m, err := c.unlock(ctx, c.points[to.Side].last())
+	m, err := c.unlock(ctx, p)
 	if err != nil {
 		return r, err
 	}
@@ -49,6 +50,9 @@ func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts Acco
 	} else if len(different) > 0 && !c.at.IsZero() {
 		return r, fmt.Errorf("the accounts here are not as they were then, and an account that has been erased since would be erased again: move %s aside", strings.Join(different, ", "))
 	}
+	if p.side != to.Side {
+		return r, cmp.Or(writeAccounts(lacking, to), c.errOnlyPeer(to.Side))
+	}
 	var left wants
 	err = to.Fill(m.String(), func(dir string, bodyDirs []string) error {
 		if err := m.fill(ctx, dir, bodyDirs, &left); err != nil {
@@ -60,6 +64,31 @@ func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts Acco
 		return r, err
 	}
 	return Restored{From: m.String(), Peer: c.points[to.Side.Peer()].last().at, Kept: different, Lack: m.lack(ctx, &left)}, nil
+}
+
+// pointFor returns a side's last point, or its peer's if it has none that goes with that.
+// One from before the peer was restored would bring back the deletions that the restore has undone.
+func (c *Copy) pointFor(ctx context.Context, side mailbox.Side) (point, error) {
+	own, newest := c.points[side].last(), c.newest()
+	if own.at.IsZero() {
+		return newest, nil
+	}
+	ours, err := own.header(ctx, c)
+	theirs, theirErr := newest.header(ctx, c)
+	err = cmp.Or(err, theirErr)
+	if err != nil || ours.Validity == theirs.Validity {
+		return own, unlessDamage(err)
+	}
+	return newest, nil
+}
+
+func (c *Copy) errOnlyPeer(side mailbox.Side) error {
+	const remedy = "So this server gets only the account files: start it with its empty data folder, and the other side, once that is restored, will refill it"
+	last := c.points[side].last().at
+	if last.IsZero() {
+		return fmt.Errorf("%v has no copy of side %v from then. %s", c, side, remedy)
+	}
+	return fmt.Errorf("the pair has been restored since side %v was last copied, and that copy could delete mail again. %s. To use it all the same, add --at %s", side, remedy, TimeText(last))
 }
 
 func (m *moment) fill(ctx context.Context, dir string, bodyDirs []string, wanted *wants) (err error) {

@@ -124,8 +124,9 @@ func (r *round) trail() (trail, error) {
 	}
 	r.pair = cmp.Or(r.pair, r.answer.Pair)
 	if r.answer.Pair != r.pair || r.answer.Side != mailbox.A && r.answer.Side != mailbox.B {
-		return trail{}, fmt.Errorf("%v has the copy of another pair: give each its own target", r.Target)
+		return trail{}, r.errOtherPair()
 	}
+	r.met = true
 	t := &r.sides[r.answer.Side]
 	t.address = cmp.Or(t.address, r.server.Address)
 	if t.address != r.server.Address {
@@ -203,7 +204,7 @@ func (r *round) write(ctx context.Context, t trail) (err error) {
 	if err != nil {
 		return err
 	}
-	h := header{Format: format, Pair: a.Pair, Recipients: r.To.Names(), Cursor: a.Cursor, InStep: a.InStep, Lacking: len(t.lacking), Needs: slices.Sorted(maps.Keys(r.needs))}
+	h := header{Format: format, Pair: a.Pair, Validity: a.Validity, Recipients: r.To.Names(), Cursor: a.Cursor, InStep: a.InStep, Lacking: len(t.lacking), Needs: slices.Sorted(maps.Keys(r.needs))}
 	if p.Object, err = r.put(ctx, p.prefix(), encodePoint(h, sealed)); err != nil {
 		return err
 	}

@@ -25,6 +25,7 @@ const Calls = transfer.Prefix + verbPrefix
 
 // The verbs, with their requests and their answers.
 const (
+	askPair    = "pair"    // true -> its id
 	askNext    = "next"    // nextRequest -> nextAnswer, and a file for each part of a base
 	askStock   = "stock"   // segment.Location -> stockAnswer
 	askBodies  = "bodies"  // bodiesRequest -> files of records, and the ids that it uses but lacks
@@ -40,6 +41,7 @@ type nextRequest struct {
 type nextAnswer struct {
 	Side     mailbox.Side
 	Pair     uint64
+	Validity uint32
 	Label    string
 	InStep   bool
 	Cursor   store.Cursor
@@ -89,7 +91,8 @@ func Handler(n *node.Node, accounts AccountPaths) http.Handler {
 		if a.Changes, a.Cursor, err = f.Changes(ctx, r.Since[d.Side]); err != nil {
 			return err
 		}
-		a.Pair, a.Label, a.Stamp = n.Disk().Pair, f.Label(), accounts.stamp()
+		d = n.Disk() // which is now known to be sound
+		a.Pair, a.Validity, a.Label, a.Stamp = d.Pair, d.Base, f.Label(), accounts.stamp()
 		if a.Stamp != r.Accounts[d.Side] {
 			if a.Accounts, a.Stamp, err = accounts.readTogether(); err != nil {
 				return err
@@ -100,6 +103,7 @@ func Handler(n *node.Node, accounts AccountPaths) http.Handler {
 		}
 		return f.Base(ctx, func(p store.Part, keys store.Span) error { return writeItem(w, encode(sentPart{p, keys})) })
 	})
+	handle(m, n, askPair, servePair)
 	handle(m, n, askStock, serveStock)
 	handle(m, n, askBodies, serveBodies)
 	handle(m, n, tellCopied, func(_ context.Context, f node.Feed, ago time.Duration, _ *transfer.Writer) error {
@@ -136,6 +140,14 @@ const itemName = "item"
 
 func writeItem(w *transfer.Writer, data []byte) error {
 	return w.File(itemName, int64(len(data)), bytes.NewReader(data))
+}
+
+func servePair(ctx context.Context, f node.Feed, _ bool, w *transfer.Writer) error {
+	pair, err := f.Pair(ctx)
+	if err != nil {
+		return err
+	}
+	return w.Record(pair)
 }
 
 func serveStock(ctx context.Context, f node.Feed, from segment.Location, w *transfer.Writer) error {

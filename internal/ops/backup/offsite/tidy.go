@@ -28,6 +28,7 @@ func (f *follower) tidy(ctx context.Context) (err error) {
 	s := &survey{needed: map[string]bool{f.note: true}, current: map[string]bool{}, keys: map[string]bool{}}
 	f.mu.Lock()
 	s.points, s.packs = f.points, len(f.index.packs)
+	met := f.met
 	clear(f.lately)
 	f.mu.Unlock()
 	if s.listing, err = list(ctx, f.Target); err != nil {
@@ -35,7 +36,9 @@ func (f *follower) tidy(ctx context.Context) (err error) {
 	}
 	// The history ages only as points are added, so the end of a pair is not the end of its copy.
 	newest := slices.MaxFunc([]time.Time{s.points[0].last().at, s.points[1].last().at}, time.Time.Compare)
-	s.cutoff = slices.MinFunc([]time.Time{newest, time.Now()}, time.Time.Compare).Add(-f.Keep)
+	if met {
+		s.cutoff = slices.MinFunc([]time.Time{newest, time.Now()}, time.Time.Compare).Add(-f.Keep)
+	}
 	for side, h := range s.points {
 		if s.latest[side], err = s.add(ctx, h); err != nil {
 			return err

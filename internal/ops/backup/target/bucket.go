@@ -190,6 +190,13 @@ func (b *bucket) Renew(ctx context.Context, name string) error {
 	return nil
 }
 
+// mayBeLocked tells a lock from a lack of rights, which the operator must hear of.
+func (b *bucket) mayBeLocked(ctx context.Context, name string) bool {
+	const skew = 15 * time.Minute // as much as S3 allows between the clocks
+	_, until, err := b.client.GetObjectRetention(ctx, b.name, b.prefix+name, b.version(name).id)
+	return err == nil && until != nil && time.Since(*until) < skew
+}
+
 func (b *bucket) Remove(ctx context.Context, name string) error {
 	ctx, cancel := patient(ctx, 0)
 	defer cancel()
@@ -198,8 +205,9 @@ func (b *bucket) Remove(ctx context.Context, name string) error {
 		return ErrLocked
 	}
 	err := b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{VersionID: v.id})
-	switch minio.ToErrorResponse(err).StatusCode {
-	case http.StatusForbidden, http.StatusBadRequest: // Amazon's answer, and MinIO's
+	status := minio.ToErrorResponse(err).StatusCode
+	refused := status == http.StatusForbidden || status == http.StatusBadRequest // Amazon's answer, and MinIO's
+	if refused && b.mayBeLocked(ctx, name) {
 		return ErrLocked
 	}
 	if err == nil {

@@ -11,7 +11,7 @@ import (
 )
 
 // ErrLocked means that an object can't be removed yet.
-var ErrLocked = errors.New("the object is locked, or we may not delete")
+var ErrLocked = errors.New("the object is locked")
 
 // An Object is one that is there.
 type Object struct {

@@ -1,0 +1,142 @@
+package offsite_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+)
+
+// Bug K70.
+func TestAnAccountFileThatWasMovedAsideIsRestoredBehindItsLink(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	s.follow()
+	s.awaitCopy(s.A)
+	want := must.Get(os.ReadFile(s.Accounts))(t)
+	s.burnDown("")
+	writable := filepath.Join(t.TempDir(), "passwd")
+	must.Succeed(t, os.Symlink(must.Get(filepath.Rel(s.A.Dir, writable))(t), filepath.Join(s.A.Dir, "accounts")))
+	s.read(s.A, "restore", "server", s.target)
+	says(t, string(must.Get(os.ReadFile(writable))(t)), string(want))
+}
+
+// Bug K71.
+func TestPruningLeavesOtherPeoplesFiles(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	var theirs []string
+	for _, name := range []string{"notes/to-do.txt", "parts/2026/list", "packs/" + strings.Repeat("z", 30), "catalogs/mail18/packs/" + strings.Repeat("a", 30)} {
+		path := filepath.Join(s.target, name)
+		must.Succeed(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600)))
+		theirs = append(theirs, path)
+	}
+	s.follow("--keep", "1s")
+	for range 2 { // so that the first pruning has ended
+		s.awaitCopy(s.A, s.B)
+		points, _ := s.objects("points/*")
+		must.Await(t, "pruning", func() bool {
+			left, _ := s.objects("points/*")
+			return !slices.Contains(left, points[0])
+		})
+	}
+	for _, path := range theirs {
+		must.Get(os.Stat(path))(t)
+	}
+}
+
+// Bug K72.
+func TestAnotherPairsFollowerLeavesTheHistoryAlone(t *testing.T) {
+	t.Parallel()
+	s, other := newSite(t, ""), newSite(t, "")
+	f := s.follow()
+	s.awaitCopy(s.A, s.B)
+	must.Succeed(t, errors.Join(s.A.Stop(), s.A.Start())) // its new base needs no earlier point
+	for range 4 {
+		s.awaitCopy(s.A)
+	}
+	f.kill()
+	before, _ := s.objects("p*/*")
+
+	other.target = s.target
+	f = other.follow("--keep", "100ms", "--token-file", s.file("wrong")) // so it can't tell whom it follows
+	must.Await(t, "its first tidying", func() bool { return strings.Contains(f.log(), "keeping the history") })
+	f.kill()
+	after, _ := s.objects("p*/*")
+	if !slices.Equal(before, after) {
+		t.Fatalf("%d objects of %d are left", len(after), len(before))
+	}
+	other.refuses("another pair", other.A, "backup", "--follow", s.target, "--admin", other.bothSides())
+}
+
+// Bug K74.
+func TestMailThatOnlyALostSideHadComesBack(t *testing.T) {
+	t.Parallel()
+	const layout = "20060102T150405.000Z"
+	s := newSite(t, "")
+	want := s.deliver(s.A, 0, 1000)
+	f := s.follow()
+	pairtest.Part(t, s.Pair)
+	want = append(want, s.deliver(s.B, 0, 1000)...)
+	others := s.deliver(s.B, 1, 1000)
+	s.awaitCopy(s.A, s.B)
+	f.kill()
+	s.B.Kill()
+	must.Succeed(t, s.B.Wipe())
+
+	points, _ := s.objects("points/b-*")
+	for _, path := range points { // as if it had been lost an hour ago
+		fields := strings.Split(filepath.Base(path), "-")
+		for i, field := range fields {
+			at, err := time.Parse(layout, field)
+			if err == nil {
+				fields[i] = at.Add(-time.Hour).Format(layout)
+			}
+		}
+		must.Succeed(t, os.Rename(path, fmt.Sprint(filepath.Dir(path), "/", strings.Join(fields, "-"))))
+	}
+	says(t, s.read(s.A, "restore", "account", "--alone", s.target, pair.User(0)), "1 message restored")
+
+	s.read(s.B, "restore", "server", s.target)
+	s.Wire.Heal()
+	must.Succeed(t, s.B.Start())
+	s.awaitLink()
+	s.expectInbox(0, want)
+	s.expectInbox(1, others)
+}
+
+// Bug K76.
+func TestASidesCopyFromBeforeARollbackDeletesNothingAgain(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	want := s.deliver(s.A, 0, 100, 100)
+	f := s.follow()
+	s.awaitCopy(s.A, s.B)
+	then := time.Now().Format(time.RFC3339Nano)
+	s.emptyInbox(s.B, 0)
+	s.awaitCopy(s.A, s.B)
+	f.kill()
+
+	s.burnDown("")
+	s.read(s.A, "restore", "server", "--at", then, s.target)
+	must.Succeed(t, s.A.Start())
+	must.Eventually(t, func() error {
+		_, err := s.run(s.A, "resume", "--yes")
+		return err
+	})
+	s.follow()
+	s.awaitCopy(s.A)
+
+	s.refuses("only the account files", s.B, "restore", "server", s.target) // the second machine has come
+	must.Succeed(t, s.B.Start())
+	s.awaitLink()
+	s.expectInbox(0, want)
+}
