@@ -57,3 +57,26 @@ func TestAccountsThatAwaitBodiesAreDirtyUntilTheirWatermarkRises(t *testing.T) {
 	must.Get(s.RaiseWatermark(ledger.Out))(t)
 	expect(1200, 1200, 0)
 }
+
+// Bug V20. A backup goes by this in deciding whether to look for bodies that the disk lacks.
+func TestACheckpointKnowsOfTheBodiesThatAnyCatchUpAwaits(t *testing.T) {
+	fs := vfs.NewMem()
+	s := must.Get(store.Open(store.Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}))(t)
+	defer s.Close()
+	awaits := func() bool {
+		copied := must.Get(store.OpenBackup(fs, must.Get(s.Checkpoint())(t)))(t)
+		defer copied.DB().Close()
+		return must.Get(copied.AwaitsBodies())(t)
+	}
+	for catchUp := uint64(1); catchUp <= 3; catchUp++ {
+		account := s.Account("u")
+		account.QueueAwaited(ledger.In, catchUp, nil, &ledger.Due{Lacking: ledger.Tally{Messages: 1}})
+		must.Get(account.Commit())(t)
+		during := awaits()
+		must.Get(s.RaiseWatermark(ledger.In))(t)
+		after := awaits()
+		if !during || after {
+			t.Errorf("a checkpoint awaits bodies during catch-up %d: %v; and after it: %v", catchUp, during, after)
+		}
+	}
+}
