@@ -66,6 +66,7 @@ type restoreAccountCommand struct {
 	backupArg
 	Account string   `arg:"" help:"The account."`
 	Folder  []string `sep:"none" placeholder:"NAME" help:"Only the mail that was in this folder or its subfolders: a name, a special use ('\\Sent'), or a beginning and a '*'. It may be repeated."`
+	Key     string   `help:"Take the mail of the account that had this key, such as one that has been erased. A key is the account's first name, with *1 for that name's second owner, and so on."`
 	Into    string   `placeholder:"NAME" help:"Put it all in this folder, and not where it was."`
 	DryRun  bool     `help:"Count the messages, and change nothing."`
 	// Alone brings mail back during an outage. The gain was not measured. It is off because mail that has not crossed looks deleted, and
@@ -111,11 +112,12 @@ func (c restoreAccountCommand) Run() (err error) {
 	if err != nil {
 		return err
 	}
-	then, err := open(key)
+	then, err := open(cmp.Or(c.Key, key))
 	if err != nil {
 		return err
 	}
 	defer then.Close()
+	then.GiveTo(key)
 	return c.withServers(func(ctx context.Context, find finder) error {
 		server, err := eitherSide(ctx, find, key, "")
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 // timeOf returns the time in a point's name, and that of its parent.
@@ -213,4 +214,57 @@ func TestDamageThatNobodyMendsCostsOnlyTheMailThatItTouches(t *testing.T) {
 	spoil("packs/*")
 	s.burnDown("")
 	s.refuses("lacks 1 message,", s.A, append([]string{"restore", "server", s.target}, s.reading...)...)
+}
+
+// Bug K77.
+func TestTheAccountFilesOutliveThePointsThatFirstHadThem(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	want := s.deliver(s.A, 0, 1000)
+	s.do(s.A, "account", "remove", pair.User(1)) // which two files record, with the same bytes
+	must.Await(t, "the second of them", func() bool {
+		text, _ := os.ReadFile(s.A.Witness + ".history")
+		return bytes.Equal(text, must.Get(os.ReadFile(s.Accounts+".history"))(t))
+	})
+	f := s.follow("--keep", "1s")
+	for range 3 {
+		s.awaitPruning()
+	}
+	f.kill()
+	s.burnDown("")
+	s.restoreBoth()
+	s.expectInbox(0, want)
+}
+
+// awaitPruning returns once all points that there are by now have gone.
+func (s *site) awaitPruning() {
+	s.awaitCopy(s.A, s.B)
+	points, _ := s.objects("points/*")
+	must.Await(s.t, "pruning", func() bool {
+		left, _ := s.objects("points/*")
+		return !slices.ContainsFunc(points, func(p string) bool { return slices.Contains(left, p) })
+	})
+}
+
+// Bug K77.
+func TestALostAccountFileCostsNoMail(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	want, accounts := s.deliver(s.A, 0, 1000), must.Get(os.ReadFile(s.Accounts))(t)
+	f := s.follow()
+	s.awaitCopy(s.A, s.B)
+	f.kill()
+	parts, _ := s.objects("parts/*")
+	for _, path := range parts {
+		if bytes.Equal(must.Get(os.ReadFile(path))(t), store.Compress(accounts)) {
+			must.Succeed(t, os.Remove(path))
+		}
+	}
+	s.burnDown("")
+	for _, side := range s.Servers() {
+		s.refuses("but not the account files", side, "restore", "server", s.target)
+		must.Succeed(t, os.WriteFile(filepath.Join(side.Dir, "accounts"), accounts, 0o600))
+	}
+	pairtest.Link(t, s.Pair)
+	s.expectInbox(0, want)
 }

@@ -41,12 +41,7 @@ func TestPruningLeavesOtherPeoplesFiles(t *testing.T) {
 	}
 	s.follow("--keep", "1s")
 	for range 2 { // so that the first pruning has ended
-		s.awaitCopy(s.A, s.B)
-		points, _ := s.objects("points/*")
-		must.Await(t, "pruning", func() bool {
-			left, _ := s.objects("points/*")
-			return !slices.Contains(left, points[0])
-		})
+		s.awaitPruning()
 	}
 	for _, path := range theirs {
 		must.Get(os.Stat(path))(t)
@@ -138,5 +133,24 @@ func TestASidesCopyFromBeforeARollbackDeletesNothingAgain(t *testing.T) {
 	s.refuses("only the account files", s.B, "restore", "server", s.target) // the second machine has come
 	must.Succeed(t, s.B.Start())
 	s.awaitLink()
+	s.expectInbox(0, want)
+}
+
+// Bug K78.
+func TestAnErasedAccountComesBackWithoutARollback(t *testing.T) {
+	t.Parallel()
+	s, name := newSite(t, ""), pair.User(0)
+	want := s.deliver(s.A, 0, 100, 100)
+	f := s.follow()
+	s.awaitCopy(s.A, s.B)
+	f.kill()
+	s.do(s.A, "account", "remove", name)
+	s.do(s.A, "account", "erase", name)
+	add := s.command(t.Context(), "account", "add", name, "--config", s.A.ConfigFile)
+	add.Stdin = strings.NewReader(pair.Password)
+	must.Get(add.Output())(t)
+
+	s.refuses("--key", s.A, "restore", "account", s.target, name) // it may be somebody else now
+	s.do(s.A, "restore", "account", "--key", name, s.target, name)
 	s.expectInbox(0, want)
 }

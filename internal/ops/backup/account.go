@@ -51,6 +51,9 @@ func NewAccount(place, key string, then merge.Restorable, bodies Bodies, close f
 	return &Account{Dir: place, name: key, parcel: then.Parcel, hidden: then.Hidden, deleted: then.Deleted, returned: map[mailbox.ContentID]bool{}, bodies: bodies, close: close}
 }
 
+// GiveTo has the mail go to the account with some key, and not to the one that it is from.
+func (a *Account) GiveTo(key string) { a.name = key }
+
 // Close closes the backup.
 func (a *Account) Close() error { return a.close() }
 
@@ -148,7 +151,8 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client, only ...s
 	}
 	missing = append(missing, a.amongDeleted(neverSeen)...)
 	if len(names)+len(missing) == 0 {
-		return nil, 0, fmt.Errorf("%s holds no mail of %s; is it a backup of the pair that had the account then?", a.Dir, auth.NameOf(a.name))
+		return nil, 0, fmt.Errorf("%s holds no mail of %s; is it a backup of the pair that had the account then? If the name has been added again since, see --key",
+			a.Dir, auth.NameOf(a.name))
 	} else if len(unmatched) > 0 {
 		return nil, 0, fmt.Errorf("%s has no mail in a folder %q, only in %q", a.Dir, unmatched[0], slices.Sorted(slices.Values(names)))
 	}

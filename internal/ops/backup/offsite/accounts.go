@@ -2,6 +2,7 @@ package offsite
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,7 +83,7 @@ func (r *round) putAccounts(ctx context.Context, a nextAnswer, before accountFil
 	for name, text := range a.Accounts {
 		now.Pieces[name] = nil
 		for _, piece := range piecesOf(text) {
-			object := before.stored[sumOf(piece)]
+			object := cmp.Or(now.stored[sumOf(piece)], before.stored[sumOf(piece)])
 			if object == "" {
 				var err error
 				if object, err = r.putSealed(ctx, partsDir, store.Compress(piece)); err != nil {

@@ -75,7 +75,14 @@ func (k *checker) add(ctx context.Context, m *moment, needs map[string]*moment) 
 	}
 	w := new(wants)
 	k.moments, k.wants = append(k.moments, m), append(k.wants, w)
-	return unlessDamage(m.eachUse(ctx, ignorePart, w.add)) // the part is read again
+	_, accountsErr := m.readAccounts(ctx)
+	for _, err := range []error{accountsErr, m.eachUse(ctx, ignorePart, w.add)} { // as a restore would, whatever the headers say
+		if unlessDamage(err) != nil {
+			return err
+		}
+		k.faults = append(k.faults, err)
+	}
+	return nil
 }
 
 func (k *checker) check(ctx context.Context, m *moment, name string) error {

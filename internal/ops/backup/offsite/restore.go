@@ -26,7 +26,7 @@ type Restored struct {
 	Peer time.Time
 	// Kept is the account files that were here, and are not as the copy has them.
 	Kept []string
-	// Lack says which mail is without its bytes.
+	// Lack says which mail is without its bytes, or that the account files are damaged.
 	Lack error
 }
 
@@ -40,9 +40,11 @@ func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts Acco
 	if err != nil {
 		return r, err
 	}
-	texts, err := m.readAccounts(ctx)
-	if err != nil {
-		return r, err
+	texts, noAccounts := m.readAccounts(ctx)
+	if isDamage(noAccounts) && p.side == to.Side {
+		noAccounts = fmt.Errorf("%w, so the mail has been restored but not the account files: before you start this side, copy those from the other", noAccounts)
+	} else if noAccounts != nil {
+		return r, noAccounts
 	}
 	lacking, different, err := accounts.compare(texts)
 	if err != nil {
@@ -63,7 +65,7 @@ func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts Acco
 	if err != nil {
 		return r, err
 	}
-	return Restored{From: m.String(), Peer: c.points[to.Side.Peer()].last().at, Kept: different, Lack: m.lack(ctx, &left)}, nil
+	return Restored{From: m.String(), Peer: c.points[to.Side.Peer()].last().at, Kept: different, Lack: errors.Join(noAccounts, m.lack(ctx, &left))}, nil
 }
 
 // pointFor returns a side's last point, or its peer's if it has none that goes with that.

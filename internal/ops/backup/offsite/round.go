@@ -196,7 +196,7 @@ func (r *round) write(ctx context.Context, t trail) (err error) {
 		}
 	}
 	if changed || !p.parent.Equal(t.last) {
-		pieces := slices.Collect(maps.Values(t.accounts.stored))
+		pieces := slices.Concat(slices.Collect(maps.Values(t.accounts.Pieces))...)
 		content.Accounts, t.recent.needs = &t.accounts, slices.Concat(t.recent.needs, pieces)
 		r.need(pieces...)
 	}
