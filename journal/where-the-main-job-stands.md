@@ -17,7 +17,7 @@ Each is a ratio of medians of three. The watermark was never run by itself on a 
 Steady load on 64 connections is unchanged, within a wide spread: 7,198; 6,176; 6,264 a second, against 5,939; 5,803; 7,541.
 
 ## What is left
-- **A catch-up** is 1.4 times a plain copy. Its CPU is 1.4 ms an account, against a floor of 0.31. The trials say that writing Pebble back lazily, and a body index that new mail needn't write, take off the next third.
+- **A catch-up** is 1.4 times a plain copy. Its CPU is 1.4 ms an account, against a floor of 0.31. The trials say that writing Pebble back lazily, and a body index that new mail needn't write, take off the next third. The first [did not](writing-back-lazily.md).
 - **`deep` is no sooner safe**, though we expected the watermark to gain most there. One run was nearly twice as slow as its neighbour. That is not traced.
 - **The working day** gained little, as its cost is for each change and not each account. Its commands' p99 rose from 1.0 to 1.5 s, which we put down to [L52](bugs/L52-rush-behind-a-catch-up.md), and have not measured since that fix.
 - **A rebuild** takes 56 µs a message, where the stand-alone trial of the records took 11. The records are current after about 40% of the time, and the rest is the stream of bodies. Only nine cores are busy.
