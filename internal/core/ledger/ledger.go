@@ -100,6 +100,7 @@ type Head struct {
 	HeardForgotten     uint64 // where the log stood when that record was last dropped, or lost
 	Omissions          int64  // how many messages are exceptions to that; see omissions.go
 	Bequest            Bequest
+	Proposals          []Proposal
 	LongChain          uint64 // the line of our last copy that may have more originals than it lists; see package merge's order.go
 	Replacements       bool   // it has had restored mail
 	UIDLsIndexed       bool   // see uidl.go
@@ -252,6 +253,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Nested(c, 150, &h.Pins)
 	codec.Bool(c, 151, &h.SnapshotOwed)
 	codec.Int(c, 152, &h.SnapshotsTaken)
+	codec.List(c, 170, &h.Proposals)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

@@ -36,6 +36,7 @@ func (a *Account) DeliverTo(delivery mailbox.ID, mail Mail, to mailbox.Recipient
 
 // retried is for a message that an MTA has sent again. Its body is here now.
 func (a *Account) retried(m *ledger.Message) {
+	a.relyOn(m.ID)
 	a.Arrived(m.ID)
 	if m.Withdrawn && !m.Gone && a.holds(m.Content) { // to hide it until the link is back is worse than a UID that the join may replace
 		a.Ledger.Unwithdraw(m)

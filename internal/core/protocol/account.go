@@ -47,6 +47,8 @@ type Setting struct {
 	Small bool
 	// Protocol13 says that the link speaks that version or a later one.
 	Protocol13 bool
+	// Propose lets changes cross before they are durable; see proposals.go. It needs Protocol13.
+	Propose bool
 
 	// Snapshots lets an account be rebuilt from one. See snapshot.go for Room and Frozen.
 	Snapshots, Room bool
@@ -65,6 +67,9 @@ type step struct {
 	out     []*Message
 	// unfinished says that it has done a slice of some long work, and leaves all else to the next step, which is due at once.
 	unfinished bool
+	// proposing says that it has run a client's call, whose lines may go early. Those are ours after ownBefore.
+	proposing bool
+	ownBefore uint64
 
 	// For its Events.
 	refusal                               error
@@ -168,7 +173,7 @@ func (a *Account) Begin(place Place, setting Setting) {
 	if setting.Service != Replaced {
 		a.Ledger.Reclaim() // a machine that has been reinstated hands over its log as any old disk does
 	}
-	a.step = step{place: place, setting: setting, began: a.progress(), gauged: a.gauges()}
+	a.step = step{place: place, setting: setting, began: a.progress(), ownBefore: a.Ledger.Own, gauged: a.gauges()}
 	for ; len(a.unsynced) > 0 && a.unsynced[0].ticket <= setting.Synced; a.unsynced = a.unsynced[1:] {
 		a.durable = a.unsynced[0].own
 	}
@@ -279,6 +284,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 		}
 	}
 	a.peer.bid.Mark = max(a.peer.bid.Mark, m.Mark)
+	a.hearOfProposals(m)
 	if m.Through > 0 {
 		a.takeChanges(m)
 	}
@@ -305,6 +311,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 	case a.place.role == Following:
 		a.hearLeader(m)
 	}
+	a.listProposals(m)
 	a.advance()
 	// The rest can wait for the step's end, and share a message. These are bound to the moment.
 	if a.next.Verdict != nil || a.next.Ack != 0 || !a.bothSound() {

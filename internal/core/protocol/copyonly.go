@@ -118,6 +118,9 @@ func (a *Account) sendCopies() {
 	if !a.spoken {
 		a.atSeat(func(*Side, *seat) { a.spoken = true })
 		a.Rules.ListAwaited() // no stream will bring them
+		if a.spoken {
+			a.returnProposals()
+		}
 	}
 	if a.spoken {
 		a.backlog = 0
@@ -131,6 +134,7 @@ func (a *Account) takeCopies(m *Message) {
 	if a.garbled {
 		return
 	}
+	a.hearOfProposals(m)
 	if m.Through > 0 {
 		a.takeChanges(m)
 	}

@@ -6,11 +6,13 @@ import "twinbox.dev/twinbox/internal/core/mailbox"
 func (a *Account) AdmitDelivery(c *Call, id mailbox.ID, alias string, file func() error) {
 	var refusal error
 	seq := a.Ledger.Seq
-	a.Admit(c, func() { refusal = file() })
-	c.retry = a.Ledger.Seq == seq && (a.Rules.Delivered(id) != nil || a.Rules.Retry(id, alias) != nil)
+	a.Admit(c, func() {
+		refusal = file()
+		c.retry = a.Ledger.Seq == seq && (a.Rules.Delivered(id) != nil || a.Rules.Retry(id, alias) != nil)
+	})
 	c.copyPutOff = refusal == nil && a.peerKeepsUp(c)
 	if c.copyPutOff {
-		a.putOffCopy()
+		a.countOnPeer()
 	}
 }
 

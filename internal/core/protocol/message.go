@@ -7,6 +7,7 @@
 //   - account.go: an account's rounds.
 //   - ready.go: what a step asks of its driver.
 //   - call.go: when a client may be answered.
+//   - proposals.go: what may cross before it is durable.
 //   - claim.go: how two moves of one message take turns.
 //
 // Whoever drives them keeps these rules. Signals arrive in order. Messages may overtake each other or come twice, but
@@ -51,6 +52,11 @@ type Message struct {
 	Through uint64 // the sender's log has been sent up to here
 	Backlog uint64 // up to here, that log is from before this link or is a rebuild's
 
+	// See proposals.go for these.
+	Proposal Ticket         // unless it is 0, the message has left before this sync of the sender's
+	Returned []merge.Change // the receiver's proposals, which it may have forgotten
+	Bodiless []mailbox.ID   // those of the sender's that have come back, and whose bodies it lacks
+
 	Holding *Holding
 
 	Report  *merge.Views // from the follower, or from a stale side
@@ -81,6 +87,8 @@ type Message struct {
 	stored bool
 	// lingers is explained in catchup.go. It doesn't travel.
 	lingers bool
+	// proposed says that Committed must set Proposal. It doesn't travel.
+	proposed bool
 	// Ticket must be durable before it leaves, and is 0 for a bid. An early message has one from the start, and comes first in its step. Neither field travels.
 	Ticket Ticket
 	early  bool
@@ -124,6 +132,9 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Optional(c, 42, &m.Extract)
 	codec.Optional(c, 43, &m.Closing)
 	codec.Bool(c, 44, &m.Refuses)
+	codec.Int(c, 60, &m.Proposal)
+	codec.List(c, 61, &m.Returned)
+	codec.List(c, 62, &m.Bodiless)
 }
 
 // Bodies returns those that the message's changes bring into use. If the peer is streaming, it leaves out those that will only be awaited.
@@ -147,7 +158,7 @@ func (m *Message) ofSnapshot() bool { return m.Ask != nil || m.Extract != nil }
 
 // OnlyHolding reports whether the message says nothing but what its sender holds.
 func (m *Message) OnlyHolding() bool {
-	return !m.AwaitsReply() && m.Ack == 0 && len(m.Results)+len(m.Claims)+len(m.Conceded)+len(m.Released) == 0 && !m.MayTakeLong()
+	return !m.AwaitsReply() && m.Ack == 0 && len(m.Results)+len(m.Claims)+len(m.Conceded)+len(m.Released)+len(m.Returned)+len(m.Bodiless) == 0 && !m.MayTakeLong()
 }
 
 // Size counts the message, its changes and its entries.

@@ -10,8 +10,11 @@ func (a *Account) peerKeepsUp(c *Call) bool {
 	return prompt && hasBodies
 }
 
-// putOffCopy is for all that the step has logged.
-func (a *Account) putOffCopy() { a.copyPutOff, a.uncopied = true, a.Ledger.Own }
+// countOnPeer puts off the copy of all that the step has logged, and lets that go early.
+func (a *Account) countOnPeer() {
+	a.copyPutOff, a.uncopied = true, a.Ledger.Own
+	a.proposing = a.setting.Propose && a.setting.Protocol13
+}
 
 // OwesCopy reports whether a call that Confirm lets answer must first wait for one more sync, which covers the copies that were put off.
 // A retry always must: the first attempt's copy may be among those, and it may have brought a body that this side had lost.

@@ -77,6 +77,9 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 		if r.confirm(call) != protocol.Answer || err != nil {
 			return errUnavailable
 		}
+		if call.Retry() {
+			r.checkRetry(l.id)
+		}
 		s.log("%s: acknowledges %s", acc.name, judge.Short(l.id))
 		s.w.stats["deliveries"]++
 		change.Acked(false)

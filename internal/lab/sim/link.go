@@ -37,13 +37,14 @@ type end struct {
 	unjoined []*account
 
 	lingering map[*account]frame // see protocol.Message.Lingers
+	peerSyncs protocol.Ticket
 
 	inflow    inflow
 	peerWhole bool
 	swept     func() // see sweep
 }
 
-// frame is a hello, a signal, an account's message, or else the end of the link. Messages overtake anything; the rest keep their order.
+// frame is a hello, a signal, an account's message, only a position, or else the end of the link. Messages overtake anything; the rest keep their order.
 type frame struct {
 	sent    judge.Tick
 	due     time.Duration
@@ -51,8 +52,11 @@ type frame struct {
 	signal  *protocol.Signal
 	acc     *account
 	message []byte
-	seq     uint64     // how far the sender's disk had got
-	synced  judge.Tick // and when
+	seq     uint64          // how far the sender's disk had got
+	synced  judge.Tick      // and when
+	syncs   protocol.Ticket // and its last ticket that was durable
+
+	onlyPosition bool
 }
 
 func (e *end) send(f frame) {
@@ -177,7 +181,7 @@ func (s *server) notePeerHeard() {
 func (s *server) tendLink() {
 	e := s.link
 	for i := 0; i < len(e.queue) && !e.closed && !s.w.blocked[s.side.Peer()]; i++ {
-		if f := e.queue[i]; f.due <= s.w.now && (s.carries() || f.acc == nil) {
+		if f := e.queue[i]; f.due <= s.w.now && (s.carries() || f.acc == nil) && !s.mustWait(f) {
 			if f.acc == nil || !s.w.chance(0.05) { // a message that a client waits for may be sent twice
 				e.queue = slices.Delete(e.queue, i, i+1)
 				i--
@@ -263,13 +267,14 @@ func (s *server) receive(f frame) {
 			s.heardOf(s.w.account(f.signal.Account))
 			s.step(s.w.account(f.signal.Account), nil)
 		}
+	case f.onlyPosition:
+		s.hearPosition(f)
 	case f.acc != nil:
 		m := new(protocol.Message)
 		if err := codec.Decode(f.message, m); err != nil {
 			s.w.fail(Records, "a message from the peer: %v", err)
 		}
-		s.disk.PeerSeq = max(s.disk.PeerSeq, f.seq)
-		s.whenDurable(func() { s.heard = max(s.heard, f.synced) })
+		s.hearPosition(f)
 		s.sentAt[m] = f.sent
 		s.heardOf(f.acc)
 		for _, m := range s.Heard(e.id, s.moment(), m) {
@@ -288,7 +293,10 @@ func (s *server) take(acc *account, m *protocol.Message) {
 	s.log("%s hears %v", acc.name, said{m})
 	id, sent := s.link.id, s.sentAt[m]
 	delete(s.sentAt, m)
-	s.step(acc, func(a *protocol.Account) { a.Receive(id, m) })
+	s.step(acc, func(a *protocol.Account) {
+		s.checkReturned(acc, a, m)
+		a.Receive(id, m)
+	})
 	if m.Through > 0 {
 		s.whenDurable(func() { acc.judge.Heard(s.side.Peer(), sent, m.Through) })
 	}

@@ -237,6 +237,10 @@ func (s *server) noteLines(acc *account, a *protocol.Account, since uint64, bega
 // collect frees the bodies that no message uses. A disk that is being rebuilt puts that off, unless it is full.
 func (s *server) collect() {
 	s.sync()
+	s.dropUnusedBodies()
+}
+
+func (s *server) dropUnusedBodies() {
 	used := map[mailbox.ContentID]bool{}
 	for _, kv := range s.kvs {
 		for _, content := range kv.Contents() {

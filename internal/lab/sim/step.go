@@ -31,7 +31,7 @@ func (s *server) run(acc *account, do func(*protocol.Account)) stepped {
 	seq, began := a.Ledger.Seq, s.w.clock.Tick()
 	a.Begin(place, s.describeStream(protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), Service: s.disk.Service,
 		Synced: s.syncs, Pending: s.tickets[i], CopyAll: s.outbox.lacks(acc), Small: s.w.seed/3%3 == 2,
-		Protocol13: s.w.protocol13(), Snapshots: s.w.protocol13(), Room: s.supplies[i].room, Frozen: s.supplies[i].frozen, MaxGathered: s.w.maxGathered()}))
+		Protocol13: s.w.protocol13(), Propose: s.proposes(), Snapshots: s.w.protocol13(), Room: s.supplies[i].room, Frozen: s.supplies[i].frozen, MaxGathered: s.w.maxGathered()}))
 	if do != nil {
 		do(a)
 	}
@@ -74,13 +74,17 @@ func (s *server) send(st stepped) {
 		e.endLingering(st.acc)
 	}
 	for _, m := range slices.Concat(st.ready.Early, st.ready.Messages) {
-		s.noteTold(st.acc, m.Changes)
+		s.noteTold(st.acc, slices.Concat(m.Returned, m.Changes))
 		if slices.ContainsFunc(m.Runs, func(r protocol.Run) bool { return r.From != 0 }) {
 			s.w.stats["drafted_verdicts"]++
 		}
 		f := frame{acc: st.acc, message: codec.Append(nil, m)}
+		if m.Proposal != 0 {
+			s.propose(e, f, m)
+			continue
+		}
 		s.after(m.Ticket, func() {
-			f.seq, f.synced = s.disk.Position().Seq, s.syncedAt
+			f = s.stamped(f)
 			s.Sent(e.id, s.moment(), m)
 			e.endLingering(f.acc)
 			if m.Lingers(len(f.message)) && !a.Urgent() {
