@@ -34,6 +34,7 @@ type Carrier struct {
 	offers   offers
 	listings listings
 	serving  atomic.Int64 // workers that are reading for the peer
+	pushed   atomic.Pointer[func(mailbox.ContentID)]
 }
 
 // New takes over the link's Asks, Urgent and Bulk streams. takeTurn waits until some work may be done that no client waits for.
@@ -77,6 +78,9 @@ func (f *Carrier) serve() (done func()) {
 	f.serving.Add(1)
 	return func() { f.serving.Add(-1) }
 }
+
+// AfterPush has stored called for each body that the peer pushes, once it can be held.
+func (f *Carrier) AfterPush(stored func(mailbox.ContentID)) { f.pushed.Store(&stored) }
 
 // Push sends a record that body.Store.Put has passed to its callback. It copies the record
 // and never blocks. If the peer is far behind, or the link too narrow, it sends nothing, and the peer pulls the body.

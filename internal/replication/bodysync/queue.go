@@ -48,6 +48,9 @@ func (in *queue) take(fr frame, raw []byte) error {
 			// Only this shows, while the MTA still has the mail, that the peer has packed it right.
 			pin, err := in.bodies.Import(body.Loaded{ID: fr.ids[0], Bytes: fr.data}, true)
 			in.land(flights[0], pin, err)
+			if stored := in.pushed.Load(); stored != nil {
+				(*stored)(fr.ids[0])
+			}
 		}
 		memory.Release(cost(fr.data))
 		in.stream.Recycle(raw)

@@ -112,7 +112,7 @@ func (l *link) serve(b *batch, accounts []*account) {
 	const turns = 3 // a bid, and then what came with it, and what has come since
 	for _, a := range accounts {
 		messages := a.queue.take(l, false)
-		for turn := 0; messages != nil && turn < turns && a.quick(b, messages); turn++ {
+		for turn := 0; messages != nil && turn < turns && l.quick(b, a, messages); turn++ {
 			l.take(b, a, messages)
 			messages = a.queue.take(l, true)
 		}
@@ -123,21 +123,33 @@ func (l *link) serve(b *batch, accounts []*account) {
 		l.pool.Go(func() {
 			defer a.release()
 			for ; messages != nil; messages = a.queue.take(l, true) {
-				hurry := a.queue.hurry(l, messages)
-				if l.takeInConvoy(a, messages, hurry) {
-					continue
-				}
-				done := l.takeTurn(a, hurry)
-				l.take(nil, a, messages)
-				done()
+				l.takeAtLength(a, messages)
 			}
 		})
 	}
 }
 
+// takeAtLength takes messages that may have to wait: for a convoy, a body or a turn.
+func (l *link) takeAtLength(a *account, messages []*protocol.Message) {
+	hurry := a.queue.hurry(l, messages)
+	if l.takeInConvoy(a, messages, hurry) {
+		return
+	}
+	for len(messages) > 0 {
+		n := l.awaitTakable(messages)
+		if n == 0 {
+			return
+		}
+		done := l.takeTurn(a, hurry)
+		l.take(nil, a, messages[:n])
+		done()
+		messages = messages[n:]
+	}
+}
+
 // quick reports whether the messages can be taken at once. In a batch no client waits behind them, however long they take.
-func (a *account) quick(b *batch, messages []*protocol.Message) bool {
-	if convoyed(messages) > 0 || !a.mu.TryLock() {
+func (l *link) quick(b *batch, a *account, messages []*protocol.Message) bool {
+	if convoyed(messages) > 0 || l.takable(messages) < len(messages) || !a.mu.TryLock() {
 		return false
 	}
 	defer a.mu.Unlock()

@@ -93,7 +93,7 @@ func (l *link) receive(s *peer.Stream, backlog chan<- []*account) error {
 	}
 }
 
-// read returns no message and no error for one that only its account need suffer for.
+// read returns no message and no error for a position by itself, and for a message that only its account need suffer for.
 func (l *link) read(s *peer.Stream, u *unpacker) (*protocol.Message, error) {
 	frame, err := s.Receive()
 	if err != nil {
@@ -103,6 +103,12 @@ func (l *link) read(s *peer.Stream, u *unpacker) (*protocol.Message, error) {
 	m := new(protocol.Message)
 	if frame, err = u.unpack(frame); err != nil || len(frame) < positionSize {
 		return nil, codec.ErrMalformed
+	}
+	position := binary.BigEndian.Uint64(frame)
+	if len(frame) == positionSize && l.Version >= 13 {
+		l.r.store.HeardPeer(position)
+		l.proposals.hearPosition(position)
+		return nil, nil
 	}
 	err = codec.Decode(frame[positionSize:], m)
 	switch {
@@ -114,6 +120,6 @@ func (l *link) read(s *peer.Stream, u *unpacker) (*protocol.Message, error) {
 		l.pool.Go(func() { l.r.nudge(m.Account, func(*account) {}) })
 		return nil, nil
 	}
-	l.r.store.HeardPeer(binary.BigEndian.Uint64(frame))
+	l.r.store.HeardPeer(position)
 	return m, nil
 }

@@ -60,7 +60,13 @@ func (a *account) send(messages []*protocol.Message) {
 	if a.unhurried && len(messages) == 1 && messages[0].OnlyHolding() {
 		messages[0].Urgent = false
 	}
-	a.link.sendAfter(a, messages)
+	if messages[0].Proposal != 0 { // behind another message of its step, it would gain nothing by leaving sooner
+		a.link.propose(a, messages[0])
+		messages = messages[1:]
+	}
+	if len(messages) > 0 {
+		a.link.sendAfter(a, messages)
+	}
 }
 
 // sendAfter sends messages that have one ticket, once that is durable. They are encoded now, before the next step can change what they point to.
@@ -79,7 +85,7 @@ func (l *link) sendAfter(a *account, messages []*protocol.Message) {
 	})
 }
 
-// A frame begins with how far our disk has got, so that the peer can tell an old one.
+// A frame begins with how far our disk has got, so that the peer can tell an old one. It may have nothing else.
 const positionSize = 8
 
 func encode(messages []*protocol.Message, joining bool) []numbered {
@@ -100,8 +106,11 @@ func (l *link) dispatch(a *account, messages []*protocol.Message, frames []numbe
 		return false
 	}
 	for i, m := range messages {
-		binary.BigEndian.PutUint64(frames[i].frame, l.r.store.Seq())
-		l.r.side.Sent(l.id, now, m)
+		position := l.r.store.Seq()
+		binary.BigEndian.PutUint64(frames[i].frame, position)
+		if m.Ticket <= protocol.Ticket(position) { // else see propose
+			l.r.side.Sent(l.id, now, m)
+		}
 		backlog = o.endLingering(l) || backlog
 		switch {
 		case !m.Urgent && m.EndsJoin(): // too short to pack, and it would take the dictionary of an account that is in use

@@ -181,6 +181,7 @@ func (a *account) setting(s *state) protocol.Setting {
 	set := protocol.Setting{Self: s.self, Trusted: s.mayServe, Service: s.service, Synced: store.Ticket(a.r.store.Seq()), Pending: a.ticket}
 	l := a.r.conn.Load() // the state has it only a moment after the first step may speak on it
 	set.Protocol13 = l != nil && l.Version >= 13
+	set.Propose = a.r.store.SyncsSlowly()
 	set.Now, set.Age, set.Base, set.Holds = time.Now(), a.r.store.Age(), a.r.base(s, a.name), a.holds
 	set.Changed, set.CopyAll = a.changed, a.kv.NeedsWholeCopy()
 	if s.link != nil {

@@ -37,13 +37,10 @@ var plots = []plot{
 		r.Settle()
 		_ = r.Read(b, rig.AccountAt(b))
 	}},
-	{"live", rig.Stock, func(r *rig.Rig) {
-		rig.Together(func(account string) {
-			_ = r.Send(a, account, "new at a", 20<<10)
-			_ = r.Mark(b, account, "new at a", mailbox.Flagged)
-			_ = r.Send(b, account, "new at b", 100)
-			_ = r.Mark(a, account, "old", mailbox.Deleted)
-		})
+	{"live", rig.Stock, live},
+	{"live, on slow disks", stockSlowly, func(r *rig.Rig) {
+		slowMetadata(r)
+		live(r)
 	}},
 	{"apart, and catching up", func(r *rig.Rig) {
 		rig.Stock(r)
@@ -88,6 +85,15 @@ var plots = []plot{
 		})
 		_ = r.Send(a, rig.AccountAt(a), "afterwards", 100)
 	}},
+}
+
+func live(r *rig.Rig) {
+	rig.Together(func(account string) {
+		_ = r.Send(a, account, "new at a", 20<<10)
+		_ = r.Mark(b, account, "new at a", mailbox.Flagged)
+		_ = r.Send(b, account, "new at b", 100)
+		_ = r.Mark(a, account, "old", mailbox.Deleted)
+	})
 }
 
 func rebuild(r *rig.Rig) {

@@ -34,8 +34,8 @@ func timeSyncs(_ int, op errorfs.Op) error {
 	return nil
 }
 
-// wantSeries goes by the quickest of a few calls, since a sync that some timer has started may be in the way of one.
-func wantSeries(r *rig.Rig, what string, want series, call func(i int) error) {
+// quickest times a few calls, since a sync that some timer has started may be in the way of one.
+func quickest(r *rig.Rig, call func(i int) error) time.Duration {
 	r.T.Helper()
 	quickest := time.Hour
 	for i := range 5 {
@@ -44,6 +44,12 @@ func wantSeries(r *rig.Rig, what string, want series, call func(i int) error) {
 		r.Must(call(i))
 		quickest = min(quickest, time.Since(began))
 	}
+	return quickest
+}
+
+func wantSeries(r *rig.Rig, what string, want series, call func(i int) error) {
+	r.T.Helper()
+	quickest := quickest(r, call)
 	got := series{int(quickest / bodySync), int(quickest % bodySync / metadataSync), int(quickest % metadataSync / outboxSync)}
 	if got != want {
 		r.T.Errorf("%s waits for %+v (%v), want %+v", what, got, quickest, want)

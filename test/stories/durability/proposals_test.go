@@ -1,0 +1,219 @@
+package durability_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/storage/body"
+)
+
+const slowSync = 10 * time.Millisecond
+
+// slowMetadata makes both sides' syncs of that take slowSync, besides any other fault.
+func slowMetadata(r *rig.Rig) {
+	other := r.Fault.Load()
+	r.Inject(func(side int, op errorfs.Op) error {
+		if rig.Syncs(op, rig.Metadata) {
+			time.Sleep(slowSync)
+		}
+		if other == nil {
+			return nil
+		}
+		return (*other)(side, op)
+	})
+}
+
+// stockSlowly is Stock, and leaves both sides knowing that their disks are slow.
+func stockSlowly(r *rig.Rig) {
+	rig.Stock(r)
+	slowMetadata(r)
+	for i := range 12 {
+		r.Must(r.Send(a, "other", fmt.Sprint(i), 100))
+	}
+	r.Settle()
+}
+
+func atEachHomeSlowly(t *testing.T, tell func(r *rig.Rig, account string)) {
+	for home, name := range []string{a: "on the leader", b: "on the follower"} {
+		t.Run(name, func(t *testing.T) {
+			rig.Story(t, func(r *rig.Rig) {
+				stockSlowly(r)
+				tell(r, rig.AccountAt(home))
+			})
+		})
+	}
+}
+
+func TestTheSyncsOfTwoSlowDisksOverlap(t *testing.T) {
+	t.Parallel()
+	atEachHomeSlowly(t, func(r *rig.Rig, account string) {
+		takes := func(what string, syncs time.Duration, call func(i int) error) {
+			if took := quickest(r, call); took != syncs*slowSync {
+				r.T.Errorf("%s takes %v, want %v", what, took, syncs*slowSync)
+			}
+		}
+		client := r.Login(account)
+		takes("a delivery", 1, func(i int) error { return r.Send(a, account, fmt.Sprint("new ", i), 1000) })
+		takes("an account's first delivery", 1, func(i int) error { return r.Send(a, fmt.Sprint("first", i), "new", 1000) })
+		takes("a STORE", 2, func(i int) error { return client.Do(fmt.Sprintf("STORE 1 +FLAGS (k%d)", i)) })
+	})
+}
+
+// forget runs a client's call on a, which loses power before its sync. It starts again apart from b.
+func forget(r *rig.Rig, call func() error) {
+	dead := make(chan struct{})
+	r.Inject(func(side int, op errorfs.Op) error {
+		if side == a && rig.Syncs(op, rig.Metadata) {
+			<-dead
+		}
+		return nil
+	})
+	var client sync.WaitGroup
+	client.Go(func() {
+		if call() == nil {
+			r.T.Error("a client was answered before the sync")
+		}
+	})
+	time.Sleep(100 * time.Millisecond)
+	r.Wire.Cut()
+	r.Sides[a].Dead.Store(true)
+	disk := r.Image(a, 0)
+	close(dead)
+	client.Wait()
+	r.Restart(a, disk)
+	r.Part()
+}
+
+// find returns the entry of a message that a side lists. Its UID is 0 if there is none.
+func find(r *rig.Rig, side int, account, name string) mailbox.Entry {
+	v, err := r.Look(side, account)
+	r.Must(err)
+	for _, m := range v.Listed {
+		if rig.NameOf(m.Text) == name {
+			return m.Entry
+		}
+	}
+	return mailbox.Entry{}
+}
+
+func TestADeliveryThatOnlyThePeerKeptEndsOnBothSidesOnce(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(r *rig.Rig, account string){
+		"no retry":          func(*rig.Rig, string) {},
+		"a retry here":      func(r *rig.Rig, account string) { r.Must(r.Send(a, account, "new", 1000)) },
+		"a retry there":     func(r *rig.Rig, account string) { r.Must(r.Send(b, account, "new", 1000)) },
+		"other mail here":   func(r *rig.Rig, account string) { r.Must(r.Send(a, account, "at the same position", 1000)) },
+		"a flag there":      func(r *rig.Rig, account string) { r.Must(r.Mark(b, account, "new", mailbox.Flagged)) },
+		"the peer restarts": func(r *rig.Rig, _ string) { r.Restart(b, r.Image(b, 0)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEachHomeSlowly(t, func(r *rig.Rig, account string) {
+				before, err := r.Look(a, account)
+				r.Must(err)
+				forget(r, func() error { return r.Send(a, account, "new", 1000) })
+				shown := find(r, b, account, "new").UID
+				meanwhile(r, account)
+				r.Rejoin()
+				r.ConvergeApart()
+				after, err := r.Look(a, account)
+				r.Must(err)
+				if uid := find(r, a, account, "new").UID; shown == 0 || uid != shown || after.Validity != before.Validity {
+					r.T.Errorf("b showed UID %d, and a has %d; UIDVALIDITY went from %d to %d", shown, uid, before.Validity, after.Validity)
+				}
+			})
+		})
+	}
+}
+
+func TestADeliveryThatOnlyThePeerKeptStaysDeleted(t *testing.T) {
+	t.Parallel()
+	atEachHomeSlowly(t, func(r *rig.Rig, account string) {
+		forget(r, func() error { return r.Send(a, account, "new", 1000) })
+		r.Must(r.Mark(b, account, "new", mailbox.Deleted))
+		r.Must(r.Send(a, account, "new", 1000))
+		r.Rejoin()
+		r.Converge()
+		if uid := find(r, a, account, "new").UID; uid != 0 {
+			r.T.Errorf("it is back as UID %d", uid)
+		}
+	})
+}
+
+func TestAFlagThatOnlyThePeerKeptEndsOnBothSides(t *testing.T) {
+	t.Parallel()
+	atEachHomeSlowly(t, func(r *rig.Rig, account string) {
+		r.Must(r.Send(a, account, "new", 1000))
+		r.Settle()
+		forget(r, func() error { return r.Mark(a, account, "new", mailbox.Flagged) })
+		if flags := find(r, a, account, "new").Flags; len(flags) > 0 {
+			r.T.Fatalf("the crash has left %v", flags)
+		}
+		r.Rejoin()
+		r.ConvergeWithin(0)
+		r.Part() // the next entry is made from a's own facts
+		r.Must(r.Login(account).Do(`STORE 1:* +FLAGS (\Seen)`))
+		if flags := find(r, a, account, "new").Flags; !slices.Contains(flags, mailbox.Flagged) {
+			r.T.Errorf("a has only %v", flags)
+		}
+	})
+}
+
+// The peer's answer to the retry rests on a record that it did not make.
+func TestARetryOfAProposedDeliverySurvivesDamagedMetadata(t *testing.T) {
+	t.Parallel()
+	atEachHomeSlowly(t, func(r *rig.Rig, account string) {
+		forget(r, func() error { return r.Send(a, account, "new", 1000) })
+		r.Must(r.Send(b, account, "new", 1000))
+		if lacks := r.Sides[b].Status().Backlog.Messages; lacks != 1 {
+			r.T.Errorf("b counts %d messages that are only on its disk", lacks)
+		}
+		rig.RecoverSide(r, b)
+		r.Rejoin()
+		r.ConvergeApart()
+	})
+}
+
+func TestThePeerTakesNoProposalWithoutItsBody(t *testing.T) {
+	t.Parallel()
+	const neverPushed = body.Small + 1000
+	atEachHomeSlowly(t, func(r *rig.Rig, account string) {
+		r.InTime(5*slowSync, "a large delivery", func() error { return r.Send(a, account, "large", neverPushed) })
+		r.Settle()
+		forget(r, func() error { return r.Send(a, account, "forgotten", neverPushed) })
+		r.Rejoin()
+		r.ConvergeApart()
+		for side, s := range r.Sides {
+			if lost := s.Status().Losses.Lost; lost > 0 {
+				r.T.Errorf("side %d counts %d bodies as lost", side, lost)
+			}
+		}
+	})
+}
+
+// The peer may not have heard of the sync that an answer has waited for, and so can't tell that the machine has gone back.
+func TestAMachineThatGoesBackByItsLastProposalLosesNothing(t *testing.T) {
+	t.Parallel()
+	atEachHomeSlowly(t, func(r *rig.Rig, account string) {
+		time.Sleep(2 * time.Second)
+		snapshot := r.Image(a, 100)
+		r.Must(r.Send(a, account, "after the snapshot", 100))
+		r.Wire.Cut()
+		r.Restart(a, snapshot)
+		r.Must(r.Send(a, account, "on the snapshot", 100))
+		r.Wire.Repair()
+		r.Await("the link", func() bool {
+			for _, m := range r.Sides[b].Refused() {
+				r.Must(r.Sides[b].AdmitMachine(m.Machine))
+			}
+			return r.Sides[a].Status().Linked && r.Sides[b].Status().Linked
+		})
+		r.ConvergeApart()
+	})
+}
