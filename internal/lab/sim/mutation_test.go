@@ -178,7 +178,6 @@ var mutations = []struct {
 	{"listing proposals until the join", Mismatch, []edit{{"core/protocol/proposals.go", "} else if a.settled {", "} else {"}}},
 	{"a proposal waiting for its body", NoBody, []edit{{"core/protocol/proposals.go", "m.Proposal <= peerSynced", "true"}}},
 	{"adopting a proposal that a retry relies on", StoredOnce, []edit{{"core/merge/deliver.go", "a.relyOn(m.ID)", ""}}},
-	{"adopting a proposal whose body its side has lost", judge.Backwards, []edit{{"core/protocol/proposals.go", "a.Rules.AdoptMail(m.Bodiless)", ""}}},
 	{"proposing only deliveries and flags", judge.Different, []edit{{"core/merge/proposals.go", "(!line.Own || a.isProposable(line))", "true"}}},
 	{"fsync before a message", Mismatch, []edit{{"core/protocol/ready.go", "m.Ticket = rd.Ticket", "m.Ticket = 0"}}},
 	// These rules are the driver's, so here it is the simulator's own driver that is changed.
@@ -217,6 +216,7 @@ var rareMutations = []struct {
 	{"safe only at the watermark", "TestAUIDWhoseBodyALostDiskAwaitedIsNotShownAgain", []edit{{"core/protocol/stream.go", " && a.setting.PeerWhole:", ":"}}},
 	{"a holding behind the watermark", "TestAHoldingThatComesAfterThePeerIsWholeAwaitsNothing", []edit{{"core/protocol/awaited.go", "if a.setting.PeerWhole {", "if false {"}}},
 	{"awaiting nothing from an old disk", "TestBodiesThatWereAwaitedFromADiskThatIsNowOldArePulledAtOnce", []edit{{"core/protocol/account.go", "a.awaitNoStalePeer()", ""}}},
+	{"adopting a proposal whose body its side has lost", "TestAUIDThatALostDiskWithdrewFromItsOwnProposalIsNotShownAgain", []edit{{"core/protocol/proposals.go", "a.Rules.AdoptMail(m.Bodiless)", ""}}},
 	{"one salvage", "TestAFolderThatIsMadeDuringASalvageIsTheSameOnBothSides", []edit{{"core/protocol/account.go", " && a.peer.health != merge.Stale && ", " && "}}},
 	{"logging a filing that loses", "TestARetryThatWasFiledElsewhereIsShownInOneFolder", []edit{{"core/merge/facts.go", "now.Moved == fact.Moved", "false"}}},
 	{"no notice of what waits for our disk", "TestThePeerOwesNothingForAMessageThatItCannotTakeYet", []edit{{"core/protocol/call.go", "t.inOrder < c.own", "false"}}},

@@ -1,0 +1,93 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+var proposedID = mailbox.ID{1}
+
+// eachProposing lets each side in turn of a joined pair propose.
+func eachProposing(test func(pair [2]*server, maker, taker *server)) {
+	for side := range 2 {
+		pair := [2]*server{newServer(0), newServer(1)}
+		for _, s := range pair {
+			s.speaks13, s.proposes = true, true
+		}
+		exchange(pair, 100, unheeded)
+		_ = pair[side].kv.Commit() // nothing has failed
+		pair[side].kv.Sync()
+		test(pair, pair[side], pair[1-side])
+	}
+}
+
+func (s *server) takeMail(id mailbox.ID) (sent [][]byte) {
+	return s.step(func() {
+		s.account.AdmitDelivery(&Call{Command: new(Command), Need: ToDeliver}, id, "", func() error {
+			return s.account.Rules.Deliver(id, merge.Mail{Content: mailbox.ContentID{1}, Size: 1}, "", mailbox.Quota{})
+		})
+	})
+}
+
+// crash loses all that is not synced, and every body.
+func (s *server) crash() {
+	s.kv = s.kv.Survivor(0)
+	s.account = Open("u", s.kv, s.self.Base, s.Side)
+	s.self.Epoch += 2
+	s.self.Holds = func(mailbox.ContentID) bool { return false }
+}
+
+func proposalsAmong(sent [][]byte) int {
+	return len(slices.DeleteFunc(slices.Clone(sent), func(frame []byte) bool { return decode(frame).Proposal == 0 }))
+}
+
+func TestOnlyAPeerOfProtocol13GetsProposals(t *testing.T) {
+	for speaks13, want := range map[bool]int{false: 0, true: 1} {
+		eachProposing(func(_ [2]*server, maker, _ *server) {
+			maker.speaks13 = speaks13
+			if got := proposalsAmong(maker.takeMail(proposedID)); got != want {
+				t.Errorf("with protocol 13 %v there are %d proposals", speaks13, got)
+			}
+		})
+	}
+}
+
+func TestTheListOfProposalsIsShortAndEndsWithTheRound(t *testing.T) {
+	eachProposing(func(_ [2]*server, maker, taker *server) {
+		var sent [][]byte
+		for i := range byte(3 * mostProposed) {
+			sent = append(sent, maker.takeMail(mailbox.ID{1, i})...)
+		}
+		if got := proposalsAmong(sent); got != mostProposed {
+			t.Errorf("a peer that confirms nothing gets %d proposals", got)
+		}
+		for len(sent) > 0 {
+			sent = maker.receivesAll(taker.receivesAll(sent))
+		}
+		if left := taker.account.Ledger.Proposals; len(left) > 0 {
+			t.Errorf("an idle account lists %v", left)
+		}
+	})
+}
+
+func TestAUIDThatALostDiskWithdrewFromItsOwnProposalIsNotShownAgain(t *testing.T) {
+	eachProposing(func(pair [2]*server, maker, taker *server) {
+		taker.receiveAll(maker.takeMail(proposedID)[:1])
+		maker.crash()
+		exchange(pair, 100, unheeded)
+		before, after := history{}, history{}
+		before.lookAlone(maker)
+		maker.alone(func() { maker.account.Rules.Withdraw(proposedID) })
+
+		pair[maker.self.Side] = newServer(int(maker.self.Side))
+		noteOld(pair[maker.self.Side], taker)
+		exchange(pair, 100, unheeded)
+		after.lookAlone(taker)
+		if len(after[proposedID]) != 1 || after[proposedID][0] <= before[proposedID][0] {
+			t.Errorf("the UID %v was withdrawn, and the peer now shows %v", before[proposedID], after[proposedID])
+		}
+	})
+}
