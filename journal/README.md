@@ -112,3 +112,4 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [The upkeep of a large store](upkeep-of-a-large-store.md) | An idle server, the pace of the scrub, `verify`, the reserve, and a budget for collection. |
 | [Two silences](two-silences.md) | One limit for two stalls in a row, against a shorter lease. |
 | [Where the main job stands](where-the-main-job-stands.md) | Batches, the watermark and snapshots on a quiet machine, and the distance left. |
+| [Fewer syncs in a row](proposals.md) | What a delivery and a STORE wait for, sending them before our own sync, and why only on a slow disk. |
