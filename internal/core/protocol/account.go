@@ -67,8 +67,8 @@ type step struct {
 	out     []*Message
 	// unfinished says that it has done a slice of some long work, and leaves all else to the next step, which is due at once.
 	unfinished bool
-	// proposing says that it has run a client's call, whose lines may go early. Those are ours after ownBefore.
-	proposing bool
+	// proposer is the client's command that it has run, if the lines of that may go early. Those are ours after ownBefore.
+	proposer  *Command
 	ownBefore uint64
 
 	// For its Events.
@@ -105,8 +105,9 @@ type session struct {
 	offering    merge.Offering
 	supply      supply
 	refill      refill
-	clientWaits bool   // for the account to be rebuilt, on either side
-	promised    uint64 // the mark that our bid said a resupply would raise
+	clientWaits bool        // for the account to be rebuilt, on either side
+	promised    uint64      // the mark that our bid said a resupply would raise
+	echo        awaitedEcho // of our last proposal
 	stream
 	arrivals
 	claims

@@ -12,7 +12,7 @@ func (a *Account) AdmitDelivery(c *Call, id mailbox.ID, alias string, file func(
 	})
 	c.copyPutOff = refusal == nil && a.peerKeepsUp(c)
 	if c.copyPutOff {
-		a.countOnPeer()
+		a.countOnPeer(c)
 	}
 }
 

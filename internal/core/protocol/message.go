@@ -275,7 +275,7 @@ func (r *Result) Code(c *codec.Coder) {
 // Kind is what a signal says.
 type Kind uint8
 
-// The kinds. Those from Notice on are about one account.
+// The kinds. Those from Notice to Cede are about one account.
 const (
 	Heartbeat Kind = iota // asks for a lease
 	Grant                 // answers a heartbeat
@@ -287,6 +287,7 @@ const (
 	Aside                 // the sender can't deal with the account for now, and Attempt is over
 	Hurry                 // the receiver's bid is late
 	Cede                  // the sender's will lose, so the receiver leads
+	Echo                  // the sender has heard that the receiver's disk has got to Position
 )
 
 // Signal is what a side says from memory. Signals have a connection of their own, and wait for no disk and no account.

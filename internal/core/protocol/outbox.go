@@ -11,9 +11,11 @@ func (a *Account) peerKeepsUp(c *Call) bool {
 }
 
 // countOnPeer puts off the copy of all that the step has logged, and lets that go early.
-func (a *Account) countOnPeer() {
+func (a *Account) countOnPeer(c *Call) {
 	a.copyPutOff, a.uncopied = true, a.Ledger.Own
-	a.proposing = a.setting.Propose && a.setting.Protocol13
+	if a.setting.Propose && a.setting.Protocol13 {
+		a.proposer = c.Command
+	}
 }
 
 // OwesCopy reports whether a call that Confirm lets answer must first wait for one more sync, which covers the copies that were put off.

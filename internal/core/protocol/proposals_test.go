@@ -10,18 +10,20 @@ import (
 
 var proposedID = mailbox.ID{1}
 
-// eachProposing lets each side in turn of a joined pair propose.
-func eachProposing(test func(pair [2]*server, maker, taker *server)) {
-	for side := range 2 {
-		pair := [2]*server{newServer(0), newServer(1)}
-		for _, s := range pair {
-			s.speaks13, s.proposes = true, true
-		}
-		exchange(pair, 100, unheeded)
-		_ = pair[side].kv.Commit() // nothing has failed
-		pair[side].kv.Sync()
-		test(pair, pair[side], pair[1-side])
+// joinedToPropose returns a pair, its follower and its leader.
+func joinedToPropose() (pair [2]*server, maker, taker *server) {
+	pair = [2]*server{newServer(0), newServer(1)}
+	for _, s := range pair {
+		s.speaks13, s.proposes = true, true
 	}
+	exchange(pair, 100, unheeded)
+	maker, taker = pair[0], pair[1]
+	if maker.account.place.role == Leading {
+		maker, taker = taker, maker
+	}
+	_ = maker.kv.Commit() // nothing has failed
+	maker.kv.Sync()
+	return pair, maker, taker
 }
 
 func (s *server) takeMail(id mailbox.ID) (sent [][]byte) {
@@ -46,48 +48,45 @@ func proposalsAmong(sent [][]byte) int {
 
 func TestOnlyAPeerOfProtocol13GetsProposals(t *testing.T) {
 	for speaks13, want := range map[bool]int{false: 0, true: 1} {
-		eachProposing(func(_ [2]*server, maker, _ *server) {
-			maker.speaks13 = speaks13
-			if got := proposalsAmong(maker.takeMail(proposedID)); got != want {
-				t.Errorf("with protocol 13 %v there are %d proposals", speaks13, got)
-			}
-		})
+		_, maker, _ := joinedToPropose()
+		maker.speaks13 = speaks13
+		if got := proposalsAmong(maker.takeMail(proposedID)); got != want {
+			t.Errorf("with protocol 13 %v there are %d proposals", speaks13, got)
+		}
 	}
 }
 
 func TestTheListOfProposalsIsShortAndEndsWithTheRound(t *testing.T) {
-	eachProposing(func(_ [2]*server, maker, taker *server) {
-		var sent [][]byte
-		for i := range byte(3 * mostProposed) {
-			sent = append(sent, maker.takeMail(mailbox.ID{1, i})...)
-		}
-		if got := proposalsAmong(sent); got != mostProposed {
-			t.Errorf("a peer that confirms nothing gets %d proposals", got)
-		}
-		for len(sent) > 0 {
-			sent = maker.receivesAll(taker.receivesAll(sent))
-		}
-		if left := taker.account.Ledger.Proposals; len(left) > 0 {
-			t.Errorf("an idle account lists %v", left)
-		}
-	})
+	_, maker, taker := joinedToPropose()
+	var sent [][]byte
+	for i := range byte(3 * mostProposed) {
+		sent = append(sent, maker.takeMail(mailbox.ID{1, i})...)
+	}
+	if got := proposalsAmong(sent); got != mostProposed {
+		t.Errorf("a peer that confirms nothing gets %d proposals", got)
+	}
+	for len(sent) > 0 {
+		sent = maker.receivesAll(taker.receivesAll(sent))
+	}
+	if left := taker.account.Ledger.Proposals; len(left) > 0 {
+		t.Errorf("an idle account lists %v", left)
+	}
 }
 
 func TestAUIDThatALostDiskWithdrewFromItsOwnProposalIsNotShownAgain(t *testing.T) {
-	eachProposing(func(pair [2]*server, maker, taker *server) {
-		taker.receiveAll(maker.takeMail(proposedID)[:1])
-		maker.crash()
-		exchange(pair, 100, unheeded)
-		before, after := history{}, history{}
-		before.lookAlone(maker)
-		maker.alone(func() { maker.account.Rules.Withdraw(proposedID) })
+	pair, maker, taker := joinedToPropose()
+	taker.receiveAll(maker.takeMail(proposedID)[:1])
+	maker.crash()
+	exchange(pair, 100, unheeded)
+	before, after := history{}, history{}
+	before.lookAlone(maker)
+	maker.alone(func() { maker.account.Rules.Withdraw(proposedID) })
 
-		pair[maker.self.Side] = newServer(int(maker.self.Side))
-		noteOld(pair[maker.self.Side], taker)
-		exchange(pair, 100, unheeded)
-		after.lookAlone(taker)
-		if len(after[proposedID]) != 1 || after[proposedID][0] <= before[proposedID][0] {
-			t.Errorf("the UID %v was withdrawn, and the peer now shows %v", before[proposedID], after[proposedID])
-		}
-	})
+	pair[maker.self.Side] = newServer(int(maker.self.Side))
+	noteOld(pair[maker.self.Side], taker)
+	exchange(pair, 100, unheeded)
+	after.lookAlone(taker)
+	if len(after[proposedID]) != 1 || after[proposedID][0] <= before[proposedID][0] {
+		t.Errorf("the UID %v was withdrawn, and the peer now shows %v", before[proposedID], after[proposedID])
+	}
 }

@@ -149,7 +149,7 @@ func (a *Account) Committed(rd *Ready, ticket Ticket) {
 	for _, m := range rd.Messages {
 		m.Ticket = rd.Ticket
 		if m.proposed {
-			m.Proposal = rd.Ticket
+			a.noteProposal(m)
 		}
 	}
 }

@@ -261,6 +261,11 @@ func (s *server) receive(f frame) {
 		if f.signal.Kind == protocol.Receipt {
 			s.heardOf(s.w.account(f.signal.Account))
 		}
+		if f.signal.Kind == protocol.Echo {
+			for _, acc := range s.w.accounts {
+				s.heardOf(acc)
+			}
+		}
 		if step, ended := s.Hear(e.id, s.moment(), f.signal); ended != nil {
 			s.unlink(ended.Error())
 		} else if step {
@@ -269,6 +274,7 @@ func (s *server) receive(f frame) {
 		}
 	case f.onlyPosition:
 		s.hearPosition(f)
+		s.Echo(e.id, f.syncs)
 	case f.acc != nil:
 		m := new(protocol.Message)
 		if err := codec.Decode(f.message, m); err != nil {
@@ -287,7 +293,7 @@ func (s *server) receive(f frame) {
 
 var signalNames = map[protocol.Kind]string{protocol.Notice: "notices", protocol.Receipt: "receipts",
 	protocol.Take: "requests_for_the_lead", protocol.Yield: "hand_overs", protocol.Aside: "accounts_set_aside",
-	protocol.Hurry: "late_bids", protocol.Cede: "leads_ceded"}
+	protocol.Hurry: "late_bids", protocol.Cede: "leads_ceded", protocol.Echo: "echoes"}
 
 func (s *server) take(acc *account, m *protocol.Message) {
 	s.log("%s hears %v", acc.name, said{m})

@@ -107,6 +107,7 @@ func (l *link) read(s *peer.Stream, u *unpacker) (*protocol.Message, error) {
 	position := binary.BigEndian.Uint64(frame)
 	if len(frame) == positionSize && l.Version >= 13 {
 		l.r.store.HeardPeer(position)
+		l.r.side.Echo(l.id, protocol.Ticket(position))
 		l.proposals.hearPosition(position)
 		return nil, nil
 	}

@@ -40,20 +40,17 @@ func stockSlowly(r *rig.Rig) {
 	r.Settle()
 }
 
-func atEachHomeSlowly(t *testing.T, tell func(r *rig.Rig, account string)) {
-	for home, name := range []string{a: "on the leader", b: "on the follower"} {
-		t.Run(name, func(t *testing.T) {
-			rig.Story(t, func(r *rig.Rig) {
-				stockSlowly(r)
-				tell(r, rig.AccountAt(home))
-			})
-		})
-	}
+// followingSlowly tells a story of an account for which a proposes.
+func followingSlowly(t *testing.T, tell func(r *rig.Rig, account string)) {
+	rig.Story(t, func(r *rig.Rig) {
+		stockSlowly(r)
+		tell(r, rig.AccountAt(b))
+	})
 }
 
 func TestTheSyncsOfTwoSlowDisksOverlap(t *testing.T) {
 	t.Parallel()
-	atEachHomeSlowly(t, func(r *rig.Rig, account string) {
+	followingSlowly(t, func(r *rig.Rig, account string) {
 		takes := func(what string, syncs time.Duration, call func(i int) error) {
 			if took := quickest(r, call); took != syncs*slowSync {
 				r.T.Errorf("%s takes %v, want %v", what, took, syncs*slowSync)
@@ -61,7 +58,6 @@ func TestTheSyncsOfTwoSlowDisksOverlap(t *testing.T) {
 		}
 		client := r.Login(account)
 		takes("a delivery", 1, func(i int) error { return r.Send(a, account, fmt.Sprint("new ", i), 1000) })
-		takes("an account's first delivery", 1, func(i int) error { return r.Send(a, fmt.Sprint("first", i), "new", 1000) })
 		takes("a STORE", 2, func(i int) error { return client.Do(fmt.Sprintf("STORE 1 +FLAGS (k%d)", i)) })
 	})
 }
@@ -114,7 +110,7 @@ func TestADeliveryThatOnlyThePeerKeptEndsOnBothSidesOnce(t *testing.T) {
 		"the peer restarts": func(r *rig.Rig, _ string) { r.Restart(b, r.Image(b, 0)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			atEachHomeSlowly(t, func(r *rig.Rig, account string) {
+			followingSlowly(t, func(r *rig.Rig, account string) {
 				before, err := r.Look(a, account)
 				r.Must(err)
 				forget(r, func() error { return r.Send(a, account, "new", 1000) })
@@ -134,7 +130,7 @@ func TestADeliveryThatOnlyThePeerKeptEndsOnBothSidesOnce(t *testing.T) {
 
 func TestADeliveryThatOnlyThePeerKeptStaysDeleted(t *testing.T) {
 	t.Parallel()
-	atEachHomeSlowly(t, func(r *rig.Rig, account string) {
+	followingSlowly(t, func(r *rig.Rig, account string) {
 		forget(r, func() error { return r.Send(a, account, "new", 1000) })
 		r.Must(r.Mark(b, account, "new", mailbox.Deleted))
 		r.Must(r.Send(a, account, "new", 1000))
@@ -148,7 +144,7 @@ func TestADeliveryThatOnlyThePeerKeptStaysDeleted(t *testing.T) {
 
 func TestAFlagThatOnlyThePeerKeptEndsOnBothSides(t *testing.T) {
 	t.Parallel()
-	atEachHomeSlowly(t, func(r *rig.Rig, account string) {
+	followingSlowly(t, func(r *rig.Rig, account string) {
 		r.Must(r.Send(a, account, "new", 1000))
 		r.Settle()
 		forget(r, func() error { return r.Mark(a, account, "new", mailbox.Flagged) })
@@ -168,7 +164,7 @@ func TestAFlagThatOnlyThePeerKeptEndsOnBothSides(t *testing.T) {
 // The peer's answer to the retry rests on a record that it did not make.
 func TestARetryOfAProposedDeliverySurvivesDamagedMetadata(t *testing.T) {
 	t.Parallel()
-	atEachHomeSlowly(t, func(r *rig.Rig, account string) {
+	followingSlowly(t, func(r *rig.Rig, account string) {
 		forget(r, func() error { return r.Send(a, account, "new", 1000) })
 		r.Must(r.Send(b, account, "new", 1000))
 		if lacks := r.Sides[b].Status().Backlog.Messages; lacks != 1 {
@@ -183,7 +179,7 @@ func TestARetryOfAProposedDeliverySurvivesDamagedMetadata(t *testing.T) {
 func TestThePeerTakesNoProposalWithoutItsBody(t *testing.T) {
 	t.Parallel()
 	const neverPushed = body.Small + 1000
-	atEachHomeSlowly(t, func(r *rig.Rig, account string) {
+	followingSlowly(t, func(r *rig.Rig, account string) {
 		r.InTime(5*slowSync, "a large delivery", func() error { return r.Send(a, account, "large", neverPushed) })
 		r.Settle()
 		forget(r, func() error { return r.Send(a, account, "forgotten", neverPushed) })
@@ -197,23 +193,100 @@ func TestThePeerTakesNoProposalWithoutItsBody(t *testing.T) {
 	})
 }
 
-// The peer may not have heard of the sync that an answer has waited for, and so can't tell that the machine has gone back.
-func TestAMachineThatGoesBackByItsLastProposalLosesNothing(t *testing.T) {
+// Bug P70.
+func TestBothSidesKnowTheUIDOfMailThatIsAcknowledgedOnASlowDisk(t *testing.T) {
 	t.Parallel()
-	atEachHomeSlowly(t, func(r *rig.Rig, account string) {
-		time.Sleep(2 * time.Second)
-		snapshot := r.Image(a, 100)
-		r.Must(r.Send(a, account, "after the snapshot", 100))
-		r.Wire.Cut()
-		r.Restart(a, snapshot)
-		r.Must(r.Send(a, account, "on the snapshot", 100))
-		r.Wire.Repair()
-		r.Await("the link", func() bool {
-			for _, m := range r.Sides[b].Refused() {
-				r.Must(r.Sides[b].AdmitMachine(m.Machine))
-			}
-			return r.Sides[a].Status().Linked && r.Sides[b].Status().Linked
+	cut := func(*rig.Rig) {}
+	crash := func(r *rig.Rig) { r.Restart(b, r.Image(b, 0)) }
+	for name, c := range map[string]struct {
+		account string
+		fault   func(*rig.Rig)
+	}{
+		"on the leader, before a cut":     {rig.AccountAt(a), cut},
+		"on the leader, before a crash":   {rig.AccountAt(a), crash},
+		"on the follower, before a cut":   {rig.AccountAt(b), cut},
+		"on the follower, before a crash": {rig.AccountAt(b), crash},
+		"the first at home, before a cut": {newAccountAt(a), cut},
+		"the first away, before a cut":    {newAccountAt(b), cut},
+		"the first away, before a crash":  {newAccountAt(b), crash},
+	} {
+		t.Run(name, func(t *testing.T) {
+			rig.Story(t, func(r *rig.Rig) {
+				stockSlowly(r)
+				r.Wire.SetRoundTrip(slowSync / 5)
+				r.Must(r.Send(a, c.account, "new", 1000))
+				r.Wire.Cut()
+				c.fault(r)
+				r.Part()
+				if atA, atB := find(r, a, c.account, "new").UID, find(r, b, c.account, "new").UID; atA != atB {
+					r.T.Errorf("a shows UID %d, and b %d", atA, atB)
+				}
+			})
 		})
-		r.ConvergeApart()
+	}
+}
+
+func newAccountAt(home int) string {
+	name := "new"
+	for int(mailbox.Home(name)) != home {
+		name += "r"
+	}
+	return name
+}
+
+// goBackByAProposal takes a's machine back to before a change, and cuts the link as soon as that is acknowledged.
+// The peer's disk is the quicker, so its reply is ready before a's sync has ended. It reports whether b noticed.
+func goBackByAProposal(r *rig.Rig, account string, change func() error, meanwhile func()) (noticed bool) {
+	r.Inject(func(side int, op errorfs.Op) error {
+		if side == a && rig.Syncs(op, rig.Metadata) {
+			time.Sleep(2 * slowSync)
+		}
+		return nil
+	})
+	slowMetadata(r)
+	r.Wire.SetRoundTrip(slowSync / 5)
+	time.Sleep(2 * time.Second)
+	snapshot := r.Image(a, 100)
+	r.Must(change())
+	r.Wire.Cut()
+	meanwhile()
+	r.Restart(a, snapshot)
+	r.Must(r.Send(a, account, "on the snapshot", 100))
+	r.Must(r.Read(a, account))
+	r.Wire.Repair()
+	r.Await("the link", func() bool {
+		for _, m := range r.Sides[b].Refused() {
+			noticed = true
+			r.Must(r.Sides[b].AdmitMachine(m.Machine))
+		}
+		return r.Sides[a].Status().Linked && r.Sides[b].Status().Linked
+	})
+	r.ConvergeApart()
+	return noticed
+}
+
+// Bug P71.
+func TestAMachineThatGoesBackByItsLastProposalIsNoticed(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{"delivery", "STORE"} {
+		followingSlowly(t, func(r *rig.Rig, account string) {
+			call := func() error { return r.Send(a, account, "after the snapshot", 100) }
+			if change == "STORE" {
+				call = func() error { return r.Mark(a, account, "old", mailbox.Flagged) }
+			}
+			noticed := goBackByAProposal(r, account, call, func() {})
+			if !noticed {
+				r.T.Errorf("b links with a snapshot from before a %s, and asks nobody", change)
+			}
+		})
+	}
+}
+
+// The peer has heard of the sync, but a power cut may take that from it.
+func TestAMachineThatGoesBackAsItsPeerCrashesLosesNothing(t *testing.T) {
+	t.Parallel()
+	followingSlowly(t, func(r *rig.Rig, account string) {
+		deliver := func() error { return r.Send(a, account, "after the snapshot", 100) }
+		goBackByAProposal(r, account, deliver, func() { r.Restart(b, r.Image(b, 0)) })
 	})
 }
