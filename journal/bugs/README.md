@@ -254,6 +254,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [P5](P5-folder-without-the-peers-mail.md) | fixed | a linked side showed a folder without its peer's mail |
 | [P6](P6-deleting-a-folder-that-looked-empty.md) | fixed | deleting a folder that looked empty destroyed mail that the side was holding back |
 | [P60](P60-a-conditional-store-waits-for-a-slow-peer.md) | open | a conditional STORE waits for a slow peer |
+| [P70](P70-an-early-answer-costs-mail-its-uid.md) | fixed | an early answer costs mail its UID |
+| [P71](P71-a-rollback-by-one-proposal-goes-unnoticed.md) | fixed | a rollback by one proposal goes unnoticed |
 | [P7](P7-rescued-message-shown-twice.md) | fixed | a rescued message was shown twice, and deleting either one destroyed both |
 | [Q1](Q1-recovery-forgot-the-last-rebuild.md) | fixed | on a pair that had been rebuilt, damaged metadata still destroyed moved mail |
 | [Q2](Q2-refused-when-the-link-broke.md) | fixed | a client that had waited long on a link was refused when that link broke |
