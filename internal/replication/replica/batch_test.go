@@ -31,13 +31,15 @@ func TestAClientTakesItsAccountOutOfABatch(t *testing.T) {
 	}
 }
 
-// stopAJoin gives side a one message while apart, and stops both sides' batches so many legs after the link is back.
+// stopAJoin gives side a one message while apart, and stops both sides' batches so many legs after its bid has arrived.
+// That leaves when side a has the link, which may be a leg before side b or a leg after.
 func stopAJoin(r *rig.Rig, legs int, account string) (resume func()) {
 	r.Pair()
 	r.DeliverApart(rig.A, account, 1)
 	r.Wire.SetRoundTrip(2 * leg)
-	r.Rejoin()
-	time.Sleep(time.Duration(legs)*leg + leg/4)
+	r.Wire.Repair()
+	r.Await("side a's link", func() bool { return r.Sides[rig.A].Status().Linked })
+	time.Sleep(time.Duration(1+legs)*leg + leg/4)
 	resumeA, resumeB := r.Sides[rig.A].StopBatches(), r.Sides[rig.B].StopBatches()
 	time.Sleep(time.Second)
 	return func() {
