@@ -152,10 +152,15 @@ func (w *window) bodiesFillPath() bool {
 	return len(w.lines[Bodies].waiting) > 0 && w.gauge.unpaced() <= minUnpaced
 }
 
+// empty reports whether a ping would queue behind none of our backlog, and no other ping.
+func (w *window) empty() bool {
+	return len(w.gauge.pings) == 0 && !slices.ContainsFunc(w.lines[:], func(l line) bool { return l.flying > 0 })
+}
+
 // release admits as many as there is room for.
 func (w *window) release(ctx context.Context) {
 	for w.waiting() {
-		if w.gauge.stale() && !slices.ContainsFunc(w.lines[:], func(l line) bool { return l.flying > 0 }) {
+		if w.gauge.stale() && w.empty() {
 			w.gauge.remeasure()
 		}
 		class, ok := w.next()
@@ -246,7 +251,7 @@ func (w *window) pass(class Class) {
 
 // lookAgain sees to it that room will be noticed which time makes, or new work that arrives: the peer reports that only if pinged.
 func (w *window) lookAgain(ctx context.Context) {
-	if len(w.gauge.pings) == 0 && time.Since(w.gauge.pinged) >= w.gauge.round() {
+	if len(w.gauge.pings) == 0 && !w.gauge.stale() && time.Since(w.gauge.pinged) >= w.gauge.round() {
 		_, flying := w.totals()
 		w.ping(w.gauge.nextPing(flying))
 	}

@@ -374,3 +374,34 @@ func TestAWideLineThatStallsAtFirstIsSoonFull(t *testing.T) {
 		})
 	}
 }
+
+// Bug S70. Connections take turns, so a ping waits for one piece, and for every ping before it.
+func TestPingsThatQueueBehindEachOtherDoNotPassForALongLine(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		l := newPath(t, 2*time.Millisecond)
+		l.rate, l.frame = 10<<10, narrowPiece
+		const turn, crossing, period = 120 * time.Millisecond, 4 * time.Millisecond, 8 * remeasureAfter
+		pings := make(chan int64, 1000)
+		defer close(pings)
+		l.ping = func(number int64) { pings <- number }
+		go func() {
+			for number := range pings {
+				var arrives time.Time
+				l.change(func() { arrives = time.Now().Add(min(turn, l.queue()) + crossing) })
+				time.Sleep(time.Until(arrives))
+				time.AfterFunc(l.there+l.back, func() { _ = l.report(l.ctx, nil, number, arrives) })
+			}
+		}()
+		l.gauge.shookHands([]time.Duration{turn, time.Second})
+		var deepest time.Duration
+		for start := time.Now(); time.Since(start) < period; {
+			must.Succeed(l, l.admit(l.ctx, Place{Class: Facts}, l.frame))
+			deepest = max(deepest, l.carry(Facts))
+		}
+		use := float64(l.crossed[Facts].Load()) / period.Seconds() / l.rate
+		if use < 0.95 || deepest > time.Second {
+			t.Errorf("the line was %.2f full, with a queue of up to %v", use, deepest)
+		}
+		time.Sleep(period)
+	})
+}
