@@ -80,6 +80,7 @@ Then all workers shared one at a time, until [they became short](keeping-the-str
 Whenever a rebuild begins in the simulator, copies of each account are rebuilt both ways, and must end in the same records on both sides. That found four differences:
 a drop's `DroppedFor` crossed, promotions outlived their era, default names differed if the sides' first UIDVALIDITYs did, and a double that the lost disk was to drop stayed.
 The simulator's clients found a fifth: a folder with no entries lost its count of vanished UIDs.
+Another 30,000 seeds found [mail that was binned twice](bugs/S71-binned-twice-in-a-rebuild.md), and [vanished UIDs that were pruned late](bugs/S72-a-snapshots-vanished-uids.md).
 
 Two differences are meant. The index of UIDLs is dropped, and made when it is next needed. And a message that has by chance the UID which it once gave up in another folder
 keeps it, where the log renumbers it; the rehearsal passes over such an account.

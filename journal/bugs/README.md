@@ -336,6 +336,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S55](S55-a-client-waited-for-ever-after-a-snapshot.md) | fixed | a client that waited for an account's snapshot went on waiting for ever |
 | [S56](S56-a-verdict-that-never-crosses.md) | fixed | a rebuild's verdict began again on each link |
 | [S57](S57-a-rebuild-that-held-up-the-heartbeats.md) | fixed | on a very narrow link a rebuild held up the heartbeats |
+| [S70](S70-pings-that-passed-for-a-long-link.md) | fixed | on a very narrow link, pings that had piled up passed for a long round trip |
+| [S71](S71-binned-twice-in-a-rebuild.md) | fixed | a rebuild through the log could put one message in the bin twice |
+| [S72](S72-a-snapshots-vanished-uids.md) | fixed | a snapshot's vanished UIDs were pruned late |
 | [T1](T1-backup-shared-a-damaged-copy.md) | fixed | a backup shared a damaged copy of a file, and exited with 0 |
 | [T2](T2-checksums-cleared-wrong-bytes.md) | fixed | a copy that was known to have the wrong bytes passed for sound again |
 | [T3](T3-missing-file-went-unlisted.md) | fixed | mail in a file that was deleted under a running server could go unlisted |

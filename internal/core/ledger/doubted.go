@@ -41,6 +41,15 @@ func (l *Ledger) Doubted(id mailbox.ID) *Message {
 	return nil
 }
 
+// NoteBinned tells a message's doubted record, if it has one, that the bin has that mail.
+func (l *Ledger) NoteBinned(m *mailbox.Message) {
+	old := l.Doubted(m.ID)
+	if old != nil && old.Content == m.Content {
+		old.Binned = true
+		l.set(l.listKey(doubtedKey, m.ID), old)
+	}
+}
+
 func (l *Ledger) dropDoubted(m *Message) {
 	if !m.Gone {
 		l.kv.Unlink(m.Content, doubtedOwner(m.ID))

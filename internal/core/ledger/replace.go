@@ -135,7 +135,7 @@ func (l *Ledger) takeCounts(from *Ledger) {
 		f, counted := l.Folder(id), from.Folder(id)
 		f.Holds, f.Heaviest, f.vanished = counted.Holds, max(f.Heaviest, counted.Heaviest), counted.vanished
 		f.Messages, f.Unseen, f.Deleted, f.Size = counted.Messages, counted.Unseen, counted.Deleted, counted.Size
-		f.Keywords, f.Digest = counted.Keywords, counted.Digest
+		f.Keywords, f.Digest, f.lately = counted.Keywords, counted.Digest, counted.vanished
 		l.PutFolder(f)
 	}
 	for _, p := range from.chunks.dirty {

@@ -22,6 +22,9 @@ func (a *Account) binDeleted(m, tombstone *mailbox.Message, from origin) {
 	if from == ours {
 		line = a.Ledger.Seq + 1
 	}
+	if a.bins(m, tombstone.Disposal) {
+		a.Ledger.NoteBinned(m)
+	}
 	a.bin(m, tombstone.Disposal, line)
 }
 
@@ -62,10 +65,18 @@ func (a *Account) binDoubted() {
 	}
 	a.Ledger.TakeDoubted(func(old *ledger.Message) {
 		switch m := a.Ledger.Message(old.ID); {
+		case old.Binned, a.rescueBinned(old):
 		case m == nil:
 			a.bin(&old.Message, mailbox.Ordinary, 0)
 		case m.Gone:
 			a.bin(&old.Message, m.Disposal, 0)
 		}
 	})
+}
+
+// rescueBinned reports whether we rescued a doubted message in this rebuild, and that copy has gone into the bin since.
+// Tombstones are retold in any order, so that of the peer's own rescue may come second.
+func (a *Account) rescueBinned(old *ledger.Message) bool {
+	rescued := a.Ledger.Message(old.ID.Rescued())
+	return rescued != nil && rescued.Gone && rescued.Origin > a.Ledger.Reborn && a.bins(&old.Message, rescued.Disposal)
 }

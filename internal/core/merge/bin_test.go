@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
@@ -35,4 +36,28 @@ func TestQuarantinedMailIsNotDiscardedUnderALegalHold(t *testing.T) {
 	r.a.SetLegalHold(false)
 	r.must(r.a.DiscardQuarantined(r.a.Quarantined()))
 	r.shows(mailbox.Inbox, 0, 0)
+}
+
+// Bug S71. Side a has rescued b's move from a deletion, and deleted that copy too. Side b is an old disk, and hears of both.
+func TestARescueThatThePeerHasDeletedIsBinnedOnce(t *testing.T) {
+	for first := range 2 {
+		r := newRace(t)
+		r.b.Self.Bin.Keeps = true
+		r.deliver(r.b, 'x', "")
+		r.move(r.b, mailbox.Inbox, "Junk")
+		moved := r.b.Ledger.Recount()[0].Message
+		r.b.Ledger.Stored = r.b.Ledger.Seq
+		r.b.Empty(r.b.Ledger.Seq)
+		tombstones := [2]mailbox.Message{
+			{ID: moved.ID, Gone: true, Folder: mailbox.InboxID, Unheard: 1},
+			{ID: moved.ID.Rescued(), Gone: true, Folder: moved.Folder, Moves: moved.Moves},
+		}
+		for i := range tombstones {
+			r.b.Merge([]merge.Change{{Position: ledger.Position{Epoch: 77, Seq: uint64(1 + i)}, Creates: true, Message: &tombstones[first^i]}})
+		}
+		r.b.Agree(r.b.Issue())
+		if l := r.b.Ledger; l.Messages != 0 || l.Bin.Messages != 1 {
+			t.Errorf("in order %d it has %d messages, and keeps %d deleted ones", first, l.Messages, l.Bin.Messages)
+		}
+	}
 }

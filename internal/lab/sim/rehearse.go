@@ -103,6 +103,7 @@ func (u *understudy) step(work func(*protocol.Account)) (sent []*protocol.Messag
 		u.account.Begin(u.Place(u.name, rehearsalTime), u.setting)
 		work(u.account)
 		rd := u.account.End()
+		_ = u.kv.Commit() // a copy has only what is committed; an error lasts until the rehearsal ends
 		u.account.Committed(&rd, 1)
 		for _, m := range slices.Concat(rd.Early, rd.Messages) {
 			u.Sent(u.link, rehearsalTime, m)

@@ -45,3 +45,12 @@ func TestASnapshotLinksWithItsRealPeer(t *testing.T) {
 		playSeed(t, seed)
 	}
 }
+
+// Bug S71. An old disk has a message, gets it again through the log, and drops it as a double before the verdict.
+func TestMailThatIsDeletedInARebuildIsBinnedOnce(t *testing.T) { playSeed(t, 1100013670) }
+
+// Bug S72.
+func TestASnapshotsVanishedUIDsArePrunedAtOnce(t *testing.T) {
+	playSeed(t, 1100005427)
+	playSeed(t, 1100025633)
+}
