@@ -9,7 +9,7 @@
   but it waited only for the pieces. The next ping stood behind the old ones, and took 1.2 s instead of 0.1. A second of queue then counted as good time, so [the hope](S57-a-rebuild-that-held-up-the-heartbeats.md) rose past 16 KB, in all 120 runs.
   In the run that we read, a later measurement gave 5.8 s, and the hope reached 64 KB.
 - **Fix:** the path is empty only once the pings have been answered too.
-- **Tried, and dropped:** also keeping to one ping at a time on a very narrow path. A wide line that had stalled then got a queue of 26 ms, where its test allows 25.
+- **Tried, and dropped:** also keeping to one ping at a time on a very narrow path. It gained 0.6 s of 104, which is not worth a rule.
 - **Test:** `TestPingsThatQueueBehindEachOtherDoNotPassForALongLine`, whose queue was 3.2 s without the fix.
 
 **The price:** that story's rebuild takes 104 s instead of 100, as the window now stays as small and as evenly paced as it was meant to. A run that lost its link took 119 s.
