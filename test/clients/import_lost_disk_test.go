@@ -37,6 +37,8 @@ func losingABatch(t *testing.T, folder string) (*pair.Server, *pair.Pair) {
 	watcher := login(t, other, user)
 	must.Eventually(t, func() error {
 		if _, err := watcher.Do("EXAMINE %s", folder); err != nil {
+			watcher.Close()
+			watcher = login(t, other, user) // a new UIDVALIDITY ends a session that has the folder open
 			return err
 		}
 		listed, err := watcher.Do("UID FETCH 1:* FLAGS") // refused if the import has just given the folder the source's UIDVALIDITY
