@@ -37,4 +37,4 @@ The two halves below were not measured apart. By arithmetic, summaries under the
 - The peer spent 2.2 s of CPU on 10,000 messages of 75 KB, and 1.4 s on small ones, from a cold disk. New mail in a listed folder costs both sides such work, up to that eighth of a core. Its effect on the top rate of deliveries was not measured.
 - A failover within some 20 s of that first listing finds the work unfinished. A folder that nobody has listed is as slow as ever the first time.
 - New mail is followed only in INBOX and an account's eight folders that were listed last.
-- Summaries of disk format 5 are not used, and stay until their mail is deleted.
+- Summaries of disk format 5 are not used, and [the first collection deletes them](bugs/X70-old-summaries-stayed-after-the-upgrade.md).

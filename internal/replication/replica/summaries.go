@@ -63,8 +63,10 @@ func (r *Replica) SummarizeAhead(ctx context.Context, summarize Summarizer) {
 				continue
 			}
 			began := time.Now()
-			due = r.listings.Turn(work)
-			pause = allowance.ReserveN(time.Now(), int(min(time.Since(began), summaryBurst))).Delay()
+			due, pause = r.listings.Turn(work), 0
+			for owed := time.Since(began); owed > 0; owed -= summaryBurst { // the limiter grants no more at once
+				pause = allowance.ReserveN(time.Now(), int(min(owed, summaryBurst))).Delay()
+			}
 		}
 	}
 }

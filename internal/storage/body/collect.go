@@ -145,6 +145,9 @@ func (c *collector) pass(ctx context.Context) error {
 		if err := c.fillSmallFilter(ctx); err != nil {
 			return err
 		}
+		if err := c.dropOldSummaries(); err != nil {
+			return err
+		}
 		if err := c.takeOver(ctx); err != nil {
 			return err
 		}

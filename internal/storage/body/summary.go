@@ -21,9 +21,9 @@ import (
 // A folder's lie together, in the order of arrival. An account has one for all its copies of a body, so copies cost no disk.
 //
 //	'M' kind account folder date id -> the summary
-//	'm' id kind account             -> its whereabouts: folder, date
-//	'm' id kind                     -> a summary of format 5 or before, which is only ever deleted
-const summaryPrefix, whereaboutsPrefix = 'M', 'm'
+//	'W' id kind account             -> its whereabouts: folder, date
+//	'm' id kind                     -> a summary of format 5 or before, which nothing reads
+const summaryPrefix, whereaboutsPrefix, oldSummaryPrefix = 'M', 'W', 'm'
 
 // A Series is a folder's summaries of one kind.
 type Series struct {
@@ -208,6 +208,24 @@ func (s *Store) keepSummary(series Series, e *mailbox.Entry, summary string, whe
 	_ = batch.Set(pointer, whereabouts, nil)
 	_ = batch.Set(summaryKey(nil, series.owner[:], whereabouts, id), []byte(summary), nil)
 	_ = batch.Commit(pebble.NoSync) // the next commit that matters will meet the error
+}
+
+// dropOldSummaries deletes those of format 5 or before. The first pass calls it before it collects any body.
+func (s *Store) dropOldSummaries() error {
+	from, to := []byte{oldSummaryPrefix}, []byte{oldSummaryPrefix + 1}
+	old, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	if err != nil {
+		return err
+	}
+	found := old.First()
+	if err := old.Close(); err != nil || !found {
+		return err
+	}
+	if err := s.db.DeleteRange(from, to, pebble.NoSync); err != nil {
+		return err
+	}
+	_, err = s.db.AsyncFlush() // Pebble gives the space back only once the deletion is in a table
+	return err
 }
 
 // commitWithoutSummaries commits a batch, and deletes the summaries of some bodies with it. The caller holds their shard's lock.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -74,7 +75,6 @@ func TestSummariesGoWithTheirBody(t *testing.T) {
 		}
 		s.Summarize(body.NewSeries("bob", 7, 1), entryOf(ids[0]), "erased in another account")
 		s.GatherSummaries(body.NewSeries("ann", 7, 255), entriesOf(ids...))
-		must.Succeed(t, s.Options.DB.Set(slices.Concat([]byte("m"), ids[0][:], []byte{3}), []byte("erased, of format 5"), nil))
 		s.Delete(pebble.Sync, ids[0])
 		time.Sleep(time.Minute)
 		s.Summarize(inbox(0), entryOf(ids[0]), "erased, but a slow reader had it open")
@@ -83,6 +83,27 @@ func TestSummariesGoWithTheirBody(t *testing.T) {
 
 		if left := storedWith(t, s, "erased"); left != nil {
 			t.Errorf("%q are still stored", left)
+		}
+	})
+}
+
+// Bug X70.
+func TestTheSummariesOfFormat5LeaveTheDiskThoughTheirMailStays(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		const kinds, size = 200, 4 << 10
+		fs := vfs.NewMem()
+		s := bodytest.Open(t, fs, "")
+		id := s.Deliver(bodytest.Noise(100))
+		for kind := range byte(kinds) {
+			must.Succeed(t, s.Options.DB.Set(slices.Concat([]byte("m"), id[:], []byte{kind}), append(bodytest.Noise(size), "of format 5"...), pebble.NoSync))
+		}
+		s.Stop()
+		s = bodytest.Open(t, fs, "")
+		s.StoreSummary(inbox(1), entryOf(id), "of format 6")
+		time.Sleep(time.Minute)
+		wantSummaries(t, s, 1, []mailbox.ContentID{id}, "of format 6")
+		if n, bytes := len(storedWith(t, s, "of format 5")), s.Options.DB.Metrics().Total().TablesSize; n > 0 || bytes > kinds*size/10 {
+			t.Errorf("%d are left, and the tables take %d bytes", n, bytes)
 		}
 	})
 }

@@ -10,6 +10,7 @@ package store
 //	6       keeps deleted mail, and legal holds       leave erased mail, collect held mail   none: the bins start empty
 //	        pins deliveries by a count in the head    let their tombstones expire
 //	        puts rebuilt accounts on shelves          take them for empty
+//	        stores a folder's summaries together      leave erased mail's summaries          the first collection deletes the old ones
 const (
 	oldestFormat = 4
 	// Format is the one that this release writes.

@@ -37,3 +37,25 @@ func TestSummariesWaitForTheEndOfACatchUp(t *testing.T) {
 		}
 	})
 }
+
+// Bug X71.
+func TestCostlySummariesKeepToAnEighthOfACore(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		const each, span = time.Second / 8, 5 * time.Minute
+		r.Pair()
+		r.Letters("ann", 640, 100)
+		side, worked := r.Sides[rig.A], time.Duration(0)
+		side.Listings().Note(listed.Folder{Account: "ann", ID: mailbox.InboxID}, 1, 1)
+		ctx, cancel := context.WithTimeout(context.Background(), span)
+		defer cancel()
+		side.SummarizeAhead(ctx, func(backend.SummaryKind, io.ReaderAt, int64) string {
+			time.Sleep(each)
+			worked += each
+			return "a summary"
+		})
+		if worked < span/10 || worked > span/7 {
+			t.Errorf("it worked for %v of %v", worked, span)
+		}
+	})
+}
