@@ -53,11 +53,14 @@ func TestWhoIsEvictedForAFile(t *testing.T) {
 		room, addresses int
 		silent          int // the only one that is not owed
 		silence         time.Duration
+		earlier         int // newcomers before the last
 		evicted         []int
 		refused         bool
 	}{
 		"it has just come":                {room: 200, addresses: strangers, silent: 0, silence: time.Second},
 		"it stays silent":                 {room: 200, addresses: strangers, silent: 0, silence: timeToSpeak, evicted: []int{0}},
+		"it is silent behind the owed":    {room: 200, addresses: strangers, silent: 150, silence: timeToSpeak, earlier: 150, evicted: []int{150}},
+		"it is new behind the owed":       {room: 200, addresses: 1, silent: 150, silence: time.Second, earlier: 150},
 		"a crowd shares an address":       {room: 200, addresses: 1, silent: nobody},
 		"one file is left":                {room: 1, addresses: strangers, silent: 0},
 		"none is left":                    {addresses: strangers, silent: 200, evicted: []int{200}},
@@ -78,6 +81,9 @@ func TestWhoIsEvictedForAFile(t *testing.T) {
 				files.Take(openfiles.Client)
 			}
 			time.Sleep(c.silence)
+			for range c.earlier {
+				s.findFile(files, openfiles.Client)
+			}
 			refused := s.findFile(files, openfiles.Client) == nil
 			if refused != c.refused || !slices.Equal(evicted, c.evicted) {
 				t.Errorf("%s: %v had to go, and refused is %v", name, evicted, refused)
