@@ -121,6 +121,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Redirects or vacation replies on {{ $labels.instance }} have been waiting for the relay. Its log says why."
+      - alert: TwinboxOffsiteUpkeepFails
+        expr: twinbox_offsite_upkeep_fails == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The off-site copy of {{ $labels.instance }} can't be pruned, or its locks renewed. The log of twinbox backup --follow says why."
       - alert: TwinboxOffsiteCopyBehind
         expr: twinbox_offsite_behind_seconds > 60
         for: 5m

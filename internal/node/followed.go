@@ -24,8 +24,9 @@ const followedFile = "offsite"
 var errNotToFollow = errors.New("its data folder is empty, old or being rebuilt, or it is out of service")
 
 type followed struct {
-	calls sync.RWMutex // held for reading by each
-	until atomic.Pointer[time.Time]
+	calls       sync.RWMutex // held for reading by each
+	until       atomic.Pointer[time.Time]
+	upkeepFails atomic.Bool
 
 	saving sync.Mutex
 	path   string
@@ -44,6 +45,9 @@ func (n *Node) readFollowed(data string) {
 // CopiedUntil returns the moment up to which an off-site copy has this side's mail, or nil if there is none.
 func (n *Node) CopiedUntil() *time.Time { return n.followed.until.Load() }
 
+// CopyUpkeepFails reports whether the follower has said that it can't prune that copy, or renew its locks.
+func (n *Node) CopyUpkeepFails() bool { return n.followed.upkeepFails.Load() }
+
 // A Feed is what a node gives the follower that keeps an off-site copy. It holds up neither mail nor collection.
 type Feed struct{ n *Node }
 
@@ -57,10 +61,11 @@ func (n *Node) Feed(use func(Feed) error) error {
 	return use(Feed{n})
 }
 
-// Copied sets CopiedUntil.
-func (f Feed) Copied(until *time.Time) error {
+// Copied sets CopiedUntil and CopyUpkeepFails.
+func (f Feed) Copied(until *time.Time, upkeepFails bool) error {
 	w := &f.n.followed
 	w.until.Store(until)
+	w.upkeepFails.Store(upkeepFails)
 	w.saving.Lock()
 	defer w.saving.Unlock()
 	switch {

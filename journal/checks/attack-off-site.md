@@ -45,3 +45,7 @@ Not tried: Amazon's S3, systemd, a fleet, and stores over 350 MiB.
 | `TestABackupOfDamagedMetadataFails` | It now copies the files, as they are checked while they stream. It wants the same error. Looser only as was decided. |
 | `TestABackupWaitsForBodiesThatAreStillOnThePeer` | Only the calls differ. As strict. |
 | The tests of upgrades | They have gained a case. |
+| The benchmark's row `offsite` ignores the order of restored mail | Fair. Every folder is numbered afresh, and it still compares each message's bytes, date and flags, in both directions. |
+| A backup checks CRCs, and no longer hashes | Looser, and the manual says so. What a disk does to a record is still found. Only bytes that were wrong before they were written pass, until the scrub, `verify` or `--check`. |
+
+A failure to prune or to renew a lock showed only in the follower's log. Status and an alert now tell of it: `TestStatusWarnsWhileLocksCannotBeRenewed`.

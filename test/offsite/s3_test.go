@@ -34,6 +34,7 @@ type s3 struct {
 	url            string
 	sent, requests atomic.Int64
 	troubled       atomic.Bool
+	deniesLocks    atomic.Bool
 }
 
 func startS3(t *testing.T, locking bool) *s3 {
@@ -93,6 +94,8 @@ func (s *s3) proxy(to *url.URL) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if s.troubled.Load() && s.requests.Add(1)%3 == 0 {
 			http.Error(w, "<Error><Code>SlowDown</Code><Message>Please reduce your request rate.</Message></Error>", http.StatusServiceUnavailable)
+		} else if s.deniesLocks.Load() && r.URL.Query().Has("retention") {
+			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
 		} else {
 			forward.ServeHTTP(w, r)
 		}
@@ -195,6 +198,20 @@ func TestLocksAreRenewedAndTheFollowersOwnCredentialsEraseNothing(t *testing.T) 
 	s.burnDown("")
 	s.restoreBoth()
 	s.expectInbox(0, want)
+}
+
+func TestStatusWarnsWhileLocksCannotBeRenewed(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	server := s.useS3(true)
+	s.follow("--keep", "2s")
+	for _, denied := range []bool{true, false} {
+		server.deniesLocks.Store(denied)
+		must.Await(t, "status to tell", func() bool {
+			out, _ := s.run(s.A, "status")
+			return strings.Contains(out, "off-site copy") && strings.Contains(out, "locks renewed") == denied
+		})
+	}
 }
 
 func TestAFollowerThatHangsHoldsUpNeitherMailNorCollection(t *testing.T) {

@@ -207,7 +207,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		LossAccounts: len(s.Losses.Accounts), LossNames: m.someNames(s.Losses.Accounts),
 	}
 	side.Unrebuilt, side.Volumes = s.Unrebuilt, s.Bodies.Volumes
-	side.OffsiteBehind = ageOf(m.node.CopiedUntil())
+	side.OffsiteBehind, side.OffsiteUpkeepFails = ageOf(m.node.CopiedUntil()), m.node.CopyUpkeepFails()
 	side.Machine, side.StandingBy, side.Refused = replica.MachineName(&disk), disk.Service == protocol.StandingBy, m.node.Refused()
 	if disk.Fill != merge.Resumed && !disk.PeerGone {
 		side.Unfilled = s.Backlog.Refilling

@@ -38,6 +38,9 @@ func (p *Pair) judgeOffsite() {
 			p.note(Warning, "side %s is not in the off-site copy yet: if that lasts, see the log of `twinbox backup --follow`", s.Side)
 		}
 	}
+	if p.Sides[0].OffsiteUpkeepFails || p.Sides[1].OffsiteUpkeepFails {
+		p.note(Warning, "the off-site copy can't be pruned, or its locks renewed: see the log of `twinbox backup --follow`")
+	}
 	behind := slices.Max(ages)
 	if p.State == Linked {
 		behind = slices.Min(ages)

@@ -114,6 +114,8 @@ type Side struct {
 	Scrub   Scrub   `json:"scrub"`
 	// OffsiteBehind is the age of what an off-site copy has of this side. It is nil if there is none.
 	OffsiteBehind *Seconds `json:"offsite_behind_seconds"`
+	// OffsiteUpkeepFails says that its follower can't prune it, or renew its locks.
+	OffsiteUpkeepFails bool `json:"offsite_upkeep_fails"`
 
 	// LostBodies can't be had from either side, or are damaged here while the peer is away. DamagedBodies are being fetched from it.
 	LostBodies    int64    `json:"lost_bodies"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,6 +33,7 @@ type follower struct {
 	codec       *segment.Codec
 	note        string          // of its start
 	notes       map[string]bool // those that it has seen; for keepUp
+	upkeepFails atomic.Bool     // the outcome of its last turn
 	fetching    chan struct{}   // holds a value while bodies are, so that the two sides don't both send one
 	lastCatalog uint64          // for whoever is fetching
 

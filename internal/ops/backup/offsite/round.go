@@ -63,7 +63,7 @@ func (f *follower) takeRound(ctx context.Context, server, other transfer.Client)
 	if err := r.write(ctx, t); err != nil {
 		return err
 	}
-	return call(ctx, server, tellCopied, time.Since(r.began), nil, nil)
+	return call(ctx, server, tellCopied, copiedReport{time.Since(r.began), r.upkeepFails.Load()}, nil, nil)
 }
 
 // begin also reports whether the target has no point yet. Only one side at a time is renewed, as that may take minutes.

@@ -29,7 +29,7 @@ const (
 	askNext    = "next"    // nextRequest -> nextAnswer, and a file for each part of a base
 	askStock   = "stock"   // segment.Location -> stockAnswer
 	askBodies  = "bodies"  // bodiesRequest -> files of records, and the ids that it uses but lacks
-	tellCopied = "copied"  // how long ago -> nothing
+	tellCopied = "copied"  // copiedReport -> nothing
 	tellRetire = "retired" // true -> nothing
 )
 
@@ -48,6 +48,11 @@ type nextAnswer struct {
 	Changes  []store.Part // if there are none, a base follows
 	Stamp    string
 	Accounts map[string][]byte // unless the caller has the stamp
+}
+
+type copiedReport struct {
+	Ago         time.Duration
+	UpkeepFails bool
 }
 
 type sentPart struct {
@@ -106,10 +111,10 @@ func Handler(n *node.Node, accounts AccountPaths) http.Handler {
 	handle(m, n, askPair, servePair)
 	handle(m, n, askStock, serveStock)
 	handle(m, n, askBodies, serveBodies)
-	handle(m, n, tellCopied, func(_ context.Context, f node.Feed, ago time.Duration, _ *transfer.Writer) error {
-		return f.Copied(new(time.Now().Add(-max(0, ago))))
+	handle(m, n, tellCopied, func(_ context.Context, f node.Feed, r copiedReport, _ *transfer.Writer) error {
+		return f.Copied(new(time.Now().Add(-max(0, r.Ago))), r.UpkeepFails)
 	})
-	handle(m, n, tellRetire, func(_ context.Context, f node.Feed, _ bool, _ *transfer.Writer) error { return f.Copied(nil) })
+	handle(m, n, tellRetire, func(_ context.Context, f node.Feed, _ bool, _ *transfer.Writer) error { return f.Copied(nil, false) })
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { m.ServeHTTP(impatient{w}, r) })
 }
 

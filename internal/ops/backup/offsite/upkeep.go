@@ -44,7 +44,8 @@ func (f *follower) keepUp(ctx context.Context) error {
 	var tidied time.Time
 	var wait time.Duration
 	var tidyErr error
-	return f.repeat(ctx, 0, f.Log.With("target", f.Target.String()), "keeping the history", "can't prune the history or renew its locks just now", func() error {
+	return f.repeat(ctx, 0, f.Log.With("target", f.Target.String()), "keeping the history", "can't prune the history or renew its locks just now", func() (err error) {
+		defer func() { f.upkeepFails.Store(err != nil) }()
 		damage, err := f.readNotes(ctx)
 		if damage {
 			wait = 0
