@@ -339,6 +339,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S70](S70-pings-that-passed-for-a-long-link.md) | fixed | on a very narrow link, pings that had piled up passed for a long round trip |
 | [S71](S71-binned-twice-in-a-rebuild.md) | fixed | a rebuild through the log could put one message in the bin twice |
 | [S72](S72-a-snapshots-vanished-uids.md) | fixed | a snapshot's vanished UIDs were pruned late |
+| [S73](S73-a-slow-start-after-a-stall.md) | fixed | a wide line that had stalled could take a third of a second longer to fill |
 | [T1](T1-backup-shared-a-damaged-copy.md) | fixed | a backup shared a damaged copy of a file, and exited with 0 |
 | [T2](T2-checksums-cleared-wrong-bytes.md) | fixed | a copy that was known to have the wrong bytes passed for sound again |
 | [T3](T3-missing-file-went-unlisted.md) | fixed | mail in a file that was deleted under a running server could go unlisted |

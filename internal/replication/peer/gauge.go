@@ -78,6 +78,7 @@ type round struct {
 	answers  int
 	shortest time.Duration // of their queues
 	mostHeld int64         // by any of them
+	slowest  time.Duration // of the pieces that have crossed
 }
 
 func newGauge() gauge { return gauge{pings: map[int64]ping{}, holds: firstLimit, hope: firstHope} }
@@ -118,6 +119,7 @@ func (g *gauge) crossed(n int64, took time.Duration) {
 
 // drained takes the time in which all the backlog that was in flight has crossed. It moves the hope below the first one, and back.
 func (g *gauge) drained(n int64, took time.Duration) {
+	g.this.slowest = max(g.this.slowest, took)
 	goodTime := g.goodTime()
 	shown := int64(float64(n) * goodTime.Seconds() / max(took, time.Millisecond).Seconds())
 	tooMuch := took > 2*goodTime && n >= g.hope/2
@@ -208,6 +210,11 @@ func (g *gauge) answer(number int64, arrived time.Time) {
 // restart leaves a pause out of the round's rate.
 func (g *gauge) restart() { g.this = round{began: time.Now()} }
 
+// cramped reports whether somebody has waited in this round, though none of its pieces met a queue.
+func (g *gauge) cramped() bool {
+	return g.this.limited && g.this.slowest > 0 && g.this.slowest < g.roundTrip+noQueue
+}
+
 // count takes bytes that have left the path, and ends the round when it is due.
 func (g *gauge) count(n int64) {
 	r := &g.this
@@ -218,7 +225,8 @@ func (g *gauge) count(n int64) {
 		g.rates[0] = max(g.rates[0], rate)
 	}
 	// Frames count once they are whole, so on a narrow path a few that end together would pass for a wide one.
-	if elapsed < g.round() || n == 0 || r.taken < firstLimit && elapsed < unpacedTime {
+	tooFew := r.taken < firstLimit && elapsed < unpacedTime && !g.cramped()
+	if elapsed < g.round() || n == 0 || tooFew {
 		return
 	}
 	if r.limited { // or else a low rate says nothing of the path
