@@ -62,3 +62,14 @@ func (r *Run) crashLinked() error {
 	}
 	return nil
 }
+
+// dyingDisk hangs a side's disk for less than a lease, and then cuts its power. So it forgets what it has sent ahead of its syncs.
+func (r *Run) dyingDisk(side int) error {
+	var err error
+	started := r.restart(side, func(s *Server) {
+		err = s.disk.limit(0, 2)
+		r.rest(50, 800)
+		err = errors.Join(err, s.cutPower())
+	}, 0, 2500)
+	return errors.Join(err, started)
+}
