@@ -12,6 +12,7 @@ All runs below are from after those fixes.
 | Chaos for 60 s with syncs of 10 ms, and 50b7ed17 as side b: kills and resets. | 12 faults, no promise broken. |
 | One more run, with an old machine under strace. | Void. The lab waits for each thread to stop, and a traced one never counts as stopped. |
 | 2,600 seeds of the simulator. | None failed. The last 2,000 made 6,511 proposals, and forgot 177. |
+| The simulator's nine wrong forms of proposals, each until its first failure. | All are caught, the last by seed 4,013. |
 
 A STORE's two removed syncs were read, and ran in all of these. We found no way to an answer with one copy.
 
@@ -19,6 +20,7 @@ A STORE's two removed syncs were read, and ran in all of these. We found no way 
 - `TestSyncsInSeries` wants exactly the syncs that are left, and `power_test.go` has only gained a plot. Both are as strict as before.
 - The tests of proposals ran for both roles, and now run for the follower. The timing of an account's first delivery is gone with that proposal.
 - The story of a machine that goes back allowed that to go unnoticed. It now allows that only if the peer crashes too.
+- The wrong form that answers before its own sync now leaves out the echo too, which waits for the same sync. Two others name the check that now catches them first.
 
 ## Not tried
 Power cuts on real processes, and Sieve or aliases across one. A kill leaves unsynced writes in place, so few of those forget a proposal: the stories and the simulator do that.
