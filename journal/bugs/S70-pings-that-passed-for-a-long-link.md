@@ -14,5 +14,5 @@
 
 **The price:** that story's rebuild takes 104 s instead of 100, as the window now stays as small and as evenly paced as it was meant to. A run that lost its link took 119 s.
 
-**That story has a second cause, which is open.** It has since failed in 1 of 265 runs, with its link unbroken, having shown only 0% and 33%.
+**That story has a second cause, which is open.** It has since failed in 1 of 244 runs, with its link unbroken, having shown only 0% and 33%.
 The percentage moves by whole accounts, and the last two probably ended within a second. It should count the extracts that have crossed.
