@@ -77,7 +77,14 @@ func (r *rig) link() (a, b *Link) {
 // await returns the two ends of a link, having checked that every stream reaches its twin.
 func (r *rig) await(nextA, nextB <-chan *Link) (a, b *Link) {
 	r.Helper()
-	if a, b = <-nextA, <-nextB; a == nil || b == nil {
+	a, b = <-nextA, <-nextB
+	r.expectTwins(a, b)
+	return a, b
+}
+
+func (r *rig) expectTwins(a, b *Link) {
+	r.Helper()
+	if a == nil || b == nil {
 		r.Fatalf("no link: a says %v; b says %v", r.connectors[0].LastError(), r.connectors[1].LastError())
 	}
 	for i := range paceStream {
@@ -88,7 +95,6 @@ func (r *rig) await(nextA, nextB <-chan *Link) (a, b *Link) {
 		expect(r, a.streams[i], []byte{byte(i)})
 		expect(r, b.streams[i], []byte{byte(i)})
 	}
-	return a, b
 }
 
 func expect(t testing.TB, s *Stream, want []byte) {
