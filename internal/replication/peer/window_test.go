@@ -405,3 +405,29 @@ func TestPingsThatQueueBehindEachOtherDoNotPassForALongLine(t *testing.T) {
 		time.Sleep(period)
 	})
 }
+
+func TestAVeryNarrowLineThatWidensIsSoonFull(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Millisecond, 80 * time.Millisecond} {
+		for _, narrowFor := range []time.Duration{5 * time.Second, time.Minute} {
+			fakeclock.Test(t, func(t *testing.T) {
+				l := newPath(t, roundTrip)
+				wide := l.rate
+				l.rate, l.frame = 16<<10, leastHope
+				l.gauge.shookHands([]time.Duration{roundTrip, time.Second})
+				l.send(narrowFor)
+				l.change(func() {
+					l.rate = wide
+					if !l.gauge.veryNarrow() {
+						t.Error("the line did not pass for a very narrow one")
+					}
+				})
+				for range 6 {
+					l.change(func() { l.frame = min(l.gauge.piece(), 100_000) })
+					l.send(time.Second / 2)
+				}
+				l.expectFull(time.Second)
+				time.Sleep(time.Second)
+			})
+		}
+	}
+}

@@ -86,3 +86,37 @@ func TestANewDiskThatFillsWhileItTakesTables(t *testing.T) {
 		})
 	}
 }
+
+func TestALinkThatIsResetWhileSeveralConvoysAreInstalled(t *testing.T) {
+	rig.Long(t)
+	for _, gap := range []time.Duration{150, 350, 700} {
+		t.Run(fmt.Sprint(int(gap)), func(t *testing.T) {
+			t.Parallel()
+			rig.Story(t, func(r *rig.Rig) {
+				const accounts, doublings = 16, 10
+				r.Pair()
+				for i := range accounts {
+					r.Must(r.Send(a, fmt.Sprint("m", i), "stranded", 10))
+					r.Multiply(fmt.Sprint("m", i), doublings)
+				}
+				r.Settle()
+				delayTables(r, 400*time.Millisecond)
+				startSlowRebuild(r, 0)
+				for i := range 3 {
+					time.Sleep(gap * time.Millisecond)
+					r.Wire.Repair() // which resets every connection
+					r.Must(r.Send(a, fmt.Sprint("m", i), "meanwhile", 10))
+					r.AwaitLink()
+				}
+				checkOnceSafe(r)
+				for i := range accounts {
+					if n := r.Copies(b, fmt.Sprint("m", i), "Trash"); n != 1<<doublings {
+						r.T.Errorf("account %d has %d copies", i, n)
+					}
+				}
+				r.Rejoin()
+				r.ConvergeWithin(0)
+			})
+		})
+	}
+}
