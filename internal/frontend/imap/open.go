@@ -52,12 +52,13 @@ func (o *opener) openHeader(s *session, e mailbox.Entry, upcoming []mailbox.Entr
 	if e.UID > o.ordered {
 		next := append([]mailbox.Entry{e}, upcoming[:min(max(headersAhead, o.nextOrder)-1, len(upcoming))]...)
 		// Without a link it asks again for the next message, or a link that returned would have to carry all their bodies, one by one.
-		var asked bool
 		began := time.Now()
-		if o.headers, asked = s.account.RemoteHeaders(s.ctx, next); asked {
+		headers, fetched, asked := s.account.RemoteHeaders(s.ctx, next)
+		if asked {
 			o.ordered = next[len(next)-1].UID
 		}
-		o.nextOrder = min(batchSize, len(o.headers)*int(timePerOrder/(time.Since(began)+time.Millisecond)))
+		o.headers = headers
+		o.nextOrder = min(batchSize, fetched*int(timePerOrder/(time.Since(began)+time.Millisecond)))
 	}
 	if text, remote := o.headers[e.Content]; remote {
 		return header(text), nil

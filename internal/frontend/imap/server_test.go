@@ -252,15 +252,15 @@ func (s relinking) Open(name string) backend.Account {
 
 func (relinkingAccount) Skim([]mailbox.Entry, func(int, io.ReaderAt) bool) {}
 
-func (a relinkingAccount) RemoteHeaders(_ context.Context, entries []mailbox.Entry) (map[mailbox.ContentID][]byte, bool) {
+func (a relinkingAccount) RemoteHeaders(_ context.Context, entries []mailbox.Entry) (map[mailbox.ContentID][]byte, int, bool) {
 	if a.read.Load() == 0 {
-		return nil, false
+		return nil, 0, false
 	}
 	headers := map[mailbox.ContentID][]byte{}
 	for _, e := range entries {
 		headers[e.Content] = []byte("Subject: hello\r\n\r\n")
 	}
-	return headers, true
+	return headers, len(headers), true
 }
 
 func (a relinkingAccount) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, error) {

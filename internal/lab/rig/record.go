@@ -206,7 +206,7 @@ func (r *Rig) checkOwnCopies() (broken []string) {
 				entries = append(entries, m.Entry)
 			}
 			h := s.Open(account)
-			headers, _ := h.RemoteHeaders(r.T.Context(), entries)
+			headers, _, _ := h.RemoteHeaders(r.T.Context(), entries)
 			if n := len(headers); n > 0 {
 				broken = append(broken, fmt.Sprintf("%s: side %d has caught up, and lacks %d bodies", account, side, n))
 			}

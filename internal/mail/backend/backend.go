@@ -137,7 +137,8 @@ type Account interface {
 	ReadAhead(entries []mailbox.Entry)
 	// RemoteHeaders fetches the headers of those entries whose bytes only the peer has, in one round trip.
 	// Each ends with its blank line. For any that it leaves out, use Read. It reports false if it could not ask the peer for them.
-	RemoteHeaders(ctx context.Context, entries []mailbox.Entry) (headers map[mailbox.ContentID][]byte, asked bool)
+	// fetched is how many had to cross the link for this call.
+	RemoteHeaders(ctx context.Context, entries []mailbox.Entry) (headers map[mailbox.ContentID][]byte, fetched int, asked bool)
 	// Skim is a cheaper Read for a few dozen entries. It passes visit their bytes, in any order, until that returns false.
 	// It never waits for the peer: a body that only the peer has is passed over, or its ReadAt fails. Its calls may overlap any others.
 	Skim(entries []mailbox.Entry, visit func(i int, body io.ReaderAt) bool)

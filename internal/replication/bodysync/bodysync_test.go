@@ -462,7 +462,7 @@ func TestAHeaderCrossesOnceHoweverManyListIt(t *testing.T) {
 	for first := range 8 {
 		readers.Go(func() {
 			for range 2 {
-				if got, err := b.Headers(t.Context(), ids[first:]); err != nil || !slices.EqualFunc(got, want[first:], bytes.Equal) {
+				if got, _, err := b.Headers(t.Context(), ids[first:]); err != nil || !slices.EqualFunc(got, want[first:], bytes.Equal) {
 					t.Errorf("the headers are not those that were stored: %v", err)
 				}
 			}
@@ -486,7 +486,7 @@ func TestManyShortListingsShareARoundTrip(t *testing.T) {
 	var readers sync.WaitGroup
 	for _, id := range ids {
 		readers.Go(func() {
-			got, err := b.Headers(t.Context(), []mailbox.ContentID{id})
+			got, _, err := b.Headers(t.Context(), []mailbox.ContentID{id})
 			if err != nil || len(got[0]) == 0 {
 				t.Errorf("a header is missing: %v", err)
 			}

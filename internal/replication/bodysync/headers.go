@@ -70,7 +70,8 @@ func weightOf(link *peer.Link, ids int) int64 {
 
 // Headers returns the header of each body as the peer has it, with the blank line that ends it.
 // It is empty if it is very long, or the peer can't read it. That says nothing certain about the body.
-func (f *Carrier) Headers(ctx context.Context, ids []mailbox.ContentID) ([][]byte, error) {
+// fetched leaves out those that were in memory, or on their way already.
+func (f *Carrier) Headers(ctx context.Context, ids []mailbox.ContentID) (_ [][]byte, fetched int, _ error) {
 	waiting, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(f.ctx, cancel)()
@@ -78,9 +79,10 @@ func (f *Carrier) Headers(ctx context.Context, ids []mailbox.ContentID) ([][]byt
 	for some := range slices.Chunk(ids, maxHeaderIDs) { // the peer reads these side by side
 		weight := weightOf(f.link, len(some))
 		if err := f.listings.room.Acquire(waiting, weight); err != nil { // the answer frees it, even if we have stopped waiting
-			return nil, cmp.Or(ctx.Err(), f.link.Err(), err)
+			return nil, 0, cmp.Or(ctx.Err(), f.link.Err(), err)
 		}
-		ordered = append(ordered, f.orderHeaders(some, weight)...)
+		headers, n := f.orderHeaders(some, weight)
+		ordered, fetched = append(ordered, headers...), fetched+n
 	}
 	texts := make([][]byte, len(ids))
 	for i, h := range ordered {
@@ -88,16 +90,16 @@ func (f *Carrier) Headers(ctx context.Context, ids []mailbox.ContentID) ([][]byt
 		case <-h.done:
 			texts[i] = h.text
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, 0, ctx.Err()
 		case <-f.link.Done():
-			return nil, f.link.Err()
+			return nil, 0, f.link.Err()
 		}
 	}
-	return texts, nil
+	return texts, fetched, nil
 }
 
-// orderHeaders asks for those that nobody has asked for yet. It takes over the room that the caller has got.
-func (f *Carrier) orderHeaders(ids []mailbox.ContentID, weight int64) []*header {
+// orderHeaders asks for those that nobody has asked for yet, and counts them. It takes over the room that the caller has got.
+func (f *Carrier) orderHeaders(ids []mailbox.ContentID, weight int64) (_ []*header, asked int) {
 	all, l := &f.listings, &listing{weight: weight, done: make(chan struct{})}
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -111,12 +113,12 @@ func (f *Carrier) orderHeaders(ids []mailbox.ContentID, weight int64) []*header 
 	}
 	if len(l.due) == 0 {
 		all.room.Release(l.weight)
-		return headers
+		return headers, 0
 	}
 	all.last++
 	all.waiting[all.last] = l
 	f.tell(frame{kind: kindWantHeaders, count: all.last, ids: l.due})
-	return headers
+	return headers, len(l.due)
 }
 
 func (f *Carrier) takeHeaders(fr frame) (err error) {

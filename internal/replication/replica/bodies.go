@@ -94,20 +94,20 @@ func (h *handle) ReadAhead(entries []mailbox.Entry) {
 	}()
 }
 
-func (h *handle) RemoteHeaders(ctx context.Context, entries []mailbox.Entry) (_ map[mailbox.ContentID][]byte, asked bool) {
+func (h *handle) RemoteHeaders(ctx context.Context, entries []mailbox.Entry) (_ map[mailbox.ContentID][]byte, fetched int, asked bool) {
 	r := h.a.r
 	ids, l := r.opts.Bodies.NotHere(contentsOf(entries)), r.state.Load().link
 	if len(ids) == 0 || l == nil {
-		return nil, len(ids) == 0
+		return nil, 0, len(ids) == 0
 	}
-	texts, err := l.carrier.Headers(ctx, ids) // Read will meet the error again
+	texts, fetched, err := l.carrier.Headers(ctx, ids) // Read will meet the error again
 	headers := map[mailbox.ContentID][]byte{}
 	for i, text := range texts {
 		if len(text) > 0 {
 			headers[ids[i]] = text
 		}
 	}
-	return headers, err == nil
+	return headers, fetched, err == nil
 }
 
 func (h *handle) Skim(entries []mailbox.Entry, visit func(int, io.ReaderAt) bool) {
