@@ -213,7 +213,8 @@ func (o *Office) readLogs() {
 			at := bytes.Index(log, []byte(secret))
 			o.attempt("D41", side, at >= 0, "the log has a secret, after %q", log[max(0, at-200):max(0, at)])
 		}
-		o.attempt("D41", side, mailText.Match(log), "the log has mail: %s", mailText.Find(log))
+		mail := mailText.Find(bytes.ReplaceAll(log, []byte(s.data()), []byte("."))) // a long path looks like base64
+		o.attempt("D41", side, mail != nil, "the log has mail: %s", mail)
 		for _, l := range logLine.FindAllStringSubmatch(string(log), -1) {
 			fields := map[string]string{}
 			for _, f := range logField.FindAllStringSubmatch(l[3], -1) {
