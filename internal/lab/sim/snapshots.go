@@ -43,6 +43,9 @@ func (s *server) tendSnapshot(acc *account, a *protocol.Account, rd *protocol.Re
 	}
 	supply.frozen = freeze(supply.frozen, a, s.kvs[acc.index])
 	short := s.w.maxGathered() < ampleMemory && errors.Is(rd.Events.Refusal, protocol.ErrLargeSnapshot)
+	if short {
+		s.w.stats["oversized_snapshots"]++
+	}
 	if rd.Events.Has(protocol.EventRefused) && !acc.damaged && !short {
 		s.w.fail(Mismatch, "%v refuses the snapshot of %s: %v", s.side, acc.name, rd.Events.Refusal)
 	}
