@@ -79,7 +79,18 @@ Now, if the Bloom filter knows seven eighths of an offer, and one in 64 of those
 | 10 Mbit/s and 20 ms | 6.76; 6.76 | 6.80; 6.69 |
 | 1 Gbit/s and 80 ms | 6.54; 6.70 | **7.19; 7.02** |
 
-That loss is not traced. One suspect is that half of such a link's 16 offers now take turns. A trial without that took 6.78 s once, and the machine was then too busy to repeat it.
+We suspected that half of such a link's 16 offers now take turns. That was wrong: a trace of the window showed bodies waiting for it all through the slow part, so offers were not the limit.
+The time goes in the window's growth, which busy cores held back ([S82](bugs/S82-a-late-ping-kept-a-long-line-empty.md)). So the time follows the machine's load, in the old build too.
+On the stories' clock, where work takes no time, the two builds were 1% apart. These runs have 14,000 messages in 4,000 mailboxes, on three busy cores, in turn:
+
+| 1 Gbit/s and 80 ms | safe, s | median | ack p99, ms |
+| --- | --- | --- | --- |
+| 294e0dbc | 4.84; 5.58; 5.82; 5.94; 6.06; 7.99 | 5.9 | 232 to 465 |
+| after | 5.24; 5.31; 5.60; 5.87; 5.90; 6.62 | 5.7 | 217 to 393 |
+| **and with S82 fixed** | 4.74; 4.90; 4.94; 5.00; 5.58; 7.59 | 5.0 | 238 to 583 |
+
+The plain copy takes 2.7 s, and starting and linking 0.7. Before the fix, on cores that other work was filling, 294e0dbc took 6.0, 7.7 and 9.2 s, and the later build 6.3 and 10.7.
+With 16 offers that take no turns it took 8.4 and **25.2**. That run moved about 1 MB/s for 14 s, and we have no trace of it.
 
 ## What we didn't
 - **Runs sent unasked to a blank disk.** Offering and asking were under a tenth of the CPU for bodies of 350 bytes, and next to nothing for real mail. It would be a second path, and a restored backup needs the first. Their locks are now taken once for each run.

@@ -193,13 +193,13 @@ func (g *gauge) answer(number int64, arrived time.Time) {
 		g.roundTrip, g.oneWay, g.measured = roundTrip, oneWay, true
 	}
 	g.roundTrip, g.oneWay = min(g.roundTrip, roundTrip), min(g.oneWay, oneWay)
-	queue := oneWay - g.oneWay
+	queue, boost := oneWay-g.oneWay, g.boost
 	if queue < noQueue {
 		g.seenEmpty = time.Now()
 	} else if queue > g.slack()/2 {
-		g.boost = 0
+		boost = 0 // for this ping alone, which may only have waited for a processor
 	}
-	growth := min(float64(g.round()+g.boost)/float64(g.roundTrip+queue), 2)
+	growth := min(float64(g.round()+boost)/float64(g.roundTrip+queue), 2)
 	held := int64(float64(p.flying) * growth)
 	g.holds, g.this.mostHeld = max(g.holds, held), max(g.this.mostHeld, held)
 	if g.this.answers++; g.this.answers == 1 || queue < g.this.shortest {
@@ -232,6 +232,9 @@ func (g *gauge) count(n int64) {
 	if r.limited { // or else a low rate says nothing of the path
 		copy(g.rates[1:], g.rates[:])
 		g.rates[0] = rate
+	}
+	if r.shortest > g.slack()/2 {
+		g.boost = 0
 	}
 	switch {
 	case r.answers == 0:
