@@ -86,3 +86,18 @@ No checker was loosened, beyond what is below. Nothing in test/check, or the lab
 | The benchmarks | As strict. Only the new row `offsite` accepts mail in any order, and it compares both ways. |
 
 We added five faults to test/check, and `all` has `dying-disk` from e6413c3c on. We changed one judgement: D41 takes the data folder's path out of a log before it looks for mail.
+
+## Again, after the last fixes
+All ran on 18870e8b, six at a time.
+
+| seed | run | rounds or faults | requests | result |
+| --- | --- | --- | --- | --- |
+| 9350 | check, `all`, of which it reached about 26 of 34 | 27 | 151,288 | **D9** (1) |
+| 9351 | `chaos --faults all --duration 0 --timing` | 43 | | held; longest wait 2.1 s |
+| 9352 | check, from 50b7ed17; `upgrade,kill-apart,mid-rebuild,power` | 16 | 61,711 | held |
+| 9353 | check, slow; `shift-volumes,lost-volume,dying-disk,power,mid-rebuild,mid-catch-up` | 18 | 66,774 | held |
+| 9354 | check, as 9340 | 15 | 68,942 | **D9** (1); its backups held |
+| 9355 to 9357 | the scenarios `network`, with `loss` and `mtu`, and `restart` | | | held |
+
+Each D9 is one delivery with three UIDs, two on each side. They began -29 and -21 ms from a cut: limit 2.
+The simulator, the benchmarks, a fleet (D34) and the off-site copy were not run in this check.
