@@ -1,6 +1,6 @@
 # V21: a full line with a short queue is taken for a bad network
 
-**Open.** It came with [copy-only links](../copy-only-links.md): 50b7ed17 kept its link on such a line, in one run.
+**Fixed** in 43 runs of 44. It came with [copy-only links](../copy-only-links.md): 50b7ed17 kept its link on such lines, in ten runs of ten.
 
 - **Found by:** [L60](L60-a-one-way-flap-passed-for-a-stuck-connection.md)'s runs, and again by `twinlab scenario network --fault none --mbit 2 --queue 10ms --length 15s --seed 9308`.
 - **Showed:** nothing was wrong but the load, yet the sides went apart. Clients of a missed mail that b had taken, 49 messages got a second UID, and the sides had not linked again after a minute.
@@ -19,5 +19,37 @@
     | with the patch | 0; 0; 0 | 12 | 9.3 |
 
     Lossy networks are commoner than such queues, so we left it out. One of the five links ended in another way, after 8 s of silence on one connection, and a message had three UIDs.
-- **What a cure needs:** an experiment, where now there is a guess. Both sides hold back their bodies for a sample or two, and only loss that goes on counts. That has not been built.
-- **Test:** `TestAFullLineWithAShortQueueIsNotTakenForABadOne`, which is expected to fail.
+- **Fix:** a *trial* ([trial.go](../../internal/core/protocol/trial.go)). A side whose score is doubtful, and which is losing large packets, admits no backlog and pushes no body for up to 12 samples.
+  Up to six in which TCP is still sending much don't count. If 45 small packets then cross, less ten for each one lost, losses are excused while the line overflows: for 2 s, then 8, then 32.
+  The peer need not hold back too, as lost acknowledgements cause few retransmissions. A bad network gets a trial every 15 s, so that its backlog can't keep it bad.
+
+  | full lines of 1 to 4 Mbit/s, with queues of 5 to 20 ms | runs | link ended |
+  | --- | --- | --- |
+  | before | 3 | 3 |
+  | three drafts of the trial | 32 | 0 |
+  | now | 12 | 1 |
+
+  These are faults of 8 s, each way and both, at 2 and 20 messages a second, about ten at once on seven cores:
+
+  | | runs | each run's longest wait: median; worst, s | over 3 s; over 4 s | three UIDs |
+  | --- | --- | --- | --- | --- |
+  | loss of 20%: before | 48 | 0.8; 2.6 | 0; 0 | 0 |
+  | two drafts | 54 | 0.9; 3.4 | 1; 0 | 0 |
+  | now | 24 | 0.7; 1.7 | 0; 0 | 0 |
+  | flap: before | 48 | 1.6; 5.0 | 2; 1 | 0 |
+  | two drafts | 54 | 1.7; 7.6 | 2; 1 | 2 |
+  | now | 24 | 1.9; 4.1 | 2; 1 | 0 |
+
+  Sixteen runs of earlier drafts on starved cores are left out. Five waited over 3 s, and two of those, flaps with no trial, over 4.
+  After 6 s of real loss on a full line of 2 Mbit/s, the sides linked in 19 and 21 s. Before, they had not after a minute.
+- **Wrong guesses in the drafts:**
+  - *Four large packets are a load.* A wide path that loses 20% takes long to send what it has, so six samples were skipped: the 3.4 s. It must now also be a quarter of the best recent rate.
+  - *A trial should suspend the lower threshold that follows a stall.* A flap's second link lived 0.75 s longer, and mail got three UIDs. It now does so only after an outage.
+  - *A trial should excuse stalls.* That could hide a flap.
+- **Left:**
+  - The link that ended was of 1 Mbit/s and 10 ms. It lost 12 to 15% of its small packets even in the trial, just after a pause of the process. Probably they came in bursts that overflowed the queue. The sides linked again after 29 s.
+  - Every wait over 4 s and third UID in the table was a flap towards a that got a second full link, which [L60](L60-a-one-way-flap-passed-for-a-stuck-connection.md) leaves. The runs are too few to say whether trials make that likelier.
+  - A trial doesn't hold back new flags and other metadata. A line that those alone fill was not tried.
+  - With the link kept, a FETCH outwaited its client's 30 s in 14 runs of 43, against 1 of 10 with 50b7ed17. These lines are offered up to four times what they carry, and probably longer requests wait behind all shorter ones.
+    One run of a draft, at 1 Mbit/s, had not copied all mail after 5 minutes. 50b7ed17 took 4.4 in the one that we timed.
+- **Tests:** `TestAFullLineWithAShortQueueIsNotTakenForABadOne` on real TCP, and [trial_test.go](../../internal/core/protocol/trial_test.go).

@@ -24,6 +24,8 @@ type Sample struct {
 	Moved, Queued bool
 	// Overflowed says that some large packets crossed and some were lost, as on a narrow path with a short queue.
 	Overflowed bool
+	// Loaded says that enough was sent to fill the path at times, for all that is known of its width.
+	Loaded bool
 }
 
 // These follow from TCP's timers, whatever the lease. It tries again after 0.2, 0.6, 1.4 and 3 s.
@@ -67,6 +69,7 @@ type network struct {
 	moved   Moment
 	// Until when a full path explains any loss; and a stall.
 	full, overflowing Moment
+	trial             trial
 
 	score      int
 	relapses   uint // a bit for each of the recentSamples
@@ -97,14 +100,20 @@ func (n *network) note(now Moment, s Sample) {
 	if n.stalling && s.Stalled == 0 {
 		n.resume(now, echoTime)
 	}
+	if n.noteTrial(now, s) {
+		s.Sent, s.Lost = 0, 0
+	}
 	if now < n.full {
 		s.Lost, s.Stalled = 0, 0
 	}
-	if now < n.overflowing && s.Moved {
+	overflows := now < n.overflowing && s.Moved
+	if overflows {
 		s.Stalled = 0
 	}
 	loses, stalls, flaps := n.noteLosses(now, s), n.noteStall(now, s.Stalled), n.noteRelapse(s, worked)
-	if loses || stalls || flaps {
+	fails := loses || stalls || flaps
+	n.planTrial(now, fails, overflows)
+	if fails {
 		n.bad, n.calm = true, 0
 		return
 	}
@@ -129,6 +138,7 @@ func (n *network) noteLosses(now Moment, s Sample) bool {
 		return false
 	case n.bad:
 		return n.score > mostStep
+	case n.trial.running() && now >= n.stallBegan+calmTime: // that was an outage, whose backlog may fill the line
 	case n.wary(now):
 		return n.score >= waryScore
 	}
@@ -174,7 +184,7 @@ func (n *network) stuck(now Moment, t Timing) bool {
 
 // connect is for a new link.
 func (n *network) connect(now Moment) {
-	n.stalled, n.moving = 0, 0
+	n.stalled, n.moving, n.trial.left = 0, 0, 0
 	if n.stalling {
 		n.resume(now, 0)
 	}

@@ -10,7 +10,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/chaos"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -85,9 +84,6 @@ func TestAFullLineWithAShortQueueIsNotTakenForABadOne(t *testing.T) {
 	t.Parallel()
 	line := sites.Line{RoundTrip: 20 * time.Millisecond, Mbit: 1, Queue: 10 * time.Millisecond}
 	needSites(t, line)
-	if isolate.KnownBug(t, "V21", `side \w took the full line for a bad one`) {
-		return
-	}
 	const messages, size = 30, 40 << 10 // ten seconds' worth, each way
 	p := pairtest.New(t, pair.Options{Line: &line, Users: messages})
 	pairtest.Link(t, p)

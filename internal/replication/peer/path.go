@@ -46,12 +46,15 @@ func (l *Link) Persist() {
 	}
 }
 
+// Hush holds back all backlog and bodies, or lets them go again. Meanwhile the samples show what the path loses when it isn't full.
+func (l *Link) Hush(on bool) { l.window.hushed.Store(on) }
+
 // A Sample is how the network has treated what this side sent, since the last one. protocol.Sample explains the fields.
 type Sample struct {
-	Length                    time.Duration
-	Sent, Lost                int
-	Stalled                   time.Duration
-	Moved, Queued, Overflowed bool
+	Length                            time.Duration
+	Sent, Lost                        int
+	Stalled                           time.Duration
+	Moved, Queued, Overflowed, Loaded bool
 }
 
 const (
@@ -59,6 +62,10 @@ const (
 	leastSample = 200 * time.Millisecond
 	// smallPacket is the mean size up to which a connection is sending no bursts.
 	smallPacket = 500
+	// lightLoad is how many bytes of large packets fill no path, in one sample.
+	lightLoad = 4 * ethernetFrame
+	// Nor does lightShare of the best rate, which fades by bestFading with each sample.
+	lightShare, bestFading = 0.25, 0.98
 	// longestLull is the time of a large packet at 16 kbit/s.
 	longestLull = 750 * time.Millisecond
 	// ackDelay is how long Linux may keep back the acknowledgement of a lone packet.
@@ -74,6 +81,7 @@ type sampler struct {
 	moved  [streamCount]time.Duration // when each last got on, or had nothing to send
 	queued bool                       // when any last got on
 	loaded time.Duration              // when one last carried a large packet, either way
+	best   float64                    // the most bytes a second that have lately crossed
 }
 
 // Sample returns the zero value if the last was only just taken. It is for one goroutine.
@@ -92,7 +100,7 @@ func (l *Link) Sample() Sample {
 	sample := l.sampler.take(now, states)
 	l.stalled.Store(sample.Stalled > 0)
 	loses := sample.Lost > 0 || sample.Overflowed
-	if loses && sample.Moved && !sample.Queued {
+	if loses && sample.Moved && !sample.Queued || l.window.hushed.Load() {
 		l.probe()
 		time.AfterFunc(leastSample/3, l.probe)
 		time.AfterFunc(leastSample*2/3, l.probe)
@@ -110,11 +118,13 @@ func (l *Link) probe() {
 func (p *sampler) take(now time.Duration, states [streamCount]kernelState) Sample {
 	sample, shortest := Sample{Length: now - p.at}, time.Duration(math.MaxInt64)
 	var acked, delayed float64 // bytes, and each one's round trip
+	var large uint64           // bytes
 	for i, is := range states {
 		was := p.states[i]
 		sent, lost := int(is.sent-was.sent), int(is.resent-was.resent)
 		switch {
 		case is.bytes-was.bytes > uint64(sent*smallPacket):
+			large += is.bytes - was.bytes
 			sample.Overflowed = sample.Overflowed || lost > 0 && is.acked-was.acked > smallPacket
 		case was.timeouts == 0: // or it is only making up for an earlier loss
 			sample.Sent, sample.Lost = sample.Sent+sent, sample.Lost+lost
@@ -133,7 +143,8 @@ func (p *sampler) take(now time.Duration, states [streamCount]kernelState) Sampl
 		bytes := float64(is.acked - was.acked)
 		acked, delayed, shortest = acked+bytes, delayed+bytes*float64(steady), min(shortest, is.shortest)
 	}
-	p.at, p.states = now, states
+	p.at, p.states, p.best = now, states, max(p.best*bestFading, acked/sample.Length.Seconds())
+	sample.Loaded = float64(large) > max(lightLoad, lightShare*p.best*sample.Length.Seconds())
 	if acked > 0 {
 		// A full path has half a packet or more in its queue. With few packets, late acknowledgements look the same.
 		perPacket := min(time.Duration(float64(sample.Length)*ethernetFrame/2/acked), ackDelay)

@@ -12,8 +12,8 @@ func TestWhatASampleSays(t *testing.T) {
 		want    Sample
 	}{
 		"random loss":           {is: kernelState{sent: 50, resent: 10, bytes: 5000, acked: 4000, roundTrip: 25 * ms}, want: Sample{Sent: 50, Lost: 10, Moved: true}},
-		"a short queue":         {is: kernelState{sent: 50, resent: 10, bytes: 70_000, acked: 60_000, roundTrip: 25 * ms}, want: Sample{Moved: true, Overflowed: true}},
-		"a long one":            {is: kernelState{sent: 50, bytes: 70_000, acked: 60_000, roundTrip: 60 * ms}, want: Sample{Moved: true, Queued: true}},
+		"a short queue":         {is: kernelState{sent: 50, resent: 10, bytes: 70_000, acked: 60_000, roundTrip: 25 * ms}, want: Sample{Moved: true, Overflowed: true, Loaded: true}},
+		"a long one":            {is: kernelState{sent: 50, bytes: 70_000, acked: 60_000, roundTrip: 60 * ms}, want: Sample{Moved: true, Queued: true, Loaded: true}},
 		"late acknowledgements": {is: kernelState{sent: 2, acked: 100, roundTrip: 60 * ms}, want: Sample{Sent: 2, Moved: true}},
 		"one timeout":           {is: kernelState{sent: 2, resent: 1, unacked: 1, timeouts: 1}, want: Sample{Sent: 2, Lost: 1}},
 		"another":               {was: kernelState{timeouts: 1}, is: kernelState{sent: 1, resent: 1, unacked: 1, timeouts: 2}, want: Sample{Stalled: length}},
@@ -29,5 +29,24 @@ func TestWhatASampleSays(t *testing.T) {
 		if got := p.take(length, states); got != c.want {
 			t.Errorf("%s: %+v, want %+v", name, got, c.want)
 		}
+	}
+}
+
+func TestAPathIsNotLoadedByFarLessThanItHasLatelyCarried(t *testing.T) {
+	var p sampler
+	var states [streamCount]kernelState
+	loadedBy := func(bytes uint64) bool {
+		s := &states[urgentStream]
+		s.sent, s.bytes, s.acked = s.sent+uint32(bytes/ethernetFrame), s.bytes+bytes, s.acked+bytes
+		return p.take(p.at+250*time.Millisecond, states).Loaded
+	}
+	if !loadedBy(200_000) || loadedBy(30_000) {
+		t.Error("only the first sample should be loaded")
+	}
+	for range 40 {
+		loadedBy(30_000)
+	}
+	if !loadedBy(30_000) {
+		t.Error("after 10 s the path may have narrowed")
 	}
 }

@@ -42,6 +42,8 @@ type window struct {
 	routes [paceStream]route
 	// newWorkWaits says that a flow is held back, or has just filled the path. Bodies then get only what is overdue, or they would take its share of a narrow link.
 	newWorkWaits atomic.Bool
+	// hushed admits nobody; see Link.Hush. The alarm finds out when that is over.
+	hushed atomic.Bool
 
 	mu         sync.Mutex
 	lines      [classes]line
@@ -175,6 +177,9 @@ func (w *window) release(ctx context.Context) {
 
 // next returns the class that may send now, if any may.
 func (w *window) next() (Class, bool) {
+	if w.hushed.Load() {
+		return 0, false
+	}
 	if l := &w.lines[Awaited]; w.gauge.stale() {
 		return Awaited, len(l.waiting) > 0 && l.flying == 0
 	}
@@ -287,7 +292,7 @@ func (w *window) fit(stream int, n int64) (fits, ask bool) {
 		w.overloaded = time.Time{}
 	}
 	sent, room := r.sent.Load(), w.unpacedRoom()
-	fits = w.overloaded.IsZero() && sent+n-r.reported <= room
+	fits = w.overloaded.IsZero() && !w.hushed.Load() && sent+n-r.reported <= room
 	var pushed int64
 	if fits {
 		sent, pushed = r.sent.Add(n), n

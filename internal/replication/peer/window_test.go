@@ -431,3 +431,23 @@ func TestAVeryNarrowLineThatWidensIsSoonFull(t *testing.T) {
 		}
 	}
 }
+
+// Bug V21.
+func TestAHushedWindowAdmitsNothingUntilThatIsOver(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		l := newPath(t, 20*time.Millisecond)
+		l.send(2 * time.Second)
+		l.hushed.Store(true)
+		began := time.Now()
+		time.AfterFunc(time.Second, func() { l.hushed.Store(false) })
+		pushed, _ := l.fit(urgentStream, 1000)
+		must.Succeed(t, l.admit(l.ctx, Place{Class: Awaited}, l.frame))
+		waited := time.Since(began)
+		if pushed || waited < time.Second || waited > 1100*time.Millisecond {
+			t.Errorf("new work was pushed: %v; backlog waited %v", pushed, waited)
+		}
+		l.carry(Awaited)
+		l.send(time.Second)
+		l.expectFull(2 * time.Second)
+	})
+}
