@@ -47,9 +47,9 @@
   - *A trial should suspend the lower threshold that follows a stall.* A flap's second link lived 0.75 s longer, and mail got three UIDs. It now does so only after an outage.
   - *A trial should excuse stalls.* That could hide a flap.
 - **Left:**
-  - The link that ended was of 1 Mbit/s and 10 ms. It lost 12 to 15% of its small packets even in the trial, just after a pause of the process. Probably they came in bursts that overflowed the queue. The sides linked again after 29 s.
+  - The link that ended was of 1 Mbit/s and 10 ms. It lost 12 to 15% of its small packets even in the trial, just after a pause of the process. Probably they came in bursts that overflowed the queue. Five messages were renumbered. The sides linked again after 29 s, and had not copied all mail when the run gave up.
   - Every wait over 4 s and third UID in the table was a flap towards a that got a second full link, which [L60](L60-a-one-way-flap-passed-for-a-stuck-connection.md) leaves. The runs are too few to say whether trials make that likelier.
   - A trial doesn't hold back new flags and other metadata. A line that those alone fill was not tried.
-  - With the link kept, a FETCH outwaited its client's 30 s in 14 runs of 43, against 1 of 10 with 50b7ed17. These lines are offered up to four times what they carry, and probably longer requests wait behind all shorter ones.
+  - With the link kept, a FETCH outwaited its client's 30 s in 15 runs of 44, against 1 of 10 with 50b7ed17. These lines are offered up to four times what they carry, and probably longer requests wait behind all shorter ones.
     One run of a draft, at 1 Mbit/s, had not copied all mail after 5 minutes. 50b7ed17 took 4.4 in the one that we timed.
 - **Tests:** `TestAFullLineWithAShortQueueIsNotTakenForABadOne` on real TCP, and [trial_test.go](../../internal/core/protocol/trial_test.go).
