@@ -377,7 +377,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [V10](V10-a-client-overslept-a-retry.md) | fixed | a client slept past the retry of an account that was set aside |
 | [V11](V11-a-drill-that-replaced-its-clone.md) | fixed | a drill that had replaced its own clone deleted production's mail |
 | [V12](V12-an-imported-uid-came-back.md) | fixed | an imported UID that a client had seen go came back |
-| [V13](V13-a-new-link-between-two-silences.md) | open, with no test | a command waited 3.7 s when a new link came between two silences |
+| [V13](V13-a-new-link-between-two-silences.md) | fixed | a command waited 3.7 s when a new link came between two silences |
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [W2](W2-a-path-that-narrows.md) | a limit | a path that suddenly narrows a hundredfold can end the link |
 | [X1](X1-uncounted-scripts.md) | fixed | a script could run for minutes without counting as slow, and hold all of the MTA's connections |
