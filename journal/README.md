@@ -113,3 +113,12 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Two silences](two-silences.md) | One limit for two stalls in a row, against a shorter lease. |
 | [Where the main job stands](where-the-main-job-stands.md) | Batches, the watermark and snapshots on a quiet machine, and the distance left. |
 | [Fewer syncs in a row](proposals.md) | What a delivery and a STORE wait for, sending them before our own sync, and why only on a slow disk. |
+| [Backups that cost what is new](backups-that-cost-what-is-new.md) | Records are checked as they stream, old files in turn, and a run resumes. `verify` of tiny mail is bound by zstd. |
+| [The off-site copy](off-site-copy.md) | A tap on Pebble's log, and bodies by their ids. Why it is not a backup in a loop. |
+| [Making summaries ahead](summaries-ahead.md) | The first listing after a failover, cold: 650 MiB read, and now 2.7. |
+| [A body shares its record's sync](sharing-a-sync.md) | Both files are synced side by side, and a start drops the log from the first torn body. |
+| [Writing Pebble back lazily](writing-back-lazily.md) | Tried again after batches: no profile shows a gain. Fewer lookups instead. |
+| [Pebble options](pebble-options.md) | Later compactions, other sizes and a guided build gain nothing. |
+| [The search index](search-index.md) | Words against trigrams, ours against bleve and Xapian, and why no file of it needs a sync. |
+| [Volumes](volumes.md) | No location names a volume, and a start that misses one is refused. |
+| [Moving stored records](moving-stored-records.md) | `account move` uses the link's runs. |

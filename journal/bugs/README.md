@@ -41,6 +41,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [B25](B25-a-rename-hid-public-folders.md) | fixed | a RENAME to "Public" or "Shared" hid other accounts' folders |
 | [B26](B26-first-mail-without-the-script.md) | fixed | a side that started on an old disk took its first mail without the user's script |
 | [B30](B30-status-hid-an-unserved-account.md) | fixed | status did not name an account that an import had left unserved |
+| [B70](B70-a-compacted-shelf-hid-a-log.md) | fixed | a compacted shelf made a recovery without the manifest pass over a log |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
 | [C10](C10-status-showed-the-unknown-as-well.md) | fixed | the console and status showed what they did not know as well |
@@ -53,6 +54,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [C32](C32-countdown-stood-still.md) | fixed | the sender's count of mail on one disk stood still during a stream |
 | [C33](C33-whole-backlog-counted-as-lacking.md) | fixed | a side that was cut off in mid-stream said that it lacked the whole backlog |
 | [C34](C34-left-the-queue-before-it-was-safe.md) | fixed | an account could leave the queue before its mail was recorded as safe |
+| [D70](D70-a-recovery-forgot-the-mail-on-the-volumes.md) | fixed | a recovery of damaged metadata forgot the mail on the volumes |
+| [D71](D71-a-lost-body-passed-for-a-torn-one.md) | fixed | after a power cut, a lost or unreadable body passed for a torn one |
+| [D72](D72-a-restore-trusted-a-volumes-files-by-name.md) | fixed | a restore trusted a volume's files by name |
+| [D73](D73-a-running-server-took-an-older-copy-for-its-volume.md) | fixed | a running server took an older copy for its volume |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |
 | [E2](E2-flag-behind-a-lost-deletion.md) | fixed | a restored disk's mail or flag change was skipped, though the peer never had it |
 | [E3](E3-drop-of-the-last-copy.md) | fixed | a double was dropped for a copy that the peer's user was deleting, and both went |
@@ -178,6 +183,16 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K11](K11-repeat-swallowed.md) | fixed | a repeat after the retry window was swallowed |
 | [K12](K12-stop-waits-for-no-body.md) | fixed | a planned stop waited for no body, so new mail was hidden and renumbered |
 | [K13](K13-rename-undoes-a-password.md) | fixed | a rename on one side undid a new password on the other |
+| [K60](K60-damage-off-site-cost-sound-mail.md) | fixed | damage to one object of the off-site copy cost mail that was sound |
+| [K70](K70-a-restore-replaced-the-link-to-the-accounts.md) | fixed | a restore replaced the link to the account file |
+| [K71](K71-pruning-deleted-other-peoples-files.md) | fixed | pruning deleted other people's files |
+| [K72](K72-another-pairs-follower-pruned-the-history.md) | fixed | another pair's follower pruned the history |
+| [K73](K73-status-overlooked-a-side-that-was-never-copied.md) | fixed | status overlooked a side that was never copied |
+| [K74](K74-a-lost-sides-copy-was-ignored.md) | fixed | `restore account` ignored the copy of a side that had been lost |
+| [K75](K75-a-refused-deletion-was-taken-for-a-lock.md) | fixed | a refused deletion was taken for a lock |
+| [K76](K76-a-second-restore-undid-a-rollback.md) | fixed | restoring the second side undid a rollback |
+| [K77](K77-pruning-took-an-account-file.md) | fixed | pruning took an account file from the off-site copy, and no side could be restored |
+| [K78](K78-an-erased-account-could-not-be-restored.md) | fixed | an erased account could be restored only with the whole pair |
 | [L1](L1-source-behind.md) | fixed | one run against a source that was behind deleted mail for good |
 | [L2](L2-renamed-folder-autoexpunge.md) | fixed | a folder that a client moved to Trash was emptied at once |
 | [L3](L3-accept-removes-a-renamed-account.md) | fixed | following status's first advice removed a renamed account's mailbox |
@@ -213,6 +228,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [L50](L50-haproxy-cuts-the-stop-short.md) | fixed | the shipped HAProxy undoes a gradual stop |
 | [L51](L51-secrets-told-to-visitors.md) | fixed | a machine that is refused a link can ask for ticket keys and proofs |
 | [L52](L52-rush-behind-a-catch-up.md) | fixed | a crowd's commands wait behind those that wait for a catch-up |
+| [L60](L60-a-one-way-flap-passed-for-a-stuck-connection.md) | fixed | a one-way flap passed for one stuck connection, and held commands for 4 s |
 | [M1](M1-clock-behind-autoexpunge.md) | fixed | a clock that was behind made autoexpunge destroy fresh mail |
 | [M2](M2-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail |
 | [M3](M3-copies-by-rank.md) | fixed | a retry that Sieve filed differently lost a copy to a deletion in another folder |
@@ -220,6 +236,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [M5](M5-import-loses-uidvalidity.md) | fixed | a crash of home in an import's first batch lost the source's UIDVALIDITY |
 | [M6](M6-revocation-after-a-move.md) | fixed | after a move away and back, a restored side gave a revoked right back |
 | [M7](M7-old-disk-replays-a-move.md) | fixed | a disk that was put back replayed a move's "empty this account" |
+| [M60](M60-an-unmounted-bodies-folder-cost-its-messages-their-uids.md) | fixed | an unmounted `bodies` folder cost its messages their UIDs |
 | [N1](N1-a-huge-promotion-misses-the-minute.md) | fixed; a limit | a huge account's promotion misses the 60 s |
 | [N2](N2-a-busy-host-catches-up.md) | partly fixed | clients wait while all of a busy host's servers catch up |
 | [N3](N3-others-miss-their-100-ms.md) | fixed | under `spray`, `botnet` and `renames` other users missed their 100 ms, and `copies` worked on after its client had gone |
@@ -253,10 +270,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [P4](P4-two-silences.md) | fixed | two silences cost a command 3.5 to 3.9 s |
 | [P5](P5-folder-without-the-peers-mail.md) | fixed | a linked side showed a folder without its peer's mail |
 | [P6](P6-deleting-a-folder-that-looked-empty.md) | fixed | deleting a folder that looked empty destroyed mail that the side was holding back |
+| [P7](P7-rescued-message-shown-twice.md) | fixed | a rescued message was shown twice, and deleting either one destroyed both |
 | [P60](P60-a-conditional-store-waits-for-a-slow-peer.md) | open | a conditional STORE waits for a slow peer |
 | [P70](P70-an-early-answer-costs-mail-its-uid.md) | fixed | an early answer costs mail its UID |
 | [P71](P71-a-rollback-by-one-proposal-goes-unnoticed.md) | fixed | a rollback by one proposal goes unnoticed |
-| [P7](P7-rescued-message-shown-twice.md) | fixed | a rescued message was shown twice, and deleting either one destroyed both |
 | [Q1](Q1-recovery-forgot-the-last-rebuild.md) | fixed | on a pair that had been rebuilt, damaged metadata still destroyed moved mail |
 | [Q2](Q2-refused-when-the-link-broke.md) | fixed | a client that had waited long on a link was refused when that link broke |
 | [Q3](Q3-a-snapshot-behind-many-starts.md) | fixed | snapshots of both machines, and then 65 starts of one, still had a right disk emptied |
@@ -340,6 +357,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S71](S71-binned-twice-in-a-rebuild.md) | fixed | a rebuild through the log could put one message in the bin twice |
 | [S72](S72-a-snapshots-vanished-uids.md) | fixed | a snapshot's vanished UIDs were pruned late |
 | [S73](S73-a-slow-start-after-a-stall.md) | fixed | a wide line that had stalled could take a third of a second longer to fill |
+| [S80](S80-a-listing-that-took-memory-for-a-wide-link.md) | fixed | a listing took headers in memory for a wide link |
+| [S81](S81-a-test-that-kept-a-dead-link.md) | fixed | the test of shunning left a side with a dead link |
+| [S82](S82-a-late-ping-kept-a-long-line-empty.md) | fixed | pings that waited for a processor kept a long line empty |
 | [T1](T1-backup-shared-a-damaged-copy.md) | fixed | a backup shared a damaged copy of a file, and exited with 0 |
 | [T2](T2-checksums-cleared-wrong-bytes.md) | fixed | a copy that was known to have the wrong bytes passed for sound again |
 | [T3](T3-missing-file-went-unlisted.md) | fixed | mail in a file that was deleted under a running server could go unlisted |
@@ -378,6 +398,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [V11](V11-a-drill-that-replaced-its-clone.md) | fixed | a drill that had replaced its own clone deleted production's mail |
 | [V12](V12-an-imported-uid-came-back.md) | fixed | an imported UID that a client had seen go came back |
 | [V13](V13-a-new-link-between-two-silences.md) | fixed | a command waited 3.7 s when a new link came between two silences |
+| [V20](V20-a-backup-in-a-catch-up-was-called-whole.md) | fixed | a backup that was taken during a catch-up lacked mail, and exited with 0 |
+| [V21](V21-a-full-line-with-a-short-queue.md) | fixed in 43 runs of 44 | a full line with a short queue is taken for a bad network |
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [W2](W2-a-path-that-narrows.md) | a limit | a path that suddenly narrows a hundredfold can end the link |
 | [X1](X1-uncounted-scripts.md) | fixed | a script could run for minutes without counting as slow, and hold all of the MTA's connections |
@@ -391,5 +413,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [X9](X9-old-ldap-password.md) | fixed | a stranger could make an old LDAP password work |
 | [X10](X10-nologin-and-members.md) | fixed | `nologin` did not keep members out of a shared mailbox |
 | [X11](X11-a-race-as-ldap-began-tls.md) | fixed | a question to LDAP that timed out just as TLS began was a data race |
+| [X70](X70-old-summaries-stayed-after-the-upgrade.md) | fixed | 50b7ed17's summaries stayed after the upgrade, unused |
+| [X71](X71-costly-summaries-outran-their-share.md) | fixed | costly summaries took more than their eighth of a core |
 | [Y4](Y4-second-renumbering.md) | a limit | hidden mail that a retry brings can get two new UIDs in one break |
 | [Z12](Z12-peer-whose-reads-hang.md) | fixed | a peer whose reads hung made the healthy side's clients wait for ever |

@@ -40,3 +40,12 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [The attack on the watermark](attack-the-watermark.md) | Clients, faults and upgrades while a backlog's bodies cross, and whether "safe" is true. |
 | [The attack on snapshots](attack-snapshots.md) | Breaks, power cuts, full disks and backups in mid-rebuild, and the memory of large accounts. |
 | [The attack on the shorter waits, and on snapshots](attack-waits.md) | Ceded leads, the 451 to a flood, rollbacks under load, mutual refusals, 50b7ed17's disk states, and which limits have proofs. |
+| [The bully on three cores](the-bully-on-three-cores.md) | Nobody refused; times not judged; `sieve-crowd` is suspect. |
+| [The promises, after the shared sync](after-the-shared-sync.md) | Every run, with packet loss, volumes and slow syncs in the record; a backup that lacked mail, and full lines that pass for bad. |
+| [The off-site copy and the backups](attack-off-site.md) | Mail held under faults, and so did the backups. Following the runbook found nine bugs, K70 to K78; one made the copy impossible to restore. |
+| [The attack on proposals](attack-proposals.md) | What an earlier answer had cost, and slow disks with kills and a 50b7ed17 peer. |
+| [The attack on the search index and the summaries](attack-search-and-summaries.md) | 5,050 searches with an index and without, through kills, restores and a full disk; erasures, moves and an upgrade. |
+| [The attack on shelves](attack-shelves.md) | Repeated rebuilds, power cuts, restores and erasure of shelved accounts, and collection without suspects. |
+| [The attack on the stream of bodies](attack-the-stream.md) | A long link's speed, incomplete restored backups, resets among convoys, and long listings on a narrow link. |
+| [The attack on the shared sync](attack-the-shared-sync.md) | Power cuts, kills and lost bodies at the start that drops a torn log's end. |
+| [The attack on volumes](attack-volumes.md) | Recoveries, restores, retiring, and mounts that are swapped while mail is unsent. |
