@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -83,7 +84,7 @@ func TestDamageThatACheckHasFoundIsNotShared(t *testing.T) {
 
 func TestABackupWithNoChangesReadsNoTable(t *testing.T) {
 	t.Parallel()
-	p, root := pairWithMail(t, 0), t.TempDir()
+	p := pairWithMail(t, 0)
 	deliverNoise(t, p.A, pair.User(0), 1, 100)
 	session := imapSession(t, p.A, pair.User(0))
 	must.Get(session.Do("SELECT INBOX"))(t)
@@ -95,11 +96,16 @@ func TestABackupWithNoChangesReadsNoTable(t *testing.T) {
 	start(t, p.A)
 	awaitCalm(t, p)
 	var read [2]int64
-	for i := range read {
-		before := p.A.Usage().Asked
-		expect(t, p.A, "backup "+root, 0)
-		read[i] = p.A.Usage().Asked - before
-	}
+	tables := func() []string { return must.Get(filepath.Glob(filepath.Join(p.A.Dir, "data", "meta", "*.sst")))(t) }
+	must.Await(t, "no compaction makes new tables during two backups", func() bool {
+		root, had := t.TempDir(), tables()
+		for i := range read {
+			before := p.A.Usage().Asked
+			expect(t, p.A, "backup "+root, 0)
+			read[i] = p.A.Usage().Asked - before
+		}
+		return slices.Equal(tables(), had)
+	})
 	if read[1] > read[0]/5 {
 		t.Errorf("the server read %d bytes for the first backup, and %d for the next", read[0], read[1])
 	}

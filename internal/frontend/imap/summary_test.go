@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/imap"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/node/nodetest"
 	"twinbox.dev/twinbox/internal/replication/listed"
 )
@@ -46,7 +47,7 @@ func (a openingAccount) Skim(entries []mailbox.Entry, visit func(int, io.ReaderA
 
 func TestAListingReadsEachMessageOnlyOnce(t *testing.T) {
 	t.Parallel()
-	a, b := nodetest.Pair(t)
+	a, b := nodetest.Pair(t, func(o *node.Options) { o.NoSearchIndex = true }) // which would spare more, once it is made
 	store := &openingStore{Store: a}
 	s := serve(t, testLimits(), store, b).sides[0]
 	for i := range 10 {

@@ -134,6 +134,7 @@ func TestALargeCommitSurvivesAPowerLossWholeOrNotAtAll(t *testing.T) {
 		return nil
 	}))
 	commitOld(t, s)
+	must.Succeed(t, s.Sync())
 	before := recordsOf(t, s)
 	risky.Store(true)
 	commitBulk(t, s)
@@ -143,7 +144,7 @@ func TestALargeCommitSurvivesAPowerLossWholeOrNotAtAll(t *testing.T) {
 	mu.Lock()
 	defer mu.Unlock()
 	for i, image := range images {
-		if got := recordsOf(t, openOn(t, image)); len(got) > 0 && !maps.Equal(got, before) && !maps.Equal(got, after) {
+		if got := recordsOf(t, openOn(t, image)); !maps.Equal(got, before) && !maps.Equal(got, after) {
 			t.Errorf("at sync %d it leaves %d records, and not %d or %d", i, len(got), len(before), len(after))
 		}
 		if names := must.Get(image.List("/data/meta"))(t); strings.Contains(fmt.Sprint(names), ".incoming") {
