@@ -52,7 +52,12 @@ func openBucket(address string) (*bucket, error) {
 	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" {
 		return nil, errors.New("AWS_ENDPOINT_URL must be like https://HOST or https://HOST:PORT")
 	}
-	client, err := minio.New(endpoint.Host, &minio.Options{Creds: credentials.NewEnvAWS(), Secure: endpoint.Scheme == "https", Region: os.Getenv("AWS_REGION")})
+	secure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{Creds: credentials.NewEnvAWS(), Secure: secure, Transport: attempts{transport}, Region: os.Getenv("AWS_REGION")})
 	return &bucket{client: client, url: address, name: name, prefix: prefix, known: map[string]version{}}, err
 }
 

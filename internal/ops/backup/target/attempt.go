@@ -1,0 +1,55 @@
+package target
+
+import (
+	"io"
+	"net/http"
+	"sync"
+)
+
+// attempts ends a request's reading of its body when its answer is closed. A bucket that throttles answers before it has
+// read all, and net/http then goes on reading. But minio-go rewinds the same reader for its retry, so each would get a part.
+type attempts struct{ http.RoundTripper }
+
+func (a attempts) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Body == nil || request.Body == http.NoBody {
+		return a.RoundTripper.RoundTrip(request)
+	}
+	body := &lentBody{Closer: request.Body, from: request.Body}
+	request = request.Clone(request.Context())
+	request.Body = body
+	response, err := a.RoundTripper.RoundTrip(request)
+	if err != nil {
+		body.takeBack()
+		return nil, err
+	}
+	response.Body = answerBody{response.Body, body}
+	return response, nil
+}
+
+type lentBody struct {
+	io.Closer
+	mu   sync.Mutex
+	from io.Reader
+}
+
+func (b *lentBody) Read(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.from.Read(p)
+}
+
+func (b *lentBody) takeBack() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.from = http.NoBody
+}
+
+type answerBody struct {
+	io.ReadCloser
+	request *lentBody
+}
+
+func (b answerBody) Close() error {
+	b.request.takeBack()
+	return b.ReadCloser.Close()
+}
