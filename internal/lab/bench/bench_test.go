@@ -100,6 +100,7 @@ func TestEachBenchmarkRuns(t *testing.T) {
 		"split":     passes(catchup+"split --round-trip 10ms --link-mbit 100", "catchup_s", "link_full_percent"),
 		"day":       passes(catchup+"day --depth 5 --mean 2000 --messages 60 --changes 90 --commands 200", "safe_s", "cpu_ms_per_change", "command_samples"),
 		"day-split": passes(catchup+"day-split --depth 5 --mean 2000 --messages 60 --changes 90 --commands 200", "safe_s", "command_samples"),
+		"dense":     passes("dense --mailboxes 24 --depth 10 --mean 2000 --sessions 8 --commands 200 --live 20 --duration 3s --faults kill-a,cut,rebuild", "changes", "3.rebuild.safe_s", "a.q4.other_files"),
 		"two":       passes("catchup --shape two --depth 50", "link_bytes"),
 		"churn":     passes("churn --messages 150 --mailboxes 2 --rate 50", "messages"),
 		"old":       passes("old --messages 400 --large 100 --mailboxes 4 --months 2 --stores old --rows listing,catchup,collect --duration 300ms --live 20 --backlog 5", "old.collect.open_samples"),

@@ -147,7 +147,9 @@ func (r *rig) stopClock() mark {
 
 // prove shows that the pair had caught up when the clock stopped: each side,
 // alone, has every message, and under the same UID as the other.
-func (r *rig) prove(ctx context.Context) error {
+func (r *rig) prove(ctx context.Context) error { return r.proveBy(ctx, r.check) }
+
+func (r *rig) proveBy(ctx context.Context, check func(account int) error) error {
 	r.say("the clock has stopped; checking each side alone")
 	if err := r.start(ctx); err != nil {
 		return err
@@ -156,7 +158,7 @@ func (r *rig) prove(ctx context.Context) error {
 	var wrong []error
 	began := time.Now()
 	err := r.each(ctx, "checking every mailbox on both sides", r.tally.Accounts(), func(_ context.Context, account int) error {
-		err := r.check(account)
+		err := check(account)
 		if !errors.Is(err, errWrong) {
 			return err
 		}

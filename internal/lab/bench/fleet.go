@@ -32,6 +32,7 @@ type manyPairs struct {
 	Moves      float64 `group:"Routing" help:"Accounts to move each second, between the pairs that this machine loads."`
 
 	PlayFaults bool   `group:"Faults" help:"On this machine, cut off 2 pairs in 15, and give others a slow disk, a power cut or a new machine. It needs root."`
+	Crowd      int    `placeholder:"CORES" group:"Faults" help:"Or put every side b on so many cores, as on one host, and cut them all off for four fifths of the run."`
 	Faults     string `placeholder:"FILE" group:"Faults" help:"What was done to a running fleet; see docs/fleet.md. It is read at the end."`
 
 	Servers      string        `type:"existingfile" placeholder:"FILE" group:"A running fleet" help:"The output of \"twinbox pair list --json\". The mailboxes must be empty."`
@@ -66,6 +67,8 @@ func (m *manyPairs) Validate() error {
 		return errors.New("--proxied and --moves need --route")
 	case m.PlayFaults && (m.Servers != "" || m.Pairs < len(faultPlan)):
 		return fmt.Errorf("--play-faults needs %d pairs or more, on this machine", len(faultPlan))
+	case m.Crowd > 0 && (m.Servers != "" || m.PlayFaults || m.Crowd >= len(pair.Cores())):
+		return errors.New("--crowd must leave a core for the other sides, and goes with neither --servers nor --play-faults")
 	}
 	return nil
 }
@@ -121,6 +124,8 @@ func (m *manyPairs) start(ctx context.Context, o Options) (*fleet.Fleet, []liste
 	}
 	if m.PlayFaults {
 		err = mountVolumes(f)
+	} else if m.Crowd > 0 {
+		err = crowd(f, m.Crowd)
 	}
 	if err == nil {
 		err = f.Start(ctx)

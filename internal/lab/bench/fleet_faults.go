@@ -65,7 +65,7 @@ func (o *outcome) readFaults(path string) error {
 type plannedFault struct {
 	kind          faultKind
 	of600         float64
-	after         float64 // as a share of the run
+	after, until  float64 // as shares of the run
 	cause, repair func(*pair.Pair) error
 }
 
@@ -75,10 +75,33 @@ const (
 )
 
 var faultPlan = []plannedFault{
-	{slowDisk, 10, 0.15, func(p *pair.Pair) error { return p.B.Volume.Limit(slowIOPS) }, func(p *pair.Pair) error { return p.B.Volume.Limit(0) }},
-	{powerCut, 20, 0.25, func(p *pair.Pair) error { return p.B.Volume.CutPower() }, func(p *pair.Pair) error { return p.B.Start() }},
-	{replaced, 20, 0.3, destroy, func(p *pair.Pair) error { return p.B.Start() }},
-	{cutOff, 80, 0.2, func(p *pair.Pair) error { p.Wire.Silence(); return nil }, func(p *pair.Pair) error { p.Wire.Heal(); return nil }},
+	{slowDisk, 10, 0.15, repairAfter, func(p *pair.Pair) error { return p.B.Volume.Limit(slowIOPS) }, func(p *pair.Pair) error { return p.B.Volume.Limit(0) }},
+	{powerCut, 20, 0.25, repairAfter, func(p *pair.Pair) error { return p.B.Volume.CutPower() }, func(p *pair.Pair) error { return p.B.Start() }},
+	{replaced, 20, 0.3, repairAfter, destroy, func(p *pair.Pair) error { return p.B.Start() }},
+	{cutOff, 80, 0.2, repairAfter, silenceLink, healLink},
+}
+
+func silenceLink(p *pair.Pair) error { p.Wire.Silence(); return nil }
+func healLink(p *pair.Pair) error    { p.Wire.Heal(); return nil }
+
+// plan returns the faults to play on this machine, if any.
+func (m *manyPairs) plan() []plannedFault {
+	switch {
+	case m.PlayFaults:
+		return faultsFor(m.Pairs)
+	case m.Crowd > 0:
+		return slices.Repeat([]plannedFault{{kind: cutOff, after: 0.03, until: 0.83, cause: silenceLink, repair: healLink}}, m.Pairs)
+	}
+	return nil
+}
+
+// crowd gives every side b the same few cores, and the rest to the other sides and to this program.
+func crowd(f *fleet.Fleet, few int) error {
+	cores := pair.Cores()
+	for _, p := range f.Pairs {
+		p.A.Cores, p.B.Cores = cores[few:], cores[:few]
+	}
+	return pair.Confine(cores[few:])
 }
 
 func destroy(p *pair.Pair) error {
@@ -110,8 +133,8 @@ func mountVolumes(f *fleet.Fleet) error {
 }
 
 // playFaults returns when it has repaired them all.
-func playFaults(ctx context.Context, f *fleet.Fleet, run time.Duration) ([]fault, error) {
-	start, plan := time.Now(), faultsFor(len(f.Pairs))
+func playFaults(ctx context.Context, f *fleet.Fleet, plan []plannedFault, run time.Duration) ([]fault, error) {
+	start := time.Now()
 	await := func(fraction float64) error {
 		return load.Sleep(ctx, time.Until(start.Add(time.Duration(fraction*float64(run)))))
 	}
@@ -124,7 +147,7 @@ func playFaults(ctx context.Context, f *fleet.Fleet, run time.Duration) ([]fault
 				return err
 			}
 			caused := time.Now()
-			err := cmp.Or(planned.cause(p), await(repairAfter), planned.repair(p), p.B.WaitReady(ctx))
+			err := cmp.Or(planned.cause(p), await(planned.until), planned.repair(p), p.B.WaitReady(ctx))
 			played[i] = fault{since(caused), planned.kind, []string{p.B.Admin}}
 			return err
 		})

@@ -142,9 +142,9 @@ func (t *trial) exercise(ctx context.Context, o *outcome, start time.Time) error
 	measured := t.meter(ctx, func(s *sideStory) **usage { return &s.Busy })
 	all, running := errgroup.WithContext(ctx)
 	all.Go(func() error { return t.moveAccounts(running, end) })
-	if t.PlayFaults {
+	if plan := t.plan(); plan != nil {
 		all.Go(func() (err error) {
-			o.Faults, err = playFaults(running, t.local, t.Duration)
+			o.Faults, err = playFaults(running, t.local, plan, t.Duration)
 			return err
 		})
 	}

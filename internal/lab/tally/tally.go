@@ -102,6 +102,24 @@ func (y *Tally) Entries(account int) []Entry {
 	return slices.Clone(a.entries)
 }
 
+// Entry returns a message's, unless it has been deleted.
+func (y *Tally) Entry(account int, t mail.Token) (found Entry, there bool) {
+	y.change(account, t, func(e *Entry) { found, there = *e, true })
+	return found, there
+}
+
+// Restore takes back whatever has been recorded of a message since it had this entry.
+func (y *Tally) Restore(account int, e Entry) {
+	a := &y.accounts[account]
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if i, there := find(a.entries, e.Token); there {
+		a.entries[i] = e
+	} else {
+		a.entries = slices.Insert(a.entries, i, e)
+	}
+}
+
 // Flag records that a message has gained flags.
 func (y *Tally) Flag(account int, t mail.Token, flags Flags) {
 	y.change(account, t, func(e *Entry) { e.Flags |= flags })

@@ -122,6 +122,8 @@ type Metrics struct {
 	Current, CaughtUp bool
 	Started           float64 // tells one process from the next
 	CPUSeconds, RSS   float64
+	Heap, Goroutines  float64
+	OpenFiles         float64
 	Indexing          bool // for searches
 	RuledOut          int  // messages that the index has spared them
 }
@@ -149,6 +151,7 @@ func MetricsOf(ctx context.Context, admin string) (Metrics, error) {
 		Started: values["process_start_time_seconds"], Indexing: values["twinbox_search_pending_accounts"] > 0,
 		RuledOut:   int(values["twinbox_search_skipped_messages_total"]),
 		CPUSeconds: values["process_cpu_seconds_total"], RSS: values["process_resident_memory_bytes"],
+		Heap: values["go_memstats_heap_alloc_bytes"], Goroutines: values["go_goroutines"], OpenFiles: values["process_open_fds"],
 	}, nil
 }
 
