@@ -41,6 +41,7 @@ func (k *checker) all(c *Config) {
 	k.readers("imap", c.IMAP, c.TLS)
 	k.readers("pop3", IMAP(c.POP3), c.TLS)
 
+	k.want(c.Login.DefaultDomain.Valid(), "login.default_domain", domainRule)
 	k.want(c.Login.MaxAddressConnections > 0, "login.max_address_connections", "must be above 0")
 	k.want(c.Login.MaxFailures > 0, "login.max_failures", "must be above 0")
 	k.want(c.Login.MaxAddressFailures > 0, "login.max_address_failures", "must be above 0")

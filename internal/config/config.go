@@ -95,6 +95,8 @@ type Login struct {
 	// docs/configuration.md.
 	Masters string `toml:"masters"` // a passwd-file
 
+	DefaultDomain Domain `toml:"default_domain"`
+
 	MaxAddressConnections int      `toml:"max_address_connections"`
 	MaxFailures           int      `toml:"max_failures"`
 	MaxAddressFailures    int      `toml:"max_address_failures"`

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/node"
@@ -25,7 +26,7 @@ func (s *Server) manager(n *node.Node) manage.Server {
 // keepMailLog runs the mail log, and the Junk hook that hears what it does.
 func (s *Server) keepMailLog(n *node.Node) (stop func()) {
 	c := s.config
-	o := maillog.Options{Handler: s.mailLogHandler(), Store: n, Exists: s.accounts.Exists, Dropped: s.logQueue.Dropped, Warn: s.log}
+	o := maillog.Options{Handler: s.mailLogHandler(), Store: n, Exists: s.accounts.Exists, Domain: auth.DefaultDomain(c.Login.DefaultDomain), Dropped: s.logQueue.Dropped, Warn: s.log}
 	var work []func(context.Context)
 	if c.Junk != (config.Junk{}) {
 		hook := junk.New(junk.Options{SpamURL: c.Junk.SpamURL, HamURL: c.Junk.HamURL, Dir: c.JunkDir(), Replica: n.Replica, Log: s.log})

@@ -14,6 +14,7 @@ import (
 // openLogins sets up the ways in besides an account's own password.
 func (s *Server) openLogins() (err error) {
 	c := s.config
+	s.accounts.SetDefaultDomain(auth.DefaultDomain(c.Login.DefaultDomain))
 	if c.OAuth.Issuer != "" {
 		s.accounts.SetTokens(oidc.New(c.OAuth, s.log))
 	}

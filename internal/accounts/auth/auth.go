@@ -98,6 +98,7 @@ type Accounts struct {
 	verifier *verifier
 	throttle *throttle
 	quota    int64 // of accounts that have none of their own
+	domain   DefaultDomain
 	binds    Binds
 	masters  Masters
 	tokens   Tokens // nil if none are taken
@@ -164,10 +165,11 @@ func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, pa
 	if shared, member, ok := strings.Cut(user, "*"); ok && (authzid == "" || authzid == user) {
 		authzid, user = shared, member
 	}
-	user, from := Canonical(user), addressOf(remote)
+	given, from := Canonical(user), addressOf(remote)
+	user, authzid = a.domain.Complete(user), a.domain.Complete(authzid)
 	return a.throttled(ctx, remote, user, func(try *attempt) (Grant, error) {
 		if authzid != "" {
-			if grant, err := a.loginAsMaster(ctx, try, from, authzid, user, password); !errors.Is(err, ErrDenied) {
+			if grant, err := a.loginAsMaster(ctx, try, from, authzid, given, password); !errors.Is(err, ErrDenied) {
 				return grant, err
 			}
 		}

@@ -30,6 +30,10 @@ func (m Masters) master(user string, from netip.Addr) (Record, bool) {
 // loginAsMaster opens an account even if its owner can't: that is what a master user is for.
 func (a *Accounts) loginAsMaster(ctx context.Context, try *attempt, from netip.Addr, name, user, password string) (Grant, error) {
 	master, found := a.masters.master(user, from)
+	if !found && user != a.domain.Complete(user) {
+		user = a.domain.Complete(user)
+		master, found = a.masters.master(user, from)
+	}
 	if !found {
 		return Grant{}, ErrDenied
 	}

@@ -66,6 +66,9 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 			return Grant{}, ErrDenied
 		}
 		g := Grant{user: Canonical(owner), from: addressOf(remote), by: byToken}
+		if name != g.user { // the provider's word is never completed: its "ann" may be anybody
+			name = a.domain.Complete(name)
+		}
 		account, holder, err := admit(a.find, cmp.Or(name, g.user), g.user, g.from)
 		if err != nil || holder.shutOut() {
 			return Grant{}, cmp.Or(err, ErrDenied)

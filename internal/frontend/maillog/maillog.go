@@ -24,6 +24,7 @@ type Options struct {
 	Store   backend.Store
 	// Exists reports whether a name is an account's. Any other is left out, as it is often a password typed in the wrong field.
 	Exists func(name string) bool
+	Domain auth.DefaultDomain
 	// Dropped counts the lines that Handler's output has lost.
 	Dropped func() int64
 	// Warn is for the log's own troubles.

@@ -25,7 +25,7 @@ func (l *Log) Login(c Client, user string, grant auth.Grant, err error) {
 	}
 	l.logins.WithLabelValues(c.Service, result).Inc()
 	// Of shared*member, it is the member's password that was tried.
-	if tried := auth.Canonical(user[strings.LastIndexByte(user, '*')+1:]); err != nil && l.opts.Exists(tried) {
+	if tried := l.opts.Domain.Complete(user[strings.LastIndexByte(user, '*')+1:]); err != nil && l.opts.Exists(tried) {
 		account = tried
 	}
 	if user = grant.User(); user == account {
