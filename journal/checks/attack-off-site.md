@@ -35,7 +35,7 @@ Faults lost no mail. The nine bugs, K70 to K78, came of setting machines up as t
 These come from reading the code, and were not run.
 - A sector that can't be read in a folder target stops a restore. It names the file; move that aside, and the rest is restored.
 - Whoever has the bucket's credentials can add points whose names hide sound ones. A lock keeps the history, but it must then be copied to a folder and sorted by hand.
-- A listing of a bucket has no time limit of its own, so one that stalls in mid-answer would hold up pruning and the locks.
+- A listing of a bucket has no time limit of its own, so one that stalls in mid-answer would hold up pruning and the locks. Since fixed: [D81](../bugs/D81-a-listing-could-wait-for-ever.md).
 
 Not tried: Amazon's S3, systemd, a fleet, and stores over 350 MiB.
 

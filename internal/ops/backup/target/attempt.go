@@ -29,19 +29,22 @@ func (a attempts) RoundTrip(request *http.Request) (*http.Response, error) {
 type lentBody struct {
 	io.Closer
 	mu   sync.Mutex
-	from io.Reader
+	from io.Reader // nil once it has been taken back
 }
 
 func (b *lentBody) Read(p []byte) (int, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.from == nil {
+		return 0, http.ErrBodyReadAfterClose // an EOF would pass a part off as the whole
+	}
 	return b.from.Read(p)
 }
 
 func (b *lentBody) takeBack() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.from = http.NoBody
+	b.from = nil
 }
 
 type answerBody struct {

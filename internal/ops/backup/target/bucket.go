@@ -39,7 +39,9 @@ type version struct {
 	lockedUntil time.Time // or later
 }
 
-func openBucket(address string) (*bucket, error) {
+func defaultTransport(secure bool) (http.RoundTripper, error) { return minio.DefaultTransport(secure) }
+
+func openBucket(address string, newTransport func(secure bool) (http.RoundTripper, error)) (*bucket, error) {
 	rest, isS3 := strings.CutPrefix(address, "s3://")
 	name, prefix, _ := strings.Cut(strings.TrimRight(rest, "/")+"/", "/")
 	if !isS3 || name == "" {
@@ -53,7 +55,7 @@ func openBucket(address string) (*bucket, error) {
 		return nil, errors.New("AWS_ENDPOINT_URL must be like https://HOST or https://HOST:PORT")
 	}
 	secure := endpoint.Scheme == "https"
-	transport, err := minio.DefaultTransport(secure)
+	transport, err := newTransport(secure)
 	if err != nil {
 		return nil, err
 	}
@@ -87,13 +89,18 @@ func (b *bucket) explain(doing, name string, err error) error {
 	return nil
 }
 
-// patient bounds a request, with its retries, as a connection can stall without ever breaking.
+// patience is how long a bucket may give nothing, as a connection can stall without ever breaking.
+const patience = time.Minute
+
+// patient bounds a request, with its retries.
 func patient(ctx context.Context, size int) (context.Context, context.CancelFunc) {
 	const slowest = 32 << 10 // bytes a second
-	return context.WithTimeout(ctx, time.Minute+time.Duration(size/slowest)*time.Second)
+	return context.WithTimeout(ctx, patience+time.Duration(size/slowest)*time.Second)
 }
 
 func (b *bucket) Claim(ctx context.Context, lockFor time.Duration) (io.Closer, error) {
+	ctx, cancel := patient(ctx, 0)
+	defer cancel()
 	enabled, mode, _, _, err := b.client.GetObjectLockConfig(ctx, b.name)
 	if code := codeOf(err); code == "ObjectLockConfigurationNotFoundError" || code == "NotImplemented" {
 		err = nil
@@ -108,12 +115,17 @@ func (b *bucket) List(ctx context.Context, folder string) (objects []Object, _ e
 	if folder != "" {
 		folder += "/"
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) }) // for each page, as there may be any number
+	defer stalled.Stop()
 	var ids []string
 	for o := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + folder, Recursive: true, WithVersions: true}) {
+		stalled.Reset(patience)
 		name, last := strings.TrimPrefix(o.Key, b.prefix), len(objects)-1
 		switch {
 		case o.Err != nil:
-			return nil, b.explain("listing", folder, o.Err)
+			return nil, b.explain("listing", folder, cmp.Or(context.Cause(ctx), o.Err))
 		case o.IsDeleteMarker || strings.HasSuffix(o.Key, "/"):
 			continue
 		case last >= 0 && objects[last].Name == name: // the newest comes first
@@ -122,7 +134,7 @@ func (b *bucket) List(ctx context.Context, folder string) (objects []Object, _ e
 		objects, ids = append(objects, Object{name, o.Size, o.LastModified}), append(ids, o.VersionID)
 	}
 	if ctx.Err() != nil { // the listing then just ends
-		return nil, ctx.Err()
+		return nil, b.explain("listing", folder, context.Cause(ctx))
 	}
 	for i, o := range objects {
 		if b.version(o.Name).id != ids[i] {

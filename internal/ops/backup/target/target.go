@@ -42,7 +42,7 @@ func IsBucket(name string) bool { return strings.Contains(name, "://") }
 // Open takes a folder's path, or s3://BUCKET/FOLDER. It touches neither yet.
 func Open(name string) (Target, error) {
 	if IsBucket(name) {
-		return openBucket(name)
+		return openBucket(name, defaultTransport)
 	}
 	return folder(name), nil
 }
