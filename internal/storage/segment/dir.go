@@ -81,6 +81,7 @@ type segment struct {
 	// The rest is for segments of this run.
 	file      vfs.File
 	name      string
+	named     atomic.Bool // a shared sync has made that durable
 	closeFile sync.Once
 	fileUsers atomic.Int32   // beside its writer
 	sealed    bool           // takes no more records; guarded by Dir.mu

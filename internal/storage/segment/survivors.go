@@ -13,7 +13,7 @@ import (
 )
 
 // Survivors returns how many of the writes from before a crash are whole, up to the first that isn't. It makes those durable.
-// One that the disk can't read counts as whole: it may have been acknowledged, and is repaired like any other damage.
+// One that the disk can't read, or whose file has been deleted, counts as whole: it may have been acknowledged, and is repaired like any other damage.
 func Survivors(fsys vfs.FS, dirs []string, writes []Write) (whole int, err error) {
 	files := map[ID]vfs.File{}
 	defer func() {
@@ -24,7 +24,9 @@ func Survivors(fsys vfs.FS, dirs []string, writes []Write) (whole int, err error
 	for i, w := range writes {
 		if files[w.Segment] == nil {
 			file, err := openIfThere(fsys, dirs, w.Segment)
-			if err != nil || file == nil {
+			if err == nil && file == nil && w.Named {
+				continue
+			} else if err != nil || file == nil {
 				return i, err
 			}
 			files[w.Segment] = file

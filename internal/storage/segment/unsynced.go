@@ -21,6 +21,8 @@ type Log interface {
 type Write struct {
 	Location
 	Sum uint64
+	// Named says that the file's name was durable already, so no power cut can have taken the file.
+	Named bool
 }
 
 // Code implements codec.Record.
@@ -29,6 +31,7 @@ func (w *Write) Code(c *codec.Coder) {
 	codec.Int(c, 2, &w.Offset)
 	codec.Int(c, 3, &w.Length)
 	codec.Int(c, 4, &w.Sum)
+	codec.Bool(c, 5, &w.Named)
 }
 
 // sharedSync is what the Log's next sync has to do.
@@ -64,7 +67,7 @@ func (d *Dir) syncLater(s *segment, isNew bool, group []*request) (err error) {
 	if err := d.failure(); err != nil {
 		return err
 	}
-	return d.shared.log.Unsynced(Write{at, sum.Sum64()})
+	return d.shared.log.Unsynced(Write{at, sum.Sum64(), s.named.Load()})
 }
 
 func (h *sharedSync) add(s *segment, folder vfs.File) {
@@ -101,7 +104,7 @@ func (d *Dir) syncWritten() error {
 		if folder != nil {
 			syncs.Go(func() {
 				defer folder.Close()
-				_ = d.synced(folder.Sync(), d.fs.PathDir(s.name))
+				s.named.Store(d.synced(folder.Sync(), d.fs.PathDir(s.name)) == nil)
 			})
 		}
 	}

@@ -21,12 +21,14 @@ import (
 )
 
 // justSynced returns what a power cut leaves right after message 1 was acknowledged, when nothing on disk says yet that its sync has ended.
-func justSynced(t *testing.T) (crashed *vfs.MemFS, segment string) {
+func justSynced(t *testing.T, earlier ...string) (crashed *vfs.MemFS, segment string) {
 	fs := vfs.NewCrashableMem()
 	s := openSide(t, fs)
 	synctest.Wait()
-	s.deliver("1")
-	must.Succeed(t, s.meta.Sync())
+	for _, name := range append(earlier, "1") {
+		s.deliver(name)
+		must.Succeed(t, s.meta.Sync())
+	}
 	return crash(fs, 0), s.onlySegment(fs)
 }
 
@@ -50,6 +52,15 @@ func TestALostVolumeTakesNoRecord(t *testing.T) {
 		for _, image := range cutsInAStart(t, crash(fs, 100)) {
 			wantRecord(t, image)
 		}
+	})
+}
+
+// Bug D71.
+func TestADeletedFileTakesNoRecord(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		fs, segment := justSynced(t, "0")
+		must.Succeed(t, fs.Remove(segment))
+		wantRecord(t, fs)
 	})
 }
 
