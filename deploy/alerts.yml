@@ -80,7 +80,7 @@ groups:
         annotations:
           summary: "A volume of {{ $labels.instance }} has been unmounted, or has failed."
       - alert: TwinboxDiskFull
-        expr: twinbox_disk_full == 1
+        expr: twinbox_disk_full == 1 unless twinbox_volumes_missing > 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -361,3 +361,26 @@ func TestAnOlderCopyThatIsMountedWhileTheServerRunsIsNotTakenForTheVolume(t *tes
 	mount()
 	p.wantWhole(0)
 }
+
+// Bug D82.
+func TestMissingVolumesAreNotCalledAFullDisk(t *testing.T) {
+	p := newSpreadPair(t, "one")
+	p.awaitSafe()
+	mount := p.unmount("one")
+	awaitLogged(t, p.B, "every volume is missing")
+	must.Eventually(t, func() error {
+		refusal := deliver(p.B.LMTP, pair.User(0), "deferred")
+		if !strings.Contains(fmt.Sprint(refusal), "The disks for mail are missing") {
+			return fmt.Errorf("a delivery got %v", refusal)
+		}
+		return nil
+	})
+	said := string(expect(t, p.B, "status", 2, "side b has none of its volumes")) + p.B.Log()
+	for _, wrong := range []string{"the disk is full: new", "out of disk", "disk full", "(full)"} {
+		if strings.Contains(said, wrong) {
+			t.Errorf("found %q in\n%s", wrong, said)
+		}
+	}
+	mount()
+	must.Eventually(t, func() error { return deliver(p.B.LMTP, pair.User(0), "taken") })
+}

@@ -48,6 +48,7 @@ func (s *session) explain(cmd command.Command, err error) string {
 		{mailbox.ErrExpunged, "EXPUNGEISSUED"},
 		{backend.ErrUnavailable, "UNAVAILABLE"},
 		{backend.ErrMoved, "UNAVAILABLE"},
+		{backend.ErrNoVolume, "UNAVAILABLE"},
 		{backend.ErrDiskFull, "UNAVAILABLE"},
 		{namespace.ErrAway, "UNAVAILABLE"},
 		{auth.ErrBusy, "UNAVAILABLE"},

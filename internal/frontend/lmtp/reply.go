@@ -34,6 +34,7 @@ const (
 	replyOutOfService  reply = "451 4.3.2 This server's disk is missing, or the machine has been replaced; try again later"
 	replyFlooded       reply = "451 4.2.1 The recipient gets mail faster than it can be replicated; try again later"
 	replySlowScripts   reply = "451 4.2.1 The recipient's filters are busy; try again later"
+	replyNoVolume      reply = "451 4.3.0 The disks for mail are missing; try again later"
 	replyDiskFull      reply = "452 4.3.1 The disk is full; try again later"
 	replyOverQuota     reply = "452 4.2.2 The mailbox is over its quota"
 	replyTooManyRcpts  reply = "452 4.5.3 Too many recipients"
@@ -84,6 +85,8 @@ func outcome(err error) reply {
 		return replyBounceQuota
 	case errors.Is(err, mailbox.ErrOverQuota):
 		return replyOverQuota
+	case errors.Is(err, backend.ErrNoVolume):
+		return replyNoVolume
 	case errors.Is(err, backend.ErrDiskFull):
 		return replyDiskFull
 	case errors.Is(err, backend.ErrSlowScripts):

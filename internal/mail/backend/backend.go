@@ -44,6 +44,14 @@ var ErrFlooded = errors.New("the account gets mail faster than the link to the p
 // ErrDiskFull means that the server takes no new mail until space is freed.
 var ErrDiskFull = errors.New("the disk is full")
 
+// ErrNoVolume is the ErrDiskFull of a server whose volumes have all gone.
+var ErrNoVolume error = noVolume{}
+
+type noVolume struct{}
+
+func (noVolume) Error() string { return "the disks for mail are missing" }
+func (noVolume) Unwrap() error { return ErrDiskFull }
+
 // Store holds the accounts of one server. It is safe for concurrent use.
 type Store interface {
 	// Receive streams a message's bytes to disk. The caller releases the body

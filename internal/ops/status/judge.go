@@ -156,7 +156,9 @@ func (p *Pair) judgeSide(s Side) {
 	if s.MetadataDamaged {
 		p.note(Warning, "side %s has set its damaged metadata aside, and needs its peer to rebuild it: check that disk", s.Side)
 	}
-	if s.DiskFull {
+	if s.noVolume() {
+		p.note(Critical, "side %s has none of its volumes, and defers deliveries: see docs/runbook/volumes.md", s.Side)
+	} else if s.DiskFull {
 		p.note(Critical, "side %s is out of disk, and defers deliveries: add space, or raise disk_budget", s.Side)
 	} else if s.DiskNearlyFull {
 		p.note(Warning, "side %s's disk is filling up (%s), and once it is full deliveries are deferred: add space, or raise disk_budget", s.Side, s.diskUse())

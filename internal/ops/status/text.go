@@ -76,7 +76,7 @@ func (p Pair) Print(out io.Writer) {
 	rowBySide("on the peer's disk only", func(side mailbox.Side) string { // a side awaits only the mail that it has heard of
 		return tally(max(p.Sides[side].Awaited, p.Sides[side.Peer()].Backlog.Messages), "message", p.Counts(side.Peer()))
 	})
-	row("stored", func(s Side) string { return amount.Size(s.Stored) + either(s.DiskFull, " (full)", "") })
+	row("stored", func(s Side) string { return amount.Size(s.Stored) + either(s.DiskFull && !s.noVolume(), " (full)", "") })
 	row("disk", Side.diskUse)
 	for _, path := range volumePaths(p.Sides[:]) {
 		row("  "+path, func(s Side) string { return s.volumeUse(path) })
@@ -106,6 +106,8 @@ func (s Side) service() string {
 		return "as accounts are refilled"
 	case s.NeedsPeer() || s.Aside > 0:
 		return "only some accounts"
+	case s.noVolume():
+		return "no new mail: no volume"
 	case s.DiskFull:
 		return "no new mail: disk full"
 	}

@@ -48,6 +48,11 @@ func (s Side) missingVolumes() []Volume {
 	return slices.DeleteFunc(slices.Clone(s.Volumes), func(v Volume) bool { return v.State != volume.Missing })
 }
 
+// noVolume reports whether DiskFull is because they have all gone.
+func (s Side) noVolume() bool {
+	return len(s.Volumes) > 0 && !slices.ContainsFunc(s.Volumes, func(v Volume) bool { return v.State == volume.Active })
+}
+
 func (p *Pair) judgeVolumes(s Side) {
 	for _, v := range s.missingVolumes() {
 		p.note(Critical, "side %s's volume %s has gone: stop the server, and mount or replace it; see docs/runbook/volumes.md", s.Side, v.Path)

@@ -50,8 +50,8 @@ type space struct {
 
 	mu       sync.Mutex // for measuring
 	ballast  int64      // its size; -1 if unknown
-	wasFull  bool
-	lowSince time.Time // since when most of the reserve has been gone; zero if it isn't
+	logged   error      // the last refusal
+	lowSince time.Time  // since when most of the reserve has been gone; zero if it isn't
 }
 
 // Ballast returns the path of the ballast of the store in dir, for disk.ForPebble.
@@ -64,6 +64,7 @@ type measurement struct {
 	volumes  []capacity
 
 	// The rest is of the volumes that take mail.
+	active         int
 	bodies         capacity
 	room, mostFree int64
 }
@@ -117,14 +118,18 @@ func (s *space) measureLocked() {
 		s.trim(m)
 	}
 	s.last.Store(m)
-	if full := s.full(m); full != s.wasFull {
-		if s.wasFull = full; full {
-			s.log.Warn("the disk is full: new mail is deferred until mail is deleted or space is added",
-				"dir", s.dir, "free", m.free, "reserve", m.reserve, "room_for_mail", m.room, "stored", m.stored, "budget", s.budget)
-		} else {
-			s.log.Info("the disk has room again", "dir", s.dir)
-		}
+	refusal := s.refusal(m)
+	switch refusal {
+	case s.logged:
+	case backend.ErrNoVolume:
+		s.log.Warn("every volume is missing: new mail is deferred until one is mounted")
+	case backend.ErrDiskFull:
+		s.log.Warn("the disk is full: new mail is deferred until mail is deleted or space is added",
+			"dir", s.dir, "free", m.free, "reserve", m.reserve, "room_for_mail", m.room, "stored", m.stored, "budget", s.budget)
+	default:
+		s.log.Info("the disk has room again", "dir", s.dir)
 	}
+	s.logged = refusal
 }
 
 func reserveFor(disk, metadata int64) int64 { return min(disk/8, max(baseReserve, metadata/2)) }
@@ -195,8 +200,13 @@ func (s *space) used() float64 {
 }
 
 // admit refuses when there is no room for new bodies.
-func (s *space) admit() error {
-	if s.full(s.current()) {
+func (s *space) admit() error { return s.refusal(s.current()) }
+
+func (s *space) refusal(m *measurement) error {
+	switch {
+	case m.active == 0:
+		return backend.ErrNoVolume
+	case s.full(m):
 		return backend.ErrDiskFull
 	}
 	return nil

@@ -78,6 +78,7 @@ func (s *space) measureVolumes(m *measurement) {
 			continue
 		}
 		v.segments.SetRoom(c.room())
+		m.active++
 		if !counted[v.device] {
 			counted[v.device] = v.device != 0
 			m.bodies = capacity{m.bodies.total + c.total, m.bodies.free + c.free, m.bodies.reserve + c.reserve}
