@@ -58,6 +58,9 @@ type Options struct {
 	IndexingShare                           func(ctx context.Context, account string) (backend.Turn, func()) // see fulltext.Options
 	Dial                                    func(ctx context.Context, network, address string) (net.Conn, error)
 	Log                                     *slog.Logger
+
+	// Unproven says that the data folder is a copy that nobody has checked.
+	Unproven bool
 }
 
 // Node is a running side. It implements backend.Store.
@@ -75,6 +78,7 @@ type Node struct {
 
 	backingUp sync.Mutex
 	followed  followed
+	proof     proof
 }
 
 // Open starts a node.
@@ -86,6 +90,9 @@ func Open(o Options) (*Node, error) {
 		o.ValidityOffset = auth.ValidityOffset
 	}
 
+	if err := markUnproven(o); err != nil {
+		return nil, err
+	}
 	var metadataReads, bodyReads disk.Watch
 	meta, err := store.Open(store.Options{FS: metadataReads.Reads(o.FS), Dir: o.Data, Volumes: o.Volumes, Cache: o.Cache,
 		Witness: o.Witness, Testimony: o.Testimony, Side: o.Side, Log: o.Log})
@@ -115,6 +122,7 @@ func Open(o Options) (*Node, error) {
 		Search: fulltext.Options{FS: o.FS, Dir: meta.SearchDir(), Off: o.NoSearchIndex, Share: o.IndexingShare, Log: o.Log},
 		Timing: protocol.Timing{Lease: o.Lease, Wait: cmp.Or(o.Wait, o.Lease/8)}, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})
 	n.readFollowed(o.Data)
+	n.startProof(o)
 	n.close = sync.OnceValue(n.shutDown)
 	go func() {
 		if <-meta.Stopped(); !errors.Is(meta.Err(), store.ErrClosed) {
@@ -156,6 +164,7 @@ func (n *Node) shutDown() error {
 	n.HandOver() // it waits for the peer, and not for our disk, so a full one must not cut it short
 	closed := make(chan error, 1)
 	go func() {
+		n.proof.stop()
 		n.Replica.Close()
 		n.backingUp.Lock() // its connection has been closed, so it is about to end
 		defer n.backingUp.Unlock()

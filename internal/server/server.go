@@ -132,6 +132,7 @@ func (s *Server) Run(ctx context.Context) error {
 		Volumes: c.Volumes, Cache: int64(c.CacheSize), DiskBudget: int64(c.DiskBudget), Log: s.log,
 		Filter: s.filter, AwaitScripts: len(c.Sieve.Listen) > 0,
 		NoSearchIndex: !c.SearchIndex, IndexingShare: s.fairness.Chore,
+		Unproven: backup.PlacedByHand(c.Data),
 	}
 	if s.roster != nil {
 		options.Accepted, options.MayMeet, options.Accounts = s.roster.Prepare, s.roster.MayMeet, s.roster

@@ -16,7 +16,7 @@ The rest ran on whole servers with the stories' clock, wire and disks, or on the
 
 ## Damage inside a restored body
 A refill looks at each body's entry and its file's length, and reads none. It read none before `WorthFetching` either. `twinbox restore server` checks what it copies, so this takes damage after that, or a disk that was put back some other way.
-It is then like any damage at rest: a reader, the scrub or `verify` finds it. Reading every body first would cost what the backup saves. The runbook now says when to verify.
+It is then like any damage at rest: a reader, the scrub or `verify` finds it. Reading every body first would cost what the backup saves. The runbook now says when to verify. Since [D83](../bugs/D83-a-backup-placed-by-hand-was-trusted.md), a server reads a backup that was put in place by hand.
 
 ## The three runs that had said `failed`
 Their logs were not kept, so the cause is unknown. `failed` is any error but a wrong answer, such as an interruption or 60 s without an end. It says nothing of the mail, as the check may not have run. None of ours failed by itself.

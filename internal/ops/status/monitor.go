@@ -189,10 +189,11 @@ func (m *Monitor) someNames(keys []string) (names []string) {
 
 // Side returns how this side stands.
 func (m *Monitor) Side(withHistory bool) Side {
+	unproven := m.node.Unproven()
 	s, disk := m.node.Status(), m.node.Disk()
 	side := Side{
 		Side: s.Side.String(), Version: m.version, Uptime: seconds(time.Since(m.started)),
-		Linked: s.Linked, CopyOnly: s.CopyOnly, For: seconds(time.Since(s.Since)), CaughtUp: s.CaughtUp, Current: s.Current,
+		Linked: s.Linked, CopyOnly: s.CopyOnly, For: seconds(time.Since(s.Since)), CaughtUp: s.CaughtUp && !unproven, Current: s.Current,
 		PeerBehind: seconds(s.Behind), PeerKeepsUp: s.KeepsUp, Awaited: s.Backlog.Lacking, Ahead: s.Backlog.Marked,
 		Aside: len(s.Aside), AsideNames: m.someNames(s.Aside),
 		Ready: s.Ready, Refilling: disk.Fill.Unfilled(), Rebuilding: s.Rebuilding,
@@ -200,7 +201,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		MetadataDamaged: m.node.Recovering(), MetadataSetAside: m.node.HasSetAside(), RecordsLost: disk.Gaps.Incomplete,
 		Deleted: deletedOf(s.Deleted), Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()),
 		Duplicates: s.Duplicates, HandedOver: s.HandedOver && disk.Awaits == 0,
-		LostBodies: s.Losses.Lost, DamagedBodies: s.Losses.Damaged, Checking: s.Checking,
+		LostBodies: s.Losses.Lost, DamagedBodies: s.Losses.Damaged, Checking: s.Checking || unproven,
 		Quarantines: len(s.Quarantines), QuarantineNames: m.someNames(s.Quarantines),
 		Scrub:     scrubOf(m.node.Scrubs()),
 		Importing: len(s.Unserved), ImportingNames: m.someNames(s.Unserved),
@@ -215,7 +216,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 	if s.Current {
 		side.CurrentAfter = seconds(s.Clocks.Current)
 	}
-	if s.CaughtUp {
+	if side.CaughtUp {
 		side.SafeAfter = seconds(s.Clocks.Safe)
 	}
 	if !s.Linked {
