@@ -111,6 +111,9 @@ func New(c *config.Config, version string, logTo io.Writer) (*Server, error) {
 func (s *Server) Run(ctx context.Context) error {
 	defer s.logQueue.Flush(flushPatience)
 	s.warnOfExposures()
+	if !s.outwaitEarlierRestore(ctx) {
+		return nil
+	}
 	// The ports come first, so that a start which fails on one has not touched the disk.
 	// The clients' stay closed while the store opens and the link comes up: a client that is refused goes to the other side, and one that is not would wait.
 	ports := s.ports()

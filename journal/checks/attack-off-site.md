@@ -20,7 +20,7 @@ Faults lost no mail. The nine bugs, K70 to K78, came of setting machines up as t
 | --- | --- | --- |
 | Deliveries, moves and expunges on both sides for 30 s, with `--keep 8s`, under random kills of the follower and the sides, and partitions. A third of the runs ended apart, and a third after a rebuild. Then `--check --at` for each point of the last 7.5 s, and a restore with `--at` on new machines. | 6 seeds, before the fixes and after | 582 points were sound. Of 14,736 messages tried, none that was due was missing, none was doubled, and none came back. |
 | Both disks emptied under a follower, for seven times `--keep` | 2 | All was restored. |
-| Three rollbacks to one moment, with new mail after each | 2 | With 4 s between them, each had a new UIDVALIDITY. **Within about 3 s they had the same**, as it comes from the clock. No operator is that quick. |
+| Three rollbacks to one moment, with new mail after each | 2 | With 4 s between them, each had a new UIDVALIDITY. **Within about 3 s they had the same**, as it comes from the clock. See [D84](../bugs/D84-two-quick-restores-shared-a-uidvalidity.md). |
 | A rollback, and `restore account --at` for the later mail | 1 | It came back. The password was the one from before. |
 | A new machine restored beside a peer that lacked three of its messages | 1 | They were handed over, and the UIDVALIDITY stayed. |
 | MinIO stopped with a signal | 1 timed | 200 deliveries took 1.21 s, against 1.24. The copy caught up afterwards. |

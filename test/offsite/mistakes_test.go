@@ -154,3 +154,25 @@ func TestAnErasedAccountComesBackWithoutARollback(t *testing.T) {
 	s.do(s.A, "restore", "account", "--key", name, s.target, name)
 	s.expectInbox(0, want)
 }
+
+// Bug D84.
+func TestRollbacksInQuickSuccessionShareNoUIDValidity(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	s.deliver(s.A, 0, 100)
+	f := s.follow()
+	s.awaitCopy(s.A, s.B)
+	f.kill()
+	then := time.Now().Format(time.RFC3339Nano)
+	seen := map[uint32]bool{}
+	for range 3 {
+		s.burnDown("")
+		s.restoreBoth("--at", then)
+		s.deliver(s.A, 0, 100)
+		_, validity := s.inbox(s.A, 0)
+		if seen[validity] {
+			t.Fatalf("UIDVALIDITY %d has come again, with other mail", validity)
+		}
+		seen[validity] = true
+	}
+}
