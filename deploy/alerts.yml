@@ -127,6 +127,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The off-site copy of {{ $labels.instance }} can't be pruned, or its locks renewed. The log of twinbox backup --follow says why."
+      - alert: TwinboxOffsiteLacksASide
+        expr: twinbox_offsite_lacks_peer == 1 unless twinbox_rebuilding == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The peer of {{ $labels.instance }} is not in the off-site copy. The log of twinbox backup --follow says why."
       - alert: TwinboxOffsiteCopyBehind
         expr: twinbox_offsite_behind_seconds > 60
         for: 5m

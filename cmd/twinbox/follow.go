@@ -92,10 +92,13 @@ func (c backupCommand) checkCopy(ctx context.Context) error {
 	}
 	began := time.Now()
 	sides, err := copied.Check(ctx)
-	locked := false
+	var locked, noAccounts bool
 	for _, s := range sides {
 		fmt.Printf("Side %v was copied at %s, %v ago\n", s.Side, offsite.TimeText(s.At), began.Sub(s.At).Round(time.Second))
-		locked = locked || s.Locked
+		locked, noAccounts = locked || s.Locked, noAccounts || s.NoAccounts
+	}
+	if noAccounts {
+		fmt.Fprintln(os.Stderr, "Warning:", offsite.NoAccounts)
 	}
 	if err == nil {
 		sayChecked(c.Dir, locked)
@@ -121,6 +124,9 @@ func (c restoreServerCommand) fromCopy(settings *config.Config, to backup.Destin
 	}
 	if len(r.Kept) > 0 {
 		fmt.Printf("These account files are not as the copy has them, and have been left as they are: %s\n", strings.Join(r.Kept, ", "))
+	}
+	if r.NoAccounts {
+		fmt.Fprintln(os.Stderr, "Warning:", offsite.NoAccounts)
 	}
 	return r.Lack
 }

@@ -24,9 +24,9 @@ const followedFile = "offsite"
 var errNotToFollow = errors.New("its data folder is empty, old or being rebuilt, or it is out of service")
 
 type followed struct {
-	calls       sync.RWMutex // held for reading by each
-	until       atomic.Pointer[time.Time]
-	upkeepFails atomic.Bool
+	calls   sync.RWMutex // held for reading by each
+	until   atomic.Pointer[time.Time]
+	trouble atomic.Pointer[CopyTrouble]
 
 	saving sync.Mutex
 	path   string
@@ -45,8 +45,14 @@ func (n *Node) readFollowed(data string) {
 // CopiedUntil returns the moment up to which an off-site copy has this side's mail, or nil if there is none.
 func (n *Node) CopiedUntil() *time.Time { return n.followed.until.Load() }
 
-// CopyUpkeepFails reports whether the follower has said that it can't prune that copy, or renew its locks.
-func (n *Node) CopyUpkeepFails() bool { return n.followed.upkeepFails.Load() }
+// CopyTrouble is what only the follower knows of that copy.
+type CopyTrouble struct {
+	UpkeepFails bool // it can't be pruned, or its locks renewed
+	LacksPeer   bool // the other side is not being copied, and may never have heard of a follower
+}
+
+// CopyTrouble returns the follower's last word.
+func (n *Node) CopyTrouble() CopyTrouble { return *cmp.Or(n.followed.trouble.Load(), &CopyTrouble{}) }
 
 // A Feed is what a node gives the follower that keeps an off-site copy. It holds up neither mail nor collection.
 type Feed struct{ n *Node }
@@ -61,11 +67,11 @@ func (n *Node) Feed(use func(Feed) error) error {
 	return use(Feed{n})
 }
 
-// Copied sets CopiedUntil and CopyUpkeepFails.
-func (f Feed) Copied(until *time.Time, upkeepFails bool) error {
+// Copied sets CopiedUntil and CopyTrouble.
+func (f Feed) Copied(until *time.Time, trouble CopyTrouble) error {
 	w := &f.n.followed
 	w.until.Store(until)
-	w.upkeepFails.Store(upkeepFails)
+	w.trouble.Store(&trouble)
 	w.saving.Lock()
 	defer w.saving.Unlock()
 	switch {

@@ -6,5 +6,5 @@
 - **Showed:** if the follower could reach only side a, status said OK. Once a was down, no new mail would have been copied, and nothing would have said so.
 - **Cause:** only the sides that had been copied were judged.
 - **Fix:** status warns if one side has been copied and the other has not, except during a rebuild.
-- **Left:** no alert does so. A server's metrics don't say whether its peer is followed.
-- **Test:** the row of `TestJudge` marked `Bug K73`.
+  A server's metrics know nothing of its peer's, so the follower tells each side whether it lacks the other. That raises `TwinboxOffsiteLacksASide`.
+- **Tests:** the row of `TestJudge` marked `Bug K73`, and `TestASideThatWasNeverCopiedShowsInItsPeersMetrics` (`test/offsite`).

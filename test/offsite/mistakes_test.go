@@ -3,6 +3,8 @@ package offsite_test
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -174,5 +176,27 @@ func TestRollbacksInQuickSuccessionShareNoUIDValidity(t *testing.T) {
 			t.Fatalf("UIDVALIDITY %d has come again, with other mail", validity)
 		}
 		seen[validity] = true
+	}
+}
+
+// Bug K73. The side itself has never heard of a follower, so the alert must come from its peer.
+func TestASideThatWasNeverCopiedShowsInItsPeersMetrics(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	await := func(metric string) {
+		must.Await(t, metric, func() bool {
+			page := must.Get(http.Get("http://" + s.A.Admin + "/metrics"))(t)
+			defer page.Body.Close()
+			return strings.Contains(string(must.Get(io.ReadAll(page.Body))(t)), "\n"+metric+"\n")
+		})
+	}
+	s.awaitLink()
+	must.Succeed(t, s.B.Stop())
+	f := s.follow()
+	await("twinbox_offsite_lacks_peer 1")
+	must.Succeed(t, s.B.Start())
+	await("twinbox_offsite_lacks_peer 0")
+	if strings.Contains(f.log(), "not the accounts") {
+		t.Error("a lone pair was taken for a fleet's")
 	}
 }

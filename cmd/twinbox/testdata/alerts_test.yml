@@ -44,3 +44,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations: {summary: "a has set accounts aside, and their IMAP is refused. `twinbox status` names them."}
+  - name: a side that the off-site copy lacks is an alert, unless it is being rebuilt
+    interval: 1m
+    input_series:
+      - {series: 'twinbox_offsite_lacks_peer{instance="a"}', values: 1x80}
+      - {series: 'twinbox_rebuilding{instance="a"}', values: 1x40 0x40}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: TwinboxOffsiteLacksASide}
+      - eval_time: 75m
+        alertname: TwinboxOffsiteLacksASide
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The peer of a is not in the off-site copy. The log of twinbox backup --follow says why."}

@@ -208,7 +208,8 @@ func (m *Monitor) Side(withHistory bool) Side {
 		LossAccounts: len(s.Losses.Accounts), LossNames: m.someNames(s.Losses.Accounts),
 	}
 	side.Unrebuilt, side.Volumes = s.Unrebuilt, s.Bodies.Volumes
-	side.OffsiteBehind, side.OffsiteUpkeepFails = ageOf(m.node.CopiedUntil()), m.node.CopyUpkeepFails()
+	offsite := m.node.CopyTrouble()
+	side.OffsiteBehind, side.OffsiteUpkeepFails, side.OffsiteLacksPeer = ageOf(m.node.CopiedUntil()), offsite.UpkeepFails, offsite.LacksPeer
 	side.Machine, side.StandingBy, side.Refused = replica.MachineName(&disk), disk.Service == protocol.StandingBy, m.node.Refused()
 	if disk.Fill != merge.Resumed && !disk.PeerGone {
 		side.Unfilled = s.Backlog.Refilling

@@ -116,6 +116,8 @@ type Side struct {
 	OffsiteBehind *Seconds `json:"offsite_behind_seconds"`
 	// OffsiteUpkeepFails says that its follower can't prune it, or renew its locks.
 	OffsiteUpkeepFails bool `json:"offsite_upkeep_fails"`
+	// OffsiteLacksPeer says that it has no copy of the other side from the last hour.
+	OffsiteLacksPeer bool `json:"offsite_lacks_peer"`
 
 	// LostBodies can't be had from either side, or are damaged here while the peer is away. DamagedBodies are being fetched from it.
 	LostBodies    int64    `json:"lost_bodies"`

@@ -20,6 +20,9 @@ import (
 // AccountPaths says where a side of a lone pair keeps its accounts, by names that are the same on every machine.
 type AccountPaths map[string]string
 
+// NoAccounts is what to tell the operator of a copy that has no account files.
+const NoAccounts = "this copy has the mail but not the accounts: a fleet's are in etcd, and can be restored only from a snapshot of that"
+
 // stamp changes whenever a file does.
 func (a AccountPaths) stamp() string {
 	stamp := "files"

@@ -14,9 +14,10 @@ import (
 
 // Checked describes the latest copy of one side.
 type Checked struct {
-	Side   mailbox.Side
-	At     time.Time
-	Locked bool // so only its objects were checked, and not the mail in them
+	Side       mailbox.Side
+	At         time.Time
+	Locked     bool // so only its objects were checked, and not the mail in them
+	NoAccounts bool
 }
 
 type checker struct {
@@ -43,7 +44,7 @@ func (c *Copy) Check(ctx context.Context) (sides []Checked, _ error) {
 		} else if err != nil {
 			return nil, err
 		}
-		sides = append(sides, Checked{m.point.side, m.point.at, m.locked()})
+		sides = append(sides, Checked{m.point.side, m.point.at, m.locked(), m.header.NoAccounts})
 		if err := k.add(ctx, m, needs); err != nil {
 			return nil, err
 		}

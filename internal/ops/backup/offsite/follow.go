@@ -36,6 +36,7 @@ type follower struct {
 	upkeepFails atomic.Bool     // the outcome of its last turn
 	fetching    chan struct{}   // holds a value while bodies are, so that the two sides don't both send one
 	lastCatalog uint64          // for whoever is fetching
+	remind      sync.Once       // of NoAccounts
 
 	mu       sync.Mutex // never held during I/O
 	pair     uint64

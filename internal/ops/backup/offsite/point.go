@@ -59,6 +59,7 @@ type header struct {
 	Validity   uint32 // the pair's first UIDVALIDITY, which changes whenever it goes on from a copy
 	Recipients []string
 	Cursor     store.Cursor
+	NoAccounts bool
 	InStep     bool     // the sides were linked, and had caught up
 	Lacking    int      // bodies that neither side could give
 	Needs      []string // objects, beyond those that its parent needs

@@ -25,7 +25,8 @@ type Restored struct {
 	// Peer is the time of the other side's copy, which may have mail that this one lacks. It is zero if there is none.
 	Peer time.Time
 	// Kept is the account files that were here, and are not as the copy has them.
-	Kept []string
+	Kept       []string
+	NoAccounts bool
 	// Lack says which mail is without its bytes, or that the account files are damaged.
 	Lack error
 }
@@ -65,7 +66,7 @@ func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts Acco
 	if err != nil {
 		return r, err
 	}
-	return Restored{From: m.String(), Peer: c.points[to.Side.Peer()].last().at, Kept: different, Lack: errors.Join(noAccounts, m.lack(ctx, &left))}, nil
+	return Restored{From: m.String(), Peer: c.points[to.Side.Peer()].last().at, Kept: different, NoAccounts: m.header.NoAccounts, Lack: errors.Join(noAccounts, m.lack(ctx, &left))}, nil
 }
 
 // pointFor returns a side's last point, or its peer's if it has none that goes with that.

@@ -13,6 +13,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/backup/target"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -63,7 +64,14 @@ func (f *follower) takeRound(ctx context.Context, server, other transfer.Client)
 	if err := r.write(ctx, t); err != nil {
 		return err
 	}
-	return call(ctx, server, tellCopied, copiedReport{time.Since(r.began), r.upkeepFails.Load()}, nil, nil)
+	return call(ctx, server, tellCopied, copiedReport{time.Since(r.began), r.trouble()}, nil, nil)
+}
+
+func (r *round) trouble() node.CopyTrouble {
+	const lately = time.Hour // a new machine knows nothing of the last one's points
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return node.CopyTrouble{UpkeepFails: r.upkeepFails.Load(), LacksPeer: time.Since(r.points[r.answer.Side.Peer()].last().at) > lately}
 }
 
 // begin also reports whether the target has no point yet. Only one side at a time is renewed, as that may take minutes.
@@ -204,7 +212,11 @@ func (r *round) write(ctx context.Context, t trail) (err error) {
 	if err != nil {
 		return err
 	}
-	h := header{Format: format, Pair: a.Pair, Validity: a.Validity, Recipients: r.To.Names(), Cursor: a.Cursor, InStep: a.InStep, Lacking: len(t.lacking), Needs: slices.Sorted(maps.Keys(r.needs))}
+	noAccounts := len(t.accounts.Pieces) == 0
+	if noAccounts {
+		r.remind.Do(func() { r.Log.Warn(NoAccounts) })
+	}
+	h := header{Format: format, NoAccounts: noAccounts, Pair: a.Pair, Validity: a.Validity, Recipients: r.To.Names(), Cursor: a.Cursor, InStep: a.InStep, Lacking: len(t.lacking), Needs: slices.Sorted(maps.Keys(r.needs))}
 	if p.Object, err = r.put(ctx, p.prefix(), encodePoint(h, sealed)); err != nil {
 		return err
 	}

@@ -51,8 +51,8 @@ type nextAnswer struct {
 }
 
 type copiedReport struct {
-	Ago         time.Duration
-	UpkeepFails bool
+	Ago     time.Duration
+	Trouble node.CopyTrouble
 }
 
 type sentPart struct {
@@ -112,9 +112,11 @@ func Handler(n *node.Node, accounts AccountPaths) http.Handler {
 	handle(m, n, askStock, serveStock)
 	handle(m, n, askBodies, serveBodies)
 	handle(m, n, tellCopied, func(_ context.Context, f node.Feed, r copiedReport, _ *transfer.Writer) error {
-		return f.Copied(new(time.Now().Add(-max(0, r.Ago))), r.UpkeepFails)
+		return f.Copied(new(time.Now().Add(-max(0, r.Ago))), r.Trouble)
 	})
-	handle(m, n, tellRetire, func(_ context.Context, f node.Feed, _ bool, _ *transfer.Writer) error { return f.Copied(nil, false) })
+	handle(m, n, tellRetire, func(_ context.Context, f node.Feed, _ bool, _ *transfer.Writer) error {
+		return f.Copied(nil, node.CopyTrouble{})
+	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { m.ServeHTTP(impatient{w}, r) })
 }
 
