@@ -27,7 +27,7 @@ func TestABackupPlacedByHandIsReadBeforeItCountsAsSafe(t *testing.T) {
 	}
 
 	start(t, p.B)
-	awaitStatus(t, p.B, "it has found the damage", func(s status.Pair) bool { return s.Sides[1].DamagedBodies > 0 })
+	awaitStatus(t, p.B, "it has found the damage", func(s status.Pair) bool { return s.Sides[1].LostBodies > 0 })
 	p.B.Kill()
 	start(t, p.B)
 	awaitStatus(t, p.B, "it goes on checking", func(s status.Pair) bool { return s.Sides[1].Checking })
