@@ -98,6 +98,9 @@ func (a *Account) End() Ready {
 	}
 	rd.Early, rd.Messages, a.out = a.out[:early:early], a.out[early:], nil
 	rd.Writes = a.writes()
+	if a.place.link == 0 {
+		a.Ledger.BindLines()
+	}
 	a.Ledger.Flush()
 	rd.Events = a.events()
 	return rd

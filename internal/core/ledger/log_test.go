@@ -1,0 +1,98 @@
+package ledger_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/ledger/memkv"
+)
+
+// appendLines adds lines whose sizes are their positions.
+func appendLines(l *ledger.Ledger, n int) {
+	for range n {
+		l.Append(ledger.Change{Own: true, Size: int64(l.Seq + 1)}, 0)
+	}
+}
+
+func checkLog(t *testing.T, l *ledger.Ledger, after uint64) {
+	t.Helper()
+	var got, want []int64
+	l.Log(after, func(ch *ledger.Change) bool {
+		got = append(got, ch.Size)
+		return true
+	})
+	for seq := max(after, l.Covered) + 1; seq <= l.Seq; seq++ {
+		want = append(want, int64(seq))
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("the log has %v after %d, and not %v", got, after, want)
+	}
+}
+
+func pages(kv *memkv.KV) []string { return kv.Keys(string(ledger.LogKey)) }
+
+func TestABacklogOfSingleChangesTakesFewPages(t *testing.T) {
+	const changes = 1000
+	kv := new(memkv.KV)
+	for range changes {
+		l := ledger.Open(kv, 0)
+		appendLines(l, 1)
+		l.BindLines()
+		l.Flush()
+	}
+	checkLog(t, ledger.Open(kv, 0), 0)
+	if n := len(pages(kv)); n > changes/20 || n < 5 {
+		t.Errorf("%d changes are on %d pages", changes, n)
+	}
+}
+
+func TestBoundLinesAreReadOnceAndAllTrimmed(t *testing.T) {
+	for seed := range uint64(200) {
+		random, kv := rand.New(rand.NewPCG(seed, 0)), new(memkv.KV)
+		l := ledger.Open(kv, 0)
+		for range 300 {
+			appendLines(l, []int{0, 1, 1, 1, 1, 1, 2, 3, 7, random.IntN(20) * random.IntN(20)}[random.IntN(10)])
+			if random.IntN(8) == 0 {
+				checkLog(t, l, l.Seq-min(l.Seq, random.Uint64N(1<<random.IntN(10))))
+			}
+			if random.IntN(20) == 0 {
+				l.Trim(l.Covered+random.Uint64N(l.Seq-l.Covered+1), 0)
+			}
+			if random.IntN(10) > 0 {
+				l.BindLines()
+			}
+			l.Flush()
+			if random.IntN(4) == 0 {
+				l = ledger.Open(kv, 0)
+			}
+		}
+		checkLog(t, ledger.Open(kv, 0), 0)
+		l.Trim(l.Seq, 0)
+		if left := pages(kv); len(left) > 0 {
+			t.Fatalf("seed %d: pages %q are left", seed, left)
+		}
+	}
+}
+
+// Damage may take the deletions of pages that have been bound.
+func TestAPageThatComesBackRepeatsNoLine(t *testing.T) {
+	kv, all := new(memkv.KV), map[string][]byte{}
+	l := ledger.Open(kv, 0)
+	for range 30 {
+		appendLines(l, 1)
+		l.BindLines()
+		l.Flush()
+		for _, key := range pages(kv) {
+			all[key] = bytes.Clone(kv.Get([]byte(key)))
+		}
+	}
+	for key, page := range all {
+		kv.Set([]byte(key), page)
+	}
+	for after := range l.Seq {
+		checkLog(t, ledger.Open(kv, 0), after)
+	}
+}
