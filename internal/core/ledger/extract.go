@@ -58,6 +58,7 @@ func (l *Ledger) Extract(from []byte, size int, now Age) (x *Extract, next []byt
 	const near = 16
 	l.flushNames()
 	l.flushMessages()
+	l.flushOmissions()
 	x = &Extract{Age: now, Pins: l.Pins}
 	next = []byte{extracted[0]}
 	if from != nil {

@@ -294,6 +294,8 @@ type Ledger struct {
 	keyBuf      []byte
 	valueBuf    []byte
 	coder       codec.Coder
+
+	newOmissions map[mailbox.ID]Omission // not stored yet
 }
 
 // Open reads an account's head. An account with no records is an empty one.
@@ -339,6 +341,7 @@ func (l *Ledger) Flush() {
 	l.folders.flush(func(id mailbox.FolderID, f *Folder) { l.set(l.key(folderKey, uint64(id)), f) })
 	l.flushNames()
 	l.flushMessages()
+	l.flushOmissions()
 	l.chunks.flush(l.writeChunk)
 	l.writeLines()
 

@@ -25,7 +25,8 @@ func (o *Omission) Code(c *codec.Coder) {
 
 // Omitted reports whether a message is listed.
 func (l *Ledger) Omitted(id mailbox.ID) bool {
-	return l.Omissions > 0 && l.kv.Get(l.listKey(omittedKey, id)) != nil
+	_, listed := l.omission(id)
+	return listed
 }
 
 // HasAllThrough is HasHeard for a line and all before it, of which none may have been left out.
@@ -53,19 +54,36 @@ func (l *Ledger) relist(o Omission, listed bool) {
 	o.Creates = o.Creates && m == nil
 	o.Deletes = o.Deletes && (o.Creates || m != nil && !m.Gone)
 	if listed {
-		l.Omissions--
+		l.unlistOmission(o.Message)
 	}
 	if o.Creates || o.Deletes {
-		l.set(l.listKey(omittedKey, o.Message), &o)
+		if l.newOmissions == nil {
+			l.newOmissions = map[mailbox.ID]Omission{}
+		}
+		l.newOmissions[o.Message] = o
 		l.Omissions++
-	} else if listed {
-		l.kv.Delete(l.listKey(omittedKey, o.Message))
 	}
 }
 
+func (l *Ledger) unlistOmission(id mailbox.ID) {
+	if _, isNew := l.newOmissions[id]; !isNew {
+		l.kv.Delete(l.listKey(omittedKey, id))
+	}
+	delete(l.newOmissions, id)
+	l.Omissions--
+}
+
+// flushOmissions stores those that are left at the end of a step. Most meet their deletions before that.
+func (l *Ledger) flushOmissions() {
+	for id, o := range l.newOmissions {
+		l.set(l.listKey(omittedKey, id), &o)
+	}
+	l.newOmissions = nil
+}
+
 func (l *Ledger) omission(id mailbox.ID) (_ Omission, listed bool) {
-	if l.Omissions <= 0 {
-		return Omission{}, false
+	if o, isNew := l.newOmissions[id]; isNew || l.Omissions <= int64(len(l.newOmissions)) {
+		return o, isNew
 	}
 	var o Omission // which is on the heap
 	listed = l.get(l.listKey(omittedKey, id), &o)
@@ -74,8 +92,7 @@ func (l *Ledger) omission(id mailbox.ID) (_ Omission, listed bool) {
 
 func (l *Ledger) dropOmission(id mailbox.ID) {
 	if l.Omitted(id) {
-		l.kv.Delete(l.listKey(omittedKey, id))
-		l.Omissions--
+		l.unlistOmission(id)
 	}
 }
 
@@ -84,6 +101,7 @@ func (l *Ledger) AllOmissions() (all []Omission) {
 	if l.Omissions == 0 {
 		return nil
 	}
+	l.flushOmissions()
 	l.scan(l.key(omittedKey), 0, func(key, value []byte) bool {
 		all = append(all, Omission{})
 		return l.decode(key, value, &all[len(all)-1])
