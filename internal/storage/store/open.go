@@ -1,0 +1,287 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// Open opens or creates a data folder, and starts an epoch in it.
+// If it refuses the folder, it has changed nothing there. See ErrDamaged too.
+func Open(o Options) (*Store, error) {
+	s := newStore(o)
+	if err := s.unlessWedged(func() error {
+		err := s.open()
+		if err == nil {
+			return nil
+		}
+		_ = s.release()
+		if errors.Is(s.Err(), ErrDamaged) && !errors.Is(err, errDraftDamaged) {
+			return s.Err() // whoever was the first to notice
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// unlessWedged runs work on a goroutine that we can afford to lose to Pebble's Fatalf.
+func (s *Store) unlessWedged(work func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	select {
+	case err := <-done:
+		return err
+	case <-s.wedged:
+		return s.Err()
+	}
+}
+
+// LockFile, in a data folder, is locked by the process that uses that.
+const LockFile = "lock"
+
+func (s *Store) open() (err error) {
+	o := s.opts
+	if err := RefuseOld(o.FS, o.Dir); err != nil {
+		return err
+	}
+	if err := disk.MakeDir(o.FS, o.Dir); err != nil {
+		return fmt.Errorf("data folder: %w", err)
+	}
+	if s.lock, err = o.FS.Lock(s.path(LockFile)); err != nil {
+		return fmt.Errorf("data folder %s is in use by another process, or can't be locked: stop that one, or give this server its own folder (%w)", o.Dir, err)
+	}
+	seen, err := readWitness(o.FS, o.Witness)
+	if err != nil {
+		return err
+	}
+	if err := s.findVolumes(); err != nil {
+		return err
+	}
+	last, err := s.openOutbox()
+	if err != nil {
+		return fmt.Errorf("reading %s: %w", s.path(outboxDir), err)
+	}
+	if err := s.checkLabel(seen, last != nil); err != nil {
+		return err
+	}
+	if err := s.volumes.Lock(); err != nil {
+		return err
+	}
+	if err := s.dropTorn(last, seen); err != nil {
+		return err
+	}
+	recovered, err := s.recover(last, seen)
+	if err != nil {
+		return fmt.Errorf("recovering from the damaged metadata in %s: %w; put that right, and start the server again", o.Dir, err)
+	}
+	s.useFolder(metaDir)
+	if err := s.load(last, seen); err != nil {
+		s.failRead(err)
+		if recovered && isDamage(err) { // to restart at once would only go round in circles
+			return fmt.Errorf("%w (%v): check the disk of %s, and start the server again", errDraftDamaged, err, o.Dir)
+		}
+		return s.Err()
+	}
+	if err := s.takeVolumes(seen); err != nil {
+		return err
+	}
+	if err := s.syncFound(); err != nil {
+		return err
+	}
+	if err := s.start(seen); err != nil {
+		return err
+	}
+	s.workers.Go(s.keepStamping)
+	return s.stampVolumes()
+}
+
+func (s *Store) useFolder(name string) {
+	s.fs = disk.ForPebble(disk.Options{FS: s.opts.FS, Dir: s.path(name), Ballast: body.Ballast(s.opts.FS, s.BodyDir()), MemTableSize: memTableSize, Log: s.opts.Log,
+		Settle:    s.bodies.run,
+		Fatal:     func(err error) { pebbleLog{s}.Fatalf("%v", err) },
+		LogFailed: func(err error) { s.Fail(fmt.Errorf("the metadata store failed: %w", err)) }})
+	s.chained = ledger.Position{}
+	s.audit = disk.NewAudit(func(file string) bool {
+		return s.opts.FS.PathDir(file) == s.path(name) && !strings.HasSuffix(file, tableSuffix)
+	})
+}
+
+// load opens the metadata. It looks first, without writing: Pebble deletes whatever a damaged manifest or log
+// no longer mentions, and that is just what a recovery needs.
+func (s *Store) load(last *frame, seen *protocol.Witness) error {
+	names, err := listIfThere(s.opts.FS, s.path(metaDir))
+	if err != nil {
+		return err
+	}
+	// With a marker gone, Pebble would start afresh.
+	used := last != nil || s.outbox.HadBase() || len(numbered(names, tableSuffix))+len(numbered(names, logSuffix)) > 0
+	o := s.pebbleOptions()
+	o.ReadOnly, o.FS = true, unlocked{o.FS}
+	if s.db, err = openPebble(s.path(metaDir), o); err == nil {
+		err = cmp.Or(s.readSelf(), s.checkChain(), s.checkEnd(last, seen), s.checkBehind(seen), s.db.Close(), s.Err())
+		s.db = nil
+	} else if !used && (len(names) == 0 || errors.Is(err, pebble.ErrDBDoesNotExist)) {
+		s.disk, err = protocol.Disk{Side: s.opts.Side}, nil
+	}
+	if err != nil {
+		return err
+	}
+	s.dropIncoming(names)
+	if err := s.fs.MakeRoom(); err != nil {
+		return fmt.Errorf("the disk of %s is full, and %w", s.opts.Dir, err)
+	}
+	o = s.pebbleOptions()
+	s.ingests.compactions.refilling = func() bool { return s.Queue().Refilling > 0 }
+	o.Experimental.SpanPolicyFunc = s.ingests.compactions.spanPolicy
+	o.Experimental.CompactionScheduler = &s.ingests.compactions
+	listObsolete(o, s.opts.FS, s.path(metaDir))
+	defer s.stopAtFailures(o)()
+	if s.db, err = openPebble(s.path(metaDir), o); err != nil {
+		return err
+	}
+	return cmp.Or(s.readSelf(), s.checkChain(), s.checkEnd(last, seen))
+}
+
+func listIfThere(fsys vfs.FS, dir string) ([]string, error) {
+	names, err := fsys.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}
+
+// readSelf reads what the disk knows of itself.
+func (s *Store) readSelf() error {
+	d, p, err := s.readDisk()
+	if err != nil {
+		return err
+	}
+	if s.disk, s.bornAge = (protocol.Disk{Side: s.opts.Side}), p.age; d != nil {
+		s.disk = *d
+	}
+	gap, recovering, err := disk.Get(s.db, []byte{recoveringKey}, disk.Likely)
+	s.recovering.Store(recovering)
+	s.gap = gapOf(gap)
+	return cmp.Or(err, s.readHeard(), s.readWatermarks())
+}
+
+// SearchDir returns the folder for the search indexes. They may be hundreds of thousands of files, and none need be durable.
+func (s *Store) SearchDir() string { return s.opts.FS.PathJoin(s.opts.Dir, "search") }
+
+// syncFound makes durable whatever has come into the data folder since this server last wrote there. Whoever
+// copies a folder back seldom syncs it, and a power cut would empty files that the peer counts as a second copy.
+func (s *Store) syncFound() error {
+	_, last, _ := s.readDisk()              // load has read it
+	since := time.Unix(last.timeOfDay-1, 0) // a file's time may lag the clock
+	if since.After(time.Now()) {
+		since = time.Time{} // one of the clocks was wrong
+	}
+	for _, path := range append(s.volumes.Dirs()[1:], s.opts.Dir, s.opts.Witness) {
+		if err := disk.SyncChanged(s.opts.FS, path, since, s.SearchDir()); err != nil {
+			return fmt.Errorf("syncing %s: %w", path, err)
+		}
+	}
+	if err := disk.SyncDir(s.opts.FS, s.opts.FS.PathDir(s.opts.Dir)); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
+}
+
+// openPebble is pebble.Open, which some damage to its files makes panic.
+func openPebble(dir string, o *pebble.Options) (db *pebble.DB, err error) {
+	defer func() {
+		if why := recover(); why != nil {
+			err = fmt.Errorf("opening %s: %v", dir, why)
+		}
+	}()
+	return pebble.Open(dir, o)
+}
+
+// readDisk returns nil for a new store.
+func (s *Store) readDisk() (*protocol.Disk, progress, error) {
+	var d protocol.Disk
+	var p progress
+	if found, err := s.read([]byte{diskKey}, &d); err != nil || !found {
+		return nil, p, err
+	}
+	_, err := s.read([]byte{progressKey}, &p)
+	d.Position().Seq, d.PeerSeq, d.PeerHeard, d.PeerSynced = p.seq, p.peerSeq, p.peerHeard, p.peerSynced
+	return &d, p, err
+}
+
+// start opens the epoch. Whether the disk is old is durable before the witness is overwritten.
+func (s *Store) start(seen *protocol.Witness) (err error) {
+	if s.disk.Side != s.opts.Side { // the label would have said so
+		return s.otherSide(s.disk.Side.String())
+	}
+	s.warnOfUnsent(seen)
+	if s.disk.Start(rand.Uint64()|1, seen) != nil {
+		return s.otherPair()
+	}
+	restored, err := s.exists(backupFile)
+	if err != nil {
+		return err
+	} else if restored {
+		s.disk.FindOld()
+	}
+	s.disk.Hear(s.opts.Testimony)
+	s.fileSystems = disk.FileSystems(s.opts.FS, s.opts.Dir, s.opts.FS.PathDir(s.opts.Witness))
+	s.disk.Unmounted = s.disk.Awaits != 0 && seen != nil && s.fileSystems < seen.FileSystems
+	switch s.LeftOut() {
+	case GapConfirmed:
+		s.disk.LoseRecords()
+	case GapUnconfirmed:
+		s.disk.LoseChanges(uint32(time.Now().Unix()))
+	}
+	if s.witness, err = openWitness(s.opts.FS, s.opts.Witness, seen); err != nil {
+		return err
+	}
+	s.fs.Restock()
+	s.lookForSetAside()
+	if err := s.openShelves(); err != nil {
+		return err
+	}
+	if err := s.startCounting(); err != nil {
+		return err
+	}
+	bins, err := s.db.NewIter(prefixBounds(binKey))
+	if err != nil {
+		return err
+	}
+	s.workers.Go(func() { s.countBins(bins) })
+	s.workers.Go(s.keepLogShort)
+	s.startSyncer()
+	if _, err = s.Update(func(*protocol.Disk) error { return nil }); err == nil && restored {
+		err = s.unmark(backupFile) // the disk's record now says that it is old
+	}
+	if err == nil {
+		err = s.adoptDraft()
+	}
+	s.workers.Go(s.keepOutboxShort)
+	return err
+}
+
+// warnOfUnsent names the loss that the peer can't know of. A recovery speaks for itself.
+func (s *Store) warnOfUnsent(seen *protocol.Witness) {
+	if seen == nil || seen.Unsent == 0 || len(seen.Epochs) == 0 || s.Recovering() {
+		return
+	}
+	if last := seen.Epochs[len(seen.Epochs)-1]; s.disk.Epochs.Reached(last.Epoch) < last.Seq {
+		s.opts.Log.Error("this data folder is older than the last one here, or empty, and that one had mail that the peer had not confirmed: "+
+			"put it back if you can, or else see the mail log for what to have sent again", "messages", seen.Unsent)
+	}
+}
