@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // A snapshot is an account's facts and views at one moment, read in the order of their keys. The source only scans, as it has
@@ -15,6 +16,9 @@ import (
 
 // extracted has the kinds of record that cross, in order. The others are derived from these, or are one server's own.
 const extracted = string(EntryKey) + string(omittedKey) + string(MessageKey) + string(nameKey) + string(noteKey) + string(vanishedKey)
+
+// ExtractBytes is about what a plain message takes in a snapshot, with its entry.
+const ExtractBytes = 2 * mailbox.PlainBytes
 
 // Extract is a part of a snapshot.
 type Extract struct {
@@ -59,10 +63,10 @@ func (l *Ledger) Extract(from []byte, size int, now Age) (x *Extract, next []byt
 	l.flushNames()
 	l.flushMessages()
 	l.flushOmissions()
-	x = &Extract{Age: now, Pins: l.Pins}
+	x = &Extract{Age: now, Pins: l.Pins, Records: make(run, 0, min(size+size/8, ExtractBytes*int(max(0, l.Messages))))}
 	next = []byte{extracted[0]}
 	if from != nil {
-		next, x.Records = from, make(run, 0, size+size/8)
+		next = from
 	}
 	for next != nil && len(x.Records) < size {
 		from, next = next, nil

@@ -120,7 +120,7 @@ func (in *Intake) Add(x *Extract, now Age) {
 }
 
 func (in *Intake) decode(value []byte, r codec.Record) {
-	if err := codec.Decode(value, r); err != nil {
+	if err := in.counts.coder.Decode(value, r); err != nil {
 		in.err = fmt.Errorf("record %q: %w", in.lastKey, err)
 	}
 }
@@ -179,6 +179,9 @@ func (in *Intake) addMessage(values []byte, m *Message) []byte {
 	}
 	in.counts.count(&m.Message, +1)
 	in.counts.noteExtremes(&m.Message)
+	if in.messages == nil {
+		in.messages = make([]rewritten, 0, len(in.changes)) // nearly each has an entry, and those have come
+	}
 	start := len(values)
 	values = in.counts.appendMessage(values, m)
 	in.messages = append(in.messages, rewritten{Reference: Reference{m.Content, m.ID}, value: values[start:]})

@@ -168,7 +168,7 @@ func (m *Message) Size() int {
 		n += len(m.Draft.Entries)
 	}
 	if m.Extract != nil {
-		n += len(m.Extract.Records) / extractBytes
+		n += len(m.Extract.Records) / ledger.ExtractBytes
 	}
 	for _, r := range m.Runs {
 		n += r.Count

@@ -5,7 +5,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
-	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
 
@@ -47,6 +46,7 @@ type supply struct {
 	stage   supplyStage
 	report  *merge.Views
 	next    []byte // the key at which the next extract begins
+	parts   int    // how many have left before the last
 	closing *Closing
 	verdict *merge.Views
 }
@@ -234,7 +234,7 @@ func (a *Account) sendExtracts(source *ledger.Ledger) {
 			a.unfinished = true
 			return
 		}
-		a.next.Extract, s.next = source.Extract(s.next, size.part*extractBytes, a.setting.Age)
+		a.next.Extract, s.next = source.Extract(s.next, size.part*ledger.ExtractBytes, a.setting.Age)
 		a.due = true
 		if s.next == nil {
 			a.next.Closing, a.next.Verdict, a.next.Round, s.stage = s.closing, s.verdict, a.rounds, extracted
@@ -242,11 +242,15 @@ func (a *Account) sendExtracts(source *ledger.Ledger) {
 		}
 		a.speak()
 		a.unanswered = append(a.unanswered, a.numbered)
+		s.parts++
 	}
 }
 
-// extractBytes is about what a plain message takes in a snapshot, with its entry.
-const extractBytes = 2 * mailbox.PlainBytes
+// Supplied returns about how many messages of a snapshot that is under way the peer has taken.
+func (a *Account) Supplied() int64 {
+	taken := max(0, a.supply.parts-len(a.unanswered))
+	return min(int64(taken*a.sizes().part), a.Ledger.Messages)
+}
 
 // Gathered returns how many bytes of a snapshot the account holds in memory.
 func (a *Account) Gathered() int64 { return a.refill.bytes }

@@ -3,6 +3,7 @@ package bodysync
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -85,7 +86,11 @@ func (f *frame) codeIDs(c *codec.Coder, tag codec.Tag) {
 		joined = append(joined, id[:]...)
 	}
 	codec.Bytes(c, tag, &joined)
-	for ; c.Decoding() && len(joined) >= idSize; joined = joined[idSize:] {
+	if !c.Decoding() {
+		return
+	}
+	f.ids = slices.Grow(f.ids, len(joined)/idSize)
+	for ; len(joined) >= idSize; joined = joined[idSize:] {
 		f.ids = append(f.ids, mailbox.ContentID(joined))
 	}
 }
@@ -145,6 +150,7 @@ func (f *frame) lengthsAddUp() bool {
 // with returns the parts of a frame that carries bytes for each of several ids.
 func (f frame) with(pieces []body.Loaded) [][]byte {
 	parts := make([][]byte, 1, 1+len(pieces))
+	f.ids, f.lengths = slices.Grow(f.ids, len(pieces)), slices.Grow(f.lengths, len(pieces))
 	for _, s := range pieces {
 		f.ids, f.lengths, parts = append(f.ids, s.ID), append(f.lengths, len(s.Bytes)), append(parts, s.Bytes)
 	}

@@ -151,7 +151,7 @@ func (r *receiver) join(w wish, slots *semaphore.Weighted) (flights, begun []*fl
 	t, ids := w.track, w.ids
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	flights = make([]*flight, len(ids))
+	flights, begun = make([]*flight, len(ids)), make([]*flight, 0, len(ids))
 	var hurried []mailbox.ContentID
 	for i, id := range ids {
 		fl := r.flights[id]
@@ -176,7 +176,7 @@ func (r *receiver) join(w wish, slots *semaphore.Weighted) (flights, begun []*fl
 // ask requests the bodies that are not here. Their flights were begun before the store is
 // looked at, so a push is found in one or the other, whenever it comes.
 func (r *receiver) ask(flights []*flight, meanSize int64) {
-	var missing []*flight
+	missing := make([]*flight, 0, len(flights))
 	sought := make([]mailbox.ContentID, len(flights))
 	for i, fl := range flights {
 		sought[i] = fl.id
@@ -194,7 +194,7 @@ func (r *receiver) ask(flights []*flight, meanSize int64) {
 	if len(missing) == 0 {
 		return
 	}
-	var ids [tracks][]mailbox.ContentID
+	ids := [tracks][]mailbox.ContentID{bulk: sought[:0]}
 	r.mu.Lock()
 	for _, fl := range missing {
 		if fl.stage == looking {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/storage/store"
@@ -9,7 +10,10 @@ import (
 // census tells how far a rebuild's records have got on a link. It counts messages.
 type census struct {
 	all     atomic.Int64 // 0 until they have been counted
-	settled atomic.Int64 // in the accounts that have joined
+	crossed atomic.Int64 // in the accounts that have joined, and in the extracts that the peer has taken
+
+	mu      sync.Mutex
+	partial map[string]int64 // the latter, by account
 }
 
 func (l *link) takeCensus() {
@@ -21,13 +25,40 @@ func (l *link) takeCensus() {
 	l.census.all.Store(max(all, 1))
 }
 
-func (a *account) countSettled() {
+func (a *account) countExtract() {
+	a.r.snapshots.crossed.Add(1)
 	if a.link != nil {
-		a.link.census.settled.Add(a.ledger.Messages)
+		a.link.census.advance(a.name, a.rounds.Supplied())
 	}
 }
 
-// left returns the share that has yet to join.
+func (a *account) countSettled() {
+	if a.link != nil {
+		a.link.census.settle(a.name, a.ledger.Messages)
+	}
+}
+
+func (c *census) advance(account string, messages int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if messages <= c.partial[account] {
+		return
+	}
+	if c.partial == nil {
+		c.partial = map[string]int64{}
+	}
+	c.crossed.Add(messages - c.partial[account])
+	c.partial[account] = messages
+}
+
+func (c *census) settle(account string, messages int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.crossed.Add(messages - c.partial[account])
+	delete(c.partial, account)
+}
+
+// left returns the share that has yet to cross.
 func (c *census) left(current bool) float64 {
 	all := c.all.Load()
 	switch {
@@ -36,5 +67,5 @@ func (c *census) left(current bool) float64 {
 	case all == 0:
 		return 1
 	}
-	return max(0, 1-float64(c.settled.Load())/float64(all))
+	return max(0, 1-float64(c.crossed.Load())/float64(all))
 }

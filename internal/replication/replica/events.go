@@ -17,7 +17,7 @@ func subscriptions() []subscription {
 		on(protocol.EventStepped, (*account).pullBodies),
 		on(protocol.EventStepped, (*account).takeOut),
 		on(protocol.EventStepped, (*account).tendSnapshot),
-		on(protocol.EventExtract, func(a *account) { a.r.snapshots.crossed.Add(1) }),
+		on(protocol.EventExtract, (*account).countExtract),
 		on(protocol.EventSettled, (*account).countSettled),
 		on(protocol.EventInstalled, (*account).listLost),
 		{protocol.EventRefused, (*account).reportRefusal},

@@ -92,7 +92,11 @@ func encode(messages []*protocol.Message, joining bool) []numbered {
 	frames := make([]numbered, len(messages))
 	for i, m := range messages {
 		const usual = 128 // bytes of a message, a change or an entry
-		frames[i] = numbered{m.Number, codec.Append(make([]byte, positionSize, usual*min(m.Size(), 2*stepSize)), m), joining || m.AwaitsReply()}
+		size := usual * min(m.Size(), 2*stepSize)
+		if m.Extract != nil {
+			size = len(m.Extract.Records) + 8*usual // the last has a verdict too
+		}
+		frames[i] = numbered{m.Number, codec.Append(make([]byte, positionSize, size), m), joining || m.AwaitsReply()}
 	}
 	return frames
 }

@@ -50,7 +50,8 @@ func (s *Store) WorthFetching(offered []mailbox.ContentID) []mailbox.ContentID {
 	if s.collector.refills.Load() == 0 || !s.filter.complete.Load() {
 		return offered
 	}
-	var unknown, sample []mailbox.ContentID
+	var sample []mailbox.ContentID
+	unknown := make([]mailbox.ContentID, 0, len(offered))
 	for i, id := range offered {
 		if s.filter.lacks(id) {
 			unknown = append(unknown, id)

@@ -34,7 +34,7 @@ type line struct {
 }
 
 func lineKey(at segment.Location) []byte {
-	key := binary.BigEndian.AppendUint64(append(make([]byte, 0, 17), linePrefix), uint64(at.Segment))
+	key := binary.BigEndian.AppendUint64(append(make([]byte, 0, 18), linePrefix), uint64(at.Segment)) // hasLine adds a byte
 	return binary.BigEndian.AppendUint64(key, uint64(at.Offset))
 }
 
@@ -72,8 +72,9 @@ func (s *Store) withLines(from, to segment.Location, use func(*pebble.Iterator) 
 
 // eachLines visits a segment's lines from an offset on, a page at a time. No iterator is open during a visit.
 func (s *Store) eachLines(ctx context.Context, from segment.Location, visit func([]line) error) error {
+	var page []line
 	for ctx.Err() == nil {
-		var page []line
+		page = make([]line, 0, len(page)/linesPage*linesPage) // after a full one, there is probably another
 		if err := s.withLines(from, endOf(from.Segment), func(it *pebble.Iterator) error {
 			for it.First(); it.Valid() && len(page) < linesPage; it.Next() {
 				l, err := decodeLine(it)

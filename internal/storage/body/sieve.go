@@ -58,6 +58,7 @@ func (v *Sieve) InUse(page []Placed) (used []Placed, err error) {
 			err = v.readDoubts(lists)
 		}
 		var unsure []Placed
+		used = make([]Placed, 0, len(page))
 		for _, p := range page {
 			if !p.unvetted && !v.doubts(p.ID) && hasLine(lists, p) {
 				used = append(used, p)

@@ -45,7 +45,7 @@ func (r Loaded) origin() origin {
 // saves looking it up unless it is zero. One that is wrong costs the body a read of its own.
 func (s *Store) Plan(ids []mailbox.ContentID, hints []segment.Location) []Run {
 	var runs []Run
-	var items []item
+	small := make([]line, 0, len(ids))
 	open := s.enter() == nil
 	for i, id := range ids {
 		at := hints[i]
@@ -59,18 +59,23 @@ func (s *Store) Plan(ids []mailbox.ContentID, hints []segment.Location) []Run {
 		case at.Length > runSize:
 			runs = append(runs, Run{[]mailbox.ContentID{id}, at, []segment.Location{at}})
 		default:
-			items = append(items, item{id: id, entry: entry{Location: at}})
+			small = append(small, line{id, at})
 		}
 	}
 	if open {
 		s.leave()
 	}
-	slices.SortFunc(items, func(a, b item) int { return inDiskOrder(a.Location, b.Location) })
+	return appendRuns(runs, small)
+}
+
+func appendRuns(runs []Run, lines []line) []Run {
+	slices.SortFunc(lines, func(a, b line) int { return inDiskOrder(a.Location, b.Location) })
+	ids, in := make([]mailbox.ContentID, len(lines)), make([]segment.Location, len(lines)) // each run fills its part
 	var run *Run
-	for _, it := range items {
+	for i, it := range lines {
 		end := it.Offset + it.Length
 		if run == nil || it.Segment != run.at.Segment || it.Offset > run.at.Offset+run.at.Length+runGap || end > run.at.Offset+runSize {
-			runs = append(runs, Run{at: it.Location})
+			runs = append(runs, Run{IDs: ids[i:i], at: it.Location, in: in[i:i]})
 			run = &runs[len(runs)-1]
 		}
 		run.IDs, run.in, run.at.Length = append(run.IDs, it.id), append(run.in, it.Location), max(run.at.Length, end-run.at.Offset)
@@ -163,7 +168,7 @@ func (s *Store) InDiskOrder(ctx context.Context, from segment.Location, pageSize
 				page = append(page, Placed{ID: l.id, At: l.Location, unvetted: !vetted && !s.claims.has(l.id)})
 				if len(page) == pageSize {
 					visit(page)
-					page = nil
+					page = make([]Placed, 0, pageSize)
 				}
 			}
 			return nil

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -28,6 +27,7 @@ type Reader struct {
 	storedAt int64
 	plain    []byte // block number cached, decoded
 	cached   int
+	few      [2]int64 // is room for a small body's starts
 }
 
 // NewReader reads the record of body id that fills the first length bytes of file.
@@ -46,12 +46,10 @@ func (r *Reader) start() (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	header = header[:HeaderSize]
-	r.size = BodySize(header)
-	if !bytes.Equal(header, Header(r.id, r.size)) {
+	if !isHeaderOf(r.id, header) {
 		return nil, ErrDamaged
 	}
-	r.starts, r.cached = append(make([]int64, 0, 4), HeaderSize), -1
+	r.size, r.starts, r.cached = BodySize(header), append(r.few[:0], HeaderSize), -1
 	return r, nil
 }
 

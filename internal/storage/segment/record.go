@@ -73,6 +73,12 @@ func Header(id mailbox.ContentID, size int64) []byte {
 	return binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
 }
 
+// isHeaderOf reports whether a record begins with a sound header for this body.
+func isHeaderOf(id mailbox.ContentID, record []byte) bool {
+	const summed = HeaderSize - crc32.Size
+	return mailbox.ContentID(record) == id && binary.LittleEndian.Uint32(record[summed:]) == crc32.Checksum(record[:summed], castagnoli)
+}
+
 // BodySize returns the size that a record's header gives.
 func BodySize(record []byte) int64 { return int64(binary.LittleEndian.Uint32(record[sha256.Size:])) }
 

@@ -147,6 +147,23 @@ func TestStatusShowsARebuildsRecordsAdvancing(t *testing.T) {
 	})
 }
 
+// Bug S90.
+func TestStatusShowsOneLargeAccountAdvancing(t *testing.T) {
+	rig.Long(t)
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		deepAccounts(r, 1)
+		startSlowRebuild(r, slowRate)
+		shown := map[int]bool{}
+		for ; !r.Sides[a].Status().Current; time.Sleep(100 * time.Millisecond) {
+			shown[int(10*r.Sides[a].Status().Unrebuilt)] = true
+		}
+		if len(shown) < 4 {
+			t.Errorf("status has shown only the tenths %v", shown)
+		}
+	})
+}
+
 func TestAccountsThatShareAConvoyAllArrive(t *testing.T) {
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
