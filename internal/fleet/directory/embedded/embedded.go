@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 )
 
 // Options says where the member keeps its data, and how it is reached.
@@ -19,7 +20,10 @@ type Options struct {
 }
 
 // Server is a running member.
-type Server struct{ etcd *embed.Etcd }
+type Server struct {
+	etcd    *embed.Etcd
+	clients *grpc.Server
+}
 
 // Start returns once the member answers.
 func Start(o Options) (*Server, error) {
@@ -35,13 +39,15 @@ func Start(o Options) (*Server, error) {
 	c.EnableGRPCGateway = false
 	c.QuotaBackendBytes = 8 << 30
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "1h"
+	ready := make(chan *grpc.Server, 1)
+	c.ServiceRegister = func(clients *grpc.Server) { ready <- clients } // once, when the member is ready
 	e, err := embed.StartEtcd(c)
 	if err != nil {
 		return nil, fmt.Errorf("starting the directory in %s: %w", o.Dir, err)
 	}
 	select {
-	case <-e.Server.ReadyNotify():
-		return &Server{e}, nil
+	case clients := <-ready:
+		return &Server{e, clients}, nil
 	case <-time.After(5 * time.Minute):
 		e.Close()
 		return nil, fmt.Errorf("the directory in %s did not come up", o.Dir)
@@ -50,7 +56,8 @@ func Start(o Options) (*Server, error) {
 
 // Close stops the member at once.
 func (s *Server) Close() {
-	s.etcd.Server.HardStop() // or Close would wait for the watchers
+	s.etcd.Server.HardStop()
+	s.clients.Stop() // or Close might wait 7 s for the watchers
 	s.etcd.Close()
 }
 
