@@ -37,17 +37,15 @@ func TestAStopEndsThoughTheCopyOfTheDirectoryCannotBeSaved(t *testing.T) {
 // after a restart it follows that directory, and once keep_removed is over they erase the live account, and all mail that it gets.
 func TestADirectoryThatIsRefusedErasesNoLiveAccount(t *testing.T) {
 	t.Parallel()
-	const keep = 8 * time.Second
 	for name, putBack := range map[string]bool{"control": false, "etcd is put back": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := fleettest.Start(t, fleet.Options{Pairs: 1, Options: pair.Options{Users: 1, Config: `keep_removed = "8s"`}})
+			f := fleettest.Start(t, fleet.Options{Pairs: 1, Options: pair.Options{Users: 1}})
 			p, user := f.Pairs[0], pair.User(0)
 			twinbox := func(line string) { must.Get(f.Run(t.Context(), "x\n", strings.Fields(line)...))(t) }
 			etcd, snapshot := filepath.Join(filepath.Dir(filepath.Dir(p.A.Dir)), "directory"), filepath.Join(t.TempDir(), "snapshot")
 			must.Eventually(t, func() error { return delivers(p.A, user, 250) })
 			twinbox("account remove " + user)
-			due := time.Now().Add(keep)
 			f.StopDirectory()
 			must.Succeed(t, errors.Join(exec.Command("cp", "-a", etcd, snapshot).Run(), f.StartDirectory()))
 			twinbox("account restore " + user)
@@ -59,12 +57,15 @@ func TestADirectoryThatIsRefusedErasesNoLiveAccount(t *testing.T) {
 			}
 
 			must.Succeed(t, p.Stop())
-			if f.StopDirectory(); putBack {
+			overdue := f.Config(0) + `keep_removed = "1ms"`
+			must.Succeed(t, errors.Join(p.A.Configure(overdue), p.B.Configure(overdue)))
+			f.StopDirectory()
+			if putBack {
 				must.Succeed(t, errors.Join(os.RemoveAll(etcd), os.Rename(snapshot, etcd)))
 			}
 			must.Succeed(t, errors.Join(f.StartDirectory(), p.Start(t.Context()), watch.AwaitSafe(t.Context(), p.A.Admin)))
 			must.Succeed(t, delivers(p.B, user, 250))
-			time.Sleep(max(time.Until(due), 0) + 4*time.Second)
+			time.Sleep(4 * time.Second) // removed accounts are seen to every second
 			must.Succeed(t, delivers(p.B, user, 250))
 			time.Sleep(2 * time.Second)
 			for _, s := range p.Servers() {
