@@ -2,14 +2,17 @@ GO ?= go
 
 FUZZTIME ?= 5s
 
-# Go runs as many packages at once as there are cores, and as many tests in each. But every pair sets aside 400 MB of disk.
-AT_ONCE ?= $(shell test "$$(nproc)" -gt 5 && echo -p 6 -parallel 5)
+# Go runs as many packages at once as there are cores, as many tests in each, and as many threads in each server.
+# But every pair sets aside 400 MB of disk, and a server stalls for seconds when its threads queue for cores.
+AT_ONCE ?= $(shell test "$$(nproc)" -gt 5 && echo "-p 7 -parallel 5")
+THREADS ?= $(shell test "$$(nproc)" -gt 5 && echo GOMAXPROCS=6)
+SIDE_BY_SIDE ?= $(shell test "$$(nproc)" -gt 23 && echo -j 2)
 
 VERSION ?= $(shell sed -n 's/^## \([0-9][^ ]*\).*/\1/p' CHANGELOG.md | head -n 1)
 ARCHES ?= amd64 arm64
 STATIC ?= bin/twinbox
 
-.PHONY: check fuzz mutations build static release quick test lint clean
+.PHONY: check fuzz mutations build static release quick test race-real race-simulated lint clean
 
 # Both programs, into bin/.
 build:
@@ -29,17 +32,30 @@ GOTEST = $(GO) test -vet=off -timeout 40m
 # The stories on a fake clock, the longest first. Under the race detector each of these packages has one thread.
 STORIES = $(addprefix ./test/stories/,damage rebuild sessions durability link ...)
 
+# These use no real time, so they can have the cores that the others leave.
+SIMULATED = $(STORIES) ./internal/lab/sim/... ./internal/core/merge ./internal/core/protocol
+
+# These fail if a server is kept waiting, so they get the machine to themselves. They are in lab/bench and lab/scenario.
+TIMED = TestAFleetIsRoutedWhileAccountsMove|TestAFleetsLoadIsSplitAndMerged|TestAFullLineWithAShortQueueIsNotTakenForABadOne
+
 # About a minute on four cores: all that needs no real server process, but for the longest stories.
 quick:
 	GOGC=300 $(GOTEST) -short $(STORIES) ./internal/lab/sim $$($(GO) list ./internal/... | grep -v /lab/) ./test/layout
 
 # The longest packages go first. GOGC trades memory for a fifth to a third of a step's time.
 test: lint
-	$(GOTEST) -race $(AT_ONCE) $(STORIES) ./test/... ./...
+	$(MAKE) -k $(SIDE_BY_SIDE) race-real race-simulated
+	$(THREADS) $(GOTEST) -race -run '$(TIMED)' ./internal/lab/bench ./internal/lab/scenario
 	GOGC=300 $(GOTEST) $(STORIES)
 	CGO_ENABLED=0 $(GOTEST) ./internal/storage/segment
 	GOGC=1600 $(GOTEST) ./internal/lab/sim -run Seeds -seeds 3000
 	$(MAKE) check
+
+race-real:
+	$(THREADS) $(GOTEST) -race $(AT_ONCE) -skip '$(TIMED)' $$($(GO) list ./cmd/... ./test/... ./... | grep -vxF "$$($(GO) list $(SIMULATED))")
+
+race-simulated:
+	$(THREADS) nice $(GOTEST) -race $(AT_ONCE) $(SIMULATED)
 
 # A minute of the checker that shares no code with the server.
 check: build
