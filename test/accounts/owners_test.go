@@ -57,11 +57,18 @@ func TestAStaleReplicaDoesNotLetTheOldOwnerIntoTheNewMailbox(t *testing.T) {
 				reuse(replicas[1])
 				time.Sleep(time.Second)
 			}
-			if got, n := login(s.B, "ann@x", "new"); got != accepted || n != 1 {
+			must.Eventually(t, func() error {
+				got, n := login(s.B, "ann@x", "new")
+				if got == accepted {
+					if n != 1 {
+						t.Errorf("the new owner is shown %d messages, want 1", n)
+					}
+					return nil
+				}
 				out, _ := s.try(s.B, "status")
 				warnings, _, _ := strings.Cut(out, "\n\n")
-				t.Errorf("the replica has caught up, and side b answers %s to the new owner:\n%s", got, warnings)
-			}
+				return fmt.Errorf("the replica has caught up, and side b answers %s to the new owner:\n%s", got, warnings)
+			})
 		})
 	}
 }

@@ -213,11 +213,12 @@ func TestAReplacedMachineHandsOverMailOfAnAccountThatHasMoved(t *testing.T) {
 
 			must.Succeed(t, errors.Join(old.Start(), old.WaitReady(t.Context())))
 			var first string
-			for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+			for range 100 {
 				status, _ := exec.Command(pairtest.Program(t), "status", "--config", old.ConfigFile).CombinedOutput()
 				if first, _, _ = strings.Cut(string(status), "\n"); strings.Contains(first, "handed over all") || strings.Contains(string(status), user) {
 					return // to name the account, and say what to do, would do as well
 				}
+				time.Sleep(200 * time.Millisecond)
 			}
 			t.Errorf("after 20 s the old machine still says: %s", first)
 		})

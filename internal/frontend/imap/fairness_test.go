@@ -332,7 +332,7 @@ func TestStrangersWhoDoNotReadShutNobodyOut(t *testing.T) {
 				time.Sleep(50 * time.Millisecond)
 			}
 			// Longer than anybody gets to hear why it is turned away.
-			for deadline := time.Now().Add(10 * time.Second); s.Stats().Connections > fromOneAddress && time.Now().Before(deadline); {
+			for naps := 0; s.Stats().Connections > fromOneAddress && naps < 200; naps++ {
 				time.Sleep(50 * time.Millisecond)
 			}
 			if n := s.Stats().Connections; n > fromOneAddress {

@@ -82,7 +82,7 @@ func TestNoLinkFormsOnAPathThatDropsLargePackets(t *testing.T) {
 				t.Fatal("a side has linked")
 			}
 			healed.Store(true)
-			r.await(a, b)
+			r.awaitLasting(a, b)
 		})
 	}
 }

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,6 +81,23 @@ func (r *rig) await(nextA, nextB <-chan *Link) (a, b *Link) {
 	a, b = <-nextA, <-nextB
 	r.expectTwins(a, b)
 	return a, b
+}
+
+// awaitLasting is await, but a side searches again, as a server does, if its link ends before the other has one.
+func (r *rig) awaitLasting(nextA, nextB <-chan *Link) {
+	r.Helper()
+	next, links := [2]<-chan *Link{nextA, nextB}, [2]*Link{}
+	for began := time.Now(); slices.Contains(links[:], nil) && time.Since(began) < patience; time.Sleep(time.Millisecond) {
+		for side, link := range links {
+			if len(next[side]) > 0 {
+				links[side] = <-next[side]
+			} else if link != nil && link.Err() != nil {
+				r.Logf("side %d searches again: %v", side, link.Err())
+				links[side], next[side] = nil, r.next(side)
+			}
+		}
+	}
+	r.expectTwins(links[0], links[1])
 }
 
 func (r *rig) expectTwins(a, b *Link) {

@@ -14,16 +14,19 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
-// Bug T50. One stop in three gave a watch 7 s to end. One quick round will do, as a busy machine adds to some.
+// Bug T50. Up to one stop in three gave a watch 7 s to end.
 func TestAStopWaitsForNoWatcher(t *testing.T) {
-	must.Eventually(t, func() error {
-		var round errgroup.Group
-		round.SetLimit(10)
-		for range 30 {
-			round.Go(func() error { return stopsPromptly(t) })
+	round := func() error {
+		var stops errgroup.Group
+		stops.SetLimit(10)
+		for range 80 {
+			stops.Go(func() error { return stopsPromptly(t) })
 		}
-		return round.Wait()
-	})
+		return stops.Wait()
+	}
+	if round() != nil { // the machine may have stalled
+		must.Succeed(t, round())
+	}
 }
 
 func stopsPromptly(t *testing.T) error {

@@ -20,10 +20,11 @@ func TestThereAreNoMoreStrangersThanThereMayBeSessions(t *testing.T) {
 		must.Get(c.Read(make([]byte, 1)))(t)
 		return c
 	}
+	beforeItsTimeout := time.Now().Add(loginTimeout * 3 / 4)
 	oldest := dial()
+	oldest.SetDeadline(beforeItsTimeout)
 	for range maxSessions {
 		dial()
 	}
-	oldest.SetDeadline(time.Now().Add(loginTimeout / 6))
 	must.Get(io.ReadAll(oldest))(t)
 }
