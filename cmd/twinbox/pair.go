@@ -30,6 +30,7 @@ type pairAddCommand struct {
 	LMTP  []string `name:"lmtp" default:"24" placeholder:"PORT" help:"The same for LMTP (${default})."`
 	POP3  []string `name:"pop3" default:"110" placeholder:"PORT" help:"The same for POP3 (${default}), if the pair serves it."`
 	Sieve []string `default:"4190" placeholder:"PORT" help:"The same for ManageSieve (${default}), likewise."`
+	SASL  []string `name:"sasl" placeholder:"PORT" help:"The same for sasl.listen, if routers are to pass senders' logins on."`
 	Admin []string `default:"7080" placeholder:"PORT" help:"The same for the admin port (${default})."`
 	// Replace points the fleet at a pair's new machines. The gain was not measured. It is off so that a mistyped name can't redirect a
 	// pair that is in use. Use it when an address changes. journal/fleet.md has the directory; no entry weighs this flag.
@@ -38,7 +39,7 @@ type pairAddCommand struct {
 
 func (c pairAddCommand) Run() error {
 	for _, ports := range [][]string{c.IMAP, c.LMTP, c.POP3, c.Sieve, c.Admin} {
-		if len(ports) != 1 && len(ports) != 2 {
+		if len(ports) != 1 && len(ports) != 2 || len(c.SASL) > 2 {
 			return errors.New("give one port for both sides, or two")
 		}
 	}
@@ -46,6 +47,9 @@ func (c pairAddCommand) Run() error {
 	for i, host := range []string{c.HostA, c.HostB} {
 		at := func(ports []string) string { return net.JoinHostPort(host, ports[i%len(ports)]) }
 		p.Sides[i] = directory.Side{IMAP: at(c.IMAP), LMTP: at(c.LMTP), Admin: at(c.Admin), POP3: at(c.POP3), Sieve: at(c.Sieve)}
+		if len(c.SASL) > 0 {
+			p.Sides[i].SASL = at(c.SASL)
+		}
 	}
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error { return d.AddPair(ctx, p, c.Replace) })
 }

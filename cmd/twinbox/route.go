@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/route"
 	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/frontend/postfix"
 	"twinbox.dev/twinbox/internal/frontend/sieve/manage"
 )
 
@@ -24,6 +25,8 @@ type routeCommand struct {
 	Sieve     []string         `placeholder:"ADDR" help:"Pass ManageSieve clients on to their servers, from an address such as :4190. Anybody may connect."`
 	Cert      string           `name:"sieve-cert" and:"tls" placeholder:"FILE" help:"The certificate for that. Without it, only clients on this machine can log in."`
 	Key       string           `name:"sieve-key" and:"tls" placeholder:"FILE" help:"Its private key."`
+	SASL      []string         `name:"sasl" placeholder:"ADDR" help:"Where Postfix may have senders' passwords checked, such as unix:/var/spool/postfix/twinbox/auth."`
+	Tokens    bool             `name:"sasl-oauth" help:"Offer senders OAUTHBEARER and XOAUTH2 too. Use it if the servers have an [oauth] table."`
 	Database  string           `placeholder:"FILE" help:"If the accounts come from a database, its settings. Without them, mail bounces that comes before the directory has a new account."`
 	Cache     string           `placeholder:"DIR" help:"Keep a copy of the directory here, so as to answer after a restart while that is away."`
 }
@@ -51,6 +54,9 @@ func (c routeCommand) Run() error {
 		if err := c.passSieve(ctx, router, log); err != nil {
 			return fmt.Errorf("--sieve: %w", err)
 		}
+		if err := c.passSASL(ctx, router, log); err != nil {
+			return fmt.Errorf("--sasl: %w", err)
+		}
 		log.Info("routing", "socketmap", socketmap.Addr().String(), "http", web.Addr().String())
 		router.Run(ctx, socketmap, web)
 		return nil
@@ -69,6 +75,23 @@ func (c routeCommand) passSieve(ctx context.Context, router *route.Router, log *
 	l, err := listen.Open(config.Listener{Listen: c.Sieve, Allow: config.Everyone()}, log)
 	if err == nil {
 		go manage.NewProxy(manage.ProxyOptions{Find: router.SieveServer, TLS: secure, Log: log}).Serve(ctx, listen.Fair(l, nil))
+	}
+	return err
+}
+
+// passSASL does the same for senders' logins.
+func (c routeCommand) passSASL(ctx context.Context, router *route.Router, log *slog.Logger) error {
+	if len(c.SASL) == 0 {
+		return nil
+	}
+	relay := postfix.NewRelay(router.SASLServers, log)
+	sasl := &postfix.SASL{Login: relay.Login}
+	if c.Tokens {
+		sasl.LoginWithToken = relay.LoginWithToken
+	}
+	l, err := listen.Open(config.Listener{Listen: c.SASL, Allow: c.Allow}, log)
+	if err == nil {
+		go sasl.Serve(ctx, l)
 	}
 	return err
 }

@@ -31,7 +31,7 @@ func (s *Server) servePostfix(ps ports, deliveries *lmtp.Server) (stop func()) {
 	var work sync.WaitGroup
 	// Our listeners fail only by being closed.
 	if ps.sasl.Listener != nil {
-		sasl := &postfix.SASL{Login: s.accounts.Login, Log: s.mailLog}
+		sasl := &postfix.SASL{Login: s.accounts.Login, Identity: s.identity, Log: s.mailLog}
 		if s.accounts.TakesTokens() {
 			sasl.LoginWithToken = s.accounts.LoginWithToken
 		}

@@ -83,10 +83,11 @@ func TestMbsyncDownloadsNothingAgainAfterGoingBack(t *testing.T) {
 }
 
 // startHAProxy runs the configuration that we ship, and returns a server whose ports are the proxy's.
-func startHAProxy(t *testing.T, p *pair.Pair) *pair.Server {
+// fill has more texts to replace in it, each followed by its replacement.
+func startHAProxy(t *testing.T, p *pair.Pair, fill ...string) *pair.Server {
 	pairtest.Need(t, "/usr/sbin/haproxy", "haproxy")
 	front, dir := new(pair.Server), t.TempDir()
-	var fill []string
+	fill = append(fill, "bind 127.0.0.1:12345", "disabled")
 	for port, address := range map[string]*string{"993": &front.IMAP, "995": &front.POP3, "4190": &front.Sieve} {
 		*address = must.Get(listen.Reserve(0))(t)
 		fill = append(fill, "bind :"+port, "bind "+*address+"\n    source 127.0.0.2")
@@ -94,7 +95,7 @@ func startHAProxy(t *testing.T, p *pair.Pair) *pair.Server {
 	for _, s := range p.Servers() {
 		_, admin, _ := strings.Cut(s.Admin, ":")
 		host := fmt.Sprintf("mail-%v.example.org:", s.Side)
-		fill = append(fill, host+"993 port 7080", s.IMAPS+" port "+admin, host+"995", s.POP3, host+"4190", s.Sieve)
+		fill = append(fill, host+"993 port 7080", s.IMAPS+" port "+admin, host+"995", s.POP3, host+"4190", s.Sieve, host+"12345", s.LMTP)
 	}
 	write(t, dir, "haproxy.cfg", strings.NewReplacer(fill...).Replace(string(must.Get(os.ReadFile("../../deploy/haproxy.cfg"))(t))))
 	haproxy := exec.Command("/usr/sbin/haproxy", "-db", "-n", "2000", "-f", filepath.Join(dir, "haproxy.cfg"))

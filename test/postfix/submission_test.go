@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/textproto"
-	"os"
-	"os/user"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -23,21 +20,22 @@ import (
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
+func submission(t *testing.T) string {
+	return postfixtest.Shipped(t, "postfix-submission.cf") + `
+smtpd_tls_auth_only = no
+smtpd_relay_restrictions = permit_sasl_authenticated, reject_unauth_destination
+smtpd_authorized_xclient_hosts = 127.0.0.1
+default_transport = lmtp:inet:127.0.0.1:1
+`
+}
+
 // startSubmission sets up side a and Postfix as docs/postfix.md says, but without TLS. more is for both sides.
 func startSubmission(t *testing.T, more string) (*pair.Pair, *postfixtest.Postfix) {
 	postfixtest.Need(t)
 	t.Parallel()
 	p := pairtest.New(t, pair.Options{Users: 4, Config: more})
-	mta := postfixtest.Start(t, p, postfixtest.Shipped(t, "postfix-submission.cf")+`
-smtpd_tls_auth_only = no
-smtpd_relay_restrictions = permit_sasl_authenticated, reject_unauth_destination
-smtpd_authorized_xclient_hosts = 127.0.0.1
-default_transport = lmtp:inet:127.0.0.1:1
-`, func(queue string) {
-		sockets, group := filepath.Join(queue, "twinbox"), must.Get(user.LookupGroup("postfix"))(t)
-		must.Succeed(t, os.Mkdir(sockets, 0o750))
-		must.Succeed(t, os.Chown(sockets, -1, must.Value(strconv.Atoi(group.Gid))))
-		must.Succeed(t, os.Chmod(sockets, 0o750|os.ModeSetgid))
+	mta := postfixtest.Start(t, p, submission(t), func(queue string) {
+		sockets := postfixtest.Sockets(t, queue)
 		must.Succeed(t, p.A.Configure(fmt.Sprintf("%s\nsasl.listen = 'unix:%s/auth'\nquota.listen = 'unix:%[2]s/quota'", more, sockets)))
 		pairtest.Link(t, p)
 	})

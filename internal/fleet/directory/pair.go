@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strconv"
 
 	etcd "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -33,6 +34,7 @@ type Side struct {
 	// A side need not serve these.
 	POP3  string `json:"pop3,omitempty"`
 	Sieve string `json:"sieve,omitempty"`
+	SASL  string `json:"sasl,omitempty"`
 }
 
 // Admins returns the addresses of the two admin ports.
@@ -43,6 +45,10 @@ func (p Pair) check() error {
 		return fmt.Errorf("%q: a pair's name %s", p.Name, config.PairNameRule)
 	}
 	for _, s := range p.Sides {
+		_, port, _ := net.SplitHostPort(s.SASL)
+		if n, err := strconv.ParseUint(port, 10, 16); s.SASL != "" && (err != nil || n == 0) {
+			return fmt.Errorf("pair %s: %q is not a port", p.Name, port)
+		}
 		for _, address := range []string{s.IMAP, s.LMTP, s.Admin} {
 			if host, port, _ := net.SplitHostPort(address); host == "" || port == "" {
 				return fmt.Errorf("pair %s: %q is not a host and a port", p.Name, address)

@@ -5,6 +5,7 @@ package route
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -80,6 +81,20 @@ func (r *Router) SieveServer(user string) (address string, _ []trust.PublicKey, 
 	side, err := r.sideForLogin(user)
 	pair, _, _ := r.atlas.Place(accountIn(user)) // if it has moved just now the keys don't fit, and the client is told to try again
 	return side.Sieve, r.atlas.Keyring.OfPair(pair), err
+}
+
+// SASLServers is a postfix.Finder. A side that isn't well may still know a password, so it names both.
+func (r *Router) SASLServers(user string) ([2]string, []trust.PublicKey, error) {
+	account := accountIn(user)
+	sides, _, err := r.sides(account)
+	if err != nil {
+		return [2]string{}, nil, err
+	}
+	pair, _, err := r.atlas.Place(account)
+	if err == nil && sides[0].SASL == "" {
+		err = fmt.Errorf("pair %s has no port for that: repeat its `twinbox pair add` with --sasl and --replace", pair)
+	}
+	return [...]string{sides[0].SASL, sides[1].SASL}, r.atlas.Keyring.OfPair(pair), err
 }
 
 // accountIn returns the account that decides where a login goes: of shared*member, the mailbox.

@@ -26,6 +26,12 @@ type lines struct {
 	in   *bufio.Scanner
 }
 
+func newLines(conn net.Conn) lines {
+	in := bufio.NewScanner(conn)
+	in.Buffer(nil, maxLine)
+	return lines{conn, in}
+}
+
 // next returns false at the connection's end, and after a line that is too long.
 func (l lines) next() (string, bool) {
 	_ = l.conn.SetDeadline(time.Now().Add(idleTimeout))
@@ -60,9 +66,7 @@ func serve(ctx context.Context, l net.Listener, converse func(context.Context, l
 			defer func() { <-slots }()
 			defer conn.Close()
 			defer context.AfterFunc(open, func() { conn.Close() })()
-			in := bufio.NewScanner(conn)
-			in.Buffer(nil, maxLine)
-			converse(open, lines{conn, in})
+			converse(open, newLines(conn))
 		})
 	}
 }

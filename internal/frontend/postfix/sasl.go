@@ -3,6 +3,7 @@ package postfix
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/base64"
 	"errors"
 	"net"
@@ -15,6 +16,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // loginPatience is short of the 10 s after which Postfix stops listening for the answer.
@@ -27,7 +29,9 @@ type SASL struct {
 	Login func(ctx context.Context, remote net.Addr, user, authzid, password string) (auth.Grant, error)
 	// LoginWithToken is nil if no OAuth tokens are taken.
 	LoginWithToken func(ctx context.Context, remote net.Addr, name, token string) (auth.Grant, error)
-	Log            *maillog.Log
+	// Identity is what a fleet's router has this server prove: see Relay. It is nil in a router.
+	Identity func() trust.Identity
+	Log      *maillog.Log
 
 	connections atomic.Uint32
 }
@@ -57,9 +61,13 @@ func (s *SASL) converse(ctx context.Context, c lines) {
 	// Postfix takes a socket whose SPID comes before any MECH for the wrong one of Dovecot's.
 	c.send("VERSION\t1\t2\n%s\nSPID\t%d\nCUID\t%d\nCOOKIE\t%x\nDONE", mechanisms, os.Getpid(), s.connections.Add(1), rand.Text()[:16])
 	var open *exchange // an MTA doesn't say when its client cancels, so a new one replaces it
+	var secured bool
 	for line, ok := c.next(); ok; line, ok = c.next() {
 		switch fields := strings.Split(line, "\t"); {
 		case fields[0] == "VERSION" && len(fields) > 1 && fields[1] == "1", fields[0] == "CPID", fields[0] == "CANCEL":
+		case line == pairTLS && s.Identity != nil && !secured:
+			c.send(pairTLS)
+			c, secured = newLines(tls.Server(c.conn, s.Identity().ServerTLS())), true
 		case fields[0] == "AUTH" && len(fields) > 2 && isID(fields[1]):
 			open = s.advance(ctx, c, begin(fields[1], fields[2], fields[3:], c.conn.RemoteAddr()))
 		case fields[0] == "CONT" && len(fields) > 2 && open != nil && fields[1] == open.id:
@@ -162,4 +170,7 @@ func (s *SASL) judge(ctx context.Context, c lines, e *exchange) {
 	}
 }
 
-var escape = strings.NewReplacer("\x01", "\x011", "\t", "\x01t", "\r", "\x01r", "\n", "\x01n")
+var (
+	escape   = strings.NewReplacer("\x01", "\x011", "\t", "\x01t", "\r", "\x01r", "\n", "\x01n")
+	unescape = strings.NewReplacer("\x011", "\x01", "\x01t", "\t", "\x01r", "\r", "\x01n", "\n")
+)

@@ -101,7 +101,7 @@ func (f *Fleet) AddPair(ctx context.Context) (*pair.Pair, error) {
 }
 
 // Enter tells the directory of a pair.
-func (f *Fleet) Enter(ctx context.Context, name string, p *pair.Pair) error {
+func (f *Fleet) Enter(ctx context.Context, name string, p *pair.Pair, flags ...string) error {
 	ports := func(a, b string) string {
 		_, a, _ = net.SplitHostPort(a)
 		_, b, _ = net.SplitHostPort(b)
@@ -112,7 +112,7 @@ func (f *Fleet) Enter(ctx context.Context, name string, p *pair.Pair) error {
 	if strings.Contains(f.opts.Config, "pop3") || strings.Contains(f.opts.Config, "sieve") { // an older program has neither
 		add = append(add, "--pop3", ports(p.A.POP3, p.B.POP3), "--sieve", ports(p.A.Sieve, p.B.Sieve))
 	}
-	_, err := f.Run(ctx, "", add...)
+	_, err := f.Run(ctx, "", append(add, flags...)...)
 	return err
 }
 

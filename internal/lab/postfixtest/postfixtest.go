@@ -4,8 +4,10 @@ package postfixtest
 import (
 	"fmt"
 	"os"
+	"os/user"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -41,6 +43,15 @@ func Start(t *testing.T, p *pair.Pair, more string, prepare ...func(queue string
 		mta.Close()
 	})
 	return &Postfix{mta}
+}
+
+// Sockets makes the folder in the queue that docs/postfix.md asks for.
+func Sockets(t *testing.T, queue string) string {
+	sockets, group := filepath.Join(queue, "twinbox"), must.Get(user.LookupGroup("postfix"))(t)
+	must.Succeed(t, os.Mkdir(sockets, 0o750))
+	must.Succeed(t, os.Chown(sockets, -1, must.Value(strconv.Atoi(group.Gid))))
+	must.Succeed(t, os.Chmod(sockets, 0o750|os.ModeSetgid))
+	return sockets
 }
 
 // Hold has Postfix keep all mail in its queue, and waits for the deliveries that were under way.
