@@ -15,22 +15,34 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/support/domain"
 )
 
 type accountListCommand struct {
 	accountFlags
-	Name    string `arg:"" optional:"" help:"List only this account."`
+	Name    string `arg:"" optional:"" help:"List only this account, or with '*@example.org' those of a domain."`
 	Pair    string `placeholder:"NAME" help:"In a fleet, list only this pair's."`
 	Removed bool   `help:"List the removed accounts, with their keys."`
 	JSON    bool   `name:"json" help:"Print a JSON object for each account."`
+
+	domain string // if Name was a pattern
 }
 
-func (c accountListCommand) Run() error {
+func (c accountListCommand) omits(name string) bool {
+	return c.domain != "" && domain.Of(name) != c.domain
+}
+
+func (c accountListCommand) Run() (err error) {
+	if c.domain, err = domain.InPattern(c.Name); err != nil {
+		return err
+	} else if c.domain != "" {
+		c.Name = ""
+	}
 	out := bufio.NewWriter(os.Stdout)
 	if c.Removed {
 		return errors.Join(c.listRemoved(out), out.Flush())
 	}
-	err := c.with(func(s side) error { return c.listFile(out, s.Accounts) },
+	err = c.with(func(s side) error { return c.listFile(out, s.Accounts) },
 		func(ctx context.Context, d *directory.Client) error { return c.listFleet(ctx, out, d) })
 	return errors.Join(err, out.Flush())
 }
@@ -100,6 +112,7 @@ func (c accountListCommand) listRemoved(out io.Writer) error {
 		}
 		return err
 	})
+	all = slices.DeleteFunc(all, func(r auth.Removed) bool { return c.omits(r.Name) })
 	for i := 0; err == nil && i < len(all); i++ {
 		r, state := all[i], "removed"
 		if r.Erased && r.Emptied {
@@ -118,6 +131,9 @@ func (c accountListCommand) listRemoved(out io.Writer) error {
 
 // print aligns no columns, as a fleet's list is too long to hold.
 func (c accountListCommand) print(out io.Writer, r auth.Record, pair string) error {
+	if c.omits(r.Name) {
+		return nil
+	}
 	if c.JSON {
 		return json.NewEncoder(out).Encode(struct {
 			Name      string    `json:"name"`

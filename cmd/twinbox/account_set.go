@@ -3,12 +3,15 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"strings"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/support/domain"
 )
 
 // quotaFlag is a size, or "unlimited".
@@ -25,7 +28,7 @@ func (q *quotaFlag) UnmarshalText(text []byte) error {
 
 type accountSetCommand struct {
 	accountFlags
-	Name         string     `arg:"" help:"The account."`
+	Name         string     `arg:"" help:"The account, or '*@example.org' for each of a domain."`
 	Quota        *quotaFlag `placeholder:"SIZE" help:"The most mail that it may hold, such as 2GiB, or unlimited. 0 is the server's quota.default."`
 	Messages     *uint32    `placeholder:"N" help:"The most messages that it may hold. 0 is the server's max_account_messages."`
 	AddMember    []string   `placeholder:"NAME" help:"Let these accounts open it with their own passwords."`
@@ -37,6 +40,36 @@ type accountSetCommand struct {
 }
 
 func (c accountSetCommand) Run() error {
+	of, err := domain.InPattern(c.Name)
+	switch {
+	case err != nil:
+		return err
+	case of == "":
+		return c.set(os.Stdout)
+	case c.Key != "" || c.LegalHold != nil:
+		return errors.New("a legal hold is begun or released for one account at a time")
+	}
+	names, err := c.namesIn(of)
+	if err != nil {
+		return err
+	}
+	trial := c
+	trial.DryRun = true
+	for _, trial.Name = range names {
+		if err := trial.set(io.Discard); err != nil {
+			return fmt.Errorf("nothing was changed: %s: %w", trial.Name, err)
+		}
+	}
+	for _, c.Name = range names {
+		if err := c.set(os.Stdout); err != nil {
+			return fmt.Errorf("stopped at %s: %w", c.Name, err)
+		}
+	}
+	return nil
+}
+
+// set changes one account.
+func (c accountSetCommand) set(out io.Writer) error {
 	s := auth.Settings{Quota: (*int64)(c.Quota), Add: c.AddMember, Remove: c.RemoveMember}
 	if c.Messages != nil {
 		s.MessageQuota = new(int64(*c.Messages))
@@ -70,5 +103,5 @@ func (c accountSetCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	return accountListCommand{JSON: c.JSON}.print(os.Stdout, r, pair)
+	return accountListCommand{JSON: c.JSON}.print(out, r, pair)
 }

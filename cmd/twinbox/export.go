@@ -14,11 +14,12 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/ops/maildir"
 	"twinbox.dev/twinbox/internal/support/amount"
+	"twinbox.dev/twinbox/internal/support/domain"
 )
 
 type exportCommand struct {
 	mailFlags
-	Account string `arg:"" help:"The account. Leave it out with --all."`
+	Account string `arg:"" help:"The account, or '*@example.org' for all of a domain. Leave it out with --all."`
 	Dir     string `arg:"" optional:"" help:"The new folder to write to."`
 	Key     string `placeholder:"KEY" help:"Read the mail of an earlier owner of the name; see account list --removed."`
 	Pair    string `placeholder:"NAME" help:"Read what this pair of the fleet holds, though it doesn't own the account."`
@@ -26,17 +27,23 @@ type exportCommand struct {
 	All     bool   `short:"A" help:"Write every account of the pair or the fleet, each in a folder of its name."`
 	// Apart gets the mail out during an outage. The gain was not measured. It is off because the export may be incomplete. Use it if it
 	// can't wait for the peer. No journal entry weighs this flag.
-	Apart bool `help:"With --all, go ahead though a side is away or behind, and may have mail that the export then lacks."`
+	Apart bool `help:"With --all or a domain, go ahead though a side is away or behind, and may have mail that the export then lacks."`
 }
 
 func (c exportCommand) Run() error {
-	switch {
+	switch of, err := domain.InPattern(c.Account); {
 	case c.All && c.Dir+c.Key+c.Pair == "":
-		return c.exportAll(c.Account) // the one argument is the folder
+		return c.exportAll("", c.Account) // the one argument is the folder
 	case c.All:
 		return errors.New("with --all, name only the folder")
 	case c.Dir == "":
 		return errors.New("name an account and a folder, or give --all and a folder")
+	case err != nil:
+		return err
+	case of != "" && c.Key+c.Pair != "":
+		return errors.New("--key and --pair are for one account")
+	case of != "":
+		return c.exportAll(c.Account, c.Dir)
 	}
 	return c.withServers(func(ctx context.Context, find finder) error {
 		key, err := c.keyAmongOwners(c.Account, c.Key)

@@ -35,6 +35,7 @@ type commands struct {
 	ACL         aclCommand         `cmd:"" name:"acl" help:"List or change who may open an account's folders."`
 	Sessions    sessionsCommand    `cmd:"" help:"List or end clients' sessions."`
 	Pair        pairCommand        `cmd:"" help:"Work with the pairs of a fleet."`
+	Domain      domainCommand      `cmd:"" help:"Keep all accounts of a domain on one pair of a fleet."`
 	Rebalance   rebalanceCommand   `cmd:"" help:"Move accounts until the pairs of a fleet have equally many."`
 	Route       routeCommand       `cmd:"" help:"Tell Postfix and nginx which servers of a fleet hold an account."`
 	Import      importCommand      `cmd:"" help:"Move in from another mail server."`

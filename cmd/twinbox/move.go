@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/fleet/directory"
@@ -35,6 +36,9 @@ type accountMoveCommand struct {
 func (c accountMoveCommand) Run() error {
 	if c.Cancel == (c.Pair != "") {
 		return errors.New("name the new pair, or give --cancel")
+	}
+	if strings.Contains(c.Name, "*") {
+		return errors.New("to move all of a domain, use `twinbox domain keep`")
 	}
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
 		var err error

@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/ops/manage"
+	"twinbox.dev/twinbox/internal/support/domain"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -58,7 +59,7 @@ func (m mailFlags) eachPair(account string, work func(context.Context, transfer.
 	})
 }
 
-// forAll carries out a request for every account. The pairs are asked in turn, so one that moves meanwhile may be on none of them
+// forAll carries out a request for every account, or all of a domain. The pairs are asked in turn, so one that moves meanwhile may be on none of them
 // at the right time. The directory tells which were passed over, and their new pairs are asked again.
 func (m mailFlags) forAll(r manage.Request, visit func(manage.Line)) error {
 	const rounds, pause = 5, 500 * time.Millisecond // for a pair to hear that it has an account
@@ -88,9 +89,13 @@ func (m mailFlags) forAll(r manage.Request, visit func(manage.Line)) error {
 		for _, pair := range pairs {
 			ask(pair, nil)
 		}
+		covers := r.Covers()
 		for round := 0; ctx.Err() == nil; round++ {
-			missed, err := m.places(func(name, pair string) bool { return !covered[name] && !failed[pair] })
+			missed, err := m.places(func(name, pair string) bool { return covers(name) && !covered[name] && !failed[pair] })
+			nobody := len(covered)+len(missed) == 0 && errors.Join(problems, err) == nil
 			switch {
+			case nobody && !r.All:
+				return domain.Empty(r.Domain())
 			case err != nil || len(missed) == 0:
 				return errors.Join(problems, err)
 			case round == rounds:

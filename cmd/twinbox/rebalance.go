@@ -29,9 +29,22 @@ type planFlags struct {
 	Parallel int  `default:"32" placeholder:"N" help:"How many accounts move at once (${default})."`
 }
 
-// rebalance finishes the moves that are under way, as they would upset the counts, and then makes its own.
-// Accounts that share folders stay where they are, unless their pair is being drained: then they go together.
+// rebalance moves the domains that are kept on one pair, and then single accounts.
 func (f planFlags) rebalance(ctx context.Context, d *directory.Client, drain string) error {
+	return f.whenStill(ctx, d, func() error {
+		kept, err := move.Keepers(ctx, d, drain)
+		if err == nil {
+			err = f.gather(ctx, d, kept)
+		}
+		if err != nil {
+			return err
+		}
+		return f.spread(ctx, d, drain)
+	})
+}
+
+// whenStill finishes the moves that are under way, as they would upset the counts, and then calls work.
+func (f planFlags) whenStill(ctx context.Context, d *directory.Client, work func() error) error {
 	if !f.DryRun {
 		unlock, err := d.Lock(ctx, directory.ForPlan, sayLocked)
 		if err != nil {
@@ -50,15 +63,24 @@ func (f planFlags) rebalance(ctx context.Context, d *directory.Client, drain str
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
+	return work()
+}
+
+func printPlan(plan []move.Planned) {
+	for _, p := range plan {
+		fmt.Printf("%s would move from pair %s to %s\n", p.Account, p.From, p.To)
+	}
+}
+
+// spread evens out the pairs. Accounts that share folders stay where they are, unless their pair is being drained: then they go together.
+func (f planFlags) spread(ctx context.Context, d *directory.Client, drain string) error {
 	for moved, pinned := 0, map[string]bool{}; ; {
 		plan, err := move.Plan(ctx, d, drain, pinned)
 		if err != nil {
 			return err
 		}
 		if f.DryRun {
-			for _, p := range plan {
-				fmt.Printf("%s would move from pair %s to %s\n", p.Account, p.From, p.To)
-			}
+			printPlan(plan)
 			fmt.Printf("%s to move\n", amount.Count(len(plan), "account"))
 			return nil
 		}

@@ -74,7 +74,7 @@ func (c routeCommand) passSieve(ctx context.Context, router *route.Router, log *
 	}
 	l, err := listen.Open(config.Listener{Listen: c.Sieve, Allow: config.Everyone()}, log)
 	if err == nil {
-		go manage.NewProxy(manage.ProxyOptions{Find: router.SieveServer, TLS: secure, Log: log}).Serve(ctx, listen.Fair(l, nil))
+		go manage.NewProxy(manage.ProxyOptions{Find: router.SieveServer, TLS: secure.Config, Log: log}).Serve(ctx, listen.Fair(l, nil))
 	}
 	return err
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/support/amount"
+	"twinbox.dev/twinbox/internal/support/domain"
 )
 
 type sessionsCommand struct {
@@ -19,7 +21,7 @@ type sessionsCommand struct {
 
 type sessionFlags struct {
 	mailFlags
-	Account string `arg:"" optional:"" help:"Only this account's, and its user's in shared mailboxes."`
+	Account string `arg:"" optional:"" help:"Only this account's, and its user's in shared mailboxes. '*@example.org' is all of a domain."`
 	Session string `placeholder:"ID" help:"Only this one, as the mail log names it."`
 	Client  string `placeholder:"IP" help:"Only those from this address."`
 	JSON    bool   `help:"Print a JSON object for each."`
@@ -31,8 +33,12 @@ func (f sessionFlags) filter() admin.SessionFilter {
 
 // list asks every pair, since a user's shared mailboxes may be on any.
 func (f sessionFlags) list(end bool) (n int, err error) {
+	of, err := domain.InPattern(f.Account)
+	if err != nil {
+		return 0, err
+	}
 	err = f.eachPair("", func(ctx context.Context, server transfer.Client) error {
-		all, err := admin.Client(server).Sessions(ctx, f.filter(), end)
+		all, err := f.ask(ctx, admin.Client(server), of, end)
 		for _, s := range all.Found {
 			if n++; f.JSON {
 				err = errors.Join(err, printJSON(s))
@@ -47,6 +53,33 @@ func (f sessionFlags) list(end bool) (n int, err error) {
 		return err
 	})
 	return n, err
+}
+
+// ask chooses a domain's sessions here, as a side of an earlier release would say that it has none.
+func (f sessionFlags) ask(ctx context.Context, server admin.Client, of string, end bool) (admin.Sessions, error) {
+	if of == "" {
+		return server.Sessions(ctx, f.filter(), end)
+	}
+	f.Account = ""
+	open, err := server.Sessions(ctx, f.filter(), false)
+	all, asked := admin.Sessions{Problems: open.Problems}, map[string]bool{}
+	for _, s := range open.Found {
+		f.Account = s.Account
+		if domain.Of(s.Account) != of {
+			f.Account = s.User
+		}
+		switch {
+		case domain.Of(f.Account) != of:
+		case !end:
+			all.Found = append(all.Found, s)
+		case !asked[f.Account] && err == nil:
+			var ended admin.Sessions
+			ended, err = server.Sessions(ctx, f.filter(), true)
+			asked[f.Account] = true
+			all.Found, all.Problems = append(all.Found, ended.Found...), slices.Compact(append(all.Problems, ended.Problems...))
+		}
+	}
+	return all, err
 }
 
 type sessionsListCommand struct{ sessionFlags }

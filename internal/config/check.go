@@ -73,11 +73,7 @@ func (k *checker) all(c *Config) {
 	k.chores(c)
 	k.oauth(c.OAuth)
 	k.sieve(c.Sieve)
-
-	if c.TLS != (TLS{}) {
-		k.required("tls.cert_file", c.TLS.CertFile)
-		k.required("tls.key_file", c.TLS.KeyFile)
-	}
+	k.tls(c.TLS)
 }
 
 // readers checks the table of a protocol that mail is read with.

@@ -131,15 +131,6 @@ type Peer struct {
 	Wait    Duration  `toml:"wait"` // 0 is an eighth of the lease
 }
 
-// TLS is the [tls] table: the certificate that IMAP and LMTP clients see.
-// With one they can encrypt, and so log in from other machines. The gain was not measured. An idle session with TLS took 45 to 50 KB
-// (journal/first-design-catch-up.md). It is off because only the operator has a certificate that clients trust. Set it unless all of
-// them come from loopback or through a proxy that ends TLS.
-type TLS struct {
-	CertFile string `toml:"cert_file"`
-	KeyFile  string `toml:"key_file"`
-}
-
 const day = 24 * time.Hour
 
 func defaults() Config {
@@ -189,12 +180,9 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, p := range []*string{&c.Data, &c.Witness, &c.Accounts, &c.Peer.KeyFile, &c.Admin.TokenFile, &c.TLS.CertFile, &c.TLS.KeyFile,
-		&c.Database, &c.Login.Masters, &c.Directory.CAFile, &c.Directory.CertFile, &c.Directory.KeyFile} {
-		if *p != "" && !filepath.IsAbs(*p) {
-			*p = filepath.Join(dir, *p)
-		}
-	}
+	locate(dir, &c.Data, &c.Witness, &c.Accounts, &c.Peer.KeyFile, &c.Admin.TokenFile, &c.TLS.CertFile, &c.TLS.KeyFile,
+		&c.Database, &c.Login.Masters, &c.Directory.CAFile, &c.Directory.CertFile, &c.Directory.KeyFile)
+	c.TLS.locate(dir)
 	c.Sieve.locate(dir)
 	c.locateVolumes(dir)
 	check := checker{path: path, lines: keyLines(text)}
@@ -203,6 +191,15 @@ func Load(path string) (*Config, error) {
 		return nil, err
 	}
 	return &c, nil
+}
+
+// locate makes relative paths start at a folder.
+func locate(dir string, paths ...*string) {
+	for _, p := range paths {
+		if *p != "" && !filepath.IsAbs(*p) {
+			*p = filepath.Join(dir, *p)
+		}
+	}
 }
 
 // Side returns which side of its pair the server is.

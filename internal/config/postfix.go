@@ -1,5 +1,10 @@
 package config
 
+import (
+	"maps"
+	"slices"
+)
+
 // SASL is the [sasl] table: where an MTA has its senders' passwords checked.
 // With it Postfix needs no Dovecot for that. The gain was not measured. It is off until it has an address, as it is one more place
 // to try passwords. Give it one if users send mail through a Postfix that has no other source of accounts. See journal/postfix.md.
@@ -14,11 +19,23 @@ type Quota struct {
 	// Default keeps an account that has no quota from filling the disk. The gain was not measured. It is off because no one size suits
 	// every site. Set it if the accounts don't carry their own. journal/postfix.md says where such mail is refused.
 	Default Size `toml:"default"`
-	Reply   int  `toml:"reply"`
+	// Domains has the most that all accounts of a domain may hold together; "*" is every other domain, and 0 no limit. It is off as Default is.
+	// Set it if you sell space by the domain. journal/domains.md has its cost.
+	Domains map[string]Size `toml:"domains"`
+	Reply   int             `toml:"reply"`
 	// AtRcpt refuses mail for a full account before its text is sent. The gain was not measured. It is off because a retry is known
 	// only by its text: mail that filled the account may then bounce though it arrived. Turn it on if the MTA's retries of large
 	// messages for full accounts load the network. See journal/postfix.md.
 	AtRcpt bool `toml:"at_rcpt"`
+}
+
+// OfDomain returns a domain's quota, or 0.
+func (q Quota) OfDomain(name string) int64 {
+	size, own := q.Domains[name]
+	if !own {
+		size = q.Domains["*"]
+	}
+	return int64(size)
 }
 
 // The replies to mail for a full account.
@@ -30,5 +47,9 @@ const (
 func (k *checker) postfix(c *Config) {
 	k.mayListen("sasl.listen", c.SASL.Listen)
 	k.mayListen("quota.listen", c.Quota.Listen)
+	for _, name := range slices.Sorted(maps.Keys(c.Quota.Domains)) {
+		k.want(name == "*" || isDomain(name), "quota.domains."+name, `must be a domain in lower case, such as "example.org", or "*"`)
+		k.want(c.Quota.Domains[name] >= 0, "quota.domains."+name, "can't be negative")
+	}
 	k.want(c.Quota.Reply == DeferFull || c.Quota.Reply == BounceFull, "quota.reply", "must be 452, to defer, or 552, to bounce")
 }

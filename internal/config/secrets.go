@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/url"
 	"os"
+	"slices"
 )
 
 // MinSecret is the length of the shortest key that is accepted, in bytes.
@@ -93,11 +95,16 @@ func ReadToken(path string) (string, error) {
 
 // Exposures says how secrets lie open now, each with its remedy. None keeps a server from working.
 func (c *Config) Exposures() (found []string) {
-	for _, secret := range []struct{ what, path string }{
+	type secret struct{ what, path string }
+	secrets := []secret{
 		{"the pair's key", c.Peer.KeyFile}, {"the pair's new key", c.Peer.NewKeyFile()}, {"the admin token", c.Admin.TokenFile},
 		{"the key of the TLS certificate", c.TLS.KeyFile}, {"the key for the directory", c.Directory.KeyFile},
 		{"the file of master users", c.Login.Masters}, {"the password for the database", c.Database},
-	} {
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.TLS.Names)) {
+		secrets = append(secrets, secret{"the key of the TLS certificate for " + name, c.TLS.Names[name].KeyFile})
+	}
+	for _, secret := range secrets {
 		if info, err := os.Stat(secret.path); err == nil && info.Mode()&0o004 != 0 {
 			found = append(found, fmt.Sprintf("%s is world-readable: run `chmod o= %s`", secret.what, secret.path))
 		}

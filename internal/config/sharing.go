@@ -3,6 +3,8 @@ package config
 import (
 	"fmt"
 	"strings"
+
+	"twinbox.dev/twinbox/internal/support/domain"
 )
 
 // Sharing is the [sharing] table.
@@ -34,17 +36,10 @@ func (b *Between) UnmarshalText(text []byte) error {
 
 // Allows reports whether one account may share with another, by their names.
 func (b Between) Allows(owner, guest string) bool {
-	return b == ShareAll || b != ShareNone && domainOf(owner) == domainOf(guest)
+	return b == ShareAll || b != ShareNone && domain.Of(owner) == domain.Of(guest)
 }
 
 // PublicOf returns the name of a user's public account, or "".
 func (s Sharing) PublicOf(user string) string {
-	return strings.ReplaceAll(strings.ToLower(s.Public), "%d", domainOf(user))
-}
-
-func domainOf(name string) string {
-	if at := strings.LastIndexByte(name, '@'); at >= 0 {
-		return name[at+1:]
-	}
-	return ""
+	return strings.ReplaceAll(strings.ToLower(s.Public), "%d", domain.Of(user))
 }

@@ -1,7 +1,5 @@
 package config
 
-import "path/filepath"
-
 // Sieve is the [sieve] table. Its listener is for ManageSieve.
 type Sieve struct {
 	// With an address, users can edit their own filters. The gain was not measured. Their scripts cost 4 to 6% more CPU for a delivery.
@@ -34,15 +32,10 @@ type Sieve struct {
 
 // locate makes its paths absolute.
 func (s *Sieve) locate(dir string) {
-	absolute := func(path *string) {
-		if *path != "" && !filepath.IsAbs(*path) {
-			*path = filepath.Join(dir, *path)
-		}
-	}
-	absolute(&s.Global)
+	locate(dir, &s.Global)
 	for _, paths := range [][]string{s.Before, s.After} {
 		for i := range paths {
-			absolute(&paths[i])
+			locate(dir, &paths[i])
 		}
 	}
 }

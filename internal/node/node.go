@@ -53,6 +53,7 @@ type Options struct {
 	Uptime                                  func() time.Duration                          // the same
 	Accepted                                func()                                        // is called once the data folder has been, and before the peer is looked for
 	Filter                                  backend.Filter
+	Weighed                                 func(account string, bytes int64)
 	AwaitScripts                            bool // see replica.Options
 	NoSearchIndex                           bool
 	IndexingShare                           func(ctx context.Context, account string) (backend.Turn, func()) // see fulltext.Options
@@ -117,7 +118,7 @@ func Open(o Options) (*Node, error) {
 	n.peer = peer.Connect(peer.Options{Side: o.Side, Keys: o.Keys, Listener: o.PeerListener,
 		Address: o.PeerAddress, Dial: o.Dial, Silence: deadConnection * o.Lease, Log: o.Log})
 	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate, ValidityOffset: o.ValidityOffset,
-		MayMeet: o.MayMeet, Accounts: o.Accounts, Uptime: o.Uptime, Filter: o.Filter, AwaitScripts: o.AwaitScripts, MetadataReads: &metadataReads, BodyReads: &bodyReads,
+		MayMeet: o.MayMeet, Accounts: o.Accounts, Uptime: o.Uptime, Filter: o.Filter, Weighed: o.Weighed, AwaitScripts: o.AwaitScripts, MetadataReads: &metadataReads, BodyReads: &bodyReads,
 		KeepDeleted: o.KeepDeleted, MaxHeld: o.MaxHeld, Memory: cmp.Or(o.Memory, store.Memory()),
 		Search: fulltext.Options{FS: o.FS, Dir: meta.SearchDir(), Off: o.NoSearchIndex, Share: o.IndexingShare, Log: o.Log},
 		Timing: protocol.Timing{Lease: o.Lease, Wait: cmp.Or(o.Wait, o.Lease/8)}, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -12,18 +13,22 @@ import (
 func reloadable(key string) bool {
 	_, inTable, _ := strings.Cut(key, ".")
 	return slices.Contains([]string{"allow", "proxy_from", "plain_from"}, inTable) ||
-		slices.Contains([]string{"log_level", "mail_log", "admin.hosts", "admin.operators", "admin.monitors"}, key)
+		slices.Contains([]string{"log_level", "mail_log", "tls.names", "quota.domains", "admin.hosts", "admin.operators", "admin.monitors"}, key)
 }
 
 // Reload reads the configuration again. It applies what it can, and logs that and the keys that wait for a restart.
 // Sessions that are open stay so. A file with an error changes nothing.
 func (s *Server) Reload(path string) {
 	next, err := config.Load(path)
+	if err == nil && !maps.Equal(next.TLS.Names, s.latest.Load().TLS.Names) {
+		err = s.certificates.SetNames(next.TLS.Names)
+	}
 	if err != nil {
 		s.log.Error("the configuration was not reloaded, and the next start would fail", "error", err)
 		return
 	}
 	last := s.latest.Swap(next)
+	s.domainsInDoubt.ring()
 	applied := slices.DeleteFunc(last.Changes(next), func(key string) bool { return !reloadable(key) })
 	s.log.Info("reloaded the configuration", "applied", strings.Join(applied, ","))
 	if waiting := slices.DeleteFunc(s.config.Changes(next), reloadable); len(waiting) > 0 {

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/accounts/quota"
 	"twinbox.dev/twinbox/internal/accounts/roster"
 	"twinbox.dev/twinbox/internal/accounts/userdb"
 	"twinbox.dev/twinbox/internal/config"
@@ -69,7 +70,11 @@ type Server struct {
 	monitor  *status.Monitor
 	tls      *tls.Config // nil without a certificate
 
+	certificates  *listen.Certificates
 	proofsInDoubt bell
+
+	domains        quota.Domains
+	domainsInDoubt bell
 
 	roster       *roster.Roster              // nil in a fleet
 	syncAccounts func(context.Context) error // likewise
@@ -84,6 +89,7 @@ type Server struct {
 // New reads the key, the accounts and the certificate. It opens no port and writes nothing.
 func New(c *config.Config, version string, logTo io.Writer) (*Server, error) {
 	s := &Server{Unhurried: context.Background(), config: c, logQueue: logqueue.New(logTo), version: version, proofsInDoubt: make(bell, 1)}
+	s.domainsInDoubt = make(bell, 1)
 	s.latest.Store(c)
 	s.log = slog.New(s.logHandler(s.logQueue, s.logLevel, nameAccount))
 	keys, keyErr := access.OpenKeyFiles(c, s.log)
@@ -96,7 +102,7 @@ func New(c *config.Config, version string, logTo io.Writer) (*Server, error) {
 	if err := errors.Join(keyErr, sourceErr, tlsErr, s.openFilter()); err != nil {
 		return nil, err
 	}
-	s.keys, s.accounts, s.tls = keys, s.newAccounts(source), secure
+	s.keys, s.accounts, s.tls, s.certificates = keys, s.newAccounts(source), secure.Config, secure
 	s.accounts.RememberLogins(c.Login.Remember.Duration)
 	s.accounts.SetFailureLimits(auth.FailureLimits{
 		NameAndAddress: c.Login.MaxFailures, Address: c.Login.MaxAddressFailures, Name: c.Login.MaxAccountFailures,
@@ -133,7 +139,7 @@ func (s *Server) Run(ctx context.Context) error {
 		RetryWindow: c.RetryWindow.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		KeepDeleted: c.KeepDeleted.Duration, MaxHeld: int64(c.MaxHeldSize),
 		Volumes: c.Volumes, Cache: int64(c.CacheSize), DiskBudget: int64(c.DiskBudget), Log: s.log,
-		Filter: s.filter, AwaitScripts: len(c.Sieve.Listen) > 0,
+		Filter: s.filter, Weighed: s.domains.Note, AwaitScripts: len(c.Sieve.Listen) > 0,
 		NoSearchIndex: !c.SearchIndex, IndexingShare: s.fairness.Chore,
 		Unproven: backup.PlacedByHand(c.Data),
 	}

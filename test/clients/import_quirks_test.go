@@ -273,7 +273,7 @@ func TestAnImportAdvisesOnTheUsersOwnQuota(t *testing.T) {
 			source := dovecot(t, "mail_plugins = quota\nprotocol imap {\nmail_plugins = quota imap_quota\n}\nplugin {\nquota_vsizes = yes\n"+
 				"quota = count:User quota\nquota_rule = *:"+rule+"\nquota2 = count:Domain quota\nquota2_rule = *:bytes=20000000000\n}\n")
 			out := importFrom(t, source, operated(t, "quota.default = \"1000000000B\"\n"+stayLinked))
-			says(t, out, `"Domain quota" seems to be shared`)
+			says(t, out, `"Domain quota" seems to be shared`, `write "example.test" = "19531250KiB" under [quota.domains]`)
 			if advice := regexp.MustCompile(`--quota \w+`).FindAllString(out, -1); strings.Join(advice, ", ") != want {
 				t.Errorf("want the advice %q, but the import says: %s", want, out)
 			}

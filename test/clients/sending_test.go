@@ -48,7 +48,6 @@ func sendWithout(t *testing.T, down int) {
 		if reply, refused := errors.AsType[*textproto.Error](err); refused && reply.Code != 454 {
 			t.Errorf("a right password got %v", err)
 		}
-		t.Log("a login:", err)
 		return err
 	}
 	must.Eventually(t, logsIn)

@@ -304,7 +304,7 @@ func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, e
 		if err != nil {
 			return "", err
 		}
-		a.Pair = p.next()
+		a.Pair = cmp.Or(p.origins.domains.PairOf(a.Name), p.next())
 	}
 	for i, member := range a.Members {
 		if a.Members[i], err = c.keyFor(ctx, auth.NameOf(member)); err != nil {

@@ -30,6 +30,7 @@ const (
 	pairKey    = root + "pair/"    // pair -> Pair
 	placeKey   = root + "place/"   // account -> place; written with every change of the account. Aliases too: see aliasMark
 	portionKey = root + "share/"   // pair, "/", account -> Account, under each pair that has a part in it
+	domainKey  = root + "domain/"  // domain -> the pair that keeps it
 	moveKey    = root + "move/"    // account -> nothing; the accounts that are moving
 	stepKey    = root + "step/"    // pair, "/", account, " ", a random name -> Step, until a clerk has taken it
 	memberKey  = root + "member/"  // member, "*", shared mailbox -> nothing

@@ -92,6 +92,9 @@ func (c *Client) RemovePair(ctx context.Context, name string) error {
 	if err := c.checkRemovable(ctx, name); err != nil {
 		return err
 	}
+	if err := c.checkKeepsNone(ctx, name); err != nil {
+		return err
+	}
 	removed, err := c.RemovedFrom(ctx, name)
 	if err != nil {
 		return err

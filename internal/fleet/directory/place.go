@@ -18,12 +18,16 @@ type origins struct {
 	known   map[string]bool    // the directory's pairs
 	silent  string             // one of them that has not run in the fleet, or ""
 	brought map[string][]place // by name: the lone pairs that have had it
+	domains Kept
 }
 
 func (c *Client) origins(ctx context.Context) (origins, error) {
 	o := origins{known: map[string]bool{}, brought: map[string][]place{}}
 	pairs, err := c.names(ctx, pairKey)
 	if err != nil {
+		return o, err
+	}
+	if o.domains, err = c.Kept(ctx); err != nil {
 		return o, err
 	}
 	b, err := c.bulletin(ctx) // first, as a pair writes there last
@@ -45,7 +49,7 @@ func (c *Client) origins(ctx context.Context) (origins, error) {
 	return o, err
 }
 
-// keep gives a new account the pair and the key that its mail has. If it has none, the pair stays as it is, which may be "".
+// keep gives a new account the pair and the key that its mail has. If it has none, and no pair keeps its domain, its pair stays as it is, which may be "".
 func (o origins) keep(a *Account) error {
 	from := o.brought[a.Name]
 	if i := slices.IndexFunc(from, func(p place) bool { return p.pair == a.Pair }); i >= 0 {
@@ -55,7 +59,8 @@ func (o origins) keep(a *Account) error {
 	case len(from) == 0 && a.Pair == "" && o.silent != "" && len(o.known) > 1:
 		return o.errSilent(a.Name)
 	case len(from) == 0:
-		return nil
+		a.Pair = cmp.Or(a.Pair, o.domains.PairOf(a.Name))
+		return o.domains.Allows(a.Name, a.Pair)
 	case len(from) > 1:
 		return fmt.Errorf("pairs %s and %s have each brought an account %s: import its line with pair= and the one that is to serve it", from[0].pair, from[1].pair, a.Name)
 	case a.Pair != "" && a.Pair != from[0].pair:

@@ -10,11 +10,14 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/directory"
 )
 
+var errNoTakers = errors.New("no pair takes accounts; add one with `twinbox pair add`")
+
 // Planned is one move of a plan.
 type Planned struct{ Account, From, To string }
 
 // Plan returns the fewest moves that empty the draining pairs, and leave the others with
-// equally many accounts. If drain names a pair, it only empties that one. It leaves the pinned accounts where they are.
+// equally many accounts. If drain names a pair, it only empties that one. It leaves the pinned accounts where they are,
+// and takes none away from the pair that keeps its domain.
 func Plan(ctx context.Context, d *directory.Client, drain string, pinned map[string]bool) ([]Planned, error) {
 	pairs, err := d.Pairs(ctx)
 	if err != nil {
@@ -33,13 +36,17 @@ func Plan(ctx context.Context, d *directory.Client, drain string, pinned map[str
 	if err != nil {
 		return nil, err
 	}
+	kept, err := d.Kept(ctx)
+	if err != nil {
+		return nil, err
+	}
 	accounts := map[string][]string{}
 	var plan []Planned
 	for _, p := range steps {
 		names, listed := accounts[p.From]
 		if !listed {
 			if err := d.Accounts(ctx, p.From, func(a directory.Account) error {
-				if a.Move == nil && !pinned[a.Name] {
+				if a.Move == nil && !pinned[a.Name] && kept.PairOf(a.Name) != p.From {
 					names = append(names, a.Name)
 				}
 				return nil
@@ -49,6 +56,7 @@ func Plan(ctx context.Context, d *directory.Client, drain string, pinned map[str
 		}
 		if len(names) > 0 {
 			p.Account, names = names[0], names[1:]
+			p.To = cmp.Or(kept.PairOf(p.Account), p.To)
 			plan = append(plan, p)
 		}
 		accounts[p.From] = names
@@ -69,7 +77,7 @@ func balance(pairs []directory.Pair, counts []int, drain string) (steps []Planne
 		}
 	}
 	if len(takers) == 0 {
-		return nil, errors.New("no pair takes accounts; add one with `twinbox pair add`")
+		return nil, errNoTakers
 	}
 	counts = slices.Clone(counts)
 	mustGive := func(i int) int {

@@ -1,6 +1,7 @@
 package imap
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -85,8 +86,14 @@ func (s *session) deletedStorage(name string) (size int64, err error) {
 	return size, orNoFolder(err)
 }
 
-// getQuota is GETQUOTA (RFC 9208). An account has one quota root, whose name is empty.
+const domainRoot = "Domain quota"
+
+// getQuota is GETQUOTA (RFC 9208). An account's own quota root has an empty name.
 func (s *session) getQuota(root command.Folder) error {
+	if used, limit := s.srv.opts.Sharing.Domains.Of(s.account.User()); limit > 0 && root.Name == domainRoot {
+		s.out.Linef(`* QUOTA %q (STORAGE %d %d)`, domainRoot, (used+1023)/1024, limit/1024)
+		return nil
+	}
 	if root.Name != "" {
 		return no(`[NONEXISTENT] The only quota root is ""`)
 	}
@@ -124,6 +131,10 @@ func (s *session) getQuotaRoot(c command.Folder) error {
 	if owner, err := s.account.Owner(s.ctx, name); err != nil || owner.Key() != s.user.Key() {
 		s.out.Linef("* QUOTAROOT %s", s.encodeName(name))
 		return nil
+	}
+	if _, limit := s.srv.opts.Sharing.Domains.Of(s.account.User()); limit > 0 {
+		s.out.Linef(`* QUOTAROOT %s "" %q`, s.encodeName(name), domainRoot)
+		return cmp.Or(s.getQuota(command.Folder{}), s.getQuota(command.Folder{Name: domainRoot}))
 	}
 	s.out.Linef(`* QUOTAROOT %s ""`, s.encodeName(name))
 	return s.getQuota(command.Folder{})

@@ -129,7 +129,7 @@ func TestCertificateIsReloaded(t *testing.T) {
 		t.Error("started without a certificate")
 	}
 	renew(1)()
-	settings := must.Value(TLS(files, log))
+	settings := must.Value(TLS(files, log)).Config
 	expect := func(serial int64) {
 		t.Helper()
 		if got := must.Value(settings.GetCertificate(&tls.ClientHelloInfo{})).Leaf.SerialNumber.Int64(); got != serial {

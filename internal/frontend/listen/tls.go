@@ -3,29 +3,58 @@ package listen
 import (
 	"cmp"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/config"
 )
 
-// TLS returns a server's TLS settings, or nil if it has no certificate. Each handshake
-// uses the certificate that is on disk at that moment, so renewing it takes no restart.
-func TLS(files config.TLS, log *slog.Logger) (*tls.Config, error) {
+// Certificates are a server's. Each handshake uses what is on disk at that moment, so a renewal takes no restart.
+type Certificates struct {
+	// Config is nil if there is no certificate.
+	Config *tls.Config
+
+	main  *certificate
+	named atomic.Pointer[map[string]*certificate]
+}
+
+// TLS reads them all.
+func TLS(files config.TLS, log *slog.Logger) (*Certificates, error) {
+	cs := &Certificates{main: &certificate{files: config.Certificate{CertFile: files.CertFile, KeyFile: files.KeyFile}, log: log}}
 	if files.CertFile == "" {
-		return nil, nil
+		return cs, nil
 	}
-	c := &certificate{files: files, log: log}
-	if err := c.reload(); err != nil {
-		return nil, err
+	cs.Config = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: cs.choose}
+	return cs, errors.Join(cs.main.reload(), cs.SetNames(files.Names))
+}
+
+// SetNames replaces those that clients ask for by name, unless one of them can't be read.
+func (cs *Certificates) SetNames(names map[string]config.Certificate) (problems error) {
+	named := map[string]*certificate{}
+	for name, files := range names {
+		named[name] = &certificate{files: files, log: cs.main.log}
+		problems = errors.Join(problems, named[name].reload())
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: c.get}, nil
+	if problems == nil {
+		cs.named.Store(&named)
+	}
+	return problems
+}
+
+// choose goes by the name that the client asks for (RFC 6066, section 3).
+func (cs *Certificates) choose(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	name, named := strings.ToLower(hello.ServerName), *cs.named.Load()
+	_, parent, _ := strings.Cut(name, ".")
+	return cmp.Or(named[name], named["*."+parent], cs.main).get(), nil
 }
 
 type certificate struct {
-	files config.TLS
+	files config.Certificate
 	log   *slog.Logger
 
 	mu      sync.Mutex
@@ -33,14 +62,14 @@ type certificate struct {
 	current *tls.Certificate
 }
 
-func (c *certificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+func (c *certificate) get() *tls.Certificate {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// Halfway through a renewal the two files don't match, and the old pair must do.
 	if err := c.reload(); err != nil {
 		c.log.Error("keeping the certificate read earlier", "error", err)
 	}
-	return c.current, nil
+	return c.current
 }
 
 // reload parses the files if they have changed. It reports each bad version once.

@@ -6,13 +6,15 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/accounts/quota"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // Quota says how mail for a full account is refused. The zero value defers it, after the message.
 type Quota struct {
 	// Usage returns what the account with a key holds on this side, without waiting for the peer.
-	Usage func(key string) (mailbox.Usage, error)
+	Usage   func(key string) (mailbox.Usage, error)
+	Domains *quota.Domains
 	// AtRcpt refuses before the message is sent. A retry can't be recognised then.
 	AtRcpt bool
 	// Bounce, if set, says whether a refusal is for good.
@@ -45,7 +47,7 @@ func (s *Server) Refusal(account auth.Account, size int64) string {
 // judgeRoom returns try's error. Before a full account's mail bounces, this side learns the peer's changes and tries
 // again, as the owner or the operator may have made room there.
 func (s *Server) judgeRoom(owner auth.Account, try func(mailbox.Quota) error) error {
-	refusal := try(owner.Limit(s.opts.MaxAccountMessages))
+	refusal := try(s.limit(owner))
 	if !s.mayBounce(refusal) {
 		return refusal
 	}
@@ -63,10 +65,14 @@ func (s *Server) judgeRoom(owner auth.Account, try func(mailbox.Quota) error) er
 		}
 	}
 	// The link may have ended meanwhile, and with it the wait.
-	if refusal = try(owner.Limit(s.opts.MaxAccountMessages)); s.mayBounce(refusal) {
+	if refusal = try(s.limit(owner)); s.mayBounce(refusal) {
 		return errSurelyFull
 	}
 	return refusal
+}
+
+func (s *Server) limit(owner auth.Account) mailbox.Quota {
+	return s.opts.Quota.Domains.Narrow(owner, owner.Limit(s.opts.MaxAccountMessages))
 }
 
 func (s *Server) mayBounce(refusal error) bool {

@@ -96,7 +96,7 @@ func TestWhatIsNotCarriedIsRanked(t *testing.T) {
 	_, text := load(t, "log_path = /var/log/mail\nimap_id_send = name *\nplugin {\n  fts = solr\n  imapsieve_mailbox1_name = Junk\n"+
 		"  quota2 = dict:Domain quota:%d:proxy::sql\n  mail_crypt_global_private_key = hush\n}\n")
 	rest := text
-	for _, want := range []string{"[junk]", "NOT CARRIED", "clear text", "mail_crypt_global_private_key = ...", "none for a domain", "quota2", "fts",
+	for _, want := range []string{"[junk]", "NOT CARRIED", "clear text", "mail_crypt_global_private_key = ...", "rules on quotas", "quota2", "fts",
 		"NOT CARRIED", "imap_id_send", "NOT CARRIED", "log_path"} {
 		var found bool
 		if _, rest, found = strings.Cut(rest, want); !found {

@@ -11,6 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/ops/manage"
 	"twinbox.dev/twinbox/internal/support/amount"
+	"twinbox.dev/twinbox/internal/support/domain"
 )
 
 // root is one of the source's quotas (RFC 9208). A limit of 0 is none.
@@ -21,6 +22,11 @@ type root struct {
 
 // quotaUnit is that of STORAGE (section 5.1). Servers round to it either way.
 const quotaUnit = 1024
+
+// differsFrom reports whether it limits storage, and to something else.
+func (r root) differsFrom(limit int64) bool {
+	return r.bytes > 0 && max(r.bytes-limit, limit-r.bytes) >= quotaUnit
+}
 
 // roots returns the inbox's, in the source's order.
 func (c *session) roots() (roots []root, err error) {
@@ -88,8 +94,14 @@ func quotaAdvice(account string, roots []root, ours manage.Quota) (notes []strin
 	for i, r := range roots {
 		if i == own {
 			theirs = r
-		} else if r.bytes > 0 || r.messages > 0 {
-			notes = append(notes, fmt.Sprintf("the source's quota %q seems to be shared with other accounts, and has no counterpart here", r.name))
+			continue
+		}
+		shared := fmt.Sprintf("the source's quota %q seems to be shared with other accounts", r.name)
+		if r.differsFrom(ours.DomainLimit) {
+			notes = append(notes, fmt.Sprintf("%s: if it is the domain's, write %q = %q under [quota.domains]", shared, domain.Of(account), config.Size(r.bytes)))
+		}
+		if r.messages > 0 {
+			notes = append(notes, shared+", and its limit on messages has no counterpart here")
 		}
 	}
 	advise := func(difference, flag string, value any) {
@@ -98,7 +110,7 @@ func quotaAdvice(account string, roots []root, ours manage.Quota) (notes []strin
 	switch {
 	case theirs.bytes == 0 && ours.Limit > 0:
 		advise(fmt.Sprintf("it has no quota at the source, but one of %v here", config.Size(ours.Limit)), "--quota", "unlimited")
-	case theirs.bytes > 0 && max(theirs.bytes-ours.Limit, ours.Limit-theirs.bytes) >= quotaUnit:
+	case theirs.differsFrom(ours.Limit):
 		advise(fmt.Sprintf("the source's quota of %v was not carried", config.Size(theirs.bytes)), "--quota", config.Size(theirs.bytes))
 	}
 	if theirs.messages > 0 && theirs.messages != ours.MessageLimit {

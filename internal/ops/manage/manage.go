@@ -17,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/support/domain"
 )
 
 // Server is what the work needs of one side.
@@ -48,9 +49,9 @@ const (
 // Request is one command, for one account or for all of a pair's.
 type Request struct {
 	Verb    Verb   `json:"verb"`
-	Account string `json:"account,omitempty"` // its name
+	Account string `json:"account,omitempty"` // its name, or '*@' and a domain
 	All     bool   `json:"all,omitempty"`
-	// Among narrows All to these names, of which the pair need not have any.
+	// Among narrows All, or a domain, to these names, of which the pair need not have any.
 	Among []string `json:"among,omitempty"`
 	Query Query    `json:"query,omitzero"`
 	Into  string   `json:"into,omitempty"` // for Move and Undelete
@@ -66,6 +67,9 @@ type Request struct {
 
 // Check refuses a request that is incomplete, or could easily take more than was meant.
 func (r Request) Check() error {
+	if _, err := domain.InPattern(r.Account); err != nil {
+		return err
+	}
 	switch _, err := mailbox.ParseRightsChange(r.Rights); {
 	case err != nil:
 		return err
@@ -81,6 +85,21 @@ func (r Request) Check() error {
 		return errors.New("say which messages, or give --every-message")
 	}
 	return r.Query.check()
+}
+
+// Domain returns the one whose accounts the request is about, or "".
+func (r Request) Domain() string {
+	name, _ := domain.InPattern(r.Account) // Check reports that
+	return name
+}
+
+// Many reports whether the request is about all accounts, or all of a domain.
+func (r Request) Many() bool { return r.All || r.Domain() != "" }
+
+// Covers returns a test of whether a request about many accounts is about one.
+func (r Request) Covers() func(name string) bool {
+	of := r.Domain()
+	return func(name string) bool { return r.All || domain.Of(name) == of }
 }
 
 func (r Request) changes() bool { return r.Verb == Move || r.Verb == Expunge }
@@ -108,6 +127,9 @@ type Quota struct {
 	// DeletedBytes is the deleted mail that this side keeps, which doesn't count.
 	DeletedBytes int64 `json:"deleted_bytes,omitempty"`
 	LegalHold    bool  `json:"legal_hold,omitempty"`
+	// These are for all accounts of its domain on this pair, if that has a quota.
+	DomainBytes int64 `json:"domain_bytes,omitempty"`
+	DomainLimit int64 `json:"domain_quota,omitempty"`
 }
 
 // Folder is a folder's summary.
@@ -132,10 +154,13 @@ type job struct {
 var errApart = errors.New("the sides are apart, and looking at a folder on both would have its new mail renumbered: wait, or give --apart")
 
 func (j job) names() []string {
-	if !j.All {
+	if !j.Many() {
 		return []string{j.Account}
 	}
-	return slices.DeleteFunc(slices.Clone(j.Names()), func(name string) bool { return len(j.Among) > 0 && !slices.Contains(j.Among, name) })
+	covers := j.Covers()
+	return slices.DeleteFunc(slices.Clone(j.Names()), func(name string) bool {
+		return !covers(name) || len(j.Among) > 0 && !slices.Contains(j.Among, name)
+	})
 }
 
 func (j job) run(ctx context.Context, names []string) {
@@ -174,7 +199,7 @@ func (j job) forAccount(ctx context.Context, name string) error {
 		return fmt.Errorf("there is no folder %q to move to", into)
 	}
 	folders := slices.DeleteFunc(tree.Folders, func(f backend.Folder) bool { return !j.Query.takesFolder(f.Name, f.Use) || f.Name == into })
-	if len(folders) == 0 && !j.All {
+	if len(folders) == 0 && !j.Many() {
 		return errors.New("no folder matches --folder; see `twinbox folders`")
 	}
 	for _, f := range folders {
@@ -193,8 +218,9 @@ func (j job) showQuota(owner auth.Account) error {
 	if err == nil {
 		err = j.Node.Consult(owner.Key(), func(a replica.Reader) { has = a.Overview() })
 	}
+	domainBytes, domainLimit := j.Sharing.Domains.Of(owner)
 	if limit := owner.Limit(j.MaxMessages); err == nil {
-		j.emit(Line{Quota: &Quota{owner.Name, used.Bytes, used.Messages, limit.Bytes, limit.Messages, has.Bin.Bytes, has.Held}})
+		j.emit(Line{Quota: &Quota{owner.Name, used.Bytes, used.Messages, limit.Bytes, limit.Messages, has.Bin.Bytes, has.Held, domainBytes, domainLimit}})
 	}
 	return err
 }
@@ -214,7 +240,7 @@ func (j job) forFolder(ctx context.Context, account backend.Account, of auth.Acc
 	matcher := j.Query.matcher()
 	var inquiries []backend.Inquiry
 	for _, term := range matcher.terms {
-		inquiries = append(inquiries, backend.Inquiry{Term: term, Turn: backend.Unpaced, Passing: j.All})
+		inquiries = append(inquiries, backend.Inquiry{Term: term, Turn: backend.Unpaced, Passing: j.Many()})
 	}
 	err := eachBatch(ctx, account, f.Name, inquiries, func(ref backend.Ref, entries []mailbox.Entry) (err error) {
 		var found []*Message

@@ -1,0 +1,33 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// keepCountingDomains follows which accounts count towards which domain's quota. It rests as keepRechecking does.
+func (s *Server) keepCountingDomains(ctx context.Context, n *node.Node) {
+	names := s.manager(n).Names
+	for {
+		began, c := time.Now(), s.latest.Load().Quota
+		var accounts []auth.Account
+		if len(c.Domains) > 0 {
+			for _, name := range names() {
+				if a, here := s.accounts.Here(name); here {
+					accounts = append(accounts, a)
+				}
+			}
+		}
+		s.domains.Follow(accounts, c.OfDomain, n.Weigh)
+		sleep.For(ctx, 4*time.Since(began))
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.domainsInDoubt:
+		}
+	}
+}
