@@ -134,6 +134,7 @@ func (c accountListCommand) print(out io.Writer, r auth.Record, pair string) err
 	if c.omits(r.Name) {
 		return nil
 	}
+	rules := r.AllRules()
 	if c.JSON {
 		return json.NewEncoder(out).Encode(struct {
 			Name      string    `json:"name"`
@@ -143,7 +144,11 @@ func (c accountListCommand) print(out io.Writer, r auth.Record, pair string) err
 			Members   []string  `json:"members,omitempty"`
 			Held      auth.Hold `json:"held,omitempty"`
 			Unlimited bool      `json:"quota_unlimited,omitempty"`
-		}{r.Name, pair, auth.OwnLimit(r.Quota), auth.OwnLimit(r.MessageQuota), r.MemberNames(), r.Held, r.Quota == auth.Unlimited})
+			Locked    bool      `json:"locked,omitempty"`
+			Denied    []string  `json:"denied,omitempty"`
+			Apps      []string  `json:"app_passwords,omitempty"`
+		}{r.Name, pair, auth.OwnLimit(r.Quota), auth.OwnLimit(r.MessageQuota), r.MemberNames(), r.Held, r.Quota == auth.Unlimited,
+			rules.Lock, rules.Deny.Names(), rules.Apps.Names()})
 	}
 	line := r.Name
 	if pair != "" {
@@ -159,6 +164,15 @@ func (c accountListCommand) print(out io.Writer, r auth.Record, pair string) err
 	}
 	if len(r.Members) > 0 {
 		line += "  shared by " + strings.Join(r.MemberNames(), ", ")
+	}
+	if rules.Lock {
+		line += "  locked"
+	}
+	if rules.Deny != 0 {
+		line += "  denied " + rules.Deny.String()
+	}
+	if len(rules.Apps) > 0 {
+		line += "  app passwords " + strings.Join(rules.Apps.Names(), ", ")
 	}
 	if r.Held != "" {
 		line += "  on hold: " + string(r.Held)

@@ -28,15 +28,17 @@ func (q *quotaFlag) UnmarshalText(text []byte) error {
 
 type accountSetCommand struct {
 	accountFlags
-	Name         string     `arg:"" help:"The account, or '*@example.org' for each of a domain."`
-	Quota        *quotaFlag `placeholder:"SIZE" help:"The most mail that it may hold, such as 2GiB, or unlimited. 0 is the server's quota.default."`
-	Messages     *uint32    `placeholder:"N" help:"The most messages that it may hold. 0 is the server's max_account_messages."`
-	AddMember    []string   `placeholder:"NAME" help:"Let these accounts open it with their own passwords."`
-	RemoveMember []string   `placeholder:"NAME" help:"Shut these out, and end their sessions in it."`
-	LegalHold    *bool      `negatable:"release-legal-hold" help:"Keep all of its mail, even what is deleted, until the hold is released."`
-	Key          string     `placeholder:"KEY" help:"Hold or release an earlier owner of the name; see account list --removed."`
-	DryRun       bool       `help:"Only print the account as it would be."`
-	JSON         bool       `help:"Print it as JSON."`
+	Name         string        `arg:"" help:"The account, or '*@example.org' for each of a domain."`
+	Quota        *quotaFlag    `placeholder:"SIZE" help:"The most mail that it may hold, such as 2GiB, or unlimited. 0 is the server's quota.default."`
+	Messages     *uint32       `placeholder:"N" help:"The most messages that it may hold. 0 is the server's max_account_messages."`
+	AddMember    []string      `placeholder:"NAME" help:"Let these accounts open it with their own passwords."`
+	RemoveMember []string      `placeholder:"NAME" help:"Shut these out, and end their sessions in it."`
+	Deny         auth.Services `placeholder:"SERVICES" help:"Refuse its logins to some of imap,pop3,sieve,smtp, and end those sessions."`
+	Allow        auth.Services `placeholder:"SERVICES" help:"Allow them again."`
+	LegalHold    *bool         `negatable:"release-legal-hold" help:"Keep all of its mail, even what is deleted, until the hold is released."`
+	Key          string        `placeholder:"KEY" help:"Hold or release an earlier owner of the name; see account list --removed."`
+	DryRun       bool          `help:"Only print the account as it would be."`
+	JSON         bool          `help:"Print it as JSON."`
 }
 
 func (c accountSetCommand) Run() error {
@@ -70,38 +72,50 @@ func (c accountSetCommand) Run() error {
 
 // set changes one account.
 func (c accountSetCommand) set(out io.Writer) error {
-	s := auth.Settings{Quota: (*int64)(c.Quota), Add: c.AddMember, Remove: c.RemoveMember}
+	rules, err := auth.ChangeSwitches(c.Deny, c.Allow)
+	if err != nil {
+		return err
+	}
+	s := auth.Settings{Quota: (*int64)(c.Quota), Add: c.AddMember, Remove: c.RemoveMember, Rules: rules}
 	if c.Messages != nil {
 		s.MessageQuota = new(int64(*c.Messages))
 	}
-	changes := s.Quota != nil || s.MessageQuota != nil || len(s.Add)+len(s.Remove) > 0
+	changes := s.ChangesQuotaOrMembers() || len(rules) > 0
 	switch {
 	case changes && (c.LegalHold != nil || c.Key != ""):
 		return errors.New("a legal hold, with its --key, takes a command of its own")
 	case c.LegalHold != nil:
 		return c.setLegalHold(*c.LegalHold)
 	case !changes:
-		return errors.New("give --quota, --messages, --add-member, --remove-member, --legal-hold or --release-legal-hold")
+		return errors.New("give --quota, --messages, --add-member, --remove-member, --deny, --allow, --legal-hold or --release-legal-hold")
 	}
-	var r auth.Record
-	var pair string
-	inFile := func(at side) (err error) {
-		r, err = at.Set(c.Name, s, c.DryRun)
-		return err
-	}
-	inFleet := func(ctx context.Context, d *directory.Client) error {
-		a, err := d.Set(ctx, c.Name, s, c.DryRun)
-		r, pair = a.Record(), a.Pair
-		return err
-	}
-	var err error
-	if c.DryRun {
-		err = c.with(inFile, inFleet)
-	} else {
-		err = c.edit("set", c.Name, inFile, inFleet)
-	}
+	r, pair, err := c.apply("set", c.Name, s, c.DryRun)
 	if err != nil {
 		return err
 	}
 	return accountListCommand{JSON: c.JSON}.print(out, r, pair)
+}
+
+// apply returns the account as it then is, and in a fleet its pair.
+func (f accountFlags) apply(verb, name string, s auth.Settings, dryRun bool) (r auth.Record, pair string, err error) {
+	inFile := func(at side) (err error) {
+		if len(s.Rules) > 0 {
+			err = f.checkObeyed(at)
+		}
+		if err == nil {
+			r, err = at.Set(name, s, dryRun)
+		}
+		return err
+	}
+	inFleet := func(ctx context.Context, d *directory.Client) error {
+		a, err := d.Set(ctx, name, s, dryRun)
+		r, pair = a.Record(), a.Pair
+		return err
+	}
+	if dryRun {
+		err = f.with(inFile, inFleet)
+	} else {
+		err = f.edit(verb, name, inFile, inFleet)
+	}
+	return r, pair, err
 }

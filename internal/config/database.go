@@ -40,6 +40,11 @@ type LDAP struct {
 	CAFile   string `toml:"ca_file"`
 	Base     string `toml:"base"`
 	Disabled string `toml:"disabled"` // a filter
+	// Each of these, if it is given, is a filter for the accounts that may use a service.
+	EnableIMAP  string `toml:"enable_imap"`
+	EnablePOP3  string `toml:"enable_pop3"`
+	EnableSieve string `toml:"enable_sieve"`
+	EnableSMTP  string `toml:"enable_smtp"`
 	// IgnoreReferrals lead to no account. While there is any other, no name is certainly unknown.
 	IgnoreReferrals []string `toml:"ignore_referrals"`
 	// LoginByBind has the server check passwords, in place of Attributes.Password.
@@ -55,6 +60,8 @@ type LDAP struct {
 		Aliases   string `toml:"aliases"`
 		ID        string `toml:"id"`
 		AllowNets string `toml:"allow_nets"`
+
+		AppPasswords string `toml:"app_passwords"`
 	} `toml:"attributes"`
 }
 

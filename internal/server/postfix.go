@@ -31,9 +31,10 @@ func (s *Server) servePostfix(ps ports, deliveries *lmtp.Server) (stop func()) {
 	var work sync.WaitGroup
 	// Our listeners fail only by being closed.
 	if ps.sasl.Listener != nil {
-		sasl := &postfix.SASL{Login: s.accounts.Login, Identity: s.identity, Log: s.mailLog}
+		senders := s.accounts.For(auth.SMTP)
+		sasl := &postfix.SASL{Login: senders.Login, Identity: s.identity, Log: s.mailLog}
 		if s.accounts.TakesTokens() {
-			sasl.LoginWithToken = s.accounts.LoginWithToken
+			sasl.LoginWithToken = senders.LoginWithToken
 		}
 		work.Go(func() { _ = sasl.Serve(ctx, ps.sasl) })
 	}

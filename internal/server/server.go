@@ -265,7 +265,7 @@ func unlessStopped(ctx context.Context, patience time.Duration, work func() erro
 func (s *Server) imapServer(n *node.Node) *imap.Server {
 	c := s.config
 	return imap.NewServer(imap.Options{
-		Store: n, Auth: s.accounts, TLS: s.tls, Log: s.log, MailLog: s.mailLog, Version: s.version, Fairness: s.fairness, Sharing: s.sharing(),
+		Store: n, Auth: s.accounts.For(auth.IMAP), TLS: s.tls, Log: s.log, MailLog: s.mailLog, Version: s.version, Fairness: s.fairness, Sharing: s.sharing(),
 		PlainFrom: s.among(func(c *config.Config) config.Networks { return c.IMAP.PlainFrom }), CatchingUp: n.CatchingUp,
 		Limits: imap.Limits{
 			Connections: c.IMAP.MaxConnections, AccountConnections: c.IMAP.MaxAccountConnections, AccountMessages: c.MaxAccountMessages,

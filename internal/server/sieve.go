@@ -46,7 +46,7 @@ func (s *Server) serveSieve(ps ports, n *node.Node) (stop func()) {
 	work.Go(func() { broken.Watch(stopping, func() []string { return s.keysOf(s.manager(n).Names()) }) })
 	if ps.sieve.Listener != nil {
 		editors := manage.NewServer(manage.Options{
-			Site: s.sieveSite(), Store: n, Auth: s.accounts, Fairness: s.fairness, TLS: s.tls, Identity: s.identity, MailLog: s.mailLog,
+			Site: s.sieveSite(), Store: n, Auth: s.accounts.For(auth.Sieve), Fairness: s.fairness, TLS: s.tls, Identity: s.identity, MailLog: s.mailLog,
 			PlainFrom: s.among(func(c *config.Config) config.Networks { return c.Sieve.PlainFrom }),
 			Strangers: c.Login.MaxAddressConnections,
 		})

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -387,14 +386,7 @@ func TestANewMachineTakesItsPeersCopyWhileTheDatabaseIsAway(t *testing.T) {
 	s.awaitCalm()
 
 	s.db.kill()
-	s.B.Kill()
-	for _, pattern := range []string{s.B.Witness + "*", copyOf(s.B) + "*"} {
-		for _, path := range must.Value(filepath.Glob(pattern)) {
-			must.Succeed(t, os.RemoveAll(path))
-		}
-	}
-	write(t, copyOf(s.B), "")
-	must.Succeed(t, errors.Join(s.B.Wipe(), s.B.Start()))
+	s.replaceB("")
 	must.Await(t, "the new side has the mail", func() bool {
 		_, n := login(s.B, "anne@x", "a")
 		return n == 2

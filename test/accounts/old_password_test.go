@@ -49,6 +49,12 @@ func saslAdmits(address, plain string) bool {
 // comesToAdmit waits until every port of the sides admits each user with the password, or until none does.
 func comesToAdmit(t *testing.T, sides []*pair.Server, admits bool, password, users string) {
 	t.Helper()
+	comesToOpen(t, sides, map[bool]string{true: "imap pop3 sieve smtp"}[admits], password, users)
+}
+
+// comesToOpen waits until just some services admit each user with the password.
+func comesToOpen(t *testing.T, sides []*pair.Server, services, password, users string) {
+	t.Helper()
 	must.Eventually(t, func() error {
 		var all errgroup.Group
 		for user := range strings.FieldsSeq(users) {
@@ -58,12 +64,13 @@ func comesToAdmit(t *testing.T, sides []*pair.Server, admits bool, password, use
 			}
 			for _, s := range sides {
 				for port, try := range map[string]func() bool{
-					"IMAP":        says(s.IMAP, "a AUTHENTICATE PLAIN "+plain+"\r\nb LOGOUT\r\n", "\na OK"),
-					"POP3":        says(s.POP3, "AUTH PLAIN "+plain+"\r\nQUIT\r\n", "+OK Logged in"),
-					"ManageSieve": says(s.Sieve, `AUTHENTICATE "PLAIN" "`+plain+"\"\r\nLOGOUT\r\n", `OK "Logged in"`),
-					"SASL":        func() bool { return saslAdmits(s.POP3S, plain) },
+					"imap":  says(s.IMAP, "a AUTHENTICATE PLAIN "+plain+"\r\nb LOGOUT\r\n", "\na OK"),
+					"pop3":  says(s.POP3, "AUTH PLAIN "+plain+"\r\nQUIT\r\n", "+OK Logged in"),
+					"sieve": says(s.Sieve, `AUTHENTICATE "PLAIN" "`+plain+"\"\r\nLOGOUT\r\n", `OK "Logged in"`),
+					"smtp":  func() bool { return saslAdmits(s.POP3S, plain) },
 				} {
 					all.Go(func() error {
+						admits := strings.Contains(services, port)
 						if try() != admits {
 							return fmt.Errorf("side %v's %s admits %s with %q: %v", s.Side, port, user, password, !admits)
 						}

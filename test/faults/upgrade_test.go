@@ -31,6 +31,8 @@ func TestAnUpgradeFromTheLastRelease(t *testing.T) {
 		upgradeInTurn(s)
 	})
 	t.Run("its backups are continued and restored", func(t *testing.T) { continueBackups(t, old) })
+	t.Run("a lock is refused, or reaches the side once it is upgraded", func(t *testing.T) { lockBetweenReleases(t, old) })
+	t.Run("a fleet takes no switch that a server would ignore", func(t *testing.T) { switchInAFleetOfTwoReleases(t, old) })
 	t.Run("half done survives faults", func(t *testing.T) { faultsBetweenReleases(onProgram(t, old, "")) })
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/textproto"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -103,6 +104,34 @@ func TestSendersLogInThroughPostfix(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestPostfixObeysLoginRules(t *testing.T) {
+	ann := pair.User(0)
+	bare, domain, _ := strings.Cut(ann, "@")
+	p, mta := startSubmission(t, fmt.Sprintf("login.default_domain = %q", domain))
+	account := func(args ...string) string {
+		command := exec.Command(pairtest.Program(t), append(append([]string{"account"}, args...), "--config", p.A.ConfigFile)...)
+		return strings.TrimSpace(string(must.Get(command.Output())(t)))
+	}
+	gets := func(password, code string) {
+		t.Helper()
+		must.Await(t, "AUTH gets "+code, func() bool {
+			return strings.HasPrefix(dial(t, mta, "192.0.2.1").say("AUTH PLAIN "+plain(bare, password)), code)
+		})
+	}
+	phone := account("app-password", "add", ann, "phone")
+	account("set", ann, "--deny", "imap,pop3,sieve")
+	dial(t, mta, "192.0.2.1").expect(t, "AUTH PLAIN "+plain(bare, phone), "235", "MAIL FROM:<"+ann+">", "250", "RCPT TO:<friend@elsewhere.test>", "250")
+	mta.AwaitLogged(t, "sasl_username="+ann, 1)
+	account("app-password", "revoke", ann, "phone")
+	gets(phone, "535")
+	account("set", ann, "--deny", "smtp")
+	gets(pair.Password, "535")
+	account("set", ann, "--allow", "smtp")
+	gets(pair.Password, "235")
+	account("lock", ann)
+	gets(pair.Password, "535")
 }
 
 func TestSendersLogInThroughPostfixWithTokens(t *testing.T) {

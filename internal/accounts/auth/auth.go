@@ -43,7 +43,9 @@ type Record struct {
 	Locked   bool     // not even a token lets its owner in, but its members may open it
 	Held     Hold     // "" unless its mail is deferred
 	Aliases  []Alias
-	// FromDatabase says that a database has the last word on all of this but the key and the members.
+	Rules    Rules // its own
+	Listed   Rules // its database's
+	// FromDatabase says that a database has the last word on all of this but the key, the members and Rules.
 	FromDatabase bool
 	ID           string // HashID of the database's stable id, if it has one
 	// FormerIDs are those of the name's earlier owners, which a replica that is behind may still give.
@@ -52,9 +54,10 @@ type Record struct {
 	LastPassword string
 	// OtherNames are those of its Aliases that the database gives as names too, in no order. Only an answer has them.
 	OtherNames []string
-	// These have the members' passwords and networks by name, if the members may be unknown to the source.
+	// These have the members' passwords, networks and AllRules by name, if the members may be unknown to the source.
 	MemberPasswords map[string]string
 	MemberNets      map[string][]string
+	MemberRules     map[string]Rules
 	// EarlierHash is how the same password was stored before. Sessions that it let in go on.
 	EarlierHash string
 }
@@ -97,7 +100,8 @@ type Accounts struct {
 	source   Source
 	verifier *verifier
 	throttle *throttle
-	quota    int64 // of accounts that have none of their own
+	quota    int64    // of accounts that have none of their own
+	service  Services // that logins are for
 	domain   DefaultDomain
 	binds    Binds
 	masters  Masters
@@ -106,7 +110,7 @@ type Accounts struct {
 
 // New returns the accounts of a source.
 func New(source Source) *Accounts {
-	return &Accounts{source: source, verifier: newVerifier(), throttle: newThrottle(FailureLimits{})}
+	return &Accounts{source: source, service: everyService, verifier: newVerifier(), throttle: newThrottle(FailureLimits{})}
 }
 
 // SetFailureLimits replaces the defaults. Call it before any Login.
@@ -203,11 +207,19 @@ func (a *Accounts) throttled(ctx context.Context, remote net.Addr, user string, 
 }
 
 func (a *Accounts) login(ctx context.Context, try *attempt, from netip.Addr, name, user, password string) (Grant, error) {
-	account, holder, err := admit(a.find, name, user, from)
+	account, holder, err := admit(a.find, name, user, from, a.service)
 	if err != nil {
 		return Grant{}, err
 	}
-	grant := Grant{account, user, from, byPassword, holder.Password}
+	grant := Grant{Account: account, user: user, from: from, service: a.service, by: byApp}
+	grant.app, grant.password = holder.findApp(func(stored string) bool {
+		try.missed = true // as after a proof, a guesser needn't wait for the slow hash to know
+		return a.verifier.verify(ctx, try, claim{whose: whose{user: user}, hash: stored, password: password}) == nil
+	})
+	if grant.app != "" {
+		return grant, nil
+	}
+	grant.by, grant.password = byPassword, holder.Password
 	if err := a.check(ctx, try, holder, newClaim(grant, password)); err != nil {
 		return Grant{}, err
 	}

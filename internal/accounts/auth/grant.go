@@ -13,7 +13,9 @@ type Grant struct {
 	Account
 	user     string // canonical; of a shared mailbox, the member
 	from     netip.Addr
+	service  Services
 	by       means
+	app      string // the name of an app password
 	password string // as stored
 }
 
@@ -22,6 +24,7 @@ type means int
 
 const (
 	byPassword means = iota
+	byApp
 	byToken
 	byMaster // with a master user's password
 )
@@ -45,32 +48,40 @@ func (a *Accounts) Holds(g Grant) bool {
 	}
 	if g.by == byMaster {
 		r, err := source.Current(g.Name)
-		master, found := a.masters.master(g.user, g.from)
+		master, found := a.masters.master(g.user, g.from, g.service)
 		return err == nil && r.Held == "" && r.Key() == g.Key() && found && master.Password == g.password
 	}
-	account, holder, err := admit(source.Current, g.Name, g.user, g.from)
-	if err != nil || account.Key() != g.Key() || holder.shutOut() {
+	account, holder, err := admit(source.Current, g.Name, g.user, g.from, g.service)
+	if err != nil || account.Key() != g.Key() {
 		return false
+	}
+	if g.by == byApp {
+		return holder.hasApp(g.password)
 	}
 	return g.by == byToken || holder.Password != "" && (holder.Password == g.password || holder.EarlierHash == g.password)
 }
 
 // admit checks all of a login but the password. It returns the account, and the
 // record whose password must be given: the account's own, or a member's.
-func admit(find func(name string) (Record, error), name, user string, from netip.Addr) (_ Account, holder Record, err error) {
+func admit(find func(name string) (Record, error), name, user string, from netip.Addr, service Services) (_ Account, holder Record, err error) {
 	r, err := find(name)
 	if holder = r; err == nil && user != r.Name {
 		holder, err = member(find, r, user)
 	}
-	if err == nil && (r.Disabled || !r.allows(from) || !holder.allows(from) || r.Held+holder.Held != "") {
+	if err == nil && (r.refuses(from, service) || holder.refuses(from, service) || holder.Locked) {
 		err = ErrDenied
 	}
 	return r.Account, holder, err
 }
 
+func (r Record) refuses(from netip.Addr, service Services) bool {
+	return r.Disabled || r.Held != "" || !r.allows(from) || r.bars(service)
+}
+
 func member(find func(name string) (Record, error), shared Record, name string) (Record, error) {
 	if password, carried := shared.MemberPasswords[name]; carried {
-		return Record{Account: Account{Name: name, AssignedKey: memberKey(shared, name)}, Password: password, Disabled: password == "", Nets: shared.MemberNets[name]}, nil
+		return Record{Account: Account{Name: name, AssignedKey: memberKey(shared, name)}, Password: password, Disabled: password == "",
+			Nets: shared.MemberNets[name], Rules: shared.MemberRules[name]}, nil
 	} else if len(shared.Members) == 0 || len(shared.MemberPasswords) > 0 {
 		return Record{}, ErrDenied
 	}

@@ -101,6 +101,10 @@ func (r *Record) parseField(pair string) error {
 		r.Nets = strings.Split(value, ",")
 	case noLoginKey:
 		r.Disabled = true
+	case lockKey, denyKey, appsKey:
+		return r.Rules.parseField(key, value)
+	case listedPrefix + denyKey, listedPrefix + appsKey:
+		return r.Listed.parseField(strings.TrimPrefix(key, listedPrefix), value)
 	case aliasesKey:
 		for alias := range strings.SplitSeq(value, ",") {
 			r.Aliases = append(r.Aliases, parseAlias(alias))
@@ -218,6 +222,7 @@ func (r Record) Line() string {
 	if r.LastPassword != "" {
 		extra = append(extra, lastKey+"="+r.LastPassword)
 	}
+	extra = append(append(extra, r.Rules.fields("")...), r.Listed.fields(listedPrefix)...)
 	line := r.Name + ":" + r.Password
 	if r.Locked {
 		line = r.Name + ":!"

@@ -18,26 +18,26 @@ type Masters struct {
 func (a *Accounts) SetMasters(m Masters) { a.masters = m }
 
 // master returns the line of a master user who may log in from an address.
-func (m Masters) master(user string, from netip.Addr) (Record, bool) {
+func (m Masters) master(user string, from netip.Addr, service Services) (Record, bool) {
 	if m.File == nil {
 		return Record{}, false
 	}
 	m.File.Look()
 	r, err := m.File.Current(user)
-	return r, err == nil && r.Password != "" && r.allows(from)
+	return r, err == nil && r.Password != "" && r.allows(from) && !r.bars(service)
 }
 
 // loginAsMaster opens an account even if its owner can't: that is what a master user is for.
 func (a *Accounts) loginAsMaster(ctx context.Context, try *attempt, from netip.Addr, name, user, password string) (Grant, error) {
-	master, found := a.masters.master(user, from)
+	master, found := a.masters.master(user, from, a.service)
 	if !found && user != a.domain.Complete(user) {
 		user = a.domain.Complete(user)
-		master, found = a.masters.master(user, from)
+		master, found = a.masters.master(user, from, a.service)
 	}
 	if !found {
 		return Grant{}, ErrDenied
 	}
-	grant := Grant{user: user, from: from, by: byMaster, password: master.Password}
+	grant := Grant{user: user, from: from, service: a.service, by: byMaster, password: master.Password}
 	if err := a.verifier.verify(ctx, try, newClaim(grant, password)); err != nil {
 		try.missed = try.missed || errors.Is(err, ErrDenied) // it counts even if the login goes on to be told to try again
 		return Grant{}, err

@@ -179,14 +179,17 @@ func (a *Accounts) DropVoidProofs() {
 	ps.compact()
 }
 
-// stillStored looks wherever a login may have found the user's password. A record that is missing has none.
+// stillStored looks wherever a login may have found the user's password. A record that is missing or has a lock has none.
 func (a *Accounts) stillStored(p *proof) bool {
 	source, follows := a.source.(Follower)
 	if !follows {
 		return true
 	}
 	own, _ := source.Current(p.user)
-	passwords := []string{own.Password}
+	var passwords []string
+	if !own.Rules.Lock {
+		passwords = append(passwords, own.Password)
+	}
 	if p.account != "" {
 		shared, _ := source.Current(p.account)
 		passwords = append(passwords, shared.MemberPasswords[p.user])

@@ -14,6 +14,12 @@ var ErrNoMember = errors.New("no member")
 type Settings struct {
 	Quota, MessageQuota *int64
 	Add, Remove         []string // members' names
+	Rules               RuleChanges
+}
+
+// ChangesQuotaOrMembers reports whether it has more than Rules.
+func (s Settings) ChangesQuotaOrMembers() bool {
+	return s.Quota != nil || s.MessageQuota != nil || len(s.Add)+len(s.Remove) > 0
 }
 
 // Apply changes a record. keyOf returns the key of the account that has a name.
@@ -21,6 +27,10 @@ func (s Settings) Apply(r *Record, keyOf func(name string) (string, error)) erro
 	if r.FromDatabase && (s.Quota != nil || s.MessageQuota != nil) {
 		return ErrFromDatabase
 	}
+	if err := s.Rules.check(*r); err != nil {
+		return err
+	}
+	r.Rules = r.Rules.With(s.Rules)
 	if s.Quota != nil {
 		r.Quota = *s.Quota
 	}
@@ -50,12 +60,17 @@ func (s Settings) Apply(r *Record, keyOf func(name string) (string, error)) erro
 
 // WithSettings returns a line with the quota and the members of a record, and the rest as it was.
 func WithSettings(line string, r Record) string {
-	fields := strings.SplitN(strings.TrimRight(line, "\r\n"), ":", extraField+1)
-	fields = append(fields, make([]string, extraField+1-len(fields))...)
-	kept := slices.DeleteFunc(strings.Fields(fields[extraField]), func(pair string) bool {
+	_, settings, _ := ParseLine(Record{Account: Account{Name: r.Name, Quota: r.Quota, MessageQuota: r.MessageQuota}, Members: r.Members}.Line())
+	return replaceFields(line, strings.Fields(settings), func(pair string) bool {
 		return strings.HasPrefix(quotaRuleIn(pair), "*:") || strings.HasPrefix(pair, membersKey+"=")
 	})
-	_, settings, _ := ParseLine(Record{Account: Account{Name: r.Name, Quota: r.Quota, MessageQuota: r.MessageQuota}, Members: r.Members}.Line())
-	fields[extraField] = strings.TrimSpace(settings + " " + strings.Join(kept, " "))
+}
+
+// replaceFields puts some extra fields first, in place of those that are outdated.
+func replaceFields(line string, fresh []string, outdated func(pair string) bool) string {
+	fields := strings.SplitN(strings.TrimRight(line, "\r\n"), ":", extraField+1)
+	fields = append(fields, make([]string, extraField+1-len(fields))...)
+	kept := slices.DeleteFunc(strings.Fields(fields[extraField]), outdated)
+	fields[extraField] = strings.Join(append(fresh, kept...), " ")
 	return strings.Join(fields, ":") + "\n"
 }

@@ -87,7 +87,7 @@ type attempt struct {
 	suspect bool
 	doubt   int // the other attempts under way at its gates, and the failures there
 
-	missed bool // the password was not a master's, or not the one of a proof
+	missed bool // the password was not a master's, an app's, or the one of a proof
 }
 
 type throttle struct {

@@ -65,13 +65,13 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 		if strings.ContainsFunc(owner, passesForAnother) {
 			return Grant{}, ErrDenied
 		}
-		g := Grant{user: Canonical(owner), from: addressOf(remote), by: byToken}
+		g := Grant{user: Canonical(owner), from: addressOf(remote), service: a.service, by: byToken}
 		if name != g.user { // the provider's word is never completed: its "ann" may be anybody
 			name = a.domain.Complete(name)
 		}
-		account, holder, err := admit(a.find, cmp.Or(name, g.user), g.user, g.from)
-		if err != nil || holder.shutOut() {
-			return Grant{}, cmp.Or(err, ErrDenied)
+		account, _, err := admit(a.find, cmp.Or(name, g.user), g.user, g.from, g.service)
+		if err != nil {
+			return Grant{}, err
 		}
 		g.Account = account
 		return g, nil

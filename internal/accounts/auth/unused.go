@@ -77,6 +77,7 @@ func (t *table) unusedIn(line string) (unused []string) {
 		}
 		switch key {
 		case membersKey, noLoginKey, keyKey, netsKey, aliasesKey, databaseKey, formerKey, heldKey, lastKey, restoredKey:
+		case lockKey, denyKey, appsKey, listedPrefix + denyKey, listedPrefix + appsKey:
 		case quotaKey:
 			unused = append(unused, unusedInQuotaRule(rule)...)
 		default:

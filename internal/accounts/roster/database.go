@@ -75,6 +75,7 @@ func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan use
 			if _, exists := known.Accounts[account.Name]; !exists {
 				plan.Put[i].AssignedKey = auth.FirstKey(account.Name, account.ID)
 			}
+			plan.Put[i].Rules = account.Rules.With(b.history[plan.Put[i].Key()].Rules.changes()) // the line may have gone missing
 			known.Accounts[account.Name] = plan.Put[i]
 		}
 		b.PutAll(plan.Put)
@@ -185,6 +186,7 @@ func (r *Roster) adopt(v *view, theirs map[string]listed) error {
 			taken[ours.ID] = ours.ID != ""
 		}
 		for i, a := range wanted {
+			wanted[i].Rules = a.Rules.With(b.history[a.Key()].Rules.changes())
 			if ours, found := records[a.Name]; found && !b.history[a.Key()].SetAt.IsZero() { // follow has seen to those
 				wanted[i].Members = ours.Members
 			}
@@ -227,7 +229,8 @@ func (r *Roster) Refresh(ctx context.Context, name string) {
 	if err != nil || !ours.FromDatabase || r.database == nil {
 		return
 	}
-	if now, err := r.database.Lookup(ctx, name); err == nil && (now.Password != ours.Password || !slices.Equal(now.Nets, ours.Nets)) {
+	now, err := r.database.Lookup(ctx, name)
+	if err == nil && (now.Password != ours.Password || !slices.Equal(now.Nets, ours.Nets) || !now.Listed.Equal(ours.Listed)) {
 		r.database.CatchUp(ctx, name)
 	}
 }

@@ -49,6 +49,7 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 		}
 		renamed := b.takeRenamed(entries)
 		for _, e := range entries {
+			_, rules := b.history[e.Key].Rules.merged(e.Rules)
 			if b.history[e.Key].compare(e) < 0 {
 				if _, taken := b.Find(e.Name); renamed[e.Key] != "" && taken == "" {
 					b.Put(renamed[e.Key])
@@ -59,6 +60,7 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 			b.history.take(history{e.Key: e})
 			b.putPassword(e.Key, passwords[e.Key])
 			b.putSettings(e.Key, settings[e.Key])
+			b.putRules(e.Key, rules)
 		}
 		return nil
 	})

@@ -44,6 +44,7 @@ type entry struct {
 	SetAt time.Time `json:"set_at,omitzero"`
 	// PasswordAt is when a command last gave it a password. It too is apart, so that no rename or restore brings an old one back.
 	PasswordAt time.Time `json:"password_at,omitzero"`
+	Rules      rulings   `json:"rules,omitempty"`
 	Origin     origin    `json:"origin,omitzero"`
 	auth.Notes
 	undoing
@@ -80,7 +81,8 @@ func (e entry) compare(o entry) int {
 // An erasure is final all the same.
 func (e entry) reusesKeyOf(o entry) bool {
 	// Sides that are apart may each be given a new account. To drop e would undo the changes since, so the dates must decide.
-	changedTwin := e.Turn == 0 && e.Fresh && !o.Origin.Began.IsZero() && (!e.Added || !e.SetAt.IsZero())
+	changed := !e.Added || !e.SetAt.IsZero() || e.Rules != ""
+	changedTwin := e.Turn == 0 && e.Fresh && !o.Origin.Began.IsZero() && changed
 	if e.isStrangerTo(o) && e.State != erased && !changedTwin {
 		return true
 	}
@@ -129,6 +131,10 @@ func (e entry) merged(o entry) entry {
 	} else if e.reusesKeyOf(o) {
 		return o
 	}
+	if e.State != erased {
+		rules, news := e.Rules.merged(o.Rules)
+		e.Rules, e.Line, o.Line = rules, auth.WithRules(e.Line, news), auth.WithRules(o.Line, news)
+	}
 	if o.SetAt.After(e.SetAt) {
 		if e.SetAt = o.SetAt; e.State == removed && e.Line != "" {
 			e.Line = withSettingsOf(e.Line, o.Line)
@@ -170,10 +176,11 @@ func (e entry) shared() entry {
 // becomes returns the entry of a new command, which comes after e's whatever the clock says.
 func (e entry) becomes(s state) entry {
 	next := entry{Key: e.Key, Name: e.Name, Formerly: e.Formerly, State: s, Turn: e.Turn, At: after(e.At), Began: e.Began,
-		SetAt: e.SetAt, PasswordAt: e.PasswordAt, Origin: e.Origin, Fresh: e.Fresh, Blind: e.Blind}
+		SetAt: e.SetAt, PasswordAt: e.PasswordAt, Rules: e.Rules, Origin: e.Origin, Fresh: e.Fresh, Blind: e.Blind}
 	next.Next = e.Next
 	switch {
 	case s == erased:
+		next.Rules = ""
 		next.Notes, next.IDs = next.With(e.Notes), strings.Join(slices.Compact(slices.Sorted(slices.Values(e.ownersIDs()))), " ")
 	case e.gone() != next.gone():
 		next.Turn, next.undoing = e.nextTurn()

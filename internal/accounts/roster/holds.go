@@ -63,7 +63,7 @@ func (kept holds) recall(accounts map[string]auth.Record, answer []auth.Record, 
 		r, found := accounts[listed.Name]
 		if found && kept.lostBy(r, h) {
 			was, _, _ := auth.ParseLine(auth.Renamed(kept[r.Key()].Line, r.Name))
-			was.Members, was.ID = r.Members, r.ID
+			was.Members, was.Rules, was.ID = r.Members, r.Rules, r.ID
 			accounts[r.Name] = was
 			recalled = append(recalled, was)
 		}

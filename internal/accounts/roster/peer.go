@@ -22,7 +22,7 @@ const (
 	topic          = "roster"
 )
 
-const differing = "not the same in the two sides' account files (password, quota, members, allow_nets or key): " +
+const differing = "not the same in the two sides' account files (password, quota, members, allow_nets, login rules or key): " +
 	"run `twinbox account passwd`, or copy the right line to the other side"
 
 // Link is what a roster needs of its server.

@@ -26,7 +26,7 @@ func (r *Roster) holdReturned(v *view, heard news) error {
 		for _, theirs := range held {
 			ours := records[theirs.Name]
 			if lacks(ours, theirs, b.history) {
-				ours.Held, ours.Password, ours.LastPassword = theirs.Held, "", theirs.LastPassword
+				ours.Held, ours.Password, ours.Listed, ours.LastPassword = theirs.Held, "", auth.Rules{}, theirs.LastPassword
 				put = append(put, ours)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 // errDryRun keeps an edit from being saved.
 var errDryRun = errors.New("it is a dry run")
 
-// Set changes an account's quota or members, and returns it as it then is.
+// Set changes an account's quota, members or rules, and returns it as it then is.
 func (f Files) Set(name string, s auth.Settings, dryRun bool) (r auth.Record, err error) {
 	err = f.command(func(b book) error {
 		find := func(name string) (auth.Record, string, error) {
@@ -39,9 +39,12 @@ func (f Files) Set(name string, s auth.Settings, dryRun bool) (r auth.Record, er
 		if dryRun {
 			return errDryRun
 		}
-		b.Put(auth.WithSettings(line, r))
 		e := b.entryOf(r.Name, r.Key())
-		e.State, e.SetAt = active, after(e.SetAt)
+		if s.ChangesQuotaOrMembers() {
+			line, e.SetAt = auth.WithSettings(line, r), after(e.SetAt)
+		}
+		b.Put(auth.WithRules(line, s.Rules))
+		e.State, e.Rules = active, e.Rules.after(s.Rules)
 		b.history[e.Key] = e
 		return nil
 	})

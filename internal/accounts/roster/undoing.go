@@ -106,6 +106,8 @@ func (r *Roster) upholdRemoval(ours, theirs entry, listing listed) entry {
 		if theirs.SetAt.After(ours.SetAt) {
 			both.Line = withSettingsOf(both.Line, listing.Line)
 		}
+		_, news := ours.Rules.merged(theirs.Rules)
+		both.Line = auth.WithRules(both.Line, news)
 	}
 	r.log.Warn("an account that one side had removed was renamed or restored on the other, and stays removed", "name", both.Name, "key", both.Key)
 	return both

@@ -32,7 +32,7 @@ func openLDAP(c config.Database) (*ldapDriver, error) {
 		return nil, err
 	}
 	d := &ldapDriver{c.LDAP, c.Connect, c.Accounts, &tls.Config{ServerName: u.Hostname()}}
-	for _, filter := range []string{d.filter, d.Disabled} {
+	for _, filter := range append(d.switches(), d.filter, d.Disabled) {
 		if _, err := ldap.CompileFilter(filter); filter != "" && err != nil {
 			return nil, fmt.Errorf("the filter %q: %w", filter, err)
 		}

@@ -16,7 +16,7 @@ const ldapPage = 500 // OpenLDAP's default limit, and half of Active Directory's
 
 func (d *ldapDriver) rows(ctx context.Context, name string) (rows []row, referrals []string, err error) {
 	a, filter := d.Attributes, d.filterFor(name)
-	wanted := []string{a.Name, a.Quota, a.Messages, a.Aliases, a.ID, a.AllowNets}
+	wanted := []string{a.Name, a.Quota, a.Messages, a.Aliases, a.ID, a.AllowNets, a.AppPasswords}
 	if !d.LoginByBind {
 		wanted = append(wanted, a.Password)
 	}
@@ -87,13 +87,43 @@ func (d *ldapDriver) judge(conn *ldap.Conn, filter string, entries []*ldap.Entry
 	if err != nil {
 		return nil, err
 	}
+	denied, err := d.denied(conn, filter, entries)
+	if err != nil {
+		return nil, err
+	}
 	for _, e := range entries {
 		r := d.row(e)
+		r.denied = denied[e.DN]
 		r.disabled = d.Disabled != "" && !enabled[e.DN]
 		r.unjudged = r.disabled && !disabled[e.DN]
 		rows = append(rows, r)
 	}
 	return rows, nil
+}
+
+// switches returns the filter for each of auth.ServiceNames.
+func (d *ldapDriver) switches() []string {
+	return []string{d.EnableIMAP, d.EnablePOP3, d.EnableSieve, d.EnableSMTP}
+}
+
+// denied returns, by DN, the services whose filters don't find an entry.
+func (d *ldapDriver) denied(conn *ldap.Conn, filter string, entries []*ldap.Entry) (map[string]auth.Services, error) {
+	denied := map[string]auth.Services{}
+	for i, enable := range d.switches() {
+		if enable == "" || len(entries) == 0 {
+			continue
+		}
+		enabled, err := d.matching(conn, "(&"+filter+enable+")")
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			if !enabled[e.DN] {
+				denied[e.DN] |= 1 << i
+			}
+		}
+	}
+	return denied, nil
 }
 
 // systemPartition is what Active Directory refers to from the top of every domain. No account is there.
@@ -109,7 +139,7 @@ func (d *ldapDriver) row(e *ldap.Entry) row {
 	a, one, all := d.Attributes, e.GetEqualFoldAttributeValue, e.GetEqualFoldAttributeValues
 	names := addresses(all(a.Name))
 	r := row{name: one(a.Name), password: one(a.Password), quota: one(a.Quota), messages: one(a.Messages), id: one(a.ID), idExpected: a.ID != "",
-		nets: strings.Join(all(a.AllowNets), ","), aliases: slices.Concat(names, addresses(all(a.Aliases)))}
+		nets: strings.Join(all(a.AllowNets), ","), apps: strings.Join(all(a.AppPasswords), ","), aliases: slices.Concat(names, addresses(all(a.Aliases)))}
 	if len(names) > 0 {
 		r.name, r.otherNames = names[0], names[1:]
 	}

@@ -109,7 +109,7 @@ func Reconcile(known Known, answer []auth.Record, now time.Time) Plan {
 	for _, r := range accepted {
 		old := known.Accounts[r.Name]
 		r.ID, r.AssignedKey, r.Members, r.Aliases = cmp.Or(r.ID, old.ID), old.AssignedKey, old.Members, aliases.of(r, old, now)
-		r.FormerIDs, r.Held = old.FormerIDs, ""
+		r.FormerIDs, r.Rules, r.Held = old.FormerIDs, old.Rules, ""
 		put(r, old)
 	}
 	for name, old := range known.Accounts {
@@ -121,7 +121,7 @@ func Reconcile(known Known, answer []auth.Record, now time.Time) Plan {
 			if old.FromDatabase && old.Held == "" && len(old.OwnersIDs()) == 0 {
 				r.LastPassword = old.PasswordDigest()
 			}
-			r.Held, r.Password, r.FromDatabase = hold, "", true
+			r.Held, r.Password, r.Listed, r.FromDatabase = hold, "", auth.Rules{}, true
 			r.Aliases = slices.DeleteFunc(slices.Clone(r.Aliases), func(a auth.Alias) bool { return aliases[a.Name] != "" })
 			put(r, old)
 		}

@@ -100,11 +100,21 @@ func (d *sqlDriver) withAliases(ctx context.Context, name string) ([]row, error)
 }
 
 func (d *sqlDriver) accountRows(ctx context.Context, name string) (rows []row, err error) {
-	columns := []string{"name", "password", "quota", "messages", "id", "allow_nets", "disabled"}
+	columns := []string{"name", "password", "quota", "messages", "id", "allow_nets", "disabled", "app_passwords"}
+	switches := len(columns)
+	for _, service := range auth.ServiceNames {
+		columns = append(columns, "enable_"+service)
+	}
 	err = d.query(ctx, "accounts", d.accounts, columns, 1, name, func(v, given []string) {
 		enabled := slices.Contains([]string{"", "0", "\x00", "f", "false", "n", "no"}, strings.ToLower(v[6]))
+		var denied auth.Services
+		for i, column := range columns[switches:] { // as in Dovecot's WHERE enable_%Ls, NULL lets nobody in
+			if slices.Contains(given, column) && !slices.Contains([]string{"1", "\x01", "t", "true", "y", "yes"}, strings.ToLower(v[switches+i])) {
+				denied |= 1 << i
+			}
+		}
 		rows = append(rows, row{name: v[0], password: v[1], quota: v[2], messages: v[3], id: v[4], nets: v[5], disabled: !enabled,
-			idExpected: slices.Contains(given, "id")})
+			apps: v[7], denied: denied, idExpected: slices.Contains(given, "id")})
 	})
 	return rows, err
 }

@@ -46,6 +46,8 @@ type row struct {
 	disabled                                  bool
 	idExpected                                bool // the settings ask for ids, so one that is "" is missing
 	unjudged                                  bool // the server can't say whether it is disabled
+	apps                                      string
+	denied                                    auth.Services
 	aliases, otherNames                       []string
 }
 
@@ -278,6 +280,10 @@ func (db *DB) record(from row) (r auth.Record, err error) {
 	}
 	if setQuota(&r, from) != nil {
 		err = errors.New("a quota that can't be read")
+	}
+	r.Listed.Deny = from.denied
+	if problem := r.Listed.Apps.Add(from.apps); problem != nil {
+		r.Listed.Apps, err = nil, problem
 	}
 	if from.unjudged {
 		err = errors.New("no answer to the filter ldap.disabled (check its spelling, and let bind_dn search its attributes)")

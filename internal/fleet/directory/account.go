@@ -33,9 +33,12 @@ type Account struct {
 	FormerIDs    []string     `json:"former_ids,omitempty"`
 	Held         auth.Hold    `json:"held,omitempty"`
 	LastPassword string       `json:"last_password,omitempty"`
+	Rules        auth.Rules   `json:"rules,omitzero"`
+	Listed       auth.Rules   `json:"listed,omitzero"`
 	// These repeat the members' own, since they may live on other pairs.
-	MemberNets      map[string][]string `json:"member_nets,omitempty"`
-	MemberPasswords map[string]string   `json:"member_passwords,omitempty"`
+	MemberNets      map[string][]string   `json:"member_nets,omitempty"`
+	MemberPasswords map[string]string     `json:"member_passwords,omitempty"`
+	MemberRules     map[string]auth.Rules `json:"member_rules,omitempty"`
 
 	Pair string `json:"pair"` // the one owner, to which routers send mail and clients
 	Move *Move  `json:"move,omitempty"`
@@ -68,7 +71,7 @@ func (a Account) pairs() []string {
 }
 
 func newAccount(r auth.Record, pair string) Account {
-	a := Account{Name: r.Name, AssignedKey: r.AssignedKey, Members: r.Members, Pair: pair}
+	a := Account{Name: r.Name, AssignedKey: r.AssignedKey, Members: r.Members, Rules: r.Rules, Pair: pair}
 	a.take(r)
 	return a
 }
@@ -77,14 +80,20 @@ func newAccount(r auth.Record, pair string) Account {
 func (a *Account) take(r auth.Record) {
 	a.Password, a.Disabled, a.Quota, a.Messages, a.Nets = r.Password, r.Disabled, r.Quota, r.MessageQuota, r.Nets
 	a.Aliases, a.FromDatabase, a.ID, a.Held = r.Aliases, r.FromDatabase, r.ID, r.Held
-	a.Locked, a.FormerIDs, a.LastPassword = r.Locked, r.FormerIDs, r.LastPassword
+	a.Locked, a.FormerIDs, a.LastPassword, a.Listed = r.Locked, r.FormerIDs, r.LastPassword, r.Listed
 }
 
 // Record returns the account as package auth knows it.
 func (a Account) Record() auth.Record {
 	return auth.Record{Account: auth.Account{Name: a.Name, Quota: a.Quota, MessageQuota: a.Messages, AssignedKey: a.AssignedKey},
 		Password: a.Password, Disabled: a.Disabled, Members: a.Members, Nets: a.Nets, MemberPasswords: a.MemberPasswords, MemberNets: a.MemberNets,
-		Aliases: a.Aliases, FromDatabase: a.FromDatabase, ID: a.ID, Held: a.Held, Locked: a.Locked, FormerIDs: a.FormerIDs, LastPassword: a.LastPassword}
+		Aliases: a.Aliases, FromDatabase: a.FromDatabase, ID: a.ID, Held: a.Held, Locked: a.Locked, FormerIDs: a.FormerIDs, LastPassword: a.LastPassword,
+		Rules: a.Rules, Listed: a.Listed, MemberRules: a.MemberRules}
+}
+
+// HasRules reports whether a server of 1.0.0 would answer some login wrongly.
+func (a Account) HasRules() bool {
+	return len(a.MemberRules) > 0 || !a.Record().AllRules().Equal(auth.Rules{})
 }
 
 func decodeAccount(name string, value []byte, revision int64) (Account, error) {

@@ -82,6 +82,7 @@ func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record) (userdb
 			continue
 		}
 		r.MemberPasswords, r.MemberNets = accounts[r.Name].MemberPasswords, accounts[r.Name].MemberNets
+		r.MemberRules = accounts[r.Name].MemberRules
 		accounts[r.Name] = r
 	}
 	for name, r := range accounts {
@@ -268,8 +269,8 @@ func (c *Client) gatherStalePasswords(ctx context.Context, accounts map[string]a
 		if len(shared.Members) == 0 {
 			continue
 		}
-		passwords, nets := carried(shared.Members, func(key string) auth.Record { return accounts[cmp.Or(renamed[key], auth.NameOf(key))] })
-		if !maps.Equal(passwords, shared.MemberPasswords) || !maps.EqualFunc(nets, shared.MemberNets, slices.Equal) {
+		passwords, nets, rules := carried(shared.Members, func(key string) auth.Record { return accounts[cmp.Or(renamed[key], auth.NameOf(key))] })
+		if !maps.Equal(passwords, shared.MemberPasswords) || !maps.EqualFunc(nets, shared.MemberNets, slices.Equal) || !maps.EqualFunc(rules, shared.MemberRules, auth.Rules.Equal) {
 			if err := c.gatherPasswords(ctx, name); err != nil {
 				return err
 			}

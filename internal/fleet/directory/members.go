@@ -84,21 +84,27 @@ func (c *Client) gather(ctx context.Context, a *Account) error {
 		}
 		members[key] = member.Record()
 	}
-	a.MemberPasswords, a.MemberNets = carried(a.Members, func(key string) auth.Record { return members[key] })
+	a.MemberPasswords, a.MemberNets, a.MemberRules = carried(a.Members, func(key string) auth.Record { return members[key] })
 	return nil
 }
 
 // carried returns what a shared mailbox has of its members. find returns whoever has the latest name of a key.
-func carried(members []string, find func(key string) auth.Record) (passwords map[string]string, nets map[string][]string) {
-	passwords, nets = map[string]string{}, map[string][]string{}
+func carried(members []string, find func(key string) auth.Record) (passwords map[string]string, nets map[string][]string, rules map[string]auth.Rules) {
+	passwords, nets, rules = map[string]string{}, map[string][]string{}, map[string]auth.Rules{}
 	for _, key := range members {
 		member := find(key)
 		if member.Key() != key { // removed, or a later owner of the name
 			member = auth.Record{Account: auth.Account{Name: auth.NameOf(key)}}
 		}
+		switch all := member.AllRules(); {
+		case all.Lock:
+			member.Password = ""
+		case !all.Equal(auth.Rules{}):
+			rules[member.Name] = all
+		}
 		if passwords[member.Name] = cmp.Or(member.Password, passwords[member.Name]); member.Nets != nil {
 			nets[member.Name] = member.Nets
 		}
 	}
-	return passwords, nets
+	return passwords, nets, rules
 }

@@ -7,7 +7,7 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
-// Set changes an account's quota or members, and returns it as it then is.
+// Set changes an account's quota, members or rules, and returns it as it then is.
 func (c *Client) Set(ctx context.Context, name string, s auth.Settings, dryRun bool) (Account, error) {
 	change := func(a *Account) error {
 		r := a.Record()
@@ -18,7 +18,10 @@ func (c *Client) Set(ctx context.Context, name string, s auth.Settings, dryRun b
 			}
 			return m.Key(), nil
 		})
-		a.Quota, a.Messages, a.Members = r.Quota, r.MessageQuota, r.Members
+		a.Quota, a.Messages, a.Members, a.Rules = r.Quota, r.MessageQuota, r.Members, r.Rules
+		if err == nil && len(s.Rules) > 0 {
+			err = c.checkRulesObeyed(ctx)
+		}
 		if err != nil || dryRun {
 			return err
 		}
@@ -37,6 +40,11 @@ func (c *Client) Set(ctx context.Context, name string, s auth.Settings, dryRun b
 	a, err := c.Update(ctx, name, change)
 	if errors.Is(err, auth.ErrNoMember) { // an earlier release could leave a member's password behind
 		err = errors.Join(err, c.gatherPasswords(ctx, name))
+	}
+	if err == nil && len(s.Rules) > 0 {
+		err = c.spreadPassword(ctx, a.Key())
+	} else if errors.Is(err, auth.ErrNoApp) { // an earlier try may have broken off before this
+		err = errors.Join(err, c.spreadPassword(ctx, a.Key()))
 	}
 	return a, err
 }

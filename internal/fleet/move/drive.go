@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -197,6 +198,9 @@ func (t trip) pass(ctx context.Context, pack func(replica.Reader, *merge.Parcel)
 	outlines, err := t.settleAll(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if t.HasRules() && !(outlines[0].KnowsBins && outlines[1].KnowsBins) { // both came with 1.1.0
+		return nil, fmt.Errorf("a side of the new pair %w", auth.ErrRulesIgnored)
 	}
 	var parcel *merge.Parcel
 	var ids []mailbox.ContentID

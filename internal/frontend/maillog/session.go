@@ -31,7 +31,7 @@ func (l *Log) Login(c Client, user string, grant auth.Grant, err error) {
 	if user = grant.User(); user == account {
 		user = ""
 	}
-	l.write(time.Now(), event, c, slog.String("account", account), slog.String("user", clip(user)), slog.String("reason", reason))
+	l.write(time.Now(), event, c, slog.String("account", account), slog.String("user", clip(user)), slog.String("app", grant.App()), slog.String("reason", reason))
 }
 
 // Session is a client that has an account open. A nil one records nothing.

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
+)
+
+type accountLockCommand struct {
+	accountFlags
+	Name string `arg:"" help:"The account."`
+}
+
+func (c accountLockCommand) Run() error { return c.setRules("lock", c.Name, auth.ChangeLock(true)) }
+
+type accountUnlockCommand accountLockCommand
+
+func (c accountUnlockCommand) Run() error {
+	return c.setRules("unlock", c.Name, auth.ChangeLock(false))
+}
+
+type accountAppCommand struct {
+	Add    accountAppAddCommand    `cmd:"" help:"Make a random password for one app or device, and print it this once."`
+	Revoke accountAppRevokeCommand `cmd:"" help:"Revoke one, and end its sessions."`
+}
+
+type accountAppAddCommand struct {
+	accountFlags
+	Name string `arg:"" help:"The account."`
+	App  string `arg:"" help:"The password's name, such as phone."`
+}
+
+func (c accountAppAddCommand) Run() error {
+	typed, stored := auth.NewAppPassword()
+	if err := c.setRules("app-password add", c.Name, auth.ChangeApp(c.App, stored)); err != nil {
+		return err
+	}
+	_, err := fmt.Println(typed)
+	return err
+}
+
+type accountAppRevokeCommand accountAppAddCommand
+
+func (c accountAppRevokeCommand) Run() error {
+	return c.setRules("app-password revoke", c.Name, auth.ChangeApp(c.App, ""))
+}
+
+func (f accountFlags) setRules(verb, name string, changes auth.RuleChanges) error {
+	_, _, err := f.apply(verb, name, auth.Settings{Rules: changes}, false)
+	return err
+}
+
+// checkObeyed refuses to change rules that a running side would ignore. With no server to ask, the change waits for the link like any other.
+func (f accountFlags) checkObeyed(s side) error {
+	local, err := adminFlags{configFlag: f.configFlag}.local()
+	if s.config == nil || err != nil {
+		return nil
+	}
+	err = transfer.Client(local.Client).CheckRulesObeyed(context.Background())
+	if errors.Is(err, auth.ErrRulesIgnored) {
+		return fmt.Errorf("nothing was changed, as a side of this pair %w, or stop it", err)
+	}
+	return nil
+}

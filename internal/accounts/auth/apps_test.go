@@ -1,0 +1,40 @@
+package auth
+
+import (
+	"fmt"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+type onlyRecord Record
+
+func (r onlyRecord) Find(string) (Record, error) { return Record(r), nil }
+
+func TestAppPasswordsCostNoSlowHash(t *testing.T) {
+	r := Record{Account: Account{Name: "ann@x"}, Password: must.Value(Hash("SHA256-CRYPT", "own"))}
+	var typed, stored string
+	for i := range maxApps {
+		typed, stored = NewAppPassword()
+		must.Succeed(t, Settings{Rules: ChangeApp(fmt.Sprint(i), stored)}.Apply(&r, nil))
+	}
+	if (Settings{Rules: ChangeApp("more", stored)}).Apply(&r, nil) == nil {
+		t.Error("there is no limit")
+	}
+	a := New(onlyRecord(r)).For(IMAP)
+	must.Get(a.Login(t.Context(), nil, r.Name, "", typed))(t)
+	_, err := a.Login(t.Context(), nil, r.Name, "", "guess")
+	if err != ErrDenied || a.Hashes() != 1 {
+		t.Errorf("a guess got %v, after %d slow hashes in all", err, a.Hashes())
+	}
+}
+
+func TestRulesThatCannotBeReadLetNobodyIn(t *testing.T) {
+	for _, field := range []string{"deny", "deny=pop", "deny=imap,", "app_passwords=a", "app_passwords={PLAIN}b", "app_passwords=a={SHA256}short",
+		"app_passwords=a={PLAIN}b,a={PLAIN}c", "app_passwords=a=" + must.Value(Hash("SHA256-CRYPT", "slow"))} {
+		r, _, err := ParseLine("ann@x:{PLAIN}a::::::" + field)
+		if err == nil || !r.Disabled {
+			t.Errorf("%s gives %v, and %+v", field, err, r)
+		}
+	}
+}

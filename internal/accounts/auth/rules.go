@@ -1,0 +1,192 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Rules say how an account may log in. An account has its own, and may have more from a database. Neither undoes the other's.
+type Rules struct {
+	Lock bool     `json:"lock,omitempty"` // as nologin, but its passwords are kept
+	Deny Services `json:"deny,omitempty"`
+	Apps Apps     `json:"app_passwords,omitempty"`
+}
+
+// ErrNoApp refuses to revoke what isn't there, as that may be a slip of the pen.
+var ErrNoApp = errors.New("no app password")
+
+// ErrRulesIgnored says why a server stands in the way of a change to Rules.
+var ErrRulesIgnored = errors.New("runs a release that ignores locks, switches and app passwords: upgrade it")
+
+// The extra fields of a line. A database's have a prefix.
+const (
+	lockKey      = "lock"
+	denyKey      = "deny"
+	appsKey      = "app_passwords"
+	listedPrefix = "database_"
+)
+
+func (r Rules) fields(prefix string) (fields []string) {
+	if r.Lock {
+		fields = append(fields, prefix+lockKey)
+	}
+	if r.Deny != 0 {
+		fields = append(fields, prefix+denyKey+"="+r.Deny.String())
+	}
+	if len(r.Apps) > 0 {
+		fields = append(fields, prefix+appsKey+"="+r.Apps.list())
+	}
+	return fields
+}
+
+func (r *Rules) parseField(key, value string) error {
+	switch key {
+	case denyKey:
+		return r.Deny.UnmarshalText([]byte(value))
+	case appsKey:
+		return r.Apps.Add(value)
+	}
+	r.Lock = true
+	return nil
+}
+
+// Equal reports whether they say the same.
+func (r Rules) Equal(o Rules) bool { return slices.Equal(r.fields(""), o.fields("")) }
+
+// AllRules returns the account's own and its database's as one.
+func (r Record) AllRules() Rules {
+	all := r.Rules
+	all.Deny |= r.Listed.Deny
+	for name, stored := range r.Listed.Apps {
+		all.Apps = all.Apps.with("database:"+name, stored)
+	}
+	return all
+}
+
+// bars reports whether the rules keep everybody but a master user from a service.
+func (r Record) bars(service Services) bool {
+	return r.Rules.Lock || (r.Rules.Deny|r.Listed.Deny)&service != 0
+}
+
+// RuleChanges gives new values to parts of an account's own Rules: the lock, each switch, and each app password.
+// Changes to different parts never undo each other. "" takes a part away. Neither parts nor values have spaces.
+type RuleChanges map[string]string
+
+const (
+	denyPart = "deny/"
+	appPart  = "app/"
+)
+
+var onOrOff = map[bool]string{true: "on"}
+
+// ChangeLock locks or unlocks an account.
+func ChangeLock(lock bool) RuleChanges { return RuleChanges{lockKey: onOrOff[lock]} }
+
+// ChangeApp adds an app password or, with "", revokes it.
+func ChangeApp(name, stored string) RuleChanges { return RuleChanges{appPart + name: stored} }
+
+// ChangeSwitches denies some services, and allows others.
+func ChangeSwitches(deny, allow Services) (RuleChanges, error) {
+	if deny&allow != 0 {
+		return nil, fmt.Errorf("%v can't be both allowed and denied", deny&allow)
+	}
+	changes := RuleChanges{}
+	for _, name := range (deny | allow).Names() {
+		changes[denyPart+name] = onOrOff[slices.Contains(deny.Names(), name)]
+	}
+	return changes, nil
+}
+
+// With returns the rules after some changes.
+func (r Rules) With(changes RuleChanges) Rules {
+	for part, value := range changes {
+		if name, isApp := strings.CutPrefix(part, appPart); isApp {
+			r.Apps = r.Apps.with(name, value)
+		}
+	}
+	if value, changed := changes[lockKey]; changed {
+		r.Lock = value != ""
+	}
+	deny, allow := changes.switches()
+	r.Deny = r.Deny&^allow | deny
+	return r
+}
+
+func (changes RuleChanges) switches() (deny, allow Services) {
+	for i, name := range ServiceNames {
+		switch value, changed := changes[denyPart+name]; {
+		case value != "":
+			deny |= 1 << i
+		case changed:
+			allow |= 1 << i
+		}
+	}
+	return deny, allow
+}
+
+// check refuses a command that would not do what it says.
+func (changes RuleChanges) check(r Record) error {
+	_, allow := changes.switches()
+	if denied := allow & r.Listed.Deny &^ r.Rules.Deny; denied != 0 {
+		return fmt.Errorf("it is the database that denies %v to %s, so change it there", denied, r.Name)
+	}
+	for part, value := range changes {
+		name, isApp := strings.CutPrefix(part, appPart)
+		switch {
+		case isApp && value == "":
+			return r.checkRevoke(name)
+		case isApp:
+			return r.checkNewApp(name)
+		case part == lockKey && value == "":
+			return r.checkUnlock()
+		}
+	}
+	return nil
+}
+
+func (r Record) checkUnlock() error {
+	if r.shutOut() && !r.Rules.Lock {
+		return fmt.Errorf("%s has no lock: it has nologin or a password that starts with !, or its database has disabled it", r.Name)
+	}
+	return nil
+}
+
+func (r Record) checkRevoke(name string) error {
+	switch {
+	case r.Rules.Apps[name] != "":
+		return nil
+	case r.Listed.Apps[strings.TrimPrefix(name, "database:")] != "":
+		return fmt.Errorf("the app password %q comes from the database, so delete it there", name)
+	}
+	return fmt.Errorf("%s has %w called %q: see `twinbox account list %[1]s`", r.Name, ErrNoApp, name)
+}
+
+func (r Record) checkNewApp(name string) error {
+	switch {
+	case !appName.MatchString(name):
+		return errors.New("an app password's name has 1 to 40 letters, digits, and any of ._-")
+	case r.Rules.Apps[name]+r.Listed.Apps[name] != "":
+		return fmt.Errorf("%s already has an app password called %q: revoke that first", r.Name, name)
+	case len(r.Rules.Apps) >= maxApps:
+		return fmt.Errorf("%s already has %d app passwords: revoke one first", r.Name, maxApps)
+	}
+	return nil
+}
+
+// WithRules returns a line with some rules changed, and the rest as it was. A bad line stays as it is, and lets nobody in.
+func WithRules(line string, changes RuleChanges) string {
+	if len(changes) == 0 {
+		return line
+	}
+	r, _, err := ParseLine(line)
+	changed := r.Rules.With(changes)
+	if err != nil || changed.Equal(r.Rules) {
+		return line
+	}
+	return replaceFields(line, changed.fields(""), func(pair string) bool {
+		key, _ := cutField(pair)
+		return key == lockKey || key == denyKey || key == appsKey
+	})
+}

@@ -1,0 +1,93 @@
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+)
+
+// rulings has the latest command for each part of an account's auth.Rules, as part=date=value, with spaces between.
+// Each has its own date, so nothing that the other side did meanwhile lifts a lock or brings an app password back.
+// A peer with 1.0.0 forgets them, and so takes them again once it is upgraded. See journal/login-rules.md.
+type rulings string
+
+type ruling struct {
+	at    int64 // Unix nanoseconds
+	value string
+}
+
+func (text rulings) parse() map[string]ruling {
+	all := map[string]ruling{}
+	for item := range strings.FieldsSeq(string(text)) {
+		part, rest, _ := strings.Cut(item, "=")
+		date, value, _ := strings.Cut(rest, "=")
+		at, _ := strconv.ParseInt(date, 10, 64) // one that is damaged is the oldest
+		all[part] = ruling{at, value}
+	}
+	return all
+}
+
+func rulingsOf(all map[string]ruling) rulings {
+	items := slices.Sorted(maps.Keys(all))
+	for i, part := range items {
+		items[i] = fmt.Sprintf("%s=%d=%s", part, all[part].at, all[part].value)
+	}
+	return rulings(strings.Join(items, " "))
+}
+
+// after adds a command, which comes after those that it knows of whatever the clock says.
+func (text rulings) after(changes auth.RuleChanges) rulings {
+	all := text.parse()
+	for part, value := range changes {
+		all[part] = ruling{max(time.Now().UnixNano(), all[part].at+1), value}
+	}
+	return rulingsOf(all)
+}
+
+// merged also returns what either side's line may lack. The other parts may have been edited by hand since.
+func (text rulings) merged(other rulings) (_ rulings, news auth.RuleChanges) {
+	if text == other {
+		return text, nil
+	}
+	ours, theirs := text.parse(), other.parse()
+	all := maps.Clone(ours)
+	for part, r := range theirs {
+		if cmp.Or(cmp.Compare(r.at, ours[part].at), strings.Compare(r.value, ours[part].value)) >= 0 {
+			all[part] = r
+		}
+	}
+	news = auth.RuleChanges{}
+	for part, r := range all {
+		if ours[part] != theirs[part] {
+			news[part] = r.value
+		}
+	}
+	return rulingsOf(all), news
+}
+
+// changes returns all that the commands have made of the rules.
+func (text rulings) changes() auth.RuleChanges {
+	_, all := text.merged("")
+	return all
+}
+
+// putRules changes an account's line. A database's may just have been replaced by the peer's, and nobody edits it, so it takes every ruling.
+func (b book) putRules(key string, news auth.RuleChanges) {
+	e := b.history[key]
+	if e.Rules == "" || e.gone() {
+		return
+	}
+	record, line := b.Find(e.Name)
+	if record.FromDatabase {
+		news = e.Rules.changes()
+	}
+	if line != "" && record.Key() == key {
+		b.Put(auth.WithRules(line, news))
+	}
+}
