@@ -36,6 +36,8 @@ type accountCommand struct {
 	Move    accountMoveCommand    `cmd:"" help:"Move an account to another pair of the fleet, while its mail flows."`
 	List    accountListCommand    `cmd:"" help:"List the accounts."`
 	Import  accountImportCommand  `cmd:"" help:"Add the accounts of a passwd-file to a fleet. Run it again to resume."`
+
+	LastLogin accountLastLoginCommand `cmd:"" help:"Say when each account last logged in, to each service."`
 }
 
 // accountFlags is how a command finds the accounts to work on.

@@ -23,3 +23,6 @@ const domainRule = `must be like "example.org", with no @`
 
 // Valid is true of "" too.
 func (d Domain) Valid() bool { return domainSyntax.MatchString(string(d)) }
+
+// LoginsFile is where a server keeps the time of each account's last logins.
+func (c *Config) LoginsFile() string { return c.Witness + ".logins" }

@@ -6,15 +6,18 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/accounts/lastlogin"
 	"twinbox.dev/twinbox/internal/accounts/oidc"
 	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
-// openLogins sets up the ways in besides an account's own password.
+// openLogins sets up all of logins but an account's own password.
 func (s *Server) openLogins() (err error) {
 	c := s.config
+	s.lastLogins = lastlogin.Open(c.LoginsFile(), s.log)
+	s.accounts.NoteLogins(s.lastLogins.Note)
 	s.accounts.SetDefaultDomain(auth.DefaultDomain(c.Login.DefaultDomain))
 	if c.OAuth.Issuer != "" {
 		s.accounts.SetTokens(oidc.New(c.OAuth, s.log))

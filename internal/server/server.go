@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/accounts/lastlogin"
 	"twinbox.dev/twinbox/internal/accounts/quota"
 	"twinbox.dev/twinbox/internal/accounts/roster"
 	"twinbox.dev/twinbox/internal/accounts/userdb"
@@ -72,6 +73,7 @@ type Server struct {
 
 	certificates  *listen.Certificates
 	proofsInDoubt bell
+	lastLogins    *lastlogin.Book
 
 	domains        quota.Domains
 	domainsInDoubt bell
@@ -158,6 +160,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	s.keepPrivate(c.Data)
 	backup.AuditRestore(c.Data, s.log)
+	hearLogins := s.lastLogins.Connect(n.Replica)
 	s.mover = s.newMover(n)
 	refuted, leaveFleet := s.joinFleet(n, heard)
 	var exitBy time.Time // zero unless the stop is an orderly one
@@ -169,6 +172,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}()
 	defer func() { leaveFleet(time.Until(exitBy)) }()
 	defer s.watch(n)()
+	defer inBackground(hearLogins, s.lastLogins.KeepSaving)()
 	stopMailLog := s.keepMailLog(n)
 	defer stopMailLog()
 

@@ -103,6 +103,7 @@ type Accounts struct {
 	quota    int64    // of accounts that have none of their own
 	service  Services // that logins are for
 	domain   DefaultDomain
+	noted    func(key string, service Services) // may be nil
 	binds    Binds
 	masters  Masters
 	tokens   Tokens // nil if none are taken
@@ -118,6 +119,9 @@ func (a *Accounts) SetFailureLimits(l FailureLimits) { a.throttle = newThrottle(
 
 // RememberLogins has a good login count without being hashed again, for so long after its last use. Call it before any Login.
 func (a *Accounts) RememberLogins(d time.Duration) { a.verifier.proofs.keep = d }
+
+// NoteLogins has note hear of each login but a master user's. It must not wait. Call this before any login.
+func (a *Accounts) NoteLogins(note func(key string, service Services)) { a.noted = note }
 
 // SetDefaultQuota gives so many bytes to each account that has no quota. Call it before any Lookup or Login.
 func (a *Accounts) SetDefaultQuota(bytes int64) { a.quota = bytes }
@@ -202,6 +206,9 @@ func (a *Accounts) throttled(ctx context.Context, remote net.Addr, user string, 
 	if denied {
 		sleep.For(ctx, FailureDelay-time.Since(start))
 		return Grant{}, ErrDenied
+	}
+	if err == nil && grant.by != byMaster && a.noted != nil {
+		a.noted(grant.Key(), a.service)
 	}
 	return grant, err
 }

@@ -13,13 +13,22 @@ func (a *Accounts) Named(name string) (Account, error) {
 
 // Here is Named from what is known here and now. It doesn't wait.
 func (a *Accounts) Here(name string) (Account, bool) {
-	find := a.source.Find
-	if source, follows := a.source.(Follower); follows {
-		find = source.Current
-	}
-	r, err := find(Canonical(name))
+	r, err := a.current(name)
 	r.Quota = a.quotaOf(r)
 	return r.Account, err == nil && r.Held == "" && r.Name == Canonical(name)
+}
+
+// KeyOf returns the key of an account, even if it is on hold. It doesn't wait.
+func (a *Accounts) KeyOf(name string) (string, error) {
+	r, err := a.current(name)
+	return r.Key(), err
+}
+
+func (a *Accounts) current(name string) (Record, error) {
+	if source, follows := a.source.(Follower); follows {
+		return source.Current(Canonical(name))
+	}
+	return a.source.Find(Canonical(name))
 }
 
 // WithKey is Here for the account that has a key now.

@@ -318,6 +318,7 @@ func (t trip) free(ctx context.Context) error {
 		return err
 	}
 	if t.moved() {
+		t.passLogins(ctx)
 		sleep.For(ctx, linger)
 	}
 	_, err := t.advance(ctx, t.Account, directory.Ended)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/accounts/lastlogin"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
@@ -34,6 +35,7 @@ type Options struct {
 	Directory *directory.Client
 	Portion   *directory.Portion
 	Replica   *replica.Replica // its gate must be the portion's
+	Logins    *lastlogin.Book
 	Keyring   *directory.Keyring
 	// Partners returns the names of the accounts that share folders with one, either way.
 	Partners func(auth.Account) ([]string, error)
@@ -138,6 +140,7 @@ func (s *Server) Serve(m *transfer.Mux) {
 	m.Handle("move/vacate", s.serveVacate)
 	m.Handle("move/mirror", s.serveMirror)
 	m.Handle("move/deleted", s.serveDeleted)
+	m.Handle("move/logins", s.serveLogins)
 	m.Handle("move/kept", s.serveKept)
 	m.Handle("move/purge", s.servePurge)
 	m.Handle("move/deliver", s.serveDeliver)
