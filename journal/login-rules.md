@@ -1,0 +1,43 @@
+# Login rules: switches, app passwords, a lock and last logins
+
+## The problem
+An administrator who tried 50b7ed17 against a Dovecot site found one password and one switch for each account. A column `enable_pop3` was refused, a second row for an app password put the account on hold,
+`ann` couldn't log in without her domain, an SQL account couldn't be locked without writing the database, and the last login was only in two logs. [The manual](../docs/logins.md) says what there is now.
+
+## Where the rules are kept
+In the account's line, or its record in a fleet's directory. So imports, moves, restores and off-site copies carry them with no more code. An account has two sets, its own and its database's, and obeys both.
+With one set, each listing would have to tell which part an operator had made.
+
+## How they merge
+| option | what goes wrong |
+| --- | --- |
+| Under the date of `account set`, as quotas are. This was the first plan. | A lock on side a is undone by a later `--quota` on side b, and a revoked password comes back likewise. A peer with 1.0.0 takes the date and not the fields, so it would never ask for them again. |
+| Only in the history | `account import` and an edit by hand see only the line. |
+| Dates in the line | The line gets hard to edit, and a command's old word would silently overrule a later edit. |
+| **Values in the line; a date and a value for each part in the history** | Chosen. A line takes just the parts in which the two histories differ. |
+
+These were reasoned through, and only the last was built. Two commands for the same part, on sides that are apart, go by the clocks. A command always follows those that its side has heard of, so a revocation beats its own password whatever the clocks say.
+A revoked name stays in the history, at about 40 bytes, until the account is erased.
+
+1.0.0 can't be made to obey a switch. A lock could have been written as `nologin`, but that release never takes a line's fields from its peer, and its next listing would overwrite it.
+So the commands refuse. A lone pair goes by the link's version. In a fleet each server writes a mark in the same transaction as its testimony, so a side that has gone back to 1.0.0 is noticed too.
+Any such server refuses the command, since it could be given the account or one of its shared mailboxes, and drops unknown fields when it writes a record.
+
+## App passwords
+| option | slow hashes for a guess, with 50 | for a login |
+| --- | --- | --- |
+| Any hash, tried in turn, as with several passdbs | 51 | up to 51 |
+| A tag in the password that picks its hash | 1 | 1 |
+| **128 random bits under SHA-256** | 1 | 0 |
+
+A slow hash protects a password that a person has chosen, and adds nothing to a random one. With no slow hash there is also no [proof](sharing-proofs.md), so a revocation has none to void.
+A lock drops the proofs of the account's own password. Switches and the lock are checked before any password or proof is.
+The price is that a site's bcrypt app passwords can't be carried. A tag would not have carried them either. An app password can't be limited to one service.
+
+## Last logins
+Putting them in the store would have made each login a replicated change, and in the directory a write to etcd. They are kept in memory instead, and the later time wins, which needs no order.
+Noting one takes 144 ns (`BenchmarkNote`, one thread), which is 3 ms for a herd of 19,000. The herd itself was not timed again.
+
+A side asks its peer for news every 10 s, not while it is catching up, and rests ten times as long as each answer took. News is not echoed. After a start the whole table crosses, at about 50 bytes an account.
+The file is written whole, once a minute if anything has changed: about 5 MB for 100,000 accounts. Nothing is ever dropped from it, not even an erased account's key and times, as a side can't always tell an account that has gone from one that it has yet to hear of.
+A move passes the times on after the handover, and goes on without them if that fails.
