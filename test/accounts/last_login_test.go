@@ -87,8 +87,10 @@ func TestLastLoginsMoveWithAnAccount(t *testing.T) {
 	sides, account := startFleetForRules(t, "ann@x:{PLAIN}a::::::pair=p0000\nbob@x:{PLAIN}a::::::pair=p0001\n")
 	comesToAdmit(t, []*pair.Server{sides[0][mailbox.Home("ann@x").Peer()]}, true, "a", "ann") // the other side drives the move
 	account("move ann@x p0001")
+	token := filepath.Join(t.TempDir(), "token")
+	write(t, token, fleetToken)
 	must.Eventually(t, func() error {
-		out, err := site{t: t}.try(sides[0][0], "account last-login")
+		out, err := site{t: t}.try(sides[0][0], "account last-login --token-file "+token)
 		if err == nil && !regexp.MustCompile(`^ann@x  \S+  imap \S+  pop3 \S+  sieve \S+  smtp \S+\nbob@x  never\n$`).MatchString(out) {
 			t.Fatalf("got\n%s", out)
 		}

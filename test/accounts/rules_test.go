@@ -1,6 +1,7 @@
 package accounts_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 func forRules(s *pair.Server) string {
@@ -192,6 +194,8 @@ func TestLoginRulesFromADatabase(t *testing.T) {
 	})
 }
 
+var fleetToken = rand.Text()
+
 // startFleetForRules has two pairs, and returns how to run `twinbox account`.
 func startFleetForRules(t *testing.T, accounts string) (sides [2][]*pair.Server, account func(line string) string) {
 	f := fleettest.Start(t, fleet.Options{Pairs: 2})
@@ -199,7 +203,7 @@ func startFleetForRules(t *testing.T, accounts string) (sides [2][]*pair.Server,
 		must.Succeed(t, p.Stop())
 		sides[i] = []*pair.Server{p.A, p.B}
 		for _, s := range sides[i] {
-			must.Succeed(t, s.Configure(forRules(s)+f.Config(i)))
+			must.Succeed(t, s.Configure(forRules(s)+fmt.Sprintf("admin.operators.alice = %q\n", trust.KeyOfToken(fleetToken))+f.Config(i)))
 		}
 		pairtest.Link(t, p)
 	}
