@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"syscall"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/accounts/userdb"
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
@@ -29,6 +30,8 @@ type routeCommand struct {
 	Tokens    bool             `name:"sasl-oauth" help:"Offer senders OAUTHBEARER and XOAUTH2 too. Use it if the servers have an [oauth] table."`
 	Database  string           `placeholder:"FILE" help:"If the accounts come from a database, its settings. Without them, mail bounces that comes before the directory has a new account."`
 	Cache     string           `placeholder:"DIR" help:"Keep a copy of the directory here, so as to answer after a restart while that is away."`
+
+	DefaultDomain config.Domain `placeholder:"DOMAIN" help:"The domain of users who log in with none: the servers' login.default_domain."`
 }
 
 func (c routeCommand) Run() error {
@@ -51,6 +54,7 @@ func (c routeCommand) Run() error {
 			return fmt.Errorf("--http: %w", err)
 		}
 		router := route.New(d.Atlas(c.Cache, log), log)
+		router.DefaultDomain = auth.DefaultDomain(c.DefaultDomain)
 		if err := c.passSieve(ctx, router, log); err != nil {
 			return fmt.Errorf("--sieve: %w", err)
 		}

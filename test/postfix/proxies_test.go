@@ -3,6 +3,7 @@ package postfix_test
 import (
 	"crypto/tls"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -61,6 +62,27 @@ func edit(address, user, password, verb string, arguments ...string) (string, er
 	}
 	lines, err := c.Do(verb, arguments...)
 	return fmt.Sprint(lines), err
+}
+
+func TestBareNamesLogInThroughARouter(t *testing.T) {
+	needNginx(t)
+	t.Parallel()
+	_, domain, _ := strings.Cut(pair.User(0), "@")
+	config := fmt.Sprintf("login.default_domain = %q\nsieve.proxy_from = ['127.0.0.1']\npop3 = {proxy_from = ['127.0.0.1'], plain_from = ['127.0.0.1']}", domain)
+	f := fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: 1, Config: config}})
+	sieve := must.Get(listen.Reserve(0))(t)
+	cert, key := pairtest.Certificate(t)
+	router := startRouter(t, f, "--default-domain", domain, "--sieve", sieve, "--sieve-cert", cert, "--sieve-key", key)
+	nginx := must.Get(front.StartNginx(t.Context(), t.TempDir(), postfixtest.Shipped(t, "nginx-fleet.conf"), router))(t)
+	review(t, "nginx", nginx.Close)
+	for u := range 2 {
+		bare, _, _ := strings.Cut(pair.User(u), "@")
+		must.Eventually(t, func() error {
+			_, noMail := uidls(nginx.Addresses["995"], bare, pair.Password)
+			_, noScripts := edit(sieve, bare, pair.Password, "LISTSCRIPTS")
+			return errors.Join(noMail, noScripts)
+		})
+	}
 }
 
 func TestPOP3AndManageSieveFollowAnAccount(t *testing.T) {

@@ -21,6 +21,9 @@ import (
 
 // Router is safe for concurrent use.
 type Router struct {
+	// DefaultDomain, if set before any use, is the servers' login.default_domain.
+	DefaultDomain auth.DefaultDomain
+
 	atlas     *directory.Atlas
 	addresses *auth.Accounts // so that user+detail is read as a server would read it
 	health    *health
@@ -68,7 +71,7 @@ func (r *Router) sides(account string) (sides [2]directory.Side, well bool, err 
 
 // sideForLogin returns the side that a client should use. It fails as sides does, and also if neither is well.
 func (r *Router) sideForLogin(user string) (directory.Side, error) {
-	sides, well, err := r.sides(accountIn(user))
+	sides, well, err := r.sides(r.accountIn(user))
 	if err == nil && !well {
 		err = auth.ErrBusy
 	}
@@ -79,7 +82,7 @@ func (r *Router) sideForLogin(user string) (directory.Side, error) {
 // It fails with auth.ErrUnknown or auth.ErrBusy.
 func (r *Router) SieveServer(user string) (address string, _ []trust.PublicKey, _ error) {
 	side, err := r.sideForLogin(user)
-	pair, _, _ := r.atlas.Place(accountIn(user)) // if it has moved just now the keys don't fit, and the client is told to try again
+	pair, _, _ := r.atlas.Place(r.accountIn(user)) // if it has moved just now the keys don't fit, and the client is told to try again
 	return side.Sieve, r.atlas.Keyring.OfPair(pair), err
 }
 
@@ -98,9 +101,9 @@ func (r *Router) SASLServers(user string) ([2]string, []trust.PublicKey, error) 
 }
 
 // accountIn returns the account that decides where a login goes: of shared*member, the mailbox.
-func accountIn(user string) string {
+func (r *Router) accountIn(user string) string {
 	account, _, _ := strings.Cut(user, "*")
-	return auth.Canonical(account)
+	return r.DefaultDomain.Complete(account)
 }
 
 // placed is an auth.Source that knows only which names exist.
