@@ -40,4 +40,4 @@ Noting one takes 144 ns (`BenchmarkNote`, one thread), which is 3 ms for a herd 
 
 A side asks its peer for news every 10 s, not while it is catching up, and rests ten times as long as each answer took. News is not echoed. After a start the whole table crosses, at about 50 bytes an account.
 The file is written whole, once a minute if anything has changed: about 5 MB for 100,000 accounts. Nothing is ever dropped from it, not even an erased account's key and times, as a side can't always tell an account that has gone from one that it has yet to hear of.
-A move passes the times on after the handover, and goes on without them if that fails.
+A move passes the times on before the copy and after the handover, and goes on without them if that fails.

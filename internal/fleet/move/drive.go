@@ -131,6 +131,7 @@ func (t trip) copy(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	t.passLogins(ctx)
 	defer t.Replica.TrackChanges(t.Key())()
 	var err error
 	pack := replica.Reader.Pack

@@ -11,7 +11,8 @@ import (
 
 const loginsPatience = 30 * time.Second
 
-// passLogins tells the new pair when the account last logged in. No move fails for that.
+// passLogins tells the new pair when the account last logged in: before it is the owner, lest it say "never", and again after.
+// No move fails for that.
 func (t trip) passLogins(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, loginsPatience)
 	defer cancel()
