@@ -16,30 +16,48 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/lastlogin"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/support/amount"
+	"twinbox.dev/twinbox/internal/support/domain"
 )
 
 type accountLastLoginCommand struct {
 	mailFlags
-	Name   string   `arg:"" optional:"" help:"Only this account."`
+	Name   string   `arg:"" optional:"" help:"Only this account, or '*@example.org'."`
 	JSON   bool     `help:"Print a JSON object for each account."`
 	Import *os.File `placeholder:"FILE" help:"First take in an old server's. Each line has a name, a Unix time and, unless it is imap, a service."`
 }
 
 func (c accountLastLoginCommand) Run() error {
+	of, err := domain.InPattern(c.Name)
+	switch {
+	case err != nil:
+		return err
+	case c.Import != nil && c.Name != "":
+		return errors.New("with --import, the file names the accounts")
+	case of != "":
+		c.Name = ""
+	}
 	earlier, err := readLastLogins(c.Import)
 	if err != nil {
 		return err
 	}
+	found := false
 	err = c.eachPair(c.Name, func(ctx context.Context, server transfer.Client) error {
 		all, err := server.LastLogins(ctx, transfer.LoginsRequest{Name: auth.Canonical(c.Name), Earlier: earlier})
 		for _, login := range all {
 			delete(earlier, login.Name)
+			if of != "" && domain.Of(login.Name) != of {
+				continue
+			}
+			found = true
 			if err := c.print(login); err != nil {
 				return err
 			}
 		}
 		return err
 	})
+	if err == nil && of != "" && !found {
+		return domain.Empty(of)
+	}
 	if len(earlier) > 0 {
 		err = errors.Join(err, fmt.Errorf("found no account for %s to import, such as %s", amount.Count(len(earlier), "name"), slices.Min(slices.Collect(maps.Keys(earlier)))))
 	}

@@ -11,15 +11,22 @@ import (
 
 type accountLockCommand struct {
 	accountFlags
-	Name string `arg:"" help:"The account."`
+	Name string `arg:"" help:"The account, or '*@example.org' for each of a domain."`
 }
 
-func (c accountLockCommand) Run() error { return c.setRules("lock", c.Name, auth.ChangeLock(true)) }
+func (c accountLockCommand) Run() error { return c.setLock("lock", c.Name, true) }
 
 type accountUnlockCommand accountLockCommand
 
 func (c accountUnlockCommand) Run() error {
-	return c.setRules("unlock", c.Name, auth.ChangeLock(false))
+	return c.setLock("unlock", c.Name, false)
+}
+
+func (f accountFlags) setLock(verb, pattern string, lock bool) error {
+	return f.forEach(pattern, func(name string, trial bool) error {
+		_, _, err := f.apply(verb, name, auth.Settings{Rules: auth.ChangeLock(lock)}, trial)
+		return err
+	})
 }
 
 type accountAppCommand struct {

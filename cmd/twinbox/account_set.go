@@ -42,29 +42,41 @@ type accountSetCommand struct {
 }
 
 func (c accountSetCommand) Run() error {
-	of, err := domain.InPattern(c.Name)
+	holds := c.Key != "" || c.LegalHold != nil
+	if holds && strings.Contains(c.Name, "*") {
+		return errors.New("a legal hold is begun or released for one account at a time")
+	}
+	return c.forEach(c.Name, func(name string, trial bool) error {
+		one, out := c, io.Writer(os.Stdout)
+		if trial {
+			one.DryRun, out = true, io.Discard
+		}
+		one.Name = name
+		return one.set(out)
+	})
+}
+
+// forEach changes one account, or each of a domain once a trial has succeeded for all of them.
+func (f accountFlags) forEach(pattern string, change func(name string, trial bool) error) error {
+	of, err := domain.InPattern(pattern)
 	switch {
 	case err != nil:
 		return err
 	case of == "":
-		return c.set(os.Stdout)
-	case c.Key != "" || c.LegalHold != nil:
-		return errors.New("a legal hold is begun or released for one account at a time")
+		return change(pattern, false)
 	}
-	names, err := c.namesIn(of)
+	names, err := f.namesIn(of)
 	if err != nil {
 		return err
 	}
-	trial := c
-	trial.DryRun = true
-	for _, trial.Name = range names {
-		if err := trial.set(io.Discard); err != nil {
-			return fmt.Errorf("nothing was changed: %s: %w", trial.Name, err)
+	for _, name := range names {
+		if err := change(name, true); err != nil {
+			return fmt.Errorf("nothing was changed: %s: %w", name, err)
 		}
 	}
-	for _, c.Name = range names {
-		if err := c.set(os.Stdout); err != nil {
-			return fmt.Errorf("stopped at %s: %w", c.Name, err)
+	for _, name := range names {
+		if err := change(name, false); err != nil {
+			return fmt.Errorf("stopped at %s: %w", name, err)
 		}
 	}
 	return nil

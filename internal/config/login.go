@@ -2,13 +2,12 @@ package config
 
 import (
 	"fmt"
-	"regexp"
+
+	"twinbox.dev/twinbox/internal/support/domain"
 )
 
 // Domain is what follows the @ of an address, or "".
 type Domain string
-
-var domainSyntax = regexp.MustCompile(`^([\pL\pM\pN_-]+(\.[\pL\pM\pN_-]+)*)?$`)
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Domain) UnmarshalText(text []byte) error {
@@ -22,7 +21,10 @@ func (d *Domain) UnmarshalText(text []byte) error {
 const domainRule = `must be like "example.org", with no @`
 
 // Valid is true of "" too.
-func (d Domain) Valid() bool { return domainSyntax.MatchString(string(d)) }
+func (d Domain) Valid() bool {
+	_, err := domain.Parse(string(d))
+	return d == "" || err == nil
+}
 
 // LoginsFile is where a server keeps the time of each account's last logins.
 func (c *Config) LoginsFile() string { return c.Witness + ".logins" }

@@ -90,8 +90,8 @@ func TestLastLoginsMoveWithAnAccount(t *testing.T) {
 	token := filepath.Join(t.TempDir(), "token")
 	write(t, token, fleetToken)
 	must.Eventually(t, func() error {
-		out, err := site{t: t}.try(sides[0][0], "account last-login --token-file "+token)
-		if err == nil && !regexp.MustCompile(`ann@x  \S+  imap \S+  pop3 \S+  sieve \S+  smtp \S+\nbob@x  never\n`).MatchString(out) {
+		out, err := site{t: t}.try(sides[0][0], "account last-login *@x --token-file "+token)
+		if err == nil && !regexp.MustCompile(`^ann@x  \S+  imap \S+  pop3 \S+  sieve \S+  smtp \S+\nbob@x  never\n$`).MatchString(out) {
 			t.Fatalf("got\n%s", out)
 		}
 		return err

@@ -171,7 +171,7 @@ func TestLoginRulesFromADatabase(t *testing.T) {
 
 		laptop := lastWord(s.run(s.A, "account app-password add ann@x laptop"))
 		s.run(s.A, "account set ann@x --deny sieve")
-		s.run(s.B, "account lock ann@x")
+		s.run(s.B, "account lock *@x")
 		s.db.change(swap)
 		const listed = "ann@x  quota unlimited  locked  denied sieve,smtp  app passwords laptop\n"
 		isLocked := func() {

@@ -30,7 +30,7 @@ func TestSendersOfAWholeFleetLogInThroughTheRouter(t *testing.T) {
 			address := must.Get(listen.Reserve(0))(t)
 			_, port, _ := net.SplitHostPort(address)
 			ports[i] = append(ports[i], port)
-			must.Succeed(t, s.Configure(fmt.Sprintf("%s\nsasl.listen = %q\n%s", f.Config(i), address, idp.Config())))
+			must.Succeed(t, s.Configure(fmt.Sprintf("%s\nsasl.listen = %q\nlogin.default_domain = 'example.test'\n%s", f.Config(i), address, idp.Config())))
 		}
 		must.Succeed(t, p.Stop())
 		must.Succeed(t, p.Start(t.Context()))
@@ -39,7 +39,7 @@ func TestSendersOfAWholeFleetLogInThroughTheRouter(t *testing.T) {
 		return f.Enter(t.Context(), fleet.PairName(i), f.Pairs[i], "--replace", "--sasl", strings.Join(ports, ","))
 	}
 	mta := postfixtest.Start(t, f.Pairs[0], submission(t), func(queue string) {
-		startRouter(t, f, "--sasl", "unix:"+postfixtest.Sockets(t, queue)+"/auth", "--sasl-oauth")
+		startRouter(t, f, "--sasl", "unix:"+postfixtest.Sockets(t, queue)+"/auth", "--sasl-oauth", "--default-domain", "example.test")
 	})
 	// A sender may be told to try again, but the first verdict must be the right one.
 	gets := func(want, from, command string) {
@@ -65,6 +65,7 @@ func TestSendersOfAWholeFleetLogInThroughTheRouter(t *testing.T) {
 	for i := range f.Pairs {
 		must.Succeed(t, enter(i, ports[i]...))
 	}
+	gets("235", home, as("u1"))
 	gets("235", home, as(strings.ToUpper(ann)))
 	gets("235", home, as(bob))
 	gets("235", home, as(team+"*"+ann))

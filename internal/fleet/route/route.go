@@ -88,7 +88,7 @@ func (r *Router) SieveServer(user string) (address string, _ []trust.PublicKey, 
 
 // SASLServers is a postfix.Finder. A side that isn't well may still know a password, so it names both.
 func (r *Router) SASLServers(user string) ([2]string, []trust.PublicKey, error) {
-	account := accountIn(user)
+	account := r.accountIn(user)
 	sides, _, err := r.sides(account)
 	if err != nil {
 		return [2]string{}, nil, err
