@@ -181,6 +181,22 @@ func (c *Coder) span(tag Tag) (from, to int, found bool) {
 	return to - len(data), to, n >= 0
 }
 
+// count returns how many spans there are with this tag, and reads none. A list of large records would cost more to grow.
+func (c *Coder) count(tag Tag) (n int) {
+	if c.ahead > tag {
+		return 0
+	}
+	scout := *c
+	for _, _, found := scout.span(tag); found; _, _, found = scout.span(tag) {
+		n++
+	}
+	if scout.failed {
+		c.fail()
+		return 0
+	}
+	return n
+}
+
 // next is span, for the bytes themselves.
 func (c *Coder) next(tag Tag) (data []byte, found bool) {
 	from, to, found := c.span(tag)
@@ -300,9 +316,12 @@ func List[T any, P recordPointer[T]](c *Coder, tag Tag, list *[]T) {
 		return
 	}
 	*list = nil
-	for from, to, found := c.span(tag); found; from, to, found = c.span(tag) {
-		*list = append(*list, *new(T))
-		c.decode(from, to, P(&(*list)[len(*list)-1]))
+	if n := c.count(tag); n > 0 {
+		*list = make([]T, n)
+	}
+	for i := range *list {
+		from, to, _ := c.span(tag)
+		c.decode(from, to, P(&(*list)[i]))
 	}
 }
 
