@@ -38,8 +38,9 @@ type Throttle struct {
 	mu      sync.Mutex
 	waiting map[*delivery]struct{}
 	tell    func(paused bool)
-	depth   float64   // from 1 to maxDepth
-	bulkAt  time.Time // when a backlog last came for the disk
+	paused  chan struct{} // is closed when the present pause ends; nil between pauses
+	depth   float64       // from 1 to maxDepth
+	bulkAt  time.Time     // when a backlog last came for the disk
 }
 
 // A delivery is given way to once, when it is late.
@@ -103,13 +104,18 @@ func (t *Throttle) adjustDepth(took time.Duration) {
 	t.bulkAt = time.Now()
 }
 
-// GiveWayBesideBacklog is GiveWay for a client's reads. They are live work too, unless they would fill a backlog's pauses.
+// GiveWayBesideBacklog keeps a client's reads from filling a backlog's pauses. They are live work too, so they wait for one at most.
 func (t *Throttle) GiveWayBesideBacklog() {
 	t.mu.Lock()
-	backlog := time.Since(t.bulkAt) < backlogLull
+	backlog, paused := time.Since(t.bulkAt) < backlogLull, t.paused
 	t.mu.Unlock()
-	if backlog {
-		t.GiveWay()
+	switch {
+	case !backlog:
+	case paused != nil:
+		<-paused
+	case t.turn.TryAcquire(1):
+		defer t.turn.Release(1)
+		t.pauseOnce()
 	}
 }
 
@@ -117,27 +123,42 @@ func (t *Throttle) GiveWayBesideBacklog() {
 func (t *Throttle) GiveWay() {
 	_ = t.turn.Acquire(context.Background(), 1)
 	defer t.turn.Release(1)
-	for {
-		now := time.Now()
-		debt := max(0, t.repaid.Sub(now))
-		if debt > maxDebt {
-			return
-		}
-		d, tell := t.takeLate(now.Add(-patience - debt/debtPerPatience))
-		if d == nil {
-			return
-		}
-		if tell == nil || d.since.IsZero() {
-			tell = func(bool) {}
-		}
-		tell(true)
-		select {
-		case <-d.over:
-		case <-time.After(maxPause):
-		}
-		tell(false)
-		t.repaid = now.Add(debt + pauseCost*min(time.Since(now), maxPause))
+	for t.pauseOnce() {
 	}
+}
+
+// pauseOnce reports whether a pause was due. It needs the turn.
+func (t *Throttle) pauseOnce() bool {
+	now := time.Now()
+	debt := max(0, t.repaid.Sub(now))
+	if debt > maxDebt {
+		return false
+	}
+	d, tell := t.takeLate(now.Add(-patience - debt/debtPerPatience))
+	if d == nil {
+		return false
+	}
+	if tell == nil || d.since.IsZero() {
+		tell = func(bool) {}
+	}
+	paused := make(chan struct{})
+	t.setPaused(paused)
+	tell(true)
+	select {
+	case <-d.over:
+	case <-time.After(maxPause):
+	}
+	tell(false)
+	t.setPaused(nil)
+	close(paused)
+	t.repaid = now.Add(debt + pauseCost*min(time.Since(now), maxPause))
+	return true
+}
+
+func (t *Throttle) setPaused(paused chan struct{}) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.paused = paused
 }
 
 func (t *Throttle) takeLate(before time.Time) (_ *delivery, tell func(bool)) {

@@ -56,6 +56,25 @@ func TestDeliveriesThatAreAlwaysLateCannotStarveABacklog(t *testing.T) {
 	})
 }
 
+// Bug S91.
+func TestAClientsReadWaitsForOnePauseAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle := newThrottle(1)
+		for range 10 {
+			defer throttle.PeerPaused()()
+		}
+		backlog := make(chan time.Duration)
+		go func() { backlog <- pause(throttle) }()
+		synctest.Wait()
+		began := time.Now()
+		throttle.GiveWayBesideBacklog()
+		client, all := time.Since(began), <-backlog
+		if client != maxPause || all < 4*maxPause {
+			t.Errorf("a client waited %v, and the backlog %v", client, all)
+		}
+	})
+}
+
 func TestOnlyAQuickDiskGetsADeepQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		throttle := newThrottle(1)
