@@ -115,6 +115,18 @@ const (
 	offered           // by the peer, among its backlog
 )
 
+// setInPieces is setAll in short commits. Pebble ends none before all earlier ones
+// are in its memtable, and a delivery makes five in a row. See journal/short-commits.md.
+func (s *Store) setInPieces(pins []*Pin, from origin) error {
+	const perCommit = 64
+	for piece := range slices.Chunk(pins, perCommit) {
+		if err := s.setAll(piece, from); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // setAll points the index at the new, good copies that these pins hold. It skips nil ones.
 // It writes the keys in order, as Pebble finds each one's place in memory from that of the last.
 func (s *Store) setAll(pins []*Pin, from origin) error {

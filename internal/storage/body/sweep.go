@@ -114,7 +114,7 @@ func (s *Store) LoadRun(run Run, read func(), use func([]Loaded)) (rest []mailbo
 	return rest
 }
 
-// ImportRun is Import for records that this store lacks, with one write and one commit for them all.
+// ImportRun is Import for records that this store lacks, with one write for them all.
 // They lie end to end in all. A record that is damaged gets no pin.
 func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, error) {
 	if err := s.space.admit(); err != nil {
@@ -137,7 +137,7 @@ func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, er
 			}
 			at.Offset += at.Length
 		}
-		return s.setAll(pins, records[0].origin())
+		return s.setInPieces(pins, records[0].origin())
 	}); err != nil {
 		ReleaseAll(pins)
 		return nil, s.space.explain(err)
