@@ -3,6 +3,7 @@ package bodysync
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -46,6 +47,7 @@ type offers struct {
 	mu       sync.Mutex
 	last     int64
 	answered map[int64]chan struct{}
+	open     []*[]body.Placed // replaced, and never changed
 
 	taking, taken atomic.Int64 // of the peer's offers
 }
@@ -53,8 +55,11 @@ type offers struct {
 // Offer has the peer pull those of the bodies that it lacks, in bulk. It returns
 // once the peer has them or has given up, or the link or ctx has ended.
 func (f *Carrier) Offer(ctx context.Context, bodies []body.Placed) error {
-	ids := f.sender.hint(bodies)
-	defer f.sender.unhint(ids)
+	defer f.offers.hint(&bodies)()
+	ids := make([]mailbox.ContentID, len(bodies))
+	for i := range bodies {
+		ids[i] = bodies[i].ID
+	}
 	pass, err := f.link.Admit(peer.Place{Class: peer.Bodies}, len(ids)*idSize)
 	if err != nil {
 		return err
@@ -107,37 +112,48 @@ func (o *offers) answer(number int64) error {
 	return nil
 }
 
-func (s *sender) hint(bodies []body.Placed) (ids []mailbox.ContentID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.hints == nil {
-		s.hints = map[mailbox.ContentID]segment.Location{}
-	}
-	ids = make([]mailbox.ContentID, len(bodies))
-	for i, p := range bodies {
-		ids[i], s.hints[p.ID] = p.ID, p.At
-	}
-	return ids
-}
-
-func (s *sender) unhint(ids []mailbox.ContentID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, id := range ids {
-		delete(s.hints, id)
-	}
-	if len(s.hints) == 0 {
-		s.hints = nil // a map never shrinks
+// hint notes where an offer's bodies lie, until done is called.
+func (o *offers) hint(bodies *[]body.Placed) (done func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.open = append(slices.Clip(o.open), bodies)
+	return func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		i := slices.Index(o.open, bodies)
+		o.open = slices.Concat(o.open[:i], o.open[i+1:])
 	}
 }
 
-// hinted returns where each body probably is, if it is on offer.
-func (s *sender) hinted(ids []mailbox.ContentID) []segment.Location {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	at := make([]segment.Location, len(ids))
-	for i, id := range ids {
-		at[i] = s.hints[id]
+// hinted returns where each body probably is, if they are some of one offer's, in its order. That is how the peer asks for them.
+// A map of all that is on offer would cost each body three misses of the processor's cache.
+func (o *offers) hinted(ids []mailbox.ContentID) []segment.Location {
+	at, next := make([]segment.Location, len(ids)), 0
+	if len(ids) == 0 {
+		return at
+	}
+	for _, p := range o.from(ids[0], len(ids)) {
+		if next < len(ids) && p.ID == ids[next] {
+			at[next] = p.At
+			next++
+		}
 	}
 	return at
+}
+
+// from returns the rest of the offer that has a body, or nil. Mostly that is an offer's first.
+// It gives up once it has taken about as long as so many lookups would.
+func (o *offers) from(first mailbox.ContentID, lookups int) []body.Placed {
+	const triesPerLookup = 1024
+	o.mu.Lock()
+	open := o.open
+	o.mu.Unlock()
+	for i := range min(MaxOffered, lookups*triesPerLookup/max(1, len(open))) {
+		for _, bodies := range open {
+			if i < len(*bodies) && (*bodies)[i].ID == first {
+				return (*bodies)[i:]
+			}
+		}
+	}
+	return nil
 }

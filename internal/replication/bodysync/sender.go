@@ -50,9 +50,8 @@ type sender struct {
 	mu      sync.Mutex
 	wanted  map[mailbox.ContentID]bool // asked for and not yet begun; an id that is hurried is in both queues
 	queued  int
-	hurried map[mailbox.ContentID]bool             // has those that are crossing in parts; true once a client waits
-	hints   map[mailbox.ContentID]segment.Location // of the bodies on offer
-	resume  func()                                 // ends the pause that the peer has asked for; nil if there is none
+	hurried map[mailbox.ContentID]bool // has those that are crossing in parts; true once a client waits
+	resume  func()                     // ends the pause that the peer has asked for; nil if there is none
 
 	// The pushes that the peer had not taken when it last spoke. If it wants one, it is about to get it.
 	pushes      []push
@@ -198,7 +197,7 @@ func (s *sender) want(fr frame) error {
 func (s *sender) work(o *outlet) {
 	for ids, rank := s.next(o); ids != nil; ids, rank = s.next(o) {
 		j, done := s.begin(o, rank), s.serve()
-		for _, run := range s.bodies.Plan(ids, s.hinted(ids)) {
+		for _, run := range s.bodies.Plan(ids, s.offers.hinted(ids)) {
 			s.sendRun(j, run)
 		}
 		done()
