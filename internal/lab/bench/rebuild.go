@@ -78,14 +78,22 @@ func (t *trialOfStore) refill(ctx context.Context, found *figures) (took time.Du
 	defer metadataWritten()
 	t.slow(t.wire)
 	began, clients := t.mark(), t.newTraffic(ctx)
-	defer func() { err = cmp.Or(clients.finish(found), err) }()
+	var linked time.Time
+	defer func() {
+		err = cmp.Or(clients.finish(found), err)
+		// Side b has only just been killed. Until it is back, the other's clients wait out its lease, with or without a rebuild.
+		for _, stream := range []string{"a.ack", "a.open"} {
+			found.addLatencies(stream+"_linked", clients.took[stream].Between(linked, time.Now()))
+		}
+	}()
 	clients.mix("a.", func() wire.Side { return wire.A }, t.Live/2, t.Opens/2)
 	if err := t.start(clients.ctx); err != nil {
 		return 0, err
 	}
 	clients.mix("b.", func() wire.Side { return wire.B }, t.Live/2, t.Opens/2)
 	clients.pace("b.deep_open", deepOpens, t.deepOpener())
-	if err := t.awaitRebuilt(clients.ctx, began); err != nil {
+	linked, err = t.awaitRebuilt(clients.ctx, began)
+	if err != nil {
 		return 0, err
 	}
 	clients.interrupt()
@@ -116,9 +124,15 @@ func (t *trialOfStore) deepOpener() func() error {
 	}
 }
 
-func (t *trialOfStore) awaitRebuilt(ctx context.Context, since mark) error {
+func (t *trialOfStore) awaitRebuilt(ctx context.Context, since mark) (linked time.Time, err error) {
 	defer t.reportCrossing(since)()
 	ctx, cancel := context.WithTimeout(ctx, 100*t.Patience)
 	defer cancel()
-	return watch.Await(ctx, t.admin, caughtUp)
+	err = watch.Await(ctx, t.admin, func(s watch.Side) bool {
+		if s.Linked && linked.IsZero() {
+			linked = time.Now()
+		}
+		return caughtUp(s)
+	})
+	return linked, err
 }
