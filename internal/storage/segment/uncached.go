@@ -5,14 +5,14 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
 
 // Pour copies all of a reader, and shows seen what goes by. Where an end is a file, which must be at its start, that goes past the page cache.
+// Each piece is written while the next is read and shown.
 func Pour(to io.Writer, from io.Reader, seen func([]byte)) error {
-	aligned, buffer := pages(copyPiece)
-	defer bufferpool.Put(buffer)
 	source, directIn := from.(vfs.File)
 	target, directOut := to.(vfs.File)
 	directIn, directOut = directIn && bypassCache(source), directOut && bypassCache(target)
@@ -20,8 +20,14 @@ func Pour(to io.Writer, from io.Reader, seen func([]byte)) error {
 	if directIn {
 		read = readPages
 	}
+	aligned, buffer := pages(copyPiece)
+	defer bufferpool.Put(buffer)
+	spare, spareBuffer := pages(copyPiece)
+	defer bufferpool.Put(spareBuffer)
+	var writing errgroup.Group
+	defer writing.Wait()
 	var size int64
-	for more := true; more; {
+	for more := true; more; aligned, spare = spare, aligned {
 		piece, err := read(aligned, from)
 		if more = err == nil; !more && err != io.EOF {
 			return err
@@ -33,14 +39,19 @@ func Pour(to io.Writer, from io.Reader, seen func([]byte)) error {
 			clear(aligned[len(piece):padded])
 			piece = aligned[:padded]
 		}
-		if _, err := to.Write(piece); err != nil {
+		if err := writing.Wait(); err != nil {
 			return err
 		}
+		writing.Go(func() error {
+			_, err := to.Write(piece)
+			return err
+		})
 	}
-	if directOut {
+	err := writing.Wait()
+	if err == nil && directOut {
 		return syscall.Ftruncate(int(target.Fd()), size)
 	}
-	return nil
+	return err
 }
 
 // readPages makes no read after the file's last, partial page, as that would not be aligned.
