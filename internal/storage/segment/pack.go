@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/segmentio/asm/base64"
 )
 
@@ -28,7 +27,6 @@ const (
 // packer holds the scratch space for one block.
 type packer struct {
 	compressor   compressor
-	decompressor *zstd.Decoder // made when first needed
 	text         [blockSize]byte
 	joined, echo [blockSize + slack]byte
 }
@@ -134,21 +132,10 @@ func (p *packer) unpack(plain, packed []byte) error {
 
 func (p *packer) expand(text []byte, size int) (_ []byte, err error) {
 	if len(text) < size {
-		if p.decompressor == nil {
-			p.decompressor = must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(blockSize)))
-		}
-		text, err = p.decompressor.DecodeAll(text, p.text[:0])
+		text, err = p.compressor.decompress(p.text[:], text)
 	}
 	if err != nil || len(text) != size {
 		return nil, ErrDamaged
 	}
 	return text, nil
-}
-
-// must is for constructors that fail only on bad options.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }

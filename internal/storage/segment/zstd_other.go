@@ -4,7 +4,10 @@ package segment
 
 import "github.com/klauspost/compress/zstd"
 
-type compressor struct{ encoder *zstd.Encoder }
+type compressor struct {
+	encoder *zstd.Encoder
+	decoder *zstd.Decoder
+}
 
 // compress returns text as a zstd frame, in dst if there is room.
 func (c *compressor) compress(dst, text []byte) ([]byte, error) {
@@ -13,4 +16,20 @@ func (c *compressor) compress(dst, text []byte) ([]byte, error) {
 			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(blockSize), zstd.WithEncoderCRC(false)))
 	}
 	return c.encoder.EncodeAll(text, dst), nil
+}
+
+// decompress returns a frame's text in dst, which must be long enough.
+func (c *compressor) decompress(dst, frame []byte) ([]byte, error) {
+	if c.decoder == nil {
+		c.decoder = must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(blockSize)))
+	}
+	return c.decoder.DecodeAll(frame, dst[:0])
+}
+
+// must is for constructors that fail only on bad options.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }
