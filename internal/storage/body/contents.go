@@ -42,9 +42,12 @@ func endOf(id segment.ID) segment.Location {
 	return segment.Location{Segment: id, Offset: math.MaxInt64}
 }
 
+func (l line) value() []byte {
+	return binary.AppendUvarint(append(make([]byte, 0, len(l.id)+4), l.id[:]...), uint64(l.Length))
+}
+
 func (l line) put(batch *pebble.Batch) {
-	value := binary.AppendUvarint(append(make([]byte, 0, len(l.id)+4), l.id[:]...), uint64(l.Length))
-	_ = batch.Set(lineKey(l.Location), value, nil) // can't fail without an index
+	_ = batch.Set(lineKey(l.Location), l.value(), nil) // can't fail without an index
 }
 
 func decodeLine(it *pebble.Iterator) (l line, err error) {

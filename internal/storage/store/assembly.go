@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
@@ -68,22 +69,44 @@ func (a Assembly) Close() error { return a.unlessFailed(a.db.Close) }
 
 // AddBase takes the parts of the base in any order, and several at once.
 func (a Assembly) AddBase(p Part) error {
-	var points []write
-	err := p.each(func(w write) {
-		if a.keys.has(w.key) {
-			points = append(points, w)
-		}
+	batch, err := p.Unpack()
+	if err != nil {
+		return err
+	}
+	return a.AddUnpacked(batch)
+}
+
+// AddUnpacked is AddBase for one that has been.
+func (a Assembly) AddUnpacked(batch Unpacked) error {
+	wanted := false
+	err := eachWrite(batch, func(w write) { wanted = wanted || a.keys.has(w.key) })
+	if err != nil || !wanted {
+		return err
+	}
+	return a.AddTables(func(yield func(key, value []byte) bool) {
+		more := true
+		_ = eachWrite(batch, func(w write) { // it has just been read through
+			if more && a.keys.has(w.key) {
+				more = yield(w.key, w.value)
+			}
+		})
 	})
-	if err != nil || len(points) == 0 {
-		return err
+}
+
+// AddTables takes keys that it has never had.
+func (a Assembly) AddTables(sorted ...body.Table) error {
+	var tables []table
+	for _, keys := range sorted {
+		tables = append(tables, func(w *sstable.Writer) error {
+			for key, value := range keys {
+				if err := w.Set(key, value); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
-	fill := func(w *sstable.Writer) (err error) {
-		for i := 0; i < len(points) && err == nil; i++ {
-			err = w.Set(points[i].key, points[i].value)
-		}
-		return err
-	}
-	return a.ingest([]table{fill}, a.Err)
+	return a.unlessFailed(func() error { return a.ingest(tables, a.Err) })
 }
 
 // AddChanges takes the others, in order.

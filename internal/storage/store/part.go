@@ -95,6 +95,12 @@ func eachWrite(batch []byte, visit func(write)) error {
 	}
 }
 
+// Unpacked is a part that has been decompressed.
+type Unpacked []byte
+
+// Unpack is for a part that has several readers.
+func (p Part) Unpack() (Unpacked, error) { return Decompress(p) }
+
 func (p Part) each(visit func(write)) error {
 	batch, err := Decompress(p)
 	if err != nil {
@@ -113,7 +119,16 @@ type Use struct {
 
 // Uses visits them in order.
 func (p Part) Uses(visit func(Use)) error {
-	return p.each(func(w write) {
+	batch, err := p.Unpack()
+	if err != nil {
+		return err
+	}
+	return batch.Uses(visit)
+}
+
+// Uses is Part.Uses.
+func (batch Unpacked) Uses(visit func(Use)) error {
+	return eachWrite(batch, func(w write) {
 		id, owner, found := body.UseOf(w.key)
 		if found && w.kind != pebble.InternalKeyKindRangeDelete {
 			visit(Use{w.key, id, owner, w.kind != pebble.InternalKeyKindSet})

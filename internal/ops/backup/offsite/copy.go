@@ -180,7 +180,7 @@ func (m *moment) eachBasePart(ctx context.Context, keys store.Span, visit func(s
 }
 
 // eachUse visits the uses of bodies that there were at the moment, one at a time. It shows also each part of the base.
-func (m *moment) eachUse(ctx context.Context, also func(store.Part) error, visit func(store.Use)) error {
+func (m *moment) eachUse(ctx context.Context, also func(store.Unpacked) error, visit func(store.Use)) error {
 	changed := map[string]bool{}
 	for _, part := range slices.Backward(m.changes) {
 		last := map[string]store.Use{}
@@ -194,24 +194,36 @@ func (m *moment) eachUse(ctx context.Context, also func(store.Part) error, visit
 			changed[key] = true
 		}
 	}
+	const usesPerTurn = 1024
 	var turn sync.Mutex
-	return m.eachBasePart(ctx, store.AllKeys, func(part store.Part) error {
-		var uses []store.Use
-		err := part.Uses(func(u store.Use) {
-			if !changed[string(u.Key)] {
-				uses = append(uses, u)
-			}
-		})
+	visitAll := func(uses []store.Use) (emptied []store.Use) {
 		turn.Lock()
+		defer turn.Unlock()
 		for _, u := range uses {
 			visit(u)
 		}
-		turn.Unlock()
-		return errors.Join(err, also(part))
+		return uses[:0]
+	}
+	return m.eachBasePart(ctx, store.AllKeys, func(part store.Part) error {
+		batch, err := part.Unpack()
+		if err != nil {
+			return err
+		}
+		var uses []store.Use
+		err = batch.Uses(func(u store.Use) {
+			if !changed[string(u.Key)] {
+				uses = append(uses, u)
+			}
+			if len(uses) == usesPerTurn {
+				uses = visitAll(uses)
+			}
+		})
+		visitAll(uses)
+		return errors.Join(err, also(batch))
 	})
 }
 
-func ignorePart(store.Part) error { return nil }
+func ignorePart(store.Unpacked) error { return nil }
 
 // wants is the bodies that are still to be found.
 type wants struct {

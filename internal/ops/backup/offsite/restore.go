@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"strings"
 	"time"
 
@@ -100,14 +99,14 @@ func (m *moment) fill(ctx context.Context, dir string, bodyDirs []string, wanted
 		return err
 	}
 	defer func() { err = cmp.Or(err, meta.Close()) }()
-	if err := m.eachUse(ctx, meta.AddBase, wanted.add); err != nil {
+	if err := m.eachUse(ctx, meta.AddUnpacked, wanted.add); err != nil {
 		return err
 	}
 	if err := m.addChanges(ctx, meta); err != nil {
 		return err
 	}
-	bodies, err := body.Open(body.Options{FS: vfs.Default, Dir: bodyDirs[0], Volumes: volume.Only(vfs.Default, bodyDirs...), DB: meta.DB(),
-		KeepAll: func() bool { return true }, Sync: meta.DB().Flush, Fail: meta.Fail, Log: slog.Default()})
+	bodies, err := body.NewLoader(body.Options{FS: vfs.Default, Dir: bodyDirs[0], Volumes: volume.Only(vfs.Default, bodyDirs...), DB: meta.DB(),
+		Fail: meta.Fail, Log: slog.Default()}, meta.AddTables)
 	if err != nil {
 		return err
 	}
@@ -125,7 +124,7 @@ func (m *moment) addChanges(ctx context.Context, to store.Assembly) (err error) 
 }
 
 // importAll asks the catalogs only for what the moment's sound packs don't give. That may be in a damaged one, or have been copied since.
-func (m *moment) importAll(ctx context.Context, to *body.Store, wanted *wants) error {
+func (m *moment) importAll(ctx context.Context, to *body.Loader, wanted *wants) error {
 	err := m.eachPack(ctx, m.needs, func(pack []byte) error { return importPack(to, wanted, pack) })
 	if err != nil || len(wanted.ids) == 0 {
 		return err
@@ -140,46 +139,28 @@ func (m *moment) importAll(ctx context.Context, to *body.Store, wanted *wants) e
 }
 
 // importPack moves the records that are wanted together, within the pack.
-func importPack(to *body.Store, wanted *wants, pack []byte) error {
-	var records []body.Loaded
+func importPack(to *body.Loader, wanted *wants, pack []byte) error {
+	var lengths []int64
 	run := pack[:0]
-	flush := func() error {
-		if len(records) == 0 {
-			return nil
+	flush := func() (err error) {
+		if len(run) > 0 {
+			err = to.Add(run, lengths)
 		}
-		pins, err := to.ImportRun(records, run, false)
-		body.ReleaseAll(pins)
-		records, run = records[:0], pack[:0]
-		if slices.Contains(pins, nil) {
-			return errors.New("a message has changed in this machine's memory: check that, and try again")
-		}
+		lengths, run = lengths[:0], pack[:0]
 		return err
 	}
-	err := eachRecord(pack, func(id mailbox.ContentID, record []byte) error {
-		switch {
-		case !wanted.take(id):
+	err := eachRecord(pack, func(id mailbox.ContentID, record []byte) (err error) {
+		if !wanted.take(id) {
 			return nil
-		case len(record) > body.Small:
-			return importLarge(to, id, record)
-		case len(run)+len(record) > body.Small:
-			if err := flush(); err != nil {
-				return err
-			}
 		}
-		run = append(run, record...)
-		records = append(records, body.Loaded{ID: id, Bytes: run[len(run)-len(record):], Vouched: true})
-		return nil
+		if len(run)+len(record) > body.Small {
+			err = flush()
+		}
+		run, lengths = append(run, record...), append(lengths, int64(len(record)))
+		return err
 	})
-	return cmp.Or(err, flush())
-}
-
-func importLarge(to *body.Store, id mailbox.ContentID, record []byte) error {
-	spool := to.Spool()
-	defer spool.Close()
-	if _, err := spool.Write(record); err != nil {
+	if err != nil {
 		return err
 	}
-	pin, err := spool.Import(id, false)
-	pin.Release()
-	return err
+	return flush()
 }

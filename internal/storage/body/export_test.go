@@ -1,0 +1,3 @@
+package body
+
+func (l *Loader) SetPerTable(bodies int) { l.perTable = bodies }
