@@ -1,8 +1,13 @@
 package config
 
 import (
+	"fmt"
 	"maps"
+	"math"
+	"net/mail"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // SASL is the [sasl] table: where an MTA has its senders' passwords checked.
@@ -22,11 +27,45 @@ type Quota struct {
 	// Domains has the most that all accounts of a domain may hold together; "*" is every other domain, and 0 no limit. It is off as Default is.
 	// Set it if you sell space by the domain. journal/domains.md has its cost.
 	Domains map[string]Size `toml:"domains"`
-	Reply   int             `toml:"reply"`
+	// Grace lets the last message in, so that an account fills up and doesn't just lose its large mail. Extra lets a client that deletes by
+	// COPY to Trash work in a full account. Warn has the percentages at which users are told. The gains were not measured. They are off
+	// so that an upgrade changes no limit and sends no mail. Set them if accounts have quotas. See journal/domains.md.
+	Grace    Margin            `toml:"grace"`
+	Extra    map[string]Margin `toml:"extra"`
+	Warn     []int             `toml:"warn"`
+	WarnFrom string            `toml:"warn_from"`
+	Reply    int               `toml:"reply"`
 	// AtRcpt refuses mail for a full account before its text is sent. The gain was not measured. It is off because a retry is known
 	// only by its text: mail that filled the account may then bounce though it arrived. Turn it on if the MTA's retries of large
 	// messages for full accounts load the network. See journal/postfix.md.
 	AtRcpt bool `toml:"at_rcpt"`
+}
+
+// Margin is room beyond a quota, written as a size or as a percentage of that ("10%").
+type Margin struct {
+	bytes   Size
+	percent uint64
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (m *Margin) UnmarshalText(text []byte) (err error) {
+	if digits, relative := strings.CutSuffix(string(text), "%"); relative {
+		m.percent, err = strconv.ParseUint(digits, 10, 8)
+	} else {
+		err = m.bytes.UnmarshalText(text)
+	}
+	if err != nil || m.percent > 100 || m.bytes > 1<<40 {
+		return fmt.Errorf(`%q is neither a size up to 1TiB, such as "100MiB", nor a percentage up to 100, such as "10%%"`, text)
+	}
+	return nil
+}
+
+// Of returns the bytes that it adds to a quota. No limit stays none.
+func (m Margin) Of(quota int64) int64 {
+	if quota == 0 {
+		return 0
+	}
+	return min(int64(m.bytes)+quota/100*int64(m.percent), math.MaxInt64-quota)
 }
 
 // OfDomain returns a domain's quota, or 0.
@@ -51,5 +90,8 @@ func (k *checker) postfix(c *Config) {
 		k.want(name == "*" || isDomain(name), "quota.domains."+name, `must be a domain in lower case, such as "example.org", or "*"`)
 		k.want(c.Quota.Domains[name] >= 0, "quota.domains."+name, "can't be negative")
 	}
+	k.want(!slices.ContainsFunc(c.Quota.Warn, func(n int) bool { return n < 1 || n > 100 }), "quota.warn", "must list percentages from 1 to 100, such as [80, 95]")
+	_, err := mail.ParseAddress(c.Quota.WarnFrom)
+	k.want(c.Quota.WarnFrom == "" || err == nil, "quota.warn_from", `must be an address, such as "Support <help@example.org>"`)
 	k.want(c.Quota.Reply == DeferFull || c.Quota.Reply == BounceFull, "quota.reply", "must be 452, to defer, or 552, to bounce")
 }

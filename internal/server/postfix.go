@@ -12,7 +12,7 @@ import (
 )
 
 func (s *Server) quota(n *node.Node) lmtp.Quota {
-	q := lmtp.Quota{AtRcpt: s.config.Quota.AtRcpt, Usage: n.Usage, Domains: &s.domains}
+	q := lmtp.Quota{AtRcpt: s.config.Quota.AtRcpt, Usage: n.Usage, Rules: s.quotaRules()}
 	if s.config.Quota.Reply == config.BounceFull {
 		// A side that is apart or behind may not know that the owner has made room on the other.
 		q.Bounce = n.InStep

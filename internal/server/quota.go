@@ -5,9 +5,14 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/accounts/quota"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
+
+func (s *Server) quotaRules() quota.Rules {
+	return quota.Rules{Domains: &s.domains, Warnings: s.warnings, Grace: s.config.Quota.Grace, Extra: s.config.Quota.Extra}
+}
 
 // keepCountingDomains follows which accounts count towards which domain's quota. It rests as keepRechecking does.
 func (s *Server) keepCountingDomains(ctx context.Context, n *node.Node) {

@@ -77,6 +77,7 @@ type Server struct {
 
 	domains        quota.Domains
 	domainsInDoubt bell
+	warnings       *quota.Warnings
 
 	roster       *roster.Roster              // nil in a fleet
 	syncAccounts func(context.Context) error // likewise
@@ -159,6 +160,7 @@ func (s *Server) Run(ctx context.Context) error {
 		return err
 	}
 	s.keepPrivate(c.Data)
+	s.warnings = quota.NewWarnings(c.Quota.Warn, c.Quota.WarnFrom, n, s.log)
 	backup.AuditRestore(c.Data, s.log)
 	hearLogins := s.lastLogins.Connect(n.Replica)
 	s.mover = s.newMover(n)
@@ -185,6 +187,8 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	stopExpiring := s.keepExpiring(n)
 	defer stopExpiring()
+	stopWarning := inBackground(s.warnings.Run)
+	defer stopWarning()
 	stopSummarizing := keepSummarizing(ctx, n)
 	stopPostfix := s.servePostfix(ports, lmtpServer)
 	pop3Server := s.servePOP3(ports.pop3, n)
@@ -221,6 +225,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var stopping sync.WaitGroup
 	stopping.Go(stopPostfix)
 	stopping.Go(stopExpiring)
+	stopping.Go(stopWarning)
 	stopping.Go(stopSummarizing)
 	stopping.Go(stopSieve)
 	stopping.Go(func() { s.stopIMAP(imapServer, closeAdmin) })

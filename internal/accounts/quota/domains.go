@@ -1,13 +1,10 @@
-// Package quota has what a site adds to each account's own quota.
 package quota
 
 import (
-	"cmp"
 	"sync"
 	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
-	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/support/domain"
 )
 
@@ -93,21 +90,19 @@ func (d *Domains) Of(a auth.Account) (used, limit int64) {
 	return t.used.Load(), t.limit.Load()
 }
 
-// Narrow lowers an account's quota to what the others of its domain have left. The store then enforces both in one check.
-func (d *Domains) Narrow(a auth.Account, q mailbox.Quota) mailbox.Quota {
+// roomFor returns what the others of an account's domain have left for it. As that is a quota for the account, the store enforces both in one check.
+func (d *Domains) roomFor(a auth.Account) (room, limit int64) {
 	used, limit := d.Of(a)
 	if limit == 0 {
-		return q
+		return 0, 0
 	}
 	if found, counted := d.members.Load(a.Key()); counted {
 		m := found.(*member)
 		m.mu.Lock()
+		defer m.mu.Unlock()
 		if m.in != nil {
 			used = m.in.used.Load() - m.bytes
 		}
-		m.mu.Unlock()
 	}
-	room := max(limit-used, 1) // 0 would be no limit
-	q.Bytes = min(cmp.Or(q.Bytes, room), room)
-	return q
+	return limit - used, limit
 }

@@ -6,7 +6,11 @@ import (
 )
 
 // Quota is the most that an account may hold (RFC 9208). A zero field is no limit.
-type Quota struct{ Bytes, Messages int64 }
+type Quota struct {
+	Bytes, Messages int64
+	// Grace is how far beyond Bytes mail may take an account that is still below that.
+	Grace int64
+}
 
 // Usage is what an account holds, or what a command would add to it.
 type Usage struct {
@@ -23,6 +27,9 @@ func (q Quota) Check(used, more Usage) error {
 	if used.HoldIsFull && more.Messages > 0 {
 		return ErrOverQuota
 	}
+	if used.Bytes < q.Bytes {
+		q.Bytes += q.Grace
+	}
 	exceeds := func(limit, used, more int64) bool { return limit > 0 && more > 0 && used+more > limit }
 	if exceeds(q.Bytes, used.Bytes, more.Bytes) || exceeds(q.Messages, used.Messages, more.Messages) {
 		return ErrOverQuota
@@ -32,7 +39,7 @@ func (q Quota) Check(used, more Usage) error {
 
 // ExceededBy reports whether an account holds more than it may.
 func (q Quota) ExceededBy(used Usage) bool {
-	return q.Bytes > 0 && used.Bytes > q.Bytes || q.Messages > 0 && used.Messages > q.Messages
+	return q.Bytes > 0 && used.Bytes > q.Bytes+q.Grace || q.Messages > 0 && used.Messages > q.Messages
 }
 
 // ErrFullForNow is ErrOverQuota for a delivery that must not bounce, as mail in transit takes some of the room.

@@ -227,9 +227,9 @@ func (a *appending) awaitUpload(size int64, all mailbox.Usage) (room int64, err 
 
 // roomFor returns what is left of the quota, or ErrOverQuota.
 func (a *appending) roomFor(more mailbox.Usage) (int64, error) {
-	if !hasQuota(a.owner) {
+	if _, shared := a.srv.opts.Sharing.Quota.Domains.Of(a.owner); shared == 0 && !hasQuota(a.owner) {
 		return math.MaxInt64, nil
 	}
-	used, err := a.account.UsageAt(a.ctx, a.name)
-	return cmp.Or(a.owner.Quota, math.MaxInt64) - used.Bytes, cmp.Or(err, a.quotaOf(a.owner).Check(used, more))
+	used, limit, err := a.account.UsageAt(a.ctx, a.name)
+	return cmp.Or(limit.Bytes, math.MaxInt64) - used.Bytes, cmp.Or(err, limit.Check(used, more))
 }

@@ -25,6 +25,9 @@ func (s *session) selectFolder(c command.Select, readOnly bool) (code string, er
 	if err != nil {
 		return "", err
 	}
+	if name == mailbox.Inbox {
+		s.quotaAlert.Do(s.alertIfFilling)
+	}
 	if c.CondStore {
 		s.enableCondStore()
 	}

@@ -90,7 +90,7 @@ const domainRoot = "Domain quota"
 
 // getQuota is GETQUOTA (RFC 9208). An account's own quota root has an empty name.
 func (s *session) getQuota(root command.Folder) error {
-	if used, limit := s.srv.opts.Sharing.Domains.Of(s.account.User()); limit > 0 && root.Name == domainRoot {
+	if used, limit := s.srv.opts.Sharing.Quota.Domains.Of(s.account.User()); limit > 0 && root.Name == domainRoot {
 		s.out.Linef(`* QUOTA %q (STORAGE %d %d)`, domainRoot, (used+1023)/1024, limit/1024)
 		return nil
 	}
@@ -132,10 +132,29 @@ func (s *session) getQuotaRoot(c command.Folder) error {
 		s.out.Linef("* QUOTAROOT %s", s.encodeName(name))
 		return nil
 	}
-	if _, limit := s.srv.opts.Sharing.Domains.Of(s.account.User()); limit > 0 {
+	if _, limit := s.srv.opts.Sharing.Quota.Domains.Of(s.account.User()); limit > 0 {
 		s.out.Linef(`* QUOTAROOT %s "" %q`, s.encodeName(name), domainRoot)
 		return cmp.Or(s.getQuota(command.Folder{}), s.getQuota(command.Folder{Name: domainRoot}))
 	}
 	s.out.Linef(`* QUOTAROOT %s ""`, s.encodeName(name))
 	return s.getQuota(command.Folder{})
+}
+
+// watchQuota comes before mail is put in a folder. What it returns warns the owner, if that has filled their account.
+func (s *session) watchQuota(folder string) (after func()) {
+	warnings := s.srv.opts.Sharing.Quota.Warnings
+	if warnings == nil {
+		return func() {}
+	}
+	owner, _ := s.account.Owner(s.ctx, folder) // the command reports that
+	before := warnings.Level(owner)
+	return func() { warnings.Since(owner, before) }
+}
+
+// alertIfFilling sends what a client must show its user (RFC 9051, section 7.1).
+func (s *session) alertIfFilling() {
+	level := s.srv.opts.Sharing.Quota.Warnings.Level(s.account.User())
+	if level > 0 {
+		s.out.Linef("* OK [ALERT] Your mailbox has reached %d%% of its limit. Please delete what you no longer need.", level)
+	}
 }

@@ -13,8 +13,8 @@ import (
 // Quota says how mail for a full account is refused. The zero value defers it, after the message.
 type Quota struct {
 	// Usage returns what the account with a key holds on this side, without waiting for the peer.
-	Usage   func(key string) (mailbox.Usage, error)
-	Domains *quota.Domains
+	Usage func(key string) (mailbox.Usage, error)
+	Rules quota.Rules
 	// AtRcpt refuses before the message is sent. A retry can't be recognised then.
 	AtRcpt bool
 	// Bounce, if set, says whether a refusal is for good.
@@ -72,7 +72,7 @@ func (s *Server) judgeRoom(owner auth.Account, try func(mailbox.Quota) error) er
 }
 
 func (s *Server) limit(owner auth.Account) mailbox.Quota {
-	return s.opts.Quota.Domains.Narrow(owner, owner.Limit(s.opts.MaxAccountMessages))
+	return s.opts.Quota.Rules.ForDelivery(owner, owner.Limit(s.opts.MaxAccountMessages))
 }
 
 func (s *Server) mayBounce(refusal error) bool {

@@ -36,10 +36,11 @@ func TestASiteWithSQLUsersAndPostfix(t *testing.T) {
 			"unix:/var/spool/postfix/private/dovecot-lmtp": c.LMTP.Listen,
 			"unix:/var/spool/postfix/private/auth":         c.SASL.Listen,
 			"127.0.0.1:12340 2GiB 552 true 100000 50MiB":   fmt.Sprint(c.Quota.Listen, c.Quota.Default, c.Quota.Reply, c.Quota.AtRcpt, c.MaxAccountMessages, c.MaxMessageSize),
-			"mail-b.example.org:7001":                      c.Peer.Address,
-			"database.toml masters":                        filepath.Base(c.Database) + " " + filepath.Base(c.Login.Masters),
-			"[/etc/dovecot/spam.sieve]127.0.0.1:587":       fmt.Sprint(c.Sieve.Before, c.Sieve.Relay),
-			"map[Trash:720h0m0s]":                          c.Autoexpunge,
+			"104857600":                              c.Quota.Extra["Trash"].Of(1),
+			"mail-b.example.org:7001":                c.Peer.Address,
+			"database.toml masters":                  filepath.Base(c.Database) + " " + filepath.Base(c.Login.Masters),
+			"[/etc/dovecot/spam.sieve]127.0.0.1:587": fmt.Sprint(c.Sieve.Before, c.Sieve.Relay),
+			"map[Trash:720h0m0s]":                    c.Autoexpunge,
 		} {
 			if fmt.Sprint(got) != want {
 				t.Errorf("got %v, want %s", got, want)
@@ -47,7 +48,7 @@ func TestASiteWithSQLUsersAndPostfix(t *testing.T) {
 		}
 		_, notCarried, _ := strings.Cut(text, "NOT CARRIED")
 		notCarried, _, _ = strings.Cut(notCarried, "Not needed")
-		for _, setting := range []string{"plugin: fts = solr", "quota_rule2", "sieve_before2", "separator = .", "mailbox Old*: autoexpunge",
+		for _, setting := range []string{"plugin: fts = solr", "sieve_before2", "separator = .", "mailbox Old*: autoexpunge",
 			"passdb: driver = static", "protocol imap: mail_max_userip_connections = 50"} {
 			if !strings.Contains(notCarried, setting) {
 				t.Errorf("it doesn't say that it has not carried %s:\n%s", setting, text)

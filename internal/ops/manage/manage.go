@@ -218,7 +218,7 @@ func (j job) showQuota(owner auth.Account) error {
 	if err == nil {
 		err = j.Node.Consult(owner.Key(), func(a replica.Reader) { has = a.Overview() })
 	}
-	domainBytes, domainLimit := j.Sharing.Domains.Of(owner)
+	domainBytes, domainLimit := j.Sharing.Quota.Domains.Of(owner)
 	if limit := owner.Limit(j.MaxMessages); err == nil {
 		j.emit(Line{Quota: &Quota{owner.Name, used.Bytes, used.Messages, limit.Bytes, limit.Messages, has.Bin.Bytes, has.Held, domainBytes, domainLimit}})
 	}
