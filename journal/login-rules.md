@@ -17,6 +17,7 @@ With one set, each listing would have to tell which part an operator had made.
 | **Values in the line; a date and a value for each part in the history** | Chosen. A line takes just the parts in which the two histories differ. |
 
 These were reasoned through, and only the last was built. Two commands for the same part, on sides that are apart, go by the clocks. A command always follows those that its side has heard of, so a revocation beats its own password whatever the clocks say.
+The first version lost a lock when an older copy of a database's account file was put back, as a listing rewrote only the lines that the database had changed. Each listing now recalls the history's.
 A revoked name stays in the history, at about 40 bytes, until the account is erased.
 
 1.0.0 can't be made to obey a switch. A lock could have been written as `nologin`, but that release never takes a line's fields from its peer, and its next listing would overwrite it.

@@ -111,7 +111,7 @@ func (f accountFlags) edit(verb, name string, inFile func(side) error, inFleet f
 		}
 		if err := f.spread(s, verb, name); err != nil {
 			advice := "The other side makes the same change when the two are next linked."
-			if s.Apart {
+			if s.Apart && verb != addApp { // which would make another password
 				advice += " If it takes mail before then, run this command there too."
 			}
 			fmt.Fprintf(os.Stderr, "Changed %s, but %v.\n%s\n", s.Accounts, err, advice)

@@ -40,9 +40,11 @@ type accountAppAddCommand struct {
 	App  string `arg:"" help:"The password's name, such as phone."`
 }
 
+const addApp = "app-password add"
+
 func (c accountAppAddCommand) Run() error {
 	typed, stored := auth.NewAppPassword()
-	if err := c.setRules("app-password add", c.Name, auth.ChangeApp(c.App, stored)); err != nil {
+	if err := c.setRules(addApp, c.Name, auth.ChangeApp(c.App, stored)); err != nil {
 		return err
 	}
 	_, err := fmt.Println(typed)

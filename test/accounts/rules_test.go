@@ -182,6 +182,8 @@ func TestLoginRulesFromADatabase(t *testing.T) {
 			comesToOpen(t, sides, "", "a", "ann")
 		}
 		isLocked()
+		write(t, copyOf(s.A), strings.ReplaceAll(string(must.Value(os.ReadFile(copyOf(s.A)))), "lock ", "")) // as a copy from before has it
+		isLocked()
 		s.replaceB("")
 		isLocked()
 		s.run(s.A, "account unlock ann@x")

@@ -25,6 +25,7 @@ func (f Files) Add(r auth.Record, password string) error {
 		r.AssignedKey = b.keyFor(r.Name)
 		r.Succeed(b.formerIDs(r.Name))
 		e := b.entryOf(r.Name, r.Key())
+		r.Rules = r.Rules.With(e.Rules.changes())
 		if old, line := b.Find(r.Name); line != "" && old.Key() == r.Key() {
 			if auth.Matches(old.Password, r.Name, password) {
 				r.Password = old.Password

@@ -67,6 +67,7 @@ func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan use
 		}
 		recallIDs(ids, known.Accounts, answer)
 		b.PutAll(now.view.held.recall(known.Accounts, answer, b.history))
+		b.PutAll(b.history.recallRules(known.Accounts))
 		plan = userdb.Reconcile(known, answer, time.Now())
 		if !now.alone {
 			b.history.refuseRemovedIDs(&plan, known)

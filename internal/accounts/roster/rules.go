@@ -91,3 +91,17 @@ func (b book) putRules(key string, news auth.RuleChanges) {
 		b.Put(auth.WithRules(line, news))
 	}
 }
+
+// recallRules gives a database's accounts the rulings back that an old copy of the file lacks, and returns those accounts.
+func (h history) recallRules(accounts map[string]auth.Record) (recalled []auth.Record) {
+	for _, e := range h {
+		r := accounts[e.Name]
+		rules := r.Rules.With(e.Rules.changes())
+		if r.FromDatabase && r.Key() == e.Key && !rules.Equal(r.Rules) {
+			r.Rules = rules
+			accounts[r.Name] = r
+			recalled = append(recalled, r)
+		}
+	}
+	return recalled
+}
