@@ -35,8 +35,10 @@ STORIES = $(addprefix ./test/stories/,damage rebuild sessions durability link ..
 # These use no real time, so they can have the cores that the others leave.
 SIMULATED = $(STORIES) ./internal/lab/sim/... ./internal/core/merge ./internal/core/protocol
 
-# These fail if a server is kept waiting, so they get the machine to themselves. They are in lab/bench and lab/scenario.
+# These fail if a server is kept waiting, so they get the machine to themselves. TIMED_IN must have each one's package.
+TIMED_IN = ./internal/lab/bench ./internal/lab/scenario ./internal/replication/peer
 TIMED = TestAFleetIsRoutedWhileAccountsMove|TestAFleetsLoadIsSplitAndMerged|TestAFullLineWithAShortQueueIsNotTakenForABadOne
+TIMED := $(TIMED)|TestBackPressureIsNotSilenceAndSparesControl|TestSomeStuckConnectionsDoNotPassForAQueue
 
 # About a minute on four cores: all that needs no real server process, but for the longest stories.
 quick:
@@ -45,7 +47,7 @@ quick:
 # The longest packages go first. GOGC trades memory for a fifth to a third of a step's time.
 test: lint
 	$(MAKE) -k $(SIDE_BY_SIDE) race-real race-simulated
-	$(THREADS) $(GOTEST) -race -run '$(TIMED)' ./internal/lab/bench ./internal/lab/scenario
+	$(THREADS) $(GOTEST) -race -run '$(TIMED)' $(TIMED_IN)
 	GOGC=300 $(GOTEST) $(STORIES)
 	CGO_ENABLED=0 $(GOTEST) ./internal/storage/segment
 	GOGC=1600 $(GOTEST) ./internal/lab/sim -run Seeds -seeds 3000

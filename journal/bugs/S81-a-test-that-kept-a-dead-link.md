@@ -8,4 +8,4 @@
 - **Wrong guess:** that later errors hid `ErrShunned` from the test. They do replace it, but it is there for a seventh of the time or more.
 - **Fix:** the test has side a search again when its link has ended. It now also asserts that side b has no link while it shuns. Its limits are the same. Under the same load 1,000 runs passed, and met 42 such links.
 
-**Not traced:** `TestNoLinkFormsOnAPathThatDropsLargePackets` failed once under load, in "to b, which dials", with the same words: side a reported no trouble, and reset all of b's connections. It too searches only once, so it may be the same fault.
+**The same fault:** `TestNoLinkFormsOnAPathThatDropsLargePackets` failed once under load, in "to b, which dials", with the same words: side a reported no trouble, and reset all of b's connections. It now searches again too. 150 runs passed, and met nine such links.

@@ -1,1 +1,56 @@
 # Steady tests
+
+Four of five runs of `.ci/run` on 32 cores failed, each on other tests. Two of those looked like a machine that had stalled for 5 to 7 s.
+
+## The causes
+- **`TestADirectoryThatIsRefusedErasesNoLiveAccount`:** stopping the embedded etcd took 7.00 s in 19 of 60 tries ([T50](../bugs/T50-a-directory-that-took-seven-seconds-to-stop.md)).
+- **`TestAFleetIsRoutedWhileAccountsMove`:** most likely too many threads. Its servers were not waiting: each used 70% of a core. Its package starts up to 33 pairs at once, and each server took all 32 cores for its own.
+  On three busy cores, with the disk in memory, the number of threads alone brought the failure back. That is few runs, and more crowded than CI.
+
+| `GOMAXPROCS` | ack p50, ms | longest, ms | a server's memory, MiB | |
+| --- | --- | --- | --- | --- |
+| 32, the failure in CI | 3,002 | 5,546 | 253 | failed |
+| 32 | 2,414 | 4,550 | 245 | failed |
+| 8 | 569 | 1,093 | 212 | passed |
+| 3 | 320; 536 | 1,443; 1,207 | 196; 202 | passed |
+
+**Wrong guess: the disk.** We first put the tests on [an ext4 in memory](steady-tests-in-memory.patch), where a sync took 0.4 ms against 10 on the busy disk. 869 tests and subtests passed there, and none failed.
+But a probe that synced every 50 ms on the real disk never waited 0.4 s in 16 busy minutes, and only 0.5 s beside 4 GB that were written and deleted. That file system has no journal. So the tests stay on a real disk.
+
+## What `make test` does now
+- Under the race detector every process has six threads. That also holds the benchmarks' tests to seven pairs at once. The stories without it, the seeds and `test/check` still have every core.
+- Five tests that judge waits (`TIMED`) run by themselves, unchanged.
+- The simulated packages run beside the others, with `nice`, where there are 24 cores. By the packages' times that should save four minutes.
+
+## The tests that changed
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `TestADirectoryThatIsRefusedErasesNoLiveAccount` | `keep_removed` is the default during the set-up, and 1 ms after the restart. It was 8 s throughout. | The removal is overdue for the whole watch. It fails without L8's fix, and passed through five stalls. |
+| `TestNoLinkFormsOnAPathThatDropsLargePackets` | After the repair, a side whose link ends at once searches again, as a server does ([S81](../bugs/S81-a-test-that-kept-a-dead-link.md)). | The same assertions, and the same 30 s. 150 crowded runs passed, and met nine such links. |
+| `TestAnAccountThatIsSetAsideIsNamedUntilItJoins` | It runs on the fake clock. A stall failed it. | The same lease and assertions. |
+| `TestAStaleReplicaDoesNotLetTheOldOwnerIntoTheNewMailbox` | After its second's sleep it waits for the new owner's login. | The bug refuses that login for good. It no longer asks for it within a second. |
+| `TestAReplacedMachineHandsOverMailOfAnAccountThatHasMoved` | Its 20 s are counted in naps, so a stall takes only one. | The bug lasts for ever. The commands' own time is now extra. |
+| `TestStrangersWhoDoNotReadShutNobodyOut` | Its 10 s are counted in naps. | The same limit on a machine that runs. |
+| `TestThereAreNoMoreStrangersThanThereMayBeSessions` | The oldest must be closed within 45 s of its start, not 10 s after the last dial. | Without the rule it lasts for the 60 s of the login's timeout. |
+| `cutPower` in `test/check` | All disks stop, then SIGKILL, then the limits are lifted. | Stricter. The history has SIGKILL first from the start. One minute of `power,dying-disk`, 8 rounds, broke nothing. |
+
+## Provoked stalls
+We stopped each test program and all its children for 10 s, after every 5 to 15 s of running: 19 packages, once each, without the race detector. Three ended before the first stall, and `test/fleet` was cut short after 35 of its 39 tests.
+Four tests failed. One is in the table. **These three still fail if the whole machine stands still for 10 s:**
+- `TestBackPressureIsNotSilenceAndSparesControl` and `TestSomeStuckConnectionsDoNotPassForAQueue`, whose subject is a timer on real sockets. They are in `TIMED`.
+- `TestTheDatabaseHangsAndDiesUnderLoad`, which got one 451, and allows none.
+
+By reading, so would the rest of `TIMED`, `TestManyShortListingsShareARoundTrip` (4.8 s), `TestADirectoryThatHangsHoldsUpOneDetailAndNotEach` (10 s) and `TestASideWhoseDiskHangsIsNotReady` (10 s).
+So may any test that needs a pair to stay linked on a lease of 2 to 4 s. We left those limits alone.
+No stall was tried on `cmd/twinbox`, `test/clients`, `test/faults`, `test/moves` or `test/offsite`.
+
+## Verdicts on earlier changes
+| commit | verdict |
+| --- | --- |
+| 5bd47218 | Sound. The test of a large commit is stricter, as an empty account no longer passes. The listing's keeps its counts. The backup's keeps its limit, and measures again only if the tables have changed, whatever it has read. |
+| 206913f9 | Sound, and as strict but for what it decided: a leader and a first delivery no longer overlap their syncs, so those cases went. Going back by a proposal must now be noticed, which is stricter. P70's and P71's stories fail with the two rules taken out. Neither rule has a mutation of its own in the simulator. |
+| db47fb1b | As strict, by reading. One mutation also takes out the echo, which would hide it. Two are caught by other judges, and must still be caught. We did not run `make mutations`. |
+| e4ed02e6 | Sound, by reading. Only `Account.Set` adds a key to an account, a move to a shelf keeps the keys, and a scan that fails stops the store. No test changed. |
+| f7adf6a5 | Sound, by reading. The accounts that it doesn't count were dropped by the same question before, and they stay in the page, so paging is whole. No test changed. |
+| c7e44ec7 | Sound, by reading. The lists that it no longer walks have no changes or bequests, so a renewal passed over them anyway. A doubted outbox is still renewed at once. No test changed. |
+| cb2e1722 | Sound, by reading: the same records and count, listed or not. No test changed. |
