@@ -134,6 +134,7 @@ func (f Feed) InDiskOrder(ctx context.Context, from segment.Location, most int) 
 
 // A RecordSink takes bodies' records, several at once.
 type RecordSink interface {
+	Unhurried() bool
 	Small(record []byte) error
 	Large(record *io.SectionReader) error
 }
@@ -141,7 +142,7 @@ type RecordSink interface {
 // Records passes on those of some bodies that are sound here. Of the others it returns those that a message uses.
 func (f Feed) Records(ctx context.Context, ids []mailbox.ContentID, to RecordSink) (lacking []mailbox.ContentID, err error) {
 	var mu sync.Mutex
-	err = bodysync.Ferry{Bodies: f.n.bodies}.Read(ctx, ids, func(records []body.Loaded) (err error) {
+	err = bodysync.Ferry{Bodies: f.n.bodies, Unhurried: to.Unhurried()}.Read(ctx, ids, func(records []body.Loaded) (err error) {
 		for i := 0; i < len(records) && err == nil; i++ {
 			err = to.Small(records[i].Bytes)
 		}

@@ -15,7 +15,11 @@ import (
 const ferryReaders = 8
 
 // A Ferry packs and stores the link's runs of records, for bodies that go to another pair.
-type Ferry struct{ Bodies *body.Store }
+type Ferry struct {
+	Bodies *body.Store
+	// Unhurried has it read one run at a time. Each that is read at once takes a fresh huge page, and to clear those holds up every core.
+	Unhurried bool
+}
 
 // Pack is Read, with each run as the parts of a frame.
 func (f Ferry) Pack(ctx context.Context, ids []mailbox.ContentID, send func(parts [][]byte) error, alone func(mailbox.ContentID) error) error {
@@ -27,6 +31,9 @@ func (f Ferry) Pack(ctx context.Context, ids []mailbox.ContentID, send func(part
 func (f Ferry) Read(ctx context.Context, ids []mailbox.ContentID, send func([]body.Loaded) error, alone func(mailbox.ContentID) error) error {
 	reads, failed := errgroup.WithContext(ctx)
 	reads.SetLimit(ferryReaders)
+	if f.Unhurried {
+		reads.SetLimit(1)
+	}
 	for _, run := range f.Bodies.Plan(ids, make([]segment.Location, len(ids))) {
 		reads.Go(func() (err error) {
 			if failed.Err() != nil {

@@ -193,6 +193,9 @@ type recordWriter struct {
 	due time.Time
 }
 
+// Unhurried is false for a backlog, whose gap is next to nothing.
+func (w *recordWriter) Unhurried() bool { return w.gap >= 100*time.Microsecond }
+
 func (w *recordWriter) Small(record []byte) error {
 	const enough = 256 << 10
 	w.mu.Lock()
