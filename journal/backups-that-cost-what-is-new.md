@@ -40,6 +40,36 @@ The first figure for a first backup is from before the index was walked on sever
 - After 1% of tiny mail, most of the 28 MiB that is new is not mail: Pebble's log and tables, and room made ahead in the open segments, which a server that was killed has not yet cut off.
   A compaction between two backups would make more of the metadata new, and the tenth would then be missed.
 
+## A second look, with a profile
+Two stores, of 1.0 GiB (20,000 messages of 67 kB) and 0.32 GiB (500,000 tiny ones), on three cores that others used too. The same build's CPU time varied by a third from run to run.
+
+**The floor is the hash.** A core does SHA-256 at 1.2 GB/s here, and AES-GCM at 2.6. So a backup of the large store needs 0.85 s for the manifest's hashes and 0.8 for TLS, of the 4 CPU seconds that it takes.
+The rest is copies in memory (0.6) and the kernel. On three cores 4 s is about one plain copy (1.5 s), so all stages would have to overlap perfectly.
+In `verify` of large mail 45% is SHA-256, and nothing else is over 6%. With tiny mail 35% is zstd's Huffman tables and decoding.
+
+| change, each on top of the last | store | the servers' CPU s | time, s |
+| --- | --- | --- | --- |
+| **A first backup:** before | large | 1.78; 1.69; 1.41 | 2.27; 2.44; 2.02 |
+| Fifteen TLS records to a system call | | 1.52; 1.28; 1.38 | 2.04; 1.92; 3.82 |
+| A file's next piece is hashed while the last is written | | 1.67; 1.64; 1.67 | 2.16; 2.37; 2.12 |
+| Records are checked in place | | 1.71; 1.52; 1.38 | 2.18; 1.97; 2.07 |
+| Later, in turn: before | | 1.95; 1.62; 2.30; 2.22 | 4.39; 2.15; 2.24; 2.73 |
+| and with all three | | 1.91; 1.85; 2.12; 1.89 | 3.21; 2.42; 2.64; 2.24 |
+| Before | tiny | 1.33; 1.73; 1.35; 1.49; 1.40 | 1.23; 1.37; 1.10; 1.08; 0.99 |
+| With all three | | 1.42; 1.71; 1.39; 2.05; 1.44 | 1.36; 1.23; 1.22; 2.70; 1.14 |
+| **`verify`:** before | large | 4.45; 4.51; 4.15; 5.59; 5.83 | 2.12; 2.15; 1.76; 3.83; 2.29 |
+| Unpacking with the C library | | 4.22; 4.38; 4.18; 4.97; 5.41 | 1.95; 1.87; 1.81; 2.06; 2.23 |
+| Before | tiny | 10.3; 6.11; 7.04; 8.12; 6.68 | 3.91; 2.32; 2.60; 2.88; 2.35 |
+| Unpacking with the C library | | 7.38; 5.78; 5.74; 7.08; 5.99 | 2.78; 2.24; 2.17; 2.55; 2.15 |
+
+**The backup's three changes gained nothing that these cores could show.** They shorten its two serial stages, the one stream and each file's writer, which should matter with more cores. That is not measured.
+`verify` of tiny mail gained about a tenth. **All three musts are still missed on three cores.**
+
+What would meet them, and was not built:
+- A faster checksum in the manifest would save a fifth of a backup. But 1.0 compares files by their SHA-256, so both would have to be kept.
+- `verify` with CRCs alone would save about two thirds with large mail. It would no longer find a record that was wrong when it was written.
+- Hashing several messages at once on one core, which takes assembly of our own.
+
 ## What we guessed wrong
 With `--rows verify,backup` the lab said that a restored message was wrong. So it does at 294e0dbc with `--rows deliver,backup`: after mail has come to both sides at once, two neighbours of the same second differ.
 A side that is resumed alone numbers its mail afresh, and not quite in the order of the old UIDs. Compared without order, as the `offsite` row does, nothing differs. Put `backup` first.

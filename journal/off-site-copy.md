@@ -50,6 +50,30 @@ Both sides, the follower and the lab shared three cores of a machine with a load
 - **A restore of tiny mail misses its must** against a disk of 1 GB/s: it builds the body index, and takes 5.5 µs a message on three cores. That is 160 MiB/s, so it would keep up with a line of 1 Gbit/s.
 - **Not measured:** 10 million messages, the follower's memory, a bucket's speed, and a long way between follower and bucket. Nothing has run against Amazon's S3, with narrow rights, or under systemd.
 
+## A second look at the two misses
+**A restore of tiny mail** spent over a third of its time on the body index: Pebble's log and memtable, a flush, and a compaction. And it unpacked each part of the base twice.
+`body.Loader` now sorts half a million entries at a time, and hands Pebble whole tables. It tests no record again, as its pack has just been compared with its hash. The parts are unpacked once. These were measured only together.
+
+| 500,000 messages, 291 MiB, three shared cores | CPU s | time, s |
+| --- | --- | --- |
+| before | 6.7; 6.7; 6.2; 6.9; 7.0 | 3.3; 3.4; 3.0; 4.8; 4.2 |
+| now | 3.6; 3.1; 4.0; 4.0 | 2.1; 1.7; 2.0; 1.9 |
+
+That is about half, and **still misses the must** against a local disk. Two fifths of the rest is Pebble's writing of tables. To save that, the target would have to hold tables, and the pair would have to make them.
+
+**Ack p99** was traced with samples of all three cores, in steps of 20 ms, with the data in memory: `--messages 20000 --large 2000 --mailboxes 200 --months 3`, and mail of 32 KiB. The cores were half idle, and were all busy at three kinds of moment:
+- Pebble's flushes, which come without a follower too.
+- The start of a round's bodies, in one of the two rounds sampled: a side cleared memory for 30 ms, on all cores at once. Its eight readers each take a fresh huge page, so a usual round now has one reader. The next trace showed no such moment.
+- The follower's checking of a pack, which takes a whole core for 60 ms. **That is the benchmark's doing:** a real follower has its own machine.
+
+| one run each | ack p99, ms, without and with | a side's memory, MiB |
+| --- | --- | --- |
+| before | 8.5, 12.9 | 142, 202 |
+| one reader | 8.3, 12.3 | 140, 187 |
+| and the follower runs only on idle cores (`chrt --idle`) | 11.5, 11.8 | 143, 193 |
+
+The last run meets the must, but its figure without a follower is the worst of the three, so it proves little. The first two were sampled only while followed, which counts against them. A follower on its own cores has yet to be measured.
+
 ## What we guessed wrong
 - The watchdog for a silent side was reset only by an answer's files. A large record of changes on a slow line would have been cut off for ever.
 - A target that is emptied under a running follower went unnoticed until the next tidying, 21 hours later, while status said that all was well. Each round now looks for the follower's own note.
