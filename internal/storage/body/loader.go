@@ -46,10 +46,18 @@ func NewLoader(o Options, ingest func(...Table) error) (*Loader, error) {
 	return &Loader{segments: segments, space: newSpace(o, segments), ingest: ingest, perTable: loadedPerTable}, nil
 }
 
-// Add stores records that lie end to end. The caller has checked them, and gives none twice. Only a single one may be longer than Small.
+// Add stores records that lie end to end, and may change their bytes.
+// The caller has checked them, and gives none twice. Only a single one may be longer than Small.
 func (l *Loader) Add(records []byte, lengths []int64) error {
 	if err := l.space.admit(); err != nil {
 		return err
+	}
+	bodies := make([]loaded, len(lengths))
+	var offset int64
+	for i, length := range lengths {
+		record := records[offset:]
+		bodies[i] = loaded{line{mailbox.ContentID(record), segment.Location{Offset: offset, Length: length}}, segment.BodySize(record)}
+		offset += length
 	}
 	at, err := l.write(records)
 	if err != nil {
@@ -57,9 +65,9 @@ func (l *Loader) Add(records []byte, lengths []int64) error {
 	}
 	var full []loaded
 	l.mu.Lock()
-	for _, at.Length = range lengths {
-		l.unindexed = append(l.unindexed, loaded{line{mailbox.ContentID(records), at}, segment.BodySize(records)})
-		records, at.Offset = records[at.Length:], at.Offset+at.Length
+	for _, b := range bodies {
+		b.Segment, b.Offset = at.Segment, at.Offset+b.Offset
+		l.unindexed = append(l.unindexed, b)
 	}
 	if len(l.unindexed) >= l.perTable {
 		full, l.unindexed = l.unindexed, make([]loaded, 0, cap(l.unindexed))
