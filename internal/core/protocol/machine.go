@@ -57,6 +57,7 @@ type Machines struct {
 	Earlier    History         // the last few that a later one, a restore or a new witness has set aside
 	PeerUses   History         // the last few that the peer has brought to meetings, as its snapshots may have them too
 	PeerRuns   History         // the earlier runs of the peer's machine, on whatever disk, as its witness has told of them
+	Careers    []Career        // of the machines that have been its peer before, the latest first
 	Commanded  bool            // it has run an account command that no peer has heard of; never stored
 	OnceLinked bool            // and had been linked before that; never stored
 	Recovered  bool            // the disk is old only for damage to its metadata
@@ -70,6 +71,20 @@ type Former struct {
 	// is then the one that has Reached this far, and has had no birth since Birth.
 	Reached ledger.Position
 	Birth   uint32
+}
+
+// A Career is a machine's runs, on whatever disk, up to the last in which it linked.
+type Career struct{ Runs History }
+
+// Code implements codec.Record.
+func (k *Career) Code(c *codec.Coder) { codec.List(c, 1, (*[]ledger.Position)(&k.Runs)) }
+
+func (k Career) made(run ledger.Position) bool { return k.Runs.has(ledger.Position{Epoch: run.Epoch}) }
+
+// peersCareers begins with the present machine's.
+func (d *Disk) peersCareers() []Career {
+	present := Career{slices.Concat(d.PeerRuns, History{d.PeerPosition()})}
+	return slices.Concat([]Career{present}, d.Careers)
 }
 
 // Code implements codec.Record.
@@ -91,6 +106,7 @@ func (m *Machines) Code(c *codec.Coder) {
 	codec.List(c, 12, (*[]ledger.Position)(&m.Earlier))
 	codec.Bool(c, 13, &m.OnceLinked)
 	codec.List(c, 14, (*[]ledger.Position)(&m.PeerRuns))
+	codec.List(c, 15, &m.Careers)
 }
 
 // Code implements codec.Record.
@@ -175,6 +191,10 @@ func meetMachines(ours, theirs *Disk) Machines {
 	m.Used, m.Earlier, m.Commanded, m.OnceLinked = ledger.Position{}, nil, false, false
 	m.Knocks = slices.DeleteFunc(slices.Clone(m.Knocks), ours.knockOf(theirs))
 	m.PeerUses = withUses(withUses(m.PeerUses, theirs.Earlier...), theirs.Used)
+	if _, replaced := ours.predecessor(theirs); replaced {
+		careers := ours.peersCareers()
+		m.Careers = careers[:min(len(careers), maxFormer)]
+	}
 	m.PeerRuns = m.PeerRuns.continuedBy(theirs.Witnessed)
 	return m
 }

@@ -177,12 +177,18 @@ func (d *Disk) usedAsCopy(host *Disk) bool {
 	return before.fallsShortOf(heard) || before.fallsShortOf(host.PeerRuns) || host.peerPartedFrom(before, last)
 }
 
-// peerPartedFrom reports whether the peer's machine made one of these runs, and has linked since, but never made the next.
+// peerPartedFrom reports whether the last of the peer's machines to make one of these runs has linked since, but never made the next.
 // A copy of a stopped server lacks nothing of any run, so only that tells it from a backup.
 func (d *Disk) peerPartedFrom(runs History, next uint64) bool {
-	made := func(run ledger.Position) bool { return d.PeerRuns.has(ledger.Position{Epoch: run.Epoch}) }
-	linkedSince := !runs.has(ledger.Position{Epoch: d.PeerPosition().Epoch})
-	return slices.ContainsFunc(runs, made) && linkedSince && !made(ledger.Position{Epoch: next})
+	for _, machine := range d.peersCareers() {
+		switch {
+		case machine.made(ledger.Position{Epoch: next}):
+			return false
+		case slices.ContainsFunc(runs, machine.made):
+			return !runs.has(ledger.Position{Epoch: machine.Runs.last().Epoch})
+		}
+	}
+	return false
 }
 
 // linkedWithout reports whether this disk comes from a meeting of two runs that host has never heard of, as of two spares.

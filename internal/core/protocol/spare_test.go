@@ -64,6 +64,13 @@ func TestWhichMachinesASoundSideLinksWith(t *testing.T) {
 			restored.disk.FindOld()
 			return restored
 		}, nil},
+		"a backup from the last outage of a machine that has been replaced": {func(f *fork) *machine {
+			backup := used(f.boot(*f.a)).disk
+			f.link(f.boot(machine{}), f.b1)
+			restored := f.boot(machine{disk: backup})
+			restored.disk.FindOld()
+			return restored
+		}, nil},
 		"the disk in a new machine, used after half a meeting": {func(f *fork) *machine { // Bug J38.
 			return f.boot(*used(halfMet(f, f.boot(machine{disk: f.a.disk}))))
 		}, nil},
@@ -101,6 +108,13 @@ func TestWhichMachinesASoundSideLinksWith(t *testing.T) {
 		"the same, cloned while the original was stopped": {func(f *fork) *machine { // Bug E40.
 			clone := used(f.boot(*f.boot(*f.a)))
 			f.link(f.boot(*f.a), f.b1)
+			return f.boot(machine{disk: clone.disk})
+		}, ErrSpare},
+		"the same, once the original has been replaced twice": {func(f *fork) *machine { // Bug L70.
+			clone := used(f.boot(*f.boot(*f.a)))
+			f.link(f.boot(*f.a), f.b1)
+			f.link(f.boot(machine{}), f.b1)
+			f.link(f.boot(machine{}), f.b1)
 			return f.boot(machine{disk: clone.disk})
 		}, ErrSpare},
 		"a used spare from before a gap of the pair's": {func(f *fork) *machine { // Bug E26.
