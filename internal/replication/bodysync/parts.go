@@ -1,9 +1,12 @@
 package bodysync
 
 import (
+	"errors"
 	"io"
+	"sync"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
 
@@ -12,6 +15,8 @@ import (
 const (
 	partSize    = 256 << 10
 	wholePieces = 4
+	// A shortRecord is in parts only to let heartbeats pass. It keeps its place, or it would wait for the whole queue once for each part.
+	shortRecord = 32 << 10
 	// The tracks send maxLarge records of the first kind at once, and each worker one of the second.
 	maxLarge   = 16
 	maxPartial = maxLarge + int(tracks)*readers
@@ -54,26 +59,42 @@ func (s *sender) sendInParts(o job, id mailbox.ContentID, record []byte) (sent b
 
 // sendParts sends a record of some length, unless the other track has begun to. next returns its next n bytes.
 func (s *sender) sendParts(o job, id mailbox.ContentID, left int, next func(n int) ([]byte, error)) (sent bool) {
-	if !s.beginParts(id) {
+	hurried, begun := s.beginParts(id)
+	if !begun {
 		return false
 	}
 	defer s.endParts(id)
-	stream := s.link.Emptiest()
-	for left > 0 {
-		if o.track == bulk && s.isHurried(id) {
-			o = s.begin(s.outlets[urgent], shortRequest)
+	stream, long := s.link.Emptiest(), left > shortRecord
+	try := func(k kind, part []byte) error {
+		turn := o
+		if long { // each part goes to the back
+			turn = s.begin(o.outlet, o.Rank)
+			turn.Part = k == kindPart
 		}
+		if o.track == bulk {
+			turn.Recall = hurried
+		}
+		return s.send(turn, stream, k, id, part)
+	}
+	send := func(k kind, part []byte) error {
+		err := try(k, part)
+		if !errors.Is(err, peer.ErrRecalled) {
+			return err
+		}
+		o = s.begin(s.outlets[urgent], shortRequest)
+		return try(k, part)
+	}
+	for left > 0 {
 		part, err := next(min(left, partSize, s.link.PieceSize()))
 		if err != nil {
-			_ = s.send(o, stream, kindAbsent, id, nil) // the link may have ended
+			_ = send(kindAbsent, nil) // the link may have ended
 			return false
 		}
 		k := kindPart
 		if left -= len(part); left == 0 {
 			k = kindLastPart
 		}
-		turn := s.begin(o.outlet, o.Rank) // each part goes to the back
-		if turn.Part = left > 0; s.send(turn, stream, k, id, part) != nil {
+		if send(k, part) != nil {
 			return false
 		}
 	}
@@ -81,22 +102,20 @@ func (s *sender) sendParts(o job, id mailbox.ContentID, left int, next func(n in
 	return true
 }
 
-// beginParts is claim for a record that a client may come to wait for while it crosses.
-func (s *sender) beginParts(id mailbox.ContentID) bool {
+// beginParts is claim for a record that a client may come to wait for while it crosses, which closes hurried.
+func (s *sender) beginParts(id mailbox.ContentID) (hurried <-chan struct{}, begun bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.wanted[id] {
-		return false
+	if s.wanted[id] == unneeded {
+		return nil, false
+	}
+	signal := make(chan struct{})
+	s.hurried[id] = sync.OnceFunc(func() { close(signal) })
+	if s.wanted[id] == neededNow {
+		s.hurried[id]()
 	}
 	delete(s.wanted, id)
-	s.hurried[id] = false
-	return true
-}
-
-func (s *sender) isHurried(id mailbox.ContentID) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.hurried[id]
+	return signal, true
 }
 
 func (s *sender) endParts(id mailbox.ContentID) {

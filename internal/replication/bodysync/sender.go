@@ -48,10 +48,10 @@ type sender struct {
 	jobs    atomic.Int64        // begun so far
 
 	mu      sync.Mutex
-	wanted  map[mailbox.ContentID]bool // asked for and not yet begun; an id that is hurried is in both queues
+	wanted  map[mailbox.ContentID]need // asked for and not yet begun
 	queued  int
-	hurried map[mailbox.ContentID]bool // has those that are crossing in parts; true once a client waits
-	resume  func()                     // ends the pause that the peer has asked for; nil if there is none
+	hurried map[mailbox.ContentID]func() // has those that are crossing in parts; to be called once a client waits
+	resume  func()                       // ends the pause that the peer has asked for; nil if there is none
 
 	// The pushes that the peer had not taken when it last spoke. If it wants one, it is about to get it.
 	pushes      []push
@@ -88,8 +88,17 @@ type job struct {
 	peer.Place
 }
 
+// need is how much the peer wants a body that has not begun to cross.
+type need uint8
+
+const (
+	unneeded need = iota
+	needed
+	neededNow // it was hurried, and so is in both queues
+)
+
 func newSender(f *Carrier) *sender {
-	s := &sender{Carrier: f, wanted: map[mailbox.ContentID]bool{}, pushing: map[mailbox.ContentID]bool{}, hurried: map[mailbox.ContentID]bool{}}
+	s := &sender{Carrier: f, wanted: map[mailbox.ContentID]need{}, pushing: map[mailbox.ContentID]bool{}, hurried: map[mailbox.ContentID]func(){}}
 	s.reading = semaphore.NewWeighted(readAhead)
 	for t := range tracks {
 		s.outlets[t] = &outlet{track: t, large: make(chan struct{}, maxLarge/tracks)}
@@ -164,12 +173,15 @@ func (s *sender) want(fr frame) error {
 	ids := fr.ids[:0]
 	for _, id := range fr.ids {
 		if fr.kind == kindWant && !s.pushing[id] {
-			s.wanted[id] = true
+			s.wanted[id] = needed
 		}
-		if _, crossing := s.hurried[id]; crossing && fr.kind == kindHurry {
-			s.hurried[id] = true
+		if fr.kind == kindHurry && s.wanted[id] == needed {
+			s.wanted[id] = neededNow
 		}
-		if s.wanted[id] {
+		if hurry, crossing := s.hurried[id]; crossing && fr.kind == kindHurry {
+			hurry()
+		}
+		if s.wanted[id] != unneeded {
 			ids = append(ids, id)
 		}
 	}
@@ -316,7 +328,7 @@ func (s *sender) claim(run []body.Loaded) []body.Loaded {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	run = slices.DeleteFunc(run, func(r body.Loaded) bool {
-		wanted := s.wanted[r.ID]
+		wanted := s.wanted[r.ID] != unneeded
 		delete(s.wanted, r.ID)
 		return !wanted
 	})
@@ -330,7 +342,7 @@ func (s *sender) next(o *outlet) (ids []mailbox.ContentID, rank int) {
 	defer s.mu.Unlock()
 	if len(o.queue) == 0 || s.ctx.Err() != nil {
 		if o.workers--; len(s.wanted) == 0 && o.track == bulk && o.workers == 0 {
-			s.wanted, o.queue = map[mailbox.ContentID]bool{}, nil // a map never shrinks
+			s.wanted, o.queue = map[mailbox.ContentID]need{}, nil // a map never shrinks
 		}
 		return nil, 0
 	}
@@ -340,7 +352,7 @@ func (s *sender) next(o *outlet) (ids []mailbox.ContentID, rank int) {
 		o.queue = o.queue[1:]
 	}
 	s.queued -= len(ids)
-	return slices.DeleteFunc(ids, func(id mailbox.ContentID) bool { return !s.wanted[id] }), rank
+	return slices.DeleteFunc(ids, func(id mailbox.ContentID) bool { return s.wanted[id] == unneeded }), rank
 }
 
 // crowded reports whether urgent bodies should take the bulk connections. A crowd of them would hold

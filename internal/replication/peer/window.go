@@ -32,6 +32,8 @@ type Place struct {
 	Rank  int
 	Begun int64
 	Part  bool // of something long, whose next part is probably being read
+	// Recall, once it is closed, ends the wait with ErrRecalled. It may be nil.
+	Recall <-chan struct{}
 }
 
 func (p Place) after(q Place) bool { return p.Rank > q.Rank || p.Rank == q.Rank && p.Begun > q.Begun }
@@ -92,6 +94,9 @@ type waiter struct {
 	admitted chan struct{}
 }
 
+// ErrRecalled says that a sender has left its place, to take a better one.
+var ErrRecalled = errors.New("recalled from the line")
+
 var errBadReport = errors.New("the peer's report of what it has read makes no sense")
 
 func newWindow(ping func(number int64)) *window { return &window{ping: ping, gauge: newGauge()} }
@@ -117,7 +122,22 @@ func (w *window) admit(ctx context.Context, p Place, n int64) error {
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
+	case <-p.Recall:
+		return w.recall(ctx, l, admitted)
 	}
+}
+
+// recall takes a waiter out of its line, unless it has just been admitted.
+func (w *window) recall(ctx context.Context, l *line, admitted chan struct{}) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	i := slices.IndexFunc(l.waiting, func(other waiter) bool { return other.admitted == admitted })
+	if i < 0 {
+		return nil
+	}
+	l.waiting = slices.Delete(l.waiting, i, i+1)
+	w.release(ctx)
+	return ErrRecalled
 }
 
 // wakeUp forgets the new work that was sent while nothing was paced, since nobody has asked the peer about that.
