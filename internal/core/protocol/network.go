@@ -26,6 +26,8 @@ type Sample struct {
 	Overflowed bool
 	// Loaded says that enough was sent to fill the path at times, for all that is known of its width.
 	Loaded bool
+	// Crowded says that this side has just used a good part of a narrow path, whose queue may be too short to show.
+	Crowded bool
 }
 
 // These follow from TCP's timers, whatever the lease. It tries again after 0.2, 0.6, 1.4 and 3 s.
@@ -69,6 +71,7 @@ type network struct {
 	moved   Moment
 	// Until when a full path explains any loss; and a stall.
 	full, overflowing Moment
+	crowded           Moment // when a sample last was
 	trial             trial
 
 	score      int
@@ -97,17 +100,24 @@ func (n *network) note(now Moment, s Sample) {
 	if s.Overflowed {
 		n.overflowing = now + 2*queueTime
 	}
+	if s.Crowded {
+		n.crowded = now
+	}
 	if n.stalling && s.Stalled == 0 {
 		n.resume(now, echoTime)
 	}
-	if n.noteTrial(now, s) {
+	excused := n.noteTrial(now, s)
+	switch {
+	case s.Crowded && !n.bad: // only a trial clears a bad network, as to trust it too soon costs UIDs
+		s.Lost = 0
+	case excused:
 		s.Sent, s.Lost = 0, 0
 	}
 	if now < n.full {
 		s.Lost, s.Stalled = 0, 0
 	}
 	overflows := now < n.overflowing && s.Moved
-	if overflows {
+	if overflows || n.mayHaveCaused(now, s.Stalled) {
 		s.Stalled = 0
 	}
 	loses, stalls, flaps := n.noteLosses(now, s), n.noteStall(now, s.Stalled), n.noteRelapse(s, worked)
@@ -121,6 +131,11 @@ func (n *network) note(now Moment, s Sample) {
 		n.calm += s.Length
 	}
 	n.bad = n.bad && n.calm < calmTime
+}
+
+// mayHaveCaused reports whether a stalled connection may have had no try since we crowded the path. TCP waits as long again as it has already.
+func (n *network) mayHaveCaused(now Moment, stalled time.Duration) bool {
+	return !n.bad && n.crowded != 0 && 2*(now-n.crowded) < stalled
 }
 
 func (n *network) wary(at Moment) bool { return n.resumed != 0 && at < n.resumed+calmTime }
@@ -166,6 +181,14 @@ func (n *network) noteRelapse(s Sample, worked bool) bool {
 	return s.Stalled >= stallTime && bits.OnesCount(n.relapses) >= badRelapses
 }
 
+// judgeAbandoned settles for one relapse less, and for the peer's word that a connection has stalled.
+// Clients have waited for most of a lease by now, and in a flap they would wait as long again for the next link.
+func (n *network) judgeAbandoned() {
+	if bits.OnesCount(n.relapses) >= badRelapses-1 {
+		n.bad, n.calm = true, 0
+	}
+}
+
 // resume ends a stall. If that was a break of the whole path, what was lost in it is no sign of steady loss.
 func (n *network) resume(now Moment, echo time.Duration) {
 	n.stalling, n.resumed = false, now
@@ -184,7 +207,7 @@ func (n *network) stuck(now Moment, t Timing) bool {
 
 // connect is for a new link.
 func (n *network) connect(now Moment) {
-	n.stalled, n.moving, n.trial.left = 0, 0, 0
+	n.stalled, n.moving, n.crowded, n.trial.left = 0, 0, 0, 0
 	if n.stalling {
 		n.resume(now, 0)
 	}
@@ -192,6 +215,9 @@ func (n *network) connect(now Moment) {
 
 // abandon ends a link because of the network. The peer answers in kind, so that neither side has a lease to wait out.
 func (s *Side) abandon(now Moment) {
+	if s.contact == linked {
+		s.network.judgeAbandoned()
+	}
 	s.link.send(&Signal{Kind: Goodbye, Redial: true})
 	s.end(now)
 	if s.network.bad {

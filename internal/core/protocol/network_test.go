@@ -71,6 +71,26 @@ func TestAOneWayFlapIsNotTakenForOneStuckConnection(t *testing.T) {
 	}
 }
 
+// Bug L60. One bad path loses its packets at once, and gets another full link. A flap keeps losing them.
+func TestALinkThatIsStuckAmongRelapsesIsNotMadeAgain(t *testing.T) {
+	for relapses, wantCopyOnly := range map[time.Duration]bool{3: false, 4: true} {
+		sample := func(at time.Duration) Sample {
+			s := oneStalls(at)
+			if at <= relapses*sampleLength {
+				s.Lost = 6
+			}
+			return s
+		}
+		pair := calmAndAble(t, 0, 1)
+		_, ended := sampled(t, pair, timing.Lease, sample, 0, 1)
+		redial(pair, 0, 1)
+		copyOnly := pair[0].CopyOnly() != 0
+		if !errors.Is(ended, ErrStuck) || copyOnly != wantCopyOnly {
+			t.Errorf("after %d relapses the link ended with %v; the next is copy-only: %v", relapses, ended, copyOnly)
+		}
+	}
+}
+
 func TestWhatEndsNoLink(t *testing.T) {
 	for name, sample := range map[string]func(at time.Duration) Sample{
 		"a full path": func(at time.Duration) Sample {

@@ -76,7 +76,7 @@ func (n *network) noteTrial(now Moment, s Sample) bool {
 		term := min(max(termGrowth*t.term, firstTerm), longestTerm)
 		n.trial, n.score, n.relapses = trial{term: term, excused: now + term}, 0, 0
 	}
-	return false
+	return s.Crowded
 }
 
 // Hushed reports whether the link should hold back its bulk. Ask after each Tick.

@@ -78,3 +78,41 @@ func TestABacklogDoesNotKeepARepairedNetworkBad(t *testing.T) {
 		t.Errorf("%v after the repair, the link ended with %v", at, ended)
 	}
 }
+
+// Bug V21. These are samples of real TCP on a full line of 1 Mbit/s. Small packets are still found lost after the load has gone.
+func TestLossesJustAfterACrowdEndNoLink(t *testing.T) {
+	loaded := Sample{Sent: 19, Lost: 8, Moved: true, Overflowed: true, Loaded: true, Crowded: true}
+	samples := []Sample{
+		loaded, loaded,
+		{Sent: 11, Lost: 6, Moved: true, Overflowed: true, Crowded: true},
+		{Sent: 11, Lost: 3, Moved: true, Crowded: true},
+		loaded, loaded,
+		{Sent: 19, Lost: 8, Moved: true, Overflowed: true, Crowded: true},
+		{Sent: 36, Lost: 7, Moved: true, Crowded: true},
+	}
+	sample := func(at time.Duration) Sample { return samples[int(at/sampleLength-1)%len(samples)] }
+	at, ended := sampled(t, calmAndAble(t, 0, 1), time.Minute, sample, 0, 1)
+	if ended != nil {
+		t.Errorf("after %v the link ended with %v", at, ended)
+	}
+}
+
+// Bug V21.
+func TestAConnectionThatStalledInACrowdGetsOneMoreTry(t *testing.T) {
+	const crowd = 3 * time.Second
+	sample := func(at time.Duration) Sample { return Sample{Sent: 20, Stalled: at, Moved: true, Crowded: at <= crowd} }
+	at, ended := sampled(t, calmAndAble(t, 0, 1), 2*crowd+time.Second, sample, 0, 1)
+	if at < 2*crowd || !errors.Is(ended, ErrStuck) {
+		t.Errorf("after %v the link ended with %v", at, ended)
+	}
+}
+
+func TestACrowdDoesNotClearABadNetwork(t *testing.T) {
+	sample := func(time.Duration) Sample {
+		return Sample{Sent: 35, Lost: 7, Moved: true, Overflowed: true, Crowded: true}
+	}
+	at, ended := sampled(t, copyingPair(t), time.Minute, sample, 0, 1)
+	if ended != nil {
+		t.Errorf("after %v the link ended with %v", at, ended)
+	}
+}

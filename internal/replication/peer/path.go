@@ -1,7 +1,10 @@
 package peer
 
 import (
+	"cmp"
 	"math"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,10 +14,19 @@ type kernelState struct {
 	sent, resent uint32 // packets so far; these wrap
 	bytes, acked uint64 // sent so far, repeats too; and acknowledged
 	received     uint64
-	unacked      int // packets
-	timeouts     int // in a row
+	unacked      int    // packets
+	timeouts     int    // in a row
+	rate         uint64 // bytes a second that crossed in a recent round trip
 
 	roundTrip, deviation, shortest time.Duration
+}
+
+// rateSince returns 0 unless full packets have crossed meanwhile, as TCP's rate takes every packet for a full one.
+func (is kernelState) rateSince(was kernelState) float64 {
+	if is.rate == was.rate || is.acked-was.acked < 2*uint64(is.segment) {
+		return 0
+	}
+	return float64(is.rate) * float64(is.bytes-was.bytes) / float64(max(1, int(is.sent-was.sent)*is.segment))
 }
 
 // kernel returns the zero value unless the socket is an open one of TCP's.
@@ -37,12 +49,17 @@ func (s *socket) control(do func(fd uintptr)) {
 // Persist has TCP try again at a steady pace, where it would wait twice as long each time. It is for a path whose losses are no sign that it is full.
 // The window stays open too. It would shrink to one piece, and all bodies would wait for each lost packet.
 func (l *Link) Persist() {
+	l.sampler.knownBad.Store(true)
 	l.window.mu.Lock()
 	l.window.gauge.floor = firstLimit
 	l.window.mu.Unlock()
+	l.controlAll(retrySteadily)
+	l.controlAll(retryEachSecond)
+}
+
+func (l *Link) controlAll(do func(fd uintptr)) {
 	for _, s := range l.streams {
-		s.conn.socket.control(retrySteadily)
-		s.conn.socket.control(retryEachSecond)
+		s.conn.socket.control(do)
 	}
 }
 
@@ -51,10 +68,10 @@ func (l *Link) Hush(on bool) { l.window.hushed.Store(on) }
 
 // A Sample is how the network has treated what this side sent, since the last one. protocol.Sample explains the fields.
 type Sample struct {
-	Length                            time.Duration
-	Sent, Lost                        int
-	Stalled                           time.Duration
-	Moved, Queued, Overflowed, Loaded bool
+	Length                                     time.Duration
+	Sent, Lost                                 int
+	Stalled                                    time.Duration
+	Moved, Queued, Overflowed, Loaded, Crowded bool
 }
 
 const (
@@ -66,6 +83,10 @@ const (
 	lightLoad = 4 * ethernetFrame
 	// Nor does lightShare of the best rate, which fades by bestFading with each sample.
 	lightShare, bestFading = 0.25, 0.98
+	// crowdedShare of a path's width may cost small packets their place in its queue. TCP finds that out within lossLag.
+	crowdedShare, lossLag = 0.25, 600 * time.Millisecond
+	// leastCrossing is the time of a large packet at 4 Mbit/s.
+	leastCrossing = 3 * time.Millisecond
 	// longestLull is the time of a large packet at 16 kbit/s.
 	longestLull = 750 * time.Millisecond
 	// ackDelay is how long Linux may keep back the acknowledgement of a lone packet.
@@ -76,12 +97,17 @@ const (
 
 // A sampler remembers the last states of a link's connections.
 type sampler struct {
-	at     time.Duration // in the link's life
-	states [streamCount]kernelState
-	moved  [streamCount]time.Duration // when each last got on, or had nothing to send
-	queued bool                       // when any last got on
-	loaded time.Duration              // when one last carried a large packet, either way
-	best   float64                    // the most bytes a second that have lately crossed
+	at      time.Duration // in the link's life
+	states  [streamCount]kernelState
+	moved   [streamCount]time.Duration // when each last got on, or had nothing to send
+	queued  bool                       // when any last got on
+	loaded  time.Duration              // when one last carried a large packet, either way
+	best    float64                    // the most bytes a second that have lately crossed
+	widest  float64                    // the most that any has carried for a round trip; loss hardly lowers that, as it does best
+	crowded time.Duration              // until when
+
+	steadied sync.Once
+	knownBad atomic.Bool // so losses count even in a crowd; see Persist
 }
 
 // Sample returns the zero value if the last was only just taken. It is for one goroutine.
@@ -99,19 +125,25 @@ func (l *Link) Sample() Sample {
 	}
 	sample := l.sampler.take(now, states)
 	l.stalled.Store(sample.Stalled > 0)
+	if sample.Crowded && sample.Overflowed { // a few packets that are lost in a row must not silence a connection for seconds
+		l.sampler.steadied.Do(func() { l.controlAll(retrySteadily) })
+	}
 	loses := sample.Lost > 0 || sample.Overflowed
-	if loses && sample.Moved && !sample.Queued || l.window.hushed.Load() {
+	explained := sample.Queued || sample.Crowded && !l.sampler.knownBad.Load()
+	if loses && sample.Moved && !explained || l.window.hushed.Load() {
 		l.probe()
-		time.AfterFunc(leastSample/3, l.probe)
-		time.AfterFunc(leastSample*2/3, l.probe)
 	}
 	return sample
 }
 
-// probe sends a small packet on each connection, so that the next sample has enough to go by. Those for bodies need their whole windows.
+// probe sends three small packets on each connection, so that the next sample has enough to go by. Those for bodies need their whole windows.
+// They leave one by one, as a burst would overflow a short queue.
 func (l *Link) probe() {
-	for _, stream := range [...]int{controlStream, roundsStream, longStream, backlogStream, asksStream, callsStream, paceStream} {
-		l.streams[stream].sendMark(markKeepalive)
+	streams := [...]int{controlStream, roundsStream, longStream, backlogStream, asksStream, callsStream, paceStream}
+	const probes = 3 * len(streams)
+	for i := range probes {
+		stream := l.streams[streams[i%len(streams)]]
+		time.AfterFunc(leastSample*time.Duration(i)/time.Duration(probes), func() { stream.sendMark(markKeepalive) })
 	}
 }
 
@@ -125,6 +157,7 @@ func (p *sampler) take(now time.Duration, states [streamCount]kernelState) Sampl
 		switch {
 		case is.bytes-was.bytes > uint64(sent*smallPacket):
 			large += is.bytes - was.bytes
+			p.widest = max(p.widest, is.rateSince(was))
 			sample.Overflowed = sample.Overflowed || lost > 0 && is.acked-was.acked > smallPacket
 		case was.timeouts == 0: // or it is only making up for an earlier loss
 			sample.Sent, sample.Lost = sample.Sent+sent, sample.Lost+lost
@@ -149,7 +182,13 @@ func (p *sampler) take(now time.Duration, states [streamCount]kernelState) Sampl
 		// A full path has half a packet or more in its queue. With few packets, late acknowledgements look the same.
 		perPacket := min(time.Duration(float64(sample.Length)*ethernetFrame/2/acked), ackDelay)
 		p.queued = time.Duration(delayed/acked) > shortest+shortest/8+leastQueue+perPacket
+		// On a narrow path a large packet takes longer than a small one, even with no queue.
+		narrow := time.Duration(delayed/acked) > shortest+leastCrossing
+		if narrow && float64(large) > cmp.Or(crowdedShare*p.widest*sample.Length.Seconds(), lightLoad) {
+			p.crowded = now + lossLag
+		}
 	}
+	sample.Crowded = now < p.crowded
 	// A path that carries next to nothing, either way, is not full.
 	sample.Moved, sample.Queued = acked > 0, p.queued && now < p.loaded+longestLull
 	return sample

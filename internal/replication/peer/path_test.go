@@ -12,8 +12,8 @@ func TestWhatASampleSays(t *testing.T) {
 		want    Sample
 	}{
 		"random loss":           {is: kernelState{sent: 50, resent: 10, bytes: 5000, acked: 4000, roundTrip: 25 * ms}, want: Sample{Sent: 50, Lost: 10, Moved: true}},
-		"a short queue":         {is: kernelState{sent: 50, resent: 10, bytes: 70_000, acked: 60_000, roundTrip: 25 * ms}, want: Sample{Moved: true, Overflowed: true, Loaded: true}},
-		"a long one":            {is: kernelState{sent: 50, bytes: 70_000, acked: 60_000, roundTrip: 60 * ms}, want: Sample{Moved: true, Queued: true, Loaded: true}},
+		"a short queue":         {is: kernelState{sent: 50, resent: 10, bytes: 70_000, acked: 60_000, roundTrip: 25 * ms}, want: Sample{Moved: true, Overflowed: true, Loaded: true, Crowded: true}},
+		"a long one":            {is: kernelState{sent: 50, bytes: 70_000, acked: 60_000, roundTrip: 60 * ms}, want: Sample{Moved: true, Queued: true, Loaded: true, Crowded: true}},
 		"late acknowledgements": {is: kernelState{sent: 2, acked: 100, roundTrip: 60 * ms}, want: Sample{Sent: 2, Moved: true}},
 		"one timeout":           {is: kernelState{sent: 2, resent: 1, unacked: 1, timeouts: 1}, want: Sample{Sent: 2, Lost: 1}},
 		"another":               {was: kernelState{timeouts: 1}, is: kernelState{sent: 1, resent: 1, unacked: 1, timeouts: 2}, want: Sample{Stalled: length}},
@@ -48,5 +48,33 @@ func TestAPathIsNotLoadedByFarLessThanItHasLatelyCarried(t *testing.T) {
 	}
 	if !loadedBy(30_000) {
 		t.Error("after 10 s the path may have narrowed")
+	}
+}
+
+// Bug V21.
+func TestOnlyAGoodPartOfANarrowPathIsACrowd(t *testing.T) {
+	const ms, length = time.Millisecond, 250 * time.Millisecond
+	for name, c := range map[string]struct {
+		rate      uint64
+		roundTrip time.Duration
+		want      bool
+	}{
+		"1 Mbit/s":                         {100_000, 30 * ms, true},
+		"a wide path on a busy machine":    {2_000_000, 30 * ms, false},
+		"a wide one that was always lossy": {100_000, 21 * ms, false},
+	} {
+		var p sampler
+		var states [streamCount]kernelState
+		states[urgentStream] = kernelState{segment: 1500, sent: 10, resent: 2, bytes: 15_000, acked: 12_000, rate: c.rate, roundTrip: c.roundTrip}
+		for i := range states {
+			states[i].shortest = 20 * ms
+		}
+		var got [4]bool
+		for i := range got {
+			got[i] = p.take(p.at+length, states).Crowded
+		}
+		if got != [4]bool{c.want, c.want, c.want, false} {
+			t.Errorf("%s: a sample with a load, and three without, are crowded: %v", name, got)
+		}
 	}
 }
