@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -88,6 +89,28 @@ func TestANewLinkBetweenTwoSilencesDelaysNoClientForLong(t *testing.T) {
 				r.Settle()
 			}
 		}
+		r.Converge()
+	})
+}
+
+// Bug L60. TCP tells the sides nothing of this flap, as behind a proxy, and no stall is long enough to end the link.
+func TestAFlapThatIsNotRecognisedDelaysNoClientForLong(t *testing.T) {
+	rig.Long(t)
+	if isolate.KnownBug(t, "L60", `a read on b at \S+ took \S+, with error <nil>`) {
+		return
+	}
+	rig.AtEachHome(t, "a read on b", func(r *rig.Rig, account string) {
+		r.Wire.SetRoundTrip(rig.FarAway)
+		r.Wire.Limit(1_500_000)
+		time.Sleep(rig.Bound)
+		r.Must(r.Send(a, account, "on a sound link", 2_000_000))
+		r.Promptly("the control", func() error { return r.Read(b, account) })
+		const period = 1200 * time.Millisecond
+		stop := r.Every(period, func(int, *sync.WaitGroup) { stall(r, time.Second) })
+		time.Sleep(period + time.Millisecond)
+		r.Must(r.Send(a, account, "new", 2_000_000))
+		r.KeepsTheLink(func() { r.Promptly("a read on b", func() error { return r.Read(b, account) }) })
+		stop()
 		r.Converge()
 	})
 }

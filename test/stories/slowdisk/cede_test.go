@@ -106,3 +106,25 @@ func TestAPeerWhoseReadsAreSlowDelaysNoConditionalStore(t *testing.T) {
 		r.ConvergeWithin(0)
 	})
 }
+
+// Bug L72. The account has not changed on either side, but a side cedes nothing until it is through its queue.
+func TestASlowPeerThatIsCatchingUpDelaysNoOtherAccount(t *testing.T) {
+	rig.Long(t)
+	if isolate.KnownBug(t, "L72", `a read on a at \S+ took \S+, with error <nil>`) {
+		return
+	}
+	rig.Story(t, func(r *rig.Rig) {
+		coldAccounts(r, 100)
+		r.Part()
+		for i := range 50 {
+			r.Must(r.Send(b, fmt.Sprint("c", i), "apart", 100))
+		}
+		r.Restart(b, r.Sides[b].FS)
+		r.Restart(b, r.Sides[b].FS) // so that they are no longer in memory
+		queueReads(r, b, 1800*time.Millisecond)
+		r.Rejoin()
+		r.KeepsTheLink(func() { r.Promptly("a read on a", func() error { return r.Read(a, "c75") }) })
+		r.Fault.Store(nil)
+		r.ConvergeWithin(0)
+	})
+}
