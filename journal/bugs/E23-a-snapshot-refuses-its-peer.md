@@ -13,3 +13,13 @@
   `TestASnapshotIsRebuiltThoughBothDisksWereLostSince` (real processes), and the five seeds. One case of `TestASnapshotStopsNoSideThatHasGoneOn` had expected this refusal, and now expects the link.
 
 A sixth seed, 700044608, was [E24](E24-the-judge-and-a-spares-tombstone.md).
+
+## Why the rest is a limit
+[A snapshot may pass for production](../../docs/promises.md#3-retries-rollbacks-and-uidvalidity) until `admit`. Take a backup of the pair, and a later moment of b's machine.
+
+1. Both machines are lost. The operator restores the backup to two new ones, which link and serve. Then somebody boots a snapshot of b from that moment.
+2. b is stopped at that moment, and a is away. A drill restores the backup to two spares, which link and serve the same commands. Then b starts.
+
+In both, b meets the new a, and every byte and clock on the two is the same. In the first, b must stop serving, or it shows stale mail and its clients miss some (D14, B6).
+In the second it must go on (B9), and must not take the drill's deletions (B1). So no rule is right in both. We keep B1 and B9, and tell the operator.
+If one machine was rolled back instead, the two are a later snapshot that is booted after an earlier one, and an original that returns after its clone.

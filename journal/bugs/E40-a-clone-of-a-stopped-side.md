@@ -8,5 +8,5 @@
   Every test and random history had copied a running side.
 - **Fix:** the use also counts if the peer's machine made one of the runs before it, has linked since, and never made the run with the use. Its witness lists its runs, on whatever disk, so a true backup still passes.
 - **Cost:** a machine that was rolled back, served clients and then lost its witness needs `admit`, as it would have with its witness.
-- **Left:** if the original has not linked since the copy, or its machine has been replaced, such a clone has the same record as a backup that was made while the sides were apart.
+- **Left:** if the original has not linked since the copy, such a clone has the same record as a backup that was made while the sides were apart. We said the same of one whose original has been replaced, wrongly: [L70](L70-a-clone-of-a-replaced-machine.md).
 - **Test:** `TestACloneOfAStoppedSideThatLosesItsWitnessDeletesNothing` (real processes), and a case of `TestWhichMachinesASoundSideLinksWith`.

@@ -1,6 +1,6 @@
 # L60: a one-way flap passed for one stuck connection, and held commands for 4 s
 
-**Fixed**, as far as 48 runs can show.
+**Partly fixed, and [a known issue](../../docs/known-issues.md).** It is no limit: a server could take any link that holds a client for 2 s for a partition. That renumbers mail on a link that is only narrow, so we go by TCP.
 
 - **Found by:** [the promise check](../checks/after-the-faster-catch-up.md#what-broke), with `twinlab scenario network --fault flap --towards a --rate 2`.
 - **Showed:** commands waited up to 3.98 s as the fault began.
@@ -27,6 +27,10 @@
 
   To count any loss, or any sample in which nothing moved, took some bad paths for flaps.
 - **Cost:** one break on a link that already loses nearly a tenth of its packets may keep the sides apart for 5 s.
-- **Test:** `TestAOneWayFlapIsNotTakenForOneStuckConnection` replays one of the runs.
-- **Left:** a flap in which every connection's retries happen to be lost looks like one break, and still gets a second link. [The limit](../../docs/promises.md#times-and-other-features) for a link that stalls again and again stays.
+- **Second fix:** in a run that waited 4.06 s, b had five relapses, but its large packets were being lost too, which excuses a stall. Then a ended the link as stuck, and b agreed to another.
+  Now a side whose link is abandoned, by either, finds the network bad if it has four relapses. The link is ending anyway, so that costs a sound network nothing.
+  In 24 runs, towards a and b at 2 and 20 messages a second, the longest wait was 2.1 s, and the median run's 1.2. No message had three UIDs. Eight runs with one bad path in four all got a full link at once.
+  On starved cores the lab's own line queues, which passes for a full one: before this fix, 5 of 24 such runs waited over 4 s, and up to 6.1. They were not repeated.
+- **Test:** `TestALinkThatIsStuckAmongRelapsesIsNotMadeAgain`. `TestAOneWayFlapIsNotTakenForOneStuckConnection` replays one of the runs.
+- **Left:** a flap in which every connection's retries happen to be lost looks like one break, and still gets a second link. Behind a proxy TCP shows nothing, and stalls of a second end no link: `TestAFlapThatIsNotRecognisedDelaysNoClientForLong` is expected to fail, with a wait of 8.4 s.
   Six of the full lines, of 1 and 2 Mbit/s with queues of under two packets, were taken for bad by the older score, as [the runbook](../../docs/runbook/bad-network.md#limits) warns. Three of those runs broke `renumbering` and `visible`, and two had not linked again after a minute.

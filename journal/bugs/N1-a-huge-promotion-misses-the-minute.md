@@ -1,6 +1,6 @@
 # N1: a huge account's promotion misses the 60 s
 
-**Fixed on the link.** What the disks need is [a limit](../../docs/promises.md#times-and-other-features).
+**Fixed on the link.** What the disks need is [L73](L73-a-promotion-rewrites-keywords.md).
 
 - **Found by:** the review of 101206c.
 - **Showed:** 75,000 messages with 60 long keywords each, half taken on each side of a partition, took 57 to 188 s to be on both sides. On the fake clock, with a link that carries the facts in 30 s, a promotion took 86 s.

@@ -18,3 +18,11 @@
 | List these withdrawals in the witness. | It doesn't help if the witness is lost too. |
 | Give the account a new UIDVALIDITY at `declare-gone`. | Every client of every marked account fetches all its mail again, which is what `--more` is there to prevent. |
 | Refuse `declare-gone` while any account is marked. | One import would keep all other accounts from their early jump, and from account commands. |
+
+## Why the wait is a limit
+A marked account [stays shut after `declare-gone`](../../docs/promises.md#4-a-side-that-is-behind-needs-its-peer). Let a folder's source have reached UID n, let b be alone and have declared a gone, and let a delivery come to b.
+If b serves the account, it must show that mail (D14), under some UID u above n. Now b is lost with its witness, and a returns, as the declaration was wrong. The source has new mail from n+1.
+
+Side a has the same bytes as if b had been lost having shown nothing. In that history the next run must keep the source's UIDs and UIDVALIDITY (D33, [J14](J14-a-lost-disk-put-folders-in-use.md)).
+In this one, that gives u to a second message (B5), or adds UIDs below a UIDNEXT that a client has seen (B6). And b can't tell a wrong declaration from a right one, as it hears nothing in either.
+So one of D15, D33, and B5 or B6 must give way. The wait is the only one that costs no client its cache. `resume` still overrides it, under its own limit.

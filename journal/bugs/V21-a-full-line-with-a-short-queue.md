@@ -1,6 +1,6 @@
 # V21: a full line with a short queue is taken for a bad network
 
-**Fixed** in 43 runs of 44. It came with [copy-only links](../copy-only-links.md): 50b7ed17 kept its link on such lines, in ten runs of ten.
+**Fixed,** by the second fix below. It came with [copy-only links](../copy-only-links.md): 50b7ed17 kept its link on such lines, in ten runs of ten.
 
 - **Found by:** [L60](L60-a-one-way-flap-passed-for-a-stuck-connection.md)'s runs, and again by `twinlab scenario network --fault none --mbit 2 --queue 10ms --length 15s --seed 9308`.
 - **Showed:** nothing was wrong but the load, yet the sides went apart. Clients of a missed mail that b had taken, 49 messages got a second UID, and the sides had not linked again after a minute.
@@ -46,10 +46,34 @@
   - *Four large packets are a load.* A wide path that loses 20% takes long to send what it has, so six samples were skipped: the 3.4 s. It must now also be a quarter of the best recent rate.
   - *A trial should suspend the lower threshold that follows a stall.* A flap's second link lived 0.75 s longer, and mail got three UIDs. It now does so only after an outage.
   - *A trial should excuse stalls.* That could hide a flap.
-- **Left:**
+- **What the trial left:**
   - The link that ended was of 1 Mbit/s and 10 ms. It lost 12 to 15% of its small packets even in the trial, just after a pause of the process. Probably they came in bursts that overflowed the queue. Five messages were renumbered. The sides linked again after 29 s, and had not copied all mail when the run gave up.
   - Every wait over 4 s and third UID in the table was a flap towards a that got a second full link, which [L60](L60-a-one-way-flap-passed-for-a-stuck-connection.md) leaves. The runs are too few to say whether trials make that likelier.
   - A trial doesn't hold back new flags and other metadata. A line that those alone fill was not tried.
   - With the link kept, a FETCH outwaited its client's 30 s in 15 runs of 44, against 1 of 10 with 50b7ed17. These lines are offered up to four times what they carry, and probably longer requests wait behind all shorter ones.
     One run of a draft, at 1 Mbit/s, had not copied all mail after 5 minutes. 50b7ed17 took 4.4 in the one that we timed.
+- **Why the trial failed:** we logged the samples of a run that it lost. It convicted on losses that were our own, in three ways:
+  - It began with the score of the losses that had called for it, so three more samples were enough.
+  - TCP finds a loss a timeout later. The two samples after a load lost 6 of 11 and 3 of 11, and counted as quiet ones.
+  - The probes left seven at a time, into a queue of one packet.
+- **Second fix:** a sample is *crowded* ([path.go](../../internal/replication/peer/path.go)) if, in it or the last 0.6 s, this side sent over a quarter of the path's width, and its packets took 3 ms longer than the shortest round trip.
+  Its losses then don't count, and a connection that has stalled meanwhile gets one more of TCP's tries. Only a trial can clear a network that has been bad.
+  - Both halves had failed alone (see *Tried*). What is new is the width. It is the best of TCP's `delivery_rate`, which is measured over one round trip and not a sample: 30 to 80 KB/s on the line of 1 Mbit/s, and 1,300 to 2,200 on the wide one before a fault.
+  - The probes leave one by one, and not at all in a crowd, where they took a twentieth of the line.
+  - In a crowd that loses large packets, TCP's timeouts stop doubling. One run of a draft had ended with no heartbeat answered, probably for a few losses in a row. That change was not measured by itself.
+
+  | 1 Mbit/s with a queue of 10 ms, for up to a minute | runs | taken for bad | link ended otherwise |
+  | --- | --- | --- | --- |
+  | 50b7ed17 | 10 | 0 | 0 |
+  | the trial alone | 6 | 1 | 1, as `fallocate` on tmpfs took seconds |
+  | six drafts | 65 | 0 | 1 |
+  | now | NOWRUNS | 0 | 0 |
+
+  Most runs were stopped before all mail had crossed, so they don't reach the check that it is all kept. In most, no trial was needed.
+  The cost is on a wide path that loses 20% under 20 messages a second, where the first samples can be crowded. The longest wait was 0.7 to 2.7 s in six runs, against 1.2 to 1.8 in four.
+- **Wrong guesses in its drafts:**
+  - *`delivery_rate` is in bytes.* It counts packets, as if all were full. The handshakes made a line of 125 KB/s look like 387.
+  - *A crowd should only start the trial from a clean score.* A wide path under load is often crowded by rate alone, and took a second longer to be found bad.
+  - *Four large packets are no crowd.* At 0.5 Mbit/s two are.
+- **The long FETCHes** were [L71](L71-a-hurried-body-waited-as-backlog.md).
 - **Tests:** `TestAFullLineWithAShortQueueIsNotTakenForABadOne` on real TCP, and [trial_test.go](../../internal/core/protocol/trial_test.go).

@@ -13,5 +13,8 @@
 
   Nor can the first withdrawal be left out. The side would have to refuse that FETCH, which makes mbsync skip the message for good, or end each session that asks, for the whole outage.
   This takes it that a linked side shows a UID before it has the body. Otherwise its listings would wait for all of the account's bodies, however long the backlog.
+- **On a copy-only link** the body comes from the peer, and not by a retry. The proof is the same, but for the first choice: to refuse it leaves the mail on one disk while the sides can talk, which breaks B2.
+  A side shows it at once only if the peer says that it has served no client. But it can't know that none will come later: the two histories are the same until then, and the peer must serve that client (B9).
+  In the first, hiding it breaks D14 for as long as the network is bad. In the second, showing it costs the third UID.
 - **Cost:** clients fetch that message once more.
 - **Test:** `TestARetryOfHiddenMailCostsOneMoreRenumbering` (`stories`).
