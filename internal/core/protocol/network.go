@@ -22,7 +22,7 @@ type Sample struct {
 	Stalled time.Duration
 	// Moved says that some connection has got on, and Queued that its packets had to queue: the path is full, and so drops some.
 	Moved, Queued bool
-	// Overflowed says that some large packets crossed and some were lost, as on a narrow path with a short queue.
+	// Overflowed says that some large packets crossed and some were lost, as on a narrow path with a short queue. The peer's count once that has lasted.
 	Overflowed bool
 	// Loaded says that enough was sent to fill the path at times, for all that is known of its width.
 	Loaded bool

@@ -13,7 +13,7 @@ func kernelStateOf(fd uintptr) kernelState {
 	}
 	return kernelState{
 		segment: int(info.Snd_mss), sent: info.Data_segs_out, resent: info.Total_retrans, bytes: info.Bytes_sent, acked: info.Bytes_acked, received: info.Bytes_received,
-		unacked: int(info.Unacked), timeouts: int(info.Retransmits), rate: info.Delivery_rate,
+		unacked: int(info.Unacked), timeouts: int(info.Retransmits), rate: info.Delivery_rate, early: info.Rcv_ooopack,
 		roundTrip: time.Duration(info.Rtt) * time.Microsecond, deviation: time.Duration(info.Rttvar) * time.Microsecond,
 		shortest: time.Duration(info.Min_rtt) * time.Microsecond,
 	}

@@ -14,6 +14,7 @@ type kernelState struct {
 	sent, resent uint32 // packets so far; these wrap
 	bytes, acked uint64 // sent so far, repeats too; and acknowledged
 	received     uint64
+	early        uint32 // packets that came ahead of a missing one
 	unacked      int    // packets
 	timeouts     int    // in a row
 	rate         uint64 // bytes a second that crossed in a recent round trip
@@ -87,6 +88,8 @@ const (
 	crowdedShare, lossLag = 0.25, 600 * time.Millisecond
 	// leastCrossing is the time of a large packet at 4 Mbit/s.
 	leastCrossing = 3 * time.Millisecond
+	// A peer that keeps its link through peerPatience of losses, with no pause of lossGap, takes them for its own doing.
+	peerPatience, lossGap = 3 * time.Second, 1500 * time.Millisecond
 	// longestLull is the time of a large packet at 16 kbit/s.
 	longestLull = 750 * time.Millisecond
 	// ackDelay is how long Linux may keep back the acknowledgement of a lone packet.
@@ -105,6 +108,8 @@ type sampler struct {
 	best    float64                    // the most bytes a second that have lately crossed
 	widest  float64                    // the most that any has carried for a round trip; loss hardly lowers that, as it does best
 	crowded time.Duration              // until when
+	// When the peer's large packets began to be lost, and when one last was.
+	peerLosing, peerLost time.Duration
 
 	steadied sync.Once
 	knownBad atomic.Bool // so losses count even in a crowd; see Persist
@@ -133,6 +138,7 @@ func (l *Link) Sample() Sample {
 	if loses && sample.Moved && !explained || l.window.hushed.Load() {
 		l.probe()
 	}
+	sample.Overflowed = sample.Overflowed || l.sampler.peerOverflows(now)
 	return sample
 }
 
@@ -145,6 +151,18 @@ func (l *Link) probe() {
 		stream := l.streams[streams[i%len(streams)]]
 		time.AfterFunc(leastSample*time.Duration(i)/time.Duration(probes), func() { stream.sendMark(markKeepalive) })
 	}
+}
+
+func (p *sampler) notePeersLoss(now time.Duration) {
+	if p.peerLost == 0 || now > p.peerLost+lossGap {
+		p.peerLosing = now
+	}
+	p.peerLost = now
+}
+
+// peerOverflows reports whether its mail does. Our acknowledgements share that queue, so our connections stall too.
+func (p *sampler) peerOverflows(now time.Duration) bool {
+	return p.peerLost >= p.peerLosing+peerPatience && now <= p.peerLost+lossGap
 }
 
 func (p *sampler) take(now time.Duration, states [streamCount]kernelState) Sample {
@@ -161,6 +179,9 @@ func (p *sampler) take(now time.Duration, states [streamCount]kernelState) Sampl
 			sample.Overflowed = sample.Overflowed || lost > 0 && is.acked-was.acked > smallPacket
 		case was.timeouts == 0: // or it is only making up for an earlier loss
 			sample.Sent, sample.Lost = sample.Sent+sent, sample.Lost+lost
+		}
+		if is.early != was.early && is.received-was.received > 2*smallPacket {
+			p.notePeersLoss(now)
 		}
 		if is.acked > was.acked || is.unacked == 0 {
 			p.moved[i] = now

@@ -78,3 +78,21 @@ func TestOnlyAGoodPartOfANarrowPathIsACrowd(t *testing.T) {
 		}
 	}
 }
+
+// Bug V21.
+func TestThePeersLossesCountAsAnOverflowOnlyWhileTheyLast(t *testing.T) {
+	var p sampler
+	var states [streamCount]kernelState
+	overflowsAfter := func(d time.Duration, early uint32) bool {
+		for end := p.at + d; p.at < end; {
+			states[urgentStream].received += 10_000
+			states[urgentStream].early += early
+			p.take(p.at+250*time.Millisecond, states)
+		}
+		return p.peerOverflows(p.at)
+	}
+	got := [...]bool{overflowsAfter(time.Minute, 0), overflowsAfter(2*time.Second, 1), overflowsAfter(2*time.Second, 1), overflowsAfter(2*time.Second, 0)}
+	if got != [...]bool{false, false, true, false} {
+		t.Errorf("before the losses, after 2 and 4 s of them, and afterwards: %v", got)
+	}
+}
