@@ -28,8 +28,9 @@
   To count any loss, or any sample in which nothing moved, took some bad paths for flaps.
 - **Cost:** one break on a link that already loses nearly a tenth of its packets may keep the sides apart for 5 s.
 - **Second fix:** in a run that waited 4.06 s, b had five relapses, but its large packets were being lost too, which excuses a stall. Then a ended the link as stuck, and b agreed to another.
-  Now a side whose link is abandoned, by either, finds the network bad if it has four relapses. The link is ending anyway, so that costs a sound network nothing.
+  Now a side whose link is abandoned, by either, finds the network bad if it has four relapses. The link is ending anyway, so no sound one is lost by that.
   In 24 runs, towards a and b at 2 and 20 messages a second, the longest wait was 2.1 s, and the median run's 1.2. No message had three UIDs. Eight runs with one bad path in four all got a full link at once.
+  Six more flaps, beside other tests and with the last of V21's changes, waited 0.9 to 3.02 s.
   On starved cores the lab's own line queues, which passes for a full one: before this fix, 5 of 24 such runs waited over 4 s, and up to 6.1. They were not repeated.
 - **Test:** `TestALinkThatIsStuckAmongRelapsesIsNotMadeAgain`. `TestAOneWayFlapIsNotTakenForOneStuckConnection` replays one of the runs.
 - **Left:** a flap in which every connection's retries happen to be lost looks like one break, and still gets a second link. Behind a proxy TCP shows nothing, and stalls of a second end no link: `TestAFlapThatIsNotRecognisedDelaysNoClientForLong` is expected to fail, with a wait of 8.4 s.

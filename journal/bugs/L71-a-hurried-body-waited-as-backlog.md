@@ -14,9 +14,9 @@
   | before, in runs that kept their link | 4 | 4 | 20 |
   | short bodies keep their place, alone | 12 | 9 | 37 |
   | and the recall | 12 | 4 | 5 |
-  | and a request that came first (now) | 9 | 1 | 1 |
+  | and a request that came first (now) | 15 | 2 | 3 |
 
-  The last three rows' runs were stopped after a minute, by when nearly all such waits had ended in the others.
+  Most of the last three rows' runs were stopped after a minute, by when nearly all such waits had ended in the others.
 - **Wrong guess:** that a long request waited behind all shorter ones. We counted those: nine runs had none. To ask again after 2 s cured nothing, and was taken out.
 - **Left:** the line is offered several times what it carries, so twelve clients' FETCHes take about 7 s each, as with 50b7ed17. The rare one of 30 s is not traced.
 - **Test:** [parts_test.go](../../internal/replication/bodysync/parts_test.go). That short bodies keep their place has none.

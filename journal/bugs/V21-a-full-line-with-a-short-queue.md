@@ -61,13 +61,17 @@
   - Both halves had failed alone (see *Tried*). What is new is the width. It is the best of TCP's `delivery_rate`, which is measured over one round trip and not a sample: 30 to 80 KB/s on the line of 1 Mbit/s, and 1,300 to 2,200 on the wide one before a fault.
   - The probes leave one by one, and not at all in a crowd, where they took a twentieth of the line.
   - In a crowd that loses large packets, TCP's timeouts stop doubling. One run of a draft had ended with no heartbeat answered, probably for a few losses in a row. That change was not measured by itself.
+  - A side that only receives stalls too, as its peer's acknowledgements are lost in the same queue. So stalls are also excused once the peer's large packets have come with gaps for 3 s. By then the peer would have ended the link, if it found the network bad.
 
   | 1 Mbit/s with a queue of 10 ms, for up to a minute | runs | taken for bad | link ended otherwise |
   | --- | --- | --- | --- |
   | 50b7ed17 | 10 | 0 | 0 |
   | the trial alone | 6 | 1 | 1, as `fallocate` on tmpfs took seconds |
   | six drafts | 65 | 0 | 1 |
-  | now | NOWRUNS | 0 | 0 |
+  | with steady timeouts | 16 | 0 | 0 |
+  | and the peer's overflow (now) | 3 | 0 | 0 |
+
+  At 0.5 Mbit/s that queue holds under half a packet. There 50b7ed17 lost its link in 3 runs of 4, and the last draft in 2 of 4, as stuck. Now it held in 6 of 6.
 
   Most runs were stopped before all mail had crossed, so they don't reach the check that it is all kept. In most, no trial was needed.
   The cost is on a wide path that loses 20% under 20 messages a second, where the first samples can be crowded. The longest wait was 0.7 to 2.7 s in six runs, against 1.2 to 1.8 in four.

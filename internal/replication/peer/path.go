@@ -160,7 +160,7 @@ func (p *sampler) notePeersLoss(now time.Duration) {
 	p.peerLost = now
 }
 
-// peerOverflows reports whether its mail does. Our acknowledgements share that queue, so our connections stall too.
+// peerOverflows reports whether its mail does. Its acknowledgements share that queue, so our connections stall too.
 func (p *sampler) peerOverflows(now time.Duration) bool {
 	return p.peerLost >= p.peerLosing+peerPatience && now <= p.peerLost+lossGap
 }
