@@ -73,7 +73,7 @@
 
   At 0.5 Mbit/s that queue holds under half a packet. There 50b7ed17 lost its link in 3 runs of 4, and the last draft in 2 of 4, as stuck. Now it held in 6 of 6.
 
-  Most runs were stopped before all mail had crossed, so they don't reach the check that it is all kept. In most, no trial was needed.
+  Most runs were stopped before all mail had crossed, so they don't reach the check that it is all kept. The three that ran on held every promise, and took 5.4 to 5.9 minutes. Most needed no trial.
   The cost is on a wide path that loses 20% under 20 messages a second, where the first samples can be crowded. The longest wait was 0.7 to 2.7 s in six runs, against 1.2 to 1.8 in four.
 - **Wrong guesses in its drafts:**
   - *`delivery_rate` is in bytes.* It counts packets, as if all were full. The handshakes made a line of 125 KB/s look like 387.
