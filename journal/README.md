@@ -113,6 +113,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Two silences](two-silences.md) | One limit for two stalls in a row, against a shorter lease. |
 | [Where the main job stands](where-the-main-job-stands.md) | Batches, the watermark and snapshots on a quiet machine, and the distance left. |
 | [Fewer syncs in a row](proposals.md) | What a delivery and a STORE wait for, sending them before our own sync, and why only on a slow disk. |
+| [A cheaper delivery](a-cheaper-delivery.md) | The time line of a delivery on 64 connections, a padded log, fewer wake-ups, and what is left. |
 | [Backups that cost what is new](backups-that-cost-what-is-new.md) | Records are checked as they stream, old files in turn, and a run resumes. `verify` of tiny mail is bound by zstd. |
 | [The off-site copy](off-site-copy.md) | A tap on Pebble's log, and bodies by their ids. Why it is not a backup in a loop. |
 | [Making summaries ahead](summaries-ahead.md) | The first listing after a failover, cold: 650 MiB read, and now 2.7. |

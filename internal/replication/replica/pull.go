@@ -16,7 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
-// Facts never wait for their bodies. Each account's ledger lists those that it lacks, and they are pulled here:
+// Facts wait for no body that has yet to cross. Each account's ledger lists those that it lacks, and they are pulled here:
 // new mail's at once, and what is left of the backlog's when the peer has offered what it can in the order of its disk.
 
 const (

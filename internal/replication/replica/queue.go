@@ -135,6 +135,7 @@ func (l *link) takeAtLength(a *account, messages []*protocol.Message) {
 	if l.takeInConvoy(a, messages, hurry) {
 		return
 	}
+	l.awaitLanding(messages)
 	for len(messages) > 0 {
 		n := l.awaitTakable(messages)
 		if n == 0 {
@@ -149,7 +150,7 @@ func (l *link) takeAtLength(a *account, messages []*protocol.Message) {
 
 // quick reports whether the messages can be taken at once. In a batch no client waits behind them, however long they take.
 func (l *link) quick(b *batch, a *account, messages []*protocol.Message) bool {
-	if convoyed(messages) > 0 || l.takable(messages) < len(messages) || !a.mu.TryLock() {
+	if convoyed(messages) > 0 || l.takable(messages) < len(messages) || l.landing(messages) != nil || !a.mu.TryLock() {
 		return false
 	}
 	defer a.mu.Unlock()

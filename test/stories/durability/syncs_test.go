@@ -83,3 +83,24 @@ func TestSyncsInSeries(t *testing.T) {
 		})
 	}
 }
+
+// The peer's first sync would be of no use to the delivery, and the second would have to wait for it.
+func TestAFactThatOvertakesItsBodyCostsNoSync(t *testing.T) {
+	const sync, peersWrite = 1500 * time.Microsecond, 1600 * time.Microsecond
+	rig.Story(t, func(r *rig.Rig) {
+		rig.Stock(r)
+		r.Inject(func(side int, op errorfs.Op) error {
+			switch {
+			case rig.Syncs(op, rig.Metadata):
+				time.Sleep(sync)
+			case side == b && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, rig.Bodies):
+				time.Sleep(peersWrite)
+			}
+			return nil
+		})
+		took := quickest(r, func(i int) error { return r.Send(a, rig.AccountAt(a), fmt.Sprint("new ", i), 1000) })
+		if took < peersWrite+sync || took >= 3*sync {
+			t.Errorf("a delivery took %v, want the peer's write and one sync: %v", took, peersWrite+sync)
+		}
+	})
+}
