@@ -37,7 +37,13 @@ The price is that a site's bcrypt app passwords can't be carried. A tag would no
 
 ## Last logins
 Putting them in the store would have made each login a replicated change, and in the directory a write to etcd. They are kept in memory instead, and the later time wins, which needs no order.
-Noting one takes 144 ns (`BenchmarkNote`, one thread), which is 3 ms for a herd of 19,000. The herd itself was not timed again.
+Noting one takes 144 ns (`BenchmarkNote`, one thread), which is 3 ms for a herd of 19,000.
+`herd --sessions 3000`, with servers and clients on two cores of a busy machine, ran in turn with 03097b4c. The later build, which has other changes too, was the slower each time, by less than the spread:
+
+| | `back_99_s` | `cpu_s` |
+| --- | --- | --- |
+| 03097b4c | 4.58, 4.04, 3.69, 4.08 | 5.26, 4.57, 4.17, 4.53 |
+| later | 4.74, 4.33, 3.88, 4.42 | 5.42, 4.93, 4.39, 5.15 |
 
 A side asks its peer for news every 10 s, not while it is catching up, and rests ten times as long as each answer took. News is not echoed. After a start the whole table crosses, at about 50 bytes an account.
 The file is written whole, once a minute if anything has changed: about 5 MB for 100,000 accounts. Nothing is ever dropped from it, not even an erased account's key and times, as a side can't always tell an account that has gone from one that it has yet to hear of.
