@@ -49,3 +49,4 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [The attack on the stream of bodies](attack-the-stream.md) | A long link's speed, incomplete restored backups, resets among convoys, and long listings on a narrow link. |
 | [The attack on the shared sync](attack-the-shared-sync.md) | Power cuts, kills and lost bodies at the start that drops a torn log's end. |
 | [The attack on volumes](attack-volumes.md) | Recoveries, restores, retiring, and mounts that are swapped while mail is unsent. |
+| [A million seeds](a-million-seeds.md) | Fresh seeds of the simulator, what one costs, every mutation, and the model of proposals. |

@@ -54,3 +54,6 @@ func TestASnapshotsVanishedUIDsArePrunedAtOnce(t *testing.T) {
 	playSeed(t, 1100005427)
 	playSeed(t, 1100025633)
 }
+
+// Bug K80. An old disk has a move that never crossed, and is resumed and then admitted, which drops it.
+func TestAMoveThatASpareDisownsGivesBackItsUID(t *testing.T) { playSeed(t, 3000005259) }

@@ -56,6 +56,7 @@ func (s *server) admit() {
 			tree = a.Rules.TreeFacts()
 		})
 		s.step(acc, func(a *protocol.Account) { a.Rules.Disown(tree) })
+		acc.judge.Disowned(s.side)
 	}
 	host.sync()
 	s.disk.Yield(&host.disk, s.w.rand.Uint64()|1, protocol.Admitted)

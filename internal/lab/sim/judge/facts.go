@@ -21,6 +21,8 @@ type Change struct {
 	spread Tick // since when both sides have it
 	lost   bool // perhaps, with a disk
 
+	disowned bool // its side was admitted as a spare before the peer had heard of it
+
 	// If its disk was taken away before the peer had heard of it, and turned up again, nobody knew of it in between.
 	heard, missing bool
 	away, back     Tick
@@ -197,11 +199,11 @@ func (j *Account) Swapped(ref mailbox.Ref, e mailbox.Entry) {
 	j.swapped[s] = true
 }
 
-// unsettled reports whether a lost disk may have taken with it the message's leaving a folder.
+// unsettled reports whether a lost disk, or a spare that was admitted, may have taken with it the message's leaving a folder.
 func (j *Account) unsettled(id mailbox.ID) bool {
 	m := j.messages[id]
-	return m != nil && (slices.ContainsFunc(m.deletions, func(d placement) bool { return d.lost }) ||
-		slices.ContainsFunc(m.folder.writes, func(w write[mailbox.FolderID]) bool { return w.by.lost }))
+	return m != nil && (slices.ContainsFunc(m.deletions, func(d placement) bool { return d.lost || d.disowned }) ||
+		slices.ContainsFunc(m.folder.writes, func(w write[mailbox.FolderID]) bool { return w.by.lost || w.by.disowned }))
 }
 
 // checkFresh checks that a view reflects what its side must have known.

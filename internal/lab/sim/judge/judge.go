@@ -186,6 +186,15 @@ func (j *Account) HandedOver(side mailbox.Side, copied Tick) {
 	}
 }
 
+// Disowned notes that a side has been admitted as a spare, which drops the changes that its peer lacks, and keeps only their mail.
+func (j *Account) Disowned(side mailbox.Side) {
+	for _, c := range j.changes {
+		if c.Side == side && c.spread == 0 && !c.heard {
+			c.disowned = true
+		}
+	}
+}
+
 // Declared notes that a side was told that its peer is gone. Until Repaired, that may renumber as a lost disk does.
 func (j *Account) Declared() { j.diskLost, j.repairing = j.clock.Tick(), true }
 

@@ -1,0 +1,3 @@
+# A million seeds
+
+The runs are under way.
