@@ -30,7 +30,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 	if c.Workers <= 0 {
 		c.Workers = runtime.GOMAXPROCS(0)
 	}
-	debug.SetGCPercent(1600) // the live heap is tiny, so the default collects all the time
+	debug.SetGCPercent(sim.GCPercent)
 	total, played, failed := sim.Stats{}, 0, 0
 	start, reported := time.Now(), time.Now()
 	sim.RunMany(ctx, c.First, c.Seeds, c.Workers, func(stats sim.Stats, failure *sim.Failure) bool {

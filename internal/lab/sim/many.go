@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 )
 
+// GCPercent suits a process that plays many seeds. Its live heap is tiny, so the default collects all the time.
+const GCPercent = 1600
+
 // RunMany plays count seeds from first on, in parallel. It calls each for every one, never
 // at the same time, with a nil failure if it passed. It stops early once each returns false.
 func RunMany(ctx context.Context, first, count uint64, workers int, each func(Stats, *Failure) bool) {

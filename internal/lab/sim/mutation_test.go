@@ -1,23 +1,6 @@
 package sim
 
-import (
-	"encoding/json"
-	"flag"
-	"maps"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"slices"
-	"strings"
-	"testing"
-
-	"twinbox.dev/twinbox/internal/lab/sim/judge"
-)
-
-// With -mutate the simulator shows that it notices when a rule is missing. It is off because each rule needs a build and thousands
-// of seeds. Use it after changing a rule or a check. journal/simulator.md has the seeds that fail for each.
-var mutate = flag.Bool("mutate", false, "build the rules with each safety rule taken out; see `make mutations`")
+import "twinbox.dev/twinbox/internal/lab/sim/judge"
 
 // edit replaces one piece of a source file, for one build. The server has no switches for this.
 type edit struct{ file, old, new string }
@@ -179,6 +162,9 @@ var mutations = []struct {
 	{"a proposal waiting for its body", NoBody, []edit{{"core/protocol/proposals.go", "m.Proposal <= peerSynced", "true"}}},
 	{"adopting a proposal that a retry relies on", StoredOnce, []edit{{"core/merge/deliver.go", "a.relyOn(m.ID)", ""}}},
 	{"proposing only deliveries and flags", judge.Undeleted, []edit{{"core/merge/proposals.go", "(!line.Own || a.isProposable(line))", "true"}}},
+	{"a bound page keeping the lines before it", Mismatch, []edit{{"core/ledger/log.go", "l.writeLinesAfter(bound)", "l.writeLinesAfter(nil)"}}},
+	{"deleting the pages that are bound", Leftovers, []edit{{"core/ledger/log.go", "l.kv.Delete(l.key(LogKey, end))\n\t\tif back", "if back"}}},
+	{"storing omissions at a step's end", Leftovers, []edit{{"core/ledger/ledger.go", "l.flushOmissions()", ""}}},
 	{"fsync before a message", Mismatch, []edit{{"core/protocol/ready.go", "m.Ticket = rd.Ticket", "m.Ticket = 0"}}},
 	// These rules are the driver's, so here it is the simulator's own driver that is changed.
 	{"no expiry while apart", judge.Undeleted, []edit{expireApart}},
@@ -234,84 +220,4 @@ var rareMutations = []struct {
 	{"knowing a snapshot by its witness's runs", "TestASnapshotGivesWayWhateverItsPairHasBeenThrough", []edit{{"core/protocol/spare.go", "case d.peerStemsFrom(host), ", "case "}}},
 	{"refusing a snapshot in turn", "TestTheOperatorCanOverruleAnySnapshot", []edit{{"core/protocol/spare.go", " || d.disputes(other)", ""}}},
 	{"an old disk's word on machines", "TestAnOldBackupCannotCallItsSoundPeerReplaced", []edit{{"core/protocol/machine.go", "other.knowsMoreOf(d)", "false"}}},
-}
-
-// overlay writes the edited files, and returns the flag that makes the go command use them.
-func overlay(t *testing.T, edits []edit) string {
-	dir, replace := t.TempDir(), map[string]string{}
-	for _, e := range edits {
-		path, _ := filepath.Abs(filepath.Join("..", "..", e.file))
-		edited := filepath.Join(dir, strings.ReplaceAll(e.file, "/", "-"))
-		from := path
-		if replace[path] != "" {
-			from = edited
-		}
-		source, err := os.ReadFile(from)
-		if err != nil || strings.Count(string(source), e.old) != 1 {
-			t.Fatalf("%s must have %q exactly once (%v); bring this edit up to date", e.file, e.old, err)
-		}
-		if err := os.WriteFile(edited, []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		replace[path] = edited
-	}
-	text, _ := json.Marshal(map[string]any{"Replace": replace})
-	path := filepath.Join(dir, "overlay.json")
-	if err := os.WriteFile(path, text, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return "-overlay=" + path
-}
-
-// TestMutations shows that the checks can fail. Without -mutate it only checks that the edits still apply.
-func TestMutations(t *testing.T) {
-	failure := regexp.MustCompile(`(?m)^seed \d+: ([^:]+):`)
-	for _, m := range mutations {
-		t.Run(m.rule, func(t *testing.T) {
-			edited := overlay(t, m.edits)
-			if !*mutate {
-				return
-			}
-			out, _ := exec.CommandContext(t.Context(), "go", "run", edited, "twinbox.dev/twinbox/cmd/twinlab",
-				"sim", "--seeds=10000", "--failures=10000").CombinedOutput()
-			caught := map[judge.Promise]int{}
-			for _, match := range failure.FindAllSubmatch(out, -1) {
-				caught[judge.Promise(match[1])]++
-			}
-			for _, promise := range slices.Sorted(maps.Keys(caught)) {
-				t.Logf("%4d of 10000 seeds: %s", caught[promise], promise)
-			}
-			if caught[m.caughtBy] == 0 {
-				t.Errorf("no seed found that %s:\n%.500s", m.caughtBy, out)
-			}
-		})
-	}
-}
-
-func TestRareMutations(t *testing.T) {
-	for _, m := range rareMutations {
-		t.Run(m.rule, func(t *testing.T) {
-			if edited := overlay(t, m.edits); *mutate {
-				out, _ := exec.CommandContext(t.Context(), "go", "test", edited, "-run=^"+m.caughtBy+"$", "twinbox.dev/twinbox/internal/core/protocol").CombinedOutput()
-				if t.Logf("%s", out); !strings.Contains(string(out), "--- FAIL: "+m.caughtBy) {
-					t.Errorf("%s didn't fail", m.caughtBy)
-				}
-			}
-		})
-	}
-}
-
-// TestOtherRules prints the busy folder's figures under the rules that we did not take.
-func TestOtherRules(t *testing.T) {
-	for name, edits := range map[string][]edit{"promote-low": promoteLow, "drift": drift} {
-		t.Run(name, func(t *testing.T) {
-			if edited := overlay(t, edits); *mutate {
-				out, _ := exec.CommandContext(t.Context(), "go", "test", edited, "-v", "-run=BusyFigures", ".", "-mutate").CombinedOutput()
-				figures := regexp.MustCompile(`twinbox, .*`).FindAllString(string(out), -1)
-				if t.Log("\n" + strings.Join(figures, "\n")); len(figures) == 0 {
-					t.Errorf("%s", out)
-				}
-			}
-		})
-	}
 }
