@@ -56,7 +56,7 @@ type frame struct {
 	synced  judge.Tick      // and when
 	syncs   protocol.Ticket // and its last ticket that was durable
 
-	onlyPosition bool
+	onlyPosition, proposal bool
 }
 
 func (e *end) send(f frame) {

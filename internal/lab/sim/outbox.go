@@ -17,10 +17,19 @@ type outbox struct {
 	copies map[*account][][]byte
 	framed map[*account]int // how many of those are durable
 	due    bool
+
+	recoveries map[*account]recovery
+}
+
+// recovery is what an account's durable copies come to.
+type recovery struct {
+	*ledger.Ledger
+	copies []*ledger.Unconfirmed
+	lines  map[uint64]mailbox.ID // our own, by position
 }
 
 func newOutbox() outbox {
-	return outbox{copies: map[*account][][]byte{}, framed: map[*account]int{}}
+	return outbox{copies: map[*account][][]byte{}, framed: map[*account]int{}, recoveries: map[*account]recovery{}}
 }
 
 func (o *outbox) lacks(acc *account) bool { return len(o.copies[acc]) == 0 }
@@ -47,17 +56,31 @@ func (o *outbox) frame() {
 }
 
 // recovered returns an account as it would be if nothing but the outbox could be read.
-func (s *server) recovered(acc *account) *ledger.Ledger {
-	copies := make([]*ledger.Unconfirmed, s.outbox.framed[acc])
-	for i := range copies {
-		copies[i] = new(ledger.Unconfirmed)
-		if err := codec.Decode(s.outbox.copies[acc][i], copies[i]); err != nil {
+func (s *server) recovered(acc *account) recovery {
+	r := s.outbox.recoveries[acc]
+	unread := s.outbox.copies[acc][len(r.copies):s.outbox.framed[acc]]
+	if r.Ledger != nil && len(unread) == 0 {
+		return r
+	}
+	for _, coded := range unread {
+		u := new(ledger.Unconfirmed)
+		err := codec.Decode(coded, u)
+		if err != nil {
 			s.w.fail(Records, "%s in %v's outbox: %v", acc.name, s.side, err)
 		}
+		r.copies = append(r.copies, u)
 	}
 	l := ledger.Open(new(memkv.KV), s.disk.Base)
-	l.Recover(nil, copies, s.age(), s.timeOfDay().Unix())
-	return l
+	l.Recover(nil, r.copies, s.age(), s.timeOfDay().Unix())
+	r.Ledger, r.lines = l, make(map[uint64]mailbox.ID, l.Seq-l.Stored)
+	l.Log(l.Stored, func(ch *ledger.Change) bool {
+		if ch.Own {
+			r.lines[ch.Seq] = ch.Message
+		}
+		return true
+	})
+	s.outbox.recoveries[acc] = r
+	return r
 }
 
 // checkSecondCopy comes with each answer. Whatever the command has changed, and the peer has not stored, must be in the outbox.
@@ -66,14 +89,7 @@ func (r *request) checkSecondCopy() {
 		return
 	}
 	r.w.stats["outbox_recoveries"]++
-	kept := map[uint64]mailbox.ID{}
-	recovered := r.recovered(r.acc)
-	recovered.Log(recovered.Stored, func(ch *ledger.Change) bool {
-		if ch.Own {
-			kept[ch.Seq] = ch.Message
-		}
-		return true
-	})
+	kept := r.recovered(r.acc).lines
 	sound := ledger.Open(r.kvs[r.acc.index], 0)
 	sound.Log(sound.Stored, func(ch *ledger.Change) bool {
 		if ch.Seq > r.changed {

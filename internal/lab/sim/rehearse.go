@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"encoding/hex"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -28,15 +30,30 @@ func (w *world) rehearse() {
 		for side := range byLog {
 			want, got := byLog[side].records(), bySnapshot[side].records()
 			want, got = append(want, byLog[side].unheard(byLog[1-side])...), append(got, bySnapshot[side].unheard(bySnapshot[1-side])...)
-			if !slices.Equal(want, got) {
+			if !slices.EqualFunc(want, got, record.equal) {
 				w.fail(Records, "%s on %v: only a rebuild through the log gives %q, and only one from a snapshot %q", acc.name, mailbox.Side(side), without(want, got), without(got, want))
 			}
 		}
 	}
 }
 
-func without(all, some []string) []string {
-	return slices.DeleteFunc(slices.Clone(all), func(s string) bool { return slices.Contains(some, s) })
+// record is something that an account has.
+type record struct {
+	kind  string
+	parts []any
+}
+
+func (r record) String() string { return fmt.Sprintf("%s %+v", r.kind, r.parts) }
+
+// equal goes by the text, to which a nil list is an empty one. That is slow, so it comes last.
+func (r record) equal(other record) bool {
+	return r.kind == other.kind && slices.EqualFunc(r.parts, other.parts, func(a, b any) bool {
+		return reflect.DeepEqual(a, b) || fmt.Sprintf("%+v", a) == fmt.Sprintf("%+v", b)
+	})
+}
+
+func without(all, some []record) []record {
+	return slices.DeleteFunc(slices.Clone(all), func(r record) bool { return slices.ContainsFunc(some, r.equal) })
 }
 
 // understudy is a copy of one side of an account, on a link of its own.
@@ -125,19 +142,19 @@ func (u *understudy) hasNumberAgain() bool {
 }
 
 // unheard names the epochs of which the peer has heard more.
-func (u *understudy) unheard(peer *understudy) (epochs []string) {
+func (u *understudy) unheard(peer *understudy) (epochs []record) {
 	for _, p := range peer.account.Ledger.AllHeard() {
 		if !u.account.Ledger.HasHeard(p) {
-			epochs = append(epochs, fmt.Sprint("unheard ", p.Epoch))
+			epochs = append(epochs, record{"unheard", []any{p.Epoch}})
 		}
 	}
 	return epochs
 }
 
-// records spells out all that the account has, but for positions in its log, which a rebuild through the log makes longer.
-func (u *understudy) records() (all []string) {
-	add := func(kind string, record ...any) { all = append(all, fmt.Sprintf("%s %+v", kind, record)) }
-	encoded := func(r codec.Record) string { return fmt.Sprintf("%x", codec.Append(nil, r)) }
+// records returns all that the account has, but for positions in its log, which a rebuild through the log makes longer.
+func (u *understudy) records() (all []record) {
+	add := func(kind string, parts ...any) { all = append(all, record{kind, parts}) }
+	encoded := func(r codec.Record) string { return hex.EncodeToString(codec.Append(nil, r)) }
 	l := ledger.Open(copyKV(u.kv), 0)
 	head := l.Head
 	head.Seq, head.Own, head.Stored, head.Covered, head.Safe, head.Reborn, head.HeardForgotten, head.ImportingLine = 0, 0, 0, 0, 0, 0, 0, 0

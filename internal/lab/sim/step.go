@@ -78,7 +78,7 @@ func (s *server) send(st stepped) {
 		if slices.ContainsFunc(m.Runs, func(r protocol.Run) bool { return r.From != 0 }) {
 			s.w.stats["drafted_verdicts"]++
 		}
-		f := frame{acc: st.acc, message: codec.Append(nil, m)}
+		f := frame{acc: st.acc, message: codec.Append(nil, m), proposal: m.Proposal != 0}
 		if m.Proposal != 0 {
 			s.propose(e, f, m)
 			continue

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -246,10 +247,24 @@ func (kv *KV) Survivor(spared int) *KV {
 
 // Keys returns the keys that have a prefix.
 func (kv *KV) Keys(prefix string) (keys []string) {
-	for i, _ := kv.find(prefix); i < len(kv.items) && strings.HasPrefix(kv.items[i].key, prefix); i++ {
-		keys = append(keys, kv.items[i].key)
+	for _, it := range kv.under(prefix) {
+		keys = append(keys, it.key)
 	}
 	return keys
+}
+
+// under returns the items that have a prefix, which last until the next write.
+func (kv *KV) under(prefix string) []item {
+	first, _ := kv.find(prefix)
+	rest := kv.items[first:]
+	return rest[:sort.Search(len(rest), func(i int) bool { return !strings.HasPrefix(rest[i].key, prefix) })]
+}
+
+// Marked reports whether the account is queued with a live mark.
+func (kv *KV) Marked() bool {
+	var due ledger.Due
+	_ = codec.Decode(kv.Get([]byte(queueKey)), &due) // it has never left memory
+	return due.Marked
 }
 
 // Queued reports whether the account is in the queue of dirty accounts.
@@ -262,8 +277,10 @@ func (kv *KV) Linked(id mailbox.ID) bool { return kv.Get(append([]byte(linkKey),
 
 // Contents returns the bodies that messages hold on to.
 func (kv *KV) Contents() (all []mailbox.ContentID) {
-	for _, key := range kv.Keys(linkKey) {
-		all = append(all, mailbox.ContentID(kv.Get([]byte(key))))
+	links := kv.under(linkKey)
+	all = slices.Grow(all, len(links))
+	for _, link := range links {
+		all = append(all, mailbox.ContentID(link.value))
 	}
 	return all
 }
@@ -275,7 +292,7 @@ func (kv *KV) Content(id mailbox.ID) (content mailbox.ContentID) {
 }
 
 // Links returns how many messages hold on to a body.
-func (kv *KV) Links() int { return len(kv.Keys(linkKey)) }
+func (kv *KV) Links() int { return len(kv.under(linkKey)) }
 
 // Due removes the reminders that date from before, and returns their keys.
 func (kv *KV) Due(before ledger.Age) (keys [][]byte) {
