@@ -100,7 +100,7 @@ func (in *Intake) Add(x *Extract, now Age) {
 			in.decode(value, &m)
 			m.ID = mailbox.ID(key[1:])
 			if values == nil {
-				values = make([]byte, 0, len(value)+len(rest))
+				values = make([]byte, 0, (len(value)+len(rest))*9/8) // a record may gain a field
 			}
 			x.adopt(&m, now)
 			values = in.addMessage(values, &m)
@@ -180,7 +180,7 @@ func (in *Intake) addMessage(values []byte, m *Message) []byte {
 	in.counts.count(&m.Message, +1)
 	in.counts.noteExtremes(&m.Message)
 	if in.messages == nil {
-		in.messages = make([]rewritten, 0, len(in.changes)) // nearly each has an entry, and those have come
+		in.messages = make([]rewritten, 0, len(in.changes)*9/8) // nearly each has an entry, and those have come
 	}
 	start := len(values)
 	values = in.counts.appendMessage(values, m)

@@ -116,12 +116,7 @@ func (r *Record) Close() error { return r.file.Close() }
 
 // testRecord applies a test to a record in memory.
 func (s *Store) testRecord(id mailbox.ContentID, record []byte, test func(*segment.Reader) error) error {
-	reader, err := s.codec.Parse(id, record)
-	if err != nil {
-		return err
-	}
-	defer reader.Release()
-	return test(reader)
+	return s.codec.Test(id, record, test)
 }
 
 // fitTest returns the test for a copy. One that is marked as damaged may have failed

@@ -40,6 +40,22 @@ func (c *Codec) Parse(id mailbox.ContentID, record []byte) (*Reader, error) {
 	return (&Reader{codec: c, id: id, length: int64(len(record)), record: record}).start()
 }
 
+var readers = sync.Pool{New: func() any { return new(Reader) }}
+
+// Test is Parse for a caller that only applies a test, which must not keep the reader. It makes no garbage.
+func (c *Codec) Test(id mailbox.ContentID, record []byte, test func(*Reader) error) error {
+	r := readers.Get().(*Reader)
+	r.codec, r.id, r.length, r.record = c, id, int64(len(record)), record
+	_, err := r.start()
+	if err == nil {
+		err = test(r)
+	}
+	r.Release()
+	*r = Reader{}
+	readers.Put(r)
+	return err
+}
+
 func (r *Reader) start() (*Reader, error) {
 	// The first block comes along, which saves a trip to the disk.
 	header, err := r.read(0, max(HeaderSize, min(HeaderSize+frameSize+firstBlockSize, r.length)))

@@ -182,7 +182,11 @@ func (a *Account) bounds() *pebble.IterOptions {
 func (s *Store) moveTo(to shelf, accounts []*Account) *pebble.Batch {
 	move, old := s.db.NewBatch(), s.NewReader() // it has no index, so no write to it can fail
 	defer old.Close()
-	var others []write
+	var writes uint32
+	for _, a := range accounts {
+		writes += a.batch.Count()
+	}
+	others := make([]write, 0, writes/3) // a message has four, of which one is its reference
 	for _, a := range accounts {
 		a.vacate(move, old)
 		_ = move.Set(homeOf(a.name), to[:], nil)
