@@ -54,7 +54,7 @@ Now a convoy has 4,096, and each worker installs one of its own. One run of each
 | short ones side by side | 4.4 | 14.4 | 187; 402 | 435 |
 
 The price is a table for each convoy, some 50,000 for 220 million messages. That has not been tried.
-**A large account is still locked while it is installed,** for about 5 µs a message. Only writing its shelf before the step would end that.
+**A large account is still locked while it is installed,** for about 5 µs a message. Only writing its shelf before the step would end that ([S93](bugs/S93-deliveries-wait-for-a-snapshots-tables.md)).
 
 ## Memory
 Each snapshot had a bound, and all together had none. Now the bytes that a side has gathered keep to a fortieth of its memory, and to 256 MiB. An account that finds no room goes through the log, unless it is small.

@@ -24,3 +24,5 @@ The first test polls a joined account while 300 are rebuilt at 16 KiB/s:
 | 3 | 0.9 to 1.4 | 0.1 to 1.2 | 14.0 to 15.0 | 0 of 4,000 |
 
 So that rebuild is about 2% slower, for the smaller pieces' reports. New mail's bodies keep their 16 KB: at first they followed the hope down, and none was pushed.
+
+The first test has since failed once on a loaded machine, and we don't have its output. Some 490 further runs under load all passed. In the 117 of them that were timed, the longest wait was about 1.6 s, of the 3 that it allows.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/status"
@@ -72,6 +73,24 @@ func TestTheSoundSidesClientsDoNotWaitForASnapshot(t *testing.T) {
 		}
 		if r.Sides[a].Status().Current {
 			t.Fatal("the story needs the snapshot to be still crossing")
+		}
+		r.ConvergeWithin(0)
+		wantAllCopies(r, account)
+	})
+}
+
+// Bug S93.
+func TestTheNewSidesDeliveriesDoNotWaitForASnapshot(t *testing.T) {
+	if isolate.KnownBug(t, "S93", `a delivery at \S+ took \S+, with error <nil>`) {
+		return
+	}
+	rig.Story(t, func(r *rig.Rig) {
+		account := deepAccounts(r, 1)[0]
+		delayTables(r, 2*time.Second)
+		startSlowRebuild(r, 0)
+		for i := 0; !r.Sides[a].Status().Current; i++ {
+			r.InTime(rig.LinkedBound, "a delivery", func() error { return r.Send(b, account, fmt.Sprint("meanwhile ", i), 10) })
+			time.Sleep(100 * time.Millisecond)
 		}
 		r.ConvergeWithin(0)
 		wantAllCopies(r, account)

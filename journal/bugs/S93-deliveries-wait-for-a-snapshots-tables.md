@@ -1,0 +1,12 @@
+# S93: deliveries to a large account wait while the new side stores its records
+
+**Open.** Nothing is lost or refused, and deliveries to the sound side don't wait for it.
+
+- **Found by:** [the rebuild's benchmark](../keeping-the-stream-full.md#then-the-convoys).
+- **Shows:** once in a rebuild, on the new side, for about half a second for each 100,000 messages of that account. An account of over 1,048,576 goes through the log instead.
+- **Cause:** one step [installs a snapshot](../snapshots.md), and the account is locked until its [shelf](../shelves.md) is written and its references are committed.
+- **Test:** `TestTheNewSidesDeliveriesDoNotWaitForASnapshot`, which is expected to fail.
+
+**A cure** would write the snapshot's plain records to the shelf before the step, which would then add only the account's own records, and delete those that it contests.
+But a recovery without the manifest takes an account's latest shelf for the account, and relies on that being the outcome of a whole step. So it needs a mark on the disk for a shelf that is not, and fault tests of its own.
+The references need [the same](../short-commits.md#what-we-didnt).
