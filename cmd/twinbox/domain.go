@@ -36,7 +36,7 @@ func (c domainKeepCommand) Run() error {
 			return err
 		}
 		return c.whenStill(ctx, d, func() error {
-			err := c.gather(ctx, d, directory.Kept{name: c.Pair})
+			_, err := c.gather(ctx, d, directory.Kept{name: c.Pair})
 			if err == nil && !c.DryRun {
 				fmt.Printf("%s is kept on pair %s\n", name, c.Pair)
 			}
@@ -45,26 +45,26 @@ func (c domainKeepCommand) Run() error {
 	})
 }
 
-// gather records where domains are kept, and then moves their accounts there.
-func (f planFlags) gather(ctx context.Context, d *directory.Client, kept directory.Kept) error {
+// gather records where domains are kept, and then moves their accounts there. It returns those moves.
+func (f planFlags) gather(ctx context.Context, d *directory.Client, kept directory.Kept) ([]move.Planned, error) {
 	if !f.DryRun {
 		if err := d.Keep(ctx, kept); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	plan, err := move.Gathering(ctx, d, kept)
 	if err != nil || f.DryRun {
 		printPlan(plan)
-		return err
+		return plan, err
 	}
 	tied, err := f.moveEach(ctx, d, plan)
 	for i := 0; err == nil && i < len(tied); i++ {
 		_, err = moveAccount(ctx, d, tied[i].Account, tied[i].To, false, false)
 	}
 	if err != nil {
-		return fmt.Errorf("%w; run the command again for the rest", err)
+		return nil, fmt.Errorf("%w; run the command again for the rest", err)
 	}
-	return nil
+	return plan, nil
 }
 
 type domainReleaseCommand struct {

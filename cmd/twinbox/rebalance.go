@@ -33,13 +33,14 @@ type planFlags struct {
 func (f planFlags) rebalance(ctx context.Context, d *directory.Client, drain string) error {
 	return f.whenStill(ctx, d, func() error {
 		kept, err := move.Keepers(ctx, d, drain)
-		if err == nil {
-			err = f.gather(ctx, d, kept)
-		}
 		if err != nil {
 			return err
 		}
-		return f.spread(ctx, d, drain)
+		gathered, err := f.gather(ctx, d, kept)
+		if err != nil {
+			return err
+		}
+		return f.spread(ctx, d, drain, gathered)
 	})
 }
 
@@ -73,15 +74,19 @@ func printPlan(plan []move.Planned) {
 }
 
 // spread evens out the pairs. Accounts that share folders stay where they are, unless their pair is being drained: then they go together.
-func (f planFlags) spread(ctx context.Context, d *directory.Client, drain string) error {
-	for moved, pinned := 0, map[string]bool{}; ; {
+func (f planFlags) spread(ctx context.Context, d *directory.Client, drain string, gathered []move.Planned) error {
+	pinned := map[string]bool{}
+	for _, p := range gathered { // a dry run has left them where they were
+		pinned[p.Account] = true
+	}
+	for moved := len(gathered); ; {
 		plan, err := move.Plan(ctx, d, drain, pinned)
 		if err != nil {
 			return err
 		}
 		if f.DryRun {
 			printPlan(plan)
-			fmt.Printf("%s to move\n", amount.Count(len(plan), "account"))
+			fmt.Printf("%s to move\n", amount.Count(moved+len(plan), "account"))
 			return nil
 		}
 		tied, err := f.moveEach(ctx, d, plan)
@@ -102,12 +107,21 @@ func (f planFlags) spread(ctx context.Context, d *directory.Client, drain string
 }
 
 // finishMove awaits a move that is under way. It gives up one of an earlier plan's that has partners, as that command would have.
+// It goes on with one that was taking its partners to the pair that keeps its domain.
 func finishMove(ctx context.Context, d *directory.Client, name string) error {
 	_, tied := awaitMove(ctx, d, name)
 	if !errors.As(tied, new(move.Tied)) {
 		return tied
 	}
-	return giveUp(ctx, d, name)
+	to, err := move.BeingGathered(ctx, d, name)
+	if err != nil {
+		return err
+	}
+	if to == "" {
+		return giveUp(ctx, d, name)
+	}
+	_, err = moveAccount(ctx, d, name, to, false, false)
+	return err
 }
 
 // moveEach returns the moves that it has given up, as they would have parted accounts that share folders.

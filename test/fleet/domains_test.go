@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -148,4 +151,36 @@ func TestADomainIsKeptOnOnePair(t *testing.T) {
 	h.refuses("domain keep acme.test p0000", "being drained")
 	h.says("domain release acme.test")
 	h.says("domain list", "!acme")
+}
+
+// Bug G41. The move that could never end was left under way, and held up every later plan.
+func TestDomainsThatShareFoldersMoveOnlyTogether(t *testing.T) {
+	h := startHosting(t, `sharing.between = "all"`)
+	h.shareAcrossDomains()
+	h.says("domain keep sub.acme.test p0000")
+	h.says("pair drain p0000 --dry-run", "3 accounts to move")
+	const why = "ann@acme.test stays, as it shares folders with eve@sub.acme.test, and sub.acme.test is kept on pair p0000"
+	h.refuses("account move ann@acme.test p0001", why)
+	h.refuses("domain keep acme.test p0001", why)
+	h.says("domain keep sub.acme.test p0001")
+	h.says("domain list", "!elsewhere")
+	must.Eventually(t, func() error { return askAs(h.Pairs[1].A, "eve@sub.acme.test", "EXAMINE Shared/ann@acme.test/INBOX") })
+}
+
+// Bug G41.
+func TestKeepingADomainResumesAmongAccountsThatShareFolders(t *testing.T) {
+	h := startHosting(t, `sharing.between = "all"`)
+	h.shareAcrossDomains()
+	d := must.Get(directory.Open(config.Directory{Endpoints: []string{h.Endpoint}}))(t)
+	defer d.Close()
+	// As the command leaves it, if it is stopped before it has heard of the partner.
+	must.Succeed(t, d.Keep(t.Context(), directory.Kept{"acme.test": "p0001"}))
+	must.Succeed(t, move.Start(t.Context(), d, "ann@acme.test", "p0001", false))
+	h.says("domain keep acme.test p0001", "ann@acme.test is on pair p0001", "eve@sub.acme.test is on pair p0001")
+}
+
+func (h hosting) shareAcrossDomains() {
+	p := h.Pairs[0]
+	must.Eventually(h.t, func() error { return askAs(p.A, "ann@acme.test", "SETACL INBOX eve@sub.acme.test lr") })
+	must.Eventually(h.t, func() error { return askAs(p.B, "eve@sub.acme.test", "EXAMINE Shared/ann@acme.test/INBOX") })
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	etcd "go.etcd.io/etcd/client/v3"
@@ -17,10 +18,13 @@ type Kept map[string]string
 // PairOf returns the pair that keeps an account's domain, or "".
 func (k Kept) PairOf(account string) string { return k[domain.Of(account)] }
 
+// ErrKept refuses an account for any pair but the one that keeps its domain.
+var ErrKept = errors.New("is kept on pair")
+
 // Allows says why an account may not be put on a pair, if it may not.
 func (k Kept) Allows(account, pair string) error {
 	if keeper := k.PairOf(account); keeper != "" && keeper != pair {
-		return fmt.Errorf("%s is kept on pair %s: move all of it with `twinbox domain keep`, or first run `twinbox domain release %[1]s`", domain.Of(account), keeper)
+		return fmt.Errorf("%s %w %s: move all of it with `twinbox domain keep`, or first run `twinbox domain release %[1]s`", domain.Of(account), ErrKept, keeper)
 	}
 	return nil
 }

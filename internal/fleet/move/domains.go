@@ -1,6 +1,7 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -20,6 +21,20 @@ func Gathering(ctx context.Context, d *directory.Client, kept directory.Kept) (p
 		}
 	})
 	return plan, err
+}
+
+// BeingGathered returns the pair to which an account is moving with its partners, if that keeps the domain of the first of them. Otherwise it returns "".
+func BeingGathered(ctx context.Context, d *directory.Client, name string) (string, error) {
+	a, err := d.Account(ctx, name)
+	if err != nil || a.Move == nil || a.Move.Planned {
+		return "", err
+	}
+	first := cmp.Or(a.Move.With, name)
+	kept, err := d.KeptFor(ctx, first)
+	if err != nil || a.Move.Cancelled || kept.PairOf(first) != a.Move.To {
+		return "", err
+	}
+	return a.Move.To, nil
 }
 
 // Keepers returns where the kept domains are to be. One on a draining pair goes, whole, to the pair with the fewest accounts.
