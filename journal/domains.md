@@ -24,7 +24,7 @@ The price is that an account can be elsewhere, as after a rename. That loses not
 | **In memory, told by each step** | The peer's changes, rebuilds and moves are steps too, so it needs no rule for them. A start reads each member once. |
 
 A delivery gets, as its account's quota, what the others have left. So the check stays in the core, under the account's lock, where a retry is recognised first.
-`BenchmarkDelivery` gives 0.65 to 0.75 µs for that and one note, in a domain of 100,000 accounts, on one core of a busy machine. No benchmark of whole deliveries was run.
+`BenchmarkDelivery` gives 0.65 to 0.75 µs for that and one note, in a domain of 100,000 accounts, on one core of a busy machine. [Whole deliveries and starts](checks/attack-domains.md) were measured later.
 Deliveries to several accounts at one moment can each take the last room. Reserving it would need undoing for every refusal and retry.
 
 The sizes are in the configuration, beside `quota.default`. In the directory they would have left a lone pair without them.
@@ -34,7 +34,8 @@ A note in the account, "warned at 80%", doesn't help in a partition: both sides 
 So a warning has the same bytes all day on either side, and the rule for an MTA's retry makes them one. With no date it would be once in a retry window,
 but after a lost disk that window never ends, and the user would never be warned again. A partition over midnight UTC can give two.
 
-The side that takes the mail compares the usage before and after. Watching the steps would be exact, but a rebuild, an import or a move would look like an account filling up.
+The step that files a client's mail compares the usage before and after. If every step did, a rebuild, an import or a move would look like an account filling up.
+We first read it before and after the whole call, which had the same fault whenever the call waited ([G40](bugs/G40-a-rebuild-warned-users-again.md)).
 Subtracting the message's size from one reading misses a level that two deliveries pass together.
 
 Grace and room in Trash are Dovecot's: one test runs the same dialogue against both. Both are off unless set, so that an upgrade changes no limit, and `config from-dovecot` writes Dovecot's default of 10%.

@@ -45,6 +45,7 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [The off-site copy and the backups](attack-off-site.md) | Mail held under faults, and so did the backups. Following the runbook found nine bugs, K70 to K78; one made the copy impossible to restore. |
 | [The attack on proposals](attack-proposals.md) | What an earlier answer had cost, and slow disks with kills and a 50b7ed17 peer. |
 | [The attack on the search index and the summaries](attack-search-and-summaries.md) | 5,050 searches with an index and without, through kills, restores and a full disk; erasures, moves and an upgrade. |
+| [The attack on domains](attack-domains.md) | Quota warnings in a rebuild, kept domains that share folders, patterns in commands, and the cost with 100,000 accounts. |
 | [The attack on shelves](attack-shelves.md) | Repeated rebuilds, power cuts, restores and erasure of shelved accounts, and collection without suspects. |
 | [The attack on the stream of bodies](attack-the-stream.md) | A long link's speed, incomplete restored backups, resets among convoys, and long listings on a narrow link. |
 | [The attack on the shared sync](attack-the-shared-sync.md) | Power cuts, kills and lost bodies at the start that drops a torn log's end. |

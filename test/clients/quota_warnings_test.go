@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 func TestGraceAndRoomInTrashAreAsInDovecot(t *testing.T) {
@@ -95,4 +97,48 @@ func TestAUserIsWarnedOnceThoughBothSidesSeeTheAccountFill(t *testing.T) {
 			t.Errorf("side %v has %v warnings for the three levels", side.Side, got)
 		}
 	}
+}
+
+// Bug G40. The delivery waits for the account's scripts, and meanwhile the rebuild brings all of its mail.
+func TestARebuildWarnsNobodyAgain(t *testing.T) {
+	t.Parallel()
+	const config = "log_level = 'info'\nsieve = {}\nquota.default = '100KiB'\n" + stayLinked
+	p := pairtest.Start(t, pair.Options{Users: 2, Config: config})
+	says(t, fmt.Sprint(offer(t, p.A, user, "long ago", 85)), "250")
+	awaitSafe(t, p)
+	must.Succeed(t, errors.Join(p.B.Stop(), p.B.Wipe(), p.B.Configure("quota.warn = [80]\n"+config)))
+	p.Wire.Cut()
+	must.Succeed(t, p.B.Start())
+	must.Eventually(t, func() error {
+		mta, err := client.DialLMTP(p.B.LMTP, patience)
+		if err == nil {
+			mta.Close()
+		}
+		return err
+	})
+	time.AfterFunc(time.Second, p.Wire.Heal)
+	must.Await(t, "it takes mail", func() bool { return offer(t, p.B, user, "during the rebuild", 1) == 250 })
+
+	says(t, fmt.Sprint(offer(t, p.B, pair.User(1), "fills it", 85)), "250") // warnings go out in order
+	must.Await(t, "it has warned the other", func() bool { return strings.Contains(p.B.Log(), `warning" account=`+pair.User(1)) })
+	if strings.Contains(p.B.Log(), `warning" account=`+user) {
+		t.Error("a user was warned whose mail had passed no level")
+	}
+}
+
+func TestCopiesAndMovesWarnTheFoldersOwner(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, pair.Options{Users: 2, Config: "log_level = 'info'\nquota = {default = '100KiB', warn = [30, 50]}\n" + stayLinked})
+	says(t, fmt.Sprint(offer(t, p.A, user, "to copy", 20), offer(t, p.A, pair.User(1), "their own", 15)), "250 250")
+	login(t, p.A, pair.User(1)).do("SETACL INBOX %s lri", user)
+	s, shared := login(t, p.A, user), "Shared/"+pair.User(1)+"/INBOX"
+	s.do("SELECT INBOX")
+	warns := func(command, owner string, level int) {
+		s.do("%s", command)
+		line := fmt.Sprintf(`warning" account=%s percent=%d`, owner, level)
+		must.Await(t, command+" has warned", func() bool { return strings.Contains(p.A.Log(), line) })
+	}
+	warns("COPY 1 INBOX", user, 30)
+	warns("COPY 1 "+shared, pair.User(1), 30)
+	warns("MOVE 1 "+shared, pair.User(1), 50)
 }

@@ -35,8 +35,9 @@ type Warnings struct {
 }
 
 type warning struct {
-	to    auth.Account
-	level int
+	key, name string // the account's
+	quota     int64
+	level     int
 }
 
 // NewWarnings returns nil if there are no levels. Run sends the mail.
@@ -48,29 +49,40 @@ func NewWarnings(levels []int, from string, store Store, log *slog.Logger) *Warn
 }
 
 // Level returns the highest that an account has reached on this side, or 0.
-func (w *Warnings) Level(a auth.Account) (reached int) {
+func (w *Warnings) Level(a auth.Account) int {
 	if w == nil || a.Quota == 0 {
 		return 0
 	}
 	used, _ := w.store.Usage(a.Key()) // it fails only once the store is closed
+	return w.levelAt(used.Bytes, a.Quota)
+}
+
+func (w *Warnings) levelAt(bytes, quota int64) (reached int) {
 	for _, level := range w.levels {
-		if 100*used.Bytes/a.Quota >= int64(level) {
+		if 100*bytes/quota >= int64(level) {
 			reached = max(reached, level)
 		}
 	}
 	return reached
 }
 
-// Since warns an account that is now above the Level which it had before some mail was added. It doesn't wait for that.
-func (w *Warnings) Since(a auth.Account, before int) {
-	level := w.Level(a)
-	if level <= before {
-		return
+// Watch returns a context for calls that add mail to an account. One whose own mail takes it to a higher level has it warned.
+// What the peer or a rebuild brings meanwhile warns nobody, as that mail has had its warning.
+func (w *Warnings) Watch(ctx context.Context, a auth.Account) context.Context {
+	if w == nil || a.Quota == 0 {
+		return ctx
 	}
-	select {
-	case w.waiting <- warning{a, level}:
-	default: // the disk is stuck; the user still gets the ALERT
-	}
+	key, name, quota := a.Key(), a.Name, a.Quota
+	return backend.WithScale(ctx, func(account string, before, after int64) {
+		level := w.levelAt(after, quota)
+		if account != key || level <= w.levelAt(before, quota) {
+			return
+		}
+		select {
+		case w.waiting <- warning{key, name, quota, level}:
+		default: // the disk is stuck; the user still gets the ALERT
+		}
+	})
 }
 
 // Run delivers the warnings until ctx ends.
@@ -82,9 +94,9 @@ func (w *Warnings) Run(ctx context.Context) {
 		case next := <-w.waiting:
 			err := w.deliver(ctx, next)
 			if err != nil {
-				w.log.Warn("couldn't deliver a quota warning", "account", next.to.Name, "error", err)
+				w.log.Warn("couldn't deliver a quota warning", "account", next.name, "error", err)
 			} else {
-				w.log.Info("delivered a quota warning", "account", next.to.Name, "percent", next.level)
+				w.log.Info("delivered a quota warning", "account", next.name, "percent", next.level)
 			}
 		}
 	}
@@ -103,14 +115,13 @@ Please delete what you no longer need, and then empty your Trash.
 
 // deliver writes the same bytes all day and on either side. So the store takes a second warning for an MTA's retry, and keeps one.
 func (w *Warnings) deliver(ctx context.Context, next warning) error {
-	a := next.to
-	from := cmp.Or(w.from, "postmaster@"+cmp.Or(domain.Of(a.Name), "localhost"))
+	from := cmp.Or(w.from, "postmaster@"+cmp.Or(domain.Of(next.name), "localhost"))
 	today := time.Now().UTC().Truncate(24 * time.Hour).Format(time.RFC1123Z)
-	text := fmt.Sprintf(letter, from, &mail.Address{Address: a.Name}, today, next.level, amount.Size(a.Quota))
+	text := fmt.Sprintf(letter, from, &mail.Address{Address: next.name}, today, next.level, amount.Size(next.quota))
 	body, err := w.store.Receive(ctx, strings.NewReader(strings.ReplaceAll(text, "\n", "\r\n")))
 	if err != nil {
 		return err
 	}
 	defer body.Release()
-	return w.store.Deliver(ctx, backend.Delivery{Account: a.Key(), Recipient: a.Name, Body: body})
+	return w.store.Deliver(ctx, backend.Delivery{Account: next.key, Recipient: next.name, Body: body})
 }

@@ -2,6 +2,7 @@ package imap
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -140,15 +141,14 @@ func (s *session) getQuotaRoot(c command.Folder) error {
 	return s.getQuota(command.Folder{})
 }
 
-// watchQuota comes before mail is put in a folder. What it returns warns the owner, if that has filled their account.
-func (s *session) watchQuota(folder string) (after func()) {
+// filling returns the context for putting mail in a folder. It warns the owner, if that fills their account.
+func (s *session) filling(folder string) context.Context {
 	warnings := s.srv.opts.Sharing.Quota.Warnings
 	if warnings == nil {
-		return func() {}
+		return s.ctx
 	}
 	owner, _ := s.account.Owner(s.ctx, folder) // the command reports that
-	before := warnings.Level(owner)
-	return func() { warnings.Since(owner, before) }
+	return warnings.Watch(s.ctx, owner)
 }
 
 // alertIfFilling sends what a client must show its user (RFC 9051, section 7.1).

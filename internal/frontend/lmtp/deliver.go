@@ -103,8 +103,7 @@ func (s *Server) deliver(tx *transaction, body backend.Body) []error {
 			Account: r.account.Key(), Detail: r.detail, Alias: r.alias(), Sender: tx.sender, Body: body,
 			Recipient: r.address, Start: tx.start, Began: began, Running: running, Filed: filed, IgnoreDetail: s.opts.IgnoreDetails,
 		}
-		warnings := s.opts.Quota.Rules.Warnings
-		defer warnings.Since(r.account, warnings.Level(r.account))
+		ctx = s.opts.Quota.Rules.Warnings.Watch(ctx, r.account)
 		results[i] = s.judgeRoom(r.account, func(limit mailbox.Quota) error {
 			d.Quota = limit
 			return s.opts.Store.Deliver(ctx, d)

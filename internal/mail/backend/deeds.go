@@ -20,3 +20,20 @@ func Did(ctx context.Context, deeds []mailbox.Deed) {
 		watcher(deeds)
 	}
 }
+
+// A Scale hears the bytes of mail that an account held just before and after one change, under its lock. It must not wait.
+type Scale func(account string, before, after int64)
+
+type scaleKey struct{}
+
+// WithScale returns a context for Deliver and an Account's calls. scale hears of their own changes, and of none that come while they wait.
+func WithScale(ctx context.Context, scale Scale) context.Context {
+	return context.WithValue(ctx, scaleKey{}, scale)
+}
+
+// Weighed calls the context's scale, if it has one.
+func Weighed(ctx context.Context, account string, before, after int64) {
+	if scale, ok := ctx.Value(scaleKey{}).(Scale); ok {
+		scale(account, before, after)
+	}
+}

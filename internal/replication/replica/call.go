@@ -70,7 +70,7 @@ func (c *call) change(need protocol.Need, change func() error) (*protocol.Call, 
 	}
 	var deeds []mailbox.Deed
 	admitted, err := c.pass(need, func() (err error) {
-		deeds = c.rules.Watch(func() { err = change() })
+		deeds = c.watched(c.ctx, func() { err = change() })
 		return err
 	})
 	if err == nil {
