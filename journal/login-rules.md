@@ -45,6 +45,8 @@ Noting one takes 144 ns (`BenchmarkNote`, one thread), which is 3 ms for a herd 
 | 03097b4c | 4.58, 4.04, 3.69, 4.08 | 5.26, 4.57, 4.17, 4.53 |
 | later | 4.74, 4.33, 3.88, 4.42 | 5.42, 4.93, 4.39, 5.15 |
 
+Two more runs of a later build, with none of 03097b4c beside them, took 4.98 and 4.60 s. Whether login rules have a part in the difference has not been found out, and 19,000 sessions were not run.
+
 A side asks its peer for news every 10 s, not while it is catching up, and rests ten times as long as each answer took. News is not echoed. After a start the whole table crosses, at about 50 bytes an account.
 The file is written whole, once a minute if anything has changed: about 5 MB for 100,000 accounts. Nothing is ever dropped from it, not even an erased account's key and times, as a side can't always tell an account that has gone from one that it has yet to hear of.
 A move passes the times on before the copy and after the handover, and goes on without them if that fails.
