@@ -62,7 +62,8 @@ In `verify` of large mail 45% is SHA-256, and nothing else is over 6%. With tiny
 | Before | tiny | 10.3; 6.11; 7.04; 8.12; 6.68 | 3.91; 2.32; 2.60; 2.88; 2.35 |
 | Unpacking with the C library | | 7.38; 5.78; 5.74; 7.08; 5.99 | 2.78; 2.24; 2.17; 2.55; 2.15 |
 
-**The backup's three changes gained nothing that these cores could show.** They shorten its two serial stages, the one stream and each file's writer, which should matter with more cores. That is not measured.
+**The backup's three changes gained nothing that these cores could show.** They shorten its two serial stages, the one stream and each file's writer, which may matter with more cores. That is not measured.
+So they were taken out again, and are kept as [a patch](backups-overlapped-stages.patch): they added 90 lines, and a buffer beneath all the admin port's TLS writes.
 `verify` of tiny mail gained about a tenth. **All three musts are still missed on three cores.**
 
 What would meet them, and was not built:

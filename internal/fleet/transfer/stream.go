@@ -11,8 +11,6 @@ import (
 	"encoding/gob"
 	"errors"
 	"io"
-
-	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
 
 // The names of the items that are not files.
@@ -24,7 +22,6 @@ const (
 
 const (
 	bufferSize  = 64 << 10
-	filePiece   = 240 << 10 // passes that buffer by, and is one write to the network
 	maxErrorLen = 4 << 10
 	// maxUnchecked is for a record that is decoded before its sender is let in. That can take a hundred times its size.
 	maxUnchecked = 64 << 10
@@ -85,12 +82,7 @@ func (w *Writer) File(name string, size int64, from io.Reader) error {
 	if err := w.tar.WriteHeader(&tar.Header{Name: name, Size: size}); err != nil {
 		return err
 	}
-	buffer := bufferpool.Get(int(min(max(size, 1), filePiece)))
-	defer bufferpool.Put(buffer)
-	n, err := io.CopyBuffer(w.tar, io.LimitReader(from, size), buffer)
-	if err == nil && n < size {
-		return io.EOF
-	}
+	_, err := io.CopyN(w.tar, from, size)
 	return err
 }
 

@@ -68,7 +68,7 @@ func (s *Store) CopySegment(ctx context.Context, checkpoint *pebble.DB, id segme
 		return nil, false, err
 	}
 	unsound, err = selectLines(ctx, checkpoint, id, func(l line) bool {
-		record, err := copier.Reader(s.codec, l.id, l.Location)
+		record, err := s.codec.NewReader(l.id, io.NewSectionReader(copier, l.Offset, l.Length), l.Length)
 		if err != nil {
 			return true
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
@@ -85,20 +84,6 @@ func (c *Copier) ReadAt(p []byte, offset int64) (n int, _ error) {
 		}
 	}
 	return n, c.err
-}
-
-// Reader returns one for a record, which is good until the Copier is next used. Most records lie within one piece, and are read in place.
-func (c *Copier) Reader(codec *Codec, id mailbox.ContentID, at Location) (*Reader, error) {
-	piece, start := at.Offset/copyPiece, at.Offset%copyPiece
-	if start+at.Length <= copyPiece && at.Offset+at.Length <= c.length {
-		for piece >= c.done && c.err == nil {
-			c.next()
-		}
-		if piece == c.done-1 && c.err == nil {
-			return codec.Parse(id, c.pieces[piece%2][start:][:at.Length])
-		}
-	}
-	return codec.NewReader(id, io.NewSectionReader(c, at.Offset, at.Length), at.Length)
 }
 
 // Finish copies the rest, and reports whether it met no bad sector.

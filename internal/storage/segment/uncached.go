@@ -5,14 +5,14 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
 
 // Pour copies all of a reader, and shows seen what goes by. Where an end is a file, which must be at its start, that goes past the page cache.
-// Each piece is written while the next is read and shown.
 func Pour(to io.Writer, from io.Reader, seen func([]byte)) error {
+	aligned, buffer := pages(copyPiece)
+	defer bufferpool.Put(buffer)
 	source, directIn := from.(vfs.File)
 	target, directOut := to.(vfs.File)
 	directIn, directOut = directIn && bypassCache(source), directOut && bypassCache(target)
@@ -20,14 +20,8 @@ func Pour(to io.Writer, from io.Reader, seen func([]byte)) error {
 	if directIn {
 		read = readPages
 	}
-	aligned, buffer := pages(copyPiece)
-	defer bufferpool.Put(buffer)
-	spare, spareBuffer := pages(copyPiece)
-	defer bufferpool.Put(spareBuffer)
-	var writing errgroup.Group
-	defer writing.Wait()
 	var size int64
-	for more := true; more; aligned, spare = spare, aligned {
+	for more := true; more; {
 		piece, err := read(aligned, from)
 		if more = err == nil; !more && err != io.EOF {
 			return err
@@ -39,19 +33,14 @@ func Pour(to io.Writer, from io.Reader, seen func([]byte)) error {
 			clear(aligned[len(piece):padded])
 			piece = aligned[:padded]
 		}
-		if err := writing.Wait(); err != nil {
+		if _, err := to.Write(piece); err != nil {
 			return err
 		}
-		writing.Go(func() error {
-			_, err := to.Write(piece)
-			return err
-		})
 	}
-	err := writing.Wait()
-	if err == nil && directOut {
+	if directOut {
 		return syscall.Ftruncate(int(target.Fd()), size)
 	}
-	return err
+	return nil
 }
 
 // readPages makes no read after the file's last, partial page, as that would not be aligned.
