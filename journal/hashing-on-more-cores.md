@@ -46,3 +46,6 @@ But the kernel's scheduler does prefer a thread that has been asleep. So a crowd
 With bcrypt on three cores it was 87%, and ack p99 was 28 ms. Side b's cores were over 95% busy in both runs. The rest is the handshakes, the SELECTs and 100 deliveries a second, of which the last weigh less on more cores.
 Two costs: under a CPU quota the extra threads can bring on throttling, which was not measured, and after the first crowd Go no longer follows a quota that changes. Our own pools never did.
 Giving the hashing threads a lower priority was not built: on a shared host they would starve, and hold up the collector's pauses.
+
+The 77 to 81% on eight cores has not been measured since. Two later runs on two cores, at a load of 70 to 95, gave 70 and 65%, with side b's cores 96% busy.
+In a profile of the second, Argon2 had 85% of that, and nothing else over 4%. So most of what is missing there is hashes that ran slower than when the rate was taken, which was itself 38 and 52 a second. Only a quiet machine can say whether any of that is ours.
