@@ -108,20 +108,25 @@ func TestARebuildOrAnOlderPeerKeepsItsFullLink(t *testing.T) {
 }
 
 func TestSidesAgreeOnALinksKindThoughAWishChangesInTheGreeting(t *testing.T) {
-	pair := copyingPair(t)
-	for _, s := range pair {
-		s.Broken(s.id, s.now)
-		s.id = s.Connect(s.now, func(g *Signal) { s.signals = append(s.signals, g) })
-		s.MayCopyOnly(s.id, s.now)
-	}
-	a, b := pair[0], pair[1]
-	a.Met(a.id, a.now, false)
-	a.network.bad = false
-	run(t, pair, timing.Interval(), 0, 1)
-	b.Met(b.id, b.now, false)
-	signal(pair, 0, 1)
-	if a.contact != b.contact {
-		t.Errorf("a has contact %d, and b %d", a.contact, b.contact)
+	for _, remembered := range []bool{true, false} {
+		pair := copyingPair(t)
+		for _, s := range pair {
+			s.Broken(s.id, s.now)
+			s.id = s.Connect(s.now, func(g *Signal) { s.signals = append(s.signals, g) })
+			s.MayCopyOnly(s.id, s.now)
+		}
+		a, b := pair[0], pair[1]
+		if !remembered { // or b would wish for a copy-only link too, whatever a says
+			b.hearsay = 0
+		}
+		a.Met(a.id, a.now, false)
+		a.network.bad = false
+		run(t, pair, timing.Interval(), 0, 1)
+		b.Met(b.id, b.now, false)
+		signal(pair, 0, 1)
+		if a.contact != b.contact {
+			t.Errorf("remembered=%v: a has contact %d, and b %d", remembered, a.contact, b.contact)
+		}
 	}
 }
 
