@@ -92,13 +92,18 @@ func (s *server) noteLost() {
 	}
 }
 
-// noteUnheard notes the deletions that a side can't be sure its peer has stored.
+// noteUnheard notes the deletions that a side can't be sure its peer has stored, or has answered.
 func (s *server) noteUnheard(acc *account) {
 	kv := s.kvs[acc.index]
 	for _, kv := range []*memkv.KV{kv.Survivor(0), copyKV(kv)} {
 		l := ledger.Open(kv, 0)
-		l.Log(l.Stored, func(ch *ledger.Change) bool {
-			if ch.Own && ch.Deletes {
+		l.Log(min(l.Covered, l.Stored), func(ch *ledger.Change) bool {
+			if !ch.Own || !ch.Deletes {
+				return true
+			}
+			if ch.Seq <= l.Stored {
+				acc.unsentRescues[ch.Message.Rescued()] = true
+			} else {
 				acc.unheard[ch.Message] = true
 			}
 			return true

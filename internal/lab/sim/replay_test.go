@@ -57,3 +57,6 @@ func TestASnapshotsVanishedUIDsArePrunedAtOnce(t *testing.T) {
 
 // Bug K80. An old disk has a move that never crossed, and is resumed and then admitted, which drops it.
 func TestAMoveThatASpareDisownsGivesBackItsUID(t *testing.T) { playSeed(t, 3000005259) }
+
+// Bug K81. A side stores the drop of a double that it has moved, and loses its disk before the rescued copy has crossed.
+func TestARescueThatALostDiskMadeTooKeepsItsTombstone(t *testing.T) { playSeed(t, 3001002355) }

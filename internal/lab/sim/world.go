@@ -92,6 +92,8 @@ type account struct {
 	unheard  map[mailbox.ID]bool             // a disk was lost without its deletion
 	damaged  bool
 	earlier  *snapshot // home's records at some moment between rounds, for move
+
+	unsentRescues map[mailbox.ID]bool // a disk was lost that may have made this copy, and not yet told of it
 }
 
 func newWorld(seed uint64, trace io.Writer, homes ...mailbox.Side) *world {
@@ -101,7 +103,8 @@ func newWorld(seed uint64, trace io.Writer, homes ...mailbox.Side) *world {
 		if name := fmt.Sprint("u", n); mailbox.Home(name) == homes[len(w.accounts)] {
 			report := func(p judge.Promise, detail string) { w.fail(p, "%s: %s", name, detail) }
 			w.accounts = append(w.accounts, &account{name: name, index: len(w.accounts), judge: judge.New(&w.clock, report), posts: map[mailbox.ID]*post{},
-				filedIn: map[mailbox.ID]mailbox.FolderID{}, made: map[mailbox.ID]int{}, adopted: map[mailbox.ID]bool{}, unheard: map[mailbox.ID]bool{}})
+				filedIn: map[mailbox.ID]mailbox.FolderID{}, made: map[mailbox.ID]int{}, adopted: map[mailbox.ID]bool{}, unheard: map[mailbox.ID]bool{},
+				unsentRescues: map[mailbox.ID]bool{}})
 			w.log("%s has home %v", name, mailbox.Home(name))
 		}
 	}
