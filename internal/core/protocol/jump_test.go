@@ -42,6 +42,22 @@ func TestBothSidesWorkOutTheSameExtra(t *testing.T) {
 	}
 }
 
+// The extra alone clears only the first few thousand numbers that the lost side showed after its own jump.
+func TestALostSideThatHadDeclaredItsPeerGoneIsJumpedOverTwice(t *testing.T) {
+	for _, protocol12 := range []bool{false, true} {
+		a, lost := pairThatHasMet(t)
+		lost.disk.DeclarePeerGone(0)
+		lost.sync()
+		next := machine{disk: Disk{Side: mailbox.B}, witness: lost.witness}
+		ours, theirs := a.disk.Hello(0), next.boot(t, 3).disk.Hello(0)
+		ours.Protocol12 = protocol12
+		onA, onB := must.Get(Meet(ours, theirs))(t), must.Get(Meet(theirs, ours))(t)
+		if onA.Harmful != 2 || onB.Harmful != 2 {
+			t.Errorf("protocol 12: %v; the sides count %d and %d jumps, want 2", protocol12, onA.Harmful, onB.Harmful)
+		}
+	}
+}
+
 // Bug Q8.
 func TestASecondDeclarationJumpsOnlyOnceThePeerHasStoredTheFirst(t *testing.T) {
 	for _, stored := range []bool{false, true} {
