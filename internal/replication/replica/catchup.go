@@ -21,7 +21,7 @@ const (
 	minWindow      = 1024
 	slotsPerWorker = 192
 	timePerAccount = 10 * time.Microsecond
-	changesPerSlot = 4
+	changesPerSlot = 16
 	maxSlots       = 64
 	slotsPerBatch  = 64
 
