@@ -120,6 +120,11 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [A body shares its record's sync](sharing-a-sync.md) | Both files are synced side by side, and a start drops the log from the first torn body. |
 | [Writing Pebble back lazily](writing-back-lazily.md) | Tried again after batches: no profile shows a gain. Fewer lookups instead. |
 | [Pebble options](pebble-options.md) | Later compactions, other sizes and a guided build gain nothing. |
+| [What a change costs](cost-of-a-change.md) | Far fewer keys for a backlog saved next to no CPU. A wider window made it a tenth quicker. |
 | [The search index](search-index.md) | Words against trigrams, ours against bleve and Xapian, and why no file of it needs a sync. |
 | [Volumes](volumes.md) | No location names a volume, and a start that misses one is refused. |
 | [Moving stored records](moving-stored-records.md) | `account move` uses the link's runs. |
+| [Senders' passwords in a fleet](senders-in-a-fleet.md) | The router passes a login to the pair's own SASL port; two wrong guesses about HAProxy. |
+| [Domains](domains.md) | A sum in memory for a domain's quota, and a warning that both sides write alike. |
+| [Login rules](login-rules.md) | Why each switch, lock and app password has its own date, why app passwords take only quick hashes, and why last logins are not in the store. |
+| [What clients wait behind in a rebuild](short-commits.md) | Traces of slow acks and opens, short commits, and the CPU at four million messages. |

@@ -58,6 +58,12 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [D71](D71-a-lost-body-passed-for-a-torn-one.md) | fixed | after a power cut, a lost or unreadable body passed for a torn one |
 | [D72](D72-a-restore-trusted-a-volumes-files-by-name.md) | fixed | a restore trusted a volume's files by name |
 | [D73](D73-a-running-server-took-an-older-copy-for-its-volume.md) | fixed | a running server took an older copy for its volume |
+| [D80](D80-a-retried-upload-shared-its-body.md) | fixed | a retried upload shared its body with the attempt before |
+| [D81](D81-a-listing-could-wait-for-ever.md) | fixed | a listing of a bucket could wait for ever |
+| [D82](D82-missing-volumes-were-called-a-full-disk.md) | fixed | missing volumes were called a full disk |
+| [D83](D83-a-backup-placed-by-hand-was-trusted.md) | fixed | a backup that was put in place by hand was trusted |
+| [D84](D84-two-quick-restores-shared-a-uidvalidity.md) | fixed | two quick restores shared a UIDVALIDITY |
+| [D85](D85-a-fleets-copy-silently-lacked-the-accounts.md) | fixed | a fleet's off-site copy lacked the accounts, and only the manual said so |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |
 | [E2](E2-flag-behind-a-lost-deletion.md) | fixed | a restored disk's mail or flag change was skipped, though the peer never had it |
 | [E3](E3-drop-of-the-last-copy.md) | fixed | a double was dropped for a copy that the peer's user was deleting, and both went |
@@ -233,6 +239,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [L51](L51-secrets-told-to-visitors.md) | fixed | a machine that is refused a link can ask for ticket keys and proofs |
 | [L52](L52-rush-behind-a-catch-up.md) | fixed | a crowd's commands wait behind those that wait for a catch-up |
 | [L60](L60-a-one-way-flap-passed-for-a-stuck-connection.md) | fixed | a one-way flap passed for one stuck connection, and held commands for 4 s |
+| [L70](L70-a-clone-of-a-replaced-machine.md) | fixed | a used clone got in once its original had been replaced |
+| [L71](L71-a-hurried-body-waited-as-backlog.md) | fixed | on a narrow link, a FETCH waited for the backlog's turn |
+| [L72](L72-a-slow-peer-in-a-catch-up.md) | open | a slow peer that is catching up holds up accounts that have not changed |
+| [L73](L73-a-promotion-rewrites-keywords.md) | open | a promotion writes each message's keywords many times |
 | [M1](M1-clock-behind-autoexpunge.md) | fixed | a clock that was behind made autoexpunge destroy fresh mail |
 | [M2](M2-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail |
 | [M3](M3-copies-by-rank.md) | fixed | a retry that Sieve filed differently lost a copy to a deletion in another folder |
@@ -364,6 +374,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S80](S80-a-listing-that-took-memory-for-a-wide-link.md) | fixed | a listing took headers in memory for a wide link |
 | [S81](S81-a-test-that-kept-a-dead-link.md) | fixed | the test of shunning left a side with a dead link |
 | [S82](S82-a-late-ping-kept-a-long-line-empty.md) | fixed | pings that waited for a processor kept a long line empty |
+| [S90](S90-a-rebuild-that-showed-no-progress.md) | fixed | a rebuild's percentage stood still while large accounts crossed |
+| [S91](S91-an-open-that-queued-behind-the-backlogs-pauses.md) | fixed | opening a mailbox waited out a row of the backlog's pauses |
+| [S92](S92-large-mail-waited-for-a-young-link.md) | fixed | deliveries of large mail waited for a young link, however wide |
+| [S93](S93-deliveries-wait-for-a-snapshots-tables.md) | open | deliveries to a large account wait while the new side stores its records |
 | [T1](T1-backup-shared-a-damaged-copy.md) | fixed | a backup shared a damaged copy of a file, and exited with 0 |
 | [T2](T2-checksums-cleared-wrong-bytes.md) | fixed | a copy that was known to have the wrong bytes passed for sound again |
 | [T3](T3-missing-file-went-unlisted.md) | fixed | mail in a file that was deleted under a running server could go unlisted |
@@ -383,6 +397,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [T31](T31-what-etcd-nginx-and-postfix-do.md) | fixed | five wrong assumptions about etcd, nginx and Postfix |
 | [T40](T40-the-second-side-brought-an-account-too-late.md) | fixed | an account that only a pair's second side knew bounced, or opened empty, once the pair had joined a fleet |
 | [T41](T41-a-move-resends-deleted-mail.md) | fixed | a move that was tried again sent all deleted mail again, and missed a purge |
+| [T50](T50-a-directory-that-took-seven-seconds-to-stop.md) | fixed | the embedded directory took seven seconds to stop |
 | [U1](U1-copy-by-number.md) | fixed | after a promotion, COPY, STORE and EXPUNGE destroyed another message |
 | [U2](U2-second-move.md) | fixed | a MOVE between accounts said OK, and filed nothing |
 | [U3](U3-merged-folders.md) | fixed | merging folders of one name dropped revocations |

@@ -51,3 +51,4 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [The attack on the shared sync](attack-the-shared-sync.md) | Power cuts, kills and lost bodies at the start that drops a torn log's end. |
 | [The attack on volumes](attack-volumes.md) | Recoveries, restores, retiring, and mounts that are swapped while mail is unsent. |
 | [A million seeds](a-million-seeds.md) | Fresh seeds of the simulator, what one costs, every mutation, and the model of proposals. |
+| [Steady tests](steady-tests.md) | Why CI seemed to stall, the tests that changed for it, and verdicts on seven earlier changes. |
