@@ -288,6 +288,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [P60](P60-a-conditional-store-waits-for-a-slow-peer.md) | open | a conditional STORE waits for a slow peer |
 | [P70](P70-an-early-answer-costs-mail-its-uid.md) | fixed | an early answer costs mail its UID |
 | [P71](P71-a-rollback-by-one-proposal-goes-unnoticed.md) | fixed | a rollback by one proposal goes unnoticed |
+| [P80](P80-a-backups-copy-of-the-log-is-overtaken.md) | fixed | a backup's copy of the log is overtaken |
 | [Q1](Q1-recovery-forgot-the-last-rebuild.md) | fixed | on a pair that had been rebuilt, damaged metadata still destroyed moved mail |
 | [Q2](Q2-refused-when-the-link-broke.md) | fixed | a client that had waited long on a link was refused when that link broke |
 | [Q3](Q3-a-snapshot-behind-many-starts.md) | fixed | snapshots of both machines, and then 65 starts of one, still had a right disk emptied |

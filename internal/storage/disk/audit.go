@@ -100,6 +100,26 @@ func (a auditedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory
 	return a.follow(to, f, err)
 }
 
+// Open lets a log be read only as far as it has been written by now. Its file may be longer. A reader that passed
+// the end, and was then overtaken by the writer, would find a hole that looks like damage.
+func (a auditedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := a.FS.Open(name, opts...)
+	a.audit.mu.Lock()
+	defer a.audit.mu.Unlock()
+	w := a.audit.files[name]
+	if err != nil || w == nil || !isLog(name) {
+		return f, err
+	}
+	return logSoFar{f, io.LimitReader(f, w.size)}, nil
+}
+
+type logSoFar struct {
+	vfs.File
+	written io.Reader
+}
+
+func (l logSoFar) Read(p []byte) (int, error) { return l.written.Read(p) }
+
 func (a auditedFS) follow(name string, f vfs.File, err error) (vfs.File, error) {
 	if err != nil || !a.audit.covers(name) {
 		return f, err
