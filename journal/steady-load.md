@@ -27,7 +27,7 @@ What is new is more keys for each message (the segments' tables of contents, the
 | --- | --- | --- |
 | No sync of [the second copy](damaged-metadata.md) for a delivery that the peer stores in time, body and all. | On 8 cores, in turn: 6,517, 7,317 and 8,063 a second, against 6,751, 6,566 and 7,663. Mostly noise, but it is one sync fewer. As first written (050a9a4) it could lose mail: it took the peer's fact for enough, with the body still crossing. [A review](checks/release-review.md) found that. | kept |
 | Wait an eighth of a sync's time before the next, so that a whole batch shares it (7493733). | We guessed that the three stages had locked into step, each just missing the next one's start. Acks took 60 ms instead of 53, and were no better on a fast disk. | no |
-| Let a fact wait for its body, if that is already being written here (a974a00). | 1 to 3% less CPU, side by side. Not worth an exception to "facts never wait for bodies". | no |
+| Let a fact wait for its body, if that is already being written here (a974a00). | 1 to 3% less CPU, side by side. Not worth an exception to "facts never wait for bodies". | [built later](a-cheaper-delivery.md) |
 | Memtables of 8 MiB; `GOGC=400` | The same CPU; 2 to 4% less. | no |
 | Write the record while the body is still syncing. | After a power cut a record could name a body that is nowhere, and look just like lost mail. | [built later](sharing-a-sync.md) |
 | Send the record to the peer before it is durable here. | Not built. After a crash the peer would hold a change that our log has forgotten, which is how it tells an old disk. | |
