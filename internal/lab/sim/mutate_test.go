@@ -85,6 +85,10 @@ func TestMutations(t *testing.T) {
 			if err != nil {
 				t.Fatalf("no seed found that %s:\n%.2000s", m.caughtBy, out)
 			}
+			_, err = Run(seed, nil)
+			if err != nil {
+				t.Fatalf("it fails without the edit too: %v", err)
+			}
 			t.Logf("seed %d: %s", seed, m.caughtBy)
 			if seed != recorded {
 				record.write(t, m.rule, seed)
@@ -101,7 +105,7 @@ func findCatchingSeed(t *testing.T, promise judge.Promise, recorded uint64) {
 	others := map[judge.Promise]int{}
 	note := func(_ Stats, f *Failure) bool {
 		switch {
-		case f == nil:
+		case f == nil, f.Seed == revivingSeed:
 		case f.Promise != promise:
 			others[f.Promise]++
 		case first == nil || f.Seed < first.Seed:

@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 func playSeed(t *testing.T, seed uint64) {
@@ -60,3 +62,17 @@ func TestAMoveThatASpareDisownsGivesBackItsUID(t *testing.T) { playSeed(t, 30000
 
 // Bug K81. A side stores the drop of a double that it has moved, and loses its disk before the rescued copy has crossed.
 func TestARescueThatALostDiskMadeTooKeepsItsTombstone(t *testing.T) { playSeed(t, 3001002355) }
+
+// Bug K82. A backup has a proposal that its sender has forgotten. The retry is acknowledged alone, and the disk then goes back to that backup.
+func TestABackupOwesNoProposalThatWasAcknowledgedAfterIt(t *testing.T) { playSeed(t, 3001026454) }
+
+// revivingSeed fails with no rule taken out, so it catches no mutation.
+const revivingSeed = 4013
+
+// Bug K83.
+func TestAdmittingASnapshotFromAnEarlierOutageRevivesNoMail(t *testing.T) {
+	if isolate.KnownBug(t, "K83", `seed \d+: deleted mail came back`) {
+		return
+	}
+	playSeed(t, revivingSeed)
+}

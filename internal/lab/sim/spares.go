@@ -30,6 +30,9 @@ func (s *server) admit() {
 		s.w.fail(Stuck, "%v is turned away, though it was neither rolled back nor resumed", s.side)
 	}
 	all := s.disk.MayHaveMoreThan(&host.disk)
+	if all {
+		s.log("OFFERS ALL ITS MAIL")
+	}
 	s.disk.StandBy()
 	for _, acc := range s.w.accounts {
 		var mail, tree []merge.Change
