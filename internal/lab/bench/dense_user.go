@@ -52,9 +52,10 @@ func (u *denseUser) work(stop context.Context) error {
 	defer u.hangUp()
 	d := u.run
 	every := time.Duration(float64(d.Sessions) / d.Commands * float64(time.Second))
-	for due := time.Now().Add(time.Duration(d.rig.intN(int(every)))); load.Sleep(stop, time.Until(due)) == nil; {
+	// Each keeps to a beat of its own, or all would be in step after a fault had held them up.
+	beat := time.Now().Add(-time.Duration(d.rig.intN(int(every))))
+	for load.Sleep(stop, every-time.Since(beat)%every) == nil {
 		began, spell := time.Now(), d.now()
-		due = began.Add(every)
 		err := d.live.unlessHeld(func() error {
 			defer d.commands.add(began)
 			return u.act(spell)
