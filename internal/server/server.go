@@ -34,6 +34,7 @@ import (
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/support/contention"
 	"twinbox.dev/twinbox/internal/support/logqueue"
 	"twinbox.dev/twinbox/internal/support/uptime"
 )
@@ -136,8 +137,8 @@ func (s *Server) Run(ctx context.Context) error {
 	c := s.config
 	testimony, heard := s.testimony(ctx)
 	options := node.Options{
-		Uptime: uptime.Read,
-		Side:   c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony, Gate: s.gate(),
+		Uptime: uptime.Read, HostCrowded: new(contention.Gauge).Crowded,
+		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony, Gate: s.gate(),
 		Keys: func() []string { return s.keys.Keys().Link }, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration, Wait: c.Peer.Wait.Duration,
 		RetryWindow: c.RetryWindow.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		KeepDeleted: c.KeepDeleted.Duration, MaxHeld: int64(c.MaxHeldSize),

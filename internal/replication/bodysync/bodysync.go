@@ -35,6 +35,7 @@ type Carrier struct {
 	listings listings
 	serving  atomic.Int64 // workers that are reading for the peer
 	pushed   atomic.Pointer[func(mailbox.ContentID)]
+	pause    atomic.Pointer[func()]
 }
 
 // New takes over the link's Asks, Urgent and Bulk streams. takeTurn waits until some work may be done that no client waits for.
@@ -81,6 +82,15 @@ func (f *Carrier) serve() (done func()) {
 
 // AfterPush has stored called for each body that the peer pushes, once it can be held.
 func (f *Carrier) AfterPush(stored func(mailbox.ContentID)) { f.pushed.Store(&stored) }
+
+// BeforeBulk has pause called before each piece of a backlog is asked for or read. No urgent body waits for that.
+func (f *Carrier) BeforeBulk(pause func()) { f.pause.Store(&pause) }
+
+func (f *Carrier) pauseBulk() {
+	if pause := f.pause.Load(); pause != nil {
+		(*pause)()
+	}
+}
 
 // Push sends a record that body.Store.Put has passed to its callback. It copies the record
 // and never blocks. If the peer is far behind, or the link too narrow, it sends nothing, and the peer pulls the body.

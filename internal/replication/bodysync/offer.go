@@ -89,6 +89,7 @@ func (f *Carrier) takeOffer(fr frame) error {
 		return errors.New("the peer made too many offers of bodies at once")
 	}
 	f.tasks.Go(func() {
+		f.pauseBulk()
 		done := f.TurnFor(int(o.taking.Load()))
 		ids := f.bodies.WorthFetching(fr.ids)
 		done()

@@ -230,6 +230,7 @@ func (s *sender) awaitDisk(t track, n int64) (done func(), _ error) {
 		return nil, err
 	}
 	if t == bulk {
+		s.pauseBulk()
 		return s.bodies.Throttle().Bulk(n), nil
 	}
 	n = min(n, readAhead)

@@ -26,6 +26,9 @@ func backgroundWorkers() int { return min(max(2, runtime.GOMAXPROCS(0)/2), 8) }
 // takeTurn waits until such a step may run. However many are due, they leave at least half of the processors to clients and heartbeats.
 // It returns at once if hurry is closed. A step that waited for its account's lock would waste the turn, so that comes first.
 func (l *link) takeTurn(a *account, hurry <-chan struct{}) (done func()) {
+	if a == nil || hurry != nil {
+		l.pauseForHost(hurry)
+	}
 	if hurry == nil {
 		l.r.store.GiveWay(l.ctx)
 	}
