@@ -51,7 +51,11 @@ func (r *Replica) AskApart(ctx context.Context, request []byte) ([]byte, error) 
 // Peek runs look on an account's records as they are. It is not a client's read: it waits
 // for no round, numbers nothing, and marks nothing as served. look must only read.
 func (r *Replica) Peek(name string, look func(*ledger.Ledger)) error {
-	a := r.acquire(name)
+	return r.peekFor(name, toUse, look)
+}
+
+func (r *Replica) peekFor(name string, why purpose, look func(*ledger.Ledger)) error {
+	a := r.acquireFor(name, why)
 	defer a.release()
 	a.mu.Lock()
 	defer a.mu.Unlock()

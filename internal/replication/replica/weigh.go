@@ -8,9 +8,9 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
-// Weigh tells Options.Weighed of an account that may have had no step.
+// Weigh tells Options.Weighed of an account that may have had no step. It may be called for them all, so it keeps none in memory.
 func (r *Replica) Weigh(name string) {
-	_ = r.Peek(name, func(l *ledger.Ledger) { r.tellWeight(name, l) }) // it fails only once the store is closed
+	_ = r.peekFor(name, toPass, func(l *ledger.Ledger) { r.tellWeight(name, l) }) // it fails only once the store is closed
 }
 
 func (r *Replica) tellWeight(name string, l *ledger.Ledger) {
