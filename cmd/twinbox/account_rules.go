@@ -22,8 +22,15 @@ func (c accountUnlockCommand) Run() error {
 	return c.setLock("unlock", c.Name, false)
 }
 
+// setLock names the accounts of a domain that are locked already, as there is only one kind of lock: unlocking the domain also lifts one that had another reason.
 func (f accountFlags) setLock(verb, pattern string, lock bool) error {
 	return f.forEach(pattern, func(name string, trial bool) error {
+		if trial && lock {
+			before, _, err := f.apply(verb, name, auth.Settings{}, true)
+			if err == nil && before.Rules.Lock {
+				fmt.Printf("%s was locked already: lock it again if you unlock the domain\n", name)
+			}
+		}
 		_, _, err := f.apply(verb, name, auth.Settings{Rules: auth.ChangeLock(lock)}, trial)
 		return err
 	})

@@ -103,6 +103,9 @@ func TestCommandsTakeAWholeDomain(t *testing.T) {
 
 	h.says("mail expunge *@acme.test --folder INBOX --every-message", "Expunged 2 messages")
 	h.says("mail search --all", "eve@", "!ann@", "!bob@")
+
+	must.Eventually(t, func() error { return h.try("account lock bob@acme.test") })
+	h.says("account lock *@acme.test", "bob@acme.test was locked already", "!ann@") // Bug G42.
 }
 
 func TestADomainIsKeptOnOnePair(t *testing.T) {
