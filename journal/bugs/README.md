@@ -117,6 +117,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [G13](G13-collection-had-no-budget.md) | fixed | collection rewrote a whole store at once |
 | [G40](G40-a-rebuild-warned-users-again.md) | fixed | a rebuild sent users their quota warnings again |
 | [G41](G41-kept-domains-that-share-folders.md) | fixed | a move between kept domains that share folders held up every plan |
+| [G42](G42-unlocking-a-domain-lifts-every-lock.md) | open | unlocking a domain lifts locks that had other reasons |
+| [G43](G43-counting-domains-pushed-accounts-out-of-memory.md) | fixed | counting the domains pushed accounts out of memory |
 | [H1](H1-late-move-after-a-round-trip.md) | fixed | a late disk's move was dropped if the account had been on another pair meanwhile |
 | [H2](H2-replaced-machine-without-its-disk.md) | fixed | a replaced machine that had booted without its disk said to switch it off |
 | [H3](H3-double-in-a-parted-twin.md) | fixed | a merge that was taken back showed a double, and deleting one copy took both |
