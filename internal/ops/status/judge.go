@@ -231,11 +231,22 @@ func rebuild(sides [2]Side) *CatchUp {
 	if behind.Stored > ahead.Stored {
 		behind, ahead = ahead, behind
 	}
-	c := &CatchUp{Done: min(0.99, 1-max(ahead.Unrebuilt, behind.Unrebuilt), float64(behind.Stored)/float64(max(1, ahead.Stored)))}
+	c := &CatchUp{Done: min(0.99, 1-unrebuilt(sides[0], sides[1]), float64(behind.Stored)/float64(max(1, ahead.Stored)))}
 	if gain := behind.Growth - ahead.Growth; gain > 0 {
 		c.ETA = Seconds(float64(ahead.Stored-behind.Stored) / gain)
 	}
 	return c
+}
+
+// unrebuilt passes over a side that is being refilled by a sound one: it has no records to send, and its share stands still.
+func unrebuilt(a, b Side) float64 {
+	switch {
+	case a.Refilling == b.Refilling:
+		return max(a.Unrebuilt, b.Unrebuilt)
+	case a.Refilling:
+		return b.Unrebuilt
+	}
+	return a.Unrebuilt
 }
 
 func (c *CatchUp) String() string {
