@@ -7,6 +7,7 @@
   refused before any client had used it, and admitted. Three deleted messages came back.
 - **Cause:** the snapshot has a use on record, and its peer remembers only the last eight (`maxUses`), so it takes that one for new. A new use in a run that the peer has linked with
   is what a snapshot with its memory shows, whose log can't be trusted. So `MayHaveMoreThan` has it offer all its mail, and the peer takes whatever it lacks.
+  In seed 3003001903 there was no such run of outages: the peer had never stored that use, which a later meeting had cleared on the side itself.
 - **Why it is open:** from what is on record the two can't be told apart, and the other guess would lose mail. A longer list would only make it rarer.
   The peer could instead remember, for each run, the last use that it has dropped. But a resumed snapshot's use can lie below that too.
 - **Test:** `TestAdmittingASnapshotFromAnEarlierOutageRevivesNoMail`. The judge does not excuse it, so other seeds fail in this way. Their replays have the line `OFFERS ALL ITS MAIL`.

@@ -38,6 +38,7 @@ type end struct {
 
 	lingering map[*account]frame // see protocol.Message.Lingers
 	peerSyncs protocol.Ticket
+	early     []*protocol.Message // have come, and wait for earlier ones
 
 	inflow    inflow
 	peerWhole bool
@@ -283,7 +284,9 @@ func (s *server) receive(f frame) {
 		s.hearPosition(f)
 		s.sentAt[m] = f.sent
 		s.heardOf(f.acc)
+		e.early = append(e.early, m)
 		for _, m := range s.Heard(e.id, s.moment(), m) {
+			e.early = slices.DeleteFunc(e.early, func(o *protocol.Message) bool { return o.Account == m.Account && o.Number <= m.Number })
 			s.take(f.acc, m)
 		}
 	default:

@@ -66,6 +66,9 @@ func TestARescueThatALostDiskMadeTooKeepsItsTombstone(t *testing.T) { playSeed(t
 // Bug K82. A backup has a proposal that its sender has forgotten. The retry is acknowledged alone, and the disk then goes back to that backup.
 func TestABackupOwesNoProposalThatWasAcknowledgedAfterIt(t *testing.T) { playSeed(t, 3001026454) }
 
+// Bug K84. Bodies are collected while a proposal waits for the message before it.
+func TestAProposalThatIsOutOfOrderKeepsItsBody(t *testing.T) { playSeed(t, 3003004363) }
+
 // revivingSeed fails with no rule taken out, so it catches no mutation.
 const revivingSeed = 4013
 

@@ -236,6 +236,7 @@ func (s *server) noteLines(acc *account, a *protocol.Account, since uint64, bega
 
 // collect frees the bodies that no message uses. A disk that is being rebuilt puts that off, unless it is full.
 func (s *server) collect() {
+	s.log("collects")
 	s.sync()
 	s.dropUnusedBodies()
 }
@@ -245,6 +246,13 @@ func (s *server) dropUnusedBodies() {
 	for _, kv := range s.kvs {
 		for _, content := range kv.Contents() {
 			used[content] = true
+		}
+	}
+	if s.process != nil && s.link != nil {
+		for _, m := range s.link.early { // we look for a proposal's bodies as it comes, and the server only when its turn does
+			for _, content := range m.AwaitedBodies(s.link.peerSyncs) {
+				used[content] = true
+			}
 		}
 	}
 	maps.DeleteFunc(s.bodies, func(id mailbox.ContentID, _ bool) bool { return !used[id] })
