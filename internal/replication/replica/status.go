@@ -7,6 +7,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -54,6 +55,8 @@ type Status struct {
 	Quarantines []string
 	// Unserved is the accounts that this side refuses to serve alone, as they are being imported.
 	Unserved []string
+	// Service is what clients meet. The disk's record changes a few syncs earlier.
+	Service protocol.Service
 	// HandedOver says that this machine has been replaced, and that both of the pair's disks have its mail.
 	HandedOver bool
 
@@ -78,7 +81,7 @@ func (r *Replica) Status() Status {
 		Side: s.self.Side, Linked: s.link != nil, Since: s.since, Ready: s.mayServe && !s.closed,
 		Current: s.current, CaughtUp: s.safe, Rebuilding: s.rebuilding || s.self.Fill != merge.Rebuilt && (s.self.Base != 0 || s.self.Fill == merge.Old),
 		Behind: standing.Behind, KeepsUp: standing.Behind < standing.Patience, Wait: standing.Patience, Lease: r.timing.Lease,
-		CurrentHere: standing.PeerThrough, Clocks: s.clocks, Aside: r.side.Aside(),
+		CurrentHere: standing.PeerThrough, Service: s.service, Clocks: s.clocks, Aside: r.side.Aside(),
 		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(), Duplicates: r.counts.retries.Load(),
 		Deliveries: r.counts.deliveries.Load(), Links: s.links, RepairedFolders: r.counts.repairs.Load(),
 		RepairedBodies: r.counts.repaired.Load(), Revived: r.counts.revived.Load(), Losses: *r.losses.summary.Load(),
