@@ -56,6 +56,30 @@ func TestOnlyAPeerOfProtocol13GetsProposals(t *testing.T) {
 	}
 }
 
+func TestOfTheCommandsOnlyAStoreIsProposed(t *testing.T) {
+	for name, want := range map[string]int{"STORE": 1, "EXPUNGE": 0, "MOVE": 0, "COPY": 0, "CREATE": 0} {
+		_, maker, taker := joinedToPropose()
+		for sent := maker.takeMail(proposedID); len(sent) > 0; {
+			sent = maker.receivesAll(taker.receivesAll(sent))
+		}
+		a := maker.account
+		inbox, uids := a.Ledger.Folder(mailbox.InboxID).Ref(), []mailbox.UID{a.Ledger.Message(proposedID).UIDIn(mailbox.InboxID)}
+		before := a.Ledger.Own
+		command := map[string]func(){ // the log shows whether they worked
+			"STORE":   func() { _, _ = a.Rules.Store(inbox, uids, mailbox.FlagChange{Flags: []string{mailbox.Seen}}) },
+			"EXPUNGE": func() { _ = a.Rules.Remove(inbox, uids) },
+			"MOVE":    func() { _, _, _ = a.Rules.Move(inbox, uids, "Trash") },
+			"COPY":    func() { _, _, _ = a.Rules.Copy(inbox, uids, "Trash", mailbox.Quota{}) },
+			"CREATE":  func() { _ = a.Rules.Create("Work", "") },
+		}[name]
+		sent := maker.step(func() { a.Admit(&Call{Command: new(Command), Need: ToChange}, command) })
+		got := proposalsAmong(sent)
+		if got != want || a.Ledger.Own == before {
+			t.Errorf("%s logs %d lines, and makes %d proposals", name, a.Ledger.Own-before, got)
+		}
+	}
+}
+
 func TestTheListOfProposalsIsShortAndEndsWithTheRound(t *testing.T) {
 	_, maker, taker := joinedToPropose()
 	var sent [][]byte
