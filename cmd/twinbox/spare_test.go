@@ -184,10 +184,9 @@ func TestACloneThatLosesItsWitnessAfterADrillDeletesNothing(t *testing.T) {
 	d.unharmed("one", "two")
 }
 
-// Bug E40. Such a clone has all of its original's last run.
-func TestACloneOfAStoppedSideThatLosesItsWitnessDeletesNothing(t *testing.T) {
-	d := newDrill(t)
-	clone := d.spares.A
+// cloneOfStoppedA has all of its original's last run. It deletes the message, and loses its witness. The original links again, and is killed.
+func (d *drill) cloneOfStoppedA() *pair.Server {
+	t, clone := d.t, d.spares.A
 	must.Succeed(t, d.A.Stop())
 	must.Succeed(t, exec.Command("cp", "-a", d.A.Data, d.A.Witness, clone.Dir).Run())
 	d.start(d.A)
@@ -196,6 +195,25 @@ func TestACloneOfAStoppedSideThatLosesItsWitnessDeletesNothing(t *testing.T) {
 	must.Succeed(t, errors.Join(clone.Stop(), os.Remove(clone.Witness)))
 	start(t, clone)
 	d.A.Kill()
+	return clone
+}
+
+// Bug E40.
+func TestACloneOfAStoppedSideThatLosesItsWitnessDeletesNothing(t *testing.T) {
+	d := newDrill(t)
+	d.awaitRefused(d.cloneOfStoppedA())
+	d.unharmed("one")
+}
+
+// Bug L70.
+func TestACloneOfAMachineThatHasBeenReplacedDeletesNothing(t *testing.T) {
+	d := newDrill(t)
+	clone := d.cloneOfStoppedA()
+	must.Succeed(t, errors.Join(d.A.Wipe(), os.Remove(d.A.Witness)))
+	d.start(d.A)
+	d.A.Kill()
+	must.Succeed(t, d.B.Stop()) // so that only its disk remembers
+	start(t, d.B)
 	d.awaitRefused(clone)
 	d.unharmed("one")
 }
