@@ -25,14 +25,24 @@ func (s *Server) quota(n *node.Node) lmtp.Quota {
 	return q
 }
 
+// lacksPairsAccounts reports whether a lone pair's machine shows no mail, and may have missed any lock or new password:
+// it has been replaced, stands by, or has yet to hear its peer.
+func (s *Server) lacksPairsAccounts(n *node.Node) bool {
+	disk := n.Disk()
+	return !disk.Service.Active() || !disk.MayServe() && !s.roster.Compared()
+}
+
 // servePostfix answers on the SASL socket and the policy service, if they are configured, until stop is called.
-func (s *Server) servePostfix(ps ports, deliveries *lmtp.Server) (stop func()) {
+func (s *Server) servePostfix(ps ports, n *node.Node, deliveries *lmtp.Server) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var work sync.WaitGroup
 	// Our listeners fail only by being closed.
 	if ps.sasl.Listener != nil {
 		senders := s.accounts.For(auth.SMTP)
 		sasl := &postfix.SASL{Login: senders.Login, Identity: s.identity, Log: s.mailLog}
+		if s.roster != nil {
+			sasl.Shut = func() bool { return s.lacksPairsAccounts(n) }
+		}
 		if s.accounts.TakesTokens() {
 			sasl.LoginWithToken = senders.LoginWithToken
 		}

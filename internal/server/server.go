@@ -191,7 +191,7 @@ func (s *Server) Run(ctx context.Context) error {
 	stopWarning := inBackground(s.warnings.Run)
 	defer stopWarning()
 	stopSummarizing := keepSummarizing(ctx, n)
-	stopPostfix := s.servePostfix(ports, lmtpServer)
+	stopPostfix := s.servePostfix(ports, n, lmtpServer)
 	pop3Server := s.servePOP3(ports.pop3, n)
 	stopSieve := s.serveSieve(ports, n)
 	defer stopSieve()

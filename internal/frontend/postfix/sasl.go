@@ -31,7 +31,9 @@ type SASL struct {
 	LoginWithToken func(ctx context.Context, remote net.Addr, name, token string) (auth.Grant, error)
 	// Identity is what a fleet's router has this server prove: see Relay. It is nil in a router.
 	Identity func() trust.Identity
-	Log      *maillog.Log
+	// Shut may be nil. While it reports true, the server hangs up as one that is down would, so that a proxy turns to the other side.
+	Shut func() bool
+	Log  *maillog.Log
 
 	connections atomic.Uint32
 }
@@ -53,7 +55,12 @@ var prompts = map[string][]string{"PLAIN": {""}, "LOGIN": {"Username:", "Passwor
 
 func (e *exchange) hasToken() bool { return e.mechanism == "OAUTHBEARER" || e.mechanism == "XOAUTH2" }
 
+func (s *SASL) shut() bool { return s.Shut != nil && s.Shut() }
+
 func (s *SASL) converse(ctx context.Context, c lines) {
+	if s.shut() {
+		return
+	}
 	mechanisms := "MECH\tPLAIN\tplaintext\nMECH\tLOGIN\tplaintext"
 	if s.LoginWithToken != nil {
 		mechanisms += "\nMECH\tOAUTHBEARER\tplaintext\nMECH\tXOAUTH2\tplaintext"
@@ -62,7 +69,7 @@ func (s *SASL) converse(ctx context.Context, c lines) {
 	c.send("VERSION\t1\t2\n%s\nSPID\t%d\nCUID\t%d\nCOOKIE\t%x\nDONE", mechanisms, os.Getpid(), s.connections.Add(1), rand.Text()[:16])
 	var open *exchange // an MTA doesn't say when its client cancels, so a new one replaces it
 	var secured bool
-	for line, ok := c.next(); ok; line, ok = c.next() {
+	for line, ok := c.next(); ok && !s.shut(); line, ok = c.next() {
 		switch fields := strings.Split(line, "\t"); {
 		case fields[0] == "VERSION" && len(fields) > 1 && fields[1] == "1", fields[0] == "CPID", fields[0] == "CANCEL":
 		case line == pairTLS && s.Identity != nil && !secured:
