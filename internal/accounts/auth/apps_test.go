@@ -38,3 +38,24 @@ func TestRulesThatCannotBeReadLetNobodyIn(t *testing.T) {
 		}
 	}
 }
+
+// Bug G51.
+func TestALineWithAMistakeTakesRules(t *testing.T) {
+	changes := RuleChanges{lockKey: "on", appPart + "a": ""}
+	for before, after := range map[string]string{
+		"fail":          "lock fail",
+		"deny":          "lock deny=",
+		"deny=pop,imap": "lock deny=imap deny=pop",
+		"app_passwords=b=?,a={PLAIN}a,c={PLAIN}c": "lock app_passwords=c={PLAIN}c app_passwords=b=?",
+		"app_passwords=a={PLAIN}a,a={PLAIN}b":     "lock",
+	} {
+		const head = "ann@x:{PLAIN}a::::::"
+		got := WithRules(head+before, changes)
+		if got != head+after+"\n" {
+			t.Errorf("%s becomes %q", before, got)
+		}
+	}
+	if WithRules("", changes) != "" {
+		t.Error("a line has come from nothing")
+	}
+}

@@ -175,18 +175,45 @@ func (r Record) checkNewApp(name string) error {
 	return nil
 }
 
-// WithRules returns a line with some rules changed, and the rest as it was. A bad line stays as it is, and lets nobody in.
+// WithRules returns a line with some rules changed, and the rest as it was. A mistake in it stays, and so still lets nobody in.
 func WithRules(line string, changes RuleChanges) string {
 	if len(changes) == 0 {
 		return line
 	}
-	r, _, err := ParseLine(line)
-	changed := r.Rules.With(changes)
-	if err != nil || changed.Equal(r.Rules) {
+	r, extra, _ := ParseLine(line)
+	rules, mistakes := changes.sortRules(extra)
+	changed := rules.With(changes)
+	if r.Name == "" || changed.Equal(rules) {
 		return line
 	}
-	return replaceFields(line, changed.fields(""), func(pair string) bool {
-		key, _ := cutField(pair)
-		return key == lockKey || key == denyKey || key == appsKey
-	})
+	return replaceFields(line, append(changed.fields(""), mistakes...), isRule)
+}
+
+func isRule(pair string) bool {
+	key, _ := cutField(pair)
+	return key == lockKey || key == denyKey || key == appsKey
+}
+
+// sortRules returns the rules among some extra fields, and as fields those that can't be read.
+// It leaves out such an app password if the changes name it, or the second of two with one name would outlast their revocation.
+func (changes RuleChanges) sortRules(extra string) (rules Rules, mistakes []string) {
+	for pair := range strings.FieldsSeq(extra) {
+		if !isRule(pair) {
+			continue
+		}
+		key, list := cutField(pair)
+		var unread []string
+		for item := range strings.SplitSeq(list, ",") {
+			err := rules.parseField(key, item)
+			name, _, _ := strings.Cut(item, "=")
+			_, named := changes[appPart+name]
+			if err != nil && !(key == appsKey && named) {
+				unread = append(unread, item)
+			}
+		}
+		if unread != nil {
+			mistakes = append(mistakes, key+"="+strings.Join(unread, ","))
+		}
+	}
+	return rules, mistakes
 }
