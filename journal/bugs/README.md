@@ -119,6 +119,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [G41](G41-kept-domains-that-share-folders.md) | fixed | a move between kept domains that share folders held up every plan |
 | [G42](G42-unlocking-a-domain-lifts-every-lock.md) | open | unlocking a domain lifts locks that had other reasons |
 | [G43](G43-counting-domains-pushed-accounts-out-of-memory.md) | fixed | counting the domains pushed accounts out of memory |
+| [G50](G50-a-machine-out-of-service-let-senders-in.md) | fixed | a machine that is out of service let locked users send |
+| [G51](G51-a-line-with-a-mistake-missed-a-lock.md) | fixed | a line with a mistake missed a lock for good |
 | [H1](H1-late-move-after-a-round-trip.md) | fixed | a late disk's move was dropped if the account had been on another pair meanwhile |
 | [H2](H2-replaced-machine-without-its-disk.md) | fixed | a replaced machine that had booted without its disk said to switch it off |
 | [H3](H3-double-in-a-parted-twin.md) | fixed | a merge that was taken back showed a double, and deleting one copy took both |
@@ -244,7 +246,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [L51](L51-secrets-told-to-visitors.md) | fixed | a machine that is refused a link can ask for ticket keys and proofs |
 | [L52](L52-rush-behind-a-catch-up.md) | fixed | a crowd's commands wait behind those that wait for a catch-up |
 | [L60](L60-a-one-way-flap-passed-for-a-stuck-connection.md) | fixed | a one-way flap passed for one stuck connection, and held commands for 4 s |
-| [L70](L70-a-clone-of-a-replaced-machine.md) | fixed | a used clone got in once its original had been replaced |
+| [L70](L70-a-clone-of-a-replaced-machine.md) | partly fixed | a used clone got in once its original had been replaced |
 | [L71](L71-a-hurried-body-waited-as-backlog.md) | fixed | on a narrow link, a FETCH waited for the backlog's turn |
 | [L72](L72-a-slow-peer-in-a-catch-up.md) | open | a slow peer that is catching up holds up accounts that have not changed |
 | [L73](L73-a-promotion-rewrites-keywords.md) | open | a promotion writes each message's keywords many times |

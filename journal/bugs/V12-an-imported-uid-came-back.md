@@ -26,3 +26,5 @@ If b serves the account, it must show that mail (D14), under some UID u above n.
 Side a has the same bytes as if b had been lost having shown nothing. In that history the next run must keep the source's UIDs and UIDVALIDITY (D33, [J14](J14-a-lost-disk-put-folders-in-use.md)).
 In this one, that gives u to a second message (B5), or adds UIDs below a UIDNEXT that a client has seen (B6). And b can't tell a wrong declaration from a right one, as it hears nothing in either.
 So one of D15, D33, and B5 or B6 must give way. The wait is the only one that costs no client its cache. `resume` still overrides it, under its own limit.
+
+This proves the wait only for an account that has new mail, or lacks a body. Until then b could let clients read it. To shut it from the start is a choice.

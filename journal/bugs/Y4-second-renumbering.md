@@ -16,5 +16,6 @@
 - **On a copy-only link** the body comes from the peer, and not by a retry. The proof is the same, but for the first choice: to refuse it leaves the mail on one disk while the sides can talk, which breaks B2.
   A side shows it at once only if the peer says that it has served no client. But it can't know that none will come later: the two histories are the same until then, and the peer must serve that client (B9).
   In the first, hiding it breaks D14 for as long as the network is bad. In the second, showing it costs the third UID.
+  So this case is a choice, and not a necessity: a side does go on hiding such mail if its peer has served a client, and could always do so.
 - **Cost:** clients fetch that message once more.
 - **Test:** `TestARetryOfHiddenMailCostsOneMoreRenumbering` (`stories`).
