@@ -36,6 +36,7 @@ func TestANewMachineChecksNoSenderUntilItHasHeardItsPeer(t *testing.T) {
 	s := site{Pair: pairtest.New(t, pair.Options{}), t: t}
 	sides := s.startForRules(accounts, "")
 	s.run(s.A, "account lock ann@x")
+	s.comesToAnswer("nobody@x", 550) // so each side has heard the other's accounts
 	s.awaitCalm()
 	s.Wire.Cut()
 
