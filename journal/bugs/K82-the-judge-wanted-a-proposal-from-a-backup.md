@@ -7,7 +7,8 @@
   It then acknowledged the MTA's retry alone, and its disk went back to that backup. After the rebuild neither side had the message.
 - **Cause:** an old disk hands over its own lines, and this one had only the peer's. The judge demands any acknowledged message that some disk holds, even if that disk is from before the acknowledgement.
   Without proposals the backup would have lacked the message, and the same mail would have been lost.
-- **Fix:** beside a sound peer that lacks it, a message that an old disk has only as a proposal no longer counts as held. One that it has adopted, or took itself, still does.
+- **Fix:** beside a sound peer that lacks it, a message that an old disk has only as a proposal no longer counts as held, if only that side acknowledged it, and after the backup.
+  Our first form lacked that condition, and hid a real loss: seed 463 no longer caught an answer that came before its own sync.
 - **Not built:** an old disk could adopt its listed proposals before it hands over its log, which would save this message. But they would get new positions, so a backup would bring back mail that was deleted long ago.
   To return them under their first positions might be safe. It would be a new rule in the rebuild, for a backup that falls between a crash and a retry.
 - **Test:** `TestABackupOwesNoProposalThatWasAcknowledgedAfterIt`.

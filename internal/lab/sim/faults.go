@@ -88,7 +88,7 @@ func (s *server) noteLost() {
 			own, other := s.kvs[acc.index], s.peer().kvs[acc.index]
 			here, there := (s.losses <= 1 || !acc.judge.Waived(judge.Changes)) && own.Linked(id), other.Linked(id) && other.Survivor(0).Linked(id)
 			if here && !there && !s.peer().lost && onlyProposed(own, id) {
-				return false
+				return !acc.judge.AckedOnlySince(id, s.side, s.copied)
 			}
 			return here && (s.bodies[own.Content(id)] || there && s.peer().bodies[own.Content(id)]) || there && s.peer().bodies[other.Content(id)]
 		})
