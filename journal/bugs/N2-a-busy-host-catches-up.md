@@ -17,7 +17,7 @@
 
 ## Pausing on a crowded host
 `twinlab bench fleet --pairs 10 --crowd 2 --duration 150s --mean 16384 --roaming 1 --seed 7`, with `GOMAXPROCS=4`, is half of such a host: ten servers on two cores that are 60% busy, cut off for two minutes.
-Their peers and the lab share three more cores. Each row is one run, and all are listed. Every answer was right, and nothing was refused.
+Their peers and the lab share three more cores. Each row is one run, and all are listed but one that we stopped as it began. Every answer was right, and nothing was refused.
 
 | | waits over 3 s | the longest session, s | in the repair's ten seconds: ack p99, s | session p99, s | safe, s |
 | --- | --- | --- | --- | --- | --- |
@@ -26,6 +26,9 @@ Their peers and the lab share three more cores. Each row is one run, and all are
 | 5966238d | 0 | 2.7 | 1.5 | 2.5 | 7.5 |
 | a trial of pauses, inside the turns and with no end | 0 | 1.6 | 0.7 | 1.1 | 9.6 |
 | 5966238d with pauses | 0 | 1.8 | 0.6 | 1.0 | 11.9 |
+| twelve pairs: 50b7ed17 | **3** | 2.8 | 1.3 | 2.7 | 9.6 |
+| twelve pairs: 72cb05cf, with pauses | **20** | 4.1 | 1.5 | 1.9 | 17.7 |
+| the same again | 0 | 2.1 | 1.2 | 1.8 | 15.0 |
 
 The waits include the polls that time the lag. The longest session includes those that sit out the lease as the cut begins.
 
@@ -37,4 +40,6 @@ The waits include the polls that time the lag. The longest session includes thos
 - **A lone pair** on five cores with the lab (`catchup --mailboxes 15000`) never paused. With all three on two cores, one side did.
 - **No client waits for a pause.** With the signal forced on, `bench dense` with 2,000 sessions went through two catch-ups of 30 s, and no command in them took 1.5 s.
 - **Tests:** `TestACatchUpPausesOnACrowdedHostAndItsClientsDoNot`, `TestClientsOfANewDiskDoNotPauseWithItsCatchUp`, `TestACrowdThatNeverLeaves...`.
+- **So the target is not met.** All twenty waits of that run were one server's, which stalled for 4 s and kept its link. That is not traced, and the disk was shared with other work.
+  It was as long as two pauses, so we forced the signal on again, on that disk and with that mail: four pairs then had no long wait.
 - **Left:** an offer that a crowded side has already taken arrives at its peer's pace. A rebuild pauses only if there is a backlog too. The 600 pairs were not run again.

@@ -63,6 +63,7 @@ type denseRun struct {
 	unsure     sync.Map                   // mail.Token -> unsureEdit
 	shown      shownUIDs
 	sessions   [2]atomic.Int64 // by side
+	kills      [2]atomic.Int64
 	refusals   atomic.Int64
 
 	commands, acks waits
@@ -207,8 +208,10 @@ func (d *denseRun) cause(ctx context.Context, fault string) error {
 	switch r := d.rig; fault {
 	case "kill-a":
 		r.pair.A.Kill()
+		d.kills[wire.A].Add(1)
 	case "kill-b":
 		r.pair.B.Kill()
+		d.kills[wire.B].Add(1)
 	case "cut":
 		r.wire.Cut()
 	case "silence":
@@ -216,6 +219,7 @@ func (d *denseRun) cause(ctx context.Context, fault string) error {
 	case "rebuild":
 		// What only side b holds would rightly be lost with it, so the load pauses until there is none.
 		defer d.live.held.Store(false)
+		defer d.kills[wire.B].Add(1)
 		return cmp.Or(r.awaitCaughtUp(ctx, r.mark(), d.live), r.emptyB())
 	}
 	return nil

@@ -29,6 +29,7 @@ type denseUser struct {
 	account int
 	side    wire.Side
 	session *client.IMAP // nil between two
+	kills   [2]int64     // of each side, before it began
 	idling  bool
 	listed  []listedMessage
 	spell   spell // in which it last listed
@@ -65,7 +66,8 @@ func (u *denseUser) work(stop context.Context) error {
 		}
 		u.hangUp()
 		wasCalm := spell.kind() == calm && !d.linkHasEnded(stop) && spell == d.now()
-		if errors.Is(err, errWrong) || wasCalm {
+		killed := u.kills[u.side] != d.kills[u.side].Load() // the client may have slept through that fault
+		if errors.Is(err, errWrong) || wasCalm && !killed {
 			return fmt.Errorf("the client of %s on side %v: %w", d.rig.user(u.account), u.side, err)
 		}
 		if _, refused := errors.AsType[client.Refusal](err); refused {
@@ -119,6 +121,7 @@ func (u *denseUser) anyCommand(now spell) error {
 func (u *denseUser) connect(now spell) (err error) {
 	d := u.run
 	u.hangUp()
+	u.kills = [2]int64{d.kills[wire.A].Load(), d.kills[wire.B].Load()}
 	own := (d.Mailboxes - u.number + d.Sessions - 1) / d.Sessions
 	u.account = u.number + d.Sessions*d.rig.intN(own)
 	u.side = d.anySide(u.account)

@@ -1,0 +1,38 @@
+# A dense pair under long load
+
+Run by the author of `twinlab bench dense`. [The manual](../../docs/benchmarks.md) says what that does and checks.
+In every run here both servers and the lab shared five cores, on a busy machine. Passwords were plain, there was no TLS, and new mail had 2 KiB.
+
+## How answers are checked
+Each session has accounts that no other opens, so it knows their flags and folders. With no fault, every answer must be current. At all times, a UID must name the message that it first did.
+A change that got no answer, or was to new mail just as a fault began or ended, is unsure: it may be made or not, but alike on both sides. At the end both servers are killed, and each is read alone.
+Long waits and growth are reported, and fail nothing. `twinlab chaos` checks more, but keeps every event, which would not fit an hour of this.
+
+## Eighteen minutes of everything
+551cca89, with `--depth 8 --commands 4000 --live 200 --duration 18m`: 100,000 accounts, 848,000 old messages, 15,000 sessions, four kills, five cuts and a rebuild.
+**No answer was wrong or refused** in 4.3 million commands, 216,000 deliveries and 316,000 changes; 1,440 more were unsure. No link ended without a fault.
+
+| side a's medians, since its restart in the first quarter | second quarter | third | fourth |
+| --- | --- | --- | --- |
+| memory, MiB (the peak was 2,333) | 1,877 | 1,998 | 1,948 |
+| heap, MiB | 609 | 714 | 686 |
+| goroutines, beyond one a session | 4,961 | 4,839 | 4,228 |
+| open files, beyond one a session | 359 | 285 | 375 |
+
+- **Nothing leaked.** The goroutines are those of sessions in IDLE. Between two heap profiles the cache of summaries grew most, and that is bounded.
+- **Miss: 11,562 commands took over 3 s,** and the longest 6.4. They came as all sessions first logged in, and just after a link ended or returned. No delivery took over 2.4 s.
+  On a new link each account's first command needs a join, and these cores could not make 4,000 of those a second. We guessed that sessions in IDLE were the crowd, but a dump showed only real commands.
+  The lab added to it: once a lease had held its clients up, they stayed in step. That is mended, and the run was not repeated.
+- The pair was safe 3 to 10 s after each outage of 33 s, and 40 s after the empty disk.
+- The servers took 2.7 cores together. The profile is flat, with 22% in system calls.
+
+## The other runs
+| | result |
+| --- | --- |
+| 10,000 commands a second on 2,000 sessions, 20 s, no fault (72cb05cf) | Right. 9,785 a second on 3.3 cores; p50 1.8 ms, p99 238 ms. |
+| 19,000 sessions, 30 s, side b killed (72cb05cf) | **Failed, by the lab's mistake:** a client slept through the whole fault, and its dead connection counted as a refusal. Only a session whose own server was killed is now excused. |
+| the same, and the same seed, after that | Right. 1,043 MiB at most, and the longest wait 2.0 s. |
+| 2,000 accounts, 60 s, four faults | Right, with no long wait. |
+| two with [a catch-up's pauses](../bugs/N2-a-busy-host-catches-up.md) forced on | Right, with no long wait. |
+
+**Not run here:** the whole hour, 10,000 commands a second together with the rest, and as many messages as the disk holds.
