@@ -45,7 +45,18 @@ Noting one takes 144 ns (`BenchmarkNote`, one thread), which is 3 ms for a herd 
 | 03097b4c | 4.58, 4.04, 3.69, 4.08 | 5.26, 4.57, 4.17, 4.53 |
 | later | 4.74, 4.33, 3.88, 4.42 | 5.42, 4.93, 4.39, 5.15 |
 
-Two more runs of a later build, with none of 03097b4c beside them, took 4.98 and 4.60 s. Whether login rules have a part in the difference has not been found out, and 19,000 sessions were not run.
+Two more runs of a later build, with none of 03097b4c beside them, took 4.98 and 4.60 s. 19,000 sessions were not run.
+
+Profiles of side b then found no cost in CPU. These herds had `--scheme SHA256-CRYPT`, and tests shared the cores during the first four of each build:
+
+| | `back_99_s` | `cpu_s` | `peak_rss_mib` | in `Login` | growing stacks |
+| --- | --- | --- | --- | --- | --- |
+| 03097b4c | 4.06, 4.14, 4.26, 6.41, 4.78, 4.19 | 4.56, 4.83, 5.04, 5.84, 4.46, 4.93 | 319 to 346 | 2.2% | 4.9% |
+| later | 7.32, 5.29, 4.57, 5.76, 3.88, 3.46 | 5.13, 4.57, 4.43, 4.42, 4.46, 3.99 | 336 to 359 | 3.8% | 4.3% |
+| with [smaller frames](login-rules-smaller-frames.patch) | 4.15, 3.16 | 4.69, 3.62 | 329, 343 | 2.4% | 4.3% |
+
+Noting last logins is 0.08%. `Login` grew because a larger record is copied through twenty frames, which now take 15.8 KB and not 13.9, so the stack doubles there.
+We took that for the cost, but smaller frames left the total as it was: the stack seems only to double later, in the store. They may save 5% of the peak memory, which two runs can't show, and were not kept.
 
 A side asks its peer for news every 10 s, not while it is catching up, and rests ten times as long as each answer took. News is not echoed. After a start the whole table crosses, at about 50 bytes an account.
 The file is written whole, once a minute if anything has changed: about 5 MB for 100,000 accounts. Nothing is ever dropped from it, not even an erased account's key and times, as a side can't always tell an account that has gone from one that it has yet to hear of.

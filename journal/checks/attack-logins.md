@@ -15,6 +15,7 @@ Somebody who had written neither [login rules](../login-rules.md) nor [L70's fix
 | 34 logins with odd names, fields and schemes, under 50b7ed17 and then upgraded | 1 | Four now fail: `lock=no`, `lock=0`, `deny=` and `deny=no`. Those two fields are an upgrade step. |
 
 Shared proofs, SQL, LDAP and last logins were only read, and their own tests run again. None of the above was under a load of mail.
+[Profiles of a herd](../login-rules.md#last-logins) found no cost in CPU, in 15 runs, one of which was of a draft.
 
 ## L70
 | what was tried | runs | result |
