@@ -52,6 +52,7 @@ Each mutation had played 10,000 seeds, which came to a day of one core. Now it t
 | --- | --- | --- | ---: |
 | 5966238d, with no record | 123 of 125 caught, one of them falsely | 43 of 44 | 5,600 |
 | 610137b7, leaving out the false one | 123 of 123 | 45 of 45 | 1,900, most of it compiling |
+| 63c44807, all of `make mutations` | 123 of 123, each by its recorded seed | 46 of 46 | 1,840 |
 
 Half are caught by seed 20, and the last at 7480. Three rows are new: two for `BindLines`, which seed 1 catches, and one for storing omissions at a step's end, which seed 207 does.
 
