@@ -23,7 +23,20 @@ const repository = "../.."
 
 func TestAnUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
-	old := lastRelease(t)
+	upgradeFrom(t, lastRelease(t))
+}
+
+const lastOfFormat5 = "50b7ed178c8c9300deaed38eb9998c3bdedb8625"
+
+func TestAnUpgradeFromDiskFormat5(t *testing.T) {
+	t.Parallel()
+	old := build(t, lastOfFormat5)
+	upgradeFrom(t, old)
+	t.Run("a lock is refused, or reaches the side once it is upgraded", func(t *testing.T) { lockBetweenReleases(t, old) })
+	t.Run("a fleet takes no switch that a server would ignore", func(t *testing.T) { switchInAFleetOfTwoReleases(t, old) })
+}
+
+func upgradeFrom(t *testing.T, old string) {
 	t.Run("one side at a time loses and renumbers nothing", func(t *testing.T) {
 		// With this lease a starved machine is never taken for a partition, which would excuse new UIDs.
 		s := onProgram(t, old, "peer.lease = '1m'")
@@ -31,8 +44,6 @@ func TestAnUpgradeFromTheLastRelease(t *testing.T) {
 		upgradeInTurn(s)
 	})
 	t.Run("its backups are continued and restored", func(t *testing.T) { continueBackups(t, old) })
-	t.Run("a lock is refused, or reaches the side once it is upgraded", func(t *testing.T) { lockBetweenReleases(t, old) })
-	t.Run("a fleet takes no switch that a server would ignore", func(t *testing.T) { switchInAFleetOfTwoReleases(t, old) })
 	t.Run("half done survives faults", func(t *testing.T) { faultsBetweenReleases(onProgram(t, old, "")) })
 }
 
