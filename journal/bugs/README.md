@@ -64,6 +64,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [D83](D83-a-backup-placed-by-hand-was-trusted.md) | fixed | a backup that was put in place by hand was trusted |
 | [D84](D84-two-quick-restores-shared-a-uidvalidity.md) | fixed | two quick restores shared a UIDVALIDITY |
 | [D85](D85-a-fleets-copy-silently-lacked-the-accounts.md) | fixed | a fleet's off-site copy lacked the accounts, and only the manual said so |
+| [D90](D90-status-said-standing-by-before-mail-was-deferred.md) | fixed | status said that a spare stood by before it deferred mail |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |
 | [E2](E2-flag-behind-a-lost-deletion.md) | fixed | a restored disk's mail or flag change was skipped, though the peer never had it |
 | [E3](E3-drop-of-the-last-copy.md) | fixed | a double was dropped for a copy that the peer's user was deleting, and both went |

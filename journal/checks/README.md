@@ -54,3 +54,4 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [Steady tests](steady-tests.md) | Why CI seemed to stall, the tests that changed for it, and verdicts on seven earlier changes. |
 | [The attack on login rules](attack-logins.md) | Locks, switches and app passwords through partitions and new machines; clones of a replaced machine; three proofs of limits. |
 | [A dense pair under long load](dense-pair.md) | 100,000 accounts and 15,000 sessions through kills, cuts and a rebuild, with memory and open files over time. |
+| [An attack on the last changes to storage](attack-stored-changes.md) | Bound pages, the loader, unpacking in C and trusted packs all held. Three changes to backups were taken out. |
