@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
@@ -24,16 +25,18 @@ func (c accountUnlockCommand) Run() error {
 
 // setLock names the accounts of a domain that are locked already, as there is only one kind of lock: unlocking the domain also lifts one that had another reason.
 func (f accountFlags) setLock(verb, pattern string, lock bool) error {
-	return f.forEach(pattern, func(name string, trial bool) error {
-		if trial && lock {
-			before, _, err := f.apply(verb, name, auth.Settings{}, true)
-			if err == nil && before.Rules.Lock {
-				fmt.Printf("%s was locked already: lock it again if you unlock the domain\n", name)
+	if lock && strings.Contains(pattern, "*") {
+		err := f.apply(verb, pattern, auth.Settings{}, true, func(before auth.Record, _ string) error {
+			if before.Rules.Lock {
+				fmt.Printf("%s was locked already: lock it again if you unlock the domain\n", before.Name)
 			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		_, _, err := f.apply(verb, name, auth.Settings{Rules: auth.ChangeLock(lock)}, trial)
-		return err
-	})
+	}
+	return f.setRules(verb, pattern, auth.ChangeLock(lock))
 }
 
 type accountAppCommand struct {
@@ -51,7 +54,7 @@ const addApp = "app-password add"
 
 func (c accountAppAddCommand) Run() error {
 	typed, stored := auth.NewAppPassword()
-	if err := c.setRules(addApp, c.Name, auth.ChangeApp(c.App, stored)); err != nil {
+	if err := c.setApp(addApp, c.Name, c.App, stored); err != nil {
 		return err
 	}
 	_, err := fmt.Println(typed)
@@ -61,12 +64,18 @@ func (c accountAppAddCommand) Run() error {
 type accountAppRevokeCommand accountAppAddCommand
 
 func (c accountAppRevokeCommand) Run() error {
-	return c.setRules("app-password revoke", c.Name, auth.ChangeApp(c.App, ""))
+	return c.setApp("app-password revoke", c.Name, c.App, "")
 }
 
-func (f accountFlags) setRules(verb, name string, changes auth.RuleChanges) error {
-	_, _, err := f.apply(verb, name, auth.Settings{Rules: changes}, false)
-	return err
+func (f accountFlags) setApp(verb, name, app, stored string) error {
+	if strings.Contains(name, "*") {
+		return errors.New("an app password is added or revoked for one account at a time")
+	}
+	return f.setRules(verb, name, auth.ChangeApp(app, stored))
+}
+
+func (f accountFlags) setRules(verb, pattern string, changes auth.RuleChanges) error {
+	return f.apply(verb, pattern, auth.Settings{Rules: changes}, false, func(auth.Record, string) error { return nil })
 }
 
 // checkObeyed refuses to change rules that a running side would ignore. With no server to ask, the change waits for the link like any other.

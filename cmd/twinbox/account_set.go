@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 
@@ -46,44 +45,6 @@ func (c accountSetCommand) Run() error {
 	if holds && strings.Contains(c.Name, "*") {
 		return errors.New("a legal hold is begun or released for one account at a time")
 	}
-	return c.forEach(c.Name, func(name string, trial bool) error {
-		one, out := c, io.Writer(os.Stdout)
-		if trial {
-			one.DryRun, out = true, io.Discard
-		}
-		one.Name = name
-		return one.set(out)
-	})
-}
-
-// forEach changes one account, or each of a domain once a trial has succeeded for all of them.
-func (f accountFlags) forEach(pattern string, change func(name string, trial bool) error) error {
-	of, err := domain.InPattern(pattern)
-	switch {
-	case err != nil:
-		return err
-	case of == "":
-		return change(pattern, false)
-	}
-	names, err := f.namesIn(of)
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		if err := change(name, true); err != nil {
-			return fmt.Errorf("nothing was changed: %s: %w", name, err)
-		}
-	}
-	for _, name := range names {
-		if err := change(name, false); err != nil {
-			return fmt.Errorf("stopped at %s: %w", name, err)
-		}
-	}
-	return nil
-}
-
-// set changes one account.
-func (c accountSetCommand) set(out io.Writer) error {
 	rules, err := auth.ChangeSwitches(c.Deny, c.Allow)
 	if err != nil {
 		return err
@@ -101,33 +62,64 @@ func (c accountSetCommand) set(out io.Writer) error {
 	case !changes:
 		return errors.New("give --quota, --messages, --add-member, --remove-member, --deny, --allow, --legal-hold or --release-legal-hold")
 	}
-	r, pair, err := c.apply("set", c.Name, s, c.DryRun)
+	return c.apply("set", c.Name, s, c.DryRun, func(r auth.Record, pair string) error {
+		return accountListCommand{JSON: c.JSON}.print(os.Stdout, r, pair)
+	})
+}
+
+// apply changes one account, or each of a domain once a trial has succeeded for all of them.
+// report is given each account as it then is, and in a fleet its pair.
+func (f accountFlags) apply(verb, pattern string, s auth.Settings, dryRun bool, report func(r auth.Record, pair string) error) error {
+	names := []string{pattern}
+	of, err := domain.InPattern(pattern)
+	if err == nil && of != "" {
+		names, err = f.namesIn(of)
+	}
 	if err != nil {
 		return err
 	}
-	return accountListCommand{JSON: c.JSON}.print(out, r, pair)
-}
-
-// apply returns the account as it then is, and in a fleet its pair.
-func (f accountFlags) apply(verb, name string, s auth.Settings, dryRun bool) (r auth.Record, pair string, err error) {
-	inFile := func(at side) (err error) {
+	var records []auth.Record
+	inFile := func(at side) (err error) { // in one edit, as each costs both servers a review of all accounts
 		if len(s.Rules) > 0 {
 			err = f.checkObeyed(at)
 		}
 		if err == nil {
-			r, err = at.Set(name, s, dryRun)
+			records, err = at.Set(names, s, dryRun)
 		}
 		return err
 	}
 	inFleet := func(ctx context.Context, d *directory.Client) error {
-		a, err := d.Set(ctx, name, s, dryRun)
-		r, pair = a.Record(), a.Pair
-		return err
+		set := func(name string) error {
+			a, err := d.Set(ctx, name, s, dryRun)
+			if err != nil {
+				return err
+			}
+			return report(a.Record(), a.Pair)
+		}
+		if of == "" {
+			return set(pattern)
+		}
+		for _, name := range names {
+			if _, err := d.Set(ctx, name, s, true); err != nil {
+				return fmt.Errorf("nothing was changed: %s: %w", name, err)
+			}
+		}
+		for _, name := range names {
+			if err := set(name); err != nil {
+				return fmt.Errorf("stopped at %s: %w", name, err)
+			}
+		}
+		return nil
 	}
 	if dryRun {
 		err = f.with(inFile, inFleet)
 	} else {
-		err = f.edit(verb, name, inFile, inFleet)
+		err = f.edit(verb, pattern, inFile, inFleet)
 	}
-	return r, pair, err
+	for _, r := range records {
+		if err == nil {
+			err = report(r, "")
+		}
+	}
+	return err
 }

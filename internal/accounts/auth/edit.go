@@ -27,8 +27,9 @@ func List(path string) ([]Record, error) {
 // Editor changes a passwd-file, which no other editor touches meanwhile.
 type Editor struct {
 	path    string
-	info    os.FileInfo // nil if there is no file yet
-	lines   []string
+	info    os.FileInfo    // nil if there is no file yet
+	lines   []string       // one that was deleted is ""
+	index   map[string]int // of each account's first line; nil until it is needed
 	changed bool
 }
 
@@ -79,13 +80,26 @@ func (e *Editor) Exists() bool { return e.info != nil }
 
 // Find returns an account's line, or "". Of a bad line the record has what could be read.
 func (e *Editor) Find(name string) (Record, string) {
-	i := slices.IndexFunc(e.lines, named(name))
-	if i < 0 {
+	i, found := e.indexOf(Canonical(name))
+	if !found {
 		return Record{}, ""
 	}
 	r, _, _ := ParseLine(e.lines[i])
 	r.Name = nameOf(e.lines[i])
 	return r, e.lines[i]
+}
+
+func (e *Editor) indexOf(name string) (int, bool) {
+	if e.index == nil {
+		e.index = make(map[string]int, len(e.lines))
+		for i, line := range slices.Backward(e.lines) {
+			if IsAccountLine(line) {
+				e.index[nameOf(line)] = i
+			}
+		}
+	}
+	i, found := e.index[name]
+	return i, found
 }
 
 // KeysOnceOf returns the keys that were made for a name, and whose lines have another now.
@@ -103,7 +117,9 @@ func (e *Editor) KeysOnceOf(name string) (keys []string) {
 
 // Put stores a line in place of its account's, or else at the end.
 func (e *Editor) Put(line string) {
-	if i := slices.IndexFunc(e.lines, named(nameOf(line))); i < 0 {
+	i, found := e.indexOf(nameOf(line))
+	if !found {
+		e.index[nameOf(line)] = len(e.lines)
 		e.lines, e.changed = append(e.lines, line), true
 	} else if e.lines[i] != line {
 		e.lines[i], e.changed = line, true
@@ -123,6 +139,7 @@ func (e *Editor) Records() map[string]Record {
 
 // PutAll is Put for many records, in one pass.
 func (e *Editor) PutAll(records []Record) {
+	e.index = nil
 	at := make(map[string]int, len(records))
 	for _, r := range records {
 		at[r.Name] = -1
@@ -143,9 +160,13 @@ func (e *Editor) PutAll(records []Record) {
 
 // Delete takes an account out.
 func (e *Editor) Delete(name string) {
-	before := len(e.lines)
-	e.lines = slices.DeleteFunc(e.lines, named(name))
-	e.changed = e.changed || len(e.lines) < before
+	matches := named(name)
+	for i, line := range e.lines {
+		if matches(line) {
+			e.lines[i], e.changed = "", true
+		}
+	}
+	delete(e.index, Canonical(name))
 }
 
 // Save writes the changes so far.

@@ -148,12 +148,16 @@ func (f Files) Removed() ([]auth.Removed, error) {
 
 // isAccount reports whether what Find has returned is a line that commands may act on.
 func (b book) isAccount(r auth.Record, line string) bool {
-	return line != "" && !b.history[r.Key()].gone() && !b.usurps(r)
+	return b.isAccountGiven(b.history.leftNames(), r, line)
+}
+
+// isAccountGiven is isAccount for a caller that asks of many, and so keeps the history's leftNames.
+func (b book) isAccountGiven(left map[string]bool, r auth.Record, line string) bool {
+	return line != "" && !b.history[r.Key()].gone() && !b.usurps(r, left)
 }
 
 // usurps is the history's. A command that can't tell which lines have been served takes it that this one has.
-func (b book) usurps(r auth.Record) bool {
-	left := b.history.leftNames()
+func (b book) usurps(r auth.Record, left map[string]bool) bool {
 	if !left[r.Name] || b.Memory == "" {
 		return false
 	}
@@ -163,7 +167,7 @@ func (b book) usurps(r auth.Record) bool {
 
 // displaceUsurper comes before a name's line is replaced. The peer's file may have that line too, and may even have taken mail by it.
 func (b book) displaceUsurper(name string) {
-	if r, line := b.Find(name); line != "" && b.usurps(r) {
+	if r, line := b.Find(name); line != "" && b.usurps(r, b.history.leftNames()) {
 		e := displacedOwner(r.Key())
 		for _, former := range b.history.formerOwners(name) { // a command with no --key must not take it for the last owner
 			if at := b.history[former.Key].At; !at.After(e.At) {

@@ -58,7 +58,7 @@ func TestALineForANameThatARenamedAccountHadWaitsForACommand(t *testing.T) {
 				}
 				meet(t, sides, 0)
 			}
-			if _, err := f.Set("anne", auth.Settings{}, false); err == nil || f.SetPassword("anne", "{PLAIN}next") == nil {
+			if _, err := f.Set([]string{"anne"}, auth.Settings{}, false); err == nil || f.SetPassword("anne", "{PLAIN}next") == nil {
 				t.Error("a command has taken the line for an account")
 			}
 			must.Succeed(t, c.settle(f))

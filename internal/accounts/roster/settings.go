@@ -10,47 +10,56 @@ import (
 // errDryRun keeps an edit from being saved.
 var errDryRun = errors.New("it is a dry run")
 
-// Set changes an account's quota, members or rules, and returns it as it then is.
-func (f Files) Set(name string, s auth.Settings, dryRun bool) (r auth.Record, err error) {
-	err = f.command(func(b book) error {
-		find := func(name string) (auth.Record, string, error) {
-			r, line := b.Find(name)
-			if !b.isAccount(r, line) {
-				return r, "", b.unknown(name)
+// Set changes the quota, members or rules of all those accounts or of none, and returns them as they then are.
+func (f Files) Set(names []string, s auth.Settings, dryRun bool) ([]auth.Record, error) {
+	records := make([]auth.Record, len(names))
+	err := f.command(func(b book) (err error) {
+		left := b.history.leftNames()
+		for i, name := range names {
+			records[i], err = b.trySettings(left, name, s)
+			if err != nil && len(names) > 1 {
+				return fmt.Errorf("nothing was changed: %s: %w", name, err)
+			} else if err != nil {
+				return err
 			}
-			return r, line, nil
-		}
-		var line string
-		if r, line, err = find(name); err != nil {
-			return err
-		}
-		if _, _, err := auth.ParseLine(line); err != nil { // what can't be read would be written away
-			return fmt.Errorf("first mend the line of %s: %w", name, err)
-		}
-		if err := s.Apply(&r, func(member string) (string, error) {
-			m, _, err := find(member)
-			if err != nil {
-				return "", err
-			}
-			return m.Key(), nil
-		}); err != nil {
-			return err
 		}
 		if dryRun {
 			return errDryRun
 		}
-		e := b.entryOf(r.Name, r.Key())
-		if s.ChangesQuotaOrMembers() {
-			line, e.SetAt = auth.WithSettings(line, r), after(e.SetAt)
+		for _, r := range records {
+			_, line := b.Find(r.Name)
+			e := b.entryOf(r.Name, r.Key())
+			if s.ChangesQuotaOrMembers() {
+				line, e.SetAt = auth.WithSettings(line, r), after(e.SetAt)
+			}
+			b.Put(auth.WithRules(line, s.Rules))
+			e.State, e.Rules = active, e.Rules.after(s.Rules)
+			b.history[e.Key] = e
 		}
-		b.Put(auth.WithRules(line, s.Rules))
-		e.State, e.Rules = active, e.Rules.after(s.Rules)
-		b.history[e.Key] = e
 		return nil
 	})
 	if errors.Is(err, errDryRun) {
 		err = nil
 	}
+	return records, err
+}
+
+// trySettings returns an account as it would be. left is the history's leftNames.
+func (b book) trySettings(left map[string]bool, name string, s auth.Settings) (auth.Record, error) {
+	r, line := b.Find(name)
+	if !b.isAccountGiven(left, r, line) {
+		return r, b.unknown(name)
+	}
+	if _, _, err := auth.ParseLine(line); err != nil { // what can't be read would be written away
+		return r, fmt.Errorf("first mend the line of %s: %w", name, err)
+	}
+	err := s.Apply(&r, func(member string) (string, error) {
+		m, line := b.Find(member)
+		if !b.isAccountGiven(left, m, line) {
+			return "", b.unknown(member)
+		}
+		return m.Key(), nil
+	})
 	return r, err
 }
 

@@ -30,7 +30,7 @@ func TestTheLastSettingsStandInWhateverOrderTheSidesHear(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(150) {
 		random, sides := rand.New(rand.NewPCG(seed, 15)), twoRosters(t, "help:{PLAIN}first\nbob:{PLAIN}b\n")
-		must.Get(sides[0].files.Set("help", auth.Settings{Add: []string{"bob"}}, false))(t)
+		must.Get(sides[0].files.Set([]string{"help"}, auth.Settings{Add: []string{"bob"}}, false))(t)
 		meet(t, sides, 0)
 		var story []string
 		want := must.Get(sides[0].Current("help"))(t)
@@ -52,9 +52,9 @@ func TestTheLastSettingsStandInWhateverOrderTheSidesHear(t *testing.T) {
 				if record, _ := r.Current(name); len(record.Members) > 0 {
 					change.Remove = []string{"bob"}
 				}
-				var set auth.Record
-				if set, err = r.files.Set(name, change, false); err == nil {
-					did, want = fmt.Sprint("set ", step+1), set
+				var set []auth.Record
+				if set, err = r.files.Set([]string{name}, change, false); err == nil {
+					did, want = fmt.Sprint("set ", step+1), set[0]
 				}
 			case 2:
 				did, err = "rename", r.files.Rename(name, fmt.Sprint("help", step))
@@ -86,7 +86,7 @@ func TestARestoreLetsInNoMemberWhoWasShutOutWhileItsSideWasAway(t *testing.T) {
 	t.Parallel()
 	sides := twoRosters(t, "help:{PLAIN}first::::::members=ann,bob\nann:{PLAIN}a\nbob:{PLAIN}b\n")
 	a, b := sides[0].files, sides[1].files
-	_, err := a.Set("help", auth.Settings{Remove: []string{"bob"}}, false)
+	_, err := a.Set([]string{"help"}, auth.Settings{Remove: []string{"bob"}}, false)
 	must.Succeed(t, errors.Join(err, a.Remove("help")))
 	meet(t, sides, 0)
 	must.Get(b.Restore(must.Get(b.Removed())(t)[0]))(t)
