@@ -163,13 +163,29 @@ func (s *session) subscribe(c command.Folder, on bool) error {
 		return err
 	}
 	if on {
-		tree, err := s.tree(namespace.InNamespace(name))
-		if err != nil {
-			return err
-		}
-		if _, exists := findFolder(tree, name); !exists && !hasChildren(tree, name) {
-			return mailbox.ErrNoFolder
-		}
+		err = s.checkListed(name)
+	}
+	if err != nil {
+		return err
 	}
 	return s.account.Subscribe(s.ctx, name, on)
+}
+
+// checkListed refuses a name that is neither a folder's nor a parent's. A client may ask that of each of thousands, so the user's own need no tree.
+func (s *session) checkListed(name string) error {
+	if !namespace.InNamespace(name) {
+		_, _, err := s.account.MyRights(s.ctx, name)
+		if !errors.Is(err, mailbox.ErrNoFolder) {
+			return err
+		}
+	}
+	tree, err := s.tree(namespace.InNamespace(name))
+	if err != nil {
+		return err
+	}
+	_, exists := findFolder(tree, name)
+	if !exists && !hasChildren(tree, name) {
+		return mailbox.ErrNoFolder
+	}
+	return nil
 }
