@@ -55,3 +55,4 @@ What was checked, by whom, and what they found. Each page is true of the commit 
 | [The attack on login rules](attack-logins.md) | Locks, switches and app passwords through partitions and new machines; clones of a replaced machine; three proofs of limits. |
 | [A dense pair under long load](dense-pair.md) | 100,000 accounts and 15,000 sessions through kills, cuts and a rebuild, with memory and open files over time. |
 | [An attack on the last changes to storage](attack-stored-changes.md) | Bound pages, the loader, unpacking in C and trusted packs all held. Three changes to backups were taken out. |
+| [Each feature at two sizes](sizes.md) | Time and CPU through each interface, at a usual size and at ten times that, and the gaps that are left. |
