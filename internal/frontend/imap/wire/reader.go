@@ -281,10 +281,16 @@ func (r *Reader) Text() string {
 			r.Fail("A quoted string is unfinished, or has a bad character")
 			return ""
 		}
-		text, r.line = append(text, c), r.line[1:]
+		n := 1
+		for n < len(r.line) && isPlainInQuotes(r.line[n]) {
+			n++
+		}
+		text, r.line = append(text, r.line[:n]...), r.line[n:]
 	}
 	return string(text)
 }
+
+func isPlainInQuotes(c byte) bool { return c != 0 && c != '\r' && c != '"' && c != '\\' }
 
 func (r *Reader) literalText() string {
 	size := r.LiteralSize()
