@@ -12,7 +12,7 @@ import (
 )
 
 // needVolumes are the faults that give each side two more disks, for its bodies. The run's other faults then meet that layout too.
-var needVolumes = []string{"shift-volumes", "lost-volume"}
+var needVolumes = []string{"shift-volumes", "lost-volume", "slow-volumes"}
 
 // addVolumes returns the line for the configuration.
 func (s *Server) addVolumes() (string, error) {
@@ -80,4 +80,21 @@ func (r *Run) loseVolume(side int) error {
 	defer r.gate.Unlock()
 	r.want(r.await(Status.safe, time.Minute), "D17", 0, side, "a lost volume was not refilled in a minute")
 	return errors.Join(err, started)
+}
+
+// slowVolumes slows the disks of a side's bodies, but not that of its metadata, while the other side takes a flood for one account.
+func (r *Run) slowVolumes(side int) error {
+	defer r.note(slowDisk, side)()
+	limit := func(writes int) (err error) {
+		for _, volume := range r.servers[side].volumes {
+			// The server is in the control group of its first disk.
+			slowed := *r.servers[side].disk
+			slowed.device = volume.device
+			err = errors.Join(err, slowed.limit(writes, 0))
+		}
+		return err
+	}
+	err := limit(pick(r.dice, []int{5, 20, 60}))
+	_ = r.hold(r.pour(int32(side), int32(1-side)), 6000, 9000)
+	return errors.Join(err, limit(0))
 }
