@@ -36,6 +36,11 @@ func listVolumes(volumes []*Disk) string {
 
 var volumesLine = regexp.MustCompile(`(?m)^volumes = .*$`)
 
+func (s *Server) lists(volume *Disk) bool {
+	config, _ := os.ReadFile(s.path("twinbox.toml"))
+	return strings.Contains(string(config), strconv.Quote(volume.path))
+}
+
 // accept is what the runbook asks for after a loss. It is refused while nothing is known to be wrong, and only a start finds out
 // that metadata is old by less than a minute. That start is refused in turn, and asks for it.
 func (s *Server) accept(path string) {
@@ -73,7 +78,11 @@ func (r *Run) loseVolume(side int) error {
 		s.kill()
 		r.gate.Unlock()
 		err = os.RemoveAll(filepath.Join(volume.path, "bodies"))
-		s.accept(volume.path)
+		if s.lists(volume) {
+			s.accept(volume.path)
+		} else {
+			_, _ = s.command("volume", "accept", volume.path) // refused if it has retired already
+		}
 	}, 0, 1000)
 	r.rest(2000, 3000)
 	r.gate.Lock()
