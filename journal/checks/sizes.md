@@ -33,6 +33,9 @@ Not timed: a fleet, databases, TLS, `import imap`, the off-site copy, `restore s
 Three faults were the script's own, and it was corrected. It read one LMTP reply for many recipients, so the first runs of accounts and recipients were broken off and repeated. I40's "before" is from that first run.
 It expected `undelete` to leave 50 messages fewer than had been delivered. And it searched "again" before the index of 30,000 messages was made, so the index has a table of its own.
 
+`TestAnEncryptedBackup` failed once among the tests that were run for I41. It restored an account 0.6 s after a restart, and was refused before any mail was sent, as the pair was still catching up.
+It now waits for that, as the manual says to, and asserts the same. Why so small a catch-up took that long was not found out.
+
 ## All figures
 Milliseconds: time / both servers' CPU / the command's CPU. "Stopped" is the script's limit of 40 s. All are from before the fixes, but for the accounts, the recipients and the index.
 

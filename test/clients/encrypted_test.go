@@ -72,6 +72,7 @@ func TestAnEncryptedBackup(t *testing.T) {
 	}
 	refuses("is encrypted to age1", "restore", "account", backups, user)
 	refuses("is encrypted to age1", "restore", "account", "--identity", otherFile, backups, user)
+	awaitSafe(t, p) // a restore is refused until the restarted side has caught up
 	says(t, must.Get(twinbox(t, p.A, "", "restore", "account", "--identity", keyFile, backups, user))(t), "1 message restored")
 	converged(t, p, user)
 
