@@ -2,7 +2,7 @@
 
 **The problem.** After [the second attack](checks/second-attack.md), `twinlab bench bully` still failed, and five things were left open.
 All figures here are from idle virtual machines with eight cores: four for the side that is attacked, and four for its peer, the attacker and the other users.
-A figure of three numbers is the others' p99 in ms for IMAP / logins / deliveries. [The final runs](../docs/benchmarks.md#the-bully) are with the benchmarks.
+A figure of three numbers is the others' p99 in ms for IMAP / logins / deliveries. [The final runs](#the-final-runs) are at the end.
 
 ## The benchmark timed itself
 The attacker's 10,000 goroutines ran in the process that also held the others' clients and the wire between the sides. With the same server, `lurk` gave
@@ -70,3 +70,44 @@ A pair with the role `mover` could write any account's record.
 
 So a pair asks, under a prefix that only it can write, and `twinbox pair clerk` checks the step against the record. Without roles, a server takes the same step itself.
 The router's ManageSieve had also sent passwords in clear text to whatever listened at a server's address. The server now proves its pair's key first.
+
+## The final runs
+These runs were on virtual machines with eight cores, whose speed varies, and with Argon2. A cell is the others' p99 in ms for IMAP / logins / deliveries; calm, the medians were 3 / 46 / 5.
+98 of 99 passed, three of them by being within three times a calm figure. The one in **bold** failed. Nobody was refused or renumbered, and no link broke.
+A second after `million` and `pop3-lists`, which write millions of messages, two to four cores of the pair were still at work.
+
+| attack | first run | second | third | most MiB |
+| --- | --- | --- | --- | --- |
+| `append` | 8 / 52 / 10 | 9 / 54 / 15 | 10 / 53 / 13 | 197 |
+| `botnet` | 16 / 68 / 27 | 6 / 90 / 20 | 29 / 85 / 56 | 310 |
+| `catenate` | 50 / 111 / 64 | 3 / 40 / 5 | 8 / 54 / 21 | 274 |
+| `churn` | 5 / 58 / 8 | 14 / 56 / 20 | 6 / 47 / 11 | 235 |
+| `connects` | 24 / 66 / 30 | 21 / 58 / 26 | 14 / 46 / 20 | 267 |
+| `copies` | 13 / 54 / 20 | 4 / 45 / 6 | 6 / 47 / 10 | 220 |
+| `flags` | 27 / 72 / 51 | 4 / 41 / 5 | 4 / 46 / 5 | 335 |
+| `flood` | 19 / 62 / 24 | 12 / 59 / 14 | 27 / 125 / 44 | 277 |
+| `gang` | 21 / 59 / 35 | 38 / 69 / 49 | 38 / 76 / 53 | 497 |
+| `guess` | 15 / 51 / 28 | 4 / 46 / 12 | 18 / 59 / 49 | 304 |
+| `handshakes` | 8 / 51 / 12 | 8 / 54 / 11 | 11 / 47 / 12 | 254 |
+| `headers` | 18 / 60 / 38 | 15 / 60 / 27 | 11 / 58 / 24 | 425 |
+| `idlers` | 6 / 49 / 10 | 7 / 40 / 9 | 16 / 72 / 23 | 395 |
+| `keywords` | 13 / 51 / 17 | 19 / 67 / 26 | 9 / 49 / 14 | 624 |
+| `list` | 5 / 52 / 9 | 6 / 53 / 10 | 9 / 52 / 10 | 329 |
+| `logins` | 6 / 57 / 11 | 4 / 49 / 19 | 13 / 58 / 36 | 274 |
+| `lurk` | 22 / 50 / 39 | 10 / 57 / 18 | 12 / 39 / 22 | 389 |
+| `million` | 22 / 60 / 38 | 59 / 103 / 82 | 17 / 52 / 29 | 570 |
+| `names` | 11 / 51 / 13 | 9 / 44 / 23 | 14 / 56 / 21 | 223 |
+| `pop3-flood` | 8 / 52 / 13 | 8 / 47 / 12 | 10 / 41 / 27 | 367 |
+| `pop3-lists` | 40 / 82 / 55 | 14 / 59 / 21 | 20 / 61 / 29 | 847 |
+| `renames` | 24 / 53 / 50 | 19 / 49 / 38 | 23 / 51 / 44 | 518 |
+| `search` | 7 / 51 / 10 | 9 / 50 / 11 | 14 / 62 / 18 | 461 |
+| `sieve-flood` | 30 / 71 / 40 | 33 / 75 / 46 | 38 / 86 / 45 | 244 |
+| `sieve-runs` | 14 / 57 / 23 | 4 / 47 / 7 | 5 / 48 / 8 | 222 |
+| `sieve-uploads` | 39 / 91 / 56 | 3 / 37 / 4 | 7 / 47 / 15 | 274 |
+| `sort` | 23 / 62 / 30 | 7 / 49 / 9 | 7 / 48 / 9 | 363 |
+| `sort-million` | 13 / 56 / 19 | 11 / 52 / 15 | 48 / 93 / 67 | 702 |
+| `spray` | 18 / 71 / 48 | 17 / 68 / 30 | **52 / 214 / 89** | 301 |
+| `stall` | 6 / 46 / 10 | 6 / 49 / 10 | 7 / 48 / 14 | 560 |
+| `threads` | 26 / 60 / 36 | 10 / 56 / 16 | 14 / 63 / 22 | 565 |
+| `unfinished` | 14 / 59 / 23 | 4 / 45 / 5 | 16 / 57 / 22 | 281 |
+| `upload` | 14 / 52 / 28 | 16 / 50 / 25 | 20 / 50 / 32 | 396 |
