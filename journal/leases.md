@@ -94,7 +94,7 @@ The side that gives up now hands its lease back. If the peer has served alone si
 We thought of linking again with no back-off, but the next link is then steady in time only if the first was cut within a second.
 
 What we got wrong on the way:
-- **A grant could pass the hand-back,** if two goroutines stalled for half a second at the wrong moments. It is now dropped. Only a reviewer's story with injected pauses showed that, and no test guards it.
+- **A grant could pass the hand-back,** if two goroutines stalled for half a second at the wrong moments. It is now dropped. Only a review's story with injected pauses showed that, and no test guards it.
 - **The goodbye put the next link off,** so a restarted side served alone in 3 of 42 stories. The back-off now includes it.
 - **At first every peer but a restarted one was freed** (2e40338). `TestBusyFolder` then failed once in `make test` on two cores, with one promotion too many. Starving it on purpose, beside two busy loops, stalls the
   test's own relay, and links end that it doesn't count. So it failed in 8 runs of 14, and in 3 of 12 at e1fa69b. With the present rule, and for longer, it failed in 13 of 29, and e1fa69b in 15 of 29.

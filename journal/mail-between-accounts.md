@@ -1,7 +1,7 @@
 # What follows a message to another account
 
 A MOVE between accounts makes a new message in another log. Two things stayed behind: the flags that the peer changed meanwhile
-([B12](bugs/B12-a-move-to-another-account-drops-flags.md)), and the UIDL ([B15](bugs/B15-a-uidl-changed-in-another-account.md)). Outside testers found both.
+([B12](bugs/B12-a-move-to-another-account-drops-flags.md)), and the UIDL ([B15](bugs/B15-a-uidl-changed-in-another-account.md)). Independent checks found both.
 
 ## Flags
 | option | verdict |

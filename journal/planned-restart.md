@@ -50,7 +50,7 @@ Requests for up to 512 KiB now keep their order, and the rest go by size. At fir
 
 At 80 ms both builds take either 5 s or 6, so a small cost could hide there.
 
-On separate machines, another tester gave four trios two SIGTERMs each, as in [run 14](checks/separate-machines.md#the-check-after-that). With the first two fixes, 20 commands took 1.1 to 1.64 s.
+On separate machines, another check gave four trios two SIGTERMs each, as in [run 14](checks/separate-machines.md#the-check-after-that). With the first two fixes, 20 commands took 1.1 to 1.64 s.
 Once urgent bodies had stopped giving way, three did (1.22 s). With short requests in order (f89d824), the longest wait was 0.45 s.
 
 **What it costs.** On the fake clock, with live mail at 62% of 1 MiB/s, catching up takes 8 to 33% longer. Messages of 3 MB take 15% longer on a long link, which we put down to that wire's

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of the fix of A3, in a fleet with no faults.
+- **Found by:** an independent check of the fix of A3, in a fleet with no faults.
 - **Showed:** twelve accounts each share a folder with the next. `rebalance` moved some and left the rest, and exited with 0. `pair drain` spread them over two pairs. The shared folders left the users' lists. No mail was lost.
 - **Cause:** a plan starts many moves at once, and gives up those that would leave a partner behind. An account goes once its own partners have been copied. So the far end of a chain had gone before the cancellations reached it.
 - **Fix:** a move says that it is part of a plan (`planned`). Such a move waits for any partner on its pair, moving or not, and so is given up. `rebalance` then leaves the group, and `pair drain` moves it as `account move` does.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of the clients and connectors.
+- **Found by:** an independent check of the clients and connectors.
 - **Showed:** while apart, b cleared a message's `\Deleted` and set `\Answered`, and a moved it to a shared folder. It arrived with the old flags, and the next CLOSE destroyed it (D12, D13).
 - **Cause:** the message is a new one in the other account, with the flags that its mover's side knew. The peer's change meets only a tombstone.
 - **Fix:** `\Deleted` stays behind unless the account has been compared with the peer's. So no mail is lost.

@@ -2,7 +2,7 @@
 
 **A limit:** see [the promises](../../docs/promises.md).
 
-- **Found by:** an outside tester of the front ends.
+- **Found by:** an independent check of the front ends.
 - **Showed:** `AUTHENTICATE PLAIN` with `help` as the authorization identity, and Ann's name and password, opens Ann's own mailbox with OK. No right is widened, but the client works in the wrong account. `help*ann` works.
 - **Cause:** nginx drops that identity, and logs in to the server as Ann.
 - **Fix:** none was found. These were tried with nginx 1.22.1:

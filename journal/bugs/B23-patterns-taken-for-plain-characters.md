@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of the front ends.
+- **Found by:** an independent check of the front ends.
 - **Showed:** a rule with `:regex "#[0-9]{,2}x"` or `[[.a.]]` was accepted, and did not match what it does in Pigeonhole (D26).
 - **Cause:** Go's parser knows neither, and has no error for them.
 - **Fix:** `{,n}`, `[.x.]` and `[=x=]` are respelled first. If the result doesn't compile, as with `.{,2000}`, the pattern is read as before: an error would stop every rule of a script that is stored already.

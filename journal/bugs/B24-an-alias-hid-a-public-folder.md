@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of the front ends, by reading.
+- **Found by:** an independent check of the front ends, by reading.
 - **Showed:** with `public = "public@%d"` and an alias in another domain, `fileinto :create "Public/News"` made a folder of the user's own, which hid the public one from them for good.
 - **Cause:** the filter asked whose name that is for the address that the mail came to, and not for the account.
 - **Fix:** it asks for the account's present name. The mail goes to INBOX, as that to the account's own address does.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of the front ends, by reading.
+- **Found by:** an independent check of the front ends, by reading.
 - **Showed:** `RENAME Old Public` turned the user's `Old/News` into `Public/News`. That hides the public folder for good, and a client may take it for the one that it has cached, as two accounts' folders can have one UIDVALIDITY.
 - **Cause:** only the new name was checked, and not those that its children get.
 - **Fix:** the rename is refused, as one into another account is, if a child would get a name that is another's. Names that the user has had before stay theirs.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of the promises.
+- **Found by:** an independent check of the promises.
 - **Showed:** in a fleet, beside a healthy peer, mail that came in the 0.2 s before the first link went to INBOX, and was neither filed nor redirected (D26). A lone pair was spared only because its accounts wait for the peer.
 - **Cause:** a delivery gave the peer its second to bring the scripts only if there was a link, so a side that had yet to try for one passed for one that is apart.
 - **Fix:** it also does so before the first link, in the first lease after a start.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, with a real Dovecot.
+- **Found by:** a real Dovecot.
 - **Showed:** with a real Dovecot on a Maildir, each message of the inbox came to `INBOX` and to a folder `Mail`, with exit 0. With sdbox, or `prefix = INBOX/`, it came once.
 - **Cause:** the root of a Maildir is its inbox, and Dovecot lists it under the namespace's name too. The fix of [C1](C1-import-misses-part-of-a-namespace.md) compared only folders that were not listed.
 - **Fix:** a listed root of a private namespace is compared with the inbox in the same way, and left out if it is the same.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, with the simulator.
+- **Found by:** the simulator.
 - **Showed:** simulator seeds 410042697 and 410061705, "a move changed what clients see". The new pair's other side deleted a message as the copy reached it.
 - **Cause:** [K5](K5-copies-by-rank.md)'s rule drops a delivery's double unless a client has moved either copy. A move doesn't carry that history, so on the new pair both looked as they were filed.
 - **Fix:** a delivery that comes with its account is marked `MaybeMoved`, and the rule leaves it alone.

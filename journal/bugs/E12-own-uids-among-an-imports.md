@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, in a test for another bug.
+- **Found by:** a test for another bug.
 - **Showed:** in a test for [E11](E11-a-lost-disks-import-numbers-reused.md), with no disk lost. The link ended when a batch's numbers had yet to cross. A client opened the folder on the other side, which numbered its mail from UID 1025.
   Home, and the source, had other messages under those UIDs, until the next join took them all back. That took a source with UIDs above 1024.
 - **Cause:** the sides' lanes keep their own UIDs apart, but the source's keep to no lane.

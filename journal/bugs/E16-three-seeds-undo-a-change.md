@@ -2,7 +2,7 @@
 
 **Fixed.** Two were the code's faults, and one the judge's. None lost or doubled mail.
 
-- **Found by:** one of us, with the simulator. All three fail on 90f9672 too.
+- **Found by:** the simulator. All three fail on 90f9672 too.
 - **860088274: a renamed folder lacked its mail.** Both sides merged the same twins, each with the mail that it had. Side a deleted the result, a late message revived the other twin, and a renamed that.
   A rename of a revived folder says that it knew of the merge, but the two merges share one stamp, so b's was never taken back.
   Now a side that gets such a rename pours its own mail back (`partOurs`), unless the twin has been renamed with that mail in it. That is one scan of the account, at a rename of a folder that was once merged.

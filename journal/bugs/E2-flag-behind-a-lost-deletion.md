@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, with the simulator.
+- **Found by:** the simulator.
 - **Showed:** simulator seed 410046668. While apart, a sets a flag, is backed up, and expunges. Its log crosses to short of the expunge, and it is put back to the backup. The flag was lost.
   So was a whole message, if it had come while apart, and was copied and expunged after the backup.
 - **Cause:** `Outbox` leaves out the lines of a message that has since been deleted, as the tombstone will follow. The peer still counts their positions as heard, so it skipped them in the backup.

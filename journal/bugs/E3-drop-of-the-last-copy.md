@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, by reading.
+- **Found by:** reading.
 - **Showed:** by reading [K5](K5-copies-by-rank.md)'s rule, and then in the simulator's new act. One side has both copies of a delivery, and drops one. The other hasn't heard of that, and shows both,
   as its client has moved one or renamed a twin. The user deletes the one that was kept. The two deletions cross, and the mail is gone.
 - **Cause:** a drop crossed as a plain deletion, though it is right only while the other copy stays.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, with the simulator.
+- **Found by:** the simulator.
 - **Showed:** simulator seed 510173367, "a move changed what clients see". No client would have: a real move compares the copies, and starts again.
 - **Cause:** home had the copy, and stopped before its verdict had crossed. Its peer then led, and kept the higher UIDVALIDITY of each default folder: the one that it had ready.
 - **Fix:** in an account that a move has brought, a default folder's untouched view gives way to the peer's, as it does to an import's.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, by reading.
+- **Found by:** reading.
 - **Showed:** by reading [K5](K5-copies-by-rank.md)'s rule, and then in a test. Both sides took a delivery, in twins or with a script on one side only, and met over a week later.
 - **Cause:** the rule asked whether each copy was still within the retry window, and not whether they had come within one of each other.
 - **Fix:** two live copies are also one delivery if each side filed one, this side's has yet to be agreed on, and their dates are less than a window apart. So a wrong clock on a linked pair drops no repeat.

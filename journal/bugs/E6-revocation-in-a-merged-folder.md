@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, by reading.
+- **Found by:** reading.
 - **Showed:** by reading [U3](U3-merged-folders.md)'s fix, and then in a test. One side merged two folders of one name, and the link ended before the other heard of it. The owner shut a guest out there,
   in the folder that had given way. That got OK, and the guest read the merged folder for good. So he did after a RENAME of a new folder, if the peer had it but its confirmation was lost.
 - **Cause:** revocations were carried over once, at the merge or the RENAME. A later one stayed with a folder that no longer existed.

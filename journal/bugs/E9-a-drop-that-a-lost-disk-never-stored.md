@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, with the simulator.
+- **Found by:** the simulator.
 - **Showed:** simulator seed 720039955. As in [E3](E3-drop-of-the-last-copy.md), one side dropped a double, while the other showed both and its user deleted the copy that was kept. That deletion crossed,
   and the user's side lost its disk before it had the drop. The mail was gone, even when that disk turned up.
 - **Cause:** only the side that gets a drop rescued the double, and an old disk never judges one.

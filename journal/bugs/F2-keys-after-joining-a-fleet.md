@@ -18,7 +18,7 @@
 - **With an unsalted or changed password** such an account was still sealed, as only its line reaches the fleet, and that said nothing. Now `account restore` writes into the line which removal it has undone (`restored=`).
   The import notes that with the account (`witness/PAIR/restored/`), if it adds it, and a side that has that very removal passes over it (`TestARestoredAccountWithANewPassword...`, `TestOnlyTheLineThatWasRestored...`).
   A line without the field, as an earlier build restores it, is still known by its salted hash.
-- **Third attack:** An outside tester of the fleet's fixes had the sides remember different removals: the account was restored twice, or removed on each side while they were apart. It was sealed as before.
+- **Third attack:** An independent check of the fleet's fixes had the sides remember different removals: the account was restored twice, or removed on each side while they were apart. It was sealed as before.
   A line now keeps a `restored=` for each removal that it has undone, and one for the `account add` that made it, which both sides know (`TestASideKnows...`).
 - **The last case** was a line written in by hand, removed on each side, and restored after the pair had stopped. A restore now [needs the peer](../account-commands-apart.md), so both sides record it.
   A side may still undo its own removal. The other side's then stands, as it would at their meeting ([Q30](Q30-a-rename-undid-a-removal.md)), and the account is sealed until `--reopen` (`TestARemovalThatNoRestoreHasSeenStands...`).

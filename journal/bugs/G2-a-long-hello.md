@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, in measuring a cost.
+- **Found by:** measuring a cost.
 - **Showed:** in measuring [Q3](Q3-a-snapshot-behind-many-starts.md)'s cost. After 40,000 starts of one side, a day of restarts under systemd, the sides had no link after five minutes at 1 Mbit/s. At 128 kbit/s, 5,000 were enough.
 - **Cause:** a hello has an item for each start of either side, and a greeting had at most about 10 s, however long the hello. Q3's fix made that list about half as long again.
 - **Fix:** a side that is alone gives a greeting one more second for each 4 KiB of the longer hello. It serves meanwhile.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, in a test for another bug.
+- **Found by:** a test for another bug.
 - **Showed:** once, on a very busy machine, as a nil pointer in `Status` during `TestAPairHasCaughtUpOnlyOnceTheBacklogsBodiesHaveCrossed`. The monitor asks for the status all the time.
 - **Cause:** it loaded the last link's error twice, and a new link clears that.
 - **Fix:** it loads it once. No other pointer that can be cleared is read in that way.

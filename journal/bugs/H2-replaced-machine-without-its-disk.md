@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, in attacking another fix.
+- **Found by:** attacking another fix.
 - **Showed:** a replaced machine booted with its witness, but with its data disk unmounted. Status said "it has handed over all that it held", though that disk had the only copy of some mail.
 - **Cause:** an empty folder has nothing to hand over, and being replaced hid the advice to mount the disk.
 - **Fix:** status says to keep the disk and mount it, and `handed_over` is false.

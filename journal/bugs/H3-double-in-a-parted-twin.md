@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, with the simulator.
+- **Found by:** the simulator.
 - **Showed:** in the simulator, seed 560035800. Side a poured a delivery out of a twin, and back when it heard that b had renamed that. b's copy of the same delivery had come there meanwhile, so a showed both.
   The user deleted one, b dropped the other as a retry, and the mail was gone.
 - **Cause:** doubles were looked for when a twin was poured, but not when that was undone.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of the commands.
+- **Found by:** an independent check of the commands.
 - **Showed:** a pair had had a meeting with no sound disk. Later one side was restored from before that, or resumed with no mail, and the other got a new machine.
   When the old one booted it handed over nothing, answered IMAP, and took deliveries that never reached the pair.
 - **Cause:** a machine that the pair has no record of was told only if the pair knew of all its gaps. Here each knew of one that the other lacked.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of the commands.
+- **Found by:** an independent check of the commands.
 - **Showed:** a message of no bytes met no query, not even `--every-message`. And `--folder 'inbox*'` left out a folder called `inboxes`.
 - **Cause:** no `--larger` counted as "larger than 0". The pattern's beginning was put in capitals, as a whole name would be.
 - **Fix:** a size counts only if it is given, and a beginning also matches as it is spelt.

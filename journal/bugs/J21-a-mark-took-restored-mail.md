@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of the fix for [T11](T11-a-better-disk-doubled-restored-mail.md), by reading.
+- **Found by:** an independent check of the fix for [T11](T11-a-better-disk-doubled-restored-mail.md), by reading.
 - **Showed:** mail was restored while its original, marked `\Deleted`, was on a lost disk or a side that was away. The original turned up and took the copy's place, with its mark, so the next EXPUNGE undid the restore.
   So did the mark of an earlier restore's copy, and one that a second late disk brought.
 - **Cause:** a deletion is weighed against the stamp of the last restore. The mark was not.

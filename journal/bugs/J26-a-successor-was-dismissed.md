@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of the fixes.
+- **Found by:** an independent check of the fixes.
 - **Showed:** a b that knew of a gap was away when a's machine was lost. A new a was restored from before the gap, and was resumed, or met a repaired b from before it.
   The first b came back, and told a that it was replaced. Side a stopped serving, and the two b's each served alone.
 - **Cause:** any machine from before a gap, but the last one met, was taken for a predecessor, though it may be newer than the gap.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of the fixes.
+- **Found by:** an independent check of the fixes.
 - **Showed:** a's disk was lost while b1 was away, and the pair went on from a backup with b2. Then a was lost again while b2 was away, and a new a met the repaired b1.
   When b2 booted it was told nothing. It answered IMAP and took mail that never reached the pair, whose status was OK.
 - **Cause:** the pair has no record of b2, or of the gap. A linked side answers only a machine that it knows to be replaced.

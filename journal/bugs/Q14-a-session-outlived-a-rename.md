@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, in repeating [the check of the promises](../checks/after-the-third-fixes.md).
+- **Found by:** repeating [the check of the promises](../checks/after-the-third-fixes.md).
 - **Showed:** in run 1022 of the recorder. An account was renamed while the sides were apart, and given a new password as they met. That command said that both sides had followed, but a session on the peer, under the old name and password, was answered for another 0.1 s.
 - **Cause:** a line that has gone from the account file counts for half a second more, as the file may be half written. The history overruled that for a removal, and not for a rename.
 - **Fix:** it does for a rename too.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of accounts and logins.
+- **Found by:** an independent check of accounts and logins.
 - **Showed:** ann was renamed to anne, and then removed or renamed again. A line for anne, with no `key=`, was then written into the files. It was served at once, as an empty mailbox with the old owner's UIDVALIDITY, so UID 1 named two messages.
 - **Cause:** a line was held only against the history of its key, and the earlier owner's key was `ann`.
 - **Fix:** such a line waits for `account add` or `restore`, like that of any removed account, and status says so. The command records the line's key as removed, so that the peer drops it too, and warns if it has any mail.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of accounts and logins.
+- **Found by:** an independent check of accounts and logins.
 - **Showed:** a database with ids had taken over a file's accounts, and then gave one name to somebody new. Both sides held that name. Side b's machine was replaced, with the file from before the database. It took the new id for the old mailbox, and the new person read that.
 - **Cause:** only the line has the id, a line without one takes any, and a side took from its peer only the lines that it lacked.
 - **Fix:** at its first meeting, which comes before its first listing, a side also takes the peer's line in place of one that has no id.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of accounts and logins.
+- **Found by:** an independent check of accounts and logins.
 - **Showed:** an alias was made while side b was down, and the database then lost it. After the meeting side a deferred its mail, and b answered 550.
   So it was with an account whose line was written into a's file in that time, and went missing again.
 - **Cause:** the sides' comparison left lost aliases out, since each notices the loss at its own time. So b never asked for a's line. And only lines were compared, not the names that a side remembers.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of accounts and logins.
+- **Found by:** an independent check of accounts and logins.
 - **Showed:** after `account remove smith+jones@x`, or a rename, its mail got 250 and went to smith@x. The documents say 550.
 - **Cause:** only present names and aliases came before a detail ([F14](F14-plus-in-a-name.md)).
 - **Fix:** so does a name that a command has taken from an account, on a lone pair, in a fleet and at the router. It gets 550.

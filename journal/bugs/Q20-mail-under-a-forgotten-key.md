@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us: the first case by reading [Q11](Q11-mail-for-an-unknown-account.md)'s fix, and the second with [a driver of operator's stories](../checks/attack-operator.md).
+- **Found by:** reading [Q11](Q11-mail-for-an-unknown-account.md)'s fix, and in the second case [a driver of operator's stories](../checks/attack-operator.md).
 - **Showed:** an account was added on b while the sides were apart, and took mail. Then b lost its system disk, and its data folder went into a new machine with a's account file. The mail was on both disks, no account had it, and status said OK.
   The same happened when the sides had two keys for a name, one from a line that no command had touched, and the operator copied the other line over that one, as status advised.
 - **Cause:** a key that neither side knew was noticed only if a late disk or a replaced machine brought its mail. That data folder was sound, so its mail crossed as any does. And a known key was dropped once a command had given its name to another.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, by reading.
+- **Found by:** reading.
 - **Showed:** by reading [O9](O9-right-disks-emptied.md)'s last fix, and then in a test. Both machines went back to snapshots, b started 65 times and later had a new disk, and a's right disk came. It was emptied, and what only it had was lost. With 64 starts it was kept.
 - **Cause:** a disk kept where only its peer's last 64 epochs had ended, and the pair only 256 such ends. The one that gave the snapshot away was older.
 - **Fix:** no end is dropped. A disk already kept every epoch of both sides.

@@ -16,7 +16,7 @@
   and a rightful `--assume` still renumbers nothing (`Test...FailedUnseen`, `TestAFinishedCopy...`). The new pair takes the seal off both disks before the old one drops its copy.
   The first test was replaced: it had faked the failure after a real change of owner, which the new pair had heard of. It now kills all four servers in a real freeze.
 - **Cost of that:** two more facts in each move, and two fields in the record. An earlier build's `--assume` doesn't lift this seal. It is not set while the driver or a side of the new pair runs an earlier build.
-- **Attack:** An outside tester of the fleet's fixes cancelled a move in `freeing` with the last release's command, before the new pair's home had lifted that seal. The command drops `arrived`, so both sides refused the account until `--assume`.
+- **Attack:** An independent check of the fleet's fixes cancelled a move in `freeing` with the last release's command, before the new pair's home had lifted that seal. The command drops `arrived`, so both sides refused the account until `--assume`.
   Home then looked through the record's earlier versions. That went with [101206c's part in fleets](T15-an-upgrade-stopped-a-move.md).
 - **An account that was taken unseen:** a pair owns the account, and is down while `--assume` gives it to another. The directory is then restored to before that, and nobody repeats the `--assume`.
   The pair served its outdated copy. No seal can cure that: its disks and the record are just as if nothing had happened. Only the jump of etcd's revision differs.

@@ -20,7 +20,7 @@
 - **Restored twice:** at first a copy's identity followed from that of the message in the backup, so a copy of a copy, or a rescued one, stayed beside its original.
   Of 30,000 random stories of one message (`TestAnyStory...`), 3,757 ended with two or three, and 28 with none though it had been restored last. The 28, and more that longer runs found, had three causes:
   - A late disk's copy was dropped at once, for an original that the peer had deleted. The peer never had the copy, and so couldn't rescue it. The side that dropped it now does, until the drop is agreed.
-    Without that bound, as an outside tester found, a peer on 101206c, which keeps no stamp, had to delete the original twice.
+    Without that bound, as an independent check found, a peer on 101206c, which keeps no stamp, had to delete the original twice.
   - The identity for a rescued copy was taken by the tombstone of an earlier restore's. The rescue now takes the next.
   - A drop, or the deletion of an earlier restore's copy, passed for a deletion of the last one.
 

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** an outside tester of accounts and names.
+- **Found by:** an independent check of accounts and names.
 - **Showed:** Ann had the alias sales@, and `account add` gave that name to an account on another pair. Mail for it that reached Ann's pair, as from a router with an old copy, got 250 and went to Ann.
   After a removal of sales@ it went to her again.
 - **Cause:** Routers put a name before an alias, but a server knows only its own pair's names. Nothing took the alias out of Ann's record.

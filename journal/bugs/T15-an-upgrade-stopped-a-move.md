@@ -2,7 +2,7 @@
 
 **Gone, with 101206c's part in fleets.**
 
-- **Found by:** an outside tester of the fleet's fixes.
+- **Found by:** an independent check of the fleet's fixes.
 - **Showed:** The account's home on the new pair went from 101206c to the next build during `copying`. The move, or its cancel, then said for ever that the account had changed there. It was served on the old pair, and no mail was lost.
 - **Cause:** 101206c doesn't mark a move's copy as only a copy, nor note when clients or a late disk change one. So what it leaves looks like the account of an owner that a restored directory has forgotten.
 - **Fix:** 101206c was never released, and may no longer be a server, clerk or command of a fleet. Every freeze now sets both seals. What let that build take part is deleted:

@@ -16,6 +16,6 @@
   Each pass now leaves with the copy how far the owner's history had got: the last changes that it had heard of, by epoch. An owner that lacks one of those neither mirrors into the copy nor has it dropped, by a cancel either.
   The move says `has gone back in time`, with the advice above (`Test...WhoseOldPairWasRolledBack`). One lost disk doesn't do that, as a pass reads only what both sides have (`TestAMoveGoesOn...`).
   Format: a new field in INBOX's seal, and in the calls of a move. It needs this build on both sides of the old pair, and on the new one's home.
-- **Attack:** An outside tester of the fleet's fixes found that one lost disk did stop a move for good, with that false advice, if the account had changed while home's peer ran an earlier release.
+- **Attack:** An independent check of the fleet's fixes found that one lost disk did stop a move for good, with that false advice, if the account had changed while home's peer ran an earlier release.
   Such a peer notes no changes by epoch, and a home that is rebuilt has only the peer's record. A pass now names only what both sides have noted (`Test...FromAnUpgradedPeer`).
   So a rollback that loses only changes from before the peer's upgrade still goes unseen. Cost: a busy account's pass asks the peer once more. Format: a new field in an outline.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-- **Found by:** one of us, by reading.
+- **Found by:** reading.
 - **Showed:** by reading. The fixes added tagged fields, which an earlier build passes over, and drops when it next writes the record. Among them are the gaps and marks that keep a last copy ([O1](O1-source-lost-in-a-rebuild.md), [K2](K2-move-on-an-old-disk.md)).
 - **Cause:** the disk format's number was still 4. Only the runbook said not to go back.
 - **Fix:** it is 5. A folder of format 4 is served as it is, and labelled anew before its first client.

@@ -7,7 +7,7 @@ R8 (waits of up to 3.8 s after two silences) and [R11](../bugs/R11-three-uids.md
 Fixes were still arriving, so each run names its commit, and the check was [repeated after the last](#repeated-after-the-last-fixes). That found [V11](../bugs/V11-a-drill-that-replaced-its-clone.md), which lost mail and is fixed, and [V12](../bugs/V12-an-imported-uid-came-back.md), which is open. The 32 cores had a load of 26 to 125. Data was on a tmpfs, or on ext4 over one, but for `make check`'s.
 
 ## What is promised now
-The brief's B1 to B13 stand. The documents add these to D1 to D41. Each now has its row in [test/README.md](../../test/README.md).
+The requirements B1 to B13 stand. The documents add these to D1 to D41. Each now has its row in [test/README.md](../../test/README.md).
 
 | new promise | in a record here? |
 | --- | --- |

@@ -1,7 +1,7 @@
 # The promises, after the last fixes
 
 05353bf is the last of these fixes to change the server. Only documents, one test of an open bug and `packaging/frozen-commit` have changed since.
-One outside tester chose the runs below, one of us started them, and another outsider judged their records.
+The runs below were chosen, and their records judged, independently of the fixes and of each other. We started them ourselves.
 
 The first had made about 80 runs on 90f9672 to 9421e44, at loads of 70 to 230. None lost, doubled or revived mail beyond the documents' limits, or gave one UID to two messages.
 They found B26 and A3. R8, R11, Y4, J14 and N1 broke promises.

@@ -1,6 +1,6 @@
-# Outside testers
+# Independent checks
 
-Fourteen testers, none of whom wrote the code. Each had the requirements, the promises and the known bugs, and showed each find on the unchanged programs, as separate processes, with a control.
+Fourteen checks, none by an author of the code. Each had the requirements, the promises and the known bugs, and showed each find on the unchanged programs, as separate processes, with a control.
 Four took a part each, on 90f9672 and just after. Ten then attacked the fixes. Their scripts are not in the tree.
 
 ## The system
@@ -25,7 +25,7 @@ B11, B12 and J17 could lose mail. [The bugs' pages](../bugs/README.md) have the 
 | T6, T10, F2, T12 to T14, A3 | T6's and T10's could hold up a move or an account beside 101206c. Both were repaired. F2 and T14 had more cases. T15 and A4 are new. |
 | B21 to B26, J19 to J22, Q20 | J19's stalled deliveries, and was repaired. The others held. |
 | A4, X11, and the last repairs of J17, J26 and Q17 | No harm. A4 has one more case. |
-| E13, E14 | No harm, but no tester reached what sets them off. Only the simulator shows them. E15 came too late for any tester. |
+| E13, E14 | No harm, but no check reached what sets them off. Only the simulator shows them. E15 came too late for any check. |
 
 ## Not traced, or not tried
 - Two runs with cuts ended with mail in two folders, which fits H7. One run that hung in its own harness showed one modseq with two sets of flags, while the sides may have been apart.

@@ -65,7 +65,7 @@ No run lost, doubled or misnumbered mail. In the floods, a SELECT missed deliver
 waited or were refused, and a catch-up ended its own link (20123). [Those have been followed up](../waits.md).
 
 ## The check after that
-By another tester, who wrote none of the server, with the same kinds of run, and with some of `flap,flap,reset,stop` (plain) and `reset,stop,reset,kill` (flood). Two plain runs shared
+Another independent check, with the same kinds of run, and with some of `flap,flap,reset,stop` (plain) and `reset,stop,reset,kill` (flood). Two plain runs shared
 8 cores, four each. The seeds lie between 40100 and 90400. The four old ones were run again at each of the first three commits, and broke only `prompt`, and `available` once.
 
 | commit | load | runs | events | faults caused | longest wait | violations |
@@ -82,7 +82,7 @@ By another tester, who wrote none of the server, with the same kinds of run, and
 | | flood, three with seed 60340 | 11 | 2.02 million | 131 | 4.99 s | `prompt` 33, in 7 |
 
 - **A message was lost** (seed 60340), by a rule that was there before these commits. The merge of two folders of one name undid an acknowledged MOVE, and a DELETE of the folder then took the message.
-  [70ce68f fixes that](../numbering.md#a-merge-of-folders-must-not-outrank-a-client), much as the tester proposed. It showed once in 116 floods, so the evidence is `TestMergingTwoFoldersUndoesNoMove`, and not the three clean repeats.
+  [70ce68f fixes that](../numbering.md#a-merge-of-folders-must-not-outrank-a-client), much as the check had proposed. It showed once in 116 floods, so the evidence is `TestMergingTwoFoldersUndoesNoMove`, and not the three clean repeats.
 - **An agreed UID was replaced** (60438, 70124). A side expunged a message apart, and was restored from a backup that held the expunge. As the rebuild began, its peer showed the message under
   a new UID, and it was gone in the end. `Suspect` withdrew the number before the deletion had been handed over. [Fixed since](../old-disks.md#a-rebuild-is-not-a-protocol).
 - **`prompt`.** 603 of the 677 are a look at the whole flooded folder (L7). 58 are other commands, deliveries among them, that met a planned restart's backlog and took 1 to 2.2 s, where 1 s is allowed.
@@ -95,13 +95,13 @@ At 70ce68f **three seeds of a million failed** (91000000 to 91524999, 91600000 t
 | seed | what happened | now |
 | --- | --- | --- |
 | 91377699 | A pair formed while one clock was 1,000 hours ahead. A side lost its disk and was resumed, and took a lower UIDVALIDITY from its own clock. | Fixed: [the witness remembers](../old-disks.md#finding-out). |
-| 91707581 | The simulator blamed a side for what its peer's *next* disk knew. | aa54efe asks the disk that sent the hello. The tester agrees: the hello is all that a side can know. The mutation that it guards is caught in 209 seeds of 10,000, against 213. |
+| 91707581 | The simulator blamed a side for what its peer's *next* disk knew. | aa54efe asks the disk that sent the hello. The independent check agrees: the hello is all that a side can know. The mutation that it guards is caught in 209 seeds of 10,000, against 213. |
 | 92091311 | A MOVE on a lost disk turned up after a rebuild, and beat later ones by a peer whose clock was an hour behind. That peer had never heard of it, so `moves` lets either win. | A false alarm, and [the judge is mended](../simulator.md#what-it-found). |
 
 At aa54efe, whose server is the same, `make mutations` passed and only the other two of that million failed. **The simulator didn't guard the merge of folders:** with the old rule put back, its stricter judge passed 300,000 seeds. [It does now](../simulator.md#the-last-rounds).
 
 ## The check of the last fixes
-By a fifth tester, who wrote none of the server. The history checker is unchanged, but was built to print every violation. The kinds of run are as above, and some floods had `lose-apart,old-disk,lose-apart,rebuild-crash`.
+A fifth independent check. The history checker is unchanged, but was built to print every violation. The kinds of run are as above, and some floods had `lose-apart,old-disk,lose-apart,rebuild-crash`.
 A flood's `--flood`, `--outage` and `--accounts` follow from its seed modulo 4: 150, 20s, 6; 400, 12s, 3; 600, 6s, 2; 300, 10s, 4. The seeds lie between 110100 and 150305.
 Three changes followed 98a488c, for [a failure on separate machines](separate-machines.md#the-check-of-the-last-fixes). The round at a386cb0 was cut short by the second, and that at 0c19389, the final server, was short.
 

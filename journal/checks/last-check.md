@@ -10,7 +10,7 @@ Every run is counted here. None was repeated to make it pass, and seeds that had
 ## What is promised, and what checked it
 | from | promise | checked by |
 | --- | --- | --- |
-| the brief | An acknowledged delivery is never lost, and is on both sides within 60 s. | `kept`, `bytes`, `no-bounce` and `converges` in every record, with bodies read while the link is cut |
+| the requirements | An acknowledged delivery is never lost, and is on both sides within 60 s. | `kept`, `bytes`, `no-bounce` and `converges` in every record, with bodies read while the link is cut |
 | | Each message is there once, and copies that users made are kept. | `once`, `copies` |
 | | A UID never names another message, and new ones lie above all that were shown. | `same-message`, `ascending`, `validity`, `caches` |
 | | A deletion wins, and flags merge one by one. | `deleted`, `moves`, `flags` |
@@ -22,7 +22,7 @@ Every run is counted here. None was repeated to make it pass, and seeds that had
 | [test/README.md](../../test/README.md) | Filtered mail is filed and forwarded once. Moves between accounts lose nothing, and revocations hold. | `twinlab chaos` |
 | | One account or stranger can't take the machine. | `twinlab bench bully` |
 
-Not checked here: a fleet, moves between pairs, imports, backups, POP3, databases of accounts, the operator's commands, pruning, and the brief's sizes.
+Not checked here: a fleet, moves between pairs, imports, backups, POP3, databases of accounts, the operator's commands, pruning, and the required sizes.
 
 ## Two rounds whose records were lost
 This section is second-hand: another checker's records were lost, and we have only what was remembered of them.

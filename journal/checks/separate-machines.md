@@ -3,7 +3,7 @@
 *Written for the first design, whose waits and twelve limits are gone from [the second](../second-design.md).*
 
 `twinlab chaos` runs on one machine, where `kill -9` leaves the page cache and both sides share a clock. These runs used three
-virtual machines, and a power cut that drops whatever was not synced. The tester wrote none of the server.
+virtual machines, and a power cut that drops whatever was not synced. The check was made independently of the server's authors.
 
 ## How to repeat it
 - **Servers:** two, with 4 cores each and the default settings. Data and witness are on an 8 GB ext4 file system that the power cut
@@ -56,13 +56,13 @@ The machines' network ran through tunnels, and their processors may differ by a 
    90 ms. No promise broke, as a rebuilding side isn't healthy. The cause is not known: the capped link or its disk may have been full of bodies.
 
 ## What this doesn't show
-- One attempt at a destroyed server was void, by the tester's mistake: the new machine got a newer build, with another protocol version.
+- One attempt at a destroyed server was void, by a mistake in the set-up: the new machine got a newer build, with another protocol version.
   The sides refused each other and logged why, so nothing was rebuilt, and that record was never checked.
 - Each run was made once, for a few minutes, and only run 3 on two commits. Run 4 has no partition while the disk is lost, and so doesn't try limit L1.
   The power cut never tears a 4 KiB block.
 
 ## A second round, at 6affae3
-Another tester, five trios of machines, and the same load and check. That tester wrote none of the server but two small changes to catching up, 5b4edd7 and b1a580a.
+Another check, five trios of machines, and the same load and check. Its author wrote none of the server but two small changes to catching up, 5b4edd7 and b1a580a.
 
 5. **Power.** Ten cuts in 120 s: four on a, three on b, and three on both.
 6. **Link.** As run 2, without the short pause and the last cut.
@@ -92,7 +92,7 @@ The bulk mail was read back right, except in run 7, where it couldn't be read fr
   [fewer round trips](../leases.md#round-trips), but not in the worst case; see below.
 
 ## A third round, at abcc169 and again at c2c2434
-A third tester, who wrote none of the server. Four trios got the same faults at once, over links of **2 ms**, **80 ms**, 10 ms and 200 Mbit/s (**narrow**), and **40 ms**.
+A third independent check. Four trios got the same faults at once, over links of **2 ms**, **80 ms**, 10 ms and 200 Mbit/s (**narrow**), and **40 ms**.
 The last always had `--flood 150` on its second `drive`. Faults were timed from the heartbeats, and a server that exited would have been restarted; none did exit.
 
 10. **Link and power,** 200 s, bulk mail at 500/s. SIGTERM for 6 s on each side and for 3 s on b; a partition, and one in each single direction; pauses of 6 and 1.7 s; eight power cuts, two of them in a partition.
@@ -102,10 +102,10 @@ The last always had `--flood 150` on its second `drive`. Faults were timed from 
 
 Their 7.9 million events show no lost, doubled or misnumbered mail. At abcc169, runs 10 and 12 broke `prompt` 25 times. Seven of those were a fault of the server's: at 80 ms, commands waited just over a second as a peer returned
 from SIGTERM. Since d63c1bc a side waits only 0.4 s for a peer that has restarted. At c2c2434 there were 7 under `prompt`, 3 under `available` (L7, L10), and 2 under `visible`, [since fixed](../waits.md).
-In run 11, b restarted on its full disk, and waited 16 s for room with its ports closed. Run 13's bulk check failed twice, as the tester's tool counted unacknowledged mail as sent; with retries, all was right.
+In run 11, b restarted on its full disk, and waited 16 s for room with its ports closed. Run 13's bulk check failed twice, as its tool counted unacknowledged mail as sent; with retries, all was right.
 
 ## The check after that
-A fourth tester, who wrote none of the server. Four trios got the same faults and the same link at once, and the clients' machine had only 4 cores. Heartbeats timed the faults, as above.
+A fourth independent check. Four trios got the same faults and the same link at once, and the clients' machine had only 4 cores. Heartbeats timed the faults, as above.
 
 14. **Backlog,** 10 ms and 200 Mbit/s, bulk mail at 1,200/s, a flood on two trios. SIGTERM for 18 s, a power cut of 24 s, a partition of 28 s, four cuts in the catch-ups (two at once), and a pause.
 15. **Disks,** 4 ms, 300/s, one flood. 18 s each at 200 (not declared), 10 and 30 operations a second. Then a filler on a, and on b with a power cut.
@@ -129,7 +129,7 @@ A fourth tester, who wrote none of the server. Four trios got the same faults an
 
 No record shows lost or doubled mail, or one number for two messages. Every trio's bulk mail was read back right, and no server exited.
 
-- **A planned restart still keeps a few commands for 1.0 to 1.5 s** as its backlog crosses, with or without a flood: 18 of those in runs 14 and 17. Three FETCHes in run 14 took 3.6 s with no fault, just as the tester's own read-back began.
+- **A planned restart still keeps a few commands for 1.0 to 1.5 s** as its backlog crosses, with or without a flood: 18 of those in runs 14 and 17. Three FETCHes in run 14 took 3.6 s with no fault, just as the check's own read-back began.
 - **Run 18's** waited behind the rebuild, and then for a peer whose power was cut (L10).
 - **In run 19,** the sound side took up to 14.7 s to list the flooded folder during a rebuild of 31 s, and two other commands 3.0 and 3.3 s. Nearly all the rest came from the slow disk, as did run 15's.
 
@@ -150,7 +150,7 @@ No earlier round had a disk that is too slow to keep up, but not hung. The link 
   which excuses the peer (L10): 40% fewer messages were promoted again, for 160 long waits. It was reverted. Waiting whenever a disk was slow at the last heartbeat was dropped too, as it would delay the link after a plain pause or restart.
 
 ## The check of the last fixes
-A fifth tester, who wrote none of the server. Every machine had 4 cores, and every other trio a flood. A run has the same faults and seeds each time. Runs 14, 16, 17 and 18 follow those above, but for this:
+A fifth independent check. Every machine had 4 cores, and every other trio a flood. A run has the same faults and seeds each time. Runs 14, 16, 17 and 18 follow those above, but for this:
 14 has a SIGTERM of 18 s on each side. 18 upgrades from e1fa69b, also sets the clocks 20 days apart, and has two cuts in the rebuild.
 
 20. **More slow disks,** 4 ms, 300/s. 40 s at 100 operations a second on b (10 in two of the trios). Then 43 s at 30, from 5 s before a partition of 20 s heals.
@@ -187,11 +187,11 @@ No record shows lost or doubled mail, or one number for two messages. Every trio
 - **Run 17: the sides parted with no fault.** A partition of 15 s healed, and b's power was cut 1.5 s later. When b was back, [impatient clients ended three young links in turn](../leases.md#one-impatient-client-ended-three-links), while the heartbeats
   showed a sound network. Some 4 to 7 s after the last fault, both sides served alone: three accounts had stale views and a promotion, as in a break. It is rare. Those faults alone, 24 times each on e1fa69b and 98a488c under a flood, ended no link
   and broke nothing. So we don't know whether it was new, and the clean runs since don't prove the fix. Its test is the evidence, and the first two cuts can still happen.
-  `TestOneImpatientClientEndsOneLink` was narrowed with the rule (0c19389), to a peer that has served alone, as in this run. The tester checked it: it passed 20 times, and failed 20 without the hand-back.
+  `TestOneImpatientClientEndsOneLink` was narrowed with the rule (0c19389), to a peer that has served alone, as in this run. It was checked independently: it passed 20 times, and failed 20 without the hand-back.
   It is not as strict. Its first story, in which neither side had served alone, takes three links again (20 of 20).
 - **Run 21: a restart makes a full link,** though the disk is still slow. Its promotion is cut off, so some messages had three UIDs. Each restart may be called a break, but the check counts faults that overlap as one.
 - **Run 16's waits** came when a's disk, at 50 operations, passed for well after 23 s on a loose link. Three commands for the flooded account then waited 3.2 to 5.0 s behind its join, on the healthy side.
 - **The other waits over 3 s** were behind a backlog or a rebuild, and then for a peer whose power was cut (14, 18; L10), or were looks at the flooded folder (18, 22; L7). The refusal came as a rebuild began.
   The rest of run 14's at 79002ce, 20 of them, took 1.1 to 1.6 s as a side returned from SIGTERM.
 - **What it doesn't show.** Bulk mail shares its connections between the sides, so a slow disk holds back the healthy side's too. At a386cb0 the partition of two trios in run 17 lasted 18 s longer than meant, by their heartbeats.
-  Three attempts have no result: one had no program, run 16 at a386cb0 was given up for the next commit, and the tester started other faults in the middle of a first run 14 at 2e40338.
+  Three attempts have no result: one had no program, run 16 at a386cb0 was given up for the next commit, and other faults were started in the middle of a first run 14 at 2e40338.
