@@ -91,3 +91,16 @@ We have not found the cause, and did not repeat the run on later code.
 
 The target was within 15% of 10 pairs. The two runs of 10 differ by more than that, so they settle nothing. On the same hosts the large fleet is 15% slower: on the line, from one run each.
 Pairs share nothing, so we suspect that 60 busy virtual machines got in each other's way, but did not show it.
+
+## What would limit 6,000 pairs
+Not the mail path: no delivery or login of a known account touches anything that pairs share, but for a `+detail`. The rest is ten times our figures, and was not run.
+
+1. **etcd's size, first.** Thirty million accounts would make a database of 8 to 11 GB, above the 8 GB that etcd advises, and take about
+   25 GB of memory on each member. A member would need two minutes to start, and an import ten or more. So stop at about 3,000 pairs for a directory,
+   and give each further one its own domains and routers.
+2. **The routers.** Each holds every placement: about 8 GB, and over a minute to load without `--cache`. Each hears from every side each second, which would take half a core.
+3. **A cold start of everything.** Servers without copies all read their portions at once. That cost each etcd member 14 CPU-seconds and
+   1.3 GB more memory for 1,200 servers. A restart with the copy reads only changes.
+4. **Mail for unknown names, or with a `+detail`.** Each is a read of etcd. A server or router has at most 256 under way, and treats the rest as if etcd were away.
+
+The directory's steady load is no limit: 3.7 writes a second and 5% of a core for 1,200 servers.

@@ -20,7 +20,7 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [The last check from outside](last-check.md) | The hunt for a stale look, and the whole check again after the last fix. |
 | [The promises, frozen](PROMISES.md) | What 101206c promised. [test/check](../../test/check/README.md) holds a running pair to that list. |
 | Attacks on the fixes for [its bugs](../bugs/README.md) | By others than their authors: [links](attack-leases.md), [IMAP](attack-clients.md), [unsound disks](attack-gaps.md), [late disks](attack-late-disks.md), [storage](attack-storage.md), [names](attack-names.md), [filters](attack-filters.md), [commands](attack-commands.md), [the front ends](attack-front-ends.md), [the fleet](attack-fleet.md), [the link again](attack-link.md), [the merge](attack-merge.md) and [the operator's procedures](attack-operator.md). |
-| [Independent checks](attack-testers.md) | What they found in the system and in its last fixes, two of which were undone. |
+| [Independent checks](attack-testers.md) | None was by the code's author. What they found in the system and in its last fixes, two of which were undone. |
 | [The tests that those changed](changed-tests-last-round.md) | Whether each is as strict as before. |
 | [The promises, after the first fixes](after-the-first-fixes.md) | Every run, the two bugs that they found, and what still breaks. |
 | [The promises, after the second fixes](after-the-second-fixes.md) | The same again, with the scenarios, the simulator and the mutations. |

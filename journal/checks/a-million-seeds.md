@@ -3,7 +3,7 @@
 The release check asks for a million fresh seeds and every mutation. These runs prepared for that: **131,735 fresh seeds, and not the million.**
 
 ## Seeds
-Every run is counted. Each fresh one was stopped for a newer build or for lack of time.
+Every run is counted. Each fresh one was stopped early, some for a newer build.
 
 | commit | from | played | failed |
 | --- | --- | ---: | --- |

@@ -84,7 +84,7 @@ These runs did not aim at the README's other known issues, among them those that
 All six fail on 90f9672 too. E14 and E15 lost mail, and both were in the rules for a delivery that both sides took. At that rate, more seeds would probably find more there.
 
 ## The rest
-- **`make mutations`** on 9421e44 was stopped for want of time, in the 55th of its 76 rows. 51 were caught. Three were not built, as the build cache was trimmed under them. The rare mutations and the other rules were not reached.
+- **`make mutations`** on 9421e44 was stopped early, in the 55th of its 76 rows. 51 were caught. Three were not built, as the build cache was trimmed under them. The rare mutations and the other rules were not reached.
 - **`twinlab bench bully`** on 1100899, on a shared machine: 34 of 38 attacks passed. The others' p99 was 810 ms for logins under `spray` and 244 ms under `botnet`, and for deliveries 156 ms under `pop3-flood` and 119 ms under `sieve-crowd`.
   That is [N3](../bugs/N3-others-miss-their-100-ms.md), though `pop3-flood` had not shown it. Nobody was refused, and no link broke.
 - **The upgrade from 101206c** passed, a few commits before 05353bf, and that from 93975be on it.
