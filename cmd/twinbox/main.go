@@ -19,7 +19,7 @@ type commands struct {
 	Inspect     inspectCommand     `cmd:"" help:"Show an account's folders on both sides, and where renumbered messages went."`
 	Verify      verifyCommand      `cmd:"" help:"Check and compare all mail on both sides, and repair what is damaged."`
 	Loss        lossCommand        `cmd:"" help:"List the mail that is damaged or lost on both sides, or acknowledge its loss."`
-	Quarantine  quarantineCommand  `cmd:"" help:"Decide on mail from a very old disk that its user may have deleted since."`
+	Quarantine  quarantineCommand  `cmd:"" help:"Decide on mail from an old disk that its user may have deleted since."`
 	Resume      resumeCommand      `cmd:"" help:"Make a side with an old or empty disk serve, when its peer is gone for good."`
 	DeclareGone declareGoneCommand `cmd:"" help:"Say that the peer's machine is lost, so that mail which comes until it is replaced keeps its UIDs."`
 	Reinstate   reinstateCommand   `cmd:"" help:"Put a machine that has been replaced back into service."`

@@ -346,3 +346,44 @@ func TestAnEmptySideThatWasResumedAndUsedHandsOverItsMail(t *testing.T) {
 		})
 	}
 }
+
+// Bug K83. Side b remembers eight outages in which side a served, so the snapshot's is no longer among them.
+func TestAnAdmittedSnapshotOfAForgottenOutageShowsNoDeletedMail(t *testing.T) {
+	d := newDrill(t)
+	snapshot := d.spares.A
+	outage := func(subject string) {
+		d.part()
+		awaitStatus(t, d.A, "side a is apart", func(p status.Pair) bool { return !p.Sides[0].Linked })
+		must.Succeed(t, deliver(d.A.LMTP, "first@x", subject))
+		d.imap(d.A, "SELECT INBOX")
+		must.Succeed(t, d.A.Stop())
+		d.Wire.Heal()
+	}
+	d.imap(d.A, "CREATE Work", "SELECT INBOX", "COPY 1 Work") // a delivery's tombstone would last for days
+	outage("two")
+	must.Succeed(t, exec.Command("cp", "-a", d.A.Data, d.A.Witness, snapshot.Dir).Run())
+	kept := strings.Fields("1 2 3 4 5 6 7 8 new one two")
+	d.start(d.A)
+	d.imap(d.B, "SELECT Work", `STORE 1 +FLAGS (\Deleted)`, "EXPUNGE")
+	for _, subject := range kept[:8] {
+		outage(subject)
+		d.start(d.A)
+	}
+	awaitCalm(t, d.Pair)
+	d.A.Kill()
+	start(t, snapshot)
+	must.Succeed(t, deliver(snapshot.LMTP, "first@x", "new")) // which is no use, and needs no quarantine
+	d.awaitRefused(snapshot)
+
+	expect(t, d.B, "admit --yes", 0)
+	awaitStatus(t, snapshot, "it is side a", func(p status.Pair) bool { return p.Sides[0].Linked && p.Sides[0].CaughtUp })
+	for _, s := range []*pair.Server{snapshot, d.B} {
+		d.holds(s, "INBOX", kept...)
+		d.holds(s, "Work")
+	}
+	awaitStatus(t, d.B, "it tells of the quarantine", func(p status.Pair) bool { return p.Sides[1].Quarantines == 1 })
+	expect(t, snapshot, "quarantine release first@x --into Recovered", 0)
+	d.holds(snapshot, "Recovered", "one")
+	d.holds(d.B, "Recovered", "one")
+	expect(t, d.B, "verify", 0)
+}

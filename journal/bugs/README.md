@@ -209,7 +209,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K80](K80-the-judge-kept-a-move-that-a-spare-drops.md) | fixed | the simulator's judge counted on a move that an admitted spare drops |
 | [K81](K81-a-rescued-copys-tombstone-was-taken-for-a-leak.md) | fixed | the simulator took a rescued copy's tombstone for a leak |
 | [K82](K82-the-judge-wanted-a-proposal-from-a-backup.md) | fixed | the simulator's judge wanted a forgotten proposal from a backup |
-| [K83](K83-an-admitted-snapshot-revives-mail.md) | open | admitting a snapshot from an earlier outage brings back deleted mail |
+| [K83](K83-an-admitted-snapshot-revives-mail.md) | fixed | admitting a snapshot from an earlier outage brings back deleted mail |
 | [K84](K84-the-simulator-collected-a-waiting-proposals-body.md) | fixed | the simulator collected the body of a proposal that waited for its turn |
 | [K85](K85-a-blank-name-was-charged.md) | fixed | a name with a blank fact was charged to the quota |
 | [L1](L1-source-behind.md) | fixed | one run against a source that was behind deleted mail for good |

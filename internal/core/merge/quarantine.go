@@ -9,17 +9,13 @@ import (
 
 // Disks of format 4 kept no lasting record of which changes had crossed. If one turns up late, a message of its log that we know
 // nothing of may be the only copy, or may have been deleted long ago. Nothing tells which, so it waits in quarantine for the operator.
+// The same goes for some snapshots that are admitted; see protocol's MayOnlyLagBehind.
 //
 // It waits as a handoff to its own account, which no worker takes. So it is on both disks and in backups, and never expires.
 
 // quarantine returns a late disk's changes, with such mail as handoffs.
 func (a *Account) quarantine(changes []Change) []Change {
-	doubtful := func(ch Change) bool {
-		if !ch.Unrecorded || !ch.NeedsBody() || ch.Message.Folder == 0 {
-			return false
-		}
-		return !a.reflects(&ch) && a.Ledger.Message(ch.Message.ID) == nil
-	}
+	doubtful := func(ch Change) bool { return ch.Unrecorded && a.WouldAdopt(&ch) && ch.Message.Folder != 0 }
 	// With no sound disk all mail is kept. So is that of an account which has left, where no client sees it.
 	if a.Health() != Sound || !slices.ContainsFunc(changes, doubtful) || a.Vacated() {
 		return changes

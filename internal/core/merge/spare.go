@@ -10,10 +10,11 @@ import (
 // A move, a flag, a folder's removal or a script can each do the work of a deletion, so none of those cross.
 
 // MailFrom returns about so many of the messages, as changes with no position, and where to go on from.
-func (a *Account) MailFrom(first mailbox.ID, room int) (mail []Change, next mailbox.ID, more bool) {
+// doubtful has the pair put those that it lacks in quarantine.
+func (a *Account) MailFrom(first mailbox.ID, room int, doubtful bool) (mail []Change, next mailbox.ID, more bool) {
 	messages, next, more := a.Ledger.MessagesFrom(first, room)
 	for _, m := range messages {
-		mail = append(mail, Change{Creates: true, Message: new(m.Message), Elapsed: m.Receipt(a.Self.Age).Elapsed})
+		mail = append(mail, Change{Creates: true, Message: new(m.Message), Elapsed: m.Receipt(a.Self.Age).Elapsed, Unrecorded: doubtful})
 	}
 	return a.onlyMail(mail), next, more
 }
@@ -43,7 +44,7 @@ func (a *Account) WouldAdopt(ch *Change) bool {
 // Adopt takes those messages as our own. They are pinned, as a hand-over that breaks off begins again.
 func (a *Account) Adopt(mail []Change) {
 	before := a.Ledger.Seq
-	for _, ch := range mail {
+	for _, ch := range a.quarantine(mail) {
 		if !a.WouldAdopt(&ch) {
 			continue
 		}

@@ -329,9 +329,19 @@ func (d *Disk) StandBy() { d.Service = StandingBy }
 
 // MayHaveMoreThan reports whether this disk may have mail that is neither in its log nor ever was on host's.
 func (d *Disk) MayHaveMoreThan(host *Disk) bool {
-	late, _ := d.lateBeside(host)
 	ranTwice := slices.Contains(host.PeerEpochs, d.Used.Epoch) // a snapshot with its memory, whose lines the host seems to have heard
-	return late != 0 || ranTwice || d.knowsMoreOf(host) || slices.ContainsFunc(d.Gaps.Known, host.predates)
+	return ranTwice || d.hasAnotherPastThan(host)
+}
+
+func (d *Disk) hasAnotherPastThan(host *Disk) bool {
+	late, _ := d.lateBeside(host)
+	return late != 0 || d.knowsMoreOf(host) || slices.ContainsFunc(d.Gaps.Known, host.predates)
+}
+
+// MayOnlyLagBehind reports whether such mail may as well be what host has deleted. Once it has been restarted, a snapshot
+// with its memory that served clients is like an unused one from an outage of which host has no record.
+func (d *Disk) MayOnlyLagBehind(host *Disk) bool {
+	return d.Used.Epoch != d.Position().Epoch && !d.hasAnotherPastThan(host)
 }
 
 // Yield ends the hand-over of a machine that an operator has admitted. It is now an old disk with nothing to tell, and

@@ -327,3 +327,18 @@ func TestASpareOfAnIdlePairIsRefusedThoughItsOwnPeerWasReplaced(t *testing.T) {
 		})
 	}
 }
+
+// Bug K83.
+func TestASnapshotsMailIsDoubtfulOnlyOnceItHasBeenRestarted(t *testing.T) {
+	f := newFork(t, false)
+	running := snapshot(f.a, f.b1)
+	used(&running)
+	for m, doubtful := range map[*machine]bool{&running: false, f.boot(running): true} {
+		if !m.disk.MayHaveMoreThan(&f.b1.disk) {
+			t.Error("it would hand over only its log")
+		}
+		if m.disk.MayOnlyLagBehind(&f.b1.disk) != doubtful {
+			t.Errorf("restarted=%v: its mail goes to the wrong place", doubtful)
+		}
+	}
+}

@@ -105,7 +105,7 @@ func findCatchingSeed(t *testing.T, promise judge.Promise, recorded uint64) {
 	others := map[judge.Promise]int{}
 	note := func(_ Stats, f *Failure) bool {
 		switch {
-		case f == nil, f.Seed == revivingSeed:
+		case f == nil:
 		case f.Promise != promise:
 			others[f.Promise]++
 		case first == nil || f.Seed < first.Seed:

@@ -3,8 +3,6 @@ package sim
 import (
 	"fmt"
 	"testing"
-
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 func playSeed(t *testing.T, seed uint64) {
@@ -69,13 +67,8 @@ func TestABackupOwesNoProposalThatWasAcknowledgedAfterIt(t *testing.T) { playSee
 // Bug K84. Bodies are collected while a proposal waits for the message before it.
 func TestAProposalThatIsOutOfOrderKeepsItsBody(t *testing.T) { playSeed(t, 3003004363) }
 
-// revivingSeed fails with no rule taken out, so it catches no mutation.
-const revivingSeed = 4013
-
-// Bug K83.
+// Bug K83. The peer has forgotten the snapshot's use, or has never stored it.
 func TestAdmittingASnapshotFromAnEarlierOutageRevivesNoMail(t *testing.T) {
-	if isolate.KnownBug(t, "K83", `seed \d+: deleted mail came back`) {
-		return
-	}
-	playSeed(t, revivingSeed)
+	playSeed(t, 4013)
+	playSeed(t, 3003001903)
 }

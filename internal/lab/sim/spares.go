@@ -29,18 +29,20 @@ func (s *server) admit() {
 	if !s.doubted && s.w.stats["overrides"] == 0 {
 		s.w.fail(Stuck, "%v is turned away, though it was neither rolled back nor resumed", s.side)
 	}
-	all := s.disk.MayHaveMoreThan(&host.disk)
+	all, doubtful := s.disk.MayHaveMoreThan(&host.disk), s.disk.MayOnlyLagBehind(&host.disk)
 	if all {
-		s.log("OFFERS ALL ITS MAIL")
+		s.log("OFFERS ALL ITS MAIL, doubtful=%v", doubtful)
 	}
 	s.disk.StandBy()
 	for _, acc := range s.w.accounts {
 		var mail, tree []merge.Change
 		s.step(acc, func(a *protocol.Account) {
-			if all {
-				mail, _, _ = a.Rules.MailFrom(mailbox.ID{}, math.MaxInt)
-			} else {
+			if !all || doubtful {
 				mail, _ = a.Rules.LoggedMail(a.Ledger.Stored, math.MaxInt)
+			}
+			if all {
+				stored, _, _ := a.Rules.MailFrom(mailbox.ID{}, math.MaxInt, doubtful)
+				mail = append(mail, stored...)
 			}
 		})
 		for _, ch := range mail {

@@ -112,7 +112,11 @@ func (r *Replica) handOverAsSpare(v *peer.Visit, asked *protocol.Disk, told *dis
 	}
 	r.passFence() // no mail may be stored behind the lists that follow
 	accounts, offer := r.store.Dirty, (*account).offerLoggedMail
-	if asked.MayHaveMoreThan(&told.host) {
+	switch {
+	case !asked.MayHaveMoreThan(&told.host):
+	case asked.MayOnlyLagBehind(&told.host):
+		accounts, offer = r.store.Accounts, (*account).offerDoubtfulMail
+	default:
 		accounts, offer = r.store.Accounts, (*account).offerAllMail
 	}
 	err = r.eachAccount(accounts, func(a *account) error { return offer(a, v) })
@@ -200,10 +204,20 @@ func (a *account) offerLoggedMail(v *peer.Visit) error {
 	})
 }
 
-func (a *account) offerAllMail(v *peer.Visit) error {
+func (a *account) offerAllMail(v *peer.Visit) error { return a.offerStoredMail(v, false) }
+
+// offerDoubtfulMail begins with the log, as a line that the host has not heard of needs no quarantine.
+func (a *account) offerDoubtfulMail(v *peer.Visit) error {
+	if err := a.offerLoggedMail(v); err != nil {
+		return err
+	}
+	return a.offerStoredMail(v, true)
+}
+
+func (a *account) offerStoredMail(v *peer.Visit, doubtful bool) error {
 	var next mailbox.ID
 	return a.offerMail(v, func() (mail []merge.Change, more bool) {
-		mail, next, more = a.rules.MailFrom(next, bequestChanges)
+		mail, next, more = a.rules.MailFrom(next, bequestChanges, doubtful)
 		return mail, more
 	})
 }
