@@ -212,6 +212,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K83](K83-an-admitted-snapshot-revives-mail.md) | fixed | admitting a snapshot from an earlier outage brings back deleted mail |
 | [K84](K84-the-simulator-collected-a-waiting-proposals-body.md) | fixed | the simulator collected the body of a proposal that waited for its turn |
 | [K85](K85-a-blank-name-was-charged.md) | fixed | a name with a blank fact was charged to the quota |
+| [K86](K86-a-stale-bid-was-ceded-the-lead.md) | fixed | an account that had bid as stale was ceded the lead, and never joined |
 | [L1](L1-source-behind.md) | fixed | one run against a source that was behind deleted mail for good |
 | [L2](L2-renamed-folder-autoexpunge.md) | fixed | a folder that a client moved to Trash was emptied at once |
 | [L3](L3-accept-removes-a-renamed-account.md) | fixed | following status's first advice removed a renamed account's mailbox |

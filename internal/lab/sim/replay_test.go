@@ -72,3 +72,6 @@ func TestAdmittingASnapshotFromAnEarlierOutageRevivesNoMail(t *testing.T) {
 	playSeed(t, 4013)
 	playSeed(t, 3003001903)
 }
+
+// Bug K86. A new account bids as stale, and the rebuild's end makes it sound before the peer's bid has come.
+func TestAnAccountThatBidAsStaleDoesNotAskForTheLead(t *testing.T) { playSeed(t, 3200027342) }
