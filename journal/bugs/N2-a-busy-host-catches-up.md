@@ -43,3 +43,13 @@ The waits include the polls that time the lag. The longest session includes thos
 - **So the target is not met.** All twenty waits of that run were one server's, which stalled for 4 s and kept its link. That is not traced, and the disk was shared with other work.
   It was as long as two pauses, so we forced the signal on again, on that disk and with that mail: four pairs then had no long wait.
 - **Left:** an offer that a crowded side has already taken arrives at its peer's pace. A rebuild pauses only if there is a backlog too. The 600 pairs were not run again.
+
+## A whole host
+`twinlab bench fleet --pairs 20 --crowd 4 --duration 150s --mean 16384 --roaming 1`, with `GOMAXPROCS=4`: twenty servers on four cores, and their peers and the lab on seven more. The stores were in memory, so no disk was crowded.
+These are all the runs, in order. Every answer was right, and nothing was refused.
+
+| | waits over 3 s | the longest session, s | session p99, s | safe, s |
+| --- | --- | --- | --- | --- |
+| 704eb57a | 0 | 1.9 | 0.29 | 8.6 |
+| 50b7ed17 | **13** | 4.1 | 1.50 | 15.5 |
+| 704eb57a | 0 | 1.9 | 0.38 | 8.6 |

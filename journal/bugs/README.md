@@ -42,6 +42,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [B26](B26-first-mail-without-the-script.md) | fixed | a side that started on an old disk took its first mail without the user's script |
 | [B30](B30-status-hid-an-unserved-account.md) | fixed | status did not name an account that an import had left unserved |
 | [B70](B70-a-compacted-shelf-hid-a-log.md) | fixed | a compacted shelf made a recovery without the manifest pass over a log |
+| [B80](B80-quoted-strings-were-read-byte-by-byte.md) | fixed | long quoted strings kept the server busy after their senders had gone |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
 | [C10](C10-status-showed-the-unknown-as-well.md) | fixed | the console and status showed what they did not know as well |
@@ -148,6 +149,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [I34](I34-more-charsets.md) | fixed | SEARCH and Sieve missed text in some more charsets |
 | [I35](I35-dovecots-other-fields.md) | fixed | some of Dovecot's quota and login fields were passed over |
 | [I36](I36-sent-in-other-languages.md) | fixed | a stranger could file mail in a Sent folder of another language |
+| [I40](I40-a-domain-was-changed-one-edit-at-a-time.md) | fixed | `account set`, `lock` and `unlock` took minutes for a domain |
+| [I41](I41-a-restore-added-one-message-at-a-time.md) | fixed | `restore account` added one message at a time |
+| [I42](I42-acl-remove-failed-at-the-users-own-account.md) | fixed | `acl remove -A` failed at the user's own account |
+| [I43](I43-subscribe-read-every-folder.md) | fixed | each SUBSCRIBE read and sorted every folder |
 | [J1](J1-two-exports-at-once.md) | fixed | two runs of `export --all` left an account short, and marked it whole |
 | [J2](J2-two-restores-at-once.md) | fixed | two runs of `restore account` at once doubled every message |
 | [J3](J3-conditions-passed-over.md) | fixed | `twinbox mail` passed over some conditions, and expunged more than they name |
