@@ -1,9 +1,50 @@
 # Where the main job stands
 
-[Batches](joining-in-batches.md), [the watermark](watermark.md) and [snapshots](snapshots.md) were each built on a few busy cores. These are their runs on 32 quiet ones, in turn, with every answer checked.
-The latest runs are in [the manual](../docs/performance.md), and the earlier ones at the end of this page.
+The final figures are of 63cefe7b, on 32 quiet cores, with every answer checked. Only fixes went into 1.1.0 after it. [The manual](../docs/performance.md) has each run and its command.
+This page sets them beside the roofline and the earlier versions, and then has the runs that led there, oldest first.
 
-## What each gave
+## Beside 1.0.0 and the first version
+Medians of three, but for our one full-size run. 1.0.0 is 50b7ed17, and took turns with 63cefe7b. A figure in brackets is from another day: [f37f24b's](earlier-runs.md) in 1.0.0's column, and [ad5b61a's](first-design-catch-up.md).
+
+| | ad5b61a | 1.0.0 | 63cefe7b | over 1.0.0 | must |
+| --- | --- | --- | --- | --- | --- |
+| `split --full`: current, s | as safe | (39.5) | 21.7 | **0.55**; 0.56 of the 39 s that the must names | 0.55 |
+| safe, s | (71.9) | (46.9) | 32.9 | 0.70 | |
+| CPU for each message, ms | | (1.03) | 0.64 | **0.62** | 0.6 |
+| ack p99, ms | (13,919) | (165) | **110** | | 100 |
+| open p99, ms | (780) | (76) | **102** | | 100 |
+| memory, MiB | (1,038) | (1,302) | 1,410 | **1.08** | 1 |
+| a quarter of it: current, s | | 8.92 | 4.56 | 0.51 | 0.55 |
+| safe, s | | 10.5 | 5.88 | 0.56 | |
+| CPU for each message, ms | | 0.917 | 0.503 | 0.55 | 0.6 |
+| STORE on 50,000, s | | 1.33 | 1.40 | **1.05**, within 1.0.0's range | 1 |
+
+## Beside the roofline
+The review of 50b7ed17 timed each part alone. A message of 33 KB takes 98 µs to encode, 47 for TLS at both ends and 53 to verify. An account of `split` needs its bodies, and 130 µs in `core`.
+
+| | floor | 1.0.0 | 63cefe7b | over the floor |
+| --- | --- | --- | --- | --- |
+| `split --full`, until safe: a plain copy in the same run, s | 33.1 | | 32.9 | 1.0 |
+| the same, by the best rate of the review's disk, s | 21 | | 32.9 | 1.6 |
+| an account of `split`, at a quarter size: CPU, µs | 310 | 2,110 | 1,150 | 3.7 |
+| the same at full size | 310 | | 1,460 | 4.7 |
+| the whole day, until safe: a plain copy of its bodies alone, s | 2.4 | | 33.1 | 14 |
+| a delivery: CPU, µs | 220 | 1,120 | 1,040 | 4.7 |
+| STORE on 50,000: CPU for each message, µs | 6 | 59 | 67 | 11 |
+
+## What is left
+- **Large mail crosses as fast as a plain copy. All else is bound by CPU**, at four times its floor or more.
+- **The quarter size flatters us.** It meets every must, and the full size misses five, each by a tenth or less. A message costs 27% more CPU there. We have not profiled that.
+- **Opens pay for the quicker catch-up:** their p99 is 83 ms, where 1.0.0's is 51.
+- **Steady load gained under a tenth**, and the two builds' ranges touch.
+- **EXPUNGE of 50,000 has become slower:** 2.01 s against 1.68, on 8.0 CPU seconds against 5.9. MOVE takes a fifth more CPU. Neither is traced.
+- **The failover is no quicker than at 03097b4c**, which took turns with 3ff667fc: 99% were back in 4.90; 5.50; 5.16 s, ack p99 was 40; 25; 48 ms, and a first listing took 2.29; 1.21; 1.01 times a repeat.
+- **Neither rival finished `wide` at 20,000 mailboxes in the time that we gave it.** Dovecot was being checked when its 240 s ran out.
+  Cyrus had sent 170 MiB of 1,820 after 280 s, set-up included. Its top rate is about that of the live mail, 500 a second.
+
+## The first steps
+[Batches](joining-in-batches.md), [the watermark](watermark.md) and [snapshots](snapshots.md) were each built on a few busy cores. These are their runs on 32 quiet ones, in turn.
+
 | | until current | until safe | CPU |
 | --- | --- | --- | --- |
 | batches alone, over 50b7ed17: `split`, 50,000 mailboxes, 2 KiB | 0.64 | 0.64 | 0.65 |
@@ -55,7 +96,7 @@ The first series looked like a regression, so we ran the second. We put the diff
   Goroutines do queue in `Side.ReadClocks` then. We left that, as they would otherwise queue for a core.
 - **Steady load on a fast disk is no better than 1.0.0's.** A delivery takes as many steps and link messages as it did.
 
-## The runs before those
+## Superseded runs: batches, the watermark and snapshots
 `catchup --shape split --mailboxes 100000 --messages 225000`, a quarter of a six-hour partition, in turn on 32 reserved cores. No answer was wrong. The host was noisy in the first runs.
 
 | | target | a17a5815 | 1.0.0 |
@@ -93,3 +134,103 @@ A million small messages:
 | the new side: ack p99, ms | | 437; 388; 337 | 59; 46; 52 |
 | the new side: open p99, ms | | 640; 565; 645 | 113; 129; 116 |
 | the new side: memory, MiB | | 877; 831; 817 | 626; 617; 614 |
+
+## Superseded runs: the manual before the final figures
+`catchup --shape split --mailboxes 100000 --messages 225000`, a quarter of a six-hour partition, on 32 reserved cores. No answer was wrong.
+The two columns are from different series.
+
+| | target | 18870e8b | 1.0.0 |
+| --- | --- | --- | --- |
+| current: every mailbox right, s | 0.55 times 1.0.0 | **6.2†; 5.2**; 5.0 | 9.7†; 9.2; 12.3† |
+| safe: all on both disks, s | | 7.2; 6.1; 6.1 | 14.5; 10.2; 16.7 |
+| that, over the time of a plain copy | 1.3 | 1.15; 1.00; 1.10 | 2.74; 1.99; 2.53 |
+| CPU for each message, ms | 0.6 times 1.0.0 | **0.61; 0.56; 0.55** | 1.04; 0.90; 1.04 |
+| live ack p99, ms | 100 | **122**; 87; 89 | 164; 64; 197 |
+| opening a mailbox p99, ms | 100 | **110**; 93; 84 | 94; 50; 159 |
+| opens that lacked some backlog, [as when the sides are still linking](bugs/N11-a-stale-open-and-a-redirect-sent-twice.md) | | 1; 1; 0 | 0; 0; 0 |
+| memory, MiB | as 1.0.0 | 772; 749; 773 | 810; 732; 820 |
+
+The ratios to 1.0.0 are judged by its quiet run. Three smaller shapes ran at b5485aa2, in turn with 1.0.0:
+
+| | target | `deep`: 112,500 messages in 625 mailboxes | `rebuild`: 56,000 in 25,000 | `rebuild --mean 180000`: 25,000 in 500 |
+| --- | --- | --- | --- | --- |
+| current, s | | 1.4; 1.3†; 1.3 | 1.5; 1.4†; 1.5 | 0.4; 2.0†; 0.3 |
+| safe, s | | 3.8; 3.5; 3.6 | 2.1; 2.2; 2.0 | 4.2; 8.9; 4.3 |
+| the same for 1.0.0 | | 16.4†; 4.5; 7.0† | 5.7†; 4.4; 6.6† | 12.4†; 4.8; 7.5† |
+| safe, over a plain copy | 1.3; 1.4; 1.4 | 1.24; 1.23; 1.19 | 1.37; **1.41**; 1.22 | 1.19; **1.48**; 1.15 |
+| the pair's CPU, s | | 35; 32; 33 | 26; 24; 24 | 22; 48; 22 |
+| the same for 1.0.0 | | 108; 47; 65 | 78; 68; 80 | 57; 26; 39 |
+| live ack p99, ms | 100 | 72; 74; 80 | **140; 107; 107** | **135; 644; 169** |
+| opening a mailbox p99, ms | 100 | **137; 196; 133** | 62; 48; 62 | 82; **846**; 47 |
+
+### At full size, before 1.0.0
+900,000 messages (28 GiB, stored as 19), under 500 live deliveries and 50 opened mailboxes a second. Both servers shared one disk and 32 reserved cores.
+Each run ended with the link cut, both servers killed, and every message read back from each side alone. None was wrong. Each column is one run.
+
+| | target | `split`: a partition, 400,000 mailboxes | `wide`: an outage, 400,000 | `deep`: 5,000 | `rebuild`: an empty disk |
+| --- | --- | --- | --- | --- | --- |
+| build | | 05353bf | 0befe43 | 0befe43 | 0befe43 |
+| safe: all on both disks, s | | 49.1 | 50 | 39.4 | 83.3 |
+| that, over the time of a plain copy | 1.3 | | | 1.10 | **2.69** |
+| current: every mailbox right, s | 15 | **45.7** | **40** | 12.7 | **81.9** |
+| live ack p99, ms | 30 | **207** | | **117** | **87** |
+| opening a mailbox p99, ms | 100 | 78 | | **498** | **182** |
+| memory, MiB | 1,024 | **1,419** | | 841 | **1,089** |
+
+- In `split`, one open lacked some of its backlog, as [one that begins while the sides are still linking](bugs/N11-a-stale-open-and-a-redirect-sent-twice.md) can. At f37f24b that row took **1.49; 1.68; 1.53** times as long as a plain copy, and 1.03; 1.03; 1.01 CPU seconds per 1,000 messages.
+- In `wide` at half size (f37f24b), the p99 was **416; 59; 73** ms for acks, and **401; 228; 316** for opens. In a trial, nearly all slow opens were the first logins after the start, which wait while the sides compare so long an account file.
+
+[The journal](joins-first.md) has the profiles.
+
+### A fifth of a working day, with clients attached
+`catchup --shape day --mailboxes 20000 --depth 10 --mean 2048 --sessions 10000 --commands 10000 --round-trip 20ms`: a million changes, on 32 reserved cores. No answer was wrong.
+
+| | target | `day`: an outage | `day-split`: a partition |
+| --- | --- | --- | --- |
+| build | | just before a17a5815 | f5e73e72 |
+| current, s | | 7.2; 6.9; 7.1 | 11.0; 10.3; 10.3 |
+| safe, s | | 9.5; 8.8; 8.9 | 11.9; 10.5; 11.0 |
+| CPU for each change, ms | | 0.19; 0.17; 0.17 | 0.28; 0.25; 0.26 |
+| live ack p99, ms | | 623; 360; 767 | 528; 331; 368 |
+| longest command, s | 3 | 2.3; 2.0; 2.0 | **5.3; 3.6; 4.3** |
+| longest login and SELECT on the other side, s | 3 | **3.8; 3.6; 3.4** | **5.0; 4.1; 4.5** |
+
+The whole day (`--full --depth 10 --mean 2048 --round-trip 20ms`: five million changes and 15,000 sessions) ran once, at 7fff0635. It was current in 37.8 s and safe in 38.7, on 2.8 GiB.
+The longest command of an attached session took 2.7 s. The longest login and SELECT on the other side took **7.5 s**, and the longest open with its listing **7.9 s**.
+
+### Steady load
+`twinlab bench steady --connections 64 --mailboxes 2000`, on reserved machines of 32 cores. Every answer was right.
+Dovecot's runs took turns with f0f5c0f's. The later builds ran by themselves, with `--duration 8s`.
+
+| | target | Twinbox | build | Dovecot | verdict |
+| --- | --- | --- | --- | --- | --- |
+| replicated a second | 8 times Dovecot | 8,061; 7,738; 8,360 | 1100899 | 1,915; 1,435; 1,570 | **missed**: 4 to 6 times |
+| CPU seconds per 1,000 | a tenth of Dovecot | 1.15; 1.23; 1.12 | c1ec0dc | 6.84; 7.32; 7.72 | **missed**: about a sixth |
+| ack p99, ms | | 14.0; 14.3; 13.0 | 1100899 | 136; 122; 142 | |
+
+Against the last release, in turn, on a host that was noisy in all runs but 1.0.0's second:
+
+| | target | e5151403 | 1.0.0 |
+| --- | --- | --- | --- |
+| replicated a second | 1.3 times 1.0.0 | **7,637; 7,113; 5,674** | 6,838; 8,935; 6,935 |
+| CPU seconds per 1,000 | 0.75 times | **1.20; 1.16; 1.21** | 1.27; 1.03; 1.24 |
+| with syncs of 10 ms: replicated a second | | 1,958; 1,964; 1,904 | 1,131; 1,177; 1,159 |
+| their ack p50, ms | 45 | 33; 33; 33 | 57; 54; 55 |
+| their ack p99, ms | | 62; 61; 67 | 97; 86; 87 |
+| `bench flags` with such syncs: STORE p50, ms | 55 | 33; 34; 34 | 78; 72; 75 |
+
+[The journal](steady-load.md) says why, and how the syncs were slowed.
+
+### A failover
+`herd --sessions 19000 --cores 8`, with eight reserved cores for each side.
+
+| | target | | build |
+| --- | --- | --- | --- |
+| a side is killed, with Argon2: 99% are back, s | 15 | 5.3; 4.6; 4.7 | a17a5815 |
+| meanwhile, after the lease, ack p99, ms | 100 | 36; 61; 22 | a17a5815 |
+| the first listing afterwards, over a repeat | 5 | 2.9; 2.8; 2.6 | a17a5815 |
+| a planned restart, with plain passwords: longest wait of a delivery, ms | 250 | **460**; 31; 44 | just before b0575241 |
+| both restart, with Argon2: logins a second | | 141; 154; 143 | c41549c2 |
+| that, of what the cores can hash, % | 80 | **77**; 81; 81 | c41549c2 |
+
+In the run of 460 ms, the lab itself was 245 ms late.
