@@ -2,7 +2,7 @@
 
 **Fixed.** No mail was lost.
 
-- **Found by:** seed 4013 of the simulator, in [a run of the mutations](../checks/a-million-seeds.md). It fails at 03097b4c too. Real processes did the same. 50b7ed17 has no refusal and no `admit`.
+- **Found by:** seed 4013 of the simulator, in [a run of the mutations](../checks/a-million-seeds.md). It fails at 03097b4c too. Real processes did the same. 50b7ed17, which refuses nobody, rebuilt that snapshot and brought nothing back.
 - **Showed:** side b's machine was copied while it served clients alone. It served alone in eight more outages, and users deleted mail. It was then rolled back with its witness,
   refused before any client had used it, and admitted. Three deleted messages came back.
 - **Cause:** the snapshot has a use on record, and its peer remembers only the last eight (`maxUses`), so it takes that one for new. A new use in a run that the peer has linked with

@@ -218,6 +218,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K84](K84-the-simulator-collected-a-waiting-proposals-body.md) | fixed | the simulator collected the body of a proposal that waited for its turn |
 | [K85](K85-a-blank-name-was-charged.md) | fixed | a name with a blank fact was charged to the quota |
 | [K86](K86-a-stale-bid-was-ceded-the-lead.md) | fixed | an account that had bid as stale was ceded the lead, and never joined |
+| [K87](K87-a-resumed-side-keeps-tombstones.md) | a limit | a resumed side keeps some tombstones for good |
+| [K88](K88-an-admitted-machine-trusts-an-old-copy.md) | open | a machine that has just been admitted takes an old copy of its peer for sound |
 | [L1](L1-source-behind.md) | fixed | one run against a source that was behind deleted mail for good |
 | [L2](L2-renamed-folder-autoexpunge.md) | fixed | a folder that a client moved to Trash was emptied at once |
 | [L3](L3-accept-removes-a-renamed-account.md) | fixed | following status's first advice removed a renamed account's mailbox |

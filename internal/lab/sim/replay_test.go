@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 func playSeed(t *testing.T, seed uint64) {
@@ -75,3 +77,11 @@ func TestAdmittingASnapshotFromAnEarlierOutageRevivesNoMail(t *testing.T) {
 
 // Bug K86. A new account bids as stale, and the rebuild's end makes it sound before the peer's bid has come.
 func TestAnAccountThatBidAsStaleDoesNotAskForTheLead(t *testing.T) { playSeed(t, 3200027342) }
+
+// Bug K88.
+func TestAnAdmittedMachineNoticesThatItsHostIsOld(t *testing.T) {
+	if isolate.KnownBug(t, "K88", `seed \d+: an old disk went unnoticed`) {
+		return
+	}
+	playSeed(t, 3300136162)
+}
