@@ -56,3 +56,4 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [A dense pair under long load](dense-pair.md) | 100,000 accounts and 15,000 sessions through kills, cuts and a rebuild, with memory and open files over time. |
 | [An attack on the last changes to storage](attack-stored-changes.md) | Bound pages, the loader, unpacking in C and trusted packs all held. Three changes to backups were taken out. |
 | [Each feature at two sizes](sizes.md) | Time and CPU through each interface, at a usual size and at ten times that, and the gaps that are left. |
+| [The promises, at release 1.1.0](release-1.1.md) | Every run, promise by promise; upgrades and old backups; what is promised less; and the last changed tests. |
