@@ -4,7 +4,8 @@ The final figures are of 63cefe7b, on 32 quiet cores, with every answer checked.
 This page sets them beside the roofline and the earlier versions, and then has the runs that led there, oldest first.
 
 ## Beside 1.0.0 and the first version
-Medians of three, but for our one full-size run. 1.0.0 is 50b7ed17, and took turns with 63cefe7b. A figure in brackets is from another day: [f37f24b's](earlier-runs.md) in 1.0.0's column, and [ad5b61a's](first-design-catch-up.md).
+Medians of three, but for our one full-size run and where a row says so. 1.0.0 is 50b7ed17, and took turns with 63cefe7b. A figure in brackets is from another day: [f37f24b's](earlier-runs.md) in 1.0.0's column, and [ad5b61a's](first-design-catch-up.md).
+† marks [a host](#a-series-on-a-noisy-host) that kept the virtual processors waiting for over 100 s in each run, so those figures understate ad5b61a.
 
 | | ad5b61a | 1.0.0 | 63cefe7b | over 1.0.0 | must |
 | --- | --- | --- | --- | --- | --- |
@@ -17,6 +18,16 @@ Medians of three, but for our one full-size run. 1.0.0 is 50b7ed17, and took tur
 | a quarter of it: current, s | | 8.92 | 4.56 | 0.51 | 0.55 |
 | safe, s | | 10.5 | 5.88 | 0.56 | |
 | CPU for each message, ms | | 0.917 | 0.503 | 0.55 | 0.6 |
+| `wide`, 20,000 mailboxes: safe, s | ([3.91](baseline.md)); 7.14† | 1.98 | 1.99 | 1.01 | |
+| current, s | as safe | 1.66 | 1.30 | 0.78 | |
+| CPU for each message, ms | 1.54† | 0.689 | 0.431 | 0.63 | |
+| ack p99, ms | 3,236† | 97 | 44 | | 100 |
+| a fifth of the day, one run: safe, s | | 18.9 | 4.70 | 0.25 | 0.55 |
+| CPU for each change, ms | | 0.278 | 0.094 | 0.34 | 0.55 |
+| rebuilding four million, one run: safe, s | | 68.9 | 14.6 | **0.21** | 0.2 at ten million |
+| CPU, s | | 1,274 | 178 | 0.14 | the same |
+| steady, 64 connections: a second | 4,599† | 7,868 | 8,586 | **1.09** | 1.3 |
+| CPU for each message, ms | 1.49† | 1.12 | 1.04 | **0.93** | 0.75 |
 | STORE on 50,000, s | | 1.33 | 1.40 | **1.05**, within 1.0.0's range | 1 |
 
 ## Beside the roofline
@@ -31,9 +42,11 @@ The review of 50b7ed17 timed each part alone. A message of 33 KB takes 98 µs to
 | the whole day, until safe: a plain copy of its bodies alone, s | 2.4 | | 33.1 | 14 |
 | a delivery: CPU, µs | 220 | 1,120 | 1,040 | 4.7 |
 | STORE on 50,000: CPU for each message, µs | 6 | 59 | 67 | 11 |
+| `rebuild` of small accounts: CPU for each, µs | 190 | | 880 | 4.6 |
+| rebuilding four million small messages: CPU for each, µs | 3.7 | 319 | 45 | 12 |
 
 ## What is left
-- **Large mail crosses as fast as a plain copy. All else is bound by CPU**, at four times its floor or more.
+- **`split` and large mail cross as fast as a plain copy.** CPU is still about four times its floor, and twelve for small messages. The small `wide` is no sooner safe than in 1.0.0.
 - **The quarter size flatters us.** It meets every must, and the full size misses five, each by a tenth or less. A message costs 27% more CPU there. We have not profiled that.
 - **Opens pay for the quicker catch-up:** their p99 is 83 ms, where 1.0.0's is 51.
 - **Steady load gained under a tenth**, and the two builds' ranges touch.
@@ -41,6 +54,28 @@ The review of 50b7ed17 timed each part alone. A message of 33 KB takes 98 µs to
 - **The failover is no quicker than at 03097b4c**, which took turns with 3ff667fc: 99% were back in 4.90; 5.50; 5.16 s, ack p99 was 40; 25; 48 ms, and a first listing took 2.29; 1.21; 1.01 times a repeat.
 - **Neither rival finished `wide` at 20,000 mailboxes in the time that we gave it.** Dovecot was being checked when its 240 s ran out.
   Cyrus had sent 170 MiB of 1,820 after 280 s, set-up included. Its top rate is about that of the live mail, 500 a second.
+- **Not run on the final build:** ten million messages, `wide` and `deep` at full size, `day-split`, slow syncs, a long or narrow link, a planned restart, searches and the off-site copy. Nor was 1.0.0 run at full size.
+
+## A series on a noisy host
+One series met a host that kept the processors waiting for 120 to 960 s in each run. It has our only new figures of ad5b61a, and the manual's small catch-up beside Dovecot.
+
+| ad5b61a | |
+| --- | --- |
+| `wide`, 20,000 mailboxes: safe, s | 4.90†; 7.80†; 7.14† |
+| CPU for each message, ms | 1.02; 1.54; 1.59 |
+| ack p99, ms | 723; 3,694; 3,236 |
+| steady, 64 connections: a second | 5,871†; 4,580†; 4,599† |
+| CPU for each message, ms | 1.28; 1.49; 1.49 |
+
+These runs of 63cefe7b were in that series. We ran them again on a quiet host, and the manual has those.
+
+| | safe, s | over a plain copy | ack p99, ms | open p99, ms | its check |
+| --- | --- | --- | --- | --- | --- |
+| `deep` | 5.34† | **1.80** | **192** | **746** | right |
+| `rebuild` | 4.76† | **1.93** | **472** | **510** | cut short by our time limit |
+| `rebuild --mean 180000` | no figures | | | | likewise |
+
+The series ended with a backup, by when the host was quiet, and the time limit cut that short too. It took **1.76** times a plain copy, and its restore 0.97. The next backup's restore took **1.59**, and 1.02 in the manual's run.
 
 ## The first steps
 [Batches](joining-in-batches.md), [the watermark](watermark.md) and [snapshots](snapshots.md) were each built on a few busy cores. These are their runs on 32 quiet ones, in turn.
@@ -197,6 +232,31 @@ Each run ended with the link cut, both servers killed, and every message read ba
 
 The whole day (`--full --depth 10 --mean 2048 --round-trip 20ms`: five million changes and 15,000 sessions) ran once, at 7fff0635. It was current in 37.8 s and safe in 38.7, on 2.8 GiB.
 The longest command of an attached session took 2.7 s. The longest login and SELECT on the other side took **7.5 s**, and the longest open with its listing **7.9 s**.
+
+### Rebuilding a lost disk
+`old --stores old --rows rebuild --uneven --large 100000 --messages 1000000 --deep 20`: a million small messages, cold, with live deliveries and readers, in turn on 32 reserved cores. No answer was wrong.
+The targets for time and CPU are set for ten million, which has had only [a trial on a few busy cores](shelves.md).
+
+| | target | b5485aa2 | 1.0.0 |
+| --- | --- | --- | --- |
+| safe, s | a fifth of 1.0.0 | **4.6; 6.2†; 3.8** | 11.5†; 11.4; 11.0† |
+| the pair's CPU, s | a fifth of 1.0.0 | **58; 73; 51** | 176; 177; 172 |
+| metadata written, over its size | 3 | 1.7; 1.7; 1.7 | 6.1; 6.6; 6.3 |
+| the sound side: ack p99, ms | 100 | **104; 138**; 96 | 83; 81; 89 |
+| the sound side: open p99, ms | 100 | **120; 229; 130** | 184; 116; 176 |
+| the new side: opening an account of 10,000, p99, ms | 2,000 | 331; 1,268; 349 | 1,361; 1,251; 1,234 |
+| the new side: ack p99, ms | | 112; 338; 105 | 67; 72; 48 |
+| the new side: open p99, ms | | 266; 797; 173 | 130; 130; 137 |
+| the new side: memory, MiB | | 743; 842; 719 | 605; 605; 620 |
+
+### Backups
+`old --stores old --rows backup --messages 40000 --large 4000 --mailboxes 200 --old-mean 67000`: 2.1 GiB, in turn on 32 reserved cores. Each run was stopped after a minute, so its last checks did not run.
+
+| | target | c896aef3 | 294e0dbc |
+| --- | --- | --- | --- |
+| a first backup, over a plain copy | 1.5 | **1.53; 1.63; 1.81** | 9.4; 8.0; 7.3† |
+| its restore, over a plain copy | 1.5 | 0.87; 1.01; 1.20 | 5.5; 2.6; 1.7 |
+| read after 1% has changed, % of the first | 10 | 2.0; 1.6; 1.8 | 54, in the one run that got so far |
 
 ### Steady load
 `twinlab bench steady --connections 64 --mailboxes 2000`, on reserved machines of 32 cores. Every answer was right.
