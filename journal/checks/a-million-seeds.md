@@ -1,9 +1,9 @@
 # A million seeds
 
-The release check asks for a million fresh seeds and every mutation. These runs prepared for that: **131,735 fresh seeds, and not the million.**
+The release check asks for a million fresh seeds and every mutation. **We played 581,735, and not the million. 320,000 were of the release's rules (97a61bdb), and 11 of those fail.**
 
 ## Seeds
-Every run is counted. Each fresh one was stopped early, some for a newer build.
+Every run is counted. Each fresh one was stopped early, some for a newer build. The last three were counted in whole lots of 10,000.
 
 | commit | from | played | failed |
 | --- | --- | ---: | --- |
@@ -13,8 +13,11 @@ Every run is counted. Each fresh one was stopped early, some for a newer build.
 | cb051fab | 3002000001 | 27,745 | 3002021725 |
 | cb051fab | 3003000001 | 25,658 | 3003001903, 3003004363 |
 | 63cefe7b | 3004000001 | 28,636 | none |
+| 63c44807, stopped for K85's fix | 3100000001 | 30,000 | none |
+| 6805164b, stopped for K83's and K86's | 3200000001 | 100,000 | 3200027342 |
+| 97a61bdb | 3300000001 | 320,000 | [eleven](#the-seeds-that-fail-in-the-release) |
 
-All nine fail at 03097b4c too. Five were faults of the simulator, and four still fail:
+The first ten fail at 03097b4c too. Five were faults of the simulator, four were bugs that are now fixed, and one still fails:
 
 | seeds | what it was | now |
 | --- | --- | --- |
@@ -22,11 +25,26 @@ All nine fail at 03097b4c too. Five were faults of the simulator, and four still
 | 3001002355, 3001012240 | [K81](../bugs/K81-a-rescued-copys-tombstone-was-taken-for-a-leak.md): a tombstone that has to be kept. | pass |
 | 3001026454 | [K82](../bugs/K82-the-judge-wanted-a-proposal-from-a-backup.md): mail that was acknowledged alone after a backup went with its disk. | passes |
 | 3003004363 | [K84](../bugs/K84-the-simulator-collected-a-waiting-proposals-body.md): the simulator's driver looked for a body too early. | passes |
-| 4013, 3003001903 | [K83](../bugs/K83-an-admitted-snapshot-revives-mail.md): an admitted snapshot brings back deleted mail. | **fail** |
-| 3002021725 | The two ways to rebuild differ by 257 in `NameBytes`, after a drill. `recordName` charges for a name's fact even if that is blank. The seed passes if it doesn't. | **fails** |
-| 3001032513 | They give the same 270 messages new UIDs in different orders: the log numbers 2 and then 268, and the snapshot all at once. We think that either is right, but did not find why they differ, so the check stands. | **fails** |
+| 4013, 3003001903 | [K83](../bugs/K83-an-admitted-snapshot-revives-mail.md): an admitted snapshot brought back deleted mail. | pass |
+| 3002021725 | [K85](../bugs/K85-a-blank-name-was-charged.md): a blank name was charged to the quota. | passes |
+| 3200027342 | [K86](../bugs/K86-a-stale-bid-was-ceded-the-lead.md): an account never joined. | passes |
+| 3001032513 | The two ways to rebuild give the same 270 messages new UIDs in different orders. Mail is numbered a slice of the log at a time. A resupply makes the log longer, so a slice ended after 2 of them, where the snapshot numbered all at once. Either is right. | **fails** |
 
-The fixes of K80, K81 and K82 each excuse one more case. At this rate a million seeds would have some twenty failures of the kinds that are left, and more of new kinds.
+The fixes of K80, K81 and K82 each excuse one more case.
+
+## The seeds that fail in the release
+The judge excuses none of these. All but 3300231679 fail at 03097b4c too. None reused a UID.
+
+| seeds | the judge says | what it is |
+| --- | --- | --- |
+| 3300136162 | An old disk went unnoticed. | **A real bug that can lose mail**, and is open: [K88](../bugs/K88-an-admitted-machine-trusts-an-old-copy.md). |
+| 3300158489 | Acknowledged mail is missing. | **A real loss, within [the first limit](../../docs/promises.md#1-what-only-one-disk-holds).** Side a proposed a delivery, and went down before its sync, having answered nobody. Side b stored the proposal, and was backed up. It acknowledged the retry alone, and its disk then went back to that backup. That is [K82](../bugs/K82-the-judge-wanted-a-proposal-from-a-backup.md), whose excuse needs a peer with no lost disk. Here a's had been swapped for a backup that lacked nothing. |
+| 3300009238, 3300114200, 3300128280, 3300150818, 3300231679 | Tombstones were not pruned. | [K87](../bugs/K87-a-resumed-side-keeps-tombstones.md), which no client sees. |
+| 3300111363 | A side is turned away, though it was not rolled back. | Side b is a new machine that has yet to be filled, when a is rolled back to a snapshot from before earlier replacements. The snapshot refuses b. With that check taken out, `admit` ends it, and the seed passes. But the judge asks little after two such losses. |
+| 3300093411, 3300243400 | The two ways to rebuild differ. | Through the log, the old disk makes a message again that its peer has already. We think that both are rescues of one move. Its UID is the same either way. In the first seed only stamps differ. In the second, only the log keeps a `\Deleted` that was set while apart, on the disk that was lost. |
+| 3300221449 | The same. | Only the log leaves a note for open sessions that one message lost its UID for want of its body. Mail, UIDs and flags are the same. We did not find why. |
+
+At this rate a million seeds would have some 35 failures, and more new kinds.
 
 ## What a seed costs
 Old and new builds shared one core for 120 seeds, twice. They took 10.8 and 11.1 CPU seconds before, and 8.4 and 8.5 after: **a quarter less**, where we had hoped for half.
@@ -53,6 +71,7 @@ Each mutation had played 10,000 seeds, which came to a day of one core. Now it t
 | 5966238d, with no record | 123 of 125 caught, one of them falsely | 43 of 44 | 5,600 |
 | 610137b7, leaving out the false one | 123 of 123 | 45 of 45 | 1,900, most of it compiling |
 | 63c44807, all of `make mutations` | 123 of 123, each by its recorded seed | 46 of 46 | 1,840 |
+| d4ecce7a, the same, with the release's rules | 123 of 123, each by its recorded seed | 46 of 46 | 1,390 |
 
 Half are caught by seed 20, and the last at 7480. Three rows are new: two for `BindLines`, which seed 1 catches, and one for storing omissions at a step's end, which seed 207 does.
 
