@@ -57,3 +57,4 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [An attack on the last changes to storage](attack-stored-changes.md) | Bound pages, the loader, unpacking in C and trusted packs all held. Three changes to backups were taken out. |
 | [Each feature at two sizes](sizes.md) | Time and CPU through each interface, at a usual size and at ten times that, and the gaps that are left. |
 | [The promises, at release 1.1.0](release-1.1.md) | Every run, promise by promise; upgrades and old backups; what is promised less; and the last changed tests. |
+| [The bully and the scenarios, on the server of 1.1.0](bully-and-scenarios.md) | On a busy machine, 34 of 37 attacks and 45 of 46 scenarios passed. The misses are times. |
