@@ -130,7 +130,7 @@ The slow side had served that account until 2.4 s before the cut, and took one d
 The scenario's own limits let such an account wait. `prompt` lets it only if the slow side showed it while the sides were apart or behind, as in [limit 4](../../docs/promises.md#4-a-side-that-is-behind-needs-its-peer), and here it had not.
 So as it is worded, the promise was broken. It resembles [L72](../bugs/L72-a-slow-peer-in-a-catch-up.md), where a first command waits for a slow peer's bid, but we have not shown that it is that.
 
-Twenty forms of a story with one such account, and syncs of 0.9 or 1.5 s, waited 250 ms at most, so there is no test. A form with 100 more accounts was twice stopped unfinished after 40 s, and we did not learn why.
+Twenty forms of a story with one such account, and syncs of 0.9 or 1.5 s, waited 250 ms at most, so there is no test. A form with 100 more accounts did not finish in three tries: a commit waits for Pebble's lock, which stops a story's fake clock.
 
 ### Long times that no scenario judges
 - `size --of promotion` was safe after 203 s, and its owner waited 110 s. That is [L73](../bugs/L73-a-promotion-rewrites-keywords.md)'s case, at over twice its page's figures, on cores that six other runs shared.
