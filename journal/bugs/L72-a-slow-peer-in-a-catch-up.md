@@ -7,3 +7,5 @@
 - **Why it is no limit:** a must not answer before it knows that b acknowledged nothing there (D14). But the queue's names are a few reads, which b could make once, before all others.
 - **What a cure needs:** those names in memory, or a filter of them, kept true as b's clients add to the queue; and the same for live marks. A name that is missed shows stale mail, so it needs the simulator first. None of that has been built.
 - **Test:** `TestASlowPeerThatIsCatchingUpDelaysNoOtherAccount`, which is expected to fail.
+
+One run of `twinlab scenario slow-disk --when partition` [had a wait of 4.4 s](../checks/bully-and-scenarios.md) just after the link came back. It may be this bug, but that has not been shown.

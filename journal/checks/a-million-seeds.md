@@ -1,6 +1,6 @@
 # A million seeds
 
-The release check asks for a million fresh seeds and every mutation. **We played 581,735, and not the million. 320,000 were of the release's rules (97a61bdb), and 11 of those fail.**
+The release check asks for a million fresh seeds and every mutation. **We played 621,735, and not the million. 360,000 were of the release's rules (97a61bdb), and 12 of those fail.**
 
 ## Seeds
 Every run is counted. Each fresh one was stopped early, some for a newer build. The last three were counted in whole lots of 10,000.
@@ -15,7 +15,7 @@ Every run is counted. Each fresh one was stopped early, some for a newer build. 
 | 63cefe7b | 3004000001 | 28,636 | none |
 | 63c44807, stopped for K85's fix | 3100000001 | 30,000 | none |
 | 6805164b, stopped for K83's and K86's | 3200000001 | 100,000 | 3200027342 |
-| 97a61bdb | 3300000001 | 320,000 | [eleven](#the-seeds-that-fail-in-the-release) |
+| 97a61bdb | 3300000001 | 360,000 | [twelve](#the-seeds-that-fail-in-the-release) |
 
 The first ten fail at 03097b4c too. Five were faults of the simulator, four were bugs that are now fixed, and one still fails:
 
@@ -33,7 +33,9 @@ The first ten fail at 03097b4c too. Five were faults of the simulator, four were
 The fixes of K80, K81 and K82 each excuse one more case.
 
 ## The seeds that fail in the release
-The judge excuses none of these. All but 3300231679 fail at 03097b4c too. None reused a UID.
+The twelfth, 3300341064, came too late to be traced. The judge says "the pair did not converge: a is turned away, though it was neither rolled back nor resumed".
+
+It excuses none of these eleven. All but 3300231679 fail at 03097b4c too. None reused a UID.
 
 | seeds | the judge says | what it is |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # A dense pair under long load
 
 Run by the author of `twinlab bench dense`. [The manual](../../docs/benchmarks.md) says what that does and checks.
-In every run here both servers and the lab shared five cores, on a busy machine. Passwords were plain, there was no TLS, and new mail had 2 KiB.
+In all but [the last run](#the-release) both servers and the lab shared five cores, on a busy machine. Passwords were plain, there was no TLS, and new mail had 2 KiB.
 
 ## How answers are checked
 Each session has accounts that no other opens, so it knows their flags and folders. With no fault, every answer must be current. At all times, a UID must name the message that it first did.
@@ -35,4 +35,20 @@ Long waits and growth are reported, and fail nothing. `twinlab chaos` checks mor
 | 2,000 accounts, 60 s, four faults | Right, with no long wait. |
 | two with [a catch-up's pauses](../bugs/N2-a-busy-host-catches-up.md) forced on | Right, with no long wait. |
 
-**Not run here:** the whole hour, 10,000 commands a second together with the rest, and as many messages as the disk holds.
+## The release
+256f2f4f, with `--mean 2048 --depth 15 --duration 31m`, once: 100,000 accounts, 1.55 million old messages, 15,000 sessions, 9,774 commands and 500 deliveries a second. It had four kills, five cuts and a rebuild.
+Both servers and the lab shared twelve cores and one disk, while other checks kept the rest of the machine full.
+**No answer was wrong or refused** in 18.2 million commands, 929,000 deliveries and 1.3 million changes; 1,505 more were unsure. No link ended without a fault.
+
+| side a's medians, since its restart in the first quarter | second quarter | third | fourth |
+| --- | --- | --- | --- |
+| memory, MiB (the peak was 2,565) | 2,052 | 2,070 | 1,872 |
+| goroutines, beyond one a session | 4,359 | 3,995 | 3,410 |
+| open files, beyond one a session | 423 | 443 | 451 |
+
+- **Memory levelled off.** Side b's other open files went from 337 to 672 with its rebuild, and then to 730. We suppose that those are its new tables, but did not look.
+- **Miss: 81,225 commands and 10 deliveries took over 3 s.** They came at the first logins, and around each fault and repair, where the longest took 3 to 14 s.
+  **At the end of the rebuild the longest took 28 s.** The lab doesn't say on which side, and we have not traced it.
+- The pair was safe 12 to 22 s after each outage of 57 s, and 103 s after the empty disk.
+
+**Not run:** a whole hour, and as many messages as the disk holds.

@@ -114,7 +114,7 @@ All had `--timing`. *Flood* is `--faults empty-disk,old-disk,rebuild-crash,power
 - **D25, on short leases.** All five were in `slow-join`, whose relay is silent for 260 ms at a time. The two runs whose logs we read had a heartbeat unanswered for a lease. No link ended so at the default lease.
 - **D25, in 9722.** A second link ended within one flap, which the record counts as one fault.
 - **The false alarm.** The checker emptied a volume that had retired, and `volume accept` rightly found nothing to accept. It now demands that command's success only for a volume that is still configured.
-  The start and the checkpoint after it are judged as before. Nobody else has read that change.
+  The start and the checkpoint after it are judged as before. A second reader found that sound.
 
 ## What had not been tried
 ### A power cut between two commits of a rebuild
