@@ -11,7 +11,7 @@
 - **Cost:** such a move needs `--discard`. So does an account's first move, or one from a pair that once lost both disks, if an import or `--reopen` changes INBOX's UIDVALIDITY half way. A new field in the calls of a move; an earlier build doesn't send it.
 - **Test:** the tests marked `Bug T6` (`moves`, which also follows the advice, and `merge`).
 - **Attack:** Real processes: either pair with two empty disks and `resume`, two new machines, or both machines rolled back with their witnesses. The rule for a new pair that shows no trace of the move did nothing
-  unless the account had been imported, as INBOX otherwise has one UIDVALIDITY on every pair, and the only copy was dropped. The old pair now keeps it unless the new one shows a finished copy (`Test...WhoseNewPairWasRolledBack`).
+  unless the account had been imported, as the test's pairs were of one age and so gave INBOX one UIDVALIDITY (real ones don't: [FL0](FL0-a-rolled-back-pair-got-the-wrong-advice.md)), and the only copy was dropped. The old pair now keeps it unless the new one shows a finished copy (`Test...WhoseNewPairWasRolledBack`).
 - **The old pair rolled back unseen:** if neither its witnesses nor the directory's showed that, the move started again from what it had, and dropped a copy with the newer mail.
   Each pass now leaves with the copy how far the owner's history had got: the last changes that it had heard of, by epoch. An owner that lacks one of those neither mirrors into the copy nor has it dropped, by a cancel either.
   The move says `has gone back in time`, with the advice above (`Test...WhoseOldPairWasRolledBack`). One lost disk doesn't do that, as a pass reads only what both sides have (`TestAMoveGoesOn...`).

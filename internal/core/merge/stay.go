@@ -70,6 +70,8 @@ type Stay struct {
 	// Salvaged is INBOX's UIDVALIDITY if the pair has ever lost both disks, which changes that, or if no move has
 	// ever come there, as after both machines were rolled back unseen. Otherwise it is 0.
 	Salvaged uint32
+	// NoGap says that the pair has never lost both disks.
+	NoGap bool
 	// Sealed says that no client may see it.
 	Sealed bool
 }
@@ -79,6 +81,7 @@ func (s Stay) Arrived() bool { return s.Since != 0 && !s.Sealed }
 
 // Stay returns that of the account which the parcel was made from.
 func (p *Parcel) Stay() (s Stay) {
+	s.NoGap = !p.Salvaged
 	for _, n := range p.Names {
 		if n.Name == mailbox.Inbox {
 			s.Since, s.LateMail, s.Sealed = n.Arrival.At, n.Late, n.Sealed() != ""
@@ -102,8 +105,8 @@ func (p *Parcel) Source() string {
 	return ""
 }
 
-// PredatesSalvageOf reports whether another pair has lost both disks since one of the two copies was made from the other.
-// What it has now came from a backup, and this copy may be all that is left of the rest.
+// PredatesSalvageOf reports whether another pair has lost both disks, or gone back to before any move came there, since
+// one of the two copies was made from the other. What it has now is old, and this copy may be all that is left of the rest.
 func (a *Account) PredatesSalvageOf(other Stay) bool {
 	return !a.Unused() && other.Salvaged != 0 && other.Salvaged != a.Ledger.Folder(mailbox.InboxID).Validity
 }

@@ -262,3 +262,13 @@ func TestANewPairThatWasRolledBackUnseenDoesNotPassForHavingTheAccount(t *testin
 		t.Error("the old pair would drop the only copy")
 	}
 }
+
+// Bug FL0.
+func TestAPairThatWasRolledBackIsToldFromOneThatLostBothDisks(t *testing.T) {
+	a := emptyAccount(1)
+	for _, a.Self.Salvaged = range []bool{false, true} {
+		if stay := a.Outline().Stay(); stay.NoGap == a.Self.Salvaged {
+			t.Errorf("it has lost both disks: %v, and says %+v", a.Self.Salvaged, stay)
+		}
+	}
+}

@@ -215,7 +215,7 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 		case m.Discard:
 		case m.Phase == directory.Preparing && !m.Restarted:
 			return s.errInTheWay(a, c)
-		case a.PredatesSalvageOf(c.Owner):
+		case a.PredatesSalvageOf(c.Owner) && !c.Owner.NoGap:
 			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account's owner has lost both disks; back up pair %[1]s, "+
 				"run `twinbox restore account` with that backup, then repeat the move with --discard", s.Pair)
 		case s.Pair == m.From && !c.Owner.Arrived():
@@ -226,7 +226,7 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 		case s.Pair == m.To && !a.OnlyACopy():
 			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account has changed there since it was copied; "+
 				"see docs/runbook/grow.md", s.Pair)
-		case c.OwnerWentBack:
+		case c.OwnerWentBack, a.PredatesSalvageOf(c.Owner):
 			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account's owner has gone back in time since it was copied; back up pair %[1]s, "+
 				"run `twinbox restore account` with that backup, then repeat the move with --discard", s.Pair)
 		case s.Pair == m.From && a.CameAfter(c.Owner):

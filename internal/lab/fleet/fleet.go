@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/fleet/directory/embedded"
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/pair"
 )
 
@@ -51,18 +50,14 @@ type Fleet struct {
 	Endpoint string
 
 	opts      Options
+	ports     pair.Ports
 	member    embedded.Options
 	directory *embedded.Server // nil while it is stopped
 }
 
 // New starts the directory, and enters the pairs and their users. It starts no server.
 func New(ctx context.Context, opts Options) (*Fleet, error) {
-	address, err := listen.Reserve(0)
-	if err != nil {
-		return nil, err
-	}
-	f := &Fleet{Endpoint: "http://" + address, opts: opts,
-		member: embedded.Options{Dir: filepath.Join(opts.Dir, "directory"), Listen: address}}
+	f := &Fleet{opts: opts, member: embedded.Options{Dir: filepath.Join(opts.Dir, "directory")}}
 	if err := f.prepare(ctx); err != nil {
 		f.Close()
 		return nil, err
@@ -71,6 +66,10 @@ func New(ctx context.Context, opts Options) (*Fleet, error) {
 }
 
 func (f *Fleet) prepare(ctx context.Context) error {
+	if err := f.ports.Reserve(&f.member.Listen); err != nil {
+		return err
+	}
+	f.Endpoint = "http://" + f.member.Listen
 	if err := f.StartDirectory(); err != nil {
 		return err
 	}
@@ -151,7 +150,7 @@ func (f *Fleet) Start(ctx context.Context) error {
 
 // StartDirectory undoes StopDirectory.
 func (f *Fleet) StartDirectory() (err error) {
-	f.directory, err = embedded.Start(f.member)
+	f.directory, err = embedded.Restart(f.member)
 	return err
 }
 
@@ -169,4 +168,5 @@ func (f *Fleet) Close() {
 		p.Close()
 	}
 	f.StopDirectory()
+	f.ports.Release()
 }

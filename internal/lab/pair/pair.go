@@ -61,7 +61,7 @@ type Pair struct {
 	// Dovecot is as in Options.
 	Dovecot bool
 
-	ports ports
+	ports Ports
 	sites *sites.Network
 }
 
@@ -99,7 +99,7 @@ func (p *Pair) prepare(opts Options) error {
 	p.A = newServer(wire.A, dir, product, opts.Env)
 	p.B = newServer(wire.B, dir, product, opts.Env)
 	for _, s := range p.Servers() {
-		if err := p.ports.reserve(&s.IMAP, &s.IMAPS, &s.POP3, &s.POP3S, &s.LMTP, &s.Peer, &s.Admin, &s.Sieve); err != nil {
+		if err := p.ports.Reserve(&s.IMAP, &s.IMAPS, &s.POP3, &s.POP3S, &s.LMTP, &s.Peer, &s.Admin, &s.Sieve); err != nil {
 			return err
 		}
 	}
@@ -192,5 +192,5 @@ func (p *Pair) Close() {
 		p.sites.Close()
 		p.sites = nil
 	}
-	p.ports.release()
+	p.ports.Release()
 }

@@ -6,15 +6,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ports holds ports for servers that may not be running.
+// Ports holds ports for servers that may not be running.
 //
 // Each is a socket that is bound but doesn't listen. The kernel then gives its
 // port to nobody who asks for a free one, and refuses connections to it, while
 // a server that names it (with SO_REUSEADDR, as all do) can listen there.
-type ports []int
+type Ports []int
 
-// reserve sets each address to a free one on loopback.
-func (p *ports) reserve(addresses ...*string) error {
+// Reserve sets each address to a free one on loopback.
+func (p *Ports) Reserve(addresses ...*string) error {
 	for _, address := range addresses {
 		fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 		if err != nil {
@@ -36,7 +36,8 @@ func (p *ports) reserve(addresses ...*string) error {
 	return nil
 }
 
-func (p *ports) release() {
+// Release frees them all.
+func (p *Ports) Release() {
 	for _, fd := range *p {
 		unix.Close(fd)
 	}

@@ -8,10 +8,10 @@ import (
 )
 
 func TestReservedPortServesThroughRestarts(t *testing.T) {
-	var held ports
-	defer held.release()
+	var held Ports
+	defer held.Release()
 	var address string
-	if err := held.reserve(&address); err != nil {
+	if err := held.Reserve(&address); err != nil {
 		t.Fatal(err)
 	}
 	for range 2 {
@@ -29,12 +29,12 @@ func TestReservedPortServesThroughRestarts(t *testing.T) {
 func TestReservedPortsAreGivenToNobodyElse(t *testing.T) {
 	// Among 28,000 ports, so many would collide if the kernel let them.
 	const count = 800
-	var held ports
-	defer held.release()
+	var held Ports
+	defer held.Release()
 	seen := map[string]bool{}
 	for range count {
 		var address string
-		if err := held.reserve(&address); err != nil {
+		if err := held.Reserve(&address); err != nil {
 			t.Fatal(err)
 		}
 		if seen[address] {

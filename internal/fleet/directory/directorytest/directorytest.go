@@ -2,11 +2,8 @@
 package directorytest
 
 import (
-	"errors"
 	"path/filepath"
-	"syscall"
 	"testing"
-	"time"
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
@@ -54,14 +51,8 @@ func (d *Directory) Stop() {
 func (d *Directory) Restart() {
 	d.t.Helper()
 	d.Stop()
-	// A child that another test has just forked holds a copy of the old listener, until it runs its program.
 	var err error
-	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
-		if d.server, err = embedded.Start(d.Options); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
-			break
-		}
-	}
-	if err != nil {
+	if d.server, err = embedded.Restart(d.Options); err != nil {
 		d.t.Fatal(err)
 	}
 }

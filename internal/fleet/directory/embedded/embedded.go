@@ -2,8 +2,10 @@
 package embedded
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
+	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -51,6 +53,15 @@ func Start(o Options) (*Server, error) {
 	case <-time.After(5 * time.Minute):
 		e.Close()
 		return nil, fmt.Errorf("the directory in %s did not come up", o.Dir)
+	}
+}
+
+// Restart is Start for an address that this process has just had. A child that was forked meanwhile holds a copy of the old listener, until it runs its program.
+func Restart(o Options) (*Server, error) {
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		if s, err := Start(o); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return s, err
+		}
 	}
 }
 

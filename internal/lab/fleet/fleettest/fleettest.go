@@ -13,7 +13,10 @@ import (
 	"twinbox.dev/twinbox/internal/ops/admin"
 )
 
-// Start returns a fleet whose servers are all ready, and which ends with the test.
+// Pairs that first link within one such step of the clock give INBOX the same UIDVALIDITY. Real ones are never so close in age.
+const validityStep = 3 * time.Second
+
+// Start returns a fleet whose servers are all ready, whose pairs differ in age, and which ends with the test.
 // Dir and Program have defaults, and the logs are reviewed, as in package pairtest.
 func Start(t testing.TB, opts fleet.Options) *fleet.Fleet {
 	t.Helper()
@@ -30,12 +33,11 @@ func Start(t testing.TB, opts fleet.Options) *fleet.Fleet {
 			pairtest.Review(t, p)
 		}
 	})
-	for _, p := range f.Pairs {
-		if err := errors.Join(p.A.Start(), p.B.Start()); err != nil {
-			t.Fatal(err)
+	for i, p := range f.Pairs {
+		if i > 0 {
+			time.Sleep(time.Until(time.Now().Truncate(validityStep).Add(validityStep)))
 		}
-	}
-	for _, p := range f.Pairs {
+		must.Succeed(t, errors.Join(p.A.Start(), p.B.Start()))
 		AwaitReady(t, p.A.Admin)
 		AwaitReady(t, p.B.Admin)
 	}
