@@ -253,5 +253,11 @@ Only K88 has a test here that is expected to fail.
 ## Crashes and power cuts
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| new | PC1 | A crash hides a move from the Junk hook |
-| new | PC2 | A power cut after `init` empties the pair's key |
+| 3 | PC1 | A crash hides a move from the Junk hook |
+| 3 | PC2 | A power cut after `init` empties the pair's key |
+
+## Upgrades and imports
+| rank | id | what goes wrong |
+| --- | --- | --- |
+| 1 | UG1 | An account that 1.0.0 put on hold opens its old owner's mail to whoever is given that name after the upgrade |
+| 3 | UG2 | A repeated `import imap --sieve` deletes an account's scripts with no copy and no note, and says "0 changes" |
