@@ -91,7 +91,7 @@ func TestAMoveDropsNoCopyOfAnAccountWhoseOwnerHasLostBothDisks(t *testing.T) {
 }
 
 // Bug T6. The record is what the servers find if both of the new pair's machines are rolled back, witnesses and all.
-// An INBOX that was never imported has the same UIDVALIDITY on every pair, so that shows nothing.
+// Bug FL0. That pair's INBOX then has another UIDVALIDITY, as it would after losing both disks.
 func TestAMoveDropsNoCopyOfAnAccountWhoseNewPairWasRolledBack(t *testing.T) {
 	t.Parallel()
 	for name, before := range map[string]func(*scene){"to before the move": func(*scene) {}, "to its first pass": (*scene).stallOnceCopied} {

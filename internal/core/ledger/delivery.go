@@ -11,16 +11,20 @@ import (
 // Elapsed returns how long ago the message was delivered.
 func (m *Message) Elapsed(now Age) Age { return m.Prior + now - min(now, m.Seen) }
 
+// GivenUp reports whether it is the tombstone of a message whose bytes were lost. m may be nil.
+func (m *Message) GivenUp() bool { return m != nil && m.Gone && m.Disposal == mailbox.Unreadable }
+
 // Receipt is the record of a delivery, as it goes to another server.
 type Receipt struct {
 	Message, Repeats mailbox.ID
 	Elapsed          Age
+	GivenUp          bool
 }
 
 // Receipt returns the record of the message's delivery. Ages are whole seconds, so
 // it leaves out one: the retry window must not shrink each time that it changes hands.
 func (m *Message) Receipt(now Age) Receipt {
-	return Receipt{m.ID, m.Repeats, m.Elapsed(max(now, 1) - 1)}
+	return Receipt{m.ID, m.Repeats, m.Elapsed(max(now, 1) - 1), m.GivenUp()}
 }
 
 // NoteDelivery notes that a message, which is stored, was delivered at least so long ago.
@@ -32,7 +36,7 @@ func (l *Ledger) NoteDelivery(m *Message, elapsed, now Age) {
 	if m.Repeats == (mailbox.ID{}) {
 		return
 	}
-	if latest := l.Repeat(m.Repeats); latest == nil || latest.Elapsed(now) > m.Elapsed(now) {
+	if latest := l.Repeat(m.Repeats); latest == nil || !m.GivenUp() && (latest.GivenUp() || latest.Elapsed(now) > m.Elapsed(now)) {
 		l.kv.Set(l.repeatKey(m.Repeats), m.ID[:])
 	}
 }

@@ -66,7 +66,7 @@ type Message struct {
 	Handoff *Handoff
 }
 
-// Disposal is a kind of deletion. No merge rule depends on it.
+// Disposal is a kind of deletion. Only an Unreadable one lets a retry be filed again.
 type Disposal uint8
 
 // The kinds.

@@ -94,6 +94,8 @@ type Filing struct {
 	Remember  []Remembrance
 	Stake     Stake
 	For       Recipient
+	// AskedForFolders says that the scripts went by which folders there are.
+	AskedForFolders bool
 }
 
 // Recipient is how a delivery has named its account.
@@ -119,9 +121,7 @@ type Copy struct {
 	Template string
 	Use      string // a folder with this special use comes first
 	Create   bool
-	// Private makes a new folder without its parent's access list, as the peer may have revoked some of that.
-	Private bool
-	Flags   []string
+	Flags    []string
 }
 
 // Remembrance asks for a memo.

@@ -2,6 +2,8 @@ package merge
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -10,6 +12,24 @@ import (
 // A delivery is known by mailbox.DeliveryID. Within the retry window another with that identity is
 // a retry, whatever has become of the message. After it, it is a repeat, and new mail.
 
+// ErrBehind refuses a delivery that would go by records which may be out of date. Nothing was changed.
+var ErrBehind = errors.New("the delivery depends on changes that may still be on the peer")
+
+// checkInformed lets an account that is Behind take only new mail for INBOX. A folder's name may have gone to another folder,
+// with other guests, and an old disk remembers deliveries whose retry window has long ended.
+func (a *Account) checkInformed(delivery mailbox.ID, want mailbox.Filing) error {
+	if !a.Behind {
+		return nil
+	}
+	chooses := func(c mailbox.Copy) bool { return c.Use != "" || cmp.Or(c.Folder, mailbox.Inbox) != mailbox.Inbox }
+	posted := func(p mailbox.Post) bool { return !a.isNew(postPart(delivery, Mail{}, p)) }
+	if want.AskedForFolders || slices.ContainsFunc(want.Copies, chooses) || slices.ContainsFunc(want.Redirects, posted) ||
+		a.Delivered(a.plainID(delivery, mailbox.InboxID)) != nil || a.Retry(delivery, want.For.Alias) != nil {
+		return ErrBehind
+	}
+	return nil
+}
+
 // Deliver files mail in the named folder if there is one, or else in INBOX. It needs no view. A retry only supplies the body.
 func (a *Account) Deliver(delivery mailbox.ID, mail Mail, folder string, quota mailbox.Quota) error {
 	return a.DeliverTo(delivery, mail, mailbox.Recipient{Detail: folder}, quota)
@@ -17,6 +37,9 @@ func (a *Account) Deliver(delivery mailbox.ID, mail Mail, folder string, quota m
 
 // DeliverTo is Deliver for a recipient who may have named an alias. That is noted, as the retry may meet a script.
 func (a *Account) DeliverTo(delivery mailbox.ID, mail Mail, to mailbox.Recipient, quota mailbox.Quota) error {
+	if err := a.checkInformed(delivery, mailbox.Filing{For: to, Copies: []mailbox.Copy{{Folder: to.Detail}}}); err != nil {
+		return err
+	}
 	id, folder := delivery, cmp.Or(a.FolderNamed(to.Detail), mailbox.InboxID)
 	if to.Detail != "" && a.Delivered(delivery) == nil {
 		id = a.plainID(delivery, folder)
@@ -56,8 +79,11 @@ func (a *Account) deliver(m mailbox.Message, mail Mail) *ledger.Message {
 }
 
 // Delivered returns the message, or tombstone, that a delivery has made within the retry window, or nil.
+// One that was given up for lost doesn't count: another attempt is the only way to get that mail.
 func (a *Account) Delivered(delivery mailbox.ID) *ledger.Message {
-	recent := func(m *ledger.Message) bool { return m != nil && m.Elapsed(a.Self.Age) < a.Self.RetryWindow }
+	recent := func(m *ledger.Message) bool {
+		return m != nil && !m.GivenUp() && m.Elapsed(a.Self.Age) < a.Self.RetryWindow
+	}
 	m := a.Ledger.Message(delivery)
 	if !recent(m) {
 		m = a.Ledger.Repeat(delivery)

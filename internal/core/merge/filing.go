@@ -32,6 +32,9 @@ type placement struct {
 // File does what the scripts want, all in one step, and returns the folders that they named in vain.
 // Like Deliver it needs no view, and a retry only supplies the body.
 func (a *Account) File(delivery mailbox.ID, mail Mail, want mailbox.Filing, quota mailbox.Quota) (missing []string, err error) {
+	if err := a.checkInformed(delivery, want); err != nil {
+		return nil, err
+	}
 	if m := a.Retry(delivery, want.For.Alias); m != nil {
 		a.retried(m)
 		return nil, nil
@@ -197,19 +200,10 @@ func (a *Account) makeFolders(places []placement, quota mailbox.Quota) (missing 
 	return missing
 }
 
-// WouldShare reports whether a filing may create a folder that inherits an access list.
-func (a *Account) WouldShare(want mailbox.Filing) bool {
-	return a.Ledger.Grants > 0 && slices.ContainsFunc(a.placements(want.Copies), func(p placement) bool { return p.folder == 0 && p.Create && !p.Private })
-}
-
 // createForScript returns 0 if the folder can't be made. It subscribes, or many clients would never show the
 // mail. An old disk may take a folder for new that isn't, so any client's word on the subscription wins.
 func (a *Account) createForScript(c mailbox.Copy) mailbox.FolderID {
-	create := a.createChild
-	if c.Private {
-		create = a.createFolderAs
-	}
-	id, err := create(c.Folder, c.Use, a.sharedValidity)
+	id, err := a.createChild(c.Folder, c.Use, a.sharedValidity)
 	if name := a.Ledger.Name(c.Folder).Fact; err == nil && !name.Subscribed {
 		name.Subscribed, name.Changed = true, a.justAbove(name.Changed)
 		a.recordName(name, ours)

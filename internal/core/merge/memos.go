@@ -43,7 +43,13 @@ func (a *Account) memo(name string) mailbox.Note {
 func (a *Account) Remembers(name string, delivery mailbox.ID) bool {
 	n := a.memo(name)
 	_, made := cutID(n.Text)
-	return n.Exists && (!strings.HasPrefix(n.Text, delivery.String()) || a.Ledger.Message(made) != nil)
+	return a.stands(n) && (!strings.HasPrefix(n.Text, delivery.String()) || a.Ledger.Message(made) != nil)
+}
+
+// stands reports whether there is such a memo, and the mail that left it has not been given up for lost.
+func (a *Account) stands(memo mailbox.Note) bool {
+	_, made := cutID(memo.Text)
+	return memo.Exists && (!a.Ledger.Message(made).GivenUp() || a.Delivered(made) != nil)
 }
 
 func (a *Account) remember(r mailbox.Remembrance, by maker) {
@@ -51,7 +57,7 @@ func (a *Account) remember(r mailbox.Remembrance, by maker) {
 		return
 	}
 	n := a.memo(r.Name)
-	if !n.Exists {
+	if !a.stands(n) {
 		n.Exists, n.Text = true, by.String()
 	}
 	n.Until = a.Self.Now.Unix() + r.Seconds

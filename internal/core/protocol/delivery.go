@@ -3,11 +3,17 @@ package protocol
 import "twinbox.dev/twinbox/internal/core/mailbox"
 
 // AdmitDelivery is Admit for an MTA's mail, whose body has been pushed to the peer already. file returns its refusal, if any.
+// After merge.ErrBehind, a call ToLearn of the same command must be admitted before it is tried again.
 func (a *Account) AdmitDelivery(c *Call, id mailbox.ID, alias string, file func() error) {
 	var refusal error
 	seq := a.Ledger.Seq
+	if c.began == 0 { // only at first, as the scripts go by what they read then
+		c.informed = a.way(&Call{Command: new(Command), Need: ToLearn}) != waiting
+	}
 	a.Admit(c, func() {
+		a.Rules.Behind = !c.informed
 		refusal = file()
+		a.Rules.Behind = false
 		c.retry = a.Ledger.Seq == seq && (a.Rules.Delivered(id) != nil || a.Rules.Retry(id, alias) != nil)
 	})
 	c.copyPutOff = refusal == nil && a.peerKeepsUp(c)

@@ -43,16 +43,18 @@ func (w *world) again(l letter) letter {
 // deliver makes one attempt.
 func (t *task) deliver(s *server, acc *account, l letter) error {
 	return t.serve(s, acc, func(r *request) (err error) {
-		if s.w.now > l.sent+s.w.retryWindow-2*time.Second {
-			return errUnavailable // the MTA has given up
-		}
-		if !s.disk.TakesMail() {
+		givenUp := func() bool { return s.w.now > l.sent+s.w.retryWindow-2*time.Second } // by the MTA
+		if givenUp() || !s.disk.TakesMail() {
 			return errUnavailable
 		}
 		var change *judge.Change
 		var posts []*post
-		call := r.call(protocol.ToDeliver)
+		call, judgeFiling := r.call(protocol.ToDeliver), r.watchFiling()
 		err = r.admitDelivery(call, l.id, func(a *protocol.Account, v judge.Visit) (err error) {
+			if givenUp() {
+				return errUnavailable
+			}
+			defer func(seq uint64, retry bool) { judgeFiling(a, seq, retry && err == nil) }(a.Ledger.Seq, a.Rules.Retry(l.id, "") != nil)
 			change, s.bodies[l.mail.Content] = acc.judge.Change(v), true
 			if s.carries() && s.peer().process != nil && !s.w.chance(s.w.bodyLag) {
 				s.peer().bodies[l.mail.Content] = true // it was pushed ahead
@@ -65,7 +67,7 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 			}
 			delivery, seq := judge.Delivery{ID: l.id, Round: l.round}, a.Ledger.Seq
 			err = a.Rules.Deliver(l.id, l.mail, l.folder, mailbox.Quota{})
-			if a.Ledger.Seq == seq {
+			if err == nil && a.Ledger.Seq == seq {
 				change.Retried(delivery, a.Rules.Delivered(l.id).ID)
 			}
 			a.Ledger.Log(seq, func(made *ledger.Change) bool {
@@ -74,7 +76,7 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 			})
 			return err
 		})
-		if r.confirm(call) != protocol.Answer || err != nil {
+		if err != nil || r.confirm(call) != protocol.Answer {
 			return errUnavailable
 		}
 		if call.Retry() {

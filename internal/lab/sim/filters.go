@@ -60,10 +60,10 @@ func (st *storm) deliverFiltered() {
 // file is the part of a delivery that differs if scripts have seen it.
 func (r *request) file(a *protocol.Account, l letter, change *judge.Change) (posts []*post, err error) {
 	seq, retry := a.Ledger.Seq, a.Rules.Retry(l.id, "")
-	if retry != nil && retry.Folder != 0 { // posts have checks of their own
+	_, err = a.Rules.File(l.id, l.mail, l.script(), mailbox.Quota{})
+	if err == nil && retry != nil && retry.Folder != 0 { // posts have checks of their own
 		change.Retried(judge.Delivery{ID: l.id}, retry.ID)
 	}
-	_, err = a.Rules.File(l.id, l.mail, l.script(), mailbox.Quota{})
 	a.Ledger.Log(seq, func(made *ledger.Change) bool {
 		switch {
 		case made.Folder != nil:

@@ -92,6 +92,7 @@ var mutations = []struct {
 	{"the witness's live mark", judge.Backwards, []edit{{"core/protocol/jump.go", "return d.Clear &&", "return"}}},
 	{"an empty folder sparing the witness", judge.Renumbered, []edit{{"core/protocol/witness.go", "d.Awaits == 0 || len(w.Epochs) == 0", "true"}}},
 	{"no new pair beside old witnesses", Unnoticed, []edit{{"core/protocol/disk.go", " && (d.Awaits != 0 || p.Awaits != 0)", " && false"}}},
+	{"learning before a delivery goes by the records", "a delivery went by records that were out of date", []edit{{"core/protocol/delivery.go", "Behind = !c.informed", "Behind = false"}}},
 	{"a late disk offering all", judge.Lost, []edit{{"core/merge/rebuild.go", "self.Late != 0 &&", "false &&"}}},
 	{"a kept copy covering earlier disks", judge.Undeleted, []edit{{"core/protocol/gap.go", "!k.Partial && k.covers(d)", "false"}}},
 	{"pinning all that crosses a gap", judge.Undeleted, []edit{{"core/merge/rebuild.go", "|| acrossGap", "|| acrossGap && fact.Delivered"}, {"core/merge/rebuild.go", "PinDeliveries(a.Self.Salvaged)", "PinDeliveries(false)"}}},

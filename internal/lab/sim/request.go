@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
@@ -23,8 +25,9 @@ type request struct {
 	until   time.Duration
 	command protocol.Command
 	sleep   sleep
-	own     uint64 // how long our log was at its last call
-	changed uint64 // and at the last that changed it, or was a retry
+	own     uint64          // how long our log was at its last call
+	changed uint64          // and at the last that changed it, or was a retry
+	wrote   ledger.Position // its last line
 }
 
 // serve runs a command on a server.
@@ -72,6 +75,7 @@ func (r *request) admit(c *protocol.Call, do func(*protocol.Account, judge.Visit
 
 // admitDelivery is admit for an MTA's mail.
 func (r *request) admitDelivery(c *protocol.Call, id mailbox.ID, file func(*protocol.Account, judge.Visit) error) (refusal error) {
+	refusal = errUnavailable
 	r.admitBy(func(a *protocol.Account, c *protocol.Call, work func()) bool {
 		a.AdmitDelivery(c, id, "", func() error {
 			work()
@@ -82,6 +86,9 @@ func (r *request) admitDelivery(c *protocol.Call, id mailbox.ID, file func(*prot
 		}
 		return true
 	}, c, func(a *protocol.Account, v judge.Visit) { refusal = file(a, v) })
+	if refusal == merge.ErrBehind && r.admit(r.call(protocol.ToLearn), func(*protocol.Account, judge.Visit) {}) {
+		return r.admitDelivery(c, id, file)
+	}
 	return refusal
 }
 
@@ -105,7 +112,7 @@ func (r *request) admitBy(admit func(*protocol.Account, *protocol.Call, func()) 
 			do(a, visit)
 			r.own = a.Ledger.Own
 			if r.own > before {
-				r.changed = r.own
+				r.changed, r.wrote = r.own, ledger.Position{Epoch: a.Rules.Self.Epoch, Seq: r.own}
 			}
 		})
 		r.sleep = sleep{c, c.LookAgain()}
@@ -138,6 +145,7 @@ func (r *request) confirm(c *protocol.Call) (outcome protocol.Outcome) {
 		r.outbox.frame() // in no time, so that older seeds play as they did
 	}
 	r.checkSecondCopy()
+	r.noteAcked()
 	return outcome
 }
 

@@ -90,6 +90,7 @@ type account struct {
 	made     map[mailbox.ID]int              // how much mail there had been by then
 	adopted  map[mailbox.ID]bool             // an admitted spare has handed it over
 	unheard  map[mailbox.ID]bool             // a disk was lost without its deletion
+	acked    [2]ackedChange
 	damaged  bool
 	earlier  *snapshot // home's records at some moment between rounds, for move
 
