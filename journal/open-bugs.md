@@ -11,12 +11,6 @@ Only K88 has a test here that is expected to fail.
 | 1 | RP9 | Mail that is moved to a folder after a guest's rights there were revoked crosses ahead of the revocation, and the guest reads it |
 | 1 | CO3 | A MOVE to another account's new folder crosses ahead of that folder, so the peer files it in that account's INBOX, where POP3 deletes it from both sides |
 | 1 | LM9 | A refused redirect's deletion crosses ahead of the user's copy of that mail, so one lost disk takes mail that both disks held |
-| 1 | RC5 | After a plain restart, a linked side files `user+Scans@` in the folder that used to have that name, where that folder's guests read it |
-| 1 | RC2 | While a new disk is being filled, `fileinto :create` puts private mail in a renamed folder, where that folder's guests read it |
-| 1 | RC1 | While a new disk is being filled, the operator's `fileinto` puts mail in INBOX and drops its `:copy`, though the folders exist |
-| 1 | RC3 | While a new disk is being filled, `fileinto :create` takes the name, the UIDVALIDITY and the rights from the folder that the account has |
-| 1 | CO9 | A side that is restored from a backup gives 250 for new mail and drops it, as a retry of mail that the pair has long deleted and forgotten |
-| 1 | LM1 | After `loss acknowledge`, the MTA's retry of a delivery that was never answered gets 250, and is thrown away |
 | 1 | CO1 | With the peer down, mail that is moved back after a RENAME of INBOX returns under its old UID, below UIDNEXT |
 | 1 | CO2 | Two imported folders with one UIDVALIDITY keep it when each side renames one to the same name, so a UID names two messages |
 | 1 | LM8 | A user's SETACTIVE commands during an outage each take 12 MB at the catch-up, so a thousand take the side that has the only copies to 12 GiB |

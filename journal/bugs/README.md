@@ -454,3 +454,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [X71](X71-costly-summaries-outran-their-share.md) | fixed | costly summaries took more than their eighth of a core |
 | [Y4](Y4-second-renumbering.md) | a limit | hidden mail that a retry brings can get two new UIDs in one break |
 | [Z12](Z12-peer-whose-reads-hang.md) | fixed | a peer whose reads hung made the healthy side's clients wait for ever |
+| [CO9](CO9-an-old-disk-dropped-new-mail.md) | fixed | a restored side dropped new mail as a retry |
+| [FL0](FL0-a-rolled-back-pair-got-the-wrong-advice.md) | fixed | a move whose new pair was rolled back said that the pair had lost both disks |
+| [LM1](LM1-a-retry-was-dropped-after-a-loss.md) | fixed | after `loss acknowledge`, the MTA's retry got 250 and was thrown away |
+| [RC1](RC1-a-new-disk-filed-in-inbox.md) | fixed | on a new disk, the operator's `fileinto` put mail in INBOX |
+| [RC2](RC2-a-new-disk-filed-in-a-shared-folder.md) | fixed | on a new disk, `fileinto :create` put private mail in a renamed folder |
+| [RC3](RC3-a-new-disk-replaced-a-folder.md) | fixed | on a new disk, `fileinto :create` took a folder's name, UIDVALIDITY and rights |
+| [RC5](RC5-mail-went-to-a-renamed-folder.md) | fixed | after a restart, `user+Scans@` went to the folder that used to have that name |
