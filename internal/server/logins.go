@@ -54,3 +54,14 @@ func (s *Server) followMasters(ctx context.Context, changed bell) {
 		}
 	}
 }
+
+// mastersTroubles is for status.
+func (s *Server) mastersTroubles() []auth.Trouble {
+	if s.masters == nil {
+		return nil
+	}
+	if err := s.masters.Unreadable(); err != nil {
+		return []auth.Trouble{{What: "no master user can log in, and the server would not start again: mend the file, or take login.masters out: " + err.Error()}}
+	}
+	return nil
+}

@@ -50,7 +50,7 @@ type Record struct {
 	ID           string // HashID of the database's stable id, if it has one
 	// FormerIDs are those of the name's earlier owners, which a replica that is behind may still give.
 	FormerIDs []string
-	// LastPassword stands in for the id of an account that has none, while it is on hold: the PasswordDigest that it had before.
+	// LastPassword stands in for an id that the account or its row lacks, while it is on hold: the PasswordDigest that it had before.
 	LastPassword string
 	// OtherNames are those of its Aliases that the database gives as names too, in no order. Only an answer has them.
 	OtherNames []string
@@ -87,14 +87,6 @@ type Source interface {
 // Canonical returns the one spelling of an account's name.
 func Canonical(name string) string { return strings.ToLower(name) }
 
-// Addressee returns the name or alias in a recipient's address, given the detail that Lookup has found in it.
-func Addressee(address, detail string) string {
-	if detail != "" {
-		address = strings.Replace(address, "+"+detail, "", 1)
-	}
-	return Canonical(address)
-}
-
 // Accounts answers logins and recipients from a Source. It is safe for concurrent use.
 type Accounts struct {
 	source   Source
@@ -125,40 +117,6 @@ func (a *Accounts) NoteLogins(note func(key string, service Services)) { a.noted
 
 // SetDefaultQuota gives so many bytes to each account that has no quota. Call it before any Lookup or Login.
 func (a *Accounts) SetDefaultQuota(bytes int64) { a.quota = bytes }
-
-// Lookup returns the account that takes mail for an address, and the detail of
-// user+detail@domain (RFC 5233) as it was spelled. It fails with ErrUnknown or ErrBusy.
-func (a *Accounts) Lookup(address string) (account Account, detail string, err error) {
-	local, domain := address, ""
-	if at := strings.LastIndexByte(address, '@'); at >= 0 {
-		local, domain = address[:at], address[at:]
-	}
-	user, detail, hasDetail := strings.Cut(local, "+")
-	r, err := a.find(user + domain)
-	// The "+" may be part of an account's own name or alias, which then comes first. That
-	// must be found even while no name can be called unknown, and hold up no other account's mail.
-	// Mail for one that has been removed or renamed is nobody else's either.
-	if hasDetail && (err != nil || a.claimed(address)) {
-		if whole, wholeErr := a.find(address); err == nil || !errors.Is(wholeErr, ErrUnknown) {
-			return whole.Account, "", wholeErr
-		}
-	}
-	if err != nil {
-		return Account{}, "", err
-	}
-	return r.Account, detail, nil
-}
-
-// Claimer is a Source whose names may have a "+". Its Find can't be asked about those, as it may wait, or be in doubt, for any that it lacks.
-type Claimer interface {
-	// Claims reports whether a canonical address is known to be an account's name or alias, here or elsewhere, or to have been one's name.
-	Claims(address string) bool
-}
-
-func (a *Accounts) claimed(address string) bool {
-	source, knows := a.source.(Claimer)
-	return knows && source.Claims(Canonical(address))
-}
 
 // Has reports whether an account with this key takes mail here.
 func (a *Accounts) Has(key string) bool {

@@ -86,8 +86,15 @@ func (r Record) PasswordDigest() string {
 }
 
 // Recognises reports whether a row of the database may end the account's hold, as far as its password tells.
+// That counts unless both have an id: one that the account had says nothing of a row without any.
 func (r Record) Recognises(row Record) bool {
-	return r.LastPassword == "" || r.LastPassword != noPassword && r.LastPassword == row.PasswordDigest()
+	switch {
+	case row.ID != "" && len(r.OwnersIDs()) > 0:
+		return true
+	case r.LastPassword == "": // a hold from 1.1.0 has none if the account has an id
+		return r.Held == "" || r.ID == ""
+	}
+	return r.LastPassword != noPassword && r.LastPassword == row.PasswordDigest()
 }
 
 // Alias is one more address at which an account takes mail. Nobody logs in with it.

@@ -22,9 +22,6 @@ import (
 
 var errDamagedHash = errors.New("damaged password hash")
 
-// maxRounds keeps a mistyped count from holding a core for minutes.
-const maxRounds = 10_000_000
-
 func sum(newHash func() hash.Hash, parts ...[]byte) []byte {
 	h := newHash()
 	h.Write(slices.Concat(parts...))
@@ -99,8 +96,11 @@ func cramMD5(_, password string) (states []byte) {
 // stretched is a hash that begins with PBKDF2, whose result finish turns into what is stored.
 func stretched(newHash func() hash.Hash, salt []byte, rounds string, stored []byte, finish func([]byte) []byte) (storedHash, error) {
 	n, err := strconv.Atoi(rounds)
-	if err != nil || n < 1 || n > maxRounds || len(stored) != newHash().Size() {
+	if err != nil || n < 1 || len(stored) != newHash().Size() {
 		return storedHash{}, errDamagedHash
+	}
+	if n > maxRounds {
+		return storedHash{}, ErrTooCostly
 	}
 	return storedHash{slow: true, match: func(_, password string) bool {
 		key, err := pbkdf2.Key(newHash, password, salt, n, len(stored))

@@ -49,6 +49,8 @@ type version struct {
 	*table
 	info os.FileInfo // nil if the file couldn't be read
 	read time.Time
+
+	unreadable error
 }
 
 // OpenFile reads a passwd-file, and logs its bad lines.
@@ -106,6 +108,26 @@ func (f *File) Current(name string) (Record, error) {
 	}
 	return r, nil
 }
+
+// Present returns a line that the file has now. Unlike Current it never goes by an earlier version,
+// so a file that is empty, missing or unreadable has none.
+func (f *File) Present(name string) (Record, bool) {
+	f.Look()
+	return f.state.Load().present(name)
+}
+
+// present takes a new last line without its end only once that has settled, as the rest may limit the login.
+func (s *fileState) present(name string) (Record, bool) {
+	r, found, ended := s.newest.find(name)
+	if !found || ended || !s.checked.Before(s.newest.after(settle)) {
+		return r, found
+	}
+	before, _, _ := s.whole.find(name)
+	return r, before.Line() == r.Line()
+}
+
+// Unreadable returns why the file couldn't be read at the last look, or nil.
+func (f *File) Unreadable() error { return f.state.Load().newest.unreadable }
 
 // Contents is what a file held when it was looked at. Two that are equal give the same answers.
 type Contents struct {
@@ -173,7 +195,7 @@ func (f *File) refresh() *fileState {
 			}
 		}
 		if err != nil && (s.err == nil || s.err.Error() != err.Error()) {
-			f.log.Error("keeping the accounts read earlier, and deferring mail for unknown ones", "error", err)
+			f.log.Error("a passwd-file is in doubt: accounts read earlier are kept, and mail for unknown ones is deferred, but master users that it lacks are shut out", "error", err)
 		}
 		f.logBadLines(v.bad, s.newest.bad)
 		if v.text == s.newest.text {
@@ -217,9 +239,9 @@ func readVersion(path string) (version, error) {
 	t, parseErr := newTable(text)
 	v.table, v.info = t, info
 	if err := errors.Join(readErr, parseErr); err != nil {
-		return v, fmt.Errorf("accounts file %s: %w", path, err)
+		v.unreadable = fmt.Errorf("accounts file %s: %w", path, err)
 	}
-	return v, nil
+	return v, v.unreadable
 }
 
 func readFile(path string) (string, os.FileInfo, error) {

@@ -22,9 +22,8 @@ func (m Masters) master(user string, from netip.Addr, service Services) (Record,
 	if m.File == nil {
 		return Record{}, false
 	}
-	m.File.Look()
-	r, err := m.File.Current(user)
-	return r, err == nil && r.Password != "" && r.allows(from) && !r.bars(service)
+	r, found := m.File.Present(user)
+	return r, found && r.Password != "" && r.allows(from) && !r.bars(service)
 }
 
 // loginAsMaster opens an account even if its owner can't: that is what a master user is for.

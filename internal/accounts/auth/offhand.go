@@ -15,7 +15,7 @@ func (f *File) Resolve(name string) (Record, error) {
 }
 
 // Claims implements Claimer.
-func (f *File) Claims(address string) bool { return offhand{f}.Claims(address) }
+func (f *File) Claims(address string) (bool, error) { return offhand{f}.Claims(address) }
 
 // Offhand returns a source that asks no peer, directory or database. It is for advice, and must bounce no name.
 func Offhand(r Resolver) Source { return offhand{r} }
@@ -24,7 +24,7 @@ type offhand struct{ Resolver }
 
 func (o offhand) Find(name string) (Record, error) { return o.Resolve(name) }
 
-func (o offhand) Claims(address string) bool {
+func (o offhand) Claims(address string) (bool, error) {
 	_, err := o.Resolve(address)
-	return err == nil
+	return err == nil, nil
 }

@@ -165,10 +165,10 @@ func parseHash(stored string) (storedHash, error) {
 		return storedHash{}, err
 	}
 	h, err := s.parse(data)
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrTooCostly) {
 		return h, errDamagedHash // a library's own words may quote it
 	}
-	return h, nil
+	return h, err
 }
 
 // Hash returns a password as the account file stores it, in one of Dovecot's schemes.
@@ -211,6 +211,9 @@ func parseArgon2(data string) (storedHash, error) {
 	if err != nil {
 		return storedHash{}, err
 	}
+	if costsTooMuch(d.Encode()) {
+		return storedHash{}, ErrTooCostly
+	}
 	fields := strings.Split(d.Encode(), "$") // which has every parameter, and in order
 	p := argon2.Params{Variant: argon2Variants[fields[1]]}
 	if _, err := fmt.Sscanf(fields[3], "m=%d,t=%d,p=%d", &p.KiB, &p.Passes, &p.Lanes); err != nil {
@@ -229,6 +232,9 @@ func parseMD5Crypt(data string) (storedHash, error) { return slowHash(md5crypt.D
 func slowHash(d algorithm.Digest, err error) (storedHash, error) {
 	if err != nil {
 		return storedHash{}, err
+	}
+	if costsTooMuch(d.Encode()) {
+		return storedHash{}, ErrTooCostly
 	}
 	return storedHash{match: func(_, password string) bool { return d.Match(password) }, slow: true}, nil
 }

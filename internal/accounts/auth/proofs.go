@@ -195,7 +195,7 @@ func (a *Accounts) stillStored(p *proof) bool {
 		passwords = append(passwords, shared.MemberPasswords[p.user])
 	}
 	if a.masters.File != nil {
-		master, _ := a.masters.File.Current(p.user)
+		master, _ := a.masters.File.state.Load().present(p.user)
 		passwords = append(passwords, master.Password)
 	}
 	return slices.ContainsFunc(passwords, func(stored string) bool { return digestOf(stored) == p.stored })

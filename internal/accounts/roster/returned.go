@@ -7,7 +7,7 @@ import "twinbox.dev/twinbox/internal/accounts/auth"
 func (r *Roster) holdReturned(v *view, heard news) error {
 	lacks := func(ours, theirs auth.Record, h history) bool {
 		accepted := h[ours.Key()].compare(heard.history[ours.Key()]) > 0 // here, and the peer has yet to hear of it
-		return ours.Key() == theirs.Key() && ours.ID == "" && ours.LastPassword == "" && !accepted
+		return ours.Key() == theirs.Key() && (ours.ID == "" || ours.ID == theirs.ID) && ours.LastPassword == "" && !accepted
 	}
 	var held []auth.Record
 	for name, l := range heard.lines {

@@ -237,6 +237,9 @@ func (v *view) judge(known names, peers map[string]listed) names {
 	for r := range v.contents.All() {
 		v.digests.add(r.Name, digestOf(r)+lostAliasesOf(r))
 		v.holds.Count(r.Held.Advice(), r.Name)
+		if !r.FromDatabase { // whose listing says so
+			v.holds.Count(auth.CostAdvice(r.Password), r.Name)
+		}
 		objection := v.objection(r)
 		if objection != "" {
 			v.doubts[strings.Clone(r.Name)] = objection

@@ -67,10 +67,18 @@ func Open(f Files, log *slog.Logger) (*Roster, error) {
 	return r, nil
 }
 
-// Find implements auth.Source, for mail. A name that is in doubt, or seems unknown, waits for the peer.
+// Find implements auth.Source, for mail.
+func (r *Roster) Find(name string) (auth.Record, error) {
+	if r.database != nil {
+		return r.database.Resolve(name, r.findRecipient)
+	}
+	return r.findRecipient(name)
+}
+
+// findRecipient goes by the account file. A name that is in doubt, or seems unknown, waits for the peer.
 // A side that can't hear its peer calls no name unknown, as the peer may have just been given it.
 // And one that has just started may have a line from before the name went to somebody else.
-func (r *Roster) Find(name string) (auth.Record, error) {
+func (r *Roster) findRecipient(name string) (auth.Record, error) {
 	early := !closed(r.briefed)
 	record, heard, err := r.find(name)
 	if err == nil && early {
@@ -130,18 +138,23 @@ func (r *Roster) lookUp(name string) (auth.Record, *view, error) {
 }
 
 // Claims implements auth.Claimer. A side that has just started gives its peer a moment, as that may have been given the address meanwhile.
-func (r *Roster) Claims(address string) bool {
+func (r *Roster) Claims(address string) (bool, error) {
 	<-r.started
-	known := r.knows(address)
-	if !known {
-		r.details.note(address)
+	if r.knows(address) {
+		return true, nil
 	}
-	return known
+	if r.database != nil {
+		if listed, err := r.database.Claims(address); listed || err != nil {
+			return listed, err
+		}
+	}
+	r.details.note(address)
+	return false, nil
 }
 
 // knows asks the view's own contents too, as a line that has just gone missing is in doubt only after the next review.
 func (r *Roster) knows(address string) bool {
-	if r.file.Claims(address) {
+	if _, err := r.file.Resolve(address); err == nil {
 		return true
 	}
 	v := r.view.Load()

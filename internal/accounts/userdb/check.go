@@ -38,6 +38,8 @@ func (db *DB) Check(ctx context.Context, known Known) (Verdict, error) {
 	for _, r := range answer.Accounts {
 		if r.Held == auth.NoID {
 			notes.Count("has no id, though the settings name one, so the name's next owner could open its mail", r.Name)
+		} else if r.ID == "" && known.Accounts[r.Name].ID != "" {
+			notes.Count("has had an id, but the settings ask for none, so only its password tells it from the name's next owner", r.Name)
 		}
 	}
 	for _, alias := range plan.Contested {

@@ -118,7 +118,7 @@ func Reconcile(known Known, answer []auth.Record, now time.Time) Plan {
 			hold = auth.Unlisted
 		}
 		if r := old; hold != "" {
-			if old.FromDatabase && old.Held == "" && len(old.OwnersIDs()) == 0 {
+			if old.FromDatabase && old.Held == "" {
 				r.LastPassword = old.PasswordDigest()
 			}
 			r.Held, r.Password, r.Listed, r.FromDatabase = hold, "", auth.Rules{}, true

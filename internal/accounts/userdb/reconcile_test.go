@@ -11,7 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/config"
 )
 
-// Bugs L41 and L42.
+// Bugs L41 and L42. Bug AC2.
 func TestWhoseAccountARowIs(t *testing.T) {
 	db := &DB{config: config.Database{DefaultScheme: "PLAIN"}}
 	// Answers have "|" between them, and rows ";". A row is names/password/id.
@@ -24,6 +24,9 @@ func TestWhoseAccountARowIs(t *testing.T) {
 		{"under the same DN", "ann/" + auth.ByBind("cn=ann") + "/ | | ann/" + auth.ByBind("cn=ann") + "/", "ann other-password"},
 		{"the new row comes before the old one goes", "ann/a/ | ann/a/; ann/b/ | ann/b/", "ann other-password"},
 		{"an id counts for more than a password", "ann/a/1 | | ann/b/1", "ann"},
+		{"ids are dropped, and the row is made again", "ann/a/1 | ann/a/ | | ann/b/", "ann other-password"},
+		{"ids are dropped during a hold", "ann/a/1 | ann/b/2 | ann/b/", "ann other-password"},
+		{"ids are dropped, and the row comes back as it was", "ann/a/1 | | ann/a/", "ann"},
 		{"names change places", "ann,info/a/ | info,ann/b/ | info,ann/c/", "ann"},
 		{"with an id", "ann,info/a/1 | new,info,ann/b/1", "ann"},
 		{"in an entry that is made again", "ann,info/a/1 | info,ann/a/2", "ann other-id"},

@@ -78,9 +78,8 @@ func (d *sqlDriver) withAliases(ctx context.Context, name string) ([]row, error)
 		return rows, err
 	}
 	aliases := map[string][]string{} // by account
-	if err := d.query(ctx, "aliases", d.aliases, []string{"alias", "account"}, 2, name, func(v, _ []string) {
-		account := auth.Canonical(v[1])
-		aliases[account] = append(aliases[account], v[0])
+	if err := d.aliasRows(ctx, name, func(alias, account string) {
+		aliases[account] = append(aliases[account], alias)
 	}); err != nil {
 		return nil, err
 	}
@@ -97,6 +96,11 @@ func (d *sqlDriver) withAliases(ctx context.Context, name string) ([]row, error)
 		rows[i].aliases = aliases[auth.Canonical(rows[i].name)]
 	}
 	return rows, nil
+}
+
+// aliasRows visits those of one alias, or with "" all. The account is canonical.
+func (d *sqlDriver) aliasRows(ctx context.Context, name string, visit func(alias, account string)) error {
+	return d.query(ctx, "aliases", d.aliases, []string{"alias", "account"}, 2, name, func(v, _ []string) { visit(v[0], auth.Canonical(v[1])) })
 }
 
 func (d *sqlDriver) accountRows(ctx context.Context, name string) (rows []row, err error) {

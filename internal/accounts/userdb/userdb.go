@@ -30,7 +30,10 @@ const (
 	probeEvery   = 500 * time.Millisecond
 )
 
-var errAway = errors.New("the database of accounts is away")
+var (
+	errAway     = errors.New("the database of accounts is away")
+	errReferred = errors.New("the LDAP server refers to another")
+)
 
 // driver is one kind of database.
 type driver interface {
@@ -115,6 +118,8 @@ func (db *DB) List(ctx context.Context) (a Answer, _ error) {
 			continue
 		} else if err != nil {
 			t.Count("can't log in, as the database gives "+err.Error(), r.Name)
+		} else if advice := auth.CostAdvice(r.Password); advice != "" {
+			t.Count(advice, r.Name)
 		} else if r.Password != "" && auth.CheckHash(r.Password) != nil {
 			t.Count("can't log in, as the database gives a password that is damaged, or in another scheme (see default_scheme)", r.Name)
 		}
@@ -154,7 +159,7 @@ func (db *DB) Lookup(ctx context.Context, name string) (auth.Record, error) {
 		}
 	}
 	if len(referrals) > 0 {
-		return auth.Record{}, fmt.Errorf("%s may be at %s", name, referrals[0])
+		return auth.Record{}, fmt.Errorf("%w: %s may be at %s", errReferred, name, referrals[0])
 	}
 	return auth.Record{}, auth.ErrUnknown
 }

@@ -82,6 +82,20 @@ func (a *Atlas) Pairs() map[string]Pair {
 // Place returns the name of the pair that owns a canonical name or alias, and the account's key. It fails with
 // auth.ErrUnknown only on the directory's own word, and otherwise with auth.ErrBusy.
 func (a *Atlas) Place(name string) (pair, key string, err error) {
+	owner, err := a.places.client.database.Resolve(name, func(name string) (auth.Record, error) {
+		at, key, err := a.place(name)
+		if err == nil {
+			pair = at
+		}
+		return auth.Record{Account: auth.Account{Name: name, AssignedKey: key}}, err
+	})
+	if err != nil {
+		return "", "", err
+	}
+	return pair, owner.Key(), nil
+}
+
+func (a *Atlas) place(name string) (pair, key string, err error) {
 	p, found := a.live(name)
 	if owner, isAlias := a.places.get(aliasMark + name); isAlias && !found {
 		if p, found = a.live(owner); !found {

@@ -315,7 +315,7 @@ func TestADirectoryThatHangsHoldsUpOneDetailAndNotEach(t *testing.T) {
 		t.Errorf("%d recipients took %v", recipients, took)
 	}
 	network.Heal()
-	must.Await(t, "the directory is asked again", func() bool { return f.Claims("anne+own") })
+	must.Await(t, "the directory is asked again", func() bool { return must.Get(f.Claims("anne+own"))(t) })
 }
 
 // Bug F2. Nothing but the pair's own machines knows of its erased names.

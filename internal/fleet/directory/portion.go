@@ -25,6 +25,7 @@ type Portion struct {
 	aliases map[string][]string // to the names of the accounts that have had it
 	renamed map[string]string   // by key
 	held    map[string]bool     // by name
+	costly  map[string]string   // by name, what status says of its hash
 	plussed map[string]bool     // the names that have a "+"
 
 	silent, probing atomic.Bool // see askUnlessSilent
@@ -39,6 +40,7 @@ const anyKey = "*"
 // Portion reads the copy in a file, if there is one. Run keeps it up to date.
 func (c *Client) Portion(pair, path string, log *slog.Logger) *Portion {
 	s := &Portion{pair: pair, aliases: map[string][]string{}, renamed: map[string]string{}, held: map[string]bool{}, plussed: map[string]bool{}}
+	s.costly = map[string]string{}
 	s.copy = c.mirror(portionOf(pair), path, 20*time.Millisecond, s.index, log)
 	if !s.Loaded() {
 		s.copy.lost[anyKey] = time.Now().UnixNano()
@@ -65,6 +67,12 @@ func (s *Portion) index(name, record string) {
 		s.plussed[name] = true
 	}
 	delete(s.held, name)
+	delete(s.costly, name)
+	_, stored, _ := strings.Cut(record, `"password":"`)
+	stored, _, _ = strings.Cut(stored, `"`)
+	if advice := auth.CostAdvice(stored); advice != "" {
+		s.costly[name] = advice
+	}
 	if !hasAssignedKey(record) && !strings.Contains(record, `"aliases":[`) && !strings.Contains(record, `"held":"`) {
 		return
 	}
@@ -100,12 +108,17 @@ func (s *Portion) lastName(key string) string {
 	return cmp.Or(s.renamed[key], auth.NameOf(key))
 }
 
-// Troubles returns the accounts that are on hold, or withheld.
+// Troubles returns the accounts that are on hold or withheld, or whose hashes are refused.
 func (s *Portion) Troubles() []auth.Trouble {
 	s.copy.mu.RLock()
-	names := slices.Collect(maps.Keys(s.held))
+	names, costly := slices.Collect(maps.Keys(s.held)), maps.Clone(s.costly)
 	s.copy.mu.RUnlock()
 	holds := auth.Tally{}
+	for name, advice := range costly {
+		if _, found := s.Account(name); found {
+			holds.Count(advice, name)
+		}
+	}
 	for _, name := range names {
 		a, _ := s.Account(name)
 		holds.Count(a.Held.Advice(), name)
@@ -197,9 +210,18 @@ func (s *Portion) liveSince(key string, t int64, removals ...int64) bool {
 	return s.copy.lostSince(key, t, removals) || s.copy.lostSince(anyKey, t, removals)
 }
 
-// Claims implements auth.Claimer. Another pair's account is known only to the directory,
+// Claims implements auth.Claimer.
+func (s *Portion) Claims(address string) (bool, error) {
+	known := s.knows(address)
+	if db := s.copy.client.database; !known && db != nil {
+		return db.Claims(address)
+	}
+	return known, nil
+}
+
+// knows is Claims, without the database. Another pair's account is known only to the directory,
 // and while that is away the portion goes by the addresses that it has had itself.
-func (s *Portion) Claims(address string) bool {
+func (s *Portion) knows(address string) bool {
 	if _, found := s.WithAddress(address); found {
 		return true
 	}
@@ -258,6 +280,10 @@ func (s *Portion) Wait(ctx context.Context, revision int64) error {
 // Find returns the accounts that the pair owns. Only the directory's own word makes a
 // name unknown; for another pair's account, and in any doubt, the answer is auth.ErrBusy.
 func (s *Portion) Find(name string) (auth.Record, error) {
+	return s.copy.client.database.Resolve(name, s.find)
+}
+
+func (s *Portion) find(name string) (auth.Record, error) {
 	if a, found := s.WithAddress(name); found && a.Pair == s.pair {
 		if s.Withheld(a.Key()) != nil {
 			return auth.Record{}, auth.ErrBusy

@@ -46,7 +46,7 @@ func (s *Server) Find(name string) (auth.Record, error) {
 }
 
 // Claims implements auth.Claimer.
-func (s *Server) Claims(address string) bool { return s.Portion.Claims(address) }
+func (s *Server) Claims(address string) (bool, error) { return s.Portion.Claims(address) }
 
 // Store returns the replica for LMTP. A delivery that meets a freeze waits for it, and then follows
 // the account: if it were deferred, the MTA would keep it for minutes.

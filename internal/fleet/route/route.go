@@ -114,4 +114,4 @@ func (p placed) Find(name string) (auth.Record, error) {
 	return auth.Record{Account: auth.Account{Name: name}}, err
 }
 
-func (p placed) Claims(address string) bool { return p.atlas.Claims(address) }
+func (p placed) Claims(address string) (bool, error) { return p.atlas.Claims(address), nil }

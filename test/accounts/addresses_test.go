@@ -1,0 +1,38 @@
+package accounts_test
+
+import "testing"
+
+// Bug F14.
+func TestANewRowWithAPlusGetsItsFirstMail(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, "postgres", true, "1h", first, person{id: 2, name: "smith@x", password: "s"})
+	s.answers("smith+lists@x", 250)
+	s.db.put(person{id: 3, name: "smith+jones@x", password: "j"})
+	s.answers("smith+jones@x", 250)
+	s.has("smith+jones@x", "j", 2)
+	s.has("smith@x", "s", 2)
+}
+
+// Bug AC3.
+func TestADatabasesAliasMayLeadToAnyAccount(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, "postgres", true, "1h", first)
+	s.run(s.A, "account add help@x --members first@x")
+	s.db.change(`INSERT INTO alias (address, goto) VALUES ('support@x', 'help@x'), ('first+aid@x', 'support@x'),
+		('ping@x', 'pong@x'), ('pong@x', 'ping@x');`)
+	s.answers("support@x", 250)
+	s.answers("first+aid@x", 250)
+	s.has("help@x*first@x", first.password, 4)
+	s.answers("away@x", 550)
+	s.answers("ping@x", 550)
+}
+
+// Bug AC11. Bug AC12.
+func TestStatusNamesAHashThatCostsTooMuch(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, "postgres", true, "100ms", first, person{id: 2, name: "ann@x", password: "a"})
+	s.db.change("UPDATE mailbox SET password = '{BLF-CRYPT}$2y$31$5vgYGs0l7K/UASmf/iwnfus892AATnFrejbstCNtJvthk033WgmES' WHERE id = 2;")
+	s.failsCheck("ann@x: can't log in with a password hash that needs too much")
+	s.awaitStatus("ann@x: can't log in with a password hash that needs too much")
+	s.answers("ann@x", 250)
+}
