@@ -124,6 +124,7 @@ func TestALoginAtTheStartWaitsForASlowFirstRound(t *testing.T) {
 		must.Succeed(t, sides[1].files.SetPassword("ann", "{PLAIN}new"))
 		r, ask := sides[0], sides[0].ask
 		r.started, r.status = make(chan struct{}), func() replica.Status { return replica.Status{Linked: true, Links: 1} }
+		r.contact = func() replica.Contact { return replica.Contact{Linked: true, Leased: true, Links: 1} }
 		r.ask = func(ctx context.Context, q question) (answer, error) {
 			time.Sleep(patience * 6 / 10) // a round that finds news asks twice
 			return ask(ctx, q)

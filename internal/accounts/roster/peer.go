@@ -41,19 +41,21 @@ type peer struct {
 	link    Link
 	ask     func(context.Context, question) (answer, error)
 	status  func() replica.Status
+	contact func() replica.Contact
+	lease   time.Duration
 	next    atomic.Pointer[round]
 	hurry   chan struct{}
 	started chan struct{} // closed once the peer has been heard, or has had its time
-	briefed chan struct{} // the same for mail, whose time is the lease for which a start holds deliveries anyway
 	heardOn atomic.Int64  // the link, by its count, on which the peer last answered a round
 
-	peerTotal atomic.Uint64 // in its last question
-	between   atomic.Pointer[[]auth.Trouble]
-	disputed  atomic.Pointer[map[string]bool] // the names whose lines differ
-	orphans   orphans
-	last      outcome // only Run uses it
-	details   details
-	rehashed  sync.Map // a stored password -> the one that it replaced, where both sides had added the account
+	peerTotal    atomic.Uint64 // in its last question
+	between      atomic.Pointer[[]auth.Trouble]
+	disputed     atomic.Pointer[map[string]bool] // the names whose lines differ
+	peersListing atomic.Pointer[peersListing]
+	orphans      orphans
+	last         outcome // only Run uses it
+	details      details
+	rehashed     sync.Map // a stored password -> the one that it replaced, where both sides had added the account
 }
 
 // outcome is how the last round ended that found the sides to differ. It holds until either changes.
@@ -78,6 +80,7 @@ type question struct {
 	Total   uint64   // of the asker's digests
 	Buckets []int    // to be listed
 	Keys    []string `json:",omitempty"` // whose history is wanted
+	Name    string   `json:",omitempty"` // an address that a client is waiting with; 1.1.0 answers only for the Keys
 }
 
 type answer struct {
@@ -86,6 +89,9 @@ type answer struct {
 	Missing []listed `json:",omitempty"` // the known accounts that have no line
 	History history  `json:",omitempty"`
 	New     bool     `json:",omitempty"` // it has never heard its peer's names
+	Claimed bool     `json:",omitempty"` // it knows the Name
+	// ListedAgo is the age of its copy of the database, or 0 if that is unknown.
+	ListedAgo time.Duration `json:",omitempty"`
 }
 
 type listed struct {
@@ -98,6 +104,7 @@ type listed struct {
 // Connect comes before Run and any lookup.
 func (r *Roster) Connect(link Link) {
 	r.link, r.status, r.started = link, link.Replica.Status, make(chan struct{})
+	r.contact, r.lease = link.Replica.Contact, r.status().Lease
 	r.suspect(r.view.Load().forgotten)
 	r.ask = replica.Topic(link.Replica, topic, r.answer)
 	replica.Topic(link.Replica, copyTopic, r.answerCopy)
@@ -114,10 +121,6 @@ func (r *Roster) Run(ctx context.Context) {
 	defer start()
 	starting := time.AfterFunc(patience, start)
 	defer starting.Stop()
-	brief := sync.OnceFunc(func() { close(r.briefed) })
-	defer brief()
-	briefing := time.AfterFunc(r.status().Lease, brief)
-	defer briefing.Stop()
 	hear := sync.OnceFunc(func() { close(r.heard) })
 	for began := time.Now(); ; {
 		this, asked, status := r.next.Swap(newRound()), r.standing(), r.status()
@@ -128,7 +131,6 @@ func (r *Roster) Run(ctx context.Context) {
 		if heard {
 			r.heardOn.Store(status.Links)
 			r.noteShared()
-			brief()
 			hear()
 		}
 		r.settleOrphans(orphans, listings, this.err)
@@ -137,7 +139,7 @@ func (r *Roster) Run(ctx context.Context) {
 		pause := lookEvery
 		if this.err == nil {
 			start()
-		} else if time.Since(began) < patience || !closed(r.briefed) {
+		} else if time.Since(began) < max(patience, r.lease) && !heard {
 			pause /= 25 // logins or mail are waiting for the link
 		}
 		for cause := false; !cause; {
@@ -230,19 +232,30 @@ func (r *Roster) Sync(ctx context.Context) error {
 	}
 }
 
-func (r *Roster) answer(_ context.Context, q question) (a answer, _ error) {
+func (r *Roster) answer(_ context.Context, q question) (answer, error) {
+	a := r.reply(q)
+	if r.database != nil && !r.database.Listed().IsZero() {
+		a.ListedAgo = max(1, time.Since(r.database.Listed()))
+	}
+	return a, nil
+}
+
+func (r *Roster) reply(q question) (a answer) {
+	if q.Name != "" {
+		return r.about(q)
+	}
 	v := r.review()
 	if len(q.Buckets) > 0 {
 		a = v.list(q.Buckets)
 		a.New = !v.compared
-		return a, nil
+		return a
 	}
 	if len(q.Keys) > 0 {
 		a.History = history{}
 		for _, key := range q.Keys {
 			a.History[key] = v.history[key].shared()
 		}
-		return a, nil
+		return a
 	}
 	if r.peerTotal.Swap(q.Total) != q.Total {
 		r.prompt()
@@ -250,7 +263,7 @@ func (r *Roster) answer(_ context.Context, q question) (a answer, _ error) {
 	if q.Total != v.digests.total() {
 		a.Digests = &v.digests
 	}
-	return a, nil
+	return a
 }
 
 func (v *view) list(wanted []int) answer {
@@ -290,6 +303,7 @@ func (r *Roster) compare(ctx context.Context) error {
 		return err
 	case summary.Digests == nil:
 		r.disputed.Store(nil)
+		r.peersListing.Store(nil)
 		if r.between.Store(nil); !v.compared || len(v.peersAliases)+len(v.peersKeys) > 0 {
 			r.reviewWith(&news{lines: map[string]listed{}})
 			r.hurryDatabase()
@@ -300,6 +314,7 @@ func (r *Roster) compare(ctx context.Context) error {
 		return r.last.err
 	}
 
+	listedAt := summary.listedAt()
 	var differ []int
 	for i, digest := range summary.Digests {
 		if digest != v.digests[i] {
@@ -336,6 +351,7 @@ func (r *Roster) compare(ctx context.Context) error {
 
 	disputed, troubles := v.differences(differ, heard.lines)
 	r.disputed.Store(&disputed)
+	r.notePeersListing(listedAt, disputed, heard.lines)
 	if err != nil {
 		troubles = append(troubles, auth.Trouble{What: err.Error()})
 	}

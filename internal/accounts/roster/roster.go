@@ -22,8 +22,7 @@ import (
 // patience is how long a lookup waits for word from the peer.
 const patience = time.Second
 
-// newsPatience is how long a login waits for what the peer has done apart. That may include writing our files, and
-// to go on without it is to take a password that has been changed.
+// newsPatience is how long a lookup waits for what the peer has done apart. That may include writing our files.
 const newsPatience = 2500 * time.Millisecond
 
 // Roster is a running side's accounts. It implements auth.Source and auth.Follower, and needs Run.
@@ -63,7 +62,7 @@ func Open(f Files, log *slog.Logger) (*Roster, error) {
 	r.view.Store(&view{history: h})
 	r.next.Store(newRound())
 	r.link.Changed = func() {}
-	r.hurry, r.briefed, r.heard = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
+	r.hurry, r.heard = make(chan struct{}, 1), make(chan struct{})
 	return r, nil
 }
 
@@ -77,14 +76,11 @@ func (r *Roster) Find(name string) (auth.Record, error) {
 
 // findRecipient goes by the account file. A name that is in doubt, or seems unknown, waits for the peer.
 // A side that can't hear its peer calls no name unknown, as the peer may have just been given it.
-// And one that has just started may have a line from before the name went to somebody else.
 func (r *Roster) findRecipient(name string) (auth.Record, error) {
-	early := !closed(r.briefed)
-	record, heard, err := r.find(name)
-	if err == nil && early {
-		<-r.briefed
-		record, heard, err = r.find(name)
+	if err := r.awaitNews(name, forMail); err != nil {
+		return auth.Record{}, err
 	}
+	record, heard, err := r.find(name)
 	if err == nil && r.mayHaveAnothersKey(record) {
 		select {
 		case <-r.heard:
@@ -96,15 +92,6 @@ func (r *Roster) findRecipient(name string) (auth.Record, error) {
 		return auth.Record{}, auth.ErrBusy
 	}
 	return record, err
-}
-
-func closed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }
 
 // find also reports whether the peer had a say in an ErrUnknown.
@@ -137,9 +124,11 @@ func (r *Roster) lookUp(name string) (auth.Record, *view, error) {
 	return record, v, err
 }
 
-// Claims implements auth.Claimer. A side that has just started gives its peer a moment, as that may have been given the address meanwhile.
+// Claims implements auth.Claimer.
 func (r *Roster) Claims(address string) (bool, error) {
-	<-r.started
+	if err := r.awaitNews(address, forMail); err != nil {
+		return false, err
+	}
 	if r.knows(address) {
 		return true, nil
 	}
@@ -167,6 +156,9 @@ func (r *Roster) Current(name string) (auth.Record, error) {
 	if err == nil && r.view.Load().hasTaken(record) {
 		return auth.Record{}, auth.ErrUnknown
 	}
+	if r.peerListedLater(name, forLogin) { // which ends its sessions
+		record.Disabled = true
+	}
 	if earlier, found := r.rehashed.Load(record.Password); found {
 		record.EarlierHash = earlier.(string)
 	}
@@ -183,19 +175,20 @@ func (v *view) hasTaken(record auth.Record) bool {
 	return !listed
 }
 
-// ForLogins returns the source for IMAP. A side that has just started or linked
-// first asks its peer, which may have removed the account or changed its password.
+// ForLogins returns the source for logins, which need more of a line to be right than mail does.
 func (r *Roster) ForLogins() auth.Source { return logins{r} }
 
 type logins struct{ *Roster }
 
 func (l logins) Find(name string) (auth.Record, error) {
-	l.hearPeer()
+	if err := l.awaitNews(name, forLogin); err != nil {
+		return auth.Record{}, err
+	}
 	record, _, err := l.find(name) // a login that is refused can be tried again, so it needs no word from the peer
 	return record, err
 }
 
-// hearPeer gives the peer its moment, after a start and on each new link.
+// hearPeer gives the peer its moment before a listing is copied, after a start and on each new link.
 func (r *Roster) hearPeer() {
 	<-r.started
 	if s := r.status(); !s.Linked || s.Links != r.heardOn.Load() {

@@ -25,6 +25,7 @@ type Follower struct {
 	next  atomic.Pointer[chan struct{}] // closed at the end of a round that has not begun yet
 	last  atomic.Pointer[outcome]
 
+	listed  atomic.Pointer[time.Time]
 	plussed atomic.Pointer[map[string]bool] // the last answer's addresses that have a "+"
 }
 
@@ -40,6 +41,7 @@ func (db *DB) Follow(copy Copy) *Follower {
 	f := &Follower{DB: db, copy: copy, hurry: make(chan struct{}, 1)}
 	f.next.Store(new(make(chan struct{})))
 	f.last.Store(new(outcome))
+	f.listed.Store(new(time.Time))
 	return f
 }
 
@@ -74,7 +76,7 @@ func (f *Follower) Once(ctx context.Context) error {
 	var answer Answer
 	var err error
 	const notCopied = "the copy of the database can't be brought up to date: "
-	failed := notCopied
+	failed, began := notCopied, time.Now()
 	if f.BeforeListing != nil {
 		err = f.BeforeListing(ctx)
 	}
@@ -85,7 +87,10 @@ func (f *Follower) Once(ctx context.Context) error {
 	if err == nil {
 		f.plussed.Store(new(Plussed(answer.Accounts)))
 		failed = notCopied
-		plan, err = f.copy(ctx, answer.Accounts)
+		before := f.listed.Swap(&began) // first, so that no line is seen with an earlier listing's time
+		if plan, err = f.copy(ctx, answer.Accounts); err != nil {
+			f.listed.Store(before)
+		}
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -149,6 +154,9 @@ func (f *Follower) CatchUp(ctx context.Context, name string) {
 	case <-time.After(patience):
 	}
 }
+
+// Listed returns when the listing began that the copy is from. It is zero until there has been one.
+func (f *Follower) Listed() time.Time { return *f.listed.Load() }
 
 // Failing reports whether the last round did. The database's word on a name then counts for nothing.
 func (f *Follower) Failing() bool { return f.last.Load().failed }

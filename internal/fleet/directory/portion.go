@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,7 @@ type Portion struct {
 	costly  map[string]string   // by name, what status says of its hash
 	plussed map[string]bool     // the names that have a "+"
 
+	absences        absences
 	silent, probing atomic.Bool // see askUnlessSilent
 
 	sawRestore bool                     // this process followed the directory until its last restore; under the copy's lock
@@ -52,6 +54,7 @@ func (c *Client) Portion(pair, path string, log *slog.Logger) *Portion {
 			s.copy.lost[old.Key()] = time.Now().UnixNano()
 		}
 	}
+	s.absences.bell, s.copy.reached = make(chan struct{}, 1), s.absences.note
 	s.copy.reloading = s.noteRestore
 	// A restore is made in the directory, and passes no admin port.
 	s.copy.added = func(name, record string) {
@@ -171,7 +174,13 @@ func (s *Portion) routed(alias string, owners []Account) (Account, bool) {
 }
 
 // Run follows the directory until ctx ends.
-func (s *Portion) Run(ctx context.Context) { s.copy.run(ctx) }
+func (s *Portion) Run(ctx context.Context) {
+	var work sync.WaitGroup
+	work.Go(func() { s.absences.watchForPauses(ctx) })
+	work.Go(func() { s.keepCatchingUp(ctx) })
+	s.copy.run(ctx)
+	work.Wait()
+}
 
 // Pair returns the name of the pair whose portion it is.
 func (s *Portion) Pair() string { return s.pair }
@@ -212,26 +221,29 @@ func (s *Portion) liveSince(key string, t int64, removals ...int64) bool {
 
 // Claims implements auth.Claimer.
 func (s *Portion) Claims(address string) (bool, error) {
-	known := s.knows(address)
-	if db := s.copy.client.database; !known && db != nil {
+	known, err := s.knows(address)
+	if db := s.copy.client.database; !known && err == nil && db != nil {
 		return db.Claims(address)
 	}
-	return known, nil
+	return known, err
 }
 
 // knows is Claims, without the database. Another pair's account is known only to the directory,
 // and while that is away the portion goes by the addresses that it has had itself.
-func (s *Portion) knows(address string) bool {
+func (s *Portion) knows(address string) (bool, error) {
+	if err := s.AwaitNews(address); err != nil {
+		return false, err
+	}
 	if _, found := s.WithAddress(address); found {
-		return true
+		return true, nil
 	}
 	p, err := s.askUnlessSilent(address)
 	if !errors.Is(err, errAway) {
-		return p.pair != "" || p.removed || errors.Is(err, errAlias)
+		return p.pair != "" || p.removed || errors.Is(err, errAlias), nil
 	}
 	s.copy.mu.RLock()
 	defer s.copy.mu.RUnlock()
-	return s.plussed[address] || len(s.aliases[address]) > 0
+	return s.plussed[address] || len(s.aliases[address]) > 0, nil
 }
 
 // askUnlessSilent lets a directory that hangs hold up one lookup, and not each until the connection is given up.
@@ -284,6 +296,9 @@ func (s *Portion) Find(name string) (auth.Record, error) {
 }
 
 func (s *Portion) find(name string) (auth.Record, error) {
+	if err := s.AwaitNews(name); err != nil {
+		return auth.Record{}, err
+	}
 	if a, found := s.WithAddress(name); found && a.Pair == s.pair {
 		if s.Withheld(a.Key()) != nil {
 			return auth.Record{}, auth.ErrBusy

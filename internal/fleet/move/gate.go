@@ -38,6 +38,9 @@ func (g Gate) Forgot(account, seal string) bool {
 
 // Find is the portion's, for LMTP: it also has the accounts whose mail we forward. It implements auth.Source.
 func (s *Server) Find(name string) (auth.Record, error) {
+	if err := s.Portion.AwaitNews(name); err != nil {
+		return auth.Record{}, err
+	}
 	// One look, as the owner may change between two.
 	if a, found := s.Portion.WithAddress(name); found && (a.Pair == s.Pair || a.Move != nil && a.Move.From == s.Pair) {
 		return a.Record().At(name), nil

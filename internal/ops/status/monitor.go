@@ -30,6 +30,8 @@ const (
 type Monitor struct {
 	// Accounts, if set before the monitor is first asked, says what is wrong with the accounts.
 	Accounts func() []auth.Trouble
+	// AccountsCatchingUp, likewise, says whether changes to the accounts may still be on their way here.
+	AccountsCatchingUp func() bool
 	// RelayQueue, likewise, counts the redirects and vacation replies that wait for the relay.
 	RelayQueue func() int64
 	// NameOf, likewise, returns the name that an account's key has now.
@@ -207,6 +209,9 @@ func (m *Monitor) Side(withHistory bool) Side {
 		Importing: len(s.Unserved), ImportingNames: m.someNames(s.Unserved),
 		LossAccounts: len(s.Losses.Accounts), LossNames: m.someNames(s.Losses.Accounts),
 	}
+	if m.AwaitsAccounts() {
+		side.Current, side.CaughtUp = false, false
+	}
 	side.Unrebuilt, side.Volumes = s.Unrebuilt, s.Bodies.Volumes
 	offsite := m.node.CopyTrouble()
 	side.OffsiteBehind, side.OffsiteUpkeepFails, side.OffsiteLacksPeer = ageOf(m.node.CopiedUntil()), offsite.UpkeepFails, offsite.LacksPeer
@@ -252,3 +257,6 @@ func (m *Monitor) Side(withHistory bool) Side {
 	}
 	return side
 }
+
+// AwaitsAccounts reports whether changes to the accounts may still be on their way here.
+func (m *Monitor) AwaitsAccounts() bool { return m.AccountsCatchingUp != nil && m.AccountsCatchingUp() }

@@ -1,0 +1,146 @@
+package roster
+
+import (
+	"context"
+	"time"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// A side that was down, paused, apart or new may have an old line for any name. Every login and every recipient
+// passes awaitNews, which is the one place that decides whether a line may be acted on. See journal/accounts-gate.md.
+
+// recheckEvery is how often a lookup that waits looks at the link.
+const recheckEvery = 5 * time.Millisecond
+
+// purpose says how much of a line must be right.
+type purpose int
+
+const (
+	forMail  purpose = iota // whose the name is
+	forLogin                // all of it
+)
+
+// informed reports whether the peer has been heard on the present link, or can't be.
+func (r *Roster) informed() bool {
+	c := r.contact()
+	if c.Linked {
+		return c.Leased && r.heardOn.Load() == c.Links
+	}
+	return c.Alone
+}
+
+// CatchingUp reports whether there is a link on which the sides have yet to compare their accounts.
+func (r *Roster) CatchingUp() bool {
+	c := r.contact()
+	return c.Linked && r.heardOn.Load() != c.Links
+}
+
+// awaitNews returns once the peer has nothing newer for a name. If it has, or doesn't say in time, the error is auth.ErrBusy.
+func (r *Roster) awaitNews(name string, why purpose) error {
+	if !r.informed() && !r.askAbout(name, why) {
+		return auth.ErrBusy
+	}
+	if r.peerListedLater(name, why) && !r.database.Failing() {
+		r.database.CatchUp(context.Background(), "")
+	}
+	if r.peerListedLater(name, why) {
+		return auth.ErrBusy
+	}
+	return nil
+}
+
+// askAbout spares a name the wait for a whole round, which may have to carry every account. It reports whether
+// the peer has no news of the name, or this side has come to be informed meanwhile.
+func (r *Roster) askAbout(name string, why purpose) bool {
+	// A side that is back waits for a link for three leases at most.
+	ctx, cancel := context.WithTimeout(context.Background(), 3*r.lease+newsPatience)
+	defer cancel()
+	noNews := make(chan struct{})
+	go func() {
+		// A peer that is starting can't answer yet. Most rounds are over before the first question.
+		for pause := recheckEvery; sleep.For(ctx, pause); pause = min(2*pause, lookEvery) {
+			switch news, err := r.peerHasNews(ctx, name, why); {
+			case err != nil:
+			case news:
+				sleep.For(ctx, newsPatience)
+				cancel()
+			default:
+				close(noNews)
+				return
+			}
+		}
+	}()
+	for !r.informed() {
+		if r.CatchingUp() {
+			r.prompt()
+		}
+		select {
+		case <-noNews:
+			return true
+		case <-ctx.Done():
+			return false
+		case <-time.After(recheckEvery):
+		}
+	}
+	return true
+}
+
+// peerHasNews goes by what the peer has and we lack, so the side that stayed up is not held back by the one that is behind.
+func (r *Roster) peerHasNews(ctx context.Context, name string, why purpose) (bool, error) {
+	ours, _ := r.file.Resolve(name)
+	q := question{Name: name, Keys: []string{name}}
+	if ours.Name != "" {
+		q.Keys = append(q.Keys, ours.Key())
+	}
+	a, err := r.ask(ctx, q)
+	if err != nil {
+		return false, err
+	}
+	v := r.view.Load()
+	for key, theirs := range a.History {
+		if theirs.Key != "" && v.history[key].learnsFrom(theirs, ours, why) {
+			return true, nil
+		}
+	}
+	for _, l := range a.Lines {
+		// The first round replaces a new machine's lines from before the database.
+		theirs, _, _ := auth.ParseLine(l.Line)
+		adopts := !v.compared && !a.New && theirs.FromDatabase && digestOf(theirs) != digestOf(ours)
+		if adopts || r.outdates(theirs, a.listedAt(), name, why) {
+			return true, nil
+		}
+	}
+	return a.Claimed && !r.knows(name), nil
+}
+
+// learnsFrom reports whether the peer's entry changes e in a way that matters. line is ours for the name in question, or zero.
+func (e entry) learnsFrom(theirs entry, line auth.Record, why purpose) bool {
+	next := e.merged(theirs)
+	switch {
+	case next.shared() == e.shared():
+		return false
+	case why == forLogin || e.reusesKeyOf(theirs):
+		return true
+	case next.Key == line.Key():
+		return next.gone() || next.Name != line.Name
+	}
+	return next.State != e.State || next.Name != e.Name
+}
+
+// about answers a question on one name. It takes no lock and reads no file, as the peer's clients are waiting.
+func (r *Roster) about(q question) answer {
+	v := r.view.Load()
+	a := answer{History: history{}, New: !v.compared, Claimed: r.knows(q.Name)}
+	if ours, err := r.file.Resolve(q.Name); err == nil {
+		q.Keys = append(q.Keys, ours.Key())
+	}
+	for _, key := range q.Keys {
+		a.History[key] = v.history[key].shared()
+		if line, err := r.file.Current(r.NameNow(key)); err == nil && line.FromDatabase {
+			a.Lines = append(a.Lines, listed{Name: line.Name, Key: line.Key(), Line: line.Line()})
+		}
+	}
+	return a
+}

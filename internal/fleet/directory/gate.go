@@ -1,0 +1,137 @@
+package directory
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// A server that was down, paused or cut off may have an old record for any name. Every login and every recipient
+// passes AwaitNews, which decides whether the copy may be acted on. See journal/accounts-gate.md.
+
+const (
+	// A process that has not run for pauseLimit has been paused.
+	pauseLimit = time.Second
+	// reachPatience is how long the directory must be silent to count as away, and how long a lookup waits for news.
+	reachPatience = 2 * time.Second
+)
+
+// absences counts the times at which the copy may have fallen behind.
+type absences struct {
+	noted, settled atomic.Int64
+	awake          atomic.Pointer[time.Time] // when the process was last seen to run; nil unless the portion runs
+	bell           chan struct{}
+}
+
+func (a *absences) note() {
+	a.noted.Add(1)
+	select {
+	case a.bell <- struct{}{}:
+	default:
+	}
+}
+
+// paused asks both clocks, as the monotonic one stands still in a machine that is suspended.
+func (a *absences) paused() bool {
+	at := a.awake.Load()
+	return at != nil && max(time.Since(*at), time.Since(at.Round(0))) > pauseLimit
+}
+
+func (a *absences) watchForPauses(ctx context.Context) {
+	defer a.awake.Store(nil)
+	for running := true; running; running = sleep.For(ctx, pauseLimit/4) {
+		now := time.Now()
+		if a.paused() {
+			a.note()
+		}
+		a.awake.Store(&now)
+	}
+}
+
+// CatchingUp reports whether the copy may lack changes that the directory could give it.
+func (s *Portion) CatchingUp() bool {
+	return s.absences.paused() || s.absences.settled.Load() != s.absences.noted.Load()
+}
+
+// keepCatchingUp settles each absence, once the copy has caught up or the directory has proved to be away.
+func (s *Portion) keepCatchingUp(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.absences.bell:
+		}
+		noted := s.absences.noted.Load()
+		for s.copy.inReach(ctx) && s.copy.catchUp(ctx) != nil {
+			sleep.For(ctx, retryPause/10)
+		}
+		s.absences.settled.Store(noted)
+	}
+}
+
+// AwaitNews returns once the directory has nothing newer for a name or an alias. If it has, or doesn't say in time, the error is auth.ErrBusy.
+func (s *Portion) AwaitNews(name string) error {
+	if !s.CatchingUp() {
+		return nil
+	}
+	a, found := s.WithAddress(name)
+	ctx, cancel := context.WithTimeout(context.Background(), reachPatience+pauseLimit)
+	defer cancel()
+	noNews := make(chan struct{})
+	go func() {
+		if found && s.copy.hasLatest(ctx, a.Name) {
+			close(noNews)
+		}
+	}()
+	for s.CatchingUp() {
+		select {
+		case <-noNews:
+			return nil
+		case <-ctx.Done():
+			return auth.ErrBusy
+		case <-time.After(5 * time.Millisecond):
+		}
+	}
+	return nil
+}
+
+// inReach reports whether a directory answers that the copy may follow.
+func (m *mirror) inReach(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, reachPatience)
+	defer cancel()
+	_, err := m.identify(ctx)
+	return err == nil
+}
+
+// catchUp waits a while for the copy to have all that the directory has now. A watch doesn't say when it is through,
+// but a copy that has the last write, and no more keys than there are, has every deletion too.
+func (m *mirror) catchUp(ctx context.Context) error {
+	last, err := m.client.get(ctx, m.prefix, append(etcd.WithLastRev(), etcd.WithKeysOnly())...)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, reachPatience)
+	defer cancel()
+	return m.wait(ctx, func() bool {
+		hasWrites := len(last.Kvs) == 0 || m.revision >= last.Kvs[0].ModRevision
+		return m.revision >= last.Header.Revision || hasWrites && int64(len(m.entries)) == last.Count
+	})
+}
+
+// hasLatest asks the directory whether it has the same for a name as the copy.
+func (m *mirror) hasLatest(ctx context.Context, name string) bool {
+	select {
+	case m.asking <- struct{}{}:
+		defer func() { <-m.asking }()
+	case <-ctx.Done():
+		return false
+	}
+	now, err := m.client.get(ctx, m.prefix+name)
+	ours, _ := m.get(name)
+	return err == nil && len(now.Kvs) == 1 && string(now.Kvs[0].Value) == ours
+}
