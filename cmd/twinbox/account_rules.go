@@ -23,20 +23,16 @@ func (c accountUnlockCommand) Run() error {
 	return c.setLock("unlock", c.Name, false)
 }
 
-// setLock names the accounts of a domain that are locked already, as there is only one kind of lock: unlocking the domain also lifts one that had another reason.
 func (f accountFlags) setLock(verb, pattern string, lock bool) error {
-	if lock && strings.Contains(pattern, "*") {
-		err := f.apply(verb, pattern, auth.Settings{}, true, func(before auth.Record, _ string) error {
-			if before.Rules.Lock {
-				fmt.Printf("%s was locked already: lock it again if you unlock the domain\n", before.Name)
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+	if !strings.Contains(pattern, "*") {
+		return f.setRules(verb, pattern, auth.ChangeLock(lock))
 	}
-	return f.setRules(verb, pattern, auth.ChangeLock(lock))
+	return f.apply(verb, pattern, auth.Settings{Rules: auth.ChangeDomainLock(lock)}, false, func(r auth.Record, _ string) error {
+		if r.Rules.Lock && !r.Rules.ByDomain {
+			fmt.Printf("%s was locked already, and stays so until you unlock it by its name\n", r.Name)
+		}
+		return nil
+	})
 }
 
 type accountAppCommand struct {

@@ -1,10 +1,11 @@
-# G42: unlocking a domain lifts locks that had other reasons
+# G42: unlocking a domain lifted locks that had other reasons
 
-**Open**, but no longer silent.
+**Fixed.**
 
 - **Found by:** [the attack on domains](../checks/attack-domains.md).
-- **Shows:** lock a stolen account, lock its domain, and unlock the domain. The stolen password works again.
-- **Cause:** an account has one lock, and a pattern only repeats the command for each account.
-- **Done:** locking a domain names the accounts that were locked already, and [the manual](../../docs/domains.md#work-on-a-whole-domain) says what unlocking does.
-- **A fix** needs a second kind of lock in each account's rules, which both sides and the directory would have to merge.
-- **Test:** the end of `TestCommandsTakeAWholeDomain`.
+- **Showed:** Lock a stolen account, lock its domain, and unlock the domain. The stolen password worked again.
+- **Cause:** An account had one kind of lock, and a pattern only repeated the command for each account.
+- **Fix:** A domain's lock is written `lock=domain`, and its commands pass over any other. The history dates both kinds, so a lock by name also stands against a side that had not heard of it.
+- **Cost:** A domain that was locked under 1.1.0 must be unlocked name by name.
+- **Test:** `TestUnlockingADomainLiftsOnlyTheDomainsLock`.
+- **Weighed:** A field of its own. A server with 1.1.0 would ignore that, and let the domain in during an upgrade.

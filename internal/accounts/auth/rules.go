@@ -9,9 +9,10 @@ import (
 
 // Rules say how an account may log in. An account has its own, and may have more from a database. Neither undoes the other's.
 type Rules struct {
-	Lock bool     `json:"lock,omitempty"` // as nologin, but its passwords are kept
-	Deny Services `json:"deny,omitempty"`
-	Apps Apps     `json:"app_passwords,omitempty"`
+	Lock     bool     `json:"lock,omitempty"`      // as nologin, but its passwords are kept
+	ByDomain bool     `json:"by_domain,omitempty"` // the lock is only its domain's
+	Deny     Services `json:"deny,omitempty"`
+	Apps     Apps     `json:"app_passwords,omitempty"`
 }
 
 // ErrNoApp refuses to revoke what isn't there, as that may be a slip of the pen.
@@ -29,7 +30,9 @@ const (
 )
 
 func (r Rules) fields(prefix string) (fields []string) {
-	if r.Lock {
+	if r.ByDomain {
+		fields = append(fields, prefix+lockKey+"="+byDomain)
+	} else if r.Lock {
 		fields = append(fields, prefix+lockKey)
 	}
 	if r.Deny != 0 {
@@ -48,7 +51,7 @@ func (r *Rules) parseField(key, value string) error {
 	case appsKey:
 		return r.Apps.Add(value)
 	}
-	r.Lock = true
+	r.Lock, r.ByDomain = true, value == byDomain && (r.ByDomain || !r.Lock)
 	return nil
 }
 
@@ -81,9 +84,6 @@ const (
 
 var onOrOff = map[bool]string{true: "on"}
 
-// ChangeLock locks or unlocks an account.
-func ChangeLock(lock bool) RuleChanges { return RuleChanges{lockKey: onOrOff[lock]} }
-
 // ChangeApp adds an app password or, with "", revokes it.
 func ChangeApp(name, stored string) RuleChanges { return RuleChanges{appPart + name: stored} }
 
@@ -107,7 +107,7 @@ func (r Rules) With(changes RuleChanges) Rules {
 		}
 	}
 	if value, changed := changes[lockKey]; changed {
-		r.Lock = value != ""
+		r.Lock, r.ByDomain = value != "", value == byDomain
 	}
 	deny, allow := changes.switches()
 	r.Deny = r.Deny&^allow | deny
@@ -139,7 +139,7 @@ func (changes RuleChanges) check(r Record) error {
 			return r.checkRevoke(name)
 		case isApp:
 			return r.checkNewApp(name)
-		case part == lockKey && value == "":
+		case part == NameLockPart && value == "":
 			return r.checkUnlock()
 		}
 	}

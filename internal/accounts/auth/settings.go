@@ -3,7 +3,10 @@ package auth
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -30,7 +33,7 @@ func (s Settings) Apply(r *Record, keyOf func(name string) (string, error)) erro
 	if err := s.Rules.check(*r); err != nil {
 		return err
 	}
-	r.Rules = r.Rules.With(s.Rules)
+	r.Rules = r.Rules.With(s.Rules.For(*r))
 	if s.Quota != nil {
 		r.Quota = *s.Quota
 	}
@@ -64,6 +67,58 @@ func WithSettings(line string, r Record) string {
 	return replaceFields(line, strings.Fields(settings), func(pair string) bool {
 		return strings.HasPrefix(quotaRuleIn(pair), "*:") || strings.HasPrefix(pair, membersKey+"=")
 	})
+}
+
+// The parts of RuleChanges for settings. That of a member is set once they are out, as the higher value wins a tie.
+const (
+	bytesPart    = "quota/bytes"
+	messagesPart = "quota/messages"
+	outPart      = "out/"
+)
+
+// Parts returns all that Apply has done to a record, as changes that merge one by one.
+func (s Settings) Parts(before, after Record) RuleChanges {
+	parts := RuleChanges{}
+	maps.Copy(parts, s.Rules.For(before))
+	if s.Quota != nil {
+		parts[bytesPart] = fmt.Sprint(*s.Quota)
+	}
+	if s.MessageQuota != nil {
+		parts[messagesPart] = fmt.Sprint(*s.MessageQuota)
+	}
+	for _, key := range slices.Concat(before.Members, after.Members) {
+		if in := slices.Contains(after.Members, key); in != slices.Contains(before.Members, key) {
+			parts[outPart+url.QueryEscape(key)] = onOrOff[!in]
+		}
+	}
+	return parts
+}
+
+// WithParts returns a line with those of Parts that are about its quota and members. One that can't be read stays as it is.
+func WithParts(line string, parts RuleChanges) string {
+	if len(parts) == 0 {
+		return line
+	}
+	r, _, err := ParseLine(line)
+	before := r.Line()
+	for _, part := range slices.Sorted(maps.Keys(parts)) {
+		limit, _ := strconv.ParseInt(parts[part], 10, 64)
+		escaped, ofMember := strings.CutPrefix(part, outPart)
+		switch key, _ := url.QueryUnescape(escaped); {
+		case part == bytesPart:
+			r.Quota = limit
+		case part == messagesPart:
+			r.MessageQuota = limit
+		case ofMember && parts[part] != "":
+			r.Members = slices.DeleteFunc(r.Members, func(member string) bool { return member == key })
+		case ofMember && !slices.Contains(r.Members, key):
+			r.Members = append(r.Members, key)
+		}
+	}
+	if err != nil || r.Line() == before {
+		return line
+	}
+	return WithSettings(line, r)
 }
 
 // replaceFields puts some extra fields first, in place of those that are outdated.

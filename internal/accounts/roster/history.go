@@ -131,14 +131,15 @@ func (e entry) merged(o entry) entry {
 	} else if e.reusesKeyOf(o) {
 		return o
 	}
+	if e.State == removed && e.Line != "" && (e.Rules != o.Rules || o.SetAt.After(e.SetAt)) && !o.SetAt.IsZero() {
+		e.Line = withSettingsOf(e.Line, e.settingsWith(o))
+	}
 	if e.State != erased {
 		rules, news := e.Rules.merged(o.Rules)
 		e.Rules, e.Line, o.Line = rules, auth.WithRules(e.Line, news), auth.WithRules(o.Line, news)
 	}
 	if o.SetAt.After(e.SetAt) {
-		if e.SetAt = o.SetAt; e.State == removed && e.Line != "" {
-			e.Line = withSettingsOf(e.Line, o.Line)
-		}
+		e.SetAt = o.SetAt
 	}
 	if o.hasNewerPassword(e) {
 		if e.PasswordAt = o.PasswordAt; e.State == removed && o.Line != "" {

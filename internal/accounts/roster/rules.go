@@ -12,7 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
-// rulings has the latest command for each part of an account's auth.Rules, as part=date=value, with spaces between.
+// rulings has the latest command for each part of an account's auth.Rules, quota and members, as part=date=value, with spaces between.
 // Each has its own date, so nothing that the other side did meanwhile lifts a lock or brings an app password back.
 // A peer with 1.0.0 forgets them, and so takes them again once it is upgraded. See journal/login-rules.md.
 type rulings string
@@ -43,9 +43,12 @@ func rulingsOf(all map[string]ruling) rulings {
 
 // after adds a command, which comes after those that it knows of whatever the clock says.
 func (text rulings) after(changes auth.RuleChanges) rulings {
-	all := text.parse()
+	all, at := text.parse(), time.Now().UnixNano()
+	for part := range changes {
+		at = max(at, all[part].at+1)
+	}
 	for part, value := range changes {
-		all[part] = ruling{max(time.Now().UnixNano(), all[part].at+1), value}
+		all[part] = ruling{at, value}
 	}
 	return rulingsOf(all)
 }
@@ -68,7 +71,21 @@ func (text rulings) merged(other rulings) (_ rulings, news auth.RuleChanges) {
 			news[part] = r.value
 		}
 	}
+	// A side that didn't know of a lock by name has since locked or unlocked the domain.
+	if name := all[auth.NameLockPart]; ours[auth.LockPart] != theirs[auth.LockPart] && name.value != "" && all[auth.DomainLockPart].at >= name.at {
+		news[auth.LockPart] = name.value
+	}
 	return rulingsOf(all), news
+}
+
+// beyond returns the changes that the other side has yet to make.
+func (text rulings) beyond(other rulings) auth.RuleChanges {
+	all, news := text.merged(other)
+	if len(news) > 0 {
+		merged, theirs := all.parse(), other.parse()
+		maps.DeleteFunc(news, func(part, _ string) bool { return merged[part] == theirs[part] })
+	}
+	return news
 }
 
 // changes returns all that the commands have made of the rules.

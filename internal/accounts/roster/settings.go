@@ -27,13 +27,14 @@ func (f Files) Set(names []string, s auth.Settings, dryRun bool) ([]auth.Record,
 			return errDryRun
 		}
 		for _, r := range records {
-			_, line := b.Find(r.Name)
+			before, line := b.Find(r.Name)
+			parts := s.Parts(before, r)
 			e := b.entryOf(r.Name, r.Key())
 			if s.ChangesQuotaOrMembers() {
 				line, e.SetAt = auth.WithSettings(line, r), after(e.SetAt)
 			}
-			b.Put(auth.WithRules(line, s.Rules))
-			e.State, e.Rules = active, e.Rules.after(s.Rules)
+			b.Put(auth.WithRules(line, parts))
+			e.State, e.Rules = active, e.Rules.after(parts)
 			b.history[e.Key] = e
 		}
 		return nil
@@ -63,16 +64,23 @@ func (b book) trySettings(left map[string]bool, name string, s auth.Settings) (a
 	return r, err
 }
 
-// chooseSettings returns the line, ours or the peer's, that has had the later `account set`. It is "" if there is nothing to choose.
+// chooseSettings returns a line with the quota and the members that both sides' commands make. It is "" if there is nothing to choose.
 func (b book) chooseSettings(e entry, listing listed) string {
-	ours, theirs := b.linesOf(e, listing)
-	switch before := b.history[e.Key]; {
-	case e.SetAt.After(before.SetAt):
-		return theirs
-	case before.SetAt.After(e.SetAt):
-		return ours
+	ours := b.history[e.Key]
+	if ours.SetAt.Equal(e.SetAt) && (e.SetAt.IsZero() || ours.Rules == e.Rules) {
+		return ""
 	}
-	return ""
+	ours.Line, e.Line = b.linesOf(e, listing)
+	return ours.settingsWith(e)
+}
+
+// settingsWith returns the Line that has had the later `account set`, with each part that only the other's commands have changed.
+// It is "" if that Line is. The rest is as in that line, where it may have been edited by hand, or set by 1.1.0.
+func (e entry) settingsWith(o entry) string {
+	if o.SetAt.After(e.SetAt) {
+		e, o = o, e
+	}
+	return auth.WithParts(e.Line, o.Rules.beyond(e.Rules))
 }
 
 // putSettings gives an account the quota and the members of a line, in the file or, if it is removed, in what a restore brings back.

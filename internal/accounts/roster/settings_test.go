@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
@@ -157,5 +158,71 @@ func TestASideHearsOfAnAliasThatAMissingLineGotWhileItWasAway(t *testing.T) {
 		if meet(t, sides, 0); away.review().inDoubt("sales") || stayed.review().inDoubt("sales") {
 			t.Error("the alias is in doubt though the line is back without it")
 		}
+	}
+}
+
+// Bug AC6. Bug KN1.
+func TestEachLimitAndEachMemberMergesByItself(t *testing.T) {
+	t.Parallel()
+	people := []string{"ann", "b=ob", "cy"}
+	for seed := range uint64(60) {
+		random, sides := rand.New(rand.NewPCG(seed, 6)), twoRosters(t, "help:*::::::members=ann,cy\nann:*\nb=ob:*\ncy:*\n")
+		meet(t, sides, 0)
+		in, want := map[string]bool{"ann": true, "cy": true}, auth.Account{Name: "help"}
+		for step := range int64(8) {
+			r, who := sides[random.IntN(2)], people[random.IntN(len(people))]
+			help, _ := r.review().contents.Find("help")
+			var change auth.Settings
+			switch kind := random.IntN(5); {
+			case kind == 0:
+				must.Succeed(t, r.compare(t.Context()))
+				continue
+			case kind == 1:
+				want.Quota, change.Quota = step+1, new(step+1)
+			case kind == 2:
+				want.MessageQuota, change.MessageQuota = step+1, new(step+1)
+			case slices.Contains(help.Members, who):
+				in[who], change.Remove = false, []string{who}
+			default:
+				in[who], change.Add = true, []string{who}
+			}
+			must.Get(r.files.Set([]string{"help"}, change, false))(t)
+		}
+		meet(t, sides, random.IntN(2))
+		for side, r := range sides {
+			got := must.Get(r.Current("help"))(t)
+			wrong := slices.ContainsFunc(people, func(who string) bool { return slices.Contains(got.Members, who) != in[who] })
+			if wrong || got.Account != want || len(r.Troubles()) > 0 {
+				t.Errorf("seed %d: side %c has %q, want %+v and %v; %v", seed, 'a'+side, got.Line(), want, in, r.Troubles())
+			}
+		}
+	}
+}
+
+// Bug G42.
+func TestUnlockingADomainLiftsOnlyTheDomainsLock(t *testing.T) {
+	t.Parallel()
+	for _, heard := range []bool{true, false} {
+		sides := twoRosters(t, "stolen:*\nwritten:*::::::lock\nother:*\n")
+		all := []string{"stolen", "written", "other"}
+		then := func(side int, names []string, changes auth.RuleChanges, locked ...string) {
+			t.Helper()
+			must.Get(sides[side].files.Set(names, auth.Settings{Rules: changes}, false))(t)
+			meet(t, sides, side)
+			for _, r := range sides {
+				for _, name := range all {
+					if got := must.Get(r.Current(name))(t); got.Rules.Lock != slices.Contains(locked, name) {
+						t.Errorf("heard %v: got %q, want only %v locked", heard, got.Line(), locked)
+					}
+				}
+			}
+		}
+		must.Get(sides[0].files.Set(all[:1], auth.Settings{Rules: auth.ChangeLock(true)}, false))(t)
+		if heard {
+			meet(t, sides, 0)
+		}
+		then(1, all, auth.ChangeDomainLock(true), all...)
+		then(1, all, auth.ChangeDomainLock(false), "stolen", "written")
+		then(1, all[:1], auth.ChangeLock(false), "written")
 	}
 }

@@ -103,8 +103,9 @@ func (r *Roster) upholdRemoval(ours, theirs entry, listing listed) entry {
 		if theirs.hasNewerPassword(ours) {
 			both.Line = auth.WithPassword(both.Line, auth.PasswordIn(listing.Line))
 		}
-		if theirs.SetAt.After(ours.SetAt) {
-			both.Line = withSettingsOf(both.Line, listing.Line)
+		if !theirs.SetAt.IsZero() {
+			ours.Line, theirs.Line = both.Line, listing.Line
+			both.Line = withSettingsOf(both.Line, ours.settingsWith(theirs))
 		}
 		_, news := ours.Rules.merged(theirs.Rules)
 		both.Line = auth.WithRules(both.Line, news)
