@@ -21,6 +21,9 @@ The peer answers from memory, so its disk is not on our mail path. A peer with 1
 
 `/readyz` says "catching up", and not "not ready": both sides are in that state together, and a balancer must keep one.
 
+Two guesses were wrong, and existing tests showed both. A side with a new or lost disk never becomes alone, so the gate goes by the wait that would make it so.
+And a peer that has joined a fleet has no rounds, which looked like one that is still starting, so it says which it is.
+
 ## A fleet
 A start, a pause of over a second and each new watch put the copy in doubt. `Portion.AwaitNews` then reads the one record from etcd, and serves it if it is the same.
 The doubt ends when the copy has the last write under its prefix and as many keys as etcd has. The directory's own revision won't do, as a watch of a quiet prefix may not reach it for minutes.

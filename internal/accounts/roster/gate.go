@@ -2,9 +2,11 @@ package roster
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -26,7 +28,7 @@ const (
 func (r *Roster) informed() bool {
 	c := r.contact()
 	if c.Linked {
-		return c.Leased && r.heardOn.Load() == c.Links
+		return c.Leased && r.hadRoundOn(c.Links)
 	}
 	return c.Alone
 }
@@ -34,7 +36,19 @@ func (r *Roster) informed() bool {
 // CatchingUp reports whether there is a link on which the sides have yet to compare their accounts.
 func (r *Roster) CatchingUp() bool {
 	c := r.contact()
-	return c.Linked && r.heardOn.Load() != c.Links
+	return c.Linked && !r.hadRoundOn(c.Links)
+}
+
+func (r *Roster) hadRoundOn(link int64) bool {
+	return r.heardOn.Load() == link || r.fleetOn.Load() == link
+}
+
+// inFleet crosses the link as an error's text, which any release takes for a round that has failed.
+const inFleet = "the peer has joined a fleet, and keeps no account file"
+
+// AnswerFromFleet tells a peer that is still a lone pair's side that there is no news to wait for.
+func AnswerFromFleet(side *replica.Replica) {
+	replica.Topic(side, topic, func(context.Context, question) (answer, error) { return answer{}, errors.New(inFleet) })
 }
 
 // awaitNews returns once the peer has nothing newer for a name. If it has, or doesn't say in time, the error is auth.ErrBusy.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,7 @@ type peer struct {
 	hurry   chan struct{}
 	started chan struct{} // closed once the peer has been heard, or has had its time
 	heardOn atomic.Int64  // the link, by its count, on which the peer last answered a round
+	fleetOn atomic.Int64  // the one on which it last said that it is in a fleet
 
 	peerTotal    atomic.Uint64 // in its last question
 	between      atomic.Pointer[[]auth.Trouble]
@@ -132,6 +134,8 @@ func (r *Roster) Run(ctx context.Context) {
 			r.heardOn.Store(status.Links)
 			r.noteShared()
 			hear()
+		} else if strings.Contains(this.err.Error(), inFleet) {
+			r.fleetOn.Store(status.Links)
 		}
 		r.settleOrphans(orphans, listings, this.err)
 		r.reportDetails(heard)

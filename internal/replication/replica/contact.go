@@ -1,5 +1,7 @@
 package replica
 
+import "time"
+
 // Contact says what a side can know of its peer.
 type Contact struct {
 	Links  int64 // as in Status
@@ -15,5 +17,7 @@ func (r *Replica) Contact() Contact {
 	s := r.state.Load()
 	// A link is counted a moment after it has come up. Its lease must not pass for the last one's.
 	uncounted := s.link == nil && standing.Link != 0
-	return Contact{Links: s.links, Linked: s.link != nil || uncounted, Leased: leased && s.link != nil, Alone: standing.Alone}
+	// A side whose disk may not serve never becomes alone, but still takes deliveries.
+	waited := !s.mayServe && time.Since(s.since) >= r.timing.Lease
+	return Contact{Links: s.links, Linked: s.link != nil || uncounted, Leased: leased && s.link != nil, Alone: standing.Alone || waited}
 }
