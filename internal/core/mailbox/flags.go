@@ -52,3 +52,11 @@ func (f FlagFinder[T]) Index(name string) int {
 
 // Has reports whether the name is in the list.
 func (f FlagFinder[T]) Has(name string) bool { return f.Index(name) >= 0 }
+
+// IsAtomChar reports whether a byte may be in an atom of IMAP (RFC 9051, section 9).
+func IsAtomChar(c byte) bool { return c > ' ' && c < 0x7f && strings.IndexByte(`(){%*"\]`, c) < 0 }
+
+// IsKeyword reports whether a client could give a message this keyword: it must be an atom.
+func IsKeyword(name string) bool {
+	return name != "" && !slices.ContainsFunc([]byte(name), func(c byte) bool { return !IsAtomChar(c) })
+}

@@ -11,11 +11,6 @@ import (
 
 var systemFlags = []string{mailbox.Seen, mailbox.Answered, mailbox.Flagged, mailbox.Deleted, mailbox.Draft}
 
-// isAtom follows RFC 9051, section 9.
-func isAtom(s string) bool {
-	return s != "" && !strings.ContainsFunc(s, func(c rune) bool { return c <= ' ' || c >= 0x7f || strings.ContainsRune(`(){%*"\]`, c) })
-}
-
 // flagsIn returns the flags in some lists, each once, and without those that no message can have (section 2).
 func (r *run) flagsIn(lists ...string) (flags []string) {
 	const longest = 255
@@ -27,7 +22,7 @@ func (r *run) flagsIn(lists ...string) (flags []string) {
 			same := func(other string) bool { return strings.EqualFold(flag, other) }
 			if i := slices.IndexFunc(systemFlags, same); i >= 0 {
 				flag = systemFlags[i]
-			} else if !isAtom(flag) || len(flag) > longest {
+			} else if !mailbox.IsKeyword(flag) || len(flag) > longest {
 				continue
 			}
 			if len(flag) < room && !slices.ContainsFunc(flags, same) {

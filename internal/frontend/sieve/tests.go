@@ -210,7 +210,7 @@ func (a *arguments) specialUseExists() test {
 
 // specialUse returns one as folders spell it.
 func specialUse(s string) (string, error) {
-	if len(s) < 2 || s[0] != '\\' || !isAtom(s[1:]) {
+	if len(s) < 2 || s[0] != '\\' || !mailbox.IsKeyword(s[1:]) {
 		return "", fmt.Errorf(`%.64q is no special use, such as "\\Junk"`, s)
 	}
 	return upper(s[:2]) + lower(s[2:]), nil

@@ -10,6 +10,8 @@ import (
 	"math"
 	"strconv"
 	"strings"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // SyntaxError is a fault in a command. The connection can go on after a BAD.
@@ -217,7 +219,7 @@ func (r *Reader) List(item func()) (n int) {
 	return n
 }
 
-func isAtom(c byte) bool { return c > ' ' && c < 0x7f && strings.IndexByte(`(){%*"\]`, c) < 0 }
+func isAtom(c byte) bool { return mailbox.IsAtomChar(c) }
 
 // IsDigit reports whether c can start a number.
 func IsDigit(c byte) bool { return '0' <= c && c <= '9' }
