@@ -128,18 +128,18 @@ func (c accountEraseCommand) Run() error {
 		}
 		ctx, stop := untilSignal()
 		defer stop()
-		return c.erase(ctx, func() ([]auth.Removed, error) { return s.removed(c.Name) }, s.Erase, func() error { return c.spread(s, "erase", c.Name) })
+		return c.erase(ctx, nil, func() ([]auth.Removed, error) { return s.removed(c.Name) }, s.Erase, func() error { return c.spread(s, "erase", c.Name) })
 	}, func(ctx context.Context, d *directory.Client) error {
-		return c.erase(ctx, func() ([]auth.Removed, error) { return d.Removed(ctx, c.Name) },
+		return c.erase(ctx, d, func() ([]auth.Removed, error) { return d.Removed(ctx, c.Name) },
 			func(r auth.Removed) error { return d.Erase(ctx, r) }, func() error { return nil })
 	})
 }
 
-func (c accountEraseCommand) erase(ctx context.Context, list func() ([]auth.Removed, error), erase func(auth.Removed) error, spread func() error) error {
+func (c accountEraseCommand) erase(ctx context.Context, d *directory.Client, list func() ([]auth.Removed, error), erase func(auth.Removed) error, spread func() error) error {
 	picked := func() ([]auth.Removed, error) { return c.pick(list()) }
 	all, err := picked()
 	if err == nil {
-		err = c.mail().refuseIfHeld(all)
+		err = c.mail().refuseIfHeld(ctx, d, all)
 	}
 	for i := 0; err == nil && i < len(all); i++ {
 		if all[i].Stray != 0 && !all[i].Emptied {

@@ -36,6 +36,7 @@ type accountSetCommand struct {
 	Allow        auth.Services `placeholder:"SERVICES" help:"Allow them again."`
 	LegalHold    *bool         `negatable:"release-legal-hold" help:"Keep all of its mail, even what is deleted, until the hold is released."`
 	Key          string        `placeholder:"KEY" help:"Hold or release an earlier owner of the name; see account list --removed."`
+	Pair         string        `placeholder:"PAIR" help:"Release only the copy on this pair, which doesn't own the account."`
 	DryRun       bool          `help:"Only print the account as it would be."`
 	JSON         bool          `help:"Print it as JSON."`
 }
@@ -57,6 +58,8 @@ func (c accountSetCommand) Run() error {
 	switch {
 	case changes && (c.LegalHold != nil || c.Key != ""):
 		return errors.New("a legal hold, with its --key, takes a command of its own")
+	case c.Pair != "" && (c.LegalHold == nil || *c.LegalHold):
+		return errors.New("--pair goes only with --release-legal-hold")
 	case c.LegalHold != nil:
 		return c.setLegalHold(*c.LegalHold)
 	case !changes:

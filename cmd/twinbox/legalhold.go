@@ -10,6 +10,8 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -20,7 +22,7 @@ func (f accountFlags) mail() (m mailFlags) {
 }
 
 func (c accountSetCommand) setLegalHold(held bool) error {
-	if err := c.mail().changeHold(c.Name, c.Key, held, c.DryRun); err != nil {
+	if err := c.mail().changeHold(c.Name, c.Key, c.Pair, held, c.DryRun); err != nil {
 		return err
 	}
 	if c.JSON {
@@ -33,17 +35,22 @@ func (c accountSetCommand) setLegalHold(held bool) error {
 	if held {
 		under = "under a legal hold"
 	}
-	fmt.Printf("%s %s %s, on both sides.\n", c.Name, is, under)
+	sides := "both sides"
+	if c.Pair != "" {
+		sides += " of pair " + c.Pair
+	}
+	fmt.Printf("%s %s %s, on %s.\n", c.Name, is, under, sides)
 	return nil
 }
 
 // changeHold begins or lifts one. The servers keep it with the account's mail, and not with its password.
-func (m mailFlags) changeHold(name, key string, held, dryRun bool) error {
+func (m mailFlags) changeHold(name, key, pair string, held, dryRun bool) error {
 	key, err := m.keyAmongOwners(name, key)
 	if err != nil {
 		return err
 	}
-	return m.withServers(func(ctx context.Context, find finder) error {
+	return m.withServers(func(ctx context.Context, findOn finder) error {
+		find := func(ctx context.Context, key, _ string) ([2]transfer.Client, error) { return findOn(ctx, key, pair) }
 		server, err := eitherSide(ctx, find, key, "")
 		if err != nil || dryRun {
 			return err
@@ -51,7 +58,7 @@ func (m mailFlags) changeHold(name, key string, held, dryRun bool) error {
 		if err := inStep(ctx, server); err != nil && !held {
 			return fmt.Errorf("%w, so the hold stays: wait until `twinbox status` says OK", err)
 		}
-		if err := server.SetHold(ctx, key, held); err != nil {
+		if err := server.SetHold(ctx, key, held, pair != ""); err != nil {
 			return err
 		}
 		if err := awaitHold(ctx, find, key, held); err != nil {
@@ -95,18 +102,39 @@ func awaitHold(ctx context.Context, find finder, key string, want bool) error {
 	}
 }
 
-// refuseIfHeld is for a command that would erase accounts. If no server answers it lets that go on: they erase no held mail anyway.
-func (m mailFlags) refuseIfHeld(accounts []auth.Removed) (refusal error) {
-	_ = m.withServers(func(ctx context.Context, find finder) error {
-		for _, r := range accounts {
-			refusal = errors.Join(refusal, askHold(ctx, find, r.Key, func(held bool, _ error) error {
-				if held {
-					return fmt.Errorf("%s (key %s): %w", r.Name, r.Key, merge.ErrHeld)
-				}
-				return nil
-			}))
+// refuseIfHeld is for a command that would erase accounts. A hold that can't be asked about is a hold. d is nil for a lone pair.
+func (m mailFlags) refuseIfHeld(ctx context.Context, d *directory.Client, accounts []auth.Removed) error {
+	for _, r := range accounts {
+		err := m.askToErase(r.Key)
+		if err != nil && !errors.Is(err, merge.ErrHeld) && d != nil { // a pair's key opens no other pair
+			err = d.AskToErase(ctx, r.Key)
 		}
-		return nil
+		if err != nil {
+			return fmt.Errorf("%s (key %s) is unchanged: %w", r.Name, r.Key, err)
+		}
+	}
+	return nil
+}
+
+// askToErase returns nil once a side has said that neither has a hold.
+func (m mailFlags) askToErase(key string) error {
+	return m.withServers(func(ctx context.Context, find finder) error {
+		servers, err := find(ctx, key, "")
+		if err != nil {
+			return err
+		}
+		for _, server := range servers {
+			ctx, cancel := context.WithTimeout(ctx, erasePatience/3)
+			held, failure := server.HeldOnEitherSide(ctx, key)
+			cancel()
+			switch {
+			case held:
+				return merge.ErrHeld
+			case failure == nil:
+				return nil
+			}
+			err = errors.Join(err, failure)
+		}
+		return fmt.Errorf("neither side can say whether it is under a legal hold, so wait until `twinbox status` says OK: %w", err)
 	})
-	return refusal
 }

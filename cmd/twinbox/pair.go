@@ -15,7 +15,7 @@ type pairCommand struct {
 	Add     pairAddCommand     `cmd:"" help:"Tell the directory of a pair, so that it gets accounts and mail."`
 	List    pairListCommand    `cmd:"" help:"List the pairs."`
 	Drain   pairDrainCommand   `cmd:"" help:"Give a pair no new accounts, and move those that it has to the others."`
-	Remove  pairRemoveCommand  `cmd:"" help:"Remove a pair that holds no accounts."`
+	Remove  pairRemoveCommand  `cmd:"" help:"Remove a pair that holds no accounts and no mail."`
 	Reclaim pairReclaimCommand `cmd:"" help:"Give a pair the accounts whose mail it has, and that the directory put elsewhere before it joined, or by a restore."`
 	Excuse  pairExcuseCommand  `cmd:"" help:"After a restore of the directory, stop waiting for a pair that is down to say which accounts it had."`
 	Clerk   pairClerkCommand   `cmd:"" help:"Record the steps of moves for the pairs, whose roles in etcd keep them from it. Keep this running."`
@@ -118,10 +118,16 @@ func (c pairDrainCommand) Run() error {
 type pairRemoveCommand struct {
 	directoryFlags
 	Name string `arg:"" help:"The pair."`
+	Gone bool   `help:"Remove it though it doesn't answer, and give up any mail that it holds."`
 }
 
 func (c pairRemoveCommand) Run() error {
-	return c.withDirectory(func(ctx context.Context, d *directory.Client) error { return d.RemovePair(ctx, c.Name) })
+	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
+		if c.Gone {
+			return d.RemoveLostPair(ctx, c.Name)
+		}
+		return d.RemovePair(ctx, c.Name)
+	})
 }
 
 type pairReclaimCommand struct {

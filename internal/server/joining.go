@@ -21,6 +21,7 @@ const unplacedAccounts = "this pair had it before it joined the fleet, and the d
 type lonePast struct {
 	owners   map[string]string // keys by name
 	former   []auth.Removed
+	removed  []auth.Removed
 	unplaced atomic.Pointer[auth.Trouble] // nil unless the directory lacks some of the owners
 }
 
@@ -28,6 +29,7 @@ func (s *Server) readLonePast() {
 	files := roster.Files{Memory: s.config.Witness}
 	former, noHistory := files.FormerOwners()
 	owners, noNames := files.Owners()
+	s.lone.removed, _ = files.RemovedAlone() // it fails as FormerOwners does
 	if err := errors.Join(noHistory, noNames); err != nil {
 		s.log.Warn("can't read all of the record of the accounts that this side had before it joined the fleet", "error", err)
 	}
@@ -99,12 +101,16 @@ func (s *Server) lookForPlaces(ctx context.Context, n *node.Node, owners map[str
 	return nil
 }
 
-// awaitPlaces repeats lookForPlaces until none is left.
+// awaitPlaces repeats lookForPlaces until none is left. The removed accounts follow.
 func (s *Server) awaitPlaces(ctx context.Context, n *node.Node, left map[string]string) {
 	for _, t := range s.lone.troubles() {
 		s.log.Warn(t.String())
 	}
 	for len(left) > 0 && sleep.For(ctx, time.Second) {
 		left = s.lookForPlaces(ctx, n, left)
+	}
+	for _, r := range s.lone.removed {
+		for !r.Emptied && s.directory.BringRemoval(ctx, s.config.Pair, r) != nil && sleep.About(ctx, witnessRetry) {
+		}
 	}
 }

@@ -8,7 +8,8 @@
 - **Fix:** status names each vacated account that holds mail, after a restart too, and says how to save it. If such mail comes between the freeze and the end of the move, the old pair keeps its copy, and the move says why it waits.
 - **Cost:** a new field in a name's fact.
 - **Test:** the tests marked `Bug L5` (`fleet`, `merge`).
-- **Left:** the mail is named, not forwarded. `pair remove` doesn't look for it.
+- **Again:** an independent test of fleets showed that `pair remove` gave such a pair up, as it read only the directory. It [asks the pair](../one-guard-before-destruction.md), and refuses. A pair that doesn't answer needs `--gone`.
+- **Left:** the mail is named, not forwarded.
 - **Attack:** two losses. Mail that a replaced machine gave to one side was wiped there by home's emptying, if that had not crossed yet; and the sides then differed. That side now keeps it (`TestAReplacedMachines...` in `test/stories`).
   And a late disk at the new pair hid one at the old, whose mail was then dropped (`TestTheNewPairsOwn...` in `merge`).
   A disk that turns up in `frozen` or `freeing` was tried on real processes, and held (`TestADiskThatTurnsUp...` in `moves`).

@@ -1,13 +1,18 @@
 package moves_test
 
 import (
+	"crypto/rand"
+	"fmt"
 	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/lab/chaos"
 	"twinbox.dev/twinbox/internal/lab/history"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/watch"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // keepingDeleted returns a scene, and what runs a command for its account and looks for some words in the output.
@@ -64,4 +69,27 @@ func TestAMoveSendsDeletedMailOnceAndFollowsAPurge(t *testing.T) {
 	if n := strings.Count(s.fleet.Pairs[1].A.Log()+s.fleet.Pairs[1].B.Log(), "received deleted mail"); n != 1 {
 		t.Errorf("the deleted mail was sent %d times", n)
 	}
+}
+
+// Bug FL7.
+func TestMailThatIsDeletedDuringAMoveIsKept(t *testing.T) {
+	s, expect := keepingDeleted(t)
+	const count = 300
+	user := must.Get(client.DialIMAP(s.fleet.Pairs[0].A.IMAP, patience))(t)
+	defer user.Close()
+	s.must(user.Login(s.account, pair.Password))
+	for i := range count {
+		must.Get(user.Append(inbox, `\Deleted`, fmt.Appendf(nil, "Subject: m%d\r\n\r\n%s", i, strings.Repeat(rand.Text()+"\r\n", 2000))))(t)
+	}
+	must.Get(user.Do("SELECT INBOX"))(t)
+	to := s.start(s.account)
+	for uid := 1; uid <= count; uid++ {
+		if _, err := user.Do("UID EXPUNGE %d", uid); err != nil { // the move has ended the session
+			break
+		}
+	}
+	s.arrives(s.account, to)
+	s.must(watch.AwaitSafe(s.ctx, s.fleet.Pairs[to].A.Admin))
+	expect("Brought back", "undelete")
+	expect(fmt.Sprintf("INBOX  %d messages", count), "folders", "--folder", inbox)
 }

@@ -130,6 +130,7 @@ func (l *Ledger) flushBin() {
 
 // PutBinned adds a message to the end of the bin. That costs two writes, and no read.
 func (l *Ledger) PutBinned(b Binned) {
+	l.linkHeld()
 	l.Bin.Last++
 	b.Serial = l.Bin.Last
 	if l.Bin.Messages == 0 {
@@ -183,6 +184,7 @@ func (l *Ledger) scanBin(from uint64, visit func(*Binned) bool) {
 
 // Unbin drops messages that this step has read from the bin.
 func (l *Ledger) Unbin(messages ...*Binned) {
+	l.linkHeld()
 	for _, b := range messages {
 		l.Bin.add(b.Charge(), -1)
 		l.kv.Delete(l.key(binKey, b.Serial))
@@ -237,22 +239,6 @@ func (l *Ledger) HeldContents() (ids []mailbox.ContentID) {
 		}
 	}
 	return ids
-}
-
-// setHeld follows the note of the legal hold.
-func (l *Ledger) setHeld(held bool) {
-	if held == l.Bin.Held {
-		return
-	}
-	l.Bin.Held = held
-	l.EachBinned(0, func(b *Binned) bool {
-		if held {
-			l.kv.Link(b.Content, binOwner(b.Serial))
-		} else {
-			l.kv.Unlink(b.Content, binOwner(b.Serial))
-		}
-		return true
-	})
 }
 
 // salvageBin takes over what can be read of a bin, whose head may be gone.

@@ -277,6 +277,7 @@ type Ledger struct {
 	savedQueue  *Due
 	awaiting    awaiting
 	savedBin    BinSummary
+	unlinked    bool // see readHold
 	savedImport bool
 	copied      copied
 	folders     cache[mailbox.FolderID, Folder]
@@ -314,6 +315,7 @@ func Open(kv KV, base uint32) *Ledger {
 	}
 	l.SetBase(base)
 	l.savedHead, l.savedBin, l.savedImport = l.coder.Append(l.savedHead, &l.Head), l.binSummary(), l.UnderImport()
+	l.readHold()
 	l.PassWatermarks()
 	return l
 }
@@ -338,6 +340,7 @@ func (l *Ledger) SetBase(base uint32) {
 
 // Flush writes what has changed.
 func (l *Ledger) Flush() {
+	l.linkHeld()
 	l.folders.flush(func(id mailbox.FolderID, f *Folder) { l.set(l.key(folderKey, uint64(id)), f) })
 	l.flushNames()
 	l.flushMessages()

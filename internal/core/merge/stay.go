@@ -58,7 +58,7 @@ func (a *Account) OnlyACopy() bool {
 // Unused reports whether there is nothing here to lose. An account that a move has brought has folders, scripts and UIDs, even with no messages.
 func (a *Account) Unused() bool {
 	arrival := a.stay().Arrival
-	return a.Ledger.Messages == 0 && (arrival.Vacated || arrival.At == 0)
+	return !a.HasMail() && (arrival.Vacated || arrival.At == 0)
 }
 
 // Stay is what one pair's copy says of itself, for the other pair of a move.

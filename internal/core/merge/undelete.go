@@ -1,16 +1,11 @@
 package merge
 
 import (
-	"errors"
-
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // An operator's commands on deleted mail.
-
-// ErrHeld refuses to destroy mail.
-var ErrHeld = errors.New("the account is under a legal hold: lift that first, with `twinbox account set --release-legal-hold`")
 
 // Undelete brings a message back as if from a backup, so that if the peer does too there is only one. It makes the
 // folder if need be, and ignores the quota. It reports false if the message is there already. Its body must be on this disk.
@@ -36,6 +31,22 @@ func (a *Account) Undelete(b *ledger.Binned, folder string) (returned bool, err 
 	return true, nil
 }
 
+// FolderToReturnTo returns the name under which mail that was deleted from a folder comes back. If a shared
+// folder has taken that folder's name, it is one beside it: guests must read no mail that was never shared with them.
+func (a *Account) FolderToReturnTo(id mailbox.FolderID, lastName string) string {
+	name := lastName
+	if own := a.Ledger.Folder(id).Fact; own.Exists {
+		name = own.Name
+	}
+	for {
+		holder := a.FolderNamed(name)
+		if holder == 0 || holder == id || len(a.Ledger.AccessTo(holder)) == 0 {
+			return name
+		}
+		name += " (recovered)"
+	}
+}
+
 // returnOf returns the live message that a deleted one has come back as, or nil.
 func (a *Account) returnOf(b *ledger.Binned) *ledger.Message {
 	like := &mailbox.Message{ID: b.ID, UIDL: b.UIDL, Content: b.Content, Date: b.Date}
@@ -56,8 +67,8 @@ func (a *Account) HasUndeleted(b *ledger.Binned) bool {
 
 // Purge is Remove, but neither side keeps the messages.
 func (a *Account) Purge(ref mailbox.Ref, uids []mailbox.UID) error {
-	if a.Ledger.Bin.Held {
-		return ErrHeld
+	if err := a.MayDestroy(); err != nil {
+		return err
 	}
 	f, err := a.openFor(ref, mailbox.MayRemove)
 	if err != nil {
@@ -67,14 +78,4 @@ func (a *Account) Purge(ref mailbox.Ref, uids []mailbox.UID) error {
 		a.buryAs(m, mailbox.Purged)
 	}
 	return nil
-}
-
-// SetLegalHold begins or lifts the hold. It is a fact, so it reaches the peer, and goes wherever the account's mail does.
-func (a *Account) SetLegalHold(held bool) {
-	a.writeNote(mailbox.Note{NoteKey: mailbox.NoteKey{Kind: mailbox.LegalHold}, Exists: held})
-}
-
-// holdIsFull reports whether an account has as much deleted mail as a legal hold may keep.
-func (a *Account) holdIsFull() bool {
-	return a.Ledger.Bin.Held && a.Self.Bin.MaxHeld > 0 && a.Ledger.Bin.Bytes >= a.Self.Bin.MaxHeld
 }

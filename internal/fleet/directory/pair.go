@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -87,21 +88,29 @@ func (c *Client) DrainPair(ctx context.Context, name string) error {
 	return c.putPair(ctx, p, revision)
 }
 
-// RemovePair removes a pair that has no part in any account.
+// RemovePair removes a pair that has no part in any account, once it has said that no mail is left on its disks.
 func (c *Client) RemovePair(ctx context.Context, name string) error {
+	return c.removePair(ctx, name, false)
+}
+
+// RemoveLostPair is RemovePair for one that is gone for good, with whatever it held. If it does answer, that counts.
+func (c *Client) RemoveLostPair(ctx context.Context, name string) error {
+	return c.removePair(ctx, name, true)
+}
+
+func (c *Client) removePair(ctx context.Context, name string, gone bool) error {
 	if err := c.checkRemovable(ctx, name); err != nil {
 		return err
 	}
 	if err := c.checkKeepsNone(ctx, name); err != nil {
 		return err
 	}
-	removed, err := c.RemovedFrom(ctx, name)
-	if err != nil {
-		return err
+	errInUse := fmt.Errorf("pair %s still holds accounts; move them off with `twinbox pair drain %[1]s`", name)
+	if counts, err := c.Counts(ctx, []Pair{{Name: name}}); err != nil || counts[0] > 0 {
+		return cmp.Or(err, errInUse)
 	}
-	if i := slices.IndexFunc(removed, func(r auth.Removed) bool { return !r.Erased }); i >= 0 {
-		return fmt.Errorf("pair %s still holds the mail of removed accounts, such as %s; wait until that is erased, "+
-			"or see `twinbox account list --removed --pair %[1]s` and `twinbox account erase`", name, removed[i].Name)
+	if err := c.checkHasNoMail(ctx, name, gone); err != nil {
+		return err
 	}
 	if err := c.keepDepartures(ctx, name); err != nil {
 		return err
@@ -109,9 +118,27 @@ func (c *Client) RemovePair(ctx context.Context, name string) error {
 	r, err := c.txn(ctx, []etcd.Cmp{absent(portionOf(name)).WithPrefix()},
 		[]etcd.Op{etcd.OpDelete(pairKey + name), etcd.OpDelete(witnessKey+name+"/", etcd.WithPrefix()), etcd.OpDelete(publicKey+name+"/", etcd.WithPrefix())})
 	if err == nil && !r.Succeeded {
-		return fmt.Errorf("pair %s still holds accounts; move them off with `twinbox pair drain %[1]s`", name)
+		return errInUse
 	}
 	return err
+}
+
+func (c *Client) checkHasNoMail(ctx context.Context, name string, gone bool) error {
+	removed, err := c.RemovedFrom(ctx, name)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(removed, func(r auth.Removed) bool { return !r.Erased }); i >= 0 && !gone {
+		return fmt.Errorf("pair %s still holds the mail of removed accounts, such as %s; wait until that is erased, "+
+			"or see `twinbox account list --removed --pair %[1]s` and `twinbox account erase`", name, removed[i].Name)
+	}
+	switch err := c.askConsent(ctx, name, request{}); {
+	case !errors.Is(err, ErrNoAnswer):
+		return err
+	case !gone:
+		return fmt.Errorf("%w. So it may still hold mail; if it is lost for good, add --gone", err)
+	}
+	return nil
 }
 
 // checkRemovable fails while a pair claims an account. It passes a name that servers have run under, and that was never added.
@@ -189,7 +216,7 @@ func decodePair(name string, value []byte) (p Pair, err error) {
 	return p, nil
 }
 
-func encode[T Pair | Account | Step | removal | departure | seal](record T) string {
+func encode[T Pair | Account | Step | removal | departure | seal | request](record T) string {
 	text, _ := json.Marshal(record) // these hold nothing that it could refuse
 	return string(text)
 }

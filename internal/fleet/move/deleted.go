@@ -7,7 +7,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
@@ -16,30 +15,46 @@ import (
 const deletedPerCall = 16 << 10
 
 // sentDeleted is how far the passes of one attempt have got.
-type sentDeleted struct{ reader *replica.BinReader }
+type sentDeleted struct {
+	reader *replica.BinReader
+	unsent []ledger.Binned
+	afresh bool // unsent is all that there is
+}
 
-// passDeleted ends a pass. It sends the deleted mail that either of our sides has, and that no earlier pass has sent.
+// readDeleted finds the deleted mail that either of our sides has, and that no earlier pass has sent. It must find
+// none that the pass's snapshot has as live, which a new pair with 1.1.0 would pass over.
+func (t trip) readDeleted(ctx context.Context) (err error) {
+	d := t.deleted
+	d.afresh = d.reader == nil || d.reader.Outdated()
+	if d.afresh {
+		d.reader = t.Replica.Bins().Reader(t.Key())
+	}
+	d.unsent, err = d.reader.Read(ctx)
+	return err
+}
+
+var errHeldMailLeft = errors.New("the new pair lacks some of the deleted mail that is under a legal hold, and is sent it again")
+
+// lacksHeld reports whether a side of the new pair keeps fewer deleted messages than both of ours do. Without a hold it may have dropped some.
+func (d *sentDeleted) lacksHeld(side outline) bool {
+	return side.Hold != 0 && side.Binned < d.reader.Count()
+}
+
+// passDeleted ends a pass, and sends what readDeleted has found.
 // An attempt's first pass, and the first after a purge, go by what the new pair says it has.
-func (t trip) passDeleted(ctx context.Context, outlines []*merge.Parcel) error {
+func (t trip) passDeleted(ctx context.Context, outlines []outline) error {
 	held, err := t.Replica.Bins().Held(t.Key())
 	if err != nil {
 		return err
 	}
-	afresh := t.deleted.reader == nil || t.deleted.reader.Outdated()
-	if afresh {
-		t.deleted.reader = t.Replica.Bins().Reader(t.Key())
-	}
-	deleted, err := t.deleted.reader.Read(ctx)
-	if err != nil {
-		return err
-	}
+	deleted := t.deleted.unsent
 	if !outlines[0].KnowsBins || !outlines[1].KnowsBins || !outlines[0].TakesRecords {
 		if held || len(deleted) > 0 {
 			return errors.New("the account has deleted mail or a legal hold, and a side of the new pair runs a release that keeps neither: upgrade it")
 		}
 		return nil
 	}
-	if afresh {
+	if t.deleted.afresh {
 		deleted, err = t.reconcileDeleted(ctx, deleted)
 		if err != nil {
 			return err

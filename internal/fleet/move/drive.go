@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -188,15 +189,32 @@ func (t trip) lastPass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !sent.Matches(copies[0]) || !sent.Matches(copies[1]) {
+	if !sent.Matches(copies[0].Parcel) || !sent.Matches(copies[1].Parcel) {
 		return merge.ErrDiverged
+	}
+	if slices.ContainsFunc(copies, t.deleted.lacksHeld) {
+		return errHeldMailLeft
 	}
 	return t.seal(ctx)
 }
 
+// beginPass returns the outlines. It reads the deleted mail before our sides agree on what a snapshot will have or, once nothing can change, after that.
+func (t trip) beginPass(ctx context.Context) ([]outline, error) {
+	if t.In(directory.Frozen) {
+		outlines, err := t.settleAll(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return outlines, t.readDeleted(ctx)
+	}
+	unread := t.readDeleted(ctx)
+	outlines, err := t.settleAll(ctx)
+	return outlines, cmp.Or(err, unread) // the first names the server that is away
+}
+
 // pass brings the new pair up to date, and returns what it sent.
 func (t trip) pass(ctx context.Context, pack func(replica.Reader, *merge.Parcel) (*merge.Parcel, []mailbox.ContentID)) (*merge.Parcel, error) {
-	outlines, err := t.settleAll(ctx)
+	outlines, err := t.beginPass(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -211,7 +229,7 @@ func (t trip) pass(ctx context.Context, pack func(replica.Reader, *merge.Parcel)
 	c := callFor(t.Account)
 	c.SealArrival = true
 	if err := t.Replica.Survey(ctx, t.Key(), func(a replica.Reader) {
-		parcel, ids = pack(a, outlines[0])
+		parcel, ids = pack(a, outlines[0].Parcel)
 		has := a.Overview()
 		lost, posts = a.CountLost(), int(has.Posts)
 		heard, wentBack = has.Heard, a.WentBack(outlines[0].Source())
@@ -230,7 +248,7 @@ func (t trip) pass(ctx context.Context, pack func(replica.Reader, *merge.Parcel)
 	if posts > 0 { // nor are these, and if they travelled, both pairs could send them
 		return nil, fmt.Errorf("the account has %s waiting for the relay", amount.Count(posts, "message"))
 	}
-	if c.History, err = t.history(ctx, heard, outlines[3]); err != nil {
+	if c.History, err = t.history(ctx, heard, outlines[3].Parcel); err != nil {
 		return nil, err
 	}
 	var bodies transfer.Bodies
@@ -269,18 +287,18 @@ func (t trip) history(ctx context.Context, heard ledger.Heard, peer *merge.Parce
 }
 
 // settleAll returns the outlines, the new pair's first, once all four servers have this step on disk.
-func (t trip) settleAll(ctx context.Context) ([]*merge.Parcel, error) {
+func (t trip) settleAll(ctx context.Context) ([]outline, error) {
 	return t.settle(ctx, t.to[0], t.to[1], t.from[0], t.from[1])
 }
 
-func (t trip) settle(ctx context.Context, servers ...transfer.Client) ([]*merge.Parcel, error) {
+func (t trip) settle(ctx context.Context, servers ...transfer.Client) ([]outline, error) {
 	ctx, cancel := context.WithTimeout(ctx, settlePatience)
 	defer cancel()
-	outlines := make([]*merge.Parcel, len(servers))
+	outlines := make([]outline, len(servers))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, server := range servers {
-		outlines[i] = new(merge.Parcel)
-		group.Go(func() error { return server.Ask(ctx, "move/settle", callFor(t.Account), outlines[i]) })
+		outlines[i].Parcel = new(merge.Parcel)
+		group.Go(func() error { return server.Ask(ctx, "move/settle", callFor(t.Account), &outlines[i]) })
 	}
 	return outlines, group.Wait()
 }
@@ -302,7 +320,8 @@ func (t trip) vacate(ctx context.Context) error {
 		return err
 	}
 	c := callFor(t.Account)
-	c.Owner, c.OwnerValidity, c.OwnerVacated = outlines[0].Stay(), inboxValidity(outlines[0]), outlines[0].Vacated()
+	c.Owner, c.OwnerValidity, c.OwnerVacated = outlines[0].Stay(), inboxValidity(outlines[0].Parcel), outlines[0].Vacated()
+	c.OwnersHold = outlines[0].Hold
 	if !t.moved() {
 		if err := t.Replica.Consult(t.Key(), func(a replica.Reader) { c.OwnerWentBack = a.WentBack(outlines[1].Source()) }); err != nil {
 			return err

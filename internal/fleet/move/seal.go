@@ -124,7 +124,7 @@ func (t trip) unseal(ctx context.Context) error {
 			return err
 		}
 		for _, theirs := range copies[1:] {
-			if theirs.Vacated() || sealedForGood(theirs) || !theirs.Matches(copies[0]) {
+			if theirs.Vacated() || sealedForGood(theirs.Parcel) || !theirs.Matches(copies[0].Parcel) {
 				return errOutdated
 			}
 		}

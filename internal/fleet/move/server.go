@@ -59,6 +59,7 @@ func (s *Server) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
 	work.Go(func() { s.liftSeals(ctx) })
+	work.Go(func() { s.Directory.AnswerRequests(ctx, s.Pair, s) })
 	type job struct{ account, step string }
 	running := map[job]context.CancelFunc{}
 	for revision := int64(0); ; {
@@ -118,13 +119,22 @@ func (s *Server) advanceAfter(ctx context.Context, trouble error, a directory.Ac
 type call struct {
 	Account, Step string // the account by its key
 	Revision      int64
-	Owner         merge.Stay // that of the pair which the directory calls the owner
-	OwnerValidity uint32     // of its INBOX
-	OwnerVacated  bool       // that pair has given the account away
-	OwnerWentBack bool       // it lacks changes that it had when it last brought the callee's copy up to date
+	Owner         merge.Stay    // that of the pair which the directory calls the owner
+	OwnerValidity uint32        // of its INBOX
+	OwnerVacated  bool          // that pair has given the account away
+	OwnerWentBack bool          // it lacks changes that it had when it last brought the callee's copy up to date
+	OwnersHold    mailbox.Stamp // when its legal hold began, or 0
 
 	History     string // of a pass: how far the caller's history had got
 	SealArrival bool   // always set in a pass, or 50b7ed17 would not seal a finished copy
+}
+
+// outline is the answer to a call to settle.
+type outline struct {
+	*merge.Parcel
+	// Hold is when the account's legal hold began, or 0, and Binned how many deleted messages the side keeps. 1.1.0 sets neither.
+	Hold   mailbox.Stamp
+	Binned int64
 }
 
 func callFor(a directory.Account) call {
@@ -188,17 +198,17 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 	if err != nil {
 		return err
 	}
-	var outline *merge.Parcel
+	var ours outline
 	if err := s.Replica.Survey(ctx, c.Account, func(a replica.Reader) {
-		outline = a.Outline()
+		ours = outline{a.Outline(), a.HoldBegan(), a.Overview().Bin.Messages}
 		if record.Pair == s.Pair && mailbox.Home(c.Account) != s.Side {
-			outline.Heard = a.AllHeard()
+			ours.Heard = a.AllHeard()
 		}
 	}); err != nil {
 		return err
 	}
-	outline.KnowsSeals, outline.KnowsArrivals, outline.KnowsBins, outline.TakesRecords = true, true, true, true
-	return w.Record(outline)
+	ours.KnowsSeals, ours.KnowsArrivals, ours.KnowsBins, ours.TakesRecords = true, true, true, true
+	return w.Record(ours)
 }
 
 func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer.Writer) error {
@@ -207,38 +217,57 @@ func (s *Server) serveVacate(ctx context.Context, r transfer.Reader, _ *transfer
 		return err
 	}
 	return s.overwrite(ctx, c, func(a replica.Installer, m *directory.Move) error {
-		switch {
+		switch doubt := s.mayBeTheOnlyCopy(a, m, c); {
 		case a.Unused():
 		case c.OwnerVacated:
 			return fmt.Errorf("pair %s may hold the only copy, as the owner's was removed by an earlier move; "+
 				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
-		case m.Discard:
-		case m.Phase == directory.Preparing && !m.Restarted:
-			return s.errInTheWay(a, c)
-		case a.PredatesSalvageOf(c.Owner) && !c.Owner.NoGap:
-			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account's owner has lost both disks; back up pair %[1]s, "+
-				"run `twinbox restore account` with that backup, then repeat the move with --discard", s.Pair)
-		case s.Pair == m.From && !c.Owner.Arrived():
-			return fmt.Errorf("pair %s may hold the only copy, as pair %s has been put back to before the account arrived; see docs/runbook/grow.md", s.Pair, m.To)
-		case s.Pair == m.To && !a.OnlyACopy() && a.HasLateMailBeside(c.Owner):
-			return fmt.Errorf("a disk that turned up late has brought mail to pair %s, which may hold the only copy; unless the directory was restored "+
-				"(see docs/runbook/grow.md), save it with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair)
-		case s.Pair == m.To && !a.OnlyACopy():
-			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account has changed there since it was copied; "+
-				"see docs/runbook/grow.md", s.Pair)
-		case c.OwnerWentBack, a.PredatesSalvageOf(c.Owner):
-			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account's owner has gone back in time since it was copied; back up pair %[1]s, "+
-				"run `twinbox restore account` with that backup, then repeat the move with --discard", s.Pair)
-		case s.Pair == m.From && a.CameAfter(c.Owner):
-			return fmt.Errorf("pair %s may hold the only copy of some mail, as the account has moved back there since; "+
-				"if the directory was restored, see docs/runbook/grow.md", s.Pair)
-		case s.Pair == m.From && a.HasLateMailBeside(c.Owner):
-			return fmt.Errorf("a disk that turned up late has brought mail to pair %s since the account was copied; "+
-				"save it with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair)
+		case doubt != nil && !m.Discard:
+			return doubt
+		case doubt != nil:
+			return s.discard(a, c)
 		}
 		a.Vacate()
 		return nil
 	})
+}
+
+func (s *Server) discard(a replica.Installer, c call) error {
+	err := a.DiscardCopy(c.OwnersHold)
+	if errors.Is(err, merge.ErrHeld) {
+		return fmt.Errorf("pair %s may hold the only copy of some mail, and the account is under a legal hold; save that with `twinbox export --deleted --pair %[1]s`, "+
+			"then run `twinbox account set %s --release-legal-hold --pair %[1]s`", s.Pair, s.Portion.NameNow(c.Account))
+	}
+	return err
+}
+
+// mayBeTheOnlyCopy returns nil if the owner has all that is here, and otherwise tells the operator what to do.
+func (s *Server) mayBeTheOnlyCopy(a replica.Reader, m *directory.Move, c call) error {
+	switch {
+	case m.Phase == directory.Preparing && !m.Restarted:
+		return s.errInTheWay(a, c)
+	case a.PredatesSalvageOf(c.Owner) && !c.Owner.NoGap:
+		return fmt.Errorf("pair %s may hold the only copy of some mail, as the account's owner has lost both disks; back up pair %[1]s, "+
+			"run `twinbox restore account` with that backup, then repeat the move with --discard", s.Pair)
+	case s.Pair == m.From && !c.Owner.Arrived():
+		return fmt.Errorf("pair %s may hold the only copy, as pair %s has been put back to before the account arrived; see docs/runbook/grow.md", s.Pair, m.To)
+	case s.Pair == m.To && !a.OnlyACopy() && a.HasLateMailBeside(c.Owner):
+		return fmt.Errorf("a disk that turned up late has brought mail to pair %s, which may hold the only copy; unless the directory was restored "+
+			"(see docs/runbook/grow.md), save it with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair)
+	case s.Pair == m.To && !a.OnlyACopy():
+		return fmt.Errorf("pair %s may hold the only copy of some mail, as the account has changed there since it was copied; "+
+			"see docs/runbook/grow.md", s.Pair)
+	case c.OwnerWentBack, a.PredatesSalvageOf(c.Owner):
+		return fmt.Errorf("pair %s may hold the only copy of some mail, as the account's owner has gone back in time since it was copied; back up pair %[1]s, "+
+			"run `twinbox restore account` with that backup, then repeat the move with --discard", s.Pair)
+	case s.Pair == m.From && a.CameAfter(c.Owner):
+		return fmt.Errorf("pair %s may hold the only copy of some mail, as the account has moved back there since; "+
+			"if the directory was restored, see docs/runbook/grow.md", s.Pair)
+	case s.Pair == m.From && a.HasLateMailBeside(c.Owner):
+		return fmt.Errorf("a disk that turned up late has brought mail to pair %s since the account was copied; "+
+			"save it with `twinbox export --pair %[1]s`, then repeat the move with --discard", s.Pair)
+	}
+	return nil
 }
 
 // errInTheWay tells the operator what the mail is that was here before a move began.

@@ -45,11 +45,21 @@ func (s mail) packDeleted(ctx context.Context, account string, p *merge.Parcel, 
 type holdRequest struct {
 	Account string
 	Held    bool
+	// Remains is for what a pair has of an account that it doesn't own.
+	Remains bool
+	// ForPair asks for an answer that holds for the peer too.
+	ForPair bool
 }
 
 // Held reports whether a server knows an account to be under a legal hold.
 func (c Client) Held(ctx context.Context, account string) (held bool, err error) {
 	err = c.Ask(ctx, "held", holdRequest{Account: account}, &held)
+	return held, err
+}
+
+// HeldOnEitherSide is Held, but fails unless the server can speak for its peer too.
+func (c Client) HeldOnEitherSide(ctx context.Context, account string) (held bool, err error) {
+	err = c.Ask(ctx, "held", holdRequest{Account: account, ForPair: true}, &held)
 	return held, err
 }
 
@@ -60,6 +70,9 @@ func (s mail) held(ctx context.Context, r Reader, w *Writer) error {
 	}
 	access.Note(ctx, "account", request.Account)
 	held, err := s.replica.Bins().Held(request.Account)
+	if request.ForPair {
+		held, err = s.replica.HeldOnEitherSide(ctx, request.Account)
+	}
 	if err != nil {
 		return err
 	}
@@ -67,8 +80,8 @@ func (s mail) held(ctx context.Context, r Reader, w *Writer) error {
 }
 
 // SetHold begins or lifts an account's legal hold. The account may have been removed.
-func (c Client) SetHold(ctx context.Context, account string, held bool) error {
-	return c.Ask(ctx, "hold", holdRequest{account, held}, nil)
+func (c Client) SetHold(ctx context.Context, account string, held, remains bool) error {
+	return c.Ask(ctx, "hold", holdRequest{Account: account, Held: held, Remains: remains}, nil)
 }
 
 func (s mail) setHold(ctx context.Context, r Reader, _ *Writer) error {
@@ -83,12 +96,11 @@ func (s mail) setHold(ctx context.Context, r Reader, _ *Writer) error {
 		return errors.New("the other side runs a release that knows no legal hold, and could erase the account: upgrade it first")
 	}
 	change, unknown := s.replica.Change, s.check(request.Account)
-	if unknown != nil {
+	if unknown != nil || request.Remains {
 		change = s.replica.ChangeUngated
 	}
 	err := change(ctx, request.Account, func(a replica.Editor) error {
-		has := a.Overview()
-		if unknown != nil && !has.Held && has.Messages+has.Bin.Messages == 0 {
+		if unknown != nil && !a.Overview().Held && !a.HasMail() {
 			return unknown
 		}
 		a.SetLegalHold(request.Held)

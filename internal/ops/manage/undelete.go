@@ -216,8 +216,7 @@ func (u *undeletion) choose(ctx context.Context, batch []ledger.Binned, pins []*
 		if err != nil {
 			u.complain(&m, err)
 		} else if result != nil {
-			result.Account, result.Folder = u.owner.Name, cmp.Or(mailbox.FolderName(u.Into), u.folderOf(&m))
-			result.Deleted = time.UnixMicro(m.At).UTC()
+			result.Account, result.Deleted = u.owner.Name, time.UnixMicro(m.At).UTC()
 			chosen = append(chosen, choice{Binned: m, result: result})
 			u.noteBack(m.Content, m.Use)
 		}
@@ -229,19 +228,30 @@ func (u *undeletion) complain(m *ledger.Binned, err error) {
 	u.tell(Line{Problem: fmt.Sprintf("%s, folder %s, message %s: %v", u.owner.Name, m.Folder, m.Content.Name(), err)})
 }
 
+// chooseFolders runs in the change itself, as the user may rename or share a folder at any time.
+func (u *undeletion) chooseFolders(a replica.Reader, chosen []choice) {
+	for _, c := range chosen {
+		c.result.Folder = cmp.Or(mailbox.FolderName(u.Into), a.FolderToReturnTo(c.FolderID, c.Folder))
+	}
+}
+
 // file makes one change of them all. A folder that can't be made stops only its own mail.
 func (u *undeletion) file(ctx context.Context, chosen []choice) error {
-	if !u.DryRun && len(chosen) > 0 {
-		err := u.Node.Change(ctx, u.owner.Key(), func(a replica.Editor) error {
+	var err error
+	if u.DryRun {
+		err = u.Node.Look(ctx, u.owner.Key(), func(a replica.Reader) { u.chooseFolders(a, chosen) })
+	} else if len(chosen) > 0 {
+		err = u.Node.Change(ctx, u.owner.Key(), func(a replica.Editor) error {
+			u.chooseFolders(a, chosen)
 			for i := range chosen {
 				c := &chosen[i]
 				c.isNew, c.refusal = a.Undelete(&c.Binned, c.result.Folder)
 			}
 			return nil
 		})
-		if err != nil {
-			return err
-		}
+	}
+	if err != nil {
+		return err
 	}
 	for _, c := range chosen {
 		switch {

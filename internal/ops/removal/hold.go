@@ -8,10 +8,7 @@ import (
 // awaitsRelease reports whether an account would be erased now, but for a legal hold.
 func (k *Keeper) awaitsRelease(r auth.Removed) (held bool, err error) {
 	if k.due(r) || r.Erased && !r.Emptied {
-		err = k.node.Consult(r.Key, func(a replica.Reader) { held = isHeld(a) })
+		err = k.node.Consult(r.Key, func(a replica.Reader) { held = a.MayDestroy() != nil })
 	}
 	return held, err
 }
-
-// isHeld passes over the hold of an account that has been emptied. That was lifted first, and an old disk has brought it back.
-func isHeld(a replica.Reader) bool { return a.Overview().Held && !a.Vacated() }

@@ -84,7 +84,11 @@ func NewKeeper(n *node.Node, register Register, keep time.Duration, log *slog.Lo
 	k.peerThinksDue = replica.Topic(n.Replica, "removal", func(_ context.Context, r auth.Removed) (bool, error) {
 		all := register.Removed()
 		i := index(all, r)
-		return i >= 0 && k.due(r) && k.due(all[i]), nil
+		if i < 0 || !k.due(r) || !k.due(all[i]) {
+			return false, nil
+		}
+		held, err := k.awaitsRelease(r)
+		return !held, err
 	})
 	k.peerHasRename = replica.Topic(n.Replica, "rename", func(_ context.Context, r auth.Removed) (bool, error) {
 		return has(register.Renamed(), r), nil
@@ -236,7 +240,7 @@ func (k *Keeper) tend(ctx context.Context, r auth.Removed, mayErase bool) error 
 	if !mayErase || !k.due(r) || last.stray {
 		return nil
 	}
-	// One wrong clock, or one side's shorter keep_removed, erases nothing.
+	// One wrong clock, or one side's shorter keep_removed, erases nothing. Nor does a side that lacks a hold.
 	if due, err := k.peerThinksDue(ctx, r); err != nil {
 		return err
 	} else if !due {
@@ -297,11 +301,8 @@ func (k *Keeper) examine(ctx context.Context, r auth.Removed, mayErase bool) (st
 	}
 	if mayErase && r.Erased && !stray && !(empty && r.Emptied) {
 		if err := k.node.Install(ctx, r.Key, func(a replica.Installer) error {
-			if isHeld(a) {
-				return merge.ErrHeld
-			}
 			if stray = noteStrayMail(a, r, &notes); !stray { // a replaced machine may have handed some over since
-				a.Vacate()
+				return a.Erase()
 			}
 			return nil
 		}); err != nil {

@@ -160,6 +160,9 @@ func (r *BinReader) Outdated() bool {
 	return now != r.lastPurge
 }
 
+// Count returns how many it has returned in all.
+func (r *BinReader) Count() int64 { return int64(len(r.seen)) }
+
 // Kept returns this side's deleted messages. Those that it can't read name only their body.
 func (b *Bins) Kept(ctx context.Context, account string) (kept []ledger.Binned, _ error) {
 	err := eachPage(ctx, b.page, account, new(uint64), func(page []ledger.Binned) error {
@@ -301,7 +304,7 @@ func naming(bodies []mailbox.ContentID) []ledger.Binned {
 }
 
 func (b *Bins) purge(_ context.Context, q binRequest) error {
-	b.drop(q, func(a *account, _ *ledger.Binned) bool { return !a.ledger.Bin.Held })
+	b.drop(q, func(a *account, _ *ledger.Binned) bool { return a.rules.MayDestroy() == nil })
 	b.lastPurge.Store(q.account, new(byte))
 	return b.r.store.Sync()
 }
@@ -312,7 +315,7 @@ func (b *Bins) Tidy(ctx context.Context, account string, bodies []mailbox.Conten
 }
 
 func (b *Bins) tidy(_ context.Context, q binRequest) error {
-	b.drop(q, func(a *account, m *ledger.Binned) bool { return !a.ledger.Bin.Held && a.rules.HasUndeleted(m) })
+	b.drop(q, func(a *account, m *ledger.Binned) bool { return a.rules.MayDestroy() == nil && a.rules.HasUndeleted(m) })
 	return nil
 }
 

@@ -63,7 +63,8 @@ func (c *binCopy) put(a *account, messages []ledger.Binned) {
 			c.unmatched[key]--
 		case n == 1:
 			delete(c.unmatched, key)
-		case isLive(a.ledger.Message(m.ID)): // its deletion is on its way
+		case isLive(a.ledger.Message(m.ID)) && (a.r.Owns(a.name) || !a.rules.OnlyACopy()):
+			// Its deletion is on its way, and will put it in the bin. One that a move brings will not.
 		default:
 			m.Age, m.Line = m.Age+int64(a.rules.Self.Age), 0
 			a.ledger.PutBinned(m)

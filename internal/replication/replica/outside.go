@@ -13,11 +13,15 @@ type Reader interface {
 	Overview() merge.Overview
 	Health() merge.Health
 	Bare() bool
+	HasMail() bool
+	MayDestroy() error
+	HoldBegan() mailbox.Stamp
 	Knows(mailbox.ID) bool
 	EachMessage(visit func(*mailbox.Message))
 	CountLost() int
 	FolderFacts() map[mailbox.FolderID]mailbox.Folder
 	FolderName(mailbox.FolderID) string
+	FolderToReturnTo(id mailbox.FolderID, lastName string) string
 	InboxValidity() uint32
 	AllAccess() []mailbox.Access
 	ScriptsInUse() merge.ScriptSet
@@ -48,6 +52,8 @@ type Editor interface {
 	Reader
 	Recreate(folder string) error
 	Undelete(b *ledger.Binned, folder string) (returned bool, err error)
+	Move(mailbox.Ref, []mailbox.UID, string) (mailbox.FolderID, []merge.Sent, error)
+	Remove(mailbox.Ref, []mailbox.UID) error
 	Purge(mailbox.Ref, []mailbox.UID) error
 	SetLegalHold(held bool)
 	Release(quarantined []merge.Handed, into string) error
@@ -73,6 +79,8 @@ type Installer interface {
 	Import(*merge.Import) (merge.Imported, error)
 	Mirror(*merge.Parcel) error
 	Vacate()
+	Erase() error
+	DiscardCopy(ownersHold mailbox.Stamp) error
 	Reopen()
 }
 

@@ -21,7 +21,7 @@ func (r *Replica) Sealed(visit func(account, freeze string)) {
 	}
 }
 
-// Kept visits the accounts that have messages here, and are neither vacated nor sealed.
+// Kept visits the accounts that have mail here, and are neither vacated nor sealed.
 func (r *Replica) Kept(visit func(account string)) {
 	for name := range r.kept.Range {
 		visit(name.(string))
@@ -30,12 +30,13 @@ func (r *Replica) Kept(visit func(account string)) {
 
 // Keeps reports whether Kept would visit an account. It reads the disk, and so is right just after the start too.
 func (r *Replica) Keeps(name string) (kept bool, err error) {
-	err = r.Peek(name, func(l *ledger.Ledger) { kept = keeps(l.Messages, l.Name(mailbox.Inbox).Fact) })
+	err = r.Peek(name, func(l *ledger.Ledger) { kept = keeps(l) })
 	return kept, err
 }
 
-func keeps(messages int64, stay mailbox.Name) bool {
-	return messages > 0 && !stay.Arrival.Vacated && stay.Sealed() == ""
+func keeps(l *ledger.Ledger) bool {
+	a := merge.Account{Ledger: l}
+	return !a.Vacated() && a.Sealed() == "" && a.HasMail()
 }
 
 // noteVacated needs the account's lock.
@@ -54,7 +55,7 @@ func (r *Replica) noteVacated(name string, l *ledger.Ledger) {
 	} else {
 		r.sealed.Delete(name)
 	}
-	if !keeps(l.Messages, stay) {
+	if !keeps(l) {
 		r.kept.Delete(name)
 	} else if _, known := r.kept.Load(name); !known {
 		r.kept.Store(name, nil)

@@ -1,0 +1,31 @@
+package move
+
+import (
+	"context"
+	"fmt"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+// ObjectToErasing implements directory.Consenter.
+func (s *Server) ObjectToErasing(ctx context.Context, key string) (refusal string, _ error) {
+	if held, err := s.Replica.HeldOnEitherSide(ctx, key); err != nil || !held {
+		return "", err
+	}
+	return merge.ErrHeld.Error(), nil
+}
+
+// ObjectToRemoval implements directory.Consenter.
+func (s *Server) ObjectToRemoval(ctx context.Context) (refusal string, _ error) {
+	if err := s.Replica.SpeaksForPair(); err != nil {
+		return "", err
+	}
+	key, err := s.Replica.AnyWithMail(ctx)
+	if err != nil || key == "" {
+		return "", err
+	}
+	return fmt.Sprintf("pair %[1]s still has mail of %[2]s (key %[3]s), which may be nowhere else. To give it to its owner, back up pair %[1]s "+
+		"and run `twinbox restore account` with that backup; then see \"Retire a pair\" in docs/runbook/grow.md",
+		s.Pair, auth.NameOf(key), key), nil
+}

@@ -1,0 +1,11 @@
+# OP5: `undelete` put private mail in a shared folder
+
+**Fixed.**
+
+- **Found by:** an independent test of the operator's commands.
+- **Showed:** a guest read a deleted folder's mail, as a shared folder had taken its name.
+- **Cause:** mail whose folder was gone went to whichever had the name.
+- **Fix:** it goes to `NAME (recovered)` if that is another folder, with guests. This is decided inside the change.
+- **Cost:** none.
+- **Test:** `TestUndeletePutsNoPrivateMailInASharedFolderThatHasTakenItsName`.
+- **Left:** by reading, `restore account` still goes by the name. `quarantine release` goes by the folder's identity.
