@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -147,7 +148,7 @@ func (s *Store) checkChain() error {
 	if err == nil && !slices.Equal(have, want) {
 		return errors.New("part of its history is missing: a log or the manifest has been cut short or deleted")
 	}
-	return err
+	return cmp.Or(err, s.checkShelves())
 }
 
 // checkEnd compares the end of Pebble's history with the outbox's last frame, if there is one.

@@ -72,7 +72,9 @@ func recordsOf(t *testing.T, s *store.Store) map[string]string {
 	records := map[string]string{}
 	it := must.Get(s.DB().NewIter(&pebble.IterOptions{UpperBound: []byte("c")}))(t)
 	for ok := it.First(); ok; ok = it.Next() {
-		records[string(it.Key())] = string(it.Value())
+		if isPlate := it.Key()[0] == 'A' && len(it.Key()) == 1+8+1; !isPlate { // a shelf's own key
+			records[string(it.Key())] = string(it.Value())
+		}
 	}
 	must.Succeed(t, it.Close())
 	for home, shelf := range maps.Clone(records) {

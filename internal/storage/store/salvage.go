@@ -211,6 +211,7 @@ func (s salvage) accounts() map[string][]byte {
 			found[name] = prefix
 		}
 	})
+	delete(found, "") // the shelves' plates
 	return found
 }
 

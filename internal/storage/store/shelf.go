@@ -21,6 +21,8 @@ import (
 //
 //	'a' account 0               -> its shelf, if it has one; it then has no other key here
 //	'A' shelf account 0 key     its records
+//	'A' shelf 0                 its plate: this comes with its tables, and is never deleted
+//	'f' shelf                   it has been filled since the last start, so the next looks for its plate
 //	'n' shelf                   it is being filled, so a start empties it
 //
 // Nothing reads a shelf until one ordinary commit points its accounts there, deletes their old keys, and makes
@@ -48,6 +50,20 @@ func homeOf(account string) []byte {
 func (h shelf) prefixOf(account string) []byte {
 	key := append(append(make([]byte, 0, len(account)+40), shelfKey), h[:]...)
 	return append(append(key, account...), 0)
+}
+
+func (h shelf) plate() []byte { return h.prefixOf("") }
+
+// checkShelves looks for the tables that the log relies on. Only the manifest records those, and Pebble takes damage to its end for a torn write.
+func (s *Store) checkShelves() (lack error) {
+	err := scanAlone(s.db, prefixBounds(filledKey), func(it *pebble.Iterator) {
+		for it.First(); it.Valid() && lack == nil; it.Next() {
+			if _, found, err := disk.Get(s.db, shelf(it.Key()[1:]).plate(), disk.Likely); !found {
+				lack = cmp.Or(err, errors.New("records that a rebuild brought are missing: the end of the manifest is damaged"))
+			}
+		}
+	})
+	return cmp.Or(err, lack)
 }
 
 // locate returns what an account's keys begin with.
@@ -82,7 +98,12 @@ func (s *Store) openShelves() error {
 			_ = batch.Delete(it.Key(), nil)
 		}
 	})
-	if err := cmp.Or(lastErr, err); err != nil {
+	filledErr := scanAlone(s.db, prefixBounds(filledKey), func(it *pebble.Iterator) {
+		for it.First(); it.Valid(); it.Next() { // a new manifest has begun with their tables
+			_ = batch.Delete(it.Key(), nil)
+		}
+	})
+	if err := cmp.Or(lastErr, err, filledErr); err != nil {
 		return err
 	}
 	return batch.Commit(pebble.NoSync)
@@ -129,7 +150,8 @@ func (s *Store) shelve(steps []Step) error {
 		}
 		return s.Err()
 	}
-	_ = move.Delete(filling, nil) // can't fail without an index
+	_ = move.Delete(filling, nil) // neither can fail without an index
+	_ = move.Set(append([]byte{filledKey}, to[:]...), nil, nil)
 	for _, a := range accounts {
 		a.check(a.batch.Close())
 		a.batch, move = move, s.db.NewBatch()
@@ -146,9 +168,12 @@ func tablesOf(to shelf, accounts []*Account) (tables []table) {
 		for writes := 0; n < len(accounts) && writes < writesPerTable; n++ {
 			writes += int(accounts[n].batch.Count())
 		}
-		some := accounts[:n]
+		some, first := accounts[:n], len(tables) == 0
 		accounts = accounts[n:]
 		tables = append(tables, func(w *sstable.Writer) (err error) {
+			if first {
+				err = w.Set(to.plate(), nil)
+			}
 			for i := 0; i < len(some) && err == nil; i++ {
 				err = some[i].copyTo(w, to)
 			}
