@@ -1,10 +1,11 @@
-# D73: a running server took an older copy for its volume
+# D73: large mail was written to a disk that hid a volume
 
-**Fixed.** It was never released.
+**Fixed.**
 
-- **Found by:** the test of [volumes](../volumes.md).
-- **Showed:** an older copy was put in a volume's place while the server ran alone. It got new mail and the next stamp, so the next start refused the real volume as the older one. With that accepted, 49 of 180 messages were missing.
-- **Cause:** a running server asked only whether the path had a label, and stamped any label with the right id.
-- **Fix:** it reads the label each second. One with another id or an earlier stamp makes the volume `missing`, which gets neither mail nor stamps.
-- **Left:** a file that is begun within that second lies on the wrong disk. With every volume missing, mail is deferred as if the disk were full.
-- **Test:** `TestAnOlderCopyThatIsMountedWhileTheServerRunsIsNotTakenForTheVolume` (`cmd/twinbox`).
+- **Found by:** an independent test of volumes.
+- **Showed:** a copy was mounted over a volume for 3 s. Five large messages were acknowledged, and went with it.
+- **First fix:** a server once stamped any label with the right id, so the next start refused the real volume, and 49 of 180 messages were missing. We had it read the label each second.
+- **Cause:** files were made by path, and the label was read only each second.
+- **Fix:** after a file is made, and before it is used, the path must lead to the very folder that was locked, and that must have the file. Reading the label then would not do: a fresh copy has the same.
+- **Cost:** two `stat` calls for each new file. A volume that comes back as another device needs a restart.
+- **Tests:** `TestAnOlderCopyThatIsMountedWhileTheServerRunsIsNotTakenForTheVolume`, `TestNoMailIsWrittenToACopyThatHidesAVolume`.

@@ -100,6 +100,9 @@ func Open(o Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the message bodies: %w", err)
 	}
+	for i, v := range o.Volumes.All {
+		segments.Volumes()[i].InPlace = func() error { return o.Volumes.InPlace(v) }
+	}
 	if o.Shared != nil {
 		segments.ShareSyncs(o.Shared)
 	}

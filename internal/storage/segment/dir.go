@@ -114,7 +114,7 @@ func (d *Dir) create() (*segment, error) {
 	s, err := &segment{id: ID(rand.Uint64())}, error(syscall.ENOSPC)
 	for _, v := range d.choices() {
 		s.name = d.nameOn(v, s.id)
-		s.file, err = d.fs.Create(s.name, vfs.WriteCategoryUnspecified)
+		s.file, err = d.createOn(v, s.name)
 		if err == nil {
 			s.volume.Store(v)
 			return s, nil

@@ -50,7 +50,7 @@ func (d *Dir) copyTo(ctx context.Context, to *Volume, id ID) error {
 	}
 	defer source.Close()
 	name := d.nameOn(to, id)
-	target, err := d.fs.Create(name+movingSuffix, vfs.WriteCategoryUnspecified)
+	target, err := d.createOn(to, name+movingSuffix)
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,8 @@ type Volume struct {
 	room    atomic.Int64
 	writing atomic.Int32 // bulk writes that are under way
 	lookout lookout
+	// InPlace, if set before the first write, says whether the path still leads to this volume.
+	InPlace func() error
 }
 
 // Bytes returns the size of its segments.
@@ -56,6 +58,22 @@ func (d *Dir) VolumeOf(id ID) *Volume {
 func (d *Dir) name(id ID) string { return d.nameOn(d.VolumeOf(id), id) }
 
 func (d *Dir) nameOn(v *Volume, id ID) string { return d.fs.PathJoin(v.path, id.String()) }
+
+// createOn makes a file for mail. It fails if that has landed on another disk, which was mounted over the volume or lay under it.
+func (d *Dir) createOn(v *Volume, name string) (vfs.File, error) {
+	file, err := d.fs.Create(name, vfs.WriteCategoryUnspecified)
+	if err != nil || v.InPlace == nil {
+		return file, err
+	}
+	if err = v.InPlace(); err == nil {
+		_, err = d.fs.Stat(name) // the volume may only just have come back
+	}
+	if err != nil {
+		_, _ = file.Close(), d.fs.Remove(name) // it is empty
+		return nil, fmt.Errorf("volume %s: %w", v.path, err)
+	}
+	return file, nil
+}
 
 // choices returns the volumes for a new segment, best first. Among those with room that is the least busy, so that a
 // backlog keeps all disks at work. Lots that are weighted by room settle a tie, so that they become full together.

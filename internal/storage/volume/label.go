@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"syscall"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
@@ -95,6 +96,9 @@ func (s *Set) Lock() (err error) {
 		if err != nil {
 			return fmt.Errorf("volume %s is in use by another process, or can't be locked: %w", v.Path, err)
 		}
+		if v.folder, err = s.FS.Stat(v.Dir); err != nil {
+			return fmt.Errorf("volume %s: %w", v.Path, err)
+		}
 	}
 	return nil
 }
@@ -176,7 +180,29 @@ func (s *Set) checkMount(v *Volume) error {
 	if now == nil || now.ID != v.label.ID || now.Stamp < v.label.Stamp {
 		return cmp.Or(err, errOtherDisk)
 	}
+	return s.InPlace(v)
+}
+
+// InPlace fails unless a volume's path leads to the very folder that was locked: a fresh copy has the same label. It waits for no other volume.
+func (s *Set) InPlace(v *Volume) error {
+	if v.folder == nil {
+		return nil
+	}
+	now, err := s.FS.Stat(v.Dir)
+	if err != nil || inodeOf(now) != inodeOf(v.folder) {
+		return cmp.Or(err, errOtherDisk)
+	}
 	return nil
+}
+
+type inode struct{ device, number uint64 }
+
+// inodeOf returns the zero value for a file system in memory.
+func inodeOf(info fs.FileInfo) inode {
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		return inode{uint64(stat.Dev), stat.Ino}
+	}
+	return inode{}
 }
 
 // Made returns the files and folders that Lock and Stamp have written.

@@ -43,6 +43,7 @@ type Volume struct {
 	inUse    bool   // it had segments when it was surveyed
 	recorded *entry // nil while it isn't in the roster
 	lock     io.Closer
+	folder   fs.FileInfo // as it was when it was locked
 }
 
 // Blank reports whether it has neither a label nor mail.
