@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 
 	"twinbox.dev/twinbox/internal/config"
@@ -39,7 +40,7 @@ func (m mailFlags) caller() (we caller, err error) {
 	return we, err
 }
 
-// finder returns the two servers of the account with a key, its home first. In a fleet, pair overrides the directory's word.
+// finder returns the two servers of the account with a key, in the order in which to try them. In a fleet, pair overrides the directory's word.
 type finder func(ctx context.Context, account, pair string) ([2]transfer.Client, error)
 
 // withServers calls f, whose context ends at Ctrl-C.
@@ -51,6 +52,7 @@ func (m mailFlags) withServers(f func(context.Context, finder) error) error {
 	c := we.config
 	ctx, stop := untilSignal()
 	defer stop()
+	ownFirst := m.ownFirstIfApart(ctx)
 	if !c.InFleet() {
 		server, err := m.local()
 		if err != nil {
@@ -60,7 +62,7 @@ func (m mailFlags) withServers(f func(context.Context, finder) error) error {
 			if pair != "" {
 				return [2]transfer.Client{}, fmt.Errorf("%s is of a lone pair, so --pair means nothing", m.Config)
 			}
-			return transfer.Reach(c.AdminAddresses(), server.Via, account), nil
+			return ownFirst(transfer.Reach(c.AdminAddresses(), server.Via, account), server.Address)
 		})
 	}
 	d, err := directory.Open(c.Directory)
@@ -88,8 +90,44 @@ func (m mailFlags) withServers(f func(context.Context, finder) error) error {
 			}
 			via, _ = channels.LoadOrStore(pair, we.channel(keys))
 		}
-		return transfer.Reach(p.Admins(), via.(*trust.Channel), account), nil
+		servers := transfer.Reach(p.Admins(), via.(*trust.Channel), account)
+		if pair == c.Pair {
+			return ownFirst(servers, p.Admins()[c.Side()])
+		}
+		return servers, nil
 	})
+}
+
+// ownFirstIfApart returns a function that orders the servers of the configuration's pair. An account's home can stand in for the side
+// on which a command is run only while the two are linked. Otherwise they hold different mail, and one name may even be two people's.
+func (m mailFlags) ownFirstIfApart(ctx context.Context) func(servers [2]transfer.Client, own string) ([2]transfer.Client, error) {
+	askOwn := sync.OnceValues(func() (bool, error) {
+		own, err := m.local()
+		if err != nil {
+			return false, err
+		}
+		linked, err := own.Linked(ctx)
+		if err == nil && !linked {
+			fmt.Fprintf(os.Stderr, "The sides are not linked, so this acts on side %v only.\n", own.config.Side())
+		}
+		return linked, err
+	})
+	return func(servers [2]transfer.Client, own string) ([2]transfer.Client, error) {
+		linked, silence := askOwn()
+		if linked {
+			return servers, nil
+		}
+		if servers[1].Address == own {
+			slices.Reverse(servers[:])
+		}
+		if silence != nil { // the peer acts for a side that is down
+			return servers, nil
+		}
+		if err := servers[0].Ready(ctx); err != nil {
+			return servers, fmt.Errorf("%w: wait until this side serves, or run the command on the other", err)
+		}
+		return servers, nil
+	}
 }
 
 // inStep returns an error unless a server is linked and caught up. Only then does it hold all of its pair's mail.

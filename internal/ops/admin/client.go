@@ -42,6 +42,18 @@ func (c Client) Status(ctx context.Context) (p status.Pair, err error) {
 	return p, c.callWithin(ctx, maxStatus, http.MethodGet, "/api/status", nil, &p)
 }
 
+// linkedPatience outlasts the server's wait for a silent peer.
+const linkedPatience = 5 * time.Second
+
+// Linked reports whether the server has a link to its peer.
+func (c Client) Linked(ctx context.Context) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, linkedPatience)
+	defer cancel()
+	p, err := c.Status(ctx)
+	apart := func(s status.Side) bool { return s.Error == "" && !s.Linked }
+	return err == nil && !apart(p.Sides[0]) && !apart(p.Sides[1]), err
+}
+
 // Inspect returns both sides' records of an account.
 func (c Client) Inspect(ctx context.Context, q inspect.Request) (p inspect.Pair, err error) {
 	query := url.Values{"account": {q.Account}, "folder": {q.Folder}, "limit": {fmt.Sprint(q.Limit)}}
