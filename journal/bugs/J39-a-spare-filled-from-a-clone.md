@@ -1,10 +1,11 @@
 # J39: a spare that was filled from a clone of the other side got in
 
-**Fixed,** unless the real b has restarted since. That is [a limit](../../docs/promises.md#the-limits).
+**Fixed,** once both machines run 1.2.0.
 
-- **Found by:** a test that was to show that [J38](J38-half-a-meeting-made-a-spare.md)'s fix let no spare in. It failed before that fix too.
-- **Showed:** a drill links a clone of b, witness and all, with an empty or restored a, and uses that. The real b accepted its meeting, if it had heard nothing new of the real a since the clone was made.
+- **Found by:** a test that was to show that [J38](J38-half-a-meeting-made-a-spare.md)'s fix let no spare in.
+- **Showed:** a drill links a clone of b, witness and all, with an empty or restored a, and uses that. The real b accepted its meeting, and its deletions.
 - **Cause:** the spare knew of a start of b's that b lacked, so b took itself for a snapshot.
-- **Fix:** the spare also says where b's earlier runs ended. If b is still in one of them, and has gone further, the spare has met a copy. The two then refuse each other until an operator decides.
-- **Wrong guess:** the first fix counted any of b's runs, and seed 14838 then refused an honest side. There a loses its witness, and b is rolled back twice, the second time to a later snapshot. Both disks then have just the history of this drill with a restart of the real b.
-- **Test:** `TestASpareThatWasFilledFromACloneIsRefused`. Not reproduced on real processes.
+- **Fix:** the spare also says where b's earlier runs ended. If b went further in any of them, there has been a fork, and the two refuse each other until an operator decides.
+- **Wrong turn:** we narrowed that to b's present run, as it refused an honest side in seed 14838. One restart of b then let the drill in.
+- **Cost:** a side that loses its witness while its peer is rolled back twice may need `admit`.
+- **Tests:** `TestASpareThatWasFilledFromACloneIsRefused`, `TestASpareThatWasFilledFromACloneIsRefusedAfterARestart`.

@@ -67,3 +67,21 @@ func TestMailThatIsRecoveredFromDamagedMetadataIsShown(t *testing.T) {
 	r.a.Inherit(log)
 	r.shows(mailbox.Inbox, 1, 0)
 }
+
+// Bug L70.
+func TestWhatAPossibleCloneDeletesWaitsForTheOperator(t *testing.T) {
+	for _, take := range []func(*merge.Account, []merge.Change){(*merge.Account).MergeLate, (*merge.Account).Inherit} {
+		r := newRace(t)
+		r.deliver(r.a, 1, "")
+		r.shows(mailbox.Inbox, 1, 0)
+		tombstone := r.a.Ledger.Recount()[0].Tombstone()
+		tombstone.Disposal = mailbox.Purged
+		for range 2 { // the answer to the first may be lost
+			r.a.KeepingDeleted([]merge.Change{{Position: ledger.Position{Epoch: 99, Seq: 1}, Deletes: true, Message: &tombstone}}, take)
+		}
+		r.a.Retell()
+		r.shows(mailbox.Inbox, 0, 1)
+		r.must(r.b.Release(r.b.Quarantined(), ""))
+		r.shows(mailbox.Inbox, 1, 0)
+	}
+}

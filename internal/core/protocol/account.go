@@ -287,7 +287,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 	a.peer.bid.Mark = max(a.peer.bid.Mark, m.Mark)
 	a.hearOfProposals(m)
 	if m.Through > 0 {
-		a.takeChanges(m)
+		a.takeGuardedly(m)
 	}
 	if m.Holding != nil {
 		a.confirm(m.Holding)

@@ -17,15 +17,14 @@ func pairThatHasMet(t *testing.T) (a, b *machine) {
 func TestBothSidesWorkOutTheSameExtra(t *testing.T) {
 	const heard, hour = 1_800_000_000, 3600
 	for name, c := range map[string]struct {
-		clockA, clockB      uint32
-		witness, protocol12 bool
-		want                uint64
+		clockA, clockB uint32
+		witness        bool
+		want           uint64
 	}{
-		"a new disk":                  {heard + hour, heard + hour, true, false, merge.ExtraAfter(hour)},
-		"a new machine":               {heard + hour, heard + hour, false, false, merge.ExtraAfter(hour) + merge.UnwitnessedExtra},
-		"a clock that has been reset": {1, heard + hour, true, false, merge.ExtraAfter(hour)},
-		"two of those":                {1, 1, true, false, 0},
-		"a peer on protocol 12":       {heard + hour, heard + hour, false, true, 0},
+		"a new disk":                  {heard + hour, heard + hour, true, merge.ExtraAfter(hour)},
+		"a new machine":               {heard + hour, heard + hour, false, merge.ExtraAfter(hour) + merge.UnwitnessedExtra},
+		"a clock that has been reset": {1, heard + hour, true, merge.ExtraAfter(hour)},
+		"two of those":                {1, 1, true, 0},
 	} {
 		a, lost := pairThatHasMet(t)
 		a.disk.PeerHeard = heard
@@ -34,7 +33,6 @@ func TestBothSidesWorkOutTheSameExtra(t *testing.T) {
 			next.witness = lost.witness
 		}
 		ours, theirs := a.disk.Hello(c.clockA), next.boot(t, 3).disk.Hello(c.clockB)
-		ours.Protocol12 = c.protocol12
 		onA, onB := must.Get(Meet(ours, theirs))(t), must.Get(Meet(theirs, ours))(t)
 		if onA.Harmful != 1 || onA.Extra != c.want || onB.Extra != c.want {
 			t.Errorf("%s: %d jumps, with extras of %d and %d, want one with %d", name, onA.Harmful, onA.Extra, onB.Extra, c.want)
@@ -44,17 +42,14 @@ func TestBothSidesWorkOutTheSameExtra(t *testing.T) {
 
 // The extra alone clears only the first few thousand numbers that the lost side showed after its own jump.
 func TestALostSideThatHadDeclaredItsPeerGoneIsJumpedOverTwice(t *testing.T) {
-	for _, protocol12 := range []bool{false, true} {
-		a, lost := pairThatHasMet(t)
-		lost.disk.DeclarePeerGone(0)
-		lost.sync()
-		next := machine{disk: Disk{Side: mailbox.B}, witness: lost.witness}
-		ours, theirs := a.disk.Hello(0), next.boot(t, 3).disk.Hello(0)
-		ours.Protocol12 = protocol12
-		onA, onB := must.Get(Meet(ours, theirs))(t), must.Get(Meet(theirs, ours))(t)
-		if onA.Harmful != 2 || onB.Harmful != 2 {
-			t.Errorf("protocol 12: %v; the sides count %d and %d jumps, want 2", protocol12, onA.Harmful, onB.Harmful)
-		}
+	a, lost := pairThatHasMet(t)
+	lost.disk.DeclarePeerGone(0)
+	lost.sync()
+	next := machine{disk: Disk{Side: mailbox.B}, witness: lost.witness}
+	ours, theirs := a.disk.Hello(0), next.boot(t, 3).disk.Hello(0)
+	onA, onB := must.Get(Meet(ours, theirs))(t), must.Get(Meet(theirs, ours))(t)
+	if onA.Harmful != 2 || onB.Harmful != 2 {
+		t.Errorf("the sides count %d and %d jumps, want 2", onA.Harmful, onB.Harmful)
 	}
 }
 

@@ -328,17 +328,49 @@ func TestASpareOfAnIdlePairIsRefusedThoughItsOwnPeerWasReplaced(t *testing.T) {
 	}
 }
 
-// Bug K83.
-func TestASnapshotsMailIsDoubtfulOnlyOnceItHasBeenRestarted(t *testing.T) {
+// Bugs K83 and AT1.
+func TestASnapshotsMailIsDoubtful(t *testing.T) {
 	f := newFork(t, false)
 	running := snapshot(f.a, f.b1)
 	used(&running)
-	for m, doubtful := range map[*machine]bool{&running: false, f.boot(running): true} {
+	for name, m := range map[string]*machine{"running": &running, "restarted": f.boot(running)} {
 		if !m.disk.MayHaveMoreThan(&f.b1.disk) {
-			t.Error("it would hand over only its log")
+			t.Errorf("%s: it would hand over only its log", name)
 		}
-		if m.disk.MayOnlyLagBehind(&f.b1.disk) != doubtful {
-			t.Errorf("restarted=%v: its mail goes to the wrong place", doubtful)
+		if !m.disk.MayOnlyLagBehind(&f.b1.disk) {
+			t.Errorf("%s: it would bring back deleted mail", name)
+		}
+	}
+}
+
+// Bug J39.
+func TestASpareThatWasFilledFromACloneIsRefusedAfterARestart(t *testing.T) {
+	f := newFork(t, false)
+	spare := f.boot(machine{})
+	f.link(spare, f.boot(snapshot(f.b1, f.a)))
+	b := f.boot(*f.b1)
+	if err := meeting(used(spare), b); !errors.Is(err, ErrSpare) || b.disk.MustStandBy(&spare.disk, false) {
+		t.Fatalf("the meeting ends with %v, or the real b gives way", err)
+	}
+	f.link(f.a, b)
+}
+
+// Bug L70.
+func TestOnlyASidesOwnMachineIsNoClone(t *testing.T) {
+	for name, c := range map[string]struct {
+		restore func(*fork) *machine
+		want    bool
+	}{"its own machine": {(*fork).sameA, false}, "another": {(*fork).newA, true}} {
+		f := newFork(t, false)
+		f.b1.disk.FinishRebuild()
+		a := c.restore(f)
+		for range 2 { // by the second, it is the peer's machine
+			if err := meeting(a, f.b1); err != nil || f.b1.disk.PeerMayBeClone != c.want {
+				t.Errorf("a backup on %s: %v, and it may be a clone: %v", name, err, f.b1.disk.PeerMayBeClone)
+			}
+		}
+		if f.b1.disk.FinishRebuild(); f.b1.disk.PeerMayBeClone {
+			t.Errorf("%s is doubted after its rebuild", name)
 		}
 	}
 }

@@ -126,7 +126,7 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 	} else {
 		d.Leaps = w.Leaps
 	}
-	d.Service = max(d.Service, InService)
+	d.Service, d.Protocol14, d.RebornInRun = max(d.Service, InService), true, 0
 	d.Epochs = append(d.Epochs, ledger.Position{Epoch: epoch})
 	return nil
 }

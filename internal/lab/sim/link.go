@@ -30,6 +30,7 @@ type end struct {
 
 	hello    protocol.Hello // ours
 	knew     judge.Tick     // what our disk had heard by then; another may be in its place when the hello arrives
+	told     uint64         // the furthest position that our process had sent by then
 	standing protocol.Standing
 	copyOnly bool
 	callAt   time.Duration
@@ -63,6 +64,9 @@ type frame struct {
 func (e *end) send(f frame) {
 	if e.closed || f.acc != nil && e.stuck != 0 {
 		return
+	}
+	if s := e.w.servers[e.side]; f.signal == nil && s.process != nil {
+		s.told = max(s.told, f.seq)
 	}
 	overtakes := f.acc != nil
 	if f.signal != nil && f.signal.Redial {
@@ -119,7 +123,8 @@ func (w *world) dial() {
 		e := s.link
 		e.hello = s.disk.Hello(uint32(s.timeOfDay().Unix()))
 		*e.hello.Position() = *s.synced.Position()
-		e.send(frame{hello: &e.hello})
+		e.told = s.told
+		e.send(frame{hello: &e.hello, seq: e.hello.Position().Seq})
 		e.id = s.Connect(s.moment(), func(g *protocol.Signal) { e.send(frame{signal: g, seq: s.synced.Position().Seq}) })
 	}
 }
@@ -319,6 +324,15 @@ func (s *server) meet(theirs protocol.Hello) {
 	met, err := protocol.Meet(e.hello, theirs)
 	if err != nil {
 		s.turnedAway(err)
+		return
+	}
+	if met.Birth == e.hello.Birth && e.hello.HasRunTwice(&theirs.Disk, e.told) {
+		if !s.doubted {
+			s.w.fail(Records, "%v takes itself for a snapshot with its memory", s.side)
+		}
+		s.unlink("it has run twice")
+		s.disk.Relapse()
+		s.sync()
 		return
 	}
 	*met.Position(), met.Age, met.Highest = *s.disk.Position(), s.disk.Age, s.disk.Highest

@@ -56,6 +56,7 @@ type process struct {
 	open    []*protocol.Account // by account
 	waiting []*request
 	link    *end
+	told    uint64 // the furthest position that it has sent
 	sentAt  map[*protocol.Message]judge.Tick
 
 	// By account: the sync that its answers wait for, how often something has happened to it, and whether it may lack bodies.
@@ -157,7 +158,7 @@ func (s *server) timeOfDay() time.Time { return time.Unix(dayOne, 0).Add(s.w.now
 func (s *server) age() ledger.Age { return s.ageWas + ledger.Age((s.w.now-s.started)/time.Second) }
 
 func (s *server) self() merge.Self {
-	return merge.Self{Side: s.side, Epoch: s.disk.Position().Epoch, Base: s.disk.Base, Now: s.timeOfDay(), Age: s.age(), RetryWindow: s.w.window(), Births: s.disk.Births,
+	return merge.Self{Side: s.side, Epoch: s.disk.LogEpoch(), Base: s.disk.Base, Now: s.timeOfDay(), Age: s.age(), RetryWindow: s.w.window(), Births: s.disk.Births,
 		Bin: merge.BinRules{Keeps: true}, Holds: func(id mailbox.ContentID) bool { return s.bodies[id] }}
 }
 

@@ -30,7 +30,7 @@ func (r *Replica) takeFromReplaced(v *peer.Visit, b bequest, told *dismissal, be
 	case b.taken != nil:
 		r.nudge(b.account, func(a *account) { taken = a.rules.Health() == merge.Sound && a.ledger.HasAllThrough(*b.taken) })
 	case len(b.offer) == 0:
-		return r.inherit(v, b, (*merge.Account).Inherit)
+		return r.inherit(v, b, func(a *merge.Account, log []merge.Change) { a.KeepingDeleted(log, (*merge.Account).Inherit) })
 	case r.isSound(b.account):
 		return true, r.takeOffer(v, b.offer)
 	}
