@@ -60,14 +60,19 @@ func main() {
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
-	command := kong.Parse(&commands{},
+	command := kong.Parse(&commands{}, parserOptions()...)
+	command.FatalIfErrorf(command.Run())
+}
+
+func parserOptions() []kong.Option {
+	return []kong.Option{
 		kong.Name("twinbox"),
 		kong.Description("A mail server that keeps every mailbox on both sides of a pair. To see it work: twinbox up"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.ShortUsageOnError(),
+		kong.PostBuild(strictValues),
 		kong.Vars{"version": versionLine()},
-	)
-	command.FatalIfErrorf(command.Run())
+	}
 }
 
 // untilSignal ends at the first Ctrl-C or SIGTERM. A second one ends the process at once.

@@ -60,7 +60,11 @@ func (t *trial) openEntrance(ctx context.Context) (e *entrance, err error) {
 			}
 		}
 	}
-	if e.router, err = front.StartRouter(ctx, t.twinbox(ctx, "route", "--cache="+t.RouteCache)); err != nil {
+	route := t.twinbox(ctx, "route")
+	if t.RouteCache != "" {
+		route.Args = append(route.Args, "--cache", t.RouteCache)
+	}
+	if e.router, err = front.StartRouter(ctx, route); err != nil {
 		return e, err
 	}
 	fmt.Fprintf(t.progress, "the router was ready after %v\n", e.router.Loading.Round(time.Millisecond))

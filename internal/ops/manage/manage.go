@@ -202,6 +202,7 @@ func (j job) forAccount(ctx context.Context, name string) error {
 	if len(folders) == 0 && !j.Many() {
 		return errors.New("no folder matches --folder; see `twinbox folders`")
 	}
+	j.reportUnmatched(owner, folders)
 	for _, f := range folders {
 		if err := j.forFolder(ctx, account, owner, f); ctx.Err() != nil {
 			return ctx.Err()
