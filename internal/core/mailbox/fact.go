@@ -29,7 +29,7 @@ type Message struct {
 	Arrived   Stamp
 	Folder    FolderID
 	Moved     Stamp  // when it came to that folder, by a client's doing or ours
-	Left      Number // if that move was within its folder, the number that it gave up
+	Left      Number // the number that it gave up by that move, if the folder's view still had one
 	// Poured lists the folders that a merge has taken it out of since a client placed it, oldest first.
 	Poured []FolderID
 	Flags  []Flag
