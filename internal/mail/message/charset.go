@@ -32,7 +32,28 @@ func toUTF8(name string, r io.Reader) (converted io.Reader, known bool) {
 	if decoder == nil {
 		return r, false
 	}
-	return transform.NewReader(r, decoder), true
+	return transform.NewReader(r, tolerant{decoder}), true
+}
+
+// A tolerant decoder puts U+FFFD for each byte that it can't get past. So a reader's only errors are those of its source.
+type tolerant struct{ transform.Transformer }
+
+func (t tolerant) Transform(dst, src []byte, atEOF bool) (written, read int, _ error) {
+	const replacement = "\uFFFD"
+	for {
+		w, r, err := t.Transformer.Transform(dst[written:], src[read:], atEOF)
+		written, read = written+w, read+r
+		switch {
+		case err == nil, err == transform.ErrShortDst, err == transform.ErrShortSrc && !atEOF:
+			return written, read, err
+		case read == len(src):
+			return written, read, nil
+		case len(dst)-written < len(replacement):
+			return written, read, transform.ErrShortDst
+		}
+		written += copy(dst[written:], replacement)
+		read++
+	}
 }
 
 // encodedWord captures the charset, the encoding and the text (RFC 2047, section 2;

@@ -25,7 +25,7 @@ const (
 // A builder gathers a lexicon in memory.
 type builder struct {
 	keys   []key
-	opaque []doc // the bodies with too many words to list
+	opaque []doc // the bodies with too many words to list, or that failed midway
 
 	text  []byte // each word once, behind its scope
 	words []word
@@ -65,19 +65,14 @@ func (b *builder) fits(v *lexicon) bool {
 	return len(b.keys) == 0 || b.weight()+int(v.Weight) <= fullWeight && len(b.keys)+len(v.keys) <= mostDocs
 }
 
-// add adds a body. If that can't be read to its end, it is left under the zero key, so no search relies on it.
-func (b *builder) add(k key, m *message.Message) error {
+// add adds a body. If that can't be read to its end, every search opens it. Left unlisted, it would fill each later pass again.
+func (b *builder) add(k key, m *message.Message) {
 	d := doc(len(b.keys))
-	b.keys = append(b.keys, key{})
+	b.keys = append(b.keys, k)
 	defer b.splitter.end()
-	if err := m.Texts(b); err != nil {
-		return err
-	}
-	if b.overflows() {
+	if m.Texts(b) != nil || b.overflows() {
 		b.opaque = append(b.opaque, d)
 	}
-	b.keys[d] = k
-	return nil
 }
 
 // Begin implements message.TextSink.

@@ -26,7 +26,7 @@ func parse(text string) *message.Message {
 func build(t testing.TB, texts ...string) *builder {
 	b := newBuilder()
 	for _, text := range texts {
-		must.Succeed(t, b.add(key{1}, parse(text)))
+		b.add(key{1}, parse(text))
 	}
 	return b
 }
@@ -95,7 +95,7 @@ func TestNoMatchIsRuledOut(t *testing.T) {
 	b := build(t, texts[:6]...)
 	merged := must.Get(open(written(t, build(t, slices.Insert(slices.Clone(texts[6:]), 2, "\r\nforgotten")...))))(t)
 	must.Succeed(t, b.absorb(merged, []bool{true, true, false, true, true, true, true}))
-	must.Succeed(t, b.add(key{1}, parse(babel.Message(8000))))
+	b.add(key{1}, parse(babel.Message(8000)))
 	file := written(t, b)
 	r := must.Get(open(file))(t)
 	if r.FirstBlock[1] <= fewBlocks || bytes.Contains(file, []byte("FORGOTTEN")) {

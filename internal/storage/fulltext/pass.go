@@ -222,7 +222,8 @@ func (p *pass) addBody(b body, r io.ReaderAt) error {
 	if b.size <= mostBuffered { // one read has brought all of it
 		r = pacedReader{bytes.NewReader(p.buffer[:b.size]), p.turn}
 	}
-	return p.builder.add(keyOf(b.id), message.New(r, b.size))
+	p.builder.add(keyOf(b.id), message.New(r, b.size))
+	return nil
 }
 
 type pacedReader struct {
