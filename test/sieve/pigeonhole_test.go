@@ -264,16 +264,6 @@ func TestRegularExpressionsAreReadAsInPigeonhole(t *testing.T) {
 	}
 }
 
-// Bug B23. A script that was stored with such a pattern must not be broken now, as none of its rules would run.
-func TestAStoredScriptStillRuns(t *testing.T) {
-	for _, pattern := range []string{`a.{,2000}b`, `{,2}`, `a*{,2}`} {
-		got := ours(requireAll+`if header :regex "subject" "`+pattern+`" { stop; } fileinto "Later";`, letter("hello"))
-		if _, filed := got["store Later"]; !filed {
-			t.Errorf("after %s: %q", pattern, got)
-		}
-	}
-}
-
 // Bug H5. A script that discards or rejects all but what it knows must know it in untidy mail too.
 func TestUntidyMailIsTestedAsInPigeonhole(t *testing.T) {
 	t.Parallel()

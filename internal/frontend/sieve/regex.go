@@ -81,21 +81,12 @@ func compileRegex(pattern string, anyCase bool) (*regex, error) {
 	if len(pattern) > maxRegex {
 		return nil, errLargeRegex
 	}
-	// Scripts are stored with patterns that compile only as plain characters, such as .{,2000}. To refuse one would stop all its script's rules.
-	if meant := respelled(pattern); meant != pattern {
-		if re, err := compileAsSpelled(meant, anyCase); err == nil {
-			return re, nil
-		}
-	}
-	return compileAsSpelled(pattern, anyCase)
-}
-
-func compileAsSpelled(pattern string, anyCase bool) (*regex, error) {
-	folding := foldingCost(pattern)
-	if len(pattern) > maxRegex || folding > maxRegex {
+	meant := respelled(pattern)
+	folding := foldingCost(meant)
+	if len(meant) > maxRegex || folding > maxRegex {
 		return nil, errLargeRegex
 	}
-	loose := withWordEdges(pattern, `\b`, `\b`)
+	loose := withWordEdges(meant, `\b`, `\b`)
 	const dialect = syntax.Perl &^ syntax.UnicodeGroups
 	flags := "(?s)"
 	if anyCase {
@@ -113,9 +104,9 @@ func compileAsSpelled(pattern string, anyCase bool) (*regex, error) {
 	if re.Regexp, err = regexp.Compile(flags + loose); err != nil {
 		return nil, err
 	}
-	if re.Longest(); loose != pattern {
+	if re.Longest(); loose != meant {
 		// POSIX's syntax can't ask for the edges of a line, so their instructions are free to stand for those of a word.
-		if tree, err = syntax.Parse(flags+withWordEdges(pattern, `(?m:^)`, `(?m:$)`), dialect); err == nil {
+		if tree, err = syntax.Parse(flags+withWordEdges(meant, `(?m:^)`, `(?m:$)`), dialect); err == nil {
 			re.edges, err = syntax.Compile(tree.Simplify())
 		}
 	}

@@ -219,6 +219,15 @@ func TestAVacationReply(t *testing.T) {
 	}
 }
 
+// Bug B23.
+func TestARepeatIsNeverTakenForPlainCharacters(t *testing.T) {
+	for _, pattern := range []string{`^ticket.{,2000}$`, `{,2}`, `a*{,2}`} {
+		if _, err := Compile(requireAll+`if not header :regex "subject" "`+pattern+`" { discard; }`, site); err == nil {
+			t.Errorf("%s is accepted", pattern)
+		}
+	}
+}
+
 func FuzzScript(f *testing.F) {
 	scripts, _ := os.ReadFile("../../../test/sieve/testdata/scripts.txt")
 	tests, _ := os.ReadFile("../../../test/sieve/testdata/tests.txt")
@@ -229,6 +238,7 @@ func FuzzScript(f *testing.F) {
 	for test := range strings.Lines(string(tests)) {
 		f.Add("if "+test+` { vacation "${1}"; }`, string(text))
 	}
+	f.Add(`if body :contains "x" { discard; }`, "Content-Type: text/plain; charset=utf-32\r\n\r\n\r\n") // Bug CL2.
 	f.Fuzz(func(t *testing.T, source, text string) {
 		out, err := new(account).run(requireAll+source, "ann@example.org", text)
 		if _, own := errors.AsType[*Error](err); err != nil && !own {
