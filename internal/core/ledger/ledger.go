@@ -101,9 +101,9 @@ type Head struct {
 	Omissions          int64  // how many messages are exceptions to that; see omissions.go
 	Bequest            Bequest
 	Proposals          []Proposal
-	LongChain          uint64 // the line of our last copy that may have more originals than it lists; see package merge's order.go
-	Replacements       bool   // it has had restored mail
-	UIDLsIndexed       bool   // see uidl.go
+	TreeChanged        Position // our last line about a folder, or the rights to one
+	Replacements       bool     // it has had restored mail
+	UIDLsIndexed       bool     // see uidl.go
 
 	// Mark rises before a view is shown that the peer has not stored. It is live until the peer has absorbed it.
 	// Absorbed is how much of the peer's mark our views account for, and Confirmed how much of ours the peer's are known to.
@@ -229,8 +229,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Int(c, 41, &h.Offered)
 	codec.Bool(c, 42, &h.Partial)
 	codec.Int(c, 47, &h.Omissions)
-	codec.Int(c, 48, &h.LongChain)
-	codec.Bool(c, 49, &h.Replacements)
+	codec.Bool(c, 49, &h.Replacements) // tag 48 is retired
 	codec.Bool(c, 60, &h.Filtered)
 	codec.Int(c, 61, &h.Posts)
 	codec.Int(c, 70, &h.Grants)
@@ -254,6 +253,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Bool(c, 151, &h.SnapshotOwed)
 	codec.Int(c, 152, &h.SnapshotsTaken)
 	codec.List(c, 170, &h.Proposals)
+	codec.Nested(c, 171, &h.TreeChanged)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.
@@ -266,8 +266,6 @@ type Ledger struct {
 	TreeRevision uint64
 	// Roomy says that few other accounts can be making large changes, as all may be in a catch-up.
 	Roomy bool
-	// Exported is a position in the log above which no line has been read for the peer.
-	Exported uint64
 	// CrossedOff counts the bodies that have stopped lacking since the account was opened.
 	CrossedOff uint64
 	revision   uint64
@@ -308,7 +306,7 @@ func Open(kv KV, base uint32) *Ledger {
 	if !l.get(l.key(headKey), &l.Head) && isEmpty(kv) {
 		l.kv = &blank{KV: kv}
 	}
-	l.savedQueue, l.copied, l.Exported = l.queued(), copied{l.Seq, l.Own, l.passedOn()}, l.Seq
+	l.savedQueue, l.copied = l.queued(), copied{l.Seq, l.Own, l.passedOn()}
 	l.awaiting.queued = [Ways]awaitedLine{l.awaitedLine(In), l.awaitedLine(Out)}
 	if len(l.Touched) > 0 {
 		l.revision, l.TreeRevision = 1, 1

@@ -13,6 +13,9 @@ type Proposal struct {
 	Message mailbox.ID
 	Creates bool
 	Adopted bool // a line of ours has said the same since
+	// How it left its message.
+	Folder  mailbox.FolderID
+	Version *Version
 }
 
 // Code implements codec.Record.
@@ -22,4 +25,6 @@ func (p *Proposal) Code(c *codec.Coder) {
 	codec.Array(c, 3, p.Message[:])
 	codec.Bool(c, 4, &p.Creates)
 	codec.Bool(c, 5, &p.Adopted)
+	codec.Int(c, 6, &p.Folder)
+	codec.Optional(c, 7, &p.Version)
 }

@@ -8,15 +8,14 @@ import (
 
 // Refusals of a client's request. Nothing was changed.
 var (
-	ErrNoFolder   = errors.New("no such folder")
-	ErrExists     = errors.New("a folder of that name exists")
-	ErrGone       = errors.New("the folder was deleted, or has a new UIDVALIDITY")
-	ErrExpunged   = errors.New("some of the messages no longer exist")
-	ErrCannot     = errors.New("that can't be done to this folder")
-	ErrLongName   = errors.New("the folder name, or that of a folder in it, would be too long")
-	ErrLimit      = errors.New("too many folders or keywords")
-	ErrManyCopies = errors.New("a message has been copied on too often since the other server last caught up; try later")
-	ErrOverQuota  = errors.New("the account is over its quota")
+	ErrNoFolder  = errors.New("no such folder")
+	ErrExists    = errors.New("a folder of that name exists")
+	ErrGone      = errors.New("the folder was deleted, or has a new UIDVALIDITY")
+	ErrExpunged  = errors.New("some of the messages no longer exist")
+	ErrCannot    = errors.New("that can't be done to this folder")
+	ErrLongName  = errors.New("the folder name, or that of a folder in it, would be too long")
+	ErrLimit     = errors.New("too many folders or keywords")
+	ErrOverQuota = errors.New("the account is over its quota")
 )
 
 // Ref names a folder together with the numbering that a session knows it by.

@@ -23,9 +23,6 @@ func (a *Account) Stage(id *ledger.BatchID, from mailbox.FolderID, entries []mai
 		return err
 	}
 	for i := range entries {
-		if err := a.checkChain(entries[i].Message); err != nil && from != 0 {
-			return err
-		}
 		entries[i].Flags = rights.Permitted(entries[i].Flags)
 	}
 	if err := quota.Check(a.Usage(), ledger.UsageOf(entries)); err != nil {
@@ -55,16 +52,14 @@ func (a *Account) FilePage(id ledger.BatchID) (to mailbox.FolderID, sent []Sent,
 }
 
 func (a *Account) takePage(b *ledger.Batch) (sent []Sent, more bool) {
-	var made []derivation
 	foreign := b.From == 0 // see Mail
 	more = a.Ledger.TakePage(b, func(id mailbox.ID, e *mailbox.Entry) {
-		a.create(mailbox.Message{ID: id, Folder: b.To, Delivered: foreign}, Mail{Content: e.Content, Size: e.Size, Date: e.Date, Flags: e.Flags})
+		made := a.create(mailbox.Message{ID: id, Folder: b.To, Delivered: foreign}, Mail{Content: e.Content, Size: e.Size, Date: e.Date, Flags: e.Flags})
 		if sent = append(sent, Sent{e.UID, id}); !foreign {
 			a.didCopy(b.From)
-			made = append(made, derivation{e.Message, id})
+			a.Ledger.CountOn(made)
 		}
 	})
-	a.keepOrder(made)
 	return sent, more
 }
 

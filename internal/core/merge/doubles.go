@@ -99,7 +99,7 @@ func (a *Account) dropFor(double, kept *ledger.Message) {
 		return
 	}
 	if !filedHere { // the peer may have only the double yet; see order.go
-		a.Ledger.NoteOriginals(kept, append(slices.Clip(kept.Originals), double.ID))
+		a.Ledger.CountOn(kept)
 	}
 	tombstone := double.Tombstone()
 	tombstone.Disposal = mailbox.Doubled

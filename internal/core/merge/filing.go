@@ -169,12 +169,13 @@ func spellOrDrop(f *ledger.Folder, flags []string) []string {
 	return slices.DeleteFunc(slices.Clone(flags), func(flag string) bool { return mailbox.KeywordBytes(flag) > 0 })
 }
 
-func (a *Account) deliverOnce(m mailbox.Message, mail Mail) {
-	if made := a.Delivered(m.ID); made != nil {
-		a.retried(made)
-	} else {
-		a.deliver(m, mail)
+func (a *Account) deliverOnce(m mailbox.Message, mail Mail) *ledger.Message {
+	made := a.Delivered(m.ID)
+	if made == nil {
+		return a.deliver(m, mail)
 	}
+	a.retried(made)
+	return made
 }
 
 // placements finds the folders that exist.
@@ -262,9 +263,11 @@ func (a *Account) EndPost(id mailbox.ID, refused bool) (returned bool) {
 	if returned = refused && m.Post.Sole; returned {
 		// All of a delivery's redirects share one copy, even if they are refused more than a retry window apart.
 		copyID := a.plainID(cmp.Or(m.Post.Delivery, id.Returned()), mailbox.InboxID)
-		if made := a.Ledger.Message(copyID); made == nil || made.Gone || made.Date != m.Date {
-			a.deliverOnce(mailbox.Message{ID: copyID, Folder: mailbox.InboxID}, Mail{Content: m.Content, Size: m.Size, Date: m.Date})
+		made := a.Ledger.Message(copyID)
+		if made == nil || made.Gone || made.Date != m.Date {
+			made = a.deliverOnce(mailbox.Message{ID: copyID, Folder: mailbox.InboxID}, Mail{Content: m.Content, Size: m.Size, Date: m.Date})
 		}
+		a.Ledger.CountOn(made)
 	}
 	if a.CalledOff(m.Post) { // the new scripts may answer that sender's next mail
 		a.writeNote(mailbox.Note{NoteKey: memoKey(m.Post.Memo)})

@@ -118,7 +118,7 @@ func TestAMoveThatCrossedBeforeItsDiskWasLostForGoodStillRescues(t *testing.T) {
 	}
 }
 
-// Bug K2. The deletion waits behind a copy of its copy. The mover's disk confirms its first line, which was left out, and turns up after the rebuild.
+// Bug K2. The deletion has been logged again. The mover's disk confirms its first line, which was left out, and turns up after the rebuild.
 func TestAMoveRescuesFromADeletionThatWasLoggedAgain(t *testing.T) {
 	id := mailbox.ID{1}
 	a, b := movedApart(t, id, 0)
@@ -129,6 +129,7 @@ func TestAMoveRescuesFromADeletionThatWasLoggedAgain(t *testing.T) {
 		r.must(err)
 		r.must(a.Remove(ref, uids))
 	}
+	logDeletionAgain(a, id)
 	for !b.Ledger.Omitted(id) {
 		changes, through := a.ChangesAfter(a.Ledger.Stored, 1)
 		b.Merge(changes)
@@ -385,9 +386,8 @@ func TestABackupAndAnyPartOfTheLogLeaveACopy(t *testing.T) {
 		r.must(err)
 		var backups [][]merge.Change
 		for range 30 {
-			exported := r.a.Ledger.Exported
 			backup, _ := r.a.ChangesAfter(0, math.MaxInt)
-			backups, r.a.Ledger.Exported = append(backups, backup), exported
+			backups = append(backups, backup)
 			f, err := r.a.OpenName(folders[random.IntN(len(folders))])
 			r.must(err)
 			var uids []mailbox.UID
@@ -470,13 +470,12 @@ func TestMailThatWasLeftOutComesOnlyOnce(t *testing.T) {
 	}
 }
 
-// Bug E2. So long a chain stops logging its oldest deletions again with each copy. They must still cross behind the last.
+// Bug E2. However long a chain is, no deletion in it crosses ahead of its copy.
 func TestABackupFromBeforeAVeryLongChainOfCopies(t *testing.T) {
 	r := newRace(t)
 	_, _, err := r.a.Add("Trash", merge.Mail{}, mailbox.Quota{})
 	r.must(err)
 	backup, _ := r.a.ChangesAfter(0, math.MaxInt)
-	r.a.Ledger.Exported = 0
 	r.copyToAndFro(70)
 	for through := uint64(0); r.b.Ledger.Message(backup[0].Message.ID) == nil; {
 		var changes []merge.Change
@@ -580,7 +579,9 @@ func TestADeletionThatWasLeftOutRevivesNothing(t *testing.T) {
 	backup, _ := r.a.ChangesAfter(0, math.MaxInt)
 	handOver(r.a, r.b)
 	r.copyToAndFro(2)
+	logDeletionAgain(r.a, backup[0].Message.ID)
 	r.b.Ledger.Forget(r.b.Ledger.Message(backup[0].Message.ID))
+	r.a.Self.Holds = func(mailbox.ContentID) bool { return false } // so that its first copy is left out too
 	crossed, _ := r.a.ChangesAfter(r.a.Ledger.Stored, 2)
 	r.b.Inherit(crossed)
 	if r.b.MergeLate(backup); r.b.Ledger.Messages != 0 {

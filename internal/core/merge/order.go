@@ -8,80 +8,60 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
-// A line of the log travels with its subject as that is now, and a disk may be lost when any part of the log has crossed. So what
-// has been deleted must not get ahead of what took its place, or mail that both disks held would be on neither:
+// A link may end, or a disk be lost, when any part of the log has crossed, and the peer then serves what it has. Nothing in that may be
+// ahead of the rest, or a deletion could overtake a copy, and mail a revocation. So:
 //
-//   - A deletion crosses only at its own line, behind any copy that was made first.
-//   - A copy that is deleted before it has crossed never does. So copying it logs the deletions of its originals again.
-//     Past a bound that waits until they are about to be sent, or a chain of n copies would log n²/2 lines.
-//   - A creation or a deletion that is left out crosses as an omission, so that a backup can still bring it.
-//   - A script's line takes all scripts along.
+//   - A line travels with its subject as that line left it. A deletion crosses only at its own line.
+//   - Mail that has been deleted since is left out, unless later lines count on it, as they may on a copy.
+//     It then crosses as an omission, so that a backup can still bring it.
+//   - A line keeps no long script. If that has been changed since, all scripts cross together, as they are now.
 //
-// handoff.go has the rule for two accounts, whose logs cross separately.
+// handoff.go has the rules for two accounts, whose logs cross separately.
 
-// maxOriginals bounds what one copy adds to the log. None that may have crossed may be forgotten, as the peer may have only that one.
-const maxOriginals = 64
-
-// checkChain refuses to copy a message that ends so long a chain of copies, until the peer has stored it.
-func (a *Account) checkChain(id mailbox.ID) error {
-	if listed, _ := a.originalsOf(id); len(slices.DeleteFunc(listed, a.neverSent)) >= maxOriginals {
-		return mailbox.ErrManyCopies
+// messageAt returns the fact that a line travels with, or nil if it is left out. It is outdated if a later line has more to say.
+func (a *Account) messageAt(line *ledger.Change, m *ledger.Message) (fact *mailbox.Message, outdated bool) {
+	switch deletedLater := m.Gone && line.Seq < m.DeletionAt; {
+	case deletedLater && (line.Deletes || m.Lived == nil || !a.holds(m.Lived.Content)): // with no body, no copy is left to protect
+		return nil, true
+	case deletedLater:
+		return line.Version.Rewind(*m.Lived, line.To), true
+	case !m.Gone && line.Seq < m.ChangedAt:
+		return line.Version.Rewind(m.Message, line.To), true
 	}
-	return nil
+	return new(m.Message), false
 }
 
-// originalsOf returns the messages that the peer, or a backup, may have in place of a copy.
-// If they are too many to list, the oldest of those that the peer can't have are unlisted.
-func (a *Account) originalsOf(id mailbox.ID) (listed, unlisted []mailbox.ID) {
-	m := a.Ledger.Message(id)
-	if m == nil || m.Origin <= a.Ledger.Stored {
+// completeCreations gives a new message its last state, if that crosses in the same step. The peer then knows more when it finds that message's double.
+func (a *Account) completeCreations(changes []Change, through uint64) {
+	for i := range changes {
+		ch := &changes[i]
+		if !ch.Creates || !ch.Outdated {
+			continue
+		}
+		m := a.Ledger.Message(ch.Message.ID)
+		if !m.Gone && m.ChangedAt <= through {
+			ch.Message, ch.Folder, ch.Outdated = new(m.Message), nil, false
+			a.describe(ch, m, 0)
+		}
+	}
+}
+
+// scriptsTold says that whoever has had our log up to through has the scripts as they were at a later line.
+type scriptsTold struct{ through, asAt uint64 }
+
+// noteAt returns the note that a line travels with, if any, and the scripts that go along.
+func (a *Account) noteAt(line *ledger.Change) (note *mailbox.Note, scripts []mailbox.Note) {
+	switch {
+	case isScript(line) && line.Seq <= a.scriptsTold.asAt:
 		return nil, nil
+	case line.Noted != nil:
+		return new(*line.Noted), nil
 	}
-	for _, id := range m.Originals {
-		if len(m.Originals)-len(unlisted) >= maxOriginals && a.neverSent(id) {
-			unlisted = append(unlisted, id)
-		} else {
-			listed = append(listed, id)
-		}
+	now := a.Ledger.Note(*line.Note)
+	if isScript(line) && line.Seq < a.Ledger.Own && now.Changed != line.NotedAt {
+		scripts, a.scriptsTold.asAt = a.scriptsNow(*line.Note), a.Ledger.Own
 	}
-	return listed, unlisted
-}
-
-// neverSent reports whether a message was deleted before it was sent.
-func (a *Account) neverSent(id mailbox.ID) bool {
-	m := a.Ledger.Message(id)
-	return m != nil && m.Gone && (m.NeverSent || m.Origin > a.Ledger.Exported && m.ID == a.idAt(m.Origin))
-}
-
-// derivation is an original, and a message that has just been made from it.
-type derivation struct{ original, made mailbox.ID }
-
-// keepOrder sees to it that the peer gets the new messages before it deletes the last that it has of their mail.
-func (a *Account) keepOrder(all []derivation) {
-	var emptied []mailbox.FolderID
-	for _, d := range all {
-		listed, unlisted := a.originalsOf(d.original)
-		made := a.Ledger.Message(d.made)
-		if len(listed)+len(unlisted) >= maxOriginals {
-			a.Ledger.LongChain = max(a.Ledger.LongChain, made.Origin)
-		}
-		for _, id := range slices.Concat(unlisted, listed) {
-			if m := a.Ledger.Message(id); m != nil && m.Gone && m.DeletionAt > a.Ledger.Stored {
-				m.NeverSent = a.neverSent(id) // which can't be told once the account has been closed
-				a.deleteAgain(m)
-				emptied = append(emptied, m.Folder)
-			}
-		}
-		a.Ledger.NoteOriginals(made, append(listed, d.original))
-	}
-	// Until then the peer has mail in those folders, which brings back one that has been deleted.
-	slices.Sort(emptied)
-	for _, id := range slices.Compact(emptied) {
-		if fact := a.Ledger.Folder(id).Fact; fact.Name != "" && !fact.Exists && fact.Changed != fact.Merged {
-			fact.Changed = a.stamp()
-			a.recordFolder(fact, ours)
-		}
-	}
+	return &now, scripts
 }
 
 // deleteAgain makes a tombstone cross behind all that the log has now. A drop stays ahead of our later deletion
@@ -101,11 +81,6 @@ func (a *Account) deleteAgain(m *ledger.Message) {
 func (a *Account) crossesAt(line *ledger.Change) bool {
 	m := a.Ledger.Message(line.Message)
 	return m != nil && m.DeletionAt == line.Seq
-}
-
-// overtakesChain reports whether a tombstone is due to cross ahead of a copy that may no longer list it among its originals.
-func (a *Account) overtakesChain(line *ledger.Change, m *ledger.Message) bool {
-	return m.NeverSent && line.Seq == m.DeletionAt && line.Seq < a.Ledger.LongChain
 }
 
 // inSteadOf returns what crosses for a line whose message is deleted by a later one.
@@ -154,7 +129,7 @@ func isScript(ch *ledger.Change) bool {
 	return ch.Note != nil && (ch.Note.Kind == mailbox.Script || ch.Note.Kind == mailbox.ActiveScript)
 }
 
-// scriptsNow returns the scripts and the choice among them, without one note.
+// scriptsNow returns the scripts, deleted ones too, and the choice among them, without one note.
 func (a *Account) scriptsNow(but mailbox.NoteKey) []mailbox.Note {
-	return slices.DeleteFunc(append(a.Scripts(), a.Ledger.Note(activeKey)), func(n mailbox.Note) bool { return n.NoteKey == but || n.Changed == 0 })
+	return slices.DeleteFunc(a.Ledger.Notes(mailbox.Script, mailbox.ActiveScript), func(n mailbox.Note) bool { return n.NoteKey == but })
 }

@@ -191,12 +191,6 @@ func TestAVeryLongChainOfCopiesLeavesThePeerOne(t *testing.T) {
 	for i := range 65 {
 		ref, uids := r.sole(folders[i%2])
 		_, _, err := r.a.Copy(ref, uids, folders[(i+1)%2], mailbox.Quota{})
-		if i == 64 {
-			if err != mailbox.ErrManyCopies {
-				t.Errorf("a copy beyond the limit got %v", err)
-			}
-			break
-		}
 		r.must(err)
 		r.must(r.a.Remove(ref, uids))
 		if r.a.ChangesAfter(0, math.MaxInt); i == 20 {
@@ -303,4 +297,10 @@ func TestALongChainThatNeverCrossedCanGoOnAfterARestart(t *testing.T) {
 		r.a.Ledger = ledger.Open(kv, 3000)
 		r.a.Self.Epoch += 2
 	}
+}
+
+// logDeletionAgain does what a side does that has inherited a deletion, and what 1.1.0 did for a chain of copies.
+func logDeletionAgain(a *merge.Account, id mailbox.ID) {
+	a.Ledger.Append(ledger.Change{Position: ledger.Position{Epoch: a.Self.Epoch}, Own: true, Message: id, Deletes: true}, a.Self.Now.Unix())
+	a.Ledger.NoteDeletion(a.Ledger.Message(id))
 }

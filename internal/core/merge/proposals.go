@@ -47,13 +47,13 @@ func (a *Account) NoteProposals(changes []Change) {
 		if ch.Note != nil {
 			p.Note = &ch.Note.NoteKey
 		} else if ch.Message != nil {
-			p.Message = ch.Message.ID
+			p.Message, p.Folder, p.Version = ch.Message.ID, ch.Message.Folder, a.Ledger.VersionOf(ch.Message)
 		}
 		a.Ledger.Proposals = append(a.Ledger.Proposals, p)
 	}
 }
 
-// ReturnProposals returns those that are listed, each with its subject as that is now. A deletion crosses only at its own line.
+// ReturnProposals returns those that are listed, each with its message as it came. What we have done to that crosses at our own lines.
 func (a *Account) ReturnProposals() []Change {
 	changes := make([]Change, len(a.Ledger.Proposals))
 	for i, p := range a.Ledger.Proposals {
@@ -63,7 +63,7 @@ func (a *Account) ReturnProposals() []Change {
 		case note != nil:
 			ch.Note = note
 		case m != nil:
-			ch.Creates = p.Creates
+			ch.Creates, ch.Message = p.Creates, p.Version.Rewind(m.Message, p.Folder)
 			a.describe(ch, m, 0)
 		}
 	}

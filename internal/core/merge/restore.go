@@ -124,9 +124,9 @@ func missedRestore(marked, restored *mailbox.Message) bool {
 	return restored.Restored > marked.Restored && deletedMark(marked).On && !deletedMark(restored).On
 }
 
-// markCrossesRestore is missedRestore for two facts of one message. One with no stamp counts only if it is a late disk's: an earlier release keeps none.
-func (a *Account) markCrossesRestore(fact *mailbox.Message, late bool) bool {
-	if fact.Gone || fact.Restored == 0 && !late {
+// markCrossesRestore is missedRestore for two facts of one message.
+func (a *Account) markCrossesRestore(fact *mailbox.Message) bool {
+	if fact.Gone {
 		return false
 	}
 	m := a.Ledger.Message(fact.ID)

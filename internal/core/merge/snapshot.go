@@ -82,7 +82,6 @@ func (a *Account) Prepare(o *Offering, report *Views, peerBase uint32, room int)
 func (a *Account) Summarize() (*Summary, *Views) {
 	l := a.Ledger
 	a.Audit()
-	l.Exported = l.Seq
 	l.SnapshotsTaken++
 	summary := &Summary{Heard: l.AllHeard(), Renewed: l.Renewed, Clock: l.Clock}
 	verdict := &Views{Floor: l.Floor, Counter: l.Counter, Mark: l.Mark, Absorbed: l.Absorbed}

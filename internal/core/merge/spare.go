@@ -22,6 +22,11 @@ func (a *Account) MailFrom(first mailbox.ID, room int, doubtful bool) (mail []Ch
 // LoggedMail is Outbox, with only the lines that make a message.
 func (a *Account) LoggedMail(after uint64, room int) (mail []Change, through uint64) {
 	mail, through = a.ChangesAfter(after, room)
+	for i, ch := range mail {
+		if ch.Outdated { // none of its later lines will cross
+			mail[i].Message, mail[i].Outdated = new(a.Ledger.Message(ch.Message.ID).Message), false
+		}
+	}
 	return a.onlyMail(mail), through
 }
 

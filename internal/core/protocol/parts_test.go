@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -142,5 +143,26 @@ func TestDozensOfAVerdictsPartsLeaveBeforeTheFollowerAnswers(t *testing.T) {
 	}
 	if whole := leader.account.flight != nil; parts < 24 || whole {
 		t.Errorf("%d parts have left; the last among them: %t", parts, whole)
+	}
+}
+
+// Bug LM8. Each reply is one change.
+func TestTheWindowBoundsTheBytesInFlight(t *testing.T) {
+	pair := [2]*server{newServer(0), newServer(1)}
+	s, text := pair[0], strings.Repeat("x", 1<<20)
+	exchange(pair, 100, func(int, []byte) {})
+	var sent int
+	for _, data := range s.step(func() {
+		for i := range 40 {
+			post := mailbox.Post{Text: text}
+			if _, err := s.account.Rules.File(mailbox.ID{1, byte(i)}, merge.Mail{}, mailbox.Filing{Redirects: []mailbox.Post{post}}, mailbox.Quota{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}) {
+		sent += len(data)
+	}
+	if sent == 0 || sent > 12<<20 {
+		t.Errorf("%d bytes have left", sent)
 	}
 }

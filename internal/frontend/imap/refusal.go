@@ -60,7 +60,6 @@ func (s *session) explain(cmd command.Command, err error) string {
 		{mailbox.ErrExists, "ALREADYEXISTS"},
 		{mailbox.ErrCannot, "CANNOT"},
 		{mailbox.ErrLimit, "LIMIT"},
-		{mailbox.ErrManyCopies, "LIMIT"},
 		{mailbox.ErrLongName, "LIMIT"},
 		{mailbox.ErrOverQuota, "OVERQUOTA"},
 		{message.ErrUnknownEncoding, "UNKNOWN-CTE"},

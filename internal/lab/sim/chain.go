@@ -8,7 +8,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
 
-// longChain is another last act. A client copies and expunges new mail in an outage, more often than a copy can list its originals.
+// longChain is another last act. A client copies and expunges new mail in an outage, some seventy times.
 // The disk may then be lost in the catch-up, and a backup from some time in the outage turns up.
 func (st *storm) longChain() {
 	s, acc := st.server(), st.account()

@@ -103,7 +103,10 @@ var mutations = []struct {
 	{"passing on a replaced machine's mail", judge.Lost, []edit{{"core/merge/inherit.go", "a.recordMessage(m.Message, ch.Creates, ours)", "a.Ledger.Forget(m)"}}},
 	{"telling a rebuilt side what has been heard", judge.Undeleted, []edit{{"core/merge/inherit.go", "a.log(ledger.Change{Heard: some}, ours)", "_ = some"},
 		{"lab/sim/link.go", "s.w.rehearse()", ""}}}, // which would notice first
-	{"a long chain's deletions crossing last", judge.Lost, []edit{{"core/merge/order.go", "return m.NeverSent && line.Seq", "return false && line.Seq"}}},
+	{"a deleted copy crossing", Overtaken, []edit{{"core/ledger/message.go", "if l.owedToPeer(m) {", "if false {"}}},
+	{"a message crossing as its line left it", Overtaken, []edit{{"core/merge/order.go", "!m.Gone && line.Seq < m.ChangedAt", "false"}}},
+	{"a note crossing as its line left it", Overtaken, []edit{{"core/merge/order.go", "case line.Noted != nil:", "case false:"}}},
+	{"a handoff waiting for its folder and rights", Overtaken, []edit{{"core/protocol/handoff.go", "a.place.link == 0", "false"}}},
 	{"a revocation following a merge", judge.Unrevoked, []edit{{"core/merge/rights.go", "if f.LastRename() == 0 {", "if false {"}}},
 	{"a late disk's move rescuing", judge.Unrescued, []edit{{"core/merge/inherit.go", "if !fact.Gone && m.Unheard != 0", "if false && m.Unheard != 0"}}},
 	{"no rescue from a later deletion", judge.Undeleted, []edit{{"core/merge/inherit.go", " && m.Unheard != 0 && min(fact.LastMove(), renewed+1) >= m.Unheard", ""}}},

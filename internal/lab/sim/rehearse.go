@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -28,7 +29,8 @@ func (w *world) rehearse() {
 		}
 		w.stats["rehearsed_rebuilds"]++
 		for side := range byLog {
-			want, got := byLog[side].records(), bySnapshot[side].records()
+			passing := passingCopies(w.servers[1-side].kvs[acc.index])
+			want, got := byLog[side].records(passing), bySnapshot[side].records(passing)
 			want, got = append(want, byLog[side].unheard(byLog[1-side])...), append(got, bySnapshot[side].unheard(bySnapshot[1-side])...)
 			if !slices.EqualFunc(want, got, record.equal) {
 				w.fail(Records, "%s on %v: only a rebuild through the log gives %q, and only one from a snapshot %q", acc.name, mailbox.Side(side), without(want, got), without(got, want))
@@ -151,19 +153,35 @@ func (u *understudy) unheard(peer *understudy) (epochs []record) {
 	return epochs
 }
 
-// records returns all that the account has, but for positions in its log, which a rebuild through the log makes longer.
-func (u *understudy) records() (all []record) {
+// passingCopies returns the deleted messages that a side's log brings all the same, and then deletes.
+func passingCopies(kv *memkv.KV) map[mailbox.ID]bool {
+	passing := map[mailbox.ID]bool{}
+	l := ledger.Open(copyKV(kv), 0)
+	for _, m := range l.Recount() {
+		passing[m.ID] = m.Lived != nil && m.DeletionAt > l.Stored
+	}
+	return passing
+}
+
+// records returns all that the account has, but for what comes of going through the peer's log and not straight to its
+// end: positions, the order of flags, the most keywords that any message has had, and passing copies in the bin.
+func (u *understudy) records(passing map[mailbox.ID]bool) (all []record) {
 	add := func(kind string, parts ...any) { all = append(all, record{kind, parts}) }
 	encoded := func(r codec.Record) string { return hex.EncodeToString(codec.Append(nil, r)) }
 	l := ledger.Open(copyKV(u.kv), 0)
 	head := l.Head
 	head.Seq, head.Own, head.Stored, head.Covered, head.Safe, head.Reborn, head.HeardForgotten, head.ImportingLine = 0, 0, 0, 0, 0, 0, 0, 0
-	head.Heard, head.Backlog.Since, head.Clock = ledger.Heard{}, 0, 0
+	head.Heard, head.Backlog.Since, head.Clock, head.TreeChanged = ledger.Heard{}, 0, 0, ledger.Position{}
 	head.Bin = ledger.Bin{Tally: head.Bin.Tally, Held: head.Bin.Held, Last: head.Bin.Last}
+	for _, b := range l.AllBinned() {
+		if passing[b.ID] {
+			head.Bin.Messages, head.Bin.Bytes, head.Bin.Last = head.Bin.Messages-1, head.Bin.Bytes-b.Charge(), head.Bin.Last-1
+		}
+	}
 	head.UIDLsIndexed = false // a snapshot drops that index, which is made when it is needed
 	add("head", head, l.Dirty())
 	for _, f := range l.Folders() {
-		add("folder", f.Fact, f.View, f.Holds, f.Lost, f.Heaviest, f.Messages, f.Unseen, f.Deleted, f.Size, f.Keywords, l.Index(f))
+		add("folder", f.Fact, f.View, f.Holds, f.Lost, f.Messages, f.Unseen, f.Deleted, f.Size, f.Keywords, l.Index(f))
 		add("changes", f.ID(), l.Since(f, 0))
 		for _, e := range l.Entries(f, 0, mailbox.MaxUID) {
 			add("entry", f.ID(), e)
@@ -176,6 +194,8 @@ func (u *understudy) records() (all []record) {
 		add("note", encoded(&n))
 	}
 	for _, m := range l.Recount() {
+		slices.SortFunc(m.Flags, func(x, y mailbox.Flag) int { return strings.Compare(x.Name, y.Name) })
+		add("weight", judge.Short(m.ID), m.KeywordBytes() <= l.Folder(m.Folder).Heaviest)
 		add("message", judge.Short(m.ID), encoded(&m.Message), m.Places, m.Withdrawn, m.Escape != nil, u.kv.Content(m.ID))
 		if m.Delivered {
 			add("delivery", judge.Short(m.ID), m.Elapsed(u.setting.Age))

@@ -63,6 +63,9 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 	if err == nil && seed%5 == 2 {
 		err = runRelapse(seed, trace, w.stats)
 	}
+	if err == nil && seed%5 == 4 {
+		err = runPrefixes(seed, trace, w.stats)
+	}
 	return w.stats, err
 }
 

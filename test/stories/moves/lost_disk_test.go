@@ -13,9 +13,8 @@ import (
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
-// Bug U10. A line of the log travels with its message as that is now. So any earlier line about a message, such as the one that marked it \Seen
-// or created it, carries its deletion to the peer ahead of all that was logged in between: the handoff of a MOVE to another account, or
-// the copy of a COPY, STORE and EXPUNGE. If the disk is lost in that stretch of a catch-up, old mail that both disks had held is in no folder.
+// Bug U10. No early line about a message, such as the one that marked it \Seen, may carry its deletion ahead of the handoff of a MOVE
+// to another account, or the copy of a COPY, STORE and EXPUNGE. A disk that was lost in between would take mail that both had held.
 
 // loseDiskInBacklog has Ann do something with an old message early in b's outage, and something late. When b is back, and has
 // the first part of some accounts' backlogs, a's disk is lost. In the control she does it all late.
@@ -58,8 +57,9 @@ func loseDiskInBacklog(t *testing.T, early, late []string, begun ...string) {
 				time.Sleep(10 * time.Second)
 
 				found := ""
-				for _, folder := range []string{"INBOX", "Sent", "Shared/team/INBOX", "Shared/zoe/INBOX"} {
-					found += rig.RunCommands(r, b, "ann", "EXAMINE "+folder).Ask("FETCH 1:* BODY[]")
+				// It may be in any folder that it has been through, but must outlast an EXPUNGE there.
+				for _, folder := range []string{"INBOX", "Trash", "Junk", "Sent", "Shared/team/INBOX", "Shared/zoe/INBOX"} {
+					found += rig.RunCommands(r, b, "ann", "SELECT "+folder, "EXPUNGE").Ask("FETCH 1:* BODY[]")
 				}
 				if !strings.Contains(found, "the contract") {
 					t.Error("both disks had held the message, and nobody has deleted its last copy, but it is in no folder")
@@ -92,7 +92,7 @@ func filingCommands(from, to string) []string {
 	return []string{"SELECT " + from, `SEARCH RETURN (SAVE) TEXT "the contract"`, "COPY $ " + to, `STORE $ +FLAGS (\Deleted)`, "EXPUNGE"}
 }
 
-// Bug N6. The middle copy has been deleted, and so never crosses.
+// Bug N6. The middle copy is deleted before it has crossed.
 func TestALostDiskLosesNoOldMailThatWasCopiedAndExpungedTwice(t *testing.T) {
 	rig.Long(t)
 	loseDiskInBacklog(t, filingCommands("INBOX", "Trash"), filingCommands("Trash", "Sent"), "ann")

@@ -1,0 +1,187 @@
+package merge_test
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+func (r race) flagSole(folder string, op mailbox.FlagOp, flag string) {
+	ref, uids := r.sole(folder)
+	_, err := r.a.Store(ref, uids, mailbox.FlagChange{Op: op, Flags: []string{flag}})
+	r.must(err)
+}
+
+func (r race) copySole(from, to string) {
+	ref, uids := r.sole(from)
+	_, _, err := r.a.Copy(ref, uids, to, mailbox.Quota{})
+	r.must(err)
+}
+
+func (r race) peerHasAnUnmarkedCopy() {
+	if !slices.ContainsFunc(r.b.Ledger.Recount(), func(m *ledger.Message) bool { return !m.Gone && !m.Has(mailbox.Deleted) }) {
+		r.Error("a CLOSE on the peer would leave it no copy")
+	}
+}
+
+// Bug RP10.
+func TestNoPartOfTheLogLeavesThePeerOnlyMarkedCopies(t *testing.T) {
+	mark := func(r race) { r.flagSole("Work", mailbox.AddFlags, mailbox.Deleted) }
+	for name, change := range map[string]func(race){
+		"it was read first": func(r race) {
+			r.flagSole("Work", mailbox.AddFlags, mailbox.Seen)
+			r.copySole("Work", "Sent")
+			mark(r)
+		},
+		"its first copy is deleted": func(r race) {
+			r.copySole("Work", "Sent")
+			mark(r)
+			r.copySole("Sent", "Junk")
+			r.must(r.a.Remove(r.sole("Sent")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEachCut(t, race.mailInWork, change, race.peerHasAnUnmarkedCopy, race.peerHasAnUnmarkedCopy)
+		})
+	}
+	t.Run("its mark is cleared", func(t *testing.T) {
+		atEachCut(t, func(r race) {
+			r.mailInWork()
+			r.copySole("Work", "Sent")
+			mark(r)
+		}, func(r race) {
+			r.flagSole("Work", mailbox.RemoveFlags, mailbox.Deleted)
+			r.must(r.a.Remove(r.sole("Sent")))
+			r.copySole("Work", "Junk")
+			r.must(r.a.Remove(r.sole("Work")))
+		}, race.peerHasAnUnmarkedCopy, race.peerHasAnUnmarkedCopy)
+	})
+}
+
+// Bug LM9.
+func TestARefusedRedirectLeavesThePeerACopy(t *testing.T) {
+	delivery, post := mailbox.ID{'x'}, mailbox.Post{Forwards: true, To: "far@example.org"}
+	atEachCut(t, func(r race) {
+		_, err := r.a.File(delivery, merge.Mail{}, mailbox.Filing{Redirects: []mailbox.Post{post}}, mailbox.Quota{})
+		r.must(err)
+	}, func(r race) {
+		r.a.EndPost(delivery.Posted(post), true)
+		r.copySole(mailbox.Inbox, "Sent")
+		r.must(r.a.Remove(r.sole(mailbox.Inbox)))
+	}, race.peerHasAnUnmarkedCopy, race.peerHasAnUnmarkedCopy)
+}
+
+// Bug RP8.
+func TestANewFolderDoesNotOvertakeTheRenameThatFreedItsName(t *testing.T) {
+	atEachCut(t, func(r race) { r.must(r.a.Create("Work", "")) }, func(r race) {
+		r.deliver(r.a, 'x', "")
+		r.must(r.a.Rename("Work", "Old"))
+		r.must(r.a.Create("Work", ""))
+		r.moveAll(r.a, mailbox.Inbox, "Work")
+	}, func(race) {}, func(r race) { r.ends("Old[] Work[x]") })
+}
+
+// Bug RP9.
+func TestNoPartOfTheLogShowsAGuestPrivateMail(t *testing.T) {
+	share := func(r race, folder string, rights mailbox.Rights) {
+		r.must(r.a.SetRights(folder, "guest", mailbox.Exactly(rights)))
+	}
+	private := func(r race) {
+		for _, f := range r.b.Ledger.Folders() {
+			if f.Holds > 0 && r.b.Ledger.RightsOf(f.ID(), "guest") != 0 {
+				r.Errorf("the guest can read the mail in %s", f.Fact.Name)
+			}
+		}
+	}
+	for name, change := range map[string]func(race){
+		"a move after a revocation": func(r race) {
+			r.flagSole("Work", mailbox.AddFlags, mailbox.Seen)
+			share(r, "Sent", 0)
+			r.moveAll(r.a, "Work", "Sent")
+		},
+		"a grant after a move": func(r race) {
+			share(r, "Work", 0)
+			r.moveAll(r.a, "Work", "Junk")
+			share(r, "Work", mailbox.MayRead)
+		},
+		"a grant in a chain of copies": func(r race) {
+			r.copySole("Work", "Junk")
+			r.must(r.a.Remove(r.sole("Work")))
+			share(r, "Work", mailbox.MayRead)
+			r.copySole("Junk", "Trash")
+			r.must(r.a.Remove(r.sole("Junk")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEachCut(t, func(r race) {
+				r.mailInWork()
+				share(r, "Sent", mailbox.MayRead)
+			}, change, private, private)
+		})
+	}
+}
+
+// A proposal goes back ahead of our log, to a peer whose crash has taken it.
+func TestAReturnedProposalBringsNoneOfOurLaterChanges(t *testing.T) {
+	r, beforeCrash := newRace(t), newRace(t)
+	beforeCrash.deliver(beforeCrash.b, 'x', "")
+	proposed, _ := beforeCrash.b.ChangesAfter(0, math.MaxInt)
+	r.a.Merge(proposed)
+	r.a.NoteProposals(proposed)
+	r.copySole(mailbox.Inbox, "Sent")
+	r.flagSole(mailbox.Inbox, mailbox.AddFlags, mailbox.Deleted)
+	r.b.TakeBack(r.a.ReturnProposals())
+	r.peerHasAnUnmarkedCopy()
+}
+
+// Bug CO3. The disk that had the new folder is lost, and turns up later.
+func TestAHandoffWhoseFolderWasLostGetsAPrivateOne(t *testing.T) {
+	ann, team := newRace(t), newRace(t)
+	ann.mailInWork()
+	team.must(team.a.Create("Contracts", ""))
+	welcome, err := team.a.Welcome("ann", "team", "Contracts", nil, mailbox.Quota{}, mailbox.Usage{})
+	team.must(err)
+	ref, uids := ann.sole("Work")
+	handed, err := ann.a.HandOff(ref, uids, welcome)
+	ann.must(err)
+	team.b.Take("ann", handed[0])
+	for range 2 {
+		f, err := team.b.OpenName("Contracts")
+		if err != nil || f.Messages != 1 || team.b.Ledger.Messages != 1 {
+			t.Fatalf("the mail is not in its folder alone (%v)", err)
+		}
+		team.a.Take("ann", handed[0])
+		team.b.MergeLate(wholeLog(team.a))
+	}
+}
+
+// Bug LM8.
+func TestABacklogBringsLongScriptsOnlyOnce(t *testing.T) {
+	r, text := newRace(t), strings.Repeat("#", mailbox.MaxScriptBytes)
+	names := []string{"one", "two"}
+	r.must(r.a.PutScript(names[0], text))
+	r.must(r.a.PutScript("other", text))
+	for range 20 {
+		r.must(r.a.ActivateScript(names[0]))
+		r.must(r.a.RenameScript(names[0], names[1]))
+		slices.Reverse(names)
+	}
+	var bytes int
+	for through := uint64(0); through < r.a.Ledger.Own; {
+		var changes []merge.Change
+		changes, through = r.a.ChangesAfter(through, 256)
+		r.b.Merge(changes)
+		for i := range changes {
+			bytes += len(codec.Append(nil, &changes[i]))
+		}
+	}
+	if bytes > 3*len(text) || r.b.ScriptsDigest() != r.a.ScriptsDigest() {
+		t.Errorf("%d bytes have crossed, and the peer's active script is %q", bytes, r.b.ActiveScript().Name)
+	}
+}
