@@ -88,7 +88,7 @@ func (s *Server) adminHandler(n *node.Node) http.Handler {
 	backups := new(transfer.Mux)
 	backup.Serve(backups, n)
 	mux.Handle(backup.Path, access.Need(access.Backup, backups))
-	mux.Handle(offsite.Calls, access.Need(access.Backup, offsite.Handler(n, AccountPaths(s.config))))
+	mux.Handle(offsite.Calls, access.Need(access.Backup, offsite.Handler(n, func() offsite.AccountPaths { return AccountPaths(s.config) })))
 	if s.mover != nil {
 		moves := new(transfer.Mux)
 		s.mover.Serve(moves)

@@ -12,7 +12,9 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -23,13 +25,24 @@ type AccountPaths map[string]string
 // NoAccounts is what to tell the operator of a copy that has no account files.
 const NoAccounts = "this copy has the mail but not the accounts: a fleet's are in etcd, and can be restored only from a snapshot of that"
 
+// mainFile is the name of the one file that a lone pair can't do without.
+const mainFile = "accounts"
+
+// errNoAccountFile is nil, unless the side's account file was not there when it was copied.
+func (h header) errNoAccountFile(side mailbox.Side) error {
+	if !h.LacksAccountFile {
+		return nil
+	}
+	return fmt.Errorf("the account file was missing on side %v, so its copy has the mail but not the accounts: put that file back, or copy the other side's", side)
+}
+
 // stamp changes whenever a file does.
 func (a AccountPaths) stamp() string {
 	stamp := "files"
 	for _, name := range slices.Sorted(maps.Keys(a)) {
 		info, err := os.Stat(a[name])
 		if err == nil {
-			stamp += fmt.Sprint(" ", name, info.Size(), info.ModTime().UnixNano())
+			stamp += fmt.Sprint(" ", name, info.Size(), info.ModTime().UnixNano(), info.Sys().(*syscall.Stat_t).Ino)
 		}
 	}
 	return stamp

@@ -45,6 +45,7 @@ func (c *Copy) Check(ctx context.Context) (sides []Checked, _ error) {
 			return nil, err
 		}
 		sides = append(sides, Checked{m.point.side, m.point.at, m.locked(), m.header.NoAccounts})
+		k.faults = append(k.faults, m.header.errNoAccountFile(m.point.side))
 		if err := k.add(ctx, m, needs); err != nil {
 			return nil, err
 		}

@@ -38,7 +38,7 @@ type Copy struct {
 
 // Open lists a target. With the zero time, the copy is as late as can be.
 func Open(ctx context.Context, t target.Target, at time.Time, identities backup.Identities) (*Copy, error) {
-	l, err := list(ctx, t)
+	l, err := list(ctx, wary{t})
 	if err != nil {
 		return nil, err
 	}
@@ -87,11 +87,12 @@ func (m *moment) String() string {
 
 func (m *moment) locked() bool { return len(m.header.Recipients) > 0 && len(m.identities) == 0 }
 
-// read calls unsound for a point that is damaged.
+// read calls unsound for a point that is damaged, or whose parent is missing.
 func (c *Copy) read(ctx context.Context, p point, unsound func(name string)) (*moment, error) {
 	chain, err := c.points[p.side].chain(p)
 	if err != nil {
-		return nil, tryBefore(chain[0].parent, err)
+		unsound(chain[0].Name)
+		return nil, c.points[p.side].tryBefore(chain[0].parent, err)
 	}
 	headers, sealed := make([]header, len(chain)), make([][]byte, len(chain))
 	err = each(ctx, manyAtOnce, chain, func(ctx context.Context, i int, p point) error {
@@ -102,7 +103,7 @@ func (c *Copy) read(ctx context.Context, p point, unsound func(name string)) (*m
 		if isDamage(err) {
 			unsound(p.Name)
 		}
-		return tryBefore(p.at, err)
+		return c.points[p.side].tryBefore(p.at, err)
 	})
 	m := &moment{Copy: c, point: p, header: headers[len(chain)-1], needs: map[string]bool{}, accounts: new(accountFiles)}
 	for i := 0; i < len(chain) && err == nil; i++ {
@@ -116,11 +117,15 @@ func (c *Copy) read(ctx context.Context, p point, unsound func(name string)) (*m
 	return m, err
 }
 
-func tryBefore(t time.Time, err error) error {
+func (h history) tryBefore(t time.Time, err error) error {
 	if !isDamage(err) {
 		return err
 	}
-	return fmt.Errorf("%w; the other side's copy may be whole, or this one with --at %s", err, TimeText(t.Add(-time.Millisecond)))
+	before := t.Add(-time.Millisecond)
+	if len(h.until(before)) == 0 {
+		return fmt.Errorf("%w; the other side's copy may be whole", err)
+	}
+	return fmt.Errorf("%w; the other side's copy may be whole, or this one with --at %s", err, TimeText(before))
 }
 
 // unlock is read for those who need the mail.

@@ -55,6 +55,7 @@ type refusal struct{ error }
 
 // Follow keeps the target close behind the pair, until ctx ends.
 func Follow(ctx context.Context, o Options) error {
+	o.Target = wary{o.Target}
 	f := &follower{Options: o, codec: segment.NewCodec(), fetching: make(chan struct{}, 1), rounds: map[*round]bool{}, lately: map[string]bool{}}
 	claim, err := o.Target.Claim(ctx, 2*o.Keep)
 	if err != nil {

@@ -16,7 +16,7 @@
 //
 //  1. A point is written last, once all that it needs is durable.
 //  2. Between them, the headers from a base to a point name all that the point needs.
-//  3. Nothing is removed that a point which is kept needs, or one that is being written.
+//  3. Nothing is removed that a point which is kept needs, or one that is being written. While such a point can't be read, nothing is removed.
 //
 // See journal/off-site-copy.md.
 package offsite

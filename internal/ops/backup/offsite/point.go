@@ -63,6 +63,8 @@ type header struct {
 	InStep     bool     // the sides were linked, and had caught up
 	Lacking    int      // bodies that neither side could give
 	Needs      []string // objects, beyond those that its parent needs
+
+	LacksAccountFile bool // though its side should have had one
 }
 
 // payload is the rest.

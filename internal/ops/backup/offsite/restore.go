@@ -65,7 +65,8 @@ func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts Acco
 	if err != nil {
 		return r, err
 	}
-	return Restored{From: m.String(), Peer: c.points[to.Side.Peer()].last().at, Kept: different, NoAccounts: m.header.NoAccounts, Lack: errors.Join(noAccounts, m.lack(ctx, &left))}, nil
+	lack := errors.Join(noAccounts, m.header.errNoAccountFile(p.side), m.lack(ctx, &left))
+	return Restored{From: m.String(), Peer: c.points[to.Side.Peer()].last().at, Kept: different, NoAccounts: m.header.NoAccounts, Lack: lack}, nil
 }
 
 // pointFor returns a side's last point, or its peer's if it has none that goes with that.

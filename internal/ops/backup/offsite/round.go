@@ -212,17 +212,19 @@ func (r *round) write(ctx context.Context, t trail) (err error) {
 	if err != nil {
 		return err
 	}
-	noAccounts := len(t.accounts.Pieces) == 0
+	noAccounts := !a.Lone && len(t.accounts.Pieces) == 0
 	if noAccounts {
 		r.remind.Do(func() { r.Log.Warn(NoAccounts) })
 	}
 	h := header{Format: format, NoAccounts: noAccounts, Pair: a.Pair, Validity: a.Validity, Recipients: r.To.Names(), Cursor: a.Cursor, InStep: a.InStep, Lacking: len(t.lacking), Needs: slices.Sorted(maps.Keys(r.needs))}
+	_, hasFile := t.accounts.Pieces[mainFile]
+	h.LacksAccountFile = a.Lone && !hasFile
 	if p.Object, err = r.put(ctx, p.prefix(), encodePoint(h, sealed)); err != nil {
 		return err
 	}
 	t.cursor, t.last = a.Cursor, p.at
 	r.commit(p, t)
-	return nil
+	return h.errNoAccountFile(p.side) // so that status doesn't vouch for this point
 }
 
 // nextTime keeps a side's points in order, whatever a clock has once said.

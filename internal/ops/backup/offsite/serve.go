@@ -46,6 +46,7 @@ type nextAnswer struct {
 	InStep   bool
 	Cursor   store.Cursor
 	Changes  []store.Part // if there are none, a base follows
+	Lone     bool         // it is in no fleet, so it should have an account file
 	Stamp    string
 	Accounts map[string][]byte // unless the caller has the stamp
 }
@@ -87,12 +88,12 @@ func (l idList) ids() (ids []mailbox.ContentID) {
 	return ids
 }
 
-// Handler lets Follow copy a node, and its account files.
-func Handler(n *node.Node, accounts AccountPaths) http.Handler {
+// Handler lets Follow copy a node, and its account files. It asks for their paths each time, as a link may be replaced.
+func Handler(n *node.Node, paths func() AccountPaths) http.Handler {
 	m := new(transfer.Mux)
 	handle(m, n, askNext, func(ctx context.Context, f node.Feed, r nextRequest, w *transfer.Writer) (err error) {
-		d := n.Disk()
-		a := nextAnswer{Side: d.Side, InStep: n.InStep()}
+		d, accounts := n.Disk(), paths()
+		a := nextAnswer{Side: d.Side, Lone: len(accounts) > 0, InStep: n.InStep()}
 		if a.Changes, a.Cursor, err = f.Changes(ctx, r.Since[d.Side]); err != nil {
 			return err
 		}

@@ -21,6 +21,7 @@ type survey struct {
 	latest  [2]map[string]bool // by each side's last point
 	current map[string]bool    // by the points to come too
 	keys    map[string]bool    // of the catalogs that any point needs
+	unread  bool               // a point that is kept is missing or damaged, so it may need anything
 }
 
 // tidy has what is missing copied again, renews the locks, and prunes.
@@ -44,6 +45,10 @@ func (f *follower) tidy(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if s.unread {
+		f.Log.Warn("a point of the history is missing or damaged, so nothing is pruned until it is older than --keep")
+		s.cutoff = time.Time{}
+	}
 	doomed := f.decide(s)
 	return errors.Join(s.renewLocks(ctx), f.remove(ctx, doomed))
 }
@@ -63,14 +68,12 @@ func (s *survey) add(ctx context.Context, h history) (latest map[string]bool, _ 
 		var broken error
 		oldest, broken = h.chain(kept.last())
 		needs, whole, err := s.needsOf(ctx, oldest)
-		if err == nil && !whole { // it may have stood for others
-			needs, _, err = s.needsOf(ctx, h[len(h.until(oldest[0].at))-1:len(h.until(kept.last().at))])
-		}
 		if err != nil {
 			return nil, err
 		}
 		if broken != nil || !whole {
 			needs[pointsDir] = true // which is no object, and so is missed
+			s.unread = true
 		}
 		maps.Copy(s.needed, needs)
 		if latest == nil {
@@ -84,7 +87,9 @@ func (s *survey) add(ctx context.Context, h history) (latest map[string]bool, _ 
 func (s *survey) needsOf(ctx context.Context, points history) (needs map[string]bool, whole bool, _ error) {
 	headers, faults := make([]header, len(points)), make([]error, len(points))
 	err := each(ctx, manyAtOnce, points, func(ctx context.Context, i int, p point) error {
-		headers[i], faults[i] = p.header(ctx, s.Target)
+		if p.Object, faults[i] = s.find(p.Name); faults[i] == nil {
+			headers[i], faults[i] = p.header(ctx, s.Target)
+		}
 		return unlessDamage(faults[i])
 	})
 	needs = map[string]bool{}
@@ -117,8 +122,10 @@ func (f *follower) decide(s *survey) (doomed []string) {
 	for _, pack := range f.index.packs {
 		indexed[pack.name] = true
 	}
+	// A damaged pack has left the index, but only its catalog leads a restore to its sound records.
+	inUse := func(pack string) bool { return indexed[pack] || s.needed[pack] || s.current[pack] }
 	f.catalogs = slices.DeleteFunc(f.catalogs, func(c catalog) bool {
-		return !slices.ContainsFunc(c.packs, func(pack string) bool { return indexed[pack] })
+		return !s.unread && !slices.ContainsFunc(c.packs, inUse)
 	})
 	for _, c := range f.catalogs {
 		s.current[c.Name] = true

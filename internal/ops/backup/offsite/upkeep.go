@@ -50,10 +50,11 @@ func (f *follower) keepUp(ctx context.Context) error {
 		if damage {
 			wait = 0
 		}
-		if err == nil {
-			err = f.mergeCatalogs(ctx)
+		if err != nil {
+			return err
 		}
-		if err != nil || time.Since(tidied) < wait {
+		err = f.mergeCatalogs(ctx) // whose failure must not hold up the mending
+		if time.Since(tidied) < wait {
 			return cmp.Or(err, tidyErr)
 		}
 		tidyErr = f.tidy(ctx)
@@ -61,7 +62,7 @@ func (f *follower) keepUp(ctx context.Context) error {
 		if tidyErr != nil { // it lists everything, which costs money
 			wait = min(wait, 60*f.Every)
 		}
-		return tidyErr
+		return cmp.Or(err, tidyErr)
 	})
 }
 
