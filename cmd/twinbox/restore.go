@@ -50,11 +50,14 @@ func (c restoreServerCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	if err := from.CheckChoice(c.Backup); err != nil {
+		return err
+	}
 	if err := from.Restore(to); err != nil {
 		return err
 	}
 	sayRestored(from.Dir, settings.Data)
-	return nil
+	return from.KnownLack()
 }
 
 func sayRestored(from, to string) {

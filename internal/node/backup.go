@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/segment"
@@ -40,8 +41,9 @@ type Filling int
 
 // The fillings.
 const (
-	Filled   Filling = iota // every account, as far as anybody will ever have them
-	Unfilled                // it is empty, old or being rebuilt
+	Filled    Filling = iota // every account, as far as anybody will ever have them
+	Unfilled                 // it is empty or old, awaits some accounts, or its machine is out of service
+	Refilling                // every account, but its rebuild may have yet to bring all their bodies
 )
 
 // firstMeeting is how long the sides of a new pair may take to find each other.
@@ -55,10 +57,18 @@ func (n *Node) Filling(ctx context.Context) Filling {
 	for d.Pair == 0 && d.Awaits == 0 && sleep.For(ctx, 50*time.Millisecond) {
 		d = n.store.Disk()
 	}
-	if d.Pair != 0 && d.Awaits == 0 && !d.Fill.Unfilled() {
-		return Filled
+	service := n.Disk().Service
+	if d.Pair == 0 || d.Awaits != 0 || d.Fill.Unfilled() || service == protocol.StandingBy || service == protocol.Replaced {
+		return Unfilled
 	}
-	return Unfilled
+	select {
+	case <-n.store.Counted():
+		if n.store.Queue().Refilling == 0 {
+			return Filled
+		}
+	case <-ctx.Done():
+	}
+	return Refilling
 }
 
 // A Search is how hard a backup looks for messages whose bodies are not on this disk.

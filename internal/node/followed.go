@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/bodysync"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
@@ -95,8 +94,7 @@ func (f Feed) Changes(ctx context.Context, since store.Cursor) ([]store.Part, st
 }
 
 func (f Feed) check(ctx context.Context) error {
-	service := f.n.Disk().Service
-	if f.n.Filling(ctx) != Filled || service == protocol.StandingBy || service == protocol.Replaced {
+	if f.n.Filling(ctx) == Unfilled { // the follower has the bodies that a rebuild awaits, or asks the peer
 		return errNotToFollow
 	}
 	return nil

@@ -78,7 +78,7 @@ func (m manifest) whole(dir string) error {
 	if !m.Unfilled {
 		return nil
 	}
-	return fmt.Errorf("%s is incomplete, and doesn't count as the newest: the server's data folder was empty, old or still being rebuilt, or it had never met its peer. "+
+	return fmt.Errorf("%s is incomplete, and doesn't count as the newest: the server's data folder was empty, old or still being rebuilt, or the machine was out of service or had never met its peer. "+
 		"Keep your older backups, and back up its peer, or take another when status says OK", dir)
 }
 

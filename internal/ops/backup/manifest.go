@@ -34,6 +34,7 @@ type manifest struct {
 	Doubted []string `json:"doubted,omitempty"`
 	// Complete says that no message was found to lack its body.
 	Complete bool `json:"complete,omitempty"`
+	Lacking  int  `json:"lacking,omitempty"` // so many were
 	Rota     rota `json:"rota,omitzero"`
 
 	Recipients []string        `json:"recipients,omitempty"`

@@ -77,6 +77,9 @@ func (a *answer) write(c *node.Copy) error {
 	if err != nil {
 		a.end.Lack.Unknown = err.Error() // the copy is still worth keeping
 	}
+	if a.end.Filling == node.Refilling && len(lacking) == 0 && err == nil { // the peer has sent the rest
+		a.end.Filling = node.Filled
+	}
 	return a.to.Record(a.end)
 }
 
