@@ -56,7 +56,7 @@ func (c exportCommand) Run() error {
 		}
 		behind := inStep(ctx, server)
 		messages, err := c.export(ctx, server, key, c.Dir)
-		if err == nil || errors.As(err, new(unreadable)) {
+		if err == nil || errors.As(err, new(leftOut)) {
 			fmt.Printf("Wrote %s to %s\n", amount.Count(messages, "message"), c.Dir)
 			warnOfLack(server, behind)
 		}
@@ -76,15 +76,24 @@ func (m mailFlags) keyAmongOwners(name, chosen string) (string, error) {
 	return chosen, nil
 }
 
-// unreadable says which messages an export lacks. It has all the others.
-type unreadable struct {
-	named  []string
-	hidden int // these have no UID
+// leftOut says which messages an export lacks. It has all the others.
+type leftOut struct {
+	named     []string
+	hidden    int // these have no UID
+	inTransit int
 }
 
-func (u unreadable) Error() string {
-	return strings.Join(append([]string{"the export lacks " + amount.Count(len(u.named)+u.hidden, "message") +
-		" that this server can't read: see `twinbox status` and `twinbox loss`"}, u.named...), "\n  ")
+func (l leftOut) Error() string {
+	var lines []string
+	if unreadable := len(l.named) + l.hidden; unreadable > 0 {
+		lines = append(lines, "the export lacks "+amount.Count(unreadable, "message")+" that this server can't read: see `twinbox status` and `twinbox loss`")
+		lines = append(lines, l.named...)
+	}
+	if l.inTransit > 0 {
+		lines = append(lines, "the export lacks "+amount.Count(l.inTransit, "message")+" waiting for the relay, or to be moved to another account: "+
+			"the server's log says why; export again once that mail has left")
+	}
+	return strings.Join(lines, "\n  ")
 }
 
 // export writes the account with a key to a new folder.
@@ -120,8 +129,8 @@ func (c exportCommand) export(ctx context.Context, server transfer.Client, key, 
 	for _, folder := range w.Shortened {
 		fmt.Fprintf(os.Stderr, "The name of the folder %q is too long for a file system, so it is in %s\n", folder[0], folder[1])
 	}
-	lacks := unreadable{w.Lacking, p.Hidden}
-	if messages -= len(lacks.named); len(lacks.named)+lacks.hidden == 0 {
+	lacks := leftOut{w.Lacking, p.Hidden, p.InTransit}
+	if messages -= len(lacks.named); len(lacks.named)+lacks.hidden+lacks.inTransit == 0 {
 		return messages, w.Finish("")
 	}
 	if err := w.Finish(lacks.Error()); err != nil {

@@ -1,0 +1,36 @@
+package sieve
+
+import (
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/sink"
+)
+
+// Bug LM11.
+func TestAnExportIsNotWholeWhileMailWaitsForTheRelay(t *testing.T) {
+	sc, dir := start(t, stayLinked), t.TempDir()
+	var open atomic.Bool
+	sc.relay.Answer(func(stage string, _ sink.Mail) string {
+		if stage == sink.Recipient && !open.Load() {
+			return "450 Not now"
+		}
+		return ""
+	})
+	sc.install(sc.A, "forward", `redirect "boss@example.net";`)
+	sc.deliver(sc.B, "hello")
+	sc.awaitSafe()
+	for range 2 {
+		out, err := exec.Command(pairtest.Program(t), "export", "--all", dir, "--config", sc.A.ConfigFile).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), "1 message waiting for the relay") {
+			t.Fatalf("got %v\n%s", err, out)
+		}
+	}
+	open.Store(true)
+	sc.wantSent("hello>boss@example.net")
+	sc.awaitSafe()
+	sc.twinbox("export", "--all", dir)
+}
