@@ -160,7 +160,7 @@ func describeImport(name string, r imapimport.Result, err error) string {
 }
 
 func (c importIMAPCommand) source() (imapimport.Source, error) {
-	s := imapimport.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Master: c.Master, Replace: c.Replace, More: c.More, Sieve: c.Sieve, Namespace: c.Namespace, UIDLs: imapimport.UIDLFormat(c.UIDLFormat)}
+	s := imapimport.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Replace: c.Replace, More: c.More, Sieve: c.Sieve, Namespace: c.Namespace, UIDLs: imapimport.UIDLFormat(c.UIDLFormat)}
 	if err := s.UIDLs.Check(); err != nil {
 		return s, err
 	}
@@ -176,7 +176,7 @@ func (c importIMAPCommand) source() (imapimport.Source, error) {
 		return s, nil
 	}
 	text, err := os.ReadFile(c.MasterPasswordFile)
-	s.MasterPassword = strings.TrimRight(string(text), "\r\n")
+	s.Master = &imapimport.Master{Login: imapimport.Login{Name: c.Master, Password: strings.TrimRight(string(text), "\r\n")}}
 	return s, err
 }
 

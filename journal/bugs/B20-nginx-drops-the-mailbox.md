@@ -13,4 +13,4 @@
   What is left is a change to nginx, or an IMAP and POP3 proxy of our own.
 - **Cost:** none. The documents and the shipped configuration now say which login to use.
 - **Test:** `TestThroughNginxOnlyTheLoginNameChoosesASharedMailbox` (`test/postfix`) asserts what does happen. The two logins reach the router as the same request, so no rule of ours can tell them apart.
-- **Left:** all of it. By reading, `twinbox import imap --master` from behind an nginx meets the same, and would copy the master user's own mailbox, if there is one. The runbook says so.
+- **Left:** all of it. `twinbox import imap --master` meets the same, and [refuses](UP2-an-import-copied-the-masters-mail.md).

@@ -29,8 +29,8 @@ func (j *job) scripts(ctx context.Context, s Source, l Login, t tree) error {
 	}
 	defer c.Close()
 	defer context.AfterFunc(ctx, func() { c.Close() })()
-	if s.Master != "" {
-		err = c.Login(l.Name, s.Master, s.MasterPassword)
+	if s.Master != nil {
+		err = c.Login(l.Name, s.Master.Name, s.Master.Password)
 	} else {
 		err = c.Login("", l.Name, l.Password)
 	}

@@ -23,8 +23,8 @@ type Source struct {
 	TLS *tls.Config
 	// Plain allows imap:// without STARTTLS.
 	Plain bool
-	// If Master is set it logs in, on behalf of each account (RFC 4616).
-	Master, MasterPassword string
+	// Master is nil if each account logs in itself.
+	Master *Master
 	// Replace follows the source even if it seems to have been emptied, to have gone back, or to be another.
 	Replace bool
 	UIDLs   UIDLFormat
@@ -82,8 +82,8 @@ func (s Source) connect(ctx context.Context, l Login) (*client.IMAP, error) {
 		return nil, err
 	}
 	c.Timeout = silence
-	if s.Master != "" {
-		err = c.LoginFor(l.Name, s.Master, s.MasterPassword)
+	if s.Master != nil {
+		err = c.LoginFor(l.Name, s.Master.Name, s.Master.Password)
 	} else {
 		_, err = c.DoWith("LOGIN", l.Name, l.Password)
 	}
