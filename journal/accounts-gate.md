@@ -16,7 +16,8 @@ Only the last was built.
 
 ## A lone pair
 A side is informed while it holds a lease and has had a round on the present link, or while it is alone. Those are the lease's own states, so a pause needs no rule.
-Otherwise `Roster.awaitNews` asks about the name. Any news holds back a login, and only news of who owns the name holds back mail. No answer means "try later".
+It stays informed between the end of a link and being alone, unless it was down or paused itself. Without that, each RCPT waited out the lease after the peer had crashed, to learn nothing.
+Otherwise `Roster.awaitNews` asks about the name. Any news holds back a login, and only news of who owns the name holds back mail. No answer means "try later", after 2.5 s on a side that stayed up.
 The peer answers from memory, so its disk is not on our mail path. A peer with 1.1.0 answers the part about keys, which is enough for locks, passwords, renames and removals.
 
 `/readyz` says "catching up", and not "not ready": both sides are in that state together, and a balancer must keep one.
@@ -28,7 +29,22 @@ And a peer that has joined a fleet has no rounds, which looked like one that is 
 A start, a pause of over a second and each new watch put the copy in doubt. `Portion.AwaitNews` then reads the one record from etcd, and serves it if it is the same.
 The doubt ends when the copy has the last write under its prefix and as many keys as etcd has. The directory's own revision won't do, as a watch of a quiet prefix may not reach it for minutes.
 
+## What it costs
+One run each, with 100,000 accounts, both sides on three shared cores, and one client that delivers to side a every 10 ms. No delivery was refused.
+
+| | 1.1.0 | with the gate |
+| --- | --- | --- |
+| b is killed: a's slowest ack | 1.88 s | 1.95 s |
+| b restarts: a's slowest ack | 11 ms | 20 ms |
+| b restarts: its first mail and login | 0.27 s, 0.28 s | 0.44 s, 0.45 s |
+| b restarts behind a new quota for every account: a's slowest ack | 207 ms | 52 ms |
+| the same: b's first mail and login | 2.36 s, 4.87 s | 0.44 s, 0.45 s |
+| the same: a user who was locked meanwhile | gets in | doesn't |
+
+In a mixed pair each side b did as its own release does. The plain restart's difference is within the noise: there 1.1.0 took 0.47 s, and the gate 0.35 s.
+
 ## What is left
-- A side that is alone goes by what it knows. So does a fleet's server if etcd is silent for 1 s at its start, or for 2 s later: silence is the only sign of an outage.
+- A side that is alone goes by what it knows. So does a fleet's server if etcd refuses its connection or is silent for 5 s. Some limit there must be, as a restart has to work while the directory hangs.
+  The first was 1 s at a start, and an etcd that was 1.2 s away let a locked user in.
 - A hand edit of the peer's file is no news, as no round would copy it.
 - A session that is open ends when the change arrives, and does not wait for it.

@@ -61,6 +61,7 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 		return nil, func(time.Duration) {}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
+	s.portion.NoteStart()
 	if !heard || s.portion.LoadIfRestored(ctx) != nil {
 		s.log.Info("starting without word from the directory")
 	}

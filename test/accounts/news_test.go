@@ -4,13 +4,18 @@ import (
 	"bufio"
 	"encoding/base64"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"twinbox.dev/twinbox/internal/lab/fleet"
+	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
 // Bug AC4.
@@ -59,4 +64,33 @@ func TestASideWithoutTheDatabaseObeysItsPeersHold(t *testing.T) {
 	must.Await(t, "side b defers the name", func() bool { return deliver(s.B, "ann@x") == 451 })
 	logsIn(t, s.B, "ann@x", "a", tryAgain)
 	s.answers(first.name, 250)
+}
+
+// Bug AC15.
+func TestASlowDirectoryIsNotTakenForOneThatIsAway(t *testing.T) {
+	t.Parallel()
+	f := fleettest.Start(t, fleet.Options{Pairs: 1})
+	b := f.Pairs[0].B
+	must.Get(f.Run(t.Context(), "a\n", "account", "add", "ann@x", "--scheme", "PLAIN"))(t)
+	logsIn(t, b, "ann@x", "a", accepted)
+	must.Await(t, "the copy is on disk", func() bool {
+		kept, _ := os.ReadFile(b.Witness + ".share")
+		return strings.Contains(string(kept), "ann@x")
+	})
+	must.Succeed(t, b.Stop())
+	must.Get(f.Run(t.Context(), "", "account", "lock", "ann@x"))(t)
+
+	etcd := strings.TrimPrefix(f.Endpoint, "http://")
+	slow := must.Get(wire.New(etcd, etcd))(t)
+	t.Cleanup(slow.Close)
+	slow.SetDelay(600 * time.Millisecond)
+	must.Succeed(t, b.Configure(strings.Replace(f.Config(0), etcd, slow.Address(wire.A), 1)))
+	must.Succeed(t, b.Start())
+	must.Await(t, "the login is refused", func() bool {
+		got, _ := login(b, "ann@x", "a")
+		if got == accepted {
+			t.Fatal("the locked user logs in")
+		}
+		return got == refused
+	})
 }

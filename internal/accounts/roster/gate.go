@@ -30,7 +30,8 @@ func (r *Roster) informed() bool {
 	if c.Linked {
 		return c.Leased && r.hadRoundOn(c.Links)
 	}
-	return c.Alone
+	// A side that has only just lost its link knows as much as it will once it is alone.
+	return c.Alone || !c.Back && c.Links > 0 && r.hadRoundOn(c.Links)
 }
 
 // CatchingUp reports whether there is a link on which the sides have yet to compare their accounts.
@@ -68,8 +69,11 @@ func (r *Roster) awaitNews(name string, why purpose) error {
 // askAbout spares a name the wait for a whole round, which may have to carry every account. It reports whether
 // the peer has no news of the name, or this side has come to be informed meanwhile.
 func (r *Roster) askAbout(name string, why purpose) bool {
-	// A side that is back waits for a link for three leases at most.
-	ctx, cancel := context.WithTimeout(context.Background(), 3*r.lease+newsPatience)
+	limit := newsPatience
+	if r.contact().Back { // it waits for a link for three leases at most
+		limit += 3 * r.lease
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	noNews := make(chan struct{})
 	go func() {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -77,6 +78,32 @@ func TestSilenceOnALinkIsNotTakenForNoNews(t *testing.T) {
 		_, mail := r.Find("ann")
 		if _, login := r.ForLogins().Find("ann"); !errors.Is(mail, auth.ErrBusy) || !errors.Is(login, auth.ErrBusy) || !r.CatchingUp() {
 			t.Errorf("mail gets %v, and a login %v", mail, login)
+		}
+	})
+}
+
+func TestASideThatStayedUpAnswersInTime(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := twoRosters(t, "ann:*\n")[0]
+		r.lease = 2 * time.Second
+		r.ask = func(context.Context, question) (answer, error) { return answer{}, replica.ErrApart }
+		r.heardOn.Store(1)
+		for _, c := range []struct {
+			story   string
+			contact replica.Contact
+			want    error
+			within  time.Duration
+		}{
+			{"its peer has just crashed", replica.Contact{Links: 1}, nil, 0},
+			{"its peer is silent on a new link", replica.Contact{Links: 2, Linked: true, Leased: true}, auth.ErrBusy, 3 * time.Second},
+			{"it was paused itself", replica.Contact{Links: 1, Back: true}, auth.ErrBusy, time.Minute},
+		} {
+			r.contact = func() replica.Contact { return c.contact }
+			began := time.Now()
+			if err := r.awaitNews("ann", forMail); !errors.Is(err, c.want) || time.Since(began) > c.within {
+				t.Errorf("%s: got %v after %v", c.story, err, time.Since(began))
+			}
 		}
 	})
 }

@@ -75,3 +75,9 @@ func (s *Side) Leased(now Moment) bool {
 	defer s.anyTable(now).lock().Unlock()
 	return now < s.held
 }
+
+// Back reports whether the side has just been down or paused, and so may have missed what a peer in reach has done.
+func (s *Side) Back(now Moment) bool {
+	defer s.lockAndLook(s.anyTable(now), now).Unlock()
+	return now < s.rested+s.grace
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/connectivity"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -17,13 +18,16 @@ import (
 const (
 	// A process that has not run for pauseLimit has been paused.
 	pauseLimit = time.Second
-	// reachPatience is how long the directory must be silent to count as away, and how long a lookup waits for news.
-	reachPatience = 2 * time.Second
+	// silenceLimit is how long a directory that refuses no connection must be silent to count as away.
+	silenceLimit = 5 * time.Second
+	// newsPatience is how long a lookup waits for news. After a start or a pause it waits out that silence too.
+	newsPatience = 2500 * time.Millisecond
 )
 
 // absences counts the times at which the copy may have fallen behind.
 type absences struct {
 	noted, settled atomic.Int64
+	back           atomic.Int64              // the last one that was a start or a pause
 	awake          atomic.Pointer[time.Time] // when the process was last seen to run; nil unless the portion runs
 	bell           chan struct{}
 }
@@ -33,6 +37,18 @@ func (a *absences) note() {
 	select {
 	case a.bell <- struct{}{}:
 	default:
+	}
+}
+
+func (a *absences) noteBack() {
+	a.back.Store(a.noted.Load() + 1)
+	a.note()
+}
+
+// NoteStart has lookups wait for the directory's news. It comes before the copy from the file is served.
+func (s *Portion) NoteStart() {
+	if s.Loaded() {
+		s.absences.noteBack()
 	}
 }
 
@@ -47,7 +63,7 @@ func (a *absences) watchForPauses(ctx context.Context) {
 	for running := true; running; running = sleep.For(ctx, pauseLimit/4) {
 		now := time.Now()
 		if a.paused() {
-			a.note()
+			a.noteBack()
 		}
 		a.awake.Store(&now)
 	}
@@ -80,7 +96,11 @@ func (s *Portion) AwaitNews(name string) error {
 		return nil
 	}
 	a, found := s.WithAddress(name)
-	ctx, cancel := context.WithTimeout(context.Background(), reachPatience+pauseLimit)
+	limit := newsPatience
+	if s.absences.paused() || s.absences.settled.Load() < s.absences.back.Load() {
+		limit += silenceLimit
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	noNews := make(chan struct{})
 	go func() {
@@ -102,8 +122,15 @@ func (s *Portion) AwaitNews(name string) error {
 
 // inReach reports whether a directory answers that the copy may follow.
 func (m *mirror) inReach(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, reachPatience)
+	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 	defer cancel()
+	go func() {
+		defer cancel()
+		conn := m.client.etcd.ActiveConnection()
+		for state := conn.GetState(); state != connectivity.TransientFailure && conn.WaitForStateChange(ctx, state); {
+			state = conn.GetState()
+		}
+	}()
 	_, err := m.identify(ctx)
 	return err == nil
 }
@@ -115,7 +142,7 @@ func (m *mirror) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, reachPatience)
+	ctx, cancel := context.WithTimeout(ctx, newsPatience)
 	defer cancel()
 	return m.wait(ctx, func() bool {
 		hasWrites := len(last.Kvs) == 0 || m.revision >= last.Kvs[0].ModRevision

@@ -22,7 +22,7 @@ func TestAnOldCopyServesOnlyWhatTheDirectoryStillSays(t *testing.T) {
 	must.Get(d.Set(t.Context(), "ann", auth.Settings{Rules: auth.ChangeLock(true)}, false))(t)
 
 	f.Portion = d.Portion("p", path, slog.New(slog.DiscardHandler))
-	must.Succeed(t, f.LoadIfRestored(t.Context()))
+	f.NoteStart()
 	if r, err := f.Find("ann"); !errors.Is(err, auth.ErrBusy) {
 		t.Errorf("before the copy has followed: got %q, %v", r.Line(), err)
 	}

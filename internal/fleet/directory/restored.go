@@ -38,9 +38,7 @@ type reserve struct {
 }
 
 // LoadIfRestored comes before Run, and before the copy from the file is served, if the directory has answered at the start.
-// Lookups then wait for its news.
 func (s *Portion) LoadIfRestored(ctx context.Context) error {
-	s.absences.note()
 	if !s.Loaded() {
 		return nil
 	}

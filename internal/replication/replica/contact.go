@@ -8,6 +8,7 @@ type Contact struct {
 	Linked bool
 	Leased bool // the peer has just been heard, and won't serve without this side yet
 	Alone  bool // the peer has said goodbye, or been silent for a lease while this side was running
+	Back   bool // this side has just been down or paused
 }
 
 // Contact costs far less than Status, and notices a pause by itself.
@@ -19,5 +20,6 @@ func (r *Replica) Contact() Contact {
 	uncounted := s.link == nil && standing.Link != 0
 	// A side whose disk may not serve never becomes alone, but still takes deliveries.
 	waited := !s.mayServe && time.Since(s.since) >= r.timing.Lease
-	return Contact{Links: s.links, Linked: s.link != nil || uncounted, Leased: leased && s.link != nil, Alone: standing.Alone || waited}
+	return Contact{Links: s.links, Linked: s.link != nil || uncounted, Leased: leased && s.link != nil, Alone: standing.Alone || waited,
+		Back: r.side.Back(now)}
 }
