@@ -52,6 +52,8 @@ type Record struct {
 	FormerIDs []string
 	// LastPassword stands in for an id that the account or its row lacks, while it is on hold: the PasswordDigest that it had before.
 	LastPassword string
+	// Claimant says which row it is on hold for, so that a command vouches for that one alone.
+	Claimant string
 	// OtherNames are those of its Aliases that the database gives as names too, in no order. Only an answer has them.
 	OtherNames []string
 	// These have the members' passwords, networks and AllRules by name, if the members may be unknown to the source.

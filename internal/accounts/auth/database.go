@@ -65,38 +65,6 @@ func (r *Record) Succeed(ids []string) {
 	r.FormerIDs = slices.Compact(slices.Sorted(slices.Values(ids)))
 }
 
-// ForgetID has the account take whatever id and password the database next gives for its name.
-// The earlier owners' still don't count, unless one of those is what it is on hold for.
-func (r *Record) ForgetID() {
-	r.ID, r.LastPassword = "", ""
-	if r.Held == FormerID {
-		r.FormerIDs = nil
-	}
-}
-
-const noPassword = "none"
-
-// PasswordDigest returns what tells the account's owner from another, where there is no id. An LDAP entry's name doesn't.
-func (r Record) PasswordDigest() string {
-	scheme, _ := cutScheme(r.Password)
-	if r.Password == "" || scheme == bindScheme {
-		return noPassword
-	}
-	return HashID(r.Password)
-}
-
-// Recognises reports whether a row of the database may end the account's hold, as far as its password tells.
-// That counts unless both have an id: one that the account had says nothing of a row without any.
-func (r Record) Recognises(row Record) bool {
-	switch {
-	case row.ID != "" && len(r.OwnersIDs()) > 0:
-		return true
-	case r.LastPassword == "": // a hold from 1.1.0 has none if the account has an id
-		return r.Held == "" || r.ID == ""
-	}
-	return r.LastPassword != noPassword && r.LastPassword == row.PasswordDigest()
-}
-
 // Alias is one more address at which an account takes mail. Nobody logs in with it.
 type Alias struct {
 	Name string `json:"name"`

@@ -28,6 +28,7 @@ const (
 	heldKey     = "held"
 	restoredKey = "restored"
 	lastKey     = "last_password"
+	claimantKey = "claimant"
 )
 
 // IsAccountLine tells an account's line from a blank one or a comment.
@@ -115,6 +116,8 @@ func (r *Record) parseField(pair string) error {
 		r.FormerIDs = strings.Split(value, ",")
 	case lastKey:
 		r.LastPassword = value
+	case claimantKey:
+		r.Claimant = value
 	case heldKey:
 		r.Held = cmp.Or(r.Held, Hold(value))
 	default:
@@ -221,6 +224,9 @@ func (r Record) Line() string {
 	}
 	if r.LastPassword != "" {
 		extra = append(extra, lastKey+"="+r.LastPassword)
+	}
+	if r.Claimant != "" {
+		extra = append(extra, claimantKey+"="+r.Claimant)
 	}
 	extra = append(append(extra, r.Rules.fields("")...), r.Listed.fields(listedPrefix)...)
 	line := r.Name + ":" + r.Password

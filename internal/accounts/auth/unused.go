@@ -76,7 +76,7 @@ func (t *table) unusedIn(line string) (unused []string) {
 			key = quotaKey
 		}
 		switch key {
-		case membersKey, noLoginKey, keyKey, netsKey, aliasesKey, databaseKey, formerKey, heldKey, lastKey, restoredKey:
+		case membersKey, noLoginKey, keyKey, netsKey, aliasesKey, databaseKey, formerKey, heldKey, lastKey, claimantKey, restoredKey:
 		case lockKey, denyKey, appsKey, listedPrefix + denyKey, listedPrefix + appsKey:
 		case quotaKey:
 			unused = append(unused, unusedInQuotaRule(rule)...)

@@ -29,7 +29,7 @@ func (d *digests) total() (sum uint64) {
 // digestOf leaves out the aliases that a database has lost, which each side notices at its own time, and likewise the last password before a hold.
 // A database's quota of 0 counts as none, as it does for a peer of protocol 12: most rows have it, and an upgrade waits for a status of OK.
 func digestOf(r auth.Record) uint64 {
-	r.LastPassword = ""
+	r.LastPassword, r.Claimant = "", ""
 	r.Rules.ByDomain = false // which a peer with 1.1.0 doesn't keep
 	if r.FromDatabase {
 		r.Quota, r.MessageQuota = auth.OwnLimit(r.Quota), auth.OwnLimit(r.MessageQuota)

@@ -63,6 +63,9 @@ func (kept holds) recall(accounts map[string]auth.Record, answer []auth.Record, 
 		r, found := accounts[listed.Name]
 		if found && kept.lostBy(r, h) {
 			was, _, _ := auth.ParseLine(auth.Renamed(kept[r.Key()].Line, r.Name))
+			if was.ID != "" && r.ID == "" { // the answer has that id, or the operator has deleted the copy of the ids
+				was.Claimant = auth.Anybody
+			}
 			was.Members, was.Rules, was.ID = r.Members, r.Rules, r.ID
 			accounts[r.Name] = was
 			recalled = append(recalled, was)

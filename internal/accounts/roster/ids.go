@@ -14,9 +14,7 @@ import (
 func recallIDs(kept names, accounts map[string]auth.Record, answer []auth.Record) {
 	lacking := map[string]auth.Record{} // by key
 	for _, r := range accounts {
-		// Only ForgetID leaves such a line without one.
-		forgotten := r.Held == auth.OtherID || r.Held == auth.FormerID || r.Held == auth.OtherPassword && r.LastPassword == ""
-		if r.ID == "" && !forgotten {
+		if r.ID == "" && !r.Accepted() {
 			lacking[r.Key()] = r
 		}
 	}

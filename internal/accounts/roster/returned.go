@@ -27,6 +27,7 @@ func (r *Roster) holdReturned(v *view, heard news) error {
 			ours := records[theirs.Name]
 			if lacks(ours, theirs, b.history) {
 				ours.Held, ours.Password, ours.Listed, ours.LastPassword = theirs.Held, "", auth.Rules{}, theirs.LastPassword
+				ours.Claimant = theirs.Claimant
 				put = append(put, ours)
 			}
 		}

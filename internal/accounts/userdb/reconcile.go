@@ -58,7 +58,7 @@ func Reconcile(known Known, answer []auth.Record, now time.Time) Plan {
 
 	plan, t := Plan{Refused: map[string]bool{}}, auth.Tally{}
 	var accepted []auth.Record
-	holds := map[string]auth.Hold{}
+	holds, claimants := map[string]auth.Hold{}, map[string]auth.Record{}
 	refuse := func(name, why string, hold auth.Hold) {
 		if !plan.Refused[name] && why != "" {
 			t.Count(why, name)
@@ -84,7 +84,7 @@ func Reconcile(known Known, answer []auth.Record, now time.Time) Plan {
 			refuse(r.Name, "", auth.FormerID)
 		case r.Held == auth.NoID && len(old.OwnersIDs()) > 0:
 			refuse(r.Name, "", auth.NoID)
-		case exists && old.ID != "" && r.ID != "" && r.ID != old.ID:
+		case exists && old.ExpectedID() != "" && r.ID != "" && r.ID != old.ExpectedID():
 			refuse(r.Name, "", auth.OtherID)
 		case r.Held == auth.OtherPassword, !old.Recognises(r):
 			refuse(r.Name, "", auth.OtherPassword)
@@ -92,6 +92,9 @@ func Reconcile(known Known, answer []auth.Record, now time.Time) Plan {
 			refuse(r.Name, retired, "")
 		default:
 			accepted = append(accepted, r)
+		}
+		if holds[r.Name] != "" {
+			claimants[r.Name] = r
 		}
 	}
 
@@ -117,11 +120,8 @@ func Reconcile(known Known, answer []auth.Record, now time.Time) Plan {
 		if old.FromDatabase && names[name] == 0 && old.Held != auth.UnreadableKey {
 			hold = auth.Unlisted
 		}
-		if r := old; hold != "" {
-			if old.FromDatabase && old.Held == "" {
-				r.LastPassword = old.PasswordDigest()
-			}
-			r.Held, r.Password, r.Listed, r.FromDatabase = hold, "", auth.Rules{}, true
+		if hold != "" {
+			r := old.OnHold(hold, claimants[name])
 			r.Aliases = slices.DeleteFunc(slices.Clone(r.Aliases), func(a auth.Alias) bool { return aliases[a.Name] != "" })
 			put(r, old)
 		}

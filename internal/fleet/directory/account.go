@@ -33,6 +33,7 @@ type Account struct {
 	FormerIDs    []string     `json:"former_ids,omitempty"`
 	Held         auth.Hold    `json:"held,omitempty"`
 	LastPassword string       `json:"last_password,omitempty"`
+	Claimant     string       `json:"claimant,omitempty"`
 	Rules        auth.Rules   `json:"rules,omitzero"`
 	Listed       auth.Rules   `json:"listed,omitzero"`
 	// These repeat the members' own, since they may live on other pairs.
@@ -80,7 +81,7 @@ func newAccount(r auth.Record, pair string) Account {
 func (a *Account) take(r auth.Record) {
 	a.Password, a.Disabled, a.Quota, a.Messages, a.Nets = r.Password, r.Disabled, r.Quota, r.MessageQuota, r.Nets
 	a.Aliases, a.FromDatabase, a.ID, a.Held = r.Aliases, r.FromDatabase, r.ID, r.Held
-	a.Locked, a.FormerIDs, a.LastPassword, a.Listed = r.Locked, r.FormerIDs, r.LastPassword, r.Listed
+	a.Locked, a.FormerIDs, a.LastPassword, a.Claimant, a.Listed = r.Locked, r.FormerIDs, r.LastPassword, r.Claimant, r.Listed
 }
 
 // Record returns the account as package auth knows it.
@@ -88,7 +89,8 @@ func (a Account) Record() auth.Record {
 	return auth.Record{Account: auth.Account{Name: a.Name, Quota: a.Quota, MessageQuota: a.Messages, AssignedKey: a.AssignedKey},
 		Password: a.Password, Disabled: a.Disabled, Members: a.Members, Nets: a.Nets, MemberPasswords: a.MemberPasswords, MemberNets: a.MemberNets,
 		Aliases: a.Aliases, FromDatabase: a.FromDatabase, ID: a.ID, Held: a.Held, Locked: a.Locked, FormerIDs: a.FormerIDs, LastPassword: a.LastPassword,
-		Rules: a.Rules, Listed: a.Listed, MemberRules: a.MemberRules}
+		Claimant: a.Claimant,
+		Rules:    a.Rules, Listed: a.Listed, MemberRules: a.MemberRules}
 }
 
 // HasRules reports whether a server of 1.0.0 would answer some login wrongly.
