@@ -24,6 +24,17 @@ func takeMail(t *testing.T, a *merge.Account, id byte) {
 	})
 }
 
+// deleteNewest is a user's deletion of the last message to reach INBOX.
+func deleteNewest(t *testing.T, a *merge.Account) {
+	t.Helper()
+	a.Number(0, 1000)
+	f := a.Ledger.Folder(mailbox.InboxID)
+	if err := a.Remove(f.Ref(), []mailbox.UID{f.Next - 1}); err != nil || a.Ledger.Messages != 0 {
+		t.Fatalf("%d messages are left (%v)", a.Ledger.Messages, err)
+	}
+	a.Number(0, 1000)
+}
+
 func mirror(from, to *merge.Account) error {
 	p, _ := from.Pack(to.Outline())
 	return to.Mirror(p)
@@ -78,7 +89,7 @@ func TestAPassCarriesOnlyTheDeletionsSinceTheLast(t *testing.T) {
 	to.Vacate()
 	for id := range byte(3) {
 		takeMail(t, from, id+1)
-		from.Discard(mailbox.ID{id + 1})
+		deleteNewest(t, from)
 		p, _ := from.Pack(to.Outline())
 		if carried.Spare(p); len(p.Deleted) != 1 || to.Mirror(p) != nil {
 			t.Errorf("pass %d carries %d deletions", id, len(p.Deleted))
@@ -173,7 +184,7 @@ func TestAFrozenPassReadsOnlyWhatHasChanged(t *testing.T) {
 	from.Ledger = ledger.Open(kv, 3000)
 	drain := func(id byte) {
 		takeMail(t, from, id)
-		from.Discard(mailbox.ID{id})
+		deleteNewest(t, from)
 		from.Ledger.Trim(from.Ledger.Seq, 1000)
 	}
 	for id := range byte(old) {
