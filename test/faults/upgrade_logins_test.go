@@ -30,20 +30,17 @@ func saysToUpgrade(err error) bool { return strings.Contains(fmt.Sprint(err), "u
 
 func lockBetweenReleases(t *testing.T, old string) {
 	p := pairtest.New(t, pair.Options{})
-	p.B.Program = old
+	p.A.Program, p.B.Program = old, old
 	for _, s := range p.Servers() {
 		file := filepath.Join(s.Dir, "passwd")
 		must.Succeed(t, os.WriteFile(file, []byte("ann@x:{PLAIN}a\n"), 0o600))
 		must.Succeed(t, s.Configure(fmt.Sprintf("accounts = %q\npeer.lease = '1m'", file)))
 	}
 	pairtest.Link(t, p)
-	for _, s := range p.Servers() {
-		if err := accountCommand(t, s, "lock ann@x"); !saysToUpgrade(err) {
-			t.Errorf("a lock on side %v, which side b would ignore: %v", s.Side, err)
-		}
-	}
-
 	must.Succeed(t, p.B.Stop())
+	must.Succeed(t, p.A.Stop())
+	p.A.Program = pairtest.Program(t)
+	must.Succeed(t, p.A.Start())
 	must.Eventually(t, func() error { return accountCommand(t, p.A, "lock ann@x") })
 	must.Succeed(t, p.B.Start())
 	must.Succeed(t, p.B.WaitReady(t.Context()))
@@ -64,17 +61,13 @@ func lockBetweenReleases(t *testing.T, old string) {
 }
 
 func switchInAFleetOfTwoReleases(t *testing.T, old string) {
-	p := fleettest.Start(t, fleet.Options{Pairs: 1, Options: pair.Options{Users: 1}}).Pairs[0]
+	p := fleettest.Start(t, fleet.Options{Pairs: 1, Options: pair.Options{Users: 1, Program: old}}).Pairs[0]
 	deny := func() error { return accountCommand(t, p.A, "set --deny pop3 "+pair.User(0)) }
-	must.Succeed(t, deny())
-	must.Succeed(t, p.B.Stop())
-	must.Succeed(t, p.B.Wipe())
-	must.Succeed(t, os.RemoveAll(p.B.Witness))
-	p.B.Program = old
-	must.Succeed(t, p.B.Start())
-	must.Await(t, "the command is refused", func() bool { return saysToUpgrade(deny()) })
-	must.Succeed(t, p.B.Stop())
-	p.B.Program = pairtest.Program(t)
-	must.Succeed(t, p.B.Start())
+	for _, s := range p.Servers() {
+		must.Await(t, "the command is refused", func() bool { return saysToUpgrade(deny()) })
+		must.Succeed(t, s.Stop())
+		s.Program = pairtest.Program(t)
+		must.Succeed(t, s.Start())
+	}
 	must.Eventually(t, deny)
 }

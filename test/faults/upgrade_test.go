@@ -26,13 +26,21 @@ func TestAnUpgradeFromTheLastRelease(t *testing.T) {
 	upgradeFrom(t, lastRelease(t))
 }
 
+// lastOfFormat5 speaks only peer protocol 12, so both sides are upgraded at once, or by way of the last release.
 const lastOfFormat5 = "50b7ed178c8c9300deaed38eb9998c3bdedb8625"
 
 func TestAnUpgradeFromDiskFormat5(t *testing.T) {
 	t.Parallel()
 	old := build(t, lastOfFormat5)
-	upgradeFrom(t, old)
-	t.Run("a lock is refused, or reaches the side once it is upgraded", func(t *testing.T) { lockBetweenReleases(t, old) })
+	t.Run("its backups are continued and restored", func(t *testing.T) { continueBackups(t, old) })
+	t.Run("at once, with a backlog", func(t *testing.T) { upgradeAtOnce(onProgram(t, old, "peer.lease = '1m'")) })
+	t.Run("by way of the last release", func(t *testing.T) {
+		between := lastRelease(t)
+		s := onProgram(t, old, "peer.lease = '1m'")
+		s.Part = nil // or the last reading would wait that long
+		upgradeInTurn(s, between, pairtest.Program(t))
+	})
+	t.Run("a lock reaches the side once it is upgraded", func(t *testing.T) { lockBetweenReleases(t, old) })
 	t.Run("a fleet takes no switch that a server would ignore", func(t *testing.T) { switchInAFleetOfTwoReleases(t, old) })
 }
 
@@ -41,7 +49,7 @@ func upgradeFrom(t *testing.T, old string) {
 		// With this lease a starved machine is never taken for a partition, which would excuse new UIDs.
 		s := onProgram(t, old, "peer.lease = '1m'")
 		s.Part = nil // or the last reading would wait that long
-		upgradeInTurn(s)
+		upgradeInTurn(s, pairtest.Program(t))
 	})
 	t.Run("its backups are continued and restored", func(t *testing.T) { continueBackups(t, old) })
 	t.Run("half done survives faults", func(t *testing.T) { faultsBetweenReleases(onProgram(t, old, "")) })
@@ -91,30 +99,34 @@ func (s *scene) upgrade(side history.Side) chaos.Repair {
 	return start
 }
 
-func upgradeInTurn(s *scene) {
+// upgradeInTurn takes the pair through those programs, one side at a time.
+func upgradeInTurn(s *scene, programs ...string) {
 	flagged, moved, deleted := s.deliver(a), s.deliver(b), s.deliver(a)
 	s.flag(b, flagged, "$Old", true)
 	s.copy(a, flagged, kept)
 	s.move(a, moved, work)
 	s.remove(b, deleted)
 	mail := []chaos.Message{flagged}
-	for _, side := range history.Sides() {
-		start := s.upgrade(side)
-		mail = append(mail, s.deliver(side.Other())) // a backlog, for one release to send to the other
-		before := map[string]*history.View{}
-		for _, folder := range []string{inbox, work, kept} {
-			before[folder] = s.look(side.Other(), folder)
-		}
-		s.relink(start)
-		for _, retried := range []chaos.Message{moved, deleted} { // the new release must know the old one's deliveries
-			s.must(s.Deliver(side, s.account, inbox, retried))
-		}
-		for folder, want := range before {
-			if got := s.look(side, folder); !reflect.DeepEqual(got, want) {
-				s.t.Errorf("after upgrading %s, its %s is\n%+v, and was\n%+v", side, folder, got, want)
+	for _, program := range programs {
+		for _, side := range history.Sides() {
+			start := s.Stop(side)
+			s.Server(side).Program = program
+			mail = append(mail, s.deliver(side.Other())) // a backlog, for one release to send to the other
+			before := map[string]*history.View{}
+			for _, folder := range []string{inbox, work, kept} {
+				before[folder] = s.look(side.Other(), folder)
 			}
+			s.relink(start)
+			for _, retried := range []chaos.Message{moved, deleted} { // the new release must know the old one's deliveries
+				s.must(s.Deliver(side, s.account, inbox, retried))
+			}
+			for folder, want := range before {
+				if got := s.look(side, folder); !reflect.DeepEqual(got, want) {
+					s.t.Errorf("after upgrading %s, its %s is\n%+v, and was\n%+v", side, folder, got, want)
+				}
+			}
+			mail = append(mail, s.deliver(side))
 		}
-		mail = append(mail, s.deliver(side))
 	}
 	s.bothHold(inbox, mail...)
 	report := s.finish()
