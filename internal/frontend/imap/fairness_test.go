@@ -375,3 +375,15 @@ func TestACopyThatCannotFitLeavesTheStoreNoWork(t *testing.T) {
 	c.do("COPY 1:* Nowhere", "NO [TRYCREATE]")
 	c.do("COPY 1:72 Trash", "OK")
 }
+
+// Bug CL1.
+func TestASectionNamesOnlySoManyFields(t *testing.T) {
+	t.Parallel()
+	limits := testLimits()
+	limits.CommandSize = 1 << 20
+	c := startPair(t, limits).sides[0].selected(t, "ann")
+	c.fill("", "Q: 1\r\nR: 2\r\n\r\n", 0)
+	fetch := func(n int) string { return "FETCH 1 BODY.PEEK[HEADER.FIELDS (" + strings.Repeat("q ", n-1) + "s)]" }
+	c.says(fetch(1000), "Q: 1", 1)
+	c.do(fetch(1001), "BAD")
+}

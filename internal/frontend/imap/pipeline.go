@@ -22,6 +22,7 @@ const (
 type run struct {
 	commands []queued
 	named    *roaring.Bitmap // the messages that its STOREs change
+	text     int             // how long the commands are. No claim covers a run, so it waits for the client only while that is short.
 }
 
 type queued struct {
@@ -55,7 +56,8 @@ func (s *session) joinsRun(cmd command.Command) bool {
 // enqueue adds a command to the run, and ends that unless the next one is here already.
 func (s *session) enqueue(q queued) {
 	s.run.commands = append(s.run.commands, q)
-	if len(s.run.commands) == longestRun || time.Since(s.run.commands[0].began) > checkEvery || !s.nextHasCome() {
+	s.run.text += s.in.Size()
+	if len(s.run.commands) == longestRun || s.run.text > freeCommand || time.Since(s.run.commands[0].began) > checkEvery || !s.nextHasCome() {
 		s.finishRun(false)
 	}
 }

@@ -170,3 +170,14 @@ func TestAChangeThatWasMadeNeverGetsNo(t *testing.T) {
 		t.Errorf("the answers were %q", got)
 	}
 }
+
+// Bug CL4.
+func TestALongChangeDoesNotWaitForTheNextCommandsLiteral(t *testing.T) {
+	t.Parallel()
+	limits := testLimits()
+	limits.CommandSize = 1 << 20
+	c := startPair(t, limits).sides[0].selected(t, "ann")
+	c.fill("", "x", 0)
+	c.send(fmt.Sprintf("a STORE %s1 +FLAGS (\\Seen)\r\nb SEARCH TEXT {3+}", strings.Repeat("1,", 10_000)))
+	c.await("a OK")
+}

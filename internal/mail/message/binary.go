@@ -35,6 +35,7 @@ func (m *Message) decodeAll(path []int) (Content, error) {
 	if err := d.add(part, len(path) == 0); err != nil {
 		return Content{}, err
 	}
+	m.memory += stepMemory * int64(len(d.steps))
 	return m.measure(func() io.Reader {
 		steps := d.steps
 		return &chain{next: func() (io.Reader, error) {
@@ -47,6 +48,8 @@ func (m *Message) decodeAll(path []int) (Content, error) {
 		}}
 	})
 }
+
+const stepMemory = 64 // about
 
 // decoding is the stretches that make up a decoded part, in order.
 type decoding struct {

@@ -52,14 +52,22 @@ func (m *Message) measure(compute func() io.Reader) (Content, error) {
 		return t.Content, err
 	}
 	_, err = io.Copy(&t, r)
-	t.open = (&cursor{compute: compute}).seek
+	c := &cursor{compute: compute}
+	m.cursorMemory = bodyBuffer + m.longestField
+	t.open = func(offset int64) io.Reader {
+		if m.reading != nil && m.reading != c {
+			m.reading.r = nil
+		}
+		m.reading = c
+		return c.seek(offset)
+	}
 	return t.Content, err
 }
 
 // cursor reads computed bytes, and goes on where it stopped if they are fetched in pieces.
 type cursor struct {
 	compute func() io.Reader
-	r       io.Reader // nil at first, and after it has ended or failed
+	r       io.Reader // nil at first, after it has ended or failed, and once another has been opened
 	pos     int64
 }
 

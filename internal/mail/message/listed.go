@@ -49,7 +49,7 @@ func PickFields(listed string, names []string) string {
 		if !isBlank(line[0]) { // or else it continues a field
 			name, _, isField := strings.Cut(line, ":")
 			name = strings.TrimRight(name, " \t")
-			wanted = !isField || slices.ContainsFunc(names, func(n string) bool { return len(n) == len(name) && strings.EqualFold(n, name) })
+			wanted = !isField || isAmong(name, names)
 		}
 		if wanted {
 			picked.WriteString(line)

@@ -29,6 +29,10 @@ type Message struct {
 	// The last answer of Binary, and what it was asked.
 	binary     Content
 	binaryPath []int
+
+	reading      *cursor // the only one that holds its buffers
+	cursorMemory int64   // the most that those can take
+	longestField int64   // that a filter has held
 }
 
 // New reads nothing yet.
@@ -42,7 +46,7 @@ func New(r io.ReaderAt, size int64) *Message {
 func (m *Message) Reopen(r io.ReaderAt) { m.source.ReaderAt = r }
 
 // Memory returns about how many bytes the message and the answers that it has given take.
-func (m *Message) Memory() int64 { return m.memory }
+func (m *Message) Memory() int64 { return m.memory + m.cursorMemory }
 
 // span is a range of offsets in the message.
 type span struct{ start, end int64 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"strings"
 )
 
 // Piece says which piece of a part a Section is.
@@ -53,7 +54,7 @@ func (m *Message) Section(s Section) (Content, error) {
 	case HeaderFields, HeaderFieldsNot:
 		return m.measure(func() io.Reader {
 			return m.filter(within, func(f field) bool {
-				return f.blank || slices.ContainsFunc(s.Fields, f.is) == (s.Piece == HeaderFields)
+				return f.blank || isAmong(string(f.name()), s.Fields) == (s.Piece == HeaderFields)
 			})
 		})
 	}
@@ -65,6 +66,10 @@ func (m *Message) Section(s Section) (Content, error) {
 		return m.content(span{header.pos, within.end}), header.err
 	}
 	return m.content(span{within.start, header.pos}), header.err
+}
+
+func isAmong(name string, names []string) bool {
+	return name != "" && slices.ContainsFunc(names, func(n string) bool { return len(n) == len(name) && strings.EqualFold(n, name) })
 }
 
 // find returns the part with these numbers, or nil. Whatever is not a multipart
@@ -93,6 +98,7 @@ func (m *Message) filter(s span, keep func(field) bool) io.Reader {
 	return &chain{next: func() (io.Reader, error) {
 		for !ended {
 			f, ok := header.field()
+			m.longestField = max(m.longestField, int64(cap(f.raw)))
 			if ended = !ok || f.blank; ended {
 				header.release()
 			}

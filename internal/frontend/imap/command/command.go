@@ -16,7 +16,8 @@ import (
 const (
 	maxFlags      = 256
 	maxFetchItems = 100
-	maxPath       = 100 // part numbers in a section
+	maxFieldNames = 1000 // in a section
+	maxPath       = 100  // part numbers in a section
 	maxPatterns   = 100
 	maxSearchKeys = 5000
 	maxNesting    = 500 // some clients chain an OR for each message that they look for

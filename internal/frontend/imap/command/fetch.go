@@ -219,8 +219,12 @@ func (p *parser) fields(s *message.Section) string {
 		if strings.ContainsFunc(field, func(c rune) bool { return c < ' ' || c > '~' }) {
 			p.Fail("That is no name of a header field")
 		}
-		s.Fields, labels = append(s.Fields, field), append(labels, wire.AString(strings.ToUpper(field)))
+		field = strings.ToUpper(field)
+		s.Fields, labels = append(s.Fields, field), append(labels, wire.AString(field))
+		p.limit(len(labels), maxFieldNames, "header fields")
 	})
+	slices.Sort(s.Fields)
+	s.Fields = slices.Compact(s.Fields)
 	return " (" + strings.Join(labels, " ") + ")"
 }
 
