@@ -8,5 +8,6 @@
 - **Fix:** a session that has read mail flushes before QUIT changes anything, and changes nothing if that fails.
 - **Cost:** one more write.
 - **Test:** `TestAQuitChangesNoMailThatHasYetToLeaveTheServer` (`stories`).
-- **Left:** POP3 can't tell that a client has what the kernel has taken. A client that must be sure waits for the message before its QUIT.
-- **Attack:** read again; nothing was found.
+- **Again:** an independent test of the known limits cut a slow line after 6 KB of 300. The kernel had taken the rest, so the message was deleted. We had thought that a server can't tell.
+  It can: QUIT now waits for [a receipt](../receipts.md). The test is `TestAPipelinedQuitDeletesOnlyMailThatHasArrived`.
+- **Left:** behind a proxy, the receipt is the proxy's.

@@ -18,3 +18,9 @@ func readable(fd uintptr) bool {
 	ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
 	return ready > 0
 }
+
+// unacknowledged returns how many bytes have been written that the other end's machine may lack.
+func unacknowledged(fd uintptr) int {
+	n, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) // it fails only for a listener
+	return n
+}

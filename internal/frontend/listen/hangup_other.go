@@ -6,3 +6,5 @@ package listen
 func poll(uintptr) Presence { return Silent }
 
 func readable(uintptr) bool { return false }
+
+func unacknowledged(uintptr) int { return 0 }

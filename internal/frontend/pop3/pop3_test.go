@@ -285,3 +285,26 @@ func TestAHugeInboxIsListedForOneSessionAtATime(t *testing.T) {
 		return strings.HasPrefix(answer, "+OK")
 	})
 }
+
+// Bugs B1 and CL6.
+func TestAPipelinedQuitDeletesOnlyMailThatHasArrived(t *testing.T) {
+	t.Parallel()
+	a, _ := nodetest.Pair(t)
+	s, body := serve(t, a, nil), strings.Repeat("x", 600<<10)
+	s.deliver("\r\n" + body)
+	download := func() *client {
+		c := s.login()
+		must.Succeed(t, c.Conn.(*net.TCPConn).SetReadBuffer(64<<10))
+		c.do("RETR 1\r\nDELE 1\r\nQUIT", "+OK")
+		time.Sleep(time.Second) // the server's kernel takes it all meanwhile
+		return c
+	}
+	download().Close()
+	s.holds(1, 1)
+
+	c := download()
+	if c.do(""); !strings.Contains(c.rest(), body+"\r\n.\r\n") {
+		t.Error("a stray line has cut the message short")
+	}
+	s.holds(0, 0)
+}

@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/fairness"
+	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/mail/backend"
 )
@@ -87,7 +88,9 @@ func (s *session) serve(implicitTLS bool) {
 	for s.next() == nil {
 	}
 	if s.out.Flush() == nil {
-		s.stream.Close()
+		s.turn.Rest()
+		s.closeDrop()
+		listen.Close(s.ctx, s.raw, s.stream)
 	}
 }
 
@@ -121,6 +124,15 @@ func (s *session) readLine() (string, error) {
 		return "", errHangUp
 	}
 	return strings.TrimSuffix(string(line[:len(line)-1]), "\r"), nil
+}
+
+// awaitReceipt returns once the client's machine has all that has been written.
+func (s *session) awaitReceipt() error {
+	if err := s.out.Flush(); err != nil {
+		return err
+	}
+	s.turn.BeginIO()
+	return listen.AwaitReceipt(s.ctx, s.raw, writeTimeout)
 }
 
 // next reads one command and answers it. After an error the session is over.
