@@ -30,7 +30,7 @@ type strictValue struct {
 }
 
 // subjects are the placeholders of the flags that say whom or what a command is about. Any other is a setting, which a later flag may override.
-var subjects = []string{"NAME", "FOLDER", "KEY", "LETTERS", "SERVICES", "ID", "IP"}
+var subjects = []string{"NAME", "FOLDER", "KEY", "LETTERS", "ID", "IP"}
 
 // Decode is for kong.
 func (s *strictValue) Decode(ctx *kong.DecodeContext, target reflect.Value) error {

@@ -45,7 +45,6 @@ func TestNoPartOfACommandLineIsDropped(t *testing.T) {
 	refuses(t, "is empty", "backup", "--follow", "--encrypt-to", "age1first,", dir)
 	refuses(t, "is empty", "account", "list", "")
 	refuses(t, "only once", "acl", "remove", "ann", "--folder", "INBOX", "--user", "bob", "--user", "carol")
-	refuses(t, "only once", "account", "set", "ann", "--deny", "imap", "--deny", "pop3")
 }
 
 // Bug OP1.
