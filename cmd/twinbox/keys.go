@@ -17,6 +17,11 @@ func (f mailFlags) keyOf(name string) (string, error) {
 	return keys[0], nil
 }
 
+// withOwner is withServers for a command on one name, whose key that is. A server that knows the name as another's refuses.
+func (f mailFlags) withOwner(name, key string, work func(context.Context, finder) error) error {
+	return f.withServers(func(ctx context.Context, find finder) error { return work(transfer.ForOwner(ctx, name, key), find) })
+}
+
 // keysOf is keyOf for many names. Of a name that nobody has, it returns the last owner's key, or else the first
 // key, which the servers will refuse. It asks a server, as whoever has a token may not be able to read the accounts.
 func (f mailFlags) keysOf(names []string) (keys []string, err error) {

@@ -42,7 +42,7 @@ func (m mailFlags) eachPair(account string, work func(context.Context, transfer.
 	if err != nil {
 		return err
 	}
-	return m.withServers(func(ctx context.Context, find finder) (problems error) {
+	return m.withOwner(account, key, func(ctx context.Context, find finder) (problems error) {
 		for _, pair := range pairs {
 			server, err := eitherSide(ctx, find, key, pair)
 			if err == nil {

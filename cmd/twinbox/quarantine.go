@@ -29,12 +29,12 @@ func (f quarantineFlags) rule(ruling transfer.Ruling, into, outcome string) erro
 	if err != nil {
 		return err
 	}
-	return f.withServers(func(ctx context.Context, find finder) error {
-		servers, err := find(ctx, key, "")
+	return f.withOwner(f.Account, key, func(ctx context.Context, find finder) error {
+		server, err := eitherSide(ctx, find, key, "")
 		if err != nil {
 			return err
 		}
-		listed, err := servers[0].Quarantine(ctx, key, ruling, into)
+		listed, err := server.Quarantine(ctx, key, ruling, into)
 		if err != nil {
 			return err
 		}

@@ -109,6 +109,8 @@ func (m mailFlags) ownFirstIfApart(ctx context.Context) func(servers [2]transfer
 		linked, err := own.Linked(ctx)
 		if err == nil && !linked {
 			fmt.Fprintf(os.Stderr, "The sides are not linked, so this acts on side %v only.\n", own.config.Side())
+		} else if err != nil {
+			fmt.Fprintf(os.Stderr, "Side %v doesn't answer, so this may act on side %v only.\n", own.config.Side(), own.config.Side().Peer())
 		}
 		return linked, err
 	})

@@ -52,6 +52,7 @@ func (c Client) SyncAccounts(ctx context.Context, verb, name string) (peer, err 
 
 // ServeKeys serves Keys.
 func ServeKeys(m *Mux, keyOf func(name string) string) {
+	m.keyOf = keyOf
 	m.Handle("accounts/keys", func(_ context.Context, r Reader, w *Writer) error {
 		var names []string
 		if err := r.Read(&names, nil); err != nil {

@@ -19,13 +19,19 @@ const Prefix = "/transfer/1/"
 var errUnknownCall = errors.New("the server doesn't know")
 
 // Mux serves calls. It must be behind access.Need, or access.NeedServer.
-type Mux struct{ http.ServeMux }
+type Mux struct {
+	http.ServeMux
+	keyOf func(name string) string // nil in a fleet, where the directory gives all servers the same
+}
 
 // Handle serves a verb. serve must have read the request before it writes.
 func (m *Mux) Handle(verb string, serve func(context.Context, Reader, *Writer) error) {
 	m.HandleFunc("POST "+Prefix+verb, func(w http.ResponseWriter, r *http.Request) {
 		_ = write(w, func(answer *Writer) error { // the caller gets the error, or a stream without an end
-			err := serve(r.Context(), Reader{from: r.Body}, answer)
+			err := m.checkOwner(r.URL.Query())
+			if err == nil {
+				err = serve(r.Context(), Reader{from: r.Body}, answer)
+			}
 			if err != nil {
 				access.Note(r.Context(), "error", err)
 			}
@@ -70,6 +76,7 @@ func (c Client) exchange(ctx context.Context, verb string, body io.Reader, recei
 	if err != nil {
 		return err
 	}
+	request.URL.RawQuery, _ = ctx.Value(ownerKey{}).(string)
 	response, err := c.Via.RoundTrip(request)
 	if err != nil {
 		return err
