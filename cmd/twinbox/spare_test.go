@@ -364,7 +364,8 @@ func TestAnAdmittedSnapshotOfAForgottenOutageShowsNoDeletedMail(t *testing.T) {
 	must.Succeed(t, exec.Command("cp", "-a", d.A.Data, d.A.Witness, snapshot.Dir).Run())
 	kept := strings.Fields("1 2 3 4 5 6 7 8 new one two")
 	d.start(d.A)
-	d.imap(d.B, "SELECT Work", `STORE 1 +FLAGS (\Deleted)`, "EXPUNGE")
+	awaitCalm(t, d.Pair)
+	expect(t, d.B, "mail expunge first@x --folder Work --every-message --purge", 0, "1 message") // or the bin would prove it deleted
 	for _, subject := range kept[:8] {
 		outage(subject)
 		d.start(d.A)

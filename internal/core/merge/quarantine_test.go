@@ -2,6 +2,7 @@ package merge_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -66,6 +67,50 @@ func TestMailThatIsRecoveredFromDamagedMetadataIsShown(t *testing.T) {
 	log, _ := recovered.ChangesAfter(0, math.MaxInt)
 	r.a.Inherit(log)
 	r.shows(mailbox.Inbox, 1, 0)
+}
+
+// Bugs DR2 and AT1. Both runs of a snapshot make an APPEND at one position, and so under one identity.
+func TestOnlyARecordProvesThatASnapshotsMailHasBeenHere(t *testing.T) {
+	run := func(content byte) []merge.Change {
+		a := emptyAccount(7)
+		_, _, err := a.Add(mailbox.Inbox, merge.Mail{Content: mailbox.ContentID{content}, Size: 1}, mailbox.Quota{})
+		must.Succeed(t, err)
+		log, _ := a.LoggedMail(0, math.MaxInt)
+		return log
+	}
+	for name, take := range map[string]func(*merge.Account, []merge.Change){
+		"linked":   func(a *merge.Account, log []merge.Change) { a.MergeLate(a.KeepUnproven(log)) },
+		"replaced": func(a *merge.Account, log []merge.Change) { a.InheritInDoubt(log, true) },
+		"admitted": func(a *merge.Account, log []merge.Change) {
+			if a.Picks(log)[0] == 1 {
+				a.Adopt(log)
+			}
+		},
+	} {
+		for _, first := range []string{"live", "deleted", "pruned"} {
+			t.Run(name+", and the first run's is "+first, func(t *testing.T) {
+				host, message := emptyAccount(9), run(1)[0].Message
+				host.Self.Bin.Keeps = true
+				host.Merge(run(1))
+				if first != "live" {
+					host.Merge([]merge.Change{{Position: ledger.Position{Epoch: 7, Seq: 99}, Deletes: true, Message: new(message.Tombstone())}})
+				}
+				if first == "pruned" {
+					host.Ledger.Forget(host.Ledger.Message(message.ID))
+				}
+				for _, content := range []byte{1, 2, 2, 3} { // it may go back more than once, and an answer may be lost
+					take(host, run(content))
+				}
+				var kept []byte
+				for _, h := range host.Quarantined() {
+					kept = append(kept, h.Content[0])
+				}
+				if slices.Sort(kept); !slices.Equal(kept, []byte{2, 3}) {
+					t.Errorf("the quarantine has the mail of the runs %v", kept)
+				}
+			})
+		}
+	}
 }
 
 // Bug L70.

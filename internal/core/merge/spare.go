@@ -42,34 +42,50 @@ func (a *Account) onlyMail(changes []Change) []Change {
 
 // WouldAdopt reports whether a spare's message has never been here, for all that we know.
 func (a *Account) WouldAdopt(ch *Change) bool {
-	heard := ch.Seq != 0 && a.reflects(ch)
-	return ch.NeedsBody() && !heard && a.Ledger.Message(ch.Message.ID) == nil
+	return ch.NeedsBody() && !a.hasHeardLine(ch) && a.Ledger.Message(ch.Message.ID) == nil
+}
+
+// hasHeardLine is reflects, for a change that may have no position.
+func (a *Account) hasHeardLine(ch *Change) bool { return ch.Seq != 0 && a.reflects(ch) }
+
+// Picks returns a 1 for each of a spare's messages that Adopt would keep, if only in quarantine.
+func (a *Account) Picks(mail []Change) []byte {
+	picks, unproven := make([]byte, len(mail)), a.unproven(mail)
+	for i, ch := range mail {
+		if a.WouldAdopt(&ch) || ch.NeedsBody() && unproven[instanceOf(ch.Message)] {
+			picks[i] = 1
+		}
+	}
+	return picks
 }
 
 // Adopt takes those messages as our own. They are pinned, as a hand-over that breaks off begins again.
 func (a *Account) Adopt(mail []Change) {
 	before := a.Ledger.Seq
-	for _, ch := range a.quarantine(mail) {
-		if !a.WouldAdopt(&ch) {
-			continue
-		}
-		if f := ch.Folder; f != nil && a.Ledger.Folder(f.ID).Fact.Name == "" {
-			a.Ledger.Clock = max(a.Ledger.Clock, f.Renamed, f.Changed)
-			a.recordFolder(*f, ours)
-		}
-		fact := *ch.Message
-		fact.Flags, fact.Pinned = withoutDeleted(fact.Flags), true
-		a.passStampsOf(&fact)
-		m := a.recordMessage(fact, true, ours)
-		if !a.holds(m.Content) {
-			a.Ledger.Lack(m)
-		}
-		if m.Delivered {
-			a.Ledger.NoteDelivery(m, ch.Elapsed, a.Self.Age)
+	for _, ch := range a.quarantine(a.KeepUnproven(mail)) {
+		if a.WouldAdopt(&ch) {
+			a.adoptMessage(&ch)
 		}
 	}
 	if a.Ledger.Seq > before {
 		a.noteLateMail()
+	}
+}
+
+func (a *Account) adoptMessage(ch *Change) {
+	if f := ch.Folder; f != nil && a.Ledger.Folder(f.ID).Fact.Name == "" {
+		a.Ledger.Clock = max(a.Ledger.Clock, f.Renamed, f.Changed)
+		a.recordFolder(*f, ours)
+	}
+	fact := *ch.Message
+	fact.Flags, fact.Pinned = withoutDeleted(fact.Flags), true
+	a.passStampsOf(&fact)
+	m := a.recordMessage(fact, true, ours)
+	if !a.holds(m.Content) {
+		a.Ledger.Lack(m)
+	}
+	if m.Delivered {
+		a.Ledger.NoteDelivery(m, ch.Elapsed, a.Self.Age)
 	}
 }
 

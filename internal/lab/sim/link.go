@@ -30,7 +30,6 @@ type end struct {
 
 	hello    protocol.Hello // ours
 	knew     judge.Tick     // what our disk had heard by then; another may be in its place when the hello arrives
-	told     uint64         // the furthest position that our process had sent by then
 	standing protocol.Standing
 	copyOnly bool
 	callAt   time.Duration
@@ -121,9 +120,8 @@ func (w *world) dial() {
 	}
 	for _, s := range w.servers {
 		e := s.link
-		e.hello = s.disk.Hello(uint32(s.timeOfDay().Unix()))
+		e.hello = s.disk.Introduced(s.told).Hello(uint32(s.timeOfDay().Unix()))
 		*e.hello.Position() = *s.synced.Position()
-		e.told = s.told
 		e.send(frame{hello: &e.hello, seq: e.hello.Position().Seq})
 		e.id = s.Connect(s.moment(), func(g *protocol.Signal) { e.send(frame{signal: g, seq: s.synced.Position().Seq}) })
 	}
@@ -326,7 +324,7 @@ func (s *server) meet(theirs protocol.Hello) {
 		s.turnedAway(err)
 		return
 	}
-	if met.Birth == e.hello.Birth && e.hello.HasRunTwice(&theirs.Disk, e.told) {
+	if met.Birth == e.hello.Birth && e.hello.HasRunTwice(&theirs.Disk) {
 		if !s.doubted {
 			s.w.fail(Records, "%v takes itself for a snapshot with its memory", s.side)
 		}

@@ -14,31 +14,38 @@ func runRelapse(seed uint64, trace io.Writer, stats Stats) error {
 	w := newWorld(seed, trace, mailbox.Side(seed%2))
 	defer w.close()
 	stats["snapshots_with_memory"]++
-	return w.guard(func() { newStorm(w).relapse() })
+	return w.guard(func() {
+		newStorm(w).relapse()
+		w.converge()
+	})
 }
 
-// relapse takes mail at every stage. Each message that was acknowledged must end on both sides, in its folder or in quarantine.
+// relapse takes mail at every stage. Only what a second run takes may end in quarantine, and not in its folder.
 func (st *storm) relapse() {
 	st.folders = []string{mailbox.Inbox}
 	s, acc := st.server(), st.account()
-	want := map[mailbox.ContentID]bool{}
-	deliver := func(to *server, letters int) {
+	deliver := func(to *server, letters int) (sent []letter) {
 		for range letters {
 			l := st.newLetter(acc, 1000, mailbox.Inbox)
-			st.do(func(t *task) {
-				if t.deliver(to, acc, l) == nil {
-					want[l.mail.Content] = true
-				}
-			})
+			st.do(func(t *task) { _ = t.deliver(to, acc, l) })
+			sent = append(sent, l)
 		}
+		return sent
 	}
 	st.heal()
 	deliver(s, 2)
 	st.heal()
+	if st.chance(0.5) { // the snapshot has mail that has yet to cross
+		s.sever()
+		deliver(s, 1)
+		st.do(func(t *task) { _ = t.change(s, acc, appendTo(mailbox.Inbox, st.newLetter(acc, 1000, "").mail)) })
+	}
 	s.backUp()
 	snapshot, told := s.backups[0], s.told
+	st.heal()
+	st.emptyInbox(s.peer(), acc)
 
-	st.waive(judge.Mail) // the judge knows of no quarantine, so the end of this act takes its place
+	var doubtful []letter
 	for range 1 + st.rand.IntN(2) {
 		deliver(s, 1+st.rand.IntN(12))
 		st.heal()
@@ -47,34 +54,60 @@ func (st *storm) relapse() {
 		s.start()
 		s.disk, s.told = snapshot.synced.Clone(), told // as if it had never stopped
 		s.sync()
-		deliver(s, st.rand.IntN(4))
+		doubtful = append(doubtful, deliver(s, st.rand.IntN(4))...)
 		for range pick(st.world, []int{0, 500}) { // enough to outrun the first run
 			s.sync()
 		}
+		if st.chance(0.3) {
+			s.crash()
+			s.start()
+		}
+		if st.chance(0.3) { // so that it has to be admitted
+			s.disk.NoteUse()
+		}
 		st.blocked = [2]bool{}
-		deliver(s, st.rand.IntN(8))
+		doubtful = append(doubtful, deliver(s, st.rand.IntN(8))...)
 		st.heal()
 		deliver(s, 2)
 		deliver(s.peer(), 1)
 		st.heal()
 	}
+	st.checkQuarantine(acc, doubtful)
+}
 
-	s.peer().step(acc, func(a *protocol.Account) {
-		for _, h := range a.Rules.Quarantined() {
-			if !s.bodies[h.Content] || !s.peer().bodies[h.Content] {
-				st.fail(NotSafe, "%s in quarantine", judge.Short(h.ID))
-			}
-			delete(want, h.Content)
+func (st *storm) emptyInbox(s *server, acc *account) {
+	st.do(func(t *task) {
+		se, err := t.selectFolder(s, acc, mailbox.Inbox, nil)
+		for i := 0; err == nil && i < len(se.Entries); i++ {
+			err = t.change(s, acc, se.store([]mailbox.UID{se.Entries[i].UID}, mailbox.AddFlags, mailbox.Deleted))
+		}
+		if err == nil {
+			_ = t.change(s, acc, se.expunge(nil))
 		}
 	})
+}
+
+// checkQuarantine tells the judge which letters both sides keep there. It fails if they keep any but the doubtful ones.
+func (st *storm) checkQuarantine(acc *account, doubtful []letter) {
+	copies := map[mailbox.ContentID]int{}
 	for _, s := range st.servers {
-		views := st.viewsOn(s)
-		for content := range want {
-			if !slices.ContainsFunc(views, func(v *judge.View) bool {
-				return slices.ContainsFunc(v.Entries, func(e mailbox.Entry) bool { return e.Content == content })
-			}) {
-				st.fail(judge.Lost, "after a snapshot with its memory, %v has a message neither in a folder nor in quarantine", s.side)
+		s.step(acc, func(a *protocol.Account) {
+			for _, h := range a.Rules.Quarantined() {
+				if !slices.ContainsFunc(doubtful, func(l letter) bool { return l.mail.Content == h.Content }) {
+					st.fail(judge.Undeleted, "%v has %s in quarantine", s.side, judge.Short(h.ID))
+				}
+				if s.bodies[h.Content] {
+					copies[h.Content]++
+				}
 			}
+		})
+	}
+	for _, l := range doubtful {
+		switch n := copies[l.mail.Content]; {
+		case n > len(st.servers), n > 0 && st.servers[0].kvs[acc.index].Linked(l.id):
+			st.fail(judge.Doubled, "%s in quarantine", judge.Short(l.id))
+		case n == len(st.servers):
+			acc.judge.Quarantined(l.id)
 		}
 	}
 }

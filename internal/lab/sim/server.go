@@ -196,6 +196,7 @@ func (s *server) whenDurable(f func()) {
 
 func (s *server) sync() {
 	s.disk.Position().Seq++
+	s.disk.NoteTold(s.told)
 	s.synced = s.disk.Clone()
 	for _, kv := range s.kvs {
 		kv.Sync()

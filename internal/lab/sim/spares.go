@@ -35,29 +35,19 @@ func (s *server) admit() {
 	}
 	s.disk.StandBy()
 	for _, acc := range s.w.accounts {
-		var mail, tree []merge.Change
+		var logged, stored, tree []merge.Change
 		s.step(acc, func(a *protocol.Account) {
 			if !all || doubtful {
-				mail, _ = a.Rules.LoggedMail(a.Ledger.Stored, math.MaxInt)
+				logged, _ = a.Rules.LoggedMail(a.Ledger.Stored, math.MaxInt)
 			}
 			if all {
-				stored, _, _ := a.Rules.MailFrom(mailbox.ID{}, math.MaxInt, doubtful)
-				mail = append(mail, stored...)
+				stored, _, _ = a.Rules.MailFrom(mailbox.ID{}, math.MaxInt, doubtful)
 			}
 		})
-		for _, ch := range mail {
-			if s.bodies[ch.Message.Content] {
-				host.bodies[ch.Message.Content] = true
-			}
-		}
 		host.step(acc, func(a *protocol.Account) {
 			a.Want(false)
-			for _, ch := range mail {
-				if a.Rules.WouldAdopt(&ch) {
-					acc.adopted[ch.Message.ID] = true
-				}
-			}
-			a.Rules.Adopt(mail)
+			host.adopt(acc, a, logged)
+			host.adopt(acc, a, stored)
 			tree = a.Rules.TreeFacts()
 		})
 		s.step(acc, func(a *protocol.Account) { a.Rules.Disown(tree) })
@@ -66,6 +56,25 @@ func (s *server) admit() {
 	host.sync()
 	s.disk.Yield(&host.disk, s.w.rand.Uint64()|1, protocol.Admitted)
 	s.doubted = false
+}
+
+// adopt takes what it picks of the mail that its peer offers, with the bodies.
+func (s *server) adopt(acc *account, a *protocol.Account, offered []merge.Change) {
+	var picked []merge.Change
+	for i, pick := range a.Rules.Picks(offered) {
+		if pick == 0 {
+			continue
+		}
+		ch := offered[i]
+		picked = append(picked, ch)
+		if s.peer().bodies[ch.Message.Content] {
+			s.bodies[ch.Message.Content] = true
+		}
+		if a.Rules.WouldAdopt(&ch) {
+			acc.adopted[ch.Message.ID] = true
+		}
+	}
+	a.Rules.Adopt(picked)
 }
 
 // drill starts a copy of a side in its place, once all the mail has been deleted there, and the folders changed. The pair must keep both.

@@ -10,6 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
@@ -18,7 +19,7 @@ import (
 // How a side takes what a replaced machine hands over. That machine runs replaced.go.
 
 // takeFromReplaced is the host's end.
-func (r *Replica) takeFromReplaced(v *peer.Visit, b bequest, told *dismissal, began *state) (taken bool, err error) {
+func (r *Replica) takeFromReplaced(v *peer.Visit, b bequest, visitor *protocol.Disk, told *dismissal, began *state) (taken bool, err error) {
 	switch {
 	case b.former != nil:
 		return true, r.keepCopy(b.former)
@@ -30,7 +31,7 @@ func (r *Replica) takeFromReplaced(v *peer.Visit, b bequest, told *dismissal, be
 	case b.taken != nil:
 		r.nudge(b.account, func(a *account) { taken = a.rules.Health() == merge.Sound && a.ledger.HasAllThrough(*b.taken) })
 	case len(b.offer) == 0:
-		return r.inherit(v, b, func(a *merge.Account, log []merge.Change) { a.KeepingDeleted(log, (*merge.Account).Inherit) })
+		return r.inherit(v, b, func(a *merge.Account, log []merge.Change) { a.InheritInDoubt(log, visitor.IsCopyTo(&told.host)) })
 	case r.isSound(b.account):
 		return true, r.takeOffer(v, b.offer)
 	}

@@ -46,7 +46,7 @@ func (r *Replica) OutOfService() bool { return !r.state.Load().service.Active() 
 
 // introduction returns the disk's record as the other side is to see it.
 func (r *Replica) introduction() protocol.Disk {
-	d := r.store.Disk()
+	d := r.store.Introduced()
 	d.Commanded = r.opts.Accounts != nil && r.opts.Accounts.Unshared()
 	d.OnceLinked = d.Commanded && r.opts.Accounts.Compared()
 	return d
@@ -286,11 +286,7 @@ func (r *Replica) takeFromSpare(v *peer.Visit, b bequest, admitted admission, be
 	answer := make([]byte, len(b.listed))
 	r.nudge(b.account, func(a *account) {
 		sound = a.rules.Health() == merge.Sound
-		for i := range b.listed {
-			if a.rules.WouldAdopt(&b.listed[i]) {
-				answer[i] = 1
-			}
-		}
+		answer = a.rules.Picks(b.listed)
 		if b.wantsTree {
 			answer = codec.Append(nil, &bequest{changes: a.rules.TreeFacts()})
 		}

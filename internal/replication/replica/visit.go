@@ -129,7 +129,7 @@ func (r *Replica) host(v *peer.Visit) {
 		if visitor.Service != protocol.Replaced {
 			r.log.Warn("a machine that has been replaced is running again: told it so, and taking over the mail that only it has")
 		}
-		r.takeBequests(v, func(b bequest) (bool, error) { return r.takeFromReplaced(v, b, &told, began) })
+		r.takeBequests(v, func(b bequest) (bool, error) { return r.takeFromReplaced(v, b, &visitor, &told, began) })
 	case told.admission != notAdmitted:
 		r.takeBequests(v, func(b bequest) (bool, error) {
 			r.turnAway(&visitor, v.Remote()) // it is still there, however long this takes

@@ -220,6 +220,7 @@ func (s *Store) readDisk() (*protocol.Disk, progress, error) {
 	}
 	_, err := s.read([]byte{progressKey}, &p)
 	d.Position().Seq, d.PeerSeq, d.PeerHeard, d.PeerSynced = p.seq, p.peerSeq, p.peerHeard, p.peerSynced
+	d.Untold = p.untold
 	return &d, p, err
 }
 

@@ -123,6 +123,7 @@ type message struct {
 	preferred   []placement // the deletions of another copy by a side that went on showing this one
 	withdrawn   Tick
 	bodyLost    bool
+	quarantined bool
 	folder      register[mailbox.FolderID]
 	flags       map[string]*register[bool]
 
@@ -226,7 +227,7 @@ func (j *Account) checkFresh(v *View) {
 		return
 	}
 	for _, m := range j.order {
-		if !seen[m.id] && !m.mayHide(v.Visit) && !slices.Contains(v.Bodiless, m.id) && len(m.deletions)+len(m.folder.writes) == 0 && slices.ContainsFunc(m.acked, known) &&
+		if !seen[m.id] && !m.quarantined && !m.mayHide(v.Visit) && !slices.Contains(v.Bodiless, m.id) && len(m.deletions)+len(m.folder.writes) == 0 && slices.ContainsFunc(m.acked, known) &&
 			slices.Max(m.folder.initial) == mailbox.InboxID {
 			j.fail(Mail|Numbers|Changes, Lost, "%v does not show %s", v.Side, Short(m.id))
 		}
@@ -258,7 +259,7 @@ func (j *Account) Converged(a, b Copy) {
 		}
 	}
 	for _, m := range j.order {
-		if !found[m.id] && !m.mayBeDeleted() && !j.rightlyDropped(m, found) && (m.taken && m.held || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 })) {
+		if !found[m.id] && !m.quarantined && !m.mayBeDeleted() && !j.rightlyDropped(m, found) && (m.taken && m.held || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 })) {
 			j.fail(Mail, Lost, "%s is in no folder", Short(m.id))
 		}
 		j.checkRescued(m, found)
