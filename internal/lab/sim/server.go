@@ -158,8 +158,10 @@ func (s *server) timeOfDay() time.Time { return time.Unix(dayOne, 0).Add(s.w.now
 func (s *server) age() ledger.Age { return s.ageWas + ledger.Age((s.w.now-s.started)/time.Second) }
 
 func (s *server) self() merge.Self {
-	return merge.Self{Side: s.side, Epoch: s.disk.LogEpoch(), Base: s.disk.Base, Now: s.timeOfDay(), Age: s.age(), RetryWindow: s.w.window(), Births: s.disk.Births,
-		Bin: merge.BinRules{Keeps: true}, Holds: func(id mailbox.ContentID) bool { return s.bodies[id] }}
+	self := s.disk.Self()
+	self.Now, self.Age, self.RetryWindow = s.timeOfDay(), s.age(), s.w.window()
+	self.Bin, self.Holds = merge.BinRules{Keeps: true}, func(id mailbox.ContentID) bool { return s.bodies[id] }
+	return self
 }
 
 // work does what is due.
