@@ -22,7 +22,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no link to its peer. `twinbox status` says why."
       - alert: TwinboxMailOnOneDisk
-        expr: twinbox_backlog_messages > 0 and twinbox_backlog_oldest_seconds > 60
+        expr: (twinbox_backlog_messages > 0 and twinbox_backlog_oldest_seconds > 60) or (twinbox_bodies_awaited > 0 and twinbox_damaged_for_seconds > 60)
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} messages are only on {{ $labels.instance }}, some for over a minute."

@@ -21,7 +21,7 @@ const replaced = "this machine was replaced as side %s, so it answers no IMAP an
 
 // Judge says what two sides' words amount to.
 func Judge(name string, sides [2]Side) Pair {
-	p := Pair{Name: name, State: state(sides), Sides: sides, Problems: []Problem{}}
+	p := Pair{Name: name, State: state(sides), Sides: agreeOnSafety(sides), Problems: []Problem{}}
 	switch p.State {
 	case Down:
 		p.note(Critical, "neither side answers: %s", cmp.Or(sides[0].Error, sides[1].Error))
@@ -40,6 +40,10 @@ func Judge(name string, sides [2]Side) Pair {
 		p.note(Warning, "an old or empty disk is being rebuilt from its peer: %v", p.CatchUp)
 	case CatchingUp:
 		p.CatchUp = catchUp(sides)
+		if a, b := sides[0], sides[1]; a.Current && b.Current && a.CatchUp == nil && b.CatchUp == nil {
+			p.note(Warning, "some mail may not be on both disks yet")
+			break
+		}
 		p.note(Warning, "catching up: %v; %s", p.CatchUp,
 			either(sides[0].Current || sides[1].Current, "every mailbox is current, and only bodies are left", "not every mailbox is current yet"))
 	}
@@ -171,6 +175,9 @@ func (p *Pair) judgeSide(s Side) {
 	case s.LostBodies > 0:
 		p.note(Critical, "side %s has %s that the peer could not replace, in %s: see `twinbox loss`, and restore them from a backup or acknowledge the loss",
 			s.Side, amount.Count(s.LostBodies, "damaged message"), whose)
+	case s.DamagedBodies > 0 && s.DamagedFor > exposedAfter:
+		p.note(Critical, "side %s is still fetching %s from its peer after %v, in %s: keep the peer's disk, which has the only copy",
+			s.Side, amount.Count(s.DamagedBodies, "damaged message"), s.DamagedFor, whose)
 	case s.DamagedBodies > 0:
 		p.note(Warning, "side %s is fetching %s from its peer, in %s: check its disk", s.Side, amount.Count(s.DamagedBodies, "damaged message"), whose)
 	case s.Checking:

@@ -61,6 +61,8 @@ type Side struct {
 
 	// Awaited is the messages that are listed here, but whose bodies are on the peer's disk only.
 	Awaited int64 `json:"bodies_awaited"`
+	// DamagedFor is how long it has been fetching damaged ones, which are among those.
+	DamagedFor Seconds `json:"damaged_for_seconds"`
 	// Unfilled is the accounts that it can't serve without its peer, as their rebuild has yet to bring all their bodies.
 	Unfilled int64 `json:"accounts_unfilled"`
 	// Ahead is the accounts in which clients have seen numbers that the peer is not known to have stored.

@@ -70,7 +70,7 @@ func (p Pair) Print(out io.Writer) {
 	})
 	rowBySide("on this disk only", func(side mailbox.Side) string {
 		b := p.Sides[side].Backlog
-		return tally(b.Messages, "message", p.Counts(side)) +
+		return tally(b.Messages+p.Sides[side.Peer()].DamagedBodies, "message", p.Counts(side)) +
 			either(b.Messages == 0, "", ", "+amount.Size(b.Bytes)+either(b.Oldest < 1, "", ", for up to "+b.Oldest.String()))
 	})
 	rowBySide("on the peer's disk only", func(side mailbox.Side) string { // a side awaits only the mail that it has heard of
@@ -86,7 +86,12 @@ func (p Pair) Print(out io.Writer) {
 	if p.Sides[0].OffsiteBehind != nil || p.Sides[1].OffsiteBehind != nil {
 		row("off-site copy", Side.offsite)
 	}
-	row("a new disk here", func(s Side) string { return either(s.WitnessClear, "keeps every UID", "may change recent UIDs") })
+	rowBySide("a new disk here", func(side mailbox.Side) string {
+		if p.Sides[side.Peer()].DamagedBodies > 0 {
+			return "would lose mail"
+		}
+		return either(p.Sides[side].WitnessClear, "keeps every UID", "may change recent UIDs")
+	})
 	row("key", func(s Side) string { return strings.Join(s.Keys, ", replacing ") })
 	row("release", func(s Side) string { return fmt.Sprint(s.Version, ", up ", max(1, s.Uptime)) })
 }

@@ -80,6 +80,8 @@ func isLive(m *ledger.Message) bool { return m != nil && !m.Gone }
 type heldCopies struct {
 	whole  atomic.Pointer[link] // the last on which the peer has copied all that we had
 	copies sync.Map             // account -> heldCopy, of the peer's bins
+
+	uncopied uncopied
 }
 
 type heldCopy struct {
@@ -107,6 +109,9 @@ func (b *Bins) heldIsSafe(l *link) bool {
 	return b.held.whole.Load() == l || b.r.store.BinTotals()[ledger.BinHeld].Messages == 0
 }
 
+// heldCopyRest gathers deletions, as each copy costs the peer a sync.
+const heldCopyRest = 100 * time.Millisecond
+
 // keepHeldCopied reads the list of held accounts only on a new link, or when one of their bins has changed.
 func (b *Bins) keepHeldCopied() {
 	r := b.r
@@ -114,18 +119,21 @@ func (b *Bins) keepHeldCopied() {
 	var copied map[string]ledger.Tally
 	var total ledger.Tally
 	var told string
-	for s := r.state.Load(); r.pause(r.ctx, s.replaced, nil, time.Second) == nil; {
+	var grew <-chan struct{}
+	for s := r.state.Load(); r.sleep(heldCopyRest) && r.pause(r.ctx, s.replaced, grew, time.Second) == nil; {
+		grew = b.held.uncopied.grew.listen()
 		s = r.state.Load()
 		if s.link != on {
 			on, copied = s.link, map[string]ledger.Tally{}
 		}
-		now := r.store.BinTotals()[ledger.BinHeld]
-		if on == nil || !s.safe || now == total && b.held.whole.Load() == on {
+		grown, now := b.held.uncopied.offer(), r.store.BinTotals()[ledger.BinHeld]
+		if on == nil || !s.safe || grown.Messages == 0 && now == total && b.held.whole.Load() == on {
 			continue
 		}
-		err := b.offerHeld(on.ctx, copied)
+		err := b.offerHeld(on.ctx, grown.newHolds, copied)
 		if err == nil {
 			total = now
+			b.held.uncopied.copied()
 			b.held.whole.Store(on)
 		} else if on.Err() == nil && r.ctx.Err() == nil && err.Error() != told {
 			told = err.Error()
@@ -135,7 +143,14 @@ func (b *Bins) keepHeldCopied() {
 }
 
 // offerHeld has the peer copy each held bin that has changed since it last did.
-func (b *Bins) offerHeld(ctx context.Context, copied map[string]ledger.Tally) error {
+func (b *Bins) offerHeld(ctx context.Context, newHolds []string, copied map[string]ledger.Tally) error {
+	for _, account := range newHolds {
+		delete(copied, account)
+		// The hold crosses first, or what the peer copies could expire there.
+		if err := b.r.Survey(ctx, account, func(Reader) {}); err != nil {
+			return err
+		}
+	}
 	bins, err := b.r.store.Bins(ledger.BinHeld, math.MaxInt64)
 	for _, bin := range bins {
 		if bin.Tally == copied[bin.Account] {

@@ -30,6 +30,7 @@ func subscriptions() []subscription {
 		on(protocol.EventStepped, func(a *account) { a.r.noteVacated(a.name, a.ledger) }),
 		{protocol.EventRepaired, (*account).reportRepairs},
 		on(protocol.EventStepped, func(a *account) { a.r.tellWeight(a.name, a.ledger) }),
+		on(protocol.EventStepped, (*account).noteHeld),
 		on(protocol.EventStepped, (*account).wakeWaiters),
 		on(protocol.EventStepped, (*account).noteHeadroom),
 		on(protocol.EventStepped, (*account).noteFlood),

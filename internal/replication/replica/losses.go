@@ -27,7 +27,8 @@ type LossSummary struct {
 	Damaged, Lost int64
 	Accounts      []string // whose mail they are, sorted; the caller must not change it
 
-	version int64 // of the list that was counted
+	version      int64     // of the list that was counted
+	damagedSince time.Time // when Damaged was last 0, or the server started
 }
 
 type losses struct {
@@ -191,6 +192,9 @@ func (r *Replica) review(ctx context.Context) (LossSummary, error) {
 		if err := r.store.Sync(); err != nil {
 			return sum, err
 		}
+	}
+	if sum.Damaged > 0 {
+		sum.damagedSince = cmp.Or(r.losses.summary.Load().damagedSince, time.Now())
 	}
 	sum.Accounts = slices.Sorted(maps.Keys(accounts))
 	r.losses.summary.Store(&sum)

@@ -34,6 +34,9 @@ type Status struct {
 	CurrentHere bool
 	// CaughtUp says that those accounts' bodies are on both disks too.
 	CaughtUp bool
+	// Safe says that no other mail is on one disk either, but for the newest.
+	Safe     bool
+	Exposure Exposure
 	Clocks   Clocks // of the last link that got so far
 	// Rebuilding says that one side's disk was old or empty, and isn't refilled yet.
 	Rebuilding bool
@@ -96,6 +99,7 @@ func (r *Replica) Status() Status {
 	}
 	status.Quarantines, status.Unserved = r.quarantines.list(), r.unserved(s)
 	status.Checking = status.Bodies.Unchecked || status.Bodies.LossVersion > status.Losses.version
+	r.judgeSafety(&status)
 	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {
 		if planned := s.link.backfill.bytes.Load(); planned > 0 {
 			status.Uncrossed = min(status.Uncrossed, max(0, planned-s.link.carrier.Sent()))

@@ -53,6 +53,7 @@ type account struct {
 	trackers  int
 	lastBatch uint64 // the number of the last that had begun when its last step ended
 	supply    supply
+	lastBin   ledger.Bin // as of its last step
 
 	// Of the step that is running.
 	batch     *batch                          // the one that it is part of, or nil
@@ -174,6 +175,7 @@ func (a *account) load(s *state) {
 	if a.rounds == nil {
 		a.rounds = protocol.Open(a.name, a.kv, a.r.base(s, a.name), a.r.side)
 		a.rules, a.ledger = &a.rounds.Rules, a.rounds.Ledger
+		a.lastBin = a.ledger.Bin
 	}
 }
 

@@ -82,7 +82,9 @@ func (r *Replica) HandOver() {
 	for deadline := time.Now().Add(r.opts.Lease / 4); (r.accounts.busy.Load() > 0 || !r.counted()) && r.store.Err() == nil && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
-	if counted, left := r.counted(), r.store.Queue(); !counted || left.Messages+left.Changes > 0 {
+	counted, left, held := r.counted(), r.store.Queue(), r.Status().Exposure.Held
+	left.Messages, left.Bytes = left.Messages+held.Messages, left.Bytes+held.Bytes
+	if !counted || left.Messages+left.Changes > 0 {
 		r.log.Warn("stopping with mail or changes that may be on this disk only: keep the disk until this side has run again, and caught up",
 			"messages", left.Messages, "bytes", left.Bytes, "changes", left.Changes)
 	}
@@ -92,7 +94,7 @@ func (r *Replica) handOverMail(s *state) {
 	l := s.carrying()
 	ctx, cancel := context.WithTimeout(l.ctx, handOverPatience)
 	defer cancel()
-	since, crossing := s.since.Sub(r.started), func() bool { return s.safe && r.store.Queue().Messages > 0 }
+	since, crossing := s.since.Sub(r.started), func() bool { return s.safe && r.store.Queue().Messages+r.Status().Exposure.Held.Messages > 0 }
 	if s.copyOnly != nil { // that may have lasted for hours, and what it copies stays in the queue
 		since, crossing = r.now(), func() bool { return r.accounts.busy.Load() > 0 }
 	}

@@ -1,0 +1,26 @@
+package status
+
+import (
+	"time"
+
+	"twinbox.dev/twinbox/internal/replication/replica"
+)
+
+// count adds the mail that is in no backlog to the counts of what is on one disk.
+func (s *Side) count(e replica.Exposure) {
+	if b := &s.Backlog; e.Held.Messages > 0 {
+		b.Messages, b.Bytes = b.Messages+e.Held.Messages, b.Bytes+e.Held.Bytes
+		b.Oldest = max(b.Oldest, seconds(time.Since(e.HeldSince)))
+	}
+	if s.Linked && e.Damaged > 0 { // without a link they count as lost
+		s.Awaited, s.DamagedFor = s.Awaited+e.Damaged, seconds(time.Since(e.DamagedSince))
+	}
+}
+
+// agreeOnSafety is for two sides that have both answered. Only one of them may know that some mail is on one disk.
+func agreeOnSafety(sides [2]Side) [2]Side {
+	if a, b := &sides[0], &sides[1]; a.Linked && b.Linked && a.CaughtUp != b.CaughtUp {
+		a.CaughtUp, a.SafeAfter, b.CaughtUp, b.SafeAfter = false, 0, false, 0
+	}
+	return sides
+}

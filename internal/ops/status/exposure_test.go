@@ -1,0 +1,63 @@
+package status
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/lab/rig"
+)
+
+func judged(r *rig.Rig) Pair {
+	return Judge("", [2]Side{NewMonitor(r.Sides[rig.A].Node, "").Side(false), NewMonitor(r.Sides[rig.B].Node, "").Side(false)})
+}
+
+func calledSafe(r *rig.Rig) bool {
+	p := judged(r)
+	return p.Sides[0].CaughtUp || p.Sides[1].CaughtUp
+}
+
+// Bug ST4.
+func TestThePairIsNotSafeUntilMailUnderANewHoldIsOnBothDisks(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		const count = 20
+		r.Pair()
+		r.Part()
+		r.SendAndDelete(rig.A, "u0", "evidence", count, 100<<10)
+		r.Rejoin()
+		r.Settle()
+		r.WantBinned("before the hold", "u0", count, 0)
+		r.Wire.Limit(100 << 10)
+		r.SetHold("u0", true)
+		if p := judged(r); p.Health == OK || p.Sides[rig.A].Backlog.Messages != count {
+			r.T.Errorf("status says %q, and counts %+v", p.Headline(), p.Sides[rig.A].Backlog)
+		}
+		r.Await("the pair to be called safe", func() bool { return calledSafe(r) })
+		if n := len(r.BinOf(rig.B, "u0")); n != count {
+			r.T.Errorf("the pair is called safe, and side b has %d of %d held messages", n, count)
+		}
+	})
+}
+
+// Bug ST2.
+func TestDamagedMailCountsAsOnOneDiskUntilItIsFetched(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		for i := range 90 {
+			r.Must(r.Send(rig.A, "u0", fmt.Sprint("m", i), 100<<10))
+		}
+		r.Settle()
+		r.Stop(rig.B)
+		r.HarmSegments(rig.B, func(disk vfs.FS, path string) error { return disk.Remove(path) })
+		r.Wire.Limit(80 << 10)
+		r.Start(rig.B)
+		time.Sleep(70 * time.Second)
+		if p := judged(r); calledSafe(r) || p.Health != Critical || p.Sides[rig.B].Awaited == 0 {
+			r.T.Errorf("side b lacks %d messages and awaits %d, and status says %q", p.Sides[rig.B].DamagedBodies, p.Sides[rig.B].Awaited, p.Headline())
+		}
+		r.Wire.Limit(0)
+		r.Await("the pair to be called safe", func() bool { return calledSafe(r) })
+	})
+}
