@@ -161,6 +161,9 @@ func (c restoreAccountCommand) Run() (err error) {
 			if len(m.Deleted) > 0 {
 				fmt.Printf("%s: %s\n", m.Folder, amount.Count(len(m.Deleted), "message"))
 			}
+			if len(m.Deleted) > 0 && c.Into == "" && m.To != m.Folder {
+				fmt.Printf("note: a shared folder has taken that name, so they go to %s\n", m.To)
+			}
 			if len(m.Deleted) > 0 && len(m.Shared) > 0 {
 				fmt.Printf("note: %s was shared with %s; a restore changes no rights: see `twinbox acl`\n", m.Folder, strings.Join(m.Shared, ", "))
 			}
@@ -183,7 +186,7 @@ func (c restoreAccountCommand) restore(ctx context.Context, then *backup.Account
 	if err := then.Supply(ctx, server, m.Lost); err != nil {
 		return err
 	}
-	return then.Return(ctx, server, cmp.Or(c.Into, m.Folder), m.Deleted)
+	return then.Return(ctx, server, cmp.Or(c.Into, m.To), m.Deleted)
 }
 
 func (c restoreAccountCommand) restoreScripts(ctx context.Context, then *backup.Account, server transfer.Client, key, verb string) error {

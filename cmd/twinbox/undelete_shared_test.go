@@ -19,3 +19,18 @@ func TestUndeletePutsNoPrivateMailInASharedFolderThatHasTakenItsName(t *testing.
 	}
 	expectFolders(t, p, ann, map[string]uint32{"Staff": 1, `"Staff (recovered)"`: 1})
 }
+
+// Bug OP5. A folder that is made again has its parent's rights.
+func TestARestorePutsNoPrivateMailInASharedFolderThatHasTakenItsName(t *testing.T) {
+	t.Parallel()
+	p, ann := startWithMail(t, "", "salaries", "minutes")
+	imapSession(t, p.A, ann, "CREATE Team", "CREATE Team/Staff", "SETACL Team "+pair.User(1)+" lr", "SELECT INBOX", "MOVE 2 Team", "MOVE 1 Team/Staff")
+	awaitInStep(t, p)
+	root := t.TempDir()
+	expect(t, p.A, "backup "+root, 0)
+	emptyFolder(t, p.A, ann, "Team")
+	imapSession(t, p.A, ann, "DELETE Team/Staff", "CREATE Team/Staff")
+	awaitInStep(t, p)
+	expect(t, p.A, "restore account "+root+" "+ann, 0, `go to Team/Staff \(recovered\)`)
+	expectFolders(t, p, ann, map[string]uint32{"Team": 1, "Team/Staff": 0, `"Team/Staff (recovered)"`: 1})
+}

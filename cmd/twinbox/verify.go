@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -112,6 +113,10 @@ func judgeVerified(sides [2]admin.Verified) (status.Health, string) {
 		return status.Warning, "some mail is on one disk only, so give up neither; `twinbox status` says what keeps it from crossing"
 	case a.Error != "" || b.Error != "" || a.Skipped+b.Skipped > 0:
 		return status.Warning, "not everything was checked; run this again while the sides are linked"
+	case a.LoneHolds+b.LoneHolds != "":
+		return status.Warning, fmt.Sprintf("only one side has the legal hold of %s; set or release it again", cmp.Or(a.LoneHolds, b.LoneHolds))
+	case a.Unsafe || b.Unsafe:
+		return status.Warning, "some mail may be on one disk only, so give up neither; run this again once `twinbox status` says OK"
 	case a.RepairedFolders+b.RepairedFolders+a.RepairedBodies+b.RepairedBodies > 0:
 		return status.OK, "both copies are whole and the same, after repairs; have a look at the disk that needed them"
 	}

@@ -31,20 +31,34 @@ func (a *Account) Undelete(b *ledger.Binned, folder string) (returned bool, err 
 	return true, nil
 }
 
-// FolderToReturnTo returns the name under which mail that was deleted from a folder comes back. If a shared
-// folder has taken that folder's name, it is one beside it: guests must read no mail that was never shared with them.
-func (a *Account) FolderToReturnTo(id mailbox.FolderID, lastName string) string {
-	name := lastName
-	if own := a.Ledger.Folder(id).Fact; own.Exists {
-		name = own.Name
+// FolderToReturnTo returns the name that a deleted message's folder has now, or had if it is gone.
+func (a *Account) FolderToReturnTo(b *ledger.Binned) string {
+	if own := a.Ledger.Folder(b.FolderID).Fact; own.Exists {
+		return own.Name
 	}
-	for {
-		holder := a.FolderNamed(name)
-		if holder == 0 || holder == id || len(a.Ledger.AccessTo(holder)) == 0 {
-			return name
+	return b.Folder
+}
+
+// SharedFolders is the folders that have guests, by name.
+type SharedFolders map[string]mailbox.FolderID
+
+// SharedFolders returns the account's.
+func (a *Account) SharedFolders() SharedFolders {
+	shared := SharedFolders{}
+	for _, entry := range a.Ledger.AllAccess() {
+		if f := a.Ledger.Folder(entry.Folder).Fact; f.Exists {
+			shared[f.Name] = entry.Folder
 		}
+	}
+	return shared
+}
+
+// Avoid returns a folder's name, or one beside it if a shared folder has taken that: guests must read no mail that was never shared with them.
+func (s SharedFolders) Avoid(id mailbox.FolderID, name string) string {
+	for s[name] != 0 && s[name] != id {
 		name += " (recovered)"
 	}
+	return name
 }
 
 // returnOf returns the live message that a deleted one has come back as, or nil.

@@ -4,13 +4,15 @@ import (
 	"context"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // Inventory is the bodies that an account's messages use, and those of them that neither disk can give.
 type Inventory struct {
 	Used, Lacking []mailbox.ContentID
-	Returned      []replica.Returned // an earlier release lists none
+	Returned      []replica.Returned  // an earlier release lists none
+	Shared        merge.SharedFolders // nor any of these
 }
 
 // Inventory has the server read all of an account's mail, and repair what it can from its peer.
@@ -29,6 +31,9 @@ func (s mail) inventory(ctx context.Context, r Reader, w *Writer) (err error) {
 		return err
 	}
 	if in.Returned, err = s.replica.Returned(ctx, account); err != nil {
+		return err
+	}
+	if err := s.replica.Look(ctx, account, func(a replica.Reader) { in.Shared = a.SharedFolders() }); err != nil {
 		return err
 	}
 	// As in pack, an account that was removed still has its mail.

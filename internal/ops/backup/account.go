@@ -90,6 +90,7 @@ func (b *Backup) without(unwanted func(name string, f file) bool) *Backup {
 // Missing is the messages of a folder in the backup that an account no longer has whole.
 type Missing struct {
 	Folder  string
+	To      string // where its deleted mail returns to: another folder, if a shared one has taken the name
 	Deleted []mailbox.Entry
 	Lost    []mailbox.Entry // these are still in the account, but neither disk has their bytes
 	Lacking []mailbox.Entry // more of either kind, whose bytes the backup lacks too, or has damaged
@@ -124,7 +125,7 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client, only ...s
 		if len(entries) > 0 {
 			names, unmatched = append(names, f.LastName), slices.DeleteFunc(unmatched, takes)
 		}
-		m := Missing{Folder: f.LastName}
+		m := Missing{Folder: f.LastName, To: now.Shared.Avoid(f.ID, f.LastName)}
 		for _, e := range entries {
 			delete(neverSeen, e.Content)
 			present := used[e.Content]

@@ -243,31 +243,24 @@ func (j job) forFolder(ctx context.Context, account backend.Account, of auth.Acc
 	for _, term := range matcher.terms {
 		inquiries = append(inquiries, backend.Inquiry{Term: term, Turn: backend.Unpaced, Passing: j.Many()})
 	}
-	err := eachBatch(ctx, account, f.Name, inquiries, func(ref backend.Ref, entries []mailbox.Entry) (err error) {
+	err := eachBatch(ctx, account, f.Name, inquiries, func(ref backend.Ref, entries []mailbox.Entry) error {
 		var found []*Message
-		var uids []mailbox.UID
-		var bodies []mailbox.ContentID
+		var matching []mailbox.Entry
 		for _, e := range entries {
 			if m, err := matcher.match(ctx, account, e); err != nil {
 				j.emit(Line{Problem: fmt.Sprintf("%s, folder %s, UID %d: %v", owner, f.Name, e.UID, err)})
 			} else if m != nil {
 				m.Account, m.Folder = owner, f.Name
-				found, uids, bodies = append(found, m), append(uids, e.UID), append(bodies, e.Content)
+				found, matching = append(found, m), append(matching, e)
 			}
 		}
-		switch {
-		case j.DryRun || len(uids) == 0:
-		case j.Verb == Move:
-			_, err = account.Move(ctx, ref, uids, mailbox.FolderName(j.Into))
-		case j.Verb == Expunge && j.Purge:
-			err = j.purge(ctx, of, ref, uids, bodies)
-		case j.Verb == Expunge:
-			err = account.Remove(ctx, ref, uids)
+		if j.changes() && !j.DryRun && len(found) > 0 {
+			return j.change(ctx, of, ref, matching, found)
 		}
-		for i := 0; err == nil && i < len(found); i++ {
-			j.emit(Line{Message: found[i]})
+		for _, m := range found {
+			j.emit(Line{Message: m})
 		}
-		return err
+		return nil
 	})
 	return errors.Join(err, j.reportLost(of, f.Name))
 }

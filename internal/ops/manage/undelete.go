@@ -15,7 +15,6 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -230,8 +229,9 @@ func (u *undeletion) complain(m *ledger.Binned, err error) {
 
 // chooseFolders runs in the change itself, as the user may rename or share a folder at any time.
 func (u *undeletion) chooseFolders(a replica.Reader, chosen []choice) {
+	shared := a.SharedFolders()
 	for _, c := range chosen {
-		c.result.Folder = cmp.Or(mailbox.FolderName(u.Into), a.FolderToReturnTo(c.FolderID, c.Folder))
+		c.result.Folder = cmp.Or(mailbox.FolderName(u.Into), shared.Avoid(c.FolderID, a.FolderToReturnTo(&c.Binned)))
 	}
 }
 
@@ -265,20 +265,4 @@ func (u *undeletion) file(ctx context.Context, chosen []choice) error {
 		}
 	}
 	return nil
-}
-
-var errPurgeApart = errors.New("--purge needs both sides, as the other may keep a deleted copy, or know of a legal hold: wait for the link, or see `twinbox declare-gone`")
-
-// purge deletes messages so that neither side keeps them, nor any copy that was deleted before.
-func (j job) purge(ctx context.Context, owner auth.Account, ref backend.Ref, uids []mailbox.UID, bodies []mailbox.ContentID) error {
-	disk := j.Node.Disk()
-	needsPeer := !disk.PeerGone && disk.Fill != merge.Resumed
-	if needsPeer && !j.Node.Status().Linked {
-		return errPurgeApart
-	}
-	err := j.Node.Bins().Purge(ctx, owner.Key(), bodies) // first, as a second run would find no message
-	if err != nil && (needsPeer || !errors.Is(err, replica.ErrApart)) {
-		return err
-	}
-	return j.Node.Change(ctx, owner.Key(), func(a replica.Editor) error { return a.Purge(ref, uids) })
 }

@@ -78,3 +78,30 @@ func TestLateMailIsKeptThoughHomeHasYetToHearOfTheReuse(t *testing.T) {
 		}
 	}
 }
+
+func (r *register) Erase(context.Context, auth.Removed) error {
+	r.change(func(record *auth.Removed) { record.Erased = true })
+	return nil
+}
+
+// Bug UP8.
+func TestAHoldThatHomeLacksStopsKeepRemoved(t *testing.T) {
+	t.Parallel()
+	const key = "first@x"
+	for _, held := range []bool{true, false} {
+		var nodes [2]*node.Node
+		nodes[mailbox.A], nodes[mailbox.B] = nodetest.Pair(t)
+		home, other := nodes[mailbox.Home(key)], nodes[mailbox.Home(key).Peer()]
+		must.Succeed(t, other.Change(t.Context(), key, func(a replica.Editor) error { // with no line in the log
+			a.(*merge.Account).Ledger.PutNote(mailbox.Note{NoteKey: mailbox.NoteKey{Kind: mailbox.LegalHold}, Exists: held, Changed: 2}, 0, 0)
+			return nil
+		}))
+		due := auth.Removed{Name: key, Key: key, At: time.Now().Add(-2 * time.Hour), Notes: auth.Notes{Next: 1, Seen: 1}}
+		ours, log := &register{record: due}, slog.New(slog.DiscardHandler)
+		removal.NewKeeper(other, &register{record: due}, time.Hour, log)
+		must.Succeed(t, removal.NewKeeper(home, ours, time.Hour, log).Pass(t.Context()))
+		if erased := ours.Removed()[0].Erased; erased == held {
+			t.Errorf("held=%v, and erased=%v", held, erased)
+		}
+	}
+}

@@ -195,7 +195,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 	s, disk := m.node.Status(), m.node.Disk()
 	side := Side{
 		Side: s.Side.String(), Version: m.version, Uptime: seconds(time.Since(m.started)),
-		Linked: s.Linked, CopyOnly: s.CopyOnly, For: seconds(time.Since(s.Since)), CaughtUp: s.CaughtUp && !unproven, Current: s.Current,
+		Linked: s.Linked, CopyOnly: s.CopyOnly, For: seconds(time.Since(s.Since)), CaughtUp: s.Safe && !unproven, Current: s.Current,
 		PeerBehind: seconds(s.Behind), PeerKeepsUp: s.KeepsUp, Awaited: s.Backlog.Lacking, Ahead: s.Backlog.Marked,
 		Aside: len(s.Aside), AsideNames: m.someNames(s.Aside),
 		Ready: s.Ready, Refilling: disk.Fill.Unfilled(), Rebuilding: s.Rebuilding,
@@ -243,6 +243,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	side.Backlog, side.PeerLags = m.backlog(s), m.pace.lags(s)
+	side.count(s.Exposure)
 	recent := m.history[max(0, len(m.history)-1-rateWindow):]
 	from, to := recent[0], recent[len(recent)-1]
 	side.Lag = to.Lag

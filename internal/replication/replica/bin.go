@@ -20,12 +20,16 @@ import (
 // firstWithBins is the first peer protocol whose servers keep deleted mail.
 const firstWithBins = 13
 
+// firstWithWholeBins is the first whose servers compare holds, and copy deleted mail that is under none.
+const firstWithWholeBins = 14
+
 // Bins is the deleted mail of both sides, for an operator's commands and for moves. The Age
 // of a message that it returns or takes counts from now, and so is not above zero.
 type Bins struct {
 	r *Replica
 	// Each of these has the peer run our method of that name.
 	peerPage, peerPurge, peerTidy, peerDropLost, peerAdopt, peerCopyHeld binCall
+	peerVerifyHold                                                       func(context.Context, string) (bool, error)
 
 	held      heldCopies
 	lastPurge sync.Map // account -> a value that differs after each
@@ -57,6 +61,7 @@ func newBins(r *Replica) *Bins {
 	b.peerDropLost = b.topic("bin-drop-lost", unanswered(b.dropLost))
 	b.peerAdopt = b.topic("bin-adopt", unanswered(b.adopt))
 	b.peerCopyHeld = b.topic("bin-copy-held", unanswered(b.copyHeld))
+	b.peerVerifyHold = Topic(r, "bin-verify-hold", b.verifyHold)
 	return b
 }
 

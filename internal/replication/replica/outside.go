@@ -21,7 +21,8 @@ type Reader interface {
 	CountLost() int
 	FolderFacts() map[mailbox.FolderID]mailbox.Folder
 	FolderName(mailbox.FolderID) string
-	FolderToReturnTo(id mailbox.FolderID, lastName string) string
+	FolderToReturnTo(*ledger.Binned) string
+	SharedFolders() merge.SharedFolders
 	InboxValidity() uint32
 	AllAccess() []mailbox.Access
 	ScriptsInUse() merge.ScriptSet

@@ -1,0 +1,69 @@
+package manage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/replication/replica"
+)
+
+var (
+	errPurgeApart = errors.New("--purge needs both sides, as the other may know of a legal hold: wait for the link, or see `twinbox declare-gone`")
+	errRenamed    = errors.New("it has been renamed meanwhile, so the rest of its mail was left alone: run the command again")
+)
+
+// change moves or expunges what a search has found, and lists just what it took. The user may have been at work since the entries were read.
+func (j job) change(ctx context.Context, of auth.Account, ref backend.Ref, entries []mailbox.Entry, found []*Message) error {
+	if j.Purge && !j.Node.Status().Linked && j.Node.SpeaksForPair() != nil {
+		return errPurgeApart
+	}
+	sifted, err := j.Node.ChangeWhere(ctx, of.Key(), ref, entries, j.Query.takesEntry, func(a replica.Editor, uids []mailbox.UID) error {
+		switch {
+		case a.FolderName(ref.Folder) != found[0].Folder:
+			return errRenamed
+		case j.Verb == Move:
+			_, _, err := a.Move(ref, uids, mailbox.FolderName(j.Into))
+			return err
+		case j.Purge:
+			return a.Purge(ref, uids)
+		}
+		return a.Remove(ref, uids)
+	})
+	if err != nil {
+		return err
+	}
+	var taken []mailbox.ContentID
+	for i, m := range found {
+		if slices.Contains(sifted.Taken, m.UID) {
+			taken = append(taken, entries[i].Content)
+			j.emit(Line{Message: m})
+		} else if why := j.whyMissed(sifted, m.UID); why != "" {
+			j.emit(Line{Problem: fmt.Sprintf("%s, folder %s: message %s %s", m.Account, m.Folder, m.ID, why)})
+		}
+	}
+	if !j.Purge {
+		return nil
+	}
+	if err := j.Node.Bins().Purge(ctx, of.Key(), taken); !errors.Is(err, replica.ErrApart) || j.Node.SpeaksForPair() != nil {
+		return err
+	}
+	return nil
+}
+
+// whyMissed returns "" for a message that the command is no longer meant to take.
+func (j job) whyMissed(sifted merge.Sifted, uid mailbox.UID) string {
+	to, moved := sifted.Moved[uid]
+	switch {
+	case moved && j.Query.takesFolder(to.Name, to.Use) && to.Name != mailbox.FolderName(j.Into):
+		return fmt.Sprintf("has been moved to %s meanwhile: run the command again", to.Name)
+	case j.Purge && slices.Contains(sifted.Deleted, uid):
+		return "has been deleted or moved to another account meanwhile, and is not purged: undelete it, and run the command again"
+	}
+	return ""
+}

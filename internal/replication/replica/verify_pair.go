@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+)
+
+// What a verify asks of the pair, after it has read this disk.
+
+// compareHolds has the peer go through each held bin again. It returns the accounts that are held here, and not there.
+func (b *Bins) compareHolds(ctx context.Context) (differ []string, _ error) {
+	names, err := b.heldAccounts()
+	for _, name := range names {
+		var ours bool
+		if err := b.r.Survey(ctx, name, func(a Reader) { ours = a.MayDestroy() != nil }); err != nil {
+			return differ, err
+		}
+		if l := b.r.state.Load().link; !ours || l == nil || l.Version < firstWithWholeBins {
+			continue
+		}
+		theirs, err := b.peerVerifyHold(ctx, name)
+		if err != nil {
+			return differ, err
+		}
+		if !theirs {
+			differ = append(differ, name)
+		}
+	}
+	return differ, err
+}
+
+// verifyHold is the peer's end.
+func (b *Bins) verifyHold(ctx context.Context, account string) (held bool, _ error) {
+	if !b.r.enlist() {
+		return false, ErrApart
+	}
+	defer b.r.workers.Done()
+	b.held.copies.Delete(account)
+	err := errors.Join(b.copyHeld(ctx, binRequest{account: account}), b.r.Peek(account, func(l *ledger.Ledger) { held = l.Bin.Held }))
+	return held, err
+}
+
+// provesSafe gives new mail two leases to cross. Mail may have come while this side was down, or since the verify passed its account.
+func (r *Replica) provesSafe(ctx context.Context) bool {
+	const looks = 200
+	for range looks {
+		s := r.Status()
+		if s.Safe && s.Backlog.Lacking == 0 {
+			return true
+		}
+		if !s.Linked || ctx.Err() != nil || !r.sleep(2*s.Lease/looks) {
+			break
+		}
+	}
+	return false
+}

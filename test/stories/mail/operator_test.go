@@ -1,0 +1,68 @@
+package mail_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/ops/manage"
+)
+
+// operate runs one of the operator's commands on mail, and returns the messages and the problems that it lists.
+func operate(r *rig.Rig, side int, request manage.Request) (listed []*manage.Message, problems []string) {
+	answer := httptest.NewRecorder()
+	body := bytes.NewReader(must.Get(json.Marshal(request))(r.T))
+	server := manage.Server{Node: r.Sides[side].Node, Accounts: auth.New(rig.Anybody{})}
+	server.ServeHTTP(answer, httptest.NewRequestWithContext(r.T.Context(), http.MethodPost, manage.Path, body))
+	for lines := json.NewDecoder(answer.Body); lines.More(); {
+		var line manage.Line
+		r.Must(lines.Decode(&line))
+		if line.Message != nil {
+			listed = append(listed, line.Message)
+		} else if line.Problem != "" {
+			problems = append(problems, line.Problem)
+		}
+	}
+	return listed, problems
+}
+
+// Bug OP3. The command is slow, as it reads the bodies from its peer over a narrow link.
+func TestACommandTakesOnlyWhatMeetsItsConditionsAtThatMoment(t *testing.T) {
+	t.Parallel()
+	for _, request := range []manage.Request{{Verb: manage.Expunge}, {Verb: manage.Expunge, Purge: true}, {Verb: manage.Move, Into: "Junk"}} {
+		rig.Story(t, func(r *rig.Rig) {
+			r.Pair()
+			r.Part()
+			for i := range 4 {
+				r.Must(r.Send(b, "u0", fmt.Sprint("letter ", i), 500<<10))
+			}
+			r.Wire.Limit(100 << 10)
+			r.Rejoin()
+			user := rig.RunCommands(r, a, "u0")
+			go func() {
+				time.Sleep(2 * time.Second)
+				r.Must(user.Do(`STORE 1 +FLAGS (\Flagged)`))
+				r.Must(user.Do("MOVE 2 Drafts"))
+			}()
+			request.Account, request.Query = "u0", manage.Query{Folders: []string{"*"}, NoFlags: []string{`\Flagged`}}
+			listed, problems := operate(r, a, request)
+			var left []int
+			for _, folder := range []string{"INBOX", "Drafts"} {
+				_, messages, err := rig.ReadFolder(r.T.Context(), r.Sides[b].Node, "u0", folder)
+				r.Must(err)
+				left = append(left, len(messages))
+			}
+			if len(listed) != 2 || len(problems) != 1 || !slices.Equal(left, []int{1, 1}) {
+				t.Errorf("%+v lists %d messages and %q, and leaves %v", request, len(listed), problems, left)
+			}
+		})
+	}
+}
