@@ -8,4 +8,4 @@
 - **Fix:** each step notes what has come under a hold, and that counts as on one disk until the peer has copied it. The pair is not safe meanwhile: at once for a new hold, and after a lease for a deletion. `judgeSafety` decides this.
 - **Cost:** the count is too high where the peer had the mail all along. Ending "safe" at every deletion was rejected: a busy pair would never be.
 - **Test:** `TestThePairIsNotSafeUntilMailUnderANewHoldIsOnBothDisks`.
-- **Left:** after a restart the count is lost, though the pair is not safe until the copy ends. `verify` doesn't ask `judgeSafety`.
+- **Left:** after a restart the count is lost, though the pair is not safe until the copy ends.
