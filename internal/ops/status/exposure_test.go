@@ -28,6 +28,7 @@ func TestThePairIsNotSafeUntilMailUnderANewHoldIsOnBothDisks(t *testing.T) {
 		r.SendAndDelete(rig.A, "u0", "evidence", count, 100<<10)
 		r.Rejoin()
 		r.Settle()
+		time.Sleep(5 * time.Second)
 		r.WantBinned("before the hold", "u0", count, 0)
 		r.Wire.Limit(100 << 10)
 		r.SetHold("u0", true)

@@ -27,7 +27,8 @@ func (r *Replica) judgeSafety(s *Status) {
 	// Mail that has just been deleted is counted, but gets a moment to cross, as new mail does.
 	heldIsLate := len(held.newHolds) > 0 || held.Messages > 0 && (!s.KeepsUp || time.Since(held.since) > s.Lease)
 	volumeGone := slices.ContainsFunc(s.Bodies.Volumes, func(v body.VolumeStats) bool { return v.State == volume.Missing })
-	s.Safe = s.CaughtUp && !heldIsLate && s.Losses.Damaged == 0 && !s.Checking && !volumeGone
+	s.crossed = s.CaughtUp && !heldIsLate && s.Losses.Damaged == 0
+	s.Safe = s.crossed && !s.Checking && !volumeGone
 }
 
 // growth is what has come under legal holds since some time.

@@ -75,6 +75,8 @@ type Status struct {
 	Losses LossSummary
 	// Checking says that Losses may lack something: the files have yet to be checked, or damage has only just been found.
 	Checking bool
+
+	crossed bool // Safe, for one who has just read the whole disk
 }
 
 // Status is cheap.

@@ -47,7 +47,7 @@ func (r *Replica) provesSafe(ctx context.Context) bool {
 	const looks = 200
 	for range looks {
 		s := r.Status()
-		if s.Safe && s.Backlog.Lacking == 0 {
+		if s.crossed && s.Backlog.Lacking == 0 {
 			return true
 		}
 		if !s.Linked || ctx.Err() != nil || !r.sleep(2*s.Lease/looks) {
