@@ -12,7 +12,7 @@ VERSION ?= $(shell sed -n 's/^## \([0-9][^ ]*\).*/\1/p' CHANGELOG.md | head -n 1
 ARCHES ?= amd64 arm64
 STATIC ?= bin/twinbox
 
-.PHONY: check fuzz mutations build static release quick test race-real race-simulated lint clean
+.PHONY: check known fuzz mutations build static release quick test race-real race-simulated lint clean
 
 # Both programs, into bin/.
 build:
@@ -51,7 +51,7 @@ test: lint
 	GOGC=300 $(GOTEST) $(STORIES)
 	CGO_ENABLED=0 $(GOTEST) ./internal/storage/segment
 	GOGC=1600 $(GOTEST) ./internal/lab/sim -run Seeds -seeds 3000
-	$(MAKE) check
+	$(MAKE) check known
 
 race-real:
 	$(THREADS) $(GOTEST) -race $(AT_ONCE) -skip '$(TIMED)' $$($(GO) list ./cmd/... ./test/... ./... | grep -vxF "$$($(GO) list $(SIMULATED))")
@@ -63,6 +63,11 @@ race-simulated:
 check: build
 	$(GO) run -C test/check . -twinbox "$(CURDIR)/bin/twinbox" -seed 1 -duration 45s -accounts 2 -pace 100ms \
 		-faults cut,kill-apart,pause,empty-disk,old-disk -busy
+
+# Shows each open bug on real servers. It needs root. BUGS is a pattern for the scripts' names.
+known: build
+	$(GO) build -C test/known/etcd -o "$(CURDIR)/bin/" tool && mv bin/server bin/etcd
+	TWINBOX_PROGRAMS="$(CURDIR)/bin" $(GOTEST) ./test/known -count 1 -parallel 6 -run '/^$(BUGS)' $(if $(BUGS),-v)
 
 # Runs every fuzzer in the tree for FUZZTIME. One that fails leaves its input under testdata/fuzz, where it becomes a test.
 # Go now and then reports the end of that time itself as a failure, by a race in internal/fuzz, and with no other word.
@@ -86,6 +91,8 @@ lint:
 	$(GO) vet ./...
 	$(GO) vet -C test/check .
 	GOGC=400 $(GO) tool staticcheck ./...
+	cd test/check && "$$($(GO) tool -C ../.. -n staticcheck)" .
+	flake8
 
 clean:
 	rm -rf bin dist

@@ -1,19 +1,12 @@
 # Open bugs
 
-Independent tests of 1.1.0 showed these on real processes, but for K82, which a seed shows. The ranks are model-labelled: 1 is the gravest.
-Only K88 has a test here that is expected to fail.
+Independent tests showed these on real processes. The ranks are model-labelled: 1 is the gravest.
+Each has a script in [test/known](../test/known/known_test.go), which is expected to fail: `make known BUGS=ID-` runs one.
 
 ## Catch-ups, retries and merges
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 1 | RP10 | `\Deleted` crosses ahead of the COPY that was made first, so a lost disk and a CLOSE take mail that both disks held |
-| 1 | RP8 | A cut in a catch-up makes one side merge a user's new folder into the old one of that name, so the new folder vanishes and its mail ends in Trash |
-| 1 | RP9 | Mail that is moved to a folder after a guest's rights there were revoked crosses ahead of the revocation, and the guest reads it |
-| 1 | CO3 | A MOVE to another account's new folder crosses ahead of that folder, so the peer files it in that account's INBOX, where POP3 deletes it from both sides |
-| 1 | LM9 | A refused redirect's deletion crosses ahead of the user's copy of that mail, so one lost disk takes mail that both disks held |
-| 1 | CO1 | With the peer down, mail that is moved back after a RENAME of INBOX returns under its old UID, below UIDNEXT |
-| 1 | CO2 | Two imported folders with one UIDVALIDITY keep it when each side renames one to the same name, so a UID names two messages |
-| 1 | LM8 | A user's SETACTIVE commands during an outage each take 12 MB at the catch-up, so a thousand take the side that has the only copies to 12 GiB |
+| 1 | RE1 | A side that is paused while alone answers from stale records as it wakes, though it can reach its peer |
 | 2 | CO4 | Mail that was sent again is lost when a move and a deletion cross, if its first copy was once rescued in that way |
 | 2 | CO5 | A move that ends in the folder where it began brings back mail that the other side has deleted by way of Trash |
 | 2 | CO10 | A flag that has followed a message from another account makes its next MOVE drop an earlier flag of the peer's |
@@ -35,22 +28,15 @@ Only K88 has a test here that is expected to fail.
 | 2 | B25 | A RENAME to `Public` that races a CREATE hides a public folder from that user |
 | 2 | RP4 | Large messages start again from their first byte on each link, and share it, so a link that is reset now and then never carries any of them |
 | 2 | RP2 | On a copy-only link, a backlog of mail with one ordinary keyword gets its accounts set aside, and status stays critical |
+| 2 | MR1 | A restored side gives 250 for the retry of mail that was given up, and the rebuild drops it |
+| 2 | MR6 | A retry doubles a message that was given up and then restored |
 | 3 | RP11 | A large folder that is emptied while the peer is down keeps a record for nearly every message, long after the retry window |
 | 3 | CL8 | While the peer is away, renaming a new folder changes its MAILBOXID |
 
 ## Rollbacks, clones and rebuilds
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 1 | DR2 | A machine that goes back to a snapshot with its memory drops the mail that it acknowledges before it links again, and status says OK |
-| 1 | AT1 | A snapshot with its memory also loses APPENDs, even after `admit`, and can revive deleted mail, with status OK |
-| 1 | K88 | A machine that has just been admitted is rebuilt from an old copy of its peer, and status says OK |
-| 1 | AT2 | K88 also loses the mail that the admitted machine took after its rollback |
-| 1 | K82 | Mail that a backup holds only as a proposal is dropped in the rebuild. The judge was changed to excuse it. No script: `twinlab sim --replay 3300158489` |
-| 1 | OP11 | The runbook's steps for "A link would mix two people's mail" run on the other side: they export the wrong person's mail, and purge mail that is in no export |
-| 1 | OP10 | While the link is down, `acl remove` run on both sides reaches only one, so the guest goes on reading, and both runs exit with 0 |
-| 1 | L70 | A used clone's deletions count once the other side has been rebuilt |
-| 1 | J39 | A spare that was filled from a clone passes for the side, and its deletions count |
-| 2 | K83 | `admit` brings deleted mail back |
+| 1 | MR2 | In a fleet, a snapshot with its memory still drops the mail that it took, if it is restarted before it links |
 | 2 | limit3 | A machine that is rolled back, or a copy that is resumed, uses a UID again |
 | 2 | DR1 | A machine that is rolled back within its peer's outage reuses UIDs though it meets its peer before any client, and status says OK |
 | 2 | admit | `admit` undoes an acknowledged deletion, flag, revocation and lock |
@@ -61,17 +47,16 @@ Only K88 has a test here that is expected to fail.
 | 2 | O9 | Deleted mail that came back in a gap stays when the right disks return |
 | 2 | RP6 | Restoring one side from a backup that was taken in a catch-up gives all of a folder's mail since then new UIDs, on both sides |
 | 2 | RP7 | A disk that dies while its clients move mail costs that mail its UIDs, though status said "keeps every UID" and the witness is clear |
+| 2 | MR3 | A replaced machine's snapshot with its memory says that it has handed over all, though the pair has passed over its mail |
+| 2 | MR4 | What a clone has deleted from a shared folder by way of Trash escapes the quarantine, and status says OK |
 | 3 | K87 | A resumed or rebuilt side keeps tombstones for good |
 | 3 | RC9 | `declare-gone` in a partition gives a message two new UIDs on one side in one break |
+| 3 | MR5 | `acl remove` on a stopped side acts on its peer and doesn't say so, so a guest goes on reading in a partition |
 
 ## Disks and volumes
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 1 | RC7 | One bad byte in the MANIFEST of a rebuilt side drops the mail that the rebuild brought, status says OK, and replacing the other disk loses it all |
-| 1 | D73 | Large mail that is acknowledged just after a volume was swapped lies on the wrong disk, and is lost |
-| 1 | ST2 | After a lost volume is replaced, status calls the pair safe, counts no mail on one disk, and never turns critical, while most of that mail has yet to cross |
 | 2 | ST1 | `verify` says that both copies are whole though a large message or a metadata table has rotted on the disk, as it reads those from the page cache |
-| 2 | ST10 | `verify --resume` exits with 0 and says that both copies are whole and the same, while a side lacks the mail that came during its restart |
 | 2 | ST3 | A hung volume goes unnoticed unless small mail is being written to it: large deliveries hang while status says OK and `/readyz` says ready |
 | 2 | ST5 | A volume that has turned read-only still counts as free room, so its side defers all mail with status OK, and deleting mail frees nothing |
 | 2 | ST11 | With `volumes`, one emptied or deleted log, or a deleted `volumes.json`, keeps a side down until an operator accepts it, where it should heal by itself |
@@ -82,20 +67,15 @@ Only K88 has a test here that is expected to fail.
 | 2 | KN10 | A server that is restarted on a full disk opens no port, though it holds 113 MiB in reserve |
 | 2 | OP6 | Erasing a large account holds all its records in memory at once, on both sides, and takes them far past their limit |
 | 3 | J8 | A server that can't start a new log ends in a panic that doesn't name the error |
+| 3 | PC1 | After a crash, moves to Junk stand that the Junk hook never hears of |
+| 3 | PC2 | A power cut soon after `twinbox init` leaves the pair's key and configuration empty |
 
 ## Deleted, held and purged mail
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 1 | FL7 | Mail that a user deletes while the account is being moved is destroyed, even under a legal hold |
-| 1 | FL4 | In a fleet, `account erase` on another pair's server ignores a legal hold: the account can never be restored, and `pair remove` gives up the held mail |
-| 1 | FL2 | A lone pair's removed account under a legal hold is forgotten when the pair joins a fleet, and `pair remove` then gives up its only copy |
-| 1 | FL3 | An account with no live message counts as having no mail, so a joining pair doesn't claim it, and a move destroys its held mail without `--discard` |
-| 1 | UP8 | Once a side has gone back to 1.0.0, `keep_removed` erases accounts that are under a legal hold, and still does after that side is upgraded again |
-| 1 | UP1 | A legal hold that reaches a side while it runs 1.0.0 is not obeyed there after the upgrade, so one new disk loses the held mail |
-| 1 | ST4 | Status calls the pair safe while mail under a new legal hold is on one disk only, so replacing that disk loses all of it, and nothing says so |
-| 1 | OP2 | `mail expunge --no-flag` takes a keyword with a non-ASCII letter, which no message can have, and so expunges the whole folder |
-| 1 | OP3 | `mail expunge` purges mail that a user has just flagged to keep, and lists as purged mail that a user has just moved and still has |
-| 1 | OP5 | `undelete` puts a deleted private folder's mail in a shared folder that has taken its name, where guests read it |
+| 1 | BH1 | `keep_removed` erases a held account's mail on a pair that doesn't own it |
+| 1 | BH2 | `--release-legal-hold --pair` lifts the owner's hold |
+| 1 | BH3 | `restore account` puts private mail in a shared folder that has taken its name |
 | 2 | RC6 | Mail that is deleted on a linked pair before its body has crossed is kept on one disk only, though status counts it on both, so one new disk loses it |
 | 2 | ST6 | A volume that is away for three seconds makes its side destroy the deleted mail that it keeps, though the disks are only 40% full |
 | 2 | ST7 | Damage to one metadata file loses mail under a legal hold that was deleted while the peer was away, and status and `loss` say that nothing is lost |
@@ -110,32 +90,19 @@ Only K88 has a test here that is expected to fail.
 | 2 | OP9 | Mail that was purged after `declare-gone` can be undeleted once the peer comes back with its disk |
 | 2 | S35 | After one side is restored from a backup, `undelete` brings back mail that was purged since |
 | 2 | KN17 | Erased mail stays readable in the data folder |
+| 2 | BH4 | `pair reclaim` lifts an account's legal hold, and says nothing |
+| 2 | BH5 | `undelete --alone` puts private mail in a folder that the other side has shared |
+| 2 | BH7 | A backup from a rebuild counts as whole and newest, though it lacks the held mail |
 | 3 | OP8 | Status sends the operator to `twinbox quarantine` for a removed account, and that command says that there is no such account |
+| 3 | BH6 | A fleet refuses a hold on a listed account that was renamed and removed before its pair joined |
+| 3 | BH8 | An export says that mail in quarantine waits for the relay |
 
 ## Accounts, logins and quotas
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 1 | AC9 | A new machine that is linked files a reused name's mail with the name's earlier owner, while the accounts' history is still crossing |
-| 1 | AC5 | A restarted side that is linked and "caught up" lets a locked user in for as long as other account changes are crossing |
-| 1 | AC4 | A side that was paused lets a locked user send, and read mail that came after the lock, though it can reach its peer |
-| 1 | AC15 | A fleet's side opens its ports before it has followed the directory, and lets in a user who was locked while it was down |
-| 1 | FL8 | A fleet's side that was down past etcd's compaction lets a locked user in with their old password for a second after it starts, though etcd is there |
-| 1 | AC14 | A linked side that can't reach the database ignores its peer's hold: the old owner reads the new owner's mail, which is later erased with no warning |
-| 1 | AC1 | A master user still opens every mailbox after the only line of the masters file, or that file, is deleted |
-| 1 | AC2 | Once the id column is taken out of the query, a row that is deleted and made again for somebody else opens the old owner's mail |
-| 1 | AC7 | Mail for `smith+jones+Lists@` goes to Smith, and not to the account `smith+jones@`; with no Smith it bounces |
-| 1 | F14 | The first mail for a database's new account `smith+jones@` goes to `smith@`, for good |
-| 1 | AC6 | On a linked pair, account commands that run on the two sides at the same moment undo each other, and both exit with 0 |
-| 1 | KN1 | A new quota on one side, while apart, brings back a member whom the other side removed from a shared mailbox |
-| 1 | G42 | Unlocking a domain unlocks a stolen account that had been locked by name |
-| 1 | OP1 | `acl set` and `acl remove` split a folder's name at its comma, so they share the wrong folder, or revoke nothing, and exit with 0 |
-| 1 | AC3 | Mail bounces for an alias that the database lists for a shared mailbox, or for any other account of the file |
-| 1 | AC11 | One user's Argon2 hash with a huge `m=` ends the server at any login for that name, on both sides |
-| 1 | AC12 | One login against one very slow password hash keeps other users from logging in, for days or until a restart |
 | 2 | AC10 | A new machine takes a `lock` out of its own account file, because a command had once unlocked that account |
 | 2 | AC18 | `account lock` exits with 0 and says nothing, but doesn't count on a linked side whose account file is cut short |
 | 2 | AC19 | `account passwd` doesn't end a session that logged in with an OAuth token, even one that has expired |
-| 2 | AC20 | `account accept --keep-mail`, repeated on a stopped side as it advises, later lifts the hold against the name's next owner |
 | 2 | L41 | With a database without ids, a row that is deleted and made again between two listings opens the old owner's mail |
 | 2 | Q7 | Two people who are given one name on the two sides, while apart, share a mailbox |
 | 2 | Q17 | A pair that is restored with an old account file gives a name's new owner the old owner's mail |
@@ -149,6 +116,11 @@ Only K88 has a test here that is expected to fail.
 | 2 | AC8 | While the relay is down, one user's waiting redirects make mail for the whole domain bounce with 552 |
 | 2 | B16 | With `quota.reply = 552`, mail bounces by a quota that the database has already raised |
 | 2 | KN2 | With `at_rcpt` and 552, the retry of a message that has arrived is bounced |
+| 2 | RE2 | On a side that was paused, a locked user's open sessions still read new mail and store a script |
+| 2 | RE3 | A side with a new disk counts its own pause as its peer's silence, and lets a locked user in |
+| 2 | RE4 | While account changes are crossing, a guest reads a removed account's folders, and moves mail into it |
+| 2 | RE5 | A linked side that can't write its account file lets a locked user and an old password in |
+| 2 | RE6 | On the side that stayed up, each recipient and login waits behind the account changes that its peer fetches |
 | 3 | AC13 | `/api/status` names accounts to a caller with no token, while a new machine is kept from linking |
 | 3 | AC17 | A user gets no quota warning if both linked sides take mail for the account as it passes the level |
 | 3 | PR11 | A token, certificate or age key with a byte order mark is refused for a wrong reason |
@@ -157,16 +129,6 @@ Only K88 has a test here that is expected to fail.
 ## Backups, the off-site copy, imports and exports
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 1 | BK7 | If `backup --check` finds a point missing, the follower doesn't mend it: it goes on writing points that can't be restored, and status says OK |
-| 1 | BK4 | After `backup --check` finds one bad byte in an old pack, the follower prunes its catalog, and all its sound erased mail can't be restored |
-| 1 | PR1 | A moment of 404s from a proxy before the bucket makes the follower delete packs that its history needs |
-| 1 | BK10 | Once the link to the account file is replaced, the off-site copy keeps the old file, so a restored pair lacks new accounts and takes old passwords |
-| 1 | BK5 | A backup from early in a rebuild counts as the newest, and `restore server` takes it with exit 0, though it lacks nine tenths of the mail |
-| 1 | BK3 | A backup of a replaced machine exits with 0 and counts as the newest, though that machine knows that its disk is old |
-| 1 | PR3 | `backup --encrypt-to ""` writes all mail in clear text, and exits with 0 |
-| 1 | UP2 | `import imap --master` through nginx gives every account the master's own mail and none of its own, and exits with 0 |
-| 1 | UP6 | An import gives a guest the rights that Dovecot's global ACL file takes away, so the guest reads mail that was closed to them |
-| 1 | LM11 | `export --all` leaves out mail that waits for the relay, and exits with 0 while status says OK, so going back to Dovecot loses it |
 | 2 | K76 | After a rollback from off-site, restoring the second side with an `--at` in the abandoned time empties the INBOX again |
 | 2 | BK1 | A pair that is restored from off-site has deleted and purged mail again, if one side's copy is older than the other's |
 | 2 | BK13 | Five minutes after a side has died, `restore account --alone` ignores the mail that only its copy has, if that was copied within 2 s of a cut |
@@ -181,14 +143,13 @@ Only K88 has a test here that is expected to fail.
 | 2 | UP5 | After a repeated import, a CONDSTORE client keeps a wrong flag for good if that flag was set and cleared again between two runs |
 | 2 | PR10 | `config from-dovecot` carries a quota that Dovecot's userdb overrode, so mail bounces that Dovecot took |
 | 3 | BK11 | If each side restarts more often than every half of `--keep`, dead packs are never rewritten, so erased mail stays in the off-site copy for good |
-| 3 | UP7 | upgrade.md says to put the old release back if the sides share no protocol, but by then the old release refuses its data folder |
 | 3 | PR13 | `config from-dovecot` warns that there is no full-text index, though one is on by default |
 | 3 | PR18 | A backup to a folder that can't be written says that another backup is running |
+| 3 | UG2 | A repeated `import imap --sieve` deletes an account's scripts with no copy and no note, and says "0 changes" |
 
 ## Fleets
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 1 | L5 | `pair drain` and `pair remove` give up a pair that has the only copy of a delivery |
 | 2 | KN5 | A fleet bounces a new account's mail while its database lists nobody, and status says OK |
 | 2 | KN8 | Nothing notices a dead `account follow`, so an account that is disabled in the database goes on logging in |
 | 2 | KN20 | A fleet's server without `database` bounces a new account's mail until the next listing |
@@ -212,14 +173,6 @@ Only K88 has a test here that is expected to fail.
 ## IMAP, POP3 and Sieve
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 1 | CL2 | One tiny message from any stranger makes every body search of its folder fail, and ends every session that asks for its PREVIEW |
-| 1 | CL14 | One stranger's message of 7 MB makes the search index rebuild itself without end, at a whole core and 12 MB of writes a second |
-| 1 | CL1 | One user's FETCH of many header fields keeps every core busy long after the client has gone, and SIGTERM then fails after 25 s |
-| 1 | CL3 | One short FETCH holds 100 MB that no allowance counts, so twenty sessions of one account take 2 GB, and a few hundred take the machine |
-| 1 | CL4 | A pipelined STORE that waits in its run counts against no allowance, so 200 sessions of one account hold 1.5 GB |
-| 1 | CL6 | At a planned stop the server resets a client that pipelines, so it gets no BYE, and some 50 messages that it never got are marked `\Seen` |
-| 1 | B1 | A pipelined POP3 QUIT deletes a message of which the client's machine has had only 2% |
-| 1 | B23 | A Sieve pattern with `.{,2000}` is accepted and read as plain text, so a rule discards mail that it should keep |
 | 2 | CL7 | While a side prepares summaries of one stranger's message, SIGTERM waits 25 s and exits with 1, though the side has no clients |
 | 2 | CL9 | On a healthy pair, a MOVE to another account often files its mail in random order, and can skip the owner's quota warning |
 | 2 | LM6 | One ordinary `body :regex` rule fails on a message of 6 MB, so no script applies, and the user's redirect is never sent |
@@ -243,15 +196,3 @@ Only K88 has a test here that is expected to fail.
 | 2 | CL5 | A tiny CATENATE waits 30 s for any other upload of its account and is refused, and the account's other APPENDs wait behind it |
 | 2 | PR16 | With the shipped Postfix lines, one frozen side holds up each incoming RCPT for 200 s, though its peer is well |
 | 3 | LM10 | A relay that allows fewer than eight connections gets about three redirects each 15 s |
-
-## Crashes and power cuts
-| rank | id | what goes wrong |
-| --- | --- | --- |
-| 3 | PC1 | A crash hides a move from the Junk hook |
-| 3 | PC2 | A power cut after `init` empties the pair's key |
-
-## Upgrades and imports
-| rank | id | what goes wrong |
-| --- | --- | --- |
-| 1 | UG1 | An account that 1.0.0 put on hold opens its old owner's mail to whoever is given that name after the upgrade |
-| 3 | UG2 | A repeated `import imap --sieve` deletes an account's scripts with no copy and no note, and says "0 changes" |

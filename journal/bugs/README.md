@@ -17,6 +17,21 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [A2](A2-a-move-back-blamed-the-directory.md) | fixed | a move that a late disk held up blamed the directory, and named no way on |
 | [A3](A3-a-move-run-again-never-ended.md) | fixed | `account move` that was run again never ended, or left partners waiting |
 | [A4](A4-a-plan-split-a-chain.md) | fixed | `rebalance` and `pair drain` parted accounts that share folders |
+| [AC1](AC1-the-last-master-stays.md) | fixed | a master user whose line was deleted still opened every mailbox |
+| [AC2](AC2-a-hold-lifts-once-ids-are-dropped.md) | fixed | once the query had no ids, a name's next owner opened the last one's mail |
+| [AC3](AC3-an-alias-for-a-shared-mailbox-bounces.md) | fixed | a database's alias for a shared mailbox bounced |
+| [AC4](AC4-a-paused-side-misses-a-lock.md) | fixed | a side that was paused let a locked user in |
+| [AC5](AC5-a-lock-behind-many-changes.md) | fixed | a restarted side let a locked user in while other changes were crossing |
+| [AC6](AC6-commands-at-once-undo-each-other.md) | fixed | commands on both linked sides at once undid each other |
+| [AC7](AC7-a-detail-after-a-name-with-a-plus.md) | fixed | mail for `smith+jones+Lists@` went to Smith |
+| [AC9](AC9-a-new-machine-and-a-reused-name.md) | fixed | a new machine filed a reused name's mail with its earlier owner |
+| [AC11](AC11-a-hash-takes-all-memory.md) | fixed | one Argon2 hash ended both servers |
+| [AC12](AC12-a-hash-takes-days.md) | fixed | one slow hash kept others from logging in |
+| [AC14](AC14-a-side-ignores-its-peers-hold.md) | fixed | a side without the database ignored its peer's hold |
+| [AC15](AC15-a-fleets-side-starts-with-old-locks.md) | fixed | a fleet's side started with its old locks and passwords |
+| [AC20](AC20-an-accept-let-the-next-owner-in.md) | fixed | a repeated `account accept --keep-mail` let the name's next owner in |
+| [AT1](AT1-a-snapshot-that-outruns-its-first-run.md) | fixed | a snapshot with its memory lost APPENDs, and revived deleted mail |
+| [AT2](AT2-an-admitted-machine-loses-its-own-mail.md) | fixed | an admitted machine lost the mail that it had handed over |
 | [B1](B1-quit-deletes-unsent-mail.md) | fixed | a pipelined POP3 QUIT deleted mail that had not left the server |
 | [B2](B2-managesieve-no-for-a-change.md) | fixed | ManageSieve said NO to a change that was made |
 | [B3](B3-saved-result-misses-promoted-mail.md) | fixed | a change to `$` said OK, and passed over promoted or hidden mail |
@@ -43,6 +58,19 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [B30](B30-status-hid-an-unserved-account.md) | fixed | status did not name an account that an import had left unserved |
 | [B70](B70-a-compacted-shelf-hid-a-log.md) | fixed | a compacted shelf made a recovery without the manifest pass over a log |
 | [B80](B80-quoted-strings-were-read-byte-by-byte.md) | fixed | long quoted strings kept the server busy after their senders had gone |
+| [BH1](BH1-keep-removed-erases-a-held-accounts-other-copy.md) | open | `keep_removed` erases a held account's mail on a pair that doesn't own it |
+| [BH2](BH2-releasing-a-copy-releases-the-owners-hold.md) | open | `--release-legal-hold --pair` lifts the owner's hold |
+| [BH3](BH3-restore-account-puts-private-mail-in-a-shared-folder.md) | open | `restore account` puts private mail in a shared folder that has taken its name |
+| [BH4](BH4-giving-an-account-to-its-real-pair-lifts-its-hold.md) | open | `pair reclaim` lifts an account's legal hold, and says nothing |
+| [BH5](BH5-undelete-alone-puts-private-mail-in-a-shared-folder.md) | open | `undelete --alone` puts private mail in a folder that the other side has shared |
+| [BH6](BH6-a-fleet-cannot-hold-a-renamed-and-removed-account.md) | open | a fleet refuses a hold on a listed account that was renamed and removed before its pair joined |
+| [BH7](BH7-a-backup-in-a-rebuild-lacks-held-mail.md) | open | a backup from a rebuild counts as whole and newest, though it lacks the held mail |
+| [BH8](BH8-an-export-blames-the-relay-for-quarantined-mail.md) | open | an export says that mail in quarantine waits for the relay |
+| [BK3](BK3-a-replaced-machines-backup.md) | fixed | the backup of a replaced machine counted as the newest |
+| [BK4](BK4-a-damaged-pack-lost-its-catalog.md) | fixed | mending one bad byte took a whole pack out of the history |
+| [BK5](BK5-a-backup-from-early-in-a-rebuild.md) | fixed | a backup from early in a rebuild was restored as if it were whole |
+| [BK7](BK7-a-missing-point-was-not-mended.md) | fixed | the follower went on after a missing point that the check had found |
+| [BK10](BK10-the-copy-kept-an-old-account-file.md) | fixed | the off-site copy kept the old account file once its link was replaced |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
 | [C10](C10-status-showed-the-unknown-as-well.md) | fixed | the console and status showed what they did not know as well |
@@ -55,10 +83,20 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [C32](C32-countdown-stood-still.md) | fixed | the sender's count of mail on one disk stood still during a stream |
 | [C33](C33-whole-backlog-counted-as-lacking.md) | fixed | a side that was cut off in mid-stream said that it lacked the whole backlog |
 | [C34](C34-left-the-queue-before-it-was-safe.md) | fixed | an account could leave the queue before its mail was recorded as safe |
+| [CL1](CL1-many-field-names-took-every-core.md) | fixed | a FETCH of many header fields kept every core busy after its client had gone |
+| [CL2](CL2-a-short-utf-32-body.md) | fixed | a body of three bytes broke every search and preview of its folder |
+| [CL3](CL3-begun-sections-held-uncounted-memory.md) | fixed | one short FETCH held 100 MB that no allowance counted |
+| [CL4](CL4-a-waiting-store-held-uncounted-memory.md) | fixed | a pipelined STORE waited in its run, and counted against no allowance |
+| [CL6](CL6-a-stop-reset-a-client-that-pipelined.md) | fixed | a planned stop reset a client that pipelined, and marked mail that it never got |
+| [CL14](CL14-the-index-rebuilt-without-end.md) | fixed | one message kept the search index rebuilding for good |
+| [CO1](CO1-mail-moved-back-kept-its-uid.md) | fixed | mail that was moved back after a RENAME of INBOX returned under its old UID |
+| [CO2](CO2-imported-folders-shared-a-uidvalidity.md) | fixed | two imported folders brought one UIDVALIDITY to one name |
+| [CO3](CO3-a-move-overtook-its-folder.md) | fixed | a MOVE to another account's new folder was filed in that account's INBOX |
+| [CO9](CO9-an-old-disk-dropped-new-mail.md) | fixed | a restored side dropped new mail as a retry |
 | [D70](D70-a-recovery-forgot-the-mail-on-the-volumes.md) | fixed | a recovery of damaged metadata forgot the mail on the volumes |
 | [D71](D71-a-lost-body-passed-for-a-torn-one.md) | fixed | after a power cut, a lost or unreadable body passed for a torn one |
 | [D72](D72-a-restore-trusted-a-volumes-files-by-name.md) | fixed | a restore trusted a volume's files by name |
-| [D73](D73-a-running-server-took-an-older-copy-for-its-volume.md) | fixed | a running server took an older copy for its volume |
+| [D73](D73-a-running-server-took-an-older-copy-for-its-volume.md) | fixed | large mail was written to a disk that hid a volume |
 | [D80](D80-a-retried-upload-shared-its-body.md) | fixed | a retried upload shared its body with the attempt before |
 | [D81](D81-a-listing-could-wait-for-ever.md) | fixed | a listing of a bucket could wait for ever |
 | [D82](D82-missing-volumes-were-called-a-full-disk.md) | fixed | missing volumes were called a full disk |
@@ -66,6 +104,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [D84](D84-two-quick-restores-shared-a-uidvalidity.md) | fixed | two quick restores shared a UIDVALIDITY |
 | [D85](D85-a-fleets-copy-silently-lacked-the-accounts.md) | fixed | a fleet's off-site copy lacked the accounts, and only the manual said so |
 | [D90](D90-status-said-standing-by-before-mail-was-deferred.md) | fixed | status said that a spare stood by before it deferred mail |
+| [DR2](DR2-a-snapshot-with-its-memory.md) | fixed | a snapshot with its memory dropped the mail that it took |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |
 | [E2](E2-flag-behind-a-lost-deletion.md) | fixed | a restored disk's mail or flag change was skipped, though the peer never had it |
 | [E3](E3-drop-of-the-last-copy.md) | fixed | a double was dropped for a copy that the peer's user was deleting, and both went |
@@ -103,7 +142,13 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [F11](F11-import-undoes-unsubscribe.md) | fixed | the second repeat of an import undid an UNSUBSCRIBE |
 | [F12](F12-move-discards-new-mail.md) | fixed | a directory that was restored to the middle of a move discarded what the new owner had taken |
 | [F13](F13-bounce-just-after-a-start.md) | fixed | a side that had just started answered 550 for an account that its peer knew |
-| [F14](F14-plus-in-a-name.md) | fixed; a limit | adding `smith@x` took all mail of the account `smith+jones@x` |
+| [F14](F14-plus-in-a-name.md) | fixed | adding `smith@x` took all mail of the account `smith+jones@x` |
+| [FL0](FL0-a-rolled-back-pair-got-the-wrong-advice.md) | fixed | a move whose new pair was rolled back said that the pair had lost both disks |
+| [FL2](FL2-a-joining-pair-forgot-its-removed-accounts.md) | fixed | a pair that joined a fleet forgot its removed accounts |
+| [FL3](FL3-an-account-with-no-live-mail-counted-as-empty.md) | fixed | an account with no live message counted as empty |
+| [FL4](FL4-erase-passed-a-hold-on-another-pair.md) | fixed | `account erase` on another pair's server passed a legal hold |
+| [FL7](FL7-mail-deleted-during-a-move-was-destroyed.md) | fixed | mail that was deleted during a move was destroyed |
+| [FL8](FL8-old-passwords-after-a-compaction.md) | fixed | after etcd's compaction, a restarted side obeyed old passwords for a second |
 | [G1](G1-stop-waits-for-room.md) | fixed | a stop never ended while a command waited for room on the disk |
 | [G2](G2-a-long-hello.md) | fixed | after very many starts, the sides never linked again on a narrow link |
 | [G3](G3-own-disk-blamed-on-the-peer.md) | fixed | a disk that couldn't read back a large message called it lost on both sides |
@@ -119,7 +164,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [G13](G13-collection-had-no-budget.md) | fixed | collection rewrote a whole store at once |
 | [G40](G40-a-rebuild-warned-users-again.md) | fixed | a rebuild sent users their quota warnings again |
 | [G41](G41-kept-domains-that-share-folders.md) | fixed | a move between kept domains that share folders held up every plan |
-| [G42](G42-unlocking-a-domain-lifts-every-lock.md) | open | unlocking a domain lifts locks that had other reasons |
+| [G42](G42-unlocking-a-domain-lifts-every-lock.md) | fixed | unlocking a domain lifted locks that had other reasons |
 | [G43](G43-counting-domains-pushed-accounts-out-of-memory.md) | fixed | counting the domains pushed accounts out of memory |
 | [G50](G50-a-machine-out-of-service-let-senders-in.md) | fixed | a machine that is out of service let locked users send |
 | [G51](G51-a-line-with-a-mistake-missed-a-lock.md) | fixed | a line with a mistake missed a lock for good |
@@ -187,7 +232,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [J36](J36-an-unused-snapshot-was-refused.md) | fixed | a snapshot that nobody had used was refused |
 | [J37](J37-a-damaged-witness-and-a-command.md) | fixed | a side with a damaged witness was refused |
 | [J38](J38-half-a-meeting-made-a-spare.md) | fixed | a side that alone had stored a meeting was refused as a spare |
-| [J39](J39-a-spare-filled-from-a-clone.md) | fixed; a limit | a spare that was filled from a clone of the other side got in |
+| [J39](J39-a-spare-filled-from-a-clone.md) | fixed | a spare that was filled from a clone of the other side got in |
 | [K1](K1-late-disk-dropped.md) | fixed | a disk that turned up late had its mail confirmed and dropped |
 | [K2](K2-move-on-an-old-disk.md) | fixed; a limit | damaged metadata destroyed mail that was moved away from a deletion |
 | [K3](K3-torn-log-after-a-power-cut.md) | fixed | a power cut that tore the log's end lost a change that the outbox held |
@@ -213,13 +258,14 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K78](K78-an-erased-account-could-not-be-restored.md) | fixed | an erased account could be restored only with the whole pair |
 | [K80](K80-the-judge-kept-a-move-that-a-spare-drops.md) | fixed | the simulator's judge counted on a move that an admitted spare drops |
 | [K81](K81-a-rescued-copys-tombstone-was-taken-for-a-leak.md) | fixed | the simulator took a rescued copy's tombstone for a leak |
-| [K82](K82-the-judge-wanted-a-proposal-from-a-backup.md) | fixed | the simulator's judge wanted a forgotten proposal from a backup |
-| [K83](K83-an-admitted-snapshot-revives-mail.md) | fixed | admitting a snapshot from an earlier outage brings back deleted mail |
+| [K82](K82-the-judge-wanted-a-proposal-from-a-backup.md) | fixed | a rebuild dropped mail that a backup held only as a proposal |
+| [K83](K83-an-admitted-snapshot-revives-mail.md) | fixed | admitting a snapshot brought back deleted mail |
 | [K84](K84-the-simulator-collected-a-waiting-proposals-body.md) | fixed | the simulator collected the body of a proposal that waited for its turn |
 | [K85](K85-a-blank-name-was-charged.md) | fixed | a name with a blank fact was charged to the quota |
 | [K86](K86-a-stale-bid-was-ceded-the-lead.md) | fixed | an account that had bid as stale was ceded the lead, and never joined |
 | [K87](K87-a-resumed-side-keeps-tombstones.md) | a limit | a resumed side keeps some tombstones for good |
-| [K88](K88-an-admitted-machine-trusts-an-old-copy.md) | open | a machine that has just been admitted takes an old copy of its peer for sound |
+| [K88](K88-an-admitted-machine-trusts-an-old-copy.md) | fixed | a machine that had just been admitted took an old copy of its peer for sound |
+| [KN1](KN1-a-new-quota-brings-a-member-back.md) | fixed | a new quota, set while apart, brought back a member whom the other side had removed |
 | [L1](L1-source-behind.md) | fixed | one run against a source that was behind deleted mail for good |
 | [L2](L2-renamed-folder-autoexpunge.md) | fixed | a folder that a client moved to Trash was emptied at once |
 | [L3](L3-accept-removes-a-renamed-account.md) | fixed | following status's first advice removed a renamed account's mailbox |
@@ -256,10 +302,14 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [L51](L51-secrets-told-to-visitors.md) | fixed | a machine that is refused a link can ask for ticket keys and proofs |
 | [L52](L52-rush-behind-a-catch-up.md) | fixed | a crowd's commands wait behind those that wait for a catch-up |
 | [L60](L60-a-one-way-flap-passed-for-a-stuck-connection.md) | fixed | a one-way flap passed for one stuck connection, and held commands for 4 s |
-| [L70](L70-a-clone-of-a-replaced-machine.md) | partly fixed | a used clone got in once its original had been replaced |
+| [L70](L70-a-clone-of-a-replaced-machine.md) | fixed | a used clone's deletions destroyed mail |
 | [L71](L71-a-hurried-body-waited-as-backlog.md) | fixed | on a narrow link, a FETCH waited for the backlog's turn |
 | [L72](L72-a-slow-peer-in-a-catch-up.md) | open | a slow peer that is catching up holds up accounts that have not changed |
 | [L73](L73-a-promotion-rewrites-keywords.md) | open | a promotion writes each message's keywords many times |
+| [LM1](LM1-a-retry-was-dropped-after-a-loss.md) | fixed | after `loss acknowledge`, the MTA's retry got 250 and was thrown away |
+| [LM8](LM8-setactive-took-gigabytes.md) | fixed | SETACTIVE commands in an outage took gigabytes at the catch-up |
+| [LM9](LM9-a-refused-redirect-was-lost.md) | fixed | a refused redirect's deletion crossed ahead of the user's copy |
+| [LM11](LM11-an-export-left-out-queued-mail.md) | fixed | an export left out mail that waited for the relay, and exited with 0 |
 | [M1](M1-clock-behind-autoexpunge.md) | fixed | a clock that was behind made autoexpunge destroy fresh mail |
 | [M2](M2-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail |
 | [M3](M3-copies-by-rank.md) | fixed | a retry that Sieve filed differently lost a copy to a deletion in another folder |
@@ -268,6 +318,12 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [M6](M6-revocation-after-a-move.md) | fixed | after a move away and back, a restored side gave a revoked right back |
 | [M7](M7-old-disk-replays-a-move.md) | fixed | a disk that was put back replayed a move's "empty this account" |
 | [M60](M60-an-unmounted-bodies-folder-cost-its-messages-their-uids.md) | fixed | an unmounted `bodies` folder cost its messages their UIDs |
+| [MR1](MR1-a-restored-side-drops-the-retry-of-lost-mail.md) | open | A restored side gives 250 for the retry of mail that was given up, and the rebuild drops it |
+| [MR2](MR2-a-fleets-snapshot-drops-its-mail-after-a-restart.md) | open | In a fleet, a snapshot with its memory still drops the mail that it took, if it is restarted before it links |
+| [MR3](MR3-a-replaced-snapshot-says-switch-off-and-keeps-its-mail.md) | open | A replaced machine's snapshot with its memory says that it has handed over all, though the pair has passed over its mail |
+| [MR4](MR4-a-clones-move-to-trash-escapes-the-quarantine.md) | open | What a clone has deleted from a shared folder by way of Trash escapes the quarantine, and status says OK |
+| [MR5](MR5-a-stopped-sides-command-acts-on-its-peer-unsaid.md) | open | `acl remove` on a stopped side acts on its peer and doesn't say so, so a guest goes on reading in a partition |
+| [MR6](MR6-a-retry-doubles-mail-that-was-given-up-and-restored.md) | open | A retry doubles a message that was given up and then restored |
 | [N1](N1-a-huge-promotion-misses-the-minute.md) | fixed; a limit | a huge account's promotion misses the 60 s |
 | [N2](N2-a-busy-host-catches-up.md) | partly fixed | clients wait while all of a busy host's servers catch up |
 | [N3](N3-others-miss-their-100-ms.md) | fixed | under `spray`, `botnet` and `renames` other users missed their 100 ms, and `copies` worked on after its client had gone |
@@ -295,6 +351,12 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [O7](O7-replaced-beside-a-restored-peer.md) | fixed | a replaced machine took the link from a restored peer, and deleted mail came back |
 | [O8](O8-hung-disk-is-ready.md) | fixed | a side whose disk hung stayed "ready", so nobody was failed over |
 | [O9](O9-right-disks-emptied.md) | fixed; a limit | both right disks were emptied after both sides had run on older copies |
+| [OP1](OP1-acl-split-a-folders-name.md) | fixed | `acl set` and `acl remove` split a folder's name at its comma |
+| [OP2](OP2-an-impossible-keyword-expunged-everything.md) | fixed | `--no-flag` with an impossible keyword expunged a whole folder |
+| [OP3](OP3-expunge-acted-on-an-outdated-list.md) | fixed | `mail expunge` acted on an outdated list |
+| [OP5](OP5-undelete-showed-private-mail-to-guests.md) | fixed | `undelete` put private mail in a shared folder |
+| [OP10](OP10-a-command-reached-only-one-side.md) | fixed | a command that was run on both sides reached only one |
+| [OP11](OP11-the-steps-for-a-new-machine-ran-on-its-peer.md) | fixed | the steps for two people's mail ran on the wrong side |
 | [P1](P1-expunge-skips-hidden-mail.md) | fixed | EXPUNGE, CLOSE and QUIT said OK, and the deleted mail came back |
 | [P2](P2-conditional-store.md) | fixed | a conditional STORE was carried out, and answered MODIFIED |
 | [P3](P3-retry-of-hidden-mail.md) | fixed | a side went on hiding mail for which it had just given a 250 |
@@ -306,6 +368,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [P70](P70-an-early-answer-costs-mail-its-uid.md) | fixed | an early answer costs mail its UID |
 | [P71](P71-a-rollback-by-one-proposal-goes-unnoticed.md) | fixed | a rollback by one proposal goes unnoticed |
 | [P80](P80-a-backups-copy-of-the-log-is-overtaken.md) | fixed | a backup's copy of the log is overtaken |
+| [PC1](PC1-a-crash-hides-a-move-from-the-junk-hook.md) | open | After a crash, moves to Junk stand that the Junk hook never hears of |
+| [PC2](PC2-a-power-cut-after-init-empties-the-pairs-key.md) | open | A power cut soon after `twinbox init` leaves the pair's key and configuration empty |
+| [PR1](PR1-pruning-during-an-outage.md) | fixed | a moment of 404s made the follower prune what its history needed |
+| [PR3](PR3-an-empty-key-meant-no-encryption.md) | fixed | `backup --encrypt-to ""` wrote all mail in clear text |
 | [Q1](Q1-recovery-forgot-the-last-rebuild.md) | fixed | on a pair that had been rebuilt, damaged metadata still destroyed moved mail |
 | [Q2](Q2-refused-when-the-link-broke.md) | fixed | a client that had waited long on a link was refused when that link broke |
 | [Q3](Q3-a-snapshot-behind-many-starts.md) | fixed | snapshots of both machines, and then 65 starts of one, still had a right disk emptied |
@@ -356,6 +422,20 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [R21](R21-a-stop-on-a-copy-only-link.md) | fixed | a planned stop handed over no bodies on a copy-only link |
 | [R22](R22-a-restart-forgot-a-bad-network.md) | fixed | a side that restarted forgot the bad network, and joined for 2 s |
 | [R23](R23-status-for-bodies-that-are-crossing.md) | fixed | status said "bring the peer back" of bodies that were only crossing |
+| [RC1](RC1-a-new-disk-filed-in-inbox.md) | fixed | on a new disk, the operator's `fileinto` put mail in INBOX |
+| [RC2](RC2-a-new-disk-filed-in-a-shared-folder.md) | fixed | on a new disk, `fileinto :create` put private mail in a renamed folder |
+| [RC3](RC3-a-new-disk-replaced-a-folder.md) | fixed | on a new disk, `fileinto :create` took a folder's name, UIDVALIDITY and rights |
+| [RC5](RC5-mail-went-to-a-renamed-folder.md) | fixed | after a restart, `user+Scans@` went to the folder that used to have that name |
+| [RC7](RC7-a-bad-manifest-undid-a-rebuild.md) | fixed | one bad byte in the manifest undid a rebuild |
+| [RE1](RE1-a-lone-side-is-stale-after-a-pause.md) | open | a side that is paused while alone answers from stale records as it wakes, though it can reach its peer |
+| [RE2](RE2-open-sessions-outlast-a-lock-after-a-pause.md) | open | on a side that was paused, a locked user's open sessions still read new mail and store a script |
+| [RE3](RE3-a-new-disk-counts-its-pause-as-silence.md) | open | a side with a new disk counts its own pause as its peer's silence, and lets a locked user in |
+| [RE4](RE4-a-removed-accounts-folders-stay-open.md) | open | while account changes are crossing, a guest reads a removed account's folders, and moves mail into it |
+| [RE5](RE5-a-side-that-cannot-write-a-lock-ignores-it.md) | open | a linked side that can't write its account file lets a locked user and an old password in |
+| [RE6](RE6-the-healthy-side-waits-behind-the-accounts.md) | open | on the side that stayed up, each recipient and login waits behind the account changes that its peer fetches |
+| [RP8](RP8-a-new-folder-overtook-a-rename.md) | fixed | a cut in a catch-up poured a new folder into the old one of its name |
+| [RP9](RP9-mail-overtook-a-revocation.md) | fixed | mail crossed into a folder ahead of the revocation before it |
+| [RP10](RP10-a-mark-overtook-the-copy.md) | fixed | `\Deleted` crossed ahead of the COPY that was made first |
 | [S1](S1-one-failed-read.md) | fixed | one failed read during a recovery lost mail for good |
 | [S2](S2-endless-recovery.md) | fixed | a recovery restarted itself for ever, and deleted `meta-damaged` |
 | [S3](S3-damaged-outbox.md) | fixed | a damaged outbox overruled metadata that could be read |
@@ -396,6 +476,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S91](S91-an-open-that-queued-behind-the-backlogs-pauses.md) | fixed | opening a mailbox waited out a row of the backlog's pauses |
 | [S92](S92-large-mail-waited-for-a-young-link.md) | fixed | deliveries of large mail waited for a young link, however wide |
 | [S93](S93-deliveries-wait-for-a-snapshots-tables.md) | open | deliveries to a large account wait while the new side stores its records |
+| [ST2](ST2-a-lost-volume-counted-as-safe.md) | fixed | a lost volume's mail counted as safe |
+| [ST4](ST4-held-mail-on-one-disk-counted-as-safe.md) | fixed | held mail on one disk counted as safe |
+| [ST10](ST10-a-resumed-verify-passed-a-side-that-lacked-mail.md) | fixed | a resumed `verify` passed a side that lacked mail |
 | [T1](T1-backup-shared-a-damaged-copy.md) | fixed | a backup shared a damaged copy of a file, and exited with 0 |
 | [T2](T2-checksums-cleared-wrong-bytes.md) | fixed | a copy that was known to have the wrong bytes passed for sound again |
 | [T3](T3-missing-file-went-unlisted.md) | fixed | mail in a file that was deleted under a running server could go unlisted |
@@ -427,6 +510,13 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [U9](U9-both-recover.md) | fixed | after both sides had recovered, they were "caught up" with a body on one disk |
 | [U10](U10-deletion-overtakes-copy.md) | fixed | a deletion overtook its own copy in a catch-up |
 | [U11](U11-one-bit-drops-the-log.md) | fixed | one bit in Pebble's log made a recovery drop all logs |
+| [UG1](UG1-a-hold-from-1-0-0-opens-old-mail-to-a-new-owner.md) | fixed | An account that 1.0.0 put on hold opens its old owner's mail to whoever is given that name after the upgrade |
+| [UG2](UG2-an-import-deletes-scripts-unsaved-and-says-0-changes.md) | open | A repeated `import imap --sieve` deletes an account's scripts with no copy and no note, and says "0 changes" |
+| [UP1](UP1-a-hold-was-lost-through-1-0-0.md) | fixed | a hold that had passed through 1.0.0 was not obeyed |
+| [UP2](UP2-an-import-copied-the-masters-mail.md) | fixed | through nginx, `import imap --master` gave every account the master's mail |
+| [UP6](UP6-global-acl-entries-were-ignored.md) | fixed | an import gave the rights that Dovecot's global ACL file takes away |
+| [UP7](UP7-the-old-release-could-not-be-put-back.md) | fixed | the manual said to put the old release back, which by then refused its data folder |
+| [UP8](UP8-keep-removed-erased-a-held-account.md) | fixed | `keep_removed` erased a held account after a side had run 1.0.0 |
 | [V1](V1-an-earlier-build-served-newer-data.md) | fixed | nothing stopped a build from before the fixes serving a data folder from after them |
 | [V2](V2-a-busy-account-never-moved.md) | fixed | the move of a busy account, or an import into one, could wait for ever |
 | [V3](V3-one-backup-one-uidvalidity-twice.md) | fixed | a backup that was restored twice gave one UIDVALIDITY twice |
@@ -454,10 +544,3 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [X71](X71-costly-summaries-outran-their-share.md) | fixed | costly summaries took more than their eighth of a core |
 | [Y4](Y4-second-renumbering.md) | a limit | hidden mail that a retry brings can get two new UIDs in one break |
 | [Z12](Z12-peer-whose-reads-hang.md) | fixed | a peer whose reads hung made the healthy side's clients wait for ever |
-| [CO9](CO9-an-old-disk-dropped-new-mail.md) | fixed | a restored side dropped new mail as a retry |
-| [FL0](FL0-a-rolled-back-pair-got-the-wrong-advice.md) | fixed | a move whose new pair was rolled back said that the pair had lost both disks |
-| [LM1](LM1-a-retry-was-dropped-after-a-loss.md) | fixed | after `loss acknowledge`, the MTA's retry got 250 and was thrown away |
-| [RC1](RC1-a-new-disk-filed-in-inbox.md) | fixed | on a new disk, the operator's `fileinto` put mail in INBOX |
-| [RC2](RC2-a-new-disk-filed-in-a-shared-folder.md) | fixed | on a new disk, `fileinto :create` put private mail in a renamed folder |
-| [RC3](RC3-a-new-disk-replaced-a-folder.md) | fixed | on a new disk, `fileinto :create` took a folder's name, UIDVALIDITY and rights |
-| [RC5](RC5-mail-went-to-a-renamed-folder.md) | fixed | after a restart, `user+Scans@` went to the folder that used to have that name |

@@ -2,40 +2,29 @@ package faults_test
 
 import (
 	"errors"
-	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"reflect"
-	"regexp"
-	"slices"
-	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/chaos"
 	"twinbox.dev/twinbox/internal/lab/history"
-	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
 
-const repository = "../.."
-
 func TestAnUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
-	upgradeFrom(t, lastRelease(t))
+	upgradeFrom(t, pairtest.LastRelease(t))
 }
 
-// lastOfFormat5 speaks only peer protocol 12, so both sides are upgraded at once, or by way of the last release.
-const lastOfFormat5 = "50b7ed178c8c9300deaed38eb9998c3bdedb8625"
-
+// That release speaks only peer protocol 12, so both sides are upgraded at once, or by way of the last release.
 func TestAnUpgradeFromDiskFormat5(t *testing.T) {
 	t.Parallel()
-	old := build(t, lastOfFormat5)
+	old := pairtest.Build(t, pairtest.LastOfFormat5)
 	t.Run("its backups are continued and restored", func(t *testing.T) { continueBackups(t, old) })
 	t.Run("at once, with a backlog", func(t *testing.T) { upgradeAtOnce(onProgram(t, old, "peer.lease = '1m'")) })
+	t.Run("after one side has skipped a release", func(t *testing.T) { upgradeWithoutALink(onProgram(t, old, "")) })
 	t.Run("by way of the last release", func(t *testing.T) {
-		between := lastRelease(t)
+		between := pairtest.LastRelease(t)
 		s := onProgram(t, old, "peer.lease = '1m'")
 		s.Part = nil // or the last reading would wait that long
 		upgradeInTurn(s, between, pairtest.Program(t))
@@ -55,12 +44,10 @@ func upgradeFrom(t *testing.T, old string) {
 	t.Run("half done survives faults", func(t *testing.T) { faultsBetweenReleases(onProgram(t, old, "")) })
 }
 
-// lastOfFormat4 speaks only peer protocol 11, so both sides are upgraded at once.
-const lastOfFormat4 = "101206cb8f06760c0d2db5639979307710c5117f"
-
+// That build speaks only peer protocol 11, so both sides are upgraded at once.
 func TestAnUpgradeFromDiskFormat4KeepsAllMailAndItsUIDs(t *testing.T) {
 	t.Parallel()
-	old := build(t, lastOfFormat4)
+	old := pairtest.Build(t, pairtest.LastOfFormat4)
 	t.Run("its backups are continued and restored", func(t *testing.T) { continueBackups(t, old) })
 	t.Run("with a backlog", func(t *testing.T) { upgradeAtOnce(onProgram(t, old, "peer.lease = '1m'")) })
 }
@@ -82,6 +69,19 @@ func upgradeAtOnce(s *scene) {
 		}
 	}
 	s.bothHold(inbox, flagged, onOneDisk)
+	s.t.Log(s.finish())
+}
+
+// Bug UP7.
+func upgradeWithoutALink(s *scene) {
+	shared := s.deliver(a)
+	heal := s.Cut()
+	startA := s.upgrade(a)
+	onB := s.deliver(b)
+	s.must(startA())
+	onA := s.deliver(a)
+	s.relink(s.upgrade(b), heal)
+	s.bothHold(inbox, shared, onA, onB)
 	s.t.Log(s.finish())
 }
 
@@ -154,61 +154,4 @@ func faultsBetweenReleases(s *scene) {
 	s.relink(start, heal)
 	s.bothHold(inbox, x, y, z)
 	s.t.Log(s.finish())
-}
-
-// lastRelease builds the commit that packaging/frozen-commit names.
-func lastRelease(t *testing.T) (program string) {
-	text := must.Get(os.ReadFile(filepath.Join(repository, "packaging", "frozen-commit")))(t)
-	commit := string(regexp.MustCompile(`(?m)^(none|[0-9a-f]{40})$`).Find(text))
-	switch commit {
-	case "":
-		t.Fatal(`packaging/frozen-commit has neither a whole hash nor "none"`)
-	case "none":
-		t.Log("no formats are frozen yet, so this tree is upgraded to itself")
-		return pairtest.Program(t)
-	}
-	return build(t, commit)
-}
-
-func build(t *testing.T, commit string) (program string) {
-	pairtest.Need(t, "git", "git")
-	source := t.TempDir()
-	if err := fetchSource(commit, source); err != nil {
-		pairtest.Lack(t, "can't get commit %s, or its modules: %v", commit, err)
-	}
-	program = filepath.Join(t.TempDir(), "twinbox")
-	must.Get(run(source, "go", "build", "-buildvcs=false", "-o", program, "./cmd/twinbox"))(t)
-	t.Logf("upgrading from %s: %s", commit, must.Get(run(source, program, "version"))(t))
-	return program
-}
-
-// fetchSource checks a commit out into an empty folder, and downloads the modules that it needs. It changes nothing in this clone.
-func fetchSource(commit, dir string) error {
-	from, err := filepath.Abs(repository)
-	if _, lacking := run(repository, "git", "cat-file", "-e", commit); lacking != nil { // as a shallow clone does
-		from, err = run(repository, "git", "remote", "get-url", "origin")
-	}
-	for _, step := range [][]string{
-		{"git", "init"},
-		{"git", "fetch", "--depth=1", from, commit},
-		{"git", "checkout", commit},
-		{"go", "list", "-deps", "./cmd/twinbox"},
-	} {
-		if err == nil {
-			_, err = run(dir, step...)
-		}
-	}
-	return err
-}
-
-func run(dir string, args ...string) (string, error) {
-	cmd := exec.Command(args[0], args[1:]...)
-	cmd.Dir = dir
-	// Under a git hook these would point at this clone.
-	cmd.Env = slices.DeleteFunc(os.Environ(), regexp.MustCompile(`^GIT_(DIR|WORK_TREE|INDEX_FILE)=`).MatchString)
-	out, err := cmd.CombinedOutput()
-	if err != nil {
-		return "", fmt.Errorf("%s: %w: %s", strings.Join(args, " "), err, out)
-	}
-	return strings.TrimSpace(string(out)), nil
 }

@@ -3,6 +3,7 @@ package layout_test
 import (
 	"io/fs"
 	"os"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -42,5 +43,24 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 		if !slices.Contains(open, id) {
 			t.Errorf("docs/known-issues.md lists %s, and no test of it is expected to fail", id)
 		}
+	}
+}
+
+func TestTheREADMENamesEveryOpenBugAndNoOther(t *testing.T) {
+	tree := os.DirFS("../..")
+	open := idsIn(journalLink, string(must.Get(fs.ReadFile(tree, "docs/known-issues.md"))(t)))
+	for _, script := range must.Get(fs.Glob(tree, "test/known/scripts/*-*.py"))(t) {
+		id, _, _ := strings.Cut(path.Base(script), "-")
+		open = append(open, id)
+	}
+	_, section, _ := strings.Cut(string(must.Get(fs.ReadFile(tree, "README.md"))(t)), "## Known issues")
+	section, _, _ = strings.Cut(section, "\n## ")
+	var named []string
+	for _, ids := range idsIn(regexp.MustCompile(`(?m)^- \*\*.*\*\* (.*)\.$`), section) {
+		named = append(named, strings.Split(ids, ", ")...)
+	}
+	slices.Sort(open)
+	if slices.Sort(named); !slices.Equal(slices.Compact(open), named) {
+		t.Errorf("the tests of %v are expected to fail, and the README names %v", open, named)
 	}
 }

@@ -100,7 +100,7 @@ func TestAPeerFromBeforeTheLastReleaseIsRefused(t *testing.T) {
 	r.next(1)
 	eventually(t, "it says how to upgrade", func() bool {
 		err := r.connectors[0].LastError()
-		return errors.Is(err, ErrVersion) && strings.Contains(err.Error(), "one release at a time")
+		return errors.Is(err, ErrVersion) && strings.Contains(err.Error(), "upgrade the older side")
 	})
 }
 

@@ -129,7 +129,7 @@ func (id *identity) check(chain []*x509.Certificate) error {
 	case !slices.ContainsFunc(id.other, holds):
 		return ErrWrongKey
 	case id.versions.shared(speaks) == 0:
-		return fmt.Errorf("%w (it has %d to %d, this server %d to %d): upgrade one release at a time", ErrVersion, speaks.oldest, speaks.newest, id.versions.oldest, id.versions.newest)
+		return fmt.Errorf("%w (it has %d to %d, this server %d to %d): upgrade the older side to the other's release", ErrVersion, speaks.oldest, speaks.newest, id.versions.oldest, id.versions.newest)
 	}
 	return nil
 }

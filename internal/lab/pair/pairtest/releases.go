@@ -1,0 +1,82 @@
+package pairtest
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+// The last commits that wrote these disk formats.
+const (
+	LastOfFormat4 = "101206cb8f06760c0d2db5639979307710c5117f"
+	LastOfFormat5 = "50b7ed178c8c9300deaed38eb9998c3bdedb8625"
+)
+
+func repository(t *testing.T) string {
+	return filepath.Dir(must.Get(run(".", "go", "env", "GOMOD"))(t))
+}
+
+// LastRelease builds the commit that packaging/frozen-commit names.
+func LastRelease(t *testing.T) (program string) {
+	text := must.Get(os.ReadFile(filepath.Join(repository(t), "packaging", "frozen-commit")))(t)
+	commit := string(regexp.MustCompile(`(?m)^(none|[0-9a-f]{40})$`).Find(text))
+	switch commit {
+	case "":
+		t.Fatal(`packaging/frozen-commit has neither a whole hash nor "none"`)
+	case "none":
+		t.Log("no formats are frozen yet, so this tree is upgraded to itself")
+		return Program(t)
+	}
+	return Build(t, commit)
+}
+
+// Build builds a commit of this repository.
+func Build(t *testing.T, commit string) (program string) {
+	Need(t, "git", "git")
+	source := t.TempDir()
+	if err := fetchSource(repository(t), commit, source); err != nil {
+		Lack(t, "can't get commit %s, or its modules: %v", commit, err)
+	}
+	program = filepath.Join(t.TempDir(), "twinbox")
+	must.Get(run(source, "go", "build", "-buildvcs=false", "-o", program, "./cmd/twinbox"))(t)
+	t.Logf("upgrading from %s: %s", commit, must.Get(run(source, program, "version"))(t))
+	return program
+}
+
+// fetchSource checks a commit out into an empty folder, and downloads the modules that it needs. It changes nothing in this clone.
+func fetchSource(repository, commit, dir string) error {
+	from, err := filepath.Abs(repository)
+	if _, lacking := run(repository, "git", "cat-file", "-e", commit); lacking != nil { // as a shallow clone does
+		from, err = run(repository, "git", "remote", "get-url", "origin")
+	}
+	for _, step := range [][]string{
+		{"git", "init"},
+		{"git", "fetch", "--depth=1", from, commit},
+		{"git", "checkout", commit},
+		{"go", "list", "-deps", "./cmd/twinbox"},
+	} {
+		if err == nil {
+			_, err = run(dir, step...)
+		}
+	}
+	return err
+}
+
+func run(dir string, args ...string) (string, error) {
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Dir = dir
+	// Under a git hook these would point at this clone.
+	cmd.Env = slices.DeleteFunc(os.Environ(), regexp.MustCompile(`^GIT_(DIR|WORK_TREE|INDEX_FILE)=`).MatchString)
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("%s: %w: %s", strings.Join(args, " "), err, out)
+	}
+	return strings.TrimSpace(string(out)), nil
+}
