@@ -58,3 +58,6 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [Each feature at two sizes](sizes.md) | Time and CPU through each interface, at a usual size and at ten times that, and the gaps that are left. |
 | [The promises, at release 1.1.0](release-1.1.md) | Every run, promise by promise; upgrades and old backups; what is promised less; and the last changed tests. |
 | [The bully and the scenarios, on the server of 1.1.0](bully-and-scenarios.md) | On a busy machine, 34 of 37 attacks and 45 of 46 scenarios passed. The misses are times. |
+| [A record against the promises, after the first fixes of 1.2](record-after-the-first-fixes-of-1.2.md) | 69 rounds of faults, and nine promises that no check had judged. It found RE1 to RE6. |
+| [The merge and the rebuild of 1.2](merge-and-rebuild-1.2.md) | Stale deliveries, snapshots and clones. It found MR1 to MR6. |
+| [Backups and holds in 1.2](backups-and-holds-1.2.md) | Holds in a fleet, `undelete` and restores. It found BH1 to BH8. |
