@@ -11,6 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/backup/offsite"
+	"twinbox.dev/twinbox/internal/ops/backup/target"
 	"twinbox.dev/twinbox/internal/support/amount"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
@@ -68,6 +69,7 @@ func (c backupCommand) Run() error {
 		return c.check(ctx)
 	}
 	to, err := backup.ParseRecipients(c.EncryptTo)
+	err = cmp.Or(err, target.CheckName(c.Dir))
 	switch {
 	case err != nil:
 		return err

@@ -112,3 +112,17 @@ func TestADamagedPackKeepsItsCatalogWhileTheHistoryNeedsIt(t *testing.T) {
 		t.Errorf("pack %v, catalog %v; want both pruned with their point", e.has(e.pack), e.has(e.catalog))
 	}
 }
+
+type forgetful struct{ target.Target }
+
+func (forgetful) Put(context.Context, string, []byte) error { return nil }
+
+// Bug PR12.
+func TestATargetThatKeepsNothingFailsTheUpkeep(t *testing.T) {
+	e := newErasedMail(t)
+	e.Target = forgetful{e.Target}
+	must.Succeed(t, e.announce(t.Context(), listing{}))
+	if _, err := e.readNotes(t.Context()); err == nil {
+		t.Error("the follower has noticed nothing")
+	}
+}

@@ -69,8 +69,8 @@ func (f *follower) keepUp(ctx context.Context) error {
 // readNotes reports whether there is news of damage.
 func (f *follower) readNotes(ctx context.Context) (damage bool, _ error) {
 	notes, err := f.Target.List(ctx, notesDir)
-	if err == nil && !slices.ContainsFunc(notes, func(note target.Object) bool { return note.Name == f.note }) { // the target has been emptied
-		err = f.Target.Put(ctx, f.note, nil)
+	if err == nil && !slices.ContainsFunc(notes, f.isOwnNote) { // the target has been emptied
+		err = f.announceAgain(ctx)
 		damage = err == nil
 	}
 	for _, note := range notes {
@@ -82,6 +82,20 @@ func (f *follower) readNotes(ctx context.Context) (damage bool, _ error) {
 		f.notes[note.Name], damage = true, true
 	}
 	return damage, err
+}
+
+func (f *follower) isOwnNote(o target.Object) bool { return o.Name == f.note }
+
+// announceAgain also finds out a target that takes objects, and keeps none.
+func (f *follower) announceAgain(ctx context.Context) error {
+	if err := f.Target.Put(ctx, f.note, nil); err != nil {
+		return err
+	}
+	notes, err := f.Target.List(ctx, notesDir)
+	if err == nil && !slices.ContainsFunc(notes, f.isOwnNote) {
+		return fmt.Errorf("%v doesn't list what has just been written to it", f.Target)
+	}
+	return nil // if the listing has failed, the next turn looks again
 }
 
 // mergeCatalogs keeps their number small, as a start and a restore read them all.

@@ -14,7 +14,7 @@ func (a attempts) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.Body == nil || request.Body == http.NoBody {
 		return a.RoundTripper.RoundTrip(request)
 	}
-	body := &lentBody{Closer: request.Body, from: request.Body}
+	body := &lentBody{Closer: request.Body, from: watchedReader{request.Context(), request.Body}}
 	request = request.Clone(request.Context())
 	request.Body = body
 	response, err := a.RoundTripper.RoundTrip(request)

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path"
 	"strings"
 	"sync"
 	"time"
@@ -79,7 +80,10 @@ func (b *bucket) note(name string, v version) {
 
 func codeOf(err error) string { return minio.ToErrorResponse(err).Code }
 
-func (b *bucket) explain(doing, name string, err error) error {
+func (b *bucket) explain(ctx context.Context, doing, name string, err error) error {
+	if errors.Is(err, context.Canceled) {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
 	if code := codeOf(err); code == "NoSuchKey" || code == "NoSuchVersion" {
 		err = fs.ErrNotExist
 	}
@@ -89,16 +93,10 @@ func (b *bucket) explain(doing, name string, err error) error {
 	return nil
 }
 
-// patience is how long a bucket may give nothing, as a connection can stall without ever breaking.
-const patience = time.Minute
-
-// patient bounds a request, with its retries.
-func patient(ctx context.Context, size int) (context.Context, context.CancelFunc) {
-	const slowest = 32 << 10 // bytes a second
-	return context.WithTimeout(ctx, patience+time.Duration(size/slowest)*time.Second)
-}
-
 func (b *bucket) Claim(ctx context.Context, lockFor time.Duration) (io.Closer, error) {
+	if b.prefix != "" && path.Clean("/"+b.prefix)+"/" != "/"+b.prefix { // some servers clean it when they store, and not when they list
+		return nil, fmt.Errorf("%s has an empty part, or one of dots: write s3://%s", b.url, path.Join(b.name, b.prefix))
+	}
 	ctx, cancel := patient(ctx, 0)
 	defer cancel()
 	enabled, mode, _, _, err := b.client.GetObjectLockConfig(ctx, b.name)
@@ -108,7 +106,7 @@ func (b *bucket) Claim(ctx context.Context, lockFor time.Duration) (io.Closer, e
 	if enabled == "Enabled" {
 		b.mode, b.lockFor = *cmp.Or(mode, new(minio.Compliance)), lockFor
 	}
-	return io.NopCloser(nil), b.explain("asking about the object lock of", "", err)
+	return io.NopCloser(nil), b.explain(ctx, "asking about the object lock of", "", err)
 }
 
 func (b *bucket) List(ctx context.Context, folder string) (objects []Object, _ error) {
@@ -125,7 +123,7 @@ func (b *bucket) List(ctx context.Context, folder string) (objects []Object, _ e
 		name, last := strings.TrimPrefix(o.Key, b.prefix), len(objects)-1
 		switch {
 		case o.Err != nil:
-			return nil, b.explain("listing", folder, cmp.Or(context.Cause(ctx), o.Err))
+			return nil, b.explain(ctx, "listing", folder, cmp.Or(context.Cause(ctx), o.Err))
 		case o.IsDeleteMarker || strings.HasSuffix(o.Key, "/"):
 			continue
 		case last >= 0 && objects[last].Name == name: // the newest comes first
@@ -134,7 +132,7 @@ func (b *bucket) List(ctx context.Context, folder string) (objects []Object, _ e
 		objects, ids = append(objects, Object{name, o.Size, o.LastModified}), append(ids, o.VersionID)
 	}
 	if ctx.Err() != nil { // the listing then just ends
-		return nil, b.explain("listing", folder, context.Cause(ctx))
+		return nil, b.explain(ctx, "listing", folder, context.Cause(ctx))
 	}
 	for i, o := range objects {
 		if b.version(o.Name).id != ids[i] {
@@ -146,19 +144,19 @@ func (b *bucket) List(ctx context.Context, folder string) (objects []Object, _ e
 
 // ReadAt goes on where an answer broke off, which minio-go doesn't.
 func (b *bucket) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
-	ctx, cancel := patient(ctx, len(p))
+	ctx, cancel := patient(ctx, 0)
 	defer cancel()
 	for len(p) > 0 {
 		options := minio.GetObjectOptions{VersionID: b.version(name).id}
 		_ = options.SetRange(offset, offset+int64(len(p))-1) // it is a sound one
 		content, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, options)
 		if err != nil {
-			return b.explain("reading", name, err)
+			return b.explain(ctx, "reading", name, err)
 		}
-		n, err := io.ReadFull(content, p)
+		n, err := io.ReadFull(watchedReader{ctx, content}, p)
 		content.Close()
 		if n == 0 {
-			return b.explain("reading", name, err)
+			return b.explain(ctx, "reading", name, err)
 		}
 		p, offset = p[n:], offset+int64(n)
 	}
@@ -180,7 +178,7 @@ func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
 	if err == nil {
 		b.note(name, version{put.VersionID, options.RetainUntilDate})
 	}
-	return b.explain("writing", name, err)
+	return b.explain(ctx, "writing", name, err)
 }
 
 func (b *bucket) Renew(ctx context.Context, name string) error {
@@ -200,7 +198,7 @@ func (b *bucket) Renew(ctx context.Context, name string) error {
 		v.lockedUntil = b.lockEnd()
 		err := b.client.PutObjectRetention(ctx, b.name, b.prefix+name, minio.PutObjectRetentionOptions{Mode: &mode, RetainUntilDate: &v.lockedUntil, VersionID: v.id})
 		if err != nil {
-			return b.explain("renewing the lock of", name, err)
+			return b.explain(ctx, "renewing the lock of", name, err)
 		}
 	}
 	b.note(name, v)
@@ -232,5 +230,5 @@ func (b *bucket) Remove(ctx context.Context, name string) error {
 		defer b.mu.Unlock()
 		delete(b.known, name)
 	}
-	return b.explain("removing", name, err)
+	return b.explain(ctx, "removing", name, err)
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,14 +32,26 @@ func (f folder) Claim(context.Context, time.Duration) (io.Closer, error) {
 	if err := disk.MakeDir(vfs.Default, string(f)); err != nil {
 		return nil, err
 	}
-	lock, err := vfs.Default.Lock(f.path(lockFile))
+	lock, err := LockFolder(string(f))
 	if err != nil {
-		return nil, fmt.Errorf("another backup to %s is running (%w)", f, err)
+		return nil, err
 	}
 	if err := errors.Join(os.RemoveAll(f.path(incomingDir)), os.Mkdir(f.path(incomingDir), 0o700)); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
+}
+
+// LockFolder keeps other backups, of either kind, from writing to one.
+func LockFolder(dir string) (io.Closer, error) {
+	lock, err := vfs.Default.Lock(filepath.Join(dir, lockFile))
+	switch err {
+	case nil:
+		return lock, nil
+	case syscall.EAGAIN, syscall.EACCES: // of fcntl; an error in opening the file is wrapped
+		return nil, fmt.Errorf("another backup to %s is running", dir)
+	}
+	return nil, fmt.Errorf("%s can't be written, or locked: %w", dir, err)
 }
 
 func (f folder) List(_ context.Context, within string) (objects []Object, _ error) {

@@ -39,6 +39,15 @@ type Target interface {
 // IsBucket reports whether a target's name is not a folder's.
 func IsBucket(name string) bool { return strings.Contains(name, "://") }
 
+// CheckName refuses what other programs take for a distant place, and would be a local folder here.
+func CheckName(name string) error {
+	first, _, _ := strings.Cut(name, "/")
+	if strings.Contains(first, ":") && !IsBucket(name) {
+		return fmt.Errorf("%s would be a folder on this machine: write s3://BUCKET/FOLDER for a bucket, or ./%[1]s if you mean that folder", name)
+	}
+	return nil
+}
+
 // Open takes a folder's path, or s3://BUCKET/FOLDER. It touches neither yet.
 func Open(name string) (Target, error) {
 	if IsBucket(name) {

@@ -99,3 +99,59 @@ func TestALongListingIsNotGivenUp(t *testing.T) {
 		}
 	})
 }
+
+// trickle gives 16 KiB a second.
+type trickle struct{ io.Reader }
+
+func (r trickle) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p[:min(len(p), 16<<10)])
+	time.Sleep(time.Duration(n) * time.Second / (16 << 10))
+	return n, err
+}
+
+// untilDone fails once its request has ended, as a transport's readers do.
+type untilDone struct {
+	ctx context.Context
+	io.Reader
+}
+
+func (r untilDone) Read(p []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.Reader.Read(p)
+}
+
+// Bug PR2.
+func TestARequestOnASlowLineIsNotGivenUp(t *testing.T) {
+	pack := make([]byte, 16<<20)
+	b := scripted(t, func(r *http.Request) (*http.Response, error) {
+		if r.Method == http.MethodGet {
+			response, err := answer(http.StatusPartialContent, untilDone{r.Context(), trickle{bytes.NewReader(pack)}})
+			response.Header.Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			return response, err
+		}
+		if _, err := io.Copy(io.Discard, untilDone{r.Context(), trickle{r.Body}}); err != nil {
+			return nil, err
+		}
+		return answer(http.StatusOK, http.NoBody)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		must.Succeed(t, errors.Join(b.Put(t.Context(), "packs/one", pack), b.ReadAt(t.Context(), "packs/one", make([]byte, len(pack)), 0)))
+	})
+}
+
+func TestAnUploadThatStallsIsGivenUp(t *testing.T) {
+	b := scripted(t, func(r *http.Request) (*http.Response, error) {
+		must.Get(io.CopyN(io.Discard, r.Body, 100))(t)
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	})
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		err := b.Put(t.Context(), "points/one", make([]byte, 1000))
+		if !errors.Is(err, context.DeadlineExceeded) || time.Since(began) > patience {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
