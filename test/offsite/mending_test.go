@@ -70,3 +70,23 @@ func TestTheCopyFollowsALinkToTheAccountFile(t *testing.T) {
 		t.Errorf("the restored accounts lack the newest:\n%s", got)
 	}
 }
+
+// Bug BK11.
+func TestTheBaseAfterARestartRewritesAPackThatIsMostlyDead(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, `keep_deleted = "0s"`)
+	s.deliver(s.A, 0, 1000)
+	s.deliver(s.A, 1, 400<<10, 400<<10)
+	s.awaitLink() // so that all is in one pack, whichever side sends it
+	s.follow()
+	s.awaitCopy(s.A, s.B)
+	before, _ := s.objects("packs/*")
+	s.emptyInbox(s.A, 1)
+	must.Await(t, "the live mail to be packed again", func() bool {
+		must.Succeed(t, errors.Join(s.A.Stop(), s.A.Start()))
+		s.awaitLink()
+		s.awaitCopy(s.A)
+		now, _ := s.objects("packs/*")
+		return len(now) > len(before)
+	})
+}

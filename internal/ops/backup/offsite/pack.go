@@ -66,7 +66,7 @@ func (r *round) stockUp(ctx context.Context) error {
 func (r *round) fetchFor(ctx context.Context, t *trail) error {
 	if r.base == nil {
 		r.missing = append(r.missing, t.lacking...)
-	} else if r.renewing {
+	} else {
 		t.toRepack = r.inWastefulPacks()
 	}
 	lacking, err := r.fetch(ctx, r.server, sortedSet(r.missing), r.absent)

@@ -32,7 +32,7 @@ type round struct {
 	heard     time.Time // when the side's state had been fixed
 	base      []*basePart
 	baseBytes int64
-	live      map[string]packUse // only if it is renewing
+	live      map[string]packUse // only for a base
 	missing   []mailbox.ContentID
 }
 
@@ -169,7 +169,7 @@ func (r *round) absent(ids []mailbox.ContentID) (absent []mailbox.ContentID) {
 			continue
 		}
 		r.needs[pack] = true
-		if r.renewing {
+		if r.base != nil {
 			r.live[pack] = r.live[pack].with(id, int64(at.length), r.index.packs[at.pack].size)
 		}
 	}
