@@ -87,7 +87,7 @@ func (s *Server) adminHandler(n *node.Node) http.Handler {
 	mux.Handle(transfer.Prefix, access.Need(access.Operator, calls))
 	backups := new(transfer.Mux)
 	backup.Serve(backups, n)
-	mux.Handle(backup.Path, access.Need(access.Backup, backups))
+	mux.Handle(backup.Path, access.Need(access.Backup, backup.Impatient(backups)))
 	mux.Handle(offsite.Calls, access.Need(access.Backup, offsite.Handler(n, func() offsite.AccountPaths { return AccountPaths(s.config) })))
 	if s.mover != nil {
 		moves := new(transfer.Mux)

@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -118,7 +119,7 @@ func Handler(n *node.Node, paths func() AccountPaths) http.Handler {
 	handle(m, n, tellRetire, func(_ context.Context, f node.Feed, _ bool, _ *transfer.Writer) error {
 		return f.Copied(nil, node.CopyTrouble{})
 	})
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { m.ServeHTTP(impatient{w}, r) })
+	return backup.Impatient(m)
 }
 
 func handle[R any](m *transfer.Mux, n *node.Node, verb string, serve func(context.Context, node.Feed, R, *transfer.Writer) error) {
@@ -132,16 +133,6 @@ func handle[R any](m *transfer.Mux, n *node.Node, verb string, serve func(contex
 		}
 		return n.Feed(func(f node.Feed) error { return serve(ctx, f, request, w) })
 	})
-}
-
-// impatient gives up on a follower that has stopped reading, as a base keeps old metadata from being dropped.
-type impatient struct{ http.ResponseWriter }
-
-func (w impatient) Write(p []byte) (int, error) {
-	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(5 * time.Minute)); err != nil {
-		return 0, err
-	}
-	return w.ResponseWriter.Write(p)
 }
 
 const itemName = "item"
