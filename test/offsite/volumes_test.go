@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
 
@@ -26,6 +27,31 @@ func TestARestoreFillsTheVolumes(t *testing.T) {
 		t.Errorf("the data folder has %v", stray)
 	}
 	must.Succeed(t, os.WriteFile(s.B.Dir+"/accounts", must.Get(os.ReadFile(s.A.Dir+"/accounts"))(t), 0o600))
+	pairtest.Link(t, s.Pair)
+	s.awaitLink()
+	s.expectInbox(0, want)
+}
+
+// Bug BK12.
+func TestARestoreUsesTheMailThatTheVolumesStillHave(t *testing.T) {
+	t.Parallel()
+	s := &site{Pair: pairtest.New(t, pair.Options{Users: users}), t: t, target: filepath.Join(t.TempDir(), "copy")}
+	volume := t.TempDir()
+	must.Succeed(t, s.A.Configure(fmt.Sprintf("volumes = [%q]", volume)))
+	pairtest.Link(t, s.Pair)
+	want := s.deliver(s.A, 0, 1000, 3<<20, 3<<20, 3<<20)
+	f := s.follow()
+	s.awaitCopy(s.A, s.B)
+	f.kill()
+	must.Succeed(t, errors.Join(s.Stop(), os.RemoveAll(s.A.Data), s.B.Wipe()))
+	segments := func() []string { return must.Get(filepath.Glob(volume + "/bodies/*.seg"))(t) }
+	before := segments()
+	must.Succeed(t, os.Remove(before[0]))
+
+	s.read(s.A, "restore", "server", s.target)
+	if after := segments(); len(after) > len(before) {
+		t.Errorf("the volume had %d files of mail, and has %d", len(before), len(after))
+	}
 	pairtest.Link(t, s.Pair)
 	s.awaitLink()
 	s.expectInbox(0, want)

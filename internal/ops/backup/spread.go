@@ -42,10 +42,12 @@ func claimVolumes(volumes *volume.Set) (*spread, error) {
 	if err := volumes.Lock(); err != nil {
 		return nil, err
 	}
+	if err := s.clear(); err != nil {
+		return nil, err
+	}
 	for _, v := range volumes.All {
-		err := os.RemoveAll(partialOf(v.Path))
-		usage, usageErr := vfs.Default.GetDiskUsage(v.Path)
-		if err := errors.Join(err, usageErr); err != nil {
+		usage, err := vfs.Default.GetDiskUsage(v.Path)
+		if err != nil {
 			return nil, err
 		}
 		if v.State() == volume.Active {
@@ -53,6 +55,14 @@ func claimVolumes(volumes *volume.Set) (*spread, error) {
 		}
 	}
 	return s, s.giveAway()
+}
+
+// clear removes what a restore that has failed has written. None resumes, and it could keep a volume full.
+func (s *spread) clear() (err error) {
+	for _, v := range s.volumes.All {
+		err = errors.Join(err, os.RemoveAll(partialOf(v.Path)))
+	}
+	return err
 }
 
 func isSegment(name string) bool {

@@ -3,11 +3,15 @@ package body
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/segment"
@@ -63,12 +67,44 @@ func (l *Loader) Add(records []byte, lengths []int64) error {
 	if err != nil {
 		return l.space.explain(err)
 	}
+	for i := range bodies {
+		bodies[i].Segment, bodies[i].Offset = at.Segment, at.Offset+bodies[i].Offset
+	}
+	return l.note(bodies)
+}
+
+// Adopt uses the sound bodies in a folder of segments where they lie, if take accepts them. It passes over a file that can't be read whole.
+func (l *Loader) Adopt(ctx context.Context, fs vfs.FS, dir string, take func(mailbox.ContentID) bool) error {
+	segments, err := segment.Open(fs, dir, func(error) {}) // Scan returns the error too
+	if err != nil {
+		return err
+	}
+	defer segments.Close()
+	codec := segment.NewCodec()
+	var scans errgroup.Group
+	scans.SetLimit(8)
+	for id := range segments.Sizes() {
+		scans.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			var found []loaded
+			whole, err := segments.Scan(codec, id, func(content mailbox.ContentID, size int64, at segment.Location) {
+				found = append(found, loaded{line{content, at}, size})
+			})
+			if !whole || err != nil {
+				return nil
+			}
+			return l.note(slices.DeleteFunc(found, func(b loaded) bool { return !take(b.id) }))
+		})
+	}
+	return scans.Wait()
+}
+
+func (l *Loader) note(bodies []loaded) error {
 	var full []loaded
 	l.mu.Lock()
-	for _, b := range bodies {
-		b.Segment, b.Offset = at.Segment, at.Offset+b.Offset
-		l.unindexed = append(l.unindexed, b)
-	}
+	l.unindexed = append(l.unindexed, bodies...)
 	if len(l.unindexed) >= l.perTable {
 		full, l.unindexed = l.unindexed, make([]loaded, 0, cap(l.unindexed))
 	}

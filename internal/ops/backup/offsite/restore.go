@@ -56,8 +56,8 @@ func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts Acco
 		return r, cmp.Or(writeAccounts(lacking, to), c.errOnlyPeer(to.Side))
 	}
 	var left wants
-	err = to.Fill(m.String(), func(dir string, bodyDirs []string) error {
-		if err := m.fill(ctx, dir, bodyDirs, &left); err != nil {
+	err = to.Fill(m.String(), func(l backup.Layout) error {
+		if err := m.fill(ctx, l, &left); err != nil {
 			return err
 		}
 		return writeAccounts(lacking, to)
@@ -94,8 +94,8 @@ func (c *Copy) errOnlyPeer(side mailbox.Side) error {
 	return fmt.Errorf("the pair has been restored since side %v was last copied, and that copy could delete mail again. %s. To use it all the same, add --at %s", side, remedy, TimeText(last))
 }
 
-func (m *moment) fill(ctx context.Context, dir string, bodyDirs []string, wanted *wants) (err error) {
-	meta, err := store.Assemble(vfs.Default, dir, store.AllKeys)
+func (m *moment) fill(ctx context.Context, to backup.Layout, wanted *wants) (err error) {
+	meta, err := store.Assemble(vfs.Default, to.Dir, store.AllKeys)
 	if err != nil {
 		return err
 	}
@@ -106,12 +106,12 @@ func (m *moment) fill(ctx context.Context, dir string, bodyDirs []string, wanted
 	if err := m.addChanges(ctx, meta); err != nil {
 		return err
 	}
-	bodies, err := body.NewLoader(body.Options{FS: vfs.Default, Dir: bodyDirs[0], Volumes: volume.Only(vfs.Default, bodyDirs...), DB: meta.DB(),
+	bodies, err := body.NewLoader(body.Options{FS: vfs.Default, Dir: to.BodyDirs[0], Volumes: volume.Only(vfs.Default, to.BodyDirs...), DB: meta.DB(),
 		Fail: meta.Fail, Log: slog.Default()}, meta.AddTables)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(m.importAll(ctx, bodies, wanted), bodies.Close()); err != nil {
+	if err := errors.Join(m.importAll(ctx, bodies, to.Stocked, wanted), bodies.Close()); err != nil {
 		return err
 	}
 	return meta.Finish(m.label)
@@ -125,7 +125,12 @@ func (m *moment) addChanges(ctx context.Context, to store.Assembly) (err error) 
 }
 
 // importAll asks the catalogs only for what the moment's sound packs don't give. That may be in a damaged one, or have been copied since.
-func (m *moment) importAll(ctx context.Context, to *body.Loader, wanted *wants) error {
+func (m *moment) importAll(ctx context.Context, to *body.Loader, stocked []string, wanted *wants) error {
+	for _, dir := range stocked {
+		if err := to.Adopt(ctx, vfs.Default, dir, wanted.take); err != nil {
+			return err
+		}
+	}
 	err := m.eachPack(ctx, m.needs, func(pack []byte) error { return importPack(to, wanted, pack) })
 	if err != nil || len(wanted.ids) == 0 {
 		return err
