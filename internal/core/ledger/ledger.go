@@ -103,6 +103,7 @@ type Head struct {
 	Proposals          []Proposal
 	TreeChanged        Position // our last line about a folder, or the rights to one
 	Replacements       bool     // it has had restored mail
+	StandIns           bool     // see StandInMemo
 	UIDLsIndexed       bool     // see uidl.go
 
 	// Mark rises before a view is shown that the peer has not stored. It is live until the peer has absorbed it.
@@ -254,6 +255,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Int(c, 152, &h.SnapshotsTaken)
 	codec.List(c, 170, &h.Proposals)
 	codec.Nested(c, 171, &h.TreeChanged)
+	codec.Bool(c, 172, &h.StandIns)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

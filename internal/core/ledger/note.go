@@ -1,9 +1,14 @@
 package ledger
 
 import (
+	"strings"
+
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
+
+// StandInMemo begins the names of the memos that every delivery looks for, in an account that has had any.
+const StandInMemo = "stand-in "
 
 // note is a note's record. A deleted script's stays, like a folder's. A memo's goes a retry window after it has lapsed.
 type note struct {
@@ -63,6 +68,7 @@ func (l *Ledger) PutNote(fact mailbox.Note, age Age, now int64) {
 	case mailbox.Invitation:
 		l.Invited = true
 	case mailbox.Memo:
+		l.StandIns = l.StandIns || strings.HasPrefix(fact.Name, StandInMemo)
 		n.lapses = age + Age(max(fact.Until-now, 0))
 		l.kv.Remind(n.lapses, l.noteKey(fact.NoteKey))
 	}

@@ -19,6 +19,7 @@ const (
 type Version struct {
 	Moved, Restored mailbox.Stamp
 	Moves           [2]mailbox.Stamp
+	BackAsOf        mailbox.Stamp
 	Left            mailbox.Number
 	Poured          []mailbox.FolderID
 	Flags           []mailbox.Flag
@@ -36,11 +37,12 @@ func (v *Version) Code(c *codec.Coder) {
 	codec.Ints(c, 6, &v.Poured)
 	codec.List(c, 7, &v.Flags)
 	codec.Int(c, 8, &v.Abridged)
+	codec.Int(c, 9, &v.BackAsOf)
 }
 
 // VersionOf returns that of a fact which has been merged.
 func (l *Ledger) VersionOf(m *mailbox.Message) *Version {
-	v := &Version{Moved: m.Moved, Restored: m.Restored, Moves: m.Moves, Left: m.Left, Poured: m.Poured, Flags: m.Flags}
+	v := &Version{Moved: m.Moved, Restored: m.Restored, Moves: m.Moves, BackAsOf: m.BackAsOf, Left: m.Left, Poured: m.Poured, Flags: m.Flags}
 	if m.KeywordBytes() > maxLoggedKeywords {
 		v.Flags, v.Abridged = nil, l.Clock
 		for _, f := range m.Flags {
@@ -66,7 +68,8 @@ func (v *Version) Rewind(m mailbox.Message, folder mailbox.FolderID) *mailbox.Me
 			flags = append(flags, f)
 		}
 	}
-	m.Folder, m.Moved, m.Restored, m.Moves, m.Left, m.Poured, m.Flags = folder, v.Moved, v.Restored, v.Moves, v.Left, v.Poured, flags
+	m.Folder, m.Moved, m.Moves, m.BackAsOf, m.Left, m.Poured = folder, v.Moved, v.Moves, v.BackAsOf, v.Left, v.Poured
+	m.Restored, m.Flags = v.Restored, flags
 	return &m
 }
 

@@ -7,8 +7,6 @@ type Departure struct {
 	Account string // by its key
 	Handoff ID
 	Rights  Rights // the mover's, in the folder that it went to
-	// Knew has the stamp of each side's last change of a flag that went along.
-	Knew [2]Stamp
 	// Flags has the changes that have come to light since.
 	Flags []Flag
 }
@@ -17,9 +15,7 @@ type Departure struct {
 func (d *Departure) Code(c *codec.Coder) {
 	codec.String(c, 1, &d.Account)
 	codec.Array(c, 2, d.Handoff[:])
-	codec.Int(c, 3, &d.Rights)
-	codec.Int(c, 4, &d.Knew[A])
-	codec.Int(c, 5, &d.Knew[B])
+	codec.Int(c, 3, &d.Rights) // tags 4 and 5 are retired
 	codec.List(c, 6, &d.Flags)
 }
 

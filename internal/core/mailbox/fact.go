@@ -35,6 +35,8 @@ type Message struct {
 	Flags  []Flag
 	// Moves has the stamp of each side's last MOVE by a client. In a tombstone, those are the moves that the deletion knew of.
 	Moves [2]Stamp
+	// BackAsOf is set if its last moves, which the peer had yet to store, have ended in the folder where they began. It is one more than the LastMove before them.
+	BackAsOf Stamp
 	// Unheard is set in a tombstone that a disk was lost without. That disk's moves, which have this stamp or a later one, may yet turn up. So it never expires.
 	Unheard Stamp
 	// Repeats is the identity of its delivery, if that was taken: the same mail had come before, over a retry window earlier.
@@ -171,6 +173,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Int(c, 60, &m.Disposal)
 	codec.List(c, 130, &m.Former)
 	codec.Optional(c, 131, &m.Went)
+	codec.Int(c, 145, &m.BackAsOf)
 }
 
 // Folder is the fact of a folder.

@@ -58,21 +58,25 @@ func (a *Account) DeliverTo(delivery mailbox.ID, mail Mail, to mailbox.Recipient
 }
 
 // retried is for a message that an MTA has sent again. Its body is here now.
-func (a *Account) retried(m *ledger.Message) {
+func (a *Account) retried(m *ledger.Message, content mailbox.ContentID) {
 	a.relyOn(m.ID)
 	a.Arrived(m.ID)
-	if m.Withdrawn && !m.Gone && a.holds(m.Content) { // to hide it until the link is back is worse than a UID that the join may replace
-		a.Ledger.Unwithdraw(m)
-	}
+	a.showAgain(content)
 }
 
 // deliver makes the message of a delivery that is no retry.
 func (a *Account) deliver(m mailbox.Message, mail Mail) *ledger.Message {
 	delivery := m.ID
-	m.Delivered = true
-	for a.Ledger.Message(m.ID) != nil { // both sides walk the same chain, so a retry of the repeat is one message too
+	// Both sides walk the same chain, so a retry of the repeat is one message too. A rescued copy keeps its original's identity taken.
+	for len(a.withRescues(m.ID)) > 0 {
 		m.ID, m.Repeats = m.ID.Repeated(), delivery
 	}
+	return a.createDelivered(m, mail)
+}
+
+// createDelivered is deliver for an identity that is free, and must be kept.
+func (a *Account) createDelivered(m mailbox.Message, mail Mail) *ledger.Message {
+	m.Delivered = true
 	made := a.create(m, mail)
 	a.Ledger.NoteDelivery(made, 0, a.Self.Age)
 	return made
@@ -87,6 +91,9 @@ func (a *Account) Delivered(delivery mailbox.ID) *ledger.Message {
 	m := a.Ledger.Message(delivery)
 	if !recent(m) {
 		m = a.Ledger.Repeat(delivery)
+	}
+	if !recent(m) {
+		m = a.standIn(delivery, a.Self.Now.Unix())
 	}
 	if !recent(m) {
 		return nil

@@ -12,6 +12,8 @@ import (
 //
 //   - They have filed it in twins, which are then merged. The copy that was poured is the double.
 //   - It was for user+Folder@, and only one side ran a script. That side's copy is the double.
+//   - The same mail had come before, and only one side had pruned its tombstone. So they took different identities of its chain.
+//   - An operator has brought it back on one side. That stand-in is the double.
 //
 // Each side drops the double as soon as it has both. One that showed both would invite its user to delete the copy that the peer keeps.
 // If that copy has been deleted already, only the side that filed the double drops it: the deletion has then crossed in its turn.
@@ -59,7 +61,7 @@ func (a *Account) retryOf(kept *ledger.Message, id mailbox.ID) *ledger.Message {
 	}
 	m := cmp.Or(a.Ledger.Repeat(id), a.Ledger.Message(id))
 	if m == nil || m.Arrived.Side() == kept.Arrived.Side() || max(m.Origin, kept.Origin) <= a.Ledger.Covered ||
-		max(m.Date-kept.Date, kept.Date-m.Date) >= int64(a.Self.RetryWindow) {
+		!a.withinWindow(m.Date, kept.Date) {
 		return nil
 	}
 	return m
@@ -73,6 +75,43 @@ func (a *Account) dropIfDouble(m *ledger.Message) {
 	if kept := cmp.Or(a.Delivered(m.StandsFor), a.Ledger.Repeat(m.StandsFor), a.Ledger.Message(m.StandsFor)); kept != nil {
 		a.dropDoubles(kept)
 	}
+}
+
+// latestRepeat comes before a fact is merged. If that is of a repeat, it returns the last that we have of its delivery, or nil.
+func (a *Account) latestRepeat(fact *mailbox.Message) *ledger.Message {
+	if fact.Repeats == (mailbox.ID{}) {
+		return nil
+	}
+	return cmp.Or(a.Delivered(fact.Repeats), a.Ledger.Repeat(fact.Repeats), a.Ledger.Message(fact.Repeats))
+}
+
+// dropOtherAttempt is for a delivery that has come from the peer, and that we may have under another identity of its chain, or as a stand-in.
+func (a *Account) dropOtherAttempt(m, other *ledger.Message) {
+	if !asFiled(m) || m.Gone || m.Restored != 0 {
+		return
+	}
+	if standIn := a.standIn(m.ID, m.Date); asFiled(standIn) && !standIn.Gone && !a.OwesResupply() {
+		a.dropFor(standIn, m)
+	}
+	if !a.mayMeetLate() {
+		return
+	}
+	if m.Repeats == (mailbox.ID{}) {
+		other = a.Ledger.Repeat(m.ID)
+	}
+	if !asFiled(other) || other.Gone || other.Origin <= a.Ledger.Covered || other.Arrived.Side() == m.Arrived.Side() || !a.withinWindow(other.Date, m.Date) {
+		return
+	}
+	if precedes(other, m) {
+		a.dropDouble(m, other)
+	} else {
+		a.dropDouble(other, m)
+	}
+}
+
+// precedes orders the identities of one delivery's chain in the same way on both sides. Its own is the first.
+func precedes(x, y *ledger.Message) bool {
+	return cmp.Or(slices.Compare(x.Repeats[:], y.Repeats[:]), slices.Compare(x.ID[:], y.ID[:])) < 0
 }
 
 // asFiled reports whether a message was delivered to a folder, and is known not to have been moved by a client.

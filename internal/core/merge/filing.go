@@ -36,7 +36,7 @@ func (a *Account) File(delivery mailbox.ID, mail Mail, want mailbox.Filing, quot
 		return nil, err
 	}
 	if m := a.Retry(delivery, want.For.Alias); m != nil {
-		a.retried(m)
+		a.retried(m, mail.Content)
 		return nil, nil
 	}
 	places := distinct(a.placements(want.Copies))
@@ -174,7 +174,7 @@ func (a *Account) deliverOnce(m mailbox.Message, mail Mail) *ledger.Message {
 	if made == nil {
 		return a.deliver(m, mail)
 	}
-	a.retried(made)
+	a.retried(made, mail.Content)
 	return made
 }
 

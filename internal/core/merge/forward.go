@@ -43,23 +43,23 @@ func departed(m *ledger.Message, handoff mailbox.ID, to Welcome) mailbox.Message
 	tombstone := m.Tombstone()
 	tombstone.Disposal = mailbox.HandedOff
 	tombstone.Went = &mailbox.Departure{Account: to.Account, Handoff: handoff, Rights: to.Rights}
-	for _, flag := range stampedFlags(m.Flags, mailbox.AllRights) {
-		knew := &tombstone.Went.Knew[flag.Changed.Side()]
-		*knew = max(*knew, flag.Changed)
-	}
 	return tombstone
 }
 
-// forwardFlags is for another fact of a message that is deleted here. A late disk's changes may be news however old they are.
-func (a *Account) forwardFlags(m *ledger.Message, fact *mailbox.Message, late bool) {
+// forwardFlags is for another fact of a message that is deleted here. Any change that the handoff lacks may be news, however old it is.
+func (a *Account) forwardFlags(m *ledger.Message, fact *mailbox.Message) {
 	if m.Went == nil {
 		return
 	}
 	changes := fact.Flags
 	if fact.Went != nil && fact.Went.Handoff == m.Went.Handoff {
 		changes = fact.Went.Flags
-	} else if !late {
-		changes = slices.DeleteFunc(slices.Clone(changes), func(f mailbox.Flag) bool { return f.Changed <= m.Went.Knew[f.Changed.Side()] })
+	} else if handoff := a.Ledger.Message(m.Went.Handoff); handoff != nil {
+		carried := handoff.FindFlags()
+		changes = slices.DeleteFunc(slices.Clone(changes), func(f mailbox.Flag) bool {
+			i := carried.Index(f.Name)
+			return i >= 0 && !f.Beats(handoff.Flags[i])
+		})
 	}
 	tombstone, changed := a.reflagged(m, changes)
 	if changed {

@@ -117,3 +117,58 @@ func (a *Account) noteFiled(delivery mailbox.ID, alias string, last mailbox.ID) 
 		write(firstFiling(delivery), alias, last)
 	}
 }
+
+// keepBothFilings comes before a memo of the peer's is merged. Each side may have taken its recipient for a delivery's
+// first, and only one memo can have that name. The other recipient gets a later one's.
+func (a *Account) keepBothFilings(told mailbox.Note) {
+	kind, delivery := cutID(told.Name)
+	if kind != "filed" || !told.Exists {
+		return
+	}
+	held := a.Ledger.Note(told.NoteKey)
+	winner, _ := held.With(told)
+	loser := told
+	switch m := a.Delivered(delivery); {
+	case !held.Exists && m != nil && m.Origin > a.Ledger.Covered: // ours needed no memo
+		loser.Text = withID("", delivery)
+	case !held.Exists, !a.withinWindow(held.Until, told.Until):
+		return
+	case winner.Text == told.Text:
+		loser = held
+	}
+	first, _ := cutID(winner.Text)
+	alias, _ := cutID(loser.Text)
+	loser.NoteKey = laterFiling(delivery, alias)
+	if alias != first && !a.Ledger.Note(loser.NoteKey).Exists {
+		a.writeNote(loser)
+	}
+}
+
+// withinWindow reports whether two times, in Unix seconds, can be those of attempts at one delivery.
+func (a *Account) withinWindow(x, y int64) bool { return max(x-y, y-x) < int64(a.Self.RetryWindow) }
+
+// Mail that an operator brings back has a new identity. If we have no record under its first, and the MTA may yet retry that, a memo names its stand-in.
+
+func standInKey(original mailbox.ID) mailbox.NoteKey {
+	return memoKey(ledger.StandInMemo + original.String())
+}
+
+// noteStandIn follows the making of one.
+func (a *Account) noteStandIn(original mailbox.ID, made *ledger.Message) {
+	if original != (mailbox.ID{}) && a.Ledger.Message(original) == nil && a.withinWindow(made.Date, a.Self.Now.Unix()) {
+		a.writeNote(mailbox.Note{NoteKey: standInKey(original), Exists: true, Text: withID("", made.ID), Until: made.Date})
+	}
+}
+
+// standIn returns that of a delivery which was attempted at some time, or its tombstone, or nil.
+func (a *Account) standIn(delivery mailbox.ID, attempted int64) *ledger.Message {
+	if !a.Ledger.StandIns {
+		return nil
+	}
+	n := a.Ledger.Note(standInKey(delivery))
+	if !n.Exists || !a.withinWindow(n.Until, attempted) {
+		return nil
+	}
+	_, id := cutID(n.Text)
+	return a.Ledger.Message(id)
+}

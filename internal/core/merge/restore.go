@@ -28,7 +28,9 @@ func (a *Account) restore(f *ledger.Folder, mail Mail) *ledger.Message {
 	// The backup may have had two, if a client had moved one. Both are asked for, so neither is the other's double.
 	like := &mailbox.Message{UIDL: mail.UIDL, Content: mail.Content, Date: mail.Date}
 	m.MaybeMoved = len(a.restoredCopies(like)) > 0 || len(a.storedLike(like)) > 0
-	return a.deliver(m, mail)
+	made := a.deliver(m, mail)
+	a.noteStandIn(m.Replaces, made)
+	return made
 }
 
 // sameMail reports whether k is in a folder, and is like's mail. With another date it has been sent again, under an identity that had been forgotten.

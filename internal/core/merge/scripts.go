@@ -23,6 +23,9 @@ func (a *Account) recordNote(fact mailbox.Note, from origin) {
 
 func (a *Account) mergeNote(fact mailbox.Note) {
 	a.Ledger.Clock = max(a.Ledger.Clock, fact.Changed)
+	if fact.Kind == mailbox.Memo {
+		a.keepBothFilings(fact)
+	}
 	if merged, changed := a.Ledger.Note(fact.NoteKey).With(fact); changed {
 		if a.recordNote(merged, theirs); merged.Kind == mailbox.Granted {
 			a.revokeInHeir(merged)

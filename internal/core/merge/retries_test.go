@@ -1,0 +1,240 @@
+package merge_test
+
+import (
+	"fmt"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+// turned is the race as b sees it.
+func (r race) turned() race { return race{r.T, r.b, r.a} }
+
+// Bug CO6. The script has changed by the time of the retries.
+func TestEachRecipientsRetryIsKnownWhicheverSideFiledIt(t *testing.T) {
+	for _, first := range []string{"sales", ""} {
+		for _, folder := range []string{"Junk", mailbox.Inbox} {
+			t.Run(fmt.Sprint(first, " ", folder), func(t *testing.T) {
+				r := newRace(t)
+				file := func(on *merge.Account, alias, folder string) {
+					want := mailbox.Filing{For: mailbox.Recipient{Alias: alias}, Copies: []mailbox.Copy{{Folder: folder}}}
+					_, err := on.File(mailbox.ID{'x'}, merge.Mail{}, want, mailbox.Quota{})
+					r.must(err)
+				}
+				file(r.a, first, folder)
+				file(r.b, "info", folder)
+				r.endsWithCopies(1)
+				for _, on := range []*merge.Account{r.a, r.b} {
+					file(on, first, "Sent")
+					file(on, "info", "Sent")
+				}
+				r.endsWithCopies(1)
+				file(r.a, "third", "Sent")
+				r.endsWithCopies(2)
+			})
+		}
+	}
+}
+
+func (r race) deliverNow(on *merge.Account) {
+	r.must(on.Deliver(mailbox.ID{'x'}, merge.Mail{Date: on.Self.Now.Unix()}, "", mailbox.Quota{}))
+}
+
+// Bugs BK9 and OP7.
+func TestARetryOfMailThatAnOperatorBroughtBackIsOneMessage(t *testing.T) {
+	for how, bring := range map[string]func(race){
+		"restored": func(r race) {
+			_, _, err := r.a.Add(mailbox.Inbox, merge.Mail{Date: r.a.Self.Now.Unix(), Restores: mailbox.ID{'x'}}, mailbox.Quota{})
+			r.must(err)
+		},
+		"released": func(r race) {
+			lost := newRace(r.T)
+			lost.deliverNow(lost.a)
+			mail, _, _ := lost.a.MailFrom(mailbox.ID{}, 1, true)
+			r.a.Adopt(mail)
+			r.must(r.a.Release(r.a.Quarantined(), ""))
+		},
+	} {
+		for when, story := range map[string]func(race){
+			"at once": func(r race) {
+				r.deliverNow(r.a)
+				r.endsWithCopies(1)
+			},
+			"on a peer that has not heard": func(r race) {
+				r.deliverNow(r.b)
+				r.endsWithCopies(1)
+			},
+			"after its deletion": func(r race) {
+				r.must(r.a.Remove(r.sole(mailbox.Inbox)))
+				tell(r.a, r.b)
+				r.deliverNow(r.b)
+				r.endsWithCopies(0)
+			},
+			"after the first attempt's window": func(r race) {
+				for range r.a.Self.RetryWindow {
+					r.must(nil)
+				}
+				r.deliverNow(r.a)
+				r.endsWithCopies(2)
+			},
+		} {
+			t.Run(how+" "+when, func(t *testing.T) {
+				r := newRace(t)
+				bring(r)
+				story(r)
+			})
+		}
+	}
+}
+
+// agree lets the sides meet with so many copies, and trims their logs.
+func (r race) agree(copies int64) {
+	r.Helper()
+	r.endsWithCopies(copies)
+	for _, side := range []*merge.Account{r.a, r.b} {
+		for _, f := range side.Tree() {
+			_, err := side.Open(f.Ref())
+			r.must(err)
+		}
+		side.Ledger.Trim(side.Ledger.Seq, 0)
+	}
+}
+
+func prune(on *merge.Account, id mailbox.ID) {
+	on.Ledger.Expire(append([]byte{ledger.MessageKey}, id[:]...), on.Self.Age)
+}
+
+// Bug RP5.
+func TestARepeatIsOneMessageThoughOnlyOneSideHasPrunedTheLast(t *testing.T) {
+	r := newRace(t)
+	r.deliverNow(r.a)
+	r.must(r.a.Remove(r.sole(mailbox.Inbox)))
+	r.agree(0)
+	pass(r.a, 2)
+	pass(r.b, 2)
+	prune(r.a, mailbox.ID{'x'})
+	r.deliverNow(r.a)
+	r.deliverNow(r.b)
+	r.endsWithCopies(1)
+}
+
+// Bug CO4.
+func TestARepeatOfRescuedMailIsRescuedToo(t *testing.T) {
+	r := newRace(t)
+	for round, folder := range []string{"Sent", "Junk"} {
+		r.deliverNow(r.a)
+		r.agree(int64(round + 1))
+		r.moveAll(r.a, mailbox.Inbox, folder)
+		r.must(r.b.Remove(r.turned().sole(mailbox.Inbox)))
+		r.agree(int64(round + 1))
+		for _, side := range []*merge.Account{r.a, r.b} {
+			pass(side, 2)
+			prune(side, mailbox.ID{'x'})
+		}
+	}
+}
+
+// Bug KN12.
+func TestARetriedMessageKeepsTheDateThatWasShown(t *testing.T) {
+	for _, movedApart := range []bool{false, true} {
+		r := newRace(t)
+		r.deliverNow(r.a)
+		shown := r.b.Self.Now.Unix()
+		r.deliverNow(r.b)
+		r.turned().sole(mailbox.Inbox)
+		if !movedApart {
+			r.endsWithCopies(1)
+		}
+		r.moveAll(r.b, mailbox.Inbox, "Junk")
+		r.endsWithCopies(1)
+		for _, side := range []*merge.Account{r.a, r.b} {
+			f, err := side.OpenName("Junk")
+			r.must(err)
+			if date := side.Ledger.Entries(f, 0, mailbox.MaxUID)[0].Date; date != shown {
+				t.Errorf("it was shown with the date %d, and %v has %d", shown, side.Self.Side, date)
+			}
+		}
+	}
+}
+
+// Bug RC4.
+func TestARetryShowsAllHiddenCopiesAgain(t *testing.T) {
+	r, holds := newRace(t), false
+	r.b.Self.Holds = func(mailbox.ContentID) bool { return holds }
+	file := func(on *merge.Account) {
+		_, err := on.File(mailbox.ID{'x'}, merge.Mail{}, mailbox.Filing{Copies: []mailbox.Copy{{Folder: "Junk"}, {Folder: mailbox.Inbox}}}, mailbox.Quota{})
+		r.must(err)
+	}
+	file(r.a)
+	tell(r.a, r.b)
+	r.b.Stance = merge.Joined
+	r.turned().sole("Junk")
+	r.turned().sole(mailbox.Inbox)
+	r.b.Stance = merge.Apart
+	for _, m := range r.b.Ledger.Recount() {
+		r.b.Withdraw(m.ID)
+	}
+	holds = true
+	file(r.b)
+	for _, name := range []string{"Junk", mailbox.Inbox} {
+		if f, err := r.b.OpenName(name); err != nil || f.Messages != 1 {
+			t.Errorf("%s still hides its copy (%v)", name, err)
+		}
+	}
+}
+
+// Bug CO5. Side b hears of so many of a's moves, and then deletes the message by way of Trash.
+func TestMovesThatEndWhereTheyBeganRescueNothing(t *testing.T) {
+	for _, c := range []struct {
+		path      []string
+		heard     int
+		confirmed bool
+		left      int64
+	}{
+		{[]string{"INBOX"}, 0, true, 0},
+		{[]string{"Junk", "INBOX"}, 0, true, 0},
+		{[]string{"Sent", "Junk", "Sent"}, 1, true, 0},
+		{[]string{"Junk", "INBOX", "Sent"}, 0, true, 1},
+		{[]string{"Junk", "INBOX"}, 1, true, 1},
+		{[]string{"Junk", "INBOX"}, 1, false, 1},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			r := newRace(t)
+			r.deliverNow(r.a)
+			r.agree(1)
+			path := append([]string{mailbox.Inbox}, c.path...)
+			for i, to := range c.path {
+				r.moveAll(r.a, path[i], to)
+				if i < c.heard {
+					tell(r.a, r.b)
+				}
+				if i < c.heard && c.confirmed {
+					r.a.Ledger.Confirm(r.a.Ledger.Seq)
+				}
+			}
+			r.moveAll(r.b, path[c.heard], "Trash")
+			r.must(r.b.Remove(r.turned().sole("Trash")))
+			r.endsWithCopies(c.left)
+		})
+	}
+}
+
+// Bug CO10. Side a has b's later flag by way of another account's log, and moves the message on.
+func TestAFlagFollowsItsMessageThoughALaterOneCameFirst(t *testing.T) {
+	r := newRace(t)
+	r.deliverNow(r.a)
+	r.agree(1)
+	r.turned().flagSole(mailbox.Inbox, mailbox.AddFlags, mailbox.Flagged)
+	fact := r.a.Ledger.Message(mailbox.ID{'x'}).Message
+	fact.Flags = []mailbox.Flag{{Name: mailbox.Seen, On: true, Changed: r.b.Ledger.Clock + 2}}
+	r.a.Ledger.PutFact(fact, 0)
+	ref, uids := r.sole(mailbox.Inbox)
+	_, err := r.a.HandOff(ref, uids, merge.Welcome{Handoff: mailbox.Handoff{Account: "team", To: mailbox.InboxID}, Rights: mailbox.AllRights})
+	r.must(err)
+	tell(r.b, r.a)
+	if follow := r.a.Ledger.Message(fact.ID).Went.Flags; len(follow) != 1 || follow[0].Name != mailbox.Flagged {
+		t.Errorf("the flags %v follow it", follow)
+	}
+}
