@@ -23,6 +23,7 @@ before the revocation (RP9), a new folder before the rename that freed its name 
 - That only a copy which was itself copied need cross. COPY m, mark m, COPY m again, expunge the first copy: the mark then crosses with no copy ahead of it.
 - That rules which act on a creation need nothing later. A restored copy and its original, both marked `\Deleted`, lost the mark, since each arrived without it.
   A creation now has its last state if that is in the same chunk. Across chunks the mark is still dropped, which keeps mail.
+- That every state on the way is harmless. A removal of `\Deleted` goes along with the peer's move, and a mark doesn't. So a mark that was cleared and set again ended off, in 2 of 8,000 seeds. Such a line now says that the mark comes back.
 - That a chunk's whole weight should count against the window (LM8). That left 128 KB in flight for mail with many keywords, and held up its verdict. It counts a 64th, so about 8 MB.
 
 ## What it costs

@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"cmp"
+
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -28,6 +30,8 @@ type Change struct {
 	Elapsed ledger.Age
 	// Unrecorded says that the receiver may have had it, and kept no record of that. See quarantine.go.
 	Unrecorded bool
+	// MarkedLater says that the message has \Deleted by the end of the sender's log, though this line is outdated.
+	MarkedLater bool
 	// See order.go for these.
 	Outdated bool
 	Passage  *Passage
@@ -54,6 +58,7 @@ func (ch *Change) Code(c *codec.Coder) {
 	codec.Bool(c, 49, &ch.Deletes)
 	codec.Bool(c, 130, &ch.Unrecorded)
 	codec.Bool(c, 140, &ch.Outdated)
+	codec.Bool(c, 141, &ch.MarkedLater)
 }
 
 // Weight is how many plain changes it counts for.
@@ -134,6 +139,7 @@ func (a *Account) ChangesAfter(after uint64, room int) (changes []Change, throug
 				return len(changes) < room
 			}
 			ch.Unrecorded = logged.Epoch != a.Self.Epoch && a.unrecorded(logged)
+			ch.MarkedLater = ch.Outdated && cmp.Or(m.Lived, &m.Message).Has(mailbox.Deleted)
 			ch.Deletes = m.Gone && logged.Seq == m.DeletionAt
 			described = a.describe(&ch, m, described)
 		}

@@ -46,6 +46,16 @@ func (a *Account) completeCreations(changes []Change, through uint64) {
 	}
 }
 
+// withoutPassingUnmark returns a change's fact. If we have moved the message, the peer's later \Deleted will stay behind,
+// so a removal which that has undone must too. Or the flag would end off, though each side's last word had set it.
+func (a *Account) withoutPassingUnmark(ch *Change) mailbox.Message {
+	fact := *ch.Message
+	if m := a.Ledger.Message(fact.ID); ch.MarkedLater && m != nil && fact.LastMove() < m.LastMove() {
+		fact.Flags = slices.DeleteFunc(slices.Clone(fact.Flags), func(f mailbox.Flag) bool { return f.Name == mailbox.Deleted })
+	}
+	return fact
+}
+
 // scriptsTold says that whoever has had our log up to through has the scripts as they were at a later line.
 type scriptsTold struct{ through, asAt uint64 }
 

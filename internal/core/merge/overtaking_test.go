@@ -185,3 +185,14 @@ func TestABacklogBringsLongScriptsOnlyOnce(t *testing.T) {
 		t.Errorf("%d bytes have crossed, and the peer's active script is %q", bytes, r.b.ActiveScript().Name)
 	}
 }
+
+func TestAMarkThatWasClearedAndSetAgainLeavesTheMoversOwn(t *testing.T) {
+	r := newRace(t)
+	r.deliver(r.a, 'x', "Junk")
+	r.flagSole("Junk", mailbox.AddFlags, mailbox.Deleted)
+	r.agree(1)
+	r.moveAll(r.b, "Junk", mailbox.Inbox)
+	r.flagSole("Junk", mailbox.RemoveFlags, mailbox.Deleted)
+	r.flagSole("Junk", mailbox.AddFlags, mailbox.Deleted)
+	r.endsMarked(true)
+}
