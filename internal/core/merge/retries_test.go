@@ -52,8 +52,9 @@ func TestARetryOfMailThatAnOperatorBroughtBackIsOneMessage(t *testing.T) {
 		"released": func(r race) {
 			lost := newRace(r.T)
 			lost.deliverNow(lost.a)
-			mail, _, _ := lost.a.MailFrom(mailbox.ID{}, 1, true)
-			r.a.Adopt(mail)
+			lost.a.Ledger.Heard, lost.a.Self.Epoch = ledger.Heard{}, 8 // as on a disk of format 4
+			r.a.Inherit(wholeLog(lost.a))
+			r.shows(mailbox.Inbox, 0, 1)
 			r.must(r.a.Release(r.a.Quarantined(), ""))
 		},
 	} {
