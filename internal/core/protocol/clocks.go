@@ -39,7 +39,8 @@ func (s *Side) ReadClocks(now Moment, c Clocks) {
 	defer s.lockToChange(now)()
 	uncounted := c.since(s.latest.Clocks) - (now - s.latest.at)
 	if s.latest.at != 0 && uncounted > s.Lease/2 {
-		s.back(max(now, s.silent)) // a link that has died meanwhile may take a whole silence to end, and only then can the next begin
+		// A link that has died meanwhile may take a whole silence to end, and only then can the next begin.
+		s.returned(s.latest.at, max(now, s.silent), uncounted)
 	}
 	s.latest = reading{now, c}
 	s.heedClocks()

@@ -79,7 +79,8 @@ func (d *Disk) SelfSufficient() bool { return d.MayServe() && d.Fill == merge.Re
 
 // openCopyOnly ends the greeting. The peer holds no lease, as its last ended with its last link.
 func (s *Side) openCopyOnly(now Moment) {
-	s.contact, s.mature, s.grace = copying, true, 0
+	s.contact, s.mature = copying, true
+	s.endGrace()
 	s.silent, s.given = min(s.silent, now), min(s.given, now)
 }
 

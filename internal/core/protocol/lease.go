@@ -51,6 +51,8 @@ type lease struct {
 	// grace is how long after rested we still wait for a peer that has answered since. A goodbye or a silence ends it.
 	grace time.Duration
 
+	listening listening // see absence.go
+
 	// Of the present link.
 	born      Moment
 	mature    bool
@@ -68,14 +70,15 @@ type lease struct {
 
 // newLease is for a process that has just started. The one before it may have given a lease.
 func newLease(t Timing, now Moment) lease {
-	return lease{Timing: t, given: now + t.Lease, rested: now + t.Lease, awake: now}
+	return lease{Timing: t, given: now + t.Lease, rested: now + t.Lease, awake: now,
+		listening: listening{since: now, until: now + t.Lease, allowance: t.fullAllowance()}}
 }
 
 // wake notices a pause. Our own absence is no silence of the peer's.
 func (l *lease) wake(now Moment) {
 	switch gap := now - l.awake; {
 	case gap > l.Lease/2:
-		l.back(now)
+		l.returned(l.awake, now, gap)
 	case gap > l.Interval()*3/2 && l.silent > l.awake:
 		l.silent += gap - l.Interval()
 	}
@@ -95,10 +98,16 @@ const handshakesPerLink = 6
 // shook notes a handshake with the peer. A side that is back counts its lease again from the first, as it may be stale, and the peer can be reached.
 // If that link dies young, the lease has room for the peer's pause, but not for making two links on a long or narrow path. So their time comes on top.
 func (l *lease) shook(now Moment, took time.Duration) {
-	if took > 0 && now < l.rested && l.grace == 0 {
-		l.grace = min(now+l.Lease-l.rested+2*handshakesPerLink*took, 2*l.Lease)
+	extend := func(end Moment, grace *time.Duration) {
+		if took > 0 && now < end && *grace == 0 {
+			*grace = min(now+l.Lease-end+2*handshakesPerLink*took, 2*l.Lease)
+		}
 	}
+	extend(l.rested, &l.grace)
+	extend(l.listening.until, &l.listening.grace)
 }
+
+func (l *lease) endGrace() { l.grace, l.listening.grace = 0, 0 }
 
 // free returns from when this side may become alone, if there is no link by then.
 func (l *lease) free() Moment { return max(l.silent, l.rested+l.grace, l.given) }

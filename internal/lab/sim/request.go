@@ -22,6 +22,7 @@ type request struct {
 	task    *task
 	acc     *account
 	asked   judge.Tick
+	came    time.Duration
 	until   time.Duration
 	command protocol.Command
 	sleep   sleep
@@ -35,7 +36,7 @@ func (t *task) serve(s *server, acc *account, call func(*request) error) error {
 	if s.process == nil {
 		return errUnavailable
 	}
-	r := &request{server: s, of: s.process, task: t, acc: acc, asked: s.w.clock.Tick(), until: s.w.now + 3*leaseLength}
+	r := &request{server: s, of: s.process, task: t, acc: acc, asked: s.w.clock.Tick(), came: s.w.now, until: s.w.now + 3*leaseLength}
 	if !r.wait(func() bool { return true }) {
 		return errUnavailable
 	}
@@ -101,6 +102,9 @@ func (r *request) admitBy(admit func(*protocol.Account, *protocol.Call, func()) 
 			visit.Alone, visit.Marked = c.Alone() && r.Standing(r.moment()).Link == 0, c.Marked()
 			if r.Standing(r.moment()).Alone {
 				r.acc.judge.Split()
+			}
+			if c.Alone() {
+				r.checkListened()
 			}
 			if visit.Alone && r.doubted {
 				r.w.waive(judge.Numbers | judge.Changes)

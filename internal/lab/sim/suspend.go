@@ -5,6 +5,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
 
 // readClocks returns the moment, once the side knows what the other clocks say.
@@ -40,5 +41,15 @@ func (st *storm) suspends() {
 		st.spawn(func(t *task) { _, _ = t.selectFolder(s, acc, mailbox.Inbox, nil) }) // the judge sees what it is shown
 		st.sleep(4*st.tick + st.upTo(leaseLength))
 		st.heal()
+	}
+}
+
+// Unheeding is the check that a side which was paused listens for its peer, though it was alone before.
+const Unheeding judge.Promise = "a side served alone as soon as it woke"
+
+// checkListened is for a call that was admitted with no regard for the peer.
+func (r *request) checkListened() {
+	if waited := r.pausedUntil - r.came; waited > leaseLength && r.w.now < r.pausedUntil+leaseLength/64 {
+		r.w.fail(Unheeding, "%s: after a pause of at least %v", r.acc.name, waited)
 	}
 }

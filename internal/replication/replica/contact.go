@@ -19,7 +19,7 @@ func (r *Replica) Contact() Contact {
 	// A link is counted a moment after it has come up. Its lease must not pass for the last one's.
 	uncounted := s.link == nil && standing.Link != 0
 	// A side whose disk may not serve never becomes alone, but still takes deliveries.
-	waited := !s.mayServe && time.Since(s.since) >= r.timing.Lease
+	waited := !s.mayServe && time.Since(s.since) >= r.timing.Lease && !r.side.Listening(now)
 	return Contact{Links: s.links, Linked: s.link != nil || uncounted, Leased: leased && s.link != nil, Alone: standing.Alone || waited,
 		Back: r.side.Back(now)}
 }
