@@ -29,6 +29,22 @@ type strictValue struct {
 	given bool
 }
 
+// A refusedValue is well formed, so its exit code is a command's, and not the parser's.
+type refusedValue string
+
+func (r refusedValue) Error() string { return string(r) }
+
+// parse exits if the command line won't do.
+func parse(args []string) *kong.Context {
+	parser := kong.Must(&commands{}, parserOptions()...)
+	command, err := parser.Parse(args)
+	if errors.As(err, new(refusedValue)) {
+		err = errors.New(err.Error())
+	}
+	parser.FatalIfErrorf(err)
+	return command
+}
+
 // subjects are the placeholders of the flags that say whom or what a command is about. Any other is a setting, which a later flag may override.
 var subjects = []string{"NAME", "FOLDER", "KEY", "LETTERS", "ID", "IP"}
 
@@ -44,9 +60,9 @@ func (s *strictValue) Decode(ctx *kong.DecodeContext, target reflect.Value) erro
 	}
 	switch {
 	case !next.IsEOL() && slices.Contains(items, ""):
-		return errors.New("a value is empty; is a variable not set?")
+		return refusedValue("a value is empty; is a variable not set?")
 	case s.given && !isList && slices.Contains(subjects, ctx.Value.Tag.PlaceHolder):
-		return errors.New("it may be given only once")
+		return refusedValue("it may be given only once")
 	}
 	s.given = true
 	return s.Mapper.Decode(ctx, target)

@@ -60,7 +60,7 @@ func main() {
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
-	command := kong.Parse(&commands{}, parserOptions()...)
+	command := parse(os.Args[1:])
 	command.FatalIfErrorf(command.Run())
 }
 
