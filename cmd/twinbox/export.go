@@ -78,9 +78,9 @@ func (m mailFlags) keyAmongOwners(name, chosen string) (string, error) {
 
 // leftOut says which messages an export lacks. It has all the others.
 type leftOut struct {
-	named     []string
-	hidden    int // these have no UID
-	inTransit int
+	named           []string
+	hidden          int // these have no UID
+	posts, handoffs int
 }
 
 func (l leftOut) Error() string {
@@ -89,9 +89,11 @@ func (l leftOut) Error() string {
 		lines = append(lines, "the export lacks "+amount.Count(unreadable, "message")+" that this server can't read: see `twinbox status` and `twinbox loss`")
 		lines = append(lines, l.named...)
 	}
-	if l.inTransit > 0 {
-		lines = append(lines, "the export lacks "+amount.Count(l.inTransit, "message")+" waiting for the relay, or to be moved to another account: "+
-			"the server's log says why; export again once that mail has left")
+	if l.posts > 0 {
+		lines = append(lines, "the export lacks "+amount.Count(l.posts, "message")+" waiting for the relay: the server's log says why; export again once that mail has left")
+	}
+	if l.handoffs > 0 {
+		lines = append(lines, "the export lacks "+amount.Count(l.handoffs, "message")+" in quarantine, or on the way to another account: see `twinbox quarantine`, and export again")
 	}
 	return strings.Join(lines, "\n  ")
 }
@@ -129,8 +131,8 @@ func (c exportCommand) export(ctx context.Context, server transfer.Client, key, 
 	for _, folder := range w.Shortened {
 		fmt.Fprintf(os.Stderr, "The name of the folder %q is too long for a file system, so it is in %s\n", folder[0], folder[1])
 	}
-	lacks := leftOut{w.Lacking, p.Hidden, p.InTransit}
-	if messages -= len(lacks.named); len(lacks.named)+lacks.hidden+lacks.inTransit == 0 {
+	lacks := leftOut{w.Lacking, p.Hidden, p.Posts, p.Handoffs}
+	if messages -= len(lacks.named); len(lacks.named)+lacks.hidden+lacks.posts+lacks.handoffs == 0 {
 		return messages, w.Finish("")
 	}
 	if err := w.Finish(lacks.Error()); err != nil {
