@@ -111,7 +111,7 @@ func (f accountFlags) edit(verb, name string, inFile func(side) error, inFleet f
 		}
 		if err := f.spread(s, verb, name); err != nil {
 			advice := "The other side makes the same change when the two are next linked."
-			if s.Apart && verb != addApp { // which would make another password
+			if s.Apart && verb != addApp && verb != "add" { // which may make another password
 				advice += " If it takes mail before then, run this command there too."
 			}
 			fmt.Fprintf(os.Stderr, "Changed %s, but %v.\n%s\n", s.Accounts, err, advice)
@@ -211,13 +211,25 @@ func (c accountAddCommand) Run() error {
 			return err
 		}
 	}
-	return c.edit("add", c.Name, func(s side) error { return s.Add(r, typed) }, func(ctx context.Context, d *directory.Client) error {
+	return c.edit("add", c.Name, func(s side) error { return c.addTo(s, r, typed) }, func(ctx context.Context, d *directory.Client) error {
 		pair, err := d.Add(ctx, r, c.Pair)
 		if err == nil {
 			fmt.Printf("%s is on pair %s.\n", r.Name, pair)
 		}
 		return err
 	})
+}
+
+// addTo salts the password as the other side would, if this user may read the pair's key.
+func (c accountAddCommand) addTo(s side, r auth.Record, typed string) (err error) {
+	if s.config != nil && typed != "" {
+		if keys, unreadable := s.config.Peer.Keys(); unreadable == nil {
+			if r.Password, err = auth.HashAlike(c.Scheme, typed, []byte(keys[0]), r.Name); err != nil {
+				return err
+			}
+		}
+	}
+	return s.Add(r, typed)
 }
 
 type accountPasswdCommand struct {

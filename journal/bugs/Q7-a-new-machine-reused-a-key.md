@@ -24,4 +24,8 @@
 - **Limits:** these are within D29's "weaker while apart", and the promises' exception for a machine that is rolled back or resumed.
   A side that has had the first Ann takes an `add` of her missing line for her own. If it has kept its `<witness>.names`, or is resumed after a restore, it files that name's mail with her until it hears of the rename,
   as it would with her old line ([Q10](Q10-an-old-line-at-a-start.md)), and a resumed one lets the new password read what it has of hers. It can't know better. At the meeting the `add` is dropped, and the log says where the mail is.
-  And if sides that are apart each add one name, for two people, those share one account, even if one side has renamed it since.
+  And if sides that are apart each add one name, for two people, and one has renamed it since, those share one account. That takes `declare-gone`.
+- **One name on both sides:** an independent test of the known limits added a name on each side while they were apart, and the later password read both people's drafts.
+  Two `add`s with different hashes now leave the password `!added-twice`: mail but no logins, and a word in status, until `account passwd` (`TestANameThatBothSidesAddedWithTwoPasswords...`). The command no longer advises a second `add`.
+  That alone would lock everybody out whom a script adds on both sides before they link. So `add` takes its salt from the pair's key and the name, and one password gives one hash. With `--file` there is no key.
+  The two people's mail is still in one mailbox, and a side with 1.1.0 may merge the two before its peer sees them.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/support/client"
 )
 
 // Bug AC4.
@@ -93,4 +95,48 @@ func TestASlowDirectoryIsNotTakenForOneThatIsAway(t *testing.T) {
 		}
 		return got == refused
 	})
+}
+
+// Bug RE2. Bug RE4.
+func TestSessionsOnASideThatWasPausedWaitForTheNews(t *testing.T) {
+	t.Parallel()
+	s := site{Pair: pairtest.New(t, pair.Options{}), t: t}
+	var crowd strings.Builder
+	for i := range 5000 {
+		fmt.Fprintf(&crowd, "%d@big:*\n", i)
+	}
+	s.startForRules("first@x:*\nann@x:{PLAIN}a\nowner@x:{PLAIN}a\nguest@x:{PLAIN}a\n"+crowd.String(), "")
+	s.awaitCalm()
+	open := func(user string, commands ...string) *client.IMAP {
+		c := must.Get(client.DialIMAP(s.B.IMAP, patience))(t)
+		t.Cleanup(func() { c.Close() })
+		must.Succeed(t, c.Login(user, "a"))
+		for _, command := range commands {
+			must.Get(c.Do("%s", command))(t)
+		}
+		return c
+	}
+	const team = "STATUS Shared/owner@x/Team (MESSAGES)"
+	open("owner@x", "CREATE Team", "SETACL Team guest@x lr")
+	sessions := map[string]*client.IMAP{"SELECT INBOX": open("ann@x"), team: open("guest@x", team)}
+	bystander := open("guest@x")
+
+	s.B.Pause()
+	must.Await(t, "side a has lost the link", func() bool { return strings.Contains(s.A.Log(), `msg="no link to the peer"`) })
+	for _, command := range []string{"set *@big --quota 1GiB", "lock ann@x", "remove owner@x"} {
+		s.run(s.A, "account "+command)
+	}
+	s.Wire.SetRate(50_000)
+	var clients sync.WaitGroup
+	for command, c := range sessions {
+		clients.Go(func() {
+			if _, err := c.Do("%s", command); err == nil {
+				t.Errorf("%s succeeds", command)
+			}
+		})
+	}
+	s.B.Resume()
+	clients.Wait()
+	s.Wire.SetRate(0)
+	must.Get(bystander.Do("SELECT INBOX"))(t)
 }

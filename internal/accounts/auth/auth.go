@@ -60,8 +60,6 @@ type Record struct {
 	MemberPasswords map[string]string
 	MemberNets      map[string][]string
 	MemberRules     map[string]Rules
-	// EarlierHash is how the same password was stored before. Sessions that it let in go on.
-	EarlierHash string
 }
 
 // Checked returns the record with its names canonical, or says which can't be an account's.

@@ -5,7 +5,6 @@ import (
 	"crypto/hmac"
 	"crypto/md5"
 	"crypto/pbkdf2"
-	"crypto/rand"
 	"crypto/sha1"
 	"crypto/subtle"
 	"encoding"
@@ -62,8 +61,8 @@ func salted(newHash func() hash.Hash) scheme {
 		}
 		return storedHash{match: func(_, password string) bool { return same(digest(password, raw[size:]), raw) }}, nil
 	}
-	return scheme{parse: parse, hash: func(password string) (string, error) {
-		return base64.StdEncoding.EncodeToString(digest(password, []byte(rand.Text()[:8]))), nil
+	return scheme{parse: parse, hash: func(password, salt string) (string, error) {
+		return base64.StdEncoding.EncodeToString(digest(password, []byte(salt[:8]))), nil
 	}, binary: true}
 }
 

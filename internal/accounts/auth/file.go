@@ -126,6 +126,9 @@ func (s *fileState) present(name string) (Record, bool) {
 	return r, before.Line() == r.Line()
 }
 
+// Doubt returns why an earlier version of the file stands in for it, or nil.
+func (f *File) Doubt() error { return f.state.Load().err }
+
 // Unreadable returns why the file couldn't be read at the last look, or nil.
 func (f *File) Unreadable() error { return f.state.Load().newest.unreadable }
 

@@ -16,7 +16,7 @@ type Grant struct {
 	service  Services
 	by       means
 	app      string // the name of an app password
-	password string // as stored
+	password string // as stored; with a token, the one that the user had then
 }
 
 // means is how a user has shown who they are.
@@ -39,6 +39,32 @@ type Follower interface {
 	Current(name string) (Record, error)
 }
 
+// Returner is a Source that may have missed changes while its server was down or paused.
+type Returner interface {
+	// AwaitMissed returns once it has missed nothing about a canonical name, or fails with ErrBusy.
+	AwaitMissed(name string) error
+}
+
+// AwaitMissed comes before a session acts on what Here or WithKey says of an account. It fails with ErrBusy.
+func (a *Accounts) AwaitMissed(name string) error {
+	if source, returns := a.source.(Returner); returns {
+		return source.AwaitMissed(Canonical(name))
+	}
+	return nil
+}
+
+// Confirm is Holds before each of a session's commands, which may have waited out a pause. It fails with ErrDenied or ErrBusy.
+func (a *Accounts) Confirm(g Grant) error {
+	err := a.AwaitMissed(g.Name)
+	if err == nil && g.user != g.Name && g.by != byMaster {
+		err = a.AwaitMissed(g.user)
+	}
+	if !a.Holds(g) {
+		return ErrDenied
+	}
+	return err
+}
+
 // Holds reports whether a login would still succeed: the account is there under the
 // same key, and the password, the membership and the allowed networks still let the user in.
 func (a *Accounts) Holds(g Grant) bool {
@@ -58,7 +84,7 @@ func (a *Accounts) Holds(g Grant) bool {
 	if g.by == byApp {
 		return holder.hasApp(g.password)
 	}
-	return g.by == byToken || holder.Password != "" && (holder.Password == g.password || holder.EarlierHash == g.password)
+	return holder.Password == g.password && (g.by == byToken || g.password != "")
 }
 
 // admit checks all of a login but the password. It returns the account, and the

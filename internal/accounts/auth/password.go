@@ -1,7 +1,9 @@
 package auth
 
 import (
+	"crypto/hmac"
 	"crypto/md5"
+	"crypto/rand"
 	"crypto/sha1"
 	"crypto/sha256"
 	"crypto/sha512"
@@ -30,8 +32,8 @@ type storedHash struct {
 // scheme is one of Dovecot's ways to store a password.
 type scheme struct {
 	parse  func(data string) (storedHash, error)
-	hash   func(password string) (string, error) // nil if it is too weak for new passwords
-	binary bool                                  // parse takes base64, and not text
+	hash   func(password, salt string) (string, error) // nil if it is too weak for new passwords
+	binary bool                                        // parse takes base64, and not text
 	// anyCrypt says that the data names the algorithm, as Dovecot hands it to crypt(3).
 	anyCrypt bool
 }
@@ -173,6 +175,14 @@ func parseHash(stored string) (storedHash, error) {
 
 // Hash returns a password as the account file stores it, in one of Dovecot's schemes.
 func Hash(schemeName, password string) (string, error) {
+	return HashAlike(schemeName, password, []byte(rand.Text()), "")
+}
+
+// HashAlike is Hash, with a salt that follows from a secret and a name. Two sides that are each given an account can then tell whether it has one password.
+func HashAlike(schemeName, password string, secret []byte, name string) (string, error) {
+	mac := hmac.New(sha256.New, secret)
+	mac.Write([]byte("twinbox salt " + Canonical(name)))
+	salt := base64.NewEncoding(cryptAlphabet).EncodeToString(mac.Sum(nil)[:12])
 	if password == "" || len(password) > maxPassword {
 		return "", fmt.Errorf("a password has 1 to %d bytes", maxPassword)
 	}
@@ -183,7 +193,7 @@ func Hash(schemeName, password string) (string, error) {
 	case s.hash == nil:
 		return "", fmt.Errorf("%s is only read, not written; use ARGON2ID", schemeName)
 	}
-	data, err := schemes[schemeName].hash(password)
+	data, err := schemes[schemeName].hash(password, salt)
 	return "{" + schemeName + "}" + data, err
 }
 
@@ -197,7 +207,7 @@ func parsePlain(data string) (storedHash, error) {
 	return storedHash{match: func(_, password string) bool { return same([]byte(password), []byte(data)) }}, nil
 }
 
-func hashPlain(password string) (string, error) {
+func hashPlain(password, _ string) (string, error) {
 	if strings.ContainsAny(password, ":\r\n") {
 		return "", errors.New("a PLAIN password can't hold a colon or a line break; use another scheme")
 	}
@@ -242,30 +252,30 @@ func slowHash(d algorithm.Digest, err error) (storedHash, error) {
 const argon2Memory = 19 << 20
 
 // hashArgon2id uses OWASP's parameters: 19 MiB, two passes, one thread.
-func hashArgon2id(password string) (string, error) {
-	return encode(libargon2.New(libargon2.WithVariantID(), libargon2.WithM(argon2Memory>>10), libargon2.WithT(2), libargon2.WithP(1)))(password)
+func hashArgon2id(password, salt string) (string, error) {
+	return encode(libargon2.New(libargon2.WithVariantID(), libargon2.WithM(argon2Memory>>10), libargon2.WithT(2), libargon2.WithP(1)))(password, salt)
 }
 
-func hashBcrypt(password string) (string, error) {
-	return encode(bcrypt.New(bcrypt.WithCost(10)))(password)
+func hashBcrypt(password, salt string) (string, error) {
+	return encode(bcrypt.New(bcrypt.WithCost(10)))(password, salt)
 }
 
-func hashSHA512Crypt(password string) (string, error) {
-	return encode(shacrypt.New(shacrypt.WithSHA512(), shacrypt.WithRounds(shaCryptRounds)))(password)
+func hashSHA512Crypt(password, salt string) (string, error) {
+	return encode(shacrypt.New(shacrypt.WithSHA512(), shacrypt.WithRounds(shaCryptRounds)))(password, salt)
 }
 
-func hashSHA256Crypt(password string) (string, error) {
-	return encode(shacrypt.New(shacrypt.WithSHA256(), shacrypt.WithRounds(shaCryptRounds)))(password)
+func hashSHA256Crypt(password, salt string) (string, error) {
+	return encode(shacrypt.New(shacrypt.WithSHA256(), shacrypt.WithRounds(shaCryptRounds)))(password, salt)
 }
 
 const shaCryptRounds = 50_000
 
-func encode(hasher algorithm.Hash, err error) func(password string) (string, error) {
-	return func(password string) (string, error) {
+func encode(hasher algorithm.Hash, err error) func(password, salt string) (string, error) {
+	return func(password, salt string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		d, err := hasher.Hash(password)
+		d, err := hasher.HashWithSalt(password, []byte(salt))
 		if err != nil {
 			return "", err
 		}

@@ -114,6 +114,23 @@ func (r Rules) With(changes RuleChanges) Rules {
 	return r
 }
 
+// Part returns the value that a part of RuleChanges has in the rules, if it is one of theirs.
+func (r Rules) Part(part string) (value string, found bool) {
+	if name, isApp := strings.CutPrefix(part, appPart); isApp {
+		return r.Apps[name], true
+	}
+	if service, isSwitch := strings.CutPrefix(part, denyPart); isSwitch {
+		return onOrOff[slices.Contains(r.Deny.Names(), service)], true
+	}
+	if r.ByDomain {
+		return byDomain, part == LockPart
+	}
+	return onOrOff[r.Lock], part == LockPart
+}
+
+// LetsIn reports whether a value for such a part allows more logins.
+func LetsIn(part, value string) bool { return strings.HasPrefix(part, appPart) == (value != "") }
+
 func (changes RuleChanges) switches() (deny, allow Services) {
 	for i, name := range ServiceNames {
 		switch value, changed := changes[denyPart+name]; {

@@ -76,6 +76,16 @@ const (
 	outPart      = "out/"
 )
 
+// OnlyQuotas reports whether the changes have no bearing on who logs in.
+func (changes RuleChanges) OnlyQuotas() bool {
+	for part := range changes {
+		if part != bytesPart && part != messagesPart {
+			return false
+		}
+	}
+	return true
+}
+
 // Parts returns all that Apply has done to a record, as changes that merge one by one.
 func (s Settings) Parts(before, after Record) RuleChanges {
 	parts := RuleChanges{}

@@ -69,11 +69,11 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 		if name != g.user { // the provider's word is never completed: its "ann" may be anybody
 			name = a.domain.Complete(name)
 		}
-		account, _, err := admit(a.find, cmp.Or(name, g.user), g.user, g.from, g.service)
+		account, holder, err := admit(a.find, cmp.Or(name, g.user), g.user, g.from, g.service)
 		if err != nil {
 			return Grant{}, err
 		}
-		g.Account = account
+		g.Account, g.password = account, holder.Password
 		return g, nil
 	})
 }

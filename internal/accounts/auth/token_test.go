@@ -36,3 +36,20 @@ func TestATokenForALookalikeOfAnyLetterOpensNothing(t *testing.T) {
 		})
 	}
 }
+
+// Bug AC19.
+func TestANewPasswordEndsATokensSession(t *testing.T) {
+	for _, before := range []string{"ann@x:{PLAIN}a\n", "ann@x:\n"} {
+		path := filepath.Join(t.TempDir(), "passwd")
+		must.Succeed(t, auth.Replace(path, before, nil))
+		file := must.Get(auth.OpenFile(path, slog.New(slog.DiscardHandler)))(t)
+		accounts := auth.New(file)
+		accounts.SetTokens(namesAsTokens{})
+		grant := must.Get(accounts.LoginWithToken(t.Context(), new(net.TCPAddr), "", "ann@x"))(t)
+		must.Succeed(t, accounts.Confirm(grant))
+		must.Succeed(t, auth.Replace(path, "ann@x:{PLAIN}new\n", nil))
+		if file.Look(); accounts.Holds(grant) {
+			t.Errorf("the session of %q goes on", before)
+		}
+	}
+}

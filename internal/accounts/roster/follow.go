@@ -29,6 +29,9 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 	if !slices.ContainsFunc(entries, changes) {
 		return nil
 	}
+	if err := r.file.Doubt(); err != nil {
+		return notApplied{err}
+	}
 	err := r.files.editExisting(func(b book) error {
 		for i, e := range entries {
 			r.dropNamesake(b, e, !v.compared)
@@ -45,7 +48,7 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 		})
 		passwords, settings := map[string]string{}, map[string]string{}
 		for _, e := range entries {
-			passwords[e.Key], settings[e.Key] = r.choosePassword(b, e, lines[e.Name]), b.chooseSettings(e, lines[e.Name])
+			passwords[e.Key], settings[e.Key] = b.choosePassword(e, lines[e.Name]), b.chooseSettings(e, lines[e.Name])
 		}
 		renamed := b.takeRenamed(entries)
 		for _, e := range entries {
@@ -57,10 +60,13 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 				e.Heard = true
 				e = b.carryOut(e, lines[e.Name])
 			}
+			if b.lacksLine(e, lines[e.Name]) { // they are news again once it is back
+				e.Rules, e.SetAt = b.history[e.Key].Rules, b.history[e.Key].SetAt
+			}
 			b.history.take(history{e.Key: e})
 			b.putPassword(e.Key, passwords[e.Key])
 			b.putSettings(e.Key, settings[e.Key])
-			b.putRules(e.Key, rules)
+			b.putRules(e.Key, b.asEditedSince(rules, e, lines[e.Name], !v.compared))
 		}
 		return nil
 	})
@@ -122,20 +128,24 @@ func (b book) linesOf(e entry, listing listed) (ours, theirs string) {
 	return ours, theirs
 }
 
+// addedTwice locks an account that may have been given to two people. It stands in the place of its password.
+const addedTwice = "!added-twice"
+
+const addedTwiceAdvice = "was added on both sides while they were apart, perhaps for two people, so it takes mail but no logins: " +
+	"see whose mail it has, and run `twinbox account passwd`"
+
 // choosePassword returns the line, ours or the peer's, whose password an account is to have once the peer's command is
 // carried out. That is the newer, or else the later command's. It is "" if there is nothing to choose.
-func (r *Roster) choosePassword(b book, e entry, listing listed) string {
+func (b book) choosePassword(e entry, listing listed) string {
 	before := b.history[e.Key]
 	ours, theirs := b.linesOf(e, listing)
 	record, _, _ := auth.ParseLine(ours)
 	switch {
 	case ours == "" || theirs == "" || record.FromDatabase && !before.gone():
 		return ""
+	case e.onlyAdded() && before.onlyAdded() && !e.Began.Equal(before.Began) && auth.PasswordIn(ours) != auth.PasswordIn(theirs):
+		return auth.WithPassword(ours, addedTwice)
 	case e.hasNewerPassword(before), !e.gone() && before.compare(e) < 0 && !before.hasNewerPassword(e):
-		// Two sides that were each given the account have salted its password differently.
-		if e.Added && before.Added {
-			r.rehashed.Store(auth.PasswordIn(theirs), auth.PasswordIn(ours))
-		}
 		return theirs
 	}
 	return ours

@@ -27,11 +27,20 @@ const (
 // informed reports whether the peer has been heard on the present link, or can't be.
 func (r *Roster) informed() bool {
 	c := r.contact()
+	informed := r.informedBy(c)
+	if (informed || c.Back) && r.returning.Load() == informed {
+		r.returning.Store(!informed)
+	}
+	return informed
+}
+
+func (r *Roster) informedBy(c replica.Contact) bool {
+	heard := r.hadRoundOn(c.Links) || r.quietOn.Load() == c.Links
 	if c.Linked {
-		return c.Leased && r.hadRoundOn(c.Links)
+		return c.Leased && heard
 	}
 	// A side that has only just lost its link knows as much as it will once it is alone.
-	return c.Alone || !c.Back && c.Links > 0 && r.hadRoundOn(c.Links)
+	return c.Alone || !c.Back && c.Links > 0 && heard
 }
 
 // CatchingUp reports whether there is a link on which the sides have yet to compare their accounts.
@@ -60,7 +69,15 @@ func (r *Roster) awaitNews(name string, why purpose) error {
 	if r.peerListedLater(name, why) && !r.database.Failing() {
 		r.database.CatchUp(context.Background(), "")
 	}
-	if r.peerListedLater(name, why) {
+	if r.knownToBeOld(name, why) {
+		return auth.ErrBusy
+	}
+	return nil
+}
+
+// AwaitMissed implements auth.Returner. A side that was only apart has served its sessions all along, and goes on until the news has come.
+func (r *Roster) AwaitMissed(name string) error {
+	if !r.informed() && r.returning.Load() && !r.askAbout(name, forLogin) {
 		return auth.ErrBusy
 	}
 	return nil
@@ -139,12 +156,18 @@ func (e entry) learnsFrom(theirs entry, line auth.Record, why purpose) bool {
 	switch {
 	case next.shared() == e.shared():
 		return false
-	case why == forLogin || e.reusesKeyOf(theirs):
+	case e.reusesKeyOf(theirs), why == forLogin && !e.admitsAs(next, line):
 		return true
 	case next.Key == line.Key():
 		return next.gone() || next.Name != line.Name
 	}
 	return next.State != e.State || next.Name != e.Name
+}
+
+// admitsAs reports whether a later entry has no more than new quotas. 1.1.0 dates those and the members together.
+func (e entry) admitsAs(later entry, line auth.Record) bool {
+	return e.compare(later) == 0 && e.PasswordAt.Equal(later.PasswordAt) && e.Began.Equal(later.Began) &&
+		later.Rules.beyond(e.Rules).OnlyQuotas() && (len(line.Members) == 0 || e.SetAt.Equal(later.SetAt))
 }
 
 // about answers a question on one name. It takes no lock and reads no file, as the peer's clients are waiting.

@@ -53,7 +53,7 @@ func TestOnlyNamesWithNewsWaitForALongRound(t *testing.T) {
 				})
 			}
 			for name, want := range map[string]struct{ mail, login error }{
-				"locked": {nil, auth.ErrBusy}, "reused": {auth.ErrBusy, auth.ErrBusy}, "roomy": {nil, auth.ErrBusy},
+				"locked": {nil, auth.ErrBusy}, "reused": {auth.ErrBusy, auth.ErrBusy}, "roomy": {},
 				"same": {}, "same+new": {auth.ErrBusy, auth.ErrBusy},
 			} {
 				_, _, mail := auth.New(back).Lookup(name)
@@ -105,5 +105,19 @@ func TestASideThatStayedUpAnswersInTime(t *testing.T) {
 				t.Errorf("%s: got %v after %v", c.story, err, time.Since(began))
 			}
 		}
+	})
+}
+
+// Bug RE6.
+func TestASideAsksNothingOfAPeerThatHasNotChanged(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		sides := twoRosters(t, "ann:*\nbob:*\n")
+		meet(t, sides, 0)
+		r := sides[0]
+		setRules(t, r, "bob", auth.ChangeLock(true))
+		runLinked(t, r, func(q *question) bool { return len(q.Buckets) > 0 || q.Name != "" })
+		must.Get(r.Find("ann"))(t)
+		must.Get(r.ForLogins().Find("ann"))(t)
 	})
 }

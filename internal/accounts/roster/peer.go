@@ -20,6 +20,8 @@ import (
 const (
 	lookEvery      = 250 * time.Millisecond
 	bucketsPerCall = 16
+	entriesPerCall = 200
+	timePerCall    = 250 * time.Millisecond
 	topic          = "roster"
 )
 
@@ -48,16 +50,20 @@ type peer struct {
 	hurry   chan struct{}
 	started chan struct{} // closed once the peer has been heard, or has had its time
 	heardOn atomic.Int64  // the link, by its count, on which the peer last answered a round
+	quietOn atomic.Int64  // the one on which it last had just what it had at the round before
 	fleetOn atomic.Int64  // the one on which it last said that it is in a fleet
 
+	returning    atomic.Bool // this side has been down or paused since it was last informed
+	unwritten    atomic.Pointer[history]
 	peerTotal    atomic.Uint64 // in its last question
 	between      atomic.Pointer[[]auth.Trouble]
 	disputed     atomic.Pointer[map[string]bool] // the names whose lines differ
 	peersListing atomic.Pointer[peersListing]
 	orphans      orphans
 	last         outcome // only Run uses it
+	roundOn      int64   // likewise: the link of the present round
+	heardTotal   *uint64 // likewise: the peer's, at the last round that succeeded
 	details      details
-	rehashed     sync.Map // a stored password -> the one that it replaced, where both sides had added the account
 }
 
 // outcome is how the last round ended that found the sides to differ. It holds until either changes.
@@ -128,6 +134,8 @@ func (r *Roster) Run(ctx context.Context) {
 		this, asked, status := r.next.Swap(newRound()), r.standing(), r.status()
 		r.suspectLate()
 		orphans, listings := r.orphans.take()
+		r.informed() // which notes a pause, even if no client asks
+		r.roundOn = status.Links
 		this.err = r.compare(ctx)
 		heard := this.answered()
 		if heard {
@@ -301,11 +309,33 @@ func (v *view) list(wanted []int) answer {
 
 func (r *Roster) compare(ctx context.Context) error {
 	v := r.review()
-	summary, err := r.ask(ctx, question{Total: v.digests.total()})
-	switch {
-	case err != nil:
+	total := v.digests.total()
+	summary, err := r.ask(ctx, question{Total: total})
+	if err != nil {
 		return err
+	}
+	if summary.Digests != nil {
+		total = summary.Digests.total()
+	}
+	if r.heardTotal != nil && *r.heardTotal == total { // whatever differs is our own news, so our clients needn't wait
+		r.quietOn.Store(r.roundOn)
+	}
+	if err = r.takeNews(ctx, v, summary); err == nil {
+		r.heardTotal = &total
+	}
+	return err
+}
+
+// nextBatch returns how many buckets to ask for. Short questions wait behind an answer, so it is either small or quick.
+func nextBatch(last, entries int, took time.Duration) int {
+	bySize, byTime := last*entriesPerCall/max(entries, 1), time.Duration(last)*timePerCall/max(took, 1)
+	return min(max(bySize, int(byTime), 1), bucketsPerCall)
+}
+
+func (r *Roster) takeNews(ctx context.Context, v *view, summary answer) (err error) {
+	switch {
 	case summary.Digests == nil:
+		r.unwritten.Store(nil)
 		r.disputed.Store(nil)
 		r.peersListing.Store(nil)
 		if r.between.Store(nil); !v.compared || len(v.peersAliases)+len(v.peersKeys) > 0 {
@@ -326,11 +356,13 @@ func (r *Roster) compare(ctx context.Context) error {
 		}
 	}
 	heard := news{lines: map[string]listed{}, history: history{}}
-	for some := range slices.Chunk(differ, bucketsPerCall) {
+	for left, batch := differ, 1; len(left) > 0; {
+		some, began := left[:min(batch, len(left))], time.Now()
 		a, err := r.ask(ctx, question{Buckets: some})
 		if err != nil {
 			return err
 		}
+		left, batch = left[len(some):], nextBatch(len(some), len(a.Lines)+len(a.History), time.Since(began))
 		maps.DeleteFunc(a.History, func(key string, e entry) bool { return a.New && e.mayReuseKeyOf(v.history[key]) })
 		maps.Copy(heard.history, a.History)
 		for _, l := range a.Lines {
@@ -348,6 +380,7 @@ func (r *Roster) compare(ctx context.Context) error {
 	if err = r.follow(v, heard.history, heard.lines); err == nil {
 		err = cmp.Or(r.adopt(v, heard.lines), r.holdReturned(v, heard))
 	}
+	r.noteUnwritten(v, heard, err != nil)
 	// A removal counts even if our files can't be written. Other commands are tried again.
 	maps.DeleteFunc(heard.history, func(_ string, e entry) bool { return !e.gone() })
 	v = r.reviewWith(&heard)

@@ -234,7 +234,10 @@ func (v *view) judge(known names, peers map[string]listed) names {
 	if text.Grow(len(known)); v.compared {
 		text.WriteString(compared)
 	}
-	for r := range v.contents.All() {
+	for r, line := range v.contents.All() {
+		if r.Locked && auth.PasswordIn(line) == addedTwice {
+			v.holds.Count(addedTwiceAdvice, r.Name)
+		}
 		v.digests.add(r.Name, digestOf(r)+lostAliasesOf(r))
 		v.holds.Count(r.Held.Advice(), r.Name)
 		if !r.FromDatabase { // whose listing says so

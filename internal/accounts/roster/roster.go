@@ -156,11 +156,8 @@ func (r *Roster) Current(name string) (auth.Record, error) {
 	if err == nil && r.view.Load().hasTaken(record) {
 		return auth.Record{}, auth.ErrUnknown
 	}
-	if r.peerListedLater(name, forLogin) { // which ends its sessions
+	if r.knownToBeOld(name, forLogin) { // which ends its sessions
 		record.Disabled = true
-	}
-	if earlier, found := r.rehashed.Load(record.Password); found {
-		record.EarlierHash = earlier.(string)
 	}
 	return record, err
 }

@@ -94,6 +94,35 @@ func (text rulings) changes() auth.RuleChanges {
 	return all
 }
 
+// asEditedSince keeps an old command of the peer's from undoing a later edit of its line. That line has the last word if the
+// command let somebody in, or if ours agrees with it on a new machine, to which every command is news.
+func (b book) asEditedSince(news auth.RuleChanges, e entry, listing listed, weAreNew bool) auth.RuleChanges {
+	if news.OnlyQuotas() || listing.Key != e.Key || listing.Line == "" {
+		return news
+	}
+	theirs, _, _ := auth.ParseLine(listing.Line)
+	ours, _ := b.Find(e.Name)
+	for part, commanded := range e.Rules.parse() {
+		value, isNews := news[part]
+		now, isRule := theirs.Rules.Part(part)
+		here, _ := ours.Rules.Part(part)
+		if isNews && isRule && value == commanded.value && (auth.LetsIn(part, value) || weAreNew && here == now) {
+			news[part] = now
+		}
+	}
+	return news
+}
+
+// lacksLine reports whether there is no line to put an entry's rules in. A database's takes them when it is written again.
+func (b book) lacksLine(e entry, listing listed) bool {
+	both := b.history[e.Key].merged(e)
+	if _, line := b.Find(both.Name); line != "" || both.gone() {
+		return false
+	}
+	theirs, _, _ := auth.ParseLine(listing.Line)
+	return listing.Line != "" && !theirs.FromDatabase
+}
+
 // putRules changes an account's line. A database's may just have been replaced by the peer's, and nobody edits it, so it takes every ruling.
 func (b book) putRules(key string, news auth.RuleChanges) {
 	e := b.history[key]

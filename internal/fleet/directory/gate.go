@@ -45,6 +45,16 @@ func (a *absences) noteBack() {
 	a.note()
 }
 
+func (a *absences) isBack() bool { return a.paused() || a.settled.Load() < a.back.Load() }
+
+// AwaitMissed implements auth.Returner.
+func (s *Portion) AwaitMissed(name string) error {
+	if !s.absences.isBack() {
+		return nil
+	}
+	return s.AwaitNews(name)
+}
+
 // NoteStart has lookups wait for the directory's news. It comes before the copy from the file is served.
 func (s *Portion) NoteStart() {
 	if s.Loaded() {
@@ -97,7 +107,7 @@ func (s *Portion) AwaitNews(name string) error {
 	}
 	a, found := s.WithAddress(name)
 	limit := newsPatience
-	if s.absences.paused() || s.absences.settled.Load() < s.absences.back.Load() {
+	if s.absences.isBack() {
 		limit += silenceLimit
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), limit)

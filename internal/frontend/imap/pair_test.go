@@ -29,6 +29,8 @@ type passwords struct{}
 
 func (passwords) Holds(auth.Grant) bool { return true }
 
+func (passwords) Confirm(auth.Grant) error { return nil }
+
 func (passwords) Login(_ context.Context, _ net.Addr, user, authzid, password string) (auth.Grant, error) {
 	switch {
 	case password != "secret":

@@ -31,6 +31,8 @@ type Authenticator interface {
 	Login(ctx context.Context, remote net.Addr, user, authzid, password string) (auth.Grant, error)
 	// Holds reports whether the login would still succeed. It doesn't wait.
 	Holds(auth.Grant) bool
+	// Confirm is Holds before a command, and may wait.
+	Confirm(auth.Grant) error
 }
 
 // Options configures a Server. Store and Auth are required.

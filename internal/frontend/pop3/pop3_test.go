@@ -27,7 +27,12 @@ import (
 // passwords lets anybody in with "a secret".
 type passwords struct{ revoked atomic.Bool }
 
-func (p *passwords) Holds(auth.Grant) bool { return !p.revoked.Load() }
+func (p *passwords) Confirm(auth.Grant) error {
+	if p.revoked.Load() {
+		return auth.ErrDenied
+	}
+	return nil
+}
 
 func (*passwords) Login(_ context.Context, _ net.Addr, user, _, password string) (auth.Grant, error) {
 	if password != "a secret" {

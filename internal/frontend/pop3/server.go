@@ -33,7 +33,7 @@ type Authenticator interface {
 	Login(ctx context.Context, remote net.Addr, user, authzid, password string) (auth.Grant, error)
 	TakesTokens() bool
 	LoginWithToken(ctx context.Context, remote net.Addr, name, token string) (auth.Grant, error)
-	Holds(auth.Grant) bool
+	Confirm(auth.Grant) error
 }
 
 // Options configures a Server. Store, Auth and Fairness are required; a zero limit takes its default.

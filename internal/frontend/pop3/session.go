@@ -147,10 +147,14 @@ func (s *session) next() error {
 		s.capabilities()
 	case s.drop == nil:
 		err = s.executeAnonymous(name, argument)
-	case !s.srv.opts.Auth.Holds(s.grant):
-		s.refuse("[AUTH] The account or its password has changed; log in again")
-		return errHangUp
 	default:
+		if err := s.srv.opts.Auth.Confirm(s.grant); errors.Is(err, auth.ErrDenied) {
+			s.refuse("[AUTH] The account or its password has changed; log in again")
+			return errHangUp
+		} else if err != nil {
+			s.refuse("[SYS/TEMP] The account can't be checked now; connect again")
+			return errHangUp
+		}
 		err = s.execute(name, strings.Fields(argument))
 	}
 	if text, refused := errors.AsType[refusal](err); refused {

@@ -25,6 +25,9 @@ func (Anybody) Find(name string) (auth.Record, error) {
 
 func (Anybody) Holds(auth.Grant) bool { return true }
 
+// Confirm ends no session either.
+func (Anybody) Confirm(auth.Grant) error { return nil }
+
 func (Anybody) Login(_ context.Context, _ net.Addr, user, _, _ string) (auth.Grant, error) {
 	return auth.Grant{Account: auth.Account{Name: user}}, nil
 }

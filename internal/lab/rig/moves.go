@@ -19,6 +19,7 @@ type allAccounts struct{}
 
 func (allAccounts) Named(name string) (auth.Account, error) { return auth.Account{Name: name}, nil }
 func (allAccounts) Here(name string) (auth.Account, bool)   { return auth.Account{Name: name}, true }
+func (allAccounts) AwaitMissed(string) error                { return nil }
 func (allAccounts) WithKey(key string) (auth.Account, bool) { return auth.Account{Name: key}, true }
 
 // Dial connects to an IMAP server on which all accounts may share folders.

@@ -121,7 +121,7 @@ func (s *session) handle(verb string, args []string) response {
 		return ok("Done")
 	case verb == "NOOP" && len(args) == 1: // section 2.13
 		return response{"OK", "TAG " + quote(args[0]), "Done"}
-	case s.grant != nil && !s.srv.opts.Auth.Holds(*s.grant):
+	case s.grant != nil && s.srv.opts.Auth.Confirm(*s.grant) != nil:
 		return loginEnded
 	case s.grant != nil:
 		return s.onScripts(verb, args)

@@ -41,8 +41,8 @@ func TestAChangeOfScriptsThatWasMadeNeverGetsNo(t *testing.T) {
 // anybody lets everybody in.
 type anybody struct{ Authenticator }
 
-func (anybody) TakesTokens() bool     { return false }
-func (anybody) Holds(auth.Grant) bool { return true }
+func (anybody) TakesTokens() bool        { return false }
+func (anybody) Confirm(auth.Grant) error { return nil }
 
 func (anybody) Login(_ context.Context, _ net.Addr, user, _, _ string) (auth.Grant, error) {
 	return auth.Grant{Account: auth.Account{Name: user}}, nil

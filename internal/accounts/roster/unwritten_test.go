@@ -1,0 +1,92 @@
+package roster
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/replication/replica"
+)
+
+func setRules(t *testing.T, r *Roster, name string, changes auth.RuleChanges) {
+	t.Helper()
+	must.Get(r.files.Set([]string{name}, auth.Settings{Rules: changes}, false))(t)
+}
+
+// Bug AC18. Bug RE5.
+func TestALockThatCannotBeWrittenCountsAllTheSame(t *testing.T) {
+	t.Parallel()
+	const whole = "bob:{PLAIN}b\nann:{PLAIN}a\n"
+	for _, broken := range []string{"", "bob:{PLAIN}b\n"} {
+		sides := twoRosters(t, whole)
+		meet(t, sides, 0)
+		r := sides[1]
+		r.contact = func() replica.Contact { return replica.Contact{Alone: true} }
+		must.Succeed(t, os.WriteFile(r.files.Accounts, []byte(broken), 0o600))
+		setRules(t, sides[0], "ann", auth.ChangeLock(true))
+		if err := r.compare(t.Context()); broken == "" && err == nil {
+			t.Error("the command isn't told that it has not been carried out")
+		}
+		if line, err := r.Current("ann"); err == nil && !line.Disabled {
+			t.Errorf("with the file %q her sessions go on", broken)
+		}
+		must.Succeed(t, os.WriteFile(r.files.Accounts, []byte(whole), 0o600))
+		r.review()
+		if login := r.awaitNews("ann", forLogin); !errors.Is(login, auth.ErrBusy) {
+			t.Errorf("after the file %q her login gets %v", broken, login)
+		}
+		must.Succeed(t, errors.Join(r.awaitNews("ann", forMail), r.awaitNews("bob", forLogin)))
+		meet(t, sides, 0)
+		if line := must.Get(r.Current("ann"))(t); !line.Rules.Lock || line.Disabled {
+			t.Errorf("after the file %q she has %q", broken, line.Line())
+		}
+	}
+}
+
+// Bug AC10.
+func TestOldCommandsUndoNoLaterEditOnANewMachine(t *testing.T) {
+	t.Parallel()
+	const edited = "ann:*::::::lock deny=pop3\nbob:*\n"
+	sides := twoRosters(t, edited)
+	old := sides[0]
+	_, app := auth.NewAppPassword()
+	for _, changes := range []auth.RuleChanges{auth.ChangeLock(false), must.Value(auth.ChangeSwitches(0, auth.POP3)), auth.ChangeApp("phone", app)} {
+		setRules(t, old, "ann", changes)
+	}
+	setRules(t, old, "bob", auth.ChangeLock(true))
+	must.Succeed(t, auth.Replace(old.files.Accounts, edited, nil))
+	meet(t, sides, 1)
+	if got := string(must.Get(os.ReadFile(sides[1].files.Accounts))(t)); got != edited {
+		t.Errorf("the new machine has %q", got)
+	}
+}
+
+// Bug Q7.
+func TestANameThatBothSidesAddedWithTwoPasswordsTakesNoLogin(t *testing.T) {
+	t.Parallel()
+	for first := range 2 {
+		sides := twoRosters(t, "")
+		meet(t, sides, 0)
+		for side, r := range sides {
+			for name, password := range map[string]string{"one": "same", "two": "ab"[side:]} {
+				stored := must.Get(auth.HashAlike("SSHA", password, []byte("key"), name))(t)
+				must.Succeed(t, apart(r).Add(auth.Record{Account: auth.Account{Name: name}, Password: stored}, password))
+			}
+		}
+		meet(t, sides, first)
+		for _, r := range sides {
+			one, two, troubles := must.Get(r.Current("one"))(t), must.Get(r.Current("two"))(t), r.Troubles()
+			if !auth.Matches(one.Password, "one", "same") || !two.Locked || !served(r, "two") || len(troubles) != 1 || !strings.HasPrefix(troubles[0].String(), "two: was added") {
+				t.Errorf("got %q, %q and %v", one.Line(), two.Line(), troubles)
+			}
+		}
+		must.Succeed(t, sides[0].files.SetPassword("two", "{PLAIN}new"))
+		meet(t, sides, first)
+		if two := must.Get(sides[1].Current("two"))(t); two.Password != "{PLAIN}new" || len(sides[1].Troubles()) > 0 {
+			t.Errorf("after a new password: %q, %v", two.Line(), sides[1].Troubles())
+		}
+	}
+}
