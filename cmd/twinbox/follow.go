@@ -113,11 +113,22 @@ func (c restoreServerCommand) fromCopy(settings *config.Config, to backup.Destin
 	if err != nil {
 		return err
 	}
+	if !c.BothSides {
+		here, _ := adminFlags{configFlag: c.configFlag}.local() // without the secrets, the peer doesn't answer
+		peer := transfer.Client{Address: settings.AdminAddresses()[to.Side.Peer()], Via: here.Via}
+		if err := copied.CheckHistory(ctx, to.Side, peer); err != nil {
+			return err
+		}
+	}
 	r, err := copied.Restore(ctx, to, server.AccountPaths(settings))
 	if err != nil {
 		return err
 	}
-	sayRestored(r.From, settings.Data)
+	if r.LeftEmpty != "" {
+		fmt.Println(r.LeftEmpty)
+	} else {
+		sayRestored(r.From, settings.Data)
+	}
 	if !r.Peer.IsZero() {
 		fmt.Printf("If side %v has lost its disk too, restore it in the same way before you start either. Its copy is from %s, and may have mail that this one lacks.\n",
 			to.Side.Peer(), offsite.TimeText(r.Peer))

@@ -31,6 +31,7 @@ type backupArg struct {
 type restoreServerCommand struct {
 	configFlag
 	backupArg
+	BothSides bool `help:"Take an off-site copy from before the other side was last restored, as you are restoring that side to the same time."`
 }
 
 func (c restoreServerCommand) Run() error {

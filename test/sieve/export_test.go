@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/lab/sink"
 )
@@ -33,4 +34,17 @@ func TestAnExportIsNotWholeWhileMailWaitsForTheRelay(t *testing.T) {
 	sc.wantSent("hello>boss@example.net")
 	sc.awaitSafe()
 	sc.twinbox("export", "--all", dir)
+}
+
+// Bug BK8.
+func TestTheScriptsOfAnAccountWithNoMailAreRestored(t *testing.T) {
+	sc, backups := start(t, stayLinked), t.TempDir()
+	c := sc.editor(sc.A)
+	must.Get(c.Do("PUTSCRIPT", "rules", "keep;"))(t)
+	sc.awaitSafe()
+	sc.twinbox("backup", backups)
+	must.Get(c.Do("DELETESCRIPT", "rules"))(t)
+	sc.awaitSafe()
+	sc.twinbox("restore", "account", backups, user)
+	sc.wantScripts(sc.B, "rules")
 }

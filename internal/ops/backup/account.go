@@ -151,7 +151,7 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client, only ...s
 		}
 	}
 	missing = append(missing, a.amongDeleted(neverSeen)...)
-	if len(names)+len(missing) == 0 {
+	if len(names)+len(missing)+len(a.parcel.ScriptSet().Texts) == 0 {
 		return nil, 0, fmt.Errorf("%s holds no mail of %s; is it a backup of the pair that had the account then? If the name has been added again since, see --key",
 			a.Dir, auth.NameOf(a.name))
 	} else if len(unmatched) > 0 {

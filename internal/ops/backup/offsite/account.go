@@ -1,7 +1,6 @@
 package offsite
 
 import (
-	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -12,7 +11,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -23,16 +21,18 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-// sameTime is how far apart the two sides' points may be, if both were being followed.
-const sameTime = 5 * time.Minute
-
-// OpenAccount opens one, by its key. If the sides were apart, it has what either had.
+// OpenAccount opens one, by its key. If the later point lacks some of the earlier's changes, it has what either had.
 func (c *Copy) OpenAccount(ctx context.Context, key string) (*backup.Account, error) {
-	m, then, err := c.readAccount(ctx, c.newest(), key)
+	m, records, err := c.readAccount(ctx, c.newest(), key)
 	if err != nil {
 		return nil, err
 	}
-	from, err := m.addPeersMail(ctx, key, then.Parcel)
+	defer records.Close()
+	then := merge.ReadBackup(records.Account(key))
+	if err := records.Err(); err != nil {
+		return nil, err
+	}
+	from, err := m.addPeersMail(ctx, key, records, then)
 	if isDamage(err) {
 		from = fmt.Sprintf("%v; the other side's copy may have had more, but is damaged", m)
 	} else if err != nil {
@@ -46,50 +46,51 @@ func (c *Copy) OpenAccount(ctx context.Context, key string) (*backup.Account, er
 }
 
 // addPeersMail adds what only the other side may have had, which can have been lost long before. It says where the mail is then from.
-func (m *moment) addPeersMail(ctx context.Context, key string, to *merge.Parcel) (from string, _ error) {
+func (m *moment) addPeersMail(ctx context.Context, key string, ours store.Assembly, to merge.Restorable) (from string, _ error) {
 	last := m.points[m.point.side.Peer()].last()
-	if m.header.InStep || last.at.IsZero() {
+	if last.at.IsZero() {
 		return m.String(), nil
 	}
 	h, err := last.header(ctx, m.Target)
-	outdated := h.InStep && m.point.at.Sub(last.at) >= sameTime
-	if err != nil || outdated || !slices.Equal(h.Recipients, m.header.Recipients) {
+	if err != nil || !slices.Equal(h.Recipients, m.header.Recipients) {
 		return m.String(), err
 	}
-	_, more, err := m.readAccount(ctx, last, key)
+	_, theirs, err := m.readAccount(ctx, last, key)
 	if err != nil {
 		return "", err
 	}
-	addMail(to, more.Parcel)
-	return fmt.Sprintf("%v, and side %v at %s", m, last.side, TimeText(last.at)), nil
+	defer theirs.Close()
+	heard, err := hasHeardAll(ours, theirs, []string{key})
+	if heard || err != nil {
+		return m.String(), err
+	}
+	addMail(to, merge.ReadBackup(theirs.Account(key)))
+	return fmt.Sprintf("%v, and side %v at %s", m, last.side, TimeText(last.at)), theirs.Err()
 }
 
-func (c *Copy) readAccount(ctx context.Context, p point, key string) (m *moment, then merge.Restorable, err error) {
-	if m, err = c.unlock(ctx, p); err != nil {
-		return nil, then, err
-	}
-	a, err := store.AssembleAccount(key, func(a store.Assembly, keys store.Span) error {
-		err := m.eachBasePart(ctx, keys, a.AddBase)
-		return cmp.Or(err, m.addChanges(ctx, a))
-	})
+func (c *Copy) readAccount(ctx context.Context, p point, key string) (*moment, store.Assembly, error) {
+	m, err := c.unlock(ctx, p)
 	if err != nil {
-		return nil, then, err
+		return nil, store.Assembly{}, err
 	}
-	defer a.Close()
-	return m, merge.ReadBackup(a.Account(key)), a.Err()
+	records, err := store.AssembleAccounts([]string{key}, m.filler(ctx))
+	return m, records, err
 }
 
-// addMail adds the messages of another parcel whose bytes are in none of the first's.
-func addMail(to, more *merge.Parcel) {
+// addMail adds the messages of another copy, hidden or not, whose bytes are in none of the first's.
+func addMail(to, more merge.Restorable) {
 	has := map[mailbox.ContentID]bool{}
-	for _, f := range to.Folders {
+	for i := range to.Parcel.Folders {
+		f := &to.Parcel.Folders[i]
+		f.Entries = slices.Concat(f.Entries, to.Hidden[f.ID])
 		for _, e := range f.Entries {
 			has[e.Content] = true
 		}
 	}
-	for _, f := range more.Folders {
-		f.Entries = slices.DeleteFunc(f.Entries, func(e mailbox.Entry) bool { return has[e.Content] })
-		to.Folders = append(to.Folders, f)
+	clear(to.Hidden) // as two folders may now have one id
+	for _, f := range more.Parcel.Folders {
+		f.Entries = slices.DeleteFunc(slices.Concat(f.Entries, more.Hidden[f.ID]), func(e mailbox.Entry) bool { return has[e.Content] })
+		to.Parcel.Folders = append(to.Parcel.Folders, f)
 	}
 }
 

@@ -63,8 +63,10 @@ func byTime(p, q point) int { return p.at.Compare(q.at) }
 // TimeText is how --at takes a point's time.
 func TimeText(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
 
-func (c *Copy) newest() point {
-	return slices.MaxFunc([]point{c.points[0].last(), c.points[1].last()}, byTime)
+func (c *Copy) newest() point { return newestOf(c.points) }
+
+func newestOf(sides [2]history) point {
+	return slices.MaxFunc([]point{sides[0].last(), sides[1].last()}, byTime)
 }
 
 // A moment is a point, and those that it rests on.
@@ -171,9 +173,9 @@ func (m *moment) open(ctx context.Context, name string) ([]byte, error) {
 }
 
 // eachBasePart visits those that may have some keys, several at once.
-func (m *moment) eachBasePart(ctx context.Context, keys store.Span, visit func(store.Part) error) error {
+func (m *moment) eachBasePart(ctx context.Context, keys store.Spans, visit func(store.Part) error) error {
 	return each(ctx, fewAtOnce, m.base, func(ctx context.Context, _ int, part basePart) error {
-		if !part.Keys.Overlaps(keys) {
+		if !keys.Overlaps(part.Keys) {
 			return nil
 		}
 		data, err := m.open(ctx, part.Name)
@@ -209,7 +211,7 @@ func (m *moment) eachUse(ctx context.Context, also func(store.Unpacked) error, v
 		}
 		return uses[:0]
 	}
-	return m.eachBasePart(ctx, store.AllKeys, func(part store.Part) error {
+	return m.eachBasePart(ctx, store.Spans{store.AllKeys}, func(part store.Part) error {
 		batch, err := part.Unpack()
 		if err != nil {
 			return err

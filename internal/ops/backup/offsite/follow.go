@@ -36,7 +36,9 @@ type follower struct {
 	upkeepFails atomic.Bool     // the outcome of its last turn
 	fetching    chan struct{}   // holds a value while bodies are, so that the two sides don't both send one
 	lastCatalog uint64          // for whoever is fetching
-	remind      sync.Once       // of NoAccounts
+	// parity is that of its points' milliseconds, and not the last follower's. That may still be writing, and a point names its parent by its time.
+	parity int64
+	remind sync.Once // of NoAccounts
 
 	mu       sync.Mutex // never held during I/O
 	pair     uint64
@@ -83,6 +85,7 @@ func (f *follower) load(ctx context.Context) error {
 		return err
 	}
 	f.points = l.histories()
+	f.parity = (newestOf(f.points).at.UnixMilli() + 1) & 1
 	for side, h := range f.points {
 		if f.sides[side], err = f.loadTrail(ctx, l, h); err != nil {
 			return err

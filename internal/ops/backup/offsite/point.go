@@ -60,7 +60,6 @@ type header struct {
 	Recipients []string
 	Cursor     store.Cursor
 	NoAccounts bool
-	InStep     bool     // the sides were linked, and had caught up
 	Lacking    int      // bodies that neither side could give
 	Needs      []string // objects, beyond those that its parent needs
 

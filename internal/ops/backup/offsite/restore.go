@@ -21,6 +21,8 @@ import (
 // Restored describes a data folder that has been filled.
 type Restored struct {
 	From string
+	// LeftEmpty, if set, says why the side is better refilled by its peer.
+	LeftEmpty string
 	// Peer is the time of the other side's copy, which may have mail that this one lacks. It is zero if there is none.
 	Peer time.Time
 	// Kept is the account files that were here, and are not as the copy has them.
@@ -40,6 +42,14 @@ func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts Acco
 	if err != nil {
 		return r, err
 	}
+	outdated, err := m.isOutdated(ctx)
+	if outdated {
+		p = c.newest()
+		m, err = c.unlock(ctx, p)
+	}
+	if err != nil {
+		return r, err
+	}
 	texts, noAccounts := m.readAccounts(ctx)
 	if isDamage(noAccounts) && p.side == to.Side {
 		noAccounts = fmt.Errorf("%w, so the mail has been restored but not the account files: before you start this side, copy those from the other", noAccounts)
@@ -52,7 +62,12 @@ func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts Acco
 	} else if len(different) > 0 && !c.at.IsZero() {
 		return r, fmt.Errorf("the accounts here are not as they were then, and an account that has been erased since would be erased again: move %s aside", strings.Join(different, ", "))
 	}
-	if p.side != to.Side {
+	if outdated {
+		if err := to.CheckEmpty(); err != nil {
+			return r, err
+		}
+		return Restored{LeftEmpty: c.whyOutdated(to.Side), Kept: different, NoAccounts: m.header.NoAccounts}, writeAccounts(lacking, to)
+	} else if p.side != to.Side {
 		return r, cmp.Or(writeAccounts(lacking, to), c.errOnlyPeer(to.Side))
 	}
 	var left wants
@@ -67,31 +82,6 @@ func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts Acco
 	}
 	lack := errors.Join(noAccounts, m.header.errNoAccountFile(p.side), m.lack(ctx, &left))
 	return Restored{From: m.String(), Peer: c.points[to.Side.Peer()].last().at, Kept: different, NoAccounts: m.header.NoAccounts, Lack: lack}, nil
-}
-
-// pointFor returns a side's last point, or its peer's if it has none that goes with that.
-// One from before the peer was restored would bring back the deletions that the restore has undone.
-func (c *Copy) pointFor(ctx context.Context, side mailbox.Side) (point, error) {
-	own, newest := c.points[side].last(), c.newest()
-	if own.at.IsZero() {
-		return newest, nil
-	}
-	ours, err := own.header(ctx, c)
-	theirs, theirErr := newest.header(ctx, c)
-	err = cmp.Or(err, theirErr)
-	if err != nil || ours.Validity == theirs.Validity {
-		return own, unlessDamage(err)
-	}
-	return newest, nil
-}
-
-func (c *Copy) errOnlyPeer(side mailbox.Side) error {
-	const remedy = "So this server gets only the account files: start it with its empty data folder, and the other side, once that is restored, will refill it"
-	last := c.points[side].last().at
-	if last.IsZero() {
-		return fmt.Errorf("%v has no copy of side %v from then. %s", c, side, remedy)
-	}
-	return fmt.Errorf("the pair has been restored since side %v was last copied, and that copy could delete mail again. %s. To use it all the same, add --at %s", side, remedy, TimeText(last))
 }
 
 func (m *moment) fill(ctx context.Context, to backup.Layout, wanted *wants) (err error) {

@@ -216,7 +216,7 @@ func (r *round) write(ctx context.Context, t trail) (err error) {
 	if noAccounts {
 		r.remind.Do(func() { r.Log.Warn(NoAccounts) })
 	}
-	h := header{Format: format, NoAccounts: noAccounts, Pair: a.Pair, Validity: a.Validity, Recipients: r.To.Names(), Cursor: a.Cursor, InStep: a.InStep, Lacking: len(t.lacking), Needs: slices.Sorted(maps.Keys(r.needs))}
+	h := header{Format: format, NoAccounts: noAccounts, Pair: a.Pair, Validity: a.Validity, Recipients: r.To.Names(), Cursor: a.Cursor, Lacking: len(t.lacking), Needs: slices.Sorted(maps.Keys(r.needs))}
 	_, hasFile := t.accounts.Pieces[mainFile]
 	h.LacksAccountFile = a.Lone && !hasFile
 	if p.Object, err = r.put(ctx, p.prefix(), encodePoint(h, sealed)); err != nil {
@@ -232,7 +232,8 @@ func (r *round) nextTime() time.Time {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	latest := slices.MaxFunc([]time.Time{r.heard.Truncate(time.Millisecond), r.points[r.answer.Side].last().at}, time.Time.Compare)
-	return latest.Add(time.Millisecond).UTC()
+	next := latest.UnixMilli() + 1
+	return time.UnixMilli(next + (next+r.parity)%2).UTC()
 }
 
 func (r *round) commit(p point, t trail) {

@@ -26,12 +26,13 @@ const Calls = transfer.Prefix + verbPrefix
 
 // The verbs, with their requests and their answers.
 const (
-	askPair    = "pair"    // true -> its id
-	askNext    = "next"    // nextRequest -> nextAnswer, and a file for each part of a base
-	askStock   = "stock"   // segment.Location -> stockAnswer
-	askBodies  = "bodies"  // bodiesRequest -> files of records, and the ids that it uses but lacks
-	tellCopied = "copied"  // copiedReport -> nothing
-	tellRetire = "retired" // true -> nothing
+	askPair     = "pair"     // true -> its id
+	askValidity = "validity" // true -> the pair's first UIDVALIDITY
+	askNext     = "next"     // nextRequest -> nextAnswer, and a file for each part of a base
+	askStock    = "stock"    // segment.Location -> stockAnswer
+	askBodies   = "bodies"   // bodiesRequest -> files of records, and the ids that it uses but lacks
+	tellCopied  = "copied"   // copiedReport -> nothing
+	tellRetire  = "retired"  // true -> nothing
 )
 
 type nextRequest struct {
@@ -44,7 +45,6 @@ type nextAnswer struct {
 	Pair     uint64
 	Validity uint32
 	Label    string
-	InStep   bool
 	Cursor   store.Cursor
 	Changes  []store.Part // if there are none, a base follows
 	Lone     bool         // it is in no fleet, so it should have an account file
@@ -94,7 +94,7 @@ func Handler(n *node.Node, paths func() AccountPaths) http.Handler {
 	m := new(transfer.Mux)
 	handle(m, n, askNext, func(ctx context.Context, f node.Feed, r nextRequest, w *transfer.Writer) (err error) {
 		d, accounts := n.Disk(), paths()
-		a := nextAnswer{Side: d.Side, Lone: len(accounts) > 0, InStep: n.InStep()}
+		a := nextAnswer{Side: d.Side, Lone: len(accounts) > 0}
 		if a.Changes, a.Cursor, err = f.Changes(ctx, r.Since[d.Side]); err != nil {
 			return err
 		}
@@ -111,6 +111,12 @@ func Handler(n *node.Node, paths func() AccountPaths) http.Handler {
 		return f.Base(ctx, func(p store.Part, keys store.Span) error { return writeItem(w, encode(sentPart{p, keys})) })
 	})
 	handle(m, n, askPair, servePair)
+	handle(m, n, askValidity, func(ctx context.Context, f node.Feed, _ bool, w *transfer.Writer) error {
+		if _, err := f.Pair(ctx); err != nil {
+			return err
+		}
+		return w.Record(n.Disk().Base)
+	})
 	handle(m, n, askStock, serveStock)
 	handle(m, n, askBodies, serveBodies)
 	handle(m, n, tellCopied, func(_ context.Context, f node.Feed, r copiedReport, _ *transfer.Writer) error {
