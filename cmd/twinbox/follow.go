@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"strings"
 	"time"
@@ -48,7 +47,9 @@ func (c backupCommand) follow(ctx context.Context, to backup.Recipients) error {
 	if err != nil {
 		return err
 	}
-	return offsite.Follow(ctx, offsite.Options{Target: t, Servers: sides, To: to, Every: every, Keep: keep, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))})
+	log, flush := serviceLog()
+	defer flush()
+	return offsite.Follow(ctx, offsite.Options{Target: t, Servers: sides, To: to, Every: every, Keep: keep, Log: log})
 }
 
 func (c backupCommand) unfollow(ctx context.Context) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"strings"
 
@@ -118,8 +117,10 @@ func stoppedWatching(ctx context.Context, name string, err error) error {
 type pairClerkCommand struct{ directoryFlags }
 
 func (c pairClerkCommand) Run() error {
+	log, flush := serviceLog()
+	defer flush()
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
-		d.Clerk(ctx, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+		d.Clerk(ctx, log)
 		return nil
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"os/signal"
 	"syscall"
 
@@ -36,7 +35,8 @@ type routeCommand struct {
 
 func (c routeCommand) Run() error {
 	signal.Ignore(syscall.SIGHUP) // a router has no file to read again
-	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	log, flush := serviceLog()
+	defer flush()
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
 		if c.Database != "" {
 			db, err := userdb.Open(c.Database, log)

@@ -35,7 +35,7 @@ func (c serveCommand) Run() error {
 	release := onSignals(stop, hurry)
 	reloads := make(chan os.Signal, 1)
 	signal.Notify(reloads, syscall.SIGHUP)
-	signal.Ignore(syscall.SIGPIPE) // a log whose reader has gone must stop no mail
+	outliveTheLogsReader()
 	if c.UntilEOF {
 		go func() {
 			io.Copy(io.Discard, os.Stdin)
