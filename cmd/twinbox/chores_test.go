@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -123,4 +124,26 @@ func TestTheJunkHookHearsOfEachMoveAcrossACrash(t *testing.T) {
 	if keys := slices.Compact(f.keys); len(keys) != 4 || strings.Contains(p.B.Log(), "hunter2") {
 		t.Errorf("four calls had the keys %q, or the log has the password", keys)
 	}
+}
+
+// Bug LM5.
+func TestTheJunkHookGivesUpOnlyTheMessageThatTheFilterDiesOn(t *testing.T) {
+	t.Parallel()
+	f := new(filter)
+	var calls atomic.Int32
+	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if calls.Add(1) <= 12 || r.URL.Path == "/ham" && r.Method == http.MethodPost { // at first it dies on anything
+			panic(http.ErrAbortHandler)
+		} else if r.Method == http.MethodPost {
+			f.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(web.Close)
+	p, ann := pairtest.Start(t, pair.Options{Config: fmt.Sprintf("junk = {spam_url = '%s/spam', ham_url = '%[1]s/ham'}", web.URL)}), pair.User(0)
+	awaitLink(t, p)
+	for _, subject := range []string{"pills", "loans"} {
+		must.Succeed(t, deliver(p.A.LMTP, ann, subject))
+	}
+	imapSession(t, p.A, ann, "SELECT INBOX", "MOVE 1 Junk", "SELECT Junk", "COPY 1 Sent", "SELECT INBOX", "MOVE 1 Junk")
+	f.await(t, "it has learned both", func() bool { return len(f.learned) == 2 })
 }

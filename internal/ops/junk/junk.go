@@ -18,6 +18,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -219,33 +220,48 @@ func (h *Hook) post(ctx context.Context, n note, c call, key string) error {
 	if err != nil {
 		return err
 	}
+	header := http.Header{"Content-Type": {"message/rfc822"}, "Deliver-To": {n.Account}, "Idempotency-Key": {key}}
+	response, err := ask(ctx, http.MethodPost, h.url(c.Spam), header, message)
+	switch {
+	case err != nil:
+		// If the filter answers without the message, that is what it hangs or dies on.
+		if probe, silent := ask(ctx, http.MethodHead, h.url(c.Spam), http.Header{}, nil); silent != nil || saysAway(probe) {
+			return fmt.Errorf("%w: %w", errAway, err)
+		}
+		return err
+	case saysAway(response):
+		return fmt.Errorf("%w: %s", errAway, response.Status)
+	case response.StatusCode/100 == 4: // rspamd says 404 of a message that it has learned already
+		h.warn("the Junk hook has declined a message", errors.New(response.Status))
+	case response.StatusCode/100 != 2:
+		return errors.New(response.Status)
+	}
+	return nil
+}
+
+func saysAway(r *http.Response) bool {
+	return slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusRequestTimeout, http.StatusTooManyRequests,
+		http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, r.StatusCode)
+}
+
+// ask returns a response without its body.
+func ask(ctx context.Context, method, address string, header http.Header, body []byte) (*http.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, h.url(c.Spam), bytes.NewReader(message))
+	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	request.Header = http.Header{"Content-Type": {"message/rfc822"}, "Deliver-To": {n.Account}, "Idempotency-Key": {key}}
+	request.Header = header
 	response, err := client.Do(request)
 	if failed, ok := errors.AsType[*url.Error](err); ok {
-		return fmt.Errorf("%w: %w", errAway, failed.Err) // without the URL, which may have a password
+		return nil, failed.Err // without the URL, which may have a password
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 4096) // so that the connection is used again
-	switch code := response.StatusCode; code {
-	case http.StatusUnauthorized, http.StatusForbidden, http.StatusRequestTimeout, http.StatusTooManyRequests,
-		http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-		return fmt.Errorf("%w: %s", errAway, response.Status)
-	default:
-		if code/100 == 4 { // rspamd says 404 of a message that it has learned already
-			h.warn("the Junk hook has declined a message", errors.New(response.Status))
-		} else if code/100 != 2 {
-			return errors.New(response.Status)
-		}
-		return nil
-	}
+	return response, nil
 }
 
 // client sends mail only where it is told to: through no proxy, and after no redirect.
