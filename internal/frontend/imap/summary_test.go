@@ -108,7 +108,7 @@ func TestSummariesThatAreMadeAheadGiveTheSameAnswers(t *testing.T) {
 	b.SummarizeAhead(ctx, func(kind backend.SummaryKind, body io.ReaderAt, size int64) string {
 		left--
 		if left == 0 {
-			done()
+			defer done()
 		}
 		return imap.Summarize(kind, body, size)
 	})
@@ -179,4 +179,25 @@ func TestAnAppendIsNoLargerThanOneChange(t *testing.T) {
 	c := startPair(t, imap.Limits{}).sides[0].login(t)
 	c.do("APPEND INBOX"+strings.Repeat(" ("+heavy+") {1+}\r\nx", 200), "NO [LIMIT]")
 	c.says("STATUS INBOX (MESSAGES)", "MESSAGES 0", 1)
+}
+
+// Bug CL7.
+func TestASummaryThatIsMadeAheadStopsWithTheServer(t *testing.T) {
+	t.Parallel()
+	a, n := nodetest.Pair(t)
+	c := serve(t, testLimits(), a, n).sides[0].selected(t, "ann")
+	c.appendAll("OK", 100, func(i int) string { return fmt.Sprintf("Subject: %d\r\n\r\n", i) })
+	c.do("FETCH 1:* ENVELOPE", "OK")
+	n.Listings().Learn(must.Get(a.Listings().News(t.Context(), listed.Cursor{}))(t))
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	var err error
+	n.SummarizeAhead(ctx, func(_ backend.SummaryKind, body io.ReaderAt, _ int64) string {
+		stop()
+		_, err = body.ReadAt(make([]byte, 1), 0)
+		return ""
+	})
+	if err != context.Canceled {
+		t.Errorf("after the stop, a read of the message gives %v", err)
+	}
 }

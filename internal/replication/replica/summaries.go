@@ -87,8 +87,25 @@ func (r *Replica) summarizeSome(ctx context.Context, l listed.Listing, entries [
 	bodies.Skim(contentsOf(unread), func(i int, text io.ReaderAt) bool {
 		e := unread[i]
 		for _, kind := range lacks[e.UID] {
-			bodies.StoreSummary(body.NewSeries(l.Account, l.ID, kind), e, summarize(kind, text, e.Size))
+			summary := summarize(kind, untilDone{ctx, text}, e.Size)
+			if summary == "" && ctx.Err() != nil {
+				return false
+			}
+			bodies.StoreSummary(body.NewSeries(l.Account, l.ID, kind), e, summary)
 		}
 		return ctx.Err() == nil
 	})
+}
+
+// untilDone stops the parsing of a message, which can take longer than a server has to stop.
+type untilDone struct {
+	ctx context.Context
+	io.ReaderAt
+}
+
+func (r untilDone) ReadAt(p []byte, offset int64) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.ReaderAt.ReadAt(p, offset)
 }
