@@ -305,3 +305,16 @@ func TestAFolderNameMadeFromMailStaysOutOfTheLog(t *testing.T) {
 	}
 	sc.wantMail("INBOX/diagnosis Made/diagnosis/diagnosis")
 }
+
+// Bug LM4.
+func TestARejectionIsLoggedWithoutItsReason(t *testing.T) {
+	sc := start(t, stayLinked)
+	sc.install(sc.A, "main", `ereject "Your biopsy was refused.";`)
+	if reply, _ := sc.try(sc.A, user, letter("biopsy")).(client.Reply); !strings.Contains(reply.Text, "biopsy") {
+		t.Errorf("the rejection was %+v", reply)
+	}
+	must.Await(t, "it is logged", func() bool { return strings.Contains(sc.A.Log(), "550 5.7.1") })
+	if strings.Contains(sc.A.Log(), "biopsy") {
+		t.Error("the log has the reason")
+	}
+}

@@ -41,8 +41,10 @@ func (s *session) accept(message io.Reader) {
 	body.Release()
 	refused := 0
 	for i, err := range results {
-		final := outcome(err)
-		if _, rejected := errors.AsType[backend.Rejection](err); err != nil && !rejected {
+		final, record := outcome(err), record
+		if _, rejected := errors.AsType[backend.Rejection](err); rejected {
+			record.Refusal = string(rejection("Rejected by a script")) // its own words may quote the mail
+		} else if err != nil {
 			refused++
 			s.server.quiet.Do(func() {
 				s.server.opts.Log.Warn(final.event(), "account", tx.recipients[i].account.Name, "error", err)
@@ -59,7 +61,7 @@ func (s *session) accept(message io.Reader) {
 func (s *session) conclude(r recipient, record maillog.Delivery, final reply) {
 	if record.Account, record.Deeds = r.account.Name, r.deeds; final == replySaved {
 		final += reply(record.Content.Name())
-	} else {
+	} else if record.Refusal == "" {
 		record.Refusal = string(final)
 	}
 	s.server.opts.MailLog.Delivered(s.client, record)

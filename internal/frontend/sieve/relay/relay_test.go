@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"slices"
 	"strings"
@@ -175,6 +176,22 @@ func TestAPostThatIsAlwaysDeferredIsGivenUp(t *testing.T) {
 		}
 		if store.refused != c.givenUp {
 			t.Errorf("%s: given up is %v", name, store.refused)
+		}
+	}
+}
+
+// Bug LM2.
+func TestForwardedMailLosesOnlyItsReturnPath(t *testing.T) {
+	const mail = "From: postmaster@here.test\r\n\r\n"
+	for _, stored := range []string{mail, "Return-Path: <>\r\n" + mail} {
+		var sent strings.Builder
+		body := struct {
+			io.ReaderAt
+			io.Closer
+		}{ReaderAt: strings.NewReader(stored)}
+		must.Succeed(t, write(&sent, &backend.Post{Post: mailbox.Post{Forwards: true}, Mail: body, Size: int64(len(stored))}))
+		if sent.String() != mail {
+			t.Errorf("%q was sent as %q", stored, &sent)
 		}
 	}
 }

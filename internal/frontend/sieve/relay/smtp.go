@@ -114,16 +114,19 @@ func (c *connection) begin(from, to string) error {
 	return err
 }
 
-// write leaves out the first line of forwarded mail, which is the Return-Path of its delivery here.
+// write leaves out the Return-Path that forwarded mail got at its delivery here. Mail that we wrote has none.
 func write(w io.Writer, post *backend.Post) error {
 	if _, err := io.WriteString(w, post.Text); err != nil || !post.Forwards {
 		return err
 	}
 	r := bufio.NewReader(io.NewSectionReader(post.Mail, 0, post.Size))
-	if _, err := r.ReadString('\n'); err != nil {
+	first, err := r.ReadString('\n')
+	if err != nil {
 		return err
+	} else if strings.HasPrefix(first, "Return-Path:") {
+		first = ""
 	}
-	_, err := r.WriteTo(w)
+	_, err = io.Copy(w, io.MultiReader(strings.NewReader(first), r))
 	return err
 }
 
