@@ -10,6 +10,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/accounts/roster"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
@@ -140,6 +141,10 @@ func (c accountEraseCommand) erase(ctx context.Context, d *directory.Client, lis
 	all, err := picked()
 	if err == nil {
 		err = c.mail().refuseIfHeld(ctx, d, all)
+		if err != nil && c.DryRun && d == nil && !errors.Is(err, merge.ErrHeld) {
+			fmt.Fprintln(os.Stderr, "For now it would refuse:", err)
+			err = nil
+		}
 	}
 	for i := 0; err == nil && i < len(all); i++ {
 		if all[i].Stray != 0 && !all[i].Emptied {

@@ -51,6 +51,9 @@ func (m mailFlags) changeHold(name, key, pair string, held, dryRun bool) error {
 	}
 	return m.withServers(func(ctx context.Context, findOn finder) error {
 		find := func(ctx context.Context, key, _ string) ([2]transfer.Client, error) { return findOn(ctx, key, pair) }
+		if err := checkIsCopy(ctx, findOn, key, pair); err != nil {
+			return err
+		}
 		server, err := eitherSide(ctx, find, key, "")
 		if err != nil || dryRun {
 			return err
@@ -66,6 +69,25 @@ func (m mailFlags) changeHold(name, key, pair string, held, dryRun bool) error {
 		}
 		return nil
 	})
+}
+
+// checkIsCopy refuses a --pair that has the account itself, live or removed.
+func checkIsCopy(ctx context.Context, find finder, key, pair string) error {
+	if pair == "" {
+		return nil
+	}
+	named, err := find(ctx, key, pair)
+	if err != nil {
+		return err
+	}
+	switch owner, err := find(ctx, key, ""); {
+	case errors.Is(err, auth.ErrUnknown):
+		return nil
+	case err == nil && (owner[0].Address == named[0].Address || owner[0].Address == named[1].Address):
+		return transfer.ErrOwnersHold
+	default:
+		return err
+	}
 }
 
 // holdPatience is how long a side has to say whether an account is under a legal hold.

@@ -32,12 +32,18 @@ func (a *Account) Undelete(b *ledger.Binned, folder string) (returned bool, err 
 }
 
 // FolderToReturnTo returns the name that a deleted message's folder has now, or had if it is gone.
-func (a *Account) FolderToReturnTo(b *ledger.Binned) string {
+// A side that is alone avoids that name: its peer may have a shared folder of it.
+func (a *Account) FolderToReturnTo(b *ledger.Binned, alone bool) string {
 	if own := a.Ledger.Folder(b.FolderID).Fact; own.Exists {
 		return own.Name
 	}
+	if alone {
+		return b.Folder + recovered
+	}
 	return b.Folder
 }
+
+const recovered = " (recovered)"
 
 // SharedFolders is the folders that have guests, by name.
 type SharedFolders map[string]mailbox.FolderID
@@ -56,7 +62,7 @@ func (a *Account) SharedFolders() SharedFolders {
 // Avoid returns a folder's name, or one beside it if a shared folder has taken that: guests must read no mail that was never shared with them.
 func (s SharedFolders) Avoid(id mailbox.FolderID, name string) string {
 	for s[name] != 0 && s[name] != id {
-		name += " (recovered)"
+		name += recovered
 	}
 	return name
 }

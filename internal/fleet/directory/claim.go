@@ -56,6 +56,7 @@ func (c *Client) Reclaim(ctx context.Context, pair string, dryRun bool, named fu
 	if _, err := c.Pair(ctx, pair); err != nil {
 		return err
 	}
+	silent := map[string]bool{}
 	for _, k := range b.claims {
 		if k.pair != pair {
 			continue
@@ -71,7 +72,7 @@ func (c *Client) Reclaim(ctx context.Context, pair string, dryRun bool, named fu
 			continue
 		}
 		if !dryRun {
-			err = c.assume(ctx, a, pair, b)
+			err = c.assume(ctx, a, pair, b, silent)
 		}
 		if err == nil {
 			named(a)
@@ -91,10 +92,10 @@ func (c *Client) Assume(ctx context.Context, name, owner string) error {
 	if err != nil {
 		return err
 	}
-	return c.assume(ctx, a, owner, b)
+	return c.assume(ctx, a, owner, b, map[string]bool{})
 }
 
-func (c *Client) assume(ctx context.Context, before Account, owner string, b *bulletin) (err error) {
+func (c *Client) assume(ctx context.Context, before Account, owner string, b *bulletin, silent map[string]bool) (err error) {
 	key := before.Key()
 	var withdrawals []etcd.Op // each side may have made its own claim
 	for _, k := range b.claims {
@@ -107,6 +108,9 @@ func (c *Client) assume(ctx context.Context, before Account, owner string, b *bu
 		if err != nil {
 			return err
 		}
+	}
+	if err := c.carryHold(ctx, before, owner, key, silent); err != nil {
+		return err
 	}
 	_, err = c.Update(ctx, before.Name, func(a *Account) error {
 		if a.Key() != before.Key() {

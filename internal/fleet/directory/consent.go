@@ -20,13 +20,15 @@ import (
 
 // request asks for a pair's consent.
 type request struct {
-	Erase    string `json:"erase,omitempty"` // an account's key; with none, the pair is to be removed
+	Erase    string `json:"erase,omitempty"` // an account's key
+	Hold     string `json:"hold,omitempty"`  // or one to put under a legal hold; with neither, the pair is to be removed
 	Answered bool   `json:"answered,omitempty"`
 	Refusal  string `json:"refusal,omitempty"`
 }
 
 const (
 	consentPatience = 15 * time.Second
+	holdPatience    = 3 * time.Second
 	consentPoll     = 25 * time.Millisecond
 )
 
@@ -44,7 +46,37 @@ func (c *Client) AskToErase(ctx context.Context, key string) error {
 	return c.askConsent(ctx, pair, request{Erase: key})
 }
 
+// refusal is a pair's no.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+// carryHold gives an account's next owner the legal hold that it has on its present pair. That pair may be
+// gone for good, so its silence stops nothing: it is added to silent, and not asked again.
+func (c *Client) carryHold(ctx context.Context, a Account, owner, key string, silent map[string]bool) error {
+	if a.Pair == owner || silent[a.Pair] {
+		return nil
+	}
+	err := c.askWithin(ctx, holdPatience, a.Pair, request{Erase: a.Key()})
+	if errors.Is(err, ErrNoAnswer) {
+		silent[a.Pair] = true
+		slog.Warn("a pair can't say which of its accounts are under a legal hold: if any was, set that again", "pair", a.Pair)
+		return nil
+	}
+	if _, held := errors.AsType[refusal](err); !held {
+		return err
+	}
+	if err := c.askConsent(ctx, owner, request{Hold: key}); err != nil {
+		return fmt.Errorf("%s stays on pair %s, as it must keep its legal hold: %w", a.Name, a.Pair, err)
+	}
+	return nil
+}
+
 func (c *Client) askConsent(ctx context.Context, pair string, r request) error {
+	return c.askWithin(ctx, consentPatience, pair, r)
+}
+
+func (c *Client) askWithin(ctx context.Context, limit time.Duration, pair string, r request) error {
 	if keys, err := c.PublicKeys(ctx, pair); err != nil || len(keys) == 0 { // it has never run, or has been removed
 		return err
 	}
@@ -58,7 +90,7 @@ func (c *Client) askConsent(ctx context.Context, pair string, r request) error {
 	if _, err := c.txn(ctx, nil, []etcd.Op{etcd.OpPut(path, encode(r), etcd.WithLease(lease.ID))}); err != nil {
 		return err
 	}
-	for deadline := time.Now().Add(consentPatience); !r.Answered; {
+	for deadline := time.Now().Add(limit); !r.Answered; {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("pair %s %w", pair, ErrNoAnswer)
 		}
@@ -72,7 +104,7 @@ func (c *Client) askConsent(ctx context.Context, pair string, r request) error {
 		}
 	}
 	if r.Refusal != "" {
-		return errors.New(r.Refusal)
+		return refusal(r.Refusal)
 	}
 	return nil
 }
@@ -81,6 +113,7 @@ func (c *Client) askConsent(ctx context.Context, pair string, r request) error {
 type Consenter interface {
 	ObjectToErasing(ctx context.Context, key string) (refusal string, _ error)
 	ObjectToRemoval(ctx context.Context) (refusal string, _ error)
+	TakeHold(ctx context.Context, key string) error
 }
 
 // AnswerRequests answers those to a pair, until ctx ends.
@@ -111,9 +144,12 @@ func (c *Client) answer(ctx context.Context, path, text string, side Consenter) 
 	defer cancel()
 	for ok := true; ok; ok = sleep.For(ctx, retryPause) {
 		var err error
-		if r.Erase != "" {
+		switch {
+		case r.Erase != "":
 			r.Refusal, err = side.ObjectToErasing(ctx, r.Erase)
-		} else {
+		case r.Hold != "":
+			err = side.TakeHold(ctx, r.Hold)
+		default:
 			r.Refusal, err = side.ObjectToRemoval(ctx)
 		}
 		if err == nil {

@@ -113,6 +113,9 @@ func (r *Removals) Renamed() []auth.Removed {
 
 // Erase is that of Client, for a server.
 func (r *Removals) Erase(ctx context.Context, account auth.Removed) error {
+	if err := r.copy.client.checkOwnerErased(ctx, r.portion.pair, account); err != nil {
+		return err
+	}
 	return r.copy.client.erase(ctx, r.portion.pair, account)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // ObjectToErasing implements directory.Consenter.
@@ -14,6 +15,17 @@ func (s *Server) ObjectToErasing(ctx context.Context, key string) (refusal strin
 		return "", err
 	}
 	return merge.ErrHeld.Error(), nil
+}
+
+// TakeHold implements directory.Consenter.
+func (s *Server) TakeHold(ctx context.Context, key string) error {
+	if err := s.Replica.SpeaksForPair(); err != nil {
+		return err
+	}
+	return s.Replica.ChangeUngated(ctx, key, func(a replica.Editor) error {
+		a.SetLegalHold(true)
+		return nil
+	})
 }
 
 // ObjectToRemoval implements directory.Consenter.

@@ -18,6 +18,7 @@ const deletedPerCall = 16 << 10
 type sentDeleted struct {
 	reader *replica.BinReader
 	unsent []ledger.Binned
+	held   bool
 	afresh bool // unsent is all that there is
 }
 
@@ -29,15 +30,18 @@ func (t trip) readDeleted(ctx context.Context) (err error) {
 	if d.afresh {
 		d.reader = t.Replica.Bins().Reader(t.Key())
 	}
+	if d.held, err = t.Replica.Bins().Held(t.Key()); err != nil {
+		return err
+	}
 	d.unsent, err = d.reader.Read(ctx)
 	return err
 }
 
-var errHeldMailLeft = errors.New("the new pair lacks some of the deleted mail that is under a legal hold, and is sent it again")
+var errHeldMailLeft = errors.New("the new pair lacks the legal hold or some of its deleted mail, and is sent it again")
 
-// lacksHeld reports whether a side of the new pair keeps fewer deleted messages than both of ours do. Without a hold it may have dropped some.
+// lacksHeld reports whether a side of the new pair lacks our hold, or keeps fewer deleted messages than both of ours do. Without a hold it may have dropped some.
 func (d *sentDeleted) lacksHeld(side outline) bool {
-	return side.Hold != 0 && side.Binned < d.reader.Count()
+	return side.Hold == 0 && d.held && side.KnowsHolds || side.Hold != 0 && side.Binned < d.reader.Count()
 }
 
 // passDeleted ends a pass, and sends what readDeleted has found.

@@ -132,9 +132,10 @@ type call struct {
 // outline is the answer to a call to settle.
 type outline struct {
 	*merge.Parcel
-	// Hold is when the account's legal hold began, or 0, and Binned how many deleted messages the side keeps. 1.1.0 sets neither.
-	Hold   mailbox.Stamp
-	Binned int64
+	// Hold is when the account's legal hold began, or 0, and Binned how many deleted messages the side keeps. 1.1.0 sets none of these.
+	Hold       mailbox.Stamp
+	Binned     int64
+	KnowsHolds bool
 }
 
 func callFor(a directory.Account) call {
@@ -200,7 +201,7 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 	}
 	var ours outline
 	if err := s.Replica.Survey(ctx, c.Account, func(a replica.Reader) {
-		ours = outline{a.Outline(), a.HoldBegan(), a.Overview().Bin.Messages}
+		ours = outline{a.Outline(), a.HoldBegan(), a.Overview().Bin.Messages, true}
 		if record.Pair == s.Pair && mailbox.Home(c.Account) != s.Side {
 			ours.Heard = a.AllHeard()
 		}

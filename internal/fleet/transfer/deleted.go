@@ -79,6 +79,9 @@ func (s mail) held(ctx context.Context, r Reader, w *Writer) error {
 	return w.Record(held)
 }
 
+// ErrOwnersHold refuses to take an account itself for what another pair has left of it.
+var ErrOwnersHold = errors.New("that pair owns the account, and --pair releases only another pair's copy, so the hold stays")
+
 // SetHold begins or lifts an account's legal hold. The account may have been removed.
 func (c Client) SetHold(ctx context.Context, account string, held, remains bool) error {
 	return c.Ask(ctx, "hold", holdRequest{Account: account, Held: held, Remains: remains}, nil)
@@ -102,6 +105,9 @@ func (s mail) setHold(ctx context.Context, r Reader, _ *Writer) error {
 	err := change(ctx, request.Account, func(a replica.Editor) error {
 		if unknown != nil && !a.Overview().Held && !a.HasMail() {
 			return unknown
+		}
+		if request.Remains && s.replica.Owns(request.Account) {
+			return ErrOwnersHold
 		}
 		a.SetLegalHold(request.Held)
 		return nil

@@ -26,9 +26,7 @@ func (f filings) first(l ledger.Lineage) ledger.Lineage { return cmp.Or(f[l], l)
 func findFilings(deleted []ledger.Binned) filings {
 	copies := map[mailbox.ContentID][]*ledger.Binned{}
 	for i, m := range deleted {
-		if m.Use != trash {
-			copies[m.Content] = append(copies[m.Content], &deleted[i])
-		}
+		copies[m.Content] = append(copies[m.Content], &deleted[i])
 	}
 	found := filings{}
 	for _, same := range copies {
@@ -45,6 +43,9 @@ func (f filings) pair(same []*ledger.Binned) {
 	var unpaired []*ledger.Binned
 	for _, m := range same {
 		i := slices.IndexFunc(unpaired, func(original *ledger.Binned) bool { return wasFiledAs(original, m) })
+		if i < 0 {
+			i = slices.IndexFunc(unpaired, func(original *ledger.Binned) bool { return wasTrashedAs(original, m) })
+		}
 		if i >= 0 {
 			first := f.first(unpaired[i].Lineage())
 			f[first], f[m.Lineage()] = first, first
@@ -57,6 +58,11 @@ func (f filings) pair(same []*ledger.Binned) {
 func wasFiledAs(original, m *ledger.Binned) bool {
 	markedAtOnce := m.Arrived < original.Marked && original.Marked-m.Arrived <= mailbox.StampAt(filingTime.Microseconds())
 	return markedAtOnce && original.Folder != m.Folder && original.Date == m.Date
+}
+
+// wasTrashedAs needs no mark, as some clients copy to Trash only when they expunge.
+func wasTrashedAs(original, m *ledger.Binned) bool {
+	return m.Use == trash && original.Use != trash && original.Date == m.Date && original.Lineage() != m.Lineage()
 }
 
 // others returns the bodies that have no part in any.

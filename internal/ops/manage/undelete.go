@@ -30,6 +30,7 @@ type undeletion struct {
 	owner   auth.Account
 	account backend.Account
 	filings filings
+	alone   bool // the peer may have changes that this side lacks
 
 	// What the account has. A message that has been brought back stands only for itself, and any other for all with its bytes.
 	lineages map[ledger.Lineage]bool
@@ -77,7 +78,7 @@ func (j job) undelete(ctx context.Context, owner auth.Account) error {
 	if err != nil && !(j.Apart && errors.Is(err, replica.ErrApart)) {
 		return err
 	}
-	u := &undeletion{job: j, owner: owner, account: j.Node.Open(owner.Key()), filings: findFilings(deleted)}
+	u := &undeletion{job: j, owner: owner, account: j.Node.Open(owner.Key()), filings: findFilings(deleted), alone: j.Node.SpeaksForPair() != nil}
 	defer u.account.Close()
 	if err := j.Node.Look(ctx, owner.Key(), u.takeStock); err != nil {
 		return err
@@ -137,16 +138,19 @@ func lastOfEach(deleted []ledger.Binned, f filings) []ledger.Binned {
 	return slices.Collect(maps.Values(last))
 }
 
-// supersedes prefers a user's deletion to the server's, a filed copy's to its original's, and then the later.
+// supersedes prefers a user's deletion to the server's, one from outside Trash, a filed copy's to its original's, and then the later.
 func supersedes(m, other *ledger.Binned) bool {
 	isDouble, otherIsDouble := m.Disposal == mailbox.Doubled, other.Disposal == mailbox.Doubled
 	if isDouble != otherIsDouble {
 		return otherIsDouble
 	}
-	if m.Lineage() != other.Lineage() {
-		return m.Arrived > other.Arrived
+	switch {
+	case m.Lineage() == other.Lineage():
+		return m.At > other.At
+	case (m.Use == trash) != (other.Use == trash):
+		return other.Use == trash
 	}
-	return m.At > other.At
+	return m.Arrived > other.Arrived
 }
 
 // folderOf returns the name that a message's folder has now, or had if it is gone.
@@ -231,7 +235,7 @@ func (u *undeletion) complain(m *ledger.Binned, err error) {
 func (u *undeletion) chooseFolders(a replica.Reader, chosen []choice) {
 	shared := a.SharedFolders()
 	for _, c := range chosen {
-		c.result.Folder = cmp.Or(mailbox.FolderName(u.Into), shared.Avoid(c.FolderID, a.FolderToReturnTo(&c.Binned)))
+		c.result.Folder = cmp.Or(mailbox.FolderName(u.Into), shared.Avoid(c.FolderID, a.FolderToReturnTo(&c.Binned, u.alone)))
 	}
 }
 

@@ -21,7 +21,7 @@ type Reader interface {
 	CountLost() int
 	FolderFacts() map[mailbox.FolderID]mailbox.Folder
 	FolderName(mailbox.FolderID) string
-	FolderToReturnTo(*ledger.Binned) string
+	FolderToReturnTo(b *ledger.Binned, alone bool) string
 	SharedFolders() merge.SharedFolders
 	InboxValidity() uint32
 	AllAccess() []mailbox.Access

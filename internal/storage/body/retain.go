@@ -3,10 +3,12 @@ package body
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/volume"
 )
 
 // A body that is retained is not collected. That is all: unless it has a reference too, it is not sent, repaired or missed.
@@ -42,11 +44,12 @@ func (r retained) has(id mailbox.ContentID) (bool, error) {
 	return r.SeekGE(first) && bytes.HasPrefix(r.Key(), first), r.Error()
 }
 
-// Excess returns by how many bytes the store is over three quarters full. It is 0 while no space would be given back.
+// Excess returns by how many bytes the store is over three quarters full. It is 0 while no space would be given back,
+// and while a volume is missing: its room may be back in a moment, and what has given way won't.
 func (s *Store) Excess() int64 {
 	s.collector.mu.Lock()
 	defer s.collector.mu.Unlock()
-	if s.collector.forbidden() {
+	if s.collector.forbidden() || slices.ContainsFunc(s.space.mounts, func(v mount) bool { return v.State() == volume.Missing }) {
 		return 0
 	}
 	return s.space.excess()

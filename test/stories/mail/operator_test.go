@@ -2,6 +2,7 @@ package mail_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -64,5 +65,54 @@ func TestACommandTakesOnlyWhatMeetsItsConditionsAtThatMoment(t *testing.T) {
 				t.Errorf("%+v lists %d messages and %q, and leaves %v", request, len(listed), problems, left)
 			}
 		})
+	}
+}
+
+// undelete returns the folders that the mail has returned to.
+func undelete(r *rig.Rig, side int, request manage.Request) (folders []string) {
+	request.Verb, request.Account = manage.Undelete, cmp.Or(request.Account, "u0")
+	listed, problems := operate(r, side, request)
+	if len(problems) > 0 {
+		r.T.Error(problems)
+	}
+	for _, m := range listed {
+		folders = append(folders, m.Folder)
+	}
+	return folders
+}
+
+const markAll = `STORE 1:* +FLAGS (\Deleted)`
+
+// Bug BH5.
+func TestALoneSideUndeletesToNoFolderThatItsPeerMayHaveShared(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		r.Must(r.Send(a, "u0", "salaries", 100))
+		rig.RunCommands(r, a, "u0", "CREATE Staff", "MOVE 1 Staff", "DELETE Staff", "CREATE Staff")
+		r.Part()
+		if to := undelete(r, a, manage.Request{Apart: true}); !slices.Equal(to, []string{"Staff (recovered)"}) {
+			t.Errorf("it returns to %q", to)
+		}
+	})
+}
+
+// Bug OP4.
+func TestMailThatWasCopiedToTrashReturnsOnceWhicheverRecordIsTakenFirst(t *testing.T) {
+	t.Parallel()
+	for _, trashing := range [][]string{{"COPY 1 Trash", markAll}, {markAll, "COPY 1 Trash"}} {
+		for first, then := range map[string][]string{"Trash": nil, "INBOX": {"MOVE 1 Trash"}} {
+			rig.Story(t, func(r *rig.Rig) {
+				r.Pair()
+				r.Must(r.Send(a, "u0", "one", 100))
+				rig.RunCommands(r, a, "u0", slices.Concat(trashing, []string{"EXPUNGE", "SELECT Trash", markAll, "EXPUNGE"})...)
+				r.Settle()
+				to := undelete(r, a, manage.Request{Query: manage.Query{Folders: []string{first}}})
+				rig.RunCommands(r, a, "u0", then...)
+				if to = append(to, undelete(r, b, manage.Request{})...); !slices.Equal(to, []string{first}) {
+					t.Errorf("after %q it returns to %q", trashing, to)
+				}
+			})
+		}
 	}
 }
