@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"regexp/syntax"
 	"strings"
+	"sync"
 	"unicode/utf8"
 )
 
@@ -20,8 +21,9 @@ type regex struct {
 	*regexp.Regexp
 	size    int
 	folding int // what it cost besides to compile, in the same unit
-	// edges is set if the pattern has \< or \>. Regexp takes each for either edge of a word, and so matches more.
-	edges *syntax.Prog
+	// hasEdges is set if the pattern has \< or \>. Regexp takes each for either edge of a word, and so matches more.
+	hasEdges bool
+	program  func() *syntax.Prog // for follow
 }
 
 func (a *arguments) regex(key text, anyCase bool) func(*run) *regex {
@@ -42,10 +44,11 @@ func (a *arguments) regex(key text, anyCase bool) func(*run) *regex {
 var errLargeRegex = errors.New("the regular expression is too large")
 
 // bracketOrEscape finds the pieces of a pattern in which a character may lose its meaning.
-var bracketOrEscape = regexp.MustCompile(`(?s)\[\^?\]?(?:\[:\w+:\]|[^]])*\]|\\.`)
+// One that is never closed takes the rest, or that would be read again for each.
+var bracketOrEscape = regexp.MustCompile(`(?s)\[\^?\]?(?:\[:\w+:\]|[^]])*(?:\]|$)|\\Q.*?(?:\\E|$)|\\.`)
 
 // posixPiece finds those pieces too, as POSIX reads them, and repeats with no lower bound.
-var posixPiece = regexp.MustCompile(`(?s)\[\^?\]?(?:\[:\w+:\]|` + collating.String() + `|[^]])*\]|\\.|\{,\d*\}`)
+var posixPiece = regexp.MustCompile(`(?s)\[\^?\]?(?:\[:\w+:\]|` + collating.String() + `|[^]])*(?:\]|$)|\\Q.*?(?:\\E|$)|\\.|\{,\d*\}`)
 
 // collating finds [.x.] and [=x=], which inside brackets stand for a character of ASCII other than "]".
 var collating = regexp.MustCompile(`\[\.[ -\\^-~]\.\]|\[=[ -\\^-~]=\]`)
@@ -100,17 +103,18 @@ func compileRegex(pattern string, anyCase bool) (*regex, error) {
 	if size > maxRegex {
 		return nil, errLargeRegex
 	}
-	re := &regex{size: size, folding: folding}
+	re := &regex{size: size, folding: folding, hasEdges: loose != meant}
 	if re.Regexp, err = regexp.Compile(flags + loose); err != nil {
 		return nil, err
 	}
-	if re.Longest(); loose != meant {
+	re.Longest()
+	re.program = sync.OnceValue(func() *syntax.Prog {
 		// POSIX's syntax can't ask for the edges of a line, so their instructions are free to stand for those of a word.
-		if tree, err = syntax.Parse(flags+withWordEdges(meant, `(?m:^)`, `(?m:$)`), dialect); err == nil {
-			re.edges, err = syntax.Compile(tree.Simplify())
-		}
-	}
-	return re, err
+		tree, _ := syntax.Parse(flags+withWordEdges(meant, `(?m:^)`, `(?m:$)`), dialect) // it has passed with \b in their places
+		program, _ := syntax.Compile(tree.Simplify())
+		return program
+	})
+	return re, nil
 }
 
 // edgesAt says what holds between two characters, either of which is -1 at an end of the text.
@@ -125,25 +129,30 @@ func edgesAt(before, after rune) syntax.EmptyOp {
 	return holds | syntax.EmptyEndLine
 }
 
-// matchesEdges follows every path through re.edges at once, a character at a time.
-func (re *regex) matchesEdges(value string) bool {
+// follow takes every path through the program at once, a character at a time, and spends for each step.
+// It stops at the first match, unless told to go to the end.
+func (re *regex) follow(value string, toTheEnd bool, spend func(steps int)) (matched bool) {
+	program, between := re.program(), syntax.EmptyOpContext
+	if re.hasEdges {
+		between = edgesAt
+	}
 	var now, next []uint32
-	visited := make([]int, len(re.edges.Inst)) // at which offset, plus one
+	visited := make([]int, len(program.Inst)) // at which offset, plus one
 	for at, before := 0, rune(-1); ; {
 		c, width := utf8.DecodeRuneInString(value[at:])
 		if width == 0 {
 			c = -1
 		}
-		holds := edgesAt(before, c)
-		for now = append(now, uint32(re.edges.Start)); len(now) > 0; {
+		holds, steps := between(before, c), 0
+		for now = append(now, uint32(program.Start)); len(now) > 0; {
 			pc := now[len(now)-1]
 			if now = now[:len(now)-1]; visited[pc] == at+1 {
 				continue
 			}
-			visited[pc] = at + 1
-			switch step := &re.edges.Inst[pc]; step.Op {
+			visited[pc], steps = at+1, steps+1
+			switch step := &program.Inst[pc]; step.Op {
 			case syntax.InstMatch:
-				return true
+				matched = true
 			case syntax.InstFail:
 			case syntax.InstAlt, syntax.InstAltMatch:
 				now = append(now, step.Out, step.Arg)
@@ -159,8 +168,8 @@ func (re *regex) matchesEdges(value string) bool {
 				}
 			}
 		}
-		if width == 0 {
-			return false
+		if spend(steps); width == 0 || matched && !toTheEnd {
+			return matched
 		}
 		now, next, at, before = next, now, at+width, c
 	}
@@ -195,19 +204,29 @@ func sizeOf(tree *syntax.Regexp) int {
 	return min(size*max(1, tree.Min, tree.Max), maxRegex+1)
 }
 
+// worthCounting is the effort above which a match isn't charged for the worst case, which an ordinary pattern is far from.
+const worthCounting = 100_000
+
 // match returns nil, or what matched and then each group.
 func (re *regex) match(r *run, value string, captures bool) []string {
-	if r.spend(stepEffort + re.size*len(value)); !re.MatchString(value) {
+	steps, matched := re.size*len(value), false
+	if r.spend(stepEffort); steps <= worthCounting && !re.hasEdges {
+		r.spend(steps)
+		matched = re.MatchString(value)
+	} else {
+		before := r.effort
+		r.spend(re.size)
+		matched = re.follow(value, captures, r.spend)
+		steps = r.effort - before
+	}
+	switch {
+	case !matched:
 		return nil
-	}
-	if re.edges != nil {
-		if r.spend(re.size * len(value)); !re.matchesEdges(value) {
-			return nil
-		}
-	}
-	if !captures {
+	case !captures:
 		return []string{}
+	case re.hasEdges: // the library may take more paths
+		steps = re.size * len(value)
 	}
-	r.spend(re.size * len(value) * (1 + re.NumSubexp()/8))
+	r.spend(steps * (1 + re.NumSubexp()/8))
 	return re.FindStringSubmatch(value)
 }

@@ -272,3 +272,39 @@ func FuzzMatches(f *testing.F) {
 		}
 	})
 }
+
+// Bug LM12. Each bracket that was never closed had the rest of the pattern read again.
+func TestAPatternIsScannedOnce(t *testing.T) {
+	for _, pattern := range []string{`\Q[\.[\<{,2}\E`, `[\.[\.[\<`} {
+		for _, pieces := range []*regexp.Regexp{bracketOrEscape, posixPiece} {
+			if got := pieces.FindAllString(pattern, -1); !slices.Equal(got, []string{pattern}) {
+				t.Errorf("%s is read as %q", pattern, got)
+			}
+		}
+	}
+	if re, err := compileRegex(`^\Q[\<\Ea{,2}$`, false); err != nil || !re.MatchString(`[\<aa`) {
+		t.Errorf("quoted text was respelled, or what follows it was not (%v)", err)
+	}
+}
+
+// Bug LM6.
+func TestAPatternIsChargedForTheStepsThatItTakes(t *testing.T) {
+	const rule = `if body :raw :regex "filename=.*\\.(exe|scr|bat|pif|vbs|cmd)" { addflag "pif"; }`
+	large := letter + strings.Repeat("ZmlsZW5hbWU9f\r\n", 400_000)
+	for text, want := range map[string][]string{large: nil, large + "FileName=a.pif\r\n": {"pif"}} {
+		if got := outcomeOf(t, new(account), rule, "ann@example.org", text).Flags; !slices.Equal(got, want) {
+			t.Errorf("the flags are %q, want %q", got, want)
+		}
+	}
+}
+
+func FuzzFollowingAgreesWithTheLibrary(f *testing.F) {
+	f.Add(`(?m)^a.*\b(b|Ç)$`, "x\nA ç\n")
+	f.Add(`^[^a]{2,}$`, "\xff\n")
+	f.Fuzz(func(t *testing.T, pattern, value string) {
+		re, err := compileRegex(pattern, true)
+		if err == nil && !re.hasEdges && re.follow(value, len(value)%2 == 0, func(int) {}) != re.MatchString(value) {
+			t.Errorf("they differ on %q for %q", pattern, value)
+		}
+	})
+}

@@ -1,0 +1,11 @@
+# LM6: one ordinary `body :regex` rule failed on a message of 6 MB
+
+**Fixed.**
+
+- **Found by:** an independent test of deliveries.
+- **Showed:** the operator's script was over its limit, so the user's redirect was never sent.
+- **Cause:** each match was charged for its worst case, the pattern's size for every byte.
+- **Fix:** where that is much, the match takes our own walk through the program, which word edges had already, and is charged for each step. That is about one for a byte. It is also paced as it goes.
+- **Cost:** a long value loses the library's search for a literal prefix.
+- **Test:** `TestAPatternIsChargedForTheStepsThatItTakes`, `FuzzFollowingAgreesWithTheLibrary`.
+- **Left:** the stated limit on effort stands. A body that is made to keep many of a pattern's paths alive costs several steps for a byte, so a script with several such rules can still be made to reach it.
