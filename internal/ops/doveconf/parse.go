@@ -4,6 +4,7 @@ package doveconf
 import (
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 )
@@ -89,9 +90,20 @@ func (s *section) varies(prefix string) (found bool) {
 	for _, block := range s.sections {
 		if slices.Contains([]string{"protocol", "local", "local_name", "remote"}, block.kind) {
 			found = found || block.mentions(prefix)
+		} else if block.kind == "userdb" || block.kind == "passdb" {
+			found = found || block.givesField(prefix)
 		}
 	}
 	return found
+}
+
+// givesField reports whether a database overrides such a setting for its users.
+func (s *section) givesField(prefix string) bool {
+	fields := strings.Fields(s.peek("default_fields") + " " + s.peek("override_fields") + " " + s.peek("args"))
+	return slices.ContainsFunc(fields, func(field string) bool {
+		key, _, hasValue := strings.Cut(field, "=")
+		return hasValue && strings.HasPrefix(path.Base(strings.TrimPrefix(key, "userdb_")), prefix)
+	})
 }
 
 func (s *section) mentions(prefix string) bool {
