@@ -114,18 +114,31 @@ func (c importIMAPCommand) Run() error {
 	})
 }
 
-// saver keeps each account's folders under its name, so that they are easy to erase with it.
 func (c importIMAPCommand) saver(name, key string, home transfer.Client) imapimport.Saver {
 	return func(ctx context.Context, folder string, uids []mailbox.UID) (string, error) {
-		root, err := c.saveRoot()
-		if err == nil {
-			root, err = filepath.Abs(root)
-		}
+		dir, err := c.saveDir(name)
 		if err != nil {
 			return "", err
 		}
-		return backup.SaveFolder(ctx, home, key, folder, uids, filepath.Join(root, fileName(auth.Canonical(name))))
+		return backup.SaveFolder(ctx, home, key, folder, uids, dir)
 	}
+}
+
+func (c importIMAPCommand) saveScripts(name string, texts map[string]string) (string, error) {
+	dir, err := c.saveDir(name)
+	if err != nil {
+		return "", err
+	}
+	return backup.SaveScripts(texts, dir)
+}
+
+// saveDir keeps all of an account's under its name, so that it is easy to erase with it.
+func (c importIMAPCommand) saveDir(name string) (string, error) {
+	root, err := c.saveRoot()
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(filepath.Join(root, fileName(auth.Canonical(name))))
 }
 
 // saveRoot returns where mail is saved. The server's own user has no home, and a container's
@@ -161,6 +174,7 @@ func describeImport(name string, r imapimport.Result, err error) string {
 
 func (c importIMAPCommand) source() (imapimport.Source, error) {
 	s := imapimport.Source{URL: c.Source, TLS: &tls.Config{}, Plain: c.Plain, Replace: c.Replace, More: c.More, Sieve: c.Sieve, Namespace: c.Namespace, UIDLs: imapimport.UIDLFormat(c.UIDLFormat)}
+	s.SaveScripts = c.saveScripts
 	if err := s.UIDLs.Check(); err != nil {
 		return s, err
 	}

@@ -82,9 +82,11 @@ func (q quirky) serveIMAP(in *bufio.Reader, out io.Writer) {
 				rest, _ = strconv.Unquote(rest)
 			}
 			selected = slices.IndexFunc(q.folders, func(f [2]string) bool { return f[1] == rest })
-			if selected >= 0 {
-				fmt.Fprintf(out, "%s\r\n* OK [UIDVALIDITY %d] .\r\n", q.opening, 100+selected)
+			if selected < 0 {
+				fmt.Fprintf(out, "%s NO Mailbox doesn't exist\r\n", tag)
+				continue
 			}
+			fmt.Fprintf(out, "%s\r\n* OK [UIDVALIDITY %d] .\r\n", q.opening, 100+selected)
 		case "FETCH":
 			if !q.fetch(out, selected, rest) {
 				return

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,13 +40,31 @@ type listing struct {
 // SaveFolder copies a folder of an account, by its key, to a new place in root. It returns that once all of the mail is on disk.
 // If there are UIDs, it copies only those messages.
 func SaveFolder(ctx context.Context, server transfer.Client, account, folder string, uids []mailbox.UID, root string) (dir string, err error) {
+	return saveIn(root, func(dir string) error {
+		return saveFolder(ctx, server, listing{Account: account, Folder: folder}, uids, dir)
+	})
+}
+
+// SaveScripts is SaveFolder for Sieve scripts, by their names. The files are numbered in that order, as a name may not suit a file.
+func SaveScripts(texts map[string]string, root string) (dir string, err error) {
+	return saveIn(root, func(dir string) error {
+		for i, name := range slices.Sorted(maps.Keys(texts)) {
+			if _, err := save(dir, fmt.Sprint(i+1, ".sieve"), strings.NewReader(texts[name])); err != nil {
+				return err
+			}
+		}
+		return disk.SyncDir(vfs.Default, dir)
+	})
+}
+
+func saveIn(root string, fill func(dir string) error) (dir string, err error) {
 	if err := disk.MakeDir(vfs.Default, root); err != nil {
 		return "", err
 	}
 	if dir, err = os.MkdirTemp(root, time.Now().UTC().Format(nameLayout)+"-"); err != nil {
 		return "", err
 	}
-	if err := saveFolder(ctx, server, listing{Account: account, Folder: folder}, uids, dir); err != nil {
+	if err := fill(dir); err != nil {
 		return "", errors.Join(err, os.RemoveAll(dir))
 	}
 	return dir, disk.SyncDir(vfs.Default, root)

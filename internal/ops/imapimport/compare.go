@@ -200,6 +200,8 @@ func (j *job) resume(in *merge.Import, here local, theirs []mailbox.Entry) error
 			in.Vanished = append(in.Vanished, e.UID)
 		case e.UID < in.From && !slices.Equal(folded(now.Flags), folded(e.Flags)):
 			in.Entries = append(in.Entries, *now)
+		case e.UID < in.From && now.ModSeq > e.ModSeq && here.untouched(): // its flags have changed and changed back, which a client may have seen half of
+			in.Entries = append(in.Entries, *now)
 		}
 	}
 	// The server counts only what it leaves out for mail that has the source's UIDs.

@@ -59,7 +59,11 @@ func (j *job) examine(f folder, in *merge.Import) (entries []mailbox.Entry, err 
 		return nil, nil
 	}
 	l := listing{job: j, folder: f, numbered: map[uint32]mailbox.UID{}}
-	for _, command := range describing(f.unreadable) {
+	items := description
+	if status.HighestModSeq > 0 && j.source.hasModSeqs() {
+		items = strings.Replace(items, ")", " MODSEQ)", 1)
+	}
+	for _, command := range describing(items, f.unreadable) {
 		err = cmp.Or(err, j.source.fetch(command, l.take))
 	}
 	if len(l.entries) < int(status.Messages) || l.lacks(status.Messages, in.Next).count > 0 {
@@ -141,19 +145,19 @@ func inOrder(entries []mailbox.Entry) []mailbox.Entry {
 }
 
 // describing returns the commands that describe all messages but some.
-func describing(except []mailbox.UID) (commands []string) {
+func describing(items string, except []mailbox.UID) (commands []string) {
 	if len(except) == 0 {
-		return []string{"UID FETCH 1:* " + description}
+		return []string{"UID FETCH 1:* " + items}
 	}
 	from := mailbox.UID(1)
 	for _, uid := range except {
 		if from < uid {
-			commands = append(commands, fmt.Sprintf("UID FETCH %d:%d %s", from, uid-1, description))
+			commands = append(commands, fmt.Sprintf("UID FETCH %d:%d %s", from, uid-1, items))
 		}
 		from = uid + 1
 	}
 	// A "*" would take in the last message, even if that is below from.
-	return append(commands, fmt.Sprintf("UID FETCH %d:4294967295 %s", from, description))
+	return append(commands, fmt.Sprintf("UID FETCH %d:4294967295 %s", from, items))
 }
 
 func uidIn(r client.Response) mailbox.UID { return mailbox.UID(r.Fields.At(0).List.Get("UID").Uint()) }
@@ -201,7 +205,7 @@ func (j *job) entryOf(f folder, m client.Message, size int64) mailbox.Entry {
 	if !sound {
 		j.noteOnce("%s has mail whose date of arrival can't be read, such as %q; it is 1970 here", f.here, m.Date)
 	}
-	return mailbox.Entry{UID: mailbox.UID(m.UID), Size: size, Date: date, Flags: flagsOf(m.Flags, func(theirs, ours string) {
+	return mailbox.Entry{UID: mailbox.UID(m.UID), ModSeq: mailbox.ModSeq(m.ModSeq), Size: size, Date: date, Flags: flagsOf(m.Flags, func(theirs, ours string) {
 		if ours == "" {
 			j.noteOnce("left out the keyword %.64q, as it is too long, or a message has too many", theirs)
 		} else {

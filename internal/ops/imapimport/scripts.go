@@ -17,7 +17,7 @@ import (
 )
 
 // scripts copies the account's Sieve scripts, over ManageSieve.
-func (j *job) scripts(ctx context.Context, s Source, l Login, t tree) error {
+func (j *job) scripts(ctx context.Context, s Source, l Login, t tree, have *merge.Parcel, mayDelete bool) error {
 	var secure *tls.Config
 	if !s.Plain {
 		secure = s.TLS.Clone()
@@ -44,9 +44,47 @@ func (j *job) scripts(ctx context.Context, s Source, l Login, t tree) error {
 	for _, name := range slices.Sorted(maps.Keys(set.Texts)) {
 		set.Texts[name] = j.followFolders(name, set.Texts[name], t)
 	}
+	gone := map[string]string{}
+	for _, n := range have.Scripts {
+		_, kept := set.Texts[n.Name]
+		if n.Kind == mailbox.Script && n.Exists && n.Imported && !kept {
+			gone[n.Name] = n.Text
+		}
+	}
+	if len(gone) > 0 {
+		names := few(slices.Sorted(maps.Keys(gone)), "script")
+		if !mayDelete {
+			j.notef("left the scripts as they are, as a folder has failed, and the source lacks %s", names)
+			return nil
+		}
+		place, err := s.SaveScripts(l.Name, gone)
+		if err == nil {
+			j.notef("the source no longer has %s; a copy is in %s", names, place)
+		} else if !j.replace {
+			return fmt.Errorf("the source lacks %s, which couldn't be saved first: %w; see --save-in, or --replace to do without", names, err)
+		}
+	}
+	return j.sendScripts(ctx, have.ScriptSet(), set)
+}
+
+// sendScripts counts the changes that the server has made.
+func (j *job) sendScripts(ctx context.Context, before, set merge.ScriptSet) error {
 	warnings, err := j.home.ImportScripts(ctx, j.account, set)
 	j.Warnings = append(j.Warnings, warnings...)
-	return err
+	if err != nil || len(before.Texts) == 0 || maps.Equal(before.Texts, set.Texts) {
+		return err
+	}
+	now, err := j.have(ctx)
+	if err != nil {
+		return err
+	}
+	after := now.ScriptSet().Texts
+	for name, text := range before.Texts {
+		if after[name] != text {
+			j.Changes++
+		}
+	}
+	return nil
 }
 
 // meantBy returns the folder that a script's name is for, or nil. Pigeonhole takes names in UTF-8, and Cyrus by default as IMAP lists them.

@@ -32,6 +32,8 @@ type Source struct {
 	More bool
 	// Sieve, if set, is the host and port of its ManageSieve.
 	Sieve string
+	// SaveScripts copies some of an account's out of the pair, and says where to.
+	SaveScripts func(account string, texts map[string]string) (place string, err error)
 	// Namespace, if set, is the prefix of the one to import in place of the user's own.
 	Namespace string
 }
@@ -168,13 +170,15 @@ func (c *session) ask(kind, command string, arguments ...any) (answers []client.
 	return answers, err
 }
 
+func (c *session) hasModSeqs() bool { return c.caps["CONDSTORE"] || c.caps["QRESYNC"] }
+
 // examine opens a folder, to read it.
 func (c *session) examine(name string) (client.Folder, error) {
 	arguments := []any{name}
 	if name == "INBOX" {
 		arguments[0] = client.Raw(name)
 	}
-	if c.caps["CONDSTORE"] || c.caps["QRESYNC"] {
+	if c.hasModSeqs() {
 		arguments = append(arguments, client.Raw("(CONDSTORE)"))
 	}
 	result, err := c.do("EXAMINE", arguments...)

@@ -1,0 +1,84 @@
+package clients
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+)
+
+// Bug UP3.
+func TestAnImportPassesOverADeletedParentThatIsStillListed(t *testing.T) {
+	t.Parallel()
+	source, p := plainSource(), operated(t, stayLinked)
+	source.folders = append(source.folders, [2]string{`(\HasChildren) "/" Old`, ""}, [2]string{`() "/" Old/2026`, "Old/2026"})
+	says(t, must.Get(source.importTo(t, p))(t), "9 new messages")
+	source.folders = append(source.folders, [2]string{`() "/" Childless`, ""})
+	if out, err := source.importTo(t, p); err == nil {
+		t.Errorf("any folder that can't be opened is passed over:\n%s", out)
+	}
+}
+
+// Bug UP4.
+func TestAVirtualFolderIsImportedOnlyIfItHasMailOfItsOwn(t *testing.T) {
+	t.Parallel()
+	source := dovecot(t, "namespace views {\nprefix = Views/\nseparator = /\nlocation = maildir:~/views\nmailbox All {\nspecial_use = \\All\n}\n}\n")
+	old, p := login(t, source, user), operated(t, stayLinked)
+	old.do("CREATE Views/All")
+	add := func(folder, subject string) { // all of one size and date
+		old.do("APPEND %s \"01-Jan-2020 00:00:00 +0000\" {16+}\r\nSubject: %s\r\n\r\n", folder, subject)
+	}
+	for _, subject := range []string{"one", "two", "two"} {
+		add("INBOX", subject)
+	}
+	add("Views/All", "one")
+	add("Views/All", "two")
+	says(t, importFrom(t, source, p), "3 new messages", "left out the virtual folder")
+	add("Views/All", "own")
+	says(t, importFrom(t, source, p), "3 new messages")
+}
+
+// Bug UP5.
+func TestAClientHearsOfAFlagThatWasSetAndClearedBetweenImports(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, ""), operated(t, stayLinked)
+	old := login(t, source, user)
+	old.append("INBOX", "", "one")
+	old.append("INBOX", "", "two")
+	importFrom(t, source, p)
+	old.do("SELECT INBOX (CONDSTORE)")
+	old.do(`STORE 1 +FLAGS (\Seen)`)
+	seenAt := old.do("SELECT INBOX (CONDSTORE)").Folder().HighestModSeq
+	old.do(`STORE 1 -FLAGS (\Seen)`)
+	importFrom(t, source, p)
+	now := login(t, p.B, user)
+	now.do("EXAMINE INBOX")
+	if changed := now.do("UID FETCH 1:* (FLAGS) (CHANGEDSINCE %d)", seenAt).Messages(); len(changed) == 0 || changed[0].UID != 1 {
+		t.Errorf("the client hears of %v", changed)
+	}
+	says(t, importFrom(t, source, p), " 0 changes")
+}
+
+// Bug UG2.
+func TestAnImportSavesTheScriptsThatItDeletes(t *testing.T) {
+	t.Parallel()
+	source, p, dir := plainSource(), operated(t, stayLinked), t.TempDir()
+	source.script = "keep;"
+	must.Get(source.importTo(t, p))(t)
+	emptied := serveLines(t, func(in *bufio.Reader, out io.Writer) {
+		for err := error(nil); err == nil; _, err = in.ReadString('\n') {
+			fmt.Fprint(out, "OK\r\n")
+		}
+	})
+	out := must.Get(importWith(t, &pair.Server{IMAP: serveLines(t, source.serveIMAP)}, p, "--sieve", emptied, "--save-in", dir))(t)
+	says(t, out, " 1 change", "rules")
+	saved := must.Get(filepath.Glob(dir + "/*/*/*.sieve"))(t)
+	if len(saved) != 1 || string(must.Get(os.ReadFile(saved[0]))(t)) != source.script {
+		t.Errorf("it has saved %v", saved)
+	}
+}
