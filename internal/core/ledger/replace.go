@@ -34,9 +34,12 @@ func (l *Ledger) Replace(in *Intake, unsent map[mailbox.ID]bool) (ours, theirs [
 	return ours, in.unusual
 }
 
-// SetPlaces tells a message where a snapshot's views show it.
-func (l *Ledger) SetPlaces(m *Message, places []Place) {
-	m.Places, m.Withdrawn = places, m.Withdrawn && len(places) == 0
+// SetPlaces tells a message where a snapshot's views show it, and with what date.
+func (l *Ledger) SetPlaces(m, theirs *Message) {
+	m.Places, m.Withdrawn = theirs.Places, m.Withdrawn && len(theirs.Places) == 0
+	if len(theirs.Places) > 0 {
+		l.keepDate(m, theirs.Date)
+	}
 	l.messages.put(m.ID, m)
 }
 

@@ -37,7 +37,11 @@ func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 			a.vanish(f, mailbox.Vanished{UID: uid, ModSeq: modseq, Why: why})
 			changed = true
 		default:
-			if e, ok := a.Ledger.Entry(f, uid); ok && m.Left == (mailbox.Number{Era: f.Era, UID: uid}) {
+			e, ok := a.Ledger.Entry(f, uid)
+			if ok && e.Date != m.Date {
+				a.Ledger.KeepShownDate(m)
+			}
+			if ok && m.Left == (mailbox.Number{Era: f.Era, UID: uid}) {
 				a.vanish(f, mailbox.Vanished{UID: uid, ModSeq: modseq})
 				fresh, changed = append(fresh, m), true
 			} else if ok && !slices.Equal(e.Flags, m.FlagsOn()) {

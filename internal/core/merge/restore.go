@@ -114,11 +114,16 @@ func (a *Account) dropRestored(m *ledger.Message) {
 		if double.LastMove() != 0 || double.Replaces == (mailbox.ID{}) && kept.UIDL == "" {
 			continue
 		}
-		if a.OwesResupply() { // the peer may have only the double, so the drop must not get ahead of what is kept
-			a.offer(kept)
-		}
-		a.dropFor(double, kept)
+		a.dropStandIn(double, kept)
 	}
+}
+
+// dropStandIn drops a copy that an operator has brought back, as its mail has come in another way.
+func (a *Account) dropStandIn(double, kept *ledger.Message) {
+	if a.OwesResupply() { // the peer may have only the double, so the drop must not get ahead of what is kept
+		a.offer(kept)
+	}
+	a.dropFor(double, kept)
 }
 
 // missedRestore reports whether a message was marked \Deleted by a side that had not heard of a restore, whose copy has no such mark.

@@ -239,3 +239,61 @@ func TestAFlagFollowsItsMessageThoughALaterOneCameFirst(t *testing.T) {
 		t.Errorf("the flags %v follow it", follow)
 	}
 }
+
+// Bugs KN11, KN14 and KN15. A client uses one side's attempt before the sides meet.
+func TestAttemptsThatWereFiledInDifferentWaysAreOneMessage(t *testing.T) {
+	plain := func(r race) { r.deliver(r.a, 'x', "Work") }
+	for how, file := range map[string]func(race){
+		"one script": func(r race) {
+			plain(r)
+			r.fileByScript(r.b, "Work", "Work")
+		},
+		"one script, in twins": func(r race) {
+			plain(r)
+			r.must(r.b.Delete("Work"))
+			r.fileByScript(r.b, "Work", "Work")
+		},
+		"two scripts, in twins": func(r race) {
+			r.fileByScript(r.a, "Work", "")
+			r.must(r.b.Delete("Work"))
+			r.fileByScript(r.b, "Work", "")
+		},
+	} {
+		for what, use := range map[string]func(race) int64{
+			"moved": func(r race) int64 {
+				r.moveAll(r.a, "Work", "Sent")
+				return 1
+			},
+			"deleted": func(r race) int64 {
+				r.must(r.a.Remove(r.sole("Work")))
+				return 0
+			},
+			"renamed and back": func(r race) int64 {
+				r.must(r.a.Rename("Work", "Old"))
+				r.must(r.a.Rename("Old", "Work"))
+				return 1
+			},
+		} {
+			for side := range 2 {
+				t.Run(fmt.Sprint(how, ", ", what, " on ", mailbox.Side(side)), func(t *testing.T) {
+					r := newRace(t)
+					r.must(r.a.Create("Work", ""))
+					r.agree(0)
+					file(r)
+					r.endsWithCopies(use([]race{r, r.turned()}[side]))
+				})
+			}
+		}
+	}
+}
+
+// The peer runs 1.1.0.
+func TestAttemptsThatAreNamedAfterDifferentForerunnersAreOneMessage(t *testing.T) {
+	r := newRace(t)
+	r.must(r.a.Create("Work", ""))
+	r.must(r.a.Delete("Work"))
+	r.agree(0)
+	r.fileByScript(r.a, "Work", "")
+	r.fileByFolder(r.b, "Work")
+	r.endsWithCopies(1)
+}

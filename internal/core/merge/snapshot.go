@@ -173,7 +173,7 @@ func (a *Account) mergeSnapshot(in *ledger.Intake, summary *Summary, messages []
 		a.takeMessage(&Change{Creates: true, Message: &m.Message, Elapsed: m.Elapsed(a.Self.Age)}, false)
 	}
 	for _, m := range messages {
-		a.Ledger.SetPlaces(a.Ledger.Message(m.ID), m.Places)
+		a.Ledger.SetPlaces(a.Ledger.Message(m.ID), m)
 	}
 }
 
@@ -185,6 +185,7 @@ func (a *Account) meetRecent(unsent map[mailbox.ID]bool, recent []ledger.Filed) 
 		if m := a.Ledger.Message(id); m != nil {
 			ours[cmp.Or(m.Repeats, id)] = true
 			a.dropDoubles(m)
+			a.dropIfDouble(m)
 		}
 	}
 	twins := slices.ContainsFunc(a.Ledger.Folders(), func(f *ledger.Folder) bool { return f.Fact.Merged != 0 })

@@ -1,0 +1,11 @@
+# KN11: a retry that only one side had filtered ended in two folders
+
+**Partly fixed.**
+
+- **Found by:** an independent check of the promises.
+- **Showed:** both sides filed it in Work, and a client moved one before they met.
+- **Cause:** the two attempts had different identities, and a double is dropped only while both are as they were filed.
+- **Fix:** they have [one identity](../one-delivery-one-identity.md).
+- **Cost:** a few lookups for a delivery to a folder that has been made again.
+- **Test:** `TestAttemptsThatWereFiledInDifferentWaysAreOneMessage`.
+- **Left:** it can still happen beside 1.1.0, in a default folder such as Junk that one side has made again, and for `user+Folder@` if the folder itself is newer than the partition.
