@@ -122,7 +122,7 @@ func (c restoreAccountCommand) Run() (err error) {
 	}
 	defer then.Close()
 	then.GiveTo(key)
-	return c.withServers(func(ctx context.Context, find finder) error {
+	return c.withOwner(c.Account, key, func(ctx context.Context, find finder) error {
 		server, err := eitherSide(ctx, find, key, "")
 		if err != nil {
 			return err
