@@ -22,13 +22,21 @@ type Assembly struct {
 	keys Spans
 }
 
+// unfinishedKey is one too many for the chain of syncs. The manifest's first record sets it, and its last deletes it, with
+// no log to repeat that. So a manifest that has lost its end, and perhaps tables that are recorded nowhere else, shows as damaged.
+var unfinishedKey = []byte{chainKey, 0}
+
 // Assemble starts one in an empty folder, for some of the keys.
 func Assemble(fsys vfs.FS, dir string, keys Span) (Assembly, error) {
 	s, err := openCopy(fsys, dir, func(s *Store, o *pebble.Options) {
-		o.ReadOnly, o.DisableAutomaticCompactions = false, false
+		o.ReadOnly, o.DisableAutomaticCompactions, o.DisableWAL = false, false, true
 		o.EventListener.BackgroundError = s.Fail // on a full disk, Pebble would try again for ever
 	})
-	return Assembly{s, Spans{keys}}, err
+	a := Assembly{s, Spans{keys}}
+	if err != nil {
+		return a, err
+	}
+	return a, a.unlessFailed(func() error { return errors.Join(a.db.Set(unfinishedKey, nil, pebble.NoSync), a.db.Flush()) })
 }
 
 // AssembleAccounts makes one in memory, with only some accounts' own records. It calls fill for the keys that those need.
@@ -164,6 +172,9 @@ func (a Assembly) AddChanges(p Part) error {
 
 // Finish follows the last part, and the bodies. The folder is then a backup, but for the syncing of its folders.
 func (a Assembly) Finish(label string) error {
+	if err := a.unlessFailed(func() error { return a.db.Delete(unfinishedKey, pebble.NoSync) }); err != nil {
+		return err
+	}
 	if err := cmp.Or(a.readSelf(), a.checkChain()); err != nil {
 		return fmt.Errorf("the metadata is not whole: %w", err)
 	}

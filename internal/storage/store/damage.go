@@ -155,6 +155,8 @@ func (s *Store) checkChain() error {
 func (s *Store) checkEnd(last *frame, seen *protocol.Witness) error {
 	if last == nil && len(s.disk.Epochs) == 0 && s.outbox.HadBase() && !s.Recovering() { // a base follows a sync
 		return errors.New("it is empty or missing, though the outbox shows that it has been used")
+	} else if len(s.disk.Epochs) == 0 && IsBackup(s.opts.FS, s.opts.Dir) && !s.Recovering() {
+		return errors.New("it is empty or missing, though the folder was restored from a backup")
 	} else if last == nil {
 		return nil
 	}

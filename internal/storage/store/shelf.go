@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -54,16 +55,43 @@ func (h shelf) prefixOf(account string) []byte {
 
 func (h shelf) plate() []byte { return h.prefixOf("") }
 
+var errNoShelf = errors.New("records that a rebuild brought are missing: the end of the manifest is damaged")
+
 // checkShelves looks for the tables that the log relies on. Only the manifest records those, and Pebble takes damage to its end for a torn write.
 func (s *Store) checkShelves() (lack error) {
+	if !s.disk.Protocol14 && s.disk.Birth != 0 {
+		return s.checkEachAccountsShelf()
+	}
 	err := scanAlone(s.db, prefixBounds(filledKey), func(it *pebble.Iterator) {
 		for it.First(); it.Valid() && lack == nil; it.Next() {
 			if _, found, err := disk.Get(s.db, shelf(it.Key()[1:]).plate(), disk.Likely); !found {
-				lack = cmp.Or(err, errors.New("records that a rebuild brought are missing: the end of the manifest is damaged"))
+				lack = cmp.Or(err, errNoShelf)
 			}
 		}
 	})
 	return cmp.Or(err, lack)
+}
+
+// checkEachAccountsShelf is for the first start after 1.1.0, whose shelves have no plates. Each account on one has some record in a table.
+func (s *Store) checkEachAccountsShelf() (lack error) {
+	var inner error
+	tables := prefixBounds(shelfKey)
+	tables.OnlyReadGuaranteedDurable = true // the log has its later changes
+	outer := scanAlone(s.db, tables, func(shelved *pebble.Iterator) {
+		inner = scanAlone(s.db, prefixBounds(accountKey), func(homes *pebble.Iterator) {
+			for homes.First(); homes.Valid() && lack == nil; {
+				name, key, _ := strings.Cut(string(homes.Key()[1:]), "\x00")
+				if key == "" && len(homes.Value()) == len(shelf{}) {
+					prefix := shelf(homes.Value()).prefixOf(name)
+					if !shelved.SeekGE(prefix) || !bytes.HasPrefix(shelved.Key(), prefix) {
+						lack = errNoShelf
+					}
+				}
+				homes.SeekGE(after(accountKey, name))
+			}
+		})
+	})
+	return cmp.Or(outer, inner, lack)
 }
 
 // locate returns what an account's keys begin with.

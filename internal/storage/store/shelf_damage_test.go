@@ -7,40 +7,91 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// Bug RC7. Pebble takes a bad last record for a torn write.
-func TestAManifestThatHasLostAShelfIsDamaged(t *testing.T) {
-	for name, spoil := range map[string]func([]byte) []byte{
-		"cut short":  func(b []byte) []byte { return b[:len(b)-5] },
-		"a bad byte": func(b []byte) []byte { b[len(b)-5] ^= 1; return b },
-	} {
-		t.Run(name, func(t *testing.T) {
-			fs := vfs.NewMem()
-			s := openIn(t, fs)
-			for _, account := range []string{"ann", "bob"} {
-				a := s.Account(account)
-				makeLarge(a)
-				commitKeys(t, a, 100, "shelved")
-				commitKeys(t, a, 1, "logged")
-			}
-			must.Succeed(t, s.Close())
+func manifestIn(t *testing.T, fs vfs.FS) string {
+	names := slices.DeleteFunc(must.Get(fs.List("/data/meta"))(t), func(name string) bool { return !strings.HasPrefix(name, manifestPrefix) })
+	return "/data/meta/" + slices.MaxFunc(names, byNumber)
+}
 
-			names := slices.DeleteFunc(must.Get(fs.List("/data/meta"))(t), func(name string) bool { return !strings.HasPrefix(name, manifestPrefix) })
-			manifest := "/data/meta/" + slices.MaxFunc(names, byNumber)
-			must.Succeed(t, disk.WriteFile(fs, manifest, string(spoil(must.Get(disk.ReadFile(fs, manifest))(t)))))
+var shelved = []string{"ann", "bob"}
 
-			s, err := Open(Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)})
-			if err == nil {
-				must.Succeed(t, s.Close())
-			}
-			if !errors.Is(err, ErrDamaged) {
-				t.Errorf("it opens with the error %v", err)
-			}
-		})
+func withShelves(t *testing.T, fs vfs.FS) (s *Store, values string) {
+	s = openIn(t, fs)
+	for _, account := range shelved {
+		a := s.Account(account)
+		makeLarge(a)
+		commitKeys(t, a, 100, "shelved")
+		commitKeys(t, a, 1, "logged")
+		values += valuesOf(a)
 	}
+	return s, values
+}
+
+// expectWholeOrDamaged spoils the manifest at place after place. Pebble takes a bad last record for a torn write.
+func expectWholeOrDamaged(t *testing.T, fs vfs.FS, want string) {
+	path := manifestIn(t, fs)
+	whole := must.Get(disk.ReadFile(fs, path))(t)
+	spoilt := [][]byte{whole}
+	for at := len(whole) - 5; at > 0; at -= 31 {
+		spoilt = append(spoilt, whole[:at], slices.Concat(whole[:at], []byte{^whole[at]}, whole[at+1:]))
+	}
+	for i, manifest := range spoilt {
+		copied := vfs.NewMem()
+		must.Get(vfs.Clone(fs, copied, "/data", "/data"))(t)
+		must.Succeed(t, disk.WriteFile(copied, path, string(manifest)))
+		s, err := Open(Options{FS: copied, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)})
+		if i > 0 && errors.Is(err, ErrDamaged) {
+			continue
+		}
+		must.Succeed(t, err)
+		var values string
+		for _, account := range shelved {
+			values += valuesOf(s.Account(account))
+		}
+		if values != want {
+			t.Errorf("with damage %d of %d it opens, and has %d bytes of %d", i, len(spoilt), len(values), len(want))
+		}
+		must.Succeed(t, s.Close())
+	}
+}
+
+// Bug RC7.
+func TestAManifestThatHasLostAShelfIsDamaged(t *testing.T) {
+	fs := vfs.NewMem()
+	s, values := withShelves(t, fs)
+	must.Succeed(t, s.Close())
+	expectWholeOrDamaged(t, fs, values)
+}
+
+func TestAManifestThatHasLostAnEarlierReleasesShelfIsDamaged(t *testing.T) {
+	fs := vfs.NewMem()
+	s, values := withShelves(t, fs)
+	must.Succeed(t, s.db.DeleteRange([]byte{filledKey}, []byte{filledKey + 1}, nil))
+	must.Get(s.Update(func(d *protocol.Disk) error {
+		d.Protocol14, d.Birth = false, 1
+		return nil
+	}))(t)
+	must.Succeed(t, s.Close())
+	expectWholeOrDamaged(t, fs, values)
+}
+
+func TestAManifestThatHasLostAnAssembledTableIsDamaged(t *testing.T) {
+	s, values := withShelves(t, vfs.NewMem())
+	defer s.Close()
+	must.Succeed(t, s.Sync())
+	fs := vfs.NewMem()
+	a := must.Get(Assemble(fs, "/data", AllKeys))(t)
+	for _, keys := range []Span{{From: []byte{shelfKey + 1}, To: AllKeys.To}, {From: AllKeys.From, To: []byte{shelfKey + 1}}} { // the parts come in any order
+		must.Succeed(t, s.Base(t.Context(), func(p Part, _ Span) error { return Assembly{a.Store, Spans{keys}}.AddBase(p) }))
+	}
+	must.Succeed(t, a.db.DeleteRange([]byte{filledKey}, []byte{filledKey + 1}, pebble.NoSync)) // as a restart would have
+	must.Succeed(t, errors.Join(a.Finish(s.Label()), a.Close()))
+	expectWholeOrDamaged(t, fs, values)
 }
