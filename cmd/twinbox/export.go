@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,11 +46,7 @@ func (c exportCommand) Run() error {
 	case of != "":
 		return c.exportAll(c.Account, c.Dir)
 	}
-	return c.withServers(func(ctx context.Context, find finder) error {
-		key, err := c.keyAmongOwners(c.Account, c.Key)
-		if err != nil {
-			return err
-		}
+	return c.withAnyOwner(c.Account, c.Key, func(ctx context.Context, find finder, key string) error {
 		server, err := eitherSide(ctx, find, key, c.Pair)
 		if err != nil {
 			return err
@@ -64,16 +61,16 @@ func (c exportCommand) Run() error {
 	})
 }
 
-// keyAmongOwners returns the key of a name's present owner, or the one that --key has chosen.
-func (m mailFlags) keyAmongOwners(name, chosen string) (string, error) {
+// withAnyOwner is withOwner for a name's present owner, or the one that --key has chosen.
+func (m mailFlags) withAnyOwner(name, chosen string, work func(_ context.Context, _ finder, key string) error) error {
 	key, err := m.keyOf(name)
-	if err != nil || chosen == "" {
-		return key, err
+	if err != nil {
+		return err
 	}
-	if chosen != key && auth.NameOf(chosen) != auth.Canonical(name) {
-		return "", fmt.Errorf("%s is no key of %s; see `twinbox account list --removed`, and give the name that the key begins with", chosen, name)
+	if chosen != "" && chosen != key && auth.NameOf(chosen) != auth.Canonical(name) {
+		return fmt.Errorf("%s is no key of %s; see `twinbox account list --removed`, and give the name that the key begins with", chosen, name)
 	}
-	return chosen, nil
+	return m.withOwner(name, key, func(ctx context.Context, find finder) error { return work(ctx, find, cmp.Or(chosen, key)) })
 }
 
 // leftOut says which messages an export lacks. It has all the others.

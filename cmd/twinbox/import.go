@@ -92,7 +92,7 @@ func (c importIMAPCommand) Run() error {
 				var r imapimport.Result
 				servers, err := find(ctx, keys[i], "")
 				if err == nil {
-					r, err = source.Account(ctx, l, keys[i], servers[0], c.saver(l.Name, keys[i], servers[0]), func(n int64) { fetched.Add(n) })
+					r, err = source.Account(transfer.ForOwner(ctx, l.Name, keys[i]), l, keys[i], servers[0], c.saver(l.Name, keys[i], servers[0]), func(n int64) { fetched.Add(n) })
 				}
 				if io.WriteString(out, describeImport(l.Name, r, err)); err == nil {
 					done.Add(1)

@@ -45,11 +45,7 @@ func (c accountSetCommand) setLegalHold(held bool) error {
 
 // changeHold begins or lifts one. The servers keep it with the account's mail, and not with its password.
 func (m mailFlags) changeHold(name, key, pair string, held, dryRun bool) error {
-	key, err := m.keyAmongOwners(name, key)
-	if err != nil {
-		return err
-	}
-	return m.withServers(func(ctx context.Context, findOn finder) error {
+	return m.withAnyOwner(name, key, func(ctx context.Context, findOn finder, key string) error {
 		find := func(ctx context.Context, key, _ string) ([2]transfer.Client, error) { return findOn(ctx, key, pair) }
 		if err := checkIsCopy(ctx, findOn, key, pair); err != nil {
 			return err

@@ -24,4 +24,7 @@ func TestWhileTheSidesAreApartACommandActsWhereItIsRun(t *testing.T) {
 	for _, side := range p.Servers() {
 		expect(t, side, "undelete "+ann+" --alone", 0, "Brought back 1 message")
 	}
+
+	must.Succeed(t, p.B.Stop()) // bug MR5
+	expect(t, p.B, "acl remove "+ann+" --folder INBOX --user "+pair.User(1), 0, "Only side a has this change")
 }

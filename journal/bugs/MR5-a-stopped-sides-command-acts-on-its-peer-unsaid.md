@@ -1,9 +1,9 @@
-# MR5: `acl remove` on a stopped side acts on its peer and doesn't say so, so a guest goes on reading in a partition
+# MR5: a stopped side's command acted on its peer, and didn't say so
 
-**Open.** Rank 3. Found by an independent test of the changed merge and rebuild, at 083610a4.
+**Fixed.**
 
-- **Promise:** D27, and shared-folders.md: "To shut somebody out at once, revoke on both." It is what OP10's fix left. It takes a partition and a restart.
-- **Shows:** the link is down, and the admin ports reach each other. `acl remove` is run on a, and on b while b's server is stopped. On b it exits with 0, and prints nothing. Once b has started, the guest reads the folder there. If b runs at that time, the guest is shut out.
-- **Cause:** `ownFirstIfApart` (cmd/twinbox/servers.go) lets the peer act for a side that doesn't answer, as was meant. But it prints "this acts on side ... only" just if the own side has answered. By reading, the same silence follows a status that takes over 5 s, and a fleet's command from another pair or with `--directory`.
-- **1.1.0:** has it too.
-- **Idea:** ask the server that is about to act whether it is linked. If it is not, name its side.
+- **Found by:** an independent test of [OP10](OP10-a-command-reached-only-one-side.md)'s fix.
+- **Showed:** in a partition, `acl remove` on a stopped side exited with 0 in silence. Once that side had started, the guest read there.
+- **Cause:** the peer acts for a side that doesn't answer, as it is meant to, but only a side that answered was named.
+- **Fix:** every such command now says that its own side doesn't answer. A lone pair's `acl` adds which side has the change, and when to repeat it.
+- **Test:** `TestWhileTheSidesAreApartACommandActsWhereItIsRun`.

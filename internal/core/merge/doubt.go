@@ -104,10 +104,11 @@ func (a *Account) KeepingDeleted(changes []Change, take func(*Account, []Change)
 }
 
 // endangeredBy returns the mail in our folders that these changes delete on a client's or an operator's word.
+// A move to another account counts, as its copy there may have been deleted before it ever crossed.
 func (a *Account) endangeredBy(changes []Change) (mail []mailbox.Message) {
 	for _, ch := range changes {
 		told := ch.Message
-		if told == nil || !told.Gone || told.Disposal == mailbox.Doubled || told.Disposal == mailbox.HandedOff || told.Disposal == mailbox.Mirrored {
+		if told == nil || !told.Gone || told.Disposal == mailbox.Doubled || told.Disposal == mailbox.Mirrored {
 			continue
 		}
 		if m := a.Ledger.Survivor(told.ID); m != nil && m.Folder != 0 && !m.Lost() {

@@ -114,13 +114,20 @@ func TestOnlyARecordProvesThatASnapshotsMailHasBeenHere(t *testing.T) {
 }
 
 // Bug L70.
-func TestWhatAPossibleCloneDeletesWaitsForTheOperator(t *testing.T) {
+func TestWhatAPossibleCloneDeletesWaitsForTheOperator(t *testing.T) { cloneDeletes(t, mailbox.Purged) }
+
+// Bug MR4.
+func TestWhatAPossibleCloneMovesToAnotherAccountWaitsForTheOperator(t *testing.T) {
+	cloneDeletes(t, mailbox.HandedOff)
+}
+
+func cloneDeletes(t *testing.T, how mailbox.Disposal) {
 	for _, take := range []func(*merge.Account, []merge.Change){(*merge.Account).MergeLate, (*merge.Account).Inherit} {
 		r := newRace(t)
 		r.deliver(r.a, 1, "")
 		r.shows(mailbox.Inbox, 1, 0)
 		tombstone := r.a.Ledger.Recount()[0].Tombstone()
-		tombstone.Disposal = mailbox.Purged
+		tombstone.Disposal = how
 		for range 2 { // the answer to the first may be lost
 			r.a.KeepingDeleted([]merge.Change{{Position: ledger.Position{Epoch: 99, Seq: 1}, Deletes: true, Message: &tombstone}}, take)
 		}

@@ -79,11 +79,11 @@ func (d *Disk) Relapse() {
 	d.Used, d.Earlier, d.Relapsed, d.Clear = used, earlier, true, false
 }
 
-// mayHaveRunTwice is for a disk that a meeting finds old. One that knew so by its witness was restored on a machine that has not gone back.
+// mayHaveRunTwice is for a disk that a meeting finds old. It is false for one that was put back on a machine which has not gone back itself.
+// That the disk knows itself to be old proves no such thing: a fleet's directory may have told it, or damage.
 func (d *Disk) mayHaveRunTwice(peer *Disk) bool {
-	known, at := peer.PeerPosition(), d.Position()
-	behindItself := known.Epoch == at.Epoch && known.Seq > at.Seq // 1.1.0 tells of no silences
-	return d.Relapsed || d.sound() || behindItself || d.HasRunTwice(peer)
+	wentBack := d.Machine == peer.PeerMachine && !d.isPresentMachineOf(peer) && !d.isPresentDiskOf(peer)
+	return d.Relapsed || d.Refilled() || wentBack || d.HasRunTwice(peer)
 }
 
 // LogEpoch names the lines that are logged from here on, and the messages that they make. A run that has run

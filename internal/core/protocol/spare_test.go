@@ -374,3 +374,24 @@ func TestOnlyASidesOwnMachineIsNoClone(t *testing.T) {
 		}
 	}
 }
+
+// Bug MR2.
+func TestAMachineThatHasGoneBackIsDoubtedWhoeverTellsItFirst(t *testing.T) {
+	for name, learn := range map[string]func(*Disk, Testimony){
+		"its peer":      func(*Disk, Testimony) {},
+		"the directory": (*Disk).Hear,
+		"damage":        func(d *Disk, _ Testimony) { d.Recover() },
+		"no witness":    func(d *Disk, _ Testimony) { _ = d.Start(12345, nil) },
+	} {
+		f := newFork(t, false)
+		f.a.disk.FinishRebuild()
+		f.b1.disk.FinishRebuild()
+		snapshot := machine{f.a.disk.Clone(), f.a.witness}
+		(&couple{f.a, f.b1}).change(f.a.disk.Side)
+		back := f.boot(snapshot)
+		learn(&back.disk, f.a.disk.Testimony())
+		if err := meeting(back, f.b1); err != nil || !f.b1.disk.PeerRelapsed {
+			t.Errorf("%s: %v, and it is doubted: %v", name, err, f.b1.disk.PeerRelapsed)
+		}
+	}
+}
