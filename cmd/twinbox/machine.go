@@ -63,7 +63,9 @@ func (c reinstateCommand) Run() error {
 const (
 	admitRisks = `This takes over the mail that only %v has.
 
-  - All else that was done there is dropped: deletions, moves, flags, Sieve scripts, rights and account commands.
+  - Its locks, denied services, legal holds, and revoked rights and app passwords are kept too.
+  - All else that was done there is dropped: deletions, moves, flags, Sieve scripts, granted rights, new passwords and other account commands.
+    Its log will count each account's dropped changes.
 `
 	admitToLinked = "  - The pair is linked, and stays as it is. Switch that machine off when its status says so.\n"
 	admitToAlone  = "  - That machine becomes side %s, and is rebuilt from this one. If the side's present machine comes back, it is told that it was replaced.\n"

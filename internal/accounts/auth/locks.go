@@ -1,5 +1,7 @@
 package auth
 
+import "strings"
+
 // An account is locked by its name, or with its whole domain, and unlocking a domain lifts only the second kind.
 // Both are the one field "lock", so a server with 1.1.0 obeys either.
 
@@ -32,4 +34,16 @@ func (changes RuleChanges) For(r Record) RuleChanges {
 		return nil
 	}
 	return changes
+}
+
+// Restrictions returns those that only shut somebody out.
+func (changes RuleChanges) Restrictions() RuleChanges {
+	kept := RuleChanges{}
+	for part, value := range changes {
+		shuts := value != "" && (strings.HasPrefix(part, lockKey) || strings.HasPrefix(part, denyPart))
+		if shuts || value == "" && strings.HasPrefix(part, appPart) {
+			kept[part] = value
+		}
+	}
+	return kept
 }

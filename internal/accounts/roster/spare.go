@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
-// Commands that were run on a spare must not reach the pair. This file implements replica.Accounts.
+// Commands that were run on a spare must not reach the pair, unless they only shut somebody out. This file implements replica.Accounts.
 
 const (
 	copyTopic = "roster-copy"
@@ -81,7 +82,34 @@ func (r *Roster) answerWarning(_ context.Context, spare answer) (struct{}, error
 	if len(ours) > 0 {
 		r.reviewWith(&news{history: ours})
 	}
-	return struct{}{}, nil
+	return struct{}{}, r.takeRestrictions(spare.History)
+}
+
+// takeRestrictions repeats here the locks, denials and revoked app passwords of a spare, unless a later command has undone them.
+func (r *Roster) takeRestrictions(spare history) error {
+	ours := r.review().history
+	maps.DeleteFunc(spare, func(key string, e entry) bool { return len(e.Rules.beyond(ours[key].Rules).Restrictions()) == 0 })
+	if len(spare) == 0 {
+		return nil
+	}
+	defer r.review()
+	return r.files.edit(func(b book) error {
+		for key, theirs := range spare {
+			record, line := b.Find(cmp.Or(b.history[key].Name, theirs.Name))
+			if line == "" || record.Key() != key || b.history[key].gone() {
+				continue
+			}
+			e := b.entryOf(record.Name, key)
+			changes := theirs.Rules.beyond(e.Rules).Restrictions()
+			if record.Rules.Lock && !record.Rules.ByDomain { // a domain's lock would weaken that
+				delete(changes, auth.LockPart)
+			}
+			b.Put(auth.WithRules(line, changes))
+			e.State, e.Rules = active, e.Rules.after(changes)
+			b.history[key] = e
+		}
+		return nil
+	})
 }
 
 func allBuckets() (all []int) {

@@ -78,7 +78,7 @@ func (a *Account) mayHaveHad(ch *Change) bool {
 func (a *Account) unproven(changes []Change) map[instance]bool {
 	mail := map[instance]bool{}
 	for _, ch := range changes {
-		if a.mayHaveHad(&ch) && !isSameMail(a.Ledger.Message(ch.Message.ID), ch.Message) {
+		if a.mayHaveHad(&ch) && !isSameMail(a.Ledger.Message(ch.Message.ID), ch.Message) && !a.hasWhatItRestores(ch.Message) {
 			mail[instanceOf(ch.Message)] = true
 		}
 	}

@@ -3,10 +3,11 @@ package merge
 import (
 	"slices"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
-// A spare that an operator has admitted (see protocol's spare.go) gives the pair the mail that it lacks, and nothing else.
+// A spare that an operator has admitted (see protocol's spare.go) gives the pair the mail that it lacks, its legal holds and its revocations.
 // A move, a flag, a folder's removal or a script can each do the work of a deletion, so none of those cross.
 
 // MailFrom returns about so many of the messages, as changes with no position, and where to go on from.
@@ -42,17 +43,58 @@ func (a *Account) onlyMail(changes []Change) []Change {
 
 // WouldAdopt reports whether a spare's message has never been here, for all that we know.
 func (a *Account) WouldAdopt(ch *Change) bool {
-	return ch.NeedsBody() && !a.hasHeardLine(ch) && a.Ledger.Message(ch.Message.ID) == nil
+	return ch.NeedsBody() && !a.hasHeardLine(ch) && a.Ledger.Message(ch.Message.ID) == nil && !a.hasWhatItRestores(ch.Message)
+}
+
+// hasWhatItRestores reports whether a message was undeleted or restored, and that mail is still here. The deletion that it undid never crosses.
+func (a *Account) hasWhatItRestores(m *mailbox.Message) bool {
+	if m.Restored == 0 {
+		return false
+	}
+	forms := slices.Concat(a.withRescues(m.ID.First(m.UIDL, m.Content)), a.restoredCopies(m), a.storedLike(m))
+	return slices.ContainsFunc(forms, func(k *ledger.Message) bool { return sameMail(k, m) })
+}
+
+// Restrictions returns the notes that may hold some which the pair lacks, as changes with no position.
+func (a *Account) Restrictions() (notes []Change) {
+	for _, n := range a.Ledger.Notes(mailbox.Granted, mailbox.LegalHold) {
+		notes = append(notes, Change{Note: &n})
+	}
+	return notes
+}
+
+// bringsHold reports whether a spare's note is a legal hold that we lack, and have not lifted since.
+func (a *Account) bringsHold(n *mailbox.Note) bool {
+	return n != nil && n.Kind == mailbox.LegalHold && n.Exists && !a.Ledger.Bin.Held && n.Changed > a.Ledger.HoldNote().Changed
+}
+
+// revokedBy returns the rights that are held here, and that a spare has taken away unknown to us. A folder's removal takes none, as that is dropped.
+func (a *Account) revokedBy(n *mailbox.Note) mailbox.Rights {
+	if n == nil || n.Kind != mailbox.Granted {
+		return 0
+	}
+	entry, held := n.Access(), a.Ledger.Note(n.NoteKey)
+	return a.Ledger.RightsOf(entry.Folder, entry.Who) &^ entry.Rights &^ held.Grant.With(n.Grant).Rights
+}
+
+func (a *Account) adoptRestriction(n *mailbox.Note) {
+	if a.bringsHold(n) {
+		a.SetLegalHold(true)
+	}
+	if rights := a.revokedBy(n); rights != 0 {
+		a.changeEntry(a.Ledger.Note(n.NoteKey), mailbox.RightsChange{Revoke: rights}, false)
+	}
 }
 
 // hasHeardLine is reflects, for a change that may have no position.
 func (a *Account) hasHeardLine(ch *Change) bool { return ch.Seq != 0 && a.reflects(ch) }
 
-// Picks returns a 1 for each of a spare's messages that Adopt would keep, if only in quarantine.
+// Picks returns a 1 for each of a spare's changes that Adopt would keep, if only in quarantine.
 func (a *Account) Picks(mail []Change) []byte {
 	picks, unproven := make([]byte, len(mail)), a.unproven(mail)
 	for i, ch := range mail {
-		if a.WouldAdopt(&ch) || ch.NeedsBody() && unproven[instanceOf(ch.Message)] {
+		restricts := a.bringsHold(ch.Note) || a.revokedBy(ch.Note) != 0
+		if restricts || a.WouldAdopt(&ch) || ch.NeedsBody() && unproven[instanceOf(ch.Message)] {
 			picks[i] = 1
 		}
 	}
@@ -61,6 +103,9 @@ func (a *Account) Picks(mail []Change) []byte {
 
 // Adopt takes those messages as our own. They are pinned, as a hand-over that breaks off begins again.
 func (a *Account) Adopt(mail []Change) {
+	for _, ch := range mail {
+		a.adoptRestriction(ch.Note)
+	}
 	before := a.Ledger.Seq
 	for _, ch := range a.quarantine(a.KeepUnproven(mail)) {
 		if a.WouldAdopt(&ch) {
@@ -87,6 +132,7 @@ func (a *Account) adoptMessage(ch *Change) {
 	if m.Delivered {
 		a.Ledger.NoteDelivery(m, ch.Elapsed, a.Self.Age)
 	}
+	a.dropRestored(m)
 }
 
 // TreeFacts returns those of the folders and their names, for a spare's Disown.
@@ -98,6 +144,31 @@ func (a *Account) TreeFacts() (tree []Change) {
 		tree = append(tree, Change{Name: new(n.Fact)})
 	}
 	return tree
+}
+
+// Dropped counts the changes that Disown would drop.
+type Dropped struct{ Deletions, Moves, Flags, Folders, Scripts int }
+
+// WouldDrop reads the log for that.
+func (a *Account) WouldDrop() (d Dropped) {
+	a.Ledger.Log(a.Ledger.Stored, func(line *ledger.Change) bool {
+		switch {
+		case !line.Own, line.Creates:
+		case line.Folder != nil:
+			d.Folders++
+		case line.Note != nil && (line.Note.Kind == mailbox.Script || line.Note.Kind == mailbox.ActiveScript):
+			d.Scripts++
+		case line.From == 0:
+		case line.Deletes:
+			d.Deletions++
+		case line.Moves:
+			d.Moves++
+		default:
+			d.Flags++
+		}
+		return true
+	})
+	return d
 }
 
 // Disown runs on a spare once the pair has its mail. It drops all that an old disk would tell at its rebuild: the log, and

@@ -18,7 +18,7 @@ import (
 
 // A spare that has been turned away stands by, and goes on visiting. Once it is admitted, one visit does all the rest:
 //
-//  1. It lists its mail, and sends what the host picks. That changes nothing here.
+//  1. It lists its restrictions and its mail, and sends what the host picks. That changes nothing here.
 //  2. It asks whether that is safe: on both disks, if the pair is linked.
 //  3. It drops all else that it would tell at a rebuild, and takes the host's accounts.
 //
@@ -36,6 +36,7 @@ type Accounts interface {
 	// Compared reports whether this machine has ever had a link. That is known without the witness.
 	Compared() bool
 	// WarnPeer tells the other side which removed accounts have been in use here, so that it erases none of the mail that follows.
+	// That side also takes over our locks.
 	WarnPeer(context.Context, *Replica) error
 	// TakePeers puts the other side's accounts in the place of ours. There is no link.
 	TakePeers(context.Context, *Replica) error
@@ -119,7 +120,12 @@ func (r *Replica) handOverAsSpare(v *peer.Visit, asked *protocol.Disk, told *dis
 	default:
 		accounts, offer = r.store.Accounts, (*account).offerAllMail
 	}
-	err = r.eachAccount(accounts, func(a *account) error { return offer(a, v) })
+	err = r.eachAccount(accounts, func(a *account) error {
+		if err := a.offerRestrictions(v); err != nil { // first, so that no guest who was shut out sees the mail
+			return err
+		}
+		return offer(a, v)
+	})
 	for _, name := range told.bodiless {
 		if err == nil {
 			err = r.offerBodies(v, name)
@@ -155,7 +161,7 @@ func (r *Replica) yield(v *peer.Visit, told *dismissal, accounts func(string) ([
 	if told.admission == toTakePlace {
 		next = protocol.Admitted
 	}
-	r.log.Warn("the operator has admitted this machine, and it has handed over its mail. All else that was done here without the pair is dropped")
+	r.log.Warn("the operator has admitted this machine, and it has handed over its mail, locks, legal holds and revocations. All else that was done here without the pair is dropped")
 	r.stopTurningAway(v.Remote())
 	return r.amendDisk(func(d *protocol.Disk) { d.Yield(&told.host, rand.Uint64()|1, next) })
 }
@@ -194,6 +200,18 @@ func enquire(v *peer.Visit, b bequest) ([]byte, error) {
 		return nil, err
 	}
 	return answer, hearYes(v)
+}
+
+func (a *account) offerRestrictions(v *peer.Visit) error {
+	var left []merge.Change
+	return a.offerMail(v, func() (notes []merge.Change, more bool) {
+		if left == nil {
+			left = a.rules.Restrictions()
+		}
+		n := min(len(left), bequestChanges)
+		notes, left = left[:n], left[n:]
+		return notes, len(left) > 0
+	})
 }
 
 func (a *account) offerLoggedMail(v *peer.Visit) error {
@@ -265,6 +283,10 @@ func (a *account) disown(v *peer.Visit) error {
 		return err
 	}
 	_, err = a.step(func(*state) {
+		if d := a.rules.WouldDrop(); d != (merge.Dropped{}) {
+			a.r.log.Warn("dropping changes that were made without the pair", "account", a.name,
+				"deletions", d.Deletions, "moves", d.Moves, "flags", d.Flags, "folders", d.Folders, "scripts", d.Scripts)
+		}
 		a.rules.Disown(tree.changes)
 		a.ledger.ForgetPeerMisses()
 	})
