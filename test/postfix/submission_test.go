@@ -207,3 +207,16 @@ func TestLMTPRefusesAtRcpt(t *testing.T) {
 			"RSET", "250", "MAIL FROM:<> SIZE=2000", "250", "RCPT TO:<"+pair.User(1)+">", "452 4.2.2")
 	}
 }
+
+// Bug PR16.
+func TestAFrozenSideDoesNotHoldUpIncomingMail(t *testing.T) {
+	p, mta := startSubmission(t, "")
+	s := dial(t, mta, "192.0.2.1")
+	p.A.Pause()
+	defer p.A.Resume()
+	began := time.Now()
+	s.expect(t, "MAIL FROM:<x@elsewhere.test>", "250", "RCPT TO:<"+pair.User(0)+">", "250", "DATA", "354", "Subject: x\r\n\r\n.", "250")
+	if took := time.Since(began); took > 30*time.Second {
+		t.Errorf("the sender waited %v", took)
+	}
+}
