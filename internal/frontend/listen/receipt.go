@@ -28,6 +28,12 @@ func AwaitReceipt(ctx context.Context, c net.Conn, patience time.Duration) error
 	})
 }
 
+// HasReceipt reports whether AwaitReceipt would succeed at once.
+func HasReceipt(c net.Conn) bool {
+	left := 0
+	return withSocket(c, func(fd uintptr) { left = unacknowledged(fd) }) && left == 0
+}
+
 // Close closes a stream, which is raw or TLS over it, so that what was written arrives.
 // A closed socket answers any input with a reset, and drops what it has yet to send.
 func Close(ctx context.Context, raw, stream net.Conn) {

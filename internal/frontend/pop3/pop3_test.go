@@ -313,3 +313,20 @@ func TestAPipelinedQuitDeletesOnlyMailThatHasArrived(t *testing.T) {
 	}
 	s.holds(0, 0)
 }
+
+// Bug LO4.
+func TestAClientThatHasItsMailNeedNotWaitForItsQuit(t *testing.T) {
+	t.Parallel()
+	a, _ := nodetest.Pair(t)
+	s := serve(t, a, nil)
+	account := a.Open("ann")
+	defer account.Close()
+	for i := range 10 {
+		s.deliver(fmt.Sprintf("\r\n%d\r\n", i))
+		c := s.login()
+		c.do("RETR 1", "+OK", "", fmt.Sprint(i), ".")
+		c.do("DELE 1\r\nQUIT")
+		c.Close()
+		must.Await(t, "it is deleted", func() bool { return must.Get(account.Status(t.Context(), mailbox.Inbox))(t).Messages == 0 })
+	}
+}

@@ -123,6 +123,9 @@ func (s *session) readLine() (string, error) {
 	if err != nil || s.turn.Work(s.ctx) != nil {
 		return "", errHangUp
 	}
+	if d := s.drop; d != nil && d.inFlight && s.out.Buffered() == 0 { // asked now, as the client may leave without our later answers
+		d.inFlight = !listen.HasReceipt(s.raw)
+	}
 	return strings.TrimSuffix(string(line[:len(line)-1]), "\r"), nil
 }
 
