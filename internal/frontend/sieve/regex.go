@@ -47,18 +47,20 @@ var errLargeRegex = errors.New("the regular expression is too large")
 // One that is never closed takes the rest, or that would be read again for each.
 var bracketOrEscape = regexp.MustCompile(`(?s)\[\^?\]?(?:\[:\w+:\]|[^]])*(?:\]|$)|\\Q.*?(?:\\E|$)|\\.`)
 
-// posixPiece finds those pieces too, as POSIX reads them, and repeats with no lower bound.
-var posixPiece = regexp.MustCompile(`(?s)\[\^?\]?(?:\[:\w+:\]|` + collating.String() + `|[^]])*(?:\]|$)|\\Q.*?(?:\\E|$)|\\.|\{,\d*\}`)
+// posixPiece finds those pieces too, as POSIX reads them, and counted repeats.
+var posixPiece = regexp.MustCompile(`(?s)\[\^?\]?(?:\[:\w+:\]|` + collating.String() + `|[^]])*(?:\]|$)|\\Q.*?(?:\\E|$)|\\.|\{[\d,]+\}`)
 
-// collating finds [.x.] and [=x=], which inside brackets stand for a character of ASCII other than "]".
-var collating = regexp.MustCompile(`\[\.[ -\\^-~]\.\]|\[=[ -\\^-~]=\]`)
+// collating finds [.x.] and [=x=], which inside brackets stand for a character of ASCII.
+var collating = regexp.MustCompile(`\[\.[ -~]\.\]|\[=[ -~]=\]`)
 
-// respelled replaces what Go would take for plain characters: {,n} and what collating finds.
+var leadingZeros = regexp.MustCompile(`\b0+(\d)`)
+
+// respelled replaces what Go would take for plain characters: {,n}, {0n} and what collating finds.
 func respelled(pattern string) string {
 	return posixPiece.ReplaceAllStringFunc(pattern, func(piece string) string {
 		switch piece[0] {
 		case '{':
-			return "{0" + piece[1:]
+			return leadingZeros.ReplaceAllString(strings.Replace(piece, "{,", "{0,", 1), "$1")
 		case '[':
 			return "[" + collating.ReplaceAllStringFunc(piece[1:], func(c string) string { return fmt.Sprintf(`\x%02x`, c[2]) })
 		}

@@ -308,3 +308,12 @@ func FuzzFollowingAgreesWithTheLibrary(f *testing.F) {
 		}
 	})
 }
+
+// Bug LO6.
+func TestRareSpellingsOfAPatternMeanWhatPOSIXSays(t *testing.T) {
+	for pattern, value := range map[string]string{`[0-9]{04}`: "1234", `a{1,02}`: "aa", `a{,05}`: "aaa", `a{00,010}`: "aaaaaaaaaa", `a{,}`: "aa", `[[.].]]`: "]"} {
+		if re, err := compileRegex("^"+pattern+"$", false); err != nil || !re.MatchString(value) {
+			t.Errorf("%s doesn't match %q (%v)", pattern, value, err)
+		}
+	}
+}
