@@ -129,12 +129,8 @@ func (a *appending) receive(c command.Message) error {
 	if a.metadata += mailbox.Charge(0, keywords); a.metadata > appendBytes {
 		return no("[LIMIT] Too many messages for one APPEND")
 	}
-	expected := c.Size
-	if c.Catenate {
-		expected = largest
-	}
 	all := mailbox.Usage{Bytes: a.bytes + mailbox.Charge(c.Size, keywords), Messages: int64(len(a.messages) + 1)}
-	room, err := a.awaitUpload(a.bytes+expected, all)
+	room, err := a.awaitUpload(a.bytes+c.Size, all)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 
 // catenation reads the parts of a CATENATE (RFC 4469) as one message, and the command as it goes.
 type catenation struct {
-	*session
+	*appending
 	size, room int64 // of the parts so far; what is left of the quota
 	parts      int
 
@@ -24,10 +24,10 @@ type catenation struct {
 }
 
 // catenate puts the message on disk.
-func (s *session) catenate(room int64) (backend.Body, error) {
-	c := &catenation{session: s, room: room}
+func (a *appending) catenate(room int64) (backend.Body, error) {
+	c := &catenation{appending: a, room: room}
 	defer c.closeBody()
-	body, err := s.write(c)
+	body, err := a.write(c)
 	if err != nil && c.err != nil && c.err != io.EOF {
 		err = c.err // as the client is to hear it
 	}
@@ -77,13 +77,26 @@ func (c *catenation) nextPart() error {
 		return errTooBig
 	case part.Size > c.room-c.size:
 		return mailbox.ErrOverQuota
-	case part.Literal:
-		c.part = c.in.Literal()
-	default:
-		c.part = content.Reader()
 	}
 	c.size += part.Size
+	if err := c.claimUpload(); err != nil {
+		return err
+	}
+	if c.part = content.Reader(); part.Literal {
+		c.part = c.in.Literal()
+	}
 	return nil
+}
+
+// claimUpload raises the command's claim, as nobody knows a message's size before its last part.
+func (c *catenation) claimUpload() error {
+	all := c.bytes + c.size
+	if _, needed := c.turn.Account().UploadClaim(all, c.bytes+c.room); c.upload.Try(needed) {
+		return nil
+	}
+	room, err := c.awaitUpload(all, mailbox.Usage{Bytes: all, Messages: int64(len(c.messages) + 1)})
+	c.room = room - c.bytes
+	return err
 }
 
 var errNoSuchPart = errors.New("the URL names nothing")

@@ -387,3 +387,21 @@ func TestASectionNamesOnlySoManyFields(t *testing.T) {
 	c.says(fetch(1000), "Q: 1", 1)
 	c.do(fetch(1001), "BAD")
 }
+
+// Bug CL5.
+func TestACatenateClaimsOnlyWhatItsPartsTake(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, testLimits()).sides[0]
+	slow, other := s.selected(t, "small"), s.selected(t, "small")
+	slow.send("t APPEND INBOX CATENATE (TEXT {600}")
+	slow.await("+")
+	other.do("APPEND INBOX CATENATE (TEXT {1+}\r\nx)", "OK")
+	other.send("t APPEND INBOX CATENATE (TEXT {1+}\r\nx TEXT {600}")
+	other.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+	if line, err := other.in.ReadString('\n'); err == nil {
+		t.Fatalf("while the room may be taken, got %q", line)
+	}
+	slow.send(strings.Repeat("x", 600) + ")")
+	slow.await("t OK")
+	other.await("t NO [OVERQUOTA]")
+}

@@ -80,6 +80,18 @@ func (s *session) tree(withOthers bool) (backend.Tree, error) {
 	return l.Tree, err
 }
 
+// treeFor returns a tree that lacks a name only if there is no such folder.
+func (s *session) treeFor(name string) (backend.Tree, error) {
+	if !namespace.InNamespace(name) {
+		return s.account.Tree(s.ctx)
+	}
+	l, err := s.account.List(s.ctx, s.pace)
+	if _, listed := findFolder(l.Tree, name); err == nil && l.GaveUp && !listed && !hasChildren(l.Tree, name) {
+		err = namespace.ErrAway
+	}
+	return l.Tree, err
+}
+
 func findFolder(tree backend.Tree, name string) (backend.Folder, bool) {
 	i := slices.IndexFunc(tree.Folders, func(f backend.Folder) bool { return f.Name == name })
 	if i < 0 {
@@ -121,7 +133,7 @@ func (s *session) delete(c command.Folder) error {
 	if err != nil {
 		return err
 	}
-	tree, err := s.tree(namespace.InNamespace(name))
+	tree, err := s.treeFor(name)
 	if err != nil {
 		return err
 	}
@@ -179,7 +191,7 @@ func (s *session) checkListed(name string) error {
 			return err
 		}
 	}
-	tree, err := s.tree(namespace.InNamespace(name))
+	tree, err := s.treeFor(name)
 	if err != nil {
 		return err
 	}
