@@ -54,7 +54,7 @@ type Options struct {
 	HostCrowded                             func() bool                                   // the same
 	Accepted                                func()                                        // is called once the data folder has been, and before the peer is looked for
 	Filter                                  backend.Filter
-	Weighed                                 func(account string, bytes int64)
+	Weighed                                 func(account string, bytes int64, passing bool)
 	AwaitScripts                            bool // see replica.Options
 	NoSearchIndex                           bool
 	IndexingShare                           func(ctx context.Context, account string) (backend.Turn, func()) // see fulltext.Options

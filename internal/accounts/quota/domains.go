@@ -15,16 +15,30 @@ type Domains struct {
 	members sync.Map // an account's key -> *member
 }
 
-type total struct{ used, limit atomic.Int64 }
-
-type member struct {
-	mu    sync.Mutex
-	in    *total // nil once it has left
-	bytes int64
+type total struct {
+	used, limit atomic.Int64
+	passing     atomic.Int64 // members that have mail in transit
 }
 
-// Note hears what an account holds after a change, from whichever side that came. It doesn't wait.
-func (d *Domains) Note(key string, bytes int64) {
+type member struct {
+	mu      sync.Mutex
+	in      *total // nil once it has left
+	bytes   int64
+	passing bool
+}
+
+// setPassing needs the lock.
+func (m *member) setPassing(passing bool) {
+	if passing && !m.passing {
+		m.in.passing.Add(1)
+	} else if m.passing && !passing {
+		m.in.passing.Add(-1)
+	}
+	m.passing = passing
+}
+
+// Note hears what an account holds after a change, from whichever side that came, and whether some of it is in transit. It doesn't wait.
+func (d *Domains) Note(key string, bytes int64, passing bool) {
 	found, counted := d.members.Load(key)
 	if !counted {
 		return
@@ -32,7 +46,8 @@ func (d *Domains) Note(key string, bytes int64) {
 	m := found.(*member)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.in != nil && bytes != m.bytes {
+	if m.in != nil && (bytes != m.bytes || passing != m.passing) {
+		m.setPassing(passing)
 		m.in.used.Add(bytes - m.bytes)
 		m.bytes = bytes
 	}
@@ -74,6 +89,7 @@ func (m *member) leave() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.in.used.Add(-m.bytes)
+	m.setPassing(false)
 	m.in, m.bytes = nil, 0
 }
 
@@ -88,6 +104,15 @@ func (d *Domains) Of(a auth.Account) (used, limit int64) {
 	}
 	t := found.(*total)
 	return t.used.Load(), t.limit.Load()
+}
+
+// Passing reports whether some of what an account's domain holds will go by itself.
+func (d *Domains) Passing(a auth.Account) bool {
+	if d == nil {
+		return false
+	}
+	found, has := d.totals.Load(domain.Of(a.Name))
+	return has && found.(*total).passing.Load() > 0
 }
 
 // roomFor returns what the others of an account's domain have left for it. As that is a quota for the account, the store enforces both in one check.

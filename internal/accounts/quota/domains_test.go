@@ -31,7 +31,7 @@ func TestTheSumIsRightWhileMembersChangeAndComeAndGo(t *testing.T) {
 			mu.Lock()
 			defer mu.Unlock()
 			held += more
-			d.Note(a.Key(), held)
+			d.Note(a.Key(), held, false)
 		}
 		grow[a.Key()] = by
 		work.Go(func() {
@@ -59,7 +59,7 @@ func BenchmarkDelivery(b *testing.B) {
 		for i := start.Add(31_337); pb.Next(); i++ {
 			a := all[i%int64(len(all))]
 			r.ForDelivery(a, mailbox.Quota{})
-			r.Domains.Note(a.Key(), i%1009)
+			r.Domains.Note(a.Key(), i%1009, false)
 		}
 	})
 }

@@ -32,6 +32,14 @@ func HasInput(c net.Conn) (has bool) {
 // HasHungUp reports whether it is certain that the other end will send no more.
 func HasHungUp(c net.Conn) bool { return PresenceOf(c) != Present && HasInput(c) }
 
+// Reset closes such a connection so that the other end's next write fails.
+func Reset(c net.Conn) {
+	withSocket(c, func(fd uintptr) {
+		_ = syscall.SetsockoptLinger(int(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1}) // it is closed all the same
+	})
+	c.Close()
+}
+
 // withSocket calls look if the connection is a socket, and reports false if that has been closed.
 func withSocket(c net.Conn, look func(fd uintptr)) bool {
 	if socket, ok := hopOf(c).(syscall.Conn); ok {

@@ -88,7 +88,7 @@ func (s *session) rcpt(args string) reply {
 		return s.refuse(address, replyNoLookup)
 	}
 	if s.server.opts.Quota.AtRcpt {
-		if refusal := s.server.Refusal(account, s.tx.size); refusal != "" {
+		if refusal := s.server.refusalAtRcpt(account, s.tx.size); refusal != "" {
 			return s.refuse(account.Name, reply(refusal))
 		}
 	}

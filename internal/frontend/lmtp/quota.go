@@ -3,6 +3,7 @@ package lmtp
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
@@ -15,7 +16,7 @@ type Quota struct {
 	// Usage returns what the account with a key holds on this side, without waiting for the peer.
 	Usage func(key string) (mailbox.Usage, error)
 	Rules quota.Rules
-	// AtRcpt refuses before the message is sent. A retry can't be recognised then.
+	// AtRcpt refuses before the message is sent. See refusalAtRcpt.
 	AtRcpt bool
 	// Bounce, if set, says whether a refusal is for good.
 	Bounce func() bool
@@ -48,7 +49,7 @@ func (s *Server) Refusal(account auth.Account, size int64) string {
 // again, as the owner or the operator may have made room there.
 func (s *Server) judgeRoom(owner auth.Account, try func(mailbox.Quota) error) error {
 	refusal := try(s.limit(owner))
-	if !s.mayBounce(refusal) {
+	if !s.mayBounce(owner, refusal) {
 		return refusal
 	}
 	ctx, cancel := context.WithTimeout(s.aborted, bouncePatience)
@@ -65,7 +66,7 @@ func (s *Server) judgeRoom(owner auth.Account, try func(mailbox.Quota) error) er
 		}
 	}
 	// The link may have ended meanwhile, and with it the wait.
-	if refusal = try(s.limit(owner)); s.mayBounce(refusal) {
+	if refusal = try(s.limit(owner)); s.mayBounce(owner, refusal) {
 		return errSurelyFull
 	}
 	return refusal
@@ -75,7 +76,26 @@ func (s *Server) limit(owner auth.Account) mailbox.Quota {
 	return s.opts.Quota.Rules.ForDelivery(owner, owner.Limit(s.opts.MaxAccountMessages))
 }
 
-func (s *Server) mayBounce(refusal error) bool {
+func (s *Server) mayBounce(owner auth.Account, refusal error) bool {
 	bounce := s.opts.Quota.Bounce
-	return bounce != nil && errors.Is(refusal, mailbox.ErrOverQuota) && !errors.Is(refusal, mailbox.ErrFullForNow) && bounce()
+	return bounce != nil && errors.Is(refusal, mailbox.ErrOverQuota) && !errors.Is(refusal, mailbox.ErrFullForNow) && !s.domainMayEmpty(owner) && bounce()
+}
+
+// domainMayEmpty reports whether it is the domain that limits an account, while another's mail in transit takes room there.
+func (s *Server) domainMayEmpty(owner auth.Account) bool {
+	return s.opts.Quota.Rules.Domains.Passing(owner) && s.limit(owner) != s.ownLimit(owner)
+}
+
+// ownLimit is limit, without the domain's.
+func (s *Server) ownLimit(owner auth.Account) mailbox.Quota {
+	return quota.Rules{Grace: s.opts.Quota.Rules.Grace}.ForDelivery(owner, owner.Limit(s.opts.MaxAccountMessages))
+}
+
+// refusalAtRcpt bounces only what the account can never have taken. Anything else may be a retry, which only its bytes can tell.
+func (s *Server) refusalAtRcpt(account auth.Account, size int64) string {
+	refusal := s.Refusal(account, size)
+	if strings.HasPrefix(refusal, "5") && s.ownLimit(account).Check(mailbox.Usage{}, mailbox.Usage{Bytes: size}) == nil {
+		return ""
+	}
+	return refusal
 }

@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"context"
 	"encoding/base64"
+	"errors"
 	"io"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 // talk returns all that converse says to some input.
@@ -60,4 +63,16 @@ func FuzzSASL(f *testing.F) {
 			t.Errorf("said %q", said)
 		}
 	})
+}
+
+// Bug PR15.
+func TestTryAgainResetsTheConnection(t *testing.T) {
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	go (&SASL{Login: fromOffice}).Serve(t.Context(), l)
+	c := must.Get(net.Dial("tcp", l.Addr().String()))(t)
+	defer c.Close()
+	must.Get(io.WriteString(c, "AUTH\t1\tPLAIN\tresp="+base64.StdEncoding.EncodeToString([]byte("\x00busy\x00pw"))+"\n"))(t)
+	if _, err := io.ReadAll(c); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the connection ends with %v, so the next write would succeed", err)
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
@@ -172,8 +173,9 @@ func (s *SASL) judge(ctx context.Context, c lines, e *exchange) {
 		c.send("FAIL\t%s", e.id)
 	default:
 		// The sender must get a 454, or its program asks for another password. The protocol has a word
-		// for that, but Postfix 3.7 answers every FAIL with 535. After a hang-up it connects again.
-		c.conn.Close()
+		// for that, but Postfix 3.7 answers every FAIL with 535. After a reset it connects again.
+		// After an orderly close its next write would succeed, and that sender would get a 454 too.
+		listen.Reset(c.conn)
 	}
 }
 

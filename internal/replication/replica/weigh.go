@@ -15,7 +15,7 @@ func (r *Replica) Weigh(name string) {
 
 func (r *Replica) tellWeight(name string, l *ledger.Ledger) {
 	if r.opts.Weighed != nil {
-		r.opts.Weighed(name, weight(l))
+		r.opts.Weighed(name, weight(l), l.Posts+l.Handoffs > 0)
 	}
 }
 
