@@ -90,9 +90,9 @@ func readLastLogins(file *os.File) (map[string]lastlogin.Times, error) {
 		return nil, nil
 	}
 	defer file.Close()
-	text, err := io.ReadAll(file)
+	text, err := cleanText(io.ReadAll(file))
 	all := map[string]lastlogin.Times{}
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range strings.Split(text, "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 {
 			continue

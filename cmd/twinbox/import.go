@@ -189,15 +189,23 @@ func (c importIMAPCommand) source() (imapimport.Source, error) {
 	if c.Master == "" {
 		return s, nil
 	}
-	text, err := os.ReadFile(c.MasterPasswordFile)
-	s.Master = &imapimport.Master{Login: imapimport.Login{Name: c.Master, Password: strings.TrimRight(string(text), "\r\n")}}
+	text, err := cleanText(os.ReadFile(c.MasterPasswordFile))
+	s.Master = &imapimport.Master{Login: imapimport.Login{Name: c.Master, Password: strings.TrimRight(text, "\r\n")}}
 	return s, err
+}
+
+// cleanText is auth.CleanText for the result of a read.
+func cleanText(text []byte, err error) (string, error) {
+	if err != nil {
+		return "", err
+	}
+	return auth.CleanText(string(text))
 }
 
 func readLogins(file *os.File) (logins []imapimport.Login, err error) {
 	defer file.Close()
-	text, err := io.ReadAll(file)
-	for line := range strings.Lines(string(text)) {
+	text, err := cleanText(io.ReadAll(file))
+	for line := range strings.Lines(text) {
 		if auth.IsAccountLine(line) {
 			name, password, _ := strings.Cut(strings.TrimRight(line, "\r\n"), ":")
 			logins = append(logins, imapimport.Login{Name: name, Password: password})

@@ -26,6 +26,10 @@ type Database struct {
 	Accounts string `toml:"accounts"`
 	Aliases  string `toml:"aliases"`
 
+	// NamesNeverReused lets accounts do without ids. It is off because a row that is made again for somebody else then looks like
+	// a new password, and opens the old owner's mail. Turn it on only if no name ever gets a second owner. See journal/rows-made-again.md.
+	NamesNeverReused bool `toml:"names_never_reused"`
+
 	LDAP LDAP `toml:"ldap"`
 }
 
@@ -101,6 +105,8 @@ func LoadDatabase(path string) (Database, error) {
 
 func (k *checker) ldap(d Database) {
 	k.required("ldap.base", d.LDAP.Base)
+	k.want(d.LDAP.Attributes.ID != "" || d.NamesNeverReused, "ldap.attributes.id",
+		`is required, or a name's next owner could open its mail: name "entryUUID" or "objectGUID", or set names_never_reused`)
 	k.want(d.Aliases == "", "aliases", "is for SQL; name an attribute as ldap.attributes.aliases")
 	u, err := url.Parse(d.Connect)
 	if k.want(err == nil && slices.Contains([]string{"ldap", "ldaps", "ldapi"}, u.Scheme), "connect", `must be like "ldaps://ldap.example.org"`) {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"twinbox.dev/twinbox/internal/support/domain"
 )
 
 // SASL is the [sasl] table: where an MTA has its senders' passwords checked.
@@ -71,6 +73,9 @@ func (m Margin) Of(quota int64) int64 {
 // OfDomain returns a domain's quota, or 0.
 func (q Quota) OfDomain(name string) int64 {
 	size, own := q.Domains[name]
+	if !own {
+		size, own = q.Domains[domain.OtherForm(name)]
+	}
 	if !own {
 		size = q.Domains["*"]
 	}

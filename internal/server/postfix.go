@@ -16,8 +16,13 @@ func (s *Server) quota(n *node.Node) lmtp.Quota {
 	if s.config.Quota.Reply == config.BounceFull {
 		// A side that is apart or behind may not know that the owner has made room on the other.
 		q.Bounce = n.InStep
+		copied := auth.Follower(s.roster)
+		if s.portion != nil {
+			copied = s.portion
+		}
 		q.Latest = func(ctx context.Context, key string) (auth.Account, bool) {
 			sure := s.portion != nil || s.roster.Hear(ctx) && s.roster.SureOf(s.accounts.NameNow(key))
+			sure = sure && s.database.ConfirmsQuota(ctx, copied, s.accounts.NameNow(key))
 			account, here := s.accounts.WithKey(key)
 			return account, sure && here
 		}

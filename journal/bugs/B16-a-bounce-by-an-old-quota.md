@@ -9,4 +9,4 @@
 - **Cost:** one more round trip before a 552, within the same 2 s. A side that can't carry out its peer's commands gives 452.
 - **Test:** the tests marked `Bug B16` (`clients`, `roster`).
 - **Attack:** another check had a side bounce by a database's old quota, which its peer had seen raised. A side now gives 452 while the account's line differs from the peer's, or the database can't be read.
-  Until either side has listed the change, for up to `refresh`, both go by their copy.
+  Until either side had listed the change, both still went by their copy. A side now asks the database before each 552, at the cost of one query (`TestNoMailBouncesByAQuotaThatTheDatabaseHasRaised`).

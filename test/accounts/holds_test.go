@@ -93,3 +93,18 @@ func TestAnAddressThatWaitsForACommandIsNotTakenForADetail(t *testing.T) {
 	s.answers(ann.alias, 451)
 	s.answers("first+Lists@x", 250)
 }
+
+// Bug L41.
+func TestWithoutIDsANewPasswordMayBeANewOwners(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "postgres", false, first, person{id: 2, name: "ann@x", password: "a"})
+	s.start("100ms", strings.TrimPrefix(s.db.settings, neverReused), "")
+	s.failsCheck("names_never_reused")
+	s.answers("ann@x", 250)
+	s.db.put(person{id: 2, name: "ann@x", password: "new"})
+	s.awaitStatus("twinbox account accept")
+	logsIn(t, s.B, "ann@x", "new", tryAgain)
+	s.run(s.A, "account accept ann@x --keep-mail")
+	s.awaitCalm()
+	s.has("ann@x", "new", 2)
+}

@@ -48,7 +48,7 @@ func TestTheOrderOfAnEntrysNamesChangesNothing(t *testing.T) {
 	for _, id := range []string{"entryUUID", ""} {
 		s := newSite(t, "ldap by hash", true, first, person{id: 2, name: "ann@x", password: "a"})
 		s.db.change(changeAnn + "add: mail\nmail: info@x\n")
-		s.start("100ms", strings.Replace(s.db.settings, "entryUUID", id, 1), "")
+		s.start("100ms", neverReused+strings.Replace(s.db.settings, "entryUUID", id, 1), "")
 		s.answers("ann@x", 250)
 		s.db.change(changeAnn + "replace: mail\nmail: info@x\nmail: new@x\nmail: ann@x\n")
 		s.comesToAnswer("new@x", 250)

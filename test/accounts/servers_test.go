@@ -39,6 +39,8 @@ type database struct {
 	delete   func(id int)
 }
 
+const neverReused = "names_never_reused = true\n"
+
 // kinds start a database at an address that is free. With ids its settings name a stable id.
 var kinds = map[string]func(t *testing.T, address string, ids bool) *database{
 	"postgres":     startPostgres,
@@ -163,6 +165,8 @@ func sqlDatabase(d *daemon, settings string, ids bool, run func(string)) *databa
 	hashes := map[string]string{} // a row that is put back has the same salt
 	if ids {
 		settings = strings.Replace(settings, "SELECT m.username", "SELECT m.id, m.username", 1)
+	} else {
+		settings = neverReused + settings
 	}
 	const remove = "DELETE FROM alias WHERE address <> '@x' AND goto IN (SELECT username FROM mailbox WHERE id = %d); DELETE FROM mailbox WHERE id = %[1]d;"
 	return &database{d, settings, shipped, run, func(p person) {

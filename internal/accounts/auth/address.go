@@ -3,6 +3,8 @@ package auth
 import (
 	"errors"
 	"strings"
+
+	"twinbox.dev/twinbox/internal/support/domain"
 )
 
 // Claimer is a Source whose names may have a "+". Its Find can't be asked about those, as it may wait, or be in doubt, for any that it lacks.
@@ -51,7 +53,20 @@ func Addressee(address, detail string) string {
 //
 // A "+" may be part of a name or alias, and the longest one counts. It must be found even while no name can be
 // called unknown, and hold up no other account's mail. Mail for one that has been removed or renamed is nobody else's.
+// No address is unknown before the other form of its domain has been tried.
 func (a *Accounts) Lookup(address string) (_ Account, detail string, _ error) {
+	account, detail, err := a.lookUpAsSpelled(address)
+	if !errors.Is(err, ErrUnknown) {
+		return account, detail, err
+	}
+	if other := domain.OtherForm(domain.Of(Canonical(address))); other != "" {
+		local, _ := splitAddress(address)
+		return a.lookUpAsSpelled(local + "@" + other)
+	}
+	return Account{}, "", err
+}
+
+func (a *Accounts) lookUpAsSpelled(address string) (_ Account, detail string, _ error) {
 	plain, plussed := readingsOf(address)
 	for _, r := range plussed {
 		switch claimed, err := a.claimed(r.name); {

@@ -40,3 +40,13 @@ func TestARemovedNamesDetailIsNobodyElses(t *testing.T) {
 		t.Errorf("got %q, %v", account.Name, err)
 	}
 }
+
+// Bug PR8.
+func TestBothFormsOfADomainTakeMail(t *testing.T) {
+	a, _ := open(t, "ann@xn--bcher-kva.test:*\nbob@bücher.test:*\n")
+	for address, want := range map[string]string{"ann+x@BÜcher.test": "ann@xn--bcher-kva.test", "bob+x@XN--bcher-kva.test": "bob@bücher.test"} {
+		if account, detail, err := a.Lookup(address); account.Name != want || detail != "x" {
+			t.Errorf("%s: got %q, %q, %v", address, account.Name, detail, err)
+		}
+	}
+}

@@ -72,6 +72,9 @@ func (apps Apps) list() string {
 
 // findApp returns the app password that a test is true of, or "".
 func (r Record) findApp(test func(stored string) bool) (name, stored string) {
+	if r.noApps() {
+		return "", ""
+	}
 	for _, apps := range [...]Apps{r.Rules.Apps, r.Listed.Apps} {
 		for name, stored := range apps {
 			if test(stored) {

@@ -56,6 +56,8 @@ type Record struct {
 	Claimant string
 	// OtherNames are those of its Aliases that the database gives as names too, in no order. Only an answer has them.
 	OtherNames []string
+	// MayBeAnothers says that a row has no id, though its name may have had another owner. Only an answer has it.
+	MayBeAnothers bool
 	// These have the members' passwords, networks and AllRules by name, if the members may be unknown to the source.
 	MemberPasswords map[string]string
 	MemberNets      map[string][]string
@@ -64,7 +66,7 @@ type Record struct {
 
 // Checked returns the record with its names canonical, or says which can't be an account's.
 func (r Record) Checked() (Record, error) {
-	if err := checkName(Canonical(r.Name)); err != nil {
+	if err := cmp.Or(checkName(Canonical(r.Name)), checkSpelling(Canonical(r.Name))); err != nil {
 		return r, fmt.Errorf("%q: %w", r.Name, err)
 	}
 	r.Name, r.Members = Canonical(r.Name), slices.Clone(r.Members)
@@ -139,7 +141,7 @@ func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, pa
 				return grant, err
 			}
 		}
-		return a.withFreshCopy(ctx, user, func() (Grant, error) { return a.login(ctx, try, from, cmp.Or(authzid, user), user, password) })
+		return a.withFreshCopy(ctx, try, user, func() (Grant, error) { return a.login(ctx, try, from, cmp.Or(authzid, user), user, password) })
 	})
 }
 
@@ -184,7 +186,7 @@ func (a *Accounts) login(ctx context.Context, try *attempt, from netip.Addr, nam
 	if grant.app != "" {
 		return grant, nil
 	}
-	grant.by, grant.password = byPassword, holder.Password
+	grant.by, grant.password, grant.changed = byPassword, holder.Password, holder.passwordChanged()
 	if err := a.check(ctx, try, holder, newClaim(grant, password)); err != nil {
 		return Grant{}, err
 	}

@@ -51,15 +51,16 @@ func (a *Accounts) check(ctx context.Context, try *attempt, holder Record, c cla
 	sum := sha256.Sum256([]byte(holder.Key() + "\x00" + encoded))
 	path := filepath.Join(a.binds.Folder, hex.EncodeToString(sum[:16]))
 	verdict := a.binds.Binder(ctx, string(entry), password)
-	remembered, _ := os.ReadFile(path) // "" matches nothing
-	c.hash, c.private = string(remembered), true
+	remembered := recall(path, holder.passwordChanged())
+	c.hash, c.private = remembered, true
 	again := a.verifier.verify(ctx, try, c)
 
 	var trouble error
 	switch {
 	case verdict == nil:
 		if errors.Is(again, ErrDenied) {
-			trouble = a.remember(ctx, try, path, password)
+			try.newPassword = true
+			trouble = a.remember(ctx, try, path, password, holder.passwordChanged())
 		}
 	case errors.Is(verdict, ErrDenied):
 		if again == nil { // it has been changed, or the entry is locked
@@ -76,7 +77,16 @@ func (a *Accounts) check(ctx context.Context, try *attempt, holder Record, c cla
 	return verdict
 }
 
-func (a *Accounts) remember(ctx context.Context, try *attempt, path, password string) error {
+// recall returns "", which matches nothing, if the password has been changed since it was remembered.
+func recall(path, changed string) string {
+	text, _ := os.ReadFile(path)
+	if stored, then, _ := strings.Cut(string(text), " "); then == changed {
+		return stored
+	}
+	return ""
+}
+
+func (a *Accounts) remember(ctx context.Context, try *attempt, path, password, changed string) error {
 	job := newHashing(argon2Memory, try.doubt)
 	if !a.verifier.begin(ctx, job) {
 		a.verifier.end(job)
@@ -90,5 +100,5 @@ func (a *Accounts) remember(ctx context.Context, try *attempt, path, password st
 	if err := os.MkdirAll(a.binds.Folder, 0o700); err != nil {
 		return err
 	}
-	return Replace(path, stored, nil)
+	return Replace(path, stored+" "+changed, nil)
 }

@@ -36,7 +36,7 @@ func (h Hold) Advice() string {
 		return "has another id in the database than before, so mail is deferred: " +
 			"run `twinbox account accept` for a new owner, and add --keep-mail if it is the same person"
 	case OtherPassword:
-		return "is back in the database, but without the password that it had, so mail is deferred: " +
+		return "is back in the database, but without the password that it had, so mail is deferred (with no id, a new password looks the same): " +
 			"run `twinbox account accept` for a new owner, and add --keep-mail if it is the same person"
 	case Renaming:
 		return "has another id in the database, and its owner another name, so mail is deferred: " +
@@ -106,15 +106,15 @@ type Refresher interface {
 	Refresh(ctx context.Context, name string)
 }
 
-// withFreshCopy tries a login that is denied once more, if the user's record has changed since it began.
-func (a *Accounts) withFreshCopy(ctx context.Context, user string, login func() (Grant, error)) (Grant, error) {
+// withFreshCopy tries a login once more that is denied or shows a new password, if the user's record has changed since it began.
+func (a *Accounts) withFreshCopy(ctx context.Context, try *attempt, user string, login func() (Grant, error)) (Grant, error) {
 	source, isCopy := a.source.(Refresher)
 	if !isCopy {
 		return login()
 	}
 	before, _ := source.Current(user) // one that is absent is as good as any other record here
 	grant, err := login()
-	if !errors.Is(err, ErrDenied) {
+	if !errors.Is(err, ErrDenied) && !try.newPassword {
 		return grant, err
 	}
 	source.Refresh(ctx, user)

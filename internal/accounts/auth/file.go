@@ -83,6 +83,8 @@ func (f *File) Find(name string) (Record, error) {
 		switch {
 		case found && (ended || s.settled()):
 			return r, nil
+		case s.settled() && s.newest.mayMisspell(name):
+			return Record{}, ErrBusy
 		case s.settled():
 			return Record{}, ErrUnknown
 		case s.err == nil && s.settles.Before(patience):
@@ -263,10 +265,16 @@ func readFile(path string) (string, os.FileInfo, error) {
 	if _, err := io.Copy(&text, file); err != nil {
 		return "", nil, err
 	}
-	if err := checkText(text.String()); err != nil {
-		return "", info, err
+	clean, err := CleanText(text.String())
+	return clean, info, err
+}
+
+// CleanText returns lines of names or passwords without what an editor has put before them, or says why they would be misread.
+func CleanText(text string) (string, error) {
+	if err := checkText(text); err != nil {
+		return "", err
 	}
-	return strings.TrimPrefix(text.String(), byteOrderMark), info, nil
+	return strings.TrimPrefix(text, byteOrderMark), nil
 }
 
 // byteOrderMark is what editors on Windows put before the first name.

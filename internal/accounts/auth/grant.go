@@ -17,6 +17,7 @@ type Grant struct {
 	by       means
 	app      string // the name of an app password
 	password string // as stored; with a token, the one that the user had then
+	changed  string // Rules.Changed, at that time
 }
 
 // means is how a user has shown who they are.
@@ -84,7 +85,7 @@ func (a *Accounts) Holds(g Grant) bool {
 	if g.by == byApp {
 		return holder.hasApp(g.password)
 	}
-	return holder.Password == g.password && (g.by == byToken || g.password != "")
+	return holder.Password == g.password && holder.passwordChanged() == g.changed && (g.by == byToken || g.password != "")
 }
 
 // admit checks all of a login but the password. It returns the account, and the

@@ -54,7 +54,7 @@ func ParseLine(line string) (Record, string, error) {
 	if err := checkName(r.Name); err != nil {
 		return Record{}, "", err
 	}
-	err := r.SetPassword(fields[passwordField])
+	err := cmp.Or(r.SetPassword(fields[passwordField]), checkSpelling(r.Name))
 	for pair := range strings.FieldsSeq(rest) {
 		err = cmp.Or(err, r.parseField(pair))
 	}
@@ -104,7 +104,7 @@ func (r *Record) parseField(pair string) error {
 		r.Disabled = true
 	case lockKey, denyKey, appsKey:
 		return r.Rules.parseField(key, value)
-	case listedPrefix + denyKey, listedPrefix + appsKey:
+	case listedPrefix + denyKey, listedPrefix + appsKey, listedPrefix + changedKey, listedPrefix + noAppsKey:
 		return r.Listed.parseField(strings.TrimPrefix(key, listedPrefix), value)
 	case aliasesKey:
 		for alias := range strings.SplitSeq(value, ",") {
@@ -248,3 +248,20 @@ func checkName(name string) error {
 	}
 	return nil
 }
+
+// checkSpelling refuses a canonical name that looks like an address, and that no mail would find.
+func checkSpelling(name string) error {
+	unseen := func(c rune) bool { return !unicode.IsPrint(c) && !unicode.Is(unicode.Join_Control, c) }
+	switch {
+	case misencoded(name):
+		return errors.New("the name is not in UTF-8; save the file as that")
+	case strings.ContainsFunc(name, unseen):
+		return fmt.Errorf("the name has a character that can't be seen: %+q", name)
+	case strings.ContainsAny(name, `"<>`), strings.TrimRight(name, ".';") != name:
+		return errors.New("the name has quotes or brackets around it, or punctuation at its end")
+	}
+	return nil
+}
+
+// misencoded goes by what Canonical makes of bytes that aren't UTF-8.
+func misencoded(name string) bool { return strings.ContainsRune(name, unicode.ReplacementChar) }

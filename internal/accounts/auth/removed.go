@@ -82,5 +82,5 @@ func CheckRename(key, name string, former []Removed) error {
 		return fmt.Errorf("%s has had another owner, whose UIDVALIDITYs this account may share, so that clients would mix up their mail: "+
 			"add %[1]s as a new account, and copy the mail to it with an IMAP client", name)
 	}
-	return checkName(name)
+	return cmp.Or(checkName(name), checkSpelling(name))
 }

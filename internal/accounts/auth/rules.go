@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,10 +14,17 @@ type Rules struct {
 	ByDomain bool     `json:"by_domain,omitempty"` // the lock is only its domain's
 	Deny     Services `json:"deny,omitempty"`
 	Apps     Apps     `json:"app_passwords,omitempty"`
+
+	// These are only an LDAP server's that checks the passwords itself.
+	Changed string `json:"changed,omitempty"` // differs once the password does
+	NoApps  bool   `json:"no_apps,omitempty"` // its locks can't be seen, so no app password counts
 }
 
 // ErrNoApp refuses to revoke what isn't there, as that may be a slip of the pen.
 var ErrNoApp = errors.New("no app password")
+
+// ErrNoApps says what Rules.NoApps means.
+var ErrNoApps = errors.New("can't use app passwords, as they would outlast a lock in LDAP: set ldap.disabled")
 
 // ErrRulesIgnored says why a server stands in the way of a change to Rules.
 var ErrRulesIgnored = errors.New("runs a release that ignores locks, switches and app passwords: upgrade it")
@@ -26,6 +34,8 @@ const (
 	lockKey      = "lock"
 	denyKey      = "deny"
 	appsKey      = "app_passwords"
+	changedKey   = "changed"
+	noAppsKey    = "no_apps"
 	listedPrefix = "database_"
 )
 
@@ -41,6 +51,12 @@ func (r Rules) fields(prefix string) (fields []string) {
 	if len(r.Apps) > 0 {
 		fields = append(fields, prefix+appsKey+"="+r.Apps.list())
 	}
+	if r.Changed != "" {
+		fields = append(fields, prefix+changedKey+"="+r.Changed)
+	}
+	if r.NoApps {
+		fields = append(fields, prefix+noAppsKey)
+	}
 	return fields
 }
 
@@ -50,6 +66,12 @@ func (r *Rules) parseField(key, value string) error {
 		return r.Deny.UnmarshalText([]byte(value))
 	case appsKey:
 		return r.Apps.Add(value)
+	case changedKey:
+		r.Changed = value
+		return nil
+	case noAppsKey:
+		r.NoApps = true
+		return nil
 	}
 	r.Lock, r.ByDomain = true, value == byDomain && (r.ByDomain || !r.Lock)
 	return nil
@@ -62,11 +84,16 @@ func (r Rules) Equal(o Rules) bool { return slices.Equal(r.fields(""), o.fields(
 func (r Record) AllRules() Rules {
 	all := r.Rules
 	all.Deny |= r.Listed.Deny
+	all.Changed, all.NoApps = r.passwordChanged(), r.noApps()
 	for name, stored := range r.Listed.Apps {
 		all.Apps = all.Apps.with("database:"+name, stored)
 	}
 	return all
 }
+
+// A member's record may have its database's rules as its own.
+func (r Record) passwordChanged() string { return cmp.Or(r.Listed.Changed, r.Rules.Changed) }
+func (r Record) noApps() bool            { return r.Listed.NoApps || r.Rules.NoApps }
 
 // bars reports whether the rules keep everybody but a master user from a service.
 func (r Record) bars(service Services) bool {
@@ -182,6 +209,8 @@ func (r Record) checkRevoke(name string) error {
 
 func (r Record) checkNewApp(name string) error {
 	switch {
+	case r.noApps():
+		return fmt.Errorf("%s %w", r.Name, ErrNoApps)
 	case !appName.MatchString(name):
 		return errors.New("an app password's name has 1 to 40 letters, digits, and any of ._-")
 	case r.Rules.Apps[name]+r.Listed.Apps[name] != "":

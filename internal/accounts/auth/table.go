@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"iter"
 	"math"
+	"slices"
 	"strings"
 )
 
@@ -65,6 +66,11 @@ func (t *table) indexOtherNames(r Record) {
 	if NameOf(r.Key()) != r.Name {
 		t.renamed[r.Key()] = true
 	}
+}
+
+// mayMisspell reports whether a line may have a name in another encoding.
+func (t *table) mayMisspell(name string) bool {
+	return strings.ContainsFunc(name, func(c rune) bool { return c > '~' }) && slices.ContainsFunc(t.bad, func(b BadLine) bool { return misencoded(b.Name) })
 }
 
 // resolve is find, for an alias too. An account's own name comes first.

@@ -35,3 +35,18 @@ func TestAFileFromAnotherSystemsEditorIsReadWholeOrRefused(t *testing.T) {
 		}
 	}
 }
+
+// Bug PR6.
+func TestANameThatNoMailWouldFindMakesABadLine(t *testing.T) {
+	for _, name := range []string{"j\xf6rg@x", `"ann@x"`, "<ann@x>", "ann@x.", "ann\u200b@x", "ann@x\u00a0"} {
+		if _, _, err := ParseLine(name + ":{PLAIN}a\n"); err == nil {
+			t.Errorf("%+q passes", name)
+		}
+	}
+	a, _ := open(t, "j\xf6rg@x:*\n")
+	for address, want := range map[string]error{"jörg@x": ErrBusy, "nobody@x": ErrUnknown} {
+		if _, _, err := a.Lookup(address); err != want {
+			t.Errorf("%s: got %v", address, err)
+		}
+	}
+}

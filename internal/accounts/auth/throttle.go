@@ -87,7 +87,8 @@ type attempt struct {
 	suspect bool
 	doubt   int // the other attempts under way at its gates, and the failures there
 
-	missed bool // the password was not a master's, an app's, or the one of a proof
+	newPassword bool // LDAP has accepted one that was not remembered
+	missed      bool // the password was not a master's, an app's, or the one of a proof
 }
 
 type throttle struct {

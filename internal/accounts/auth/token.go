@@ -73,7 +73,7 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 		if err != nil {
 			return Grant{}, err
 		}
-		g.Account, g.password = account, holder.Password
+		g.Account, g.password, g.changed = account, holder.Password, holder.passwordChanged()
 		return g, nil
 	})
 }

@@ -77,7 +77,7 @@ func (t *table) unusedIn(line string) (unused []string) {
 		}
 		switch key {
 		case membersKey, noLoginKey, keyKey, netsKey, aliasesKey, databaseKey, formerKey, heldKey, lastKey, claimantKey, restoredKey:
-		case lockKey, denyKey, appsKey, listedPrefix + denyKey, listedPrefix + appsKey:
+		case lockKey, denyKey, appsKey, listedPrefix + denyKey, listedPrefix + appsKey, listedPrefix + changedKey, listedPrefix + noAppsKey:
 		case quotaKey:
 			unused = append(unused, unusedInQuotaRule(rule)...)
 		default:

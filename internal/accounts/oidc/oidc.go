@@ -5,6 +5,8 @@ package oidc
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -52,7 +54,7 @@ func (p *Provider) Owner(ctx context.Context, token string) (string, error) {
 	}
 	var owner string
 	if err == nil {
-		owner, err = p.ownerOf(verified)
+		owner, err = p.ownerOf(verified, typeOf(token))
 	}
 	if err != nil {
 		p.log.Debug("refused a token", "reason", err)
@@ -76,7 +78,7 @@ func (p *Provider) verify(ctx context.Context, k *keys, token string) (*oidc.IDT
 
 var algorithms = []string{oidc.RS256, oidc.RS384, oidc.RS512, oidc.PS256, oidc.PS384, oidc.PS512, oidc.ES256, oidc.ES384, oidc.ES512, oidc.EdDSA}
 
-func (p *Provider) ownerOf(token *oidc.IDToken) (string, error) {
+func (p *Provider) ownerOf(token *oidc.IDToken, headerType string) (string, error) {
 	var claims map[string]any
 	if err := token.Claims(&claims); err != nil {
 		return "", err
@@ -89,6 +91,8 @@ func (p *Provider) ownerOf(token *oidc.IDToken) (string, error) {
 		return "", fmt.Errorf("it is meant for %q", token.Audience)
 	case isOtherKind(claims):
 		return "", errors.New("it is no access token")
+	case !isAccessToken(headerType, claims):
+		return "", errors.New("nothing marks it as an access token: have the provider give it a scope")
 	case p.config.Scope != "" && !hasScope(claims, p.config.Scope):
 		return "", fmt.Errorf("it lacks the scope %s", p.config.Scope)
 	case owner == "":
@@ -99,8 +103,21 @@ func (p *Provider) ownerOf(token *oidc.IDToken) (string, error) {
 	return owner, nil
 }
 
-// isOtherKind tells an ID token, or another that the same keys sign, from an access token. Few providers mark
-// the latter as RFC 9068 asks, so this goes by the marks of the former.
+// typeOf returns the typ in the header of a token that has been verified.
+func typeOf(token string) string {
+	encoded, _, _ := strings.Cut(token, ".")
+	var header struct{ Typ string }
+	_ = json.NewDecoder(base64.NewDecoder(base64.RawURLEncoding, strings.NewReader(encoded))).Decode(&header) // "" marks nothing
+	return header.Typ
+}
+
+// isAccessToken looks for the mark of RFC 9068, section 2.1. As few providers write that, a scope will do, or Keycloak's or Cognito's own mark.
+func isAccessToken(headerType string, claims map[string]any) bool {
+	return strings.TrimPrefix(strings.ToLower(headerType), "application/") == "at+jwt" ||
+		claims["scope"] != nil || claims["scp"] != nil || claims["typ"] == "Bearer" || claims["token_use"] == "access"
+}
+
+// isOtherKind looks for the marks of an ID token, or of another that the same keys sign. Some of those have a scope too.
 func isOtherKind(claims map[string]any) bool {
 	has := func(names ...string) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return claims[name] != nil })

@@ -30,7 +30,7 @@ func (d *digests) total() (sum uint64) {
 // A database's quota of 0 counts as none, as it does for a peer of protocol 12: most rows have it, and an upgrade waits for a status of OK.
 func digestOf(r auth.Record) uint64 {
 	r.LastPassword, r.Claimant = "", ""
-	r.Rules.ByDomain = false // which a peer with 1.1.0 doesn't keep
+	r.Rules.ByDomain, r.Listed.Changed, r.Listed.NoApps = false, "", false // which a peer with 1.1.0 doesn't keep
 	if r.FromDatabase {
 		r.Quota, r.MessageQuota = auth.OwnLimit(r.Quota), auth.OwnLimit(r.MessageQuota)
 	}

@@ -36,8 +36,17 @@ func (db *DB) Check(ctx context.Context, known Known) (Verdict, error) {
 		holds.Count(r.Held.Advice(), name)
 	}
 	for _, r := range answer.Accounts {
+		if r.MayBeAnothers && r.Held != auth.NoID {
+			holds.Count("has no id, so each new password puts it on hold: add the column id to the query, or set names_never_reused", r.Name)
+		}
+		if db.config.LDAP.LoginByBind && r.Listed.Changed == "" {
+			notes.Count("has no date of its password that bind_dn may read, so a new one ends no session: see docs/databases.md", r.Name)
+		}
+		if r.Listed.NoApps && len(after[r.Name].AllRules().Apps) > 0 {
+			holds.Count(auth.ErrNoApps.Error(), r.Name)
+		}
 		if r.Held == auth.NoID {
-			notes.Count("has no id, though the settings name one, so the name's next owner could open its mail", r.Name)
+			notes.Count("has no id, though the settings name one, so only its password tells it from the name's next owner", r.Name)
 		} else if r.ID == "" && known.Accounts[r.Name].ID != "" {
 			notes.Count("has had an id, but the settings ask for none, so only its password tells it from the name's next owner", r.Name)
 		}

@@ -86,7 +86,7 @@ func Reconcile(known Known, answer []auth.Record, now time.Time) Plan {
 			refuse(r.Name, "", auth.NoID)
 		case exists && old.ExpectedID() != "" && r.ID != "" && r.ID != old.ExpectedID():
 			refuse(r.Name, "", auth.OtherID)
-		case r.Held == auth.OtherPassword, !old.Recognises(r):
+		case r.Held == auth.OtherPassword, !old.Recognises(r), mayBeMadeAgain(r, old):
 			refuse(r.Name, "", auth.OtherPassword)
 		case !exists && known.HadOwner(r.Name):
 			refuse(r.Name, retired, "")
@@ -128,6 +128,11 @@ func Reconcile(known Known, answer []auth.Record, now time.Time) Plan {
 	}
 	plan.Troubles = t.Troubles()
 	return plan
+}
+
+// mayBeMadeAgain reports whether a row would let in somebody who can't be told from the name's next owner.
+func mayBeMadeAgain(row, old auth.Record) bool {
+	return row.MayBeAnothers && old.FromDatabase && old.Held == "" && row.Password != "" && row.Password != old.Password
 }
 
 // keepNames gives each LDAP entry that has several names the one that its account has already, as their order means nothing

@@ -50,6 +50,8 @@ type row struct {
 	idExpected                                bool // the settings ask for ids, so one that is "" is missing
 	unjudged                                  bool // the server can't say whether it is disabled
 	apps                                      string
+	changed                                   string // see auth.Rules
+	noApps                                    bool
 	denied                                    auth.Services
 	aliases, otherNames                       []string
 }
@@ -126,6 +128,7 @@ func (db *DB) List(ctx context.Context) (a Answer, _ error) {
 		if row.idExpected && row.id == "" {
 			r.Held = auth.NoID
 		}
+		r.MayBeAnothers = row.id == "" && !db.config.NamesNeverReused
 		a.Accounts = append(a.Accounts, r)
 	}
 	a.Troubles = t.Troubles()
@@ -162,6 +165,16 @@ func (db *DB) Lookup(ctx context.Context, name string) (auth.Record, error) {
 		return auth.Record{}, fmt.Errorf("%w: %s may be at %s", errReferred, name, referrals[0])
 	}
 	return auth.Record{}, auth.ErrUnknown
+}
+
+// ConfirmsQuota reports whether the database says now what a copy does of an account's quota, or has no say in it.
+func (db *DB) ConfirmsQuota(ctx context.Context, copied auth.Follower, name string) bool {
+	ours, err := copied.Current(name)
+	if db == nil || err != nil || !ours.FromDatabase {
+		return err == nil
+	}
+	now, err := db.Lookup(ctx, name)
+	return err == nil && now.Quota == ours.Quota && now.MessageQuota == ours.MessageQuota
 }
 
 // Denies reports whether the database says now that there is no such name.
@@ -286,7 +299,7 @@ func (db *DB) record(from row) (r auth.Record, err error) {
 	if setQuota(&r, from) != nil {
 		err = errors.New("a quota that can't be read")
 	}
-	r.Listed.Deny = from.denied
+	r.Listed = auth.Rules{Deny: from.denied, Changed: auth.HashID(from.changed), NoApps: from.noApps}
 	if problem := r.Listed.Apps.Add(from.apps); problem != nil {
 		r.Listed.Apps, err = nil, problem
 	}

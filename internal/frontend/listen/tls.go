@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/support/domain"
 )
 
 // Certificates are a server's. Each handshake uses what is on disk at that moment, so a renewal takes no restart.
@@ -50,7 +51,7 @@ func (cs *Certificates) SetNames(names map[string]config.Certificate) (problems 
 func (cs *Certificates) choose(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	name, named := strings.ToLower(hello.ServerName), *cs.named.Load()
 	_, parent, _ := strings.Cut(name, ".")
-	return cmp.Or(named[name], named["*."+parent], cs.main).get(), nil
+	return cmp.Or(named[name], named[domain.OtherForm(name)], named["*."+parent], named["*."+domain.OtherForm(parent)], cs.main).get(), nil
 }
 
 type certificate struct {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"golang.org/x/net/idna"
 )
 
 // Of returns what follows a name's last "@", or "".
@@ -23,6 +25,18 @@ func Parse(text string) (string, error) {
 		return "", fmt.Errorf("%q is not a domain, such as example.org", text)
 	}
 	return strings.ToLower(text), nil
+}
+
+// OtherForm returns the xn-- form of a domain in lower case that has letters beyond ASCII, and the reverse (RFC 5890). Any other has only "".
+func OtherForm(name string) string {
+	convert := idna.ToASCII
+	if strings.Contains(name, "xn--") {
+		convert = idna.ToUnicode
+	}
+	if other, err := convert(name); err == nil && other != name {
+		return other
+	}
+	return ""
 }
 
 // InPattern returns the domain of a pattern, or "" for an account's name, which never has a "*".

@@ -1,0 +1,46 @@
+package accounts_test
+
+import (
+	"errors"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/emersion/go-sasl"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+// Bug KN3. Bug KN4.
+func TestANewPasswordInLDAPEndsTheOldOne(t *testing.T) {
+	t.Parallel()
+	ann := person{id: 2, name: "ann@x", password: "stolen"}
+	s := startSite(t, "ldap by bind", true, "100ms", first, ann)
+	thief := must.Get(authenticate(t, s.B, sasl.NewPlainClient("", ann.name, "stolen")))(t)
+	ann.password = "new"
+	s.db.put(ann)
+	owner := must.Get(authenticate(t, s.A, sasl.NewPlainClient("", ann.name, "new")))(t)
+	awaitEnd(t, thief)
+	s.db.kill()
+	logsIn(t, s.B, ann.name, "stolen", tryAgain)
+	logsIn(t, s.A, ann.name, "new", accepted)
+	must.Succeed(t, owner.Noop().Wait())
+}
+
+// Bug KN9.
+func TestAppPasswordsWorkOnlyIfLDAPsLocksCanBeSeen(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, "ldap by bind", true, "100ms", first)
+	phone := lastWord(s.run(s.A, "account app-password add first@x phone"))
+	logsIn(t, s.A, first.name, phone, accepted)
+	must.Succeed(t, errors.Join(s.A.Stop(), s.B.Stop()))
+	s.start("100ms", regexp.MustCompile(`disabled = .*`).ReplaceAllString(s.db.settings, ""), "")
+	s.failsCheck("set ldap.disabled")
+	must.Await(t, "the app password is refused", func() bool {
+		got, _ := login(s.A, first.name, phone)
+		return got == refused
+	})
+	if out, err := s.try(s.A, "account app-password add first@x laptop"); err == nil || !strings.Contains(out, "set ldap.disabled") {
+		t.Errorf("one more is added: %v: %s", err, out)
+	}
+}
