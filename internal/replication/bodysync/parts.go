@@ -17,7 +17,7 @@ const (
 	wholePieces = 4
 	// A shortRecord is in parts only to let heartbeats pass. It keeps its place, or it would wait for the whole queue once for each part.
 	shortRecord = 32 << 10
-	// The tracks send maxLarge records of the first kind at once, and each worker one of the second.
+	// The tracks send at most maxLarge records of the first kind at once, and each worker one of the second.
 	maxLarge   = 16
 	maxPartial = maxLarge + int(tracks)*readers
 )

@@ -3,6 +3,7 @@ package bodysync
 import (
 	"sync"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/replication/peer"
@@ -38,5 +39,26 @@ func TestABodyThatIsHurriedJustBeforeTheBacklogTakesItStaysHurried(t *testing.T)
 	case <-hurried:
 	default:
 		t.Error("its parts would wait as backlog")
+	}
+}
+
+// Bug RP4.
+func TestABacklogsLargeBodiesCrossOneAfterAnother(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), nil)
+	ids := a.deliver(4, 3<<20)
+	allTheRoom := must.Get(a.link.Admit(peer.Place{Class: peer.Bodies}, 1<<30))(t)
+	var fetch sync.WaitGroup
+	defer fetch.Wait()
+	defer allTheRoom.Cancel()
+	fetch.Go(func() { b.fetch(t, false, ids...) })
+	begun := func() int {
+		a.sender.mu.Lock()
+		defer a.sender.mu.Unlock()
+		return len(a.sender.hurried)
+	}
+	must.Await(t, "the first has begun", func() bool { return begun() > 0 })
+	time.Sleep(200 * time.Millisecond)
+	if n := begun(); n != 1 {
+		t.Errorf("%d share the link, and would all be lost with it", n)
 	}
 }

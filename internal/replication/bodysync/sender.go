@@ -103,6 +103,8 @@ func newSender(f *Carrier) *sender {
 	for t := range tracks {
 		s.outlets[t] = &outlet{track: t, large: make(chan struct{}, maxLarge/tracks)}
 	}
+	// What has crossed of a record is lost with the link. If a backlog's took turns, a link would have to outlive them all to save one.
+	s.outlets[bulk].large = make(chan struct{}, 1)
 	return s
 }
 
