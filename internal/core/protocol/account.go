@@ -72,6 +72,7 @@ type step struct {
 	ownBefore uint64
 
 	// For its Events.
+	misheard                              bool
 	refusal                               error
 	wasSettled, extractCrossed, installed bool
 	copyPutOff                            bool // see outbox.go
@@ -243,7 +244,7 @@ func (a *Account) Aside() bool { return a.place.aside }
 // Idle reports whether nothing is under way with the peer.
 func (a *Account) Idle() bool {
 	if a.copies() && a.spoken {
-		return a.Ledger.Stored >= a.Ledger.Own
+		return a.Ledger.Stored >= a.Ledger.Own && a.keywords.heard == nil
 	}
 	if a.place.link == 0 || a.place.aside || !a.wanted {
 		return true
@@ -261,6 +262,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 	}
 	if a.garbled = !a.words.restore(m) || !a.keywords.restoreChanges(m) || !a.sketch.restore(m); a.garbled {
 		a.side.SetAside(a.name, a.place.now)
+		a.misheard = true
 		return
 	}
 	a.wanted, a.urgent, a.taken = true, a.urgent || m.Urgent, m.Number

@@ -126,6 +126,9 @@ func (a *Account) sendCopies() {
 	if a.spoken {
 		a.backlog = 0
 		a.send()
+		if a.Ledger.Stored >= a.Ledger.Own {
+			a.endAside()
+		}
 	}
 }
 

@@ -174,3 +174,29 @@ func TestBodiesThatACatchUpLeftAwaitedArePulledOnACopyOnlyLink(t *testing.T) {
 		}
 	})
 }
+
+// Bug RP2.
+func TestAnAccountStaysInMemoryThroughAGlossaryOnACopyOnlyLink(t *testing.T) {
+	s := copyingPair(t)[0]
+	for _, goesOn := range []bool{true, false} {
+		s.step(func() {
+			s.account.Receive(s.id, &Message{Keywords: &Glossary{Words: []string{"NonJunk"}, GoesOn: goesOn}})
+		})
+		if s.account.Idle() == goesOn || len(s.Aside()) > 0 {
+			t.Errorf("the glossary goes on: %v; idle: %v; set aside: %v", goesOn, s.account.Idle(), s.Aside())
+		}
+	}
+}
+
+// Bug RP2.
+func TestAnAccountThatHasNothingLeftToCopyIsNoLongerAside(t *testing.T) {
+	pair := copyingPair(t)
+	s := pair[0]
+	s.SetAside("u", s.now)
+	if _, ended := sampled(t, pair, timing.asideTime()+time.Second, lossy, 0, 1); ended != nil {
+		t.Fatal(ended)
+	}
+	if s.step(func() { s.account.Want(false) }); len(s.Aside()) > 0 {
+		t.Error("it is still listed")
+	}
+}

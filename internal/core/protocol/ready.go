@@ -58,6 +58,7 @@ const (
 	EventSettled                      // see Account.Settled
 	EventInstalled                    // it has put a snapshot in place of the account
 	EventRefused                      // see Events.Refusal
+	EventGarbled                      // it was set aside for a message that made no sense
 )
 
 // Events is a step's events.
@@ -136,6 +137,7 @@ func (a *Account) events() Events {
 	e.Refusal = a.refusal
 	e.addIf(a.extractCrossed, EventExtract)
 	e.addIf(a.settled && !a.wasSettled, EventSettled)
+	e.addIf(a.misheard, EventGarbled)
 	e.addIf(a.installed, EventInstalled)
 	e.addIf(e.Refusal != nil, EventRefused)
 	return e

@@ -48,11 +48,18 @@ func (a *Account) hearFollower(m *Message) {
 }
 
 func (a *Account) settle() {
-	if !a.settled && a.place.attempt > 0 {
-		a.atSeat(func(s *Side, _ *seat) { delete(s.tableOf(a.name).aside, a.name) })
+	if !a.settled {
+		a.endAside()
 	}
 	a.settled = true
 	a.noteSafe()
+}
+
+// endAside takes the account off the list of those that are set aside.
+func (a *Account) endAside() {
+	if a.place.attempt > 0 {
+		a.atSeat(func(s *Side, _ *seat) { delete(s.tableOf(a.name).aside, a.name) })
+	}
 }
 
 func (a *Account) lead() {

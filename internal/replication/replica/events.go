@@ -21,6 +21,7 @@ func subscriptions() []subscription {
 		on(protocol.EventSettled, (*account).countSettled),
 		on(protocol.EventInstalled, (*account).listLost),
 		{protocol.EventRefused, (*account).reportRefusal},
+		on(protocol.EventGarbled, (*account).reportGarbled),
 		on(protocol.EventUnfinished, (*account).goOn),
 		on(protocol.EventHandoff, (*account).startHandoffs),
 		{protocol.EventFreed, func(a *account, e protocol.Events) { a.r.opts.Bodies.Freed(e.Freed) }},
@@ -78,4 +79,8 @@ func (a *account) noteLateMail() {
 func (a *account) reportRepairs(e protocol.Events) {
 	a.r.counts.repairs.Add(int64(e.Repairs))
 	a.r.log.Error("the two sides' views of a folder differ, which takes a bug or a bad disk: repairing it under a new UIDVALIDITY", "account", a.name, "folders", e.Repairs)
+}
+
+func (a *account) reportGarbled() {
+	a.r.log.Warn("set an account aside, as a message from the peer did not fit those before it: it will be tried again", "account", a.name)
 }
