@@ -59,3 +59,11 @@ func (a *Account) HiddenDeleted(f *ledger.Folder) (found []mailbox.Withdrawal) {
 	}
 	return found
 }
+
+// Regained is for a message whose body has come from outside the pair. See showAgain.
+func (a *Account) Regained(id mailbox.ID) {
+	a.Arrived(id)
+	if m := a.Ledger.Message(id); m != nil && m.Withdrawn && !m.Gone && a.holds(m.Content) {
+		a.Ledger.Unwithdraw(m)
+	}
+}

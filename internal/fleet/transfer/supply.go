@@ -2,6 +2,8 @@ package transfer
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -54,5 +56,5 @@ func (s mail) supply(ctx context.Context, r Reader, _ *Writer) error {
 	if err := bodies.Receive(ctx, s.replica, r, nil); err != nil {
 		return err
 	}
-	return s.replica.Supplied(ctx)
+	return s.replica.Supplied(ctx, slices.Collect(maps.Keys(bodies.pins)))
 }

@@ -251,10 +251,19 @@ func (r *Replica) Gather(ctx context.Context, ids []mailbox.ContentID) (lacking 
 }
 
 // Supplied follows calls of Keep for bodies that were lacking. Once it returns they
-// are durable and no longer count as lost, on both sides if there is a link.
-func (r *Replica) Supplied(ctx context.Context) error {
+// are durable and no longer count as lost, on both sides if there is a link. Their messages are hidden no more.
+func (r *Replica) Supplied(ctx context.Context, ids []mailbox.ContentID) error {
 	if _, err := r.review(ctx); err != nil {
 		return err
+	}
+	for _, id := range ids {
+		owners, err := r.opts.Bodies.Owners(id)
+		if err != nil {
+			return err
+		}
+		for _, u := range store.Users(owners) {
+			r.nudge(u.Account, func(a *account) { a.rules.Regained(u.Message) })
+		}
 	}
 	if l := r.state.Load().link; l != nil {
 		if _, err := l.Calls.Call(ctx, []byte{callRepair}); err != nil {
