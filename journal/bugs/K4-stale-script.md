@@ -11,5 +11,6 @@
   A folder that a script creates could likewise inherit rights that the peer had revoked. That waits as long, and then makes the folder private.
 - **Cost:** such mail waits up to 1.5 leases on a side that is behind, and is deferred on an old disk with no peer. A reply is dropped if any of the account's scripts changed before the check, even if the new one would have replied; the sender's next mail is then answered. Two new fields in a post.
 - **Test:** the tests marked `Bug K4`, the guard `TestAScriptThatOnlyFilesMailDefersNone`, and stale_script_test.go (`stories`).
-- **Left:** by decision, a sound side that serves alone uses the scripts that it has, and a side that is behind files mail without a redirect that was just added.
+- **Again:** an independent test of the known limits lost mail in the same way on a side that was alone. Such a side now keeps as deleted mail whatever the scripts leave in no folder, and defers a rejection until the peer is back or declared gone. It defers both if no deleted mail is kept. Like any mail that comes and goes in one outage, it is kept on that disk only. That costs disk space, and a longer queue at the MTA. The tests are in lone_script_test.go (`stories/mail`).
+- **Left:** a sound side that serves alone files and forwards by the scripts that it has, and a side that is behind files mail without a redirect that was just added.
 - **Attack:** a retry was rejected with 550 though the side had just learnt that its peer had taken the mail. The check now looks for that too. Aliases, includes and a script that fails were read; nothing was found.

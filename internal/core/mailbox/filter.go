@@ -96,6 +96,8 @@ type Filing struct {
 	For       Recipient
 	// AskedForFolders says that the scripts went by which folders there are.
 	AskedForFolders bool
+	// Unverified says that the side was alone, so the user may have replaced the scripts on its peer.
+	Unverified bool
 }
 
 // Recipient is how a delivery has named its account.
@@ -189,6 +191,9 @@ func (id ID) Posted(p Post) ID {
 
 // Returned returns the identity of the copy that is filed when a handoff fails, or the relay refuses an older server's post.
 func (id ID) Returned() ID { return id.derive("returned") }
+
+// Spared returns the identity under which a delivery that no folder gets is kept as deleted mail.
+func (id ID) Spared() ID { return id.derive("spared") }
 
 // Side returns the side that made a stamp for a client or a delivery.
 func (s Stamp) Side() Side { return Side(s & 1) }

@@ -24,3 +24,6 @@ func (a *Account) AdmitDelivery(c *Call, id mailbox.ID, alias string, file func(
 
 // Retry reports whether a delivery had been made before, and so changed nothing.
 func (c *Call) Retry() bool { return c.retry }
+
+// Unheard reports whether a call ToLearn has gone on without the peer.
+func (c *Call) Unheard() bool { return c.way == delivering }
