@@ -17,6 +17,8 @@ type Batch struct {
 	Committed bool
 	// Abandoned says that the command has left it. So has one of an earlier epoch.
 	Abandoned bool
+	// Deleted says that it was committed, and that a client has since deleted its folder. No more of it is made.
+	Deleted bool
 
 	first, end uint64 // the indexes of the copies that are left
 	usage      mailbox.Usage
@@ -37,6 +39,7 @@ func (b *Batch) Code(c *codec.Coder) {
 	codec.Int(c, 8, &b.end)
 	codec.Int(c, 9, &b.usage.Bytes)
 	codec.Int(c, 10, &b.usage.Messages)
+	codec.Bool(c, 11, &b.Deleted)
 }
 
 // identity is that of the message which a copy becomes. The top bit of its second half keeps it apart from those that name a line of the log.
@@ -127,6 +130,15 @@ func (l *Ledger) TakePage(b *Batch, create func(mailbox.ID, *mailbox.Entry)) (mo
 	ended := b.BatchID
 	l.Batches = slices.DeleteFunc(l.Batches, func(b Batch) bool { return b.BatchID == ended })
 	return false
+}
+
+// DeleteBatches does to the rest of each committed COPY what the deletion of its folder does to the first copies.
+func (l *Ledger) DeleteBatches(goesThere func(to mailbox.FolderID) bool) {
+	for i := range l.Batches {
+		if b := &l.Batches[i]; b.Committed && goesThere(b.To) {
+			b.Committed, b.Deleted = false, true
+		}
+	}
 }
 
 // CancelBatches sees to it that no more of their copies are made.

@@ -12,6 +12,7 @@ var (
 	ErrExists    = errors.New("a folder of that name exists")
 	ErrGone      = errors.New("the folder was deleted, or has a new UIDVALIDITY")
 	ErrExpunged  = errors.New("some of the messages no longer exist")
+	ErrInUse     = errors.New("another session is changing that; try again")
 	ErrCannot    = errors.New("that can't be done to this folder")
 	ErrLongName  = errors.New("the folder name, or that of a folder in it, would be too long")
 	ErrLimit     = errors.New("too many folders or keywords")

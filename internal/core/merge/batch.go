@@ -40,21 +40,27 @@ func (a *Account) Stage(id *ledger.BatchID, from mailbox.FolderID, entries []mai
 	return nil
 }
 
-// FilePage commits a batch, and makes the copies of its next page. If the folder has been deleted since, they bring it back.
+// FilePage commits a batch, and makes the copies of its next page.
+// A DELETE of its folder comes before the COPY if it comes before the commit, and otherwise after all of it.
 func (a *Account) FilePage(id ledger.BatchID) (to mailbox.FolderID, sent []Sent, more bool, err error) {
 	b := a.Ledger.Batch(id)
 	if b == nil || a.orphan(*b) {
 		return 0, nil, false, ErrBatchGone
 	}
-	b.Committed, to = true, b.To
+	to = a.successor(b.To)
+	if !b.Committed && !b.Deleted && !a.Ledger.Folder(to).Fact.Exists {
+		return 0, nil, false, mailbox.ErrNoFolder
+	}
+	b.Committed = !b.Deleted
 	sent, more = a.takePage(b)
 	return to, sent, more, nil
 }
 
 func (a *Account) takePage(b *ledger.Batch) (sent []Sent, more bool) {
 	foreign := b.From == 0 // see Mail
+	to := a.successor(b.To)
 	more = a.Ledger.TakePage(b, func(id mailbox.ID, e *mailbox.Entry) {
-		made := a.create(mailbox.Message{ID: id, Folder: b.To, Delivered: foreign}, Mail{Content: e.Content, Size: e.Size, Date: e.Date, Flags: e.Flags})
+		made := a.create(mailbox.Message{ID: id, Folder: to, Delivered: foreign}, Mail{Content: e.Content, Size: e.Size, Date: e.Date, Flags: e.Flags})
 		if sent = append(sent, Sent{e.UID, id}); !foreign {
 			a.didCopy(b.From)
 			a.Ledger.CountOn(made)

@@ -34,7 +34,7 @@ func (a *Account) Undelete(b *ledger.Binned, folder string) (returned bool, err 
 // FolderToReturnTo returns the name that a deleted message's folder has now, or had if it is gone.
 // A side that is alone avoids that name: its peer may have a shared folder of it.
 func (a *Account) FolderToReturnTo(b *ledger.Binned, alone bool) string {
-	if own := a.Ledger.Folder(b.FolderID).Fact; own.Exists {
+	if own := a.Ledger.Folder(a.successor(b.FolderID)).Fact; own.Exists {
 		return own.Name
 	}
 	if alone {

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -14,8 +15,8 @@ import (
 //  3. Once it has that much, the MOVE runs on whichever are still there, and releases them.
 //  4. The peer's moves go on once it has the log up to the release, and find them gone.
 //
-// If two claims cross, home's goes first. A claim is in memory, and only ever delays a command: if it
-// is lost with the link, or the peer is too slow, both moves are made, as they are on sides that are apart.
+// If two claims cross, home's goes first. A MOVE that has waited too long for either answer is refused.
+// A claim is in memory: if it is lost with the link, both moves are made, as they are on sides that are apart.
 
 // Claim names messages that the sender is about to move to another account.
 type Claim struct {
@@ -57,6 +58,9 @@ type hold struct {
 	wait
 }
 
+// claimTime outlasts a silence, so that a MOVE beside a peer that has died is made alone, and not refused.
+func (t Timing) claimTime() time.Duration { return t.Lease + t.Interval() }
+
 // wait is for a clearance.
 type wait struct {
 	lapses   Moment
@@ -69,15 +73,24 @@ func (a *Account) over(w wait) bool    { return a.cleared(w) || a.place.now >= w
 
 // Claimed reports whether a MOVE has to wait, as the peer is moving one of the messages to another account.
 func (a *Account) Claimed(folder mailbox.Ref, uids []mailbox.UID) bool {
+	return a.held(folder, uids, a.over)
+}
+
+// Contested reports whether the peer may still be doing that. A MOVE that has done its waiting must then be refused.
+func (a *Account) Contested(folder mailbox.Ref, uids []mailbox.UID) bool {
+	return a.held(folder, uids, a.cleared)
+}
+
+func (a *Account) held(folder mailbox.Ref, uids []mailbox.UID, ended func(wait) bool) bool {
 	return slices.ContainsFunc(a.holds, func(h hold) bool {
-		return h.Folder == folder && !a.over(h.wait) && slices.ContainsFunc(uids, func(uid mailbox.UID) bool {
+		return h.Folder == folder && !ended(h.wait) && slices.ContainsFunc(uids, func(uid mailbox.UID) bool {
 			_, found := slices.BinarySearch(h.UIDs, uid)
 			return found
 		})
 	})
 }
 
-// TakeTurn reports whether messages may go to another account now, and claims them if that is due. EndTurn must follow either way.
+// TakeTurn reports whether a MOVE to another account has done its waiting, and claims the messages if that is due. EndTurn must follow either way.
 func (a *Account) TakeTurn(t *Turn, folder mailbox.Ref, uids []mailbox.UID) bool {
 	p := &a.place
 	if p.link == 0 || p.aside {
@@ -85,7 +98,7 @@ func (a *Account) TakeTurn(t *Turn, folder mailbox.Ref, uids []mailbox.UID) bool
 	}
 	if !slices.Contains(a.turns, t) && !a.Claimed(folder, uids) {
 		a.requests++
-		*t = Turn{a.requests, wait{lapses: p.now + p.patience}}
+		*t = Turn{a.requests, wait{lapses: p.now + a.side.claimTime()}}
 		a.turns = append(a.turns, t)
 		a.next.Claims, a.due = append(a.next.Claims, Claim{t.id, folder, slices.Sorted(slices.Values(uids))}), true
 		a.Want(true)
@@ -98,7 +111,12 @@ func (a *Account) AwaitsTurn(t *Turn, folder mailbox.Ref, uids []mailbox.UID) bo
 	if !slices.Contains(a.turns, t) {
 		return a.Claimed(folder, uids)
 	}
-	return !a.over(t.wait) && a.place.now < a.place.overdue || !a.Rules.Home && a.Claimed(folder, uids)
+	return !a.over(t.wait) || !a.Rules.Home && a.Claimed(folder, uids)
+}
+
+// HasTurn reports, after TakeTurn, whether the messages may go. If not, the MOVE must be refused.
+func (a *Account) HasTurn(t *Turn, folder mailbox.Ref, uids []mailbox.UID) bool {
+	return a.place.link == 0 || slices.Contains(a.turns, t) && a.cleared(t.wait) && (a.Rules.Home || !a.Contested(folder, uids))
 }
 
 // EndTurn releases a claim, if it is open.
@@ -111,7 +129,7 @@ func (a *Account) EndTurn(t *Turn) {
 
 func (a *Account) hearClaims(m *Message) {
 	for _, c := range m.Claims {
-		a.holds = append(a.holds, hold{c, wait{lapses: a.place.now + a.side.Lease/2}})
+		a.holds = append(a.holds, hold{c, wait{lapses: a.place.now + a.side.claimTime()}})
 		a.next.Conceded, a.due = append(a.next.Conceded, Clearance{c.ID, a.Ledger.Own}), true
 	}
 	for _, c := range m.Conceded {
@@ -124,5 +142,5 @@ func (a *Account) hearClaims(m *Message) {
 			a.holds[i].heard, a.holds[i].position = true, c.Position
 		}
 	}
-	a.holds = slices.DeleteFunc(a.holds, func(h hold) bool { return a.over(h.wait) })
+	a.holds = slices.DeleteFunc(a.holds, func(h hold) bool { return a.cleared(h.wait) })
 }

@@ -53,6 +53,7 @@ func (s *session) explain(cmd command.Command, err error) string {
 		{namespace.ErrAway, "UNAVAILABLE"},
 		{auth.ErrBusy, "UNAVAILABLE"},
 		{namespace.ErrAcross, "CANNOT"},
+		{mailbox.ErrInUse, "INUSE"},
 		{mailbox.ErrNoRight, "NOPERM"},
 		{mailbox.ErrManyGrants, "LIMIT"},
 		{mailbox.ErrNoFolder, "NONEXISTENT"},

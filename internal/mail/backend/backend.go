@@ -119,6 +119,8 @@ type Account interface {
 	CreatePrivate(ctx context.Context, name string) error
 	// Rename takes the children along. Renaming INBOX moves its mail instead.
 	Rename(ctx context.Context, from, to string) error
+	// RenameWith is Rename, but gives mailbox.ErrInUse if the folder has any but these children.
+	RenameWith(ctx context.Context, from, to string, children map[string]bool) error
 	Subscribe(ctx context.Context, name string, on bool) error
 	// Usage returns the bytes and messages that count against the quota.
 	Usage(ctx context.Context) (mailbox.Usage, error)

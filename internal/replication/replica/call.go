@@ -130,7 +130,9 @@ func (c *call) pass(need protocol.Need, work func() error) (*protocol.Call, erro
 				return
 			}
 			c.r.noteUse(need)
+			c.rules.NeedsAll = backend.NeedsAll(c.ctx)
 			c.rules.As(c.guest, func() { result = work() })
+			c.rules.NeedsAll = false
 		})
 		if err != nil {
 			return nil, err
