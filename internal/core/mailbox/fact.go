@@ -83,8 +83,12 @@ const (
 
 // Tombstone returns what is kept of the message once it is deleted.
 func (m *Message) Tombstone() Message {
+	var givenUp Stamp // tells the attempt that was given up for lost from any other
+	if m.Disposal == Unreadable {
+		givenUp = m.Arrived
+	}
 	return Message{ID: m.ID, Gone: true, Delivered: m.Delivered, Pinned: m.Pinned, Unheard: m.Unheard, Folder: m.Folder, Moves: m.Moves, Repeats: m.Repeats,
-		MaybeMoved: m.MaybeMoved, DroppedFor: m.DroppedFor, Disposal: m.Disposal, Restored: m.Restored, Went: m.Went}
+		MaybeMoved: m.MaybeMoved, DroppedFor: m.DroppedFor, Disposal: m.Disposal, Restored: m.Restored, Went: m.Went, Arrived: givenUp}
 }
 
 // LastMove returns the stamp of the last MOVE by a client, or 0.

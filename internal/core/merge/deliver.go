@@ -66,12 +66,17 @@ func (a *Account) retried(m *ledger.Message, content mailbox.ContentID) {
 
 // deliver makes the message of a delivery that is no retry.
 func (a *Account) deliver(m mailbox.Message, mail Mail) *ledger.Message {
+	return a.createDelivered(a.underFreeID(m), mail)
+}
+
+// underFreeID gives a delivery's message the first identity that is not taken.
+func (a *Account) underFreeID(m mailbox.Message) mailbox.Message {
 	delivery := m.ID
 	// Both sides walk the same chain, so a retry of the repeat is one message too. A rescued copy keeps its original's identity taken.
 	for len(a.withRescues(m.ID)) > 0 {
 		m.ID, m.Repeats = m.ID.Repeated(), delivery
 	}
-	return a.createDelivered(m, mail)
+	return m
 }
 
 // createDelivered is deliver for an identity that is free, and must be kept.

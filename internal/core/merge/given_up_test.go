@@ -60,3 +60,44 @@ func TestMailThatWasGivenUpHasNoDuplicates(t *testing.T) {
 		}
 	}
 }
+
+// Bug MR1.
+func TestARetryOnASideThatHasNotHeardOfTheLossIsKept(t *testing.T) {
+	for name, meet := range map[string]func(race){
+		"the retry crosses first": func(r race) { tell(r.b, r.a) },
+		"the loss crosses first":  func(r race) { tell(r.a, r.b) },
+		"both cross at once": func(r race) {
+			ofA, ofB := wholeLog(r.a), wholeLog(r.b)
+			r.a.Merge(ofB)
+			r.b.Merge(ofA)
+		},
+		"an old disk hands it over": func(r race) { r.a.MergeLate(wholeLog(r.b)) },
+		"both take a retry":         func(r race) { r.deliverNow(r.a) },
+		"a client has moved it":     func(r race) { r.moveAll(r.b, mailbox.Inbox, "Sent"); tell(r.a, r.b) },
+		"its move crosses first":    func(r race) { r.moveAll(r.b, mailbox.Inbox, "Sent"); tell(r.b, r.a) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRace(t)
+			r.deliverNow(r.a)
+			giveUpAll(r.a)
+			r.deliverNow(r.b)
+			meet(r)
+			r.endsWithCopies(1)
+			r.deliverNow(r.b)
+			r.endsWithCopies(1)
+		})
+	}
+}
+
+// Bug MR6.
+func TestARetryOfMailThatWasGivenUpAndRestoredIsOneMessage(t *testing.T) {
+	r := newRace(t)
+	r.deliverNow(r.a)
+	giveUpAll(r.a)
+	_, _, err := r.a.Add(mailbox.Inbox, merge.Mail{Date: r.a.Self.Now.Unix(), Restores: mailbox.ID{'x'}}, mailbox.Quota{})
+	r.must(err)
+	r.endsWithCopies(1)
+	r.deliverNow(r.a)
+	r.deliverNow(r.b)
+	r.endsWithCopies(1)
+}

@@ -147,7 +147,7 @@ func (a *Account) keepBothFilings(told mailbox.Note) {
 // withinWindow reports whether two times, in Unix seconds, can be those of attempts at one delivery.
 func (a *Account) withinWindow(x, y int64) bool { return max(x-y, y-x) < int64(a.Self.RetryWindow) }
 
-// Mail that an operator brings back has a new identity. If we have no record under its first, and the MTA may yet retry that, a memo names its stand-in.
+// Mail that an operator brings back has a new identity. If we have no record under its first, or have given that up, and the MTA may yet retry that, a memo names its stand-in.
 
 func standInKey(original mailbox.ID) mailbox.NoteKey {
 	return memoKey(ledger.StandInMemo + original.String())
@@ -155,7 +155,8 @@ func standInKey(original mailbox.ID) mailbox.NoteKey {
 
 // noteStandIn follows the making of one.
 func (a *Account) noteStandIn(original mailbox.ID, made *ledger.Message) {
-	if original != (mailbox.ID{}) && a.Ledger.Message(original) == nil && a.withinWindow(made.Date, a.Self.Now.Unix()) {
+	record := a.Ledger.Message(original)
+	if original != (mailbox.ID{}) && (record == nil || record.GivenUp()) && a.withinWindow(made.Date, a.Self.Now.Unix()) {
 		a.writeNote(mailbox.Note{NoteKey: standInKey(original), Exists: true, Text: withID("", made.ID), Until: made.Date})
 	}
 }

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -30,6 +31,9 @@ func (a *Account) restore(f *ledger.Folder, mail Mail) *ledger.Message {
 	m.MaybeMoved = len(a.restoredCopies(like)) > 0 || len(a.storedLike(like)) > 0
 	made := a.deliver(m, mail)
 	a.noteStandIn(m.Replaces, made)
+	if lost := a.Ledger.Message(mail.Restores); lost.GivenUp() {
+		a.noteStandIn(cmp.Or(lost.Repeats, lost.ID), made)
+	}
 	return made
 }
 
