@@ -24,16 +24,18 @@ before the revocation (RP9), a new folder before the rename that freed its name 
 - That rules which act on a creation need nothing later. A restored copy and its original, both marked `\Deleted`, lost the mark, since each arrived without it.
   A creation now has its last state if that is in the same chunk. Across chunks the mark is still dropped, which keeps mail.
 - That every state on the way is harmless. A removal of `\Deleted` goes along with the peer's move, and a mark doesn't. So a mark that was cleared and set again ended off, in 2 of 8,000 seeds. Such a line now says that the mark comes back.
+- That a late disk's peer follows its log. It may have passed those lines as omissions (LO9), or run 1.1.0 (LO7). Such a disk now sends both states, and the peer chooses.
+- That lines from before the upgrade could go on as they had, though the rule that protected them was gone (LO1, LO8).
 - That a chunk's whole weight should count against the window (LM8). That left 128 KB in flight for mail with many keywords, and held up its verdict. It counts a 64th, so about 8 MB.
 
 ## What it costs
 Flags and moves make longer lines. A copy that was made and deleted in one outage now crosses, and goes to the peer's bin.
 
 ## What is left
-- A line keeps no script over 32 KiB, or RENAMESCRIPT could fill the disk. If such a script has changed since, all scripts cross at that line as they are now, and can overtake a change of rights.
+- Once a backlog has 8 MiB of scripts, a line keeps none over 32 KiB, or RENAMESCRIPT could fill the disk. If such a script has changed since, all scripts cross at that line as they are now, and can overtake a change of rights.
 - A line keeps no keywords of a message that has more than a few. They then cross late, and never early. So do the flags of an original that is deleted later.
 - An APPEND is no copy to the server. If a client replaces a draft twice in an outage, the middle one is left out.
-- Lines that 1.1.0 logged travel as they did.
+- Lines that 1.1.0 logged travel with their messages as those were at the upgrade, and with their notes as those are now.
 - A side that inherits a replaced machine's log passes each batch on as it stands at that batch's end.
 
 ## How it is checked

@@ -8,4 +8,3 @@
 - **Fix:** a handoff names the last change to the target's folders or rights, and [waits for it](../lines-as-they-were.md). If the folder really is lost, it is made again under its name, with no guests.
 - **Cost:** after such a cut, that side shows the message in neither account until the sides link, or the peer is declared gone.
 - **Test:** `TestAHandoffWhoseFolderWasLostGetsAPrivateOne`, and the simulator's act `handoffFirst`.
-- **Left:** if the disk that had a revocation is lost for good, the mail is filed under the rights that are left.

@@ -5,6 +5,6 @@
 - **Found by:** an independent check of the promises.
 - **Showed:** with 4 MB of scripts, a thousand commands took the sender to 12 GiB.
 - **Cause:** each of those lines took all scripts along, and the window counted it as one change.
-- **Fix:** [a line crosses as it was](../lines-as-they-were.md). Long scripts go along at most once in a backlog, and the window counts bytes too.
+- **Fix:** [a line crosses as it was](../lines-as-they-were.md). A backlog has at most 8 MiB of long scripts, and all go along at most once, and the window counts bytes too.
 - **Cost:** an account has about 8 MB of scripts, replies or keywords in flight on a short link.
-- **Test:** `TestABacklogBringsLongScriptsOnlyOnce`, `TestTheWindowBoundsTheBytesInFlight`.
+- **Test:** `TestABacklogBringsOnlySoManyLongScripts`, `TestTheWindowBoundsTheBytesInFlight`.

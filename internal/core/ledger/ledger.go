@@ -101,6 +101,7 @@ type Head struct {
 	Omissions          int64  // how many messages are exceptions to that; see omissions.go
 	Bequest            Bequest
 	Proposals          []Proposal
+	VersionsFrom       uint64   // our lines from here on keep their subjects; 0 until one does
 	TreeChanged        Position // our last line about a folder, or the rights to one
 	Replacements       bool     // it has had restored mail
 	StandIns           bool     // see StandInMemo
@@ -256,6 +257,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.List(c, 170, &h.Proposals)
 	codec.Nested(c, 171, &h.TreeChanged)
 	codec.Bool(c, 172, &h.StandIns)
+	codec.Int(c, 173, &h.VersionsFrom)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

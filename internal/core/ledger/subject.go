@@ -13,6 +13,7 @@ import (
 const (
 	maxLoggedKeywords = 2 * mailbox.PlainBytes
 	maxLoggedText     = 32 << 10
+	maxBacklogTexts   = 8 << 20 // up to here a text of any length is kept
 )
 
 // Version is what clients can change of a message, but for its folder, as that was at some time. New mail's is empty.
@@ -73,10 +74,45 @@ func (v *Version) Rewind(m mailbox.Message, folder mailbox.FolderID) *mailbox.Me
 	return &m
 }
 
+// At returns the message's last live fact as one of our lines left it.
+func (m *Message) At(line *Change, last mailbox.Message) *mailbox.Message {
+	if line.Version == nil && line.To != 0 {
+		return m.upgraded.Rewind(last, m.upgradedIn)
+	}
+	return line.Version.Rewind(last, line.To)
+}
+
+// keepForOldLines comes before a live message changes. The lines that 1.1.0 has logged have no versions, so they travel with the one that it left.
+func (l *Ledger) keepForOldLines(m *Message) {
+	if l.Stored < l.lastOldLine() && m.upgraded == nil && m.ChangedAt == 0 {
+		m.upgraded, m.upgradedIn = l.VersionOf(&m.Message), m.Folder
+	}
+}
+
+func (l *Ledger) lastOldLine() uint64 {
+	if l.VersionsFrom == 0 {
+		return l.Own
+	}
+	return l.VersionsFrom - 1
+}
+
+// LastTreeChange is TreeChanged, unless 1.1.0 has left lines that the peer lacks. Any of those may be such a change.
+func (l *Ledger) LastTreeChange() Position {
+	last := l.TreeChanged
+	if old := l.lastOldLine(); old > max(last.Seq, l.Stored) {
+		l.Log(old-1, func(line *Change) bool {
+			last = line.Position
+			return false
+		})
+	}
+	return last
+}
+
 // noteSubject completes a line of ours that is being added.
 func (l *Ledger) noteSubject(line *Change) {
+	l.VersionsFrom = l.lastOldLine() + 1
 	if line.Note != nil && line.Note.Kind != mailbox.Memo { // which no client sees, and which expires
-		if n := l.Note(*line.Note); len(n.Text) <= maxLoggedText {
+		if n := l.Note(*line.Note); len(n.Text) <= maxLoggedText || l.Backlog.Texts < maxBacklogTexts {
 			line.Noted = &n
 		} else {
 			line.NotedAt = n.Changed

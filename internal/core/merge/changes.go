@@ -34,6 +34,7 @@ type Change struct {
 	MarkedLater bool
 	// See order.go for these.
 	Outdated bool
+	Then     *mailbox.Message
 	Passage  *Passage
 	Scripts  []mailbox.Note
 }
@@ -59,6 +60,7 @@ func (ch *Change) Code(c *codec.Coder) {
 	codec.Bool(c, 130, &ch.Unrecorded)
 	codec.Bool(c, 140, &ch.Outdated)
 	codec.Bool(c, 141, &ch.MarkedLater)
+	codec.Optional(c, 142, &ch.Then)
 }
 
 // Weight is how many plain changes it counts for.
@@ -90,6 +92,15 @@ func (ch *Change) InBacklog(end uint64) bool { return end != 0 && ch.Seq <= end 
 // ChangesAfter returns our changes after a position, until they weigh about as much as
 // room says. An import's batch stays whole. through is how far it read.
 func (a *Account) ChangesAfter(after uint64, room int) (changes []Change, through uint64) {
+	return a.changesAfter(after, room, a.Health() == Stale)
+}
+
+// LateChangesAfter is ChangesAfter for a machine that has been replaced.
+func (a *Account) LateChangesAfter(after uint64, room int) (changes []Change, through uint64) {
+	return a.changesAfter(after, room, true)
+}
+
+func (a *Account) changesAfter(after uint64, room int, late bool) (changes []Change, through uint64) {
 	through = max(after, a.Ledger.Covered)
 	if through >= a.Ledger.Own {
 		return nil, through
@@ -141,7 +152,12 @@ func (a *Account) ChangesAfter(after uint64, room int) (changes []Change, throug
 			ch.Unrecorded = logged.Epoch != a.Self.Epoch && a.unrecorded(logged)
 			ch.MarkedLater = ch.Outdated && cmp.Or(m.Lived, &m.Message).Has(mailbox.Deleted)
 			ch.Deletes = m.Gone && logged.Seq == m.DeletionAt
-			described = a.describe(&ch, m, described)
+			if late && ch.Outdated && !m.Gone {
+				ch.Then, ch.Message = ch.Message, new(m.Message)
+				a.describe(&ch, m, 0)
+			} else {
+				described = a.describe(&ch, m, described)
+			}
 		}
 		room -= ch.Weight() - 1
 		changes, omitted = append(changes, ch), ledger.Position{}

@@ -14,7 +14,8 @@ import (
 //   - A line travels with its subject as that line left it. A deletion crosses only at its own line.
 //   - Mail that has been deleted since is left out, unless later lines count on it, as they may on a copy.
 //     It then crosses as an omission, so that a backup can still bring it.
-//   - A line keeps no long script. If that has been changed since, all scripts cross together, as they are now.
+//   - A late disk can't know how far its peer has got, so it sends a message's last state too. That is all that 1.1.0 reads.
+//   - A backlog keeps only so many long scripts. If another has been changed since its line, all scripts cross together, as they are now.
 //
 // handoff.go has the rules for two accounts, whose logs cross separately.
 
@@ -24,9 +25,9 @@ func (a *Account) messageAt(line *ledger.Change, m *ledger.Message) (fact *mailb
 	case deletedLater && (line.Deletes || m.Lived == nil || !a.holds(m.Lived.Content)): // with no body, no copy is left to protect
 		return nil, true
 	case deletedLater:
-		return line.Version.Rewind(*m.Lived, line.To), true
+		return m.At(line, *m.Lived), true
 	case !m.Gone && line.Seq < m.ChangedAt:
-		return line.Version.Rewind(m.Message, line.To), true
+		return m.At(line, m.Message), true
 	}
 	return new(m.Message), false
 }
@@ -40,9 +41,25 @@ func (a *Account) completeCreations(changes []Change, through uint64) {
 		}
 		m := a.Ledger.Message(ch.Message.ID)
 		if !m.Gone && m.ChangedAt <= through {
-			ch.Message, ch.Folder, ch.Outdated = new(m.Message), nil, false
+			ch.Message, ch.Then, ch.Folder, ch.Outdated = new(m.Message), nil, nil, false
 			a.describe(ch, m, 0)
 		}
+	}
+}
+
+// chooseState leaves a late disk's change with the state that its line left, if we are following that log. But if we have passed
+// the line, we have those that rest on the later states. And a copy that we rescued from a deletion would follow none of them.
+func (a *Account) chooseState(ch *Change) {
+	then := ch.Then
+	if then == nil || ch.Message == nil {
+		return
+	}
+	m := a.Ledger.Message(then.ID)
+	switch {
+	case a.Ledger.HasHeard(ch.Position), m != nil && m.Gone, then.ID != ch.Message.ID, a.Ledger.Folder(then.Folder).Fact.Name == "":
+		ch.Outdated, ch.MarkedLater = false, false
+	default:
+		ch.Message, ch.Folder = then, nil
 	}
 }
 

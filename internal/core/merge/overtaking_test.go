@@ -162,7 +162,7 @@ func TestAHandoffWhoseFolderWasLostGetsAPrivateOne(t *testing.T) {
 }
 
 // Bug LM8.
-func TestABacklogBringsLongScriptsOnlyOnce(t *testing.T) {
+func TestABacklogBringsOnlySoManyLongScripts(t *testing.T) {
 	r, text := newRace(t), strings.Repeat("#", mailbox.MaxScriptBytes)
 	names := []string{"one", "two"}
 	r.must(r.a.PutScript(names[0], text))
@@ -181,7 +181,7 @@ func TestABacklogBringsLongScriptsOnlyOnce(t *testing.T) {
 			bytes += len(codec.Append(nil, &changes[i]))
 		}
 	}
-	if bytes > 3*len(text) || r.b.ScriptsDigest() != r.a.ScriptsDigest() {
+	if bytes > 11*len(text) || r.b.ScriptsDigest() != r.a.ScriptsDigest() {
 		t.Errorf("%d bytes have crossed, and the peer's active script is %q", bytes, r.b.ActiveScript().Name)
 	}
 }
@@ -195,4 +195,101 @@ func TestAMarkThatWasClearedAndSetAgainLeavesTheMoversOwn(t *testing.T) {
 	r.flagSole("Junk", mailbox.RemoveFlags, mailbox.Deleted)
 	r.flagSole("Junk", mailbox.AddFlags, mailbox.Deleted)
 	r.endsMarked(true)
+}
+
+// Bug LO3.
+func TestALongScriptDoesNotOvertakeARevocation(t *testing.T) {
+	long := strings.Repeat("#", 40<<10)
+	private := func(r race) {
+		if text, _ := r.b.Script("rules"); len(text) > len(long) && r.b.Ledger.RightsOf(mailbox.InboxID, "guest") != 0 {
+			r.Error("the peer has the new rule, and still the guest")
+		}
+	}
+	atEachCut(t, func(r race) { r.must(r.a.SetRights(mailbox.Inbox, "guest", mailbox.Exactly(mailbox.MayRead))) }, func(r race) {
+		r.must(r.a.PutScript("rules", long))
+		r.must(r.a.SetRights(mailbox.Inbox, "guest", mailbox.Exactly(0)))
+		r.must(r.a.PutScript("rules", long+"\nkeep;"))
+	}, private, private)
+}
+
+// Bug LO2. The disk is lost that had the team's last change. If that left the folder's rights alone, it doesn't matter.
+func TestAHandoffWhoseRevocationWasLostIsFiledInPrivate(t *testing.T) {
+	for revokedIn, want := range map[string]string{"Sent": "Sent (recovered)", "Junk": "Sent"} {
+		ann, team := newRace(t), newRace(t)
+		ann.mailInWork()
+		team.must(team.a.SetRights("Sent", "guest", mailbox.Exactly(mailbox.MayRead)))
+		team.agree(0)
+		team.must(team.a.SetRights(revokedIn, "guest", mailbox.Exactly(0)))
+		welcome, err := team.a.Welcome("ann", "team", "Sent", nil, mailbox.Quota{}, mailbox.Usage{})
+		team.must(err)
+		ref, uids := ann.sole("Work")
+		handed, err := ann.a.HandOff(ref, uids, welcome)
+		ann.must(err)
+		if got := team.b.Ledger.Folder(team.b.Take("ann", handed[0]).Folder).Fact.Name; got != want {
+			t.Errorf("after a lost revocation in %s, the mail is in %s", revokedIn, got)
+		}
+	}
+}
+
+// Bugs LO7 and LO9. The peer has heard all of the backup's lines, but those of the message only as an omission.
+func TestALateDiskBringsMailThatWasLeftOutToItsLastFolder(t *testing.T) {
+	r := newRace(t)
+	r.deliver(r.a, 'x', "")
+	r.moveAll(r.a, mailbox.Inbox, "Junk")
+	r.moveAll(r.a, "Junk", "Sent")
+	r.must(r.a.SetRights(mailbox.Inbox, "guest", mailbox.Exactly(mailbox.MayRead)))
+	var backup []merge.Change
+	r.a.Self.Fill = merge.Old
+	for through := uint64(0); through < r.a.Ledger.Own; {
+		var changes []merge.Change
+		changes, through = r.a.ChangesAfter(through, 1)
+		backup = append(backup, changes...)
+	}
+	r.a.Self.Fill = r.b.Self.Fill
+	r.must(r.a.Remove(r.sole("Sent")))
+	log := wholeLog(r.a)
+	r.b.Merge(log[:len(log)-1])
+	sent := r.b.FolderNamed("Sent")
+	for _, ch := range backup {
+		r.b.MergeLate([]merge.Change{ch})
+		if ch.Message != nil && (ch.Message.Folder != sent || r.b.Ledger.Folder(sent).Holds != 1) {
+			t.Errorf("at line %d the peer, or one on 1.1.0, has the mail in a folder that it had left", ch.Seq)
+		}
+	}
+}
+
+// Bugs LO1 and LO8.
+func TestLinesFromBeforeTheUpgradeTakeNoLaterMarkAlong(t *testing.T) {
+	file := func(r race, from, to string) {
+		r.copySole(from, to)
+		r.flagSole(from, mailbox.AddFlags, mailbox.Deleted)
+	}
+	upgrade := func(r race) {
+		r.a.Ledger.VersionsFrom = 0
+		r.a.Ledger.Log(0, func(line *ledger.Change) bool { // which is all in memory
+			line.Version = nil
+			return true
+		})
+		for _, m := range r.a.Ledger.Recount() {
+			m.ChangedAt = 0
+		}
+	}
+	for name, change := range map[string]func(race){
+		"it was read": func(r race) {
+			r.flagSole("Work", mailbox.AddFlags, mailbox.Seen)
+			upgrade(r)
+			file(r, "Work", "Sent")
+		},
+		"it was filed": func(r race) {
+			file(r, "Work", "Sent")
+			r.must(r.a.Remove(r.sole("Work")))
+			upgrade(r)
+			file(r, "Sent", "Junk")
+			r.must(r.a.Remove(r.sole("Sent")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEachCut(t, race.mailInWork, change, race.peerHasAnUnmarkedCopy, race.peerHasAnUnmarkedCopy)
+		})
+	}
 }

@@ -25,7 +25,7 @@ func (a *Account) LoggedMail(after uint64, room int) (mail []Change, through uin
 	mail, through = a.ChangesAfter(after, room)
 	for i, ch := range mail {
 		if ch.Outdated { // none of its later lines will cross
-			mail[i].Message, mail[i].Outdated = new(a.Ledger.Message(ch.Message.ID).Message), false
+			mail[i].Message, mail[i].Then, mail[i].Outdated = new(a.Ledger.Message(ch.Message.ID).Message), nil, false
 		}
 	}
 	return a.onlyMail(mail), through

@@ -178,6 +178,7 @@ func (u *understudy) records(passing map[mailbox.ID]bool) (all []record) {
 			head.Bin.Messages, head.Bin.Bytes, head.Bin.Last = head.Bin.Messages-1, head.Bin.Bytes-b.Charge(), head.Bin.Last-1
 		}
 	}
+	head.VersionsFrom = 0
 	head.UIDLsIndexed = false // a snapshot drops that index, which is made when it is needed
 	add("head", head, l.Dirty())
 	for _, f := range l.Folders() {

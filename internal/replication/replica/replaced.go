@@ -256,7 +256,7 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 		b, through := bequest{account: name, clock: r.ReadClock().Record}, uint64(0)
 		ticket, err := a.step(func(s *state) {
 			if s.retired() && a.ledger.Stored < a.ledger.Own {
-				b.changes, through = a.rules.ChangesAfter(a.ledger.Stored, bequestChanges)
+				b.changes, through = a.rules.LateChangesAfter(a.ledger.Stored, bequestChanges)
 			}
 		})
 		if err != nil || len(b.changes) == 0 {
