@@ -14,6 +14,6 @@
 - **Attack:** nothing broke. Six sessions moved mail at random, both ways between two accounts, through hang-ups, cuts, a slow peer and restarts: none was lost, none doubled on a sound link, and no account stayed busy. Also tried: a wiped or restored peer, a promotion at the join, and real servers of 101206c and 2fa5c33 as the peer.
   A MOVE of 8,192 messages to another account takes up to half as long again: 1.7 s for 1.2 s at a round trip of 20 ms, and 10 s for 7 s at 150 ms.
 - **Again:** an independent test of the known limits doubled a message with a stall of 0.7 s, as a claim that lapsed let the MOVE go on. Now a MOVE waits for a little over a lease, and then gets `NO [INUSE]`. A shorter wait would refuse moves whenever the peer dies.
-  So beside a slow peer such a MOVE waits up to 2.25 s, and may fail. The test is `TestRivalMovesOnAStalledLinkLeaveOneMessage`.
+  So beside a slow peer such a MOVE waits up to 2.25 s, and may fail. `TestRivalMovesOnAStalledLinkLeaveOneMessage` has the wait, and `TestAClaimThatLapsesOnALinkLetsNoMoveGoOn` (`protocol`) the refusal.
 - **The rule:** both moves are still made if the sides are apart, or if the link breaks during them. Each folder then has the message once, as its user asked (`TestTwoMovesToTwoAccounts...`).
 - **Tried:** for that remainder, nothing was built. A side must take the command whatever happens to its peer (D15), so it can neither wait nor refuse. Dropping one copy afterwards can lose the mail: its readers may have deleted the other as a double, and no step spans two accounts to notice that. [E3](E3-drop-of-the-last-copy.md) and [H3](H3-double-in-a-parted-twin.md) lost mail so within one.
