@@ -17,4 +17,4 @@ A side consents only if it can speak for its peer: linked and current, or told t
 
 **Each refusal needs a way out.** So `pair remove` has `--gone`, and a stray copy's hold can be released with `--pair`. Releasing the owner's instead would have expired its deleted mail within a minute.
 
-**Not done.** `loss acknowledge --alone` doesn't pass the guard (OP14), and the simulator's judge knows nothing of these rules.
+**Not done.** The simulator's judge knows nothing of these rules.

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -171,4 +173,60 @@ func TestARemovalByAClockThatWasBehindCanBeUndone(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug Q6.
+func TestMailThatALoneSideTookAfterARemovalIsNamedBeforeItIsErased(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	answers(t, p.B, "first@x", 250)
+	pairtest.Part(t, p.Pair)
+	p.account(p.A, "", "remove first@x")
+	must.Succeed(t, deliver(p.B.LMTP, "first@x", "late"))
+	p.meetAgain()
+	must.Await(t, "status to warn", func() bool {
+		out, _ := command(t, "status", "--config", p.A.ConfigFile).CombinedOutput()
+		return strings.Contains(string(out), "has mail that no account has")
+	})
+	expect(t, p.A, "account erase first@x", 0, "may have come after first@x had been removed")
+}
+
+// Bug KN17.
+func TestErasedMailLeavesEveryFile(t *testing.T) {
+	t.Parallel()
+	const secret = "7f3c9a1e5b8d4026"
+	p, ann := startWithMail(t, "", secret)
+	for i := range 30 {
+		must.Succeed(t, deliver(p.A.LMTP, pair.User(1), strconv.Itoa(i)))
+	}
+	holders := func() (paths []string) {
+		for _, s := range p.Servers() {
+			for _, path := range must.Get(filepath.Glob(filepath.Join(s.Data, "*", "*")))(t) {
+				if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(secret)) { // it may be a folder, or have just gone
+					paths = append(paths, path)
+				}
+			}
+		}
+		return paths
+	}
+	for _, s := range p.Servers() {
+		imapSession(t, s, ann, "SELECT INBOX", "FETCH 1 ENVELOPE")
+	}
+	must.Await(t, "the bodies and the metadata to have it", func() bool { return len(holders()) >= 3 })
+	must.Succeed(t, p.B.Stop()) // which puts its subject in a table
+	start(t, p.B)
+	awaitInStep(t, p)
+	expect(t, p.A, "account remove "+ann, 0)
+	expect(t, p.A, "account erase "+ann, 0)
+	for deadline := time.Now().Add(3 * time.Minute); len(holders()) > 0; time.Sleep(2 * time.Second) {
+		if time.Now().After(deadline) {
+			t.Fatalf("it is still in %q", holders())
+		}
+	}
+	expectFolders(t, p, pair.User(1), map[string]uint32{"INBOX": 30})
+	p.A.Kill()
+	start(t, p.A)
+	awaitInStep(t, p)
+	expect(t, p.A, "verify", 0, "0 bodies repaired(?s:.*)0 bodies repaired")
+	expect(t, p.A, "status", 0)
 }

@@ -148,7 +148,7 @@ func (c accountEraseCommand) erase(ctx context.Context, d *directory.Client, lis
 	}
 	for i := 0; err == nil && i < len(all); i++ {
 		if all[i].Stray != 0 && !all[i].Emptied {
-			fmt.Fprintf(os.Stderr, "The mail of key %s includes some that may have come after %s had gone to another owner.\n", all[i].Key, all[i].Name)
+			fmt.Fprintf(os.Stderr, "The mail of key %s includes some that may have come after %s had been removed, or had gone to another owner.\n", all[i].Key, all[i].Name)
 		}
 		if c.DryRun {
 			fmt.Printf("Would erase %s (key %s).\n", all[i].Name, all[i].Key)
@@ -170,7 +170,7 @@ func (c accountEraseCommand) erase(ctx context.Context, d *directory.Client, lis
 		err = errors.New("its pair has not confirmed that; see `twinbox status`")
 	}
 	if kept != "" {
-		return fmt.Errorf("%s can no longer be restored, but the mail of key %s is kept, as some may be the next owner's: "+
+		return fmt.Errorf("%s can no longer be restored, but the mail of key %s is kept, as some came after the removal, or may be the next owner's: "+
 			"save it with `twinbox export --key`, and run this again", c.Name, kept)
 	}
 	if err != nil {

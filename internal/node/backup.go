@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
@@ -42,7 +43,7 @@ type Filling int
 // The fillings.
 const (
 	Filled    Filling = iota // every account, as far as anybody will ever have them
-	Unfilled                 // it is empty or old, awaits some accounts, or its machine is out of service
+	Unfilled                 // it is empty or old, awaits some accounts or held mail, or its machine is out of service
 	Refilling                // every account, but its rebuild may have yet to bring all their bodies
 )
 
@@ -59,6 +60,9 @@ func (n *Node) Filling(ctx context.Context) Filling {
 	}
 	service := n.Disk().Service
 	if d.Pair == 0 || d.Awaits != 0 || d.Fill.Unfilled() || service == protocol.StandingBy || service == protocol.Replaced {
+		return Unfilled
+	}
+	if !d.PeerGone && d.Fill != merge.Resumed && !n.Bins().HeldIsRefilled() {
 		return Unfilled
 	}
 	select {

@@ -18,5 +18,7 @@
 - **Second attack:** the mail still went, unwarned, if its own side had removed the account again after the other's later restore, removal and `erase`. That was a real loss: it had come after the erasure, and a removal promises to keep mail for `keep_removed`.
   A restore or rename now counts though a removal has followed it (`TestMailOutlastsAnEraseThoughItsOwnSide...`, `TestARestoreIsMarked...`).
 - **Third attack:** a rename and a removal that were each run on both sides gave a false warning, and `keep_removed` erased nothing. Two removals now mark nothing, as that time begins only at the meeting (`TestTheSameRename...`).
-- **Limits:** a side that has only not heard of a removal goes on taking the account's mail. That is its owner's, and an `erase` takes it like the rest.
+- **Again:** a side that had only not heard of a removal took mail, which no export had, and `erase` took it unwarned. If the sides have linked since a removal, or it took over 10 s to reach both, all deliveries since its date now count as stray.
+  So status warns, and `keep_removed` passes the account by (`TestMailThatALoneSideTookAfterARemoval...`).
+- **Limits:** that goes by the two sides' clocks.
   Both sides must be on this release: a side on 101206c that erases doesn't wait for the mark.

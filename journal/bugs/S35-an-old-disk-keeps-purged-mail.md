@@ -1,10 +1,11 @@
-# S35: a disk from before a purge lets undelete bring that mail back
+# S35: a disk from before a purge let `undelete` bring that mail back
 
-**A limit.**
+**Fixed.**
 
 - **Found by:** [the attack on deleted mail](../checks/attack-deleted-mail.md).
-- **Showed:** a side's disk was copied, three messages were purged and two moved to another account, and the copy was put back 10 s later. Undelete returned three:
-  the two that had been appended, whose tombstones had gone, and one that was in the copy's bin. The two that had been delivered still had tombstones, and stayed away.
-- **Why it stays:** with no tombstone, purged mail looks just like mail that a rebuild has wrongly taken for deleted, and the bin is there to keep that.
-  Tombstones that never expire would cost space for every purge and move. One stamp for the account's last purge could empty an older disk's bin, but would destroy the only copy after a wrong inference. Neither was built.
-- **Remedy:** [the runbook](../../docs/runbook/undelete.md#delete-for-good). Nothing returns unless an operator asks.
+- **Showed:** a side was restored from before a purge, and `undelete` returned what had been in its bin, and what had no tombstone any more.
+- **Cause:** with no tombstone, purged mail looks like any that a rebuild drops. It was first kept as a limit, to save the space of a lasting record.
+- **Fix:** [a purge is a note](../deleted-mail-on-both-disks.md#purges) that names the body. Each side drops the earlier deleted copies in the step that stores it, and bins none later.
+- **Cost:** about 100 bytes for each purged body, for as long as the account stays on its pair.
+- **Test:** `TestAPurgeReachesTheBinOfASideThatWasAway`.
+- **Left:** mail that was moved to another account, or purged by 1.1.0, has no such note. If a legal hold has begun since the purge, the old disk keeps its copy.

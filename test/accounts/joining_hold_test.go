@@ -19,6 +19,10 @@ func TestARemovedAccountUnderALegalHoldJoinsTheFleetWithItsPair(t *testing.T) {
 		g.answers("left@x", 250)
 		onSide("account set left@x --legal-hold")
 		onSide("account remove left@x")
+		onSide("account add maiden@x --members ann@x")
+		g.answers("maiden@x", 250)
+		onSide("account rename maiden@x married@x")
+		onSide("account remove married@x")
 
 		must.Succeed(t, g.fleet.Enter(t.Context(), "old", g.Pair))
 		g.restartInFleet(g.A)
@@ -28,8 +32,11 @@ func TestARemovedAccountUnderALegalHoldJoinsTheFleetWithItsPair(t *testing.T) {
 		g.restartInFleet(g.B)
 		g.awaitHealth(g.A, "OK", "")
 		must.Await(t, "the fleet lists it", func() bool {
-			return strings.Contains(must.Get(g.command("account list --removed --pair old"))(t), "left@x")
+			listed := must.Get(g.command("account list --removed --pair old"))(t)
+			return strings.Contains(listed, "left@x") && strings.Contains(listed, "married@x")
 		})
+		onSide("export married@x " + t.TempDir()) // bug BH6
+		g.succeeds("account erase married@x")
 
 		g.succeeds("pair drain old")
 		g.isRefused("pair remove old", "left@x")

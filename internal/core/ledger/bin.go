@@ -9,7 +9,7 @@ import (
 
 // The bin has the mail that was deleted from an account, in the order in which this side saw it go. It is no fact: it is in
 // no log, view or quota, and no merge rule or delivery reads it. It keeps its bodies from being collected, but doesn't use
-// them, so nothing sends, repairs or misses them. Only under a legal hold does it use them, as live mail does.
+// them, so no scrub repairs or misses them. Only under a legal hold does it use them, as live mail does.
 
 // Binned is a deleted message.
 type Binned struct {
@@ -29,6 +29,8 @@ type Binned struct {
 	Disposal mailbox.Disposal
 	// When it was made, and marked \Deleted if it was. They tell undelete which copies a client has made to file mail.
 	Arrived, Marked mailbox.Stamp
+	// Deleted is its Deletion's stamp. If it is 0, the flags and the time are only those with which this side saw it go.
+	Deleted mailbox.Stamp
 }
 
 // Code implements codec.Record.
@@ -49,6 +51,7 @@ func (b *Binned) Code(c *codec.Coder) {
 	codec.Int(c, 14, &b.FolderID)
 	codec.Int(c, 15, &b.Arrived)
 	codec.Int(c, 16, &b.Marked)
+	codec.Int(c, 17, &b.Deleted)
 }
 
 // Entry returns the message as a folder would list it, but with no UID.
@@ -73,6 +76,10 @@ type Bin struct {
 	Tally
 	Held bool   // the account is under a legal hold
 	Last uint64 // the highest serial so far
+	// Missed counts the calls of MissBinned since the peer's bin was last read. Refilling says that a rebuild made one.
+	Missed      uint64
+	Refilling   bool
+	ShedThrough int64 // the latest At of a message that has expired or given way
 
 	// Of the first message.
 	first, line uint64
@@ -87,6 +94,9 @@ func (b *Bin) Code(c *codec.Coder) {
 	codec.Int(c, 4, &b.first)
 	codec.Int(c, 5, &b.line)
 	codec.Int(c, 6, &b.age)
+	codec.Int(c, 7, &b.Missed)
+	codec.Bool(c, 8, &b.Refilling)
+	codec.Int(c, 9, &b.ShedThrough)
 }
 
 func (b *Bin) beginWith(m *Binned) { b.first, b.line, b.age = m.Serial, m.Line, m.Age }
@@ -128,8 +138,11 @@ func (l *Ledger) flushBin() {
 	}
 }
 
-// PutBinned adds a message to the end of the bin. That costs two writes, and no read.
+// PutBinned adds a message to the end of the bin, unless it has been purged.
 func (l *Ledger) PutBinned(b Binned) {
+	if l.isPurged(&b) {
+		return
+	}
 	l.linkHeld()
 	l.Bin.Last++
 	b.Serial = l.Bin.Last
@@ -212,6 +225,7 @@ func (l *Ledger) Shed(state BinState, most int, goes func(b *Binned, left int64)
 		if state == BinConfirmed && b.Line > l.Covered || !goes(b, left) {
 			return false
 		}
+		l.Bin.ShedThrough = max(l.Bin.ShedThrough, b.At)
 		shed, left = append(shed, b), left-b.Charge()
 		return len(shed) < most
 	})

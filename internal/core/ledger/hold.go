@@ -27,6 +27,7 @@ func (l *Ledger) linkHeld() {
 // setHeld follows the note of the legal hold.
 func (l *Ledger) setHeld(held bool) {
 	l.linkHeld()
+	l.dropPurged()
 	if held == l.Bin.Held {
 		return
 	}

@@ -37,6 +37,8 @@ type KV interface {
 	Retain(content mailbox.ContentID, owner mailbox.ID, retained bool)
 	// ListBin changes the account's line in the list of bins.
 	ListBin(was, now BinSummary)
+	// ListBinBehind has the server read the peer's bin.
+	ListBinBehind(listed bool)
 	// ListImporting keeps the list of the accounts that are UnderImport.
 	ListImporting(listed bool)
 	// Post records whether a message is waiting for the relay.
@@ -280,6 +282,7 @@ type Ledger struct {
 	awaiting    awaiting
 	savedBin    BinSummary
 	unlinked    bool // see readHold
+	newPurges   map[mailbox.NoteKey]bool
 	savedImport bool
 	copied      copied
 	folders     cache[mailbox.FolderID, Folder]
@@ -343,6 +346,7 @@ func (l *Ledger) SetBase(base uint32) {
 // Flush writes what has changed.
 func (l *Ledger) Flush() {
 	l.linkHeld()
+	l.dropPurged()
 	l.folders.flush(func(id mailbox.FolderID, f *Folder) { l.set(l.key(folderKey, uint64(id)), f) })
 	l.flushNames()
 	l.flushMessages()

@@ -65,6 +65,8 @@ func (l *Ledger) PutNote(fact mailbox.Note, age Age, now int64) {
 		return
 	case mailbox.LegalHold:
 		l.setHeld(fact.Exists)
+	case mailbox.PurgedBody:
+		l.notePurge(fact.NoteKey)
 	case mailbox.Invitation:
 		l.Invited = true
 	case mailbox.Memo:

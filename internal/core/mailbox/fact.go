@@ -54,6 +54,10 @@ type Message struct {
 	DroppedFor ID
 	// Disposal, in a tombstone, says how each side is to keep the deleted message.
 	Disposal Disposal
+	// Deletion is set in a tombstone whose side has kept the message. 1.1.0 sets none.
+	Deletion *Deletion
+	// FirstArrived is the Arrived that it had on its first pair, if its account has moved.
+	FirstArrived Stamp
 	// Losses counts the losses of its last body and the repairs, so it is odd while there is none.
 	Losses uint32
 	// UIDL is what POP3 clients know it by, if that isn't its identity: it was imported, rescued or restored, or is back from another account.
@@ -76,7 +80,7 @@ const (
 	Ordinary   Disposal = iota // the message can be undeleted
 	Doubled                    // the server dropped it for another copy, so it is undeleted only if no other is
 	Purged                     // the operator wants it gone at once
-	Unreadable                 // the operator has given up its bytes for lost, so not even a legal hold keeps it
+	Unreadable                 // the operator has given up its bytes for lost, so only a side that has them keeps it
 	HandedOff                  // it was moved to another account, so it is never undeleted
 	Mirrored                   // it has gone from the pair that its account is moving from, which sends what it has kept
 )
@@ -88,7 +92,7 @@ func (m *Message) Tombstone() Message {
 		givenUp = m.Arrived
 	}
 	return Message{ID: m.ID, Gone: true, Delivered: m.Delivered, Pinned: m.Pinned, Unheard: m.Unheard, Folder: m.Folder, Moves: m.Moves, Repeats: m.Repeats,
-		MaybeMoved: m.MaybeMoved, DroppedFor: m.DroppedFor, Disposal: m.Disposal, Restored: m.Restored, Went: m.Went, Arrived: givenUp}
+		MaybeMoved: m.MaybeMoved, DroppedFor: m.DroppedFor, Disposal: m.Disposal, Deletion: m.Deletion, Restored: m.Restored, Went: m.Went, Arrived: givenUp}
 }
 
 // LastMove returns the stamp of the last MOVE by a client, or 0.
@@ -178,6 +182,8 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.List(c, 130, &m.Former)
 	codec.Optional(c, 131, &m.Went)
 	codec.Int(c, 145, &m.BackAsOf)
+	codec.Optional(c, 170, &m.Deletion)
+	codec.Int(c, 171, &m.FirstArrived)
 }
 
 // Folder is the fact of a folder.

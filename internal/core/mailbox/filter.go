@@ -35,6 +35,7 @@ const (
 	Granted                          // an entry of a folder's access list; see GrantKey
 	Invitation                       // its name is the key of an account that has, at some time, shared a folder with this one
 	LegalHold                        // it has no name, and exists while none of the account's mail may be destroyed
+	PurgedBody                       // see ledger/purge.go
 )
 
 // NoteKey names a note.

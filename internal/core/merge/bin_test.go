@@ -3,6 +3,7 @@ package merge_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -59,5 +60,25 @@ func TestARescueThatThePeerHasDeletedIsBinnedOnce(t *testing.T) {
 		if l := r.b.Ledger; l.Messages != 0 || l.Bin.Messages != 1 {
 			t.Errorf("in order %d it has %d messages, and keeps %d deleted ones", first, l.Messages, l.Bin.Messages)
 		}
+	}
+}
+
+// Bug RC10. Undelete knows a filed copy by its having come just before its original was marked.
+func TestDeletedMailKeepsWhenItFirstCameThroughMoves(t *testing.T) {
+	from := emptyAccount(1)
+	takeMail(t, from, 1)
+	var came mailbox.Stamp
+	from.EachMessage(func(m *mailbox.Message) { came = m.Arrived })
+	for epoch := range uint64(2) {
+		to := emptyAccount(2 + epoch)
+		to.Self.Bin.Keeps, to.Self.Now = true, time.Unix(int64(2e9+epoch), 0)
+		to.Vacate()
+		race{t, from, to}.must(mirror(from, to))
+		from = to
+	}
+	r := race{t, from, emptyAccount(9)}
+	r.must(from.Remove(r.sole(mailbox.Inbox)))
+	if kept := from.Ledger.AllBinned()[0].Arrived; kept != came {
+		t.Errorf("it came at %d, and the bin says %d", came, kept)
 	}
 }

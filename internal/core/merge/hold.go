@@ -18,6 +18,17 @@ func (a *Account) SetLegalHold(held bool) {
 	a.writeNote(mailbox.Note{NoteKey: mailbox.NoteKey{Kind: mailbox.LegalHold}, Exists: held})
 }
 
+// ReinstateHold takes a hold that began at some stamp, and reports whether that was news.
+func (a *Account) ReinstateHold(began mailbox.Stamp) bool {
+	hold := a.Ledger.HoldNote()
+	if hold.Changed >= began || a.Vacated() {
+		return false
+	}
+	hold.Exists, hold.Changed, a.Ledger.Clock = true, began, max(a.Ledger.Clock, began)
+	a.recordNote(hold, ours)
+	return true
+}
+
 // HoldBegan returns 0 for an account that is under none.
 func (a *Account) HoldBegan() mailbox.Stamp {
 	if hold := a.Ledger.HoldNote(); hold.Exists {

@@ -85,7 +85,7 @@ func (a *Account) HasUndeleted(b *ledger.Binned) bool {
 	return m != nil && !m.Lost() && !a.lacks(m)
 }
 
-// Purge is Remove, but neither side keeps the messages.
+// Purge is Remove, but neither side keeps the messages, nor any copy that was deleted before.
 func (a *Account) Purge(ref mailbox.Ref, uids []mailbox.UID) error {
 	if err := a.MayDestroy(); err != nil {
 		return err
@@ -95,6 +95,7 @@ func (a *Account) Purge(ref mailbox.Ref, uids []mailbox.UID) error {
 		return err
 	}
 	for _, m := range a.chooseWithHidden(f, uids) {
+		a.writeNote(mailbox.Note{NoteKey: ledger.PurgeOf(m.Content), Exists: true})
 		a.buryAs(m, mailbox.Purged)
 	}
 	return nil

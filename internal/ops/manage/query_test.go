@@ -24,7 +24,7 @@ func TestAPatternThatBeginsLikeInboxTakesOtherFoldersToo(t *testing.T) {
 
 // Bug OP2.
 func TestAKeywordThatNoMessageCanHaveIsRefused(t *testing.T) {
-	for flag, valid := range map[string]bool{"$Label1": true, "gepr&APw-ft": true, `\Seen`: true, "geprüft": false, "a]": false, "a\x7f": false, "a b": false, `\ſeen`: false} {
+	for flag, valid := range map[string]bool{"$Label1": true, "gepr&APw-ft": true, `\Seen`: true, "geprüft": false, "a]": false, "keep,x": false, "a\x7f": false, "a b": false, `\ſeen`: false} {
 		if err := (Query{NoFlags: []string{flag}}).check(); (err == nil) != valid {
 			t.Errorf("%q: %v", flag, err)
 		}

@@ -25,6 +25,7 @@ import (
 
 const (
 	passEvery = time.Second
+	promptly  = 10 * time.Second // a removal that takes longer to reach both sides has been held up
 	// Accounts that have been dealt with are read again after each new link or when mail comes into one, and otherwise this seldom.
 	rereadEvery = time.Hour
 )
@@ -123,6 +124,7 @@ func (k *Keeper) due(r auth.Removed) bool {
 
 // Run makes a pass now and then, and whenever wake receives, until ctx ends.
 func (k *Keeper) Run(ctx context.Context, wake <-chan struct{}) {
+	go k.keepScoured(ctx)
 	for told := ""; ; {
 		select {
 		case <-ctx.Done():
@@ -281,9 +283,10 @@ func (k *Keeper) examine(ctx context.Context, r auth.Removed, mayErase bool) (st
 		}
 		notes = notes.With(*theirs)
 	}
+	heardLate := r.Seen == 0 && !r.Erased && (k.node.Status().Since.After(r.At) || time.Since(r.At) > promptly)
 	if err := k.node.Consult(r.Key, func(a replica.Reader) {
 		notes.Next, empty = k.next(r, a), a.Bare()
-		stray = noteStrayMail(a, r, &notes)
+		stray = noteStrayMail(a, r, &notes) || heardLate && noteMailSinceRemoval(a, r, &notes)
 	}); err != nil {
 		return false, err
 	}
@@ -350,6 +353,16 @@ func noteStrayMail(a replica.Reader, r auth.Removed, notes *auth.Notes) bool {
 		notes.Stray, notes.Warned = last, r.At.UnixNano()
 	}
 	return last != 0 && !(r.Erased && r.At.UnixNano() != notes.Warned)
+}
+
+// noteMailSinceRemoval is for a removal that a side has heard of late. What it has taken meanwhile, no client or export may have seen.
+func noteMailSinceRemoval(a replica.Reader, r auth.Removed, notes *auth.Notes) bool {
+	since := notes.With(auth.Notes{Unheard: [2]int64{r.At.UnixNano(), r.At.UnixNano()}})
+	if !noteStrayMail(a, r, &since) {
+		return false
+	}
+	*notes = since
+	return true
 }
 
 // cameAfter goes by the stamp only within the date's second, as a stamp may be far ahead after a clock that ran fast.

@@ -7,7 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/node"
 )
 
 func judged(r *rig.Rig) Pair {
@@ -23,6 +25,11 @@ func calledSafe(r *rig.Rig) bool {
 func TestThePairIsNotSafeUntilMailUnderANewHoldIsOnBothDisks(t *testing.T) {
 	rig.Story(t, func(r *rig.Rig) {
 		const count = 20
+		r.Tweak = func(o *node.Options) {
+			if o.Side == mailbox.B {
+				o.KeepDeleted = 0
+			}
+		}
 		r.Pair()
 		r.Part()
 		r.SendAndDelete(rig.A, "u0", "evidence", count, 100<<10)

@@ -32,6 +32,8 @@ type Bins struct {
 	peerVerifyHold                                                       func(context.Context, string) (bool, error)
 
 	held      heldCopies
+	missed    missedBins
+	holds     holdList
 	lastPurge sync.Map // account -> a value that differs after each
 }
 
@@ -55,6 +57,10 @@ type binCall func(context.Context, binRequest) ([]ledger.Binned, error)
 
 func newBins(r *Replica) *Bins {
 	b := &Bins{r: r}
+	b.holds.load(r)
+	if names, err := r.store.BinsBehind(""); err != nil || len(names) > 0 {
+		b.missed.note(longAgo)
+	}
 	b.peerPage = b.topic("bin-page", b.page)
 	b.peerPurge = b.topic("bin-purge", unanswered(b.purge))
 	b.peerTidy = b.topic("bin-tidy", unanswered(b.tidy))
@@ -203,7 +209,7 @@ func (r *BinReader) Read(ctx context.Context) (all []ledger.Binned, _ error) {
 	add := func(page []ledger.Binned) error {
 		for _, m := range page {
 			key := deletionOf(&m)
-			if i, again := at[key]; again && m.At > all[i].At { // the same mail may be delivered and deleted twice
+			if i, again := at[key]; again && supersedes(&m, &all[i]) {
 				all[i] = m
 			} else if !r.seen[key] {
 				r.seen[key], at[key], all = true, len(all), append(all, m)
@@ -219,6 +225,11 @@ func (r *BinReader) Read(ctx context.Context) (all []ledger.Binned, _ error) {
 		err = eachPage(ctx, r.bins.peerPage, r.account, &r.theirs, add)
 	}
 	return all, err
+}
+
+// supersedes prefers a record that has its deletion's own stamp, and then the later: the same mail may be delivered and deleted twice.
+func supersedes(m, other *ledger.Binned) bool {
+	return cmp.Or(cmp.Compare(m.Deleted, other.Deleted), cmp.Compare(m.At, other.At)) > 0
 }
 
 // Pin pins the bodies of deleted messages. No scrub looks after those, so it reads each, and fetches

@@ -16,8 +16,9 @@ import (
 type binCopy struct {
 	bins         *Bins
 	account      string
-	ours, theirs uint64           // how far each bin has been read
-	unmatched    map[deletion]int // ours that the other server has yet to name
+	ours, theirs uint64                              // how far each bin has been read
+	unmatched    map[deletion]int                    // ours that the other server has yet to name
+	unless       func(*account, *ledger.Binned) bool // may be nil
 }
 
 func (b *Bins) newCopy(account string) *binCopy {
@@ -27,21 +28,29 @@ func (b *Bins) newCopy(account string) *binCopy {
 func (c *binCopy) add(ctx context.Context, messages []ledger.Binned) error {
 	for some := range slices.Chunk(messages, binStep) {
 		pins, err := c.bins.Pin(ctx, some)
-		a := c.bins.r.acquire(c.account)
-		for done := false; !done && err == nil; {
-			_, err = a.step(func(*state) {
-				if done = c.readOurs(a); done {
-					c.put(a, some)
-				}
-			})
+		if err == nil {
+			err = c.store(some)
 		}
-		a.release()
 		body.ReleaseAll(pins)
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// store needs the bodies pinned.
+func (c *binCopy) store(messages []ledger.Binned) (err error) {
+	a := c.bins.r.acquire(c.account)
+	defer a.release()
+	for done := false; !done && err == nil; {
+		_, err = a.step(func(*state) {
+			if done = c.readOurs(a); done {
+				c.put(a, messages)
+			}
+		})
+	}
+	return err
 }
 
 // readOurs reads on in the bin, and reports whether it has got to the end.
@@ -65,6 +74,7 @@ func (c *binCopy) put(a *account, messages []ledger.Binned) {
 			delete(c.unmatched, key)
 		case isLive(a.ledger.Message(m.ID)) && (a.r.Owns(a.name) || !a.rules.OnlyACopy()):
 			// Its deletion is on its way, and will put it in the bin. One that a move brings will not.
+		case c.unless != nil && c.unless(a, &m):
 		default:
 			m.Age, m.Line = m.Age+int64(a.rules.Self.Age), 0
 			a.ledger.PutBinned(m)

@@ -27,7 +27,9 @@ func (r *Replica) judgeSafety(s *Status) {
 	// Mail that has just been deleted is counted, but gets a moment to cross, as new mail does.
 	heldIsLate := len(held.newHolds) > 0 || held.Messages > 0 && (!s.KeepsUp || time.Since(held.since) > s.Lease)
 	volumeGone := slices.ContainsFunc(s.Bodies.Volumes, func(v body.VolumeStats) bool { return v.State == volume.Missing })
-	s.crossed = s.CaughtUp && !heldIsLate && s.Losses.Damaged == 0
+	missed := r.bins.missed.since()
+	binIsLate := !missed.IsZero() && time.Since(missed) > s.Lease
+	s.crossed = s.CaughtUp && !heldIsLate && !binIsLate && s.Losses.Damaged == 0
 	s.Safe = s.crossed && !s.Checking && !volumeGone
 }
 
@@ -78,6 +80,16 @@ func (u *uncopied) copied() {
 func (a *account) noteHeld() {
 	was, now := a.lastBin, a.ledger.Bin
 	a.lastBin = now
+	if now.Held != was.Held {
+		a.r.bins.holds.note(a.name, a.ledger.HoldNote())
+	}
+	switch {
+	case now.Missed <= was.Missed:
+	case now.Refilling, !a.r.state.Load().safe:
+		a.r.bins.missed.note(longAgo)
+	default:
+		a.r.bins.missed.note(time.Now())
+	}
 	more := growth{Tally: now.Tally, since: a.rules.Self.Now}
 	if was.Held {
 		more.Messages, more.Bytes = now.Messages-was.Messages, now.Bytes-was.Bytes

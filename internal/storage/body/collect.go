@@ -40,6 +40,7 @@ type collector struct {
 	squeezes             atomic.Int32 // calls of Squeeze that are running
 	refills              atomic.Int32 // and of Refill
 	doubted              sync.Map     // of segment.ID
+	scouring             atomic.Pointer[scouring]
 
 	// running is held during a pass, and guards the next five. It is no sync.Mutex, as the tests' fake clock stands still while one is waited for.
 	running  chan struct{}
@@ -133,7 +134,11 @@ func (c *collector) passUnlessPaused(ctx context.Context) error {
 		return nil
 	}
 	c.freed.Store(0)
+	scouring := c.scouring.Load()
 	err := c.pass(ctx)
+	if err == nil && scouring != nil && c.refills.Load() == 0 {
+		err = c.scour(ctx, scouring)
+	}
 	if err != nil {
 		c.Freed(0)
 	}

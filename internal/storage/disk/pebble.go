@@ -57,6 +57,8 @@ type Options struct {
 type PebbleFS struct {
 	// Pulse beats with each write. Pebble waits for the disk every few MiB, so those stop soon after it does.
 	Pulse Pulse
+	// NoReuse has an old log deleted when its turn comes, with what it still holds.
+	NoReuse atomic.Bool
 
 	vfs.FS
 	o Options
@@ -327,6 +329,9 @@ func (fs *PebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 // ReuseForWrite implements vfs.FS.
 func (fs *PebbleFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return fs.open(to, func() (vfs.File, error) {
+		if fs.NoReuse.Load() {
+			_ = fs.FS.Remove(from) // or else it is reused
+		}
 		f, err := fs.FS.ReuseForWrite(from, to, category)
 		if errors.Is(err, os.ErrNotExist) { // it has been deleted, or an attempt has got as far as renaming it
 			return fs.createLog(to, category)

@@ -59,6 +59,16 @@ func (a *Account) ListBin(was, now ledger.BinSummary) {
 	a.binned.add(now, +1)
 }
 
+// ListBinBehind implements ledger.KV.
+func (a *Account) ListBinBehind(listed bool) {
+	a.list(append(append([]byte{binBehindKey, 0}, a.name...), 0), listed)
+}
+
+// BinsBehind returns the next page of those accounts. Start after "".
+func (s *Store) BinsBehind(afterAccount string) ([]string, error) {
+	return s.accountsUnder(binBehindKey, "", afterAccount)
+}
+
 // Bins returns the bins in a state whose first message is from an age or before.
 func (s *Store) Bins(state ledger.BinState, through int64) (all []Bin, err error) {
 	from := Bin{BinSummary: ledger.BinSummary{State: state, Age: math.MinInt64}}.key()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -89,5 +90,25 @@ func TestUnsentMailOnAVolumeOutlivesDamagedMetadata(t *testing.T) {
 		r.Rejoin()
 		r.Converge()
 		rig.ExpectMessages(r, "after the rebuild", account, 3)
+	})
+}
+
+// Bug ST6.
+func TestDeletedMailDoesNotGiveWayWhileAVolumeIsMissing(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		useVolumes(r, "/one", "/two")
+		withVolumes := r.Tweak
+		r.Tweak = func(o *node.Options) {
+			withVolumes(o)
+			o.DiskBudget = 1 << 20
+		}
+		r.Pair()
+		r.Must(r.Sides[rig.B].FS.RemoveAll("/two"))
+		time.Sleep(10 * time.Second)
+		r.SendAndDelete(rig.A, "u0", "mail", 16, 50<<10)
+		time.Sleep(time.Minute)
+		if crowded, short := len(r.BinOf(rig.A, "u0")), len(r.BinOf(rig.B, "u0")); crowded == 16 || short != 16 {
+			t.Errorf("a crowded side keeps %d of 16, and one that lacks a volume %d", crowded, short)
+		}
 	})
 }

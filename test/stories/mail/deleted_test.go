@@ -101,7 +101,7 @@ func TestAnUnconfirmedDeletionGivesWayOnlyToNewMail(t *testing.T) {
 	})
 }
 
-func TestDeletedMailAddsNothingToACatchUpOrARebuild(t *testing.T) {
+func TestDeletedMailHoldsUpNoCatchUpOrRebuild(t *testing.T) {
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
 		r.Pair()
@@ -109,15 +109,17 @@ func TestDeletedMailAddsNothingToACatchUpOrARebuild(t *testing.T) {
 		r.SendAndDelete(a, "u0", "apart", 4, 100<<10)
 		r.Sides[a].Collect()
 		time.Sleep(time.Minute)
-		sent := r.Wire.Carried[a].Load()
-		r.Rejoin()
-		r.Settle()
-		rig.PutBack(r, b, vfs.NewCrashableMem())
-		r.Settle()
-		if sent = r.Wire.Carried[a].Load() - sent; sent > 50<<10 {
-			t.Errorf("%d bytes have crossed", sent)
+		r.Wire.Limit(20 << 10)
+		for _, begin := range []func(){r.Rejoin, func() { rig.PutBack(r, b, vfs.NewCrashableMem()) }} {
+			sent := r.Wire.Carried[a].Load()
+			begin()
+			r.Settle()
+			if sent = r.Wire.Carried[a].Load() - sent; sent > 50<<10 {
+				t.Errorf("%d bytes have crossed before all live mail had", sent)
+			}
+			awaitSafe(r)
+			r.WantBinned("afterwards", "u0", 4, 4)
 		}
-		r.WantBinned("afterwards", "u0", 4, 0)
 	})
 }
 

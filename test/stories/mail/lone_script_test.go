@@ -36,7 +36,8 @@ func TestALoneSideKeepsAsDeletedWhatAScriptLeavesInNoFolder(t *testing.T) {
 			r.Rejoin()
 			r.Settle()
 			rig.ExpectMessages(r, script, staleAccount, 0)
-			r.WantBinned(script, staleAccount, 0, 1) // as for any mail that comes and goes in one outage
+			awaitSafe(r)
+			r.WantBinned(script, staleAccount, 1, 1)
 		})
 	}
 }

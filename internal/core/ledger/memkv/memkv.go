@@ -19,6 +19,7 @@ import (
 // them with the rest. The ledger's own keys start with a small letter.
 const (
 	binKey      = "B" // -> BinSummary
+	behindKey   = "D"
 	retainedKey = "K" // identity, content
 	guestKey    = "G" // who, folder
 	handoffKey  = "H" // identity
@@ -136,6 +137,9 @@ func (kv *KV) Retain(content mailbox.ContentID, id mailbox.ID, retained bool) {
 
 // ListImporting implements ledger.KV.
 func (kv *KV) ListImporting(listed bool) { kv.list(importKey, listed) }
+
+// ListBinBehind implements ledger.KV.
+func (kv *KV) ListBinBehind(listed bool) { kv.list(behindKey, listed) }
 
 // ListBin implements ledger.KV.
 func (kv *KV) ListBin(was, now ledger.BinSummary) {

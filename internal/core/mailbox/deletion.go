@@ -1,0 +1,19 @@
+package mailbox
+
+import "twinbox.dev/twinbox/internal/core/codec"
+
+// Deletion is how a message was when it was deleted. A side that catches up gets only the tombstone, and none of the changes before it.
+type Deletion struct {
+	At     int64    // in Unix microseconds
+	Stamp  Stamp    // at or above all that the deletion knew of
+	Marked Stamp    // when it got \Deleted, if it had that
+	Flags  []string // the others
+}
+
+// Code implements codec.Record.
+func (d *Deletion) Code(c *codec.Coder) {
+	codec.Int(c, 1, &d.At)
+	codec.Int(c, 2, &d.Stamp)
+	codec.Int(c, 3, &d.Marked)
+	codec.Strings(c, 4, &d.Flags)
+}

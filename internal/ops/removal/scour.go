@@ -1,0 +1,51 @@
+package removal
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+const (
+	scourLook = 10 * time.Second
+	scourRest = 30 * time.Minute // so that many erasures share one
+)
+
+// keepScoured has this side's files rewritten after erasures. It waits for a second look, by which the peer's part, and any reader, have ended.
+func (k *Keeper) keepScoured(ctx context.Context) {
+	var last uint64
+	for sleep.For(ctx, scourLook) {
+		mark := k.erasures()
+		if mark == 0 || mark != last {
+			last = mark
+			continue
+		}
+		scoured, err := k.node.Scour(mark)
+		switch {
+		case ctx.Err() != nil, err == nil && !scoured:
+			continue
+		case err != nil:
+			k.log.Warn("can't take erased mail out of the files yet", "error", err)
+		default:
+			k.log.Info("erased mail has been taken out of this side's files")
+		}
+		sleep.For(ctx, scourRest)
+	}
+}
+
+// erasures returns a digest of those that are complete, or 0 while this side may have yet to hear of one.
+func (k *Keeper) erasures() (digest uint64) {
+	if !k.node.InStep() {
+		return 0
+	}
+	for _, r := range k.register.Removed() {
+		if r.Erased && r.Emptied {
+			digest += xxhash.Sum64String(fmt.Sprint(r.Key, " ", r.At.UnixNano()))
+		}
+	}
+	return digest
+}

@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/body"
+)
+
+// Each side bins what it sees deleted. That leaves out mail that came and went before it crossed, and all that a lost disk had.
+// The rules list such an account, on disk, and this side reads the peer's bin once all live mail has crossed.
+
+// missedBins is how long that has been due.
+type missedBins struct {
+	mu             sync.Mutex
+	taken, waiting time.Time // the oldest that the running pass covers, and that it doesn't
+	more           bell
+	cursors        sync.Map // account -> *binCursor, for large bins
+}
+
+// longAgo dates what a catch-up or a rebuild has left, which gets no moment to cross before the pair counts as unsafe.
+var longAgo = time.Unix(1, 0)
+
+func earlier(x, y time.Time) time.Time {
+	if x.IsZero() || !y.IsZero() && y.Before(x) {
+		return y
+	}
+	return x
+}
+
+func (m *missedBins) note(since time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.waiting = earlier(m.waiting, since)
+	m.more.ring()
+}
+
+// since returns the zero time if nothing is due.
+func (m *missedBins) since() time.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return earlier(m.taken, m.waiting)
+}
+
+// pass runs copyAll, which covers all that has been noted so far.
+func (m *missedBins) pass(copyAll func() error) error {
+	m.mu.Lock()
+	m.taken, m.waiting = earlier(m.taken, m.waiting), time.Time{}
+	m.mu.Unlock()
+	if err := copyAll(); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.taken = time.Time{}
+	return nil
+}
+
+func (b *Bins) keepCaughtUp() {
+	r := b.r
+	for told := ""; ; {
+		more, s := b.missed.more.listen(), r.state.Load()
+		if s.link != nil && s.safe && !b.missed.since().IsZero() {
+			err := b.missed.pass(func() error { return b.catchUpAll(s.link) })
+			if err != nil && s.link.Err() == nil && r.ctx.Err() == nil && err.Error() != told {
+				told = err.Error()
+				r.log.Warn("can't copy the peer's deleted mail yet", "error", err)
+			}
+			r.sleep(heldCopyRest)
+		}
+		if r.pause(r.ctx, s.replaced, more, time.Second) != nil {
+			return
+		}
+	}
+}
+
+func (b *Bins) catchUpAll(l *link) error {
+	const atOnce = 8
+	var copies errgroup.Group
+	copies.SetLimit(atOnce)
+	for last := ""; ; {
+		names, err := b.r.store.BinsBehind(last)
+		if err = cmp.Or(err, l.ctx.Err()); err != nil || len(names) == 0 {
+			return cmp.Or(copies.Wait(), err)
+		}
+		for _, name := range names {
+			copies.Go(func() error { return b.catchUp(l, name) })
+		}
+		last = names[len(names)-1]
+	}
+}
+
+// binCursor is how far the two bins of an account have been gone through, on one link.
+type binCursor struct {
+	*binCopy
+	link     *link
+	gathered uint64
+}
+
+func (b *Bins) catchUp(l *link, name string) error {
+	var bin ledger.Bin
+	if err := b.r.Peek(name, func(l *ledger.Ledger) { bin = l.Bin }); err != nil {
+		return err
+	}
+	last, _ := b.missed.cursors.LoadAndDelete(name) // after a failure it starts again
+	c, _ := last.(*binCursor)
+	if c == nil || c.link != l {
+		c = &binCursor{binCopy: b.newCopy(name), link: l}
+		c.unless = func(a *account, m *ledger.Binned) bool {
+			return a.rules.Vacated() || !a.ledger.Bin.Held && a.rules.HasUndeleted(m)
+		}
+	}
+	err := eachPage(l.ctx, b.page, name, &c.gathered, func(page []ledger.Binned) error {
+		pins, err := b.gather(l, b.worthKeeping(bin, page))
+		body.ReleaseAll(pins)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = eachPage(l.ctx, b.peerPage, name, &c.theirs, func(page []ledger.Binned) error {
+		page = b.worthKeeping(bin, page)
+		pins, err := b.gather(l, page)
+		defer body.ReleaseAll(pins)
+		if err != nil {
+			return err
+		}
+		return c.store(page)
+	})
+	if err == nil && c.gathered+c.theirs > 0 {
+		err = b.r.store.Sync()
+	}
+	if err != nil {
+		return err
+	}
+	if bin.Messages > binStep {
+		b.missed.cursors.Store(name, c)
+	}
+	a := b.r.acquire(name)
+	defer a.release()
+	_, err = a.step(func(*state) { a.ledger.NoteBinCopied(bin.Missed) })
+	return err
+}
+
+// worthKeeping leaves out what this side has dropped already, or would at once.
+func (b *Bins) worthKeeping(bin ledger.Bin, page []ledger.Binned) []ledger.Binned {
+	opts := &b.r.opts
+	switch {
+	case bin.Held:
+		return page
+	case opts.Bodies.Excess() > 0, opts.Bodies.Full():
+		return nil
+	}
+	return slices.DeleteFunc(page, func(m ledger.Binned) bool {
+		return m.At <= bin.ShedThrough || time.Duration(-m.Age)*time.Second >= opts.KeepDeleted
+	})
+}
+
+// gather pins the messages' bodies, and fetches those that aren't here. Unlike Pin it reads none.
+func (b *Bins) gather(l *link, messages []ledger.Binned) ([]*body.Pin, error) {
+	ids := bodiesOfBinned(messages)
+	pins := b.r.opts.Bodies.HoldAll(ids)
+	var absent []mailbox.ContentID
+	for i, pin := range pins {
+		if pin == nil && !slices.Contains(absent, ids[i]) {
+			absent = append(absent, ids[i])
+		}
+	}
+	if len(absent) == 0 {
+		return pins, nil
+	}
+	fetched, err := l.pull(l.ctx, absent, 0, false)
+	return append(pins, fetched...), err
+}
+
+// HeldIsRefilled reports whether a rebuild has brought all the deleted mail that is under legal holds.
+func (b *Bins) HeldIsRefilled() bool {
+	names, err := b.heldAccounts()
+	refilling := false
+	for i := 0; err == nil && !refilling && i < len(names); i++ {
+		err = b.r.Peek(names[i], func(l *ledger.Ledger) { refilling = l.Bin.Refilling })
+	}
+	return err == nil && !refilling
+}

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// holdList keeps store.Holds. The account's note is the truth, but both sides may be restored from before it.
+// So at each start the listed holds are merged in again, under their first stamps: any later release beats them.
+type holdList struct {
+	mu         sync.Mutex
+	holds      store.Holds
+	unsaved    bool
+	changed    bell
+	reinstated atomic.Bool // until then the side is not current, and so destroys nothing
+}
+
+func (h *holdList) load(r *Replica) {
+	var err error
+	if h.holds, err = r.store.Holds(); err != nil {
+		r.log.Error("can't read the list of legal holds, and makes it anew: if both sides have been restored, see `twinbox quota --all`", "error", err)
+	}
+	h.unsaved = err != nil
+	h.reinstated.Store(len(h.holds) == 0)
+}
+
+// note follows an account's note. One that has never Changed has gone with the account.
+func (h *holdList) note(account string, hold mailbox.Note) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch listed := h.holds[account]; {
+	case hold.Exists && hold.Changed > listed:
+		h.holds[account] = hold.Changed
+	case listed != 0 && (hold.Changed == 0 || hold.Changed > listed):
+		delete(h.holds, account)
+	default:
+		return
+	}
+	h.unsaved = true
+	h.changed.ring()
+}
+
+func (h *holdList) all() store.Holds {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return maps.Clone(h.holds)
+}
+
+// swapUnsaved returns what it was.
+func (h *holdList) swapUnsaved(now bool) (was bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	was, h.unsaved = h.unsaved, now
+	return was
+}
+
+func (b *Bins) keepHoldsListed() {
+	r, h := b.r, &b.holds
+	for begun, told := false, false; ; {
+		changed, s := h.changed.listen(), r.state.Load()
+		// Until then the peer may know that an account has left, or the account's records be replaced.
+		if status := r.Status(); !begun && status.Ready && (s.link == nil || s.current) {
+			begun = b.reinstateHolds() == nil
+		}
+		if h.swapUnsaved(false) {
+			err := r.store.SaveHolds(h.all())
+			if err != nil && !told {
+				r.log.Error("can't list the legal holds beside the witness yet", "error", err)
+			}
+			if told = err != nil; told {
+				h.swapUnsaved(true)
+			}
+		}
+		if r.pause(r.ctx, s.replaced, changed, time.Second) != nil {
+			return
+		}
+	}
+}
+
+func (b *Bins) reinstateHolds() error {
+	listed := b.holds.all()
+	names, err := b.heldAccounts()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		listed[name] += 0
+	}
+	for name, began := range listed {
+		b.r.nudge(name, func(a *account) {
+			if a.rules.ReinstateHold(began) {
+				b.r.log.Warn("the data is from before an account's legal hold, which has been set again", "account", name)
+			}
+			b.holds.note(name, a.ledger.HoldNote())
+		})
+	}
+	b.holds.reinstated.Store(true)
+	return nil
+}

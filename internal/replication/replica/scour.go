@@ -1,0 +1,18 @@
+package replica
+
+import "twinbox.dev/twinbox/internal/storage/store"
+
+// Scour takes the text and subjects of all mail that has gone out of this side's files, unless that has been done under the same mark.
+func (r *Replica) Scour(mark uint64) (scoured bool, _ error) {
+	if !r.enlist() {
+		return false, store.ErrClosed
+	}
+	defer r.workers.Done()
+	if last, err := r.store.Scoured(); err != nil || last == mark {
+		return false, err
+	}
+	if err := r.opts.Bodies.Scour(r.ctx); err != nil {
+		return false, err
+	}
+	return true, r.store.Scour(r.ctx, mark)
+}

@@ -1,0 +1,11 @@
+# KN18: a restore from before a legal hold lifted it
+
+**Fixed.**
+
+- **Found by:** a check of the documented limits.
+- **Showed:** both data disks were restored, and a purge then destroyed the account's mail.
+- **Cause:** the hold was only among the account's records.
+- **Fix:** each side lists its holds beside the witness, and merges them in at each start under their first stamps, so a later release still wins.
+- **Cost:** one more file, and a step for each held account at a start.
+- **Test:** `TestAHoldOutlastsBothDataFoldersUnlessItWasReleased`.
+- **Left:** two new machines have no list. The list is written a moment after the hold, and not before the command's answer.

@@ -1,0 +1,32 @@
+# Deleted mail on both disks, and purged mail on neither
+
+**The problem.** Each side filled its bin from what it saw, and nothing compared the two. So one new disk lost deleted mail (RC6), a side that had been away had wrong flags and times (ST8), and a purge missed it (ST13, OP9, S35).
+The options were weighed by reading. None was measured.
+
+## Copies
+| option | why not |
+| --- | --- |
+| Treat every bin as a held one: offer each on every link | It reads all deleted mail at each new link. A catch-up must cost only what has changed. |
+| Compare the bins' tallies on each link | A side's age leaves out its downtime, so after one outage most tallies differ for 14 days. |
+| Send the whole message with its tombstone | Deleted mail would hold up live mail, and a rebuild would still have none. |
+| List an account, on disk, when its bin may lack something | Chosen. |
+
+The rules list it for a tombstone of mail that this side never had, for a record without its body, and at the end of a rebuild. Once all live mail has crossed, `bincatchup.go` reads the peer's bin and fetches the bodies.
+It leaves out what has expired or given way here, or the two would undo each other. Status calls the pair safe only afterwards. `undelete` doesn't wait, as it reads both bins.
+
+A record whose body is still to come is kept, and counted. Leaving it out would lose it if the peer's bin were then lost, though a backup might supply the body.
+Copies go to the end of the bin, which expires from its start. So after a rebuild some deleted mail can stay for up to twice `keep_deleted`.
+
+## Purges
+| option | why not |
+| --- | --- |
+| Wait for the backlog before the call | It cures only ST13. |
+| Pin the tombstone, and have it name the body | Tombstones are found by identity. A rebuild bins its doubted mail last, and needs to ask by body. |
+| One stamp for the account's last purge | An old disk would drop unrelated mail, of which it may have the only copy. |
+| A note for each purged body | Chosen. Notes already cross in order, and are in rebuilds, backups and the outbox. 1.1.0 stores them unread. |
+
+A note takes only copies that were deleted before it, by stamps and not by clocks. A copy in another folder that its user deletes later can still be undeleted.
+Under a legal hold a note takes nothing, though the purge may be older: setting a hold again gives it a new stamp, so their order proves nothing.
+Notes don't move with an account, as the new pair would stamp them afresh. The call stays, for a peer with 1.1.0 and to tell a running move.
+
+**Not done.** The simulator runs these rules, but its judge doesn't compare bins. No recorded run under load has checked held and purged mail through moves, rebuilds and an upgrade.
