@@ -41,6 +41,9 @@ type View struct {
 	Agreed HighWater // of the newest verdict that this side knows both to hold
 	// Served is the mark under which this side last showed the folder, or 0 if it has been agreed since.
 	Served uint64
+	// ShownBelow is what Next was when a part of a verdict first came under the mark ShownUnder. Any later look is under a later mark.
+	ShownBelow UID
+	ShownUnder uint64
 }
 
 // Code implements codec.Record.
@@ -54,6 +57,13 @@ func (v *View) Code(c *codec.Coder) {
 	codec.Nested(c, 7, &v.Agreed)
 	codec.Int(c, 8, &v.Served)
 	codec.Int(c, 9, &v.Restamped)
+	codec.Int(c, 10, &v.ShownBelow)
+	codec.Int(c, 11, &v.ShownUnder)
+}
+
+// MayHaveShownBeyond reports whether a client may have seen a UIDNEXT above a UID that is not agreed.
+func (v *View) MayHaveShownBeyond(uid UID) bool {
+	return v.Served != 0 && (v.Served != v.ShownUnder || uid < v.ShownBelow)
 }
 
 // Restamp gives entries the modseqs that clients see.

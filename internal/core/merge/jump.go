@@ -66,6 +66,16 @@ func (a *Account) jumpBy(distance uint64) {
 	}
 }
 
+// skipUnheard comes before new mail is numbered; see Births.Skip.
+func (a *Account) skipUnheard(f *ledger.Folder) {
+	floor := min(uint64(f.Agreed.Next)+a.Self.Skip, uint64(mailbox.MaxUID))
+	if a.Self.Skip == 0 || floor <= uint64(f.Next) {
+		return
+	}
+	step := floor - uint64(f.Next)
+	f.Next, f.ModSeq, f.Unagreed = mailbox.UID(floor), f.ModSeq+mailbox.ModSeq(step), f.Unagreed+step
+}
+
 // overtake puts all our numbers above any that a lost disk may have shown, which are within a distance.
 func (a *Account) overtake(distance uint64) {
 	a.Ledger.Mark++

@@ -105,6 +105,9 @@ func (a *Account) ApplyPart(part *Views) {
 			f.Validity, a.Ledger.TreeStale = v.Validity, true // its numbers must never be shown under the old one
 			a.Ledger.Show(f, v.Name)
 		}
+		if f.Served != f.ShownUnder {
+			f.ShownBelow, f.ShownUnder = f.Next, f.Served
+		}
 		a.recheck(f, append(due, a.take(f, v)...))
 	}
 }

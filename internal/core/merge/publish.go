@@ -62,6 +62,8 @@ func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 	if len(fresh) > 0 {
 		a.EndImporting()
 		passLanding(f)
+		a.skipUnheard(f)
+		modseq = f.ModSeq + 1
 	}
 	next := uint64(f.Next)
 	for range fresh {

@@ -196,6 +196,7 @@ func (a *Account) Agree(v Issued) {
 		}
 		if a.Ledger.PutFolder(f); f.Revision <= v.Revision {
 			f.Served, f.Revision, agreed = 0, 0, append(agreed, then.id)
+			f.ShownBelow, f.ShownUnder = 0, 0
 			a.Ledger.PruneVanished(f)
 		}
 	}

@@ -114,6 +114,7 @@ func (s *server) start() {
 	if err := s.disk.Start(s.w.rand.Uint64()|1, s.witness); err != nil {
 		s.w.fail(Stuck, "%v can't start: %v", s.side, err)
 	}
+	s.disk.SkipUnheard(uint32(s.timeOfDay().Unix()))
 	s.log("starts, %+v unwitnessed=%v", s.disk.Births, s.disk.Finding == protocol.Unwitnessed)
 	s.sync()
 }

@@ -240,6 +240,7 @@ func (s *Store) start(seen *protocol.Witness) (err error) {
 		s.disk.FindOld()
 	}
 	s.disk.Hear(s.opts.Testimony)
+	s.disk.SkipUnheard(uint32(time.Now().Unix()))
 	s.fileSystems = disk.FileSystems(s.opts.FS, s.opts.Dir, s.opts.FS.PathDir(s.opts.Witness))
 	s.disk.Unmounted = s.disk.Awaits != 0 && seen != nil && s.fileSystems < seen.FileSystems
 	switch s.LeftOut() {
