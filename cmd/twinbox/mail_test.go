@@ -81,7 +81,7 @@ func TestAnOperatorSearchesMovesAndExpunges(t *testing.T) {
 	p.B.Kill()
 	must.Await(t, "side a is alone", func() bool { return readyz(p.A) == "ready, alone" })
 	expect(t, p.A, "mail search --all", 1, "--apart")
-	expect(t, p.A, "mail search --all --apart --subject lunch", 0, "^"+bob+".*\n$")
+	expect(t, p.A, "mail search --all --apart --subject lunch", 0, "^The sides are not linked, so this acts on side a only.\n"+bob+".*\n$")
 	expect(t, p.A, "quota --all --json", 0, `"messages":1,"quota":1048576`)
 }
 

@@ -26,3 +26,5 @@
 - **Not taken:** for a replaced machine, the pair would have to delete what that machine did *not* offer, so one lost line would destroy mail.
 - **Attack:** a right disk was still emptied, and its mail lost, if the pair had gone on from a snapshot that passed for sound and had then replaced that disk too, or had a real gap. A rebuild takes its predecessor's epochs over in full, so the successor vouched for more than it had. Now the pair also remembers where the source's own epochs ended, and a kept copy remembers what it knew (three new tags). `TestASnapshotThatPassedForSoundNeverCoversARightDisk`. The first form of this fix revived mail after two gaps: `TestADiskThatOneGapCoveredRevivesNothingAfterTheNext` guards that.
 - **A second attack:** a right disk was still emptied in two cases, both fixed. Some 64 starts of the snapshot's server crowded out the ends that gave it away (`TestASnapshotThatHasStartedManyTimes...`). And snapshots of both machines from one moment left no end at all, so a new disk on one side covered the other's right disk (`TestTwoSnapshots...`). A disk now keeps where its peer's epochs ended (one new tag), and a rebuild notes those too. At first it kept only the last 64: see [Q3](Q3-a-snapshot-behind-many-starts.md).
+- **Tried again, and not kept:** the right disk retold a tombstone for each message in its bin, which proves a deletion and leaves out mail that was given up. On real processes that cured the case of two older copies.
+  But the first loss above was back (`TestALateDiskKeepsTheOneOfTwoCopiesThatAUserHasKept`). To take only mail that was marked `\Deleted` passed that test, but it is no cure, as any IMAP client marks what it expunges.

@@ -157,7 +157,7 @@ func TestDeletedMailComesBackAsNewMessages(t *testing.T) {
 func TestMailThatHasNotCrossedIsNotTakenForDeleted(t *testing.T) {
 	t.Parallel()
 	p, backups := operated(t, ""), t.TempDir()
-	other := p.Servers()[mailbox.Home(user).Peer()] // the commands ask home first
+	other := p.Servers()[mailbox.Home(user).Peer()] // while they are linked, the commands ask home first
 	deliver(t, other, "deleted")
 	converged(t, p, user)
 	pairtest.Part(t, p)
@@ -166,7 +166,7 @@ func TestMailThatHasNotCrossedIsNotTakenForDeleted(t *testing.T) {
 
 	out, _ := twinbox(t, other, "", "restore", "account", backups, user)
 	says(t, out, "apart", "--alone")
-	says(t, must.Get(twinbox(t, other, "", "export", user, t.TempDir()))(t), "Wrote 1 message", "apart", "may lack")
+	says(t, must.Get(twinbox(t, other, "", "export", user, t.TempDir()))(t), "Wrote 2 messages", "not linked", "apart", "may lack")
 	p.Wire.Heal()
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "deleted", "on one side")
 

@@ -28,10 +28,11 @@ func TestALostDisksWitnessGivesARolledBackPeerAway(t *testing.T) {
 func TestARealSideIsNoSpareAfterHalfAMeetingWithoutItsDisk(t *testing.T) {
 	f := newFork(t, false)
 	a := used(f.a)
+	clone := snapshot(a, f.b1)
 	bare := f.boot(*f.boot(a.emptied()))
 	f.link(&machine{bare.disk.Clone(), bare.witness}, f.b1)
 
-	if err := meeting(f.boot(*a), &machine{f.b1.disk.Clone(), f.b1.witness}); err == nil {
+	if err := meeting(f.boot(clone), &machine{f.b1.disk.Clone(), f.b1.witness}); err == nil {
 		t.Error("a clone from before that start gets a link")
 	}
 	if err := meeting(f.boot(machine{a.disk, bare.witness}), f.b1); err != nil || f.b1.disk.PeerMayBeClone {

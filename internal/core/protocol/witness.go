@@ -10,7 +10,7 @@ import (
 )
 
 // maxWitnessed is how many epochs a witness remembers. It must fit in a sector.
-const maxWitnessed, maxBareRuns = 16, 3
+const maxWitnessed = 16
 
 // Witness is kept outside the data folder, so that it isn't rolled back with it.
 type Witness struct {
@@ -27,8 +27,6 @@ type Witness struct {
 	PeerBirth uint32
 	// Peer is the disk's PeerPosition, which then gives away a peer that has been rolled back.
 	Peer ledger.Position
-	// BareRuns has the machine's last few starts on an empty folder since its last meeting. The peer may have stored a meeting with one.
-	BareRuns []uint64
 	// Provisional is Disk.Provisional.
 	Provisional bool
 	// Framed is the last sync of the last epoch that added to the store's outbox, which can't itself tell that it has lost its end.
@@ -57,7 +55,6 @@ func (w *Witness) Code(c *codec.Coder) {
 	codec.Int(c, 71, &w.Leaps)
 	codec.Int(c, 110, &w.PeerBirth)
 	codec.Nested(c, 111, &w.Peer)
-	codec.Ints(c, 112, &w.BareRuns)
 }
 
 // WouldMislead reports whether a crash must not leave this witness in place of the next.
@@ -94,7 +91,7 @@ func (d *Disk) Witness() Witness {
 	w := Witness{Pair: max(d.Pair, d.Awaits), Epochs: d.Witnessed, Highest: max(d.Highest, d.Base), Machine: d.Machine, Clear: d.Clear, Provisional: d.Provisional}
 	w.Withdrew, w.Withdrawals, w.Leaps = d.Withdrew, len(d.Withdrew), d.Leaps
 	w.PeerBirth = max(d.PeerBirth, d.WitnessedPeerBirth)
-	w.Peer, w.BareRuns = cmp.Or(d.WitnessedPeer, d.PeerPosition()), d.BareRuns
+	w.Peer = cmp.Or(d.WitnessedPeer, d.PeerPosition())
 	if d.Awaits == 0 || len(w.Epochs) == 0 {
 		w.Epochs = slices.Concat(w.Epochs[max(0, len(w.Epochs)+1-maxWitnessed):], History{*d.Position()})
 	}
@@ -128,10 +125,6 @@ func (d *Disk) Start(epoch uint64, w *Witness) error {
 	d.Withdrew = w.Withdrew
 	if d.Finding == Vouched {
 		d.WitnessedPeerBirth, d.WitnessedPeer = w.PeerBirth, w.Peer
-	}
-	d.BareRuns = w.BareRuns
-	if d.Awaits != 0 {
-		d.BareRuns = slices.Concat(w.BareRuns[max(0, len(w.BareRuns)+1-maxBareRuns):], []uint64{epoch})
 	}
 	if d.PeerGone {
 		d.Leaps = max(d.Leaps, w.Leaps, 1) // a crash may have come before the witness was written
