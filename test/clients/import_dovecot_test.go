@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -81,4 +82,14 @@ func TestAnImportSavesTheScriptsThatItDeletes(t *testing.T) {
 	if len(saved) != 1 || string(must.Get(os.ReadFile(saved[0]))(t)) != source.script {
 		t.Errorf("it has saved %v", saved)
 	}
+}
+
+// Bug L1.
+func TestAnImportSavesTheMailThatItReplaces(t *testing.T) {
+	t.Parallel()
+	source, p := plainSource(), operated(t, stayLinked)
+	source.folders = append(source.folders, [2]string{`() "/" Last`, "Last"})
+	must.Get(source.importTo(t, p))(t)
+	source.folders, source.opening, source.messages = slices.Delete(source.folders, 1, 2), "* 2 EXISTS", 2 // which gives Last another UIDVALIDITY
+	says(t, must.Get(source.importTo(t, p, "--replace"))(t), "saved 1 message of INBOX", "saved 3 messages of Last", "saved the mail of Work")
 }

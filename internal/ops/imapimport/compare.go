@@ -357,7 +357,7 @@ func (l local) allFound(name string, theirs []mailbox.Entry) bool {
 // which one that still has the subscription is not. Even so, a folder that the source has lost looks just like one
 // that its user has deleted. So it saves the mail, and says where, unless all of that is in other folders, as after a rename.
 func (j *job) prepareToDelete(ctx context.Context, f folder, here local) (saved string, err error) {
-	if j.replace || !here.untouched() || here.Messages == 0 {
+	if !here.untouched() || here.Messages == 0 {
 		return "", nil
 	}
 	now, err := j.have(ctx)
@@ -377,11 +377,11 @@ func (j *job) prepareToDelete(ctx context.Context, f folder, here local) (saved 
 	if lost == 0 {
 		return "", nil
 	}
-	if likelyDeleted := f.subscribed || j.advanced && (j.public || j.onceHad(here, now)); !likelyDeleted {
+	if likelyDeleted := j.replace || f.subscribed || j.advanced && (j.public || j.onceHad(here, now)); !likelyDeleted {
 		return "", refusal(fmt.Sprintf("the source lacks the folder, and %s: read the right server; to delete %s here, repeat with --replace",
 			doubt, amount.Count(lost, "message")))
 	}
-	if saved, err = j.save(ctx, f.here, nil); err != nil {
+	if saved, err = j.saveFirst(ctx, f.here, nil); err != nil {
 		return "", fmt.Errorf("the source lacks the folder, but it stays, as its mail couldn't be saved first: %w; see --save-in, or --replace to do without", err)
 	}
 	return saved, nil
@@ -389,18 +389,35 @@ func (j *job) prepareToDelete(ctx context.Context, f folder, here local) (saved 
 
 // saveVanished saves the messages that in is about to delete. A source that has lost one, or was put back and
 // has since given its UID to mail that is gone too, gives the same answers as one whose user has deleted it.
-func (j *job) saveVanished(ctx context.Context, in *merge.Import, here local) error {
+func (j *job) saveVanished(ctx context.Context, in *merge.Import, here local, theirs []mailbox.Entry) error {
 	uids := slices.Concat(in.Vanished, in.Removed)
-	if j.replace || !here.untouched() || len(uids) == 0 {
+	if in.Replaces {
+		there := contents{}
+		there.add(theirs)
+		uids = uidsOf(there.without(here.Entries))
+	}
+	if !here.untouched() || len(uids) == 0 {
 		return nil
 	}
 	count := amount.Count(len(uids), "message")
-	saved, err := j.save(ctx, in.Name, uids)
+	saved, err := j.saveFirst(ctx, in.Name, uids)
 	if err != nil {
 		return fmt.Errorf("the source lacks %s, but the folder stays as it is, as that mail couldn't be saved first: %w; see --save-in, or --replace to do without", count, err)
 	}
-	j.notef("saved %s of %s in %s; if the source has lost that mail, `twinbox restore account` brings it back from there", count, in.Name, saved)
+	if saved != "" {
+		j.notef("saved %s of %s in %s; if the source has lost that mail, `twinbox restore account` brings it back from there", count, in.Name, saved)
+	}
 	return nil
+}
+
+// saveFirst is the Saver. If that fails, the operator's word lets the run go on, with no place.
+func (j *job) saveFirst(ctx context.Context, folder string, uids []mailbox.UID) (place string, _ error) {
+	place, err := j.save(ctx, folder, uids)
+	if err != nil && j.replace {
+		j.notef("could not save the mail that --replace deletes from %s: %v", folder, err)
+		return "", nil
+	}
+	return place, err
 }
 
 // onceHad reports whether the source is from after a folder was made. New mail doesn't show that, as one that was put back takes mail too.
