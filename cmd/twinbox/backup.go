@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
@@ -95,12 +96,17 @@ func (c backupCommand) take(ctx context.Context, to backup.Recipients) error {
 		return err
 	}
 	from := sources[0]
-	behind := inStep(ctx, from)
+	behind, began := inStep(ctx, from), time.Now()
 	t, err := backup.Take(ctx, from, c.Dir, to)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Wrote %s: %s, of which %s is new\n", t.Dir, amount.Size(t.Bytes), amount.Size(t.Copied))
+	if t.Checked().IsZero() {
+		fmt.Println("It is not known when all of its older files were last checked; --check reads them all.")
+	} else if t.Checked().Before(began) {
+		fmt.Printf("Its older files have all been checked since %s.\n", t.Checked().UTC().Format(time.RFC3339))
+	}
 	if t.Misdated {
 		fmt.Fprintln(os.Stderr, "An earlier backup is named after a time that has not come, so this one is named just after it, to count as the newest. "+
 			"Check this machine's clock, and give such backups their true times as names.")

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -24,6 +25,10 @@ const (
 type rota struct {
 	After string `json:"after"` // the last file that had one
 	Owed  int64  `json:"owed"`  // bytes that were too few for the next
+
+	// When this lap began, and since when every file has been read or written. Each is zero if that is not known.
+	Began   time.Time `json:"began,omitzero"`
+	Checked time.Time `json:"checked,omitzero"`
 }
 
 // advance returns the files of one run.
@@ -34,6 +39,7 @@ func (r *rota) advance(files map[string]file) (due []string) {
 		total += f.Size
 	}
 	if total <= smallBackup {
+		r.Began, r.Checked = time.Now(), time.Now()
 		return names
 	}
 	r.Owed = min(r.Owed+total/rotaRuns+1, total)
@@ -41,6 +47,9 @@ func (r *rota) advance(files map[string]file) (due []string) {
 	for _, name := range slices.Concat(names[next:], names[:next]) {
 		if files[name].Size > r.Owed {
 			break
+		}
+		if name <= r.After {
+			r.Began, r.Checked = time.Now(), r.Began
 		}
 		due, r.After, r.Owed = append(due, name), name, r.Owed-files[name].Size
 	}
