@@ -45,6 +45,11 @@ func (f *follower) tidy(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	for side, listed := range s.histories() {
+		if err := s.addUnknown(ctx, listed, s.points[side]); err != nil {
+			return err
+		}
+	}
 	if s.unread {
 		f.Log.Warn("a point of the history is missing or damaged, so nothing is pruned until it is older than --keep")
 		s.cutoff = time.Time{}
@@ -81,6 +86,15 @@ func (s *survey) add(ctx context.Context, h history) (latest map[string]bool, _ 
 		}
 	}
 	return latest, nil
+}
+
+// addUnknown is add for the points from before all that the follower knows of, which a bad listing at its start has hidden.
+func (s *survey) addUnknown(ctx context.Context, listed, known history) error {
+	if len(listed) == 0 || len(known) > 0 && (!known[0].at.After(s.cutoff) || !listed[0].at.Before(known[0].at)) {
+		return nil
+	}
+	_, err := s.add(ctx, listed)
+	return err
 }
 
 // needsOf also reports whether no header was damaged.

@@ -106,6 +106,7 @@ func TestADamagedPackKeepsItsCatalogWhileTheHistoryNeedsIt(t *testing.T) {
 	if !e.has(e.pack) || !e.has(e.catalog) {
 		t.Errorf("pack %v, catalog %v; want both kept", e.has(e.pack), e.has(e.catalog))
 	}
+	must.Succeed(t, e.Target.Remove(t.Context(), e.points[0][0].Name))
 	e.points[0] = e.points[0][1:]
 	must.Succeed(t, e.tidy(t.Context()))
 	if e.has(e.pack) || e.has(e.catalog) {
@@ -124,5 +125,14 @@ func TestATargetThatKeepsNothingFailsTheUpkeep(t *testing.T) {
 	must.Succeed(t, e.announce(t.Context(), listing{}))
 	if _, err := e.readNotes(t.Context()); err == nil {
 		t.Error("the follower has noticed nothing")
+	}
+}
+
+func TestPruningSparesWhatPointsNeedThatWereHiddenAtTheStart(t *testing.T) {
+	e := newErasedMail(t)
+	e.points[0] = e.points[0][1:]
+	must.Succeed(t, e.tidy(t.Context()))
+	if !e.has(e.pack) || e.has(e.dead) {
+		t.Errorf("pack %v, dead pack %v", e.has(e.pack), e.has(e.dead))
 	}
 }
