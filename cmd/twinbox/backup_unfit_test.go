@@ -73,3 +73,31 @@ func TestARestoreTakesABackupThatLacksMailOnlyIfItIsNamed(t *testing.T) {
 	expect(t, p.A, "restore server "+root, 1, "newest whole backup is .*"+filepath.Base(taken[0]))
 	expect(t, p.A, "restore server "+taken[len(taken)-1], 1, "Restored", "lacks 3 messages")
 }
+
+// Bug BH7.
+func TestABackupFromBeforeTheHeldMailHasCrossedIsNotTheNewest(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, pair.Options{})
+	awaitCalm(t, p)
+	expect(t, p.B, "account set --legal-hold "+pair.User(0), 0)
+	for range 100 {
+		must.Succeed(t, deliver(p.B.LMTP, pair.User(0), fmt.Sprintf("large\r\n\r\n%x", bodytest.Noise(100<<10))))
+	}
+	awaitCalm(t, p)
+	expect(t, p.B, "mail expunge --folder INBOX --every-message "+pair.User(0), 0)
+	awaitCalm(t, p)
+	p.Wire.SetRate(256 << 10)
+	must.Succeed(t, errors.Join(p.A.Stop(), p.A.Wipe()))
+	start(t, p.A)
+	awaitStatus(t, p.A, "only held mail is left", func(p status.Pair) bool { return p.Sides[0].Current && !p.Sides[0].Refilling })
+	p.Wire.Cut()
+	expectUnfitForBackup(t, p.A)
+	p.A.Kill()
+	start(t, p.A)
+	expectUnfitForBackup(t, p.A)
+
+	p.Wire.SetRate(0)
+	p.Wire.Heal()
+	awaitCalm(t, p)
+	expect(t, p.A, "backup "+t.TempDir(), 0)
+}
