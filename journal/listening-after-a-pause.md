@@ -18,3 +18,5 @@ From the third absence in quick succession the wait halves each time, down to ha
 **Cost.** A lone side's clients wait 2 s longer after each pause. New mail for INBOX doesn't wait, once its recipient is accepted.
 
 **What is left.** A side that is starved, as above, may answer before a peer that has just come back has shaken hands. It has then listened in vain for half of its spell. One that runs for less than a 32nd of the time serves nothing.
+
+**The check.** The simulator's `Unheeding` fails a call that is admitted alone just after a pause. Its first form took the request's age for the pause's length, and so failed seed 973 for a pause of a quarter of a lease.

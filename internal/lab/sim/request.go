@@ -22,7 +22,6 @@ type request struct {
 	task    *task
 	acc     *account
 	asked   judge.Tick
-	came    time.Duration
 	until   time.Duration
 	command protocol.Command
 	sleep   sleep
@@ -36,7 +35,7 @@ func (t *task) serve(s *server, acc *account, call func(*request) error) error {
 	if s.process == nil {
 		return errUnavailable
 	}
-	r := &request{server: s, of: s.process, task: t, acc: acc, asked: s.w.clock.Tick(), came: s.w.now, until: s.w.now + 3*leaseLength}
+	r := &request{server: s, of: s.process, task: t, acc: acc, asked: s.w.clock.Tick(), until: s.w.now + 3*leaseLength}
 	if !r.wait(func() bool { return true }) {
 		return errUnavailable
 	}

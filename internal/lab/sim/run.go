@@ -377,7 +377,7 @@ func (st *storm) crash() {
 
 func (st *storm) pause() {
 	st.onRunning(func(s *server) {
-		s.pausedUntil = st.now + st.upTo(3*leaseLength)
+		st.pausedAt[s.side], s.pausedUntil = st.now, st.now+st.upTo(3*leaseLength)
 		s.log("pauses until %v", s.pausedUntil)
 	})
 }

@@ -17,6 +17,7 @@ func (s *server) readClocks() protocol.Moment {
 
 // suspend is a pause that the monotonic clock misses. Of the other two clocks, only one counts it.
 func (s *server) suspend(length time.Duration) {
+	s.w.pausedAt[s.side] = s.w.now
 	s.pausedUntil, s.wakes, s.uncounted = s.w.now+length, s.w.now+length, s.uncounted+length
 	if s.w.chance(0.5) {
 		s.asleep, s.skew = s.asleep+length, s.skew-length
@@ -49,7 +50,7 @@ const Unheeding judge.Promise = "a side served alone as soon as it woke"
 
 // checkListened is for a call that was admitted with no regard for the peer.
 func (r *request) checkListened() {
-	if waited := r.pausedUntil - r.came; waited > leaseLength && r.w.now < r.pausedUntil+leaseLength/64 {
-		r.w.fail(Unheeding, "%s: after a pause of at least %v", r.acc.name, waited)
+	if length := r.pausedUntil - r.w.pausedAt[r.side]; length > leaseLength*3/5 && r.w.now < r.pausedUntil+leaseLength/64 {
+		r.w.fail(Unheeding, "%s: after a pause of %v", r.acc.name, length)
 	}
 }

@@ -66,6 +66,8 @@ type world struct {
 	mail     int                // how many bodies have been made up
 	serials  map[mailbox.ID]int // each delivery's place among those
 	exposed  int                // the tombstones of that many may last, because of a lost disk
+
+	pausedAt [2]time.Duration // when each side's last pause or suspend began
 }
 
 // pace is how slow the world is, at most.
