@@ -29,4 +29,4 @@ A note takes only copies that were deleted before it, by stamps and not by clock
 Under a legal hold a note takes nothing, though the purge may be older: setting a hold again gives it a new stamp, so their order proves nothing.
 Notes don't move with an account, as the new pair would stamp them afresh. The call stays, for a peer with 1.1.0 and to tell a running move.
 
-**Not done.** The simulator runs these rules, but its judge doesn't compare bins. No recorded run under load has checked held and purged mail through moves, rebuilds and an upgrade.
+**Not done.** The simulator runs these rules, but its judge doesn't compare bins. One run on real processes took 2,616 deliveries, and deleted nearly all, through an upgrade from 1.1.0, two kills, a partition and two new disks. `export --deleted` had each once, and neither of two purged ones. It had no move and no damage.

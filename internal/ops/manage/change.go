@@ -23,6 +23,11 @@ func (j job) change(ctx context.Context, of auth.Account, ref backend.Ref, entri
 	if j.Purge && !j.Node.Status().Linked && j.Node.SpeaksForPair() != nil {
 		return errPurgeApart
 	}
+	if j.Purge && !j.Node.Bins().PeerObeysPurges() {
+		if err := j.purgeCopiesFirst(ctx, of, ref, entries); err != nil {
+			return err
+		}
+	}
 	sifted, err := j.Node.ChangeWhere(ctx, of.Key(), ref, entries, j.Query.takesEntry, func(a replica.Editor, uids []mailbox.UID) error {
 		switch {
 		case a.FolderName(ref.Folder) != found[0].Folder:
@@ -38,10 +43,8 @@ func (j job) change(ctx context.Context, of auth.Account, ref backend.Ref, entri
 	if err != nil {
 		return err
 	}
-	var taken []mailbox.ContentID
-	for i, m := range found {
+	for _, m := range found {
 		if slices.Contains(sifted.Taken, m.UID) {
-			taken = append(taken, entries[i].Content)
 			j.emit(Line{Message: m})
 		} else if why := j.whyMissed(sifted, m.UID); why != "" {
 			j.emit(Line{Problem: fmt.Sprintf("%s, folder %s: message %s %s", m.Account, m.Folder, m.ID, why)})
@@ -49,6 +52,26 @@ func (j job) change(ctx context.Context, of auth.Account, ref backend.Ref, entri
 	}
 	if !j.Purge {
 		return nil
+	}
+	return j.purgeCopies(ctx, of, entries, sifted)
+}
+
+// purgeCopiesFirst is for a peer with 1.1.0. If the call failed after the change, a second run would find no message to name those copies by.
+func (j job) purgeCopiesFirst(ctx context.Context, of auth.Account, ref backend.Ref, entries []mailbox.Entry) error {
+	sifted, err := j.Node.ChangeWhere(ctx, of.Key(), ref, entries, j.Query.takesEntry, func(a replica.Editor, _ []mailbox.UID) error { return a.MayDestroy() })
+	if err != nil {
+		return err
+	}
+	return j.purgeCopies(ctx, of, entries, sifted)
+}
+
+// purgeCopies tells both sides by a call. A move that is under way needs that too.
+func (j job) purgeCopies(ctx context.Context, of auth.Account, entries []mailbox.Entry, sifted merge.Sifted) error {
+	var taken []mailbox.ContentID
+	for _, e := range entries {
+		if slices.Contains(sifted.Taken, e.UID) {
+			taken = append(taken, e.Content)
+		}
 	}
 	if err := j.Node.Bins().Purge(ctx, of.Key(), taken); !errors.Is(err, replica.ErrApart) || j.Node.SpeaksForPair() != nil {
 		return err

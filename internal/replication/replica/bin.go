@@ -20,7 +20,7 @@ import (
 // firstWithBins is the first peer protocol whose servers keep deleted mail.
 const firstWithBins = 13
 
-// firstWithWholeBins is the first whose servers compare holds, and copy deleted mail that is under none.
+// firstWithWholeBins is the first whose servers compare holds, obey a purge's note, and copy deleted mail that is under none.
 const firstWithWholeBins = 14
 
 // Bins is the deleted mail of both sides, for an operator's commands and for moves. The Age
@@ -105,6 +105,12 @@ func (b *Bins) topic(name string, answer binCall) binCall {
 func (b *Bins) PeerHasNone() bool {
 	l := b.r.state.Load().link
 	return l != nil && l.Version < firstWithBins
+}
+
+// PeerObeysPurges reports whether the peer is linked, and knows what a purge's note means.
+func (b *Bins) PeerObeysPurges() bool {
+	l := b.r.state.Load().link
+	return l != nil && l.Version >= firstWithWholeBins
 }
 
 // Held reports whether this side knows an account to be under a legal hold.
