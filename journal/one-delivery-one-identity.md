@@ -22,5 +22,7 @@ while both were as filed. A move, a rename or a deletion before they met left bo
 
 The first version looked for a double only under this side's idea of that first folder. But the peer's mail can bring a deleted folder back, so it now looks under the last few.
 
-Doubles still arise beside 1.1.0, in a folder that both sides made while apart if only one has a script, and in a default folder that was made again. They are dropped as before, with the same limit.
+It also used the new identities beside 1.1.0, which made doubles of attempts that both sides had filed alike (SB1). A side now keeps the old ones until it has met a peer that has the new.
+
+Doubles still arise until then, in a folder that both sides made while apart if only one has a script, and in a default folder that was made again. They are dropped as before, with the same limit.
 A repeat that meets its first delivery only after a partition of over a retry window is now one message here too, as it always was without scripts.

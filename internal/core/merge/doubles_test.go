@@ -15,18 +15,12 @@ func (r race) fileByScript(on *merge.Account, folder, detail string) {
 	r.must(err)
 }
 
-// fileByFolder names the copy after its very folder, as 1.1.0 does, though that has been made again.
-func (r race) fileByFolder(on *merge.Account, folder string) {
-	r.must(on.Create(folder, ""))
-	r.must(on.Deliver(mailbox.ID{'x'}.CopiedTo(on.FolderNamed(folder)), merge.Mail{}, folder, mailbox.Quota{}))
-}
-
 // eachDouble has both sides take one delivery, so that a has the copy that is kept, and b the double.
 func eachDouble(t *testing.T, story func(r race, folder string)) {
 	t.Run("plus mail", func(t *testing.T) {
 		r := newRace(t)
 		r.deliver(r.a, 'x', "Junk")
-		r.fileByScript(r.b, "Junk", "its name on a")
+		r.fileByScript(r.b, "Junk", "Junk")
 		story(r, "Junk")
 	})
 	t.Run("twins", func(t *testing.T) {
@@ -34,7 +28,7 @@ func eachDouble(t *testing.T, story func(r race, folder string)) {
 		r.must(r.b.Create("Work", ""))
 		r.must(r.b.Delete("Work"))
 		r.fileByScript(r.a, "Work", "")
-		r.fileByFolder(r.b, "Work")
+		r.fileByScript(r.b, "Work", "")
 		story(r, "Work")
 	})
 }
@@ -150,8 +144,10 @@ func TestATwinThatWasRenamedKeepsTheLastCopy(t *testing.T) {
 	r := newRace(t)
 	r.must(r.b.Create("Work", ""))
 	r.must(r.b.Delete("Work"))
-	r.fileByScript(r.a, "Work", "")
-	r.fileByFolder(r.b, "Work")
+	for _, on := range []*merge.Account{r.a, r.b} {
+		_, err := on.File(mailbox.ID{'x'}, merge.Mail{}, mailbox.Filing{Copies: []mailbox.Copy{{Folder: "Work", Create: true}}}, mailbox.Quota{})
+		r.must(err)
+	}
 	kept, _ := r.a.ChangesAfter(0, math.MaxInt)
 	handOver(r.b, r.a)
 	r.a.Tree()
@@ -252,7 +248,7 @@ func TestAMergeThatIsTakenBackShowsNoDouble(t *testing.T) {
 		r.a.Tree()
 		r.must(r.b.Rename("Work", "Old"))
 		renamed, _ := r.b.ChangesAfter(0, math.MaxInt)
-		_, err := r.b.File(mailbox.ID{'x'}, merge.Mail{}, mailbox.Filing{For: mailbox.Recipient{Detail: "Work"}, Copies: []mailbox.Copy{{Folder: "Old"}}}, mailbox.Quota{})
+		_, err := r.b.File(mailbox.ID{'x'}, merge.Mail{}, mailbox.Filing{For: mailbox.Recipient{Detail: "Old"}, Copies: []mailbox.Copy{{Folder: "Old"}}}, mailbox.Quota{})
 		r.must(err)
 		hasBoth := r.a
 		if doubleCrosses {
@@ -300,7 +296,7 @@ func TestARepeatIsNoDouble(t *testing.T) {
 		}
 		pass(r.a, 3)
 		pass(r.b, 3)
-		_, err := r.b.File(mailbox.ID{'x'}, mail, mailbox.Filing{For: mailbox.Recipient{Detail: "its name on a"}, Copies: []mailbox.Copy{{Folder: "Junk"}}}, mailbox.Quota{})
+		_, err := r.b.File(mailbox.ID{'x'}, mail, mailbox.Filing{For: mailbox.Recipient{Detail: "Junk"}, Copies: []mailbox.Copy{{Folder: "Junk"}}}, mailbox.Quota{})
 		r.must(err)
 		r.endsWithCopies(2)
 	}

@@ -110,16 +110,17 @@ func (a *Account) copyID(delivery mailbox.ID, to mailbox.Recipient, folder mailb
 	if m := a.Delivered(delivery); m != nil && m.Folder == folder { // it came there with no script, by a client's move, or on an older server
 		return delivery
 	}
-	if folder == cmp.Or(a.FolderNamed(to.Detail), mailbox.InboxID) && a.Ledger.Folder(a.forerunner(folder)).Created <= a.Ledger.Stored {
+	needsNoScript := folder == cmp.Or(a.FolderNamed(to.Detail), mailbox.InboxID)
+	if needsNoScript && a.Self.PeerHas14 && a.Ledger.Folder(a.forerunner(folder)).Created <= a.Ledger.Stored {
 		return a.plainID(delivery, folder)
 	}
 	return a.filedID(delivery, folder)
 }
 
-// filedID is for a copy that only a script would make. 1.1.0 went by the folder itself.
+// filedID is for a copy that only a script would make. 1.1.0 goes by the folder itself, and so must its peer.
 func (a *Account) filedID(delivery mailbox.ID, folder mailbox.FolderID) mailbox.ID {
 	first := a.forerunner(folder)
-	if first != folder && a.Delivered(delivery.CopiedTo(folder)) != nil {
+	if !a.Self.PeerHas14 || first != folder && a.Delivered(delivery.CopiedTo(folder)) != nil {
 		first = folder
 	}
 	return delivery.CopiedTo(first)

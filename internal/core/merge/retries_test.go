@@ -277,6 +277,7 @@ func TestAttemptsThatWereFiledInDifferentWaysAreOneMessage(t *testing.T) {
 			for side := range 2 {
 				t.Run(fmt.Sprint(how, ", ", what, " on ", mailbox.Side(side)), func(t *testing.T) {
 					r := newRace(t)
+					r.a.Self.PeerHas14, r.b.Self.PeerHas14 = true, true
 					r.must(r.a.Create("Work", ""))
 					r.agree(0)
 					file(r)
@@ -287,13 +288,28 @@ func TestAttemptsThatWereFiledInDifferentWaysAreOneMessage(t *testing.T) {
 	}
 }
 
-// The peer runs 1.1.0.
+// Only one side has stored their first meeting since the upgrade.
 func TestAttemptsThatAreNamedAfterDifferentForerunnersAreOneMessage(t *testing.T) {
 	r := newRace(t)
 	r.must(r.a.Create("Work", ""))
 	r.must(r.a.Delete("Work"))
 	r.agree(0)
+	r.a.Self.PeerHas14 = true
 	r.fileByScript(r.a, "Work", "")
-	r.fileByFolder(r.b, "Work")
+	r.fileByScript(r.b, "Work", "")
 	r.endsWithCopies(1)
+}
+
+// Bug SB1.
+func TestBesideAnOlderPeerACopyIsNamedAfterItsOwnFolder(t *testing.T) {
+	for _, detail := range []string{"", "Work"} {
+		r := newRace(t)
+		r.must(r.a.Create("Work", ""))
+		r.must(r.a.Delete("Work"))
+		r.agree(0)
+		r.fileByScript(r.a, "Work", detail)
+		if r.a.Ledger.Message(mailbox.ID{'x'}.CopiedTo(r.a.FolderNamed("Work"))) == nil {
+			t.Errorf("with the detail %q, the copy lacks the identity that 1.1.0 gives it", detail)
+		}
+	}
 }
