@@ -18,3 +18,4 @@
 - **Second attack:** Two more ways to the wrong person, both fixed. For up to 250 ms after its line had gone missing, an address was neither in the file nor in doubt. And one that a database listed, but that waited for `account rename` or `accept`, was taken for a detail for all that time, in a lone pair and in a fleet.
 - **A database's new row:** an independent test of the known limits sent a welcome message before the next listing, and it went to Smith. `DB.Claims` now asks the database about each address with a `+` that the copy lacks, in a lone pair and in a fleet.
   That costs up to three queries. A question that fails defers the mail, unless a probe finds the database away: the last listing then stands, for the reason above. The test is `TestANewRowWithAPlusGetsItsFirstMail`.
+  A 451 for those addresses was weighed again. It would stop all tagged mail for the whole outage, which D28 and `TestTheDatabaseHangsAndDiesUnderLoad` forbid.

@@ -108,3 +108,28 @@ func TestWithoutIDsANewPasswordMayBeANewOwners(t *testing.T) {
 	s.awaitCalm()
 	s.has("ann@x", "new", 2)
 }
+
+// Bug Q17.
+func TestAPairWithOnlyItsFirstAccountFileGivesNobodyAnEarlierOwnersMail(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, "postgres", false, "100ms", first, person{id: 2, name: "ann@x", password: "a"})
+	s.answers("ann@x", 250)
+	s.db.delete(2)
+	s.awaitStatus("no longer in the database")
+	s.db.put(person{id: 3, name: "ann@x", password: "new"})
+	s.awaitStatus("twinbox account accept")
+	s.run(s.A, "account accept ann@x")
+	s.comesToAnswer("ann@x", 250)
+
+	must.Succeed(t, s.Stop())
+	for _, side := range s.Servers() {
+		for _, path := range (roster.Files{Accounts: copyOf(side), Memory: side.Witness}).Paths() {
+			must.Succeed(t, os.RemoveAll(path))
+		}
+		write(t, copyOf(side), "first@x:*\nann@x:*\n")
+	}
+	must.Succeed(t, s.Start(t.Context()))
+	s.awaitStatus("ann@x: is back in the database")
+	logsIn(t, s.B, "ann@x", "new", tryAgain)
+	s.has(first.name, first.password, 0)
+}

@@ -42,7 +42,7 @@ type copyInput struct {
 
 var errNeverMet = errors.New("this side has never met its peer, which may know whose the names are")
 
-func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan userdb.Plan, err error) {
+func (r *Roster) copyDatabase(ctx context.Context, answer []auth.Record) (plan userdb.Plan, err error) {
 	r.hearPeer()
 	now := copyInput{view: r.review(), alone: r.link.PeerGone(), hour: time.Now().Truncate(time.Hour).Unix()}
 	if !now.view.compared && !now.alone {
@@ -54,6 +54,10 @@ func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan use
 	if now == r.copied.from {
 		r.noteListing()
 		return r.copied.plan, nil
+	}
+	latest, err := r.laterOwners(ctx, now.view, answer)
+	if err != nil {
+		return plan, err
 	}
 	held := holds{}
 	err = r.files.editExisting(func(b book) error {
@@ -68,6 +72,7 @@ func (r *Roster) copyDatabase(_ context.Context, answer []auth.Record) (plan use
 		recallIDs(ids, known.Accounts, answer)
 		b.PutAll(now.view.held.recall(known.Accounts, answer, b.history))
 		b.PutAll(b.history.recallRules(known.Accounts))
+		b.history.holdSucceeded(known.Accounts, answer, latest)
 		plan = userdb.Reconcile(known, answer, time.Now())
 		if !now.alone {
 			b.history.refuseRemovedIDs(&plan, known)

@@ -1,0 +1,46 @@
+package roster
+
+import (
+	"context"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// A pair that is set up again from a backup and an old account file has no record of a name's later owners but their mail.
+// The database's row is then likely the last one's, so it doesn't take the file's account over.
+
+// laterOwners returns, by name, the highest generation that has mail and no line. It looks only if the answer takes an account over.
+func (r *Roster) laterOwners(ctx context.Context, v *view, answer []auth.Record) (map[string]int, error) {
+	takesOver := func(row auth.Record) bool {
+		line, found := v.contents.Find(row.Name)
+		return found && !line.FromDatabase
+	}
+	side := r.link.Replica
+	if side == nil || !slices.ContainsFunc(answer, takesOver) {
+		return nil, nil
+	}
+	for s := side.Status(); s.Linked && s.Rebuilding && !s.Current; s = side.Status() { // that mail may be on its way
+		if !sleep.For(ctx, lookEvery/10) {
+			return nil, ctx.Err()
+		}
+	}
+	keys, err := side.AccountsWithMail(func(key string) bool { return auth.Generation(key) == 0 || v.contents.Renamed(key) })
+	latest := map[string]int{}
+	for _, key := range keys {
+		latest[auth.NameOf(key)] = max(latest[auth.NameOf(key)], auth.Generation(key))
+	}
+	return latest, err
+}
+
+// holdSucceeded puts the file's accounts on hold whose names have had such an owner, unless a command knows of them.
+func (h history) holdSucceeded(accounts map[string]auth.Record, answer []auth.Record, latest map[string]int) {
+	for _, row := range answer {
+		old, found := accounts[row.Name]
+		if found && !old.FromDatabase && old.ID == "" && h[old.Key()].Key == "" && latest[row.Name] > auth.Generation(old.Key()) {
+			old.Held = auth.Unlisted // and nothing tells its owner, so no row is recognised
+			accounts[row.Name] = old
+		}
+	}
+}
