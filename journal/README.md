@@ -128,3 +128,14 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Domains](domains.md) | A sum in memory for a domain's quota, and a warning that both sides write alike. |
 | [Login rules](login-rules.md) | Why each switch, lock and app password has its own date, why app passwords take only quick hashes, and why last logins are not in the store. |
 | [What clients wait behind in a rebuild](short-commits.md) | Traces of slow acks and opens, short commits, and the CPU at four million messages. |
+| [Lines as they were](lines-as-they-were.md) | One rule for a backlog that crosses in part, and a first attempt that lost mail. |
+| [Informed deliveries](informed-deliveries.md) | What a delivery may decide on a side that is behind. |
+| [One delivery, one identity](one-delivery-one-identity.md) | Knowing a retry of mail that was filed, restored or released. |
+| [Listening after a pause](listening-after-a-pause.md) | Why an old silence proves nothing, and how a starved side still serves. |
+| [Harmless verdicts](harmless-verdicts.md) | A snapshot can't always be told from its machine, so no verdict destroys mail. |
+| [The accounts' gate](accounts-gate.md) | A side hears the news of a name before it acts on it, and what that costs. |
+| [One guard before destruction](one-guard-before-destruction.md) | Where a legal hold is asked about. |
+| [Deleted mail on both disks](deleted-mail-on-both-disks.md) | And purged mail on neither. |
+| [Choosing a point](choosing-a-point.md) | Which side's off-site copy a restore may use. |
+| [Receipts](receipts.md) | When a client has got its mail, and a delayed acknowledgement that cost 45 ms. |
+| [Open bugs](open-bugs.md) | Each with its rank. |

@@ -1,6 +1,6 @@
 # O9: both right disks were emptied after both sides had run on older copies
 
-**Fixed, but for [a limit](../../docs/promises.md#5-several-losses-one-after-another).**
+**Partly fixed.** Deleted mail that came back in a gap can stay when the right disks return.
 
 - **Found by:** the review of 101206c.
 - **Showed:** mail that was on both right disks was on neither, and no loss was known.

@@ -24,12 +24,17 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [AC5](AC5-a-lock-behind-many-changes.md) | fixed | a restarted side let a locked user in while other changes were crossing |
 | [AC6](AC6-commands-at-once-undo-each-other.md) | fixed | commands on both linked sides at once undid each other |
 | [AC7](AC7-a-detail-after-a-name-with-a-plus.md) | fixed | mail for `smith+jones+Lists@` went to Smith |
+| [AC8](AC8-waiting-redirects-bounced-a-domains-mail.md) | fixed | one user's waiting redirects made their domain's mail bounce |
 | [AC9](AC9-a-new-machine-and-a-reused-name.md) | fixed | a new machine filed a reused name's mail with its earlier owner |
+| [AC10](AC10-old-commands-undid-an-edit.md) | fixed | a new machine took a `lock` out of its own file |
 | [AC11](AC11-a-hash-takes-all-memory.md) | fixed | one Argon2 hash ended both servers |
 | [AC12](AC12-a-hash-takes-days.md) | fixed | one slow hash kept others from logging in |
 | [AC14](AC14-a-side-ignores-its-peers-hold.md) | fixed | a side without the database ignored its peer's hold |
 | [AC15](AC15-a-fleets-side-starts-with-old-locks.md) | fixed | a fleet's side started with its old locks and passwords |
+| [AC18](AC18-a-lock-missed-a-file-that-was-cut-short.md) | fixed | `account lock` silently missed a side whose file was cut short |
+| [AC19](AC19-a-tokens-session-outlasted-a-new-password.md) | fixed | a token's session outlasted a new password |
 | [AC20](AC20-an-accept-let-the-next-owner-in.md) | fixed | a repeated `account accept --keep-mail` let the name's next owner in |
+| [admit](admit-drops-acknowledged-changes.md) | partly fixed | admitting a machine undid its deletions, flags, revocations and locks |
 | [AT1](AT1-a-snapshot-that-outruns-its-first-run.md) | fixed | a snapshot with its memory lost APPENDs, and revived deleted mail |
 | [AT2](AT2-an-admitted-machine-loses-its-own-mail.md) | fixed | an admitted machine lost the mail that it had handed over |
 | [B1](B1-quit-deletes-unsent-mail.md) | fixed | a pipelined POP3 QUIT deleted mail that had not left the server |
@@ -58,19 +63,27 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [B30](B30-status-hid-an-unserved-account.md) | fixed | status did not name an account that an import had left unserved |
 | [B70](B70-a-compacted-shelf-hid-a-log.md) | fixed | a compacted shelf made a recovery without the manifest pass over a log |
 | [B80](B80-quoted-strings-were-read-byte-by-byte.md) | fixed | long quoted strings kept the server busy after their senders had gone |
-| [BH1](BH1-keep-removed-erases-a-held-accounts-other-copy.md) | open | `keep_removed` erases a held account's mail on a pair that doesn't own it |
-| [BH2](BH2-releasing-a-copy-releases-the-owners-hold.md) | open | `--release-legal-hold --pair` lifts the owner's hold |
-| [BH3](BH3-restore-account-puts-private-mail-in-a-shared-folder.md) | open | `restore account` puts private mail in a shared folder that has taken its name |
-| [BH4](BH4-giving-an-account-to-its-real-pair-lifts-its-hold.md) | open | `pair reclaim` lifts an account's legal hold, and says nothing |
-| [BH5](BH5-undelete-alone-puts-private-mail-in-a-shared-folder.md) | open | `undelete --alone` puts private mail in a folder that the other side has shared |
-| [BH6](BH6-a-fleet-cannot-hold-a-renamed-and-removed-account.md) | open | a fleet refuses a hold on a listed account that was renamed and removed before its pair joined |
-| [BH7](BH7-a-backup-in-a-rebuild-lacks-held-mail.md) | open | a backup from a rebuild counts as whole and newest, though it lacks the held mail |
-| [BH8](BH8-an-export-blames-the-relay-for-quarantined-mail.md) | open | an export says that mail in quarantine waits for the relay |
+| [BH1](BH1-keep-removed-erases-a-held-accounts-other-copy.md) | fixed | `keep_removed` erases a held account's mail on a pair that doesn't own it |
+| [BH2](BH2-releasing-a-copy-releases-the-owners-hold.md) | fixed | `--release-legal-hold --pair` lifts the owner's hold |
+| [BH3](BH3-restore-account-puts-private-mail-in-a-shared-folder.md) | fixed | `restore account` puts private mail in a shared folder that has taken its name |
+| [BH4](BH4-giving-an-account-to-its-real-pair-lifts-its-hold.md) | partly fixed | `pair reclaim` lifts an account's legal hold, and says nothing |
+| [BH5](BH5-undelete-alone-puts-private-mail-in-a-shared-folder.md) | fixed | `undelete --alone` puts private mail in a folder that the other side has shared |
+| [BH6](BH6-a-fleet-cannot-hold-a-renamed-and-removed-account.md) | fixed | a fleet refuses a hold on a listed account that was renamed and removed before its pair joined |
+| [BH7](BH7-a-backup-lacked-held-mail.md) | fixed | a backup from a rebuild counted as whole, though it lacked the held mail |
+| [BH8](BH8-an-export-blamed-the-relay.md) | fixed | an export said that mail in quarantine waits for the relay |
+| [BK1](BK1-an-older-copy-revived-deleted-mail.md) | partly fixed | a restored pair had deleted mail again, from the side whose copy was older |
+| [BK2](BK2-restored-mail-stayed-hidden.md) | fixed | `restore account --alone` restored mail that stayed hidden |
 | [BK3](BK3-a-replaced-machines-backup.md) | fixed | the backup of a replaced machine counted as the newest |
 | [BK4](BK4-a-damaged-pack-lost-its-catalog.md) | fixed | mending one bad byte took a whole pack out of the history |
 | [BK5](BK5-a-backup-from-early-in-a-rebuild.md) | fixed | a backup from early in a rebuild was restored as if it were whole |
+| [BK6](BK6-lost-mail-was-restored-twice.md) | fixed | `restore account` from off-site brought hidden mail back twice |
 | [BK7](BK7-a-missing-point-was-not-mended.md) | fixed | the follower went on after a missing point that the check had found |
+| [BK8](BK8-scripts-without-mail.md) | fixed | the scripts of an account with no mail couldn't be restored |
+| [BK9](BK9-a-retry-doubled-restored-mail.md) | fixed | an MTA's retry doubled a message that had been restored |
 | [BK10](BK10-the-copy-kept-an-old-account-file.md) | fixed | the off-site copy kept the old account file once its link was replaced |
+| [BK11](BK11-restarts-kept-dead-packs.md) | fixed | frequent restarts kept erased mail in the off-site copy for good |
+| [BK12](BK12-a-restore-doubled-the-volumes.md) | fixed | `restore server` from off-site wrote all mail to the volumes again |
+| [BK13](BK13-a-last-point-passed-for-in-step.md) | fixed | `restore account` ignored mail that only a dead side's copy had |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
 | [C10](C10-status-showed-the-unknown-as-well.md) | fixed | the console and status showed what they did not know as well |
@@ -87,12 +100,21 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CL2](CL2-a-short-utf-32-body.md) | fixed | a body of three bytes broke every search and preview of its folder |
 | [CL3](CL3-begun-sections-held-uncounted-memory.md) | fixed | one short FETCH held 100 MB that no allowance counted |
 | [CL4](CL4-a-waiting-store-held-uncounted-memory.md) | fixed | a pipelined STORE waited in its run, and counted against no allowance |
+| [CL5](CL5-a-catenate-waited-for-any-upload.md) | fixed | a tiny CATENATE waited 30 s for any other upload of its account |
 | [CL6](CL6-a-stop-reset-a-client-that-pipelined.md) | fixed | a planned stop reset a client that pipelined, and marked mail that it never got |
+| [CL7](CL7-a-summary-held-up-a-stop.md) | fixed | SIGTERM failed while a side prepared summaries of one stranger's message |
+| [CL12](CL12-list-waited-for-another-account.md) | fixed | every LIST waited 15 s for each other account that could not be served |
 | [CL14](CL14-the-index-rebuilt-without-end.md) | fixed | one message kept the search index rebuilding for good |
 | [CO1](CO1-mail-moved-back-kept-its-uid.md) | fixed | mail that was moved back after a RENAME of INBOX returned under its old UID |
 | [CO2](CO2-imported-folders-shared-a-uidvalidity.md) | fixed | two imported folders brought one UIDVALIDITY to one name |
 | [CO3](CO3-a-move-overtook-its-folder.md) | fixed | a MOVE to another account's new folder was filed in that account's INBOX |
+| [CO4](CO4-a-second-rescue-was-lost.md) | fixed | mail that was sent again was not rescued, if its first copy had been |
+| [CO5](CO5-an-undone-move-revived-mail.md) | fixed | a move that ended where it began brought back mail that was deleted by way of Trash |
+| [CO6](CO6-two-aliases-shared-one-memo.md) | fixed | a retry was filed again, if each side had taken it for another alias |
+| [CO7](CO7-a-copy-passed-over-expunged-mail.md) | fixed | a COPY by sequence numbers said OK without mail that was expunged meanwhile |
+| [CO8](CO8-a-large-copy-brought-back-a-deleted-folder.md) | fixed | a folder that was deleted during a large COPY came back, with a part of the copies |
 | [CO9](CO9-an-old-disk-dropped-new-mail.md) | fixed | a restored side dropped new mail as a retry |
+| [CO10](CO10-a-forwarded-flag-hid-an-earlier-one.md) | fixed | a flag that had followed a message made its next MOVE drop an earlier one |
 | [D70](D70-a-recovery-forgot-the-mail-on-the-volumes.md) | fixed | a recovery of damaged metadata forgot the mail on the volumes |
 | [D71](D71-a-lost-body-passed-for-a-torn-one.md) | fixed | after a power cut, a lost or unreadable body passed for a torn one |
 | [D72](D72-a-restore-trusted-a-volumes-files-by-name.md) | fixed | a restore trusted a volume's files by name |
@@ -104,7 +126,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [D84](D84-two-quick-restores-shared-a-uidvalidity.md) | fixed | two quick restores shared a UIDVALIDITY |
 | [D85](D85-a-fleets-copy-silently-lacked-the-accounts.md) | fixed | a fleet's off-site copy lacked the accounts, and only the manual said so |
 | [D90](D90-status-said-standing-by-before-mail-was-deferred.md) | fixed | status said that a spare stood by before it deferred mail |
+| [DR1](DR1-a-rollback-in-an-outage-reuses-a-uid.md) | open | a machine that is rolled back within its peer's outage uses a UID again |
 | [DR2](DR2-a-snapshot-with-its-memory.md) | fixed | a snapshot with its memory dropped the mail that it took |
+| [DR3](DR3-a-real-side-refused-after-half-a-meeting.md) | fixed | a real side was refused after one start without its disk |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |
 | [E2](E2-flag-behind-a-lost-deletion.md) | fixed | a restored disk's mail or flag change was skipped, though the peer never had it |
 | [E3](E3-drop-of-the-last-copy.md) | fixed | a double was dropped for a copy that the peer's user was deleting, and both went |
@@ -174,7 +198,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [H4](H4-cache-that-crossed-while-apart.md) | fixed | a QRESYNC cache that crossed while the sides were apart kept the other side's UIDs for good |
 | [H5](H5-scripts-misread-untidy-mail.md) | fixed | a script discarded or rejected untidy mail that it keeps in Pigeonhole |
 | [H6](H6-a-reset-just-after-a-start.md) | fixed | on a long link, a reset just after a start made that side serve alone |
-| [H7](H7-two-moves-to-two-accounts.md) | fixed; a limit | a message that both sides move at once, to different accounts, ends in both folders |
+| [H7](H7-two-moves-to-two-accounts.md) | fixed | a message that both sides move at once, to different accounts, ends in both folders |
 | [I1](I1-strangers-who-do-not-read.md) | fixed | a stranger who didn't read escaped the limits on strangers, and could take every connection and file |
 | [I2](I2-seen-but-unsent.md) | fixed | FETCH marked mail `\Seen`, and then failed to send it |
 | [I3](I3-second-alias.md) | fixed | a second alias passed for a retry |
@@ -266,6 +290,17 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K87](K87-a-resumed-side-keeps-tombstones.md) | a limit | a resumed side keeps some tombstones for good |
 | [K88](K88-an-admitted-machine-trusts-an-old-copy.md) | fixed | a machine that had just been admitted took an old copy of its peer for sound |
 | [KN1](KN1-a-new-quota-brings-a-member-back.md) | fixed | a new quota, set while apart, brought back a member whom the other side had removed |
+| [KN2](KN2-a-retry-bounced-at-rcpt.md) | fixed | with `at_rcpt` and 552, the retry of a message that had arrived bounced |
+| [KN3](KN3-an-old-ldap-password-in-an-outage.md) | fixed | a changed LDAP password worked again as soon as LDAP was down |
+| [KN4](KN4-a-new-ldap-password-ended-no-session.md) | fixed | with `login_by_bind`, a new password ended no session |
+| [KN9](KN9-an-app-password-outlasted-a-lock-in-ldap.md) | fixed | an app password outlasted a lock in LDAP |
+| [KN11](KN11-a-retry-ended-in-two-folders.md) | partly fixed | a retry that only one side had filtered ended in two folders |
+| [KN12](KN12-a-retried-messages-date-changed.md) | fixed | a retried message's INTERNALDATE changed when it was moved, undeleted or restored |
+| [KN14](KN14-a-retry-ended-twice-in-a-renamed-twin.md) | partly fixed | a retry ended twice in a twin that was renamed there and back |
+| [KN15](KN15-a-deleted-retry-came-back.md) | partly fixed | a deleted retry came back as its own first attempt |
+| [KN17](KN17-erased-mail-stayed-readable.md) | partly fixed | erased mail stayed readable in the data folder |
+| [KN18](KN18-a-restore-lifted-a-hold.md) | fixed | a restore from before a legal hold lifted it |
+| [KN19](KN19-a-rollback-beside-a-lost-disk-was-silent.md) | fixed | a rolled-back machine beside a new disk had lost mail, and status said OK |
 | [L1](L1-source-behind.md) | fixed | one run against a source that was behind deleted mail for good |
 | [L2](L2-renamed-folder-autoexpunge.md) | fixed | a folder that a client moved to Trash was emptied at once |
 | [L3](L3-accept-removes-a-renamed-account.md) | fixed | following status's first advice removed a renamed account's mailbox |
@@ -289,7 +324,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [L21](L21-remembered-password-of-a-member.md) | fixed | a remembered LDAP password outlived its name's owner |
 | [L22](L22-freeze-meets-a-stop.md) | fixed | a stop in a move's freeze panicked a handler |
 | [L40](L40-quota-of-zero.md) | fixed | a quota of 0 became the default, and mail bounced |
-| [L41](L41-row-made-again.md) | fixed | a row that was deleted and made again opened the old owner's mail |
+| [L41](L41-row-made-again.md) | fixed | A row that was deleted and made again opened the old owner's mail |
 | [L42](L42-ldap-answers.md) | fixed | LDAP's referrals, smtp: aliases, order of values and undefined filters were misread |
 | [L43](L43-who-gets-in.md) | fixed | Dovecot's locks, ID tokens and a proxy's loopback let people in, and mixed crypt hashes kept them out |
 | [L44](L44-config-check-passed.md) | fixed | config check passed what the server then refused |
@@ -306,10 +341,25 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [L71](L71-a-hurried-body-waited-as-backlog.md) | fixed | on a narrow link, a FETCH waited for the backlog's turn |
 | [L72](L72-a-slow-peer-in-a-catch-up.md) | open | a slow peer that is catching up holds up accounts that have not changed |
 | [L73](L73-a-promotion-rewrites-keywords.md) | open | a promotion writes each message's keywords many times |
+| [limit3](limit3-a-rolled-back-machine-reused-a-uid.md) | fixed | a machine that was rolled back, or a copy that was resumed, used a UID again |
 | [LM1](LM1-a-retry-was-dropped-after-a-loss.md) | fixed | after `loss acknowledge`, the MTA's retry got 250 and was thrown away |
+| [LM2](LM2-a-forwarded-warning-lost-its-from.md) | fixed | a quota warning that a script forwarded lost its From field |
+| [LM4](LM4-a-rejection-logged-the-subject.md) | fixed | the mail log held a subject that a script's `reject` had quoted |
+| [LM5](LM5-one-message-stopped-the-junk-hook.md) | fixed | one message on which the spam filter hung up stopped the Junk hook for good |
+| [LM6](LM6-an-attachment-voided-a-script.md) | fixed | one ordinary `body :regex` rule failed on a message of 6 MB |
 | [LM8](LM8-setactive-took-gigabytes.md) | fixed | SETACTIVE commands in an outage took gigabytes at the catch-up |
 | [LM9](LM9-a-refused-redirect-was-lost.md) | fixed | a refused redirect's deletion crossed ahead of the user's copy |
 | [LM11](LM11-an-export-left-out-queued-mail.md) | fixed | an export left out mail that waited for the relay, and exited with 0 |
+| [LM12](LM12-a-script-took-25-s-to-compile.md) | fixed | a script within the limits took 25 s to compile |
+| [LO1](LO1-an-old-line-took-later-changes-along.md) | fixed | a line from before the upgrade took later changes along |
+| [LO2](LO2-a-handoff-outlived-a-revocation.md) | fixed | after a lost disk, a handoff was filed where a revoked guest read it |
+| [LO3](LO3-a-long-script-overtook-a-revocation.md) | partly fixed | a script of over 32 KiB overtook a revocation |
+| [LO4](LO4-a-quit-that-nobody-awaited-deleted-nothing.md) | fixed | a POP3 client that left without awaiting its QUIT had nothing deleted |
+| [LO5](LO5-a-fetch-and-a-pipelined-append-wait-for-each-other.md) | open | A FETCH that sets \Seen and a large APPEND behind it wait for each other |
+| [LO6](LO6-a-leading-zero-was-plain-text.md) | fixed | a Sieve repeat with a leading zero was read as plain text |
+| [LO7](LO7-an-old-peer-rescued-at-the-first-move.md) | fixed | a peer on 1.1.0 rescued a backup's mail at its first move |
+| [LO8](LO8-an-old-copy-crossed-marked.md) | fixed | a copy from before the upgrade crossed marked `\Deleted` |
+| [LO9](LO9-a-backups-mail-went-back-a-folder.md) | fixed | a backup's mail returned to a folder that it had left |
 | [M1](M1-clock-behind-autoexpunge.md) | fixed | a clock that was behind made autoexpunge destroy fresh mail |
 | [M2](M2-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail |
 | [M3](M3-copies-by-rank.md) | fixed | a retry that Sieve filed differently lost a copy to a deletion in another folder |
@@ -318,12 +368,12 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [M6](M6-revocation-after-a-move.md) | fixed | after a move away and back, a restored side gave a revoked right back |
 | [M7](M7-old-disk-replays-a-move.md) | fixed | a disk that was put back replayed a move's "empty this account" |
 | [M60](M60-an-unmounted-bodies-folder-cost-its-messages-their-uids.md) | fixed | an unmounted `bodies` folder cost its messages their UIDs |
-| [MR1](MR1-a-restored-side-drops-the-retry-of-lost-mail.md) | open | A restored side gives 250 for the retry of mail that was given up, and the rebuild drops it |
-| [MR2](MR2-a-fleets-snapshot-drops-its-mail-after-a-restart.md) | open | In a fleet, a snapshot with its memory still drops the mail that it took, if it is restarted before it links |
-| [MR3](MR3-a-replaced-snapshot-says-switch-off-and-keeps-its-mail.md) | open | A replaced machine's snapshot with its memory says that it has handed over all, though the pair has passed over its mail |
-| [MR4](MR4-a-clones-move-to-trash-escapes-the-quarantine.md) | open | What a clone has deleted from a shared folder by way of Trash escapes the quarantine, and status says OK |
-| [MR5](MR5-a-stopped-sides-command-acts-on-its-peer-unsaid.md) | open | `acl remove` on a stopped side acts on its peer and doesn't say so, so a guest goes on reading in a partition |
-| [MR6](MR6-a-retry-doubles-mail-that-was-given-up-and-restored.md) | open | A retry doubles a message that was given up and then restored |
+| [MR1](MR1-a-restored-side-drops-the-retry-of-lost-mail.md) | fixed | A restored side gives 250 for the retry of mail that was given up, and the rebuild drops it |
+| [MR2](MR2-a-fleets-snapshot-drops-its-mail-after-a-restart.md) | fixed | a fleet's snapshot with its memory dropped its mail after a restart |
+| [MR3](MR3-a-replaced-snapshot-says-switch-off-and-keeps-its-mail.md) | fixed | a replaced machine's snapshot said that it had handed over mail which the pair passed over |
+| [MR4](MR4-a-clones-move-to-trash-escapes-the-quarantine.md) | fixed | what a clone deleted by way of another account's Trash escaped the quarantine |
+| [MR5](MR5-a-stopped-sides-command-acts-on-its-peer-unsaid.md) | fixed | a stopped side's command acted on its peer, and didn't say so |
+| [MR6](MR6-a-retry-doubles-mail-that-was-given-up-and-restored.md) | fixed | A retry doubles a message that was given up and then restored |
 | [N1](N1-a-huge-promotion-misses-the-minute.md) | fixed; a limit | a huge account's promotion misses the 60 s |
 | [N2](N2-a-busy-host-catches-up.md) | partly fixed | clients wait while all of a busy host's servers catch up |
 | [N3](N3-others-miss-their-100-ms.md) | fixed | under `spray`, `botnet` and `renames` other users missed their 100 ms, and `copies` worked on after its client had gone |
@@ -350,13 +400,19 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [O6](O6-backup-from-the-future.md) | fixed | one backup by a clock that was ahead stayed "the newest" |
 | [O7](O7-replaced-beside-a-restored-peer.md) | fixed | a replaced machine took the link from a restored peer, and deleted mail came back |
 | [O8](O8-hung-disk-is-ready.md) | fixed | a side whose disk hung stayed "ready", so nobody was failed over |
-| [O9](O9-right-disks-emptied.md) | fixed; a limit | both right disks were emptied after both sides had run on older copies |
+| [O9](O9-right-disks-emptied.md) | fixed | both right disks were emptied after both sides had run on older copies |
 | [OP1](OP1-acl-split-a-folders-name.md) | fixed | `acl set` and `acl remove` split a folder's name at its comma |
 | [OP2](OP2-an-impossible-keyword-expunged-everything.md) | fixed | `--no-flag` with an impossible keyword expunged a whole folder |
 | [OP3](OP3-expunge-acted-on-an-outdated-list.md) | fixed | `mail expunge` acted on an outdated list |
+| [OP4](OP4-a-second-undelete-doubled-mail-from-trash.md) | fixed | a second `undelete` doubled mail from Trash |
 | [OP5](OP5-undelete-showed-private-mail-to-guests.md) | fixed | `undelete` put private mail in a shared folder |
+| [OP7](OP7-a-retry-doubled-released-mail.md) | fixed | an MTA's retry doubled a message that had been released from quarantine |
+| [OP9](OP9-purged-mail-returned-with-a-side-that-was-declared-gone.md) | fixed | purged mail returned with a side that had been declared gone |
 | [OP10](OP10-a-command-reached-only-one-side.md) | fixed | a command that was run on both sides reached only one |
 | [OP11](OP11-the-steps-for-a-new-machine-ran-on-its-peer.md) | fixed | the steps for two people's mail ran on the wrong side |
+| [OP12](OP12-admit-doubled-undeleted-mail.md) | fixed | `admit` doubled mail that was deleted and undeleted on the admitted machine |
+| [OP13](OP13-admit-left-a-hold-on-one-side.md) | fixed | `admit` left a legal hold on the admitted side only |
+| [OP14](OP14-acknowledging-alone-destroyed-held-mail.md) | fixed | `loss acknowledge --alone` destroyed the peer's sound copy of held mail |
 | [P1](P1-expunge-skips-hidden-mail.md) | fixed | EXPUNGE, CLOSE and QUIT said OK, and the deleted mail came back |
 | [P2](P2-conditional-store.md) | fixed | a conditional STORE was carried out, and answered MODIFIED |
 | [P3](P3-retry-of-hidden-mail.md) | fixed | a side went on hiding mail for which it had just given a 250 |
@@ -371,7 +427,20 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [PC1](PC1-a-crash-hides-a-move-from-the-junk-hook.md) | open | After a crash, moves to Junk stand that the Junk hook never hears of |
 | [PC2](PC2-a-power-cut-after-init-empties-the-pairs-key.md) | open | A power cut soon after `twinbox init` leaves the pair's key and configuration empty |
 | [PR1](PR1-pruning-during-an-outage.md) | fixed | a moment of 404s made the follower prune what its history needed |
+| [PR2](PR2-a-slow-line-never-finished-a-pack.md) | fixed | on a line under 1.9 Mbit/s, no pack ever reached the bucket |
 | [PR3](PR3-an-empty-key-meant-no-encryption.md) | fixed | `backup --encrypt-to ""` wrote all mail in clear text |
+| [PR4](PR4-a-mistyped-bucket-became-a-folder.md) | fixed | `s3:BUCKET/FOLDER` became a local folder |
+| [PR6](PR6-a-name-in-another-encoding.md) | fixed | an account file in Windows-1252 passed `config check`, and mail bounced |
+| [PR7](PR7-an-import-kept-the-byte-order-mark.md) | fixed | `account import` put a byte order mark into the first name |
+| [PR8](PR8-two-forms-of-one-domain.md) | partly fixed | a domain with an umlaut and its `xn--` form counted as two |
+| [PR9](PR9-the-router-died-with-its-logs-reader.md) | fixed | the router died once the reader of its log had gone |
+| [PR10](PR10-a-quota-that-the-userdb-overrode.md) | fixed | `config from-dovecot` carried a quota that the userdb overrode |
+| [PR12](PR12-a-double-slash-in-a-bucket.md) | fixed | with `s3://BUCKET//FOLDER`, all mail was sent in every round, and none could be read |
+| [PR13](PR13-the-note-denied-the-index.md) | fixed | `config from-dovecot` said that there is no full-text index |
+| [PR15](PR15-a-guesser-cost-other-senders-a-454.md) | fixed | after a stranger's guesses, other senders got 454 from Postfix |
+| [PR16](PR16-a-frozen-side-held-up-incoming-mail.md) | fixed | with our Postfix lines, a frozen side held up each RCPT for 200 s |
+| [PR17](PR17-a-blocked-log-blinded-the-router.md) | fixed | a blocked log made the router send logins to a side that was down |
+| [PR18](PR18-an-unwritable-target.md) | fixed | a target that can't be written was blamed on another backup |
 | [Q1](Q1-recovery-forgot-the-last-rebuild.md) | fixed | on a pair that had been rebuilt, damaged metadata still destroyed moved mail |
 | [Q2](Q2-refused-when-the-link-broke.md) | fixed | a client that had waited long on a link was refused when that link broke |
 | [Q3](Q3-a-snapshot-behind-many-starts.md) | fixed | snapshots of both machines, and then 65 starts of one, still had a right disk emptied |
@@ -388,7 +457,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [Q14](Q14-a-session-outlived-a-rename.md) | fixed | a session under an account's old name outlived the command that had ended it |
 | [Q15](Q15-a-restore-let-a-member-back-in.md) | fixed | a restore let a member who had been shut out back into a shared mailbox |
 | [Q16](Q16-a-line-for-a-later-name.md) | fixed | a line that was written in for a renamed account's later name got its UIDVALIDITY |
-| [Q17](Q17-an-old-file-took-any-id.md) | fixed | a new machine with an old file let a name's new owner into the old owner's mail |
+| [Q17](Q17-an-old-file-took-any-id.md) | partly fixed | a new machine with an old file let a name's new owner into the old owner's mail |
 | [Q18](Q18-a-lost-alias-bounced.md) | fixed | a side bounced an alias or a name that had come and gone while it was down |
 | [Q19](Q19-a-removed-address-became-a-detail.md) | fixed | mail for a removed or renamed account with a `+` in its name went to another person |
 | [Q20](Q20-mail-under-a-forgotten-key.md) | fixed | mail under a key that both sides had forgotten was hidden in silence |
@@ -425,14 +494,25 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RC1](RC1-a-new-disk-filed-in-inbox.md) | fixed | on a new disk, the operator's `fileinto` put mail in INBOX |
 | [RC2](RC2-a-new-disk-filed-in-a-shared-folder.md) | fixed | on a new disk, `fileinto :create` put private mail in a renamed folder |
 | [RC3](RC3-a-new-disk-replaced-a-folder.md) | fixed | on a new disk, `fileinto :create` took a folder's name, UIDVALIDITY and rights |
+| [RC4](RC4-a-retry-showed-one-hidden-copy.md) | fixed | a retry showed only one of a script's hidden copies again |
 | [RC5](RC5-mail-went-to-a-renamed-folder.md) | fixed | after a restart, `user+Scans@` went to the folder that used to have that name |
+| [RC6](RC6-deleted-mail-was-kept-on-one-disk.md) | fixed | mail that was deleted before it had crossed was kept on one disk |
 | [RC7](RC7-a-bad-manifest-undid-a-rebuild.md) | fixed | one bad byte in the manifest undid a rebuild |
-| [RE1](RE1-a-lone-side-is-stale-after-a-pause.md) | open | a side that is paused while alone answers from stale records as it wakes, though it can reach its peer |
-| [RE2](RE2-open-sessions-outlast-a-lock-after-a-pause.md) | open | on a side that was paused, a locked user's open sessions still read new mail and store a script |
-| [RE3](RE3-a-new-disk-counts-its-pause-as-silence.md) | open | a side with a new disk counts its own pause as its peer's silence, and lets a locked user in |
-| [RE4](RE4-a-removed-accounts-folders-stay-open.md) | open | while account changes are crossing, a guest reads a removed account's folders, and moves mail into it |
-| [RE5](RE5-a-side-that-cannot-write-a-lock-ignores-it.md) | open | a linked side that can't write its account file lets a locked user and an old password in |
-| [RE6](RE6-the-healthy-side-waits-behind-the-accounts.md) | open | on the side that stayed up, each recipient and login waits behind the account changes that its peer fetches |
+| [RC8](RC8-a-lost-log-lost-held-mail.md) | fixed | one lost file lost held mail that came and went apart |
+| [RC9](RC9-declare-gone-in-a-partition-promotes-twice.md) | a limit | `declare-gone` in a partition gives a message two new UIDs |
+| [RC10](RC10-after-a-move-undelete-doubled-filed-mail.md) | fixed | after a move, `undelete` brought filed mail back twice |
+| [RE1](RE1-a-lone-side-is-stale-after-a-pause.md) | fixed | a side that is paused while alone answers from stale records as it wakes, though it can reach its peer |
+| [RE2](RE2-open-sessions-outlast-a-lock-after-a-pause.md) | fixed | on a side that was paused, a locked user's open sessions still read new mail and store a script |
+| [RE3](RE3-a-new-disk-counts-its-pause-as-silence.md) | fixed | a side with a new disk counts its own pause as its peer's silence, and lets a locked user in |
+| [RE4](RE4-a-removed-accounts-folders-stay-open.md) | fixed | while account changes are crossing, a guest reads a removed account's folders, and moves mail into it |
+| [RE5](RE5-a-side-that-cannot-write-a-lock-ignores-it.md) | fixed | a linked side that can't write its account file lets a locked user and an old password in |
+| [RE6](RE6-the-healthy-side-waits-behind-the-accounts.md) | fixed | on the side that stayed up, each recipient and login waits behind the account changes that its peer fetches |
+| [RP1](RP1-a-rename-in-an-outage-split-a-copy.md) | fixed | with the peer down, a RENAME during a large COPY left the copies in two folders |
+| [RP2](RP2-keywords-set-accounts-aside.md) | fixed | on a copy-only link, a backlog with keywords got its accounts set aside |
+| [RP4](RP4-large-mail-started-again-on-each-link.md) | partly fixed | a link that was reset now and then never carried a backlog of large messages |
+| [RP5](RP5-uneven-pruning-doubled-a-repeat.md) | partly fixed | a repeat and its retry were two messages, if only one side had pruned the last tombstone |
+| [RP6](RP6-a-backup-from-mid-catch-up-renumbered-agreed-mail.md) | fixed | a backup from the middle of a catch-up cost agreed mail its UIDs |
+| [RP7](RP7-a-clear-witness-still-renumbered-moved-mail.md) | fixed | a disk that died while its clients moved mail cost that mail its UIDs |
 | [RP8](RP8-a-new-folder-overtook-a-rename.md) | fixed | a cut in a catch-up poured a new folder into the old one of its name |
 | [RP9](RP9-mail-overtook-a-revocation.md) | fixed | mail crossed into a folder ahead of the revocation before it |
 | [RP10](RP10-a-mark-overtook-the-copy.md) | fixed | `\Deleted` crossed ahead of the COPY that was made first |
@@ -455,7 +535,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S32](S32-a-move-kept-purged-mail.md) | fixed | a move kept mail that was purged between its passes, and could drop deleted mail |
 | [S33](S33-a-purge-apart-left-a-copy.md) | fixed | a purge while apart left a copy on the peer |
 | [S34](S34-a-discard-ignored-a-hold.md) | fixed | `quarantine discard` destroyed mail under a legal hold |
-| [S35](S35-an-old-disk-keeps-purged-mail.md) | a limit | a disk from before a purge lets undelete bring that mail back |
+| [S35](S35-an-old-disk-keeps-purged-mail.md) | fixed | a disk from before a purge let `undelete` bring that mail back |
 | [S36](S36-a-hold-on-one-side-said-both.md) | fixed | a legal hold on one side was reported as on both |
 | [S50](S50-ingested-tables-without-the-manifest.md) | fixed | a recovery without the manifest undid a snapshot |
 | [S51](S51-a-snapshot-that-never-crosses.md) | fixed | a rebuild never ended on a link that kept breaking |
@@ -476,9 +556,18 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S91](S91-an-open-that-queued-behind-the-backlogs-pauses.md) | fixed | opening a mailbox waited out a row of the backlog's pauses |
 | [S92](S92-large-mail-waited-for-a-young-link.md) | fixed | deliveries of large mail waited for a young link, however wide |
 | [S93](S93-deliveries-wait-for-a-snapshots-tables.md) | open | deliveries to a large account wait while the new side stores its records |
+| [SB1](SB1-new-identities-doubled-mail-beside-an-old-peer.md) | fixed | beside 1.1.0, a retry doubled mail that both sides had filed alike |
+| [SB2](SB2-an-upgrade-locks-accounts-that-both-sides-added.md) | open | an account that both sides added with one password loses that password |
+| [SB3](SB3-a-broken-off-purge-left-copies.md) | fixed | a purge that broke off left deleted copies |
+| [SB4](SB4-a-name-that-was-added-twice-is-locked-on-one-side-only.md) | open | a name that both sides added may be locked on one side only |
+| [SB5](SB5-a-second-pause-makes-a-lone-side-refuse.md) | open | a second pause makes a lone side end sessions, and refuse logins and mail |
 | [ST2](ST2-a-lost-volume-counted-as-safe.md) | fixed | a lost volume's mail counted as safe |
 | [ST4](ST4-held-mail-on-one-disk-counted-as-safe.md) | fixed | held mail on one disk counted as safe |
+| [ST6](ST6-a-missing-volume-emptied-the-bin.md) | fixed | a volume that was away for a moment emptied the bin |
+| [ST7](ST7-damaged-metadata-lost-held-mail.md) | fixed | one damaged file lost held mail that came and went apart |
+| [ST8](ST8-undelete-took-the-stale-record.md) | fixed | `undelete` took the returning side's stale record |
 | [ST10](ST10-a-resumed-verify-passed-a-side-that-lacked-mail.md) | fixed | a resumed `verify` passed a side that lacked mail |
+| [ST13](ST13-a-purge-in-a-catch-up-left-a-copy.md) | fixed | a purge during a catch-up left a deleted copy |
 | [T1](T1-backup-shared-a-damaged-copy.md) | fixed | a backup shared a damaged copy of a file, and exited with 0 |
 | [T2](T2-checksums-cleared-wrong-bytes.md) | fixed | a copy that was known to have the wrong bytes passed for sound again |
 | [T3](T3-missing-file-went-unlisted.md) | fixed | mail in a file that was deleted under a running server could go unlisted |
@@ -511,9 +600,12 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [U10](U10-deletion-overtakes-copy.md) | fixed | a deletion overtook its own copy in a catch-up |
 | [U11](U11-one-bit-drops-the-log.md) | fixed | one bit in Pebble's log made a recovery drop all logs |
 | [UG1](UG1-a-hold-from-1-0-0-opens-old-mail-to-a-new-owner.md) | fixed | An account that 1.0.0 put on hold opens its old owner's mail to whoever is given that name after the upgrade |
-| [UG2](UG2-an-import-deletes-scripts-unsaved-and-says-0-changes.md) | open | A repeated `import imap --sieve` deletes an account's scripts with no copy and no note, and says "0 changes" |
+| [UG2](UG2-an-import-deletes-scripts-unsaved-and-says-0-changes.md) | fixed | A repeated `import imap --sieve` deletes an account's scripts with no copy and no note, and says "0 changes" |
 | [UP1](UP1-a-hold-was-lost-through-1-0-0.md) | fixed | a hold that had passed through 1.0.0 was not obeyed |
 | [UP2](UP2-an-import-copied-the-masters-mail.md) | fixed | through nginx, `import imap --master` gave every account the master's mail |
+| [UP3](UP3-a-deleted-parent-stopped-the-import.md) | fixed | a deleted folder with a subfolder failed every import of its account |
+| [UP4](UP4-virtual-folders-doubled-the-mail.md) | fixed | Dovecot's virtual folders were imported as real ones |
+| [UP5](UP5-a-flag-that-changed-back.md) | fixed | a CONDSTORE client kept a flag that was set and cleared between two imports |
 | [UP6](UP6-global-acl-entries-were-ignored.md) | fixed | an import gave the rights that Dovecot's global ACL file takes away |
 | [UP7](UP7-the-old-release-could-not-be-put-back.md) | fixed | the manual said to put the old release back, which by then refused its data folder |
 | [UP8](UP8-keep-removed-erased-a-held-account.md) | fixed | `keep_removed` erased a held account after a side had run 1.0.0 |
@@ -534,7 +626,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [X3](X3-refused-redirects.md) | fixed | mail whose redirects were all refused was in INBOX once for each of them |
 | [X4](X4-interrupted-remove-member.md) | fixed | an interrupted `--remove-member` left the member in, and could not be repeated |
 | [X5](X5-restore-writes-an-account.md) | fixed | one pair could write an account by way of `account restore` |
-| [X6](X6-second-alias.md) | fixed; a limit | a second alias of one account passed for a retry, so its script never ran |
+| [X6](X6-second-alias.md) | fixed | a second alias of one account passed for a retry, so its script never ran |
 | [X7](X7-scripts-memory.md) | fixed | a few large messages to many recipients took gigabytes, if those recipients ran a script |
 | [X8](X8-renamed-inbox.md) | fixed | renaming a large INBOX shared it with the new parent's guests |
 | [X9](X9-old-ldap-password.md) | fixed | a stranger could make an old LDAP password work |
