@@ -45,6 +45,7 @@ func (f Files) Add(r auth.Record, password string) error {
 		b.Put(r.Line())
 		e = e.becomes(active)
 		e.Blind = e.Blind || e.Began.IsZero() && f.Memory != "" && !f.informed()
+		e.FirstHash = cmp.Or(e.FirstHash, auth.HashID(r.Name+r.Password))
 		e.Added, e.Began, e.PasswordAt = true, cmp.Or(e.Began, e.At), after(e.PasswordAt)
 		b.history[e.Key] = e
 		return nil

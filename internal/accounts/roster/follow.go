@@ -47,8 +47,12 @@ func (r *Roster) follow(v *view, theirs history, lines map[string]listed) error 
 			return 1
 		})
 		passwords, settings := map[string]string{}, map[string]string{}
-		for _, e := range entries {
+		for i, e := range entries {
 			passwords[e.Key], settings[e.Key] = b.choosePassword(e, lines[e.Name]), b.chooseSettings(e, lines[e.Name])
+			if ours, chosen := b.history[e.Key], passwords[e.Key]; e.rivals(ours) && chosen != "" && auth.PasswordIn(chosen) != addedTwice {
+				// It is dated as a new password, and so crosses even if the peer never sees both commands.
+				passwords[e.Key], entries[i].PasswordAt = auth.WithPassword(chosen, addedTwice), ours.merged(e).PasswordAt.Add(1)
+			}
 		}
 		renamed := b.takeRenamed(entries)
 		for _, e := range entries {
@@ -134,6 +138,11 @@ const addedTwice = "!added-twice"
 const addedTwiceAdvice = "was added on both sides while they were apart, perhaps for two people, so it takes mail but no logins: " +
 	"see whose mail it has, and run `twinbox account passwd`"
 
+// rivals reports whether two sides have each added an account, with different passwords.
+func (e entry) rivals(o entry) bool {
+	return e.onlyAdded() && o.onlyAdded() && !e.Began.Equal(o.Began) && e.FirstHash != "" && o.FirstHash != "" && e.FirstHash != o.FirstHash
+}
+
 // choosePassword returns the line, ours or the peer's, whose password an account is to have once the peer's command is
 // carried out. That is the newer, or else the later command's. It is "" if there is nothing to choose.
 func (b book) choosePassword(e entry, listing listed) string {
@@ -143,8 +152,6 @@ func (b book) choosePassword(e entry, listing listed) string {
 	switch {
 	case ours == "" || theirs == "" || record.FromDatabase && !before.gone():
 		return ""
-	case e.onlyAdded() && before.onlyAdded() && !e.Began.Equal(before.Began) && auth.PasswordIn(ours) != auth.PasswordIn(theirs):
-		return auth.WithPassword(ours, addedTwice)
 	case e.hasNewerPassword(before), !e.gone() && before.compare(e) < 0 && !before.hasNewerPassword(e):
 		return theirs
 	}

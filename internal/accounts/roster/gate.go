@@ -90,7 +90,7 @@ func (r *Roster) askAbout(name string, why purpose) bool {
 	if r.contact().Back { // it waits for a link for three leases at most
 		limit += 3 * r.lease
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	noNews := make(chan struct{})
 	go func() {
@@ -107,7 +107,12 @@ func (r *Roster) askAbout(name string, why purpose) bool {
 			}
 		}
 	}()
-	for !r.informed() {
+	for looked := time.Now(); !r.informed(); {
+		limit -= min(time.Since(looked), lookEvery) // our own pause is no silence of the peer's
+		looked = time.Now()
+		if limit <= 0 {
+			return false
+		}
 		if r.CatchingUp() {
 			r.prompt()
 		}

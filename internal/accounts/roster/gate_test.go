@@ -121,3 +121,19 @@ func TestASideAsksNothingOfAPeerThatHasNotChanged(t *testing.T) {
 		must.Get(r.ForLogins().Find("ann"))(t)
 	})
 }
+
+// Bug SB5.
+func TestASidesOwnPauseIsNoSilenceOfItsPeers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r, looks := twoRosters(t, "ann:*\n")[0], 0
+		r.ask = func(context.Context, question) (answer, error) { return answer{}, replica.ErrApart }
+		r.contact = func() replica.Contact {
+			if looks++; looks == 10 {
+				time.Sleep(time.Minute)
+			}
+			return replica.Contact{Back: true, Alone: looks > 50}
+		}
+		must.Succeed(t, r.awaitNews("ann", forMail))
+	})
+}

@@ -90,3 +90,31 @@ func TestANameThatBothSidesAddedWithTwoPasswordsTakesNoLogin(t *testing.T) {
 		}
 	}
 }
+
+// Bug SB2. Bug SB4.
+func TestOnlyTheHashesOfTwoAddsTellOfTwoPeople(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		added         [2]string
+		by110, locked bool
+	}{{added: [2]string{"a", "a"}}, {added: [2]string{"a", "b"}, by110: true}, {added: [2]string{"a", "b"}, locked: true}} {
+		for first := range 2 {
+			sides := twoRosters(t, "")
+			meet(t, sides, 0)
+			for side, r := range sides {
+				must.Succeed(t, apart(r).Add(auth.Record{Account: auth.Account{Name: "ann"}, Password: "{PLAIN}" + c.added[side]}, ""))
+				if path := r.files.historyPath(); c.by110 {
+					text := string(must.Get(os.ReadFile(path))(t))
+					must.Succeed(t, auth.Replace(path, strings.ReplaceAll(text, "first_hash", "unknown"), nil))
+				}
+			}
+			must.Succeed(t, sides[0].files.SetPassword("ann", "{PLAIN}new"))
+			meet(t, sides, first)
+			for side, r := range sides {
+				if ann := must.Get(r.Current("ann"))(t); ann.Locked != c.locked {
+					t.Errorf("%+v: side %d has %q", c, side, ann.Line())
+				}
+			}
+		}
+	}
+}
