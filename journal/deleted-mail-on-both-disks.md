@@ -25,7 +25,7 @@ Copies go to the end of the bin, which expires from its start. So after a rebuil
 | One stamp for the account's last purge | An old disk would drop unrelated mail, of which it may have the only copy. |
 | A note for each purged body | Chosen. Notes already cross in order, and are in rebuilds, backups and the outbox. 1.1.0 stores them unread. |
 
-A note takes only copies that were deleted before it, by stamps and not by clocks. A copy in another folder that its user deletes later can still be undeleted.
+A note takes only copies that were deleted before it, by the deleting side's clock, and never one whose deletion knew of it. A copy in another folder that its user deletes later can still be undeleted.
 Under a legal hold a note takes nothing, though the purge may be older: setting a hold again gives it a new stamp, so their order proves nothing.
 Notes don't move with an account, as the new pair would stamp them afresh. The call stays, for a peer with 1.1.0 and to tell a running move.
 

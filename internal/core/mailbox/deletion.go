@@ -5,7 +5,7 @@ import "twinbox.dev/twinbox/internal/core/codec"
 // Deletion is how a message was when it was deleted. A side that catches up gets only the tombstone, and none of the changes before it.
 type Deletion struct {
 	At     int64    // in Unix microseconds
-	Stamp  Stamp    // at or above all that the deletion knew of
+	Stamp  Stamp    // of that time, or of a later purge of its body that it knew of
 	Marked Stamp    // when it got \Deleted, if it had that
 	Flags  []string // the others
 }
