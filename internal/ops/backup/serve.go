@@ -42,9 +42,6 @@ func Serve(m *transfer.Mux, n *node.Node) {
 			search = node.IfListed
 		}
 		a.end.Filling = n.Filling(ctx) // first, as a rebuild may end meanwhile
-		if a.end.Filling != node.Unfilled && n.Bins().LacksHeld(ctx) {
-			a.end.Filling = node.Unfilled
-		}
 		return n.Backup(ctx, search, a.write)
 	})
 }

@@ -92,9 +92,6 @@ type heldCopies struct {
 	copies sync.Map             // account -> heldCopy, of the peer's bins
 
 	uncopied uncopied
-
-	copying     sync.Mutex    // so that a copy goes on from the last, whichever side asks
-	copiedBirth atomic.Uint32 // the disk's, at the start or when it was last owed nothing; see heldowed.go
 }
 
 type heldCopy struct {
@@ -104,8 +101,6 @@ type heldCopy struct {
 
 // copyHeld takes what the peer has in an account's bin.
 func (b *Bins) copyHeld(ctx context.Context, q binRequest) error {
-	b.held.copying.Lock()
-	defer b.held.copying.Unlock()
 	l := b.r.state.Load().link
 	last, _ := b.held.copies.LoadAndDelete(q.account) // after a failure it starts again
 	c, _ := last.(heldCopy)

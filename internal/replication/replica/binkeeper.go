@@ -60,8 +60,6 @@ func newBinKeeper(r *Replica) *binKeeper {
 
 func (k *binKeeper) run() {
 	r := k.r
-	r.workers.Go(r.bins.keepCaughtUp)
-	r.workers.Go(r.bins.keepHoldsListed)
 	var expired time.Time
 	for r.sleep(time.Second) {
 		if r.state.Load().self.Fill.Unfilled() && !r.opts.Bodies.Full() || !r.bins.holds.reinstated.Load() { // it may have yet to hear of a hold
