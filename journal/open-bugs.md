@@ -6,20 +6,25 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 ## Catch-ups, retries and merges
 | rank | id | what goes wrong |
 | --- | --- | --- |
+| 1 | FB1 | `restore server` leaves out a dead side's copy that has the only bodies |
 | 2 | KN15 | A deleted message comes back as its own first attempt, if a script filed the retry and none filed the first |
 | 2 | KN11 | A retried delivery ends in two folders for good, if a client moved it before the sides met and only one side ran a script |
 | 2 | KN14 | A retried delivery ends twice in one folder, if a twin was renamed there and back before the sides met |
 | 2 | RP5 | When one side has pruned a tombstone and the other has not, the same mail sent again and retried across a partition ends twice in INBOX |
 | 2 | RP4 | Large messages start again from their first byte on each link, and share it, so a link that is reset now and then never carries any of them |
+| 2 | FB3 | A restore from off-site drops a side's lock and new password |
+| 2 | FB4 | An import takes a real folder for a virtual one, and leaves out mail that is nowhere else |
 | 2 | LO3 | A script of over 32 KiB overtook a revocation |
 | 3 | RP11 | A large folder that is emptied while the peer is down keeps a record for nearly every message, long after the retry window |
 | 3 | CL8 | While the peer is away, renaming a new folder changes its MAILBOXID |
+| 3 | FB2 | A side with volumes can't start after its restore from off-site |
 
 ## Rollbacks, clones and rebuilds
 | rank | id | what goes wrong |
 | --- | --- | --- |
 | 2 | DR1 | A machine that is rolled back within its peer's outage reuses UIDs though it meets its peer before any client, and status says OK |
 | 2 | admit | `admit` undoes an acknowledged deletion, flag, revocation and lock |
+| 2 | O9 | Deleted mail that came back in a gap stays when the right disks return |
 | 3 | K87 | A resumed or rebuilt side keeps tombstones for good |
 
 ## Disks and volumes
@@ -51,13 +56,12 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | --- | --- | --- |
 | 2 | Q17 | A pair that is restored with an old account file gives a name's new owner the old owner's mail |
 | 2 | PR8 | A domain with an umlaut and its `xn--` form count as two: its certificate is never shown, and mail in the other form bounces |
-| 2 | SB2 | An account that both sides added with one password loses that password |
-| 2 | SB4 | A name that both sides added may be locked on one side only |
+| 2 | SB7 | After an upgrade, a new password in a database without ids stops that account |
 | 3 | AC13 | `/api/status` names accounts to a caller with no token, while a new machine is kept from linking |
 | 3 | AC17 | A user gets no quota warning if both linked sides take mail for the account as it passes the level |
 | 3 | PR11 | A token, certificate or age key with a byte order mark is refused for a wrong reason |
 | 3 | PR14 | A certificate chain silently loses a block that follows a byte order mark, so clients can't verify the server |
-| 3 | SB5 | A second pause makes a lone side end sessions, and refuse logins and mail |
+| 3 | SB6 | An upgrade forgets the passwords that LDAP had accepted |
 
 ## Backups, the off-site copy, imports and exports
 | rank | id | what goes wrong |

@@ -167,6 +167,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [F12](F12-move-discards-new-mail.md) | fixed | a directory that was restored to the middle of a move discarded what the new owner had taken |
 | [F13](F13-bounce-just-after-a-start.md) | fixed | a side that had just started answered 550 for an account that its peer knew |
 | [F14](F14-plus-in-a-name.md) | fixed | adding `smith@x` took all mail of the account `smith+jones@x` |
+| [FB1](FB1-a-dead-sides-copy-with-the-only-bodies-is-left-out.md) | open | `restore server` leaves out a dead side's copy that has the only bodies |
+| [FB2](FB2-a-side-with-volumes-cannot-start-after-its-restore.md) | open | a side with volumes can't start after its restore from off-site |
+| [FB3](FB3-a-restore-drops-a-sides-lock-and-new-password.md) | open | a restore from off-site drops a side's lock and new password |
+| [FB4](FB4-an-import-takes-a-real-folder-for-a-virtual-one.md) | open | an import takes a real folder for a virtual one, and leaves out mail that is nowhere else |
 | [FL0](FL0-a-rolled-back-pair-got-the-wrong-advice.md) | fixed | a move whose new pair was rolled back said that the pair had lost both disks |
 | [FL2](FL2-a-joining-pair-forgot-its-removed-accounts.md) | fixed | a pair that joined a fleet forgot its removed accounts |
 | [FL3](FL3-an-account-with-no-live-mail-counted-as-empty.md) | fixed | an account with no live message counted as empty |
@@ -400,7 +404,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [O6](O6-backup-from-the-future.md) | fixed | one backup by a clock that was ahead stayed "the newest" |
 | [O7](O7-replaced-beside-a-restored-peer.md) | fixed | a replaced machine took the link from a restored peer, and deleted mail came back |
 | [O8](O8-hung-disk-is-ready.md) | fixed | a side whose disk hung stayed "ready", so nobody was failed over |
-| [O9](O9-right-disks-emptied.md) | fixed | both right disks were emptied after both sides had run on older copies |
+| [O9](O9-right-disks-emptied.md) | partly fixed | both right disks were emptied after both sides had run on older copies |
 | [OP1](OP1-acl-split-a-folders-name.md) | fixed | `acl set` and `acl remove` split a folder's name at its comma |
 | [OP2](OP2-an-impossible-keyword-expunged-everything.md) | fixed | `--no-flag` with an impossible keyword expunged a whole folder |
 | [OP3](OP3-expunge-acted-on-an-outdated-list.md) | fixed | `mail expunge` acted on an outdated list |
@@ -557,10 +561,12 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S92](S92-large-mail-waited-for-a-young-link.md) | fixed | deliveries of large mail waited for a young link, however wide |
 | [S93](S93-deliveries-wait-for-a-snapshots-tables.md) | open | deliveries to a large account wait while the new side stores its records |
 | [SB1](SB1-new-identities-doubled-mail-beside-an-old-peer.md) | fixed | beside 1.1.0, a retry doubled mail that both sides had filed alike |
-| [SB2](SB2-an-upgrade-locks-accounts-that-both-sides-added.md) | open | an account that both sides added with one password loses that password |
+| [SB2](SB2-an-upgrade-locks-accounts-that-both-sides-added.md) | fixed | an account that both sides added with one password loses that password |
 | [SB3](SB3-a-broken-off-purge-left-copies.md) | fixed | a purge that broke off left deleted copies |
-| [SB4](SB4-a-name-that-was-added-twice-is-locked-on-one-side-only.md) | open | a name that both sides added may be locked on one side only |
-| [SB5](SB5-a-second-pause-makes-a-lone-side-refuse.md) | open | a second pause makes a lone side end sessions, and refuse logins and mail |
+| [SB4](SB4-a-name-that-was-added-twice-is-locked-on-one-side-only.md) | fixed | a name that both sides added may be locked on one side only |
+| [SB5](SB5-a-second-pause-makes-a-lone-side-refuse.md) | fixed | a second pause makes a lone side end sessions, and refuse logins and mail |
+| [SB6](SB6-an-upgrade-forgets-the-passwords-that-ldap-accepted.md) | open | an upgrade forgets the passwords that LDAP had accepted |
+| [SB7](SB7-after-an-upgrade-a-new-password-stops-an-account.md) | open | after an upgrade, a new password in a database without ids stops that account |
 | [ST2](ST2-a-lost-volume-counted-as-safe.md) | fixed | a lost volume's mail counted as safe |
 | [ST4](ST4-held-mail-on-one-disk-counted-as-safe.md) | fixed | held mail on one disk counted as safe |
 | [ST6](ST6-a-missing-volume-emptied-the-bin.md) | fixed | a volume that was away for a moment emptied the bin |
