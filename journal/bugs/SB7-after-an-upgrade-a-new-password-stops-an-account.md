@@ -1,6 +1,6 @@
 # SB7: after an upgrade, a new password in a database without ids stops that account
 
-**Open.** Rank 2. Found by an independent test of the fix for L41.
+**A limit.** Rank 2. Found by an independent test of the fix for L41.
 
 - **Breaks:** D15 and D62. Also D36: a bad configuration should stop a start.
 - **Shows:** a pair on 1.1.0 takes its accounts from SQL, with no `id` column. Side a is upgraded. It starts, and status says OK. A user changes her password. Both sides now refuse her logins, and defer her mail.
@@ -8,3 +8,4 @@
   The upgrade's page asks for that check. Neither it nor the changelog names `names_never_reused`. With LDAP and no id, the upgraded side refuses to start, and names the setting.
 - **1.1.0** takes the new password.
 - **Idea for a fix:** have status warn from the first listing without ids, and name the setting in the upgrade's page and the changelog. The script passes once status warns.
+- **Outcome:** that a database without ids needs `names_never_reused` was decided with L41. The changelog now has the step, and what happens without it. Status has no warning until the first hold, which it names with its cure.

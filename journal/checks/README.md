@@ -61,3 +61,7 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [A record against the promises, after the first fixes of 1.2](record-after-the-first-fixes-of-1.2.md) | 69 rounds of faults, and nine promises that no check had judged. It found RE1 to RE6. |
 | [The merge and the rebuild of 1.2](merge-and-rebuild-1.2.md) | Stale deliveries, snapshots and clones. It found MR1 to MR6. |
 | [Backups and holds in 1.2](backups-and-holds-1.2.md) | Holds in a fleet, `undelete` and restores. It found BH1 to BH8. |
+| [The log's order, and clients, in 1.2](order-and-clients-1.2.md) | A test of those fixes. It found LO1 to LO9, five of which they had caused. |
+| [Retries and logins in 1.2](retries-and-logins-1.2.md) | A test of those fixes. It found SB1 to SB7. |
+| [The changed tests of 1.2](changed-tests-1.2.md) | A second reading. Two changes had loosened a check, and one test no longer saw a loss. |
+| [Deleted mail and jumps in 1.2](deleted-mail-and-jumps-1.2.md) | A test of those fixes. It found TB1 to TB7, six of which they had caused. |
