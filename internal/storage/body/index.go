@@ -136,6 +136,12 @@ func (s *Store) setAll(pins []*Pin, from origin) error {
 	defer batch.Close()
 	pins = slices.DeleteFunc(slices.Clone(pins), func(pin *Pin) bool { return pin == nil })
 	for _, pin := range pins {
+		if old, found := s.superseded(pin); found {
+			_ = batch.Delete(lineKey(old), nil)
+			_ = batch.Delete(countKey(old.Segment), nil) // so that a restart counts it again
+			defer s.Freed(old.Length)
+			defer s.collector.doubt(old.Segment)
+		}
 		s.filter.add(pin.id)
 		line{pin.id, pin.At}.put(batch)
 	}
@@ -152,6 +158,15 @@ func (s *Store) setAll(pins []*Pin, from origin) error {
 		shard.Unlock()
 	}
 	return nil
+}
+
+// superseded returns the copy that a pin's repairs. One that it fails to find only takes up space until the next scrub.
+func (s *Store) superseded(pin *Pin) (_ segment.Location, found bool) {
+	if !s.known(pin.id) {
+		return segment.Location{}, false
+	}
+	old, err := s.lookup(pin.id)
+	return old.Location, err == nil && old.Location != pin.At
 }
 
 // replace changes an entry, unless it has stopped naming the copy at from.

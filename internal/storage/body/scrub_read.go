@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -125,6 +126,7 @@ func (c *scrub) verifyRun(ctx context.Context, lines []line, turn *semaphore.Wei
 	}
 	defer file.Close()
 	if all.Length > Small { // so it is one record
+		disk.DropCache(file)
 		reader, err := c.codec.NewReader(last.id, io.NewSectionReader(file, all.Offset, all.Length), all.Length)
 		if err == nil {
 			defer reader.Release()

@@ -74,6 +74,7 @@ func (w written) matches(fsys vfs.FS, name string) (bool, error) {
 		return false, err
 	}
 	defer f.Close()
+	DropCache(f)
 	sum := crc32.New(castagnoli)
 	size, err := io.Copy(sum, io.LimitReader(Insistent{f}, w.size))
 	if Unreadable(err) {

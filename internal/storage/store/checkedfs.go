@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,10 +15,11 @@ import (
 // as that starts work in the background. A panic would end the process with no plain error, or pass for damage.
 func (s *Store) stopAtFailures(o *pebble.Options) (lift func()) {
 	var lifted atomic.Bool
+	stop := func(err error) { pebbleLog{s}.Fatalf("%v", err) }
 	// A pointer, as Pebble compares file systems when it takes a table.
-	o.FS = &checkedFS{o.FS, func(err error) error {
+	o.FS = &checkedFS{o.FS, stop, func(err error) error {
 		if err != nil && !lifted.Load() {
-			pebbleLog{s}.Fatalf("%v", err)
+			stop(err)
 		}
 		return err
 	}}
@@ -27,7 +29,16 @@ func (s *Store) stopAtFailures(o *pebble.Options) (lift func()) {
 // checkedFS passes check the outcome of each call that can fail an opening, once that has read what it needs.
 type checkedFS struct {
 	vfs.FS
+	stop  func(error)
 	check func(error) error
+}
+
+// log stops even a store that is open, as Pebble panics if it can't start a log.
+func (c checkedFS) log(f vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		c.stop(err)
+	}
+	return c.file(f, err)
 }
 
 func (c checkedFS) file(f vfs.File, err error) (vfs.File, error) {
@@ -41,11 +52,14 @@ func (c checkedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if category == disk.Compaction { // Pebble survives its failure, and on a full disk it must
 		return c.FS.Create(name, category)
 	}
+	if strings.HasSuffix(name, logSuffix) {
+		return c.log(c.FS.Create(name, category))
+	}
 	return c.file(c.FS.Create(name, category))
 }
 
 func (c checkedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return c.file(c.FS.ReuseForWrite(from, to, category))
+	return c.log(c.FS.ReuseForWrite(from, to, category))
 }
 
 func (c checkedFS) OpenDir(name string) (vfs.File, error) { return c.file(c.FS.OpenDir(name)) }

@@ -18,12 +18,13 @@ import (
 // The manifest only says which tables are current, and in which level each lies. Without it they can still be merged, since every
 // key has its sequence number. But nothing shows whether a table is missing, so nobody can vouch for the result.
 
-// openTable has a reader of its own, as Pebble's would answer from its cache.
+// openTable has a reader of its own, as Pebble's would answer from its cache. So would the kernel.
 func openTable(ctx context.Context, fsys vfs.FS, name string) (*sstable.Reader, error) {
 	f, err := fsys.Open(name)
 	if err != nil {
 		return nil, err
 	}
+	disk.DropCache(f)
 	readable, err := sstable.NewSimpleReadable(disk.Insistent{File: f})
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
