@@ -9,7 +9,11 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 type initCommand struct {
@@ -94,9 +98,12 @@ func writeSide(dir string, c *config.Config, shared map[string][]byte) error {
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return err
 	}
-	err := os.WriteFile(filepath.Join(dir, "twinbox.toml"), c.Minimal(), 0o644)
+	settings := filepath.Join(dir, "twinbox.toml")
+	err := cmp.Or(auth.Replace(settings, string(c.Minimal()), nil), os.Chmod(settings, 0o644))
 	for name, text := range shared {
-		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), text, 0o600))
+		err = errors.Join(err, auth.Replace(filepath.Join(dir, name), string(text), nil))
 	}
-	return err
+	pair := filepath.Dir(dir)
+	_ = disk.SyncDir(vfs.Default, filepath.Dir(pair)) // the user may have no right to read that one
+	return cmp.Or(err, disk.SyncDir(vfs.Default, pair))
 }

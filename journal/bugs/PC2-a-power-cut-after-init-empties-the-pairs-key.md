@@ -1,9 +1,11 @@
 # PC2: A power cut soon after `twinbox init` leaves the pair's key and configuration empty
 
-**Open.** Rank 3.
+**Fixed.**
 
 - **Found by:** an independent test of proposals, copy-only links and power cuts.
 - **Promise:** D65: `init` gives a working pair. It doesn't speak of power cuts, and no mail is at stake.
 - **Showed:** `init` exits with 0 on XFS, another file there is synced, and the power fails 2 s later. Both sides' `pair.key`, `passwd` and `twinbox.toml` then have 0 bytes, in two runs of two. With no cut they are whole.
-- **Cause:** cmd/twinbox/init.go:94-99 uses `os.WriteFile`, and syncs neither files nor folders. By reading, `twinbox up` writes its key in the same way (internal/ops/demo/pair.go:52).
-- **A lead:** write them with `auth.Replace`, and sync the new folders' parents.
+- **Cause:** `init` synced neither files nor folders. `twinbox up` wrote its key in the same way.
+- **Fix:** both write with `auth.Replace`, and `init` syncs the new folders too.
+- **Cost:** some syncs.
+- **Test:** `TestInitsFilesAreOnTheDiskWhenItEnds`.

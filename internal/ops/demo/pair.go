@@ -49,7 +49,7 @@ func preparePair(root string, number int, ports *ports) (*pair, error) {
 		p.sides[i] = s
 	}
 	return p, errors.Join(
-		p.once("pair.key", func(path string) error { return os.WriteFile(path, config.NewKey(), 0o600) }),
+		p.once("pair.key", func(path string) error { return auth.Replace(path, string(config.NewKey()), nil) }),
 		p.once(accountFile, func(path string) error { return auth.Add(path, p.accounts()...) }),
 	)
 }
