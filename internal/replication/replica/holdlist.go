@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -93,7 +94,8 @@ func (b *Bins) reinstateHolds() error {
 	}
 	for name, began := range listed {
 		b.r.nudge(name, func(a *account) {
-			if a.rules.ReinstateHold(began) {
+			// An account that has yet to be rebuilt lacks its hold as a matter of course.
+			if news := a.rules.ReinstateHold(began); news && a.rules.Health() == merge.Sound {
 				b.r.log.Warn("the data is from before an account's legal hold, which has been set again", "account", name)
 			}
 			b.holds.note(name, a.ledger.HoldNote())

@@ -2,9 +2,7 @@ package store
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/disk"
@@ -15,14 +13,14 @@ type Holds map[string]mailbox.Stamp
 
 func (s *Store) holdsFile() string { return s.opts.Witness + ".holds" }
 
-// Holds returns the list.
+// Holds returns the list, which is empty if none was ever saved.
 func (s *Store) Holds() (Holds, error) {
 	holds := Holds{}
 	data, err := disk.ReadFile(s.opts.FS, s.holdsFile())
-	if err == nil {
+	if err == nil && data != nil {
 		err = json.Unmarshal(data, &holds)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		return Holds{}, fmt.Errorf("reading %s: %w", s.holdsFile(), err)
 	}
 	return holds, nil
