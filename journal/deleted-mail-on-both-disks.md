@@ -11,7 +11,7 @@ The options were weighed by reading. None was measured.
 | Send the whole message with its tombstone | Deleted mail would hold up live mail, and a rebuild would still have none. |
 | List an account, on disk, when its bin may lack something | Chosen. |
 
-The rules list it for a tombstone of mail that this side never had, for a record without its body, and at the end of a rebuild. Once all live mail has crossed, `bincatchup.go` reads the peer's bin and fetches the bodies.
+The rules list it for a tombstone of mail that this side never had, for a record without its body, and at the end of a rebuild. Once all live mail has crossed, `bincatchup.go` reads the peer's bin from the earliest deletion that it has missed (TB7), and fetches the bodies.
 It leaves out what has expired or given way here, or the two would undo each other. Status calls the pair safe only afterwards. `undelete` doesn't wait, as it reads both bins.
 
 A record whose body is still to come is kept, and counted. Leaving it out would lose it if the peer's bin were then lost, though a backup might supply the body.

@@ -79,6 +79,7 @@ type Bin struct {
 	// Missed counts the calls of MissBinned since the peer's bin was last read. Refilling says that a rebuild made one.
 	Missed      uint64
 	Refilling   bool
+	MissedFrom  int64 // the earliest time that they named
 	ShedThrough int64 // the latest At of a message that has expired or given way
 
 	// Of the first message.
@@ -97,6 +98,7 @@ func (b *Bin) Code(c *codec.Coder) {
 	codec.Int(c, 7, &b.Missed)
 	codec.Bool(c, 8, &b.Refilling)
 	codec.Int(c, 9, &b.ShedThrough)
+	codec.Int(c, 10, &b.MissedFrom)
 }
 
 func (b *Bin) beginWith(m *Binned) { b.first, b.line, b.age = m.Serial, m.Line, m.Age }

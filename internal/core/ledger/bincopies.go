@@ -9,17 +9,20 @@ import (
 // Where the bin's second copies are: on the peer, and until that has heard of a deletion, among the Unconfirmed.
 
 // MissBinned notes that the peer may keep deleted mail, or a body of it, that this side lacks.
-func (l *Ledger) MissBinned() {
+// at is when it was deleted, or 0 if that may have been at any time.
+func (l *Ledger) MissBinned(at int64) {
 	if l.Bin.Missed == 0 {
 		l.kv.ListBinBehind(true)
+		l.Bin.MissedFrom = at
 	}
+	l.Bin.MissedFrom = min(l.Bin.MissedFrom, at)
 	l.Bin.Missed++
 }
 
 // NoteBinCopied is for when the peer's bin has been read, since Bin.Missed had some value.
 func (l *Ledger) NoteBinCopied(missed uint64) {
 	if missed != 0 && l.Bin.Missed == missed {
-		l.Bin.Missed, l.Bin.Refilling = 0, false
+		l.Bin.Missed, l.Bin.MissedFrom, l.Bin.Refilling = 0, 0, false
 		l.kv.ListBinBehind(false)
 	}
 }

@@ -82,3 +82,19 @@ func TestDeletedMailKeepsWhenItFirstCameThroughMoves(t *testing.T) {
 		t.Errorf("it came at %d, and the bin says %d", came, kept)
 	}
 }
+
+// Bug TB3. The tombstones of 1.1.0 don't say when.
+func TestAPurgeSparesACopyWhoseUndatedDeletionComesLater(t *testing.T) {
+	r := newRace(t)
+	r.b.Self.Bin.Keeps = true
+	r.deliver(r.b, 'x', "")
+	m := r.b.Ledger.Recount()[0].Message
+	purge := mailbox.Note{NoteKey: ledger.PurgeOf(m.Content), Exists: true, Changed: m.Arrived + 1}
+	r.b.Merge([]merge.Change{
+		{Position: ledger.Position{Epoch: 77, Seq: 1}, Note: &purge},
+		{Position: ledger.Position{Epoch: 77, Seq: 2}, Message: &mailbox.Message{ID: m.ID, Gone: true, Folder: m.Folder}},
+	})
+	if l := r.b.Ledger; l.Messages != 0 || l.Bin.Messages != 1 {
+		t.Errorf("it has %d messages, and keeps %d deleted ones", l.Messages, l.Bin.Messages)
+	}
+}

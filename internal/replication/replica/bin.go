@@ -45,12 +45,14 @@ type binRequest struct {
 	account  string
 	after    uint64
 	messages []ledger.Binned
+	from     int64 // a page may leave out what was deleted before this
 }
 
 func (q *binRequest) Code(c *codec.Coder) {
 	codec.String(c, 1, &q.account)
 	codec.Int(c, 2, &q.after)
 	codec.List(c, 3, &q.messages)
+	codec.Int(c, 4, &q.from)
 }
 
 type binCall func(context.Context, binRequest) ([]ledger.Binned, error)
@@ -120,17 +122,26 @@ func (b *Bins) Held(account string) (held bool, err error) {
 }
 
 // page returns this side's next messages.
-func (b *Bins) page(_ context.Context, q binRequest) (page []ledger.Binned, _ error) {
+func (b *Bins) page(_ context.Context, q binRequest) (page []ledger.Binned, err error) {
 	now := int64(b.r.store.Age())
-	err := b.r.Peek(q.account, func(l *ledger.Ledger) {
-		l.EachBinned(q.after, func(m *ledger.Binned) bool {
-			m.Age = min(0, m.Age-now)
-			page = append(page, *m)
-			return len(page) < binStep
+	for read := binStep; read == binStep && len(page) == 0 && err == nil; {
+		read = 0
+		err = b.r.Peek(q.account, func(l *ledger.Ledger) {
+			l.EachBinned(q.after, func(m *ledger.Binned) bool {
+				if !deletedBefore(m, q.from) {
+					m.Age = min(0, m.Age-now)
+					page = append(page, *m)
+				}
+				q.after, read = m.Serial, read+1
+				return read < binStep
+			})
 		})
-	})
+	}
 	return page, err
 }
+
+// deletedBefore is never true of the time 0.
+func deletedBefore(m *ledger.Binned, at int64) bool { return at != 0 && m.At < at }
 
 // eachPage visits one side's messages after a serial, which it advances.
 func eachPage(ctx context.Context, read binCall, account string, after *uint64, visit func([]ledger.Binned) error) error {

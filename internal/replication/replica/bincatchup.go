@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -108,13 +109,21 @@ func (b *Bins) catchUp(l *link, name string) error {
 	if err := b.r.Peek(name, func(l *ledger.Ledger) { bin = l.Bin }); err != nil {
 		return err
 	}
+	if l.Version < firstWithWholeBins {
+		bin.MissedFrom = 0
+	}
 	last, _ := b.missed.cursors.LoadAndDelete(name) // after a failure it starts again
 	c, _ := last.(*binCursor)
-	if c == nil || c.link != l {
+	if c == nil || c.link != l || bin.MissedFrom < c.from {
 		c = &binCursor{binCopy: b.newCopy(name), link: l}
 		c.unless = func(a *account, m *ledger.Binned) bool {
 			return a.rules.Vacated() || !a.ledger.Bin.Held && a.rules.HasUndeleted(m)
 		}
+	}
+	c.from = bin.MissedFrom
+	missedPage := func(ctx context.Context, q binRequest) ([]ledger.Binned, error) {
+		q.from = c.from
+		return b.peerPage(ctx, q)
 	}
 	err := eachPage(l.ctx, b.page, name, &c.gathered, func(page []ledger.Binned) error {
 		pins, err := b.gather(l, b.worthKeeping(bin, page))
@@ -124,7 +133,7 @@ func (b *Bins) catchUp(l *link, name string) error {
 	if err != nil {
 		return err
 	}
-	err = eachPage(l.ctx, b.peerPage, name, &c.theirs, func(page []ledger.Binned) error {
+	err = eachPage(l.ctx, missedPage, name, &c.theirs, func(page []ledger.Binned) error {
 		page = b.worthKeeping(bin, page)
 		pins, err := b.gather(l, page)
 		defer body.ReleaseAll(pins)
@@ -140,6 +149,7 @@ func (b *Bins) catchUp(l *link, name string) error {
 		return err
 	}
 	if bin.Messages > binStep {
+		c.earlier = map[deletion]int64{} // it is nearly the whole bin, and the peer has named all that it will
 		b.missed.cursors.Store(name, c)
 	}
 	a := b.r.acquire(name)

@@ -19,10 +19,14 @@ type binCopy struct {
 	ours, theirs uint64                              // how far each bin has been read
 	unmatched    map[deletion]int                    // ours that the other server has yet to name
 	unless       func(*account, *ledger.Binned) bool // may be nil
+
+	// The other server names only what it deleted from this time on. earlier has the dates of the rest of ours.
+	from    int64
+	earlier map[deletion]int64
 }
 
 func (b *Bins) newCopy(account string) *binCopy {
-	return &binCopy{bins: b, account: account, unmatched: map[deletion]int{}}
+	return &binCopy{bins: b, account: account, unmatched: map[deletion]int{}, earlier: map[deletion]int64{}}
 }
 
 func (c *binCopy) add(ctx context.Context, messages []ledger.Binned) error {
@@ -57,7 +61,11 @@ func (c *binCopy) store(messages []ledger.Binned) (err error) {
 func (c *binCopy) readOurs(a *account) bool {
 	read := 0
 	a.ledger.EachBinned(c.ours, func(m *ledger.Binned) bool {
-		c.unmatched[deletionOf(m)]++
+		if deletedBefore(m, c.from) {
+			c.earlier[deletionOf(m)] = m.Date
+		} else {
+			c.unmatched[deletionOf(m)]++
+		}
 		c.ours, read = m.Serial, read+1
 		return read < binStep
 	})
@@ -72,6 +80,8 @@ func (c *binCopy) put(a *account, messages []ledger.Binned) {
 			c.unmatched[key]--
 		case n == 1:
 			delete(c.unmatched, key)
+		case m.Date != 0 && c.earlier[key] == m.Date:
+			// Each side has deleted it, and we were first. A second delivery would have another date.
 		case isLive(a.ledger.Message(m.ID)) && (a.r.Owns(a.name) || !a.rules.OnlyACopy()):
 			// Its deletion is on its way, and will put it in the bin. One that a move brings will not.
 		case c.unless != nil && c.unless(a, &m):

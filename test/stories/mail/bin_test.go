@@ -207,3 +207,41 @@ func TestANewDiskIsNotFilledUntilItHasTheHeldMail(t *testing.T) {
 		}
 	})
 }
+
+// Bug TB7.
+func TestACatchUpSendsOnlyTheDeletedMailThatWasMissed(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		const doublings = 12
+		r.Pair()
+		r.Must(r.Send(a, "u0", "old", 100))
+		rig.RunCommands(r, a, "u0", append(slices.Repeat([]string{"COPY 1:* INBOX", "NOOP"}, doublings), markAll, "CLOSE")...)
+		awaitSafe(r)
+		r.Part()
+		r.SendAndDelete(a, "u0", "new", 2, 100)
+		r.Wire.Limit(20 << 10)
+		r.Rejoin()
+		r.Settle()
+		began := time.Now()
+		awaitSafe(r)
+		if took := time.Since(began); took > 5*time.Second {
+			t.Errorf("two deleted messages took %v to cross", took)
+		}
+		r.WantBinned("once it is safe", "u0", 1<<doublings+2, 1<<doublings+2)
+	})
+}
+
+func TestMailThatBothSidesDeletedApartIsKeptOnceByEach(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		r.Must(r.Send(a, "u0", "shared", 100))
+		r.Part()
+		rig.RunCommands(r, b, "u0", markAll, "EXPUNGE")
+		time.Sleep(time.Minute)
+		rig.RunCommands(r, a, "u0", "COPY 1 Drafts", "SELECT Drafts", markAll, "EXPUNGE", "SELECT INBOX", markAll, "EXPUNGE")
+		r.Rejoin()
+		awaitSafe(r)
+		r.WantBinned("once it is safe", "u0", 2, 2)
+	})
+}
