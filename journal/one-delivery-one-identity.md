@@ -11,18 +11,21 @@
 | **For RP5, two identities of one chain with about the same date are doubles.** | Chosen. It shares the doubles' limit: a copy that a client has moved stays. |
 
 ## A script's copies
-A script's copy of mail for `user+Folder@` never had the delivery's own identity, and a copy in a folder that was made again had another than one in the first. The sides then dropped one of two, but only
-while both were as filed. A move, a rename or a deletion before they met left both, or brought the mail back (KN11, KN14, KN15).
+A script's copy of mail for `user+Folder@` never has the delivery's own identity, and a copy in a folder that was made again has another than one in the first. The sides drop one of two, but only
+while both are as filed. A move, a rename or a deletion before they meet leaves both, or brings the mail back (KN11, KN14, KN15). These are still open.
 
 | option | |
 | --- | --- |
 | Let a deletion of either copy take the other, and drop a double whose twin was moved. | Not built. A side may have shown both, and its user deleted one to keep the other. |
 | Name each copy after the name that the script asked for. | Not built. A folder that one side has renamed would get two. |
-| **Make no double.** The copy in the folder that needs no script has the delivery's own identity, and any other is named after the first folder of its name that was deleted in a row before it. | Chosen. A folder that the peer has yet to store is left out of the first rule: the peer files that mail in INBOX, and deleting it there must not take ours (K5). |
+| Make no double. The copy in the folder that needs no script has the delivery's own identity, and any other is named after the first folder of its name that was deleted in a row before it. | Built in 380a9bd0, and undone. It cured the three, but each of its two rules lost mail ([CT1](bugs/CT1-a-filtered-repeat-was-lost-after-a-long-partition.md)). |
+| Keep that, and part two facts of one identity if their dates are a window apart. | Not built. A tombstone has no date, and a side's age stands still while it is down, so it takes a new field on disk and on the link. Later changes under the shared identity would have to find the right message too. This is the one to try next. |
+| **Keep the identities of 1.1.0, and drop doubles.** | Chosen. A loss is worse than a double. |
 
-The first version looked for a double only under this side's idea of that first folder. But the peer's mail can bring a deleted folder back, so it now looks under the last few.
+What went wrong with one identity:
 
-It also used the new identities beside 1.1.0, which made doubles of attempts that both sides had filed alike (SB1). A side now keeps the old ones until it has met a peer that has the new.
-
-Doubles still arise until then, in a folder that both sides made while apart if only one has a script, and in a default folder that was made again. They are dropped as before, with the same limit.
-A repeat that meets its first delivery only after a partition of over a retry window is now one message here too, as it always was without scripts.
+- It looked for a double only under this side's idea of the first folder. But the peer's mail can bring a deleted folder back, so it had to look under the last few.
+- Beside 1.1.0 it made doubles of attempts that both sides had filed alike (SB1), so it had to wait for an upgraded peer.
+- A repeat that met its first delivery after a partition of over a retry window became one message with it. We knew that, and accepted it, as it has always been so without scripts.
+  That was the wrong guess: if the user has deleted the first, the repeat goes too. Without scripts it still does.
+- A test and the simulator's check `Misnamed` both failed, and we changed their workloads. The test had been right.

@@ -1,11 +1,9 @@
 # KN15: a deleted retry came back as its own first attempt
 
-**Partly fixed.**
+**Open.** A fix was tried, and undone.
 
 - **Found by:** an independent check of the promises.
 - **Showed:** only the retry had met a script. Its user expunged it, and the first attempt crossed later.
 - **Cause:** the two attempts had different identities, and a double is dropped only while both are as they were filed.
-- **Fix:** they have [one identity](../one-delivery-one-identity.md).
-- **Cost:** a few lookups for a delivery to a folder that has been made again.
-- **Test:** `TestAttemptsThatWereFiledInDifferentWaysAreOneMessage`.
-- **Left:** it can still happen beside 1.1.0, in a default folder such as Junk that one side has made again, and for `user+Folder@` if the folder itself is newer than the partition.
+- **Tried:** [one identity](../one-delivery-one-identity.md#a-scripts-copies) for both. That [lost new mail](CT1-a-filtered-repeat-was-lost-after-a-long-partition.md), which is worse.
+- **Test:** `test/known/scripts/KN15-a-deleted-retry-comes-back.py`, which is expected to fail.

@@ -11,4 +11,4 @@
 - **Attack:** a retry to an alias whose first attempt had met no script was filed and forwarded anew, on a linked pair. That attempt now leaves a memo too. Retries of mail that 101206c had filtered were known, during and after a rolling upgrade.
   Mail that the old pair forwarded at the end of a move lost its alias, so the bug was still there. The call now carries it.
 - **Left:** 101206c left no such memo. If it filed an alias's mail in one folder other than INBOX, a client moves it, and the MTA's retry comes after the upgrade, that folder gets it again.
-  Only a new mark on every message would tell that from a second alias. It no longer happens in the folder of `user+Folder@`.
+  Only a new mark on every message would tell that from a second alias. `TestARetryToAnAliasFromDiskFormat4...` asserts that it happens, and only once.

@@ -11,8 +11,7 @@ import (
 // If both sides take a delivery, one folder can get it under two identities:
 //
 //   - They have filed it in twins, which are then merged. The copy that was poured is the double.
-//   - It was for user+Folder@, and only one side gave it the delivery's own identity. The other's copy is the double.
-//   - They have named it after different folders of that name; see forerunner.
+//   - It was for user+Folder@, and only one side ran a script. That side's copy is the double.
 //   - The same mail had come before, and only one side had pruned its tombstone. So they took different identities of its chain.
 //   - An operator has brought it back on one side. That stand-in is the double.
 //
@@ -36,9 +35,6 @@ func (a *Account) dropDoubles(kept *ledger.Message) {
 		return
 	}
 	a.dropDouble(a.retryOf(kept, id.CopiedTo(kept.Folder)), kept)
-	for _, earlier := range a.possibleForerunners(kept.Folder) {
-		a.dropDouble(a.retryOf(kept, id.CopiedTo(earlier)), kept)
-	}
 	// A tombstone may be older than the twin, and a copy that was poured may be the double itself.
 	if kept.Gone || kept.Moved != 0 || kept.Folder == mailbox.InboxID {
 		return
@@ -89,7 +85,7 @@ func (a *Account) latestRepeat(fact *mailbox.Message) *ledger.Message {
 	return cmp.Or(a.Delivered(fact.Repeats), a.Ledger.Repeat(fact.Repeats), a.Ledger.Message(fact.Repeats))
 }
 
-// dropOtherAttempt is for a delivery that has come from the peer, and that we may have under another identity.
+// dropOtherAttempt is for a delivery that has come from the peer, and that we may have under another identity of its chain, or as a stand-in.
 func (a *Account) dropOtherAttempt(m, other *ledger.Message) {
 	if !asFiled(m) || m.Gone || m.Restored != 0 {
 		return
@@ -103,37 +99,17 @@ func (a *Account) dropOtherAttempt(m, other *ledger.Message) {
 	if m.Repeats == (mailbox.ID{}) {
 		other = a.Ledger.Repeat(m.ID)
 	}
-	a.dropEither(m, other)
-	for _, earlier := range a.possibleForerunners(m.Folder) {
-		a.dropEither(m, a.Ledger.Message(m.ID.Beside(earlier, m.Folder)))
+	if !asFiled(other) || other.Gone || other.Origin <= a.Ledger.Covered || other.Arrived.Side() == m.Arrived.Side() || !a.withinWindow(other.Date, m.Date) {
+		return
+	}
+	if precedes(other, m) {
+		a.dropDouble(m, other)
+	} else {
+		a.dropDouble(other, m)
 	}
 }
 
-// possibleForerunners returns the earlier folders that either side may have named a folder's copies after: ours, and the last few of its name.
-func (a *Account) possibleForerunners(id mailbox.FolderID) (earlier []mailbox.FolderID) {
-	const few = 4
-	for before := id - 1; id > mailbox.LastDefaultID && len(earlier) < few && a.Ledger.Folder(before).Fact.Name != ""; before-- {
-		earlier = append(earlier, before)
-	}
-	if first := a.forerunner(id); id-first > few {
-		earlier = append(earlier, first)
-	}
-	return earlier
-}
-
-// dropEither drops the peer's new message or ours, if they are two attempts that are still where they were filed.
-func (a *Account) dropEither(m, own *ledger.Message) {
-	switch {
-	case m.Gone, !asFiled(own), own.Gone, own.Moved != 0, m.Moved != 0:
-	case own.Origin <= a.Ledger.Covered, own.Arrived.Side() == m.Arrived.Side(), !a.withinWindow(own.Date, m.Date):
-	case precedes(own, m):
-		a.dropDouble(m, own)
-	default:
-		a.dropDouble(own, m)
-	}
-}
-
-// precedes orders two attempts in the same way on both sides.
+// precedes orders the identities of one delivery's chain in the same way on both sides. Its own is the first.
 func precedes(x, y *ledger.Message) bool {
 	return cmp.Or(slices.Compare(x.Repeats[:], y.Repeats[:]), slices.Compare(x.ID[:], y.ID[:])) < 0
 }

@@ -283,25 +283,6 @@ func TestADoubleIsDroppedAfterALongOutage(t *testing.T) {
 	}
 }
 
-// Bug E5. The same mail that comes over a retry window later is new mail. So it is if only a wrong clock says otherwise.
-func TestARepeatIsNoDouble(t *testing.T) {
-	for _, linked := range []bool{false, true} {
-		r := newRace(t)
-		r.deliver(r.a, 'x', "Junk")
-		mail := merge.Mail{Date: int64(3 * r.a.Self.RetryWindow)}
-		if linked {
-			handOver(r.a, r.b)
-			r.a.Ledger.Trim(r.a.Ledger.Seq, 0)
-			mail.Date = 0
-		}
-		pass(r.a, 3)
-		pass(r.b, 3)
-		_, err := r.b.File(mailbox.ID{'x'}, mail, mailbox.Filing{For: mailbox.Recipient{Detail: "Junk"}, Copies: []mailbox.Copy{{Folder: "Junk"}}}, mailbox.Quota{})
-		r.must(err)
-		r.endsWithCopies(2)
-	}
-}
-
 // Bug E5. The side that has the kept copy shows both, as it has had its own confirmed. Its user deletes that as the peer drops the other.
 func TestALateDropSparesTheLastCopy(t *testing.T) {
 	eachDouble(t, func(r race, folder string) {

@@ -13,8 +13,8 @@ import (
 // derives from the first and from where it goes. So neither a retry nor another alias of the account makes any of them
 // twice, and if the sides file one delivery differently, each folder that either chose ends with one copy.
 //
-// The copy in the folder that no script is needed for has the delivery's own identity, as the other side may have had none.
-// That is INBOX, or the folder of user+Folder@. If the peer may lack that folder, its INBOX gets that identity, so ours takes another.
+// The copy in INBOX has the delivery's own identity, as the other side may have had no script. No copy of mail
+// for user+Folder@ has, as that identity then means the folder on a side that has it, and INBOX on one that hasn't.
 // doubles.go is for the cases in which one folder gets a delivery under two identities.
 
 // maxPosts bounds an account's mail that waits for the relay. Beyond it, the MTA keeps the rest.
@@ -110,37 +110,12 @@ func (a *Account) copyID(delivery mailbox.ID, to mailbox.Recipient, folder mailb
 	if m := a.Delivered(delivery); m != nil && m.Folder == folder { // it came there with no script, by a client's move, or on an older server
 		return delivery
 	}
-	needsNoScript := folder == cmp.Or(a.FolderNamed(to.Detail), mailbox.InboxID)
-	if needsNoScript && a.Self.PeerHas14 && a.Ledger.Folder(a.forerunner(folder)).Created <= a.Ledger.Stored {
-		return a.plainID(delivery, folder)
-	}
-	return a.filedID(delivery, folder)
-}
-
-// filedID is for a copy that only a script would make. 1.1.0 goes by the folder itself, and so must its peer.
-func (a *Account) filedID(delivery mailbox.ID, folder mailbox.FolderID) mailbox.ID {
-	first := a.forerunner(folder)
-	if !a.Self.PeerHas14 || first != folder && a.Delivered(delivery.CopiedTo(folder)) != nil {
-		first = folder
-	}
-	return delivery.CopiedTo(first)
-}
-
-// forerunner returns the first of the folders that were deleted and made again under this one's name. The peer may still have any of them.
-func (a *Account) forerunner(id mailbox.FolderID) mailbox.FolderID {
-	for id > mailbox.LastDefaultID {
-		before := a.Ledger.Folder(id - 1).Fact
-		if before.Name == "" || before.Exists || before.LastRename() != 0 {
-			break
-		}
-		id--
-	}
-	return id
+	return delivery.CopiedTo(folder)
 }
 
 // plainID is for a copy that no script has asked for. That has the delivery's own identity, unless a script has already given the folder one.
 func (a *Account) plainID(delivery mailbox.ID, folder mailbox.FolderID) mailbox.ID {
-	if filed := a.filedID(delivery, folder); a.Delivered(filed) != nil {
+	if filed := delivery.CopiedTo(folder); a.Delivered(filed) != nil {
 		return filed
 	}
 	return delivery

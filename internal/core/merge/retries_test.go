@@ -240,68 +240,45 @@ func TestAFlagFollowsItsMessageThoughALaterOneCameFirst(t *testing.T) {
 	}
 }
 
-// Bugs KN11, KN14 and KN15. A client uses one side's attempt before the sides meet.
-func TestAttemptsThatWereFiledInDifferentWaysAreOneMessage(t *testing.T) {
-	plain := func(r race) { r.deliver(r.a, 'x', "Work") }
-	for how, file := range map[string]func(race){
-		"one script": func(r race) {
-			plain(r)
-			r.fileByScript(r.b, "Work", "Work")
-		},
-		"one script, in twins": func(r race) {
-			plain(r)
-			r.must(r.b.Delete("Work"))
-			r.fileByScript(r.b, "Work", "Work")
-		},
-		"two scripts, in twins": func(r race) {
+// Bugs E5 and CT1. The same mail that comes over a retry window later is new mail. So it is if only a wrong clock says otherwise.
+func TestARepeatIsNoDouble(t *testing.T) {
+	for _, c := range []struct{ linked, deleted bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		repeat := func(r race, folder, detail string) {
+			mail, want := merge.Mail{Date: int64(3 * r.a.Self.RetryWindow)}, int64(2)
+			if c.deleted {
+				r.must(r.a.Remove(r.sole(folder)))
+				want--
+			}
+			if c.linked {
+				handOver(r.a, r.b)
+				r.a.Ledger.Trim(r.a.Ledger.Seq, 0)
+				mail.Date = 0
+			}
+			pass(r.a, 3)
+			pass(r.b, 3)
+			filing := mailbox.Filing{For: mailbox.Recipient{Detail: detail}, Copies: []mailbox.Copy{{Folder: folder, Create: true}}}
+			_, err := r.b.File(mailbox.ID{'x'}, mail, filing, mailbox.Quota{})
+			r.must(err)
+			r.endsWithCopies(want)
+		}
+		t.Run(fmt.Sprintf("plus mail %+v", c), func(t *testing.T) {
+			r := newRace(t)
+			r.deliver(r.a, 'x', "Junk")
+			repeat(r, "Junk", "Junk")
+		})
+		t.Run(fmt.Sprintf("a folder that is made again %+v", c), func(t *testing.T) {
+			r := newRace(t)
+			r.must(r.a.Create("Work", ""))
+			r.agree(0)
 			r.fileByScript(r.a, "Work", "")
 			r.must(r.b.Delete("Work"))
-			r.fileByScript(r.b, "Work", "")
-		},
-	} {
-		for what, use := range map[string]func(race) int64{
-			"moved": func(r race) int64 {
-				r.moveAll(r.a, "Work", "Sent")
-				return 1
-			},
-			"deleted": func(r race) int64 {
-				r.must(r.a.Remove(r.sole("Work")))
-				return 0
-			},
-			"renamed and back": func(r race) int64 {
-				r.must(r.a.Rename("Work", "Old"))
-				r.must(r.a.Rename("Old", "Work"))
-				return 1
-			},
-		} {
-			for side := range 2 {
-				t.Run(fmt.Sprint(how, ", ", what, " on ", mailbox.Side(side)), func(t *testing.T) {
-					r := newRace(t)
-					r.a.Self.PeerHas14, r.b.Self.PeerHas14 = true, true
-					r.must(r.a.Create("Work", ""))
-					r.agree(0)
-					file(r)
-					r.endsWithCopies(use([]race{r, r.turned()}[side]))
-				})
-			}
-		}
+			repeat(r, "Work", "")
+		})
 	}
 }
 
-// Only one side has stored their first meeting since the upgrade.
-func TestAttemptsThatAreNamedAfterDifferentForerunnersAreOneMessage(t *testing.T) {
-	r := newRace(t)
-	r.must(r.a.Create("Work", ""))
-	r.must(r.a.Delete("Work"))
-	r.agree(0)
-	r.a.Self.PeerHas14 = true
-	r.fileByScript(r.a, "Work", "")
-	r.fileByScript(r.b, "Work", "")
-	r.endsWithCopies(1)
-}
-
 // Bug SB1.
-func TestBesideAnOlderPeerACopyIsNamedAfterItsOwnFolder(t *testing.T) {
+func TestAScriptsCopyIsNamedAfterItsOwnFolder(t *testing.T) {
 	for _, detail := range []string{"", "Work"} {
 		r := newRace(t)
 		r.must(r.a.Create("Work", ""))

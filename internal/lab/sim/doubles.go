@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/core/merge"
 )
 
 // doubles is another last act. Each side files one delivery under an identity of its own, in twins or
@@ -69,22 +68,17 @@ func (st *storm) sortSome(acc *account, most int) {
 }
 
 // fileTwice has both sides take a letter. If it is for user+Folder@, only one runs a script.
-// The attempts would nearly always be one message, so their identities are kept apart, as they are beside 1.1.0.
 func (st *storm) fileTwice(acc *account, folder string, plus bool) {
 	l, plain := st.newLetter(acc, 1000, folder), st.server()
+	want := mailbox.Filing{Copies: []mailbox.Copy{{Folder: folder}}}
+	if plus {
+		want.For.Detail = folder
+	}
 	for _, s := range st.servers {
-		attempt := l
-		switch facts := (merge.Account{Ledger: s.facts(acc)}); {
-		case plus && s == plain:
-		case plus:
-			attempt.script = func() mailbox.Filing {
-				return mailbox.Filing{For: mailbox.Recipient{Detail: "its name on the peer"}, Copies: []mailbox.Copy{{Folder: folder}}}
-			}
-		default:
-			attempt.id = l.id.CopiedTo(facts.FolderNamed(folder))
-			st.serials[attempt.id] = st.serials[l.id]
+		if l.script = nil; !plus || s != plain {
+			l.script = func() mailbox.Filing { return want }
 		}
-		st.do(func(t *task) { _ = t.deliver(s, acc, attempt) }) // the MTA loses the reply
+		st.do(func(t *task) { _ = t.deliver(s, acc, l) }) // the MTA loses the reply
 	}
 }
 

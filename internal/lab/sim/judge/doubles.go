@@ -54,14 +54,8 @@ func (j *Account) doubles(m, kept *message) bool {
 	from := m.folder.initial[0]
 	return slices.ContainsFunc(kept.folder.initial, func(to mailbox.FolderID) bool {
 		twins := j.twin(from) && entry(j.folders, from).born == entry(j.folders, to).born
-		return twins && from > to && m.id.Beside(from, to) == kept.id || (twins || from == to) && m.filedFor(kept)
+		return twins && from > to && m.id.Beside(from, to) == kept.id || (twins || from == to) && m.id == kept.id.CopiedTo(from)
 	})
-}
-
-// filedFor reports whether it is a script's copy of a plain delivery. That is named after its folder, or the one that was deleted before it.
-func (m *message) filedFor(plain *message) bool {
-	folder := m.folder.initial[0]
-	return m.id == plain.id.CopiedTo(folder) || m.id == plain.id.CopiedTo(folder-1)
 }
 
 // knew reports whether the side of a drop must have known of any of the changes.
@@ -70,13 +64,13 @@ func (drop placement) knew(changes []placement) bool {
 }
 
 // dropsFor returns the drops of m that another copy justifies: no client had moved either, or deleted that one.
-// But a copy that was filed in the very folder of a deleted one, or is named after that, goes, as any retry would.
+// But a copy that was filed in the very folder of a deleted one goes, as any retry would.
 func (j *Account) dropsFor(m, kept *message) []placement {
 	if len(m.drops) == 0 || !j.doubles(m, kept) {
 		return nil
 	}
 	from := m.folder.initial[0]
-	retry := m.filedFor(kept) && slices.ContainsFunc(kept.deletions, func(d placement) bool { return d.folder == from || m.id == kept.id.CopiedTo(d.folder) })
+	retry := m.id == kept.id.CopiedTo(from) && slices.ContainsFunc(kept.deletions, func(d placement) bool { return d.folder == from })
 	return slices.DeleteFunc(slices.Clone(m.drops), func(drop placement) bool {
 		return !j.Waived(Changes) && (drop.knew(m.moves) || drop.knew(kept.moves) || drop.knew(kept.deletions) && !retry)
 	})
