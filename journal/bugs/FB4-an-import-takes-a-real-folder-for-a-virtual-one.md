@@ -1,6 +1,6 @@
 # FB4: an import takes a real folder for a virtual one, and leaves out mail that is nowhere else
 
-**Open.** Rank 2. Found by an independent test of 0e830cb6, the fix of UP4.
+**Partly fixed.** Rank 2. Found by an independent test of 0e830cb6, the fix of UP4.
 
 **Promise.** D33, D63, and migrate.md: a folder is left out only "if all of its mail is in other folders".
 
@@ -12,4 +12,12 @@ A real folder with such a use is also left out if it holds only the user's own C
 
 **1.1.0** passes, so this is a regression.
 
-**Idea for a fix.** Before a folder is left out, compare contents, or at least a hash of each header.
+**Fix.** A folder is left out only once the bytes of each of its messages have been found in another. Sizes and dates only rule that out, without reading.
+A hash of the header was rejected: it is one more guess. A marked folder at the top level, or below INBOX, is now always real, since Dovecot and Gmail keep virtual ones under a prefix.
+
+**Cost.** Each run reads a virtual folder's mail twice, there and in the real folders. A deletion meanwhile can fail that folder, and the run must be repeated.
+Another server's virtual folder at the top level is imported, as in 1.1.0.
+
+**Test.** `TestARealFolderIsNotTakenForAVirtualOne`.
+
+**Left.** A real folder with such a mark, under a parent other than INBOX, is still left out and named if it holds only copies. No message's bytes are lost by that.

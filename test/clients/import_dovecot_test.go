@@ -44,6 +44,20 @@ func TestAVirtualFolderIsImportedOnlyIfItHasMailOfItsOwn(t *testing.T) {
 	says(t, importFrom(t, source, p), "3 new messages")
 }
 
+// Bug FB4.
+func TestARealFolderIsNotTakenForAVirtualOne(t *testing.T) {
+	t.Parallel()
+	source := dovecot(t, "namespace views {\nprefix = Views/\nseparator = /\nlocation = maildir:~/views\nmailbox All {\nspecial_use = \\All\n}\n}\n"+
+		"namespace inbox {\nmailbox Copies {\nspecial_use = \\Flagged\n}\n}\n")
+	old, p := login(t, source, user), operated(t, stayLinked)
+	old.do("CREATE Views/All")
+	old.do("CREATE Copies")
+	for folder, subject := range map[string]string{"INBOX": "one", "Copies": "one", "Views/All": "two"} { // all of one size and date
+		old.do("APPEND %s \"01-Jan-2020 00:00:00 +0000\" {16+}\r\nSubject: %s\r\n\r\n", folder, subject)
+	}
+	says(t, importFrom(t, source, p), "3 new messages")
+}
+
 // Bug UP5.
 func TestAClientHearsOfAFlagThatWasSetAndClearedBetweenImports(t *testing.T) {
 	t.Parallel()

@@ -15,15 +15,18 @@ import (
 // that one is: Gmail's \All has mail that no other folder does. So its messages decide.
 
 // mayBeVirtual goes by RFC 6154 and RFC 8457, and by the prefix that Dovecot's manual uses.
+// Dovecot and Gmail keep virtual folders under a prefix of their own, so one beside or below the inbox is real.
 func (all namespaces) mayBeVirtual(l line) bool {
 	named := slices.ContainsFunc(all.personal, func(s space) bool {
 		return strings.EqualFold(s.prefix, "virtual"+s.separator) && strings.HasPrefix(l.name, s.prefix)
 	})
 	marked := l.has(`\All`) || l.has(`\Flagged`) || l.has(`\Important`)
-	return named || marked && !strings.EqualFold(l.name, mailbox.Inbox)
+	top, _, nested := strings.Cut(l.name, l.separator)
+	prefixed := nested && l.separator != "" && !strings.EqualFold(top, mailbox.Inbox)
+	return named || marked && prefixed
 }
 
-// A look tells messages apart. It has the content only where the rest doesn't suffice, so that most needn't be read.
+// A look tells messages apart. Size and date can show that two differ, but only the content that they are the same.
 type look struct {
 	size, date int64
 	content    mailbox.ContentID
@@ -34,18 +37,41 @@ func (j *job) isVirtual(f folder, all []folder, have *merge.Parcel) (bool, error
 	if !f.mayBeVirtual || find(have, f.here).last.Validity != 0 {
 		return false, nil
 	}
+	sizes := map[int64]bool{} // that f has had
+	list := func(in folder) ([]mailbox.Entry, error) {
+		entries, err := j.examine(in, new(merge.Import))
+		if in.mayBeVirtual {
+			for _, e := range entries {
+				sizes[e.Size] = true
+			}
+		}
+		return slices.DeleteFunc(entries, func(e mailbox.Entry) bool { return !sizes[e.Size] }), err
+	}
+	alike, err := isAllElsewhere(f, all, list)
+	if !alike { // so no mail need be read
+		return false, err
+	}
+	return isAllElsewhere(f, all, func(in folder) ([]mailbox.Entry, error) {
+		entries, err := list(in)
+		if err != nil {
+			return nil, err
+		}
+		return entries, j.identify(entries)
+	})
+}
+
+// A lister returns those of a folder's messages that are worth comparing.
+type lister func(folder) ([]mailbox.Entry, error)
+
+func isAllElsewhere(f folder, all []folder, list lister) (bool, error) {
 	var own map[look]int
 	var unread error
 	for try := range tries { // a message that is moved or deleted meanwhile is missed only once
-		found, err := j.looksOf(f, nil)
+		now, err := list.looksOf(f)
 		if err != nil {
 			return false, err
 		}
-		now, err := j.looksOf(f, found)
-		if err != nil {
-			return false, err
-		}
-		unread = j.subtractReal(now, all, found)
+		unread = subtractReal(now, all, list)
 		maps.DeleteFunc(now, func(l look, n int) bool { return n <= 0 || try > 0 && own[l] == 0 })
 		own = now
 		if len(own) == 0 {
@@ -56,12 +82,12 @@ func (j *job) isVirtual(f folder, all []folder, have *merge.Parcel) (bool, error
 }
 
 // subtractReal goes on past a folder that can't be read.
-func (j *job) subtractReal(from map[look]int, all []folder, alike map[look]int) (unread error) {
+func subtractReal(from map[look]int, all []folder, list lister) (unread error) {
 	for _, f := range all {
 		if !f.exists || f.mayBeVirtual {
 			continue
 		}
-		looks, err := j.looksOf(f, alike)
+		looks, err := list.looksOf(f)
 		if err != nil {
 			unread = cmp.Or(unread, fmt.Errorf("it may only show the mail of %s, which can't be read: %w", f.here, err))
 		}
@@ -72,27 +98,15 @@ func (j *job) subtractReal(from map[look]int, all []folder, alike map[look]int) 
 	return unread
 }
 
-// looksOf counts a folder's messages. It reads those whose size and date alike has more than once.
-func (j *job) looksOf(f folder, alike map[look]int) (map[look]int, error) {
-	entries, err := j.examine(f, new(merge.Import))
+// looksOf counts a folder's messages, by their contents if those have been read.
+func (list lister) looksOf(f folder) (map[look]int, error) {
+	entries, err := list(f)
 	if err != nil {
 		return nil, err
 	}
 	looks := map[look]int{}
-	var doubtful []mailbox.Entry
 	for _, e := range entries {
-		l := look{size: e.Size, date: e.Date}
-		if alike[l] > 1 {
-			doubtful = append(doubtful, e)
-		} else {
-			looks[l]++
-		}
-	}
-	if err := j.identify(doubtful); err != nil {
-		return nil, err
-	}
-	for _, e := range doubtful {
-		looks[look{content: e.Content}]++
+		looks[look{e.Size, e.Date, e.Content}]++
 	}
 	return looks, nil
 }
