@@ -125,11 +125,7 @@ func (c restoreServerCommand) fromCopy(settings *config.Config, to backup.Destin
 	if err != nil {
 		return err
 	}
-	if r.LeftEmpty != "" {
-		fmt.Println(r.LeftEmpty)
-	} else {
-		sayRestored(r.From, settings.Data)
-	}
+	sayRestored(r.From, settings.Data)
 	if !r.Peer.IsZero() {
 		fmt.Printf("If side %v has lost its disk too, restore it in the same way before you start either. Its copy is from %s, and may have mail that this one lacks.\n",
 			to.Side.Peer(), offsite.TimeText(r.Peer))

@@ -1,11 +1,10 @@
 # BK1: a restored pair had deleted mail again, from the side whose copy was older
 
-**Partly fixed.**
+**Open.** Rank 2. A fix was tried, and undone.
 
 - **Found by:** an independent test of backups.
 - **Showed:** the follower couldn't reach side b for a while. After a restore of both, a draft, a folder and a purged message were back.
-- **Cause:** each side took its own last point. The later one had forgotten its deletions, so the earlier handed that mail over as new.
-- **Fix:** if the peer's later point lacks some of this side's mail, and [has heard all of its changes](../choosing-a-point.md), only the account files are written, and the peer refills the side. The exit code is 0, as the pair is then whole.
-- **Cost:** the older side's restore reads both sides' metadata. On a busy pair it will often be refilled over the link, and not from the copy.
-- **Test:** `TestTheOlderSidesCopyRevivesNothing`, beside `TestTheOlderSidesCopyIsUsedIfItHasMailOfItsOwn`.
-- **Left:** a point with any change that the later one lacks is used, so that nothing is lost, and can still revive mail. So can two ordinary backups of different ages. An empty folder can come back if no mail was deleted.
+- **Cause:** each side takes its own last point. The later one has forgotten its deletions, so the earlier hands that mail over as new.
+- **Tried:** d71005d0 left the earlier side empty, if the later point had heard all of its changes. That lost mail (FB1) and locks (FB3), and kept a side with volumes from starting (FB2). [It was undone](../choosing-a-point.md#a-whole-server-tried-and-undone), as revived mail is less bad.
+- **Also:** two ordinary backups of different ages do the same.
+- **Test:** its script in test/known. The attempt's own test, `TestTheOlderSidesCopyRevivesNothing`, is in that commit.

@@ -1,6 +1,6 @@
 # FB1: `restore server` leaves out a dead side's copy that has the only bodies
 
-**Open.** Rank 1. Found by an independent test of d71005d0, the fix of BK1.
+**Fixed.** Rank 1. Found by an independent test of d71005d0, the fix of BK1.
 
 **Promise.** D32, D53, and off-site.md, "A side has died with mail that its peer lacks": the restored side hands that mail over.
 
@@ -14,5 +14,8 @@ That does no harm if the peer is restored too, as it then takes bodies from all 
 
 **1.1.0** passes, so this is a regression.
 
-**Idea for a fix.** Never leave a side empty if the later point's side lacked a body. Simpler: leave it empty only if the whole pair is being restored.
-A peer that is still running handles an old disk, as it does after a restore from an ordinary backup. That would also mend [FB2](FB2-a-side-with-volumes-cannot-start-after-its-restore.md)'s case.
+**Fix.** That rule is [undone](../choosing-a-point.md#a-whole-server-tried-and-undone), and its code has gone: a side is restored from its own point, with its own account files. It was never released.
+
+**Cost.** [BK1](BK1-an-older-copy-revived-deleted-mail.md) is open again.
+
+**Test.** `TestARestoredSideHasTheBodiesThatItsPeerHasOnlyHeardOf`.

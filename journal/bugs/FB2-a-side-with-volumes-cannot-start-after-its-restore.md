@@ -1,6 +1,6 @@
 # FB2: a side with volumes can't start after its restore from off-site
 
-**Open.** Rank 3. Found by an independent test of d71005d0 and 71bffcb7, the fixes of BK1 and BK12.
+**Fixed.** Rank 3. Found by an independent test of d71005d0 and 71bffcb7, the fixes of BK1 and BK12.
 
 **Promise.** D55, D63, and volumes.md, "The metadata is lost": `restore server` needs no `accept`.
 
@@ -12,4 +12,8 @@ On a pair in use there is always such a deletion, so BK12's fix is seldom reache
 
 **1.1.0** passes, so this is a regression.
 
-**Idea for a fix.** Restore the side's own point if its peer is still running. Otherwise accept the empty data folder for the volumes.
+**Fix.** That rule is [undone](../choosing-a-point.md#a-whole-server-tried-and-undone), and its code has gone: a side is restored from its own point, with its own account files. It was never released.
+
+**Cost.** [BK1](BK1-an-older-copy-revived-deleted-mail.md) is open again.
+
+**Test.** `TestASideWithVolumesIsRestoredThoughItsPeerHasGoneOn`.

@@ -1,6 +1,6 @@
 # FB3: a restore from off-site drops a side's lock and new password
 
-**Open.** Rank 2. Found by an independent test of d71005d0, the fix of BK1.
+**Fixed.** Rank 2. Found by an independent test of d71005d0, the fix of BK1.
 
 **Promise.** D46 and D53: a lock holds through a partition and a new machine, and the copy restores a pair with its accounts.
 
@@ -13,4 +13,8 @@ So every change that only its own files have is dropped. By the code, that inclu
 
 **1.1.0** passes, so this is a regression.
 
-**Idea for a fix.** A point is outdated only if its account files have nothing that the later one's lack. Or write the side's own files, if a side with an empty disk hands their changes over.
+**Fix.** That rule is [undone](../choosing-a-point.md#a-whole-server-tried-and-undone), and its code has gone: a side is restored from its own point, with its own account files. It was never released.
+
+**Cost.** [BK1](BK1-an-older-copy-revived-deleted-mail.md) is open again.
+
+**Test.** `TestALockThatOnlyTheOlderCopyHasIsRestored`. The finder's script now gives no verdict: it waits for a status of OK, and the deleted message is in quarantine. A copy that accepts that one warning holds.

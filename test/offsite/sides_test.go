@@ -1,7 +1,6 @@
 package offsite_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -10,7 +9,10 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
+
+const appendDraft = "APPEND INBOX {18+}\r\nSubject: draft\r\n\r\n"
 
 // untilNow returns a function that removes the points of a side that are yet to be written.
 func (s *site) untilNow(side string) (dropTheRest func()) {
@@ -25,27 +27,64 @@ func (s *site) untilNow(side string) (dropTheRest func()) {
 	}
 }
 
-// Bug BK1.
-func TestTheOlderSidesCopyRevivesNothing(t *testing.T) {
+// Bug FB1.
+func TestARestoredSideHasTheBodiesThatItsPeerHasOnlyHeardOf(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, "")
-	want := s.deliver(s.B, 1, 100)
-	s.imap(s.A, 0, "APPEND INBOX {18+}\r\nSubject: draft\r\n\r\n")
+	s.imap(s.A, 0, appendDraft)
+	s.follow()
+	s.awaitLink()
+	s.Wire.Cut()
+	want := s.deliver(s.B, 1, 3<<20, 3<<20)
+	s.awaitCopy(s.B)
+	s.Wire.SetRate(64 << 10)
+	s.Wire.Heal()
+	must.Await(t, "the records to cross", func() bool {
+		p, _ := statusOf(s.A)
+		return p.Sides[0].Current && p.Sides[1].Current && p.CatchUp != nil
+	})
+	s.B.Kill()
+	s.Wire.SetRate(0)
+	s.emptyInbox(s.A, 0)
+	s.awaitCopy(s.A)
+
+	must.Succeed(t, s.B.Wipe())
+	s.read(s.B, "restore", "server", s.target)
+	must.Succeed(t, s.B.Start())
+	s.awaitLink()
+	s.expectInbox(1, want)
+}
+
+// Bug FB3.
+func TestALockThatOnlyTheOlderCopyHasIsRestored(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	accounts := must.Get(os.ReadFile(s.Accounts))(t)
+	s.burnDown("") // so that each side has its own file
+	for _, side := range s.Servers() {
+		must.Succeed(t, os.WriteFile(side.Dir+"/accounts", accounts, 0o600))
+	}
+	pairtest.Link(t, s.Pair)
+	s.imap(s.A, 0, appendDraft)
 	f := s.follow()
 	s.awaitLink()
-	s.awaitCopy(s.A, s.B)
-	dropTheRest := s.untilNow("b")
+	s.Wire.Cut()
+	out, _ := s.run(s.B, "account", "lock", pair.User(1)) // it can't tell the peer
+	s.awaitCopy(s.B)
+	s.B.Kill()
 	s.emptyInbox(s.A, 0)
-	must.Succeed(t, errors.Join(s.B.Stop(), s.B.Start())) // so that the sides agree, and forget the deletion
-	s.awaitLink()
 	s.awaitCopy(s.A)
 	f.kill()
-	dropTheRest()
 
 	s.burnDown("")
 	s.restoreBoth()
 	s.expectInbox(0, nil)
-	s.expectInbox(1, want)
+	must.Eventually(t, func() error {
+		if _, err := imap(s.A, 1); err == nil {
+			return fmt.Errorf("the user logs in after %q", out)
+		}
+		return nil
+	})
 }
 
 func TestTheOlderSidesCopyIsUsedIfItHasMailOfItsOwn(t *testing.T) {

@@ -56,3 +56,23 @@ func TestARestoreUsesTheMailThatTheVolumesStillHave(t *testing.T) {
 	s.awaitLink()
 	s.expectInbox(0, want)
 }
+
+// Bug FB2.
+func TestASideWithVolumesIsRestoredThoughItsPeerHasGoneOn(t *testing.T) {
+	t.Parallel()
+	s := &site{Pair: pairtest.New(t, pair.Options{Users: users}), t: t, target: filepath.Join(t.TempDir(), "copy")}
+	must.Succeed(t, s.A.Configure(fmt.Sprintf("volumes = [%q]", t.TempDir())))
+	pairtest.Link(t, s.Pair)
+	want := s.deliver(s.A, 1, 1000)
+	s.imap(s.A, 0, appendDraft)
+	s.follow()
+	s.awaitCopy(s.A, s.B)
+	must.Succeed(t, errors.Join(s.A.Stop(), os.RemoveAll(s.A.Data)))
+	s.emptyInbox(s.B, 0)
+	s.awaitCopy(s.B)
+
+	s.read(s.A, "restore", "server", s.target)
+	must.Succeed(t, s.A.Start())
+	s.awaitLink()
+	s.expectInbox(1, want)
+}

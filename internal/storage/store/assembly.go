@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
-	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -19,7 +17,7 @@ import (
 // An Assembly makes a backup's metadata out of parts: those of a base, and then those of the changes.
 type Assembly struct {
 	*Store
-	keys Spans
+	keys Span
 }
 
 // unfinishedKey is one too many for the chain of syncs. The manifest's first record sets it, and its last deletes it, with
@@ -32,62 +30,31 @@ func Assemble(fsys vfs.FS, dir string, keys Span) (Assembly, error) {
 		o.ReadOnly, o.DisableAutomaticCompactions, o.DisableWAL = false, false, true
 		o.EventListener.BackgroundError = s.Fail // on a full disk, Pebble would try again for ever
 	})
-	a := Assembly{s, Spans{keys}}
+	a := Assembly{s, keys}
 	if err != nil {
 		return a, err
 	}
 	return a, a.unlessFailed(func() error { return errors.Join(a.db.Set(unfinishedKey, nil, pebble.NoSync), a.db.Flush()) })
 }
 
-// AssembleAccounts makes one in memory, with only some accounts' own records. It calls fill for the keys that those need.
-func AssembleAccounts(accounts []string, fill func(Assembly, Spans) error) (Assembly, error) {
-	a, err := Assemble(vfs.NewMem(), "/", AllKeys)
+// AssembleAccount makes one in memory, with only an account's own records. It calls fill for each span that those need.
+func AssembleAccount(account string, fill func(Assembly, Span) error) (Assembly, error) {
+	home := homeOf(account)
+	a, err := Assemble(vfs.NewMem(), "/", spanOf(home))
 	if err != nil {
 		return a, err
 	}
-	var homes, shelved Spans
-	for _, account := range accounts {
-		homes = append(homes, spanOf(homeOf(account)))
-	}
-	err = a.fillWith(homes, fill)
-	for _, account := range accounts {
-		prefix, locateErr := a.locate(a.db, account)
-		err = cmp.Or(err, locateErr)
-		if !bytes.Equal(prefix, homeOf(account)) {
-			shelved = append(shelved, spanOf(prefix))
-		}
-	}
-	if err == nil && len(shelved) > 0 {
-		err = a.fillWith(shelved, fill)
+	err = fill(a, a.keys)
+	prefix, locateErr := a.locate(a.db, account)
+	err = cmp.Or(err, locateErr)
+	if err == nil && !bytes.Equal(prefix, home) {
+		a.keys = spanOf(prefix)
+		err = fill(a, a.keys)
 	}
 	if err != nil {
 		_ = a.Close() // it is only in memory
 	}
 	return a, err
-}
-
-// AssembleDirty returns the accounts that had yet to agree with the peer. It calls fill for the keys that say so.
-func AssembleDirty(fill func(Assembly, Spans) error) (accounts []string, _ error) {
-	a, err := Assemble(vfs.NewMem(), "/", Span{[]byte{queueKey}, []byte{queueKey + 1}})
-	if err != nil {
-		return nil, err
-	}
-	defer a.Close()
-	if err := fill(a, a.keys); err != nil {
-		return nil, err
-	}
-	err = scanAlone(a.db, prefixBounds(queueKey), func(it *pebble.Iterator) {
-		for it.First(); it.Valid(); it.Next() {
-			accounts = append(accounts, string(it.Key()[1:]))
-		}
-	})
-	return accounts, err
-}
-
-func (a Assembly) fillWith(keys Spans, fill func(Assembly, Spans) error) error {
-	slices.SortFunc(keys, func(s, t Span) int { return bytes.Compare(s.From, t.From) })
-	a.keys = keys
-	return fill(a, keys)
 }
 
 // unlessFailed doesn't wait for work that may be stuck in Pebble.
@@ -179,23 +146,4 @@ func (a Assembly) Finish(label string) error {
 		return fmt.Errorf("the metadata is not whole: %w", err)
 	}
 	return errors.Join(a.unlessFailed(a.db.Flush), disk.WriteFile(a.opts.FS, a.labelPath(), label), a.mark(backupFile))
-}
-
-// Spans are in order, and none overlaps another.
-type Spans []Span
-
-// from returns those that end after a key.
-func (all Spans) from(key []byte) Spans {
-	return all[sort.Search(len(all), func(i int) bool { return bytes.Compare(key, all[i].To) < 0 }):]
-}
-
-// Overlaps reports whether any does.
-func (all Spans) Overlaps(t Span) bool {
-	rest := all.from(t.From)
-	return len(rest) > 0 && rest[0].Overlaps(t)
-}
-
-func (all Spans) has(key []byte) bool {
-	rest := all.from(key)
-	return len(rest) > 0 && bytes.Compare(rest[0].From, key) <= 0
 }

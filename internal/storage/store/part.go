@@ -152,6 +152,10 @@ func (s Span) Overlaps(t Span) bool {
 	return bytes.Compare(s.From, t.To) < 0 && bytes.Compare(t.From, s.To) < 0
 }
 
+func (s Span) has(key []byte) bool {
+	return bytes.Compare(s.From, key) <= 0 && bytes.Compare(key, s.To) < 0
+}
+
 // Base passes visit all of the metadata as it is at one moment, in order. That is after the last call of Changes,
 // and it does no harm that the next call's parts repeat what came in between.
 func (s *Store) Base(ctx context.Context, visit func(Part, Span) error) error {

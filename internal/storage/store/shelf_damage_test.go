@@ -89,7 +89,7 @@ func TestAManifestThatHasLostAnAssembledTableIsDamaged(t *testing.T) {
 	fs := vfs.NewMem()
 	a := must.Get(Assemble(fs, "/data", AllKeys))(t)
 	for _, keys := range []Span{{From: []byte{shelfKey + 1}, To: AllKeys.To}, {From: AllKeys.From, To: []byte{shelfKey + 1}}} { // the parts come in any order
-		must.Succeed(t, s.Base(t.Context(), func(p Part, _ Span) error { return Assembly{a.Store, Spans{keys}}.AddBase(p) }))
+		must.Succeed(t, s.Base(t.Context(), func(p Part, _ Span) error { return Assembly{a.Store, keys}.AddBase(p) }))
 	}
 	must.Succeed(t, a.db.DeleteRange([]byte{filledKey}, []byte{filledKey + 1}, pebble.NoSync)) // as a restart would have
 	must.Succeed(t, errors.Join(a.Finish(s.Label()), a.Close()))

@@ -121,7 +121,7 @@ func TestOneAccountIsAssembledWhereverItLies(t *testing.T) {
 	commitOld(t, s)
 	commitBulk(t, s)
 	for name, want := range map[string]string{"zoe": "last", "bystander": "old", "nobody": ""} {
-		a := must.Get(store.AssembleAccounts([]string{name}, func(a store.Assembly, _ store.Spans) error {
+		a := must.Get(store.AssembleAccount(name, func(a store.Assembly, _ store.Span) error {
 			return s.Base(t.Context(), func(p store.Part, _ store.Span) error { return a.AddBase(p) })
 		}))(t)
 		own, other := a.Account(name).Get([]byte("h")), a.Account("ann").Get([]byte("h"))

@@ -60,7 +60,7 @@ func (m *moment) addPeersMail(ctx context.Context, key string, ours store.Assemb
 		return "", err
 	}
 	defer theirs.Close()
-	heard, err := hasHeardAll(ours, theirs, []string{key})
+	heard, err := hasHeardAll(ours, theirs, key)
 	if heard || err != nil {
 		return m.String(), err
 	}
@@ -73,7 +73,7 @@ func (c *Copy) readAccount(ctx context.Context, p point, key string) (*moment, s
 	if err != nil {
 		return nil, store.Assembly{}, err
 	}
-	records, err := store.AssembleAccounts([]string{key}, m.filler(ctx))
+	records, err := store.AssembleAccount(key, m.filler(ctx))
 	return m, records, err
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
@@ -65,34 +64,7 @@ func (c *Copy) pointFor(ctx context.Context, side mailbox.Side) (point, error) {
 	return newest, nil
 }
 
-// isOutdated reports whether the peer has a later point that can be read, and that outdates this one.
-// That has forgotten its deletions, so this side would hand the mail over as new.
-func (m *moment) isOutdated(ctx context.Context) (bool, error) {
-	newest := m.newest()
-	if newest.side == m.point.side {
-		return false, nil
-	}
-	h, err := newest.header(ctx, m.Target)
-	if err != nil || !slices.Equal(h.Recipients, m.header.Recipients) {
-		return false, unlessDamage(err)
-	}
-	later, err := m.unlock(ctx, newest)
-	if err == nil {
-		_, err = later.readAccounts(ctx)
-	}
-	if err != nil || h.LacksAccountFile {
-		return false, unlessDamage(err)
-	}
-	outdated, err := later.outdates(ctx, m)
-	return outdated, unlessDamage(err)
-}
-
 const onlyAccounts = "So this server gets only the account files: start it with its empty data folder, and the other side, once that is restored, will refill it"
-
-func (c *Copy) whyOutdated(side mailbox.Side) string {
-	return fmt.Sprintf("The copy of side %v has mail that had been deleted by the time of side %v's, at %s, and nothing new. %s. To use the older copy all the same, give --at %s",
-		side, side.Peer(), TimeText(c.newest().at), onlyAccounts, TimeText(c.points[side].last().at))
-}
 
 func (c *Copy) errOnlyPeer(side mailbox.Side) error {
 	if len(c.points[side]) == 0 {

@@ -173,7 +173,7 @@ func (m *moment) open(ctx context.Context, name string) ([]byte, error) {
 }
 
 // eachBasePart visits those that may have some keys, several at once.
-func (m *moment) eachBasePart(ctx context.Context, keys store.Spans, visit func(store.Part) error) error {
+func (m *moment) eachBasePart(ctx context.Context, keys store.Span, visit func(store.Part) error) error {
 	return each(ctx, fewAtOnce, m.base, func(ctx context.Context, _ int, part basePart) error {
 		if !keys.Overlaps(part.Keys) {
 			return nil
@@ -211,7 +211,7 @@ func (m *moment) eachUse(ctx context.Context, also func(store.Unpacked) error, v
 		}
 		return uses[:0]
 	}
-	return m.eachBasePart(ctx, store.Spans{store.AllKeys}, func(part store.Part) error {
+	return m.eachBasePart(ctx, store.AllKeys, func(part store.Part) error {
 		batch, err := part.Unpack()
 		if err != nil {
 			return err

@@ -21,8 +21,6 @@ import (
 // Restored describes a data folder that has been filled.
 type Restored struct {
 	From string
-	// LeftEmpty, if set, says why the side is better refilled by its peer.
-	LeftEmpty string
 	// Peer is the time of the other side's copy, which may have mail that this one lacks. It is zero if there is none.
 	Peer time.Time
 	// Kept is the account files that were here, and are not as the copy has them.
@@ -42,14 +40,6 @@ func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts Acco
 	if err != nil {
 		return r, err
 	}
-	outdated, err := m.isOutdated(ctx)
-	if outdated {
-		p = c.newest()
-		m, err = c.unlock(ctx, p)
-	}
-	if err != nil {
-		return r, err
-	}
 	texts, noAccounts := m.readAccounts(ctx)
 	if isDamage(noAccounts) && p.side == to.Side {
 		noAccounts = fmt.Errorf("%w, so the mail has been restored but not the account files: before you start this side, copy those from the other", noAccounts)
@@ -62,12 +52,7 @@ func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts Acco
 	} else if len(different) > 0 && !c.at.IsZero() {
 		return r, fmt.Errorf("the accounts here are not as they were then, and an account that has been erased since would be erased again: move %s aside", strings.Join(different, ", "))
 	}
-	if outdated {
-		if err := to.CheckEmpty(); err != nil {
-			return r, err
-		}
-		return Restored{LeftEmpty: c.whyOutdated(to.Side), Kept: different, NoAccounts: m.header.NoAccounts}, writeAccounts(lacking, to)
-	} else if p.side != to.Side {
+	if p.side != to.Side {
 		return r, cmp.Or(writeAccounts(lacking, to), c.errOnlyPeer(to.Side))
 	}
 	var left wants
