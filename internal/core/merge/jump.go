@@ -56,6 +56,7 @@ func (a *Account) jumpBy(distance uint64) {
 	a.Ledger.Floor = max(a.Ledger.Floor, a.Ledger.Counter) + uint32(distance/(jump/ValidityJump))
 	a.Ledger.Counter = a.Ledger.Floor
 	for _, f := range a.Ledger.Folders() {
+		distance := takeSkipped(f, distance)
 		a.jumpUIDs(f, distance)
 		f.ModSeq += mailbox.ModSeq(distance)
 		f.Horizon = f.ModSeq // nobody remembers what the lost disk showed and we lack
@@ -74,6 +75,15 @@ func (a *Account) skipUnheard(f *ledger.Folder) {
 	}
 	step := floor - uint64(f.Next)
 	f.Next, f.ModSeq, f.Unagreed = mailbox.UID(floor), f.ModSeq+mailbox.ModSeq(step), f.Unagreed+step
+	f.Skipped += step
+}
+
+// takeSkipped returns how much of a distance a folder has yet to go. Its skip and the extra stand for the same time, which the
+// lost machine counts only once if it returns. The whole jumps are never shortened, as they clear what that machine has shown.
+func takeSkipped(f *ledger.Folder, distance uint64) uint64 {
+	gone := min(f.Skipped, distance%jump)
+	f.Skipped -= gone
+	return distance - gone
 }
 
 // overtake puts all our numbers above any that a lost disk may have shown, which are within a distance.

@@ -193,6 +193,7 @@ func (a *Account) Agree(v Issued) {
 		f := a.Ledger.Folder(then.id)
 		if f.Era == then.era {
 			f.Agreed, f.Unagreed = then.HighWater, f.Unagreed-min(f.Unagreed, then.unagreed)
+			f.Skipped = 0
 		}
 		if a.Ledger.PutFolder(f); f.Revision <= v.Revision {
 			f.Served, f.Revision, agreed = 0, 0, append(agreed, then.id)

@@ -71,6 +71,51 @@ func TestASnapshotThatServesAloneUsesNoUIDAgain(t *testing.T) {
 	}
 }
 
+// afterReplacement returns INBOX's numbers once side a has skipped so far while alone, and has then rebuilt a new b.
+// The first b has heard of the skip if it came back in between.
+func afterReplacement(skip, extra uint64, cameBack bool) mailbox.HighWater {
+	pair := [2]*server{newServer(0), newServer(1)}
+	a := pair[0]
+	a.deliver(mailbox.ID{1})
+	exchange(pair, 100, func(int, []byte) {})
+	a.self.Skip = skip
+	history{}.lookAlone(a)
+	a.deliver(mailbox.ID{2})
+	history{}.lookAlone(a)
+	a.self.Skip = 0
+	if cameBack {
+		exchange(pair, 100, func(int, []byte) {})
+		history{}.lookAlone(a)
+	}
+	pair[1] = newServer(1)
+	pair[1].self.Births = merge.Births{Birth: 1, Harmful: 1, Extra: extra}
+	a.self.Births = merge.Births{PeerBirth: 1, Harmful: 1, Extra: extra, Fill: merge.Whole}
+	exchange(pair, 100, func(int, []byte) {})
+	return a.account.Ledger.Folder(mailbox.InboxID).HighWater
+}
+
+// Bug TB1.
+func TestAJumpCountsOnlyAnUnagreedSkipTowardsItsExtra(t *testing.T) {
+	const skip, slack = 100_000, 2 * mailbox.BlockUIDs
+	for name, c := range map[string]struct {
+		extra    uint64
+		cameBack bool
+		further  int64
+	}{
+		"a skip within the extra":     {3 * skip, false, 0},
+		"a skip beyond the extra":     {skip / 4, false, skip * 3 / 4},
+		"a skip that the peer stored": {3 * skip, true, skip},
+	} {
+		extra := c.extra + merge.UnwitnessedExtra
+		with, without := afterReplacement(skip, extra, c.cameBack), afterReplacement(0, extra, c.cameBack)
+		for _, further := range []int64{int64(with.Next) - int64(without.Next), int64(with.ModSeq) - int64(without.ModSeq)} {
+			if further < c.further-slack || further > c.further+slack {
+				t.Errorf("%s: the numbers end %d further, want about %d", name, further, c.further)
+			}
+		}
+	}
+}
+
 // Bug RP7.
 func TestAHarmlessLossTakesNoUIDFromMailThatWasBeingMoved(t *testing.T) {
 	id := mailbox.ID{1}
