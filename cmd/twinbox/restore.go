@@ -127,7 +127,7 @@ func (c restoreAccountCommand) Run() (err error) {
 		if err != nil {
 			return err
 		}
-		if err := inStep(ctx, server); err != nil && !c.Alone {
+		if err := inStep(ctx, server); err != nil && !errors.Is(err, errOnlyDeletedLeft) && !c.Alone {
 			return fmt.Errorf("%w, so mail that has yet to cross could look deleted, and come back twice: wait until `twinbox status` says OK; "+
 				"or, if one side is down and this is a backup of the other, add --alone", err)
 		}

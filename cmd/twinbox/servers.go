@@ -132,12 +132,16 @@ func (m mailFlags) ownFirstIfApart(ctx context.Context) func(servers [2]transfer
 	}
 }
 
+var errOnlyDeletedLeft = errors.New("the pair is catching up on deleted mail")
+
 // inStep returns an error unless a server is linked and caught up. Only then does it hold all of its pair's mail.
 func inStep(ctx context.Context, server transfer.Client) error {
 	p, err := admin.Client(server).Status(ctx)
 	switch {
 	case err != nil:
 		return err
+	case p.OnlyDeletedLeft:
+		return errOnlyDeletedLeft
 	case p.State != status.Linked:
 		return fmt.Errorf("the pair is %s", p.State)
 	case p.Sides[0].Error+p.Sides[1].Error != "":

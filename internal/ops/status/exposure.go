@@ -24,3 +24,5 @@ func agreeOnSafety(sides [2]Side) [2]Side {
 	}
 	return sides
 }
+
+func (s *Side) liveMailIsSafe() bool { return s.CaughtUp || s.OnlyDeletedLeft }

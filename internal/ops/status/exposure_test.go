@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,5 +68,26 @@ func TestDamagedMailCountsAsOnOneDiskUntilItIsFetched(t *testing.T) {
 		}
 		r.Wire.Limit(0)
 		r.Await("the pair to be called safe", func() bool { return calledSafe(r) })
+	})
+}
+
+// Bug TB6.
+func TestStatusSaysWhenOnlyDeletedMailHasYetToCross(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		r.Part()
+		r.SendAndDelete(rig.A, "u0", "gone", 20, 100<<10)
+		r.Must(r.Send(rig.A, "u1", "live", 1<<20))
+		r.Wire.Limit(50 << 10)
+		r.Rejoin()
+		time.Sleep(10 * time.Second)
+		if p := judged(r); p.OnlyDeletedLeft {
+			r.T.Errorf("while live mail crosses, status says %q", p.Headline())
+		}
+		r.Settle()
+		if p := judged(r); !p.OnlyDeletedLeft || calledSafe(r) || !strings.Contains(p.Headline(), "deleted mail") {
+			r.T.Errorf("while deleted mail crosses, status says %q", p.Headline())
+		}
+		r.Await("the pair to be called safe", func() bool { return calledSafe(r) && !judged(r).OnlyDeletedLeft })
 	})
 }

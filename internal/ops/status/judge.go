@@ -40,6 +40,10 @@ func Judge(name string, sides [2]Side) Pair {
 		p.note(Warning, "an old or empty disk is being rebuilt from its peer: %v", p.CatchUp)
 	case CatchingUp:
 		p.CatchUp = catchUp(sides)
+		if p.OnlyDeletedLeft = sides[0].liveMailIsSafe() && sides[1].liveMailIsSafe(); p.OnlyDeletedLeft {
+			p.note(Warning, "live mail has caught up, but some deleted mail may not be on both disks yet")
+			break
+		}
 		if a, b := sides[0], sides[1]; a.Current && b.Current && a.CatchUp == nil && b.CatchUp == nil {
 			p.note(Warning, "some mail may not be on both disks yet")
 			break

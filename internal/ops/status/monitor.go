@@ -212,6 +212,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 	if m.AwaitsAccounts() {
 		side.Current, side.CaughtUp = false, false
 	}
+	side.OnlyDeletedLeft = s.OnlyDeletedLeft && side.Current && !unproven
 	side.Unrebuilt, side.Volumes = s.Unrebuilt, s.Bodies.Volumes
 	offsite := m.node.CopyTrouble()
 	side.OffsiteBehind, side.OffsiteUpkeepFails, side.OffsiteLacksPeer = ageOf(m.node.CopiedUntil()), offsite.UpkeepFails, offsite.LacksPeer

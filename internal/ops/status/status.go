@@ -52,6 +52,8 @@ type Side struct {
 	CurrentAfter Seconds `json:"current_after_seconds"`
 	CaughtUp     bool    `json:"caught_up"`
 	SafeAfter    Seconds `json:"safe_after_seconds"`
+	// OnlyDeletedLeft says that it will be CaughtUp once it has copied the peer's deleted mail.
+	OnlyDeletedLeft bool `json:"only_deleted_left"`
 
 	// PeerBehind is the age of the oldest new work that the peer has yet to confirm. While PeerKeepsUp, clients wait for the peer's disk.
 	// PeerLags is the same over time: see pace.
@@ -215,6 +217,8 @@ type Pair struct {
 	Problems []Problem `json:"problems"` // worst first
 	CatchUp  *CatchUp  `json:"catch_up,omitempty"`
 	Sides    [2]Side   `json:"sides"`
+	// OnlyDeletedLeft says that it is CatchingUp, though all live mail is on both disks.
+	OnlyDeletedLeft bool `json:"only_deleted_left"`
 }
 
 // Counts reports whether a side's backlog is all the mail that only it has. It isn't while the other's disk is gone, old or empty,

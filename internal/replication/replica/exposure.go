@@ -29,8 +29,10 @@ func (r *Replica) judgeSafety(s *Status) {
 	volumeGone := slices.ContainsFunc(s.Bodies.Volumes, func(v body.VolumeStats) bool { return v.State == volume.Missing })
 	missed := r.bins.missed.since()
 	binIsLate := !missed.IsZero() && time.Since(missed) > s.Lease
-	s.crossed = s.CaughtUp && !heldIsLate && !binIsLate && s.Losses.Damaged == 0
-	s.Safe = s.crossed && !s.Checking && !volumeGone
+	restCrossed := s.CaughtUp && !heldIsLate && s.Losses.Damaged == 0
+	s.crossed = restCrossed && !binIsLate
+	liveIsSafe := restCrossed && !s.Checking && !volumeGone
+	s.Safe, s.OnlyDeletedLeft = liveIsSafe && !binIsLate, liveIsSafe && binIsLate
 }
 
 // growth is what has come under legal holds since some time.

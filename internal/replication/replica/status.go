@@ -38,6 +38,8 @@ type Status struct {
 	Safe     bool
 	Exposure Exposure
 	Clocks   Clocks // of the last link that got so far
+	// OnlyDeletedLeft says that it will be Safe once it has copied the peer's deleted mail.
+	OnlyDeletedLeft bool
 	// Rebuilding says that one side's disk was old or empty, and isn't refilled yet.
 	Rebuilding bool
 	// Behind is the age of the oldest new work that the peer has yet to confirm. KeepsUp says that it is under Wait, so that clients still wait for it.
