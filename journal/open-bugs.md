@@ -1,23 +1,20 @@
 # Open bugs
 
 Independent tests showed these on real processes. The ranks are model-labelled: 1 is the gravest.
-Each has a script in [test/known](../test/known/known_test.go), which is expected to fail: `make known BUGS=ID-` runs one.
+Each has a script in [test/known](../test/known/known_test.go), which is expected to fail: `make known BUGS=ID-` runs one. For some that are partly fixed it shows only the part that is, and passes: their pages say what is left.
 
 ## Catch-ups, retries and merges
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 1 | FB1 | `restore server` leaves out a dead side's copy that has the only bodies |
 | 2 | KN15 | A deleted message comes back as its own first attempt, if a script filed the retry and none filed the first |
 | 2 | KN11 | A retried delivery ends in two folders for good, if a client moved it before the sides met and only one side ran a script |
 | 2 | KN14 | A retried delivery ends twice in one folder, if a twin was renamed there and back before the sides met |
 | 2 | RP5 | When one side has pruned a tombstone and the other has not, the same mail sent again and retried across a partition ends twice in INBOX |
 | 2 | RP4 | Large messages start again from their first byte on each link, and share it, so a link that is reset now and then never carries any of them |
-| 2 | FB3 | A restore from off-site drops a side's lock and new password |
-| 2 | FB4 | An import takes a real folder for a virtual one, and leaves out mail that is nowhere else |
 | 2 | LO3 | A script of over 32 KiB overtook a revocation |
 | 3 | RP11 | A large folder that is emptied while the peer is down keeps a record for nearly every message, long after the retry window |
 | 3 | CL8 | While the peer is away, renaming a new folder changes its MAILBOXID |
-| 3 | FB2 | A side with volumes can't start after its restore from off-site |
+| 3 | CT2 | A repeat is lost if the sides were apart for over a retry window |
 
 ## Rollbacks, clones and rebuilds
 | rank | id | what goes wrong |
@@ -26,37 +23,37 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | 2 | admit | `admit` undoes an acknowledged deletion, flag, revocation and lock |
 | 2 | O9 | Deleted mail that came back in a gap stays when the right disks return |
 | 3 | K87 | A resumed or rebuilt side keeps tombstones for good |
+| 3 | GR1 | A machine that is restored from an outage quarantines deleted mail, if its peer no longer keeps that |
+| 3 | TB1 | One restart in an outage put the pair's UIDs beyond a replaced machine's jump |
 
 ## Disks and volumes
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 2 | ST1 | `verify` says that both copies are whole though a large message or a metadata table has rotted on the disk, as it reads those from the page cache |
 | 2 | ST3 | A hung volume goes unnoticed unless small mail is being written to it: large deliveries hang while status says OK and `/readyz` says ready |
 | 2 | ST5 | A volume that has turned read-only still counts as free room, so its side defers all mail with status OK, and deleting mail frees nothing |
 | 2 | ST11 | With `volumes`, one emptied or deleted log, or a deleted `volumes.json`, keeps a side down until an operator accepts it, where it should heal by itself |
-| 2 | ST12 | After a volume was away for a moment, its side keeps all that mail twice and never collects it, so it can stay out of disk until the next scrub |
 | 2 | KN13 | After a volume was away for three seconds, a lone side's backups lack all of its mail, though clients read it |
 | 2 | ST9 | A full side refuses a MOVE to Trash if it lacks the body of any one of the messages, so most clients can't delete there |
 | 2 | SS1 | On a full pair `account erase` frees nothing: it waits for the catch-up, and the catch-up waits for room |
 | 2 | KN10 | A server that is restarted on a full disk opens no port, though it holds 113 MiB in reserve |
 | 2 | OP6 | Erasing a large account holds all its records in memory at once, on both sides, and takes them far past their limit |
-| 3 | J8 | A server that can't start a new log ends in a panic that doesn't name the error |
 | 3 | PC1 | After a crash, moves to Junk stand that the Junk hook never hears of |
-| 3 | PC2 | A power cut soon after `twinbox init` leaves the pair's key and configuration empty |
 
 ## Deleted, held and purged mail
 | rank | id | what goes wrong |
 | --- | --- | --- |
 | 2 | KN17 | Erased mail stays readable in the data folder |
 | 2 | BH4 | `pair reclaim` lifts an account's legal hold, and says nothing |
+| 2 | TB2 | An upgrade leaves deleted mail on one disk, and status says OK |
 | 3 | OP8 | Status sends the operator to `twinbox quarantine` for a removed account, and that command says that there is no such account |
+| 3 | TB4 | Each purged message leaves a record for good |
+| 3 | TB6 | While deleted mail crosses, `restore account` refuses, and status counts no mail on one disk |
 
 ## Accounts, logins and quotas
 | rank | id | what goes wrong |
 | --- | --- | --- |
 | 2 | Q17 | A pair that is restored with an old account file gives a name's new owner the old owner's mail |
 | 2 | PR8 | A domain with an umlaut and its `xn--` form count as two: its certificate is never shown, and mail in the other form bounces |
-| 2 | SB7 | After an upgrade, a new password in a database without ids stops that account |
 | 3 | AC13 | `/api/status` names accounts to a caller with no token, while a new machine is kept from linking |
 | 3 | AC17 | A user gets no quota warning if both linked sides take mail for the account as it passes the level |
 | 3 | PR11 | A token, certificate or age key with a byte order mark is refused for a wrong reason |
@@ -67,6 +64,7 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | rank | id | what goes wrong |
 | --- | --- | --- |
 | 2 | BK1 | A pair that is restored from off-site has deleted and purged mail again, if one side's copy is older than the other's |
+| 2 | FB4 | An import takes a real folder for a virtual one, and leaves out mail that is nowhere else |
 
 ## Fleets
 | rank | id | what goes wrong |
@@ -98,6 +96,7 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | 3 | CL10 | A large UID MOVE gives no COPYUID at all if another session has expunged one of its parts |
 | 3 | CL11 | SEARCH FROM misses an address that is pasted with its quotes, and a part labelled `base64;` is neither decoded nor searched, unlike in Dovecot |
 | 3 | CL13 | After ENABLE IMAP4rev2, a `message/global` part gets a BODYSTRUCTURE that is outside the grammar, and its sections are empty |
+| 3 | FB6 | A filter that dies on every call for a moment loses them all |
 | 3 | LO5 | A FETCH that sets \Seen and a large APPEND behind it wait for each other |
 
 ## Waits

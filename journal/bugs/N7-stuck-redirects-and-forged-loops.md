@@ -1,6 +1,6 @@
 # N7: a redirect that always got 4xx was never given up, and a forged X-Sieve-Redirected-From skipped all later scripts
 
-**Fixed.**
+**Partly fixed.** [What is left](../open-bugs.md) has a script.
 
 - **Found by:** the review of 101206c.
 - **Showed:** the review had only read these. Both tests failed before the fix: the post stayed for good, and spam with that field stayed in INBOX.

@@ -1,15 +1,15 @@
 # Bugs
 
 One page for each bug: who found it, how it showed, its cause, the fix, what that cost, and its test.
-They come from the reviews of 101206c and 50b7ed17, and from attacks on the fixes. To find a bug's test, look on its page, or search the tests' comments for its id: `git grep -w K2 '*_test.go'`.
+They come from the reviews of 101206c, 50b7ed17 and 392500eb, and from attacks on the fixes. To find a bug's test, look on its page, or search the tests' comments for its id: `git grep -w K2 '*_test.go'`.
 Tests of a Y or a Z that has no page mostly guard against fixes that were tried and did harm.
 
 | state | means |
 | --- | --- |
-| fixed | Its test passes. A few pages name a narrow case that is left, and has no test: B16, B23, B25, K11, L13, Q10, Q19 and V3; and, with 101206c or its data, G8, J21, O1, Q6, Q15 and T6. |
+| fixed | Its test passes. Some pages name, under "Left", a narrow case that remains and has no test. |
 | a limit | All or part of it stays, and the manual says so, mostly among [the limits](../../docs/promises.md#the-limits). |
 | gone | It needed a link with 101206c, which this release doesn't make. |
-| open, partly fixed | It is in [the known issues](../../docs/known-issues.md). Each has a test that is expected to fail ([isolate](../../internal/lab/isolate/isolate.go)). With `TWINBOX_KNOWN_BUGS=fail`, that fails as any other does. |
+| open, partly fixed | It is in [the known issues](../../README.md#known-issues). Each has a test that is expected to fail ([isolate](../../internal/lab/isolate/isolate.go)). With `TWINBOX_KNOWN_BUGS=fail`, that fails as any other does. |
 
 | id | state | |
 | --- | --- | --- |
@@ -71,7 +71,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [BH6](BH6-a-fleet-cannot-hold-a-renamed-and-removed-account.md) | fixed | a fleet refuses a hold on a listed account that was renamed and removed before its pair joined |
 | [BH7](BH7-a-backup-lacked-held-mail.md) | fixed | a backup from a rebuild counted as whole, though it lacked the held mail |
 | [BH8](BH8-an-export-blamed-the-relay.md) | fixed | an export said that mail in quarantine waits for the relay |
-| [BK1](BK1-an-older-copy-revived-deleted-mail.md) | partly fixed | a restored pair had deleted mail again, from the side whose copy was older |
+| [BK1](BK1-an-older-copy-revived-deleted-mail.md) | open | a restored pair had deleted mail again, from the side whose copy was older |
 | [BK2](BK2-restored-mail-stayed-hidden.md) | fixed | `restore account --alone` restored mail that stayed hidden |
 | [BK3](BK3-a-replaced-machines-backup.md) | fixed | the backup of a replaced machine counted as the newest |
 | [BK4](BK4-a-damaged-pack-lost-its-catalog.md) | fixed | mending one bad byte took a whole pack out of the history |
@@ -115,6 +115,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CO8](CO8-a-large-copy-brought-back-a-deleted-folder.md) | fixed | a folder that was deleted during a large COPY came back, with a part of the copies |
 | [CO9](CO9-an-old-disk-dropped-new-mail.md) | fixed | a restored side dropped new mail as a retry |
 | [CO10](CO10-a-forwarded-flag-hid-an-earlier-one.md) | fixed | a flag that had followed a message made its next MOVE drop an earlier one |
+| [CT1](CT1-a-filtered-repeat-was-lost-after-a-long-partition.md) | fixed | a repeat that a script had filed was lost after a long partition |
+| [CT2](CT2-a-repeat-is-lost-after-a-long-partition.md) | open | a repeat is lost if the sides were apart for over a retry window |
 | [D70](D70-a-recovery-forgot-the-mail-on-the-volumes.md) | fixed | a recovery of damaged metadata forgot the mail on the volumes |
 | [D71](D71-a-lost-body-passed-for-a-torn-one.md) | fixed | after a power cut, a lost or unreadable body passed for a torn one |
 | [D72](D72-a-restore-trusted-a-volumes-files-by-name.md) | fixed | a restore trusted a volume's files by name |
@@ -167,10 +169,12 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [F12](F12-move-discards-new-mail.md) | fixed | a directory that was restored to the middle of a move discarded what the new owner had taken |
 | [F13](F13-bounce-just-after-a-start.md) | fixed | a side that had just started answered 550 for an account that its peer knew |
 | [F14](F14-plus-in-a-name.md) | fixed | adding `smith@x` took all mail of the account `smith+jones@x` |
-| [FB1](FB1-a-dead-sides-copy-with-the-only-bodies-is-left-out.md) | open | `restore server` leaves out a dead side's copy that has the only bodies |
-| [FB2](FB2-a-side-with-volumes-cannot-start-after-its-restore.md) | open | a side with volumes can't start after its restore from off-site |
-| [FB3](FB3-a-restore-drops-a-sides-lock-and-new-password.md) | open | a restore from off-site drops a side's lock and new password |
-| [FB4](FB4-an-import-takes-a-real-folder-for-a-virtual-one.md) | open | an import takes a real folder for a virtual one, and leaves out mail that is nowhere else |
+| [FB1](FB1-a-dead-sides-copy-with-the-only-bodies-is-left-out.md) | fixed | `restore server` leaves out a dead side's copy that has the only bodies |
+| [FB2](FB2-a-side-with-volumes-cannot-start-after-its-restore.md) | fixed | a side with volumes can't start after its restore from off-site |
+| [FB3](FB3-a-restore-drops-a-sides-lock-and-new-password.md) | fixed | a restore from off-site drops a side's lock and new password |
+| [FB4](FB4-an-import-takes-a-real-folder-for-a-virtual-one.md) | partly fixed | an import takes a real folder for a virtual one, and leaves out mail that is nowhere else |
+| [FB5](FB5-an-import-gives-the-master-users-rights-to-a-namesake.md) | fixed | an import gives the master user's rights to an ordinary account of that name |
+| [FB6](FB6-a-filter-that-dies-on-every-call-loses-them-all.md) | open | a filter that dies on every call for a moment loses them all |
 | [FL0](FL0-a-rolled-back-pair-got-the-wrong-advice.md) | fixed | a move whose new pair was rolled back said that the pair had lost both disks |
 | [FL2](FL2-a-joining-pair-forgot-its-removed-accounts.md) | fixed | a pair that joined a fleet forgot its removed accounts |
 | [FL3](FL3-an-account-with-no-live-mail-counted-as-empty.md) | fixed | an account with no live message counted as empty |
@@ -196,6 +200,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [G43](G43-counting-domains-pushed-accounts-out-of-memory.md) | fixed | counting the domains pushed accounts out of memory |
 | [G50](G50-a-machine-out-of-service-let-senders-in.md) | fixed | a machine that is out of service let locked users send |
 | [G51](G51-a-line-with-a-mistake-missed-a-lock.md) | fixed | a line with a mistake missed a lock for good |
+| [GR1](GR1-a-restored-machine-quarantines-deleted-mail.md) | open | a machine that is restored from an outage quarantines deleted mail, if its peer no longer keeps that |
 | [H1](H1-late-move-after-a-round-trip.md) | fixed | a late disk's move was dropped if the account had been on another pair meanwhile |
 | [H2](H2-replaced-machine-without-its-disk.md) | fixed | a replaced machine that had booted without its disk said to switch it off |
 | [H3](H3-double-in-a-parted-twin.md) | fixed | a merge that was taken back showed a double, and deleting one copy took both |
@@ -298,10 +303,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [KN3](KN3-an-old-ldap-password-in-an-outage.md) | fixed | a changed LDAP password worked again as soon as LDAP was down |
 | [KN4](KN4-a-new-ldap-password-ended-no-session.md) | fixed | with `login_by_bind`, a new password ended no session |
 | [KN9](KN9-an-app-password-outlasted-a-lock-in-ldap.md) | fixed | an app password outlasted a lock in LDAP |
-| [KN11](KN11-a-retry-ended-in-two-folders.md) | partly fixed | a retry that only one side had filtered ended in two folders |
+| [KN11](KN11-a-retry-ended-in-two-folders.md) | open | a retry that only one side had filtered ended in two folders |
 | [KN12](KN12-a-retried-messages-date-changed.md) | fixed | a retried message's INTERNALDATE changed when it was moved, undeleted or restored |
-| [KN14](KN14-a-retry-ended-twice-in-a-renamed-twin.md) | partly fixed | a retry ended twice in a twin that was renamed there and back |
-| [KN15](KN15-a-deleted-retry-came-back.md) | partly fixed | a deleted retry came back as its own first attempt |
+| [KN14](KN14-a-retry-ended-twice-in-a-renamed-twin.md) | open | a retry ended twice in a twin that was renamed there and back |
+| [KN15](KN15-a-deleted-retry-came-back.md) | open | a deleted retry came back as its own first attempt |
 | [KN17](KN17-erased-mail-stayed-readable.md) | partly fixed | erased mail stayed readable in the data folder |
 | [KN18](KN18-a-restore-lifted-a-hold.md) | fixed | a restore from before a legal hold lifted it |
 | [KN19](KN19-a-rollback-beside-a-lost-disk-was-silent.md) | fixed | a rolled-back machine beside a new disk had lost mail, and status said OK |
@@ -385,7 +390,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [N5](N5-aliases.md) | fixed | F14 and F3 each had a sibling in aliases |
 | [N5](N5-drained-account-cannot-move.md) | fixed | an empty account with 400,000 recent deletions could not be moved |
 | [N6](N6-copies-of-copies.md) | fixed | COPY and EXPUNGE twice, or between accounts, lost old mail with one disk |
-| [N7](N7-stuck-redirects-and-forged-loops.md) | fixed | a redirect that always got 4xx was never given up, and a forged X-Sieve-Redirected-From skipped all later scripts |
+| [N7](N7-stuck-redirects-and-forged-loops.md) | partly fixed | a redirect that always got 4xx was never given up, and a forged X-Sieve-Redirected-From skipped all later scripts |
 | [N8](N8-files-and-empty-backups.md) | fixed | Pebble panicked when files ran out, a nearly empty backup became "the newest", and a side with no room was "ready" |
 | [N9](N9-three-uids-behind-a-backlog.md) | fixed; a limit | behind a backlog on a flapping link, much of a busy folder's mail gets three UIDs |
 | [N10](N10-a-burst-ends-a-narrow-link.md) | fixed | at 16 KB/s a backlog sometimes ended the link |
@@ -429,7 +434,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [P71](P71-a-rollback-by-one-proposal-goes-unnoticed.md) | fixed | a rollback by one proposal goes unnoticed |
 | [P80](P80-a-backups-copy-of-the-log-is-overtaken.md) | fixed | a backup's copy of the log is overtaken |
 | [PC1](PC1-a-crash-hides-a-move-from-the-junk-hook.md) | open | After a crash, moves to Junk stand that the Junk hook never hears of |
-| [PC2](PC2-a-power-cut-after-init-empties-the-pairs-key.md) | open | A power cut soon after `twinbox init` leaves the pair's key and configuration empty |
+| [PC2](PC2-a-power-cut-after-init-empties-the-pairs-key.md) | fixed | A power cut soon after `twinbox init` leaves the pair's key and configuration empty |
 | [PR1](PR1-pruning-during-an-outage.md) | fixed | a moment of 404s made the follower prune what its history needed |
 | [PR2](PR2-a-slow-line-never-finished-a-pack.md) | fixed | on a line under 1.9 Mbit/s, no pack ever reached the bucket |
 | [PR3](PR3-an-empty-key-meant-no-encryption.md) | fixed | `backup --encrypt-to ""` wrote all mail in clear text |
@@ -566,13 +571,15 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SB4](SB4-a-name-that-was-added-twice-is-locked-on-one-side-only.md) | fixed | a name that both sides added may be locked on one side only |
 | [SB5](SB5-a-second-pause-makes-a-lone-side-refuse.md) | fixed | a second pause makes a lone side end sessions, and refuse logins and mail |
 | [SB6](SB6-an-upgrade-forgets-the-passwords-that-ldap-accepted.md) | open | an upgrade forgets the passwords that LDAP had accepted |
-| [SB7](SB7-after-an-upgrade-a-new-password-stops-an-account.md) | open | after an upgrade, a new password in a database without ids stops that account |
+| [SB7](SB7-after-an-upgrade-a-new-password-stops-an-account.md) | a limit | after an upgrade, a new password in a database without ids stops that account |
+| [ST1](ST1-verify-reads-the-page-cache.md) | fixed | `verify` read large messages and tables from the page cache |
 | [ST2](ST2-a-lost-volume-counted-as-safe.md) | fixed | a lost volume's mail counted as safe |
 | [ST4](ST4-held-mail-on-one-disk-counted-as-safe.md) | fixed | held mail on one disk counted as safe |
 | [ST6](ST6-a-missing-volume-emptied-the-bin.md) | fixed | a volume that was away for a moment emptied the bin |
 | [ST7](ST7-damaged-metadata-lost-held-mail.md) | fixed | one damaged file lost held mail that came and went apart |
 | [ST8](ST8-undelete-took-the-stale-record.md) | fixed | `undelete` took the returning side's stale record |
 | [ST10](ST10-a-resumed-verify-passed-a-side-that-lacked-mail.md) | fixed | a resumed `verify` passed a side that lacked mail |
+| [ST12](ST12-a-repairs-old-copy-is-never-collected.md) | fixed | after a repair and a restart, the old copies were never collected |
 | [ST13](ST13-a-purge-in-a-catch-up-left-a-copy.md) | fixed | a purge during a catch-up left a deleted copy |
 | [T1](T1-backup-shared-a-damaged-copy.md) | fixed | a backup shared a damaged copy of a file, and exited with 0 |
 | [T2](T2-checksums-cleared-wrong-bytes.md) | fixed | a copy that was known to have the wrong bytes passed for sound again |
@@ -591,9 +598,16 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [T15](T15-an-upgrade-stopped-a-move.md) | gone | a move waited for good after the new pair was upgraded in its copy |
 | [T30](T30-a-second-pair-hid-mailboxes.md) | fixed | adding a second pair hid four of nine mailboxes, and every check said OK |
 | [T31](T31-what-etcd-nginx-and-postfix-do.md) | fixed | five wrong assumptions about etcd, nginx and Postfix |
-| [T40](T40-the-second-side-brought-an-account-too-late.md) | fixed | an account that only a pair's second side knew bounced, or opened empty, once the pair had joined a fleet |
+| [T40](T40-the-second-side-brought-an-account-too-late.md) | partly fixed | an account that only a pair's second side knew bounced, or opened empty, once the pair had joined a fleet |
 | [T41](T41-a-move-resends-deleted-mail.md) | fixed | a move that was tried again sent all deleted mail again, and missed a purge |
 | [T50](T50-a-directory-that-took-seven-seconds-to-stop.md) | fixed | the embedded directory took seven seconds to stop |
+| [TB1](TB1-a-skip-outruns-a-replaced-machines-jump.md) | partly fixed | one restart in an outage put the pair's UIDs beyond a replaced machine's jump |
+| [TB2](TB2-an-upgrade-leaves-deleted-mail-on-one-disk.md) | open | an upgrade leaves deleted mail on one disk, and status says OK |
+| [TB3](TB3-a-purge-takes-a-copy-that-1-1-0-deletes-later.md) | fixed | a purge takes a copy that its user deletes later on a side with 1.1.0 |
+| [TB4](TB4-each-purged-message-leaves-a-record-for-good.md) | open | each purged message leaves a record for good |
+| [TB5](TB5-every-first-start-logs-an-error-about-legal-holds.md) | fixed | every first start logs an error about legal holds |
+| [TB6](TB6-status-counts-no-mail-while-deleted-mail-crosses.md) | partly fixed | while deleted mail crosses, `restore account` refuses, and status counts no mail on one disk |
+| [TB7](TB7-one-deletion-in-an-outage-sends-the-whole-bin.md) | fixed | one deletion in an outage sends the account's whole bin over the link |
 | [U1](U1-copy-by-number.md) | fixed | after a promotion, COPY, STORE and EXPUNGE destroyed another message |
 | [U2](U2-second-move.md) | fixed | a MOVE between accounts said OK, and filed nothing |
 | [U3](U3-merged-folders.md) | fixed | merging folders of one name dropped revocations |
@@ -621,7 +635,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [V4](V4-commands-passed-over-lost-mail.md) | fixed | `mail expunge` and `restore account` passed over lost mail, with exit 0 |
 | [V10](V10-a-client-overslept-a-retry.md) | fixed | a client slept past the retry of an account that was set aside |
 | [V11](V11-a-drill-that-replaced-its-clone.md) | fixed | a drill that had replaced its own clone deleted production's mail |
-| [V12](V12-an-imported-uid-came-back.md) | fixed | an imported UID that a client had seen go came back |
+| [V12](V12-an-imported-uid-came-back.md) | partly fixed | an imported UID that a client had seen go came back |
 | [V13](V13-a-new-link-between-two-silences.md) | fixed | a command waited 3.7 s when a new link came between two silences |
 | [V20](V20-a-backup-in-a-catch-up-was-called-whole.md) | fixed | a backup that was taken during a catch-up lacked mail, and exited with 0 |
 | [V21](V21-a-full-line-with-a-short-queue.md) | fixed in 43 runs of 44 | a full line with a short queue is taken for a bad network |

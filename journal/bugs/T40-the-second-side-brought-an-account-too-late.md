@@ -1,6 +1,6 @@
 # T40: an account that only a pair's second side knew bounced, or opened empty, once the pair had joined a fleet
 
-**Fixed.**
+**Partly fixed.** [What is left](../open-bugs.md) has a script.
 
 - **Found by:** [following the runbook](../checks/attack-accounts-apart-and-joining.md) from one pair to two, while the database got a new row.
 - **Showed:** side a was in the fleet, and its file was imported. Side b, still a lone one, gained an account and took mail for it. After its restart the name got 550.

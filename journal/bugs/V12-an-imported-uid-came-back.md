@@ -1,6 +1,6 @@
 # V12: an imported UID that a client had seen go came back
 
-**Fixed.** It was never released.
+**Partly fixed.** [What is left](../open-bugs.md) has a script. It was never released.
 
 - **Found by:** [the promise check](../checks/after-the-known-bugs.md#two-late-rules), on real processes.
 - **Showed:** the link failed in an import, when b had a batch's 40 UIDs and not their bodies. `declare-gone` was run on b, against its warning that a was running. A client there fetched 16 messages, and was told that they were expunged.

@@ -79,7 +79,7 @@ var bugLine = regexp.MustCompile(`(?m)^BUG: .*`)
 
 // verdictOf returns how the promise was broken, or "" if it held.
 func verdictOf(ctx context.Context, script string) (bug string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, 4*time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, 290*time.Second)
 	defer cancel()
 	cmd := apart(ctx, "sh", "-c", `ip link set lo up && python3 -B "$0"; exit $?`, script)
 	output, err := cmd.CombinedOutput()
