@@ -1,7 +1,7 @@
 # Open bugs
 
 Independent tests showed these on real processes. The ranks are model-labelled: 1 is the gravest.
-Each has a script in [test/known](../test/known/known_test.go), which is expected to fail: `make known BUGS=ID-` runs one. For some that are partly fixed it shows only the part that is, and passes: their pages say what is left.
+Each has a script in [test/known](../test/known/known_test.go), which is expected to fail: `make known BUGS=ID-` runs one.
 
 ## Catch-ups, retries and merges
 | rank | id | what goes wrong |
@@ -54,6 +54,8 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | --- | --- | --- |
 | 2 | Q17 | A pair that is restored with an old account file gives a name's new owner the old owner's mail |
 | 2 | PR8 | A domain with an umlaut and its `xn--` form count as two: its certificate is never shown, and mail in the other form bounces |
+| 2 | LF1 | An account that both sides have with one password is still locked, if one side's first password was another |
+| 2 | LF2 | A cut in a restored pair's rebuild gives the old owner's mail to a name's new owner |
 | 3 | AC13 | `/api/status` names accounts to a caller with no token, while a new machine is kept from linking |
 | 3 | AC17 | A user gets no quota warning if both linked sides take mail for the account as it passes the level |
 | 3 | PR11 | A token, certificate or age key with a byte order mark is refused for a wrong reason |

@@ -350,6 +350,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [L71](L71-a-hurried-body-waited-as-backlog.md) | fixed | on a narrow link, a FETCH waited for the backlog's turn |
 | [L72](L72-a-slow-peer-in-a-catch-up.md) | open | a slow peer that is catching up holds up accounts that have not changed |
 | [L73](L73-a-promotion-rewrites-keywords.md) | open | a promotion writes each message's keywords many times |
+| [LF1](LF1-an-add-with-the-current-password-locks-the-account.md) | open | an account that both sides have with one password is still locked, if one side's first password was another |
+| [LF2](LF2-a-cut-in-a-rebuild-gives-old-mail-to-a-names-new-owner.md) | open | a cut in a restored pair's rebuild gives the old owner's mail to a name's new owner |
 | [limit3](limit3-a-rolled-back-machine-reused-a-uid.md) | fixed | a machine that was rolled back, or a copy that was resumed, used a UID again |
 | [LM1](LM1-a-retry-was-dropped-after-a-loss.md) | fixed | after `loss acknowledge`, the MTA's retry got 250 and was thrown away |
 | [LM2](LM2-a-forwarded-warning-lost-its-from.md) | fixed | a quota warning that a script forwarded lost its From field |
