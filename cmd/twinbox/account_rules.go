@@ -1,13 +1,11 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strings"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
-	"twinbox.dev/twinbox/internal/fleet/transfer"
 )
 
 type accountLockCommand struct {
@@ -72,17 +70,4 @@ func (f accountFlags) setApp(verb, name, app, stored string) error {
 
 func (f accountFlags) setRules(verb, pattern string, changes auth.RuleChanges) error {
 	return f.apply(verb, pattern, auth.Settings{Rules: changes}, false, func(auth.Record, string) error { return nil })
-}
-
-// checkObeyed refuses to change rules that a running side would ignore. With no server to ask, the change waits for the link like any other.
-func (f accountFlags) checkObeyed(s side) error {
-	local, err := adminFlags{configFlag: f.configFlag}.local()
-	if s.config == nil || err != nil {
-		return nil
-	}
-	err = transfer.Client(local.Client).CheckRulesObeyed(context.Background())
-	if errors.Is(err, auth.ErrRulesIgnored) {
-		return fmt.Errorf("nothing was changed, as a side of this pair %w, or stop it", err)
-	}
-	return nil
 }

@@ -83,12 +83,7 @@ func (f accountFlags) apply(verb, pattern string, s auth.Settings, dryRun bool, 
 	}
 	var records []auth.Record
 	inFile := func(at side) (err error) { // in one edit, as each costs both servers a review of all accounts
-		if len(s.Rules) > 0 {
-			err = f.checkObeyed(at)
-		}
-		if err == nil {
-			records, err = at.Set(names, s, dryRun)
-		}
+		records, err = at.Set(names, s, dryRun)
 		return err
 	}
 	inFleet := func(ctx context.Context, d *directory.Client) error {

@@ -80,7 +80,7 @@ func (s *Server) adminHandler(n *node.Node) http.Handler {
 	transfer.ServeRights(calls, n.Replica, s.accounts, s.sharing())
 	if s.roster != nil {
 		transfer.ServeSync(calls, s.syncAccounts)
-		transfer.ServeRulesObeyed(calls, func() bool { return linkedToOldRelease(n) })
+		transfer.ServeRulesObeyed(calls)
 		transfer.ServeKeys(calls, s.roster.LastKey)
 	}
 	mux := http.NewServeMux()

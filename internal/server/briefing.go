@@ -14,8 +14,6 @@ import (
 // Each side keeps, in memory, what makes its peer's clients cheap to take in. To lack any of it costs only time.
 
 const (
-	firstWithBriefing = 13 // of the link's protocol
-
 	// A start gives the link linkPatience to come up, which a login would wait for anyway, and briefingPatience in all.
 	linkPatience     = time.Second
 	briefingPatience = 10 * time.Second
@@ -74,13 +72,12 @@ func linksSoon(ctx context.Context, n *node.Node) bool {
 // keepFetching calls briefed whenever there is nothing more to be had for now.
 func keepFetching(ctx context.Context, n *node.Node, fetch fetcher, briefed func()) {
 	for pause := time.Duration(0); sleep.For(ctx, pause); {
-		version, err := n.AwaitLink(ctx)
-		able := version >= firstWithBriefing
-		for more := able; more && err == nil; {
+		err := n.AwaitLink(ctx)
+		for more := true; more && err == nil; {
 			more, err = fetch(ctx)
 		}
 		briefed()
-		if able && err == nil {
+		if err == nil {
 			pause = 0
 		}
 		pause = min(max(2*pause, leastPause), mostPause)

@@ -9,7 +9,6 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/lastlogin"
 	"twinbox.dev/twinbox/internal/accounts/oidc"
 	"twinbox.dev/twinbox/internal/frontend/access"
-	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -35,14 +34,6 @@ func (s *Server) openLogins() (err error) {
 		access.Audit(s.log, "action", "master login", "account", account.Name, "by", master, "remote", from)
 	}})
 	return nil
-}
-
-// linkedToOldRelease reports whether there is a link now, and the peer runs 1.0.0.
-func linkedToOldRelease(n *node.Node) bool {
-	now, cancel := context.WithCancel(context.Background())
-	cancel()
-	version, err := n.AwaitLink(now)
-	return err == nil && version < firstWithBriefing
 }
 
 // followMasters rings whenever the file of master users has changed, until ctx ends.

@@ -14,7 +14,7 @@ import (
 
 // rulings has the latest command for each part of an account's auth.Rules, quota and members, as part=date=value, with spaces between.
 // Each has its own date, so nothing that the other side did meanwhile lifts a lock or brings an app password back.
-// A peer with 1.0.0 forgets them, and so takes them again once it is upgraded. See journal/login-rules.md.
+// See journal/login-rules.md.
 type rulings string
 
 type ruling struct {

@@ -8,7 +8,7 @@ import (
 )
 
 // markReused has all the mail of a removed account count as stray, if we hear of its name's new owner before the sides have confirmed
-// the removal. We may have filed that one's mail with the old one. It takes a peer that has declared us gone, or that has 1.0.0.
+// the removal. We may have filed that one's mail with the old one. It takes a peer that has declared us gone.
 func markReused(ours, theirs history) {
 	newOwners := newOwners(ours, theirs)
 	for key, e := range theirs {

@@ -11,7 +11,7 @@ import (
 
 // Only a restore that has seen a removal undoes it. Commands are ranked by Turn, so a rename, or the restore of another
 // removal, can outrank one of which it knew nothing. The merge then makes that removal again, one turn later.
-// That is an ordinary entry, which a peer with 1.0.0 obeys too. See journal/bugs/Q30-a-rename-undid-a-removal.md.
+// That is an ordinary entry. See journal/bugs/Q30-a-rename-undid-a-removal.md.
 
 // undoing says which removals an entry has seen. A removal is known by its date.
 type undoing struct {

@@ -45,9 +45,7 @@ type Setting struct {
 	PeerWhole bool
 	// Small makes chunks, parts and verdicts as small as they go, so that the simulator's short logs need several.
 	Small bool
-	// Protocol13 says that the link speaks that version or a later one.
-	Protocol13 bool
-	// Propose lets changes cross before they are durable; see proposals.go. It needs Protocol13.
+	// Propose lets changes cross before they are durable; see proposals.go.
 	Propose bool
 
 	// Snapshots lets an account be rebuilt from one. See snapshot.go for Room and Frozen.

@@ -23,7 +23,7 @@ const (
 func (a *Account) hurryAt(c *Call) Moment {
 	p := &a.place
 	awaitsBid := p.role == Unelected && a.ours != nil && !a.hurried
-	mayBeCeded := a.setting.Protocol13 && p.peerThrough && a.bothSound()
+	mayBeCeded := p.peerThrough && a.bothSound()
 	if !awaitsBid || !mayBeCeded || a.ours.Old { // the peer would take us for stale until we spoke, which a leader needn't
 		return never
 	}

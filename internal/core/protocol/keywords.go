@@ -20,7 +20,7 @@ func (a *Account) abridgeChanges(m *Message) {
 }
 
 func (a *Account) beginsGlossary(m *Message) bool {
-	if len(m.Changes) == 0 || !a.setting.Protocol13 || !a.bothSound() {
+	if len(m.Changes) == 0 || !a.bothSound() {
 		return false
 	}
 	var bytes int64

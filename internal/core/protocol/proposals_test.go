@@ -14,7 +14,7 @@ var proposedID = mailbox.ID{1}
 func joinedToPropose() (pair [2]*server, maker, taker *server) {
 	pair = [2]*server{newServer(0), newServer(1)}
 	for _, s := range pair {
-		s.speaks13, s.proposes = true, true
+		s.proposes = true
 	}
 	exchange(pair, 100, unheeded)
 	maker, taker = pair[0], pair[1]
@@ -44,16 +44,6 @@ func (s *server) crash() {
 
 func proposalsAmong(sent [][]byte) int {
 	return len(slices.DeleteFunc(slices.Clone(sent), func(frame []byte) bool { return decode(frame).Proposal == 0 }))
-}
-
-func TestOnlyAPeerOfProtocol13GetsProposals(t *testing.T) {
-	for speaks13, want := range map[bool]int{false: 0, true: 1} {
-		_, maker, _ := joinedToPropose()
-		maker.speaks13 = speaks13
-		if got := proposalsAmong(maker.takeMail(proposedID)); got != want {
-			t.Errorf("with protocol 13 %v there are %d proposals", speaks13, got)
-		}
-	}
 }
 
 func TestOfTheCommandsOnlyAStoreIsProposed(t *testing.T) {

@@ -129,7 +129,7 @@ func (a *Account) follow() {
 }
 
 func (a *Account) nextOfReport() (part *merge.Views, last bool) {
-	if a.setting.Protocol13 && a.Rules.HasOnlyPeersViews() {
+	if a.Rules.HasOnlyPeersViews() {
 		return a.Rules.ReportProgress(), true
 	}
 	return a.Rules.NextPart(&a.bookmark, a.sizes().part, false)

@@ -176,7 +176,7 @@ func TestAClientThatAwaitsASnapshotIsAdmittedOnceItIsInstalled(t *testing.T) {
 func TestARebuildsVerdictGoesOnWhereItBrokeOff(t *testing.T) {
 	pair, shown := lostDisk()
 	sound, rebuilt := pair[0], pair[1]
-	sound.small, sound.speaks13, rebuilt.speaks13 = true, true, true
+	sound.small = true
 	for links := 0; !rebuilt.account.Settled(); links++ {
 		if links == 50 {
 			t.Fatalf("not rebuilt after %d links", links)

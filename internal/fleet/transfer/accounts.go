@@ -76,24 +76,12 @@ func (c Client) Keys(ctx context.Context, names []string) (keys []string, err er
 	return keys, err
 }
 
-// ServeRulesObeyed serves CheckRulesObeyed.
-func ServeRulesObeyed(m *Mux, peerIgnores func() bool) {
+// ServeRulesObeyed answers the commands of 1.1.0, which ask before they change an account's rules whether a side would ignore those.
+func ServeRulesObeyed(m *Mux) {
 	m.Handle("accounts/obeyed", func(_ context.Context, r Reader, w *Writer) error {
 		if err := r.Read(new(bool), nil); err != nil {
 			return err
 		}
-		return w.Record(peerIgnores())
+		return w.Record(false)
 	})
-}
-
-// CheckRulesObeyed fails with auth.ErrRulesIgnored if a lone pair's server, or a peer that it is linked to, runs 1.0.0.
-func (c Client) CheckRulesObeyed(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, readyPatience)
-	defer cancel()
-	var ignored bool
-	err := c.Ask(ctx, "accounts/obeyed", true, &ignored)
-	if ignored || errors.Is(err, errUnknownCall) {
-		return auth.ErrRulesIgnored
-	}
-	return err
 }

@@ -95,9 +95,6 @@ func (s mail) setHold(ctx context.Context, r Reader, _ *Writer) error {
 	access.Describe(ctx, "legal hold")
 	access.Note(ctx, "account", request.Account)
 	access.Note(ctx, "held", request.Held)
-	if request.Held && s.replica.Bins().PeerHasNone() {
-		return errors.New("the other side runs a release that knows no legal hold, and could erase the account: upgrade it first")
-	}
 	change, unknown := s.replica.Change, s.check(request.Account)
 	if unknown != nil || request.Remains {
 		change = s.replica.ChangeUngated

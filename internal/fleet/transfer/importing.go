@@ -31,8 +31,8 @@ func (s mail) endRun(ctx context.Context, r Reader, _ *Writer) error {
 	switch {
 	case !s.accounts.Has(request.Account), s.replica.Importing(request.Account) == request.More:
 		return nil
-	case request.More && !s.replica.PeerKnowsImporting():
-		return errors.New("--more needs both sides linked, and on this release")
+	case request.More && !s.replica.MayBeginImporting():
+		return errors.New("--more needs both sides linked")
 	}
 	return s.replica.Amend(ctx, request.Account, func(a replica.Editor) error {
 		if !request.More {

@@ -56,7 +56,7 @@ var mutations = []struct {
 	}},
 	{"waking calls for a new lease", Overslept, []edit{{"core/protocol/locks.go", "lapsed && s.held > held", "lapsed && s.held > held && false"}}},
 	{"waking a call at the leader's deadline", Overslept, []edit{{"core/protocol/wait.go", "return min(a.deadline(c), p.now+p.patience)", "return never"}}},
-	{"ceding only when current", judge.Lost, []edit{{"core/protocol/cede.go", "s.link.through && s.link.peerThrough && !s.alone", "true"}, {"core/protocol/cede.go", " && p.peerThrough", ""}}},
+	{"ceding only when current", judge.Lost, []edit{{"core/protocol/cede.go", "s.link.through && s.link.peerThrough && !s.alone", "true"}, {"core/protocol/cede.go", "p.peerThrough && ", ""}}},
 	{"lease given", judge.Lost, []edit{{"core/protocol/lease.go", "l.given = max(l.given, until)", ""}}},
 	{"raising the mark", judge.WrongCache, []edit{{"core/protocol/place.go", "	if a.exported {\n", "if false {\n"}}},
 	{"a live mark leading, or else holding the leader back", judge.Renumbered, []edit{

@@ -57,7 +57,7 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 	if err == nil && seed%7 == 3 {
 		err = runBadNetwork(seed, trace, w.stats)
 	}
-	if err == nil && seed%3 == 1 && w.protocol13() {
+	if err == nil && seed%3 == 1 && w.takesSnapshots() {
 		err = runForgetting(seed, trace, w.stats)
 	}
 	if err == nil && seed%5 == 2 {

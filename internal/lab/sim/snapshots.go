@@ -17,8 +17,8 @@ type supply struct {
 	frozen       *ledger.Ledger
 }
 
-// protocol13 is false in the runs that have a side of an earlier release. Their accounts are rebuilt through the log.
-func (w *world) protocol13() bool { return w.seed%7 != 0 }
+// takesSnapshots is false in the runs whose accounts are all rebuilt through the log, as very large ones are.
+func (w *world) takesSnapshots() bool { return w.seed%7 != 0 }
 
 const ampleMemory = 1 << 30
 

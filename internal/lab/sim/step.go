@@ -31,7 +31,7 @@ func (s *server) run(acc *account, do func(*protocol.Account)) stepped {
 	seq, began := a.Ledger.Seq, s.w.clock.Tick()
 	a.Begin(place, s.describeStream(protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), Service: s.disk.Service,
 		Synced: s.syncs, Pending: s.tickets[i], CopyAll: s.outbox.lacks(acc), Small: s.w.seed/3%3 == 2,
-		Protocol13: s.w.protocol13(), Propose: s.proposes(), Snapshots: s.w.protocol13(), Room: s.supplies[i].room, Frozen: s.supplies[i].frozen, MaxGathered: s.w.maxGathered()}))
+		Propose: s.proposes(), Snapshots: s.w.takesSnapshots(), Room: s.supplies[i].room, Frozen: s.supplies[i].frozen, MaxGathered: s.w.maxGathered()}))
 	if do != nil {
 		do(a)
 	}

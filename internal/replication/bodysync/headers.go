@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
@@ -60,13 +59,8 @@ type listing struct {
 }
 
 // weightOf returns how much of headersAtOnce a request takes. Most are short, and their number bounds the folders that
-// can be listed in a round trip. A peer of protocol 12 counts each as a full one.
-func weightOf(link *peer.Link, ids int) int64 {
-	if link.Version < 13 {
-		return maxHeaderIDs
-	}
-	return int64(max(ids, leastListing))
-}
+// can be listed in a round trip.
+func weightOf(ids int) int64 { return int64(max(ids, leastListing)) }
 
 // Headers returns the header of each body as the peer has it, with the blank line that ends it.
 // It is empty if it is very long, or the peer can't read it. That says nothing certain about the body.
@@ -77,7 +71,7 @@ func (f *Carrier) Headers(ctx context.Context, ids []mailbox.ContentID) (_ [][]b
 	defer context.AfterFunc(f.ctx, cancel)()
 	ordered := make([]*header, 0, len(ids))
 	for some := range slices.Chunk(ids, maxHeaderIDs) { // the peer reads these side by side
-		weight := weightOf(f.link, len(some))
+		weight := weightOf(len(some))
 		if err := f.listings.room.Acquire(waiting, weight); err != nil { // the answer frees it, even if we have stopped waiting
 			return nil, 0, cmp.Or(ctx.Err(), f.link.Err(), err)
 		}
@@ -181,7 +175,7 @@ func (l *listings) forget(landed []*flight) {
 }
 
 func (s *sender) wantHeaders(fr frame) error {
-	if s.listings.serve(weightOf(s.link, len(fr.ids))) > headersAtOnce || len(fr.ids) > maxHeaderIDs {
+	if s.listings.serve(weightOf(len(fr.ids))) > headersAtOnce || len(fr.ids) > maxHeaderIDs {
 		return errors.New("the peer asked for too many headers at once")
 	}
 	s.tasks.Go(func() { s.sendHeaders(fr.count, fr.ids) })
@@ -222,7 +216,7 @@ func (s *sender) sendHeaders(number int64, ids []mailbox.ContentID) {
 			return
 		}
 		if headers = rest; len(rest) == 0 {
-			s.listings.serve(-weightOf(s.link, len(ids))) // before the peer can ask again
+			s.listings.serve(-weightOf(len(ids))) // before the peer can ask again
 		}
 		pass.Send(stream, some[0], packed)
 	}

@@ -24,13 +24,8 @@ func (f *Carrier) OfferLength() int {
 	return min(f.link.PieceSize()/idSize, MaxOffered)
 }
 
-// MaxOffers returns how many calls of Offer may be under way at once.
-func (f *Carrier) MaxOffers() int {
-	if f.link.Version < 13 {
-		return 16
-	}
-	return 64
-}
+// MaxOffers is how many calls of Offer may be under way at once.
+const MaxOffers = 64
 
 // TurnFor comes before the work on one of so many offers that are under way. A few wait for nothing, as they keep the disks busy.
 // More are of small mail, and would take the processors from clients.
@@ -85,7 +80,7 @@ func (f *Carrier) Offered() bool { return f.offers.taken.Load() > 0 }
 
 func (f *Carrier) takeOffer(fr frame) error {
 	o := &f.offers
-	if o.taken.Add(1); o.taking.Add(1) > int64(f.MaxOffers()) {
+	if o.taken.Add(1); o.taking.Add(1) > MaxOffers {
 		return errors.New("the peer made too many offers of bodies at once")
 	}
 	f.tasks.Go(func() {

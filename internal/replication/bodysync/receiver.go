@@ -82,7 +82,7 @@ func (fl *flight) leave() {
 
 func newReceiver(f *Carrier) *receiver {
 	r := &receiver{Carrier: f, few: semaphore.NewWeighted(maxWanted), flights: map[mailbox.ContentID]*flight{}}
-	r.onOffer = semaphore.NewWeighted(int64(f.MaxOffers() * MaxOffered))
+	r.onOffer = semaphore.NewWeighted(MaxOffers * MaxOffered)
 	for t := range tracks {
 		r.inlets[t] = &inlet{slots: semaphore.NewWeighted(maxWanted), memory: semaphore.NewWeighted(storeMemory)}
 	}

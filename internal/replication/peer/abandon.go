@@ -3,7 +3,7 @@ package peer
 import "time"
 
 // A goodbye on Control may be stuck with its connection. So a side that gives up a link because of the
-// network says so on all the other streams, and the first to arrive counts. Both ends must speak version 13.
+// network says so on all the other streams, and the first to arrive counts.
 
 // Abandon tells the peer that this side has left the link. It doesn't wait.
 func (l *Link) Abandon() {

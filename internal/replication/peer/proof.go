@@ -12,8 +12,6 @@ import (
 // connection of the next must carry one both ways. Other links are spared that, which on a narrow path doubles the time to make one.
 
 const (
-	// provingVersion is the first in which connections prove themselves.
-	provingVersion = 13
 	// anyStream labels a candidate that has yet to.
 	anyStream = 0xff
 	// A proof fills a packet. Segments beyond jumboFrame are loopback's, and say nothing of the path behind a forwarder.
@@ -46,7 +44,7 @@ func (s *search) server(raw net.Conn, config *tls.Config) *tls.Conn {
 
 func (s *search) proves(c conn) bool {
 	who := c.tls.ConnectionState().NegotiatedProtocol
-	return s.versionOn(c) >= provingVersion && (who == diallerDoubts || who == listenerDoubts)
+	return who == diallerDoubts || who == listenerDoubts
 }
 
 // failedByNetwork reports, of a link that has ended, whether some of its data got nowhere.

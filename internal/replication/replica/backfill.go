@@ -64,7 +64,7 @@ func (b *backfill) run(beingRebuilt bool) error {
 	}
 	o := &offering{link: b.link, sieve: sieve, sharing: 1, mu: newLock()}
 	o.group, o.ctx = errgroup.WithContext(b.ctx)
-	o.group.SetLimit(b.carrier.MaxOffers())
+	o.group.SetLimit(bodysync.MaxOffers)
 	o.room = semaphore.NewWeighted(offerBytes * min(minOffers+int64(b.roundTrip/timePerOffer), maxOffers))
 	err = o.offerUnsent()
 	if err == nil && !beingRebuilt && b.allIsWanted(o.ctx) {

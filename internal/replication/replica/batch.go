@@ -139,8 +139,7 @@ func (a *account) batched(messages []*protocol.Message) bool {
 	if a.batch == nil || a.rounds.Awaited() {
 		return false
 	}
-	// An earlier release would leave a client waiting behind such a message.
-	if len(messages) == 1 && messages[0].EndsJoin() && a.batch.link.Version >= 13 {
+	if len(messages) == 1 && messages[0].EndsJoin() {
 		messages[0].Urgent = false
 	}
 	return !anyUrgent(messages)

@@ -17,10 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-// firstWithBins is the first peer protocol whose servers keep deleted mail.
-const firstWithBins = 13
-
-// firstWithWholeBins is the first whose servers compare holds, obey a purge's note, and copy deleted mail that is under none.
+// firstWithWholeBins is the first peer protocol whose servers compare holds, obey a purge's note, and copy deleted mail that is under none.
 const firstWithWholeBins = 14
 
 // Bins is the deleted mail of both sides, for an operator's commands and for moves. The Age
@@ -91,9 +88,6 @@ func (b *Bins) topic(name string, answer binCall) binCall {
 		return codec.Append(nil, &reply), err
 	})
 	return func(ctx context.Context, q binRequest) ([]ledger.Binned, error) {
-		if b.PeerHasNone() {
-			return nil, nil
-		}
 		var reply binRequest
 		data, err := ask(ctx, codec.Append(nil, &q))
 		if err == nil {
@@ -101,12 +95,6 @@ func (b *Bins) topic(name string, answer binCall) binCall {
 		}
 		return reply.messages, err
 	}
-}
-
-// PeerHasNone reports whether the peer is linked, and runs a release that keeps no deleted mail.
-func (b *Bins) PeerHasNone() bool {
-	l := b.r.state.Load().link
-	return l != nil && l.Version < firstWithBins
 }
 
 // PeerObeysPurges reports whether the peer is linked, and knows what a purge's note means.

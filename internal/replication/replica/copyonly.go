@@ -23,7 +23,7 @@ func (s *state) carrying() *link { return cmp.Or(s.link, s.copyOnly) }
 
 // allowCopyOnly does nothing during a rebuild, which only a full link can finish.
 func (l *link) allowCopyOnly(d protocol.Disk) {
-	if l.judgesNetwork() && d.SelfSufficient() && !l.r.state.Load().rebuilding {
+	if d.SelfSufficient() && !l.r.state.Load().rebuilding {
 		l.r.side.MayCopyOnly(l.id, l.r.now())
 	}
 }

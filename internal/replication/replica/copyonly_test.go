@@ -29,7 +29,7 @@ func TestNoImportCountsOnACopyOnlyLink(t *testing.T) {
 		r.Pair()
 		a := r.Sides[rig.A]
 		spoilNetwork(r)
-		if a.PeerKnowsImporting() {
+		if a.MayBeginImporting() {
 			t.Error("an import could begin, which would shut out the account's clients")
 		}
 		repairNetwork(r)

@@ -23,10 +23,10 @@ type pauses struct {
 	logged sync.Once
 }
 
-// allowPauses comes as the link does. An earlier release would leave its clients waiting behind them.
+// allowPauses comes as the link does.
 func (l *link) allowPauses(m meeting) {
 	backlog := l.r.store.Queue().Accounts + m.theirs.Dirty
-	if l.r.opts.HostCrowded != nil && l.Version >= 13 && backlog >= worthPausing {
+	if l.r.opts.HostCrowded != nil && backlog >= worthPausing {
 		l.pauses.until.Store(int64(l.r.now() + pausesEnd))
 	}
 }

@@ -2,13 +2,9 @@ package replica
 
 import "twinbox.dev/twinbox/internal/core/merge"
 
-// firstWithImporting is the version from which a side shows nothing alone of an account that is being imported.
-const firstWithImporting = 13
-
-// PeerKnowsImporting reports whether the sides are linked, and an account may count as being imported.
-func (r *Replica) PeerKnowsImporting() bool {
-	l := r.conn.Load()
-	return l != nil && l.Version >= firstWithImporting && r.side.CopyOnly() == 0
+// MayBeginImporting reports whether the sides are linked, and an account may count as being imported.
+func (r *Replica) MayBeginImporting() bool {
+	return r.conn.Load() != nil && r.side.CopyOnly() == 0
 }
 
 // Importing reports whether an account does so, as far as this side knows.

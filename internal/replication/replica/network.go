@@ -2,16 +2,6 @@ package replica
 
 import "twinbox.dev/twinbox/internal/core/protocol"
 
-// judgesNetwork reports whether both sides know the rules for a bad one.
-func (l *link) judgesNetwork() bool { return l.Version >= 13 }
-
-func (l *link) sample() protocol.Sample {
-	if !l.judgesNetwork() {
-		return protocol.Sample{}
-	}
-	return protocol.Sample(l.Sample())
-}
-
 // heedAbandonment takes the goodbye that comes on every stream. The side that said it first closes the link, once it has the answer.
 func (l *link) heedAbandonment() {
 	select {

@@ -108,7 +108,7 @@ func (l *link) read(s *peer.Stream, u *unpacker) (*protocol.Message, error) {
 		return nil, codec.ErrMalformed
 	}
 	position := binary.BigEndian.Uint64(frame)
-	if len(frame) == positionSize && l.Version >= 13 {
+	if len(frame) == positionSize {
 		l.r.store.HeardPeer(position)
 		l.r.side.Echo(l.id, protocol.Ticket(position))
 		l.proposals.hearPosition(position)

@@ -173,7 +173,7 @@ func (r *Replica) endSnapshots() {
 // allAccounts lists them for a rebuild, each with the changes that it will send. A snapshot has none, as its room bounds it instead.
 func (l *link) allAccounts(after string) ([]store.Queued, error) {
 	page, err := l.r.store.Accounts(after)
-	if l.Version >= 13 && !l.r.state.Load().self.Fill.Unfilled() {
+	if !l.r.state.Load().self.Fill.Unfilled() {
 		for i := range page {
 			page[i].Changes = 0
 		}

@@ -181,15 +181,14 @@ func (a *account) load(s *state) {
 
 func (a *account) setting(s *state) protocol.Setting {
 	set := protocol.Setting{Self: s.self, Trusted: s.mayServe, Service: s.service, Synced: store.Ticket(a.r.store.Seq()), Pending: a.ticket}
-	l := a.r.conn.Load() // the state has it only a moment after the first step may speak on it
-	set.Protocol13 = l != nil && l.Version >= 13
-	set.Propose = a.r.store.SyncsSlowly()
+	linked := a.r.conn.Load() != nil // the state has it only a moment after the first step may speak on it
+	set.Propose = linked && a.r.store.SyncsSlowly()
 	set.Now, set.Age, set.Base, set.Holds = time.Now(), a.r.store.Age(), a.r.base(s, a.name), a.holds
 	set.Changed, set.CopyAll = a.changed, a.kv.NeedsWholeCopy()
 	if s.link != nil {
 		s.link.crossing.describe(&set)
 	}
-	set.Snapshots, set.Room, set.Frozen = set.Protocol13, a.supply.hasRoom(), a.supply.frozen
+	set.Snapshots, set.Room, set.Frozen = linked, a.supply.hasRoom(), a.supply.frozen
 	set.MaxGathered = a.r.snapshots.maxGathered(a.supply.gathered)
 	return set
 }

@@ -65,15 +65,15 @@ func (r *Replica) answerTopic(ctx context.Context, request []byte) ([]byte, erro
 	return nil, fmt.Errorf("the peer is still starting, or its release knows nothing of %s", name)
 }
 
-// AwaitLink returns the link's protocol version, once there is a link.
-func (r *Replica) AwaitLink(ctx context.Context) (version int, _ error) {
+// AwaitLink returns once there is one.
+func (r *Replica) AwaitLink(ctx context.Context) error {
 	for {
 		s := r.state.Load()
 		if s.link != nil {
-			return int(s.link.Version), nil
+			return nil
 		}
 		if err := await(ctx, s.replaced); err != nil {
-			return 0, err
+			return err
 		}
 	}
 }
