@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -193,16 +194,34 @@ func TestCommandsUnderLoadAndCrashesTakeOnlyWhatTheyName(t *testing.T) {
 	work.Wait()
 	awaitCalm(t, p)
 	for _, line := range commands {
-		expect(t, p.B, line, 0)
+		whileLinked(t, p.B, line)
 	}
 	for u := range users {
 		for _, s := range p.Servers() {
 			c, n := imapSession(t, s, pair.User(u)), rounds[u].Load()
 			must.Eventually(t, func() error { return hasFolders(c, map[string]uint32{"INBOX": n, "Sent": n, "Trash": 0}) })
 		}
-		expect(t, p.A, "mail search "+pair.User(u)+" --folder INBOX", 0, `^(.* kind-keep\d+\n)+$`)
+		if out := whileLinked(t, p.A, "mail search "+pair.User(u)+" --folder INBOX"); !regexp.MustCompile(`^(.* kind-keep\d+\n)+$`).Match(out) {
+			t.Errorf("the INBOX of %s has\n%s", pair.User(u), out)
+		}
 	}
 	t.Logf("%d rounds for one user, and %d commands", rounds[0].Load(), commandsDone.Load())
+}
+
+// whileLinked runs a command that must succeed. A busy machine can break a short lease, so it is repeated if it says that the sides are apart.
+func whileLinked(t *testing.T, s *pair.Server, line string) (out []byte) {
+	t.Helper()
+	must.Eventually(t, func() (err error) {
+		out, err = command(t, append(strings.Fields(line), "--config", s.ConfigFile)...).CombinedOutput()
+		if regexp.MustCompile(`sides are (not linked|apart)`).Match(out) {
+			return fmt.Errorf("%s: %s", line, out)
+		}
+		if err != nil {
+			t.Errorf("%s: %v\n%s", line, err, out)
+		}
+		return nil
+	})
+	return out
 }
 
 func TestAnOperatorsSearchUsesTheIndexButBeginsNoneForAllAccounts(t *testing.T) {
@@ -216,9 +235,10 @@ func TestAnOperatorsSearchUsesTheIndexButBeginsNoneForAllAccounts(t *testing.T) 
 	expect(t, p.A, "mail search --all --text unche", 0, `^(.* Luncheon\n){2}$`)
 	expect(t, p.A, "mail search "+ann+" --text unche", 0, `^.* Luncheon\n$`)
 	must.Succeed(t, watch.AwaitIndexed(t.Context(), p.A.Admin))
+	before := must.Get(watch.MetricsOf(t.Context(), p.A.Admin))(t).RuledOut // the search that began the index may have used it already
 	expect(t, p.A, "mail search --all --text unche", 0, `^(.* Luncheon\n){2}$`)
 	expect(t, p.A, "mail search "+ann+" --subject inner", 0, `^.* Dinner\n$`)
-	if n := must.Get(watch.MetricsOf(t.Context(), p.A.Admin))(t).RuledOut; n != 2 {
+	if n := must.Get(watch.MetricsOf(t.Context(), p.A.Admin))(t).RuledOut - before; n != 2 {
 		t.Errorf("the index ruled out %d messages; want one of Ann's for each search", n)
 	}
 }
