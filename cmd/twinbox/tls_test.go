@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/ports"
 )
 
 // A proxy on loopback must not lend its right to log in without TLS to the clients that it names.
@@ -25,7 +25,7 @@ func TestLoginBehindAProxy(t *testing.T) {
 	certFile, keyFile := pairtest.Certificate(t)
 	trusting := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "127.0.0.1"}
 	trusting.RootCAs.AppendCertsFromPEM(must.Get(os.ReadFile(certFile))(t))
-	secure, err := listen.Reserve(0)
+	secure, err := ports.Reserve()
 	must.Succeed(t, err)
 	p := pairtest.New(t, pair.Options{})
 	must.Succeed(t, p.A.Configure(fmt.Sprintf("tls = {cert_file = %q, key_file = %q}\nimap = {listen_tls = %q, proxy_from = ['127.0.0.1']}", certFile, keyFile, secure)))

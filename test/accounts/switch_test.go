@@ -14,10 +14,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/ports"
 	"twinbox.dev/twinbox/internal/lab/postfixtest"
 )
 
@@ -93,7 +93,7 @@ func TestASiteSwitchesFromDovecot(t *testing.T) {
 	pairtest.Need(t, "mbsync", "isync")
 	t.Parallel()
 	s, cache, settings := site{Pair: pairtest.New(t, pair.Options{}), t: t}, t.TempDir(), filepath.Join(t.TempDir(), "database.toml")
-	database, oldSASL, newSASL := must.Get(listen.Reserve(0))(t), must.Get(listen.Reserve(0))(t), must.Get(listen.Reserve(0))(t)
+	database, oldSASL, newSASL := must.Get(ports.Reserve())(t), must.Get(ports.Reserve())(t), must.Get(ports.Reserve())(t)
 	s.db = startPostgres(t, database, false)
 	s.db.put(first)
 	old := startOldSite(t, database, oldSASL)

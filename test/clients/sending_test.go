@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/ports"
 	"twinbox.dev/twinbox/internal/lab/postfixtest"
 )
 
@@ -28,7 +28,7 @@ func sendWithout(t *testing.T, down int) {
 	p := pairtest.New(t, pair.Options{})
 	var fill []string
 	for _, s := range p.Servers() {
-		address := must.Get(listen.Reserve(0))(t)
+		address := must.Get(ports.Reserve())(t)
 		must.Succeed(t, s.Configure(fmt.Sprintf("sasl.listen = %q", address)))
 		fill = append(fill, fmt.Sprintf("mail-%v.example.org:12345", s.Side), address)
 	}

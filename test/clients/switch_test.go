@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/ports"
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
@@ -89,7 +89,7 @@ func startHAProxy(t *testing.T, p *pair.Pair, fill ...string) *pair.Server {
 	front, dir := new(pair.Server), t.TempDir()
 	fill = append(fill, "bind 127.0.0.1:12345", "disabled")
 	for port, address := range map[string]*string{"993": &front.IMAP, "995": &front.POP3, "4190": &front.Sieve} {
-		*address = must.Get(listen.Reserve(0))(t)
+		*address = must.Get(ports.Reserve())(t)
 		fill = append(fill, "bind :"+port, "bind "+*address+"\n    source 127.0.0.2")
 	}
 	for _, s := range p.Servers() {

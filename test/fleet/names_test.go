@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/ports"
 	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/support/client"
 )
@@ -214,7 +214,7 @@ func startWithAlias(t *testing.T) *fleet.Fleet {
 // Bug F3.
 func TestTheRouterKnowsAnImportedAlias(t *testing.T) {
 	t.Parallel()
-	f, address := startWithAlias(t), must.Get(listen.Reserve(0))(t)
+	f, address := startWithAlias(t), must.Get(ports.Reserve())(t)
 	router := twinbox(t, "route", "--directory", f.Endpoint, "--socketmap", address, "--http", "127.0.0.1:0")
 	must.Succeed(t, router.Start())
 	t.Cleanup(func() { _ = router.Wait() })

@@ -16,12 +16,12 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/ports"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/inspect"
 	"twinbox.dev/twinbox/internal/support/trust"
@@ -112,7 +112,7 @@ func TestAPairOpensNoOtherPair(t *testing.T) {
 
 // startRouter runs `twinbox route`, and returns a function that asks it, as nginx would, for the port of a user's server.
 func startRouter(t *testing.T, args ...string) (portOf func(user string) string) {
-	web := must.Get(listen.Reserve(0))(t)
+	web := must.Get(ports.Reserve())(t)
 	router := twinbox(t, append([]string{"route", "--socketmap", "127.0.0.1:0", "--http", web}, args...)...)
 	must.Succeed(t, router.Start())
 	t.Cleanup(func() { router.Wait() })

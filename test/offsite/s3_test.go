@@ -3,7 +3,6 @@ package offsite_test
 import (
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -22,6 +21,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/ports"
 	"twinbox.dev/twinbox/internal/ops/backup/target"
 	"twinbox.dev/twinbox/internal/ops/status"
 )
@@ -42,7 +42,7 @@ func startS3(t *testing.T, locking bool) *s3 {
 		pairtest.Lack(t, "found no minio: install conda-forge's minio-server")
 	}
 	s := new(s3)
-	must.Eventually(t, func() error { return s.start(t) }) // somebody else may take the port
+	must.Succeed(t, s.start(t))
 	must.Eventually(t, func() error {
 		return s.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{ObjectLocking: locking})
 	})
@@ -53,9 +53,7 @@ func startS3(t *testing.T, locking bool) *s3 {
 }
 
 func (s *s3) start(t *testing.T) error {
-	free, dir := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t), t.TempDir()
-	free.Close()
-	address := free.Addr().String()
+	address, dir := must.Get(ports.Reserve())(t), t.TempDir()
 	cmd := exec.CommandContext(t.Context(), "minio", "server", "--quiet", "--address", address, dir+"/data")
 	cmd.Env = []string{"HOME=" + dir, "MINIO_ROOT_USER=" + s3User, "MINIO_ROOT_PASSWORD=" + s3Password, "MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CI_CD=on"}
 	ended, gone := spawn(t, cmd), false

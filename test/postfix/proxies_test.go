@@ -15,13 +15,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/front"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/ports"
 	"twinbox.dev/twinbox/internal/lab/postfixtest"
 	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/support/client"
@@ -70,7 +70,7 @@ func TestBareNamesLogInThroughARouter(t *testing.T) {
 	_, domain, _ := strings.Cut(pair.User(0), "@")
 	config := fmt.Sprintf("login.default_domain = %q\nsieve.proxy_from = ['127.0.0.1']\npop3 = {proxy_from = ['127.0.0.1'], plain_from = ['127.0.0.1']}", domain)
 	f := fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: 1, Config: config}})
-	sieve := must.Get(listen.Reserve(0))(t)
+	sieve := must.Get(ports.Reserve())(t)
 	cert, key := pairtest.Certificate(t)
 	router := startRouter(t, f, "--default-domain", domain, "--sieve", sieve, "--sieve-cert", cert, "--sieve-key", key)
 	nginx := must.Get(front.StartNginx(t.Context(), t.TempDir(), postfixtest.Shipped(t, "nginx-fleet.conf"), router))(t)
@@ -90,7 +90,7 @@ func TestPOP3AndManageSieveFollowAnAccount(t *testing.T) {
 	t.Parallel()
 	const behindProxies = `{proxy_from = ["127.0.0.1"], plain_from = ["127.0.0.1"]}`
 	f := fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: 4, Config: "sieve.proxy_from = ['127.0.0.1']\npop3 = " + behindProxies}})
-	sieve := must.Get(listen.Reserve(0))(t)
+	sieve := must.Get(ports.Reserve())(t)
 	cert, key := pairtest.Certificate(t)
 	router := startRouter(t, f, "--sieve", sieve, "--sieve-cert", cert, "--sieve-key", key)
 	nginx := must.Get(front.StartNginx(t.Context(), t.TempDir(), postfixtest.Shipped(t, "nginx-fleet.conf"), router))(t)

@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/accounts/oidc/oidctest"
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/ports"
 	"twinbox.dev/twinbox/internal/lab/postfixtest"
 )
 
@@ -24,12 +24,12 @@ func TestSendersOfAWholeFleetLogInThroughTheRouter(t *testing.T) {
 	twinbox := func(input string, args ...string) { must.Get(f.Run(t.Context(), input, args...))(t) }
 	twinbox(office+":{PLAIN}secret::::::allow_nets=192.0.2.9\n", "account", "import", "-")
 	twinbox("", "account", "add", team, "--members", ann, "--pair", fleet.PairName(1))
-	var ports [2][]string
+	var saslPorts [2][]string
 	for i, p := range f.Pairs {
 		for _, s := range p.Servers() {
-			address := must.Get(listen.Reserve(0))(t)
+			address := must.Get(ports.Reserve())(t)
 			_, port, _ := net.SplitHostPort(address)
-			ports[i] = append(ports[i], port)
+			saslPorts[i] = append(saslPorts[i], port)
 			must.Succeed(t, s.Configure(fmt.Sprintf("%s\nsasl.listen = %q\nlogin.default_domain = 'example.test'\n%s", f.Config(i), address, idp.Config())))
 		}
 		must.Succeed(t, p.Stop())
@@ -63,7 +63,7 @@ func TestSendersOfAWholeFleetLogInThroughTheRouter(t *testing.T) {
 		t.Error("a word was taken for a port")
 	}
 	for i := range f.Pairs {
-		must.Succeed(t, enter(i, ports[i]...))
+		must.Succeed(t, enter(i, saslPorts[i]...))
 	}
 	gets("235", home, as("u1"))
 	gets("235", home, as(strings.ToUpper(ann)))

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/oidc/oidctest"
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/ports"
 	"twinbox.dev/twinbox/internal/lab/postfixtest"
 	"twinbox.dev/twinbox/internal/support/client"
 )
@@ -192,7 +192,7 @@ func TestPostfixRefusesMailForAFullAccount(t *testing.T) {
 func TestLMTPRefusesAtRcpt(t *testing.T) {
 	t.Parallel()
 	p := pairtest.New(t, pair.Options{Users: 2})
-	socket, second := filepath.Join(t.TempDir(), "s"), must.Get(listen.Reserve(0))(t)
+	socket, second := filepath.Join(t.TempDir(), "s"), must.Get(ports.Reserve())(t)
 	must.Succeed(t, p.A.Configure(fmt.Sprintf("quota = {default = '1KB', at_rcpt = true}\nlmtp.listen = [%q, %q, 'unix:%s']", p.A.LMTP, second, socket)))
 	pairtest.Link(t, p)
 	lmtp := must.Get(client.DialLMTP(second, time.Minute))(t)

@@ -13,13 +13,13 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/ports"
 )
 
 // startLeaderless returns the endpoint of a member that has lost the rest of its cluster.
 func startLeaderless(t *testing.T) string {
-	free := func() []url.URL { return []url.URL{{Scheme: "http", Host: must.Get(listen.Reserve(0))(t)}} }
+	free := func() []url.URL { return []url.URL{{Scheme: "http", Host: must.Get(ports.Reserve())(t)}} }
 	peers := [][]url.URL{free(), free()}
 	var members []*embed.Etcd
 	for i, peer := range peers {

@@ -7,12 +7,12 @@ import (
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory/embedded"
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/ports"
 )
 
 func TestALongScanSeesEachKeyOnceAtOneRevision(t *testing.T) {
-	address := must.Get(listen.Reserve(0))(t)
+	address := must.Get(ports.Reserve())(t)
 	t.Cleanup(must.Get(embedded.Start(embedded.Options{Dir: t.TempDir(), Listen: address}))(t).Close)
 	c := must.Get(Open(config.Directory{Endpoints: []string{"http://" + address}}))(t)
 	defer c.Close()

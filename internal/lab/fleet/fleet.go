@@ -17,6 +17,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/fleet/directory/embedded"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/ports"
 )
 
 // PairName names the i'th pair, from zero.
@@ -50,7 +51,7 @@ type Fleet struct {
 	Endpoint string
 
 	opts      Options
-	ports     pair.Ports
+	ports     ports.Held
 	member    embedded.Options
 	directory *embedded.Server // nil while it is stopped
 }

@@ -11,8 +11,8 @@ import (
 	"regexp"
 	"strings"
 
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/ports"
 )
 
 // Where Debian has nginx, and its proxy for mail.
@@ -33,7 +33,7 @@ func StartNginx(ctx context.Context, dir, conf string, router *Router) (*Nginx, 
 	cert, key, err := pair.WriteCertificate(dir)
 	n := &Nginx{Addresses: map[string]string{}}
 	conf = regexp.MustCompile(`listen \d+`).ReplaceAllStringFunc(conf, func(line string) string {
-		address, noPort := listen.Reserve(0)
+		address, noPort := ports.Reserve()
 		n.Addresses[strings.TrimPrefix(line, "listen ")], err = address, errors.Join(err, noPort)
 		return "listen " + address
 	})

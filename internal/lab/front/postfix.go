@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/ports"
 )
 
 // PostfixProgram is where Debian has it.
@@ -82,7 +82,7 @@ func StartPostfix(ctx context.Context, lines string, prepare ...func(queue strin
 }
 
 func (m *Postfix) start(ctx context.Context, lines string, prepare []func(queue string)) (err error) {
-	if m.SMTP, err = listen.Reserve(0); err != nil {
+	if m.SMTP, err = ports.Reserve(); err != nil {
 		return err
 	}
 	conf, queue := filepath.Join(m.dir, "conf"), filepath.Join(m.dir, "queue")

@@ -14,8 +14,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/ports"
 )
 
 const (
@@ -41,8 +41,8 @@ type socketmap struct {
 
 // StartRouter adds free ports to a `twinbox route` command, runs that, and waits until it is ready.
 func StartRouter(ctx context.Context, cmd *exec.Cmd) (*Router, error) {
-	socketmapAddress, err := listen.Reserve(0)
-	httpAddress, noPort := listen.Reserve(0)
+	socketmapAddress, err := ports.Reserve()
+	httpAddress, noPort := ports.Reserve()
 	if err := errors.Join(err, noPort); err != nil {
 		return nil, err
 	}

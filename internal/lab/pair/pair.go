@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"twinbox.dev/twinbox/internal/lab/ports"
 	"twinbox.dev/twinbox/internal/lab/sites"
 	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/lab/wire"
@@ -61,7 +62,7 @@ type Pair struct {
 	// Dovecot is as in Options.
 	Dovecot bool
 
-	ports Ports
+	ports ports.Held
 	sites *sites.Network
 }
 

@@ -1,4 +1,4 @@
-package pair
+package ports
 
 import (
 	"errors"
@@ -8,7 +8,7 @@ import (
 )
 
 func TestReservedPortServesThroughRestarts(t *testing.T) {
-	var held Ports
+	var held Held
 	defer held.Release()
 	var address string
 	if err := held.Reserve(&address); err != nil {
@@ -27,9 +27,9 @@ func TestReservedPortServesThroughRestarts(t *testing.T) {
 }
 
 func TestReservedPortsAreGivenToNobodyElse(t *testing.T) {
-	// Among 28,000 ports, so many would collide if the kernel let them.
+	// Among 22,000 ports, so many would collide if they could.
 	const count = 800
-	var held Ports
+	var held Held
 	defer held.Release()
 	seen := map[string]bool{}
 	for range count {

@@ -8,7 +8,7 @@ import (
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/directory/embedded"
-	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/lab/ports"
 )
 
 // Directory is an etcd member, and a client of it.
@@ -24,7 +24,7 @@ type Directory struct {
 // Start starts an empty directory, which ends with the test.
 func Start(t testing.TB) *Directory {
 	t.Helper()
-	address, err := listen.Reserve(0)
+	address, err := ports.Reserve()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/fleet/directory/embedded"
-	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/ports"
 )
 
 // Bug T50. Up to one stop in three gave a watch 7 s to end.
@@ -30,7 +30,7 @@ func TestAStopWaitsForNoWatcher(t *testing.T) {
 }
 
 func stopsPromptly(t *testing.T) error {
-	address := must.Value(listen.Reserve(0))
+	address := must.Value(ports.Reserve())
 	member, err := embedded.Start(embedded.Options{Dir: t.TempDir(), Listen: address})
 	if err != nil {
 		return err
