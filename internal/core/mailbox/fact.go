@@ -91,7 +91,11 @@ func (m *Message) Tombstone() Message {
 	if m.Disposal == Unreadable {
 		givenUp = m.Arrived
 	}
-	return Message{ID: m.ID, Gone: true, Delivered: m.Delivered, Pinned: m.Pinned, Unheard: m.Unheard, Folder: m.Folder, Moves: m.Moves, Repeats: m.Repeats,
+	var date int64 // tells a delivery from its repeats
+	if m.Delivered {
+		date = m.Date
+	}
+	return Message{ID: m.ID, Gone: true, Date: date, Delivered: m.Delivered, Pinned: m.Pinned, Unheard: m.Unheard, Folder: m.Folder, Moves: m.Moves, Repeats: m.Repeats,
 		MaybeMoved: m.MaybeMoved, DroppedFor: m.DroppedFor, Disposal: m.Disposal, Deletion: m.Deletion, Restored: m.Restored, Went: m.Went, Arrived: givenUp}
 }
 

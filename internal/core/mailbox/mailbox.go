@@ -98,6 +98,9 @@ func (id ID) Rescued() ID { return id.derive("rescued") }
 // Repeated returns the next identity to try for a delivery whose mail has come before.
 func (id ID) Repeated() ID { return id.derive("repeated") }
 
+// Parted returns the identity for one of two deliveries that the sides have filed under this one. date is the later's.
+func (id ID) Parted(date int64) ID { return id.derive(fmt.Sprint("parted ", date)) }
+
 // Restored returns the identity under which a message comes back from a backup.
 func (id ID) Restored() ID { return id.derive("restored") }
 

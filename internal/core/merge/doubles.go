@@ -77,36 +77,74 @@ func (a *Account) dropIfDouble(m *ledger.Message) {
 	}
 }
 
-// latestRepeat comes before a fact is merged. If that is of a repeat, it returns the last that we have of its delivery, or nil.
-func (a *Account) latestRepeat(fact *mailbox.Message) *ledger.Message {
-	if fact.Repeats == (mailbox.ID{}) {
-		return nil
-	}
-	return cmp.Or(a.Delivered(fact.Repeats), a.Ledger.Repeat(fact.Repeats), a.Ledger.Message(fact.Repeats))
-}
-
-// dropOtherAttempt is for a delivery that has come from the peer, and that we may have under another identity of its chain, or as a stand-in.
-func (a *Account) dropOtherAttempt(m, other *ledger.Message) {
+// dropStandInFor is for a delivery that has come from the peer, and that an operator may have brought back here.
+func (a *Account) dropStandInFor(m *ledger.Message) {
 	if !asFiled(m) || m.Gone || m.Restored != 0 {
 		return
 	}
 	if standIn := a.standIn(m.ID, m.Date); asFiled(standIn) && !standIn.Gone {
 		a.dropStandIn(standIn, m)
 	}
-	if !a.mayMeetLate() {
-		return
+}
+
+// otherAttempt comes before a change is merged. It returns the message that we have made of the same delivery,
+// under another identity of its chain, or nil.
+func (a *Account) otherAttempt(ch *Change) *ledger.Message {
+	told := ch.Message
+	if !ch.Creates && !ch.Deletes || !isPlainDelivery(told) || !a.mayMeetLate() {
+		return nil
 	}
-	if m.Repeats == (mailbox.ID{}) {
-		other = a.Ledger.Repeat(m.ID)
-	}
-	if !asFiled(other) || other.Gone || other.Origin <= a.Ledger.Covered || other.Arrived.Side() == m.Arrived.Side() || !a.withinWindow(other.Date, m.Date) {
-		return
-	}
-	if precedes(other, m) {
-		a.dropDouble(m, other)
+	var m *ledger.Message
+	if told.Repeats == (mailbox.ID{}) {
+		m = a.Ledger.Repeat(told.ID)
 	} else {
-		a.dropDouble(other, m)
+		m = cmp.Or(a.Delivered(told.Repeats), a.Ledger.Repeat(told.Repeats), a.Ledger.Message(told.Repeats))
 	}
+	if m == nil || m.Gone || !isPlainDelivery(&m.Message) || m.Origin <= a.Ledger.Covered || !a.withinWindow(m.Date, told.Date) {
+		return nil
+	}
+	held := a.Ledger.Message(told.ID)
+	if held != nil && (!a.Ledger.Prunable(held) || held.Date == told.Date) { // we have had both, so they are two deliveries
+		return nil
+	}
+	if told.Gone && !a.deletesRetry(ch, m) || !told.Gone && m.Arrived.Side() == told.Arrived.Side() {
+		return nil
+	}
+	return m
+}
+
+// deletesRetry reports whether the deletion of the peer's attempt takes ours too. That leaves no copy, so dates alone won't do.
+// Nor does it if the peer has had ours, as its user may then have deleted one to keep the other.
+func (a *Account) deletesRetry(ch *Change, m *ledger.Message) bool {
+	byUser := slices.Contains([]mailbox.Disposal{mailbox.Ordinary, mailbox.Purged, mailbox.HandedOff}, ch.Message.Disposal)
+	return ch.Deletes && byUser && m.Origin > a.Ledger.Stored && !escapes(&m.Message, ch.Message) &&
+		a.withinWindow(int64(m.Elapsed(a.Self.Age)), int64(ch.Elapsed))
+}
+
+// isPlainDelivery reports whether a message was delivered to a folder, and its fact has all that was done to it since.
+func isPlainDelivery(m *mailbox.Message) bool {
+	return m.Delivered && m.Folder != 0 && m.Restored == 0 && !m.MaybeMoved
+}
+
+// dropOtherAttempt follows the merge, and makes one message of the peer's attempt and ours. That is where the later move put either.
+func (a *Account) dropOtherAttempt(m, other *ledger.Message) {
+	if other == nil || other.Gone {
+		return
+	}
+	kept, double := m, other
+	if !m.Gone && precedes(other, m) {
+		kept, double = other, m
+	}
+	if max(kept.LastMove(), double.LastMove()) == 0 && kept.Folder != double.Folder { // each folder that a side chose keeps its copy
+		return
+	}
+	if !kept.Gone && !kept.Lost() && double.LastMove() > kept.LastMove() {
+		moved := kept.Message
+		moved.Folder, moved.Moved, moved.Moves, moved.Poured, moved.Flags = double.Folder, double.Moved, double.Moves, double.Poured, nil
+		moved, _ = mergeMessage(kept.Message, moved)
+		a.recordMessage(moved, false, ours)
+	}
+	a.dropFor(double, kept)
 }
 
 // precedes orders the identities of one delivery's chain in the same way on both sides. Its own is the first.

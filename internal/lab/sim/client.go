@@ -24,6 +24,7 @@ type letter struct {
 	round  int // how often it was sent before, in earlier retry windows
 	// script, if set, says how each attempt is filed.
 	script func() mailbox.Filing
+	parted bool // its side has not heard of the last round, so it gets its identity when the sides meet
 }
 
 func (w *world) newLetter(acc *account, size int64, folder string) letter {
@@ -31,7 +32,7 @@ func (w *world) newLetter(acc *account, size int64, folder string) letter {
 	content := mailbox.ContentID(sha256.Sum256(fmt.Append(nil, w.mail)))
 	id := mailbox.DeliveryID(acc.name, "", content)
 	w.serials[id] = w.mail
-	return letter{id, merge.Mail{Content: content, Size: size}, folder, w.now, 0, nil}
+	return letter{id, merge.Mail{Content: content, Size: size}, folder, w.now, 0, nil, false}
 }
 
 // again returns the same mail, for sending after its retry window.
@@ -71,7 +72,11 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 				change.Retried(delivery, a.Rules.Delivered(l.id).ID)
 			}
 			a.Ledger.Log(seq, func(made *ledger.Change) bool {
-				change.Delivered(delivery, made.Message, l.mail.Content, made.To)
+				id := made.Message
+				if l.parted {
+					id = id.Parted(l.mail.Date)
+				}
+				change.Delivered(delivery, id, l.mail.Content, made.To)
 				return true
 			})
 			return err

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"io"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
 )
 
@@ -61,4 +63,40 @@ func (st *storm) upset(acc *account) {
 		s.start()
 		st.heal()
 	}
+}
+
+// runLongPartition has a world of its own, whose clocks are right. Each side takes the same mail, over a retry window apart.
+func runLongPartition(seed uint64, trace io.Writer, stats Stats) error {
+	w := newWorld(seed, trace, mailbox.Side(seed%2))
+	defer w.close()
+	stats["long_partitions"]++
+	return w.guard(func() {
+		newStorm(w).longPartition()
+		w.converge()
+	})
+}
+
+func (st *storm) longPartition() {
+	st.heal()
+	first, acc := st.server(), st.account()
+	letters := []letter{st.letter(acc), st.letter(acc), st.letter(acc)}
+	attempt := func(on *server) {
+		for _, l := range letters {
+			st.do(func(t *task) { _ = t.deliver(on, acc, l) }) // the judge knows what came of it
+		}
+	}
+	first.sever()
+	attempt(first)
+	st.deleteSomeOn(first, acc, letters)
+	st.sleep(2 * st.retryWindow)
+	for i := range letters {
+		letters[i] = st.again(letters[i])
+		letters[i].parted = true
+	}
+	attempt(first.peer())
+	st.sleep(st.upTo(2 * st.retryWindow))
+	for range st.rand.IntN(4) {
+		st.server().sendSome(acc, 1+st.rand.IntN(4))()
+	}
+	st.heal()
 }

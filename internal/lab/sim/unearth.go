@@ -59,7 +59,10 @@ func (st *storm) unearth() {
 
 // deleteSome deletes about half of the letters, wherever they were filed.
 func (st *storm) deleteSome(acc *account, letters []letter) {
-	s := st.server()
+	st.deleteSomeOn(st.server(), acc, letters)
+}
+
+func (st *storm) deleteSomeOn(s *server, acc *account, letters []letter) {
 	for _, l := range letters {
 		if st.chance(0.5) {
 			continue

@@ -1,0 +1,165 @@
+package merge_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+// newSlowRace has a retry window beside which the seconds of its commands are nothing.
+func newSlowRace(t *testing.T) race {
+	r := newRace(t)
+	r.a.Self.RetryWindow, r.b.Self.RetryWindow = 100, 100
+	return r
+}
+
+func setClock(on *merge.Account, windows ledger.Age) {
+	on.Self.Now = on.Self.Now.Add(time.Duration(windows*on.Self.RetryWindow) * time.Second)
+}
+
+// wait lets so many retry windows go by, with both sides running.
+func (r race) wait(windows ledger.Age) {
+	for _, side := range []*merge.Account{r.a, r.b} {
+		pass(side, windows)
+		setClock(side, windows)
+	}
+}
+
+// fates are where a user may put a message. "" deletes it.
+var fates = []string{mailbox.Inbox, "Junk", "Trash", ""}
+
+// dispose does that to the message in a's INBOX.
+func (r race) dispose(fate string) {
+	switch fate {
+	case mailbox.Inbox:
+	case "":
+		r.must(r.a.Remove(r.sole(mailbox.Inbox)))
+	default:
+		r.moveAll(r.a, mailbox.Inbox, fate)
+	}
+}
+
+// endsIn lets the sides meet, and wants a message in each of the folders.
+func (r race) endsIn(folders ...string) {
+	r.Helper()
+	want := slices.DeleteFunc(folders, func(name string) bool { return name == "" })
+	slices.Sort(want)
+	r.endsWithCopies(int64(len(want)))
+	for _, side := range []*merge.Account{r.a, r.b} {
+		var got []string
+		for _, m := range side.Ledger.MessagesWhere(func(m *ledger.Message) bool { return !m.Gone }) {
+			got = append(got, side.Ledger.Folder(m.Folder).Fact.Name)
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			r.Errorf("side %v has mail in %v, want %v", side.Self.Side, got, want)
+		}
+	}
+}
+
+// eachMeeting tries all fates of the two sides' messages, and each order in which the logs can cross.
+func eachMeeting(t *testing.T, story func(r race, onA, onB string, meet func())) {
+	for order, meet := range map[string]func(race){
+		"a first": func(r race) { tell(r.a, r.b) },
+		"b first": func(r race) { tell(r.b, r.a) },
+		"at once": func(r race) {
+			changes, _ := r.b.ChangesAfter(0, 1000)
+			tell(r.a, r.b)
+			r.a.Merge(changes)
+		},
+	} {
+		for _, onA := range fates {
+			for _, onB := range fates {
+				t.Run(fmt.Sprintf("%s %q %q", order, onA, onB), func(t *testing.T) {
+					r := newSlowRace(t)
+					story(r, onA, onB, func() { meet(r) })
+				})
+			}
+		}
+	}
+}
+
+// Bug CT2.
+func TestARepeatOnASideThatNeverHeardOfTheFirstIsNewMail(t *testing.T) {
+	for _, since := range []ledger.Age{0, 2} {
+		eachMeeting(t, func(r race, onA, onB string, meet func()) {
+			r.deliverNow(r.a)
+			r.dispose(onA)
+			r.wait(2)
+			r.deliverNow(r.b)
+			r.turned().dispose(onB)
+			r.wait(since)
+			meet()
+			r.endsIn(onA, onB)
+			if since == 0 {
+				r.deliverNow(r.a) // the repeat's retry
+				r.endsIn(onA, onB)
+			}
+		})
+	}
+}
+
+func TestARepeatThatIsDeletedAsItCrossesStaysDeleted(t *testing.T) {
+	r := newSlowRace(t)
+	r.deliverNow(r.a)
+	r.dispose("")
+	r.wait(2)
+	r.deliverNow(r.b)
+	tell(r.b, r.a)
+	r.turned().dispose("")
+	r.endsIn()
+}
+
+func TestAReplacedMachineHandsOverARepeat(t *testing.T) {
+	r, replaced := newSlowRace(t), newSlowRace(t)
+	r.deliverNow(r.a)
+	r.dispose("")
+	r.agree(0)
+	r.wait(2)
+	replaced.wait(2)
+	replaced.b.Self.Epoch = 8
+	replaced.deliverNow(replaced.b)
+	r.a.Inherit(wholeLog(replaced.b))
+	r.endsWithCopies(1)
+}
+
+func TestNeitherAWrongClockNorAnOutageMakesARepeatOfARetry(t *testing.T) {
+	for _, c := range []struct{ ahead, down ledger.Age }{{9, 0}, {0, 3}, {9, 3}} {
+		r := newSlowRace(t)
+		r.deliverNow(r.a)
+		r.dispose("")
+		setClock(r.b, c.ahead)
+		r.deliverNow(r.b)
+		r.b.Self.Now = r.a.Self.Now
+		pass(r.a, c.down)
+		setClock(r.a, c.down)
+		setClock(r.b, c.down)
+		tell(r.b, r.a)
+		r.endsIn()
+	}
+}
+
+// Bug RP5. They end as one message would: where the later move put it, which also beats a deletion.
+func TestAttemptsUnderTwoIdentitiesShareTheirFate(t *testing.T) {
+	eachMeeting(t, func(r race, onA, onB string, meet func()) {
+		r.deliverNow(r.a)
+		r.dispose("")
+		r.agree(0)
+		r.wait(2)
+		prune(r.a, mailbox.ID{'x'})
+		r.deliverNow(r.a)
+		r.deliverNow(r.b)
+		r.dispose(onA)
+		r.turned().dispose(onB)
+		meet()
+		if onB == mailbox.Inbox || onB == "" && onA != mailbox.Inbox {
+			r.endsIn(onA)
+		} else {
+			r.endsIn(onB)
+		}
+	})
+}
