@@ -66,6 +66,14 @@ func (d *Disk) neverSent(p ledger.Position) bool {
 // HasRunTwice reports whether the peer knows of a position that this disk, as Introduced, has never sent.
 func (d *Disk) HasRunTwice(peer *Disk) bool { return d.neverSent(peer.PeerPosition()) }
 
+// KeepProof is for hellos that lead to no meeting, and reports whether it has changed the disk. The peer stores nothing of
+// such a hello. So if it knows of a position that we have never sent, no later hello may pass for the one that told it.
+func (d *Disk) KeepProof(ours, theirs *Disk) bool {
+	known := theirs.PeerPosition()
+	atRisk := ours.HasRunTwice(theirs) && known.Epoch == d.Position().Epoch && !d.neverSent(known)
+	return atRisk && d.NoteSilence(known.Seq-1, known.Seq+1)
+}
+
 // IsCopyTo reports whether a machine that has been replaced is not as host knew it, and so may have run twice.
 func (d *Disk) IsCopyTo(host *Disk) bool {
 	heard := slices.Concat(host.PeerEnds, History{host.PeerPosition()}, host.Gaps.Ends)

@@ -4,7 +4,7 @@ package protocol
 // Three things wake it, and the simulator checks that they are enough:
 //
 //   - Its account: a step after which Wakes holds or, for Confirm, the peer's next word of the account.
-//   - The side: a change that concerns every account, for which Side.Stirred is called.
+//   - The side: a change that concerns every account, for which Side.Stirred is called, or one of the Disk.
 //   - The time that LookAgain or Confirm has named.
 
 // outlook is what all waiting calls depend on.

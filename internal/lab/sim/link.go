@@ -213,6 +213,7 @@ func (s *server) tendLink() {
 	if s.caughtUp() && s.disk.Fill != merge.Rebuilt && len(s.Aside()) == 0 {
 		s.log("is rebuilt")
 		s.disk.FinishRebuild()
+		s.stirred()
 		s.sync()
 	}
 	if s.caughtUp() && s.disk.SelfSufficient() {
@@ -321,6 +322,7 @@ func (s *server) meet(theirs protocol.Hello) {
 	e := s.link
 	met, err := protocol.Meet(e.hello, theirs)
 	if err != nil {
+		s.disk.KeepProof(&e.hello.Disk, &theirs.Disk)
 		s.turnedAway(err)
 		return
 	}
