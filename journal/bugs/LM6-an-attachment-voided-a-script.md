@@ -8,4 +8,5 @@
 - **Fix:** where that is much, the match takes our own walk through the program, which word edges had already, and is charged for each step. That is about one for a byte. It is also paced as it goes.
 - **Cost:** a long value loses the library's search for a literal prefix.
 - **Test:** `TestAPatternIsChargedForTheStepsThatItTakes`, `FuzzFollowingAgreesWithTheLibrary`.
-- **Left:** the stated limit on effort stands. A body that is made to keep many of a pattern's paths alive costs several steps for a byte, so a script with several such rules can still be made to reach it.
+- **Second fix:** a body that was made to keep many paths alive still cost several steps for a byte, as did any body under a list of alternatives. The walk now remembers its moves, and no effort on the message
+  fails the script: see [what a sender can make a script cost](../what-a-sender-costs.md). The tests are `TestAnOrdinaryPatternCostsTheSameOnAnyText` and `TestAMessageThatCannotBeTestedIsNotTheScriptsFault`.

@@ -80,8 +80,8 @@ func ours(script string, mail []byte) plan {
 		return plan{failed: nil}
 	}
 	out, err := compiled.Run(&sieve.Delivery{Site: site, Mail: message.New(bytes.NewReader(mail), int64(len(mail))), Size: int64(len(mail)),
-		Seals: func() []string { return []string{"seal"} },
-		From:  envelopeFrom, To: envelopeTo, Owner: "user@example.test", Now: time.Now(), Account: included}, sieve.Outcome{})
+		Keys: func() []string { return []string{"seal"} },
+		From: envelopeFrom, To: envelopeTo, Owner: "user@example.test", Now: time.Now(), Account: included}, sieve.Outcome{})
 	if err != nil {
 		return plan{failed: nil}
 	}

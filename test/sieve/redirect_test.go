@@ -35,7 +35,7 @@ func awaitSeal(sc scene, to string) (field string) {
 
 const advertScript = `if header :is "subject" "advert" { fileinto "Junk"; } else { redirect "bob@example.net"; discard; }`
 
-// Bug N7. The mail comes back to the other side, with the seal that only the archive has seen.
+// Bug N7. The mail comes back to the other side, with the seal that only the archive has seen. Other mail with that seal is archived too.
 func TestAForgedLoopSkipsNoScript(t *testing.T) {
 	sc := archivingScene(t)
 	sc.install(sc.A, "main", advertScript)
@@ -43,8 +43,9 @@ func TestAForgedLoopSkipsNoScript(t *testing.T) {
 	seal := awaitSeal(sc, "archive@example.net")
 	sc.deliver(sc.B, "advert", forgedLoop, seal)
 	sc.deliver(sc.B, "looped", forgedLoop, seal)
-	sc.wantMail("INBOX/looped Junk/advert")
-	sc.wantSent("first>archive@example.net", "first>bob@example.net")
+	sc.deliver(sc.B, "first", forgedLoop, seal)
+	sc.wantMail("INBOX/first INBOX/looped Junk/advert")
+	sc.wantSent("advert>archive@example.net", "first>archive@example.net", "first>bob@example.net", "looped>archive@example.net")
 }
 
 // Bug N7.

@@ -34,6 +34,7 @@ const (
 	replyOutOfService  reply = "451 4.3.2 This server's disk is missing, or the machine has been replaced; try again later"
 	replyFlooded       reply = "451 4.2.1 The recipient gets mail faster than it can be replicated; try again later"
 	replySlowScripts   reply = "451 4.2.1 The recipient's filters are busy; try again later"
+	replyCostlyMail    reply = "451 4.2.1 The message is too complex for the recipient's filters"
 	replyNoVolume      reply = "451 4.3.0 The disks for mail are missing; try again later"
 	replyDiskFull      reply = "452 4.3.1 The disk is full; try again later"
 	replyOverQuota     reply = "452 4.2.2 The mailbox is over its quota"
@@ -91,6 +92,8 @@ func outcome(err error) reply {
 		return replyDiskFull
 	case errors.Is(err, backend.ErrSlowScripts):
 		return replySlowScripts
+	case errors.Is(err, backend.ErrCostlyMail):
+		return replyCostlyMail
 	case errors.Is(err, backend.ErrFlooded):
 		return replyFlooded
 	case errors.Is(err, backend.ErrOutOfService):

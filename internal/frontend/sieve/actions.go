@@ -78,10 +78,6 @@ func FolderName(s string) (string, error) {
 	return mailbox.FolderName(s), nil
 }
 
-// A loop of redirects is noticed by a field in the header (RFC 5228, section 4.2). Any sender
-// can add forwardedBy, which is written for other servers such as Dovecot. So we go by sealedBy.
-const forwardedBy, sealedBy = "X-Sieve-Redirected-From", "X-Twinbox-Redirected"
-
 func (a *arguments) redirect() command {
 	var copies bool
 	if a.tags(a.option("copy", "copy", func() { copies = true })); !a.site.Relay || a.site.MaxRedirects == 0 {
@@ -92,19 +88,16 @@ func (a *arguments) redirect() command {
 		r.accept()
 		r.implicitKeep = r.implicitKeep && copies
 		to := target(r).Address
-		seals := r.Seals()
-		for _, f := range r.named(sealedBy) {
-			if slices.Contains(seals, f.Value()) {
-				r.looped, r.out.Looped = true, true // no failure, or later scripts would not run
-				return
-			}
+		if r.cameBack() {
+			r.looped, r.out.Looped = true, true // no failure, or later scripts would not run
+			return
 		}
 		switch {
 		case slices.ContainsFunc(r.out.Redirects, func(p mailbox.Post) bool { return strings.EqualFold(p.To, to) }):
 		case len(r.out.Redirects) >= r.MaxRedirects:
 			r.fail("redirect: more than %d addresses for one message", r.MaxRedirects)
 		default:
-			fields := forwardedBy + ": " + r.Owner + crlf + sealedBy + ": " + seals[0] + crlf
+			fields := forwardedBy + ": " + r.Owner + crlf + sealedBy + ": " + r.seal() + crlf
 			r.out.Redirects = append(r.out.Redirects, mailbox.Post{From: r.From, To: to, Text: fields, Forwards: true})
 		}
 	}

@@ -122,8 +122,12 @@ func (c *compiler) test(n *node) test {
 	a := c.open(n)
 	compiled, line := a.bareTest(), n.line
 	a.end()
+	readsMail := slices.Contains([]string{"exists", "header", "address", "body", "date", "spamtest"}, a.name)
 	return func(r *run) bool {
 		r.at(line)
+		if readsMail {
+			defer r.readMail()()
+		}
 		return compiled(r)
 	}
 }

@@ -79,18 +79,19 @@ func (m *matcher) any(r *run, values ...string) bool {
 	if m.kind == "count" {
 		return m.counts(r, len(values))
 	}
-	return slices.ContainsFunc(values, func(value string) bool { return m.matches(r, value) })
+	keys := m.keys.in(r) // only once, as that is the script's effort, and a sender chooses how many values there are
+	return slices.ContainsFunc(values, func(value string) bool { return m.matches(r, value, keys) })
 }
 
-func (m *matcher) counts(r *run, n int) bool { return m.matches(r, strconv.Itoa(n)) }
+func (m *matcher) counts(r *run, n int) bool { return m.matches(r, strconv.Itoa(n), m.keys.in(r)) }
 
-func (m *matcher) matches(r *run, value string) bool {
+func (m *matcher) matches(r *run, value string, keys []string) bool {
 	if m.kind == "regex" {
 		return slices.ContainsFunc(m.regexes, func(re func(*run) *regex) bool { return m.keep(r, re(r).match(r, value, m.captures)) })
 	}
 	folded := m.fold(r, value)
-	for _, key := range m.keys {
-		if m.matchesKey(r, value, folded, m.fold(r, key.in(r))) {
+	for _, key := range keys {
+		if m.matchesKey(r, value, folded, m.fold(r, key)) {
 			return true
 		}
 	}

@@ -119,64 +119,6 @@ func compileRegex(pattern string, anyCase bool) (*regex, error) {
 	return re, nil
 }
 
-// edgesAt says what holds between two characters, either of which is -1 at an end of the text.
-func edgesAt(before, after rune) syntax.EmptyOp {
-	holds := syntax.EmptyOpContext(before, after) &^ (syntax.EmptyBeginLine | syntax.EmptyEndLine)
-	switch {
-	case holds&syntax.EmptyWordBoundary == 0:
-		return holds
-	case syntax.IsWordChar(after):
-		return holds | syntax.EmptyBeginLine
-	}
-	return holds | syntax.EmptyEndLine
-}
-
-// follow takes every path through the program at once, a character at a time, and spends for each step.
-// It stops at the first match, unless told to go to the end.
-func (re *regex) follow(value string, toTheEnd bool, spend func(steps int)) (matched bool) {
-	program, between := re.program(), syntax.EmptyOpContext
-	if re.hasEdges {
-		between = edgesAt
-	}
-	var now, next []uint32
-	visited := make([]int, len(program.Inst)) // at which offset, plus one
-	for at, before := 0, rune(-1); ; {
-		c, width := utf8.DecodeRuneInString(value[at:])
-		if width == 0 {
-			c = -1
-		}
-		holds, steps := between(before, c), 0
-		for now = append(now, uint32(program.Start)); len(now) > 0; {
-			pc := now[len(now)-1]
-			if now = now[:len(now)-1]; visited[pc] == at+1 {
-				continue
-			}
-			visited[pc], steps = at+1, steps+1
-			switch step := &program.Inst[pc]; step.Op {
-			case syntax.InstMatch:
-				matched = true
-			case syntax.InstFail:
-			case syntax.InstAlt, syntax.InstAltMatch:
-				now = append(now, step.Out, step.Arg)
-			case syntax.InstCapture, syntax.InstNop:
-				now = append(now, step.Out)
-			case syntax.InstEmptyWidth:
-				if syntax.EmptyOp(step.Arg)&^holds == 0 {
-					now = append(now, step.Out)
-				}
-			default:
-				if step.MatchRune(c) {
-					next = append(next, step.Out)
-				}
-			}
-		}
-		if spend(steps); width == 0 || matched && !toTheEnd {
-			return matched
-		}
-		now, next, at, before = next, now, at+width, c
-	}
-}
-
 // foldingCost weighs the ranges that a pattern may have. To ignore case, the parser goes through each letter by letter.
 func foldingCost(pattern string) (cost int) {
 	const lastCased, lastEscaped, lettersPerStep = 0x1e943, 0o777, 64
@@ -216,10 +158,8 @@ func (re *regex) match(r *run, value string, captures bool) []string {
 		r.spend(steps)
 		matched = re.MatchString(value)
 	} else {
-		before := r.effort
 		r.spend(re.size)
-		matched = re.follow(value, captures, r.spend)
-		steps = r.effort - before
+		matched, steps = re.follow(value, captures, r.spend)
 	}
 	switch {
 	case !matched:

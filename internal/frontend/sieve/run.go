@@ -4,10 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 	"unicode"
-
-	"twinbox.dev/twinbox/internal/mail/message"
 )
 
 // flow says whether the next command runs.
@@ -23,9 +20,9 @@ const (
 type run struct {
 	*Delivery
 	frame
-	flow   flow
-	line   int
-	effort int
+	flow  flow
+	line  int
+	costs costs
 
 	out          Outcome
 	implicitKeep bool
@@ -71,70 +68,6 @@ func (r *run) check(err error) {
 	if err != nil {
 		panic(abort{err})
 	}
-}
-
-// What things cost, in units of effort.
-const (
-	stepEffort   = 16   // a command, a test, or one comparison
-	memoryEffort = 16   // a byte that is built and may be kept
-	partEffort   = 1024 // making ready to read a part of the body
-	lookupEffort = 200_000
-	paceEffort   = 50_000
-)
-
-func (r *run) spend(effort int) {
-	if r.effort += effort; r.effort > maxEffort {
-		r.fail("the script takes too much time or memory")
-	}
-	if paces := r.effort/paceEffort - (r.effort-effort)/paceEffort; r.Pace != nil && paces > 0 {
-		r.check(r.Pace(time.Duration(paces) * paceEffort * (time.Second / maxEffort)))
-	}
-}
-
-func (r *run) at(line int) {
-	r.line = line
-	r.spend(stepEffort)
-}
-
-// deliveredTo is a field that Dovecot's LMTP puts first, with the envelope's recipient, and that many scripts go by.
-// Only scripts see ours: the stored bytes are the same for all recipients.
-const deliveredTo = "Delivered-To"
-
-// named returns the header's fields of some names, name by name.
-func (r *run) named(names ...string) (found []message.Field) {
-	if r.fields == nil {
-		fields, err := r.Mail.Fields()
-		r.check(err)
-		r.fields = fields
-	}
-	for _, name := range names {
-		if strings.EqualFold(name, deliveredTo) {
-			found = append(found, message.NewField(deliveredTo, addressPart("all").of(r.To)[0]))
-			r.spend(len(r.To) + 32*memoryEffort)
-		}
-		for f := range r.fields.Named(name) {
-			found = append(found, f)
-			r.spend(f.Size() + 32*memoryEffort)
-		}
-		r.spend(r.fields.Len())
-	}
-	return found
-}
-
-// decoded returns a field's text. Encoded words cost far more than their length.
-func (r *run) decoded(f message.Field) string {
-	if words := strings.Count(f.Value(), "=?"); words > 0 {
-		r.spend(1024*words + 8*f.Size())
-	}
-	return f.Text()
-}
-
-// first returns the value of the first field of a name, or "".
-func (r *run) first(name string) string {
-	for _, f := range r.named(name) {
-		return f.Value()
-	}
-	return ""
 }
 
 // include follows RFC 6609, section 3.2.

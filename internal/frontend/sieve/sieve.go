@@ -17,7 +17,9 @@ import (
 // What one script, and one run with all that it includes, may cost.
 const (
 	maxNesting      = 32
-	maxEffort       = 200_000_000 // a unit is about what a regular expression's slowest step takes: about a second in all
+	maxEffort       = 200_000_000   // a unit is about what a regular expression's slowest step takes: about a second in all
+	maxReading      = 5 * maxEffort // the same for looking at the message; see effort.go
+	maxFields       = 2 << 20       // how much of the header one test may hold
 	maxCopies       = 32
 	maxMemos        = 16
 	MaxIncludes     = 64
@@ -128,13 +130,16 @@ type Delivery struct {
 	Owner    string    // the account's own address
 	Now      time.Time // in the server's zone
 	Account  Account
-	// Seals returns the words that show mail to have been redirected from here before. A redirect adds the first.
-	Seals func() []string
+	// Keys returns the secrets that seal redirected mail, newest first.
+	Keys func() []string
+	// ByOperator says that the script which runs next is not the account's.
+	ByOperator bool
 	// Pace, if set, is called every millisecond or so of work, and may wait. Its error ends the run.
 	// It is told what the work since its last call would take on an idle machine, by the count of effort.
 	Pace func(work time.Duration) error
 
 	fields  *message.Fields // nil until they are needed
+	digest  string          // likewise; see seal.go
 	body    bodyView
 	raw     message.Content // the body as it came, once that is needed
 	hasBody bool            // likewise; an empty one counts
@@ -163,7 +168,7 @@ type Outcome struct {
 }
 
 // Run runs the script, and adds to what those before it want. After an *Error the message
-// should be kept, and the script has added nothing. Any other error is one of reading the message.
+// should be kept, and the script has added nothing. Any other error is ErrCostly, ErrLoop, or one of reading the message.
 func (s *Script) Run(d *Delivery, before Outcome) (after Outcome, err error) {
 	after = before
 	defer catch(&err)

@@ -27,8 +27,9 @@ const letter = "From: Ann <ann@example.org>\r\nTo: me@example.test\r\nSubject: =
 
 // account has a Junk folder, and includes itself under any name.
 type account struct {
-	source string
-	memos  []string
+	source   string
+	memos    []string
+	operator bool // the script is the operator's
 }
 
 func (a *account) Include(string, bool) (*Script, error) { return Compile(a.source, site) }
@@ -45,7 +46,7 @@ func (a *account) run(source, sender, text string) (Outcome, error) {
 	}
 	out, err := s.Run(&Delivery{Site: site, Mail: message.New(strings.NewReader(text), int64(len(text))), Size: int64(len(text)),
 		From: sender, To: "me+tag@example.test", Owner: "me@example.test", Now: time.Unix(1_800_000_000, 0).UTC(), Account: a,
-		Seals: func() []string { return []string{"seal"} }}, Outcome{})
+		ByOperator: a.operator, Keys: func() []string { return []string{"key"} }}, Outcome{})
 	for _, r := range out.Remember {
 		a.memos = append(a.memos, r.Name)
 	}
@@ -92,22 +93,19 @@ func TestAScriptOverItsLimitsFailsAndDoesNothing(t *testing.T) {
 		}
 		return s
 	}
-	large := "X-Large: " + strings.Repeat("a", 500_000) + "\r\nX-Words: " + strings.Repeat("=?x?q?a?= ", 1000) + "\r\n" + letter
 	fill := `set "a" "aaaaaaaa";` + strings.Repeat(`set "a" "${a}${a}";`, 20)
 	for source, want := range map[string]string{
-		`if header :matches "x-large" "*` + strings.Repeat("a", 900) + `b" {}`:               "too much time",
-		`if header :regex "x-large" "(a|aa){400}b" {}`:                                       "too much time",
-		fill + `reject "` + strings.Repeat("${a}", 10_000) + `";`:                            "too much time or memory",
-		strings.Repeat(`if header "x-words" "b" {}`, 200):                                    "too much time",
-		`if string :regex "" "[ -\\x{1e942}]` + strings.Repeat("[ -\U0001e942]", 2) + `" {}`: "too large",
-		numbered(256, `set "v%d" "";`):                                                       "more than 255 variables",
-		numbered(33, `fileinto "f%d";`):                                                      "more than 32 folders",
-		numbered(3, `redirect "%d@example.net";`):                                            "more than 2 addresses",
-		numbered(17, `if duplicate :uniqueid "%d" {}`):                                       "more than 16 identities",
-		`include "again";`:                   `in "again", line 1: include: "again" includes itself`,
-		`set "up" ".."; fileinto "${up}/x";`: `fileinto: "${up}/x" has a value that won't do`,
+		fill + strings.Repeat(`if string :matches "${a}" "*`+strings.Repeat("a", 900)+`b" {}`, 100): "too much time",
+		fill + `reject "` + strings.Repeat("${a}", 10_000) + `";`:                                   "too much time or memory",
+		`if string :regex "" "[ -\\x{1e942}]` + strings.Repeat("[ -\U0001e942]", 2) + `" {}`:        "too large",
+		numbered(256, `set "v%d" "";`):                 "more than 255 variables",
+		numbered(33, `fileinto "f%d";`):                "more than 32 folders",
+		numbered(3, `redirect "%d@example.net";`):      "more than 2 addresses",
+		numbered(17, `if duplicate :uniqueid "%d" {}`): "more than 16 identities",
+		`include "again";`:                             `in "again", line 1: include: "again" includes itself`,
+		`set "up" ".."; fileinto "${up}/x";`:           `fileinto: "${up}/x" has a value that won't do`,
 	} {
-		out, err := new(account).run(requireAll+`addflag "x";`+source, "ann@example.org", large)
+		out, err := new(account).run(requireAll+`addflag "x";`+source, "ann@example.org", letter)
 		if _, own := errors.AsType[*Error](err); !own || !strings.Contains(err.Error(), want) || len(out.Copies)+len(out.Flags) > 0 {
 			t.Errorf("%.60s: got %v and %v, want %s", source, out, err, want)
 		}
@@ -241,7 +239,7 @@ func FuzzScript(f *testing.F) {
 	f.Add(`if body :contains "x" { discard; }`, "Content-Type: text/plain; charset=utf-32\r\n\r\n\r\n") // Bug CL2.
 	f.Fuzz(func(t *testing.T, source, text string) {
 		out, err := new(account).run(requireAll+source, "ann@example.org", text)
-		if _, own := errors.AsType[*Error](err); err != nil && !own {
+		if _, own := errors.AsType[*Error](err); err != nil && !own && !errors.Is(err, ErrCostly) {
 			t.Fatal(err)
 		}
 		if out.Rejected && (out.Keep || out.Reply != nil || len(out.Copies)+len(out.Redirects) > 0) {
@@ -303,7 +301,10 @@ func FuzzFollowingAgreesWithTheLibrary(f *testing.F) {
 	f.Add(`^[^a]{2,}$`, "\xff\n")
 	f.Fuzz(func(t *testing.T, pattern, value string) {
 		re, err := compileRegex(pattern, true)
-		if err == nil && !re.hasEdges && re.follow(value, len(value)%2 == 0, func(int) {}) != re.MatchString(value) {
+		if err != nil || re.hasEdges {
+			return
+		}
+		if matched, _ := re.follow(value, len(value)%2 == 0, func(int) {}); matched != re.MatchString(value) {
 			t.Errorf("they differ on %q for %q", pattern, value)
 		}
 	})

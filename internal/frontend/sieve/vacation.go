@@ -63,6 +63,7 @@ func (v *vacation) run(r *run) {
 	}
 	r.vacationed = true
 	r.accept()
+	defer r.readMail()()
 	if r.out.Reply != nil || r.automatic() {
 		return
 	}

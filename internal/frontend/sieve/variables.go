@@ -64,7 +64,7 @@ func (t text) in(r *run) string {
 	var s strings.Builder
 	for _, p := range t.pieces {
 		value := r.get(p.variable)
-		r.spend(stepEffort + memoryEffort*(len(p.literal)+len(value)))
+		r.spendOwn(stepEffort + memoryEffort*(len(p.literal)+len(value)))
 		s.WriteString(p.literal)
 		s.WriteString(value)
 	}

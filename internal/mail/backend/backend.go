@@ -38,6 +38,9 @@ var ErrStopped = errors.New("the mail store has stopped")
 // ErrSlowScripts means that a delivery would have had to wait too long for its scripts to run. Nothing was changed.
 var ErrSlowScripts = errors.New("the account's Sieve scripts are too slow for the rate of its mail")
 
+// ErrCostlyMail defers a message that its recipient's scripts can't decide on within their limits.
+var ErrCostlyMail = errors.New("the message takes too much work for the account's Sieve scripts")
+
 // ErrFlooded means that a delivery would have made its account's readers wait too long. Nothing was changed.
 var ErrFlooded = errors.New("the account gets mail faster than the link to the peer carries it")
 

@@ -3,6 +3,7 @@ package message
 import (
 	"io"
 	"iter"
+	"slices"
 	"strings"
 )
 
@@ -17,25 +18,35 @@ func NewField(name, value string) Field { return Field{name, value} }
 
 // Fields is a header's fields. A stranger's message may have very many, so each takes only four bytes beyond its text.
 type Fields struct {
+	// Whole is false if some were left out, as they don't fit in a megabyte.
+	Whole bool
+	// LinesRead and BytesRead say what it took to find them.
+	LinesRead, BytesRead int
+
 	text string
 	ends []int32
 }
 
-// Fields returns the header's fields, as far as they fit in a megabyte.
-func (m *Message) Fields() (*Fields, error) {
+// Fields returns the header's fields of some names, or all if there are none.
+func (m *Message) Fields(names ...string) (*Fields, error) {
 	s := m.scan(m.all(), forHeader)
 	defer s.release()
 	var all strings.Builder
 	all.Grow(int(min(m.size, headerBuffer)))
-	ends := make([]int32, 0, 64)
+	fs := &Fields{ends: make([]int32, 0, 64), Whole: true}
 	for f := range s.fields {
-		if all.Len()+len(f.raw) > maxField {
+		if len(names) > 0 && !slices.ContainsFunc(names, f.is) {
+			continue
+		}
+		if int64(all.Len())+f.end-f.start > maxField {
+			fs.Whole = false
 			break
 		}
 		all.Write(f.raw)
-		ends = append(ends, int32(all.Len()))
+		fs.ends = append(fs.ends, int32(all.Len()))
 	}
-	return &Fields{all.String(), ends}, s.err
+	fs.text, fs.LinesRead, fs.BytesRead = all.String(), int(s.lines), int(s.pos)
+	return fs, s.err
 }
 
 // Len returns how many there are.

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -88,7 +87,7 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 	asker := &account{Lookups: c.Lookups, operator: o, compiled: &f.compiled}
 	d := &sieve.Delivery{
 		Site: f.opts.Site, Mail: message.New(c.Mail, c.Body.Size()), Size: c.Body.Size(), Now: time.Now(),
-		From: c.Sender, To: c.Recipient, Owner: auth.Addressee(c.Recipient, c.Detail), Account: asker,
+		From: c.Sender, To: c.Recipient, Owner: auth.Addressee(c.Recipient, c.Detail), Account: asker, Keys: f.opts.Keys,
 		Pace: func(work time.Duration) error { return turn.Work(ctx, work) },
 	}
 	out := sieve.Outcome{Keep: true}
@@ -97,7 +96,7 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 	for i, s := range slices.Concat(o.before, own, o.after) {
 		isOwn := i == len(o.before) && c.Script.Exists
 		asker.asked = isOwn
-		d.Seals = sync.OnceValue(func() []string { return seals(f.opts.Keys(), d.Owner, isOwn) })
+		d.ByOperator = !isOwn
 		next, err := s.run(d, out)
 		if _, broken := errors.AsType[*sieve.Error](err); broken {
 			f.opts.Log.Warn("kept a message in INBOX, as a script has failed", "account", c.Account, "script", s.name, "error", err)
@@ -108,6 +107,12 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 				continue
 			}
 			break
+		} else if err == sieve.ErrLoop {
+			f.opts.Log.Warn("bounced a message that keeps coming back from a redirect of yours", "account", c.Account, "script", s.name)
+			next = sieve.Outcome{Rejected: true, Reason: err.Error()}
+		} else if errors.Is(err, sieve.ErrCostly) {
+			f.opts.Log.Warn("deferred a message that a script could not get through", "account", c.Account, "script", s.name, "sender", c.Sender, "error", err)
+			return mailbox.Filing{}, backend.ErrCostlyMail
 		} else if err != nil {
 			return mailbox.Filing{}, fmt.Errorf("running a script: %w", err)
 		}

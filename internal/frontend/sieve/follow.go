@@ -1,0 +1,166 @@
+package sieve
+
+import (
+	"encoding/binary"
+	"regexp/syntax"
+	"slices"
+	"unicode/utf8"
+)
+
+// A walk takes every path through a regular expression's program at once, a character at a time. It remembers where
+// each character has led from each set of paths. An ordinary pattern has few such sets, so no text can make it cost more than another.
+type walk struct {
+	program *syntax.Prog
+	between func(before, after rune) syntax.EmptyOp
+	spend   func(effort int)
+
+	places map[string]*place
+	memory int // of those, in bytes
+
+	moves     int
+	visited   []int // for each instruction, in which move
+	now, next []uint32
+	key       []byte
+}
+
+// maxWalkMemory is how much a walk remembers before it starts afresh.
+const maxWalkMemory = 1 << 20
+
+// place is a set of live paths, after a kind of character.
+type place struct {
+	paths  []uint32
+	before rune
+	ascii  [utf8.RuneSelf]*move
+	others map[rune]*move
+}
+
+// move is what a character does at a place.
+type move struct {
+	to      *place
+	steps   int
+	matched bool // ahead of the character
+}
+
+// follow stops at the first match, unless told to go to the end. It also says how many steps that would take with nothing remembered.
+func (re *regex) follow(value string, toTheEnd bool, spend func(effort int)) (matched bool, steps int) {
+	const stretch = 1024 // characters, each of which costs a unit
+	w := &walk{program: re.program(), between: syntax.EmptyOpContext, spend: spend, places: map[string]*place{}}
+	if re.hasEdges {
+		w.between = edgesAt
+	}
+	w.visited = make([]int, len(w.program.Inst))
+	at, unpaid := w.place(nil, -1), 0
+	for _, c := range value {
+		m := w.move(at, c)
+		at, matched, steps = m.to, matched || m.matched, steps+m.steps
+		if matched && !toTheEnd {
+			break
+		}
+		if unpaid++; unpaid == stretch {
+			spend(unpaid)
+			unpaid = 0
+		}
+	}
+	spend(unpaid)
+	last := w.try(at, -1)
+	return matched || last.matched, steps + last.steps
+}
+
+func (w *walk) move(from *place, c rune) *move {
+	if c < utf8.RuneSelf {
+		if from.ascii[c] == nil {
+			from.ascii[c] = w.try(from, c)
+		}
+		return from.ascii[c]
+	}
+	if from.others == nil {
+		from.others = map[rune]*move{}
+	}
+	m := from.others[c]
+	if m == nil {
+		m = w.try(from, c)
+		from.others[c] = m
+	}
+	return m
+}
+
+// try works out a move. The character is -1 at the end of the text.
+func (w *walk) try(from *place, c rune) *move {
+	m, holds := new(move), w.between(from.before, c)
+	w.moves++
+	now, next := append(append(w.now[:0], from.paths...), uint32(w.program.Start)), w.next[:0]
+	for len(now) > 0 {
+		pc := now[len(now)-1]
+		if now = now[:len(now)-1]; w.visited[pc] == w.moves {
+			continue
+		}
+		w.visited[pc] = w.moves
+		m.steps++
+		switch step := &w.program.Inst[pc]; step.Op {
+		case syntax.InstMatch:
+			m.matched = true
+		case syntax.InstFail:
+		case syntax.InstAlt, syntax.InstAltMatch:
+			now = append(now, step.Out, step.Arg)
+		case syntax.InstCapture, syntax.InstNop:
+			now = append(now, step.Out)
+		case syntax.InstEmptyWidth:
+			if syntax.EmptyOp(step.Arg)&^holds == 0 {
+				now = append(now, step.Out)
+			}
+		default:
+			if step.MatchRune(c) {
+				next = append(next, step.Out)
+			}
+		}
+	}
+	w.now, w.next = now, next
+	w.spend(2*stepEffort + m.steps + 4*len(next))
+	slices.Sort(next)
+	m.to = w.place(slices.Compact(next), kindOf(c))
+	return m
+}
+
+// place returns the one that has those paths.
+func (w *walk) place(paths []uint32, before rune) *place {
+	const moveMemory, placeMemory = 64, 1200
+	if w.memory += moveMemory; w.memory > maxWalkMemory {
+		clear(w.places)
+		w.memory = 0
+	}
+	w.key = append(w.key[:0], byte(before))
+	for _, pc := range paths {
+		w.key = binary.LittleEndian.AppendUint32(w.key, pc)
+	}
+	p := w.places[string(w.key)]
+	if p == nil {
+		p = &place{paths: slices.Clone(paths), before: before}
+		w.places[string(w.key)] = p
+		w.memory += placeMemory + 2*len(w.key)
+		w.spend(placeMemory / 8)
+	}
+	return p
+}
+
+// kindOf returns a character that no edge can tell from c.
+func kindOf(c rune) rune {
+	switch {
+	case c == '\n':
+		return c
+	case syntax.IsWordChar(c):
+		return 'a'
+	}
+	return ' '
+}
+
+// edgesAt says what holds between two characters, either of which is -1 at an end of the text.
+func edgesAt(before, after rune) syntax.EmptyOp {
+	holds := syntax.EmptyOpContext(before, after) &^ (syntax.EmptyBeginLine | syntax.EmptyEndLine)
+	switch {
+	case holds&syntax.EmptyWordBoundary == 0:
+		return holds
+	case syntax.IsWordChar(after):
+		return holds | syntax.EmptyBeginLine
+	}
+	return holds | syntax.EmptyEndLine
+}

@@ -1,0 +1,89 @@
+package sieve
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// Nothing that a sender puts in a message switches a script off.
+
+const blocksAnn = `if address :is "from" "ann@example.org" { discard; }`
+
+// Bug LM7.
+func TestALongHeaderHidesNoField(t *testing.T) {
+	for name, c := range map[string]struct{ padding, rules string }{
+		"many fields":   {padding: strings.Repeat("X-Pad: "+strings.Repeat("x", 891)+"\r\n", 1220)},
+		"one field":     {padding: "X-Pad: " + strings.Repeat("x", 2<<20) + "\r\n"},
+		"tested fields": {strings.Repeat("To:\r\n", 100_000), strings.Repeat(`if exists "to" {}`, 5)},
+		"encoded words": {"Subject:" + strings.Repeat(" =?x?q?a?=", 50_000) + "\r\n", strings.Repeat(`if header "subject" "b" {}`, 5)},
+	} {
+		if out, err := new(account).run(c.rules+blocksAnn, "", c.padding+letter); err != nil || out.Keep {
+			t.Errorf("%s: the message is kept (%v)", name, err)
+		}
+	}
+}
+
+// Bugs LM6 and LM7.
+func TestAMessageThatCannotBeTestedIsNotTheScriptsFault(t *testing.T) {
+	for name, c := range map[string]struct{ padding, rules string }{
+		"many fields": {padding: strings.Repeat("From: "+strings.Repeat("x", 891)+"\r\n", 1220)},
+		"one field":   {padding: "From: (" + strings.Repeat("x", 1<<20) + ") ann@example.org\r\n"},
+		"effort":      {strings.Repeat("To:\r\n", 100_000), strings.Repeat(`if exists "to" {}`, 25)},
+	} {
+		if _, err := new(account).run(c.rules+blocksAnn, "", c.padding+letter); !errors.Is(err, ErrCostly) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+// Bug LM6.
+func TestAnOrdinaryPatternCostsTheSameOnAnyText(t *testing.T) {
+	for pattern, piece := range map[string]string{
+		`filename=.*\.(exe|scr|bat|pif|vbs|cmd)`:                    "filename=.......",
+		`\<(loan|casino|pills|winner|bonus|crypto|jackpot|ärger)\>`: "l c p w ä ",
+	} {
+		re, err := compileRegex(pattern, true)
+		if err != nil {
+			t.Fatal(err)
+		}
+		text, effort := strings.Repeat(piece, 10_000), 0
+		if matched, _ := re.follow(text, false, func(n int) { effort += n }); matched || effort > len(text)*11/10 {
+			t.Errorf("%s cost %d for %d bytes, and matched: %v", pattern, effort, len(text), matched)
+		}
+	}
+}
+
+const archives = `redirect :copy "archive@example.net";`
+
+// Bug N7.
+func TestACopiedSealKeepsNothingOutOfTheArchive(t *testing.T) {
+	a := &account{operator: true}
+	seal := outcomeOf(t, a, archives, "", letter).Redirects[0].Text
+	for text, want := range map[string]int{
+		"Received: by the archive\r\n" + seal + letter:  0,
+		seal + letter + "More.\r\n":                     1,
+		"Subject: other\r\n" + seal + letter:            1,
+		strings.Repeat(seal, 50) + letter + "More.\r\n": 1,
+	} {
+		if out := outcomeOf(t, a, archives, "", text); len(out.Redirects) != want || !out.Keep {
+			t.Errorf("%d redirects of %q", len(out.Redirects), text)
+		}
+	}
+}
+
+// Bug N7.
+func TestALoopThatRewritesTheMessageEnds(t *testing.T) {
+	a, text := &account{operator: true}, letter
+	for lap := range maxLaps {
+		text = outcomeOf(t, a, archives, "", text).Redirects[0].Text + text + fmt.Sprintln("Footer", lap)
+	}
+	if _, err := a.run(requireAll+archives, "", text); err != ErrLoop {
+		t.Errorf("the operator's script got %v", err)
+	}
+	text = outcomeOf(t, new(account), archives, "", letter).Redirects[0].Text + letter + "Footer\r\n"
+	if out := outcomeOf(t, new(account), archives, "", text); len(out.Redirects) > 0 || !out.Keep {
+		t.Errorf("a user's script got %+v", out)
+	}
+}
