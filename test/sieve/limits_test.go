@@ -22,12 +22,16 @@ import (
 func TestASlowScriptDefersItsOwnMailAndHoldsOneConnection(t *testing.T) {
 	t.Parallel()
 	sc := newScene(t, "[sieve]\n"+stayLinked)
-	sc.install(sc.A, "slow", strings.Repeat(`if body :raw :regex "(a|b)*a(a|b){100}c" { stop; }`, 100))
+	sc.install(sc.A, "slow", strings.Repeat(`if body :raw :regex "(0|1)*0(0|1){100}c" { stop; }`, 100))
+	var body []byte // it never repeats itself, or the match would be quick
+	for i := range 128 {
+		body = fmt.Appendf(body, "%08b", i)
+	}
 	const connections = 20
 	answers := make(chan error, connections)
 	for i := range connections {
 		go func() {
-			answers <- sc.try(sc.A, user, fmt.Appendf(letter(fmt.Sprint(i)), "%s\r\n", strings.Repeat("ab", 4000)))
+			answers <- sc.try(sc.A, user, fmt.Appendf(letter(fmt.Sprint(i)), "%s\r\n", body))
 		}()
 	}
 	taken := 0

@@ -165,11 +165,15 @@ var moreAttacks = []attack{
 		name: "sieve-runs", about: "200 deliveries at once meet a script that takes seconds",
 		config: withSieve, writes: true, // the MTA's hanging up stops no delivery
 		run: func(ctx context.Context, g *gang) error {
-			script := `require ["body", "regex"];` + strings.Repeat(`if body :raw :regex "(a|b)*a(a|b){100}c" { stop; }`, 100)
+			script := `require ["body", "regex"];` + strings.Repeat(`if body :raw :regex "(0|1)*0(0|1){100}c" { stop; }`, 100)
 			if err := g.install(ctx, script); err != nil {
 				return err
 			}
-			body := strings.Repeat(strings.Repeat("a", 998)+"\r\n", 30)
+			var body []byte // it never repeats itself, or the match would be quick
+			for i := range 1024 {
+				body = fmt.Appendf(body, "%010b", i)
+			}
+			body = append(body, "\r\n"...)
 			return g.crowd(ctx, 200, func(int) error {
 				return g.connectTo(ctx, g.LMTP, 0, func(t *thug) error {
 					go io.Copy(io.Discard, t.Conn)
