@@ -2,6 +2,7 @@ package merge
 
 import (
 	"encoding/hex"
+	"slices"
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -44,6 +45,20 @@ func (a *Account) Remembers(name string, delivery mailbox.ID) bool {
 	n := a.memo(name)
 	_, made := cutID(n.Text)
 	return a.stands(n) && (!strings.HasPrefix(n.Text, delivery.String()) || a.Ledger.Message(made) != nil)
+}
+
+// NewMemos names those that a filing would be the first to leave.
+func (a *Account) NewMemos(want mailbox.Filing) (names []string) {
+	wanted := want.Remember
+	if want.Reply != nil {
+		wanted = append(slices.Clip(wanted), want.Reply.Once)
+	}
+	for _, r := range wanted {
+		if r.Seconds > 0 && !a.stands(a.memo(r.Name)) {
+			names = append(names, r.Name)
+		}
+	}
+	return names
 }
 
 // stands reports whether there is such a memo, and the mail that left it has not been given up for lost.

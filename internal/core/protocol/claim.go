@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
@@ -17,6 +19,8 @@ import (
 //
 // If two claims cross, home's goes first. A MOVE that has waited too long for either answer is refused.
 // A claim is in memory: if it is lost with the link, both moves are made, as they are on sides that are apart.
+//
+// A delivery claims the memos that its scripts found missing in the same way, so that only one of two at once is the first.
 
 // Claim names messages that the sender is about to move to another account.
 type Claim struct {
@@ -117,6 +121,34 @@ func (a *Account) AwaitsTurn(t *Turn, folder mailbox.Ref, uids []mailbox.UID) bo
 // HasTurn reports, after TakeTurn, whether the messages may go. If not, the MOVE must be refused.
 func (a *Account) HasTurn(t *Turn, folder mailbox.Ref, uids []mailbox.UID) bool {
 	return a.place.link == 0 || slices.Contains(a.turns, t) && a.cleared(t.wait) && (a.Rules.Home || !a.Contested(folder, uids))
+}
+
+// MemoTurn is a delivery's claim. The zero value has yet to be made.
+type MemoTurn struct {
+	Turn
+	hashes []mailbox.UID // of the memos' names; two that collide only wait for each other
+}
+
+// TakeMemoTurn reports whether a delivery may leave its memos in this step, and claims them if that is due. EndTurn must follow either way.
+// A second copy is better than deferred mail, so it waits only for a peer that keeps up, and its caller may give up.
+func (a *Account) TakeMemoTurn(t *MemoTurn, want mailbox.Filing) bool {
+	var hashes []mailbox.UID
+	for _, name := range a.Rules.NewMemos(want) {
+		hashes = append(hashes, mailbox.UID(xxhash.Sum64String(name)))
+	}
+	if !slices.Equal(hashes, t.hashes) {
+		a.EndTurn(&t.Turn)
+		t.hashes = hashes
+	}
+	if len(hashes) == 0 || !a.Trusted() || a.behind() || a.place.now >= a.place.overdue {
+		return true
+	}
+	return a.TakeTurn(&t.Turn, mailbox.Ref{}, hashes)
+}
+
+// AwaitsMemoTurn is AwaitsTurn for that.
+func (a *Account) AwaitsMemoTurn(t *MemoTurn) bool {
+	return a.AwaitsTurn(&t.Turn, mailbox.Ref{}, t.hashes)
 }
 
 // EndTurn releases a claim, if it is open.
