@@ -55,6 +55,7 @@ type Options struct {
 	Accepted                                func()                                        // is called once the data folder has been, and before the peer is looked for
 	Filter                                  backend.Filter
 	Weighed                                 func(account string, bytes int64, passing bool)
+	Filling                                 func(ctx context.Context, account string) context.Context
 	AwaitScripts                            bool // see replica.Options
 	NoSearchIndex                           bool
 	IndexingShare                           func(ctx context.Context, account string) (backend.Turn, func()) // see fulltext.Options
@@ -120,7 +121,7 @@ func Open(o Options) (*Node, error) {
 		Address: o.PeerAddress, Dial: o.Dial, Silence: deadConnection * o.Lease, Log: o.Log})
 	n.Replica = replica.Start(replica.Options{Store: meta, Bodies: bodies, Peer: n.peer, Gate: o.Gate, ValidityOffset: o.ValidityOffset,
 		MayMeet: o.MayMeet, Accounts: o.Accounts, Uptime: o.Uptime, Filter: o.Filter, Weighed: o.Weighed, AwaitScripts: o.AwaitScripts, MetadataReads: &metadataReads, BodyReads: &bodyReads,
-		KeepDeleted: o.KeepDeleted, MaxHeld: o.MaxHeld, Memory: cmp.Or(o.Memory, store.Memory()), HostCrowded: o.HostCrowded,
+		KeepDeleted: o.KeepDeleted, MaxHeld: o.MaxHeld, Memory: cmp.Or(o.Memory, store.Memory()), HostCrowded: o.HostCrowded, Filling: o.Filling,
 		Search: fulltext.Options{FS: o.FS, Dir: meta.SearchDir(), Off: o.NoSearchIndex, Share: o.IndexingShare, Log: o.Log},
 		Timing: protocol.Timing{Lease: o.Lease, Wait: cmp.Or(o.Wait, o.Lease/8)}, RetryWindow: o.RetryWindow, ScrubInterval: o.ScrubInterval, Log: o.Log})
 	n.readFollowed(o.Data)

@@ -136,6 +136,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	c := s.config
 	testimony, heard := s.testimony(ctx)
+	warning := make(chan struct{}) // closed once s.warnings is set
 	options := node.Options{
 		Uptime: uptime.Read, HostCrowded: new(contention.Gauge).Crowded,
 		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony, Gate: s.gate(),
@@ -143,7 +144,7 @@ func (s *Server) Run(ctx context.Context) error {
 		RetryWindow: c.RetryWindow.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		KeepDeleted: c.KeepDeleted.Duration, MaxHeld: int64(c.MaxHeldSize),
 		Volumes: c.Volumes, Cache: int64(c.CacheSize), DiskBudget: int64(c.DiskBudget), Log: s.log,
-		Filter: s.filter, Weighed: s.domains.Note, AwaitScripts: len(c.Sieve.Listen) > 0,
+		Filter: s.filter, Weighed: s.domains.Note, Filling: s.filling(warning), AwaitScripts: len(c.Sieve.Listen) > 0,
 		NoSearchIndex: !c.SearchIndex, IndexingShare: s.fairness.Chore,
 		Unproven: backup.PlacedByHand(c.Data),
 	}
@@ -162,6 +163,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	s.keepPrivate(c.Data)
 	s.warnings = quota.NewWarnings(c.Quota.Warn, c.Quota.WarnFrom, n, s.log)
+	close(warning)
 	backup.AuditRestore(c.Data, s.log)
 	hearLogins := s.lastLogins.Connect(n.Replica)
 	s.mover = s.newMover(n)

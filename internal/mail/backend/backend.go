@@ -282,4 +282,5 @@ type NewMessage struct {
 type Placed struct {
 	Validity uint32
 	From, To []mailbox.UID
+	None     bool // there was nothing left to place, so no number is missing
 }

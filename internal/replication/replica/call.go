@@ -116,6 +116,7 @@ func (c *call) changedIn(ref backend.Ref) func() backend.Placed {
 func (c *call) landed(folder mailbox.FolderID, sent []merge.Sent) func() backend.Placed {
 	return func() (p backend.Placed) {
 		p.Validity, p.From, p.To = c.rules.Landed(folder, sent)
+		p.None = len(sent) == 0
 		return p
 	}
 }
