@@ -220,16 +220,21 @@ func (c accountAddCommand) Run() error {
 	})
 }
 
-// addTo salts the password as the other side would, if this user may read the pair's key.
 func (c accountAddCommand) addTo(s side, r auth.Record, typed string) (err error) {
-	if s.config != nil && typed != "" {
-		if keys, unreadable := s.config.Peer.Keys(); unreadable == nil {
-			if r.Password, err = auth.HashAlike(c.Scheme, typed, []byte(keys[0]), r.Name); err != nil {
-				return err
-			}
-		}
+	if r.Password, err = c.alike(s, r.Name, typed, r.Password); err != nil {
+		return err
 	}
 	return s.Add(r, typed)
+}
+
+// alike salts a password as the other side would, if this user may read the pair's key. If not, it returns stored.
+func (p newPassword) alike(s side, name, typed, stored string) (string, error) {
+	if s.config != nil && typed != "" {
+		if keys, unreadable := s.config.Peer.Keys(); unreadable == nil {
+			return auth.HashAlike(p.Scheme, typed, []byte(keys[0]), name)
+		}
+	}
+	return stored, nil
 }
 
 type accountPasswdCommand struct {
@@ -242,7 +247,7 @@ type accountPasswdCommand struct {
 }
 
 func (c accountPasswdCommand) Run() error {
-	_, stored, err := c.read()
+	typed, stored, err := c.read()
 	if err != nil {
 		return err
 	}
@@ -250,7 +255,11 @@ func (c accountPasswdCommand) Run() error {
 		if c.Enable {
 			return errors.New("--enable is for a fleet: on a lone pair, take nologin out of the account's line on both sides")
 		}
-		return s.SetPassword(c.Name, stored)
+		alike, err := c.alike(s, c.Name, typed, stored)
+		if err != nil {
+			return err
+		}
+		return s.SetPasswordAlike(c.Name, stored, alike)
 	}, func(ctx context.Context, d *directory.Client) error {
 		if c.Enable {
 			return d.Enable(ctx, c.Name, stored)

@@ -1,9 +1,10 @@
-# SB6: an upgrade forgets the passwords that LDAP had accepted
+# SB6: an upgrade forgot the passwords that LDAP had accepted
 
-**Open.** Rank 3. Found by an independent test of the fixes for KN3 and KN4.
+**Fixed.** Rank 3.
 
-- **Breaks:** D28: known users go on while the database is away.
-- **Shows:** with `login_by_bind`, a user logs in on each side with 1.1.0. Both are upgraded, and LDAP goes away. Both refuse her unchanged password. Each user needs one more login on each side while LDAP is up.
-- **Cause:** `recall` (internal/accounts/auth/bind.go) wants the password's date in `<witness>.binds`, and 1.1.0 wrote none.
-- **1.1.0** lets her in.
-- **Idea for a fix:** take a file with no date if it is newer than LDAP's date of the change. Or state this cost in the upgrade's page.
+- **Found by:** an independent test of the fixes for KN3 and KN4.
+- **Showed:** After an upgrade from 1.1.0, an outage of LDAP shut out everybody who had not logged in since.
+- **Cause:** `recall` wanted the password's date in the file, and 1.1.0 wrote none.
+- **Fix:** A file with no date counts if it was written after LDAP's date.
+- **Cost:** That compares two machines' clocks. A user whose entry has no date that can be read, or a later one, needs one more login.
+- **Test:** `TestAPasswordThatWasNotedWithNoDateCountsIfItIsTheLater`.

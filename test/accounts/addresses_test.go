@@ -1,6 +1,12 @@
 package accounts_test
 
-import "testing"
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+)
 
 // Bug F14.
 func TestANewRowWithAPlusGetsItsFirstMail(t *testing.T) {
@@ -35,4 +41,29 @@ func TestStatusNamesAHashThatCostsTooMuch(t *testing.T) {
 	s.failsCheck("ann@x: can't log in with a password hash that needs too much")
 	s.awaitStatus("ann@x: can't log in with a password hash that needs too much")
 	s.answers("ann@x", 250)
+}
+
+// Bug CN1. Bug CN2. Bug CN3.
+func TestAnIndirectAliasIsKeptLikeAnyOther(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, "postgres", true, "100ms", first, person{id: 2, name: "ann@x", password: "a", alias: "sales@x"})
+	s.run(s.A, "account add help@x --members first@x")
+	awaitCopies := func(field string) {
+		for _, side := range s.Servers() {
+			must.Await(t, "the copy has "+field, func() bool {
+				return strings.Contains(string(must.Get(os.ReadFile(copyOf(side)))(t)), field)
+			})
+		}
+	}
+	s.db.change(`UPDATE alias SET goto = 'help@x' WHERE address = 'sales@x';
+		INSERT INTO alias (address, goto) VALUES ('first+aid@x', 'sales@x'), ('temp@x', 'help@x');`)
+	awaitCopies("indirect_aliases=first+aid@x,sales@x,temp@x")
+	s.answers("sales@x", 250)
+	s.db.change(`DELETE FROM alias WHERE address = 'temp@x';`)
+	awaitCopies("temp@x*")
+	s.answers("temp@x", 451)
+	s.awaitCalm()
+	s.db.kill()
+	s.answers("first+aid@x", 250)
+	s.has("help@x*first@x", first.password, 4)
 }

@@ -44,3 +44,13 @@ func TestAppPasswordsWorkOnlyIfLDAPsLocksCanBeSeen(t *testing.T) {
 		t.Errorf("one more is added: %v: %s", err, out)
 	}
 }
+
+// Bug CN5.
+func TestTheCheckNamesAFilterThatLetsStrangersLockAccounts(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "ldap by bind", true, first)
+	s.start("1h", regexp.MustCompile(`disabled = .*`).ReplaceAllString(s.db.settings, `disabled = "(&(sn=other)(pwdAccountLockedTime=*))"`), "")
+	if out, _ := s.try(s.A, "config check"); !strings.Contains(out, "a stranger can shut anybody out") {
+		t.Errorf("config check says: %s", out)
+	}
+}

@@ -80,7 +80,8 @@ func (a *Accounts) check(ctx context.Context, try *attempt, holder Record, c cla
 // recall returns "", which matches nothing, if the password has been changed since it was remembered.
 func recall(path, changed string) string {
 	text, _ := os.ReadFile(path)
-	if stored, then, _ := strings.Cut(string(text), " "); then == changed {
+	stored, then, _ := strings.Cut(string(text), " ")
+	if info, err := os.Stat(path); err == nil && keepsPassword(then, changed, info.ModTime()) {
 		return stored
 	}
 	return ""

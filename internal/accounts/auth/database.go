@@ -69,14 +69,16 @@ func (r *Record) Succeed(ids []string) {
 type Alias struct {
 	Name string `json:"name"`
 	Lost int64  `json:"lost,omitempty"` // when the database stopped listing it, in Unix time
+	// Indirect says that the database leads it to another alias, or to an account that is not the database's.
+	Indirect bool `json:"indirect,omitempty"`
 }
 
 const lostMark = "*" // no name has one
 
-func parseAlias(text string) Alias {
+func parseAlias(text string, indirect bool) Alias {
 	name, lost, _ := strings.Cut(Canonical(text), lostMark)
 	at, _ := strconv.ParseInt(lost, 10, 64)
-	return Alias{name, at}
+	return Alias{name, at, indirect}
 }
 
 func (a Alias) String() string {
@@ -86,6 +88,30 @@ func (a Alias) String() string {
 	return a.Name + lostMark + strconv.FormatInt(a.Lost, 10)
 }
 
+// aliasField returns the extra field for the aliases of one kind, if there are any.
+func (r Record) aliasField(key string) []string {
+	var aliases []string
+	for _, alias := range r.Aliases {
+		if alias.Indirect == (key == indirectKey) {
+			aliases = append(aliases, alias.String())
+		}
+	}
+	if len(aliases) == 0 {
+		return nil
+	}
+	return []string{key + "=" + strings.Join(aliases, ",")}
+}
+
+// WithIndirectAliases returns a line with those of a record, and the rest as it was.
+func WithIndirectAliases(line string, from Record) string {
+	return replaceFields(line, from.aliasField(indirectKey), func(pair string) bool { return strings.HasPrefix(pair, indirectKey+"=") })
+}
+
+// DirectAliases returns all the others.
+func (r Record) DirectAliases() []Alias {
+	return slices.DeleteFunc(slices.Clone(r.Aliases), func(a Alias) bool { return a.Indirect })
+}
+
 // HasAlias reports whether the account has an alias, or has lately lost it.
 func (r Record) HasAlias(name string) bool {
 	return slices.ContainsFunc(r.Aliases, func(a Alias) bool { return a.Name == name })
@@ -93,7 +119,7 @@ func (r Record) HasAlias(name string) bool {
 
 // At returns the record as it answers for one of its names: at an alias that it has lost, it is on hold.
 func (r Record) At(name string) Record {
-	if name != r.Name && !slices.Contains(r.Aliases, Alias{Name: name}) {
+	if name != r.Name && !slices.ContainsFunc(r.Aliases, func(a Alias) bool { return a.Name == name && a.Lost == 0 }) {
 		r.Held = Unlisted
 	}
 	return r
@@ -118,7 +144,11 @@ func (a *Accounts) withFreshCopy(ctx context.Context, try *attempt, user string,
 		return grant, err
 	}
 	source.Refresh(ctx, user)
-	if now, _ := source.Current(user); now.Line() != before.Line() {
+	now, _ := source.Current(user)
+	if err != nil { // LDAP would only refuse the password again, and count a second failure
+		now.Listed.Changed = before.Listed.Changed
+	}
+	if now.Line() != before.Line() {
 		return login()
 	}
 	return grant, err

@@ -85,7 +85,7 @@ func (a *Accounts) Holds(g Grant) bool {
 	if g.by == byApp {
 		return holder.hasApp(g.password)
 	}
-	return holder.Password == g.password && holder.passwordChanged() == g.changed && (g.by == byToken || g.password != "")
+	return holder.Password == g.password && keepsSessions(g.changed, holder.passwordChanged()) && (g.by == byToken || g.password != "")
 }
 
 // admit checks all of a login but the password. It returns the account, and the

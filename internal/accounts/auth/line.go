@@ -23,6 +23,7 @@ const (
 	keyKey      = "key"
 	netsKey     = "allow_nets"
 	aliasesKey  = "aliases"
+	indirectKey = "indirect_" + aliasesKey
 	databaseKey = "database" // with the hashed id, if there is one
 	formerKey   = "former_ids"
 	heldKey     = "held"
@@ -106,9 +107,9 @@ func (r *Record) parseField(pair string) error {
 		return r.Rules.parseField(key, value)
 	case listedPrefix + denyKey, listedPrefix + appsKey, listedPrefix + changedKey, listedPrefix + noAppsKey:
 		return r.Listed.parseField(strings.TrimPrefix(key, listedPrefix), value)
-	case aliasesKey:
+	case aliasesKey, indirectKey:
 		for alias := range strings.SplitSeq(value, ",") {
-			r.Aliases = append(r.Aliases, parseAlias(alias))
+			r.Aliases = append(r.Aliases, parseAlias(alias, key == indirectKey))
 		}
 	case databaseKey:
 		r.FromDatabase, r.ID = true, value
@@ -206,13 +207,7 @@ func (r Record) Line() string {
 	if r.Disabled {
 		extra = append(extra, noLoginKey)
 	}
-	if len(r.Aliases) > 0 {
-		aliases := make([]string, len(r.Aliases))
-		for i, alias := range r.Aliases {
-			aliases[i] = alias.String()
-		}
-		extra = append(extra, aliasesKey+"="+strings.Join(aliases, ","))
-	}
+	extra = append(append(extra, r.aliasField(aliasesKey)...), r.aliasField(indirectKey)...)
 	if r.FromDatabase {
 		extra = append(extra, strings.TrimSuffix(databaseKey+"="+r.ID, "="))
 	}

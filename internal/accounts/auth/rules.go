@@ -16,7 +16,7 @@ type Rules struct {
 	Apps     Apps     `json:"app_passwords,omitempty"`
 
 	// These are only an LDAP server's that checks the passwords itself.
-	Changed string `json:"changed,omitempty"` // differs once the password does
+	Changed string `json:"changed,omitempty"` // differs once the password does: see changed.go
 	NoApps  bool   `json:"no_apps,omitempty"` // its locks can't be seen, so no app password counts
 }
 

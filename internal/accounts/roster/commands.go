@@ -30,6 +30,7 @@ func (f Files) Add(r auth.Record, password string) error {
 			if auth.Matches(old.Password, r.Name, password) {
 				r.Password = old.Password
 			}
+			old.Aliases = old.DirectAliases()
 			if e.Added && old.Line() == r.Line() && b.repeats(e) {
 				return nil
 			}
@@ -54,6 +55,11 @@ func (f Files) Add(r auth.Record, password string) error {
 
 // SetPassword replaces an account's stored password, and keeps the rest of its line.
 func (f Files) SetPassword(name, stored string) error {
+	return f.SetPasswordAlike(name, stored, stored)
+}
+
+// SetPasswordAlike is SetPassword for a caller that also has the password as Add would have stored it.
+func (f Files) SetPasswordAlike(name, stored, alike string) error {
 	return f.command(func(b book) error {
 		r, line := b.Find(name)
 		if !b.isAccount(r, line) {
@@ -64,7 +70,7 @@ func (f Files) SetPassword(name, stored string) error {
 		}
 		b.Put(auth.WithPassword(line, stored))
 		e := b.entryOf(r.Name, r.Key()).becomes(active)
-		e.PasswordAt = after(e.PasswordAt)
+		e.PasswordAt, e.LastHash = after(e.PasswordAt), auth.HashID(r.Name+alike)
 		b.history[e.Key] = e
 		return nil
 	})

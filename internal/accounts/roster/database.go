@@ -42,7 +42,7 @@ type copyInput struct {
 
 var errNeverMet = errors.New("this side has never met its peer, which may know whose the names are")
 
-func (r *Roster) copyDatabase(ctx context.Context, answer []auth.Record) (plan userdb.Plan, err error) {
+func (r *Roster) copyDatabase(ctx context.Context, answer []auth.Record, leads ...userdb.Lead) (plan userdb.Plan, err error) {
 	r.hearPeer()
 	now := copyInput{view: r.review(), alone: r.link.PeerGone(), hour: time.Now().Truncate(time.Hour).Unix()}
 	if !now.view.compared && !now.alone {
@@ -50,6 +50,9 @@ func (r *Roster) copyDatabase(ctx context.Context, answer []auth.Record) (plan u
 	}
 	for _, account := range answer {
 		now.answer += xxhash.Sum64String(account.Line())
+	}
+	for _, lead := range leads {
+		now.answer += xxhash.Sum64String(lead.Alias + " " + lead.Target)
 	}
 	if now == r.copied.from {
 		r.noteListing()
@@ -73,7 +76,7 @@ func (r *Roster) copyDatabase(ctx context.Context, answer []auth.Record) (plan u
 		b.PutAll(now.view.held.recall(known.Accounts, answer, b.history))
 		b.PutAll(b.history.recallRules(known.Accounts))
 		b.history.holdSucceeded(known.Accounts, answer, latest)
-		plan = userdb.Reconcile(known, answer, time.Now())
+		plan = userdb.Reconcile(known, answer, time.Now(), leads...)
 		if !now.alone {
 			b.history.refuseRemovedIDs(&plan, known)
 		}
@@ -85,6 +88,11 @@ func (r *Roster) copyDatabase(ctx context.Context, answer []auth.Record) (plan u
 			known.Accounts[account.Name] = plan.Put[i]
 		}
 		b.PutAll(plan.Put)
+		for _, account := range plan.Aliased {
+			if ours, line := b.Find(account.Name); line != "" && ours.Key() == account.Key() {
+				b.Put(auth.WithIndirectAliases(line, account))
+			}
+		}
 		for _, account := range known.Accounts {
 			held.note(account, b.history)
 		}

@@ -34,15 +34,18 @@ func digestOf(r auth.Record) uint64 {
 	if r.FromDatabase {
 		r.Quota, r.MessageQuota = auth.OwnLimit(r.Quota), auth.OwnLimit(r.MessageQuota)
 	}
-	r.Aliases = slices.DeleteFunc(slices.Clone(r.Aliases), func(a auth.Alias) bool { return a.Lost != 0 })
+	r.Aliases = slices.DeleteFunc(r.DirectAliases(), func(a auth.Alias) bool { return a.Lost != 0 })
 	return xxhash.Sum64String(r.Line())
 }
 
-// lostAliasesOf is added to the bucket's digest, though not to the line's. So a side that never saw an alias hears of it, and status says nothing.
-func lostAliasesOf(r auth.Record) (sum uint64) {
+// otherAliasesOf is of the lost and the indirect ones. It is added to the bucket's digest, though not to the line's.
+// So a side that never saw an alias hears of it, and status says nothing.
+func otherAliasesOf(r auth.Record) (sum uint64) {
 	for _, alias := range r.Aliases {
 		if alias.Lost != 0 {
 			sum += xxhash.Sum64String(alias.Name)
+		} else if alias.Indirect {
+			sum += xxhash.Sum64String(alias.Name + " " + r.Name)
 		}
 	}
 	return sum

@@ -138,9 +138,11 @@ const addedTwice = "!added-twice"
 const addedTwiceAdvice = "was added on both sides while they were apart, perhaps for two people, so it takes mail but no logins: " +
 	"see whose mail it has, and run `twinbox account passwd`"
 
-// rivals reports whether two sides have each added an account, with different passwords.
+// rivals reports whether two sides have each added an account, and have neither a first nor a present password in common.
 func (e entry) rivals(o entry) bool {
-	return e.onlyAdded() && o.onlyAdded() && !e.Began.Equal(o.Began) && e.FirstHash != "" && o.FirstHash != "" && e.FirstHash != o.FirstHash
+	common := func(hash string) bool { return hash != "" && (hash == o.FirstHash || hash == o.LastHash) }
+	twice := e.onlyAdded() && o.onlyAdded() && !e.Began.Equal(o.Began)
+	return twice && e.FirstHash != "" && o.FirstHash != "" && !common(e.FirstHash) && !common(e.LastHash)
 }
 
 // choosePassword returns the line, ours or the peer's, whose password an account is to have once the peer's command is

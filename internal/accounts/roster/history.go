@@ -54,6 +54,8 @@ type entry struct {
 	Heard bool   `json:"heard,omitempty"` // the command was run on the peer, and may be repeated here
 	// FirstHash tells what `account add` stored from another password. 1.1.0 notes none, as it salts at random.
 	FirstHash string `json:"first_hash,omitempty"`
+	// LastHash is the same for the latest `account passwd`, as if that were salted alike.
+	LastHash string `json:"last_hash,omitempty"`
 	// Blind says that it was added on this side, which has never heard its peer.
 	Blind bool `json:"blind,omitempty"`
 }
@@ -172,18 +174,18 @@ func (e entry) hasNewerPassword(o entry) bool { return e.PasswordAt.After(o.Pass
 
 // shared returns the part that the sides agree on.
 func (e entry) shared() entry {
-	e.Line, e.Heard, e.Blind, e.FirstHash = "", false, false, ""
+	e.Line, e.Heard, e.Blind, e.FirstHash, e.LastHash = "", false, false, "", ""
 	return e
 }
 
 // becomes returns the entry of a new command, which comes after e's whatever the clock says.
 func (e entry) becomes(s state) entry {
 	next := entry{Key: e.Key, Name: e.Name, Formerly: e.Formerly, State: s, Turn: e.Turn, At: after(e.At), Began: e.Began,
-		SetAt: e.SetAt, PasswordAt: e.PasswordAt, Rules: e.Rules, Origin: e.Origin, Fresh: e.Fresh, Blind: e.Blind, FirstHash: e.FirstHash}
+		SetAt: e.SetAt, PasswordAt: e.PasswordAt, Rules: e.Rules, Origin: e.Origin, Fresh: e.Fresh, Blind: e.Blind, FirstHash: e.FirstHash, LastHash: e.LastHash}
 	next.Next = e.Next
 	switch {
 	case s == erased:
-		next.Rules, next.FirstHash = "", ""
+		next.Rules, next.FirstHash, next.LastHash = "", "", ""
 		next.Notes, next.IDs = next.With(e.Notes), strings.Join(slices.Compact(slices.Sorted(slices.Values(e.ownersIDs()))), " ")
 	case e.gone() != next.gone():
 		next.Turn, next.undoing = e.nextTurn()

@@ -31,6 +31,8 @@ const differing = "not the same in the two sides' account files (password, quota
 // Link is what a roster needs of its server.
 type Link struct {
 	Replica *replica.Replica
+	// Unfilled reports whether the disk may lack accounts that the peer has.
+	Unfilled func() bool
 	// PeerGone reports whether the operator has said that the peer is gone, so that its names will never be heard.
 	PeerGone func() bool
 	// New says that the side had never met a peer when it was started.

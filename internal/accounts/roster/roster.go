@@ -156,7 +156,10 @@ func (r *Roster) Current(name string) (auth.Record, error) {
 	if err == nil && r.view.Load().hasTaken(record) {
 		return auth.Record{}, auth.ErrUnknown
 	}
-	if r.knownToBeOld(name, forLogin) { // which ends its sessions
+	if r.peerListedLater(name, forLogin) {
+		record = r.asLastListed(record)
+	}
+	if r.lacksCommand(name, forLogin) { // which ends its sessions
 		record.Disabled = true
 	}
 	return record, err

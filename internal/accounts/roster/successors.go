@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
@@ -21,10 +22,8 @@ func (r *Roster) laterOwners(ctx context.Context, v *view, answer []auth.Record)
 	if side == nil || !slices.ContainsFunc(answer, takesOver) {
 		return nil, nil
 	}
-	for s := side.Status(); s.Linked && s.Rebuilding && !s.Current; s = side.Status() { // that mail may be on its way
-		if !sleep.For(ctx, lookEvery/10) {
-			return nil, ctx.Err()
-		}
+	if err := r.awaitAllMail(ctx); err != nil {
+		return nil, err
 	}
 	keys, err := side.AccountsWithMail(func(key string) bool { return auth.Generation(key) == 0 || v.contents.Renamed(key) })
 	latest := map[string]int{}
@@ -32,6 +31,22 @@ func (r *Roster) laterOwners(ctx context.Context, v *view, answer []auth.Record)
 		latest[auth.NameOf(key)] = max(latest[auth.NameOf(key)], auth.Generation(key))
 	}
 	return latest, err
+}
+
+var errUnfilled = errors.New("this side's disk has yet to be rebuilt from its peer, whose mail may show whose the names are")
+
+// awaitAllMail returns once this disk knows of every account that has mail. It waits only while there is a link.
+func (r *Roster) awaitAllMail(ctx context.Context) error {
+	for {
+		switch s := r.status(); {
+		case !s.Linked && r.link.Unfilled() && !r.link.PeerGone():
+			return errUnfilled
+		case !s.Linked, !s.Rebuilding, s.Current:
+			return nil
+		case !sleep.For(ctx, lookEvery/10):
+			return ctx.Err()
+		}
+	}
 }
 
 // holdSucceeded puts the file's accounts on hold whose names have had such an owner, unless a command knows of them.

@@ -17,11 +17,15 @@ func (r *Roster) noteUnwritten(v *view, heard news, failed bool) {
 
 // knownToBeOld reports whether the last round has shown news of a name or an alias that our line lacks.
 func (r *Roster) knownToBeOld(name string, why purpose) bool {
+	return r.lacksCommand(name, why) || r.peerListedLater(name, why)
+}
+
+func (r *Roster) lacksCommand(name string, why purpose) bool {
 	if unwritten := r.unwritten.Load(); unwritten != nil && len(*unwritten) > 0 {
 		line, _ := r.file.Resolve(name)
 		if e, found := (*unwritten)[line.Key()]; found && r.view.Load().history[e.Key].learnsFrom(e, line, why) {
 			return true
 		}
 	}
-	return r.peerListedLater(name, why)
+	return false
 }

@@ -118,3 +118,22 @@ func TestOnlyTheHashesOfTwoAddsTellOfTwoPeople(t *testing.T) {
 		}
 	}
 }
+
+// Bug LF1.
+func TestTwoAddsThatEndWithOnePasswordAreOnePerson(t *testing.T) {
+	t.Parallel()
+	for first := range 2 {
+		sides := twoRosters(t, "")
+		meet(t, sides, 0)
+		for side, password := range []string{"{PLAIN}welcome", "{PLAIN}new"} {
+			must.Succeed(t, apart(sides[side]).Add(auth.Record{Account: auth.Account{Name: "ann"}, Password: password}, ""))
+		}
+		must.Succeed(t, sides[0].files.SetPasswordAlike("ann", must.Value(auth.Hash("SSHA", "new")), "{PLAIN}new"))
+		meet(t, sides, first)
+		for side, r := range sides {
+			if ann := must.Get(r.Current("ann"))(t); !auth.Matches(ann.Password, "ann", "new") {
+				t.Errorf("side %d has %q", side, ann.Line())
+			}
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
@@ -25,7 +26,7 @@ func (db *DB) Check(ctx context.Context, known Known) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	plan := Reconcile(known, answer.Accounts, time.Now())
+	plan := Reconcile(known, answer.Accounts, time.Now(), answer.Leads...)
 	after := map[string]auth.Record{}
 	maps.Copy(after, known.Accounts)
 	for _, r := range plan.Put {
@@ -53,6 +54,9 @@ func (db *DB) Check(ctx context.Context, known Known) (Verdict, error) {
 	}
 	for _, alias := range plan.Contested {
 		notes.Count("is an alias of several accounts, so your MTA must expand it: here its mail is deferred", alias)
+	}
+	if strings.Contains(strings.ToLower(db.config.LDAP.Disabled), "(pwdaccountlockedtime=*)") {
+		notes.Count("also matches a lock for wrong passwords after it has run out, so a stranger can shut anybody out: use (pwdAccountLockedTime=000001010000Z)", "ldap.disabled")
 	}
 	return Verdict{len(answer.Accounts), slices.Concat(answer.Troubles, plan.Troubles, holds.Troubles()), notes.Troubles()}, nil
 }

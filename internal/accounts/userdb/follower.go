@@ -12,7 +12,7 @@ import (
 )
 
 // Copy brings a copy of the accounts up to date with an answer, by way of Reconcile.
-type Copy func(ctx context.Context, answer []auth.Record) (Plan, error)
+type Copy func(ctx context.Context, answer []auth.Record, leads ...Lead) (Plan, error)
 
 // Follower keeps a copy up to date. It is safe for concurrent use.
 type Follower struct {
@@ -88,7 +88,7 @@ func (f *Follower) Once(ctx context.Context) error {
 		f.plussed.Store(new(Plussed(answer.Accounts)))
 		failed = notCopied
 		before := f.listed.Swap(&began) // first, so that no line is seen with an earlier listing's time
-		if plan, err = f.copy(ctx, answer.Accounts); err != nil {
+		if plan, err = f.copy(ctx, answer.Accounts, answer.Leads...); err != nil {
 			f.listed.Store(before)
 		}
 	}

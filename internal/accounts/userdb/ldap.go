@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"github.com/go-ldap/ldap/v3"
 
@@ -24,6 +25,8 @@ type ldapDriver struct {
 	config.LDAP
 	url, filter string
 	tls         *tls.Config
+
+	datesPasswords atomic.Bool // the last listing has shown that the server has a password policy
 }
 
 func openLDAP(c config.Database) (*ldapDriver, error) {
@@ -31,7 +34,7 @@ func openLDAP(c config.Database) (*ldapDriver, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &ldapDriver{c.LDAP, c.Connect, c.Accounts, &tls.Config{ServerName: u.Hostname()}}
+	d := &ldapDriver{LDAP: c.LDAP, url: c.Connect, filter: c.Accounts, tls: &tls.Config{ServerName: u.Hostname()}}
 	for _, filter := range append(d.switches(), d.filter, d.Disabled) {
 		if _, err := ldap.CompileFilter(filter); filter != "" && err != nil {
 			return nil, fmt.Errorf("the filter %q: %w", filter, err)

@@ -14,11 +14,13 @@ import (
 
 const ldapPage = 500 // OpenLDAP's default limit, and half of Active Directory's
 
-func (d *ldapDriver) rows(ctx context.Context, name string) (rows []row, referrals []string, err error) {
+func (d *ldapDriver) rows(ctx context.Context, name string) (_ result, err error) {
+	var rows []row
+	var referrals []string
 	a, filter := d.Attributes, d.filterFor(name)
 	wanted := []string{a.Name, a.Quota, a.Messages, a.Aliases, a.ID, a.AllowNets, a.AppPasswords}
 	if d.LoginByBind {
-		wanted = slices.Concat(wanted, passwordDates, loginDates, entryDates)
+		wanted = slices.Concat(wanted, passwordDates, loginDates, failureDates, entryDates)
 	} else {
 		wanted = append(wanted, a.Password)
 	}
@@ -34,11 +36,14 @@ func (d *ldapDriver) rows(ctx context.Context, name string) (rows []row, referra
 			return err
 		}
 		referrals = slices.DeleteFunc(found.Referrals, d.ignores)
+		if name == "" {
+			d.datesPasswords.Store(slices.ContainsFunc(found.Entries, hasPolicyDate))
+		}
 		rows, err = d.judge(conn, filter, found.Entries)
 		return err
 	})
 	slices.Sort(referrals)
-	return rows, slices.Compact(referrals), err
+	return result{rows: rows, referrals: slices.Compact(referrals)}, err
 }
 
 // filterFor finds the entries that have a name or alias, or with "" all.
@@ -147,30 +152,9 @@ func (d *ldapDriver) row(e *ldap.Entry) row {
 	}
 	if d.LoginByBind {
 		r.password = auth.ByBind(e.DN + idAfterDN + auth.HashID(r.id))
-		r.changed, r.noApps = passwordChanged(e), d.Disabled == ""
+		r.changed, r.noApps = d.passwordChanged(e), d.Disabled == ""
 	}
 	return r
-}
-
-// The attributes in which the usual servers date a new password, a login, and any change.
-var (
-	passwordDates = []string{"pwdChangedTime", "pwdLastSet", "krbLastPwdChange", "pwdUpdateTime"}
-	loginDates    = []string{"pwdLastSuccess", "authTimestamp", "lastLoginTime"}
-	entryDates    = []string{"entryCSN", "modifyTimestamp"}
-)
-
-// passwordChanged returns what differs once an entry's password does. Where a login may change the entry, its date would end each session.
-func passwordChanged(e *ldap.Entry) string {
-	all := func(attributes []string) (values string) {
-		for _, attribute := range attributes {
-			values += e.GetEqualFoldAttributeValue(attribute)
-		}
-		return values
-	}
-	if date := all(passwordDates); date != "" || all(loginDates) != "" {
-		return date
-	}
-	return all(entryDates)
 }
 
 // Active Directory's proxyAddresses each begin with their kind.

@@ -34,6 +34,8 @@ type Known struct {
 // Plan is what an answer changes.
 type Plan struct {
 	Put []auth.Record // whole; one that is new has no key yet
+	// Aliased has the accounts that are not the database's, and whose indirect aliases change.
+	Aliased []auth.Record
 	// Refused has the names that the database lists, and that get no account. Troubles says why.
 	Refused  map[string]bool
 	Troubles []auth.Trouble
@@ -42,7 +44,7 @@ type Plan struct {
 }
 
 // Reconcile is pure.
-func Reconcile(known Known, answer []auth.Record, now time.Time) Plan {
+func Reconcile(known Known, answer []auth.Record, now time.Time, leads ...Lead) Plan {
 	nameWithID := map[string]string{}
 	for name, r := range known.Accounts {
 		if r.ID != "" {
@@ -98,12 +100,18 @@ func Reconcile(known Known, answer []auth.Record, now time.Time) Plan {
 		}
 	}
 
-	aliases := newAliasOwners(accepted, func(name string) bool { return names[name] > 0 || known.Accounts[name].Name != "" })
+	indirect := indirectAliases(known, answer, leads)
+	for i, r := range accepted {
+		accepted[i].Aliases = append(slices.Clip(r.Aliases), indirect[r.Name]...)
+	}
+	local := localAliases(known, names, indirect)
+	aliases := newAliasOwners(append(accepted, local...), func(name string) bool { return names[name] > 0 || known.Accounts[name].Name != "" })
 	for alias, owner := range aliases {
 		if owner == "" {
 			plan.Contested = append(plan.Contested, alias)
 		}
 	}
+	plan.Aliased = aliases.changedAmong(local, known, now)
 	put := func(r, old auth.Record) {
 		if r.Line() != old.Line() {
 			plan.Put = append(plan.Put, r)

@@ -67,35 +67,40 @@ func divideDeadline(ctx context.Context, where *pgx.ConnConfig) error {
 
 func (d *sqlDriver) close() { _ = d.db.Close() }
 
-func (d *sqlDriver) rows(ctx context.Context, name string) ([]row, []string, error) {
-	rows, err := d.withAliases(ctx, name)
-	return rows, nil, err
-}
-
-func (d *sqlDriver) withAliases(ctx context.Context, name string) ([]row, error) {
-	rows, err := d.accountRows(ctx, name)
-	if err != nil || d.aliases == "" || name != "" && len(rows) > 0 {
-		return rows, err
+func (d *sqlDriver) rows(ctx context.Context, name string) (found result, err error) {
+	found.rows, err = d.accountRows(ctx, name)
+	if err != nil || d.aliases == "" || name != "" && len(found.rows) > 0 {
+		return found, err
 	}
 	aliases := map[string][]string{} // by account
 	if err := d.aliasRows(ctx, name, func(alias, account string) {
 		aliases[account] = append(aliases[account], alias)
 	}); err != nil {
-		return nil, err
+		return result{}, err
 	}
 	for account := range aliases {
 		if name != "" && isName(account) {
 			more, err := d.accountRows(ctx, account)
 			if err != nil {
-				return nil, err
+				return result{}, err
 			}
-			rows = append(rows, more...)
+			found.rows = append(found.rows, more...)
 		}
 	}
-	for i := range rows {
-		rows[i].aliases = aliases[auth.Canonical(rows[i].name)]
+	for i, row := range found.rows {
+		found.rows[i].aliases = aliases[auth.Canonical(row.name)]
 	}
-	return rows, nil
+	for _, row := range found.rows {
+		delete(aliases, auth.Canonical(row.name))
+	}
+	for target, others := range aliases {
+		for _, alias := range others {
+			if isName(alias) && isName(target) {
+				found.leads = append(found.leads, Lead{auth.Canonical(alias), target})
+			}
+		}
+	}
+	return found, nil
 }
 
 // aliasRows visits those of one alias, or with "" all. The account is canonical.

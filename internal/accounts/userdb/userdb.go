@@ -37,10 +37,15 @@ var (
 
 // driver is one kind of database.
 type driver interface {
-	// rows returns the accounts that have a name or alias, or with "" all. It returns part of them only with referrals,
-	// which say where the others may be.
-	rows(ctx context.Context, name string) (_ []row, referrals []string, _ error)
+	// rows returns the accounts that have a name or alias, or with "" all.
+	rows(ctx context.Context, name string) (result, error)
 	close()
+}
+
+type result struct {
+	rows      []row
+	referrals []string // where more may be
+	leads     []Lead
 }
 
 // row is an account in the database's own words.
@@ -101,6 +106,7 @@ func (db *DB) Close() {
 // Answer is all the accounts that the database has.
 type Answer struct {
 	Accounts []auth.Record // one that should have an id, and has none, is held as auth.NoID
+	Leads    []Lead
 	Troubles []auth.Trouble
 }
 
@@ -108,12 +114,12 @@ type Answer struct {
 func (db *DB) List(ctx context.Context) (a Answer, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, db.config.Timeout.Duration)
 	defer cancel()
-	rows, referrals, err := db.driver.rows(ctx, "")
+	found, err := db.driver.rows(ctx, "")
 	if err != nil {
 		return a, err
 	}
 	t := auth.Tally{}
-	for _, row := range rows {
+	for _, row := range found.rows {
 		r, err := db.record(row)
 		if r.Name == "" {
 			t.Count("left out, as the database gives no name that an account can have", fmt.Sprintf("%.60q", row.name))
@@ -131,8 +137,8 @@ func (db *DB) List(ctx context.Context) (a Answer, _ error) {
 		r.MayBeAnothers = row.id == "" && !db.config.NamesNeverReused
 		a.Accounts = append(a.Accounts, r)
 	}
-	a.Troubles = t.Troubles()
-	for _, referral := range referrals {
+	a.Leads, a.Troubles = found.leads, t.Troubles()
+	for _, referral := range found.referrals {
 		a.Troubles = append(a.Troubles, auth.Trouble{What: fmt.Sprintf("the LDAP server refers to %s, which is not followed, so mail for unknown names is deferred: "+
 			"ask a server that has all accounts or, if none is there, add it to ldap.ignore_referrals", referral)})
 	}
@@ -147,22 +153,21 @@ func (db *DB) Lookup(ctx context.Context, name string) (auth.Record, error) {
 	if !isName(name) {
 		return auth.Record{}, auth.ErrUnknown
 	}
-	var rows []row
-	var referrals []string
+	var found result
 	if err := db.ask(ctx, func(ctx context.Context) (err error) {
-		rows, referrals, err = db.driver.rows(ctx, name)
+		found, err = db.driver.rows(ctx, name)
 		return err
 	}); err != nil {
 		return auth.Record{}, err
 	}
-	for _, row := range rows {
+	for _, row := range found.rows {
 		// The database may take more spellings for the same, as MySQL does accents.
 		if r, _ := db.record(row); r.Name == name || r.Name != "" && r.HasAlias(name) {
 			return r, nil
 		}
 	}
-	if len(referrals) > 0 {
-		return auth.Record{}, fmt.Errorf("%w: %s may be at %s", errReferred, name, referrals[0])
+	if len(found.referrals) > 0 {
+		return auth.Record{}, fmt.Errorf("%w: %s may be at %s", errReferred, name, found.referrals[0])
 	}
 	return auth.Record{}, auth.ErrUnknown
 }
@@ -258,7 +263,7 @@ func (db *DB) watch() {
 func (db *DB) probe() {
 	ctx, cancel := context.WithTimeout(db.open, patience)
 	defer cancel()
-	_, _, err := db.driver.rows(ctx, "probe@twinbox.invalid")
+	_, err := db.driver.rows(ctx, "probe@twinbox.invalid")
 	if db.open.Err() != nil {
 		return
 	}

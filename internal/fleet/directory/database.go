@@ -32,7 +32,7 @@ func (c *Client) BeforeListing(ctx context.Context) error {
 
 // CopyDatabase is a userdb.Copy. Every write is conditional and is worked out afresh in each
 // round, so any number of followers may run, and one that is killed leaves nothing half done.
-func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record) (userdb.Plan, error) {
+func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record, leads ...userdb.Lead) (userdb.Plan, error) {
 	hadOwner, err := c.departedNames(ctx)
 	if err != nil {
 		return userdb.Plan{}, err
@@ -64,7 +64,12 @@ func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record) (userdb
 	if err != nil {
 		return userdb.Plan{}, err
 	}
-	plan := userdb.Reconcile(userdb.Known{Accounts: known, HadOwner: func(name string) bool { return hadOwner[name] }}, answer, time.Now())
+	plan := userdb.Reconcile(userdb.Known{Accounts: known, HadOwner: func(name string) bool { return hadOwner[name] }}, answer, time.Now(), leads...)
+	for _, r := range plan.Aliased {
+		if _, placed := accounts[r.Name]; placed {
+			plan.Put = append(plan.Put, r)
+		}
+	}
 	if plan.Put, err = c.withoutOvertaken(ctx, plan.Put, accounts, written); err != nil {
 		return plan, err
 	}

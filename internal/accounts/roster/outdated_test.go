@@ -1,0 +1,48 @@
+package roster
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/accounts/userdb"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/replication/replica"
+)
+
+// Bug CN4.
+func TestThePeersLaterListingEndsOnlyTheSessionsThatItsLineEnds(t *testing.T) {
+	t.Parallel()
+	r := twoRosters(t, "ann:{PLAIN}a::::::database=1 indirect_aliases=sales\n")[0]
+	grant := must.Get(auth.New(r.file).Login(t.Context(), nil, "ann", "", "a"))(t)
+	must.Succeed(t, r.UseDatabase(new(userdb.DB)))
+	r.review()
+	for line, holds := range map[string]bool{
+		"ann:{PLAIN}a::::::database=1 database_app_passwords=phone={PLAIN}p": true,
+		"ann:{PLAIN}b::::::database=1":                                       false,
+		"ann:{PLAIN}a::::::database=2":                                       false,
+		"ann:{PLAIN}a::::::database=1 nologin":                               false,
+	} {
+		r.notePeersListing(time.Now(), map[string]bool{"ann": true}, map[string]listed{"ann": {Line: line}})
+		if got := auth.New(r).Holds(grant); got != holds {
+			t.Errorf("with %q on the peer, the session holds: %v", line, got)
+		}
+		if !r.peerListedLater("sales", forMail) {
+			t.Error("an alias that the peer no longer has takes mail")
+		}
+	}
+}
+
+// Bug LF2.
+func TestADiskThatIsCutOffInItsRebuildKnowsOfNoLaterOwners(t *testing.T) {
+	t.Parallel()
+	r := twoRosters(t, "")[0]
+	r.status, r.link.PeerGone = func() replica.Status { return replica.Status{Rebuilding: true} }, func() bool { return false }
+	for unfilled, want := range map[bool]error{true: errUnfilled, false: nil} {
+		r.link.Unfilled = func() bool { return unfilled }
+		if err := r.awaitAllMail(t.Context()); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
