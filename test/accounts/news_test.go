@@ -140,3 +140,21 @@ func TestSessionsOnASideThatWasPausedWaitForTheNews(t *testing.T) {
 	s.Wire.SetRate(0)
 	must.Get(bystander.Do("SELECT INBOX"))(t)
 }
+
+// Bug CN7.
+func TestTheLaterListingCountsAfterARestartInAnOutage(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, "postgres", true, "100ms", first, person{id: 2, name: "ann@x", password: "stolen"})
+	logsIn(t, s.B, "ann@x", "stolen", accepted)
+	must.Succeed(t, s.B.Stop())
+	s.db.put(person{id: 2, name: "ann@x", password: "new"})
+	logsIn(t, s.A, "ann@x", "new", accepted)
+	s.db.kill()
+	must.Succeed(t, s.A.Stop())
+	must.Succeed(t, s.Start(t.Context()))
+	must.Await(t, "side b puts the old password off, and serves others", func() bool {
+		others, _ := login(s.B, first.name, first.password)
+		got, _ := login(s.B, "ann@x", "stolen")
+		return others == accepted && got == tryAgain
+	})
+}

@@ -159,11 +159,11 @@ func TestTheLeastDoubtedAreHashedFirst(t *testing.T) {
 // ownTokens takes a user's name for their token.
 type ownTokens struct{}
 
-func (ownTokens) Owner(_ context.Context, token string) (string, error) {
+func (ownTokens) Owner(_ context.Context, token string) (string, time.Time, error) {
 	if !strings.HasPrefix(token, "u") {
-		return "", ErrDenied
+		return "", time.Time{}, ErrDenied
 	}
-	return token, nil
+	return token, time.Time{}, nil
 }
 
 func TestATokenOfOnesOwnBuysNoGuessesAtAnotherName(t *testing.T) {

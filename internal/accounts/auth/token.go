@@ -6,13 +6,32 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"time"
 	"unicode"
 )
 
 // Tokens checks OAuth access tokens.
 type Tokens interface {
-	// Owner returns the name of the user whom a token was given to. It fails with ErrDenied or ErrBusy.
-	Owner(ctx context.Context, token string) (string, error)
+	// Owner returns the name of the user whom a token was given to, and when, or zero. It fails with ErrDenied or ErrBusy.
+	Owner(ctx context.Context, token string) (name string, issued time.Time, _ error)
+}
+
+// Namer is a Source whose names may have had earlier owners.
+type Namer interface {
+	// NamedAt returns when the account with a key got its name, or zero.
+	NamedAt(key string) time.Time
+}
+
+// longestToken is how old a token is taken to be that doesn't say.
+const longestToken = 24 * time.Hour
+
+// mayBeAnEarlierOwners reports whether a token is from before an account got a name that it is not the first to have.
+func (a *Accounts) mayBeAnEarlierOwners(holder Account, issued time.Time) bool {
+	source, knows := a.source.(Namer)
+	if !knows || holder.Key() == FirstKey(holder.Name, IDIn(holder.Key())) {
+		return false
+	}
+	return cmp.Or(issued, time.Now().Add(-longestToken)).Unix() < source.NamedAt(holder.Key()).Unix()
 }
 
 // BearerRefusal is the challenge that tells a client to fetch a new token. The client answers
@@ -58,7 +77,7 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 		if a.tokens == nil || token == "" {
 			return Grant{}, ErrDenied
 		}
-		owner, err := a.tokens.Owner(ctx, token)
+		owner, issued, err := a.tokens.Owner(ctx, token)
 		if err != nil {
 			return Grant{}, err
 		}
@@ -72,6 +91,9 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 		account, holder, err := admit(a.find, cmp.Or(name, g.user), g.user, g.from, g.service)
 		if err != nil {
 			return Grant{}, err
+		}
+		if a.mayBeAnEarlierOwners(holder.Account, issued) {
+			return Grant{}, ErrDenied
 		}
 		g.Account, g.password, g.changed = account, holder.Password, holder.passwordChanged()
 		return g, nil

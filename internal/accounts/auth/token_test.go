@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -16,7 +17,9 @@ import (
 // namesAsTokens is a provider whose tokens are their owners' names.
 type namesAsTokens struct{}
 
-func (namesAsTokens) Owner(_ context.Context, token string) (string, error) { return token, nil }
+func (namesAsTokens) Owner(_ context.Context, token string) (string, time.Time, error) {
+	return token, time.Unix(100, 0), nil
+}
 
 // Bug B10.
 func TestATokenForALookalikeOfAnyLetterOpensNothing(t *testing.T) {
@@ -50,6 +53,29 @@ func TestANewPasswordEndsATokensSession(t *testing.T) {
 		must.Succeed(t, auth.Replace(path, "ann@x:{PLAIN}new\n", nil))
 		if file.Look(); accounts.Holds(grant) {
 			t.Errorf("the session of %q goes on", before)
+		}
+	}
+}
+
+type namedAt struct {
+	listedEntry
+	at int64
+}
+
+func (n *namedAt) NamedAt(string) time.Time { return time.Unix(n.at, 0) }
+
+// Bug CN8.
+func TestATokenFromBeforeANamesNewOwnerOpensNothing(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		key  string
+		at   int64
+		want error
+	}{{"ann", 101, nil}, {"ann*1", 100, nil}, {"ann*1", 101, ErrDenied}} {
+		accounts := New(&namedAt{listedEntry{Record: Record{Account: Account{Name: "ann", AssignedKey: c.key}}}, c.at})
+		accounts.SetTokens(namesAsTokens{})
+		if _, err := accounts.LoginWithToken(t.Context(), nil, "", "ann"); !errors.Is(err, c.want) {
+			t.Errorf("%+v: got %v", c, err)
 		}
 	}
 }

@@ -40,7 +40,7 @@ func New(c config.OAuth, log *slog.Logger) *Provider {
 }
 
 // Owner implements auth.Tokens.
-func (p *Provider) Owner(ctx context.Context, token string) (string, error) {
+func (p *Provider) Owner(ctx context.Context, token string) (_ string, issued time.Time, _ error) {
 	k := p.keys.Load()
 	if k != nil && time.Since(k.fetched) > keysLast {
 		p.fetching.DoChan("", p.fetch) // the old keys serve meanwhile
@@ -48,7 +48,7 @@ func (p *Provider) Owner(ctx context.Context, token string) (string, error) {
 	verified, err := p.verify(ctx, k, token)
 	if errors.Is(err, errNoKey) {
 		if k, err = p.newerKeys(ctx); err != nil {
-			return "", auth.ErrBusy
+			return "", issued, auth.ErrBusy
 		}
 		verified, err = p.verify(ctx, k, token)
 	}
@@ -58,9 +58,9 @@ func (p *Provider) Owner(ctx context.Context, token string) (string, error) {
 	}
 	if err != nil {
 		p.log.Debug("refused a token", "reason", err)
-		return "", auth.ErrDenied
+		return "", issued, auth.ErrDenied
 	}
-	return owner, nil
+	return owner, verified.IssuedAt, nil
 }
 
 var errNoKey = errors.New("no key of the provider's has signed it")

@@ -16,7 +16,7 @@ func TestATokenNeedsAMarkOfAnAccessToken(t *testing.T) {
 	for claim, value := range (oidctest.Claims{"sub": "1", "scope": "mail", "scp": []string{"mail"}, "typ": "Bearer", "token_use": "access"}) {
 		claims := oidctest.Claims{"scope": nil}
 		claims[claim] = value
-		if _, err := provider.Owner(t.Context(), idp.Token(idp.Key.Load(), claims)); (err != nil) != (claim == "sub") {
+		if _, _, err := provider.Owner(t.Context(), idp.Token(idp.Key.Load(), claims)); (err != nil) != (claim == "sub") {
 			t.Errorf("with only %s: %v", claim, err)
 		}
 	}

@@ -21,7 +21,7 @@ import (
 
 // UseDatabase has Run keep the account file up to date with a database. It comes before Connect.
 func (r *Roster) UseDatabase(db *userdb.DB) error {
-	r.database = db.Follow(r.copyDatabase)
+	r.database, r.listedBefore = db.Follow(r.copyDatabase), readListed(r.files.listedPath())
 	held, err := readHolds(r.files.holdsPath())
 	r.view.Store(&view{history: r.view.Load().history, held: held})
 	return err
@@ -108,6 +108,9 @@ func (r *Roster) copyDatabase(ctx context.Context, answer []auth.Record, leads .
 	}
 	if err != nil {
 		return plan, err
+	}
+	if len(plan.Put)+len(plan.Aliased) > 0 && r.database != nil {
+		r.keepListed()
 	}
 	if !maps.Equal(held, r.view.Load().held) {
 		r.reviewWith(&news{held: held})

@@ -38,9 +38,12 @@ func digestOf(r auth.Record) uint64 {
 	return xxhash.Sum64String(r.Line())
 }
 
-// otherAliasesOf is of the lost and the indirect ones. It is added to the bucket's digest, though not to the line's.
-// So a side that never saw an alias hears of it, and status says nothing.
-func otherAliasesOf(r auth.Record) (sum uint64) {
+// quietDigestOf is of the lost and indirect aliases, and of LDAP's date. It is added to the bucket's digest, though not to the line's.
+// So a side hears of its peer's, and status says nothing.
+func quietDigestOf(r auth.Record) (sum uint64) {
+	if r.Listed.Changed != "" {
+		sum = xxhash.Sum64String(r.Name + " " + r.Listed.Changed)
+	}
 	for _, alias := range r.Aliases {
 		if alias.Lost != 0 {
 			sum += xxhash.Sum64String(alias.Name)

@@ -25,6 +25,7 @@ func (f Files) historyCopyPath() string { return f.Memory + ".history" }
 func (f Files) namesPath() string       { return f.Memory + ".names" }
 func (f Files) holdsPath() string       { return f.Memory + ".holds" }
 func (f Files) idsPath() string         { return f.Memory + ".ids" }
+func (f Files) listedPath() string      { return f.Memory + ".listed" }
 func (f Files) aliasesPath() string     { return f.Memory + ".aliases" }
 
 // Paths returns the files that a new machine needs, by names that an off-site copy stores.

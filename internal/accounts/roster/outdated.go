@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ type peersListing struct {
 	at    time.Time              // by our clock; zero if the peer has had no listing since its start, or doesn't say
 	lines map[string]auth.Record // by name, those that differ from ours
 	lacks map[string]bool        // the indirect aliases that it doesn't give the account that we do
+	since time.Time              // when we began to wait for a listing of our own that is as late
 }
 
 func (a answer) listedAt() time.Time {
@@ -25,9 +27,15 @@ func (a answer) listedAt() time.Time {
 	return time.Now().Add(-a.ListedAgo)
 }
 
+// sessionsGrace is how long our own listing may take to overrule the peer's, which may be of a replica that is wrong.
+const sessionsGrace = 2 * newsPatience
+
 // notePeersListing follows a round that has fetched the peer's lines.
 func (r *Roster) notePeersListing(at time.Time, disputed map[string]bool, theirs map[string]listed) {
-	listing := &peersListing{at, map[string]auth.Record{}, map[string]bool{}}
+	if r.database == nil {
+		return
+	}
+	listing := &peersListing{at, map[string]auth.Record{}, map[string]bool{}, time.Now()}
 	contents := r.view.Load().contents
 	for name, l := range theirs {
 		ours, _ := contents.Find(name)
@@ -36,20 +44,43 @@ func (r *Roster) notePeersListing(at time.Time, disputed map[string]bool, theirs
 				listing.lacks[strings.Clone(alias.Name)] = true
 			}
 		}
-	}
-	for name := range disputed {
-		if line, _, _ := auth.ParseLine(theirs[name].Line); line.FromDatabase {
+		line, _, _ := auth.ParseLine(l.Line)
+		redated := line.Listed.Changed != "" && line.Listed.Changed != ours.Listed.Changed
+		if line.FromDatabase && (disputed[name] || redated) {
 			listing.lines[name] = line
 		}
 	}
+	if last := r.peersListing.Load(); last != nil && len(last.lines) > 0 && last.since.After(r.lastListed()) {
+		listing.since = last.since
+	} else if len(listing.lines) > 0 {
+		time.AfterFunc(sessionsGrace, r.link.Changed)
+	}
 	r.peersListing.Store(listing)
-	r.link.Changed()
+}
+
+// lastListed returns when the listing began that our lines are from, or zero. After a start it is the last that changed any.
+func (r *Roster) lastListed() time.Time { return cmp.Or(r.database.Listed(), r.listedBefore) }
+
+func readListed(path string) time.Time {
+	text, _ := os.ReadFile(path)
+	at, _ := time.Parse(time.RFC3339Nano, strings.TrimSpace(string(text))) // without it, the side that shuts out wins
+	if at.After(time.Now()) {
+		return time.Time{}
+	}
+	return at
+}
+
+// keepListed follows a listing that has changed the file.
+func (r *Roster) keepListed() {
+	if err := auth.Replace(r.files.listedPath(), r.database.Listed().Format(time.RFC3339Nano)+"\n", nil); err != nil {
+		r.log.Error("can't note when the database was listed", "error", err)
+	}
 }
 
 // peerListedLater reports whether our line for a name or an alias is outdated, by the last round.
 func (r *Roster) peerListedLater(name string, why purpose) bool {
 	listing := r.peersListing.Load()
-	if listing != nil && listing.lacks[name] && r.database != nil && listing.at.After(r.database.Listed()) {
+	if listing != nil && listing.lacks[name] && listing.at.After(r.lastListed()) {
 		return true
 	}
 	if listing == nil || len(listing.lines) == 0 {
@@ -67,10 +98,10 @@ func (r *Roster) outdates(theirs auth.Record, at time.Time, name string, why pur
 	}
 	theirs = theirs.At(name)
 	othersNow := isAnothers(ours, theirs)
-	switch listed := r.database.Listed(); {
-	case at.After(listed):
+	switch {
+	case at.After(r.lastListed()):
 		return othersNow || why == forLogin && !sameLogin(ours, theirs)
-	case at.IsZero() && (listed.IsZero() || r.database.Failing()): // either may be the later, so the one that shuts out wins
+	case at.IsZero() && (r.database.Listed().IsZero() || r.database.Failing()): // either may be the later, so the one that shuts out wins
 		return othersNow || why == forLogin && (theirs.Disabled && !ours.Disabled || theirs.Locked && !ours.Locked)
 	}
 	return false
@@ -80,6 +111,9 @@ func (r *Roster) outdates(theirs auth.Record, at time.Time, name string, why pur
 func (r *Roster) asLastListed(ours auth.Record) auth.Record {
 	listing := r.peersListing.Load()
 	if listing == nil || listing.lines[ours.Name].Name == "" { // a round has ended meanwhile
+		return ours
+	}
+	if time.Since(listing.since) < sessionsGrace && !r.database.Failing() {
 		return ours
 	}
 	theirs := listing.lines[ours.Name]

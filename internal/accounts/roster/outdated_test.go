@@ -11,7 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
-// Bug CN4.
+// Bug CN4. Bug CN13. Bug CN16.
 func TestThePeersLaterListingEndsOnlyTheSessionsThatItsLineEnds(t *testing.T) {
 	t.Parallel()
 	r := twoRosters(t, "ann:{PLAIN}a::::::database=1 indirect_aliases=sales\n")[0]
@@ -20,11 +20,20 @@ func TestThePeersLaterListingEndsOnlyTheSessionsThatItsLineEnds(t *testing.T) {
 	r.review()
 	for line, holds := range map[string]bool{
 		"ann:{PLAIN}a::::::database=1 database_app_passwords=phone={PLAIN}p": true,
+		"ann:{PLAIN}a::::::database=1 database_changed=new":                  false,
 		"ann:{PLAIN}b::::::database=1":                                       false,
 		"ann:{PLAIN}a::::::database=2":                                       false,
 		"ann:{PLAIN}a::::::database=1 nologin":                               false,
 	} {
-		r.notePeersListing(time.Now(), map[string]bool{"ann": true}, map[string]listed{"ann": {Line: line}})
+		ours := must.Get(r.file.Current("ann"))(t)
+		theirs, _, _ := auth.ParseLine(line)
+		r.peersListing.Store(nil)
+		r.notePeersListing(time.Now(), map[string]bool{"ann": digestOf(ours) != digestOf(theirs)}, map[string]listed{"ann": {Line: line}})
+		r.peersListing.Load().since = time.Now().Add(time.Hour)
+		if !auth.New(r).Holds(grant) {
+			t.Errorf("%q ends the session before this side has listed", line)
+		}
+		r.peersListing.Load().since = time.Now().Add(-sessionsGrace)
 		if got := auth.New(r).Holds(grant); got != holds {
 			t.Errorf("with %q on the peer, the session holds: %v", line, got)
 		}

@@ -248,8 +248,8 @@ func (r *Roster) Sync(ctx context.Context) error {
 
 func (r *Roster) answer(_ context.Context, q question) (answer, error) {
 	a := r.reply(q)
-	if r.database != nil && !r.database.Listed().IsZero() {
-		a.ListedAgo = max(1, time.Since(r.database.Listed()))
+	if r.database != nil && !r.lastListed().IsZero() {
+		a.ListedAgo = max(1, time.Since(r.lastListed()))
 	}
 	return a, nil
 }
@@ -391,6 +391,7 @@ func (r *Roster) takeNews(ctx context.Context, v *view, summary answer) (err err
 	disputed, troubles := v.differences(differ, heard.lines)
 	r.disputed.Store(&disputed)
 	r.notePeersListing(listedAt, disputed, heard.lines)
+	r.link.Changed()
 	if err != nil {
 		troubles = append(troubles, auth.Trouble{What: err.Error()})
 	}

@@ -238,7 +238,7 @@ func (v *view) judge(known names, peers map[string]listed) names {
 		if r.Locked && auth.PasswordIn(line) == addedTwice {
 			v.holds.Count(addedTwiceAdvice, r.Name)
 		}
-		v.digests.add(r.Name, digestOf(r)+otherAliasesOf(r))
+		v.digests.add(r.Name, digestOf(r)+quietDigestOf(r))
 		v.holds.Count(r.Held.Advice(), r.Name)
 		if !r.FromDatabase { // whose listing says so
 			v.holds.Count(auth.CostAdvice(r.Password), r.Name)

@@ -31,8 +31,9 @@ type Roster struct {
 	file  *auth.File
 	log   *slog.Logger
 
-	database *userdb.Follower // nil if there is none
-	copied   idleRound        // only the follower uses it
+	database     *userdb.Follower // nil if there is none
+	copied       idleRound        // only the follower uses it
+	listedBefore time.Time        // see lastListed
 
 	view atomic.Pointer[view]
 
@@ -164,6 +165,9 @@ func (r *Roster) Current(name string) (auth.Record, error) {
 	}
 	return record, err
 }
+
+// NamedAt implements auth.Namer.
+func (r *Roster) NamedAt(key string) time.Time { return r.view.Load().history[key].Began }
 
 // hasTaken reports whether a command has taken a line away. The file still offers that until it has settled.
 func (v *view) hasTaken(record auth.Record) bool {

@@ -47,6 +47,10 @@ func (text rulings) after(changes auth.RuleChanges) rulings {
 	for part := range changes {
 		at = max(at, all[part].at+1)
 	}
+	// A domain's command comes only to a line with no lock by name. 1.1.0, or an editor, may have lifted that.
+	if _, ofDomain := changes[auth.DomainLockPart]; ofDomain && all[auth.NameLockPart].value != "" {
+		all[auth.NameLockPart] = ruling{at: all[auth.NameLockPart].at + 1}
+	}
 	for part, value := range changes {
 		all[part] = ruling{at, value}
 	}

@@ -226,3 +226,11 @@ func TestUnlockingADomainLiftsOnlyTheDomainsLock(t *testing.T) {
 		then(1, all[:1], auth.ChangeLock(false), "written")
 	}
 }
+
+// Bug CN15.
+func TestADomainsCommandRevivesNoLockThatWasLifted(t *testing.T) {
+	lifted := rulings("").after(auth.ChangeLock(true)).after(auth.RuleChanges{auth.LockPart: ""})
+	if _, news := lifted.merged(lifted.after(auth.ChangeDomainLock(false))); news[auth.LockPart] != "" {
+		t.Errorf("the peer hears %v", news)
+	}
+}

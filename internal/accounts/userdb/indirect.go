@@ -10,11 +10,11 @@ import (
 // Lead is a row of the table of aliases whose target is none of the database's accounts. Both are canonical.
 type Lead struct{ Alias, Target string }
 
-// indirectAliases returns, by account, the aliases that the leads bring to it and to no other.
-// An address that an account has already, as its name or as a direct alias, leads no further.
-func indirectAliases(known Known, answer []auth.Record, leads []Lead) map[string][]auth.Alias {
+// indirectAliases returns, by account, the aliases that the leads bring to it and to no other, and then those that end at several.
+// An account's name leads no further.
+func indirectAliases(known Known, answer []auth.Record, leads []Lead) (found map[string][]auth.Alias, lists []string) {
 	if len(leads) == 0 {
-		return nil
+		return nil, nil
 	}
 	targets, owners := map[string][]string{}, map[string][]string{}
 	for _, lead := range leads {
@@ -22,13 +22,13 @@ func indirectAliases(known Known, answer []auth.Record, leads []Lead) map[string
 		owners[lead.Alias], owners[lead.Target] = nil, nil
 	}
 	findOwners(owners, known, answer)
-	found := map[string][]auth.Alias{}
+	found = map[string][]auth.Alias{}
 	for alias := range targets {
 		var ends []string
 		way := []string{alias}
 		for i := 0; i < len(way) && len(way) <= maxTargets; i++ {
-			if accounts := owners[way[i]]; accounts != nil {
-				ends = append(ends, accounts...)
+			ends = append(ends, owners[way[i]]...)
+			if slices.Contains(owners[way[i]], way[i]) {
 				continue
 			}
 			for _, target := range targets[way[i]] {
@@ -37,11 +37,14 @@ func indirectAliases(known Known, answer []auth.Record, leads []Lead) map[string
 				}
 			}
 		}
-		if ends = slices.Compact(ends); len(ends) == 1 && owners[alias] == nil && len(way) <= maxTargets {
+		switch ends = slices.Compact(ends); {
+		case len(ends) > 1, len(way) > maxTargets:
+			lists = append(lists, alias)
+		case len(ends) == 1 && owners[alias] == nil:
 			found[ends[0]] = append(found[ends[0]], auth.Alias{Name: alias, Indirect: true})
 		}
 	}
-	return found
+	return found, lists
 }
 
 // findOwners gives each address in owners the names of the accounts that have it.

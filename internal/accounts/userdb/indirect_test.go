@@ -10,7 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
-// Bug CN1. Bug CN2. Bug CN3.
+// Bug CN1. Bug CN2. Bug CN3. Bug CN10. Bug CN11.
 func TestAListingFollowsAliasesToTheirEnds(t *testing.T) {
 	for _, c := range []struct{ story, before, answer, leads, after string }{
 		{"an alias of an alias", "", "bob aliases=rob database", "jobs>rob cv>jobs", "bob aliases=rob indirect_aliases=cv,jobs database"},
@@ -19,6 +19,8 @@ func TestAListingFollowsAliasesToTheirEnds(t *testing.T) {
 		{"lost", "help aliases=own indirect_aliases=sales", "ann database", "", "ann database; help aliases=own indirect_aliases=sales*100"},
 		{"by way of the operator's own", "help aliases=own", "ann database", "sales>own", "ann database; help aliases=own indirect_aliases=sales"},
 		{"a name leads no further", "help", "ann aliases=help,a database", "sales>help help>a", "ann aliases=a database; help indirect_aliases=sales"},
+		{"a list of an account and an alias", "", "ann aliases=team database; bob aliases=rob database", "team>rob", "ann database; bob aliases=rob database"},
+		{"a list whose member is missing", "cat database", "ann aliases=team database", "team>cat", "ann database; cat database held=not-in-database last_password=none"},
 		{"a list, a loop and a forward", "help", "ann aliases=a database", "all>a all>help ping>pong pong>ping away>far", "ann aliases=a database; help"},
 	} {
 		known := Known{Accounts: map[string]auth.Record{}, HadOwner: func(string) bool { return false }}

@@ -100,12 +100,22 @@ func Reconcile(known Known, answer []auth.Record, now time.Time, leads ...Lead) 
 		}
 	}
 
-	indirect := indirectAliases(known, answer, leads)
+	indirect, lists := indirectAliases(known, answer, leads)
 	for i, r := range accepted {
 		accepted[i].Aliases = append(slices.Clip(r.Aliases), indirect[r.Name]...)
 	}
 	local := localAliases(known, names, indirect)
 	aliases := newAliasOwners(append(accepted, local...), func(name string) bool { return names[name] > 0 || known.Accounts[name].Name != "" })
+	for _, r := range claimants { // a member on hold must not miss a list's mail
+		for _, alias := range r.Aliases {
+			if aliases[alias.Name] != "" {
+				lists = append(lists, alias.Name)
+			}
+		}
+	}
+	for _, alias := range lists {
+		aliases[alias] = ""
+	}
 	for alias, owner := range aliases {
 		if owner == "" {
 			plan.Contested = append(plan.Contested, alias)

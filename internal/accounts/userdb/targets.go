@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 )
@@ -14,7 +15,7 @@ const maxTargets = 100
 // Find is an auth.Source's, for the names and aliases in the copy.
 type Find func(name string) (auth.Record, error)
 
-// Resolve is find, and also follows the aliases that no copy has: those that lead to another alias, or to
+// Resolve is find, and also follows the aliases that the copy has yet to get: those that lead to another alias, or to
 // an account that a command has added. A nil DB has none.
 func (db *DB) Resolve(name string, find Find) (auth.Record, error) {
 	var owner auth.Record
@@ -62,8 +63,20 @@ func (db *DB) withTargets(names []string, alias string) ([]string, error) {
 }
 
 // Claims is an auth.Claimer's, for an address that the copy lacks. A question that fails is no denial.
-// But known accounts take mail, with any detail, beside a database that is away or that can deny no name.
+// But known accounts take mail, with any detail, beside a database that is away or slow, or that can deny no name.
 func (db *DB) Claims(address string) (bool, error) {
+	select {
+	case answer := <-db.claiming.DoChan(address, func() (any, error) { return db.claims(address) }):
+		return answer.Val.(bool), answer.Err
+	case <-time.After(claimPatience):
+		return false, nil
+	}
+}
+
+// claimPatience is how long a known account's mail waits for the database. The last listing then stands.
+const claimPatience = patience * 3 / 4
+
+func (db *DB) claims(address string) (bool, error) {
 	ctx := context.Background()
 	_, err := db.Lookup(ctx, address)
 	if errors.Is(err, auth.ErrUnknown) {

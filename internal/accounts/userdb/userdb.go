@@ -18,6 +18,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/sync/singleflight"
+
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/config"
 )
@@ -67,6 +69,7 @@ type DB struct {
 	driver driver
 	log    *slog.Logger
 
+	claiming   singleflight.Group
 	questions  chan struct{}
 	doubt      chan struct{}                 // asks for a probe
 	probed     atomic.Pointer[chan struct{}] // closed at the end of a probe that has not begun yet
@@ -304,7 +307,7 @@ func (db *DB) record(from row) (r auth.Record, err error) {
 	if setQuota(&r, from) != nil {
 		err = errors.New("a quota that can't be read")
 	}
-	r.Listed = auth.Rules{Deny: from.denied, Changed: auth.HashID(from.changed), NoApps: from.noApps}
+	r.Listed = auth.Rules{Deny: from.denied, Changed: from.changed, NoApps: from.noApps}
 	if problem := r.Listed.Apps.Add(from.apps); problem != nil {
 		r.Listed.Apps, err = nil, problem
 	}
