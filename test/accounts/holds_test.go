@@ -133,3 +133,17 @@ func TestAPairWithOnlyItsFirstAccountFileGivesNobodyAnEarlierOwnersMail(t *testi
 	logsIn(t, s.B, "ann@x", "new", tryAgain)
 	s.has(first.name, first.password, 0)
 }
+
+// Bug AH1.
+func TestALegalHoldAndAListingsHoldOutlastARestartTogether(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, "postgres", true, "100ms", first, person{id: 2, name: "ann@x", password: "a"})
+	s.answers(first.name, 250)
+	s.db.delete(2)
+	s.awaitStatus("no longer in the database")
+	s.run(s.A, "account set first@x --legal-hold")
+	must.Succeed(t, s.Stop())
+	must.Succeed(t, s.Start(t.Context()))
+	s.comesToAnswer(first.name, 250)
+	s.answers("ann@x", 451)
+}

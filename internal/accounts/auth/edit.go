@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -175,7 +176,7 @@ func (e *Editor) Save() error {
 		return nil
 	}
 	e.changed = false
-	return e.WriteLike(e.path, strings.Join(e.lines, ""))
+	return e.WriteLike(e.path, cmp.Or(strings.Join(e.lines, ""), "\n")) // an empty one may pass for cut short
 }
 
 // WriteLike is Replace, for a file that is to have the owner and mode of the passwd-file.

@@ -57,25 +57,26 @@ func TestANewPasswordEndsATokensSession(t *testing.T) {
 	}
 }
 
+// namedAt is one account, and when it got its name.
 type namedAt struct {
-	listedEntry
-	at int64
+	key string
+	at  int64
 }
 
-func (n *namedAt) NamedAt(string) time.Time { return time.Unix(n.at, 0) }
+func (n namedAt) NamedAt(string) time.Time { return time.Unix(n.at, 0) }
+
+func (n namedAt) Find(name string) (auth.Record, error) {
+	return auth.Record{Account: auth.Account{Name: name, AssignedKey: n.key}}, nil
+}
 
 // Bug CN8.
 func TestATokenFromBeforeANamesNewOwnerOpensNothing(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct {
-		key  string
-		at   int64
-		want error
-	}{{"ann", 101, nil}, {"ann*1", 100, nil}, {"ann*1", 101, ErrDenied}} {
-		accounts := New(&namedAt{listedEntry{Record: Record{Account: Account{Name: "ann", AssignedKey: c.key}}}, c.at})
+	for source, want := range map[namedAt]error{{"ann", 101}: nil, {"ann*1", 100}: nil, {"ann*1", 101}: auth.ErrDenied} {
+		accounts := auth.New(source)
 		accounts.SetTokens(namesAsTokens{})
-		if _, err := accounts.LoginWithToken(t.Context(), nil, "", "ann"); !errors.Is(err, c.want) {
-			t.Errorf("%+v: got %v", c, err)
+		if _, err := accounts.LoginWithToken(t.Context(), nil, "", "ann"); !errors.Is(err, want) {
+			t.Errorf("%+v: got %v, want %v", source, err, want)
 		}
 	}
 }

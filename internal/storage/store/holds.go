@@ -11,7 +11,7 @@ import (
 // Holds says when each account's legal hold began. The list is beside the witness, so that it outlasts the data folder.
 type Holds map[string]mailbox.Stamp
 
-func (s *Store) holdsFile() string { return s.opts.Witness + ".holds" }
+func (s *Store) holdsFile() string { return s.opts.Witness + ".legal-holds" }
 
 // Holds returns the list, which is empty if none was ever saved.
 func (s *Store) Holds() (Holds, error) {

@@ -19,7 +19,7 @@ func TestAMissingListOfHoldsIsEmptyAndAnEmptyFileIsDamage(t *testing.T) {
 	if holds, err := s.Holds(); err != nil || holds == nil || len(holds) > 0 {
 		t.Errorf("a new machine has %v: %v", holds, err)
 	}
-	must.Succeed(t, disk.WriteFile(fs, "/state/witness.holds", ""))
+	must.Succeed(t, disk.WriteFile(fs, "/state/witness.legal-holds", ""))
 	if _, err := s.Holds(); err == nil {
 		t.Error("an empty file passes for a list")
 	}
