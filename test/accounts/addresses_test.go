@@ -54,6 +54,7 @@ func TestAnIndirectAliasIsKeptLikeAnyOther(t *testing.T) {
 				return strings.Contains(string(must.Get(os.ReadFile(copyOf(side)))(t)), field)
 			})
 		}
+		s.comesToAnswer("nobody@x", 550) // for which a side reads its file again
 	}
 	s.db.change(`UPDATE alias SET goto = 'help@x' WHERE address = 'sales@x';
 		INSERT INTO alias (address, goto) VALUES ('first+aid@x', 'sales@x'), ('temp@x', 'help@x');`)
