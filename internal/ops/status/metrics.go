@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/storage/volume"
 )
 
 // metrics are those that count as things happen. The others are read at each scrape.
@@ -117,7 +118,7 @@ func gauges(s Side) []value {
 		{"verify_done_ratio", s.Scrub.Verify.Done, "How much the latest twinbox verify has done on this side."},
 		{"account_troubles", float64(len(s.Accounts)), "Kinds of trouble with the accounts, such as files that differ between the sides."},
 		{"disk_used_ratio", used, "The share in use of the data folder's file system, of all volumes together, or of disk_budget, whichever is most; NaN if unknown."},
-		{"volumes_missing", float64(len(s.missingVolumes())), "Volumes that have been unmounted or emptied, or have failed, while the server runs."},
+		{"volumes_missing", float64(len(s.volumesThatAre(volume.Missing, volume.Unwritable))), "Volumes that have been unmounted or emptied, or have failed, while the server runs."},
 		{"disk_full", bit(s.DiskFull), "1 while deliveries are deferred for want of space."},
 		{"disk_stalled_seconds", float64(s.Stalled), "How long the oldest sync or read that is under way has taken."},
 		{"metadata_set_aside", bit(s.MetadataSetAside), "1 from a recovery from damaged metadata until its folder, meta-damaged, is deleted."},

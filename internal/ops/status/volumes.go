@@ -36,6 +36,8 @@ func (s Side) volumeUse(path string) string {
 	switch {
 	case v.State == volume.Missing:
 		return "missing"
+	case v.State == volume.Unwritable:
+		return amount.Size(v.Stored) + ", unwritable"
 	case v.State == volume.Retiring:
 		return amount.Size(v.Stored) + " still to move"
 	case v.State == volume.Retired:
@@ -44,17 +46,20 @@ func (s Side) volumeUse(path string) string {
 	return either(v.Data, "metadata and ", "") + amount.Size(v.Stored) + ", " + either(v.Full, "full", used)
 }
 
-func (s Side) missingVolumes() []Volume {
-	return slices.DeleteFunc(slices.Clone(s.Volumes), func(v Volume) bool { return v.State != volume.Missing })
+func (s Side) volumesThatAre(states ...volume.State) []Volume {
+	return slices.DeleteFunc(slices.Clone(s.Volumes), func(v Volume) bool { return !slices.Contains(states, v.State) })
 }
 
-// noVolume reports whether DiskFull is because they have all gone.
+// noVolume reports whether DiskFull is because they have all gone, or can't be written to.
 func (s Side) noVolume() bool {
 	return len(s.Volumes) > 0 && !slices.ContainsFunc(s.Volumes, func(v Volume) bool { return v.State == volume.Active })
 }
 
 func (p *Pair) judgeVolumes(s Side) {
-	for _, v := range s.missingVolumes() {
+	for _, v := range s.volumesThatAre(volume.Unwritable) {
+		p.note(Critical, "side %s can't write to its volume %s, which may be read-only, or out of inodes or quota: see docs/runbook/volumes.md", s.Side, v.Path)
+	}
+	for _, v := range s.volumesThatAre(volume.Missing) {
 		p.note(Critical, "side %s's volume %s has gone: stop the server, and mount or replace it; see docs/runbook/volumes.md", s.Side, v.Path)
 	}
 }

@@ -102,6 +102,7 @@ func Open(o Options) (*Store, error) {
 	}
 	for i, v := range o.Volumes.All {
 		segments.Volumes()[i].InPlace = func() error { return o.Volumes.InPlace(v) }
+		segments.Volumes()[i].Refused = v.Suspect
 	}
 	if o.Shared != nil {
 		segments.ShareSyncs(o.Shared)
@@ -160,6 +161,15 @@ func (s *Store) Quiet() time.Duration { return s.segments.Pulse.Quiet() }
 
 // Stalled returns how long the disk has been busy with a write that a client waits for.
 func (s *Store) Stalled() time.Duration { return s.segments.Live.Stalled() }
+
+// VolumeStalled is Stalled for any change to a volume, whoever waits for it.
+func (s *Store) VolumeStalled() time.Duration {
+	longest := s.space.volumes.Stalled()
+	for _, v := range s.segments.Volumes() {
+		longest = max(longest, v.Stalled())
+	}
+	return longest
+}
 
 // Stats describes a store. The counters start at zero when it opens.
 type Stats struct {

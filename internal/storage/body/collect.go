@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"sync"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/storage/volume"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
@@ -178,10 +178,10 @@ func (c *collector) pass(ctx context.Context) error {
 
 // evacuate moves what is live out of the victims and removes them. The counts only
 // chose them: what they hold is read afresh, once nothing can be added.
-func (c *collector) evacuate(ctx context.Context, victims []usage) error {
+func (c *collector) evacuate(ctx context.Context, victims []usage) (unremoved error) {
 	synced := false
 	for _, u := range victims {
-		if !c.space.canCopy(u.live) {
+		if !c.space.canEmpty(u) {
 			continue
 		}
 		c.segments.Seal(u.segment)
@@ -210,12 +210,13 @@ func (c *collector) evacuate(ctx context.Context, victims []usage) error {
 			synced = true
 		}
 		size, err := c.segments.Remove(u.segment)
-		if err != nil {
-			return err
+		if err == nil {
+			c.reclaimed.Add(size)
+		} else if c.space.stateOf(u.segment) != volume.Unwritable { // of which status tells
+			unremoved = err
 		}
-		c.reclaimed.Add(size)
 	}
-	return nil
+	return unremoved
 }
 
 // move copies records of one segment, which are in order, to the bulk stream. It leaves those that are damaged
@@ -226,10 +227,7 @@ func (c *collector) move(ctx context.Context, items []item) (all bool, err error
 	}
 	file, err := c.segments.Read(items[0].Segment)
 	if errors.Is(err, fs.ErrNotExist) {
-		for _, it := range items { // once the segment is removed, CheckFiles can't notice
-			c.judge(it.id, it.entry, fmt.Errorf("%w: %w", ErrDamaged, err))
-		}
-		return true, nil
+		return false, nil // it may be back in a moment, and must not be removed then. CheckFiles sees to it.
 	} else if err != nil {
 		return false, err
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -43,6 +44,7 @@ type losses struct {
 	grew    chan struct{}
 	// unchecked says that entries may name files which are missing or too short, and not be listed yet.
 	unchecked atomic.Bool
+	missed    sync.Map // of segment.ID: those whose bodies may count as damaged only because the file was away
 }
 
 // LossGrew receives when Stats().LossVersion has changed. It is for one goroutine.
@@ -199,8 +201,49 @@ func (s *Store) seemsSound(it item) bool {
 }
 
 // CheckFiles lists the bodies whose files are missing or too short. It compares each file with its table
-// of contents: the first time, and whenever one has gone since. It reads no body. It is for one goroutine.
+// of contents: the first time, and whenever one has gone since. It reads only the bodies whose files have come back.
+// It is for one goroutine.
 func (s *Store) CheckFiles(ctx context.Context) error {
+	return cmp.Or(s.listMissing(ctx), s.clearReturned(ctx))
+}
+
+// clearReturned reads again what was marked as damaged while its file was away. It leaves the rest to the next call if that takes long.
+func (s *Store) clearReturned(ctx context.Context) error {
+	const turn = 10 * time.Second
+	for _, id := range s.segments.Returned() {
+		s.losses.missed.Store(id, nil)
+		s.Freed(0) // the peer may have replaced its bodies
+	}
+	began := time.Now()
+	for id := range s.losses.missed.Range {
+		if time.Since(began) > turn {
+			break
+		}
+		s.losses.missed.Delete(id)
+		if start := (segment.Location{Segment: id.(segment.ID)}); s.segments.Has(start) {
+			if err := s.eachLines(ctx, start, s.retestDamaged); err != nil {
+				s.losses.missed.Store(id, nil)
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) retestDamaged(lines []line) error {
+	items, err := s.current(lines)
+	for _, it := range items {
+		if !it.damaged {
+			continue
+		}
+		if err := s.Verify(it.id); err != nil && !Absent(err) {
+			return err
+		}
+	}
+	return err
+}
+
+func (s *Store) listMissing(ctx context.Context) error {
 	if s.segments.DropMissing() {
 		s.losses.unchecked.Store(true)
 	}
@@ -212,6 +255,7 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 		if err != nil || s.segments.Has(l.Location) {
 			continue
 		}
+		s.segments.Await(l.Location)
 		bodies := 0
 		err = s.eachLines(ctx, segment.Location{Segment: l.Segment}, func(lines []line) error {
 			// If collection removed the file, no entry names it any more.

@@ -34,7 +34,8 @@ func (s *Store) follow(id mailbox.ContentID, use func(entry) error) (entry, erro
 			return e, err
 		}
 		if e.Location == last.Location {
-			s.judge(id, e, ErrDamaged) // it has not moved: the segment is lost
+			s.judge(id, e, ErrDamaged) // it has not moved: the segment is lost, or away
+			s.losses.missed.Store(e.Segment, nil)
 			return e, ErrMissing
 		}
 		if err := use(e); !errors.Is(err, fs.ErrNotExist) {

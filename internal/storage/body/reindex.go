@@ -44,3 +44,29 @@ func Reindex(fs vfs.FS, dir string, db *pebble.DB, others ...string) (int64, err
 	err = scans.Wait()
 	return found.Load(), err
 }
+
+// Matches reports whether some folders are known to be those of an index:
+// each segment that it names is in just one of them, and each that has segments has one of those.
+func Matches(fs vfs.FS, db *pebble.DB, dirs []string) bool {
+	last, err := (&Store{db: db}).lastLines()
+	if err != nil {
+		return false
+	}
+	found := map[segment.ID]bool{}
+	for _, dir := range dirs {
+		lengths, err := segment.Lengths(fs, dir)
+		before := len(found)
+		for _, l := range last {
+			length, here := lengths[l.Segment]
+			if here && (found[l.Segment] || length < l.Offset+l.Length) {
+				return false
+			} else if here {
+				found[l.Segment] = true
+			}
+		}
+		if err != nil || len(lengths) > 0 && len(found) == before {
+			return false
+		}
+	}
+	return len(found) == len(last)
+}

@@ -3,7 +3,6 @@ package body
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -49,7 +48,7 @@ func (r retained) has(id mailbox.ContentID) (bool, error) {
 func (s *Store) Excess() int64 {
 	s.collector.mu.Lock()
 	defer s.collector.mu.Unlock()
-	if s.collector.forbidden() || slices.ContainsFunc(s.space.mounts, func(v mount) bool { return v.State() == volume.Missing }) {
+	if s.collector.forbidden() || s.space.anyVolume(volume.Missing) || !s.space.anyVolume(volume.Active) {
 		return 0
 	}
 	return s.space.excess()
@@ -60,6 +59,9 @@ func (s *space) excess() int64 {
 	m, stored := s.current(), s.segments.Bytes()
 	if s.budget > 0 && s.budget-stored <= s.free(m)-m.bodies.reserve {
 		return max(0, stored-s.budget/4*3)
+	}
+	if s.anyVolume(volume.Unwritable) { // what lies there frees nothing, so no more goes than keeps mail flowing
+		return max(0, 2*m.bodies.reserve-s.free(m))
 	}
 	return max(0, max(m.bodies.total/4, 2*m.bodies.reserve)-s.free(m))
 }

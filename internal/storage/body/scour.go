@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/storage/volume"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -47,9 +48,11 @@ func (c *collector) scour(ctx context.Context, this *scouring) error {
 	}
 	due := slices.DeleteFunc(all, func(u usage) bool { return !this.segments[u.segment] || c.isUnread(u.segment) })
 	c.budget.refill(c.segments.Bytes())
+	done := true
 	for _, u := range due {
-		if c.budget.left <= 0 || !c.space.canCopy(u.live) {
-			return nil
+		if c.budget.left <= 0 || !c.space.canEmpty(u) || c.space.stateOf(u.segment) == volume.Unwritable {
+			done = false
+			continue
 		}
 		c.budget.left -= float64(u.live)
 		if err := c.evacuate(ctx, []usage{u}); err != nil {
@@ -57,7 +60,7 @@ func (c *collector) scour(ctx context.Context, this *scouring) error {
 		}
 		delete(this.segments, u.segment)
 	}
-	this.done.Store(true)
+	this.done.Store(done)
 	return nil
 }
 

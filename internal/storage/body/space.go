@@ -122,7 +122,7 @@ func (s *space) measureLocked() {
 	switch refusal {
 	case s.logged:
 	case backend.ErrNoVolume:
-		s.log.Warn("every volume is missing: new mail is deferred until one is mounted")
+		s.log.Warn("every volume is missing or can't be written to: new mail is deferred until one is back")
 	case backend.ErrDiskFull:
 		s.log.Warn("the disk is full: new mail is deferred until mail is deleted or space is added",
 			"dir", s.dir, "free", m.free, "reserve", m.reserve, "room_for_mail", m.room, "stored", m.stored, "budget", s.budget)

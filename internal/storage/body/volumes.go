@@ -101,9 +101,9 @@ type VolumeStats struct {
 	Full   bool         `json:"full"`
 }
 
-// volumeStats goes by the last measurement. It returns nothing if all is in the data folder.
+// volumeStats goes by the last measurement. It returns nothing if all is in the data folder, and that takes mail.
 func (s *space) volumeStats() (all []VolumeStats) {
-	if len(s.mounts) == 1 {
+	if len(s.mounts) == 1 && s.anyVolume(volume.Active) {
 		return nil
 	}
 	for i, c := range s.last.Load().volumes {
@@ -111,6 +111,26 @@ func (s *space) volumeStats() (all []VolumeStats) {
 		all = append(all, VolumeStats{v.Path, v.State(), i == 0, v.segments.Bytes(), c.total, min(c.free, c.total), c.room() <= 0})
 	}
 	return all
+}
+
+// stateOf returns that of a segment's volume.
+func (s *space) stateOf(id segment.ID) volume.State {
+	return s.mounts[slices.Index(s.segments.Volumes(), s.segments.VolumeOf(id))].State()
+}
+
+func (s *space) anyVolume(state volume.State) bool {
+	return slices.ContainsFunc(s.mounts, func(v mount) bool { return v.State() == state })
+}
+
+// canEmpty reports whether collection may take a segment on. To copy from a file that then stays would only use up room.
+func (s *space) canEmpty(u usage) bool {
+	switch s.stateOf(u.segment) {
+	case volume.Missing:
+		return false
+	case volume.Unwritable: // if that is for want of inodes or quota, a removal is the cure
+		return u.live == 0
+	}
+	return s.canCopy(u.live)
 }
 
 // sheds reports whether a volume's segments should move to others, and can without leaving new mail short.

@@ -70,6 +70,8 @@ type Dir struct {
 	segments map[ID]*segment
 	unsealed map[ID]*segment // those of them that may take more records
 	listings int64           // how many DropMissing has begun
+	awaited  map[ID]int64    // see Await; how long each must be
+	returned []ID
 }
 
 type segment struct {
@@ -90,7 +92,7 @@ type segment struct {
 
 // Open opens or creates a folder of segments, and any others that are named, as one. It calls fail if a sync ever fails, and writes nothing after that.
 func Open(fs vfs.FS, path string, fail func(error), others ...string) (*Dir, error) {
-	d := &Dir{fs: fs, fail: fail, Throttle: newThrottle(1 + len(others)), segments: map[ID]*segment{}, unsealed: map[ID]*segment{}}
+	d := &Dir{fs: fs, fail: fail, Throttle: newThrottle(1 + len(others)), segments: map[ID]*segment{}, unsealed: map[ID]*segment{}, awaited: map[ID]int64{}}
 	for _, path := range append([]string{path}, others...) {
 		if err := d.addVolume(path); err != nil {
 			return nil, err
@@ -138,11 +140,12 @@ func (d *Dir) sync(s *segment, isNew bool) error {
 	if err := d.synced(s.file.SyncData(), s.name); err != nil || !isNew {
 		return err
 	}
-	return d.syncDir(s.volume.Load().path)
+	v := s.volume.Load()
+	return d.syncDir(v, v.path)
 }
 
-func (d *Dir) syncDir(path string) error {
-	dir, err := d.fs.OpenDir(path)
+func (d *Dir) syncDir(v *Volume, path string) error {
+	dir, err := v.fs.OpenDir(path)
 	if err != nil {
 		return err
 	}
@@ -275,6 +278,8 @@ func (d *Dir) Cut(id ID, end int64) error {
 	if info, err := d.fs.Stat(d.name(id)); err != nil || info.Size() <= end {
 		return err
 	}
+	v := s.volume.Load()
+	defer v.calls.End(v.calls.Begin())
 	file, err := d.fs.OpenReadWrite(d.name(id), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -306,8 +311,9 @@ func (d *Dir) Remove(id ID) (int64, error) {
 }
 
 func (d *Dir) remove(s *segment) error {
-	if err := d.fs.RemoveAll(d.nameOn(s.volume.Load(), s.id)); err != nil { // unlike Remove, content with a file that is gone
-		return err
+	v := s.volume.Load()
+	if err := v.fs.RemoveAll(d.nameOn(v, s.id)); err != nil { // unlike Remove, content with a file that is gone
+		return v.changed(err)
 	}
 	d.forget(s)
 	return nil

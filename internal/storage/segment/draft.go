@@ -38,7 +38,7 @@ func (d *Draft) Write(p []byte) (int, error) {
 		_, err = d.segment.file.SyncTo(after)
 		err = d.dir.synced(err, d.segment.name)
 	}
-	return n, err
+	return n, d.segment.volume.Load().changed(err)
 }
 
 // SetHeader replaces the record's first bytes.

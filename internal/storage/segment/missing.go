@@ -43,7 +43,7 @@ func (l *lookout) noteListing(began time.Time) {
 }
 
 // DropMissing forgets the segments whose files somebody else has removed, and reports whether there were any.
-// While no file comes or goes, its cost does not grow with the folder.
+// It lists those again that are awaited and back. While no file comes or goes, its cost does not grow with the folder.
 func (d *Dir) DropMissing() (dropped bool) {
 	var missing []*segment
 	for _, v := range d.volumes {
@@ -65,7 +65,11 @@ func (d *Dir) worthListing(v *Volume) bool {
 		return true
 	}
 	info, err := d.fs.Stat(v.path)
-	return err != nil || v.lookout.due(info.ModTime())
+	if err != nil {
+		v.lookout.due(time.Time{}) // it may come back unchanged
+		return true
+	}
+	return v.lookout.due(info.ModTime())
 }
 
 // unlisted returns the segments that a listing of their volume lacks.
@@ -81,8 +85,8 @@ func (d *Dir) unlisted(v *Volume) (missing []*segment) {
 	}
 	defer v.lookout.noteListing(began)
 	for _, name := range names {
-		if id, ok := parseID(name); ok {
-			d.see(id, listing)
+		if id, ok := parseID(name); ok && !d.see(id, listing) {
+			d.welcome(v, id)
 		}
 	}
 	d.mu.RLock()
@@ -95,12 +99,51 @@ func (d *Dir) unlisted(v *Volume) (missing []*segment) {
 	return missing
 }
 
-func (d *Dir) see(id ID, listing int64) {
+func (d *Dir) see(id ID, listing int64) (listed bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if s := d.segments[id]; s != nil {
+	s := d.segments[id]
+	if s != nil {
 		s.seen = max(s.seen, listing)
 	}
+	return s != nil
+}
+
+// Await has DropMissing look out for a segment that is not here, of which this is the last record.
+// No other file that appears is listed, as it would pass for garbage.
+func (d *Dir) Await(last Location) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.segments[last.Segment] == nil {
+		d.awaited[last.Segment] = last.Offset + last.Length
+	}
+}
+
+// welcome lists a file if it is awaited, and is neither on a disk that hides the volume nor still being copied.
+func (d *Dir) welcome(v *Volume, id ID) {
+	d.mu.RLock()
+	length, awaited := d.awaited[id]
+	d.mu.RUnlock()
+	if !awaited {
+		return
+	}
+	info, err := d.fs.Stat(d.nameOn(v, id))
+	if err != nil || info.Size() < length || v.InPlace != nil && v.InPlace() != nil {
+		return
+	}
+	d.listFound(v, id, info.Size())
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.awaited, id)
+	d.returned = append(d.returned, id)
+}
+
+// Returned returns the awaited segments that have been listed since the last call.
+func (d *Dir) Returned() (ids []ID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	ids, d.returned = d.returned, nil
+	return ids
 }
 
 // missingUnsealed looks for the files that new mail goes to, which can't wait for a listing.

@@ -30,11 +30,10 @@ func (d *Dir) Move(ctx context.Context, id ID) error {
 			continue
 		}
 		err = d.copyTo(ctx, to, id)
-		if err == nil {
-			d.relist(s, to)
-			return d.fs.RemoveAll(d.nameOn(from, id))
+		if err == nil && d.relist(s, to) {
+			return from.fs.RemoveAll(d.nameOn(from, id))
 		}
-		if errors.Is(err, ErrDamaged) {
+		if err == nil || errors.Is(err, ErrDamaged) {
 			break
 		}
 	}
@@ -54,7 +53,7 @@ func (d *Dir) copyTo(ctx context.Context, to *Volume, id ID) error {
 	if err != nil {
 		return err
 	}
-	defer d.fs.RemoveAll(name + movingSuffix) // or else the next start does
+	defer to.fs.RemoveAll(name + movingSuffix) // or else the next start does
 	defer target.Close()
 	if err := d.copyFile(ctx, target, source); err != nil {
 		return err
@@ -62,10 +61,10 @@ func (d *Dir) copyTo(ctx context.Context, to *Volume, id ID) error {
 	if err := d.synced(target.SyncData(), name); err != nil {
 		return err
 	}
-	if err := d.fs.Rename(name+movingSuffix, name); err != nil {
+	if err := to.fs.Rename(name+movingSuffix, name); err != nil {
 		return err
 	}
-	return d.syncDir(to.path)
+	return d.syncDir(to, to.path)
 }
 
 // copyFile copies the zeros at the end too, as a backup knows a file by its name and length.
@@ -86,11 +85,12 @@ func (d *Dir) copyFile(ctx context.Context, target, source vfs.File) error {
 	return err
 }
 
-func (d *Dir) relist(s *segment, to *Volume) {
+// relist reports false if the segment has been missed meanwhile. Both files then stay until the next start.
+func (d *Dir) relist(s *segment, to *Volume) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.segments[s.id] != s { // it has been missed meanwhile, and the next start finds the copy
-		return
+	if d.segments[s.id] != s {
+		return false
 	}
 	from, size := s.volume.Swap(to), s.size.Load()
 	from.bytes.Add(-size)
@@ -98,6 +98,7 @@ func (d *Dir) relist(s *segment, to *Volume) {
 	to.bytes.Add(size)
 	to.files.Add(1)
 	s.seen = d.listings
+	return true
 }
 
 // dropLesser is for a segment that has a file on a second volume, after a crash in a move or a copy by hand.

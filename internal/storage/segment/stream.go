@@ -163,13 +163,13 @@ func (s *Stream) write(w *writer, group []*request, size int) error {
 	if err := w.claim(d, len(group)); err != nil {
 		return err
 	}
+	v := w.segment.volume.Load()
 	if s.bulk {
-		v := w.segment.volume.Load()
 		v.writing.Add(1)
 		defer v.writing.Add(-1)
 	}
 	isNew := w.segment.size.Load() == 0
-	err := w.append(s, group, size)
+	err := v.changed(w.append(s, group, size))
 	switch {
 	case err != nil:
 	case s.bulk || d.shared.log == nil:
@@ -209,7 +209,10 @@ func (w *writer) append(s *Stream, group []*request, size int) error {
 	if need, limit := offset+int64(len(aligned)), d.Limit(); need > w.length && (need < limit || w.bulk) {
 		// A write that doesn't lengthen the file syncs in half the time, and needn't wait for another.
 		w.length = max(need, min(need+limit/4, limit))
+		calls := &w.segment.volume.Load().calls
+		call := calls.Begin()
 		extend(w.segment.file, offset, w.length-offset)
+		calls.End(call)
 	}
 	if w.bulk {
 		return w.writeSideBySide(d, aligned, offset)

@@ -73,3 +73,22 @@ func (w Write) repeat(file vfs.File) (whole bool, err error) {
 	}
 	return true, err
 }
+
+// Lengths returns those of the segments in a folder, which need not exist. It changes nothing.
+func Lengths(fsys vfs.FS, dir string) (map[ID]int64, error) {
+	names, err := fsys.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	lengths := map[ID]int64{}
+	for _, name := range names {
+		if id, ok := parseID(name); ok {
+			info, err := fsys.Stat(fsys.PathJoin(dir, name))
+			if err != nil {
+				return nil, err
+			}
+			lengths[id] = info.Size()
+		}
+	}
+	return lengths, nil
+}

@@ -53,7 +53,8 @@ func (d *Dir) ShareSyncs(log Log) {
 func (d *Dir) syncLater(s *segment, isNew bool, group []*request) (err error) {
 	var folder vfs.File
 	if isNew { // now, as a lack of descriptors may refuse mail, but must not fail a sync
-		folder, err = d.fs.OpenDir(s.volume.Load().path)
+		v := s.volume.Load()
+		folder, err = v.fs.OpenDir(v.path)
 		if err != nil {
 			return err
 		}

@@ -9,16 +9,24 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 // Shut is the room of a volume that must get no segment, even if all others are full.
 const Shut = math.MinInt64
 
+// stalledAfter is how long a call to a volume may take before new segments go to the others.
+const stalledAfter = time.Second
+
 // A Volume is one of a Dir's folders. No location names it, so a segment's file may lie in any.
 type Volume struct {
 	path    string
+	fs      vfs.FS // for all that changes it, so that calls times that
+	calls   disk.Watch
 	bytes   atomic.Int64
 	files   atomic.Int64
 	room    atomic.Int64
@@ -26,7 +34,20 @@ type Volume struct {
 	lookout lookout
 	// InPlace, if set before the first write, says whether the path still leads to this volume.
 	InPlace func() error
+	// Refused, likewise, is told when a file can't be made, written or removed there.
+	Refused func()
 }
+
+// changed passes on the outcome of a change to the volume.
+func (v *Volume) changed(err error) error {
+	if err != nil && v.Refused != nil {
+		v.Refused()
+	}
+	return err
+}
+
+// Stalled returns how long the oldest change that is under way there has taken.
+func (v *Volume) Stalled() time.Duration { return v.calls.Stalled() }
 
 // Bytes returns the size of its segments.
 func (v *Volume) Bytes() int64 { return v.bytes.Load() }
@@ -61,15 +82,15 @@ func (d *Dir) nameOn(v *Volume, id ID) string { return d.fs.PathJoin(v.path, id.
 
 // createOn makes a file for mail. It fails if that has landed on another disk, which was mounted over the volume or lay under it.
 func (d *Dir) createOn(v *Volume, name string) (vfs.File, error) {
-	file, err := d.fs.Create(name, vfs.WriteCategoryUnspecified)
+	file, err := v.fs.Create(name, vfs.WriteCategoryUnspecified)
 	if err != nil || v.InPlace == nil {
-		return file, err
+		return file, v.changed(err)
 	}
 	if err = v.InPlace(); err == nil {
 		_, err = d.fs.Stat(name) // the volume may only just have come back
 	}
 	if err != nil {
-		_, _ = file.Close(), d.fs.Remove(name) // it is empty
+		_, _ = file.Close(), v.fs.Remove(name) // it is empty
 		return nil, fmt.Errorf("volume %s: %w", v.path, err)
 	}
 	return file, nil
@@ -85,6 +106,8 @@ func (d *Dir) choices() []*Volume {
 		switch room := v.room.Load(); {
 		case room == Shut:
 			continue
+		case room > 0 && v.Stalled() > stalledAfter:
+			ranks[v] = rank{math.MaxInt32, v.Stalled().Seconds()}
 		case room > 0:
 			ranks[v] = rank{float64(v.writing.Load()), rand.ExpFloat64() / float64(room)}
 		default:
@@ -106,6 +129,7 @@ func (d *Dir) crowdedOut(s *segment) bool {
 // addVolume opens or creates a folder.
 func (d *Dir) addVolume(path string) error {
 	v := &Volume{path: path}
+	v.fs = v.calls.Writes(d.fs)
 	d.volumes = append(d.volumes, v)
 	if err := d.fs.MkdirAll(path, 0o700); err != nil {
 		return err
@@ -129,7 +153,7 @@ func (d *Dir) addVolume(path string) error {
 			return err
 		}
 	}
-	return errors.Join(d.syncDir(path), d.syncDir(d.fs.PathDir(path)))
+	return errors.Join(d.syncDir(v, path), d.syncDir(v, d.fs.PathDir(path)))
 }
 
 // mark records the format in a file's name, where neither a torn write nor a flipped bit can change it.
@@ -159,9 +183,13 @@ func (d *Dir) load(v *Volume, name string) error {
 			return err
 		}
 	}
+	d.listFound(v, id, info.Size())
+	return nil
+}
+
+func (d *Dir) listFound(v *Volume, id ID, size int64) {
 	s := &segment{id: id, sealed: true}
 	s.volume.Store(v)
-	d.grow(s, info.Size())
+	d.grow(s, size)
 	d.list(s)
-	return nil
 }

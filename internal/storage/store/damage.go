@@ -187,7 +187,7 @@ func (s *Store) behind(seen *protocol.Witness) bool {
 
 // checkBehind tells an old disk from one that has been damaged where checkEnd can't see it. An old disk has a log, of which
 // Pebble reads all, and an outbox that is whole. Otherwise only a recovery can save the rest, or say what is lost.
-func (s *Store) checkBehind(seen *protocol.Witness) error {
+func (s *Store) checkBehind(last *frame, seen *protocol.Witness) error {
 	if !s.behind(seen) {
 		return nil
 	}
@@ -196,6 +196,11 @@ func (s *Store) checkBehind(seen *protocol.Witness) error {
 		if there, err := s.exists(mark); err != nil || there {
 			return err
 		}
+	}
+	// Without volumes it may as well pass for an old disk, which heals too. With them that would be refused.
+	outboxCurrent := last != nil && last.at.Epoch == seen.Epochs[len(seen.Epochs)-1].Epoch && last.at.Seq >= seen.Framed
+	if outboxCurrent && s.volumes.HaveMail() && !s.volumes.Replaced() && !s.knownOld() {
+		return errors.New("its latest changes are missing, though the outbox is up to date: a log has been cut short or deleted")
 	}
 	logs, err := readLogs(s.opts.FS, s.path(metaDir))
 	if err != nil {

@@ -132,7 +132,7 @@ func (s *Store) load(last *frame, seen *protocol.Witness) error {
 	o := s.pebbleOptions()
 	o.ReadOnly, o.FS = true, unlocked{o.FS}
 	if s.db, err = openPebble(s.path(metaDir), o); err == nil {
-		err = cmp.Or(s.readSelf(), s.checkChain(), s.checkEnd(last, seen), s.checkBehind(seen), s.db.Close(), s.Err())
+		err = cmp.Or(s.readSelf(), s.checkChain(), s.checkEnd(last, seen), s.checkBehind(last, seen), s.db.Close(), s.Err())
 		s.db = nil
 	} else if !used && (len(names) == 0 || errors.Is(err, pebble.ErrDBDoesNotExist)) {
 		s.disk, err = protocol.Disk{Side: s.opts.Side}, nil

@@ -22,8 +22,26 @@ func SurveyVolumes(o Options) (*volume.Set, error) {
 	layout := volume.Layout{FS: o.FS, Data: o.Dir, Volumes: o.Volumes, Side: o.Side.String()}
 	if seen != nil && !seen.Provisional {
 		layout.Pair = seen.Pair
+		layout.Vouch = func(dirs []string) bool { return vouch(o, seen, dirs) }
 	}
 	return volume.Survey(layout)
+}
+
+// vouch is volume.Layout.Vouch. After any error the operator is asked.
+func vouch(o Options, seen *protocol.Witness, dirs []string) bool {
+	if IsBackup(o.FS, o.Dir) {
+		return false
+	}
+	s, err := OpenBackup(o.FS, o.Dir)
+	if err != nil {
+		return false
+	}
+	defer s.db.Close()
+	if cmp.Or(s.readSelf(), s.checkChain()) != nil || s.disk.Pair != seen.Pair || len(seen.Epochs) == 0 {
+		return false
+	}
+	witnessed := seen.Epochs[len(seen.Epochs)-1]
+	return s.disk.Epochs.Reached(witnessed.Epoch) >= witnessed.Seq && body.Matches(o.FS, s.db, dirs)
 }
 
 // Volumes is for package body.
@@ -37,11 +55,12 @@ func (s *Store) findVolumes() (err error) {
 	return s.volumes.Err()
 }
 
+func (s *Store) knownOld() bool { return s.disk.Pair == 0 || s.disk.Fill.Unfilled() || s.Recovering() }
+
 // takeVolumes follows load. The witness tells older metadata that the stamps are too coarse for.
 func (s *Store) takeVolumes(seen *protocol.Witness) error {
 	restored, err := s.exists(backupFile)
-	knownOld := restored || s.disk.Pair == 0 || s.disk.Fill.Unfilled() || s.Recovering()
-	if err == nil && !knownOld && s.behind(seen) {
+	if err == nil && !restored && !s.knownOld() && s.behind(seen) {
 		err = s.volumes.FindMetadataOld()
 	}
 	if err := cmp.Or(err, s.volumes.Err()); err != nil {

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	labelFile  = "label"        // beside a volume's segments, so that it goes wherever they are copied
-	lockFile   = "lock"         // likewise
+	labelFile  = "label" // beside a volume's segments, so that it goes wherever they are copied
+	lockFile   = "lock"  // likewise
+	probeFile  = "probe"
 	rosterFile = "volumes.json" // in the data folder, and outside the metadata, whose recovery needs it
 )
 
@@ -56,15 +57,32 @@ func (s *Set) readRoster() error {
 		}
 	}
 	if !slices.Contains(names, rosterFile) {
+		s.noRoster = true
 		return nil
 	}
 	path := s.FS.PathJoin(s.Data, rosterFile)
 	data, err := disk.ReadFile(s.FS, path)
 	if err == nil && json.Unmarshal(data, &s.saved) != nil {
-		s.saved = nil
+		s.saved, s.noRoster = nil, true
 		s.doubt(path+" is damaged. Once `volumes` lists every volume that has mail, and all are mounted", s.Data)
 	}
 	return err
+}
+
+// redraftRoster takes the labels' word for it, if the metadata bears that out. Stamp then writes the roster again.
+// A volume with no label may be a mount point without its disk, so that is left to the operator.
+func (s *Set) redraftRoster() {
+	labelled := slices.DeleteFunc(slices.Clone(s.All), func(v *Volume) bool { return v.label == nil && !s.needsLabel(v) })
+	foreign := func(v *Volume) bool {
+		return v.label == nil || v.label.Side != s.Side || v.label.Pair != 0 && v.label.Pair != s.Pair
+	}
+	if len(labelled) == 0 || slices.ContainsFunc(labelled, foreign) || s.Vouch == nil || !s.Vouch(s.Dirs()) {
+		return
+	}
+	for _, v := range labelled {
+		v.recorded = &entry{ID: v.label.ID, Stamp: v.label.Stamp}
+	}
+	s.problems = nil // so far there can only be the roster's
 }
 
 func (s *Set) write(dir, name string, record any) error {
@@ -169,6 +187,8 @@ func (s *Set) stamp(v *Volume, pair uint64) (entry, error) {
 		v.label, e.Stamp = next, next.Stamp
 	} else if v.recorded == nil {
 		return e, err
+	} else {
+		v.Suspect()
 	}
 	return e, nil
 }

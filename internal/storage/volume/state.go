@@ -5,6 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
+	"time"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/segment"
@@ -13,6 +15,7 @@ import (
 // State is a volume's while the server runs:
 //
 //	Active   <-> Missing
+//	Active   <-> Unwritable <-> Missing
 //	Retiring <-> Missing
 //	Retiring  -> Retired
 type State string
@@ -23,6 +26,8 @@ const (
 	Retiring State = "retiring" // its bodies are moving to the others
 	Retired  State = "retired"  // they have, and it may be unmounted
 	Missing  State = "missing"  // it has been unmounted, emptied or swapped, or has failed
+
+	Unwritable State = "unwritable" // it can be read, and seems to have room, but is read-only, or out of inodes or quota
 )
 
 // State touches no disk.
@@ -39,13 +44,15 @@ func (v *Volume) intended() State {
 func (s *Set) Review(v *Volume, empty bool, log *slog.Logger) {
 	defer s.takeTurn()()
 	was, now := v.State(), v.intended()
-	if v.recorded == nil {
-		if now == Retiring && empty {
+	var err error
+	if v.recorded != nil {
+		err = s.checkMount(v)
+	} else if now == Retiring {
+		if empty {
 			v.state.Store(Retired)
 		}
 		return
 	}
-	err := s.checkMount(v)
 	switch {
 	case disk.OutOfFiles(err):
 		now = was
@@ -53,16 +60,46 @@ func (s *Set) Review(v *Volume, empty bool, log *slog.Logger) {
 		now = Missing
 	case now == Retiring && empty && s.release(v) == nil:
 		now = Retired
+	case now == Active && (v.suspect.Swap(false) || was == Unwritable):
+		err = s.probe(v)
+		if err != nil {
+			now = Unwritable
+		}
 	}
 	v.state.Store(now)
 	switch now {
 	case was:
 	case Missing:
 		log.Error("a volume has gone; its messages will be fetched from the peer", "volume", v.Path, "err", err)
+	case Unwritable:
+		log.Error("a volume can't be written to, and gets no mail until it can", "volume", v.Path, "err", err)
+	case Active:
+		log.Info("a volume takes mail again", "volume", v.Path)
 	case Retired:
 		log.Info("a volume has been retired, and may be unmounted", "volume", v.Path)
 	}
 }
+
+// Suspect says that a change to the volume has failed. The next Review finds out whether they all do.
+func (v *Volume) Suspect() { v.suspect.Store(true) }
+
+// probe writes a file, as ext4 may refuse all writes and not say that it is read-only. A disk that is plainly full passes.
+func (s *Set) probe(v *Volume) error {
+	const size, plainlyFull = 4096, 8 << 20
+	name := s.FS.PathJoin(v.Dir, probeFile)
+	err := cmp.Or(disk.WriteFile(s.FS, name, strings.Repeat("\n", size)), s.FS.Remove(name))
+	if disk.NoSpace(err) {
+		if usage, unknown := s.FS.GetDiskUsage(v.Dir); unknown != nil || usage.AvailBytes < plainlyFull {
+			return nil
+		}
+	} else if disk.OutOfFiles(err) {
+		return nil
+	}
+	return err
+}
+
+// Stalled returns how long the oldest write of a label, a probe or the roster that is under way has taken.
+func (s *Set) Stalled() time.Duration { return s.writes.Stalled() }
 
 var errNotEmpty = errors.New("the volume may still have mail")
 

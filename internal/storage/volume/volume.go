@@ -30,6 +30,8 @@ type Layout struct {
 	Volumes []string // that take new mail; with none, Data does
 	Side    string
 	Pair    uint64 // 0 if it isn't known
+	// Vouch, if set, is asked when the roster is lost: is the metadata current, and are these the very folders that have its bodies?
+	Vouch func(dirs []string) bool
 }
 
 // A Volume is a place for bodies.
@@ -39,6 +41,7 @@ type Volume struct {
 
 	listed   bool // in the configuration
 	state    atomic.Value
+	suspect  atomic.Bool
 	label    *label // nil if it has none
 	inUse    bool   // it had segments when it was surveyed
 	recorded *entry // nil while it isn't in the roster
@@ -56,6 +59,8 @@ type Set struct {
 
 	markers  []string // see Accept
 	problems []problem
+	noRoster bool // it was missing or damaged when it was surveyed
+	writes   disk.Watch
 	turn     chan struct{} // guards the rest, and the volumes' own fields, once the server runs
 	saved    []entry       // the roster, as it is on disk
 }
@@ -64,6 +69,7 @@ type Set struct {
 func Survey(l Layout) (*Set, error) {
 	l.Data = filepath.Clean(l.Data)
 	s := &Set{Layout: l, turn: make(chan struct{}, 1)}
+	s.FS = s.writes.Writes(l.FS)
 	if err := s.readRoster(); err != nil {
 		return nil, err
 	}
@@ -76,6 +82,9 @@ func Survey(l Layout) (*Set, error) {
 			return nil, fmt.Errorf("volume %s: %w", path, err)
 		}
 		s.All = append(s.All, v)
+	}
+	if s.noRoster {
+		s.redraftRoster()
 	}
 	for _, e := range s.saved {
 		s.find(e)
@@ -197,20 +206,24 @@ func (s *Set) doubtMetadata(v *Volume) {
 
 // FindMetadataOld is for a caller who knows that by other means than the stamps. It leaves a marker, so that Accept knows it too.
 func (s *Set) FindMetadataOld() error {
-	if !s.doubtMetadataOfAll() {
+	if !s.HaveMail() {
 		return nil
 	}
+	s.doubtMetadataOfAll()
 	return s.mark(oldMarker)
 }
 
-func (s *Set) doubtMetadataOfAll() (doubted bool) {
+// HaveMail reports whether any bodies lie where they can outlast the metadata.
+func (s *Set) HaveMail() bool { return slices.ContainsFunc(s.All, (*Volume).keepsMailApart) }
+
+func (v *Volume) keepsMailApart() bool { return v.label != nil && v.inUse }
+
+func (s *Set) doubtMetadataOfAll() {
 	for _, v := range s.All {
-		if v.label != nil && v.inUse {
+		if v.keepsMailApart() {
 			s.doubtMetadata(v)
-			doubted = true
 		}
 	}
-	return doubted
 }
 
 // Dirs returns the folders of segments.

@@ -1,8 +1,12 @@
 package durability_test
 
 import (
+	"bytes"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/body/bodytest"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/volume"
 )
@@ -110,5 +115,75 @@ func TestDeletedMailDoesNotGiveWayWhileAVolumeIsMissing(t *testing.T) {
 		if crowded, short := len(r.BinOf(rig.A, "u0")), len(r.BinOf(rig.B, "u0")); crowded == 16 || short != 16 {
 			t.Errorf("a crowded side keeps %d of 16, and one that lacks a volume %d", crowded, short)
 		}
+	})
+}
+
+// Bug ST3.
+func TestAVolumeThatHangsIsNoticedAndPassedOver(t *testing.T) {
+	for name, letters := range map[string]int{"under large mail": 12, "while it is idle": 0} {
+		t.Run(name, func(t *testing.T) {
+			rig.Story(t, func(r *rig.Rig) {
+				useVolumes(r, "/one", "/two")
+				r.Pair()
+				var frozen atomic.Value // the first that is written to
+				thawed := make(chan struct{})
+				r.Inject(func(side int, op errorfs.Op) error {
+					if on := op.Path[:min(4, len(op.Path))]; op.Kind == errorfs.OpCreate && (on == "/one" || on == "/two") {
+						if frozen.CompareAndSwap(nil, on); frozen.Load() == on {
+							<-thawed
+						}
+					}
+					return nil
+				})
+				var senders sync.WaitGroup
+				var taken atomic.Int64
+				for range letters {
+					senders.Go(func() {
+						pin, err := r.Sides[rig.B].Receive(t.Context(), bytes.NewReader(bodytest.Noise(body.Small+1)))
+						r.Must(err)
+						pin.Release()
+						taken.Add(1)
+					})
+					time.Sleep(2 * time.Second)
+				}
+				if int(taken.Load()) < letters-1 {
+					t.Errorf("only %d of %d messages went to the other volume", taken.Load(), letters)
+				}
+				for frozen.Load() == nil {
+					time.Sleep(time.Second)
+				}
+				time.Sleep(32 * time.Second)
+				if stalled, linked := r.Sides[rig.B].Stalled(), r.Sides[rig.A].Status().Linked; stalled < 30*time.Second || linked {
+					t.Errorf("it says that it has waited %v; on the link: %v", stalled, linked)
+				}
+				close(thawed)
+				senders.Wait()
+				r.Converge()
+			})
+		})
+	}
+}
+
+// Bug ST5.
+func TestAVolumeThatRefusesWritesTakesNoMailUntilItIsMended(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		useVolumes(r, "/one")
+		r.Pair()
+		r.Must(r.Send(rig.B, "u0", "before", 100))
+		r.Inject(func(_ int, op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "/one") {
+				return syscall.EROFS
+			}
+			return nil
+		})
+		time.Sleep(2 * time.Minute)
+		if stats := r.Sides[rig.B].Status().Bodies; stats.Volumes[1].State != "unwritable" || !stats.Full {
+			t.Errorf("its only volume is read-only, and it says %+v", stats)
+		}
+		r.Must(r.Read(rig.B, "u0"))
+		r.Fault.Store(nil)
+		r.Await("it takes mail", func() bool { return !r.Sides[rig.B].Status().Bodies.Full })
+		r.Must(r.Send(rig.B, "u0", "after", 100))
+		r.Converge()
 	})
 }
