@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -129,4 +130,19 @@ func cutsUnderLoad(t *testing.T, fs *vfs.MemFS, run int, durable []string) map[*
 	s.bodies.Seal()
 	clients.Wait()
 	return cuts
+}
+
+// Bug SM2. The power goes in the first start, before there is a log.
+func TestACheckpointAfterAStartThatHadNothingToReplay(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	left := sync.OnceValue(func() *vfs.MemFS { return crash(fs, 0) })
+	openSide(t, withFault(fs, func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "/meta/") && strings.HasSuffix(op.Path, ".log") {
+			left()
+		}
+		return nil
+	})).close()
+	s := openSide(t, left())
+	defer s.close()
+	must.Get(s.meta.Checkpoint())(t)
 }
