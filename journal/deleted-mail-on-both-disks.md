@@ -27,6 +27,6 @@ Copies go to the end of the bin, which expires from its start. So after a rebuil
 
 A note takes only copies that were deleted before it, by the deleting side's clock, and never one whose deletion knew of it. A copy in another folder that its user deletes later can still be undeleted.
 Under a legal hold a note takes nothing, though the purge may be older: setting a hold again gives it a new stamp, so their order proves nothing.
-Notes don't move with an account, as the new pair would stamp them afresh. The call stays, for a peer with 1.1.0 and to tell a running move.
+Notes move with an account, and keep their stamps (RJ2). The call stays, for a peer with 1.1.0 and to tell a running move.
 
 **Not done.** The simulator runs these rules, but its judge doesn't compare bins. One run on real processes took 2,616 deliveries, and deleted nearly all, through an upgrade from 1.1.0, two kills, a partition and two new disks. `export --deleted` had each once, and neither of two purged ones. It had no move and no damage.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -70,6 +71,12 @@ type Lineage struct {
 
 // Lineage returns the message's.
 func (b *Binned) Lineage() Lineage { return Lineage{b.Content, b.ID.First(b.UIDL, b.Content)} }
+
+// Supersedes chooses between two records of the same mail, which may have been deleted twice.
+// It prefers one that has its deletion's own stamp, and then the later.
+func (b *Binned) Supersedes(other *Binned) bool {
+	return cmp.Or(cmp.Compare(b.Deleted, other.Deleted), cmp.Compare(b.At, other.At)) > 0
+}
 
 // Bin is the bin's part of the Head.
 type Bin struct {
@@ -142,7 +149,7 @@ func (l *Ledger) flushBin() {
 
 // PutBinned adds a message to the end of the bin, unless it has been purged.
 func (l *Ledger) PutBinned(b Binned) {
-	if l.isPurged(&b) {
+	if l.IsPurged(&b) {
 		return
 	}
 	l.linkHeld()

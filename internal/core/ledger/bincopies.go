@@ -27,6 +27,24 @@ func (l *Ledger) NoteBinCopied(missed uint64) {
 	}
 }
 
+// CorrectBinned takes another server's record of a deleted message in place of ours, if that knows better. A rebuild
+// bins mail as the old disk last saw it. Where neither has the deletion's stamp, the first to see it go was nearer to it.
+func (l *Ledger) CorrectBinned(serial uint64, theirs Binned) {
+	ours := l.Binned(serial)
+	if ours == nil || ours.ID != theirs.ID || ours.Content != theirs.Content {
+		return
+	}
+	nearer := theirs.Deleted == ours.Deleted && theirs.Date == ours.Date && theirs.At < ours.At
+	if theirs.Deleted <= ours.Deleted && !nearer {
+		return
+	}
+	l.linkHeld()
+	theirs.Serial, theirs.Age, theirs.Line = ours.Serial, ours.Age, ours.Line
+	l.Bin.add(ours.Charge(), -1)
+	l.Bin.add(theirs.Charge(), +1)
+	l.set(l.key(binKey, serial), &theirs)
+}
+
 // copyBinned adds the bin's records of our deletions among a copy's lines. The newest are at its end.
 func (l *Ledger) copyBinned(u *Unconfirmed) {
 	wanted := map[mailbox.ID]bool{}

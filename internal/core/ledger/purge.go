@@ -14,7 +14,8 @@ func PurgeOf(content mailbox.ContentID) mailbox.NoteKey {
 	return mailbox.NoteKey{Kind: mailbox.PurgedBody, Name: hex.EncodeToString(content[:])}
 }
 
-func (l *Ledger) isPurged(b *Binned) bool {
+// IsPurged reports whether a purge takes a deleted message.
+func (l *Ledger) IsPurged(b *Binned) bool {
 	return !l.Bin.Held && l.Note(PurgeOf(b.Content)).Changed > max(b.Deleted, b.Arrived)
 }
 
@@ -34,7 +35,7 @@ func (l *Ledger) dropPurged() {
 	l.newPurges = nil
 	var dropped []*Binned
 	l.EachBinned(0, func(b *Binned) bool {
-		if purges[PurgeOf(b.Content)] && l.isPurged(b) {
+		if purges[PurgeOf(b.Content)] && l.IsPurged(b) {
 			dropped = append(dropped, b)
 		}
 		return true

@@ -98,3 +98,25 @@ func TestAPurgeSparesACopyWhoseUndatedDeletionComesLater(t *testing.T) {
 		t.Errorf("it has %d messages, and keeps %d deleted ones", l.Messages, l.Bin.Messages)
 	}
 }
+
+// Bug RJ2.
+func TestAPurgeMovesWithItsAccountAndSparesLaterDeletions(t *testing.T) {
+	from := emptyAccount(1)
+	takeMail(t, from, 1)
+	m := from.Ledger.Recount()[0].Message
+	first := race{t, from, emptyAccount(9)}
+	first.must(from.Purge(first.sole(mailbox.Inbox)))
+	before := ledger.Binned{ID: m.ID, Content: m.Content, Arrived: m.Arrived}
+	after := before
+	after.Deleted = from.Ledger.Clock + 1
+	for epoch := range uint64(2) {
+		to := emptyAccount(2 + epoch)
+		to.Self.Now = time.Unix(int64(2e9+epoch), 0)
+		to.Vacate()
+		first.must(mirror(from, to))
+		if takes, takesLater := to.Ledger.IsPurged(&before), to.Ledger.IsPurged(&after); !takes || takesLater {
+			t.Errorf("after move %d it takes an old disk's copy: %v, and one that was deleted later: %v", epoch+1, takes, takesLater)
+		}
+		from = to
+	}
+}

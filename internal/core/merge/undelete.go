@@ -100,3 +100,14 @@ func (a *Account) Purge(ref mailbox.Ref, uids []mailbox.UID) error {
 	}
 	return nil
 }
+
+// mirrorPurges takes over another pair's, as an old disk of ours may have that mail from an earlier stay.
+// A new stamp would also take the copies that have been deleted since.
+func (a *Account) mirrorPurges(purges []mailbox.Note) {
+	for _, fact := range purges {
+		if fact.Changed > a.Ledger.Note(fact.NoteKey).Changed {
+			a.Ledger.Clock = max(a.Ledger.Clock, fact.Changed)
+			a.recordNote(fact, ours)
+		}
+	}
+}

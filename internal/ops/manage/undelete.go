@@ -146,7 +146,7 @@ func supersedes(m, other *ledger.Binned) bool {
 	}
 	switch {
 	case m.Lineage() == other.Lineage():
-		return m.At > other.At
+		return m.Supersedes(other)
 	case (m.Use == trash) != (other.Use == trash):
 		return other.Use == trash
 	}

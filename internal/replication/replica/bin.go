@@ -28,10 +28,11 @@ type Bins struct {
 	peerPage, peerPurge, peerTidy, peerDropLost, peerAdopt, peerCopyHeld binCall
 	peerVerifyHold                                                       func(context.Context, string) (bool, error)
 
-	held      heldCopies
-	missed    missedBins
-	holds     holdList
-	lastPurge sync.Map // account -> a value that differs after each
+	held       heldCopies
+	missed     missedBins
+	holds      holdList
+	lastPurge  sync.Map // account -> a value that differs after each
+	bequeathed bequeathed
 }
 
 // Bins returns them.
@@ -43,6 +44,7 @@ type binRequest struct {
 	after    uint64
 	messages []ledger.Binned
 	from     int64 // a page may leave out what was deleted before this
+	late     bool  // the messages are from a machine that was replaced
 }
 
 func (q *binRequest) Code(c *codec.Coder) {
@@ -50,12 +52,13 @@ func (q *binRequest) Code(c *codec.Coder) {
 	codec.Int(c, 2, &q.after)
 	codec.List(c, 3, &q.messages)
 	codec.Int(c, 4, &q.from)
+	codec.Bool(c, 5, &q.late)
 }
 
 type binCall func(context.Context, binRequest) ([]ledger.Binned, error)
 
 func newBins(r *Replica) *Bins {
-	b := &Bins{r: r}
+	b := &Bins{r: r, bequeathed: bequeathed{onBoth: map[string]uint64{}}}
 	b.holds.load(r)
 	if names, err := r.store.BinsBehind(""); err != nil || len(names) > 0 {
 		b.missed.note(longAgo)
@@ -214,7 +217,7 @@ func (r *BinReader) Read(ctx context.Context) (all []ledger.Binned, _ error) {
 	add := func(page []ledger.Binned) error {
 		for _, m := range page {
 			key := deletionOf(&m)
-			if i, again := at[key]; again && supersedes(&m, &all[i]) {
+			if i, again := at[key]; again && m.Supersedes(&all[i]) {
 				all[i] = m
 			} else if !r.seen[key] {
 				r.seen[key], at[key], all = true, len(all), append(all, m)
@@ -230,11 +233,6 @@ func (r *BinReader) Read(ctx context.Context) (all []ledger.Binned, _ error) {
 		err = eachPage(ctx, r.bins.peerPage, r.account, &r.theirs, add)
 	}
 	return all, err
-}
-
-// supersedes prefers a record that has its deletion's own stamp, and then the later: the same mail may be delivered and deleted twice.
-func supersedes(m, other *ledger.Binned) bool {
-	return cmp.Or(cmp.Compare(m.Deleted, other.Deleted), cmp.Compare(m.At, other.At)) > 0
 }
 
 // Pin pins the bodies of deleted messages. No scrub looks after those, so it reads each, and fetches
@@ -295,10 +293,12 @@ func (b *Bins) unsound(ids []mailbox.ContentID) (absent []mailbox.ContentID, _ e
 }
 
 // onBothSides runs a call here and on the peer, for some of the messages at a time.
-func onBothSides(ctx context.Context, here func(context.Context, binRequest) error, there binCall, account string, messages []ledger.Binned) error {
+func onBothSides(ctx context.Context, here func(context.Context, binRequest) error, there binCall, all binRequest) error {
 	run := func(call binCall) error {
-		for some := range slices.Chunk(messages, 16*binStep) {
-			if _, err := call(ctx, binRequest{account: account, messages: some}); err != nil {
+		for some := range slices.Chunk(all.messages, 16*binStep) {
+			q := all
+			q.messages = some
+			if _, err := call(ctx, q); err != nil {
 				return err
 			}
 		}
@@ -312,7 +312,7 @@ func onBothSides(ctx context.Context, here func(context.Context, binRequest) err
 
 // Purge drops, on both sides, the deleted messages that have some bodies. After ErrApart the peer still has its own.
 func (b *Bins) Purge(ctx context.Context, account string, bodies []mailbox.ContentID) error {
-	return onBothSides(ctx, b.purge, b.peerPurge, account, naming(bodies))
+	return onBothSides(ctx, b.purge, b.peerPurge, binRequest{account: account, messages: naming(bodies)})
 }
 
 // naming returns messages that have only a body.
@@ -332,7 +332,7 @@ func (b *Bins) purge(_ context.Context, q binRequest) error {
 
 // Tidy has each side drop its records of the messages with some bodies, if they have been undeleted and it has them whole.
 func (b *Bins) Tidy(ctx context.Context, account string, bodies []mailbox.ContentID) error {
-	return onBothSides(ctx, b.tidy, b.peerTidy, account, naming(bodies))
+	return onBothSides(ctx, b.tidy, b.peerTidy, binRequest{account: account, messages: naming(bodies)})
 }
 
 func (b *Bins) tidy(_ context.Context, q binRequest) error {
@@ -342,7 +342,7 @@ func (b *Bins) tidy(_ context.Context, q binRequest) error {
 
 // giveUp drops held messages whose body is lost, on the operator's word. A peer that is away keeps its own.
 func (b *Bins) giveUp(ctx context.Context, account string, lost mailbox.ContentID) error {
-	err := onBothSides(ctx, b.dropLost, b.peerDropLost, account, []ledger.Binned{{Content: lost}})
+	err := onBothSides(ctx, b.dropLost, b.peerDropLost, binRequest{account: account, messages: []ledger.Binned{{Content: lost}}})
 	if errors.Is(err, ErrApart) {
 		return nil
 	}
@@ -378,11 +378,15 @@ func (b *Bins) drop(q binRequest, goes func(*account, *ledger.Binned) bool) {
 
 // Adopt puts another pair's deleted messages on both disks. The caller holds their bodies.
 func (b *Bins) Adopt(ctx context.Context, account string, messages []ledger.Binned) error {
-	return onBothSides(ctx, b.adopt, b.peerAdopt, account, messages)
+	return onBothSides(ctx, b.adopt, b.peerAdopt, binRequest{account: account, messages: messages})
 }
 
 func (b *Bins) adopt(ctx context.Context, q binRequest) error {
-	if err := b.newCopy(q.account).add(ctx, q.messages); err != nil {
+	c := b.newCopy(q.account)
+	if q.late {
+		c.unless = isTooLate
+	}
+	if err := c.add(ctx, q.messages); err != nil {
 		return err
 	}
 	return b.r.store.Sync()

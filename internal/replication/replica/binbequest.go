@@ -3,14 +3,15 @@ package replica
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
-// Mail that came and went while a machine was alone is in no bin but its own. So if it is
-// replaced, it hands over the deleted mail of each account that its host has under a legal hold.
+// Mail that came and went while a machine was alone is in no bin but its own. So if it is replaced, it offers
+// all its deleted mail, beginning with the accounts that its host has under a legal hold.
 
 // heldAccounts returns their names, in order.
 func (b *Bins) heldAccounts() (names []string, _ error) {
@@ -21,47 +22,109 @@ func (b *Bins) heldAccounts() (names []string, _ error) {
 	return names, err
 }
 
-// bequeathBins reports whether both of the pair's disks have all of it.
-func (r *Replica) bequeathBins(v *peer.Visit, accounts []string) (onBoth bool, _ error) {
+// bequeathBins reports whether both of the pair's disks have all that they want of it.
+func (r *Replica) bequeathBins(v *peer.Visit, told *dismissal) (onBoth bool, _ error) {
 	if r.handedOver.Load() { // each offer has the pair read the bodies
 		return true, nil
 	}
 	onBoth = true
-	for _, name := range accounts {
-		err := eachPage(r.ctx, r.bins.page, name, new(uint64), func(page []ledger.Binned) error {
-			b := bequest{account: name, deleted: page}
-			for _, m := range page {
-				b.offer = append(b.offer, offered{m.Content})
-			}
-			taken, err := r.makeOffer(v, &b)
-			onBoth = onBoth && taken
-			return err
-		})
+	for _, name := range told.held {
+		_, taken, err := r.bequeathBin(v, name, 0)
 		if err != nil {
 			return false, err
 		}
+		onBoth = onBoth && taken
 	}
+	if !told.wantsBins {
+		return onBoth, nil
+	}
+	taken, err := r.bequeathUnheld(v, told.held)
+	return onBoth && taken, err
+}
+
+// bequeathed is how far a replaced machine has got with the bins that are under no hold. Only its visits use it.
+type bequeathed struct {
+	onBoth  map[string]uint64 // by account, the last serial
+	offered bool              // it has been through them all once
+}
+
+// bequeathUnheld goes on from where the last visit ended. A host that is apart is offered it all only once.
+func (r *Replica) bequeathUnheld(v *peer.Visit, held []string) (onBoth bool, _ error) {
+	var names []string
+	for state := range ledger.BinStates {
+		bins, err := r.store.Bins(state, math.MaxInt64)
+		if err != nil {
+			return false, err
+		}
+		for _, bin := range bins {
+			names = append(names, bin.Account)
+		}
+	}
+	done, onBoth := &r.bins.bequeathed, true
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return slices.Contains(held, name) }) {
+		through, taken, err := r.bequeathBin(v, name, done.onBoth[name])
+		done.onBoth[name], onBoth = through, onBoth && taken
+		if err != nil || !taken && done.offered {
+			return false, err
+		}
+	}
+	done.offered = true
 	return onBoth, nil
 }
 
+// bequeathBin offers an account's messages after a serial, and returns how far both disks have them.
+func (r *Replica) bequeathBin(v *peer.Visit, name string, after uint64) (through uint64, onBoth bool, err error) {
+	through, onBoth = after, true
+	err = eachPage(r.ctx, r.bins.page, name, &after, func(page []ledger.Binned) error {
+		b := bequest{account: name, deleted: page}
+		for _, m := range page {
+			b.offer = append(b.offer, offered{m.Content})
+		}
+		taken, err := r.makeOffer(v, &b)
+		onBoth = onBoth && taken
+		if onBoth {
+			through = page[len(page)-1].Serial
+		}
+		return err
+	})
+	return through, onBoth, err
+}
+
+// pickBinned returns those of a replaced machine's deleted messages that this side would keep. In a rebuild it may have yet to hear of a hold.
+func (r *Replica) pickBinned(b bequest) (picked []ledger.Binned, sure bool) {
+	var bin ledger.Bin
+	r.nudge(b.account, func(a *account) {
+		bin = a.ledger.Bin
+		sure = bin.Held || a.rounds.Trusted()
+		picked = slices.DeleteFunc(slices.Clone(b.deleted), func(m ledger.Binned) bool { return isTooLate(a, &m) })
+	})
+	return r.bins.worthKeeping(bin, picked), sure
+}
+
+func isTooLate(a *account, m *ledger.Binned) bool { return !a.ledger.Bin.Held && isSettled(a, m) }
+
 // inheritBin is the host's end. It leaves out what neither machine can read.
 func (r *Replica) inheritBin(v *peer.Visit, b bequest) (onBoth bool, _ error) {
-	pins, err := r.bins.Pin(r.ctx, b.deleted)
+	picked, sure := r.pickBinned(b)
+	if !sure {
+		return false, nil
+	}
+	pins, err := r.bins.Pin(r.ctx, picked)
 	if err != nil {
 		return false, err
 	}
 	defer body.ReleaseAll(pins)
-	wanted := make([]byte, len(pins))
+	wanted := make([]byte, len(b.deleted))
 	for i, pin := range pins {
 		if pin == nil {
-			wanted[i] = 1
+			wanted[slices.IndexFunc(b.deleted, func(m ledger.Binned) bool { return m.Serial == picked[i].Serial })] = 1
 		}
 	}
 	if err := v.Send(wanted); err != nil {
 		return false, err
 	}
-	var readable []ledger.Binned
-	for i, m := range b.deleted {
+	readable := binRequest{account: b.account, late: true}
+	for i, m := range picked {
 		if pins[i] == nil {
 			pins[i], err = r.receiveSupplied(v, m.Content)
 		}
@@ -69,10 +132,10 @@ func (r *Replica) inheritBin(v *peer.Visit, b bequest) (onBoth bool, _ error) {
 			return false, err
 		}
 		if pins[i] != nil {
-			readable = append(readable, m)
+			readable.messages = append(readable.messages, m)
 		}
 	}
-	err = r.bins.Adopt(r.ctx, b.account, readable)
+	err = onBothSides(r.ctx, r.bins.adopt, r.bins.peerAdopt, readable)
 	if errors.Is(err, ErrApart) { // this disk has it
 		return false, nil
 	}

@@ -116,9 +116,7 @@ func (b *Bins) catchUp(l *link, name string) error {
 	c, _ := last.(*binCursor)
 	if c == nil || c.link != l || bin.MissedFrom < c.from {
 		c = &binCursor{binCopy: b.newCopy(name), link: l}
-		c.unless = func(a *account, m *ledger.Binned) bool {
-			return a.rules.Vacated() || !a.ledger.Bin.Held && a.rules.HasUndeleted(m)
-		}
+		c.unless = isSettled
 	}
 	c.from = bin.MissedFrom
 	missedPage := func(ctx context.Context, q binRequest) ([]ledger.Binned, error) {

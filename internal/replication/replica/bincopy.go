@@ -17,7 +17,7 @@ type binCopy struct {
 	bins         *Bins
 	account      string
 	ours, theirs uint64                              // how far each bin has been read
-	unmatched    map[deletion]int                    // ours that the other server has yet to name
+	unmatched    map[deletion][]uint64               // the serials of ours that the other server has yet to name
 	unless       func(*account, *ledger.Binned) bool // may be nil
 
 	// The other server names only what it deleted from this time on. earlier has the dates of the rest of ours.
@@ -26,7 +26,7 @@ type binCopy struct {
 }
 
 func (b *Bins) newCopy(account string) *binCopy {
-	return &binCopy{bins: b, account: account, unmatched: map[deletion]int{}, earlier: map[deletion]int64{}}
+	return &binCopy{bins: b, account: account, unmatched: map[deletion][]uint64{}, earlier: map[deletion]int64{}}
 }
 
 func (c *binCopy) add(ctx context.Context, messages []ledger.Binned) error {
@@ -61,10 +61,10 @@ func (c *binCopy) store(messages []ledger.Binned) (err error) {
 func (c *binCopy) readOurs(a *account) bool {
 	read := 0
 	a.ledger.EachBinned(c.ours, func(m *ledger.Binned) bool {
-		if deletedBefore(m, c.from) {
-			c.earlier[deletionOf(m)] = m.Date
+		if key := deletionOf(m); deletedBefore(m, c.from) {
+			c.earlier[key] = m.Date
 		} else {
-			c.unmatched[deletionOf(m)]++
+			c.unmatched[key] = append(c.unmatched[key], m.Serial)
 		}
 		c.ours, read = m.Serial, read+1
 		return read < binStep
@@ -75,11 +75,9 @@ func (c *binCopy) readOurs(a *account) bool {
 func (c *binCopy) put(a *account, messages []ledger.Binned) {
 	for _, m := range messages {
 		key := deletionOf(&m)
-		switch n := c.unmatched[key]; {
-		case n > 1:
-			c.unmatched[key]--
-		case n == 1:
-			delete(c.unmatched, key)
+		switch {
+		case len(c.unmatched[key]) > 0:
+			a.ledger.CorrectBinned(c.match(key), m)
 		case m.Date != 0 && c.earlier[key] == m.Date:
 			// Each side has deleted it, and we were first. A second delivery would have another date.
 		case isLive(a.ledger.Message(m.ID)) && (a.r.Owns(a.name) || !a.rules.OnlyACopy()):
@@ -91,6 +89,22 @@ func (c *binCopy) put(a *account, messages []ledger.Binned) {
 		}
 	}
 	c.ours = a.ledger.Bin.Last
+}
+
+// match takes the first of our unmatched records of a message.
+func (c *binCopy) match(key deletion) (serial uint64) {
+	serials := c.unmatched[key]
+	if len(serials) == 1 {
+		delete(c.unmatched, key)
+	} else {
+		c.unmatched[key] = serials[1:]
+	}
+	return serials[0]
+}
+
+// isSettled reports whether a record is of no more use here: the account has gone, or the message is purged or back.
+func isSettled(a *account, m *ledger.Binned) bool {
+	return a.rules.Vacated() || a.ledger.IsPurged(m) || !a.ledger.Bin.Held && a.rules.HasUndeleted(m)
 }
 
 func isLive(m *ledger.Message) bool { return m != nil && !m.Gone }

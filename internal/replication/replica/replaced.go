@@ -156,7 +156,7 @@ func (r *Replica) visitAsReplaced(v *peer.Visit, asked *protocol.Disk, told *dis
 	if err := r.sayAllIsHandedOver(v); err != nil {
 		return err
 	}
-	onBoth, err := r.bequeathBins(v, told.held)
+	onBoth, err := r.bequeathBins(v, told)
 	if !onBoth {
 		return err
 	}

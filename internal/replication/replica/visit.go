@@ -24,6 +24,7 @@ type dismissal struct {
 	admission admission // of one that is to stand by
 	bodiless  []string  // the accounts in which the host lacks bodies, however long ago it confirmed them
 	held      []string  // those that it has under a legal hold
+	wantsBins bool      // it takes the deleted mail of the others too; 1.1.0 would take what has been purged
 }
 
 func (d *dismissal) Code(c *codec.Coder) {
@@ -33,6 +34,7 @@ func (d *dismissal) Code(c *codec.Coder) {
 	codec.Bool(c, 4, &d.linked)
 	codec.Int(c, 5, &d.admission)
 	codec.Strings(c, 20, &d.held)
+	codec.Bool(c, 21, &d.wantsBins)
 }
 
 func say(v *peer.Visit, yes bool) error {
@@ -160,6 +162,7 @@ func (r *Replica) receiveVisitor(visitor *protocol.Disk, from peer.Remote) (told
 		told.bodiless, err = r.bodiless()
 	}
 	if err == nil && told.reception == protocol.Dismissed {
+		told.wantsBins = true
 		told.held, err = r.bins.heldAccounts()
 	}
 	return told, err

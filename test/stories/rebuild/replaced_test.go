@@ -285,7 +285,7 @@ func TestASideThatHidesLostMailNamesIt(t *testing.T) {
 }
 
 // Bug S31.
-func TestAReplacedMachineHandsOverItsHeldMail(t *testing.T) {
+func TestAReplacedMachineHandsOverItsDeletedMail(t *testing.T) {
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
 		r.Pair()
@@ -305,10 +305,9 @@ func TestAReplacedMachineHandsOverItsHeldMail(t *testing.T) {
 		time.Sleep(time.Minute)
 		r.Restart(b, successor)
 		r.Settle()
-		for _, account := range []string{"held", "held since"} {
+		for _, account := range []string{"held", "held since", "free"} {
 			r.WantBinned("after the old machine's visit", account, 2, 2)
 			r.WantBinsReadable(account)
 		}
-		r.WantBinned("with no hold", "free", 0, 0)
 	})
 }
