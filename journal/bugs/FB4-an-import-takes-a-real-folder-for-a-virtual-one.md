@@ -1,6 +1,6 @@
 # FB4: an import takes a real folder for a virtual one, and leaves out mail that is nowhere else
 
-**Partly fixed.** Rank 2. Found by an independent test of 0e830cb6, the fix of UP4.
+**Fixed.** Rank 2. Found by an independent test of 0e830cb6, the fix of UP4.
 
 **Promise.** D33, D63, and migrate.md: a folder is left out only "if all of its mail is in other folders".
 
@@ -20,4 +20,6 @@ Another server's virtual folder at the top level is imported, as in 1.1.0.
 
 **Test.** `TestARealFolderIsNotTakenForAVirtualOne`.
 
-**Left.** A real folder with such a mark, under a parent other than INBOX, is still left out and named if it holds only copies. No message's bytes are lost by that.
+**Second fix.** A real folder with such a mark, under a parent other than INBOX, was still left out if it held only copies. We had thought that nothing tells the two apart, but Dovecot's `FETCH X-MAILBOX`
+names the folder that a message really is in. On a server without that, only a namespace of its own or a parent like `[Gmail]` counts. The test is `TestARealFolderOfCopiesIsImported`.
+The test of UP4 had used a real folder in place of a virtual one, and now has Dovecot's plugin. Such a folder that is empty can't say, so it is named and left for a run at which it has mail.

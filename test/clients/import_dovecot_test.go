@@ -2,6 +2,7 @@ package clients
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -28,20 +29,24 @@ func TestAnImportPassesOverADeletedParentThatIsStillListed(t *testing.T) {
 // Bug UP4.
 func TestAVirtualFolderIsImportedOnlyIfItHasMailOfItsOwn(t *testing.T) {
 	t.Parallel()
-	source := dovecot(t, "namespace views {\nprefix = Views/\nseparator = /\nlocation = maildir:~/views\nmailbox All {\nspecial_use = \\All\n}\n}\n")
+	views := must.Get(os.MkdirTemp("", "views"))(t) // Dovecot's user can't enter the test's own folder
+	t.Cleanup(func() { os.RemoveAll(views) })
+	must.Succeed(t, errors.Join(os.Chmod(views, 0o755), os.Mkdir(views+"/All", 0o755),
+		os.WriteFile(views+"/All/dovecot-virtual", []byte("INBOX\nHidden/Own\n  all\n"), 0o644)))
+	source := dovecot(t, "mail_plugins = virtual\n"+
+		"namespace views {\nprefix = Views/\nseparator = /\nlocation = virtual:"+views+":INDEX=~/views\nmailbox All {\nspecial_use = \\All\n}\n}\n"+
+		"namespace hidden {\nprefix = Hidden/\nseparator = /\nhidden = yes\nlist = no\nlocation = maildir:~/hidden\n}\n")
 	old, p := login(t, source, user), operated(t, stayLinked)
-	old.do("CREATE Views/All")
+	old.do("CREATE Hidden/Own")
 	add := func(folder, subject string) { // all of one size and date
 		old.do("APPEND %s \"01-Jan-2020 00:00:00 +0000\" {16+}\r\nSubject: %s\r\n\r\n", folder, subject)
 	}
 	for _, subject := range []string{"one", "two", "two"} {
 		add("INBOX", subject)
 	}
-	add("Views/All", "one")
-	add("Views/All", "two")
 	says(t, importFrom(t, source, p), "3 new messages", "left out the virtual folder")
-	add("Views/All", "own")
-	says(t, importFrom(t, source, p), "3 new messages")
+	add("Hidden/Own", "own")
+	says(t, importFrom(t, source, p), "4 new messages")
 }
 
 // Bug FB4.
@@ -54,6 +59,21 @@ func TestARealFolderIsNotTakenForAVirtualOne(t *testing.T) {
 	old.do("CREATE Copies")
 	for folder, subject := range map[string]string{"INBOX": "one", "Copies": "one", "Views/All": "two"} { // all of one size and date
 		old.do("APPEND %s \"01-Jan-2020 00:00:00 +0000\" {16+}\r\nSubject: %s\r\n\r\n", folder, subject)
+	}
+	says(t, importFrom(t, source, p), "3 new messages")
+}
+
+// Bug FB4.
+func TestARealFolderOfCopiesIsImported(t *testing.T) {
+	t.Parallel()
+	source := dovecot(t, "namespace views {\nprefix = Views/\nseparator = /\nlocation = maildir:~/views\nmailbox All {\nspecial_use = \\All\n}\n}\n"+
+		"namespace inbox {\nmailbox Work/Später {\nspecial_use = \\Flagged\n}\n}\n")
+	old, p := login(t, source, user), operated(t, stayLinked)
+	old.append("INBOX", "", "one")
+	old.do("SELECT INBOX")
+	for _, folder := range []string{"Views/All", "Work/Sp&AOQ-ter"} {
+		old.do("CREATE %s", folder)
+		old.do("COPY 1 %s", folder)
 	}
 	says(t, importFrom(t, source, p), "3 new messages")
 }

@@ -11,8 +11,9 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 )
 
-// A virtual folder shows the mail of others, and to import it would double that. But nothing says for sure
-// that one is: Gmail's \All has mail that no other folder does. So its messages decide.
+// A virtual folder shows the mail of others, and to import it would double that. But no name or mark says for sure
+// that one is: Gmail's \All has mail that no other folder does, and a real folder may have only its user's copies.
+// So one is left out only if the source shows it to be virtual, and its messages are all elsewhere.
 
 // mayBeVirtual goes by RFC 6154 and RFC 8457, and by the prefix that Dovecot's manual uses.
 // Dovecot and Gmail keep virtual folders under a prefix of their own, so one beside or below the inbox is real.
@@ -24,6 +25,23 @@ func (all namespaces) mayBeVirtual(l line) bool {
 	top, _, nested := strings.Cut(l.name, l.separator)
 	prefixed := nested && l.separator != "" && !strings.EqualFold(top, mailbox.Inbox)
 	return named || marked && prefixed
+}
+
+// keepsApart reports whether a folder is under a prefix that is the server's, and not one of its user's folders.
+func (all namespaces) keepsApart(l line) bool {
+	return strings.HasPrefix(l.name, "[") || // as in [Gmail]
+		len(all.personal) > 1 && slices.ContainsFunc(all.personal, func(s space) bool { return s.prefix != "" && strings.HasPrefix(l.name, s.prefix) })
+}
+
+// showsOthersMail asks where the examined folder's first message really is. Only Dovecot can say, so for any other server the folder's place decides.
+func (j *job) showsOthersMail(f folder) bool {
+	answers, _ := j.source.ask("FETCH", "FETCH 1 (X-MAILBOX)")
+	for _, fields := range answers {
+		if home := fields.At(0).List.Get("X-MAILBOX").String(); home != "" {
+			return home != f.there
+		}
+	}
+	return f.keptApart
 }
 
 // A look tells messages apart. Size and date can show that two differ, but only the content that they are the same.
@@ -49,6 +67,10 @@ func (j *job) isVirtual(f folder, all []folder, have *merge.Parcel) (bool, error
 	}
 	alike, err := isAllElsewhere(f, all, list)
 	if !alike { // so no mail need be read
+		return false, err
+	}
+	// An empty one can't say. If it were imported, later runs would follow it.
+	if status, err := j.source.examine(f.there); err != nil || status.Messages > 0 && !j.showsOthersMail(f) {
 		return false, err
 	}
 	return isAllElsewhere(f, all, func(in folder) ([]mailbox.Entry, error) {
