@@ -36,11 +36,10 @@ func (s *session) accept(message io.Reader) {
 		s.refuseAll(tx, r, err)
 		return
 	}
-	results := s.server.deliver(tx, body)
 	record := maillog.Delivery{Sender: tx.sender, MessageID: r.header.MessageID(), Content: body.Content(), Size: body.Size()}
-	body.Release()
 	refused := 0
-	for i, err := range results {
+	for i, result := range s.server.deliver(tx, body) {
+		err := s.await(result)
 		final, record := outcome(err), record
 		if _, rejected := errors.AsType[backend.Rejection](err); rejected {
 			record.Refusal = string(rejection("Rejected by a script")) // its own words may quote the mail
@@ -52,9 +51,24 @@ func (s *session) accept(message io.Reader) {
 		}
 		s.conclude(tx.recipients[i], record, final)
 	}
+	body.Release()
 	// Don't let these wait for a transaction that is pipelined behind this one.
 	s.flush()
 	s.server.count(r, refused)
+}
+
+// await returns a recipient's result. If that is slow to come, the replies for earlier ones leave without it.
+func (s *session) await(result <-chan error) error {
+	const slow = 50 * time.Millisecond
+	if len(result) == 0 {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(slow):
+			s.flush()
+		}
+	}
+	return <-result
 }
 
 // conclude gives a recipient's final reply, and its line in the mail log.
@@ -93,20 +107,23 @@ func (s *session) refuseAll(tx *transaction, r *limitedReader, why error) {
 	s.server.count(r, len(tx.recipients))
 }
 
-// deliver returns each recipient's result. They all wait for the disks together. An account
+// deliver returns where each recipient's result will come. They all wait for the disks together. An account
 // that is named twice files its deliveries in order, so that chance decides nothing.
-func (s *Server) deliver(tx *transaction, body backend.Body) []error {
-	results, began := make([]error, len(tx.recipients)), time.Now()
+func (s *Server) deliver(tx *transaction, body backend.Body) []chan error {
+	results, began := make([]chan error, len(tx.recipients)), time.Now()
+	for i := range results {
+		results[i] = make(chan error, 1)
+	}
 	var running chan struct{}
 	deliverTo := func(i int, filed func()) {
 		r := &tx.recipients[i]
 		ctx := backend.WithWatcher(s.aborted, func(deeds []mailbox.Deed) { r.deeds = deeds })
 		d := backend.Delivery{
-			Account: r.account.Key(), Detail: r.detail, Alias: r.alias(), Sender: tx.sender, Body: body,
+			Account: r.account.Key(), Detail: r.detail, Alias: r.alias(), Sender: tx.sender, Body: body, Followed: i < len(results)-1,
 			Recipient: r.address, Start: tx.start, Began: began, Running: running, Filed: filed, IgnoreDetail: s.opts.IgnoreDetails,
 		}
 		ctx = s.opts.Quota.Rules.Warnings.Watch(ctx, r.account)
-		results[i] = s.judgeRoom(r.account, func(limit mailbox.Quota) error {
+		results[i] <- s.judgeRoom(r.account, func(limit mailbox.Quota) error {
 			d.Quota = limit
 			return s.opts.Store.Deliver(ctx, d)
 		})
@@ -116,21 +133,19 @@ func (s *Server) deliver(tx *transaction, body backend.Body) []error {
 		return results
 	}
 	running = make(chan struct{}, scriptsAtOnce)
-	var all sync.WaitGroup
 	latest := map[string]chan struct{}{} // closed once an account's latest delivery is filed, or over
 	for i, r := range tx.recipients {
 		turn, next := latest[r.account.Name], make(chan struct{})
 		latest[r.account.Name] = next
-		all.Go(func() {
+		go func() {
 			if turn != nil {
 				<-turn
 			}
 			filed := sync.OnceFunc(func() { close(next) })
 			defer filed()
 			deliverTo(i, filed)
-		})
+		}()
 	}
-	all.Wait()
 	return results
 }
 

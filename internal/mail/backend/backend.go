@@ -93,6 +93,8 @@ type Delivery struct {
 	Began time.Time
 	// Running, if set, is a semaphore that they share too. A delivery has a place in it while its scripts run.
 	Running chan struct{}
+	// Followed says that another recipient's answer has to wait for this one's.
+	Followed bool
 	// Filed, if set, is called once the message has its place in the account, and only the disks
 	// are still waited for. It is not called after a refusal, nor for an account that has moved.
 	Filed func()
