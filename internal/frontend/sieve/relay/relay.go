@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -43,8 +45,10 @@ type Options struct {
 
 // Sender sends this side's posts.
 type Sender struct {
-	opts    Options
-	waiting atomic.Int64
+	opts     Options
+	waiting  atomic.Int64
+	answered atomic.Bool // the relay has ended a post in this round
+	quiet    rate.Sometimes
 
 	mu       sync.Mutex
 	deferred map[backend.PostID]deferral
@@ -58,7 +62,7 @@ type deferral struct {
 
 // New returns a sender that does nothing until it is run.
 func New(opts Options) *Sender {
-	return &Sender{opts: opts, deferred: map[backend.PostID]deferral{}, inHand: map[backend.PostID]bool{}}
+	return &Sender{opts: opts, quiet: rate.Sometimes{Interval: time.Minute}, deferred: map[backend.PostID]deferral{}, inHand: map[backend.PostID]bool{}}
 }
 
 // Waiting returns how many posts either side had yet to send, at the last look.
@@ -67,13 +71,15 @@ func (s *Sender) Waiting() int64 { return s.waiting.Load() }
 // Run sends until stopping ends. What is then in mid-send may finish until aborted ends.
 func (s *Sender) Run(stopping, aborted context.Context) {
 	for pause := firstPause; stopping.Err() == nil; {
-		if err := s.round(stopping, aborted); err != nil && stopping.Err() == nil {
+		err := s.round(stopping, aborted)
+		if s.answered.Swap(false) || err == nil {
+			pause = firstPause
+		}
+		if err != nil && stopping.Err() == nil {
 			s.opts.Log.Warn("can't hand mail to the relay; it stays in the queue", "relay", s.opts.Address, "waiting", s.Waiting(), "error", err)
 			sleep.For(stopping, pause)
 			pause = min(2*pause, longestOutagePause)
-			continue
 		}
-		pause = firstPause
 	}
 }
 
@@ -82,6 +88,7 @@ func (s *Sender) Run(stopping, aborted context.Context) {
 func (s *Sender) round(stopping, aborted context.Context) error {
 	group, ctx := errgroup.WithContext(stopping)
 	workers := make(chan struct{}, connections)
+	var working atomic.Int32
 	for {
 		due := make(chan backend.PostID)
 		err := s.eachDue(func(id backend.PostID) {
@@ -92,9 +99,11 @@ func (s *Sender) round(stopping, aborted context.Context) error {
 			select {
 			case due <- id:
 			case workers <- struct{}{}:
+				working.Add(1)
 				group.Go(func() error {
-					defer func() { <-workers }()
-					return s.work(ctx, aborted, id, due)
+					err := s.work(ctx, aborted, id, due)
+					last := working.Add(-1) == 0
+					return s.retire(err, last, func() { <-workers })
 				})
 			case <-ctx.Done():
 				s.setInHand(id, false)
@@ -108,10 +117,26 @@ func (s *Sender) round(stopping, aborted context.Context) error {
 			case <-ctx.Done():
 			}
 		}
-		if err != nil || ctx.Err() != nil || len(workers) == 0 {
+		if err != nil || ctx.Err() != nil || working.Load() == 0 {
 			return errors.Join(err, group.Wait())
 		}
 	}
+}
+
+var errNoConnection = errors.New("no connection")
+
+// retire frees a worker's place, and returns its error if that ends the round. A relay may allow only
+// a few connections, so one that fails beside others is no outage. Its place stays empty for a while.
+func (s *Sender) retire(err error, last bool, free func()) error {
+	if last || !errors.Is(err, errNoConnection) || errors.Is(err, context.Canceled) {
+		free()
+		return err
+	}
+	s.quiet.Do(func() {
+		s.opts.Log.Warn("can't open one more connection to the relay", "relay", s.opts.Address, "error", err)
+	})
+	time.AfterFunc(firstPause, free)
+	return nil
 }
 
 // work tries a post, and then those that are due, over one connection.
@@ -198,7 +223,7 @@ func (s *Sender) try(ctx context.Context, c *connection, id backend.PostID) erro
 		defer post.Mail.Close()
 	}
 	if err := c.open(ctx); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errNoConnection, err)
 	}
 	log := s.opts.Log.With("account", id.Account, "to", post.To, "redirect", post.Forwards)
 	answer := c.send(post)

@@ -4,9 +4,12 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -194,4 +197,45 @@ func TestForwardedMailLosesOnlyItsReturnPath(t *testing.T) {
 			t.Errorf("%q was sent as %q", stored, &sent)
 		}
 	}
+}
+
+// Bug LM10.
+func TestARelayThatAllowsOneConnectionGetsTheQueueOverIt(t *testing.T) {
+	relay := must.Get(sink.Start())(t)
+	defer relay.Close()
+	door := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	defer door.Close()
+	refused, refuse := context.WithCancel(t.Context())
+	var taken atomic.Bool
+	serve := func(c net.Conn) {
+		defer c.Close()
+		if taken.Swap(true) { // for good, so a sender that drops its connection gets no further
+			io.WriteString(c, "421 4.7.0 Too many connections\r\n")
+			io.Copy(io.Discard, c)
+			refuse()
+		} else if inner, err := net.Dial("tcp", relay.Addr().String()); err == nil {
+			defer inner.Close()
+			<-refused.Done()
+			go io.Copy(c, inner)
+			io.Copy(inner, c)
+		}
+	}
+	go func() {
+		for c, err := door.Accept(); err == nil; c, err = door.Accept() {
+			go serve(c)
+		}
+	}()
+
+	const posts = 1000
+	q := &queue{posted: make(chan struct{}, 1)}
+	for i := range posts {
+		q.add(strconv.Itoa(i))
+	}
+	s := New(Options{Store: q, Address: door.Addr().String(), Hostname: "here", Log: slog.New(slog.DiscardHandler)})
+	stopping, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { s.Run(stopping, stopping) })
+	defer running.Wait()
+	defer stop()
+	must.Await(t, "the queue to move", func() bool { return len(relay.Mail()) > posts/20 })
 }
