@@ -45,7 +45,7 @@ type Register interface {
 	NoteRenamed(context.Context, auth.Removed) error
 }
 
-// Keeper is one server's part. It erases nothing unless the sides are linked and have caught up.
+// Keeper is one server's part. It erases nothing unless the sides are linked and have caught up, or would have but for a full disk.
 type Keeper struct {
 	node     *node.Node
 	register Register
@@ -57,6 +57,7 @@ type Keeper struct {
 	peerNotes     func(context.Context, auth.Removed) (*auth.Notes, error) // nil if it has not heard
 	peerHasReuse  func(context.Context, auth.Removed) (bool, error)
 	peerClock     func(context.Context, struct{}) (time.Time, error)
+	peerIsFull    func(context.Context, struct{}) (bool, error)
 
 	mu      sync.Mutex // held during a pass
 	read    map[string]reading
@@ -69,7 +70,7 @@ type Keeper struct {
 // causes are what has every account read again, when it changes.
 type causes struct {
 	links, revived, lateMail int64
-	caughtUp                 bool
+	caughtUp, mayErase       bool
 }
 
 // reading is what was found of an account, when its record was as given.
@@ -103,6 +104,7 @@ func NewKeeper(n *node.Node, register Register, keep time.Duration, log *slog.Lo
 	})
 	k.peerHasReuse = replica.Topic(n.Replica, "removal-reuse", func(_ context.Context, r auth.Removed) (bool, error) { return k.hasReuse(r), nil })
 	k.peerClock = replica.Topic(n.Replica, "removal-clock", func(context.Context, struct{}) (time.Time, error) { return time.Now(), nil })
+	k.peerIsFull = replica.Topic(n.Replica, "removal-full", func(context.Context, struct{}) (bool, error) { return n.Status().Bodies.Full, nil })
 	return k
 }
 
@@ -165,7 +167,8 @@ func (k *Keeper) Pass(ctx context.Context) (first error) {
 		}
 		return k.peerHasRename(ctx, r)
 	})
-	if causes := (causes{s.Links, s.Revived, s.LateMail, s.CaughtUp}); causes != k.readFor || time.Since(k.readAt) > rereadEvery {
+	mayErase := s.CaughtUp || k.needsRoom(ctx, s)
+	if causes := (causes{s.Links, s.Revived, s.LateMail, s.CaughtUp, mayErase}); causes != k.readFor || time.Since(k.readAt) > rereadEvery {
 		k.read, k.readFor, k.readAt = map[string]reading{}, causes, time.Now()
 		// An old disk may have sent an erased account's bodies without their messages, and then nothing says that they are garbage.
 		if s.CaughtUp && slices.ContainsFunc(k.register.Removed(), func(r auth.Removed) bool { return r.Erased }) {
@@ -177,7 +180,7 @@ func (k *Keeper) Pass(ctx context.Context) (first error) {
 		if mailbox.Home(r.Key) != s.Side {
 			continue
 		}
-		if err := k.tend(ctx, r, s.CaughtUp); first == nil {
+		if err := k.tend(ctx, r, mayErase); first == nil {
 			first = err
 		}
 		if k.read[r.Key].stray {
@@ -187,6 +190,18 @@ func (k *Keeper) Pass(ctx context.Context) (first error) {
 	troubles := slices.DeleteFunc([]auth.Trouble{stray}, func(t auth.Trouble) bool { return t.Accounts == 0 })
 	k.troubles.Store(&troubles)
 	return first
+}
+
+// needsRoom reports whether an erasure waits while a disk is full, and so may be what the catch-up waits for.
+// It can do without the bodies that have yet to cross: holds and stray mail show in the records.
+func (k *Keeper) needsRoom(ctx context.Context, s replica.Status) bool {
+	if !slices.ContainsFunc(k.register.Removed(), func(r auth.Removed) bool { return r.Erased && !r.Emptied || k.due(r) }) {
+		return false
+	} else if s.Bodies.Full {
+		return true
+	}
+	full, err := k.peerIsFull(ctx, struct{}{})
+	return err == nil && full // 1.1.0 has no such topic
 }
 
 // confirmRenames frees the old names of those that are heard, and says where their next owners' UIDVALIDITYs must begin.

@@ -152,6 +152,7 @@ func TestAStartGivesUpSparesOnlyIfItMust(t *testing.T) {
 	if err := forPebble(disk).MakeRoom(); err != nil || !exists(2) {
 		t.Errorf("with room: %v", err)
 	}
+	must.Succeed(t, mem.Remove(fs.smallSpare(0))) // or it would start within its spares, and give up none
 	needsOne := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFilePreallocate && exists(2) {
 			return syscall.ENOSPC

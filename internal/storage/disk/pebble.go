@@ -2,7 +2,6 @@ package disk
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"strings"
@@ -68,6 +67,8 @@ type PebbleFS struct {
 	spares  atomic.Int64
 	lean    atomic.Bool // the disk had no blocks for the latest new log
 	copying atomic.Bool // the file system copies a log's last block at each commit, so the blocks set aside are of no use
+	tight   atomic.Bool // see Tight
+	stocked atomic.Bool // the small spares are there
 	naming  sync.Mutex  // for taking or adding a spare
 
 	compactionFailed atomic.Pointer[time.Time]
@@ -77,25 +78,11 @@ type PebbleFS struct {
 func ForPebble(o Options) *PebbleFS {
 	fs := &PebbleFS{FS: o.FS, o: o}
 	for ; fs.spares.Load() < spareLogs; fs.spares.Add(1) {
-		if info, err := fs.Stat(fs.spare(fs.spares.Load())); err != nil || hollow(info) {
+		if !fs.holdsBlocks(fs.spare(fs.spares.Load())) {
 			break
 		}
 	}
 	return fs
-}
-
-// DropSpares frees the blocks that were set aside for a database that will never be written to again.
-func DropSpares(fs vfs.FS, dir string) {
-	closed := PebbleFS{FS: fs, o: Options{Dir: dir}}
-	for i := range int64(spareLogs) {
-		_ = fs.Remove(closed.spare(i)) // it may be gone already
-	}
-}
-
-// hollow reports whether a spare has no blocks, as when the folder has been copied.
-func hollow(info vfs.FileInfo) bool {
-	stat, ok := info.Sys().(*syscall.Stat_t)
-	return ok && stat.Blocks == 0
 }
 
 // Waiting reports whether a write is waiting for room.
@@ -135,7 +122,11 @@ func (fs *PebbleFS) Retry(attempt func() error) error {
 		return err
 	}
 	_ = fs.FS.Remove(fs.o.Ballast) // it may be gone already
-	if err = write(); !NoSpace(err) {
+	err = write()
+	for NoSpace(err) && fs.Tight() && fs.giveUpSpare() {
+		err = write()
+	}
+	if !NoSpace(err) {
 		return err
 	}
 	if fs.waiting.Add(1) == 1 {
@@ -149,117 +140,6 @@ func (fs *PebbleFS) Retry(attempt func() error) error {
 		fs.o.Log.Info("the disk has room for metadata again")
 	}
 	return err
-}
-
-func (fs *PebbleFS) spare(i int64) string { return fs.PathJoin(fs.o.Dir, fmt.Sprint("spare-", i)) }
-
-// logSize is what Pebble itself would ask for, later and without minding a refusal.
-func (fs *PebbleFS) logSize() int64 { return fs.o.MemTableSize + fs.o.MemTableSize/10 }
-
-// Restock makes the spares that are missing, if the disk has ample room. The caller makes one call at a time.
-func (fs *PebbleFS) Restock() {
-	if fs.Waiting() {
-		return
-	}
-	fs.started.Store(0)
-	for fs.spares.Load() < spareLogs {
-		if !fs.Ample() || fs.addSpare() != nil {
-			return
-		}
-	}
-}
-
-// Ample reports whether the disk has room for several more logs.
-func (fs *PebbleFS) Ample() bool { return fs.free() >= 4*fs.logSize() }
-
-// Scarce reports whether the disk is known not to have so much.
-func (fs *PebbleFS) Scarce() bool {
-	_, err := fs.GetDiskUsage(fs.o.Dir)
-	return err == nil && !fs.Ample()
-}
-
-func (fs *PebbleFS) free() int64 {
-	usage, err := fs.GetDiskUsage(fs.o.Dir)
-	if err != nil {
-		return someRoom // a write will tell
-	}
-	return int64(usage.AvailBytes)
-}
-
-func (fs *PebbleFS) addSpare() error {
-	return fs.allocate(fs.logSize(), func(name string) error {
-		fs.naming.Lock()
-		defer fs.naming.Unlock()
-		err := fs.FS.Rename(name, fs.spare(fs.spares.Load()))
-		if err == nil {
-			fs.spares.Add(1)
-		}
-		return err
-	})
-}
-
-// allocate makes an empty file that holds blocks, and removes it unless use renames it.
-func (fs *PebbleFS) allocate(size int64, use func(name string) error) error {
-	name := fs.PathJoin(fs.o.Dir, "spare-new")
-	f, err := fs.FS.Create(name, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	defer fs.FS.Remove(name)
-	if err := errors.Join(f.Preallocate(0, size), f.Close()); err != nil {
-		return err
-	}
-	return use(name)
-}
-
-// MakeRoom comes before opening, which flushes the old logs. It gives up the ballast and the
-// spares for that if it must. If they aren't enough it fails, as opening would only wait.
-func (fs *PebbleFS) MakeRoom() error {
-	var logs int64
-	names, _ := fs.List(fs.o.Dir) // opening reports all trouble but a full disk
-	for _, name := range names {
-		if !isLog(name) {
-			continue
-		}
-		if info, err := fs.Stat(fs.PathJoin(fs.o.Dir, name)); err == nil {
-			logs += info.Size()
-		}
-	}
-	need := min(logs, fs.o.MemTableSize) + someRoom
-	for ballast := true; ; ballast = false {
-		switch err := fs.allocate(need, func(string) error { return nil }); {
-		case !NoSpace(err):
-			return nil
-		case ballast:
-			_ = fs.FS.Remove(fs.o.Ballast) // it may be gone already
-		case fs.spares.Load() > 0:
-			_ = fs.FS.Remove(fs.spare(fs.spares.Add(-1))) // if it stays, the next attempt fails too
-		default:
-			return fmt.Errorf("starting takes %d MiB of free space: %w", need>>20+1, err)
-		}
-	}
-}
-
-// createLog returns an empty file, with all its blocks if there are any to be had.
-func (fs *PebbleFS) createLog(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := fs.FS.Create(name, category)
-	lean := NoSpace(err) || err == nil && NoSpace(f.Preallocate(0, fs.logSize()))
-	if fs.lean.Store(lean); !lean {
-		return f, err
-	}
-	fs.naming.Lock()
-	defer fs.naming.Unlock()
-	if fs.spares.Load() == 0 {
-		return f, err
-	}
-	spare, spareErr := fs.FS.ReuseForWrite(fs.spare(fs.spares.Add(-1)), name, category)
-	if spareErr != nil {
-		return f, err
-	}
-	if err == nil {
-		f.Close() // it is empty, and has lost its name
-	}
-	return spare, nil
 }
 
 // open waits for a file to be made, and makes its writes wait too.
@@ -302,7 +182,8 @@ func (fs *PebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	dir := fs.PathDir(name)
 	// Pebble creates a manifest and the marker that names it under one
 	// sync, and won't open again if a power loss keeps only the marker.
-	if strings.HasPrefix(fs.PathBase(name), "marker.") {
+	isMarker := strings.HasPrefix(fs.PathBase(name), "marker.")
+	if isMarker {
 		if err := fs.awaitFiles(func() error { return SyncDir(fs, dir) }); err != nil {
 			return nil, err
 		}
@@ -322,6 +203,8 @@ func (fs *PebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		return compactionFile{f, fs}, nil
 	case isLog(name):
 		return fs.open(name, func() (vfs.File, error) { return fs.createLog(name, category) })
+	case fs.Tight() && !isMarker:
+		return fs.open(name, func() (vfs.File, error) { return fs.createFromSpare(name, category) })
 	}
 	return fs.open(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
 }

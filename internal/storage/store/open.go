@@ -148,6 +148,10 @@ func (s *Store) load(last *frame, seen *protocol.Witness) error {
 	s.ingests.compactions.refilling = func() bool { return s.Queue().Refilling > 0 }
 	o.Experimental.SpanPolicyFunc = s.ingests.compactions.spanPolicy
 	o.Experimental.CompactionScheduler = &s.ingests.compactions
+	if s.fs.Tight() {
+		s.flushToOneTable(o)
+		defer s.fs.Opened()
+	}
 	listObsolete(o, s.opts.FS, s.path(metaDir))
 	defer s.stopAtFailures(o)()
 	if s.db, err = openPebble(s.path(metaDir), o); err != nil {

@@ -1,0 +1,61 @@
+package durability_test
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/ops/removal"
+)
+
+// Bug KN10.
+func TestAServerStartsOnADiskThatIsKeptFull(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		disk := rig.Fillable(r)
+		time.Sleep(10 * time.Second)
+		disk.SetFull(true)
+		r.Stop(b)
+		r.Tweak = func(o *node.Options) { o.FS = disk }
+		r.Start(b)
+		r.AwaitLink()
+		r.Promptly("a read", func() error { return r.Read(b, "u0") })
+		refuses(r, "a delivery", r.Send(b, "u0", "deferred", 100))
+		disk.SetFull(false)
+		r.Converge()
+	})
+}
+
+// oneErased is a register whose notes are not kept.
+type oneErased struct {
+	removal.Register
+	record auth.Removed
+}
+
+func (r oneErased) Removed() []auth.Removed                { return []auth.Removed{r.record} }
+func (oneErased) Renamed() []auth.Removed                  { return nil }
+func (oneErased) Note(context.Context, auth.Removed) error { return nil }
+
+// Bug SS1.
+func TestAnErasureDoesNotWaitForACatchUpThatWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	for home := range 2 {
+		rig.Story(t, func(r *rig.Rig) {
+			rig.Fill(r)
+			r.Part()
+			r.Must(r.Send(a, "other", "stuck", 100))
+			r.Wire.Repair()
+			r.Await("the records to cross", func() bool { return r.Sides[home].Status().Current })
+			key := rig.AccountAt(home)
+			register := oneErased{record: auth.Removed{Name: key, Key: key, At: time.Now(), Erased: true}}
+			log := slog.New(slog.DiscardHandler)
+			removal.NewKeeper(r.Sides[1-home].Node, register, time.Hour, log)
+			r.Must(removal.NewKeeper(r.Sides[home].Node, register, time.Hour, log).Pass(r.T.Context()))
+			r.Await("the catch-up", func() bool { return r.Sides[b].Status().CaughtUp })
+		})
+	}
+}
