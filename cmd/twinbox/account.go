@@ -118,8 +118,20 @@ func (f accountFlags) edit(verb, name string, inFile func(side) error, inFleet f
 		}
 		return nil
 	}, func(ctx context.Context, d *directory.Client) error {
-		return onceHeard(func() error { return inFleet(ctx, d) })
+		err := onceHeard(func() error { return inFleet(ctx, d) })
+		if err == nil && verb != addApp && verb != "add" { // which shut nobody out
+			warnOfUnheard(d.Unheard(ctx))
+		}
+		return err
 	})
+}
+
+func warnOfUnheard(sides []string) {
+	if len(sides) > 0 {
+		fmt.Fprintf(os.Stderr, "Changed the directory, but there is no word from %s.\n"+
+			"A side that can't follow the directory lets clients in as before, until it can. One that is down, or runs 1.1.0, gives no word either: "+
+			"see `twinbox status --fleet`.\n", strings.Join(sides, ", "))
+	}
 }
 
 // renamePatience is how long a command waits for a pair to confirm the rename or removal that has freed a name.

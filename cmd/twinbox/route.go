@@ -27,7 +27,7 @@ type routeCommand struct {
 	Key       string           `name:"sieve-key" and:"tls" placeholder:"FILE" help:"Its private key."`
 	SASL      []string         `name:"sasl" placeholder:"ADDR" help:"Where Postfix may have senders' passwords checked, such as unix:/var/spool/postfix/twinbox/auth."`
 	Tokens    bool             `name:"sasl-oauth" help:"Offer senders OAUTHBEARER and XOAUTH2 too. Use it if the servers have an [oauth] table."`
-	Database  string           `placeholder:"FILE" help:"If the accounts come from a database, its settings. Without them, mail bounces that comes before the directory has a new account."`
+	Database  string           `placeholder:"FILE" help:"If the accounts come from a database, its settings. Without them, mail for unknown names is deferred."`
 	Cache     string           `placeholder:"DIR" help:"Keep a copy of the directory here, so as to answer after a restart while that is away."`
 
 	DefaultDomain config.Domain `placeholder:"DOMAIN" help:"The domain of users who log in with none: the servers' login.default_domain."`

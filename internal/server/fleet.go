@@ -11,6 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/replication/replica"
@@ -77,14 +78,14 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 			defer close(cleared)
 			s.disinherit(ctx, n, s.lone.former, joining)
 		})
-		s.keepAnnouncing(ctx) // which tells commands that they now know of those
+		s.keepAnnouncing(ctx, n) // which tells commands that they now know of those
 	})
 	work.Go(func() {
 		if joining { // it isn't ready before that
 			<-cleared
 			_ = s.portion.Heed(ctx, s.keyring) // it fails only when ctx ends
 		}
-		work.Go(func() { s.portion.Confer(ctx, s.keyring, s.config.Side()) })
+		work.Go(func() { s.portion.Confer(ctx, s.keyring, s.config.Side(), func() directory.Voice { return voice(n) }) })
 		s.portion.Run(ctx)
 	})
 	work.Go(func() { s.mover.Run(ctx) })
@@ -112,12 +113,23 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 	}
 }
 
+func voice(n *node.Node) directory.Voice {
+	switch c := n.Contact(); {
+	case n.OutOfService():
+	case c.Linked:
+		return directory.Linked
+	case c.Alone:
+		return directory.Alone
+	}
+	return directory.Mute
+}
+
 // keepAnnouncing sees that the directory has our public keys: at the start, after a rotation, and after it is restored.
-func (s *Server) keepAnnouncing(ctx context.Context) {
+func (s *Server) keepAnnouncing(ctx context.Context, n *node.Node) {
 	quiet := rate.Sometimes{Interval: time.Minute}
 	for ok := true; ok; ok = sleep.About(ctx, witnessRetry) {
 		keys := s.identity().Keys
-		if slices.Equal(keys, s.keyring.OfSide(s.config.Pair, s.config.Side())) {
+		if n.OutOfService() || slices.Equal(keys, s.keyring.OfSide(s.config.Pair, s.config.Side())) {
 			continue
 		}
 		if err := s.directory.Announce(ctx, s.config.Pair, s.config.Side(), keys); err != nil && ctx.Err() == nil {

@@ -10,6 +10,8 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/accounts/roster"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
@@ -19,10 +21,11 @@ const unplacedAccounts = "this pair had it before it joined the fleet, and the d
 
 // lonePast is what a side of a fleet remembers of its time in a lone pair.
 type lonePast struct {
-	owners   map[string]string // keys by name
-	former   []auth.Removed
-	removed  []auth.Removed
-	unplaced atomic.Pointer[auth.Trouble] // nil unless the directory lacks some of the owners
+	owners     map[string]string // keys by name
+	former     []auth.Removed
+	removed    []auth.Removed
+	unplaced   atomic.Pointer[auth.Trouble] // nil unless the directory lacks some of the owners
+	peerIsLone atomic.Bool
 }
 
 func (s *Server) readLonePast() {
@@ -54,6 +57,8 @@ func (p *lonePast) removedKeys() map[string]bool {
 func (p *lonePast) troubles() []auth.Trouble {
 	if t := p.unplaced.Load(); t != nil {
 		return []auth.Trouble{*t}
+	} else if p.peerIsLone.Load() {
+		return []auth.Trouble{{What: directory.ErrPeerIsLone.Error()}}
 	}
 	return nil
 }
@@ -83,11 +88,16 @@ func (s *Server) lookForPlaces(ctx context.Context, n *node.Node, owners map[str
 		kept, err := n.Keeps(key)
 		return kept || err != nil
 	}
-	for ok := len(owners) > 0; ok; ok = sleep.About(ctx, witnessRetry) {
-		left, err := s.directory.Join(ctx, s.config.Pair, owners, hasMail)
-		if err != nil {
+	for ok := len(owners) > 0 || s.lone.peerIsLone.Load(); ok; ok = sleep.About(ctx, witnessRetry) {
+		var awaited []mailbox.Side
+		if !peerGone(n) {
+			awaited = append(awaited, s.config.Side().Peer())
+		}
+		left, err := s.directory.Join(ctx, s.config.Pair, owners, hasMail, awaited...)
+		if err != nil && !errors.Is(err, directory.ErrPeerIsLone) {
 			continue
 		}
+		s.lone.peerIsLone.Store(err != nil)
 		t := &auth.Trouble{What: unplacedAccounts, Critical: true}
 		for name := range left {
 			t.Count(name)
@@ -101,7 +111,7 @@ func (s *Server) lookForPlaces(ctx context.Context, n *node.Node, owners map[str
 	return nil
 }
 
-// awaitPlaces repeats lookForPlaces until none is left. The removed accounts follow.
+// awaitPlaces repeats lookForPlaces until none is left. The removed accounts follow, and then the wait for the other side.
 func (s *Server) awaitPlaces(ctx context.Context, n *node.Node, left map[string]string) {
 	for _, t := range s.lone.troubles() {
 		s.log.Warn(t.String())
@@ -112,5 +122,8 @@ func (s *Server) awaitPlaces(ctx context.Context, n *node.Node, left map[string]
 	for _, r := range s.lone.removed {
 		for !r.Emptied && s.directory.BringRemoval(ctx, s.config.Pair, r) != nil && sleep.About(ctx, witnessRetry) {
 		}
+	}
+	for (len(left) > 0 || s.lone.peerIsLone.Load()) && sleep.For(ctx, time.Second) {
+		left = s.lookForPlaces(ctx, n, left)
 	}
 }

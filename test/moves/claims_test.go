@@ -1,7 +1,9 @@
 package moves_test
 
 import (
+	"bufio"
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -82,4 +84,61 @@ func TestAfterARestoreOnlyAPairThatSleptWaitsForTheOthers(t *testing.T) {
 	s.run("account", "set", s.account, "--messages", "123456789")
 	s.awaitInCopy(s.fleet.Pairs[0].A, "123456789")
 	s.must(s.command(0, "EXAMINE INBOX"))
+}
+
+// Bug FL6.
+func TestASideThatSleptThroughARestoreIsALastResort(t *testing.T) {
+	s := newScene(t)
+	p := s.fleet.Pairs[0]
+	s.must(errors.Join(s.fleet.Pairs[1].Stop(), p.B.Stop(), s.fleet.SnapshotDirectory(), s.fleet.RestoreDirectory(), p.B.Start()))
+	awaitWord := func(words string) {
+		s.eventually(words, func() bool {
+			response := must.Get(http.Get("http://" + p.B.Admin + "/readyz?own&follow"))(t)
+			defer response.Body.Close()
+			return strings.HasPrefix(must.Get(bufio.NewReader(response.Body).ReadString('\n'))(t), words)
+		})
+	}
+	awaitWord("ready as a last resort")
+	s.run("pair", "excuse", fleet.PairName(1))
+	awaitWord("ready, linked")
+}
+
+// Bug FL11.
+func TestEraseFindsTheCopyOfAMoveThatARestoreHasForgotten(t *testing.T) {
+	s := newScene(t)
+	private := s.deliver(a).Bytes
+	s.must(s.fleet.SnapshotDirectory())
+	s.stallOnceCopied()
+	other := s.fleet.Pairs[1]
+	s.must(errors.Join(other.Stop(), s.fleet.RestoreDirectory()))
+	s.run("account", "remove", s.account)
+	s.must(other.Start(s.ctx))
+	s.eventually("the warning", func() bool {
+		status, _ := s.fleet.Run(s.ctx, "", "status", "--config", other.A.ConfigFile) // a warning makes it fail
+		return strings.Contains(status, s.account+": it has been removed, and this pair still has a copy")
+	})
+	if !s.exports(1, private) {
+		t.Fatal("the move has left no copy")
+	}
+	s.run("account", "erase", s.account)
+	if s.exports(1, private) {
+		t.Error("the copy has outlasted the erasure")
+	}
+}
+
+// Bug KN16.
+func TestALockNamesTheSidesThatHaveNotHeardOfIt(t *testing.T) {
+	s := newScene(t)
+	awaitOutput := func(fits func(string) bool) {
+		must.Eventually(t, func() error {
+			out := string(must.Get(s.fleet.Command(s.ctx, "account", "lock", s.account).CombinedOutput())(t))
+			if !fits(out) {
+				return errors.New("the command says: " + out)
+			}
+			return nil
+		})
+	}
+	awaitOutput(func(out string) bool { return out == "" })
+	s.must(s.fleet.Pairs[0].B.Stop())
+	awaitOutput(func(out string) bool { return strings.Contains(out, "no word from side b of pair "+fleet.PairName(0)+".") })
 }

@@ -19,6 +19,8 @@ type Follower struct {
 	*DB
 	// BeforeListing, unless it is nil, begins each round. It is for a copy that other followers write too.
 	BeforeListing func(context.Context) error
+	// AfterListing, likewise, hears how each round of Run has ended, and within what time the next should have.
+	AfterListing func(ctx context.Context, outcome error, next time.Duration) error
 
 	copy  Copy
 	hurry chan struct{}
@@ -54,6 +56,7 @@ func (f *Follower) Run(ctx context.Context) {
 		// However it is hurried, it takes about a fifth of a core at most, and of the
 		// database's time. But one slow round, or one that failed, was mostly waiting.
 		took := time.Since(began)
+		f.tell(ctx, err, f.config.Refresh.Duration+5*took)
 		rest := 4 * min(took, usual)
 		if usual = took; err != nil {
 			rest, usual = min(rest, f.config.Refresh.Duration), min(usual, f.config.Refresh.Duration)
@@ -67,6 +70,15 @@ func (f *Follower) Run(ctx context.Context) {
 		case <-f.hurry:
 		case <-time.After(f.config.Refresh.Duration - rest):
 		}
+	}
+}
+
+func (f *Follower) tell(ctx context.Context, outcome error, next time.Duration) {
+	if f.AfterListing == nil || ctx.Err() != nil {
+		return
+	}
+	if err := f.AfterListing(ctx, outcome, next); err != nil && outcome == nil && ctx.Err() == nil {
+		f.log.Warn("can't record that the copy of the database is up to date", "error", err)
 	}
 }
 

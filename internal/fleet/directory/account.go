@@ -248,6 +248,7 @@ func (c *Client) swap(ctx context.Context, a Account, before []string, also writ
 		return 0, err
 	}
 	if r.Succeeded {
+		c.told.note(after, r.Header.Revision)
 		return r.Header.Revision, nil
 	}
 	for _, pair := range after {

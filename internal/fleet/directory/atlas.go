@@ -34,6 +34,7 @@ func (c *Client) Atlas(dir string, log *slog.Logger) *Atlas {
 	a := &Atlas{Keyring: c.Keyring(file("keys"), nil, log), domains: map[string]bool{}}
 	a.pairs = c.mirror(pairKey, file("pairs"), time.Second, func(_, _ string) {}, log)
 	a.places = c.mirror(placeKey, file("places"), time.Minute, func(name, _ string) { a.domains[domainOf(name)] = true }, log)
+	a.Keyring.pairs, a.places.strict, a.places.reloading = a.pairs, true, a.noteReload
 	return a
 }
 
@@ -54,7 +55,6 @@ func (a *Atlas) Foreign(address string) bool {
 // Run follows the directory until ctx ends.
 func (a *Atlas) Run(ctx context.Context) {
 	var all sync.WaitGroup
-	all.Go(func() { a.pairs.run(ctx) })
 	all.Go(func() { a.Keyring.Run(ctx) })
 	a.places.run(ctx)
 	all.Wait()

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -18,6 +19,15 @@ func reportPath(pair string, side mailbox.Side, revision int64) string {
 	return fmt.Sprintf("%s%s/report/%d/%v", publicKey, pair, revision, side)
 }
 
+// closingPath goes with a report that a side has made itself, while it was linked to its peer, and so from the right machine.
+func closingPath(pair string, side mailbox.Side, revision int64) string {
+	return fmt.Sprintf("%s%s/closing/%d/%v", publicKey, pair, revision, side)
+}
+
+func (v vanishing) path() string {
+	return fmt.Sprintf("%s%s/vanished/%d/%s", publicKey, v.pair, v.had, v.name)
+}
+
 func (k claim) path() string {
 	return fmt.Sprintf("%s%s/claim/%d/%s", publicKey, k.pair, k.since, k.key)
 }
@@ -27,11 +37,16 @@ type bulletin struct {
 	started  map[string]bool  // the pairs that have run in it
 	joining  map[string]bool  // lone pairs, until the directory has all their accounts
 	reported map[string]int64 // by sideName: the revision at which it last made its claims after a restore
+	closed   map[string]int64 // likewise, of its last closingPath
 	claims   []claim
+	vanished map[string][]vanishing // by name
+	// These are the pairs that have a copiedPath, and a freshPath.
+	copied, fresh []string
 }
 
 func newBulletin() *bulletin {
-	return &bulletin{started: map[string]bool{}, joining: map[string]bool{}, reported: map[string]int64{}}
+	return &bulletin{started: map[string]bool{}, joining: map[string]bool{}, reported: map[string]int64{},
+		closed: map[string]int64{}, vanished: map[string][]vanishing{}}
 }
 
 // read takes in a path below publicKey.
@@ -46,6 +61,15 @@ func (b *bulletin) read(path string) {
 	case "report":
 		side := pair + "/" + subject
 		b.reported[side] = max(b.reported[side], revision)
+	case "closing":
+		side := pair + "/" + subject
+		b.closed[side] = max(b.closed[side], revision)
+	case "vanished":
+		b.vanished[subject] = append(b.vanished[subject], vanishing{pair, subject, revision})
+	case "copied":
+		b.copied = append(b.copied, pair)
+	case "fresh":
+		b.fresh = append(b.fresh, pair)
 	case "claim":
 		b.claims = append(b.claims, claim{pair, subject, revision})
 	}
@@ -76,4 +100,15 @@ func (k *Keyring) bulletin(ctx context.Context) (*bulletin, error) {
 		}
 	}
 	return k.decoded, nil
+}
+
+// bulletinSoon is for a client that waits. The result is empty if it fails, or if the process has no keyring.
+func (k *Keyring) bulletinSoon() (*bulletin, error) {
+	if k == nil {
+		return new(bulletin), nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), askPatience)
+	defer cancel()
+	b, err := k.bulletin(ctx)
+	return cmp.Or(b, new(bulletin)), err
 }

@@ -12,6 +12,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -20,10 +21,13 @@ import (
 
 // request asks for a pair's consent.
 type request struct {
-	Erase    string `json:"erase,omitempty"` // an account's key
-	Hold     string `json:"hold,omitempty"`  // or one to put under a legal hold; with neither, the pair is to be removed
-	Answered bool   `json:"answered,omitempty"`
-	Refusal  string `json:"refusal,omitempty"`
+	Erase string `json:"erase,omitempty"` // an account's key
+	Hold  string `json:"hold,omitempty"`  // or one to put under a legal hold
+	// Or else one Side is to Hear of a revision. With none of these, the pair is to be removed.
+	Hear     int64        `json:"hear,omitempty"`
+	Side     mailbox.Side `json:"side,omitempty"`
+	Answered bool         `json:"answered,omitempty"`
+	Refusal  string       `json:"refusal,omitempty"`
 }
 
 const (
@@ -114,6 +118,7 @@ type Consenter interface {
 	ObjectToErasing(ctx context.Context, key string) (refusal string, _ error)
 	ObjectToRemoval(ctx context.Context) (refusal string, _ error)
 	TakeHold(ctx context.Context, key string) error
+	Hear(ctx context.Context, asked mailbox.Side, revision int64) error
 }
 
 // AnswerRequests answers those to a pair, until ctx ends.
@@ -149,6 +154,10 @@ func (c *Client) answer(ctx context.Context, path, text string, side Consenter) 
 			r.Refusal, err = side.ObjectToErasing(ctx, r.Erase)
 		case r.Hold != "":
 			err = side.TakeHold(ctx, r.Hold)
+		case r.Hear != 0:
+			if err = side.Hear(ctx, r.Side, r.Hear); errors.Is(err, ErrNotAsked) {
+				return
+			}
 		default:
 			r.Refusal, err = side.ObjectToRemoval(ctx)
 		}

@@ -99,7 +99,11 @@ func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record, leads .
 			}
 		}
 	}
-	return plan, errors.Join(refusal, c.placeAliases(ctx, accounts, userdb.Plussed(answer), aliases), c.gatherStalePasswords(ctx, accounts))
+	err = errors.Join(c.placeAliases(ctx, accounts, userdb.Plussed(answer), aliases), c.gatherStalePasswords(ctx, accounts))
+	if err == nil && refusal != nil {
+		return plan, notAdded{refusal}
+	}
+	return plan, errors.Join(refusal, err)
 }
 
 // withBrought adds the accounts that lone pairs have brought and that have no place yet, so that each keeps its key, and no other id gets it.

@@ -64,6 +64,7 @@ type Client struct {
 	database *userdb.DB              // nil if the accounts come from none
 	keyring  atomic.Pointer[Keyring] // that of a server or a router
 
+	told         told
 	listingBegan int64 // the directory's revision then, for a process that follows a database
 }
 

@@ -141,8 +141,8 @@ func (m *mirror) inReach(ctx context.Context) bool {
 			state = conn.GetState()
 		}
 	}()
-	_, err := m.identify(ctx)
-	return err == nil
+	_, _, err := m.identify(ctx)
+	return err == nil && !m.hasSeenFork()
 }
 
 // catchUp waits a while for the copy to have all that the directory has now. A watch doesn't say when it is through,

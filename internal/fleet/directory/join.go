@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -38,8 +39,13 @@ func (c *Client) Bring(ctx context.Context, pair string, side mailbox.Side, acco
 	return err
 }
 
-// Join follows Bring. It returns the accounts that have no place yet, and is to be called with those until there are none.
-func (c *Client) Join(ctx context.Context, pair string, accounts map[string]string, hasMail func(key string) bool) (map[string]string, error) {
+// ErrPeerIsLone says that all accounts have a place so far, but that the other side may still be given more.
+var ErrPeerIsLone = errors.New("the other side has yet to join the fleet, and may be given accounts, so the fleet defers mail for all unknown names: " +
+	"restart it in the fleet (docs/runbook/second-pair.md), or run `twinbox declare-gone` if it is lost")
+
+// Join follows Bring. It returns the accounts that have no place yet, and is to be called with those until there are none, and no error.
+// The pair is joining until the awaited side has run in the fleet too.
+func (c *Client) Join(ctx context.Context, pair string, accounts map[string]string, hasMail func(key string) bool, awaited ...mailbox.Side) (map[string]string, error) {
 	joining, err := c.get(ctx, joiningPath(pair))
 	if err != nil || len(joining.Kvs) == 0 {
 		return nil, err
@@ -57,11 +63,11 @@ func (c *Client) Join(ctx context.Context, pair string, accounts map[string]stri
 	if err != nil || len(left) > 0 {
 		return left, err
 	}
-	return c.endJoin(ctx, pair, joining.Kvs[0].ModRevision)
+	return c.endJoin(ctx, pair, joining.Kvs[0].ModRevision, awaited)
 }
 
 // endJoin does nothing if the other side has brought accounts that have no place, which it returns, or has just begun to join.
-func (c *Client) endJoin(ctx context.Context, pair string, marked int64) (map[string]string, error) {
+func (c *Client) endJoin(ctx context.Context, pair string, marked int64, awaited []mailbox.Side) (map[string]string, error) {
 	brought := map[string]string{}
 	_, err := c.scan(ctx, broughtPath(pair, ""), func(name string, key []byte, _ int64) error {
 		brought[name] = string(key)
@@ -73,6 +79,11 @@ func (c *Client) endJoin(ctx context.Context, pair string, marked int64) (map[st
 	left, err := c.unplaced(ctx, brought, func(string, string, place) {})
 	if err != nil || len(left) > 0 {
 		return left, err
+	}
+	for _, side := range awaited {
+		if keys, err := c.get(ctx, publicKey+sideName(pair, side)); err != nil || len(keys.Kvs) == 0 {
+			return nil, cmp.Or(err, ErrPeerIsLone)
+		}
 	}
 	unchanged := etcd.Compare(etcd.ModRevision(joiningPath(pair)), "=", marked)
 	_, err = c.txn(ctx, []etcd.Cmp{unchanged}, []etcd.Op{etcd.OpDelete(joiningPath(pair))})
@@ -89,10 +100,11 @@ func (c *Client) unplaced(ctx context.Context, accounts map[string]string, place
 	for name, key := range accounts {
 		p, found := places[name]
 		if !found { // a command may have renamed it after this side had stopped
-			p, found, err = c.placeOfKey(ctx, key)
+			renamed, written, err := c.placeOfKey(ctx, key)
 			if err != nil {
 				return nil, err
 			}
+			p, found = renamed, written != 0
 		}
 		if found {
 			placed(name, key, p)
@@ -124,25 +136,15 @@ func (c *Client) placesOf(ctx context.Context, names []string) (map[string]place
 	return places, nil
 }
 
-// placeOfKey finds an account under whatever name it has now.
-func (c *Client) placeOfKey(ctx context.Context, key string) (_ place, found bool, _ error) {
+// placeOfKey finds an account under whatever name it has now. The place's revision is 0 if it has none.
+func (c *Client) placeOfKey(ctx context.Context, key string) (place, int64, error) {
 	name, err := c.nameNow(ctx, key)
 	if err != nil && !errors.Is(err, rpctypes.ErrPermissionDenied) { // the roles of an earlier release don't allow it
-		return place{}, false, err
+		return place{}, 0, err
 	}
 	p, revision, err := c.placeOf(ctx, name)
-	p.assignedKey = p.key(name)
-	return p, revision != 0 && p.assignedKey == key, err
-}
-
-// mayLackNames reports whether a pair is joining, or this process can't tell.
-func (c *Client) mayLackNames() bool {
-	k := c.keyring.Load()
-	if k == nil {
-		return false
+	if p.assignedKey = p.key(name); p.assignedKey != key {
+		return place{}, 0, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), askPatience)
-	defer cancel()
-	b, err := k.bulletin(ctx)
-	return err != nil || len(b.joining) > 0
+	return p, revision, err
 }

@@ -48,6 +48,7 @@ func (c *Client) PublicKeys(ctx context.Context, pair string) (keys []trust.Publ
 // Keyring is a copy of the public keys of all pairs, and the way to call those pairs.
 type Keyring struct {
 	copy     *mirror
+	pairs    *mirror // those that have been added; others may have keys too
 	we       func() trust.Identity
 	channels sync.Map // pair -> *trust.Channel
 
@@ -60,13 +61,17 @@ type Keyring struct {
 // Its channels show the identity that we returns, or none if that is nil.
 func (c *Client) Keyring(path string, we func() trust.Identity, log *slog.Logger) *Keyring {
 	k := &Keyring{copy: c.mirror(publicKey, path, time.Second, func(_, _ string) {}, log), we: we}
+	k.pairs = c.mirror(pairKey, "", 0, func(_, _ string) {}, slog.New(slog.DiscardHandler))
 	c.keyring.Store(k)
 	return k
 }
 
 // Run follows the directory until ctx ends.
 func (k *Keyring) Run(ctx context.Context) {
+	var pairs sync.WaitGroup
+	pairs.Go(func() { k.pairs.run(ctx) })
 	k.copy.run(ctx)
+	pairs.Wait()
 	for _, channel := range k.channels.Range {
 		channel.(*trust.Channel).Close()
 	}

@@ -15,7 +15,7 @@ import (
 // BringRemoval comes after the import of the pair's accounts. It passes over a key that the fleet has: that
 // account was restored while this side was away, or is somebody else's. keep_removed begins again.
 func (c *Client) BringRemoval(ctx context.Context, pair string, account auth.Removed) error {
-	if _, taken, err := c.placeOfKey(ctx, account.Key); err != nil || taken {
+	if _, written, err := c.placeOfKey(ctx, account.Key); err != nil || written != 0 {
 		return err
 	}
 	account.Next, account.Seen = nextAfter(account), 0

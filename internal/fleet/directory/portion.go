@@ -32,8 +32,9 @@ type Portion struct {
 	absences        absences
 	silent, probing atomic.Bool // see askUnlessSilent
 
-	sawRestore bool                     // this process followed the directory until its last restore; under the copy's lock
-	unreported atomic.Pointer[[]string] // the pairs that have not reported since
+	sawRestore bool // this process followed the directory until its last restore; under the copy's lock
+	unreported atomic.Pointer[latecomers]
+	vanished   atomic.Pointer[auth.Trouble]
 }
 
 // anyKey stands in the copy's lost for all that the pair may have had before the copy began. No account has that key.
@@ -55,7 +56,7 @@ func (c *Client) Portion(pair, path string, log *slog.Logger) *Portion {
 		}
 	}
 	s.absences.bell, s.copy.reached = make(chan struct{}, 1), s.absences.note
-	s.copy.reloading = s.noteRestore
+	s.copy.reloading, s.copy.strict = s.noteReload, true
 	// A restore is made in the directory, and passes no admin port.
 	s.copy.added = func(name, record string) {
 		if a, err := decodeAccount(name, []byte(record), 0); err == nil && a.RestoredBy != "" && a.Move == nil {
@@ -111,7 +112,7 @@ func (s *Portion) lastName(key string) string {
 	return cmp.Or(s.renamed[key], auth.NameOf(key))
 }
 
-// Troubles returns the accounts that are on hold or withheld, or whose hashes are refused.
+// Troubles returns the accounts that are on hold or withheld, or whose hashes are refused, and says if the copy may be out of date.
 func (s *Portion) Troubles() []auth.Trouble {
 	s.copy.mu.RLock()
 	names, costly := slices.Collect(maps.Keys(s.held)), maps.Clone(s.costly)
@@ -126,7 +127,7 @@ func (s *Portion) Troubles() []auth.Trouble {
 		a, _ := s.Account(name)
 		holds.Count(a.Held.Advice(), name)
 	}
-	return append(holds.Troubles(), s.withheldTroubles()...)
+	return slices.Concat(s.copy.troubles(), holds.Troubles(), s.restoreTroubles())
 }
 
 // WithAddress returns the account that has a canonical name, or else that has it as an alias or has lately lost it.
@@ -237,22 +238,22 @@ func (s *Portion) knows(address string) (bool, error) {
 	if _, found := s.WithAddress(address); found {
 		return true, nil
 	}
-	p, err := s.askUnlessSilent(address)
-	if !errors.Is(err, errAway) {
-		return p.pair != "" || p.removed || errors.Is(err, errAlias), nil
+	if f, err := s.askUnlessSilent(address); err == nil {
+		b, _ := s.copy.client.keyring.Load().bulletinSoon() // without it the portion goes by its own names
+		return f.inUse() || f.removed || s.copy.hasVanished(address, f, b), nil
 	}
 	s.copy.mu.RLock()
 	defer s.copy.mu.RUnlock()
-	return s.plussed[address] || len(s.aliases[address]) > 0, nil
+	return s.plussed[address] || len(s.aliases[address]) > 0 || s.copy.reserve.vanished[address] != 0, nil
 }
 
 // askUnlessSilent lets a directory that hangs hold up one lookup, and not each until the connection is given up.
 // From then on it is asked aside, one question at a time, until it answers.
-func (s *Portion) askUnlessSilent(address string) (place, error) {
-	ask := func() (place, error) {
-		p, _, err := s.copy.ask(address)
+func (s *Portion) askUnlessSilent(address string) (finding, error) {
+	ask := func() (finding, error) {
+		f, _, err := s.copy.ask(address)
 		s.silent.Store(errors.Is(err, errSilent))
-		return p, err
+		return f, err
 	}
 	if !s.silent.Load() {
 		return ask()
@@ -266,7 +267,7 @@ func (s *Portion) askUnlessSilent(address string) (place, error) {
 			}
 		}()
 	}
-	return place{}, errAway
+	return finding{}, errAway
 }
 
 // Current implements auth.Follower.

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	etcd "go.etcd.io/etcd/client/v3"
-
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/support/amount"
@@ -35,6 +33,22 @@ type reserve struct {
 	claimed, doubted map[string]int64
 	// unclaimed has the accounts that a restore has taken, with the last revision at which they were ours.
 	unclaimed map[string]int64
+	// vanished has the same by name, for vanished.go. It is all that a router fills in.
+	vanished map[string]int64
+	slept    bool // the side doubts even the accounts that it had before
+}
+
+// latecomers are the pairs that have not reported since the last restore.
+type latecomers struct {
+	pairs []string
+	since time.Time // when there began to be any
+}
+
+func (l *latecomers) advice() string {
+	if l == nil {
+		return ""
+	}
+	return fmt.Sprintf("; it waits for %s: start both sides there, or see `twinbox pair excuse`", amount.Some(l.pairs[:min(len(l.pairs), 3)], len(l.pairs), "pair"))
 }
 
 // LoadIfRestored comes before Run, and before the copy from the file is served, if the directory has answered at the start.
@@ -49,18 +63,25 @@ func (s *Portion) LoadIfRestored(ctx context.Context) error {
 	return s.copy.load(ctx)
 }
 
-// noteRestore comes before the copy is replaced, under its lock.
-func (s *Portion) noteRestore(next snapshot) {
+// noteReload comes before the copy is replaced, under its lock.
+func (s *Portion) noteReload(next snapshot) {
 	m := s.copy
-	if m.revision == 0 || next.revision-m.revision < restoreJump {
+	restored := m.revision != 0 && next.revision-m.revision >= restoreJump
+	m.noteVanished(s.droppedBy(next, restored))
+	if !restored {
 		return
 	}
 	r := &m.reserve
 	r.restored, s.sawRestore = next.revision-restoreJump, m.hasFollowed
+	r.slept = !s.sawRestore || r.slept && len(r.doubted) > 0
+	had := m.revision
+	if m.forked { // nothing in the history that we refused is later than our copy
+		had = max(had, next.revision-2*restoreJump)
+	}
 	doubted, unclaimed := map[string]int64{}, map[string]int64{}
 	for name, record := range m.entries {
 		if a, _ := decodeAccount(name, []byte(record), 0); a.Pair == s.pair { // one that is damaged has no pair
-			unclaimed[a.Key()] = m.revision
+			unclaimed[a.Key()] = had
 		}
 	}
 	for name, record := range next.entries {
@@ -96,17 +117,20 @@ func (s *Portion) Withheld(key string) error {
 	return errDoubted
 }
 
-func (s *Portion) withheldTroubles() []auth.Trouble {
-	r, tally := s.reserve(), auth.Tally{}
+// Slept reports whether the side withholds its accounts only because it was not running during a restore. Its peer may serve them.
+func (s *Portion) Slept() bool {
+	r := s.reserve()
+	return r.slept && len(r.doubted) > 0
+}
+
+func (s *Portion) restoreTroubles() []auth.Trouble {
+	r, late, tally := s.reserve(), s.unreported.Load(), auth.Tally{}
 	for key := range r.claimed {
 		if errors.Is(s.Withheld(key), errContested) {
 			tally.Count(errContested.Error(), s.NameNow(key))
 		}
 	}
-	waiting := errDoubted.Error()
-	if late := s.unreported.Load(); late != nil && len(*late) > 0 {
-		waiting += fmt.Sprintf("; it waits for %s: start both sides there, or see `twinbox pair excuse`", amount.Some((*late)[:min(len(*late), 3)], len(*late), "pair"))
-	}
+	waiting := errDoubted.Error() + late.advice()
 	for key := range r.doubted {
 		if errors.Is(s.Withheld(key), errDoubted) {
 			tally.Count(waiting, s.NameNow(key))
@@ -115,6 +139,12 @@ func (s *Portion) withheldTroubles() []auth.Trouble {
 	troubles := tally.Troubles()
 	for i := range troubles {
 		troubles[i].Critical = true
+	}
+	if t := s.vanished.Load(); t != nil && t.Accounts > 0 {
+		troubles = append(troubles, *t)
+	}
+	if late != nil && time.Since(late.since) > warnAfter && tally[waiting].Accounts == 0 {
+		troubles = append(troubles, auth.Trouble{What: "mail for unknown names is deferred, as the directory was restored, and may have lost some" + late.advice()})
 	}
 	return troubles
 }
@@ -130,9 +160,8 @@ func (s *Portion) Heed(ctx context.Context, k *Keyring) error {
 		claimed[c.key] = max(claimed[c.key], c.since)
 	}
 	before := s.reserve()
-	late := without(b.unreported(before.restored), s.pair)
-	s.unreported.Store(&late)
-	cleared := len(before.doubted) > 0 && len(late) == 0
+	s.noteLate(k.unreported(b, s.copy.at()-restoreJump))
+	cleared := len(before.doubted) > 0 && len(without(k.unreported(b, before.restored), s.pair)) == 0
 	if !cleared && maps.Equal(claimed, before.claimed) {
 		return nil
 	}
@@ -147,66 +176,31 @@ func (s *Portion) Heed(ctx context.Context, k *Keyring) error {
 	return nil
 }
 
+func (s *Portion) noteLate(pairs []string) {
+	late := &latecomers{pairs, time.Now()}
+	if before := s.unreported.Load(); len(pairs) == 0 {
+		late = nil
+	} else if before != nil {
+		late.since = before.since
+	}
+	s.unreported.Store(late)
+}
+
 // unreported returns the pairs of which a side has not reported since a revision.
-func (b *bulletin) unreported(since int64) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.started)), func(pair string) bool {
-		return min(b.reported[sideName(pair, mailbox.A)], b.reported[sideName(pair, mailbox.B)]) >= since
-	})
-}
-
-// Confer heeds the other pairs, and reports to them after each restore, until ctx ends.
-func (s *Portion) Confer(ctx context.Context, k *Keyring, side mailbox.Side) {
-	for reported := int64(0); ctx.Err() == nil; {
-		heard := k.copy.at()
-		if s.Heed(ctx, k) != nil {
-			return
-		}
-		if r := s.reserve(); r.restored != reported && s.report(ctx, r, side) == nil { // the copy logs a directory that is away
-			reported = r.restored
-		}
-		pause, cancel := context.WithTimeout(ctx, time.Second)
-		_, _ = k.copy.beyond(pause, heard) // either way it is time to look again
-		cancel()
+// It leaves out any that has been removed, as its servers go on announcing their keys.
+func (k *Keyring) unreported(b *bulletin, since int64) (late []string) {
+	if since <= 0 {
+		return nil
 	}
-}
-
-func (s *Portion) report(ctx context.Context, r reserve, side mailbox.Side) error {
-	c := s.copy.client
-	var ops []etcd.Op
-	for key, since := range r.unclaimed {
-		p, found, err := c.placeOfKey(ctx, key)
-		if err != nil {
-			return err
-		} else if found && !p.removed && p.pair != s.pair {
-			ops = append(ops, putNew(claim{s.pair, key, since}.path(), ""))
+	for pair := range b.started {
+		if min(b.reported[sideName(pair, mailbox.A)], b.reported[sideName(pair, mailbox.B)]) >= since {
+			continue
+		}
+		mayBeAdded := k.pairs.at() < since
+		if _, added := k.pairs.get(pair); added || mayBeAdded {
+			late = append(late, pair)
 		}
 	}
-	ops = append(ops, putNew(reportPath(s.pair, side, r.restored+restoreJump), ""))
-	s.copy.mu.RLock()
-	if s.sawRestore { // so its peer knows nothing later
-		ops = append(ops, putNew(reportPath(s.pair, side.Peer(), r.restored+restoreJump), ""))
-	}
-	s.copy.mu.RUnlock()
-	if err := c.each(ctx, ops); err != nil {
-		return err
-	}
-	s.copy.change(func() {
-		if s.copy.reserve.restored == r.restored {
-			s.copy.reserve.unclaimed = nil
-		}
-	})
-	s.copy.markUnsaved()
-	return nil
-}
-
-// Excuse reports for a pair that can't, with no claims.
-func (c *Client) Excuse(ctx context.Context, pair string) error {
-	now, err := c.get(ctx, publicKey+pair+"/", etcd.WithPrefix(), etcd.WithCountOnly())
-	if err != nil {
-		return err
-	} else if now.Count == 0 {
-		return fmt.Errorf("no pair %s has run in the fleet, so nobody waits for it", pair)
-	}
-	at := now.Header.Revision
-	return c.each(ctx, []etcd.Op{putNew(reportPath(pair, mailbox.A, at), ""), putNew(reportPath(pair, mailbox.B, at), "")})
+	slices.Sort(late)
+	return late
 }

@@ -19,6 +19,11 @@ const pageSize = 50_000
 // For each page etcd counts all the keys that are left, which for millions of them is most of the work. So the rest of
 // a long scan is streamed. If the stream fails, as it does at once before etcd 3.7, the next page is asked for instead.
 func (c *Client) scan(ctx context.Context, prefix string, visit func(name string, value []byte, revision int64) error) (int64, error) {
+	return c.scanAt(ctx, prefix, 0, visit)
+}
+
+// scanAt is scan for an earlier revision, or with 0 for the present one.
+func (c *Client) scanAt(ctx context.Context, prefix string, revision int64, visit func(name string, value []byte, revision int64) error) (int64, error) {
 	from, end := prefix, etcd.GetPrefixRangeEnd(prefix)
 	take := func(page []*mvccpb.KeyValue) error {
 		for _, kv := range page {
@@ -31,7 +36,7 @@ func (c *Client) scan(ctx context.Context, prefix string, visit func(name string
 		}
 		return nil
 	}
-	for revision := int64(0); ; {
+	for {
 		page, err := c.get(ctx, from, etcd.WithRange(end), etcd.WithRev(revision), etcd.WithLimit(c.pageSize))
 		if err != nil {
 			return 0, err

@@ -24,7 +24,9 @@ type snapshot struct {
 	entries  map[string]string
 	// lost says when the copy gave up what it no longer has, in Unix nanoseconds. Only a portion fills it, by key.
 	lost    map[string]int64
-	reserve reserve // a portion's too
+	reserve reserve
+	// forked says that a directory has shown another past than the copy's. It is stored, as compaction takes the proof away.
+	forked bool
 }
 
 // Code implements codec.Record.
@@ -47,6 +49,9 @@ func (s *snapshot) Code(c *codec.Coder) {
 	codeNumbers(c, 8, 9, &s.reserve.claimed)
 	codeNumbers(c, 10, 11, &s.reserve.doubted)
 	codeNumbers(c, 12, 13, &s.reserve.unclaimed)
+	codeNumbers(c, 14, 15, &s.reserve.vanished)
+	codec.Bool(c, 16, &s.reserve.slept)
+	codec.Bool(c, 17, &s.forked)
 }
 
 func codeNumbers(c *codec.Coder, keysTag, numbersTag codec.Tag, m *map[string]int64) {

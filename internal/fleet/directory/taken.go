@@ -35,10 +35,10 @@ func (c *Client) TakenKeys(ctx context.Context, pair string, former []auth.Remov
 			continue
 		}
 		// One that the fleet has removed counts too, as it can be restored.
-		p, found, err := c.placeOfKey(ctx, r.Key)
+		p, written, err := c.placeOfKey(ctx, r.Key)
 		if err != nil {
 			return nil, err
-		} else if !found {
+		} else if written == 0 {
 			continue
 		}
 		got, err := c.get(ctx, restoredPath(pair, r.Key))

@@ -5,7 +5,9 @@ import (
 	"fmt"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
@@ -26,6 +28,14 @@ func (s *Server) TakeHold(ctx context.Context, key string) error {
 		a.SetLegalHold(true)
 		return nil
 	})
+}
+
+// Hear implements directory.Consenter.
+func (s *Server) Hear(ctx context.Context, asked mailbox.Side, revision int64) error {
+	if asked != s.Side || s.Replica.OutOfService() {
+		return directory.ErrNotAsked
+	}
+	return s.Portion.Hear(ctx, revision)
 }
 
 // ObjectToRemoval implements directory.Consenter.

@@ -47,6 +47,7 @@ type Server struct {
 	Options
 	copying  chan struct{}
 	stranded atomic.Pointer[auth.Trouble]
+	strays   atomic.Pointer[auth.Trouble]
 }
 
 // NewServer returns a server that does nothing until it is run.

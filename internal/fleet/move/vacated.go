@@ -34,10 +34,13 @@ func (s *Server) Troubles() []auth.Trouble {
 			troubles.Count(givenAway, s.Portion.NameNow(key))
 		}
 	})
-	if t := s.stranded.Load(); t != nil && t.Accounts > 0 {
-		return append(troubles.Troubles(), *t)
+	all := troubles.Troubles()
+	for _, t := range []*auth.Trouble{s.stranded.Load(), s.strays.Load()} {
+		if t != nil && t.Accounts > 0 {
+			all = append(all, *t)
+		}
 	}
-	return troubles.Troubles()
+	return all
 }
 
 // Reopen has an account's pair serve it, though that has given it away. It does nothing to any other account.

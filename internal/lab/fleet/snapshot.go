@@ -26,11 +26,16 @@ func (f *Fleet) RestoreDirectory() error {
 	if err := errors.Join(os.RemoveAll(f.member.Dir), os.Rename(f.snapshotDir(), f.member.Dir)); err != nil {
 		return err
 	}
-	db := backend.NewDefaultBackend(zap.NewNop(), filepath.Join(f.member.Dir, "member", "snap", "db"))
+	return errors.Join(BumpRevision(f.member.Dir, revision), f.StartDirectory())
+}
+
+// BumpRevision raises the revision in the data folder of a member that is stopped, and marks all before it as compacted.
+func BumpRevision(dir string, revision int64) error {
+	db := backend.NewDefaultBackend(zap.NewNop(), filepath.Join(dir, "member", "snap", "db"))
 	tx := db.BatchTx()
 	tx.LockOutsideApply()
 	tx.UnsafePut(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()), nil)
 	mvcc.UnsafeSetScheduledCompact(tx, revision)
 	tx.Unlock()
-	return errors.Join(db.Close(), f.StartDirectory())
+	return db.Close()
 }

@@ -1,0 +1,4 @@
+package directory
+
+// NoteListing is AfterListing, with no slack.
+var NoteListing = (*Client).noteListing
