@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/fleet/directory"
@@ -130,33 +131,53 @@ func (s *Server) keepAnnouncing(ctx context.Context, n *node.Node) {
 	for ok := true; ok; ok = sleep.About(ctx, witnessRetry) {
 		keys := s.identity().Keys
 		if n.OutOfService() || slices.Equal(keys, s.keyring.OfSide(s.config.Pair, s.config.Side())) {
+			s.unannounced.Store(false)
 			continue
 		}
-		if err := s.directory.Announce(ctx, s.config.Pair, s.config.Side(), keys); err != nil && ctx.Err() == nil {
-			quiet.Do(func() {
-				s.log.Warn("can't tell the directory this server's public key, which routers and moves need", "error", err)
-			})
+		err := s.directory.Announce(ctx, s.config.Pair, s.config.Side(), keys)
+		s.unannounced.Store(err != nil)
+		if err != nil && ctx.Err() == nil {
+			quiet.Do(func() { s.log.Warn(unannounced, "error", err) })
 		}
 	}
 }
 
+const unannounced = "can't tell the directory this server's public key, which routers and moves need"
+
+func (s *Server) directoryTroubles() []auth.Trouble {
+	troubles := slices.Concat(s.portion.Troubles(), s.keyring.Troubles())
+	if s.unannounced.Load() {
+		troubles = append(troubles, auth.Trouble{What: "it " + unannounced + ", so don't go on with a change of the pair's key: its log says why"})
+	}
+	return troubles
+}
+
 // keepTestifying writes at the start, now and then, and a last time when ctx ends.
+// A clone may have written meanwhile, and would have this side taken for old at its next start. So one that is linked soon writes again.
 func (s *Server) keepTestifying(ctx context.Context, n *node.Node) {
 	var said protocol.Testimony
-	testify := func(ctx context.Context) bool {
+	var saidAt time.Time
+	overwritten := func(ctx context.Context) bool {
+		if voice(n) != directory.Linked {
+			return false
+		}
+		stored, heard := s.testimony(ctx)
+		return heard && stored != said
+	}
+	testify := func(ctx context.Context, due bool) {
 		disk := n.Disk()
 		t := disk.Testimony()
-		if t.Pair != 0 && t != said && s.directory.Testify(ctx, s.config.Pair, s.config.Side(), t) == nil {
-			said = t
+		if t.Pair == 0 || !(due && t != said) && !overwritten(ctx) {
+			return
 		}
-		return t == said
+		if s.directory.Testify(ctx, s.config.Pair, s.config.Side(), t) == nil {
+			said, saidAt = t, time.Now()
+		}
 	}
-	for wait := time.Duration(0); sleep.About(ctx, wait); {
-		if wait = witnessRetry; testify(ctx) {
-			wait = witnessEvery
-		}
+	for ok := true; ok; ok = sleep.About(ctx, witnessRetry) {
+		testify(ctx, time.Since(saidAt) >= witnessEvery)
 	}
 	last, cancel := context.WithTimeout(context.Background(), witnessPatience)
 	defer cancel()
-	testify(last)
+	testify(last, true)
 }

@@ -83,11 +83,12 @@ type Server struct {
 	roster       *roster.Roster              // nil in a fleet
 	syncAccounts func(context.Context) error // likewise
 
-	directory *directory.Client // nil for a lone pair, as are those below
-	portion   *directory.Portion
-	keyring   *directory.Keyring
-	lone      lonePast
-	mover     *move.Server
+	directory   *directory.Client // nil for a lone pair, as are those below
+	portion     *directory.Portion
+	keyring     *directory.Keyring
+	unannounced atomic.Bool
+	lone        lonePast
+	mover       *move.Server
 }
 
 // New reads the key, the accounts and the certificate. It opens no port and writes nothing.

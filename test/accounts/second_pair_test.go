@@ -189,13 +189,16 @@ func TestAnAccountThatOnlyTheSecondSideToJoinKnowsKeepsItsMail(t *testing.T) {
 			file = copyOf(g.A)
 		}
 		g.succeeds("account import " + file)
-		must.Await(t, "the end of the join", func() bool { return deliver(g.A, "nobody@x") == 550 })
+		g.awaitHealth(g.A, "WARNING", "the other side has yet to join")
 		if g.db != nil {
 			g.db.put(person{id: 5, name: "late@x", password: "p"})
 		} else {
 			write(t, file, string(must.Get(os.ReadFile(file))(t))+"late@x:{PLAIN}p\n")
 		}
 		must.Await(t, "side b takes its mail", func() bool { return deliver(g.B, "late@x") == 250 })
+		if code := deliver(g.A, "late@x"); code != 451 {
+			t.Errorf("side a answers that account's mail with %d", code)
+		}
 
 		words, remedy := "the directory lacks it", g.load
 		if g.db != nil { // the service gives it another key

@@ -12,6 +12,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -27,7 +28,10 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/directory/directorytest"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
@@ -200,6 +204,7 @@ func TestTheGuidesRoles(t *testing.T) {
 	portOf, home := startRouter(t, g.flags("router")...), mailbox.Home(ann)
 	must.Await(t, "the router knows Ann's server", func() bool { return portOf(ann) == port(pairs[0].Servers()[home].IMAP) })
 	must.Succeed(t, delivers(pairs[0].A, ann, 250))
+	must.Get(pairs[0].A.Command(ctx, "quota", ann))(t) // bug ET4
 	must.Await(t, "a name can be called unknown", func() bool { return delivers(pairs[1].A, "nobody@example.org", 550) == nil })
 
 	// With no clerk a move waits, and its command says why.
@@ -310,4 +315,68 @@ func TestAPairGetsNoOtherPairsMailByARestore(t *testing.T) {
 	if err := holds(home, pair.User(1), "the-victims-secret", 1); err != nil {
 		t.Errorf("on the second pair: %v", err)
 	}
+}
+
+func (g guarded) open(user, authorities string) *directory.Client {
+	c := must.Get(directory.Open(config.Directory{Endpoints: []string{g.endpoint}, CAFile: authorities, CertFile: g.file(user), KeyFile: g.file(user)}))(g.t)
+	g.t.Cleanup(c.Close)
+	return c
+}
+
+// Bug ET11.
+func TestTheGuidesRolesLetALeftoverFallDue(t *testing.T) {
+	t.Parallel()
+	ctx, g := t.Context(), startGuarded(t, "root", "router", "clerk", "p17", "p18")
+	g.makeRoles("p17", "p18")
+	root, side := g.open("root", g.file("ca")), directory.Side{IMAP: "h:1", LMTP: "h:2", Admin: "h:3"}
+	for _, name := range []string{"p17", "p18"} {
+		must.Succeed(t, root.AddPair(ctx, directory.Pair{Name: name, Sides: [2]directory.Side{side, side}}, false))
+	}
+	must.Get(root.Add(ctx, auth.Record{Account: auth.Account{Name: "ann"}}, "p18"))(t)
+	must.Succeed(t, errors.Join(root.Assume(ctx, "ann", "p17"), root.Remove(ctx, "ann")))
+	erase := func(pair string) error {
+		portion := g.open(pair, g.file("ca")).Portion(pair, "", slog.New(slog.DiscardHandler))
+		removals := portion.Removals()
+		go portion.Run(ctx)
+		go removals.Run(ctx, func() {})
+		must.Await(t, "the removal", func() bool { return len(removals.Removed()) == 1 })
+		return removals.Erase(ctx, removals.Removed()[0])
+	}
+	if erase("p18") == nil {
+		t.Error("the leftover goes before the owner's copy, which may be under a hold")
+	}
+	must.Succeed(t, errors.Join(erase("p17"), erase("p18")))
+}
+
+// Bug ET9.
+func TestANewAuthorityForTheDirectoryNeedsNoRestart(t *testing.T) {
+	t.Parallel()
+	g, trusted := startGuarded(t, "root"), filepath.Join(t.TempDir(), "trusted.pem")
+	earlier, _ := pairtest.Certificate(t)
+	must.Succeed(t, os.Symlink(earlier, trusted))
+	c := g.open("root", trusted)
+	must.Succeed(t, errors.Join(os.Remove(trusted), os.Symlink(g.file("ca"), trusted)))
+	must.Eventually(t, func() error {
+		_, err := c.Pairs(t.Context())
+		return err
+	})
+}
+
+// Bug ET6.
+func TestStatusWarnsOfAKeyThatTheDirectoryHasNotTaken(t *testing.T) {
+	t.Parallel()
+	ctx, g := t.Context(), startGuarded(t, "root", "router", "clerk", "p17")
+	g.makeRoles("p17")
+	root, keys := g.client("root"), "/twinbox/1/key/p17/"
+	must.Get(root.RoleRevokePermission(ctx, "p17", keys, etcd.GetPrefixRangeEnd(keys)))(t)
+	p := g.startPair("p17")
+	awaitWarning := func(shown bool) {
+		must.Await(t, "status to change", func() bool {
+			status, _ := twinbox(t, "status", "--config", p.A.ConfigFile).Output() // a warning makes it fail
+			return strings.Contains(string(status), "this server's public key") == shown
+		})
+	}
+	awaitWarning(true)
+	g.etcdctl(root, "etcdctl role grant-permission p17 readwrite --prefix "+keys)
+	awaitWarning(false)
 }

@@ -90,7 +90,7 @@ func TestAfterARestoreOnlyAPairThatSleptWaitsForTheOthers(t *testing.T) {
 func TestASideThatSleptThroughARestoreIsALastResort(t *testing.T) {
 	s := newScene(t)
 	p := s.fleet.Pairs[0]
-	s.must(errors.Join(s.fleet.Pairs[1].Stop(), p.B.Stop(), s.fleet.SnapshotDirectory(), s.fleet.RestoreDirectory(), p.B.Start()))
+	s.must(errors.Join(s.fleet.Pairs[1].Stop(), p.B.Stop(), s.fleet.SnapshotDirectory(), s.fleet.RestoreDirectory(), p.B.Start(), p.B.WaitReady(s.ctx)))
 	awaitWord := func(words string) {
 		s.eventually(words, func() bool {
 			response := must.Get(http.Get("http://" + p.B.Admin + "/readyz?own&follow"))(t)
@@ -140,5 +140,7 @@ func TestALockNamesTheSidesThatHaveNotHeardOfIt(t *testing.T) {
 	}
 	awaitOutput(func(out string) bool { return out == "" })
 	s.must(s.fleet.Pairs[0].B.Stop())
-	awaitOutput(func(out string) bool { return strings.Contains(out, "no word from side b of pair "+fleet.PairName(0)+".") })
+	awaitOutput(func(out string) bool {
+		return strings.Contains(out, "no word from side b of pair "+fleet.PairName(0)+".")
+	})
 }

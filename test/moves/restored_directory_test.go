@@ -148,8 +148,6 @@ func TestNoFreezeCountsAsFailedAfterARestore(t *testing.T) {
 	for _, name := range []string{"p", "q"} {
 		must.Succeed(t, d.AddPair(ctx, directory.Pair{Name: name, Sides: [2]directory.Side{side, side}}, false))
 	}
-	raw := must.Get(etcd.NewFromURLs(d.Config.Endpoints))(t)
-	defer raw.Close()
 	for name, end := range map[string]func(name string) error{
 		"cancelled": func(name string) error { return move.Cancel(ctx, d.Client, name) },
 		"left":      func(name string) error { return move.Assume(ctx, d.Client, name, "p") },
@@ -162,7 +160,7 @@ func TestNoFreezeCountsAsFailedAfterARestore(t *testing.T) {
 				return nil
 			}))(t)
 			if step == "restored" {
-				must.Get(raw.Compact(ctx, must.Get(raw.Put(ctx, "bump", ""))(t).Header.Revision))(t)
+				restoreInPlace(t, d, frozen.Revision)
 			}
 			must.Succeed(t, end(name))
 			if failed := must.Get(d.FreezeFailed(ctx, "q", frozen))(t); failed != (step == "live" && name != "arrived") {
@@ -223,9 +221,7 @@ func TestAFinishedCopyIsServedOnceItsPairIsNamed(t *testing.T) {
 			before := must.Get(readInbox(s, s.fleet.Pairs[0].A))(t)
 			frozen := s.killInFreeze()
 			if strings.HasSuffix(by, "after a restore") {
-				raw := must.Get(etcd.NewFromURLs([]string{s.fleet.Endpoint}))(t)
-				defer raw.Close()
-				must.Get(raw.Compact(s.ctx, must.Get(raw.Put(s.ctx, "bump", ""))(t).Header.Revision))(t)
+				s.must(errors.Join(s.fleet.SnapshotDirectory(), s.fleet.RestoreDirectory()))
 			} else {
 				must.Get(s.directory.Take(s.ctx, fleet.PairName(0), frozen.StepTo(directory.Freeing)))(t)
 			}

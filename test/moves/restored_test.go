@@ -149,7 +149,15 @@ func TestASealedCopyThatTheNewPairStillMatchesIsMovedAgain(t *testing.T) {
 	s.finish()
 }
 
-// Bug F12. A freeze that is ended lifts its seal, unless the directory has only been put back to it.
+// restoreInPlace restores a directory, which is at about some revision, from a snapshot of this moment.
+func restoreInPlace(t *testing.T, d *directorytest.Directory, revision int64) {
+	d.Stop()
+	must.Succeed(t, fleet.BumpRevision(d.Options.Dir, revision+1_000_000_000))
+	d.Restart()
+	must.Get(d.Pairs(t.Context()))(t) // a read waits for the new connection, where a write would fail
+}
+
+// Bugs F12 and ET5. A freeze that is ended lifts its seal, unless the directory has only been put back to it.
 func TestOnlyAFreezeWithAnUnbrokenHistoryIsKnownToHaveChangedNothing(t *testing.T) {
 	t.Parallel()
 	d, ctx := directorytest.Start(t), t.Context()
@@ -173,8 +181,9 @@ func TestOnlyAFreezeWithAnUnbrokenHistoryIsKnownToHaveChangedNothing(t *testing.
 				a.Move = &directory.Move{From: "p", To: "q", Phase: directory.Frozen, Step: step}
 				return nil
 			}))(t)
+			must.Get(raw.Compact(ctx, must.Get(raw.Put(ctx, "later", ""))(t).Header.Revision))(t)
 			if step == "restored" {
-				must.Get(raw.Compact(ctx, must.Get(raw.Put(ctx, "bump", ""))(t).Header.Revision))(t)
+				restoreInPlace(t, d, frozen.Revision)
 				must.Succeed(t, d.SetPassword(ctx, name, "{PLAIN}redone"))
 			}
 			must.Succeed(t, end(frozen))

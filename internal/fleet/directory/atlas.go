@@ -33,7 +33,14 @@ func (c *Client) Atlas(dir string, log *slog.Logger) *Atlas {
 	}
 	a := &Atlas{Keyring: c.Keyring(file("keys"), nil, log), domains: map[string]bool{}}
 	a.pairs = c.mirror(pairKey, file("pairs"), time.Second, func(_, _ string) {}, log)
-	a.places = c.mirror(placeKey, file("places"), time.Minute, func(name, _ string) { a.domains[domainOf(name)] = true }, log)
+	urgent := make(chan struct{}, 1)
+	a.places = c.mirror(placeKey, file("places"), time.Minute, func(name, _ string) {
+		a.domains[domainOf(name)] = true
+		if strings.Contains(name, "+") { // a copy without it would give its mail to another account
+			ring(urgent)
+		}
+	}, log)
+	a.places.urgent = urgent
 	a.Keyring.pairs, a.places.strict, a.places.reloading = a.pairs, true, a.noteReload
 	return a
 }

@@ -17,6 +17,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
 
 	"twinbox.dev/twinbox/internal/accounts/userdb"
 	"twinbox.dev/twinbox/internal/config"
@@ -60,6 +61,7 @@ var ErrConflict = errors.New("the record in the directory has changed meanwhile"
 // Client is safe for concurrent use.
 type Client struct {
 	etcd     *etcd.Client
+	members  *members
 	pageSize int64
 	database *userdb.DB              // nil if the accounts come from none
 	keyring  atomic.Pointer[Keyring] // that of a server or a router
@@ -77,7 +79,6 @@ func Open(c config.Directory) (*Client, error) {
 		DialKeepAliveTime: 30 * time.Second, DialKeepAliveTimeout: 10 * time.Second,
 		DialOptions: []grpc.DialOption{
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: patience}),
-			grpc.WithChainUnaryInterceptor(callWithLeader), grpc.WithChainStreamInterceptor(streamWithLeader),
 		},
 	}
 	if c.CAFile != "" || c.CertFile != "" {
@@ -86,12 +87,19 @@ func Open(c config.Directory) (*Client, error) {
 		if options.TLS, err = files.ClientConfig(); err != nil {
 			return nil, fmt.Errorf("the certificates for the directory: %w", err)
 		}
+		if len(c.Endpoints) > 0 && !strings.HasPrefix(c.Endpoints[0], "http://") { // as etcd's client decides it
+			options.DialOptions = append(options.DialOptions, grpc.WithTransportCredentials(rereading{credentials.NewTLS(options.TLS), files}))
+		}
 	}
+	members := newMembers(options)
+	options.DialOptions = append(slices.Clone(options.DialOptions),
+		grpc.WithChainUnaryInterceptor(members.call, callWithLeader), grpc.WithChainStreamInterceptor(streamWithLeader))
 	client, err := etcd.New(options)
 	if err != nil {
 		return nil, fmt.Errorf("the directory: %w", err)
 	}
-	return &Client{etcd: client, pageSize: pageSize}, nil
+	go members.choose(client)
+	return &Client{etcd: client, members: members, pageSize: pageSize}, nil
 }
 
 // Close ends the connections.

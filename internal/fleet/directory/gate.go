@@ -34,10 +34,7 @@ type absences struct {
 
 func (a *absences) note() {
 	a.noted.Add(1)
-	select {
-	case a.bell <- struct{}{}:
-	default:
-	}
+	ring(a.bell)
 }
 
 func (a *absences) noteBack() {
@@ -130,17 +127,23 @@ func (s *Portion) AwaitNews(name string) error {
 	return nil
 }
 
-// inReach reports whether a directory answers that the copy may follow.
-func (m *mirror) inReach(ctx context.Context) bool {
+// untilAway returns a context that ends once no member takes a connection, or after silenceLimit.
+func (c *Client) untilAway(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
-	defer cancel()
 	go func() {
 		defer cancel()
-		conn := m.client.etcd.ActiveConnection()
+		conn := c.etcd.ActiveConnection()
 		for state := conn.GetState(); state != connectivity.TransientFailure && conn.WaitForStateChange(ctx, state); {
 			state = conn.GetState()
 		}
 	}()
+	return ctx, cancel
+}
+
+// inReach reports whether a directory answers that the copy may follow.
+func (m *mirror) inReach(ctx context.Context) bool {
+	ctx, cancel := m.client.untilAway(ctx)
+	defer cancel()
 	_, _, err := m.identify(ctx)
 	return err == nil && !m.hasSeenFork()
 }
@@ -148,6 +151,8 @@ func (m *mirror) inReach(ctx context.Context) bool {
 // catchUp waits a while for the copy to have all that the directory has now. A watch doesn't say when it is through,
 // but a copy that has the last write, and no more keys than there are, has every deletion too.
 func (m *mirror) catchUp(ctx context.Context) error {
+	ctx, stop := m.client.untilAway(ctx)
+	defer stop()
 	last, err := m.client.get(ctx, m.prefix, append(etcd.WithLastRev(), etcd.WithKeysOnly())...)
 	if err != nil {
 		return err

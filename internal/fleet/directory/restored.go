@@ -56,8 +56,7 @@ func (s *Portion) LoadIfRestored(ctx context.Context) error {
 	if !s.Loaded() {
 		return nil
 	}
-	now, err := s.copy.client.get(ctx, idKey)
-	if err != nil || now.Header.Revision-s.copy.at() < restoreJump {
+	if restored, err := s.copy.client.restoredSince(ctx, s.copy.at()); !restored {
 		return err
 	}
 	return s.copy.load(ctx)

@@ -127,11 +127,19 @@ func (c *Client) askClerk(ctx context.Context, pair string, s Step) error {
 func (c *Client) awaitEvent(ctx context.Context, within time.Duration, key string, options ...etcd.OpOption) bool {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	for again := true; again; again = sleep.For(ctx, watchPause) {
+	watch := func() bool {
+		ctx, cancel := c.members.whileTrusted(ctx)
+		defer cancel()
 		for news := range c.etcd.Watch(ctx, key, options...) {
 			if len(news.Events) > 0 {
 				return true
 			}
+		}
+		return false
+	}
+	for again := true; again; again = sleep.For(ctx, watchPause) {
+		if watch() {
+			return true
 		}
 	}
 	return false

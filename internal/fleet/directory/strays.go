@@ -60,7 +60,7 @@ func (c *Client) addStrays(ctx context.Context, owner string, account auth.Remov
 	if err := c.amend(ctx, owner, account, func(r *removal) { r.LeftOn = append(without(r.LeftOn, holders...), holders...) }); err != nil {
 		return err
 	}
-	leftover := encode(removal{Removed: auth.Removed{Name: account.Name, Key: account.Key, At: account.At}, Leftover: true})
+	leftover := encode(removal{Removed: auth.Removed{Name: account.Name, Key: account.Key, At: account.At}, Leftover: true, Owner: owner})
 	var ops []etcd.Op
 	for _, pair := range holders {
 		path := removalsOf(pair) + account.Key
