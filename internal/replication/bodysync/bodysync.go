@@ -25,6 +25,7 @@ import (
 type Carrier struct {
 	link     *peer.Link
 	bodies   *body.Store
+	remnants *Remnants
 	takeTurn func() (done func())
 	ctx      context.Context // ends with the link
 	tasks    sync.WaitGroup
@@ -39,9 +40,9 @@ type Carrier struct {
 }
 
 // New takes over the link's Asks, Urgent and Bulk streams. takeTurn waits until some work may be done that no client waits for.
-func New(link *peer.Link, bodies *body.Store, takeTurn func() (done func())) *Carrier {
+func New(link *peer.Link, bodies *body.Store, remnants *Remnants, takeTurn func() (done func())) *Carrier {
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &Carrier{link: link, bodies: bodies, takeTurn: takeTurn, ctx: ctx}
+	f := &Carrier{link: link, bodies: bodies, remnants: remnants, takeTurn: takeTurn, ctx: ctx}
 	f.pool = workerpool.New(&f.tasks, link.Done())
 	f.offers.answered = map[int64]chan struct{}{}
 	f.listings.room, f.listings.waiting = semaphore.NewWeighted(headersAtOnce), map[int64]*listing{}

@@ -35,6 +35,18 @@ type side struct {
 
 // connect links two stores. If shape is given, the link runs through a wire that it sets up.
 func connect(t testing.TB, a, b *bodytest.Store, shape func(*wire.Wire)) (side, side) {
+	return connectWith(t, a, b, newRemnants(t), shape)
+}
+
+func newRemnants(t testing.TB) *Remnants {
+	r := new(Remnants)
+	t.Cleanup(r.Close)
+	return r
+}
+
+// connectWith is connect for a b that has had other links.
+func connectWith(t testing.TB, a, b *bodytest.Store, ofB *Remnants, shape func(*wire.Wire)) (side, side) {
+	remnants := [2]*Remnants{newRemnants(t), ofB}
 	var listeners [2]net.Listener
 	var dial [2]string
 	for i := range listeners {
@@ -56,7 +68,7 @@ func connect(t testing.TB, a, b *bodytest.Store, shape func(*wire.Wire)) (side, 
 		linking.Go(func() {
 			link, err := connector.Next(t.Context())
 			must.Succeed(t, err)
-			sides[i].Carrier = New(link, sides[i].Store.Store, func() func() { return func() {} })
+			sides[i].Carrier = New(link, sides[i].Store.Store, remnants[i], func() func() { return func() {} })
 			t.Cleanup(func() { connector.Close(); sides[i].Wait() })
 		})
 	}

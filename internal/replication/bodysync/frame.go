@@ -65,8 +65,17 @@ type frame struct {
 	ids      []mailbox.ContentID
 	lengths  []int // of each id's share of the data, if there are several
 	meanSize int64 // of the bodies that are wanted
+	// had is what an earlier link has brought of a record: in a want of that one alone, and in its parts if they go on from there.
+	// Protocol 13 ignores it, and sends the whole record.
+	had prefix
 
 	data []byte
+}
+
+// prefix describes the first bytes of a record. One body can have different records, so a length alone won't do.
+type prefix struct {
+	length int64
+	sum    uint64
 }
 
 // Code implements codec.Record.
@@ -77,6 +86,8 @@ func (f *frame) Code(c *codec.Coder) {
 	f.codeIDs(c, 4)
 	codec.Ints(c, 5, &f.lengths)
 	codec.Int(c, 6, &f.meanSize)
+	codec.Int(c, 7, &f.had.length)
+	codec.Int(c, 8, &f.had.sum)
 }
 
 // codeIDs puts them end to end, in one field.
@@ -118,7 +129,7 @@ func decode(b []byte) (f frame, err error) {
 }
 
 func (f *frame) valid() bool {
-	if f.kind >= kinds || f.track >= tracks || f.count < 0 || len(f.ids) > maxIDs || len(f.data) > body.Small {
+	if f.kind >= kinds || f.track >= tracks || f.count < 0 || f.had.length < 0 || len(f.ids) > maxIDs || len(f.data) > body.Small {
 		return false
 	}
 	switch f.kind {

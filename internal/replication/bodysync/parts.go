@@ -5,6 +5,8 @@ import (
 	"io"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
@@ -37,8 +39,8 @@ func (s *sender) sendLarge(o job, id mailbox.ContentID) {
 	defer record.Close()
 	buffer := bufferpool.Get(partSize)
 	defer bufferpool.Put(buffer)
-	sent := s.sendParts(o, id, int(record.Size()), func(n int) ([]byte, error) {
-		_, err := io.ReadFull(record, buffer[:n])
+	sent := s.sendParts(o, id, int(record.Size()), func(at, n int) ([]byte, error) {
+		_, err := io.ReadFull(io.NewSectionReader(record, int64(at), int64(n)), buffer[:n])
 		if err != nil {
 			_ = s.bodies.Verify(id) // which marks it: the peer is about to call it lost, and its delivery may still be refused
 		}
@@ -51,20 +53,21 @@ func (s *sender) sendLarge(o job, id mailbox.ContentID) {
 
 // sendInParts is for a record in memory.
 func (s *sender) sendInParts(o job, id mailbox.ContentID, record []byte) (sent bool) {
-	return s.sendParts(o, id, len(record), func(n int) (part []byte, _ error) {
-		part, record = record[:n], record[n:]
-		return part, nil
-	})
+	return s.sendParts(o, id, len(record), func(at, n int) ([]byte, error) { return record[at:][:n], nil })
 }
 
-// sendParts sends a record of some length, unless the other track has begun to. next returns its next n bytes.
-func (s *sender) sendParts(o job, id mailbox.ContentID, left int, next func(n int) ([]byte, error)) (sent bool) {
+// partReader returns some of a record's bytes, up to partSize. They last until the next call.
+type partReader func(at, n int) ([]byte, error)
+
+// sendParts sends what the peer lacks of a record of some length, unless the other track has begun to.
+func (s *sender) sendParts(o job, id mailbox.ContentID, length int, read partReader) (sent bool) {
 	hurried, begun := s.beginParts(id)
 	if !begun {
 		return false
 	}
 	defer s.endParts(id)
-	stream, long := s.link.Emptiest(), left > shortRecord
+	had := s.crossedBefore(id, length, read)
+	stream, long := s.link.Emptiest(), length > shortRecord
 	try := func(k kind, part []byte) error {
 		turn := o
 		if long { // each part goes to the back
@@ -74,7 +77,7 @@ func (s *sender) sendParts(o job, id mailbox.ContentID, left int, next func(n in
 		if o.track == bulk {
 			turn.Recall = hurried
 		}
-		return s.send(turn, stream, k, id, part)
+		return s.send(turn, stream, id, frame{kind: k, had: had, data: part})
 	}
 	send := func(k kind, part []byte) error {
 		err := try(k, part)
@@ -84,14 +87,14 @@ func (s *sender) sendParts(o job, id mailbox.ContentID, left int, next func(n in
 		o = s.begin(s.outlets[urgent], shortRequest)
 		return try(k, part)
 	}
-	for left > 0 {
-		part, err := next(min(left, partSize, s.link.PieceSize()))
+	for at := int(had.length); at < length; {
+		part, err := read(at, min(length-at, partSize, s.link.PieceSize()))
 		if err != nil {
 			_ = send(kindAbsent, nil) // the link may have ended
 			return false
 		}
 		k := kindPart
-		if left -= len(part); left == 0 {
+		if at += len(part); at == length {
 			k = kindLastPart
 		}
 		if send(k, part) != nil {
@@ -100,6 +103,29 @@ func (s *sender) sendParts(o job, id mailbox.ContentID, left int, next func(n in
 	}
 	s.given.Add(1)
 	return true
+}
+
+// crossedBefore returns the peer's remnant of a record, if this record begins with that. Otherwise it returns an empty one.
+func (s *sender) crossedBefore(id mailbox.ContentID, length int, read partReader) prefix {
+	s.mu.Lock()
+	had := s.had[id]
+	delete(s.had, id)
+	s.mu.Unlock()
+	if had.length >= int64(length) {
+		return prefix{}
+	}
+	sum := xxhash.New()
+	for at := 0; at < int(had.length); at += partSize {
+		part, err := read(at, min(int(had.length)-at, partSize))
+		if err != nil {
+			return prefix{}
+		}
+		_, _ = sum.Write(part) // which never fails
+	}
+	if sum.Sum64() != had.sum {
+		return prefix{}
+	}
+	return had
 }
 
 // beginParts is claim for a record that a client may come to wait for while it crosses, which closes hurried.

@@ -1,11 +1,16 @@
 package bodysync
 
 import (
+	"io"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/wire"
 	"twinbox.dev/twinbox/internal/replication/peer"
 )
 
@@ -60,5 +65,46 @@ func TestABacklogsLargeBodiesCrossOneAfterAnother(t *testing.T) {
 	time.Sleep(200 * time.Millisecond)
 	if n := begun(); n != 1 {
 		t.Errorf("%d share the link, and would all be lost with it", n)
+	}
+}
+
+// Bug RP4. Each link is reset once it has carried a part of the body.
+func TestABodyCrossesThoughNoLinkOutlivesIt(t *testing.T) {
+	for _, size := range []int{3 << 19, 3 << 20} {
+		from, to, remnants := inMemory(t), inMemory(t), newRemnants(t)
+		ids := side{Store: from}.deliver(1, size)
+		for links := 1; to.Get(ids[0]) != nil; links++ {
+			if links > 40 {
+				t.Fatalf("%d bytes have not crossed", size)
+			}
+			a, b := connectWith(t, from, to, remnants, func(w *wire.Wire) { w.SetRate(4 << 20) })
+			var fetch sync.WaitGroup
+			fetch.Go(func() {
+				pins, _ := b.Fetch(t.Context(), ids, 0, false)
+				for _, pin := range pins {
+					t.Cleanup(pin.Release)
+				}
+			})
+			must.Await(t, "a part has crossed", func() bool {
+				_, received := b.link.Bytes()
+				return int(received) > size/4 || to.Get(ids[0]) == nil
+			})
+			for _, s := range []side{a, b} {
+				s.link.Close(io.EOF)
+				s.Wait()
+			}
+			fetch.Wait()
+		}
+	}
+}
+
+func TestARemnantOfAnotherRecordIsNotContinued(t *testing.T) {
+	a, b := connect(t, inMemory(t), inMemory(t), nil)
+	for _, id := range []mailbox.ContentID{a.deliver(1, 100)[0], a.deliver(1, 3<<20)[0]} {
+		other := []byte("packed otherwise")
+		p := &partial{spool: b.Spool(), sum: xxhash.New(), length: int64(len(other))}
+		must.Get(io.MultiWriter(p.spool, p.sum).Write(other))(t)
+		b.remnants.keep(id, p)
+		b.fetch(t, false, id)
 	}
 }

@@ -3,6 +3,8 @@ package bodysync
 import (
 	"errors"
 
+	"github.com/cespare/xxhash/v2"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -16,11 +18,23 @@ type queue struct {
 	partial map[mailbox.ContentID]*partial
 }
 
+var errNoRemnant = errors.New("the peer sent the rest of a body whose start is no longer here")
+
 // partial is a long record that has begun to arrive.
 type partial struct {
 	spool  *body.Spool
 	length int64
+	sum    *xxhash.Digest
 	err    error // the rest is thrown away
+}
+
+func (p *partial) prefix() prefix { return prefix{p.length, p.sum.Sum64()} }
+
+// close frees it. p may be nil.
+func (p *partial) close() {
+	if p != nil {
+		p.spool.Close()
+	}
 }
 
 // take acts on a frame that names a body, and recycles its memory. It waits while the disk is behind.
@@ -87,11 +101,16 @@ func (in *queue) takePart(fr frame) error {
 		} else if in.partial == nil {
 			in.partial = map[mailbox.ContentID]*partial{}
 		}
-		p = &partial{spool: in.bodies.Spool()}
+		p = in.beginRecord(id, fr.had)
 		in.partial[id] = p
+		if p.length != fr.had.length { // a push has ended its flight, or the link's end has
+			p.err = errNoRemnant
+		}
 	}
+	_, _ = p.sum.Write(fr.data) // which never fails
 	if p.length += int64(len(fr.data)); p.length > segment.MaxLength {
-		return errBadFrame
+		p.err = errBadFrame
+		return p.err
 	}
 	if p.err == nil {
 		_, p.err = p.spool.Write(fr.data)
@@ -119,6 +138,20 @@ func (in *queue) takePart(fr frame) error {
 	return nil
 }
 
+// beginRecord returns the remnant that a record's first part goes on from, or else an empty one.
+func (in *queue) beginRecord(id mailbox.ContentID, had prefix) (p *partial) {
+	in.mu.Lock()
+	if fl := in.flights[id]; fl != nil {
+		p, fl.remnant = fl.remnant, nil
+	}
+	in.mu.Unlock()
+	if p != nil && p.prefix() == had {
+		return p
+	}
+	p.close()
+	return &partial{spool: in.bodies.Spool(), sum: xxhash.New()}
+}
+
 func (in *queue) discard(id mailbox.ContentID) {
 	if p := in.partial[id]; p != nil {
 		p.spool.Close()
@@ -129,7 +162,7 @@ func (in *queue) discard(id mailbox.ContentID) {
 // close is called once the link has ended.
 func (in *queue) close() {
 	in.abandon()
-	for id := range in.partial {
-		in.discard(id)
+	for id, p := range in.partial {
+		in.remnants.keep(id, p)
 	}
 }

@@ -56,8 +56,9 @@ type flight struct {
 	offered bool
 
 	// Guarded by receiver.mu.
-	stage stage
-	track track
+	stage   stage
+	track   track
+	remnant *partial // until its first part comes
 
 	done chan struct{}
 	pin  *body.Pin
@@ -168,7 +169,7 @@ func (r *receiver) join(w wish, slots *semaphore.Weighted) (flights, begun []*fl
 	}
 	slots.Release(int64(len(ids) - len(begun)))
 	if len(hurried) > 0 {
-		r.request(kindHurry, urgent, hurried, w.meanSize)
+		r.request(frame{kind: kindHurry, track: urgent, ids: hurried, meanSize: w.meanSize})
 	}
 	return flights, begun
 }
@@ -197,14 +198,19 @@ func (r *receiver) ask(flights []*flight, meanSize int64) {
 	ids := [tracks][]mailbox.ContentID{bulk: sought[:0]}
 	r.mu.Lock()
 	for _, fl := range missing {
-		if fl.stage == looking {
-			fl.stage = asked
+		if fl.stage != looking {
+			continue
+		}
+		fl.stage, fl.remnant = asked, r.remnants.take(fl.id)
+		if fl.remnant == nil {
 			ids[fl.track] = append(ids[fl.track], fl.id)
+		} else {
+			r.request(frame{kind: kindWant, track: fl.track, ids: []mailbox.ContentID{fl.id}, meanSize: meanSize, had: fl.remnant.prefix()})
 		}
 	}
 	for t := range tracks {
 		if len(ids[t]) > 0 {
-			r.request(kindWant, t, ids[t], meanSize)
+			r.request(frame{kind: kindWant, track: t, ids: ids[t], meanSize: meanSize})
 		}
 	}
 	r.mu.Unlock()
@@ -214,9 +220,9 @@ func (r *receiver) ask(flights []*flight, meanSize int64) {
 }
 
 // request needs r.mu, which keeps the count of pushes true to the flights' stages.
-func (r *receiver) request(k kind, t track, ids []mailbox.ContentID, meanSize int64) {
-	r.unreported = 0
-	r.tell(frame{kind: k, track: t, count: r.pushes, ids: ids, meanSize: meanSize})
+func (r *receiver) request(fr frame) {
+	r.unreported, fr.count = 0, r.pushes
+	r.tell(fr)
 }
 
 // abandon fails every flight that waits for the peer, once the link has ended.
@@ -264,7 +270,7 @@ func (r *receiver) claimOne(fr *frame, id mailbox.ContentID) *flight {
 		}
 		r.pushes++
 		if r.unreported += cost(fr.data); r.unreported >= reportPushesAfter {
-			r.request(kindWant, urgent, nil, 0)
+			r.request(frame{kind: kindWant, track: urgent})
 		}
 	}
 	if fl == nil || fl.stage == landing || fl.stage == looking && fr.kind != kindPush {
@@ -300,6 +306,11 @@ func (r *receiver) landAll(flights []*flight, pins []*body.Pin, err error) {
 	r.taken.Add(taken)
 	slots := map[*semaphore.Weighted]int64{}
 	for _, fl := range flights {
+		if fl.remnant != nil && err != nil {
+			r.remnants.keep(fl.id, fl.remnant)
+		} else {
+			fl.remnant.close()
+		}
 		fl.err = err
 		close(fl.done)
 		fl.leave()

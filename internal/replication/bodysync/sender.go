@@ -48,7 +48,8 @@ type sender struct {
 	jobs    atomic.Int64        // begun so far
 
 	mu      sync.Mutex
-	wanted  map[mailbox.ContentID]need // asked for and not yet begun
+	wanted  map[mailbox.ContentID]need   // asked for and not yet begun
+	had     map[mailbox.ContentID]prefix // of the few that the peer has a remnant of
 	queued  int
 	hurried map[mailbox.ContentID]func() // has those that are crossing in parts; to be called once a client waits
 	resume  func()                       // ends the pause that the peer has asked for; nil if there is none
@@ -99,11 +100,11 @@ const (
 
 func newSender(f *Carrier) *sender {
 	s := &sender{Carrier: f, wanted: map[mailbox.ContentID]need{}, pushing: map[mailbox.ContentID]bool{}, hurried: map[mailbox.ContentID]func(){}}
-	s.reading = semaphore.NewWeighted(readAhead)
+	s.reading, s.had = semaphore.NewWeighted(readAhead), map[mailbox.ContentID]prefix{}
 	for t := range tracks {
 		s.outlets[t] = &outlet{track: t, large: make(chan struct{}, maxLarge/tracks)}
 	}
-	// What has crossed of a record is lost with the link. If a backlog's took turns, a link would have to outlive them all to save one.
+	// If a backlog's took turns, none would be on both disks until nearly all were.
 	s.outlets[bulk].large = make(chan struct{}, 1)
 	return s
 }
@@ -176,6 +177,10 @@ func (s *sender) want(fr frame) error {
 	for _, id := range fr.ids {
 		if fr.kind == kindWant && !s.pushing[id] {
 			s.wanted[id] = needed
+			delete(s.had, id)
+		}
+		if fr.had.length > 0 && len(s.had) < maxWanted {
+			s.had[id] = fr.had
 		}
 		if fr.kind == kindHurry && s.wanted[id] == needed {
 			s.wanted[id] = neededNow
@@ -283,7 +288,7 @@ func (s *sender) failed(o job, id mailbox.ContentID, err error) {
 			}
 		})
 	} else if len(s.claim([]body.Loaded{{ID: id}})) > 0 {
-		_ = s.send(o, s.link.Urgent, kindAbsent, id, nil)
+		_ = s.send(o, s.link.Urgent, id, frame{kind: kindAbsent})
 	}
 }
 
@@ -364,10 +369,11 @@ func (s *sender) crowded() bool {
 	return s.link.Flying(peer.Awaited) > 2*s.link.PieceSize() || s.link.Urgent.Clogged()
 }
 
-func (s *sender) send(o job, stream *peer.Stream, k kind, id mailbox.ContentID, data []byte) error {
-	pass, err := s.link.Admit(o.Place, len(data))
+func (s *sender) send(o job, stream *peer.Stream, id mailbox.ContentID, fr frame) error {
+	fr.track, fr.ids = o.track, []mailbox.ContentID{id}
+	pass, err := s.link.Admit(o.Place, len(fr.data))
 	if err == nil {
-		pass.Send(stream, frame{kind: k, track: o.track, ids: []mailbox.ContentID{id}}.head(), data)
+		pass.Send(stream, fr.head(), fr.data)
 	}
 	return err
 }
