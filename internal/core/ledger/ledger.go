@@ -296,6 +296,7 @@ type Ledger struct {
 	dropped     bool       // see TakeDropped
 	unwritten   int        // of the tail's lines
 	tail        []Change   // the end of the log
+	bearings    *bearings  // nil until a long log is read for a folder
 	linked      mailbox.ID // a batch has linked this message's body already
 	keyBuf      []byte
 	valueBuf    []byte
@@ -384,7 +385,7 @@ func (l *Ledger) Shrink() {
 		f.ForgetRecent()
 	}
 	l.dropCaches()
-	l.tail, l.rights = nil, nil
+	l.tail, l.rights, l.bearings = nil, nil, nil
 }
 
 // key builds a key in a buffer that the next call reuses.

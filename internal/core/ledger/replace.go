@@ -20,7 +20,7 @@ type Reference struct {
 func (l *Ledger) Replace(in *Intake, unsent map[mailbox.ID]bool) (ours, theirs []*Message) {
 	l.flushMessages()
 	l.dropCaches()
-	l.chunks.items = nil
+	l.chunks.items, l.bearings = nil, nil
 	ours = l.compare(in, unsent)
 	l.dropViews()
 	l.write(in)
@@ -37,6 +37,7 @@ func (l *Ledger) Replace(in *Intake, unsent map[mailbox.ID]bool) (ours, theirs [
 // SetPlaces tells a message where a snapshot's views show it, and with what date.
 func (l *Ledger) SetPlaces(m, theirs *Message) {
 	m.Places, m.Withdrawn = theirs.Places, m.Withdrawn && len(theirs.Places) == 0
+	l.bearings = nil
 	if len(theirs.Places) > 0 {
 		l.keepDate(m, theirs.Date)
 	}

@@ -131,7 +131,9 @@ func (a *Account) notePromoted(f *ledger.Folder, e mailbox.Entry, why mailbox.Re
 }
 
 // pending returns the messages whose facts may be ahead of a folder's view.
-func (a *Account) pending(f *ledger.Folder) []mailbox.ID { return a.logged(f, f.Published) }
+func (a *Account) pending(f *ledger.Folder) []mailbox.ID {
+	return a.Ledger.Bearing(f.ID(), f.Published)
+}
 
 // unnumbered is pending, with the messages that go without a number for want of their bodies.
 func (a *Account) unnumbered(f *ledger.Folder) []mailbox.ID {
@@ -140,26 +142,9 @@ func (a *Account) unnumbered(f *ledger.Folder) []mailbox.ID {
 		ids = a.Ledger.AllLost()
 	}
 	if f.Withholds {
-		return append(ids, a.logged(f, 0)...)
+		return append(ids, a.Ledger.Bearing(f.ID(), 0)...)
 	}
 	return append(ids, a.pending(f)...)
-}
-
-func (a *Account) logged(f *ledger.Folder, after uint64) []mailbox.ID {
-	var ids []mailbox.ID
-	a.Ledger.Log(after, func(ch *ledger.Change) bool {
-		if affects(ch, f) {
-			ids = append(ids, ch.Message)
-		}
-		return true
-	})
-	return ids
-}
-
-// affects reports whether a change may bear on a folder's view. A message that
-// left another folder may be here too, by a verdict that knew nothing of that.
-func affects(ch *ledger.Change, f *ledger.Folder) bool {
-	return ch.To == f.ID() || ch.From != 0 && ch.From != ch.To
 }
 
 // inOrder sorts messages by when they came to their folders, and drops repeats.
