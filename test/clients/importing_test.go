@@ -125,6 +125,34 @@ func TestNoClientSeesAnImportedUIDGoThoughHomeIsDeclaredGone(t *testing.T) {
 	}
 }
 
+// Bug V12.
+func TestAnImportGoesOnAfterItsAccountWasServedBesideADeclaredLoss(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, ""), operated(t, "")
+	deliver(t, source, "1")
+	importFrom(t, source, p, "--more")
+	awaitSafe(t, p)
+	p.B.Kill()
+	login(t, p.A, user).do("EXAMINE INBOX")
+	deliver(t, p.A, "own")
+	_, err := login(t, p.A, user).Do("EXAMINE INBOX")
+	if err == nil || !strings.Contains(err.Error(), "UNAVAILABLE") {
+		t.Errorf("a side that has not declared its peer gone answers %v", err)
+	}
+	must.Get(twinbox(t, p.A, "", "declare-gone", "--yes"))(t)
+	login(t, p.A, user).do("EXAMINE INBOX")
+
+	must.Succeed(t, errors.Join(p.B.Wipe(), os.RemoveAll(p.B.Witness), p.B.Start()))
+	converged(t, p, user)
+	awaitSafe(t, p)
+	deliver(t, source, "2")
+	importFrom(t, source, p)
+	inbox := converged(t, p, user)["INBOX"]
+	if len(inbox.contents()) != 3 || min(inbox.uidOf("1"), inbox.uidOf("2"), inbox.uidOf("own")) == 0 {
+		t.Errorf("INBOX is %v", inbox)
+	}
+}
+
 func TestAnAccountThatGetsMailIsServedAloneThoughMoreRunsWereToCome(t *testing.T) {
 	t.Parallel()
 	source, p := dovecot(t, ""), operated(t, "")

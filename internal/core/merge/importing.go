@@ -55,8 +55,16 @@ func (a *Account) noteImporting(name *mailbox.Name) {
 }
 
 // NeedsPeer reports whether the peer may count on this side to show no view of its own.
-// A peer that has been declared gone may still be running, and can't know of that.
 func (a *Account) NeedsPeer() bool { return a.Ledger.UnderImport() && a.Self.Fill != Resumed }
+
+// forsakeImport comes before a side that is apart shows UIDs that are not agreed. During an import it does so only if it has
+// declared its peer gone. That may still be running, and go on with the source's UIDs, so the folder takes a UIDVALIDITY of its own.
+func (a *Account) forsakeImport(f *ledger.Folder) {
+	if a.Stance == Apart && a.NeedsPeer() && f.Validity <= a.Ledger.Floor { // which the declaration has put above all earlier ones
+		a.EndImporting()
+		a.renumber(f, nil)
+	}
+}
 
 // peerShowsNothing is the other half of that.
 func (a *Account) peerShowsNothing() bool {

@@ -8,7 +8,8 @@ func (a *Account) AdmitDelivery(c *Call, id mailbox.ID, alias string, file func(
 	var refusal error
 	seq := a.Ledger.Seq
 	if c.began == 0 { // only at first, as the scripts go by what they read then
-		c.informed = a.way(&Call{Command: new(Command), Need: ToLearn}) != waiting
+		c.delivers = true
+		c.informed = a.way(&Call{Command: &Command{delivers: true}, Need: ToLearn}) != waiting
 	}
 	a.Admit(c, func() {
 		a.Rules.Behind = !c.informed

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,7 +27,7 @@ func (w *world) atHome(acc *account, need protocol.Need, rule func(*server, *pro
 	w.settle()
 }
 
-// importLetter brings the next message of a source's INBOX, which has our UIDVALIDITY, and returns its UID there.
+// importLetter brings the next message of a source's INBOX, which has our first UIDVALIDITY, and returns its UID there.
 func (w *world) importLetter(acc *account, l letter) mailbox.UID {
 	in := &merge.Import{Name: mailbox.Inbox, Begins: true}
 	check := func(err error) {
@@ -36,7 +37,7 @@ func (w *world) importLetter(acc *account, l letter) mailbox.UID {
 	}
 	w.atHome(acc, protocol.ToChange, func(_ *server, a *protocol.Account, _ judge.Visit) {
 		inbox := a.Ledger.Name(mailbox.Inbox).Fact
-		in.Validity, in.From, in.Subscribed = a.Ledger.Folder(mailbox.InboxID).Validity, max(1, inbox.Arrival.Next), inbox.Subscribed
+		in.Validity, in.From, in.Subscribed = cmp.Or(inbox.Arrival.Validity, a.Ledger.Folder(mailbox.InboxID).Validity), max(1, inbox.Arrival.Next), inbox.Subscribed
 		in.Next, in.Through = in.From+1, in.From+1
 		in.Entries = []mailbox.Entry{{UID: in.From, Content: l.mail.Content, Size: l.mail.Size}}
 		check(a.Rules.Announce(in))

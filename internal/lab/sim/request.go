@@ -105,6 +105,9 @@ func (r *request) admitBy(admit func(*protocol.Account, *protocol.Call, func()) 
 			if c.Alone() {
 				r.checkListened()
 			}
+			if visit.Alone && r.disk.PeerGone && a.Ledger.UnderImport() {
+				r.acc.judge.ImportForsaken()
+			}
 			if visit.Alone && r.doubted {
 				r.w.waive(judge.Numbers | judge.Changes)
 			}

@@ -64,6 +64,9 @@ func (h *handle) obtainAll(ctx context.Context, lacking []ledger.Lack) error {
 					absent, withdrawn = true, a.rules.Withdraw(line.Message) || withdrawn
 				}
 			}
+			if absent && !withdrawn && a.link == nil && a.rules.NeedsPeer() { // the peer may count on us to withdraw nothing
+				return backend.ErrUnavailable
+			}
 			return nil
 		}); err != nil || !absent {
 			return err

@@ -183,7 +183,7 @@ func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 	hope := time.Duration(hopeless * float64(c.r.timing.Lease))
 	for {
 		began, stirred := time.Now(), c.shard.stirred.listen()
-		var admitted, barred bool
+		var admitted, barred, refused bool
 		var inVain *time.Duration
 		var ready *signal
 		var seen *state
@@ -194,7 +194,7 @@ func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 			if admitted = c.rounds.Admit(p, work); !admitted {
 				switch seen = s; {
 				case s.link == nil:
-					inVain = &noLink
+					inVain, refused = &noLink, !c.committed && !c.ungated && c.rounds.Refuses(p)
 				case c.rounds.Aside():
 					inVain = &aside
 				case c.rounds.Trusted() && !c.ledger.Refilling:
@@ -210,7 +210,7 @@ func (c *call) admit(p *protocol.Call, work func()) (store.Ticket, error) {
 			err = c.r.opts.Gate.Await(c.ctx, c.name)
 		case inVain == nil:
 			err = c.r.sleepUntil(c.ctx, stirred, ready.fired, p.LookAgain())
-		case !seen.service.Active() || noLink+aside >= hope:
+		case refused || !seen.service.Active() || noLink+aside >= hope:
 			err = backend.ErrUnavailable
 			c.explainRefusal()
 		default:

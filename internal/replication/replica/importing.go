@@ -15,17 +15,17 @@ func (r *Replica) Importing(name string) (on bool) {
 
 // unserved is merge.Account.NeedsPeer, for all accounts.
 func (r *Replica) unserved(s *state) []string {
-	if s.link != nil || s.self.Fill == merge.Resumed {
+	if s.link != nil || s.self.Fill == merge.Resumed || s.self.PeerGone {
 		return nil
 	}
 	return r.importing.list()
 }
 
-// explainRefusal is for a client that has waited in vain.
+// explainRefusal is for a client that is refused.
 func (a *account) explainRefusal() {
 	_, _ = a.step(func(*state) { // the client gets its own error
 		if a.rules.NeedsPeer() {
-			a.r.log.Warn("refused a client, as its account is being imported and needs both sides: bring the peer back, or replace it; "+
+			a.r.log.Warn("refused a client, as its account is being imported and needs both sides: bring the peer back, or run `twinbox declare-gone`; "+
 				"then run `twinbox import imap` without --more", "account", a.name)
 		}
 	})

@@ -86,7 +86,7 @@ func (r *Replica) Status() Status {
 	s, standing := r.state.Load(), r.side.Standing(r.now())
 	status := Status{
 		Side: s.self.Side, Linked: s.link != nil, Since: s.since, Ready: s.mayServe && !s.closed,
-		Current: s.current, CaughtUp: s.safe, Rebuilding: s.rebuilding || s.self.Fill != merge.Rebuilt && (s.self.Base != 0 || s.self.Fill == merge.Old),
+		Current: s.current && !s.self.Fill.Unfilled(), CaughtUp: s.safe, Rebuilding: s.rebuilding || s.self.Fill != merge.Rebuilt && (s.self.Base != 0 || s.self.Fill == merge.Old),
 		Behind: standing.Behind, KeepsUp: standing.Behind < standing.Patience, Wait: standing.Patience, Lease: r.timing.Lease,
 		CurrentHere: standing.PeerThrough, Service: s.service, Clocks: s.clocks, Aside: r.side.Aside(),
 		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(), Duplicates: r.counts.retries.Load(),

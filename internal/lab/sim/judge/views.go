@@ -215,6 +215,13 @@ func (j *Account) countUIDs(v *View) {
 // NameRaised notes that a spare has given a name a new UIDVALIDITY.
 func (j *Account) NameRaised(text string) { entry(j.names, text).churned = true }
 
+// ImportForsaken notes that a side serves an account alone during its import, as it has declared its peer gone. A delivery's UID then takes a new UIDVALIDITY.
+func (j *Account) ImportForsaken() {
+	if len(j.deliveries) > 0 {
+		j.NameRaised(mailbox.Inbox)
+	}
+}
+
 // checkFollows compares a view with one that a client could have cached before it asked.
 func (j *Account) checkFollows(n *name, old, v *View) {
 	lostDisk := j.repairing || j.diskLost > old.ran
