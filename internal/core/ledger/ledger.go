@@ -151,6 +151,9 @@ type Head struct {
 	Importing     mailbox.Importing
 	ImportingLine uint64
 
+	// Textless is the last line of ours that had no room for its script.
+	Textless uint64
+
 	Filtered bool  // a script has been chosen
 	Posts    int64 // how many of the Messages wait for the relay
 
@@ -260,6 +263,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Nested(c, 171, &h.TreeChanged)
 	codec.Bool(c, 172, &h.StandIns)
 	codec.Int(c, 173, &h.VersionsFrom)
+	codec.Int(c, 185, &h.Textless)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

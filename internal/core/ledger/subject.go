@@ -115,7 +115,7 @@ func (l *Ledger) noteSubject(line *Change) {
 		if n := l.Note(*line.Note); len(n.Text) <= maxLoggedText || l.Backlog.Texts < maxBacklogTexts {
 			line.Noted = &n
 		} else {
-			line.NotedAt = n.Changed
+			line.NotedAt, l.Textless = n.Changed, l.Seq+1
 		}
 	}
 	if line.AboutMessage() && line.To != 0 {

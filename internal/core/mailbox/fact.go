@@ -208,6 +208,8 @@ type Folder struct {
 	Mirrored Stamp
 	// Heir is the folder that took over its mail, if it is gone for a merge or for a RENAME that made it anew. It changes with Changed.
 	Heir FolderID
+	// First is the id that it was created with, if a RENAME has made it anew.
+	First FolderID
 	// Landing is where our own UIDs go on, if it was spared a jump while its account was being imported.
 	Landing Number
 }
@@ -236,6 +238,7 @@ func (f *Folder) Code(c *codec.Coder) {
 	codec.Int(c, 20, &f.Mirrored)
 	codec.Int(c, 48, &f.Heir)
 	codec.Nested(c, 130, &f.Landing)
+	codec.Int(c, 180, &f.First)
 }
 
 // The default folders have the same ids in every account.

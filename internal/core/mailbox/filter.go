@@ -13,6 +13,7 @@ var (
 	ErrNoScript     = errors.New("there is no script of that name")
 	ErrScriptExists = errors.New("a script of that name exists")
 	ErrScriptActive = errors.New("the active script can't be deleted")
+	ErrScriptsAhead = errors.New("too many changes of the scripts have yet to reach the other server")
 	ErrManyScripts  = errors.New("the account has too many scripts")
 	ErrLargeScripts = errors.New("the script is too large, or the account's scripts would be")
 )

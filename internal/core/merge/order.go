@@ -16,6 +16,7 @@ import (
 //     It then crosses as an omission, so that a backup can still bring it.
 //   - A late disk can't know how far its peer has got, so it sends a message's last state too. That is all that 1.1.0 reads.
 //   - A backlog keeps only so many long scripts. If another has been changed since its line, all scripts cross together, as they are now.
+//     So none may change once folders or rights have changed behind such a line, until that has crossed.
 //
 // handoff.go has the rules for two accounts, whose logs cross separately.
 
@@ -89,6 +90,14 @@ func (a *Account) noteAt(line *ledger.Change) (note *mailbox.Note, scripts []mai
 		scripts, a.scriptsTold.asAt = a.scriptsNow(*line.Note), a.Ledger.Own
 	}
 	return &now, scripts
+}
+
+// checkScriptOrder refuses a change of the scripts that would overtake one of folders or rights.
+func (a *Account) checkScriptOrder() error {
+	if l := a.Ledger; l.Stored < l.Textless && l.Textless < l.TreeChanged.Seq {
+		return mailbox.ErrScriptsAhead
+	}
+	return nil
 }
 
 // deleteAgain makes a tombstone cross behind all that the log has now. A drop stays ahead of our later deletion

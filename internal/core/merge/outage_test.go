@@ -57,7 +57,7 @@ func TestTheLogOfAnOutageIsNotReadAgainForEachFolder(t *testing.T) {
 	}
 	r.fillAndEmptyTrash(4000)
 	var first int
-	kv.read = 0
+	r.a.Ledger, kv.read = ledger.Open(kv, 3000), 0
 	for i := range folders {
 		if f := r.open(fmt.Sprint(i)); f.Messages != 1 {
 			t.Fatalf("folder %d shows %d messages", i, f.Messages)

@@ -212,6 +212,24 @@ func TestALongScriptDoesNotOvertakeARevocation(t *testing.T) {
 	}, private, private)
 }
 
+// Bug LO3.
+func TestScriptsThatTheLogHasNoRoomForWaitForRightsToCross(t *testing.T) {
+	r := newRace(t)
+	for range 2 + (8<<20)/mailbox.MaxScriptBytes {
+		r.must(r.a.PutScript("rules", strings.Repeat("#", mailbox.MaxScriptBytes)))
+	}
+	r.must(r.a.SetRights(mailbox.Inbox, "guest", mailbox.Exactly(mailbox.MayRead)))
+	for i, err := range []error{r.a.PutScript("rules", "keep;"), r.a.ActivateScript("rules"), r.a.RenameScript("rules", "old"), r.a.DeleteScript("rules")} {
+		if err != mailbox.ErrScriptsAhead {
+			t.Errorf("change %d would cross ahead of the rights, and gets %v", i, err)
+		}
+	}
+	for r.a.Ledger.Stored < r.a.Ledger.Own {
+		handOver(r.a, r.b)
+	}
+	r.must(r.a.PutScript("rules", "keep;"))
+}
+
 // Bug LO2. The disk is lost that had the team's last change. If that left the folder's rights alone, it doesn't matter.
 func TestAHandoffWhoseRevocationWasLostIsFiledInPrivate(t *testing.T) {
 	for revokedIn, want := range map[string]string{"Sent": "Sent (recovered)", "Junk": "Sent"} {

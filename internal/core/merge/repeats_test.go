@@ -114,6 +114,21 @@ func TestARepeatThatIsDeletedAsItCrossesStaysDeleted(t *testing.T) {
 	r.endsIn()
 }
 
+// Bug K11. Side a never hears that its deletion is agreed.
+func TestARepeatIsKeptHoweverLongThePeersWordOfTheDeletionTakes(t *testing.T) {
+	r := newSlowRace(t)
+	r.deliverNow(r.a)
+	r.agree(1)
+	r.dispose("")
+	tell(r.a, r.b)
+	r.turned().open(mailbox.Inbox)
+	r.b.Ledger.Trim(r.b.Ledger.Seq, 0)
+	r.wait(2)
+	prune(r.b, mailbox.ID{'x'})
+	r.deliverNow(r.b)
+	r.endsIn(mailbox.Inbox)
+}
+
 func TestAReplacedMachineHandsOverARepeat(t *testing.T) {
 	r, replaced := newSlowRace(t), newSlowRace(t)
 	r.deliverNow(r.a)

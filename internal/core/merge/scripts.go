@@ -86,7 +86,7 @@ func (a *Account) CheckScript(name string, size int64) error {
 	case others >= mailbox.MaxScripts:
 		return mailbox.ErrManyScripts
 	}
-	return nil
+	return a.checkScriptOrder()
 }
 
 // PutScript adds or replaces a script.
@@ -110,6 +110,9 @@ func (a *Account) ActivateScript(name string) error {
 	if _, err := a.Script(name); err != nil && name != "" {
 		return err
 	}
+	if err := a.checkScriptOrder(); err != nil {
+		return err
+	}
 	a.writeNote(mailbox.Note{NoteKey: activeKey, Text: name, Exists: name != ""})
 	return nil
 }
@@ -121,6 +124,9 @@ func (a *Account) DeleteScript(name string) error {
 	}
 	if a.ActiveScript().Name == name {
 		return mailbox.ErrScriptActive
+	}
+	if err := a.checkScriptOrder(); err != nil {
+		return err
 	}
 	a.writeNote(mailbox.Note{NoteKey: scriptKey(name)})
 	return nil
@@ -134,6 +140,9 @@ func (a *Account) RenameScript(from, to string) error {
 	}
 	if _, err := a.Script(to); err == nil {
 		return mailbox.ErrScriptExists
+	}
+	if err := a.checkScriptOrder(); err != nil {
+		return err
 	}
 	if a.putScript(to, text); a.ActiveScript().Name == from {
 		a.writeNote(mailbox.Note{NoteKey: activeKey, Text: to, Exists: true})

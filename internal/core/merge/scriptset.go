@@ -58,6 +58,8 @@ func (a *Account) ImportScripts(from ScriptSet) (refused []error) {
 		case held.Text == text && held.Exists == exists:
 		case held.Changed != 0 && !held.Imported:
 			return errEdited
+		case a.checkScriptOrder() != nil:
+			return mailbox.ErrScriptsAhead
 		default:
 			a.writeNote(mailbox.Note{NoteKey: key, Text: text, Exists: exists, Imported: true})
 		}

@@ -178,6 +178,52 @@ func TestARenameOfARevivedFolderTakesTheMailThatThePeerHasMerged(t *testing.T) {
 	r.ends("Old[c]")
 }
 
+// Bug E16. Side b has merged the twins too, and its disk is lost before it hears of the rename.
+func TestARenameOfARevivedFolderTakesTheMailThatALostDiskHasMerged(t *testing.T) {
+	r := newRace(t)
+	r.twins(r.b, r.a)
+	r.deliver(r.b, 'c', "Work")
+	tell(r.a, r.b)
+	r.must(r.a.Delete("Work"))
+	tell(r.b, r.a)
+	r.b.Tree()
+	r.must(r.a.Rename("Work", "Old"))
+	tell(r.b, r.a)
+	r.b = newRace(t).b
+	r.b.Self.Epoch = 9
+	r.a.Resupply(new(merge.Offering), 1000)
+	r.ends("Old[c]")
+}
+
+// Bug CL8.
+func TestAFolderThatThePeerHasNotHeardOfKeepsItsIDThroughRenames(t *testing.T) {
+	idOf := func(on *merge.Account, name string) mailbox.FolderID {
+		return on.ShownID(on.Ledger.Folder(on.FolderNamed(name)))
+	}
+	for _, rival := range []string{"", "New", "Play"} {
+		r := newRace(t)
+		r.must(r.a.Create("New", ""))
+		first := idOf(r.a, "New")
+		r.must(r.a.Rename("New", "Job"))
+		r.must(r.a.Rename("Job", "Work"))
+		if rival != "" {
+			r.must(r.b.Create("New", ""))
+		}
+		if rival == "Play" {
+			r.must(r.b.Rename("New", rival))
+		}
+		r.endsWithCopies(0)
+		moved := newRace(t).a
+		moved.Vacate()
+		parcel, _ := r.a.Pack(moved.Outline())
+		r.must(moved.Mirror(parcel))
+		id := idOf(r.a, "Work")
+		if id != idOf(r.b, "Work") || id != idOf(moved, "Work") || rival == "" && id != first || rival != "" && id == idOf(r.a, rival) {
+			t.Errorf("beside %q, the folder %x has become %x, %x on the peer, and %x on another pair", rival, first, id, idOf(r.b, "Work"), idOf(moved, "Work"))
+		}
+	}
+}
+
 func TestDeletingATwinTakesOnlyTheMailThatItShowed(t *testing.T) {
 	for _, loses := range []bool{true, false} {
 		for _, heard := range []bool{true, false} {

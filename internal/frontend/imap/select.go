@@ -31,6 +31,7 @@ func (s *session) selectFolder(c command.Select, readOnly bool) (code string, er
 	if c.CondStore {
 		s.enableCondStore()
 	}
+	id := status.ShownID
 	v := &view{ref: status.Ref, readOnly: readOnly, rights: status.Rights, uids: index.All, gone: roaring.New(), strays: roaring.New(), saved: roaring.New()}
 	resync := c.Resync != nil && c.Resync.Validity == status.Validity && c.Resync.ModSeq < status.ModSeq
 	var changes backend.Changes
@@ -63,7 +64,7 @@ func (s *session) selectFolder(c command.Select, readOnly bool) (code string, er
 	v.uids.RunOptimize()
 	v.learnKeywords(status.Keywords)
 	s.view = v
-	s.describeFolder(name, index.Unseen)
+	s.describeFolder(name, id, index.Unseen)
 	if resync {
 		if err := s.tellResync(changes, c.Resync.Known); err != nil {
 			s.view = nil
@@ -73,7 +74,7 @@ func (s *session) selectFolder(c command.Select, readOnly bool) (code string, er
 	return v.access(), nil
 }
 
-func (s *session) describeFolder(name string, unseen *roaring.Bitmap) {
+func (s *session) describeFolder(name string, id mailbox.FolderID, unseen *roaring.Bitmap) {
 	v := s.view
 	s.listFlags()
 	s.out.Linef("* %d EXISTS", v.count())
@@ -88,7 +89,7 @@ func (s *session) describeFolder(name string, unseen *roaring.Bitmap) {
 	s.out.Linef("* OK [UIDVALIDITY %d] UIDs valid", v.ref.Validity)
 	s.out.Linef("* OK [UIDNEXT %d] Predicted next UID", v.next)
 	s.out.Linef("* OK [HIGHESTMODSEQ %d] Highest", v.modSeq)
-	s.out.Linef("* OK [MAILBOXID (%s)] Folder id", mailboxID(v.ref.Folder))
+	s.out.Linef("* OK [MAILBOXID (%s)] Folder id", mailboxID(id))
 }
 
 // tellResync brings a QRESYNC client's cache up to date (RFC 7162, section 3.2.5.1).

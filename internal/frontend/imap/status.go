@@ -61,7 +61,7 @@ func (s *session) statusValue(name string, status backend.Status, item string) (
 	case "HIGHESTMODSEQ":
 		return status.ModSeq, nil
 	case "MAILBOXID":
-		return "(" + mailboxID(status.Folder) + ")", nil
+		return "(" + mailboxID(status.ShownID) + ")", nil
 	case "APPENDLIMIT":
 		return s.srv.opts.Limits.MessageSize, nil
 	case "DELETED-STORAGE":

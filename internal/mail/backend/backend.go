@@ -238,6 +238,8 @@ type Ref = mailbox.Ref
 // Status is a folder's summary.
 type Status struct {
 	Ref
+	// ShownID is what clients know it by. A RENAME may change the id in Ref, but not this.
+	ShownID  mailbox.FolderID
 	Next     mailbox.UID
 	ModSeq   mailbox.ModSeq // the highest
 	Messages uint32

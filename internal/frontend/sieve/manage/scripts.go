@@ -107,7 +107,7 @@ func (s *session) check(text string) error {
 var codes = map[error]string{
 	mailbox.ErrNoScript: "NONEXISTENT", mailbox.ErrScriptExists: "ALREADYEXISTS", mailbox.ErrScriptActive: "ACTIVE",
 	mailbox.ErrManyScripts: "QUOTA/MAXSCRIPTS", mailbox.ErrLargeScripts: "QUOTA/MAXSIZE", errName: "",
-	backend.ErrUnavailable: "TRYLATER", backend.ErrDiskFull: "TRYLATER", errBusy: "TRYLATER",
+	backend.ErrUnavailable: "TRYLATER", backend.ErrDiskFull: "TRYLATER", errBusy: "TRYLATER", mailbox.ErrScriptsAhead: "TRYLATER",
 }
 
 func outcome(err error) response {
