@@ -1,7 +1,7 @@
 # Accounts that are being imported
 
 After a lost machine all UIDs jump, so the source's later mail could not keep its own, and clients fetched it again ([J14](bugs/J14-a-lost-disk-put-folders-in-use.md)).
-The jump can be left out only if the lost machine is known to have shown nothing by itself. So a marked account is shown neither alone, nor ahead of a lagging peer.
+The jump can be left out only if the lost machine is known to have shown nothing by itself. So of a marked account, a side shows only what its peer holds too, whether it is alone or ahead.
 A side refuses from when it stores the mark until both have agreed on its end. It counts on its peer's refusal only once both have agreed on the mark.
 
 ## How the mark ends
@@ -22,7 +22,7 @@ So by default the mark covers a run that brings new mail, and outlasts one that 
 
 ## The jump is put off, not dropped
 `resume` overrides the refusal, as it is for serving whatever is left. So the folder's fact notes where the jump would have landed, and our own UIDs go on from there.
-Only the source's UIDs are let in below. `declare-gone` overrode it too at first, lest a lost peer shut an account for days. That hid mail from clients ([V12](bugs/V12-an-imported-uid-came-back.md)).
+Only the source's UIDs are let in below. `declare-gone` overrode it too at first, lest a lost peer shut an account for days. That hid mail from clients ([V12](bugs/V12-an-imported-uid-came-back.md)), so now it takes a new UIDVALIDITY.
 What is left is part of the limit on `resume`: a side that is wrongly resumed in mid-rebuild, and then lost, can do the same in an account that had already crossed. Its other accounts get a new UIDVALIDITY.
 
 ## Half a batch

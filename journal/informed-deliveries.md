@@ -24,4 +24,4 @@ A side that is alone, on a sound disk, decides as before.
 Its first form failed seed 452, in which that line was an admitted machine's. `admit` hands over mail and not lines, so a line now counts only within its disk's birth.
 
 test/check took a side with a new disk for healthy once status said "current". In one run the link was cut a moment later, before the rebuild had ended, and that side deferred two deliveries for `+Work`.
-It answered no IMAP either, until the link was back. The checker now allows exactly that 451: on a side that has lost its disk, before status has said "safe", while the link is broken, for a retry or another folder.
+We let the checker allow that 451, which was wrong: the account's records were whole ([CW1](bugs/CW1-a-new-disk-was-current-too-soon.md)).

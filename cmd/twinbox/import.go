@@ -44,7 +44,7 @@ type importIMAPCommand struct {
 	Plain bool `help:"Use imap:// without STARTTLS."`
 	// More keeps the source's UIDs for its later mail if a machine is lost between two runs; without it clients fetch that mail again. It is off
 	// because the accounts are then not served in an outage. Use it for each run but the last. See journal/importing-accounts.md.
-	More bool `help:"More runs will follow. Until one without this, a lost machine costs the accounts no UIDs, but they are served only while the sides are linked."`
+	More bool `help:"More runs will follow. Until one without this, a lost machine costs the accounts no UIDs, but they are fully served only while the sides are linked."`
 	// Replace lets an import go on from a source that has gone back. The gain was not measured. It is off because the mail that it
 	// deletes may be what the source has lost. Use it once you know that the source is right. See journal/bugs/L1-source-behind.md.
 	Replace    bool   `help:"Follow a source that has been emptied, put back or rebuilt since the last import. That deletes the imported mail that it lacks."`

@@ -15,4 +15,4 @@
 - **Not taken:** a stamp for each side's merge, which a peer of protocol 12 would drop. Or looking for poured mail at every change of the tree, which would scan the account each time, for good.
 - **Test:** the three seeds; but a seed plays differently once a timing changes, as the second now does. So also `TestARenameOfARevivedFolder...` and `TestARenameKeepsTheRights...` (`merge`), which fail without their fixes,
   and two rows of `TestTheJudgeOnDoublesAndMarks`.
-- **Left:** by reading, if b's disk is lost after its merge has crossed and before the rename has, that mail stays in the twin.
+- **With a lost disk:** if b's was lost after its merge had crossed and before the rename had, that mail stayed in the twin. Now the side that rebuilds it pours that back (`partLostPeers`, `Test...ThatALostDiskHasMerged`).

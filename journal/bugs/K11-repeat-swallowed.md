@@ -9,4 +9,5 @@
 - **Cost:** those ten minutes of one small record.
 - **Test:** the tests marked `Bug K11` (`stories`).
 - **Attack:** it takes a link that lives for all ten minutes, and carries none of that account's confirmations. A stuck stream ends the link in 8 s, but a queue that moves does not, and behind one the repeat was still lost.
-  So nothing expires until the peer has read all the new work that was sent before (`AwaitRead`, `Test...OnALinkThatLived`). That costs a report a minute. Not covered, and never seen: a confirmation that waits ten minutes among backlog, or in the peer after it was read.
+  So nothing expires until the peer has read all the new work that was sent before (`AwaitRead`, `Test...OnALinkThatLived`). That costs a report a minute.
+  If the confirmation is later still, the repeat is [told from the tombstone by its date](CT2-a-repeat-is-lost-after-a-long-partition.md) (`TestARepeatIsKeptHoweverLong...`).
