@@ -32,7 +32,7 @@ The fix had taken those two out of the promises' limits. They are back there.
 | limit | verdict |
 | --- | --- |
 | What L70 leaves | A proof for the first case. The second could be avoided, and limit 5, which it cited, doesn't have it. |
-| [An import's account after `declare-gone`](../bugs/V12-an-imported-uid-came-back.md#why-the-wait-is-a-limit) | A proof, but only from the account's first new mail. |
+| [An import's account after `declare-gone`](../bugs/V12-an-imported-uid-came-back.md#why-the-uidvalidity-must-change) | A proof, but only from the account's first new mail. |
 | [A third UID on a copy-only link](../bugs/Y4-second-renumbering.md) | A choice. It rules out hiding the mail, which the server does in the neighbouring case. |
 
 ## Tests that had changed since 03097b4c

@@ -15,7 +15,8 @@ import (
 func TestPure(t *testing.T) {
 	pure := []string{"mailbox", "codec", "clock", "ledger", "merge", "protocol"}
 	imports := strings.Fields(`bytes cmp crypto/sha256 encoding/binary encoding/hex errors fmt maps math math/bits
-		slices strconv strings sync sync/atomic time github.com/cespare/xxhash/v2 github.com/RoaringBitmap/roaring/v2 google.golang.org/protobuf/encoding/protowire`)
+		slices strconv strings sync sync/atomic time github.com/cespare/xxhash/v2 github.com/RoaringBitmap/roaring/v2 github.com/RoaringBitmap/roaring/v2/roaring64
+		google.golang.org/protobuf/encoding/protowire`)
 	for _, name := range pure {
 		imports = append(imports, "twinbox.dev/twinbox/internal/core/"+name)
 	}
