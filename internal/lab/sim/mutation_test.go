@@ -144,7 +144,7 @@ var mutations = []struct {
 	{"the later script winning", judge.Different, []edit{{"core/merge/scripts.go", "a.Ledger.Note(fact.NoteKey).With(fact)", "fact, true"}}},
 	{"a revocation beating a concurrent grant", judge.Unrevoked, []edit{{"core/mailbox/filter.go", "if n.Kind == Granted {", "if false {"}}},
 	{"flags following a move to another account", judge.Unmerged, []edit{{"core/merge/forward.go", "if m.Went == nil {", "if true {"}}},
-	{"no view alone during an import", judge.Backwards, []edit{{"core/protocol/call.go", "case !a.importBars(c):", "case true:"}}},
+	{"no view alone during an import", judge.NewValidity, []edit{{"core/protocol/call.go", "case !a.importBars(c):", "case true:"}}},
 	{"a new UIDVALIDITY when an import is forsaken", judge.Backwards, []edit{{"core/merge/account.go", "a.forsakeImport(f)", ""}}},
 	{"none after declare-gone either", judge.Backwards, []edit{{"core/merge/importing.go", " && a.Self.Fill != Resumed", " && a.Self.Fill != Resumed && !a.Self.PeerGone"}}},
 	{"no view ahead during an import", judge.Backwards, []edit{{"core/protocol/call.go", "case a.Rules.NeedsPeer():", "case false:"}}},
