@@ -11,4 +11,4 @@
 - **Attack:** the first cure made that flush in an `Open` of its own, with no such work. But the second `Open` flushes its empty log too, and panicked in the same way if the failure came then. It has been replaced.
   The second began at the end of a flush that had succeeded, and an error at each call of a start broke it in four ways. The flush of an empty log, as after a failed start, didn't count, so the panic was back.
   A failed sync of the folder panicked in the flush, or on a new disk passed for damage. A flush that kept failing hung the start. And a recovery's draft had no guard. All are fixed, with tests.
-  A running server also ended in a panic if it could not start a log. The making and reuse of logs now stay checked after the start (`TestALogThatCannotBeStartedStopsTheStoreWithItsError`). A failed sync of the folder at that moment was not tried.
+  A running server also ended in a panic if it could not start a log. The making and reuse of logs now stay checked after the start (`TestALogThatCannotBeStartedStopsTheStoreWithItsError`). It still panicked if, at that moment, the folder's sync failed, or the last write or sync of the old log. Those stay checked too, and the test has each.

@@ -8,4 +8,4 @@
 - **Fix:** each volume is changed through a file system that times every call (`disk.Watch.Writes`). Status and `/readyz` count the oldest, and the side leaves the link after 15 leases. A volume with a call over a second old gets new files only if no other has room.
   Leaving after one lease was rejected: few clients wait for these calls, and one slow removal on an idle pair would part it.
 - **Cost:** two short locks for each write. A delivery that had begun on that volume still waits for it. An idle volume is noticed at its next stamp, within a minute.
-- **Test:** `TestAVolumeThatHangsIsNoticedAndPassedOver`.
+- **Tests:** `TestAVolumeThatHangsIsNoticedAndPassedOver`. A `statfs` that hangs counts as a read (`TestADiskThatHangsWhenAskedForItsRoomIsNoticed`).

@@ -63,6 +63,3 @@ func (c *collector) scour(ctx context.Context, this *scouring) error {
 	this.done.Store(done)
 	return nil
 }
-
-// QuotingPrefixes begin the keys whose values quote mail.
-func QuotingPrefixes() []byte { return []byte{summaryPrefix, oldSummaryPrefix} }

@@ -103,6 +103,11 @@ func (fs timedFS) Stat(name string) (vfs.FileInfo, error) {
 	return fs.FS.Stat(name)
 }
 
+func (fs timedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	defer fs.watch.End(fs.watch.Begin())
+	return fs.FS.GetDiskUsage(path)
+}
+
 func (fs timedFS) Unwrap() vfs.FS { return fs.FS }
 
 type timedFile struct {

@@ -14,31 +14,59 @@ import (
 // It repeats a failed flush for ever. It panics at a failed sync of the folder, and if it gives up opening after a flush,
 // as that starts work in the background. A panic would end the process with no plain error, or pass for damage.
 func (s *Store) stopAtFailures(o *pebble.Options) (lift func()) {
-	var lifted atomic.Bool
-	stop := func(err error) { pebbleLog{s}.Fatalf("%v", err) }
-	// A pointer, as Pebble compares file systems when it takes a table.
-	o.FS = &checkedFS{o.FS, stop, func(err error) error {
-		if err != nil && !lifted.Load() {
-			stop(err)
-		}
-		return err
-	}}
-	return func() { lifted.Store(true) }
+	checked := &checkedFS{o.FS, s, new(atomic.Bool)} // a pointer, as Pebble compares file systems when it takes a table
+	o.FS = checked
+	return func() { checked.lifted.Store(true) }
 }
 
-// checkedFS passes check the outcome of each call that can fail an opening, once that has read what it needs.
+// checkedFS checks the outcome of each call that can fail an opening, once that has read what it needs.
 type checkedFS struct {
 	vfs.FS
-	stop  func(error)
-	check func(error) error
+	s      *Store
+	lifted *atomic.Bool
+}
+
+// stop returns only if there is no error.
+func (c checkedFS) stop(err error) error {
+	if err != nil {
+		pebbleLog{c.s}.Fatalf("%v", err)
+	}
+	return nil
+}
+
+func (c checkedFS) check(err error) error {
+	if c.lifted.Load() {
+		return err
+	}
+	return c.stop(err)
 }
 
 // log stops even a store that is open, as Pebble panics if it can't start a log.
 func (c checkedFS) log(f vfs.File, err error) (vfs.File, error) {
-	if err != nil {
-		c.stop(err)
+	_ = c.stop(err)
+	log := &checkedLog{stop: c.stop}
+	log.File = checkedFile{f, func(err error) error {
+		if err != nil {
+			log.failed.Store(new(err))
+		}
+		return c.check(err)
+	}}
+	return log, nil
+}
+
+// checkedLog never returns from closing a log that has failed. Pebble does that to start the next, and would panic.
+type checkedLog struct {
+	vfs.File
+	stop   func(error) error
+	failed atomic.Pointer[error]
+}
+
+func (l *checkedLog) Close() error {
+	_ = l.File.Close() // which notes its error
+	if err := l.failed.Load(); err != nil {
+		return l.stop(*err)
 	}
-	return c.file(f, err)
+	return nil
 }
 
 func (c checkedFS) file(f vfs.File, err error) (vfs.File, error) {
@@ -62,7 +90,14 @@ func (c checkedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory
 	return c.log(c.FS.ReuseForWrite(from, to, category))
 }
 
-func (c checkedFS) OpenDir(name string) (vfs.File, error) { return c.file(c.FS.OpenDir(name)) }
+// OpenDir keeps the database's own folder checked for good, as Pebble panics if that fails to sync when it starts a log.
+func (c checkedFS) OpenDir(name string) (vfs.File, error) {
+	f, err := c.FS.OpenDir(name)
+	if err != nil || c.lifted.Load() {
+		return c.file(f, err)
+	}
+	return checkedFile{f, c.stop}, nil
+}
 
 func (c checkedFS) Rename(from, to string) error { return c.check(c.FS.Rename(from, to)) }
 

@@ -32,10 +32,20 @@ func TestACheckFindsRotUnderATableThatIsCached(t *testing.T) {
 }
 
 func TestALogThatCannotBeStartedStopsTheStoreWithItsError(t *testing.T) {
+	failToStartALog(t, func(op errorfs.Op) bool {
+		makes := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpReuseForWrite || op.Kind == errorfs.OpRename
+		return makes && strings.HasPrefix(op.Path, "/data/meta/")
+	})
+	for _, synced := range []string{"/data/meta", ".log"} {
+		failToStartALog(t, func(op errorfs.Op) bool { return syncsFile(op, synced) })
+	}
+	failToStartALog(t, func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".log") })
+}
+
+func failToStartALog(t *testing.T, fails func(errorfs.Op) bool) {
 	var failing atomic.Bool
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		makes := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpReuseForWrite || op.Kind == errorfs.OpRename
-		if failing.Load() && makes && strings.HasPrefix(op.Path, "/data/meta/") {
+		if failing.Load() && fails(op) {
 			return syscall.EPERM
 		}
 		return nil

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"twinbox.dev/twinbox/internal/core/codec"
-	"twinbox.dev/twinbox/internal/storage/body"
 )
 
 type scourMark uint64
@@ -22,20 +22,39 @@ func (s *Store) Scoured() (uint64, error) {
 	return uint64(mark), err
 }
 
-// Scour takes the summaries that have been deleted out of Pebble's logs and tables, and then notes a mark.
+// Scour takes all that has been deleted out of the outbox, and of Pebble's logs and tables, and then notes a mark.
 func (s *Store) Scour(ctx context.Context, mark uint64) error {
+	s.outbox.doubted.Store(true) // which has it renewed within a second
 	if err := s.renewLogs(ctx); err != nil {
 		return err
 	}
-	for _, prefix := range body.QuotingPrefixes() {
-		if err := s.db.Compact(ctx, []byte{prefix}, []byte{prefix + 1}, false); err != nil {
-			return err
-		}
+	if err := s.compactAll(ctx); err != nil {
+		return err
 	}
 	if err := cmp.Or(s.Err(), s.Admit()); err != nil {
 		return err
 	}
 	return s.db.Set([]byte{scouredKey}, codec.Append(nil, new(scourMark(mark))), pebble.NoSync)
+}
+
+// compactAll takes a few tables of the last level at a time, as the disk must hold the old and the new at once.
+func (s *Store) compactAll(ctx context.Context) error {
+	const atOnce = 256 << 20
+	levels, err := s.db.SSTables()
+	if err != nil {
+		return err
+	}
+	from, size := []byte{0}, uint64(0)
+	for _, table := range levels[len(levels)-1] {
+		size += table.Size
+		if to := table.Largest.UserKey; size >= atOnce && bytes.Compare(from, to) < 0 {
+			if err := s.db.Compact(ctx, from, to, false); err != nil {
+				return err
+			}
+			from, size = append(bytes.Clone(to), 0), 0
+		}
+	}
+	return s.db.Compact(ctx, from, []byte{0xff}, false)
 }
 
 // renewLogs starts more logs than Pebble keeps for reuse, each in a new file.

@@ -75,6 +75,22 @@ func TestALostRosterIsWrittenAgain(t *testing.T) {
 	}
 }
 
+func TestADamagedLabelIsWrittenAgain(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		fs, segment := stoppedWithMail(t)
+		label := fs.PathJoin(fs.PathDir(segment), "label")
+		must.Succeed(t, disk.WriteFile(fs, label, "rot"))
+		s := openSide(t, fs)
+		must.Succeed(t, disk.WriteFile(fs, label, "rot"))
+		time.Sleep(90 * time.Second)
+		s.close()
+		if text := string(must.Get(disk.ReadFile(fs, label))(t)); !strings.Contains(text, "twinbox_volume") {
+			t.Errorf("the label is %q", text)
+		}
+		wantMail(t, fs, "1")
+	})
+}
+
 func TestALostRosterHidesNoOtherFault(t *testing.T) {
 	for name, harm := range map[string]func(t *testing.T, o *store.Options, segment string) error{
 		"a volume is not mounted": func(_ *testing.T, o *store.Options, _ string) error { return o.FS.RemoveAll("/two/bodies") },

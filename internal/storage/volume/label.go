@@ -36,14 +36,14 @@ type entry struct {
 	Unindexed bool   `json:"unindexed,omitempty"`
 }
 
-// readLabel takes a damaged label for none.
-func (s *Set) readLabel(v *Volume) (*label, error) {
+// readLabel returns nil for a label that is missing or damaged.
+func (s *Set) readLabel(v *Volume) (_ *label, damaged bool, _ error) {
 	data, err := disk.ReadFile(s.FS, s.FS.PathJoin(v.Dir, labelFile))
 	var l label
 	if err != nil || json.Unmarshal(data, &l) != nil || l.ID == "" {
-		return nil, err
+		return nil, err == nil && data != nil, err
 	}
-	return &l, nil
+	return &l, false, nil
 }
 
 func (s *Set) readRoster() error {
@@ -193,11 +193,13 @@ func (s *Set) stamp(v *Volume, pair uint64) (entry, error) {
 	return e, nil
 }
 
-var errOtherDisk = errors.New("its label is damaged, or another disk or an older copy has been mounted there")
+var errOtherDisk = errors.New("its label is gone, or another disk or an older copy has been mounted there")
 
 func (s *Set) checkMount(v *Volume) error {
-	now, err := s.readLabel(v)
-	if now == nil || now.ID != v.label.ID || now.Stamp < v.label.Stamp {
+	now, damaged, err := s.readLabel(v)
+	if damaged { // the next stamp replaces it
+		return s.InPlace(v)
+	} else if now == nil || now.ID != v.label.ID || now.Stamp < v.label.Stamp {
 		return cmp.Or(err, errOtherDisk)
 	}
 	return s.InPlace(v)

@@ -30,7 +30,7 @@ type Layout struct {
 	Volumes []string // that take new mail; with none, Data does
 	Side    string
 	Pair    uint64 // 0 if it isn't known
-	// Vouch, if set, is asked when the roster is lost: is the metadata current, and are these the very folders that have its bodies?
+	// Vouch, if set, is asked when the roster or a label is damaged: is the metadata current, and are these the very folders that have its bodies?
 	Vouch func(dirs []string) bool
 }
 
@@ -39,14 +39,15 @@ type Volume struct {
 	Path string // as the operator knows it
 	Dir  string // of its segments
 
-	listed   bool // in the configuration
-	state    atomic.Value
-	suspect  atomic.Bool
-	label    *label // nil if it has none
-	inUse    bool   // it had segments when it was surveyed
-	recorded *entry // nil while it isn't in the roster
-	lock     io.Closer
-	folder   fs.FileInfo // as it was when it was locked
+	listed    bool // in the configuration
+	state     atomic.Value
+	suspect   atomic.Bool
+	label     *label // nil if it has none
+	illegible bool   // it had a damaged one when it was surveyed
+	inUse     bool   // it had segments when it was surveyed
+	recorded  *entry // nil while it isn't in the roster
+	lock      io.Closer
+	folder    fs.FileInfo // as it was when it was locked
 }
 
 // Blank reports whether it has neither a label nor mail.
@@ -119,7 +120,7 @@ func (s *Set) look(path string) (*Volume, error) {
 	}
 	v.inUse = slices.ContainsFunc(names, segment.IsFile)
 	if err == nil && slices.Contains(names, labelFile) {
-		v.label, err = s.readLabel(v)
+		v.label, v.illegible, err = s.readLabel(v)
 	}
 	return v, err
 }
@@ -129,6 +130,11 @@ func (s *Set) find(e entry) {
 	has := func(v *Volume) bool { return v.label != nil && v.label.ID == e.ID }
 	if i := slices.IndexFunc(s.All, has); i >= 0 {
 		s.All[i].recorded = &e
+		return
+	}
+	illegible := func(v *Volume) bool { return v.Path == e.Path && v.illegible }
+	if i := slices.IndexFunc(s.All, illegible); i >= 0 && s.Vouch != nil && s.Vouch(s.Dirs()) {
+		s.All[i].recorded, s.All[i].label = &e, &label{e.ID, s.Side, s.Pair, e.Stamp}
 		return
 	}
 	v, err := s.look(e.Path)
