@@ -242,9 +242,6 @@ func (l *Ledger) Shed(state BinState, most int, goes func(b *Binned, left int64)
 	return shed
 }
 
-// EmptyBin drops it all, even under a hold.
-func (l *Ledger) EmptyBin() { l.Unbin(l.AllBinned()...) }
-
 // AllBinned returns the whole bin.
 func (l *Ledger) AllBinned() (all []*Binned) {
 	l.EachBinned(0, func(b *Binned) bool {

@@ -35,6 +35,8 @@ type KV interface {
 	LinkAll([]Reference)
 	// Retain records whether the bin keeps a body, which it can do without.
 	Retain(content mailbox.ContentID, owner mailbox.ID, retained bool)
+	// Release is Unlink, or the end of a Retain, for a step that has very many. It takes no memory for each.
+	Release(r Reference, retained bool)
 	// ListBin changes the account's line in the list of bins.
 	ListBin(was, now BinSummary)
 	// ListBinBehind has the server read the peer's bin.

@@ -79,17 +79,8 @@ func (in *Intake) contest(key []byte, r *rewritten) {
 
 // dropViews deletes the records of every view, and the index of UIDLs, which is made again when it is needed.
 func (l *Ledger) dropViews() {
-	const many = 1024
 	for _, kind := range [...]byte{EntryKey, indexKey, promotionKey, modSeqKey, uidlKey, vanishedKey} {
-		deleted := 0
-		l.scan(l.key(kind), 0, func(key, _ []byte) bool {
-			l.kv.Delete(key)
-			deleted++
-			return deleted < many
-		})
-		if deleted == many {
-			l.kv.DeleteRange([]byte{kind}, []byte{kind + 1})
-		}
+		l.dropAll(kind)
 	}
 	l.UIDLsIndexed = false
 }

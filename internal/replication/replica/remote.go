@@ -1,11 +1,17 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"io"
+	"math"
+
+	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // remoteBody reads a body on the peer without keeping a copy. A side whose disk is full goes on
@@ -64,4 +70,45 @@ func (l *link) answerRead(request []byte) ([]byte, error) {
 		err = nil
 	}
 	return piece[:n], err
+}
+
+// obtainForChange is obtainAll for a COPY or a MOVE. That is how most clients delete, so on a full disk the bodies go into the reserve.
+func (h *handle) obtainForChange(ctx context.Context, lacking []ledger.Lack) error {
+	refusal := h.obtainAll(ctx, lacking)
+	l, bodies := h.a.r.state.Load().link, h.a.r.opts.Bodies
+	if l == nil || !errors.Is(refusal, backend.ErrDiskFull) {
+		return refusal
+	}
+	var size int64
+	wanted := map[mailbox.ContentID]bool{}
+	for _, line := range lacking {
+		if !wanted[line.Content] {
+			wanted[line.Content], size = true, size+line.Size
+		}
+	}
+	if size >= bodies.Overdraft() { // so that one command which fails anyway leaves the room to others
+		return refusal
+	}
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(8)
+	for id := range wanted {
+		fetches.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			pin, err := bodies.PutInReserve(ctx, io.NewSectionReader(&remoteBody{link: l, id: id}, 0, math.MaxInt64))
+			if err != nil {
+				return err
+			}
+			defer pin.Release()
+			if pin.Content() != id {
+				return errPeerLacks
+			}
+			return nil
+		})
+	}
+	if fetches.Wait() != nil {
+		return refusal
+	}
+	return nil
 }

@@ -212,6 +212,19 @@ func (s *space) refusal(m *measurement) error {
 	return nil
 }
 
+// overdraft returns how much more may be stored, if that may take half of the reserve, or pass the budget by a quarter.
+func (s *space) overdraft() int64 {
+	m := s.current()
+	if m.active == 0 || m.free < m.reserve/2 {
+		return 0
+	}
+	left := s.free(m) - m.bodies.reserve/2
+	if s.budget > 0 {
+		left = min(left, s.budget+min(s.budget/4, baseReserve/2)-s.segments.Bytes())
+	}
+	return left
+}
+
 // low reports whether the store is full or soon will be.
 func (s *space) low() bool {
 	m := s.current()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
@@ -25,10 +26,27 @@ const (
 // If the body is new and small, Put calls early (which may be nil) before it waits for the
 // disk. The record that it passes is what Import takes, and is valid only during the call.
 func (s *Store) Put(ctx context.Context, r io.Reader, early func(id mailbox.ContentID, record []byte)) (*Pin, error) {
-	if err := s.space.admit(); err != nil {
+	return s.put(ctx, r, early, s.space.admit)
+}
+
+// Overdraft returns how many bytes PutInReserve would take.
+func (s *Store) Overdraft() int64 { return s.space.overdraft() }
+
+// PutInReserve is Put for a full disk, and a body without which a client can't delete its message.
+func (s *Store) PutInReserve(ctx context.Context, r io.Reader) (*Pin, error) {
+	return s.put(ctx, r, nil, func() error {
+		if s.space.overdraft() <= 0 {
+			return backend.ErrDiskFull
+		}
+		return nil
+	})
+}
+
+func (s *Store) put(ctx context.Context, r io.Reader, early func(mailbox.ContentID, []byte), admit func() error) (*Pin, error) {
+	if err := admit(); err != nil {
 		return nil, err
 	}
-	sp := &Spool{store: s, record: bufferpool.Get(segment.HeaderSize)}
+	sp := &Spool{store: s, admit: admit, record: bufferpool.Get(segment.HeaderSize)}
 	defer sp.Close()
 	id, size, err := s.codec.Encode(sp, r)
 	if err != nil {
@@ -110,13 +128,14 @@ type Spool struct {
 	Vouched bool // see Loaded
 
 	store    *Store
+	admit    func() error
 	record   []byte
 	borrowed int64 // from Store.spare
 	draft    *segment.Draft
 }
 
 // Spool returns an empty spool, which the caller must close.
-func (s *Store) Spool() *Spool { return &Spool{store: s} }
+func (s *Store) Spool() *Spool { return &Spool{store: s, admit: s.space.admit} }
 
 // Write adds to the record.
 func (sp *Spool) Write(p []byte) (int, error) {
@@ -125,7 +144,7 @@ func (sp *Spool) Write(p []byte) (int, error) {
 		return len(p), nil
 	}
 	space := sp.store.space
-	if err := space.admit(); err != nil {
+	if err := sp.admit(); err != nil {
 		return 0, err
 	}
 	if sp.draft == nil {

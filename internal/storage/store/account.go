@@ -27,6 +27,7 @@ type Account struct {
 	bulk   bool          // the batch has a snapshot in it; see shelf.go
 
 	lastOwner []byte
+	releases  releases
 	awaited   [ledger.Ways]awaitedChange
 
 	begun  bool
@@ -171,6 +172,7 @@ func (a *Account) DeleteRange(from, to []byte) {
 // Link implements ledger.KV.
 func (a *Account) Link(content mailbox.ContentID, id mailbox.ID) {
 	a.s.claims.Note(content)
+	a.releases.keep(content, id, false)
 	body.Link(a.writer(), content, a.owner(id))
 }
 
@@ -179,6 +181,7 @@ func (a *Account) LinkAll(references []ledger.Reference) {
 	a.bulk = true
 	slices.SortFunc(references, func(x, y ledger.Reference) int { return bytes.Compare(x.Content[:], y.Content[:]) })
 	for _, r := range references {
+		a.releases.keep(r.Content, r.Message, false)
 		body.Link(a.writer(), r.Content, a.owner(r.Message))
 	}
 }

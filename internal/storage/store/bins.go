@@ -39,6 +39,7 @@ func readBin(it *pebble.Iterator) (Bin, error) {
 // Retain implements ledger.KV.
 func (a *Account) Retain(content mailbox.ContentID, id mailbox.ID, retained bool) {
 	if retained {
+		a.releases.keep(content, id, true)
 		body.Retain(a.writer(), content, a.owner(id))
 	} else {
 		body.Unretain(a.writer(), content, a.owner(id))

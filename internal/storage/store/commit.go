@@ -37,12 +37,21 @@ type Step struct {
 
 // Commit applies the steps of different accounts at once and together. The ticket is zero if there is nothing to wait for.
 func (s *Store) Commit(steps ...Step) (Ticket, error) {
+	var lists [][]byte
 	for _, step := range steps {
+		if list := step.Keys.sealReleases(); list != nil {
+			lists = append(lists, list)
+		}
 		step.Keys.endReads()
 		s.noteValidity(step.Writes.Validity)
 	}
 	if err := s.apply(steps); err != nil {
 		return 0, err
+	}
+	for _, list := range lists {
+		if err := s.finishReleases(list, epochOfList(list)); err != nil {
+			s.Fail(err)
+		}
 	}
 	var ticket Ticket
 	var unsynced bool

@@ -234,6 +234,7 @@ func (s *Store) start(seen *protocol.Witness) (err error) {
 		return s.otherSide(s.disk.Side.String())
 	}
 	s.warnOfUnsent(seen)
+	lastEpoch := s.chained.Epoch
 	if s.disk.Start(rand.Uint64()|1, seen) != nil {
 		return s.otherPair()
 	}
@@ -258,7 +259,7 @@ func (s *Store) start(seen *protocol.Witness) (err error) {
 	}
 	s.fs.Restock()
 	s.lookForSetAside()
-	if err := s.openShelves(); err != nil {
+	if err := cmp.Or(s.openShelves(), s.finishReleases([]byte{releaseKey}, lastEpoch)); err != nil {
 		return err
 	}
 	if err := s.startCounting(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/removal"
@@ -56,6 +57,19 @@ func TestAnErasureDoesNotWaitForACatchUpThatWaitsForRoom(t *testing.T) {
 			removal.NewKeeper(r.Sides[1-home].Node, register, time.Hour, log)
 			r.Must(removal.NewKeeper(r.Sides[home].Node, register, time.Hour, log).Pass(r.T.Context()))
 			r.Await("the catch-up", func() bool { return r.Sides[b].Status().CaughtUp })
+		})
+	}
+}
+
+// Bug ST9.
+func TestAFullSideMovesToTrashWhatItHadNoRoomFor(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"MOVE 1:* Trash", "COPY 1:* Trash", "RENAME INBOX Old"} {
+		rig.Story(t, func(r *rig.Rig) {
+			rig.Fill(r)
+			r.Must(r.Send(a, "u0", "one more", 100))
+			rig.RunCommands(r, b, "u0", "SELECT "+mailbox.Inbox, command)
+			refuses(r, "a delivery", r.Send(b, "u0", "deferred", 100))
 		})
 	}
 }

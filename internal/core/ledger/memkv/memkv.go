@@ -135,6 +135,15 @@ func (kv *KV) Retain(content mailbox.ContentID, id mailbox.ID, retained bool) {
 	kv.list(retainedKey+string(id[:])+string(content[:]), retained)
 }
 
+// Release implements ledger.KV.
+func (kv *KV) Release(r ledger.Reference, retained bool) {
+	if retained {
+		kv.Retain(r.Content, r.Message, false)
+	} else {
+		kv.Unlink(r.Content, r.Message)
+	}
+}
+
 // ListImporting implements ledger.KV.
 func (kv *KV) ListImporting(listed bool) { kv.list(importKey, listed) }
 
