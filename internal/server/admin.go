@@ -21,6 +21,7 @@ import (
 func (s *Server) watch(n *node.Node) (stop func()) {
 	s.monitor = status.NewMonitor(n, s.version)
 	s.monitor.NameOf, s.monitor.DiskWarning = s.accounts.NameNow, s.DiskWarning
+	s.monitor.LacksLogins = s.lastLogins.Unfilled
 	ctx, cancel := context.WithCancel(context.Background())
 	go s.monitor.Run(ctx)
 	return cancel

@@ -1,6 +1,6 @@
 # RJ1: a restored side kept deleted mail as its backup had it
 
-**Fixed.** Found by an independent test of restores and replacements.
+**Fixed.** Found by an independent test of the record under load.
 
 - **Showed:** a message was moved out of a shared folder, flagged and deleted. Side b was restored from before that, and side a then lost its disk. `undelete` put it in the shared folder, without its flag.
 - **Cause:** with the tombstone gone, a rebuild bins mail as the old disk last saw it. The copy of the peer's bin then took that record for the peer's own.

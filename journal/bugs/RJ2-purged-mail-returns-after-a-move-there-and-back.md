@@ -1,6 +1,6 @@
 # RJ2: purged mail returned after a move there and back
 
-**Fixed.** Found by an independent test of restores and replacements.
+**Fixed.** Found by an independent test of the record under load.
 
 - **Showed:** mail was purged, and the account moved to another pair and back. A side was restored from before the purge, and `undelete` brought that mail back.
 - **Cause:** the old pair drops a purge's note with the account, and the move didn't carry it.

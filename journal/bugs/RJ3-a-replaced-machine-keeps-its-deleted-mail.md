@@ -1,6 +1,6 @@
 # RJ3: a replaced machine didn't hand over its deleted mail
 
-**Fixed.** Found by an independent test of restores and replacements.
+**Fixed.** Found by an independent test of the record under load.
 
 - **Showed:** mail came and was deleted on a side that was apart. That machine was replaced, booted again, and said to switch it off. The mail couldn't be undeleted.
 - **Cause:** it offered only held bins ([S31](S31-a-replaced-machine-kept-held-mail.md)), for fear of purged mail. A purge has since become a lasting note.

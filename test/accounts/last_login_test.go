@@ -82,6 +82,32 @@ func TestAPairRemembersLastLogins(t *testing.T) {
 	}
 }
 
+// Bug RJ4.
+func TestLastLoginsOutlastBothMachinesInTurn(t *testing.T) {
+	t.Parallel()
+	s, earlier := site{Pair: pairtest.New(t, pair.Options{}), t: t}, filepath.Join(t.TempDir(), "earlier")
+	sides := s.startForRules("first@x:*\n", "")
+	ask := func(side *pair.Server, flags string) (out string) {
+		must.Eventually(t, func() (err error) {
+			out, err = s.try(side, "account last-login "+flags)
+			return err
+		})
+		return out
+	}
+	write(t, earlier, "first@x\t1000000000\tpop3\n")
+	ask(s.B, "--import "+earlier)
+	want := ask(s.A, "--import "+earlier)
+	asked := mailbox.Home("")
+	for _, side := range []*pair.Server{sides[asked.Peer()], sides[asked]} {
+		side.Kill()
+		must.Succeed(t, errors.Join(side.Wipe(), os.RemoveAll(side.Witness+".logins"), side.Start()))
+		s.awaitCalm()
+	}
+	if got := ask(s.A, ""); got != want || !strings.Contains(got, "2001") {
+		t.Errorf("got\n%swant\n%s", got, want)
+	}
+}
+
 func TestLastLoginsMoveWithAnAccount(t *testing.T) {
 	t.Parallel()
 	sides, account := startFleetForRules(t, "ann@x:{PLAIN}a::::::pair=p0000\nbob@x:{PLAIN}a::::::pair=p0001\n")

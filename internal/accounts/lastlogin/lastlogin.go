@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
@@ -54,7 +55,11 @@ type Book struct {
 	places  map[string]int
 	serial  uint64 // counts changes
 
-	peer peer
+	saving sync.Mutex
+	saved  uint64 // the serial that the file has
+
+	unfilled atomic.Bool
+	peer     peer
 }
 
 type entry struct {
@@ -74,6 +79,7 @@ func Open(path string, log *slog.Logger) *Book {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		log.Warn("can't read the times of the last logins", "file", path, "error", err)
 	}
+	b.unfilled.Store(err != nil)
 	for key, times := range saved {
 		b.Put(key, times)
 	}
@@ -123,24 +129,29 @@ func (b *Book) Get(key string) Times {
 
 // KeepSaving writes the file now and then, and a last time when ctx ends.
 func (b *Book) KeepSaving(ctx context.Context) {
-	var saved uint64
 	for running := true; running; {
 		running = sleep.For(ctx, saveEvery)
-		b.mu.Lock()
-		serial, entries := b.serial, slices.Clone(b.entries)
-		b.mu.Unlock()
-		if serial == saved {
-			continue
-		}
-		all := make(map[string]Times, len(entries))
-		for _, e := range entries {
-			all[e.key] = e.times
-		}
-		text, _ := json.Marshal(all) // it holds nothing that could be refused
-		if err := auth.Replace(b.path, string(text), nil); err != nil {
-			b.log.Warn("can't save the times of the last logins", "error", err)
-			continue
-		}
-		saved = serial
+		b.save()
 	}
+}
+
+func (b *Book) save() {
+	b.saving.Lock()
+	defer b.saving.Unlock()
+	b.mu.Lock()
+	serial, entries := b.serial, slices.Clone(b.entries)
+	b.mu.Unlock()
+	if serial == b.saved {
+		return
+	}
+	all := make(map[string]Times, len(entries))
+	for _, e := range entries {
+		all[e.key] = e.times
+	}
+	text, _ := json.Marshal(all) // it holds nothing that could be refused
+	if err := auth.Replace(b.path, string(text), nil); err != nil {
+		b.log.Warn("can't save the times of the last logins", "error", err)
+		return
+	}
+	b.saved = serial
 }

@@ -3,7 +3,9 @@ package lastlogin
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
+	"path/filepath"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
@@ -39,6 +41,32 @@ func TestOnlyNewsCrossesTheLink(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 	fetches(Open("", slog.Default()), b, accounts) // as side a does on a new disk
+}
+
+// Bug RJ4.
+func TestANewBookIsUnfilledUntilItHasSavedThePeers(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "logins")
+	fresh, old := Open(path, slog.Default()), Open("", slog.Default())
+	for i := range 2 * perAnswer {
+		old.Put(fmt.Sprint(i), Times{5})
+	}
+	asked := 0
+	fresh.peer.ask = func(ctx context.Context, q question) (answer, error) {
+		asked++
+		if !fresh.Unfilled() {
+			t.Errorf("it counts as filled before answer %d", asked)
+		}
+		if asked == 2 {
+			return answer{}, io.EOF
+		}
+		return old.answer(ctx, q)
+	}
+	fresh.fill(t.Context(), func(context.Context) error { return nil })
+	for _, b := range []*Book{fresh, Open(path, slog.Default())} {
+		if got := b.Get(fmt.Sprint(perAnswer)); b.Unfilled() || got != (Times{5}) {
+			t.Errorf("it has %v, and is unfilled: %v", got, b.Unfilled())
+		}
+	}
 }
 
 func BenchmarkNote(b *testing.B) {

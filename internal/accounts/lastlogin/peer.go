@@ -11,6 +11,7 @@ import (
 
 const (
 	hearEvery = 10 * time.Second
+	givingWay = 10 // see hear
 	// One answer has at most perAnswer accounts, which is about 30 KB, and looks at no more than perLook.
 	perAnswer, perLook = 500, 20_000
 )
@@ -39,10 +40,26 @@ type answer struct {
 func (b *Book) Connect(r *replica.Replica) (keepHearing func(context.Context)) {
 	b.peer.ask = replica.SecretTopic(r, "last logins", b.answer)
 	return func(ctx context.Context) {
+		b.fill(ctx, r.AwaitLink)
 		for sleep.For(ctx, hearEvery) {
 			if !r.CatchingUp() {
-				_ = b.hear(ctx, "", 10) // the next time makes up for it
+				_ = b.hear(ctx, "", givingWay) // the next time makes up for it
 			}
+		}
+	}
+}
+
+// Unfilled reports whether the book began without its file, as on a new machine, and has yet to get the peer's.
+func (b *Book) Unfilled() bool { return b.unfilled.Load() }
+
+// fill doesn't wait for a catch-up to end, as the pair isn't safe without it.
+func (b *Book) fill(ctx context.Context, awaitLink func(context.Context) error) {
+	for pause := 5 * time.Millisecond; b.Unfilled() && awaitLink(ctx) == nil; pause = min(2*pause, time.Second) {
+		if b.hear(ctx, "", givingWay) == nil {
+			b.save()
+			b.unfilled.Store(false)
+		} else if !sleep.For(ctx, pause) {
+			return
 		}
 	}
 }

@@ -32,6 +32,8 @@ type Monitor struct {
 	Accounts func() []auth.Trouble
 	// AccountsCatchingUp, likewise, says whether changes to the accounts may still be on their way here.
 	AccountsCatchingUp func() bool
+	// LacksLogins, likewise, says whether this side has yet to copy its peer's last logins.
+	LacksLogins func() bool
 	// RelayQueue, likewise, counts the redirects and vacation replies that wait for the relay.
 	RelayQueue func() int64
 	// NameOf, likewise, returns the name that an account's key has now.
@@ -211,6 +213,9 @@ func (m *Monitor) Side(withHistory bool) Side {
 	}
 	if m.AwaitsAccounts() {
 		side.Current, side.CaughtUp = false, false
+	}
+	if m.LacksLogins != nil && m.LacksLogins() {
+		side.CaughtUp = false
 	}
 	side.OnlyDeletedLeft = s.OnlyDeletedLeft && side.Current && !unproven
 	side.Unrebuilt, side.Volumes = s.Unrebuilt, s.Bodies.Volumes
