@@ -147,3 +147,27 @@ func TestTheJunkHookGivesUpOnlyTheMessageThatTheFilterDiesOn(t *testing.T) {
 	imapSession(t, p.A, ann, "SELECT INBOX", "MOVE 1 Junk", "SELECT Junk", "COPY 1 Sent", "SELECT INBOX", "MOVE 1 Junk")
 	f.await(t, "it has learned both", func() bool { return len(f.learned) == 2 })
 }
+
+// Bug FB6.
+func TestTheJunkHookOutlastsAFilterThatDiesOnEveryMessage(t *testing.T) {
+	t.Parallel()
+	f := new(filter)
+	var posts atomic.Int32
+	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			w.WriteHeader(http.StatusMethodNotAllowed)
+		} else if posts.Add(1) <= 20 { // five tries for each, which package http may double
+			panic(http.ErrAbortHandler)
+		} else {
+			f.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(web.Close)
+	p, ann := pairtest.Start(t, pair.Options{Config: fmt.Sprintf("junk.spam_url = '%s/spam'", web.URL)}), pair.User(0)
+	awaitLink(t, p)
+	for _, subject := range []string{"pills", "loans"} {
+		must.Succeed(t, deliver(p.A.LMTP, ann, subject))
+	}
+	imapSession(t, p.A, ann, "SELECT INBOX", "MOVE 1:2 Junk")
+	f.await(t, "it has learned both", func() bool { return len(f.learned) == 2 })
+}

@@ -1,6 +1,6 @@
 # FB6: a filter that dies on every call for a moment loses them all
 
-**Open.** Rank 3. Found by an independent test of 1506d6f0, the fix of LM5.
+**Fixed.** Rank 3. Found by an independent test of 1506d6f0, the fix of LM5.
 
 **Promise.** D35: the Junk hook hears each move at least once. In 1.1.0 a call that got no answer waited. The fix added this case to daily.md's list of drops.
 
@@ -11,4 +11,8 @@ Each is given up after five tries in 1.5 s, with a warning. If HEAD gets no answ
 
 **1.1.0** passes, so this is a regression.
 
-**Idea for a fix.** Put such a call behind the others, and count its failure only once another message's POST has been answered.
+**Fix.** Such a call is put aside, and the others go ahead, except those about the same message. Its failure counts only if a call to the same URL has been answered since its last.
+
+**Cost.** A message that the filter does die on is tried each minute until five other calls have shown that. A restart meanwhile repeats the other calls of its command, under their keys.
+
+**Test.** `TestTheJunkHookOutlastsAFilterThatDiesOnEveryMessage`.

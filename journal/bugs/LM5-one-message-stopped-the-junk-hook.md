@@ -5,7 +5,7 @@
 - **Found by:** an independent test of deliveries.
 - **Showed:** that call was made 18 times in 75 s, and another account's never.
 - **Cause:** any call without an answer counted as the filter being away.
-- **Fix:** after such a call the hook sends HEAD to the same URL. If that is answered, the failure counts as one of the message's five. To count every failure after a connection would have dropped all calls while a filter hangs, or is down behind a TCP proxy.
+- **Fix:** after such a call the hook sends HEAD to the same URL. If that is answered, the call is [put aside](FB6-a-filter-that-dies-on-every-call-loses-them-all.md). To count every failure after a connection would have dropped all calls while a filter hangs, or is down behind a TCP proxy.
 - **Cost:** one more request after each call that gets no answer.
 - **Test:** `TestTheJunkHookGivesUpOnlyTheMessageThatTheFilterDiesOn`.
 - **Left:** a message that takes the whole filter down, for longer than the moment until that request, still looks like an outage.

@@ -28,7 +28,6 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/replica"
-	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const (
@@ -54,6 +53,10 @@ type Hook struct {
 	waiting atomic.Int64 // bytes
 	wake    chan struct{}
 	quiet   rate.Sometimes
+
+	// These are Run's.
+	begun    map[string][]*attempt // by file, the calls that have been put aside
+	answered map[string]int        // by URL, how many calls have been answered
 }
 
 // note is a file: the calls for one change.
@@ -70,7 +73,8 @@ type call struct {
 
 // New returns a hook. Run makes its calls, those from before a restart too.
 func New(o Options) *Hook {
-	h := &Hook{Options: o, wake: make(chan struct{}, 1), quiet: rate.Sometimes{First: 10, Interval: time.Minute}}
+	h := &Hook{Options: o, begun: map[string][]*attempt{}, answered: map[string]int{},
+		wake: make(chan struct{}, 1), quiet: rate.Sometimes{First: 10, Interval: time.Minute}}
 	for _, file := range h.files() {
 		if info, err := file.Info(); err == nil {
 			h.waiting.Add(blocks(info.Size()))
@@ -155,80 +159,20 @@ func (h *Hook) save(n note) error {
 	return err
 }
 
-// Run makes the calls, one at a time and in order, until ctx ends.
-func (h *Hook) Run(ctx context.Context) {
-	for {
-		for _, file := range h.files() {
-			if h.send(ctx, file.Name()); ctx.Err() != nil {
-				return
-			}
-		}
-		select {
-		case <-h.wake:
-		case <-time.After(lastPause):
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// send makes the calls of a file, and then deletes it.
-func (h *Hook) send(ctx context.Context, name string) {
-	path := filepath.Join(h.Dir, name)
-	text, err := os.ReadFile(path)
-	if err != nil {
-		h.warn("can't read a call that waits for the Junk hook", err)
-		return
-	}
-	var n note
-	if err := json.Unmarshal(text, &n); err != nil {
-		h.warn("dropping a damaged call for the Junk hook", err)
-	}
-	for i, c := range n.Calls {
-		if h.keepCalling(ctx, n, c, fmt.Sprint(name, "-", i)); ctx.Err() != nil {
-			return
-		}
-	}
-	if err := os.Remove(path); err != nil {
-		h.warn("the Junk hook will hear of a move again", err)
-		return
-	}
-	h.waiting.Add(-blocks(int64(len(text))))
-}
-
-// errAway marks a failure that would meet any call.
-var errAway = errors.New("the filter is away")
-
-func (h *Hook) keepCalling(ctx context.Context, n note, c call, key string) {
-	for tries, pause := 0, firstPause; h.url(c.Spam) != ""; pause = min(2*pause, lastPause) {
-		err := h.post(ctx, n, c, key)
-		if err == nil || ctx.Err() != nil {
-			return
-		}
-		if errors.Is(err, errAway) || errors.Is(err, replica.ErrApart) {
-			h.warn("can't call the Junk hook, and will try again", err)
-		} else if tries++; tries == maxTries {
-			h.Log.Warn("gave up a call to the Junk hook", "account", n.Account, "key", key, "error", err)
-			return
-		}
-		sleep.For(ctx, pause)
-	}
-}
-
-func (h *Hook) post(ctx context.Context, n note, c call, key string) error {
+func (h *Hook) post(ctx context.Context, account string, c call, key string) error {
 	message, err := h.read(ctx, c)
 	if err != nil {
 		return err
 	}
-	header := http.Header{"Content-Type": {"message/rfc822"}, "Deliver-To": {n.Account}, "Idempotency-Key": {key}}
+	header := http.Header{"Content-Type": {"message/rfc822"}, "Deliver-To": {account}, "Idempotency-Key": {key}}
 	response, err := ask(ctx, http.MethodPost, h.url(c.Spam), header, message)
 	switch {
 	case err != nil:
-		// If the filter answers without the message, that is what it hangs or dies on.
+		// If the filter answers without the message, that may be what it hangs or dies on.
 		if probe, silent := ask(ctx, http.MethodHead, h.url(c.Spam), http.Header{}, nil); silent != nil || saysAway(probe) {
 			return fmt.Errorf("%w: %w", errAway, err)
 		}
-		return err
+		return fmt.Errorf("%w: %w", errUnanswered, err)
 	case saysAway(response):
 		return fmt.Errorf("%w: %s", errAway, response.Status)
 	case response.StatusCode/100 == 4: // rspamd says 404 of a message that it has learned already
