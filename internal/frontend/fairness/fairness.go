@@ -7,6 +7,7 @@ package fairness
 import (
 	"cmp"
 	"context"
+	"math"
 	"net/netip"
 	"runtime"
 	"strings"
@@ -19,6 +20,7 @@ import (
 
 const (
 	longCommands   = 8
+	inputAhead     = 64 << 20
 	parsersPerCore = 4 // more than one, as they wait for the disk too
 	// forgetAfter is how long an account's debts outlive its last session, or connecting again would clear them.
 	forgetAfter = time.Minute
@@ -71,8 +73,8 @@ type Account struct {
 	key   string
 	users int // under the pool's lock
 
-	memory, long, parsing, compiling, scripts, uploads *semaphore.Weighted
-	uploadRate, scriptRate, logins                     *rate.Limiter
+	memory, long, parsing, compiling, scripts, uploads, input *semaphore.Weighted
+	uploadRate, scriptRate, logins                            *rate.Limiter
 
 	// slowScripts is the work of scripts beyond quickScript each, and slowScript the one place for them while that is heavy.
 	slowScripts work
@@ -91,6 +93,7 @@ func (p *Pool) Open(key string) *Account {
 		a = &Account{pool: p, key: key, memory: semaphore.NewWeighted(p.limits.Memory),
 			long: semaphore.NewWeighted(longCommands), parsing: semaphore.NewWeighted(int64(parsersPerCore * p.cores.each)),
 			scripts:    semaphore.NewWeighted(int64(p.cores.each)),
+			input:      semaphore.NewWeighted(inputAhead),
 			compiling:  semaphore.NewWeighted(1),
 			slowScript: semaphore.NewWeighted(1),
 			uploads:    semaphore.NewWeighted(p.limits.Upload),
@@ -149,6 +152,9 @@ type Claim struct {
 
 // Memory returns an empty claim on the bytes that the account's commands may hold.
 func (a *Account) Memory() Claim { return Claim{of: a.memory, most: a.pool.limits.Memory} }
+
+// Input returns an empty claim on the bytes that may be read ahead of their commands. Those may have to wait for Memory, so it is apart.
+func (a *Account) Input() Claim { return Claim{of: a.input, most: math.MaxInt64} }
 
 // LongCommand returns an empty claim on the few places for commands that are long in themselves.
 func (a *Account) LongCommand() Claim { return Claim{of: a.long, most: 1} }

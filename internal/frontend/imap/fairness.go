@@ -47,11 +47,13 @@ func (s *session) joinAllowance(key string) {
 	s.newcomer = s.srv.rush.Join(key)
 	a := s.turn.Account()
 	s.longCommand, s.memory, s.parsing = a.LongCommand(), a.Memory(), a.Parsing()
+	s.conn.ahead.claim = a.Input()
 }
 
 func (s *session) leaveAllowance() {
 	s.longCommand.Release()
 	s.parsing.Release()
+	s.conn.ahead.claim.Release()
 	s.rest()
 	s.turn.Leave()
 }

@@ -2,6 +2,7 @@ package imap_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"strings"
 	"testing"
@@ -36,4 +37,19 @@ func TestAClientThatPipelinesGetsEveryAnswerOfAServerThatStops(t *testing.T) {
 	go s.Shutdown(context.Background())
 	time.Sleep(100 * time.Millisecond)
 	c.await("* BYE [UNAVAILABLE]")
+}
+
+// Bug LO5.
+func TestAClientMayWriteAllItsCommandsBeforeItReadsItsMail(t *testing.T) {
+	t.Parallel()
+	c := startPair(t, testLimits()).sides[0].selected(t, "ann")
+	text := "\r\n" + strings.Repeat("x", 300<<10)
+	c.fill("", text, 0)
+	must.Succeed(t, c.Conn.(*net.TCPConn).SetReadBuffer(64<<10))
+	must.Succeed(t, c.Conn.(*net.TCPConn).SetWriteBuffer(64<<10))
+	appends := strings.Repeat(fmt.Sprintf("a APPEND Sent {%d+}\r\n%s\r\n", len(text), text), 40)
+	c.send("f FETCH 1 BODY[]\r\n" + appends + "z NOOP")
+	c.await("z OK")
+	c.says("STATUS INBOX (UNSEEN)", "UNSEEN 0", 1)
+	c.says("STATUS Sent (MESSAGES)", "MESSAGES 40", 1)
 }

@@ -22,7 +22,15 @@ const closingPatience = 2 * time.Second
 // AwaitReceipt returns once the other end's machine has all that was written. It fails if that takes no byte
 // for as long as patience, or has gone. The connection is the one under any TLS.
 func AwaitReceipt(ctx context.Context, c net.Conn, patience time.Duration) error {
+	return AwaitReceiptWhile(ctx, c, patience, func() {})
+}
+
+// AwaitReceiptWhile is AwaitReceipt that keeps calling help once the wait has grown long.
+func AwaitReceiptWhile(ctx context.Context, c net.Conn, patience time.Duration, help func()) error {
 	return whileUnacknowledged(ctx, c, patience, func(pause time.Duration) error {
+		if pause == longestPause {
+			help()
+		}
 		sleep.For(ctx, pause)
 		return nil
 	})
