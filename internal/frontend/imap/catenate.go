@@ -138,6 +138,7 @@ func (c *catenation) findContent(text string) (none message.Content, _ error) {
 	var content message.Content
 	_, err = hold(c.session, func() (*message.Message, error) {
 		m := message.New(c.body, entries[0].Size)
+		m.OpenGlobal(c.rev2)
 		return m, c.parsingMessages(func() (err error) {
 			content, err = m.Section(u.Item.Section)
 			return err

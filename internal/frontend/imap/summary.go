@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
@@ -14,7 +15,7 @@ import (
 
 // The summaries that spare us reading a message again. A folder has only the kinds that its clients ask for,
 // on either side. They are stored: when the parser or a response changes what one holds, give it a new number.
-// Disks may still hold some of the numbers 1, 6 and 7.
+// Disks may still hold some of the numbers 1, 6, 7, 9 and 10.
 const (
 	noSummary        backend.SummaryKind = 0
 	keysSummary      backend.SummaryKind = 8 // message.Keys, encoded
@@ -22,8 +23,8 @@ const (
 	envelopeSummary  backend.SummaryKind = 3 // this and the next three are as FETCH sends them
 	bodySummary      backend.SummaryKind = 4
 	structureSummary backend.SummaryKind = 5
-	previewSummary   backend.SummaryKind = 9
-	searchSummary    backend.SummaryKind = 10 // its SearchText
+	previewSummary   backend.SummaryKind = 11
+	searchSummary    backend.SummaryKind = 12 // its SearchText
 )
 
 var itemsOfSummaries = map[backend.SummaryKind]command.ItemKind{
@@ -97,10 +98,24 @@ func (f *fetching) recall(entries []mailbox.Entry) error {
 	}
 	found, err := f.summaries(entries, r.kinds...)
 	for _, kind := range r.kinds {
+		if f.rev2 && (kind == bodySummary || kind == structureSummary) {
+			found[kind] = withoutGlobal(found[kind])
+		}
 		r.found = append(r.found, found[kind])
 	}
 	f.recalled = r
 	return err
+}
+
+// withoutGlobal blanks the structures that may have a message/global. Those that are kept are IMAP4rev1's, which doesn't open it.
+func withoutGlobal(structures []string) []string {
+	structures = slices.Clone(structures)
+	for i, s := range structures {
+		if strings.Contains(s, `"message" "`) && strings.Contains(strings.ToLower(s), `"message" "global"`) {
+			structures[i] = ""
+		}
+	}
+	return structures
 }
 
 // mustRead reports whether any item needs the message's bytes, and has no summary.
@@ -116,7 +131,7 @@ func (f *fetching) mustRead(uid mailbox.UID) bool {
 // summarizeItem keeps what has been extracted for the ith item, if it has a kind of summary.
 func (f *fetching) summarizeItem(i int, e mailbox.Entry, m *message.Message, value any) {
 	switch kind := f.recalled.kinds[i]; {
-	case kind == noSummary || slices.Index(f.recalled.kinds, kind) < i:
+	case kind == noSummary || slices.Index(f.recalled.kinds, kind) < i || m.MetGlobal():
 	case kind == fieldsSummary:
 		f.summarizeHeader(kind, e, m)
 	default:

@@ -142,7 +142,10 @@ func (l *lexer) phrase() (string, bool) {
 }
 
 // formatAddresses writes a list as text, to be searched.
-func formatAddresses(list []Address) string {
+func formatAddresses(list []Address) string { return formatQuoted(list, "") }
+
+// formatQuoted puts each name between two quotes.
+func formatQuoted(list []Address, quote string) string {
 	var out strings.Builder
 	separator := ""
 	for _, a := range list {
@@ -156,7 +159,7 @@ func formatAddresses(list []Address) string {
 		default:
 			out.WriteString(separator)
 			if a.Name != nil {
-				out.WriteString(*a.Name + " ")
+				out.WriteString(quote + *a.Name + quote + " ")
 			}
 			out.WriteString("<" + *a.Mailbox + "@" + *a.Host + ">")
 			separator = ", "

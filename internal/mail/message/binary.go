@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -100,7 +101,16 @@ func (d *decoding) add(p *Part, withHeader bool) error {
 
 // decoder returns what undoes the part's transfer encoding, or nil if nothing does.
 func (p *Part) decoder() (t transform.Transformer, known bool) {
-	switch strings.ToLower(p.Encoding) {
+	return transferDecoder(cmp.Or(p.encodedAs, p.Encoding))
+}
+
+func (p *Part) isEncoded() bool {
+	decoder, _ := p.decoder()
+	return decoder != nil
+}
+
+func transferDecoder(encoding string) (t transform.Transformer, known bool) {
+	switch strings.ToLower(encoding) {
 	case "base64":
 		return new(base64Decoder), true
 	case "quoted-printable":

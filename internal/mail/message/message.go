@@ -25,6 +25,8 @@ type Message struct {
 	size   int64
 	root   *Part // nil until the whole message has been parsed
 	memory int64
+	// opensGlobal says that a message/global is an enclosed message, and metGlobal that this has made a difference.
+	opensGlobal, metGlobal bool
 
 	// The last answer of Binary, and what it was asked.
 	binary     Content
@@ -41,6 +43,12 @@ func New(r io.ReaderAt, size int64) *Message {
 	m.Reopen(r)
 	return m
 }
+
+// OpenGlobal makes a message/global part an enclosed message, as in IMAP4rev2 (RFC 9051, section 6.4.5.1). It must come before any parsing.
+func (m *Message) OpenGlobal(open bool) { m.opensGlobal = open }
+
+// MetGlobal reports whether OpenGlobal has made a difference so far.
+func (m *Message) MetGlobal() bool { return m.metGlobal }
 
 // Reopen gives the message another reader of the same bytes. What it has parsed stays.
 func (m *Message) Reopen(r io.ReaderAt) { m.source.ReaderAt = r }

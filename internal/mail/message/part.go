@@ -5,7 +5,7 @@ import "strings"
 // Part is IMAP's BODYSTRUCTURE (RFC 9051, section 7.5.2), with every default applied.
 // A nil is sent as NIL.
 //
-// A part with Children is a multipart. One with an Envelope is a message/rfc822, and
+// A part with Children is a multipart. One with an Envelope is an enclosed message, and
 // has Body and Lines too. One whose Type is "text" has Lines.
 type Part struct {
 	Type, Subtype     string
@@ -23,6 +23,7 @@ type Part struct {
 	Envelope *Envelope
 	Body     *Part
 
+	encodedAs    string // what a label such as "base64;" means, though the structure doesn't show it
 	header, body span
 	hasBody      bool // the header ends with a blank line
 }
@@ -44,7 +45,9 @@ func (p *Part) add(f field, room *budget) {
 		}
 	case name == "transfer-encoding" && p.Encoding == "":
 		if encoding := l.run(tokenEnds); l.done() {
-			p.Encoding = encoding
+			p.Encoding, p.encodedAs = encoding, ""
+		} else if _, known := transferDecoder(encoding); known {
+			p.encodedAs = encoding
 		}
 	case name == "disposition" && p.Disposition == nil:
 		if p.Disposition = unlessEmpty(l.run(tokenEnds)); p.Disposition != nil {

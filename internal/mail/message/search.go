@@ -89,12 +89,17 @@ func (m *Message) EnvelopeContains(name string, p Pattern) (bool, error) {
 	})
 }
 
+// envelopeText has addresses in two lines if any has a name, as one that is pasted may have its quotes or not.
 func envelopeText(f field) string {
-	text := f.value()
-	if !f.is("Subject") {
-		text = formatAddresses(parseAddresses(text))
+	if f.is("Subject") {
+		return squeeze(decodeWords(f.value()))
 	}
-	return squeeze(decodeWords(text))
+	list := parseAddresses(f.value())
+	text := squeeze(decodeWords(formatAddresses(list)))
+	if slices.ContainsFunc(list, func(a Address) bool { return a.Name != nil }) {
+		text += "\n" + squeeze(decodeWords(formatQuoted(list, `"`)))
+	}
+	return text
 }
 
 func (m *Message) anyField(header span, matches func(field) bool) (bool, error) {

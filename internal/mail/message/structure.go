@@ -3,6 +3,7 @@ package message
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"unsafe"
 )
 
@@ -12,13 +13,13 @@ const maxBoundary = 200
 // Structure reads the whole message.
 func (m *Message) Structure() (*Part, error) {
 	if m.root == nil {
-		p := parser{scanner: m.scan(m.all(), forBody), room: maxDescribed}
+		p := parser{scanner: m.scan(m.all(), forBody), room: maxDescribed, opensGlobal: m.opensGlobal}
 		defer p.release()
 		root := p.part(1, false, nil)
 		if p.err != nil {
 			return nil, p.err
 		}
-		m.root = root
+		m.root, m.metGlobal = root, p.metGlobal
 		m.memory += int64(maxDescribed-p.room) + int64(p.parts)*int64(unsafe.Sizeof(*root))
 	}
 	return m.root, nil
@@ -30,6 +31,8 @@ type parser struct {
 	boundaries []string // of the multiparts that are open, outermost first
 	parts      int
 	room       budget
+
+	opensGlobal, metGlobal bool // see Message
 }
 
 // part reads a part, up to the boundary that ends it. It fills in envelope, if there is one.
@@ -41,13 +44,15 @@ func (p *parser) part(depth int, inDigest bool, envelope *Envelope) *Part {
 	p.eol = 0
 
 	boundary, hasBoundary := lookup(part.Params, "boundary")
-	isMessage := part.is("message", "rfc822")
+	isGlobal := p.opensGlobal && part.is("message", "global")
+	isMessage := isGlobal || part.is("message", "rfc822")
+	p.metGlobal = p.metGlobal || isGlobal
 	switch {
 	case part.Type != "multipart" && !isMessage:
-	case depth >= maxDepth || p.parts >= maxParts:
+	case depth >= maxDepth || p.parts >= maxParts, isGlobal && part.isEncoded(): // the grammar has no message that isn't opened
 		part.Type, part.Subtype = "application", "octet-stream"
 	case isMessage:
-		part.Subtype, part.Envelope = "rfc822", new(Envelope)
+		part.Subtype, part.Envelope = strings.ToLower(part.Subtype), new(Envelope)
 		part.Body = p.part(depth+1, false, part.Envelope)
 	default:
 		if hasBoundary {

@@ -9,7 +9,7 @@ import (
 
 // TextsVersion names what Texts gives for a message. Search indexes are made again when it changes.
 // Raise its number with any change to parsing, decoding or folding that could alter a search's answer.
-const TextsVersion = "1 " + unicode.Version + " " + norm.Version
+const TextsVersion = "2 " + unicode.Version + " " + norm.Version
 
 // A Scope is one kind of a message's text.
 type Scope uint8
