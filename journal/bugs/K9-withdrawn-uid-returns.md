@@ -16,3 +16,4 @@
 - **Left:** a machine that is lost with its witness before the sides meet (`TestAUIDThatOnlyALostMachineHadWithdrawn...` asserts what happens).
 - **Why no cure:** the peer's state is then the same whichever UIDs were withdrawn, or none. To keep them all is this bug, and to replace them all breaks the promise that a lost disk takes no agreed UID.
   So a cure must never withdraw one while apart. That breaks the promise that such a message is hidden, and stops a syncing client at it for the whole outage, which is far likelier than losing the machine too.
+- **A cure for what is left** was [weighed later](../cures-that-cost-more.md), and not kept.

@@ -8,3 +8,4 @@
 - **Fix:** the peer goes on wishing for a copy-only link until one has lasted 5 s, or for 10 minutes without one. It stops at once if the other side abandons the link, as that does when the network has recovered.
 - **Test:** `TestASideRemembersThatItsPeerFoundTheNetworkBad`.
 - **Left:** if both sides are down at once, nobody remembers. If the network is repaired during the restart, the sides link 5 s later than they could.
+- **A cure for what is left** was [weighed later](../cures-that-cost-more.md), and not kept.

@@ -11,3 +11,4 @@
 - **Not chosen:** emptying the views on each link saves the report, but a verdict that is longer than a link would still never cross.
 - **Left:** with a 50b7ed17 peer, and in a join that is no rebuild, a report and its verdict must still cross on one link.
 - **Test:** `TestARebuildsVerdictGoesOnWhereItBrokeOff`.
+- **A cure for what is left** was [weighed later](../cures-that-cost-more.md), and not kept.
