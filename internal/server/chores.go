@@ -30,7 +30,7 @@ func (s *Server) keepMailLog(n *node.Node) (stop func()) {
 	var work []func(context.Context)
 	if c.Junk != (config.Junk{}) {
 		hook := junk.New(junk.Options{SpamURL: c.Junk.SpamURL, HamURL: c.Junk.HamURL, Dir: c.JunkDir(), Replica: n.Replica, Log: s.log})
-		o.Tell, work = hook.Did, append(work, hook.Run)
+		o.Tell, o.Intend, work = hook.Did, hook.Intend, append(work, hook.Run)
 	}
 	s.mailLog = maillog.New(o)
 	return inBackground(append(work, s.mailLog.Run)...)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
@@ -37,6 +38,14 @@ func (s *Session) Did(deeds []mailbox.Deed) {
 	} else {
 		s.log.changes <- c // each has a deed, so there is room
 	}
+}
+
+// Intend returns that option.
+func (l *Log) Intend() func(auth.Account, []mailbox.Deed) func(bool) {
+	if l == nil {
+		return nil
+	}
+	return l.opts.Intend
 }
 
 // Run writes the changes, and warns of lost lines. When ctx ends it writes those that are left.

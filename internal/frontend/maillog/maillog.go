@@ -18,7 +18,7 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
-// Options configures a Log. All but Tell must be set.
+// Options configures a Log. All but Tell and Intend must be set.
 type Options struct {
 	Handler slog.Handler // it must not wait
 	Store   backend.Store
@@ -31,6 +31,8 @@ type Options struct {
 	Warn *slog.Logger
 	// Tell hears of each session's changes, before its client does.
 	Tell func(auth.Account, []mailbox.Deed)
+	// Intend is a namespace.Intend: it hears of some before they are made.
+	Intend func(auth.Account, []mailbox.Deed) func(bool)
 }
 
 // Log is safe for concurrent use.

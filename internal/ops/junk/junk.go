@@ -1,7 +1,7 @@
 // Package junk tells a spam filter, over HTTP, of mail that users move into or out of Junk.
 //
-// Only the side on which a move was made calls. It notes the call in a file before the client is
-// answered, and deletes that once the filter has been heard, so each is made at least once.
+// Only the side on which a move was made calls. It notes the call in a file before the move is
+// made, and deletes that once the filter has been heard, so each is made at least once.
 package junk
 
 import (
@@ -20,6 +20,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,9 @@ type Hook struct {
 	wake    chan struct{}
 	quiet   rate.Sometimes
 
+	mu       sync.Mutex
+	intended map[string]note // by file; see intend.go
+
 	// These are Run's.
 	begun    map[string][]*attempt // by file, the calls that have been put aside
 	answered map[string]int        // by URL, how many calls have been answered
@@ -73,7 +77,7 @@ type call struct {
 
 // New returns a hook. Run makes its calls, those from before a restart too.
 func New(o Options) *Hook {
-	h := &Hook{Options: o, begun: map[string][]*attempt{}, answered: map[string]int{},
+	h := &Hook{Options: o, intended: map[string]note{}, begun: map[string][]*attempt{}, answered: map[string]int{},
 		wake: make(chan struct{}, 1), quiet: rate.Sometimes{First: 10, Interval: time.Minute}}
 	for _, file := range h.files() {
 		if info, err := file.Info(); err == nil {
@@ -122,27 +126,41 @@ func (h *Hook) url(spam bool) string {
 	return h.HamURL
 }
 
-// Did returns once the calls that some deeds need are on disk. A failure doesn't stop the user's command.
-func (h *Hook) Did(account auth.Account, deeds []mailbox.Deed) {
+func (h *Hook) noteOf(account auth.Account, deeds []mailbox.Deed) note {
 	n := note{Account: account.Name}
 	for _, d := range deeds {
 		if spam, says := verdict(d); says && h.url(spam) != "" {
 			n.Calls = append(n.Calls, call{spam, d.Content[:], d.Size})
 		}
 	}
+	return n
+}
+
+// Did returns once the calls that some deeds need are on disk. A failure doesn't stop the user's command.
+func (h *Hook) Did(account auth.Account, deeds []mailbox.Deed) {
+	n := h.noteOf(account, deeds)
 	if len(n.Calls) == 0 {
 		return
 	}
-	if err := h.save(n); err != nil {
+	defer h.wakeUp()
+	if h.fulfil(n) {
+		return
+	}
+	if err := h.save(newName(), n); err != nil {
 		h.warn("the Junk hook won't hear of a move", err)
 	}
+}
+
+func (h *Hook) wakeUp() {
 	select {
 	case h.wake <- struct{}{}:
 	default:
 	}
 }
 
-func (h *Hook) save(n note) error {
+func newName() string { return fmt.Sprintf("%019d-%s", time.Now().UnixNano(), rand.Text()[:10]) }
+
+func (h *Hook) save(name string, n note) error {
 	text, err := json.Marshal(n)
 	if err != nil {
 		return err
@@ -151,7 +169,7 @@ func (h *Hook) save(n note) error {
 	if h.waiting.Add(size) > maxWaiting {
 		err = fmt.Errorf("too many calls wait in %s", h.Dir)
 	} else if err = os.MkdirAll(h.Dir, 0o700); err == nil {
-		err = auth.Replace(filepath.Join(h.Dir, fmt.Sprintf("%019d-%s", time.Now().UnixNano(), rand.Text()[:10])), string(text), nil)
+		err = auth.Replace(filepath.Join(h.Dir, name), string(text), nil)
 	}
 	if err != nil {
 		h.waiting.Add(-size)

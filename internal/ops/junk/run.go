@@ -42,7 +42,7 @@ func (a *attempt) nextPause() time.Duration {
 func (h *Hook) Run(ctx context.Context) {
 	for {
 		aside := map[string]*attempt{} // by content
-		for _, file := range h.files() {
+		for _, file := range h.due() {
 			if h.send(ctx, file.Name(), aside); ctx.Err() != nil {
 				return
 			}
@@ -66,7 +66,9 @@ func (h *Hook) send(ctx context.Context, name string, aside map[string]*attempt)
 	left, begun := h.begun[name]
 	if !begun {
 		text, err := os.ReadFile(path)
-		if err != nil {
+		if errors.Is(err, os.ErrNotExist) {
+			return
+		} else if err != nil {
 			h.warn("can't read a call that waits for the Junk hook", err)
 			return
 		}

@@ -255,7 +255,7 @@ func (j job) forFolder(ctx context.Context, account backend.Account, of auth.Acc
 			}
 		}
 		if j.changes() && !j.DryRun && len(found) > 0 {
-			return j.change(ctx, of, ref, matching, found)
+			return j.foretold(ctx, account, of, ref, matching, func() error { return j.change(ctx, of, ref, matching, found) })
 		}
 		for _, m := range found {
 			j.emit(Line{Message: m})
@@ -300,4 +300,17 @@ func eachBatch(ctx context.Context, account backend.Account, folder string, inqu
 		}
 	}
 	return err
+}
+
+// foretold makes a change, once the Junk hook has noted any move.
+func (j job) foretold(ctx context.Context, account backend.Account, of auth.Account, ref backend.Ref, entries []mailbox.Entry, change func() error) error {
+	if j.Verb != Move {
+		return change()
+	}
+	uids := make([]mailbox.UID, len(entries))
+	for i, e := range entries {
+		uids[i] = e.UID
+	}
+	to := backend.Destination{Account: account, Name: mailbox.FolderName(j.Into)}
+	return namespace.Foretold(namespace.WithIntend(ctx, j.MailLog.Intend()), namespace.Transfer{From: account, Folder: ref, To: to, Owner: of}, uids, change)
 }
