@@ -2,6 +2,7 @@ package moves_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -265,4 +266,20 @@ func cancelBesideAPartner(t *testing.T, phase directory.Phase, alsoDown ...int) 
 		t.Fatalf("the move says %q", out)
 	}
 	return must.Get(d.Account(ctx, guest))(t)
+}
+
+// Bug FL12.
+func TestAGuestOnAnotherPairGoesByItsPresentName(t *testing.T) {
+	c := startChain(t)
+	must.Get(c.run("account", "move", pair.User(1), c.to, "--alone"))(t)
+	renamed := "renamed-" + pair.User(1)
+	must.Get(c.run("account", "rename", pair.User(1), renamed))(t)
+	list := func() string { return fmt.Sprint(must.Get(askAs(c.fleet.Pairs[0].A, pair.User(0), "GETACL INBOX"))(t)) }
+	if got := list(); !strings.Contains(got, renamed) {
+		t.Errorf("the list is %s", got)
+	}
+	must.Get(askAs(c.fleet.Pairs[0].A, pair.User(0), "DELETEACL INBOX "+renamed))(t)
+	if got := list(); strings.Contains(got, pair.User(1)) {
+		t.Errorf("the list is still %s", got)
+	}
 }

@@ -107,8 +107,8 @@ func (r Record) refuses(from netip.Addr, service Services) bool {
 
 func member(find func(name string) (Record, error), shared Record, name string) (Record, error) {
 	if password, carried := shared.MemberPasswords[name]; carried {
-		return Record{Account: Account{Name: name, AssignedKey: memberKey(shared, name)}, Password: password, Disabled: password == "",
-			Nets: shared.MemberNets[name], Rules: shared.MemberRules[name]}, nil
+		return Record{Account: Account{Name: name, AssignedKey: memberKey(shared, name)}, Password: password,
+			Disabled: password == "" && !shared.MemberRules[name].NoPassword, Nets: shared.MemberNets[name], Rules: shared.MemberRules[name]}, nil
 	} else if len(shared.Members) == 0 || len(shared.MemberPasswords) > 0 {
 		return Record{}, ErrDenied
 	}

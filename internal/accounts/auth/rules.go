@@ -18,6 +18,9 @@ type Rules struct {
 	// These are only an LDAP server's that checks the passwords itself.
 	Changed string `json:"changed,omitempty"` // differs once the password does: see changed.go
 	NoApps  bool   `json:"no_apps,omitempty"` // its locks can't be seen, so no app password counts
+
+	// NoPassword is only a member's, as a shared mailbox carries it. Without it, a member with no password is shut out.
+	NoPassword bool `json:"no_password,omitempty"`
 }
 
 // ErrNoApp refuses to revoke what isn't there, as that may be a slip of the pen.
@@ -78,7 +81,9 @@ func (r *Rules) parseField(key, value string) error {
 }
 
 // Equal reports whether they say the same.
-func (r Rules) Equal(o Rules) bool { return slices.Equal(r.fields(""), o.fields("")) }
+func (r Rules) Equal(o Rules) bool {
+	return r.NoPassword == o.NoPassword && slices.Equal(r.fields(""), o.fields(""))
+}
 
 // AllRules returns the account's own and its database's as one.
 func (r Record) AllRules() Rules {
@@ -88,6 +93,13 @@ func (r Record) AllRules() Rules {
 	for name, stored := range r.Listed.Apps {
 		all.Apps = all.Apps.with("database:"+name, stored)
 	}
+	return all
+}
+
+// AsMember returns the rules that a shared mailbox carries for the account.
+func (r Record) AsMember() Rules {
+	all := r.AllRules()
+	all.NoPassword = r.Password == "" && r.Held == "" && !r.shutOut()
 	return all
 }
 

@@ -94,9 +94,9 @@ func carried(members []string, find func(key string) auth.Record) (passwords map
 	for _, key := range members {
 		member := find(key)
 		if member.Key() != key { // removed, or a later owner of the name
-			member = auth.Record{Account: auth.Account{Name: auth.NameOf(key)}}
+			member = auth.Record{Account: auth.Account{Name: auth.NameOf(key)}, Disabled: true}
 		}
-		switch all := member.AllRules(); {
+		switch all := member.AsMember(); {
 		case all.Lock:
 			member.Password = ""
 		case !all.Equal(auth.Rules{}):

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -23,6 +24,21 @@ func (s *Portion) Names() []string {
 func (s *Portion) PairOf(name string) string {
 	p, _, _ := s.copy.place(auth.Canonical(name))
 	return p.pair
+}
+
+// NameElsewhere asks the directory for a key's latest name, and whether that is another account's by now.
+func (s *Portion) NameElsewhere(key string) (name string, reused bool, _ error) {
+	name = auth.NameOf(key)
+	p, _, err := s.copy.ask(name)
+	if err != nil || p.pair != "" && p.key(name) == key {
+		return name, false, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), askPatience)
+	defer cancel()
+	if name, err = s.copy.client.nameNow(ctx, key); err == nil {
+		p, _, err = s.copy.ask(name)
+	}
+	return name, p.pair != "" && p.key(name) != key, err
 }
 
 // Resolve implements auth.Resolver.

@@ -10,14 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/ledger"
-	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/replication/replica"
-	"twinbox.dev/twinbox/internal/support/amount"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -210,67 +207,6 @@ func (t trip) beginPass(ctx context.Context) ([]outline, error) {
 	unread := t.readDeleted(ctx)
 	outlines, err := t.settleAll(ctx)
 	return outlines, cmp.Or(err, unread) // the first names the server that is away
-}
-
-// pass brings the new pair up to date, and returns what it sent.
-func (t trip) pass(ctx context.Context, pack func(replica.Reader, *merge.Parcel) (*merge.Parcel, []mailbox.ContentID)) (*merge.Parcel, error) {
-	outlines, err := t.beginPass(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if t.HasRules() && !(outlines[0].KnowsBins && outlines[1].KnowsBins) { // both came with 1.1.0
-		return nil, fmt.Errorf("a side of the new pair %w", auth.ErrRulesIgnored)
-	}
-	var parcel *merge.Parcel
-	var ids []mailbox.ContentID
-	var lost, posts int
-	var heard ledger.Heard
-	var wentBack bool
-	c := callFor(t.Account)
-	c.SealArrival = true
-	if err := t.Replica.Survey(ctx, t.Key(), func(a replica.Reader) {
-		parcel, ids = pack(a, outlines[0].Parcel)
-		has := a.Overview()
-		lost, posts = a.CountLost(), int(has.Posts)
-		heard, wentBack = has.Heard, a.WentBack(outlines[0].Source())
-	}); err != nil {
-		return nil, err
-	}
-	if parcel.Sealed() { // a rebuild has only just brought that
-		return nil, errOutdated
-	}
-	if wentBack { // the pass would overwrite what only the copy still has
-		return nil, merge.ErrDiverged
-	}
-	if lost > 0 { // they are in no view, so the parcel would drop them in silence
-		return nil, fmt.Errorf("the account has %s that neither side can read: see `twinbox loss`", amount.Count(lost, "message"))
-	}
-	if posts > 0 { // nor are these, and if they travelled, both pairs could send them
-		return nil, fmt.Errorf("the account has %s waiting for the relay", amount.Count(posts, "message"))
-	}
-	if c.History, err = t.history(ctx, heard, outlines[3].Parcel); err != nil {
-		return nil, err
-	}
-	var bodies transfer.Bodies
-	defer bodies.Release()
-	if err := bodies.Hold(ctx, t.Replica, ids); err != nil {
-		return nil, err
-	}
-	t.carried.Spare(parcel)
-	err = t.to[0].Call(ctx, "move/mirror", func(w *transfer.Writer) error {
-		if err := errors.Join(w.Record(c), w.Annex(parcel)); err != nil {
-			return err
-		}
-		if outlines[0].TakesRecords {
-			return bodies.SendStored(ctx, t.Replica, w)
-		}
-		return bodies.Send(ctx, t.Replica, w, ids)
-	}, func(r transfer.Reader) error { return r.Read(nil, nil) })
-	if err == nil {
-		t.carried.Note(parcel)
-		err = t.passDeleted(ctx, outlines)
-	}
-	return parcel, err
 }
 
 // history returns as much of what a pass has heard as our peer has noted too. Its outline is from before the pass, so it may have to be asked again.

@@ -32,41 +32,29 @@ func Plan(ctx context.Context, d *directory.Client, drain string, pinned map[str
 	if err != nil {
 		return nil, err
 	}
-	steps, err := balance(pairs, counts, drain)
-	if err != nil {
-		return nil, err
-	}
 	kept, err := d.Kept(ctx)
 	if err != nil {
 		return nil, err
 	}
-	accounts := map[string][]string{}
-	var plan []Planned
-	for _, p := range steps {
-		names, listed := accounts[p.From]
-		if !listed {
-			if err := d.Accounts(ctx, p.From, func(a directory.Account) error {
-				if a.Move == nil && !pinned[a.Name] && kept.PairOf(a.Name) != p.From {
-					names = append(names, a.Name)
-				}
-				return nil
-			}); err != nil {
-				return nil, err
+	steps, err := balance(pairs, counts, drain, func(pair string) (names []string, _ error) {
+		err := d.Accounts(ctx, pair, func(a directory.Account) error {
+			if a.Move == nil && !pinned[a.Name] && kept.PairOf(a.Name) != pair {
+				names = append(names, a.Name)
 			}
-		}
-		if len(names) > 0 {
-			p.Account, names = names[0], names[1:]
-			p.To = cmp.Or(kept.PairOf(p.Account), p.To)
-			plan = append(plan, p)
-		}
-		accounts[p.From] = names
+			return nil
+		})
+		return names, err
+	})
+	for i, p := range steps {
+		steps[i].To = cmp.Or(kept.PairOf(p.Account), p.To)
 	}
-	return plan, nil
+	return steps, err
 }
 
 // balance takes from the fullest pair and gives to the emptiest, one account
 // at a time, so that moves which run side by side are spread over the fleet.
-func balance(pairs []directory.Pair, counts []int, drain string) (steps []Planned, err error) {
+// movable returns the accounts that a pair can give.
+func balance(pairs []directory.Pair, counts []int, drain string, movable func(pair string) ([]string, error)) (steps []Planned, err error) {
 	var givers, takers []int
 	for i, p := range pairs {
 		if !p.Draining {
@@ -86,14 +74,27 @@ func balance(pairs []directory.Pair, counts []int, drain string) (steps []Planne
 		}
 		return 0
 	}
-	for {
+	left := map[int][]string{}
+	for len(givers) > 0 {
 		from := slices.MaxFunc(givers, func(x, y int) int { return cmp.Or(mustGive(x)-mustGive(y), counts[x]-counts[y]) })
 		to := slices.MinFunc(takers, func(x, y int) int { return counts[x] - counts[y] })
 		if mustGive(from) == 0 && counts[from] <= counts[to]+1 {
-			return steps, nil
+			break
 		}
+		names, listed := left[from]
+		if !listed {
+			if names, err = movable(pairs[from].Name); err != nil {
+				return nil, err
+			}
+		}
+		if len(names) == 0 {
+			givers = slices.DeleteFunc(givers, func(i int) bool { return i == from })
+			continue
+		}
+		left[from] = names[1:]
 		counts[from]--
 		counts[to]++
-		steps = append(steps, Planned{From: pairs[from].Name, To: pairs[to].Name})
+		steps = append(steps, Planned{names[0], pairs[from].Name, pairs[to].Name})
 	}
+	return steps, nil
 }

@@ -33,6 +33,9 @@ func (t trip) seal(ctx context.Context) error {
 // unfinished stands in the new pair's seal where the old pair's has its freeze. The directory never lifts it.
 const unfinished = "unfinished copy"
 
+// sliced is unfinished, for a copy that lacks some slices. No later attempt can go on with it.
+const sliced = "unfinished first pass"
+
 // arriving is the form of the new pair's seal after a freeze's pass, with the freeze's revision and step. The copy is complete, but
 // that pair may hear nothing more until the directory is put back to an earlier stay there, and so never that the freeze failed.
 const arriving = "arriving at %d in %q"
@@ -65,6 +68,8 @@ func mirror(a replica.Installer, parcel *merge.Parcel, phase directory.Phase, c 
 	case err == nil && phase == directory.Frozen:
 		a.OutrankSeals()
 		a.SealCopy(fmt.Sprintf(arriving, c.Revision, c.Step), c.History)
+	case parcel.MoreSlices && (err == nil || wasClosed && !closed()):
+		a.SealCopy(sliced, c.History)
 	case err == nil, wasClosed && !closed(): // one that fails half way has opened it too
 		a.SealCopy(unfinished, c.History)
 	}

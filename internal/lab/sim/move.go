@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -57,8 +58,19 @@ func (w *world) bring(acc *account, home *server, states ...*snapshot) (same boo
 	install(vacate)
 	var sent *merge.Parcel
 	var err error
-	for _, state := range states {
+	for i, state := range states {
 		source := merge.Account{Ledger: ledger.Open(copyKV(state.kv), home.disk.Base), Self: state.self}
+		if messages := int(source.Ledger.Messages); i == 0 && messages%2 == 1 {
+			source.Self.Age = max(home.age(), state.self.Age+ledger.Age((w.now-state.at)/time.Second))
+			for slice, bodies := range source.PackSlices(1 + messages/2) {
+				install(func(a *protocol.Account) {
+					for _, content := range bodies {
+						home.bodies[content] = true
+					}
+					err = cmp.Or(err, a.Rules.Mirror(slice))
+				})
+			}
+		}
 		install(func(a *protocol.Account) {
 			if err == nil {
 				// Home's age may have leapt since then, or have begun again with another disk.

@@ -85,6 +85,16 @@ func (r *Replica) Survey(ctx context.Context, name string, look func(Reader)) er
 	return r.store.Err()
 }
 
+// UntilClosed returns a context that Close ends too. It is for a Survey that may take long, as Close waits for those.
+func (r *Replica) UntilClosed(ctx context.Context) (_ context.Context, release func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(r.ctx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
 // TrackChanges has each Survey of an account know which messages have changed from now on, until stop is called.
 func (r *Replica) TrackChanges(name string) (stop func()) {
 	a := r.acquire(name)
