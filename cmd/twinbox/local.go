@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/support/textfile"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
 
@@ -82,7 +83,7 @@ func (f adminFlags) publicKeys(c *config.Config) ([]trust.PublicKey, error) {
 }
 
 func readCertificates(path string) (keys []trust.PublicKey, err error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.ReadPEM(path)
 	if err != nil {
 		return nil, err
 	}

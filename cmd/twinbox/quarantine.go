@@ -21,15 +21,12 @@ type quarantineCommand struct {
 type quarantineFlags struct {
 	mailFlags
 	Account string `arg:"" help:"An account that status has named."`
+	Key     string `placeholder:"KEY" help:"Choose an earlier owner of the name; see account list --removed."`
 }
 
 // rule prints the messages, and what has become of them.
 func (f quarantineFlags) rule(ruling transfer.Ruling, into, outcome string) error {
-	key, err := f.keyOf(f.Account)
-	if err != nil {
-		return err
-	}
-	return f.withOwner(f.Account, key, func(ctx context.Context, find finder) error {
+	return f.withAnyOwner(f.Account, f.Key, func(ctx context.Context, find finder, key string) error {
 		server, err := eitherSide(ctx, find, key, "")
 		if err != nil {
 			return err

@@ -12,6 +12,9 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strings"
+
+	"twinbox.dev/twinbox/internal/support/textfile"
 )
 
 // MinSecret is the length of the shortest key that is accepted, in bytes.
@@ -83,7 +86,7 @@ func derive(secret, purpose string) string {
 
 // ReadToken reads a token from a file.
 func ReadToken(path string) (string, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return "", fmt.Errorf("reading the admin token: %w", err)
 	}
@@ -108,6 +111,9 @@ func (c *Config) Exposures() (found []string) {
 		if info, err := os.Stat(secret.path); err == nil && info.Mode()&0o004 != 0 {
 			found = append(found, fmt.Sprintf("%s is world-readable: run `chmod o= %s`", secret.what, secret.path))
 		}
+	}
+	if key, _ := readKey(c.Peer.KeyFile); strings.HasPrefix(key, "\ufeff") { // it counts, as sides that both have it are linked by it
+		found = append(found, "the pair's key begins with a byte order mark, so it differs from the same text without one: save it without that on both sides")
 	}
 	for _, endpoint := range c.Directory.Endpoints {
 		if u, err := url.Parse(endpoint); err == nil && u.Scheme == "http" && !IsLoopback(u.Hostname()) {

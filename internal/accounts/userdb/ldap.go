@@ -10,7 +10,6 @@ import (
 	"io"
 	"net"
 	"net/url"
-	"os"
 	"strings"
 	"sync/atomic"
 
@@ -18,6 +17,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/support/textfile"
 )
 
 // ldapDriver makes a connection for each question, as a bind changes whose it is.
@@ -41,7 +41,7 @@ func openLDAP(c config.Database) (*ldapDriver, error) {
 		}
 	}
 	if d.CAFile != "" {
-		text, err := os.ReadFile(d.CAFile)
+		text, err := textfile.Read(d.CAFile)
 		if d.tls.RootCAs = x509.NewCertPool(); !d.tls.RootCAs.AppendCertsFromPEM(text) {
 			return nil, errors.Join(fmt.Errorf("found no certificate in %s", d.CAFile), err)
 		}

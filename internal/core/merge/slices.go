@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"iter"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -12,7 +11,7 @@ import (
 //
 // A folder is cut between modseqs, as the copy's verdicts go by those. The slices fit only each other: a message that
 // had moved between two would seem deleted. So a copy that lacks the last one must be vacated.
-func (a *Account) PackSlices(room int) iter.Seq2[*Parcel, []mailbox.ContentID] {
+func (a *Account) PackSlices(room int) func(yield func(*Parcel, []mailbox.ContentID) bool) {
 	return func(yield func(*Parcel, []mailbox.ContentID) bool) {
 		whole := a.Outline()
 		whole.Wary = a.wary()

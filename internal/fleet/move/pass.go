@@ -13,10 +13,14 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/amount"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // sliceSize is how many messages the first pass sends in one call. The new pair needs about 5 KB of memory for each.
 const sliceSize = 4096
+
+// sliceTries outlasts a short break, after which the whole pass would have to begin again. To mirror a slice twice changes nothing.
+const sliceTries = 10
 
 // pass brings the new pair up to date, and returns the last that it sent.
 func (t trip) pass(ctx context.Context, pack func(replica.Reader, *merge.Parcel) (*merge.Parcel, []mailbox.ContentID)) (*merge.Parcel, error) {
@@ -82,7 +86,11 @@ func (t trip) sendSlices(ctx context.Context, c call, a replica.Reader) error {
 	ctx, release := t.Replica.UntilClosed(ctx)
 	defer release()
 	for slice, ids := range a.PackSlices(sliceSize) {
-		if err := t.send(ctx, c, slice, ids, true); err != nil {
+		err := t.send(ctx, c, slice, ids, true)
+		for tries := 1; tries < sliceTries && err != nil && !errors.Is(err, merge.ErrDiverged) && sleep.For(ctx, retryPause); tries++ {
+			err = t.send(ctx, c, slice, ids, true)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -45,8 +46,14 @@ func (s mail) quarantine(ctx context.Context, r Reader, w *Writer) error {
 	access.Note(ctx, "account", request.Account)
 	access.Note(ctx, "ruling", request.Ruling)
 	err := s.check(request.Account)
-	if err != nil {
-		return err
+	look := s.replica.Look
+	if err != nil { // it may have been removed, and status names it all the same
+		if !slices.Contains(s.replica.Status().Quarantines, request.Account) {
+			return err
+		}
+		look = func(_ context.Context, key string, read func(replica.Reader)) error {
+			return s.replica.Consult(key, read)
+		}
 	}
 	var listed []Quarantined
 	list := func(a replica.Reader) []merge.Handed {
@@ -63,7 +70,7 @@ func (s mail) quarantine(ctx context.Context, r Reader, w *Writer) error {
 	case Discard:
 		err = s.replica.Amend(ctx, request.Account, func(a replica.Editor) error { return a.DiscardQuarantined(list(a)) })
 	default:
-		err = s.replica.Look(ctx, request.Account, func(a replica.Reader) { list(a) })
+		err = look(ctx, request.Account, func(a replica.Reader) { list(a) })
 	}
 	if err != nil {
 		return err

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/support/domain"
+	"twinbox.dev/twinbox/internal/support/textfile"
 )
 
 // Certificates are a server's. Each handshake uses what is on disk at that moment, so a renewal takes no restart.
@@ -75,8 +75,8 @@ func (c *certificate) get() *tls.Certificate {
 
 // reload parses the files if they have changed. It reports each bad version once.
 func (c *certificate) reload() error {
-	certPEM, certErr := os.ReadFile(c.files.CertFile)
-	keyPEM, keyErr := os.ReadFile(c.files.KeyFile)
+	certPEM, certErr := textfile.ReadPEM(c.files.CertFile)
+	keyPEM, keyErr := textfile.Read(c.files.KeyFile)
 	if c.current != nil && string(certPEM) == c.pem[0] && string(keyPEM) == c.pem[1] {
 		return nil
 	}

@@ -31,17 +31,7 @@ func (s *server) status(ctx context.Context, r *http.Request) (status.Pair, erro
 			sides[i] = status.Unasked(mailbox.Side(i), err)
 		}
 		if access.CallerOf(ctx).Role < access.Monitor {
-			sides[i].Backlog.Account, sides[i].LossNames, sides[i].AsideNames = "", nil, nil
-			sides[i].QuarantineNames, sides[i].ImportingNames = nil, nil
-			if near := sides[i].NearLimit; near != nil {
-				near.Account, near.Folder = "", ""
-			}
-			for j := range sides[i].Refused {
-				sides[i].Refused[j].Address = ""
-			}
-			for j := range sides[i].Accounts {
-				sides[i].Accounts[j].Example = ""
-			}
+			hideNames(&sides[i])
 		}
 	}
 	return status.Judge(s.Pair, sides), nil

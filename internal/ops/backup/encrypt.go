@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/support/textfile"
 )
 
 // Each file of an encrypted backup is an age file of its own. So the next backup can share it without
@@ -31,7 +32,7 @@ func ParseRecipients(keysOrFiles []string) (r Recipients, err error) {
 		if strings.HasPrefix(given, "AGE-SECRET-KEY-") {
 			return r, errors.New("that is a private key; encrypt to its public key, which `age-keygen -y` prints")
 		} else if !strings.HasPrefix(given, "age1") {
-			if text, err = os.ReadFile(given); err != nil {
+			if text, err = textfile.Read(given); err != nil {
 				return r, fmt.Errorf("a recipient is a public key (age1...), or a file of them: %w", err)
 			}
 		}
@@ -92,12 +93,11 @@ func ReadIdentities(file string) (Identities, error) {
 	if file == "" {
 		return nil, nil
 	}
-	text, err := os.Open(file)
+	text, err := textfile.Read(file)
 	if err != nil {
 		return nil, err
 	}
-	defer text.Close()
-	identities, err := age.ParseIdentities(text)
+	identities, err := age.ParseIdentities(bytes.NewReader(text))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file, err)
 	}

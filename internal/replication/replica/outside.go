@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"iter"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -33,7 +32,7 @@ type Reader interface {
 	Outline() *merge.Parcel
 	Pack(outline *merge.Parcel) (*merge.Parcel, []mailbox.ContentID)
 	PackAgain(outline *merge.Parcel) (*merge.Parcel, []mailbox.ContentID)
-	PackSlices(room int) iter.Seq2[*merge.Parcel, []mailbox.ContentID]
+	PackSlices(room int) func(yield func(*merge.Parcel, []mailbox.ContentID) bool)
 	PackShown() (*merge.Parcel, []mailbox.ContentID)
 
 	// Its stay in this pair.
