@@ -384,6 +384,9 @@ func TestAnAdmittedSnapshotOfAForgottenOutageShowsNoDeletedMail(t *testing.T) {
 	}
 	awaitStatus(t, d.B, "it tells of the quarantine", func(p status.Pair) bool { return p.Sides[1].Quarantines == 1 })
 	expect(t, d.B, "export first@x "+t.TempDir()+"/out", 1, "in quarantine") // Bug BH8.
+	expect(t, d.B, "account remove first@x", 0)
+	expect(t, d.B, "quarantine list first@x", 0, "1 message") // Bug OP8.
+	expect(t, d.B, "account restore first@x", 0)
 	expect(t, snapshot, "quarantine release first@x --into Recovered", 0)
 	d.holds(snapshot, "Recovered", "one")
 	d.holds(d.B, "Recovered", "one")

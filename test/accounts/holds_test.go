@@ -112,6 +112,16 @@ func TestWithoutIDsANewPasswordMayBeANewOwners(t *testing.T) {
 // Bug Q17.
 func TestAPairWithOnlyItsFirstAccountFileGivesNobodyAnEarlierOwnersMail(t *testing.T) {
 	t.Parallel()
+	loseAllButTheFirstAccountFile(t, func(s site) { s.comesToAnswer("ann@x", 250) })
+}
+
+// Bug Q17.
+func TestTheStoreTellsOfALaterOwnerWhoHasHadNoMail(t *testing.T) {
+	t.Parallel()
+	loseAllButTheFirstAccountFile(t, func(site) {})
+}
+
+func loseAllButTheFirstAccountFile(t *testing.T, asNewOwner func(site)) {
 	s := startSite(t, "postgres", false, "100ms", first, person{id: 2, name: "ann@x", password: "a"})
 	s.answers("ann@x", 250)
 	s.db.delete(2)
@@ -119,7 +129,7 @@ func TestAPairWithOnlyItsFirstAccountFileGivesNobodyAnEarlierOwnersMail(t *testi
 	s.db.put(person{id: 3, name: "ann@x", password: "new"})
 	s.awaitStatus("twinbox account accept")
 	s.run(s.A, "account accept ann@x")
-	s.comesToAnswer("ann@x", 250)
+	asNewOwner(s)
 
 	must.Succeed(t, s.Stop())
 	for _, side := range s.Servers() {

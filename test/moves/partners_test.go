@@ -10,12 +10,15 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
+	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/watch"
 )
 
 // chain is four accounts of the first pair, of which each shares a folder with the next.
@@ -281,5 +284,30 @@ func TestAGuestOnAnotherPairGoesByItsPresentName(t *testing.T) {
 	must.Get(askAs(c.fleet.Pairs[0].A, pair.User(0), "DELETEACL INBOX "+renamed))(t)
 	if got := list(); strings.Contains(got, pair.User(1)) {
 		t.Errorf("the list is still %s", got)
+	}
+}
+
+// Bug FL1.
+func TestAMoveInARebuildLeavesNoHostBehind(t *testing.T) {
+	t.Parallel()
+	const users = 40
+	f := fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: users}})
+	old, to := f.Pairs[0], fleet.PairName(1)
+	var names []string
+	for i := range users {
+		names = append(names, pair.User(i))
+		must.Succeed(t, deliverAll(old.A.LMTP, pair.User(i), mail.NewSource(1, 200), 1))
+		must.Get(askAs(old.A, pair.User(i), append([]string{"SELECT INBOX"}, slices.Repeat([]string{"COPY 1:* INBOX"}, 8)...)...))(t)
+	}
+	slices.Sort(names)
+	guest, host := names[slices.IndexFunc(names, func(name string) bool { return mailbox.Home(name) == mailbox.B })], names[users-1]
+	must.Get(askAs(old.A, host, "SETACL INBOX "+guest+" lr"))(t)
+	must.Succeed(t, watch.AwaitSafe(t.Context(), old.A.Admin))
+	must.Succeed(t, old.B.Stop())
+	must.Succeed(t, old.B.Wipe())
+	old.Wire.SetRate(300 << 10)
+	must.Succeed(t, old.B.Start())
+	if out := must.Get(f.Run(t.Context(), "", "account", "move", guest, to))(t); !strings.Contains(out, host) {
+		t.Errorf("the command leaves %s behind: %s", host, out)
 	}
 }

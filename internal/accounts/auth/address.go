@@ -3,8 +3,6 @@ package auth
 import (
 	"errors"
 	"strings"
-
-	"twinbox.dev/twinbox/internal/support/domain"
 )
 
 // Claimer is a Source whose names may have a "+". Its Find can't be asked about those, as it may wait, or be in doubt, for any that it lacks.
@@ -59,9 +57,8 @@ func (a *Accounts) Lookup(address string) (_ Account, detail string, _ error) {
 	if !errors.Is(err, ErrUnknown) {
 		return account, detail, err
 	}
-	if other := domain.OtherForm(domain.Of(Canonical(address))); other != "" {
-		local, _ := splitAddress(address)
-		return a.lookUpAsSpelled(local + "@" + other)
+	if other := OtherForm(address); other != "" {
+		return a.lookUpAsSpelled(other)
 	}
 	return Account{}, "", err
 }

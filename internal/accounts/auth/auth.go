@@ -134,7 +134,7 @@ func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, pa
 		authzid, user = shared, member
 	}
 	given, from := Canonical(user), addressOf(remote)
-	user, authzid = a.domain.Complete(user), a.domain.Complete(authzid)
+	user, authzid = a.complete(user), a.complete(authzid)
 	return a.throttled(ctx, remote, user, func(try *attempt) (Grant, error) {
 		if authzid != "" {
 			if grant, err := a.loginAsMaster(ctx, try, from, authzid, given, password); !errors.Is(err, ErrDenied) {

@@ -1,6 +1,10 @@
 package auth
 
-import "strings"
+import (
+	"strings"
+
+	"twinbox.dev/twinbox/internal/support/domain"
+)
 
 // DefaultDomain completes the names that users log in with, as Dovecot's auth_default_realm does. "" is none.
 type DefaultDomain string
@@ -11,6 +15,25 @@ func (d DefaultDomain) Complete(name string) string {
 		name += "@" + string(d)
 	}
 	return Canonical(name)
+}
+
+// complete is Complete, with the form of the domain that the account has here.
+func (a *Accounts) complete(name string) string {
+	name = a.domain.Complete(name)
+	if other := OtherForm(name); other != "" && !a.Exists(name) && a.Exists(other) {
+		return other
+	}
+	return name
+}
+
+// OtherForm returns an address with the other form of its domain, or "" if that has only one.
+func OtherForm(address string) string {
+	other := domain.OtherForm(domain.Of(Canonical(address)))
+	if other == "" {
+		return ""
+	}
+	local, _ := splitAddress(address)
+	return local + "@" + other
 }
 
 // SetDefaultDomain lets users log in with bare names. Call it before any login.

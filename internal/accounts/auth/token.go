@@ -86,7 +86,7 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 		}
 		g := Grant{user: Canonical(owner), from: addressOf(remote), service: a.service, by: byToken}
 		if name != g.user { // the provider's word is never completed: its "ann" may be anybody
-			name = a.domain.Complete(name)
+			name = a.complete(name)
 		}
 		account, holder, err := admit(a.find, cmp.Or(name, g.user), g.user, g.from, g.service)
 		if err != nil {

@@ -48,6 +48,7 @@ func (r *Roster) copyDatabase(ctx context.Context, answer []auth.Record, leads .
 	if !now.view.compared && !now.alone {
 		return plan, errNeverMet
 	}
+	defer r.markSuccessors(ctx, now.view)
 	for _, account := range answer {
 		now.answer += xxhash.Sum64String(account.Line())
 	}

@@ -33,6 +33,7 @@ type Roster struct {
 
 	database     *userdb.Follower // nil if there is none
 	copied       idleRound        // only the follower uses it
+	marked       map[string]bool  // likewise: see markSuccessors
 	listedBefore time.Time        // see lastListed
 
 	view atomic.Pointer[view]
@@ -52,7 +53,7 @@ func Open(f Files, log *slog.Logger) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Roster{files: f, file: file, log: log}
+	r := &Roster{files: f, file: file, log: log, marked: map[string]bool{}}
 	if r.memory.names, err = f.readNames(); err != nil {
 		return nil, err
 	}

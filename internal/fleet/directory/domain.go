@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,10 @@ import (
 type Kept map[string]string
 
 // PairOf returns the pair that keeps an account's domain, or "".
-func (k Kept) PairOf(account string) string { return k[domain.Of(account)] }
+func (k Kept) PairOf(account string) string {
+	name := domain.Of(account)
+	return cmp.Or(k[name], k[domain.OtherForm(name)])
+}
 
 // ErrKept refuses an account for any pair but the one that keeps its domain.
 var ErrKept = errors.New("is kept on pair")
@@ -34,7 +38,11 @@ func (c *Client) Kept(ctx context.Context) (Kept, error) { return c.keptUnder(ct
 
 // KeptFor is a cheap Kept, which will do for one account.
 func (c *Client) KeptFor(ctx context.Context, account string) (Kept, error) {
-	return c.keptUnder(ctx, domain.Of(auth.Canonical(account)))
+	name := domain.Of(auth.Canonical(account))
+	if domain.OtherForm(name) != "" {
+		return c.Kept(ctx)
+	}
+	return c.keptUnder(ctx, name)
 }
 
 func (c *Client) keptUnder(ctx context.Context, prefix string) (Kept, error) {

@@ -103,7 +103,11 @@ func (r *Router) SASLServers(user string) ([2]string, []trust.PublicKey, error) 
 // accountIn returns the account that decides where a login goes: of shared*member, the mailbox.
 func (r *Router) accountIn(user string) string {
 	account, _, _ := strings.Cut(user, "*")
-	return r.DefaultDomain.Complete(account)
+	account = r.DefaultDomain.Complete(account)
+	if other := auth.OtherForm(account); other != "" && !r.atlas.Claims(account) && r.atlas.Claims(other) {
+		return other
+	}
+	return account
 }
 
 // placed is an auth.Source that knows only which names exist.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,11 +26,12 @@ const firstWithWholeBins = 14
 type Bins struct {
 	r *Replica
 	// Each of these has the peer run our method of that name.
-	peerPage, peerPurge, peerTidy, peerDropLost, peerAdopt, peerCopyHeld binCall
-	peerVerifyHold                                                       func(context.Context, string) (bool, error)
+	peerPage, peerPurge, peerTidy, peerDropLost, peerAdopt, peerCopyHeld, peerMiss binCall
+	peerVerifyHold                                                                 func(context.Context, string) (bool, error)
 
 	held       heldCopies
 	missed     missedBins
+	offered    atomic.Bool // see binoffer.go
 	holds      holdList
 	lastPurge  sync.Map // account -> a value that differs after each
 	bequeathed bequeathed
@@ -60,6 +62,7 @@ type binCall func(context.Context, binRequest) ([]ledger.Binned, error)
 func newBins(r *Replica) *Bins {
 	b := &Bins{r: r, bequeathed: bequeathed{onBoth: map[string]uint64{}}}
 	b.holds.load(r)
+	b.loadOffered()
 	if names, err := r.store.BinsBehind(""); err != nil || len(names) > 0 {
 		b.missed.note(longAgo)
 	}
@@ -69,6 +72,7 @@ func newBins(r *Replica) *Bins {
 	b.peerDropLost = b.topic("bin-drop-lost", unanswered(b.dropLost))
 	b.peerAdopt = b.topic("bin-adopt", unanswered(b.adopt))
 	b.peerCopyHeld = b.topic("bin-copy-held", unanswered(b.copyHeld))
+	b.peerMiss = b.topic("bin-miss", unanswered(b.miss))
 	b.peerVerifyHold = Topic(r, "bin-verify-hold", b.verifyHold)
 	return b
 }

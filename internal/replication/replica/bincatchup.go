@@ -67,7 +67,10 @@ func (b *Bins) keepCaughtUp() {
 	r := b.r
 	for told := ""; ; {
 		more, s := b.missed.more.listen(), r.state.Load()
-		if s.link != nil && s.safe && !b.missed.since().IsZero() {
+		if s.link != nil && s.link.Version < firstWithWholeBins {
+			b.setOffered(false)
+		}
+		if s.link != nil && s.safe && (!b.missed.since().IsZero() || b.owesOffer(s.link)) {
 			err := b.missed.pass(func() error { return b.catchUpAll(s.link) })
 			if err != nil && s.link.Err() == nil && r.ctx.Err() == nil && err.Error() != told {
 				told = err.Error()
@@ -82,6 +85,9 @@ func (b *Bins) keepCaughtUp() {
 }
 
 func (b *Bins) catchUpAll(l *link) error {
+	if err := b.offerAll(l); err != nil {
+		return err
+	}
 	const atOnce = 8
 	var copies errgroup.Group
 	copies.SetLimit(atOnce)

@@ -28,7 +28,7 @@ func (r *Replica) judgeSafety(s *Status) {
 	heldIsLate := len(held.newHolds) > 0 || held.Messages > 0 && (!s.KeepsUp || time.Since(held.since) > s.Lease)
 	volumeGone := slices.ContainsFunc(s.Bodies.Volumes, func(v body.VolumeStats) bool { return v.State == volume.Missing })
 	missed := r.bins.missed.since()
-	binIsLate := !missed.IsZero() && time.Since(missed) > s.Lease
+	binIsLate := !missed.IsZero() && time.Since(missed) > s.Lease || r.bins.owesOffer(r.state.Load().link)
 	restCrossed := s.CaughtUp && !heldIsLate && s.Losses.Damaged == 0
 	s.crossed = restCrossed && !binIsLate
 	liveIsSafe := restCrossed && !s.Checking && !volumeGone

@@ -68,14 +68,23 @@ func (r *Replica) peekFor(name string, why purpose, look func(*ledger.Ledger)) e
 }
 
 // AccountsWithMail reads the whole store's list of them, and leaves out those that are known.
-func (r *Replica) AccountsWithMail(known func(account string) bool) (names []string, _ error) {
+func (r *Replica) AccountsWithMail(known func(account string) bool) ([]string, error) {
+	return r.accountsWith(1, known)
+}
+
+// AccountsWithRecords is AccountsWithMail, and has those without any too.
+func (r *Replica) AccountsWithRecords(known func(account string) bool) ([]string, error) {
+	return r.accountsWith(0, known)
+}
+
+func (r *Replica) accountsWith(messages int64, known func(account string) bool) (names []string, _ error) {
 	if !r.enlist() {
 		return nil, store.ErrClosed
 	}
 	defer r.workers.Done()
 	unknown := func(after string) ([]store.Queued, error) { return r.store.AccountsBut(after, known) }
 	err := each(r.ctx, unknown, func(q store.Queued) error {
-		if q.Changes > 0 {
+		if q.Changes >= messages {
 			names = append(names, q.Account)
 		}
 		return nil

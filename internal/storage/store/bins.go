@@ -152,3 +152,19 @@ func (s *Store) SetBinsWholeSince(t time.Time) error {
 	}
 	return s.db.Set([]byte{binsWholeKey}, codec.Append(nil, new(unixMicro(t.UnixMicro()))), pebble.NoSync)
 }
+
+var binsOfferedKey = []byte{binsWholeKey, 'o'}
+
+// BinsOffered reports whether the peer has been told of all the deleted mail that dates from 1.1.0.
+func (s *Store) BinsOffered() (bool, error) { return s.read(binsOfferedKey, new(unixMicro)) }
+
+// SetBinsOffered is durable with the next sync.
+func (s *Store) SetBinsOffered(offered bool) error {
+	if err := cmp.Or(s.Err(), s.Admit()); err != nil {
+		return err
+	}
+	if !offered {
+		return s.db.Delete(binsOfferedKey, pebble.NoSync)
+	}
+	return s.db.Set(binsOfferedKey, codec.Append(nil, new(unixMicro(time.Now().UnixMicro()))), pebble.NoSync)
+}
