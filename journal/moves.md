@@ -14,6 +14,20 @@ Two things did not fit the existing rules:
   arrival stamp, which wins first.
 - Deletions are final, so they can't free the old copy of an account that may come back. `Vacate` is a change of its own.
 
+## Slices
+One parcel cost the new pair about 5 KB of memory for each message (FL9). These ways to cut it were weighed by reading:
+
+| way | why not |
+| --- | --- |
+| Refuse what doesn't fit | The pair could never be drained. |
+| A folder at a time | Most large accounts are one large folder. |
+| By UID | The copy's verdicts send what lies above a modseq, so its peer would never get the older entries of a later slice. |
+| By modseq, each from a fresh snapshot | A message that moves between two slices is in no folder of the copy, or in two. Deletions are final, and the copy would number the rest by itself. |
+| By modseq, all from one snapshot | Chosen. Each slice is a sound view with its own digest, so `Mirror` is as it was. |
+
+Entries of one modseq stay together, so a slice is at least as large as the largest step that the old pair once took. A copy that lacks the last slice has a seal of its own, and the next attempt empties it.
+Bodies are pinned slice by slice. One that is purged and collected before its turn makes the pass begin again.
+
 ## Who drives
 With the command as the driver, two commands can race, and a killed one leaves an account frozen. So the command only writes the
 directory's record, and the old pair's home side works from that. Any of the four servers ends a freeze that has lasted 3 s.

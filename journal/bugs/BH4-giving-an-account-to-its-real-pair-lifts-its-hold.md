@@ -9,5 +9,6 @@
 - **In 1.1.0:** yes.
 - **Fix:** `reclaim` and `--assume` ask the losing pair through the directory. If it has a hold, the new owner must take one first, or the account stays.
 - **Left:** a losing pair that is silent for 3 s may be gone for good, so the command goes on, and warns that its holds must be set again.
+- **Weighed:** to refuse then leaves no way to take accounts from a pair that is lost, which is what `--assume` is for. To put them all under a hold stops every purge, erasure and `--discard` of a whole pair's accounts after a plain restore. Neither was built.
 - **Cost:** one request for each account.
 - **Test:** `TestAHoldGoesToTheOwnerThatIsNamedAndNoReleaseOfACopyLiftsIt`.

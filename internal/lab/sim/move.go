@@ -60,9 +60,9 @@ func (w *world) bring(acc *account, home *server, states ...*snapshot) (same boo
 	var err error
 	for i, state := range states {
 		source := merge.Account{Ledger: ledger.Open(copyKV(state.kv), home.disk.Base), Self: state.self}
-		if messages := int(source.Ledger.Messages); i == 0 && messages%2 == 1 {
+		if messages := int(source.Ledger.Messages); i == 0 && w.seed%33 == 12 { // few seeds, as each slice is a step
 			source.Self.Age = max(home.age(), state.self.Age+ledger.Age((w.now-state.at)/time.Second))
-			for slice, bodies := range source.PackSlices(1 + messages/2) {
+			for slice, bodies := range source.PackSlices(1 + messages/4) {
 				install(func(a *protocol.Account) {
 					for _, content := range bodies {
 						home.bodies[content] = true

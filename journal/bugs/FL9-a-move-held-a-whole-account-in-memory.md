@@ -1,0 +1,10 @@
+# FL9: a move held all of an account's records in memory at once
+
+**Partly fixed.** Live mail goes in slices. The lists of deleted mail are still read whole, and a new pair with 1.1.0 gets one parcel.
+
+- **Found by:** an independent test of fleets.
+- **Showed:** An account of 400,000 messages took the new pair's server past 900 MiB.
+- **Cause:** The first pass was one parcel, which was mirrored in one step.
+- **Fix:** It goes in [slices of 4,096 messages](../moves.md#slices).
+- **Cost:** The old side keeps a snapshot of its records for the whole first pass. One that breaks off for over 5 s begins again with an empty copy.
+- **Test:** `TestSlicesAreSmallAndAddUpToTheAccount`, `TestAnAccountThatGoesInSlicesKeepsEveryNumber`, and the simulator's moves.
