@@ -93,7 +93,7 @@ func (p twoFiles) keepApart() {
 	answers(t, p.B, "first@x", 250)
 	p.Wire.Heal()
 	for range 2 { // a restart changes nothing
-		awaitStatus(t, p.B, "it refuses the link", func(p status.Pair) bool { return strings.Contains(p.Sides[1].Trouble, "who is now second@x") })
+		awaitRefusalFor(t, p.B, "second@x")
 		answers(t, p.B, "first@x", 451)
 		must.Await(t, "the renamed account has only its own message", func() bool { return inbox(p.A.IMAP, "second@x", "first") == 1 })
 		p.B.Kill()
@@ -252,7 +252,7 @@ func TestANewMachineThatRemovedItsAccountGivesNoMailToAnEarlierOwner(t *testing.
 	answers(t, p.B, "first@x", 250)
 	p.unasked(p.B, "", "remove first@x")
 	p.Wire.Heal()
-	awaitStatus(t, p.B, "it refuses the link", func(p status.Pair) bool { return strings.Contains(p.Sides[1].Trouble, "who is now second@x") })
+	awaitRefusalFor(t, p.B, "second@x")
 	expect(t, p.B, "resume --yes", 0)
 	p.account(p.B, "", "restore first@x")
 	expect(t, p.B, "export first@x "+t.TempDir(), 0, "Wrote 1 message")
@@ -264,4 +264,13 @@ func TestANewMachineThatRemovedItsAccountGivesNoMailToAnEarlierOwner(t *testing.
 			t.Errorf("on side %v the renamed account has %d messages, want 1", s.Side, got)
 		}
 	}
+}
+
+// awaitRefusalFor waits until side b refuses the link, and names the earlier owner to a caller with a token.
+func awaitRefusalFor(t *testing.T, b *pair.Server, owner string) {
+	t.Helper()
+	awaitStatus(t, b, "it refuses the link", func(p status.Pair) bool {
+		return strings.Contains(p.Sides[1].Trouble, "would mix two people's mail") && !strings.Contains(p.Sides[1].Trouble, owner) // Bug AC13.
+	})
+	awaitStatusText(t, b, `who\s+is\s+now\s+`+owner)
 }

@@ -1,6 +1,6 @@
 # CN8: the old owner's token opened the mail of a name's new owner
 
-**Fixed.** Rank 2.
+**Partly fixed.** Rank 2. In a fleet, such a token still opens a shared mailbox of the new owner's that is on another pair.
 
 - **Found by:** an independent test of logins and connectors.
 - **Showed:** An account was removed, and its name given to another within its token's life.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 )
@@ -39,6 +40,12 @@ func (s *Portion) NameElsewhere(key string) (name string, reused bool, _ error) 
 		p, _, err = s.copy.ask(name)
 	}
 	return name, p.pair != "" && p.key(name) != key, err
+}
+
+// NamedAt implements auth.Namer.
+func (s *Portion) NamedAt(key string) time.Time {
+	a, _ := s.WithKey(key)
+	return time.Unix(a.Named, 0)
 }
 
 // Resolve implements auth.Resolver.

@@ -24,6 +24,8 @@ import (
 const (
 	// maxCopying is how many accounts a server sends at once.
 	maxCopying = 8
+	// maxSlices is how many slices it mirrors at once, however many servers send them.
+	maxSlices = 4
 	// After thawAfter, any of the four servers ends a freeze: its driver must have failed.
 	thawAfter = 2 * freezeLimit
 )
@@ -46,13 +48,14 @@ type Options struct {
 type Server struct {
 	Options
 	copying  chan struct{}
+	slices   chan struct{}
 	stranded atomic.Pointer[auth.Trouble]
 	strays   atomic.Pointer[auth.Trouble]
 }
 
 // NewServer returns a server that does nothing until it is run.
 func NewServer(o Options) *Server {
-	return &Server{Options: o, copying: make(chan struct{}, maxCopying)}
+	return &Server{Options: o, copying: make(chan struct{}, maxCopying), slices: make(chan struct{}, maxSlices)}
 }
 
 // Run drives the moves that are ours to drive, and watches over the others, until ctx ends.
@@ -306,6 +309,14 @@ func (s *Server) serveMirror(ctx context.Context, r transfer.Reader, _ *transfer
 	}
 	if parcel == nil {
 		return errors.New("the call has no parcel")
+	}
+	if parcel.MoreSlices {
+		select {
+		case s.slices <- struct{}{}:
+			defer func() { <-s.slices }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	return s.overwrite(ctx, c, func(a replica.Installer, m *directory.Move) error {
 		for _, f := range parcel.Folders {
