@@ -29,4 +29,15 @@ A note takes only copies that were deleted before it, by the deleting side's clo
 Under a legal hold a note takes nothing, though the purge may be older: setting a hold again gives it a new stamp, so their order proves nothing.
 Notes move with an account, and keep their stamps (RJ2). The call stays, for a peer with 1.1.0 and to tell a running move.
 
+## Purges that have lapsed
+Notes were first kept for good, at 95 bytes each, so a nightly purge of Junk grew without end (TB4). Now each lapses after `keep_deleted` and a retry window. The first draft let it lapse during an outage too, and the peer then never heard of it. So it also waits for that. This leaves the disk which is older still.
+
+| option | why not |
+| --- | --- |
+| Let it keep what it has | A backup of three weeks ago would bring purged mail back (S35). |
+| Bin nothing from before the last lapsed purge | A rebuild doesn't know when its doubted mail was deleted, only when it came. With nightly purges it would keep none that is older than 14 days, even from yesterday's disk. |
+| The same, but only on a disk that had not heard of that purge | Chosen. The disk finds that out as its peer retells the stamp. It then copies the peer's bin, as in any rebuild. |
+
+Such a disk keeps the deletions that it never got to tell, and all under a legal hold. A replaced machine's host can't tell what that had heard of, and takes nothing that was deleted before the stamp.
+
 **Not done.** The simulator runs these rules, but its judge doesn't compare bins. One run on real processes took 2,616 deliveries, and deleted nearly all, through an upgrade from 1.1.0, two kills, a partition and two new disks. `export --deleted` had each once, and neither of two purged ones. It had no move and no damage.

@@ -8,5 +8,6 @@
 - **Cause:** `judgeSafety` (replica/exposure.go) makes the pair unsafe for `binIsLate`, and nothing counts that mail. `inStep` (cmd/twinbox) takes the state for a catch-up of live mail.
 - **1.1.0:** says OK, and restores (`--old`).
 - **Fix:** status says when only deleted mail is left, in its warning and in `only_deleted_left`. `restore account` then goes ahead. Backups, exports and holds still take the pair for behind, as they cover deleted mail.
-- **Still open:** the rows don't count that mail, and show no progress. The side that lacks it doesn't know how much there is.
+- **The count:** the rows of mail on one disk show by how much the two sides' deleted mail differs. An exact count would have the peer read every bin first.
+- **Still open:** that is an estimate, and can be too low. It moves only for each 1,024 messages or account, the metrics lack it, and status stays a warning after 60 s.
 - **Test:** `TestStatusSaysWhenOnlyDeletedMailHasYetToCross`.

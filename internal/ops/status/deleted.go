@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
@@ -30,4 +31,18 @@ func (d Deleted) String() string {
 		text += ", reaches back " + either(d.Reach < 2*day, max(1, d.Reach).String(), fmt.Sprint(int(d.Reach/day), " days"))
 	}
 	return text
+}
+
+// deletedOnlyOn describes the deleted mail that a side's peer has yet to copy, or returns "". Neither side
+// knows just which that is, so it goes by how much more this one keeps.
+func (p *Pair) deletedOnlyOn(side mailbox.Side) string {
+	ours, peer := p.Sides[side].Deleted, p.Sides[side.Peer()]
+	more := ours.Messages - peer.Deleted.Messages
+	switch {
+	case !peer.OnlyDeletedLeft, ours.Messages == 0:
+		return ""
+	case more <= 0: // the peer may have records without their bodies
+		return "up to " + amount.Count(ours.Messages, "deleted message")
+	}
+	return "about " + amount.Count(more, "deleted message") + ", " + amount.Size(max(0, ours.Bytes-peer.Deleted.Bytes))
 }

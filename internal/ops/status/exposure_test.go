@@ -88,6 +88,11 @@ func TestStatusSaysWhenOnlyDeletedMailHasYetToCross(t *testing.T) {
 		if p := judged(r); !p.OnlyDeletedLeft || calledSafe(r) || !strings.Contains(p.Headline(), "deleted mail") {
 			r.T.Errorf("while deleted mail crosses, status says %q", p.Headline())
 		}
+		var text strings.Builder
+		judged(r).Print(&text)
+		if strings.Count(text.String(), "about 20 deleted messages") != 2 {
+			r.T.Errorf("while deleted mail crosses, status counts\n%s", &text)
+		}
 		r.Await("the pair to be called safe", func() bool { return calledSafe(r) && !judged(r).OnlyDeletedLeft })
 	})
 }

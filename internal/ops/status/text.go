@@ -70,11 +70,18 @@ func (p Pair) Print(out io.Writer) {
 	})
 	rowBySide("on this disk only", func(side mailbox.Side) string {
 		b := p.Sides[side].Backlog
+		if deleted := p.deletedOnlyOn(side); deleted != "" && b.Messages == 0 {
+			return deleted
+		}
 		return tally(b.Messages+p.Sides[side.Peer()].DamagedBodies, "message", p.Counts(side)) +
 			either(b.Messages == 0, "", ", "+amount.Size(b.Bytes)+either(b.Oldest < 1, "", ", for up to "+b.Oldest.String()))
 	})
 	rowBySide("on the peer's disk only", func(side mailbox.Side) string { // a side awaits only the mail that it has heard of
-		return tally(max(p.Sides[side].Awaited, p.Sides[side.Peer()].Backlog.Messages), "message", p.Counts(side.Peer()))
+		live := max(p.Sides[side].Awaited, p.Sides[side.Peer()].Backlog.Messages)
+		if deleted := p.deletedOnlyOn(side.Peer()); deleted != "" && live == 0 {
+			return deleted
+		}
+		return tally(live, "message", p.Counts(side.Peer()))
 	})
 	row("stored", func(s Side) string { return amount.Size(s.Stored) + either(s.DiskFull && !s.noVolume(), " (full)", "") })
 	row("disk", Side.diskUse)

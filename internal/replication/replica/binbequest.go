@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
@@ -101,7 +102,9 @@ func (r *Replica) pickBinned(b bequest) (picked []ledger.Binned, sure bool) {
 	return r.bins.worthKeeping(bin, picked), sure
 }
 
-func isTooLate(a *account, m *ledger.Binned) bool { return !a.ledger.Bin.Held && isSettled(a, m) }
+func isTooLate(a *account, m *ledger.Binned) bool {
+	return !a.ledger.Bin.Held && (isSettled(a, m) || mailbox.StampAt(m.At) < a.ledger.PurgesLapsedThrough())
+}
 
 // inheritBin is the host's end. It leaves out what neither machine can read.
 func (r *Replica) inheritBin(v *peer.Visit, b bequest) (onBoth bool, _ error) {
