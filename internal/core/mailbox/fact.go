@@ -300,6 +300,8 @@ type Seal struct {
 	Freeze string // the step of the move, or "" if the account has stayed after all
 	// Source, on a move's copy, is how far the history of the pair that it was made from had got. It outlasts the seal.
 	Source string
+	// Late, likewise, is that pair's Name.Late at the time.
+	Late Stamp
 }
 
 // Code implements codec.Record.
@@ -307,6 +309,7 @@ func (s *Seal) Code(c *codec.Coder) {
 	codec.Int(c, 1, &s.At)
 	codec.String(c, 2, &s.Freeze)
 	codec.String(c, 3, &s.Source)
+	codec.Int(c, 4, &s.Late)
 }
 
 // Sealed returns the freeze whose seal is in force, or "".

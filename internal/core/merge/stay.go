@@ -23,24 +23,35 @@ func (a *Account) Sealed() string { return a.stay().Sealed() }
 // OutrankSeals comes before each freeze, on both sides. It voids an earlier seal that only a lost disk has.
 func (a *Account) OutrankSeals() {
 	defer a.beginMoving()()
-	a.setSeal(mailbox.Seal{At: a.stamp(), Source: a.stay().Seal.Source})
+	a.voidSeal()
 }
 
 // Seal is a move's last act before the owner changes. It reads no clock, so the next OutrankSeals is later even if it never hears of this.
-func (a *Account) Seal(freeze string) { a.SealCopy(freeze, a.stay().Seal.Source) }
+func (a *Account) Seal(freeze string) { a.sealWith(freeze, a.stay().Seal) }
 
 // SealCopy is Seal for a copy that has been brought as far as a History of the owner's.
 func (a *Account) SealCopy(freeze, source string) {
+	a.sealWith(freeze, mailbox.Seal{Source: source, Late: a.stay().Late})
+}
+
+func (a *Account) sealWith(freeze string, seal mailbox.Seal) {
 	defer a.beginMoving()()
 	n := a.stay()
-	a.setSeal(mailbox.Seal{At: a.justAbove(max(n.Seal.At, n.Arrival.At)), Freeze: freeze, Source: source})
+	seal.At, seal.Freeze = a.justAbove(max(n.Seal.At, n.Arrival.At)), freeze
+	a.setSeal(seal)
 }
 
 // Unseal is for a copy that is known not to be outdated.
 func (a *Account) Unseal() {
 	if a.Sealed() != "" {
-		a.setSeal(mailbox.Seal{At: a.stamp(), Source: a.stay().Seal.Source})
+		a.voidSeal()
 	}
+}
+
+func (a *Account) voidSeal() {
+	seal := a.stay().Seal
+	seal.At, seal.Freeze = a.stamp(), ""
+	a.setSeal(seal)
 }
 
 func (a *Account) setSeal(seal mailbox.Seal) {
@@ -67,6 +78,8 @@ type Stay struct {
 	Since mailbox.Stamp
 	// LateMail is when a disk that had turned up last brought mail, or 0. A move copies it.
 	LateMail mailbox.Stamp
+	// CopiedLateMail is LateMail as the last move brought it, before any late disk of this pair.
+	CopiedLateMail mailbox.Stamp
 	// Salvaged is INBOX's UIDVALIDITY if the pair has ever lost both disks, which changes that, or if no move has
 	// ever come there, as after both machines were rolled back unseen. Otherwise it is 0.
 	Salvaged uint32
@@ -85,6 +98,7 @@ func (p *Parcel) Stay() (s Stay) {
 	for _, n := range p.Names {
 		if n.Name == mailbox.Inbox {
 			s.Since, s.LateMail, s.Sealed = n.Arrival.At, n.Late, n.Sealed() != ""
+			s.CopiedLateMail = n.Seal.Late
 		}
 	}
 	for _, f := range p.Folders {
@@ -121,7 +135,7 @@ func (a *Account) CameAfter(other Stay) bool {
 // A later stamp there proves nothing: that pair may have had a late disk of its own.
 func (a *Account) HasLateMailBeside(other Stay) bool {
 	late := a.stay().Late
-	return late != 0 && late != other.LateMail
+	return late != 0 && late != other.LateMail && late != other.CopiedLateMail
 }
 
 // noteUsed is for a change by a client or an import.

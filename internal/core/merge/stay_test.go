@@ -122,6 +122,33 @@ func TestTheNewPairsOwnLateDiskDoesNotHideTheOldPairs(t *testing.T) {
 	}
 }
 
+// Bug RJ5.
+func TestTheNewPairsOwnLateDiskCastsNoDoubtOnWhatWasCopied(t *testing.T) {
+	from, to := emptyAccount(1), emptyAccount(2)
+	turnUp := func(at *merge.Account, id byte) {
+		late := emptyAccount(uint64(2 + id))
+		takeMail(t, late, id)
+		changes, _ := late.ChangesAfter(0, 10)
+		at.Self.Now = time.Unix(int64(id), 0)
+		at.Inherit(changes)
+	}
+	turnUp(from, 1)
+	to.Vacate()
+	if err := mirror(from, to); err != nil {
+		t.Fatal(err)
+	}
+	to.SealCopy("arriving", "history")
+	to.Unseal()
+	turnUp(to, 2)
+	if from.HasLateMailBeside(to.Outline().Stay()) {
+		t.Error("the old pair would keep mail that the new one has")
+	}
+	turnUp(from, 3)
+	if !from.HasLateMailBeside(to.Outline().Stay()) {
+		t.Error("the old pair would drop mail that the new one lacks")
+	}
+}
+
 // Bug F12.
 func TestACopyIsLaterThanItsSourceWhateverTheClocksSay(t *testing.T) {
 	first, fast, slow := emptyAccount(1), emptyAccount(2), emptyAccount(3)

@@ -9,9 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/manage"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // Bug RJ1.
@@ -190,8 +192,15 @@ func TestAPurgeDoesNotLapseBeforeThePeerHasIt(t *testing.T) {
 		time.Sleep(time.Second)
 		r.Stop(b)
 		time.Sleep(time.Minute)
-		r.Must(r.Sides[a].DeclarePeerGone())
-		purgeAndForget(r)
+		r.Must(r.Sides[a].Change(r.T.Context(), "u0", func(e replica.Editor) error {
+			return e.Purge(mailbox.Ref{Folder: mailbox.InboxID, Validity: e.InboxValidity()}, []mailbox.UID{1})
+		}))
+		time.Sleep(3 * time.Minute)
+		r.Must(r.Sides[a].Peek("u0", func(l *ledger.Ledger) {
+			if l.PurgesLapsedThrough() != 0 {
+				t.Error("it has lapsed in the outage")
+			}
+		}))
 		r.Start(b)
 		awaitSafe(r)
 		r.WantBinned("after the peer's return", "u0", 0, 0)
