@@ -30,7 +30,7 @@ Under a legal hold a note takes nothing, though the purge may be older: setting 
 Notes move with an account, and keep their stamps (RJ2). The call stays, for a peer with 1.1.0 and to tell a running move.
 
 ## Purges that have lapsed
-Notes were first kept for good, at 95 bytes each, so a nightly purge of Junk grew without end (TB4). Now each lapses after `keep_deleted` and a retry window. The first draft let it lapse during an outage too, and the peer then never heard of it. So it also waits for that. This leaves the disk which is older still.
+Notes were first kept for good, at 95 bytes each, so a nightly purge of Junk grew without end (TB4). Now each lapses after `keep_deleted` and a retry window. A rule against lapsing in an outage proved needless, as nothing is pruned until the sides have caught up. This leaves the disk which is older still.
 
 | option | why not |
 | --- | --- |

@@ -14,15 +14,13 @@ const StandInMemo = "stand-in "
 type note struct {
 	fact   mailbox.Note
 	lapses Age
-	line   uint64 // where the log has a purge
-	missed bool   // see MissedPurges
+	missed bool // see MissedPurges
 }
 
 func (n *note) Code(c *codec.Coder) {
 	codec.Nested(c, 1, &n.fact)
 	codec.Int(c, 2, &n.lapses)
 	codec.Bool(c, 3, &n.missed)
-	codec.Int(c, 4, &n.line)
 }
 
 func (l *Ledger) noteKey(k mailbox.NoteKey) []byte {
@@ -71,7 +69,6 @@ func (l *Ledger) PutNote(fact mailbox.Note, age Age, now int64) {
 		l.setHeld(fact.Exists)
 	case mailbox.PurgedBody:
 		l.notePurge(fact.NoteKey)
-		n.line = l.Seq + 1
 		n.missed = fact.NoteKey == lapsedPurges && l.missesPurges(fact.Changed)
 	case mailbox.Invitation:
 		l.Invited = true
@@ -87,13 +84,7 @@ func (l *Ledger) PutNote(fact mailbox.Note, age Age, now int64) {
 
 // expireMemo drops a memo or a purge, unless it has been renewed.
 func (l *Ledger) expireMemo(key []byte, before Age) {
-	const askAgainAfter = 60 * 60
-	n := new(note)
-	switch {
-	case !l.get(key, n), n.lapses > before:
-	case n.line > l.Covered: // the peer has yet to hear of the purge
-		l.kv.Remind(before+askAgainAfter, key)
-	default:
+	if n := new(note); l.get(key, n) && n.lapses <= before {
 		l.kv.Delete(key)
 		l.noteLapsed(n.fact)
 	}
