@@ -10,4 +10,6 @@
 - **Cost:** no space is freed until then, even on a full disk. Each start replays the log twice. A recovery without a MANIFEST needs room for a third set of metadata.
 - **Test:** the tests marked `Bug K6` (`stories`, `cmd/twinbox`), `gap_test.go` and `recovery_test.go` (`stories`), `TestTablesAndLogsSayAllWithoutTheirManifest` and `TestAGapIsCriticalUntilItIsAcknowledged`.
 - **Left:** no command turns a kept body that has lost its record back into a message. Only a backup or another disk does. Nothing shows whether a table is missing, so a recovery without a MANIFEST always counts as incomplete. The scrub reads neither the label nor the witness: a start can do without both.
+- **Weighed, and not built:** having `loss acknowledge` first write those bodies to a folder. After a recovery they include erased and purged mail, and on a full disk the one command that frees space would fail.
+  And collecting, during a gap, the bodies whose deletion is on record: a body is shared, so a lost record may have named it too.
 - **Attack:** on the files: a table that a long read had kept on the disk did bring deleted keys back in the merge. Obsolete tables are now listed in `meta/obsolete` before any is removed, at one small sync for each compaction (`TestAnObsoleteTable...`). 308 runs of `verify` under load and 51 kills, power cuts and bad disks raised no false alarm.

@@ -7,4 +7,4 @@
 - **Cause:** only records of up to 2 MiB were read with O_DIRECT.
 - **Fix:** `disk.DropCache` drops a file's clean pages before the scrub reads a large record, a table, or a file of the audit. O_DIRECT would have needed aligned reads inside Pebble's reader.
 - **Cost:** those files are read from the disk in each scrub. Pages that are dirty, or mapped by another program, are still read from memory. So is the read-back of a large repair, until the next scrub. It works only on Linux.
-- **Tests:** `TestTheScrubFindsRotUnderALargeBodyThatIsCached`, `TestACheckFindsRotUnderATableThatIsCached`. The audit's part has none.
+- **Tests:** `TestTheScrubFindsRotUnderALargeBodyThatIsCached`, `TestACheckFindsRotUnderATableThatIsCached`, `TestAnAuditFindsRotUnderALogThatIsCached`.

@@ -85,7 +85,11 @@ func newSpace(o Options, segments *segment.Dir) *space {
 func (s *space) watch(ctx context.Context) {
 	for pause := watchEvery; sleep.For(ctx, pause); {
 		for _, v := range s.mounts {
-			s.volumes.Review(v.Volume, v.segments.Empty(), s.log)
+			hasRoom := func() bool {
+				c := s.capacityOf(v.Dir)
+				return c.total > 0 && c.room() > 0
+			}
+			s.volumes.Review(v.Volume, v.segments.Empty(), hasRoom, s.log)
 		}
 		s.weighMetadata()
 		s.measure()

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"crypto/rand"
 	"io"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/disk/disktest"
 )
 
 // Bug P80.
@@ -25,5 +27,16 @@ func TestTheCopyOfAReusedLogIsNotOvertaken(t *testing.T) {
 	copied = append(copied, must.Get(io.ReadAll(source))(t)...)
 	if string(copied) != "before" {
 		t.Errorf("the copy is %q, want just what the log had when it began", copied)
+	}
+}
+
+// Bug ST1.
+func TestAnAuditFindsRotUnderALogThatIsCached(t *testing.T) {
+	dir, text := disktest.Mount(t, "ext4", 512), rand.Text()
+	audit := NewAudit(isLog)
+	must.Succeed(t, WriteFile(audit.Wrap(vfs.Default), dir+"/000001.log", text))
+	disktest.Rot(t, dir, []byte(text))
+	if spoilt := must.Get(audit.Spoilt(vfs.Default))(t); len(spoilt) != 1 {
+		t.Errorf("it found %q", spoilt)
 	}
 }

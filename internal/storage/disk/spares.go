@@ -168,10 +168,20 @@ func (fs *PebbleFS) createFromSpare(name string, category vfs.DiskWriteCategory)
 	}
 	for _, spare := range spares {
 		if f, err := fs.FS.ReuseForWrite(spare, name, category); err == nil {
-			return f, nil
+			return trimmedFile{f}, nil
 		}
 	}
 	return fs.FS.Create(name, category)
+}
+
+// trimmedFile gives back the blocks that it has not used. Unless another program takes them, the rest of the start has some room.
+type trimmedFile struct{ vfs.File }
+
+func (f trimmedFile) Close() error {
+	if info, err := f.Stat(); err == nil && f.Fd() != vfs.InvalidFd {
+		_ = syscall.Ftruncate(int(f.Fd()), info.Size()) // or else they go with the file
+	}
+	return f.File.Close()
 }
 
 // createLog returns an empty file, with all its blocks if there are any to be had.

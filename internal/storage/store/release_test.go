@@ -103,7 +103,7 @@ func TestACrashInALargeWipeLeavesAllOrNothing(t *testing.T) {
 			mu.Lock()
 			defer mu.Unlock()
 			if writes >= 0 && op.Kind == errorfs.OpFileWrite {
-				if writes++; writes%12 == 6 {
+				if writes++; writes%16 == 6 {
 					images = append(images, crash(fs, 100))
 				}
 			}

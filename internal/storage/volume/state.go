@@ -40,8 +40,8 @@ func (v *Volume) intended() State {
 	return Retiring
 }
 
-// Review brings a volume's state up to date. empty is whether the caller knows of no segment there.
-func (s *Set) Review(v *Volume, empty bool, log *slog.Logger) {
+// Review brings a volume's state up to date. empty is whether the caller knows of no segment there, and hasRoom whether it counts on room there.
+func (s *Set) Review(v *Volume, empty bool, hasRoom func() bool, log *slog.Logger) {
 	defer s.takeTurn()()
 	was, now := v.State(), v.intended()
 	var err error
@@ -62,7 +62,8 @@ func (s *Set) Review(v *Volume, empty bool, log *slog.Logger) {
 		now = Retired
 	case now == Active && (v.suspect.Swap(false) || was == Unwritable):
 		err = s.probe(v)
-		if err != nil {
+		plainlyFull := disk.NoSpace(err) && !hasRoom()
+		if err != nil && !plainlyFull && !disk.OutOfFiles(err) {
 			now = Unwritable
 		}
 	}
@@ -83,19 +84,10 @@ func (s *Set) Review(v *Volume, empty bool, log *slog.Logger) {
 // Suspect says that a change to the volume has failed. The next Review finds out whether they all do.
 func (v *Volume) Suspect() { v.suspect.Store(true) }
 
-// probe writes a file, as ext4 may refuse all writes and not say that it is read-only. A disk that is plainly full passes.
+// probe writes a file, as ext4 may refuse all writes and not say that it is read-only.
 func (s *Set) probe(v *Volume) error {
-	const size, plainlyFull = 4096, 8 << 20
 	name := s.FS.PathJoin(v.Dir, probeFile)
-	err := cmp.Or(disk.WriteFile(s.FS, name, strings.Repeat("\n", size)), s.FS.Remove(name))
-	if disk.NoSpace(err) {
-		if usage, unknown := s.FS.GetDiskUsage(v.Dir); unknown != nil || usage.AvailBytes < plainlyFull {
-			return nil
-		}
-	} else if disk.OutOfFiles(err) {
-		return nil
-	}
-	return err
+	return cmp.Or(disk.WriteFile(s.FS, name, strings.Repeat("\n", 4096)), s.FS.Remove(name))
 }
 
 // Stalled returns how long the oldest write of a label, a probe or the roster that is under way has taken.
