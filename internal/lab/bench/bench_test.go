@@ -64,7 +64,8 @@ func together(t *testing.T, tests map[string]func(*testing.T)) {
 func passes(line string, nonZero ...string) func(*testing.T) {
 	return func(t *testing.T) {
 		figures, err := twinlab(t, line+" --server "+pairtest.Program(t))
-		if err != nil || figures["result"] != "ok" {
+		late := errors.Is(err, errMissed) && figures["result"] == "missed" // as a busy machine may be
+		if !late && (err != nil || figures["result"] != "ok") {
 			t.Fatal(err)
 		}
 		for _, key := range nonZero {

@@ -67,6 +67,7 @@ type denseRun struct {
 	refusals   atomic.Int64
 
 	commands, acks waits
+	late           lateCommands
 }
 
 func (d *dense) run(ctx context.Context, r *rig) error {
@@ -87,6 +88,7 @@ func (d *dense) run(ctx context.Context, r *rig) error {
 	if err := run.exercise(ctx); err != nil {
 		return err
 	}
+	missed := run.late.report(&r.figures, r.say)
 	if err := r.awaitSafe(ctx, mark{}); err != nil {
 		return err
 	}
@@ -94,7 +96,11 @@ func (d *dense) run(ctx context.Context, r *rig) error {
 		return err
 	}
 	r.stopClock()
-	return r.proveBy(ctx, run.check)
+	if err := r.proveBy(ctx, run.check); err != nil {
+		return err
+	}
+	r.wrong = cmp.Or(r.wrong, missed) // which counts only if nothing worse has happened
+	return nil
 }
 
 // exercise runs the load and the faults.

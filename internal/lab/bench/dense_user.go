@@ -80,15 +80,30 @@ func (u *denseUser) work(stop context.Context) error {
 func (u *denseUser) act(now spell) (err error) {
 	if u.idling {
 		u.idling = false
-		if _, err := u.session.Done(); err != nil {
+		end := u.time("DONE")
+		_, err := u.session.Done()
+		end()
+		if err != nil {
 			return err
 		}
 	}
 	if err := u.anyCommand(now); err != nil || u.number%idlesEvery != 0 {
 		return err
 	}
+	defer u.time("IDLE")()
 	_, err = u.session.Idle()
 	u.idling = true
+	return err
+}
+
+func (u *denseUser) do(command string) (client.Result, error) {
+	defer u.time(command)()
+	return do(u.session, command)
+}
+
+func (u *denseUser) login() (err error) {
+	defer u.time("LOGIN")()
+	u.session, err = u.run.rig.login(u.side, u.account)
 	return err
 }
 
@@ -113,7 +128,7 @@ func (u *denseUser) anyCommand(now spell) error {
 	case roll < 6 && found:
 		return u.fetch(e, "FLAGS")
 	}
-	_, err := do(u.session, "NOOP")
+	_, err := u.do("NOOP")
 	return err
 }
 
@@ -125,10 +140,10 @@ func (u *denseUser) connect(now spell) (err error) {
 	own := (d.Mailboxes - u.number + d.Sessions - 1) / d.Sessions
 	u.account = u.number + d.Sessions*d.rig.intN(own)
 	u.side = d.anySide(u.account)
-	u.session, err = d.rig.login(u.side, u.account)
+	err = u.login()
 	if err != nil && now.kind() != calm {
 		u.side = u.side.Other()
-		u.session, err = d.rig.login(u.side, u.account)
+		err = u.login()
 	}
 	if err == nil {
 		d.sessions[u.side].Add(1)
@@ -161,7 +176,7 @@ func (u *denseUser) list(now spell) error {
 	u.listed, u.spell = nil, now
 	sure := slices.DeleteFunc(d.rig.tally.Entries(u.account), func(e tally.Entry) bool { return e.Folder != tally.Inbox || d.isUnsure(e.Token) })
 	least := len(sure) - int(d.delivering[u.account].Load())
-	opened, err := do(u.session, "SELECT INBOX")
+	opened, err := u.do("SELECT INBOX")
 	count := int(opened.Folder().Messages)
 	switch {
 	case err == nil && count < least && now.kind() == calm:
@@ -169,7 +184,7 @@ func (u *denseUser) list(now spell) error {
 	case err != nil || count == 0:
 		return err
 	}
-	fetched, err := do(u.session, fmt.Sprintf("FETCH %d:%d %s", max(1, count-screenful+1), count, tokenItem))
+	fetched, err := u.do(fmt.Sprintf("FETCH %d:%d %s", max(1, count-screenful+1), count, tokenItem))
 	for token, uid := range uidsOf(fetched) {
 		if err := d.shown.note(u.account, opened.Folder().UIDValidity, uid, token); err != nil {
 			return err
@@ -196,7 +211,7 @@ func (u *denseUser) anyMessage(now spell) (e tally.Entry, found bool) {
 }
 
 func (u *denseUser) fetch(e tally.Entry, items string) error {
-	fetched, err := do(u.session, fmt.Sprintf("UID FETCH %d (%s)", e.UID, items))
+	fetched, err := u.do(fmt.Sprintf("UID FETCH %d (%s)", e.UID, items))
 	if err != nil {
 		return err
 	}
@@ -219,7 +234,10 @@ func (u *denseUser) change(e tally.Entry, now spell) error {
 	d := u.run
 	before, _ := u.expected(e.Token)
 	edit, _ := d.rig.anyEdit(u.account, &e)
-	err := edit.make(u.session)
+	var err error
+	for i := 0; i < len(edit) && err == nil; i++ {
+		_, err = u.do(edit[i])
+	}
 	if err != nil || before.UID == 0 && d.now() != now {
 		d.unsure.Store(e.Token, unsureEdit{u.account, before})
 	} else {

@@ -32,6 +32,8 @@ func (f *figures) addResult(err error) {
 	verdict := "ok"
 	if errors.Is(err, errWrong) {
 		verdict = "wrong"
+	} else if errors.Is(err, errMissed) {
+		verdict = "missed"
 	} else if err != nil {
 		verdict = "failed"
 	}
