@@ -116,8 +116,9 @@ type session struct {
 	sketch  sketch
 	garbled bool // a message made no sense, so none after it counts
 
-	keywords words // of changes
-	hurried  bool  // we have told the peer that its bid is late
+	keywords       words // of changes
+	hurried        bool  // we have told the peer that its bid is late
+	hurriedThrough bool  // and it was through its queue then
 }
 
 // kept is the part of a session that an idle account leaves at its seat.

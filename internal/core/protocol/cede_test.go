@@ -76,3 +76,32 @@ func TestALeadThatWasCededIsGivenBackOnlyAfterTheElection(t *testing.T) {
 		t.Errorf("the roles are %v", got)
 	}
 }
+
+// Bug L72. The peer may ask before the queue has been read, or after.
+func TestASideThatIsCatchingUpCedesOnlyWhatIsNotInItsQueue(t *testing.T) {
+	for _, queued := range []string{"u", "another"} {
+		for _, askedFirst := range []bool{false, true} {
+			pair, home, away := unelected(false)
+			home.setAlone(true)
+			queue := new(Queue)
+			queue.Add(queued)
+			events := []func(){
+				func() { home.KnowQueue(home.id, home.now, queue) },
+				func() { away.signals = []*Signal{{Kind: Hurry, Account: "u"}} },
+			}
+			if askedFirst {
+				slices.Reverse(events)
+			}
+			away.bidsNow()
+			for _, event := range events {
+				event()
+				signal(pair, 0, 1)
+				home.Rest("u")
+			}
+			leads, alone := away.Place("u", away.now).role == Leading, home.Place("u", home.now).alone
+			if cedes := queued != "u"; leads != cedes || alone == cedes {
+				t.Errorf("%s queued, asked first %v: that the peer leads is %v, and that this side is alone %v", queued, askedFirst, leads, alone)
+			}
+		}
+	}
+}

@@ -10,7 +10,7 @@ func (s *Side) Rest(name string) {
 	table := s.tableOf(name).lock()
 	defer table.Unlock()
 	t := table.seats[name]
-	if t == nil || t.attempt > 0 || t.takes || t.owed != nil || t.verdict != (debt{}) || t.parts != (lap{}) || len(t.heard.early)+len(t.sent.early) > 0 {
+	if t == nil || t.attempt > 0 || t.takes || t.ballot == pressed || t.owed != nil || t.verdict != (debt{}) || t.parts != (lap{}) || len(t.heard.early)+len(t.sent.early) > 0 {
 		return
 	}
 	var buf [128]byte

@@ -244,6 +244,13 @@ func (s *server) noteStanding() {
 			e.unjoined, e.uncalled = append(e.unjoined, acc), append(e.uncalled, acc)
 		}
 	}
+	if s.disk.SelfSufficient() {
+		queue := new(protocol.Queue)
+		for _, acc := range e.unjoined {
+			queue.Add(acc.name)
+		}
+		s.KnowQueue(e.id, s.moment(), queue)
+	}
 	if s.w.chance(0.3) {
 		e.callAt = s.w.now + s.w.upTo(2*leaseLength) // other accounts come first
 	}

@@ -57,7 +57,8 @@ var mutations = []struct {
 	}},
 	{"waking calls for a new lease", Overslept, []edit{{"core/protocol/locks.go", "lapsed && s.held > held", "lapsed && s.held > held && false"}}},
 	{"waking a call at the leader's deadline", Overslept, []edit{{"core/protocol/wait.go", "return min(a.deadline(c), p.now+p.patience)", "return never"}}},
-	{"ceding only when current", judge.Lost, []edit{{"core/protocol/cede.go", "s.link.through && s.link.peerThrough && !s.alone", "true"}, {"core/protocol/cede.go", "p.peerThrough && ", ""}}},
+	{"ceding only when current", judge.Lost, []edit{{"core/protocol/cede.go", "s.link.through && s.link.peerThrough && !s.alone", "true"}}},
+	{"ceding nothing that is queued", judge.Lost, []edit{{"core/protocol/cede.go", " && !s.link.queue.has(t.name)", ""}}},
 	{"lease given", judge.Lost, []edit{{"core/protocol/lease.go", "l.given = max(l.given, until)", ""}}},
 	{"raising the mark", judge.WrongCache, []edit{{"core/protocol/place.go", "	if a.exported {\n", "if false {\n"}}},
 	{"a live mark leading, or else holding the leader back", judge.Renumbered, []edit{
@@ -194,6 +195,7 @@ var rareMutations = []struct {
 	{"no long backlog lingering", "TestOnlyAShortBacklogThatNobodyWaitsForLingers", []edit{{"core/protocol/catchup.go", " && bytes <= longestLinger", ""}}},
 	{"no confirmation lingering", "TestNoConfirmationLingers", []edit{{"core/protocol/catchup.go", "m.Taken <= 1", "true"}}},
 	{"a seat ending an account's being alone", "TestAnAccountThatHasJoinedNeverBidsAsAloneAgainOnThatLink", []edit{{"core/protocol/seat.go", "s.seat(name).together = true", ""}}},
+	{"a cession ending an account's being alone", "TestASideThatIsCatchingUpCedesOnlyWhatIsNotInItsQueue", []edit{{"core/protocol/cede.go", "s.joinUp(t.name)", ""}}},
 	{"a live mark leading", "TestASideWhoseMarkIsLiveLeads", []edit{{"core/protocol/place.go", "case b.Mark > other.Absorbed:", "case false:"}}},
 	{"a side that is alone leading", "TestASideThatIsAloneLeadsThoughItHasShownNothing", []edit{{"core/protocol/place.go", "case b.Alone:", "case false:"}}},
 	{"no second number before the join", "TestAWithdrawnMessageIsNumberedAgainOnlyByTheJoin", []edit{{"core/merge/bodies.go", "return m.Withdrawn || a.Stance", "return a.Stance"}}},

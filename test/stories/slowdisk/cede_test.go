@@ -3,13 +3,13 @@ package slowdisk_test
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -92,9 +92,7 @@ func TestALinkThatEndsBeforeTheLateBidsLosesNothing(t *testing.T) {
 // Bug P60.
 func TestAPeerWhoseReadsAreSlowDelaysNoConditionalStore(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t, "P60", `a conditional STORE on a at \S+ took \S+, with error <nil>`) {
-		return
-	}
+	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
 		coldAccounts(r, 100)
 		queueReads(r, b, 1800*time.Millisecond)
@@ -107,12 +105,10 @@ func TestAPeerWhoseReadsAreSlowDelaysNoConditionalStore(t *testing.T) {
 	})
 }
 
-// Bug L72. The account has not changed on either side, but a side cedes nothing until it is through its queue.
+// Bug L72. The account has not changed on either side, and the slow one is not through its queue.
 func TestASlowPeerThatIsCatchingUpDelaysNoOtherAccount(t *testing.T) {
 	rig.Long(t)
-	if isolate.KnownBug(t, "L72", `a read on a at \S+ took \S+, with error <nil>`) {
-		return
-	}
+	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
 		coldAccounts(r, 100)
 		r.Part()
@@ -124,6 +120,75 @@ func TestASlowPeerThatIsCatchingUpDelaysNoOtherAccount(t *testing.T) {
 		queueReads(r, b, 1800*time.Millisecond)
 		r.Rejoin()
 		r.KeepsTheLink(func() { r.Promptly("a read on a", func() error { return r.Read(a, "c75") }) })
+		r.Fault.Store(nil)
+		r.ConvergeWithin(0)
+	})
+}
+
+// Bug L72. The healthy side's clients ask for the lead of every account, and half of those have mail that only the slow side has.
+func TestASlowPeerThatIsCatchingUpCedesNoAccountThatHasChanged(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		coldAccounts(r, 20)
+		r.Part()
+		for i := range 10 {
+			r.Must(r.Send(b, fmt.Sprint("c", i), "apart", 100))
+			r.Must(r.Read(b, fmt.Sprint("c", i)))
+		}
+		r.Restart(b, r.Sides[b].FS)
+		r.Restart(b, r.Sides[b].FS)
+		queueReads(r, b, 500*time.Millisecond)
+		r.Rejoin()
+		var clients sync.WaitGroup
+		for i := range 20 {
+			clients.Go(func() {
+				r.Must(r.Send(a, fmt.Sprint("c", i), "linked", 100))
+				r.Must(r.Current(a, fmt.Sprint("c", i)))
+			})
+		}
+		clients.Wait()
+		r.Fault.Store(nil)
+		r.ConvergeWithin(0)
+	})
+}
+
+// Bug P60. Clients use it as a lock. The slow side's comes before the healthy side's, while the lead changes hands, or afterwards.
+func TestOneOfTwoConditionalStoresSucceedsBesideASlowPeer(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		const accounts = 40
+		var views [accounts]rig.View
+		coldAccounts(r, accounts)
+		for i := range views {
+			var err error
+			views[i], err = r.List(a, fmt.Sprint("c", i))
+			r.Must(err)
+		}
+		queueReads(r, b, 400*time.Millisecond)
+		var wins [accounts]atomic.Int32
+		var clients sync.WaitGroup
+		for i, v := range views {
+			for side, after := range [2]time.Duration{a: 200 * time.Millisecond, b: time.Duration(i) * 20 * time.Millisecond} {
+				clients.Go(func() {
+					time.Sleep(after)
+					h := r.Sides[side].Open(fmt.Sprint("c", i))
+					defer h.Close()
+					m := v.Listed[0]
+					change := mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{fmt.Sprint("lock", side)}, Conditional: true, UnchangedSince: m.ModSeq}
+					modified, err := h.Store(r.T.Context(), v.Ref, []mailbox.UID{m.UID}, change)
+					r.Must(err)
+					if len(modified) == 0 {
+						wins[i].Add(1)
+					}
+				})
+			}
+		}
+		clients.Wait()
+		for i := range wins {
+			if n := wins[i].Load(); n != 1 {
+				t.Errorf("in account c%d, %d succeeded", i, n)
+			}
+		}
 		r.Fault.Store(nil)
 		r.ConvergeWithin(0)
 	})
