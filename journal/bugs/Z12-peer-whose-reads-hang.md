@@ -14,4 +14,4 @@
   The review of 50b7ed17 proposed a whole bid from memory. That has positions of the log too, so it would take a record in memory for every account.
   The trap: a request for the lead can overtake the late bid, and must wait for it, or the election would undo the hand-over.
   The simulator seldom gets there: 5,000 seeds held, and 2,500 more that asked at once ceded only 22 leads. `cede_test.go`, in `protocol` and in the stories, aims at it.
-- **Left:** while the slow side is catching up, it cedes nothing: [L72](L72-a-slow-peer-in-a-catch-up.md). A conditional STORE waits too, as it needs the join: [P60](P60-a-conditional-store-waits-for-a-slow-peer.md).
+- **Left:** while the slow side was catching up, it ceded nothing: [L72](L72-a-slow-peer-in-a-catch-up.md). A conditional STORE waited too, for the join: [P60](P60-a-conditional-store-waits-for-a-slow-peer.md).

@@ -97,12 +97,6 @@ func (s *Side) cede(t *seat) {
 	}
 }
 
-// leadsByCession reports whether a leader may decide a condition before the join. That would bring it the last leader's
-// decisions. But a peer that has ceded has none left over from an earlier link, and has not led on this one.
-func (a *Account) leadsByCession() bool {
-	return a.place.term == 0 && (a.ours != nil || a.peer.bid.Cedes)
-}
-
 // hearCede reports whether that has given us the lead. The peer's bid may have overtaken it.
 func (t *seat) hearCede() bool {
 	if t.role != Unelected {

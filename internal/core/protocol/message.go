@@ -307,6 +307,10 @@ type Signal struct {
 
 	Account                 string
 	Attempt, Term, Position uint64
+
+	// NamesDecision says that a yield's Position and Taken are those of the sender's last decision. See decide.go.
+	NamesDecision bool
+	Taken         uint64
 }
 
 // Code implements codec.Record.
@@ -326,4 +330,6 @@ func (s *Signal) Code(c *codec.Coder) {
 	codec.Bool(c, 30, &s.Redial)
 	codec.Int(c, 31, &s.Wish)
 	codec.Bool(c, 32, &s.ShowedAlone)
+	codec.Bool(c, 60, &s.NamesDecision)
+	codec.Int(c, 61, &s.Taken)
 }

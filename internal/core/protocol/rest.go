@@ -38,7 +38,8 @@ func (s *Side) find(name string) *seat {
 func (t *seat) Code(c *codec.Coder) {
 	k := &t.kept
 	numbers := [...]*uint64{&t.heard.last, &t.sent.last, &t.left, &t.inOrder, &t.term, &t.mark, &t.absorbed, &t.noticed, &t.warned, &t.receipts,
-		&t.facts, &t.fresh, &t.safe, &t.acked, &k.numbered, &k.taken, &k.received, &k.rounds, &k.idleIn}
+		&t.facts, &t.fresh, &t.safe, &t.acked, &k.numbered, &k.taken, &k.received, &k.rounds, &k.idleIn,
+		&t.decided.position, &t.decided.taken, &t.handOver.term, &t.handOver.last.position, &t.handOver.last.taken}
 	codec.Int(c, 1, &t.role)
 	codec.Int(c, 2, &t.turn)
 	codec.Bool(c, 3, &k.spoken)

@@ -42,7 +42,9 @@ type seat struct {
 	term uint64
 	// Our mark, and how much of it the peer has absorbed. A leader yields only if that is all of it.
 	mark, absorbed uint64
-	takes          bool // the follower has asked for the lead: we have, or the peer has
+	takes          bool     // the follower has asked for the lead: we have, or the peer has
+	decided        decision // see decide.go
+	handOver       handOver
 
 	noticed          uint64 // of the peer's log: what it may have answered its clients for
 	warned, receipts uint64 // of our log: what our notices have named, and what the peer has noted
@@ -134,6 +136,9 @@ func (s *Side) hearOfAccount(now Moment, g *Signal) bool {
 		return s.yield(t)
 	case g.Kind == Yield && g.Term > t.term:
 		s.newTerm(t, Leading)
+		if g.NamesDecision {
+			t.handOver = handOver{t.term, decision{g.Position, g.Taken}}
+		}
 		return true
 	}
 	return false
@@ -147,7 +152,7 @@ func (s *Side) yield(t *seat) bool {
 	}
 	s.newTerm(t, Following)
 	s.joinUp(t.name)
-	s.link.send(&Signal{Kind: Yield, Account: t.name, Attempt: t.attempt, Term: t.term})
+	s.link.send(&Signal{Kind: Yield, Account: t.name, Attempt: t.attempt, Term: t.term, NamesDecision: true, Position: t.decided.position, Taken: t.decided.taken})
 	return true
 }
 

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -189,6 +191,55 @@ func TestOneOfTwoConditionalStoresSucceedsBesideASlowPeer(t *testing.T) {
 				t.Errorf("in account c%d, %d succeeded", i, n)
 			}
 		}
+		r.Fault.Store(nil)
+		r.ConvergeWithin(0)
+	})
+}
+
+// Bug P60. The leader decides at once, but its answer waits for its disk.
+func TestALeaderWhoseSyncsAreSlowDelaysNoConditionalStore(t *testing.T) {
+	if isolate.KnownBug(t, "P60", `a conditional STORE on a at \S+ took \S+, with error <nil>`) {
+		return
+	}
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		account := rig.AccountAt(b)
+		r.Must(r.Send(b, account, "first", 100))
+		r.Settle()
+		client := r.Login(account)
+		r.Inject(func(side int, op errorfs.Op) error {
+			if side == b && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+				time.Sleep(1500 * time.Millisecond)
+			}
+			return nil
+		})
+		r.Promptly("a conditional STORE on a", func() error { return client.Do(`STORE 1 (UNCHANGEDSINCE 1000) +FLAGS (\Flagged)`) })
+		r.Fault.Store(nil)
+		r.ConvergeWithin(0)
+	})
+}
+
+// Bug P60. The slow side leads already, and has yet to read the message.
+func TestALeaderWhoseReadsAreSlowDelaysNoConditionalStore(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		account := rig.AccountAt(b)
+		r.Must(r.Send(a, account, "stranded", 100))
+		r.Multiply(account, 10)
+		for _, side := range []int{b, b} {
+			r.Settle()
+			r.Restart(side, r.Sides[side].FS)
+		}
+		r.Settle()
+		time.Sleep(10 * time.Second)
+		r.Must(r.Send(b, account, "so that b leads", 100))
+		client := r.Login(account)
+		r.Must(client.Do("SELECT Trash"))
+		queueReads(r, b, 1800*time.Millisecond)
+		r.KeepsTheLink(func() {
+			r.Promptly("a conditional STORE on a", func() error { return client.Do(`STORE 500 (UNCHANGEDSINCE 100000) +FLAGS (\Flagged)`) })
+		})
 		r.Fault.Store(nil)
 		r.ConvergeWithin(0)
 	})
