@@ -162,11 +162,15 @@ func TestOneOfTwoConditionalStoresSucceedsBesideASlowPeer(t *testing.T) {
 		var views [accounts]rig.View
 		coldAccounts(r, accounts)
 		for i := range views {
+			if i%2 == 0 { // the others have no leader yet
+				r.Must(r.Send(a, fmt.Sprint("c", i), "linked", 100))
+			}
 			var err error
 			views[i], err = r.List(a, fmt.Sprint("c", i))
 			r.Must(err)
 		}
-		queueReads(r, b, 400*time.Millisecond)
+		r.Settle()
+		r.Wire.HoldUpAllButSignals(a, 1800*time.Millisecond)
 		var wins [accounts]atomic.Int32
 		var clients sync.WaitGroup
 		for i, v := range views {
@@ -191,7 +195,6 @@ func TestOneOfTwoConditionalStoresSucceedsBesideASlowPeer(t *testing.T) {
 				t.Errorf("in account c%d, %d succeeded", i, n)
 			}
 		}
-		r.Fault.Store(nil)
 		r.ConvergeWithin(0)
 	})
 }
