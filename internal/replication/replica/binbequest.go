@@ -102,8 +102,10 @@ func (r *Replica) pickBinned(b bequest) (picked []ledger.Binned, sure bool) {
 	return r.bins.worthKeeping(bin, picked), sure
 }
 
+// isTooLate lets a purge take what the replaced machine deleted later too, as that never heard of it.
 func isTooLate(a *account, m *ledger.Binned) bool {
-	return !a.ledger.Bin.Held && (isSettled(a, m) || mailbox.StampAt(m.At) < a.ledger.PurgesLapsedThrough())
+	purged := a.ledger.Note(ledger.PurgeOf(m.Content)).Changed > m.Arrived
+	return !a.ledger.Bin.Held && (purged || isSettled(a, m) || mailbox.StampAt(m.At) < a.ledger.PurgesLapsedThrough())
 }
 
 // inheritBin is the host's end. It leaves out what neither machine can read.

@@ -206,3 +206,30 @@ func TestAPurgeDoesNotLapseBeforeThePeerHasIt(t *testing.T) {
 		r.WantBinned("after the peer's return", "u0", 0, 0)
 	})
 }
+
+// Bug DA5.
+func TestAReplacedMachineBringsNoPurgedMailBack(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		r.Must(r.Send(a, "u0", "payroll", 100))
+		r.Settle()
+		old := r.Image(b, 100)
+		r.Restart(b, vfs.NewCrashableMem())
+		r.Settle()
+		operate(r, a, manage.Request{Verb: manage.Expunge, Purge: true, Account: "u0", Query: manage.Query{Folders: []string{"*"}, Every: true}})
+		r.Settle()
+
+		successor := r.Sides[b].FS
+		r.Part()
+		r.Restart(b, old)
+		time.Sleep(time.Minute)
+		r.DeleteUnread(b, "u0", "payroll")
+		r.WantBinned("on the old machine", "u0", 0, 1)
+		r.Wire.Repair()
+		time.Sleep(time.Minute)
+		r.Restart(b, successor)
+		r.Settle()
+		r.WantBinned("after the old machine's visit", "u0", 0, 0)
+	})
+}
