@@ -380,3 +380,17 @@ func TestStatusWarnsOfAKeyThatTheDirectoryHasNotTaken(t *testing.T) {
 	g.etcdctl(root, "etcdctl role grant-permission p17 readwrite --prefix "+keys)
 	awaitWarning(false)
 }
+
+// Bug ET10.
+func TestAPairThatHasLostItsRoleWorksFromItsCopy(t *testing.T) {
+	t.Parallel()
+	g := startGuarded(t, "root", "router", "clerk", "p17")
+	g.makeRoles("p17")
+	p := g.startPair("p17")
+	g.asRoot("ann@example.org:{PLAIN}hers\n", "account", "import", "-")
+	must.Eventually(t, func() error { return delivers(p.A, "ann@example.org", 250) })
+	must.Succeed(t, p.A.Stop())
+	must.Get(g.client("root").UserRevokeRole(t.Context(), "p17", "p17"))(t)
+	restart(t, p.A)
+	must.Eventually(t, func() error { return delivers(p.A, "ann@example.org", 250) })
+}

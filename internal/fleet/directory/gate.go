@@ -2,9 +2,11 @@ package directory
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/connectivity"
 
@@ -90,7 +92,10 @@ func (s *Portion) keepCatchingUp(ctx context.Context) {
 		case <-s.absences.bell:
 		}
 		noted := s.absences.noted.Load()
-		for s.copy.inReach(ctx) && s.copy.catchUp(ctx) != nil {
+		for s.copy.inReach(ctx) {
+			if err := s.copy.catchUp(ctx); err == nil || errors.Is(err, rpctypes.ErrPermissionDenied) { // that is as good as away
+				break
+			}
 			sleep.For(ctx, retryPause/10)
 		}
 		s.absences.settled.Store(noted)

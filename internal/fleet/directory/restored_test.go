@@ -253,6 +253,16 @@ func TestANameThatARestoreHasTakenAwayIsDeferredEverywhere(t *testing.T) {
 	awaitKeys(t, d, "p/vanished/", func(n int64) bool { return n == 4 })
 }
 
+func TestTheAliasOfARemovedAccountHasNotVanished(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	must.Get(d.Add(ctx, auth.Record{Account: auth.Account{Name: "ann"}, Aliases: []auth.Alias{{Name: "sales"}}}, "p"))(t)
+	m := newMachine(t, "p", mailbox.A).run(t, d, directory.Linked)
+	m.stop()
+	snapshot(t, d)(bump)
+	must.Succeed(t, errors.Join(d.Remove(ctx, "ann"), d.Excuse(ctx, "p"), d.Excuse(ctx, "q")))
+	m.run(t, d, directory.Linked).awaitAnswer(t, "sales", auth.ErrUnknown)
+}
+
 // Bug KN6. Nobody waits for that pair's report.
 func TestARouterDefersTheNamesOfAPairThatARestoreHasTakenAway(t *testing.T) {
 	d := startBeforePairs(t)

@@ -100,17 +100,19 @@ func (s *Portion) tendVanished(ctx context.Context, b *bulletin) error {
 	}
 	var ops []etcd.Op
 	open, settled := map[string]bool{}, map[vanishing]bool{}
-	for some := range slices.Chunk(slices.Collect(maps.Keys(told)), maxOps/2) {
+	for some := range slices.Chunk(slices.Collect(maps.Keys(told)), maxOps/4) {
 		var looks []etcd.Op
 		for _, v := range some {
-			looks = append(looks, looksFor(v.name)...)
+			looks = slices.Concat(looks, looksFor(v.name), looksFor(s.lastOwner(v.name)))
 		}
 		r, err := s.copy.client.txn(ctx, nil, looks)
 		if err != nil {
 			return err
 		}
 		for i, v := range some {
-			if settled[v] = readFinding(r.Responses[2*i:]).settles(v.had); !settled[v] {
+			name, owner := readFinding(r.Responses[4*i:]), readFinding(r.Responses[4*i+2:])
+			settled[v] = name.settles(v.had) || owner.removed && owner.settles(v.had) // an alias goes with its account
+			if !settled[v] {
 				open[v.name] = true
 			}
 			switch {
@@ -128,6 +130,16 @@ func (s *Portion) tendVanished(ctx context.Context, b *bulletin) error {
 	s.vanished.Store(&trouble)
 	s.forgetVanished(settled)
 	return s.copy.client.each(ctx, ops)
+}
+
+// lastOwner returns the name of the account that last had an address as its alias, or else the address.
+func (s *Portion) lastOwner(address string) string {
+	s.copy.mu.RLock()
+	defer s.copy.mu.RUnlock()
+	if owners := s.aliases[address]; len(owners) > 0 {
+		return owners[len(owners)-1]
+	}
+	return address
 }
 
 func (s *Portion) forgetVanished(settled map[vanishing]bool) {
