@@ -43,6 +43,6 @@ Of 878 deliveries meanwhile none bounced, and each account had its count and its
 - A pair that was broken into can now make others defer mail, by a false claim or mark. It still can't read or draw any. `--assume` settles each claim, and `pair remove` then deletes its words.
 - A side that starts while the directory is away serves from its copy, as it always has, and learns of a restore only when it hears from it.
   At first it did so for a second even with the directory there, which the test caught. It now looks before it serves.
-- A side that has lost its copy of the share can't see the jump. It heeds claims, but neither waits nor reports.
+- A side that has lost its copy of the share can't see the jump. It heeds claims, and [reports](what-the-directory-knows.md), but doesn't wait.
 - A side that has lost the files beside its witness can't say what it had as a lone one. Its peer can. If both have, status is critical once the pair has joined.
 - `account move` reads all pairs' words once for each account.

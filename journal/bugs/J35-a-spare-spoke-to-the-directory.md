@@ -7,5 +7,5 @@
 - **Cause:** any disk of the pair wrote its position to the directory's witness, and the real side lacked the spare's run.
 - **Fix:** a disk that may be old says nothing. One that is resumed names its machine, and its word counts against no other machine that has its witness.
 - **Cost:** a lost machine that boots after its backup was resumed elsewhere is not stopped by the directory until that successor has linked. It can't be told from production beside a drill.
-- **Left:** a resumed clone with the witness, or two spares that have linked, still speak for the side, until the real one next writes. The runbook's drill takes the directory out of the configuration.
-- **Test:** `TestASpareCannotTellTheDirectoryThatItsSideIsOld` (`test/fleet`).
+- **Left:** a resumed clone with the witness, or two spares that have linked, still speak for the side, until the real one next writes. If that is linked, it does so within 5 s and at its stop ([why no more](../what-the-directory-knows.md#a-clones-testimony)). The runbook's drill takes the directory out of the configuration.
+- **Test:** `TestASpareCannotTellTheDirectoryThatItsSideIsOld` and `TestALinkedSideOverrulesWhatACloneHasToldTheDirectory` (`test/fleet`).

@@ -239,9 +239,11 @@ func TestANameThatARestoreHasTakenAwayIsDeferredEverywhere(t *testing.T) {
 	}
 	for _, m := range []*machine{owner, other} {
 		m.awaitAnswer(t, "nobody", auth.ErrUnknown)
-		if m.answers(t, deferred); !must.Get(m.Claims("ann+x"))(t) {
-			t.Errorf("pair %s would give Ann the mail of ann+x", m.pair)
-		}
+		m.answers(t, deferred)
+		must.Await(t, "ann+x to be no detail of Ann's", func() bool {
+			claimed, err := m.Claims("ann+x")
+			return claimed && err == nil
+		})
 	}
 
 	if pair := add(t, d, "new", ""); pair != "p" {

@@ -80,7 +80,7 @@ func (m *members) choose(client *etcd.Client) {
 	}
 }
 
-// leaveOutSilent returns once the client uses all members again.
+// leaveOutSilent returns once no member is silent. While none answers, the client uses them all.
 func (m *members) leaveOutSilent(client *etcd.Client) {
 	all, probes := m.options.Endpoints, map[string]etcdserverpb.KVClient{}
 	for _, endpoint := range all {
@@ -94,8 +94,12 @@ func (m *members) leaveOutSilent(client *etcd.Client) {
 		probes[endpoint] = etcdserverpb.NewKVClient(probe.ActiveConnection())
 	}
 	var before []string
-	for ok := true; ok; ok = len(before) > 0 && sleep.For(client.Ctx(), slowAfter) {
-		silent := silentAmong(client.Ctx(), probes)
+	for again := true; again; again = again && sleep.For(client.Ctx(), slowAfter) {
+		silent, anyAnswers := silentAmong(client.Ctx(), probes)
+		again = len(silent) > 0
+		if !anyAnswers {
+			silent = nil
+		}
 		if !slices.Equal(silent, before) {
 			client.SetEndpoints(without(slices.Clone(all), silent...)...)
 		}
@@ -109,12 +113,11 @@ func (m *members) leaveOutSilent(client *etcd.Client) {
 	}
 }
 
-// silentAmong returns none unless some member answers. One that refuses isn't silent, as the client passes over it anyway.
-func silentAmong(ctx context.Context, probes map[string]etcdserverpb.KVClient) (silent []string) {
+// silentAmong asks each member. One that refuses isn't silent, as the client passes over it anyway.
+func silentAmong(ctx context.Context, probes map[string]etcdserverpb.KVClient) (silent []string, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 	defer cancel()
 	var mu sync.Mutex
-	var answered bool
 	var asking sync.WaitGroup
 	for endpoint, probe := range probes {
 		asking.Go(func() {
@@ -129,11 +132,9 @@ func silentAmong(ctx context.Context, probes map[string]etcdserverpb.KVClient) (
 			}
 		})
 	}
-	if asking.Wait(); !answered {
-		return nil
-	}
+	asking.Wait()
 	slices.Sort(silent)
-	return silent
+	return silent, answered
 }
 
 // awaitSilence returns when the directory has failed a request, or ctx has ended.
