@@ -43,7 +43,7 @@ func (s *Portion) Confer(ctx context.Context, k *Keyring, side mailbox.Side, voi
 			if s.tendVanished(ctx, b) == nil && due && s.report(ctx, b, r, side, at, closes) == nil {
 				reported = r.restored
 			}
-			tendAt = time.Now().Add(min(20*time.Since(began), time.Minute))
+			tendAt = time.Now().Add(min(20*time.Since(began), 10*time.Second))
 		}
 		pause, cancel := context.WithTimeout(ctx, time.Second)
 		_, _ = k.copy.beyond(pause, heard) // either way it is time to look again

@@ -251,8 +251,9 @@ func TestANameThatARestoreHasTakenAwayIsDeferredEverywhere(t *testing.T) {
 	}
 	must.Succeed(t, d.Remove(ctx, "new"))
 	awaitRoute(t, router, "new", auth.ErrUnknown)
-	owner.awaitStatus(t, "ann+x and 3 more: a restore", true)
-	awaitKeys(t, d, "p/vanished/", func(n int64) bool { return n == 4 })
+	awaitRoute(t, router, "sales", auth.ErrUnknown)
+	owner.awaitStatus(t, "ann+x and 2 more: a restore", true)
+	awaitKeys(t, d, "p/vanished/", func(n int64) bool { return n == 3 })
 }
 
 func TestTheAliasOfARemovedAccountHasNotVanished(t *testing.T) {
