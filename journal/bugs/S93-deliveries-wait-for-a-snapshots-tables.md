@@ -10,3 +10,5 @@
 **A cure** would write the snapshot's plain records to the shelf before the step, which would then add only the account's own records, and delete those that it contests.
 But a recovery without the manifest takes an account's latest shelf for the account, and relies on that being the outcome of a whole step. So it needs a mark on the disk for a shelf that is not, and fault tests of its own.
 The references need [the same](../short-commits.md#what-we-didnt).
+
+That has not been tried. The test only delays the shelf's table, so giving up the shelf when a delivery comes would pass it. That would be no cure: the step would still put every record in a batch, and commit it, under the account's lock.
