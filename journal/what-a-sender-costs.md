@@ -16,4 +16,6 @@ Deferring is fair only if honest mail hardly ever meets the limit. A pattern of 
 from each set of paths, within 1 MiB, and an ordinary pattern costs one unit for a character.
 
 **What it costs.** A hostile script can work for five times as long on a large message, within its account's share, and again at each of the MTA's retries.
-Large mail for a script with over a hundred body patterns is deferred, where it used to be kept unfiltered.
+
+**A second wrong guess** was that honest mail would not meet the limit. One pattern with a bounded gap did, on a 6 MB table ([DC1](bugs/DC1-a-bounded-gap-deferred-honest-mail.md)).
+So a body that is too much for a user's script fails that script, as it did. The operator's scripts still defer it.

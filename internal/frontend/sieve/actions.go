@@ -1,6 +1,7 @@
 package sieve
 
 import (
+	"cmp"
 	"fmt"
 	"net/mail"
 	"slices"
@@ -42,6 +43,12 @@ func (a *arguments) fileInto() command {
 		a.option("specialuse", "special-use", func() { use = checked(a, a.text(), specialUse) }))
 	name := a.text()
 	folder := checkedInRun(a, name, FolderName) // as in Pigeonhole, so that one such rule spoils no other
+	if name.pieces != nil {
+		folder = func(r *run) string {
+			made, _ := FolderName(name.in(r)) // a sender may have spoilt it, and must not void the script
+			return cmp.Or(made, mailbox.Inbox)
+		}
+	}
 	return func(r *run) {
 		r.accept()
 		r.implicitKeep = r.implicitKeep && copies

@@ -16,6 +16,7 @@ type walk struct {
 
 	places map[string]*place
 	memory int // of those, in bytes
+	starts int // how often that was full
 
 	moves     int
 	visited   []int // for each instruction, in which move
@@ -23,8 +24,8 @@ type walk struct {
 	key       []byte
 }
 
-// maxWalkMemory is how much a walk remembers before it starts afresh.
-const maxWalkMemory = 1 << 20
+// maxWalkMemory is how much a walk remembers before it starts afresh. After maxWalkStarts it remembers nothing, which is then cheaper.
+const maxWalkMemory, maxWalkStarts = 1 << 20, 4
 
 // place is a set of live paths, after a kind of character.
 type place struct {
@@ -49,9 +50,16 @@ func (re *regex) follow(value string, toTheEnd bool, spend func(effort int)) (ma
 		w.between = edgesAt
 	}
 	w.visited = make([]int, len(w.program.Inst))
-	at, unpaid := w.place(nil, -1), 0
+	at, loose, unpaid := w.place(nil, -1), new(place), 0
 	for _, c := range value {
-		m := w.move(at, c)
+		var m move
+		if w.starts < maxWalkStarts {
+			m = *w.move(at, c)
+		} else {
+			m = w.step(at, c)
+			spend(m.steps)
+			m.to, loose.paths, loose.before = loose, append(loose.paths[:0], w.next...), kindOf(c)
+		}
 		at, matched, steps = m.to, matched || m.matched, steps+m.steps
 		if matched && !toTheEnd {
 			break
@@ -86,7 +94,16 @@ func (w *walk) move(from *place, c rune) *move {
 
 // try works out a move. The character is -1 at the end of the text.
 func (w *walk) try(from *place, c rune) *move {
-	m, holds := new(move), w.between(from.before, c)
+	m := w.step(from, c)
+	w.spend(2*stepEffort + m.steps + 4*len(w.next))
+	slices.Sort(w.next)
+	m.to = w.place(slices.Compact(w.next), kindOf(c))
+	return &m
+}
+
+// step leaves the paths that go on in w.next.
+func (w *walk) step(from *place, c rune) move {
+	m, holds := move{}, w.between(from.before, c)
 	w.moves++
 	now, next := append(append(w.now[:0], from.paths...), uint32(w.program.Start)), w.next[:0]
 	for len(now) > 0 {
@@ -115,9 +132,6 @@ func (w *walk) try(from *place, c rune) *move {
 		}
 	}
 	w.now, w.next = now, next
-	w.spend(2*stepEffort + m.steps + 4*len(next))
-	slices.Sort(next)
-	m.to = w.place(slices.Compact(next), kindOf(c))
 	return m
 }
 
@@ -126,7 +140,7 @@ func (w *walk) place(paths []uint32, before rune) *place {
 	const moveMemory, placeMemory = 64, 1200
 	if w.memory += moveMemory; w.memory > maxWalkMemory {
 		clear(w.places)
-		w.memory = 0
+		w.memory, w.starts = 0, w.starts+1
 	}
 	w.key = append(w.key[:0], byte(before))
 	for _, pc := range paths {

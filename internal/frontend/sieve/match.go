@@ -79,16 +79,32 @@ func (m *matcher) any(r *run, values ...string) bool {
 	if m.kind == "count" {
 		return m.counts(r, len(values))
 	}
+	if m.kind == "regex" {
+		return m.anyRegex(r, values)
+	}
 	keys := m.keys.in(r) // only once, as that is the script's effort, and a sender chooses how many values there are
 	return slices.ContainsFunc(values, func(value string) bool { return m.matches(r, value, keys) })
+}
+
+// anyRegex compiles each key only once.
+func (m *matcher) anyRegex(r *run, values []string) bool {
+	compiled := make([]*regex, len(m.regexes))
+	for _, value := range values {
+		for i, compile := range m.regexes {
+			if compiled[i] == nil {
+				compiled[i] = compile(r)
+			}
+			if m.keep(r, compiled[i].match(r, value, m.captures)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (m *matcher) counts(r *run, n int) bool { return m.matches(r, strconv.Itoa(n), m.keys.in(r)) }
 
 func (m *matcher) matches(r *run, value string, keys []string) bool {
-	if m.kind == "regex" {
-		return slices.ContainsFunc(m.regexes, func(re func(*run) *regex) bool { return m.keep(r, re(r).match(r, value, m.captures)) })
-	}
 	folded := m.fold(r, value)
 	for _, key := range keys {
 		if m.matchesKey(r, value, folded, m.fold(r, key)) {

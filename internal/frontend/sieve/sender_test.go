@@ -87,3 +87,49 @@ func TestALoopThatRewritesTheMessageEnds(t *testing.T) {
 		t.Errorf("a user's script got %+v", out)
 	}
 }
+
+// Bug DC5.
+func TestANameThatTheSenderHasSpoiltSendsOnlyThatCopyToInbox(t *testing.T) {
+	rules := archives + `if header :matches "List-Id" "*<*>*" { fileinto :create "Lists/${2}"; }`
+	out := outcomeOf(t, &account{operator: true}, rules, "", "List-Id: <../a//b>\r\n"+letter)
+	if len(out.Redirects) != 1 || len(out.Copies) != 1 || !isInInbox(out.Copies[0]) {
+		t.Errorf("got %+v", out)
+	}
+}
+
+// Bug DC6.
+func TestAPatternWithAVariableIsCompiledOnceForAllAddresses(t *testing.T) {
+	rules := `set "domain" "example.org";` + strings.Repeat(`if address :regex "Cc" "^sales@${domain}$" {}`, 10)
+	cc := "Cc: " + strings.Repeat("somebody@example.net,\r\n ", 500) + "bob@example.net\r\n"
+	if out := outcomeOf(t, new(account), rules+blocksAnn, "", cc+letter); out.Keep {
+		t.Error("the last rule did not run")
+	}
+}
+
+// Bug DC1.
+func TestAPatternWithManySetsOfPathsCostsOnlyItsSteps(t *testing.T) {
+	re, err := compileRegex(`[0-9].{0,40}(bitcoin|wallet)`, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var text []byte
+	for i := range 30_000 {
+		text = fmt.Appendf(text, "%x,", uint32(i)*2654435761)
+	}
+	effort := 0
+	if matched, steps := re.follow(string(text)+"1 wallet", false, func(n int) { effort += n }); !matched || effort > steps*6/5 {
+		t.Errorf("it cost %d for %d steps, and matched: %v", effort, steps, matched)
+	}
+}
+
+// Bug DC1.
+func TestABodyThatIsTooMuchIsDeferredOnlyForTheOperatorsScripts(t *testing.T) {
+	rules, text := strings.Repeat(`if body :raw :comparator "i;octet" :is "y" {}`, 600), letter+strings.Repeat("x", maxBody)
+	if _, err := (&account{operator: true}).run(requireAll+rules, "", text); !errors.Is(err, ErrCostly) {
+		t.Errorf("the operator's script got %v", err)
+	}
+	_, err := new(account).run(requireAll+rules, "", text)
+	if _, failed := errors.AsType[*Error](err); !failed {
+		t.Errorf("a user's script got %v", err)
+	}
+}

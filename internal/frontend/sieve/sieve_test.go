@@ -103,7 +103,7 @@ func TestAScriptOverItsLimitsFailsAndDoesNothing(t *testing.T) {
 		numbered(3, `redirect "%d@example.net";`):      "more than 2 addresses",
 		numbered(17, `if duplicate :uniqueid "%d" {}`): "more than 16 identities",
 		`include "again";`:                             `in "again", line 1: include: "again" includes itself`,
-		`set "up" ".."; fileinto "${up}/x";`:           `fileinto: "${up}/x" has a value that won't do`,
+		`set "up" ".."; redirect "${up}/x";`:           `redirect: "${up}/x" has a value that won't do`,
 	} {
 		out, err := new(account).run(requireAll+`addflag "x";`+source, "ann@example.org", letter)
 		if _, own := errors.AsType[*Error](err); !own || !strings.Contains(err.Error(), want) || len(out.Copies)+len(out.Flags) > 0 {
