@@ -1,11 +1,12 @@
 # CN6: one wrong password ended an LDAP user's sessions, and counted twice
 
-**Partly fixed.** Rank 2. If no entry at all has `pwdChangedTime`, the right password after a wrong one still ends the sessions.
+**Partly fixed.** Rank 2. If the entry has no `pwdChangedTime`, the right password after a wrong one still ends the sessions.
 
 - **Found by:** an independent test of logins and connectors.
 - **Showed:** The entry had no `pwdChangedTime`. A guess ended its sessions, counted twice in LDAP, and made both sides forget the password for an outage.
 - **Cause:** The failure changes `entryCSN`, which stood in for the password's date. The changed line then caused a second bind.
-- **Fix:** A server on which any entry has `pwdChangedTime` dates every new password, so `entryCSN` no longer counts there. Nor does it for an entry that has failures noted. A refused bind is not repeated for a new date.
+- **Fix:** `entryCSN` no longer counts for an entry that has failures noted. A refused bind is not repeated for a new date.
 - **Left:** A good bind clears the failures, and that looks like any other change. Clients log in again.
+- **Tried:** To ignore `entryCSN` wherever any entry has `pwdChangedTime`. [That failed open](DA4-one-leftover-date-kept-old-sessions.md), and was undone.
 - **Weighed:** To remember that an entry has had failures. One side may see them and the other not, and their lines would then differ for good.
 - **Test:** `TestAGuessCountsOnceAndEndsNothing`, `TestWhatDatesAnEntrysPassword`.

@@ -8,8 +8,6 @@ import (
 
 // An LDAP server that checks passwords itself shows only dates. Rules.Changed is one of these values, or "" if there is none.
 const (
-	// NotChanged is for a password with no date, on a server that dates each new one.
-	NotChanged = "never"
 	// Guessed is for a password with no date, in an entry that has been changed to note wrong ones.
 	Guessed = "guessed"
 
@@ -33,8 +31,7 @@ func dated(date string, at time.Time) string {
 
 // keepsSessions reports whether a session that began under one value goes on under another.
 func keepsSessions(then, now string) bool {
-	undated := func(changed string) bool { return changed == Guessed || changed == NotChanged }
-	return then == now || undated(now) && (undated(then) || strings.HasPrefix(then, ofEntry))
+	return then == now || now == Guessed && strings.HasPrefix(then, ofEntry)
 }
 
 // keepsPassword is keepsSessions for a password that was noted at some time, and may have been changed unseen since. 1.1.0 noted no value.
@@ -43,5 +40,5 @@ func keepsPassword(then, now string, noted time.Time) bool {
 		millis, err := strconv.ParseInt(at, 10, 64)
 		return err == nil && noted.UnixMilli() > millis
 	}
-	return then == now || now == Guessed && strings.HasPrefix(then, ofEntry)
+	return keepsSessions(then, now)
 }

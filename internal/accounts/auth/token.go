@@ -18,17 +18,17 @@ type Tokens interface {
 
 // Namer is a Source whose names may have had earlier owners.
 type Namer interface {
-	// NamedAt returns when the account with a key got its name, or zero.
+	// NamedAt returns when the account with a key got its name, or zero if no other has had that.
 	NamedAt(key string) time.Time
 }
 
 // longestToken is how old a token is taken to be that doesn't say.
 const longestToken = 24 * time.Hour
 
-// mayBeAnEarlierOwners reports whether a token is from before an account got a name that it is not the first to have.
+// mayBeAnEarlierOwners reports whether a token is from before an account got a name that another has had.
 func (a *Accounts) mayBeAnEarlierOwners(holder Account, issued time.Time) bool {
 	source, knows := a.source.(Namer)
-	if !knows || holder.Key() == FirstKey(holder.Name, IDIn(holder.Key())) {
+	if !knows {
 		return false
 	}
 	return cmp.Or(issued, time.Now().Add(-longestToken)).Unix() < source.NamedAt(holder.Key()).Unix()

@@ -72,7 +72,7 @@ func (n namedAt) Find(name string) (auth.Record, error) {
 // Bug CN8.
 func TestATokenFromBeforeANamesNewOwnerOpensNothing(t *testing.T) {
 	t.Parallel()
-	for source, want := range map[namedAt]error{{"ann", 101}: nil, {"ann*1", 100}: nil, {"ann*1", 101}: auth.ErrDenied} {
+	for source, want := range map[namedAt]error{{"ann", 101}: auth.ErrDenied, {"ann*1", 100}: nil, {"ann*1", 101}: auth.ErrDenied} {
 		accounts := auth.New(source)
 		accounts.SetTokens(namesAsTokens{})
 		if _, err := accounts.LoginWithToken(t.Context(), nil, "", "ann"); !errors.Is(err, want) {

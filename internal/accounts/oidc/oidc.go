@@ -60,7 +60,16 @@ func (p *Provider) Owner(ctx context.Context, token string) (_ string, issued ti
 		p.log.Debug("refused a token", "reason", err)
 		return "", issued, auth.ErrDenied
 	}
-	return owner, verified.IssuedAt, nil
+	return owner, issueOf(verified), nil
+}
+
+// issueOf returns when a token was issued, or else when it began to count, or zero.
+func issueOf(token *oidc.IDToken) time.Time {
+	var claims struct{ NBF float64 }
+	if token.IssuedAt.IsZero() && token.Claims(&claims) == nil && claims.NBF > 0 {
+		return time.Unix(int64(claims.NBF), 0)
+	}
+	return token.IssuedAt
 }
 
 var errNoKey = errors.New("no key of the provider's has signed it")

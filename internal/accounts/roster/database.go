@@ -56,6 +56,7 @@ func (r *Roster) copyDatabase(ctx context.Context, answer []auth.Record, leads .
 		now.answer += xxhash.Sum64String(lead.Alias + " " + lead.Target)
 	}
 	if now == r.copied.from {
+		r.keepListed(false)
 		r.noteListing()
 		return r.copied.plan, nil
 	}
@@ -110,9 +111,7 @@ func (r *Roster) copyDatabase(ctx context.Context, answer []auth.Record, leads .
 	if err != nil {
 		return plan, err
 	}
-	if len(plan.Put)+len(plan.Aliased) > 0 && r.database != nil {
-		r.keepListed()
-	}
+	r.keepListed(len(plan.Put)+len(plan.Aliased) > 0)
 	if !maps.Equal(held, r.view.Load().held) {
 		r.reviewWith(&news{held: held})
 	}

@@ -59,7 +59,7 @@ func (r *Roster) notePeersListing(at time.Time, disputed map[string]bool, theirs
 	r.peersListing.Store(listing)
 }
 
-// lastListed returns when the listing began that our lines are from, or zero. After a start it is the last that changed any.
+// lastListed returns when the listing began that our lines are from, or zero. After a start it is the last that was noted.
 func (r *Roster) lastListed() time.Time { return cmp.Or(r.database.Listed(), r.listedBefore) }
 
 func readListed(path string) time.Time {
@@ -71,8 +71,12 @@ func readListed(path string) time.Time {
 	return at
 }
 
-// keepListed follows a listing that has changed the file.
-func (r *Roster) keepListed() {
+// keepListed follows each listing. Of those that change nothing it notes the first, and then one each minute.
+func (r *Roster) keepListed(changed bool) {
+	if r.database == nil || !changed && time.Since(r.keptListed) < time.Minute {
+		return
+	}
+	r.keptListed = time.Now()
 	if err := auth.Replace(r.files.listedPath(), r.database.Listed().Format(time.RFC3339Nano)+"\n", nil); err != nil {
 		r.log.Error("can't note when the database was listed", "error", err)
 	}

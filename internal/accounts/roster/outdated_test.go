@@ -2,6 +2,7 @@ package roster
 
 import (
 	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -53,5 +54,34 @@ func TestADiskThatIsCutOffInItsRebuildKnowsOfNoLaterOwners(t *testing.T) {
 		if err := r.awaitAllMail(t.Context()); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
 		}
+	}
+}
+
+// Bug DA6.
+func TestTheFirstListingIsNotedThoughItChangesNothing(t *testing.T) {
+	t.Parallel()
+	sides := twoRosters(t, "ann:::::::database=1\n")
+	meet(t, sides, 0)
+	r := sides[0]
+	r.started, r.status = make(chan struct{}), func() replica.Status { return replica.Status{Linked: true} }
+	close(r.started)
+	must.Succeed(t, r.UseDatabase(new(userdb.DB)))
+	if plan := must.Get(r.copyDatabase(t.Context(), []auth.Record{must.Get(r.Current("ann"))(t)}))(t); len(plan.Put) > 0 {
+		t.Fatalf("it changes %v", plan.Put)
+	}
+	must.Get(os.Stat(r.files.listedPath()))(t)
+}
+
+// Bug DA3. Bug DA8.
+func TestANameIsDatedOnlyIfAnotherHasHadIt(t *testing.T) {
+	t.Parallel()
+	r, now := new(Roster), time.Now()
+	r.view.Store(&view{history: history{
+		"ann":   {Key: "ann", Name: "ann", State: active, Turn: 2, Began: now},
+		"ann*1": {Key: "ann*1", Name: "anne", Formerly: "ann", State: active, Turn: 1, Began: now},
+		"bob":   {Key: "bob", Name: "rob", Formerly: "bob", State: active, Turn: 1, Began: now},
+	}})
+	if restored, renamed := r.NamedAt("ann"), r.NamedAt("bob"); restored.IsZero() || !renamed.IsZero() {
+		t.Errorf("the restored account has %v, and the renamed one %v", restored, renamed)
 	}
 }

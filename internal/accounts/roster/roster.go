@@ -34,6 +34,7 @@ type Roster struct {
 	database     *userdb.Follower // nil if there is none
 	copied       idleRound        // only the follower uses it
 	marked       map[string]bool  // likewise: see markSuccessors
+	keptListed   time.Time        // likewise: see keepListed
 	listedBefore time.Time        // see lastListed
 
 	view atomic.Pointer[view]
@@ -168,7 +169,15 @@ func (r *Roster) Current(name string) (auth.Record, error) {
 }
 
 // NamedAt implements auth.Namer.
-func (r *Roster) NamedAt(key string) time.Time { return r.view.Load().history[key].Began }
+func (r *Roster) NamedAt(key string) time.Time {
+	h := r.view.Load().history
+	e := h[key]
+	isOther := func(former auth.Removed) bool { return former.Key != key }
+	if auth.Generation(key) > 0 || e.Turn > 0 && slices.ContainsFunc(h.formerOwners(e.Name), isOther) {
+		return e.Began
+	}
+	return time.Time{}
+}
 
 // hasTaken reports whether a command has taken a line away. The file still offers that until it has settled.
 func (v *view) hasTaken(record auth.Record) bool {

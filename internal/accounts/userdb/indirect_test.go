@@ -10,7 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
-// Bug CN1. Bug CN2. Bug CN3. Bug CN10. Bug CN11.
+// Bug CN1. Bug CN2. Bug CN3. Bug CN10. Bug CN11. Bug DA9.
 func TestAListingFollowsAliasesToTheirEnds(t *testing.T) {
 	for _, c := range []struct{ story, before, answer, leads, after string }{
 		{"an alias of an alias", "", "bob aliases=rob database", "jobs>rob cv>jobs", "bob aliases=rob indirect_aliases=cv,jobs database"},
@@ -21,9 +21,10 @@ func TestAListingFollowsAliasesToTheirEnds(t *testing.T) {
 		{"a name leads no further", "help", "ann aliases=help,a database", "sales>help help>a", "ann aliases=a database; help indirect_aliases=sales"},
 		{"a list of an account and an alias", "", "ann aliases=team database; bob aliases=rob database", "team>rob", "ann database; bob aliases=rob database"},
 		{"a list whose member is missing", "cat database", "ann aliases=team database", "team>cat", "ann database; cat database held=not-in-database last_password=none"},
+		{"a list whose member waits for a command", "", "ann aliases=team database; gone aliases=team database", "", "ann database"},
 		{"a list, a loop and a forward", "help", "ann aliases=a database", "all>a all>help ping>pong pong>ping away>far", "ann aliases=a database; help"},
 	} {
-		known := Known{Accounts: map[string]auth.Record{}, HadOwner: func(string) bool { return false }}
+		known := Known{Accounts: map[string]auth.Record{}, HadOwner: func(name string) bool { return name == "gone" }}
 		for _, r := range records(c.before) {
 			known.Accounts[r.Name] = r
 		}

@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/url"
 	"strings"
-	"sync/atomic"
 
 	"github.com/go-ldap/ldap/v3"
 
@@ -25,8 +24,6 @@ type ldapDriver struct {
 	config.LDAP
 	url, filter string
 	tls         *tls.Config
-
-	datesPasswords atomic.Bool // the last listing has shown that the server has a password policy
 }
 
 func openLDAP(c config.Database) (*ldapDriver, error) {

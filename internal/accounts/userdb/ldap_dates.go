@@ -10,21 +10,16 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
-// policyDate is where a server with a password policy dates every new password.
-const policyDate = "pwdChangedTime"
-
 // The attributes in which the usual servers date a new password, a login, a wrong password, and any change.
 var (
-	passwordDates = []string{policyDate, "pwdLastSet", "krbLastPwdChange", "pwdUpdateTime"}
+	passwordDates = []string{"pwdChangedTime", "pwdLastSet", "krbLastPwdChange", "pwdUpdateTime"}
 	loginDates    = []string{"pwdLastSuccess", "authTimestamp", "lastLoginTime"}
 	failureDates  = []string{"pwdFailureTime", "pwdAccountLockedTime"}
 	entryDates    = []string{"entryCSN", "modifyTimestamp"}
 )
 
-func hasPolicyDate(e *ldap.Entry) bool { return e.GetEqualFoldAttributeValue(policyDate) != "" }
-
 // passwordChanged returns what differs once an entry's password does. Where a login or a guess may change the entry, its date would end each session.
-func (d *ldapDriver) passwordChanged(e *ldap.Entry) string {
+func passwordChanged(e *ldap.Entry) string {
 	all := func(attributes []string) (values string) {
 		for _, attribute := range attributes {
 			values += e.GetEqualFoldAttributeValue(attribute)
@@ -34,8 +29,6 @@ func (d *ldapDriver) passwordChanged(e *ldap.Entry) string {
 	switch {
 	case all(passwordDates) != "":
 		return auth.PasswordChanged(all(passwordDates), latest(e, passwordDates))
-	case d.datesPasswords.Load():
-		return auth.NotChanged
 	case all(loginDates) != "", all(entryDates) == "":
 		return ""
 	case all(failureDates) != "":

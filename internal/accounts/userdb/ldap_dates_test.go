@@ -14,18 +14,14 @@ func TestWhatDatesAnEntrysPassword(t *testing.T) {
 	const csn = "20010909014640.250000Z#000000#000#000000"
 	for _, c := range []struct {
 		attributes map[string][]string
-		policy     bool
 		ends       string
 	}{
-		{map[string][]string{"entryCSN": {csn}, "modifyTimestamp": {"20010909014640Z"}}, false, "@1000000000250"},
-		{map[string][]string{"entryCSN": {csn}, "pwdFailureTime": {"20010909014640Z"}}, false, auth.Guessed},
-		{map[string][]string{"entryCSN": {csn}}, true, auth.NotChanged},
-		{map[string][]string{"entryCSN": {csn}, "pwdChangedTime": {"20010909014640Z"}}, true, "@1000000000000"},
-		{map[string][]string{"pwdLastSet": {"126444736000000000"}}, false, "@1000000000000"},
+		{map[string][]string{"entryCSN": {csn}, "modifyTimestamp": {"20010909014640Z"}}, "@1000000000250"},
+		{map[string][]string{"entryCSN": {csn}, "pwdFailureTime": {"20010909014640Z"}}, auth.Guessed},
+		{map[string][]string{"entryCSN": {csn}, "pwdChangedTime": {"20010909014640Z"}}, "@1000000000000"},
+		{map[string][]string{"pwdLastSet": {"126444736000000000"}}, "@1000000000000"},
 	} {
-		var d ldapDriver
-		d.datesPasswords.Store(c.policy)
-		if got := d.passwordChanged(ldap.NewEntry("cn=ann", c.attributes)); !strings.HasSuffix(got, c.ends) {
+		if got := passwordChanged(ldap.NewEntry("cn=ann", c.attributes)); !strings.HasSuffix(got, c.ends) {
 			t.Errorf("%+v: got %q", c, got)
 		}
 	}

@@ -36,9 +36,6 @@ func (d *ldapDriver) rows(ctx context.Context, name string) (_ result, err error
 			return err
 		}
 		referrals = slices.DeleteFunc(found.Referrals, d.ignores)
-		if name == "" {
-			d.datesPasswords.Store(slices.ContainsFunc(found.Entries, hasPolicyDate))
-		}
 		rows, err = d.judge(conn, filter, found.Entries)
 		return err
 	})
@@ -152,7 +149,7 @@ func (d *ldapDriver) row(e *ldap.Entry) row {
 	}
 	if d.LoginByBind {
 		r.password = auth.ByBind(e.DN + idAfterDN + auth.HashID(r.id))
-		r.changed, r.noApps = d.passwordChanged(e), d.Disabled == ""
+		r.changed, r.noApps = passwordChanged(e), d.Disabled == ""
 	}
 	return r
 }

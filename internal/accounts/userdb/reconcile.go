@@ -106,9 +106,9 @@ func Reconcile(known Known, answer []auth.Record, now time.Time, leads ...Lead) 
 	}
 	local := localAliases(known, names, indirect)
 	aliases := newAliasOwners(append(accepted, local...), func(name string) bool { return names[name] > 0 || known.Accounts[name].Name != "" })
-	for _, r := range claimants { // a member on hold must not miss a list's mail
+	for _, r := range answer { // a member who is refused must not miss a list's mail
 		for _, alias := range r.Aliases {
-			if aliases[alias.Name] != "" {
+			if plan.Refused[r.Name] && aliases[alias.Name] != "" {
 				lists = append(lists, alias.Name)
 			}
 		}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
@@ -54,7 +53,7 @@ type Account struct {
 	Assumed int64  `json:"assumed,omitempty"`
 
 	RestoredBy string `json:"restored_by,omitempty"` // if it was ever removed
-	Named      int64  `json:"named,omitempty"`       // when it got its name, in Unix time, unless that is its key
+	Named      int64  `json:"named,omitempty"`       // when it got its name, in Unix time, if another has had that
 
 	// Revision is that of the record's last change. It is 0 in a server's Portion.
 	Revision int64 `json:"-"`
@@ -331,8 +330,8 @@ func (c *Client) Add(ctx context.Context, r auth.Record, pair string) (string, e
 // open stores an account that is new, restored or renamed, and lets it into its shared mailboxes, and its members into it.
 // before is the name that it has had until now.
 func (c *Client) open(ctx context.Context, a Account, before string, also writes) error {
-	if a.Key() != a.Name {
-		a.Named = time.Now().Unix()
+	if err := c.dateName(ctx, &a); err != nil {
+		return err
 	}
 	if err := c.noteMembers(ctx, a); err != nil {
 		return err

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,6 +20,31 @@ import (
 const aliasMark = "*"
 
 func aliasPath(alias string) string { return placeKey + aliasMark + alias }
+
+// storedAccount has the indirect aliases in a field of their own. 1.1.0 drops that when it writes the record, and the next
+// listing puts them back. If it dropped only their mark, they would pass for the operator's, and follow the database no more.
+type storedAccount struct {
+	plainAccount
+	Indirect []auth.Alias `json:"indirect_aliases,omitempty"`
+}
+
+type plainAccount Account
+
+// MarshalJSON implements json.Marshaler.
+func (a Account) MarshalJSON() ([]byte, error) {
+	indirect := slices.DeleteFunc(slices.Clone(a.Aliases), func(alias auth.Alias) bool { return !alias.Indirect })
+	a.Aliases = a.Record().DirectAliases()
+	return json.Marshal(storedAccount{plainAccount(a), indirect})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (a *Account) UnmarshalJSON(text []byte) error {
+	stored := storedAccount{plainAccount: plainAccount(*a)}
+	err := json.Unmarshal(text, &stored)
+	*a = Account(stored.plainAccount)
+	a.Aliases = append(a.Aliases, stored.Indirect...)
+	return err
+}
 
 // aliasPaths has each once, as etcd refuses a transaction that writes a key twice.
 func (a Account) aliasPaths() (paths []string) {

@@ -48,6 +48,16 @@ func (s *Portion) NamedAt(key string) time.Time {
 	return time.Unix(a.Named, 0)
 }
 
+// dateName sets Named, for an account that is about to get its name.
+func (c *Client) dateName(ctx context.Context, a *Account) error {
+	left, err := c.departures(ctx, a.Name)
+	delete(left, a.Key())
+	if len(left) > 0 || auth.Generation(a.Key()) > 0 {
+		a.Named = time.Now().Unix()
+	}
+	return err
+}
+
 // Resolve implements auth.Resolver.
 func (s *Portion) Resolve(name string) (auth.Record, error) {
 	a, found := s.Account(name)

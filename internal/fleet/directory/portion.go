@@ -77,7 +77,7 @@ func (s *Portion) index(name, record string) {
 	if advice := auth.CostAdvice(stored); advice != "" {
 		s.costly[name] = advice
 	}
-	if !hasAssignedKey(record) && !strings.Contains(record, `"aliases":[`) && !strings.Contains(record, `"held":"`) {
+	if !hasAssignedKey(record) && !strings.Contains(record, `aliases":[`) && !strings.Contains(record, `"held":"`) {
 		return
 	}
 	a, _ := decodeAccount(name, []byte(record), 0) // one that is damaged has none of them
