@@ -52,3 +52,16 @@ Both servers and the lab shared twelve cores and one disk, while other checks ke
 - The pair was safe 12 to 22 s after each outage of 57 s, and 103 s after the empty disk.
 
 **Not run:** a whole hour, and as many messages as the disk holds.
+
+## Tracing the long waits
+The lab counted a user's whole turn, which can be five commands, and printed `result=ok` whatever that took. So the counts above may be too high.
+It now times each command, says on which side and in which fault the late ones were sent, and ends with `result=missed`.
+
+One run, with `--mean 2048 --depth 15 --duration 120s --faults kill-b,rebuild --mailboxes 30000 --sessions 5000 --commands 3300 --live 160`.
+Both servers and the lab shared four cores of a machine with a load of about 100, so **it was starved, and gives only a lead**. Turns took up to 8 s at the first logins, 20 s around the kill, and 65 s in the rebuild, while the median mostly stayed under 0.3 s.
+We stopped it when the rebuild had not ended after 400 s. That build printed its `late` lines only after a whole run, so we have none from it.
+
+- We took 50 goroutine profiles of each side, from 100 s into the rebuild, which was after the worst waits. In about half of side a's, hundreds of sessions were **queueing for a busy account's turn** (`fairness.cores.acquire`): up to 1,963, and 884 on b.
+  At most 151 waited for the peer or the rebuild (`call.admit`).
+- No account of this load is busy: each sends a command every 1.5 s. But work is measured by the wall clock, with a step's wait for its lock or a processor, and 25 ms make an account busy.
+  So we suppose that one stall makes thousands of accounts busy at once, and that they then queue for a few cores. That has not been tested, and nothing was changed.

@@ -85,10 +85,11 @@ func (d *dense) run(ctx context.Context, r *rig) error {
 	if err := cmp.Or(r.createArchives(ctx, d.Mailboxes, 1), r.awaitSafe(ctx, mark{}), run.noteLink(ctx)); err != nil {
 		return err
 	}
-	if err := run.exercise(ctx); err != nil {
+	err := run.exercise(ctx)
+	missed := run.late.report(&r.figures, r.say)
+	if err != nil {
 		return err
 	}
-	missed := run.late.report(&r.figures, r.say)
 	if err := r.awaitSafe(ctx, mark{}); err != nil {
 		return err
 	}
