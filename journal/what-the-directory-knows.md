@@ -25,7 +25,7 @@ A second key, with no lease, says that the directory is a copy. `--once` writes 
 | Defer all unknown names until an operator says that all is redone. | The slip was to forget one account, and that command would be run all the same. |
 | Each pair tells the fleet, before it reports. | Chosen, with the first for routers. |
 
-Such a name is settled by any later write of its place, so nothing has to clear it in time. A lost account is also recorded as a lone pair's is, so every way of adding it finds its pair and key.
+Such a name is settled by any later write of its place, so nothing has to clear it in time. A lost account is also recorded as a lone pair's is, so every way of adding it finds its pair. To keep its key too was a mistake ([DF1](bugs/DF1-redoing-a-rename-gave-anothers-mail.md)).
 A first version took the aliases of an account that was removed while the side was down for vanished too, as an alias leaves no trace.
 
 ## Two histories

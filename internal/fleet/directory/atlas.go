@@ -120,11 +120,11 @@ func (a *Atlas) place(name string) (pair, key string, err error) {
 	return p.pair, p.key(name), nil
 }
 
-// Claims reports whether the copy has a canonical name or alias, if only as one that was removed or renamed.
+// Claims reports whether the copy has a canonical name or alias, if only as one that was removed or renamed, or has vanished.
 func (a *Atlas) Claims(address string) bool {
 	_, isName := a.places.get(address)
 	_, isAlias := a.places.get(aliasMark + address)
-	return isName || isAlias
+	return isName || isAlias || a.places.hasVanished(address, finding{}, new(bulletin))
 }
 
 func (a *Atlas) live(name string) (place, bool) {

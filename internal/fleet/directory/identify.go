@@ -49,10 +49,11 @@ func (m *mirror) identify(ctx context.Context) (string, int64, error) {
 // After errCompacted the copy must be loaded afresh.
 func (m *mirror) checkPast(ctx context.Context) error {
 	same := 0
-	_, err := m.client.scanAt(ctx, m.prefix, m.revision, func(name string, value []byte, _ int64) error {
+	_, err := m.client.scanAt(ctx, m.prefix, m.revision, func(name string, value []byte, revision int64) error {
 		if ours, found := m.entries[name]; !found || ours != string(value) {
 			return errDiffers
 		}
+		m.dated(name, revision)
 		same++
 		return nil
 	})

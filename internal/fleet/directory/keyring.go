@@ -50,6 +50,7 @@ type Keyring struct {
 	copy     *mirror
 	pairs    *mirror // those that have been added; others may have keys too
 	we       func() trust.Identity
+	written  sync.Map // sideName -> the revision of its keys
 	channels sync.Map // pair -> *trust.Channel
 
 	decoding  sync.Mutex
@@ -62,6 +63,11 @@ type Keyring struct {
 func (c *Client) Keyring(path string, we func() trust.Identity, log *slog.Logger) *Keyring {
 	k := &Keyring{copy: c.mirror(publicKey, path, time.Second, func(_, _ string) {}, log), we: we}
 	k.pairs = c.mirror(pairKey, "", 0, func(_, _ string) {}, slog.New(slog.DiscardHandler))
+	k.copy.dated = func(name string, revision int64) {
+		if strings.Count(name, "/") == 1 {
+			k.written.Store(name, revision)
+		}
+	}
 	c.keyring.Store(k)
 	return k
 }

@@ -239,8 +239,13 @@ func (s *Portion) knows(address string) (bool, error) {
 		return true, nil
 	}
 	if f, err := s.askUnlessSilent(address); err == nil {
-		b, _ := s.copy.client.keyring.Load().bulletinSoon() // without it the portion goes by its own names
-		return f.inUse() || f.removed || s.copy.hasVanished(address, f, b), nil
+		k := s.copy.client.keyring.Load()
+		b, _ := k.bulletinSoon() // without it the portion goes by its own names
+		known := f.inUse() || f.removed || s.copy.hasVanished(address, f, b)
+		if !known && len(without(k.mayKnowMore(b, s.copy.at()-restoreJump), s.pair)) > 0 {
+			return false, auth.ErrBusy
+		}
+		return known, nil
 	}
 	s.copy.mu.RLock()
 	defer s.copy.mu.RUnlock()

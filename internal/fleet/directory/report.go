@@ -95,12 +95,13 @@ func (s *Portion) wordOn(ctx context.Context, key string, had int64) ([]etcd.Op,
 	switch {
 	case err != nil:
 		return nil, err
-	case written == 0: // if it is added again, it must come here and have this key, as a lone pair's would
-		name := s.lastName(key)
-		if _, written, err := c.placeOf(ctx, name); err != nil || written != 0 {
+	case written == 0 && s.lastName(key) != key: // its key follows from renames or removals, and will again if those are redone
+		return nil, nil
+	case written == 0: // if it is added again, it must come here, as a lone pair's would
+		if _, written, err := c.placeOf(ctx, key); err != nil || written != 0 {
 			return nil, err
 		}
-		return []etcd.Op{putNew(broughtPath(s.pair, name), key)}, nil
+		return []etcd.Op{putNew(broughtPath(s.pair, key), key)}, nil
 	case p.removed, p.pair == s.pair:
 		return nil, nil
 	case had < written && written < had+restoreJump: // the snapshot is later than our copy

@@ -143,7 +143,7 @@ func (s *Portion) restoreTroubles() []auth.Trouble {
 		troubles = append(troubles, *t)
 	}
 	if late != nil && time.Since(late.since) > warnAfter && tally[waiting].Accounts == 0 {
-		troubles = append(troubles, auth.Trouble{What: "mail for unknown names is deferred, as the directory was restored, and may have lost some" + late.advice()})
+		troubles = append(troubles, auth.Trouble{What: "mail for unknown names, or with a +detail, is deferred, as the directory was restored, and may have lost some names" + late.advice()})
 	}
 	return troubles
 }
@@ -159,7 +159,11 @@ func (s *Portion) Heed(ctx context.Context, k *Keyring) error {
 		claimed[c.key] = max(claimed[c.key], c.since)
 	}
 	before := s.reserve()
-	s.noteLate(k.unreported(b, s.copy.at()-restoreJump))
+	late := k.mayKnowMore
+	if len(before.doubted) > 0 {
+		late = k.unreported
+	}
+	s.noteLate(late(b, s.copy.at()-restoreJump))
 	cleared := len(before.doubted) > 0 && len(without(k.unreported(b, before.restored), s.pair)) == 0
 	if !cleared && maps.Equal(claimed, before.claimed) {
 		return nil
@@ -202,4 +206,15 @@ func (k *Keyring) unreported(b *bulletin, since int64) (late []string) {
 	}
 	slices.Sort(late)
 	return late
+}
+
+// mayKnowMore returns the pairs that may yet tell of vanished names. One whose keys
+// are all later than the revision is new, and with 1.1.0 it never reports.
+func (k *Keyring) mayKnowMore(b *bulletin, since int64) []string {
+	isNew := func(pair string, side mailbox.Side) bool {
+		written, found := k.written.Load(sideName(pair, side))
+		_, hasRun := k.copy.get(sideName(pair, side))
+		return !hasRun || found && written.(int64) >= since
+	}
+	return slices.DeleteFunc(k.unreported(b, since), func(pair string) bool { return isNew(pair, mailbox.A) && isNew(pair, mailbox.B) })
 }

@@ -275,7 +275,7 @@ func TestARouterDefersTheNamesOfAPairThatARestoreHasTakenAway(t *testing.T) {
 	router := runRouter(t, d)
 	must.Await(t, "the router's copy", func() bool { return router.Claims("ann") })
 	restore(bump)
-	must.Await(t, "the next copy", func() bool { return !router.Claims("ann") })
+	must.Await(t, "the next copy", func() bool { return directory.RevisionOf(router) >= bump })
 	awaitRoute(t, router, "nobody", auth.ErrUnknown)
 	if _, _, err := router.Place("ann"); !errors.Is(err, auth.ErrBusy) {
 		t.Errorf("the router gives %v", err)

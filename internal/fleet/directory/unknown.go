@@ -56,7 +56,7 @@ func (m *mirror) mayLack(name string, f finding, now int64) bool {
 	switch {
 	case err != nil, len(b.joining) > 0:
 		return true
-	case m.hasVanished(name, f, b), len(k.unreported(b, now-restoreJump)) > 0:
+	case m.hasVanished(name, f, b), len(k.mayKnowMore(b, now-restoreJump)) > 0:
 		return true
 	}
 	if troubles := m.client.listingTroubles(b); len(troubles) > 0 {

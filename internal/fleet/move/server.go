@@ -129,8 +129,9 @@ type call struct {
 	OwnerWentBack bool          // it lacks changes that it had when it last brought the callee's copy up to date
 	OwnersHold    mailbox.Stamp // when its legal hold began, or 0
 
-	History     string // of a pass: how far the caller's history had got
-	SealArrival bool   // always set in a pass, or 50b7ed17 would not seal a finished copy
+	History      string // of a pass: how far the caller's history had got
+	SealArrival  bool   // always set in a pass, or 50b7ed17 would not seal a finished copy
+	ReadsOutline bool   // always set, but by 1.1.0, which reads only its Parcel
 }
 
 // outline is the answer to a call to settle.
@@ -143,7 +144,7 @@ type outline struct {
 }
 
 func callFor(a directory.Account) call {
-	return call{Account: a.Key(), Step: a.Move.Step, Revision: a.Revision}
+	return call{Account: a.Key(), Step: a.Move.Step, Revision: a.Revision, ReadsOutline: true}
 }
 
 // Calls begins the path of each call that Serve answers. Any server of the fleet can make one, so each begins with admit.
@@ -213,6 +214,9 @@ func (s *Server) serveSettle(ctx context.Context, r transfer.Reader, w *transfer
 		return err
 	}
 	ours.KnowsSeals, ours.KnowsArrivals, ours.KnowsBins, ours.TakesRecords = true, true, true, true
+	if !c.ReadsOutline {
+		return w.Record(ours.Parcel)
+	}
 	return w.Record(ours)
 }
 
