@@ -30,7 +30,7 @@ Under a legal hold a note takes nothing, though the purge may be older: setting 
 Notes move with an account, and keep their stamps (RJ2). The call stays, for a peer with 1.1.0 and to tell a running move.
 
 ## Purges that have lapsed
-Notes were first kept for good, at 95 bytes each, so a nightly purge of Junk grew without end (TB4). Now each lapses after `keep_deleted` and a retry window. A rule against lapsing in an outage proved needless, as nothing is pruned until the sides have caught up. This leaves the disk which is older still.
+Notes are kept for good, at 95 bytes each, so a nightly purge of Junk grows without end (TB4). In an attempt that we undid (586fe650), each lapses after `keep_deleted` and a retry window. A rule against lapsing in an outage proved needless, as nothing is pruned until the sides have caught up. This leaves the disk which is older still.
 
 | option | why not |
 | --- | --- |
@@ -39,5 +39,7 @@ Notes were first kept for good, at 95 bytes each, so a nightly purge of Junk gre
 | The same, but only on a disk that had not heard of that purge | Chosen. The disk finds that out as its peer retells the stamp. It then copies the peer's bin, as in any rebuild. |
 
 Such a disk keeps the deletions that it never got to tell, and all under a legal hold. A replaced machine's host can't tell what that had heard of, and takes nothing that was deleted before the stamp.
+
+An independent test broke that in three ways within half an hour (DS2, DS3, DS8). One stamp can say neither which mail was purged, nor whether a disk had heard of it. So purged mail came back, and other deleted mail was dropped. The notes cost less than that.
 
 **Not done.** The simulator runs these rules, but its judge doesn't compare bins. One run on real processes took 2,616 deliveries, and deleted nearly all, through an upgrade from 1.1.0, two kills, a partition and two new disks. `export --deleted` had each once, and neither of two purged ones. It had no move and no damage.

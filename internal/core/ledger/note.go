@@ -10,17 +10,15 @@ import (
 // StandInMemo begins the names of the memos that every delivery looks for, in an account that has had any.
 const StandInMemo = "stand-in "
 
-// note is a note's record. A deleted script's stays, like a folder's. A memo's or a purge's goes a retry window after it has lapsed.
+// note is a note's record. A deleted script's stays, like a folder's. A memo's goes a retry window after it has lapsed.
 type note struct {
 	fact   mailbox.Note
 	lapses Age
-	missed bool // see MissedPurges
 }
 
 func (n *note) Code(c *codec.Coder) {
 	codec.Nested(c, 1, &n.fact)
 	codec.Int(c, 2, &n.lapses)
-	codec.Bool(c, 3, &n.missed)
 }
 
 func (l *Ledger) noteKey(k mailbox.NoteKey) []byte {
@@ -69,23 +67,19 @@ func (l *Ledger) PutNote(fact mailbox.Note, age Age, now int64) {
 		l.setHeld(fact.Exists)
 	case mailbox.PurgedBody:
 		l.notePurge(fact.NoteKey)
-		n.missed = fact.NoteKey == lapsedPurges && l.missesPurges(fact.Changed)
 	case mailbox.Invitation:
 		l.Invited = true
 	case mailbox.Memo:
 		l.StandIns = l.StandIns || strings.HasPrefix(fact.Name, StandInMemo)
-	}
-	if fact.Kind == mailbox.Memo || fact.Kind == mailbox.PurgedBody && fact.Until != 0 {
 		n.lapses = age + Age(max(fact.Until-now, 0))
 		l.kv.Remind(n.lapses, l.noteKey(fact.NoteKey))
 	}
 	l.set(l.noteKey(fact.NoteKey), &n)
 }
 
-// expireMemo drops a memo or a purge, unless it has been renewed.
+// expireMemo drops a memo, unless it has been renewed.
 func (l *Ledger) expireMemo(key []byte, before Age) {
 	if n := new(note); l.get(key, n) && n.lapses <= before {
 		l.kv.Delete(key)
-		l.noteLapsed(n.fact)
 	}
 }

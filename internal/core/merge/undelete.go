@@ -95,7 +95,7 @@ func (a *Account) Purge(ref mailbox.Ref, uids []mailbox.UID) error {
 		return err
 	}
 	for _, m := range a.chooseWithHidden(f, uids) {
-		a.writeNote(mailbox.Note{NoteKey: ledger.PurgeOf(m.Content), Exists: true, Until: a.Self.Now.Unix() + a.Self.Bin.For})
+		a.writeNote(mailbox.Note{NoteKey: ledger.PurgeOf(m.Content), Exists: true})
 		a.buryAs(m, mailbox.Purged)
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
-	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
@@ -105,7 +104,7 @@ func (r *Replica) pickBinned(b bequest) (picked []ledger.Binned, sure bool) {
 // isTooLate lets a purge take what the replaced machine deleted later too, as that never heard of it.
 func isTooLate(a *account, m *ledger.Binned) bool {
 	purged := a.ledger.Note(ledger.PurgeOf(m.Content)).Changed > m.Arrived
-	return !a.ledger.Bin.Held && (purged || isSettled(a, m) || mailbox.StampAt(m.At) < a.ledger.PurgesLapsedThrough())
+	return !a.ledger.Bin.Held && (purged || isSettled(a, m))
 }
 
 // inheritBin is the host's end. It leaves out what neither machine can read.

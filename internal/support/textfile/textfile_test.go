@@ -13,10 +13,10 @@ func TestAFileIsReadAsACleanOneOrItsFaultIsNamed(t *testing.T) {
 	const block = "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n"
 	path := filepath.Join(t.TempDir(), "chain.pem")
 	for saved, fault := range map[string]string{
-		"\ufeff" + block + "\ufeff" + block:              "",
+		"\ufeff" + block + "\ufeff" + block:            "",
 		strings.ReplaceAll(block+block, "\n", " \r\n"): "",
-		block + block[:30]:                               "cut short",
-		"\xff\xfe-\x00":                                  "UTF-16",
+		block + block[:30]:                             "cut short",
+		"\xff\xfe-\x00":                                "UTF-16",
 	} {
 		if err := os.WriteFile(path, []byte(saved), 0o600); err != nil {
 			t.Fatal(err)

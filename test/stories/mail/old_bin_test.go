@@ -8,12 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"twinbox.dev/twinbox/internal/core/ledger"
-	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/rig"
-	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/manage"
-	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // Bug RJ1.
@@ -97,113 +93,6 @@ func TestAReplacedMachineBringsNoDeletedMailThatThePairIsDoneWith(t *testing.T) 
 			r.WantBinned("after the old machine's visit", account, want, want)
 		}
 		r.WantBinsReadable("known")
-	})
-}
-
-// startForgetful starts a pair whose purges have lapsed after a few minutes.
-func startForgetful(r *rig.Rig) {
-	r.KeepDeleted, r.Tweak = time.Minute, func(o *node.Options) { o.RetryWindow = 10 * time.Second }
-	r.Pair()
-}
-
-func purgeAndForget(r *rig.Rig) {
-	operate(r, a, manage.Request{Verb: manage.Expunge, Purge: true, Apart: true, Account: "u0", Query: manage.Query{Folders: []string{"INBOX"}, Every: true}})
-	time.Sleep(3 * time.Minute)
-}
-
-// Bug TB4.
-func TestPurgesLapseAndAnOlderDiskStillBringsNoneBack(t *testing.T) {
-	t.Parallel()
-	for _, replaced := range []bool{false, true} {
-		rig.Story(t, func(r *rig.Rig) {
-			startForgetful(r)
-			for i := range 5 {
-				r.Must(r.Send(a, "u0", fmt.Sprint("payroll ", i), 100))
-			}
-			rig.RunCommands(r, a, "u0", "COPY 1 Drafts", "SELECT Drafts", markAll, "EXPUNGE")
-			time.Sleep(time.Second)
-			old := r.Image(b, 100)
-			purgeAndForget(r)
-			for _, s := range r.Sides {
-				r.Must(s.Peek("u0", func(l *ledger.Ledger) {
-					if n := len(l.AllNotes()); n > 1 {
-						t.Errorf("%d notes are left", n)
-					}
-				}))
-			}
-			if replaced {
-				r.Restart(b, vfs.NewCrashableMem())
-				awaitSafe(r)
-				successor := r.Sides[b].FS
-				r.Restart(b, old)
-				time.Sleep(20 * time.Second)
-				r.Restart(b, successor)
-			} else {
-				rig.PutBack(r, b, old)
-			}
-			awaitSafe(r)
-			r.WantBinned("after the old disk's return", "u0", 0, 0)
-		})
-	}
-}
-
-func TestALapsedPurgeTakesNoDeletedMailThatOnlyAnOldDiskCanHave(t *testing.T) {
-	t.Parallel()
-	for name, lose := range map[string]func(*rig.Rig) *vfs.MemFS{
-		"the disk knew of the purge": func(r *rig.Rig) *vfs.MemFS {
-			purgeAndForget(r)
-			old := r.Image(b, 100)
-			rig.RunCommands(r, a, "u0", "SELECT Drafts", markAll, "EXPUNGE")
-			time.Sleep(3 * time.Minute)
-			return old
-		},
-		"the deletion never crossed": func(r *rig.Rig) *vfs.MemFS {
-			r.Part()
-			r.SendAndDelete(b, "u0", "only on b", 1, 100)
-			old := r.Image(b, 100)
-			r.Restore(b, vfs.NewCrashableMem())
-			r.Start(b)
-			r.Wire.Repair()
-			awaitSafe(r)
-			purgeAndForget(r)
-			return old
-		},
-	} {
-		rig.Story(t, func(r *rig.Rig) {
-			startForgetful(r)
-			r.Must(r.Send(a, "u0", "contract", 100))
-			rig.RunCommands(r, a, "u0", "MOVE 1 Drafts")
-			r.Must(r.Send(a, "u0", "payroll", 100))
-			rig.PutBack(r, b, lose(r))
-			awaitSafe(r)
-			if to := undelete(r, a, manage.Request{}); len(to) != 1 {
-				t.Errorf("though %s, mail returns to %q", name, to)
-			}
-		})
-	}
-}
-
-func TestAPurgeDoesNotLapseBeforeThePeerHasIt(t *testing.T) {
-	t.Parallel()
-	rig.Story(t, func(r *rig.Rig) {
-		startForgetful(r)
-		r.Must(r.Send(a, "u0", "payroll", 100))
-		rig.RunCommands(r, a, "u0", "COPY 1 Drafts", "SELECT Drafts", markAll, "EXPUNGE")
-		time.Sleep(time.Second)
-		r.Stop(b)
-		time.Sleep(time.Minute)
-		r.Must(r.Sides[a].Change(r.T.Context(), "u0", func(e replica.Editor) error {
-			return e.Purge(mailbox.Ref{Folder: mailbox.InboxID, Validity: e.InboxValidity()}, []mailbox.UID{1})
-		}))
-		time.Sleep(3 * time.Minute)
-		r.Must(r.Sides[a].Peek("u0", func(l *ledger.Ledger) {
-			if l.PurgesLapsedThrough() != 0 {
-				t.Error("it has lapsed in the outage")
-			}
-		}))
-		r.Start(b)
-		awaitSafe(r)
-		r.WantBinned("after the peer's return", "u0", 0, 0)
 	})
 }
 
