@@ -28,6 +28,7 @@ type server struct {
 	// doubted is set from when an old disk comes without its witness, until it meets the peer.
 	doubted bool
 	misled  bool // until the pair is whole again: a clear witness was put back from a snapshot
+	resumed bool // at any time in the run
 
 	*process // nil while it is down
 }
@@ -302,6 +303,7 @@ func (s *server) expire() {
 // resume is the operator's override.
 func (s *server) resume() {
 	s.w.stats["overrides"]++
+	s.resumed = true
 	s.w.waive(judge.Validities | judge.Changes)
 	if s.w.stats["lost_disks"] > 1 {
 		s.w.waive(judge.Numbers) // it can't know how far an earlier loss made the numbers jump

@@ -26,7 +26,7 @@ func (s *server) admit() {
 	s.w.stats["admitted_spares"]++
 	s.unlink("it was turned away")
 	host.unlink("it has turned a spare away")
-	if !s.doubted && s.w.stats["overrides"] == 0 {
+	if !s.doubted && !s.resumed {
 		s.w.fail(Stuck, "%v is turned away, though it was neither rolled back nor resumed", s.side)
 	}
 	all, doubtful := s.disk.MayHaveMoreThan(&host.disk), s.disk.MayOnlyLagBehind(&host.disk)
