@@ -67,3 +67,5 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [Deleted mail and jumps in 1.2](deleted-mail-and-jumps-1.2.md) | A test of those fixes. It found TB1 to TB7, six of which they had caused. |
 | [Restores and imports in 1.2](restores-and-imports-1.2.md) | A test of those fixes. It found FB1 to FB6, all of which they had caused. |
 | [Repairs and names in 1.2](repairs-and-names-1.2.md) | A short test of those fixes. It found LF1 and LF2. |
+| [Loosened checks](loosened-checks.md) | Which of 21 excuses and blind spots remain, and how often the simulator uses each waiver. Two were narrowed. |
+| [The tests that changed late in 1.2](changed-tests-1.2-second.md) | A second reading. Two changes had loosened a check. |
