@@ -126,7 +126,7 @@ func inSteadOf(line *ledger.Change, m *ledger.Message) (ch Change, needed bool) 
 	case line.Creates || line.Deletes && line.From != 0: // any other only retells a tombstone
 		ch.Omits = &ledger.Omission{Message: m.ID, Creates: line.Creates && !line.Deletes, Deletes: line.Deletes}
 	case line.Moves && line.From != line.To:
-		ch.Passage = &Passage{m.ID, line.From, line.To, m.Moves}
+		ch.Passage = &Passage{m.ID, line.From, line.To, m.Moves, m.Date}
 	}
 	return ch, ch.Omits != nil || ch.Passage != nil
 }
@@ -137,6 +137,7 @@ type Passage struct {
 	Message  mailbox.ID
 	From, To mailbox.FolderID
 	Moves    [2]mailbox.Stamp // those that the deletion knew of
+	Date     int64            // of a delivery; 1.1.0 sends none
 }
 
 // Code implements codec.Record.
@@ -146,12 +147,16 @@ func (p *Passage) Code(c *codec.Coder) {
 	codec.Int(c, 3, &p.To)
 	codec.Int(c, 4, &p.Moves[mailbox.A])
 	codec.Int(c, 5, &p.Moves[mailbox.B])
+	codec.Int(c, 6, &p.Date)
 }
 
 // mergePassage leaves alone a message that a move of ours may rescue from that deletion.
 func (a *Account) mergePassage(p *Passage) {
 	m := a.Ledger.Message(p.Message)
 	if m == nil || !m.In(p.From) || a.Ledger.Folder(p.To).Fact.Name == "" || m.Moves[mailbox.A] > p.Moves[mailbox.A] || m.Moves[mailbox.B] > p.Moves[mailbox.B] {
+		return
+	}
+	if p.Date != 0 && !a.withinWindow(m.Date, p.Date) { // ours may be another delivery; see repeats.go
 		return
 	}
 	fact := m.Message
