@@ -1,6 +1,6 @@
 # KN10: a server that was restarted on a full disk opened no port
 
-**Fixed.**
+**Partly fixed.**
 
 - **Found by:** a check of the documented limits.
 - **Showed:** another program kept an ext4 disk full. After a clean stop, the start waited for room for a table, though it held 113 MiB in reserve.

@@ -163,7 +163,9 @@ func (k *binKeeper) shedLargest(state ledger.BinState, excess int64) (dropped in
 	level := min(levelFor(excess), max(levelFor(excess*k.eagerness), largest/2))
 	for _, bin := range bins {
 		if bin.Bytes > level {
-			dropped += k.shed(bin, func(_ *ledger.Binned, left int64) bool { return left > level })
+			dropped += k.shed(bin, func(b *ledger.Binned, left int64) bool {
+				return left > level && !k.r.opts.Bodies.Irremovable(b.Content)
+			})
 		}
 	}
 	return dropped, err

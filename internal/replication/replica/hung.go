@@ -40,7 +40,6 @@ func (v *vitals) hung(peerSlow bool) time.Duration {
 	if longest >= r.timing.Lease/2 {
 		v.laboured = time.Now()
 	}
-	longest = max(longest, r.opts.Bodies.VolumeStalled()) // few clients wait for those, if any, so they only ever count as a queue
 	if peerSlow {
 		return longest / longQueue
 	}
@@ -56,5 +55,10 @@ func (v *vitals) slow() bool { return time.Since(v.laboured) < v.r.timing.Lease 
 
 // Stalled returns how long the oldest sync, read, or change to a volume that is under way has taken. It touches no disk.
 func (r *Replica) Stalled() time.Duration {
-	return max(r.store.Stalled(), r.opts.Bodies.Stalled(), r.opts.Bodies.VolumeStalled(), r.opts.MetadataReads.Stalled(), r.opts.BodyReads.Stalled())
+	return max(r.ServiceStalled(), r.opts.Bodies.VolumeStalled())
+}
+
+// ServiceStalled leaves out the changes to a volume that few clients wait for, if any. The side serves the others meanwhile.
+func (r *Replica) ServiceStalled() time.Duration {
+	return max(r.store.Stalled(), r.opts.Bodies.Stalled(), r.opts.MetadataReads.Stalled(), r.opts.BodyReads.Stalled())
 }

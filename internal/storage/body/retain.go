@@ -3,6 +3,7 @@ package body
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -51,7 +52,25 @@ func (s *Store) Excess() int64 {
 	if s.collector.forbidden() || s.space.anyVolume(volume.Missing) || !s.space.anyVolume(volume.Active) {
 		return 0
 	}
+	if s.space.anyVolume(volume.Unwritable) && time.Since(*s.space.writable.Load()) < unwritablePatience {
+		return 0
+	}
 	return s.space.excess()
+}
+
+// unwritablePatience is how long a volume must have refused writes before deleted mail gives way for that.
+const unwritablePatience = 30 * time.Second
+
+// Irremovable reports whether a body may lie on an unwritable volume, so that dropping it would free nothing.
+func (s *Store) Irremovable(id mailbox.ContentID) bool {
+	if !s.space.anyVolume(volume.Unwritable) {
+		return false
+	} else if s.enter() != nil {
+		return true
+	}
+	defer s.leave()
+	e, err := s.lookup(id)
+	return err == nil && s.space.stateOf(e.Segment) == volume.Unwritable || err != nil && !Absent(err)
 }
 
 // excess goes by the limit that would be reached first: the budget, or the disk.

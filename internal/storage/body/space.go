@@ -45,7 +45,8 @@ type space struct {
 	db       *pebble.DB
 	log      *slog.Logger
 
-	metadata atomic.Int64 // the size of its tables
+	metadata atomic.Int64              // the size of its tables
+	writable atomic.Pointer[time.Time] // when no volume was last seen to be unwritable
 	last     atomic.Pointer[measurement]
 
 	mu       sync.Mutex // for measuring
@@ -77,6 +78,7 @@ func (m *measurement) nearlyGone() bool { return m.free < m.base()/4 }
 func newSpace(o Options, segments *segment.Dir) *space {
 	s := &space{fs: o.FS, dir: o.Dir, budget: o.Budget, segments: segments, db: o.DB, log: o.Log, ballast: -1}
 	s.volumes, s.mounts = o.Volumes, mountsOf(o.FS, o.Volumes, segments)
+	s.writable.Store(new(time.Now()))
 	s.weighMetadata()
 	s.measure()
 	return s
@@ -90,6 +92,9 @@ func (s *space) watch(ctx context.Context) {
 				return c.total > 0 && c.room() > 0
 			}
 			s.volumes.Review(v.Volume, v.segments.Empty(), hasRoom, s.log)
+		}
+		if !s.anyVolume(volume.Unwritable) {
+			s.writable.Store(new(time.Now()))
 		}
 		s.weighMetadata()
 		s.measure()

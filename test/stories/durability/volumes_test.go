@@ -118,7 +118,7 @@ func TestDeletedMailDoesNotGiveWayWhileAVolumeIsMissing(t *testing.T) {
 	})
 }
 
-// Bug ST3.
+// Bugs ST3 and DS5.
 func TestAVolumeThatHangsIsNoticedAndPassedOver(t *testing.T) {
 	for name, letters := range map[string]int{"under large mail": 12, "while it is idle": 0} {
 		t.Run(name, func(t *testing.T) {
@@ -153,8 +153,11 @@ func TestAVolumeThatHangsIsNoticedAndPassedOver(t *testing.T) {
 					time.Sleep(time.Second)
 				}
 				time.Sleep(32 * time.Second)
-				if stalled, linked := r.Sides[rig.B].Stalled(), r.Sides[rig.A].Status().Linked; stalled < 30*time.Second || linked {
-					t.Errorf("it says that it has waited %v; on the link: %v", stalled, linked)
+				if stalled := r.Sides[rig.B].Stalled(); stalled < 30*time.Second {
+					t.Errorf("it says that it has waited %v", stalled)
+				}
+				if !r.Sides[rig.A].Status().Linked {
+					t.Error("it has stopped serving, though its other volume is sound")
 				}
 				close(thawed)
 				senders.Wait()
@@ -186,4 +189,36 @@ func TestAVolumeThatRefusesWritesTakesNoMailUntilItIsMended(t *testing.T) {
 		r.Must(r.Send(rig.B, "u0", "after", 100))
 		r.Converge()
 	})
+}
+
+// Bug DS4.
+func TestDeletedMailOnAnUnwritableVolumeDoesNotGiveWay(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		useVolumes(r, "/full", "/large")
+		withVolumes := r.Tweak
+		r.Tweak = func(o *node.Options) {
+			withVolumes(o)
+			o.FS = oneFull{o.FS}
+		}
+		r.Pair()
+		r.SendAndDelete(rig.A, "u0", "mail", 4, 1000)
+		r.Inject(func(_ int, op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "/large") {
+				return syscall.EROFS
+			}
+			return nil
+		})
+		time.Sleep(3 * time.Minute)
+		r.WantBinned("beside an unwritable volume", "u0", 4, 4)
+	})
+}
+
+// oneFull has room everywhere but in /full.
+type oneFull struct{ vfs.FS }
+
+func (oneFull) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	if strings.HasPrefix(dir, "/full") {
+		return vfs.DiskUsage{TotalBytes: 1 << 30, UsedBytes: 1 << 30}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40}, nil
 }
