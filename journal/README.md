@@ -138,4 +138,9 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Deleted mail on both disks](deleted-mail-on-both-disks.md) | And purged mail on neither. |
 | [Choosing a point](choosing-a-point.md) | Which side's off-site copy a restore may use. |
 | [Receipts](receipts.md) | When a client has got its mail, and a delayed acknowledgement that cost 45 ms. |
+| [What the directory knows](what-the-directory-knows.md) | Only fresh knowledge may bounce mail. |
+| [A silent member](a-silent-member.md) | One member of etcd that doesn't answer, or answers from the past. |
+| [Erasing in bounded memory](erasing-in-bounded-memory.md) | Erasing an account of any size. |
+| [What a sender costs](what-a-sender-costs.md) | A script's limits, between a sender who would void it and honest mail that would bounce. |
+| [Cures that cost more](cures-that-cost-more.md) | Five attempts that were worse than their bugs. |
 | [Open bugs](open-bugs.md) | Each with its rank. |

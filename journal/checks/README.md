@@ -69,3 +69,10 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [Repairs and names in 1.2](repairs-and-names-1.2.md) | A short test of those fixes. It found LF1 and LF2. |
 | [Loosened checks](loosened-checks.md) | Which of 21 excuses and blind spots remain, and how often the simulator uses each waiver. Two were narrowed. |
 | [The tests that changed late in 1.2](changed-tests-1.2-second.md) | A second reading. Two changes had loosened a check. |
+| [A record against the promises of 1.2](record-1.2.md) | Pairs and a fleet under faults. No live mail was lost. It found RJ1 to RJ5. |
+| [Logins and connectors in 1.2](connectors-1.2.md) | With real Postfix, nginx and Roundcube. It found CN1 to CN16. |
+| [A fleet with roles, TLS and three members](etcd-members-1.2.md) | It found ET1 to ET11. |
+| [Aliases and tokens in 1.2](aliases-and-tokens-1.2.md) | A test of those fixes. It found DA1 to DA9, five of which they had caused. |
+| [Repeats and scripts in 1.2](repeats-and-scripts-1.2.md) | A test of those fixes. It found DC1 to DC6, four of which they had caused. |
+| [Volumes and purges in 1.2](volumes-and-purges-1.2.md) | A test of those fixes. It found DS1 to DS9, six of which they had caused. |
+| [Restores and upgrades of a fleet in 1.2](fleet-fixes-1.2.md) | A test of those fixes. It found DF1 to DF7, five of which they had caused. |
