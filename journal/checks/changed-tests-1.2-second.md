@@ -1,6 +1,6 @@
 # The tests and judges that changed late in 1.2
 
-A reader who wrote none of them went through every changed or removed line of the tests, the lab and the checker between 2b23a2a5 and **51c3aebe**.
+A reader who wrote none of them went through every changed or removed line of the tests, the lab and the checker between 2b23a2a5 and **98fe85c8**.
 This continues [the first reading](changed-tests-1.2.md). New tests were not judged, and no mutation was run. The verdicts are model-labelled.
 
 ## Looser, with no issue's decision
@@ -26,3 +26,6 @@ This continues [the first reading](changed-tests-1.2.md). New tests were not jud
 | The search index's count is a difference. A slow script's text is aperiodic. A start on a full disk lacks a small spare. | As strict. | The set-up changed, and the assertions did not. |
 | The simulator moves some accounts in slices, and has a long partition. Four mutations follow the code. | It adds cases. | The judge takes a parted repeat's identity from the rules' own function. |
 | Signatures, reserved ports, a file's name, and one more pure import. | As strict. | |
+| Three tests of lapsing purges are gone. | Their fix was undone. | TB4 is open again, with its script. |
+| A router's test waits for the restored revision. | As strict. | The same answers are demanded. |
+| `TestAVolumeThatHangsIsNoticedAndPassedOver` wants the side to stay on the link, where it wanted it to leave. | A reversed rule (DS5), as strictly checked. | The stall must still be reported. |
