@@ -58,7 +58,7 @@ func Matches(fs vfs.FS, db *pebble.DB, dirs []string) bool {
 		before := len(found)
 		for _, l := range last {
 			length, here := lengths[l.Segment]
-			if here && (found[l.Segment] || length < l.Offset+l.Length) {
+			if here && (found[l.Segment] || length < l.Offset+l.Length || !segment.Written(fs, dir, l.Location)) {
 				return false
 			} else if here {
 				found[l.Segment] = true

@@ -92,3 +92,14 @@ func Lengths(fsys vfs.FS, dir string) (map[ID]int64, error) {
 	}
 	return lengths, nil
 }
+
+// Written reports whether a record is known to begin at a place. A file's length can't show that, as zeros go ahead of its records.
+func Written(fsys vfs.FS, dir string, at Location) bool {
+	file, err := fsys.Open(fsys.PathJoin(dir, at.Segment.String()))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var header [HeaderSize]byte
+	return ReadFull(file, header[:], at.Offset) == nil && header != [HeaderSize]byte{}
+}

@@ -96,6 +96,9 @@ func TestALostRosterHidesNoOtherFault(t *testing.T) {
 		"a volume is not mounted": func(_ *testing.T, o *store.Options, _ string) error { return o.FS.RemoveAll("/two/bodies") },
 		"a volume is older":       func(_ *testing.T, o *store.Options, segment string) error { return o.FS.Remove(segment) },
 		"the metadata is older":   func(t *testing.T, o *store.Options, _ string) error { return o.FS.Remove(latestLog(t, o.FS)) },
+		"a volume is from before its last mail": func(t *testing.T, o *store.Options, segment string) error {
+			return disk.WriteFile(o.FS, segment, string(make([]byte, must.Get(o.FS.Stat(segment))(t).Size())))
+		},
 		"a volume was retiring": func(_ *testing.T, o *store.Options, segment string) error {
 			o.Volumes = slices.DeleteFunc(o.Volumes, func(path string) bool { return strings.HasPrefix(segment, path) })
 			return nil
