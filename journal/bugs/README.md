@@ -29,12 +29,16 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [AC10](AC10-old-commands-undid-an-edit.md) | fixed | a new machine took a `lock` out of its own file |
 | [AC11](AC11-a-hash-takes-all-memory.md) | fixed | one Argon2 hash ended both servers |
 | [AC12](AC12-a-hash-takes-days.md) | fixed | one slow hash kept others from logging in |
+| [AC13](AC13-status-named-accounts-without-a-token.md) | fixed | `/api/status` named accounts to a caller with no token |
 | [AC14](AC14-a-side-ignores-its-peers-hold.md) | fixed | a side without the database ignored its peer's hold |
 | [AC15](AC15-a-fleets-side-starts-with-old-locks.md) | fixed | a fleet's side started with its old locks and passwords |
+| [AC16](AC16-a-member-with-only-app-passwords.md) | fixed | in a fleet, a member who had only app passwords couldn't open a shared mailbox |
+| [AC17](AC17-no-quota-warning-when-both-sides-took-mail.md) | partly fixed | no quota warning came if both sides took mail as the account passed the level |
 | [AC18](AC18-a-lock-missed-a-file-that-was-cut-short.md) | fixed | `account lock` silently missed a side whose file was cut short |
 | [AC19](AC19-a-tokens-session-outlasted-a-new-password.md) | fixed | a token's session outlasted a new password |
 | [AC20](AC20-an-accept-let-the-next-owner-in.md) | fixed | a repeated `account accept --keep-mail` let the name's next owner in |
 | [admit](admit-drops-acknowledged-changes.md) | partly fixed | admitting a machine undid its deletions, flags, revocations and locks |
+| [AH1](AH1-two-lists-of-holds-in-one-file.md) | fixed | with a database, a legal hold kept both servers from starting again |
 | [AT1](AT1-a-snapshot-that-outruns-its-first-run.md) | fixed | a snapshot with its memory lost APPENDs, and revived deleted mail |
 | [AT2](AT2-an-admitted-machine-loses-its-own-mail.md) | fixed | an admitted machine lost the mail that it had handed over |
 | [B1](B1-quit-deletes-unsent-mail.md) | fixed | a pipelined POP3 QUIT deleted mail that had not left the server |
@@ -103,8 +107,29 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CL5](CL5-a-catenate-waited-for-any-upload.md) | fixed | a tiny CATENATE waited 30 s for any other upload of its account |
 | [CL6](CL6-a-stop-reset-a-client-that-pipelined.md) | fixed | a planned stop reset a client that pipelined, and marked mail that it never got |
 | [CL7](CL7-a-summary-held-up-a-stop.md) | fixed | SIGTERM failed while a side prepared summaries of one stranger's message |
+| [CL8](CL8-a-rename-changed-the-mailboxid.md) | fixed | while the peer was away, renaming a new folder changed its MAILBOXID |
+| [CL9](CL9-a-move-between-accounts-shuffled-mail.md) | fixed | a MOVE to another account filed its mail in random order, and could skip the owner's quota warning |
+| [CL10](CL10-a-large-move-lost-its-copyuid.md) | fixed | a large UID MOVE gave no COPYUID if another session had expunged one of its parts |
+| [CL11](CL11-unlisted-differences-from-dovecot.md) | fixed | SEARCH FROM missed an address with its quotes, and a part labelled `base64;` was not decoded |
 | [CL12](CL12-list-waited-for-another-account.md) | fixed | every LIST waited 15 s for each other account that could not be served |
+| [CL13](CL13-message-global-in-rev2.md) | fixed | in IMAP4rev2 a `message/global` part had a structure outside the grammar, and empty sections |
 | [CL14](CL14-the-index-rebuilt-without-end.md) | fixed | one message kept the search index rebuilding for good |
+| [CN1](CN1-an-alias-that-was-turned-took-no-mail.md) | fixed | an alias that was turned to a shared mailbox took no mail for 7 days |
+| [CN2](CN2-an-outage-gave-a-plus-alias-to-another.md) | fixed | while the database was away, mail for an alias with a `+` went to another person |
+| [CN3](CN3-a-wrong-database-bounced-indirect-aliases.md) | fixed | a wrong database bounced the aliases of shared mailboxes, and aliases of aliases |
+| [CN4](CN4-a-new-app-password-in-sql-ended-all-sessions.md) | fixed | a change of app passwords or switches in the database ended all sessions on one side |
+| [CN5](CN5-guesses-locked-an-ldap-account-for-good.md) | fixed | with the manual's filter, a few guesses locked an LDAP account for good |
+| [CN6](CN6-one-wrong-ldap-password-ended-sessions.md) | partly fixed | one wrong password ended an LDAP user's sessions, and counted twice |
+| [CN7](CN7-a-restart-in-an-outage-let-an-old-password-in.md) | fixed | after a restart in a database's outage, a linked side took an old password |
+| [CN8](CN8-the-old-owners-token-opened-the-new-owners-mail.md) | partly fixed | the old owner's token opened the mail of a name's new owner |
+| [CN9](CN9-behind-haproxy-guesses-made-postfix-refuse-others.md) | fixed | behind HAProxy's port, a stranger's guesses made Postfix refuse other senders |
+| [CN10](CN10-a-fleet-sent-an-aliass-mail-to-the-wrong-pair.md) | fixed | a fleet sent the mail of a shared mailbox's alias to the wrong pair |
+| [CN11](CN11-a-list-reached-only-one-member.md) | fixed | a list in the table of aliases got 250, and reached only one member |
+| [CN12](CN12-a-frozen-side-stopped-postfix-for-a-minute.md) | partly fixed | behind HAProxy, a frozen side stopped Postfix for a minute |
+| [CN13](CN13-a-side-without-ldap-took-a-changed-password.md) | fixed | with `login_by_bind`, a linked side that had lost LDAP took a password that was changed |
+| [CN14](CN14-a-slow-database-deferred-tagged-mail.md) | fixed | a slow database deferred a known account's mail, if the address had a `+` |
+| [CN15](CN15-unlocking-a-domain-locked-an-account.md) | fixed | after an upgrade, unlocking a domain locked an account on one side |
+| [CN16](CN16-a-wrong-replica-ended-the-peers-sessions.md) | fixed | a wrong replica on one side ended the sessions on the other |
 | [CO1](CO1-mail-moved-back-kept-its-uid.md) | fixed | mail that was moved back after a RENAME of INBOX returned under its old UID |
 | [CO2](CO2-imported-folders-shared-a-uidvalidity.md) | fixed | two imported folders brought one UIDVALIDITY to one name |
 | [CO3](CO3-a-move-overtook-its-folder.md) | fixed | a MOVE to another account's new folder was filed in that account's INBOX |
@@ -116,7 +141,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CO9](CO9-an-old-disk-dropped-new-mail.md) | fixed | a restored side dropped new mail as a retry |
 | [CO10](CO10-a-forwarded-flag-hid-an-earlier-one.md) | fixed | a flag that had followed a message made its next MOVE drop an earlier one |
 | [CT1](CT1-a-filtered-repeat-was-lost-after-a-long-partition.md) | fixed | a repeat that a script had filed was lost after a long partition |
-| [CT2](CT2-a-repeat-is-lost-after-a-long-partition.md) | open | a repeat is lost if the sides were apart for over a retry window |
+| [CT2](CT2-a-repeat-is-lost-after-a-long-partition.md) | fixed | a repeat was lost if the sides were apart for over a retry window |
+| [CW1](CW1-a-new-disk-was-current-too-soon.md) | partly fixed | a new disk was "current", and yet could not serve alone |
 | [D70](D70-a-recovery-forgot-the-mail-on-the-volumes.md) | fixed | a recovery of damaged metadata forgot the mail on the volumes |
 | [D71](D71-a-lost-body-passed-for-a-torn-one.md) | fixed | after a power cut, a lost or unreadable body passed for a torn one |
 | [D72](D72-a-restore-trusted-a-volumes-files-by-name.md) | fixed | a restore trusted a volume's files by name |
@@ -128,9 +154,40 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [D84](D84-two-quick-restores-shared-a-uidvalidity.md) | fixed | two quick restores shared a UIDVALIDITY |
 | [D85](D85-a-fleets-copy-silently-lacked-the-accounts.md) | fixed | a fleet's off-site copy lacked the accounts, and only the manual said so |
 | [D90](D90-status-said-standing-by-before-mail-was-deferred.md) | fixed | status said that a spare stood by before it deferred mail |
+| [DA1](DA1-a-fleet-took-the-old-owners-token.md) | fixed | in a fleet, the old owner's token opened the mail of a name's new owner |
+| [DA2](DA2-an-upgrade-tied-an-alias-for-good.md) | fixed | in a fleet's upgrade, an alias was tied to its old mailbox for good |
+| [DA3](DA3-a-rename-shut-tokens-out.md) | fixed | a rename shut tokens with no `iat` out for a day |
+| [DA4](DA4-one-leftover-date-kept-old-sessions.md) | fixed | one leftover date in LDAP kept the sessions of everybody's old passwords |
+| [DA5](DA5-a-replaced-machine-brings-purged-mail-back.md) | fixed | A replaced machine brought purged mail back |
+| [DA6](DA6-an-older-listing-counted-as-the-later.md) | fixed | after a restart in an outage, an older listing counted as the later one |
+| [DA7](DA7-an-upgrade-forgot-undated-passwords.md) | fixed | an upgrade forgot the LDAP passwords that were older than the directory's policy |
+| [DA8](DA8-a-second-owners-token-opened-a-restored-account.md) | fixed | a name's second owner's token opened the first owner's restored account |
+| [DA9](DA9-a-list-skipped-a-member-who-waited.md) | fixed | a list got 250, and skipped a member who waited for `account accept` |
+| [DC1](DC1-a-bounded-gap-deferred-honest-mail.md) | fixed | One pattern with a bounded gap deferred an honest message for good |
+| [DC2](DC2-an-upgrade-leaves-two-mailboxids-for-a-folder.md) | fixed | after an upgrade the sides gave a folder two MAILBOXIDs |
+| [DC3](DC3-a-repeats-deletion-puts-the-other-message-in-trash.md) | fixed | new mail went to Trash, where another delivery of the same bytes had been deleted |
+| [DC4](DC4-beside-1.1.0-a-moved-repeat-is-doubled.md) | partly fixed | beside 1.1.0, a repeat that was moved was doubled |
+| [DC5](DC5-a-list-id-voided-the-operators-script.md) | fixed | A sender's List-Id voided the operator's script |
+| [DC6](DC6-patterns-with-a-variable-deferred-a-circular.md) | fixed | Ten patterns with a variable deferred a small message to 500 people |
+| [DF1](DF1-redoing-a-rename-gave-anothers-mail.md) | fixed | redoing a rename after a restore of etcd gave a user another's mail |
+| [DF2](DF2-a-lost-plus-accounts-mail-went-to-another.md) | fixed | after a restore of etcd, a lost `+` account's mail went to another person |
+| [DF3](DF3-an-old-restore-held-up-an-upgrade.md) | fixed | a restore of etcd from long ago held up an upgrade |
+| [DF4](DF4-a-removal-during-an-upgrade-could-not-be-undone.md) | fixed | an account that was removed during a fleet's upgrade couldn't be restored |
+| [DF5](DF5-a-move-from-1-1-failed.md) | fixed | no account could move from a pair with 1.1.0 to an upgraded one |
+| [DF6](DF6-a-vanished-name-could-not-be-settled.md) | fixed | the advice for a vanished name was refused |
+| [DF7](DF7-a-restore-gives-a-held-name-to-its-new-owner.md) | open | a restore of etcd gives a name's new owner the first one's mail |
 | [DR1](DR1-a-rollback-in-an-outage-reuses-a-uid.md) | open | a machine that is rolled back within its peer's outage uses a UID again |
 | [DR2](DR2-a-snapshot-with-its-memory.md) | fixed | a snapshot with its memory dropped the mail that it took |
 | [DR3](DR3-a-real-side-refused-after-half-a-meeting.md) | fixed | a real side was refused after one start without its disk |
+| [DS1](DS1-a-second-restart-on-a-full-disk-opens-no-port.md) | open | a second restart on a full disk opens no port |
+| [DS2](DS2-a-backup-made-apart-brings-purged-mail-back.md) | gone | a backup that was made apart brings purged mail back, once the purge has lapsed |
+| [DS3](DS3-one-lapsed-purge-makes-a-restore-drop-other-deleted-mail.md) | gone | one lapsed purge makes a restore drop other deleted mail, even today's |
+| [DS4](DS4-an-unwritable-volume-empties-the-bin.md) | fixed | a volume that was unwritable for a few seconds emptied the bin |
+| [DS5](DS5-a-hung-volume-that-nobody-uses-stops-its-side.md) | fixed | a hung volume that nobody used stopped its whole side |
+| [DS6](DS6-erased-scripts-stay-in-the-outboxs-spare.md) | open | an erased account's scripts stay in the outbox's spare |
+| [DS7](DS7-verify-calls-mail-lost-that-the-peer-has.md) | open | on a full side, `verify` calls mail lost that the peer has |
+| [DS8](DS8-a-replaced-machine-brings-back-mail-whose-purge-has-lapsed.md) | gone | a replaced machine brings back mail whose purge has lapsed |
+| [DS9](DS9-an-old-volume-passed-beside-a-lost-roster.md) | fixed | With a lost `volumes.json`, an old copy of a volume passed as safe |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |
 | [E2](E2-flag-behind-a-lost-deletion.md) | fixed | a restored disk's mail or flag change was skipped, though the peer never had it |
 | [E3](E3-drop-of-the-last-copy.md) | fixed | a double was dropped for a copy that the peer's user was deleting, and both went |
@@ -155,6 +212,17 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [E25](E25-a-run-that-never-ended.md) | fixed | after half a meeting, a spare could pass for the peer's present disk |
 | [E26](E26-a-drill-outlasted-a-lost-disk.md) | fixed | a spare's deletions counted if production lost disks after the drill |
 | [E40](E40-a-clone-of-a-stopped-side.md) | fixed | a used clone of a stopped side deleted mail once it had lost its witness |
+| [ET1](ET1-a-silent-member-kept-locks-from-servers.md) | fixed | one silent member of etcd kept a lock from the servers for 40 s |
+| [ET2](ET2-a-member-with-a-hung-disk-left-a-side-behind.md) | fixed | a member of etcd with a hung disk left a side with old accounts |
+| [ET3](ET3-the-fleet-waited-for-a-retired-pair.md) | fixed | after a restore of etcd, the fleet waited for a retired pair |
+| [ET4](ET4-roles-denied-a-servers-own-commands.md) | fixed | with the manual's roles, a server's commands couldn't find its own accounts |
+| [ET5](ET5-a-compaction-in-a-freeze-passed-for-a-restore.md) | fixed | a compaction in a freeze passed for a restore |
+| [ET6](ET6-a-key-change-while-etcd-was-full.md) | fixed | a change of a pair's key while etcd was full shut all logins out |
+| [ET7](ET7-a-silent-member-prolonged-a-freeze.md) | fixed | one silent member of etcd made a move defer mail for half a minute |
+| [ET8](ET8-a-routers-cache-lacked-a-plus-account.md) | fixed | a router that restarted from its cache gave one account's mail to another |
+| [ET9](ET9-a-new-authority-for-etcd-was-never-read.md) | fixed | a new authority for etcd was never read |
+| [ET10](ET10-etcd-went-again-as-it-returned.md) | fixed | if etcd went again just as it returned, a side deferred all mail for 15 s |
+| [ET11](ET11-with-roles-a-leftover-never-fell-due.md) | fixed | with etcd's roles, `keep_removed` never erased a move's leftover copy |
 | [F1](F1-key-of-a-renamed-account.md) | fixed | in a fleet, `account add` could give out a key that a renamed account had |
 | [F2](F2-keys-after-joining-a-fleet.md) | fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
 | [F3](F3-aliases-in-a-fleet.md) | fixed | in a fleet, aliases got 550 or NOTFOUND |
@@ -172,15 +240,23 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FB1](FB1-a-dead-sides-copy-with-the-only-bodies-is-left-out.md) | fixed | `restore server` leaves out a dead side's copy that has the only bodies |
 | [FB2](FB2-a-side-with-volumes-cannot-start-after-its-restore.md) | fixed | a side with volumes can't start after its restore from off-site |
 | [FB3](FB3-a-restore-drops-a-sides-lock-and-new-password.md) | fixed | a restore from off-site drops a side's lock and new password |
-| [FB4](FB4-an-import-takes-a-real-folder-for-a-virtual-one.md) | partly fixed | an import takes a real folder for a virtual one, and leaves out mail that is nowhere else |
+| [FB4](FB4-an-import-takes-a-real-folder-for-a-virtual-one.md) | fixed | an import takes a real folder for a virtual one, and leaves out mail that is nowhere else |
 | [FB5](FB5-an-import-gives-the-master-users-rights-to-a-namesake.md) | fixed | an import gives the master user's rights to an ordinary account of that name |
-| [FB6](FB6-a-filter-that-dies-on-every-call-loses-them-all.md) | open | a filter that dies on every call for a moment loses them all |
+| [FB6](FB6-a-filter-that-dies-on-every-call-loses-them-all.md) | fixed | a filter that dies on every call for a moment loses them all |
 | [FL0](FL0-a-rolled-back-pair-got-the-wrong-advice.md) | fixed | a move whose new pair was rolled back said that the pair had lost both disks |
+| [FL1](FL1-a-move-in-a-rebuild-parted-sharers.md) | fixed | a move during a rebuild left behind the owner of a guest's shared folders |
 | [FL2](FL2-a-joining-pair-forgot-its-removed-accounts.md) | fixed | a pair that joined a fleet forgot its removed accounts |
 | [FL3](FL3-an-account-with-no-live-mail-counted-as-empty.md) | fixed | an account with no live message counted as empty |
 | [FL4](FL4-erase-passed-a-hold-on-another-pair.md) | fixed | `account erase` on another pair's server passed a legal hold |
+| [FL5](FL5-a-side-waited-for-a-pair-newer-than-the-restore.md) | fixed | a side that slept through a restore of etcd waited for good for a pair that was added since |
+| [FL6](FL6-a-side-that-served-nobody-said-ready.md) | fixed | after a restore of etcd, a side that served nobody said that it was ready |
 | [FL7](FL7-mail-deleted-during-a-move-was-destroyed.md) | fixed | mail that was deleted during a move was destroyed |
 | [FL8](FL8-old-passwords-after-a-compaction.md) | fixed | after etcd's compaction, a restarted side obeyed old passwords for a second |
+| [FL9](FL9-a-move-held-a-whole-account-in-memory.md) | partly fixed | a move held all of an account's records in memory at once |
+| [FL10](FL10-rebalance-gave-a-new-pair-nothing.md) | fixed | if one pair kept a large domain, `rebalance` gave a new pair nothing |
+| [FL11](FL11-erase-missed-a-copy-after-a-restore.md) | fixed | after a restore of etcd, `account erase` missed the copy of a forgotten move |
+| [FL12](FL12-a-renamed-guest-on-another-pair.md) | partly fixed | a renamed guest on another pair was listed under their old name |
+| [FL13](FL13-a-replaced-machine-claimed-moved-accounts.md) | fixed | after a restore of etcd, a replaced machine claimed the accounts that had left its pair |
 | [G1](G1-stop-waits-for-room.md) | fixed | a stop never ended while a command waited for room on the disk |
 | [G2](G2-a-long-hello.md) | fixed | after very many starts, the sides never linked again on a narrow link |
 | [G3](G3-own-disk-blamed-on-the-peer.md) | fixed | a disk that couldn't read back a large message called it lost on both sides |
@@ -274,7 +350,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K6](K6-damaged-manifest.md) | fixed | one flipped bit while the other disk was being replaced destroyed all mail, in silence |
 | [K7](K7-bounce-while-apart.md) | fixed | a side that was apart answered 550 for an account that existed |
 | [K8](K8-served-as-empty.md) | fixed | after the directory was restored, one UID named two messages |
-| [K9](K9-withdrawn-uid-returns.md) | fixed; a limit | a withdrawn UID came back below UIDNEXT |
+| [K9](K9-withdrawn-uid-returns.md) | fixed | a withdrawn UID came back below UIDNEXT |
 | [K10](K10-rebuild-forgets-too-soon.md) | fixed | a rebuild forgot its own disk's mail before the peer's had come |
 | [K11](K11-repeat-swallowed.md) | fixed | a repeat after the retry window was swallowed |
 | [K12](K12-stop-waits-for-no-body.md) | fixed | a planned stop waited for no body, so new mail was hidden and renumbered |
@@ -296,20 +372,28 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K84](K84-the-simulator-collected-a-waiting-proposals-body.md) | fixed | the simulator collected the body of a proposal that waited for its turn |
 | [K85](K85-a-blank-name-was-charged.md) | fixed | a name with a blank fact was charged to the quota |
 | [K86](K86-a-stale-bid-was-ceded-the-lead.md) | fixed | an account that had bid as stale was ceded the lead, and never joined |
-| [K87](K87-a-resumed-side-keeps-tombstones.md) | a limit | a resumed side keeps some tombstones for good |
+| [K87](K87-a-resumed-side-keeps-tombstones.md) | fixed | a resumed side kept some tombstones for good |
 | [K88](K88-an-admitted-machine-trusts-an-old-copy.md) | fixed | a machine that had just been admitted took an old copy of its peer for sound |
 | [KN1](KN1-a-new-quota-brings-a-member-back.md) | fixed | a new quota, set while apart, brought back a member whom the other side had removed |
 | [KN2](KN2-a-retry-bounced-at-rcpt.md) | fixed | with `at_rcpt` and 552, the retry of a message that had arrived bounced |
 | [KN3](KN3-an-old-ldap-password-in-an-outage.md) | fixed | a changed LDAP password worked again as soon as LDAP was down |
 | [KN4](KN4-a-new-ldap-password-ended-no-session.md) | fixed | with `login_by_bind`, a new password ended no session |
+| [KN5](KN5-a-fleet-bounced-while-its-database-listed-nobody.md) | fixed | a fleet bounced a new account while its database listed nobody |
+| [KN6](KN6-a-restored-etcd-bounced-an-account-with-mail.md) | fixed | after a restore of etcd, an account that was added since bounced |
+| [KN7](KN7-a-refused-etcd-was-followed-once-it-overtook.md) | fixed | an etcd that was restored without a bump was followed once it had overtaken the copy |
+| [KN8](KN8-nothing-noticed-a-dead-account-follow.md) | fixed | nothing noticed a dead `account follow` |
 | [KN9](KN9-an-app-password-outlasted-a-lock-in-ldap.md) | fixed | an app password outlasted a lock in LDAP |
+| [KN10](KN10-a-server-could-not-start-on-a-full-disk.md) | partly fixed | a server that was restarted on a full disk opened no port |
 | [KN11](KN11-a-retry-ended-in-two-folders.md) | open | a retry that only one side had filtered ended in two folders |
 | [KN12](KN12-a-retried-messages-date-changed.md) | fixed | a retried message's INTERNALDATE changed when it was moved, undeleted or restored |
+| [KN13](KN13-backups-lacked-a-returned-volumes-mail.md) | fixed | after a volume had been away, a lone side's backups lacked its mail |
 | [KN14](KN14-a-retry-ended-twice-in-a-renamed-twin.md) | open | a retry ended twice in a twin that was renamed there and back |
 | [KN15](KN15-a-deleted-retry-came-back.md) | open | a deleted retry came back as its own first attempt |
+| [KN16](KN16-status-was-ok-without-the-directory.md) | fixed | status said OK while a pair couldn't follow the directory |
 | [KN17](KN17-erased-mail-stayed-readable.md) | partly fixed | erased mail stayed readable in the data folder |
 | [KN18](KN18-a-restore-lifted-a-hold.md) | fixed | a restore from before a legal hold lifted it |
 | [KN19](KN19-a-rollback-beside-a-lost-disk-was-silent.md) | fixed | a rolled-back machine beside a new disk had lost mail, and status said OK |
+| [KN20](KN20-a-server-without-the-database-bounced.md) | fixed | a fleet's server without `database` bounced a new account until the next listing |
 | [L1](L1-source-behind.md) | fixed | one run against a source that was behind deleted mail for good |
 | [L2](L2-renamed-folder-autoexpunge.md) | fixed | a folder that a client moved to Trash was emptied at once |
 | [L3](L3-accept-removes-a-renamed-account.md) | fixed | following status's first advice removed a renamed account's mailbox |
@@ -348,29 +432,33 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [L60](L60-a-one-way-flap-passed-for-a-stuck-connection.md) | fixed | a one-way flap passed for one stuck connection, and held commands for 4 s |
 | [L70](L70-a-clone-of-a-replaced-machine.md) | fixed | a used clone's deletions destroyed mail |
 | [L71](L71-a-hurried-body-waited-as-backlog.md) | fixed | on a narrow link, a FETCH waited for the backlog's turn |
-| [L72](L72-a-slow-peer-in-a-catch-up.md) | open | a slow peer that is catching up holds up accounts that have not changed |
+| [L72](L72-a-slow-peer-in-a-catch-up.md) | fixed | a slow peer that was catching up held up accounts that had not changed |
 | [L73](L73-a-promotion-rewrites-keywords.md) | open | a promotion writes each message's keywords many times |
-| [LF1](LF1-an-add-with-the-current-password-locks-the-account.md) | open | an account that both sides have with one password is still locked, if one side's first password was another |
-| [LF2](LF2-a-cut-in-a-rebuild-gives-old-mail-to-a-names-new-owner.md) | open | a cut in a restored pair's rebuild gives the old owner's mail to a name's new owner |
+| [LF1](LF1-an-add-with-the-current-password-locks-the-account.md) | fixed | an account that both sides had with one password was locked, if one side's first password was another |
+| [LF2](LF2-a-cut-in-a-rebuild-gives-old-mail-to-a-names-new-owner.md) | fixed | a cut in a restored pair's rebuild gave the old owner's mail to a name's new owner |
 | [limit3](limit3-a-rolled-back-machine-reused-a-uid.md) | fixed | a machine that was rolled back, or a copy that was resumed, used a UID again |
 | [LM1](LM1-a-retry-was-dropped-after-a-loss.md) | fixed | after `loss acknowledge`, the MTA's retry got 250 and was thrown away |
 | [LM2](LM2-a-forwarded-warning-lost-its-from.md) | fixed | a quota warning that a script forwarded lost its From field |
+| [LM3](LM3-duplicate-and-vacation-raced.md) | fixed | on a healthy pair, `duplicate` kept both copies, and `vacation` answered twice |
 | [LM4](LM4-a-rejection-logged-the-subject.md) | fixed | the mail log held a subject that a script's `reject` had quoted |
 | [LM5](LM5-one-message-stopped-the-junk-hook.md) | fixed | one message on which the spam filter hung up stopped the Junk hook for good |
 | [LM6](LM6-an-attachment-voided-a-script.md) | fixed | one ordinary `body :regex` rule failed on a message of 6 MB |
+| [LM7](LM7-a-long-header-hid-fields-from-scripts.md) | fixed | a sender who padded the header to 1 MiB hid From and the spam score from all scripts |
 | [LM8](LM8-setactive-took-gigabytes.md) | fixed | SETACTIVE commands in an outage took gigabytes at the catch-up |
 | [LM9](LM9-a-refused-redirect-was-lost.md) | fixed | a refused redirect's deletion crossed ahead of the user's copy |
+| [LM10](LM10-a-relay-with-few-connections-got-a-trickle.md) | fixed | a relay that allows fewer than eight connections got three redirects each 15 s |
 | [LM11](LM11-an-export-left-out-queued-mail.md) | fixed | an export left out mail that waited for the relay, and exited with 0 |
 | [LM12](LM12-a-script-took-25-s-to-compile.md) | fixed | a script within the limits took 25 s to compile |
 | [LO1](LO1-an-old-line-took-later-changes-along.md) | fixed | a line from before the upgrade took later changes along |
 | [LO2](LO2-a-handoff-outlived-a-revocation.md) | fixed | after a lost disk, a handoff was filed where a revoked guest read it |
-| [LO3](LO3-a-long-script-overtook-a-revocation.md) | partly fixed | a script of over 32 KiB overtook a revocation |
+| [LO3](LO3-a-long-script-overtook-a-revocation.md) | fixed | a script of over 32 KiB overtook a revocation |
 | [LO4](LO4-a-quit-that-nobody-awaited-deleted-nothing.md) | fixed | a POP3 client that left without awaiting its QUIT had nothing deleted |
-| [LO5](LO5-a-fetch-and-a-pipelined-append-wait-for-each-other.md) | open | A FETCH that sets \Seen and a large APPEND behind it wait for each other |
+| [LO5](LO5-a-fetch-and-a-pipelined-append-wait-for-each-other.md) | fixed | A FETCH that sets \Seen and a large APPEND behind it wait for each other |
 | [LO6](LO6-a-leading-zero-was-plain-text.md) | fixed | a Sieve repeat with a leading zero was read as plain text |
 | [LO7](LO7-an-old-peer-rescued-at-the-first-move.md) | fixed | a peer on 1.1.0 rescued a backup's mail at its first move |
 | [LO8](LO8-an-old-copy-crossed-marked.md) | fixed | a copy from before the upgrade crossed marked `\Deleted` |
 | [LO9](LO9-a-backups-mail-went-back-a-folder.md) | fixed | a backup's mail returned to a folder that it had left |
+| [LW1](LW1-a-deferred-recipient-held-up-the-others.md) | fixed | mail for INBOX waited 3 s for another recipient who had to be deferred |
 | [M1](M1-clock-behind-autoexpunge.md) | fixed | a clock that was behind made autoexpunge destroy fresh mail |
 | [M2](M2-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail |
 | [M3](M3-copies-by-rank.md) | fixed | a retry that Sieve filed differently lost a copy to a deletion in another folder |
@@ -392,7 +480,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [N5](N5-aliases.md) | fixed | F14 and F3 each had a sibling in aliases |
 | [N5](N5-drained-account-cannot-move.md) | fixed | an empty account with 400,000 recent deletions could not be moved |
 | [N6](N6-copies-of-copies.md) | fixed | COPY and EXPUNGE twice, or between accounts, lost old mail with one disk |
-| [N7](N7-stuck-redirects-and-forged-loops.md) | partly fixed | a redirect that always got 4xx was never given up, and a forged X-Sieve-Redirected-From skipped all later scripts |
+| [N7](N7-stuck-redirects-and-forged-loops.md) | fixed | a redirect that always got 4xx was never given up, and a forged X-Sieve-Redirected-From skipped all later scripts |
 | [N8](N8-files-and-empty-backups.md) | fixed | Pebble panicked when files ran out, a nearly empty backup became "the newest", and a side with no room was "ready" |
 | [N9](N9-three-uids-behind-a-backlog.md) | fixed; a limit | behind a backlog on a flapping link, much of a busy folder's mail gets three UIDs |
 | [N10](N10-a-burst-ends-a-narrow-link.md) | fixed | at 16 KB/s a backlog sometimes ended the link |
@@ -417,7 +505,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [OP3](OP3-expunge-acted-on-an-outdated-list.md) | fixed | `mail expunge` acted on an outdated list |
 | [OP4](OP4-a-second-undelete-doubled-mail-from-trash.md) | fixed | a second `undelete` doubled mail from Trash |
 | [OP5](OP5-undelete-showed-private-mail-to-guests.md) | fixed | `undelete` put private mail in a shared folder |
+| [OP6](OP6-an-erasure-held-the-whole-account-in-memory.md) | fixed | an erasure held the whole account in memory, on both sides |
 | [OP7](OP7-a-retry-doubled-released-mail.md) | fixed | an MTA's retry doubled a message that had been released from quarantine |
+| [OP8](OP8-a-removed-accounts-quarantine.md) | fixed | `twinbox quarantine` didn't know the removed account that status named |
 | [OP9](OP9-purged-mail-returned-with-a-side-that-was-declared-gone.md) | fixed | purged mail returned with a side that had been declared gone |
 | [OP10](OP10-a-command-reached-only-one-side.md) | fixed | a command that was run on both sides reached only one |
 | [OP11](OP11-the-steps-for-a-new-machine-ran-on-its-peer.md) | fixed | the steps for two people's mail ran on the wrong side |
@@ -431,11 +521,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [P5](P5-folder-without-the-peers-mail.md) | fixed | a linked side showed a folder without its peer's mail |
 | [P6](P6-deleting-a-folder-that-looked-empty.md) | fixed | deleting a folder that looked empty destroyed mail that the side was holding back |
 | [P7](P7-rescued-message-shown-twice.md) | fixed | a rescued message was shown twice, and deleting either one destroyed both |
-| [P60](P60-a-conditional-store-waits-for-a-slow-peer.md) | open | a conditional STORE waits for a slow peer |
+| [P60](P60-a-conditional-store-waits-for-a-slow-peer.md) | partly fixed | a conditional STORE waits for a slow peer |
 | [P70](P70-an-early-answer-costs-mail-its-uid.md) | fixed | an early answer costs mail its UID |
 | [P71](P71-a-rollback-by-one-proposal-goes-unnoticed.md) | fixed | a rollback by one proposal goes unnoticed |
 | [P80](P80-a-backups-copy-of-the-log-is-overtaken.md) | fixed | a backup's copy of the log is overtaken |
-| [PC1](PC1-a-crash-hides-a-move-from-the-junk-hook.md) | open | After a crash, moves to Junk stand that the Junk hook never hears of |
+| [PC1](PC1-a-crash-hides-a-move-from-the-junk-hook.md) | fixed | After a crash, moves to Junk stand that the Junk hook never hears of |
 | [PC2](PC2-a-power-cut-after-init-empties-the-pairs-key.md) | fixed | A power cut soon after `twinbox init` leaves the pair's key and configuration empty |
 | [PR1](PR1-pruning-during-an-outage.md) | fixed | a moment of 404s made the follower prune what its history needed |
 | [PR2](PR2-a-slow-line-never-finished-a-pack.md) | fixed | on a line under 1.9 Mbit/s, no pack ever reached the bucket |
@@ -446,8 +536,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [PR8](PR8-two-forms-of-one-domain.md) | partly fixed | a domain with an umlaut and its `xn--` form counted as two |
 | [PR9](PR9-the-router-died-with-its-logs-reader.md) | fixed | the router died once the reader of its log had gone |
 | [PR10](PR10-a-quota-that-the-userdb-overrode.md) | fixed | `config from-dovecot` carried a quota that the userdb overrode |
+| [PR11](PR11-a-byte-order-mark-was-blamed-on-the-key.md) | fixed | a token, certificate or age key with a byte order mark was refused for a wrong reason |
 | [PR12](PR12-a-double-slash-in-a-bucket.md) | fixed | with `s3://BUCKET//FOLDER`, all mail was sent in every round, and none could be read |
 | [PR13](PR13-the-note-denied-the-index.md) | fixed | `config from-dovecot` said that there is no full-text index |
+| [PR14](PR14-a-chain-lost-its-intermediate.md) | fixed | a certificate chain silently lost a block that followed a byte order mark |
 | [PR15](PR15-a-guesser-cost-other-senders-a-454.md) | fixed | after a stranger's guesses, other senders got 454 from Postfix |
 | [PR16](PR16-a-frozen-side-held-up-incoming-mail.md) | fixed | with our Postfix lines, a frozen side held up each RCPT for 200 s |
 | [PR17](PR17-a-blocked-log-blinded-the-router.md) | fixed | a blocked log made the router send logins to a side that was down |
@@ -518,15 +610,22 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RE4](RE4-a-removed-accounts-folders-stay-open.md) | fixed | while account changes are crossing, a guest reads a removed account's folders, and moves mail into it |
 | [RE5](RE5-a-side-that-cannot-write-a-lock-ignores-it.md) | fixed | a linked side that can't write its account file lets a locked user and an old password in |
 | [RE6](RE6-the-healthy-side-waits-behind-the-accounts.md) | fixed | on the side that stayed up, each recipient and login waits behind the account changes that its peer fetches |
+| [RJ1](RJ1-a-restored-side-keeps-stale-records-of-deleted-mail.md) | fixed | a restored side kept deleted mail as its backup had it |
+| [RJ2](RJ2-purged-mail-returns-after-a-move-there-and-back.md) | fixed | purged mail returned after a move there and back |
+| [RJ3](RJ3-a-replaced-machine-keeps-its-deleted-mail.md) | fixed | a replaced machine didn't hand over its deleted mail |
+| [RJ4](RJ4-a-new-machine-is-safe-before-it-has-the-last-logins.md) | fixed | a new machine counted as safe before it had the last logins |
+| [RJ5](RJ5-a-move-blames-the-old-pair-for-the-new-pairs-recovery.md) | fixed | a move blamed the old pair for the new pair's recovery |
 | [RP1](RP1-a-rename-in-an-outage-split-a-copy.md) | fixed | with the peer down, a RENAME during a large COPY left the copies in two folders |
 | [RP2](RP2-keywords-set-accounts-aside.md) | fixed | on a copy-only link, a backlog with keywords got its accounts set aside |
-| [RP4](RP4-large-mail-started-again-on-each-link.md) | partly fixed | a link that was reset now and then never carried a backlog of large messages |
-| [RP5](RP5-uneven-pruning-doubled-a-repeat.md) | partly fixed | a repeat and its retry were two messages, if only one side had pruned the last tombstone |
+| [RP3](RP3-each-folder-reread-the-backlog.md) | fixed | in an outage, the first look at each folder read the whole backlog |
+| [RP4](RP4-large-mail-started-again-on-each-link.md) | fixed | a link that was reset now and then never carried a backlog of large messages |
+| [RP5](RP5-uneven-pruning-doubled-a-repeat.md) | fixed | a repeat and its retry were two messages, if only one side had pruned the last tombstone |
 | [RP6](RP6-a-backup-from-mid-catch-up-renumbered-agreed-mail.md) | fixed | a backup from the middle of a catch-up cost agreed mail its UIDs |
 | [RP7](RP7-a-clear-witness-still-renumbered-moved-mail.md) | fixed | a disk that died while its clients moved mail cost that mail its UIDs |
 | [RP8](RP8-a-new-folder-overtook-a-rename.md) | fixed | a cut in a catch-up poured a new folder into the old one of its name |
 | [RP9](RP9-mail-overtook-a-revocation.md) | fixed | mail crossed into a folder ahead of the revocation before it |
 | [RP10](RP10-a-mark-overtook-the-copy.md) | fixed | `\Deleted` crossed ahead of the COPY that was made first |
+| [RP11](RP11-vanished-uids-stayed-for-good.md) | fixed | a large folder that was emptied in an outage kept a record for each message |
 | [S1](S1-one-failed-read.md) | fixed | one failed read during a recovery lost mail for good |
 | [S2](S2-endless-recovery.md) | fixed | a recovery restarted itself for ever, and deleted `meta-damaged` |
 | [S3](S3-damaged-outbox.md) | fixed | a damaged outbox overruled metadata that could be read |
@@ -572,17 +671,25 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SB3](SB3-a-broken-off-purge-left-copies.md) | fixed | a purge that broke off left deleted copies |
 | [SB4](SB4-a-name-that-was-added-twice-is-locked-on-one-side-only.md) | fixed | a name that both sides added may be locked on one side only |
 | [SB5](SB5-a-second-pause-makes-a-lone-side-refuse.md) | fixed | a second pause makes a lone side end sessions, and refuse logins and mail |
-| [SB6](SB6-an-upgrade-forgets-the-passwords-that-ldap-accepted.md) | open | an upgrade forgets the passwords that LDAP had accepted |
+| [SB6](SB6-an-upgrade-forgets-the-passwords-that-ldap-accepted.md) | fixed | an upgrade forgot the passwords that LDAP had accepted |
 | [SB7](SB7-after-an-upgrade-a-new-password-stops-an-account.md) | a limit | after an upgrade, a new password in a database without ids stops that account |
+| [SM1](SM1-a-refused-hello-hid-a-second-run.md) | fixed | A hello that was refused could hide that a disk had run twice |
+| [SM2](SM2-no-backup-after-a-start-with-nothing-to-replay.md) | fixed | After a start that had nothing to replay, every backup failed |
+| [SS1](SS1-an-erasure-waited-for-a-catch-up-that-waited-for-room.md) | fixed | on a full pair, an erasure waited for a catch-up that waited for room |
 | [ST1](ST1-verify-reads-the-page-cache.md) | fixed | `verify` read large messages and tables from the page cache |
 | [ST2](ST2-a-lost-volume-counted-as-safe.md) | fixed | a lost volume's mail counted as safe |
+| [ST3](ST3-a-hung-volume-went-unnoticed.md) | fixed | a hung volume went unnoticed, unless small mail was being written to it |
 | [ST4](ST4-held-mail-on-one-disk-counted-as-safe.md) | fixed | held mail on one disk counted as safe |
+| [ST5](ST5-a-read-only-volume-counted-as-free-room.md) | fixed | a volume that had turned read-only still counted as free room |
 | [ST6](ST6-a-missing-volume-emptied-the-bin.md) | fixed | a volume that was away for a moment emptied the bin |
 | [ST7](ST7-damaged-metadata-lost-held-mail.md) | fixed | one damaged file lost held mail that came and went apart |
 | [ST8](ST8-undelete-took-the-stale-record.md) | fixed | `undelete` took the returning side's stale record |
+| [ST9](ST9-a-full-side-refused-a-move-to-trash.md) | partly fixed | a full side refused a MOVE to Trash if it lacked one of the bodies |
 | [ST10](ST10-a-resumed-verify-passed-a-side-that-lacked-mail.md) | fixed | a resumed `verify` passed a side that lacked mail |
+| [ST11](ST11-with-volumes-one-damaged-file-kept-a-side-down.md) | fixed | with volumes, a lost log or `volumes.json` kept a side down |
 | [ST12](ST12-a-repairs-old-copy-is-never-collected.md) | fixed | after a repair and a restart, the old copies were never collected |
 | [ST13](ST13-a-purge-in-a-catch-up-left-a-copy.md) | fixed | a purge during a catch-up left a deleted copy |
+| [ST14](ST14-a-damaged-label-kept-a-volume-missing.md) | fixed | a damaged label made a volume missing for good, and stopped the start |
 | [T1](T1-backup-shared-a-damaged-copy.md) | fixed | a backup shared a damaged copy of a file, and exited with 0 |
 | [T2](T2-checksums-cleared-wrong-bytes.md) | fixed | a copy that was known to have the wrong bytes passed for sound again |
 | [T3](T3-missing-file-went-unlisted.md) | fixed | mail in a file that was deleted under a running server could go unlisted |
@@ -600,11 +707,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [T15](T15-an-upgrade-stopped-a-move.md) | gone | a move waited for good after the new pair was upgraded in its copy |
 | [T30](T30-a-second-pair-hid-mailboxes.md) | fixed | adding a second pair hid four of nine mailboxes, and every check said OK |
 | [T31](T31-what-etcd-nginx-and-postfix-do.md) | fixed | five wrong assumptions about etcd, nginx and Postfix |
-| [T40](T40-the-second-side-brought-an-account-too-late.md) | partly fixed | an account that only a pair's second side knew bounced, or opened empty, once the pair had joined a fleet |
+| [T40](T40-the-second-side-brought-an-account-too-late.md) | fixed | an account that only a pair's second side knew bounced, or opened empty, once the pair had joined a fleet |
 | [T41](T41-a-move-resends-deleted-mail.md) | fixed | a move that was tried again sent all deleted mail again, and missed a purge |
 | [T50](T50-a-directory-that-took-seven-seconds-to-stop.md) | fixed | the embedded directory took seven seconds to stop |
 | [TB1](TB1-a-skip-outruns-a-replaced-machines-jump.md) | partly fixed | one restart in an outage put the pair's UIDs beyond a replaced machine's jump |
-| [TB2](TB2-an-upgrade-leaves-deleted-mail-on-one-disk.md) | open | an upgrade leaves deleted mail on one disk, and status says OK |
+| [TB2](TB2-an-upgrade-leaves-deleted-mail-on-one-disk.md) | fixed | an upgrade left deleted mail on one disk, and status said OK |
 | [TB3](TB3-a-purge-takes-a-copy-that-1-1-0-deletes-later.md) | fixed | a purge takes a copy that its user deletes later on a side with 1.1.0 |
 | [TB4](TB4-each-purged-message-leaves-a-record-for-good.md) | open | each purged message leaves a record for good |
 | [TB5](TB5-every-first-start-logs-an-error-about-legal-holds.md) | fixed | every first start logs an error about legal holds |
@@ -637,12 +744,13 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [V4](V4-commands-passed-over-lost-mail.md) | fixed | `mail expunge` and `restore account` passed over lost mail, with exit 0 |
 | [V10](V10-a-client-overslept-a-retry.md) | fixed | a client slept past the retry of an account that was set aside |
 | [V11](V11-a-drill-that-replaced-its-clone.md) | fixed | a drill that had replaced its own clone deleted production's mail |
-| [V12](V12-an-imported-uid-came-back.md) | partly fixed | an imported UID that a client had seen go came back |
+| [V12](V12-an-imported-uid-came-back.md) | fixed | an imported UID that a client had seen go came back |
 | [V13](V13-a-new-link-between-two-silences.md) | fixed | a command waited 3.7 s when a new link came between two silences |
 | [V20](V20-a-backup-in-a-catch-up-was-called-whole.md) | fixed | a backup that was taken during a catch-up lacked mail, and exited with 0 |
 | [V21](V21-a-full-line-with-a-short-queue.md) | fixed in 43 runs of 44 | a full line with a short queue is taken for a bad network |
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [W2](W2-a-path-that-narrows.md) | a limit | a path that suddenly narrows a hundredfold can end the link |
+| [WA1](WA1-a-snapshot-dropped-flags-of-rescued-mail.md) | fixed | a rebuild from a snapshot dropped an old disk's flags on rescued mail |
 | [X1](X1-uncounted-scripts.md) | fixed | a script could run for minutes without counting as slow, and hold all of the MTA's connections |
 | [X2](X2-redirects-beyond-the-quota.md) | fixed | mail that was only redirected was never checked against the quota |
 | [X3](X3-refused-redirects.md) | fixed | mail whose redirects were all refused was in INBOX once for each of them |
