@@ -434,6 +434,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [L71](L71-a-hurried-body-waited-as-backlog.md) | fixed | on a narrow link, a FETCH waited for the backlog's turn |
 | [L72](L72-a-slow-peer-in-a-catch-up.md) | fixed | a slow peer that was catching up held up accounts that had not changed |
 | [L73](L73-a-promotion-rewrites-keywords.md) | open | a promotion writes each message's keywords many times |
+| [LC1](LC1-an-unread-bulletin-counted-as-a-no.md) | fixed | An unread bulletin counted as "no such account" |
 | [LF1](LF1-an-add-with-the-current-password-locks-the-account.md) | fixed | an account that both sides had with one password was locked, if one side's first password was another |
 | [LF2](LF2-a-cut-in-a-rebuild-gives-old-mail-to-a-names-new-owner.md) | fixed | a cut in a restored pair's rebuild gave the old owner's mail to a name's new owner |
 | [limit3](limit3-a-rolled-back-machine-reused-a-uid.md) | fixed | a machine that was rolled back, or a copy that was resumed, used a UID again |

@@ -6,7 +6,7 @@ This continues [the first reading](changed-tests-1.2.md). New tests were not jud
 ## Looser, with no issue's decision
 | change | what it now lets through | the old form |
 | --- | --- | --- |
-| `TestANameThatARestoreHasTakenAwayIsDeferredEverywhere` waits until `ann+x` is claimed. | **A side that for a while would give that account's mail to `ann`.** By reading, that could happen at 51c3aebe, where `Portion.knows` took an unread bulletin for a "no". 363e75f4 may have closed that. It should repeat only after an error. | It passed 12 of 12 runs. It was not put back, as it may fail now and then. |
+| `TestANameThatARestoreHasTakenAwayIsDeferredEverywhere` waits until `ann+x` is claimed. | **A side that for a while would give that account's mail to `ann`.** By reading, that could happen at 51c3aebe, where `Portion.knows` took an unread bulletin for a "no". | That [is mended](../bugs/LC1-an-unread-bulletin-counted-as-a-no.md), and the test repeats only after an error. It then passed 52 of 52 runs. |
 | `TestCommandsUnderLoadAndCrashesTakeOnlyWhatTheyName` repeats a last command that says the sides are apart. | A link that breaks at rest, and a false refusal that passes. The lease is 500 ms, so load may be the cause, but that was not shown. The counts of mail are still exact. | It passed 5 of 5 runs on two busy cores. It was not put back, as a stall would fail it. |
 
 ## Sound

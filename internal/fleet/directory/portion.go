@@ -240,9 +240,9 @@ func (s *Portion) knows(address string) (bool, error) {
 	}
 	if f, err := s.askUnlessSilent(address); err == nil {
 		k := s.copy.client.keyring.Load()
-		b, _ := k.bulletinSoon() // without it the portion goes by its own names
+		b, unread := k.bulletinSoon()
 		known := f.inUse() || f.removed || s.copy.hasVanished(address, f, b)
-		if !known && len(without(k.mayKnowMore(b, s.copy.at()-restoreJump), s.pair)) > 0 {
+		if !known && (unread != nil || len(without(k.mayKnowMore(b, s.copy.at()-restoreJump), s.pair)) > 0) {
 			return false, auth.ErrBusy
 		}
 		return known, nil

@@ -242,7 +242,10 @@ func TestANameThatARestoreHasTakenAwayIsDeferredEverywhere(t *testing.T) {
 		m.answers(t, deferred)
 		must.Await(t, "ann+x to be no detail of Ann's", func() bool {
 			claimed, err := m.Claims("ann+x")
-			return claimed && err == nil
+			if err == nil && !claimed {
+				t.Errorf("pair %s would give Ann the mail of ann+x", m.pair)
+			}
+			return err == nil
 		})
 	}
 
