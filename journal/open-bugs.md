@@ -59,3 +59,9 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | 2 | FL9 | A move holds all of an account's records in memory at once, so one large account takes the new pair's server far past its limit |
 | 2 | FL12 | A renamed guest on another pair is listed under their old name, and their right can't be revoked by the name that they have |
 | 2 | DF7 | A restore of etcd gives a name's new owner the first one's mail |
+
+## IMAP, POP3 and Sieve
+| rank | id | what goes wrong |
+| --- | --- | --- |
+| 2 | DW1 | Five of the operator's patterns defer an honest message for good |
+| 3 | DW2 | An honest table voids a user's script, and its redirect is lost |

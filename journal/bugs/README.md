@@ -188,6 +188,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [DS7](DS7-verify-calls-mail-lost-that-the-peer-has.md) | open | on a full side, `verify` calls mail lost that the peer has |
 | [DS8](DS8-a-replaced-machine-brings-back-mail-whose-purge-has-lapsed.md) | gone | a replaced machine brings back mail whose purge has lapsed |
 | [DS9](DS9-an-old-volume-passed-beside-a-lost-roster.md) | fixed | With a lost `volumes.json`, an old copy of a volume passed as safe |
+| [DW1](DW1-the-operators-patterns-defer-an-honest-message-for-good.md) | open | five of the operator's patterns defer an honest message for good |
+| [DW2](DW2-an-honest-table-voids-a-users-redirect.md) | open | an honest table voids a user's script, and its redirect is lost |
+| [DW3](DW3-a-spoilt-name-marks-the-inboxs-copy.md) | fixed | A spoilt folder name marked new mail in INBOX as read |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |
 | [E2](E2-flag-behind-a-lost-deletion.md) | fixed | a restored disk's mail or flag change was skipped, though the peer never had it |
 | [E3](E3-drop-of-the-last-copy.md) | fixed | a double was dropped for a copy that the peer's user was deleting, and both went |

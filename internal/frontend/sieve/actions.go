@@ -1,7 +1,6 @@
 package sieve
 
 import (
-	"cmp"
 	"fmt"
 	"net/mail"
 	"slices"
@@ -46,13 +45,19 @@ func (a *arguments) fileInto() command {
 	if name.pieces != nil {
 		folder = func(r *run) string {
 			made, _ := FolderName(name.in(r)) // a sender may have spoilt it, and must not void the script
-			return cmp.Or(made, mailbox.Inbox)
+			return made
 		}
 	}
 	return func(r *run) {
 		r.accept()
 		r.implicitKeep = r.implicitKeep && copies
 		c := mailbox.Copy{Folder: folder(r), Use: use(r), Create: create, Flags: flags(r)}
+		if c.Folder == "" { // INBOX stands in, without the flags that were meant for another folder
+			if r.out.Keep || slices.ContainsFunc(r.out.Copies, isInInbox) {
+				return
+			}
+			c.Folder, c.Flags = mailbox.Inbox, nil
+		}
 		if name.pieces != nil {
 			c.Template = name.source
 		}

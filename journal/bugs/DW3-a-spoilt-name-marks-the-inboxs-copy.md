@@ -1,0 +1,10 @@
+# DW3: A spoilt folder name marked new mail in INBOX as read
+
+**Fixed.**
+
+- **Found by:** an independent test of DC5's fix, which had caused it.
+- **Showed:** `fileinto :copy :flags "\\Seen" "Archive/${1}"` left mail with the tag `CI/` in INBOX, as read.
+- **Cause:** the copy went to INBOX with the flags that were meant for the archive.
+- **Fix:** such a copy has no flags, and replaces none that INBOX gets anyway.
+- **Cost:** none.
+- **Test:** `TestACopyWhoseNameIsSpoiltGivesTheInboxNoFlags`.
