@@ -679,6 +679,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SB7](SB7-after-an-upgrade-a-new-password-stops-an-account.md) | a limit | after an upgrade, a new password in a database without ids stops that account |
 | [SM1](SM1-a-refused-hello-hid-a-second-run.md) | fixed | A hello that was refused could hide that a disk had run twice |
 | [SM2](SM2-no-backup-after-a-start-with-nothing-to-replay.md) | fixed | After a start that had nothing to replay, every backup failed |
+| [SM3](SM3-a-returning-database-deferred-a-detail.md) | fixed | A database that had just returned deferred mail with a `+` |
 | [SS1](SS1-an-erasure-waited-for-a-catch-up-that-waited-for-room.md) | fixed | on a full pair, an erasure waited for a catch-up that waited for room |
 | [ST1](ST1-verify-reads-the-page-cache.md) | fixed | `verify` read large messages and tables from the page cache |
 | [ST2](ST2-a-lost-volume-counted-as-safe.md) | fixed | a lost volume's mail counted as safe |

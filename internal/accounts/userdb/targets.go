@@ -65,8 +65,14 @@ func (db *DB) withTargets(names []string, alias string) ([]string, error) {
 // Claims is an auth.Claimer's, for an address that the copy lacks. A question that fails is no denial.
 // But known accounts take mail, with any detail, beside a database that is away or slow, or that can deny no name.
 func (db *DB) Claims(address string) (bool, error) {
+	ask := func() (any, error) {
+		if claimed, err := db.claims(address); err == nil {
+			return claimed, nil
+		}
+		return db.claims(address) // the database may have returned between the question and the probe
+	}
 	select {
-	case answer := <-db.claiming.DoChan(address, func() (any, error) { return db.claims(address) }):
+	case answer := <-db.claiming.DoChan(address, ask):
 		return answer.Val.(bool), answer.Err
 	case <-time.After(claimPatience):
 		return false, nil

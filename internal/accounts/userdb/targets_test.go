@@ -2,6 +2,9 @@ package userdb
 
 import (
 	"context"
+	"io"
+	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,5 +35,30 @@ func TestASlowDatabaseDefersNoDetail(t *testing.T) {
 			}()
 		}
 		time.Sleep(time.Minute)
+	})
+}
+
+// returningDriver fails its first question.
+type returningDriver struct {
+	driver
+	back atomic.Bool
+}
+
+func (d *returningDriver) rows(context.Context, string) (result, error) {
+	if !d.back.Swap(true) {
+		return result{}, io.ErrUnexpectedEOF
+	}
+	return result{}, nil
+}
+
+// Bug SM3.
+func TestADatabaseThatHasJustReturnedDefersNoDetail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := &DB{driver: new(returningDriver), questions: make(chan struct{}, 1), doubt: make(chan struct{}, 1), open: t.Context(), log: slog.New(slog.DiscardHandler)}
+		db.probed.Store(new(make(chan struct{})))
+		go db.watch()
+		if claimed, err := db.Claims("smith+a"); claimed || err != nil {
+			t.Errorf("got %v and %v", claimed, err)
+		}
 	})
 }

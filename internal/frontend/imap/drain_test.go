@@ -2,6 +2,7 @@ package imap_test
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,14 +22,13 @@ func TestADrainTakesItsTimeAndServesThoseWhoAreLeft(t *testing.T) {
 	if took := time.Since(began); took < least {
 		t.Errorf("%d clients were sent away in %v", more, took)
 	}
-	served := 0
-	for _, c := range clients {
+	isGone := func(c *client) bool {
 		c.send("t NOOP")
-		if line, _ := c.read(); line == "t OK NOOP completed" {
-			served++
-		}
+		line, _ := c.read()
+		return line != "t OK NOOP completed"
 	}
-	if served != few {
-		t.Errorf("%d clients are still served, want %d", served, few)
+	// A session that has just been told to end may answer one more command.
+	if served := slices.DeleteFunc(slices.DeleteFunc(clients, isGone), isGone); len(served) != few {
+		t.Errorf("%d clients are still served, want %d", len(served), few)
 	}
 }
