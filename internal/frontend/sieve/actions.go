@@ -52,19 +52,18 @@ func (a *arguments) fileInto() command {
 		r.accept()
 		r.implicitKeep = r.implicitKeep && copies
 		c := mailbox.Copy{Folder: folder(r), Use: use(r), Create: create, Flags: flags(r)}
-		if c.Folder == "" { // INBOX stands in, without the flags that were meant for another folder
-			if r.out.Keep || slices.ContainsFunc(r.out.Copies, isInInbox) {
-				return
-			}
-			c.Folder, c.Flags = mailbox.Inbox, nil
-		}
 		if name.pieces != nil {
 			c.Template = name.source
 		}
 		if !slices.Contains(mailbox.SpecialUses[:], c.Use) {
 			c.Use = "" // no folder has it, or may be given it
 		}
-		if r.out.Keep && isInInbox(c) {
+		switch {
+		case c.Folder == "" && c.Use == "" && slices.ContainsFunc(r.out.Copies, isInInbox):
+			return
+		case c.Folder == "": // INBOX stands in, without the flags that were meant for another folder
+			c.Folder, c.Flags = mailbox.Inbox, nil
+		case r.out.Keep && isInInbox(c):
 			r.out.Flags = c.Flags
 		}
 		i := slices.IndexFunc(r.out.Copies, func(other mailbox.Copy) bool { return other.Folder == c.Folder && other.Use == c.Use })

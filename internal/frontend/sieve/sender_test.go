@@ -138,7 +138,7 @@ func TestABodyThatIsTooMuchIsDeferredOnlyForTheOperatorsScripts(t *testing.T) {
 func TestACopyWhoseNameIsSpoiltGivesTheInboxNoFlags(t *testing.T) {
 	for _, before := range []string{"", "keep;", `fileinto "INBOX";`} {
 		out := outcomeOf(t, new(account), before+`set "tag" "CI/"; fileinto :copy :flags "\\Seen" "Archive/${tag}";`, "", letter)
-		if len(out.Flags) > 0 || len(out.Copies) > 0 && len(out.Copies[0].Flags) > 0 {
+		if len(out.Flags) > 0 || len(out.Copies) != 1 || len(out.Copies[0].Flags) > 0 {
 			t.Errorf("after %q, got %+v", before, out)
 		}
 	}
