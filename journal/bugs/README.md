@@ -33,7 +33,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [AC14](AC14-a-side-ignores-its-peers-hold.md) | fixed | a side without the database ignored its peer's hold |
 | [AC15](AC15-a-fleets-side-starts-with-old-locks.md) | fixed | a fleet's side started with its old locks and passwords |
 | [AC16](AC16-a-member-with-only-app-passwords.md) | fixed | in a fleet, a member who had only app passwords couldn't open a shared mailbox |
-| [AC17](AC17-no-quota-warning-when-both-sides-took-mail.md) | partly fixed | no quota warning came if both sides took mail as the account passed the level |
+| [AC17](AC17-no-quota-warning-when-both-sides-took-mail.md) | open | no quota warning came if both sides took mail as the account passed the level |
 | [AC18](AC18-a-lock-missed-a-file-that-was-cut-short.md) | fixed | `account lock` silently missed a side whose file was cut short |
 | [AC19](AC19-a-tokens-session-outlasted-a-new-password.md) | fixed | a token's session outlasted a new password |
 | [AC20](AC20-an-accept-let-the-next-owner-in.md) | fixed | a repeated `account accept --keep-mail` let the name's next owner in |

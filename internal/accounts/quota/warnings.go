@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net/mail"
 	"strings"
-	"sync"
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
@@ -33,10 +32,6 @@ type Warnings struct {
 	store   Store
 	log     *slog.Logger
 	waiting chan warning
-
-	mu   sync.Mutex
-	day  time.Time
-	left map[string]int // by key, the level after this side's last mail of that day
 }
 
 type warning struct {
@@ -50,7 +45,7 @@ func NewWarnings(levels []int, from string, store Store, log *slog.Logger) *Warn
 	if len(levels) == 0 {
 		return nil
 	}
-	return &Warnings{levels: levels, from: from, store: store, log: log, waiting: make(chan warning, maxWaiting)}
+	return &Warnings{levels, from, store, log, make(chan warning, maxWaiting)}
 }
 
 // Level returns the highest that an account has reached on this side, or 0.
@@ -72,8 +67,7 @@ func (w *Warnings) levelAt(bytes, quota int64) (reached int) {
 }
 
 // Watch returns a context for calls that add mail to an account. One whose own mail takes it to a higher level has it warned.
-// What the peer or a rebuild brings meanwhile warns nobody, as that mail has had its warning. But if the sides' mail has crossed,
-// neither saw the level pass. So one that has risen since our last mail of the same day counts too, on which a second warning is dropped.
+// What the peer or a rebuild brings meanwhile warns nobody, as that mail has had its warning.
 func (w *Warnings) Watch(ctx context.Context, a auth.Account) context.Context {
 	if w == nil || a.Quota == 0 {
 		return ctx
@@ -81,7 +75,7 @@ func (w *Warnings) Watch(ctx context.Context, a auth.Account) context.Context {
 	key, name, quota := a.Key(), a.Name, a.Quota
 	return backend.WithScale(ctx, func(account string, before, after int64) {
 		level := w.levelAt(after, quota)
-		if account != key || level <= min(w.levelAt(before, quota), w.swapLevel(key, level)) {
+		if account != key || level <= w.levelAt(before, quota) {
 			return
 		}
 		select {
@@ -90,23 +84,6 @@ func (w *Warnings) Watch(ctx context.Context, a auth.Account) context.Context {
 		}
 	})
 }
-
-// swapLevel notes an account's level, and returns the one that was last noted today, or else the same.
-func (w *Warnings) swapLevel(key string, level int) int {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if day := today(); !day.Equal(w.day) {
-		w.day, w.left = day, map[string]int{}
-	}
-	last, found := w.left[key]
-	w.left[strings.Clone(key)] = level
-	if !found {
-		return level
-	}
-	return last
-}
-
-func today() time.Time { return time.Now().UTC().Truncate(24 * time.Hour) }
 
 // Run delivers the warnings until ctx ends.
 func (w *Warnings) Run(ctx context.Context) {
@@ -139,7 +116,8 @@ Please delete what you no longer need, and then empty your Trash.
 // deliver writes the same bytes all day and on either side. So the store takes a second warning for an MTA's retry, and keeps one.
 func (w *Warnings) deliver(ctx context.Context, next warning) error {
 	from := cmp.Or(w.from, "postmaster@"+cmp.Or(domain.Of(next.name), "localhost"))
-	text := fmt.Sprintf(letter, from, &mail.Address{Address: next.name}, today().Format(time.RFC1123Z), next.level, amount.Size(next.quota))
+	today := time.Now().UTC().Truncate(24 * time.Hour).Format(time.RFC1123Z)
+	text := fmt.Sprintf(letter, from, &mail.Address{Address: next.name}, today, next.level, amount.Size(next.quota))
 	body, err := w.store.Receive(ctx, strings.NewReader(strings.ReplaceAll(text, "\n", "\r\n")))
 	if err != nil {
 		return err
