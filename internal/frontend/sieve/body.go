@@ -23,8 +23,6 @@ func (a *arguments) body() test {
 	m.takeKeys()
 	m.captures = false // section 6
 	return func(r *run) bool {
-		r.costs.inBody = true
-		defer func() { r.costs.inBody = false }()
 		contents := r.contents(transform, types.in(r))
 		for _, content := range contents {
 			r.spend(stepEffort + len(content)/4)

@@ -8,7 +8,7 @@ import (
 
 // A script that is over its limit has no effect. A sender must not be able to bring that about, so
 // the effort of looking at his message is counted apart. If that is over its limit, the message is not taken.
-// Honest mail can have a body that is too much for a user's script. That only fails the script, or the mail would bounce.
+// That holds for every script and every part of a message. The limit grows with the message, so that length alone defers none.
 
 // ErrCostly says that the scripts could not decide on a message. It must not be delivered as if they had.
 var ErrCostly = errors.New("the message is too much for the recipient's Sieve scripts")
@@ -26,7 +26,6 @@ const (
 type costs struct {
 	script, mail int
 	reading      bool // it is the mail's, for now
-	inBody       bool
 }
 
 // readMail counts all effort as the mail's, until done is called.
@@ -41,10 +40,7 @@ func (r *run) spend(effort int) {
 		r.spendOwn(effort)
 		return
 	}
-	if r.costs.mail += effort; r.costs.mail > maxReading {
-		if r.costs.inBody && !r.ByOperator {
-			r.fail("the script takes too much time on this message's body")
-		}
+	if r.costs.mail += effort; r.costs.mail > maxReading+byteReading*int(min(r.Size, maxBody)) {
 		r.check(fmt.Errorf("%w: its tests had taken too long by line %d", ErrCostly, r.line))
 	}
 	r.pace(effort)

@@ -10,6 +10,7 @@ import (
 // A walk takes every path through a regular expression's program at once, a character at a time. It remembers where
 // each character has led from each set of paths. An ordinary pattern has few such sets, so no text can make it cost more than another.
 type walk struct {
+	re      *regex
 	program *syntax.Prog
 	between func(before, after rune) syntax.EmptyOp
 	spend   func(effort int)
@@ -18,14 +19,21 @@ type walk struct {
 	memory int // of those, in bytes
 	starts int // how often that was full
 
+	// Once that was too often:
+	sweep *sweep
+	rough *walk // nil if the pattern counts no repeats
+
 	moves     int
 	visited   []int // for each instruction, in which move
 	now, next []uint32
 	key       []byte
 }
 
-// maxWalkMemory is how much a walk remembers before it starts afresh. After maxWalkStarts it remembers nothing, which is then cheaper.
+// maxWalkMemory is how much a walk remembers before it starts afresh. After maxWalkStarts it leaves all text to a sweep.
 const maxWalkMemory, maxWalkStarts = 1 << 20, 4
+
+// stretch is how much effort is run up before it is paid for.
+const stretch = 1024
 
 // place is a set of live paths, after a kind of character.
 type place struct {
@@ -42,36 +50,57 @@ type move struct {
 	matched bool // ahead of the character
 }
 
-// follow stops at the first match, unless told to go to the end. It also says how many steps that would take with nothing remembered.
-func (re *regex) follow(value string, toTheEnd bool, spend func(effort int)) (matched bool, steps int) {
-	const stretch = 1024 // characters, each of which costs a unit
-	w := &walk{program: re.program(), between: syntax.EmptyOpContext, spend: spend, places: map[string]*place{}}
+func (re *regex) newWalk(spend func(effort int)) *walk {
+	w := &walk{re: re, program: re.program(), between: syntax.EmptyOpContext, spend: spend, places: map[string]*place{}}
 	if re.hasEdges {
 		w.between = edgesAt
 	}
 	w.visited = make([]int, len(w.program.Inst))
-	at, loose, unpaid := w.place(nil, -1), new(place), 0
+	return w
+}
+
+// through stops at the first match, unless told to go to the end. It also says how many steps that would take with nothing remembered.
+func (w *walk) through(value string, toTheEnd bool) (matched bool, steps int) {
+	if w.sweep != nil {
+		return w.sweepThrough(value, toTheEnd)
+	}
+	at, unpaid := w.place(nil, -1), 0
 	for _, c := range value {
-		var m move
-		if w.starts < maxWalkStarts {
-			m = *w.move(at, c)
-		} else {
-			m = w.step(at, c)
-			spend(m.steps)
-			m.to, loose.paths, loose.before = loose, append(loose.paths[:0], w.next...), kindOf(c)
+		if w.starts >= maxWalkStarts {
+			w.giveUp()
+			return w.sweepThrough(value, toTheEnd)
 		}
+		m := w.move(at, c)
 		at, matched, steps = m.to, matched || m.matched, steps+m.steps
 		if matched && !toTheEnd {
 			break
 		}
 		if unpaid++; unpaid == stretch {
-			spend(unpaid)
+			w.spend(unpaid)
 			unpaid = 0
 		}
 	}
-	spend(unpaid)
+	w.spend(unpaid)
 	last := w.try(at, -1)
 	return matched || last.matched, steps + last.steps
+}
+
+func (w *walk) giveUp() {
+	w.places, w.sweep = nil, newSweep(w)
+	w.spend(w.re.compileEffort())
+	if rough := w.re.uncounted(); rough != nil {
+		w.rough = rough.newWalk(w.spend)
+	}
+}
+
+// sweepThrough first asks the rough walk, which is cheaper, and rules out any text that lacks the pattern's words.
+func (w *walk) sweepThrough(value string, toTheEnd bool) (matched bool, steps int) {
+	if w.rough != nil {
+		if matched, steps = w.rough.through(value, false); !matched {
+			return false, steps
+		}
+	}
+	return w.sweep.through(value, toTheEnd)
 }
 
 func (w *walk) move(from *place, c rune) *move {
@@ -103,9 +132,18 @@ func (w *walk) try(from *place, c rune) *move {
 
 // step leaves the paths that go on in w.next.
 func (w *walk) step(from *place, c rune) move {
-	m, holds := move{}, w.between(from.before, c)
+	w.next = w.next[:0]
+	return w.reach(from.paths, uint32(w.program.Start), w.between(from.before, c), func(pc uint32) {
+		if reader := &w.program.Inst[pc]; reader.MatchRune(c) {
+			w.next = append(w.next, reader.Out)
+		}
+	})
+}
+
+// reach visits the instructions at which some paths, and one more, next read a character.
+func (w *walk) reach(paths []uint32, another uint32, holds syntax.EmptyOp, visit func(pc uint32)) (m move) {
 	w.moves++
-	now, next := append(append(w.now[:0], from.paths...), uint32(w.program.Start)), w.next[:0]
+	now := append(append(w.now[:0], paths...), another)
 	for len(now) > 0 {
 		pc := now[len(now)-1]
 		if now = now[:len(now)-1]; w.visited[pc] == w.moves {
@@ -126,12 +164,10 @@ func (w *walk) step(from *place, c rune) move {
 				now = append(now, step.Out)
 			}
 		default:
-			if step.MatchRune(c) {
-				next = append(next, step.Out)
-			}
+			visit(pc)
 		}
 	}
-	w.now, w.next = now, next
+	w.now = now
 	return m
 }
 

@@ -88,6 +88,12 @@ func (m *matcher) any(r *run, values ...string) bool {
 
 // anyRegex compiles each key only once.
 func (m *matcher) anyRegex(r *run, values []string) bool {
+	if !m.captures && len(values) > 0 { // any match will do, so each key's walk can go through all the values
+		return slices.ContainsFunc(m.regexes, func(compile func(*run) *regex) bool {
+			re := compile(r)
+			return slices.ContainsFunc(values, func(value string) bool { return re.match(r, value, false) != nil })
+		})
+	}
 	compiled := make([]*regex, len(m.regexes))
 	for _, value := range values {
 		for i, compile := range m.regexes {

@@ -23,7 +23,8 @@ type regex struct {
 	folding int // what it cost besides to compile, in the same unit
 	// hasEdges is set if the pattern has \< or \>. Regexp takes each for either edge of a word, and so matches more.
 	hasEdges bool
-	program  func() *syntax.Prog // for follow
+	parse    func() *syntax.Regexp // for walks
+	program  func() *syntax.Prog   // likewise
 }
 
 func (a *arguments) regex(key text, anyCase bool) func(*run) *regex {
@@ -31,7 +32,7 @@ func (a *arguments) regex(key text, anyCase bool) func(*run) *regex {
 	if key.pieces != nil {
 		return func(r *run) *regex {
 			re := compiled(r)
-			r.spend(lookupEffort + 512*(max(re.size, len(re.String()))+re.folding))
+			r.spend(re.compileEffort())
 			return re
 		}
 	}
@@ -39,6 +40,10 @@ func (a *arguments) regex(key text, anyCase bool) func(*run) *regex {
 		a.fail("the script's regular expressions are too large")
 	}
 	return compiled
+}
+
+func (re *regex) compileEffort() int {
+	return lookupEffort + 512*(max(re.size, len(re.String()))+re.folding)
 }
 
 var errLargeRegex = errors.New("the regular expression is too large")
@@ -110,13 +115,40 @@ func compileRegex(pattern string, anyCase bool) (*regex, error) {
 		return nil, err
 	}
 	re.Longest()
-	re.program = sync.OnceValue(func() *syntax.Prog {
+	re.parse = func() *syntax.Regexp {
 		// POSIX's syntax can't ask for the edges of a line, so their instructions are free to stand for those of a word.
 		tree, _ := syntax.Parse(flags+withWordEdges(meant, `(?m:^)`, `(?m:$)`), dialect) // it has passed with \b in their places
-		program, _ := syntax.Compile(tree.Simplify())
-		return program
-	})
+		return tree
+	}
+	re.program = sync.OnceValue(func() *syntax.Prog { return programOf(re.parse()) })
 	return re, nil
+}
+
+func programOf(tree *syntax.Regexp) *syntax.Prog {
+	program, _ := syntax.Compile(tree.Simplify()) // it never fails
+	return program
+}
+
+// uncounted returns the pattern with * or + for each counted repeat, or nil if it has none. That is only for a walk.
+// It matches all that the pattern does, and has few sets of paths, as it is counting that makes them many.
+func (re *regex) uncounted() *regex {
+	tree, rough := re.parse(), *re
+	if !uncount(tree) {
+		return nil
+	}
+	rough.parse = func() *syntax.Regexp { return tree }
+	rough.program = func() *syntax.Prog { return programOf(tree) }
+	return &rough
+}
+
+func uncount(tree *syntax.Regexp) (changed bool) {
+	if changed = tree.Op == syntax.OpRepeat && max(tree.Min, tree.Max) > 1; changed {
+		tree.Min, tree.Max = min(tree.Min, 1), -1
+	}
+	for _, sub := range tree.Sub {
+		changed = uncount(sub) || changed
+	}
+	return changed
 }
 
 // foldingCost weighs the ranges that a pattern may have. To ignore case, the parser goes through each letter by letter.
@@ -151,6 +183,14 @@ func sizeOf(tree *syntax.Regexp) int {
 // worthCounting is the effort above which a match isn't charged for the worst case, which an ordinary pattern is far from.
 const worthCounting = 100_000
 
+// walkOf goes on with the last walk if it can, so that a body of many parts costs no more than one of the same length.
+func (r *run) walkOf(re *regex) *walk {
+	if r.walk == nil || r.walk.re != re {
+		r.walk = re.newWalk(r.spend)
+	}
+	return r.walk
+}
+
 // match returns nil, or what matched and then each group.
 func (re *regex) match(r *run, value string, captures bool) []string {
 	steps, matched := re.size*len(value), false
@@ -159,7 +199,7 @@ func (re *regex) match(r *run, value string, captures bool) []string {
 		matched = re.MatchString(value)
 	} else {
 		r.spend(re.size)
-		matched, steps = re.follow(value, captures, r.spend)
+		matched, steps = r.walkOf(re).through(value, captures)
 	}
 	switch {
 	case !matched:

@@ -23,6 +23,7 @@ type run struct {
 	flow  flow
 	line  int
 	costs costs
+	walk  *walk // the last
 
 	out          Outcome
 	implicitKeep bool

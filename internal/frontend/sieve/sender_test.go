@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 // Nothing that a sender puts in a message switches a script off.
@@ -49,7 +51,7 @@ func TestAnOrdinaryPatternCostsTheSameOnAnyText(t *testing.T) {
 			t.Fatal(err)
 		}
 		text, effort := strings.Repeat(piece, 10_000), 0
-		if matched, _ := re.follow(text, false, func(n int) { effort += n }); matched || effort > len(text)*11/10 {
+		if matched, _ := re.newWalk(func(n int) { effort += n }).through(text, false); matched || effort > len(text)*11/10 {
 			t.Errorf("%s cost %d for %d bytes, and matched: %v", pattern, effort, len(text), matched)
 		}
 	}
@@ -106,31 +108,62 @@ func TestAPatternWithAVariableIsCompiledOnceForAllAddresses(t *testing.T) {
 	}
 }
 
-// Bug DC1.
-func TestAPatternWithManySetsOfPathsCostsOnlyItsSteps(t *testing.T) {
-	re, err := compileRegex(`[0-9].{0,40}(bitcoin|wallet)`, true)
-	if err != nil {
-		t.Fatal(err)
-	}
+// table has its digits in ever new places.
+func table(size int) string {
 	var text []byte
-	for i := range 30_000 {
-		text = fmt.Appendf(text, "%x,", uint32(i)*2654435761)
+	for i := uint32(0); len(text) < size; i++ {
+		text = fmt.Appendf(text, "%x,%x %x\r\n", i*2654435761, i*i*40503, i*2246822519>>(i%20))
 	}
-	effort := 0
-	if matched, steps := re.follow(string(text)+"1 wallet", false, func(n int) { effort += n }); !matched || effort > steps*6/5 {
-		t.Errorf("it cost %d for %d steps, and matched: %v", effort, steps, matched)
+	return string(text)
+}
+
+// Bugs DC1, DW1 and DW2.
+func TestAGapInAPatternCostsLittleOnATable(t *testing.T) {
+	text, far := table(1<<20), strings.Repeat("-", 1001)
+	for _, c := range []struct {
+		pattern, words string
+		most           int // for a byte, if the words are there
+	}{
+		{`[0-9].{0,40}(bitcoin|wallet)`, "wallet", 8},
+		{`[0-9].{30}[g-z]{3}`, "xyz", 8},
+		{`\<[1-4].{10,200}(.){0,9}[g-zä]\>`, "Äz", 20},
+		{`[0-9].{0,1000}wallet`, "wallet", 40},
+		{`[0-9](.|\r\n){0,40}wallet`, "wallet", 80},
+	} {
+		effort := 0
+		w := must.Get(compileRegex(c.pattern, true))(t).newWalk(func(n int) { effort += n })
+		if matched, _ := w.through(text[:50_000]+" "+strings.Repeat("1", 31)+c.words, false); !matched {
+			t.Errorf("%s missed %q", c.pattern, c.words)
+		}
+		for text, most := range map[string]int{text: 2, text[:100_000] + far + c.words: c.most} {
+			effort = 0
+			if matched, _ := w.through(text, false); matched || effort > most*len(text) {
+				t.Errorf("%s cost %d for %d bytes, and matched: %v", c.pattern, effort, len(text), matched)
+			}
+		}
 	}
 }
 
-// Bug DC1.
-func TestABodyThatIsTooMuchIsDeferredOnlyForTheOperatorsScripts(t *testing.T) {
-	rules, text := strings.Repeat(`if body :raw :comparator "i;octet" :is "y" {}`, 600), letter+strings.Repeat("x", maxBody)
-	if _, err := (&account{operator: true}).run(requireAll+rules, "", text); !errors.Is(err, ErrCostly) {
-		t.Errorf("the operator's script got %v", err)
+// Bugs DW1 and DW2.
+func TestAScriptWithGapsGetsThroughManyTables(t *testing.T) {
+	rules := strings.Repeat(`if body :text :regex ["[0-9].{0,400}bitcoin", "[0-9].{0,400}wallet"] { stop; }`, 2)
+	text := "From: ann@example.org\r\nContent-Type: multipart/mixed; boundary=b\r\n\r\n" + strings.Repeat("--b\r\n\r\n"+table(3000), 100) + "--b--\r\n"
+	if out := outcomeOf(t, new(account), archives+rules+blocksAnn, "", text); out.Keep || len(out.Redirects) != 1 {
+		t.Errorf("got %+v", out)
 	}
-	_, err := new(account).run(requireAll+rules, "", text)
-	if _, failed := errors.AsType[*Error](err); !failed {
-		t.Errorf("a user's script got %v", err)
+}
+
+// Bugs DC1, DW1 and DW2.
+func TestNoBodySwitchesAScriptOff(t *testing.T) {
+	const rule = `if body :raw :comparator "i;octet" :is "y" {}`
+	text := letter + strings.Repeat("x", maxBody)
+	for _, a := range []*account{{operator: true}, {}} {
+		if out := outcomeOf(t, a, strings.Repeat(rule, 1000)+blocksAnn, "", text); out.Keep {
+			t.Error("the last rule did not run")
+		}
+		if _, err := a.run(requireAll+strings.Repeat(rule, 2000), "", text); !errors.Is(err, ErrCostly) {
+			t.Errorf("over the limit, a script got %v (the operator's: %v)", err, a.operator)
+		}
 	}
 }
 

@@ -19,6 +19,7 @@ const (
 	maxNesting      = 32
 	maxEffort       = 200_000_000   // a unit is about what a regular expression's slowest step takes: about a second in all
 	maxReading      = 5 * maxEffort // the same for looking at the message; see effort.go
+	byteReading     = 512           // and so much more for each of its bytes that a test may read
 	maxFields       = 2 << 20       // how much of the header one test may hold
 	maxCopies       = 32
 	maxMemos        = 16

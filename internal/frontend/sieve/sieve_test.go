@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"mime"
 	"net/mail"
 	"os"
@@ -299,15 +300,52 @@ func TestAPatternIsChargedForTheStepsThatItTakes(t *testing.T) {
 func FuzzFollowingAgreesWithTheLibrary(f *testing.F) {
 	f.Add(`(?m)^a.*\b(b|Ç)$`, "x\nA ç\n")
 	f.Add(`^[^a]{2,}$`, "\xff\n")
-	f.Fuzz(func(t *testing.T, pattern, value string) {
-		re, err := compileRegex(pattern, true)
-		if err != nil || re.hasEdges {
-			return
+	f.Add(`\<1.{0,70}(a|bc)+(.){2,3}\>`, "1 "+strings.Repeat("x", 66)+"bcxy")
+	f.Add(`1.{0,70}a`, "1"+strings.Repeat("x", 71)+"a")
+	f.Fuzz(func(t *testing.T, pattern, value string) { checkFollowing(t, pattern, value) })
+}
+
+// checkFollowing takes one walk and one sweep through all the values.
+func checkFollowing(t *testing.T, pattern string, values ...string) {
+	re, err := compileRegex(pattern, true)
+	if err != nil {
+		return
+	}
+	w, s := re.newWalk(func(int) {}), re.newWalk(func(int) {})
+	s.giveUp()
+	for _, value := range values {
+		walked, _ := w.through(value, len(value)%2 == 0)
+		swept, _ := s.through(value, len(value)%2 == 0)
+		bare, _ := s.sweep.through(value, false)
+		if walked != swept || walked != bare || !re.hasEdges && walked != re.MatchString(value) {
+			t.Errorf("on %q for %q, the walk says %v, and the sweep %v (by itself, %v)", value, pattern, walked, swept, bare)
 		}
-		if matched, _ := re.follow(value, len(value)%2 == 0, func(int) {}); matched != re.MatchString(value) {
-			t.Errorf("they differ on %q for %q", pattern, value)
+	}
+}
+
+func TestFollowingAgreesWithTheLibraryOnNestedRepeats(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	pick := func(all ...string) string { return all[dice.IntN(len(all))] }
+	var pattern func(depth int) string
+	pattern = func(depth int) (s string) {
+		for range 1 + dice.IntN(4) {
+			piece := pick("a", "b", "ä", ".", "[^a]", " ", `\b`, "^", "$", `\<`, `\>`)
+			if depth > 0 && dice.IntN(3) == 0 {
+				piece = "(" + pattern(depth-1) + pick("", "|") + pattern(depth-1) + ")"
+			}
+			s += piece + pick("", "", "", "?", "*", "+", "{2}", "{0,3}", "{1,70}", "{0,2}?")
 		}
-	})
+		return s
+	}
+	for range 1000 {
+		values := make([]string, 10)
+		for i := range values {
+			for range dice.IntN(8) {
+				values[i] += strings.Repeat(pick("a", "b", "Ä", " ", "\n", "\xff"), 1+dice.IntN(8)/7*(60+dice.IntN(15)))
+			}
+		}
+		checkFollowing(t, pick("", "^")+pattern(2)+pick("", "$"), values...)
+	}
 }
 
 // Bug LO6.
