@@ -73,3 +73,40 @@ func (r *Run) dyingDisk(side int) error {
 	}, 0, 2500)
 	return errors.Join(err, started)
 }
+
+// outage builds a backlog: both ways in a partition, or for one side while that is stopped. It leaves the link cut.
+func (r *Run) outage(side int) (mend func(), err error) {
+	defer r.pour(1, 1)()
+	mend = r.cut()
+	if r.dice.IntN(2) == 0 {
+		return mend, r.restart(side, (*Server).kill, 5000, 6000)
+	}
+	r.rest(5000, 6000)
+	return mend, nil
+}
+
+// partly mends a cut, and cuts the link again when a part of the backlog has crossed.
+func (r *Run) partly(mend func()) (mendAgain func()) {
+	defer r.note(chokedLink, 0)()
+	defer r.limit(pick(r.dice, []float64{1, 2, 4}))()
+	mend()
+	r.awaitDial()
+	r.rest(200, 1800)
+	return r.cut()
+}
+
+// cutMidway breaks a catch-up off twice, each time for so long that both sides serve what they have.
+func (r *Run) cutMidway(side int) error {
+	mend, err := r.outage(side)
+	mend = r.partly(mend)
+	r.rest(3000, 4000)
+	return errors.Join(err, r.hold(r.partly(mend), 3000, 4000))
+}
+
+// loseMidway breaks a catch-up off, and then a disk is lost: mostly that of the side which was never down.
+func (r *Run) loseMidway(side int) error {
+	mend, err := r.outage(side)
+	mend = r.partly(mend)
+	lost := pick(r.dice, []int{side, 1 - side, 1 - side})
+	return errors.Join(err, r.emptyDisk(Event{Side: lost}, nothingMore), r.hold(mend, 0, 3500))
+}

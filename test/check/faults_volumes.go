@@ -84,6 +84,9 @@ func (r *Run) loseVolume(side int) error {
 			_, _ = s.command("volume", "accept", volume.path) // refused if it has retired already
 		}
 	}, 0, 1000)
+	if r.atSafe { // which waits for that word itself
+		return errors.Join(err, started)
+	}
 	r.rest(2000, 3000)
 	r.gate.Lock()
 	defer r.gate.Unlock()

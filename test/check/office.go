@@ -141,7 +141,7 @@ func (o *Office) copies(name string) string {
 // run runs a command with a side's configuration, and records that. It returns the event with all that was printed.
 func (o *Office) run(side, account int, verb, input string, words ...string) Event {
 	e := Event{Op: "command", Flag: verb, Account: account, Side: side, Start: o.now(), Outcome: done}
-	out, err := o.servers[side].feed(input, append(strings.Fields(verb), words...)...)
+	out, err := o.server(side).feed(input, append(strings.Fields(verb), words...)...)
 	if e.End, e.Text = o.now(), fmt.Sprintf("%.300s", out); err != nil {
 		e.Outcome = unknown
 	}
@@ -190,22 +190,10 @@ func (o *Office) attempt(promise string, side int, through bool, format string, 
 func (o *Office) drop(dice *rand.Rand, side int, to string) (e Event, text string) {
 	token, text := o.post.write(dice, 300, true)
 	e = Event{Side: side, Start: o.now(), Outcome: unknown, Mail: []Mail{{Token: token}}}
-	w := dialWire(o.servers[side].address(portLMTP))
+	w := dialLMTP(o.servers[side])
 	defer w.close()
-	w.line()
-	for e.Text = w.ask("LHLO check"); strings.HasPrefix(e.Text, "250-"); {
-		e.Text = w.line()
-	}
-	for _, say := range []string{"MAIL FROM:<" + sender + ">", "RCPT TO:<" + to + ">", "DATA", text + "."} {
-		if strings.HasPrefix(e.Text, "250") || strings.HasPrefix(e.Text, "354") {
-			e.Text = w.ask(say)
-		}
-	}
-	if e.End = o.now(); strings.HasPrefix(e.Text, "250") {
-		e.Outcome = done
-	} else if strings.HasPrefix(e.Text, "5") {
-		e.Outcome = refused
-	}
+	e.Text, e.Outcome = w.submit(to, text)
+	e.End = o.now()
 	return e, text
 }
 
