@@ -64,8 +64,11 @@ func (c lossListCommand) Run() error {
 		return cmp.Or(printJSON(map[string]any{"health": health, "sides": sides}), exitWith(health))
 	}
 	printLosses(sides)
+	if slices.ContainsFunc(slices.Concat(sides[0].Messages, sides[1].Messages), func(m replica.LostMessage) bool { return !m.PeerToo }) {
+		fmt.Println("\nA side repairs its damaged mail from its peer, once they are linked and it has room: see `twinbox status`.")
+	}
 	if listed {
-		fmt.Println("\n`twinbox restore account` brings these back from a backup. If none has them, see `twinbox loss acknowledge`.")
+		fmt.Println("\n`twinbox restore account` brings lost mail back from a backup. If none has it, see `twinbox loss acknowledge`.")
 	}
 	for _, g := range gaps {
 		fmt.Printf("Mail may be missing. At %v.\n", g)

@@ -67,6 +67,9 @@ func (c verifyCommand) Run() error {
 		}
 		fmt.Printf("side %s: %s compared, %d skipped; %s repaired; %s repaired, %d lost\n", s.Side, amount.Count(s.Accounts, "account"),
 			s.Skipped, amount.Count(s.RepairedFolders, "folder"), amount.Count(s.RepairedBodies, "body"), s.LostBodies)
+		if s.UnrepairedBodies > 0 {
+			fmt.Printf("side %s: has no room to repair %s\n", s.Side, amount.Count(s.UnrepairedBodies, "body"))
+		}
 		if s.AwaitedBodies > 0 {
 			fmt.Printf("side %s: lacks %s that only its peer has\n", s.Side, amount.Count(s.AwaitedBodies, "body"))
 		}
@@ -109,6 +112,8 @@ func judgeVerified(sides [2]admin.Verified) (status.Health, string) {
 		return status.Critical, "some mail is damaged, and the peer was away or has no good copy; `twinbox loss` lists it"
 	case a.Gaps+b.Gaps > 0:
 		return status.Critical, "both copies may lack mail of which no record is left; `twinbox loss` says why"
+	case a.UnrepairedBodies+b.UnrepairedBodies > 0:
+		return status.Critical, "some mail is damaged on a side that has no room to fetch its peer's copy, so give up neither disk; make room there, and run this again"
 	case a.AwaitedBodies+b.AwaitedBodies > 0:
 		return status.Warning, "some mail is on one disk only, so give up neither; `twinbox status` says what keeps it from crossing"
 	case a.Error != "" || b.Error != "" || a.Skipped+b.Skipped > 0:

@@ -61,8 +61,12 @@ func (p *scrubPass) run(ctx context.Context) (Findings, error) {
 
 func (p *scrubPass) findings(ctx context.Context) (Findings, error) {
 	left, err := p.r.review(ctx)
-	return Findings{Accounts: p.at.Accounts, Skipped: p.at.Skipped, RepairedFolders: p.at.RepairedFolders,
-		RepairedBodies: p.at.RepairedBodies, AwaitedBodies: p.at.AwaitedBodies, LostBodies: left.Damaged + left.Lost}, err
+	found := Findings{Accounts: p.at.Accounts, Skipped: p.at.Skipped, RepairedFolders: p.at.RepairedFolders,
+		RepairedBodies: p.at.RepairedBodies, AwaitedBodies: p.at.AwaitedBodies, LostBodies: left.Damaged + left.Lost}
+	if p.r.state.Load().link != nil && p.r.opts.Bodies.Full() {
+		found.LostBodies, found.UnrepairedBodies = left.Lost, left.Damaged
+	}
+	return found, err
 }
 
 // estimate weighs the stages. If it is wrong, the pace is uneven, but the pass still ends on time.
