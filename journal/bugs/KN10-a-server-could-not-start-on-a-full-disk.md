@@ -1,6 +1,6 @@
 # KN10: a server that was restarted on a full disk opened no port
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by:** a check of the documented limits.
 - **Showed:** another program kept an ext4 disk full. After a clean stop, the start waited for room for a table, though it held 113 MiB in reserve.
@@ -9,4 +9,4 @@
   Freeing a piece just before each write was rejected: that is a race with the other program, and ext4 hands out freed blocks only after its next commit.
 - **Cost:** 2 MiB. Such a start uses two of the three spare logs, and that run has larger tables in its first level.
 - **Test:** `TestAServerStartsOnADiskThatIsKeptFull`.
-- **Left:** the spares are made again only when there is room. So a second restart on that disk, or one after two spares have gone for logs, still waits or exits. Btrfs was not tried.
+- **Later:** that was enough for one start only. [DS1](DS1-a-second-restart-on-a-full-disk-opens-no-port.md) has how the reserve now lasts for six. Btrfs was not tried.

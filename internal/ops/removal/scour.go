@@ -38,13 +38,15 @@ func (k *Keeper) keepScoured(ctx context.Context) {
 }
 
 // erasures returns a digest of those that are complete, or 0 while this side may have yet to hear of one.
+// It changes whenever a disk is found old, as that may have sent its peer what was erased.
 func (k *Keeper) erasures() (digest uint64) {
 	if !k.node.InStep() {
 		return 0
 	}
+	disk := k.node.Disk()
 	for _, r := range k.register.Removed() {
 		if r.Erased && r.Emptied {
-			digest += xxhash.Sum64String(fmt.Sprint(r.Key, " ", r.At.UnixNano()))
+			digest += xxhash.Sum64String(fmt.Sprint(r.Key, " ", r.At.UnixNano(), disk.Birth, disk.PeerBirth))
 		}
 	}
 	return digest

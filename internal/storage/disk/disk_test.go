@@ -149,7 +149,7 @@ func TestAStartGivesUpSparesOnlyIfItMust(t *testing.T) {
 		_, err := mem.Stat(fs.spare(spare))
 		return err == nil
 	}
-	if err := forPebble(disk).MakeRoom(); err != nil || !exists(2) {
+	if err := forPebble(disk).MakeRoom(0); err != nil || !exists(2) {
 		t.Errorf("with room: %v", err)
 	}
 	must.Succeed(t, mem.Remove(fs.smallSpare(0))) // or it would start within its spares, and give up none
@@ -159,11 +159,11 @@ func TestAStartGivesUpSparesOnlyIfItMust(t *testing.T) {
 		}
 		return nil
 	}))
-	if err := forPebble(needsOne).MakeRoom(); err != nil || !exists(1) {
+	if err := forPebble(needsOne).MakeRoom(0); err != nil || !exists(1) {
 		t.Errorf("with a little room: %v", err)
 	}
 	disk.SetFull(true)
-	if err := forPebble(disk).MakeRoom(); !NoSpace(err) {
+	if err := forPebble(disk).MakeRoom(0); !NoSpace(err) {
 		t.Errorf("with none: %v", err)
 	}
 }

@@ -67,9 +67,14 @@ type PebbleFS struct {
 	spares  atomic.Int64
 	lean    atomic.Bool // the disk had no blocks for the latest new log
 	copying atomic.Bool // the file system copies a log's last block at each commit, so the blocks set aside are of no use
-	tight   atomic.Bool // see Tight
-	stocked atomic.Bool // the small spares are there
 	naming  sync.Mutex  // for taking or adding a spare
+
+	// These are for tight.go.
+	tight      atomic.Bool
+	smalls     atomic.Int64
+	hasUsedLog atomic.Bool
+	flushedLog atomic.Pointer[string]
+	largeFlush bool // its table may not fit a small spare
 
 	compactionFailed atomic.Pointer[time.Time]
 }
@@ -77,11 +82,10 @@ type PebbleFS struct {
 // ForPebble returns the file system for one database. Call Restock now and then, once that is open.
 func ForPebble(o Options) *PebbleFS {
 	fs := &PebbleFS{FS: o.FS, o: o}
-	for ; fs.spares.Load() < spareLogs; fs.spares.Add(1) {
-		if !fs.holdsBlocks(fs.spare(fs.spares.Load())) {
-			break
-		}
-	}
+	fs.spares.Store(fs.count(spareLogs, fs.spare))
+	fs.smalls.Store(fs.count(smallSpares, fs.smallSpare))
+	_, missing := fs.Stat(fs.usedLog())
+	fs.hasUsedLog.Store(missing == nil)
 	return fs
 }
 

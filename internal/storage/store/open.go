@@ -131,7 +131,9 @@ func (s *Store) load(last *frame, seen *protocol.Witness) error {
 	used := last != nil || s.outbox.HadBase() || len(numbered(names, tableSuffix))+len(numbered(names, logSuffix)) > 0
 	o := s.pebbleOptions()
 	o.ReadOnly, o.FS = true, unlocked{o.FS}
+	var unflushed int64
 	if s.db, err = openPebble(s.path(metaDir), o); err == nil {
+		unflushed = int64(s.db.Metrics().MemTable.Size)
 		err = cmp.Or(s.readSelf(), s.checkChain(), s.checkEnd(last, seen), s.checkBehind(last, seen), s.db.Close(), s.Err())
 		s.db = nil
 	} else if !used && (len(names) == 0 || errors.Is(err, pebble.ErrDBDoesNotExist)) {
@@ -141,7 +143,7 @@ func (s *Store) load(last *frame, seen *protocol.Witness) error {
 		return err
 	}
 	s.dropIncoming(names)
-	if err := s.fs.MakeRoom(); err != nil {
+	if err := s.fs.MakeRoom(unflushed); err != nil {
 		return fmt.Errorf("the disk of %s is full, and %w", s.opts.Dir, err)
 	}
 	o = s.pebbleOptions()
@@ -150,6 +152,7 @@ func (s *Store) load(last *frame, seen *protocol.Witness) error {
 	o.Experimental.CompactionScheduler = &s.ingests.compactions
 	if s.fs.Tight() {
 		s.flushToOneTable(o)
+		s.outbox.Borrow(s.fs.Lend)
 		defer s.fs.Opened()
 	}
 	listObsolete(o, s.opts.FS, s.path(metaDir))

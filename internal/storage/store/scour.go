@@ -24,8 +24,10 @@ func (s *Store) Scoured() (uint64, error) {
 
 // Scour takes all that has been deleted out of the outbox, and of Pebble's logs and tables, and then notes a mark.
 func (s *Store) Scour(ctx context.Context, mark uint64) error {
-	s.outbox.doubted.Store(true) // which has it renewed within a second
 	if err := s.renewLogs(ctx); err != nil {
+		return err
+	}
+	if err := s.scourOutbox(); err != nil {
 		return err
 	}
 	if err := s.compactAll(ctx); err != nil {

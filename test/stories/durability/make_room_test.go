@@ -2,7 +2,9 @@ package durability_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,6 +31,35 @@ func TestAServerStartsOnADiskThatIsKeptFull(t *testing.T) {
 		disk.SetFull(false)
 		r.Converge()
 	})
+}
+
+// Bug DS1.
+func TestAServerStartsAgainAndAgainOnADiskThatIsKeptFull(t *testing.T) {
+	t.Parallel()
+	const starts = 6
+	for _, scripts := range []int{0, 16} { // which the first start must flush
+		rig.Story(t, func(r *rig.Rig) {
+			disk := rig.Fillable(r)
+			for i := range starts {
+				r.Must(r.Send(b, "u0", fmt.Sprint("unwanted ", i), 100))
+			}
+			for n := range scripts {
+				r.Must(r.Sides[b].PutScript(r.T.Context(), "u0", fmt.Sprint(n), "# "+strings.Repeat("x", 60<<10)))
+			}
+			time.Sleep(10 * time.Second)
+			disk.SetFull(true)
+			r.Tweak = func(o *node.Options) { o.FS = disk }
+			for i := range starts {
+				r.Stop(b)
+				r.Start(b)
+				r.AwaitLink()
+				r.Promptly("a read", func() error { return r.Read(b, "u0") })
+				r.Promptly("a deletion", func() error { return r.Mark(b, "u0", fmt.Sprint("unwanted ", i), mailbox.Deleted) })
+			}
+			disk.SetFull(false)
+			r.Converge()
+		})
+	}
 }
 
 // oneErased is a register whose notes are not kept.
@@ -72,4 +103,23 @@ func TestAFullSideMovesToTrashWhatItHadNoRoomFor(t *testing.T) {
 			refuses(r, "a delivery", r.Send(b, "u0", "deferred", 100))
 		})
 	}
+}
+
+// Bug DS7.
+func TestAFullSideCallsNothingLostThatItOnlyHasNoRoomToRepair(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		disk := rig.Fillable(r)
+		r.Must(r.Send(b, "u0", "rots", 1000))
+		r.Settle()
+		r.DamageBody(b, "u0", "rots")
+		disk.SetFull(true)
+		r.Await("the side to be full", func() bool { return r.Sides[b].Status().Bodies.Full })
+		if found, err := r.Sides[b].Verify(r.T.Context()); err != nil || found.LostBodies != 0 || found.UnrepairedBodies != 1 {
+			r.T.Errorf("with no room: %+v, %v", found, err)
+		}
+		disk.SetFull(false)
+		r.AwaitLosses(b, 0, 0)
+		r.Converge()
+	})
 }

@@ -2,6 +2,7 @@
 package disktest
 
 import (
+	"cmp"
 	"sync"
 	"syscall"
 
@@ -71,7 +72,7 @@ func (d *Disk) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (v
 func (d *Disk) move(from, to string) *int64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.given[to] = d.given[from]
+	d.given[to] = cmp.Or(d.given[from], new(int64)) // it may be from before Wrap
 	delete(d.given, from)
 	return d.given[to]
 }
