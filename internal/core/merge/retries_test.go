@@ -160,6 +160,26 @@ func TestARetriedMessageKeepsTheDateThatWasShown(t *testing.T) {
 	}
 }
 
+// Bug SM4. Side a may be the follower, whose entry no verdict then touches.
+func TestAnAttemptThatWasMovedAwayAndBackLeavesTheShownDate(t *testing.T) {
+	for _, lineByLine := range []bool{false, true} {
+		r := newRace(t)
+		r.deliverNow(r.b)
+		shown := r.a.Self.Now.Unix()
+		r.deliverNow(r.a)
+		r.sole(mailbox.Inbox)
+		r.moveAll(r.b, mailbox.Inbox, "Junk")
+		if lineByLine {
+			tell(r.b, r.a)
+		}
+		r.moveAll(r.b, "Junk", mailbox.Inbox)
+		tell(r.b, r.a)
+		if date := r.a.Ledger.Message(mailbox.ID{'x'}).Date; date != shown {
+			t.Errorf("it is shown with the date %d, and its record has %d", shown, date)
+		}
+	}
+}
+
 // Bug RC4.
 func TestARetryShowsAllHiddenCopiesAgain(t *testing.T) {
 	r, holds := newRace(t), false
