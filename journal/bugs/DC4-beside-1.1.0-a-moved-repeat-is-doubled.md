@@ -9,4 +9,5 @@
 - **Not chosen:** parting nothing beside 1.1.0 loses a repeat that nobody has moved. Filing it under the rescue's identity gives the sides facts that differ in their UIDLs, which no merge settles.
 - **Cost:** as in 1.1.0, the rescued copy doesn't answer for the repeat's retries.
 - **Test:** `TestAnOldPeersRepeatIsOneMessageWhereverItWasMoved`.
-- **Left:** by reading, it is still doubled if b's user moves it in mid-meeting, after it has crossed and before the tombstone has.
+- **Left:** it is still doubled if b's user moves it after it has crossed, and before the tombstone has. A narrow link that is cut in between shows that on real servers: INBOX and Work both have it.
+  By then a has filed it anew, and 1.1.0 can't be kept from its rescue. Side a could only delete its own copy again, which a user may have kept in place of the other. That would risk a loss to cure a double, so it was not built.

@@ -24,16 +24,22 @@ func (a *Account) attempts(held *ledger.Message, ch *Change) (own, told attempt)
 
 // repeats reports whether one attempt came over a retry window after another. A date is wrong if a clock was, and an age stands
 // still while its server is down. So both must say so, with as much to spare as they differ on how long ago the later was.
+// A tombstone of 1.1.0 has the date 0, which leaves it to the ages.
 func (a *Account) repeats(later, earlier attempt) bool {
 	window, ago := int64(a.Self.RetryWindow), int64(later.elapsed)
 	doubt := a.Self.Now.Unix() - later.Date - ago
-	return earlier.Date != 0 && later.Date-earlier.Date > window && int64(earlier.elapsed)-ago-max(doubt, -doubt) >= window
+	return later.Date-earlier.Date > window && int64(earlier.elapsed)-ago-max(doubt, -doubt) >= window
 }
 
 // isOtherDelivery reports whether a change is about another delivery than the one that we have under its identity.
 func (a *Account) isOtherDelivery(ch *Change) bool {
 	held := a.Ledger.Message(ch.Message.ID)
 	if held == nil || !held.Delivered || held.Date == ch.Message.Date {
+		return false
+	}
+	// The ages alone decide only for mail that we have taken since the sides last agreed.
+	// Or a clock that had stood still would bring back all that was deleted meanwhile.
+	if undated := held.Date == 0 || ch.Message.Date == 0; undated && held.Origin <= a.Ledger.Covered {
 		return false
 	}
 	own, told := a.attempts(held, ch)

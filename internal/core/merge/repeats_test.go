@@ -103,6 +103,47 @@ func TestARepeatOnASideThatNeverHeardOfTheFirstIsNewMail(t *testing.T) {
 	}
 }
 
+// deleteUndated deletes a's message as 1.1.0 did.
+func (r race) deleteUndated() {
+	r.dispose("")
+	tombstone := r.a.Ledger.Message(mailbox.ID{'x'}).Message
+	tombstone.Date = 0
+	r.a.Ledger.PutFact(tombstone, r.a.Self.Age)
+}
+
+func TestATombstoneWithNoDateTakesARetryButNoRepeat(t *testing.T) {
+	for _, windows := range []ledger.Age{0, 2} {
+		eachMeeting(t, func(r race, onA, onB string, meet func()) {
+			if onA != "" || windows == 0 && onB != mailbox.Inbox {
+				return
+			}
+			r.deliverNow(r.a)
+			r.deleteUndated()
+			r.wait(windows)
+			r.deliverNow(r.b)
+			r.turned().dispose(onB)
+			r.wait(2)
+			meet()
+			if windows == 0 {
+				r.endsIn()
+			} else {
+				r.endsIn(onB)
+			}
+		})
+	}
+}
+
+// Side b's machine is suspended, so neither its age nor its clock has moved.
+func TestATombstoneWithNoDateTakesMailThatBothSidesHad(t *testing.T) {
+	r := newSlowRace(t)
+	r.deliverNow(r.b)
+	r.agree(1)
+	r.deleteUndated()
+	pass(r.a, 3)
+	setClock(r.a, 3)
+	r.endsIn()
+}
+
 // Bug DC3.
 func TestADeletionByWayOfTrashLeavesTheOtherDeliveryInPlace(t *testing.T) {
 	dispose := func(r race, fate string) {
