@@ -119,7 +119,7 @@ func (f accountFlags) edit(verb, name string, inFile func(side) error, inFleet f
 		return nil
 	}, func(ctx context.Context, d *directory.Client) error {
 		err := onceHeard(func() error { return inFleet(ctx, d) })
-		if err == nil && verb != addApp && verb != "add" { // which shut nobody out
+		if err == nil && verb != "add" { // a side that has not heard of a name asks the directory, or defers
 			warnOfUnheard(d.Unheard(ctx))
 		}
 		return err

@@ -126,6 +126,16 @@ func TestEraseFindsTheCopyOfAMoveThatARestoreHasForgotten(t *testing.T) {
 	}
 }
 
+// Bug RZ1.
+func TestANewAppPasswordNamesTheSidesThatHaveNotHeardOfIt(t *testing.T) {
+	s := newScene(t)
+	s.must(s.fleet.Pairs[0].B.Stop())
+	out := string(must.Get(s.fleet.Command(s.ctx, "account", "app-password", "add", s.account, "phone").CombinedOutput())(t))
+	if !strings.Contains(out, "side b of pair "+fleet.PairName(0)+".") {
+		t.Errorf("the command says: %s", out)
+	}
+}
+
 // Bug KN16.
 func TestALockNamesTheSidesThatHaveNotHeardOfIt(t *testing.T) {
 	s := newScene(t)
