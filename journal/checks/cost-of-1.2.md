@@ -14,5 +14,18 @@ The host was noisy in the first run of 1.1.0.
 | split: stale opens | 0; 0; 0 | 0; 1; 1 |
 
 No median of a time or a rate lies outside the range of 1.1.0.
-The two stale opens are not traced. They may have begun while the sides greeted each other, as in [N11](../bugs/N11-a-stale-open-and-a-redirect-sent-twice.md). But L72's fix has changed who answers early in a catch-up, so that needs a look.
 A rebuild, and live acks beside a restart with 100,000 accounts, were not measured.
+
+## The stale opens
+We suspected L72's fix, which has changed who answers early in a catch-up. But all that we could repeat are the benchmark's own, as in [N11](../bugs/N11-a-stale-open-and-a-redirect-sent-twice.md):
+it begins to open mailboxes while the sides are still greeting each other, and so are alone. Those two runs kept no record, so for them this is inferred.
+
+Smaller runs had 400 opens a second, on a build that logged when each side linked. Half of this release's asked for the lead at once, so that more were ceded.
+
+| server | round trip | stale opens in each run | sent to a side that had linked |
+| --- | --- | --- | --- |
+| this release | none added | 0; 0; 3; 10 | 0 |
+| this release | 20 ms | 11; 9; 7; 6 | 0 |
+| 1.1.0 | 20 ms | 8; 10 | not logged |
+
+This release's runs had 28,539 opens, and ceded some 1,700 leads by L72's rule. The last also logged each look that was answered alone: its stale opens were all among those.
