@@ -142,7 +142,23 @@ func (v *Volume) CutPower() error {
 	if err = errors.Join(err, unix.Unmount(v.Path, 0)); err != nil {
 		return fmt.Errorf("cutting the power of side %v: %w", v.server.Side, err)
 	}
+	if err := v.leaveHeldImage(); err != nil {
+		return err
+	}
 	return v.mount()
+}
+
+// leaveHeldImage goes on with a copy, if the dead file system is still mounted elsewhere. Any process
+// that has made a mount namespace meanwhile has it, and mounting the same image would bring it back.
+func (v *Volume) leaveHeldImage() error {
+	devices, err := exec.Command("losetup", "--associated", v.image).Output()
+	if err != nil || len(devices) == 0 {
+		return err
+	}
+	if err := run("cp", "--sparse=always", v.image, v.image+".new"); err != nil {
+		return err
+	}
+	return os.Rename(v.image+".new", v.image)
 }
 
 // remove ends the server, and clears up as much of the volume as there is.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -58,4 +59,21 @@ func TestAVolumeSlowsHangsAndLosesPower(t *testing.T) {
 	if text := must.Get(os.ReadFile(filepath.Join(v.Path, "hung")))(t); len(text) != 40<<10 {
 		t.Errorf("only %d synced bytes have survived a power cut", len(text))
 	}
+}
+
+func TestAVolumeComesBackThoughAnotherNamespaceHasItMounted(t *testing.T) {
+	s := newServer(wire.A, t.TempDir(), nil, nil)
+	if err := s.MountVolume(); err != nil {
+		t.Skip(err)
+	}
+	defer s.Volume.remove()
+	bystander := exec.Command("cat")
+	bystander.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	input := must.Get(bystander.StdinPipe())(t)
+	must.Succeed(t, bystander.Start())
+	defer bystander.Wait()
+	defer input.Close()
+
+	must.Succeed(t, s.Volume.CutPower())
+	must.Succeed(t, os.WriteFile(filepath.Join(s.Volume.Path, "afterwards"), []byte("x"), 0o600))
 }
