@@ -1,6 +1,6 @@
-# P60: a conditional STORE waits for a slow peer
+# P60: a conditional STORE waited for a slow peer
 
-**Partly fixed.** It mostly no longer waits for the peer's reads. It still waits for the sync of a peer that leads. It is what [Z12](Z12-peer-whose-reads-hang.md) left.
+**Fixed.** It is what [Z12](Z12-peer-whose-reads-hang.md) left.
 
 - **Found by:** a review of the promises' limits.
 - **Showed:** `STORE (UNCHANGEDSINCE n)` on the healthy side took over 3 s, while the peer's reads took 1.8 s each. Other commands took 250 ms.
@@ -13,8 +13,25 @@
 - **Cost:** two fields in a yield. 1.1.0 sends neither, and its successor then waits for the join, as before.
 - **Test:** `TestAPeerWhoseReadsAreSlow...` and `TestALeaderWhoseReadsAreSlowDelaysNoConditionalStore`, `TestOneOfTwoConditionalStoresSucceedsBesideASlowPeer`, and `TestOnlyOneSideDecidesARequestWhileTheLeadChangesHands` with three mutations.
 
-## What is left
-- **A leader whose syncs are slow** decides at once, and its answer waits for its disk: 3.25 s, with syncs of 1.5 s. `TestALeaderWhoseSyncsAreSlowDelaysNoConditionalStore` is expected to fail.
-  A decision that has been made can't be withdrawn. A cure would send it as a proposal, ahead of the sync, or take the lead from a peer that lags before asking it. Neither has been tried.
-- A peer whose bid comes in time, and whose report doesn't. A bid names no decision yet.
-- A leader that is still reading its way through a decision for a client of its own.
+## The second fix
+A leader whose syncs were slow still decided at once, and its answer then waited for its disk. A decision that has been made can't be withdrawn. We built three cures.
+These are the seconds that the first STORE took, on the fake clock, while the leader was idle; busy with another account; and busy with this one.
+
+| the leader's syncs take | 0.8 s | 1.5 s |
+| --- | --- | --- |
+| before | 1.85; 2.45; 2.63 | 3.25; 4.0; 4.35 |
+| [the result goes as a proposal](P60-as-a-proposal.patch) | 0.25; 0.25; 2.63 | 0.25; 0.25; 1.35 |
+| take the lead first, if the peer lags | 1.85; 0.05; 0.25 | 0.25; 0.25; 0.25 |
+| **always take the lead first** | 0.25; 0.05; 0.25 | 0.25; 0.25; 0.25 |
+
+A proposal waits behind the leader's earlier messages, and would answer a client from a line that its side may lose. A peer is known to lag only if it has lately used its disk.
+The last needs no such knowledge, and with syncs of 5 ms took 5 to 15 ms, against 10 to 20.
+
+- **Fix:** a follower asks for the lead, and decides itself. It asks the leader to decide only once the call has waited for `peer.wait`, as a leader with a live mark can't yield.
+  And a leader reads the messages for its own client, too, before it notes the decision. That had cost the other side's client 3.75 s.
+- **Cost:** a conditional STORE on the follower moves the account's lead, which takes one more round trip.
+- **Test:** `TestALeaderWhoseSyncsAreSlowDelaysNoConditionalStore`, `TestAFollowerAsksForTheLeadBeforeItAsksForADecision` and `TestClientsOfBothSidesTakeALockInTurnsAsMailComes`.
+  The tests of P2 and R5 now meet a reset in the hand-over, so `TestAConditionalStoreWhoseResultIsLostIsNotReportedAsFailed` covers a lost result.
+
+**It still waits for what only the slow peer has:** a decision that it has just made for its own client (1.65 s, with syncs of 1.5 s), and the account's first join on a link
+if its bid has come (1.23 s). Deciding without either could give one lock to two clients.

@@ -1,13 +1,18 @@
 package sessions_test
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // Bug P2. A follower sends a conditional STORE to the leader, which carries it out. If the link ends before the result has crossed, the follower
@@ -59,6 +64,90 @@ func TestAConditionalStoreThatWasCarriedOutIsNotReportedAsFailed(t *testing.T) {
 					t.Errorf("the only client was told %q, but the flags are %v", got, flags)
 				}
 			})
+		})
+	}
+}
+
+// claim adds a keyword to the first message of a view, unless that has changed since.
+func claim(r *rig.Rig, side int, account string, v rig.View, keyword string) (won bool, err error) {
+	h := r.Sides[side].Open(account)
+	defer h.Close()
+	m := v.Listed[0]
+	change := mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{keyword}, Conditional: true, UnchangedSince: m.ModSeq}
+	modified, err := h.Store(r.T.Context(), v.Ref, []mailbox.UID{m.UID}, change)
+	return err == nil && len(modified) == 0, err
+}
+
+// Bugs P2 and R5. A STORE that has waited for the link asks the leader, and doesn't wait for the lead too. The link is then reset, at each moment in turn.
+func TestAConditionalStoreWhoseResultIsLostIsNotReportedAsFailed(t *testing.T) {
+	t.Parallel()
+	unconfirmed := 0
+	for after := time.Duration(0); after < 5*rig.FarAway; after += rig.FarAway / 10 {
+		rig.Story(t, func(r *rig.Rig) {
+			rig.Stock(r)
+			account := rig.AccountAt(b)
+			v, err := r.List(a, account)
+			r.Must(err)
+			r.Wire.SetRoundTrip(rig.FarAway)
+			r.Wire.Cut()
+			var network sync.WaitGroup
+			network.Go(func() {
+				time.Sleep(400 * time.Millisecond)
+				r.Wire.Repair()
+				for !r.Sides[a].Status().Linked {
+					time.Sleep(time.Millisecond)
+				}
+				time.Sleep(after)
+				r.Wire.Repair()
+			})
+			time.Sleep(rig.FarAway)
+			switch won, err := claim(r, a, account, v, "Mine"); {
+			case errors.Is(err, backend.ErrUnconfirmed):
+				unconfirmed++
+			case !won:
+				t.Errorf("with a reset after %v, the only client has lost, with error %v", after, err)
+			}
+			network.Wait()
+		})
+	}
+	if unconfirmed == 0 {
+		t.Error("the story needs a result to be lost")
+	}
+}
+
+// Bug P60. Each of these takes the lead, while mail is being numbered.
+func TestClientsOfBothSidesTakeALockInTurnsAsMailComes(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{time.Millisecond, rig.FarAway} {
+		rig.AtEachHome(t, fmt.Sprint(roundTrip), func(r *rig.Rig, account string) {
+			r.Wire.SetRoundTrip(roundTrip)
+			for round := range 40 {
+				v, err := r.List(round%2, account)
+				r.Must(err)
+				var wins atomic.Int32
+				var clients sync.WaitGroup
+				for i := range 4 {
+					side, name := (i+round/10)%2, fmt.Sprint("k", round, "-", i)
+					clients.Go(func() {
+						r.Must(r.Send(side, account, name, 10))
+						r.Must(r.Read(side, account))
+					})
+					clients.Go(func() {
+						time.Sleep(time.Duration(i*(round%10)) * roundTrip / 8)
+						r.Promptly("a conditional STORE", func() error {
+							won, err := claim(r, side, account, v, name)
+							if won {
+								wins.Add(1)
+							}
+							return err
+						})
+					})
+				}
+				if clients.Wait(); wins.Load() != 1 {
+					r.T.Errorf("in round %d, %d succeeded", round, wins.Load())
+				}
+			}
+			r.ConvergeWithin(0)
 		})
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -199,32 +198,50 @@ func TestOneOfTwoConditionalStoresSucceedsBesideASlowPeer(t *testing.T) {
 	})
 }
 
-// Bug P60. The leader decides at once, but its answer waits for its disk.
+// Bug P60. The leader would decide at once, and its answer would wait for its disk.
 func TestALeaderWhoseSyncsAreSlowDelaysNoConditionalStore(t *testing.T) {
-	if isolate.KnownBug(t, "P60", `a conditional STORE on a at \S+ took \S+, with error <nil>`) {
-		return
-	}
-	rig.Story(t, func(r *rig.Rig) {
-		r.Pair()
-		account := rig.AccountAt(b)
-		r.Must(r.Send(b, account, "first", 100))
-		r.Settle()
-		client := r.Login(account)
-		r.Inject(func(side int, op errorfs.Op) error {
-			if side == b && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
-				time.Sleep(1500 * time.Millisecond)
-			}
-			return nil
+	t.Parallel()
+	account := rig.AccountAt(b)
+	for name, busyWith := range map[string]string{"idle": "", "busy with another account": "other", "busy with this one": account} {
+		t.Run(name, func(t *testing.T) {
+			rig.Story(t, func(r *rig.Rig) {
+				r.Pair()
+				r.Must(r.Send(b, account, "first", 100))
+				r.Settle()
+				client := r.Login(account)
+				r.Inject(func(side int, op errorfs.Op) error {
+					if side == b && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+						time.Sleep(1500 * time.Millisecond)
+					}
+					return nil
+				})
+				var mta sync.WaitGroup
+				if busyWith != "" {
+					mta.Go(func() {
+						for i := range 4 {
+							r.Must(r.Send(b, busyWith, fmt.Sprint(i), 100))
+						}
+					})
+					time.Sleep(5 * time.Second)
+				}
+				r.Promptly("a conditional STORE on a", func() error { return client.Do(`STORE 1 (UNCHANGEDSINCE 1000) +FLAGS (\Flagged)`) })
+				r.Fault.Store(nil)
+				mta.Wait()
+				r.ConvergeWithin(0)
+			})
 		})
-		r.Promptly("a conditional STORE on a", func() error { return client.Do(`STORE 1 (UNCHANGEDSINCE 1000) +FLAGS (\Flagged)`) })
-		r.Fault.Store(nil)
-		r.ConvergeWithin(0)
-	})
+	}
 }
 
-// Bug P60. The slow side leads already, and has yet to read the message.
+// Bug P60. The slow side leads already, and has yet to read the message. Or it is reading another, for a client of its own.
 func TestALeaderWhoseReadsAreSlowDelaysNoConditionalStore(t *testing.T) {
 	t.Parallel()
+	for _, hasClient := range []bool{false, true} {
+		t.Run(fmt.Sprint("it has a client: ", hasClient), func(t *testing.T) { storeBesideSlowReads(t, hasClient) })
+	}
+}
+
+func storeBesideSlowReads(t *testing.T, hasClient bool) {
 	rig.Story(t, func(r *rig.Rig) {
 		r.Pair()
 		account := rig.AccountAt(b)
@@ -239,11 +256,22 @@ func TestALeaderWhoseReadsAreSlowDelaysNoConditionalStore(t *testing.T) {
 		r.Must(r.Send(b, account, "so that b leads", 100))
 		client := r.Login(account)
 		r.Must(client.Do("SELECT Trash"))
+		var others sync.WaitGroup
+		if hasClient {
+			other := r.LoginAt(b, account)
+			r.Must(other.Do("SELECT Trash"))
+			others.Go(func() {
+				time.Sleep(time.Millisecond)
+				r.Must(other.Do(`STORE 900 (UNCHANGEDSINCE 100000) +FLAGS (\Flagged)`))
+			})
+		}
 		queueReads(r, b, 1800*time.Millisecond)
+		time.Sleep(100 * time.Millisecond)
 		r.KeepsTheLink(func() {
 			r.Promptly("a conditional STORE on a", func() error { return client.Do(`STORE 500 (UNCHANGEDSINCE 100000) +FLAGS (\Flagged)`) })
 		})
 		r.Fault.Store(nil)
+		others.Wait()
 		r.ConvergeWithin(0)
 	})
 }
