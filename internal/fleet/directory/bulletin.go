@@ -32,6 +32,10 @@ func (k claim) path() string {
 	return fmt.Sprintf("%s%s/claim/%d/%s", publicKey, k.pair, k.since, k.key)
 }
 
+func (o objection) path() string {
+	return fmt.Sprintf("%s%s/owner/%s-%s/%s", publicKey, o.pair, o.owner, o.other, o.key)
+}
+
 // bulletin is what the pairs have told the fleet.
 type bulletin struct {
 	started  map[string]bool  // the pairs that have run in it
@@ -42,11 +46,12 @@ type bulletin struct {
 	vanished map[string][]vanishing // by name
 	// These are the pairs that have a copiedPath, and a freshPath.
 	copied, fresh []string
+	objections    map[objection]bool
 }
 
 func newBulletin() *bulletin {
 	return &bulletin{started: map[string]bool{}, joining: map[string]bool{}, reported: map[string]int64{},
-		closed: map[string]int64{}, vanished: map[string][]vanishing{}}
+		closed: map[string]int64{}, vanished: map[string][]vanishing{}, objections: map[objection]bool{}}
 }
 
 // read takes in a path below publicKey.
@@ -66,6 +71,9 @@ func (b *bulletin) read(path string) {
 		b.closed[side] = max(b.closed[side], revision)
 	case "vanished":
 		b.vanished[subject] = append(b.vanished[subject], vanishing{pair, subject, revision})
+	case "owner":
+		owner, other, _ := strings.Cut(parts[2], "-")
+		b.objections[objection{pair, subject, owner, other}] = true
 	case "copied":
 		b.copied = append(b.copied, pair)
 	case "fresh":

@@ -33,6 +33,9 @@ func (c *Client) BeforeListing(ctx context.Context) error {
 // CopyDatabase is a userdb.Copy. Every write is conditional and is worked out afresh in each
 // round, so any number of followers may run, and one that is killed leaves nothing half done.
 func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record, leads ...userdb.Lead) (userdb.Plan, error) {
+	if err := c.RecallOwners(ctx); err != nil {
+		return userdb.Plan{}, err
+	}
 	hadOwner, err := c.departedNames(ctx)
 	if err != nil {
 		return userdb.Plan{}, err
@@ -49,13 +52,11 @@ func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record, leads .
 		return userdb.Plan{}, err
 	}
 	accounts, written := map[string]auth.Record{}, map[string]string{}
-	if _, err := c.scan(ctx, portionKey, func(path string, value []byte, revision int64) error {
-		_, name, _ := strings.Cut(path, "/")
-		a, err := decodeAccount(name, value, revision)
-		if accounts[name] = a.Record(); c.listingBegan != 0 && revision > c.listingBegan {
-			written[name] = portionKey + path
+	if err := c.allAccounts(ctx, func(path string, a Account) {
+		accounts[a.Name] = a.Record()
+		if c.listingBegan != 0 && a.Revision > c.listingBegan {
+			written[a.Name] = path
 		}
-		return err
 	}); err != nil {
 		return userdb.Plan{}, err
 	}
@@ -104,6 +105,17 @@ func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record, leads .
 		return plan, notAdded{refusal}
 	}
 	return plan, errors.Join(refusal, err)
+}
+
+// allAccounts visits every portion's records, and so an account that is moving twice.
+func (c *Client) allAccounts(ctx context.Context, visit func(path string, a Account)) error {
+	_, err := c.scan(ctx, portionKey, func(path string, value []byte, revision int64) error {
+		_, name, _ := strings.Cut(path, "/")
+		a, err := decodeAccount(name, value, revision)
+		visit(portionKey+path, a)
+		return err
+	})
+	return err
 }
 
 // withBrought adds the accounts that lone pairs have brought and that have no place yet, so that each keeps its key, and no other id gets it.

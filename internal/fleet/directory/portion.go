@@ -53,7 +53,14 @@ func (c *Client) Portion(pair, path string, log *slog.Logger) *Portion {
 		old, _ := decodeAccount(name, []byte(record), 0)
 		if next, _ := decodeAccount(name, []byte(successor), 0); successor == "" || next.Key() != old.Key() {
 			s.copy.lost[old.Key()] = time.Now().UnixNano()
+			if id := old.Record().ExpectedID(); id != "" {
+				s.copy.owners.left[old.Key()] = id
+			}
 		}
+	}
+	s.copy.named = func(name, record string) {
+		s.index(name, record)
+		s.settleOwner(name, record)
 	}
 	s.absences.bell, s.copy.reached = make(chan struct{}, 1), s.absences.note
 	s.copy.reloading, s.copy.strict = s.noteReload, true
@@ -319,7 +326,7 @@ func (s *Portion) find(name string) (auth.Record, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), askPatience)
 		defer cancel()
 		_ = s.copy.wait(ctx, func() bool { return s.copy.revision >= revision })
-		if a, found := s.Account(name); found && a.Pair == s.pair {
+		if a, found := s.Account(name); found && a.Pair == s.pair && s.Withheld(a.Key()) == nil {
 			return a.Record(), nil
 		}
 	}

@@ -2,11 +2,13 @@ package directory_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/directory/directorytest"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
@@ -26,6 +28,79 @@ func TestARenamedAccountsKeyIsNotKeptForItsLastName(t *testing.T) {
 		if key := must.Get(d.Account(ctx, name))(t).Key(); key != name {
 			t.Errorf("the first owner of %s has the key %s", name, key)
 		}
+	}
+}
+
+// lists has the directory copy an answer, which is names and their ids by turns.
+func lists(t *testing.T, d *directorytest.Directory, rows ...string) {
+	var answer []auth.Record
+	for row := range slices.Chunk(rows, 2) {
+		answer = append(answer, auth.Record{Account: auth.Account{Name: row[0]}, Password: "{PLAIN}" + row[1], FromDatabase: true, ID: auth.HashID(row[1])})
+	}
+	must.Get(d.CopyDatabase(t.Context(), answer))(t)
+}
+
+// Bug DF7.
+func TestARestoreGivesNoMailboxToAnotherID(t *testing.T) {
+	succeed := func(t *testing.T, d *directorytest.Directory) {
+		must.Succeed(t, d.Rename(t.Context(), "di", "dora"))
+		must.Get(rawClient(t, d).Put(t.Context(), "/twinbox/1/removed/p/di di", "1"))(t) // the pair confirms it
+		add(t, d, "di", "p")
+	}
+	for name, c := range map[string]struct {
+		lost func(*testing.T, *directorytest.Directory)
+		rows []string
+		hold auth.Hold
+	}{
+		"not yet listed": {func(*testing.T, *directorytest.Directory) {}, nil, auth.OtherID},
+		"on hold":        {func(t *testing.T, d *directorytest.Directory) { lists(t, d, "di", "second") }, nil, auth.OtherID},
+		"removed":        {func(t *testing.T, d *directorytest.Directory) { must.Succeed(t, d.Remove(t.Context(), "di")) }, nil, auth.OtherID},
+		"renamed":        {succeed, []string{"dora", "first"}, auth.Renaming},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, ctx := start(t), t.Context()
+			restore := snapshot(t, d)
+			add(t, d, "di", "p")
+			lists(t, d, "di", "first")
+			m := newMachine(t, "p", mailbox.A).run(t, d, directory.Linked)
+			heard := func(mark string) {
+				add(t, d, mark, "p")
+				must.Succeed(t, m.Wait(ctx, must.Get(d.Account(ctx, mark))(t).Revision))
+			}
+			c.lost(t, d)
+			heard("before")
+			restore(bump)
+			heard("after")
+			m.stop()
+
+			rows := append([]string{"di", "second"}, c.rows...)
+			add(t, d, "di", "p")
+			lists(t, d, rows...)
+			must.Succeed(t, d.Assume(ctx, "di", "p")) // which ends every other doubt
+			m.run(t, d, directory.Linked)
+			heard("listed")
+			if r, err := m.Portion.Find("di"); !errors.Is(err, auth.ErrBusy) || m.Open("di") || !m.says("to another id") {
+				t.Fatalf("the pair gives %q (%v), and says %v", r.Line(), err, m.Troubles())
+			}
+
+			awaitKeys(t, d, "p/owner/", func(n int64) bool { return n > 0 })
+			for range 3 {
+				lists(t, d, rows...)
+				if a := must.Get(d.Account(ctx, "di"))(t); a.Held != c.hold || a.ID != auth.HashID("first") || a.Password != "" {
+					t.Fatalf("the directory has %q", a.Record().Line())
+				}
+			}
+			if c.hold.AwaitsAccept() {
+				must.Succeed(t, d.ForgetID(ctx, "di"))
+			} else {
+				rows = []string{"di", "first"}
+			}
+			lists(t, d, rows...)
+			heard("settled")
+			if r, err := m.Portion.Find("di"); err != nil || r.Password != "{PLAIN}"+rows[1] || !m.Open("di") {
+				t.Errorf("once that is settled the pair gives %q (%v)", r.Line(), err)
+			}
+		})
 	}
 }
 

@@ -40,7 +40,7 @@ func (s *Portion) Confer(ctx context.Context, k *Keyring, side mailbox.Side, voi
 		due := closes || r.restored != reported
 		if began := time.Now(); v != Mute && following && heard > at-restoreJump && (due || began.After(tendAt)) {
 			// The copy logs a directory that is away.
-			if s.tendVanished(ctx, b) == nil && due && s.report(ctx, b, r, side, at, closes) == nil {
+			if s.object(ctx, b) == nil && s.tendVanished(ctx, b) == nil && due && s.report(ctx, b, r, side, at, closes) == nil {
 				reported = r.restored
 			}
 			tendAt = time.Now().Add(min(20*time.Since(began), 10*time.Second))

@@ -70,6 +70,7 @@ func (s *Portion) noteReload(next snapshot) {
 	if !restored {
 		return
 	}
+	s.expectOwners()
 	r := &m.reserve
 	r.restored, s.sawRestore = next.revision-restoreJump, m.hasFollowed
 	r.slept = !s.sawRestore || r.slept && len(r.doubted) > 0
@@ -102,6 +103,9 @@ func (s *Portion) reserve() reserve {
 
 // Withheld returns why the pair doesn't serve an account that it owns, or nil. It is cheap.
 func (s *Portion) Withheld(key string) error {
+	if _, objects := s.objectionTo(key); objects {
+		return errOtherOwner
+	}
 	r := s.reserve()
 	claimed, doubted := r.claimed[key], r.doubted[key]
 	if claimed == 0 && doubted == 0 {
@@ -128,6 +132,9 @@ func (s *Portion) restoreTroubles() []auth.Trouble {
 		if errors.Is(s.Withheld(key), errContested) {
 			tally.Count(errContested.Error(), s.NameNow(key))
 		}
+	}
+	for _, o := range s.objections() {
+		tally.Count(errOtherOwner.Error(), s.NameNow(o.key))
 	}
 	waiting := errDoubted.Error() + late.advice()
 	for key := range r.doubted {

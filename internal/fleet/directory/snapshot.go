@@ -25,6 +25,7 @@ type snapshot struct {
 	// lost says when the copy gave up what it no longer has, in Unix nanoseconds. Only a portion fills it, by key.
 	lost    map[string]int64
 	reserve reserve
+	owners  owners
 	// forked says that a directory has shown another past than the copy's. It is stored, as compaction takes the proof away.
 	forked bool
 }
@@ -34,16 +35,7 @@ func (s *snapshot) Code(c *codec.Coder) {
 	codec.String(c, 1, &s.prefix)
 	codec.String(c, 2, &s.id)
 	codec.Int(c, 3, &s.revision)
-	pairs := make([]string, 0, 2*len(s.entries)) // each name, and then its value
-	for name, value := range s.entries {
-		pairs = append(pairs, name, value)
-	}
-	if codec.Strings(c, 4, &pairs); c.Decoding() {
-		s.entries = make(map[string]string, len(pairs)/2)
-		for ; len(pairs) >= 2; pairs = pairs[2:] {
-			s.entries[pairs[0]] = pairs[1]
-		}
-	}
+	codeTexts(c, 4, &s.entries)
 	codeNumbers(c, 5, 6, &s.lost)
 	codec.Int(c, 7, &s.reserve.restored)
 	codeNumbers(c, 8, 9, &s.reserve.claimed)
@@ -52,6 +44,21 @@ func (s *snapshot) Code(c *codec.Coder) {
 	codeNumbers(c, 14, 15, &s.reserve.vanished)
 	codec.Bool(c, 16, &s.reserve.slept)
 	codec.Bool(c, 17, &s.forked)
+	codeTexts(c, 18, &s.owners.left)
+	codeTexts(c, 19, &s.owners.expected)
+}
+
+func codeTexts(c *codec.Coder, tag codec.Tag, m *map[string]string) {
+	pairs := make([]string, 0, 2*len(*m)) // each name, and then its value
+	for name, value := range *m {
+		pairs = append(pairs, name, value)
+	}
+	if codec.Strings(c, tag, &pairs); c.Decoding() {
+		*m = make(map[string]string, len(pairs)/2)
+		for ; len(pairs) >= 2; pairs = pairs[2:] {
+			(*m)[pairs[0]] = pairs[1]
+		}
+	}
 }
 
 func codeNumbers(c *codec.Coder, keysTag, numbersTag codec.Tag, m *map[string]int64) {
