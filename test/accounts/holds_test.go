@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/accounts/roster"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
@@ -121,6 +122,46 @@ func TestTheStoreTellsOfALaterOwnerWhoHasHadNoMail(t *testing.T) {
 	loseAllButTheFirstAccountFile(t, func(site) {})
 }
 
+// Bug Q17. Only side a's store knows Ann's id, as after a restore of its backup.
+func TestTheStoreTellsBothSidesWhoseAnAccountWas(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, "postgres", true, "100ms", first)
+	for _, side := range s.Servers() {
+		must.Succeed(t, auth.Edit(copyOf(side), func(e *auth.Editor) error { e.Put("ann@x:*"); return nil }))
+	}
+	s.comesToAnswer("ann@x", 250)
+	s.db.put(person{id: 2, name: "ann@x", password: "a"})
+	for id, name := range []string{"bob@x", "cy@x"} { // so the listing that took Ann over has ended
+		s.db.put(person{id: 10 + id, name: name, password: "b"})
+		s.comesToAnswer(name, 250)
+	}
+
+	stopWithFirstAccountFile(t, s)
+	must.Succeed(t, os.RemoveAll(s.B.Data))
+	s.db.delete(2)
+	s.db.put(person{id: 3, name: "ann@x", password: "new"})
+	must.Succeed(t, s.Start(t.Context()))
+	for _, side := range s.Servers() {
+		must.Await(t, "the hold", func() bool {
+			return strings.Contains(string(must.Get(os.ReadFile(copyOf(side)))(t)), string(auth.OtherID))
+		})
+		logsIn(t, side, "ann@x", "new", tryAgain)
+	}
+	s.run(s.A, "account accept --keep-mail ann@x")
+	s.comesToAnswer("ann@x", 250)
+}
+
+func stopWithFirstAccountFile(t *testing.T, s site) {
+	must.Succeed(t, s.Stop())
+	for _, side := range s.Servers() {
+		for _, path := range (roster.Files{Accounts: copyOf(side), Memory: side.Witness}).Paths() {
+			must.Succeed(t, os.RemoveAll(path))
+		}
+		must.Succeed(t, os.RemoveAll(side.Witness+".listed"))
+		write(t, copyOf(side), "first@x:*\nann@x:*\n")
+	}
+}
+
 func loseAllButTheFirstAccountFile(t *testing.T, asNewOwner func(site)) {
 	s := startSite(t, "postgres", false, "100ms", first, person{id: 2, name: "ann@x", password: "a"})
 	s.answers("ann@x", 250)
@@ -131,13 +172,7 @@ func loseAllButTheFirstAccountFile(t *testing.T, asNewOwner func(site)) {
 	s.run(s.A, "account accept ann@x")
 	asNewOwner(s)
 
-	must.Succeed(t, s.Stop())
-	for _, side := range s.Servers() {
-		for _, path := range (roster.Files{Accounts: copyOf(side), Memory: side.Witness}).Paths() {
-			must.Succeed(t, os.RemoveAll(path))
-		}
-		write(t, copyOf(side), "first@x:*\nann@x:*\n")
-	}
+	stopWithFirstAccountFile(t, s)
 	must.Succeed(t, s.Start(t.Context()))
 	s.awaitStatus("ann@x: is back in the database")
 	logsIn(t, s.B, "ann@x", "new", tryAgain)

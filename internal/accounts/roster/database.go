@@ -49,6 +49,7 @@ func (r *Roster) copyDatabase(ctx context.Context, answer []auth.Record, leads .
 		return plan, errNeverMet
 	}
 	defer r.markSuccessors(ctx, now.view)
+	defer r.storeIDs()
 	for _, account := range answer {
 		now.answer += xxhash.Sum64String(account.Line())
 	}
@@ -65,6 +66,7 @@ func (r *Roster) copyDatabase(ctx context.Context, answer []auth.Record, leads .
 		return plan, err
 	}
 	held := holds{}
+	r.idsStored = false
 	err = r.files.editExisting(func(b book) error {
 		known, err := b.known()
 		if err != nil {

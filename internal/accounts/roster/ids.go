@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -9,6 +10,7 @@ import (
 
 // An account that a database has taken over has its id in its line, and not in its key. An old file would take any id for it,
 // so the server keeps a copy of those ids, each with its key. A line's own id counts before the copy.
+// The store has the copy too, and so does a backup: a pair that is set up again from one may have no other.
 
 // recallIDs gives the accounts whose lines have lost their ids those back, unless the answer is about to.
 func recallIDs(kept names, accounts map[string]auth.Record, answer []auth.Record) {
@@ -44,6 +46,43 @@ func (r *Roster) keepNewIDs(contents auth.Contents) error {
 			fresh[line.Key()] = line.ID
 		}
 	}
+	return r.addIDs(fresh)
+}
+
+// recallStoredIDs comes at the start. A machine that has never listed the database finds ids in its store only after a restore.
+func (r *Roster) recallStoredIDs() {
+	if !readListed(r.files.listedPath()).IsZero() {
+		return
+	}
+	ids, err := r.link.Replica.Owners()
+	if err != nil {
+		r.log.Error("can't read the accounts' ids from the store", "error", err)
+	}
+	r.restoredIDs = ids
+	r.keepRestoredIDs(ids)
+}
+
+func (r *Roster) keepRestoredIDs(ids map[string]string) {
+	if err := r.addIDs(maps.Clone(ids)); err != nil {
+		r.log.Error("can't keep the copy of the accounts' ids", "error", err)
+	}
+}
+
+// storeIDs follows each listing. A store that fails or is full says so itself, and the next listing tries again.
+func (r *Roster) storeIDs() {
+	if r.link.Replica == nil || r.idsStored {
+		return
+	}
+	kept, err := readNames(r.files.idsPath())
+	ids := map[string]string{}
+	for id, key := range kept.all {
+		ids[key] = id
+	}
+	r.idsStored = err == nil && r.link.Replica.SaveOwners(ids) == nil
+}
+
+// addIDs adds those for the keys that the copy lacks. It uses up fresh.
+func (r *Roster) addIDs(fresh map[string]string) error {
 	if len(fresh) == 0 {
 		return nil
 	}

@@ -91,6 +91,7 @@ type question struct {
 	Buckets []int    // to be listed
 	Keys    []string `json:",omitempty"` // whose history is wanted
 	Name    string   `json:",omitempty"` // an address that a client is waiting with; 1.1.0 answers only for the Keys
+	New     bool     `json:",omitempty"` // the asker has never heard its peer's names
 }
 
 type answer struct {
@@ -102,6 +103,8 @@ type answer struct {
 	Claimed bool     `json:",omitempty"` // it knows the Name
 	// ListedAgo is the age of its copy of the database, or 0 if that is unknown.
 	ListedAgo time.Duration `json:",omitempty"`
+	// IDs are those that it has from a backup, by key, for an asker that is New.
+	IDs map[string]string `json:",omitempty"`
 }
 
 type listed struct {
@@ -116,6 +119,7 @@ func (r *Roster) Connect(link Link) {
 	r.link, r.status, r.started = link, link.Replica.Status, make(chan struct{})
 	r.contact, r.lease = link.Replica.Contact, r.status().Lease
 	r.suspect(r.view.Load().forgotten)
+	r.recallStoredIDs()
 	r.ask = replica.Topic(link.Replica, topic, r.answer)
 	replica.Topic(link.Replica, copyTopic, r.answerCopy)
 	replica.Topic(link.Replica, warnTopic, r.answerWarning)
@@ -277,6 +281,9 @@ func (r *Roster) reply(q question) (a answer) {
 	if q.Total != v.digests.total() {
 		a.Digests = &v.digests
 	}
+	if q.New {
+		a.IDs = r.restoredIDs
+	}
 	return a
 }
 
@@ -312,10 +319,11 @@ func (v *view) list(wanted []int) answer {
 func (r *Roster) compare(ctx context.Context) error {
 	v := r.review()
 	total := v.digests.total()
-	summary, err := r.ask(ctx, question{Total: total})
+	summary, err := r.ask(ctx, question{Total: total, New: !v.compared})
 	if err != nil {
 		return err
 	}
+	r.keepRestoredIDs(summary.IDs)
 	if summary.Digests != nil {
 		total = summary.Digests.total()
 	}

@@ -35,7 +35,10 @@ type Roster struct {
 	copied       idleRound        // only the follower uses it
 	marked       map[string]bool  // likewise: see markSuccessors
 	keptListed   time.Time        // likewise: see keepListed
+	idsStored    bool             // likewise: see storeIDs
 	listedBefore time.Time        // see lastListed
+
+	restoredIDs map[string]string // by key: see recallStoredIDs
 
 	view atomic.Pointer[view]
 
