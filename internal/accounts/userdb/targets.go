@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
@@ -62,40 +64,48 @@ func (db *DB) withTargets(names []string, alias string) ([]string, error) {
 	return names, err
 }
 
-// Claims is an auth.Claimer's, for an address that the copy lacks. A question that fails is no denial.
-// But known accounts take mail, with any detail, beside a database that is away or slow, or that can deny no name.
+// Claims is an auth.Claimer's, for an address that the copy lacks. A question that fails is no denial. But known accounts take mail,
+// with any detail, beside a database that is away, or too slow for any question, or that can deny no name. Its last word then stands.
 func (db *DB) Claims(address string) (bool, error) {
-	ask := func() (any, error) {
-		if claimed, err := db.claims(address); err == nil {
-			return claimed, nil
-		}
-		return db.claims(address) // the database may have returned between the question and the probe
-	}
-	select {
-	case answer := <-db.claiming.DoChan(address, ask):
-		return answer.Val.(bool), answer.Err
-	case <-time.After(claimPatience):
-		return false, nil
-	}
+	_, err, _ := db.claiming.Do(address, func() (any, error) { return nil, db.renewClaim(address) })
+	_, claimed := db.claimed.Load(address)
+	return claimed, err
 }
 
-// claimPatience is how long a known account's mail waits for the database. The last listing then stands.
-const claimPatience = patience * 3 / 4
-
-func (db *DB) claims(address string) (bool, error) {
-	ctx := context.Background()
-	_, err := db.Lookup(ctx, address)
-	if errors.Is(err, auth.ErrUnknown) {
-		var targets []string
-		if targets, err = db.withTargets(nil, address); err == nil {
-			return len(targets) > 0, nil
+// renewClaim returns nil if claimed may be acted on.
+func (db *DB) renewClaim(address string) error {
+	failed := false
+	for range 2 { // the database may have returned between the question and the probe
+		began := time.Now()
+		claimed, err := db.hasAddress(address)
+		slow := time.Since(began) >= patience
+		switch {
+		case claimed:
+			db.claimed.Store(address, true)
+			return nil
+		case err == nil, errors.Is(err, errReferred):
+			db.claimed.Delete(address)
+			return nil
+		case slow && !failed, db.foundAway(context.Background()):
+			return nil
 		}
+		failed = !errors.Is(err, errAway)
 	}
-	switch {
-	case err == nil:
-		return true, nil
-	case errors.Is(err, errReferred), db.foundAway(ctx):
-		return false, nil
+	return auth.ErrBusy
+}
+
+// hasAddress asks its two questions at once, so that a delivery waits for only one.
+func (db *DB) hasAddress(address string) (bool, error) {
+	var targets []string
+	var aside errgroup.Group
+	aside.Go(func() (err error) {
+		targets, err = db.withTargets(nil, address)
+		return err
+	})
+	_, err := db.Lookup(context.Background(), address)
+	failure := aside.Wait()
+	if errors.Is(err, auth.ErrUnknown) {
+		return len(targets) > 0, failure
 	}
-	return false, auth.ErrBusy
+	return err == nil || len(targets) > 0, err
 }

@@ -2,13 +2,24 @@ package userdb
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
+
+func watched(t *testing.T, d driver) *DB {
+	db := &DB{driver: d, questions: make(chan struct{}, 1), doubt: make(chan struct{}, 1), open: t.Context(), log: slog.New(slog.DiscardHandler)}
+	db.probed.Store(new(make(chan struct{})))
+	go db.watch()
+	return db
+}
 
 // slowDriver takes a second for each question, and has one account.
 type slowDriver struct{ driver }
@@ -21,9 +32,7 @@ func (slowDriver) rows(ctx context.Context, _ string) (result, error) {
 // Bug CN14.
 func TestASlowDatabaseDefersNoDetail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		db := &DB{driver: slowDriver{}, questions: make(chan struct{}, 1), doubt: make(chan struct{}, 1), open: t.Context()}
-		db.probed.Store(new(make(chan struct{})))
-		go db.watch()
+		db := watched(t, slowDriver{})
 		if claimed, err := db.Claims("smith+jones"); !claimed || err != nil {
 			t.Errorf("a new row: got %v and %v", claimed, err)
 		}
@@ -54,11 +63,66 @@ func (d *returningDriver) rows(context.Context, string) (result, error) {
 // Bug SM3.
 func TestADatabaseThatHasJustReturnedDefersNoDetail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		db := &DB{driver: new(returningDriver), questions: make(chan struct{}, 1), doubt: make(chan struct{}, 1), open: t.Context(), log: slog.New(slog.DiscardHandler)}
-		db.probed.Store(new(make(chan struct{})))
-		go db.watch()
+		db := watched(t, new(returningDriver))
 		if claimed, err := db.Claims("smith+a"); claimed || err != nil {
 			t.Errorf("got %v and %v", claimed, err)
 		}
 	})
+}
+
+// turn is how a scriptedDriver answers one question.
+type turn struct {
+	after time.Duration
+	has   bool
+	err   error
+}
+
+// scriptedDriver answers probes at once.
+type scriptedDriver struct {
+	driver
+	turns []turn
+}
+
+func (d *scriptedDriver) rows(ctx context.Context, name string) (found result, _ error) {
+	if name != "smith+jones" {
+		return found, nil
+	}
+	next := d.turns[0]
+	d.turns = d.turns[1:]
+	if !sleep.For(ctx, next.after) {
+		return found, ctx.Err()
+	}
+	if next.has {
+		found.rows = []row{{name: name}}
+	}
+	return found, next.err
+}
+
+func TestASlowOrFailingQuestionGivesNobodyAnothersMail(t *testing.T) {
+	yes, no, hangs, fails := turn{has: true}, turn{}, turn{after: time.Hour}, turn{after: time.Second, err: io.EOF}
+	for name, c := range map[string]struct {
+		turns   []turn
+		claimed bool
+		err     error
+	}{
+		"a late yes":                {[]turn{{after: patience * 9 / 10, has: true}}, true, nil},
+		"a yes, and then silence":   {[]turn{yes, hangs}, true, nil},
+		"a yes that was taken back": {[]turn{yes, no, hangs}, false, nil},
+		"two slow failures":         {[]turn{fails, fails}, false, auth.ErrBusy},
+		"a failure, and silence":    {[]turn{fails, hangs}, false, auth.ErrBusy},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &scriptedDriver{turns: c.turns}
+			db := watched(t, d)
+			var claimed bool
+			var err error
+			for len(d.turns) > 0 {
+				claimed, err = db.Claims("smith+jones")
+				time.Sleep(time.Minute)
+			}
+			if claimed != c.claimed || !errors.Is(err, c.err) {
+				t.Errorf("after %s: got %v and %v", name, claimed, err)
+			}
+		})
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unicode"
@@ -70,6 +71,7 @@ type DB struct {
 	log    *slog.Logger
 
 	claiming   singleflight.Group
+	claimed    sync.Map // the addresses that it had when Claims last got an answer
 	questions  chan struct{}
 	doubt      chan struct{}                 // asks for a probe
 	probed     atomic.Pointer[chan struct{}] // closed at the end of a probe that has not begun yet
