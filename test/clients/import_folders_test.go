@@ -91,3 +91,24 @@ func TestAnImportSharesNoFolderThatItHasNotBrought(t *testing.T) {
 		t.Errorf("the guest reads %q", f.contents())
 	}
 }
+
+func TestAnImportSharesNoMailThatAFolderHadBeforeItsSource(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, withACL), operated(t, stayLinked)
+	old := login(t, source, user)
+	old.do("CREATE Remade")
+	old.do("SETACL Remade %s li", bob)
+	importFrom(t, source, p)
+	now, guest := login(t, p.A, user), login(t, p.B, bob)
+	now.do("CREATE Own")
+	old.do("DELETE Remade")
+	for _, name := range []string{"Remade", "Own"} {
+		now.append(name, "", "private")
+		old.do("CREATE %s", name)
+		old.do("SETACL %s %s lr", name, bob)
+	}
+
+	t.Log(importFrom(t, source, p))
+	guest.hasRights("Shared/"+user+"/Remade", "l")
+	guest.hasRights("Shared/"+user+"/Own", "")
+}

@@ -354,6 +354,9 @@ type Arrival struct {
 	Census
 }
 
+// MixedFolder is an Arrival's Folder if the import has gone into one that had other mail. No folder has this ID.
+const MixedFolder = ^FolderID(0)
+
 // Census is what the source of an import had below a UID. It shows whether that is still the same mail.
 type Census struct {
 	Count  uint32
