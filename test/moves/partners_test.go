@@ -287,6 +287,23 @@ func TestAGuestOnAnotherPairGoesByItsPresentName(t *testing.T) {
 	}
 }
 
+// Bug FL12.
+func TestNoGuestIsListedByAnOldNameWhileTheDirectoryIsAway(t *testing.T) {
+	c := startChain(t)
+	must.Get(c.run("account", "move", pair.User(1), c.to, "--alone"))(t)
+	must.Get(c.run("account", "rename", pair.User(1), "renamed-"+pair.User(1)))(t)
+	list := func() string { return fmt.Sprint(must.Get(askAs(c.fleet.Pairs[0].A, pair.User(0), "GETACL INBOX"))(t)) }
+	must.Await(t, "the new name", func() bool { return strings.Contains(list(), "renamed-") })
+	c.fleet.StopDirectory()
+	if got := list(); !strings.Contains(got, "former:"+pair.User(1)) {
+		t.Errorf("the list is %s", got)
+	}
+	must.Get(askAs(c.fleet.Pairs[0].A, pair.User(0), "DELETEACL INBOX former:"+pair.User(1)))(t)
+	if got := list(); strings.Contains(got, pair.User(1)) {
+		t.Errorf("the list is still %s", got)
+	}
+}
+
 // Bug FL1.
 func TestAMoveInARebuildLeavesNoHostBehind(t *testing.T) {
 	t.Parallel()
