@@ -27,6 +27,22 @@ func TestANewPasswordInLDAPEndsTheOldOne(t *testing.T) {
 	must.Succeed(t, owner.Noop().Wait())
 }
 
+// Bug DA4. The directory has had a password policy once.
+func TestAnotherEntrysDateKeepsNoOldPassword(t *testing.T) {
+	t.Parallel()
+	bob := person{id: 3, name: "bob@x", password: "stolen"}
+	s := newSite(t, "ldap by bind", true, first, person{id: 2, name: "ann@x", password: "a"}, bob)
+	s.db.change(changeAnn + "add: pwdChangedTime\npwdChangedTime: 20010909014640Z\n")
+	s.start("100ms", s.db.settings, "")
+	s.comesToAnswer(bob.name, 250)
+	thief := must.Get(authenticate(t, s.B, sasl.NewPlainClient("", bob.name, "stolen")))(t)
+	bob.password = "new"
+	s.db.put(bob)
+	awaitEnd(t, thief)
+	s.db.kill()
+	logsIn(t, s.B, bob.name, "stolen", tryAgain)
+}
+
 // Bug KN9.
 func TestAppPasswordsWorkOnlyIfLDAPsLocksCanBeSeen(t *testing.T) {
 	t.Parallel()
