@@ -263,6 +263,7 @@ func (c accountPasswdCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	c.Name = c.inOwnForm(c.Name)
 	return c.edit("passwd", c.Name, func(s side) error {
 		if c.Enable {
 			return errors.New("--enable is for a fleet: on a lone pair, take nologin out of the account's line on both sides")

@@ -70,9 +70,31 @@ func (c accountSetCommand) Run() error {
 	})
 }
 
+// inOwnForm returns a name with the other form of its domain, if only that is an account's.
+func (f accountFlags) inOwnForm(name string) string {
+	other := auth.OtherForm(name)
+	if other == "" {
+		return name
+	}
+	find := func(name string) error {
+		return f.with(func(at side) error {
+			_, err := at.Set([]string{name}, auth.Settings{}, true)
+			return err
+		}, func(ctx context.Context, d *directory.Client) error {
+			_, err := d.Account(ctx, name)
+			return err
+		})
+	}
+	if errors.Is(find(name), auth.ErrUnknown) && find(other) == nil {
+		return other
+	}
+	return name
+}
+
 // apply changes one account, or each of a domain once a trial has succeeded for all of them.
 // report is given each account as it then is, and in a fleet its pair.
 func (f accountFlags) apply(verb, pattern string, s auth.Settings, dryRun bool, report func(r auth.Record, pair string) error) error {
+	pattern = f.inOwnForm(pattern)
 	names := []string{pattern}
 	of, err := domain.InPattern(pattern)
 	if err == nil && of != "" {

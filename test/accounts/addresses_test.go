@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
@@ -67,4 +68,17 @@ func TestAnIndirectAliasIsKeptLikeAnyOther(t *testing.T) {
 	s.db.kill()
 	s.answers("first+aid@x", 250)
 	s.has("help@x*first@x", first.password, 4)
+}
+
+// Bug PR8.
+func TestEitherFormOfADomainShutsAnAccountOut(t *testing.T) {
+	t.Parallel()
+	const name = "ann@xn--bcher-kva.test"
+	s := startSite(t, "postgres", true, "1h", first)
+	for _, side := range s.Servers() {
+		must.Succeed(t, auth.Edit(copyOf(side), func(e *auth.Editor) error { e.Put(name + ":{PLAIN}a"); return nil }))
+	}
+	s.comesToAnswer(name, 250)
+	s.run(s.A, "account lock ann@bücher.test")
+	logsIn(t, s.B, name, "a", refused)
 }
