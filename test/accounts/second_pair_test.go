@@ -133,6 +133,24 @@ func TestAccountsStayWithTheirMailWhenASecondPairIsAdded(t *testing.T) {
 	})
 }
 
+// Bug BH4.
+func TestNoAccountIsReclaimedFromAPairThatCannotTellOfItsHolds(t *testing.T) {
+	eachGrowth(t, func(t *testing.T, g growth) {
+		other := g.newPair()
+		g.succeeds(g.load)
+		g.restartInFleet(g.A, g.B)
+		must.Succeed(t, g.fleet.Enter(t.Context(), "old", g.Pair))
+		g.awaitHealth(other.A, "CRITICAL", "and 3 more: its mail is deferred")
+		must.Succeed(t, other.Stop())
+		g.isRefused("pair reclaim old", "may have it under a legal hold")
+		g.answers("dan@x", 451)
+		g.succeeds("pair excuse " + fleet.PairName(0))
+		g.succeeds("pair reclaim old")
+		g.succeeds(g.load)
+		g.comesToShow("dan@x", 2)
+	})
+}
+
 // Bug T30. No command can wait for a pair that the directory has never heard of.
 func TestAPairThatJoinsAfterItsAccountsWerePlacedGetsThemBack(t *testing.T) {
 	eachGrowth(t, func(t *testing.T, g growth) {

@@ -62,6 +62,8 @@ type Record struct {
 	MemberPasswords map[string]string
 	MemberNets      map[string][]string
 	MemberRules     map[string]Rules
+	// Named is when a fleet's account got a name that another has had, in Unix time. No line has it.
+	Named int64
 }
 
 // Checked returns the record with its names canonical, or says which can't be an account's.

@@ -21,6 +21,8 @@ type Rules struct {
 
 	// NoPassword is only a member's, as a shared mailbox carries it. Without it, a member with no password is shut out.
 	NoPassword bool `json:"no_password,omitempty"`
+	// Named is likewise a member's Record.Named.
+	Named int64 `json:"named,omitempty"`
 }
 
 // ErrNoApp refuses to revoke what isn't there, as that may be a slip of the pen.
@@ -82,7 +84,7 @@ func (r *Rules) parseField(key, value string) error {
 
 // Equal reports whether they say the same.
 func (r Rules) Equal(o Rules) bool {
-	return r.NoPassword == o.NoPassword && slices.Equal(r.fields(""), o.fields(""))
+	return r.NoPassword == o.NoPassword && r.Named == o.Named && slices.Equal(r.fields(""), o.fields(""))
 }
 
 // AllRules returns the account's own and its database's as one.
@@ -100,6 +102,7 @@ func (r Record) AllRules() Rules {
 func (r Record) AsMember() Rules {
 	all := r.AllRules()
 	all.NoPassword = r.Password == "" && r.Held == "" && !r.shutOut()
+	all.Named = r.Named
 	return all
 }
 

@@ -3,6 +3,7 @@ package auth
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -26,12 +27,12 @@ type Namer interface {
 const longestToken = 24 * time.Hour
 
 // mayBeAnEarlierOwners reports whether a token is from before an account got a name that another has had.
-func (a *Accounts) mayBeAnEarlierOwners(holder Account, issued time.Time) bool {
+func (a *Accounts) mayBeAnEarlierOwners(holder Record, issued time.Time) bool {
 	source, knows := a.source.(Namer)
 	if !knows {
 		return false
 	}
-	return cmp.Or(issued, time.Now().Add(-longestToken)).Unix() < source.NamedAt(holder.Key()).Unix()
+	return cmp.Or(issued, time.Now().Add(-longestToken)).Unix() < max(source.NamedAt(holder.Key()).Unix(), holder.Rules.Named)
 }
 
 // BearerRefusal is the challenge that tells a client to fetch a new token. The client answers
@@ -84,7 +85,7 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 		if strings.ContainsFunc(owner, passesForAnother) {
 			return Grant{}, ErrDenied
 		}
-		g := Grant{user: Canonical(owner), from: addressOf(remote), service: a.service, by: byToken}
+		g := Grant{user: a.inOwnForm(Canonical(owner)), from: addressOf(remote), service: a.service, by: byToken}
 		if name != g.user { // the provider's word is never completed: its "ann" may be anybody
 			name = a.complete(name)
 		}
@@ -92,12 +93,24 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 		if err != nil {
 			return Grant{}, err
 		}
-		if a.mayBeAnEarlierOwners(holder.Account, issued) {
+		if a.mayBeAnEarlierOwners(holder, issued) {
 			return Grant{}, ErrDenied
 		}
 		g.Account, g.password, g.changed = account, holder.Password, holder.passwordChanged()
 		return g, nil
 	})
+}
+
+// inOwnForm is complete for a claim. No password vouches for the other form, so the claimed one must be known to be nobody's.
+func (a *Accounts) inOwnForm(claimed string) string {
+	other := OtherForm(claimed)
+	if other == "" || OtherForm(other) != claimed {
+		return claimed
+	}
+	if _, err := a.find(claimed); errors.Is(err, ErrUnknown) {
+		return other
+	}
+	return claimed
 }
 
 // passesForAnother is true of İ, and of the signs for kelvin, ångström and ohm. Canonical turns each

@@ -80,3 +80,16 @@ func TestATokenFromBeforeANamesNewOwnerOpensNothing(t *testing.T) {
 		}
 	}
 }
+
+// Bug PR8.
+func TestATokenMayHaveEitherFormOfADomain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "passwd")
+	must.Succeed(t, os.WriteFile(path, []byte("ann@xn--bcher-kva.test:*\nbob@bücher.test:*\nbob@xn--bcher-kva.test:*\ncy@plain.test:*\n"), 0o600))
+	for owner, want := range map[string]string{"ann@bücher.test": "ann@xn--bcher-kva.test", "bob@bücher.test": "bob@bücher.test", "cy@xn--plain-.test": ""} {
+		accounts := auth.New(must.Get(auth.OpenFile(path, slog.New(slog.DiscardHandler)))(t))
+		accounts.SetTokens(namesAsTokens{})
+		if grant, err := accounts.LoginWithToken(t.Context(), nil, owner, owner); grant.Name != want {
+			t.Errorf("a token for %s opens %q: %v", owner, grant.Name, err)
+		}
+	}
+}

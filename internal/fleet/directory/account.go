@@ -90,8 +90,8 @@ func (a Account) Record() auth.Record {
 	return auth.Record{Account: auth.Account{Name: a.Name, Quota: a.Quota, MessageQuota: a.Messages, AssignedKey: a.AssignedKey},
 		Password: a.Password, Disabled: a.Disabled, Members: a.Members, Nets: a.Nets, MemberPasswords: a.MemberPasswords, MemberNets: a.MemberNets,
 		Aliases: a.Aliases, FromDatabase: a.FromDatabase, ID: a.ID, Held: a.Held, Locked: a.Locked, FormerIDs: a.FormerIDs, LastPassword: a.LastPassword,
-		Claimant: a.Claimant,
-		Rules:    a.Rules, Listed: a.Listed, MemberRules: a.MemberRules}
+		Claimant: a.Claimant, Named: a.Named,
+		Rules: a.Rules, Listed: a.Listed, MemberRules: a.MemberRules}
 }
 
 // HasRules reports whether a server of 1.0.0 would answer some login wrongly.

@@ -24,6 +24,10 @@ func closingPath(pair string, side mailbox.Side, revision int64) string {
 	return fmt.Sprintf("%s%s/closing/%d/%v", publicKey, pair, revision, side)
 }
 
+func namedPath(pair string, at int64, key string) string {
+	return fmt.Sprintf("%s%s/named/%d/%s", publicKey, pair, at, key)
+}
+
 func (v vanishing) path() string {
 	return fmt.Sprintf("%s%s/vanished/%d/%s", publicKey, v.pair, v.had, v.name)
 }
@@ -47,11 +51,12 @@ type bulletin struct {
 	// These are the pairs that have a copiedPath, and a freshPath.
 	copied, fresh []string
 	objections    map[objection]bool
+	named         map[string]int64 // by key: see namedFor
 }
 
 func newBulletin() *bulletin {
 	return &bulletin{started: map[string]bool{}, joining: map[string]bool{}, reported: map[string]int64{},
-		closed: map[string]int64{}, vanished: map[string][]vanishing{}, objections: map[objection]bool{}}
+		closed: map[string]int64{}, vanished: map[string][]vanishing{}, objections: map[objection]bool{}, named: map[string]int64{}}
 }
 
 // read takes in a path below publicKey.
@@ -71,6 +76,8 @@ func (b *bulletin) read(path string) {
 		b.closed[side] = max(b.closed[side], revision)
 	case "vanished":
 		b.vanished[subject] = append(b.vanished[subject], vanishing{pair, subject, revision})
+	case "named":
+		b.named[subject] = max(b.named[subject], revision)
 	case "owner":
 		owner, other, _ := strings.Cut(parts[2], "-")
 		b.objections[objection{pair, subject, owner, other}] = true

@@ -8,6 +8,7 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // A claim says that a pair has a mailbox of an account which the directory has put elsewhere: before that pair joined, or
@@ -19,6 +20,13 @@ type claim struct {
 }
 
 func (k claim) contests(a Account) bool { return k.key == a.Key() && a.Assumed <= k.since }
+
+// awaits reports whether the pair that has the account must tell of its legal hold first. It has served the account if
+// the claim is from a join. After a restore the claimer has served it last, and the servers may be kept from the directory.
+func (k claim) awaits(pair string, b *bulletin, now int64) bool {
+	excused := min(b.reported[sideName(pair, mailbox.A)], b.reported[sideName(pair, mailbox.B)]) >= k.since
+	return now-k.since < restoreJump && !excused
+}
 
 // ClearClaims comes before a move, which forgets that the operator has named the owner. It fails if they have yet to.
 func (c *Client) ClearClaims(ctx context.Context, name string) error {
@@ -96,11 +104,16 @@ func (c *Client) Assume(ctx context.Context, name, owner string) error {
 }
 
 func (c *Client) assume(ctx context.Context, before Account, owner string, b *bulletin, silent map[string]bool) (err error) {
-	key := before.Key()
+	now, err := c.get(ctx, idKey)
+	if err != nil {
+		return err
+	}
+	key, mustAnswer := before.Key(), false
 	var withdrawals []etcd.Op // each side may have made its own claim
 	for _, k := range b.claims {
 		if k.pair == owner && k.key == key {
 			withdrawals = append(withdrawals, etcd.OpDelete(k.path()))
+			mustAnswer = mustAnswer || k.awaits(before.Pair, b, now.Header.Revision)
 		}
 	}
 	if len(withdrawals) > 0 {
@@ -109,7 +122,7 @@ func (c *Client) assume(ctx context.Context, before Account, owner string, b *bu
 			return err
 		}
 	}
-	if err := c.carryHold(ctx, before, owner, key, silent); err != nil {
+	if err := c.carryHold(ctx, before, owner, key, mustAnswer, silent); err != nil {
 		return err
 	}
 	_, err = c.Update(ctx, before.Name, func(a *Account) error {

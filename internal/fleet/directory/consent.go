@@ -55,16 +55,29 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
-// carryHold gives an account's next owner the legal hold that it has on its present pair. That pair may be
-// gone for good, so its silence stops nothing: it is added to silent, and not asked again.
-func (c *Client) carryHold(ctx context.Context, a Account, owner, key string, silent map[string]bool) error {
-	if a.Pair == owner || silent[a.Pair] {
+// carryHold gives an account's next owner the legal hold that it has on its present pair. If that pair doesn't answer,
+// it is added to silent, and not asked again. It may be gone for good, so that stops nothing unless it mustAnswer.
+func (c *Client) carryHold(ctx context.Context, a Account, owner, key string, mustAnswer bool, silent map[string]bool) error {
+	if a.Pair == owner {
 		return nil
 	}
-	err := c.askWithin(ctx, holdPatience, a.Pair, request{Erase: a.Key()})
+	err, asked := ErrNoAnswer, !silent[a.Pair]
+	if asked {
+		limit := holdPatience
+		if mustAnswer {
+			limit = consentPatience
+		}
+		err = c.askWithin(ctx, limit, a.Pair, request{Erase: a.Key()})
+	}
 	if errors.Is(err, ErrNoAnswer) {
 		silent[a.Pair] = true
-		slog.Warn("a pair can't say which of its accounts are under a legal hold: if any was, set that again", "pair", a.Pair)
+		if mustAnswer {
+			return fmt.Errorf("%s stays on pair %s, which may have it under a legal hold, and %w. Try again; "+
+				"or run `twinbox pair excuse %[2]s` first, and then set its holds again", a.Name, a.Pair, ErrNoAnswer)
+		}
+		if asked {
+			slog.Warn("a pair can't say which of its accounts are under a legal hold: if any was, set that again", "pair", a.Pair)
+		}
 		return nil
 	}
 	if _, held := errors.AsType[refusal](err); !held {
@@ -84,14 +97,8 @@ func (c *Client) askWithin(ctx context.Context, limit time.Duration, pair string
 	if keys, err := c.PublicKeys(ctx, pair); err != nil || len(keys) == 0 { // it has never run, or has been removed
 		return err
 	}
-	granting, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	lease, err := c.etcd.Grant(granting, int64(2*consentPatience/time.Second))
-	if err != nil {
-		return c.explain(err)
-	}
 	path := requestsTo(pair) + rand.Text()
-	if _, err := c.txn(ctx, nil, []etcd.Op{etcd.OpPut(path, encode(r), etcd.WithLease(lease.ID))}); err != nil {
+	if err := c.putFor(ctx, path, encode(r), 2*consentPatience); err != nil {
 		return err
 	}
 	for deadline := time.Now().Add(limit); !r.Answered; {

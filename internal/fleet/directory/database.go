@@ -88,7 +88,7 @@ func (c *Client) CopyDatabase(ctx context.Context, answer []auth.Record, leads .
 			continue
 		}
 		r.MemberPasswords, r.MemberNets = accounts[r.Name].MemberPasswords, accounts[r.Name].MemberNets
-		r.MemberRules = accounts[r.Name].MemberRules
+		r.MemberRules, r.Named = accounts[r.Name].MemberRules, accounts[r.Name].Named
 		accounts[r.Name] = r
 	}
 	for name, r := range accounts {

@@ -155,3 +155,15 @@ func present(key string) etcd.Cmp { return etcd.Compare(etcd.CreateRevision(key)
 func unchanged(key string, revision int64) etcd.Cmp {
 	return etcd.Compare(etcd.ModRevision(key), "=", revision)
 }
+
+// putFor writes a key that etcd deletes after some time.
+func (c *Client) putFor(ctx context.Context, path, value string, life time.Duration) error {
+	granting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	lease, err := c.etcd.Grant(granting, int64(life/time.Second))
+	if err != nil {
+		return c.explain(err)
+	}
+	_, err = c.txn(ctx, nil, []etcd.Op{etcd.OpPut(path, value, etcd.WithLease(lease.ID))})
+	return err
+}

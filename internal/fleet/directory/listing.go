@@ -72,12 +72,7 @@ func (c *Client) keepFresh(ctx context.Context, path string, seconds int64) erro
 			return nil
 		}
 	}
-	lease, err := c.etcd.Grant(ctx, seconds)
-	if err != nil {
-		return c.explain(err)
-	}
-	_, err = c.txn(ctx, nil, []etcd.Op{etcd.OpPut(path, "", etcd.WithLease(lease.ID))})
-	return err
+	return c.putFor(ctx, path, "", time.Duration(seconds)*time.Second)
 }
 
 // ForgetDatabase says that the directory is no longer a copy. Its accounts stay as they are.

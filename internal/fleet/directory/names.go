@@ -45,17 +45,29 @@ func (s *Portion) NameElsewhere(key string) (name string, reused bool, _ error) 
 // NamedAt implements auth.Namer.
 func (s *Portion) NamedAt(key string) time.Time {
 	a, _ := s.WithKey(key)
-	return time.Unix(a.Named, 0)
+	named := a.Named
+	if k := s.copy.client.keyring.Load(); k != nil && k.copy.at() > 0 {
+		b, _ := k.bulletinSoon() // there is a copy, so it doesn't wait
+		named = max(named, b.named[key])
+	}
+	return time.Unix(named, 0)
 }
+
+// namedFor is how long the bulletin repeats an account's Named, which 1.1.0 drops from each record that it writes. It outlasts access tokens.
+const namedFor = 30 * 24 * time.Hour
 
 // dateName sets Named, for an account that is about to get its name.
 func (c *Client) dateName(ctx context.Context, a *Account) error {
 	left, err := c.departures(ctx, a.Name)
 	delete(left, a.Key())
-	if len(left) > 0 || auth.Generation(a.Key()) > 0 {
-		a.Named = time.Now().Unix()
+	if err != nil || len(left) == 0 && auth.Generation(a.Key()) == 0 {
+		return err
 	}
-	return err
+	a.Named = time.Now().Unix()
+	if words, err := c.names(ctx, publicKey+a.Pair+"/"); err != nil || len(words) == 0 { // any word under a pair says that it has run
+		return err
+	}
+	return c.putFor(ctx, namedPath(a.Pair, a.Named, a.Key()), "", namedFor)
 }
 
 // Resolve implements auth.Resolver.
