@@ -272,6 +272,7 @@ func (a *Account) gather(m *Message) (installed bool) {
 	*r = refill{}
 	if a.refusal != nil {
 		a.next.Refuses = true
+		a.term = term{} // as the peer's will be; if the rebuild's end has made a new account sound, it has reported already
 		return false
 	}
 	a.joinUp()

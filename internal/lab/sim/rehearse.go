@@ -62,7 +62,7 @@ func without(all, some []record) []record {
 type understudy struct {
 	*protocol.Side
 	name    string
-	kv      *memkv.KV
+	kv, was *memkv.KV // the second is the side's own
 	account *protocol.Account
 	setting protocol.Setting
 	link    uint64
@@ -74,7 +74,7 @@ const rehearsalTime = time.Second
 func (w *world) rebuildCopies(acc *account, snapshots bool) (pair [2]*understudy) {
 	var due []func() // in order
 	for side, s := range w.servers {
-		u := &understudy{Side: protocol.NewSide(timing, 1, rehearsalTime), name: acc.name, kv: copyKV(s.kvs[acc.index])}
+		u := &understudy{Side: protocol.NewSide(timing, 1, rehearsalTime), name: acc.name, kv: copyKV(s.kvs[acc.index]), was: s.kvs[acc.index]}
 		u.account = protocol.Open(acc.name, u.kv, s.disk.Base, u.Side)
 		u.setting = protocol.Setting{Self: s.self(), Trusted: s.disk.MayServe(), Synced: 1, Snapshots: snapshots, Room: true, MaxGathered: ampleMemory}
 		u.setting.Holds = nil // bodies take no time either
@@ -163,6 +163,15 @@ func passingCopies(kv *memkv.KV) map[mailbox.ID]bool {
 	return passing
 }
 
+// withoutPassingUIDs leaves out those that one part of a long verdict has brought, and a later one has withdrawn for a lost body. No client has seen them on this side.
+func (u *understudy) withoutPassingUIDs(all []ledger.Promotion) []ledger.Promotion {
+	was := ledger.Open(copyKV(u.was), 0)
+	return slices.DeleteFunc(all, func(p ledger.Promotion) bool {
+		_, had := was.Entry(was.Folder(p.Folder), p.UID)
+		return p.Why == mailbox.NoBody && !had
+	})
+}
+
 // records returns all that the account has, but for what comes of going through the peer's log and not straight to its
 // end: positions, the order of flags, the most keywords that any message has had, and passing copies in the bin.
 func (u *understudy) records(passing map[mailbox.ID]bool) (all []record) {
@@ -202,6 +211,6 @@ func (u *understudy) records(passing map[mailbox.ID]bool) (all []record) {
 			add("delivery", judge.Short(m.ID), m.Elapsed(u.setting.Age))
 		}
 	}
-	add("lists", l.AllLost(), l.AllOmissions(), l.Promotions(), u.kv.Keys(string(ledger.RepeatKey)), u.kv.Posts(), u.kv.Handoffs(), u.kv.Shares(), u.kv.Links())
+	add("lists", l.AllLost(), l.AllOmissions(), u.withoutPassingUIDs(l.Promotions()), u.kv.Keys(string(ledger.RepeatKey)), u.kv.Posts(), u.kv.Handoffs(), u.kv.Shares(), u.kv.Links())
 	return all
 }
