@@ -9,13 +9,25 @@ A copy of the judge logged each use of an excuse in seeds 1 to 3,000. A waiver l
 | waiver | seeds that set it | seeds in which it excused something |
 | --- | ---: | --- |
 | UIDVALIDITYs | 1,191 | Not counted. |
-| Changes | 978 | Deleted mail came back in 187, and in 276 with numbers waived too. A change was undone in 162. **These were not traced.** |
+| Changes | 978 | Deleted mail came back in 187, and in 276 with numbers waived too. A change was undone in 162. The deletions are [traced below](#the-deleted-mail-that-came-back). |
 | Numbers | 887 | A new UIDVALIDITY in 44, a low modseq in 17, a low UID in 10, a counter that fell in 3, a wrong cache in 1, and a UID for two messages in 1. |
 | Mail | 375 | None that needed it, nor in 5,200 more seeds. |
 
 - A view lacked acknowledged mail in 16 seeds. In 14 the simulator had damaged that message's entry, 1207 follows a `resume`, and 703 an unnoticed rollback. No run ended with such mail missing.
 - Seeds 1636 and 3547 give one UID to two messages, after a rollback with the witness that nobody noticed. The promises state that limit.
 - So about a third of the seeds judge neither numbers nor deletions from some point on. **That is the widest blind spot left.** A waiver should cover only what was done before the pair was whole again.
+
+## The deleted mail that came back
+Another copy of the judge noted each such message's deletion, the waivers in force, and the disks that had been put in. It ran 28,158 fresh seeds, of which 3,144 had one. We read six traces. None is a new bug.
+
+| seeds | what had happened | verdict |
+| ---: | --- | --- |
+| 3,122 | The act in which no disk is sound. An older copy or a replaced machine brought it. | Limit 5, and [O9](../bugs/O9-right-disks-emptied.md) where it stays. `judge.Lineage` judges that act, and waives nothing. |
+| 17 | Both disks were lost in a storm, one for a copy from before the deletion. The pair knew of the gap. | Limit 5. |
+| 4 | A machine was rolled back with its witness, and served alone. None was there at the end. | Limit 3. |
+| 2 | Such a machine deleted it, and was admitted. We read one of the two. | [admit](../bugs/admit-drops-acknowledged-changes.md). |
+
+No deletion had been made after the pair was whole again. So the judge now waives none of those, nor any change to mail that has come since. Numbers are still waived to the end of a run.
 
 ## The rows
 | row | excuse or blind spot | today | does it hide a fault? |

@@ -67,6 +67,17 @@ func TestTheJudgeOnDoublesAndMarks(t *testing.T) {
 		}
 		s.ends(other, doubleID.Rescued())
 	}
+	deleted := func(s tale) { s.on(a).Deleted(keptID, work) }
+	waived := func(s tale) { s.Waive(Changes) }
+	stays := func(steps ...func(tale)) func(tale) {
+		return func(s tale) {
+			s.drop(b)
+			for _, step := range steps {
+				step(s)
+			}
+			s.ends(work, keptID)
+		}
+	}
 	for name, c := range map[string]struct {
 		broken Promise
 		story  func(tale)
@@ -137,6 +148,9 @@ func TestTheJudgeOnDoublesAndMarks(t *testing.T) {
 		"the mail is gone all the same":                         {Lost, func(s tale) { lostDeletion(s, false); s.ends(0, keptID) }},
 		"its tombstone may have crossed":                        {none, func(s tale) { lostDeletion(s, true); s.ends(0, keptID) }},
 		"a removal that was taken back leaves the mover's mark": {none, func(s tale) { markedAgain(s); s.ends(other, keptID, mailbox.Deleted) }},
+		"a waiver covers a deletion until the pair is whole":    {none, stays(waived, deleted, tale.Repaired)},
+		"it covers no later one":                                {Undeleted, stays(waived, tale.Repaired, deleted)},
+		"the next waiver does":                                  {none, stays(waived, tale.Repaired, deleted, waived)},
 		"it goes along all the same":                            {Unmerged, func(s tale) { markedAgain(s); s.ends(other, keptID) }},
 	} {
 		var broken []Promise

@@ -115,6 +115,7 @@ type message struct {
 	content mailbox.ContentID
 	born    []string   // its first flags
 	handed  [][]string // or those of each side, if it came from another account
+	first   *Change    // its first creation, unless it is a rescued copy
 	acked   []*Change  // the creations that count once they are acknowledged
 	// At the last loss of a disk it had been acknowledged, and a disk held it. That may be one that has turned up late.
 	taken, held bool
@@ -141,7 +142,7 @@ type message struct {
 func (c *Change) Created(id mailbox.ID, content mailbox.ContentID, in mailbox.FolderID, flags []string) {
 	m := entry(c.j.messages, id)
 	if m.flags == nil {
-		*m = message{id: id, content: content, born: flags, flags: map[string]*register[bool]{}}
+		*m = message{id: id, content: content, first: c, born: flags, flags: map[string]*register[bool]{}}
 		c.j.order, c.j.rescuable[id.Rescued()] = append(c.j.order, m), m
 	} else if m.content != content {
 		c.j.fail(0, Doubled, "%s was created with two contents", Short(id))
@@ -207,6 +208,16 @@ func (j *Account) unsettled(id mailbox.ID) bool {
 		slices.ContainsFunc(m.folder.writes, func(w write[mailbox.FolderID]) bool { return w.by.lost || w.by.disowned }))
 }
 
+// lastDeletion returns the last one that counts, or nil.
+func (m *message) lastDeletion(counts func(*Change) bool) *Change {
+	for _, d := range slices.Backward(m.deletions) {
+		if counts(d.Change) {
+			return d.Change
+		}
+	}
+	return nil
+}
+
 // checkFresh checks that a view reflects what its side must have known.
 func (j *Account) checkFresh(v *View) {
 	known := func(c *Change) bool { return c.knownTo(v.Visit) }
@@ -216,8 +227,8 @@ func (j *Account) checkFresh(v *View) {
 		switch {
 		case m == nil || m.content != e.Content || seen[m.id]:
 			j.fail(0, Doubled, "%s as UID %d", Short(e.Message), e.UID)
-		case slices.ContainsFunc(m.deletions, func(d placement) bool { return known(d.Change) }):
-			j.fail(Changes|Numbers, Undeleted, "%s as UID %d", Short(m.id), e.UID)
+		case m.lastDeletion(known) != nil:
+			j.fail(j.covering(m.lastDeletion(known), Changes|Numbers), Undeleted, "%s as UID %d", Short(m.id), e.UID)
 		default:
 			m.shown = true
 		}
@@ -273,8 +284,12 @@ func (j *Account) Converged(a, b Copy) {
 }
 
 func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
-	if slices.ContainsFunc(m.deletions, placement.sure) {
-		j.fail(Changes, Undeleted, "%s", Short(m.id))
+	if d := m.lastDeletion((*Change).sure); d != nil {
+		j.fail(j.covering(d, Changes), Undeleted, "%s", Short(m.id))
+	}
+	waiver := Changes
+	if m.first != nil {
+		waiver = j.covering(m.first, Changes)
 	}
 	here := entry(j.folders, in)
 	hereOrMerged := func(id mailbox.FolderID) bool {
@@ -283,7 +298,7 @@ func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
 		return id == in || j.twin(id) && f.born == here.born && (!f.surelyRenamed() || len(here.name.writes) > 0)
 	}
 	if allowed := m.folder.allowed(); !slices.ContainsFunc(allowed, hereOrMerged) {
-		j.fail(Changes, Unmerged, "%s is in folder %x, not %x", Short(m.id), in, allowed)
+		j.fail(waiver, Unmerged, "%s is in folder %x, not %x", Short(m.id), in, allowed)
 	}
 	for _, flag := range slices.Concat(flags, m.born, slices.Sorted(maps.Keys(m.flags))) {
 		on := slices.Contains(flags, flag)
@@ -292,7 +307,7 @@ func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
 			if on && flag == mailbox.Deleted {
 				broken = Marked
 			}
-			j.fail(Changes, broken, "%s has %s %v", Short(m.id), flag, on)
+			j.fail(waiver, broken, "%s has %s %v", Short(m.id), flag, on)
 		}
 	}
 }
