@@ -64,4 +64,18 @@ We stopped it when the rebuild had not ended after 400 s. That build printed its
 - We took 50 goroutine profiles of each side, from 100 s into the rebuild, which was after the worst waits. In about half of side a's, hundreds of sessions were **queueing for a busy account's turn** (`fairness.cores.acquire`): up to 1,963, and 884 on b.
   At most 151 waited for the peer or the rebuild (`call.admit`).
 - No account of this load is busy: each sends a command every 1.5 s. But work is measured by the wall clock, with a step's wait for its lock or a processor, and 25 ms make an account busy.
-  So we suppose that one stall makes thousands of accounts busy at once, and that they then queue for a few cores. That has not been tested, and nothing was changed.
+  So we suppose that one stall makes thousands of accounts busy at once, and that they then queue for a few cores. The runs below test that.
+
+### On 32 reserved cores
+bb528ba6, with `--mean 2048 --depth 15 --duration 120s --faults kill-b,rebuild`, three runs of each build in turn. Both builds wrote a goroutine profile every 1.5 s.
+
+| | as it is | no account is ever busy |
+| --- | --- | --- |
+| commands over 3 s | 148; 0; 0 | 0; 0; 2 |
+| the longest of those, s | 3.5 | 3.1 |
+| a user's longest turn, s | 3.7; 3.2; 2.9 | 3.3; 3.4; 3.2 |
+| the longest delivery, s | 2.0; 1.8; 2.2 | 2.0; 2.2; 2.1 |
+| CPU seconds that the host withheld | 1,213; 23; 6 | 36; 8; 6 |
+
+Every late command was sent to side a as b was killed. None was late in a rebuild, or at the first logins. So the 28 s at a rebuild's end did not repeat in six runs with enough cores, and stays untraced.
+The worst run was also the one on a noisy host, so these runs can't show that the queue for cores costs anything. [DP1](../bugs/DP1-a-dense-sides-queue-adds-to-the-lease.md) has the cause.
