@@ -16,6 +16,11 @@ func TestAnUpgradeFromTheLastRelease(t *testing.T) {
 	upgradeFrom(t, pairtest.LastRelease(t))
 }
 
+func TestAnUpgradeFromTheFrozenCommit(t *testing.T) {
+	t.Parallel()
+	upgradeFrom(t, pairtest.Frozen(t))
+}
+
 // That release speaks only peer protocol 12, so both sides are upgraded at once, or by way of the last release.
 func TestAnUpgradeFromDiskFormat5(t *testing.T) {
 	t.Parallel()

@@ -23,18 +23,19 @@ func repository(t *testing.T) string {
 	return filepath.Dir(must.Get(run(".", "go", "env", "GOMOD"))(t))
 }
 
-// LastRelease builds the commit that packaging/frozen-commit names.
+// LastRelease builds the release before this one, which is the oldest that it links with.
 func LastRelease(t *testing.T) (program string) {
+	return Build(t, "392500eb3593f2f7d9956d03d5d2c9c8e7439785")
+}
+
+// Frozen builds the commit that packaging/frozen-commit names.
+func Frozen(t *testing.T) (program string) {
 	text := must.Get(os.ReadFile(filepath.Join(repository(t), "packaging", "frozen-commit")))(t)
-	commit := string(regexp.MustCompile(`(?m)^(none|[0-9a-f]{40})$`).Find(text))
-	switch commit {
-	case "":
-		t.Fatal(`packaging/frozen-commit has neither a whole hash nor "none"`)
-	case "none":
-		t.Log("no formats are frozen yet, so this tree is upgraded to itself")
-		return Program(t)
+	commit := regexp.MustCompile(`(?m)^[0-9a-f]{40}$`).Find(text)
+	if commit == nil {
+		t.Fatal("packaging/frozen-commit has no whole hash")
 	}
-	return Build(t, commit)
+	return Build(t, string(commit))
 }
 
 // Build builds a commit of this repository.
