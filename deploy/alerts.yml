@@ -133,6 +133,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The peer of {{ $labels.instance }} is not in the off-site copy. The log of twinbox backup --follow says why."
+      - alert: TwinboxOffsiteUnfinished
+        expr: twinbox_offsite_unfinished == 1 unless twinbox_rebuilding == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The first off-site copy of {{ $labels.instance }} is not finished. If that lasts, see the log of twinbox backup --follow."
       - alert: TwinboxOffsiteCopyBehind
         expr: twinbox_offsite_behind_seconds > 60
         for: 5m

@@ -18,12 +18,14 @@ import (
 )
 
 // followedFile, in the data folder, remembers about how far the off-site copy has got, so that a restart doesn't silence the alert.
+// Until a first copy is finished it has no time.
 const followedFile = "offsite"
 
 var errNotToFollow = errors.New("its data folder is empty, old or being rebuilt, or it is out of service")
 
 type followed struct {
 	calls   sync.RWMutex // held for reading by each
+	begun   atomic.Bool  // a follower has asked for a copy
 	until   atomic.Pointer[time.Time]
 	trouble atomic.Pointer[CopyTrouble]
 
@@ -35,6 +37,7 @@ type followed struct {
 func (n *Node) readFollowed(data string) {
 	n.followed.path = n.fs.PathJoin(data, followedFile)
 	text, _, _ := disk.GleanFile(n.fs, n.followed.path) // without it, nobody is known to follow
+	n.followed.begun.Store(len(text) > 0)
 	until, err := time.Parse(time.RFC3339, string(text))
 	if err == nil {
 		n.followed.until.Store(&until)
@@ -44,10 +47,15 @@ func (n *Node) readFollowed(data string) {
 // CopiedUntil returns the moment up to which an off-site copy has this side's mail, or nil if there is none.
 func (n *Node) CopiedUntil() *time.Time { return n.followed.until.Load() }
 
+// AwaitsFirstCopy reports whether a follower has called, and has yet to finish a copy of this side.
+func (n *Node) AwaitsFirstCopy() bool { return n.followed.begun.Load() && n.CopiedUntil() == nil }
+
 // CopyTrouble is what only the follower knows of that copy.
 type CopyTrouble struct {
 	UpkeepFails bool // it can't be pruned, or its locks renewed
 	LacksPeer   bool // the other side is not being copied, and may never have heard of a follower
+	// DamagedUntil is the last time in its history that needs something damaged or missing, or zero.
+	DamagedUntil time.Time
 }
 
 // CopyTrouble returns the follower's last word.
@@ -66,9 +74,20 @@ func (n *Node) Feed(use func(Feed) error) error {
 	return use(Feed{n})
 }
 
+// Begun comes with each request for a copy, so that a first one which never ends is noticed.
+func (f Feed) Begun() {
+	w := &f.n.followed
+	w.saving.Lock()
+	defer w.saving.Unlock()
+	if !w.begun.Swap(true) {
+		_ = disk.ReplaceFile(f.n.fs, w.path, "begun") // a full disk must not stop the copy
+	}
+}
+
 // Copied sets CopiedUntil and CopyTrouble.
 func (f Feed) Copied(until *time.Time, trouble CopyTrouble) error {
 	w := &f.n.followed
+	w.begun.Store(until != nil)
 	w.until.Store(until)
 	w.trouble.Store(&trouble)
 	w.saving.Lock()

@@ -82,6 +82,16 @@ func (r Recipients) Seal(plain []byte) ([]byte, error) {
 	return sealed.Bytes(), err
 }
 
+// HeadOf returns the beginning of an age file, without which none of it can be read: its header and its nonce.
+func HeadOf(sealed []byte) ([]byte, error) {
+	const nonceSize = 16
+	header, err := age.ExtractHeader(bytes.NewReader(sealed))
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(sealed[:len(header)+nonceSize]), nil
+}
+
 // Identities is private keys.
 type Identities []age.Identity
 
@@ -122,6 +132,14 @@ func (i Identities) Unseal(sealed []byte) ([]byte, error) {
 	plain := make([]byte, r.Size())
 	_, err = io.ReadFull(r, plain)
 	return plain, err
+}
+
+// UnsealUpToDamage needs nothing of the file's end, as Decrypt does.
+func (i Identities) UnsealUpToDamage(sealed []byte) (plain []byte) {
+	if r, err := age.Decrypt(bytes.NewReader(sealed), i...); err == nil {
+		plain, _ = io.ReadAll(r) // each chunk that it gives is authentic
+	}
+	return plain
 }
 
 // Unlock reads the private keys for an encrypted backup.

@@ -21,8 +21,12 @@ func TestJudge(t *testing.T) {
 		{"CRITICAL: side a has the only copy of 7 messages", func(a, _ *Side) { a.Backlog = Backlog{Messages: 7, Oldest: 61} }},
 		{"CRITICAL: side a has the only copy of 7 messages", func(a, _ *Side) { a.CaughtUp, a.Backlog = false, Backlog{Messages: 7, Oldest: 61} }},
 		{"WARNING: catching up: 99% done; every mailbox is current", func(a, _ *Side) { a.CaughtUp, a.Current = false, true }},
-		{"OK: linked", func(a, b *Side) { a.OffsiteBehind, b.OffsiteBehind = new(Seconds(90)), new(Seconds(9)) }},
-		{"WARNING: the off-site copy is 1m1s behind", func(a, b *Side) { a.OffsiteBehind, b.OffsiteBehind = new(Seconds(90)), new(Seconds(61)) }},
+		{"OK: linked", func(a, b *Side) { a.For, a.OffsiteBehind, b.OffsiteBehind = 99, new(Seconds(90)), new(Seconds(9)) }},
+		{"WARNING: the off-site copy is 1m30s behind", func(a, b *Side) { // Bug RB11.
+			a.For, a.SafeAfter, b.For, a.OffsiteBehind, b.OffsiteBehind = 20, 15, 5, new(Seconds(90)), new(Seconds(9))
+		}},
+		{"WARNING: side a is not in the off-site copy", func(a, _ *Side) { a.OffsiteUnfinished = true }},
+		{"WARNING: the off-site copy is 1m1s behind", func(a, b *Side) { a.For, a.OffsiteBehind, b.OffsiteBehind = 99, new(Seconds(90)), new(Seconds(61)) }},
 		{"WARNING: side b is not in the off-site copy", func(a, _ *Side) { a.OffsiteBehind = new(Seconds(9)) }}, // Bug K73.
 		{"WARNING: side a's peer is lagging", func(a, _ *Side) { a.PeerLags = true }},
 		{"OK: linked", func(a, _ *Side) { a.PeerBehind, a.Awaited = 0.7, 3 }},

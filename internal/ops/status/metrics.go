@@ -112,6 +112,7 @@ func gauges(s Side) []value {
 		{"deleted_reach_seconds", float64(s.Deleted.Reach), "How far back all deleted mail is kept. It falls below keep_deleted when the disk is over 75% full."},
 		{"offsite_behind_seconds", s.OffsiteBehind.orNaN(), "The age of what the off-site copy has of this side; NaN if there is none."},
 		{"offsite_lacks_peer", bit(s.OffsiteLacksPeer), "1 while the off-site copy has this side, but nothing of its peer from the last hour."},
+		{"offsite_unfinished", bit(s.OffsiteUnfinished), "1 from a follower's first call until it has a whole copy of this side."},
 		{"offsite_upkeep_fails", bit(s.OffsiteUpkeepFails), "1 while the off-site copy can't be pruned, or its locks renewed."},
 		{"scrub_done_ratio", s.Scrub.Background.Done, "How much of its latest pass the background scrub has done."},
 		{"scrub_last_pass_age_seconds", s.Scrub.LastPassAge.orNaN(), "The time since the scrub, or verify, last got to the end of this disk; NaN if neither has."},

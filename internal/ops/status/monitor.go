@@ -221,6 +221,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 	side.Unrebuilt, side.Volumes = s.Unrebuilt, s.Bodies.Volumes
 	offsite := m.node.CopyTrouble()
 	side.OffsiteBehind, side.OffsiteUpkeepFails, side.OffsiteLacksPeer = ageOf(m.node.CopiedUntil()), offsite.UpkeepFails, offsite.LacksPeer
+	side.OffsiteUnfinished, side.OffsiteDamagedUntil = m.node.AwaitsFirstCopy(), offsite.DamagedUntil
 	side.Machine, side.StandingBy, side.Refused = replica.MachineName(&disk), s.Service == protocol.StandingBy, m.node.Refused()
 	if disk.Fill != merge.Resumed && !disk.PeerGone {
 		side.Unfilled = s.Backlog.Refilling

@@ -19,10 +19,18 @@ func (s Side) offsite() string {
 	if s.OffsiteBehind == nil {
 		return "none yet"
 	}
-	return max(1, *s.OffsiteBehind).String() + " behind"
+	text := max(1, *s.OffsiteBehind).String() + " behind"
+	if !s.OffsiteDamagedUntil.IsZero() {
+		text += "; damaged before " + s.OffsiteDamagedUntil.Add(time.Second).UTC().Format(time.RFC3339)
+	}
+	return text
 }
 
-// judgeOffsite takes either side's copy for the pair's only while the two have the same mail.
+func (p *Pair) followed() bool {
+	return slices.ContainsFunc(p.Sides[:], func(s Side) bool { return s.OffsiteBehind != nil || s.OffsiteUnfinished })
+}
+
+// judgeOffsite takes either side's copy for the pair's only if the two have had the same mail ever since it was made.
 func (p *Pair) judgeOffsite() {
 	var ages []Seconds
 	for _, s := range p.Sides {
@@ -30,7 +38,7 @@ func (p *Pair) judgeOffsite() {
 			ages = append(ages, *s.OffsiteBehind)
 		}
 	}
-	if len(ages) == 0 {
+	if !p.followed() {
 		return
 	}
 	for _, s := range p.Sides {
@@ -41,8 +49,13 @@ func (p *Pair) judgeOffsite() {
 	if p.Sides[0].OffsiteUpkeepFails || p.Sides[1].OffsiteUpkeepFails {
 		p.note(Warning, "the off-site copy can't be pruned, or its locks renewed: see the log of `twinbox backup --follow`")
 	}
+	if len(ages) == 0 {
+		return
+	}
 	behind := slices.Max(ages)
-	if p.State == Linked {
+	a, b := p.Sides[0], p.Sides[1]
+	safeFor := max(a.For-a.SafeAfter, b.For-b.SafeAfter)
+	if p.State == Linked && slices.Min(ages) <= safeFor {
 		behind = slices.Min(ages)
 	}
 	if behind > offsiteLate {

@@ -122,6 +122,10 @@ type Side struct {
 	OffsiteUpkeepFails bool `json:"offsite_upkeep_fails"`
 	// OffsiteLacksPeer says that it has no copy of the other side from the last hour.
 	OffsiteLacksPeer bool `json:"offsite_lacks_peer"`
+	// OffsiteUnfinished says that a follower has called, and has yet to finish its first copy of this side.
+	OffsiteUnfinished bool `json:"offsite_unfinished"`
+	// OffsiteDamagedUntil is the last time in its history that may not be restored whole, if any is known.
+	OffsiteDamagedUntil time.Time `json:"offsite_damaged_until,omitzero"`
 
 	// LostBodies can't be had from either side, or are damaged here while the peer is away. DamagedBodies are being fetched from it.
 	LostBodies    int64    `json:"lost_bodies"`

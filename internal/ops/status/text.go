@@ -90,7 +90,7 @@ func (p Pair) Print(out io.Writer) {
 	}
 	row("deleted mail", func(s Side) string { return s.Deleted.String() })
 	row("scrub", func(s Side) string { return s.Scrub.String() })
-	if p.Sides[0].OffsiteBehind != nil || p.Sides[1].OffsiteBehind != nil {
+	if p.followed() {
 		row("off-site copy", Side.offsite)
 	}
 	rowBySide("a new disk here", func(side mailbox.Side) string {

@@ -23,6 +23,7 @@ type contents struct {
 	Pack    string
 	IDs     []byte // short ones, end to end
 	Lengths []uint32
+	Head    []byte // a second copy of how a large encrypted pack begins; 1.1.0 wrote none
 }
 
 // A catalog lists the contents of some packs. They are numbered as they are written, and one that merges others takes all their numbers.
@@ -73,6 +74,7 @@ func (l listing) catalogs() map[string][]catalog {
 type index struct {
 	packs  []indexedPack
 	shards [1 << 16][]place
+	from   []catalog // what a restore has read it from
 }
 
 type indexedPack struct {

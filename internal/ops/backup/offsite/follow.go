@@ -48,6 +48,7 @@ type follower struct {
 	index    *index
 	breaks   [2]int // how often something that a side's chain needs has been found missing
 	catalogs []catalog
+	damaged  time.Time       // see node.CopyTrouble
 	rounds   map[*round]bool // those under way
 	lately   map[string]bool // what rounds have needed since the last tidying began
 }
@@ -55,10 +56,14 @@ type follower struct {
 // A refusal is an error that trying again won't mend.
 type refusal struct{ error }
 
+func newFollower(o Options) *follower {
+	o.Target = wary{o.Target}
+	return &follower{Options: o, codec: segment.NewCodec(), fetching: make(chan struct{}, 1), rounds: map[*round]bool{}, lately: map[string]bool{}}
+}
+
 // Follow keeps the target close behind the pair, until ctx ends.
 func Follow(ctx context.Context, o Options) error {
-	o.Target = wary{o.Target}
-	f := &follower{Options: o, codec: segment.NewCodec(), fetching: make(chan struct{}, 1), rounds: map[*round]bool{}, lately: map[string]bool{}}
+	f := newFollower(o)
 	claim, err := o.Target.Claim(ctx, 2*o.Keep)
 	if err != nil {
 		return err

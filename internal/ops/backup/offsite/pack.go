@@ -12,6 +12,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -165,7 +166,7 @@ func (p *packer) put(items [][]byte, size int) (err error) {
 		}))
 	}
 	if err == nil && len(pack) > 0 {
-		c.Pack, err = p.round.putSealed(p.ctx, packsDir, pack)
+		c.Pack, c.Head, err = p.round.putPack(p.ctx, pack)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -174,6 +175,17 @@ func (p *packer) put(items [][]byte, size int) (err error) {
 		p.stored = append(p.stored, c)
 	}
 	return err
+}
+
+func (r *round) putPack(ctx context.Context, pack []byte) (name string, head []byte, _ error) {
+	sealed, err := r.To.Seal(pack)
+	if err == nil && len(r.To.Names()) > 0 && len(pack) > ageChunk { // any damage costs a chunk
+		head, err = backup.HeadOf(sealed)
+	}
+	if err == nil {
+		name, err = r.putNeeded(ctx, packsDir, sealed)
+	}
+	return name, head, err
 }
 
 // addCatalog needs the turn at fetching.

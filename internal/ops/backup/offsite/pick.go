@@ -1,6 +1,7 @@
 package offsite
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -29,7 +30,12 @@ func (m *moment) eachPack(ctx context.Context, objects map[string]bool, visit fu
 // index has the damaged packs too, as most of their records are sound.
 func (m *moment) index(ctx context.Context) (*index, error) {
 	listed := func(pack string) bool { return m.objects[pack].Size > 0 }
-	return m.readIndex(ctx, m.catalogs()[keysOf(m.header.Recipients)], listed, func(error) {})
+	catalogs := m.catalogs()[keysOf(m.header.Recipients)]
+	x, err := m.readIndex(ctx, catalogs, listed, func(error) {})
+	if err == nil {
+		x.from = catalogs
+	}
+	return x, err
 }
 
 // pick reads only the wanted records, and visits those that are sound, several at once.
@@ -42,21 +48,23 @@ func (m *moment) pick(ctx context.Context, x *index, wanted *wants, visit func(m
 		}
 	}
 	return each(ctx, manyAtOnce, slices.Collect(maps.Keys(byPack)), func(ctx context.Context, _ int, pack string) error {
-		return m.pickFrom(ctx, pack, byPack[pack], visit)
+		return m.pickFrom(ctx, x, pack, byPack[pack], visit)
 	})
 }
 
 // pickFrom also reads any small gaps between the records.
-func (m *moment) pickFrom(ctx context.Context, name string, places []place, visit func(mailbox.ContentID, []byte) error) error {
+func (m *moment) pickFrom(ctx context.Context, x *index, name string, places []place, visit func(mailbox.ContentID, []byte) error) error {
 	const gap = 16 << 10
 	stored := &remote{ctx: ctx, from: m.Target, Object: m.objects[name]}
 	var pack io.ReaderAt = stored
 	if len(m.header.Recipients) > 0 {
-		plain, err := m.identities.Decrypt(stored, stored.Size)
-		if err != nil {
-			return stored.err
+		var err error
+		if pack, err = m.identities.Decrypt(stored, stored.Size); err != nil && stored.err == nil {
+			pack, err = m.salvage(ctx, x, stored.Object)
 		}
-		pack = plain
+		if err != nil {
+			return cmp.Or(stored.err, unlessDamage(err))
+		}
 	}
 	slices.SortFunc(places, func(p, q place) int { return cmp.Compare(p.offset, q.offset) })
 	for n := 1; len(places) > 0; places, n = places[n:], 1 {
@@ -83,10 +91,30 @@ func (m *moment) pickFrom(ctx context.Context, name string, places []place, visi
 	return nil
 }
 
+// salvage opens an encrypted pack that is damaged at either end.
+func (m *moment) salvage(ctx context.Context, x *index, pack target.Object) (io.ReaderAt, error) {
+	sealed := make([]byte, pack.Size)
+	if err := m.ReadAt(ctx, pack.Name, sealed, 0); err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(x.from, func(c catalog) bool { return slices.Contains(c.packs, pack.Name) }); i >= 0 {
+		all, err := x.from[i].read(ctx, m.Target)
+		if err != nil {
+			return nil, err
+		}
+		copy(sealed, all[slices.Index(x.from[i].packs, pack.Name)].Head)
+	}
+	if plain, err := m.identities.Decrypt(bytes.NewReader(sealed), pack.Size); err == nil {
+		return plain, nil
+	}
+	return bytes.NewReader(m.identities.UnsealUpToDamage(sealed)), nil
+}
+
+const ageChunk = 64 << 10
+
 // readPastDamage leaves out each chunk of an age file that can't be decrypted.
 func readPastDamage(pack io.ReaderAt, p []byte, offset int64) {
-	const chunk = 64 << 10
-	for at := offset; at < offset+int64(len(p)); at += chunk - at%chunk {
+	for at := offset; at < offset+int64(len(p)); at += ageChunk - at%ageChunk {
 		n, _ := pack.ReadAt(p[at-offset:], at) // the records' own checks will tell
 		at += int64(n)
 	}

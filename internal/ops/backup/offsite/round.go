@@ -71,7 +71,7 @@ func (r *round) trouble() node.CopyTrouble {
 	const lately = time.Hour // a new machine knows nothing of the last one's points
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return node.CopyTrouble{UpkeepFails: r.upkeepFails.Load(), LacksPeer: time.Since(r.points[r.answer.Side.Peer()].last().at) > lately}
+	return node.CopyTrouble{UpkeepFails: r.upkeepFails.Load(), DamagedUntil: r.damaged, LacksPeer: time.Since(r.points[r.answer.Side.Peer()].last().at) > lately}
 }
 
 // begin also reports whether the target has no point yet. Only one side at a time is renewed, as that may take minutes.
@@ -261,7 +261,11 @@ func (r *round) putSealed(ctx context.Context, dir string, plain []byte) (string
 	if err != nil {
 		return "", err
 	}
-	o, err := r.put(ctx, dir+"/", sealed)
+	return r.putNeeded(ctx, dir, sealed)
+}
+
+func (r *round) putNeeded(ctx context.Context, dir string, data []byte) (string, error) {
+	o, err := r.put(ctx, dir+"/", data)
 	if err == nil {
 		r.need(o.Name)
 	}

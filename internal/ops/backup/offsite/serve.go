@@ -93,6 +93,7 @@ func (l idList) ids() (ids []mailbox.ContentID) {
 func Handler(n *node.Node, paths func() AccountPaths) http.Handler {
 	m := new(transfer.Mux)
 	handle(m, n, askNext, func(ctx context.Context, f node.Feed, r nextRequest, w *transfer.Writer) (err error) {
+		f.Begun()
 		d, accounts := n.Disk(), paths()
 		a := nextAnswer{Side: d.Side, Lone: len(accounts) > 0}
 		if a.Changes, a.Cursor, err = f.Changes(ctx, r.Since[d.Side]); err != nil {
@@ -157,6 +158,7 @@ func servePair(ctx context.Context, f node.Feed, _ bool, w *transfer.Writer) err
 
 func serveStock(ctx context.Context, f node.Feed, from segment.Location, w *transfer.Writer) error {
 	const most = 1 << 18
+	f.Begun()
 	page, err := f.InDiskOrder(ctx, from, most)
 	if err != nil {
 		return err

@@ -22,6 +22,7 @@ type survey struct {
 	current map[string]bool    // by the points to come too
 	keys    map[string]bool    // of the catalogs that any point needs
 	unread  bool               // a point that is kept is missing or damaged, so it may need anything
+	damaged time.Time          // the last time whose point is so, or needs something that is
 }
 
 // tidy has what is missing copied again, renews the locks, and prunes.
@@ -67,6 +68,9 @@ func (s *survey) add(ctx context.Context, h history) (latest map[string]bool, _ 
 	oldest, _ := h.chain(kept[0])
 	for _, p := range slices.Concat(oldest, kept) {
 		s.needed[p.Name] = true
+		if !s.sound(p.Name) {
+			s.noteDamage(h, p)
+		}
 	}
 	// The last point before each base needs all that the others since its own base do.
 	for ; len(kept) > 0; kept = kept.until(oldest[0].at.Add(-1)) {
@@ -80,12 +84,26 @@ func (s *survey) add(ctx context.Context, h history) (latest map[string]bool, _ 
 			needs[pointsDir] = true // which is no object, and so is missed
 			s.unread = true
 		}
-		maps.Copy(s.needed, needs)
+		for name := range needs {
+			s.needed[name] = true
+			if !s.sound(name) {
+				s.noteDamage(h, kept.last())
+			}
+		}
 		if latest == nil {
 			latest = needs
 		}
 	}
 	return latest, nil
+}
+
+// noteDamage covers all the time for which a restore would take a point.
+func (s *survey) noteDamage(h history, p point) {
+	until := time.Now()
+	if later := h[len(h.until(p.at)):]; len(later) > 0 {
+		until = later[0].at
+	}
+	s.damaged = slices.MaxFunc([]time.Time{s.damaged, p.at, until}, time.Time.Compare)
 }
 
 // addUnknown is add for the points from before all that the follower knows of, which a bad listing at its start has hidden.
@@ -125,6 +143,7 @@ func (s *survey) expired(name string) bool {
 func (f *follower) decide(s *survey) (doomed []string) {
 	catalogs := s.catalogs()
 	f.mu.Lock()
+	f.damaged = s.damaged
 	for _, needs := range []map[string]bool{s.latest[0], s.latest[1], f.lately} {
 		maps.Copy(s.current, needs)
 	}
