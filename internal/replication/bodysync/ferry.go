@@ -3,6 +3,7 @@ package bodysync
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,7 +24,14 @@ type Ferry struct {
 
 // Pack is Read, with each run as the parts of a frame.
 func (f Ferry) Pack(ctx context.Context, ids []mailbox.ContentID, send func(parts [][]byte) error, alone func(mailbox.ContentID) error) error {
-	return f.Read(ctx, ids, func(sound []body.Loaded) error { return send(frame{kind: kindRun, track: bulk}.with(sound)) }, alone)
+	return f.Read(ctx, ids, func(sound []body.Loaded) error {
+		for some := range slices.Chunk(sound, maxIDs) { // a run is bounded only by its size
+			if err := send(frame{kind: kindRun, track: bulk}.with(some)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, alone)
 }
 
 // Read passes send the records of each run, from several goroutines. It passes alone

@@ -48,3 +48,21 @@ func TestAFerryStoresOnlyWhatIsLackingAndSound(t *testing.T) {
 		t.Errorf("it has grown by %d bytes, so it has stored the shared body again", grown)
 	}
 }
+
+// Bug RZ2.
+func TestAFerryCarriesMoreShortBodiesThanAFrameHolds(t *testing.T) {
+	from, to := bodytest.Open(t, vfs.NewMem(), ""), bodytest.Open(t, vfs.NewMem(), "")
+	var ids []mailbox.ContentID
+	for range maxIDs + 1 {
+		ids = append(ids, from.Deliver(bodytest.Noise(20)))
+	}
+	to.Pause()
+	must.Succeed(t, Ferry{Bodies: from.Store}.Pack(t.Context(), ids, func(parts [][]byte) error {
+		pins, err := Ferry{Bodies: to.Store}.Store(slices.Concat(parts...))
+		body.ReleaseAll(pins)
+		return err
+	}, nil))
+	for _, id := range ids {
+		must.Succeed(t, to.Get(id))
+	}
+}
