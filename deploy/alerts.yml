@@ -116,6 +116,30 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} may lack mail, and frees no space until that is acknowledged. See twinbox loss."
+      - alert: TwinboxMailInQuarantine
+        expr: twinbox_accounts_with_quarantine > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} hides mail until you decide on it. See `twinbox quarantine`."
+      - alert: TwinboxImportNeedsPeer
+        expr: twinbox_accounts_awaiting_import > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses IMAP for accounts whose import has not ended. Bring its peer back."
+      - alert: TwinboxMachineRefused
+        expr: twinbox_refused_machines > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses a machine that calls as its peer. `twinbox status` names it."
+      - alert: TwinboxUIDsRunningOut
+        expr: twinbox_uid_limit_used_ratio > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A folder on {{ $labels.instance }} is using up the UIDs that it may have without the peer. Bring the peer back."
       - alert: TwinboxRelayQueue
         expr: min_over_time(twinbox_relay_queue[30m]) > 0
         labels: {severity: warning}

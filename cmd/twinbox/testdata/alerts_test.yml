@@ -56,3 +56,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "The peer of a is not in the off-site copy. The log of twinbox backup --follow says why."}
+  - name: mail in quarantine is an alert
+    interval: 1m
+    input_series:
+      - {series: 'twinbox_accounts_with_quarantine{instance="a"}', values: 0x4 1x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TwinboxMailInQuarantine}
+      - eval_time: 8m
+        alertname: TwinboxMailInQuarantine
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a hides mail until you decide on it. See `twinbox quarantine`."}

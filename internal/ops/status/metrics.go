@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"math"
 	"net/http"
 	"time"
@@ -98,6 +99,10 @@ func gauges(s Side) []value {
 		{"damaged_for_seconds", float64(s.DamagedFor), "How long the side has been fetching damaged messages, which are on the peer's disk only."},
 		{"accounts_ahead", float64(s.Ahead), "Accounts in which clients have seen numbers that the peer is not known to have stored."},
 		{"accounts_set_aside", float64(s.Aside), "Accounts that the sides could not join, and that refuse IMAP until a retry succeeds."},
+		{"accounts_with_quarantine", float64(s.Quarantines), "Accounts with mail that is hidden until an operator releases or discards it."},
+		{"accounts_awaiting_import", float64(s.Importing), "Accounts that refuse IMAP without the peer, as their import has not ended."},
+		{"refused_machines", float64(len(s.Refused)), "Machines that call as the peer, and are refused or are handing their mail over."},
+		{"uid_limit_used_ratio", cmp.Or(s.NearLimit, new(NearLimit)).Used, "The share used of the UIDs that a folder may have without the peer; 0 if none is near that limit."},
 		{"witness_clear", bit(s.WitnessClear), "1 while replacing this side's disk would change no UID."},
 		{"rebuilding", bit(s.Rebuilding), "1 while either side's old or empty disk is being rebuilt."},
 		{"backlog_accounts", float64(s.Backlog.Accounts), "Dirty accounts."},
