@@ -37,6 +37,8 @@ func describeGap(g protocol.Gap) Gap {
 		d.Cause, d.Text = "lost_changes", fmt.Sprintf("side %v's metadata was damaged, and so was its second copy: mail and changes that its peer had yet to store may be missing", g.Side)
 	case protocol.ResumedDamaged:
 		d.Cause, d.Text = "resumed_damaged", fmt.Sprintf("side %v was resumed on what could be read of its damaged metadata: any account may lack mail", g.Side)
+	case protocol.ReplacedMetadata:
+		d.Cause, d.Text = "replaced_metadata", fmt.Sprintf("side %v's data folder was replaced: its volumes may have mail that the peer never got, and that only the earlier folder lists", g.Side)
 	default:
 		d.Cause, d.Text = "no_sound_disk", "the sides met with no sound disk: any account may lack mail that was only on a later disk, or in damaged metadata, and deleted mail may be back"
 	}

@@ -236,7 +236,11 @@ func (s *Store) start(seen *protocol.Witness) (err error) {
 	if s.disk.Side != s.opts.Side { // the label would have said so
 		return s.otherSide(s.disk.Side.String())
 	}
-	s.warnOfUnsent(seen)
+	unsent := s.unsentOfLast(seen)
+	if unsent > 0 { // the peer can't know of that
+		s.opts.Log.Error("this data folder is older than the last one here, or empty, and that one had mail that the peer had not confirmed: "+
+			"put it back if you can, or else see the mail log for what to have sent again", "messages", unsent)
+	}
 	lastEpoch := s.chained.Epoch
 	if s.disk.Start(rand.Uint64()|1, seen) != nil {
 		return s.otherPair()
@@ -256,6 +260,9 @@ func (s *Store) start(seen *protocol.Witness) (err error) {
 		s.disk.LoseRecords()
 	case GapUnconfirmed:
 		s.disk.LoseChanges(uint32(time.Now().Unix()))
+	}
+	if s.volumes.HaveMail() && (unsent > 0 || seen == nil && s.reindexed) {
+		s.disk.ReplaceMetadata(uint32(time.Now().Unix()))
 	}
 	if s.witness, err = openWitness(s.opts.FS, s.opts.Witness, seen); err != nil {
 		return err
@@ -285,13 +292,13 @@ func (s *Store) start(seen *protocol.Witness) (err error) {
 	return err
 }
 
-// warnOfUnsent names the loss that the peer can't know of. A recovery speaks for itself.
-func (s *Store) warnOfUnsent(seen *protocol.Witness) {
-	if seen == nil || seen.Unsent == 0 || len(seen.Epochs) == 0 || s.Recovering() {
-		return
+// unsentOfLast returns how much mail only the last data folder here had, if this is another. A recovery speaks for itself.
+func (s *Store) unsentOfLast(seen *protocol.Witness) int64 {
+	if seen == nil || len(seen.Epochs) == 0 || s.Recovering() {
+		return 0
 	}
-	if last := seen.Epochs[len(seen.Epochs)-1]; s.disk.Epochs.Reached(last.Epoch) < last.Seq {
-		s.opts.Log.Error("this data folder is older than the last one here, or empty, and that one had mail that the peer had not confirmed: "+
-			"put it back if you can, or else see the mail log for what to have sent again", "messages", seen.Unsent)
+	if last := seen.Epochs[len(seen.Epochs)-1]; s.disk.Epochs.Reached(last.Epoch) >= last.Seq {
+		return 0
 	}
+	return seen.Unsent
 }

@@ -67,6 +67,7 @@ func (s *Store) takeVolumes(seen *protocol.Witness) error {
 		return err
 	}
 	return s.volumes.Index(func(dirs []string) error {
+		s.reindexed = true
 		s.opts.Log.Warn("reading every stored message once, so that the peer needn't send it again", "in", dirs)
 		if _, err := body.Reindex(s.opts.FS, dirs[0], s.db, dirs[1:]...); err != nil {
 			return fmt.Errorf("reading the volumes: %w", err)

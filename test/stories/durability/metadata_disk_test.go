@@ -1,0 +1,70 @@
+package durability_test
+
+import (
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// swapMetadata starts b, which has stopped, on another data folder beside the same volume.
+func swapMetadata(r *rig.Rig, other, keepAs string) {
+	fs := r.Sides[b].FS
+	r.Must(disk.MakeDir(fs, other))
+	r.Must(fs.Rename("/data", keepAs))
+	r.Must(fs.Rename(other, "/data"))
+	o := store.Options{FS: fs, Dir: "/data", Volumes: []string{"/one"}, Witness: "/state/witness", Side: mailbox.B}
+	r.Must(must.Get(store.SurveyVolumes(o))(r.T).Accept("/data"))
+	r.Start(b)
+}
+
+// Bugs RB1 and RB2.
+func TestAVolumeKeepsTheMailOfADataFolderThatWasReplaced(t *testing.T) {
+	t.Parallel()
+	for _, witnessIsLost := range []bool{false, true} {
+		rig.Story(t, func(r *rig.Rig) {
+			account := rig.AccountAt(b)
+			useVolumes(r, "/one")
+			r.Pair()
+			r.DeliverApart(b, account, 3)
+			r.Stop(b)
+			if witnessIsLost {
+				r.Must(r.Sides[b].FS.RemoveAll("/state"))
+			}
+			swapMetadata(r, "/empty", "/lost")
+			r.Rejoin()
+			r.Settle()
+			time.Sleep(3 * time.Minute) // for collection
+			rig.ExpectGaps(r, "after the rebuild", 1)
+			r.Stop(b)
+			swapMetadata(r, "/lost", "/rebuilt")
+			r.Settle()
+			rig.ExpectMessages(r, "once the lost folder is back", account, 3)
+			r.Must(r.Read(a, account))
+		})
+	}
+}
+
+func TestMailThatWasOnlyInFlightMakesNoGapBesideAVolume(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		useVolumes(r, "/one")
+		rig.Stock(r)
+		time.Sleep(10 * time.Second)
+		r.Wire.SetRoundTrip(200 * time.Millisecond)
+		sent := make(chan error)
+		go func() { sent <- r.Send(b, rig.AccountAt(b), "in flight", 100) }()
+		time.Sleep(50 * time.Millisecond)
+		image := r.Image(b, 100)
+		r.Must(<-sent)
+		r.Stop(b)
+		r.Sides[b] = &rig.Server{FS: image}
+		swapMetadata(r, "/empty", "/lost")
+		r.Settle()
+		rig.ExpectGaps(r, "after the rebuild", 0)
+	})
+}
