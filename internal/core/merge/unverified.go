@@ -9,17 +9,31 @@ import (
 // ErrUnverified defers mail that a side which is alone would destroy for good. Nothing was changed.
 var ErrUnverified = errors.New("a Sieve script would reject or drop the message, and the peer may have a newer one: deferred until the peer is back, or declared gone")
 
-// FileOrSpare is File, but keeps as deleted mail what an Unverified filing leaves in no folder. It refuses that if no deleted mail is kept.
+// FileOrSpare is File, but keeps as deleted mail what an Unverified filing leaves in no folder. It refuses that if there is no room for it.
 func (a *Account) FileOrSpare(delivery mailbox.ID, mail Mail, want mailbox.Filing, quota mailbox.Quota) (missing []string, err error) {
 	spares := want.Unverified && len(want.Copies) == 0
-	if spares && !a.Self.Bin.Keeps && !a.Self.PeerGone {
-		return nil, ErrUnverified
+	if spares && a.Delivered(delivery.Spared()) == nil && !a.maySpare(mail, quota) {
+		if !a.Self.PeerGone {
+			return nil, ErrUnverified
+		}
+		spares = false
 	}
 	missing, err = a.File(delivery, mail, want, quota)
 	if spares && err == nil {
 		a.keepAsDeleted(delivery, mail)
 	}
 	return missing, err
+}
+
+// maySpare bounds such mail, as any stranger can send it, and it gives way to nothing while the peer is away.
+// An outage may bring a quota's worth. A legal hold keeps it for good, so half of that room is left for the user's own deletions.
+func (a *Account) maySpare(mail Mail, quota mailbox.Quota) bool {
+	bin, rules := &a.Ledger.Bin, a.Self.Bin
+	if bin.Held && rules.MaxHeld > 0 && bin.Bytes+mail.Size > rules.MaxHeld/2 {
+		return false
+	}
+	spared := min(bin.Bytes, a.Ledger.Backlog.Bytes) // at most
+	return rules.Keeps && (quota.Bytes == 0 || spared < quota.Bytes)
 }
 
 // keepAsDeleted puts such mail where `undelete` finds it. Its identity is its own, so the deletion takes nothing from a side that has kept a retry.
