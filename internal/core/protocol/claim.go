@@ -17,7 +17,7 @@ import (
 //  3. Once it has that much, the MOVE runs on whichever are still there, and releases them.
 //  4. The peer's moves go on once it has the log up to the release, and find them gone.
 //
-// If two claims cross, home's goes first. A MOVE that has waited too long for either answer is refused.
+// If two claims cross, home's goes first. A MOVE that has waited too long for either answer is refused, unless its claim is behind the account's own records.
 // A claim is in memory: if it is lost with the link, both moves are made, as they are on sides that are apart.
 //
 // A delivery claims the memos that its scripts found missing in the same way, so that only one of two at once is the first.
@@ -53,7 +53,8 @@ type claims struct {
 
 // Turn is one command's claim. The zero value has yet to be made.
 type Turn struct {
-	id uint64
+	id     uint64
+	queued bool // it has left behind more than anybody should wait for
 	wait
 }
 
@@ -102,7 +103,10 @@ func (a *Account) TakeTurn(t *Turn, folder mailbox.Ref, uids []mailbox.UID) bool
 	}
 	if !slices.Contains(a.turns, t) && !a.Claimed(folder, uids) {
 		a.requests++
-		*t = Turn{a.requests, wait{lapses: p.now + a.side.claimTime()}}
+		*t = Turn{a.requests, a.busy(), wait{lapses: p.now + a.side.claimTime()}}
+		if a.behind() { // the peer's clients are waiting for those records too
+			t.lapses = p.now + p.patience
+		}
 		a.turns = append(a.turns, t)
 		a.next.Claims, a.due = append(a.next.Claims, Claim{t.id, folder, slices.Sorted(slices.Values(uids))}), true
 		a.Want(true)
@@ -120,7 +124,20 @@ func (a *Account) AwaitsTurn(t *Turn, folder mailbox.Ref, uids []mailbox.UID) bo
 
 // HasTurn reports, after TakeTurn, whether the messages may go. If not, the MOVE must be refused.
 func (a *Account) HasTurn(t *Turn, folder mailbox.Ref, uids []mailbox.UID) bool {
-	return a.place.link == 0 || slices.Contains(a.turns, t) && a.cleared(t.wait) && (a.Rules.Home || !a.Contested(folder, uids))
+	switch {
+	case a.place.link == 0:
+		return true
+	case !slices.Contains(a.turns, t):
+		return false
+	case a.cleared(t.wait):
+		return a.Rules.Home || !a.Contested(folder, uids)
+	}
+	return t.queued && !a.Contested(folder, uids)
+}
+
+// busy reports whether a long backlog, verdict, report or snapshot is crossing.
+func (a *Account) busy() bool {
+	return a.behind() || a.Ledger.Seq-a.Ledger.Covered > uint64(a.sizes().chunk)
 }
 
 // MemoTurn is a delivery's claim. The zero value has yet to be made.

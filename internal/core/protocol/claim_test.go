@@ -28,3 +28,27 @@ func TestAClaimThatLapsesOnALinkLetsNoMoveGoOn(t *testing.T) {
 		}
 	})
 }
+
+// Bug KC3.
+func TestAClaimThatLapsesBehindTheAccountsRecordsRefusesNoMove(t *testing.T) {
+	for _, backlog := range []bool{true, false} {
+		pair := calm(t)
+		mover, wait := pair[0], timing.claimTime()
+		for n := range 300 {
+			mover.deliver(mailbox.ID{1, byte(n >> 8), byte(n)})
+		}
+		if backlog {
+			connect(pair)
+			wait = timing.Wait
+		}
+		folder, uids := mailbox.Ref{Folder: mailbox.InboxID}, []mailbox.UID{1}
+		var turn Turn
+		mover.step(func() { mover.account.TakeTurn(&turn, folder, uids) })
+		run(t, pair, wait+tick, 0, 1)
+		mover.step(func() {
+			if a := mover.account; a.Link() == 0 || !a.TakeTurn(&turn, folder, uids) || !a.HasTurn(&turn, folder, uids) {
+				t.Errorf("with backlog=%v, the MOVE can't go on", backlog)
+			}
+		})
+	}
+}
