@@ -224,6 +224,35 @@ func TestAFolderThatThePeerHasNotHeardOfKeepsItsIDThroughRenames(t *testing.T) {
 	}
 }
 
+// Bug KC6.
+func TestAFolderWhoseIDChangesInAMergeGetsANewValidity(t *testing.T) {
+	for _, rival := range []string{"Work", "New", "Other"} {
+		r := newRace(t)
+		ids := map[string]mailbox.FolderID{}
+		look := func() {
+			for _, side := range []*merge.Account{r.a, r.b} {
+				for _, f := range side.Tree() {
+					key, id := fmt.Sprint(f.Name, " with UIDVALIDITY ", f.Validity, " on ", side.Self.Side), side.ShownID(f)
+					if was, shown := ids[key]; shown && was != id {
+						t.Errorf("beside %s, %s goes from %x to %x", rival, key, was, id)
+					}
+					ids[key] = id
+				}
+			}
+		}
+		r.must(r.a.Create("New", ""))
+		r.must(r.a.Rename("New", "Work"))
+		r.must(r.b.Create(rival, ""))
+		look()
+		validity := r.a.Ledger.Lookup("Work").Validity
+		r.endsWithCopies(0)
+		look()
+		if rival == "Other" && r.a.Ledger.Lookup("Work").Validity != validity {
+			t.Error("a folder with no rival has a new UIDVALIDITY")
+		}
+	}
+}
+
 // Bug DC2.
 func TestARenameBesideAnOldPeerLeavesOneIDForItsUpgrade(t *testing.T) {
 	r := newRace(t)
