@@ -90,6 +90,7 @@ func (w *world) converge() {
 		acc.judge.ConvergedRights(ledger.Open(w.servers[0].kvs[acc.index], 0).AllAccess(), ledger.Open(w.servers[1].kvs[acc.index], 0).AllAccess())
 	}
 	w.settle()
+	w.leapt += 2 * w.retryWindow
 	for _, s := range w.servers {
 		if w.failure == nil {
 			s.ageWas += 2 * w.window()

@@ -21,7 +21,7 @@ type ackedChange struct {
 // noteAcked comes with each answer.
 func (r *request) noteAcked() {
 	if last := &r.acc.acked[r.side]; r.wrote.Seq != 0 && (last.by != r.of || last.Seq < r.wrote.Seq) {
-		*last = ackedChange{r.wrote, r.of, r.disk.Birth}
+		*last = ackedChange{r.wrote, r.of, r.birth}
 	}
 }
 

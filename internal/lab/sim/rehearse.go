@@ -153,12 +153,12 @@ func (u *understudy) unheard(peer *understudy) (epochs []record) {
 	return epochs
 }
 
-// passingCopies returns the deleted messages that a side's log brings all the same, and then deletes.
+// passingCopies returns the deleted messages that a side's log brings all the same, and then deletes. The rebuild itself may drop one, as a double.
 func passingCopies(kv *memkv.KV) map[mailbox.ID]bool {
 	passing := map[mailbox.ID]bool{}
 	l := ledger.Open(copyKV(kv), 0)
 	for _, m := range l.Recount() {
-		passing[m.ID] = m.Lived != nil && m.DeletionAt > l.Stored
+		passing[m.ID] = m.Lived != nil && m.DeletionAt > l.Stored || !m.Gone && m.CountedOn > l.Stored
 	}
 	return passing
 }

@@ -28,6 +28,7 @@ type request struct {
 	own     uint64          // how long our log was at its last call
 	changed uint64          // and at the last that changed it, or was a retry
 	wrote   ledger.Position // its last line
+	birth   uint32          // its disk's, when it wrote that
 }
 
 // serve runs a command on a server.
@@ -119,6 +120,7 @@ func (r *request) admitBy(admit func(*protocol.Account, *protocol.Call, func()) 
 			r.own = a.Ledger.Own
 			if r.own > before {
 				r.changed, r.wrote = r.own, ledger.Position{Epoch: a.Rules.Self.Epoch, Seq: r.own}
+				r.birth = r.disk.Birth
 			}
 		})
 		r.sleep = sleep{c, c.LookAgain()}

@@ -155,7 +155,7 @@ func (s *server) moment() protocol.Moment {
 // dayOne is when every run starts, in Unix seconds.
 const dayOne = 1_800_000_000
 
-func (s *server) timeOfDay() time.Time { return time.Unix(dayOne, 0).Add(s.w.now + s.skew) }
+func (s *server) timeOfDay() time.Time { return time.Unix(dayOne, 0).Add(s.w.now + s.w.leapt + s.skew) }
 
 func (s *server) age() ledger.Age { return s.ageWas + ledger.Age((s.w.now-s.started)/time.Second) }
 

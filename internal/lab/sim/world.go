@@ -54,6 +54,7 @@ type world struct {
 	stats   Stats
 
 	now   time.Duration
+	leapt time.Duration // by the ages, which never outrun a right clock
 	clock judge.Clock
 	pace
 	retryWindow time.Duration

@@ -105,6 +105,9 @@ func (j *Account) FolderChanged(id mailbox.FolderID, text string, created bool) 
 	}
 }
 
+// FolderRemade notes that a new folder comes of a RENAME, which is a cause for a new UIDVALIDITY like any other.
+func (j *Account) FolderRemade(id mailbox.FolderID) { entry(j.folders, id).churned = true }
+
 // FolderDeleted notes a client's DELETE.
 func (j *Account) FolderDeleted(id mailbox.FolderID) { entry(j.folders, id).deleted = true }
 

@@ -1,0 +1,11 @@
+# The seeds that failed before 1.2
+
+Nine of some 150,000 failed. Three were the server's fault: 4400000619 is [SM4](../bugs/SM4-one-side-kept-the-other-attempts-date.md), and 5000001033 and 5500018078 are
+[SM5](../bugs/SM5-a-new-account-that-refused-a-snapshot-never-joined.md), whose page also has 5000024235. The verdicts on the rest are model-labelled.
+
+| seed | it said | cause | change |
+| --- | --- | --- | --- |
+| 10536 | A delivery went by old records. | The peer took mail, was admitted, and then answered. That mail had crossed, with no line. | The check goes by the disk's birth at the write, and not at the answer. |
+| 5500018340 | The two rebuilds differ. | The rebuild dropped a double. The log brings that first, so the new disk had it as deleted mail. | It counts among the passing copies, as one that was dropped before does. |
+| 5500093620 | A line had no second copy. | The rebuild had set its message aside. The line made and deleted nothing, and would never cross. | The check passes over such lines. |
+| 5500066405 | A deleted message came back as a repeat. | Both clocks had been wrong by the same 1,000 hours. And the first delivery's age was 39 s after 29, as ages leap between acts. No real age can outrun the time. | The time of day leaps with the ages. |
