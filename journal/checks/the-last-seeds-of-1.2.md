@@ -9,3 +9,6 @@ Nine of some 150,000 failed. Three were the server's fault: 4400000619 is [SM4](
 | 5500018340 | The two rebuilds differ. | The rebuild dropped a double. The log brings that first, so the new disk had it as deleted mail. | It counts among the passing copies, as one that was dropped before does. |
 | 5500093620 | A line had no second copy. | The rebuild had set its message aside. The line made and deleted nothing, and would never cross. | The check passes over such lines. |
 | 5500066405 | A deleted message came back as a repeat. | Both clocks had been wrong by the same 1,000 hours. And the first delivery's age was 39 s after 29, as ages leap between acts. No real age can outrun the time. | The time of day leaps with the ages. |
+
+**Seed 14438 still fails.** Side b comes back with no witness, on a copy that lacks two syncs which changed no mail. It stores a meeting, but a crashes first, and b serves alone. Then a turns it away until `admit`.
+The check forgets at b's half of that meeting that b was rolled back. The refusal is limit 3's, and a drill's copy could have the same records, so we changed neither the server nor the check.
