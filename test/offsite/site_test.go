@@ -3,6 +3,7 @@ package offsite_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
@@ -40,6 +41,7 @@ type site struct {
 	*pair.Pair
 	t                *testing.T
 	target           string
+	program          string // of commands and the follower, if not this tree's
 	env              []string
 	writing, reading []string // more flags
 }
@@ -61,7 +63,7 @@ func (s *site) file(text string) string {
 }
 
 func (s *site) command(ctx context.Context, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, pairtest.Program(s.t), args...)
+	cmd := exec.CommandContext(ctx, cmp.Or(s.program, pairtest.Program(s.t)), args...)
 	cmd.Env = append([]string{"GORACE=atexit_sleep_ms=0", "TMPDIR=" + os.TempDir(), pair.NoDiskWarning}, s.env...) // and no credentials of whoever runs this
 	return cmd
 }
