@@ -1,6 +1,6 @@
 # The seeds that failed before 1.2
 
-Nine of some 150,000 failed. Three were the server's fault: 4400000619 is [SM4](../bugs/SM4-one-side-kept-the-other-attempts-date.md), and 5000001033 and 5500018078 are
+Thirteen of some 170,000 failed. Four were the server's fault: 6100000225 is [SM6](../bugs/SM6-a-double-that-the-peer-had-poured-stayed.md), 4400000619 is [SM4](../bugs/SM4-one-side-kept-the-other-attempts-date.md), and 5000001033 and 5500018078 are
 [SM5](../bugs/SM5-a-new-account-that-refused-a-snapshot-never-joined.md), whose page also has 5000024235. The verdicts on the rest are model-labelled.
 
 | seed | it said | cause | change |
@@ -12,3 +12,11 @@ Nine of some 150,000 failed. Three were the server's fault: 4400000619 is [SM4](
 
 **Seed 14438 still fails.** Side b comes back with no witness, on a copy that lacks two syncs which changed no mail. It stores a meeting, but a crashes first, and b serves alone. Then a turns it away until `admit`.
 The check forgets at b's half of that meeting that b was rolled back. The refusal is limit 3's, and a drill's copy could have the same records, so we changed neither the server nor the check.
+
+**So do these three**, which we left rather than give the checks more exceptions.
+
+| seed | it says | what happened |
+| --- | --- | --- |
+| 6200034895 | Acknowledged mail is missing. | Side b dropped a's copy as a double, and its user expunged the other. On a the folder was renamed, and the copy moved to the folder that it was in. That is no move, so the deletion wins. The judge of doubles takes it for one. |
+| 6200011345 | The two rebuilds differ. | One keeps the record that `\Deleted` was taken off a message, and the other has none. Both show it off. Where it comes from was not traced. |
+| 6100009233 | The same. | An entry of an access list has another stamp of its last change. Its rights, and the stamps by which they merge, are the same. Not traced further. |

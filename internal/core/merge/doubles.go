@@ -67,8 +67,14 @@ func (a *Account) retryOf(kept *ledger.Message, id mailbox.ID) *ledger.Message {
 	return m
 }
 
-// dropIfDouble is for a script's copy that has come from the peer.
+// dropIfDouble is for a script's copy that has come from the peer. That may have poured it before it had ours.
 func (a *Account) dropIfDouble(m *ledger.Message) {
+	if len(m.Poured) > 0 && asFiled(m) {
+		ours := a.Delivered(cmp.Or(m.Repeats, m.ID).Beside(m.Poured[0], m.Folder))
+		if ours != nil && !ours.Gone {
+			a.dropDoubles(ours)
+		}
+	}
 	if m.StandsFor == (mailbox.ID{}) {
 		return
 	}
