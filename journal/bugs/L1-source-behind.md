@@ -12,7 +12,7 @@
 - **Cost:** new fields in `Arrival`. Each run reads one old message of each folder. A source that gives wrong sizes has those messages read again in each run.
   A user who deletes and unsubscribes the youngest folder (or any folder, if the source's UIDVALIDITYs are no dates), or deletes a folder and does nothing else, costs a `--replace`.
   Deleted folders' mail lies in clear text on one disk of the machine that imports, until the operator deletes it. In the account it would be seen by clients, or need hiding from every command.
-  `--replace` saves too, but goes on if it can't. Single messages are saved as well: see [J15](J15-an-import-destroyed-single-messages.md).
+  `--replace` saves too. At first it went on if it couldn't, but that flag is the operator's word on the source, and not on a full disk. Single messages are saved as well: see [J15](J15-an-import-destroyed-single-messages.md).
 - **Test:** the tests marked `Bug L1` (test/clients).
 - **Attack:** these broke, and are fixed (`reimport_doubt_test.go`). A source from before a folder was made deleted it with exit 0; then still did if it had had mail since, had an old deletion in a folder that is in use here, or had UIDVALIDITYs in no order.
   A source whose bytes vary between fetches was refused in every run. A `--replace` that broke off left out a second copy of a message. See also L11.

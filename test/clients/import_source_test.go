@@ -42,11 +42,13 @@ func TestAReusedUIDThatIsExpungedDestroysNothing(t *testing.T) {
 		old.do("%s", command)
 	}
 
-	out, err := importWith(t, source, p, "--save-in", p.B.ConfigFile+"/is no folder")
-	if says(t, out, "INBOX: ", "couldn't be saved"); err == nil {
-		t.Errorf("the import has succeeded: %s", out)
+	for _, replace := range []string{"--replace=false", "--replace"} {
+		out, err := importWith(t, source, p, replace, "--save-in", p.B.ConfigFile+"/is no folder")
+		if says(t, out, "INBOX: ", "couldn't be saved"); err == nil {
+			t.Errorf("the import has succeeded: %s", out)
+		}
+		expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "1", `only here \Flagged`)
 	}
-	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "1", `only here \Flagged`)
 
 	saved := savedMessages(t, importFrom(t, source, p))
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "1")

@@ -381,8 +381,8 @@ func (j *job) prepareToDelete(ctx context.Context, f folder, here local) (saved 
 		return "", refusal(fmt.Sprintf("the source lacks the folder, and %s: read the right server; to delete %s here, repeat with --replace",
 			doubt, amount.Count(lost, "message")))
 	}
-	if saved, err = j.saveFirst(ctx, f.here, nil); err != nil {
-		return "", fmt.Errorf("the source lacks the folder, but it stays, as its mail couldn't be saved first: %w; see --save-in, or --replace to do without", err)
+	if saved, err = j.save(ctx, f.here, nil); err != nil {
+		return "", fmt.Errorf("the source lacks the folder, but it stays, as its mail couldn't be saved first: %w; see --save-in", err)
 	}
 	return saved, nil
 }
@@ -400,24 +400,14 @@ func (j *job) saveVanished(ctx context.Context, in *merge.Import, here local, th
 		return nil
 	}
 	count := amount.Count(len(uids), "message")
-	saved, err := j.saveFirst(ctx, in.Name, uids)
+	saved, err := j.save(ctx, in.Name, uids)
 	if err != nil {
-		return fmt.Errorf("the source lacks %s, but the folder stays as it is, as that mail couldn't be saved first: %w; see --save-in, or --replace to do without", count, err)
+		return fmt.Errorf("the source lacks %s, but the folder stays as it is, as that mail couldn't be saved first: %w; see --save-in", count, err)
 	}
 	if saved != "" {
 		j.notef("saved %s of %s in %s; if the source has lost that mail, `twinbox restore account` brings it back from there", count, in.Name, saved)
 	}
 	return nil
-}
-
-// saveFirst is the Saver. If that fails, the operator's word lets the run go on, with no place.
-func (j *job) saveFirst(ctx context.Context, folder string, uids []mailbox.UID) (place string, _ error) {
-	place, err := j.save(ctx, folder, uids)
-	if err != nil && j.replace {
-		j.notef("could not save the mail that --replace deletes from %s: %v", folder, err)
-		return "", nil
-	}
-	return place, err
 }
 
 // onceHad reports whether the source is from after a folder was made. New mail doesn't show that, as one that was put back takes mail too.

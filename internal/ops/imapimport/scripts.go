@@ -58,11 +58,10 @@ func (j *job) scripts(ctx context.Context, s Source, l Login, t tree, have *merg
 			return nil
 		}
 		place, err := s.SaveScripts(l.Name, gone)
-		if err == nil {
-			j.notef("the source no longer has %s; a copy is in %s", names, place)
-		} else if !j.replace {
-			return fmt.Errorf("the source lacks %s, which couldn't be saved first: %w; see --save-in, or --replace to do without", names, err)
+		if err != nil {
+			return fmt.Errorf("the source lacks %s, which couldn't be saved first: %w; see --save-in", names, err)
 		}
+		j.notef("the source no longer has %s; a copy is in %s", names, place)
 	}
 	return j.sendScripts(ctx, have.ScriptSet(), set)
 }
