@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,15 +15,24 @@ import (
 
 // List returns the accounts of a passwd-file, in its order.
 func List(path string) ([]Record, error) {
-	v, err := readVersion(path)
+	lines, err := Lines(path)
 	if err != nil {
 		return nil, err
 	}
 	var records []Record
-	for r := range v.containing("") {
+	for r := range lines {
 		records = append(records, r)
 	}
 	return records, nil
+}
+
+// Lines is List, with each account's line as it is written.
+func Lines(path string) (iter.Seq2[Record, string], error) {
+	v, err := readVersion(path)
+	if err != nil {
+		return nil, err
+	}
+	return v.containing(""), nil
 }
 
 // Editor changes a passwd-file, which no other editor touches meanwhile.
