@@ -12,6 +12,9 @@ func (s *Side) count(e replica.Exposure) {
 		b.Messages, b.Bytes = b.Messages+e.Held.Messages, b.Bytes+e.Held.Bytes
 		b.Oldest = max(b.Oldest, seconds(time.Since(e.HeldSince)))
 	}
+	if s.Linked && !e.DeletedSince.IsZero() {
+		s.DeletedFor = seconds(time.Since(e.DeletedSince))
+	}
 	if s.Linked && e.Damaged > 0 { // without a link they count as lost
 		s.Awaited, s.DamagedFor = s.Awaited+e.Damaged, seconds(time.Since(e.DamagedSince))
 	}
@@ -26,3 +29,14 @@ func agreeOnSafety(sides [2]Side) [2]Side {
 }
 
 func (s *Side) liveMailIsSafe() bool { return s.CaughtUp || s.OnlyDeletedLeft }
+
+// judgeDeleted is for a pair that has only deleted mail left. The sides may just be comparing theirs, so it goes by the counts too.
+func (p *Pair) judgeDeleted() {
+	for side, s := range p.Sides {
+		if peer := p.Sides[1-side]; s.DeletedFor > exposedAfter && peer.Deleted.Messages > s.Deleted.Messages {
+			p.note(Critical, "live mail has caught up, but side %s has had the only copy of some deleted mail for %v", peer.Side, s.DeletedFor)
+			return
+		}
+	}
+	p.note(Warning, "live mail has caught up, but some deleted mail may not be on both disks yet")
+}

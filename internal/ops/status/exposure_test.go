@@ -96,3 +96,23 @@ func TestStatusSaysWhenOnlyDeletedMailHasYetToCross(t *testing.T) {
 		r.Await("the pair to be called safe", func() bool { return calledSafe(r) && !judged(r).OnlyDeletedLeft })
 	})
 }
+
+// Bug TB6.
+func TestDeletedMailOnOneDiskIsCriticalAfterAMinute(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		r.Part()
+		r.SendAndDelete(rig.A, "u0", "gone", 20, 100<<10)
+		time.Sleep(time.Minute)
+		r.Wire.Limit(10 << 10)
+		r.Rejoin()
+		for _, want := range []string{"WARNING: live mail", "CRITICAL: live mail"} {
+			time.Sleep(35 * time.Second)
+			if got := judged(r).Headline(); !strings.HasPrefix(got, want) {
+				r.T.Errorf("status says %q, want %q", got, want)
+			}
+		}
+		r.Wire.Limit(1 << 20)
+		r.Await("the pair to be called safe", func() bool { return calledSafe(r) })
+	})
+}

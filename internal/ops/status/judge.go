@@ -41,7 +41,7 @@ func Judge(name string, sides [2]Side) Pair {
 	case CatchingUp:
 		p.CatchUp = catchUp(sides)
 		if p.OnlyDeletedLeft = sides[0].liveMailIsSafe() && sides[1].liveMailIsSafe(); p.OnlyDeletedLeft {
-			p.note(Warning, "live mail has caught up, but some deleted mail may not be on both disks yet")
+			p.judgeDeleted()
 			break
 		}
 		if a, b := sides[0], sides[1]; a.Current && b.Current && a.CatchUp == nil && b.CatchUp == nil {

@@ -52,8 +52,9 @@ type Side struct {
 	CurrentAfter Seconds `json:"current_after_seconds"`
 	CaughtUp     bool    `json:"caught_up"`
 	SafeAfter    Seconds `json:"safe_after_seconds"`
-	// OnlyDeletedLeft says that it will be CaughtUp once it has copied the peer's deleted mail.
-	OnlyDeletedLeft bool `json:"only_deleted_left"`
+	// OnlyDeletedLeft says that it will be CaughtUp once it has copied the peer's deleted mail. DeletedFor is how long it has been at that.
+	OnlyDeletedLeft bool    `json:"only_deleted_left"`
+	DeletedFor      Seconds `json:"deleted_for_seconds"`
 
 	// PeerBehind is the age of the oldest new work that the peer has yet to confirm. While PeerKeepsUp, clients wait for the peer's disk.
 	// PeerLags is the same over time: see pace.

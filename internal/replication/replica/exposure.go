@@ -18,17 +18,22 @@ type Exposure struct {
 	// Damaged counts the bodies that this disk has lost, and the peer may have.
 	Damaged      int64
 	DamagedSince time.Time
+	// DeletedSince is when this side, on its present link, began to wait for deleted mail, if it does.
+	DeletedSince time.Time
 }
 
 // judgeSafety is the one place that says whether a disk could be taken away. Operators replace disks on its word.
 func (r *Replica) judgeSafety(s *Status) {
 	held := r.bins.held.uncopied.sum()
-	s.Exposure = Exposure{held.Tally, held.since, s.Losses.Damaged, s.Losses.damagedSince}
+	s.Exposure = Exposure{Held: held.Tally, HeldSince: held.since, Damaged: s.Losses.Damaged, DamagedSince: s.Losses.damagedSince}
 	// Mail that has just been deleted is counted, but gets a moment to cross, as new mail does.
 	heldIsLate := len(held.newHolds) > 0 || held.Messages > 0 && (!s.KeepsUp || time.Since(held.since) > s.Lease)
 	volumeGone := slices.ContainsFunc(s.Bodies.Volumes, func(v body.VolumeStats) bool { return v.State == volume.Missing })
 	missed := r.bins.missed.since()
 	binIsLate := !missed.IsZero() && time.Since(missed) > s.Lease || r.bins.owesOffer(r.state.Load().link)
+	if binIsLate {
+		s.Exposure.DeletedSince = slices.MaxFunc([]time.Time{missed, s.Since}, time.Time.Compare)
+	}
 	restCrossed := s.CaughtUp && !heldIsLate && s.Losses.Damaged == 0
 	s.crossed = restCrossed && !binIsLate
 	liveIsSafe := restCrossed && !s.Checking && !volumeGone
