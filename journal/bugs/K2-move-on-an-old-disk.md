@@ -1,6 +1,6 @@
 # K2: damaged metadata destroyed mail that was moved away from a deletion
 
-**Fixed**, but for a disk that fills, or `keep_deleted = 0`.
+**Partly fixed.** It is left for a disk that fills, and for `keep_deleted = 0`.
 
 - **Found by:** the review of 101206c.
 - **Showed:** apart, one side moved a message and the other deleted it. If the mover was then recovered, restored or replaced, the message was gone.
@@ -25,3 +25,5 @@
 - **Tried:** we first kept deleted bodies only while apart, and gave that up because three tests wanted a lone side's space back within a minute. We wrote that no rule could save the message.
   That was wrong: those tests asked for more than a user needs, which is the space before mail is deferred.
   Not built: holding the move back until its body is here. That would pass the test, and lose the same mail without naming it.
+- **Tried for what is left:** we had `giveWay` keep unconfirmed deletions on a full disk. `TestAnUnconfirmedDeletionGivesWayOnlyToNewMail` failed: a lone side that is full then frees nothing, whatever its users delete, and defers all mail until its peer is back.
+  That takes two faults, and the loss takes three and a crossing. Nothing on that side says which messages the peer has moved. With `keep_deleted = 0` the same rule would keep what the operator has said not to, and was not built.

@@ -1,6 +1,6 @@
 # K6: one flipped bit while the other disk was being replaced destroyed all mail, in silence
 
-**Fixed.**
+**Partly fixed.**
 
 - **Found by:** the review of 101206c.
 - **Showed:** 0 of 200 messages were left, their sound bodies were collected 24 s later, and `status`, `loss` and `verify` said OK.
