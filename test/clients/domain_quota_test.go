@@ -93,3 +93,20 @@ func TestADomainsAccountsShareItsQuota(t *testing.T) {
 	counts("0 of 200")
 	gets(250, p.A, cy, "fits now", 190)
 }
+
+func TestAMoveWithinADomainNeedsNoRoomInItsQuota(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, pair.Options{Users: 2, Config: "quota.domains = {'*' = '100KiB'}"})
+	ann, bob := login(t, p.A, pair.User(0)), login(t, p.A, pair.User(1))
+	must.Get(bob.Do("SETACL INBOX %s lri", pair.User(0)))(t)
+	must.Get(ann.Append("INBOX", "", sized("large", 60)))(t)
+	must.Get(ann.Do("SELECT INBOX"))(t)
+	must.Await(t, "the domain is counted", func() bool {
+		r := must.Get(bob.Do("GETQUOTAROOT INBOX"))(t)
+		return fmt.Sprint(r.Untagged[len(r.Untagged)-1].Fields.At(1).List.At(1)) == "60"
+	})
+	to := "Shared/" + pair.User(1) + "/INBOX"
+	_, err := ann.Do("COPY 1 %s", to)
+	says(t, fmt.Sprint(err), "OVERQUOTA")
+	must.Get(ann.Do("MOVE 1 %s", to))(t)
+}

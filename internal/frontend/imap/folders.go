@@ -139,7 +139,10 @@ func (s *session) delete(c command.Folder) error {
 	}
 	f, exists := findFolder(tree, name)
 	if !exists && hasChildren(tree, name) {
-		return no("[HASCHILDREN] That name is only the parent of other folders")
+		// A guest needs no right to list a folder to delete it (RFC 4314, section 4).
+		if _, rights, err := s.account.MyRights(s.ctx, name); err != nil || !rights.Has(mailbox.MayDelete) {
+			return no("[HASCHILDREN] That name is only the parent of other folders")
+		}
 	}
 	if err := s.deleteFolder(name); err != nil {
 		return err

@@ -48,9 +48,9 @@ func (s *session) list(c command.List, lsub bool) error {
 	}
 	// A parent that is not selected is shown only in place of a child that the patterns
 	// can't reach (RFC 3501, section 6.3.9; RFC 5258, section 3.5).
-	standsIn := map[string]bool{}
+	standsIn, wantsParents := map[string]bool{}, c.Recursive || lsub && strings.HasSuffix(c.Patterns[0], "%")
 	for name, n := range names {
-		if (lsub || c.Recursive) && n.selected && !matches(name) {
+		if wantsParents && n.selected && !matches(name) {
 			eachParent(name, func(parent string) { standsIn[parent] = true })
 		}
 		if err := s.pace(); err != nil {

@@ -2,6 +2,7 @@ package imap_test
 
 import (
 	"context"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -82,4 +83,39 @@ func TestARenameToPublicTakesNoChildThatItHasNotChecked(t *testing.T) {
 	c.do("CREATE Old", "OK")
 	c.do("RENAME Old Public", "NO [INUSE]")
 	c.do("STATUS Old/News (MESSAGES)", "OK")
+}
+
+// thinnedStore has another session expunge three of many changed messages, before they have been read.
+type thinnedStore struct{ backend.Store }
+
+type thinnedAccount struct{ backend.Account }
+
+func (s thinnedStore) Open(name string) backend.Account { return thinnedAccount{s.Store.Open(name)} }
+
+func (a thinnedAccount) BeginCopy(f backend.Ref, to backend.Destination) backend.Copier {
+	to.Account = a.Account
+	return a.Account.BeginCopy(f, to)
+}
+
+func (a thinnedAccount) Changes(ctx context.Context, f backend.Ref, since mailbox.ModSeq, most int) (backend.Changes, error) {
+	c, err := a.Account.Changes(ctx, f, since, most)
+	if err == nil && c.Unread != nil && since == 1 {
+		err = a.Remove(ctx, f, []mailbox.UID{5, 6, 7})
+	}
+	return c, err
+}
+
+func TestAResyncDescribesEachMessageThatItCountsOrSaysThatItHasGone(t *testing.T) {
+	t.Parallel()
+	a, b := nodetest.Pair(t)
+	c := serve(t, testLimits(), thinnedStore{a}, b).sides[0].selected(t, "ann")
+	c.fill("", "x", 11)
+	validity := regexp.MustCompile(`UIDVALIDITY (\d+)`).FindStringSubmatch(c.do("SELECT INBOX", "OK"))[1]
+	c.do("UNSELECT", "OK")
+	c.do("ENABLE QRESYNC", "OK")
+	got := c.do("SELECT INBOX (QRESYNC ("+validity+" 1))", "OK")
+	if !strings.Contains(got, "* 2048 EXISTS") || strings.Count(got, " FETCH ") != 2045 || !strings.Contains(got, "* VANISHED 5:7") {
+		t.Errorf("%d messages are described, and the answer ends in %q", strings.Count(got, " FETCH "), got[len(got)-100:])
+	}
+	c.says("NOOP", "VANISHED", 0)
 }

@@ -95,7 +95,17 @@ func (s *session) describeFolder(name string, id mailbox.FolderID, unseen *roari
 // tellResync brings a QRESYNC client's cache up to date (RFC 7162, section 3.2.5.1).
 func (s *session) tellResync(c backend.Changes, known wire.Set) error {
 	s.tellVanished("(EARLIER) ", s.view.vanishedEarlier(c, known))
-	return s.eachChanged(s.view.ref, c, s.view.match(known, true), func(e mailbox.Entry) { s.tellFlags(e, true) })
+	wanted := s.view.match(known, true)
+	untold := roaring.And(changedIn(c), wanted)
+	if err := s.eachChanged(s.view.ref, c, wanted, func(e mailbox.Entry) {
+		untold.Remove(uint32(e.UID))
+		s.tellFlags(e, true)
+	}); err != nil {
+		return err
+	}
+	s.view.gone.Or(untold) // they were counted, and went before they could be read
+	s.tellExpunges()
+	return nil
 }
 
 // leaveFolder closes the selected folder when the client has not asked for just that.
