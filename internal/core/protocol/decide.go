@@ -36,12 +36,13 @@ func (a *Account) mayDecide() bool {
 	return a.settled && p.handOver.term == p.term && a.received >= p.handOver.last.position
 }
 
-// awaitsLead reports whether a follower's call should take the lead, and not ask. The leader would decide at once, and then
-// its answer would wait for its disk, however slow. A yield needs none. But the leader may have to keep the lead, so the call waits only so long.
+// awaitsLead reports whether a follower's call should take the lead, and not ask. A leader that lags would decide at once, and then
+// its answer would wait for its disk. A yield needs none. But the leader may have to keep the lead, so the call waits only so long.
+// A healthy leader is asked, as each change of the lead can skip a block of UIDs.
 func (a *Account) awaitsLead(c *Call) bool {
 	p := &a.place
 	wouldAsk := c.Need == ToDecide && p.role == Following && a.phase == current && a.Trusted()
-	return wouldAsk && p.now < c.began+p.patience
+	return wouldAsk && p.onlyPeerLags && p.now < c.began+p.patience
 }
 
 // beginDecision reports whether we still lead, as a yield waits for no step. If so, endDecision must follow.

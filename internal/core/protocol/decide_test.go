@@ -67,6 +67,11 @@ func TestAFollowerAsksForTheLeadBeforeItAsksForADecision(t *testing.T) {
 	c, admitted := &Call{Command: new(Command), Need: ToDecide}, false
 	admit := func() { admitted = away.account.Admit(c, func() {}) }
 	away.step(admit)
+	if !admitted || away.account.place.takes {
+		t.Fatal("it wants the lead of a healthy peer")
+	}
+	away.link.peerLagging = true
+	away.step(admit)
 	if admitted || !away.account.place.takes || c.LookAgain() > away.now+away.patience() {
 		t.Fatalf("admitted: %v; it has asked for the lead: %v; it looks again at %v", admitted, away.account.place.takes, c.LookAgain())
 	}

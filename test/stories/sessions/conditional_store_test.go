@@ -1,7 +1,6 @@
 package sessions_test
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -10,9 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/rig"
-	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // Bug P2. A follower sends a conditional STORE to the leader, which carries it out. If the link ends before the result has crossed, the follower
@@ -78,50 +78,24 @@ func claim(r *rig.Rig, side int, account string, v rig.View, keyword string) (wo
 	return err == nil && len(modified) == 0, err
 }
 
-// Bugs P2 and R5. A STORE that has waited for the link asks the leader, and doesn't wait for the lead too. The link is then reset, at each moment in turn.
-func TestAConditionalStoreWhoseResultIsLostIsNotReportedAsFailed(t *testing.T) {
-	t.Parallel()
-	unconfirmed := 0
-	for after := time.Duration(0); after < 5*rig.FarAway; after += rig.FarAway / 10 {
-		rig.Story(t, func(r *rig.Rig) {
-			rig.Stock(r)
-			account := rig.AccountAt(b)
-			v, err := r.List(a, account)
-			r.Must(err)
-			r.Wire.SetRoundTrip(rig.FarAway)
-			r.Wire.Cut()
-			var network sync.WaitGroup
-			network.Go(func() {
-				time.Sleep(400 * time.Millisecond)
-				r.Wire.Repair()
-				for !r.Sides[a].Status().Linked {
-					time.Sleep(time.Millisecond)
-				}
-				time.Sleep(after)
-				r.Wire.Repair()
-			})
-			time.Sleep(rig.FarAway)
-			switch won, err := claim(r, a, account, v, "Mine"); {
-			case errors.Is(err, backend.ErrUnconfirmed):
-				unconfirmed++
-			case !won:
-				t.Errorf("with a reset after %v, the only client has lost, with error %v", after, err)
-			}
-			network.Wait()
-		})
-	}
-	if unconfirmed == 0 {
-		t.Error("the story needs a result to be lost")
-	}
-}
-
-// Bug P60. Each of these takes the lead, while mail is being numbered.
+// Bug P60. The sides lag in turns, so these take the lead, while mail is being numbered.
 func TestClientsOfBothSidesTakeALockInTurnsAsMailComes(t *testing.T) {
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{time.Millisecond, rig.FarAway} {
 		rig.AtEachHome(t, fmt.Sprint(roundTrip), func(r *rig.Rig, account string) {
 			r.Wire.SetRoundTrip(roundTrip)
+			var slow atomic.Int32
+			r.Inject(func(side int, op errorfs.Op) error {
+				// Pebble may sync under a mutex, which would stop the fake clock.
+				if side == int(slow.Load()) && op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, "witness") {
+					time.Sleep(400 * time.Millisecond)
+				}
+				return nil
+			})
 			for round := range 40 {
+				slow.Store(int32(round % 2))
+				time.Sleep(5 * time.Second) // so that the other has stopped lagging
+				r.Must(r.Send(round%2, "other", fmt.Sprint(round), 10))
 				v, err := r.List(round%2, account)
 				r.Must(err)
 				var wins atomic.Int32
@@ -134,19 +108,18 @@ func TestClientsOfBothSidesTakeALockInTurnsAsMailComes(t *testing.T) {
 					})
 					clients.Go(func() {
 						time.Sleep(time.Duration(i*(round%10)) * roundTrip / 8)
-						r.Promptly("a conditional STORE", func() error {
-							won, err := claim(r, side, account, v, name)
-							if won {
-								wins.Add(1)
-							}
-							return err
-						})
+						won, err := claim(r, side, account, v, name)
+						r.Must(err)
+						if won {
+							wins.Add(1)
+						}
 					})
 				}
 				if clients.Wait(); wins.Load() != 1 {
 					r.T.Errorf("in round %d, %d succeeded", round, wins.Load())
 				}
 			}
+			r.Fault.Store(nil)
 			r.ConvergeWithin(0)
 		})
 	}

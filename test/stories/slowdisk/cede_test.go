@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -198,39 +199,50 @@ func TestOneOfTwoConditionalStoresSucceedsBesideASlowPeer(t *testing.T) {
 	})
 }
 
-// Bug P60. The leader would decide at once, and its answer would wait for its disk.
+// Bug P60. The leader has had no sync lately, so nobody knows that it is slow. It decides at once, but its answer waits for its disk.
 func TestALeaderWhoseSyncsAreSlowDelaysNoConditionalStore(t *testing.T) {
-	t.Parallel()
-	account := rig.AccountAt(b)
-	for name, busyWith := range map[string]string{"idle": "", "busy with another account": "other", "busy with this one": account} {
-		t.Run(name, func(t *testing.T) {
-			rig.Story(t, func(r *rig.Rig) {
-				r.Pair()
-				r.Must(r.Send(b, account, "first", 100))
-				r.Settle()
-				client := r.Login(account)
-				r.Inject(func(side int, op errorfs.Op) error {
-					if side == b && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
-						time.Sleep(1500 * time.Millisecond)
-					}
-					return nil
-				})
-				var mta sync.WaitGroup
-				if busyWith != "" {
-					mta.Go(func() {
-						for i := range 4 {
-							r.Must(r.Send(b, busyWith, fmt.Sprint(i), 100))
-						}
-					})
-					time.Sleep(5 * time.Second)
-				}
-				r.Promptly("a conditional STORE on a", func() error { return client.Do(`STORE 1 (UNCHANGEDSINCE 1000) +FLAGS (\Flagged)`) })
-				r.Fault.Store(nil)
-				mta.Wait()
-				r.ConvergeWithin(0)
-			})
-		})
+	if isolate.KnownBug(t, "P60", `a conditional STORE on a at \S+ took \S+, with error <nil>`) {
+		return
 	}
+	storeBesideSlowSyncs(t, "")
+}
+
+// Bug P60.
+func TestALeaderThatIsKnownToLagDelaysNoConditionalStore(t *testing.T) {
+	t.Parallel()
+	for _, busyWith := range []string{"other", rig.AccountAt(b)} {
+		storeBesideSlowSyncs(t, busyWith)
+	}
+}
+
+// storeBesideSlowSyncs has the leader take mail for an account meanwhile, if one is named.
+func storeBesideSlowSyncs(t *testing.T, busyWith string) {
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		account := rig.AccountAt(b)
+		r.Must(r.Send(b, account, "first", 100))
+		r.Settle()
+		client := r.Login(account)
+		r.Inject(func(side int, op errorfs.Op) error {
+			if side == b && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+				time.Sleep(1500 * time.Millisecond)
+			}
+			return nil
+		})
+		var mta sync.WaitGroup
+		if busyWith != "" {
+			mta.Go(func() {
+				for i := range 4 {
+					r.Must(r.Send(b, busyWith, fmt.Sprint(i), 100))
+				}
+			})
+			time.Sleep(5 * time.Second)
+		}
+		r.Promptly("a conditional STORE on a", func() error { return client.Do(`STORE 1 (UNCHANGEDSINCE 1000) +FLAGS (\Flagged)`) })
+		r.Fault.Store(nil)
+		mta.Wait()
+		r.ConvergeWithin(0)
+	})
 }
 
 // Bug P60. The slow side leads already, and has yet to read the message. Or it is reading another, for a client of its own.
