@@ -43,7 +43,7 @@ returns. So two clients that move a message to the same folder through a linked 
 account that it opens, until the peer says that it has joined all of its own. This costs a round trip for each account first touched during a catch-up.
 
 **Only a conditional STORE is sent to home.** Sending every command there would make a linked pair exactly one server, but each command
-would need a second, local path for when the link ends with it outstanding. Since [P60](bugs/P60-a-conditional-store-waits-for-a-slow-peer.md) it takes the lead instead from a leader that lags.
+would need a second, local path for when the link ends with it outstanding.
 
 **A new UIDVALIDITY doesn't restart the UIDs.** Then a revived or renamed folder's views still merge by the one rule. Numbers start again only
 when they run out or nobody knows what was shown, and the view's *era* records that.

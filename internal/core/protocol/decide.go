@@ -36,20 +36,8 @@ func (a *Account) mayDecide() bool {
 	return a.settled && p.handOver.term == p.term && a.received >= p.handOver.last.position
 }
 
-// awaitsLead reports whether a follower's call should take the lead, and not ask. A leader that lags would decide at once, and then
-// its answer would wait for its disk. A yield needs none. But the leader may have to keep the lead, so the call waits only so long.
-// A healthy leader is asked, as each change of the lead can skip a block of UIDs.
-func (a *Account) awaitsLead(c *Call) bool {
-	p := &a.place
-	wouldAsk := c.Need == ToDecide && p.role == Following && a.phase == current && a.Trusted()
-	return wouldAsk && p.onlyPeerLags && p.now < c.began+p.patience
-}
-
 // beginDecision reports whether we still lead, as a yield waits for no step. If so, endDecision must follow.
-func (a *Account) beginDecision(r *Request) (leads bool) {
-	if r != nil {
-		a.Rules.Load(r.Folder, r.UIDs) // while a slow disk does that, the follower can still take the lead and decide for itself
-	}
+func (a *Account) beginDecision() (leads bool) {
 	a.atSeat(func(_ *Side, t *seat) {
 		if leads = t.role == Leading && t.term == a.place.term; leads {
 			t.decided = underWay

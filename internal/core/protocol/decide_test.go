@@ -58,26 +58,3 @@ func TestOnlyOneSideDecidesARequestWhileTheLeadChangesHands(t *testing.T) {
 		})
 	}
 }
-
-// Bug P60. The leader never hears of it, as if it had to keep the lead.
-func TestAFollowerAsksForTheLeadBeforeItAsksForADecision(t *testing.T) {
-	pair, home, away := unelected(true)
-	home.deliver(mailbox.ID{1})
-	exchange(pair, 1000, unheeded)
-	c, admitted := &Call{Command: new(Command), Need: ToDecide}, false
-	admit := func() { admitted = away.account.Admit(c, func() {}) }
-	away.step(admit)
-	if !admitted || away.account.place.takes {
-		t.Fatal("it wants the lead of a healthy peer")
-	}
-	away.link.peerLagging = true
-	away.step(admit)
-	if admitted || !away.account.place.takes || c.LookAgain() > away.now+away.patience() {
-		t.Fatalf("admitted: %v; it has asked for the lead: %v; it looks again at %v", admitted, away.account.place.takes, c.LookAgain())
-	}
-	away.now = c.LookAgain()
-	away.step(admit)
-	if !admitted {
-		t.Error("it still waits for the lead")
-	}
-}

@@ -170,7 +170,8 @@ func (a *Account) hearLeader(m *Message) {
 // decide answers the follower's requests.
 func (a *Account) decide() {
 	for _, r := range a.toDecide {
-		if !a.beginDecision(&r) {
+		a.Rules.Load(r.Folder, r.UIDs) // while a slow disk does that, the follower can still take the lead and decide for itself
+		if !a.beginDecision() {
 			break
 		}
 		modified, err := a.Rules.Store(r.Folder, r.UIDs, r.Change)

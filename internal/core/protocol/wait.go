@@ -38,10 +38,6 @@ func (a *Account) nextLook(c *Call) Moment {
 		return p.now
 	case a.promoting:
 		return p.now + a.side.Interval() // for worthWaiting
-	case a.awaitsLead(c) && !p.takes:
-		return p.now
-	case a.awaitsLead(c):
-		return c.began + p.patience
 	case p.role == Unelected:
 		return a.hurryAt(c)
 	case !a.Trusted(), !c.known, a.received < c.asked.peer:

@@ -198,7 +198,6 @@ var rareMutations = []struct {
 	{"a cession ending an account's being alone", "TestASideThatIsCatchingUpCedesOnlyWhatIsNotInItsQueue", []edit{{"core/protocol/cede.go", "s.joinUp(t.name)", ""}}},
 	{"no decision after a yield", "TestOnlyOneSideDecidesARequestWhileTheLeadChangesHands", []edit{{"core/protocol/decide.go", "t.role == Leading && t.term == a.place.term;", "true;"}}},
 	{"waiting for the last leader's decision", "TestOnlyOneSideDecidesARequestWhileTheLeadChangesHands", []edit{{"core/protocol/decide.go", " && a.received >= p.handOver.last.position", ""}}},
-	{"taking the lead for a decision", "TestAFollowerAsksForTheLeadBeforeItAsksForADecision", []edit{{"core/protocol/decide.go", "return wouldAsk &&", "return false && wouldAsk &&"}}},
 	{"withdrawing no request that was decided", "TestOnlyOneSideDecidesARequestWhileTheLeadChangesHands", []edit{{"core/protocol/decide.go", " && h.last.taken <= q.after", ""}}},
 	{"a live mark leading", "TestASideWhoseMarkIsLiveLeads", []edit{{"core/protocol/place.go", "case b.Mark > other.Absorbed:", "case false:"}}},
 	{"a side that is alone leading", "TestASideThatIsAloneLeadsThoughItHasShownNothing", []edit{{"core/protocol/place.go", "case b.Alone:", "case false:"}}},

@@ -27,7 +27,6 @@ type call struct {
 	ungated   bool // it is the operator's
 	guest     *mailbox.Guest
 	brought   []mailbox.ContentID // the bodies of its new messages
-	request   *protocol.Request   // if it is a conditional STORE
 }
 
 // call starts a call that is part of a command or, if that is nil, a command of its own.
@@ -124,7 +123,7 @@ func (c *call) landed(folder mailbox.FolderID, sent []merge.Sent) func() backend
 
 // pass admits work and confirms it, until that succeeds.
 func (c *call) pass(need protocol.Need, work func() error) (*protocol.Call, error) {
-	for p := (&protocol.Call{Command: c.command, Need: need, Request: c.request}); ; {
+	for p := (&protocol.Call{Command: c.command, Need: need}); ; {
 		var result error
 		ticket, err := c.admit(p, func() {
 			if !c.committed && !c.ungated && c.givenAway() {

@@ -4,14 +4,9 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -64,63 +59,6 @@ func TestAConditionalStoreThatWasCarriedOutIsNotReportedAsFailed(t *testing.T) {
 					t.Errorf("the only client was told %q, but the flags are %v", got, flags)
 				}
 			})
-		})
-	}
-}
-
-// claim adds a keyword to the first message of a view, unless that has changed since.
-func claim(r *rig.Rig, side int, account string, v rig.View, keyword string) (won bool, err error) {
-	h := r.Sides[side].Open(account)
-	defer h.Close()
-	m := v.Listed[0]
-	change := mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{keyword}, Conditional: true, UnchangedSince: m.ModSeq}
-	modified, err := h.Store(r.T.Context(), v.Ref, []mailbox.UID{m.UID}, change)
-	return err == nil && len(modified) == 0, err
-}
-
-// Bug P60. The sides lag in turns, so these take the lead, while mail is being numbered.
-func TestClientsOfBothSidesTakeALockInTurnsAsMailComes(t *testing.T) {
-	t.Parallel()
-	for _, roundTrip := range []time.Duration{time.Millisecond, rig.FarAway} {
-		rig.AtEachHome(t, fmt.Sprint(roundTrip), func(r *rig.Rig, account string) {
-			r.Wire.SetRoundTrip(roundTrip)
-			var slow atomic.Int32
-			r.Inject(func(side int, op errorfs.Op) error {
-				// Pebble may sync under a mutex, which would stop the fake clock.
-				if side == int(slow.Load()) && op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, "witness") {
-					time.Sleep(400 * time.Millisecond)
-				}
-				return nil
-			})
-			for round := range 40 {
-				slow.Store(int32(round % 2))
-				time.Sleep(5 * time.Second) // so that the other has stopped lagging
-				r.Must(r.Send(round%2, "other", fmt.Sprint(round), 10))
-				v, err := r.List(round%2, account)
-				r.Must(err)
-				var wins atomic.Int32
-				var clients sync.WaitGroup
-				for i := range 4 {
-					side, name := (i+round/10)%2, fmt.Sprint("k", round, "-", i)
-					clients.Go(func() {
-						r.Must(r.Send(side, account, name, 10))
-						r.Must(r.Read(side, account))
-					})
-					clients.Go(func() {
-						time.Sleep(time.Duration(i*(round%10)) * roundTrip / 8)
-						won, err := claim(r, side, account, v, name)
-						r.Must(err)
-						if won {
-							wins.Add(1)
-						}
-					})
-				}
-				if clients.Wait(); wins.Load() != 1 {
-					r.T.Errorf("in round %d, %d succeeded", round, wins.Load())
-				}
-			}
-			r.Fault.Store(nil)
-			r.ConvergeWithin(0)
 		})
 	}
 }

@@ -199,24 +199,11 @@ func TestOneOfTwoConditionalStoresSucceedsBesideASlowPeer(t *testing.T) {
 	})
 }
 
-// Bug P60. The leader has had no sync lately, so nobody knows that it is slow. It decides at once, but its answer waits for its disk.
+// Bug P60. The leader decides at once, but its answer waits for its disk.
 func TestALeaderWhoseSyncsAreSlowDelaysNoConditionalStore(t *testing.T) {
 	if isolate.KnownBug(t, "P60", `a conditional STORE on a at \S+ took \S+, with error <nil>`) {
 		return
 	}
-	storeBesideSlowSyncs(t, "")
-}
-
-// Bug P60.
-func TestALeaderThatIsKnownToLagDelaysNoConditionalStore(t *testing.T) {
-	t.Parallel()
-	for _, busyWith := range []string{"other", rig.AccountAt(b)} {
-		storeBesideSlowSyncs(t, busyWith)
-	}
-}
-
-// storeBesideSlowSyncs has the leader take mail for an account meanwhile, if one is named.
-func storeBesideSlowSyncs(t *testing.T, busyWith string) {
 	rig.Story(t, func(r *rig.Rig) {
 		r.Pair()
 		account := rig.AccountAt(b)
@@ -229,31 +216,15 @@ func storeBesideSlowSyncs(t *testing.T, busyWith string) {
 			}
 			return nil
 		})
-		var mta sync.WaitGroup
-		if busyWith != "" {
-			mta.Go(func() {
-				for i := range 4 {
-					r.Must(r.Send(b, busyWith, fmt.Sprint(i), 100))
-				}
-			})
-			time.Sleep(5 * time.Second)
-		}
 		r.Promptly("a conditional STORE on a", func() error { return client.Do(`STORE 1 (UNCHANGEDSINCE 1000) +FLAGS (\Flagged)`) })
 		r.Fault.Store(nil)
-		mta.Wait()
 		r.ConvergeWithin(0)
 	})
 }
 
-// Bug P60. The slow side leads already, and has yet to read the message. Or it is reading another, for a client of its own.
+// Bug P60. The slow side leads already, and has yet to read the message.
 func TestALeaderWhoseReadsAreSlowDelaysNoConditionalStore(t *testing.T) {
 	t.Parallel()
-	for _, hasClient := range []bool{false, true} {
-		t.Run(fmt.Sprint("it has a client: ", hasClient), func(t *testing.T) { storeBesideSlowReads(t, hasClient) })
-	}
-}
-
-func storeBesideSlowReads(t *testing.T, hasClient bool) {
 	rig.Story(t, func(r *rig.Rig) {
 		r.Pair()
 		account := rig.AccountAt(b)
@@ -268,22 +239,11 @@ func storeBesideSlowReads(t *testing.T, hasClient bool) {
 		r.Must(r.Send(b, account, "so that b leads", 100))
 		client := r.Login(account)
 		r.Must(client.Do("SELECT Trash"))
-		var others sync.WaitGroup
-		if hasClient {
-			other := r.LoginAt(b, account)
-			r.Must(other.Do("SELECT Trash"))
-			others.Go(func() {
-				time.Sleep(time.Millisecond)
-				r.Must(other.Do(`STORE 900 (UNCHANGEDSINCE 100000) +FLAGS (\Flagged)`))
-			})
-		}
 		queueReads(r, b, 1800*time.Millisecond)
-		time.Sleep(100 * time.Millisecond)
 		r.KeepsTheLink(func() {
 			r.Promptly("a conditional STORE on a", func() error { return client.Do(`STORE 500 (UNCHANGEDSINCE 100000) +FLAGS (\Flagged)`) })
 		})
 		r.Fault.Store(nil)
-		others.Wait()
 		r.ConvergeWithin(0)
 	})
 }
