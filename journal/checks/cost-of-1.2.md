@@ -14,7 +14,6 @@ The host was noisy in the first run of 1.1.0.
 | split: stale opens | 0; 0; 0 | 0; 1; 1 |
 
 No median of a time or a rate lies outside the range of 1.1.0.
-A rebuild, and live acks beside a restart with 100,000 accounts, were not measured.
 
 ## The stale opens
 We suspected L72's fix, which has changed who answers early in a catch-up. But all that we could repeat are the benchmark's own, as in [N11](../bugs/N11-a-stale-open-and-a-redirect-sent-twice.md):
@@ -29,3 +28,33 @@ Smaller runs had 400 opens a second, on a build that logged when each side linke
 | 1.1.0 | 20 ms | 8; 10 | not logged |
 
 This release's runs had 28,539 opens, and ceded some 1,700 leads by L72's rule. The last also logged each look that was answered alone: its stale opens were all among those.
+
+## A rebuild, and a restart with 100,000 accounts
+141f25c9 against 392500eb, three runs of each in turn, on 32 reserved cores:
+`catchup --shape rebuild --mailboxes 50000 --messages 110000`, and `dense --mean 2048 --depth 1 --sessions 200 --commands 200 --duration 24s --faults kill-b`.
+
+| | 1.1.0 | 141f25c9 |
+| --- | --- | --- |
+| rebuild: current, s | 2.76; 2.47; 2.54 | 2.91; 2.69; 2.84 |
+| rebuild: safe, s | 3.99; 3.32; 3.45 | **12.2; 11.0; 11.4** |
+| rebuild: CPU until then, s | 53; 46; 46 | **94; 87; 91** |
+| rebuild: live ack p99, ms | 202; 135; 141 | 164; 145; 131 |
+| the 3 s after b starts: live ack p50, ms | 3.6; 3.3; 3.6 | 3.4; 3.1; 3.4 |
+| the same: the slowest ack, ms | 45; 39; 33 | 31; 32; 34 |
+| restart: current, s | 0.75; 0.68; 1.14 | 1.21; 1.14; 1.29 |
+| restart: safe, s | 0.75; 0.68; 1.20 | **7.2; 6.6; 7.2** |
+
+Live acks cost nothing. **The word "safe" comes much later.** After the kill, status warns meanwhile that some mail may not be on both disks. That time grows with the accounts (1 s for 20,000, 4 s for 60,000), and we did not trace what it waits for.
+
+## Deleted mail over a long link
+"Safe" now covers deleted mail, which 1.1.0 never copied. It crosses behind all live mail, eight accounts at a time, at one or two round trips for each account.
+One run each of 70ba889f and 1.1.0, on a busy machine, with `--mean 2048 --live 20 --opens 5 --round-trip 20ms`:
+
+| | current, s: 1.1.0; now | safe, s: 1.1.0; now |
+| --- | --- | --- |
+| `--shape rebuild --mailboxes 10000 --messages 10000` | 1.7; 2.0 | 2.0; **30.9** |
+| `--shape day --mailboxes 3000 --messages 30000 --changes 45000 --depth 3` | 1.5; 1.8 | 1.9; **15.5** |
+
+By proportion, 100,000 accounts would take five to eight minutes. That was not run. Status says meanwhile that live mail has caught up.
+We weighed 128 accounts at a time, with small first pages. Their reads, syncs and bodies would queue ahead of clients on a slow disk or a narrow link, to shorten only a warning, so it was not built.
+The better cure is one question for many accounts, and a snapshot that says when a bin is empty.
