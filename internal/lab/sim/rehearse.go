@@ -166,9 +166,10 @@ func passingCopies(kv *memkv.KV) map[mailbox.ID]bool {
 // withoutPassingUIDs leaves out those that one part of a long verdict has brought, and a later one has withdrawn for a lost body. No client has seen them on this side.
 func (u *understudy) withoutPassingUIDs(all []ledger.Promotion) []ledger.Promotion {
 	was := ledger.Open(copyKV(u.was), 0)
+	noted := was.Promotions()
 	return slices.DeleteFunc(all, func(p ledger.Promotion) bool {
 		_, had := was.Entry(was.Folder(p.Folder), p.UID)
-		return p.Why == mailbox.NoBody && !had
+		return p.Why == mailbox.NoBody && !had && !slices.Contains(noted, p)
 	})
 }
 
