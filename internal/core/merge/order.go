@@ -159,6 +159,10 @@ func (a *Account) mergePassage(p *Passage) {
 	if p.Date != 0 && !a.withinWindow(m.Date, p.Date) { // ours may be another delivery; see repeats.go
 		return
 	}
+	// With no date, only the deletion can tell. The message can wait for that in INBOX, which is never deleted.
+	if p.Date == 0 && m.Delivered && m.Origin > a.Ledger.Covered && p.From == mailbox.InboxID {
+		return
+	}
 	fact := m.Message
 	fact.Folder, fact.Moved, fact.Left = p.To, a.justAbove(m.Moved), mailbox.Number{}
 	fact.MaybeMoved = fact.MaybeMoved || p.Moves != [2]mailbox.Stamp{}

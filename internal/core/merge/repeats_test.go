@@ -103,9 +103,10 @@ func TestARepeatOnASideThatNeverHeardOfTheFirstIsNewMail(t *testing.T) {
 	}
 }
 
-// deleteUndated deletes a's message as 1.1.0 did.
-func (r race) deleteUndated() {
-	r.dispose("")
+// deleteUndated deletes a's message as 1.1.0 did, by way of a folder.
+func (r race) deleteUndated(from string) {
+	r.dispose(from)
+	r.must(r.a.Remove(r.sole(from)))
 	tombstone := r.a.Ledger.Message(mailbox.ID{'x'}).Message
 	tombstone.Date = 0
 	r.a.Ledger.PutFact(tombstone, r.a.Self.Age)
@@ -118,7 +119,7 @@ func TestATombstoneWithNoDateTakesARetryButNoRepeat(t *testing.T) {
 				return
 			}
 			r.deliverNow(r.a)
-			r.deleteUndated()
+			r.deleteUndated(mailbox.Inbox)
 			r.wait(windows)
 			r.deliverNow(r.b)
 			r.turned().dispose(onB)
@@ -138,10 +139,26 @@ func TestATombstoneWithNoDateTakesMailThatBothSidesHad(t *testing.T) {
 	r := newSlowRace(t)
 	r.deliverNow(r.b)
 	r.agree(1)
-	r.deleteUndated()
+	r.deleteUndated(mailbox.Inbox)
 	pass(r.a, 3)
 	setClock(r.a, 3)
 	r.endsIn()
+}
+
+// Bug EA2.
+func TestADeletionWithNoDateTakesNoRepeatToTrash(t *testing.T) {
+	eachMeeting(t, func(r race, onA, onB string, meet func()) {
+		if onA != "Trash" {
+			return
+		}
+		r.deliverNow(r.a)
+		r.deleteUndated(onA)
+		r.wait(2)
+		r.deliverNow(r.b)
+		r.turned().dispose(onB)
+		meet()
+		r.endsIn(onB)
+	})
 }
 
 // Bug DC3.
