@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/frontend/sieve/filter"
@@ -367,4 +369,28 @@ func TestAnOldDiskThatHasJustStartedWaitsForTheScripts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug RZ3.
+func TestMailThatWaitsForANewDisksFirstLinkWaitsForTheScriptsToo(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		runFilters(r)
+		rig.Stock(r)
+		installScript(r, a, staleAccount, `require "fileinto"; fileinto "Junk";`)
+		r.Settle()
+		r.Wire.Cut()
+		r.Wire.SetRoundTrip(60 * time.Millisecond)
+		r.Restore(b, vfs.NewCrashableMem())
+		r.Start(b)
+		time.Sleep(rig.Bound)
+		time.AfterFunc(100*time.Millisecond, r.Wire.Repair)
+		r.Must(offerTo(r, b, "early"))
+		r.Settle()
+		h := r.Sides[a].Open(staleAccount)
+		defer h.Close()
+		if junk := must.Get(h.Status(r.T.Context(), "Junk"))(r.T); junk.Messages != 1 {
+			t.Errorf("Junk has %d messages", junk.Messages)
+		}
+	})
 }
