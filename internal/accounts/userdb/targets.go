@@ -74,11 +74,11 @@ func (db *DB) Claims(address string) (bool, error) {
 
 // renewClaim returns nil if claimed may be acted on.
 func (db *DB) renewClaim(address string) error {
-	failed := false
+	var failure error
 	for range 2 { // the database may have returned between the question and the probe
 		began := time.Now()
 		claimed, err := db.hasAddress(address)
-		slow := time.Since(began) >= patience
+		onlySlow := time.Since(began) >= patience && (failure == nil || errors.Is(failure, errAway))
 		switch {
 		case claimed:
 			db.claimed.Store(address, true)
@@ -86,11 +86,12 @@ func (db *DB) renewClaim(address string) error {
 		case err == nil, errors.Is(err, errReferred):
 			db.claimed.Delete(address)
 			return nil
-		case slow && !failed, db.foundAway(context.Background()):
+		case onlySlow, db.foundAway(context.Background()):
 			return nil
 		}
-		failed = !errors.Is(err, errAway)
+		failure = err
 	}
+	db.log.Warn("the database of accounts answers, but not about this address, so its mail is deferred", "address", address, "error", failure)
 	return auth.ErrBusy
 }
 

@@ -81,14 +81,15 @@ type turn struct {
 type scriptedDriver struct {
 	driver
 	turns []turn
+	asked int
 }
 
 func (d *scriptedDriver) rows(ctx context.Context, name string) (found result, _ error) {
 	if name != "smith+jones" {
 		return found, nil
 	}
-	next := d.turns[0]
-	d.turns = d.turns[1:]
+	next := d.turns[min(d.asked, len(d.turns)-1)]
+	d.asked++
 	if !sleep.For(ctx, next.after) {
 		return found, ctx.Err()
 	}
@@ -111,18 +112,31 @@ func TestASlowOrFailingQuestionGivesNobodyAnothersMail(t *testing.T) {
 		"two slow failures":         {[]turn{fails, fails}, false, auth.ErrBusy},
 		"a failure, and silence":    {[]turn{fails, hangs}, false, auth.ErrBusy},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		story := func(t *testing.T) {
 			d := &scriptedDriver{turns: c.turns}
 			db := watched(t, d)
 			var claimed bool
 			var err error
-			for len(d.turns) > 0 {
+			for d.asked < len(d.turns) {
 				claimed, err = db.Claims("smith+jones")
 				time.Sleep(time.Minute)
 			}
 			if claimed != c.claimed || !errors.Is(err, c.err) {
-				t.Errorf("after %s: got %v and %v", name, claimed, err)
+				t.Errorf("got %v and %v", claimed, err)
 			}
-		})
+		}
+		t.Run(name, func(t *testing.T) { synctest.Test(t, story) })
 	}
+}
+
+func TestADeliveryThatSharesASlowQuestionIsNotDeferred(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := watched(t, &scriptedDriver{turns: []turn{{after: time.Hour}}})
+		for range 10 {
+			if claimed, err := db.Claims("smith+jones"); claimed || err != nil {
+				t.Errorf("got %v and %v", claimed, err)
+			}
+		}
+		time.Sleep(time.Minute)
+	})
 }
