@@ -55,7 +55,11 @@ func ParseLine(line string) (Record, string, error) {
 	if err := checkName(r.Name); err != nil {
 		return Record{}, "", err
 	}
-	err := cmp.Or(r.SetPassword(fields[passwordField]), checkSpelling(r.Name))
+	err := checkSpelling(r.Name)
+	if err != nil {
+		err = fmt.Errorf("%w. If it has mail, use `twinbox account rename`, as an edited name is a new account", err)
+	}
+	err = cmp.Or(r.SetPassword(fields[passwordField]), err)
 	for pair := range strings.FieldsSeq(rest) {
 		err = cmp.Or(err, r.parseField(pair))
 	}
