@@ -52,6 +52,9 @@ func (c statusCommand) askFleet(ctx context.Context, d *directory.Client, we cal
 	if err != nil {
 		return f, err
 	}
+	if len(pairs) == 0 {
+		return f, directory.ErrEmpty
+	}
 	keys := make([][]trust.PublicKey, len(pairs))
 	var asking errgroup.Group
 	asking.SetLimit(200)

@@ -21,7 +21,7 @@ import (
 func (s *Server) watch(n *node.Node) (stop func()) {
 	s.monitor = status.NewMonitor(n, s.version)
 	s.monitor.NameOf, s.monitor.DiskWarning = s.accounts.NameNow, s.DiskWarning
-	s.monitor.LacksLogins = s.lastLogins.Unfilled
+	s.monitor.LacksLogins, s.monitor.Unready = s.lastLogins.Unfilled, s.unready
 	ctx, cancel := context.WithCancel(context.Background())
 	go s.monitor.Run(ctx)
 	return cancel
@@ -73,6 +73,13 @@ func (s *Server) unready() string {
 	return ""
 }
 
+func (s *Server) withholds() bool {
+	if s.roster != nil {
+		return s.roster.LacksAccounts()
+	}
+	return s.portion.Slept()
+}
+
 func (s *Server) adminHandler(n *node.Node) http.Handler {
 	calls := new(transfer.Mux)
 	transfer.ServeMail(calls, n.Replica, s.accounts)
@@ -99,7 +106,7 @@ func (s *Server) adminHandler(n *node.Node) http.Handler {
 	ownPair := trust.NewChannel(trust.Ends{We: s.identity, They: func() []trust.PublicKey { return s.identity().Keys }})
 	mux.Handle("/", admin.Handler(admin.Options{
 		Node: n, Monitor: s.monitor, Accounts: s.accounts, Keys: s.keys, Log: s.log, MailLog: s.mailLog, Unready: s.unready,
-		Withholds: func() bool { return s.portion != nil && s.portion.Slept() },
+		Withholds: s.withholds,
 		Peer:      admin.Client{Address: s.config.AdminAddresses()[s.config.Side().Peer()], Via: ownPair}, Pair: s.config.Pair,
 	}))
 	page := console.Options{Demo: admin.Client{Address: s.Demo, Via: ownPair}}

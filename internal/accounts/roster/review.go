@@ -21,8 +21,9 @@ const (
 		"or run `twinbox account add` to keep the mail, or `twinbox account remove` to retire it"
 	revived doubt = "removed by a command, but in this side's account file, so mail is deferred: " +
 		"run `twinbox account restore` for the old owner, or `twinbox account add` for a new one"
-	rekeyed doubt = "in this side's account file with a key= that no command gave, so mail is deferred: put the line back as it was"
-	unheld  doubt = "was on hold, and its line in this side's account file has been overwritten, so mail is deferred until the database has been read again"
+	rekeyed doubt = "in this side's account file with a key= that no command gave, so mail is deferred: put the line back as it was; " +
+		"if the file is from another machine, copy its .history too"
+	unheld doubt = "was on hold, and its line in this side's account file has been overwritten, so mail is deferred until the database has been read again"
 	// Each side has a line for its own.
 	contested doubt = "given to two accounts while the sides were apart, so mail is deferred: " +
 		"on one side run `twinbox account rename` to give its account another name, and then `twinbox account add` with this one"
@@ -41,6 +42,7 @@ type view struct {
 	holds    auth.Tally
 	troubles []auth.Trouble
 	digests  digests
+	lines    int  // how many accounts the file has
 	compared bool // the peer's names have been heard, at some time
 
 	unmatched    map[string]string // the known names, with their keys, that the file doesn't have so
@@ -50,6 +52,7 @@ type view struct {
 	forgotten    []string          // the known keys whose names have just gone to others, with no command about them
 	peersAliases map[string]string // with their accounts' keys, as of the last comparison, where the files differ
 	peersKeys    map[string]bool   // likewise, of the lines that we don't have so
+	peersOnly    []string          // the missing names that the peer had a line for then
 }
 
 // expects reports whether the review has seen a line's name with that key. If not, the line may have lost its key since.
@@ -144,8 +147,9 @@ func (r *Roster) reviewWith(heard *news) *view {
 	if v.peersAliases, v.peersKeys = last.peersAliases, last.peersKeys; heard.lines != nil {
 		v.peersAliases, v.peersKeys = aliasesIn(heard.lines), v.otherKeysIn(heard.lines)
 	}
+	v.peersOnly = v.missingOf(last.peersOnly, heard.lines)
 	aliases := v.judgeAliases(r.memory.aliases)
-	v.troubles = slices.Concat(troublesOf(v.doubts), troublesOfLines(v.contents.BadLines()), v.holds.Troubles())
+	v.troubles = slices.Concat(troublesOf(v.doubts), troublesOfLines(v.contents.BadLines()), v.holds.Troubles(), v.shortage())
 
 	err := errors.Join(damage, r.remember(v, known, aliases))
 	if err := r.keepNewIDs(v.contents); err != nil { // the lines have them too
@@ -235,6 +239,7 @@ func (v *view) judge(known names, peers map[string]listed) names {
 		text.WriteString(compared)
 	}
 	for r, line := range v.contents.All() {
+		v.lines++
 		if r.Locked && auth.PasswordIn(line) == addedTwice {
 			v.holds.Count(addedTwiceAdvice, r.Name)
 		}

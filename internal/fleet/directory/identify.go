@@ -12,6 +12,9 @@ import (
 // A copy follows only the directory that it came from. An etcd that was wiped, or put back with
 // no jump in its revision, would otherwise make accounts vanish, and give the copy a mixture of two histories.
 
+// ErrEmpty is for a caller that has found no pair, and must not take that for a fleet that is well.
+var ErrEmpty = errors.New("the directory has no pair: add one with `twinbox pair add`, or restore etcd")
+
 var (
 	errForked = fmt.Errorf("%w: it has gone back in time with no --bump-revision, or too small a one; "+
 		"save a snapshot of it, and restore that as docs/fleet.md says", errRefused)

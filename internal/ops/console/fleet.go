@@ -89,7 +89,11 @@ func (f *fleet) refresh(last survey) {
 	defer cancel()
 	var next survey
 	var err error
-	if next.known, err = f.list(ctx); err != nil {
+	next.known, err = f.list(ctx)
+	if err == nil && len(next.known) == 0 {
+		err = directory.ErrEmpty
+	}
+	if err != nil {
 		next.known, next.Error = last.known, err.Error()
 	}
 	next.Pairs = make([]cell, len(next.known))

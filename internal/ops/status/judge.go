@@ -146,6 +146,8 @@ func (p *Pair) judgeSide(s Side) {
 	case !s.Serves():
 		p.note(Critical, "side %s answers no IMAP until it meets its peer, as its disk is new or may be old: "+
 			"start the peer or, if that is gone for good, see `twinbox resume`", s.Side)
+	case s.Unready != "":
+		p.note(Critical, "side %s lets nobody in and defers deliveries, as it is %s", s.Side, s.Unready)
 	}
 	for _, m := range s.Refused {
 		if m.Admitted {

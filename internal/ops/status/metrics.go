@@ -85,7 +85,7 @@ func gauges(s Side) []value {
 		used = *s.DiskUsed
 	}
 	return []value{
-		{"ready", bit(!s.NeedsPeer() && !s.Replaced && !s.DiskStalls()), "1 if the side answers IMAP for every account."},
+		{"ready", bit(s.Unready == "" && !s.NeedsPeer() && !s.Replaced && !s.DiskStalls()), "1 if the side answers IMAP for every account."},
 		{"linked", bit(s.Linked), "1 while the side is linked with its peer."},
 		{"copy_only", bit(s.CopyOnly), "1 while the sides serve alone because the network is bad, and copy mail across it."},
 		{"current", bit(s.Current), "1 once every mailbox is right on both sides, though bodies may still be crossing."},

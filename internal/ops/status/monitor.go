@@ -34,6 +34,8 @@ type Monitor struct {
 	AccountsCatchingUp func() bool
 	// LacksLogins, likewise, says whether this side has yet to copy its peer's last logins.
 	LacksLogins func() bool
+	// Unready, likewise, is for Side's.
+	Unready func() string
 	// RelayQueue, likewise, counts the redirects and vacation replies that wait for the relay.
 	RelayQueue func() int64
 	// NameOf, likewise, returns the name that an account's key has now.
@@ -213,6 +215,9 @@ func (m *Monitor) Side(withHistory bool) Side {
 	}
 	if m.AwaitsAccounts() {
 		side.Current, side.CaughtUp = false, false
+	}
+	if m.Unready != nil {
+		side.Unready = m.Unready()
 	}
 	if m.LacksLogins != nil && m.LacksLogins() {
 		side.CaughtUp = false

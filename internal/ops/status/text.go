@@ -112,6 +112,8 @@ func (s Side) service() string {
 		return "none: standing by"
 	case !s.Serves():
 		return "waits for the peer"
+	case s.Unready != "":
+		return "waits for its accounts"
 	case s.DiskStalls():
 		return "waits for the disk"
 	case s.Refilling:

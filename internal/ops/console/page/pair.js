@@ -8,6 +8,7 @@ function hindrance(side) {
   if (side.standing_by) return "refused: standing by";
   if (side.replaced) return "replaced: out of service";
   if (side.awaits_disk) return "empty disk: defers mail";
+  if (side.unready) return "no accounts: defers mail";
   if (side.disk_stalled_seconds > stalledAfter) return "waits for its disk";
   if (side.disk_full) return "disk full: defers mail";
   if (!side.ready || (side.refilling && !side.linked)) return "takes mail, but no IMAP";
