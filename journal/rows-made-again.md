@@ -29,7 +29,7 @@ Values have no order (RFC 4511, 4.1.7), and we took the first. Writing them the 
 The account is found by its id, or else as the one that has the first value as an alias. If the first value is new, `[new, ann]` may be Ann with one more address, or a newcomer who was given hers. The password decides, and in doubt it is a hold.
 Only the database's own accounts are candidates: otherwise a new entry `[carl, help]` would take over the shared mailbox `help`.
 
-Left: sides that are apart, and first see an entry in different orders, give it different names.
+Left: sides that are apart, and first see an entry in different orders, [give it different names](bugs/RK2-sides-apart-give-an-entry-two-mailboxes.md).
 
 ## Referrals
 Following one sends `bind_password`, and by bind the users' passwords, to whatever host an entry names. Failing the whole listing would stop every Active Directory, which always refers to three partitions from the top of a domain.

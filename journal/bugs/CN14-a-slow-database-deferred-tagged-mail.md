@@ -5,7 +5,12 @@
 - **Found by:** an independent test of logins and connectors.
 - **Showed:** With queries of 0.7 s, half of 100 deliveries got 451.
 - **Cause:** The fix for F14 asks the database about each such address. Only an outage let the last listing stand.
-- **Fix:** Deliveries for one address share a question, and after 1.5 s the last listing stands.
+- **Fix:** Deliveries for one address share a question, and if that times out, after 2 s, the database's last word stands.
 - **Cost:** Beside so slow a database, F14's limit for an outage applies: a row that no listing has seen may be taken for a detail.
 - **Weighed:** To remember a denial until the next listing. That brings F14 back beside a healthy database.
-- **Test:** `TestASlowDatabaseDefersNoDetail`.
+- **The first fix** had a timer of its own, of 1.5 s, and could give the mail of a new `smith+jones@` to Smith in three more ways. A yes that came between 1.5 and 2 s was dropped.
+  A yes was forgotten if the next question timed out before a listing. And two slow failures, with SM3's retry, passed for a timeout.
+  Now only the question's own timeout counts, its two parts are asked at once, a yes stands until a no, and a failure beside a database that answers the probe gives 451.
+  Those were shown on a fake clock. One try on real processes, with queries of 0.85 s, did not show the first. By reading, no login and no bounce goes by this answer.
+  A question that fails slowly now waits for the probe too, which can take 4 s more.
+- **Test:** `TestASlowDatabaseDefersNoDetail`, `TestASlowOrFailingQuestionGivesNobodyAnothersMail`.

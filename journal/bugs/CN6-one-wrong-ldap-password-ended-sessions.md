@@ -9,4 +9,6 @@
 - **Left:** A good bind clears the failures, and that looks like any other change. Clients log in again.
 - **Tried:** To ignore `entryCSN` wherever any entry has `pwdChangedTime`. [That failed open](DA4-one-leftover-date-kept-old-sessions.md), and was undone.
 - **Weighed:** To remember that an entry has had failures. One side may see them and the other not, and their lines would then differ for good.
+  To let a session outlast the clearing of failures. A new password clears them too, and looks the same, so a thief could keep a session by one wrong guess.
+  To bind again with each session's password. That keeps passwords in memory, and after a real change each session counts towards LDAP's lock.
 - **Test:** `TestAGuessCountsOnceAndEndsNothing`, `TestWhatDatesAnEntrysPassword`.

@@ -6,4 +6,4 @@
 - **Showed:** As in PR15: 17 of 30 logins with the right password got 454.
 - **Cause:** HAProxy passed the server's reset on as an orderly close.
 - **Fix:** deploy/haproxy.cfg sets `option nolinger`.
-- **Test:** Only the finder's script, with Postfix and HAProxy.
+- **Test:** `TestHAProxyPassesOnTheResetThatSaysTryAgain`, with the shipped file and a stand-in for the side.

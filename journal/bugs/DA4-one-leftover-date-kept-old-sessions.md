@@ -6,4 +6,4 @@
 - **Showed:** In a directory that once had a password policy, a new password ended nothing.
 - **Cause:** One entry with `pwdChangedTime` was taken as proof that the server dates every new password.
 - **Fix:** That rule is gone. A session that ends too soon is the lesser harm.
-- **Test:** Only the finder's script, as no code is left to test.
+- **Test:** `TestAnotherEntrysDateKeepsNoOldPassword`, which fails if such a rule is put back.

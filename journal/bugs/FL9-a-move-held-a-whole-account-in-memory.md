@@ -8,3 +8,5 @@
 - **Fix:** It goes in [slices of 4,096 messages](../moves.md#slices).
 - **Cost:** The old side keeps a snapshot of its records for the whole first pass. One that breaks off for over 5 s begins again with an empty copy.
 - **Test:** `TestSlicesAreSmallAndAddUpToTheAccount`, `TestAnAccountThatGoesInSlicesKeepsEveryNumber`, and the simulator's moves.
+- **What is left,** with `GOMEMLIMIT=300MiB`: a move of 200,000 deleted messages raised the peak of the old pair's sending side by 204 MiB, and one of 10,000 by 8 MiB. With 400,000 that side reached 513 MiB, and the new pair 268.
+  No cure was tried: the two pairs compare whole lists, so slices need another call between them.

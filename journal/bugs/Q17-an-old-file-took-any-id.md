@@ -1,6 +1,6 @@
 # Q17: a new machine with an old file let a name's new owner into the old owner's mail
 
-**Partly fixed.** It remains if both machines are lost, with their account files, and the backup is from before the name changed hands.
+**Fixed.**
 
 - **Found by:** an independent check of accounts and logins.
 - **Showed:** a database with ids had taken over a file's accounts, and then gave one name to somebody new. Both sides held that name. Side b's machine was replaced, with the file from before the database. It took the new id for the old mailbox, and the new person read that.
@@ -19,8 +19,9 @@
   The cost is a line for each account that is on hold, and one more pass over the file at each change (`TestAnOldFileLiftsNoHold...`, `TestAHoldOutlastsAnOldFileAndARestart...`).
 - **Tried before that:** to doubt a line whose id is missing, or is not the copy's, on a side that has a database. The test then passes, but the copy doesn't say who was on hold.
   So an old file shut out every account that had been taken over, for as long as the database was away. And one that the table no longer had stayed shut out after any number of listings. That was not kept.
-- **Both machines lost:** an independent test of the known limits set a pair up again from a backup and its first account file, and the new owner read the old one's mail. A backup has no ids, but it has the later owner's mail under a later key.
+- **Both machines lost:** an independent test of the known limits set a pair up again from a backup and its first account file, and the new owner read the old one's mail. A backup had no ids, but it has the later owner's mail under a later key.
   Before a database takes over an account of the file, a side now catches up and looks for such mail, and holds the name if there is some (`TestAPairWithOnlyItsFirstAccountFile...`). That costs one pass over the store's accounts.
   That missed a later owner who had no mail, so each listing now gives such an owner a record in the store (`TestTheStoreTellsOfALaterOwner...`).
-  A backup from before the change still tells nothing. To close that, the id would have to be among the account's records, and `account accept --keep-mail` would have to change it there.
-- **Limits:** a side that has lost its files, and whose peer is gone, knows no ids: that is D29's "database without ids".
+- **A backup from before the change** still told nothing. Each listing now writes the copy of the ids into the store too. A machine that has never listed takes them from there, and gives them to a peer that is new (`TestTheStoreTellsBothSidesWhoseAnAccountWas`).
+  That costs a small record for each account that was taken over. An id among each account's replicated records was weighed: a takeover would then change every account, and each start load them all.
+- **Limits:** a side that has lost its files, and whose peer is gone, knows no ids: that is D29's "database without ids". Nor has a backup that 1.1.0 made, or one from before the takeover.
