@@ -40,7 +40,7 @@ type Side struct {
 	Trouble  string  `json:"trouble,omitempty"`
 	CopyOnly bool    `json:"copy_only"` // apart, as the network is bad, but mail crosses it
 	// Unready is what a fleet's side waits for before it has any account, or "".
-	Unready string `json:"unready,omitempty"`
+	Unready string `json:"unready"`
 	// Ready says that it answers IMAP, and Refilling that it does so only for accounts that its peer has sent.
 	Ready      bool `json:"ready"`
 	Refilling  bool `json:"refilling"`
