@@ -32,6 +32,7 @@ type Warnings struct {
 	store   Store
 	log     *slog.Logger
 	waiting chan warning
+	added   additions
 }
 
 type warning struct {
@@ -45,7 +46,7 @@ func NewWarnings(levels []int, from string, store Store, log *slog.Logger) *Warn
 	if len(levels) == 0 {
 		return nil
 	}
-	return &Warnings{levels, from, store, log, make(chan warning, maxWaiting)}
+	return &Warnings{levels: levels, from: from, store: store, log: log, waiting: make(chan warning, maxWaiting)}
 }
 
 // Level returns the highest that an account has reached on this side, or 0.
@@ -74,21 +75,35 @@ func (w *Warnings) Watch(ctx context.Context, a auth.Account) context.Context {
 	}
 	key, name, quota := a.Key(), a.Name, a.Quota
 	return backend.WithScale(ctx, func(account string, before, after int64) {
-		level := w.levelAt(after, quota)
-		if account != key || level <= w.levelAt(before, quota) {
+		if account != key {
 			return
 		}
-		select {
-		case w.waiting <- warning{key, name, quota, level}:
-		default: // the disk is stuck; the user still gets the ALERT
+		seen := warning{key, name, quota, w.levelAt(after, quota)}
+		w.added.note(seen, after-before)
+		if seen.level > w.levelAt(before, quota) {
+			w.queue(seen)
 		}
 	})
 }
 
+func (w *Warnings) queue(next warning) {
+	select {
+	case w.waiting <- next:
+	default: // the disk is stuck; the user still gets the ALERT
+	}
+}
+
 // Run delivers the warnings until ctx ends.
 func (w *Warnings) Run(ctx context.Context) {
-	for w != nil {
+	if w == nil {
+		return
+	}
+	again := time.NewTicker(recheckAfter)
+	defer again.Stop()
+	for {
 		select {
+		case <-again.C:
+			w.recheck()
 		case <-ctx.Done():
 			return
 		case next := <-w.waiting:
