@@ -11,4 +11,13 @@
 But a recovery without the manifest takes an account's latest shelf for the account, and relies on that being the outcome of a whole step. So it needs a mark on the disk for a shelf that is not, and fault tests of its own.
 The references need [the same](../short-commits.md#what-we-didnt).
 
-That has not been tried. The test only delays the shelf's table, so giving up the shelf when a delivery comes would pass it. That would be no cure: the step would still put every record in a batch, and commit it, under the account's lock.
+[A trial](S93-a-shelf-before-the-step.patch) built only the store's half of that, with made-up records on a disk in memory. It timed what would be under the account's lock, twice each, on three shared cores:
+
+| messages | as it is, s | with the shelf filled before |
+| --- | --- | --- |
+| 100,000 | 0.51; 0.36 | 0.08; 0.09 |
+| 500,000 | 2.68; 1.97 | 0.35; 0.44 |
+
+So the cure would cut the wait to about a fifth at best, and not end it: the references are the rest. We went no further. The mark is a change to the disk's format and to recovery, where a mistake loses mail, and this is only a wait.
+
+The test only delays the shelf's table, so giving up the shelf when a delivery comes would pass it. That would be no cure: the step would still put every record in a batch, and commit it, under the account's lock.
