@@ -10,7 +10,6 @@
 - **Weighed:** To remember a denial until the next listing. That brings F14 back beside a healthy database.
 - **The first fix** had a timer of its own, of 1.5 s, and could give the mail of a new `smith+jones@` to Smith in three more ways. A yes that came between 1.5 and 2 s was dropped.
   A yes was forgotten if the next question timed out before a listing. And two slow failures, with SM3's retry, passed for a timeout.
-  Now only the question's own timeout counts, its two parts are asked at once, a yes stands until a no, and a failure beside a database that answers the probe gives 451.
+  Now the timer, of 2.5 s, outlasts the question's own, a yes stands until a no, and a failure beside a database that answers the probe gives 451.
   Those were shown on a fake clock. One try on real processes, with queries of 0.85 s, did not show the first. By reading, no login and no bounce goes by this answer.
-  A question that fails slowly now waits for the probe too, which can take 4 s more.
 - **Test:** `TestASlowDatabaseDefersNoDetail`, `TestASlowOrFailingQuestionGivesNobodyAnothersMail`.

@@ -13,7 +13,7 @@
   `account follow` or `account accept` then writes the pair's id into the record, with the usual hold (`owners.go`).
 - **Weighed:** To withhold it on the pair alone. `account accept` would then find no hold, and a shared mailbox on another pair would let the newcomer in.
   To put the id into a fleet's keys, as a lone pair does. Every account from before the upgrade would then come back from a restore with an empty mailbox.
-- **Cost:** An id in `<witness>.share` for each account that has left, and one more read of the bulletin in each listing. A `--keep-mail` that a side had not heard of at the restore must be repeated.
-  An owner who was renamed after the snapshot, and whom `account follow` has added as new, needs a third name, as the new one has had an owner by then.
+- **Cost:** An id in `<witness>.share` for each account that has left, and one more read of the bulletin in each listing.
+  An owner who was renamed after the snapshot, and whom `account follow` has added as new, needs a third name, as the new one has had an owner by then: [EC6](EC6-a-rename-cannot-be-redone-after-a-restore.md).
 - **Limits:** Rows without ids (D29), a pair that has lost both copies, and a side that runs 1.1.0.
 - **Test:** `TestARestoreGivesNoMailboxToAnotherID`.

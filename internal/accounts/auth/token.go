@@ -101,10 +101,13 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 	})
 }
 
-// inOwnForm is complete for a claim. No password vouches for the other form, so the claimed one must be known to be nobody's.
+// inOwnForm is complete for a claim. No password vouches for the other form, so the claimed one must never have been anybody's.
 func (a *Accounts) inOwnForm(claimed string) string {
 	other := OtherForm(claimed)
 	if other == "" || OtherForm(other) != claimed {
+		return claimed
+	}
+	if had, err := a.claimed(claimed); had || err != nil {
 		return claimed
 	}
 	if _, err := a.find(claimed); errors.Is(err, ErrUnknown) {

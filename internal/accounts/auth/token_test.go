@@ -93,3 +93,19 @@ func TestATokenMayHaveEitherFormOfADomain(t *testing.T) {
 		}
 	}
 }
+
+// afterLeaver is a file in which every name has had an owner.
+type afterLeaver struct{ auth.Source }
+
+func (afterLeaver) Claims(string) (bool, error) { return true, nil }
+
+// Bug EC5.
+func TestALeaversTokenOpensNoOtherFormOfTheName(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "passwd")
+	must.Succeed(t, os.WriteFile(path, []byte("ann@xn--bcher-kva.test:*\n"), 0o600))
+	accounts := auth.New(afterLeaver{must.Get(auth.OpenFile(path, slog.New(slog.DiscardHandler)))(t)})
+	accounts.SetTokens(namesAsTokens{})
+	if grant, err := accounts.LoginWithToken(t.Context(), nil, "", "ann@bücher.test"); err == nil {
+		t.Errorf("it opens %s", grant.Name)
+	}
+}

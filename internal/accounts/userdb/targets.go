@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"twinbox.dev/twinbox/internal/accounts/auth"
 )
 
@@ -67,13 +65,25 @@ func (db *DB) withTargets(names []string, alias string) ([]string, error) {
 // Claims is an auth.Claimer's, for an address that the copy lacks. A question that fails is no denial. But known accounts take mail,
 // with any detail, beside a database that is away, or too slow for any question, or that can deny no name. Its last word then stands.
 func (db *DB) Claims(address string) (bool, error) {
-	_, err, _ := db.claiming.Do(address, func() (any, error) { return nil, db.renewClaim(address) })
+	var err error
+	select {
+	case answer := <-db.claiming.DoChan(address, func() (any, error) { return nil, db.renewClaim(address) }):
+		err = answer.Err
+	case <-time.After(claimPatience):
+		if _, failed := db.failing.Load(address); failed {
+			err = auth.ErrBusy
+		}
+	}
 	_, claimed := db.claimed.Load(address)
 	return claimed, err
 }
 
+// claimPatience is how long a known account's mail waits. It outlasts one question.
+const claimPatience = patience * 5 / 4
+
 // renewClaim returns nil if claimed may be acted on.
 func (db *DB) renewClaim(address string) error {
+	defer db.failing.Delete(address)
 	var failure error
 	for range 2 { // the database may have returned between the question and the probe
 		began := time.Now()
@@ -90,23 +100,20 @@ func (db *DB) renewClaim(address string) error {
 			return nil
 		}
 		failure = err
+		if !errors.Is(err, errAway) {
+			db.failing.Store(address, true)
+		}
 	}
 	db.log.Warn("the database of accounts answers, but not about this address, so its mail is deferred", "address", address, "error", failure)
 	return auth.ErrBusy
 }
 
-// hasAddress asks its two questions at once, so that a delivery waits for only one.
+// hasAddress asks one question at a time, as the database may have no second connection for us.
 func (db *DB) hasAddress(address string) (bool, error) {
-	var targets []string
-	var aside errgroup.Group
-	aside.Go(func() (err error) {
-		targets, err = db.withTargets(nil, address)
-		return err
-	})
 	_, err := db.Lookup(context.Background(), address)
-	failure := aside.Wait()
-	if errors.Is(err, auth.ErrUnknown) {
-		return len(targets) > 0, failure
+	if !errors.Is(err, auth.ErrUnknown) {
+		return err == nil, err
 	}
-	return err == nil || len(targets) > 0, err
+	targets, err := db.withTargets(nil, address)
+	return len(targets) > 0, err
 }

@@ -140,3 +140,22 @@ func TestADeliveryThatSharesASlowQuestionIsNotDeferred(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+// lockedDriver gives every question up just before we would.
+type lockedDriver struct{ driver }
+
+func (lockedDriver) rows(ctx context.Context, _ string) (result, error) {
+	sleep.For(ctx, patience*9/10)
+	return result{}, io.EOF
+}
+
+// Bug EC7.
+func TestADatabaseThatFailsSlowlyHoldsNoDetailUpForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		if claimed, err := watched(t, lockedDriver{}).Claims("smith+a"); claimed || err != nil || time.Since(began) >= 3*time.Second {
+			t.Errorf("got %v and %v after %v", claimed, err, time.Since(began))
+		}
+		time.Sleep(time.Minute)
+	})
+}

@@ -72,6 +72,7 @@ type DB struct {
 
 	claiming   singleflight.Group
 	claimed    sync.Map // the addresses that it had when Claims last got an answer
+	failing    sync.Map // those that are being asked about again, as a question has failed and the probe has not
 	questions  chan struct{}
 	doubt      chan struct{}                 // asks for a probe
 	probed     atomic.Pointer[chan struct{}] // closed at the end of a probe that has not begun yet

@@ -52,6 +52,9 @@ type Account struct {
 	Arrived string `json:"arrived,omitempty"`
 	Assumed int64  `json:"assumed,omitempty"`
 
+	// GaveUp has the ids that `account accept --keep-mail` has replaced. No pair objects for one of those: see owners.go.
+	GaveUp []string `json:"gave_up,omitempty"`
+
 	RestoredBy string `json:"restored_by,omitempty"` // if it was ever removed
 	Named      int64  `json:"named,omitempty"`       // when it got its name, in Unix time, if another has had that
 

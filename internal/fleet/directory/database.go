@@ -304,6 +304,9 @@ func (c *Client) gatherStalePasswords(ctx context.Context, accounts map[string]a
 func (c *Client) ForgetID(ctx context.Context, name string) error {
 	_, err := c.Update(ctx, name, func(a *Account) error {
 		r := a.Record()
+		if a.ID != "" {
+			a.GaveUp = append(without(a.GaveUp, a.ID), a.ID)
+		}
 		r.ForgetID()
 		a.take(r)
 		return nil

@@ -49,7 +49,8 @@ func (s *Portion) settleOwner(name, record string) {
 	if len(expected) == 0 {
 		return
 	}
-	if a, err := decodeAccount(name, []byte(record), 0); err == nil && a.ID == expected[a.Key()] {
+	a, _ := decodeAccount(name, []byte(record), 0) // one that is damaged has no id
+	if id := expected[a.Key()]; a.ID == id || slices.Contains(a.GaveUp, id) {
 		delete(expected, a.Key())
 	}
 }

@@ -104,6 +104,23 @@ func TestARestoreGivesNoMailboxToAnotherID(t *testing.T) {
 	}
 }
 
+// Bugs EC2 and EC3.
+func TestASideThatMissedARestoreObjectsToNoAcceptedID(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	add(t, d, "di", "p")
+	lists(t, d, "di", "first")
+	m := newMachine(t, "p", mailbox.A).run(t, d, directory.Linked)
+	m.stop()
+	snapshot(t, d)(bump)
+	lists(t, d, "di", "second")
+	must.Succeed(t, d.ForgetID(ctx, "di"))
+	lists(t, d, "di", "second")
+	must.Succeed(t, d.Assume(ctx, "di", "p")) // which ends every other doubt
+	m.run(t, d, directory.Linked)
+	must.Succeed(t, m.Wait(ctx, must.Get(d.Account(ctx, "di"))(t).Revision))
+	must.Succeed(t, m.Withheld("di"))
+}
+
 // Bug DF2.
 func TestNoAddressIsADetailUntilAllPairsHaveReported(t *testing.T) {
 	d := start(t)
