@@ -15,5 +15,6 @@
   To put the id into a fleet's keys, as a lone pair does. Every account from before the upgrade would then come back from a restore with an empty mailbox.
 - **Cost:** An id in `<witness>.share` for each account that has left, and one more read of the bulletin in each listing.
   An owner who was renamed after the snapshot, and whom `account follow` has added as new, needs a third name, as the new one has had an owner by then: [EC6](EC6-a-rename-cannot-be-redone-after-a-restore.md).
+  By reading, a pair that is broken into can use an objection to put another pair's account on hold, if it guesses that id. A false claim already shuts one.
 - **Limits:** Rows without ids (D29), a pair that has lost both copies, and a side that runs 1.1.0.
 - **Test:** `TestARestoreGivesNoMailboxToAnotherID`.

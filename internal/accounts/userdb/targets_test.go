@@ -81,15 +81,14 @@ type turn struct {
 type scriptedDriver struct {
 	driver
 	turns []turn
-	asked int
+	asked atomic.Int64
 }
 
 func (d *scriptedDriver) rows(ctx context.Context, name string) (found result, _ error) {
 	if name != "smith+jones" {
 		return found, nil
 	}
-	next := d.turns[min(d.asked, len(d.turns)-1)]
-	d.asked++
+	next := d.turns[min(int(d.asked.Add(1)), len(d.turns))-1]
 	if !sleep.For(ctx, next.after) {
 		return found, ctx.Err()
 	}
@@ -117,7 +116,7 @@ func TestASlowOrFailingQuestionGivesNobodyAnothersMail(t *testing.T) {
 			db := watched(t, d)
 			var claimed bool
 			var err error
-			for d.asked < len(d.turns) {
+			for int(d.asked.Load()) < len(d.turns) {
 				claimed, err = db.Claims("smith+jones")
 				time.Sleep(time.Minute)
 			}
