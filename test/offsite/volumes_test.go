@@ -76,3 +76,26 @@ func TestASideWithVolumesIsRestoredThoughItsPeerHasGoneOn(t *testing.T) {
 	s.awaitLink()
 	s.expectInbox(1, want)
 }
+
+// Bug EB4. The copy lacks a message, but no body is left for a gap to keep.
+func TestARestoreToBlankVolumesMakesNoGap(t *testing.T) {
+	t.Parallel()
+	s := &site{Pair: pairtest.New(t, pair.Options{Users: users}), t: t, target: filepath.Join(t.TempDir(), "copy")}
+	volume := t.TempDir()
+	must.Succeed(t, s.A.Configure(fmt.Sprintf("volumes = [%q]", volume)))
+	pairtest.Link(t, s.Pair)
+	s.deliver(s.A, 0, 1000)
+	f := s.follow()
+	s.awaitCopy(s.A, s.B)
+	f.kill()
+	must.Succeed(t, s.B.Stop())
+	s.deliver(s.A, 0, 1000)
+	s.A.Kill()
+	must.Succeed(t, errors.Join(os.RemoveAll(s.A.Data), os.RemoveAll(volume+"/bodies")))
+	s.read(s.A, "restore", "server", s.target)
+	pairtest.Link(t, s.Pair)
+	s.awaitLink()
+	if gaps := must.Get(statusOf(s.A))(t).Sides[0].Gaps; len(gaps) > 0 {
+		t.Errorf("it knows of %v", gaps)
+	}
+}

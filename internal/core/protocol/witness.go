@@ -33,6 +33,8 @@ type Witness struct {
 	Framed uint64
 	// Unsent is about how many messages were on the disk only. It is for the operator, in case the disk is lost.
 	Unsent int64
+	// KeepsBodies says that the side has an open gap of ReplacedMetadata, which must outlast the data folder that has it.
+	KeepsBodies bool
 	// FileSystems is how many the data folder, its parents and the witness lay on. With the disk not mounted there is one fewer.
 	FileSystems int
 	// Withdrew is for the peer, in that case. It follows the sector, which has only its length.
@@ -51,6 +53,7 @@ func (w *Witness) Code(c *codec.Coder) {
 	codec.Int(c, 40, &w.Framed)
 	codec.Int(c, 51, &w.Withdrawals)
 	codec.Int(c, 52, &w.Unsent)
+	codec.Bool(c, 53, &w.KeepsBodies)
 	codec.Int(c, 70, &w.FileSystems)
 	codec.Int(c, 71, &w.Leaps)
 	codec.Int(c, 110, &w.PeerBirth)
@@ -89,6 +92,7 @@ func (h History) last() (p ledger.Position) {
 // folder leaves it as it was, so that the real disk is still sound when it is mounted.
 func (d *Disk) Witness() Witness {
 	w := Witness{Pair: max(d.Pair, d.Awaits), Epochs: d.Witnessed, Highest: max(d.Highest, d.Base), Machine: d.Machine, Clear: d.Clear, Provisional: d.Provisional}
+	w.KeepsBodies = d.keepsBodies()
 	w.Withdrew, w.Withdrawals, w.Leaps = d.Withdrew, len(d.Withdrew), d.Leaps
 	w.PeerBirth = max(d.PeerBirth, d.WitnessedPeerBirth)
 	w.Peer = cmp.Or(d.WitnessedPeer, d.PeerPosition())

@@ -236,10 +236,10 @@ func (s *Store) start(seen *protocol.Witness) (err error) {
 	if s.disk.Side != s.opts.Side { // the label would have said so
 		return s.otherSide(s.disk.Side.String())
 	}
-	unsent := s.unsentOfLast(seen)
-	if unsent > 0 { // the peer can't know of that
+	lacksOwn := s.lacksOwnChanges(seen)
+	if lacksOwn && seen.Unsent > 0 { // the peer can't know of that
 		s.opts.Log.Error("this data folder is older than the last one here, or empty, and that one had mail that the peer had not confirmed: "+
-			"put it back if you can, or else see the mail log for what to have sent again", "messages", unsent)
+			"put it back if you can, or else see the mail log for what to have sent again", "messages", seen.Unsent)
 	}
 	lastEpoch := s.chained.Epoch
 	if s.disk.Start(rand.Uint64()|1, seen) != nil {
@@ -261,7 +261,7 @@ func (s *Store) start(seen *protocol.Witness) (err error) {
 	case GapUnconfirmed:
 		s.disk.LoseChanges(uint32(time.Now().Unix()))
 	}
-	if s.volumes.HaveMail() && (unsent > 0 || seen == nil && s.reindexed) {
+	if s.orphansBodies(seen, lacksOwn, restored) {
 		s.disk.ReplaceMetadata(uint32(time.Now().Unix()))
 	}
 	if s.witness, err = openWitness(s.opts.FS, s.opts.Witness, seen); err != nil {
@@ -292,13 +292,11 @@ func (s *Store) start(seen *protocol.Witness) (err error) {
 	return err
 }
 
-// unsentOfLast returns how much mail only the last data folder here had, if this is another. A recovery speaks for itself.
-func (s *Store) unsentOfLast(seen *protocol.Witness) int64 {
+// lacksOwnChanges reports whether the last data folder here had put changes in its outbox that this one lacks. A recovery speaks for itself.
+func (s *Store) lacksOwnChanges(seen *protocol.Witness) bool {
 	if seen == nil || len(seen.Epochs) == 0 || s.Recovering() {
-		return 0
+		return false
 	}
-	if last := seen.Epochs[len(seen.Epochs)-1]; s.disk.Epochs.Reached(last.Epoch) >= last.Seq {
-		return 0
-	}
-	return seen.Unsent
+	last := seen.Epochs[len(seen.Epochs)-1]
+	return s.disk.Epochs.Reached(last.Epoch) < min(last.Seq, cmp.Or(seen.Framed, last.Seq))
 }

@@ -222,6 +222,11 @@ func (s *Set) FindMetadataOld() error {
 // HaveMail reports whether any bodies lie where they can outlast the metadata.
 func (s *Set) HaveMail() bool { return slices.ContainsFunc(s.All, (*Volume).keepsMailApart) }
 
+// StampedOnce reports whether no volume had more than its first label when it was surveyed.
+func (s *Set) StampedOnce() bool {
+	return !slices.ContainsFunc(s.All, func(v *Volume) bool { return v.label != nil && v.label.Stamp > 1 })
+}
+
 func (v *Volume) keepsMailApart() bool { return v.label != nil && v.inUse }
 
 func (s *Set) doubtMetadataOfAll() {

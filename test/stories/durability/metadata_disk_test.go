@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/rig"
@@ -22,7 +24,7 @@ func swapMetadata(r *rig.Rig, other, keepAs string) {
 	r.Start(b)
 }
 
-// Bugs RB1 and RB2.
+// Bugs RB1, RB2 and EB1.
 func TestAVolumeKeepsTheMailOfADataFolderThatWasReplaced(t *testing.T) {
 	t.Parallel()
 	for _, witnessIsLost := range []bool{false, true} {
@@ -36,6 +38,8 @@ func TestAVolumeKeepsTheMailOfADataFolderThatWasReplaced(t *testing.T) {
 				r.Must(r.Sides[b].FS.RemoveAll("/state"))
 			}
 			swapMetadata(r, "/empty", "/lost")
+			r.Stop(b)
+			swapMetadata(r, "/empty", "/stopgap")
 			r.Rejoin()
 			r.Settle()
 			time.Sleep(3 * time.Minute) // for collection
@@ -66,5 +70,26 @@ func TestMailThatWasOnlyInFlightMakesNoGapBesideAVolume(t *testing.T) {
 		swapMetadata(r, "/empty", "/lost")
 		r.Settle()
 		rig.ExpectGaps(r, "after the rebuild", 0)
+	})
+}
+
+// Bug EB4.
+func TestACopyThatHasAllUnsentMailMakesNoGapBesideAVolume(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		account := rig.AccountAt(b)
+		useVolumes(r, "/one")
+		r.Pair()
+		r.DeliverApart(b, account, 3)
+		time.Sleep(10 * time.Second)
+		image := r.Image(b, 100)
+		r.Stop(b)
+		must.Get(vfs.Clone(image, r.Sides[b].FS, "/data", "/copy", vfs.CloneSync))(r.T)
+		r.Must(r.Sides[b].FS.Remove("/copy/volumes.json")) // so that there is something to accept before a start
+		swapMetadata(r, "/copy", "/lost")
+		r.Rejoin()
+		r.Settle()
+		rig.ExpectGaps(r, "after the rebuild", 0)
+		rig.ExpectMessages(r, "after the rebuild", account, 3)
 	})
 }
