@@ -112,3 +112,21 @@ func TestAnImportSharesNoMailThatAFolderHadBeforeItsSource(t *testing.T) {
 	guest.hasRights("Shared/"+user+"/Remade", "l")
 	guest.hasRights("Shared/"+user+"/Own", "")
 }
+
+// Bug EB2.
+func TestALaterImportSharesNoMailOfADefaultFolder(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, withACL), operated(t, stayLinked)
+	importFrom(t, source, p)
+	old, now, guest := login(t, source, user), login(t, p.A, user), login(t, p.B, bob)
+	now.do("RENAME Drafts Plans")
+	for _, name := range []string{"Plans", "Sent"} {
+		now.append(name, "", "private")
+		old.do("CREATE %s", name)
+		old.do("SETACL %s %s lr", name, bob)
+	}
+
+	t.Log(importFrom(t, source, p))
+	guest.hasRights("Shared/"+user+"/Plans", "")
+	guest.hasRights("Shared/"+user+"/Sent", "")
+}
