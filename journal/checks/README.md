@@ -78,4 +78,4 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [Restores and upgrades of a fleet in 1.2](fleet-fixes-1.2.md) | A test of those fixes. It found DF1 to DF7, five of which they had caused. |
 | [What the fixes of 1.2 cost](cost-of-1.2.md) | Nothing that steady deliveries or a catch-up show. |
 | [Hand-overs, sliced moves and scripts in 1.2](leads-and-slices-1.2.md) | A short test of those fixes. It found DW1 to DW3. |
-| [Untraced sightings, tried again for 1.2](untraced-sightings-1.2.md) | Four small wrong answers showed, and are fixed. Four of five waits repeated, on a busy machine. |
+| [Untraced sightings, tried again for 1.2](untraced-sightings-1.2.md) | Four small wrong answers showed, and three are fixed. Four of five waits repeated, on a busy machine. |

@@ -6,7 +6,7 @@ All ran on real processes, with both sides and the lab on three cores. **The mac
 | the sighting | now | outcome |
 | --- | --- | --- |
 | A QRESYNC SELECT counted more messages than it described. | 16 of 99, beside MOVEs of 8,192 messages. | **Fixed**, and then 0 of 114. Over 1,000 changes are read after the count, and some had gone by then. The answer now ends with VANISHED for those. `TestAResyncDescribesEachMessageThatItCountsOrSaysThatItHasGone` |
-| A MOVE within a domain was refused for its quota. | At the first try. | **Fixed.** The mail counted in both accounts. Only the target's own quota is checked now. `TestAMoveWithinADomainNeedsNoRoomInItsQuota` |
+| A MOVE within a domain was refused for its quota. | At the first try. | **Tried, and undone.** The mail counts in both accounts until the peer has it, so the refusal guards the domain: [ED1](../bugs/ED1-a-move-within-a-domain-stopped-its-mail.md). |
 | A guest with `x` and no `l` got `HASCHILDREN` for DELETE. | At the first try. | **Fixed.** DELETE went by the listing alone. In the dialogue shared.txt. |
 | `LSUB "" *a` listed a `\Noselect` parent. | At the first try. | **Fixed.** Dovecot does that only for a final `%`. In list.txt, and test/dovecot. Broken dates and parameters were not compared again. |
 | Runs with cuts doubled messages. | Rival MOVEs of 800 doubled none in 3 linked runs, and none in 5 with a reset. All were doubled in 2 with a cut of 4 s, and in 1 apart. None was lost. | It fits [H7](../bugs/H7-two-moves-to-two-accounts.md)'s rule for sides that are apart. |

@@ -94,7 +94,8 @@ func TestADomainsAccountsShareItsQuota(t *testing.T) {
 	gets(250, p.A, cy, "fits now", 190)
 }
 
-func TestAMoveWithinADomainNeedsNoRoomInItsQuota(t *testing.T) {
+// Bug ED1. The mail counts in both accounts until the peer has it.
+func TestAMoveCannotOverfillItsDomain(t *testing.T) {
 	t.Parallel()
 	p := pairtest.Start(t, pair.Options{Users: 2, Config: "quota.domains = {'*' = '100KiB'}"})
 	ann, bob := login(t, p.A, pair.User(0)), login(t, p.A, pair.User(1))
@@ -106,7 +107,6 @@ func TestAMoveWithinADomainNeedsNoRoomInItsQuota(t *testing.T) {
 		return fmt.Sprint(r.Untagged[len(r.Untagged)-1].Fields.At(1).List.At(1)) == "60"
 	})
 	to := "Shared/" + pair.User(1) + "/INBOX"
-	_, err := ann.Do("COPY 1 %s", to)
+	_, err := ann.Do("MOVE 1 %s", to)
 	says(t, fmt.Sprint(err), "OVERQUOTA")
-	must.Get(ann.Do("MOVE 1 %s", to))(t)
 }

@@ -77,7 +77,7 @@ func placeIn(tree backend.Tree, is func(backend.Folder) bool) mailbox.Place {
 	return mailbox.Place{}
 }
 
-func (r route) transfer() Transfer { return Transfer{r.from.handle, r.folder, r.to, r.target.Account} }
+func (r route) transfer() Transfer { return Transfer{r.from.handle, r.folder, r.to, r.owner} }
 
 // foretoldCopier is Foretold for a COPY in parts, which the server finishes even after a crash.
 type foretoldCopier struct {
