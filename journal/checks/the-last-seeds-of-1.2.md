@@ -13,10 +13,13 @@ Thirteen of some 170,000 failed. Four were the server's fault: 6100000225 is [SM
 **Seed 14438 still fails.** Side b comes back with no witness, on a copy that lacks two syncs which changed no mail. It stores a meeting, but a crashes first, and b serves alone. Then a turns it away until `admit`.
 The check forgets at b's half of that meeting that b was rolled back. The refusal is limit 3's, and a drill's copy could have the same records, so we changed neither the server nor the check.
 
-**So do these three**, which we left rather than give the checks more exceptions.
+**So do these four**, which we left rather than give the checks more exceptions.
 
 | seed | it says | what happened |
 | --- | --- | --- |
 | 6200034895 | Acknowledged mail is missing. | Side b dropped a's copy as a double, and its user expunged the other. On a the folder was renamed, and the copy moved to the folder that it was in. That is no move, so the deletion wins. The judge of doubles takes it for one. |
 | 6200011345 | The two rebuilds differ. | One keeps the record that `\Deleted` was taken off a message, and the other has none. Both show it off. Where it comes from was not traced. |
 | 6100009233 | The same. | An entry of an access list has another stamp of its last change. Its rights, and the stamps by which they merge, are the same. Not traced further. |
+| 5500018340 | The same, again, since SM6's fix. | By the log the new disk now drops that double itself, so its tombstone names the copy that was kept. A snapshot brings only the peer's tombstone. Nothing else differs. |
+
+After the fixes of SM4 to SM6, 57,119 fresh seeds passed.

@@ -96,7 +96,8 @@ func (r *request) checkSecondCopy() {
 			return false
 		}
 		message, found := kept[ch.Seq]
-		void := ch.AboutMessage() && !ch.Creates && !ch.Deletes && sound.Message(ch.Message) == nil // a rebuild has set its message aside, so it never crosses
+		void := ch.AboutMessage() && !ch.Creates && !ch.Deletes && sound.Message(ch.Message) == nil &&
+			sound.Doubted(ch.Message) != nil // a rebuild has set its message aside, so it never crosses
 		if ch.Own && !void && (!found || message != ch.Message) {
 			r.w.fail(StoredOnce, "line %d of %s on %v", ch.Seq, r.acc.name, r.side)
 		}

@@ -154,11 +154,13 @@ func (u *understudy) unheard(peer *understudy) (epochs []record) {
 }
 
 // passingCopies returns the deleted messages that a side's log brings all the same, and then deletes. The rebuild itself may drop one, as a double.
-func passingCopies(kv *memkv.KV) map[mailbox.ID]bool {
-	passing := map[mailbox.ID]bool{}
+func passingCopies(kv *memkv.KV) map[mailbox.ID]*ledger.Message {
+	passing := map[mailbox.ID]*ledger.Message{}
 	l := ledger.Open(copyKV(kv), 0)
 	for _, m := range l.Recount() {
-		passing[m.ID] = m.Lived != nil && m.DeletionAt > l.Stored || !m.Gone && m.CountedOn > l.Stored
+		if m.Lived != nil && m.DeletionAt > l.Stored || !m.Gone && m.CountedOn > l.Stored {
+			passing[m.ID] = m
+		}
 	}
 	return passing
 }
@@ -175,7 +177,7 @@ func (u *understudy) withoutPassingUIDs(all []ledger.Promotion) []ledger.Promoti
 
 // records returns all that the account has, but for what comes of going through the peer's log and not straight to its
 // end: positions, the order of flags, the most keywords that any message has had, and passing copies in the bin.
-func (u *understudy) records(passing map[mailbox.ID]bool) (all []record) {
+func (u *understudy) records(passing map[mailbox.ID]*ledger.Message) (all []record) {
 	add := func(kind string, parts ...any) { all = append(all, record{kind, parts}) }
 	encoded := func(r codec.Record) string { return hex.EncodeToString(codec.Append(nil, r)) }
 	l := ledger.Open(copyKV(u.kv), 0)
@@ -184,7 +186,7 @@ func (u *understudy) records(passing map[mailbox.ID]bool) (all []record) {
 	head.Heard, head.Backlog.Since, head.Clock, head.TreeChanged = ledger.Heard{}, 0, 0, ledger.Position{}
 	head.Bin = ledger.Bin{Tally: head.Bin.Tally, Held: head.Bin.Held, Last: head.Bin.Last}
 	for _, b := range l.AllBinned() {
-		if passing[b.ID] {
+		if m := passing[b.ID]; m != nil && (m.Gone || b.Disposal == mailbox.Doubled) {
 			head.Bin.Messages, head.Bin.Bytes, head.Bin.Last = head.Bin.Messages-1, head.Bin.Bytes-b.Charge(), head.Bin.Last-1
 		}
 	}
