@@ -79,3 +79,4 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [What the fixes of 1.2 cost](cost-of-1.2.md) | Nothing that steady deliveries or a catch-up show. |
 | [Hand-overs, sliced moves and scripts in 1.2](leads-and-slices-1.2.md) | A short test of those fixes. It found DW1 to DW3. |
 | [Untraced sightings, tried again for 1.2](untraced-sightings-1.2.md) | Four small wrong answers showed, and three are fixed. Four of five waits repeated, on a busy machine. |
+| [Catch-ups, logins, holds and upgrades under load](load-1.2.md) | New clients of test/check, which fail on 1.1.0. They found CK1 to CK3. |
