@@ -1,6 +1,6 @@
 # AC17: no quota warning came if both sides took mail as the account passed the level
 
-**Partly fixed.** Its script holds. Sides that pass a level together while they are apart, or with several messages each in the same two seconds, may still warn nobody.
+**Partly fixed.** Its script holds, and so does that of [ED2](ED2-a-quota-warning-was-still-missed.md). Sides that pass a level together while they are apart, or seconds behind, still warn nobody.
 
 - **Found by:** an independent test of accounts and logins.
 - **Showed:** 11 of 60 users got none.

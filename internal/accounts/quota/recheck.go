@@ -13,7 +13,7 @@ const recheckAfter = time.Second
 
 // addition is an account's own mail of the last moments.
 type addition struct {
-	warning // of the highest level that this mail has seen, which needs no other
+	warning // of the highest level that this mail began at or has warned of, which needs no other
 	bytes   int64
 	last    time.Time
 }
@@ -23,14 +23,16 @@ type additions struct {
 	byKey map[string]addition
 }
 
-func (all *additions) note(seen warning, bytes int64) {
+func (all *additions) note(seen warning, from int, bytes int64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.byKey == nil {
 		all.byKey = map[string]addition{}
 	}
-	earlier := all.byKey[seen.key]
-	seen.level = max(seen.level, earlier.level)
+	earlier, goesOn := all.byKey[seen.key]
+	if goesOn && seen.level <= max(from, earlier.level) { // if the level has risen, that was by the peer's mail
+		seen.level = earlier.level
+	}
 	all.byKey[seen.key] = addition{seen, earlier.bytes + bytes, time.Now()}
 }
 

@@ -42,3 +42,18 @@ func TestMailThatPassesALevelTogetherWithThePeersIsWarnedOf(t *testing.T) {
 		})
 	}
 }
+
+// Bug ED2.
+func TestALevelThatThePeersMailPassesBetweenTwoOfOursIsWarnedOf(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := NewWarnings([]int{80}, "", holding{bytes: 83}, nil)
+		ctx := w.Watch(t.Context(), auth.Account{Name: "ann", Quota: 100})
+		backend.Weighed(ctx, "ann", 77, 79)
+		backend.Weighed(ctx, "ann", 81, 83)
+		time.Sleep(recheckAfter)
+		w.recheck()
+		if len(w.waiting) != 1 {
+			t.Errorf("there are %d warnings", len(w.waiting))
+		}
+	})
+}

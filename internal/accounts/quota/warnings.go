@@ -78,9 +78,9 @@ func (w *Warnings) Watch(ctx context.Context, a auth.Account) context.Context {
 		if account != key {
 			return
 		}
-		seen := warning{key, name, quota, w.levelAt(after, quota)}
-		w.added.note(seen, after-before)
-		if seen.level > w.levelAt(before, quota) {
+		seen, from := warning{key, name, quota, w.levelAt(after, quota)}, w.levelAt(before, quota)
+		w.added.note(seen, from, after-before)
+		if seen.level > from {
 			w.queue(seen)
 		}
 	})
