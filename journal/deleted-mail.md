@@ -20,7 +20,7 @@ Expunging 25,600 messages took 0.73 to 0.78 s with `keep_deleted = 0`, and 0.80 
 The list of bins is in order of state and age, so an idle server seeks once a minute, and reads only what is due. It is read whole at the start, for the totals, and to give way.
 
 ## Giving way
-From 75% full, the largest bins are cut to one level, oldest first, by as much as the disk is over. Then the collector runs, and we measure again.
+From 75% full, the garbage is collected first ([KC7](bugs/KC7-refused-mail-pushes-out-deleted-mail.md)). Then the largest bins are cut to one level, oldest first, by as much as the disk is over. Then the collector runs, and we measure again.
 
 A record's size says little of what it frees: its body may be compressed, or shared. So each round that falls short doubles the next.
 That let one account flush all others. After rounds on 128 deleted copies of one body, which freed nothing, the next took all of another account's 70 messages. Now the doubling can at most halve the largest bin.

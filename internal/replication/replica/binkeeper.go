@@ -126,14 +126,14 @@ func (k *binKeeper) shed(bin store.Bin, goes func(b *ledger.Binned, left int64) 
 func (k *binKeeper) giveWay() error {
 	const maxEagerness = 1 << 10
 	bodies := k.r.opts.Bodies
-	excess := bodies.Excess()
+	excess, uncollected := k.excess()
 	dropped, err := k.shedLargest(ledger.BinConfirmed, excess)
 	if err == nil && dropped == 0 && bodies.Full() {
 		dropped, err = k.shedLargest(ledger.BinUnconfirmed, excess)
 	}
 	if dropped == 0 {
 		k.eagerness = 1
-		return err
+		return errors.Join(err, uncollected)
 	}
 	k.eagerness = min(2*k.eagerness, maxEagerness)
 	if time.Since(k.warned) > time.Hour {
@@ -144,6 +144,15 @@ func (k *binKeeper) giveWay() error {
 		return bodies.Collect(k.r.ctx)
 	}
 	return bodies.Squeeze(k.r.ctx)
+}
+
+// excess goes to the trouble of collecting the garbage only if there is deleted mail that it could save.
+func (k *binKeeper) excess() (int64, error) {
+	bodies, totals := k.r.opts.Bodies, k.r.store.BinTotals()
+	if totals[ledger.BinConfirmed].Messages > 0 || totals[ledger.BinUnconfirmed].Messages > 0 && bodies.Full() {
+		return bodies.NeededExcess(k.r.ctx)
+	}
+	return 0, nil
 }
 
 // shedLargest cuts the largest bins down to one size, so that one account's deletions can't flush the others'.

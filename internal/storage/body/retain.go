@@ -91,3 +91,17 @@ func (s *Store) Squeeze(ctx context.Context) error {
 	defer s.collector.squeezes.Add(-1)
 	return s.Collect(ctx)
 }
+
+// NeededExcess is the Excess that is left once all garbage has gone, such as the bodies of refused mail. It collects that, and
+// counts nothing that is stored meanwhile, which may be garbage too. With an error, it counts the garbage that has stayed.
+func (s *Store) NeededExcess(ctx context.Context) (int64, error) {
+	c := s.collector
+	gained := func() int64 { return c.reclaimed.Load() - c.rewritten.Load() }
+	gainedBefore, before := gained(), s.Excess()
+	if before == 0 {
+		return 0, nil
+	}
+	err := s.Squeeze(ctx)
+	left := before - max(0, gained()-gainedBefore)
+	return max(0, min(left, s.Excess())), err
+}

@@ -1,6 +1,7 @@
 package mail_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -13,8 +14,10 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/storage/body/bodytest"
 )
 
 func TestDeletedMailIsKeptUntilItExpires(t *testing.T) {
@@ -83,6 +86,28 @@ func TestDeletedCopiesThatFreeNothingFlushNoOtherAccount(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug KC7. A body is stored before its delivery is refused.
+func TestBodiesThatNoMessageUsesGiveWayBeforeDeletedMail(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		r.Tweak = func(o *node.Options) { o.DiskBudget = 1 << 20 }
+		r.Pair()
+		r.SendAndDelete(a, "u0", "dear", 6, 5<<10)
+		for i := range 300 { // three times the disk
+			text := fmt.Append(bodytest.Noise(10<<10), i)
+			h := r.Sides[a].Open("full")
+			body := must.Get(r.Sides[a].Receive(r.T.Context(), bytes.NewReader(text)))(r.T)
+			if _, err := h.Append(r.T.Context(), mailbox.Inbox, mailbox.Quota{Bytes: 1}, backend.NewMessage{Body: body}); err == nil {
+				t.Error("mail was taken over the quota")
+			}
+			body.Release()
+			h.Close()
+			time.Sleep(500 * time.Millisecond)
+		}
+		r.WantBinned("after a flood of refused mail", "u0", 6, 6)
+	})
 }
 
 func TestAnUnconfirmedDeletionGivesWayOnlyToNewMail(t *testing.T) {
