@@ -76,7 +76,14 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [Repeats and scripts in 1.2](repeats-and-scripts-1.2.md) | A test of those fixes. It found DC1 to DC6, four of which they had caused. |
 | [Volumes and purges in 1.2](volumes-and-purges-1.2.md) | A test of those fixes. It found DS1 to DS9, six of which they had caused. |
 | [Restores and upgrades of a fleet in 1.2](fleet-fixes-1.2.md) | A test of those fixes. It found DF1 to DF7, five of which they had caused. |
-| [What the fixes of 1.2 cost](cost-of-1.2.md) | Nothing that steady deliveries or a catch-up show. |
+| [What the fixes of 1.2 cost](cost-of-1.2.md) | Deliveries are no slower. Status says "safe" much later after a rebuild or a crash. |
 | [Hand-overs, sliced moves and scripts in 1.2](leads-and-slices-1.2.md) | A short test of those fixes. It found DW1 to DW3. |
 | [Untraced sightings, tried again for 1.2](untraced-sightings-1.2.md) | Four small wrong answers showed, and three are fixed. Four of five waits repeated, on a busy machine. |
 | [Catch-ups, logins, holds and upgrades under load](load-1.2.md) | New clients of test/check, which fail on 1.1.0. They found CK1 to CK3. |
+| [The core and the clients in 1.2](core-and-clients-1.2.md) | It found KC1 to KC7, four of which fixes had caused. |
+| [Status and the runbook in 1.2](status-and-runbook-1.2.md) | Followed to the letter. It found RB1 to RB11, two of which lost mail. |
+| [A second record against the promises of 1.2](second-record-1.2.md) | With logins and a fleet. No mail was lost. It found RZ1 to RZ3. |
+| [Conditional STOREs and repeats in 1.2](conditional-stores-1.2.md) | A test of those fixes. It found EA1 and EA2, and one fix was undone. |
+| [Gaps and imports in 1.2](gaps-and-imports-1.2.md) | A test of those fixes. It found EB1 to EB5, two of which they had caused. |
+| [Ids and `+` addresses in 1.2](ids-and-details-1.2.md) | A test of those fixes. It found EC1 to EC7, six of which they had caused. |
+| [Folders and quotas in 1.2](folders-and-quotas-1.2.md) | A test of those fixes. It found ED1 and ED2, and one fix was undone. |
