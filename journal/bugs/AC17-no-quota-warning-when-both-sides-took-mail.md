@@ -1,6 +1,6 @@
 # AC17: no quota warning came if both sides took mail as the account passed the level
 
-**Partly fixed.** Its script holds, and so does that of [ED2](ED2-a-quota-warning-was-still-missed.md). Sides that pass a level together while they are apart, or seconds behind, still warn nobody.
+**Partly fixed.** Rank 3. Sides that pass a level together while they are apart still send no warning, and the user gets only the ALERT. In test/known, `AC17-no-quota-warning-when-sides-pass-a-level-apart.py` shows that. Several messages on each side in the same two seconds may do the same, which has no script.
 
 - **Found by:** an independent test of accounts and logins.
 - **Showed:** 11 of 60 users got none.

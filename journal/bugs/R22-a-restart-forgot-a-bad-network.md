@@ -1,6 +1,6 @@
 # R22: a side that restarted forgot the bad network, and joined for 2 s
 
-**Fixed.**
+**Partly fixed.** Rank 2. Sides that restart at once still forget it. A hidden message then gets a third UID though all clients are on one side (D60). In test/known, `R22-sides-that-restart-together-forget-a-bad-network.py` shows that.
 
 - **Found by:** [the attack on copy-only links](../checks/attack-copy-only-links.md).
 - **Showed:** with clients on both sides, a message got a third UID.

@@ -1,6 +1,6 @@
-# S56: a rebuild's verdict began again on each link
+# S56: a large account's verdict began again on each link
 
-**Fixed.**
+**Partly fixed.** Rank 2. Outside a rebuild, a large account may never join over a link that keeps breaking (D17, D25). In test/known, `S56-a-large-join-begins-again-on-each-link.py` shows that: a catch-up of 324 KB has not ended after 18 links of 70 KB each.
 
 - **Found by:** the test of [S51](S51-a-snapshot-that-never-crosses.md), in 15 of 103 runs on a loaded machine.
 - **Showed:** 16,384 messages, 16 KB/s and a reset every 10 s. All the facts had crossed after 17 s, and the account had not joined after 20 links.
@@ -10,5 +10,6 @@
   A verdict is read in the order of modseqs, so what has changed meanwhile is still ahead. Vanished UIDs are all sent again, and the digests check the result as before.
 - **Not chosen:** emptying the views on each link saves the report, but a verdict that is longer than a link would still never cross.
 - **Left:** with a 50b7ed17 peer, and in a join that is no rebuild, a report and its verdict must still cross on one link.
+- **Not traced:** smaller accounts fared no better. Eight, with 2,047 new messages on each side of each, caught up in 606 KB on one link. After 14 links of 150 KB they had not, and status showed their queues at full length in between. So that is not the script's control.
 - **Test:** `TestARebuildsVerdictGoesOnWhereItBrokeOff`.
 - **A cure for what is left** was [weighed later](../cures-that-cost-more.md), and not kept.

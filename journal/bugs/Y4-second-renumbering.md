@@ -1,6 +1,7 @@
 # Y4: hidden mail that a retry brings can get two new UIDs in one break
 
-**It is [a limit](../../docs/promises.md#2-both-sides-serving-while-apart).** It is the price of [P3](P3-retry-of-hidden-mail.md), and no fix keeps the other promises.
+**Open.** Rank 2. In test/known, `Y4-hidden-mail-that-is-retried-gets-three-uids.py` shows it; the case of a copy-only link has no script.
+[The manual](../../docs/promises.md#2-both-sides-serving-while-apart) describes it. It is the price of [P3](P3-retry-of-hidden-mail.md), and no fix keeps the other promises.
 
 - **Found by:** the review of 101206c, whose guard test it is.
 - **Showed:** a side withdraws a UID, shows the message again after a retry, and the peer shows new mail in that folder too. The join then promotes it.
