@@ -166,7 +166,7 @@ func TestRareMutations(t *testing.T) {
 				return
 			}
 			t.Parallel()
-			out := testEdited(t, edited, "-run=^"+m.caughtBy+"$", "twinbox.dev/twinbox/internal/core/protocol")
+			out := testEdited(t, edited, "-run=^"+m.caughtBy+"$", "../../core/protocol", "../../core/merge", ".")
 			if !strings.Contains(out, "--- FAIL: "+m.caughtBy) {
 				t.Errorf("%s didn't fail:\n%s", m.caughtBy, out)
 			}

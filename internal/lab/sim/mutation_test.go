@@ -66,7 +66,7 @@ var mutations = []struct {
 		{"core/protocol/call.go", "case a.peerHasShown():", ""},
 	}},
 	{"no yielding under a live mark", judge.Renumbered, []edit{{"core/protocol/seat.go", " || t.mark > t.absorbed {", " {"}}},
-	{"no view of our own on a link", judge.Lost, []edit{{"core/protocol/call.go", "p.alone && p.link == 0 &&", "p.alone && (p.link == 0 || p.now > c.began+a.side.Lease/2) &&"}}},
+	{"no view of our own on a link", judge.Lost, []edit{{"core/protocol/call.go", "case !p.servesAlone(),", "case !p.servesAlone() && !(p.alone && !p.listening && p.now > c.began+a.side.Lease/2),"}}},
 	{"no going ahead of a peer that has shown", judge.ThirdUID, []edit{{"core/protocol/call.go", "case a.peerHasShown():", ""}}},
 	{"absorbing a mark", judge.Renumbered, []edit{{"core/merge/join.go", "f.Served > j.report.Absorbed, peer.Served > a.Ledger.Absorbed", "f.Served > 0, peer.Served > 0"}}},
 	{"handing over", Disturbed, []edit{{"core/protocol/place.go", "t.role == Following && !t.takes", "false && !t.takes"}}},
@@ -151,7 +151,7 @@ var mutations = []struct {
 	{"none after declare-gone either", judge.Backwards, []edit{{"core/merge/importing.go", " && a.Self.Fill != Resumed", " && a.Self.Fill != Resumed && !a.Self.PeerGone"}}},
 	{"no view ahead during an import", judge.Backwards, []edit{{"core/protocol/call.go", "case a.Rules.NeedsPeer():", "case false:"}}},
 	{"a handoff waiting for both disks", judge.Lost, []edit{{"core/merge/handoff.go", "m.Origin <= a.Ledger.Safe && !a.lacks(m)", "true"}}},
-	{"a handoff outlasting the retry window", judge.Doubled, []edit{{"core/merge/handoff.go", "return a.Ledger.Message(h.takenAs", "return a.Delivered(h.takenAs"}}},
+	{"a handoff outlasting the retry window", Stuck, []edit{{"core/merge/handoff.go", "return a.Ledger.Message(h.takenAs", "return a.Delivered(h.takenAs"}}},
 	{"pruning nothing that a handoff awaits", judge.Undeleted, []edit{{"lab/sim/server.go", "if s.awaits(acc) {", "if false {"}}},
 	{"one handoff for the same move", judge.Doubled, []edit{{"core/merge/handoff.go", "made == nil && !to.Known[m.ID]", "false"}}},
 	{"another for repeated mail", judge.Lost, []edit{{"core/merge/handoff.go", " && !to.Known[m.ID]", ""}}},
@@ -184,7 +184,7 @@ var mutations = []struct {
 	{"fsync before the ack", judge.Lost, []edit{{"lab/sim/request.go", "return r.syncs >= ticket }", "return ticket >= 0 }"}}},
 }
 
-// rareMutations are those that at most one seed in 10,000 catches. Each has a test in package protocol that does.
+// rareMutations are those that at most one seed in 10,000 catches. Each has a test that does.
 var rareMutations = []struct {
 	rule, caughtBy string
 	edits          []edit
@@ -239,4 +239,11 @@ var rareMutations = []struct {
 	{"knowing a snapshot by its witness's runs", "TestASnapshotGivesWayWhateverItsPairHasBeenThrough", []edit{{"core/protocol/spare.go", "case d.peerStemsFrom(host), ", "case "}}},
 	{"refusing a snapshot in turn", "TestTheOperatorCanOverruleAnySnapshot", []edit{{"core/protocol/spare.go", " || d.disputes(other)", ""}}},
 	{"an old disk's word on machines", "TestAnOldBackupCannotCallItsSoundPeerReplaced", []edit{{"core/protocol/machine.go", "other.knowsMoreOf(d)", "false"}}},
+	{"reporting again after a refused snapshot", "TestAnAccountThatRefusesASnapshotReportsAgain", []edit{{"core/protocol/snapshot.go", "a.term = term{} //", "//"}}},
+	{"dropping a double that the peer has poured", "TestADoubleThatThePeerHasPouredIsDropped", []edit{{"core/merge/doubles.go", "len(m.Poured) > 0 && asFiled(m)", "false"}}},
+	{"the shown date after a move back", "TestAnAttemptThatWasMovedAwayAndBackLeavesTheShownDate", []edit{{"core/merge/facts.go", " || moved && m.UIDIn(fact.Folder) != 0", ""}}},
+	{"ages alone part only unagreed mail", "TestATombstoneWithNoDateTakesMailThatBothSidesHad", []edit{{"core/merge/repeats.go", "undated && held.Origin <= a.Ledger.Covered", "undated && false"}}},
+	{"an undated passage leaves a repeat", "TestADeletionWithNoDateTakesNoRepeatToTrash", []edit{{"core/merge/order.go", "p.Date == 0 && m.Delivered", "false"}}},
+	{"a new UIDVALIDITY for a new id", "TestAFolderWhoseIDChangesInAMergeGetsANewValidity", []edit{{"core/merge/folders.go", "name.Highest.Folder = 0", ""}}},
+	{"a bound on discarded mail", "TestALoneSideKeepsOnlySoMuchDiscardedMail", []edit{{"core/merge/unverified.go", "spared < quota.Bytes", "spared >= 0"}}},
 }
