@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,10 +64,12 @@ func TestAStopEndsThoughACommandWaitsForRoom(t *testing.T) {
 			_, _ = hog.Write(block) // it fails nearly always
 		}
 	}()
+	var answered atomic.Int32
 	go func() {
 		var err error
 		for n := 0; err == nil; n++ {
 			_, err = c.Do("STORE 1:* %cFLAGS.SILENT (%s)", "+-"[n%2], strings.Repeat("k", 40))
+			answered.Add(1)
 		}
 	}()
 	answers := func(s *pair.Server, want int) func() bool {
@@ -75,7 +78,17 @@ func TestAStopEndsThoughACommandWaitsForRoom(t *testing.T) {
 			return err == nil && r.Body.Close() == nil && r.StatusCode == want
 		}
 	}
-	must.Await(t, "a leaves its clients to b", answers(p.A, http.StatusServiceUnavailable))
+	// It takes about four commands to use up the reserves, and each may be slow on a loaded machine. So each has a wait of its own.
+	for left := false; !left; {
+		before := answered.Load()
+		if before > 15 {
+			t.Fatalf("a keeps its clients after %d changes on a full disk", before)
+		}
+		must.Await(t, "a answers a command, or leaves its clients to b", func() bool {
+			left = answers(p.A, http.StatusServiceUnavailable)()
+			return left || answered.Load() > before
+		})
+	}
 	must.Succeed(t, p.B.Stop())
 	must.Await(t, "a is ready, as the only side", answers(p.A, http.StatusOK))
 
