@@ -82,6 +82,9 @@ func (d *sqlDriver) rows(ctx context.Context, name string) (found result, err er
 		if name != "" && isName(account) {
 			more, err := d.accountRows(ctx, account)
 			if err != nil {
+				if slices.ContainsFunc(aliases[account], func(alias string) bool { return auth.Canonical(alias) == name }) {
+					err = fmt.Errorf("%w: %w", errBehindAlias, err)
+				}
 				return result{}, err
 			}
 			found.rows = append(found.rows, more...)

@@ -108,11 +108,13 @@ func (db *DB) renewClaim(address string) error {
 	return auth.ErrBusy
 }
 
+var errBehindAlias = errors.New("reading an alias's account")
+
 // hasAddress asks one question at a time, as the database may have no second connection for us.
 func (db *DB) hasAddress(address string) (bool, error) {
 	_, err := db.Lookup(context.Background(), address)
 	if !errors.Is(err, auth.ErrUnknown) {
-		return err == nil, err
+		return err == nil || errors.Is(err, errBehindAlias), err
 	}
 	targets, err := db.withTargets(nil, address)
 	return len(targets) > 0, err

@@ -105,11 +105,12 @@ func TestASlowOrFailingQuestionGivesNobodyAnothersMail(t *testing.T) {
 		claimed bool
 		err     error
 	}{
-		"a late yes":                {[]turn{{after: patience * 9 / 10, has: true}}, true, nil},
-		"a yes, and then silence":   {[]turn{yes, hangs}, true, nil},
-		"a yes that was taken back": {[]turn{yes, no, hangs}, false, nil},
-		"two slow failures":         {[]turn{fails, fails}, false, auth.ErrBusy},
-		"a failure, and silence":    {[]turn{fails, hangs}, false, auth.ErrBusy},
+		"a late yes":                 {[]turn{{after: patience * 9 / 10, has: true}}, true, nil},
+		"a yes, and then silence":    {[]turn{yes, hangs}, true, nil},
+		"a yes that was taken back":  {[]turn{yes, no, hangs}, false, nil},
+		"an alias, and then silence": {[]turn{{after: patience * 9 / 10, err: errBehindAlias}}, true, nil},
+		"two slow failures":          {[]turn{fails, fails}, false, auth.ErrBusy},
+		"a failure, and silence":     {[]turn{fails, hangs}, false, auth.ErrBusy},
 	} {
 		story := func(t *testing.T) {
 			d := &scriptedDriver{turns: c.turns}
