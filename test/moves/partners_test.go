@@ -287,7 +287,7 @@ func TestAGuestOnAnotherPairGoesByItsPresentName(t *testing.T) {
 	}
 }
 
-// Bug FL12. Bug EC4.
+// Bug FL12.
 func TestNoGuestIsListedByAnOldNameWhileTheDirectoryIsAway(t *testing.T) {
 	c := startChain(t)
 	must.Get(c.run("account", "move", pair.User(1), c.to, "--alone"))(t)
@@ -298,7 +298,7 @@ func TestNoGuestIsListedByAnOldNameWhileTheDirectoryIsAway(t *testing.T) {
 	if got := list(); !strings.Contains(got, "former:"+pair.User(1)) {
 		t.Errorf("the list is %s", got)
 	}
-	must.Get(askAs(c.fleet.Pairs[0].A, pair.User(0), "DELETEACL INBOX "+pair.User(1)))(t)
+	must.Get(askAs(c.fleet.Pairs[0].A, pair.User(0), "DELETEACL INBOX former:"+pair.User(1)))(t)
 	if got := list(); strings.Contains(got, pair.User(1)) {
 		t.Errorf("the list is still %s", got)
 	}
