@@ -261,6 +261,7 @@ func (s *Store) start(seen *protocol.Witness) (err error) {
 	case GapUnconfirmed:
 		s.disk.LoseChanges(uint32(time.Now().Unix()))
 	}
+	s.keptBodiesAway = seen != nil && seen.KeepsBodies && !s.volumes.HaveMail()
 	if s.orphansBodies(seen, lacksOwn, restored) {
 		s.disk.ReplaceMetadata(uint32(time.Now().Unix()))
 	}

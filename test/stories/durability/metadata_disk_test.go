@@ -24,7 +24,23 @@ func swapMetadata(r *rig.Rig, other, keepAs string) {
 	r.Start(b)
 }
 
-// Bugs RB1, RB2 and EB1.
+// bootUnmounted runs side b once without those folders.
+func bootUnmounted(r *rig.Rig, folders ...string) {
+	fs := r.Sides[b].FS
+	for _, folder := range folders {
+		r.Must(fs.Rename(folder, folder+"-disk"))
+		r.Must(fs.MkdirAll(folder, 0o700))
+	}
+	r.Start(b)
+	time.Sleep(5 * time.Second)
+	r.Stop(b)
+	for _, folder := range folders {
+		r.Must(fs.RemoveAll(folder))
+		r.Must(fs.Rename(folder+"-disk", folder))
+	}
+}
+
+// Bugs RB1, RB2, EB1 and EE3.
 func TestAVolumeKeepsTheMailOfADataFolderThatWasReplaced(t *testing.T) {
 	t.Parallel()
 	for _, witnessIsLost := range []bool{false, true} {
@@ -39,6 +55,7 @@ func TestAVolumeKeepsTheMailOfADataFolderThatWasReplaced(t *testing.T) {
 			}
 			swapMetadata(r, "/empty", "/lost")
 			r.Stop(b)
+			bootUnmounted(r, "/data", "/one")
 			swapMetadata(r, "/empty", "/stopgap")
 			r.Rejoin()
 			r.Settle()
