@@ -95,6 +95,10 @@ func (c *Client) RecallOwners(ctx context.Context) error {
 	if err != nil || len(b.objections) == 0 {
 		return err
 	}
+	// Any pair can write an objection, and only a restore gives cause for one.
+	if revision, err := c.scan(ctx, publicKey, func(string, []byte, int64) error { return nil }); err != nil || revision < restoreJump {
+		return err
+	}
 	byKey, byID := map[string]Account{}, map[string]string{}
 	if err := c.allAccounts(ctx, func(_ string, a Account) { byKey[a.Key()], byID[a.ID] = a, a.Key() }); err != nil {
 		return err

@@ -104,6 +104,23 @@ func TestARestoreGivesNoMailboxToAnotherID(t *testing.T) {
 	}
 }
 
+// Bug EE4.
+func TestNoObjectionCountsBeforeARestore(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	add(t, d, "di", "p")
+	add(t, d, "dora", "q")
+	lists(t, d, "di", "second", "dora", "first")
+	forged := "/twinbox/1/key/p/owner/" + auth.HashID("first") + "-" + auth.HashID("second") + "/di"
+	must.Get(rawClient(t, d).Put(ctx, forged, ""))(t)
+	for _, restored := range []bool{false, true} {
+		must.Succeed(t, d.RecallOwners(ctx))
+		if a := must.Get(d.Account(ctx, "dora"))(t); (a.Password == "") != restored {
+			t.Errorf("restored is %v, and the other pair's account %q", restored, a.Record().Line())
+		}
+		snapshot(t, d)(bump)
+	}
+}
+
 // Bugs EC2 and EC3.
 func TestASideThatMissedARestoreObjectsToNoAcceptedID(t *testing.T) {
 	d, ctx := start(t), t.Context()
