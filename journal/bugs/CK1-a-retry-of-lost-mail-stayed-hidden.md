@@ -1,10 +1,9 @@
-# CK1: a retry of lost mail got 250, and the message stayed hidden for a while
+# CK1: a retry of lost mail got 250, and the message stays hidden for a while
 
-**Fixed.**
+**Open.**
 
 - **Found by:** an independent test of catch-ups. 1.1.0 has it too.
 - **Showed:** a message's body was known to be lost, and the MTA's retry brought it. SELECT on that side still lacked the message for about a second.
 - **Cause:** `showAgain` took only messages that were withdrawn. A lost one waited for the next review of losses.
-- **Fix:** it takes lost ones too, in the retry's own step.
-- **Cost:** a retry goes through its account's lost messages.
-- **Test:** `TestARetryShowsAllLostCopiesAgain`.
+- **Tried, and undone:** the retry's own step showed the message again. But it trusted a body that the disk could not read back, so a retry got 250 though neither side could read the mail (R12). `TestARetryIsAcknowledgedOnlyOnceThePeerHasItsBody` showed that. A second of hiding is far less bad.
+- **Test:** its script in test/known, which is expected to fail.

@@ -182,17 +182,6 @@ func TestAnAttemptThatWasMovedAwayAndBackLeavesTheShownDate(t *testing.T) {
 
 // Bug RC4.
 func TestARetryShowsAllHiddenCopiesAgain(t *testing.T) {
-	retryHidden(t, merge.Apart, func(on *merge.Account, id mailbox.ID) { on.Withdraw(id) })
-}
-
-// Bug CK1.
-func TestARetryShowsAllLostCopiesAgain(t *testing.T) {
-	for _, stance := range []merge.Stance{merge.Joined, merge.Apart} {
-		retryHidden(t, stance, func(on *merge.Account, id mailbox.ID) { on.SetLost(id, true) })
-	}
-}
-
-func retryHidden(t *testing.T, stance merge.Stance, hide func(*merge.Account, mailbox.ID)) {
 	r, holds := newRace(t), false
 	r.b.Self.Holds = func(mailbox.ContentID) bool { return holds }
 	file := func(on *merge.Account) {
@@ -204,12 +193,9 @@ func retryHidden(t *testing.T, stance merge.Stance, hide func(*merge.Account, ma
 	r.b.Stance = merge.Joined
 	r.turned().sole("Junk")
 	r.turned().sole(mailbox.Inbox)
-	r.b.Stance = stance
+	r.b.Stance = merge.Apart
 	for _, m := range r.b.Ledger.Recount() {
-		hide(r.b, m.ID)
-	}
-	if f, err := r.b.OpenName("Junk"); err != nil || f.Messages != 0 {
-		t.Fatalf("Junk hides nothing (%v)", err)
+		r.b.Withdraw(m.ID)
 	}
 	holds = true
 	file(r.b)
