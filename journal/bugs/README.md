@@ -33,7 +33,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [AC14](AC14-a-side-ignores-its-peers-hold.md) | fixed | a side without the database ignored its peer's hold |
 | [AC15](AC15-a-fleets-side-starts-with-old-locks.md) | fixed | a fleet's side started with its old locks and passwords |
 | [AC16](AC16-a-member-with-only-app-passwords.md) | fixed | in a fleet, a member who had only app passwords couldn't open a shared mailbox |
-| [AC17](AC17-no-quota-warning-when-both-sides-took-mail.md) | open | no quota warning came if both sides took mail as the account passed the level |
+| [AC17](AC17-no-quota-warning-when-both-sides-took-mail.md) | partly fixed | no quota warning came if both sides took mail as the account passed the level |
 | [AC18](AC18-a-lock-missed-a-file-that-was-cut-short.md) | fixed | `account lock` silently missed a side whose file was cut short |
 | [AC19](AC19-a-tokens-session-outlasted-a-new-password.md) | fixed | a token's session outlasted a new password |
 | [AC20](AC20-an-accept-let-the-next-owner-in.md) | fixed | a repeated `account accept --keep-mail` let the name's next owner in |
@@ -67,6 +67,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [B30](B30-status-hid-an-unserved-account.md) | fixed | status did not name an account that an import had left unserved |
 | [B70](B70-a-compacted-shelf-hid-a-log.md) | fixed | a compacted shelf made a recovery without the manifest pass over a log |
 | [B80](B80-quoted-strings-were-read-byte-by-byte.md) | fixed | long quoted strings kept the server busy after their senders had gone |
+| [backups](backups-rot-in-a-shared-file-goes-unseen.md) | fixed | rot in a backup's shared file could go unseen for 60 runs, in silence |
 | [BH1](BH1-keep-removed-erases-a-held-accounts-other-copy.md) | fixed | `keep_removed` erases a held account's mail on a pair that doesn't own it |
 | [BH2](BH2-releasing-a-copy-releases-the-owners-hold.md) | fixed | `--release-legal-hold --pair` lifts the owner's hold |
 | [BH3](BH3-restore-account-puts-private-mail-in-a-shared-folder.md) | fixed | `restore account` puts private mail in a shared folder that has taken its name |
@@ -100,6 +101,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [C32](C32-countdown-stood-still.md) | fixed | the sender's count of mail on one disk stood still during a stream |
 | [C33](C33-whole-backlog-counted-as-lacking.md) | fixed | a side that was cut off in mid-stream said that it lacked the whole backlog |
 | [C34](C34-left-the-queue-before-it-was-safe.md) | fixed | an account could leave the queue before its mail was recorded as safe |
+| [CK1](CK1-a-retry-of-lost-mail-stayed-hidden.md) | open | a retry of lost mail got 250, and the message stays hidden for a while |
+| [CK2](CK2-a-first-listing-apart-syncs-for-each-folder.md) | open | the first listing with STATUS while apart syncs once for each folder |
+| [CK3](CK3-a-folder-with-lost-mail-cannot-be-deleted.md) | open | DELETE of a folder with lost mail gets OK, and the folder stays |
 | [CL1](CL1-many-field-names-took-every-core.md) | fixed | a FETCH of many header fields kept every core busy after its client had gone |
 | [CL2](CL2-a-short-utf-32-body.md) | fixed | a body of three bytes broke every search and preview of its folder |
 | [CL3](CL3-begun-sections-held-uncounted-memory.md) | fixed | one short FETCH held 100 MB that no allowance counted |
@@ -121,7 +125,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CN5](CN5-guesses-locked-an-ldap-account-for-good.md) | fixed | with the manual's filter, a few guesses locked an LDAP account for good |
 | [CN6](CN6-one-wrong-ldap-password-ended-sessions.md) | partly fixed | one wrong password ended an LDAP user's sessions, and counted twice |
 | [CN7](CN7-a-restart-in-an-outage-let-an-old-password-in.md) | fixed | after a restart in a database's outage, a linked side took an old password |
-| [CN8](CN8-the-old-owners-token-opened-the-new-owners-mail.md) | partly fixed | the old owner's token opened the mail of a name's new owner |
+| [CN8](CN8-the-old-owners-token-opened-the-new-owners-mail.md) | fixed | the old owner's token opened the mail of a name's new owner |
 | [CN9](CN9-behind-haproxy-guesses-made-postfix-refuse-others.md) | fixed | behind HAProxy's port, a stranger's guesses made Postfix refuse other senders |
 | [CN10](CN10-a-fleet-sent-an-aliass-mail-to-the-wrong-pair.md) | fixed | a fleet sent the mail of a shared mailbox's alias to the wrong pair |
 | [CN11](CN11-a-list-reached-only-one-member.md) | fixed | a list in the table of aliases got 250, and reached only one member |
@@ -141,10 +145,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CO9](CO9-an-old-disk-dropped-new-mail.md) | fixed | a restored side dropped new mail as a retry |
 | [CO10](CO10-a-forwarded-flag-hid-an-earlier-one.md) | fixed | a flag that had followed a message made its next MOVE drop an earlier one |
 | [CT1](CT1-a-filtered-repeat-was-lost-after-a-long-partition.md) | fixed | a repeat that a script had filed was lost after a long partition |
-| [CT2](CT2-a-repeat-is-lost-after-a-long-partition.md) | fixed | a repeat was lost if the sides were apart for over a retry window |
+| [CT2](CT2-a-repeat-is-lost-after-a-long-partition.md) | partly fixed | a repeat was lost if the sides were apart for over a retry window |
 | [CW1](CW1-a-new-disk-was-current-too-soon.md) | partly fixed | a new disk was "current", and yet could not serve alone |
 | [D70](D70-a-recovery-forgot-the-mail-on-the-volumes.md) | fixed | a recovery of damaged metadata forgot the mail on the volumes |
-| [D71](D71-a-lost-body-passed-for-a-torn-one.md) | fixed | after a power cut, a lost or unreadable body passed for a torn one |
+| [D71](D71-a-lost-body-passed-for-a-torn-one.md) | partly fixed | a lost body passed for a torn one |
 | [D72](D72-a-restore-trusted-a-volumes-files-by-name.md) | fixed | a restore trusted a volume's files by name |
 | [D73](D73-a-running-server-took-an-older-copy-for-its-volume.md) | fixed | large mail was written to a disk that hid a volume |
 | [D80](D80-a-retried-upload-shared-its-body.md) | fixed | a retried upload shared its body with the attempt before |
@@ -175,21 +179,22 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [DF4](DF4-a-removal-during-an-upgrade-could-not-be-undone.md) | fixed | an account that was removed during a fleet's upgrade couldn't be restored |
 | [DF5](DF5-a-move-from-1-1-failed.md) | fixed | no account could move from a pair with 1.1.0 to an upgraded one |
 | [DF6](DF6-a-vanished-name-could-not-be-settled.md) | fixed | the advice for a vanished name was refused |
-| [DF7](DF7-a-restore-gives-a-held-name-to-its-new-owner.md) | open | a restore of etcd gives a name's new owner the first one's mail |
+| [DF7](DF7-a-restore-gives-a-held-name-to-its-new-owner.md) | fixed | a restore of etcd gives a name's new owner the first one's mail |
+| [DP1](DP1-a-dense-sides-queue-adds-to-the-lease.md) | open | When its peer dies, a dense side's queue adds to the lease |
 | [DR1](DR1-a-rollback-in-an-outage-reuses-a-uid.md) | open | a machine that is rolled back within its peer's outage uses a UID again |
 | [DR2](DR2-a-snapshot-with-its-memory.md) | fixed | a snapshot with its memory dropped the mail that it took |
 | [DR3](DR3-a-real-side-refused-after-half-a-meeting.md) | fixed | a real side was refused after one start without its disk |
-| [DS1](DS1-a-second-restart-on-a-full-disk-opens-no-port.md) | open | a second restart on a full disk opens no port |
+| [DS1](DS1-a-second-restart-on-a-full-disk-opens-no-port.md) | fixed | a second restart on a full disk opens no port |
 | [DS2](DS2-a-backup-made-apart-brings-purged-mail-back.md) | gone | a backup that was made apart brings purged mail back, once the purge has lapsed |
 | [DS3](DS3-one-lapsed-purge-makes-a-restore-drop-other-deleted-mail.md) | gone | one lapsed purge makes a restore drop other deleted mail, even today's |
 | [DS4](DS4-an-unwritable-volume-empties-the-bin.md) | fixed | a volume that was unwritable for a few seconds emptied the bin |
 | [DS5](DS5-a-hung-volume-that-nobody-uses-stops-its-side.md) | fixed | a hung volume that nobody used stopped its whole side |
-| [DS6](DS6-erased-scripts-stay-in-the-outboxs-spare.md) | open | an erased account's scripts stay in the outbox's spare |
-| [DS7](DS7-verify-calls-mail-lost-that-the-peer-has.md) | open | on a full side, `verify` calls mail lost that the peer has |
+| [DS6](DS6-erased-scripts-stay-in-the-outboxs-spare.md) | fixed | an erased account's scripts stay in the outbox's spare |
+| [DS7](DS7-verify-calls-mail-lost-that-the-peer-has.md) | fixed | on a full side, `verify` calls mail lost that the peer has |
 | [DS8](DS8-a-replaced-machine-brings-back-mail-whose-purge-has-lapsed.md) | gone | a replaced machine brings back mail whose purge has lapsed |
 | [DS9](DS9-an-old-volume-passed-beside-a-lost-roster.md) | fixed | With a lost `volumes.json`, an old copy of a volume passed as safe |
-| [DW1](DW1-the-operators-patterns-defer-an-honest-message-for-good.md) | open | five of the operator's patterns defer an honest message for good |
-| [DW2](DW2-an-honest-table-voids-a-users-redirect.md) | open | an honest table voids a user's script, and its redirect is lost |
+| [DW1](DW1-the-operators-patterns-defer-an-honest-message-for-good.md) | fixed | five of the operator's patterns deferred an honest message for good |
+| [DW2](DW2-an-honest-table-voids-a-users-redirect.md) | fixed | an honest table voided a user's script, and its redirect was lost |
 | [DW3](DW3-a-spoilt-name-marks-the-inboxs-copy.md) | fixed | A spoilt folder name marked new mail in INBOX as read |
 | [E1](E1-move-drops-a-copy.md) | fixed | moving an account deleted one of two copies that a client had put in one folder |
 | [E2](E2-flag-behind-a-lost-deletion.md) | fixed | a restored disk's mail or flag change was skipped, though the peer never had it |
@@ -215,6 +220,26 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [E25](E25-a-run-that-never-ended.md) | fixed | after half a meeting, a spare could pass for the peer's present disk |
 | [E26](E26-a-drill-outlasted-a-lost-disk.md) | fixed | a spare's deletions counted if production lost disks after the drill |
 | [E40](E40-a-clone-of-a-stopped-side.md) | fixed | a used clone of a stopped side deleted mail once it had lost its witness |
+| [EA1](EA1-conditional-stores-used-up-uids.md) | fixed | conditional STOREs used up UIDs, so a rolled-back machine gave one out again |
+| [EA2](EA2-a-repeat-goes-to-trash-after-an-upgrade.md) | fixed | DC3 still showed, if 1.1.0 had made the deletion |
+| [EB1](EB1-a-second-data-folder-drops-the-gap-that-kept-the-bodies.md) | fixed | a second restore drops the gap that kept a volume's bodies |
+| [EB2](EB2-an-import-shares-a-default-folders-private-mail.md) | fixed | an import shares the private mail of a folder that began as a default one |
+| [EB3](EB3-an-import-withholds-rights-after-a-new-uidvalidity.md) | partly fixed | after a new UIDVALIDITY, an import withholds the rights to a folder that has only the source's mail |
+| [EB4](EB4-a-whole-restore-beside-volumes-is-critical.md) | fixed | beside volumes, a restore that loses nothing leaves the pair critical |
+| [EB5](EB5-a-lone-side-reads-no-mail-after-a-second-restart-on-a-full-disk.md) | open | after a second restart on a full disk, a lone side opens no INBOX |
+| [EC1](EC1-a-database-with-no-spare-connection-defers-details.md) | fixed | a database with no spare connection deferred mail with a `+` |
+| [EC2](EC2-a-move-back-puts-an-account-on-hold.md) | fixed | after a restore of etcd, a plain move back put an account on hold |
+| [EC3](EC3-a-returning-side-undoes-accept.md) | fixed | a side that was down in a restore of etcd undid `account accept --keep-mail` |
+| [EC4](EC4-a-guest-cannot-be-revoked-by-name-while-etcd-is-away.md) | open | while etcd is away, a guest on another pair cannot be revoked by name |
+| [EC5](EC5-an-old-owners-token-opens-the-other-form.md) | fixed | a leaver's token opened the next owner's mail under the domain's other form |
+| [EC6](EC6-a-rename-cannot-be-redone-after-a-restore.md) | open | after a restore of etcd a rename can't be redone, and new mail goes to a double |
+| [EC7](EC7-a-detail-waits-over-three-seconds.md) | fixed | a delivery with a `+` waited 3.6 s for a database that fails slowly |
+| [ED1](ED1-a-move-within-a-domain-stopped-its-mail.md) | fixed | a MOVE within a domain stopped the domain's mail |
+| [ED2](ED2-a-quota-warning-was-still-missed.md) | fixed | a quota warning was still missed on a linked pair |
+| [EE1](EE1-a-slow-database-gives-a-new-alias-mail-to-another.md) | fixed | beside a slow database, a new alias's mail went to another person |
+| [EE2](EE2-a-revocation-takes-another-guests-right.md) | fixed | a revocation took another guest's right |
+| [EE3](EE3-a-boot-with-no-disks-drops-the-gap.md) | fixed | a boot with no disk mounted dropped the gap that kept a volume's bodies |
+| [EE4](EE4-a-pair-can-have-anothers-account-put-on-hold.md) | partly fixed | a pair that is broken into can have another's account put on hold |
 | [ET1](ET1-a-silent-member-kept-locks-from-servers.md) | fixed | one silent member of etcd kept a lock from the servers for 40 s |
 | [ET2](ET2-a-member-with-a-hung-disk-left-a-side-behind.md) | fixed | a member of etcd with a hung disk left a side with old accounts |
 | [ET3](ET3-the-fleet-waited-for-a-retired-pair.md) | fixed | after a restore of etcd, the fleet waited for a retired pair |
@@ -258,7 +283,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FL9](FL9-a-move-held-a-whole-account-in-memory.md) | partly fixed | a move held all of an account's records in memory at once |
 | [FL10](FL10-rebalance-gave-a-new-pair-nothing.md) | fixed | if one pair kept a large domain, `rebalance` gave a new pair nothing |
 | [FL11](FL11-erase-missed-a-copy-after-a-restore.md) | fixed | after a restore of etcd, `account erase` missed the copy of a forgotten move |
-| [FL12](FL12-a-renamed-guest-on-another-pair.md) | partly fixed | a renamed guest on another pair was listed under their old name |
+| [FL12](FL12-a-renamed-guest-on-another-pair.md) | fixed | a renamed guest on another pair was listed under their old name |
 | [FL13](FL13-a-replaced-machine-claimed-moved-accounts.md) | fixed | after a restore of etcd, a replaced machine claimed the accounts that had left its pair |
 | [G1](G1-stop-waits-for-room.md) | fixed | a stop never ended while a command waited for room on the disk |
 | [G2](G2-a-long-hello.md) | fixed | after very many starts, the sides never linked again on a narrow link |
@@ -310,6 +335,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [I41](I41-a-restore-added-one-message-at-a-time.md) | fixed | `restore account` added one message at a time |
 | [I42](I42-acl-remove-failed-at-the-users-own-account.md) | fixed | `acl remove -A` failed at the user's own account |
 | [I43](I43-subscribe-read-every-folder.md) | fixed | each SUBSCRIBE read and sorted every folder |
+| [import](import-one-uid-names-two-messages.md) | open | while both servers take mail, one UID names two messages |
 | [J1](J1-two-exports-at-once.md) | fixed | two runs of `export --all` left an account short, and marked it whole |
 | [J2](J2-two-restores-at-once.md) | fixed | two runs of `restore account` at once doubled every message |
 | [J3](J3-conditions-passed-over.md) | fixed | `twinbox mail` passed over some conditions, and expunged more than they name |
@@ -346,14 +372,14 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [J38](J38-half-a-meeting-made-a-spare.md) | fixed | a side that alone had stored a meeting was refused as a spare |
 | [J39](J39-a-spare-filled-from-a-clone.md) | fixed | a spare that was filled from a clone of the other side got in |
 | [K1](K1-late-disk-dropped.md) | fixed | a disk that turned up late had its mail confirmed and dropped |
-| [K2](K2-move-on-an-old-disk.md) | fixed; a limit | damaged metadata destroyed mail that was moved away from a deletion |
+| [K2](K2-move-on-an-old-disk.md) | partly fixed | damaged metadata destroyed mail that was moved away from a deletion |
 | [K3](K3-torn-log-after-a-power-cut.md) | fixed | a power cut that tore the log's end lost a change that the outbox held |
 | [K4](K4-stale-script.md) | fixed | a side that was behind discarded mail by a script that the user had replaced |
 | [K5](K5-copies-by-rank.md) | fixed | deleting the INBOX copy of a filtered message destroyed the Archive copy, and INBOX's came back |
-| [K6](K6-damaged-manifest.md) | fixed | one flipped bit while the other disk was being replaced destroyed all mail, in silence |
+| [K6](K6-damaged-manifest.md) | partly fixed | one flipped bit while the other disk was being replaced destroyed all mail, in silence |
 | [K7](K7-bounce-while-apart.md) | fixed | a side that was apart answered 550 for an account that existed |
 | [K8](K8-served-as-empty.md) | fixed | after the directory was restored, one UID named two messages |
-| [K9](K9-withdrawn-uid-returns.md) | fixed | a withdrawn UID came back below UIDNEXT |
+| [K9](K9-withdrawn-uid-returns.md) | partly fixed | a withdrawn UID came back below UIDNEXT |
 | [K10](K10-rebuild-forgets-too-soon.md) | fixed | a rebuild forgot its own disk's mail before the peer's had come |
 | [K11](K11-repeat-swallowed.md) | fixed | a repeat after the retry window was swallowed |
 | [K12](K12-stop-waits-for-no-body.md) | fixed | a planned stop waited for no body, so new mail was hidden and renumbered |
@@ -377,6 +403,13 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K86](K86-a-stale-bid-was-ceded-the-lead.md) | fixed | an account that had bid as stale was ceded the lead, and never joined |
 | [K87](K87-a-resumed-side-keeps-tombstones.md) | fixed | a resumed side kept some tombstones for good |
 | [K88](K88-an-admitted-machine-trusts-an-old-copy.md) | fixed | a machine that had just been admitted took an old copy of its peer for sound |
+| [KC1](KC1-discarded-mail-under-a-hold-fills-both-disks-for-good.md) | fixed | discarded mail under a legal hold filled both disks for good |
+| [KC2](KC2-discarded-mail-fills-a-lone-sides-disk.md) | fixed | discarded mail filled a lone side's disk, whatever the quota |
+| [KC3](KC3-a-healthy-side-refuses-moves-to-a-shared-folder.md) | fixed | a healthy side refused moves to a shared folder while its peer was filled |
+| [KC4](KC4-a-move-to-a-shared-folder-and-back-revives-deleted-mail.md) | open | a move to a shared folder and back revives deleted mail |
+| [KC5](KC5-rescued-mail-loses-the-deleting-sides-flags.md) | open | rescued mail loses the flags that the deleting side gave it |
+| [KC6](KC6-a-folders-mailboxid-changes-under-one-uidvalidity.md) | fixed | a folder's MAILBOXID changed under one UIDVALIDITY |
+| [KC7](KC7-refused-mail-pushes-out-deleted-mail.md) | fixed | refused mail pushed deleted mail off both disks |
 | [KN1](KN1-a-new-quota-brings-a-member-back.md) | fixed | a new quota, set while apart, brought back a member whom the other side had removed |
 | [KN2](KN2-a-retry-bounced-at-rcpt.md) | fixed | with `at_rcpt` and 552, the retry of a message that had arrived bounced |
 | [KN3](KN3-an-old-ldap-password-in-an-outage.md) | fixed | a changed LDAP password worked again as soon as LDAP was down |
@@ -386,7 +419,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [KN7](KN7-a-refused-etcd-was-followed-once-it-overtook.md) | fixed | an etcd that was restored without a bump was followed once it had overtaken the copy |
 | [KN8](KN8-nothing-noticed-a-dead-account-follow.md) | fixed | nothing noticed a dead `account follow` |
 | [KN9](KN9-an-app-password-outlasted-a-lock-in-ldap.md) | fixed | an app password outlasted a lock in LDAP |
-| [KN10](KN10-a-server-could-not-start-on-a-full-disk.md) | partly fixed | a server that was restarted on a full disk opened no port |
+| [KN10](KN10-a-server-could-not-start-on-a-full-disk.md) | fixed | a server that was restarted on a full disk opened no port |
 | [KN11](KN11-a-retry-ended-in-two-folders.md) | open | a retry that only one side had filtered ended in two folders |
 | [KN12](KN12-a-retried-messages-date-changed.md) | fixed | a retried message's INTERNALDATE changed when it was moved, undeleted or restored |
 | [KN13](KN13-backups-lacked-a-returned-volumes-mail.md) | fixed | after a volume had been away, a lone side's backups lacked its mail |
@@ -504,6 +537,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [O7](O7-replaced-beside-a-restored-peer.md) | fixed | a replaced machine took the link from a restored peer, and deleted mail came back |
 | [O8](O8-hung-disk-is-ready.md) | fixed | a side whose disk hung stayed "ready", so nobody was failed over |
 | [O9](O9-right-disks-emptied.md) | partly fixed | both right disks were emptied after both sides had run on older copies |
+| [off](off-site-what-the-copy-left-out.md) | partly fixed | what the off-site copy left out, or kept quiet about |
 | [OP1](OP1-acl-split-a-folders-name.md) | fixed | `acl set` and `acl remove` split a folder's name at its comma |
 | [OP2](OP2-an-impossible-keyword-expunged-everything.md) | fixed | `--no-flag` with an impossible keyword expunged a whole folder |
 | [OP3](OP3-expunge-acted-on-an-outdated-list.md) | fixed | `mail expunge` acted on an outdated list |
@@ -564,7 +598,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [Q14](Q14-a-session-outlived-a-rename.md) | fixed | a session under an account's old name outlived the command that had ended it |
 | [Q15](Q15-a-restore-let-a-member-back-in.md) | fixed | a restore let a member who had been shut out back into a shared mailbox |
 | [Q16](Q16-a-line-for-a-later-name.md) | fixed | a line that was written in for a renamed account's later name got its UIDVALIDITY |
-| [Q17](Q17-an-old-file-took-any-id.md) | partly fixed | a new machine with an old file let a name's new owner into the old owner's mail |
+| [Q17](Q17-an-old-file-took-any-id.md) | fixed | a new machine with an old file let a name's new owner into the old owner's mail |
 | [Q18](Q18-a-lost-alias-bounced.md) | fixed | a side bounced an alias or a name that had come and gone while it was down |
 | [Q19](Q19-a-removed-address-became-a-detail.md) | fixed | mail for a removed or renamed account with a `+` in its name went to another person |
 | [Q20](Q20-mail-under-a-forgotten-key.md) | fixed | mail under a key that both sides had forgotten was hidden in silence |
@@ -585,7 +619,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [R8](R8-two-silences.md) | fixed; a limit | two silences with a moment between them cost a command nearly 4 s |
 | [R9](R9-flooded-accounts.md) | fixed; a limit | readers of a flooded account wait |
 | [R10](R10-starved-sides-do-not-link.md) | fixed; a limit | starved sides did not link |
-| [R11](R11-three-uids.md) | a limit | a delivery that is crossing at the cut gets three UIDs |
+| [R11](R11-three-uids.md) | open | a delivery that is crossing at the cut gets three UIDs |
 | [R12](R12-250-for-mail-on-neither-disk.md) | fixed | a 250 for mail that both sides knew to be on neither disk |
 | [R13](R13-caught-up-too-soon.md) | fixed | "caught up" while the backlog's bodies were on one disk |
 | [R14](R14-waiting-for-a-slow-leader.md) | fixed | the healthy side's clients waited for a slow peer's disk, and for ever if its witness hung |
@@ -596,8 +630,19 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [R19](R19-commands-on-a-copy-only-link.md) | fixed | an import and `admit` misjudged a copy-only link |
 | [R20](R20-unbounded-pulls-on-a-copy-only-link.md) | fixed | any number of accounts pulled bodies at once on a copy-only link |
 | [R21](R21-a-stop-on-a-copy-only-link.md) | fixed | a planned stop handed over no bodies on a copy-only link |
-| [R22](R22-a-restart-forgot-a-bad-network.md) | fixed | a side that restarted forgot the bad network, and joined for 2 s |
+| [R22](R22-a-restart-forgot-a-bad-network.md) | partly fixed | a side that restarted forgot the bad network, and joined for 2 s |
 | [R23](R23-status-for-bodies-that-are-crossing.md) | fixed | status said "bring the peer back" of bodies that were only crossing |
+| [RB1](RB1-a-new-metadata-disk-destroys-the-bodies-that-the-old-one-needs.md) | fixed | a new disk for the metadata destroys the bodies that the old one needs |
+| [RB2](RB2-the-steps-for-an-older-copy-lose-its-mail-beside-volumes.md) | fixed | beside volumes, the steps for an older copy lose its mail |
+| [RB3](RB3-status-said-ok-of-a-side-with-no-directory.md) | fixed | status said OK of a side that had no copy of the directory |
+| [RB4](RB4-a-side-that-let-nobody-in-was-ready.md) | fixed | a side that let nobody in was ready, and took the clients from one that worked |
+| [RB5](RB5-a-fleet-with-an-empty-etcd-was-ok.md) | fixed | the status of a fleet whose etcd had lost its data was OK |
+| [RB6](RB6-mending-a-name-stranded-its-mail.md) | fixed | mending a name for the upgrade left its mail behind |
+| [RB7](RB7-the-restore-drill-shut-renamed-accounts-out.md) | fixed | the restore drill shut renamed accounts out |
+| [RB8](RB8-status-says-ok-of-a-loss-that-the-witness-has-counted.md) | open | status, `loss` and `verify` say OK of a loss that the witness has counted |
+| [RB9](RB9-no-alert-fires-for-mail-in-quarantine.md) | fixed | no alert fires for mail in quarantine |
+| [RB10](RB10-going-back-to-dovecot-bounces-mail.md) | fixed | after going back to Dovecot, mail for aliases and for names with capitals bounces |
+| [RB11](RB11-status-says-ok-while-the-off-site-copy-lacks-old-mail.md) | fixed | status says OK while the off-site copy lacks old mail |
 | [RC1](RC1-a-new-disk-filed-in-inbox.md) | fixed | on a new disk, the operator's `fileinto` put mail in INBOX |
 | [RC2](RC2-a-new-disk-filed-in-a-shared-folder.md) | fixed | on a new disk, `fileinto :create` put private mail in a renamed folder |
 | [RC3](RC3-a-new-disk-replaced-a-folder.md) | fixed | on a new disk, `fileinto :create` took a folder's name, UIDVALIDITY and rights |
@@ -619,6 +664,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RJ3](RJ3-a-replaced-machine-keeps-its-deleted-mail.md) | fixed | a replaced machine didn't hand over its deleted mail |
 | [RJ4](RJ4-a-new-machine-is-safe-before-it-has-the-last-logins.md) | fixed | a new machine counted as safe before it had the last logins |
 | [RJ5](RJ5-a-move-blames-the-old-pair-for-the-new-pairs-recovery.md) | fixed | a move blamed the old pair for the new pair's recovery |
+| [RK1](RK1-an-import-shared-a-folders-other-mail.md) | fixed | an import shared mail that the source's folder never had |
+| [RK2](RK2-sides-apart-give-an-entry-two-mailboxes.md) | open | sides that are apart give one LDAP entry two mailboxes |
 | [RP1](RP1-a-rename-in-an-outage-split-a-copy.md) | fixed | with the peer down, a RENAME during a large COPY left the copies in two folders |
 | [RP2](RP2-keywords-set-accounts-aside.md) | fixed | on a copy-only link, a backlog with keywords got its accounts set aside |
 | [RP3](RP3-each-folder-reread-the-backlog.md) | fixed | in an outage, the first look at each folder read the whole backlog |
@@ -630,6 +677,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RP9](RP9-mail-overtook-a-revocation.md) | fixed | mail crossed into a folder ahead of the revocation before it |
 | [RP10](RP10-a-mark-overtook-the-copy.md) | fixed | `\Deleted` crossed ahead of the COPY that was made first |
 | [RP11](RP11-vanished-uids-stayed-for-good.md) | fixed | a large folder that was emptied in an outage kept a record for each message |
+| [RZ1](RZ1-a-new-app-password-is-refused-and-the-command-says-nothing.md) | fixed | In a fleet, `app-password add` named no side that had not heard |
+| [RZ2](RZ2-an-account-with-many-short-messages-can-never-be-moved.md) | fixed | An account with over 1,024 short messages in a row can never be moved |
+| [RZ3](RZ3-mail-that-waited-for-a-new-disks-link-skipped-the-script.md) | fixed | mail that waited for a new disk's first link skipped the user's script |
 | [S1](S1-one-failed-read.md) | fixed | one failed read during a recovery lost mail for good |
 | [S2](S2-endless-recovery.md) | fixed | a recovery restarted itself for ever, and deleted `meta-damaged` |
 | [S3](S3-damaged-outbox.md) | fixed | a damaged outbox overruled metadata that could be read |
@@ -657,7 +707,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S53](S53-a-backup-during-an-ingest.md) | fixed | a backup during a rebuild failed, and blamed the disk |
 | [S54](S54-small-accounts-behind-a-large-snapshot.md) | fixed | small accounts waited for the largest snapshots |
 | [S55](S55-a-client-waited-for-ever-after-a-snapshot.md) | fixed | a client that waited for an account's snapshot went on waiting for ever |
-| [S56](S56-a-verdict-that-never-crosses.md) | fixed | a rebuild's verdict began again on each link |
+| [S56](S56-a-verdict-that-never-crosses.md) | partly fixed | a large account's verdict began again on each link |
 | [S57](S57-a-rebuild-that-held-up-the-heartbeats.md) | fixed | on a very narrow link a rebuild held up the heartbeats |
 | [S70](S70-pings-that-passed-for-a-long-link.md) | fixed | on a very narrow link, pings that had piled up passed for a long round trip |
 | [S71](S71-binned-twice-in-a-rebuild.md) | fixed | a rebuild through the log could put one message in the bin twice |
@@ -670,6 +720,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S91](S91-an-open-that-queued-behind-the-backlogs-pauses.md) | fixed | opening a mailbox waited out a row of the backlog's pauses |
 | [S92](S92-large-mail-waited-for-a-young-link.md) | fixed | deliveries of large mail waited for a young link, however wide |
 | [S93](S93-deliveries-wait-for-a-snapshots-tables.md) | open | deliveries to a large account wait while the new side stores its records |
+| [SA1](SA1-neither-side-serves-an-account-that-is-set-aside.md) | open | neither side serves an account that one side has set aside |
 | [SB1](SB1-new-identities-doubled-mail-beside-an-old-peer.md) | fixed | beside 1.1.0, a retry doubled mail that both sides had filed alike |
 | [SB2](SB2-an-upgrade-locks-accounts-that-both-sides-added.md) | fixed | an account that both sides added with one password loses that password |
 | [SB3](SB3-a-broken-off-purge-left-copies.md) | fixed | a purge that broke off left deleted copies |
@@ -680,6 +731,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SM1](SM1-a-refused-hello-hid-a-second-run.md) | fixed | A hello that was refused could hide that a disk had run twice |
 | [SM2](SM2-no-backup-after-a-start-with-nothing-to-replay.md) | fixed | After a start that had nothing to replay, every backup failed |
 | [SM3](SM3-a-returning-database-deferred-a-detail.md) | fixed | A database that had just returned deferred mail with a `+` |
+| [SM4](SM4-one-side-kept-the-other-attempts-date.md) | fixed | One side kept the date of another attempt, whose move had ended where it began |
+| [SM5](SM5-a-new-account-that-refused-a-snapshot-never-joined.md) | fixed | A new account that refused a snapshot never joined |
+| [SM6](SM6-a-double-that-the-peer-had-poured-stayed.md) | fixed | A double that the peer had poured stayed, if the peer's disk was then lost |
 | [SS1](SS1-an-erasure-waited-for-a-catch-up-that-waited-for-room.md) | fixed | on a full pair, an erasure waited for a catch-up that waited for room |
 | [ST1](ST1-verify-reads-the-page-cache.md) | fixed | `verify` read large messages and tables from the page cache |
 | [ST2](ST2-a-lost-volume-counted-as-safe.md) | fixed | a lost volume's mail counted as safe |
@@ -720,7 +774,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [TB3](TB3-a-purge-takes-a-copy-that-1-1-0-deletes-later.md) | fixed | a purge takes a copy that its user deletes later on a side with 1.1.0 |
 | [TB4](TB4-each-purged-message-leaves-a-record-for-good.md) | open | each purged message leaves a record for good |
 | [TB5](TB5-every-first-start-logs-an-error-about-legal-holds.md) | fixed | every first start logs an error about legal holds |
-| [TB6](TB6-status-counts-no-mail-while-deleted-mail-crosses.md) | partly fixed | while deleted mail crosses, `restore account` refuses, and status counts no mail on one disk |
+| [TB6](TB6-status-counts-no-mail-while-deleted-mail-crosses.md) | fixed | while deleted mail crosses, `restore account` refuses, and status counts no mail on one disk |
 | [TB7](TB7-one-deletion-in-an-outage-sends-the-whole-bin.md) | fixed | one deletion in an outage sends the account's whole bin over the link |
 | [U1](U1-copy-by-number.md) | fixed | after a promotion, COPY, STORE and EXPUNGE destroyed another message |
 | [U2](U2-second-move.md) | fixed | a MOVE between accounts said OK, and filed nothing |
@@ -769,5 +823,5 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [X11](X11-a-race-as-ldap-began-tls.md) | fixed | a question to LDAP that timed out just as TLS began was a data race |
 | [X70](X70-old-summaries-stayed-after-the-upgrade.md) | fixed | 50b7ed17's summaries stayed after the upgrade, unused |
 | [X71](X71-costly-summaries-outran-their-share.md) | fixed | costly summaries took more than their eighth of a core |
-| [Y4](Y4-second-renumbering.md) | a limit | hidden mail that a retry brings can get two new UIDs in one break |
+| [Y4](Y4-second-renumbering.md) | open | hidden mail that a retry brings can get two new UIDs in one break |
 | [Z12](Z12-peer-whose-reads-hang.md) | fixed | a peer whose reads hung made the healthy side's clients wait for ever |
