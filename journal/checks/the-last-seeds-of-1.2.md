@@ -23,3 +23,20 @@ The check forgets at b's half of that meeting that b was rolled back. The refusa
 | 5500018340 | The same, again, since SM6's fix. | By the log the new disk now drops that double itself, so its tombstone names the copy that was kept. A snapshot brings only the peer's tombstone. Nothing else differs. |
 
 After the fixes of SM4 to SM6, 57,119 fresh seeds passed.
+
+## The final run
+Six of 200,000 seeds failed at be361dda. None lost mail that no user had deleted, doubled any, or reused a UID.
+
+| seed | it says | what happened | now |
+| --- | --- | --- | --- |
+| 5600042542, 5600193769 | A side takes itself for a snapshot with its memory. | The simulator noted a position as told when its frame left, two syncs late, and the side crashed. The store notes it when it is read. We read the first. | Both pass. |
+| 5600121077 | A right is missing. | **Probably the server's fault.** Apart, a revoked a right in its twin, renamed that, and granted the right in the other twin. By reading, b had merged the two, and passed the revocation on before the rename came. So the guest must be given it again. | Fails. |
+| 5600138048 | An honest side is turned away. | As 14438: it had been rolled back, and a meeting broke off. | Fails. |
+| 5600159775 | Acknowledged mail is missing. | Step for step as 6200034895. | Fails. |
+| 5600172348 | A tombstone stays. | A disk was lost in a move, and an old one came back. A message that the move then dropped left a pinned tombstone. No client sees it. Why it was pinned was not traced. | Fails. |
+
+## The mutations
+`make mutations` caught 135 of 137 by seeds, and all 57 that have a test of their own. One of the other two no longer compiled. Without the second rule, 139 of 10,000 seeds never converge, and none doubles mail,
+as its row expected. That is so with and without the leap in the time of day. Both rows are brought up to date, and are caught.
+
+Seven rows are new, for SM4 to SM6, CT2, EA2, KC2 and KC6. These late rules have no row: KC1's, KC3's, those of a volume's gap and of an import's rights, and showing lost mail again at a retry.
