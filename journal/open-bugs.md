@@ -10,51 +10,51 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | 2 | KN11 | A retried delivery ends in two folders for good, if a client moved it before the sides met and only one side ran a script |
 | 2 | KN14 | A retried delivery ends twice in one folder, if a twin was renamed there and back before the sides met |
 | 2 | KC4 | A move to a shared folder and back revives deleted mail |
-| 2 | K9 | A withdrawn UID came back below UIDNEXT |
+| 2 | K9 | A withdrawn UID comes back below UIDNEXT, if its machine is lost with the witness before the sides meet |
 | 2 | R11 | A delivery that is crossing at the cut gets three UIDs |
-| 2 | R22 | A side that restarted forgot the bad network, and joined for 2 s |
-| 2 | S56 | A large account's verdict began again on each link |
+| 2 | R22 | Sides that restart together forget a bad network, and a message gets a third UID |
+| 2 | S56 | A large account may never join over a link that keeps breaking |
 | 2 | Y4 | Hidden mail that a retry brings can get two new UIDs in one break |
-| 3 | CK1 | A retry of lost mail got 250, and the message stays hidden for a while |
+| 3 | CK1 | A retry of lost mail gets 250, and the message stays hidden for a second or more |
 | 3 | CK3 | DELETE of a folder with lost mail gets OK, and the folder stays |
-| 3 | CT2 | A repeat was lost if the sides were apart for over a retry window |
-| 3 | CW1 | A new disk was "current", and yet could not serve alone |
-| 3 | DC4 | Beside 1.1.0, a repeat that was moved was doubled |
+| 3 | CT2 | The same bytes, sent again after the retry window, can be lost after a long outage or with a wrong clock |
+| 3 | CW1 | A new disk that is current, but not yet safe, refuses IMAP for accounts that lack a body if it is cut off |
+| 3 | DC4 | Beside 1.1.0, a repeat that is moved while the sides meet is doubled |
 | 3 | KC5 | Rescued mail loses the flags that the deleting side gave it |
 
 ## Rollbacks, clones and rebuilds
 | rank | id | what goes wrong |
 | --- | --- | --- |
 | 2 | DR1 | A machine that is rolled back within its peer's outage reuses UIDs though it meets its peer before any client, and status says OK |
-| 2 | admit | `admit` undoes an acknowledged deletion, flag, revocation and lock |
+| 2 | admit | `admit` undoes an acknowledged deletion, flag and new password |
 | 2 | O9 | Deleted mail that came back in a gap stays when the right disks return |
 | 3 | GR1 | A machine that is restored from an outage quarantines deleted mail, if its peer no longer keeps that |
-| 3 | TB1 | One restart in an outage put the pair's UIDs beyond a replaced machine's jump |
+| 3 | TB1 | A restart in a later outage puts the pair's UIDs beyond a replaced machine's jump |
 
 ## Disks and volumes
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 2 | ST9 | A full side refuses a MOVE to Trash if it lacks the body of any one of the messages, so most clients can't delete there |
+| 2 | ST9 | A full side that has used its spare room refuses a MOVE to Trash of mail whose body it lacks |
 | 2 | EB5 | After a second restart on a full disk, a lone side opens no INBOX |
 | 3 | RB8 | Status, `loss` and `verify` say OK of a loss that the witness has counted |
-| 3 | D71 | A lost body passed for a torn one |
-| 3 | K2 | Damaged metadata destroyed mail that was moved away from a deletion |
-| 3 | K6 | One flipped bit while the other disk was being replaced destroyed all mail, in silence |
+| 3 | D71 | Damage to a body in the last second before a power cut passes for a torn write |
+| 3 | K2 | On a full disk, or with `keep_deleted = 0`, mail that was moved away from a deletion is lost with its mover's disk |
+| 3 | K6 | No command gives back a body that has lost its record, and `loss acknowledge` destroys it |
 
 ## Deleted, held and purged mail
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 2 | KN17 | Erased mail stays readable in the data folder |
-| 2 | BH4 | `pair reclaim` lifts an account's legal hold, and says nothing |
+| 2 | KN17 | An erased account's folder name can stay in the data folder, and a large store takes over an hour to drop its mail |
+| 2 | BH4 | `pair reclaim` after a restore, or `--assume`, lifts a silent pair's legal holds with only a warning |
 | 3 | TB4 | Each purged message leaves a record for good |
 
 ## Accounts, logins and quotas
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 2 | PR8 | A domain with an umlaut and its `xn--` form count as two: its certificate is never shown, and mail in the other form bounces |
-| 2 | CN12 | Behind HAProxy, a frozen side stopped Postfix for a minute |
-| 2 | CN6 | One wrong password ended an LDAP user's sessions, and counted twice |
-| 3 | AC17 | A user gets no quota warning if both linked sides take mail for the account as it passes the level |
+| 2 | PR8 | Most commands don't find an account by the other form of an international domain |
+| 2 | CN12 | Behind HAProxy, the sender who comes as a side freezes fails |
+| 2 | CN6 | Without `pwdChangedTime`, the right password after a wrong one ends an LDAP user's sessions |
+| 3 | AC17 | A user gets no quota warning if the sides pass the level together while they are apart |
 | 3 | RK2 | Sides that are apart give one LDAP entry two mailboxes |
 
 ## Backups, the off-site copy, imports and exports
@@ -67,7 +67,7 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 ## Fleets
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 2 | FL9 | A move holds all of an account's records in memory at once, so one large account takes the new pair's server far past its limit |
+| 2 | FL9 | A move holds the list of an account's deleted mail in memory at once |
 | 2 | EC6 | After a restore of etcd a rename can't be redone, and new mail goes to a double |
 | 3 | EC4 | While etcd is away, a guest on another pair cannot be revoked by name |
 
@@ -76,3 +76,5 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | --- | --- | --- |
 | 3 | CK2 | The first listing with STATUS while apart syncs once for each folder |
 | 3 | DP1 | When its peer dies, a dense side's queue adds to the lease |
+
+[The known issues](../docs/known-issues.md) have the other waits, whose tests are in Go.

@@ -87,3 +87,6 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [Gaps and imports in 1.2](gaps-and-imports-1.2.md) | A test of those fixes. It found EB1 to EB5, two of which they had caused. |
 | [Ids and `+` addresses in 1.2](ids-and-details-1.2.md) | A test of those fixes. It found EC1 to EC7, six of which they had caused. |
 | [Folders and quotas in 1.2](folders-and-quotas-1.2.md) | A test of those fixes. It found ED1 and ED2, and one fix was undone. |
+| [Leads on accounts and imports](leads-on-accounts.md) | Older leads, run on real processes. They gave RK1 and RK2. |
+| [The last fixes of 1.2](the-last-fixes-of-1.2.md) | A short test of those. It found EE1 to EE4. |
+| [The seeds that failed before 1.2](the-last-seeds-of-1.2.md) | Each one's cause, and the mutations. |
