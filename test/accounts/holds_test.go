@@ -146,13 +146,10 @@ func TestTheStoreTellsBothSidesWhoseAnAccountWas(t *testing.T) {
 			return strings.Contains(string(must.Get(os.ReadFile(copyOf(side)))(t)), string(auth.OtherID))
 		})
 		// The file is written before the server reads it. Until then the account has no password.
-		must.Await(t, "the server goes by the hold", func() bool {
-			got, _ := login(side, "ann@x", "new")
-			if got != refused && got != tryAgain {
-				t.Fatalf("side %v answers %s to the new owner", side.Side, got)
-			}
-			return got == tryAgain
-		})
+		if got, _ := login(side, "ann@x", "new"); got != refused && got != tryAgain {
+			t.Errorf("side %v answers %s to the new owner", side.Side, got)
+		}
+		logsIn(t, side, "ann@x", "new", tryAgain)
 	}
 	s.run(s.A, "account accept --keep-mail ann@x")
 	s.comesToAnswer("ann@x", 250)
