@@ -90,3 +90,5 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [Leads on accounts and imports](leads-on-accounts.md) | Older leads, run on real processes. They gave RK1 and RK2. |
 | [The last fixes of 1.2](the-last-fixes-of-1.2.md) | A short test of those. It found EE1 to EE4. |
 | [The seeds that failed before 1.2](the-last-seeds-of-1.2.md) | Each one's cause, and the mutations. |
+| [The last changes of 1.2](the-last-changes-of-1.2.md) | A reading. It found no bug, and one test that was too loose, which is mended. |
+| [The promises, at release 1.2.0](release-1.2.md) | The last check, promise by promise. It found LK1. |
