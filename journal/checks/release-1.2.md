@@ -15,11 +15,12 @@ A promise that held here is still broken by [the open bugs](../open-bugs.md), as
 | scripts and sharing in catch-ups | 48412 | 72,515 | **Failed D22 once**, as in CK3. |
 | logins that are shut out | 48413 | 14,929 | Passed. |
 | holds and moves in a fleet | 48414, 258434 | 1, 1 | Broke off twice at the first login, which 1.1.0 refused, as it had started on an empty directory. The check now fills that first. |
-| the same | HOLDS |
+| the same | 306444 | 18,828 | Every held message was there, and no purged one. **Failed D34 twice:** after an old disk, a move back kept waiting, as the pair "still holds a copy" with no messages. The runbook's cure is `--discard`, which the check never gives. |
 | an upgrade from 392500eb, with a backlog on both sides | 48416 | 27,029 | **Failed D16 once:** a bulk APPEND took 3.1 s. All else held. |
 | `twinlab chaos --faults all --timing` | 48415 | 46 faults | **Failed, by LK1.** The longest wait was 2.1 s. |
 
 Data folders and backups of formats 4, 5 and 6, and 1.1.0's off-site copy, opened whole.
+Seven of 200,000 fresh seeds failed. **Most are not traced to the end, and one may be a lost or revived message.**
 [The seeds and mutations](the-last-seeds-of-1.2.md), and [the costs](cost-of-1.2.md), have their own pages. The costs are of earlier commits.
 
 ## The finders' scripts

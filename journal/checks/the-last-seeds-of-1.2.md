@@ -39,7 +39,7 @@ Six of 200,000 seeds failed at be361dda. None lost mail that no user had deleted
 `make mutations` caught 135 of 137 by seeds, and all 57 that have a test of their own. One of the other two no longer compiled. Without the second rule, 139 of 10,000 seeds never converge, and none doubles mail,
 as its row expected. That is so with and without the leap in the time of day. Both rows are brought up to date, and are caught.
 
-Seven rows are new, for SM4 to SM6, CT2, EA2, KC2 and KC6. These late rules have no row: KC1's, KC3's, those of a volume's gap and of an import's rights, and showing lost mail again at a retry.
+Seven rows are new, for SM4 to SM6, CT2, EA2, KC2 and KC6. These late rules have no row: KC1's, KC3's, and those of a volume's gap and of an import's rights.
 
 ## The run on the final core
 A fix was undone after that, so 200,000 more seeds ran at 737bb383. Seven failed, and still do. Few are traced to the end.
@@ -47,7 +47,7 @@ A fix was undone after that, so 200,000 more seeds ran at 737bb383. Seven failed
 | seed | it says | what the trace shows |
 | --- | --- | --- |
 | 5700160710, 5700191995 | Acknowledged mail is missing. | A double was dropped while the other side renamed its folder, and moved it to where it was, as in 6200034895. In the first, the other copy is there at the end. We did not follow the second's. |
-| 5700171254 | A UID appears below a UIDNEXT that was shown. | **Not traced, and it may be a wrong answer.** Side a lost its machine twice in 2 s, and served alone in between. Two messages that it lacked then are back under their first UIDs. |
+| 5700171254 | A UID appears below a UIDNEXT that was shown. | **A wrong answer, which fits [K9](../bugs/K9-withdrawn-uid-returns.md).** Side a lost its machine twice in 2 s, and served alone in between. Two messages that it lacked then are back under their first UIDs. |
 | 5700127552 | The two rebuilds differ. | **Not traced, and it may be a lost or a revived message.** After a lost disk and a `resume`, only the log leaves one more message in Trash. Its record looks like a rescued copy's. |
 | 5700057310 | The same. | As 5500018340: only the copy that a double's tombstone names. |
 | 5700143110 | The same. | One message has the stamp of an earlier move in one, and not in the other. Not traced. |
