@@ -36,9 +36,9 @@ STORIES = $(addprefix ./test/stories/,damage rebuild sessions durability link ..
 SIMULATED = $(STORIES) ./internal/lab/sim/... ./internal/core/merge ./internal/core/protocol
 
 # These fail if a server is kept waiting, so they get the machine to themselves. TIMED_IN must have each one's package.
-TIMED_IN = ./internal/lab/bench ./internal/lab/scenario ./internal/replication/peer
+TIMED_IN = ./internal/lab/bench ./internal/lab/scenario ./internal/replication/peer ./test/stories/durability
 TIMED = TestAFleetIsRoutedWhileAccountsMove|TestAFleetsLoadIsSplitAndMerged|TestAFullLineWithAShortQueueIsNotTakenForABadOne
-TIMED := $(TIMED)|TestBackPressureIsNotSilenceAndSparesControl|TestSomeStuckConnectionsDoNotPassForAQueue
+TIMED := $(TIMED)|TestBackPressureIsNotSilenceAndSparesControl|TestSomeStuckConnectionsDoNotPassForAQueue|TestAFailedSyncStopsTheServer
 
 # About a minute on four cores: all that needs no real server process, but for the longest stories.
 quick:
@@ -48,7 +48,7 @@ quick:
 test: lint
 	$(MAKE) -k $(SIDE_BY_SIDE) race-real race-simulated
 	$(THREADS) $(GOTEST) -race -run '$(TIMED)' $(TIMED_IN)
-	GOGC=300 $(GOTEST) $(STORIES)
+	GOGC=300 $(GOTEST) -skip '$(TIMED)' $(STORIES)
 	CGO_ENABLED=0 $(GOTEST) ./internal/storage/segment
 	GOGC=1600 $(GOTEST) ./internal/lab/sim -run Seeds -seeds 3000
 	$(MAKE) check known
@@ -57,7 +57,7 @@ race-real:
 	$(THREADS) $(GOTEST) -race $(AT_ONCE) -skip '$(TIMED)' $$($(GO) list ./cmd/... ./test/... ./... | grep -vxF "$$($(GO) list $(SIMULATED))")
 
 race-simulated:
-	$(THREADS) nice $(GOTEST) -race $(AT_ONCE) $(SIMULATED)
+	$(THREADS) nice $(GOTEST) -race $(AT_ONCE) -skip '$(TIMED)' $(SIMULATED)
 
 # A minute of the checker that shares no code with the server.
 check: build

@@ -119,3 +119,8 @@ Its one breach was a delivery that got 451 after 2.5 s, at a cut in mid-catch-up
 | D63 | 22 | held: status, verify and backup | |
 | D64 | 1 | held: only the critical status | |
 | D65 | 398 | held: not the .deb | |
+
+## A test that failed now and then
+`TestAFailedSyncStopsTheServer` runs on the real clock, with a lease of 500 ms. Among the stories that fill the cores, its healthy side once refused a read.
+A side that stands still for half a lease waits a whole one again, by design. Pauses of 320 ms in each 520 gave that same refusal in all four of its cases, so we infer that cause.
+The test is unchanged, and now runs with those that get the machine to themselves.
