@@ -89,6 +89,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [BK11](BK11-restarts-kept-dead-packs.md) | fixed | frequent restarts kept erased mail in the off-site copy for good |
 | [BK12](BK12-a-restore-doubled-the-volumes.md) | fixed | `restore server` from off-site wrote all mail to the volumes again |
 | [BK13](BK13-a-last-point-passed-for-in-step.md) | fixed | `restore account` ignored mail that only a dead side's copy had |
+| [BW1](BW1-a-pause-held-bodies-back-for-good.md) | fixed | after a pause in mid-burst, bodies gave way until the next burst |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
 | [C10](C10-status-showed-the-unknown-as-well.md) | fixed | the console and status showed what they did not know as well |

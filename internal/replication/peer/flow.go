@@ -32,8 +32,7 @@ type flow struct {
 	readBefore  int64     // the same, flowTime ago
 	readings    []reading // since then
 	timed       reading   // what had been sent when the oldest report that we time was asked for
-	wasLate     time.Time // when such a report last came late, with more waiting to go
-	wasCrowded  time.Time // that, or later; see StillCrowded
+	wasCrowded  time.Time // when such a report last came late, with more waiting to go; or later, see StillCrowded
 	pressed     time.Time // since when no report has made room for all that is held; or zero
 	wasSwamped  time.Time
 }
@@ -61,7 +60,7 @@ func (s *Stream) sendInTurn(parts [][]byte) {
 	} else {
 		f.held = append(f.held, slices.Concat(parts...))
 		f.heldBytes += int64(length(parts))
-		s.link.window.newWorkWaits.Store(true)
+		s.link.window.flowHeld.Store(true)
 	}
 }
 
@@ -146,7 +145,9 @@ func (s *Stream) peerHasRead(n int64) {
 	defer s.mu.Unlock()
 	f := s.flow
 	if f.late() && len(f.held) > 0 { // with nothing held back it was a pause, which is over
-		f.wasLate, f.wasCrowded = time.Now(), time.Now()
+		now := time.Now()
+		f.wasCrowded = now
+		s.link.window.flowFilled.Store(&now)
 	}
 	if n > f.read {
 		f.read, f.readings = n, append(f.readings, reading{time.Now(), n})
@@ -161,5 +162,5 @@ func (s *Stream) peerHasRead(n int64) {
 	} else if f.pressed.IsZero() {
 		f.pressed = time.Now()
 	}
-	s.link.window.newWorkWaits.Store(len(f.held) > 0 || time.Since(f.wasLate) < flowTime)
+	s.link.window.flowHeld.Store(len(f.held) > 0)
 }

@@ -39,7 +39,30 @@ func TestBurstsOfNewWorkArriveWholeAndInOrder(t *testing.T) {
 				b.Rounds.Send(frame(i))
 			}
 			readers.Wait()
-			eventually(t, "bodies have their turn again", func() bool { return !a.window.newWorkWaits.Load() && !b.window.newWorkWaits.Load() })
+			eventually(t, "bodies have their turn again", func() bool { return !a.window.newWorkWaits() && !b.window.newWorkWaits() })
 		})
 	}
+}
+
+// Bug BW1. The report that ends the burst is the late one, and no other follows it.
+func TestBodiesGetTheirTurnBackAfterAPauseInMidBurst(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	a, b := r.link()
+	r.wire.Silence()
+	burst := [][]byte{make([]byte, minFlow), {1}}
+	for _, frame := range burst {
+		a.Rounds.Send(frame)
+	}
+	if !a.window.newWorkWaits() {
+		t.Fatal("the burst's end was not held back")
+	}
+	eventually(t, "the report is late", a.Crowded)
+	r.wire.Heal()
+	for _, frame := range burst {
+		if got, err := b.Rounds.Receive(); err != nil || !bytes.Equal(got, frame) {
+			t.Fatalf("a frame has %d bytes for %d, with error %v", len(got), len(frame), err)
+		}
+	}
+	eventually(t, "bodies have their turn again", func() bool { return !a.window.newWorkWaits() })
 }

@@ -42,8 +42,9 @@ func (p Place) after(q Place) bool { return p.Rank > q.Rank || p.Rank == q.Rank 
 type window struct {
 	ping   func(number int64)
 	routes [paceStream]route
-	// newWorkWaits says that a flow is held back, or has just filled the path. Bodies then get only what is overdue, or they would take its share of a narrow link.
-	newWorkWaits atomic.Bool
+	// Whether a flow is held back, and when it last filled the path; see newWorkWaits.
+	flowHeld   atomic.Bool
+	flowFilled atomic.Pointer[time.Time]
 	// hushed admits nobody; see Link.Hush. The alarm finds out when that is over.
 	hushed atomic.Bool
 
@@ -215,7 +216,7 @@ func (w *window) next() (Class, bool) {
 		if len(l.waiting) == 0 && !(l.inParts && l.flying > 0) {
 			continue
 		}
-		if class == Bodies && (flying >= w.gauge.aim() || w.newWorkWaits.Load()) {
+		if class == Bodies && (flying >= w.gauge.aim() || w.newWorkWaits()) {
 			break
 		}
 		if w.holdsUpHeartbeats(class) {
@@ -229,6 +230,12 @@ func (w *window) next() (Class, bool) {
 		return class, len(l.waiting) > 0 && (room || few || class == Awaited && l.flying < w.gauge.piece())
 	}
 	return 0, false
+}
+
+// newWorkWaits reports whether a flow is held back, or has just filled the path. Bodies then get only what is overdue, or they would take its share of a narrow link.
+func (w *window) newWorkWaits() bool {
+	filled := w.flowFilled.Load()
+	return w.flowHeld.Load() || filled != nil && time.Since(*filled) < flowTime
 }
 
 // holdsUpHeartbeats reports whether more of a class might, on a narrow path.
