@@ -174,7 +174,7 @@ func (r *Round) judgeKnocks() {
 func (r *Round) couldAsk(e, command *Event) bool {
 	meanwhile := func(f *Event) bool { return overlaps(f, command.Start, e.End) }
 	linkedAfter := func(f *Event) bool { // until then the sides are still apart
-		return slices.ContainsFunc(r.linkings, func(l *Event) bool { return f.Start < l.Start && l.Start < command.Start })
+		return slices.ContainsFunc(r.linkings, func(l *Event) bool { return f.Start < l.Start && l.Start < e.Start })
 	}
 	away, reachable := false, r.fullLease && !slices.ContainsFunc(r.stalls, meanwhile)
 	for _, f := range r.faultsOf(down, brokenLink) {
