@@ -1,16 +1,17 @@
 # D71: a lost body passed for a torn one
 
-**Partly fixed.** That is, as far as a start can tell the two apart.
+**Fixed.**
 
 - **Found by:** the test of the shared sync.
 - **Showed:** the power failed just after a sync, and took a volume with it, or left a sector of the last message unreadable. The start dropped that sync's acknowledged changes, those of other accounts too.
 - **Cause:** only the witness says that the last sync has ended, and it reaches its disk up to a second later. Without that, any body that didn't read back whole counted as torn.
 - **Fix:** a body that can't be read is kept as damaged, and after `volume accept` the last sync is kept whole. The peer sends the bodies again. The price is that a delivery which was never acknowledged may be reported as lost.
 - **A deleted file** passed for a torn write too. Each write's note now says whether its file's name was durable already. If it was, no power cut has taken the file, so the records stay.
-- **Left:** in the same second, bytes that change without a read error look just like a torn write, and so does the deletion of a file that this very sync made. Only a second sync could tell, and saving that is the design.
-  We don't take changed bytes for damage: a disk may leave anything in a sector that it was writing, so ordinary power cuts would then report mail as lost.
-  A sync that has a frame in the outbox is never dropped, so the peer has all that was acknowledged.
-- **Tried for what is left:** syncing the bodies in `startLogSync`, before the sync's batch goes into the log, and never doubting a note ahead of that batch. The tests of torn writes passed.
-  `TestSyncsInSeries` failed: a delivery waited for four syncs in a row, not two. And no body may be written meanwhile, or its note would come ahead of the batch, so one slow volume would hold up the writes to all.
-  It was not kept. The loss needs a power cut, a disk that changes bytes which it has just synced, and a peer that stays away.
-- **Tests:** `TestALostVolumeTakesNoRecord`, `TestADeletedFileTakesNoRecord`, `TestAnUnreadableBodyTakesNoRecord` (`internal/storage/store`), and `TestThePeerHasWhatIsTakenForTorn` (`test/stories/durability`).
+- **Bytes that changed** in that second with no read error still passed for a torn write, and so did the deletion of a file that this very sync had made.
+  A sync that covers bodies now puts its end on disk before its ticket is durable. A frame in the outbox did that already. Without one, it syncs one more note to the log, and a start doubts no write of that sync.
+  A power cut before that note leaves what it did before, and nobody has been answered by then.
+- **Cost:** one more sync of the metadata's log on each linked side, shared by all the mail of that sync. A delivery waits for four in a row, not two; on a slow follower for two, not one. A side that is alone pays nothing.
+- **Other cures:** syncing the bodies ahead of the log's batch worked too. It has as many syncs in a row, and no body may be written meanwhile, so one slow volume held up the writes to all.
+  Not built: syncing the witness, which puts a third disk in each delivery's way; and a frame for each such sync, which fills the outbox.
+  Taking changed bytes for damage would have ordinary power cuts report mail as lost: a disk may leave anything in a sector that it was writing.
+- **Tests:** `TestALostVolumeTakesNoRecord`, `TestADeletedFileTakesNoRecord`, `TestAnUnreadableBodyTakesNoRecord`, `TestBytesThatChangeAfterTheLastSyncTakeNoRecord`, `TestTheDeletionOfAFileThatTheLastSyncMadeTakesNoRecord` (`internal/storage/store`), and `TestThePeerHasWhatIsTakenForTorn` (`test/stories/durability`).

@@ -149,7 +149,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CT2](CT2-a-repeat-is-lost-after-a-long-partition.md) | partly fixed | a repeat was lost if the sides were apart for over a retry window |
 | [CW1](CW1-a-new-disk-was-current-too-soon.md) | partly fixed | a new disk was "current", and yet could not serve alone |
 | [D70](D70-a-recovery-forgot-the-mail-on-the-volumes.md) | fixed | a recovery of damaged metadata forgot the mail on the volumes |
-| [D71](D71-a-lost-body-passed-for-a-torn-one.md) | partly fixed | a lost body passed for a torn one |
+| [D71](D71-a-lost-body-passed-for-a-torn-one.md) | fixed | a lost body passed for a torn one |
 | [D72](D72-a-restore-trusted-a-volumes-files-by-name.md) | fixed | a restore trusted a volume's files by name |
 | [D73](D73-a-running-server-took-an-older-copy-for-its-volume.md) | fixed | large mail was written to a disk that hid a volume |
 | [D80](D80-a-retried-upload-shared-its-body.md) | fixed | a retried upload shared its body with the attempt before |

@@ -61,6 +61,7 @@ type logTail struct {
 
 	syncs         []ledger.Position // those that have been read, latest first
 	before, after []foundNote       // the latest sync's batch
+	ended         []ledger.Position // the syncs of which a note says so
 }
 
 // readTail goes back from the end. It may come to a log that was flushed long ago, but no durable ticket follows a note that it takes from there.
@@ -101,9 +102,12 @@ func (t *logTail) readBatch(batch []byte, here foundNote) error {
 
 func (t *logTail) readNote(data []byte, note foundNote) error {
 	err := codec.Decode(data, &note.writeNote)
-	if len(t.syncs) == 0 {
+	switch {
+	case note.ended:
+		t.ended = append(t.ended, note.sync)
+	case len(t.syncs) == 0:
 		t.after = append(t.after, note)
-	} else if note.sync == t.syncs[0] {
+	case note.sync == t.syncs[0]:
 		t.before = append(t.before, note)
 	}
 	return err
@@ -115,7 +119,7 @@ func (t *logTail) doubtful(last *frame, seen *protocol.Witness) []foundNote {
 	return slices.DeleteFunc(slices.Concat(t.before, t.after), func(n foundNote) bool {
 		framed := last != nil && last.at.Epoch == n.sync.Epoch && last.at.Seq >= n.sync.Seq
 		witnessed := seen != nil && seen.Epochs.Reached(n.sync.Epoch) == n.sync.Seq
-		return framed || witnessed && slices.Contains(t.syncs, n.sync)
+		return framed || slices.Contains(t.ended, n.sync) || witnessed && slices.Contains(t.syncs, n.sync)
 	})
 }
 

@@ -21,7 +21,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-// justSynced returns what a power cut leaves right after message 1 was acknowledged, when nothing on disk says yet that its sync has ended.
+// justSynced returns what a power cut leaves right after message 1 was acknowledged, when the witness has yet to say that its sync has ended.
 func justSynced(t *testing.T, earlier ...string) (crashed *vfs.MemFS, segment string) {
 	fs := vfs.NewCrashableMem()
 	s := openSide(t, fs)
@@ -75,6 +75,28 @@ func TestAnUnreadableBodyTakesNoRecord(t *testing.T) {
 			}
 			return nil
 		}))
+	})
+}
+
+// Bug D71.
+func TestBytesThatChangeAfterTheLastSyncTakeNoRecord(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		fs, segment := justSynced(t)
+		file := must.Get(fs.OpenReadWrite(segment, vfs.WriteCategoryUnspecified))(t)
+		_, err := file.WriteAt(make([]byte, 100), 5000)
+		must.Succeed(t, cmp.Or(err, file.Sync(), file.Close()))
+		for _, image := range cutsInAStart(t, fs) {
+			wantRecord(t, image)
+		}
+	})
+}
+
+// Bug D71.
+func TestTheDeletionOfAFileThatTheLastSyncMadeTakesNoRecord(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		fs, segment := justSynced(t)
+		must.Succeed(t, fs.Remove(segment))
+		wantRecord(t, fs)
 	})
 }
 

@@ -19,6 +19,8 @@ import (
 //  2. A sync puts its own batch in the log, and then syncs the bodies. So it covers each note ahead of that batch,
 //     and no ticket is durable beyond a torn write.
 //  3. The bodies are synced before Pebble writes to its manifest. So no table names a torn write, and its note is still there.
+//  4. A sync that covers a note puts its end on disk before its ticket is durable: as a frame in the outbox, or else as one more note.
+//     So a start never takes damage to acknowledged mail for a torn write.
 //
 // See journal/sharing-a-sync.md.
 
@@ -29,11 +31,13 @@ const bodyPatience = 100 * time.Millisecond
 type writeNote struct {
 	write segment.Write
 	sync  ledger.Position // of the next batch of a sync
+	ended bool            // it has no write, and says that this sync has ended
 }
 
 func (n *writeNote) Code(c *codec.Coder) {
 	codec.Nested(c, 1, &n.write)
 	codec.Nested(c, 2, &n.sync)
+	codec.Bool(c, 3, &n.ended)
 }
 
 type bodySync struct {
@@ -67,22 +71,30 @@ func (s *Store) Unsynced(w segment.Write) error {
 	if s.bodies.overdue == nil {
 		s.bodies.overdue = time.AfterFunc(bodyPatience, s.Probe)
 	}
-	return s.db.LogData(codec.Append(nil, &writeNote{w, s.bodies.next}), pebble.NoSync)
+	return s.db.LogData(codec.Append(nil, &writeNote{write: w, sync: s.bodies.next}), pebble.NoSync)
 }
 
-// syncLogAndBodies commits a sync's own batch.
-func (s *Store) syncLogAndBodies(batch *pebble.Batch, at ledger.Position) error {
-	if err := s.startLogSync(batch, at); err != nil {
-		return err
+// syncLogAndBodies commits a sync's own batch. It reports whether that covers any note.
+func (s *Store) syncLogAndBodies(batch *pebble.Batch, at ledger.Position) (noted bool, err error) {
+	noted, err = s.startLogSync(batch, at)
+	if err != nil {
+		return false, err
 	}
-	return errors.Join(s.bodies.run(), batch.SyncWait())
+	return noted, errors.Join(s.bodies.run(), batch.SyncWait())
 }
 
-func (s *Store) startLogSync(batch *pebble.Batch, at ledger.Position) error {
+func (s *Store) startLogSync(batch *pebble.Batch, at ledger.Position) (noted bool, err error) {
 	defer s.bodies.takeTurn()()
-	if s.bodies.overdue != nil {
+	noted = s.bodies.overdue != nil
+	if noted {
 		s.bodies.overdue.Stop()
 	}
 	s.bodies.next, s.bodies.overdue = ledger.Position{Epoch: at.Epoch, Seq: at.Seq + 1}, nil
-	return s.db.ApplyNoSyncWait(batch, pebble.Sync)
+	return noted, s.db.ApplyNoSyncWait(batch, pebble.Sync)
+}
+
+// noteEnd follows syncLogAndBodies.
+func (s *Store) noteEnd(at ledger.Position) error {
+	nothing := segment.Write{Named: true} // which 1.1.0 passes over
+	return s.db.LogData(codec.Append(nil, &writeNote{write: nothing, sync: at, ended: true}), pebble.Sync)
 }
