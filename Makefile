@@ -12,7 +12,7 @@ VERSION ?= $(shell sed -n 's/^## \([0-9][^ ]*\).*/\1/p' CHANGELOG.md | head -n 1
 ARCHES ?= amd64 arm64
 STATIC ?= bin/twinbox
 
-.PHONY: check known fuzz mutations build static release quick test race-real race-simulated lint clean
+.PHONY: check known fuzz mutations build static release quick test race-real race-stories race-simulated lint clean
 
 # Both programs, into bin/.
 build:
@@ -29,11 +29,11 @@ release:
 # Lint has run all of vet. On two cores, or a busy machine, a package can take longer than Go's default of ten minutes.
 GOTEST = $(GO) test -vet=off -timeout 40m
 
-# The stories on a fake clock, the longest first. Under the race detector each of these packages has one thread.
+# The stories on a fake clock, the longest first.
 STORIES = $(addprefix ./test/stories/,damage rebuild sessions durability link ...)
 
-# These use no real time, so they can have the cores that the others leave.
-SIMULATED = $(STORIES) ./internal/lab/sim/... ./internal/core/merge ./internal/core/protocol
+# These use no real time, so they can have the cores that the stories leave.
+SIMULATED = ./internal/lab/sim/... ./internal/core/merge ./internal/core/protocol
 
 # These fail if a server is kept waiting, so they get the machine to themselves. TIMED_IN must have each one's package.
 TIMED_IN = ./internal/lab/bench ./internal/lab/scenario ./internal/replication/peer ./test/stories/durability
@@ -46,7 +46,8 @@ quick:
 
 # The longest packages go first. GOGC trades memory for a fifth to a third of a step's time.
 test: lint
-	$(MAKE) -k $(SIDE_BY_SIDE) race-real race-simulated
+	$(MAKE) race-real
+	$(MAKE) -k $(SIDE_BY_SIDE) race-stories race-simulated
 	$(THREADS) $(GOTEST) -race -run '$(TIMED)' $(TIMED_IN)
 	GOGC=300 $(GOTEST) -skip '$(TIMED)' $(STORIES)
 	CGO_ENABLED=0 $(GOTEST) ./internal/storage/segment
@@ -54,7 +55,10 @@ test: lint
 	$(MAKE) check known
 
 race-real:
-	$(THREADS) $(GOTEST) -race $(AT_ONCE) -skip '$(TIMED)' $$($(GO) list ./cmd/... ./test/... ./... | grep -vxF "$$($(GO) list $(SIMULATED))")
+	$(THREADS) $(GOTEST) -race $(AT_ONCE) -skip '$(TIMED)' $$($(GO) list ./cmd/... ./test/... ./... | grep -vxF "$$($(GO) list $(STORIES) $(SIMULATED))")
+
+race-stories:
+	$(THREADS) GO=$(GO) SKIP='$(TIMED)' test/stories/race.sh $(STORIES)
 
 race-simulated:
 	$(THREADS) nice $(GOTEST) -race $(AT_ONCE) -skip '$(TIMED)' $(SIMULATED)

@@ -19,8 +19,10 @@ But a probe that synced every 50 ms on the real disk never waited 0.4 s in 16 bu
 
 ## What `make test` does now
 - Under the race detector every process has six threads. That also holds the benchmarks' tests to seven pairs at once. The stories without it, the seeds and `test/check` still have every core.
-- Five tests that judge waits (`TIMED`) run by themselves, unchanged.
-- The simulated packages run beside the others, with `nice`, where there are 24 cores. By the packages' times that should save four minutes.
+- The tests that judge waits (`TIMED`) run by themselves, unchanged.
+- The packages on the real clock run first, with nothing beside them. The simulated ones run beside the stories, with `nice`, where there are 24 cores.
+- Under the race detector each story has a process of its own (`test/stories/race.sh`). In one process, and so on one thread, the stories of damage took 1,711 s in CI, of the 2,400 allowed.
+  Apart they take 90 s on six cores, and 303 s of CPU. All 557 stories take 7 minutes there.
 
 ## The tests that changed
 | test | change | why it is as strict |
