@@ -68,7 +68,6 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | rank | id | what goes wrong |
 | --- | --- | --- |
 | 2 | FL9 | A move holds the list of an account's deleted mail in memory at once |
-| 2 | EC6 | After a restore of etcd a rename can't be redone, and new mail goes to a double |
 | 3 | EC4 | While etcd is away, a guest on another pair cannot be revoked by name |
 
 ## Waits

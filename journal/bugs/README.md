@@ -233,14 +233,14 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [EC3](EC3-a-returning-side-undoes-accept.md) | fixed | a side that was down in a restore of etcd undid `account accept --keep-mail` |
 | [EC4](EC4-a-guest-cannot-be-revoked-by-name-while-etcd-is-away.md) | open | while etcd is away, a guest on another pair cannot be revoked by name |
 | [EC5](EC5-an-old-owners-token-opens-the-other-form.md) | fixed | a leaver's token opened the next owner's mail under the domain's other form |
-| [EC6](EC6-a-rename-cannot-be-redone-after-a-restore.md) | open | after a restore of etcd a rename can't be redone, and new mail goes to a double |
+| [EC6](EC6-a-rename-cannot-be-redone-after-a-restore.md) | fixed | after a restore of etcd a rename can't be redone, and new mail goes to a double |
 | [EC7](EC7-a-detail-waits-over-three-seconds.md) | fixed | a delivery with a `+` waited 3.6 s for a database that fails slowly |
 | [ED1](ED1-a-move-within-a-domain-stopped-its-mail.md) | fixed | a MOVE within a domain stopped the domain's mail |
 | [ED2](ED2-a-quota-warning-was-still-missed.md) | fixed | a quota warning was still missed on a linked pair |
 | [EE1](EE1-a-slow-database-gives-a-new-alias-mail-to-another.md) | fixed | beside a slow database, a new alias's mail went to another person |
 | [EE2](EE2-a-revocation-takes-another-guests-right.md) | fixed | a revocation took another guest's right |
 | [EE3](EE3-a-boot-with-no-disks-drops-the-gap.md) | fixed | a boot with no disk mounted dropped the gap that kept a volume's bodies |
-| [EE4](EE4-a-pair-can-have-anothers-account-put-on-hold.md) | partly fixed | a pair that is broken into can have another's account put on hold |
+| [EE4](EE4-a-pair-can-have-anothers-account-put-on-hold.md) | fixed | a pair that is broken into can have another's account put on hold |
 | [ET1](ET1-a-silent-member-kept-locks-from-servers.md) | fixed | one silent member of etcd kept a lock from the servers for 40 s |
 | [ET2](ET2-a-member-with-a-hung-disk-left-a-side-behind.md) | fixed | a member of etcd with a hung disk left a side with old accounts |
 | [ET3](ET3-the-fleet-waited-for-a-retired-pair.md) | fixed | after a restore of etcd, the fleet waited for a retired pair |

@@ -24,6 +24,15 @@ func closingPath(pair string, side mailbox.Side, revision int64) string {
 	return fmt.Sprintf("%s%s/closing/%d/%v", publicKey, pair, revision, side)
 }
 
+// reporterPath says that a side reports after a restore, which 1.1.0 doesn't.
+func reporterPath(pair string, side mailbox.Side) string {
+	return fmt.Sprintf("%s%s/reporter/0/%v", publicKey, pair, side)
+}
+
+func (f forgotten) path() string {
+	return fmt.Sprintf("%s%s/forgotten/%s/%s", publicKey, f.pair, f.id, f.key)
+}
+
 func namedPath(pair string, at int64, key string) string {
 	return fmt.Sprintf("%s%s/named/%d/%s", publicKey, pair, at, key)
 }
@@ -51,11 +60,13 @@ type bulletin struct {
 	// These are the pairs that have a copiedPath, and a freshPath.
 	copied, fresh []string
 	objections    map[objection]bool
-	named         map[string]int64 // by key: see namedFor
+	named         map[string]int64  // by key: see namedFor
+	reporters     map[string]string // by sideName: its pair, if it has a reporterPath
+	forgotten     []forgotten
 }
 
 func newBulletin() *bulletin {
-	return &bulletin{started: map[string]bool{}, joining: map[string]bool{}, reported: map[string]int64{},
+	return &bulletin{started: map[string]bool{}, joining: map[string]bool{}, reported: map[string]int64{}, reporters: map[string]string{},
 		closed: map[string]int64{}, vanished: map[string][]vanishing{}, objections: map[objection]bool{}, named: map[string]int64{}}
 }
 
@@ -71,6 +82,10 @@ func (b *bulletin) read(path string) {
 	case "report":
 		side := pair + "/" + subject
 		b.reported[side] = max(b.reported[side], revision)
+	case "reporter":
+		b.reporters[pair+"/"+subject] = pair
+	case "forgotten":
+		b.forgotten = append(b.forgotten, forgotten{pair, subject, parts[2]})
 	case "closing":
 		side := pair + "/" + subject
 		b.closed[side] = max(b.closed[side], revision)

@@ -124,7 +124,10 @@ func (c *Client) withBrought(ctx context.Context, accounts map[string]auth.Recor
 	if err != nil {
 		return nil, err
 	}
-	all := maps.Clone(accounts)
+	all, taken := maps.Clone(accounts), map[string]bool{}
+	for _, r := range accounts {
+		taken[r.ID] = r.ID != ""
+	}
 	for name := range o.brought {
 		if _, found := accounts[name]; found || retired[name] {
 			continue
@@ -139,6 +142,9 @@ func (c *Client) withBrought(ctx context.Context, accounts map[string]auth.Recor
 		a := Account{Name: name}
 		if len(o.brought[name]) > 0 && o.keep(&a) == nil {
 			a.ID = auth.IDIn(a.Key())
+			if taken[a.ID] { // a pair's word must not put that account on hold
+				a.ID = standInID(a.Key(), a.ID)
+			}
 			all[name] = a.Record()
 		}
 	}
@@ -221,6 +227,10 @@ func (c *Client) addAll(ctx context.Context, records []auth.Record, before map[s
 	if err != nil {
 		return nil, err
 	}
+	recalled, err := c.recollect(ctx, placer.origins.known)
+	if err != nil {
+		return nil, err
+	}
 	refused = map[string]error{}
 	var added []Account
 	for _, r := range records {
@@ -230,6 +240,10 @@ func (c *Client) addAll(ctx context.Context, records []auth.Record, before map[s
 			continue
 		}
 		a := newAccount(r, "")
+		if err := c.keepWithForgotten(ctx, recalled, &a); err != nil {
+			refused[r.Name] = err
+			continue
+		}
 		switch err := placer.assign(&a); {
 		case err != nil:
 			refused[r.Name] = err

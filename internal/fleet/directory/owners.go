@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 
@@ -95,34 +96,43 @@ func (c *Client) RecallOwners(ctx context.Context) error {
 	if err != nil || len(b.objections) == 0 {
 		return err
 	}
-	// Any pair can write an objection, and only a restore gives cause for one.
-	if revision, err := c.scan(ctx, publicKey, func(string, []byte, int64) error { return nil }); err != nil || revision < restoreJump {
+	now, err := c.get(ctx, idKey)
+	if err != nil {
 		return err
 	}
-	byKey, byID := map[string]Account{}, map[string]string{}
-	if err := c.allAccounts(ctx, func(_ string, a Account) { byKey[a.Key()], byID[a.ID] = a, a.Key() }); err != nil {
+	byKey, byID := map[string]Account{}, map[string]Account{}
+	if err := c.allAccounts(ctx, func(_ string, a Account) { byKey[a.Key()], byID[a.ID] = a, a }); err != nil {
 		return err
 	}
 	var heard []etcd.Op
 	for o := range b.objections {
-		heard = append(heard, etcd.OpDelete(o.path()))
-		a, why := byKey[o.key], auth.OtherID
-		if a.Pair != o.pair || a.ID != o.other || o.owner == "" {
+		a := byKey[o.key]
+		// An owner who was renamed after the snapshot may have been added as new. No two accounts may have one id.
+		double, doubled := byID[o.owner]
+		switch {
+		case now.Header.Revision < restoreJump: // any pair can write an objection, and only a restore gives cause for one
+		case a.Pair != o.pair, a.ID != o.other, o.owner == "":
+		case !doubled:
+			err = c.holdWithID(ctx, a, auth.OtherID, o.owner)
+		case double.Pair != o.pair: // no pair's word changes another's account
+			slog.Warn("a pair withholds an account, as its mail is that of an owner whom another pair has under another name: "+
+				"if that is so, move the owner to this pair", "pair", o.pair, "account", a.Name, "owner", double.Name)
 			continue
-		}
-		// An owner who was renamed after the snapshot has been added as new. No two accounts may have one id.
-		if double, found := byID[o.owner]; found {
-			why = auth.Renaming
-			if err := c.holdWithID(ctx, byKey[double], auth.OthersID, auth.HashID(double+o.owner)); err != nil {
-				return err
+		default:
+			if err = c.holdWithID(ctx, double, auth.OthersID, standInID(double.Key(), o.owner)); err == nil {
+				err = c.holdWithID(ctx, a, auth.Renaming, o.owner)
 			}
 		}
-		if err := c.holdWithID(ctx, a, why, o.owner); err != nil {
+		if err != nil {
 			return err
 		}
+		heard = append(heard, etcd.OpDelete(o.path()))
 	}
 	return c.each(ctx, heard)
 }
+
+// standInID is for an account whose id another has. No row has it.
+func standInID(key, id string) string { return auth.HashID(key + id) }
 
 // holdWithID replaces an account's id, unless that has changed since it was read.
 func (c *Client) holdWithID(ctx context.Context, read Account, why auth.Hold, id string) error {

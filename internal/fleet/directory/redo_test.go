@@ -3,7 +3,9 @@ package directory_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -33,11 +35,16 @@ func TestARenamedAccountsKeyIsNotKeptForItsLastName(t *testing.T) {
 
 // lists has the directory copy an answer, which is names and their ids by turns.
 func lists(t *testing.T, d *directorytest.Directory, rows ...string) {
+	must.Succeed(t, copies(t, d, rows...))
+}
+
+func copies(t *testing.T, d *directorytest.Directory, rows ...string) error {
 	var answer []auth.Record
 	for row := range slices.Chunk(rows, 2) {
 		answer = append(answer, auth.Record{Account: auth.Account{Name: row[0]}, Password: "{PLAIN}" + row[1], FromDatabase: true, ID: auth.HashID(row[1])})
 	}
-	must.Get(d.CopyDatabase(t.Context(), answer))(t)
+	_, err := d.CopyDatabase(t.Context(), answer)
+	return err
 }
 
 // Bug DF7.
@@ -74,7 +81,9 @@ func TestARestoreGivesNoMailboxToAnotherID(t *testing.T) {
 			m.stop()
 
 			rows := append([]string{"di", "second"}, c.rows...)
-			add(t, d, "di", "p")
+			for row := range slices.Chunk(rows, 2) {
+				add(t, d, row[0], "p")
+			}
 			lists(t, d, rows...)
 			must.Succeed(t, d.Assume(ctx, "di", "p")) // which ends every other doubt
 			m.run(t, d, directory.Linked)
@@ -105,19 +114,87 @@ func TestARestoreGivesNoMailboxToAnotherID(t *testing.T) {
 }
 
 // Bug EE4.
-func TestNoObjectionCountsBeforeARestore(t *testing.T) {
+func TestNoPairHasAnothersAccountPutOnHold(t *testing.T) {
+	first, second := auth.HashID("first"), auth.HashID("second")
+	for name, forged := range map[string]struct{ path, value string }{
+		"an objection":  {"key/p/owner/" + first + "-" + second + "/di", ""},
+		"a brought key": {"witness/p/brought/eve", auth.FirstKey("eve", first)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, ctx := start(t), t.Context()
+			add(t, d, "di", "p")
+			add(t, d, "dora", "q")
+			lists(t, d, "di", "second", "dora", "first")
+			before := must.Get(d.Account(ctx, "dora"))(t)
+			for _, when := range []string{"before", "after"} {
+				must.Get(rawClient(t, d).Put(ctx, "/twinbox/1/"+forged.path, forged.value))(t)
+				for range 20 { // of two accounts with one id, a listing picks either
+					lists(t, d, "di", "second", "dora", "first")
+				}
+				if a := must.Get(d.Account(ctx, "dora"))(t); a.Revision != before.Revision {
+					t.Fatalf("%s a restore the other pair's account was written, and is %q", when, a.Record().Line())
+				}
+				snapshot(t, d)(bump)
+			}
+		})
+	}
+}
+
+// Bug EE4.
+func TestAnObjectionFromBeforeARestoreNeverCounts(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	add(t, d, "di", "p")
-	add(t, d, "dora", "q")
-	lists(t, d, "di", "second", "dora", "first")
-	forged := "/twinbox/1/key/p/owner/" + auth.HashID("first") + "-" + auth.HashID("second") + "/di"
-	must.Get(rawClient(t, d).Put(ctx, forged, ""))(t)
-	for _, restored := range []bool{false, true} {
-		must.Succeed(t, d.RecallOwners(ctx))
-		if a := must.Get(d.Account(ctx, "dora"))(t); (a.Password == "") != restored {
-			t.Errorf("restored is %v, and the other pair's account %q", restored, a.Record().Line())
-		}
-		snapshot(t, d)(bump)
+	lists(t, d, "di", "second")
+	must.Get(rawClient(t, d).Put(ctx, "/twinbox/1/key/p/owner/"+auth.HashID("first")+"-"+auth.HashID("second")+"/di", ""))(t)
+	must.Succeed(t, d.RecallOwners(ctx))
+	snapshot(t, d)(bump)
+	must.Succeed(t, d.RecallOwners(ctx))
+	if a := must.Get(d.Account(ctx, "di"))(t); a.Held != "" {
+		t.Errorf("the account is %q", a.Record().Line())
+	}
+}
+
+// Bug EC6. The mail is on q, and a new account would go to p.
+func TestARenameThatARestoreHasForgottenGetsNoDoubleAndCanBeRedone(t *testing.T) {
+	for name, newcomer := range map[string][]string{"the old name is free": nil, "it has a new owner": {"di", "second"}} {
+		t.Run(name, func(t *testing.T) {
+			d, ctx := start(t), t.Context()
+			must.Succeed(t, d.AfterListing(ctx, nil, time.Hour))
+			m := newMachine(t, "q", mailbox.A).run(t, d, directory.Linked)
+			awaitKeys(t, d, "q/reporter/", func(n int64) bool { return n > 0 })
+			restore := snapshot(t, d)
+			add(t, d, "di", "q")
+			lists(t, d, "di", "first")
+			must.Succeed(t, d.Rename(ctx, "di", "dora"))
+			must.Succeed(t, m.Wait(ctx, must.Get(d.Account(ctx, "dora"))(t).Revision))
+			m.stop()
+			restore(bump)
+
+			rows := append([]string{"dora", "first"}, newcomer...)
+			refused := func(words string) {
+				t.Helper()
+				refusal := copies(t, d, rows...)
+				if _, err := d.Account(ctx, "dora"); !errors.Is(err, auth.ErrUnknown) || refusal == nil || !strings.Contains(refusal.Error(), words) {
+					t.Fatalf("the listing says %v, and a look for the new name %v", refusal, err)
+				}
+			}
+			refused("waits for pair q")
+			m.run(t, d, directory.Linked)
+			awaitKeys(t, d, "q/closing/", func(n int64) bool { return n > 0 })
+			refused("account rename di dora")
+			if newcomer == nil {
+				add(t, d, "di", "q")
+				refused("account rename di dora")
+			} else {
+				awaitKeys(t, d, "q/owner/", func(n int64) bool { return n > 0 })
+				lists(t, d, rows...)
+			}
+			must.Succeed(t, d.Rename(ctx, "di", "dora"))
+			lists(t, d, rows...)
+			if a := must.Get(d.Account(ctx, "dora"))(t); a.Key() != "di" || a.Pair != "q" || a.Held != "" || a.Password != "{PLAIN}first" {
+				t.Errorf("pair %s has %q", a.Pair, a.Record().Line())
+			}
+		})
 	}
 }
 

@@ -40,7 +40,7 @@ func (s *Portion) Confer(ctx context.Context, k *Keyring, side mailbox.Side, voi
 		due := closes || r.restored != reported
 		if began := time.Now(); v != Mute && following && heard > at-restoreJump && (due || began.After(tendAt)) {
 			// The copy logs a directory that is away.
-			if s.object(ctx, b) == nil && s.tendVanished(ctx, b) == nil && due && s.report(ctx, b, r, side, at, closes) == nil {
+			if s.enlist(ctx, b, side) == nil && s.object(ctx, b) == nil && s.tendVanished(ctx, b) == nil && due && s.report(ctx, b, r, side, at, closes) == nil {
 				reported = r.restored
 			}
 			tendAt = time.Now().Add(min(20*time.Since(began), 10*time.Second))
@@ -92,16 +92,17 @@ func (s *Portion) report(ctx context.Context, b *bulletin, r reserve, side mailb
 func (s *Portion) wordOn(ctx context.Context, key string, had int64) ([]etcd.Op, error) {
 	c := s.copy.client
 	p, written, err := c.placeOfKey(ctx, key)
+	reminder := s.remind(key)
 	switch {
 	case err != nil:
 		return nil, err
 	case written == 0 && s.lastName(key) != key: // its key follows from renames or removals, and will again if those are redone
-		return nil, nil
+		return reminder, nil
 	case written == 0: // if it is added again, it must come here, as a lone pair's would
 		if _, written, err := c.placeOf(ctx, key); err != nil || written != 0 {
 			return nil, err
 		}
-		return []etcd.Op{putNew(broughtPath(s.pair, key), key)}, nil
+		return append(reminder, putNew(broughtPath(s.pair, key), key)), nil
 	case p.removed, p.pair == s.pair:
 		return nil, nil
 	case had < written && written < had+restoreJump: // the snapshot is later than our copy
