@@ -45,7 +45,6 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | rank | id | what goes wrong |
 | --- | --- | --- |
 | 2 | KN17 | An erased account's folder name can stay in the data folder, and a large store takes over an hour to drop its mail |
-| 2 | BH4 | `pair reclaim` after a restore, or `--assume`, lifts a silent pair's legal holds with only a warning |
 | 3 | TB4 | Each purged message leaves a record for good |
 
 ## Accounts, logins and quotas

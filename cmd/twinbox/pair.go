@@ -165,7 +165,7 @@ type pairExcuseCommand struct {
 
 func (pairExcuseCommand) Help() string {
 	return "First run `account move --assume` for each account that came to that pair after the snapshot, or its old pair may serve an outdated copy. " +
-		"It also lets `pair reclaim` take accounts from it without their legal holds."
+		"For an hour it also lets `--assume` and `pair reclaim` take accounts from it without their legal holds."
 }
 
 func (c pairExcuseCommand) Run() error {

@@ -71,7 +71,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [BH1](BH1-keep-removed-erases-a-held-accounts-other-copy.md) | fixed | `keep_removed` erases a held account's mail on a pair that doesn't own it |
 | [BH2](BH2-releasing-a-copy-releases-the-owners-hold.md) | fixed | `--release-legal-hold --pair` lifts the owner's hold |
 | [BH3](BH3-restore-account-puts-private-mail-in-a-shared-folder.md) | fixed | `restore account` puts private mail in a shared folder that has taken its name |
-| [BH4](BH4-giving-an-account-to-its-real-pair-lifts-its-hold.md) | partly fixed | `pair reclaim` lifts an account's legal hold, and says nothing |
+| [BH4](BH4-giving-an-account-to-its-real-pair-lifts-its-hold.md) | fixed | `pair reclaim` lifts an account's legal hold, and says nothing |
 | [BH5](BH5-undelete-alone-puts-private-mail-in-a-shared-folder.md) | fixed | `undelete --alone` puts private mail in a folder that the other side has shared |
 | [BH6](BH6-a-fleet-cannot-hold-a-renamed-and-removed-account.md) | fixed | a fleet refuses a hold on a listed account that was renamed and removed before its pair joined |
 | [BH7](BH7-a-backup-lacked-held-mail.md) | fixed | a backup from a rebuild counted as whole, though it lacked the held mail |

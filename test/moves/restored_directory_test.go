@@ -230,6 +230,7 @@ func TestAFinishedCopyIsServedOnceItsPairIsNamed(t *testing.T) {
 				s.must(errors.Join(move.Cancel(s.ctx, s.directory, s.account), move.Cancel(s.ctx, s.directory, s.account)))
 			case "the operator, after a restore":
 				s.run("account", "move", "--assume", s.account, fleet.PairName(1))
+				s.run("pair", "excuse", fleet.PairName(0)) // which may have had a legal hold
 			case "the move, after a restore":
 				s.must(s.fleet.Pairs[0].Start(s.ctx))
 			}
@@ -266,6 +267,7 @@ func TestAPairNamesAnAccountThatARestoredDirectoryHasTakenFromIt(t *testing.T) {
 	s.arrives(s.account, s.start(s.account))
 	loseBothDisks()
 	s.must(errors.Join(p.B.Stop(), s.fleet.Pairs[0].Start(s.ctx)))
+	s.run("pair", "excuse", fleet.PairName(1)) // one side can't tell of its legal holds
 	s.run("account", "move", "--assume", s.account, fleet.PairName(0))
 	s.must(errors.Join(p.A.Stop(), p.Start(s.ctx)))
 	s.eventually("the warning of both sides, for that account alone", func() bool { return named(s.account) == 2 })

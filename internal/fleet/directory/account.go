@@ -51,6 +51,8 @@ type Account struct {
 	// operator named the owner, if that was since. Either lifts the seal of the new pair's copy: see Vouches.
 	Arrived string `json:"arrived,omitempty"`
 	Assumed int64  `json:"assumed,omitempty"`
+	// Unasked says that a pair which had yet to report a restore could not then be asked for its legal hold: see hold.go.
+	Unasked bool `json:"unasked,omitempty"`
 
 	// GaveUp has the ids that `account accept --keep-mail` has replaced. No pair objects for one of those: see owners.go.
 	GaveUp []string `json:"gave_up,omitempty"`

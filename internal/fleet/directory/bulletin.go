@@ -15,6 +15,8 @@ import (
 
 func joiningPath(pair string) string { return publicKey + pair + "/joining" }
 
+func excusedPath(pair string) string { return publicKey + pair + "/excused" }
+
 func reportPath(pair string, side mailbox.Side, revision int64) string {
 	return fmt.Sprintf("%s%s/report/%d/%v", publicKey, pair, revision, side)
 }
@@ -63,10 +65,11 @@ type bulletin struct {
 	named         map[string]int64  // by key: see namedFor
 	reporters     map[string]string // by sideName: its pair, if it has a reporterPath
 	forgotten     []forgotten
+	excused       map[string]bool // by pair, for excuseLife
 }
 
 func newBulletin() *bulletin {
-	return &bulletin{started: map[string]bool{}, joining: map[string]bool{}, reported: map[string]int64{}, reporters: map[string]string{},
+	return &bulletin{started: map[string]bool{}, joining: map[string]bool{}, reported: map[string]int64{}, reporters: map[string]string{}, excused: map[string]bool{},
 		closed: map[string]int64{}, vanished: map[string][]vanishing{}, objections: map[objection]bool{}, named: map[string]int64{}}
 }
 
@@ -79,6 +82,8 @@ func (b *bulletin) read(path string) {
 	switch kind {
 	case "joining":
 		b.joining[pair] = true
+	case "excused":
+		b.excused[pair] = true
 	case "report":
 		side := pair + "/" + subject
 		b.reported[side] = max(b.reported[side], revision)

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
-	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // A claim says that a pair has a mailbox of an account which the directory has put elsewhere: before that pair joined, or
@@ -19,13 +19,14 @@ type claim struct {
 	since int64  // an account's Assumed settles the claim if it is above this revision
 }
 
-func (k claim) contests(a Account) bool { return k.key == a.Key() && a.Assumed <= k.since }
+func (k claim) contests(a Account) bool { return k.key == a.Key() && a.settledAt() <= k.since }
 
-// awaits reports whether the pair that has the account must tell of its legal hold first. It has served the account if
-// the claim is from a join. After a restore the claimer has served it last, and the servers may be kept from the directory.
-func (k claim) awaits(pair string, b *bulletin, now int64) bool {
-	excused := min(b.reported[sideName(pair, mailbox.A)], b.reported[sideName(pair, mailbox.B)]) >= k.since
-	return now-k.since < restoreJump && !excused
+// settledAt returns the revision below which no claim or doubt counts.
+func (a Account) settledAt() int64 {
+	if a.Unasked {
+		return 0
+	}
+	return a.Assumed
 }
 
 // ClearClaims comes before a move, which forgets that the operator has named the owner. It fails if they have yet to.
@@ -57,15 +58,14 @@ func NeverHandedOver(name, pair string) error {
 
 // Reclaim is Assume for every account that waits because of a pair's claim. named hears of each.
 func (c *Client) Reclaim(ctx context.Context, pair string, dryRun bool, named func(Account)) (failed error) {
-	b, err := c.bulletin(ctx)
+	n, err := c.beginNaming(ctx, pair)
 	if err != nil {
 		return err
 	}
 	if _, err := c.Pair(ctx, pair); err != nil {
 		return err
 	}
-	silent := map[string]bool{}
-	for _, k := range b.claims {
+	for _, k := range n.b.claims {
 		if k.pair != pair {
 			continue
 		}
@@ -80,7 +80,7 @@ func (c *Client) Reclaim(ctx context.Context, pair string, dryRun bool, named fu
 			continue
 		}
 		if !dryRun {
-			err = c.assume(ctx, a, pair, b, silent)
+			err = c.assume(ctx, n, a)
 		}
 		if err == nil {
 			named(a)
@@ -96,33 +96,33 @@ func (c *Client) Assume(ctx context.Context, name, owner string) error {
 	if err != nil {
 		return err
 	}
-	b, err := c.bulletin(ctx)
+	n, err := c.beginNaming(ctx, owner)
 	if err != nil {
 		return err
 	}
-	return c.assume(ctx, a, owner, b, map[string]bool{})
+	return c.assume(ctx, n, a)
 }
 
-func (c *Client) assume(ctx context.Context, before Account, owner string, b *bulletin, silent map[string]bool) (err error) {
-	now, err := c.get(ctx, idKey)
-	if err != nil {
-		return err
-	}
-	key, mustAnswer := before.Key(), false
-	var withdrawals []etcd.Op // each side may have made its own claim
-	for _, k := range b.claims {
-		if k.pair == owner && k.key == key {
-			withdrawals = append(withdrawals, etcd.OpDelete(k.path()))
-			mustAnswer = mustAnswer || k.awaits(before.Pair, b, now.Header.Revision)
+func (c *Client) assume(ctx context.Context, n naming, before Account) (err error) {
+	key, claimed := before.Key(), false
+	var withdrawals, overruled []etcd.Op // each side may have made its own claim
+	for _, k := range n.b.claims {
+		switch {
+		case k.key != key:
+		case k.pair == n.owner:
+			withdrawals, claimed = append(withdrawals, etcd.OpDelete(k.path())), true
+		default:
+			overruled = append(overruled, etcd.OpDelete(k.path()))
 		}
 	}
-	if len(withdrawals) > 0 {
-		key, err = c.keyOfMail(ctx, before, owner)
+	if claimed {
+		key, err = c.keyOfMail(ctx, before, n.owner)
 		if err != nil {
 			return err
 		}
 	}
-	if err := c.carryHold(ctx, before, owner, key, mustAnswer, silent); err != nil {
+	unasked, err := c.carryHold(ctx, n, before, key, claimed)
+	if err != nil {
 		return err
 	}
 	_, err = c.Update(ctx, before.Name, func(a *Account) error {
@@ -133,13 +133,16 @@ func (c *Client) assume(ctx context.Context, before Account, owner string, b *bu
 		if err != nil {
 			return err
 		}
-		a.EndMove(owner)
-		a.Assumed = now.Header.Revision
+		a.EndMove(n.owner)
+		a.Assumed, a.Unasked = now.Header.Revision, unasked
 		if key != a.Key() {
 			a.AssignedKey = key
 		}
 		return nil
 	})
+	if err == nil && unasked { // only claims that are yet to come count against it
+		err = c.each(ctx, slices.Concat(withdrawals, overruled))
+	}
 	if err != nil || key == before.Key() {
 		return err
 	}

@@ -55,40 +55,6 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
-// carryHold gives an account's next owner the legal hold that it has on its present pair. If that pair doesn't answer,
-// it is added to silent, and not asked again. It may be gone for good, so that stops nothing unless it mustAnswer.
-func (c *Client) carryHold(ctx context.Context, a Account, owner, key string, mustAnswer bool, silent map[string]bool) error {
-	if a.Pair == owner {
-		return nil
-	}
-	err, asked := ErrNoAnswer, !silent[a.Pair]
-	if asked {
-		limit := holdPatience
-		if mustAnswer {
-			limit = consentPatience
-		}
-		err = c.askWithin(ctx, limit, a.Pair, request{Erase: a.Key()})
-	}
-	if errors.Is(err, ErrNoAnswer) {
-		silent[a.Pair] = true
-		if mustAnswer {
-			return fmt.Errorf("%s stays on pair %s, which may have it under a legal hold, and %w. Try again; "+
-				"or run `twinbox pair excuse %[2]s` first, and then set its holds again", a.Name, a.Pair, ErrNoAnswer)
-		}
-		if asked {
-			slog.Warn("a pair can't say which of its accounts are under a legal hold: if any was, set that again", "pair", a.Pair)
-		}
-		return nil
-	}
-	if _, held := errors.AsType[refusal](err); !held {
-		return err
-	}
-	if err := c.askConsent(ctx, owner, request{Hold: key}); err != nil {
-		return fmt.Errorf("%s stays on pair %s, as it must keep its legal hold: %w", a.Name, a.Pair, err)
-	}
-	return nil
-}
-
 func (c *Client) askConsent(ctx context.Context, pair string, r request) error {
 	return c.askWithin(ctx, consentPatience, pair, r)
 }

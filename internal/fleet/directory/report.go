@@ -111,13 +111,16 @@ func (s *Portion) wordOn(ctx context.Context, key string, had int64) ([]etcd.Op,
 	return []etcd.Op{putNew(claim{s.pair, key, had}.path(), "")}, nil
 }
 
-// Excuse reports for a pair that can't, with no claims.
+// Excuse reports for a pair that can't, with no claims. For a while, accounts may also be taken from it without its word.
 func (c *Client) Excuse(ctx context.Context, pair string) error {
 	now, err := c.get(ctx, publicKey+pair+"/", etcd.WithPrefix(), etcd.WithCountOnly())
 	if err != nil {
 		return err
 	} else if now.Count == 0 {
 		return fmt.Errorf("no pair %s has run in the fleet, so nobody waits for it", pair)
+	}
+	if err := c.putFor(ctx, excusedPath(pair), "", excuseLife); err != nil {
+		return err
 	}
 	at := now.Header.Revision
 	return c.each(ctx, []etcd.Op{putNew(reportPath(pair, mailbox.A, at), ""), putNew(reportPath(pair, mailbox.B, at), "")})

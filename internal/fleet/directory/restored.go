@@ -29,7 +29,7 @@ var (
 // reserve is what keeps a portion from serving accounts that the directory gives it. The maps are by key, and are replaced whole.
 type reserve struct {
 	restored int64 // a revision between those before the last restore and those after it, or 0
-	// An account is served only if its Assumed is above what these have for it.
+	// An account is served only if its settledAt is above what these have for it.
 	claimed, doubted map[string]int64
 	// unclaimed has the accounts that a restore has taken, with the last revision at which they were ours.
 	unclaimed map[string]int64
@@ -112,9 +112,9 @@ func (s *Portion) Withheld(key string) error {
 		return nil
 	}
 	switch a, found := s.WithKey(key); {
-	case !found, a.Pair != s.pair, a.Assumed > max(claimed, doubted):
+	case !found, a.Pair != s.pair, a.settledAt() > max(claimed, doubted):
 		return nil
-	case claimed != 0 && a.Assumed <= claimed:
+	case claimed != 0 && a.settledAt() <= claimed:
 		return errContested
 	}
 	return errDoubted
