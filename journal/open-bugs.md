@@ -50,7 +50,6 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 ## Accounts, logins and quotas
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 2 | PR8 | Most commands don't find an account by the other form of an international domain |
 | 2 | CN12 | Behind HAProxy, the sender who comes as a side freezes fails |
 | 2 | CN6 | Without `pwdChangedTime`, the right password after a wrong one ends an LDAP user's sessions |
 | 3 | AC17 | A user gets no quota warning if the sides pass the level together while they are apart |

@@ -211,7 +211,7 @@ type accountAddCommand struct {
 	Quota    quotaFlag `placeholder:"SIZE" help:"The most mail that it may hold, such as 2GiB, or unlimited."`
 	Messages uint32    `placeholder:"N" help:"The most messages that it may hold, in place of the server's max_account_messages."`
 	Pair     string    `placeholder:"NAME" help:"In a fleet, the pair to put it on. By default the one with the fewest accounts."`
-	Members  []string  `placeholder:"NAME" help:"Make it a shared mailbox, which these accounts open with their own passwords."`
+	Members  []string  `placeholder:"NAME" account:"" help:"Make it a shared mailbox, which these accounts open with their own passwords."`
 }
 
 func (c accountAddCommand) Run() error {
@@ -255,7 +255,7 @@ type accountPasswdCommand struct {
 	// Enable lets a suspended account in again. The gain was not measured. It is off so that a new password ends no suspension by
 	// accident. Use it when the suspension is over. See journal/bugs/T13-a-new-password-lifted-nologin.md.
 	Enable bool   `help:"In a fleet, also lift the account's nologin."`
-	Name   string `arg:"" help:"The account."`
+	Name   string `arg:"" account:"" help:"The account."`
 }
 
 func (c accountPasswdCommand) Run() error {
@@ -263,7 +263,6 @@ func (c accountPasswdCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	c.Name = c.inOwnForm(c.Name)
 	return c.edit("passwd", c.Name, func(s side) error {
 		if c.Enable {
 			return errors.New("--enable is for a fleet: on a lone pair, take nologin out of the account's line on both sides")

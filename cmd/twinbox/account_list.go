@@ -20,7 +20,7 @@ import (
 
 type accountListCommand struct {
 	accountFlags
-	Name    string `arg:"" optional:"" help:"List only this account, or with '*@example.org' those of a domain."`
+	Name    string `arg:"" optional:"" account:"" help:"List only this account, or with '*@example.org' those of a domain."`
 	Pair    string `placeholder:"NAME" help:"In a fleet, list only this pair's."`
 	Removed bool   `help:"List the removed accounts, with their keys."`
 	JSON    bool   `name:"json" help:"Print a JSON object for each account."`

@@ -21,7 +21,7 @@ import (
 
 type accountLastLoginCommand struct {
 	mailFlags
-	Name   string   `arg:"" optional:"" help:"Only this account, or '*@example.org'."`
+	Name   string   `arg:"" optional:"" account:"" help:"Only this account, or '*@example.org'."`
 	JSON   bool     `help:"Print a JSON object for each account."`
 	Import *os.File `placeholder:"FILE" help:"First take in an old server's. Each line has a name, a Unix time and, unless it is imap, a service."`
 }

@@ -23,7 +23,7 @@ const (
 
 type accountRemoveCommand struct {
 	accountFlags
-	Name string `arg:"" help:"The account."`
+	Name string `arg:"" account:"" help:"The account."`
 }
 
 func (c accountRemoveCommand) Run() error {
@@ -64,7 +64,7 @@ func (s side) removed(name string) ([]auth.Removed, error) {
 // removedFlags names one or all of a name's removed owners.
 type removedFlags struct {
 	accountFlags
-	Name string `arg:"" help:"The account."`
+	Name string `arg:"" account:"" help:"The account."`
 	Key  string `placeholder:"KEY" help:"Which of the name's owners, if it has had several; see account list --removed."`
 }
 

@@ -10,7 +10,7 @@ import (
 
 type accountLockCommand struct {
 	accountFlags
-	Name string `arg:"" help:"The account, or '*@example.org' for each of a domain."`
+	Name string `arg:"" account:"" help:"The account, or '*@example.org' for each of a domain."`
 }
 
 func (c accountLockCommand) Run() error { return c.setLock("lock", c.Name, true) }
@@ -40,7 +40,7 @@ type accountAppCommand struct {
 
 type accountAppAddCommand struct {
 	accountFlags
-	Name string `arg:"" help:"The account."`
+	Name string `arg:"" account:"" help:"The account."`
 	App  string `arg:"" help:"The password's name, such as phone."`
 }
 

@@ -27,11 +27,11 @@ func (q *quotaFlag) UnmarshalText(text []byte) error {
 
 type accountSetCommand struct {
 	accountFlags
-	Name         string        `arg:"" help:"The account, or '*@example.org' for each of a domain."`
+	Name         string        `arg:"" account:"" help:"The account, or '*@example.org' for each of a domain."`
 	Quota        *quotaFlag    `placeholder:"SIZE" help:"The most mail that it may hold, such as 2GiB, or unlimited. 0 is the server's quota.default."`
 	Messages     *uint32       `placeholder:"N" help:"The most messages that it may hold. 0 is the server's max_account_messages."`
-	AddMember    []string      `placeholder:"NAME" help:"Let these accounts open it with their own passwords."`
-	RemoveMember []string      `placeholder:"NAME" help:"Shut these out, and end their sessions in it."`
+	AddMember    []string      `placeholder:"NAME" account:"" help:"Let these accounts open it with their own passwords."`
+	RemoveMember []string      `placeholder:"NAME" account:"" help:"Shut these out, and end their sessions in it."`
 	Deny         auth.Services `placeholder:"SERVICES" help:"Refuse its logins to some of imap,pop3,sieve,smtp, and end those sessions."`
 	Allow        auth.Services `placeholder:"SERVICES" help:"Allow them again."`
 	LegalHold    *bool         `negatable:"release-legal-hold" help:"Keep all of its mail, even what is deleted, until the hold is released."`
@@ -70,31 +70,9 @@ func (c accountSetCommand) Run() error {
 	})
 }
 
-// inOwnForm returns a name with the other form of its domain, if only that is an account's.
-func (f accountFlags) inOwnForm(name string) string {
-	other := auth.OtherForm(name)
-	if other == "" {
-		return name
-	}
-	find := func(name string) error {
-		return f.with(func(at side) error {
-			_, err := at.Set([]string{name}, auth.Settings{}, true)
-			return err
-		}, func(ctx context.Context, d *directory.Client) error {
-			_, err := d.Account(ctx, name)
-			return err
-		})
-	}
-	if errors.Is(find(name), auth.ErrUnknown) && find(other) == nil {
-		return other
-	}
-	return name
-}
-
 // apply changes one account, or each of a domain once a trial has succeeded for all of them.
 // report is given each account as it then is, and in a fleet its pair.
 func (f accountFlags) apply(verb, pattern string, s auth.Settings, dryRun bool, report func(r auth.Record, pair string) error) error {
-	pattern = f.inOwnForm(pattern)
 	names := []string{pattern}
 	of, err := domain.InPattern(pattern)
 	if err == nil && of != "" {

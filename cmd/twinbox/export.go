@@ -20,7 +20,7 @@ import (
 
 type exportCommand struct {
 	mailFlags
-	Account string `arg:"" help:"The account, or '*@example.org' for all of a domain. Leave it out with --all."`
+	Account string `arg:"" account:"" help:"The account, or '*@example.org' for all of a domain. Leave it out with --all."`
 	Dir     string `arg:"" optional:"" help:"The new folder to write to."`
 	Key     string `placeholder:"KEY" help:"Read the mail of an earlier owner of the name; see account list --removed."`
 	Pair    string `placeholder:"NAME" help:"Read what this pair of the fleet holds, though it doesn't own the account."`

@@ -12,7 +12,7 @@ import (
 
 type inspectCommand struct {
 	mailFlags
-	Account string `arg:"" help:"The account's name. In a fleet it may be on any pair."`
+	Account string `arg:"" account:"" help:"The account's name. In a fleet it may be on any pair."`
 	Folder  string `placeholder:"NAME" help:"List this folder's newest messages too, and only its promotions."`
 	Limit   int    `default:"200" placeholder:"N" help:"The most messages and promotions to list for each side (${default}, and at most 10000)."`
 	JSON    bool   `help:"Print JSON."`

@@ -23,7 +23,7 @@ type lossCommand struct {
 
 type lossFlags struct {
 	adminFlags
-	Account string `placeholder:"NAME" help:"Only this account's."`
+	Account string `placeholder:"NAME" account:"" help:"Only this account's."`
 }
 
 // key returns "" for all accounts.

@@ -61,6 +61,7 @@ func main() {
 		os.Args = append(os.Args, "--help")
 	}
 	command := parse(os.Args[1:])
+	respell(command)
 	command.FatalIfErrorf(command.Run())
 }
 

@@ -14,7 +14,7 @@ import (
 
 type accountMoveCommand struct {
 	directoryFlags
-	Name string `arg:"" help:"The account."`
+	Name string `arg:"" account:"" help:"The account."`
 	Pair string `arg:"" optional:"" help:"The pair that is to have it."`
 	// Discard lets a move go on over mail that the new pair already has. The gain was not measured. It is off because that may be the
 	// only copy. Use it when the move asks for it, once that mail is exported or backed up. See

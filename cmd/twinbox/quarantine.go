@@ -20,7 +20,7 @@ type quarantineCommand struct {
 
 type quarantineFlags struct {
 	mailFlags
-	Account string `arg:"" help:"An account that status has named."`
+	Account string `arg:"" account:"" help:"An account that status has named."`
 	Key     string `placeholder:"KEY" help:"Choose an earlier owner of the name; see account list --removed."`
 }
 

@@ -68,7 +68,7 @@ func sayRestored(from, to string) {
 type restoreAccountCommand struct {
 	mailFlags
 	backupArg
-	Account string   `arg:"" help:"The account."`
+	Account string   `arg:"" account:"" help:"The account."`
 	Folder  []string `sep:"none" placeholder:"NAME" help:"Only the mail that was in this folder or its subfolders: a name, a special use ('\\Sent'), or a beginning and a '*'. It may be repeated."`
 	Key     string   `help:"Take the mail of the account that had this key, such as one that has been erased. A key is the account's first name, with *1 for that name's second owner, and so on."`
 	Into    string   `placeholder:"NAME" help:"Put it all in this folder, and not where it was."`

@@ -21,7 +21,7 @@ type sessionsCommand struct {
 
 type sessionFlags struct {
 	mailFlags
-	Account string `arg:"" optional:"" help:"Only this account's, and its user's in shared mailboxes. '*@example.org' is all of a domain."`
+	Account string `arg:"" optional:"" account:"" help:"Only this account's, and its user's in shared mailboxes. '*@example.org' is all of a domain."`
 	Session string `placeholder:"ID" help:"Only this one, as the mail log names it."`
 	Client  string `placeholder:"IP" help:"Only those from this address."`
 	JSON    bool   `help:"Print a JSON object for each."`

@@ -90,6 +90,7 @@ func (s *Server) adminHandler(n *node.Node) http.Handler {
 		transfer.ServeSync(calls, s.syncAccounts)
 		transfer.ServeRulesObeyed(calls)
 		transfer.ServeKeys(calls, s.roster.LastKey)
+		transfer.ServeOwnForm(calls, AccountFiles(s.config).OwnForm)
 	}
 	mux := http.NewServeMux()
 	mux.Handle(transfer.Prefix, access.Need(access.Operator, calls))

@@ -573,7 +573,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [PR4](PR4-a-mistyped-bucket-became-a-folder.md) | fixed | `s3:BUCKET/FOLDER` became a local folder |
 | [PR6](PR6-a-name-in-another-encoding.md) | fixed | an account file in Windows-1252 passed `config check`, and mail bounced |
 | [PR7](PR7-an-import-kept-the-byte-order-mark.md) | fixed | `account import` put a byte order mark into the first name |
-| [PR8](PR8-two-forms-of-one-domain.md) | partly fixed | a domain with an umlaut and its `xn--` form counted as two |
+| [PR8](PR8-two-forms-of-one-domain.md) | fixed | a domain with an umlaut and its `xn--` form counted as two |
 | [PR9](PR9-the-router-died-with-its-logs-reader.md) | fixed | the router died once the reader of its log had gone |
 | [PR10](PR10-a-quota-that-the-userdb-overrode.md) | fixed | `config from-dovecot` carried a quota that the userdb overrode |
 | [PR11](PR11-a-byte-order-mark-was-blamed-on-the-key.md) | fixed | a token, certificate or age key with a byte order mark was refused for a wrong reason |

@@ -36,5 +36,21 @@ func OtherForm(address string) string {
 	return local + "@" + other
 }
 
+// OwnForm is for commands. It returns a name's other form if only that has ever been an account's,
+// so that no command which is repeated hits a second account.
+func OwnForm(name string, everHad func(name string) (bool, error)) (string, error) {
+	other := Canonical(OtherForm(name))
+	if had, err := everHad(Canonical(name)); err != nil || had || other == "" {
+		return name, err
+	}
+	if had, err := everHad(other); err != nil || !had {
+		return name, err
+	}
+	return other, nil
+}
+
+// Covers reports whether a name, or a pattern such as *@example.org, stands for an account.
+func Covers(pattern, name string) bool { return pattern == name || pattern == "*@"+domain.Of(name) }
+
 // SetDefaultDomain lets users log in with bare names. Call it before any login.
 func (a *Accounts) SetDefaultDomain(d DefaultDomain) { a.domain = d }

@@ -76,6 +76,29 @@ func (c Client) Keys(ctx context.Context, names []string) (keys []string, err er
 	return keys, err
 }
 
+// ServeOwnForm serves OwnForm.
+func ServeOwnForm(m *Mux, ownForm func(name string) (string, error)) {
+	m.Handle("accounts/form", func(_ context.Context, r Reader, w *Writer) error {
+		var name string
+		if err := r.Read(&name, nil); err != nil {
+			return err
+		}
+		own, err := ownForm(name)
+		if err != nil {
+			return err
+		}
+		return w.Record(own)
+	})
+}
+
+// OwnForm is package auth's, for a lone pair.
+func (c Client) OwnForm(ctx context.Context, name string) (own string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readyPatience)
+	defer cancel()
+	err = c.Ask(ctx, "accounts/form", name, &own)
+	return own, err
+}
+
 // ServeRulesObeyed answers the commands of 1.1.0, which ask before they change an account's rules whether a side would ignore those.
 func ServeRulesObeyed(m *Mux) {
 	m.Handle("accounts/obeyed", func(_ context.Context, r Reader, w *Writer) error {

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"reflect"
+
+	"github.com/alecthomas/kong"
+
+	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/fleet/transfer"
+)
+
+// A speller is a command that can find the accounts.
+type speller interface{ accounts() accountFlags }
+
+func (f directoryFlags) accounts() accountFlags { return accountFlags{directoryFlags: f} }
+func (f accountFlags) accounts() accountFlags   { return f }
+func (f lossFlags) accounts() accountFlags      { return mailFlags{adminFlags: f.adminFlags}.accounts() }
+
+// respell gives each value that is tagged as an account the form of its international domain that the account has.
+func respell(line *kong.Context) {
+	command, ok := line.Selected().Target.Interface().(speller)
+	if !ok {
+		return
+	}
+	for _, part := range line.Path {
+		value := part.Positional
+		if part.Flag != nil {
+			value = part.Flag.Value
+		}
+		if value == nil || !value.Tag.Has("account") {
+			continue
+		}
+		if value.Target.Kind() == reflect.String {
+			value.Target.SetString(ownForm(command, value.Target.String()))
+			continue
+		}
+		for _, name := range value.Target.Seq2() {
+			name.SetString(ownForm(command, name.String()))
+		}
+	}
+}
+
+// ownForm leaves a name as it was typed if nobody can tell. The command then reports what is wrong.
+func ownForm(command speller, name string) (own string) {
+	if auth.OtherForm(name) == "" {
+		return name
+	}
+	err := command.accounts().with(func(s side) (err error) {
+		own, err = s.OwnForm(name)
+		if admin, asks := command.(interface{ askOwnForm(string) (string, error) }); err != nil && asks {
+			own, err = admin.askOwnForm(name)
+		}
+		return err
+	}, func(ctx context.Context, d *directory.Client) (err error) {
+		own, err = d.OwnForm(ctx, name)
+		return err
+	})
+	if err != nil {
+		return name
+	}
+	return own
+}
+
+// askOwnForm is for somebody who has a token, and may not read the accounts.
+func (f adminFlags) askOwnForm(name string) (string, error) {
+	server, err := f.local()
+	if err != nil {
+		return "", err
+	}
+	return transfer.Client(server.Client).OwnForm(context.Background(), name)
+}
