@@ -19,7 +19,8 @@ type forgotten struct{ pair, key, id string }
 
 // enlist has a database's follower wait for this side after a restore.
 func (s *Portion) enlist(ctx context.Context, b *bulletin, side mailbox.Side) error {
-	if b.reporters[sideName(s.pair, side)] != "" || !slices.Contains(b.copied, s.pair) {
+	hasDatabase := s.copy.client.database != nil || len(b.copied) > 0
+	if !hasDatabase || !b.started[s.pair] || b.reporters[sideName(s.pair, side)] != "" { // any word would say that the pair has started
 		return nil
 	}
 	return s.copy.client.each(ctx, []etcd.Op{putNew(reporterPath(s.pair, side), "")})

@@ -38,9 +38,12 @@ func (s *Portion) Confer(ctx context.Context, k *Keyring, side mailbox.Side, voi
 		v := voice()
 		closes := v == Linked && b.closed[sideName(s.pair, side)] < at-restoreJump/2
 		due := closes || r.restored != reported
+		if v != Mute && following {
+			_ = s.enlist(ctx, b, side) // the next round tries again
+		}
 		if began := time.Now(); v != Mute && following && heard > at-restoreJump && (due || began.After(tendAt)) {
 			// The copy logs a directory that is away.
-			if s.enlist(ctx, b, side) == nil && s.object(ctx, b) == nil && s.tendVanished(ctx, b) == nil && due && s.report(ctx, b, r, side, at, closes) == nil {
+			if s.object(ctx, b) == nil && s.tendVanished(ctx, b) == nil && due && s.report(ctx, b, r, side, at, closes) == nil {
 				reported = r.restored
 			}
 			tendAt = time.Now().Add(min(20*time.Since(began), 10*time.Second))
