@@ -124,6 +124,11 @@ func (t *task) sendPosts(s *server, acc *account) {
 	defer func() { of.sending = false }()
 	for _, id := range s.kvs[acc.index].Posts() {
 		_ = t.serve(s, acc, func(r *request) error { // what is left is sent later
+			var told *protocol.Call
+			if s.process != of || !r.poll(func(a *protocol.Account) bool { told = a.AnnouncePost(id); return true }) ||
+				told == nil || r.confirm(told) != protocol.Answer {
+				return nil
+			}
 			var due *ledger.Message
 			look := r.call(protocol.ToLearn)
 			if s.process != of || !r.admit(look, func(a *protocol.Account, _ judge.Visit) { due = a.Rules.DuePost(id) }) ||

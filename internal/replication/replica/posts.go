@@ -29,6 +29,20 @@ func (r *Replica) Posted() <-chan struct{} { return r.posted }
 func (r *Replica) OpenPost(ctx context.Context, id backend.PostID) (*backend.Post, error) {
 	a := r.acquire(id.Account)
 	defer a.release()
+	// Half of all posts are the peer's, and it takes no word from the peer to see that.
+	var told *protocol.Call
+	ticket, err := a.step(func(*state) { told = a.rounds.AnnouncePost(id.Message) })
+	if err != nil || told == nil {
+		return nil, err
+	}
+	c := a.call(ctx, nil)
+	c.ungated = true
+	if err := r.store.WaitUnlessFull(ticket); err != nil {
+		return nil, err
+	}
+	if _, err := c.confirm(told); err != nil {
+		return nil, err
+	}
 	var due *mailbox.Message
 	var calledOff bool
 	look := func() error {
@@ -38,12 +52,6 @@ func (r *Replica) OpenPost(ctx context.Context, id backend.PostID) (*backend.Pos
 		}
 		return nil
 	}
-	// Half of all posts are the peer's, and it takes no word from the peer to see that.
-	if _, err := a.step(func(*state) { _ = look() }); err != nil || due == nil {
-		return nil, err
-	}
-	c := a.call(ctx, nil)
-	c.ungated = true
 	if _, err := c.pass(protocol.ToLearn, look); err != nil || due == nil {
 		return nil, err
 	}
@@ -56,7 +64,6 @@ func (r *Replica) OpenPost(ctx context.Context, id backend.PostID) (*backend.Pos
 	if !post.Forwards {
 		return post, nil
 	}
-	var err error
 	post.Size = due.Size
 	post.Mail, err = r.Read(ctx, due.Content)
 	return post, err
