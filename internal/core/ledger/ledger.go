@@ -144,6 +144,8 @@ type Head struct {
 
 	// Renewed is when either side last resupplied the other. All that the present disks have done since has a later stamp.
 	Renewed mailbox.Stamp
+	// Resumed is when the operator had these records serve though they were old. The next rebuild clears it.
+	Resumed mailbox.Stamp
 
 	// WaryUntil is set if the account came from a pair that had just lost a disk. See package merge's pinned.go.
 	WaryUntil Age
@@ -266,6 +268,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Bool(c, 172, &h.StandIns)
 	codec.Int(c, 173, &h.VersionsFrom)
 	codec.Int(c, 185, &h.Textless)
+	codec.Int(c, 197, &h.Resumed)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

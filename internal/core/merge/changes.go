@@ -176,6 +176,9 @@ func (a *Account) describe(ch *Change, m *ledger.Message, described mailbox.Fold
 	if fact.LastMove() != 0 || fact.Gone && fact.Delivered {
 		ch.Renewed = a.Ledger.Renewed
 	}
+	if !fact.Gone && fact.LastMove() > a.Ledger.Resumed { // it is no old move, even if this disk has missed a rebuild
+		ch.Renewed = max(ch.Renewed, a.Ledger.Resumed)
+	}
 	if fact.Gone || fact.Folder <= mailbox.InboxID || fact.Folder == described {
 		return described
 	}

@@ -106,6 +106,27 @@ func TestAFastClockDoesNotMakeAnOldMoveRescue(t *testing.T) {
 	}
 }
 
+// Bug SD1. The new disk has got the message, but not the line that says which rebuild this is. The operator resumes it.
+func TestAMoveOnAHalfRebuiltDiskThatWasResumedRescues(t *testing.T) {
+	r := newRace(t)
+	r.deliver(r.a, 'x', mailbox.Inbox)
+	r.b.Empty(0)
+	r.a.Resupply(new(merge.Offering), 1000)
+	r.b.Merge(slices.DeleteFunc(wholeLog(r.a), func(ch merge.Change) bool { return len(ch.Heard) > 0 }))
+	r.must(r.a.Remove(r.sole(mailbox.Inbox)))
+
+	r.b.Self.Fill = merge.Resumed
+	r.b.Begin(r.b.Self)
+	r.b.Stance = merge.Apart
+	r.moveAll(r.b, mailbox.Inbox, "Sent")
+
+	r.a.NoteLostPeer()
+	r.a.MergeLate(wholeLog(r.b))
+	if m := r.a.Ledger.Survivor(mailbox.ID{'x'}); m == nil || m.Folder != r.a.FolderNamed("Sent") {
+		t.Errorf("the message that was moved is %+v", m)
+	}
+}
+
 // Bug K2. Side a knows where the message was moved to, and nobody else is left to rescue it.
 func TestAMoveThatCrossedBeforeItsDiskWasLostForGoodStillRescues(t *testing.T) {
 	id := mailbox.ID{1}
