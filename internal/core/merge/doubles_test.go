@@ -76,6 +76,27 @@ func TestADoubleThatWasMovedWhileThePeerDroppedItStays(t *testing.T) {
 	})
 }
 
+// Side b renames its twin while a drops the double. A MOVE to the folder that it is in is no move, so the delivery stays one message.
+func TestAMoveThatGoesNowhereRescuesNoDouble(t *testing.T) {
+	for _, deleted := range []bool{false, true} {
+		r := newRace(t)
+		r.must(r.b.Create("Work", ""))
+		r.must(r.b.Delete("Work"))
+		r.fileByScript(r.a, "Work", "")
+		r.fileByScript(r.b, "Work", "")
+		tell(r.b, r.a)
+		r.a.Tree()
+		r.must(r.b.Rename("Work", "Own"))
+		r.moveAll(r.b, "Own", "Own")
+		left := int64(1)
+		if deleted {
+			r.must(r.a.Remove(r.sole("Work")))
+			left = 0
+		}
+		r.endsWithCopies(left)
+	}
+}
+
 // Bug K5. The copy that was kept is copied and expunged before it has crossed, and then a's disk is lost at any line.
 func TestADropDoesNotOvertakeTheCopyThatWasKept(t *testing.T) {
 	eachDouble(t, func(r race, folder string) {

@@ -242,6 +242,7 @@ var rareMutations = []struct {
 	{"reporting again after a refused snapshot", "TestAnAccountThatRefusesASnapshotReportsAgain", []edit{{"core/protocol/snapshot.go", "a.term = term{} //", "//"}}},
 	{"dropping a double that the peer has poured", "TestADoubleThatThePeerHasPouredIsDropped", []edit{{"core/merge/doubles.go", "len(m.Poured) > 0 && asFiled(m)", "false"}}},
 	{"a move after a resume rescues", "TestAMoveOnAHalfRebuiltDiskThatWasResumedRescues", []edit{{"core/merge/changes.go", "ch.Renewed = max(ch.Renewed, a.Ledger.Resumed)", ""}}},
+	{"foreseeing a renamed twin's revocations", "TestAGrantOutlastsItsSidesEarlierRevocationInARenamedTwin", []edit{{"core/merge/facts.go", "a.foreseeRevocations(fact.ID, fact.Heir)", ""}}},
 	{"the shown date after a move back", "TestAnAttemptThatWasMovedAwayAndBackLeavesTheShownDate", []edit{{"core/merge/facts.go", " || moved && m.UIDIn(fact.Folder) != 0", ""}}},
 	{"ages alone part only unagreed mail", "TestATombstoneWithNoDateTakesMailThatBothSidesHad", []edit{{"core/merge/repeats.go", "undated && held.Origin <= a.Ledger.Covered", "undated && false"}}},
 	{"an undated passage leaves a repeat", "TestADeletionWithNoDateTakesNoRepeatToTrash", []edit{{"core/merge/order.go", "p.Date == 0 && m.Delivered", "false"}}},
