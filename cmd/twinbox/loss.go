@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
 
@@ -102,7 +103,7 @@ func (c lossAcknowledgeCommand) Run() error {
 	}
 	fmt.Println("This deletes the messages that `twinbox loss` lists as lost, on both sides. A backup that has them can still bring them back, as new messages.")
 	if key == "" {
-		fmt.Println("If it says that mail may be missing, this gives that up too: the bodies that no message names are then destroyed.")
+		fmt.Printf("If it says that mail may be missing, this gives that up too: each side then saves the mail that no account lists, in %q in its data folder.\n", body.UnlistedDir)
 	}
 	if err := c.ask(); err != nil {
 		return err

@@ -379,7 +379,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K3](K3-torn-log-after-a-power-cut.md) | fixed | a power cut that tore the log's end lost a change that the outbox held |
 | [K4](K4-stale-script.md) | fixed | a side that was behind discarded mail by a script that the user had replaced |
 | [K5](K5-copies-by-rank.md) | fixed | deleting the INBOX copy of a filtered message destroyed the Archive copy, and INBOX's came back |
-| [K6](K6-damaged-manifest.md) | partly fixed | one flipped bit while the other disk was being replaced destroyed all mail, in silence |
+| [K6](K6-damaged-manifest.md) | fixed | one flipped bit while the other disk was being replaced destroyed all mail, in silence |
 | [K7](K7-bounce-while-apart.md) | fixed | a side that was apart answered 550 for an account that existed |
 | [K8](K8-served-as-empty.md) | fixed | after the directory was restored, one UID named two messages |
 | [K9](K9-withdrawn-uid-returns.md) | partly fixed | a withdrawn UID came back below UIDNEXT |

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/volume"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
@@ -42,12 +44,13 @@ type collector struct {
 	doubted              sync.Map     // of segment.ID
 	scouring             atomic.Pointer[scouring]
 
-	// running is held during a pass, and guards the next five. It is no sync.Mutex, as the tests' fake clock stands still while one is waited for.
+	// running is held during a pass, and guards the next six. It is no sync.Mutex, as the tests' fake clock stands still while one is waited for.
 	running  chan struct{}
 	earlier  map[segment.ID]int64 // the segments that were here at the start; nil once takeOver has seen to them
 	live     map[segment.ID]int64 // the counts
 	vetted   map[segment.ID]int64 // how far, of those that are still open
 	reviewed time.Time            // when the unread segments last were
+	warned   time.Time            // when the log last said that unlisted bodies can't be saved
 	budget   copyBudget
 
 	mu     sync.Mutex
@@ -160,9 +163,13 @@ func (c *collector) pass(ctx context.Context) error {
 	if err := c.reviewUnread(ctx); err != nil {
 		return err
 	}
+	if err := c.markUnlisted(ctx); err != nil {
+		return err
+	}
 	if c.refills.Load() > 0 && !c.space.low() { // one scan at its end vets all that it has brought
 		return c.cull(ctx)
 	}
+	c.saveUnlisted(ctx)
 	if err := c.vet(ctx); err != nil {
 		return err
 	}
@@ -267,6 +274,11 @@ func (c *collector) load(file io.ReaderAt, it item, record []byte) error {
 func (c *collector) rewrite(records []byte, batch []item) error {
 	return c.segments.Bulk.Append(records, func(at segment.Location) error {
 		c.rewritten.Add(at.Length)
+		if c.keepsUnlisted(batch[0].Segment) {
+			if err := c.db.Set(unlistedKey(at.Segment), nil, pebble.NoSync); err != nil {
+				return err
+			}
+		}
 		for _, it := range batch {
 			at.Length = it.Length
 			if err := c.replace(it.id, it.Location, entry{Location: at, size: it.size}); err != nil {

@@ -148,9 +148,9 @@ func (s *Store) current(lines []line) (items []item, err error) {
 // listContents reads a segment that has no lines, and writes any that it should have. Mostly it is what a
 // crash has left, and needs none. But nothing else stands between such a segment and its removal, and
 // if the index has lost track of a body that was moved there, this is the last chance to find it.
-func (s *Store) listContents(ctx context.Context, id segment.ID) (end int64, err error) {
+func (s *Store) listContents(ctx context.Context, id segment.ID, wanted which) (end int64, err error) {
 	whole, scanErr := s.segments.Scan(s.codec, id, func(content mailbox.ContentID, size int64, at segment.Location) {
-		named, adoptErr := s.adopt(content, entry{Location: at, size: size}, onlyUsed)
+		named, adoptErr := s.adopt(content, entry{Location: at, size: size}, wanted)
 		if err = cmp.Or(err, adoptErr); named {
 			end = at.Offset + at.Length
 		}

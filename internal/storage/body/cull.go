@@ -133,6 +133,7 @@ func (c *collector) drop(dead []suspect) error {
 		case err != nil:
 			return err
 		case it.referenced, isRetained:
+		case len(key) == keySize && c.keepsUnlisted(it.Segment):
 		case shard.pinned[it.id] != nil:
 			c.Freed(0) // it may be let go without ever being linked
 			continue

@@ -8,7 +8,7 @@ import (
 
 // ownPrefixes begin this package's keys.
 const ownPrefixes = string(prefix) + string(lossPrefix) + string(summaryPrefix) + string(whereaboutsPrefix) + string(linePrefix) + string(suspectPrefix) +
-	string(retainedPrefix) + string(countPrefix) + string(unreadPrefix) + string(oldSummaryPrefix)
+	string(retainedPrefix) + string(countPrefix) + string(unreadPrefix) + string(unlistedPrefix) + string(oldSummaryPrefix)
 
 // UseOf reports whether a key is one that Link or Retain writes. Only for the first does it return the owner.
 func UseOf(key []byte) (id mailbox.ContentID, owner []byte, found bool) {

@@ -82,7 +82,7 @@ func (s *space) excess() int64 {
 	if s.anyVolume(volume.Unwritable) { // what lies there frees nothing, so no more goes than keeps mail flowing
 		return max(0, 2*m.bodies.reserve-s.free(m))
 	}
-	return max(0, max(m.bodies.total/4, 2*m.bodies.reserve)-s.free(m))
+	return max(0, m.bodies.wanted()-s.free(m))
 }
 
 // Squeeze is Collect, but goes to as much trouble as on a disk that is nearly full.

@@ -47,8 +47,9 @@ func (c *collector) takeOver(ctx context.Context) error {
 	}
 	unread, unreadErr := c.unread() // before the lines, as a scrub may add to those and then clear the mark
 	last, err := c.lastLines()
+	recordsLost, dueErr := c.unlistedDue()
 	// A crash must not bring back an entry that had been replaced before we looked.
-	if err := errors.Join(unreadErr, err, counts.Close(), c.sync()); err != nil {
+	if err := errors.Join(unreadErr, err, dueErr, counts.Close(), c.sync()); err != nil {
 		return err
 	}
 	ends := map[segment.ID]int64{}
@@ -56,12 +57,19 @@ func (c *collector) takeOver(ctx context.Context) error {
 		ends[l.Segment] = l.Offset + l.Length
 	}
 	// Nothing is added to these, so what follows the last line is a torn tail, or dead.
-	for id := range c.earlier {
+	for id, size := range c.earlier {
 		end := ends[id]
-		if live, counted := c.live[id]; end == 0 && (!counted || live > 0) {
-			if end, err = c.listContents(ctx, id); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return fmt.Errorf("reading %v: %w", id, err)
+		switch live, counted := c.live[id]; {
+		case recordsLost && !counted && size-end > framing: // the index may be empty, or older than the segment
+			end, err = c.listContents(ctx, id, usedOrNot)
+			if end > 0 {
+				end = max(end, ends[id]) // the last record may be damaged
 			}
+		case end == 0 && (!counted || live > 0):
+			end, err = c.listContents(ctx, id, onlyUsed)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("reading %v: %w", id, err)
 		}
 		if end == 0 || slices.Contains(unread, id) {
 			continue // the whole segment is about to go, or none of it may

@@ -33,8 +33,10 @@ func (s *Store) isUnread(id segment.ID) bool {
 	return found || err != nil
 }
 
-func (s *Store) unread() (ids []segment.ID, err error) {
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{unreadPrefix}, UpperBound: []byte{unreadPrefix + 1}})
+func (s *Store) unread() ([]segment.ID, error) { return s.segmentsUnder(unreadPrefix) }
+
+func (s *Store) segmentsUnder(list byte) (ids []segment.ID, err error) {
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{list, 0}, UpperBound: []byte{list + 1}})
 	if err != nil {
 		return nil, err
 	}

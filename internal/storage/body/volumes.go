@@ -44,6 +44,9 @@ type capacity struct {
 
 func (c capacity) room() int64 { return c.free - c.reserve }
 
+// wanted is the free space below which deleted mail gives way.
+func (c capacity) wanted() int64 { return max(c.total/4, 2*c.reserve) }
+
 // used is negative if there is no telling.
 func (c capacity) used() float64 {
 	if c.total == 0 {
