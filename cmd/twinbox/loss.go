@@ -56,7 +56,7 @@ func (c lossListCommand) Run() error {
 		return err
 	}
 	health, gaps, listed := status.OK, replica.AllGaps(sides[0].Gaps, sides[1].Gaps), sides[0].Count+sides[1].Count > 0
-	if listed || len(gaps) > 0 {
+	if listed || len(gaps) > 0 || sides[0].Missed+sides[1].Missed > 0 {
 		health = status.Critical
 	} else if sides[0].Error+sides[1].Error != "" {
 		health = status.Warning
@@ -77,6 +77,11 @@ func (c lossListCommand) Run() error {
 	if len(gaps) > 0 {
 		fmt.Println("\nStart any disk or machine that may have more, or restore from a backup: see docs/runbook/lost-mail.md. " +
 			"No space is freed until you have run `twinbox loss acknowledge`.")
+	}
+	for _, s := range sides {
+		if s.Missed > 0 {
+			fmt.Printf("On side %s %s. Put that disk back if you can: see docs/runbook/replace-a-disk.md. If not, see `twinbox loss acknowledge`.\n", s.Side, status.DescribeMissed(s.Missed))
+		}
 	}
 	if health == status.OK {
 		fmt.Println("No mail is known to be damaged or lost.")
@@ -117,6 +122,11 @@ func (c lossAcknowledgeCommand) Run() error {
 	fmt.Printf("%s deleted\n", amount.Count(printLosses(sides), "message"))
 	for _, g := range replica.AllGaps(sides[0].Gaps, sides[1].Gaps) {
 		fmt.Printf("acknowledged: at %v\n", g)
+	}
+	for _, s := range sides {
+		if s.Missed > 0 {
+			fmt.Printf("acknowledged: on side %s %s\n", s.Side, status.DescribeMissed(s.Missed))
+		}
 	}
 	if sides[0].Error+sides[1].Error != "" {
 		return errors.New("not all of it was done; run this again")

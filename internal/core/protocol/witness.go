@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -33,6 +34,10 @@ type Witness struct {
 	Framed uint64
 	// Unsent is about how many messages were on the disk only. It is for the operator, in case the disk is lost.
 	Unsent int64
+	// Apart says that there was no link, so the peer knows nothing of those messages.
+	Apart bool
+	// Missed is such mail of earlier data folders, until the operator gives it up.
+	Missed Missed
 	// KeepsBodies says that the side has an open gap of ReplacedMetadata, which must outlast the data folder that has it.
 	KeepsBodies bool
 	// FileSystems is how many the data folder, its parents and the witness lay on. With the disk not mounted there is one fewer.
@@ -58,12 +63,34 @@ func (w *Witness) Code(c *codec.Coder) {
 	codec.Int(c, 71, &w.Leaps)
 	codec.Int(c, 110, &w.PeerBirth)
 	codec.Nested(c, 111, &w.Peer)
+	codec.Bool(c, 120, &w.Apart)
+	codec.Int(c, 121, &w.Missed.Messages)
+	codec.Nested(c, 122, &w.Missed.In)
+}
+
+// Missed is the mail that data folders had taken alone when others took their place. It is no gap: each has its own bodies, and can hand them over at any time.
+type Missed struct {
+	Messages int64
+	In       ledger.Position // how far that folder had got; zero if there were several
+}
+
+// Plus adds a folder's.
+func (m Missed) Plus(found Missed) Missed {
+	if m.Messages == 0 {
+		return found
+	}
+	return Missed{Messages: m.Messages + found.Messages}
+}
+
+// IsOn reports whether a disk is that folder. One that was rebuilt only says that it has all of the epoch.
+func (m Missed) IsOn(d *Disk) bool {
+	return d.Epochs.has(m.In) && d.Epochs.Reached(m.In.Epoch) != math.MaxUint64
 }
 
 // WouldMislead reports whether a crash must not leave this witness in place of the next.
 func (w *Witness) WouldMislead(next Witness) bool {
 	wentFurther := w.Clear && !next.Clear || w.Leaps < next.Leaps
-	return wentFurther || w.Machine != next.Machine || w.PeerBirth != next.PeerBirth
+	return wentFurther || w.Machine != next.Machine || w.PeerBirth != next.PeerBirth || w.Missed != next.Missed
 }
 
 // History has an item for each start, oldest first. Numbers alone prove nothing: a restored disk counts upwards too.

@@ -237,10 +237,7 @@ func (s *Store) start(seen *protocol.Witness) (err error) {
 		return s.otherSide(s.disk.Side.String())
 	}
 	lacksOwn := s.lacksOwnChanges(seen)
-	if lacksOwn && seen.Unsent > 0 { // the peer can't know of that
-		s.opts.Log.Error("this data folder is older than the last one here, or empty, and that one had mail that the peer had not confirmed: "+
-			"put it back if you can, or else see the mail log for what to have sent again", "messages", seen.Unsent)
-	}
+	s.findMissed(seen)
 	lastEpoch := s.chained.Epoch
 	if s.disk.Start(rand.Uint64()|1, seen) != nil {
 		return s.otherPair()
@@ -291,13 +288,4 @@ func (s *Store) start(seen *protocol.Witness) (err error) {
 	}
 	s.workers.Go(s.keepOutboxShort)
 	return err
-}
-
-// lacksOwnChanges reports whether the last data folder here had put changes in its outbox that this one lacks. A recovery speaks for itself.
-func (s *Store) lacksOwnChanges(seen *protocol.Witness) bool {
-	if seen == nil || len(seen.Epochs) == 0 || s.Recovering() {
-		return false
-	}
-	last := seen.Epochs[len(seen.Epochs)-1]
-	return s.disk.Epochs.Reached(last.Epoch) < min(last.Seq, cmp.Or(seen.Framed, last.Seq))
 }
