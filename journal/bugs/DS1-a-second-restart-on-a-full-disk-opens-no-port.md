@@ -12,4 +12,4 @@
 - **Rejected:** making spares of all old files. A file can't be emptied and keep its blocks, and only a log may have old bytes behind its end.
 - **Cost:** 22 MiB. The reserve is still finite: six starts, or fewer if the runs between them make thousands of changes. The next one needs free space, and says so.
 - **Test:** `TestAServerStartsAgainAndAgainOnADiskThatIsKeptFull`. Six restarts, with an expunge after each, also worked on an ext4 disk that another program kept full.
-- **Left:** a lone side with a large backlog, which is [EB5](EB5-a-lone-side-reads-no-mail-after-a-second-restart-on-a-full-disk.md).
+- **Later:** a lone side with a large backlog was [EB5](EB5-a-lone-side-reads-no-mail-after-a-second-restart-on-a-full-disk.md).

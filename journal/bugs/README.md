@@ -229,7 +229,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [EB2](EB2-an-import-shares-a-default-folders-private-mail.md) | fixed | an import shares the private mail of a folder that began as a default one |
 | [EB3](EB3-an-import-withholds-rights-after-a-new-uidvalidity.md) | partly fixed | after a new UIDVALIDITY, an import withholds the rights to a folder that has only the source's mail |
 | [EB4](EB4-a-whole-restore-beside-volumes-is-critical.md) | fixed | beside volumes, a restore that loses nothing leaves the pair critical |
-| [EB5](EB5-a-lone-side-reads-no-mail-after-a-second-restart-on-a-full-disk.md) | open | after a second restart on a full disk, a lone side opens no INBOX |
+| [EB5](EB5-a-lone-side-reads-no-mail-after-a-second-restart-on-a-full-disk.md) | fixed | after a second restart on a full disk, a lone side opens no INBOX |
 | [EC1](EC1-a-database-with-no-spare-connection-defers-details.md) | fixed | a database with no spare connection deferred mail with a `+` |
 | [EC2](EC2-a-move-back-puts-an-account-on-hold.md) | fixed | after a restore of etcd, a plain move back put an account on hold |
 | [EC3](EC3-a-returning-side-undoes-accept.md) | fixed | a side that was down in a restore of etcd undid `account accept --keep-mail` |

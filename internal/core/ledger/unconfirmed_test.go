@@ -84,3 +84,29 @@ func TestARecoveryFromAnEarlierBuildsOutboxMakesMailNoYounger(t *testing.T) {
 		}
 	}
 }
+
+// Bug EB5.
+func TestCopiesStandOnlyIfTheyHaveEveryLine(t *testing.T) {
+	l := ledger.Open(new(memkv.KV), 0)
+	var copies []*ledger.Unconfirmed
+	for n := range byte(4) {
+		id := mailbox.ID{n + 1}
+		l.PutFact(mailbox.Message{ID: id, Folder: mailbox.InboxID}, 0)
+		l.Append(ledger.Change{Own: true, Message: id, Creates: true, To: mailbox.InboxID}, 0)
+		copies = append(copies, l.CopyNews())
+		l.Flush()
+	}
+	l.Confirm(1)
+	if !l.IsCopiedIn(copies) {
+		t.Error("copies that lack only a confirmation don't stand")
+	}
+	for lost := 1; lost < len(copies); lost++ {
+		if l.IsCopiedIn(slices.Concat(copies[:lost], copies[lost+1:])) {
+			t.Errorf("they stand without copy %d", lost)
+		}
+	}
+	copies[2].Lines[0].Epoch++
+	if l.IsCopiedIn(copies) {
+		t.Error("they stand with a line of another log")
+	}
+}

@@ -136,7 +136,9 @@ func (a *Account) endWrites() bool {
 }
 
 // NeedsWholeCopy is protocol.Setting.CopyAll.
-func (a *Account) NeedsWholeCopy() bool { return !a.keptAll && !a.s.outbox.inStep.Load() }
+func (a *Account) NeedsWholeCopy() bool {
+	return !a.keptAll && !a.s.outbox.inStep.Load() && !a.s.outbox.stands(a.name)
+}
 
 func (a *Account) keepCopy(w protocol.Writes) {
 	if w.Copy == nil {

@@ -153,6 +153,7 @@ func (s *Store) load(last *frame, seen *protocol.Witness) error {
 	if s.fs.Tight() {
 		s.flushToOneTable(o)
 		s.outbox.Borrow(s.fs.Lend)
+		s.findStanding()
 		defer s.fs.Opened()
 	}
 	listObsolete(o, s.opts.FS, s.path(metaDir))

@@ -62,6 +62,35 @@ func TestAServerStartsAgainAndAgainOnADiskThatIsKeptFull(t *testing.T) {
 	}
 }
 
+// Bug EB5.
+func TestALoneSideWithALargeBacklogServesAfterRestartsOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		disk := rig.Fillable(r)
+		r.DeliverApart(b, "u0", 4)
+		for n := range 20 { // more than a borrowed file of the outbox has room for
+			r.Must(r.Sides[b].PutScript(r.T.Context(), "u0", fmt.Sprint(n), "# "+strings.Repeat("x", 60<<10)))
+		}
+		time.Sleep(10 * time.Second)
+		disk.SetFull(true)
+		r.Tweak = func(o *node.Options) { o.FS = disk }
+		for i := range 3 {
+			r.Stop(b)
+			r.Start(b)
+			time.Sleep(10 * time.Second)
+			r.Promptly("a read", func() error { return r.Read(b, "u0") })
+			r.Promptly("a deletion", func() error { return r.Mark(b, "u0", fmt.Sprint("kept ", i), mailbox.Deleted) })
+		}
+		r.Stop(b)
+		disk.SetFull(false)
+		r.Must(disk.RemoveAll("/data/meta")) // so that only the outbox has those changes
+		r.MarkDamaged(disk)
+		r.Start(b)
+		r.Rejoin()
+		r.Converge()
+	})
+}
+
 // oneErased is a register whose notes are not kept.
 type oneErased struct {
 	removal.Register
