@@ -83,7 +83,7 @@ type leftOut struct {
 func (l leftOut) Error() string {
 	var lines []string
 	if unreadable := len(l.named) + l.hidden; unreadable > 0 {
-		lines = append(lines, "the export lacks "+amount.Count(unreadable, "message")+" that this server can't read: see `twinbox status` and `twinbox loss`")
+		lines = append(lines, "the export lacks "+amount.Count(unreadable, "message")+" that this server can't read: see `twinbox status` and `twinbox loss`, which list no deleted mail unless it is held")
 		lines = append(lines, l.named...)
 	}
 	if l.posts > 0 {
