@@ -1,4 +1,4 @@
-"""Side b takes mail apart, and loses its disk. Its witness has counted that mail. Status or `loss` must speak of it.
+"""Side b takes mail apart, and loses its disk. Its witness has counted that mail. `loss` speaks of it, and so must the exit code of status.
 
 In the control the mail crosses first.
 """
@@ -24,7 +24,7 @@ def story(trigger):
         gone = 21 - len(pair.subjects("a", "u0")["INBOX"])
         codes = [pair.command("b", verb).returncode for verb in ("status", "loss", "verify")]
         counted = re.findall(r"had not confirmed.*messages=(\d+)", pair.log("b"))
-        expect(not gone or any(codes), f"{gone} deliveries are gone, and b has counted {counted}, but status, loss and verify exit with {codes}")
+        expect(not gone or codes[0], f"{gone} deliveries are gone, and b has counted {counted}, but status, loss and verify exit with {codes}")
 
 
 main(story)
