@@ -26,4 +26,6 @@
   That was wrong: those tests asked for more than a user needs, which is the space before mail is deferred.
   Not built: holding the move back until its body is here. That would pass the test, and lose the same mail without naming it.
 - **Tried for what is left:** we had `giveWay` keep unconfirmed deletions on a full disk. `TestAnUnconfirmedDeletionGivesWayOnlyToNewMail` failed: a lone side that is full then frees nothing, whatever its users delete, and defers all mail until its peer is back.
-  That takes two faults, and the loss takes three and a crossing. Nothing on that side says which messages the peer has moved. With `keep_deleted = 0` the same rule would keep what the operator has said not to, and was not built.
+  That takes two faults, and the loss takes three and a crossing. Nothing on that side says which messages the peer has moved.
+  For `keep_deleted = 0` we had a side bin its own deletions until the peer confirms them. The script then held, but five stories failed, such as `TestResume` and `TestASoundSideCollectsWhileItsPeerIsHalfRebuilt`: a side without a sound peer frees no space.
+  D30 promises that space after `keep_deleted`, and D51 that nothing is kept with 0, while this loss needs the disk that had the only copy. So it was not kept.

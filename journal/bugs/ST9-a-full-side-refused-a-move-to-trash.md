@@ -10,3 +10,5 @@
 - **Cost:** `disk_budget` can be passed by that much.
 - **Test:** `TestAFullSideMovesToTrashWhatItHadNoRoomFor`.
 - **Left:** once that room is taken, such a command is refused as before. The peer does it, and so do STORE and EXPUNGE here. A move to another account gets no reserve.
+- **Tried for what is left:** we let a MOVE to Trash go without its bodies. The script then held. But in a story where the peer expunges that message at the same moment, and the link is cut, the move got OK and the message was lost on both sides, with no disk lost.
+  That was with `keep_deleted = 0`. With deleted mail kept it survived; but a peer that is full too drops such a body, and the mover can't know what the peer will do. A refusal is better than that loss, so it was not kept.

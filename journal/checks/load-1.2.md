@@ -70,6 +70,14 @@ All ran on four cores, up to five at once, on a disk and cores that other tests 
 - **A mended cable is not a link.** The judge first wanted a starved side to know of a lock as soon as the cut was over. In run 208 the sides had yet to link, and the last login got in before they did. A fault now lasts until the logs tell of a link.
 - **A dead disk came from the host.** Another program had made a mount namespace, whose copy of the mount most likely kept the file system that had been shut down: its loop device was still attached. Runs under `unshare -m` never showed it.
 
+## Exports that lack deleted mail
+Seed 48411 failed D51, as `export --deleted` exited with 1. Its record is gone, but `-at-safe -holds -accounts 1 -faults lost-midway` shows the same: 48 times in 14 rounds.
+The judge stops at that exit code, so we compared each export with the record. Of 905 messages in the accounts with no hold, 173 were missing that no purge had named.
+Each was put on one side during an outage, and that side lost its disk before the catch-up ended. None went with the 13 disks that were lost on status's word.
+
+If such a message's record and deletion have crossed, and its body has not, the peer lists it as deleted and can't read it. The export then rightly says that it is not whole, until that entry expires.
+It sent the operator to status and `loss`, which list no such mail, and now says so. The judge still demands exit code 0 there.
+
 ## Not checked
 Faults of etcd or of the second pair, moves while a side runs 1.1.0, shut-out logins in a fleet, and purged text in raw files.
 `-at-safe` follows `metadata` and `bodies` only once `verify` has repaired them.

@@ -11,7 +11,7 @@ A promise that held here is still broken by [the open bugs](../open-bugs.md), as
 | run | seed | requests | result |
 | --- | --- | ---: | --- |
 | all faults | 48410 | 221,538 | Passed. |
-| a disk lost whenever status says safe | 48411 | 109,990 | **Failed D51.** After a disk was lost in mid-catch-up, two exports said that they lacked three messages, and exited with an error. The two that we looked at were deleted mail. We take that for the limit of one disk, but did not trace it. |
+| a disk lost whenever status says safe | 48411 | 109,990 | **Failed D51.** After a disk was lost in mid-catch-up, two exports said that they lacked three messages, and exited with an error. The two that we looked at were deleted mail. [Traced](load-1.2.md#exports-that-lack-deleted-mail): it is the limit of one disk. |
 | scripts and sharing in catch-ups | 48412 | 72,515 | **Failed D22 once**, as in CK3. |
 | logins that are shut out | 48413 | 14,929 | Passed. |
 | holds and moves in a fleet | 48414, 258434 | 1, 1 | Broke off twice at the first login, which 1.1.0 refused, as it had started on an empty directory. The check now fills that first. |
