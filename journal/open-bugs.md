@@ -11,6 +11,7 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | 2 | KN14 | A retried delivery ends twice in one folder, if a twin was renamed there and back before the sides met |
 | 2 | KC4 | A move to a shared folder and back revives deleted mail |
 | 2 | LK1 | One MOVE to another account, made on both sides around a short link, makes two copies |
+| 2 | CY2 | The same MOVE on both sides revives mail that one of them then deleted by way of Trash |
 | 2 | K9 | A withdrawn UID comes back below UIDNEXT, if its machine is lost with the witness before the sides meet |
 | 2 | R11 | A delivery that is crossing at the cut gets three UIDs |
 | 2 | R22 | Sides that restart together forget a bad network, and a message gets a third UID |

@@ -148,6 +148,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CT1](CT1-a-filtered-repeat-was-lost-after-a-long-partition.md) | fixed | a repeat that a script had filed was lost after a long partition |
 | [CT2](CT2-a-repeat-is-lost-after-a-long-partition.md) | partly fixed | a repeat was lost if the sides were apart for over a retry window |
 | [CW1](CW1-a-new-disk-was-current-too-soon.md) | partly fixed | a new disk was "current", and yet could not serve alone |
+| [CY2](CY2-a-repeated-move-revives-mail-deleted-by-way-of-trash.md) | open | the same MOVE on both sides revives mail that was then deleted by way of Trash |
 | [CY3](CY3-a-quick-retry-was-forwarded-twice.md) | fixed | a quick retry was forwarded twice by a linked pair |
 | [CY6](CY6-ok-to-a-change-by-the-peers-old-uid.md) | open | a side says OK to a change by a promoted UID that only its peer showed |
 | [D70](D70-a-recovery-forgot-the-mail-on-the-volumes.md) | fixed | a recovery of damaged metadata forgot the mail on the volumes |

@@ -10,18 +10,7 @@ Thirteen of some 170,000 failed. Four were the server's fault: 6100000225 is [SM
 | 5500093620 | A line had no second copy. | The rebuild had set its message aside. The line made and deleted nothing, and would never cross. | The check passes over such lines. |
 | 5500066405 | A deleted message came back as a repeat. | Both clocks had been wrong by the same 1,000 hours. And the first delivery's age was 39 s after 29, as ages leap between acts. No real age can outrun the time. | The time of day leaps with the ages. |
 
-**Seed 14438 still fails.** Side b comes back with no witness, on a copy that lacks two syncs which changed no mail. It stores a meeting, but a crashes first, and b serves alone. Then a turns it away until `admit`.
-The check forgets at b's half of that meeting that b was rolled back. The refusal is limit 3's, and a drill's copy could have the same records, so we changed neither the server nor the check.
-
-**So do these four**, which we left rather than give the checks more exceptions.
-
-| seed | it says | what happened |
-| --- | --- | --- |
-| 6200034895 | Acknowledged mail is missing. | Side b dropped a's copy as a double, and its user expunged the other. On a the folder was renamed, and the copy moved to the folder that it was in. That is no move, so the deletion wins. The judge of doubles takes it for one. |
-| 6200011345 | The two rebuilds differ. | One keeps the record that `\Deleted` was taken off a message, and the other has none. Both show it off. Where it comes from was not traced. |
-| 6100009233 | The same. | An entry of an access list has another stamp of its last change. Its rights, and the stamps by which they merge, are the same. Not traced further. |
-| 5500018340 | The same, again, since SM6's fix. | By the log the new disk now drops that double itself, so its tombstone names the copy that was kept. A snapshot brings only the peer's tombstone. Nothing else differs. |
-
+Seeds 14438, 6200034895, 6200011345 and 6100009233 [still fail](#the-seeds-that-still-fail), and so does 5500018340 again, since SM6's fix.
 After the fixes of SM4 to SM6, 57,119 fresh seeds passed.
 
 ## The run at be361dda
@@ -30,10 +19,9 @@ Six of 200,000 seeds failed at be361dda. None lost mail that no user had deleted
 | seed | it says | what happened | now |
 | --- | --- | --- | --- |
 | 5600042542, 5600193769 | A side takes itself for a snapshot with its memory. | The simulator noted a position as told when its frame left, two syncs late, and the side crashed. The store notes it when it is read. We read the first. | Both pass. |
-| 5600121077 | A right is missing. | **Probably the server's fault.** Apart, a revoked a right in its twin, renamed that, and granted the right in the other twin. By reading, b had merged the two, and passed the revocation on before the rename came. So the guest must be given it again. | Fails. |
-| 5600138048 | An honest side is turned away. | As 14438: it had been rolled back, and a meeting broke off. | Fails. |
-| 5600159775 | Acknowledged mail is missing. | Step for step as 6200034895. | Fails. |
-| 5600172348 | A tombstone stays. | A disk was lost in a move, and an old one came back. A message that the move then dropped left a pinned tombstone. No client sees it. Why it was pinned was not traced. | Fails. |
+| 5600121077 | A right is missing. | The server's fault: [SD2](../bugs/SD2-a-renamed-twins-revocation-undid-a-later-grant.md). | Passes. |
+
+The other three still fail: 5600138048, 5600159775 and 5600172348.
 
 ## The mutations
 `make mutations` caught 135 of 137 by seeds, and all 57 that have a test of their own. One of the other two no longer compiled. Without the second rule, 139 of 10,000 seeds never converge, and none doubles mail,
@@ -41,14 +29,23 @@ as its row expected. That is so with and without the leap in the time of day. Bo
 
 Seven rows are new, for SM4 to SM6, CT2, EA2, KC2 and KC6. These late rules have no row: KC1's, KC3's, and those of a volume's gap and of an import's rights.
 
-## The run on the final core
-A fix was undone after that, so 200,000 more seeds ran at 737bb383. Seven failed, and still do. Few are traced to the end.
+## The later runs
+A fix was undone after that, so 200,000 more seeds ran at 737bb383. Seven failed. Seed 5700127552 was the server's fault, and passes now:
+it is [SD1](../bugs/SD1-a-move-on-a-resumed-disk-lost-to-a-deletion.md), in which a deletion took a message that had been moved.
 
-| seed | it says | what the trace shows |
+With SD1's fix, one of 11,000 fresh seeds failed: 7100003243, which fails without it too. With SD2's as well, 10,000 more passed.
+
+## The seeds that still fail
+One shows an open bug. In the others we found nothing that breaks a promise, but we left them rather than give the checks more exceptions. These verdicts are model-labelled.
+
+| seed | it says | cause |
 | --- | --- | --- |
-| 5700160710, 5700191995 | Acknowledged mail is missing. | A double was dropped while the other side renamed its folder, and moved it to where it was, as in 6200034895. In the first, the other copy is there at the end. We did not follow the second's. |
 | 5700171254 | A UID appears below a UIDNEXT that was shown. | **A wrong answer, which fits [K9](../bugs/K9-withdrawn-uid-returns.md).** Side a lost its machine twice in 2 s, and served alone in between. Two messages that it lacked then are back under their first UIDs. |
-| 5700127552 | The two rebuilds differ. | **Not traced, and it may be a lost or a revived message.** After a lost disk and a `resume`, only the log leaves one more message in Trash. Its record looks like a rescued copy's. |
-| 5700057310 | The same. | As 5500018340: only the copy that a double's tombstone names. |
-| 5700143110 | The same. | One message has the stamp of an earlier move in one, and not in the other. Not traced. |
-| 5700176171 | The same. | The differences that we read are modseqs, higher by one through the log. Not traced. |
+| 6200034895, 5600159775, 5700160710, 5700191995 | Acknowledged mail is missing. | Both sides filed one delivery, in twins, and one dropped the double. The other renamed its twin, and moved the double to the folder that it was in. By promise 4 that is no move, but the judge of doubles takes it for one. In the first two a user expunged the copy that was kept, and in the others nobody did. To rescue the double would revive deleted mail, or leave a delivery twice. `TestAMoveThatGoesNowhereRescuesNoDouble` has both outcomes. |
+| 5500018340, 5700057310 | The two rebuilds differ. | The log brings a double before its drop, so the new disk drops it too. Its tombstone then names the copy that was kept, as only a dropping side's does. Nothing else differs. |
+| 5700143110 | The same. | The sound side has a rescued copy. By the log the old disk rescues it too, from a record that has also heard of the peer's earlier move. That adds the earlier move's stamp. The last move, folder and flags are the same. |
+| 5700176171 | The same. | By the log, 303 messages get their UIDs in two parts of a long verdict, and so two modseqs. A snapshot numbers them at once. |
+| 6200011345 | The same. | Side a set `\Deleted`, took it off and set it again. The old disk's later move left that mark behind. The log still brings the line that took it off, so a record of that stays. Both show the flag off. |
+| 6100009233 | The same. | The sound side changed an entry of an access list, and then revoked all rights in that folder. The old disk brought its own entry back, with the earlier stamp, and only the log brings the later one. It gives no right either way. |
+| 14438, 5600138048, 7100003243 | An honest side is turned away. | It had gone back to a copy with no witness. It stored a meeting that its peer never finished, and the check then forgets that it was rolled back. The refusal is limit 3's, and a drill's copy could have the same records. |
+| 5600172348 | A tombstone stays. | The simulator took its "earlier state" of an account between two slices of a move, and later moved that half-built copy, as no server does. Its UIDNEXT was ahead of its mail, so the next pass brought a pinned message without the record of its delivery. The check allows such a tombstone only for a delivery. |
