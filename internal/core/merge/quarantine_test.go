@@ -137,3 +137,29 @@ func cloneDeletes(t *testing.T, how mailbox.Disposal) {
 		r.shows(mailbox.Inbox, 1, 0)
 	}
 }
+
+// Bug OY8.
+func TestAPurgeTakesTheCopiesInQuarantine(t *testing.T) {
+	for _, diskComesFirst := range []bool{true, false} {
+		old, r := emptyAccount(7), newRace(t)
+		for id, content := range []byte{1, 2} {
+			r.must(old.Deliver(mailbox.ID{9, byte(id)}, merge.Mail{Content: mailbox.ContentID{content}}, "", mailbox.Quota{}))
+		}
+		old.Ledger.Heard, old.Self.Epoch = ledger.Heard{}, 8
+		log, _ := old.ChangesAfter(0, math.MaxInt)
+		if diskComesFirst {
+			r.a.MergeLate(log)
+		}
+		r.must(r.a.Deliver(mailbox.ID{1}, merge.Mail{Content: mailbox.ContentID{1}}, "", mailbox.Quota{}))
+		r.must(r.a.Purge(r.sole(mailbox.Inbox)))
+		if !diskComesFirst {
+			r.a.MergeLate(log)
+		} else if left := len(r.a.Quarantined()); left != 1 {
+			t.Errorf("the purge left %d in quarantine", left)
+		}
+		r.must(r.a.Release(r.a.Quarantined(), ""))
+		if all := r.a.Ledger.MessagesWhere(func(m *ledger.Message) bool { return !m.Gone }); len(all) != 1 || all[0].Content[0] != 2 {
+			t.Errorf("%d messages were released; want only the one that was not purged", len(all))
+		}
+	}
+}

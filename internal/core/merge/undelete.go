@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"slices"
+
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
@@ -85,7 +87,7 @@ func (a *Account) HasUndeleted(b *ledger.Binned) bool {
 	return m != nil && !m.Lost() && !a.lacks(m)
 }
 
-// Purge is Remove, but neither side keeps the messages, nor any copy that was deleted before.
+// Purge is Remove, but neither side keeps the messages, nor any copy that was deleted before, or is in quarantine.
 func (a *Account) Purge(ref mailbox.Ref, uids []mailbox.UID) error {
 	if err := a.MayDestroy(); err != nil {
 		return err
@@ -98,7 +100,7 @@ func (a *Account) Purge(ref mailbox.Ref, uids []mailbox.UID) error {
 		a.writeNote(mailbox.Note{NoteKey: ledger.PurgeOf(m.Content), Exists: true})
 		a.buryAs(m, mailbox.Purged)
 	}
-	return nil
+	return a.DiscardQuarantined(slices.DeleteFunc(a.Quarantined(), func(h Handed) bool { return !a.isPurged(h) }))
 }
 
 // mirrorPurges takes over another pair's, as an old disk of ours may have that mail from an earlier stay.
