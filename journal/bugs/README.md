@@ -557,6 +557,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [OP12](OP12-admit-doubled-undeleted-mail.md) | fixed | `admit` doubled mail that was deleted and undeleted on the admitted machine |
 | [OP13](OP13-admit-left-a-hold-on-one-side.md) | fixed | `admit` left a legal hold on the admitted side only |
 | [OP14](OP14-acknowledging-alone-destroyed-held-mail.md) | fixed | `loss acknowledge --alone` destroyed the peer's sound copy of held mail |
+| [OY7](OY7-a-dead-sides-restore-revives-deleted-mail.md) | open | restoring a dead side brings back mail whose restored copy was deleted |
+| [OY8](OY8-a-purge-left-the-copy-in-quarantine.md) | fixed | a purge left the copy that waited in quarantine |
 | [P1](P1-expunge-skips-hidden-mail.md) | fixed | EXPUNGE, CLOSE and QUIT said OK, and the deleted mail came back |
 | [P2](P2-conditional-store.md) | fixed | a conditional STORE was carried out, and answered MODIFIED |
 | [P3](P3-retry-of-hidden-mail.md) | fixed | a side went on hiding mail for which it had just given a 250 |
