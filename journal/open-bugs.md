@@ -10,7 +10,6 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | 2 | KN11 | A retried delivery ends in two folders for good, if a client moved it before the sides met and only one side ran a script |
 | 2 | KN14 | A retried delivery ends twice in one folder, if a twin was renamed there and back before the sides met |
 | 2 | KC4 | A move to a shared folder and back revives deleted mail |
-| 2 | LK1 | One MOVE to another account, made on both sides around a short link, makes two copies |
 | 2 | CY2 | The same MOVE on both sides revives mail that one of them then deleted by way of Trash |
 | 2 | K9 | A withdrawn UID comes back below UIDNEXT, if its machine is lost with the witness before the sides meet |
 | 2 | R11 | A delivery that is crossing at the cut gets three UIDs |

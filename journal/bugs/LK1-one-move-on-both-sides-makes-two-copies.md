@@ -1,10 +1,21 @@
 # LK1: one MOVE to another account, made on both sides, makes two copies
 
-**Open.** Rank 2. 1.1.0 has it too. No fix was tried.
+**Fixed.** 1.1.0 has it too.
 
 - **Found by:** the last check of 1.2: `twinlab chaos --faults all --timing --duration 0 --seed 48415`, in a flap.
 - **Showed:** five shared messages were each twice in one folder, though every command had got OK.
 - **Cause:** the two accounts cross separately. A link of 25 ms brought side a the copy that b's MOVE had made, but not the original's deletion. So a listed the message in both accounts.
-  Its user moved the copy on, and then the original. `handoffOf` gives a move a new identity once the earlier copy is `Spent`, so that a repeated delivery is not lost. It can't tell this case from that.
-- **Idea:** let the copy record when its original arrived. The same arrival is the same move.
-- **Test:** its script in test/known, which is expected to fail.
+  Its user moved the copy on, and then the original. Since [U2](U2-second-move.md), a move took a new identity once the earlier copy had left its folder.
+- **Fix:** a side that may lack its peer's deletion goes by what has become of that copy (`earlierCopy`, in internal/core/merge/handoff.go).
+
+  | the copy is | the second MOVE |
+  | --- | --- |
+  | in another folder, from which the mover may take it | moves it back: the later move wins, as within one account |
+  | in a third account, in a folder that is closed to the mover, or rescued | gets `NO [INUSE]`, and changes nothing |
+  | deleted, marked or lost | makes a new one, as before |
+
+  On a link nothing has changed. No deletion is to come there, so the two are what a lost disk has left.
+- **Rejected:** to call the same arrival the same move, and file nothing. That is U2 again: a user who has put the spare in Trash gets OK, and loses the message.
+- **Cost:** that refusal, of the whole MOVE. It also meets mail that a lost disk has left in both accounts, while the side is alone and the first move is under half a retry window old. COPY and EXPUNGE still work.
+- **Left:** a first move that is older than that still passes for an earlier delivery's, and there are two copies.
+- **Test:** those marked `Bug LK1` in `merge`, and the simulator's `sameMove`.

@@ -478,7 +478,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [LF1](LF1-an-add-with-the-current-password-locks-the-account.md) | fixed | an account that both sides had with one password was locked, if one side's first password was another |
 | [LF2](LF2-a-cut-in-a-rebuild-gives-old-mail-to-a-names-new-owner.md) | fixed | a cut in a restored pair's rebuild gave the old owner's mail to a name's new owner |
 | [limit3](limit3-a-rolled-back-machine-reused-a-uid.md) | fixed | a machine that was rolled back, or a copy that was resumed, used a UID again |
-| [LK1](LK1-one-move-on-both-sides-makes-two-copies.md) | open | one MOVE to another account, made on both sides, makes two copies |
+| [LK1](LK1-one-move-on-both-sides-makes-two-copies.md) | fixed | one MOVE to another account, made on both sides, makes two copies |
 | [LM1](LM1-a-retry-was-dropped-after-a-loss.md) | fixed | after `loss acknowledge`, the MTA's retry got 250 and was thrown away |
 | [LM2](LM2-a-forwarded-warning-lost-its-from.md) | fixed | a quota warning that a script forwarded lost its From field |
 | [LM3](LM3-duplicate-and-vacation-raced.md) | fixed | on a healthy pair, `duplicate` kept both copies, and `vacation` answered twice |

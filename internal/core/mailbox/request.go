@@ -17,6 +17,8 @@ var (
 	ErrLongName  = errors.New("the folder name, or that of a folder in it, would be too long")
 	ErrLimit     = errors.New("too many folders or keywords")
 	ErrOverQuota = errors.New("the account is over its quota")
+
+	ErrMovedApart = errors.New("the other server has already moved some of the messages; they will leave this folder when the servers meet")
 )
 
 // Ref names a folder together with the numbering that a session knows it by.

@@ -54,6 +54,7 @@ func (s *session) explain(cmd command.Command, err error) string {
 		{auth.ErrBusy, "UNAVAILABLE"},
 		{namespace.ErrAcross, "CANNOT"},
 		{mailbox.ErrInUse, "INUSE"},
+		{mailbox.ErrMovedApart, "INUSE"},
 		{mailbox.ErrNoRight, "NOPERM"},
 		{mailbox.ErrManyGrants, "LIMIT"},
 		{mailbox.ErrNoFolder, "NONEXISTENT"},

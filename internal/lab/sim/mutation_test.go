@@ -154,6 +154,7 @@ var mutations = []struct {
 	{"a handoff outlasting the retry window", Stuck, []edit{{"core/merge/handoff.go", "return a.Ledger.Message(h.takenAs", "return a.Delivered(h.takenAs"}}},
 	{"pruning nothing that a handoff awaits", judge.Undeleted, []edit{{"lab/sim/server.go", "if s.awaits(acc) {", "if false {"}}},
 	{"one handoff for the same move", judge.Doubled, []edit{{"core/merge/handoff.go", "made == nil && !to.Known[m.ID]", "false"}}},
+	{"one handoff though its copy has been filed", judge.Doubled, []edit{{"core/merge/handoff.go", " != inPlace && a.hearsPeer()", " != inPlace"}}},
 	{"another for repeated mail", judge.Lost, []edit{{"core/merge/handoff.go", " && !to.Known[m.ID]", ""}}},
 	{"a merge giving way to a rename", judge.Unrenamed, []edit{{"core/merge/tree.go", "			a.part(f)\n", ""}}},
 	{"the mail going back with it", judge.Unmerged, []edit{{"core/merge/tree.go", "			a.shift(m, f, m.Poured[:i], a.justAbove(m.Moved))\n", ""}}},

@@ -1,0 +1,67 @@
+package merge_test
+
+import (
+	"errors"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+// give is a MOVE on side a, from one account's INBOX to another's. It is a guest's there, unless that is nil.
+func give(from, to race, source, target string, guest *mailbox.Guest) error {
+	ref, uids := from.sole(mailbox.Inbox)
+	entries, err := from.a.Sources(ref, uids, mailbox.MayRemove)
+	from.must(err)
+	var welcome merge.Welcome
+	to.a.As(guest, func() {
+		welcome, err = to.a.Welcome(source, target, mailbox.Inbox, entries, mailbox.Quota{}, mailbox.Usage{})
+	})
+	to.must(err)
+	handed, err := from.a.HandOff(ref, uids, welcome)
+	for _, h := range handed {
+		to.a.Take(source, h)
+	}
+	return err
+}
+
+// listedInBoth has b move a message from Ann to the team. Only the team's log crosses.
+func listedInBoth(t *testing.T) (ann, team race) {
+	ann, team = newRace(t), newRace(t)
+	ann.deliver(ann.a, 'x', "")
+	handOver(ann.a, ann.b)
+	ann.must(give(ann.turned(), team.turned(), "ann", "team", nil))
+	tell(team.b, team.a)
+	return ann, team
+}
+
+// Bug LK1.
+func TestTheSameMoveOnBothSidesRecallsACopyThatWasFiled(t *testing.T) {
+	ann, team := listedInBoth(t)
+	team.moveAll(team.a, mailbox.Inbox, "Trash")
+	ann.must(give(ann, team, "ann", "team", nil))
+	team.endsIn(mailbox.Inbox)
+}
+
+// Bug LK1.
+func TestTheSameMoveOnBothSidesIsRefusedIfItsCopyIsOutOfReach(t *testing.T) {
+	for where, file := range map[string]func(team race){
+		"in a private folder": func(team race) { team.moveAll(team.a, mailbox.Inbox, "Junk") },
+		"in a third account":  func(team race) { team.must(give(team, newRace(team.T), "team", "bob", nil)) },
+	} {
+		t.Run(where, func(t *testing.T) {
+			ann, team := listedInBoth(t)
+			team.must(team.a.SetRights(mailbox.Inbox, "ann", mailbox.Exactly(mailbox.AllRights)))
+			file(team)
+			guest := &mailbox.Guest{Key: "ann"}
+			if err := give(ann, team, "ann", "team", guest); !errors.Is(err, mailbox.ErrMovedApart) {
+				t.Fatalf("the MOVE got %v", err)
+			}
+			ann.only(ann.a, mailbox.Inbox)
+
+			ann.a.Stance = merge.Joined // and the original is still here, so b's disk was lost
+			ann.must(give(ann, team, "ann", "team", guest))
+			team.only(team.a, mailbox.Inbox)
+		})
+	}
+}
