@@ -17,7 +17,6 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | 2 | S56 | A large account may never join over a link that keeps breaking |
 | 2 | Y4 | Hidden mail that a retry brings can get two new UIDs in one break |
 | 3 | CK1 | A retry of lost mail gets 250, and the message stays hidden for a second or more |
-| 3 | CK3 | DELETE of a folder with lost mail gets OK, and the folder stays |
 | 3 | CT2 | The same bytes, sent again after the retry window, can be lost after a long outage or with a wrong clock |
 | 3 | CW1 | A new disk that is current, but not yet safe, refuses IMAP for accounts that lack a body if it is cut off |
 | 3 | DC4 | Beside 1.1.0, a repeat that is moved while the sides meet is doubled |

@@ -19,6 +19,7 @@ var (
 	ErrOverQuota = errors.New("the account is over its quota")
 
 	ErrMovedApart = errors.New("the other server has already moved some of the messages; they will leave this folder when the servers meet")
+	ErrLostMail   = errors.New("the folder has mail that can't be read; an administrator must first repair it or give it up, with `twinbox loss`")
 )
 
 // Ref names a folder together with the numbering that a session knows it by.

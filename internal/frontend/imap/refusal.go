@@ -61,6 +61,7 @@ func (s *session) explain(cmd command.Command, err error) string {
 		{mailbox.ErrGone, "NONEXISTENT"},
 		{mailbox.ErrExists, "ALREADYEXISTS"},
 		{mailbox.ErrCannot, "CANNOT"},
+		{mailbox.ErrLostMail, "CANNOT"},
 		{mailbox.ErrLimit, "LIMIT"},
 		{mailbox.ErrLongName, "LIMIT"},
 		{mailbox.ErrOverQuota, "OVERQUOTA"},
