@@ -20,7 +20,6 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | 3 | CT2 | The same bytes, sent again after the retry window, can be lost after a long outage or with a wrong clock |
 | 3 | CW1 | A new disk that is current, but not yet safe, refuses IMAP for accounts that lack a body if it is cut off |
 | 3 | DC4 | Beside 1.1.0, a repeat that is moved while the sides meet is doubled |
-| 3 | KC5 | Rescued mail loses the flags that the deleting side gave it |
 | 3 | CY6 | A side says OK to a change by a promoted UID that only its peer showed |
 
 ## Rollbacks, clones and rebuilds

@@ -56,6 +56,8 @@ type Message struct {
 	Disposal Disposal
 	// Deletion is set in a tombstone whose side has kept the message. 1.1.0 sets none.
 	Deletion *Deletion
+	// LastFlags, in a tombstone, has the changes of flags, if the peer had yet to store one. They follow a move that the deletion knew nothing of.
+	LastFlags []Flag
 	// FirstArrived is the Arrived that it had on its first pair, if its account has moved.
 	FirstArrived Stamp
 	// Losses counts the losses of its last body and the repairs, so it is odd while there is none.
@@ -96,7 +98,8 @@ func (m *Message) Tombstone() Message {
 		date = m.Date
 	}
 	return Message{ID: m.ID, Gone: true, Date: date, Delivered: m.Delivered, Pinned: m.Pinned, Unheard: m.Unheard, Folder: m.Folder, Moves: m.Moves, Repeats: m.Repeats,
-		MaybeMoved: m.MaybeMoved, DroppedFor: m.DroppedFor, Disposal: m.Disposal, Deletion: m.Deletion, Restored: m.Restored, Went: m.Went, Arrived: givenUp}
+		MaybeMoved: m.MaybeMoved, DroppedFor: m.DroppedFor, Disposal: m.Disposal, Deletion: m.Deletion, Restored: m.Restored, Went: m.Went, Arrived: givenUp,
+		LastFlags: m.LastFlags}
 }
 
 // LastMove returns the stamp of the last MOVE by a client, or 0.
@@ -188,6 +191,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Int(c, 145, &m.BackAsOf)
 	codec.Optional(c, 170, &m.Deletion)
 	codec.Int(c, 171, &m.FirstArrived)
+	codec.List(c, 190, &m.LastFlags)
 }
 
 // Folder is the fact of a folder.

@@ -39,9 +39,8 @@ func (a *Account) keepStamps(fact *mailbox.Message, mail *Mail, changes []mailbo
 }
 
 // departed returns the tombstone of a message that has a handoff.
-func departed(m *ledger.Message, handoff mailbox.ID, to Welcome) mailbox.Message {
-	tombstone := m.Tombstone()
-	tombstone.Disposal = mailbox.HandedOff
+func (a *Account) departed(m *ledger.Message, handoff mailbox.ID, to Welcome) mailbox.Message {
+	tombstone := a.tombstoneOf(m, mailbox.HandedOff)
 	tombstone.Went = &mailbox.Departure{Account: to.Account, Handoff: handoff, Rights: to.Rights}
 	return tombstone
 }
@@ -51,7 +50,7 @@ func (a *Account) forwardFlags(m *ledger.Message, fact *mailbox.Message) {
 	if m.Went == nil {
 		return
 	}
-	changes := fact.Flags
+	changes := slices.Concat(fact.Flags, fact.LastFlags)
 	if fact.Went != nil && fact.Went.Handoff == m.Went.Handoff {
 		changes = fact.Went.Flags
 	} else if handoff := a.Ledger.Message(m.Went.Handoff); handoff != nil {

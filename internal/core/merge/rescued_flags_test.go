@@ -34,3 +34,41 @@ func TestARescuedCopyGetsAnOldDisksFlagsInEitherOrder(t *testing.T) {
 		}
 	}
 }
+
+// flagApart has both sides change a message's flags. Only for \Seen is b's change the last.
+func flagApart(t *testing.T) race {
+	r := newRace(t)
+	_, _, err := r.a.Add(mailbox.Inbox, merge.Mail{Flags: []string{mailbox.Flagged}}, mailbox.Quota{})
+	r.must(err)
+	handOver(r.a, r.b)
+	r.store(mailbox.SetFlags, mailbox.Answered, mailbox.Seen, mailbox.Deleted, "Paid")
+	r.turned().store(mailbox.AddFlags, mailbox.Seen)
+	r.turned().store(mailbox.RemoveFlags, mailbox.Seen)
+	return r
+}
+
+func (r race) store(op mailbox.FlagOp, flags ...string) {
+	ref, uids := r.sole(mailbox.Inbox)
+	_, err := r.a.Store(ref, uids, mailbox.FlagChange{Op: op, Flags: flags})
+	r.must(err)
+}
+
+// Bug KC5.
+func TestRescuedMailHasTheLastChangeOfEachFlag(t *testing.T) {
+	for how, remove := range map[string]func(race){
+		"expunged":   func(r race) { r.must(r.a.Expunge(r.sole(mailbox.Inbox))) },
+		"given away": func(r race) { handOn(r.T, "ann", "bob", r.a, newRace(r.T).a) },
+	} {
+		t.Run(how, func(t *testing.T) {
+			r := flagApart(t)
+			remove(r)
+			r.move(r.b, mailbox.Inbox, "Sent")
+			r.endsWithCopies(1)
+			for _, side := range []*merge.Account{r.a, r.b} {
+				if _, e := r.only(side, "Sent"); !slices.Equal(e.Flags, []string{"Paid", mailbox.Answered}) {
+					t.Errorf("side %v shows it with %v", side.Self.Side, e.Flags)
+				}
+			}
+		})
+	}
+}

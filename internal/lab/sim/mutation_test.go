@@ -122,6 +122,7 @@ var mutations = []struct {
 	{"stamps above all that were heard of", judge.Unmerged, []edit{{"core/merge/facts.go", "max(a.Ledger.Clock, fact.Arrived, fact.Moved, fact.LastMove())", "max(a.Ledger.Clock, fact.Arrived)"}}},
 	{"a merge giving way to a move", judge.Unmerged, []edit{{"core/merge/tree.go", "	a.recordMessage(fact, false, ours)", "	fact.Moves[a.Self.Side] = a.stamp(); a.recordMessage(fact, false, ours)"}}},
 	{"rescuing moved mail", judge.Unrescued, []edit{{"core/merge/facts.go", "a.rescue(held, fact)", ""}}},
+	{"a tombstone's flags", judge.Unmerged, []edit{{"core/merge/messages.go", "m.ChangedAt > a.Ledger.Stored", "false"}}},
 	{"a tombstone's folder", judge.Undeleted, []edit{{"core/merge/facts.go", " || m.Folder == tombstone.Folder", ""}}},
 	{"a tombstone's stamps", judge.Undeleted, []edit{{"core/mailbox/fact.go", " Moves: m.Moves,", ""}}},
 	{"a stamp for each side", judge.Unrescued, []edit{{"core/merge/facts.go", "tombstone.Moves[mover] >=", "tombstone.LastMove() >="}}},

@@ -300,7 +300,11 @@ func (j *Account) checkMerged(m *message, in mailbox.FolderID, flags []string) {
 	if allowed := m.folder.allowed(); !slices.ContainsFunc(allowed, hereOrMerged) {
 		j.fail(waiver, Unmerged, "%s is in folder %x, not %x", Short(m.id), in, allowed)
 	}
-	for _, flag := range slices.Concat(flags, m.born, slices.Sorted(maps.Keys(m.flags))) {
+	names := slices.Clone(flags)
+	for from := m; from != nil; from = from.original {
+		names = slices.Concat(names, from.born, slices.Sorted(maps.Keys(from.flags)))
+	}
+	for _, flag := range names {
 		on := slices.Contains(flags, flag)
 		if !slices.Contains(j.allowedFlag(m, flag), on) && !j.mayInherit(m, flag, on) {
 			broken := Unmerged
