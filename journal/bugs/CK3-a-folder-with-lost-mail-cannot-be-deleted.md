@@ -8,4 +8,4 @@
 - **Fix:** while the folder has lost mail, DELETE gets `NO [CANNOT]`, which names `twinbox loss`. So does each part of a large one, so the folder's other mail stays.
 - **Cost:** that folder can't be deleted until the operator has acted. Its other mail can be expunged.
 - **Left:** a side that is alone, and hides mail whose body only its peer has, still says OK and keeps the folder. `TestDeletingAFolderSparesTheMailThatItsSideHides` demands that, and the manual now says so.
-- **Test:** `TestAFolderIsDeletedOnlyOnceItsLostMailIsRepairedOrGivenUp`.
+- **Test:** `TestAFolderIsDeletedOnlyOnceItsLostMailIsRepairedOrGivenUp`. The first script demanded OK, and now stops at that refusal.
