@@ -125,6 +125,7 @@ type Copy struct {
 	Template string
 	Use      string // a folder with this special use comes first
 	Create   bool
+	Kept     bool // no script has named the folder, so its flags are for INBOX too
 	Flags    []string
 }
 

@@ -187,7 +187,7 @@ func (a *Account) placements(copies []mailbox.Copy) []placement {
 	return places
 }
 
-// makeFolders creates the rest, or else puts INBOX in their place.
+// makeFolders creates the rest, or else puts INBOX in their place, without the flags that were meant for another folder.
 func (a *Account) makeFolders(places []placement, quota mailbox.Quota) (missing []string) {
 	for i := range places {
 		p := &places[i]
@@ -196,6 +196,9 @@ func (a *Account) makeFolders(places []placement, quota mailbox.Quota) (missing 
 		}
 		if p.folder == 0 {
 			p.folder, missing = mailbox.InboxID, append(missing, p.Folder)
+			if !p.Kept {
+				p.Flags = nil
+			}
 		}
 	}
 	return missing
