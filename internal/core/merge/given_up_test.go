@@ -101,3 +101,20 @@ func TestARetryOfMailThatWasGivenUpAndRestoredIsOneMessage(t *testing.T) {
 	r.deliverNow(r.b)
 	r.endsWithCopies(1)
 }
+
+// Bug CY5.
+func TestMailThatIsLostHasNoDuplicates(t *testing.T) {
+	r, first, second := newRace(t), mailbox.ID{1}, mailbox.ID{2}
+	want := mailbox.Filing{Copies: []mailbox.Copy{{Folder: mailbox.Inbox}}, Remember: []mailbox.Remembrance{{Name: "id", Seconds: 60}}}
+	must.Get(r.a.File(first, merge.Mail{}, want, mailbox.Quota{}))(t)
+	for _, lost := range []bool{true, false, true} {
+		r.a.SetLost(first, lost)
+		if duplicate := r.a.Remembers("id", second); duplicate == lost {
+			t.Errorf("the first copy is lost: %v; the second is its duplicate: %v", lost, duplicate)
+		}
+	}
+	must.Get(r.a.File(second, merge.Mail{}, want, mailbox.Quota{}))(t)
+	if !r.a.Remembers("id", mailbox.ID{3}) {
+		t.Error("a third copy is no duplicate of the second")
+	}
+}

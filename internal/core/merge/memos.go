@@ -61,10 +61,14 @@ func (a *Account) NewMemos(want mailbox.Filing) (names []string) {
 	return names
 }
 
-// stands reports whether there is such a memo, and the mail that left it has not been given up for lost.
+// stands reports whether there is such a memo, and the mail that left it is neither lost nor given up.
 func (a *Account) stands(memo mailbox.Note) bool {
 	_, made := cutID(memo.Text)
-	return memo.Exists && (!a.Ledger.Message(made).GivenUp() || a.Delivered(made) != nil)
+	if m := a.Delivered(made); m != nil {
+		return memo.Exists && !m.Lost()
+	}
+	m := a.Ledger.Message(made)
+	return memo.Exists && (m == nil || !m.Lost() && !m.GivenUp())
 }
 
 func (a *Account) remember(r mailbox.Remembrance, by maker) {
