@@ -148,6 +148,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CT1](CT1-a-filtered-repeat-was-lost-after-a-long-partition.md) | fixed | a repeat that a script had filed was lost after a long partition |
 | [CT2](CT2-a-repeat-is-lost-after-a-long-partition.md) | partly fixed | a repeat was lost if the sides were apart for over a retry window |
 | [CW1](CW1-a-new-disk-was-current-too-soon.md) | partly fixed | a new disk was "current", and yet could not serve alone |
+| [CY1](CY1-a-missing-folders-flags-marked-the-inbox.md) | fixed | flags for a missing folder marked the copy in INBOX |
+| [CY4](CY4-a-remembered-sort-left-out-promoted-mail.md) | fixed | a remembered SORT left out promoted mail |
+| [CY5](CY5-a-sound-copy-was-the-duplicate-of-lost-mail.md) | fixed | a sound copy was discarded as the duplicate of lost mail |
 | [CY2](CY2-a-repeated-move-revives-mail-deleted-by-way-of-trash.md) | open | the same MOVE on both sides revives mail that was then deleted by way of Trash |
 | [CY3](CY3-a-quick-retry-was-forwarded-twice.md) | fixed | a quick retry was forwarded twice by a linked pair |
 | [CY6](CY6-ok-to-a-change-by-the-peers-old-uid.md) | open | a side says OK to a change by a promoted UID that only its peer showed |

@@ -101,6 +101,9 @@ func (s *session) reuse(name orderName, o order, uids *roaring.Bitmap, criteria 
 	if fresh.GetCardinality() > min(uids.GetCardinality()/sortsPerPlacing, mostToPlace) {
 		return nil, errOutdated
 	}
+	if !fresh.IsEmpty() && uids.Intersects(s.view.gone) { // placing drops those, though a promoted UID still names its message
+		return nil, errOutdated
+	}
 	if err := s.claimRows(uint64(len(o.sorted)), false); err != nil {
 		return nil, err
 	}

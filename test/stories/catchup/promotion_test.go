@@ -322,3 +322,31 @@ func TestStatusWarnsBeforeAnOutageUsesUpAFoldersUIDs(t *testing.T) {
 		}
 	})
 }
+
+// Bug CY4.
+func TestARememberedSortHasPromotedMail(t *testing.T) {
+	t.Parallel()
+	rig.AtEachHome(t, "SORT", func(r *rig.Rig, account string) {
+		const sort = "SORT RETURN (COUNT) (SUBJECT) UTF-8 ALL"
+		r.Must(r.Send(a, account, "old", 10))
+		c := r.Login(account)
+		r.Must(c.Do("SELECT INBOX"))
+		for range 9 { // a small folder's order is not remembered
+			r.Must(c.Do("COPY 1:* INBOX"))
+		}
+		r.Settle()
+		r.Part()
+		r.Must(r.Send(a, account, "one", 10))
+		r.Must(c.Do("NOOP"))
+		r.Must(c.Do(sort))
+		r.Must(r.Send(a, account, "two", 10))
+		r.Must(c.Do("NOOP"))
+		want := lastNumber("COUNT", c.Ask("SEARCH RETURN (COUNT) ALL"))
+		r.Must(r.LoginAt(b, account).Do("SELECT INBOX"))
+		r.RejoinAtFullSpeed()
+		r.Settle()
+		if got := c.Ask(sort); want == "" || lastNumber("COUNT", got) != want {
+			r.T.Errorf("of %s messages, SORT gives %q", want, got)
+		}
+	})
+}
