@@ -165,8 +165,8 @@ func TestPlusMailThatOnlyOneSideFilteredIsThereOnce(t *testing.T) {
 				rig.Story(t, func(r *rig.Rig) {
 					r.Tweak = func(o *node.Options) {
 						if int(o.Side) == filtering {
-							o.Filter = scripted(func(c backend.Case) mailbox.Filing {
-								return mailbox.Filing{Copies: []mailbox.Copy{{Folder: c.Detail, Flags: []string{"$Filed"}}}}
+							o.Filter = scripted(func(backend.Case) mailbox.Filing {
+								return mailbox.Filing{Copies: []mailbox.Copy{{Folder: backend.Kept, Flags: []string{"$Filed"}}}}
 							})
 						}
 					}
