@@ -99,10 +99,13 @@ func TestBackPressureIsNotSilenceAndSparesControl(t *testing.T) {
 	expect(t, b.Bulk[0], []byte("last"))
 }
 
+// shortSilence is far less than a test's patience, but outlasts a stall of the machine while the link is made.
+const shortSilence = 5 * time.Second
+
 func TestSilenceInOneDirectionEndsTheLink(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	r.setSilence(time.Second)
+	r.setSilence(shortSilence)
 	a, b := r.link()
 	r.wire.SilenceFrom(wire.A)
 	ended(t, a, b)
@@ -114,7 +117,7 @@ func TestSilenceInOneDirectionEndsTheLink(t *testing.T) {
 func TestOneSilentStreamEndsTheLink(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	r.setSilence(time.Second)
+	r.setSilence(shortSilence)
 	a, b := r.link()
 	stuck := &a.Bulk[2].conn.socket.mu
 	stuck.Lock()

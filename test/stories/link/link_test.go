@@ -144,22 +144,24 @@ func TestALargeMessageCrossesASlowLink(t *testing.T) {
 }
 
 // A step on a huge folder takes seconds. This runs on the real clock, as a fake one stops for a lock.
+// The step lasts until the others have been served, so the lease judges nothing. It only has to outlast a stall of the machine.
 func TestALongStepHoldsUpNoOtherAccount(t *testing.T) {
 	t.Parallel()
 	r := rig.NewRig(t)
-	r.Tweak = func(o *node.Options) { o.Lease = time.Second / 2 }
+	r.Tweak = func(o *node.Options) { o.Lease = 8 * time.Second }
 	r.Pair()
 	during := func(meanwhile func()) {
-		begun, ended := make(chan struct{}), make(chan struct{})
+		var begun atomic.Bool
+		ended := make(chan struct{})
 		hold := sync.OnceFunc(func() {
-			close(begun)
+			begun.Store(true)
 			<-ended
 		})
 		var clients sync.WaitGroup
 		clients.Go(func() { _ = r.Sides[a].Look(t.Context(), "huge", func(replica.Reader) { hold() }) })
-		<-begun
 		defer clients.Wait()
 		defer close(ended)
+		r.Await("the long step", begun.Load)
 		meanwhile()
 	}
 	others := func(name string) {
