@@ -38,7 +38,7 @@ func (s *Portion) Confer(ctx context.Context, k *Keyring, side mailbox.Side, voi
 		v := voice()
 		closes := v == Linked && b.closed[sideName(s.pair, side)] < at-restoreJump/2
 		due := closes || r.restored != reported
-		if v != Mute && following {
+		if k.copy.isFollowing() {
 			_ = s.enlist(ctx, b, side) // the next round tries again
 		}
 		if began := time.Now(); v != Mute && following && heard > at-restoreJump && (due || began.After(tendAt)) {
