@@ -819,6 +819,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [V13](V13-a-new-link-between-two-silences.md) | fixed | a command waited 3.7 s when a new link came between two silences |
 | [V20](V20-a-backup-in-a-catch-up-was-called-whole.md) | fixed | a backup that was taken during a catch-up lacked mail, and exited with 0 |
 | [V21](V21-a-full-line-with-a-short-queue.md) | fixed in 43 runs of 44 | a full line with a short queue is taken for a bad network |
+| [VB1](VB1-held-mail-was-copied-into-an-account-that-had-left.md) | fixed | a move back waited for good, as the pair "still holds a copy" with no messages |
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [W2](W2-a-path-that-narrows.md) | a limit | a path that suddenly narrows a hundredfold can end the link |
 | [WA1](WA1-a-snapshot-dropped-flags-of-rescued-mail.md) | fixed | a rebuild from a snapshot dropped an old disk's flags on rescued mail |

@@ -15,7 +15,7 @@ A promise that held here is still broken by [the open bugs](../open-bugs.md), as
 | scripts and sharing in catch-ups | 48412 | 72,515 | **Failed D22 once**, as in CK3. |
 | logins that are shut out | 48413 | 14,929 | Passed. |
 | holds and moves in a fleet | 48414, 258434 | 1, 1 | Broke off twice at the first login, which 1.1.0 refused, as it had started on an empty directory. The check now fills that first. |
-| the same | 306444 | 18,828 | Every held message was there, and no purged one. **Failed D34 twice:** after an old disk, a move back kept waiting, as the pair "still holds a copy" with no messages. The runbook's cure is `--discard`, which the check never gives. |
+| the same | 306444 | 18,828 | Every held message was there, and no purged one. **Failed D34 twice:** after an old disk, a move back kept waiting, as the pair "still holds a copy" with no messages. The runbook's cure is `--discard`, which the check never gives. It was [VB1](../bugs/VB1-held-mail-was-copied-into-an-account-that-had-left.md), and has been fixed since. |
 | an upgrade from 392500eb, with a backlog on both sides | 48416 | 27,029 | **Failed D16 once:** a bulk APPEND took 3.1 s. All else held. |
 | `twinlab chaos --faults all --timing` | 48415 | 46 faults | **Failed, by LK1.** The longest wait was 2.1 s. |
 

@@ -107,6 +107,9 @@ func isSettled(a *account, m *ledger.Binned) bool {
 	return a.rules.Vacated() || a.ledger.IsPurged(m) || !a.ledger.Bin.Held && a.rules.HasUndeleted(m)
 }
 
+// hasLeft reports whether the account has been emptied, which may have been since the peer's record was read.
+func hasLeft(a *account, _ *ledger.Binned) bool { return a.rules.Vacated() && !a.ledger.Bin.Held }
+
 func isLive(m *ledger.Message) bool { return m != nil && !m.Gone }
 
 // heldCopies keeps the deleted mail of accounts under a legal hold on both disks. Each side bins what it sees deleted, so
@@ -130,6 +133,7 @@ func (b *Bins) copyHeld(ctx context.Context, q binRequest) error {
 	c, _ := last.(heldCopy)
 	if c.binCopy == nil || c.link != l {
 		c = heldCopy{b.newCopy(q.account), l}
+		c.unless = hasLeft
 	}
 	if err := eachPage(ctx, b.peerPage, q.account, &c.theirs, func(page []ledger.Binned) error { return c.add(ctx, page) }); err != nil {
 		return err
