@@ -56,7 +56,6 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | rank | id | what goes wrong |
 | --- | --- | --- |
 | 2 | BK1 | A pair that is restored from off-site has deleted and purged mail again, if one side's copy is older than the other's |
-| 3 | EB3 | After a new UIDVALIDITY, an import withholds the rights to a folder that has only the source's mail |
 | 3 | import | While both servers take mail, one UID names two messages |
 | 2 | OY7 | Restoring a dead side brings back mail whose restored copy was deleted |
 

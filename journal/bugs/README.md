@@ -231,7 +231,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [EA2](EA2-a-repeat-goes-to-trash-after-an-upgrade.md) | fixed | DC3 still showed, if 1.1.0 had made the deletion |
 | [EB1](EB1-a-second-data-folder-drops-the-gap-that-kept-the-bodies.md) | fixed | a second restore drops the gap that kept a volume's bodies |
 | [EB2](EB2-an-import-shares-a-default-folders-private-mail.md) | fixed | an import shares the private mail of a folder that began as a default one |
-| [EB3](EB3-an-import-withholds-rights-after-a-new-uidvalidity.md) | partly fixed | after a new UIDVALIDITY, an import withholds the rights to a folder that has only the source's mail |
+| [EB3](EB3-an-import-withholds-rights-after-a-new-uidvalidity.md) | fixed | after a new UIDVALIDITY, an import withholds the rights to a folder that has only the source's mail |
 | [EB4](EB4-a-whole-restore-beside-volumes-is-critical.md) | fixed | beside volumes, a restore that loses nothing leaves the pair critical |
 | [EB5](EB5-a-lone-side-reads-no-mail-after-a-second-restart-on-a-full-disk.md) | fixed | after a second restart on a full disk, a lone side opens no INBOX |
 | [EC1](EC1-a-database-with-no-spare-connection-defers-details.md) | fixed | a database with no spare connection deferred mail with a `+` |

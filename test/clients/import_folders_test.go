@@ -113,6 +113,34 @@ func TestAnImportSharesNoMailThatAFolderHadBeforeItsSource(t *testing.T) {
 	guest.hasRights("Shared/"+user+"/Own", "")
 }
 
+// Bug EB3. The source makes Team again with the same mail, and Gone without it.
+func TestAnImportSharesAFolderInUseThatHasOnlyTheSourcesMail(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, withACL), operated(t, stayLinked)
+	old := login(t, source, user)
+	for _, name := range []string{"Team", "Gone"} {
+		old.do("CREATE %s", name)
+		old.append(name, "", name)
+	}
+	importFrom(t, source, p)
+	now, guest := login(t, p.A, user), login(t, p.B, bob)
+	old.do("CREATE Next")
+	old.do("EXAMINE Team")
+	old.do("COPY 1 Next")
+	old.do("UNSELECT")
+	for name, remake := range map[string]string{"Team": "RENAME Next", "Gone": "CREATE"} {
+		now.do("SELECT %s", name)
+		now.do(`STORE 1 +FLAGS (\Seen)`)
+		old.do("DELETE %s", name)
+		old.do("%s %s", remake, name)
+		old.do("SETACL %s %s lr", name, bob)
+	}
+
+	t.Log(importFrom(t, source, p))
+	guest.hasRights("Shared/"+user+"/Team", "lr")
+	guest.hasRights("Shared/"+user+"/Gone", "")
+}
+
 // Bug EB2.
 func TestALaterImportSharesNoMailOfADefaultFolder(t *testing.T) {
 	t.Parallel()

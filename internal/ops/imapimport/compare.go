@@ -317,10 +317,11 @@ func (j *job) restart(in *merge.Import, here local, theirs []mailbox.Entry) erro
 	if err := j.identify(theirs); err != nil {
 		return err
 	}
+	there := contents{}
+	there.add(theirs)
+	lost := len(there.without(here.Entries))
 	if in.Replaces {
-		there := contents{}
-		there.add(theirs)
-		switch lost := len(there.without(here.Entries)); {
+		switch {
 		case lost > 0 && !j.replace:
 			return refusal(fmt.Sprintf("the source's folder has a new UIDVALIDITY, and lacks %s of ours; to delete that here, repeat with --replace", amount.Count(lost, "message")))
 		case lost > 0:
@@ -328,6 +329,9 @@ func (j *job) restart(in *merge.Import, here local, theirs []mailbox.Entry) erro
 			j.notef("%s has a new UIDVALIDITY at the source, and is replaced by that folder, which lacks %s", in.Name, amount.Count(lost, "message"))
 		}
 		return nil
+	}
+	if lost == 0 {
+		in.Matched = merge.SumOf(here.Entries)
 	}
 	in.Repeats = in.Next
 	ours := here.straysAmong(in.Name, theirs)
