@@ -158,3 +158,19 @@ func TestASideWithNoPeerNamesTheMailThatNoAccountHas(t *testing.T) {
 	p.account(p.A, "again", "add ann@x")
 	awaitStatus(t, p.A, "the warning has gone", func(p status.Pair) bool { return !named(p) })
 }
+
+// Bug OY3.
+func TestACommandOnAllAccountsNamesOneWhoseLineIsMissing(t *testing.T) {
+	t.Parallel()
+	p := startTwoFiles(t, "")
+	p.account(p.A, "o", "add ann@x")
+	answers(t, p.A, "ann@x", 250)
+	p.write(p.A, firstLine)
+	p.write(p.B, firstLine)
+	for _, side := range []string{"a", "b"} {
+		p.awaitWarning(p.A, "side "+side+": 1 account: missing from this side's account file")
+	}
+	for _, command := range []string{"export --all " + t.TempDir(), "quota --all"} {
+		expect(t, p.A, command, 1, "ann@x: .*twinbox status")
+	}
+}

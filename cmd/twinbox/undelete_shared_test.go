@@ -34,3 +34,22 @@ func TestARestorePutsNoPrivateMailInASharedFolderThatHasTakenItsName(t *testing.
 	expect(t, p.A, "restore account "+root+" "+ann, 0, `go to Team/Staff \(recovered\)`)
 	expectFolders(t, p, ann, map[string]uint32{"Team": 1, "Team/Staff": 0, `"Team/Staff (recovered)"`: 1})
 }
+
+// Bug OY1.
+func TestNoMailReturnsToAFolderThatWasSharedAfterItLeft(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	for name, command := range map[string]string{"undelete": "undelete ", "restore": "restore account " + root + "/restore "} {
+		t.Run(name, func(t *testing.T) {
+			p, ann := startWithMail(t, "", "salaries")
+			imapSession(t, p.A, ann, "CREATE Staff", "SELECT INBOX", "MOVE 1 Staff")
+			awaitInStep(t, p)
+			expect(t, p.A, "backup "+root+"/"+name, 0)
+			emptyFolder(t, p.A, ann, "Staff")
+			imapSession(t, p.A, ann, "SETACL Staff "+pair.User(1)+" lr")
+			awaitInStep(t, p)
+			expect(t, p.A, command+ann, 0, `Staff \(recovered\)`)
+			expectFolders(t, p, ann, map[string]uint32{"Staff": 0, `"Staff (recovered)"`: 1})
+		})
+	}
+}

@@ -16,7 +16,7 @@ import (
 func (s *Server) manager(n *node.Node) manage.Server {
 	m := manage.Server{Node: n, Accounts: s.accounts, MaxMessages: s.config.MaxAccountMessages, MailLog: s.mailLog, Sharing: s.sharing()}
 	if s.roster != nil {
-		m.Names = s.roster.Names
+		m.Names, m.Missing = s.roster.Names, s.roster.Missing
 	} else {
 		m.Names = s.portion.Names
 	}

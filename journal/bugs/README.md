@@ -560,6 +560,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [OP12](OP12-admit-doubled-undeleted-mail.md) | fixed | `admit` doubled mail that was deleted and undeleted on the admitted machine |
 | [OP13](OP13-admit-left-a-hold-on-one-side.md) | fixed | `admit` left a legal hold on the admitted side only |
 | [OP14](OP14-acknowledging-alone-destroyed-held-mail.md) | fixed | `loss acknowledge --alone` destroyed the peer's sound copy of held mail |
+| [OY1](OY1-mail-deleted-before-a-share-reached-the-guest.md) | fixed | `undelete` and `restore account` showed guests mail that was deleted before the folder was shared |
+| [OY2](OY2-a-dead-sides-copy-revived-purged-mail.md) | fixed | `restore account` from off-site revived mail that was purged or deleted before `--at` |
+| [OY3](OY3-export-all-left-out-an-account-whose-line-is-missing.md) | fixed | `export --all` left out an account whose line is missing, and exited with 0 |
 | [OY7](OY7-a-dead-sides-restore-revives-deleted-mail.md) | open | restoring a dead side brings back mail whose restored copy was deleted |
 | [OY8](OY8-a-purge-left-the-copy-in-quarantine.md) | fixed | a purge left the copy that waited in quarantine |
 | [P1](P1-expunge-skips-hidden-mail.md) | fixed | EXPUNGE, CLOSE and QUIT said OK, and the deleted mail came back |

@@ -10,6 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/watch"
 )
 
 const appendDraft = "APPEND INBOX {18+}\r\nSubject: draft\r\n\r\n"
@@ -153,4 +154,21 @@ func TestASideIsNotRestoredToATimeThatItsPeerHasAbandoned(t *testing.T) {
 	s.burnDown("")
 	s.restoreBoth("--at", after, "--both-sides")
 	s.expectInbox(0, nil)
+}
+
+// Bug OY2.
+func TestALostSidesCopyRevivesNothingThatItsPeerHasDeleted(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	s.follow()
+	s.awaitLink()
+	s.deliver(s.A, 0, 100)
+	must.Succeed(t, watch.AwaitSafe(t.Context(), s.A.Admin))
+	pairtest.Part(t, s.Pair)
+	s.deliver(s.B, 0, 200)
+	s.awaitCopy(s.B)
+	s.B.Kill()
+	s.emptyInbox(s.A, 0)
+	s.awaitCopy(s.A)
+	says(t, s.read(s.A, "restore", "account", "--alone", "--dry-run", s.target, pair.User(0)), "1 message would be restored")
 }

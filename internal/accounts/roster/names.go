@@ -17,5 +17,16 @@ func (r *Roster) Names() (names []string) {
 	return slices.Compact(names)
 }
 
+// Missing returns the names of the accounts whose lines have gone, though nobody has removed them. They are sorted.
+func (r *Roster) Missing() (names []string) {
+	for name, why := range r.review().doubts {
+		if why == missing {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // Resolve implements auth.Resolver.
 func (r *Roster) Resolve(name string) (auth.Record, error) { return r.file.Resolve(name) }

@@ -88,7 +88,24 @@ type Restorable struct {
 }
 
 // ReadBackup reads an account's records from a backup. It may write to kv, which must not be committed.
-func ReadBackup(kv ledger.KV) Restorable {
+func ReadBackup(kv ledger.KV) Restorable { return readBackup(kv, nil) }
+
+// ReadOlderBackup is ReadBackup, without what the other side's later backup knows to be deleted.
+func ReadOlderBackup(kv, later ledger.KV) Restorable { return readBackup(kv, ledger.Open(later, 0)) }
+
+// deletedIn leaves out mail that was given up for want of its body, or was moved away unknown to the deletion.
+func deletedIn(later *ledger.Ledger, m *ledger.Message) bool {
+	if m == nil {
+		return false
+	}
+	tombstone := later.Message(m.ID)
+	if tombstone == nil || !tombstone.Gone || tombstone.Disposal == mailbox.Unreadable {
+		return false
+	}
+	return tombstone.Disposal == mailbox.Purged || m.LastMove() <= tombstone.LastMove()
+}
+
+func readBackup(kv ledger.KV, later *ledger.Ledger) Restorable {
 	// As a leader, so that mail which had no number yet is in the views too.
 	then := Account{Ledger: ledger.Open(kv, 1), Stance: Joined}
 	r := Restorable{Hidden: map[mailbox.FolderID][]mailbox.Entry{}}
@@ -96,8 +113,11 @@ func ReadBackup(kv ledger.KV) Restorable {
 	if then.Ledger.Bin.Held {
 		r.Deleted = then.Ledger.AllBinned()
 	}
-	for _, f := range r.Parcel.Folders {
-		r.Hidden[f.ID] = then.HiddenIn(then.Ledger.Folder(f.ID))
+	deleted := func(e mailbox.Entry) bool { return later != nil && deletedIn(later, then.Ledger.Message(e.Message)) }
+	for i := range r.Parcel.Folders {
+		f := &r.Parcel.Folders[i]
+		f.Entries = slices.DeleteFunc(f.Entries, deleted)
+		r.Hidden[f.ID] = slices.DeleteFunc(then.HiddenIn(then.Ledger.Folder(f.ID)), deleted)
 		for i, e := range f.Entries {
 			if e.UIDL == "" {
 				continue

@@ -48,25 +48,48 @@ func (a *Account) FolderToReturnTo(b *ledger.Binned, alone bool) string {
 const recovered = " (recovered)"
 
 // SharedFolders is the folders that have guests, by name.
-type SharedFolders map[string]mailbox.FolderID
+type SharedFolders map[string]SharedFolder
+
+// SharedFolder is one of them.
+type SharedFolder struct {
+	ID      mailbox.FolderID
+	Readers map[string]mailbox.Stamp // with when each one's rights were last set
+}
 
 // SharedFolders returns the account's.
 func (a *Account) SharedFolders() SharedFolders {
 	shared := SharedFolders{}
 	for _, entry := range a.Ledger.AllAccess() {
-		if f := a.Ledger.Folder(entry.Folder).Fact; f.Exists {
-			shared[f.Name] = entry.Folder
+		f := a.Ledger.Folder(entry.Folder).Fact
+		if !f.Exists {
+			continue
+		}
+		if shared[f.Name].ID != entry.Folder {
+			shared[f.Name] = SharedFolder{entry.Folder, map[string]mailbox.Stamp{}}
+		}
+		if entry.Rights.Has(mailbox.MayRead) {
+			shared[f.Name].Readers[entry.Who] = a.Ledger.Note(mailbox.GrantKey(entry.Folder, entry.Who)).Changed
 		}
 	}
 	return shared
 }
 
-// Avoid returns a folder's name, or one beside it if a shared folder has taken that: guests must read no mail that was never shared with them.
-func (s SharedFolders) Avoid(id mailbox.FolderID, name string) string {
-	for s[name] != 0 && s[name] != id {
+// Avoid returns the name for mail that was in some folder, or one beside it: guests must read no mail that was never shared with them.
+// So it avoids any other folder that is shared, and that one too unless each of its readers couldRead the mail there.
+func (s SharedFolders) Avoid(id mailbox.FolderID, name string, couldRead func(who string, since mailbox.Stamp) bool) string {
+	for s[name].ID != 0 && (s[name].ID != id || !s[name].all(couldRead)) {
 		name += recovered
 	}
 	return name
+}
+
+func (f SharedFolder) all(holds func(who string, since mailbox.Stamp) bool) bool {
+	for who, since := range f.Readers {
+		if !holds(who, since) {
+			return false
+		}
+	}
+	return true
 }
 
 // returnOf returns the live message that a deleted one has come back as, or nil.

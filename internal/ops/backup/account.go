@@ -90,7 +90,7 @@ func (b *Backup) without(unwanted func(name string, f file) bool) *Backup {
 // Missing is the messages of a folder in the backup that an account no longer has whole.
 type Missing struct {
 	Folder  string
-	To      string // where its deleted mail returns to: another folder, if a shared one has taken the name
+	To      string // where its deleted mail returns to: another folder, if that name has new guests
 	Deleted []mailbox.Entry
 	Lost    []mailbox.Entry // these are still in the account, but neither disk has their bytes
 	Lacking []mailbox.Entry // more of either kind, whose bytes the backup lacks too, or has damaged
@@ -125,7 +125,8 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client, only ...s
 		if len(entries) > 0 {
 			names, unmatched = append(names, f.LastName), slices.DeleteFunc(unmatched, takes)
 		}
-		m := Missing{Folder: f.LastName, To: now.Shared.Avoid(f.ID, f.LastName)}
+		couldRead := func(who string, _ mailbox.Stamp) bool { return a.couldRead(who, f.ID) }
+		m := Missing{Folder: f.LastName, To: now.Shared.Avoid(f.ID, f.LastName, couldRead)}
 		for _, e := range entries {
 			delete(neverSeen, e.Content)
 			present := used[e.Content]
@@ -158,6 +159,13 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client, only ...s
 		return nil, 0, fmt.Errorf("%s has no mail in a folder %q, only in %q", a.Dir, unmatched[0], slices.Sorted(slices.Values(names)))
 	}
 	return missing, len(neverSeen), nil
+}
+
+// couldRead reports whether a guest had that right to a folder when the backup was made.
+func (a *Account) couldRead(who string, folder mailbox.FolderID) bool {
+	return slices.ContainsFunc(a.parcel.Access, func(e mailbox.Access) bool {
+		return e.Folder == folder && e.Who == who && e.Rights.Has(mailbox.MayRead)
+	})
 }
 
 // fetch tells a Fetcher of the bodies that are lost, and those in some folders that the account may no longer have.

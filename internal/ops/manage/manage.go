@@ -25,7 +25,9 @@ type Server struct {
 	Node     *node.Node
 	Accounts *auth.Accounts
 	// Names returns those of the pair's accounts.
-	Names       func() []string
+	Names func() []string
+	// Missing returns those that have lost their lines. It is nil in a fleet.
+	Missing     func() []string
 	MaxMessages int64 // in an account whose quota doesn't say
 	MailLog     *maillog.Log
 	Sharing     namespace.Options
@@ -157,13 +159,22 @@ func (j job) names() []string {
 	if !j.Many() {
 		return []string{j.Account}
 	}
+	return j.chosen(j.Names())
+}
+
+func (j job) chosen(names []string) []string {
 	covers := j.Covers()
-	return slices.DeleteFunc(slices.Clone(j.Names()), func(name string) bool {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		return !covers(name) || len(j.Among) > 0 && !slices.Contains(j.Among, name)
 	})
 }
 
 func (j job) run(ctx context.Context, names []string) {
+	if j.Many() && j.Missing != nil {
+		for _, name := range j.chosen(j.Missing()) {
+			j.emit(Line{Problem: name + ": passed over, as it is missing from the account file: see `twinbox status`"})
+		}
+	}
 	for _, name := range names {
 		err := j.forAccount(ctx, name)
 		if err != nil {

@@ -235,7 +235,8 @@ func (u *undeletion) complain(m *ledger.Binned, err error) {
 func (u *undeletion) chooseFolders(a replica.Reader, chosen []choice) {
 	shared := a.SharedFolders()
 	for _, c := range chosen {
-		c.result.Folder = cmp.Or(mailbox.FolderName(u.Into), shared.Avoid(c.FolderID, a.FolderToReturnTo(&c.Binned, u.alone)))
+		couldRead := func(_ string, since mailbox.Stamp) bool { return since < cmp.Or(c.Deleted, mailbox.StampAt(c.At)) }
+		c.result.Folder = cmp.Or(mailbox.FolderName(u.Into), shared.Avoid(c.FolderID, a.FolderToReturnTo(&c.Binned, u.alone), couldRead))
 	}
 }
 

@@ -1,6 +1,7 @@
 package offsite
 
 import (
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -64,8 +65,8 @@ func (m *moment) addPeersMail(ctx context.Context, key string, ours store.Assemb
 	if heard || err != nil {
 		return m.String(), err
 	}
-	addMail(to, merge.ReadBackup(theirs.Account(key)))
-	return fmt.Sprintf("%v, and side %v at %s", m, last.side, TimeText(last.at)), theirs.Err()
+	addMail(to, merge.ReadOlderBackup(theirs.Account(key), ours.Account(key)))
+	return fmt.Sprintf("%v, and side %v at %s", m, last.side, TimeText(last.at)), cmp.Or(theirs.Err(), ours.Err())
 }
 
 func (c *Copy) readAccount(ctx context.Context, p point, key string) (*moment, store.Assembly, error) {
