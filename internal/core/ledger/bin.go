@@ -32,6 +32,8 @@ type Binned struct {
 	Arrived, Marked mailbox.Stamp
 	// Deleted is its Deletion's stamp. If it is 0, the flags and the time are only those with which this side saw it go.
 	Deleted mailbox.Stamp
+	// Presumed says that a rebuild found it gone, with no tombstone. At is then the rebuild's time, and the rest is the old disk's.
+	Presumed bool
 }
 
 // Code implements codec.Record.
@@ -53,6 +55,7 @@ func (b *Binned) Code(c *codec.Coder) {
 	codec.Int(c, 15, &b.Arrived)
 	codec.Int(c, 16, &b.Marked)
 	codec.Int(c, 17, &b.Deleted)
+	codec.Bool(c, 18, &b.Presumed)
 }
 
 // Entry returns the message as a folder would list it, but with no UID.
@@ -73,8 +76,14 @@ type Lineage struct {
 func (b *Binned) Lineage() Lineage { return Lineage{b.Content, b.ID.First(b.UIDL, b.Content)} }
 
 // Supersedes chooses between two records of the same mail, which may have been deleted twice.
-// It prefers one that has its deletion's own stamp, and then the later.
+// It prefers one that is not presumed, and then the later. Of one deletion's two records, it prefers that with the stamp.
 func (b *Binned) Supersedes(other *Binned) bool {
+	if b.Presumed != other.Presumed {
+		return other.Presumed
+	}
+	if b.ID != other.ID && min(b.Deleted, other.Deleted) == 0 {
+		return b.At > other.At
+	}
 	return cmp.Or(cmp.Compare(b.Deleted, other.Deleted), cmp.Compare(b.At, other.At)) > 0
 }
 

@@ -18,6 +18,7 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/support/amount"
 )
 
 var errNotInStep = errors.New("the sides are apart or catching up, and each may have mail that the other lacks: wait until `twinbox status` says OK, or give --alone")
@@ -118,12 +119,23 @@ func (u *undeletion) candidates(deleted []ledger.Binned) []ledger.Binned {
 		wanted := inFolder && !time.UnixMicro(m.At).Before(u.DeletedSince) && u.Query.takesEntry(m.Entry())
 		return !wanted || m.Disposal == mailbox.HandedOff
 	})
+	matching = u.withoutUndated(matching)
 	all := lastOfEach(matching, u.filings)
 	u.skipped += len(matching) - len(all)
 	slices.SortFunc(all, func(x, y ledger.Binned) int {
 		return cmp.Or(cmp.Compare(needs(&y), needs(&x)), cmp.Compare(x.Date, y.Date), cmp.Compare(x.At, y.At), cmp.Compare(x.Serial, y.Serial))
 	})
 	return all
+}
+
+// withoutUndated leaves out, and reports, those of which nobody knows whether they meet DeletedSince.
+func (u *undeletion) withoutUndated(all []ledger.Binned) []ledger.Binned {
+	dated := slices.DeleteFunc(all, func(m ledger.Binned) bool { return m.Presumed && !u.DeletedSince.IsZero() })
+	if left := len(all) - len(dated); left > 0 {
+		u.emit(Line{Problem: fmt.Sprintf("%s: left %s that a rebuild found deleted, at a time that isn't known; to take any, leave out --deleted-since",
+			u.owner.Name, amount.Count(left, "message"))})
+	}
+	return dated
 }
 
 // lastOfEach returns each message's last deletion. With filings, an original and its copy count as one.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/manage"
 )
 
@@ -120,5 +121,31 @@ func TestAReplacedMachineBringsNoPurgedMailBack(t *testing.T) {
 		r.Restart(b, successor)
 		r.Settle()
 		r.WantBinned("after the old machine's visit", "u0", 0, 0)
+	})
+}
+
+// Bug OY4.
+func TestARebuildsTimeIsNotTakenForADeletions(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		r.Tweak = func(o *node.Options) { o.KeepDeleted = time.Minute }
+		r.Pair()
+		r.Must(r.Send(a, "u0", "salary", 100))
+		rig.RunCommands(r, a, "u0", "COPY 1 Drafts", markAll, "EXPUNGE") // a copy's tombstone doesn't last
+		r.Settle()
+		backup := r.Image(b, 100)
+		rig.RunCommands(r, a, "u0", "SELECT Drafts", markAll, "EXPUNGE")
+		time.Sleep(3 * time.Minute)
+		r.WantBinned("after its time", "u0", 0, 0)
+		since := time.Now()
+		rig.PutBack(r, b, backup)
+		awaitSafe(r)
+		request := manage.Request{Verb: manage.Undelete, Account: "u0", DeletedSince: since}
+		if listed, problems := operate(r, a, request); len(listed) != 0 || len(problems) != 1 {
+			t.Errorf("%d messages came back, with the problems %q; want none, and to be told", len(listed), problems)
+		}
+		if to := undelete(r, a, manage.Request{Query: manage.Query{Folders: []string{"Drafts"}}}); !slices.Equal(to, []string{"Drafts"}) {
+			t.Errorf("asked for by its folder, it returns to %q", to)
+		}
 	})
 }
