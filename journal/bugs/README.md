@@ -563,8 +563,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [OY1](OY1-mail-deleted-before-a-share-reached-the-guest.md) | fixed | `undelete` and `restore account` showed guests mail that was deleted before the folder was shared |
 | [OY2](OY2-a-dead-sides-copy-revived-purged-mail.md) | fixed | `restore account` from off-site revived mail that was purged or deleted before `--at` |
 | [OY3](OY3-export-all-left-out-an-account-whose-line-is-missing.md) | fixed | `export --all` left out an account whose line is missing, and exited with 0 |
+| [OY4](OY4-a-restored-side-dated-old-deletions-today.md) | fixed | a restored side dated old deletions today |
 | [OY7](OY7-a-dead-sides-restore-revives-deleted-mail.md) | open | restoring a dead side brings back mail whose restored copy was deleted |
 | [OY8](OY8-a-purge-left-the-copy-in-quarantine.md) | fixed | a purge left the copy that waited in quarantine |
+| [OY9](OY9-undelete-took-the-older-deletion.md) | fixed | after an upgrade, `undelete` took the older of two deletions |
 | [P1](P1-expunge-skips-hidden-mail.md) | fixed | EXPUNGE, CLOSE and QUIT said OK, and the deleted mail came back |
 | [P2](P2-conditional-store.md) | fixed | a conditional STORE was carried out, and answered MODIFIED |
 | [P3](P3-retry-of-hidden-mail.md) | fixed | a side went on hiding mail for which it had just given a 250 |
