@@ -163,7 +163,7 @@ func (c restoreAccountCommand) Run() (err error) {
 				fmt.Printf("%s: %s\n", m.Folder, amount.Count(len(m.Deleted), "message"))
 			}
 			if len(m.Deleted) > 0 && c.Into == "" && m.To != m.Folder {
-				fmt.Printf("note: the folder of that name has guests who could not read them, so they go to %s\n", m.To)
+				fmt.Printf("note: a folder of that name may have guests who could not read them, so they go to %s\n", m.To)
 			}
 			if len(m.Deleted) > 0 && len(m.Shared) > 0 {
 				fmt.Printf("note: %s was shared with %s; a restore changes no rights: see `twinbox acl`\n", m.Folder, strings.Join(m.Shared, ", "))

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
 
 // Bug OP5.
@@ -52,4 +53,18 @@ func TestNoMailReturnsToAFolderThatWasSharedAfterItLeft(t *testing.T) {
 			expectFolders(t, p, ann, map[string]uint32{"Staff": 0, `"Staff (recovered)"`: 1})
 		})
 	}
+}
+
+// Bug OY5.
+func TestASideThatIsAloneRestoresNoMailUnderANameThatItsPeerMayHaveShared(t *testing.T) {
+	t.Parallel()
+	p, ann := startWithMail(t, "", "salaries")
+	imapSession(t, p.A, ann, "CREATE Staff", "SELECT INBOX", "MOVE 1 Staff")
+	awaitInStep(t, p)
+	root := t.TempDir()
+	expect(t, p.A, "backup "+root, 0)
+	imapSession(t, p.A, ann, "DELETE Staff")
+	awaitInStep(t, p)
+	pairtest.Part(t, p)
+	expect(t, p.A, "restore account --alone "+root+" "+ann, 0, `go to Staff \(recovered\)`)
 }

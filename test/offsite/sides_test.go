@@ -172,3 +172,27 @@ func TestALostSidesCopyRevivesNothingThatItsPeerHasDeleted(t *testing.T) {
 	s.awaitCopy(s.A)
 	says(t, s.read(s.A, "restore", "account", "--alone", "--dry-run", s.target, pair.User(0)), "1 message would be restored")
 }
+
+// Bug OY6.
+func TestAnAccountGetsNoMailFromACopyThatARestoreHasAbandoned(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	s.deliver(s.A, 0, 100)
+	f := s.follow()
+	s.awaitCopy(s.A, s.B)
+	before := time.Now().Format(time.RFC3339Nano)
+	s.deliver(s.B, 0, 200)
+	s.awaitCopy(s.A, s.B)
+	f.kill()
+
+	s.burnDown("")
+	s.read(s.A, "restore", "server", "--at", before, s.target)
+	must.Succeed(t, s.A.Start())
+	must.Eventually(t, func() error {
+		_, err := s.run(s.A, "resume", "--yes")
+		return err
+	})
+	s.follow()
+	s.awaitCopy(s.A)
+	says(t, s.read(s.A, "restore", "account", "--alone", s.target, pair.User(0)), "0 messages restored")
+}

@@ -40,12 +40,13 @@ func (a *Account) FolderToReturnTo(b *ledger.Binned, alone bool) string {
 		return own.Name
 	}
 	if alone {
-		return b.Folder + recovered
+		return b.Folder + Recovered
 	}
 	return b.Folder
 }
 
-const recovered = " (recovered)"
+// Recovered ends the name of a private folder that takes mail in the place of one that others may read.
+const Recovered = " (recovered)"
 
 // SharedFolders is the folders that have guests, by name.
 type SharedFolders map[string]SharedFolder
@@ -78,7 +79,7 @@ func (a *Account) SharedFolders() SharedFolders {
 // So it avoids any other folder that is shared, and that one too unless each of its readers couldRead the mail there.
 func (s SharedFolders) Avoid(id mailbox.FolderID, name string, couldRead func(who string, since mailbox.Stamp) bool) string {
 	for s[name].ID != 0 && (s[name].ID != id || !s[name].all(couldRead)) {
-		name += recovered
+		name += Recovered
 	}
 	return name
 }

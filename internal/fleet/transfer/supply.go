@@ -15,6 +15,8 @@ type Inventory struct {
 	Used, Lacking []mailbox.ContentID
 	Returned      []replica.Returned  // an earlier release lists none
 	Shared        merge.SharedFolders // nor any of these
+	// Alone is set by a side whose peer may have folders that it lacks. It has the names of its own.
+	Alone map[string]bool
 }
 
 // Inventory has the server read all of an account's mail, and repair what it can from its peer.
@@ -35,7 +37,10 @@ func (s mail) inventory(ctx context.Context, r Reader, w *Writer) (err error) {
 	if in.Returned, err = s.replica.Returned(ctx, account); err != nil {
 		return err
 	}
-	if err := s.replica.Look(ctx, account, func(a replica.Reader) { in.Shared = a.SharedFolders() }); err != nil {
+	if s.replica.SpeaksForPair() != nil {
+		in.Alone = map[string]bool{mailbox.Inbox: true}
+	}
+	if err := s.replica.Look(ctx, account, in.noteFolders); err != nil {
 		return err
 	}
 	// As in pack, an account that was removed still has its mail.
@@ -43,6 +48,15 @@ func (s mail) inventory(ctx context.Context, r Reader, w *Writer) (err error) {
 		return err
 	}
 	return w.Record(in)
+}
+
+func (in *Inventory) noteFolders(a replica.Reader) {
+	in.Shared = a.SharedFolders()
+	for _, f := range a.FolderFacts() {
+		if in.Alone != nil && f.Exists {
+			in.Alone[f.Name] = true
+		}
+	}
 }
 
 // Supply gives the server bodies that its messages use and that it lacks. fill writes their bytes.

@@ -126,7 +126,11 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client, only ...s
 			names, unmatched = append(names, f.LastName), slices.DeleteFunc(unmatched, takes)
 		}
 		couldRead := func(who string, _ mailbox.Stamp) bool { return a.couldRead(who, f.ID) }
-		m := Missing{Folder: f.LastName, To: now.Shared.Avoid(f.ID, f.LastName, couldRead)}
+		m := Missing{Folder: f.LastName, To: f.LastName}
+		if now.Alone != nil && !now.Alone[m.To] { // the peer may have a shared folder of that name
+			m.To += merge.Recovered
+		}
+		m.To = now.Shared.Avoid(f.ID, m.To, couldRead)
 		for _, e := range entries {
 			delete(neverSeen, e.Content)
 			present := used[e.Content]

@@ -56,6 +56,9 @@ func (m *moment) addPeersMail(ctx context.Context, key string, ours store.Assemb
 	if err != nil || !slices.Equal(h.Recipients, m.header.Recipients) {
 		return m.String(), err
 	}
+	if h.Validity != m.header.Validity { // even the key may have been another person's then
+		return fmt.Sprintf("%v; side %v's copy at %s is left out, as the pair has been restored since", m, last.side, TimeText(last.at)), nil
+	}
 	_, theirs, err := m.readAccount(ctx, last, key)
 	if err != nil {
 		return "", err
