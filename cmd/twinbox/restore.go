@@ -170,7 +170,7 @@ func (c restoreAccountCommand) Run() (err error) {
 			}
 			total += len(m.Lost) + len(m.Deleted)
 		}
-		failures = errors.Join(failures, c.restoreScripts(ctx, then, server, key, verb))
+		failures = errors.Join(failures, c.restoreScripts(ctx, then, server, key, verb), then.CheckHeld(ctx, server))
 		fmt.Printf("%s %s from %s\n", amount.Count(total, "message"), verb, then.Dir)
 		if lacking > 0 {
 			return errors.Join(failures,

@@ -7,4 +7,4 @@
 - **Cause:** BH5's fix was only in `undelete`.
 - **Fix:** a side that can't speak for its pair says which folders it has. Mail for any other goes to `NAME (recovered)`.
 - **Cost:** the user renames that folder.
-- **Test:** `TestASideThatIsAloneRestoresNoMailUnderANameThatItsPeerMayHaveShared`.
+- **Test:** `TestASideThatIsAloneRestoresNoMailUnderANameThatItsPeerMayHaveShared`. `TestMailThatBothSidesRestoreWhileApartComesBackOnce` now expects that folder.

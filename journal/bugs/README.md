@@ -568,6 +568,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [OY8](OY8-a-purge-left-the-copy-in-quarantine.md) | fixed | a purge left the copy that waited in quarantine |
 | [OY5](OY5-a-restore-alone-put-private-mail-in-a-shared-folder.md) | fixed | `restore account --alone` put private mail in a folder that the other side had shared |
 | [OY6](OY6-a-restore-took-mail-from-an-abandoned-copy.md) | fixed | `restore account` took mail from an abandoned copy, even for a name's new owner |
+| [OY10](OY10-a-restore-left-a-dead-sides-held-mail-and-scripts.md) | fixed | `restore account` left a dead side's held mail and scripts behind, and exited with 0 |
 | [OY9](OY9-undelete-took-the-older-deletion.md) | fixed | after an upgrade, `undelete` took the older of two deletions |
 | [P1](P1-expunge-skips-hidden-mail.md) | fixed | EXPUNGE, CLOSE and QUIT said OK, and the deleted mail came back |
 | [P2](P2-conditional-store.md) | fixed | a conditional STORE was carried out, and answered MODIFIED |

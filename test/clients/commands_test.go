@@ -214,9 +214,10 @@ func TestMailThatBothSidesRestoreWhileApartComesBackOnce(t *testing.T) {
 	s.append("Work", "", "other")
 	awaitSafe(t, p)
 	must.Get(twinbox(t, p.A, "", "backup", backups))(t)
-	for range 2 { // the second time, the first's mail has left tombstones
+	const recovered = "Work (recovered)"
+	for _, folder := range []string{"Work", recovered} { // the second time, the first's mail has left tombstones
 		must.Get(twinbox(t, p.A, "", "mail", "expunge", user, "--folder", "INBOX", "--every-message"))(t)
-		login(t, p.A, user).do("DELETE Work")
+		login(t, p.A, user).do("DELETE %q", folder)
 		awaitSafe(t, p)
 		must.Succeed(t, p.Stop())
 		for _, s := range p.Servers() {
@@ -231,7 +232,7 @@ func TestMailThatBothSidesRestoreWhileApartComesBackOnce(t *testing.T) {
 		awaitSafe(t, p)
 		now := converged(t, p, user)
 		expect(t, "INBOX", now["INBOX"].contents(), `alike \Flagged`, `alike \Flagged`)
-		expect(t, "Work", now["Work"].contents(), `alike \Flagged`, "other")
+		expect(t, recovered, now[recovered].contents(), `alike \Flagged`, "other")
 	}
 }
 

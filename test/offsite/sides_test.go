@@ -196,3 +196,22 @@ func TestAnAccountGetsNoMailFromACopyThatARestoreHasAbandoned(t *testing.T) {
 	s.awaitCopy(s.A)
 	says(t, s.read(s.A, "restore", "account", "--alone", s.target, pair.User(0)), "0 messages restored")
 }
+
+// Bug OY10.
+func TestARestoreNamesTheHeldMailThatOnlyALostSidesCopyHas(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	s.follow()
+	s.awaitLink()
+	s.deliver(s.A, 0, 100)
+	s.do(s.A, "account", "set", pair.User(0), "--legal-hold")
+	must.Succeed(t, watch.AwaitSafe(t.Context(), s.A.Admin))
+	pairtest.Part(t, s.Pair)
+	s.deliver(s.B, 0, 200)
+	s.emptyInbox(s.B, 0)
+	s.awaitCopy(s.B)
+	s.B.Kill()
+	s.deliver(s.A, 0, 300)
+	s.awaitCopy(s.A)
+	s.refuses("1 deleted message under its legal hold", s.A, "restore", "account", "--alone", s.target, pair.User(0))
+}

@@ -85,6 +85,8 @@ type Restorable struct {
 	Parcel  *Parcel
 	Hidden  map[mailbox.FolderID][]mailbox.Entry // see HiddenIn
 	Deleted []*ledger.Binned                     // only under a legal hold
+	// PeersDeleted is that of the other side's backup, if its mail has been added.
+	PeersDeleted []*ledger.Binned
 }
 
 // ReadBackup reads an account's records from a backup. It may write to kv, which must not be committed.

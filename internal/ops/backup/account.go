@@ -16,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/support/amount"
 )
 
 // Account is an account in a backup.
@@ -27,6 +28,8 @@ type Account struct {
 	hidden map[mailbox.FolderID][]mailbox.Entry
 	// deleted is the mail that was deleted by then, and under a legal hold. It only supplies bodies that are lost.
 	deleted []*ledger.Binned
+	// peersDeleted is the same in the other side's off-site copy, if that had changes of its own.
+	peersDeleted []*ledger.Binned
 	// returned is the bodies that this run has brought back.
 	returned map[mailbox.ContentID]bool
 	// earlier has the UIDLs of the messages that have been brought back so far, for each body that nothing else uses.
@@ -48,7 +51,8 @@ type Fetcher interface {
 
 // NewAccount returns the account with some key, as the backup at some place has it.
 func NewAccount(place, key string, then merge.Restorable, bodies Bodies, close func() error) *Account {
-	return &Account{Dir: place, name: key, parcel: then.Parcel, hidden: then.Hidden, deleted: then.Deleted, returned: map[mailbox.ContentID]bool{}, bodies: bodies, close: close}
+	return &Account{Dir: place, name: key, parcel: then.Parcel, hidden: then.Hidden, deleted: then.Deleted, peersDeleted: then.PeersDeleted,
+		returned: map[mailbox.ContentID]bool{}, bodies: bodies, close: close}
 }
 
 // GiveTo has the mail go to the account with some key, and not to the one that it is from.
@@ -269,6 +273,34 @@ func (a *Account) MissingScripts(ctx context.Context, server transfer.Client) (m
 		delete(set.Texts, name)
 	}
 	return set, err
+}
+
+// CheckHeld fails if the other side's copy has deleted mail under a legal hold that the pair lacks. No restore of an account brings that back.
+func (a *Account) CheckHeld(ctx context.Context, server transfer.Client) error {
+	if len(a.peersDeleted) == 0 {
+		return nil
+	}
+	if held, err := server.Held(ctx, a.name); err != nil || !held {
+		return err
+	}
+	var now merge.Parcel
+	if err := server.PackMore(ctx, a.name, transfer.More{Deleted: true}, &now, nil); err != nil {
+		return err
+	}
+	left := map[mailbox.ContentID]bool{}
+	for _, m := range a.peersDeleted {
+		left[m.Content] = true
+	}
+	for _, f := range now.Folders {
+		for _, e := range f.Entries {
+			delete(left, e.Content)
+		}
+	}
+	if len(left) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the account lacks %s under its legal hold, which only the other side's copy has: before that is pruned, "+
+		"restore that side with `twinbox restore server`, on a spare machine if it has been rebuilt", amount.Count(len(left), "deleted message"))
 }
 
 // batchSize is how many messages go to the server in one call.

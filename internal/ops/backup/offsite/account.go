@@ -33,7 +33,7 @@ func (c *Copy) OpenAccount(ctx context.Context, key string) (*backup.Account, er
 	if err := records.Err(); err != nil {
 		return nil, err
 	}
-	from, err := m.addPeersMail(ctx, key, records, then)
+	from, err := m.addPeersMail(ctx, key, records, &then)
 	if isDamage(err) {
 		from = fmt.Sprintf("%v; the other side's copy may have had more, but is damaged", m)
 	} else if err != nil {
@@ -47,7 +47,7 @@ func (c *Copy) OpenAccount(ctx context.Context, key string) (*backup.Account, er
 }
 
 // addPeersMail adds what only the other side may have had, which can have been lost long before. It says where the mail is then from.
-func (m *moment) addPeersMail(ctx context.Context, key string, ours store.Assembly, to merge.Restorable) (from string, _ error) {
+func (m *moment) addPeersMail(ctx context.Context, key string, ours store.Assembly, to *merge.Restorable) (from string, _ error) {
 	last := m.points[m.point.side.Peer()].last()
 	if last.at.IsZero() {
 		return m.String(), nil
@@ -68,7 +68,9 @@ func (m *moment) addPeersMail(ctx context.Context, key string, ours store.Assemb
 	if heard || err != nil {
 		return m.String(), err
 	}
-	addMail(to, merge.ReadOlderBackup(theirs.Account(key), ours.Account(key)))
+	more := merge.ReadOlderBackup(theirs.Account(key), ours.Account(key))
+	addMail(*to, more)
+	to.PeersDeleted = more.Deleted
 	return fmt.Sprintf("%v, and side %v at %s", m, last.side, TimeText(last.at)), cmp.Or(theirs.Err(), ours.Err())
 }
 
@@ -81,7 +83,7 @@ func (c *Copy) readAccount(ctx context.Context, p point, key string) (*moment, s
 	return m, records, err
 }
 
-// addMail adds the messages of another copy, hidden or not, whose bytes are in none of the first's.
+// addMail adds the messages of another copy, hidden or not, whose bytes are in none of the first's. It takes the later of each script.
 func addMail(to, more merge.Restorable) {
 	has := map[mailbox.ContentID]bool{}
 	for i := range to.Parcel.Folders {
@@ -96,6 +98,15 @@ func addMail(to, more merge.Restorable) {
 		f.Entries = slices.DeleteFunc(slices.Concat(f.Entries, more.Hidden[f.ID]), func(e mailbox.Entry) bool { return has[e.Content] })
 		to.Parcel.Folders = append(to.Parcel.Folders, f)
 	}
+	for _, theirs := range more.Parcel.Scripts {
+		i := slices.IndexFunc(to.Parcel.Scripts, func(ours mailbox.Note) bool { return ours.NoteKey == theirs.NoteKey })
+		if i < 0 {
+			to.Parcel.Scripts = append(to.Parcel.Scripts, theirs)
+		} else if theirs.Changed > to.Parcel.Scripts[i].Changed {
+			to.Parcel.Scripts[i] = theirs
+		}
+	}
+	slices.SortStableFunc(to.Parcel.Scripts, func(x, y mailbox.Note) int { return cmp.Compare(x.Kind, y.Kind) }) // the choice comes last
 }
 
 // A shelf holds the records that have been fetched for an account. They may be too many

@@ -35,3 +35,17 @@ func TestTwoSidesCopiesGiveEachMessageOnce(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+// Bug OY10.
+func TestTwoSidesCopiesGiveTheLaterOfEachScript(t *testing.T) {
+	script := func(name string, changed mailbox.Stamp, exists bool) mailbox.Note {
+		return mailbox.Note{NoteKey: mailbox.NoteKey{Kind: mailbox.Script, Name: name}, Changed: changed, Exists: exists}
+	}
+	both, more := oneFolder("", ""), oneFolder("", "")
+	both.Parcel.Scripts = []mailbox.Note{script("deleted", 2, false), script("again", 2, false), script("ours", 2, true)}
+	more.Parcel.Scripts = []mailbox.Note{script("deleted", 1, true), script("again", 3, true), script("theirs", 1, true)}
+	addMail(both, more)
+	if got := slices.Sorted(maps.Keys(both.Parcel.ScriptSet().Texts)); !slices.Equal(got, []string{"again", "ours", "theirs"}) {
+		t.Errorf("got %v", got)
+	}
+}
