@@ -69,6 +69,7 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | rank | id | what goes wrong |
 | --- | --- | --- |
 | 3 | CK2 | The first listing with STATUS while apart syncs once for each folder |
+| 3 | CY7 | In an outage, renaming a large new folder takes memory for all its mail, and holds up the account |
 | 3 | DP1 | When its peer dies, a dense side's queue adds to the lease |
 
 [The known issues](../docs/known-issues.md) have the other waits, whose tests are in Go.

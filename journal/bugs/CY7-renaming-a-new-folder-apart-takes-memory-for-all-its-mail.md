@@ -1,0 +1,11 @@
+# CY7: in an outage, renaming a large new folder takes memory for all its mail, and holds up the account
+
+**Open.** Rank 3. Found by an independent test of the clients' protocols.
+
+- **Promise:** D16: no command waits over 3 s, but for its own work.
+- **How it shows:** Side b is down. A user makes a folder, fills it with 262,144 messages, and renames it. A delivery to that user waits 5 to 6 s on a loaded machine, and the server grows by about 1 GB.
+  If the folder was made before the outage, neither happens. In one run, merging such a folder into its twin held a delivery for 8.4 s.
+  The script has a quarter of that mail, and judges only the memory: some 240 MB, and none in its control.
+- **Cause:** `remake` (core/merge/folders.go) and `pour` (tree.go) shift every message in one step, under the account's lock. Other large changes go in parts of 384.
+- **1.1.0:** has the RENAME's too.
+- **Not tried:** it was found too late for a change to how folders merge.
