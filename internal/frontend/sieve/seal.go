@@ -8,13 +8,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 )
 
 // A loop of redirects is noticed by a field in the header (RFC 5228, section 4.2). Any sender can add forwardedBy,
 // which is written for other servers such as Dovecot. So we go by sealedBy, which only this pair can make.
 //
-// A user's seal is the same for all of an address's mail, so a loop ends at once, however it rewrites the message.
+// A user's seal is the same for all of an account's mail, so a loop ends at once, however it rewrites the message.
 // But whoever has seen a seal can copy it, and that must keep nothing out of an archive. So the operator's seal begins with a
 // digest of the message, and stops the operator's redirects of that message alone. A loop that rewrites the
 // message can't be told from a sender who copies seals. It is ended by refusing the mail, so that nobody gets it unarchived.
@@ -36,7 +35,7 @@ const signatureSize = 16
 // sign returns a seal.
 func (r *run) sign(key, signer, digest string) string {
 	mac := hmac.New(sha256.New, []byte(key))
-	mac.Write([]byte(digest + "twinbox redirect by the " + signer + " for " + strings.ToLower(r.Owner)))
+	mac.Write([]byte(digest + "twinbox redirect by the " + signer + " for " + r.AccountKey))
 	return digest + hex.EncodeToString(mac.Sum(nil)[:signatureSize])
 }
 

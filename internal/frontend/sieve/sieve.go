@@ -127,10 +127,12 @@ type Delivery struct {
 	Site
 	Mail     *message.Message
 	Size     int64
-	From, To string    // the envelope
-	Owner    string    // the account's own address
-	Now      time.Time // in the server's zone
-	Account  Account
+	From, To string // the envelope
+	Owner    string // the account's address that the mail was for
+	// AccountKey is the same under all of its addresses.
+	AccountKey string
+	Now        time.Time // in the server's zone
+	Account    Account
 	// Keys returns the secrets that seal redirected mail, newest first.
 	Keys func() []string
 	// ByOperator says that the script which runs next is not the account's.

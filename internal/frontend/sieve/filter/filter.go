@@ -87,7 +87,7 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 	asker := &account{Lookups: c.Lookups, operator: o, compiled: &f.compiled}
 	d := &sieve.Delivery{
 		Site: f.opts.Site, Mail: message.New(c.Mail, c.Body.Size()), Size: c.Body.Size(), Now: time.Now(),
-		From: c.Sender, To: c.Recipient, Owner: auth.Addressee(c.Recipient, c.Detail), Account: asker, Keys: f.opts.Keys,
+		From: c.Sender, To: c.Recipient, Owner: auth.Addressee(c.Recipient, c.Detail), AccountKey: c.Account, Account: asker, Keys: f.opts.Keys,
 		Pace: func(work time.Duration) error { return turn.Work(ctx, work) },
 	}
 	out := sieve.Outcome{Keep: true}

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"log/slog"
 	"os"
+	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/mail/backend"
@@ -31,5 +33,25 @@ func BenchmarkTypicalScript(b *testing.B) {
 		if want, err := f.Run(b.Context(), c); err != nil || len(want.Copies) != 1 {
 			b.Fatal(want, err)
 		}
+	}
+}
+
+// Bug CY8.
+func TestMailThatComesBackIsKeptUnderAnyAddressOfItsAccount(t *testing.T) {
+	f := must.Value(New(Options{Log: slog.New(slog.DiscardHandler), Site: sieve.Site{Relay: true, MaxRedirects: 1}, Keys: func() []string { return []string{"key"} }}))
+	redirects := func(account, recipient, text string) []mailbox.Post {
+		return must.Get(f.Run(t.Context(), backend.Case{
+			Delivery: backend.Delivery{Account: account, Sender: mail.Sender, Recipient: recipient, Body: sized{size: len(text)}},
+			Script:   mailbox.Note{Exists: true, Text: `redirect "far@example.org";`},
+			Mail:     strings.NewReader(text),
+		}))(t).Redirects
+	}
+	const ann, bob, letter = "ann@example.test", "bob@example.test", "Subject: one\r\n\r\n"
+	back := redirects(ann, "sales@example.test", letter)[0].Text + letter
+	if len(redirects(ann, ann, back)) != 0 {
+		t.Error("the account forwarded it again")
+	}
+	if len(redirects(bob, bob, back)) != 1 {
+		t.Error("another account did not forward it")
 	}
 }
