@@ -68,7 +68,7 @@ func (r *run) contents(transform string, types []string) []string {
 			content := read(from)
 			if transform == "text" && (strings.EqualFold(p.Subtype, "html") || strings.EqualFold(p.Subtype, "xhtml+xml")) {
 				r.spend(8 * len(content))
-				content = html.UnescapeString(markup.ReplaceAllString(content, ""))
+				content = html.UnescapeString(markup.ReplaceAllString(content, "$1"))
 			}
 			view.contents = append(view.contents, content)
 			return room > 0
@@ -92,5 +92,6 @@ func (r *run) rawBody() message.Content {
 	return r.raw
 }
 
-// markup is what a reader of HTML doesn't see.
-var markup = regexp.MustCompile(`(?is)<!--.*?(-->|$)|<style\b.*?(</style>|$)|<script\b.*?(</script>|$)|<[a-z/!][^>]*(>|$)`)
+// markup is what a reader of HTML doesn't see, but for its one group: the text of a CDATA section.
+var markup = regexp.MustCompile(`(?is)<!--.*?(?:-->|$)|<style\b.*?(?:</style>|$)|<script\b.*?(?:</script>|$)|<!\[CDATA\[(.*?)(?:\]\]>|$)|` +
+	`<[a-z/!](?:=\s*"[^"]*"|=\s*'[^']*'|[^>])*(?:>|$)`)

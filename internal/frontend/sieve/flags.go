@@ -85,6 +85,7 @@ func (a *arguments) hasFlag() test {
 		}
 	}
 	m.setKeys(keys)
+	m.splits = true
 	return func(r *run) bool {
 		var flags []string
 		for _, variable := range variables {

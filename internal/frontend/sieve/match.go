@@ -28,6 +28,7 @@ type matcher struct {
 	keys       texts
 	regexes    []func(*run) *regex
 	captures   bool
+	splits     bool // each key is a list of words, which its variables may lengthen
 }
 
 func (a *arguments) matcher() *matcher {
@@ -83,6 +84,10 @@ func (m *matcher) any(r *run, values ...string) bool {
 		return m.anyRegex(r, values)
 	}
 	keys := m.keys.in(r) // only once, as that is the script's effort, and a sender chooses how many values there are
+	if m.splits {
+		keys = strings.Fields(strings.Join(keys, " "))
+		r.spend(stepEffort * len(keys))
+	}
 	return slices.ContainsFunc(values, func(value string) bool { return m.matches(r, value, keys) })
 }
 

@@ -356,3 +356,24 @@ func TestRareSpellingsOfAPatternMeanWhatPOSIXSays(t *testing.T) {
 		}
 	}
 }
+
+// Bug CY9.
+func TestHasFlagSplitsWhatAVariableHolds(t *testing.T) {
+	out := outcomeOf(t, new(account), `set "labels" "A B"; addflag "B"; if hasflag "${labels}" { discard; }`, "", letter)
+	if out.Keep {
+		t.Error("the second flag did not match")
+	}
+}
+
+// Bug CY9.
+func TestTheTextOfHTMLHasCDATAAndNoAttributes(t *testing.T) {
+	for html, want := range map[string]bool{
+		`<img alt="a>offer">`: false, `<img alt = 'a>offer'>`: false, `<![CDATA[offer]]>`: true,
+		`<p class="a">offer<br class="b">`: true, `<p it's>offer, it's`: true, `<a href="open>offer`: true,
+	} {
+		out := outcomeOf(t, new(account), `if body :contains "offer" { discard; }`, "", "MIME-Version: 1.0\r\nContent-Type: text/html\r\n\r\n"+html)
+		if out.Keep == want {
+			t.Errorf("%s: it should match: %v", html, want)
+		}
+	}
+}
