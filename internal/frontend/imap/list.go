@@ -14,7 +14,10 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
-const maxPatternSize = 8 << 10 // of all the patterns of one LIST
+const (
+	maxPatternSize = 8 << 10 // of all the patterns of one LIST
+	statusesAtOnce = 128     // in one step, which holds up the account
+)
 
 // listed is what LIST knows of a name: a folder, a subscription, or a parent of either.
 type listed struct {
@@ -24,6 +27,8 @@ type listed struct {
 	unreadable         bool // it may be listed, but has no STATUS
 	hasChildren        bool
 	hasSelected        bool // some name below it is selected
+
+	status *backend.Status // if it has been read ahead
 }
 
 // list is LIST (RFC 9051, section 6.3.9) and LSUB.
@@ -57,9 +62,15 @@ func (s *session) list(c command.List, lsub bool) error {
 			return err
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(names)) {
+	sorted := slices.Sorted(maps.Keys(names))
+	for i, name := range sorted {
 		if err := s.pace(); err != nil {
 			return err
+		}
+		if c.Status != nil && i%statusesAtOnce == 0 {
+			if err := s.readStatuses(sorted[i:min(i+statusesAtOnce, len(sorted))], names, matches); err != nil {
+				return err
+			}
 		}
 		switch n := names[name]; {
 		case !matches(name):
@@ -74,6 +85,24 @@ func (s *session) list(c command.List, lsub bool) error {
 		}
 	}
 	return nil
+}
+
+// readStatuses shows those of the next folders that will be listed. A side that is alone syncs after each call that is the first to show one.
+func (s *session) readStatuses(next []string, names map[string]*listed, matches func(string) bool) error {
+	var wanted []string
+	for _, name := range next {
+		if n := names[name]; n.exists && n.selected && matches(name) {
+			wanted = append(wanted, name)
+		}
+		if err := s.pace(); err != nil {
+			return err
+		}
+	}
+	statuses, err := s.account.Statuses(s.ctx, wanted)
+	for name, status := range statuses {
+		names[name].status = &status
+	}
+	return err
 }
 
 // reachesOthers reports whether a LIST may ask about the folders of other accounts.
@@ -148,7 +177,7 @@ func (s *session) listName(name string, n *listed, c command.List) error {
 	var status string
 	if n.exists && n.selected && c.Status != nil {
 		var err error
-		if status, err = s.statusLine(name, c.Status); errors.Is(err, mailbox.ErrNoFolder) {
+		if status, err = s.statusLine(name, n.status, c.Status); errors.Is(err, mailbox.ErrNoFolder) {
 			n.exists = false // it was deleted just now (RFC 5819, section 2)
 		} else if errors.Is(err, mailbox.ErrNoRight) {
 			n.unreadable = true
@@ -156,6 +185,7 @@ func (s *session) listName(name string, n *listed, c command.List) error {
 			return err
 		}
 	}
+	n.status = nil // listMemory doesn't count it
 	s.out.Printf("* LIST (%s) %s %s", n.attributes(c), wire.Quote(mailbox.Separator), s.encodeName(name))
 	if c.Recursive && n.hasSelected {
 		var options []string

@@ -18,24 +18,28 @@ func (s *session) status(c command.Status) error {
 	if err != nil {
 		return err
 	}
-	line, err := s.statusLine(name, c.Items)
+	line, err := s.statusLine(name, nil, c.Items)
 	if err == nil {
 		s.out.Raw(line)
 	}
 	return err
 }
 
-func (s *session) statusLine(name string, items []string) (string, error) {
-	status, err := s.account.Status(s.ctx, name)
-	if err != nil {
-		return "", err
+// statusLine reads the folder's status, unless it is given that.
+func (s *session) statusLine(name string, status *backend.Status, items []string) (string, error) {
+	if status == nil {
+		read, err := s.account.Status(s.ctx, name)
+		if err != nil {
+			return "", err
+		}
+		status = &read
 	}
 	if slices.Contains(items, "HIGHESTMODSEQ") {
 		s.enableCondStore()
 	}
 	pairs := make([]string, len(items))
 	for i, item := range items {
-		value, err := s.statusValue(name, status, item)
+		value, err := s.statusValue(name, *status, item)
 		if err != nil {
 			return "", err
 		}

@@ -132,6 +132,8 @@ type Account interface {
 
 	// Status describes a folder, at a cost that doesn't depend on its size.
 	Status(ctx context.Context, name string) (Status, error)
+	// Statuses is Status for some folders, with one wait for the disk. It leaves out those that Status would refuse.
+	Statuses(ctx context.Context, names []string) (map[string]Status, error)
 	// Select is Status with the folder's index, from the same moment.
 	Select(ctx context.Context, name string) (Status, Index, error)
 	// Changes reports what happened in a folder after since. It reads no more entries than most.
