@@ -21,6 +21,7 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | 3 | CW1 | A new disk that is current, but not yet safe, refuses IMAP for accounts that lack a body if it is cut off |
 | 3 | DC4 | Beside 1.1.0, a repeat that is moved while the sides meet is doubled |
 | 3 | CY6 | A side says OK to a change by a promoted UID that only its peer showed |
+| 3 | RY2 | The two copies of rival moves home share one UIDL |
 
 ## Rollbacks, clones and rebuilds
 | rank | id | what goes wrong |
@@ -68,7 +69,6 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 ## Waits
 | rank | id | what goes wrong |
 | --- | --- | --- |
-| 3 | CK2 | The first listing with STATUS while apart syncs once for each folder |
 | 3 | CY7 | In an outage, renaming a large new folder takes memory for all its mail, and holds up the account |
 | 3 | DP1 | When its peer dies, a dense side's queue adds to the lease |
 

@@ -103,7 +103,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [C33](C33-whole-backlog-counted-as-lacking.md) | fixed | a side that was cut off in mid-stream said that it lacked the whole backlog |
 | [C34](C34-left-the-queue-before-it-was-safe.md) | fixed | an account could leave the queue before its mail was recorded as safe |
 | [CK1](CK1-a-retry-of-lost-mail-stayed-hidden.md) | open | a retry of lost mail got 250, and the message stays hidden for a while |
-| [CK2](CK2-a-first-listing-apart-syncs-for-each-folder.md) | open | the first listing with STATUS while apart syncs once for each folder |
+| [CK2](CK2-a-first-listing-apart-syncs-for-each-folder.md) | fixed | the first listing with STATUS while apart syncs once for each folder |
 | [CK3](CK3-a-folder-with-lost-mail-cannot-be-deleted.md) | fixed | DELETE of a folder with lost mail gets OK, and the folder stays |
 | [CL1](CL1-many-field-names-took-every-core.md) | fixed | a FETCH of many header fields kept every core busy after its client had gone |
 | [CL2](CL2-a-short-utf-32-body.md) | fixed | a body of three bytes broke every search and preview of its folder |
@@ -155,6 +155,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CY3](CY3-a-quick-retry-was-forwarded-twice.md) | fixed | a quick retry was forwarded twice by a linked pair |
 | [CY7](CY7-renaming-a-new-folder-apart-takes-memory-for-all-its-mail.md) | open | in an outage, renaming a large new folder takes memory for all its mail, and holds up the account |
 | [CY6](CY6-ok-to-a-change-by-the-peers-old-uid.md) | open | a side says OK to a change by a promoted UID that only its peer showed |
+| [CY8](CY8-mail-that-came-back-by-an-alias-was-forwarded-again.md) | fixed | mail that came back under another of the account's addresses was forwarded again |
+| [CY9](CY9-three-differences-from-pigeonhole.md) | fixed | three unlisted differences from Pigeonhole |
 | [D70](D70-a-recovery-forgot-the-mail-on-the-volumes.md) | fixed | a recovery of damaged metadata forgot the mail on the volumes |
 | [D71](D71-a-lost-body-passed-for-a-torn-one.md) | fixed | a lost body passed for a torn one |
 | [D72](D72-a-restore-trusted-a-volumes-files-by-name.md) | fixed | a restore trusted a volume's files by name |
@@ -699,6 +701,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RZ1](RZ1-a-new-app-password-is-refused-and-the-command-says-nothing.md) | fixed | In a fleet, `app-password add` named no side that had not heard |
 | [RZ2](RZ2-an-account-with-many-short-messages-can-never-be-moved.md) | fixed | An account with over 1,024 short messages in a row can never be moved |
 | [RZ3](RZ3-mail-that-waited-for-a-new-disks-link-skipped-the-script.md) | fixed | mail that waited for a new disk's first link skipped the user's script |
+| [RY2](RY2-rival-moves-home-share-a-uidl.md) | open | the two copies of rival moves home share one UIDL |
 | [S1](S1-one-failed-read.md) | fixed | one failed read during a recovery lost mail for good |
 | [S2](S2-endless-recovery.md) | fixed | a recovery restarted itself for ever, and deleted `meta-damaged` |
 | [S3](S3-damaged-outbox.md) | fixed | a damaged outbox overruled metadata that could be read |
