@@ -29,9 +29,9 @@ type drill struct {
 	reach  *wire.Wire // from the spare a to the real b; cut at first
 }
 
-func newDrill(t *testing.T) *drill {
+func newDrill(t *testing.T, settings ...string) *drill {
 	t.Parallel()
-	d := &drill{twoFiles: startTwoFiles(t, drillLease), spares: newTwoFiles(t, ""), backup: t.TempDir()}
+	d := &drill{twoFiles: startTwoFiles(t, drillLease+strings.Join(settings, "\n")), spares: newTwoFiles(t, ""), backup: t.TempDir()}
 	must.Succeed(t, deliver(d.A.LMTP, "first@x", "one"))
 	awaitCalm(t, d.Pair)
 	expect(t, d.A, "backup "+d.backup, 0)
@@ -349,7 +349,7 @@ func TestAnEmptySideThatWasResumedAndUsedHandsOverItsMail(t *testing.T) {
 
 // Bug K83. Side b remembers eight outages in which side a served, so the snapshot's is no longer among them.
 func TestAnAdmittedSnapshotOfAForgottenOutageShowsNoDeletedMail(t *testing.T) {
-	d := newDrill(t)
+	d := newDrill(t, "keep_deleted = 0") // or the bin would prove the mail deleted
 	snapshot := d.spares.A
 	outage := func(subject string) {
 		d.part()
@@ -365,7 +365,7 @@ func TestAnAdmittedSnapshotOfAForgottenOutageShowsNoDeletedMail(t *testing.T) {
 	kept := strings.Fields("1 2 3 4 5 6 7 8 new one two")
 	d.start(d.A)
 	awaitCalm(t, d.Pair)
-	expect(t, d.B, "mail expunge first@x --folder Work --every-message --purge", 0, "1 message") // or the bin would prove it deleted
+	expect(t, d.B, "mail expunge first@x --folder Work --every-message", 0, "1 message")
 	for _, subject := range kept[:8] {
 		outage(subject)
 		d.start(d.A)
