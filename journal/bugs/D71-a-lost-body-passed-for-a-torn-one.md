@@ -11,6 +11,7 @@
   A sync that covers bodies now puts its end on disk before its ticket is durable. A frame in the outbox did that already. Without one, it syncs one more note to the log, and a start doubts no write of that sync.
   A power cut before that note leaves what it did before, and nobody has been answered by then.
 - **Cost:** one more sync of the metadata's log on each linked side, shared by all the mail of that sync. A delivery waits for four in a row, not two; on a slow follower for two, not one. A side that is alone pays nothing.
+  **On 64 connections a pair takes a quarter less mail:** [the figures](../../docs/performance.md#steady-load-on-64-connections). On one, an ack's median is 5.4 to 6.9 ms, where 1.1.0 has 4.1 to 4.9.
 - **Other cures:** syncing the bodies ahead of the log's batch worked too. It has as many syncs in a row, and no body may be written meanwhile, so one slow volume held up the writes to all.
   Not built: syncing the witness, which puts a third disk in each delivery's way; and a frame for each such sync, which fills the outbox.
   Taking changed bytes for damage would have ordinary power cuts report mail as lost: a disk may leave anything in a sector that it was writing.

@@ -13,7 +13,7 @@ The host was noisy in the first run of 1.1.0.
 | split: CPU, s | 146; 135; 129 | 138; 132; 143 |
 | split: stale opens | 0; 0; 0 | 0; 1; 1 |
 
-No median of a time or a rate lies outside the range of 1.1.0.
+No median of a time or a rate lies outside the range of 1.1.0. **That was before the fix of [D71](../bugs/D71-a-lost-body-passed-for-a-torn-one.md), which costs a quarter of the steady rate.** The catch-ups on this page are from before it too.
 
 ## The stale opens
 We suspected L72's fix, which has changed who answers early in a catch-up. But all that we could repeat are the benchmark's own, as in [N11](../bugs/N11-a-stale-open-and-a-redirect-sent-twice.md):

@@ -21,9 +21,9 @@ Our first count of doubles said 800 on a linked pair too. It had counted the sha
 | --- | --- | --- |
 | `scenario slow-disk --when partition --seed 55091867` | 5 | **Not repeated.** The longest waits were 1.9 to 2.2 s, where one had been 4.4. |
 | `chaos --timing --faults empty-disk,old-disk,rebuild-crash,power-cut,lose-apart,new-machine,kill --outage 4s --flood 200 --duration 150s --seed 9710` | 6 | **Repeated in each:** 2 to 14 waits over their limit, and 4.0 to 5.7 s at most. So did the one that had the cores to itself, which were then 70% busy. Most were looks at a flooded folder of thousands. Some came while the pair was linked and current. Not traced, and not fixed. |
-| `scenario backlog --mbit 1000 --after partition --seed 850553617` | 1 | **Repeated.** The owner of 200,000 new messages waited 15 s. |
-| `scenario network --fault flap --towards a --rate 2 --length 60s --seed 9218` | 1 | **Repeated.** Half of the mail took over 29 s to cross. No client waited over 1.4 s. |
-| `bench bully --attacks gang,renames,sieve-flood,sieve-crowd` | 1 or 2 each; `sieve-crowd` 4 | **Repeated.** All were over their limit, though the calm p99 for a delivery was already 44 to 263 ms. In `sieve-crowd` it rose to about 2 s, and 20 to 206 of the others' deliveries were refused. 1.1.0 did the same in two runs. |
+| `scenario backlog --mbit 1000 --after partition --seed 850553617` | 1 | **Repeated.** The owner of 200,000 new messages waited 15 s, and as long in a later run. The promises allow a wait for one's own account's records. |
+| `scenario network --fault flap --towards a --rate 2 --length 60s --seed 9218` | 1 | **Repeated.** Half of the mail took over 29 s to cross. No client waited over 1.4 s. A later run was the same. The promises say that little crosses a fast flap. |
+| `bench bully --attacks gang,renames,sieve-flood,sieve-crowd` | 1 or 2 each; `sieve-crowd` 4 | **Repeated.** All were over their limit, though the calm p99 for a delivery was already 44 to 263 ms. In `sieve-crowd` it rose to about 2 s, and 20 to 206 of the others' deliveries were refused. 1.1.0 did the same in two runs. **On 32 reserved cores all four attacks held, in three runs of three** of f6cb36ff: a delivery's p99 was 25 to 77 ms, and none was refused. 1.1.0 failed one of its three there, on a noisy host. |
 
 Not run: the three `size` scenarios, the rebuild at 13 KB/s, the fleet, the 1,500 logins, the runs of test/check with a starved peer or a short lease, the heavy load on tmpfs, and the three silences.
 
