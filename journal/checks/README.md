@@ -91,4 +91,7 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [The last fixes of 1.2](the-last-fixes-of-1.2.md) | A short test of those. It found EE1 to EE4. |
 | [The seeds that failed before 1.2](the-last-seeds-of-1.2.md) | Each one's cause, and the mutations. |
 | [The last changes of 1.2](the-last-changes-of-1.2.md) | A reading. It found no bug, and one test that was too loose, which is mended. |
+| [The operator's tools in 1.2](operators-tools-1.2.md) | Upgrades, restores, undelete and holds. It found OY1 to OY10. |
+| [The core and scripts in 1.2](core-and-scripts-1.2.md) | It found CY1 to CY11. |
+| [A third record for 1.2](third-record-1.2.md) | Every promise, with long rival sessions. It found RY1 and RY2. |
 | [The promises, at release 1.2.0](release-1.2.md) | The last check, promise by promise. It found LK1. |
