@@ -174,3 +174,22 @@ func TestACommandOnAllAccountsNamesOneWhoseLineIsMissing(t *testing.T) {
 		expect(t, p.A, command, 1, "ann@x: .*twinbox status")
 	}
 }
+
+// Bug FF4.
+func TestANameWhoseLineIsMissingIsNotTakenForItsOtherForm(t *testing.T) {
+	t.Parallel()
+	const kept, lost = "ann@bücher.test:{PLAIN}a\n", "ann@xn--bcher-kva.test:{PLAIN}b\n"
+	p := startTwoFiles(t, "")
+	for _, side := range p.Servers() {
+		p.write(side, firstLine+kept+lost)
+	}
+	must.Succeed(t, p.Stop())
+	p.start(p.A, p.B)
+	awaitCalm(t, p.Pair)
+	for _, side := range p.Servers() {
+		p.write(side, firstLine+kept)
+	}
+	p.awaitWarning(p.A, "side a: 1 account: missing from this side's account file")
+	p.account(p.A, "", "remove ann@xn--bcher-kva.test")
+	expect(t, p.A, "account list", 0, "ann@bücher.test")
+}

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"reflect"
 
 	"github.com/alecthomas/kong"
@@ -57,9 +59,10 @@ func ownForm(command speller, name string) (own string) {
 		own, err = d.OwnForm(ctx, name)
 		return err
 	})
-	if err != nil {
+	if err != nil || own == name {
 		return name
 	}
+	fmt.Fprintf(os.Stderr, "Taking %s for %s.\n", name, own)
 	return own
 }
 

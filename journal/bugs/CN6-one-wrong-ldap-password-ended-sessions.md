@@ -12,3 +12,14 @@
   To let a session outlast the clearing of failures. A new password clears them too, and looks the same, so a thief could keep a session by one wrong guess.
   To bind again with each session's password. That keeps passwords in memory, and after a real change each session counts towards LDAP's lock.
 - **Test:** `TestAGuessCountsOnceAndEndsNothing`, `TestWhatDatesAnEntrysPassword`.
+
+## A second attempt: ask the server whether it dates passwords
+If it does, `entryCSN` can be ignored. OpenLDAP was tried in three ways, each with an entry that had no `pwdChangedTime`:
+
+| ppolicy | the root lists its control | a guess, and then a good bind | a new password |
+| --- | --- | --- | --- |
+| with a policy | yes | a new `entryCSN` and `modifyTimestamp` | `pwdChangedTime` |
+| with no policy | yes | no change | `pwdChangedTime` |
+| loaded, but not on the database | yes | no change | a new `entryCSN` and `modifyTimestamp` |
+
+So the control proves nothing, and that rule would fail open as DA4 did. If the guess and the good bind fall between two listings, the first row's entry reads just like the last row's new password.

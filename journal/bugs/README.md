@@ -281,6 +281,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FB4](FB4-an-import-takes-a-real-folder-for-a-virtual-one.md) | fixed | an import takes a real folder for a virtual one, and leaves out mail that is nowhere else |
 | [FB5](FB5-an-import-gives-the-master-users-rights-to-a-namesake.md) | fixed | an import gives the master user's rights to an ordinary account of that name |
 | [FB6](FB6-a-filter-that-dies-on-every-call-loses-them-all.md) | fixed | a filter that dies on every call for a moment loses them all |
+| [FF1](FF1-a-new-pairs-first-side-stopped-all-new-accounts.md) | fixed | in a fleet that was ever restored, a new pair's first side stopped all new accounts |
+| [FF2](FF2-a-repeated-assume-lifted-a-hold.md) | fixed | after a restore of etcd, a repeated `--assume` lifted a legal hold |
+| [FF3](FF3-after-a-move-undelete-kept-mail-from-its-guests.md) | fixed | after a move to another pair, `undelete` put a shared folder's mail in a private one |
+| [FF4](FF4-a-missing-name-was-taken-for-its-other-form.md) | fixed | `account remove` of a name whose line is missing removed the account with its other form |
 | [FL0](FL0-a-rolled-back-pair-got-the-wrong-advice.md) | fixed | a move whose new pair was rolled back said that the pair had lost both disks |
 | [FL1](FL1-a-move-in-a-rebuild-parted-sharers.md) | fixed | a move during a rebuild left behind the owner of a guest's shared folders |
 | [FL2](FL2-a-joining-pair-forgot-its-removed-accounts.md) | fixed | a pair that joined a fleet forgot its removed accounts |

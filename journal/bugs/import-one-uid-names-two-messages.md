@@ -1,6 +1,6 @@
 # import: while both servers take mail, one UID names two messages
 
-**Open.** It is among the limits in migrate.md. Each fix below was weighed by reading, and none was built.
+**Open.** It is among the limits in migrate.md. The first fix below was [built, and not kept](#the-attempt). The others were weighed by reading.
 
 - **Found by:** a check of the documented limits.
 - **Shows:** after a run, the old server and the pair each take a message for one folder. Both give it the next UID, under the same UIDVALIDITY. The next run gives both new ones.
@@ -14,3 +14,10 @@
 | A folder that the source gets back doubles what was restored from the saved copy. | Match by bytes. | Each such run would read the whole folder. The runbook says to delete it here first. |
 
 That `--replace` could delete mail without saving it is fixed: see [L1](L1-source-behind.md).
+
+## The attempt
+In `publish`, a folder that had its imported UIDVALIDITY numbered our own mail from 65,536 above the last import's UIDNEXT. The script then held, and 1,000 seeds of the simulator passed.
+Two cases of `TestImport` failed: mail that a later run brings got UID 65539, where it now gets 3. By reading, three things stand against it:
+- A client that has seen such a UID, and goes back to the old server, asks for nothing below it. It then misses the next 65,536 messages there.
+- A side with 1.1.0 doesn't skip.
+- An old server that jumps, as a pair does after a lost disk, has no such bound.

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"maps"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
@@ -16,8 +17,18 @@ func (f Files) OwnForm(name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return auth.OwnForm(name, func(name string) (bool, error) {
-		has := slices.ContainsFunc(records, func(r auth.Record) bool { return auth.Covers(name, r.Name) })
-		return has || slices.ContainsFunc(former, func(r auth.Removed) bool { return auth.Covers(name, r.Name) }), nil
+	owners, err := f.Owners() // a line may have gone missing
+	if err != nil {
+		return "", err
+	}
+	names := slices.Collect(maps.Keys(owners))
+	for _, r := range records {
+		names = append(names, r.Name)
+	}
+	for _, r := range former {
+		names = append(names, r.Name)
+	}
+	return auth.OwnForm(name, func(pattern string) (bool, error) {
+		return slices.ContainsFunc(names, func(name string) bool { return auth.Covers(pattern, name) }), nil
 	})
 }

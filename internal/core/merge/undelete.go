@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"cmp"
+
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -54,7 +56,7 @@ type SharedFolders map[string]SharedFolder
 // SharedFolder is one of them.
 type SharedFolder struct {
 	ID      mailbox.FolderID
-	Readers map[string]mailbox.Stamp // with when each one's rights were last set
+	Readers map[string]mailbox.Stamp // with when each one's rights were last set, or 0 if by a move from another pair
 }
 
 // SharedFolders returns the account's.
@@ -69,10 +71,38 @@ func (a *Account) SharedFolders() SharedFolders {
 			shared[f.Name] = SharedFolder{entry.Folder, map[string]mailbox.Stamp{}}
 		}
 		if entry.Rights.Has(mailbox.MayRead) {
-			shared[f.Name].Readers[entry.Who] = a.Ledger.Note(mailbox.GrantKey(entry.Folder, entry.Who)).Changed
+			shared[f.Name].Readers[entry.Who] = a.grantedHere(entry)
 		}
 	}
 	return shared
+}
+
+// grantedHere goes by the seal, which is lifted at the end of a move.
+func (a *Account) grantedHere(entry mailbox.Access) mailbox.Stamp {
+	changed := a.Ledger.Note(mailbox.GrantKey(entry.Folder, entry.Who)).Changed
+	if stay := a.stay(); stay.Arrival.Copy && changed < stay.Seal.At {
+		return 0
+	}
+	return changed
+}
+
+// CouldRead is Avoid's argument for a deleted message.
+func CouldRead(b *ledger.Binned) func(string, mailbox.Stamp) bool {
+	return func(_ string, since mailbox.Stamp) bool { return since < cmp.Or(b.Deleted, mailbox.StampAt(b.At)) }
+}
+
+// Detach is for deleted mail on its way to another pair, which can't tell when rights were set.
+// A message whose folder has gained a reader keeps only that folder's name, so Avoid takes the folder for another.
+func (s SharedFolders) Detach(deleted []ledger.Binned) {
+	byID := map[mailbox.FolderID]SharedFolder{}
+	for _, f := range s {
+		byID[f.ID] = f
+	}
+	for i := range deleted {
+		if b := &deleted[i]; !byID[b.FolderID].all(CouldRead(b)) {
+			b.FolderID = 0
+		}
+	}
 }
 
 // Avoid returns the name for mail that was in some folder, or one beside it: guests must read no mail that was never shared with them.

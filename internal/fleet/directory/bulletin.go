@@ -26,9 +26,9 @@ func closingPath(pair string, side mailbox.Side, revision int64) string {
 	return fmt.Sprintf("%s%s/closing/%d/%v", publicKey, pair, revision, side)
 }
 
-// reporterPath says that a side reports after a restore, which 1.1.0 doesn't.
-func reporterPath(pair string, side mailbox.Side) string {
-	return fmt.Sprintf("%s%s/reporter/0/%v", publicKey, pair, side)
+// reporterPath says that a side reports after any restore that is later than a revision, which 1.1.0 doesn't.
+func reporterPath(pair string, side mailbox.Side, revision int64) string {
+	return fmt.Sprintf("%s%s/reporter/%d/%v", publicKey, pair, revision, side)
 }
 
 func (f forgotten) path() string {
@@ -62,14 +62,14 @@ type bulletin struct {
 	// These are the pairs that have a copiedPath, and a freshPath.
 	copied, fresh []string
 	objections    map[objection]bool
-	named         map[string]int64  // by key: see namedFor
-	reporters     map[string]string // by sideName: its pair, if it has a reporterPath
+	named         map[string]int64 // by key: see namedFor
+	reporters     map[string]int64 // by sideName: the revision of its reporterPath
 	forgotten     []forgotten
 	excused       map[string]bool // by pair, for excuseLife
 }
 
 func newBulletin() *bulletin {
-	return &bulletin{started: map[string]bool{}, joining: map[string]bool{}, reported: map[string]int64{}, reporters: map[string]string{}, excused: map[string]bool{},
+	return &bulletin{started: map[string]bool{}, joining: map[string]bool{}, reported: map[string]int64{}, reporters: map[string]int64{}, excused: map[string]bool{},
 		closed: map[string]int64{}, vanished: map[string][]vanishing{}, objections: map[objection]bool{}, named: map[string]int64{}}
 }
 
@@ -88,7 +88,7 @@ func (b *bulletin) read(path string) {
 		side := pair + "/" + subject
 		b.reported[side] = max(b.reported[side], revision)
 	case "reporter":
-		b.reporters[pair+"/"+subject] = pair
+		b.reporters[pair+"/"+subject] = revision
 	case "forgotten":
 		b.forgotten = append(b.forgotten, forgotten{pair, subject, parts[2]})
 	case "closing":

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
@@ -20,10 +21,14 @@ type forgotten struct{ pair, key, id string }
 // enlist has a database's follower wait for this side after a restore.
 func (s *Portion) enlist(ctx context.Context, b *bulletin, side mailbox.Side) error {
 	hasDatabase := s.copy.client.database != nil || len(b.copied) > 0
-	if !hasDatabase || !b.started[s.pair] || b.reporters[sideName(s.pair, side)] != "" { // any word would say that the pair has started
+	if !hasDatabase || !b.started[s.pair] || b.reporters[sideName(s.pair, side)] != 0 { // any word would say that the pair has started
 		return nil
 	}
-	return s.copy.client.each(ctx, []etcd.Op{putNew(reporterPath(s.pair, side), "")})
+	now, err := s.copy.client.get(ctx, idKey)
+	if err != nil {
+		return err
+	}
+	return s.copy.client.each(ctx, []etcd.Op{putNew(reporterPath(s.pair, side, now.Header.Revision), "")})
 }
 
 // remind returns what tells the fleet whose mail was under a key before the restore, if the pair knows.
@@ -52,8 +57,9 @@ func (c *Client) recollect(ctx context.Context, added map[string]bool) (recollec
 	if err != nil {
 		return r, err
 	}
-	for side, pair := range b.reporters {
-		if added[pair] && b.reported[side] < now.Header.Revision-restoreJump {
+	for side, enlisted := range b.reporters {
+		pair, _, _ := strings.Cut(side, "/")
+		if added[pair] && max(enlisted, b.reported[side]) < now.Header.Revision-restoreJump {
 			r.awaited = max(r.awaited, pair)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -43,6 +44,14 @@ func (n naming) unheard(pair string) bool {
 	return max(n.b.reported[sideName(pair, mailbox.A)], n.b.reported[sideName(pair, mailbox.B)]) < n.now-restoreJump
 }
 
+// isStillUnasked is for an account that is named again. The directory no longer says which pair had it.
+func (n naming) isStillUnasked(a Account) bool {
+	if !a.Unasked || a.Assumed < n.now-restoreJump {
+		return false
+	}
+	return slices.ContainsFunc(without(slices.Collect(maps.Keys(n.b.started)), n.owner), n.unheard)
+}
+
 // losers returns the other pairs that may have served an account last.
 func (n naming) losers(a Account) []string {
 	pairs := []string{a.Pair}
@@ -56,6 +65,7 @@ func (n naming) losers(a Account) []string {
 
 // carryHold gives the owner, under a key, any legal hold that an account has elsewhere. claimed says that the owner has claimed the account.
 func (c *Client) carryHold(ctx context.Context, n naming, a Account, key string, claimed bool) (unasked bool, _ error) {
+	unasked = n.isStillUnasked(a)
 	for _, pair := range n.losers(a) {
 		willReport := n.unheard(pair) && (claimed || n.unheard(n.owner))
 		err, limit := ErrNoAnswer, consentPatience

@@ -58,7 +58,7 @@ func TestNoAccountIsTakenFromASilentPairUntilThatIsExcused(t *testing.T) {
 	must.Succeed(t, d.Assume(ctx, "ann", "p"))
 }
 
-// Bug BH4. Bob had moved to p after the snapshot, and Ann had not.
+// Bugs BH4 and FF2. Bob had moved to p after the snapshot, and Ann had not.
 func TestAnOwnerThatIsNamedDuringARestoreServesNothingWithoutItsHold(t *testing.T) {
 	d, ctx := startWithKeys(t), t.Context()
 	add(t, d, "bob", "q")
@@ -69,7 +69,9 @@ func TestAnOwnerThatIsNamedDuringARestoreServesNothingWithoutItsHold(t *testing.
 	p.stop()
 	q.stop()
 	restore(bump)
-	must.Succeed(t, errors.Join(d.Assume(ctx, "ann", "p"), d.Assume(ctx, "bob", "p")))
+	for range 2 {
+		must.Succeed(t, errors.Join(d.Assume(ctx, "ann", "p"), d.Assume(ctx, "bob", "p")))
+	}
 
 	p.run(t, d, directory.Linked)
 	must.Succeed(t, p.Wait(ctx, must.Get(d.Account(ctx, "bob"))(t).Revision))

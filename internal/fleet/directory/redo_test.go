@@ -241,3 +241,13 @@ func TestAPairThatBeganAfterARestoreKeepsNoNameFromBouncing(t *testing.T) {
 	a, _ := runPair(t, d, "p")
 	a.awaitAnswer(t, "nobody", auth.ErrUnknown)
 }
+
+// Bug FF1.
+func TestASideThatBeganAfterARestoreHoldsUpNoNewRow(t *testing.T) {
+	d := start(t)
+	snapshot(t, d)(bump)
+	must.Succeed(t, d.AfterListing(t.Context(), nil, time.Hour))
+	newMachine(t, "q", mailbox.A).run(t, d, directory.Alone)
+	awaitKeys(t, d, "q/reporter/", func(n int64) bool { return n > 0 })
+	lists(t, d, "ann", "first")
+}

@@ -51,6 +51,7 @@ func (t trip) pass(ctx context.Context, pack func(replica.Reader, *merge.Parcel)
 			copied = a.Outline()
 		}
 		parcel, ids = pack(a, copied)
+		a.SharedFolders().Detach(t.deleted.unsent)
 		return nil
 	}
 	unread := t.Replica.Survey(ctx, t.Key(), func(a replica.Reader) { err = look(a) })

@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -247,8 +248,7 @@ func (u *undeletion) complain(m *ledger.Binned, err error) {
 func (u *undeletion) chooseFolders(a replica.Reader, chosen []choice) {
 	shared := a.SharedFolders()
 	for _, c := range chosen {
-		couldRead := func(_ string, since mailbox.Stamp) bool { return since < cmp.Or(c.Deleted, mailbox.StampAt(c.At)) }
-		c.result.Folder = cmp.Or(mailbox.FolderName(u.Into), shared.Avoid(c.FolderID, a.FolderToReturnTo(&c.Binned, u.alone), couldRead))
+		c.result.Folder = cmp.Or(mailbox.FolderName(u.Into), shared.Avoid(c.FolderID, a.FolderToReturnTo(&c.Binned, u.alone), merge.CouldRead(&c.Binned)))
 	}
 }
 
