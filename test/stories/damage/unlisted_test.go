@@ -52,7 +52,7 @@ func TestAcknowledgingAGapSavesTheBodiesThatHaveLostTheirRecords(t *testing.T) {
 	for _, c := range []struct {
 		told     int
 		recovers bool // or else it takes its data folder for an empty one
-	}{{a, true}, {b, true}, {b, false}} {
+	}{{a, true}, {b, true}, {a, false}, {b, false}} {
 		for _, lacksRoom := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%+v, without room: %v", c, lacksRoom), func(t *testing.T) {
 				rig.Story(t, func(r *rig.Rig) {
@@ -71,7 +71,11 @@ func TestAcknowledgingAGapSavesTheBodiesThatHaveLostTheirRecords(t *testing.T) {
 					r.Restore(a, vfs.NewCrashableMem())
 					r.Start(a)
 					r.Restart(b, r.Sides[b].FS)
-					r.Must(r.Sides[b].Resume())
+					resumed := c.told
+					if c.recovers {
+						resumed = b
+					}
+					r.Must(r.Sides[resumed].Resume())
 					r.Settle()
 					r.Must(r.Send(b, "u1", "live", 100))
 					r.Must(r.Send(b, "u1", "unwanted", 100_000))

@@ -110,3 +110,35 @@ func TestACopyThatHasAllUnsentMailMakesNoGapBesideAVolume(t *testing.T) {
 		rig.ExpectMessages(r, "after the rebuild", account, 3)
 	})
 }
+
+// Bug SF1.
+func TestANewDataFolderSavesNoDeletedMailForAGapOfLongAgo(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		r.KeepDeleted = 0
+		useVolumes(r, "/one")
+		r.Pair()
+		r.DeliverApart(b, "u0", 1)
+		r.Stop(b)
+		swapMetadata(r, "/empty", "/first")
+		r.Rejoin()
+		r.Settle()
+		rig.ExpectGaps(r, "after the first rebuild", 1)
+		for _, side := range r.Sides {
+			must.Get(side.Acknowledge(r.T.Context(), "", false))(r.T)
+		}
+		time.Sleep(time.Minute) // for collection
+
+		r.Must(r.Send(b, "u1", "live", 100_000))
+		r.Must(r.Send(b, "u1", "secret", 100))
+		r.DeleteUnread(b, "u1", "secret")
+		r.Settle()
+		r.Stop(b)
+		swapMetadata(r, "/empty", "/second")
+		r.Settle()
+		time.Sleep(time.Minute)
+		if saved, _ := r.Sides[b].FS.List("/data/unlisted"); len(saved) > 0 {
+			r.T.Errorf("it has saved %q", saved)
+		}
+	})
+}
