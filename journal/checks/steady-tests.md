@@ -46,6 +46,22 @@ By reading, so would the rest of `TIMED`, `TestManyShortListingsShareARoundTrip`
 So may any test that needs a pair to stay linked on a lease of 2 to 4 s. We left those limits alone.
 No stall was tried on `cmd/twinbox`, `test/clients`, `test/faults`, `test/moves` or `test/offsite`.
 
+## Short stalls
+Later we stopped the race detector's test programs, and their children, for 0.3 to 1 s at a time, for a fifth to four fifths of their run, on six crowded cores.
+That covered the server's packages on the real clock, `cmd/twinbox`, and `test/accounts`, `clients`, `fleet`, `moves` and `offsite`, but not `TIMED`. The short packages ran 13 times, and the others once.
+
+| test | how it failed | change |
+| --- | --- | --- |
+| `TestALongStepHoldsUpNoOtherAccount` | In 2 runs of 15 a stall used up a client's wait. Once the long step itself was refused, and the test hung. | A lease of 8 s, not 0.5. The step still lasts until all the others are served. The wait for its start has a limit. |
+| `TestOneSilentStreamEndsTheLink` | The link fell silent while it was being made. | A silence of 5 s, not 1, also in `TestSilenceInOneDirectionEndsTheLink`. The same 30 s, and the same reason. |
+| Two in `test/accounts` | The link ended, and `account accept` or `rename` rightly refused. | A site with a database has a lease of 4 s, not 0.5. No assertion changed. |
+| `TestTheStoreTellsOfALaterOwnerWhoHasHadNoMail` | By reading, the pair was stopped before the listing that writes the record. | It waits for that listing. |
+
+**Left alone:** `TestEachSideSummarizesWhatTheOthersClientsList` gave up once in 13 runs, at four fifths. The likely cause is that a stall counts as work, for which the summaries rest eight times as long.
+mpop once gave up with "operation aborted", most likely for the signal itself.
+
+The scripts in `test/known` ran on the same crowded cores, without stalls, and none broke. The longest took 201 s, of which it sleeps for 189. A test's own process now has 15 minutes, not 5, so that all three tries fit.
+
 ## Verdicts on earlier changes
 | commit | verdict |
 | --- | --- |

@@ -50,12 +50,13 @@ func newSite(t *testing.T, kind string, ids bool, people ...person) site {
 }
 
 // start takes the database's settings, and more keys for the servers.
+// The lease outlasts a stall of the machine, as some commands refuse to work on a pair that is apart.
 func (s site) start(refresh, database, config string) {
 	t, settings := s.t, filepath.Join(s.t.TempDir(), "database.toml")
 	write(t, settings, fmt.Sprintf("refresh = %q\n%s", refresh, database))
 	for _, side := range s.Servers() {
 		write(t, copyOf(side), "")
-		must.Succeed(t, side.Configure(fmt.Sprintf("accounts = %q\ndatabase = %q\npeer.lease = '500ms'\nlogin.max_failures = 100\n%s", copyOf(side), settings, config)))
+		must.Succeed(t, side.Configure(fmt.Sprintf("accounts = %q\ndatabase = %q\npeer.lease = '4s'\nlogin.max_failures = 100\n%s", copyOf(side), settings, config)))
 	}
 	must.Succeed(t, s.Start(t.Context()))
 	s.awaitCalm()

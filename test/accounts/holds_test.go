@@ -119,7 +119,7 @@ func TestAPairWithOnlyItsFirstAccountFileGivesNobodyAnEarlierOwnersMail(t *testi
 // Bug Q17.
 func TestTheStoreTellsOfALaterOwnerWhoHasHadNoMail(t *testing.T) {
 	t.Parallel()
-	loseAllButTheFirstAccountFile(t, func(site) {})
+	loseAllButTheFirstAccountFile(t, site.awaitListing) // which gives that owner a record
 }
 
 // Bug Q17. Only side a's store knows Ann's id, as after a restore of its backup.
@@ -131,10 +131,7 @@ func TestTheStoreTellsBothSidesWhoseAnAccountWas(t *testing.T) {
 	}
 	s.comesToAnswer("ann@x", 250)
 	s.db.put(person{id: 2, name: "ann@x", password: "a"})
-	for id, name := range []string{"bob@x", "cy@x"} { // so the listing that took Ann over has ended
-		s.db.put(person{id: 10 + id, name: name, password: "b"})
-		s.comesToAnswer(name, 250)
-	}
+	s.awaitListing() // which takes Ann over
 
 	stopWithFirstAccountFile(t, s)
 	must.Succeed(t, os.RemoveAll(s.B.Data))
@@ -153,6 +150,15 @@ func TestTheStoreTellsBothSidesWhoseAnAccountWas(t *testing.T) {
 	}
 	s.run(s.A, "account accept --keep-mail ann@x")
 	s.comesToAnswer("ann@x", 250)
+}
+
+// awaitListing returns once each side has begun a listing, and ended it: the second name needs the next one.
+func (s site) awaitListing() {
+	s.t.Helper()
+	for id, name := range []string{"bob@x", "cy@x"} {
+		s.db.put(person{id: 10 + id, name: name, password: "b"})
+		s.comesToAnswer(name, 250)
+	}
 }
 
 func stopWithFirstAccountFile(t *testing.T, s site) {

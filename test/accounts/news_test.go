@@ -57,7 +57,7 @@ func TestASideWithoutTheDatabaseObeysItsPeersHold(t *testing.T) {
 	settings := filepath.Join(t.TempDir(), "database.toml")
 	write(t, settings, strings.ReplaceAll(s.db.settings, "FROM mailbox", "FROM nowhere"))
 	must.Succeed(t, s.B.Stop())
-	must.Succeed(t, s.B.Configure(fmt.Sprintf("accounts = %q\ndatabase = %q\npeer.lease = '500ms'", copyOf(s.B), settings)))
+	must.Succeed(t, s.B.Configure(fmt.Sprintf("accounts = %q\ndatabase = %q\npeer.lease = '4s'", copyOf(s.B), settings)))
 	must.Succeed(t, s.B.Start())
 	must.Await(t, "side b serves from its copy", func() bool { return deliver(s.B, "ann@x") == 250 })
 
