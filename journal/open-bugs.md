@@ -37,6 +37,7 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | --- | --- | --- |
 | 2 | ST9 | A full side that has used its spare room refuses a MOVE to Trash of mail whose body it lacks |
 | 3 | RB8 | Status and `verify` exit with 0 after a disk is lost with mail of its own, though `loss` names that |
+| 3 | SF3 | `loss` names mail that a restore has brought back |
 | 3 | K2 | On a full disk, or with `keep_deleted = 0`, mail that was moved away from a deletion is lost with its mover's disk |
 
 ## Deleted, held and purged mail

@@ -756,6 +756,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SB7](SB7-after-an-upgrade-a-new-password-stops-an-account.md) | a limit | after an upgrade, a new password in a database without ids stops that account |
 | [SD1](SD1-a-move-on-a-resumed-disk-lost-to-a-deletion.md) | fixed | a move on a disk that was resumed in its rebuild lost to the peer's deletion |
 | [SD2](SD2-a-renamed-twins-revocation-undid-a-later-grant.md) | fixed | a revocation in a renamed twin undid its own side's later grant in the other |
+| [SF3](SF3-loss-names-mail-that-a-restore-brought-back.md) | open | `loss` names mail that a restore has brought back |
+| [SF2](SF2-one-select-spent-the-reserve-for-starts.md) | fixed | one SELECT spent the reserve for starts on a full disk |
 | [SF1](SF1-a-new-metadata-disk-saved-purged-mail.md) | fixed | a new metadata disk saved purged mail for good, if the pair had ever had a gap |
 | [SM1](SM1-a-refused-hello-hid-a-second-run.md) | fixed | A hello that was refused could hide that a disk had run twice |
 | [SM2](SM2-no-backup-after-a-start-with-nothing-to-replay.md) | fixed | After a start that had nothing to replay, every backup failed |

@@ -21,7 +21,7 @@ func (p Pair) Headline() string {
 
 // DescribeMissed puts Side.Missed into words.
 func DescribeMissed(messages int64) string {
-	return fmt.Sprintf("an earlier disk had about %s that the peer had not confirmed", amount.Count(messages, "message"))
+	return fmt.Sprintf("an earlier disk had up to %s that the peer had not confirmed", amount.Count(messages, "message"))
 }
 
 // Print writes the headline, any other problems, and the sides next to each other.

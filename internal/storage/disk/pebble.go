@@ -82,7 +82,7 @@ type PebbleFS struct {
 // ForPebble returns the file system for one database. Call Restock now and then, once that is open.
 func ForPebble(o Options) *PebbleFS {
 	fs := &PebbleFS{FS: o.FS, o: o}
-	fs.spares.Store(fs.count(spareLogs, fs.spare))
+	fs.spares.Store(fs.count(largeSpares, fs.spare))
 	fs.smalls.Store(fs.count(smallSpares, fs.smallSpare))
 	_, missing := fs.Stat(fs.usedLog())
 	fs.hasUsedLog.Store(missing == nil)

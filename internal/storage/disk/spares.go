@@ -9,6 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// largeSpares has one more than the logs need, for the table of a second start on a full disk.
+const largeSpares = spareLogs + 1
+
 // The small spares are for starts on a full disk: see tight.go.
 const (
 	smallSpares    = 24
@@ -18,7 +21,7 @@ const (
 // DropSpares frees the blocks that were set aside for a database that will never be written to again.
 func DropSpares(fs vfs.FS, dir string) {
 	closed := PebbleFS{FS: fs, o: Options{Dir: dir}}
-	for i := range int64(spareLogs) {
+	for i := range int64(largeSpares) {
 		_ = fs.Remove(closed.spare(i)) // it may be gone already
 	}
 	for i := range int64(smallSpares) {
@@ -52,8 +55,8 @@ func (fs *PebbleFS) Restock() {
 		return
 	}
 	fs.started.Store(0)
-	if fs.stock(&fs.spares, spareLogs, fs.spare, fs.logSize()) {
-		fs.stock(&fs.smalls, smallSpares, fs.smallSpare, smallSpareSize)
+	if fs.stock(&fs.spares, spareLogs, fs.spare, fs.logSize()) && fs.stock(&fs.smalls, smallSpares, fs.smallSpare, smallSpareSize) {
+		fs.stock(&fs.spares, largeSpares, fs.spare, fs.logSize())
 	}
 	if fs.hasUsedLog.Load() && fs.Ample() { // it has old changes, which a scour must not miss
 		fs.hasUsedLog.Store(fs.FS.RemoveAll(fs.usedLog()) != nil)

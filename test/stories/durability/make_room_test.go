@@ -91,6 +91,28 @@ func TestALoneSideWithALargeBacklogServesAfterRestartsOnAFullDisk(t *testing.T) 
 	})
 }
 
+// Bug SF2. A SELECT that numbers thousands of messages writes as much as these scripts do.
+func TestASecondStartOnAFullDiskHasRoomForALargeFlush(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		disk := rig.Fillable(r)
+		r.Tweak = func(o *node.Options) { o.FS = disk }
+		for run := range 2 {
+			for n := range 10 {
+				r.Must(r.Sides[b].PutScript(r.T.Context(), "u0", fmt.Sprint(run, n), "# "+strings.Repeat("x", 60<<10)))
+			}
+			time.Sleep(10 * time.Second)
+			disk.SetFull(true)
+			r.Stop(b)
+			r.Start(b)
+			r.AwaitLink()
+			r.Promptly("a read", func() error { return r.Read(b, "u0") })
+		}
+		disk.SetFull(false)
+		r.Converge()
+	})
+}
+
 // oneErased is a register whose notes are not kept.
 type oneErased struct {
 	removal.Register
