@@ -26,7 +26,8 @@ var ErrManyPosts = errors.New("too much of the account's mail is waiting for the
 // placement is a copy, and the folder that it goes to.
 type placement struct {
 	mailbox.Copy
-	folder mailbox.FolderID // 0 until it has been created
+	folder    mailbox.FolderID // 0 until it has been created
+	ifMissing []string         // the flags that INBOX gets in its place
 }
 
 // File does what the scripts want, all in one step, and returns the folders that they named in vain.
@@ -182,7 +183,10 @@ func (a *Account) deliverOnce(m mailbox.Message, mail Mail) *ledger.Message {
 func (a *Account) placements(copies []mailbox.Copy) []placement {
 	places := make([]placement, len(copies))
 	for i, c := range copies {
-		places[i] = placement{c, cmp.Or(a.FolderFor(c.Use), a.FolderNamed(c.Folder))}
+		places[i] = placement{Copy: c, folder: cmp.Or(a.FolderFor(c.Use), a.FolderNamed(c.Folder))}
+		if c.Kept {
+			places[i].ifMissing = c.Flags
+		}
 	}
 	return places
 }
@@ -196,9 +200,7 @@ func (a *Account) makeFolders(places []placement, quota mailbox.Quota) (missing 
 		}
 		if p.folder == 0 {
 			p.folder, missing = mailbox.InboxID, append(missing, p.Folder)
-			if !p.Kept {
-				p.Flags = nil
-			}
+			p.Flags = p.ifMissing
 		}
 	}
 	return missing
@@ -223,6 +225,7 @@ func distinct(places []placement) (kept []placement) {
 			kept = append(kept, p)
 		} else {
 			kept[i].Flags, kept[i].Create = slices.Concat(kept[i].Flags, p.Flags), kept[i].Create || p.Create
+			kept[i].ifMissing = slices.Concat(kept[i].ifMissing, p.ifMissing)
 		}
 	}
 	return kept

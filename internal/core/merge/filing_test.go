@@ -19,6 +19,7 @@ func TestTheFlagsForAMissingFolderDoNotGoToInbox(t *testing.T) {
 	}{
 		{[]mailbox.Copy{filed}, nil},
 		{[]mailbox.Copy{filed, kept}, kept.Flags},
+		{[]mailbox.Copy{{Folder: kept.Folder, Flags: filed.Flags}, kept}, kept.Flags}, // Bug MF2.
 	} {
 		r := newRace(t)
 		must.Get(r.a.File(mailbox.ID{1}, merge.Mail{}, mailbox.Filing{Copies: c.copies}, mailbox.Quota{}))(t)

@@ -65,3 +65,20 @@ func TestTheSameMoveOnBothSidesIsRefusedIfItsCopyIsOutOfReach(t *testing.T) {
 		})
 	}
 }
+
+// Bug MF1. Bug MF4.
+func TestASpareThatALostDiskHasLeftIsNotRecalled(t *testing.T) {
+	for how, lose := range map[string]func(*merge.Account){
+		"rebuilt":       func(a *merge.Account) { a.Resupply(new(merge.Offering), 1000) },
+		"declared gone": func(a *merge.Account) { a.Self.PeerGone = true },
+	} {
+		t.Run(how, func(t *testing.T) {
+			ann, team := listedInBoth(t)
+			lose(ann.a)
+			team.moveAll(team.a, mailbox.Inbox, "Trash")
+			team.removeFirst(team.b, mailbox.Inbox)
+			ann.must(give(ann, team, "ann", "team", nil))
+			team.endsIn(mailbox.Inbox, "Trash")
+		})
+	}
+}
