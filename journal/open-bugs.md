@@ -45,6 +45,7 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | --- | --- | --- |
 | 2 | KN17 | An erased account's folder name can stay in the data folder, and a large store takes over an hour to drop its mail |
 | 3 | TB4 | Each purged message leaves a record for good |
+| 3 | FF5 | With `--alone`, deleted mail returns to a folder that the peer has shared meanwhile |
 
 ## Accounts, logins and quotas
 | rank | id | what goes wrong |

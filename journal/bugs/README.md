@@ -285,6 +285,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FF2](FF2-a-repeated-assume-lifted-a-hold.md) | fixed | after a restore of etcd, a repeated `--assume` lifted a legal hold |
 | [FF3](FF3-after-a-move-undelete-kept-mail-from-its-guests.md) | fixed | after a move to another pair, `undelete` put a shared folder's mail in a private one |
 | [FF4](FF4-a-missing-name-was-taken-for-its-other-form.md) | fixed | `account remove` of a name whose line is missing removed the account with its other form |
+| [FF5](FF5-alone-mail-returns-to-a-folder-that-the-peer-has-shared.md) | open | with `--alone`, deleted mail returns to a folder that the peer has shared meanwhile |
+| [FF6](FF6-a-restore-did-not-say-how-to-get-an-abandoned-sides-mail.md) | fixed | `restore account` did not say how to get an abandoned side's mail |
+| [FF7](FF7-presumed-deletions-returned-to-a-shared-folder.md) | fixed | mail whose deletion a rebuild had presumed returned to a folder that was shared since |
 | [FL0](FL0-a-rolled-back-pair-got-the-wrong-advice.md) | fixed | a move whose new pair was rolled back said that the pair had lost both disks |
 | [FL1](FL1-a-move-in-a-rebuild-parted-sharers.md) | fixed | a move during a rebuild left behind the owner of a guest's shared folders |
 | [FL2](FL2-a-joining-pair-forgot-its-removed-accounts.md) | fixed | a pair that joined a fleet forgot its removed accounts |

@@ -194,7 +194,9 @@ func TestAnAccountGetsNoMailFromACopyThatARestoreHasAbandoned(t *testing.T) {
 	})
 	s.follow()
 	s.awaitCopy(s.A)
-	says(t, s.read(s.A, "restore", "account", "--alone", s.target, pair.User(0)), "0 messages restored")
+	out := s.read(s.A, "restore", "account", "--alone", s.target, pair.User(0))
+	says(t, out, "0 messages restored")
+	says(t, out, "give an --at")
 }
 
 // Bug OY10.

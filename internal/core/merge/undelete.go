@@ -88,7 +88,9 @@ func (a *Account) grantedHere(entry mailbox.Access) mailbox.Stamp {
 
 // CouldRead is Avoid's argument for a deleted message.
 func CouldRead(b *ledger.Binned) func(string, mailbox.Stamp) bool {
-	return func(_ string, since mailbox.Stamp) bool { return since < cmp.Or(b.Deleted, mailbox.StampAt(b.At)) }
+	return func(_ string, since mailbox.Stamp) bool {
+		return !b.Presumed && since < cmp.Or(b.Deleted, mailbox.StampAt(b.At))
+	}
 }
 
 // Detach is for deleted mail on its way to another pair, which can't tell when rights were set.

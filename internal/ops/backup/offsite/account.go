@@ -57,7 +57,7 @@ func (m *moment) addPeersMail(ctx context.Context, key string, ours store.Assemb
 		return m.String(), err
 	}
 	if h.Validity != m.header.Validity { // even the key may have been another person's then
-		return fmt.Sprintf("%v; side %v's copy at %s is left out, as the pair has been restored since", m, last.side, TimeText(last.at)), nil
+		return fmt.Sprintf("%v (side %v's copy is from before the pair was restored: for its mail, give an --at just after %s)", m, last.side, TimeText(last.at)), nil
 	}
 	_, theirs, err := m.readAccount(ctx, last, key)
 	if err != nil {
