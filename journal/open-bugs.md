@@ -9,6 +9,7 @@ Each has a script in [test/known](../test/known/known_test.go), which is expecte
 | 2 | KN15 | A deleted message comes back as its own first attempt, if a script filed the retry and none filed the first |
 | 2 | KN11 | A retried delivery ends in two folders for good, if a client moved it before the sides met and only one side ran a script |
 | 2 | KN14 | A retried delivery ends twice in one folder, if a twin was renamed there and back before the sides met |
+| 2 | MF3 | After a lost disk, deleting the spare of a move between accounts takes the message that the other side has moved again |
 | 2 | KC4 | A move to a shared folder and back revives deleted mail |
 | 2 | CY2 | The same MOVE on both sides revives mail that one of them then deleted by way of Trash |
 | 2 | K9 | A withdrawn UID comes back below UIDNEXT, if its machine is lost with the witness before the sides meet |

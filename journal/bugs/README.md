@@ -522,6 +522,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [M6](M6-revocation-after-a-move.md) | fixed | after a move away and back, a restored side gave a revoked right back |
 | [M7](M7-old-disk-replays-a-move.md) | fixed | a disk that was put back replayed a move's "empty this account" |
 | [M60](M60-an-unmounted-bodies-folder-cost-its-messages-their-uids.md) | fixed | an unmounted `bodies` folder cost its messages their UIDs |
+| [MF1](MF1-a-recalled-spare-was-lost.md) | fixed | a MOVE that took back its spare was lost to the peer's deletion of that spare |
+| [MF2](MF2-a-missing-folder-took-the-keeps-flags.md) | fixed | a missing folder took the keep's flags too |
+| [MF3](MF3-deleting-a-spare-takes-the-moved-mail.md) | open | deleting a spare takes the mail that the other side moved beside it |
+| [MF4](MF4-a-dead-peers-move-blocked-moves.md) | fixed | a dead peer's half-crossed move blocked a MOVE, even after `declare-gone` |
 | [MR1](MR1-a-restored-side-drops-the-retry-of-lost-mail.md) | fixed | A restored side gives 250 for the retry of mail that was given up, and the rebuild drops it |
 | [MR2](MR2-a-fleets-snapshot-drops-its-mail-after-a-restart.md) | fixed | a fleet's snapshot with its memory dropped its mail after a restart |
 | [MR3](MR3-a-replaced-snapshot-says-switch-off-and-keeps-its-mail.md) | fixed | a replaced machine's snapshot said that it had handed over mail which the pair passed over |
