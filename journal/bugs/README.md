@@ -157,6 +157,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CY6](CY6-ok-to-a-change-by-the-peers-old-uid.md) | open | a side says OK to a change by a promoted UID that only its peer showed |
 | [CY8](CY8-mail-that-came-back-by-an-alias-was-forwarded-again.md) | fixed | mail that came back under another of the account's addresses was forwarded again |
 | [CY9](CY9-three-differences-from-pigeonhole.md) | fixed | three unlisted differences from Pigeonhole |
+| [CY10](CY10-after-a-crash-a-move-there-and-back-revived-mail.md) | fixed | after a crash, a move there and back revived deleted mail |
+| [CY11](CY11-a-deletion-by-a-dropped-doubles-uid-did-nothing.md) | fixed | a deletion by a dropped double's UID said OK, and the message stayed |
 | [D70](D70-a-recovery-forgot-the-mail-on-the-volumes.md) | fixed | a recovery of damaged metadata forgot the mail on the volumes |
 | [D71](D71-a-lost-body-passed-for-a-torn-one.md) | fixed | a lost body passed for a torn one |
 | [D72](D72-a-restore-trusted-a-volumes-files-by-name.md) | fixed | a restore trusted a volume's files by name |
@@ -709,6 +711,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RP9](RP9-mail-overtook-a-revocation.md) | fixed | mail crossed into a folder ahead of the revocation before it |
 | [RP10](RP10-a-mark-overtook-the-copy.md) | fixed | `\Deleted` crossed ahead of the COPY that was made first |
 | [RP11](RP11-vanished-uids-stayed-for-good.md) | fixed | a large folder that was emptied in an outage kept a record for each message |
+| [RY1](RY1-a-promoted-retrys-old-uid-changed-its-date.md) | fixed | a promoted retry's old UID changed its date |
 | [RZ1](RZ1-a-new-app-password-is-refused-and-the-command-says-nothing.md) | fixed | In a fleet, `app-password add` named no side that had not heard |
 | [RZ2](RZ2-an-account-with-many-short-messages-can-never-be-moved.md) | fixed | An account with over 1,024 short messages in a row can never be moved |
 | [RZ3](RZ3-mail-that-waited-for-a-new-disks-link-skipped-the-script.md) | fixed | mail that waited for a new disk's first link skipped the user's script |

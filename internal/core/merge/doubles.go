@@ -188,6 +188,9 @@ func (a *Account) dropFor(double, kept *ledger.Message) {
 	tombstone.Disposal = mailbox.Doubled
 	if !kept.Gone {
 		tombstone.DroppedFor = kept.ID
+		if len(kept.Places) == 0 { // a user who is shown both may delete one to keep the other
+			a.passOnUIDs(double, kept.ID)
+		}
 		a.Ledger.NoteDoubles(kept, append(slices.Clip(kept.Doubles), double.Message))
 		if missedRestore(&kept.Message, &double.Message) {
 			a.unmark(kept)

@@ -97,6 +97,17 @@ func TestAMoveThatGoesNowhereRescuesNoDouble(t *testing.T) {
 	}
 }
 
+// Bug CY11. A session knows the delivery only by the double's UID.
+func TestADeletionByADroppedDoublesUIDCounts(t *testing.T) {
+	r := newRace(t)
+	r.deliver(r.a, 'x', "Junk")
+	r.fileByScript(r.b, "Junk", "Junk")
+	ref, uids := r.turned().sole("Junk")
+	r.endsWithCopies(1)
+	r.must(r.b.Remove(ref, uids))
+	r.endsWithCopies(0)
+}
+
 // Bug K5. The copy that was kept is copied and expunged before it has crossed, and then a's disk is lost at any line.
 func TestADropDoesNotOvertakeTheCopyThatWasKept(t *testing.T) {
 	eachDouble(t, func(r race, folder string) {

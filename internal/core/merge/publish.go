@@ -127,7 +127,8 @@ func (a *Account) vanish(f *ledger.Folder, v mailbox.Vanished) {
 
 // notePromoted lets sessions go on using a number that leaves the view in some other way than by vanish.
 func (a *Account) notePromoted(f *ledger.Folder, e mailbox.Entry, why mailbox.Reason) {
-	a.Ledger.NotePromotion(ledger.Promotion{Place: ledger.Place{Folder: f.ID(), UID: e.UID}, Message: e.Message, Why: why, At: a.Self.Now.Unix()}, a.Self.Age)
+	a.Ledger.NotePromotion(ledger.Promotion{Place: ledger.Place{Folder: f.ID(), UID: e.UID}, Message: e.Message, Why: why, At: a.Self.Now.Unix(),
+		Date: e.Date, Saved: e.Saved}, a.Self.Age)
 }
 
 // pending returns the messages whose facts may be ahead of a folder's view.

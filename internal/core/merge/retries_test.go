@@ -220,6 +220,11 @@ func TestMovesThatEndWhereTheyBeganRescueNothing(t *testing.T) {
 		{[]string{"Junk", "INBOX", "Sent"}, 0, true, 1},
 		{[]string{"Junk", "INBOX"}, 1, true, 1},
 		{[]string{"Junk", "INBOX"}, 1, false, 1},
+		// Bug CY10. A crash has lost the peer's confirmation of the first move.
+		{[]string{"Sent", "Junk", "Sent"}, 1, false, 0},
+		{[]string{"Sent", "Sent"}, 1, false, 0},
+		{[]string{"Sent", "Junk", "Sent"}, 0, false, 1},
+		{[]string{"Sent", "Junk", "Sent"}, 2, false, 1},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			r := newRace(t)
@@ -308,5 +313,26 @@ func TestAScriptsCopyIsNamedAfterItsOwnFolder(t *testing.T) {
 		if r.a.Ledger.Message(mailbox.ID{'x'}.CopiedTo(r.a.FolderNamed("Work"))) == nil {
 			t.Errorf("with the detail %q, the copy lacks the identity that 1.1.0 gives it", detail)
 		}
+	}
+}
+
+// Bug RY1. Each side has shown its own attempt, and a session on a still asks by that UID.
+func TestAPromotedUIDKeepsItsDate(t *testing.T) {
+	r := newRace(t)
+	var shown mailbox.Entry
+	for i, side := range []*merge.Account{r.b, r.a} {
+		r.must(side.Deliver(mailbox.ID{'x'}, merge.Mail{Date: 1000 + int64(i)}, "", mailbox.Quota{}))
+		side.Ledger.Mark, side.Marked = 1, true
+		_, shown = r.only(side, mailbox.Inbox)
+	}
+	tell(r.b, r.a)
+	r.a.Stance = merge.Joined
+	r.a.Join(r.a.BeginJoin(views(r.b), 1000), 1000)
+	if _, now := r.only(r.a, mailbox.Inbox); now.UID == shown.UID || now.Date == shown.Date {
+		t.Fatalf("%+v was not promoted with the first attempt's date", now)
+	}
+	again := r.a.Resolve(r.open(mailbox.Inbox), []mailbox.UID{shown.UID})
+	if len(again) != 1 || again[0].Date != shown.Date || again[0].Saved != shown.Saved {
+		t.Errorf("%+v has become %+v", shown, again)
 	}
 }
