@@ -34,6 +34,7 @@ A fix was undone after that, so 200,000 more seeds ran at 737bb383. Seven failed
 it is [SD1](../bugs/SD1-a-move-on-a-resumed-disk-lost-to-a-deletion.md), in which a deletion took a message that had been moved.
 
 With SD1's fix, one of 11,000 fresh seeds failed: 7100003243, which fails without it too. With SD2's as well, 10,000 more passed.
+After the fixes of CY10, CY11 and RY1, one of another 10,000 failed: 7300002269, which fails without any of these.
 
 ## The seeds that still fail
 One shows an open bug. In the others we found nothing that breaks a promise, but we left them rather than give the checks more exceptions. These verdicts are model-labelled.
@@ -47,5 +48,6 @@ One shows an open bug. In the others we found nothing that breaks a promise, but
 | 5700176171 | The same. | By the log, 303 messages get their UIDs in two parts of a long verdict, and so two modseqs. A snapshot numbers them at once. |
 | 6200011345 | The same. | Side a set `\Deleted`, took it off and set it again. The old disk's later move left that mark behind. The log still brings the line that took it off, so a record of that stays. Both show the flag off. |
 | 6100009233 | The same. | The sound side changed an entry of an access list, and then revoked all rights in that folder. The old disk brought its own entry back, with the earlier stamp, and only the log brings the later one. It gives no right either way. |
+| 7300002269 | The same. | **Not traced.** The rebuilt side keeps four deleted messages for `undelete` by the log, and three from a snapshot. Its folders are the same. |
 | 14438, 5600138048, 7100003243 | An honest side is turned away. | It had gone back to a copy with no witness. It stored a meeting that its peer never finished, and the check then forgets that it was rolled back. The refusal is limit 3's, and a drill's copy could have the same records. |
 | 5600172348 | A tombstone stays. | The simulator took its "earlier state" of an account between two slices of a move, and later moved that half-built copy, as no server does. Its UIDNEXT was ahead of its mail, so the next pass brought a pinned message without the record of its delivery. The check allows such a tombstone only for a delivery. |
