@@ -16,7 +16,7 @@
 
   On a link nothing has changed. No deletion is to come there, so the two are what a lost disk has left.
 - **Rejected:** to call the same arrival the same move, and file nothing. That is U2 again: a user who has put the spare in Trash gets OK, and loses the message.
-- **Cost:** that refusal, of the whole MOVE. It also meets mail that a lost disk has left in both accounts, while the side is alone and the first move is under half a retry window old. COPY and EXPUNGE still work.
+- **Cost:** that refusal, of the whole MOVE. It lasts until the sides link or the peer is declared gone, and for half a retry window at most. COPY and EXPUNGE still work.
 - **Left:** a first move that is older than that still passes for an earlier delivery's, and there are two copies.
   There are two also after `declare-gone`, and of mail from before the account's last rebuild, as [that was lost](MF1-a-recalled-spare-was-lost.md) otherwise.
 - **Test:** those marked `Bug LK1` in `merge`, and the simulator's `sameMove`.

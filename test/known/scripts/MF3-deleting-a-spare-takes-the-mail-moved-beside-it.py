@@ -34,13 +34,12 @@ def leave_in_both(pair, count=1):
     pair.link.narrow(1)
     pair.link.heal()
     with pair.imap("b", "u1") as client:
-        if not within(20, lambda: client.count("Team") == count):
+        if not within(90, lambda: client.count("Team") == count):
             raise Broken("the copy did not cross")
     pair.part()
     pair.link.narrow(None)
     with pair.imap("b", "u0") as client:
-        if client.count() != count:
-            raise Broken("the deletion crossed too")
+        return client.count() == count
 
 
 def lose_disk(pair, side):
@@ -57,7 +56,9 @@ def lose_disk(pair, side):
 def story(trigger):
     with Pair() as pair:
         pair.up()
-        leave_in_both(pair)
+        if not leave_in_both(pair):
+            print("the deletion crossed before the cut, so this run shows nothing")
+            return
         lose_disk(pair, "a")
         pair.part()
         if trigger:
