@@ -11,8 +11,9 @@ package store
 //	        pins deliveries by a count in the head    let their tombstones expire
 //	        puts rebuilt accounts on shelves          take them for empty
 //	        stores a folder's summaries together      leave erased mail's summaries          the first collection deletes the old ones
+//	7       keeps tombstones for a time               forget deletions that are relied on    none: the new fields start as zero
 const (
 	oldestFormat = 4
 	// Format is the one that this release writes.
-	Format = 6
+	Format = 7
 )
