@@ -112,13 +112,6 @@ func (a *Account) comesAgain(held *ledger.Message, fact mailbox.Message) bool {
 	return !fact.Gone && !fact.Pinned && a.Ledger.Prunable(held) && a.Health() == Sound && !a.OwesResupply()
 }
 
-// lingerSince returns the age from which a retry window ends a little while from now. A delivery's tombstone stays that long after
-// its deletion is agreed here, as the peer may not know yet that it is. Its own tombstone would then take a repeat for a retry.
-func (a *Account) lingerSince() ledger.Age {
-	const linger = 600 // seconds
-	return a.Self.Age - min(a.Self.Age, a.Self.RetryWindow-min(a.Self.RetryWindow, linger))
-}
-
 // FolderNamed returns a folder for a delivery, or 0. It goes by the facts, as the views may not have caught up with a CREATE or a RENAME.
 func (a *Account) FolderNamed(name string) mailbox.FolderID {
 	if name == "" {

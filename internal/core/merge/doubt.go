@@ -61,9 +61,9 @@ type instance struct {
 
 func instanceOf(m *mailbox.Message) instance { return instance{m.ID, m.Content} }
 
-// isSameMail reports whether a record is surely that of a live message. A delivery's identity comes from its bytes, and a tombstone has none.
+// isSameMail reports whether a record is surely that of a live message. A delivery's identity comes from its bytes.
 func isSameMail(held *ledger.Message, m *mailbox.Message) bool {
-	return held != nil && (m.Delivered || !held.Gone && held.Content == m.Content)
+	return held != nil && (m.Delivered || !held.Gone && held.Content == m.Content || held.Gone && held.Was != [8]byte{} && held.Was == [8]byte(m.Content[:]))
 }
 
 // mayHaveHad reports whether a change brings mail that can't be taken for new.

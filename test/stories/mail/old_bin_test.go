@@ -128,7 +128,7 @@ func TestAReplacedMachineBringsNoPurgedMailBack(t *testing.T) {
 func TestARebuildsTimeIsNotTakenForADeletions(t *testing.T) {
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
-		r.Tweak = func(o *node.Options) { o.KeepDeleted = time.Minute }
+		r.Tweak = func(o *node.Options) { o.KeepDeleted, o.RetryWindow = time.Minute, time.Minute }
 		r.Pair()
 		r.Must(r.Send(a, "u0", "salary", 100))
 		rig.RunCommands(r, a, "u0", "COPY 1 Drafts", markAll, "EXPUNGE") // a copy's tombstone doesn't last

@@ -592,7 +592,7 @@ func TestTheRealDiskCanBeMountedAfterResumeWithNoWitness(t *testing.T) {
 }
 
 // What is left of bug O9 is a limit.
-func TestDeletedMailThatTwoOlderCopiesBroughtBackOutlastsTheRightDisks(t *testing.T) {
+func TestDeletedMailThatTwoOlderCopiesBroughtBackGoesWithTheRightDisks(t *testing.T) {
 	rig.Long(t)
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
@@ -610,13 +610,13 @@ func TestDeletedMailThatTwoOlderCopiesBroughtBackOutlastsTheRightDisks(t *testin
 		for side := range r.Sides {
 			rig.PutBack(r, side, right[side])
 		}
-		rig.ExpectDrafts(r, "on the right disks", "deleted")
+		rig.ExpectDrafts(r, "on the right disks")
 		rig.ExpectGaps(r, "on the right disks", 1)
 	})
 }
 
 // The only backup that went into the salvage is from before the message, and the right disk, which comes last, has forgotten it.
-func TestDeletedMailThatALaterBackupBroughtBackOutlastsTheRightDisk(t *testing.T) {
+func TestDeletedMailThatALaterBackupBroughtBackGoesWithTheRightDisk(t *testing.T) {
 	rig.Long(t)
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
@@ -628,6 +628,6 @@ func TestDeletedMailThatALaterBackupBroughtBackOutlastsTheRightDisk(t *testing.T
 		right := loseAllBut(r, oldest)
 		rig.PutBack(r, a, later)
 		rig.PutBack(r, b, right)
-		rig.ExpectDrafts(r, "after a later backup, and then a right disk", "deleted")
+		rig.ExpectDrafts(r, "after a later backup, and then a right disk")
 	})
 }

@@ -362,7 +362,7 @@ func TestALateDiskKeepsTheOneOfTwoCopiesThatAUserHasKept(t *testing.T) {
 
 // One slip: a side is restored while its peer runs on an empty folder that its witness can't tell from a new disk. See unmounted_test.go for one that it can.
 // What is left of bug O9 is a limit.
-func TestDeletedMailThatABackupBroughtBackOutlastsTheDiskThatWasNotMounted(t *testing.T) {
+func TestDeletedMailThatABackupBroughtBackGoesWithTheDiskThatWasNotMounted(t *testing.T) {
 	rig.Long(t)
 	t.Parallel()
 	for restored := range 2 {
@@ -388,7 +388,7 @@ func TestDeletedMailThatABackupBroughtBackOutlastsTheDiskThatWasNotMounted(t *te
 				rig.SaveDraft(r, "new")
 				rig.PutBack(r, restored, vfs.NewCrashableMem()) // so that only what has been passed on is left
 				rig.PutBack(r, other, right)
-				rig.ExpectDrafts(r, "with the right disk", "deleted", "deleted, and moved since", "kept", "late", "meanwhile", "new")
+				rig.ExpectDrafts(r, "with the right disk", "kept", "late", "meanwhile", "new")
 			})
 		})
 	}
@@ -436,7 +436,7 @@ func TestALateDiskDeletesNothingThatItNeverHad(t *testing.T) {
 }
 
 // A replaced machine is never resupplied, so it doesn't learn what the pair has.
-func TestDeletedMailThatABackupBroughtBackOutlastsAReplacedMachinesVisit(t *testing.T) {
+func TestDeletedMailThatABackupBroughtBackGoesWithAReplacedMachinesVisit(t *testing.T) {
 	rig.Long(t)
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
@@ -455,7 +455,7 @@ func TestDeletedMailThatABackupBroughtBackOutlastsAReplacedMachinesVisit(t *test
 		time.Sleep(time.Minute)
 		r.Restart(b, successor)
 		r.Settle()
-		rig.ExpectDrafts(r, "after the hand-over", "deleted")
+		rig.ExpectDrafts(r, "after the hand-over")
 		rig.ExpectGaps(r, "after the hand-over", 1)
 	})
 }
