@@ -81,7 +81,7 @@ func (a *Account) underFreeID(m mailbox.Message) mailbox.Message {
 
 // createDelivered is deliver for an identity that is free, and must be kept.
 func (a *Account) createDelivered(m mailbox.Message, mail Mail) *ledger.Message {
-	m.Delivered = true
+	m.Delivered, m.Taken, m.Unmet = true, uint32(a.Self.Age+a.Self.Ahead)+1, !a.Self.Met
 	made := a.create(m, mail)
 	a.Ledger.NoteDelivery(made, 0, a.Self.Age)
 	return made
