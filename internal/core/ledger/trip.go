@@ -58,3 +58,14 @@ func (l *Ledger) ExtendTrip(m *Message, side mailbox.Side, to mailbox.FolderID) 
 	m.trip.Line = l.Seq + 1
 	return m.trip.backAsOf(to)
 }
+
+// Via returns the folders that a side's unconfirmed moves have taken a message into and out of, and its LastMove before them.
+func (l *Ledger) Via(m *Message, side mailbox.Side) (folders []mailbox.FolderID, asOf mailbox.Stamp) {
+	if m.trip.Line <= l.Stored || m.LastMove() != m.Moves[side] || len(m.trip.Later) == 0 {
+		return nil, 0
+	}
+	for _, s := range m.trip.Later {
+		folders = append(folders, s.Folder)
+	}
+	return folders, m.trip.First.Before
+}
