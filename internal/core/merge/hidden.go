@@ -39,6 +39,8 @@ func (a *Account) Displaced(f *ledger.Folder, uids []mailbox.UID) (found []mailb
 		}
 		if m != nil && m.In(f.ID()) && m.UIDIn(f.ID()) != uid {
 			found = append(found, mailbox.Withdrawal{Was: uid, Now: m.UIDIn(f.ID())})
+		} else if m == nil && a.Ledger.PromotedByPeer(f, uid) {
+			found = append(found, mailbox.Withdrawal{Was: uid})
 		}
 	}
 	return found
