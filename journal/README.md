@@ -143,4 +143,3 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Erasing in bounded memory](erasing-in-bounded-memory.md) | Erasing an account of any size. |
 | [What a sender costs](what-a-sender-costs.md) | A script's limits, between a sender who would void it and honest mail that would bounce. |
 | [Cures that cost more](cures-that-cost-more.md) | Five attempts that were worse than their bugs. |
-| [Open bugs](open-bugs.md) | Each with its rank. |

@@ -2,6 +2,9 @@
 
 **Open.**
 
+- **You see:** A message stays hidden for a second or more after its retry got 250.
+- **When:** Its body had been lost, and the retry brought it again.
+- **What to do:** Nothing: it shows by itself.
 - **Found by:** an independent test of catch-ups. 1.1.0 has it too.
 - **Showed:** a message's body was known to be lost, and the MTA's retry brought it. SELECT on that side still lacked the message for about a second.
 - **Cause:** `showAgain` took only messages that were withdrawn. A lost one waited for the next review of losses.

@@ -2,6 +2,9 @@
 
 **Partly fixed.** Rank 2. The sender who comes in that moment still fails, and others wait for up to 2 s.
 
+- **You see:** One sender fails to log in, and others wait up to 2 s.
+- **When:** Postfix asks for passwords through HAProxy, and a side freezes.
+- **What to do:** Nothing: the sender tries again.
 - **Found by:** an independent test of logins and connectors.
 - **Showed:** A new `smtpd` got no greeting and gave up, and Postfix started no other for 60 s.
 - **Cause:** The frozen side's kernel accepts the connection, so HAProxy doesn't turn to the other.

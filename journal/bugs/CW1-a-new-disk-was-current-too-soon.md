@@ -2,6 +2,9 @@
 
 **Partly fixed.**
 
+- **You see:** Some accounts get no IMAP on a new disk.
+- **When:** It is current but not yet safe, and is cut off from its peer.
+- **What to do:** Send clients to the other side until the pair is safe.
 - **Found by:** test/check, in one run.
 - **Showed:** status called a rebuilt side current, and the link was cut. That side deferred mail for `+Work`, and answered no IMAP until the link was back.
 - **Cause:** two states lead there, and that run's record doesn't say which it was.

@@ -2,6 +2,9 @@
 
 **Open.** Rank 3. Found by an independent test of the clients' protocols.
 
+- **You see:** A RENAME holds up its account for seconds, and takes 4 KB of memory a message.
+- **When:** The folder is large, and was made while the peer was down.
+- **What to do:** Rename it once the peer is back.
 - **Promise:** D16: no command waits over 3 s, but for its own work.
 - **How it shows:** Side b is down. A user makes a folder, fills it with 262,144 messages, and renames it. A delivery to that user waits 5 to 6 s on a loaded machine, and the server grows by about 1 GB.
   If the folder was made before the outage, neither happens. In one run, merging such a folder into its twin held a delivery for 8.4 s.

@@ -2,6 +2,9 @@
 
 **Open.** Rank 3. FL12's second fix had brought it.
 
+- **You see:** DELETEACL gets `NO [UNAVAILABLE]`.
+- **When:** The guest is on another pair, and etcd is away.
+- **What to do:** Revoke the `former:` entry that GETACL shows.
 - **Found by:** an independent test of the fixes to accounts and fleets.
 - **Showed:** DELETEACL got `NO [UNAVAILABLE]`.
 - **Cause:** The entry went only by `former:KEY`.

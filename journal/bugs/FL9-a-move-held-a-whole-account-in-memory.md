@@ -2,6 +2,9 @@
 
 **Partly fixed.** Live mail goes in slices. The lists of deleted mail are still read whole, and a new pair with 1.1.0 gets one parcel.
 
+- **You see:** A move between pairs takes 1 KB of memory for each deleted message.
+- **When:** The account has very much deleted mail.
+- **What to do:** Purge that first, or move one such account at a time.
 - **Found by:** an independent test of fleets.
 - **Showed:** An account of 400,000 messages took the new pair's server past 900 MiB.
 - **Cause:** The first pass was one parcel, which was mirrored in one step.

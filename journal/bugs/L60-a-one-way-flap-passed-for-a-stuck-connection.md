@@ -2,6 +2,9 @@
 
 **Partly fixed, and [a known issue](../../docs/known-issues.md).** It is no limit: a server could take any link that holds a client for 2 s for a partition. That renumbers mail on a link that is only narrow, so we go by TCP.
 
+- **You see:** Commands wait while the network flaps.
+- **When:** The sides have not recognised the flap. As one begins, a wait can reach 4 s. Behind a TCP proxy they never do.
+- **What to do:** Repair the link, or cut it.
 - **Found by:** [the promise check](../checks/after-the-faster-catch-up.md#what-broke), with `twinlab scenario network --fault flap --towards a --rate 2`.
 - **Showed:** commands waited up to 3.98 s as the fault began.
 - **Cause:** in a flap the good samples cancel the bad ones, so the score of losses stayed at 20 to 55, under the 60 that makes a network bad. One connection stalled throughout, so there was no second stall either.

@@ -2,6 +2,9 @@
 
 **Partly fixed, and [a known issue](../../docs/known-issues.md).** Busy hosts no longer end links or show stale folders. A catch-up now [pauses on a host that is short of CPU](#pausing-on-a-crowded-host). The wait for an overloaded disk remains, and nothing proves that it must.
 
+- **You see:** Clients wait after a host's reboot or outage.
+- **When:** All of its servers catch up at once. With over twenty on four cores a wait can reach 4 s, and on a very slow disk 10 s.
+- **What to do:** Run fewer servers on each host.
 - **Found by:** the review of 101206c.
 - **Showed:** with 20 servers on four cores, clients waited up to 12 s after a repair ([600 pairs](../checks/600-pairs.md)); that run was not repeated. In a model, twenty pairs share two hosts, each of which serves four reads or syncs at a time. At 100 ms each a listing takes 6 to 9 s. At 150 ms links ended, and listings lacked the other side's mail, at 101206c too.
 - **Cause:** a client's work queues with twenty catch-ups. Once a call waited a lease behind the neighbours', its server had finished nothing for that long, and took its disk for hung. Both sides did, and each then served apart.

@@ -2,6 +2,9 @@
 
 **Partly fixed.** It mostly no longer waits for the peer's reads. It still waits for the sync of a peer that leads. It is what [Z12](Z12-peer-whose-reads-hang.md) left.
 
+- **You see:** A conditional STORE (`UNCHANGEDSINCE`) waits, while other commands don't.
+- **When:** The peer leads that account, and its disk takes seconds to sync. Slow reads seldom matter.
+- **What to do:** [Repair that disk, or stop the peer](../../docs/runbook/slow-peer.md).
 - **Found by:** a review of the promises' limits.
 - **Showed:** `STORE (UNCHANGEDSINCE n)` on the healthy side took over 3 s, while the peer's reads took 1.8 s each. Other commands took 250 ms.
 - **Cause:** only a leader that had joined could decide a condition, and a join needs the peer's report, which comes from its disk.

@@ -2,6 +2,9 @@
 
 **Partly fixed.** Rank 2. Sides that restart at once still forget it. A hidden message then gets a third UID though all clients are on one side (D60). In test/known, `R22-sides-that-restart-together-forget-a-bad-network.py` shows that.
 
+- **You see:** Clients fetch a few messages once more.
+- **When:** Both sides restart together on a bad network.
+- **What to do:** Restart one side at a time.
 - **Found by:** [the attack on copy-only links](../checks/attack-copy-only-links.md).
 - **Showed:** with clients on both sides, a message got a third UID.
 - **Cause:** a side knows only of the loss of its own packets, and only in memory. The peer dropped what it had been told with the link.

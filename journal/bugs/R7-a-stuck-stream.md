@@ -2,6 +2,9 @@
 
 **Partly fixed.** Records and bodies go round a stuck connection after 2 s, but only 4 KiB in a round trip.
 
+- **You see:** Commands wait, above all a FETCH of large mail.
+- **When:** The link loses packets, and the sides [don't take it for a bad one](../../docs/runbook/bad-network.md#limits), as when it loses under 10%. Waits reach 5 s at up to 5% loss, and 30 s at more.
+- **What to do:** Repair the link, or cut it.
 - **Found by:** the review of 101206c.
 - **Showed:** while TCP backs off on the connection for rounds alone, a client whose side has had a notice waited for all of that: 6 s, and 8 s at most.
 - **Cause:** heartbeats have their own connection, so the link lives, and nothing acted on a stuck one before four leases.

@@ -1,6 +1,6 @@
 # Bugs
 
-One page for each bug: who found it, how it showed, its cause, the fix, what that cost, and its test.
+One page for each bug: who found it, how it showed, its cause, the fix, what that cost, and its test. `make bug-lists` writes the table from their titles and states.
 They come from the reviews of 101206c, 50b7ed17 and 392500eb, and from attacks on the fixes. To find a bug's test, look on its page, or search the tests' comments for its id: `git grep -w K2 '*_test.go'`.
 Tests of a Y or a Z that has no page mostly guard against fixes that were tried and did harm.
 
@@ -8,8 +8,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | --- | --- |
 | fixed | Its test passes. Some pages name, under "Left", a narrow case that remains and has no test. |
 | a limit | All or part of it stays, and the manual says so, mostly among [the limits](../../docs/promises.md#the-limits). |
-| gone | It needed a link with 101206c, which this release doesn't make. |
-| open, partly fixed | It is in [the known issues](../../README.md#known-issues). Each has a test that is expected to fail ([isolate](../../internal/lab/isolate/isolate.go)). With `TWINBOX_KNOWN_BUGS=fail`, that fails as any other does. |
+| gone | It needed a link with a release that this one no longer links with. |
+| open, partly fixed | It is in [the known issues](../../docs/known-issues.md), with its lines "You see", "When" and "What to do". Each has a test that is expected to fail ([isolate](../../internal/lab/isolate/isolate.go)). With `TWINBOX_KNOWN_BUGS=fail`, that fails as any other does. |
 
 | id | state | |
 | --- | --- | --- |
@@ -92,11 +92,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [BW1](BW1-a-pause-held-bodies-back-for-good.md) | fixed | after a pause in mid-burst, bodies gave way until the next burst |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
-| [C10](C10-status-showed-the-unknown-as-well.md) | fixed | the console and status showed what they did not know as well |
-| [C11](C11-no-warning-before-a-full-disk.md) | fixed | nothing warned before a disk was full |
-| [C12](C12-remote-backup-needed-a-configuration.md) | fixed | a backup from another machine needed a server's configuration |
-| [C13](C13-btrfs-and-large-sectors.md) | fixed | reserved blocks did not hold on Btrfs, and direct writes failed on large sectors |
-| [C14](C14-memory-limit-ignored.md) | fixed | a container's limit on memory was ignored |
+| [C10](C10-status-showed-the-unknown-as-well.md) | fixed | The console and status showed what they did not know as well |
+| [C11](C11-no-warning-before-a-full-disk.md) | fixed | Nothing warned before a disk was full |
+| [C12](C12-remote-backup-needed-a-configuration.md) | fixed | A backup from another machine needed a server's configuration |
+| [C13](C13-btrfs-and-large-sectors.md) | fixed | Reserved blocks did not hold on Btrfs, and direct writes failed on large sectors |
+| [C14](C14-memory-limit-ignored.md) | fixed | A container's limit on memory was ignored |
 | [C30](C30-renumbering-in-a-long-stream.md) | fixed | a disk lost in mid-stream renumbered mail whose bodies had long crossed |
 | [C31](C31-operator-waited-for-the-stream.md) | fixed | an operator's change waited for every other account's bodies |
 | [C32](C32-countdown-stood-still.md) | fixed | the sender's count of mail on one disk stood still during a stream |
@@ -149,17 +149,17 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CT2](CT2-a-repeat-is-lost-after-a-long-partition.md) | partly fixed | a repeat was lost if the sides were apart for over a retry window |
 | [CW1](CW1-a-new-disk-was-current-too-soon.md) | partly fixed | a new disk was "current", and yet could not serve alone |
 | [CY1](CY1-a-missing-folders-flags-marked-the-inbox.md) | fixed | flags for a missing folder marked the copy in INBOX |
-| [CY4](CY4-a-remembered-sort-left-out-promoted-mail.md) | fixed | a remembered SORT left out promoted mail |
-| [CY5](CY5-a-sound-copy-was-the-duplicate-of-lost-mail.md) | fixed | a sound copy was discarded as the duplicate of lost mail |
 | [CY2](CY2-a-repeated-move-revives-mail-deleted-by-way-of-trash.md) | open | the same MOVE on both sides revives mail that was then deleted by way of Trash |
 | [CY3](CY3-a-quick-retry-was-forwarded-twice.md) | fixed | a quick retry was forwarded twice by a linked pair |
-| [CY7](CY7-renaming-a-new-folder-apart-takes-memory-for-all-its-mail.md) | open | in an outage, renaming a large new folder takes memory for all its mail, and holds up the account |
+| [CY4](CY4-a-remembered-sort-left-out-promoted-mail.md) | fixed | a remembered SORT left out promoted mail |
+| [CY5](CY5-a-sound-copy-was-the-duplicate-of-lost-mail.md) | fixed | a sound copy was discarded as the duplicate of lost mail |
 | [CY6](CY6-ok-to-a-change-by-the-peers-old-uid.md) | open | a side says OK to a change by a promoted UID that only its peer showed |
+| [CY7](CY7-renaming-a-new-folder-apart-takes-memory-for-all-its-mail.md) | open | in an outage, renaming a large new folder takes memory for all its mail, and holds up the account |
 | [CY8](CY8-mail-that-came-back-by-an-alias-was-forwarded-again.md) | fixed | mail that came back under another of the account's addresses was forwarded again |
 | [CY9](CY9-three-differences-from-pigeonhole.md) | fixed | three unlisted differences from Pigeonhole |
 | [CY10](CY10-after-a-crash-a-move-there-and-back-revived-mail.md) | fixed | after a crash, a move there and back revived deleted mail |
 | [CY11](CY11-a-deletion-by-a-dropped-doubles-uid-did-nothing.md) | fixed | a deletion by a dropped double's UID said OK, and the message stayed |
-| [D70](D70-a-recovery-forgot-the-mail-on-the-volumes.md) | fixed | a recovery of damaged metadata forgot the mail on the volumes |
+| [D70](D70-a-recovery-forgot-the-mail-on-the-volumes.md) | fixed | a recovery forgot the mail on the volumes |
 | [D71](D71-a-lost-body-passed-for-a-torn-one.md) | fixed | a lost body passed for a torn one |
 | [D72](D72-a-restore-trusted-a-volumes-files-by-name.md) | fixed | a restore trusted a volume's files by name |
 | [D73](D73-a-running-server-took-an-older-copy-for-its-volume.md) | fixed | large mail was written to a disk that hid a volume |
@@ -224,10 +224,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [E14](E14-a-poured-delivery-beside-its-double.md) | fixed | a side showed a delivery beside its double, and both could go |
 | [E15](E15-a-shifted-double-was-not-rescued.md) | fixed | a double that had left its folder without a MOVE was not rescued |
 | [E16](E16-three-seeds-undo-a-change.md) | fixed | in three seeds, the simulator's judge said that a change was undone |
-| [E20](E20-two-jumps-to-one-place.md) | fixed; a limit | one UID named two messages after the pair went back to a replaced machine |
+| [E20](E20-two-jumps-to-one-place.md) | fixed | one UID named two messages after the pair went back to a replaced machine |
 | [E21](E21-a-lease-outlasted-a-suspend.md) | fixed | a side that woke from a suspend trusted its old lease |
 | [E22](E22-a-snapshot-refused-its-rebuilt-peer.md) | fixed | a snapshot refused its real peer over an idle sync |
-| [E23](E23-a-snapshot-refuses-its-peer.md) | fixed | a machine that was rolled back can take its real peer for a spare |
+| [E23](E23-a-snapshot-refuses-its-peer.md) | fixed | a machine that was rolled back took its real peer for a spare |
 | [E24](E24-the-judge-and-a-spares-tombstone.md) | fixed | the simulator's judge did not know that a spare's mail is pinned |
 | [E25](E25-a-run-that-never-ended.md) | fixed | after half a meeting, a spare could pass for the peer's present disk |
 | [E26](E26-a-drill-outlasted-a-lost-disk.md) | fixed | a spare's deletions counted if production lost disks after the drill |
@@ -320,7 +320,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [G40](G40-a-rebuild-warned-users-again.md) | fixed | a rebuild sent users their quota warnings again |
 | [G41](G41-kept-domains-that-share-folders.md) | fixed | a move between kept domains that share folders held up every plan |
 | [G42](G42-unlocking-a-domain-lifts-every-lock.md) | fixed | unlocking a domain lifted locks that had other reasons |
-| [G43](G43-counting-domains-pushed-accounts-out-of-memory.md) | fixed | counting the domains pushed accounts out of memory |
+| [G43](G43-counting-domains-pushed-accounts-out-of-memory.md) | fixed | counting the domains pushed clients' accounts out of memory |
 | [G50](G50-a-machine-out-of-service-let-senders-in.md) | fixed | a machine that is out of service let locked users send |
 | [G51](G51-a-line-with-a-mistake-missed-a-lock.md) | fixed | a line with a mistake missed a lock for good |
 | [GR1](GR1-a-restored-machine-quarantines-deleted-mail.md) | open | a machine that is restored from an outage quarantines deleted mail, if its peer no longer keeps that |
@@ -368,7 +368,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [J11](J11-restored-out-of-reach.md) | fixed | a restore could put mail where no client or export found it |
 | [J12](J12-a-redirect-hid-deleted-mail.md) | fixed | a restore passed over deleted mail whose redirect was still waiting |
 | [J13](J13-a-broken-connection-asked-for-replace.md) | fixed | a broken connection made an import ask for `--replace` |
-| [J14](J14-a-lost-disk-put-folders-in-use.md) | fixed; a limit | after a lost disk, imports took every folder for one that is in use |
+| [J14](J14-a-lost-disk-put-folders-in-use.md) | fixed | after a lost disk, imports took every folder for one that is in use |
 | [J15](J15-an-import-destroyed-single-messages.md) | fixed | an import destroyed a message that the source had lost |
 | [J16](J16-a-source-that-came-back-doubled-mail.md) | fixed | a source that came back to its old mail doubled what had been moved here |
 | [J17](J17-an-import-counted-mail-that-it-then-deleted.md) | fixed | an import left out mail as being here already, and then deleted it here |
@@ -401,7 +401,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K9](K9-withdrawn-uid-returns.md) | partly fixed | a withdrawn UID came back below UIDNEXT |
 | [K10](K10-rebuild-forgets-too-soon.md) | fixed | a rebuild forgot its own disk's mail before the peer's had come |
 | [K11](K11-repeat-swallowed.md) | fixed | a repeat after the retry window was swallowed |
-| [K12](K12-stop-waits-for-no-body.md) | fixed | a planned stop waited for no body, so new mail was hidden and renumbered |
+| [K12](K12-stop-waits-for-no-body.md) | fixed | A planned stop waited for no body, so new mail was hidden and renumbered |
 | [K13](K13-rename-undoes-a-password.md) | fixed | a rename on one side undid a new password on the other |
 | [K60](K60-damage-off-site-cost-sound-mail.md) | fixed | damage to one object of the off-site copy cost mail that was sound |
 | [K70](K70-a-restore-replaced-the-link-to-the-accounts.md) | fixed | a restore replaced the link to the account file |
@@ -411,9 +411,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K74](K74-a-lost-sides-copy-was-ignored.md) | fixed | `restore account` ignored the copy of a side that had been lost |
 | [K75](K75-a-refused-deletion-was-taken-for-a-lock.md) | fixed | a refused deletion was taken for a lock |
 | [K76](K76-a-second-restore-undid-a-rollback.md) | fixed | restoring the second side undid a rollback |
-| [K77](K77-pruning-took-an-account-file.md) | fixed | pruning took an account file from the off-site copy, and no side could be restored |
+| [K77](K77-pruning-took-an-account-file.md) | fixed | pruning took an account file, and no side could be restored |
 | [K78](K78-an-erased-account-could-not-be-restored.md) | fixed | an erased account could be restored only with the whole pair |
-| [K80](K80-the-judge-kept-a-move-that-a-spare-drops.md) | fixed | the simulator's judge counted on a move that an admitted spare drops |
+| [K80](K80-the-judge-kept-a-move-that-a-spare-drops.md) | fixed | the judge counted on a move that an admitted spare drops |
 | [K81](K81-a-rescued-copys-tombstone-was-taken-for-a-leak.md) | fixed | the simulator took a rescued copy's tombstone for a leak |
 | [K82](K82-the-judge-wanted-a-proposal-from-a-backup.md) | fixed | a rebuild dropped mail that a backup held only as a proposal |
 | [K83](K83-an-admitted-snapshot-revives-mail.md) | fixed | admitting a snapshot brought back deleted mail |
@@ -458,33 +458,33 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [L7](L7-one-cancel.md) | fixed | one `--cancel` left all the mail on the old pair |
 | [L8](L8-refused-directory-erases.md) | fixed | a directory that the servers had refused still erased a live account |
 | [L9](L9-bind-to-a-reused-dn.md) | fixed | With `login_by_bind`, a name's new owner opened the old owner's mail |
-| [L10](L10-stale-replica-after-accept.md) | fixed | after `account accept`, a stale replica let the old owner into the new mailbox |
+| [L10](L10-stale-replica-after-accept.md) | fixed | After `account accept`, a stale replica let the old owner into the new mailbox |
 | [L11](L11-new-uidvalidity-doubles.md) | fixed | a new UIDVALIDITY at the source doubled a folder that was in use here |
 | [L12](L12-backup-shares-a-rotten-file.md) | fixed | `backup` exited with 0 after linking to a rotten file |
 | [L13](L13-name-reused-while-apart.md) | fixed | a name was reused while the sides were apart, and the new owner's mail went astray in silence |
 | [L14](L14-condition-loses-spaces.md) | fixed | `mail expunge --subject ' ad '` also took "Road works" |
 | [L15](L15-unsolicited-fetch.md) | fixed | news of a flag from the source deleted a message here |
 | [L16](L16-late-disk-doubles-an-import.md) | fixed | a late disk doubled an import's batch |
-| [L17](L17-row-without-an-id.md) | fixed | a row whose id was NULL opened the former owner's mail |
+| [L17](L17-row-without-an-id.md) | fixed | A row whose id was NULL opened the former owner's mail |
 | [L18](L18-all-misses-a-moving-account.md) | fixed | `--all` passed over an account that moved meanwhile, and exited with 0 |
 | [L19](L19-uidvalidity-after-a-rename.md) | fixed | after a rename, a name's new owner could get the old owner's UIDVALIDITY |
 | [L20](L20-import-shares-another-folder.md) | fixed | a repeated import shared a folder that it never brought |
-| [L21](L21-remembered-password-of-a-member.md) | fixed | a remembered LDAP password outlived its name's owner |
+| [L21](L21-remembered-password-of-a-member.md) | fixed | A remembered LDAP password outlived its name's owner |
 | [L22](L22-freeze-meets-a-stop.md) | fixed | a stop in a move's freeze panicked a handler |
-| [L40](L40-quota-of-zero.md) | fixed | a quota of 0 became the default, and mail bounced |
+| [L40](L40-quota-of-zero.md) | fixed | A quota of 0 became the default, and mail bounced |
 | [L41](L41-row-made-again.md) | fixed | A row that was deleted and made again opened the old owner's mail |
 | [L42](L42-ldap-answers.md) | fixed | LDAP's referrals, smtp: aliases, order of values and undefined filters were misread |
 | [L43](L43-who-gets-in.md) | fixed | Dovecot's locks, ID tokens and a proxy's loopback let people in, and mixed crypt hashes kept them out |
 | [L44](L44-config-check-passed.md) | fixed | config check passed what the server then refused |
 | [L45](L45-second-postgres-host.md) | fixed | PostgreSQL's second host was never tried while the first was silent |
 | [L46](L46-start-before-link.md) | fixed | a side that restarts holds deliveries until it has linked |
-| [L47](L47-uncounted-guesses.md) | fixed | guesses at a remembered login escaped the throttle by hanging up |
+| [L47](L47-uncounted-guesses.md) | fixed | guesses at a remembered login escape the throttle |
 | [L48](L48-rush-after-the-lease.md) | fixed | deliveries wait behind a crowd's first commands |
 | [L49](L49-evicted-before-it-spoke.md) | fixed | near the limit on files, a client is evicted before it has spoken |
 | [L50](L50-haproxy-cuts-the-stop-short.md) | fixed | the shipped HAProxy undoes a gradual stop |
 | [L51](L51-secrets-told-to-visitors.md) | fixed | a machine that is refused a link can ask for ticket keys and proofs |
 | [L52](L52-rush-behind-a-catch-up.md) | fixed | a crowd's commands wait behind those that wait for a catch-up |
-| [L60](L60-a-one-way-flap-passed-for-a-stuck-connection.md) | fixed | a one-way flap passed for one stuck connection, and held commands for 4 s |
+| [L60](L60-a-one-way-flap-passed-for-a-stuck-connection.md) | partly fixed | a one-way flap passed for one stuck connection, and held commands for 4 s |
 | [L70](L70-a-clone-of-a-replaced-machine.md) | fixed | a used clone's deletions destroyed mail |
 | [L71](L71-a-hurried-body-waited-as-backlog.md) | fixed | on a narrow link, a FETCH waited for the backlog's turn |
 | [L72](L72-a-slow-peer-in-a-catch-up.md) | fixed | a slow peer that was catching up held up accounts that had not changed |
@@ -534,34 +534,34 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [MR4](MR4-a-clones-move-to-trash-escapes-the-quarantine.md) | fixed | what a clone deleted by way of another account's Trash escaped the quarantine |
 | [MR5](MR5-a-stopped-sides-command-acts-on-its-peer-unsaid.md) | fixed | a stopped side's command acted on its peer, and didn't say so |
 | [MR6](MR6-a-retry-doubles-mail-that-was-given-up-and-restored.md) | fixed | A retry doubles a message that was given up and then restored |
-| [N1](N1-a-huge-promotion-misses-the-minute.md) | fixed; a limit | a huge account's promotion misses the 60 s |
+| [N1](N1-a-huge-promotion-misses-the-minute.md) | fixed | a huge account's promotion misses the 60 s |
 | [N2](N2-a-busy-host-catches-up.md) | partly fixed | clients wait while all of a busy host's servers catch up |
 | [N3](N3-others-miss-their-100-ms.md) | fixed | under `spray`, `botnet` and `renames` other users missed their 100 ms, and `copies` worked on after its client had gone |
-| [N4](N4-release-with-a-flawed-go.md) | fixed | a release could be built with a Go whose library has known flaws |
+| [N4](N4-release-with-a-flawed-go.md) | fixed | A release could be built with a Go whose library has known flaws |
 | [N5](N5-aliases.md) | fixed | F14 and F3 each had a sibling in aliases |
 | [N5](N5-drained-account-cannot-move.md) | fixed | an empty account with 400,000 recent deletions could not be moved |
 | [N6](N6-copies-of-copies.md) | fixed | COPY and EXPUNGE twice, or between accounts, lost old mail with one disk |
 | [N7](N7-stuck-redirects-and-forged-loops.md) | fixed | a redirect that always got 4xx was never given up, and a forged X-Sieve-Redirected-From skipped all later scripts |
 | [N8](N8-files-and-empty-backups.md) | fixed | Pebble panicked when files ran out, a nearly empty backup became "the newest", and a side with no room was "ready" |
-| [N9](N9-three-uids-behind-a-backlog.md) | fixed; a limit | behind a backlog on a flapping link, much of a busy folder's mail gets three UIDs |
+| [N9](N9-three-uids-behind-a-backlog.md) | fixed | behind a backlog on a flapping link, much of a busy folder's mail gets three UIDs |
 | [N10](N10-a-burst-ends-a-narrow-link.md) | fixed | at 16 KB/s a backlog sometimes ended the link |
 | [N11](N11-a-stale-open-and-a-redirect-sent-twice.md) | fixed | one stale open in a full catch-up, and one redirect that was sent twice |
-| [N20](N20-a-crowd-never-logged-in.md) | fixed | after a failover at peak, almost nobody could log in |
-| [N21](N21-eight-hashes-at-a-time.md) | fixed | a failover's logins were hashed eight at a time, on any machine |
-| [N22](N22-sessions-used-up-the-files.md) | fixed | ordinary sessions used up the open files, and the server exited |
-| [N23](N23-stalled-downloads-refused-every-read.md) | fixed | one account's stalled downloads had every read refused |
-| [N24](N24-stalled-uploads-used-up-the-files.md) | fixed | stalled uploads used up the open files |
+| [N20](N20-a-crowd-never-logged-in.md) | fixed | After a failover at peak, almost nobody could log in |
+| [N21](N21-eight-hashes-at-a-time.md) | fixed | A failover's logins were hashed eight at a time, on any machine |
+| [N22](N22-sessions-used-up-the-files.md) | fixed | Ordinary sessions used up the open files, and the server exited |
+| [N23](N23-stalled-downloads-refused-every-read.md) | fixed | One account's stalled downloads had every read refused |
+| [N24](N24-stalled-uploads-used-up-the-files.md) | fixed | Stalled uploads used up the open files |
 | [N40](N40-deferred-for-the-mail-of-others.md) | fixed | ordinary mail was deferred for other accounts' burst |
 | [O1](O1-source-lost-in-a-rebuild.md) | fixed | the only whole disk was emptied after it had been away during a rebuild |
-| [O2](O2-planned-change-of-disk.md) | fixed | the planned change of a disk dropped a message that had had its 250 |
+| [O2](O2-planned-change-of-disk.md) | fixed | The planned change of a disk dropped a message that had had its 250 |
 | [O3](O3-removal-by-a-slow-clock.md) | fixed | one clock that was behind had a removed account erased at once |
-| [O4](O4-cut-rebuild-is-ready.md) | fixed | a side whose rebuild was cut short refused IMAP, and was "ready" |
+| [O4](O4-cut-rebuild-is-ready.md) | fixed | A side whose rebuild was cut short refused IMAP, and was "ready" |
 | [O5](O5-from-dovecot.md) | fixed | `config from-dovecot` shortened autoexpunge, and enforced a quota that Dovecot only counted |
 | [O6](O6-backup-from-the-future.md) | fixed | one backup by a clock that was ahead stayed "the newest" |
 | [O7](O7-replaced-beside-a-restored-peer.md) | fixed | a replaced machine took the link from a restored peer, and deleted mail came back |
-| [O8](O8-hung-disk-is-ready.md) | fixed | a side whose disk hung stayed "ready", so nobody was failed over |
+| [O8](O8-hung-disk-is-ready.md) | fixed | A side whose disk hung stayed "ready", so nobody was failed over |
 | [O9](O9-right-disks-emptied.md) | partly fixed | both right disks were emptied after both sides had run on older copies |
-| [off](off-site-what-the-copy-left-out.md) | partly fixed | what the off-site copy left out, or kept quiet about |
+| [off-site](off-site-what-the-copy-left-out.md) | fixed | what the off-site copy left out, or kept quiet about |
 | [OP1](OP1-acl-split-a-folders-name.md) | fixed | `acl set` and `acl remove` split a folder's name at its comma |
 | [OP2](OP2-an-impossible-keyword-expunged-everything.md) | fixed | `--no-flag` with an impossible keyword expunged a whole folder |
 | [OP3](OP3-expunge-acted-on-an-outdated-list.md) | fixed | `mail expunge` acted on an outdated list |
@@ -580,12 +580,12 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [OY2](OY2-a-dead-sides-copy-revived-purged-mail.md) | fixed | `restore account` from off-site revived mail that was purged or deleted before `--at` |
 | [OY3](OY3-export-all-left-out-an-account-whose-line-is-missing.md) | fixed | `export --all` left out an account whose line is missing, and exited with 0 |
 | [OY4](OY4-a-restored-side-dated-old-deletions-today.md) | fixed | a restored side dated old deletions today |
-| [OY7](OY7-a-dead-sides-restore-revives-deleted-mail.md) | open | restoring a dead side brings back mail whose restored copy was deleted |
-| [OY8](OY8-a-purge-left-the-copy-in-quarantine.md) | fixed | a purge left the copy that waited in quarantine |
 | [OY5](OY5-a-restore-alone-put-private-mail-in-a-shared-folder.md) | fixed | `restore account --alone` put private mail in a folder that the other side had shared |
 | [OY6](OY6-a-restore-took-mail-from-an-abandoned-copy.md) | fixed | `restore account` took mail from an abandoned copy, even for a name's new owner |
-| [OY10](OY10-a-restore-left-a-dead-sides-held-mail-and-scripts.md) | fixed | `restore account` left a dead side's held mail and scripts behind, and exited with 0 |
+| [OY7](OY7-a-dead-sides-restore-revives-deleted-mail.md) | open | restoring a dead side brings back mail whose restored copy was deleted |
+| [OY8](OY8-a-purge-left-the-copy-in-quarantine.md) | fixed | a purge left the copy that waited in quarantine |
 | [OY9](OY9-undelete-took-the-older-deletion.md) | fixed | after an upgrade, `undelete` took the older of two deletions |
+| [OY10](OY10-a-restore-left-a-dead-sides-held-mail-and-scripts.md) | fixed | `restore account` left a dead side's held mail and scripts behind, and exited with 0 |
 | [P1](P1-expunge-skips-hidden-mail.md) | fixed | EXPUNGE, CLOSE and QUIT said OK, and the deleted mail came back |
 | [P2](P2-conditional-store.md) | fixed | a conditional STORE was carried out, and answered MODIFIED |
 | [P3](P3-retry-of-hidden-mail.md) | fixed | a side went on hiding mail for which it had just given a 250 |
@@ -650,9 +650,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [R5](R5-conditional-store.md) | fixed | a conditional STORE was carried out, and answered MODIFIED |
 | [R6](R6-a-reset-beside-a-slow-disk.md) | fixed | beside a slow disk, one TCP reset became a split brain |
 | [R7](R7-a-stuck-stream.md) | partly fixed | a stream that is stuck makes clients wait |
-| [R8](R8-two-silences.md) | fixed; a limit | two silences with a moment between them cost a command nearly 4 s |
-| [R9](R9-flooded-accounts.md) | fixed; a limit | readers of a flooded account wait |
-| [R10](R10-starved-sides-do-not-link.md) | fixed; a limit | starved sides did not link |
+| [R8](R8-two-silences.md) | fixed | two silences with a moment between them cost a command nearly 4 s |
+| [R9](R9-flooded-accounts.md) | fixed | readers of a flooded account wait |
+| [R10](R10-starved-sides-do-not-link.md) | fixed | starved sides did not link |
 | [R11](R11-three-uids.md) | open | a delivery that is crossing at the cut gets three UIDs |
 | [R12](R12-250-for-mail-on-neither-disk.md) | fixed | a 250 for mail that both sides knew to be on neither disk |
 | [R13](R13-caught-up-too-soon.md) | fixed | "caught up" while the backlog's bodies were on one disk |
@@ -661,7 +661,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [R16](R16-one-bad-path.md) | fixed | one bad path in four kept the pair apart for minutes |
 | [R17](R17-flapping-and-loss.md) | fixed | a flapping or lossy link held clients for up to 30 s |
 | [R18](R18-a-search-that-could-not-end.md) | fixed | a side that had restarted served alone beside a peer that it could reach |
-| [R19](R19-commands-on-a-copy-only-link.md) | fixed | an import and `admit` misjudged a copy-only link |
+| [R19](R19-commands-on-a-copy-only-link.md) | fixed | two commands misjudged a copy-only link |
 | [R20](R20-unbounded-pulls-on-a-copy-only-link.md) | fixed | any number of accounts pulled bodies at once on a copy-only link |
 | [R21](R21-a-stop-on-a-copy-only-link.md) | fixed | a planned stop handed over no bodies on a copy-only link |
 | [R22](R22-a-restart-forgot-a-bad-network.md) | partly fixed | a side that restarted forgot the bad network, and joined for 2 s |
@@ -673,7 +673,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RB5](RB5-a-fleet-with-an-empty-etcd-was-ok.md) | fixed | the status of a fleet whose etcd had lost its data was OK |
 | [RB6](RB6-mending-a-name-stranded-its-mail.md) | fixed | mending a name for the upgrade left its mail behind |
 | [RB7](RB7-the-restore-drill-shut-renamed-accounts-out.md) | fixed | the restore drill shut renamed accounts out |
-| [RB8](RB8-status-says-ok-of-a-loss-that-the-witness-has-counted.md) | open | status, `loss` and `verify` say OK of a loss that the witness has counted |
+| [RB8](RB8-status-says-ok-of-a-loss-that-the-witness-has-counted.md) | partly fixed | status, `loss` and `verify` say OK of a loss that the witness has counted |
 | [RB9](RB9-no-alert-fires-for-mail-in-quarantine.md) | fixed | no alert fires for mail in quarantine |
 | [RB10](RB10-going-back-to-dovecot-bounces-mail.md) | fixed | after going back to Dovecot, mail for aliases and for names with capitals bounces |
 | [RB11](RB11-status-says-ok-while-the-off-site-copy-lacks-old-mail.md) | fixed | status says OK while the off-site copy lacks old mail |
@@ -712,10 +712,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RP10](RP10-a-mark-overtook-the-copy.md) | fixed | `\Deleted` crossed ahead of the COPY that was made first |
 | [RP11](RP11-vanished-uids-stayed-for-good.md) | fixed | a large folder that was emptied in an outage kept a record for each message |
 | [RY1](RY1-a-promoted-retrys-old-uid-changed-its-date.md) | fixed | a promoted retry's old UID changed its date |
+| [RY2](RY2-rival-moves-home-share-a-uidl.md) | open | the two copies of rival moves home share one UIDL |
 | [RZ1](RZ1-a-new-app-password-is-refused-and-the-command-says-nothing.md) | fixed | In a fleet, `app-password add` named no side that had not heard |
 | [RZ2](RZ2-an-account-with-many-short-messages-can-never-be-moved.md) | fixed | An account with over 1,024 short messages in a row can never be moved |
 | [RZ3](RZ3-mail-that-waited-for-a-new-disks-link-skipped-the-script.md) | fixed | mail that waited for a new disk's first link skipped the user's script |
-| [RY2](RY2-rival-moves-home-share-a-uidl.md) | open | the two copies of rival moves home share one UIDL |
 | [S1](S1-one-failed-read.md) | fixed | one failed read during a recovery lost mail for good |
 | [S2](S2-endless-recovery.md) | fixed | a recovery restarted itself for ever, and deleted `meta-damaged` |
 | [S3](S3-damaged-outbox.md) | fixed | a damaged outbox overruled metadata that could be read |
@@ -764,11 +764,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SB5](SB5-a-second-pause-makes-a-lone-side-refuse.md) | fixed | a second pause makes a lone side end sessions, and refuse logins and mail |
 | [SB6](SB6-an-upgrade-forgets-the-passwords-that-ldap-accepted.md) | fixed | an upgrade forgot the passwords that LDAP had accepted |
 | [SB7](SB7-after-an-upgrade-a-new-password-stops-an-account.md) | a limit | after an upgrade, a new password in a database without ids stops that account |
-| [SD1](SD1-a-move-on-a-resumed-disk-lost-to-a-deletion.md) | fixed | a move on a disk that was resumed in its rebuild lost to the peer's deletion |
-| [SD2](SD2-a-renamed-twins-revocation-undid-a-later-grant.md) | fixed | a revocation in a renamed twin undid its own side's later grant in the other |
-| [SF3](SF3-loss-names-mail-that-a-restore-brought-back.md) | open | `loss` names mail that a restore has brought back |
-| [SF2](SF2-one-select-spent-the-reserve-for-starts.md) | fixed | one SELECT spent the reserve for starts on a full disk |
+| [SD1](SD1-a-move-on-a-resumed-disk-lost-to-a-deletion.md) | fixed | A move on a disk that was resumed in its rebuild lost to the peer's deletion |
+| [SD2](SD2-a-renamed-twins-revocation-undid-a-later-grant.md) | fixed | A revocation in a renamed twin undid its own side's later grant in the other |
 | [SF1](SF1-a-new-metadata-disk-saved-purged-mail.md) | fixed | a new metadata disk saved purged mail for good, if the pair had ever had a gap |
+| [SF2](SF2-one-select-spent-the-reserve-for-starts.md) | fixed | one SELECT spent the reserve for starts on a full disk |
+| [SF3](SF3-loss-names-mail-that-a-restore-brought-back.md) | open | `loss` names mail that a restore has brought back |
 | [SM1](SM1-a-refused-hello-hid-a-second-run.md) | fixed | A hello that was refused could hide that a disk had run twice |
 | [SM2](SM2-no-backup-after-a-start-with-nothing-to-replay.md) | fixed | After a start that had nothing to replay, every backup failed |
 | [SM3](SM3-a-returning-database-deferred-a-detail.md) | fixed | A database that had just returned deferred mail with a `+` |
@@ -847,7 +847,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [V12](V12-an-imported-uid-came-back.md) | fixed | an imported UID that a client had seen go came back |
 | [V13](V13-a-new-link-between-two-silences.md) | fixed | a command waited 3.7 s when a new link came between two silences |
 | [V20](V20-a-backup-in-a-catch-up-was-called-whole.md) | fixed | a backup that was taken during a catch-up lacked mail, and exited with 0 |
-| [V21](V21-a-full-line-with-a-short-queue.md) | fixed in 43 runs of 44 | a full line with a short queue is taken for a bad network |
+| [V21](V21-a-full-line-with-a-short-queue.md) | fixed | a full line with a short queue is taken for a bad network |
 | [VB1](VB1-held-mail-was-copied-into-an-account-that-had-left.md) | fixed | a move back waited for good, as the pair "still holds a copy" with no messages |
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [W2](W2-a-path-that-narrows.md) | a limit | a path that suddenly narrows a hundredfold can end the link |
@@ -860,7 +860,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [X6](X6-second-alias.md) | fixed | a second alias of one account passed for a retry, so its script never ran |
 | [X7](X7-scripts-memory.md) | fixed | a few large messages to many recipients took gigabytes, if those recipients ran a script |
 | [X8](X8-renamed-inbox.md) | fixed | renaming a large INBOX shared it with the new parent's guests |
-| [X9](X9-old-ldap-password.md) | fixed | a stranger could make an old LDAP password work |
+| [X9](X9-old-ldap-password.md) | fixed | A stranger could make an old LDAP password work |
 | [X10](X10-nologin-and-members.md) | fixed | `nologin` did not keep members out of a shared mailbox |
 | [X11](X11-a-race-as-ldap-began-tls.md) | fixed | a question to LDAP that timed out just as TLS began was a data race |
 | [X70](X70-old-summaries-stayed-after-the-upgrade.md) | fixed | 50b7ed17's summaries stayed after the upgrade, unused |

@@ -2,6 +2,9 @@
 
 **Partly fixed.** Rank 2. Outside a rebuild, a large account may never join over a link that keeps breaking (D17, D25). In test/known, `S56-a-large-join-begins-again-on-each-link.py` shows that: a catch-up of 324 KB has not ended after 18 links of 70 KB each.
 
+- **You see:** A large account does not catch up.
+- **When:** The link is narrow, and breaks before that account's UIDs have crossed.
+- **What to do:** Repair or widen the link.
 - **Found by:** the test of [S51](S51-a-snapshot-that-never-crosses.md), in 15 of 103 runs on a loaded machine.
 - **Showed:** 16,384 messages, 16 KB/s and a reset every 10 s. All the facts had crossed after 17 s, and the account had not joined after 20 links.
 - **Cause:** we had taken it that a rebuild through the log resumes. Only its facts did. The verdict has every entry, and took 5.5 s. If a reset fell in it,

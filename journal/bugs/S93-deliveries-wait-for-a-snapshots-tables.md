@@ -2,6 +2,9 @@
 
 **Open.** Nothing is lost or refused, and deliveries to the sound side don't wait for it.
 
+- **You see:** On a side that is being rebuilt, deliveries to one large account wait, once.
+- **When:** Its records are being stored, which takes half a second for each 100,000 messages.
+- **What to do:** Send mail to the other side until the rebuild ends.
 - **Found by:** [the rebuild's benchmark](../keeping-the-stream-full.md#then-the-convoys).
 - **Shows:** once in a rebuild, on the new side, for about half a second for each 100,000 messages of that account. An account of over 1,048,576 goes through the log instead.
 - **Cause:** one step [installs a snapshot](../snapshots.md), and the account is locked until its [shelf](../shelves.md) is written and its references are committed.

@@ -2,6 +2,9 @@
 
 **Partly fixed.**
 
+- **You see:** A MOVE to Trash gets `NO [UNAVAILABLE]` on a full side.
+- **When:** It lacks those bodies, and has used its reserve.
+- **What to do:** Use the other side, and [make room](../../docs/runbook/full-disk.md).
 - **Found by:** an independent test of storage.
 - **Showed:** a full side listed one message that only its peer had room for. `MOVE 1:* Trash` got `NO [UNAVAILABLE]`, so most clients could delete nothing there.
 - **Cause:** COPY, MOVE and a RENAME of INBOX first fetch the bodies, and a full side took none.

@@ -2,6 +2,9 @@
 
 **Partly fixed, and [a known issue](../../docs/known-issues.md).** It is no limit: the queue is of our own making, and smaller floors cut the wait to a fifth.
 
+- **You see:** Every IMAP client waits during a burst of mail.
+- **When:** The link carries under 64 KB/s, and heartbeats queue behind the burst. At 16 KB/s a wait can exceed a minute.
+- **What to do:** Widen the link.
 - **Found by:** fixing N10.
 - **Showed:** at 16 KB/s with one queue, a thousand deliveries at once made a listing of another account wait 22 to 28 s. If the sender dies meanwhile, its peer's clients wait until the queue is empty.
 - **Cause:** leases cross behind the burst. Since [N10's fix](N10-a-burst-ends-a-narrow-link.md) the link stays for as long as bytes come, where it used to end after 6 s.

@@ -1,6 +1,6 @@
 # W2: a path that suddenly narrows a hundredfold can end the link
 
-**It is [a limit](../../docs/promises.md#times-and-other-features).**
+**A limit:** see [the promises](../../docs/promises.md).
 
 - **Found by:** whoever made [the attack on the link](../checks/attack-link.md).
 - **Showed:** random bursts on narrow links with one queue. 880 runs on a path that had never been seen to be wide ended no link. Of 523 in which two thirds had first carried 2 or 4 MB/s, 24 did: all but one at 16 KB/s, and all with a round trip of 100 ms or more. The sides then serve apart, which can cost new UIDs.

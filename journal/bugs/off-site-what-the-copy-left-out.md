@@ -1,6 +1,6 @@
 # off-site: what the off-site copy left out, or kept quiet about
 
-**Partly fixed.**
+**Fixed,** but for two cases that the promise leaves out.
 
 - **Found by:** a check of the documented limits.
 

@@ -3,7 +3,7 @@
 The release's server is that of 737bb383. Every node was its own process on one machine, whose load was 40 to 90 on 32 cores. Every run on that server is counted. The causes are model-labelled.
 
 **No run under load lost live mail beyond the promises' limits, or gave one UID to two messages. One doubled five messages: [LK1](../bugs/LK1-one-move-on-both-sides-makes-two-copies.md), which is new and open.**
-A promise that held here is still broken by [the open bugs](../open-bugs.md), as random load seldom meets them. Nearly every independent test before this one found new bugs, so expect more.
+A promise that held here is still broken by [the open bugs](../../docs/known-issues.md), as random load seldom meets them. Nearly every independent test before this one found new bugs, so expect more.
 
 ## Under load
 [The checks](load-1.2.md) are those of test/check, none with `-busy`.
