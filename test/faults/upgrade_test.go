@@ -21,18 +21,18 @@ func TestAnUpgradeFromTheFrozenCommit(t *testing.T) {
 	upgradeFrom(t, pairtest.Frozen(t))
 }
 
-// That release speaks only peer protocol 12, so both sides are upgraded at once, or by way of the last release.
+// That release speaks only peer protocol 12, so both sides are upgraded at once, or by way of each release.
 func TestAnUpgradeFromDiskFormat5(t *testing.T) {
 	t.Parallel()
 	old := pairtest.Build(t, pairtest.LastOfFormat5)
 	t.Run("its backups are continued and restored", func(t *testing.T) { continueBackups(t, old) })
 	t.Run("at once, with a backlog", func(t *testing.T) { upgradeAtOnce(onProgram(t, old, "peer.lease = '1m'")) })
 	t.Run("after one side has skipped a release", func(t *testing.T) { upgradeWithoutALink(onProgram(t, old, "")) })
-	t.Run("by way of the last release", func(t *testing.T) {
-		between := pairtest.LastRelease(t)
+	t.Run("by way of each release", func(t *testing.T) {
+		between := []string{pairtest.Build(t, pairtest.Release1_1), pairtest.LastRelease(t)}
 		s := onProgram(t, old, "peer.lease = '1m'")
 		s.Part = nil // or the last reading would wait that long
-		upgradeInTurn(s, between, pairtest.Program(t))
+		upgradeInTurn(s, append(between, pairtest.Program(t))...)
 	})
 	t.Run("a lock reaches the side once it is upgraded", func(t *testing.T) { lockBetweenReleases(t, old) })
 	t.Run("a fleet takes no switch that a server would ignore", func(t *testing.T) { switchInAFleetOfTwoReleases(t, old) })

@@ -52,7 +52,7 @@ func nameThePrograms(t *testing.T) {
 		"TWINBOX":          filepath.Join(programs, "twinbox"),
 		"TWINLAB":          filepath.Join(programs, "twinlab"),
 		"TWINBOX_DEPLOY":   must.Get(filepath.Abs("../../deploy"))(t),
-		"TWINBOX_1_1":      pairtest.LastRelease(t),
+		"TWINBOX_1_1":      pairtest.Build(t, pairtest.Release1_1),
 		"TWINBOX_1_0":      pairtest.Build(t, pairtest.LastOfFormat5),
 		"TWINBOX_FORMAT_4": pairtest.Build(t, pairtest.LastOfFormat4),
 	} {
