@@ -9,10 +9,12 @@ THREADS ?= $(shell test "$$(nproc)" -gt 5 && echo GOMAXPROCS=6)
 SIDE_BY_SIDE ?= $(shell test "$$(nproc)" -gt 23 && echo -j 2)
 
 VERSION ?= $(shell sed -n 's/^## \([0-9][^ ]*\).*/\1/p' CHANGELOG.md | head -n 1)
-ARCHES ?= amd64 arm64
+ARCHES ?= $(shell $(GO) env GOHOSTARCH)
+# A release needs a Go without known flaws.
+RELEASE_GO ?= go1.27.3
 STATIC ?= bin/twinbox
 
-.PHONY: check known fuzz mutations build static release quick test race-real race-stories race-simulated lint clean
+.PHONY: build static release quick test test-all race-real race-stories race-simulated timed check package known fuzz mutations lint lint-python bug-lists clean
 
 # Both programs, into bin/.
 build:
@@ -22,9 +24,9 @@ build:
 static:
 	CGO_ENABLED=1 $(GO) build -trimpath -tags netgo,osusergo -ldflags='-s -w -linkmode=external -extldflags=-static $(STAMP)' -o $(STATIC) ./cmd/twinbox
 
-# Tarballs, .deb packages and their checksums, into dist/. It needs Debian or Ubuntu, and a C compiler for each architecture.
+# Tarballs, .deb packages and their checksums, into dist/. It needs Debian or Ubuntu, and a C compiler for each of ARCHES.
 release:
-	GO=$(GO) packaging/release.sh $(VERSION) $(ARCHES)
+	GOTOOLCHAIN=$(RELEASE_GO) GO=$(GO) packaging/release.sh $(VERSION) $(ARCHES)
 
 # Lint has run all of vet. On two cores, or a busy machine, a package can take longer than Go's default of ten minutes.
 GOTEST = $(GO) test -vet=off -timeout 40m
@@ -40,19 +42,26 @@ TIMED_IN = ./internal/lab/bench ./internal/lab/scenario ./internal/replication/p
 TIMED = TestAFleetIsRoutedWhileAccountsMove|TestAFleetsLoadIsSplitAndMerged|TestAFullLineWithAShortQueueIsNotTakenForABadOne
 TIMED := $(TIMED)|TestBackPressureIsNotSilenceAndSparesControl|TestSomeStuckConnectionsDoNotPassForAQueue|TestAFailedSyncStopsTheServer
 
-# About a minute on four cores: all that needs no real server process, but for the longest stories.
-quick:
-	GOGC=300 $(GOTEST) -short $(STORIES) ./internal/lab/sim $$($(GO) list ./internal/... | grep -v /lab/) ./test/layout
+# These start no server process.
+IN_PROCESS = $(STORIES) ./internal/lab/sim/... $$($(GO) list ./internal/... | grep -v /lab/) ./test/layout
 
-# The longest packages go first. GOGC trades memory for a fifth to a third of a step's time.
+# Less than test: no lint, and not the longest stories.
+quick:
+	GOGC=300 $(GOTEST) -short -skip '$(TIMED)' $(IN_PROCESS)
+
+# All that needs only Go, make and a C compiler. GOGC trades memory for a fifth to a third of a step's time.
 test: lint
+	GOGC=300 $(GOTEST) -skip '$(TIMED)' $(IN_PROCESS)
+	CGO_ENABLED=0 $(GOTEST) ./internal/storage/segment
+
+# Adds the race detector, real processes and faults, other programs, old releases, more seeds and the package. .ci/run installs what it needs.
+test-all: test lint-python
 	$(MAKE) race-real
 	$(MAKE) -k $(SIDE_BY_SIDE) race-stories race-simulated
-	$(THREADS) $(GOTEST) -race -run '$(TIMED)' $(TIMED_IN)
-	GOGC=300 $(GOTEST) -skip '$(TIMED)' $(STORIES)
-	CGO_ENABLED=0 $(GOTEST) ./internal/storage/segment
+	$(MAKE) timed
 	GOGC=1600 $(GOTEST) ./internal/lab/sim -run Seeds -seeds 3000
-	$(MAKE) check known
+	$(MAKE) check
+	$(MAKE) package
 
 race-real:
 	$(THREADS) $(GOTEST) -race $(AT_ONCE) -skip '$(TIMED)' $$($(GO) list ./cmd/... ./test/... ./... | grep -vxF "$$($(GO) list $(STORIES) $(SIMULATED))")
@@ -62,6 +71,14 @@ race-stories:
 
 race-simulated:
 	$(THREADS) nice $(GOTEST) -race $(AT_ONCE) -skip '$(TIMED)' $(SIMULATED)
+
+timed:
+	$(THREADS) $(GOTEST) -race -run '$(TIMED)' $(TIMED_IN)
+
+# Installs the .deb for this machine, and runs a pair from it. It needs root.
+package:
+	$(MAKE) release ARCHES="$$($(GO) env GOHOSTARCH)"
+	packaging/try-deb.sh dist/*.deb
 
 # A minute of the checker that shares no code with the server.
 check: build
@@ -73,7 +90,7 @@ known: build
 	$(GO) build -C test/known/etcd -o "$(CURDIR)/bin/" tool && mv bin/server bin/etcd
 	TWINBOX_PROGRAMS="$(CURDIR)/bin" $(GOTEST) ./test/known -count 1 -parallel 6 -run '/^$(BUGS)' $(if $(BUGS),-v)
 
-# Runs every fuzzer in the tree for FUZZTIME. One that fails leaves its input under testdata/fuzz, where it becomes a test.
+# Gives every fuzzer in the tree fresh inputs for FUZZTIME. One that fails leaves its input under testdata/fuzz, where it becomes a test.
 # Go now and then reports the end of that time itself as a failure, by a race in internal/fuzz, and with no other word.
 fuzz:
 	@grep -rE --include='*_test.go' '^func Fuzz' . | sed -E 's|^(.*)/[^/]*:func (Fuzz[A-Za-z0-9_]*).*|\1 \2|' | sort | { \
@@ -96,7 +113,13 @@ lint:
 	$(GO) vet -C test/check .
 	GOGC=400 $(GO) tool staticcheck ./...
 	cd test/check && "$$($(GO) tool -C ../.. -n staticcheck)" .
+
+lint-python:
 	flake8
+
+# Writes journal/bugs/README.md and docs/known-issues.md from the bugs' pages.
+bug-lists:
+	$(GO) test ./test/layout -count 1 -run BugLists -update
 
 clean:
 	rm -rf bin dist

@@ -47,7 +47,7 @@ toolchain=$($GO env GOVERSION)
 case $(echo "$toolchain" | sed -n 's/^go1\.\([0-9]*\)\.\([0-9]*\).*/\1 \2/p') in
 26\ [1-9][0-9] | 27\ [3-9] | 27\ [1-9][0-9] | 2[89]\ * | [3-9][0-9]\ *) ;;
 *)
-	echo "$toolchain has known flaws, or is no release. Use Go 1.26.10, 1.27.3 or later: GOTOOLCHAIN=go1.27.3 make release" >&2
+	echo "$toolchain has known flaws, or is no release. Use Go 1.26.10, 1.27.3 or later: make release RELEASE_GO=go1.27.3" >&2
 	exit 1
 	;;
 esac
