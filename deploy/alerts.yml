@@ -67,6 +67,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The accounts of {{ $labels.instance }} need attention, and mail for some may be deferred."
+      - alert: TwinboxAccountNotes
+        expr: twinbox_account_notes > 0
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: "Some accounts on {{ $labels.instance }} have a broken script, or are on hold. The servers are sound. `twinbox status` names them."
+      - alert: TwinboxWarning
+        expr: twinbox_finding == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a warning of the kind {{ $labels.kind }}. `twinbox status` says what to do."
+      - alert: TwinboxCritical
+        expr: twinbox_finding == 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has a critical problem of the kind {{ $labels.kind }}. `twinbox status` says what to do."
       - alert: TwinboxDiskNearlyFull
         expr: twinbox_disk_used_ratio >= 0.8
         for: 5m

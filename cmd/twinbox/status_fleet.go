@@ -1,11 +1,7 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"io"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,15 +9,8 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/status"
-	"twinbox.dev/twinbox/internal/support/amount"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
-
-// fleetStatus is how all pairs stand. Its health is that of the worst.
-type fleetStatus struct {
-	Health status.Health `json:"health"`
-	Pairs  []status.Pair `json:"pairs"`
-}
 
 func (c statusCommand) reportFleet() error {
 	we, err := c.caller()
@@ -45,7 +34,7 @@ func (c statusCommand) reportFleet() error {
 }
 
 // askFleet asks every pair, or the one that is named.
-func (c statusCommand) askFleet(ctx context.Context, d *directory.Client, we caller) (f fleetStatus, err error) {
+func (c statusCommand) askFleet(ctx context.Context, d *directory.Client, we caller) (f status.Fleet, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*statusTimeout)
 	defer cancel()
 	pairs, err := accountListCommand{Pair: c.Pair}.pairs(ctx, d)
@@ -77,18 +66,5 @@ func (c statusCommand) askFleet(ctx context.Context, d *directory.Client, we cal
 		})
 	}
 	_ = asking.Wait() // nothing more can fail
-	for _, p := range f.Pairs {
-		f.Health = max(f.Health, p.Health)
-	}
-	return f, nil
-}
-
-// Print writes a headline, and that of each pair that isn't well, the worst first.
-func (f fleetStatus) Print(out io.Writer) {
-	unwell := slices.DeleteFunc(slices.Clone(f.Pairs), func(p status.Pair) bool { return p.Health == status.OK })
-	slices.SortStableFunc(unwell, func(a, b status.Pair) int { return cmp.Compare(b.Health, a.Health) })
-	fmt.Fprintf(out, "%v: %d of %s linked and caught up\n", f.Health, len(f.Pairs)-len(unwell), amount.Count(len(f.Pairs), "pair"))
-	for _, p := range unwell {
-		fmt.Fprintln(out, p.Headline())
-	}
+	return status.JudgeFleet(f.Pairs), nil
 }

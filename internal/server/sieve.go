@@ -84,7 +84,7 @@ func (s *Server) showBrokenScripts(n *node.Node) *filter.Broken {
 	s.monitor.Accounts = func() []auth.Trouble {
 		tally := auth.Tally{}
 		for _, key := range broken.Accounts() {
-			tally.Count("the active Sieve script can't run, so none of its rules apply: see the log, and correct it over ManageSieve", s.accounts.NameNow(key))
+			tally.Note("the active Sieve script can't run, so none of its rules apply: see the log, and correct it over ManageSieve", s.accounts.NameNow(key))
 		}
 		return append(others(), tally.Troubles()...)
 	}

@@ -15,6 +15,8 @@ type Trouble struct {
 	Accounts int    `json:"accounts"`
 	Example  string `json:"example,omitempty"`  // the name of one
 	Critical bool   `json:"critical,omitempty"` // otherwise it is a warning
+	// Note says that a user or a panel can cause it on sound servers, so it leaves the level of status as it is.
+	Note bool `json:"note,omitempty"`
 }
 
 func (t Trouble) String() string {
@@ -40,9 +42,14 @@ func (t *Trouble) Count(name string) {
 type Tally map[string]Trouble
 
 // Count adds an account, unless what is "".
-func (t Tally) Count(what, name string) {
+func (t Tally) Count(what, name string) { t.count(what, name, false) }
+
+// Note is Count, for what a user or a panel can cause.
+func (t Tally) Note(what, name string) { t.count(what, name, true) }
+
+func (t Tally) count(what, name string, note bool) {
 	if trouble := t[what]; what != "" {
-		trouble.What = what
+		trouble.What, trouble.Note = what, note
 		trouble.Count(name)
 		t[what] = trouble
 	}

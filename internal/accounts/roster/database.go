@@ -141,7 +141,7 @@ func (h history) refuseRemovedIDs(plan *userdb.Plan, known userdb.Known) {
 			return false
 		}
 		plan.Refused[r.Name] = true
-		refused.Count(removedID, r.Name)
+		refused.Note(removedID, r.Name)
 		return true
 	})
 	plan.Troubles = append(plan.Troubles, refused.Troubles()...)

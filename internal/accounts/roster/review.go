@@ -244,9 +244,9 @@ func (v *view) judge(known names, peers map[string]listed) names {
 			v.holds.Count(addedTwiceAdvice, r.Name)
 		}
 		v.digests.add(r.Name, digestOf(r)+quietDigestOf(r))
-		v.holds.Count(r.Held.Advice(), r.Name)
+		v.holds.Note(r.Held.Advice(), r.Name)
 		if !r.FromDatabase { // whose listing says so
-			v.holds.Count(auth.CostAdvice(r.Password), r.Name)
+			v.holds.Note(auth.CostAdvice(r.Password), r.Name)
 		}
 		objection := v.objection(r)
 		if objection != "" {

@@ -63,7 +63,7 @@ func Reconcile(known Known, answer []auth.Record, now time.Time, leads ...Lead) 
 	holds, claimants := map[string]auth.Hold{}, map[string]auth.Record{}
 	refuse := func(name, why string, hold auth.Hold) {
 		if !plan.Refused[name] && why != "" {
-			t.Count(why, name)
+			t.Note(why, name)
 		}
 		plan.Refused[name], holds[name] = true, hold
 	}

@@ -128,14 +128,14 @@ func (db *DB) List(ctx context.Context) (a Answer, _ error) {
 	for _, row := range found.rows {
 		r, err := db.record(row)
 		if r.Name == "" {
-			t.Count("left out, as the database gives no name that an account can have", fmt.Sprintf("%.60q", row.name))
+			t.Note("left out, as the database gives no name that an account can have", fmt.Sprintf("%.60q", row.name))
 			continue
 		} else if err != nil {
-			t.Count("can't log in, as the database gives "+err.Error(), r.Name)
+			t.Note("can't log in, as the database gives "+err.Error(), r.Name)
 		} else if advice := auth.CostAdvice(r.Password); advice != "" {
-			t.Count(advice, r.Name)
+			t.Note(advice, r.Name)
 		} else if r.Password != "" && auth.CheckHash(r.Password) != nil {
-			t.Count("can't log in, as the database gives a password that is damaged, or in another scheme (see default_scheme)", r.Name)
+			t.Note("can't log in, as the database gives a password that is damaged, or in another scheme (see default_scheme)", r.Name)
 		}
 		if row.idExpected && row.id == "" {
 			r.Held = auth.NoID

@@ -127,12 +127,12 @@ func (s *Portion) Troubles() []auth.Trouble {
 	holds := auth.Tally{}
 	for name, advice := range costly {
 		if _, found := s.Account(name); found {
-			holds.Count(advice, name)
+			holds.Note(advice, name)
 		}
 	}
 	for _, name := range names {
 		a, _ := s.Account(name)
-		holds.Count(a.Held.Advice(), name)
+		holds.Note(a.Held.Advice(), name)
 	}
 	return slices.Concat(s.copy.troubles(), holds.Troubles(), s.restoreTroubles())
 }

@@ -19,6 +19,9 @@ func hideNames(s *status.Side) {
 	for j := range s.Refused {
 		s.Refused[j].Address = ""
 	}
+	for j := range s.Findings {
+		s.Findings[j].Text = withoutNames(s.Findings[j].Text)
+	}
 	for j := range s.Accounts {
 		s.Accounts[j].Example, s.Accounts[j].What = "", withoutNames(s.Accounts[j].What)
 	}

@@ -47,6 +47,7 @@ type cell struct {
 	Health  status.Health `json:"health"`
 	State   status.State  `json:"state"`
 	Problem string        `json:"problem,omitempty"`
+	Notes   []status.Note `json:"notes,omitempty"`
 	Rate    float64       `json:"deliveries_per_second"`
 	Exposed int64         `json:"messages_on_one_disk"`
 	// Uncounted says that more messages than Exposed may be on one disk.
@@ -125,7 +126,7 @@ func visit(p directory.Pair, via *trust.Channel, answered string) cell {
 }
 
 func cellOf(name string, server admin.Client, p status.Pair) cell {
-	c := cell{Name: name, Health: p.Health, State: p.State, server: server}
+	c := cell{Name: name, Health: p.Health, State: p.State, Notes: p.Notes, server: server}
 	c.Uncounted = !p.Counts(mailbox.A) || !p.Counts(mailbox.B)
 	if len(p.Problems) > 0 {
 		c.Problem = p.Problems[0].Text

@@ -19,9 +19,27 @@ const (
 
 const replaced = "this machine was replaced as side %s, so it answers no IMAP and defers deliveries: "
 
+// Each judge adds the problems of one subject. Those of one level are shown in this order.
+// A level is for servers and replication: what a user or a panel can cause is a Note.
+var (
+	sideJudges = []func(*Pair, Side){
+		(*Pair).judgeService,
+		(*Pair).judgePeer,
+		(*Pair).judgeDisk,
+		(*Pair).judgeLosses,
+		(*Pair).judgeFindings,
+		(*Pair).judgeReplication,
+	}
+	pairJudges = []func(*Pair){
+		(*Pair).judgeAccounts,
+		(*Pair).judgeGaps,
+		(*Pair).judgeOffsite,
+	}
+)
+
 // Judge says what two sides' words amount to.
 func Judge(name string, sides [2]Side) Pair {
-	p := Pair{Name: name, State: state(sides), Sides: agreeOnSafety(sides), Problems: []Problem{}}
+	p := Pair{Name: name, State: state(sides), Sides: agreeOnSafety(sides), Problems: []Problem{}, Notes: notesOf(sides)}
 	switch p.State {
 	case Down:
 		p.note(Critical, "neither side answers: %s", cmp.Or(sides[0].Error, sides[1].Error))
@@ -52,10 +70,23 @@ func Judge(name string, sides [2]Side) Pair {
 			either(sides[0].Current || sides[1].Current, "every mailbox is current, and only bodies are left", "not every mailbox is current yet"))
 	}
 	for _, s := range sides {
-		if p.State != Down {
-			p.judgeSide(s)
+		if s.Error == "" {
+			for _, judge := range sideJudges {
+				judge(&p, s)
+			}
+		} else if p.State != Down {
+			p.note(Warning, "side %s could not be asked: %s", s.Side, s.Error)
 		}
 	}
+	for _, judge := range pairJudges {
+		judge(&p)
+	}
+	slices.SortStableFunc(p.Problems, func(a, b Problem) int { return cmp.Compare(b.Health, a.Health) })
+	return p
+}
+
+func (p *Pair) judgeAccounts() {
+	sides := p.Sides
 	if i := slices.IndexFunc(sides[:], func(s Side) bool { return s.Aside > 0 }); i >= 0 { // the sides do that together
 		p.note(Critical, "set aside, and refusing IMAP until a retry succeeds: %s; see both sides' logs", amount.Some(sides[i].AsideNames, sides[i].Aside, "account"))
 	}
@@ -69,12 +100,12 @@ func Judge(name string, sides [2]Side) Pair {
 		p.note(Warning, "an old disk has brought mail that may have been deleted since, and it is hidden until you decide: see `twinbox quarantine` for %s",
 			amount.Some(keeper.QuarantineNames, keeper.Quarantines, "account"))
 	}
-	for _, g := range replica.AllGaps(sides[0].Gaps, sides[1].Gaps) {
+}
+
+func (p *Pair) judgeGaps() {
+	for _, g := range replica.AllGaps(p.Sides[0].Gaps, p.Sides[1].Gaps) {
 		p.note(Critical, "mail may be missing, and no space is freed: at %v; start any disk that has more or restore a backup, and then see `twinbox loss`", g)
 	}
-	p.judgeOffsite()
-	slices.SortStableFunc(p.Problems, func(a, b Problem) int { return cmp.Compare(b.Health, a.Health) })
-	return p
 }
 
 // Unasked is a side that gave no answer.
@@ -117,11 +148,7 @@ func state(sides [2]Side) State {
 	return Linked
 }
 
-func (p *Pair) judgeSide(s Side) {
-	if s.Error != "" {
-		p.note(Warning, "side %s could not be asked: %s", s.Side, s.Error)
-		return
-	}
+func (p *Pair) judgeService(s Side) {
 	switch {
 	case s.Replaced && s.AwaitsDisk:
 		p.note(Critical, replaced+"keep its disk, as its data folder is empty though it has had mail: mount the disk, and start it again to hand that over", s.Side)
@@ -149,6 +176,9 @@ func (p *Pair) judgeSide(s Side) {
 	case s.Unready != "":
 		p.note(Critical, "side %s lets nobody in and defers deliveries, as it is %s", s.Side, s.Unready)
 	}
+}
+
+func (p *Pair) judgePeer(s Side) {
 	for _, m := range s.Refused {
 		if m.Admitted {
 			p.note(Warning, "side %s is taking over the mail of %v: leave it running", s.Side, m)
@@ -163,6 +193,9 @@ func (p *Pair) judgeSide(s Side) {
 	if s.PeerGone {
 		p.note(Warning, "side %s has been told that its peer's machine is gone: all mail is on one disk until that is replaced", s.Side)
 	}
+}
+
+func (p *Pair) judgeDisk(s Side) {
 	if s.MetadataDamaged {
 		p.note(Warning, "side %s has set its damaged metadata aside, and needs its peer to rebuild it: check that disk", s.Side)
 	}
@@ -177,6 +210,9 @@ func (p *Pair) judgeSide(s Side) {
 	if s.DiskStalls() {
 		p.note(Critical, "side %s has been waiting for its disk for %v", s.Side, s.Stalled)
 	}
+}
+
+func (p *Pair) judgeLosses(s Side) {
 	switch whose := amount.Some(s.LossNames, s.LossAccounts, "account"); {
 	case s.LostBodies > 0:
 		p.note(Critical, "side %s has %s that the peer could not replace, in %s: see `twinbox loss`, and restore them from a backup or acknowledge the loss",
@@ -189,14 +225,6 @@ func (p *Pair) judgeSide(s Side) {
 	case s.Checking:
 		p.note(Warning, "side %s is still checking that it has all its mail", s.Side)
 	}
-	for _, t := range s.Accounts {
-		health := Warning
-		if t.Critical {
-			health = Critical
-		}
-		p.note(health, "side %s: %v", s.Side, t)
-	}
-	p.judgeReplication(s)
 }
 
 func (p *Pair) judgeReplication(s Side) {

@@ -62,6 +62,7 @@ func (s scrape) Collect(to chan<- prometheus.Metric) {
 	to <- prometheus.MustNewConstMetric(prometheus.NewDesc("twinbox_info", "Which side this is, and its release.", nil,
 		prometheus.Labels{"side": side.Side, "version": side.Version}), prometheus.GaugeValue, 1)
 	collectVolumes(side, to)
+	collectFindings(side, to)
 	for kind, values := range map[prometheus.ValueType][]value{prometheus.GaugeValue: gauges(side), prometheus.CounterValue: counters(counts)} {
 		for _, v := range values {
 			to <- prometheus.MustNewConstMetric(prometheus.NewDesc("twinbox_"+v.name, v.help, nil, nil), kind, v.value)
@@ -123,7 +124,8 @@ func gauges(s Side) []value {
 		{"scrub_done_ratio", s.Scrub.Background.Done, "How much of its latest pass the background scrub has done."},
 		{"scrub_last_pass_age_seconds", s.Scrub.LastPassAge.orNaN(), "The time since the scrub, or verify, last got to the end of this disk; NaN if neither has."},
 		{"verify_done_ratio", s.Scrub.Verify.Done, "How much the latest twinbox verify has done on this side."},
-		{"account_troubles", float64(len(s.Accounts)), "Kinds of trouble with the accounts, such as files that differ between the sides."},
+		{"account_troubles", float64(s.countReported(accountTrouble)), "Kinds of trouble with the accounts, such as files that differ between the sides."},
+		{"account_notes", float64(s.countReported(accountNote)), "Kinds of trouble that users or a panel have caused, such as a broken script or a deleted row."},
 		{"disk_used_ratio", used, "The share in use of the data folder's file system, of all volumes together, or of disk_budget, whichever is most; NaN if unknown."},
 		{"volumes_missing", float64(len(s.volumesThatAre(volume.Missing, volume.Unwritable))), "Volumes that have been unmounted or emptied, or have failed, while the server runs."},
 		{"disk_full", bit(s.DiskFull), "1 while deliveries are deferred for want of space."},

@@ -57,6 +57,7 @@ type Monitor struct {
 	oldest   oldest
 	scanned  bool // oldest has come from a scan, at least once
 	pace     pace
+	sources  []func() []Finding
 }
 
 // oldest is the last look at the backlog. Nothing that waits for the peer, then or later, is from before since.
@@ -249,6 +250,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 	if m.Accounts != nil {
 		side.Accounts = m.Accounts()
 	}
+	side.Findings = m.findings()
 	if s.Trouble != nil {
 		side.Trouble = s.Trouble.Error()
 	}

@@ -154,6 +154,7 @@ type Side struct {
 	Keys []string `json:"keys,omitempty"`
 
 	Accounts []auth.Trouble `json:"account_troubles"`
+	Findings []Finding      `json:"findings,omitempty"`
 
 	History []Sample `json:"history,omitempty"` // a second apart, oldest first
 }
@@ -224,6 +225,7 @@ type Pair struct {
 	Health   Health    `json:"health"`
 	State    State     `json:"state"`
 	Problems []Problem `json:"problems"` // worst first
+	Notes    []Note    `json:"notes"`    // they leave Health as it is
 	CatchUp  *CatchUp  `json:"catch_up,omitempty"`
 	Sides    [2]Side   `json:"sides"`
 	// OnlyDeletedLeft says that it is CatchingUp, though all live mail is on both disks.

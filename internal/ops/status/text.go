@@ -30,6 +30,9 @@ func (p Pair) Print(out io.Writer) {
 	for _, problem := range p.Problems[min(1, len(p.Problems)):] {
 		fmt.Fprintf(out, "%v: %s\n", problem.Health, problem.Text)
 	}
+	for _, n := range p.Notes {
+		fmt.Fprintf(out, "NOTE: %v\n", n)
+	}
 	for _, s := range p.Sides {
 		if s.Missed > 0 {
 			fmt.Fprintf(out, "warning for side %s: %s: see `twinbox loss`\n", s.Side, DescribeMissed(s.Missed))

@@ -30,11 +30,15 @@ export function showFleet(fleet, selected) {
     html("li", {}, html("span", { class: `cell ${tone}` }, tones[tone].mark), `${group.length} ${tones[tone].label}`)));
 
   const troubled = groups.flatMap(([tone, group]) => (tone === "ok" ? [] : group));
+  const noted = pairs.filter((pair) => pair.notes?.length);
   show($("#worst"),
     fleet.error && html("li", { class: "warning" }, `The directory is away, which mail doesn't need: ${fleet.error}`),
     ...troubled.slice(0, listed).map((pair) =>
       html("li", { class: toneOf(pair) }, html("a", { href: linkTo(pair) }, pair.name), pair.problem)),
-    troubled.length > listed && html("li", { class: "quiet" }, `and ${troubled.length - listed} more`));
+    troubled.length > listed && html("li", { class: "quiet" }, `and ${troubled.length - listed} more`),
+    ...noted.slice(0, listed).map((pair) =>
+      html("li", { class: "quiet" }, html("a", { href: linkTo(pair) }, pair.name), `Note: ${pair.notes[0].text}`)),
+    noted.length > listed && html("li", { class: "quiet" }, `and ${noted.length - listed} more with notes`));
 }
 
 // showGrid keeps the cells that it has, so that hovering and the keyboard's focus last.

@@ -29,6 +29,7 @@ export function showPair(pair) {
   $("#name").textContent = pair.name || "This pair";
   Object.assign($("#state"), { className: `badge ${tone}`, textContent: headline(pair) });
   show($("#problems"), ...pair.problems.map((problem) => html("li", { class: severities[problem.health] }, problem.text)),
+    ...(pair.notes ?? []).map((note) => html("li", { class: "quiet" }, `Note from side ${note.side}: ${note.text}`)),
     ...pair.sides.flatMap((side) => (side.warnings ?? []).map((text) => html("li", { class: "quiet" }, `Side ${side.side}: ${text}`))));
   pair.sides.forEach((side, i) => showSide(side, pair.sides[1 - i]));
 
