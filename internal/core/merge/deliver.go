@@ -41,8 +41,10 @@ func (a *Account) DeliverTo(delivery mailbox.ID, mail Mail, to mailbox.Recipient
 		return err
 	}
 	id, folder := delivery, cmp.Or(a.FolderNamed(to.Detail), mailbox.InboxID)
-	if to.Detail != "" && a.Delivered(delivery) == nil {
+	if m := a.Delivered(delivery); m == nil && to.Detail != "" {
 		id = a.plainID(delivery, folder)
+	} else if m != nil && m.Filed != 0 && a.Retry(delivery, to.Alias) == nil { // a script has filed it for another address
+		id = a.copyID(delivery, to, folder)
 	}
 	isNew := a.Delivered(id) == nil
 	if isNew {

@@ -44,8 +44,8 @@ func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 			if ok && m.Left == (mailbox.Number{Era: f.Era, UID: uid}) {
 				a.vanish(f, mailbox.Vanished{UID: uid, ModSeq: modseq})
 				fresh, changed = append(fresh, m), true
-			} else if ok && !slices.Equal(e.Flags, m.FlagsOn()) {
-				e.Flags, e.ModSeq = m.FlagsOn(), modseq
+			} else if ok && (!slices.Equal(e.Flags, m.FlagsOn()) || e.UIDL != m.UIDL && len(m.Former) > 0) {
+				e.Flags, e.UIDL, e.ModSeq = m.FlagsOn(), m.UIDL, modseq
 				a.Ledger.PutEntry(f, e)
 				changed = true
 			}

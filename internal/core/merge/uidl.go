@@ -35,6 +35,27 @@ func (a *Account) regainedUIDL(h Handed, account string) string {
 	return was.UIDL
 }
 
+// partUIDLs is for a message that has come from the peer. If each side has brought a copy back to this account, both have regained one UIDL.
+// POP3 lists only INBOX, so a copy there keeps it. If the sides choose differently neither does, which costs a download.
+func (a *Account) partUIDLs(m *ledger.Message) {
+	if m.UIDL == "" || len(m.Former) == 0 || m.Folder == 0 {
+		return
+	}
+	for _, rival := range a.Ledger.WithStoredUIDL(m.UIDL) {
+		if rival.ID == m.ID || len(rival.Former) == 0 || rival.ID == m.ID.Rescued() || m.ID == rival.ID.Rescued() {
+			continue
+		}
+		loser, other := m.Message, rival.Message
+		if loser.In(mailbox.InboxID) == other.In(mailbox.InboxID) && slices.Compare(loser.ID[:], other.ID[:]) < 0 ||
+			loser.In(mailbox.InboxID) && !other.In(mailbox.InboxID) {
+			loser = other
+		}
+		loser.UIDL = ""
+		a.recordMessage(loser, false, ours)
+		return
+	}
+}
+
 // withUIDL returns the live messages that have one.
 func (a *Account) withUIDL(uidl string) []*ledger.Message {
 	all := a.Ledger.WithStoredUIDL(uidl)

@@ -258,7 +258,7 @@ func (sc *Script) onMessage(t *task, s *server, verb, subject, folder string, ar
 	case "move":
 		c = se.move(uids, args[0])
 	case "give":
-		return t.moveTo(se, sc.acc, uids[0], sc.accounts[1-sc.acc.index], mailbox.Inbox)
+		return t.moveTo(se, sc.acc, uids[0], sc.accounts[1-sc.acc.index], append(args, mailbox.Inbox)[0])
 	case "delete":
 		return errors.Join(t.change(s, sc.acc, se.store(uids, mailbox.AddFlags, mailbox.Deleted)), t.change(s, sc.acc, se.expunge(uids)))
 	default:
