@@ -82,3 +82,31 @@ func TestASpareThatALostDiskHasLeftIsNotRecalled(t *testing.T) {
 		})
 	}
 }
+
+// Bug MF3. A lost disk has left the message in both accounts. Apart, one user expunges the spare, and another moves the original beside it.
+func TestASpareFromBeforeARebuildStandsForNoMove(t *testing.T) {
+	ann, team := listedInBoth(t)
+	for _, r := range []race{ann, team} {
+		r.a.Resupply(new(merge.Offering), 1000)
+	}
+	team.removeFirst(team.b, mailbox.Inbox)
+	ann.must(give(ann, team, "ann", "team", nil))
+	team.endsIn(mailbox.Inbox)
+}
+
+// Bug LK1. The message is older than a rebuild, but its copy is not, so the original's deletion is still to come.
+func TestTheSameMoveOfMailFromBeforeARebuildIsOneMessage(t *testing.T) {
+	ann, team := newRace(t), newRace(t)
+	ann.deliver(ann.a, 'x', "")
+	handOver(ann.a, ann.b)
+	for _, r := range []race{ann, team} {
+		r.must(nil)
+		r.a.Resupply(new(merge.Offering), 1000)
+		r.must(nil)
+	}
+	ann.must(give(ann.turned(), team.turned(), "ann", "team", nil))
+	tell(team.b, team.a)
+	team.moveAll(team.a, mailbox.Inbox, "Trash")
+	ann.must(give(ann, team, "ann", "team", nil))
+	team.endsIn(mailbox.Inbox)
+}

@@ -98,7 +98,7 @@ func Look(ctx context.Context, r *replica.Replica, q Request) (Side, error) {
 	err := r.Peek(q.Account, func(l *ledger.Ledger) {
 		side.Pending, side.Folders = l.Backlog.Changes, folders(l)
 		side.Awaited, side.Owed = l.Missing().Messages, l.PeerMisses().Messages
-		all := l.Promotions()
+		all := slices.DeleteFunc(l.Promotions(), func(p ledger.Promotion) bool { return p.Message == mailbox.ID{} }) // the peer names those
 		slices.SortStableFunc(all, func(a, b ledger.Promotion) int { return cmp.Compare(a.At, b.At) })
 		if q.Folder != "" {
 			f := l.Lookup(q.Folder)
