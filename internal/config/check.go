@@ -29,6 +29,7 @@ func (k *checker) all(c *Config) {
 	k.want(c.MaxMessageSize > 0 && c.MaxMessageSize < 2<<30, "max_message_size", "must be above 0 and below 2GiB")
 	k.want(c.MaxAccountMessages > 0, "max_account_messages", "must be above 0")
 	k.want(c.RetryWindow.Duration > 0, "retry_window", "must be above 0")
+	k.want(c.KeepTombstones.Duration >= 0, "keep_tombstones", "can't be negative")
 	k.want(c.KeepRemoved.Duration > 0, "keep_removed", "must be above 0")
 	k.want(c.ScrubInterval.Duration > 0, "scrub_interval", "must be above 0")
 	k.want(c.KeepDeleted.Duration >= 0, "keep_deleted", "can't be negative; 0 keeps no deleted mail")

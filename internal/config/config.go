@@ -34,6 +34,7 @@ type Config struct {
 	MaxMessageSize     Size     `toml:"max_message_size"`
 	MaxAccountMessages int64    `toml:"max_account_messages"`
 	RetryWindow        Duration `toml:"retry_window"`
+	KeepTombstones     Duration `toml:"keep_tombstones"` // a shorter time than RetryWindow counts as that
 	KeepDeleted        Duration `toml:"keep_deleted"`
 	MaxHeldSize        Size     `toml:"max_held_size"` // of one account's deleted mail, under a legal hold
 	KeepRemoved        Duration `toml:"keep_removed"`
@@ -138,6 +139,7 @@ func defaults() Config {
 		MaxMessageSize:     256 << 20,
 		MaxAccountMessages: 5_000_000,
 		RetryWindow:        Duration{7 * day},
+		KeepTombstones:     Duration{30 * day},
 		KeepDeleted:        Duration{14 * day},
 		MaxHeldSize:        50 << 30,
 		KeepRemoved:        Duration{30 * day},

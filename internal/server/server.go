@@ -142,7 +142,7 @@ func (s *Server) Run(ctx context.Context) error {
 		Uptime: uptime.Read, HostCrowded: new(contention.Gauge).Crowded,
 		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony, Gate: s.gate(),
 		Keys: func() []string { return s.keys.Keys().Link }, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration, Wait: c.Peer.Wait.Duration,
-		RetryWindow: c.RetryWindow.Duration, ScrubInterval: c.ScrubInterval.Duration,
+		RetryWindow: c.RetryWindow.Duration, KeepTombstones: c.KeepTombstones.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		KeepDeleted: c.KeepDeleted.Duration, MaxHeld: int64(c.MaxHeldSize),
 		Volumes: c.Volumes, Cache: int64(c.CacheSize), DiskBudget: int64(c.DiskBudget), Log: s.log,
 		Filter: s.filter, Weighed: s.domains.Note, Filling: s.filling(warning), AwaitScripts: len(c.Sieve.Listen) > 0,

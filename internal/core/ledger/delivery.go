@@ -19,12 +19,21 @@ type Receipt struct {
 	Message, Repeats mailbox.ID
 	Elapsed          Age
 	GivenUp          bool
+	// These are as in a tombstone. 1.2.0 sends none, and takes each tombstone for a delivery's.
+	Undelivered bool
+	Date        int64
+	Was         [8]byte
+}
+
+// Tombstone returns the one that it is the record of.
+func (r Receipt) Tombstone() mailbox.Message {
+	return mailbox.Message{ID: r.Message, Gone: true, Delivered: !r.Undelivered, Repeats: r.Repeats, Date: r.Date, Was: r.Was}
 }
 
 // Receipt returns the record of the message's delivery. Ages are whole seconds, so
 // it leaves out one: the retry window must not shrink each time that it changes hands.
 func (m *Message) Receipt(now Age) Receipt {
-	return Receipt{m.ID, m.Repeats, m.Elapsed(max(now, 1) - 1), m.GivenUp()}
+	return Receipt{m.ID, m.Repeats, m.Elapsed(max(now, 1) - 1), m.GivenUp(), !m.Delivered, m.Date, m.Was}
 }
 
 // NoteDelivery notes that a message, which is stored, was delivered at least so long ago.
@@ -60,19 +69,17 @@ func (l *Ledger) forgetRepeat(m *Message) {
 	}
 }
 
-// DeletedDelivery reports whether it is a tombstone that no view shows, and that is kept in case of a retry or a late disk.
-func (m *Message) DeletedDelivery() bool {
-	return m.Gone && (m.Delivered || m.Pinned || m.Unheard != 0) && len(m.Places) == 0
-}
+// Expunged reports whether it is a tombstone that no view shows.
+func (m *Message) Expunged() bool { return m.Gone && len(m.Places) == 0 }
 
-// DeletedDeliveries returns all of those.
-func (l *Ledger) DeletedDeliveries() (tombstones []*Message) {
+// AllExpunged returns all of those.
+func (l *Ledger) AllExpunged() (tombstones []*Message) {
 	l.flushMessages()
 	var peek glance // a move waits for this scan, and most records are no tombstones
 	l.scan(l.key(MessageKey), 0, func(key, value []byte) bool {
 		ok := l.decode(key, value, &peek)
 		if ok && peek.fact.gone {
-			if m := l.decodeMessage(key, value); m.DeletedDelivery() {
+			if m := l.decodeMessage(key, value); m.Expunged() {
 				tombstones = append(tombstones, m)
 			}
 		}

@@ -192,5 +192,5 @@ func (a *Account) Disown(tree []Change) {
 	}
 	a.Ledger.DropNotes()
 	a.Ledger.CancelBatches()
-	a.Ledger.Trim(a.Ledger.Seq, a.Self.Age)
+	a.Ledger.Trim(a.Ledger.Seq, a.tombstonesSince())
 }

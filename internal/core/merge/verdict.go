@@ -211,7 +211,7 @@ func (a *Account) Agree(v Issued) {
 	a.Ledger.Confirmed, a.Ledger.AgreedCounter = max(a.Ledger.Confirmed, v.mark), v.counter
 	a.binDoubted()
 	a.Ledger.Rebuilding, a.Ledger.Refilling = false, a.Ledger.Refilling && a.Ledger.Missing().Messages > 0
-	a.Ledger.Trim(v.through, a.Self.Age)
+	a.Ledger.Trim(v.through, a.tombstonesSince())
 	a.Ledger.TreeStale = a.Ledger.TreeStale && a.Ledger.Covered < a.Ledger.Seq
 }
 

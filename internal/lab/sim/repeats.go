@@ -45,6 +45,9 @@ func (st *storm) repeats() {
 	// One side may prune a tombstone well before the other.
 	s := st.server()
 	s.step(acc, func(a *protocol.Account) {
+		if s.disk.Birth+s.disk.PeerBirth > 0 && s.age() < s.disk.Latest+st.window() || s.age() < a.Ledger.WaryUntil { // but none within a retry window of a rebuild
+			return
+		}
 		for _, l := range letters {
 			a.Ledger.Expire(append([]byte{ledger.MessageKey}, l.id[:]...), s.age())
 		}

@@ -15,12 +15,13 @@ func (r *Replica) retryWindow() ledger.Age {
 	return ledger.Age((r.opts.RetryWindow+time.Second-1)/time.Second) + 1 // an age is rounded down
 }
 
-// prune drops the tombstones and promotions that have outlived the retry window. It waits
+// prune drops the tombstones and promotions whose time is up. It waits
 // until the sides have caught up: the peer may have lost its disk, and taken a retry on another.
 func (r *Replica) prune() {
 	window := r.retryWindow()
 	for r.sleep(min(max(r.opts.RetryWindow/16, time.Second), time.Minute)) {
 		if age, s := r.store.Age(), r.state.Load(); age >= window && s.current {
+			r.store.NoteCaughtUp(age)
 			if err := r.expire(s.link, age-window); err != nil && !errors.Is(err, store.ErrClosed) {
 				r.log.Error("pruning tombstones", "error", err)
 			}

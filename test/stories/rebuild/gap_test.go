@@ -591,7 +591,7 @@ func TestTheRealDiskCanBeMountedAfterResumeWithNoWitness(t *testing.T) {
 	})
 }
 
-// What is left of bug O9 is a limit.
+// Bug O9.
 func TestDeletedMailThatTwoOlderCopiesBroughtBackGoesWithTheRightDisks(t *testing.T) {
 	rig.Long(t)
 	t.Parallel()

@@ -361,7 +361,7 @@ func TestALateDiskKeepsTheOneOfTwoCopiesThatAUserHasKept(t *testing.T) {
 // A disk that turns up after a gap should delete again what an older copy has brought back. It must take nothing else: see rebuild/late_test.go too.
 
 // One slip: a side is restored while its peer runs on an empty folder that its witness can't tell from a new disk. See unmounted_test.go for one that it can.
-// What is left of bug O9 is a limit.
+// Bug O9.
 func TestDeletedMailThatABackupBroughtBackGoesWithTheDiskThatWasNotMounted(t *testing.T) {
 	rig.Long(t)
 	t.Parallel()
