@@ -7,8 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
-	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/node"
 )
 
 func keepTombstones(r *rig.Rig, keep time.Duration) {
