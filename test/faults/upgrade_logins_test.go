@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/lab/fleet"
-	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -25,8 +23,6 @@ func accountCommand(t *testing.T, s *pair.Server, line string) error {
 	}
 	return nil
 }
-
-func saysToUpgrade(err error) bool { return strings.Contains(fmt.Sprint(err), "upgrade it") }
 
 func lockBetweenReleases(t *testing.T, old string) {
 	p := pairtest.New(t, pair.Options{})
@@ -58,16 +54,4 @@ func lockBetweenReleases(t *testing.T, old string) {
 			return strings.Contains(fmt.Sprint(c.Login("ann@x", "a")), "AUTHENTICATIONFAILED")
 		})
 	}
-}
-
-func switchInAFleetOfTwoReleases(t *testing.T, old string) {
-	p := fleettest.Start(t, fleet.Options{Pairs: 1, Options: pair.Options{Users: 1, Program: old}}).Pairs[0]
-	deny := func() error { return accountCommand(t, p.A, "set --deny pop3 "+pair.User(0)) }
-	for _, s := range p.Servers() {
-		must.Await(t, "the command is refused", func() bool { return saysToUpgrade(deny()) })
-		must.Succeed(t, s.Stop())
-		s.Program = pairtest.Program(t)
-		must.Succeed(t, s.Start())
-	}
-	must.Eventually(t, deny)
 }

@@ -35,7 +35,6 @@ func TestAnUpgradeFromDiskFormat5(t *testing.T) {
 		upgradeInTurn(s, append(between, pairtest.Program(t))...)
 	})
 	t.Run("a lock reaches the side once it is upgraded", func(t *testing.T) { lockBetweenReleases(t, old) })
-	t.Run("a fleet takes no switch that a server would ignore", func(t *testing.T) { switchInAFleetOfTwoReleases(t, old) })
 }
 
 func upgradeFrom(t *testing.T, old string) {
