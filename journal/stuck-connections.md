@@ -36,3 +36,8 @@ and six round trips for a new link. With one bad path that comes in time, and no
 | the same towards the clients' side; away from it, at 4 a second | | 1.8 s; 0.7 s |
 | one path in four: apart for | 24 s, until the fault ended | 0.37 s; 0.43 s at 2 a second |
 | one path in two | | 3.0 s |
+
+## Why the detour stays
+A review of 43dbbf6a asked whether abandoning a link had made [the detour](bugs/R7-a-stuck-stream.md) needless: it is 302 lines, and copies every byte that is sent.
+We switched it off and ran the stories of stuck streams. A listing then took 5.95 s and a read 5.5 s, where the promise is 3 s and both pass with it.
+Those stories have no kernel whose timeouts could be counted, just as a link through a TCP proxy has none. So it stays for as long as such a link is supported.
