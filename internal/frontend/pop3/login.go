@@ -106,11 +106,11 @@ func (s *session) authenticate(argument string) (err error) {
 	if mechanism != "PLAIN" {
 		return s.loginWithToken(auth.ParseBearer(mechanism, string(decoded)))
 	}
-	fields := strings.Split(string(decoded), "\x00")
-	if len(fields) != 3 {
-		return refusal("PLAIN takes an identity, a name and a password")
+	p, ok := auth.ParsePlain(string(decoded))
+	if !ok {
+		return refusal(auth.PlainRefusal)
 	}
-	return s.login(fields[1], fields[0], fields[2])
+	return s.login(p.Name, p.Identity, p.Password)
 }
 
 func (s *session) challenge(text string) (response string, _ error) {

@@ -141,9 +141,9 @@ func (s *SASL) advance(ctx context.Context, c lines, e *exchange) *exchange {
 func (s *SASL) judge(ctx context.Context, c lines, e *exchange) {
 	ctx, cancel := context.WithTimeout(ctx, loginPatience)
 	defer cancel()
-	parts := append([]string{""}, e.responses...) // an identity, a name and a password
-	if e.mechanism == "PLAIN" {
-		parts = strings.Split(e.responses[0], "\x00") // RFC 4616
+	plain, readable := auth.ParsePlain(e.responses[0])
+	if e.mechanism == "LOGIN" {
+		plain, readable = auth.Plain{Name: e.responses[0], Password: e.responses[1]}, true
 	}
 	var (
 		name  string
@@ -155,11 +155,11 @@ func (s *SASL) judge(ctx context.Context, c lines, e *exchange) {
 		var token string
 		name, token = auth.ParseBearer(e.mechanism, e.responses[0])
 		grant, err = s.LoginWithToken(ctx, e.client, name, token)
-	case len(parts) == 3:
-		name = parts[1]
-		grant, err = s.Login(ctx, e.client, name, parts[0], parts[2])
+	case readable:
+		name = plain.Name
+		grant, err = s.Login(ctx, e.client, name, plain.Identity, plain.Password)
 	default:
-		c.send("FAIL\t%s\treason=PLAIN takes an identity, a name and a password", e.id)
+		c.send("FAIL\t%s\treason=%s", e.id, auth.PlainRefusal)
 		return
 	}
 	s.Log.Login(maillog.NewClient("smtp", e.client), name, grant, err)

@@ -50,11 +50,11 @@ func (s *session) authenticate(mechanism string, initial []string) response {
 	defer cancel()
 	accounts, remote := s.srv.opts.Auth, s.raw.RemoteAddr()
 	if mechanism == "PLAIN" { // RFC 4616
-		if fields := strings.Split(said[0], "\x00"); len(fields) == 3 {
-			grant, err := accounts.Login(auth.WithTicket(ctx, s.turn.Ticket()), remote, fields[1], fields[0], fields[2])
-			return s.enter(fields[1], grant, err)
+		if p, ok := auth.ParsePlain(said[0]); ok {
+			grant, err := accounts.Login(auth.WithTicket(ctx, s.turn.Ticket()), remote, p.Name, p.Identity, p.Password)
+			return s.enter(p.Name, grant, err)
 		}
-		return no("", "PLAIN takes an identity, a name and a password")
+		return no("", auth.PlainRefusal)
 	}
 	name, token := auth.ParseBearer(mechanism, said[0])
 	grant, err := accounts.LoginWithToken(ctx, remote, name, token)

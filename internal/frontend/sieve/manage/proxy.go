@@ -60,9 +60,8 @@ func accountOf(mechanism, response string) string {
 		name, _ := auth.ParseBearer(mechanism, response)
 		return name
 	}
-	authzid, rest, _ := strings.Cut(response, "\x00")
-	user, _, _ := strings.Cut(rest, "\x00")
-	return cmp.Or(authzid, user)
+	p, _ := auth.ParsePlain(response)
+	return cmp.Or(p.Identity, p.Name)
 }
 
 // forward takes a login to the account's server. If that accepts it, forward returns only when the session is over.
