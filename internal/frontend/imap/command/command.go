@@ -88,80 +88,39 @@ type parser struct {
 	keys, depth int // of a search
 }
 
+// A Syntax reads a command's arguments. syntax.go has them all.
+type Syntax struct {
+	read  func(*parser, Command) any
+	byUID bool
+}
+
+// OrByUID allows "UID" before the command.
+func (s Syntax) OrByUID() Syntax { return Syntax{s.read, true} }
+
+// A Grammar gives the syntax of the command with that name, or the zero value if there is none.
+type Grammar func(name string) Syntax
+
 // Parse reads what follows a command's tag. The Name is set even after an error, if it was read.
-func Parse(r *wire.Reader) (Command, error) {
+func (g Grammar) Parse(r *wire.Reader) (Command, error) {
 	p := &parser{Reader: r}
 	p.Space()
 	c := Command{Name: p.Word()}
 	if c.Name == "UID" {
 		p.Space()
 		c.Name, c.UID = p.Word(), true
-		if !slices.Contains([]string{"FETCH", "STORE", "SEARCH", "SORT", "THREAD", "COPY", "MOVE", "EXPUNGE"}, c.Name) {
-			p.Fail("Unknown UID command")
-		}
 	}
-	c.Args = p.arguments(c)
-	if c.Name != "APPEND" {
+	switch syntax := g(c.Name); {
+	case c.UID && !syntax.byUID:
+		p.Fail("Unknown UID command")
+	case syntax.read == nil:
+		p.Fail("Unknown command")
+	default:
+		c.Args = syntax.read(p, c)
+	}
+	if _, more := c.Args.(Append); !more {
 		p.End()
 	}
 	return c, p.Err()
-}
-
-func (p *parser) arguments(c Command) any {
-	switch c.Name {
-	case "CAPABILITY", "NOOP", "LOGOUT", "STARTTLS", "NAMESPACE", "IDLE", "CHECK", "CLOSE", "UNSELECT":
-	case "ID":
-		p.id()
-	case "LOGIN":
-		return Login{p.argument(), p.argument()}
-	case "AUTHENTICATE":
-		return p.authenticate()
-	case "ENABLE":
-		return p.enable()
-	case "DELETE", "SUBSCRIBE", "UNSUBSCRIBE", "GETQUOTA", "GETQUOTAROOT":
-		return Folder{p.argument()}
-	case "SETACL", "DELETEACL", "GETACL", "LISTRIGHTS", "MYRIGHTS":
-		return p.acl(c.Name)
-	case "SETQUOTA":
-		return p.setQuota()
-	case "CREATE":
-		return p.create()
-	case "RENAME":
-		return Rename{p.argument(), p.argument()}
-	case "SELECT", "EXAMINE":
-		return p.selectFolder()
-	case "LIST":
-		return p.list()
-	case "LSUB":
-		return List{Reference: p.argument(), Patterns: []string{p.argument()}}
-	case "STATUS":
-		return Status{p.argument(), p.statusItems()}
-	case "APPEND":
-		return Append{p.argument(), p.message()}
-	case "COMPRESS":
-		p.Space()
-		p.Expect("DEFLATE")
-	case "FETCH":
-		return p.fetch(c.UID)
-	case "SEARCH":
-		return p.search()
-	case "SORT":
-		return p.sort()
-	case "THREAD":
-		return p.thread()
-	case "STORE":
-		return p.store()
-	case "COPY", "MOVE":
-		return Copy{p.set(), p.argument()}
-	case "EXPUNGE":
-		if c.UID {
-			return Expunge{p.set()}
-		}
-		return Expunge{}
-	default:
-		p.Fail("Unknown command")
-	}
-	return nil
 }
 
 // argument, set and modSeq each read a space first.

@@ -1,4 +1,4 @@
-package command
+package command_test
 
 import (
 	"errors"
@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/frontend/imap"
+	"twinbox.dev/twinbox/internal/frontend/imap/command"
 	"twinbox.dev/twinbox/internal/frontend/imap/wire"
 )
 
@@ -54,8 +56,8 @@ func invalid() []string {
 		`STORE 1 FLAGS`, `STORE 1 FLAGS (\*)`, `STORE 1 *FLAGS (a)`,
 		`SORT () UTF-8 ALL`, `SORT (REVERSE) UTF-8 ALL`, `SORT (DATE) UTF-8`, `THREAD REFS UTF-8 ALL`, `COMPRESS GZIP`,
 		`SEARCH`, `SEARCH ()`, `SEARCH OR ALL`, `SEARCH UNALL`, `SEARCH ON 1-Foo-2000`, `SEARCH RETURN (FOO) ALL`,
-		`SEARCH ` + strings.Repeat("NOT ", maxNesting) + "ALL",
-		`SEARCH` + strings.Repeat(" ALL", maxSearchKeys+1),
+		`SEARCH ` + strings.Repeat("NOT ", command.MaxNesting) + "ALL",
+		`SEARCH` + strings.Repeat(" ALL", command.MaxSearchKeys+1),
 	}
 }
 
@@ -67,7 +69,7 @@ func TestGrammar(t *testing.T) {
 	parse := func(text string) error {
 		r := newReader("a " + text + "\r\n")
 		r.Next(1 << 16)
-		_, err := Parse(r)
+		_, err := imap.Parse(r)
 		return err
 	}
 	for _, text := range valid() {
@@ -103,16 +105,16 @@ func FuzzParse(f *testing.F) {
 		r := newReader(input)
 		for range len(input) + 1 {
 			echoed := r.Next(1 << 12)
-			c, err := Parse(r)
+			c, err := imap.Parse(r)
 			if syntax, ok := errors.AsType[wire.SyntaxError](err); ok {
 				echoed += string(syntax)
 			} else if err != nil {
 				return
-			} else if fetch, ok := c.Args.(Fetch); ok {
+			} else if fetch, ok := c.Args.(command.Fetch); ok {
 				for _, item := range fetch.Items {
 					echoed += item.Label
 				}
-			} else if store, ok := c.Args.(Store); ok {
+			} else if store, ok := c.Args.(command.Store); ok {
 				echoed += strings.Join(store.Flags, "")
 			}
 			if strings.ContainsFunc(echoed, func(c rune) bool { return c < ' ' || c > '~' }) {
@@ -124,13 +126,13 @@ func FuzzParse(f *testing.F) {
 }
 
 func TestParseURL(t *testing.T) {
-	u, ok := ParseURL("/a%20b/c;uidvalidity=7/;UID=20/;SECTION=1.HEADER.FIELDS%20(To)/;PARTIAL=3.9")
+	u, ok := command.ParseURL("/a%20b/c;uidvalidity=7/;UID=20/;SECTION=1.HEADER.FIELDS%20(To)/;PARTIAL=3.9")
 	if s := u.Item.Section; !ok || u.Folder != "a b/c" || u.Validity != 7 || u.UID != 20 || len(s.Path) != 1 || len(s.Fields) != 1 || u.Item.Offset != 3 || u.Item.Length != 9 {
 		t.Errorf("got %+v, %v", u, ok)
 	}
 	for _, text := range []string{"", "/INBOX", "/INBOX/;UID=0", "/%zz/;UID=1", "//host/INBOX/;UID=1", "imap://host/INBOX/;UID=1", "/INBOX/;UID=1;URLAUTH=anonymous",
 		"/INBOX/;UID=1/;SECTION=1]x", "/INBOX/;UID=1/;SECTION=1]%0D%0A", "/INBOX/;UID=1/;SECTION=HEADER.FIELDS%20({9}", "/INBOX/;UID=1/;PARTIAL=1.0", "/INBOX/;SECTION=1/;UID=1"} {
-		if u, ok := ParseURL(text); ok {
+		if u, ok := command.ParseURL(text); ok {
 			t.Errorf("%s: got %+v", text, u)
 		}
 	}

@@ -1,0 +1,3 @@
+package command
+
+const MaxNesting, MaxSearchKeys = maxNesting, maxSearchKeys
