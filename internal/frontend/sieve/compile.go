@@ -17,9 +17,6 @@ type compiler struct {
 	regexSize int // of all the script's regular expressions
 }
 
-// implied lists the extensions that come with another.
-var implied = map[string]string{"vacation-seconds": "vacation", "spamtestplus": "spamtest"}
-
 func (c *compiler) script(nodes []*node) command {
 	offered := append(c.site.Extensions(), "comparator-i;octet", "comparator-i;ascii-casemap")
 	for ; len(nodes) > 0 && nodes[0].name == "require"; nodes = nodes[1:] {
@@ -28,7 +25,7 @@ func (c *compiler) script(nodes []*node) command {
 			if !slices.Contains(offered, name) {
 				a.fail("this server has no extension %.64q", name)
 			}
-			c.required[name], c.required[implied[name]] = true, true
+			c.required[name], c.required[extensions[name].implies] = true, true
 		}
 		a.end()
 	}
@@ -36,7 +33,7 @@ func (c *compiler) script(nodes []*node) command {
 }
 
 func (c *compiler) block(nodes []*node) command {
-	var commands []command
+	var steps []command
 	var lines []int
 	for len(nodes) > 0 {
 		next, n := nodes[0], 1
@@ -44,16 +41,16 @@ func (c *compiler) block(nodes []*node) command {
 			for n < len(nodes) && nodes[n-1].name != "else" && (nodes[n].name == "elsif" || nodes[n].name == "else") {
 				n++
 			}
-			commands = append(commands, c.branches(nodes[:n]))
+			steps = append(steps, c.branches(nodes[:n]))
 		} else {
-			commands = append(commands, c.command(next))
+			steps = append(steps, c.command(next))
 		}
 		nodes = nodes[n:]
 	}
 	return func(r *run) {
-		for i := 0; i < len(commands) && r.flow == going; i++ {
+		for i := 0; i < len(steps) && r.flow == going; i++ {
 			r.at(lines[i])
-			commands[i](r)
+			steps[i](r)
 		}
 	}
 }
@@ -79,99 +76,50 @@ func (c *compiler) branches(nodes []*node) command {
 	}
 }
 
-func (c *compiler) command(n *node) (compiled command) {
+func (c *compiler) command(n *node) command {
 	a := c.open(n)
-	switch n.name {
-	case "stop":
-		compiled = func(r *run) { r.flow = stopped }
-	case "keep":
-		compiled = a.keep()
-	case "discard":
-		compiled = func(r *run) { r.implicitKeep = false }
-	case "redirect":
-		compiled = a.redirect()
-	case "fileinto":
-		compiled = a.needs("fileinto").fileInto()
-	case "reject", "ereject":
-		compiled = a.needs(n.name).reject()
-	case "vacation":
-		compiled = a.needs("vacation").vacation()
-	case "setflag", "addflag", "removeflag":
-		compiled = a.needs("imap4flags").changeFlags()
-	case "set":
-		compiled = a.needs("variables").set()
-	case "include":
-		compiled = a.needs("include").include()
-	case "global":
-		compiled = a.needs("include").needs("variables").global()
-	case "return":
-		a.needs("include")
-		compiled = func(r *run) { r.flow = returned }
-	case "require":
-		a.fail("must come before all other commands")
-	case "elsif", "else":
-		a.fail("must follow if or elsif")
-	default:
+	word, known := commands[n.name]
+	if !known {
 		a.fail("there is no such command")
 	}
+	compiled := word.compile(a.needsIfAny(word.extension))
 	a.end()
 	return compiled
 }
 
 func (c *compiler) test(n *node) test {
 	a := c.open(n)
-	compiled, line := a.bareTest(), n.line
+	word, known := tests[n.name]
+	if !known {
+		a.fail("there is no such test")
+	}
+	compiled, line := word.compile(a.needsIfAny(word.extension)), n.line
 	a.end()
-	readsMail := slices.Contains([]string{"exists", "header", "address", "body", "date", "spamtest"}, a.name)
 	return func(r *run) bool {
 		r.at(line)
-		if readsMail {
+		if word.readsMail {
 			defer r.readMail()()
 		}
 		return compiled(r)
 	}
 }
 
-func (a *arguments) bareTest() test {
-	switch a.name {
-	case "true", "false":
-		value := a.name == "true"
-		return func(*run) bool { return value }
-	case "not":
-		inner := a.test()
-		return func(r *run) bool { return !inner(r) }
-	case "allof", "anyof":
-		all, decisive := a.testsInList(), a.name == "anyof"
-		return func(r *run) bool {
-			return slices.ContainsFunc(all, func(t test) bool { return t(r) == decisive }) == decisive
-		}
-	case "size":
-		return a.size()
-	case "exists":
-		return a.exists()
-	case "header":
-		return a.header()
-	case "address":
-		return a.address()
-	case "envelope":
-		return a.needs("envelope").envelope()
-	case "body":
-		return a.needs("body").body()
-	case "date", "currentdate":
-		return a.needs("date").date()
-	case "string":
-		return a.needs("variables").stringTest()
-	case "hasflag":
-		return a.needs("imap4flags").hasFlag()
-	case "mailboxexists":
-		return a.needs("mailbox").mailboxExists()
-	case "specialuse_exists":
-		return a.needs("special-use").specialUseExists()
-	case "duplicate":
-		return a.needs("duplicate").duplicate()
-	case "spamtest":
-		return a.needs("spamtest").spamTest()
+func (a *arguments) needsIfAny(extension string) *arguments {
+	if extension == core {
+		return a
 	}
-	a.fail("there is no such test")
-	return nil
+	return a.needs(extension)
+}
+
+// junction is allof, or anyof if a true test decides it (RFC 5228, sections 5.2 and 5.3).
+func (a *arguments) junction(decisive bool) test {
+	all := a.testsInList()
+	return func(r *run) bool {
+		return slices.ContainsFunc(all, func(t test) bool { return t(r) == decisive }) == decisive
+	}
+}
+
+func (a *arguments) not() test {
+	inner := a.test()
+	return func(r *run) bool { return !inner(r) }
 }

@@ -7,7 +7,6 @@ package sieve
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -40,20 +39,6 @@ type Site struct {
 	// the score that is certainly spam. Without them there is no spamtest.
 	SpamField string
 	SpamMax   float64
-}
-
-// Extensions returns what scripts may require, sorted.
-func (s Site) Extensions() []string {
-	all := []string{"body", "comparator-i;ascii-numeric", "copy", "date", "duplicate", "envelope", "ereject", "fileinto", "imap4flags",
-		"include", "index", "mailbox", "regex", "reject", "relational", "special-use", "subaddress", "variables"}
-	if s.Relay {
-		all = append(all, "vacation", "vacation-seconds")
-	}
-	if s.SpamField != "" {
-		all = append(all, "spamtest", "spamtestplus")
-	}
-	slices.Sort(all)
-	return all
 }
 
 // Error is a script's own fault, found when it is compiled or when it runs.
