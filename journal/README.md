@@ -78,6 +78,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [What the fixes cost](cost-of-the-fixes.md) | Steady load and a catch-up, before and after the review's bugs were fixed. |
 | [Spares](spares.md) | Who may take a side's place, what an admitted machine hands over, and who obeys whom. |
 | [How far to jump](how-far-to-jump.md) | Two jumps from the same UIDs must not land in one place. |
+| [Closing old gaps](closing-old-gaps.md) | `twinbox renumber`, and a count for status that reads no entry. |
 | [Three clocks](three-clocks.md) | A lease that is held ends by any clock, at 155 ns a check. |
 | [Account commands while apart](account-commands-apart.md) | Which commands need the peer, and why most merge rules still can't go. |
 | [Keeping deleted mail](deleted-mail.md) | A bin that no rule reads, how it gives way, what returns, and the legal hold. |

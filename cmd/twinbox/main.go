@@ -32,6 +32,7 @@ type commands struct {
 	Folders     foldersCommand     `cmd:"" help:"List accounts' folders, with their sizes."`
 	Mail        mailCommand        `cmd:"" help:"Search, move or expunge mail, in one account or in all."`
 	Undelete    undeleteCommand    `cmd:"" help:"Bring back mail that was deleted within keep_deleted (14 days)."`
+	Renumber    renumberCommand    `cmd:"" help:"List the folders with a wide gap in their UIDs, or close it under a new UIDVALIDITY."`
 	ACL         aclCommand         `cmd:"" name:"acl" help:"List or change who may open an account's folders."`
 	Sessions    sessionsCommand    `cmd:"" help:"List or end clients' sessions."`
 	Pair        pairCommand        `cmd:"" help:"Work with the pairs of a fleet."`

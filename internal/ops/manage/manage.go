@@ -16,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/namespace"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/ops/renumber"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/domain"
 )
@@ -31,6 +32,7 @@ type Server struct {
 	MaxMessages int64 // in an account whose quota doesn't say
 	MailLog     *maillog.Log
 	Sharing     namespace.Options
+	Renumberer  *renumber.Renumberer
 }
 
 // Verb is what a request asks for.
@@ -46,6 +48,7 @@ const (
 	Undelete    Verb = "undelete"
 	ListRights  Verb = "acl list"
 	SetRights   Verb = "acl set"
+	Renumber    Verb = "renumber"
 )
 
 // Request is one command, for one account or for all of a pair's.
@@ -75,7 +78,7 @@ func (r Request) Check() error {
 	switch _, err := mailbox.ParseRightsChange(r.Rights); {
 	case err != nil:
 		return err
-	case !slices.Contains([]Verb{ShowQuota, ListFolders, Search, Move, Expunge, Undelete, ListRights, SetRights}, r.Verb):
+	case !slices.Contains([]Verb{ShowQuota, ListFolders, Search, Move, Expunge, Undelete, ListRights, SetRights, Renumber}, r.Verb):
 		return fmt.Errorf("this release doesn't know %q", r.Verb)
 	case r.All == (r.Account != ""):
 		return errors.New("name one account, or give --all")
@@ -112,6 +115,7 @@ type Line struct {
 	Folder  *Folder  `json:"folder,omitempty"`
 	Message *Message `json:"message,omitempty"`
 	Access  *Access  `json:"access,omitempty"`
+	Gap     *Gap     `json:"gap,omitempty"`
 	Skipped int      `json:"skipped,omitempty"` // so many deleted messages are still in the account
 	Problem string   `json:"problem,omitempty"` // the work goes on with the next message, folder or account
 	End     bool     `json:"end,omitempty"`
@@ -180,7 +184,7 @@ func (j job) run(ctx context.Context, names []string) {
 		if err != nil {
 			j.emit(Line{Problem: name + ": " + err.Error()})
 		}
-		if ctx.Err() != nil || errors.Is(err, errApart) || errors.Is(err, errPurgeApart) || errors.Is(err, errNotInStep) {
+		if ctx.Err() != nil || errors.Is(err, errApart) || errors.Is(err, errPurgeApart) || errors.Is(err, errNotInStep) || errors.Is(err, renumber.ErrApart) {
 			return
 		}
 	}
@@ -195,6 +199,8 @@ func (j job) forAccount(ctx context.Context, name string) error {
 		return j.showQuota(owner)
 	case j.Verb == Undelete:
 		return j.undelete(ctx, owner)
+	case j.Verb == Renumber:
+		return j.renumber(ctx, owner)
 	case !j.Apart && j.Verb != ListRights && j.Verb != SetRights && !j.Node.Status().Linked:
 		return errApart
 	}

@@ -80,6 +80,7 @@ type Installer interface {
 	Editor
 	Import(*merge.Import) (merge.Imported, error)
 	Mirror(*merge.Parcel) error
+	CloseGaps(folder mailbox.FolderID, least uint64) (unused uint64, err error)
 	Vacate()
 	Erase() error
 	DiscardCopy(ownersHold mailbox.Stamp) error
