@@ -134,6 +134,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} may lack mail, and frees no space until that is acknowledged. See twinbox loss."
+      - alert: TwinboxMailLostWithDisk
+        expr: twinbox_lost_disk_had_changes == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "An earlier disk of {{ $labels.instance }} had acknowledged changes that the peer had not confirmed. See twinbox loss."
       - alert: TwinboxMailInQuarantine
         expr: twinbox_accounts_with_quarantine > 0
         for: 1m

@@ -56,7 +56,7 @@ func (c lossListCommand) Run() error {
 		return err
 	}
 	health, gaps, listed := status.OK, replica.AllGaps(sides[0].Gaps, sides[1].Gaps), sides[0].Count+sides[1].Count > 0
-	if listed || len(gaps) > 0 || sides[0].Missed+sides[1].Missed > 0 {
+	if listed || len(gaps) > 0 || sides[0].LostDisk.Any() || sides[1].LostDisk.Any() {
 		health = status.Critical
 	} else if sides[0].Error+sides[1].Error != "" {
 		health = status.Warning
@@ -79,8 +79,8 @@ func (c lossListCommand) Run() error {
 			"No space is freed until you have run `twinbox loss acknowledge`.")
 	}
 	for _, s := range sides {
-		if s.Missed > 0 {
-			fmt.Printf("On side %s %s. Put that disk back if you can: see docs/runbook/replace-a-disk.md. If not, see `twinbox loss acknowledge`.\n", s.Side, status.DescribeMissed(s.Missed))
+		if s.LostDisk.Any() {
+			fmt.Printf("On side %s %s. Put that disk back if you can: see docs/runbook/replace-a-disk.md. If not, see `twinbox loss acknowledge`.\n", s.Side, s.LostDisk.Describe())
 		}
 	}
 	if health == status.OK {
@@ -124,8 +124,8 @@ func (c lossAcknowledgeCommand) Run() error {
 		fmt.Printf("acknowledged: at %v\n", g)
 	}
 	for _, s := range sides {
-		if s.Missed > 0 {
-			fmt.Printf("acknowledged: on side %s %s\n", s.Side, status.DescribeMissed(s.Missed))
+		if s.LostDisk.Any() {
+			fmt.Printf("acknowledged: on side %s %s\n", s.Side, s.LostDisk.Describe())
 		}
 	}
 	if sides[0].Error+sides[1].Error != "" {

@@ -112,6 +112,8 @@ func judgeVerified(sides [2]admin.Verified) (status.Health, string) {
 		return status.Critical, "some mail is damaged, and the peer was away or has no good copy; `twinbox loss` lists it"
 	case a.Gaps+b.Gaps > 0:
 		return status.Critical, "both copies may lack mail of which no record is left; `twinbox loss` says why"
+	case a.LostDisk.Any() || b.LostDisk.Any():
+		return status.Critical, "both copies may lack acknowledged changes that only a lost disk had; `twinbox loss` says more"
 	case a.UnrepairedBodies+b.UnrepairedBodies > 0:
 		return status.Critical, "some mail is damaged on a side that has no room to fetch its peer's copy, so give up neither disk; make room there, and run this again"
 	case a.AwaitedBodies+b.AwaitedBodies > 0:

@@ -164,7 +164,7 @@ func TestAPairThatJoinsAfterItsAccountsWerePlacedGetsThemBack(t *testing.T) {
 		for _, side := range []string{"a", "b"} {
 			g.awaitHealth(other.A, "CRITICAL", "side "+side+": ann@x and 3 more: its mail is deferred")
 		}
-		g.isRefused("status --fleet", "CRITICAL: 0 of 2")
+		g.isRefused("status --fleet", "CRITICAL: 2 of 2 pairs linked and caught up; 2 with problems")
 		other.comesToAnswer("ann@x", 451)
 		if got, _ := login(other.A, "ann@x", "p"); got == accepted {
 			t.Error("the new pair shows an empty mailbox")

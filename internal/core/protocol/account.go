@@ -73,7 +73,7 @@ type step struct {
 	misheard                              bool
 	refusal                               error
 	wasSettled, extractCrossed, installed bool
-	copyPutOff                            bool // see outbox.go
+	copyPutOff, clientChanged             bool // see outbox.go
 }
 
 // progress moves with each change of a fact or a view, and with each body that arrives.

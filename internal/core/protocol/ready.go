@@ -33,6 +33,8 @@ type Writes struct {
 	Copy *ledger.Unconfirmed
 	// CopyDue says that the commit's ticket must cover Copy, and all earlier ones. If not, it may wait for the next that is due.
 	CopyDue bool
+	// Alone says that a client's change may be answered without the peer. So the ticket must cover a witness that says so.
+	Alone bool
 	// Marked says that the mark has risen, so clients may see UIDs that the peer lacks. Were the step lost unseen, they would
 	// be issued again. So the ticket must cover a frame in the outbox, and a witness that says that a mark is live.
 	Marked bool
@@ -108,7 +110,7 @@ func (a *Account) End() Ready {
 }
 
 func (a *Account) writes() Writes {
-	w := Writes{Marked: a.Ledger.Mark != a.began.mark, Validity: a.Ledger.Counter}
+	w := Writes{Marked: a.Ledger.Mark != a.began.mark, Validity: a.Ledger.Counter, Alone: a.clientChanged && !a.copyPutOff}
 	if a.setting.CopyAll {
 		w.Copy = a.Ledger.CopyAll()
 	} else {

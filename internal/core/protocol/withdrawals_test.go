@@ -15,7 +15,7 @@ func TestAFullWitnessFitsInASector(t *testing.T) {
 		w.Epochs = append(w.Epochs, ledger.Position{Epoch: math.MaxUint64, Seq: syncs})
 	}
 	w.Withdrawals, w.Unsent, w.FileSystems = math.MaxInt, math.MaxInt64, math.MaxInt
-	w.Peer, w.KeepsBodies, w.Apart, w.Missed = w.Epochs[0], true, true, Missed{math.MaxInt64, w.Epochs[0]}
+	w.Peer, w.KeepsBodies, w.Own, w.Missed = w.Epochs[0], true, w.Epochs[0], Missed{Messages: math.MaxInt64, Changes: true, In: w.Epochs[0]}
 	if n := len(codec.Append(nil, &w)); n > 512-6 {
 		t.Errorf("it takes %d bytes", n)
 	}

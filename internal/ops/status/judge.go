@@ -213,6 +213,9 @@ func (p *Pair) judgeDisk(s Side) {
 }
 
 func (p *Pair) judgeLosses(s Side) {
+	if s.LostDisk.Any() {
+		p.note(Critical, "acknowledged changes may be lost: on side %s %s; put that disk back if you can, or else see `twinbox loss`", s.Side, s.LostDisk.Describe())
+	}
 	switch whose := amount.Some(s.LossNames, s.LossAccounts, "account"); {
 	case s.LostBodies > 0:
 		p.note(Critical, "side %s has %s that the peer could not replace, in %s: see `twinbox loss`, and restore them from a backup or acknowledge the loss",

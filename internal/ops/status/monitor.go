@@ -208,7 +208,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		MetadataDamaged: m.node.Recovering(), MetadataSetAside: m.node.HasSetAside(), RecordsLost: disk.Gaps.Incomplete,
 		Deleted: deletedOf(s.Deleted), Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()),
 		Duplicates: s.Duplicates, HandedOver: s.HandedOver && disk.Awaits == 0,
-		LostBodies: s.Losses.Lost, DamagedBodies: s.Losses.Damaged, Missed: m.node.Missed(), Checking: s.Checking || unproven,
+		LostBodies: s.Losses.Lost, DamagedBodies: s.Losses.Damaged, LostDisk: m.node.LostDisk(), Checking: s.Checking || unproven,
 		Quarantines: len(s.Quarantines), QuarantineNames: m.someNames(s.Quarantines),
 		Scrub:     scrubOf(m.node.Scrubs()),
 		Importing: len(s.Unserved), ImportingNames: m.someNames(s.Unserved),

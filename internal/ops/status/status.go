@@ -143,8 +143,7 @@ type Side struct {
 	ImportingNames []string `json:"importing_account_names,omitempty"`
 	// Gaps are the events at which mail may have gone missing, until the operator acknowledges them.
 	Gaps []replica.Gap `json:"gaps"`
-	// Missed is about how many messages an earlier disk of this side took while apart, and never handed over. It leaves the pair's health as it is.
-	Missed int64 `json:"on_lost_disk"`
+	replica.LostDisk
 	// Checking says that the counts may be too low, for a moment after the start or after damage is found.
 	Checking bool `json:"checking,omitempty"`
 

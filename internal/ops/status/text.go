@@ -19,11 +19,6 @@ func (p Pair) Headline() string {
 	return fmt.Sprintf("%s: %s", strings.TrimSpace(p.Health.String()+" "+p.Name), text)
 }
 
-// DescribeMissed puts Side.Missed into words.
-func DescribeMissed(messages int64) string {
-	return fmt.Sprintf("an earlier disk had up to %s that the peer had not confirmed", amount.Count(messages, "message"))
-}
-
 // Print writes the headline, any other problems, and the sides next to each other.
 func (p Pair) Print(out io.Writer) {
 	fmt.Fprintln(out, p.Headline())
@@ -34,9 +29,6 @@ func (p Pair) Print(out io.Writer) {
 		fmt.Fprintf(out, "NOTE: %v\n", n)
 	}
 	for _, s := range p.Sides {
-		if s.Missed > 0 {
-			fmt.Fprintf(out, "warning for side %s: %s: see `twinbox loss`\n", s.Side, DescribeMissed(s.Missed))
-		}
 		for _, warning := range s.Warnings {
 			fmt.Fprintf(out, "warning for side %s: %s\n", s.Side, warning)
 		}

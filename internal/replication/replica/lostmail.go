@@ -27,8 +27,7 @@ type LostMail struct {
 	Messages []LostMessage `json:"messages"` // the first thousand
 	// Gaps may have cost any account mail, of which no record is left.
 	Gaps []Gap `json:"gaps,omitempty"`
-	// Missed is about how many messages an earlier disk of this side took while apart, and never handed over.
-	Missed int64 `json:"on_lost_disk,omitempty"`
+	LostDisk
 }
 
 // LostMessage is what is still known of one.
@@ -45,12 +44,9 @@ type LostMessage struct {
 // LostMail lists the damaged and lost messages of an account, or of all if that is "".
 func (r *Replica) LostMail(ctx context.Context, account string) (LostMail, error) {
 	lost, err := r.eachLost(ctx, account, func(body.Loss, store.User) (bool, error) { return true, nil })
-	lost.Gaps, lost.Missed = r.Gaps(), r.Missed()
+	lost.Gaps, lost.LostDisk = r.Gaps(), r.LostDisk()
 	return lost, err
 }
-
-// Missed is LostMail.Missed.
-func (r *Replica) Missed() int64 { return r.store.Missed() }
 
 // Acknowledge deletes the lost messages of an account, or of all, and returns them. For all, it closes the gaps too.
 // It asks the peer once more first. Only if the operator says that the peer is gone does it go on without that.
@@ -78,7 +74,7 @@ func (r *Replica) Acknowledge(ctx context.Context, account string, peerGone bool
 		deleted.Gaps, err = r.acknowledgeGaps()
 	}
 	if err == nil && account == "" {
-		deleted.Missed, err = r.store.GiveUpMissed()
+		deleted.LostDisk, err = r.giveUpLostDisk()
 	}
 	_, reviewErr := r.review(ctx)
 	return deleted, errors.Join(err, reviewErr)

@@ -58,6 +58,9 @@ func (s *Store) Commit(steps ...Step) (Ticket, error) {
 	for _, step := range steps {
 		a, w := step.Keys, step.Writes
 		wrote := a.endWrites()
+		if w.Alone {
+			s.NoteOwnChange()
+		}
 		a.keepCopy(w)
 		if w.Marked {
 			s.outbox.demand()
@@ -69,6 +72,9 @@ func (s *Store) Commit(steps ...Step) (Ticket, error) {
 	if unsynced {
 		s.unsynced.Store(true)
 		ticket = s.ticket()
+		if s.own.open.Load() && s.peerHasOwnChanges() { // until the witness hears that, losing the disk would raise a false alarm
+			s.Probe()
+		}
 	}
 	return ticket, s.Err()
 }

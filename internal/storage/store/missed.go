@@ -2,13 +2,65 @@ package store
 
 import (
 	"cmp"
+	"sync/atomic"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/protocol"
 )
 
-// lastOwnChange returns how far a data folder must have got to have all that the last one here had put in its outbox.
-func lastOwnChange(seen *protocol.Witness) ledger.Position {
+// A change that is acknowledged without the peer is lost with its disk. So the witness, which is on another, hears of
+// that before the client does, and forgets it once the peer has the change. A start that finds the disk gone then knows.
+
+// ownChanges follows the acknowledged changes that the peer may lack.
+type ownChanges struct {
+	fresh atomic.Bool // there has been one since the last sync began
+	// In nanoseconds since opening: when the last was, and the time before which the peer is known to have all.
+	lastAt, confirmed atomic.Int64
+	open              atomic.Bool     // at is not zero
+	at                ledger.Position // protocol.Witness.Own; only the syncer uses it, once started
+}
+
+// NoteOwnChange says that an answer will rest on this disk alone. The next sync tells the witness.
+func (s *Store) NoteOwnChange() {
+	s.own.lastAt.Store(int64(time.Since(s.opened)))
+	s.own.fresh.Store(true)
+}
+
+// NoteConfirmed says that the peer has all changes that are older than age. A busy side's queue is never empty, and so can't.
+func (s *Store) NoteConfirmed(age time.Duration) {
+	s.own.confirmed.Store(int64(time.Since(s.opened) - age))
+	if s.own.open.Load() && s.peerHasOwnChanges() {
+		s.Probe()
+	}
+}
+
+func (s *Store) peerHasOwnChanges() bool {
+	select {
+	case <-s.Counted():
+		q := s.Queue()
+		return q.Changes+q.Messages == 0 || s.own.confirmed.Load() > s.own.lastAt.Load()
+	default:
+		return false
+	}
+}
+
+// ownForWitness ends a sync. fresh is what own.fresh was when that began.
+func (s *Store) ownForWitness(fresh bool, at ledger.Position) ledger.Position {
+	o := &s.own
+	if fresh || o.fresh.Load() {
+		o.at = at
+		o.open.Store(true) // before the queue is read, or the commit that empties it might ask for no sync
+	}
+	if o.open.Load() && s.peerHasOwnChanges() {
+		o.at = ledger.Position{}
+		o.open.Store(false)
+	}
+	return o.at
+}
+
+// lastFrame returns how far a data folder must have got to have all that the last one here had put in its outbox.
+func lastFrame(seen *protocol.Witness) ledger.Position {
 	last := seen.Epochs[len(seen.Epochs)-1]
 	last.Seq = min(last.Seq, cmp.Or(seen.Framed, last.Seq))
 	return last
@@ -19,43 +71,52 @@ func (s *Store) lacksOwnChanges(seen *protocol.Witness) bool {
 	if seen == nil || len(seen.Epochs) == 0 || s.Recovering() {
 		return false
 	}
-	last := lastOwnChange(seen)
+	last := lastFrame(seen)
 	return s.disk.Epochs.Reached(last.Epoch) < last.Seq
 }
 
 // findMissed comes before the epoch is opened.
 func (s *Store) findMissed(seen *protocol.Witness) {
-	if seen != nil && !seen.Missed.IsOn(&s.disk) {
-		s.missed = seen.Missed
-	}
-	if !s.lacksOwnChanges(seen) || seen.Unsent == 0 {
+	defer func() { s.own.open.Store(s.own.at != ledger.Position{}) }()
+	if seen == nil || len(seen.Epochs) == 0 {
+		s.own.at = s.chained // any backlog may have been acknowledged
 		return
 	}
-	s.opts.Log.Error("this data folder is older than the last one here, or empty, and that one had mail that the peer had not confirmed: "+
-		"put it back if you can, or else see the mail log for what to have sent again", "messages", seen.Unsent)
-	if seen.Apart {
-		s.missed = s.missed.Plus(protocol.Missed{Messages: seen.Unsent, In: lastOwnChange(seen)})
+	last := protocol.Missed{Messages: seen.Unsent, Changes: true, In: seen.Own}
+	if seen.Apart && seen.Unsent > 0 {
+		last.In = lastFrame(seen)
+	}
+	if seen.Missed.IsOn(&s.disk) {
+		s.own.at = seen.Missed.In
+	} else {
+		s.missed = seen.Missed
+	}
+	switch {
+	case last.In == ledger.Position{}:
+	case !s.lacksOwnChanges(seen) || last.IsOn(&s.disk):
+		s.own.at = last.In
+	default:
+		s.opts.Log.Error("this data folder is older than the last one here, or empty, and that one had changes that the peer had not confirmed: "+
+			"put it back if you can, or else see the mail log for what to have sent again", "messages", seen.Unsent)
+		s.missed = s.missed.Plus(last)
 	}
 }
 
-// NoteLinked is for the witness, from the next sync on.
-func (s *Store) NoteLinked(linked bool) { s.linked.Store(linked) }
-
-// Missed returns about how many messages earlier data folders had taken alone. See protocol.Missed.
-func (s *Store) Missed() int64 {
+// Missed returns what earlier data folders had acknowledged alone.
+func (s *Store) Missed() protocol.Missed {
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
-	return s.missed.Messages
+	return s.missed
 }
 
-// GiveUpMissed returns that number once the witness has durably forgotten it.
-func (s *Store) GiveUpMissed() (int64, error) {
+// GiveUpMissed returns that once the witness has durably forgotten it.
+func (s *Store) GiveUpMissed() (protocol.Missed, error) {
 	s.diskMu.Lock()
-	messages := s.missed.Messages
+	missed := s.missed
 	s.missed = protocol.Missed{}
 	s.diskMu.Unlock()
-	if messages == 0 {
-		return 0, nil
+	if !missed.Any() {
+		return missed, nil
 	}
-	return messages, s.Sync()
+	return missed, s.Sync()
 }
