@@ -91,14 +91,17 @@ func (s *Store) findMissed(seen *protocol.Witness) {
 	} else {
 		s.missed = seen.Missed
 	}
-	switch {
-	case last.In == ledger.Position{}:
-	case !s.lacksOwnChanges(seen) || last.IsOn(&s.disk):
-		s.own.at = last.In
-	default:
+	if !s.lacksOwnChanges(seen) || last.IsOn(&s.disk) {
+		s.own.at = cmp.Or(last.In, s.own.at)
+		return
+	}
+	acknowledged := last.In != ledger.Position{}
+	if acknowledged {
+		s.missed = s.missed.Plus(last)
+	}
+	if acknowledged || seen.Unsent > 0 {
 		s.opts.Log.Error("this data folder is older than the last one here, or empty, and that one had changes that the peer had not confirmed: "+
 			"put it back if you can, or else see the mail log for what to have sent again", "messages", seen.Unsent)
-		s.missed = s.missed.Plus(last)
 	}
 }
 
