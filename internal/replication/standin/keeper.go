@@ -51,6 +51,8 @@ type Info struct {
 	Damaged bool
 	// Locked means that none of our keys has sealed it, so it shows no head or note.
 	Locked bool
+	// OldKey means that it will be locked once the pair's older key is dropped.
+	OldKey bool
 }
 
 // The limits on what a caller passes. A keeper allows for its sealing on top of them.
@@ -64,7 +66,7 @@ const (
 	MaxStreams  = 512
 	KeptDropped = 32
 
-	sealRoom   = 64 // for each entry
+	sealRoom   = 96 // for each entry
 	maxPayload = MaxBatch + MaxNote + (MaxEntries+1)*(sealRoom+8)
 )
 

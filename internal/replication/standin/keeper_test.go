@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,6 +16,19 @@ import (
 // keepers has every kind, each of which must behave alike.
 var keepers = map[string]func(t *testing.T, budget int64) Keeper{
 	"folder": func(t *testing.T, budget int64) Keeper { return open(t, vfs.NewMem(), budget) },
+	"sealed": func(t *testing.T, budget int64) Keeper {
+		return Seal(open(t, vfs.NewMem(), budget), having("new", "old"))
+	},
+	"over calls": func(t *testing.T, budget int64) Keeper { return overCalls(open(t, vfs.NewMem(), budget)) },
+	"service": func(t *testing.T, budget int64) Keeper {
+		return Seal(startService(t, vfs.NewMem(), Pair{"p", CodeOf("key"), budget}).client(having("key")), having("key"))
+	},
+}
+
+func having(keys ...string) func() []string { return func() []string { return keys } }
+
+func overCalls(k Keeper) Keeper {
+	return Over(func(ctx context.Context, request []byte) ([]byte, error) { return Answer(ctx, k, request), nil })
 }
 
 func forEachKeeper(t *testing.T, budget int64, test func(t *testing.T, k Keeper)) {
@@ -57,7 +71,7 @@ func wantList(t testing.TB, k Keeper, want ...string) {
 	var got []string
 	for _, i := range must.Get(k.List(t.Context()))(t) {
 		line := fmt.Sprintf("%s %s %s %d", i.Stream, i.Head, i.Note, i.Length)
-		for word, is := range map[string]bool{" dropped": i.Dropped, " damaged": i.Damaged, " locked": i.Locked} {
+		for word, is := range map[string]bool{" dropped": i.Dropped, " damaged": i.Damaged, " locked": i.Locked, " old": i.OldKey} {
 			if is {
 				line += word
 			}
