@@ -36,7 +36,7 @@ func (c initCommand) Run() error {
 		return err
 	}
 	for side, hosts := range map[string][2]string{"a": {c.HostA, c.HostB}, "b": {c.HostB, c.HostA}} {
-		if err := writeSide(filepath.Join(c.Dir, side), c.config(side, hosts[0], hosts[1]), shared); err != nil {
+		if err := writeSide(filepath.Join(c.Dir, side), c.config(side, hosts[0], hosts[1]).Minimal(), shared); err != nil {
 			return err
 		}
 	}
@@ -94,12 +94,12 @@ func (c initCommand) config(side, own, peer string) *config.Config {
 	return s
 }
 
-func writeSide(dir string, c *config.Config, shared map[string][]byte) error {
+func writeSide(dir string, text []byte, shared map[string][]byte) error {
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return err
 	}
 	settings := filepath.Join(dir, "twinbox.toml")
-	err := cmp.Or(auth.Replace(settings, string(c.Minimal()), nil), os.Chmod(settings, 0o644))
+	err := cmp.Or(auth.Replace(settings, string(text), nil), os.Chmod(settings, 0o644))
 	for name, text := range shared {
 		err = errors.Join(err, auth.Replace(filepath.Join(dir, name), string(text), nil))
 	}

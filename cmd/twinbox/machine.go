@@ -15,6 +15,7 @@ const declareGoneRisks = `This tells side %s that its peer's machine is lost, wi
     keeps its UIDs when the new machine is rebuilt, however long that takes.
   - If the peer comes back with its disk after all, the sides merge as after any outage. But if this is run on both
     sides, and one is lost before they have merged, its clients may miss mail that the other has shown meanwhile.
+  - Don't do this on a machine that was itself replaced, or has gone back to a snapshot: UIDs would be used again.
   - An account whose import has not ended still waits for a peer. Status names any.
 
 If only the peer's disk is lost, don't do this: replace the disk, and leave the witness as it is.

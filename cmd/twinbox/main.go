@@ -22,6 +22,7 @@ type commands struct {
 	Quarantine  quarantineCommand  `cmd:"" help:"Decide on mail from an old disk that its user may have deleted since."`
 	Resume      resumeCommand      `cmd:"" help:"Make a side with an old or empty disk serve, when its peer is gone for good."`
 	DeclareGone declareGoneCommand `cmd:"" help:"Say that the peer's machine is lost, so that mail which comes until it is replaced keeps its UIDs."`
+	ReplacePeer replacePeerCommand `cmd:"" help:"Say that the peer's machine is lost, and write the files for a new one."`
 	Reinstate   reinstateCommand   `cmd:"" help:"Put a machine that has been replaced back into service."`
 	Admit       admitCommand       `cmd:"" help:"Take the mail of a machine that this side refuses, and let it in."`
 	Volume      volumeCommand      `cmd:"" help:"Say that one of a server's volumes has been replaced."`

@@ -25,6 +25,7 @@ func (k *checker) all(c *Config) {
 			"must lie outside the data folder, or it can't tell when that folder is an old copy")
 	}
 	k.volumes(c)
+	k.uids(c.UIDs)
 	k.want(c.CacheSize == 0 || c.CacheSize >= 128<<20, "cache_size", "must be at least 128MiB")
 	k.want(c.MaxMessageSize > 0 && c.MaxMessageSize < 2<<30, "max_message_size", "must be above 0 and below 2GiB")
 	k.want(c.MaxAccountMessages > 0, "max_account_messages", "must be above 0")

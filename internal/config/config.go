@@ -60,6 +60,7 @@ type Config struct {
 	Peer     Peer     `toml:"peer"`
 	Admin    Admin    `toml:"admin"`
 	TLS      TLS      `toml:"tls"`
+	UIDs     UIDs     `toml:"uids"`
 
 	Sharing   Sharing   `toml:"sharing"`
 	Directory Directory `toml:"directory"`
