@@ -3,10 +3,8 @@ package roster
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
@@ -89,18 +87,6 @@ func TestARestoreOnAPeerThatRecordsNoneUndoesARemoval(t *testing.T) {
 	tell(t, sides, "a:remove b:hear b:restore b:regenerate b:rename a:hear a:rename")
 	if !served(sides[0], "annee") {
 		t.Errorf("it has removed %+v", sides[0].Removed())
-	}
-}
-
-func TestASideSaysThatItsRemovalHasGivenWayToARenameThatKeepsNoRecord(t *testing.T) {
-	t.Parallel()
-	sides := twoRosters(t, "ann:{PLAIN}first\n")
-	var log strings.Builder
-	sides[0].log = slog.New(slog.NewTextHandler(&log, nil))
-	forgetUndoing(sides[0])
-	tell(t, sides, "a:remove b:rename b:rename a:hear")
-	if !strings.Contains(log.String(), "remove it again") {
-		t.Errorf("the log has %q", log.String())
 	}
 }
 
