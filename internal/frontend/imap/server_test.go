@@ -88,6 +88,22 @@ func TestSilentClientsAreDropped(t *testing.T) {
 	c.await("* BYE")
 }
 
+// Bug OS8.
+func TestAnIdleOutlastsTheLimitOnSilence(t *testing.T) {
+	t.Parallel()
+	const limit = 5 * time.Second // no stall between two commands is that long
+	side := startPair(t, imap.Limits{IdleTimeout: limit}).sides[0]
+	idler := side.selected(t, "ann")
+	idler.send("t IDLE")
+	idler.await("+")
+	side.login(t).await("* BYE") // which has been silent for less long
+	side.login(t).do("APPEND INBOX {2+}\r\nhi", "OK")
+	idler.await("* 1 EXISTS")
+	idler.send("DONE")
+	idler.await("t OK")
+	idler.await("* BYE")
+}
+
 func TestAnEndlessLineIsRefusedBeforeItEnds(t *testing.T) {
 	t.Parallel()
 	c := startPair(t, testLimits()).sides[0].login(t)
