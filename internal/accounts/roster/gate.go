@@ -3,6 +3,7 @@ package roster
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
@@ -85,6 +86,9 @@ func (r *Roster) AwaitMissed(name string) error {
 
 // askAbout spares a name the wait for a whole round, which may have to carry every account. It reports whether
 // the peer has no news of the name, or this side has come to be informed meanwhile.
+//
+// On a network that flaps, a link may end or fall silent before its round. A side that has stayed up then
+// goes by its own line, as it did a moment ago and will once it is alone, unless it has been told of news.
 func (r *Roster) askAbout(name string, why purpose) bool {
 	limit := newsPatience
 	if r.contact().Back { // it waits for a link for three leases at most
@@ -93,12 +97,14 @@ func (r *Roster) askAbout(name string, why purpose) bool {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	noNews := make(chan struct{})
+	var toldOfNews atomic.Bool
 	go func() {
 		// A peer that is starting can't answer yet. Most rounds are over before the first question.
 		for pause := recheckEvery; sleep.For(ctx, pause); pause = min(2*pause, lookEvery) {
 			switch news, err := r.peerHasNews(ctx, name, why); {
 			case err != nil:
 			case news:
+				toldOfNews.Store(true)
 				sleep.For(ctx, newsPatience)
 				cancel()
 			default:
@@ -110,7 +116,11 @@ func (r *Roster) askAbout(name string, why purpose) bool {
 	for looked := time.Now(); !r.informed(); {
 		limit -= min(time.Since(looked), lookEvery) // our own pause is no silence of the peer's
 		looked = time.Now()
-		if limit <= 0 {
+		c := r.contact()
+		peerLost := !c.Linked || limit <= 0 && !c.Leased
+		if peerLost && !c.Back && !r.returning.Load() && !toldOfNews.Load() {
+			return true
+		} else if limit <= 0 {
 			return false
 		}
 		if r.CatchingUp() {

@@ -82,6 +82,7 @@ func TestSilenceOnALinkIsNotTakenForNoNews(t *testing.T) {
 	})
 }
 
+// Bug FG1.
 func TestASideThatStayedUpAnswersInTime(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -97,7 +98,10 @@ func TestASideThatStayedUpAnswersInTime(t *testing.T) {
 		}{
 			{"its peer has just crashed", replica.Contact{Links: 1}, nil, 0},
 			{"its peer is silent on a new link", replica.Contact{Links: 2, Linked: true, Leased: true}, auth.ErrBusy, 3 * time.Second},
+			{"a new link has ended before its round", replica.Contact{Links: 2}, nil, 0},
+			{"a new link has lost its lease before its round", replica.Contact{Links: 2, Linked: true}, nil, 3 * time.Second},
 			{"it was paused itself", replica.Contact{Links: 1, Back: true}, auth.ErrBusy, time.Minute},
+			{"its first link since then has ended before its round", replica.Contact{Links: 2}, auth.ErrBusy, 3 * time.Second},
 		} {
 			r.contact = func() replica.Contact { return c.contact }
 			began := time.Now()
