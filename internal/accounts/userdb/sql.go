@@ -21,7 +21,8 @@ import (
 type sqlDriver struct {
 	db                *sql.DB
 	accounts, aliases string
-	equals            string // a condition on a column, with the name as its parameter
+	equals            string         // a condition on a column, with the name as its parameter
+	zone              *time.Location // in which PostgreSQL's instants are read
 }
 
 func openSQL(c config.Database) (*sqlDriver, error) {
@@ -33,12 +34,18 @@ func openSQL(c config.Database) (*sqlDriver, error) {
 		if err != nil {
 			return nil, errors.New(`connect must be like "postgres://user:password@host/database", and the files that it names must be readable`)
 		}
+		if d.zone, err = time.LoadLocation(where.RuntimeParams["timezone"]); err != nil { // UTC, if there is none
+			return nil, fmt.Errorf("the timezone in connect: %w", err)
+		}
 		where.DefaultQueryExecMode = pgx.QueryExecModeExec // no statement is prepared, so a pooler may be in between
 		d.db, d.equals = stdlib.OpenDB(*where, stdlib.OptionBeforeConnect(divideDeadline)), "lower(%s) = lower($1)"
 	} else {
 		where, err := mysql.ParseDSN(c.Connect)
 		if err != nil {
 			return nil, errors.New(`connect must be like "user:password@tcp(host:3306)/database"`)
+		}
+		if where.Loc == time.Local { // or a time would read differently on a machine in another zone
+			where.Loc = time.UTC
 		}
 		where.Logger = new(mysql.NopLogger)
 		connector, err := mysql.NewConnector(where)
@@ -149,14 +156,19 @@ func (d *sqlDriver) query(ctx context.Context, key, query string, columns []stri
 	if err != nil {
 		return err
 	}
-	cells, targets := make([]sql.NullString, len(columns)), make([]any, len(given))
+	types, err := rows.ColumnTypes()
+	if err != nil {
+		return err
+	}
+	cells, targets := make([]cell, len(columns)), make([]any, len(given))
 	for i := range given {
 		given[i] = strings.ToLower(given[i])
 		at := slices.Index(columns, given[i])
 		if at < 0 { // it may be a misspelled "disabled"
 			return fmt.Errorf("the query for %s has the column %q; name each with AS, as one of %s", key, given[i], strings.Join(columns, ", "))
 		}
-		targets[i] = &cells[at]
+		targets[i], cells[at].opaque = &cells[at], given[i] == "id"
+		cells[at].readAs(types[i], d.zone)
 	}
 	for _, column := range columns[:required] {
 		if !slices.Contains(given, column) {
@@ -169,7 +181,7 @@ func (d *sqlDriver) query(ctx context.Context, key, query string, columns []stri
 			return err
 		}
 		for i, cell := range cells {
-			values[i] = cell.String
+			values[i] = cell.text
 		}
 		visit(values, given)
 	}

@@ -346,7 +346,7 @@ func setQuota(r *auth.Record, from row) error {
 			return err
 		}
 	case from.quota != "" && from.quota != "-1":
-		if err := bytes.UnmarshalText([]byte(from.quota)); err != nil {
+		if err := bytes.UnmarshalText(whole(from.quota)); err != nil {
 			return err
 		}
 		r.Quota = cmp.Or(int64(bytes), auth.Unlimited)
@@ -354,7 +354,7 @@ func setQuota(r *auth.Record, from row) error {
 	if from.messages == "" {
 		return nil
 	}
-	if err := messages.UnmarshalText([]byte(from.messages)); err != nil {
+	if err := messages.UnmarshalText(whole(from.messages)); err != nil {
 		return err
 	}
 	r.MessageQuota = cmp.Or(int64(messages), auth.Unlimited)
