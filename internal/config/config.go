@@ -164,7 +164,7 @@ func defaults() Config {
 		Login:    Login{MaxAddressConnections: 10_000, MaxFailures: 5, MaxAddressFailures: 100, MaxAccountFailures: 20, Remember: Duration{time.Hour}},
 		LMTP:     LMTP{MaxConnections: 4000, MaxRecipients: 1000, FileByDetail: true, IdleTimeout: Duration{5 * time.Minute}},
 		Quota:    Quota{Reply: DeferFull},
-		Sieve:    Sieve{Listener: Listener{Allow: Everyone()}, MaxRedirects: 4, SpamMax: 10},
+		Sieve:    Sieve{Listener: Listener{Allow: Everyone()}, MaxRedirects: 4, SpamMax: 10, DuplicatePeriod: Duration{7 * day}, DuplicateMaxPeriod: Duration{30 * day}},
 		Peer:     Peer{Lease: Duration{2 * time.Second}},
 	}
 }

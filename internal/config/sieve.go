@@ -1,5 +1,7 @@
 package config
 
+import "time"
+
 // Sieve is the [sieve] table. Its listener is for ManageSieve.
 type Sieve struct {
 	// With an address, users can edit their own filters. The gain was not measured. Their scripts cost 4 to 6% more CPU for a delivery.
@@ -14,6 +16,9 @@ type Sieve struct {
 	Before []string `toml:"before"`
 	After  []string `toml:"after"`
 	Global string   `toml:"global"`
+	// For how long the duplicate test remembers a message if its script doesn't say, and at the longest.
+	DuplicatePeriod    Duration `toml:"duplicate_period"`
+	DuplicateMaxPeriod Duration `toml:"duplicate_max_period"`
 
 	// Relay lets scripts redirect mail and send vacation replies. The gain was not measured. It is off because only the operator knows
 	// an MTA that will send them. Set it if users forward mail. See journal/sieve.md.
@@ -46,5 +51,7 @@ func (k *checker) sieve(s Sieve) {
 		k.address("sieve.relay", s.Relay)
 	}
 	k.want(s.MaxRedirects >= 0 && s.MaxRedirects <= 100, "sieve.max_redirects", "must be between 0 and 100")
+	k.want(s.DuplicatePeriod.Duration >= time.Second, "sieve.duplicate_period", "must be at least 1s")
+	k.want(s.DuplicateMaxPeriod.Duration >= time.Second, "sieve.duplicate_max_period", "must be at least 1s")
 	k.want(s.SpamMax > 0, "sieve.spam_max", "must be above 0")
 }

@@ -21,7 +21,8 @@ import (
 
 func (s *Server) sieveSite() sieve.Site {
 	c := s.config.Sieve
-	return sieve.Site{Relay: c.Relay != "", MaxRedirects: c.MaxRedirects, SpamField: c.SpamHeader, SpamMax: c.SpamMax}
+	return sieve.Site{Relay: c.Relay != "", MaxRedirects: c.MaxRedirects, SpamField: c.SpamHeader, SpamMax: c.SpamMax,
+		DuplicatePeriod: c.DuplicatePeriod.Duration, DuplicateMaxPeriod: c.DuplicateMaxPeriod.Duration}
 }
 
 func (s *Server) openFilter() (err error) {

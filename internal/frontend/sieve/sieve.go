@@ -39,6 +39,9 @@ type Site struct {
 	// the score that is certainly spam. Without them there is no spamtest.
 	SpamField string
 	SpamMax   float64
+	// DuplicatePeriod is how long the duplicate test remembers, unless a script says. None gets more than DuplicateMaxPeriod.
+	// Zero means 7 days, and 30.
+	DuplicatePeriod, DuplicateMaxPeriod time.Duration
 }
 
 // Error is a script's own fault, found when it is compiled or when it runs.

@@ -1,6 +1,7 @@
 package sieve
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"regexp"
@@ -226,10 +227,11 @@ func memoName(parts ...string) string {
 
 // duplicate follows RFC 7352, section 3.
 func (a *arguments) duplicate() test {
-	const usual, longest = 7 * day, 30 * day
+	usual := cmp.Or(int64(a.site.DuplicatePeriod.Seconds()), 7*day)
+	longest := cmp.Or(int64(a.site.DuplicateMaxPeriod.Seconds()), 30*day)
 	var handle text
 	var last bool
-	source, given, seconds := "header", text{source: "Message-ID"}, int64(usual)
+	source, given, seconds := "header", text{source: "Message-ID"}, min(usual, longest)
 	takeSource := a.oneOf("source of the identity", &source, "header", "uniqueid")
 	a.tags(a.option("handle", "", func() { handle = a.text() }), a.option("last", "", func() { last = true }),
 		a.option("seconds", "", func() { seconds = min(a.number(), longest) }),

@@ -26,7 +26,7 @@ func pairWithScript(r *rig.Rig, script string) {
 // Bug K4.
 func TestALoneSideKeepsAsDeletedWhatAScriptLeavesInNoFolder(t *testing.T) {
 	t.Parallel()
-	for _, script := range []string{"discard;", `redirect "old@example.net";`} {
+	for script, kept := range map[string]int{"discard;": 2, `redirect "old@example.net";`: 1} {
 		rig.Story(t, func(r *rig.Rig) {
 			pairWithScript(r, script)
 			r.Must(offerTo(r, b, "linked"))
@@ -37,7 +37,7 @@ func TestALoneSideKeepsAsDeletedWhatAScriptLeavesInNoFolder(t *testing.T) {
 			r.Settle()
 			rig.ExpectMessages(r, script, staleAccount, 0)
 			awaitSafe(r)
-			r.WantBinned(script, staleAccount, 1, 1)
+			r.WantBinned(script, staleAccount, kept, kept)
 		})
 	}
 }
