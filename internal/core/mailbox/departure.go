@@ -9,6 +9,8 @@ type Departure struct {
 	Rights  Rights // the mover's, in the folder that it went to
 	// Flags has the changes that have come to light since.
 	Flags []Flag
+	// UIDL is its fact's, if it left while the sides had no link. It is known by that if it comes back.
+	UIDL string
 }
 
 // Code implements codec.Record.
@@ -17,6 +19,7 @@ func (d *Departure) Code(c *codec.Coder) {
 	codec.Array(c, 2, d.Handoff[:])
 	codec.Int(c, 3, &d.Rights) // tags 4 and 5 are retired
 	codec.List(c, 6, &d.Flags)
+	codec.String(c, 7, &d.UIDL)
 }
 
 // Forward returns the identity under which its flags wait among the handoffs.

@@ -42,6 +42,9 @@ func (a *Account) keepStamps(fact *mailbox.Message, mail *Mail, changes []mailbo
 func (a *Account) departed(m *ledger.Message, handoff mailbox.ID, to Welcome) mailbox.Message {
 	tombstone := a.tombstoneOf(m, mailbox.HandedOff)
 	tombstone.Went = &mailbox.Departure{Account: to.Account, Handoff: handoff, Rights: to.Rights}
+	if tombstone.Parting != 0 {
+		tombstone.Went.UIDL = m.UIDL
+	}
 	return tombstone
 }
 

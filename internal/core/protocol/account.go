@@ -182,7 +182,7 @@ func (a *Account) Begin(place Place, setting Setting) {
 	a.Rules.Home = mailbox.Home(a.name) == setting.Side
 	a.Rules.Begin(setting.Self)
 	a.Ledger.Refilling = a.Ledger.Refilling && setting.Fill != merge.Resumed && !setting.PeerGone // the operator says that no more bodies will come
-	a.Rules.Unrivalled = place.unrivalled
+	a.Rules.Unrivalled, a.Rules.Unlinked = place.unrivalled, place.unlinked
 	a.loud = births != [...]uint32{a.Ledger.Birth, a.Ledger.PeerBirth}
 	if place.sitting != was.sitting {
 		a.sit()

@@ -72,6 +72,9 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 	if err == nil && seed%10 == 3 {
 		err = runSameMove(seed, trace, w.stats)
 	}
+	if err == nil && seed%10 == 5 {
+		err = runTidying(seed, trace, w.stats)
+	}
 	return w.stats, err
 }
 

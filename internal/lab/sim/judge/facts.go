@@ -133,6 +133,7 @@ type message struct {
 	told     [2]Tick     // when each side last told its peer of the message as alive
 	toldGone Tick        // and when either last told of it as deleted
 	original *message    // if this is a rescued copy
+	former   *message    // if it is back from another account
 	shown    bool
 	numbered numbered
 	round    int // how often the same mail had been delivered before, in earlier retry windows
@@ -238,7 +239,7 @@ func (j *Account) checkFresh(v *View) {
 		return
 	}
 	for _, m := range j.order {
-		if !seen[m.id] && !m.quarantined && !m.mayHide(v.Visit) && !slices.Contains(v.Bodiless, m.id) && len(m.deletions)+len(m.folder.writes) == 0 && slices.ContainsFunc(m.acked, known) &&
+		if !seen[m.id] && !m.quarantined && !m.deletedWhileAway() && !m.mayHide(v.Visit) && !slices.Contains(v.Bodiless, m.id) && len(m.deletions)+len(m.folder.writes) == 0 && slices.ContainsFunc(m.acked, known) &&
 			slices.Max(m.folder.initial) == mailbox.InboxID {
 			j.fail(Mail|Numbers|Changes, Lost, "%v does not show %s", v.Side, Short(m.id))
 		}
@@ -270,7 +271,7 @@ func (j *Account) Converged(a, b Copy) {
 		}
 	}
 	for _, m := range j.order {
-		if !found[m.id] && !m.quarantined && !m.mayBeDeleted() && !j.rightlyDropped(m, found) && (m.taken && m.held || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 })) {
+		if !found[m.id] && !m.quarantined && !m.mayBeDeleted() && !m.deletedWhileAway() && !j.rightlyDropped(m, found) && (m.taken && m.held || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.acked != 0 })) {
 			j.fail(Mail, Lost, "%s is in no folder", Short(m.id))
 		}
 		j.checkRescued(m, found)
