@@ -18,6 +18,7 @@ scripts:
 contents:
   - {expand: true, src: "${TREE}/twinbox", dst: /usr/bin/twinbox}
   - {expand: true, src: "${WORK}/twinbox.service", dst: /lib/systemd/system/twinbox.service}
+  - {expand: true, src: "${WORK}/twinbox-stand-in.service", dst: /lib/systemd/system/twinbox-stand-in.service}
   - {expand: true, src: "${WORK}/twinbox-offsite@.service", dst: /lib/systemd/system/twinbox-offsite@.service}
   - {expand: true, src: "${WORK}/twinbox.1.gz", dst: /usr/share/man/man1/twinbox.1.gz}
   - {expand: true, src: "${TREE}/completions/twinbox.bash", dst: /usr/share/bash-completion/completions/twinbox}

@@ -40,6 +40,7 @@ type commands struct {
 	Domain      domainCommand      `cmd:"" help:"Keep all accounts of a domain on one pair of a fleet."`
 	Rebalance   rebalanceCommand   `cmd:"" help:"Move accounts until the pairs of a fleet have equally many."`
 	Route       routeCommand       `cmd:"" help:"Tell Postfix and nginx which servers of a fleet hold an account."`
+	StandIn     standInCommand     `cmd:"" help:"On a third machine, keep what a side acknowledges while its peer is away."`
 	Import      importCommand      `cmd:"" help:"Move in from another mail server."`
 	Export      exportCommand      `cmd:"" help:"Write an account, or all, as a Maildir."`
 	Backup      backupCommand      `cmd:"" help:"Copy a running server's data, or keep an off-site copy of a pair up to date."`

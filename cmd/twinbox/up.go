@@ -9,7 +9,7 @@ import (
 type upCommand struct {
 	Pairs int    `default:"1" placeholder:"N" help:"How many pairs to start (${default}). Several get a directory and a router."`
 	Dir   string `default:"twinbox-demo" placeholder:"DIR" help:"Where to keep their files and mail (${default})."`
-	Port  int    `default:"11430" placeholder:"P" help:"The first of the ports, eight for each pair (${default}); 0 picks free ones."`
+	Port  int    `default:"11430" placeholder:"P" help:"The first of the ports, eight for each pair and a few more (${default}); 0 picks free ones."`
 }
 
 func (c upCommand) Run() error {

@@ -23,6 +23,9 @@ type Config struct {
 	Data     string `toml:"data"`
 	Witness  string `toml:"witness"`
 	Accounts string `toml:"accounts"`
+	// StandIn names third machines, with which the loss of a whole machine during its peer's outage loses nothing. It is off because a
+	// pair needs no other machine. Set it if you have one. See journal/stand-in-service.md.
+	StandIn Addresses `toml:"stand_in"`
 	// Volumes puts the bodies on disks of their own, whose space and bandwidth add up. It is off because one folder is simpler to run.
 	// Set it if the mail outgrows a disk, or only the metadata is to have a fast one. See journal/volumes.md.
 	Volumes   []string `toml:"volumes"`
@@ -190,6 +193,7 @@ func Load(path string) (*Config, error) {
 	c.locateVolumes(dir)
 	check := checker{path: path, lines: keyLines(text)}
 	check.all(&c)
+	check.standIns(&c)
 	if err := errors.Join(check.problems...); err != nil {
 		return nil, err
 	}

@@ -9,11 +9,14 @@ import (
 	"strings"
 )
 
-// Minimal returns the text of a file with only the keys that have no default, and a certificate if there is one.
+// Minimal returns the text of a file with only the keys that have no default, and a certificate and stand-ins if there are any.
 func (c *Config) Minimal() []byte {
 	accounts := fmt.Sprintf("accounts = %q", c.Accounts)
 	if c.InFleet() {
 		accounts = fmt.Sprintf("pair = %q\n\n[directory]\nendpoints = [\"%s\"]", c.Pair, strings.Join(c.Directory.Endpoints, `", "`))
+	}
+	if len(c.StandIn) > 0 {
+		accounts = fmt.Sprintf("stand_in = [\"%s\"]\n%s", strings.Join(c.StandIn, `", "`), accounts)
 	}
 	var secure string // the end of [imap], and the table after it
 	if c.TLS.CertFile != "" {

@@ -28,7 +28,7 @@ func (s *Server) Check(ctx context.Context) (notes []string, _ error) {
 	if unusable != nil && clashes == nil {
 		notes = append(notes, "on this machine, as it is now, the server couldn't listen: "+unusable.Error())
 	}
-	return slices.Concat(notes, s.uneditable(), more, volumes, s.cacheNotes()), errors.Join(fileErr, databaseErr, volumesErr, clashes,
+	return slices.Concat(notes, s.uneditable(), more, volumes, s.cacheNotes(), s.checkStandIns(ctx)), errors.Join(fileErr, databaseErr, volumesErr, clashes,
 		checkKind("data", s.config.Data, fs.ModeDir, "a folder"), checkKind("witness", s.config.Witness, 0, "a file"))
 }
 

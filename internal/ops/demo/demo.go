@@ -49,6 +49,11 @@ func Run(ctx context.Context, opts Options) error {
 		}
 		defer f.stop()
 	}
+	standIn, stopStandIn, err := startStandIn(opts.Dir, pairs, ports)
+	if err != nil {
+		return err
+	}
+	defer stopStandIn()
 	// The cables outlast the servers, which need them to hand back their leases.
 	plugged, unplug := context.WithCancel(context.WithoutCancel(ctx))
 	defer unplug()
@@ -79,7 +84,7 @@ func Run(ctx context.Context, opts Options) error {
 				return err
 			}
 		}
-		describe(opts, pairs, f, token)
+		describe(opts, pairs, f, standIn, token)
 		return nil
 	})
 	if err := group.Wait(); err != nil {
@@ -121,7 +126,7 @@ func lockDir(path string) (*os.File, error) {
 	return dir, nil
 }
 
-func describe(opts Options, pairs []*pair, f *fleet, token string) {
+func describe(opts Options, pairs []*pair, f *fleet, standIn, token string) {
 	fmt.Fprintf(opts.Out, "Twinbox is up. Its mail, configuration and logs are in %s.\n\n", opts.Dir)
 	table := tabwriter.NewWriter(opts.Out, 0, 0, 3, ' ', 0)
 	for _, p := range pairs {
@@ -131,6 +136,7 @@ func describe(opts Options, pairs []*pair, f *fleet, token string) {
 		}
 	}
 	table.Flush()
+	fmt.Fprintf(opts.Out, "  The stand-in, at %s, has a second copy of what a side takes while its peer is away.\n", standIn)
 	if f != nil {
 		f.describe(opts.Out)
 	}

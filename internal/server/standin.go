@@ -1,0 +1,40 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/replication/standin"
+)
+
+func (s *Server) pairKeys() []string { return s.keys.Keys().Link }
+
+const standInCheckPatience = 3 * time.Second
+
+// checkStandIns gives only notes, as a server starts and serves without them.
+func (s *Server) checkStandIns(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, standInCheckPatience)
+	defer cancel()
+	peer, _, _ := net.SplitHostPort(s.config.Peer.Address)
+	notes := make([]string, len(s.config.StandIn))
+	var asking sync.WaitGroup
+	for i, address := range s.config.StandIn {
+		asking.Go(func() {
+			c := standin.NewClient(standin.ClientOptions{Address: address, Keys: s.pairKeys})
+			defer c.Close()
+			notes[i] = fmt.Sprintf("the stand-in %s admits this pair", address)
+			if _, err := c.List(ctx); err != nil {
+				notes[i] = fmt.Sprintf("the stand-in %s can't be used: %v", address, err)
+			}
+			if host, _, _ := net.SplitHostPort(address); host == peer || config.IsLoopback(host) {
+				notes[i] += "; it is on one of the sides' machines, and would be lost with that"
+			}
+		})
+	}
+	asking.Wait()
+	return notes
+}
