@@ -345,6 +345,7 @@ func nextBatch(last, entries int, took time.Duration) int {
 func (r *Roster) takeNews(ctx context.Context, v *view, summary answer) (err error) {
 	switch {
 	case summary.Digests == nil:
+		r.notePeerHas(v, nil, nil)
 		r.unwritten.Store(nil)
 		r.disputed.Store(nil)
 		r.peersListing.Store(nil)
@@ -384,6 +385,7 @@ func (r *Roster) takeNews(ctx context.Context, v *view, summary answer) (err err
 			}
 		}
 	}
+	r.notePeerHas(v, differ, heard.history)
 	r.reportReused(v, heard.history)
 	markReused(v.history, heard.history)
 	markOverruled(v.history, heard.history, !v.compared)

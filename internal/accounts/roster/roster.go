@@ -49,6 +49,7 @@ type Roster struct {
 
 	peer
 	newcomer
+	lodged
 }
 
 // Open reads a side's files, and writes nothing.
