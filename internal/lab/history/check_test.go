@@ -111,6 +111,32 @@ func mailTales() []tale {
 			})
 			s.end(1, nil)
 		}},
+		{"a delivery is lost with a disk, though a stand-in was up", only(Kept), func(s *story) {
+			s.apart(func() {
+				s.deliver(A, "m")
+				s.loseDisk(A).Lodged = true
+			})
+			s.end(1, nil)
+		}},
+		{"a deletion is lost with a disk, though a stand-in was up", only(Deleted), func(s *story) {
+			s.deliver(A, "m")
+			s.link()
+			s.apart(func() {
+				s.do(Expunge, A, "m", "")
+				s.loseDisk(A).Lodged = true
+			})
+			s.end(99, uids{1: "m"})
+		}},
+		{"a delivery that was shown, but never acknowledged, did not reach the stand-in", nil, func(s *story) {
+			s.apart(func() {
+				unanswered := len(s.events)
+				s.deliver(A, "m").Outcome = Unknown
+				s.look(A, 2, uids{1: "m"})
+				s.loseDisk(A).Lodged = true
+				s.events[unanswered].End = s.now
+			})
+			s.end(99, nil)
+		}},
 		{"a delivery is lost with a disk, though the sides were linked", only(Kept), func(s *story) {
 			s.deliver(A, "m")
 			s.loseDisk(A)

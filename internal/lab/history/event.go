@@ -77,7 +77,7 @@ const (
 
 // What the lab does.
 const (
-	Inject Op = "fault"  // from before a fault began until after it ended: Fault, Side, Severed, AsOf
+	Inject Op = "fault"  // from before a fault began until after it ended: Fault, Side, Severed, AsOf, Lodged
 	Settle Op = "settle" // waited, free of faults, for an account's sides to agree
 	Safe   Op = "safe"   // status said by End that all from before Start was on both disks; it has no Account
 	Cache  Op = "cache"  // what a caching client believes at the end: Client, Folder, View
@@ -157,6 +157,8 @@ type Event struct {
 	Fault   Fault `json:"fault,omitempty"`
 	Severed Span  `json:"severed,omitzero"` // when certainly nothing crossed the link
 	AsOf    Time  `json:"as_of,omitempty"`
+	// Lodged says that a stand-in outlived the disk, which excuses the loss of no change that was acknowledged.
+	Lodged bool `json:"lodged,omitempty"`
 }
 
 // Number is a UID with its UIDVALIDITY.

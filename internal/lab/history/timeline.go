@@ -197,8 +197,10 @@ func (t *timeline) atRisk(e *Event) bool {
 	if e.Op == Deliver || e.Op == Append || e.Op == Copy {
 		oneDisk.End = t.onBothDisks(e)
 	}
+	// A look may have shown a change that was never acknowledged.
+	acknowledged := e.Outcome == OK && e.Op != Look && e.Op != Watch && e.Op != Fetch
 	return anyOf(t.threats(oneDisk), func(f *Event) bool {
-		return f.Fault == LoseDisk && f.Side == e.Side && e.Start <= f.End && f.AsOf <= e.End
+		return f.Fault == LoseDisk && f.Side == e.Side && e.Start <= f.End && f.AsOf <= e.End && !(f.Lodged && acknowledged)
 	})
 }
 

@@ -39,6 +39,8 @@ type Options struct {
 	Config string
 	// Env is added to the servers' environment, as "NAME=value".
 	Env []string
+	// StandIn gives a Twinbox pair of 1.3.0 or later a third machine. It doesn't go with Line.
+	StandIn bool
 	// Line, if set, puts each Twinbox in a site of its own, with that in place of the wire. Only IMAP, LMTP and the admin port can be reached.
 	Line *sites.Line
 }
@@ -57,6 +59,8 @@ type product interface {
 type Pair struct {
 	A, B *Server
 	Wire *wire.Wire
+	// StandIn is nil without Options.StandIn. Start starts it too, and Stop leaves it running.
+	StandIn *StandIn
 	// Accounts is the passwd file of both.
 	Accounts string
 	// Dovecot is as in Options.
@@ -113,7 +117,15 @@ func (p *Pair) prepare(opts Options) error {
 			return err
 		}
 	}
+	if t, ok := product.(*twinbox); ok && opts.StandIn {
+		if err := p.addStandIn(t, dir, opts.Env); err != nil {
+			return err
+		}
+	}
 	err = p.each(func(s *Server) error { return s.Configure(opts.Config) })
+	if p.StandIn != nil && err == nil {
+		return p.StandIn.enrol(p.A)
+	}
 	if c, ok := product.(*cyrus); ok && err == nil {
 		return c.provision(p, opts.Users)
 	}
@@ -155,6 +167,11 @@ func (p *Pair) each(f func(*Server) error) error {
 
 // Start starts both sides, and waits until they are ready.
 func (p *Pair) Start(ctx context.Context) error {
+	if p.StandIn != nil {
+		if err := p.StandIn.Start(ctx); err != nil {
+			return err
+		}
+	}
 	if err := p.each((*Server).Start); err != nil {
 		return err
 	}
@@ -188,6 +205,9 @@ func (p *Pair) Close() {
 			s.Kill()
 		}
 		p.Wire.Close()
+	}
+	if p.StandIn != nil {
+		p.StandIn.Kill()
 	}
 	if p.sites != nil {
 		p.sites.Close()

@@ -157,8 +157,10 @@ func (s *Server) Stop() error {
 }
 
 // Kill sends SIGKILL and waits.
-func (s *Server) Kill() {
-	if p := s.latest(); p.running() {
+func (s *Server) Kill() { s.latest().kill() }
+
+func (p *process) kill() {
+	if p.running() {
 		p.dismiss(syscall.SIGKILL)
 		<-p.ended
 	}
@@ -168,8 +170,10 @@ func (s *Server) Kill() {
 func (s *Server) Reload() { s.latest().signalAll(syscall.SIGHUP) }
 
 // Pause freezes the server, and returns once it has stopped.
-func (s *Server) Pause() {
-	for p := s.latest(); p.running() && !p.frozen(); time.Sleep(time.Millisecond) {
+func (s *Server) Pause() { s.latest().pause() }
+
+func (p *process) pause() {
+	for ; p.running() && !p.frozen(); time.Sleep(time.Millisecond) {
 		p.signalAll(syscall.SIGSTOP)
 	}
 }

@@ -14,10 +14,10 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-type twinbox struct{ program, accounts, keyFile string }
+type twinbox struct{ program, accounts, keyFile, standIn string }
 
 func newTwinbox(program, accounts string, users int) (*twinbox, error) {
-	t := &twinbox{program, accounts, filepath.Join(filepath.Dir(accounts), "pair.key")}
+	t := &twinbox{program: program, accounts: accounts, keyFile: filepath.Join(filepath.Dir(accounts), "pair.key")}
 	if _, err := os.Stat(t.keyFile); err != nil { // a folder that is used again keeps its key
 		if err := os.WriteFile(t.keyFile, []byte(rand.Text()+rand.Text()+"\n"), 0o600); err != nil {
 			return nil, err
@@ -28,7 +28,7 @@ func newTwinbox(program, accounts string, users int) (*twinbox, error) {
 
 type table = map[string]any
 
-// config sets only the keys that every release knows.
+// config sets only the keys that every release knows, and stand_in if there is one.
 func (t *twinbox) config(s *Server, extra string) ([]byte, error) {
 	config := table{
 		"side":     s.Side.String(),
@@ -39,6 +39,9 @@ func (t *twinbox) config(s *Server, extra string) ([]byte, error) {
 		"lmtp":     table{"listen": s.LMTP},
 		"peer":     table{"listen": s.Peer, "address": s.dials, "key_file": t.keyFile},
 		"admin":    table{"listen": s.Admin},
+	}
+	if t.standIn != "" {
+		config["stand_in"] = []string{t.standIn}
 	}
 	var more table
 	if err := toml.Unmarshal([]byte(extra), &more); err != nil {

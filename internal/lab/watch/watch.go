@@ -126,6 +126,8 @@ type Metrics struct {
 	OpenFiles         float64
 	Indexing          bool // for searches
 	RuledOut          int  // messages that the index has spared them
+	// StandIns names those that have all that the side has acknowledged without its peer.
+	StandIns []string
 }
 
 // MetricsOf asks a side.
@@ -135,8 +137,12 @@ func MetricsOf(ctx context.Context, admin string) (Metrics, error) {
 		return Metrics{}, err
 	}
 	values := map[string]float64{}
+	var standIns []string
 	for line := range strings.Lines(string(text)) {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if standIn, ok := strings.CutPrefix(name, `twinbox_stand_in_usable{stand_in="`); ok && value == "1" {
+			standIns = append(standIns, strings.TrimSuffix(standIn, `"}`))
+		}
 		if n, err := strconv.ParseFloat(value, 64); err == nil {
 			values[name] = n
 		}
@@ -152,6 +158,7 @@ func MetricsOf(ctx context.Context, admin string) (Metrics, error) {
 		RuledOut:   int(values["twinbox_search_skipped_messages_total"]),
 		CPUSeconds: values["process_cpu_seconds_total"], RSS: values["process_resident_memory_bytes"],
 		Heap: values["go_memstats_heap_alloc_bytes"], Goroutines: values["go_goroutines"], OpenFiles: values["process_open_fds"],
+		StandIns: standIns,
 	}, nil
 }
 

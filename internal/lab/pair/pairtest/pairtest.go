@@ -123,11 +123,15 @@ func tempDir(t testing.TB) string {
 
 // Review fails the test if a server has crashed or raced, and shows the logs of a failed test.
 func Review(t testing.TB, p *pair.Pair) {
-	for _, s := range p.Servers() {
-		log := "\n" + s.Log()
+	logs := map[string]string{"side a": p.A.Log(), "side b": p.B.Log()}
+	if p.StandIn != nil {
+		logs["the stand-in"] = p.StandIn.Log()
+	}
+	for who, log := range logs {
+		log = "\n" + log
 		for _, alarm := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: "} {
 			if at := strings.Index(log, alarm); at >= 0 {
-				t.Errorf("side %v reported:\n%s", s.Side, log[at:min(len(log), at+logTail)])
+				t.Errorf("%s reported:\n%s", who, log[at:min(len(log), at+logTail)])
 			}
 		}
 	}
