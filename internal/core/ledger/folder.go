@@ -22,6 +22,7 @@ type Folder struct {
 	Created   uint64 // where in our log a client created it, or 0
 	Unagreed  uint64 // how many UIDs and modseqs were used since the last agreed verdict
 	Skipped   uint64 // how many of those were only skipped, and no jump has counted yet
+	Reach     Reach
 	// Revision is the ledger's at the view's last change, or 0 if that is agreed. It is not stored.
 	Revision uint64
 
@@ -61,6 +62,7 @@ func (f *Folder) Code(c *codec.Coder) {
 	codec.Int(c, 21, &f.Lost)
 	codec.Int(c, 80, &f.pruned)
 	codec.Int(c, 140, &f.Skipped)
+	f.Reach.code(c)
 }
 
 // ValidityLanes is the stride of UIDVALIDITYs. The remainder says who issued one:

@@ -142,6 +142,11 @@ type Head struct {
 	Partial                  bool   // its facts were taken for all there is, in a salvage or by an override
 	Offered                  uint64 // the last gap for which it has offered the peer all its mail
 
+	// These are merge.Limits', as far as the account has dealt with them.
+	Passed, Spared uint64
+	Afresh         uint32
+	AnnouncedLine  uint64 // our last line to announce an import's UIDs
+
 	// Renewed is when either side last resupplied the other. All that the present disks have done since has a later stamp.
 	Renewed mailbox.Stamp
 	// Resumed is when the operator had these records serve though they were old. The next rebuild clears it.
@@ -269,6 +274,10 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Int(c, 173, &h.VersionsFrom)
 	codec.Int(c, 185, &h.Textless)
 	codec.Int(c, 197, &h.Resumed)
+	codec.Int(c, 220, &h.Passed)
+	codec.Int(c, 221, &h.Spared)
+	codec.Int(c, 222, &h.Afresh)
+	codec.Int(c, 223, &h.AnnouncedLine)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

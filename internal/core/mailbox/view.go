@@ -44,6 +44,10 @@ type View struct {
 	// ShownBelow is what Next was when a part of a verdict first came under the mark ShownUnder. Any later look is under a later mark.
 	ShownBelow UID
 	ShownUnder uint64
+
+	// Bounds are the highest that this side has sent or received. A quiet folder has none; see package merge's limit.go.
+	Bounds Bounds
+	Use    Use
 }
 
 // Code implements codec.Record.
@@ -59,6 +63,10 @@ func (v *View) Code(c *codec.Coder) {
 	codec.Int(c, 9, &v.Restamped)
 	codec.Int(c, 10, &v.ShownBelow)
 	codec.Int(c, 11, &v.ShownUnder)
+	codec.Int(c, 12, &v.Use.UIDs)
+	codec.Int(c, 13, &v.Use.Day)
+	codec.Int(c, 14, &v.Bounds.Limit)
+	codec.Int(c, 15, &v.Bounds.Ceiling)
 }
 
 // MayHaveShownBeyond reports whether a client may have seen a UIDNEXT above a UID that is not agreed.

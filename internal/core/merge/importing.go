@@ -72,11 +72,11 @@ func (a *Account) peerShowsNothing() bool {
 }
 
 // jumpUIDs puts a folder's next UID of our own so far on.
-func (a *Account) jumpUIDs(f *ledger.Folder, distance uint64) {
+func (a *Account) jumpUIDs(f *ledger.Folder, l leap) {
 	was := f.Next
 	passLanding(f)
 	a.passImport(f)
-	f.Next = mailbox.UID(min(uint64(f.Next)+distance, uint64(mailbox.MaxUID)))
+	a.land(f, l)
 	if a.peerShowsNothing() {
 		fact := f.Fact
 		fact.Landing, f.Next = mailbox.Number{Era: f.Era, UID: f.Next}, was

@@ -202,6 +202,7 @@ func (a *Account) joinFolder(j *Joining, peer *FolderView) {
 		// The peer may not have heard that we stored its last verdict, and report that too. We may have changed those entries since.
 		news.Entries = slices.DeleteFunc(slices.Clone(news.Entries), func(e mailbox.Entry) bool { return e.ModSeq <= f.Agreed.ModSeq })
 	}
+	a.received(f, &peer.View)
 	f.Agreed = f.Agreed.Max(peer.Agreed)
 	f.HighWater = f.HighWater.Max(peer.HighWater)
 	f.Horizon, f.Restamped = max(f.Horizon, peer.Horizon), max(f.Restamped, peer.Restamped)

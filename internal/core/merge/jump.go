@@ -8,7 +8,7 @@ import (
 )
 
 // A lost disk may have shown numbers that nobody remembers, but no side ever goes this
-// far beyond what its peer knows. So after a jump, all numbers are new.
+// far beyond what its peer knows. So after a jump, all numbers are new. UIDs are mostly spared it; see leap.go.
 const (
 	jump         = 1 << 24 // UIDs and modseqs
 	ValidityJump = 1 << 20
@@ -35,30 +35,32 @@ func ExtraAfter(seconds uint32) uint64 {
 }
 
 // takeOwed returns how far the numbers have yet to go for the pair's losses, and notes that they have.
-func (a *Account) takeOwed() (distance uint64) {
+func (a *Account) takeOwed() (distance uint64, l leap) {
 	jumped, extra := max(a.Ledger.Jumped, a.Self.Harmful), max(a.Ledger.Extra, a.Self.Extra)
-	distance = uint64(jumped-a.Ledger.Jumped)*jump + extra - a.Ledger.Extra
+	distance = WideDistance(jumped-a.Ledger.Jumped, extra-a.Ledger.Extra)
 	a.Ledger.Jumped, a.Ledger.Extra = jumped, extra
-	return distance
+	return distance, a.takeLeap(distance)
 }
 
 // jumpAll goes as far as is owed, and at least a distance.
 func (a *Account) jumpAll(least uint64) {
-	distance := max(a.takeOwed(), least)
-	if distance == 0 {
+	distance, l := a.takeOwed()
+	if distance = max(distance, least); distance == 0 {
 		a.Audit() // the peer may be waiting for a join
 		return
 	}
-	a.jumpBy(distance)
+	a.jumpBy(distance, l)
 }
 
-func (a *Account) jumpBy(distance uint64) {
+// jumpBy moves modseqs and UIDVALIDITYs by a distance, and UIDs by a leap.
+func (a *Account) jumpBy(distance uint64, l leap) {
 	a.Ledger.Floor = max(a.Ledger.Floor, a.Ledger.Counter) + uint32(distance/(jump/ValidityJump))
 	a.Ledger.Counter = a.Ledger.Floor
 	for _, f := range a.Ledger.Folders() {
-		distance := takeSkipped(f, distance)
-		a.jumpUIDs(f, distance)
-		f.ModSeq += mailbox.ModSeq(distance)
+		skipped, l := takeSkipped(f, distance), l
+		l.wide -= min(skipped, l.wide%jump)
+		a.jumpUIDs(f, l)
+		f.ModSeq += mailbox.ModSeq(distance - skipped)
 		f.Horizon = f.ModSeq // nobody remembers what the lost disk showed and we lack
 		a.Ledger.Touch(f)
 	}
@@ -69,25 +71,26 @@ func (a *Account) jumpBy(distance uint64) {
 
 // skipUnheard comes before new mail is numbered; see Births.Skip.
 func (a *Account) skipUnheard(f *ledger.Folder) {
-	floor := min(uint64(f.Agreed.Next)+a.Self.Skip, uint64(mailbox.MaxUID))
-	if a.Self.Skip == 0 || floor <= uint64(f.Next) {
+	if a.Self.Skip == 0 {
 		return
 	}
-	step := floor - uint64(f.Next)
-	f.Next, f.ModSeq, f.Unagreed = mailbox.UID(floor), f.ModSeq+mailbox.ModSeq(step), f.Unagreed+step
-	f.Skipped += step
+	next := max(f.Next, a.skipsTo(f))
+	uids := uint64(next - f.Next)
+	modseq := max(f.ModSeq+mailbox.ModSeq(uids), f.Agreed.ModSeq+mailbox.ModSeq(a.Self.Skip))
+	f.Unagreed += uint64(modseq - f.ModSeq)
+	f.Next, f.ModSeq, f.Skipped = next, modseq, f.Skipped+uids
 }
 
-// takeSkipped returns how much of a distance a folder has yet to go. Its skip and the extra stand for the same time, which the
+// takeSkipped returns how much of a distance a folder has gone already. Its skip and the extra stand for the same time, which the
 // lost machine counts only once if it returns. The whole jumps are never shortened, as they clear what that machine has shown.
 func takeSkipped(f *ledger.Folder, distance uint64) uint64 {
 	gone := min(f.Skipped, distance%jump)
 	f.Skipped -= gone
-	return distance - gone
+	return gone
 }
 
 // overtake puts all our numbers above any that a lost disk may have shown, which are within a distance.
-func (a *Account) overtake(distance uint64) {
+func (a *Account) overtake(distance uint64, l leap) {
 	a.Ledger.Mark++
 	for _, f := range a.Ledger.Folders() {
 		for _, e := range a.Ledger.Entries(f, f.Agreed.Next, mailbox.MaxUID) { // to be numbered again
@@ -95,14 +98,14 @@ func (a *Account) overtake(distance uint64) {
 		}
 	}
 	a.withdrawMoved(true)
-	a.jumpBy(distance)
+	a.jumpBy(distance, l)
 	a.withdrawUnagreed()
 }
 
 // foresee does now what the peer's rebuild would do, so that the numbers shown until then can stay.
 func (a *Account) foresee() {
 	a.Ledger.Declared = a.Self.Declared
-	a.overtake(jump + a.Self.Advance)
+	a.overtake(jump+a.Self.Advance, a.earlyLeap())
 }
 
 // Overtake deals with the harmful losses of the peer's disk that have come to light. It is due
@@ -110,11 +113,14 @@ func (a *Account) foresee() {
 func (a *Account) Overtake() {
 	harmful := a.Self.Harmful
 	foreseen := a.Ledger.Jumped+1 == harmful && a.Self.Foreseen == harmful && a.Ledger.Declared == a.Self.Declared
-	owed, gone := a.takeOwed(), jump+a.Self.Advance
-	switch {
-	case foreseen && owed > gone:
-		a.jumpBy(owed - gone)
-	case !foreseen && owed > 0:
-		a.overtake(owed)
+	owed, l := a.takeOwed()
+	switch gone := min(owed, jump+a.Self.Advance); {
+	case foreseen:
+		l.wide -= min(l.wide, a.earlyLeap().wide)
+		if owed > gone || l != (leap{}) {
+			a.jumpBy(owed-gone, l)
+		}
+	case owed > 0:
+		a.overtake(owed, l)
 	}
 }

@@ -22,6 +22,7 @@ func (a *Account) NextPart(b *Bookmark, room int, wait bool) (part *Views, last 
 	cursors := make([]ledger.Cursor, len(a.Ledger.Touched))
 	for i, id := range a.Ledger.Touched {
 		f := a.Ledger.Folder(id)
+		a.sending(f)
 		cursors[i] = b.folders[id]
 		part.Folders = append(part.Folders, FolderView{id, f.View, a.Ledger.Unagreed(f, &cursors[i], &room)})
 	}

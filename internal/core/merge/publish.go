@@ -63,6 +63,7 @@ func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 		a.EndImporting()
 		passLanding(f)
 		a.skipUnheard(f)
+		a.noteUse(f, len(fresh))
 		modseq = f.ModSeq + 1
 	}
 	next := uint64(f.Next)
@@ -112,7 +113,7 @@ func (a *Account) saveDate(m *ledger.Message) int64 {
 func (a *Account) renumber(f *ledger.Folder, also []mailbox.ID) {
 	messages := slices.DeleteFunc(a.belonging(f, slices.Concat(also, a.unnumbered(f), a.Ledger.Clear(f))), (*ledger.Message).Lost)
 	f.Validity = a.newValidity()
-	f.Era = f.Validity
+	f.Era, f.Reach.Unsent = f.Validity, a.Self.Peer15 // an earlier release may take the value from the name's fact
 	a.number(f, messages, f.ModSeq+1)
 	if f.Name == f.Fact.Name {
 		a.show(f)

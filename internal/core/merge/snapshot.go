@@ -88,6 +88,7 @@ func (a *Account) Summarize() (*Summary, *Views) {
 	defaults := mailbox.DefaultFolders()
 	for _, id := range l.Touched {
 		f := l.Folder(id)
+		a.sending(f)
 		verdict.Folders = append(verdict.Folders, FolderView{ID: id, View: f.View})
 		if f.Fact.Name != "" && !slices.Contains(defaults[:], f.Fact) {
 			summary.Folders = append(summary.Folders, f.Fact)

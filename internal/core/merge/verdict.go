@@ -114,6 +114,7 @@ func (a *Account) take(f *ledger.Folder, v *FolderView) (displaced []mailbox.ID)
 	}
 	f.Era, f.HighWater, f.Horizon = v.Era, f.HighWater.Max(v.HighWater), max(f.Horizon, v.Horizon)
 	f.Restamped = max(f.Restamped, v.Restamped)
+	a.received(f, &v.View)
 	f.Published = 0 // we may have numbered ahead, as the leader or alone
 	for _, gone := range v.Vanished {
 		// The leader may have taken it back before it heard that we had shown it. A later part says so, when the entry has gone.
@@ -146,6 +147,9 @@ func (a *Account) Apply(verdict *Views, through uint64) (broken []mailbox.Folder
 	a.absorb(verdict)
 	stored := a.Issue()
 	stored.through = through
+	for i := range stored.folders {
+		stored.folders[i].bounds = mailbox.Bounds{} // the leader may have yet to hear of ours
+	}
 	a.Agree(stored)
 	return broken
 }
@@ -174,6 +178,7 @@ type issuedFolder struct {
 	era uint32
 	mailbox.HighWater
 	unagreed uint64
+	bounds   mailbox.Bounds
 }
 
 // Issue describes the verdict that has just been made.
@@ -181,7 +186,7 @@ func (a *Account) Issue() Issued {
 	v := Issued{Revision: a.Ledger.Revision(), through: a.Ledger.Seq, mark: a.Ledger.Mark, counter: a.Ledger.Counter}
 	for _, id := range a.Ledger.Touched {
 		f := a.Ledger.Folder(id)
-		v.folders = append(v.folders, issuedFolder{id, f.Era, f.HighWater, f.Unagreed})
+		v.folders = append(v.folders, issuedFolder{id, f.Era, f.HighWater, f.Unagreed, f.Bounds})
 	}
 	return v
 }
@@ -194,6 +199,7 @@ func (a *Account) Agree(v Issued) {
 		if f.Era == then.era {
 			f.Agreed, f.Unagreed = then.HighWater, f.Unagreed-min(f.Unagreed, then.unagreed)
 			f.Skipped = 0
+			a.agreed(f, then.bounds)
 		}
 		if a.Ledger.PutFolder(f); f.Revision <= v.Revision {
 			f.Served, f.Revision, agreed = 0, 0, append(agreed, then.id)

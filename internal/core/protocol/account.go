@@ -74,6 +74,8 @@ type step struct {
 	refusal                               error
 	wasSettled, extractCrossed, installed bool
 	copyPutOff, clientChanged             bool // see outbox.go
+
+	toRegister []merge.Raise
 }
 
 // progress moves with each change of a fact or a view, and with each body that arrives.
@@ -115,6 +117,8 @@ type session struct {
 	words   words
 	sketch  sketch
 	garbled bool // a message made no sense, so none after it counts
+
+	raisedAt uint64 // where the log stood when we last looked for raises that are due
 
 	keywords       words // of changes
 	hurried        bool  // we have told the peer that its bid is late
@@ -295,6 +299,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 	}
 	a.hearResults(m.Results)
 	a.hearClaims(m)
+	a.hearRaises(m)
 	a.unanswered = slices.DeleteFunc(a.unanswered, func(number uint64) bool { return number <= m.Taken })
 	if len(m.Broken) > 0 {
 		a.retell(m.Broken)
@@ -326,6 +331,7 @@ func (a *Account) conclude() {
 	batchesLeft := a.Rules.FinishBatches(a.Trusted())
 	a.wanted = a.wanted || a.progress() != a.began
 	a.due = a.due || a.Ledger.Lacking.Messages != a.began.lacking && a.place.role != Unelected
+	a.raiseIfDue()
 	a.advance()
 	a.sendSnapshot()
 	a.unfinished = a.unfinished || batchesLeft

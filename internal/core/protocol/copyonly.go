@@ -139,6 +139,7 @@ func (a *Account) takeCopies(m *Message) {
 		return
 	}
 	a.hearOfProposals(m)
+	a.hearRaises(m)
 	if m.Through > 0 {
 		a.takeChanges(m)
 	}

@@ -78,6 +78,8 @@ type Message struct {
 	Claims             []Claim
 	Conceded, Released []Clearance
 
+	Raises, Raised []merge.Raise // see raise.go
+
 	Audit  bool               // asks for a verdict with every digest, or marks one
 	Broken []mailbox.FolderID // their views differ, and need repair
 
@@ -135,6 +137,8 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Int(c, 60, &m.Proposal)
 	codec.List(c, 61, &m.Returned)
 	codec.List(c, 62, &m.Bodiless)
+	codec.List(c, 220, &m.Raises)
+	codec.List(c, 221, &m.Raised)
 }
 
 // Bodies returns those that the message's changes bring into use. If the peer is streaming, it leaves out those that will only be awaited.
@@ -151,14 +155,14 @@ func (m *Message) Bodies(streaming bool) []mailbox.ContentID {
 
 // AwaitsReply reports whether the account stays in memory until the peer has answered the message.
 func (m *Message) AwaitsReply() bool {
-	return m.Bid != nil || m.Through > 0 || m.Report != nil || m.Verdict != nil || m.Draft != nil || m.ofSnapshot()
+	return m.Bid != nil || m.Through > 0 || len(m.Raises) > 0 || m.Report != nil || m.Verdict != nil || m.Draft != nil || m.ofSnapshot()
 }
 
 func (m *Message) ofSnapshot() bool { return m.Ask != nil || m.Extract != nil }
 
 // OnlyHolding reports whether the message says nothing but what its sender holds.
 func (m *Message) OnlyHolding() bool {
-	return !m.AwaitsReply() && m.Ack == 0 && len(m.Results)+len(m.Claims)+len(m.Conceded)+len(m.Released)+len(m.Returned)+len(m.Bodiless) == 0 && !m.MayTakeLong()
+	return !m.AwaitsReply() && m.Ack == 0 && len(m.Results)+len(m.Claims)+len(m.Conceded)+len(m.Released)+len(m.Returned)+len(m.Bodiless)+len(m.Raised) == 0 && !m.MayTakeLong()
 }
 
 // Size counts the message, its changes and its entries.

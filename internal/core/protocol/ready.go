@@ -1,6 +1,9 @@
 package protocol
 
-import "twinbox.dev/twinbox/internal/core/ledger"
+import (
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
 
 // Ticket is the number of the sync that makes a commit durable. Zero is always durable.
 type Ticket uint64
@@ -20,6 +23,7 @@ type Ready struct {
 	Writes   Writes
 	Messages []*Message
 	Events   Events
+	Raises   []merge.Raise // for the registrar, in the background; see Disk.Raising
 
 	// Quiet says that nobody relies on what the step wrote: if that is lost, the next join repeats it.
 	Quiet bool
@@ -43,7 +47,7 @@ type Writes struct {
 }
 
 // Event is something that a step can do, and that a feature outside the core may follow.
-type Event uint16
+type Event uint32
 
 // The events.
 const (
@@ -61,14 +65,17 @@ const (
 	EventInstalled                    // it has put a snapshot in place of the account
 	EventRefused                      // see Events.Refusal
 	EventGarbled                      // it was set aside for a message that made no sense
+	EventRaise                        // see Ready.Raises
+	EventOutrun                       // see Events.Outrun
 )
 
 // Events is a step's events.
 type Events struct {
 	set     Event
-	Repairs int   // how many folders' views it found to differ from the peer's
-	Freed   int64 // how many bytes of mail it let go of
-	Refusal error // why it could not use the peer's snapshot
+	Repairs int      // how many folders' views it found to differ from the peer's
+	Freed   int64    // how many bytes of mail it let go of
+	Refusal error    // why it could not use the peer's snapshot
+	Outrun  []string // the folders that took a new UIDVALIDITY at their limits
 }
 
 // Has reports whether the step had an event.
@@ -105,7 +112,7 @@ func (a *Account) End() Ready {
 		a.Ledger.BindLines()
 	}
 	a.Ledger.Flush()
-	rd.Events = a.events()
+	rd.Events, rd.Raises = a.events(), a.toRegister
 	return rd
 }
 
@@ -136,7 +143,9 @@ func (a *Account) events() Events {
 	e.addIf(now.lateMail > was.lateMail, EventLateMail)
 	e.addIf(e.Repairs > 0, EventRepaired)
 	e.addIf(e.Freed > 0, EventFreed)
-	e.Refusal = a.refusal
+	e.Refusal, e.Outrun = a.refusal, a.Rules.Outrun
+	e.addIf(len(e.Outrun) > 0, EventOutrun)
+	e.addIf(len(a.toRegister) > 0, EventRaise)
 	e.addIf(a.extractCrossed, EventExtract)
 	e.addIf(a.settled && !a.wasSettled, EventSettled)
 	e.addIf(a.misheard, EventGarbled)

@@ -28,6 +28,8 @@ func (a *Account) nextLook(c *Call) Moment {
 	switch {
 	case p.link == 0 && a.Ledger.Refilling:
 		return p.now + a.side.Interval() // for LookForRefill
+	case p.link == 0 && a.overLimit(c):
+		return c.overrun.givesUp
 	case p.link == 0:
 		return p.free
 	case p.aside:

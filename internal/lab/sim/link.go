@@ -216,6 +216,7 @@ func (s *server) tendLink() {
 		s.stirred()
 		s.sync()
 	}
+	s.tendLimits()
 	if s.caughtUp() && s.disk.SelfSufficient() {
 		s.MayCopyOnly(e.id, s.moment())
 	}
