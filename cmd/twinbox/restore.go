@@ -71,7 +71,8 @@ type restoreAccountCommand struct {
 	Account string   `arg:"" account:"" help:"The account."`
 	Folder  []string `sep:"none" placeholder:"NAME" help:"Only the mail that was in this folder or its subfolders: a name, a special use ('\\Sent'), or a beginning and a '*'. It may be repeated."`
 	Key     string   `help:"Take the mail of the account that had this key, such as one that has been erased. A key is the account's first name, with *1 for that name's second owner, and so on."`
-	Into    string   `placeholder:"NAME" help:"Put it all in this folder, and not where it was."`
+	Into    string   `xor:"undo" placeholder:"NAME" help:"Put it all in this folder, and not where it was."`
+	Undo    bool     `xor:"undo" help:"Take back this backup's mail that a restore or an undelete has returned. Unlike a deletion, that spares the originals on a side that comes back."`
 	DryRun  bool     `help:"Count the messages, and change nothing."`
 	// Alone brings mail back during an outage. The gain was not measured. It is off because mail that has not crossed looks deleted, and
 	// is doubled. Use it if the peer is down and the user can't wait. See journal/import-and-backup.md.
@@ -127,6 +128,9 @@ func (c restoreAccountCommand) Run() (err error) {
 		if err != nil {
 			return err
 		}
+		if c.Undo {
+			return c.undo(ctx, then, server)
+		}
 		if err := inStep(ctx, server); err != nil && !errors.Is(err, errOnlyDeletedLeft) && !c.Alone {
 			return fmt.Errorf("%w, so mail that has yet to cross could look deleted, and come back twice: wait until `twinbox status` says OK; "+
 				"or, if one side is down and this is a backup of the other, add --alone", err)
@@ -178,6 +182,19 @@ func (c restoreAccountCommand) Run() (err error) {
 		}
 		return failures
 	})
+}
+
+func (c restoreAccountCommand) undo(ctx context.Context, then *backup.Account, server transfer.Client) error {
+	taken, err := then.Undo(ctx, server, c.DryRun, c.Folder...)
+	if err != nil {
+		return fmt.Errorf("taking back restored mail: %w; running the command again takes only the rest", err)
+	}
+	verb := "taken back"
+	if c.DryRun {
+		verb = "would be taken back"
+	}
+	fmt.Printf("%s %s\n", amount.Count(taken, "restored message"), verb)
+	return nil
 }
 
 func (c restoreAccountCommand) restore(ctx context.Context, then *backup.Account, server transfer.Client, m backup.Missing) error {

@@ -20,7 +20,7 @@ const maxRestores = 64
 func (a *Account) restore(f *ledger.Folder, mail Mail) *ledger.Message {
 	first := mail.Restores.First(mail.UIDL, mail.Content)
 	mail.UIDL = mail.Restores.UIDL(mail.UIDL)
-	m := mailbox.Message{ID: first.Restored(), Folder: f.ID(), Restored: a.stamp()}
+	m := mailbox.Message{ID: first.Restored(), Folder: f.ID(), Restored: a.stamp(), Audience: a.audienceOf(f.ID())}
 	if a.Ledger.Message(mail.Restores) == nil {
 		m.Replaces = mail.Restores
 	} else if first.String() == mail.UIDL && a.Ledger.Message(first) == nil {
@@ -56,7 +56,12 @@ func (a *Account) withRescues(id mailbox.ID) (records []*ledger.Message) {
 }
 
 // restoredCopies returns the live ones of a message's mail, in the order of their chain.
-func (a *Account) restoredCopies(like *mailbox.Message) (copies []*ledger.Message) {
+func (a *Account) restoredCopies(like *mailbox.Message) []*ledger.Message {
+	return slices.DeleteFunc(a.chainOfCopies(like), func(k *ledger.Message) bool { return !sameMail(k, like) })
+}
+
+// chainOfCopies has their tombstones too.
+func (a *Account) chainOfCopies(like *mailbox.Message) (copies []*ledger.Message) {
 	id := like.ID.First(like.UIDL, like.Content).Restored()
 	latest := a.Ledger.Repeat(id) // the tombstones before it may have been pruned
 	for range maxRestores {
@@ -69,7 +74,7 @@ func (a *Account) restoredCopies(like *mailbox.Message) (copies []*ledger.Messag
 		}
 		copies, id = append(copies, records...), id.Repeated()
 	}
-	return slices.DeleteFunc(copies, func(k *ledger.Message) bool { return !sameMail(k, like) })
+	return copies
 }
 
 // storedLike returns the live messages of some mail that store its UIDL. That of imported mail tells no identity.
@@ -120,6 +125,45 @@ func (a *Account) dropRestored(m *ledger.Message) {
 		}
 		a.dropStandIn(double, kept)
 	}
+}
+
+// followDeletedCopy is for an original that is new to this side. If a user has deleted its last restored copy, that
+// was the only one which the user had, so the original goes too. One that a client has moved since the restore stays.
+func (a *Account) followDeletedCopy(original *ledger.Message) {
+	if !a.Ledger.Replacements || original.Gone || original.Restored != 0 || original.Folder == 0 || a.Health() != Sound {
+		return
+	}
+	chain := a.chainOfCopies(&original.Message)
+	if len(chain) == 0 || slices.ContainsFunc(chain, func(k *ledger.Message) bool { return !k.Gone }) {
+		return
+	}
+	k := chain[len(chain)-1]
+	byUser := k.Disposal == mailbox.Ordinary || k.Disposal == mailbox.Purged || k.Disposal == mailbox.HandedOff
+	escaped := original.LastMove() > k.Restored && original.Folder != k.Folder
+	if !byUser || escaped || k.MaybeMoved || k.Date != original.Date {
+		return
+	}
+	if k.Disposal == mailbox.Purged {
+		a.buryAs(original, mailbox.Purged)
+	} else {
+		a.bury(original)
+	}
+}
+
+// Unrestore takes back the copies that restores have made of some entries of a backup, and returns how many. It spares those for which
+// inBackup holds. Unlike a user's deletion, that takes nothing from an original which turns up later.
+func (a *Account) Unrestore(entries []mailbox.Entry, inBackup func(mailbox.ID) bool, dryRun bool) (taken int) {
+	for _, e := range entries {
+		for _, k := range a.restoredCopies(&mailbox.Message{ID: e.Message, UIDL: e.UIDL, Content: e.Content, Date: e.Date}) {
+			if k.Restored == 0 || inBackup(k.ID) {
+				continue
+			}
+			if taken++; !dryRun {
+				a.buryAs(k, mailbox.Doubled)
+			}
+		}
+	}
+	return taken
 }
 
 // dropStandIn drops a copy that an operator has brought back, as its mail has come in another way.

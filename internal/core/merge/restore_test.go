@@ -84,12 +84,42 @@ func TestRestoredMailOutlastsItsOriginalsDeletion(t *testing.T) {
 	})
 }
 
-func TestDeletingRestoredMailSparesAnOriginalThatTurnsUp(t *testing.T) {
+func TestUndoingARestoreSparesAnOriginalThatTurnsUp(t *testing.T) {
 	r := newRace(t)
 	r.deliver(r.a, 'x', "")
 	r.restore(r.b, 'x', mailbox.Inbox)
-	r.removeFirst(r.b, mailbox.Inbox)
+	backup := []mailbox.Entry{{Message: mailbox.ID{'x'}}}
+	if taken := r.b.Unrestore(backup, func(mailbox.ID) bool { return false }, false); taken != 1 || r.b.Ledger.Messages != 0 {
+		t.Fatalf("it took %d, and left %d", taken, r.b.Ledger.Messages)
+	}
 	r.endsWithCopies(1)
+}
+
+// Bug OY7.
+func TestDeletingRestoredMailDeletesAnOriginalThatTurnsUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(r race)
+		left      int64
+	}{
+		"at once":               {func(r race) { r.removeFirst(r.b, mailbox.Inbox) }, 0},
+		"by way of Trash":       {func(r race) { r.moveAll(r.b, mailbox.Inbox, "Trash"); r.removeFirst(r.b, "Trash") }, 0},
+		"the original is filed": {func(r race) { r.moveAll(r.a, mailbox.Inbox, "Sent"); r.removeFirst(r.b, mailbox.Inbox) }, 1},
+		"as the double of the original": {func(r race) {
+			r.moveAll(r.b, mailbox.Inbox, "Trash")
+			tell(r.a, r.b)
+			r.removeFirst(r.b, "Trash")
+			r.a.Retell()
+		}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRace(t)
+			r.b.Self.Bin.Keeps = true
+			r.deliver(r.a, 'x', "")
+			r.restore(r.b, 'x', mailbox.Inbox)
+			c.meanwhile(r)
+			r.endsWithCopies(c.left)
+		})
+	}
 }
 
 func TestRestoredMailStaysBesideTheSameMailSentAgain(t *testing.T) {

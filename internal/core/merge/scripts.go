@@ -29,6 +29,7 @@ func (a *Account) mergeNote(fact mailbox.Note) {
 	if merged, changed := a.Ledger.Note(fact.NoteKey).With(fact); changed {
 		if a.recordNote(merged, theirs); merged.Kind == mailbox.Granted {
 			a.revokeInHeir(merged)
+			a.shieldOurs(&merged)
 		}
 	}
 }

@@ -54,6 +54,7 @@ type Editor interface {
 	Reader
 	Recreate(folder string) error
 	Undelete(b *ledger.Binned, folder string) (returned bool, err error)
+	Unrestore(entries []mailbox.Entry, inBackup func(mailbox.ID) bool, dryRun bool) (taken int)
 	Move(mailbox.Ref, []mailbox.UID, string) (mailbox.FolderID, []merge.Sent, error)
 	Remove(mailbox.Ref, []mailbox.UID) error
 	Purge(mailbox.Ref, []mailbox.UID) error

@@ -1,0 +1,69 @@
+package merge
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A side that is alone returns deleted mail to its folder, which the user may have shared on the peer meanwhile. Guests must read
+// no mail that was never shared with them. So such a message names the readers that its side knew of. Whichever side
+// sees it meet another reader moves it to a private folder, in that step, and so before any client is shown both.
+
+// audienceOf is for mail that is being restored to a folder.
+func (a *Account) audienceOf(f mailbox.FolderID) *mailbox.Audience {
+	if a.Stance != Apart {
+		return nil
+	}
+	return &mailbox.Audience{Readers: a.readersOf(f)}
+}
+
+func (a *Account) readersOf(f mailbox.FolderID) (readers []string) {
+	for _, n := range a.Ledger.GrantsTo(f) {
+		if entry := n.Access(); a.Ledger.RightsOf(f, entry.Who).Has(mailbox.MayRead) {
+			readers = append(readers, entry.Who)
+		}
+	}
+	return readers
+}
+
+// shield moves a message that is where such a restore has put it, if the folder has a reader who is not among its audience.
+func (a *Account) shield(m *ledger.Message, audience *mailbox.Audience) {
+	if audience == nil || m == nil || m.Gone || m.LastMove() != 0 || a.Health() != Sound {
+		return
+	}
+	if !slices.ContainsFunc(a.readersOf(m.Folder), func(who string) bool { return !slices.Contains(audience.Readers, who) }) {
+		return
+	}
+	name := a.SharedFolders().Avoid(0, a.Ledger.Folder(m.Folder).Fact.Name+Recovered, nil)
+	private := a.FolderNamed(name)
+	if private == 0 {
+		private = a.createForScript(mailbox.Copy{Folder: name})
+	}
+	if private == 0 { // it is deleted mail again
+		a.buryAs(m, mailbox.Doubled)
+		return
+	}
+	a.move(m, private)
+}
+
+// shieldOurs follows a grant of the peer's, which may have been made before that had our restored mail.
+func (a *Account) shieldOurs(grant *mailbox.Note) {
+	if !a.Ledger.Replacements {
+		return
+	}
+	folder := grant.Access().Folder
+	var made []mailbox.ID
+	a.Ledger.Log(a.Ledger.Covered, func(ch *ledger.Change) bool {
+		if ch.Own && ch.Creates && ch.To == folder {
+			made = append(made, ch.Message)
+		}
+		return true
+	})
+	for _, id := range made {
+		if m := a.Ledger.Message(id); m != nil {
+			a.shield(m, m.Audience)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package merge_test
+
+import (
+	"fmt"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+)
+
+// Bug FF5. Either side may be the first to hear of the other's change, and neither may ever have both in one folder.
+func TestMailThatIsRestoredAloneNeverMeetsAGuestThatItsSideKnewNothingOf(t *testing.T) {
+	for _, folder := range []string{mailbox.Inbox, "Sent"} {
+		for _, known := range []bool{false, true} {
+			for first := range 2 {
+				t.Run(fmt.Sprint(folder, known, first), func(t *testing.T) {
+					r, want := newRace(t), folder+merge.Recovered
+					r.share(r.b, folder, mailbox.MayRead)
+					if known {
+						tell(r.b, r.a)
+						want = folder
+					}
+					r.restore(r.a, 'x', folder)
+					sides := []*merge.Account{r.a, r.b}
+					check := func(on *merge.Account) {
+						on.EachMessage(func(m *mailbox.Message) {
+							if got := on.FolderName(m.Folder); got != want {
+								t.Errorf("%v has it in %q, want %q", on.Self.Side, got, want)
+							}
+						})
+					}
+					tell(sides[first], sides[1-first])
+					check(sides[1-first])
+					r.endsWithCopies(1)
+					check(r.a)
+					check(r.b)
+				})
+			}
+		}
+	}
+}
