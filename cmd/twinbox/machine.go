@@ -76,6 +76,7 @@ type admitCommand struct {
 	adminFlags
 	riskFlag
 	Machine string `arg:"" optional:"" help:"The machine, as status names it. Needed only if there are several."`
+	Discard bool   `help:"Drop what that machine has lodged with a stand-in, instead of taking its mail."`
 }
 
 func (c admitCommand) Run() error {
@@ -90,6 +91,8 @@ func (c admitCommand) Run() error {
 	switch {
 	case here.StandingBy:
 		return errors.New("this is the machine that stands by: run `twinbox admit` on the other side")
+	case c.Discard, len(named) == 0 && len(c.lodgedMachines(here)) > 0:
+		return c.admitLodged(ctx, server.Client, c.lodgedMachines(here))
 	case len(named) == 0:
 		return replica.ErrNotRefused
 	case len(named) > 1:

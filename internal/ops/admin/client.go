@@ -85,6 +85,11 @@ func (c Client) Admit(ctx context.Context, machine string) error {
 	return c.call(ctx, http.MethodPost, "/api/admit?machine="+url.QueryEscape(machine), nil, new(struct{}))
 }
 
+// Discard drops what a machine has lodged with a stand-in, and the server keeps for the operator.
+func (c Client) Discard(ctx context.Context, machine string) error {
+	return c.call(ctx, http.MethodPost, "/api/admit?discard&machine="+url.QueryEscape(machine), nil, new(struct{}))
+}
+
 func (c Client) call(ctx context.Context, method, path string, body []byte, result any) error {
 	return c.callWithin(ctx, math.MaxInt64, method, path, body, result)
 }

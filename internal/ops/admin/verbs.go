@@ -108,6 +108,13 @@ func (s *server) reinstate(context.Context, *http.Request) (struct{}, error) {
 
 func (s *server) admit(_ context.Context, r *http.Request) (struct{}, error) {
 	machine := r.URL.Query().Get("machine")
+	if r.URL.Query().Has("discard") {
+		if !s.Node.StandIn().GiveUp(machine) {
+			return struct{}{}, refusal{http.StatusConflict, errors.New("no stand-in keeps such a machine's mail for the operator")}
+		}
+		s.Log.Warn("the operator has discarded what a machine had lodged with a stand-in", "machine", machine)
+		return struct{}{}, nil
+	}
 	if err := s.Node.AdmitMachine(machine); err != nil {
 		return struct{}{}, refusal{http.StatusConflict, err}
 	}

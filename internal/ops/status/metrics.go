@@ -63,6 +63,7 @@ func (s scrape) Collect(to chan<- prometheus.Metric) {
 		prometheus.Labels{"side": side.Side, "version": side.Version}), prometheus.GaugeValue, 1)
 	collectVolumes(side, to)
 	collectFindings(side, to)
+	collectStandIn(side, to)
 	for kind, values := range map[prometheus.ValueType][]value{prometheus.GaugeValue: gauges(side), prometheus.CounterValue: counters(counts)} {
 		for _, v := range values {
 			to <- prometheus.MustNewConstMetric(prometheus.NewDesc("twinbox_"+v.name, v.help, nil, nil), kind, v.value)

@@ -251,6 +251,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		side.Accounts = m.Accounts()
 	}
 	side.Findings = m.findings()
+	side.addStandIn(m.node.StandIn().Status())
 	if s.Trouble != nil {
 		side.Trouble = s.Trouble.Error()
 	}

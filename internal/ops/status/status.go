@@ -7,6 +7,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/lodging"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
@@ -152,8 +153,9 @@ type Side struct {
 	// Keys names the pair's key without giving it away. During a rotation it has the new one, and then the old.
 	Keys []string `json:"keys,omitempty"`
 
-	Accounts []auth.Trouble `json:"account_troubles"`
-	Findings []Finding      `json:"findings,omitempty"`
+	Accounts []auth.Trouble  `json:"account_troubles"`
+	Findings []Finding       `json:"findings,omitempty"`
+	StandIn  *lodging.Status `json:"stand_in,omitempty"`
 
 	History []Sample `json:"history,omitempty"` // a second apart, oldest first
 }

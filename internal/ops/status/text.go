@@ -86,6 +86,7 @@ func (p Pair) Print(out io.Writer) {
 		}
 		return tally(live, "message", p.Counts(side.Peer()))
 	})
+	row("second copy when alone", Side.secondCopy)
 	row("stored", func(s Side) string { return amount.Size(s.Stored) + either(s.DiskFull && !s.noVolume(), " (full)", "") })
 	row("disk", Side.diskUse)
 	for _, path := range volumePaths(p.Sides[:]) {

@@ -66,6 +66,11 @@ func (r *Replica) awaitBothDisks(began *state) error {
 	if _, err := began.link.Calls.Call(ctx, []byte{callRepair}); err != nil { // for the lost bodies that the visitor has brought
 		return err
 	}
+	return r.awaitBacklog(ctx)
+}
+
+// awaitBacklog returns nil once the peer has all the changes that we have made so far, and their bodies.
+func (r *Replica) awaitBacklog(ctx context.Context) error {
 	// A busy account is never done with its later changes. And all are noted first, or each would cost a round trip.
 	due := map[string]uint64{}
 	err := each(ctx, r.store.Dirty, func(q store.Queued) error {

@@ -7,6 +7,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/replication/lodging"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -80,5 +81,8 @@ func (r *Replica) EndPost(id backend.PostID, refused bool) (returned bool, err e
 	if err != nil {
 		return false, err
 	}
-	return returned, r.store.Wait(ticket)
+	if err = r.store.Wait(ticket); err == nil && r.conn.Load() == nil { // or the loss of this disk would have it sent again
+		r.lodger.Await(&lodging.Answer{Account: id.Account, Ticket: ticket})
+	}
+	return returned, err
 }

@@ -133,5 +133,8 @@ func (r *Replica) AdmitMachine(machine string) error {
 		}
 		return nil
 	}
+	if r.lodger.Admit(machine) {
+		return nil
+	}
 	return ErrNotRefused
 }

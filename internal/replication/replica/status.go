@@ -95,7 +95,7 @@ func (r *Replica) Status() Status {
 	}
 	status.HandedOver, status.LateMail = r.handedOver.Load(), r.counts.lateMail.Load()
 	status.Deleted, status.CaughtUp = r.binKeeper.status(), status.CaughtUp && r.bins.heldIsSafe(s.link)
-	if r.forwards.due.Load() > 0 || !r.bins.holds.reinstated.Load() {
+	if r.forwards.due.Load() > 0 || !r.bins.holds.reinstated.Load() || r.lodger.Reading() {
 		status.Current, status.CaughtUp = false, false
 	}
 	if s.current && !s.safe {

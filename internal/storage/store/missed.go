@@ -19,6 +19,10 @@ type ownChanges struct {
 	lastAt, confirmed atomic.Int64
 	open              atomic.Bool     // at is not zero
 	at                ledger.Position // protocol.Witness.Own; only the syncer uses it, once started
+
+	// See NoteLodged. These are under diskMu.
+	lodged   bool
+	lodgedAt Ticket
 }
 
 // NoteOwnChange says that an answer will rest on this disk alone. The next sync tells the witness.

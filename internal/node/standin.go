@@ -1,0 +1,29 @@
+package node
+
+import (
+	"time"
+
+	"twinbox.dev/twinbox/internal/replication/lodging"
+	"twinbox.dev/twinbox/internal/replication/standin"
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// witnessPatience is all that a stand-in can add to a start.
+const witnessPatience = time.Second
+
+// StandInDir returns the folder in which a side lodges what it answers without its peer.
+func StandInDir(witness string) string { return witness + ".stand-in" }
+
+// openStandIns comes after the store has made the witness's folder.
+func openStandIns(o Options) (_ lodging.Places, closeAll func()) {
+	places := lodging.Places{Machines: o.StandIns}
+	if o.StandInBudget == 0 {
+		return places, func() {}
+	}
+	dir := StandInDir(o.Witness)
+	folder := lodging.OpenFolder(o.FS, dir, o.StandInBudget)
+	places.Folder = lodging.Place{Name: dir, Keeper: standin.Seal(folder, o.Keys)}
+	device := disk.Device(o.FS, o.Data)
+	places.SharesDevice = device != 0 && device == disk.Device(o.FS, o.FS.PathDir(o.Witness))
+	return places, folder.Close
+}

@@ -1,0 +1,198 @@
+package lodging
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/storage/body"
+)
+
+const (
+	// gatheredBytes is how much of a stream's lines is sorted by account before any is taken, as each step retells the account's tree.
+	gatheredBytes  = 16 << 20
+	changesPerStep = 1024
+	runBytes       = 1 << 20
+)
+
+// intake is one reading of a stream.
+type intake struct {
+	r    *reader
+	s    *stream
+	take func(account string, l *merge.Lodgment) (taken bool, _ error)
+
+	// A later line may name any earlier body, so all are held to the end. The keeper's quota bounds them.
+	pins       []*body.Pin
+	small      []body.Loaded
+	smallBytes int
+	spoilt     bool
+	spool      *body.Spool
+	spooled    int64
+	content    mailbox.ContentID
+
+	gathered map[string][]merge.Lodgment
+	bytes    int
+	holes    map[string]bool // the accounts whose later lines must wait
+	changes  int
+	doubted  bool
+}
+
+func newIntake(r *reader, s *stream, take func(string, *merge.Lodgment) (bool, error)) *intake {
+	return &intake{r: r, s: s, take: take, gathered: map[string][]merge.Lodgment{}, holes: map[string]bool{}}
+}
+
+// run returns once all that it has taken is durable. Unless it stores, it only passes the lines to take.
+func (in *intake) run(stores, doubted bool) error {
+	l := in.r.l
+	in.doubted = doubted
+	defer func() {
+		body.ReleaseAll(in.pins)
+		in.closeSpool()
+	}()
+	err := read(l.ctx, in.r.Keeper, in.s.Stream, 1, func(r *record, size int) error {
+		switch {
+		case len(r.lines.Changes) > 0:
+			return in.gather(r, size)
+		case len(r.memo) > 0 && l.opts.Memos != nil:
+			return l.opts.Memos.Take(l.ctx, r.memo, doubted)
+		case !stores:
+		case r.clock != nil:
+			return l.side.InheritClock(*r.clock)
+		case len(r.part) > 0:
+			return in.store(r)
+		}
+		return nil
+	})
+	if err != nil && !isDamage(err) {
+		return err
+	}
+	if err := in.flush(); err != nil {
+		return err
+	}
+	if stores {
+		if err := l.store.Sync(); err != nil {
+			return err
+		}
+	}
+	if in.spoilt {
+		return codec.ErrMalformed
+	}
+	return err
+}
+
+// store takes a body even if its line has been heard: a lagging peer confirms lines before it has their bodies.
+func (in *intake) store(r *record) error {
+	if r.offset == 0 && !r.more {
+		if pin, here := in.r.l.opts.Bodies.Hold(r.content); here {
+			in.pins = append(in.pins, pin)
+			return nil
+		}
+		in.small, in.smallBytes = append(in.small, body.Loaded{ID: r.content, Bytes: r.part}), in.smallBytes+len(r.part)
+		if in.smallBytes < runBytes {
+			return nil
+		}
+		return in.storeSmall()
+	}
+	if r.offset == 0 {
+		in.closeSpool()
+		in.spool, in.content, in.spooled = in.r.l.opts.Bodies.Spool(), r.content, 0
+	}
+	if in.spool == nil || in.content != r.content || in.spooled != r.offset {
+		in.spoilt = true
+		return nil
+	}
+	if _, err := in.spool.Write(r.part); err != nil {
+		return err
+	}
+	if in.spooled += int64(len(r.part)); r.more {
+		return nil
+	}
+	defer in.closeSpool()
+	return in.keep(func() ([]*body.Pin, error) {
+		pin, err := in.spool.Import(r.content, false)
+		if errors.Is(err, body.ErrDamaged) {
+			err = nil
+		}
+		return []*body.Pin{pin}, err
+	})
+}
+
+// storeSmall writes those that have gathered in one run.
+func (in *intake) storeSmall() error {
+	if len(in.small) == 0 {
+		return nil
+	}
+	records, all := in.small, make([]byte, 0, in.smallBytes)
+	in.small, in.smallBytes = nil, 0
+	for i, r := range records {
+		all = append(all, r.Bytes...)
+		records[i].Bytes = all[len(all)-len(r.Bytes):]
+	}
+	return in.keep(func() ([]*body.Pin, error) { return in.r.l.opts.Bodies.ImportRun(records, all, false) })
+}
+
+// keep holds the bodies that write has stored. One without a pin was damaged, and the rest may be sound.
+func (in *intake) keep(write func() ([]*body.Pin, error)) error {
+	in.r.l.storing <- struct{}{}
+	defer func() { <-in.r.l.storing }()
+	pins, err := write()
+	in.pins, in.spoilt = append(in.pins, pins...), in.spoilt || err == nil && slices.Contains(pins, nil)
+	return err
+}
+
+func (in *intake) closeSpool() {
+	if in.spool != nil {
+		in.spool.Close()
+		in.spool = nil
+	}
+}
+
+// joins reports whether two stretches may be taken as one. The rules for moves and deletions go by where each ended.
+func joins(first, second *merge.Lodgment) bool {
+	movesOrDeletes := func(ch merge.Change) bool {
+		return ch.Message != nil && (ch.Message.Gone || ch.Message.LastMove() != 0) || ch.Deletes
+	}
+	return first.Last() == second.After && len(first.Changes) < changesPerStep &&
+		!slices.ContainsFunc(second.Changes, movesOrDeletes) && !slices.ContainsFunc(first.Changes, movesOrDeletes)
+}
+
+func (in *intake) gather(r *record, size int) error {
+	all := in.gathered[r.account]
+	if n := len(all) - 1; n >= 0 && (in.doubted || joins(&all[n], &r.lines)) {
+		all[n].Changes = append(all[n].Changes, r.lines.Changes...)
+	} else {
+		in.gathered[r.account] = append(all, r.lines)
+	}
+	if in.bytes += size; in.bytes < gatheredBytes {
+		return nil
+	}
+	return in.flush()
+}
+
+func (in *intake) flush() error {
+	if err := in.storeSmall(); err != nil {
+		return err
+	}
+	for _, account := range slices.Sorted(maps.Keys(in.gathered)) {
+		for _, l := range in.gathered[account] {
+			if err := errors.Join(in.r.l.ctx.Err(), in.r.l.store.Admit()); err != nil {
+				return err
+			}
+			taken, err := in.take(account, &l)
+			if err != nil {
+				return err
+			}
+			if taken {
+				in.changes += len(l.Changes)
+			} else {
+				in.holes[account] = true
+			}
+		}
+	}
+	clear(in.gathered)
+	in.bytes = 0
+	return nil
+}

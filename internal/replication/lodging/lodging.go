@@ -1,0 +1,179 @@
+// Package lodging is a side's use of its stand-ins. What the side acknowledges without its peer it first lodges with one of
+// them (answer.go), and it takes over what its peer has lodged once that disk is known to be lost (reader.go).
+// The rules are in protocol's lodged.go, and the reasons in journal/stand-in.md.
+package lodging
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/clock"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/standin"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// Side is all that this package needs of a replica.
+type Side interface {
+	Standing() Standing
+	// Gather returns the next stretch of an account's log. thorough adds the bodies of lines that only the peer has.
+	Gather(account string, from Cursor, thorough bool) (Stretch, error)
+	// EachDirty visits the accounts of which the peer lacks something.
+	EachDirty(ctx context.Context, visit func(account string)) error
+	// AwaitSafe returns nil once the peer has all that this side has now, bodies too. repaired has it fetch those that it had given up first.
+	AwaitSafe(repaired bool) error
+
+	// Take is protocol.Account.TakeLodged. It reports false only for a hole, and returns ErrNotNow if the account can't take any lines yet.
+	Take(account string, r protocol.Reading, l *merge.Lodgment) (taken bool, _ error)
+	// Adopt takes mail as a spare's, or only looks if admitted is false. It returns how many changes the account has lacked.
+	Adopt(account string, changes []merge.Change, admitted bool) (lacked int, _ error)
+	// Hear is protocol.Disk.HearLodged.
+	Hear(head *protocol.Disk)
+	Clock() clock.Record
+	InheritClock(clock.Record) error
+}
+
+// Standing is how a side stands with its peer.
+type Standing struct {
+	merge.Births
+	Link     int64 // its number, or 0 if there is none
+	Safe     bool  // the sides have caught up on that link
+	MayServe bool
+	Since    time.Time       // when it last became linked, or apart
+	Changed  <-chan struct{} // is closed when any of that may have
+}
+
+// A Place is a stand-in.
+type Place struct {
+	Name   string // for the operator
+	Keeper standin.Keeper
+}
+
+// Options are a Lodger's parts.
+type Options struct {
+	Side   Side
+	Store  *store.Store
+	Bodies *body.Store
+	Places
+	// PeersFolder is the peer's Folder, over the link.
+	PeersFolder standin.Keeper
+	Memos       Memos // may be nil
+	protocol.Timing
+	Log *slog.Logger
+}
+
+// Places are a side's stand-ins.
+type Places struct {
+	// Machines are on third machines, the preferred one first.
+	Machines []Place
+	// Folder is on another disk of this machine, and has no Keeper if there is none. It is used when no machine answers.
+	Folder Place
+	// SharesDevice says that it isn't on another disk after all.
+	SharesDevice bool
+}
+
+// Lodger is a side's end of all its stand-ins.
+type Lodger struct {
+	opts    Options
+	side    Side
+	store   *store.Store
+	log     *slog.Logger
+	writers []*writer // in the order of preference
+	readers []*reader
+	born    merge.Births // at the start
+
+	lodged, unlodged atomic.Int64 // answers
+	cover            cover
+	storing          chan struct{} // a lock for readers, as two keepers may have the same bodies
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// New returns one that has yet to be started.
+func New(o Options) *Lodger {
+	l := &Lodger{opts: o, side: o.Side, store: o.Store, log: o.Log, storing: make(chan struct{}, 1), born: o.Side.Standing().Births}
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	for _, p := range o.Machines {
+		l.writers = append(l.writers, newWriter(l, p, false))
+	}
+	if o.Folder.Keeper != nil {
+		l.writers = append(l.writers, newWriter(l, o.Folder, true))
+	}
+	for _, w := range l.writers {
+		l.readers = append(l.readers, newReader(l, w.Place, w))
+	}
+	if len(l.writers) > 0 {
+		l.readers = append(l.readers, newReader(l, Place{"the peer's folder", o.PeersFolder}, nil))
+	}
+	return l
+}
+
+// Start begins its work in the background.
+func (l *Lodger) Start() {
+	for _, w := range l.writers {
+		l.workers.Go(w.keepWriting)
+		l.workers.Go(w.keepUp)
+		l.workers.Go(w.keepTrimmed)
+	}
+	for _, r := range l.readers {
+		l.workers.Go(r.keepReading)
+	}
+}
+
+// Close returns once it no longer uses the stores.
+func (l *Lodger) Close() {
+	l.stop()
+	l.workers.Wait()
+}
+
+// AnswerPeer is the other end of the peer's PeersFolder.
+func (l *Lodger) AnswerPeer(ctx context.Context, request []byte) []byte {
+	if l.opts.Folder.Keeper == nil {
+		return standin.Answer(ctx, noFolder{}, request)
+	}
+	return standin.Answer(ctx, l.opts.Folder.Keeper, request)
+}
+
+// callPatience ends a call to a keeper that has hung, so that it is tried again. No answer waits that long.
+const callPatience = 10 * time.Second
+
+// bell wakes one goroutine.
+type bell chan struct{}
+
+func newBell() bell { return make(bell, 1) }
+
+func (b bell) ring() {
+	select {
+	case b <- struct{}{}:
+	default:
+	}
+}
+
+// rest waits for a while at most, and reports false if the lodger is closing.
+func (l *Lodger) rest(most time.Duration, woken bell, changed <-chan struct{}) bool {
+	timer := time.NewTimer(most)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-woken:
+	case <-changed:
+	case <-l.ctx.Done():
+	}
+	return l.ctx.Err() == nil
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,129 @@
+package lodging
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"twinbox.dev/twinbox/internal/replication/standin"
+)
+
+// Status is how a side stands with its stand-ins.
+type Status struct {
+	// SecondCopy says where an answer that the peer doesn't confirm has it.
+	SecondCopy string        `json:"second_copy"`
+	Places     []PlaceStatus `json:"places"`
+	// Lodged and OneDisk count the changes that were answered without the peer: with a stand-in's copy, and with none.
+	Lodged  int64 `json:"lodged_answers"`
+	OneDisk int64 `json:"one_disk_answers"`
+	// Exposed says that some of the latter may still be on one disk.
+	Exposed bool `json:"exposed"`
+	// Unheard names the stand-ins that may have a lost disk's changes, and have yet to be read.
+	Unheard []string `json:"unheard,omitempty"`
+	Kept    []Kept   `json:"kept,omitempty"`
+}
+
+// Where a second copy is.
+const (
+	OnPeer    = "peer" // only status knows
+	OnMachine = "stand-in"
+	InFolder  = "folder"
+	Nowhere   = "none"
+)
+
+// PlaceStatus is how one of them stands.
+type PlaceStatus struct {
+	Name  string `json:"name"`
+	Local bool   `json:"local"` // it is the folder on this machine
+	// SharesDevice says that it is on the data folder's device.
+	SharesDevice bool   `json:"shares_device,omitempty"`
+	Trouble      string `json:"trouble,omitempty"` // why answers pass it by
+	Full         bool   `json:"full,omitempty"`
+	Bytes        int64  `json:"bytes"` // of this side's streams, as last listed
+	// OldKey says that some of those can be read only with an earlier key.
+	OldKey bool `json:"old_key,omitempty"`
+}
+
+// Status uses neither disk nor network.
+func (l *Lodger) Status() Status {
+	s := Status{SecondCopy: Nowhere, Places: []PlaceStatus{}, Lodged: l.lodged.Load(), OneDisk: l.unlodged.Load()}
+	s.Exposed = s.OneDisk > 0 && !l.isCovered()
+	for _, w := range l.writers {
+		w.mu.Lock()
+		p := PlaceStatus{Name: w.Name, Local: w.local, SharesDevice: w.local && l.opts.SharesDevice, Bytes: w.listed.bytes, OldKey: w.listed.oldKey}
+		if w.trouble != nil {
+			p.Trouble, p.Full = w.trouble.Error(), errors.Is(w.trouble, standin.ErrFull)
+		}
+		w.mu.Unlock()
+		switch s.Places = append(s.Places, p); {
+		case s.SecondCopy != Nowhere, p.Trouble != "":
+		case p.Local:
+			s.SecondCopy = InFolder
+		default:
+			s.SecondCopy = OnMachine
+		}
+	}
+	standing := l.side.Standing()
+	for _, r := range l.readers {
+		r.mu.Lock()
+		if r.reading || l.followsLoss(standing) && r.heard != occasionOf(standing) {
+			s.Unheard = append(s.Unheard, r.Name)
+		}
+		for _, f := range r.found {
+			if f.kept != nil && !f.givenUp {
+				s.Kept = append(s.Kept, *f.kept)
+			}
+		}
+		r.mu.Unlock()
+	}
+	slices.SortFunc(s.Kept, func(a, b Kept) int { return cmp.Or(a.Written.Compare(b.Written), cmp.Compare(a.StandIn, b.StandIn)) })
+	return s
+}
+
+func (l *Lodger) followsLoss(s Standing) bool { return s.PeerGone || s.PeerBirth != l.born.PeerBirth }
+
+// Reading reports whether a lost disk's changes may be about to come. A stand-in that is away doesn't count.
+func (l *Lodger) Reading() bool {
+	standing := l.side.Standing()
+	return slices.ContainsFunc(l.readers, func(r *reader) bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.reading || l.followsLoss(standing) && r.tried != occasionOf(standing)
+	})
+}
+
+// cover is whether every change that has been answered is with the peer or a stand-in.
+// The witness has that too. It tells the next disk whether to raise an alarm that only an operator can end.
+type cover struct {
+	mu        sync.Mutex
+	whole     bool
+	sawOrphan atomic.Bool
+}
+
+func (l *Lodger) isCovered() bool {
+	l.cover.mu.Lock()
+	defer l.cover.mu.Unlock()
+	return l.cover.whole
+}
+
+// uncover comes before an answer from one disk.
+func (l *Lodger) uncover() {
+	l.cover.mu.Lock()
+	l.unlodged.Add(1)
+	l.cover.whole = false
+	ticket := l.store.NoteLodged(false)
+	l.cover.mu.Unlock()
+	_ = l.store.WaitUnlessFull(ticket) // the change itself is durable
+}
+
+// restoreCover follows a catch-up, which began when there had been so many answers from one disk.
+func (l *Lodger) restoreCover(unlodged int64) {
+	l.cover.mu.Lock()
+	defer l.cover.mu.Unlock()
+	if l.unlodged.Load() == unlodged && !l.cover.whole {
+		l.cover.whole = true
+		l.store.NoteLodged(true)
+	}
+}

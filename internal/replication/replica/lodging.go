@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/clock"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/lodging"
+	"twinbox.dev/twinbox/internal/replication/standin"
+	"twinbox.dev/twinbox/internal/storage/store"
+)
+
+// linesPerStretch is how much of an account's log one step reads for a stand-in.
+const linesPerStretch = 512
+
+var errFoundOld = errors.New("a stand-in knows of changes that this data folder lacks")
+
+// lodgingSide implements lodging.Side.
+type lodgingSide struct{ r *Replica }
+
+func newLodger(r *Replica) *lodging.Lodger {
+	o := &r.opts
+	peers := standin.Over(func(ctx context.Context, request []byte) ([]byte, error) {
+		l := r.state.Load().link
+		if l == nil {
+			return nil, ErrApart
+		}
+		return l.Calls.Call(ctx, append([]byte{callFolder}, request...))
+	})
+	return lodging.New(lodging.Options{Side: lodgingSide{r}, Store: r.store, Bodies: o.Bodies, Places: o.StandIns, PeersFolder: peers,
+		Memos: o.Memos, Timing: o.Timing, Log: r.log})
+}
+
+// beginLodging is for a call whose step has just run. Without a link its answer will have to wait for a stand-in.
+func (c *call) beginLodging(p *protocol.Call, ticket store.Ticket) lodging.Answer {
+	a := lodging.Answer{Account: c.name, Ticket: ticket, Brought: c.brought, Copies: c.copies, Changed: c.committed}
+	if (c.committed || p.Marked()) && c.r.conn.Load() == nil {
+		c.r.lodger.Begin(&a)
+	}
+	return a
+}
+
+// StandIn returns this side's end of its stand-ins.
+func (r *Replica) StandIn() *lodging.Lodger { return r.lodger }
+
+func (s lodgingSide) Standing() lodging.Standing {
+	now := s.r.state.Load()
+	standing := lodging.Standing{Births: now.self.Births, MayServe: now.mayServe, Since: now.since, Changed: now.replaced}
+	if now.link != nil {
+		standing.Link, standing.Safe = now.links, now.safe && now.self.Fill == merge.Rebuilt
+	}
+	return standing
+}
+
+func (s lodgingSide) step(name string, why purpose, work func(*account, *state)) (store.Ticket, error) {
+	a := s.r.acquireFor(name, why)
+	defer a.release()
+	return a.step(func(now *state) { work(a, now) })
+}
+
+func (s lodgingSide) Gather(name string, from lodging.Cursor, thorough bool) (st lodging.Stretch, err error) {
+	st.Ticket, err = s.step(name, toPass, func(a *account, now *state) {
+		l := a.ledger
+		if from.Last.Seq > l.Seq { // its records have been replaced by the peer's
+			from = lodging.Cursor{}
+		}
+		st.Lines, st.Bodies = a.rules.Lodge(from.Last, linesPerStretch)
+		st.Next = lodging.Cursor{Last: st.Lines.Last(), Bodies: from.Bodies}
+		st.More = len(st.Lines.Changes) > 0 && st.Next.Last.Seq < l.Own
+		misses := l.PeerMisses().Messages > 0
+		st.Safe = l.Safe >= l.Own && !misses
+		// A peer that is being rebuilt misses every body. No stand-in makes up for that.
+		atRisk := misses && max(l.Safe, from.Bodies) < l.Stored && now.self.Fill == merge.Rebuilt
+		if atRisk && thorough {
+			st.Bodies = append(st.Bodies, a.rules.BodiesAtRisk()...)
+		}
+		if !atRisk || thorough {
+			st.Next.Bodies = max(from.Bodies, l.Stored, st.Next.Last.Seq)
+		}
+	})
+	return st, err
+}
+
+func (s lodgingSide) EachDirty(ctx context.Context, visit func(string)) error {
+	return each(ctx, s.r.store.Dirty, func(q store.Queued) error {
+		if q.Changes+q.PeerLacks.Messages > 0 {
+			visit(q.Account)
+		}
+		return nil
+	})
+}
+
+func (s lodgingSide) AwaitSafe(repaired bool) error {
+	now := s.r.state.Load()
+	if repaired || !now.safe {
+		return s.r.awaitBothDisks(now)
+	}
+	ctx, cancel := context.WithTimeout(now.link.ctx, handOverPatience)
+	defer cancel()
+	return s.r.awaitBacklog(ctx)
+}
+
+func (s lodgingSide) Take(name string, reading protocol.Reading, l *merge.Lodgment) (taken bool, _ error) {
+	var hole bool
+	_, err := s.step(name, toUse, func(a *account, _ *state) {
+		if taken = a.rounds.TakeLodged(reading, l); taken {
+			a.rounds.Want(false)
+		}
+		hole = a.rounds.Trusted() && !a.ledger.HasHeard(l.After)
+	})
+	if err == nil && !taken && !hole {
+		err = lodging.ErrNotNow
+	}
+	return taken, err
+}
+
+func (s lodgingSide) Adopt(name string, changes []merge.Change, admitted bool) (lacked int, _ error) {
+	deleted := map[mailbox.ID]bool{}
+	for _, ch := range changes {
+		if ch.Message != nil {
+			deleted[ch.Message.ID] = ch.Message.Gone
+		}
+	}
+	offered := slices.DeleteFunc(slices.Clone(changes), func(ch merge.Change) bool {
+		return ch.Moving || ch.Note == nil && (!ch.NeedsBody() || deleted[ch.Message.ID])
+	})
+	var sound bool
+	_, err := s.step(name, toUse, func(a *account, _ *state) {
+		if sound = a.rounds.Trusted(); !sound {
+			return
+		}
+		for _, picked := range a.rules.Picks(offered) {
+			lacked += int(picked)
+		}
+		if admitted {
+			a.rounds.Want(false)
+			a.rules.AdoptLodged(changes)
+		}
+	})
+	if err == nil && !sound {
+		err = lodging.ErrNotNow
+	}
+	return lacked, err
+}
+
+func (s lodgingSide) Hear(head *protocol.Disk) {
+	r := s.r
+	r.diskMu.Lock()
+	defer r.diskMu.Unlock()
+	d := r.store.Disk()
+	was := d.Fill
+	if d.HearLodged(head); d.Fill == was {
+		return
+	}
+	r.log.Error(errFoundOld.Error() + ": taking deliveries, but answering no IMAP until the peer has refilled it")
+	if l := r.conn.Load(); l != nil {
+		l.leave(errFoundOld)
+	}
+	_ = r.amendDisk(func(d *protocol.Disk) { d.HearLodged(head) }) // if the store has failed, the next start hears it
+}
+
+func (s lodgingSide) Clock() clock.Record { return s.r.ReadClock().Record }
+
+func (s lodgingSide) InheritClock(former clock.Record) error { return s.r.inheritDoubts(former) }
