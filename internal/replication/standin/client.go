@@ -253,7 +253,7 @@ func (s *session) send(ctx context.Context, q message) (await func() (message, e
 	s.waiting[id] = answered
 	s.mu.Unlock()
 	ctx, cancel := context.WithTimeoutCause(ctx, callPatience, errNoAnswer)
-	err := s.wire.send(ctx, id, q)
+	err := s.wire.send(ctx, id, &q)
 	return func() (a message, _ error) {
 		defer cancel()
 		if err == nil {

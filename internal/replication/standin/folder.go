@@ -27,7 +27,8 @@ const (
 
 const (
 	// roomStep is how much of the budget a stream takes at once, and so how often the disk is asked what it has left.
-	roomStep = 64 << 10
+	// Most streams are short, and never need more than the first.
+	firstRoom, roomStep = 64 << 10, 256 << 10
 	// A folder leaves a tenth of its disk to others, or this much if that is less.
 	mostLeftFree = 2 << 30
 )
@@ -130,6 +131,9 @@ func (f *Folder) makeRoom(s *stream, size int64) error {
 		return nil
 	}
 	more := (size+roomStep-1)/roomStep*roomStep - s.room
+	if size <= firstRoom {
+		more = firstRoom - s.room
+	}
 	usage, err := f.fs.GetDiskUsage(f.dir)
 	if err == nil && usage.AvailBytes < uint64(more)+min(usage.TotalBytes/10, mostLeftFree) {
 		return fmt.Errorf("%w: the disk of %s has only %d MiB left", ErrFull, f.dir, usage.AvailBytes>>20)

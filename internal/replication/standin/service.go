@@ -282,9 +282,9 @@ func (s *Service) listen(t *tenant, g *guest, answering *sync.WaitGroup) error {
 		}
 		answering.Go(func() {
 			defer slots.Unlock()
-			_ = g.wire.send(ctx, id, work()) // only the end of the wire stops it
+			_ = g.wire.send(ctx, id, new(work())) // only the end of the wire stops it
 		})
-		if cap(buf) > 1<<20 {
+		if cap(buf) > keptBuffer {
 			buf = nil
 		}
 	}

@@ -26,7 +26,11 @@ type signpost struct {
 	first  uint64
 }
 
-const signpostEvery = 1 << 20
+const (
+	signpostEvery = 1 << 20
+	// keptBuffer is the largest that is kept for the next batch.
+	keptBuffer = 2 << 20
+)
 
 type stream struct {
 	name string
@@ -36,7 +40,8 @@ type stream struct {
 	file             vfs.File // nil until a batch comes; changed under writing, and closed under both
 	buf              []byte
 	written          extent
-	named            bool // its name is durable; under syncing
+	size             int64 // of the file, with its zeros
+	named            bool  // its name is durable; under syncing
 
 	mu      sync.Mutex
 	durable extent
@@ -117,9 +122,9 @@ func (s *stream) recover(file vfs.File, size int64) error {
 		reach = 0
 	}
 	s.posts = slices.DeleteFunc(s.posts, func(p signpost) bool { return p.offset >= s.written.end })
-	s.durable, s.damaged, s.room, s.named = s.written, len(gaps) > 0, size, true
-	for at, zeros := s.written.end, make([]byte, scanStep); at < reach; at += scanStep {
-		if _, err := file.WriteAt(zeros[:min(scanStep, reach-at)], at); err != nil {
+	s.durable, s.damaged, s.size, s.room, s.named = s.written, len(gaps) > 0, size, size, true
+	for at := s.written.end; at < reach; at += roomStep {
+		if _, err := file.WriteAt(zeros[:min(roomStep, reach-at)], at); err != nil {
 			return err
 		}
 	}
@@ -135,7 +140,7 @@ func (s *stream) write(f *Folder, b *Batch) (end int64, err error) {
 		return 0, &LengthError{s.written.length}
 	}
 	h := header{offset: s.written.end, synced: durable.end, first: b.At}
-	if s.buf = makeFrame(s.buf, h, b.Note, b.Entries); cap(s.buf) > 1<<20 {
+	if s.buf = makeFrame(s.buf, h, b.Note, b.Entries); cap(s.buf) > keptBuffer {
 		defer func() { s.buf = nil }()
 	}
 	end = h.offset + int64(len(s.buf))
@@ -151,8 +156,24 @@ func (s *stream) write(f *Folder, b *Batch) (end int64, err error) {
 	if _, err := s.file.WriteAt(s.buf, h.offset); err != nil {
 		return 0, fullIfNoSpace(err)
 	}
+	s.zeroAhead(end)
 	s.advance(frame{h, b.Note, b.Entries}, end)
 	return end, nil
+}
+
+// zeros is never written to.
+var zeros [roomStep]byte
+
+// zeroAhead fills the stream's room, as a sync that finds its blocks there takes a third less time. A large batch would gain
+// less than it costs to write them twice. See journal/stand-in-service.md.
+func (s *stream) zeroAhead(end int64) {
+	if end <= s.size {
+		return
+	}
+	if s.size = end; len(s.buf) <= roomStep/4 {
+		n, _ := s.file.WriteAt(zeros[:min(s.room-end, roomStep)], end) // without them, writes find their own room
+		s.size += int64(n)
+	}
 }
 
 func fullIfNoSpace(err error) error {

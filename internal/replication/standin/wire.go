@@ -5,11 +5,14 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"slices"
 	"time"
+
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const (
@@ -22,18 +25,16 @@ const (
 
 // A wire carries messages, each behind its size (4) and the number of its request (4). A heartbeat has the size 0.
 type wire struct {
-	raw    net.Conn
-	in     *bufio.Reader
-	out    chan []byte
-	ctx    context.Context // its cause is why the wire has ended
-	end    context.CancelCauseFunc
-	closed chan struct{}
+	in      *bufio.Reader
+	out     io.Writer
+	sending lock // for out and buf
+	buf     []byte
+	ctx     context.Context // its cause is why the wire has ended
+	end     context.CancelCauseFunc
+	closed  chan struct{}
 }
 
-const (
-	prefixSize = 8
-	queued     = 8 // messages that wait for the network
-)
+const prefixSize = 8
 
 // patient gives each read and write its own deadline, so that a long message on a slow line is no silence.
 type patient struct{ net.Conn }
@@ -54,50 +55,42 @@ func (c patient) Write(p []byte) (n int, err error) {
 }
 
 func newWire(ctx context.Context, secure *tls.Conn) *wire {
-	w := &wire{raw: secure.NetConn(), in: bufio.NewReaderSize(secure, 16<<10), out: make(chan []byte, queued), closed: make(chan struct{})}
+	w := &wire{in: bufio.NewReaderSize(secure, 16<<10), out: secure, sending: make(lock, 1), closed: make(chan struct{})}
 	w.ctx, w.end = context.WithCancelCause(ctx)
-	context.AfterFunc(w.ctx, func() { w.raw.Close() })
+	context.AfterFunc(w.ctx, func() { secure.NetConn().Close() })
 	go func() {
 		defer close(w.closed)
-		w.end(w.keepSending(bufio.NewWriterSize(secure, 16<<10)))
+		for sleep.For(w.ctx, heartbeat) {
+			_ = w.send(w.ctx, 0, nil) // a failure ends the wire
+		}
 	}()
 	return w
 }
 
-func (w *wire) keepSending(to *bufio.Writer) error {
-	beat := time.NewTicker(heartbeat)
-	defer beat.Stop()
-	for {
-		var b []byte
-		select {
-		case <-w.ctx.Done():
-			return nil
-		case <-beat.C:
-			b = make([]byte, prefixSize)
-		case b = <-w.out:
-		}
-		_, err := to.Write(b)
-		if err == nil && len(w.out) == 0 {
-			err = to.Flush()
-		}
-		if err != nil {
-			return err
-		}
+// send writes in the caller's goroutine, which spares an answer two wakings. If ctx ends in mid-message, so does the wire.
+func (w *wire) send(ctx context.Context, id uint32, m *message) error {
+	if err := w.sending.Lock(ctx); err != nil {
+		return err
 	}
-}
-
-func (w *wire) send(ctx context.Context, id uint32, m message) error {
-	b := m.append(make([]byte, prefixSize, prefixSize+m.size()))
-	binary.BigEndian.PutUint32(b, uint32(len(b)-prefixSize))
-	binary.BigEndian.PutUint32(b[4:], id)
-	select {
-	case w.out <- b:
-		return nil
-	case <-w.ctx.Done():
-		return context.Cause(w.ctx)
-	case <-ctx.Done():
+	defer w.sending.Unlock()
+	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
+	defer context.AfterFunc(ctx, func() { w.end(errors.New("it was too slow to take a message")) })()
+	b := append(w.buf[:0], make([]byte, prefixSize)...)
+	if m != nil {
+		b = m.append(slices.Grow(b, m.size()))
+	}
+	if cap(b) <= keptBuffer {
+		w.buf = b
+	}
+	binary.BigEndian.PutUint32(b, uint32(len(b)-prefixSize))
+	binary.BigEndian.PutUint32(b[4:], id)
+	if _, err := w.out.Write(b); err != nil {
+		w.end(err)
+		return context.Cause(w.ctx)
+	}
+	return nil
 }
 
 // receive returns the next message, which lies in the buffer.
