@@ -14,7 +14,7 @@ import (
 )
 
 // quiet reports whether the sides are linked, and have nothing left to do.
-func (w *world) quiet() bool { return w.agreed() && len(w.tasks) == 0 }
+func (w *world) quiet() bool { return w.agreed() && len(w.tasks) == 0 && !w.standInsBusy() }
 
 // agreed is quiet, but for the clients.
 func (w *world) agreed() bool {
@@ -71,6 +71,7 @@ func (w *world) converge() {
 	}
 	w.sleep(3 * leaseLength) // a pause, and the lapse that follows, could end a scrub
 	w.settle()
+	w.noteRestored()
 	w.finishAllHandoffs()
 	for _, acc := range w.accounts {
 		for _, s := range w.servers {

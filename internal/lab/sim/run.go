@@ -15,41 +15,9 @@ type Stats map[string]int
 
 // Run plays one seed, and returns a *Failure if a promise was broken. trace may be nil.
 func Run(seed uint64, trace io.Writer) (Stats, error) {
-	homes := []mailbox.Side{mailbox.Side(seed % 2), mailbox.Side(1 - seed%2), mailbox.A}
-	w := newWorld(seed, trace, homes[:[...]int{1, 1, 2, 3}[seed/2%4]]...)
+	w := newSeedWorld(seed, trace)
 	defer w.close()
-	err := w.guard(func() {
-		st := newStorm(w)
-		st.run()
-		w.converge()
-		if act := map[uint64]func(){0: st.unearth, 1: st.twins, 2: st.unmount, 3: st.replaceQuietly, 4: st.declareWrongly, 5: st.haunt, 6: st.crossings, 7: st.repeats, 8: st.limp, 9: st.filters, 10: st.sharing}[seed%11]; act != nil && w.failure == nil {
-			act()
-			w.converge()
-		}
-		if act := map[uint64]func(){0: st.turnUpLate, 1: st.loseDiskInMove}[seed%7]; act != nil && w.failure == nil {
-			act()
-			w.converge()
-		}
-		if seed%11 < 9 && seed/11%3 == 0 && w.failure == nil {
-			st.gap()
-			w.converge()
-		} else if seed%5 == 0 && w.failure == nil {
-			st.doubles()
-			w.converge()
-		}
-		if act := map[uint64]func(){0: st.longChain, 1: st.sharedTwins, 2: st.sharedTwins}[seed%23]; act != nil && w.failure == nil {
-			act()
-			w.converge()
-		}
-		if seed%13 == 0 && w.failure == nil {
-			st.suspends()
-			w.converge()
-		}
-		if seed%13 == 1 && w.failure == nil {
-			st.drill()
-			w.converge()
-		}
-	})
+	err := w.guard(func() { newStorm(w).playActs() })
 	w.stats["links"] = int(w.links)
 	if err == nil && seed%13 == 0 {
 		err = runImport(seed, trace, w.stats)
@@ -75,7 +43,49 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 	if err == nil && seed%10 == 5 {
 		err = runTidying(seed, trace, w.stats)
 	}
+	if err == nil {
+		err = runWithStandIns(seed, trace, w.stats)
+	}
 	return w.stats, err
+}
+
+func newSeedWorld(seed uint64, trace io.Writer) *world {
+	homes := []mailbox.Side{mailbox.Side(seed % 2), mailbox.Side(1 - seed%2), mailbox.A}
+	return newWorld(seed, trace, homes[:[...]int{1, 1, 2, 3}[seed/2%4]]...)
+}
+
+// playActs plays the storm, and the acts that the seed adds to it.
+func (st *storm) playActs() {
+	w, seed := st.world, st.seed
+	st.run()
+	w.converge()
+	if act := map[uint64]func(){0: st.unearth, 1: st.twins, 2: st.unmount, 3: st.replaceQuietly, 4: st.declareWrongly, 5: st.haunt, 6: st.crossings, 7: st.repeats, 8: st.limp, 9: st.filters, 10: st.sharing}[seed%11]; act != nil && w.failure == nil {
+		act()
+		w.converge()
+	}
+	if act := map[uint64]func(){0: st.turnUpLate, 1: st.loseDiskInMove}[seed%7]; act != nil && w.failure == nil {
+		act()
+		w.converge()
+	}
+	if seed%11 < 9 && seed/11%3 == 0 && w.failure == nil {
+		st.gap()
+		w.converge()
+	} else if seed%5 == 0 && w.failure == nil {
+		st.doubles()
+		w.converge()
+	}
+	if act := map[uint64]func(){0: st.longChain, 1: st.sharedTwins, 2: st.sharedTwins}[seed%23]; act != nil && w.failure == nil {
+		act()
+		w.converge()
+	}
+	if seed%13 == 0 && w.failure == nil {
+		st.suspends()
+		w.converge()
+	}
+	if seed%13 == 1 && w.failure == nil {
+		st.drill()
+		w.converge()
+	}
 }
 
 // runImport has a world of its own, as only an account that has never had mail counts as being imported.

@@ -21,6 +21,8 @@ type Change struct {
 	spread Tick // since when both sides have it
 	lost   bool // perhaps, with a disk
 
+	cover Cover
+
 	disowned bool // its side was admitted as a spare before the peer had heard of it
 
 	// If its disk was taken away before the peer had heard of it, and turned up again, nobody knew of it in between.
@@ -37,6 +39,7 @@ func (j *Account) Change(v Visit) *Change {
 
 // Acked notes that the client was told of success, and whether that vouched for both disks.
 func (c *Change) Acked(onBoth bool) {
+	c.cover = c.j.covers[c.Side]
 	if c.acked = c.j.clock.Tick(); onBoth && c.spread == 0 {
 		c.spread = c.acked
 	}
@@ -111,12 +114,13 @@ func (r *register[V]) allowed() (values []V) {
 func (r *register[V]) set(value V, by *Change) { r.writes = append(r.writes, write[V]{value, by}) }
 
 type message struct {
-	id      mailbox.ID
-	content mailbox.ContentID
-	born    []string   // its first flags
-	handed  [][]string // or those of each side, if it came from another account
-	first   *Change    // its first creation, unless it is a rescued copy
-	acked   []*Change  // the creations that count once they are acknowledged
+	id       mailbox.ID
+	content  mailbox.ContentID
+	born     []string   // its first flags
+	handed   [][]string // or those of each side, if it came from another account
+	first    *Change    // its first creation, unless it is a rescued copy
+	acked    []*Change  // the creations that count once they are acknowledged
+	stranded []*Change  // those that no disk held at a loss
 	// At the last loss of a disk it had been acknowledged, and a disk held it. That may be one that has turned up late.
 	taken, held bool
 	deletions   []placement

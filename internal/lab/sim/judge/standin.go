@@ -1,0 +1,78 @@
+package judge
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// A lost disk excuses the changes that only it had. With a stand-in that excuse lasts only until the pair is whole and at rest again.
+
+// Cover is what a stand-in must bring back of a change, if its disk is lost.
+type Cover uint8
+
+// The covers.
+const (
+	Nothing  Cover = iota // none was up
+	OnlyMail              // its disk was old or being rebuilt, so an operator may have to admit it as a spare
+	AllChanges
+)
+
+// StandIn notes the cover of a side's next answers.
+func (j *Account) StandIn(side mailbox.Side, cover Cover) { j.covers[side] = cover }
+
+// Unlodged notes a second loss: of all that a side has lodged since a tick, or of the disk that was to read it.
+func (j *Account) Unlodged(side mailbox.Side, since Tick) {
+	for _, c := range j.changes {
+		if c.Side == side && c.acked >= since {
+			c.cover = Nothing
+		}
+	}
+}
+
+// Doubted notes that what a side has lodged can't be told from a drill's.
+func (j *Account) Doubted(side mailbox.Side) {
+	for _, c := range j.changes {
+		if c.Side == side {
+			c.cover = min(c.cover, OnlyMail)
+		}
+	}
+}
+
+// Collected notes that a stream's reader has deleted a message, and that not even its bin has the body any more. A move lodges none, so it can't rescue it.
+func (j *Account) Collected(id mailbox.ID) {
+	if m := j.messages[id]; m != nil {
+		for _, move := range m.moves {
+			move.cover = min(move.cover, OnlyMail)
+		}
+	}
+}
+
+// Restored notes that both disks are whole, and have read all that the stand-ins had for them.
+func (j *Account) Restored() {
+	now := j.clock.Tick()
+	for _, c := range j.changes {
+		if c.cover != AllChanges || !c.lost || c.disowned || c.Forwarded {
+			continue
+		}
+		c.lost, c.spread = false, now
+		if c.missing {
+			c.missing, c.back = false, now
+		}
+	}
+	for _, m := range j.order {
+		m.acked = append(m.acked, slices.DeleteFunc(m.stranded, func(c *Change) bool { return c.cover == Nothing })...)
+		m.stranded = nil
+	}
+}
+
+// lostALodgedMove reports whether a stream may have had the message rescued. The copy then follows that stream's later moves, even back to where it was deleted.
+func (m *message) lostALodgedMove() bool {
+	return slices.ContainsFunc(m.moves, func(move placement) bool { return move.cover != Nothing && move.away != 0 })
+}
+
+// MayBeDeleted reports whether a client may have deleted a message.
+func (j *Account) MayBeDeleted(id mailbox.ID) bool {
+	m := j.messages[id]
+	return m != nil && m.mayBeDeleted()
+}
