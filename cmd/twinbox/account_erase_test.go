@@ -16,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/status"
 )
 
@@ -218,10 +219,18 @@ func TestErasedMailLeavesEveryFile(t *testing.T) {
 	awaitInStep(t, p)
 	expect(t, p.A, "account remove "+ann, 0)
 	expect(t, p.A, "account erase "+ann, 0)
-	for deadline := time.Now().Add(3 * time.Minute); len(holders()) > 0; time.Sleep(2 * time.Second) {
-		if time.Now().After(deadline) {
-			t.Fatalf("it is still in %q", holders())
+	pending := func(p status.Pair) bool { return p.Sides[0].Finds("erasure") || p.Sides[1].Finds("erasure") }
+	awaitStatus(t, p.A, "both sides have it pending", func(p status.Pair) bool { return p.Sides[0].Finds("erasure") && p.Sides[1].Finds("erasure") })
+	for deadline := time.Now().Add(3 * time.Minute); ; time.Sleep(time.Second) {
+		now := must.Get(admin.Client{Address: p.A.Admin}.Status(t.Context()))(t)
+		if now.Health == status.OK && !pending(now) {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("status says %v, and it is in %q", now.Notes, holders())
 		}
+	}
+	if left := holders(); len(left) > 0 {
+		t.Fatalf("the erasure is no longer pending, but it is still in %q", left)
 	}
 	expectFolders(t, p, pair.User(1), map[string]uint32{"INBOX": 30})
 	p.A.Kill()

@@ -65,6 +65,7 @@ type Keeper struct {
 	readFor causes
 
 	troubles atomic.Pointer[[]auth.Trouble]
+	scoured  atomic.Pointer[uint64] // the last scour's mark
 }
 
 // causes are what has every account read again, when it changes.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -18,6 +19,9 @@ const (
 // keepScoured has this side's files rewritten after erasures. It waits for a second look, by which the peer's part, and any reader, have ended.
 func (k *Keeper) keepScoured(ctx context.Context) {
 	var last uint64
+	if mark, err := k.node.Scoured(); err == nil {
+		k.scoured.Store(&mark)
+	}
 	for sleep.For(ctx, scourLook) {
 		mark := k.erasures()
 		if mark == 0 || mark != last {
@@ -25,6 +29,9 @@ func (k *Keeper) keepScoured(ctx context.Context) {
 			continue
 		}
 		scoured, err := k.node.Scour(mark)
+		if err == nil {
+			k.scoured.Store(&mark)
+		}
 		switch {
 		case ctx.Err() != nil, err == nil && !scoured:
 			continue
@@ -39,15 +46,30 @@ func (k *Keeper) keepScoured(ctx context.Context) {
 
 // erasures returns a digest of those that are complete, or 0 while this side may have yet to hear of one.
 // It changes whenever a disk is found old, as that may have sent its peer what was erased.
-func (k *Keeper) erasures() (digest uint64) {
+func (k *Keeper) erasures() uint64 {
 	if !k.node.InStep() {
 		return 0
 	}
+	digest, _ := k.digest()
+	return digest
+}
+
+// Findings has a note from an erasure until this side's files have been scoured of it.
+func (k *Keeper) Findings() []status.Finding {
+	digest, underWay := k.digest()
+	if scoured := k.scoured.Load(); !underWay && (digest == 0 || scoured != nil && *scoured == digest) {
+		return nil
+	}
+	return []status.Finding{{Kind: "erasure", Text: "an erasure is pending: erased mail is still in the files, until they have been rewritten; " +
+		"that waits for the peer, for a first off-site copy that is being read, and for half an hour after the last time"}}
+}
+
+func (k *Keeper) digest() (digest uint64, underWay bool) {
 	disk := k.node.Disk()
 	for _, r := range k.register.Removed() {
-		if r.Erased && r.Emptied {
+		if underWay = underWay || r.Erased && !r.Emptied; r.Erased && r.Emptied {
 			digest += xxhash.Sum64String(fmt.Sprint(r.Key, " ", r.At.UnixNano(), disk.Birth, disk.PeerBirth))
 		}
 	}
-	return digest
+	return digest, underWay
 }

@@ -2,6 +2,15 @@ package replica
 
 import "twinbox.dev/twinbox/internal/storage/store"
 
+// Scoured returns the mark of the last Scour that got to its end, or 0.
+func (r *Replica) Scoured() (uint64, error) {
+	if !r.enlist() {
+		return 0, store.ErrClosed
+	}
+	defer r.workers.Done()
+	return r.store.Scoured()
+}
+
 // Scour takes the text and subjects of all mail that has gone out of this side's files, unless that has been done under the same mark.
 func (r *Replica) Scour(mark uint64) (scoured bool, _ error) {
 	if !r.enlist() {

@@ -10,6 +10,7 @@ import (
 
 func (s *Store) pebbleOptions() *pebble.Options {
 	o := &pebble.Options{
+		MaxManifestFileSize:         manifestSize,
 		Logger:                      pebbleLog{s},
 		FormatMajorVersion:          pebbleFormat,
 		CacheSize:                   CacheSize(s.opts.Cache),

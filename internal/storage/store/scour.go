@@ -22,8 +22,12 @@ func (s *Store) Scoured() (uint64, error) {
 	return uint64(mark), err
 }
 
-// Scour takes all that has been deleted out of the outbox, and of Pebble's logs and tables, and then notes a mark.
+// Scour takes all that has been deleted out of the outbox, and of Pebble's logs, tables and manifests, and then notes a mark.
+// It waits for those who are reading what was there before.
 func (s *Store) Scour(ctx context.Context, mark uint64) error {
+	if err := s.awaitSnapshots(ctx); err != nil {
+		return err
+	}
 	if err := s.renewLogs(ctx); err != nil {
 		return err
 	}
@@ -31,6 +35,19 @@ func (s *Store) Scour(ctx context.Context, mark uint64) error {
 		return err
 	}
 	if err := s.compactAll(ctx); err != nil {
+		return err
+	}
+	if err := s.rewritePinned(ctx); err != nil {
+		return err
+	}
+	files, err := s.metaFiles(isTableOrManifest)
+	if err != nil {
+		return err
+	}
+	if err := s.renewManifests(ctx); err != nil {
+		return err
+	}
+	if err := s.awaitRemoval(ctx, files); err != nil {
 		return err
 	}
 	if err := cmp.Or(s.Err(), s.Admit()); err != nil {
@@ -65,18 +82,31 @@ func (s *Store) renewLogs(ctx context.Context) error {
 	s.fs.NoReuse.Store(true)
 	defer s.fs.NoReuse.Store(false)
 	for range logs {
-		if s.Err() != nil || !s.fs.Ample() {
-			return cmp.Or(s.Err(), errors.New("the metadata's disk is too full"))
-		}
-		flushed, err := s.db.AsyncFlush()
-		if err != nil {
+		if err := s.flushIfRoomy(ctx, nil); err != nil {
 			return err
-		}
-		select {
-		case <-flushed:
-		case <-ctx.Done():
-			return ctx.Err()
 		}
 	}
 	return nil
+}
+
+// flushIfRoomy first deletes a key, unless that is nil.
+func (s *Store) flushIfRoomy(ctx context.Context, key []byte) error {
+	if s.Err() != nil || !s.fs.Ample() {
+		return cmp.Or(s.Err(), errors.New("the metadata's disk is too full"))
+	}
+	if key != nil {
+		if err := s.db.Delete(key, pebble.NoSync); err != nil {
+			return err
+		}
+	}
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
