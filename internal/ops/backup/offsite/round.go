@@ -252,6 +252,10 @@ func (r *round) need(names ...string) {
 
 func (f *follower) put(ctx context.Context, prefix string, data []byte) (target.Object, error) {
 	o := target.Object{Name: nameFor(prefix, data), Size: int64(len(data)), Written: time.Now()}
+	const slow = 2 * time.Minute // the bucket's client retries without a word, for many times as long
+	defer time.AfterFunc(slow, func() {
+		f.Log.Warn("an upload has yet to finish: check the line, and any proxy", "object", o.Name, "bytes", o.Size, "after", slow)
+	}).Stop()
 	return o, f.Target.Put(ctx, o.Name, data)
 }
 

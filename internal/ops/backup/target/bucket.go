@@ -40,7 +40,15 @@ type version struct {
 	lockedUntil time.Time // or later
 }
 
-func defaultTransport(secure bool) (http.RoundTripper, error) { return minio.DefaultTransport(secure) }
+// defaultTransport leaves the wait for an answer to the request's watch. A proxy may take an upload at once, and need minutes to pass it on.
+func defaultTransport(secure bool) (http.RoundTripper, error) {
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.ResponseHeaderTimeout = 0
+	return transport, nil
+}
 
 func openBucket(address string, newTransport func(secure bool) (http.RoundTripper, error)) (*bucket, error) {
 	rest, isS3 := strings.CutPrefix(address, "s3://")

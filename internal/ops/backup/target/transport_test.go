@@ -1,13 +1,16 @@
 package target
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -153,5 +156,33 @@ func TestAnUploadThatStallsIsGivenUp(t *testing.T) {
 		if !errors.Is(err, context.DeadlineExceeded) || time.Since(began) > patience {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
+	})
+}
+
+// Bug OS6. A proxy takes the upload at once, and answers when it has passed it on.
+func TestAnUploadThatAProxyHoldsForMinutesIsSentOnce(t *testing.T) {
+	scripted(t, nil) // for the environment
+	synctest.Test(t, func(t *testing.T) {
+		var uploads atomic.Int64
+		transport := must.Get(defaultTransport(false))(t).(*http.Transport)
+		transport.DisableKeepAlives = true
+		transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+			ours, proxy := net.Pipe()
+			go func() {
+				defer proxy.Close()
+				if request, err := http.ReadRequest(bufio.NewReader(proxy)); err == nil {
+					uploads.Add(1)
+					_, _ = io.Copy(io.Discard, request.Body) // the client sees any failure
+					time.Sleep(2 * time.Minute)
+					fmt.Fprint(proxy, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+				}
+			}()
+			return ours, nil
+		}
+		b := must.Get(openBucket("s3://mail", func(bool) (http.RoundTripper, error) { return transport, nil }))(t)
+		if err := b.Put(t.Context(), "packs/one", make([]byte, 4<<20)); err != nil || uploads.Load() != 1 {
+			t.Errorf("after %d uploads: %v", uploads.Load(), err)
+		}
+		time.Sleep(3 * time.Minute) // for the proxy to end
 	})
 }
