@@ -89,6 +89,9 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [How "no limit" is stored](unlimited-quota.md) | Dovecot's quota of 0, beside a release that reads 0 as the default. |
 | [Whose account a row is](rows-made-again.md) | Rows that are made again, LDAP entries with several names, and referrals. |
 | [Where the mail is](where-the-mail-is.md) | When the directory is wrong: a joining pair says what it has, and a claimed account is refused. |
+| [A loss is never OK](a-loss-is-never-ok.md) | What the witness must know for a lost disk to alarm, and only then. |
+| [What the level of status is for](what-a-level-is-for.md) | Notes, the routers' path, and an etcd that refuses writes. |
+| [What an erasure left](erasure-remains.md) | Snapshots and Pebble's manifest, with no change of keys. |
 | [A status that says what it doesn't know](honest-status.md) | The console's false displays, the warning at 80%, and reserving blocks on Btrfs. |
 | [A crowd waits at the door](the-door.md) | Why 19,000 clients never logged in, and who is let in to TLS and login now. |
 | [Hashing on more cores](hashing-on-more-cores.md) | Seven eighths of the cores, but only for passwords that prove right. |

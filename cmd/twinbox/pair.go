@@ -26,32 +26,57 @@ type pairAddCommand struct {
 	Name  string   `arg:"" help:"The name that both sides have as \"pair\" in their configuration."`
 	HostA string   `arg:"" help:"The name or address by which MTAs, proxies and routers reach side a."`
 	HostB string   `arg:"" help:"The same for side b."`
-	IMAP  []string `name:"imap" default:"143" placeholder:"PORT" help:"The IMAP port of both sides (${default}), or of each, as A,B."`
-	LMTP  []string `name:"lmtp" default:"24" placeholder:"PORT" help:"The same for LMTP (${default})."`
-	POP3  []string `name:"pop3" default:"110" placeholder:"PORT" help:"The same for POP3 (${default}), if the pair serves it."`
-	Sieve []string `default:"4190" placeholder:"PORT" help:"The same for ManageSieve (${default}), likewise."`
-	SASL  []string `name:"sasl" placeholder:"PORT" help:"The same for sasl.listen, if routers are to pass senders' logins on."`
-	Admin []string `default:"7080" placeholder:"PORT" help:"The same for the admin port (${default})."`
+	IMAP  []string `name:"imap" placeholder:"PORT" help:"The IMAP port of both sides (143), or of each, as A,B."`
+	LMTP  []string `name:"lmtp" placeholder:"PORT" help:"The same for LMTP (24)."`
+	POP3  []string `name:"pop3" placeholder:"PORT" help:"The same for POP3 (110), if the pair serves it."`
+	Sieve []string `placeholder:"PORT" help:"The same for ManageSieve (4190), likewise."`
+	SASL  []string `name:"sasl" placeholder:"PORT" help:"The same for sasl.listen, if routers are to pass senders' logins on; none takes it out."`
+	Admin []string `placeholder:"PORT" help:"The same for the admin port (7080)."`
 	// Replace points the fleet at a pair's new machines. The gain was not measured. It is off so that a mistyped name can't redirect a
 	// pair that is in use. Use it when an address changes. journal/fleet.md has the directory; no entry weighs this flag.
-	Replace bool `help:"Change the addresses of a pair that exists."`
+	Replace bool `help:"Change the hosts of a pair that exists, and the ports that are named. All else stays."`
 }
 
+// usualPorts stands in for the record of a pair that is new.
+var usualPorts = directory.Side{IMAP: ":143", LMTP: ":24", POP3: ":110", Sieve: ":4190", Admin: ":7080"}
+
 func (c pairAddCommand) Run() error {
-	for _, ports := range [][]string{c.IMAP, c.LMTP, c.POP3, c.Sieve, c.Admin} {
-		if len(ports) != 1 && len(ports) != 2 || len(c.SASL) > 2 {
+	for _, ports := range [][]string{c.IMAP, c.LMTP, c.POP3, c.Sieve, c.SASL, c.Admin} {
+		if len(ports) > 2 {
 			return errors.New("give one port for both sides, or two")
 		}
 	}
+	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
+		old, err := d.Pair(ctx, c.Name)
+		if errors.Is(err, directory.ErrNoPair) {
+			old = directory.Pair{Sides: [2]directory.Side{usualPorts, usualPorts}}
+		} else if err != nil {
+			return err
+		}
+		return d.AddPair(ctx, c.changed(old), c.Replace)
+	})
+}
+
+// changed returns a record with what the command names. A drain ends only if no address changes, as that is then all that it can be for.
+func (c pairAddCommand) changed(old directory.Pair) directory.Pair {
 	p := directory.Pair{Name: c.Name}
 	for i, host := range []string{c.HostA, c.HostB} {
-		at := func(ports []string) string { return net.JoinHostPort(host, ports[i%len(ports)]) }
-		p.Sides[i] = directory.Side{IMAP: at(c.IMAP), LMTP: at(c.LMTP), Admin: at(c.Admin), POP3: at(c.POP3), Sieve: at(c.Sieve)}
-		if len(c.SASL) > 0 {
-			p.Sides[i].SASL = at(c.SASL)
+		at := func(ports []string, was string) string {
+			_, port, _ := net.SplitHostPort(was)
+			if len(ports) > 0 {
+				port = ports[i%len(ports)]
+			}
+			if port == "" || port == "none" {
+				return ""
+			}
+			return net.JoinHostPort(host, port)
 		}
+		was := old.Sides[i]
+		p.Sides[i] = directory.Side{IMAP: at(c.IMAP, was.IMAP), LMTP: at(c.LMTP, was.LMTP), Admin: at(c.Admin, was.Admin),
+			POP3: at(c.POP3, was.POP3), Sieve: at(c.Sieve, was.Sieve), SASL: at(c.SASL, was.SASL)}
 	}
-	return c.withDirectory(func(ctx context.Context, d *directory.Client) error { return d.AddPair(ctx, p, c.Replace) })
+	p.Draining = old.Draining && p.Sides != old.Sides
+	return p
 }
 
 type pairListCommand struct {

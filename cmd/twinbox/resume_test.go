@@ -86,6 +86,12 @@ func loseTheSideThatDeclared(t *testing.T, witnessToo, bothDeclare bool) {
 		expect(t, p.B, "declare-gone --yes", 0, "has noted that")
 	}
 	start(t, p.A)
+	if !witnessToo { // which knows that the last delivery went with the disk
+		awaitStatus(t, p.A, "it has caught up", func(p status.Pair) bool { return p.State == status.Linked })
+		expect(t, p.B, "status", 2, "^CRITICAL: acknowledged changes may be lost: on side a an earlier disk had up to 1 message")
+		expect(t, p.B, "verify", 2, "only a lost disk had")
+		expect(t, p.B, "loss acknowledge --yes", 0, "acknowledged: on side a")
+	}
 	awaitCalm(t, p)
 	if next := must.Get(examine(p.B))(t).UIDNext; next < shown {
 		t.Errorf("the next message gets UID %d, though clients have seen those below %d", next, shown)

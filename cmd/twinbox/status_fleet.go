@@ -61,7 +61,9 @@ func (c statusCommand) askFleet(ctx context.Context, d *directory.Client, we cal
 		asking.Go(func() error {
 			via := we.channel(keys[i])
 			defer via.Close()
-			f.Pairs[i], _ = admin.AskPair(p.Name, p.Admins(), mailbox.A, via)
+			found, _ := admin.AskPair(p.Name, p.Admins(), mailbox.A, via)
+			servers := [2]admin.Client{{Address: p.Sides[0].Admin, Via: via}, {Address: p.Sides[1].Admin, Via: via}}
+			f.Pairs[i] = admin.CheckRoutes(context.WithoutCancel(ctx), found, servers)
 			return nil
 		})
 	}

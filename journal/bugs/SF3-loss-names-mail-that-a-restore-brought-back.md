@@ -1,7 +1,8 @@
 # SF3: `loss` names mail that a restore has brought back
 
-**Open.** Rank 3. Found by an independent test of the fix of RB8, which caused it.
+**Fixed.** Rank 3. Found by an independent test of the first fix of RB8, which caused it.
 
-- **How it shows:** Side b takes 20 messages apart, is backed up, and is restarted. It loses its disk, and is restored from that backup. All 20 cross, but `loss` exits with 2 until it is acknowledged.
-- **Cause:** each start adds a frame to the outbox, so the backup is behind the witness. `findMissed` (storage/store/missed.go) then counts all that the witness had.
-- **Weighed, and not built:** subtracting the restored folder's backlog. The witness has only a number, so that would hide a real loss if the two backlogs were of different mail. The false alarm is the lesser fault, and the text now says "up to".
+- **Showed:** side b took 20 messages apart, was backed up and restarted, lost its disk, and was restored. All 20 crossed, but `loss` exited with 2.
+- **Cause:** the backup was compared with the outbox's last frame, and each start adds one.
+- **Fix:** it is compared with [the last change that was acknowledged alone](../a-loss-is-never-ok.md), which a start doesn't move.
+- **Test:** `TestALostDiskIsCriticalJustIfItHadAcknowledgedChangesOfItsOwn`.

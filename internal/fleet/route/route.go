@@ -95,7 +95,7 @@ func (r *Router) SASLServers(user string) ([2]string, []trust.PublicKey, error) 
 	}
 	pair, _, err := r.atlas.Place(account)
 	if err == nil && sides[0].SASL == "" {
-		err = fmt.Errorf("pair %s has no port for that: repeat its `twinbox pair add` with --sasl and --replace", pair)
+		err = fmt.Errorf("pair %s has no port for that: run `twinbox pair add` for it with --sasl and --replace", pair)
 	}
 	return [...]string{sides[0].SASL, sides[1].SASL}, r.atlas.Keyring.OfPair(pair), err
 }

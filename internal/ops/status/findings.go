@@ -91,10 +91,10 @@ func notesOf(sides [2]Side) []Note {
 }
 
 var findingMetric = prometheus.NewDesc("twinbox_finding",
-	"What a part of the server reports, by kind: 0 for a note, 1 for a warning, 2 if it is critical. `twinbox status` has the text.", []string{"kind"}, nil)
+	"What a part of the server reports, by kind: 0 for nothing or a note, 1 for a warning, 2 if it is critical. `twinbox status` has the text.", []string{"kind"}, nil)
 
 func collectFindings(s Side, to chan<- prometheus.Metric) {
-	worst := map[string]Health{}
+	worst := map[string]Health{"other": OK} // so that the metric is always there
 	for _, f := range s.Findings {
 		kind := cmp.Or(f.Kind, "other")
 		worst[kind] = max(worst[kind], f.Health)
@@ -103,3 +103,6 @@ func collectFindings(s Side, to chan<- prometheus.Metric) {
 		to <- prometheus.MustNewConstMetric(findingMetric, prometheus.GaugeValue, float64(health), kind)
 	}
 }
+
+// Finds reports whether a side has a finding of some kind.
+func (s Side) Finds(kind string) bool { return s.countReported(kind) > 0 }

@@ -42,6 +42,8 @@ type Monitor struct {
 	NameOf func(key string) string
 	// DiskWarning, likewise, is the percentage of the disk from which to warn. 0 is never.
 	DiskWarning uint
+	// Routers is how many are following this side's readiness.
+	Routers atomic.Int64
 
 	node    *node.Node
 	version string

@@ -1,0 +1,28 @@
+# A loss is never OK
+
+**The problem.** A change that is acknowledged without the peer goes with its disk. 1.2.0 had `loss` name such mail, but status and `verify` said OK ([RB8](bugs/RB8-status-says-ok-of-a-loss-that-the-witness-has-counted.md)).
+Making its count critical looked like one line. But that count was wrong both ways, which a story for each row shows:
+
+| the lost disk had | 1.2.0's count | wanted |
+| --- | --- | --- |
+| mail, taken apart | some | alarm |
+| only a deletion, made apart | none: it counts messages | alarm, as deleted mail is back |
+| mail, answered while the peer lagged | none: it wants "apart" | alarm |
+| mail that the restored backup has too, and a restart since | some ([SF3](bugs/SF3-loss-names-mail-that-a-restore-brought-back.md)) | none |
+| only changes whose answers had waited for the peer, or only looks | none | none |
+
+## What was chosen
+The witness has `Own`: the position of the last sync with a client's change that was not to wait for the peer's disk. The core says so in `Writes.Alone`. If the peer was expected to keep up and didn't, the sync that the outbox needs anyway tells the witness.
+So no answer waits for another of Pebble's syncs. The witness itself is synced when `Own` is first set and when it is cleared, or a power cut could hide a loss, or invent one.
+
+`Own` is cleared when the queue is empty, and the commit that empties it asks for a sync. A start that finds a disk without that position reports a loss.
+
+## What was weighed
+- **Counting the queue's changes.** It has what is merely in flight, and lines that no client asked for. Any busy side's lost disk would alarm.
+- **Clearing only on an empty queue.** A busy side's is never empty at a sync, so one outage would arm the alarm for good. So each lease the link also says how old a change must be for the peer to have it.
+- **Asking the peer, after the loss, how far it had got.** That would be exact. But the peer's position counts the syncs that it has heard of, and accounts cross in any order, so it proves nothing.
+
+## What is left
+- A disk that dies within one sync of the peer's catching up raises a false alarm. On a busy side it is about three leases.
+- A witness that goes with its machine says nothing, and the peer can't know what was taken while it was away. Only a third place can tell.
+- The number of messages is still "up to".
