@@ -37,9 +37,11 @@ type Limits struct {
 	Registrar               string
 	Oldest, Newest, Foreign uint64
 	Fenced                  bool // it has answered a fence since that meeting
-	// Ruling is its last answer to one. These two are in a hello, and are not stored.
-	Ruling  Ruling
-	RuledAt uint32
+	// Ruling is its last answer to one, and Superseded says that it had a later term than any that this disk has heard of.
+	// These three are in a hello, and are not stored.
+	Superseded bool
+	Ruling     Ruling
+	RuledAt    uint32
 }
 
 // Code implements codec.Record.
@@ -66,6 +68,7 @@ func (h *Hello) codeLimits(c *codec.Coder) {
 	codec.Int(c, 221, &h.Offer.Least)
 	codec.Int(c, 222, &h.Limits.Ruling)
 	codec.Int(c, 223, &h.Limits.RuledAt)
+	codec.Bool(c, 224, &h.Limits.Superseded)
 }
 
 // forRules returns the part that package merge needs.
@@ -94,7 +97,7 @@ func (l *Limits) unbind() { l.Obeys, l.Relies, l.Kept = 0, 0, false }
 func (d *Disk) meetLimits(ours, theirs *Hello) error {
 	l, our, their := &d.Limits, &ours.Limits, &theirs.Limits
 	l.Passed, l.Spared, l.Unspared = max(our.Passed, their.Passed), max(our.Spared, their.Spared), max(our.Unspared, their.Unspared)
-	l.Afresh, l.Fenced, l.Ruling, l.RuledAt = 0, false, Silent, 0
+	l.Afresh, l.Fenced, l.Ruling, l.RuledAt, l.Superseded = 0, false, Silent, 0, false
 	if !ours.Protocol15 || !theirs.Protocol15 {
 		l.unbind()
 		l.Least, l.Unspared, l.Registrar, l.Oldest = 0, l.Spared, "", 0
@@ -189,6 +192,13 @@ func (d *Disk) sizeJump(we, they party) error {
 func (l *Limits) refuted(now uint32) bool {
 	ruling, _ := l.ruling(now)
 	return ruling == Refuted && l.Relies != 0
+}
+
+// superseded reports whether the registrar has shown that the pair has gone on without this disk, which is about to be taken for the survivor.
+// No jump is sure to clear what the pair has done since, so the disk counts as old.
+func (h *Hello) superseded(peer *Hello) bool {
+	_, fresh := h.Limits.ruling(h.Clock)
+	return fresh && h.Limits.Superseded && peer.Protocol15 && peer.outdated(&h.Disk)
 }
 
 // declare sizes the jump of a declaration.

@@ -170,6 +170,7 @@ func (d *Disk) Fencing() (p Petition, ok bool) { return d.petition(ToFence) }
 // Consulted takes that reply, or the zero one if none came. now is in Unix seconds.
 func (d *Disk) Consulted(reply Reply, now uint32) {
 	d.Limits.Ruling, d.Limits.RuledAt = reply.Ruling, now
+	d.Limits.Superseded = reply.Ruling == Refuted && reply.Term > max(d.Limits.Newest, d.Limits.Foreign)
 	d.Limits.Fenced = d.Limits.Fenced || reply.Ruling != Silent
 }
 
