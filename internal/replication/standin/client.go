@@ -194,7 +194,7 @@ func (c *Client) tellOfKeys(s *session) error {
 		select {
 		case <-s.wire.ctx.Done():
 			return context.Cause(s.wire.ctx)
-		case <-time.After(keysLast):
+		case <-time.After(heartbeat):
 		}
 		if keys := c.o.Keys(); !slices.Equal(keys, s.told) {
 			if err := c.greet(s.wire.ctx, s, keys); err != nil {

@@ -51,7 +51,7 @@ type Info struct {
 	Damaged bool
 	// Locked means that none of our keys has sealed it, so it shows no head or note.
 	Locked bool
-	// OldKey means that it will be locked once the pair's older key is dropped.
+	// OldKey means that it will be locked once the pair's older key is dropped, as the keeper has refused to take that, sealed with the new one.
 	OldKey bool
 }
 

@@ -5,72 +5,39 @@ import (
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 )
 
 // ErrLocked is the error of reading a stream that is Locked.
 var ErrLocked = errors.New("the stream was sealed with a key that this side doesn't have")
 
 // Seal returns a keeper whose entries and notes another can neither read, change, nor move to another place. It can
-// only withhold them. The pair's keys come newest first, and are asked for once a second at most.
+// only withhold them. The pair's keys come newest first. No stream's name may begin with "key-".
 //
 // Each stream has a key of its own, which follows from its name and the pair's newest key. While that is being changed,
 // the head also holds the stream's key under the older one, as the peer may have either. A stream that was begun before
 // the newest key came takes no more: it answers that its length is 0, so that the writer begins another.
 func Seal(k Keeper, keys func() []string) Keeper {
-	return &sealed{Keeper: k, keys: recent{read: keys}, writing: map[string]*seal{}}
+	return &sealed{Keeper: k, keys: keyring{read: keys}, writing: map[string]*seal{}}
 }
 
 type sealed struct {
 	Keeper
-	keys recent
+	keys keyring
 
 	mu      sync.Mutex
 	writing map[string]*seal // by stream; up to MaxStreams
 }
 
-// recent spares each batch a look at the key's files.
-type recent struct {
-	read func() []string
-
-	mu   sync.Mutex
-	keys []string
-	at   time.Time
-}
-
-const keysLast = time.Second
-
-func (r *recent) get() []string {
-	r.mu.Lock()
-	keys := r.keys
-	stale := keys == nil || time.Since(r.at) >= keysLast
-	r.mu.Unlock()
-	if stale {
-		keys = r.read()
-		r.mu.Lock()
-		r.keys, r.at = keys, time.Now()
-		r.mu.Unlock()
-	}
-	return keys
-}
-
-func derive(pairKey, purpose string) []byte {
-	key, _ := hkdf.Key(sha256.New, []byte(pairKey), nil, "twinbox stand-in "+purpose, 32) // that length is never refused
-	return key
-}
-
 // A seal's nonces are random, as a batch that was refused may be followed by another at the same index.
 type seal struct {
 	cipher.AEAD
-	key     []byte
-	pairKey string // by which we have it
+	key  []byte
+	root root // by which we have it
 }
 
 // What is not an entry is sealed as if it had one of these for its index.
@@ -81,13 +48,15 @@ const (
 
 const wrappedKeySize = 32 + 12 + 16
 
-func newSeal(key []byte, pairKey string) *seal {
+func newSeal(key []byte, from root) *seal {
 	block, _ := aes.NewCipher(key) // it has 32 bytes
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
-	return &seal{aead, key, pairKey}
+	return &seal{aead, key, from}
 }
 
-func sealOf(pairKey, stream string) *seal { return newSeal(derive(pairKey, "stream "+stream), pairKey) }
+func sealOf(from root, stream string) *seal {
+	return newSeal(derive(string(from), "stream "+stream), from)
+}
 
 func (s *seal) close(to []byte, index uint64, plain []byte) []byte {
 	return s.Seal(to, nil, plain, binary.BigEndian.AppendUint64(nil, index))
@@ -108,12 +77,12 @@ func splitHead(entry []byte) (wrapped, head []byte) {
 }
 
 // unlock returns nil if no key opens a stream's head.
-func unlock(keys []string, stream string, entry []byte) (_ *seal, head []byte) {
+func unlock(roots []root, stream string, entry []byte) (_ *seal, head []byte) {
 	wrapped, closed := splitHead(entry)
-	for _, pairKey := range keys {
-		s := sealOf(pairKey, stream)
+	for _, from := range roots {
+		s := sealOf(from, stream)
 		if key, ok := s.open(nil, keyIndex, wrapped); ok {
-			s = newSeal(key, pairKey)
+			s = newSeal(key, from)
 		}
 		if head, ok := s.open(nil, 0, closed); ok {
 			return s, head
@@ -122,9 +91,35 @@ func unlock(keys []string, stream string, entry []byte) (_ *seal, head []byte) {
 	return nil, nil
 }
 
+// survey lists the keeper, with all the roots that we have or can get from it. The first of those are the lasting ones,
+// to which the newest key leads.
+func (k *sealed) survey(ctx context.Context) (list []Info, roots []root, lasting int, err error) {
+	if list, err = k.Keeper.List(ctx); err != nil {
+		return nil, nil, 0, err
+	}
+	present, earlier := k.keys.roots()
+	roots = withBequests(present[:1], list)
+	var passing []root
+	for _, old := range slices.Concat(present[1:], earlier) {
+		inUse := func(info Info) bool {
+			s, _ := unlock(withBequests([]root{old}, list), info.Stream, info.Head)
+			return s != nil
+		}
+		if slices.Contains(roots, old) || !slices.ContainsFunc(list, inUse) {
+			continue
+		} else if bequeath(ctx, k.Keeper, old, present[0]) == nil {
+			roots = withBequests(append(roots, old), list)
+		} else { // the list says so, and the next tries again
+			passing = append(passing, old)
+		}
+	}
+	lasting, roots = len(roots), withBequests(append(roots, passing...), list)
+	return slices.DeleteFunc(list, isBequest), roots, lasting, nil
+}
+
 // sealsOf returns those that a stream's entries may have: the head's or, if that is lost, one for each key.
 func (k *sealed) sealsOf(ctx context.Context, stream string) (seals []*seal, _ error) {
-	list, err := k.Keeper.List(ctx)
+	list, roots, _, err := k.survey(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -132,24 +127,25 @@ func (k *sealed) sealsOf(ctx context.Context, stream string) (seals []*seal, _ e
 	if i < 0 {
 		return nil, ErrNoStream
 	}
-	if s, _ := unlock(k.keys.get(), stream, list[i].Head); s != nil {
+	if s, _ := unlock(roots, stream, list[i].Head); s != nil {
 		return []*seal{s}, nil
 	} else if len(list[i].Head) > 0 {
 		return nil, ErrLocked
 	}
-	for _, pairKey := range k.keys.get() {
-		seals = append(seals, sealOf(pairKey, stream))
+	for _, from := range roots {
+		seals = append(seals, sealOf(from, stream))
 	}
 	return seals, nil
 }
 
-func (k *sealed) sealFor(ctx context.Context, b *Batch, newest string) (*seal, error) {
+func (k *sealed) sealFor(ctx context.Context, b *Batch, newest root) (*seal, error) {
 	k.mu.Lock()
 	s := k.writing[b.Stream]
 	k.mu.Unlock()
-	if s != nil && s.pairKey == newest {
+	if s != nil && s.root == newest {
 		return s, nil
 	} else if s != nil {
+		_, _, _, _ = k.survey(ctx) // for its bequest, which any later list tries again
 		return nil, &LengthError{}
 	}
 	if s = sealOf(newest, b.Stream); b.At > 0 {
@@ -175,8 +171,8 @@ func (k *sealed) Begin(ctx context.Context, b Batch) (wait func() error) {
 	if err := b.check(); err != nil {
 		return failed(err)
 	}
-	keys := k.keys.get()
-	s, err := k.sealFor(ctx, &b, keys[0])
+	roots, _ := k.keys.roots()
+	s, err := k.sealFor(ctx, &b, roots[0])
 	if err != nil {
 		return failed(err)
 	}
@@ -190,8 +186,8 @@ func (k *sealed) Begin(ctx context.Context, b Batch) (wait func() error) {
 	buf, closed := *room, Batch{Stream: b.Stream, At: b.At, Entries: make([][]byte, len(b.Entries))}
 	for i, e := range b.Entries {
 		index := b.At + uint64(i)
-		if index == 0 && len(keys) > 1 {
-			buf = sealOf(keys[1], b.Stream).close(append(buf, 1), keyIndex, s.key)
+		if index == 0 && len(roots) > 1 {
+			buf = sealOf(roots[1], b.Stream).close(append(buf, 1), keyIndex, s.key)
 		} else if index == 0 {
 			buf = append(buf, 0)
 		}
@@ -205,11 +201,10 @@ func (k *sealed) Begin(ctx context.Context, b Batch) (wait func() error) {
 }
 
 func (k *sealed) List(ctx context.Context) ([]Info, error) {
-	list, err := k.Keeper.List(ctx)
-	keys := k.keys.get()
+	list, roots, lasting, err := k.survey(ctx)
 	for i := range list {
 		info := &list[i]
-		s, head := unlock(keys, info.Stream, info.Head)
+		s, head := unlock(roots, info.Stream, info.Head)
 		if s == nil {
 			info.Locked, info.Damaged = len(info.Head) > 0, info.Damaged || len(info.Head) == 0
 			info.Head, info.Note = nil, nil
@@ -217,7 +212,7 @@ func (k *sealed) List(ctx context.Context) ([]Info, error) {
 		}
 		note, ok := s.open(nil, noteIndex, info.Note)
 		info.Damaged = info.Damaged || !ok && len(info.Note) > 0
-		info.Head, info.Note, info.OldKey = head, note, s.pairKey != keys[0]
+		info.Head, info.Note, info.OldKey = head, note, !slices.Contains(roots[:lasting], s.root)
 	}
 	return list, err
 }

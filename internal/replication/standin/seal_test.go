@@ -66,7 +66,7 @@ func TestThePairsKeyChangesDuringAnOutage(t *testing.T) {
 		wantLength(t, Append(t.Context(), writer, batch("a-1", 2, "", "more")), 0)
 		wantLength(t, Append(t.Context(), Seal(f, having(keys...)), batch("a-1", 2, "", "more")), 0)
 		must.Succeed(t, Append(t.Context(), writer, batch("a-2", 0, "n", "head", "during")))
-		wantList(t, writer, "a-1 head n 2 old", "a-2 head n 2")
+		wantList(t, writer, "a-1 head n 2", "a-2 head n 2")
 		wantEntries(t, writer, "a-1", 1, nil, "1:before")
 		change("new")
 		must.Succeed(t, Append(t.Context(), writer, batch("a-2", 2, "", "after")))
@@ -74,8 +74,16 @@ func TestThePairsKeyChangesDuringAnOutage(t *testing.T) {
 		for _, peerHas := range [][]string{{"old"}, {"new", "old"}, {"new"}} {
 			wantEntries(t, Seal(f, having(peerHas...)), "a-2", 0, nil, "0:head", "1:during", "2:after")
 		}
-		wantList(t, writer, "a-1   2 locked", "a-2 head n 3")
-		wantEntries(t, writer, "a-1", 0, ErrLocked)
+		wantEntries(t, Seal(f, having("new")), "a-1", 1, nil, "1:before")
+
+		change("third") // at once, and while the keeper is full
+		f.SetBudget(0)
+		wantList(t, writer, "a-1 head n 2 old", "a-2 head n 3 old")
+		wantList(t, Seal(f, having("third")), "a-1   2 locked", "a-2   3 locked")
+		wantEntries(t, Seal(f, having("third")), "a-1", 0, ErrLocked)
+		f.SetBudget(1 << 20)
+		wantList(t, writer, "a-1 head n 2", "a-2 head n 3")
+		wantEntries(t, Seal(f, having("third")), "a-1", 1, nil, "1:before")
 	})
 }
 
@@ -83,7 +91,7 @@ func FuzzSealedHead(f *testing.F) {
 	f.Add([]byte{1})
 	f.Add(append([]byte{1}, make([]byte, 100)...))
 	f.Fuzz(func(t *testing.T, entry []byte) {
-		if s, _ := unlock([]string{"new", "old"}, "a-1", entry); s != nil {
+		if s, _ := unlock([]root{"new", "old"}, "a-1", entry); s != nil {
 			t.Fatal("it opened")
 		}
 	})

@@ -247,10 +247,10 @@ func TestAKeyChangeInAnOutageLosesNothing(t *testing.T) {
 		s.keys.Store(&[]string{"the second key", "the first key"})
 		s.send("after", 1, 1000, instant)
 		time.Sleep(15 * time.Second)
-		if st := s.status(a); !st.Places[0].OldKey || st.OneDisk > 0 {
+		if st := s.status(a); st.Places[0].OldKey || st.OneDisk > 0 {
 			s.T.Errorf("side a has %+v", st)
 		}
-		s.keys.Store(&[]string{"the second key"}) // too soon
+		s.keys.Store(&[]string{"the second key"})
 		next := s.destroy(a)
 		s.boot(b)
 		s.Restart(a, next)
