@@ -138,19 +138,22 @@ func (s *Server) Run(ctx context.Context) error {
 	c := s.config
 	testimony, heard := s.testimony(ctx)
 	warning := make(chan struct{}) // closed once s.warnings is set
+	standIns, closeStandIns := s.connectStandIns()
+	defer closeStandIns()
 	options := node.Options{
 		Uptime: uptime.Read, HostCrowded: new(contention.Gauge).Crowded,
 		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony, Gate: s.gate(),
-		Keys: func() []string { return s.keys.Keys().Link }, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration, Wait: c.Peer.Wait.Duration,
+		Keys: s.pairKeys, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration, Wait: c.Peer.Wait.Duration,
 		RetryWindow: c.RetryWindow.Duration, KeepTombstones: c.KeepTombstones.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		KeepDeleted: c.KeepDeleted.Duration, MaxHeld: int64(c.MaxHeldSize),
 		Volumes: c.Volumes, Cache: int64(c.CacheSize), DiskBudget: int64(c.DiskBudget), Log: s.log,
 		Filter: s.filter, Weighed: s.domains.Note, Filling: s.filling(warning), AwaitScripts: len(c.Sieve.Listen) > 0,
 		NoSearchIndex: !c.SearchIndex, IndexingShare: s.fairness.Chore,
-		Unproven: backup.PlacedByHand(c.Data),
+		Unproven: backup.PlacedByHand(c.Data), StandIns: standIns,
 	}
 	if s.roster != nil {
 		options.Accepted, options.MayMeet, options.Accounts = s.roster.Prepare, s.roster.MayMeet, s.roster
+		options.Memos = roster.Memos{Roster: s.roster}
 	}
 	var n *node.Node
 	if err := unlessStopped(ctx, stopPatience, func() (err error) {
@@ -184,6 +187,7 @@ func (s *Server) Run(ctx context.Context) error {
 
 	imapServer, lmtpServer := s.imapServer(n), s.lmtpServer(n)
 	defer s.followAccounts(n, imapServer)()
+	s.lodgeAccountCommands(n)
 	defer s.getBriefed(ctx, n)()
 	if err := ports.open(ports.forClients()...); err != nil {
 		stopMailLog()

@@ -8,10 +8,36 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/replication/lodging"
 	"twinbox.dev/twinbox/internal/replication/standin"
 )
 
 func (s *Server) pairKeys() []string { return s.keys.Keys().Link }
+
+// connectStandIns doesn't wait for them. Close them after the node, whose last answers may need them.
+func (s *Server) connectStandIns() (places []lodging.Place, closeAll func()) {
+	var clients []*standin.Client
+	for _, address := range s.config.StandIn {
+		c := standin.NewClient(standin.ClientOptions{Address: address, Keys: s.pairKeys, Log: s.log})
+		clients, places = append(clients, c), append(places, lodging.Place{Name: address, Keeper: standin.Seal(c, s.pairKeys)})
+	}
+	return places, func() {
+		for _, c := range clients {
+			c.Close()
+		}
+	}
+}
+
+// lodgeAccountCommands has such a command end only once the peer has it, or the stand-ins have had their time.
+func (s *Server) lodgeAccountCommands(n *node.Node) {
+	if tellPeer := s.syncAccounts; tellPeer != nil {
+		s.syncAccounts = func(ctx context.Context) error {
+			defer n.StandIn().LodgeMemos()
+			return tellPeer(ctx)
+		}
+	}
+}
 
 const standInCheckPatience = 3 * time.Second
 

@@ -18,7 +18,8 @@ type Memos struct{ *Roster }
 
 // lodged is the part of a Roster that knows what the peer lacks.
 type lodged struct {
-	peerHad atomic.Pointer[peerHistory] // nil until this run has compared
+	connected chan struct{}               // closed by Connect
+	peerHad   atomic.Pointer[peerHistory] // nil until this run has compared
 
 	memosMu  sync.Mutex
 	memos    [][]byte // as of those below
@@ -58,7 +59,7 @@ func (m Memos) Unshared() [][]byte {
 	if had == nil && !m.Roster.Unshared() {
 		return nil
 	}
-	v := m.review()
+	v := m.view.Load() // Sync, which follows each command, has made it
 	m.memosMu.Lock()
 	defer m.memosMu.Unlock()
 	if m.memosOf != v || m.memosFor != had {
@@ -100,9 +101,14 @@ func (v *view) memosFor(peer *peerHistory) (memos [][]byte) {
 }
 
 // Take carries out a lost side's commands. Those of what may be a drill stay out of the pair, as a spare's do.
-func (m Memos) Take(_ context.Context, memo []byte, doubted bool) error {
+func (m Memos) Take(ctx context.Context, memo []byte, doubted bool) error {
 	if doubted {
 		return nil
+	}
+	select {
+	case <-m.connected:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 	var a answer
 	if err := json.Unmarshal(memo, &a); err != nil {

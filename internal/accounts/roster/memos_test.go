@@ -9,10 +9,16 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
+func unshared(r *Roster) [][]byte {
+	r.review()
+	return Memos{r}.Unshared()
+}
+
 func TestALostSidesCommandsAreCarriedOutFromWhatItLodged(t *testing.T) {
 	t.Parallel()
 	sides := twoRosters(t, "ann:{PLAIN}first\nbob:{PLAIN}first\ncy:{PLAIN}first\ndee:{PLAIN}first\n")
 	a, b := sides[0], sides[1]
+	close(b.connected)
 	meet := func() {
 		for i := range 4 {
 			must.Succeed(t, sides[i%2].compare(t.Context()))
@@ -20,20 +26,20 @@ func TestALostSidesCommandsAreCarriedOutFromWhatItLodged(t *testing.T) {
 	}
 	must.Succeed(t, a.files.SetPassword("dee", "{PLAIN}shared"))
 	meet()
-	if memos := (Memos{a}).Unshared(); len(memos) > 0 {
+	if memos := unshared(a); len(memos) > 0 {
 		t.Fatalf("the peer has all, and it would lodge %q", memos)
 	}
 
 	must.Succeed(t, apart(a).SetPassword("ann", "{PLAIN}second"))
-	early := Memos{a}.Unshared()
+	early := unshared(a)
 	must.Succeed(t, errors.Join(apart(a).SetPassword("ann", "{PLAIN}third"), apart(a).Remove("bob"),
 		apart(a).Add(auth.Record{Account: auth.Account{Name: "eve"}, Password: "{PLAIN}new"}, "new"),
 		apart(a).SetPassword("cy", "{PLAIN}overtaken"), apart(b).SetPassword("cy", "{PLAIN}later")))
-	if memos := (Memos{a}).Unshared(); len(early) != 1 || len(memos) != 4 {
+	if memos := unshared(a); len(early) != 1 || len(memos) != 4 {
 		t.Fatalf("lodged %d memos and then %d, for one name and then four", len(early), len(memos))
 	}
 	restarted := must.Get(Open(a.files, slog.New(slog.DiscardHandler)))(t)
-	memos := Memos{restarted}.Unshared()
+	memos := unshared(restarted)
 
 	for _, memo := range memos {
 		must.Succeed(t, Memos{b}.Take(t.Context(), memo, true))
@@ -50,7 +56,7 @@ func TestALostSidesCommandsAreCarriedOutFromWhatItLodged(t *testing.T) {
 		}
 	}
 	meet() // it was not lost after all
-	if troubles, memos := b.Troubles(), append(Memos{a}.Unshared(), Memos{b}.Unshared()...); len(troubles)+len(memos) > 0 {
+	if troubles, memos := b.Troubles(), append(unshared(a), unshared(b)...); len(troubles)+len(memos) > 0 {
 		t.Errorf("%v; left to lodge: %q", troubles, memos)
 	}
 }
@@ -62,7 +68,7 @@ func TestLinesThatDifferByHandLeaveNothingToLodge(t *testing.T) {
 	must.Succeed(t, sides[1].compare(t.Context()))
 	must.Succeed(t, auth.Replace(sides[1].files.Accounts, "ann:{PLAIN}by hand\n", nil))
 	must.Succeed(t, sides[0].compare(t.Context()))
-	if memos := (Memos{sides[0]}).Unshared(); len(memos) > 0 {
+	if memos := unshared(sides[0]); len(memos) > 0 {
 		t.Fatalf("it would lodge %q for ever", memos)
 	}
 }

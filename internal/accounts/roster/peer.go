@@ -123,6 +123,7 @@ func (r *Roster) Connect(link Link) {
 	r.ask = replica.Topic(link.Replica, topic, r.answer)
 	replica.Topic(link.Replica, copyTopic, r.answerCopy)
 	replica.Topic(link.Replica, warnTopic, r.answerWarning)
+	close(r.connected)
 }
 
 // Run follows the files and the peer until ctx ends.

@@ -69,6 +69,7 @@ func Open(f Files, log *slog.Logger) (*Roster, error) {
 	r.view.Store(&view{history: h})
 	r.next.Store(newRound())
 	r.link.Changed = func() {}
+	r.connected = make(chan struct{})
 	r.hurry, r.heard = make(chan struct{}, 1), make(chan struct{})
 	return r, nil
 }
