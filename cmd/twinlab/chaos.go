@@ -46,6 +46,7 @@ type chaosCommand struct {
 	Filters  bool          `default:"true" negatable:"" help:"Add an account whose mail Sieve scripts file and forward. A server without Sieve needs --no-filters."`
 	Sharing  bool          `default:"true" negatable:"" help:"Add accounts that share folders, move mail between them and revoke rights. A server without ACL needs --no-sharing."`
 	Undelete bool          `default:"true" negatable:"" help:"Add an account whose mail is deleted and undeleted. An earlier release, or a disk that is over 75% full, needs --no-undelete."`
+	StandIn  bool          `default:"true" negatable:"" help:"Run a stand-in, destroy disks and machines during outages too, and excuse no loss. An earlier release needs --no-stand-in."`
 	Keep     bool          `help:"Keep the record, logs and data even if all is well."`
 }
 
@@ -62,6 +63,9 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 	}
 	if c.Rival != "" {
 		plan.Faults = slices.DeleteFunc(plan.Faults, func(name string) bool { return slices.Contains(chaos.FileFaults(), name) })
+	}
+	if c.StandIn = c.StandIn && c.Rival == ""; !c.StandIn {
+		plan.Faults = slices.DeleteFunc(plan.Faults, func(name string) bool { return slices.Contains(chaos.StandInFaults(), name) })
 	}
 	plan.Outage = c.Outage
 	began := time.Now()
@@ -81,7 +85,7 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 }
 
 func (c *chaosCommand) run(ctx context.Context, dir string, plan chaos.Plan) (err error) {
-	opts := pair.Options{Dir: dir, Users: c.Accounts, Program: c.Server}
+	opts := pair.Options{Dir: dir, Users: c.Accounts, Program: c.Server, StandIn: c.StandIn}
 	if c.Rival != "" {
 		opts.Dovecot, opts.Config = true, chaos.DovecotConfig
 	} else if opts.Program == "" {

@@ -8,12 +8,14 @@ import (
 	"twinbox.dev/twinbox/internal/lab/chaos"
 )
 
-// Between them the seeds play each fault once, but for those that need root, and those of the next test.
+// Between them the seeds play each fault once, but for those that need root, and those of other tests.
 func TestChaos(t *testing.T) {
 	t.Parallel()
 	const seeds = 4
 	var faults [seeds][]string
-	for i, name := range slices.DeleteFunc(chaos.Faults(), func(name string) bool { return slices.Contains(chaos.FileFaults(), name) }) {
+	for i, name := range slices.DeleteFunc(chaos.Faults(), func(name string) bool {
+		return slices.Contains(slices.Concat(chaos.FileFaults(), chaos.StandInFaults()), name)
+	}) {
 		if !chaos.NeedsVolumes(name) {
 			faults[i%seeds] = append(faults[i%seeds], name)
 		}

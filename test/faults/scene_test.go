@@ -48,6 +48,10 @@ func newScene(t *testing.T) *scene { return newSceneWith(t, func(*pair.Pair) err
 
 // newSceneWith adjusts the pair before it starts.
 func newSceneWith(t *testing.T, adjust func(*pair.Pair) error) *scene {
+	return newSceneOf(t, pair.Options{}, adjust)
+}
+
+func newSceneOf(t *testing.T, opts pair.Options, adjust func(*pair.Pair) error) *scene {
 	t.Parallel()
 	dir, err := os.MkdirTemp("", "twinbox-faults")
 	if err != nil {
@@ -61,7 +65,8 @@ func newSceneWith(t *testing.T, adjust func(*pair.Pair) error) *scene {
 		}
 	})
 	s := &scene{t: t}
-	p := pairtest.New(t, pair.Options{Dir: dir, Users: accounts})
+	opts.Dir, opts.Users = dir, accounts
+	p := pairtest.New(t, opts)
 	s.must(adjust(p))
 	s.must(p.Start(t.Context()))
 	s.Lab, err = chaos.NewLab(p, accounts, 1)

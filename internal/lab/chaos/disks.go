@@ -44,11 +44,11 @@ func (l *Lab) Backup(side history.Side) (Disk, error) {
 // LoseDisk kills a side, and gives it another disk.
 func (l *Lab) LoseDisk(side history.Side, disk Disk) Repair {
 	s := l.Server(side)
-	return l.inject(&history.Event{Fault: history.LoseDisk, Side: side, AsOf: disk.asOf}, func() error {
+	return l.inject(&history.Event{Fault: history.LoseDisk, Side: side, AsOf: disk.asOf, Lodged: l.hasLodged(side, disk)}, func() error {
 		s.Kill()
 		var err error
 		if disk.Machine {
-			err = os.RemoveAll(s.Witness)
+			err = errors.Join(os.RemoveAll(s.Witness), l.loseOwnFolder(side))
 		}
 		if disk.Machine && disk.witness != nil {
 			err = errors.Join(err, os.WriteFile(s.Witness, disk.witness, 0o600))

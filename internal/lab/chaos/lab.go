@@ -26,9 +26,12 @@ type Lab struct {
 	Pair *pair.Pair
 	// Extras join in Run and Check. Their users come after the lab's own.
 	Extras []Extra
+	// Lodges holds the sides to losing nothing with a disk, or with a machine if the pair has a stand-in, in which case it is set.
+	Lodges bool
 
 	stop     context.CancelFunc
 	watchdog sync.WaitGroup
+	unlodged error // the losses that the record has had to excuse, though it Lodges
 }
 
 // NewLab takes a running pair with at least this many accounts, all unused. Call Prepare next.
@@ -48,7 +51,7 @@ func NewLab(p *pair.Pair, accounts int, seed uint64) (*Lab, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	l := &Lab{Clients: clients, Pair: p, stop: stop}
+	l := &Lab{Clients: clients, Pair: p, Lodges: p.StandIn != nil, stop: stop}
 	l.Part = l.Cut
 	l.watchdog.Go(func() { l.watch(ctx) })
 	return l, nil
@@ -77,10 +80,10 @@ func (l *Lab) Check(opts history.Options) (*history.Report, error) {
 			err = errors.Join(err, extra.check(faults))
 		}
 	}
-	return report, errors.Join(err, l.died())
+	return report, errors.Join(err, l.died(), l.unlodged)
 }
 
-func (l *Lab) died() error { return errors.Join(l.Pair.A.Err(), l.Pair.B.Err()) }
+func (l *Lab) died() error { return errors.Join(l.Pair.A.Err(), l.Pair.B.Err(), l.Pair.StandIn.Err()) }
 
 // AwaitLink is Clients.AwaitLink, after the kick that Dovecot needs.
 func (l *Lab) AwaitLink(ctx context.Context) error {

@@ -49,6 +49,11 @@ func scripts() map[string]func(script) error {
 		metadataApart:   func(s script) error { return s.linked(func() error { return s.apart(s.damageMetadata) }) },
 		metadataRunning: script.damageTable,
 		lostSegment:     script.deleteSegment,
+
+		diskInOutage:     func(s script) error { return s.loseInOutage(Disk{}) },
+		machineInOutage:  func(s script) error { return s.loseInOutage(Disk{Machine: true}) },
+		machineInCatchUp: script.loseInCatchUp,
+		standInAway:      script.standInAway,
 	}
 }
 
