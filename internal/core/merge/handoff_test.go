@@ -6,6 +6,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // give is a MOVE on side a, from one account's INBOX to another's. It is a guest's there, unless that is nil.
@@ -109,4 +110,16 @@ func TestTheSameMoveOfMailFromBeforeARebuildIsOneMessage(t *testing.T) {
 	team.moveAll(team.a, mailbox.Inbox, "Trash")
 	ann.must(give(ann, team, "ann", "team", nil))
 	team.endsIn(mailbox.Inbox)
+}
+
+// Bug LK1. Side b is sound, and its deletion of the original does come.
+func TestTheSameMoveIsOneMessageThoughThePeerWasDeclaredGone(t *testing.T) {
+	if isolate.KnownBug(t, "LK1", `the sides end with 2 and 2 copies`) {
+		return
+	}
+	ann, team := listedInBoth(t)
+	ann.a.Self.PeerGone = true
+	team.moveAll(team.a, mailbox.Inbox, "Trash")
+	ann.must(give(ann, team, "ann", "team", nil))
+	team.endsWithCopies(1)
 }

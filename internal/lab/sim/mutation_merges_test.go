@@ -12,7 +12,7 @@ func init() {
 	seen("the pair's time", judge.Lost, "core/merge/repeats.go", "(byAges || byPairsTime)", "(byAges || byPairsTime && false)")
 	seen("quarantine for a doubtful repeat", judge.Lost, "core/merge/repeats.go", "		a.keepDoubtfulRepeat(own.Message, told.Message)\n", "")
 	seen("a deletion after the same move", judge.Undeleted, "core/merge/facts.go", " || movedAlike(m, tombstone)", "")
-	seen("a deletion after another move", judge.Unrescued, "core/merge/facts.go", "slices.Contains(tombstone.Via, m.Folder)", "len(tombstone.Via) > 0")
+	seen("a deletion after another move", judge.Lost, "core/merge/facts.go", "slices.Contains(tombstone.Via, m.Folder)", "len(tombstone.Via) > 0")
 	seen("passing over a spare", judge.Lost, "core/merge/handoff.go", "m.Arrived < a.Ledger.Renewed {", "false {")
 	seen("deleting mail that has come back", judge.Undeleted, "core/merge/facts.go", "		a.deleteReturned(ch)\n", "")
 	seen("sparing it after a link", judge.Lost, "core/merge/returned.go", " || told.Parting != left.Parting", "")

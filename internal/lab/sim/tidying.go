@@ -155,6 +155,7 @@ func (td *tidying) rivalReturns() {
 		td.heal()
 	}
 	td.file(td.second, "Trash", mailbox.Inbox)
+	td.on(td.server(), td.own, mailbox.Inbox, func(*task, *session, mailbox.UID) error { return nil }) // that side's copy keeps its UID
 	td.endsWith(2, judge.Doubled)
 	td.on(td.server(), td.own, mailbox.Inbox, func(_ *task, se *session, _ mailbox.UID) error {
 		if e := se.Entries; len(e) == 2 && e[0].Message.UIDL(e[0].UIDL) == e[1].Message.UIDL(e[1].UIDL) {
