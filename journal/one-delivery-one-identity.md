@@ -12,7 +12,7 @@
 
 ## A script's copies
 A script's copy of mail for `user+Folder@` never has the delivery's own identity, and a copy in a folder that was made again has another than one in the first. The sides drop one of two, but only
-while both are as filed. A move, a rename or a deletion before they meet leaves both, or brings the mail back (KN11, KN14, KN15). These are still open.
+while both are as filed. A move, a rename or a deletion before they meet leaves both, or brings the mail back (KN11, KN14, KN15). That is [now cured](repeats-in-doubt.md#one-identity-for-an-only-copy) for a delivery's only copy, and this section is about the rest.
 
 | option | |
 | --- | --- |

@@ -9,3 +9,6 @@
 - **Cost:** one record for the retry window.
 - **Left:** the copy that is kept has another UIDL, so a POP3 client that leaves mail on the server fetches it again.
 - **Test:** `TestADeletionByADroppedDoublesUIDCounts`.
+- **What that risked:** an old UID now names the only copy, as after any promotion. And after a FETCH, STORE or SEARCH by sequence number, which may tell of no expunge, a session was told of the new UID while it still listed the old.
+  Its user could delete one to keep the other. Such a command now tells of no new mail while a promotion waits (`TestASessionIsNotToldOfANewUIDBeforeTheOldOneHasGone`).
+  A client that queues UID commands, or has just changed the message by its old UID, can still list both until its next command.

@@ -7,6 +7,6 @@
 - **Cause:** each side makes the post as its own, until the two facts meet. A sender learnt only what the peer had acknowledged, and could find its post before that had crossed.
 - **Fix:** `AnnouncePost`. A sender first waits as a delivery does, until the peer has stored its log. The peer's own post has come by then, so both sides name the same sender.
 - **Cost:** up to one more round trip for a post, while its account has changes that are crossing.
-- **Left:** that wait ends with the side's patience. So two sides that lag behind each other may still both send it, as they do while apart. To wait for good would keep all forwarded mail back beside a full or slow peer.
-  The simulator runs the rule, but its judge allows a send for each side that made the post.
 - **Test:** `TestARetryThatCrossesItsFirstAttemptIsForwardedOnce`. Without the fix, 8 of its 12 messages go twice.
+- **Beside a lagging peer:** we wrote that two sides that lag may both send it, as that wait ends with the side's patience. We could not make that happen: by then each side has given notice, and a sender waits for what it has had notice of.
+  `TestARetryBesideALaggingPeerIsForwardedOnce` tries 15 mixes of lag and timing. Sides that are apart do both send it, so the simulator's judge allows a send for each side that made the post.

@@ -1,6 +1,6 @@
 # R11: a delivery that is crossing at the cut gets three UIDs
 
-**Open.** Rank 2. In test/known, `R11-mail-that-is-crossing-at-a-cut-gets-three-uids.py` shows it, and `R11-mail-on-a-copy-only-link-gets-three-uids.py` shows the same of mail that crosses a bad network.
+**A limit.** [The manual](../../docs/promises.md#2-both-sides-serving-while-apart) states it, by the proof below. It goes for mail that crosses a bad network too.
 [The manual](../../docs/promises.md#2-both-sides-serving-while-apart) describes it. It breaks B11, and the "once" of [promise 3](../../docs/promises.md), only for a client that uses both sides while they are apart. Each side shows one new UID, which is what D9 of [the list](../checks/PROMISES.md) allows. Every cure breaks a promise or slows every delivery.
 
 - **Found by:** the review of 101206c.
@@ -12,7 +12,7 @@
   2. *The leader hides the mail until its verdict is acknowledged.* D14 says that a side which is alone shows all that it can serve. If the follower dies with that acknowledgement unsent, mail that has had its 250, or has been read, is hidden for the whole outage, and gets a new UID though it was on both disks (D9).
   3. *The leader reserves the UID, and stores the fact only once the follower has stored that.* This breaks no promise. But half of all mail would stay on one disk for another round trip and two more syncs, and its 250 would wait as long, out of the 250 ms after which it is given from one disk. That buys a rare second download with a wider window of loss. It would also reverse the order of a round, on which rebuilds and joins rest.
 - **Tried:** the second. The message got one new UID. But 20 of 300 simulator seeds failed, 13 of them for acknowledged mail that was not shown, and so did the tests of P3, K1 and O1. The other two were not built.
-- **Also tried:** [a join that keeps the higher of a message's two UIDs](R11-keeping-the-higher-uid.patch), which would cost no round trip. Both scripts then hold. But 3 of the first 300 seeds fail:
+- **Also tried:** [a join that keeps the higher of a message's two UIDs](R11-keeping-the-higher-uid.patch), which would cost no round trip. Both cases then hold. But 3 of the first 300 seeds fail:
   in 101 and 148 a client that follows UIDNEXT never gets the message, and in 58 it appears below a UIDNEXT that had been shown. That is worse than a third download.
 - **Cost:** none. [N9](N9-three-uids-behind-a-backlog.md)'s drafts don't narrow it, as this verdict is one small message already.
 - **Test:** `TestADeliveryThatIsCrossingAtTheCutGetsTwoNewUIDsAtMost`.

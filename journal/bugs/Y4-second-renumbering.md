@@ -1,6 +1,6 @@
 # Y4: hidden mail that a retry brings can get two new UIDs in one break
 
-**Open.** Rank 2. In test/known, `Y4-hidden-mail-that-is-retried-gets-three-uids.py` shows it; the case of a copy-only link has no script.
+**A limit.**
 [The manual](../../docs/promises.md#2-both-sides-serving-while-apart) describes it. It is the price of [P3](P3-retry-of-hidden-mail.md), and no fix keeps the other promises.
 
 - **Found by:** the review of 101206c, whose guard test it is.
