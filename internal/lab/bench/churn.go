@@ -15,22 +15,23 @@ import (
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
-// The month, in days from zero. Side b is down from outageFrom until outageUntil.
+// The run, in days from zero. Side b is down from outageFrom until outageUntil.
 const (
-	monthDays               = 30
+	churnDays               = 90
 	keptDays                = 3 // until users delete a message
 	retryDays               = 7
-	outageFrom, outageUntil = 13, 21 // longer than the retry window
-	// Disk use is compared between two quiet periods: from the end of the first
-	// retry window to the outage, and as many days at the end.
-	plateauDays = outageFrom - retryDays - 1
+	tombstoneDays           = 30
+	outageFrom, outageUntil = 45, 53 // longer than the retry window
+	// Disk use is compared between two quiet periods: the days before the outage, when tombstones
+	// have begun to expire, and as many at the end, when the outage's have gone too.
+	plateauDays = churnDays - outageUntil - tombstoneDays - 1
 )
 
 type churn struct {
-	Messages  int     `default:"240000" help:"Small messages delivered, and three days later deleted. A pair's real month has 3300000."`
+	Messages  int     `default:"720000" help:"Small messages delivered in 90 days, each deleted three days later. A pair's real 90 days have 9900000."`
 	Mailboxes int     `default:"500" help:"Recipients."`
 	Rate      float64 `default:"4000" help:"Deliveries a second, which sets the length of a day."`
-	KeepDays  int     `default:"4" help:"keep_deleted, in those days. With over 4, the disk is still filling during the first quiet period."`
+	KeepDays  int     `default:"4" help:"keep_deleted, in those days. With over 35, the disk is still filling during the first quiet period."`
 }
 
 func (c *churn) accounts() int { return c.Mailboxes }
@@ -39,10 +40,11 @@ func (c *churn) run(ctx context.Context, r *rig) error {
 	if r.pair == nil {
 		return errNotOurs
 	}
-	daily := c.Messages / monthDays
+	daily := c.Messages / churnDays
 	dayLength := time.Duration(float64(daily) / c.Rate * float64(time.Second))
 	if !r.RivalOnly {
-		config := fmt.Sprintf("retry_window = %q\nkeep_deleted = %q\n%s", retryDays*dayLength, time.Duration(c.KeepDays)*dayLength, r.Config)
+		config := fmt.Sprintf("retry_window = %q\nkeep_tombstones = %q\nkeep_deleted = %q\n%s",
+			retryDays*dayLength, tombstoneDays*dayLength, time.Duration(c.KeepDays)*dayLength, r.Config)
 		for _, s := range r.servers() {
 			if err := s.Configure(config); err != nil {
 				return err
@@ -61,7 +63,7 @@ func (c *churn) run(ctx context.Context, r *rig) error {
 	var lastOfDay []mail.Token
 	var used []diskUse
 	var outage mark
-	for day := range monthDays {
+	for day := range churnDays {
 		dawn, side := time.Now(), usualSide
 		if day == outageFrom {
 			r.takeDown()
@@ -109,11 +111,12 @@ func (c *churn) run(ctx context.Context, r *rig) error {
 		r.say("day %2d: side a takes %.1f MiB, %.1f of them metadata", day+1, float64(use.total)/mebibyte, float64(use.metadata)/mebibyte)
 	}
 
-	r.figures.add("messages", daily*monthDays)
+	r.figures.add("messages", daily*churnDays)
 	// Where the servers can't keep up, the days get longer and the window holds fewer of them.
-	windowDays := retryDays * dayLength.Seconds() / (time.Since(began).Seconds() / monthDays)
-	r.figures.add("window_days", windowDays)
-	r.figures.addChurn(used, daily, windowDays, r.deliveredBytes.Load()/monthDays)
+	pace := dayLength.Seconds() / (time.Since(began).Seconds() / churnDays)
+	r.figures.add("window_days", retryDays*pace)
+	r.figures.add("tombstone_days", tombstoneDays*pace)
+	r.figures.addChurn(used, daily, tombstoneDays*pace, r.deliveredBytes.Load()/churnDays)
 	return r.note(r.checkApart(ctx, outage))
 }
 
@@ -153,7 +156,7 @@ func (r *rig) deleteUpTo(side wire.Side, account int, last mail.Token) error {
 
 // addChurn reports on the disk use at the end of each day. Tables also hold
 // what awaits compaction, so the figure per tombstone is an upper bound.
-func (f *figures) addChurn(used []diskUse, daily int, windowDays float64, dailyBytes int64) {
+func (f *figures) addChurn(used []diskUse, daily int, keptFor float64, dailyBytes int64) {
 	mean := func(days []diskUse) (total, metadata float64) {
 		for _, use := range days {
 			total += float64(use.total) / float64(len(days))
@@ -162,7 +165,7 @@ func (f *figures) addChurn(used []diskUse, daily int, windowDays float64, dailyB
 		return total, metadata
 	}
 	early, earlyMetadata := mean(used[outageFrom-plateauDays : outageFrom])
-	late, lateMetadata := mean(used[monthDays-plateauDays:])
+	late, lateMetadata := mean(used[churnDays-plateauDays:])
 	f.add("early_disk_mib", early/mebibyte)
 	f.add("outage_disk_mib", float64(used[outageUntil-1].total)/mebibyte)
 	f.add("late_disk_mib", late/mebibyte)
@@ -170,7 +173,7 @@ func (f *figures) addChurn(used []diskUse, daily int, windowDays float64, dailyB
 	f.add("outage_metadata_mib", float64(used[outageUntil-1].metadata)/mebibyte)
 	f.add("late_metadata_mib", lateMetadata/mebibyte)
 	// 0 is level, and 100 is as if no deleted mail had been given back between the two.
-	f.add("kept_percent", 100*(late-early)/float64(dailyBytes*(monthDays-outageFrom)))
+	f.add("kept_percent", 100*(late-early)/float64(dailyBytes*(churnDays-outageFrom)))
 
 	// Until the first deletions, all metadata is for live messages.
 	live := float64(used[keptDays-1].metadata)
@@ -178,7 +181,7 @@ func (f *figures) addChurn(used []diskUse, daily int, windowDays float64, dailyB
 		return // not Pebble
 	}
 	f.add("metadata_per_live_message_bytes", live/float64(keptDays*daily))
-	if windowDays > keptDays {
-		f.add("metadata_per_tombstone_bytes", (lateMetadata-live)/((windowDays-keptDays)*float64(daily)))
-	}
+	f.add("metadata_growth_percent", 100*(lateMetadata-earlyMetadata)/earlyMetadata)
+	f.add("metadata_percent_of_disk", 100*lateMetadata/late)
+	f.add("metadata_per_tombstone_bytes", (lateMetadata-live)/(keptFor*float64(daily)))
 }
