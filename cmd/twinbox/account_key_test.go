@@ -48,7 +48,7 @@ func (p twoFiles) admit(host *pair.Server) {
 		return name != ""
 	})
 	p.awaitWarning(host, "twinbox admit "+name)
-	expect(p.t, host, "admit --yes "+name, 0)
+	expect(p.t, host, "admit --yes --drop-changes "+name, 0)
 }
 
 func (p twoFiles) meetByAdmission() {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -28,7 +29,7 @@ func TestAnAdmittedMachinesLocksHoldsAndRevocationsStay(t *testing.T) {
 	d.A.Kill()
 	d.awaitRefused(spare)
 
-	expect(t, d.B, "admit --yes", 0)
+	expect(t, d.B, "admit --yes --drop-changes", 0)
 	awaitStatus(t, spare, "it is side a", func(p status.Pair) bool { return p.Health == status.OK })
 	for s, file := range map[*pair.Server]string{spare: d.spares.file(spare), d.B: d.file(d.B)} {
 		d.holds(s, "INBOX", "one")
@@ -44,4 +45,50 @@ func TestAnAdmittedMachinesLocksHoldsAndRevocationsStay(t *testing.T) {
 	}
 	must.Succeed(t, spare.Stop())
 	expect(t, d.B, "quota --all", 0, "legal hold")
+}
+
+// Bug admit.
+func TestAMachineIsAdmittedWithItsChangesOrNotAtAllUnlessTheOperatorDropsThem(t *testing.T) {
+	d := newDrill(t)
+	d.account(d.A, "o", "add other@x")
+	must.Succeed(t, errors.Join(deliver(d.A.LMTP, "first@x", "flagged"), deliver(d.A.LMTP, "first@x", "moved")))
+	awaitCalm(t, d.Pair)
+	expect(t, d.A, "backup "+d.backup, 0)
+	d.spares.write(d.spares.A, string(must.Get(os.ReadFile(d.file(d.A)))(t)))
+	spare := d.resumed()
+	d.imap(spare, "CREATE Work", "SETACL Work other@x lr", "SELECT INBOX", `STORE 2 +FLAGS (\Flagged)`, "MOVE 3 Work")
+	d.expunge(spare)
+	d.spares.account(spare, "another", "passwd other@x")
+	d.A.Kill()
+	d.awaitRefused(spare)
+
+	expect(t, d.B, "admit --yes", 1, "1 deletion, 1 move, 1 flag change", "1 granted right, 1 changed account", "--keep-changes")
+	d.holds(d.B, "INBOX", "flagged", "moved", "one")
+	expect(t, d.B, "admit --yes --keep-changes", 0)
+	awaitStatus(t, spare, "it is side a", func(p status.Pair) bool { return p.Sides[0].Linked && !p.Sides[0].StandingBy })
+	for _, s := range []*pair.Server{d.B, spare} {
+		d.holds(s, "INBOX", "flagged")
+		d.holds(s, "Work", "moved")
+		c, _ := session(t, s, "first@x", "first")
+		must.Get(c.Do("SELECT INBOX"))(t)
+		if flags := must.Get(c.Do("UID FETCH 1:* FLAGS"))(t).Messages()[0].Flags; !strings.Contains(fmt.Sprint(flags), "Flagged") {
+			t.Errorf("side %v has the flags %v", s.Side, flags)
+		}
+		if rights := fmt.Sprint(must.Get(c.Do("GETACL Work"))(t)); !strings.Contains(rights, "other@x") {
+			t.Errorf("side %v has the rights %s", s.Side, rights)
+		}
+		session(t, s, "other@x", "another")
+	}
+}
+
+func TestAMachineThatHasOnlyTakenMailIsAdmittedWithNoChoice(t *testing.T) {
+	d := newDrill(t)
+	spare := d.resumed()
+	must.Succeed(t, deliver(spare.LMTP, "first@x", "two"))
+	d.holds(spare, "INBOX", "one", "two")
+	d.A.Kill()
+	d.awaitRefused(spare)
+	expect(t, d.B, "admit --yes", 0)
+	awaitStatus(t, spare, "it is side a", func(p status.Pair) bool { return p.Health == status.OK })
+	d.holds(d.B, "INBOX", "one", "two")
 }

@@ -65,18 +65,37 @@ const (
 	admitRisks = `This takes over the mail that only %v has.
 
   - Its locks, denied services, legal holds, and revoked rights and app passwords are kept too.
-  - All else that was done there is dropped: deletions, moves, flags, Sieve scripts, granted rights, new passwords and other account commands.
-    Its log will count each account's dropped changes.
 `
 	admitToLinked = "  - The pair is linked, and stays as it is. Switch that machine off when its status says so.\n"
 	admitToAlone  = "  - That machine becomes side %s, and is rebuilt from this one. If the side's present machine comes back, it is told that it was replaced.\n"
 )
 
+// admitChanges says what becomes of the rest, by admitCommand.changes.
+var admitChanges = map[string]string{
+	"":     "  - It is not admitted if it has other changes, such as deletions, flags or new passwords.\n",
+	"keep": "  - So is all else that was done there, and account commands too, even an erasure. Mail that it has deleted waits in quarantine.\n",
+	"drop": "  - All else that was done there is dropped: deletions, moves, flags, Sieve scripts, granted rights, new passwords and other account commands.\n" +
+		"    Its log will count each account's dropped changes.\n",
+}
+
 type admitCommand struct {
 	adminFlags
 	riskFlag
 	Machine string `arg:"" optional:"" help:"The machine, as status names it. Needed only if there are several."`
-	Discard bool   `help:"Drop what that machine has lodged with a stand-in, instead of taking its mail."`
+	Discard bool   `xor:"changes" help:"Drop what that machine has lodged with a stand-in, instead of taking its mail."`
+	// Neither is the default: a drill's changes would harm production, and a rolled-back side's were acknowledged. See journal/admitting-changes.md.
+	KeepChanges bool `xor:"changes" help:"Take over its deletions, moves, flags, scripts, rights and account commands too. For a machine that has served your users."`
+	DropChanges bool `xor:"changes" help:"Drop those. For a machine that has been used for tests."`
+}
+
+func (c admitCommand) changes() string {
+	switch {
+	case c.KeepChanges:
+		return "keep"
+	case c.DropChanges:
+		return "drop"
+	}
+	return ""
 }
 
 func (c admitCommand) Run() error {
@@ -99,6 +118,7 @@ func (c admitCommand) Run() error {
 		return fmt.Errorf("side %s refuses %d machines: name one of those in `twinbox status`", side, len(named))
 	}
 	fmt.Printf(admitRisks, named[0])
+	fmt.Print(admitChanges[c.changes()])
 	if here.Linked || here.CopyOnly {
 		fmt.Print(admitToLinked)
 	} else {
@@ -107,7 +127,7 @@ func (c admitCommand) Run() error {
 	if err := c.ask(); err != nil {
 		return err
 	}
-	if err := server.Admit(ctx, named[0].Machine); err != nil {
+	if err := server.Admit(ctx, named[0].Machine, c.changes()); err != nil {
 		return err
 	}
 	fmt.Printf("Machine %s is admitted. Follow it with `twinbox status --watch`.\n", named[0].Machine)

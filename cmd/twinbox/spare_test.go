@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
@@ -249,7 +250,7 @@ func TestAnAccountThatIsRemovedOnASpareStays(t *testing.T) {
 	d.awaitRefused(spare)
 	answers(t, d.B, "first@x", 250)
 
-	expect(t, d.B, "admit --yes", 0, "becomes side a")
+	expect(t, d.B, "admit --yes --drop-changes", 0, "becomes side a")
 	awaitStatus(t, spare, "it is side a", func(p status.Pair) bool { return p.Health == status.OK })
 	answers(t, d.B, "first@x", 250)
 	awaitAnswer(t, spare, "first@x", 250)
@@ -300,7 +301,7 @@ func TestAnAdmittedSpareBringsOnlyItsMail(t *testing.T) {
 	d.awaitRefused(spare)
 
 	expect(t, d.B, "admit nobody --yes", 1, "no such machine")
-	expect(t, d.B, "admit --yes", 0)
+	expect(t, d.B, "admit --yes --drop-changes", 0)
 	awaitStatus(t, spare, "it is side a", func(p status.Pair) bool { return p.Health == status.OK })
 	for _, s := range []*pair.Server{spare, d.B} {
 		d.holds(s, "INBOX", "new", "one", "three", "two")
@@ -349,7 +350,7 @@ func TestAnEmptySideThatWasResumedAndUsedHandsOverItsMail(t *testing.T) {
 
 // Bug K83. Side b remembers eight outages in which side a served, so the snapshot's is no longer among them.
 func TestAnAdmittedSnapshotOfAForgottenOutageShowsNoDeletedMail(t *testing.T) {
-	d := newDrill(t, "keep_deleted = 0") // or the bin would prove the mail deleted
+	d := newDrill(t, "keep_deleted = 0", "keep_tombstones = 0", `retry_window = "1s"`) // or those would prove the mail deleted
 	snapshot := d.spares.A
 	outage := func(subject string) {
 		d.part()
@@ -359,13 +360,14 @@ func TestAnAdmittedSnapshotOfAForgottenOutageShowsNoDeletedMail(t *testing.T) {
 		must.Succeed(t, d.A.Stop())
 		d.Wire.Heal()
 	}
-	d.imap(d.A, "CREATE Work", "SELECT INBOX", "COPY 1 Work") // a delivery's tombstone would last for days
+	d.imap(d.A, "CREATE Work", "SELECT INBOX", "COPY 1 Work")
 	outage("two")
 	must.Succeed(t, exec.Command("cp", "-a", d.A.Data, d.A.Witness, snapshot.Dir).Run())
 	kept := strings.Fields("1 2 3 4 5 6 7 8 new one two")
 	d.start(d.A)
 	awaitCalm(t, d.Pair)
 	expect(t, d.B, "mail expunge first@x --folder Work --every-message", 0, "1 message")
+	time.Sleep(6 * time.Second) // twice what its tombstone lasts
 	for _, subject := range kept[:8] {
 		outage(subject)
 		d.start(d.A)

@@ -37,7 +37,7 @@ func (r *Run) drill(side int, admit bool) error {
 	}
 	var out string
 	for began := time.Now(); !handedOver.MatchString(out) && time.Since(began) < time.Minute; time.Sleep(time.Second) {
-		_, _ = peer.command("admit", "--yes") // it fails until the spare has called again
+		_, _ = peer.command("admit", "--yes", "--drop-changes") // it fails until the spare has called again
 		out, _ = spare.command("status")
 	}
 	r.want(handedOver.MatchString(out), "D32", 0, side, "a minute after admit, the spare says: %.400s", out)

@@ -14,7 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
-// Commands that were run on a spare must not reach the pair, unless they only shut somebody out. This file implements replica.Accounts.
+// Commands that were run on a spare must not reach the pair, unless they only shut somebody out or the operator says so. This file implements replica.Accounts.
 
 const (
 	copyTopic = "roster-copy"
@@ -61,17 +61,28 @@ func (r *Roster) noteShared() {
 
 // WarnPeer comes before this spare hands over its mail. Some may be for a key that the pair has removed or erased, and that
 // a command here has put to use. The pair must keep that for the operator, and not erase it as the old owner's.
-func (r *Roster) WarnPeer(ctx context.Context, side *replica.Replica) error {
+func (r *Roster) WarnPeer(ctx context.Context, side *replica.Replica, keep bool) error {
 	v := r.review()
 	for some := range slices.Chunk(allBuckets(), bucketsPerCall) {
-		if _, err := replica.AskTopicApart[struct{}](ctx, side, warnTopic, answer{History: v.list(some).History, New: !v.compared}); err != nil {
+		all := v.list(some)
+		w := warning{answer{History: all.History, New: !v.compared}, keep}
+		if keep {
+			w.Lines = all.Lines
+		}
+		if _, err := replica.AskTopicApart[struct{}](ctx, side, warnTopic, w); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *Roster) answerWarning(_ context.Context, spare answer) (struct{}, error) {
+// warning is some buckets of a spare's history, and with Keep of its lines.
+type warning struct {
+	answer
+	Keep bool `json:",omitempty"`
+}
+
+func (r *Roster) answerWarning(_ context.Context, spare warning) (struct{}, error) {
 	v, ours := r.review(), history{}
 	for key := range spare.History {
 		if v.history[key].gone() {
@@ -82,7 +93,38 @@ func (r *Roster) answerWarning(_ context.Context, spare answer) (struct{}, error
 	if len(ours) > 0 {
 		r.reviewWith(&news{history: ours})
 	}
+	if spare.Keep {
+		return struct{}{}, r.takeCommands(spare.answer)
+	}
 	return struct{}{}, r.takeRestrictions(spare.History)
+}
+
+// takeCommands carries out a spare's as if they were the peer's.
+func (r *Roster) takeCommands(spare answer) error {
+	v, lines := r.review(), map[string]listed{}
+	defer r.review()
+	maps.DeleteFunc(spare.History, func(key string, e entry) bool { return spare.New && e.mayReuseKeyOf(v.history[key]) })
+	for _, l := range spare.Lines {
+		lines[l.Name] = l
+	}
+	return r.follow(v, spare.History, lines)
+}
+
+// CountCommands returns how many accounts TakePeers would take back to an earlier state, but for restrictions.
+func (r *Roster) CountCommands(ctx context.Context, side *replica.Replica) (n int, _ error) {
+	theirs, err := copyPeers(ctx, side)
+	if err != nil {
+		return 0, err
+	}
+	for key, e := range r.review().history {
+		held := theirs.History[key]
+		rules := e.Rules.beyond(held.Rules)
+		turned := e.Turn > held.Turn || e.State == erased && held.State != erased
+		if turned || e.PasswordAt.After(held.PasswordAt) || e.SetAt.After(held.SetAt) || len(rules) > len(rules.Restrictions()) {
+			n++
+		}
+	}
+	return n, nil
 }
 
 // takeRestrictions repeats here the locks, denials and revoked app passwords of a spare, unless a later command has undone them.
@@ -136,16 +178,24 @@ func (r *Roster) answerCopy(_ context.Context, wanted []int) (accountsCopy, erro
 	return c, nil
 }
 
-// TakePeers makes our accounts and their history the same as the peer's. The account file is first copied, for the operator.
-func (r *Roster) TakePeers(ctx context.Context, side *replica.Replica) error {
+func copyPeers(ctx context.Context, side *replica.Replica) (accountsCopy, error) {
 	theirs := accountsCopy{map[string]string{}, history{}}
 	for some := range slices.Chunk(allBuckets(), bucketsPerCall) {
 		part, err := replica.AskTopicApart[accountsCopy](ctx, side, copyTopic, some)
 		if err != nil {
-			return fmt.Errorf("asking for them: %w", err)
+			return theirs, fmt.Errorf("asking for the other side's accounts: %w", err)
 		}
 		maps.Copy(theirs.Lines, part.Lines)
 		maps.Copy(theirs.History, part.History)
+	}
+	return theirs, nil
+}
+
+// TakePeers makes our accounts and their history the same as the peer's. The account file is first copied, for the operator.
+func (r *Roster) TakePeers(ctx context.Context, side *replica.Replica) error {
+	theirs, err := copyPeers(ctx, side)
+	if err != nil {
+		return err
 	}
 	if err := r.replaceWith(theirs); err != nil {
 		return fmt.Errorf("the server must be able to write the account file and its folder: %w", err)

@@ -8,7 +8,7 @@ import (
 )
 
 // A spare that an operator has admitted (see protocol's spare.go) gives the pair the mail that it lacks, its legal holds and its revocations.
-// A move, a flag, a folder's removal or a script can each do the work of a deletion, so none of those cross.
+// A move, a flag, a folder's removal or a script can each do the work of a deletion, so those cross only if the operator says so; see spare_changes.go.
 
 // MailFrom returns about so many of the messages, as changes with no position, and where to go on from.
 // doubtful has the pair put those that it lacks in quarantine.
@@ -146,31 +146,6 @@ func (a *Account) TreeFacts() (tree []Change) {
 	return tree
 }
 
-// Dropped counts the changes that Disown would drop.
-type Dropped struct{ Deletions, Moves, Flags, Folders, Scripts int }
-
-// WouldDrop reads the log for that.
-func (a *Account) WouldDrop() (d Dropped) {
-	a.Ledger.Log(a.Ledger.Stored, func(line *ledger.Change) bool {
-		switch {
-		case !line.Own, line.Creates:
-		case line.Folder != nil:
-			d.Folders++
-		case line.Note != nil && (line.Note.Kind == mailbox.Script || line.Note.Kind == mailbox.ActiveScript):
-			d.Scripts++
-		case line.From == 0:
-		case line.Deletes:
-			d.Deletions++
-		case line.Moves:
-			d.Moves++
-		default:
-			d.Flags++
-		}
-		return true
-	})
-	return d
-}
-
 // Disown runs on a spare once the pair has its mail. It drops all that an old disk would tell at its rebuild: the log, and
 // what it has made of the pair's tree. The views stay, so that the pair learns which numbers they have shown.
 func (a *Account) Disown(tree []Change) {
@@ -193,4 +168,26 @@ func (a *Account) Disown(tree []Change) {
 	a.Ledger.DropNotes()
 	a.Ledger.CancelBatches()
 	a.Ledger.Trim(a.Ledger.Seq, a.tombstonesSince())
+}
+
+// WouldDrop counts the lines that Disown would drop, for the spare's log. The pair may have some of them.
+func (a *Account) WouldDrop() (d Dropped) {
+	a.Ledger.Log(a.Ledger.Stored, func(line *ledger.Change) bool {
+		switch {
+		case !line.Own, line.Creates:
+		case line.Folder != nil:
+			d.Folders++
+		case line.Note != nil && (line.Note.Kind == mailbox.Script || line.Note.Kind == mailbox.ActiveScript):
+			d.Scripts++
+		case line.From == 0:
+		case line.Deletes:
+			d.Deletions++
+		case line.Moves:
+			d.Moves++
+		default:
+			d.Flags++
+		}
+		return true
+	})
+	return d
 }

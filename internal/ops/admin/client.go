@@ -81,8 +81,9 @@ func (c Client) Reinstate(ctx context.Context) error {
 }
 
 // Admit lets in a machine that this side is turning away.
-func (c Client) Admit(ctx context.Context, machine string) error {
-	return c.call(ctx, http.MethodPost, "/api/admit?machine="+url.QueryEscape(machine), nil, new(struct{}))
+// changes is "keep" or "drop", or "" to let it in only if it has none.
+func (c Client) Admit(ctx context.Context, machine, changes string) error {
+	return c.call(ctx, http.MethodPost, "/api/admit?"+url.Values{"machine": {machine}, "changes": {changes}}.Encode(), nil, new(struct{}))
 }
 
 // Discard drops what a machine has lodged with a stand-in, and the server keeps for the operator.

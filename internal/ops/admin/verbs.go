@@ -106,7 +106,7 @@ func (s *server) reinstate(context.Context, *http.Request) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-func (s *server) admit(_ context.Context, r *http.Request) (struct{}, error) {
+func (s *server) admit(ctx context.Context, r *http.Request) (struct{}, error) {
 	machine := r.URL.Query().Get("machine")
 	if r.URL.Query().Has("discard") {
 		if !s.Node.StandIn().GiveUp(machine) {
@@ -115,9 +115,16 @@ func (s *server) admit(_ context.Context, r *http.Request) (struct{}, error) {
 		s.Log.Warn("the operator has discarded what a machine had lodged with a stand-in", "machine", machine)
 		return struct{}{}, nil
 	}
-	if err := s.Node.AdmitMachine(machine); err != nil {
+	changes := replica.RefuseChanges
+	switch r.URL.Query().Get("changes") {
+	case "keep":
+		changes = replica.KeepChanges
+	case "drop":
+		changes = replica.DropChanges
+	}
+	if err := s.Node.Admit(ctx, machine, changes); err != nil {
 		return struct{}{}, refusal{http.StatusConflict, err}
 	}
-	s.Log.Warn("the operator has admitted a machine that was turned away: taking over its mail", "machine", machine)
+	s.Log.Warn("the operator has admitted a machine that was turned away: taking over its mail", "machine", machine, "changes", r.URL.Query().Get("changes"))
 	return struct{}{}, nil
 }

@@ -54,6 +54,7 @@ func MachineName(d *protocol.Disk) string { return fmt.Sprintf("%08x", d.Positio
 type refusal struct {
 	Refused
 	admission admission
+	terms     terms
 	seen      time.Time
 }
 

@@ -53,6 +53,11 @@ type bequest struct {
 	// Only a spare sends these. The host answers with a byte for each message that it lists, or with the account's tree.
 	listed    []merge.Change
 	wantsTree bool
+	// Only a spare sends these too; see admission.go. isLog says that changes has more than its mail.
+	isLog     bool
+	weighed   []merge.Change
+	asksLeave bool
+	commands  int
 }
 
 // bodies returns those that follow the bequest, in order.
@@ -81,6 +86,10 @@ func (b *bequest) Code(c *codec.Coder) {
 	codec.List(c, 33, &b.listed)
 	codec.Bool(c, 34, &b.wantsTree)
 	codec.List(c, 40, &b.deleted)
+	codec.Bool(c, 203, &b.isLog)
+	codec.List(c, 204, &b.weighed)
+	codec.Bool(c, 205, &b.asksLeave)
+	codec.Int(c, 206, &b.commands)
 }
 
 type offered struct{ content mailbox.ContentID }

@@ -18,7 +18,7 @@ import (
 
 // A spare that has been turned away stands by, and goes on visiting. Once it is admitted, one visit does all the rest:
 //
-//  1. It lists its restrictions and its mail, and sends what the host picks. That changes nothing here.
+//  1. It hands over its log, if the operator says so (admission.go). It lists its restrictions and its mail, and sends what the host picks. That changes nothing here.
 //  2. It asks whether that is safe: on both disks, if the pair is linked.
 //  3. It drops all else that it would tell at a rebuild, and takes the host's accounts.
 //
@@ -36,8 +36,10 @@ type Accounts interface {
 	// Compared reports whether this machine has ever had a link. That is known without the witness.
 	Compared() bool
 	// WarnPeer tells the other side which removed accounts have been in use here, so that it erases none of the mail that follows.
-	// That side also takes over our locks.
-	WarnPeer(context.Context, *Replica) error
+	// That side also takes over our locks, or with keep all our commands.
+	WarnPeer(_ context.Context, _ *Replica, keep bool) error
+	// CountCommands returns how many accounts have had a command here that the other side lacks, and that does more than shut somebody out.
+	CountCommands(context.Context, *Replica) (int, error)
 	// TakePeers puts the other side's accounts in the place of ours. There is no link.
 	TakePeers(context.Context, *Replica) error
 }
@@ -103,15 +105,33 @@ func (r *Replica) visitAsSpare(v *peer.Visit, asked *protocol.Disk, told *dismis
 }
 
 func (r *Replica) handOverAsSpare(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
+	if err := r.askLeave(v, told); err != nil {
+		return err
+	}
+	keep := told.changes == KeepChanges
 	// Even a machine that would not obey the host obeys the operator.
 	_, err := r.unlessChanged(asked, func() error { return r.amendDisk((*protocol.Disk).StandBy) })
 	if err == nil && r.opts.Accounts != nil {
-		err = r.opts.Accounts.WarnPeer(r.ctx, r)
+		err = r.opts.Accounts.WarnPeer(r.ctx, r, keep)
 	}
 	if err != nil {
 		return err
 	}
-	r.passFence() // no mail may be stored behind the lists that follow
+	r.passFence()               // no mail may be stored behind the lists that follow
+	if asked.Service.Active() { // it has served since it asked
+		err = r.askLeave(v, told)
+	}
+	if err == nil && keep {
+		err = r.eachAccount(r.store.Dirty, func(a *account) error {
+			if err := a.offerRestrictions(v); err != nil {
+				return err
+			}
+			return a.handOverLog(v)
+		})
+	}
+	if err != nil {
+		return err
+	}
 	accounts, offer := r.store.Dirty, (*account).offerLoggedMail
 	switch {
 	case !asked.MayHaveMoreThan(&told.host):
@@ -149,7 +169,7 @@ func (r *Replica) yield(v *peer.Visit, told *dismissal, accounts func(string) ([
 	if err := r.amendDisk((*protocol.Disk).FindOld); err != nil {
 		return err
 	}
-	if err := r.eachAccount(accounts, func(a *account) error { return a.disown(v) }); err != nil {
+	if err := r.eachAccount(accounts, func(a *account) error { return a.disown(v, told.changes) }); err != nil {
 		return err
 	}
 	if r.opts.Accounts != nil {
@@ -161,7 +181,7 @@ func (r *Replica) yield(v *peer.Visit, told *dismissal, accounts func(string) ([
 	if told.admission == toTakePlace {
 		next = protocol.Admitted
 	}
-	r.log.Warn("the operator has admitted this machine, and it has handed over its mail, locks, legal holds and revocations. All else that was done here without the pair is dropped")
+	r.log.Warn("the operator has admitted this machine, and it has handed over its mail, locks, legal holds and revocations", "other_changes_dropped", told.changes == DropChanges)
 	r.stopTurningAway(v.Remote())
 	return r.amendDisk(func(d *protocol.Disk) { d.Yield(&told.host, rand.Uint64()|1, next) })
 }
@@ -273,7 +293,7 @@ func (a *account) offerMail(v *peer.Visit, next func() ([]merge.Change, bool)) e
 	return nil
 }
 
-func (a *account) disown(v *peer.Visit) error {
+func (a *account) disown(v *peer.Visit, changes Changes) error {
 	answer, err := enquire(v, bequest{account: a.name, wantsTree: true})
 	if err != nil {
 		return err
@@ -283,7 +303,7 @@ func (a *account) disown(v *peer.Visit) error {
 		return err
 	}
 	_, err = a.step(func(*state) {
-		if d := a.rules.WouldDrop(); d != (merge.Dropped{}) {
+		if d := a.rules.WouldDrop(); changes == DropChanges && d != (merge.Dropped{}) {
 			a.r.log.Warn("dropping changes that were made without the pair", "account", a.name,
 				"deletions", d.Deletions, "moves", d.Moves, "flags", d.Flags, "folders", d.Folders, "scripts", d.Scripts)
 		}
@@ -300,6 +320,8 @@ func (r *Replica) takeFromSpare(v *peer.Visit, b bequest, admitted admission, be
 		return !r.withPeer(), nil
 	case b.ends:
 		return r.awaitBothDisks(began) == nil, nil
+	case b.isLog:
+		return r.inherit(v, b, (*merge.Account).KeepChanges)
 	case len(b.changes) > 0:
 		return r.inherit(v, b, (*merge.Account).Adopt)
 	case len(b.offer) > 0:

@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/support/amount"
+)
+
+// What becomes of a spare's changes, other than its mail and its restrictions. The rules are in merge's spare_changes.go.
+
+// Changes is the operator's word on them.
+type Changes uint8
+
+// The choices.
+const (
+	DropChanges   Changes = iota // as 1.2.0 does
+	KeepChanges                  // its log and its account commands are taken over
+	RefuseChanges                // it is admitted only if it has none
+)
+
+var (
+	errSpareIsOld    = errors.New("that machine runs 1.2.0, which can neither count nor hand over its changes: upgrade it, or add --drop-changes")
+	errSpareIsSilent = errors.New("that machine has not said what it has changed, so it is not admitted: see its log, and try again")
+)
+
+// terms are those of one admission.
+type terms struct {
+	changes Changes
+	verdict chan error // has room for the first
+}
+
+// Admit is AdmitMachine on some terms. Unless they drop its changes, it waits until the machine has met them.
+func (r *Replica) Admit(ctx context.Context, machine string, changes Changes) error {
+	t := terms{changes, make(chan error, 1)}
+	var visits bool // or else only a stand-in has its mail
+	r.withRefusal(machine, func(m *refusal) { m.terms, visits = t, true })
+	if err := r.AdmitMachine(machine); err != nil || !visits || changes == DropChanges {
+		return err
+	}
+	select {
+	case err := <-t.verdict:
+		return err
+	case <-ctx.Done():
+	case <-time.After(4 * refusedLeases * r.timing.Lease):
+	}
+	r.judgeSpare(machine, errSpareIsSilent)
+	return errSpareIsSilent
+}
+
+func (r *Replica) withRefusal(machine string, do func(*refusal)) {
+	all, unlock := r.lockRefusals()
+	defer unlock()
+	for _, m := range all {
+		if m.Machine == machine {
+			do(m)
+		}
+	}
+}
+
+// judgeSpare answers Admit. An error ends the admission.
+func (r *Replica) judgeSpare(machine string, err error) {
+	r.withRefusal(machine, func(m *refusal) {
+		if err != nil {
+			m.Admitted, m.admission = false, notAdmitted
+		}
+		select {
+		case m.terms.verdict <- err:
+		default:
+		}
+	})
+}
+
+// stateTerms completes what an admitted spare is told.
+func (r *Replica) stateTerms(spare *protocol.Disk, told *dismissal) {
+	machine := MachineName(spare)
+	told.changes = RefuseChanges // if it has just dropped off the list
+	r.withRefusal(machine, func(m *refusal) { told.changes = m.terms.changes })
+	switch {
+	case told.changes != DropChanges && !spare.Protocol15:
+		told.admission = notAdmitted
+		r.judgeSpare(machine, errSpareIsOld)
+	case told.changes == KeepChanges:
+		r.judgeSpare(machine, nil)
+	}
+}
+
+// reckoning is the host's count of one visit's changes.
+type reckoning struct {
+	merge.Dropped
+	commands int
+}
+
+func (k reckoning) refusal() error {
+	var some []string
+	for _, kind := range []struct {
+		n    int
+		name string
+	}{{k.Deletions, "deletion"}, {k.Moves, "move"}, {k.Flags, "flag change"}, {k.Folders, "folder change"},
+		{k.Scripts, "script change"}, {k.Rights, "granted right"}, {k.commands, "changed account"}} {
+		if kind.n > 0 {
+			some = append(some, amount.Count(kind.n, kind.name))
+		}
+	}
+	if some == nil {
+		return nil
+	}
+	return fmt.Errorf("that machine is not admitted, as it has acknowledged changes that this side lacks (%s): "+
+		"add --keep-changes if they are its users' and yours, or --drop-changes if they were a test", strings.Join(some, ", "))
+}
+
+// reckon is the host's end of askLeave.
+func (r *Replica) reckon(k *reckoning, b bequest, spare *protocol.Disk) (ok bool) {
+	if !b.asksLeave {
+		r.nudge(b.account, func(a *account) {
+			ok = a.rules.Health() == merge.Sound
+			a.rules.CountDropped(&k.Dropped, b.weighed)
+		})
+		return ok
+	}
+	k.commands = b.commands
+	err := k.refusal()
+	r.judgeSpare(MachineName(spare), err)
+	return err == nil
+}
+
+// askLeave has the host count what this spare would drop, if it is admitted only with nothing to drop. That changes nothing on either.
+func (r *Replica) askLeave(v *peer.Visit, told *dismissal) (err error) {
+	if told.changes != RefuseChanges {
+		return nil
+	}
+	ask := func(b bequest) error {
+		if err := v.Send(codec.Append(nil, &b)); err != nil {
+			return err
+		}
+		return hearYes(v)
+	}
+	err = r.eachAccount(r.store.Dirty, func(a *account) error {
+		return a.eachPartOfLog(func(log []merge.Change) error { return ask(bequest{account: a.name, weighed: log}) })
+	})
+	last := bequest{asksLeave: true}
+	if err == nil && r.opts.Accounts != nil {
+		last.commands, err = r.opts.Accounts.CountCommands(r.ctx, r)
+	}
+	if err != nil {
+		return err
+	}
+	return ask(last)
+}
+
+// handOverLog confirms no line, as a visit that breaks off begins again. The host passes over those that it has.
+func (a *account) handOverLog(v *peer.Visit) error {
+	return a.eachPartOfLog(func(log []merge.Change) error {
+		if err := a.r.sendBequest(v, bequest{account: a.name, changes: log, isLog: true, clock: a.r.ReadClock().Record}); err != nil {
+			return err
+		}
+		return hearYes(v)
+	})
+}
+
+// eachPartOfLog visits the changes that no peer has stored.
+func (a *account) eachPartOfLog(do func([]merge.Change) error) error {
+	var through uint64
+	for more := true; more; {
+		var log []merge.Change
+		_, err := a.step(func(*state) {
+			log, through = a.rules.LateChangesAfter(max(through, a.ledger.Stored), bequestChanges)
+			more = through < a.ledger.Own
+		})
+		if err == nil && len(log) > 0 {
+			err = do(log)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
