@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -34,7 +35,10 @@ func (c admitCommand) admitLodged(ctx context.Context, server admin.Client, mach
 	if len(machines) != 1 {
 		return fmt.Errorf("a stand-in keeps the mail of %d such machines: name one of those in `twinbox status`", len(machines))
 	}
-	risks, send := admitLodgedRisks, server.Admit
+	if !c.Discard && !c.DropChanges {
+		return errors.New("only its mail can be taken from a stand-in: add --drop-changes, or start that machine and admit it with --keep-changes")
+	}
+	risks, send := admitLodgedRisks, func(ctx context.Context, machine string) error { return server.Admit(ctx, machine, c.changes()) }
 	if c.Discard {
 		risks, send = discardLodgedRisks, server.Discard
 	}

@@ -40,9 +40,12 @@ type terms struct {
 // Admit is AdmitMachine on some terms. Unless they drop its changes, it waits until the machine has met them.
 func (r *Replica) Admit(ctx context.Context, machine string, changes Changes) error {
 	t := terms{changes, make(chan error, 1)}
-	var visits bool // or else only a stand-in has its mail
+	var visits bool // of one that has only lodged with a stand-in, no changes can be kept
 	r.withRefusal(machine, func(m *refusal) { m.terms, visits = t, true })
-	if err := r.AdmitMachine(machine); err != nil || !visits || changes == DropChanges {
+	if !visits && changes != DropChanges {
+		return ErrNotRefused
+	}
+	if err := r.AdmitMachine(machine); err != nil || changes == DropChanges {
 		return err
 	}
 	select {
