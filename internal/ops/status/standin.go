@@ -17,7 +17,7 @@ func standInFindings(s lodging.Status) (all []Finding) {
 		all = append(all, Finding{kind, health, fmt.Sprintf(format, args...)})
 	}
 	for _, k := range s.Kept {
-		const choice = "`twinbox admit %[2]s` takes its mail, and `twinbox admit --discard %[2]s` drops it"
+		const choice = "`twinbox admit --drop-changes %[2]s` takes its mail, and `twinbox admit --discard %[2]s` drops it"
 		switch k.Why {
 		case lodging.WhyLocked:
 			add("stand-in-locked", Warning, "the stand-in %s has a stream that none of this side's keys opens: put the pair's earlier key back in the key file, "+
