@@ -120,6 +120,7 @@ func (w *world) dial() {
 	}
 	for _, s := range w.servers {
 		e := s.link
+		s.disk.Offer = w.offer
 		e.hello = s.disk.Introduced(s.told).Hello(uint32(s.timeOfDay().Unix()))
 		*e.hello.Position() = *s.synced.Position()
 		e.send(frame{hello: &e.hello, seq: e.hello.Position().Seq})
@@ -216,7 +217,6 @@ func (s *server) tendLink() {
 		s.stirred()
 		s.sync()
 	}
-	s.tendLimits()
 	if s.caughtUp() && s.disk.SelfSufficient() {
 		s.MayCopyOnly(e.id, s.moment())
 	}
@@ -293,6 +293,7 @@ func (s *server) receive(f frame) {
 		if err := codec.Decode(f.message, m); err != nil {
 			s.w.fail(Records, "a message from the peer: %v", err)
 		}
+		s.dropLimits(m)
 		s.hearPosition(f)
 		s.sentAt[m] = f.sent
 		s.heardOf(f.acc)
@@ -357,6 +358,7 @@ func (s *server) meet(theirs protocol.Hello) {
 	}
 	reborn := met.Birth != s.disk.Birth
 	s.disk, s.doubted = met, false
+	s.forgetLimits()
 	s.notePeerHeard()
 	s.sync()
 	if s.disk.SelfSufficient() {

@@ -194,7 +194,9 @@ func (u *understudy) records(passing map[mailbox.ID]*ledger.Message) (all []reco
 	head.UIDLsIndexed = false // a snapshot drops that index, which is made when it is needed
 	add("head", head, l.Dirty())
 	for _, f := range l.Folders() {
-		add("folder", f.Fact, f.View, f.Holds, f.Lost, f.Messages, f.Unseen, f.Deleted, f.Size, f.Keywords, l.Index(f))
+		view := f.View
+		view.Bounds = mailbox.Bounds{} // a longer exchange has more occasions to raise them
+		add("folder", f.Fact, view, f.Holds, f.Lost, f.Messages, f.Unseen, f.Deleted, f.Size, f.Keywords, l.Index(f))
 		add("changes", f.ID(), l.Since(f, 0))
 		for _, e := range l.Entries(f, 0, mailbox.MaxUID) {
 			add("entry", f.ID(), e)
