@@ -206,3 +206,20 @@ func TestALodgedBodyRepairsAMessageThatWasGivenUp(t *testing.T) {
 		t.Error("the message still counts as lost")
 	}
 }
+
+func TestALodgmentRetellsTheTreeOnlyIfItChangesThat(t *testing.T) {
+	o := newOutage(t)
+	o.moveAll(o.a, mailbox.Inbox, "Sent")
+	o.answer()
+	o.read()
+	before := o.b.Ledger.Seq
+	o.moveAll(o.a, "Sent", mailbox.Inbox)
+	o.answer()
+	o.read()
+	o.b.Ledger.Log(before, func(line *ledger.Change) bool {
+		if line.Folder != nil {
+			t.Errorf("a move has retold %s", line.Folder.Name)
+		}
+		return true
+	})
+}

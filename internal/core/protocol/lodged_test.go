@@ -144,3 +144,16 @@ func TestAStandInFindsOnlyAnOldDiskOld(t *testing.T) {
 		}
 	}
 }
+
+func TestASideKeepsAStreamOfItsOwnThatNobodyElseWillRead(t *testing.T) {
+	f := newFork(t, false)
+	head, successor := lodged(f.a), f.boot(f.a.emptied())
+	f.link(successor, f.b1)
+	d := &successor.disk
+	if d.JudgeOwn(head).Fate != Unneeded || d.JudgeUnreadable(f.b1.disk.Side).Fate != Unneeded {
+		t.Error("a stream is kept though the peer can see to it")
+	}
+	if d.DeclarePeerGone(1); d.JudgeOwn(head).Fate != Doubtful || d.JudgeUnreadable(f.b1.disk.Side).Fate != Doubtful {
+		t.Error("a stream is passed over though the peer is gone")
+	}
+}

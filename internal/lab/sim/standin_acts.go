@@ -31,7 +31,8 @@ func runWithStandIns(seed uint64, trace io.Writer, stats Stats) error {
 	err := w.guard(func() {
 		st := newStorm(w)
 		st.addStandInFaults()
-		plots := []func(){st.playActs, st.playActs, st.playActs, st.outageAndMore, st.outageAndMore, st.outageAndMore, st.outageAndErasure, st.roughStorm, st.relapses, st.importAndConverge}
+		plots := []func(){st.playActs, st.playActs, st.playActs, st.outageAndMore, st.outageAndMore, st.outageAndMore, st.outageAndErasure, st.roughStorm, st.relapses, st.importAndConverge,
+			st.rollBackAfterALook}
 		pick(w, plots)()
 	})
 	for _, name := range standInStats {
@@ -138,8 +139,12 @@ func (st *storm) setHold(s *server, acc *account, held bool) (lodged bool) {
 }
 
 func (st *storm) addStandInFaults() {
-	for _, event := range []func(){st.standInAway, st.standInFull, st.cutStreamShort, st.rollStandInBack} {
-		if st.chance(0.25) {
+	events := []func(){st.standInAway, st.standInFull}
+	if st.chance(0.5) {
+		events, st.standIns.forgetful = append(events, st.cutStreamShort, st.rollStandInBack), true
+	}
+	for _, event := range events {
+		if st.chance(0.4) {
 			st.events = append(st.events, event, event)
 		}
 	}
@@ -196,7 +201,10 @@ func (w *world) putBack(k, left *keeper) {
 			}
 		}
 	}
-	k.streams, w.standIns.shown = left.streams, [2]*protocol.Disk{}
+	k.streams = left.streams
+	if slices.Contains(w.standIns.machines, k) {
+		w.standIns.shown = [2]*protocol.Disk{}
+	}
 }
 
 // folderOf returns what a backup has of the folder beside the witness.
@@ -266,6 +274,14 @@ func (st *storm) loseInOutage() (kept []*keeper) {
 	st.sleep(st.upTo(3 * leaseLength))
 	st.clients()
 	if st.chance(0.3) {
+		st.moveToAndFro(s, acc)
+	}
+	if st.chance(0.3) { // its mail is lodged by the sweep
+		s.keepers()[0].awayUntil = st.now + leaseLength/2
+		st.put(s, acc)
+		st.sleep(leaseLength)
+	}
+	if st.chance(0.3) {
 		s.crash()
 		s.start()
 	}
@@ -296,13 +312,17 @@ func (st *storm) loseInOutage() (kept []*keeper) {
 		survivor.start()
 	}
 	if f == witnessMissing && st.chance(0.5) {
-		survivor.declarePeerGone()
+		st.replaceDeclared(s)
+	} else {
+		st.clients()
+		s.start()
+		st.blocked, st.pace.delay = [2]bool{}, 50*time.Millisecond
+		if st.chance(0.3) { // so the rebuild comes first
+			s.keepers()[0].awayUntil = st.now + 2*leaseLength
+		}
+		st.clients()
+		st.heal()
 	}
-	st.clients()
-	s.start()
-	st.blocked, st.pace.delay = [2]bool{}, 50*time.Millisecond
-	st.clients()
-	st.heal()
 	for _, s := range st.servers {
 		if held && !s.facts(acc).Bin.Held {
 			st.fail(judge.Unmerged, "%v lacks the legal hold on %s", s.side, acc.name)
@@ -312,6 +332,54 @@ func (st *storm) loseInOutage() (kept []*keeper) {
 		st.setHold(survivor, acc, false)
 	}
 	return kept
+}
+
+// moveToAndFro takes a message out of INBOX and back, twice.
+func (st *storm) moveToAndFro(s *server, acc *account) {
+	st.do(func(t *task) {
+		var moving mailbox.ID
+		for i := range 4 {
+			folders := [...]string{mailbox.Inbox, "Junk"}
+			se, err := t.selectFolder(s, acc, folders[i%2], nil)
+			if err != nil || len(se.Entries) == 0 {
+				return
+			}
+			e := se.Entries[max(0, slices.IndexFunc(se.Entries, func(e mailbox.Entry) bool { return e.Message == moving }))]
+			moving = e.Message
+			_ = t.change(s, acc, se.move([]mailbox.UID{e.UID}, folders[1-i%2])) // the judge knows what came of it
+		}
+	})
+}
+
+// replaceDeclared declares a lost machine gone. What its peer shows once it has read the streams must outlast the rebuild.
+func (st *storm) replaceDeclared(s *server) {
+	survivor := s.peer()
+	survivor.declarePeerGone()
+	st.clients()
+	st.sleep(2 * leaseLength)
+	st.awaitReading(survivor)
+	before, brought := st.viewsOn(survivor), st.broughtBack()
+	s.start()
+	st.heal()
+	if st.broughtBack() == brought {
+		st.expectSame(before, st.server(), true)
+	}
+}
+
+// rollBackAfterALook has a machine show its folders alone, change nothing, and go back to a snapshot.
+func (st *storm) rollBackAfterALook() {
+	st.heal()
+	s := st.server()
+	st.put(s.peer(), st.account())
+	st.settle()
+	s.sever()
+	st.sleep(2 * leaseLength)
+	snapshot := s.justOld()
+	st.viewsOn(s)
+	s.loseDisk(snapshot, witnessRolledBack)
+	s.start()
+	st.clients()
+	st.converge()
 }
 
 // lodgeAsClone starts a snapshot somewhere else, where a drill deletes all the mail. The real side goes on, and restarts.

@@ -38,7 +38,7 @@ func (s *server) tendStandIns() {
 	for _, k := range s.reachable() {
 		s.dropOwn(k)
 		for _, st := range k.streams {
-			if st.head.Side != s.side && st.holdsChanges() {
+			if st.holdsChanges() {
 				s.read(st)
 			}
 		}
@@ -47,6 +47,9 @@ func (s *server) tendStandIns() {
 
 func (s *server) read(st *lodgedStream) {
 	verdict, r := s.disk.Judge(&st.head, s.linked()), s.readings[st.id]
+	if st.head.Side == s.side && s.disk.Epochs.Reached(st.head.Position().Epoch) < st.head.Position().Seq {
+		verdict = s.disk.JudgeOwn(&st.head)
+	}
 	if verdict.Fate == protocol.Unneeded {
 		return
 	}
@@ -61,10 +64,10 @@ func (s *server) read(st *lodgedStream) {
 	switch {
 	case verdict.Fate == protocol.Orphaned:
 		s.inheritStream(st, r)
-	case verdict.Fate == protocol.Doubtful && s.caughtUp() && s.disk.Fill == merge.Rebuilt: // the operator waits for that
+	case verdict.Fate == protocol.Doubtful && (s.caughtUp() && s.disk.Fill == merge.Rebuilt || s.disk.PeerGone && s.w.chance(0.02)):
 		s.admitStream(st, r)
 	}
-	if (verdict.Fate == protocol.Spent || !r.unfinished(st)) && s.synced.MayDrop(&st.head, s.linked()) {
+	if st.head.Side != s.side && (verdict.Fate == protocol.Spent || !r.unfinished(st)) && s.synced.MayDrop(&st.head, s.linked()) {
 		s.dropIfOnBoth(st, r.needed)
 	}
 }

@@ -22,6 +22,7 @@ type Change struct {
 	lost   bool // perhaps, with a disk
 
 	cover Cover
+	swept Tick // when it was lodged, if that was after its answer
 
 	disowned bool // its side was admitted as a spare before the peer had heard of it
 

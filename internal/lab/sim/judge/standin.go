@@ -21,10 +21,20 @@ const (
 // StandIn notes the cover of a side's next answers.
 func (j *Account) StandIn(side mailbox.Side, cover Cover) { j.covers[side] = cover }
 
+// Swept notes that a stand-in has caught up with a side's answers since a tick.
+func (j *Account) Swept(side mailbox.Side, since Tick) {
+	now := j.clock.Tick()
+	for _, c := range j.changes {
+		if c.Side == side && c.acked >= since && c.cover == Nothing {
+			c.cover, c.swept = AllChanges, now
+		}
+	}
+}
+
 // Unlodged notes a second loss: of all that a side has lodged since a tick, or of the disk that was to read it.
 func (j *Account) Unlodged(side mailbox.Side, since Tick) {
 	for _, c := range j.changes {
-		if c.Side == side && c.acked >= since {
+		if c.Side == side && max(c.acked, c.swept) >= since {
 			c.cover = Nothing
 		}
 	}
