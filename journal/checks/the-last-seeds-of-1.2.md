@@ -51,3 +51,14 @@ One shows an open bug. In the others we found nothing that breaks a promise, but
 | 7300002269 | The same. | **Not traced.** The rebuilt side keeps four deleted messages for `undelete` by the log, and three from a snapshot. Its folders are the same. |
 | 14438, 5600138048, 7100003243 | An honest side is turned away. | It had gone back to a copy with no witness. It stored a meeting that its peer never finished, and the check then forgets that it was rolled back. The refusal is limit 3's, and a drill's copy could have the same records. |
 | 5600172348 | A tombstone stays. | The simulator took its "earlier state" of an account between two slices of a move, and later moved that half-built copy, as no server does. Its UIDNEXT was ahead of its mail, so the next pass brought a pinned message without the record of its delivery. The check allows such a tombstone only for a delivery. |
+
+## The same seeds with the rules of 1.3
+Eight of the 16 pass once [retries](../repeats-in-doubt.md) and [moves](../crossed-moves.md) have their new rules. That proves little, as a run may take another course. These verdicts are model-labelled.
+
+| seeds | now |
+| --- | --- |
+| 6200034895, 5600159775, 5700160710, 5700191995 | They pass. A delivery with one copy makes no double any more, but the judge could still misread one with several. |
+| 5500018340, 5700057310, 5700143110, 14438 | They pass, though nothing was done about their causes. |
+| 5700171254 | It fails, by K9. It is the only one in which a client gets a wrong answer. |
+| 7300002269 | It fails. The sound side had expunged two messages that the old disk had carried to Trash, and later deleted Trash. The two ways to rebuild keep different records of deleted mail, probably the originals or their rescued copies. We did not confirm that. The folders are the same. |
+| 5700176171, 6200011345, 6100009233, 5600138048, 7100003243, 5600172348 | They fail as before. |
