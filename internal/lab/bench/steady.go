@@ -15,6 +15,7 @@ type steady struct {
 	Rate      float64       `help:"Deliveries a second, whether or not earlier ones have been answered. By default, flat out."`
 	Duration  time.Duration `default:"10s" help:"How long to deliver."`
 	Kill      bool          `help:"Kill side b a third of the way through. Without --rate, first find the top rate, and use half of it."`
+	Alone     bool          `help:"Deliver to side a while b is down."`
 }
 
 func (s *steady) accounts() int { return s.Mailboxes + probeAccounts }
@@ -25,6 +26,9 @@ func (s *steady) run(ctx context.Context, r *rig) error {
 	}
 	if s.Kill {
 		return s.failOver(ctx, r)
+	}
+	if s.Alone {
+		return s.alone(ctx, r)
 	}
 	l := newLive(r, s.Mailboxes)
 	if err := l.warm(); err != nil {
@@ -65,6 +69,43 @@ func (s *steady) deliver(ctx context.Context, l *live, period time.Duration) err
 		all.Go(func() error { return l.flatOut(ctx, stop) })
 	}
 	return all.Wait()
+}
+
+// alone measures what a side does without its peer, and checks that all of it crosses afterwards.
+func (s *steady) alone(ctx context.Context, r *rig) error {
+	if r.pair == nil {
+		return errNotOurs
+	}
+	outage := r.mark()
+	r.takeDown()
+	const lease = 3 * time.Second // and a little more
+	if err := load.Sleep(ctx, lease); err != nil {
+		return err
+	}
+	l, began := newLive(r, s.Mailboxes), time.Now()
+	stop, cancel := context.WithTimeout(ctx, s.Duration)
+	defer cancel()
+	var sending errgroup.Group
+	if s.Rate > 0 {
+		sending.Go(func() error { return l.send(ctx, stop, s.Rate) })
+	} else {
+		for range r.Connections {
+			sending.Go(func() error { return l.flatOut(ctx, stop) })
+		}
+	}
+	if err := sending.Wait(); err != nil {
+		return err
+	}
+	acks := l.ack.Between(began, began.Add(s.Duration))
+	r.figures.add("acked_per_s", float64(acks.Len())/s.Duration.Seconds())
+	r.figures.addLatencies("ack", acks)
+	if err := r.repair(ctx); err != nil {
+		return err
+	}
+	if _, err := r.awaitQuiet(ctx, outage, nil); err != nil {
+		return err
+	}
+	return r.note(r.checkApart(ctx, outage))
 }
 
 // failOver measures what killing a side does to the acks of the other.

@@ -123,7 +123,7 @@ const headEpochs = 1000
 
 func encodeHead(d protocol.Disk) []byte {
 	d.Epochs = d.Epochs[max(0, len(d.Epochs)-headEpochs):]
-	d.PeerEpochs, d.PeerEnds, d.Silences = nil, nil, nil
+	d.PeerEpochs, d.PeerEnds, d.Silences = d.PeerEpochs[max(0, len(d.PeerEpochs)-1):], nil, nil
 	return codec.Append(nil, &d)
 }
 
