@@ -16,6 +16,7 @@ func TestAFullWitnessFitsInASector(t *testing.T) {
 	}
 	w.Withdrawals, w.Unsent, w.FileSystems = math.MaxInt, math.MaxInt64, math.MaxInt
 	w.Peer, w.KeepsBodies, w.Own, w.Missed = w.Epochs[0], true, w.Epochs[0], Missed{Messages: math.MaxInt64, Changes: true, In: w.Epochs[0]}
+	w.Lodged, w.Missed.Lodged = true, true
 	if n := len(codec.Append(nil, &w)); n > 512-6 {
 		t.Errorf("it takes %d bytes", n)
 	}

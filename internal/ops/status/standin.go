@@ -25,8 +25,8 @@ func standInFindings(s lodging.Status) (all []Finding) {
 		case lodging.WhyDamaged:
 			add("stand-in-kept", Critical, "the stand-in %s has lost part of what machine %s had lodged, so changes may be missing: "+choice, k.StandIn, k.Machine)
 		default:
-			add("stand-in-kept", Critical, "the stand-in %s keeps %[3]s that machine %[2]s took alone, and that may have been a drill or an old disk: "+choice,
-				k.StandIn, k.Machine, amount.Count(k.Messages, "message"))
+			add("stand-in-kept", Critical, "the stand-in %s keeps %[3]s, with %[4]s, that machine %[2]s made alone. That may have been a drill or an old disk: "+choice,
+				k.StandIn, k.Machine, amount.Count(k.Changes, "change"), amount.Count(k.Messages, "message"))
 		}
 	}
 	if len(s.Unheard) > 0 {

@@ -30,8 +30,9 @@ type Side interface {
 
 	// Take is protocol.Account.TakeLodged. It reports false only for a hole, and returns ErrNotNow if the account can't take any lines yet.
 	Take(account string, r protocol.Reading, l *merge.Lodgment) (taken bool, _ error)
-	// Adopt takes mail as a spare's, or only looks if admitted is false. It returns how many changes the account has lacked.
-	Adopt(account string, changes []merge.Change, admitted bool) (lacked int, _ error)
+	// Adopt is protocol.Account.AdoptLodged, but only looks if admitted is false. It returns how many
+	// messages the account lacked, and how many of the changes it has never heard of.
+	Adopt(account string, r protocol.Reading, changes []merge.Change, admitted bool) (lacked, unheard int, _ error)
 	// Hear is protocol.Disk.HearLodged.
 	Hear(head *protocol.Disk)
 	Clock() clock.Record

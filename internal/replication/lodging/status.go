@@ -127,3 +127,18 @@ func (l *Lodger) restoreCover(unlodged int64) {
 		l.store.NoteLodged(true)
 	}
 }
+
+// noteMadeGood ends the alarm about this side's last disk, once the peer has dropped its streams. It does that when both disks have them.
+func (l *Lodger) noteMadeGood() {
+	if !l.cover.sawOrphan.Load() || !l.store.Missed().Lodged {
+		return
+	}
+	for _, w := range l.writers {
+		if _, err := w.look(); err != nil || w.lastListing().orphans > 0 {
+			return
+		}
+	}
+	if _, err := l.store.GiveUpMissed(); err == nil {
+		l.log.Info("both disks now have what this side's lost data folder had lodged")
+	}
+}

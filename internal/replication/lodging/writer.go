@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
@@ -16,7 +18,7 @@ import (
 
 const (
 	// inFlight is how many appends may be on their way, so that a round trip is not waited for twice.
-	inFlight = 4
+	inFlight, bytesInFlight = 32, 16 << 20
 	// maxQueued is how many pieces may wait, before a keeper that takes them too slowly is skipped.
 	maxQueued = 8192
 )
@@ -227,17 +229,21 @@ type flight struct {
 	cancel context.CancelFunc
 }
 
+func (f *flight) weight() int64 { return min(int64(len(*f.buffer)), bytesInFlight) }
+
 // write returns once the chain has ended.
 func (w *writer) write(c *chain) {
 	flights := make(chan *flight, inFlight-1)
 	pack := newPacker(w, c)
 	defer pack.close()
+	room := semaphore.NewWeighted(bytesInFlight)
 	var confirmer sync.WaitGroup
 	confirmer.Go(func() {
 		for f := range flights {
 			if w.confirm(c, f) {
 				pack.noteTime(f)
 			}
+			room.Release(f.weight())
 			buffers.Put(f.buffer)
 		}
 	})
@@ -269,6 +275,9 @@ func (w *writer) write(c *chain) {
 			w.oldest = time.Now()
 		}
 		w.mu.Unlock()
+		if room.Acquire(c.ctx, f.weight()) != nil {
+			return
+		}
 		w.begin(c, f)
 		flights <- f
 	}

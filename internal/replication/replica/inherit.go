@@ -66,11 +66,13 @@ func (r *Replica) awaitBothDisks(began *state) error {
 	if _, err := began.link.Calls.Call(ctx, []byte{callRepair}); err != nil { // for the lost bodies that the visitor has brought
 		return err
 	}
-	return r.awaitBacklog(ctx)
+	return r.awaitBacklog(ctx, func(l *ledger.Ledger, own uint64) bool {
+		return l.Safe >= own || l.Stored >= own && l.PeerMisses().Messages == 0
+	})
 }
 
-// awaitBacklog returns nil once the peer has all the changes that we have made so far, and their bodies.
-func (r *Replica) awaitBacklog(ctx context.Context) error {
+// awaitBacklog returns nil once each account has crossed as far as it has got by now.
+func (r *Replica) awaitBacklog(ctx context.Context, hasCrossed func(l *ledger.Ledger, own uint64) bool) error {
 	// A busy account is never done with its later changes. And all are noted first, or each would cost a round trip.
 	due := map[string]uint64{}
 	err := each(ctx, r.store.Dirty, func(q store.Queued) error {
@@ -83,7 +85,7 @@ func (r *Replica) awaitBacklog(ctx context.Context) error {
 		a := r.acquire(name)
 		err = a.whileLinked(ctx, func() bool {
 			a.rounds.Want(false)
-			return a.ledger.Safe >= own || a.ledger.Stored >= own && a.ledger.PeerMisses().Messages == 0
+			return hasCrossed(a.ledger, own)
 		})
 		a.release()
 	}

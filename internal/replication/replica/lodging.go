@@ -96,12 +96,17 @@ func (s lodgingSide) EachDirty(ctx context.Context, visit func(string)) error {
 
 func (s lodgingSide) AwaitSafe(repaired bool) error {
 	now := s.r.state.Load()
-	if repaired || !now.safe {
-		return s.r.awaitBothDisks(now)
+	if !now.safe {
+		return ErrApart
+	}
+	if repaired {
+		if err := s.r.awaitBothDisks(now); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithTimeout(now.link.ctx, handOverPatience)
 	defer cancel()
-	return s.r.awaitBacklog(ctx)
+	return s.r.awaitBacklog(ctx, protocol.HasOnBoth)
 }
 
 func (s lodgingSide) Take(name string, reading protocol.Reading, l *merge.Lodgment) (taken bool, _ error) {
@@ -118,7 +123,7 @@ func (s lodgingSide) Take(name string, reading protocol.Reading, l *merge.Lodgme
 	return taken, err
 }
 
-func (s lodgingSide) Adopt(name string, changes []merge.Change, admitted bool) (lacked int, _ error) {
+func (s lodgingSide) Adopt(name string, reading protocol.Reading, changes []merge.Change, admitted bool) (lacked, unheard int, _ error) {
 	deleted := map[mailbox.ID]bool{}
 	for _, ch := range changes {
 		if ch.Message != nil {
@@ -136,15 +141,21 @@ func (s lodgingSide) Adopt(name string, changes []merge.Change, admitted bool) (
 		for _, picked := range a.rules.Picks(offered) {
 			lacked += int(picked)
 		}
+		for _, ch := range changes {
+			if (ch.Message != nil || ch.Folder != nil || ch.Name != nil || ch.Note != nil) && !a.ledger.HasHeard(ch.Position) {
+				unheard++
+			}
+		}
 		if admitted {
+			reading.Fate = protocol.Doubtful // an orphaned stream comes here only for what lies beyond a hole
+			sound = a.rounds.AdoptLodged(reading, changes)
 			a.rounds.Want(false)
-			a.rules.AdoptLodged(changes)
 		}
 	})
 	if err == nil && !sound {
 		err = lodging.ErrNotNow
 	}
-	return lacked, err
+	return lacked, unheard, err
 }
 
 func (s lodgingSide) Hear(head *protocol.Disk) {

@@ -86,7 +86,7 @@ func (s *Store) findMissed(seen *protocol.Witness) {
 		s.own.at = s.chained // any backlog may have been acknowledged
 		return
 	}
-	last := protocol.Missed{Messages: seen.Unsent, Changes: true, In: seen.Own}
+	last := protocol.Missed{Messages: seen.Unsent, Changes: true, In: seen.Own, Lodged: seen.Lodged}
 	if seen.Apart && seen.Unsent > 0 {
 		last.In = lastFrame(seen)
 	}

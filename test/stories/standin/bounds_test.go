@@ -2,6 +2,7 @@ package standin_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -126,5 +127,21 @@ func TestAnErasedAccountsStreamThatIsPutBackRevivesNothing(t *testing.T) {
 		if names := s.mailOf(b).names(); names != "" || s.lodgedStreams() > 0 {
 			s.T.Errorf("b has %s, and %d streams are left", names, s.lodgedStreams())
 		}
+	}, third)
+}
+
+func TestAPeerThatAlwaysLagsDoesNotFillTheStandIn(t *testing.T) {
+	tell(t, func(s *story) {
+		s.Pair()
+		s.slowDisk(b, 400*time.Millisecond)
+		stop := s.Every(100*time.Millisecond, func(i int, _ *sync.WaitGroup) { s.Must(s.Send(a, users[0], fmt.Sprint(i), 20_000)) })
+		time.Sleep(time.Minute)
+		used, _ := s.thirds[0].folder.Load().Usage()
+		stop()
+		if sent := s.thirds[0].bytes.Load(); sent < 2<<20 || used > sent/3 || s.status(a).OneDisk > 0 {
+			s.T.Errorf("of %d bytes the stand-in still has %d; side a has %+v", sent, used, s.status(a))
+		}
+		s.Fault.Store(nil)
+		s.Converge()
 	}, third)
 }

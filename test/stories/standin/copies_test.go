@@ -130,6 +130,32 @@ func TestADrillsStreamCanBeDiscarded(t *testing.T) {
 	}, third)
 }
 
+func TestADrillThatOnlyDeletesIsKeptToo(t *testing.T) {
+	tell(t, func(s *story) {
+		s.Pair()
+		s.deliverToAll(a, "one")
+		s.Settle()
+		clone := s.Image(a, 100)
+		s.deliverToAll(a, "two")
+		s.Settle()
+		want := s.mailOf(b)
+		s.Part()
+		s.Stop(a)
+		s.thirds[0].away.Store(true)
+		s.Restart(a, clone)
+		time.Sleep(rig.Bound)
+		s.expunge(a, users[0], "one")
+		s.thirds[0].away.Store(false)
+		time.Sleep(rig.Bound)
+		s.kill(a)
+		s.declareGone(b)
+		s.expect(b, want, "after declare-gone")
+		if kept := s.status(b).Kept; len(kept) != 1 || kept[0].Changes == 0 {
+			s.T.Errorf("b keeps %+v", kept)
+		}
+	}, third)
+}
+
 func TestAClonesDeliveryDoesNotStopTheRealSide(t *testing.T) {
 	tell(t, func(s *story) {
 		s.Pair()

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -210,4 +212,42 @@ func TestALegalHoldThatWasSetAloneOutlastsTheDisk(t *testing.T) {
 		s.WantBinned("long after deleted mail is kept", users[0], 2, 2)
 		s.WantBinsReadable(users[0])
 	}, byDefault)
+}
+
+func TestTheAlarmAboutALostDiskEndsOnlyIfAllWasLodged(t *testing.T) {
+	for name, missed := range map[string]bool{"all lodged": false, "the last answer not": true} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *story) {
+				s.alone()
+				s.send("lodged", 4, 1000, instant)
+				if missed {
+					s.Inject(func(_ int, op errorfs.Op) error {
+						if strings.Contains(op.Path, ".stand-in") {
+							return errorfs.ErrInjected
+						}
+						return nil
+					})
+					for _, m := range s.thirds {
+						m.away.Store(true)
+					}
+					s.send("on one disk", 1, 1000, instant)
+				}
+				next := s.kill(a)
+				s.Must(next.RemoveAll("/data"))
+				s.Fault.Store(nil)
+				for _, m := range s.thirds {
+					m.away.Store(false)
+				}
+				s.Restart(a, next)
+				if time.Sleep(time.Minute); !s.Sides[a].LostDisk().Any() {
+					s.T.Error("there is no alarm while the peer is away")
+				}
+				s.boot(b)
+				s.rest()
+				if alarm := s.Sides[a].LostDisk().Any(); alarm != (missed || s.setup == control) {
+					s.T.Errorf("the alarm is on: %v", alarm)
+				}
+			}, control, byDefault, third, both)
+		})
+	}
 }

@@ -15,7 +15,7 @@ import (
 
 func (s *story) slowDisk(slow int, sync time.Duration) {
 	s.Inject(func(side int, op errorfs.Op) error {
-		if side == slow && rig.IsSync(op) && strings.HasPrefix(op.Path, "/data") {
+		if side == slow && rig.Syncs(op, rig.Bodies) { // Pebble holds a mutex over some syncs, which would stop the fake clock
 			time.Sleep(sync)
 		}
 		return nil
@@ -213,7 +213,7 @@ func TestAnswersShareAppendsAndWaitOneRoundTrip(t *testing.T) {
 			})
 		}
 		clients.Wait()
-		if n := s.thirds[0].appends.Load() - before; n > 40 {
+		if n := s.thirds[0].appends.Load() - before; n > 60 {
 			s.T.Errorf("200 answers took %d appends", n)
 		}
 		s.Fault.Store(nil)
