@@ -106,6 +106,7 @@ func TestALodgedMoveRescues(t *testing.T) {
 	for name, meanwhile := range map[string]func(*outage){
 		"from a deletion that never crossed":        func(*outage) {},
 		"from a deletion that the lost disk stored": func(o *outage) { handOver(o.b, o.a) },
+		"that had crossed":                          func(o *outage) { tell(o.a, o.b) },
 		"after the rebuild":                         func(o *outage) { o.b.Resupply(new(merge.Offering), 1000) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -222,4 +223,32 @@ func TestALodgmentRetellsTheTreeOnlyIfItChangesThat(t *testing.T) {
 		}
 		return true
 	})
+}
+
+// Side b drops its double for a's copy. Side a shows both, and its user deletes a's.
+func TestALodgedDeletionSparesADoubleUnlessItsDiskHadTheDrop(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*outage)
+		want      int64
+	}{
+		"the drop never crossed": {func(*outage) {}, 1},
+		"b has deleted that copy too": {func(o *outage) {
+			o.removeFirst(o.b, o.b.Ledger.Folder(o.b.Ledger.Message(mailbox.ID{'x'}).Folder).Fact.Name)
+		}, 1},
+		"a had the drop before its user": {func(o *outage) { tell(o.b, o.a) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := &outage{race: newRace(t)}
+			o.deliver(o.a, 'x', "Junk")
+			o.fileByScript(o.b, "Junk", "Junk")
+			o.showBoth("Junk")
+			c.meanwhile(o)
+			o.removeFirst(o.a, "Sent")
+			o.answer()
+			o.read()
+			if o.b.Resupply(new(merge.Offering), math.MaxInt); o.b.Ledger.Messages != c.want {
+				t.Errorf("the pair has %d copies, want %d", o.b.Ledger.Messages, c.want)
+			}
+		})
+	}
 }

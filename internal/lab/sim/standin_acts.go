@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
@@ -359,9 +360,14 @@ func (st *storm) replaceDeclared(s *server) {
 	st.sleep(2 * leaseLength)
 	st.awaitReading(survivor)
 	before, brought := st.viewsOn(survivor), st.broughtBack()
+	rescueDue := slices.ContainsFunc(st.accounts, func(acc *account) bool { // of a move that had crossed, so that no stream has it
+		return len(survivor.facts(acc).MessagesWhere(func(m *ledger.Message) bool {
+			return m.Escape != nil && !survivor.kvs[acc.index].Linked(m.ID.Rescued())
+		})) > 0
+	})
 	s.start()
 	st.heal()
-	if st.broughtBack() == brought {
+	if st.broughtBack() == brought && !rescueDue {
 		st.expectSame(before, st.server(), true)
 	}
 }

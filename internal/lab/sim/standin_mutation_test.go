@@ -30,9 +30,16 @@ func init() {
 		{"stand-in 11: doubting a stopped server's copy", judge.Lost, []edit{{lodgedFile, " || d.peerWentOnWithout(head.Epochs)", ""}}},
 		{"stand-in 11: admitting a doubtful stream's mail", judge.Lost, []edit{{lodgeFile, "a.Adopt(offeredIn(changes))", ""}}},
 		{"stand-in 12: withdrawing a moved UID at once", judge.Renumbered, []edit{{"core/merge/rebuild.go", "a.lodged && a.Self.PeerGone &&", "false &&"}}},
-		{"stand-in 12: giving up a moved UID after the rebuild", judge.LowNumber, []edit{{lodgeFile, "a.giveUpNumber(m)", ""}}},
 		{"stand-in 13: dropping only at Safe", judge.Lost, []edit{{lodgedFile, "l.Safe >= own && l.PeerMisses().Messages == 0", "l.Stored >= own"}}},
 		{"stand-in 16: the witness", Unwitnessed, []edit{{lodgedFile, "d.Hear(head.Testimony())", ""}}},
 		{"stand-in 16: ignoring a clone", Slandered, []edit{{lodgedFile, "if !head.has(ours) {", "if false {"}, {lodgedFile, "if ours.Epoch == d.Gaps.MetIn {", "if false {"}}},
+	}...)
+	rareMutations = append(rareMutations, []struct {
+		rule, caughtBy string
+		edits          []edit
+	}{
+		{"stand-in 12: giving up a moved UID after the rebuild", "TestAUIDThatALostDiskShowedGoneIsGivenUpAfterTheRebuild", []edit{{lodgeFile, "a.giveUpNumber(m)", ""}}},
+		{"stand-in 9: a drop that the lost disk had stored", "TestALodgedDeletionSparesADoubleUnlessItsDiskHadTheDrop", []edit{{lodgeFile, "a.forgetAnsweredDrops(ch.Message.ID, l.Heard)", ""}}},
+		{"stand-in 9: a double that the lost disk's user kept", "TestALodgedDeletionSparesADoubleUnlessItsDiskHadTheDrop", []edit{{lodgeFile, "a.rescueLastCopies(fact, m)", ""}}},
 	}...)
 }

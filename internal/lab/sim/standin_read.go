@@ -111,6 +111,11 @@ func (s *server) noteRescued(acc *account, a *protocol.Account, changes []merge.
 		if ch.Message == nil {
 			continue
 		}
+		if m := a.Ledger.Message(ch.Message.ID); m != nil {
+			for _, double := range m.Doubles {
+				acc.unsentRescues[double.ID.Rescued()] = true
+			}
+		}
 		if m := a.Ledger.Message(ch.Message.ID.Rescued()); m != nil {
 			acc.unsentRescues[m.ID] = true
 			if !m.Gone && !s.bodies[m.Content] {
