@@ -24,6 +24,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Waits behind a backlog](waits.md) | A reader that missed acknowledged mail, and what stood in front of small accounts. |
 | [A planned restart](planned-restart.md) | Three reasons why the side that had stayed up kept its clients waiting. |
 | [Old disks](old-disks.md) | A server that comes back empty or out of date, and when a tombstone may go. |
+| [Tombstones for a time](tombstones-for-a-time.md) | Remembering deletions for 30 days, what that costs, and what a rebuild pins. |
 | [When changes cross](crossing-changes.md) | Moved mail against a deletion, two "New Folder"s, and the end of the retry window. |
 | [An old store](old-store.md) | Twenty million messages: collection that costs what changed, and a cache that took four times its size. |
 | [Body storage](body-storage.md) | Where bodies live on disk. |
@@ -76,6 +77,8 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [The simulator](simulator.md) | The rules under seeded faults, and the bugs that it found. |
 | [The history checker](history-checker.md) | Holding what clients saw to the promises. |
 | [What the fixes cost](cost-of-the-fixes.md) | Steady load and a catch-up, before and after the review's bugs were fixed. |
+| [What a script discards](discarded-mail.md) | Keeping it as deleted mail, and the periods of `duplicate`. |
+| [Admitting a machine's changes](admitting-changes.md) | Why `admit` refuses until it is told to keep or drop them. |
 | [Spares](spares.md) | Who may take a side's place, what an admitted machine hands over, and who obeys whom. |
 | [How far to jump](how-far-to-jump.md) | Two jumps from the same UIDs must not land in one place. |
 | [Closing old gaps](closing-old-gaps.md) | `twinbox renumber`, and a count for status that reads no entry. |

@@ -1,6 +1,6 @@
 # O9: both right disks were emptied after both sides had run on older copies
 
-**Partly fixed.** Deleted mail that came back in a gap can stay when the right disks return.
+**Fixed.**
 
 - **Found by:** the review of 101206c.
 - **Showed:** mail that was on both right disks was on neither, and no loss was known.
@@ -12,10 +12,8 @@
   An empty folder on fewer gets no link with a peer that can't vouch for its own disk, until a disk is mounted or that peer is resumed. A new disk restores the number, so restore.md's steps are as before.
   New tags in the witness and the hello; both sides must be on this release. `TestARestoredSideWaitsForADiskThatIsNotMounted`, which fails without it.
   By a second reading, it refuses nothing beside a sound peer. Beside one that is not, it also refuses a new folder that is rightly on fewer file systems, such as a plain folder in place of a btrfs subvolume, until `resume`.
-- **Left:** nothing is lost, but mail that was deleted between the older copy and the right disk is brought back by the salvage, and mostly stays: the right disk has pruned those tombstones.
-  A backup that is put back does the same, in the accounts of which no whole copy went into the salvage. One slip is still enough, if a is given the wrong empty disk, or its mail never had a file system of its own. Status is then critical.
-  Those can't be prevented: the two servers' folders, witnesses and mounts are then just what they are after restore.md's steps for two lost disks, which must link with no further command.
-  The four `TestDeletedMailThat...` assert what happens.
+- **Deleted mail** that the salvage brought back used to stay, as the right disk had pruned those tombstones. It now keeps [tombstones for a time](../tombstones-for-a-time.md), and deletes that mail again, unless a user has since deleted another copy of it.
+  Tests: the four `TestDeletedMailThat...`, and `TestALateDiskSparesTheCopyThatAUserKeptMeanwhile`.
 - **Tried, and undone as it lost mail** (b6fd5e7): the copy left a note of what it had heard, and a late disk that had heard all of that deleted again what it lacked. That cured all but a replaced machine's case.
   But to have heard of a message and lack it doesn't prove that the pair's copy may go. Two losses were shown, on both sides and with no word of them (`rebuild/late_test.go`, which now guards against both):
   1. A client had copied a message and expunged the original. The backup brought the original back, and the user deleted the copy as a double. The right disk then deleted the original.

@@ -26,7 +26,7 @@ type Command struct {
 	Steady   steady    `cmd:"" help:"Deliver to a linked pair, flat out or at a fixed rate."`
 	Catchup  catchup   `cmd:"" help:"Time the catch-up after an outage, under live load."`
 	Hot      hot       `cmd:"" help:"Deliver to one folder on both sides, and count what is renumbered."`
-	Churn    churn     `cmd:"" help:"Run a compressed month of deliveries and deletions, and watch the disk."`
+	Churn    churn     `cmd:"" help:"Run 90 compressed days of deliveries and deletions, and watch the disk."`
 	Old      oldStore  `cmd:"" help:"Build a store with years of mail, and compare it with a new one, with cold caches."`
 	Dense    dense     `cmd:"" help:"Load a pair of many accounts and sessions for an hour, with faults, and watch its memory and open files."`
 	Fleet    manyPairs `cmd:"" help:"Deliver to many pairs, here or on other machines, with IMAP clients."`

@@ -9,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 func keepTombstones(r *rig.Rig, keep time.Duration) {
@@ -86,5 +87,29 @@ func TestOldMailThatOutlivedARebuildLeavesNoTombstone(t *testing.T) {
 		rig.RunCommands(r, a, "u0", `STORE 1:* +FLAGS (\Deleted)`, "EXPUNGE")
 		time.Sleep(time.Minute)
 		wantTombstones(r, "long after the deletion", 1)
+	})
+}
+
+// Bug GR1. No deleted mail is kept, so only the tombstone shows that the image's mail is no second run's.
+func TestAnImageFromAnOutageQuarantinesNothingThatWasDeletedSince(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		keepTombstones(r, time.Hour)
+		r.Pair()
+		r.Part()
+		r.Must(r.Send(a, "u0", "deleted", 100))
+		image := r.Image(a, 100)
+		r.Rejoin()
+		r.Settle()
+		rig.RunCommands(r, a, "u0", `STORE 1 +FLAGS (\Deleted)`, "EXPUNGE")
+		time.Sleep(time.Minute)
+		r.Restart(a, image)
+		r.Settle()
+		rig.ExpectMessages(r, "on the image", "u0", 0)
+		r.Must(r.Sides[b].Look(r.T.Context(), "u0", func(account replica.Reader) {
+			if q := account.Quarantined(); len(q) > 0 {
+				r.T.Errorf("quarantine has %v", q)
+			}
+		}))
 	})
 }
