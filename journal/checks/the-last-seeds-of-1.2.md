@@ -62,3 +62,5 @@ Eight of the 16 pass once [retries](../repeats-in-doubt.md) and [moves](../cross
 | 5700171254 | It fails, by K9. It is the only one in which a client gets a wrong answer. |
 | 7300002269 | It fails. The sound side had expunged two messages that the old disk had carried to Trash, and later deleted Trash. The two ways to rebuild keep different records of deleted mail, probably the originals or their rescued copies. We did not confirm that. The folders are the same. |
 | 5700176171, 6200011345, 6100009233, 5600138048, 7100003243, 5600172348 | They fail as before. |
+
+With those rules, 12,000 fresh seeds from 8100000000 on passed.
