@@ -35,3 +35,6 @@ A lost disk may hold another attempt at a delivery, so a rebuild pinned them all
 | run | tombstones lasted | metadata, early and late | disk in use, early and late | a tombstone |
 | --- | --- | --- | --- | --- |
 | 270,000 messages, beside builds that slowed its first half | 23 days on average, more towards the end | 18.0 and 20.3 MiB | 109 and 113 MiB | 275 bytes |
+| 180,000, with less beside it | 26 days | 13.1 and 12.2 MiB | 62 and 59 MiB | 209 bytes |
+
+In the second, metadata rises until day 30, and is level from there. A tombstone's figure includes what awaits compaction. Metadata is a fifth of the disk there, as the messages are small and last a week, while their tombstones last a month. Of the mail that passes in 30 days it is far less: at 110,000 deletions a day, a pair has 3.3 million tombstones, or 0.7 to 0.9 GB (extrapolated), for 600 GB of mail at 180 KB each.
