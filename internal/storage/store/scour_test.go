@@ -60,7 +60,8 @@ func TestAScourEndsOnlyOnceNoSnapshotOrManifestKeepsWhatWasDeleted(t *testing.T)
 	}
 	// They go straight to Pebble, so that they are alone in their tables, of which the name is then the last key.
 	key := slices.Concat([]byte{0xfe, 0xff}, name)
-	must.Succeed(t, s.DB().Flush())
+	must.Succeed(t, s.Scour(t.Context(), 3)) // which leaves the store's own keys in tables of their own
+	must.Succeed(t, s.DB().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	for i := range 1000 { // with so few deletions, Pebble would not rewrite the table by itself
 		must.Succeed(t, s.DB().Set([]byte{0xfe, byte(i >> 8), byte(i)}, bodytest.Noise(100), nil))
 	}
@@ -75,7 +76,7 @@ func TestAScourEndsOnlyOnceNoSnapshotOrManifestKeepsWhatWasDeleted(t *testing.T)
 
 	brief, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	if err := s.Scour(brief, 1); err == nil || must.Get(s.Scoured())(t) != 0 {
+	if err := s.Scour(brief, 1); err == nil || must.Get(s.Scoured())(t) == 1 {
 		t.Errorf("the scour has ended beside a snapshot, and left it in %q", holders())
 	}
 	release()
