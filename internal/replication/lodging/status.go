@@ -94,6 +94,32 @@ func (l *Lodger) Reading() bool {
 	})
 }
 
+// IsOn reports whether this side has any stand-in.
+func (l *Lodger) IsOn() bool { return len(l.writers) > 0 }
+
+// AwaitRead returns true once each has been read, or has failed to answer. It gives up when either channel is closed.
+func (l *Lodger) AwaitRead(cancel, linkEnded <-chan struct{}) bool {
+	for _, r := range l.readers {
+		for {
+			standing := l.side.Standing()
+			r.mu.Lock()
+			tried, passed := r.tried, r.passed
+			r.mu.Unlock()
+			if tried == occasionOf(standing) {
+				break
+			}
+			select {
+			case <-passed:
+			case <-cancel:
+				return false
+			case <-linkEnded:
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // cover is whether every change that has been answered is with the peer or a stand-in.
 // The witness has that too. It tells the next disk whether to raise an alarm that only an operator can end.
 type cover struct {

@@ -64,6 +64,7 @@ type chain struct {
 	accounts  map[string]*account
 	queue     []*piece
 	inherited map[string]Cursor // from an earlier run's streams
+	restsOn   map[string]uint64 // the lengths of those
 	serial    uint64
 }
 

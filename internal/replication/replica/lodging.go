@@ -3,10 +3,8 @@ package replica
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"twinbox.dev/twinbox/internal/core/clock"
-	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/lodging"
@@ -72,7 +70,7 @@ func (s lodgingSide) Gather(name string, from lodging.Cursor, thorough bool) (st
 		st.Next = lodging.Cursor{Last: st.Lines.Last(), Bodies: from.Bodies}
 		st.More = len(st.Lines.Changes) > 0 && st.Next.Last.Seq < l.Own
 		misses := l.PeerMisses().Messages > 0
-		st.Safe = l.Safe >= l.Own && !misses
+		st.Safe = protocol.HasOnBoth(l, l.Own)
 		// A peer that is being rebuilt misses every body. No stand-in makes up for that.
 		atRisk := misses && max(l.Safe, from.Bodies) < l.Stored && now.self.Fill == merge.Rebuilt
 		if atRisk && thorough {
@@ -124,23 +122,12 @@ func (s lodgingSide) Take(name string, reading protocol.Reading, l *merge.Lodgme
 }
 
 func (s lodgingSide) Adopt(name string, reading protocol.Reading, changes []merge.Change, admitted bool) (lacked, unheard int, _ error) {
-	deleted := map[mailbox.ID]bool{}
-	for _, ch := range changes {
-		if ch.Message != nil {
-			deleted[ch.Message.ID] = ch.Message.Gone
-		}
-	}
-	offered := slices.DeleteFunc(slices.Clone(changes), func(ch merge.Change) bool {
-		return ch.Moving || ch.Note == nil && (!ch.NeedsBody() || deleted[ch.Message.ID])
-	})
 	var sound bool
 	_, err := s.step(name, toUse, func(a *account, _ *state) {
 		if sound = a.rounds.Trusted(); !sound {
 			return
 		}
-		for _, picked := range a.rules.Picks(offered) {
-			lacked += int(picked)
-		}
+		lacked = a.rules.LacksLodged(changes)
 		for _, ch := range changes {
 			if (ch.Message != nil || ch.Folder != nil || ch.Name != nil || ch.Note != nil) && !a.ledger.HasHeard(ch.Position) {
 				unheard++

@@ -251,3 +251,27 @@ func TestTheAlarmAboutALostDiskEndsOnlyIfAllWasLodged(t *testing.T) {
 		})
 	}
 }
+
+func TestANewDiskShowsNothingFromBeforeWhatItsPredecessorHadLodged(t *testing.T) {
+	tell(t, func(s *story) {
+		want := s.outage()
+		next := s.destroy(a)
+		s.boot(b)
+		time.Sleep(rig.Bound)
+		s.thirds[0].readDelay.Store(int64(12 * time.Second))
+		s.Restart(a, next)
+		s.AwaitLink()
+		s.KeepsTheLink(func() {
+			stop := s.Every(time.Second, func(i int, _ *sync.WaitGroup) {
+				s.Promptly("a delivery", func() error { return rig.Deliver(s.T.Context(), s.Sides[i%2].Node, "other", fmt.Sprint(i)) })
+				s.Promptly("a look at the sound side", func() error {
+					_, _, err := rig.Inbox(s.T.Context(), s.Sides[b].Node, users[i%2])
+					return err
+				})
+			})
+			defer stop()
+			s.expect(a, want, "at its first answer")
+		})
+		s.expectOnBoth(want, "after the rebuild")
+	}, third)
+}

@@ -97,6 +97,7 @@ type machine struct {
 	away, hung atomic.Bool
 	forgets    atomic.Int32 // so many appends take effect, and get no answer
 	delay      atomic.Int64
+	readDelay  atomic.Int64
 	appends    atomic.Int64
 	bytes      atomic.Int64
 }
@@ -158,6 +159,7 @@ func (w *way) Read(ctx context.Context, stream string, from uint64, visit func(u
 	if err := w.reach(ctx); err != nil {
 		return err
 	}
+	time.Sleep(time.Duration(w.readDelay.Load()))
 	return w.folder.Load().Read(ctx, stream, from, visit)
 }
 
