@@ -81,5 +81,5 @@ Comparing digests would have been simpler, but lines that differ by hand never a
 
 ## What the fault runs found
 `twinlab chaos` now records a lost disk as one that excuses no acknowledged change, and a side that isn't lodging at that moment fails the run.
-Three runs of three minutes, with about 25 such losses under load, lost nothing in the end. But each showed wrong answers for about a second: the new disk was rebuilt before its peer had read the streams,
+Three runs of three minutes, with 23 such losses under load, lost nothing in the end. But each showed wrong answers for about a second: the new disk was rebuilt before its peer had read the streams,
 so its clients saw mail that they had expunged there, under its old UID. The short tests had all passed.

@@ -86,22 +86,27 @@ func TestNeitherIdlenessNorASlowLineEndsAConnection(t *testing.T) {
 	})
 }
 
-func TestAConnectionThatFallsSilentIsReplacedAndItsLastNoteCountsForNothing(t *testing.T) {
-	overALine(t, func(t *testing.T, l *line, c *Client) {
-		held := make(chan struct{})
-		l.gate.Store(new(func(dial int64, _ int) {
-			if dial == 1 {
-				<-held
+func TestAConnectionThatIsStuckIsReplacedAndItsLastNoteCountsForNothing(t *testing.T) {
+	for _, patience := range []time.Duration{time.Second, time.Hour} { // the first ends it before the service would
+		overALine(t, func(t *testing.T, l *line, c *Client) {
+			held := make(chan struct{})
+			l.gate.Store(new(func(dial int64, _ int) {
+				if dial == 1 {
+					<-held
+				}
+			}))
+			began := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			first, second := c.Begin(ctx, batch("a-1", 1, "held up")), c.Begin(ctx, batch("a-1", 1, "behind it"))
+			if first() == nil || second() == nil || time.Since(began) > min(patience, silence) {
+				t.Errorf("they have not both failed in time, after %v", time.Since(began))
 			}
-		}))
-		began := time.Now()
-		if err := Append(t.Context(), c, batch("a-1", 1, "held up")); err == nil || time.Since(began) > silence+heartbeat {
-			t.Errorf("got %v after %v", err, time.Since(began))
-		}
-		time.Sleep(longestPause)
-		must.Succeed(t, Append(t.Context(), c, batch("a-1", 1, "latest")))
-		close(held)
-		synctest.Wait()
-		wantList(t, c, "a-1 head latest 1")
-	})
+			time.Sleep(longestPause)
+			must.Succeed(t, Append(t.Context(), c, batch("a-1", 1, "latest")))
+			close(held)
+			synctest.Wait()
+			wantList(t, c, "a-1 head latest 1")
+		})
+	}
 }
