@@ -42,17 +42,20 @@ func leftOf(n mailbox.Announcement, in *Import) mailbox.Announcement {
 	return mailbox.Announcement{Validity: n.Validity, Next: n.Next}
 }
 
-// passImport puts a folder's next UID above all that an import may have shown on the peer.
+// ImportMargin is how many more UIDs the source of an import may issue, under the UIDVALIDITY that it shares with us, before it reaches ours.
+const ImportMargin = 1 << 16
+
+// passImport puts a folder's next UID above all that an import may have shown on the peer, and that its source may show before the next run.
 func (a *Account) passImport(f *ledger.Folder) {
 	if f.Name == "" || f.Validity == 0 {
 		return
 	}
 	name := a.Ledger.Name(f.Name).Fact
 	if name.Announced.Validity == f.Validity {
-		f.Next = max(f.Next, min(name.Announced.Next, mailbox.MaxUID))
+		f.Next = max(f.Next, name.Announced.Next.Plus(ImportMargin))
 	}
 	if name.Arrival.Validity == f.Validity { // the last batch's facts cross ahead of its numbers
-		f.Next = max(f.Next, min(name.Arrival.Next, mailbox.MaxUID))
+		f.Next = max(f.Next, name.Arrival.Next.Plus(ImportMargin))
 	}
 }
 

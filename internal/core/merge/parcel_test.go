@@ -73,9 +73,12 @@ func TestImport(t *testing.T) {
 		{"a batch that comes twice", steps{from(7, 1, 2), from(7, 1, 2)}, "7: 1=1 2=2", nil},
 		{"a batch that is missing", steps{from(7, 1, 2), from(7, 8)}, "7: 1=1 2=2", merge.ErrDiverged},
 		{"the source starts again", steps{from(7, 1, 2), from(8, 1, 3)}, "8: 1=1 3=3", nil},
-		{"it does so after mail came here", steps{from(7, 1), deliver, from(8, 1, 2)}, "8: 1=1 2=2 3=1 4=99", nil},
+		// Bug import.
+		{"our own mail keeps clear of the source's next", steps{from(7, 1), deliver}, "7: 1=1 65538=99", nil},
+		{"and keeps its UID when that comes", steps{from(7, 1), deliver, from(7, 2)}, "7: 1=1 65538=99 65539=2", nil},
+		{"it does so after mail came here", steps{from(7, 1), deliver, from(8, 1, 2)}, "8: 1=1 2=2 65539=1 65540=99", nil},
 		{"our own UIDVALIDITY, unused", steps{from(inboxValidity, 1, 2)}, "3003: 1=1 2=2", nil},
-		{"our own UIDVALIDITY, used", steps{deliver, from(inboxValidity, 1, 2)}, "3003: 3=99 4=1 5=2", nil},
+		{"our own UIDVALIDITY, used", steps{deliver, from(inboxValidity, 1, 2)}, "3003: 65539=99 65540=1 65541=2", nil},
 		{"a UID that clients break on", steps{from(7, 1, 1<<31)}, "3003: 1=1 2=2147483648", nil},
 		{"a UIDVALIDITY with no room above", steps{from(1<<32-1, 1, 2)}, "3003: 1=1 2=2", nil},
 	} {

@@ -56,10 +56,8 @@ func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
 	if f.Withholds = f.Withholds || len(fresh) < due; !changed && len(fresh) == 0 {
 		return
 	}
-	if fresh = inOrder(fresh); a.Stance > Joined && len(fresh) > 0 { // it may lack the peer's views
+	if fresh = inOrder(fresh); len(fresh) > 0 {
 		a.passImport(f)
-	}
-	if len(fresh) > 0 {
 		a.EndImporting()
 		passLanding(f)
 		a.skipUnheard(f)
