@@ -30,6 +30,7 @@ func subscriptions() []subscription {
 		on(protocol.EventLateMail, (*account).noteLateMail),
 		on(protocol.EventStepped, func(a *account) { a.r.noteVacated(a.name, a.ledger) }),
 		{protocol.EventRepaired, (*account).reportRepairs},
+		{protocol.EventOutrun, (*account).reportOutrun},
 		on(protocol.EventStepped, func(a *account) { a.r.tellWeight(a.name, a.ledger) }),
 		on(protocol.EventStepped, (*account).noteHeld),
 		on(protocol.EventStepped, (*account).wakeWaiters),

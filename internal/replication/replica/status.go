@@ -60,6 +60,8 @@ type Status struct {
 	Quarantines []string
 	// Unserved is the accounts that this side refuses to serve alone, as they are being imported.
 	Unserved []string
+	// RegistrarTrouble says why the last petition to the registrar was in vain, if it was.
+	RegistrarTrouble error
 	// Service is what clients meet. The disk's record changes a few syncs earlier.
 	Service protocol.Service
 	// HandedOver says that this machine has been replaced, and that both of the pair's disks have its mail.
@@ -93,6 +95,7 @@ func (r *Replica) Status() Status {
 		Deliveries: r.counts.deliveries.Load(), Links: s.links, RepairedFolders: r.counts.repairs.Load(),
 		RepairedBodies: r.counts.repaired.Load(), Revived: r.counts.revived.Load(), Losses: *r.losses.summary.Load(),
 	}
+	status.RegistrarTrouble = r.petitions.lastTrouble()
 	status.HandedOver, status.LateMail = r.handedOver.Load(), r.counts.lateMail.Load()
 	status.Deleted, status.CaughtUp = r.binKeeper.status(), status.CaughtUp && r.bins.heldIsSafe(s.link)
 	if r.forwards.due.Load() > 0 || !r.bins.holds.reinstated.Load() || r.lodger.Reading() {

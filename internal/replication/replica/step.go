@@ -145,6 +145,7 @@ func (st *stepped) finish() (err error) {
 	a := st.account
 	defer a.survive(&err)
 	a.send(st.ready.Messages)
+	a.r.petitions.raise(st.ready.Raises)
 	a.publish(st.ready.Events)
 	a.steps++
 	a.setBusy(!a.rounds.Idle())

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/replication/registrar"
 )
 
 // A Tenant is a pair, as a Handler sees it.
@@ -19,4 +21,8 @@ type Tenant struct {
 type Handler func(ctx context.Context, t Tenant, request []byte) ([]byte, error)
 
 // Calls has every service's handlers, by name.
-var Calls = map[string]Handler{}
+var Calls = map[string]Handler{
+	registrar.CallName: func(_ context.Context, t Tenant, request []byte) ([]byte, error) {
+		return registrar.Answer(t.FS, t.Dir, request)
+	},
+}

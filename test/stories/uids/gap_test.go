@@ -1,0 +1,141 @@
+package uids_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/rig"
+)
+
+// showElsewhere has b show a UID that a lacks, in another account. Its witness can then rule nothing out.
+func (s *story) showElsewhere() {
+	s.Part()
+	s.Must(s.Send(b, "somebody else", "theirs", 100))
+	s.Must(s.Read(b, "somebody else"))
+}
+
+func TestALostDiskLeavesASmallGapInAQuietFolder(t *testing.T) {
+	tellAll(t, func(s *story) {
+		s.showElsewhere()
+		s.lose(b)
+		s.replace(b, true)
+		s.expectGap(a, s.smallGap(), s.smallGap())
+		s.expectValidities(1)
+	})
+}
+
+func TestSoDoesALostMachineThatWasDeclaredGone(t *testing.T) {
+	tellAll(t, func(s *story) {
+		s.lose(b)
+		s.Must(s.Sides[a].DeclarePeerGone())
+		s.replace(b, false)
+		s.expectGap(b, s.smallGap(), s.smallGap())
+		s.expectValidities(1)
+	})
+}
+
+func TestAMachineThatJustTurnsUpLeavesAWideGapUnlessARegistrarVouches(t *testing.T) {
+	tellAll(t, func(s *story) {
+		s.lose(b)
+		if s.replace(b, false); s.third != nil {
+			s.expectGap(a, gapWith, gapWith)
+		} else {
+			s.expectGap(a, 2*wideGap, 3*wideGap)
+		}
+		s.expectValidities(1)
+	})
+}
+
+func TestAPlainRestartLeavesNoGap(t *testing.T) {
+	tellAll(t, func(s *story) {
+		for side := range s.Sides {
+			s.Restart(side, s.Sides[side].FS)
+			s.rest()
+		}
+		s.RestartBoth()
+		s.rest()
+		s.expectGap(a, 0, 0)
+		if s.upload(mailboxHome(s), 1); s.look(b).Next != 5 {
+			s.T.Errorf("after four messages UIDNEXT is %d", s.look(b).Next)
+		}
+		s.expectValidities(1)
+	})
+}
+
+func mailboxHome(s *story) int { return int(mailbox.Home(s.account)) }
+
+func TestALinkedPairTakesALargeUploadWithNoWaitAndNoNewUIDValidity(t *testing.T) {
+	rig.Long(t)
+	t.Parallel()
+	for _, set := range []setting{{home: a}, {home: b, registrar: true}} {
+		tell(t, set, func(s *story) {
+			s.KeepsTheLink(func() { s.upload(b, 200_000) })
+			s.lose(b)
+			s.Must(s.Sides[a].DeclarePeerGone())
+			s.goesOn(a)
+			s.expectValidities(1)
+		})
+	}
+}
+
+// The leader is ahead of a peer that has minutes of mail to store, so no verdict brings that a new limit in time.
+func TestARaiseDoesNotWaitBehindABacklog(t *testing.T) {
+	rig.Long(t)
+	t.Parallel()
+	tell(t, setting{home: a, least: 32_768}, func(s *story) {
+		s.Wire.Limit(20_000)
+		s.Wire.SetRoundTrip(rig.NarrowTrip)
+		for i := range 40 {
+			s.Must(s.Send(a, "somebody else", fmt.Sprint(i), 10_000))
+		}
+		s.KeepsTheLink(func() { s.upload(a, 40_000) })
+		if s.Sides[a].Status().Backlog.Changes < 20_000 {
+			s.T.Fatalf("the peer has kept up: %+v", s.Sides[a].Status().Backlog)
+		}
+		s.lose(a)
+		s.Wire.Limit(0)
+		s.replace(a, true)
+		s.goesOn(b)
+		s.expectValidities(1)
+	})
+}
+
+// Each minute's mail is deleted in the next, which only keeps the test small.
+func TestABusyFolderGoesOnThroughSixHoursApartAndALoss(t *testing.T) {
+	if !*rig.Thorough {
+		t.Skip("it takes minutes: run it with -thorough")
+	}
+	t.Parallel()
+	for _, set := range []setting{{home: a}, {home: b, registrar: true}} {
+		tell(t, set, func(s *story) {
+			take := func(hours int) {
+				for range 60 * hours {
+					s.empty(b)
+					s.upload(b, 50*60)
+					time.Sleep(time.Minute)
+				}
+			}
+			take(12)
+			s.Part()
+			take(6)
+			s.lose(b)
+			s.replace(b, true)
+			s.goesOn(a)
+			s.expectValidities(1)
+		})
+	}
+}
+
+func (s *story) empty(side int) {
+	h := s.Sides[side].Open(s.account)
+	defer h.Close()
+	status, index, err := h.Select(s.T.Context(), folder)
+	s.Must(err)
+	var uids []mailbox.UID
+	for _, uid := range index.All.ToArray() {
+		uids = append(uids, mailbox.UID(uid))
+	}
+	s.Must(h.Remove(s.T.Context(), status.Ref, uids))
+}
