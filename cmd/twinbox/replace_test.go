@@ -46,7 +46,7 @@ func TestTheCommandThatMakesANewMachinesFilesVouchesForIt(t *testing.T) {
 	start(t, p.B)
 	awaitCalm(t, p)
 	must.Succeed(t, deliver(p.B.LMTP, ann, "new"))
-	if now := must.Get(examine(p.B))(t); now.UIDValidity != before.UIDValidity {
+	if now := must.Get(examine(p.B))(t); now.UIDValidity != before.UIDValidity || now.UIDNext-before.UIDNext > 524_288+2048 {
 		t.Errorf("the inbox was %+v, and is %+v", before, now)
 	}
 }

@@ -138,7 +138,7 @@ func (s *Server) Run(ctx context.Context) error {
 	c := s.config
 	testimony, heard := s.testimony(ctx)
 	warning := make(chan struct{}) // closed once s.warnings is set
-	standIns, closeStandIns := s.connectStandIns()
+	standIns, limits, closeStandIns := s.connectStandIns()
 	defer closeStandIns()
 	options := node.Options{
 		Uptime: uptime.Read, HostCrowded: new(contention.Gauge).Crowded,
@@ -149,7 +149,7 @@ func (s *Server) Run(ctx context.Context) error {
 		Volumes: c.Volumes, Cache: int64(c.CacheSize), DiskBudget: int64(c.DiskBudget), Log: s.log,
 		Filter: s.filter, Weighed: s.domains.Note, Filling: s.filling(warning), AwaitScripts: len(c.Sieve.Listen) > 0,
 		NoSearchIndex: !c.SearchIndex, IndexingShare: s.fairness.Chore,
-		Unproven: backup.PlacedByHand(c.Data), StandIns: standIns,
+		Unproven: backup.PlacedByHand(c.Data), StandIns: standIns, Limits: limits,
 	}
 	if s.roster != nil {
 		options.Accepted, options.MayMeet, options.Accounts = s.roster.Prepare, s.roster.MayMeet, s.roster

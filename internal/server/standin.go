@@ -10,19 +10,20 @@ import (
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/replication/lodging"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/replication/standin"
 )
 
 func (s *Server) pairKeys() []string { return s.keys.Keys().Link }
 
 // connectStandIns doesn't wait for them. Close them after the node, whose last answers may need them.
-func (s *Server) connectStandIns() (places []lodging.Place, closeAll func()) {
+func (s *Server) connectStandIns() (places []lodging.Place, limits replica.Limits, closeAll func()) {
 	var clients []*standin.Client
 	for _, address := range s.config.StandIn {
 		c := standin.NewClient(standin.ClientOptions{Address: address, Keys: s.pairKeys, Log: s.log})
 		clients, places = append(clients, c), append(places, lodging.Place{Name: address, Keeper: standin.Seal(c, s.pairKeys)})
 	}
-	return places, func() {
+	return places, s.limits(clients), func() {
 		for _, c := range clients {
 			c.Close()
 		}

@@ -3,12 +3,42 @@ package server
 import (
 	"context"
 	"fmt"
+	"net"
 
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/renumber"
 	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/replication/registrar"
+	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/replication/standin"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
+
+// limits offers a fleet's directory as the registrar, or else the stand-ins on third machines. It takes a client for each of stand_in.
+func (s *Server) limits(standIns []*standin.Client) replica.Limits {
+	c := s.config
+	l := replica.Limits{LeastAllowance: uint64(c.UIDs.LeastAllowance)}
+	if s.directory != nil {
+		l.Registrars = []registrar.Offer{{Name: "the directory", Registrar: directory.Registrar{Client: s.directory, Pair: c.Pair}}}
+		return l
+	}
+	for i, address := range c.StandIn {
+		if isThirdMachine(address, c.Peer.Address) {
+			l.Registrars = append(l.Registrars, registrar.Offer{Name: address, Registrar: registrar.StandIn(standIns[i].Call)})
+		}
+	}
+	return l
+}
+
+// isThirdMachine rules out a stand-in that would be lost with the peer, which rules out ours in turn. On loopback each side
+// would mean another by the same name, unless the whole pair is on one machine.
+func isThirdMachine(standIn, peer string) bool {
+	host, _, _ := net.SplitHostPort(standIn)
+	peerHost, _, _ := net.SplitHostPort(peer)
+	return config.IsLoopback(peerHost) || host != peerHost && !config.IsLoopback(host)
+}
 
 // watchUIDs has status say what clients may meet in their folders' UIDs, until the node is closed.
 func (s *Server) watchUIDs(n *node.Node) *renumber.Renumberer {
@@ -32,6 +62,14 @@ func (s *Server) uidFindings(n *node.Node, wide renumber.Summary) (all []status.
 		all = append(all, status.Finding{Kind: "wide-uid-gaps", Text: fmt.Sprintf(
 			"a jump has left millions of UIDs unused in %s, which stops some webmail: %s; see `twinbox renumber --list`",
 			amount.Count(wide.Folders, "folder"), amount.Some(names, wide.Folders, "folder"))})
+	}
+	if trouble := n.Status().RegistrarTrouble; trouble != nil && disk.Limits.Registrar != "" {
+		all = append(all, status.Finding{Kind: "registrar", Text: fmt.Sprintf(
+			"its registrar, %s, is of no use for now, so a lost disk would make UIDs jump by millions: %v", disk.Limits.Registrar, trouble)})
+	}
+	if len(s.config.StandIn) > 0 && disk.Limits.Least != 0 && disk.Limits.Registrar == "" {
+		all = append(all, status.Finding{Kind: "registrar",
+			Text: "the pair has no registrar, as the sides' stand_in lists have no address of a third machine in common"})
 	}
 	if hidden := len(disk.Withdrew); hidden > 0 && !n.Contact().Linked {
 		all = append(all, status.Finding{Kind: "withdrawn-uids", Health: status.Warning, Text: fmt.Sprintf(

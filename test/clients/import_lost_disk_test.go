@@ -224,14 +224,14 @@ func TestAnImportReusesNoUIDThatALostMachineHasShown(t *testing.T) {
 	other.Kill()
 	alone := login(t, home, user)
 	alone.append("INBOX", "", "lost")
-	says(t, fmt.Sprint(alone.do("SELECT INBOX")), "UIDNEXT 4")
+	says(t, fmt.Sprint(alone.do("SELECT INBOX")), "UIDNEXT 65540")
 	home.Kill()
 	must.Succeed(t, errors.Join(home.Wipe(), os.RemoveAll(home.Witness), other.Start(), home.Start()))
 	converged(t, p, user)
 	awaitSafe(t, p)
 	deliver(t, source, "3")
 	importFrom(t, source, p)
-	if uid := converged(t, p, user)["INBOX"].uidOf("3"); uid <= 3 {
-		t.Errorf("the source's new mail has UID %d, and a client has seen other mail as 3", uid)
+	if uid := converged(t, p, user)["INBOX"].uidOf("3"); uid <= 65539 {
+		t.Errorf("the source's new mail has UID %d, and a client has seen other mail as 65539", uid)
 	}
 }

@@ -205,7 +205,7 @@ func TestAnImportNeverGivesOneNumberToTwoMessages(t *testing.T) {
 		t.Fatalf("INBOX is %v", first)
 	}
 
-	// Both servers go on: the source issues the number that "early" has here.
+	// Both servers go on: the source issues the number that would be next, and "early" keeps its own. Bug import.
 	deliver(t, source, "3", "4", "5")
 	old, now := login(t, source, user), login(t, p.A, user)
 	old.do("SELECT INBOX")
@@ -214,12 +214,12 @@ func TestAnImportNeverGivesOneNumberToTwoMessages(t *testing.T) {
 	now.do("SELECT INBOX")
 	now.do(`UID STORE 2 +FLAGS (\Deleted)`)
 	now.do("EXPUNGE")
-	says(t, importFrom(t, source, p), "fetch 4 messages again", "left out for 1 message")
+	says(t, importFrom(t, source, p), "fetch 3 messages again", "left out for 1 message")
 	says(t, importFrom(t, source, p), "0 new messages")
 	last := converged(t, p, user)["INBOX"]
 	expect(t, "INBOX", last.contents(), "1", "3", "4", "5", "early")
 	for uid, m := range last.Mail {
-		if last.UIDValidity != first.UIDValidity || m.Subject != "1" && uid < 6 {
+		if last.UIDValidity != first.UIDValidity || last.uidOf("early") != first.uidOf("early") || m.Subject != "1" && uid < 6 {
 			t.Errorf("%q has UID %d, which clients of the source know as another message: %v", m.Subject, uid, last)
 		}
 	}

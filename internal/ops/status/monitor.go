@@ -243,6 +243,11 @@ func (m *Monitor) Side(withHistory bool) Side {
 	if !s.Linked {
 		side.LostBodies, side.DamagedBodies = side.LostBodies+side.DamagedBodies, 0
 	}
+	if side.UIDGap = 2 * disk.Limits.Relies; disk.Limits.Oldest != 0 {
+		side.Registrar = disk.Limits.Registrar
+	} else if disk.Limits.Registrar != "" {
+		side.UIDGap = 0
+	}
 	if near := m.node.NearestLimit(); near.Fraction > 0 {
 		side.NearLimit = &NearLimit{min(1, near.Fraction), m.NameOf(near.Account), near.Folder}
 	}

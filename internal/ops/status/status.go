@@ -100,6 +100,10 @@ type Side struct {
 	PeerGone     bool `json:"peer_declared_gone"`
 
 	NearLimit *NearLimit `json:"uid_limit"`
+	// UIDGap is what the loss of its peer would leave in a quiet folder, if somebody vouches. It is 0 while that would be millions in any case.
+	UIDGap uint64 `json:"uid_gap"`
+	// Registrar names the pair's, once that has enrolled it.
+	Registrar string `json:"registrar"`
 
 	Backlog Backlog  `json:"backlog"`
 	CatchUp *CatchUp `json:"catch_up,omitempty"` // of this side's backlog

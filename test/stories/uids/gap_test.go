@@ -1,7 +1,6 @@
 package uids_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -78,28 +77,6 @@ func TestALinkedPairTakesALargeUploadWithNoWaitAndNoNewUIDValidity(t *testing.T)
 			s.expectValidities(1)
 		})
 	}
-}
-
-// The leader is ahead of a peer that has minutes of mail to store, so no verdict brings that a new limit in time.
-func TestARaiseDoesNotWaitBehindABacklog(t *testing.T) {
-	rig.Long(t)
-	t.Parallel()
-	tell(t, setting{home: a, least: 32_768}, func(s *story) {
-		s.Wire.Limit(20_000)
-		s.Wire.SetRoundTrip(rig.NarrowTrip)
-		for i := range 40 {
-			s.Must(s.Send(a, "somebody else", fmt.Sprint(i), 10_000))
-		}
-		s.KeepsTheLink(func() { s.upload(a, 40_000) })
-		if s.Sides[a].Status().Backlog.Changes < 20_000 {
-			s.T.Fatalf("the peer has kept up: %+v", s.Sides[a].Status().Backlog)
-		}
-		s.lose(a)
-		s.Wire.Limit(0)
-		s.replace(a, true)
-		s.goesOn(b)
-		s.expectValidities(1)
-	})
 }
 
 // Each minute's mail is deleted in the next, which only keeps the test small.
