@@ -139,6 +139,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Informed deliveries](informed-deliveries.md) | What a delivery may decide on a side that is behind. |
 | [One delivery, one identity](one-delivery-one-identity.md) | Knowing a retry of mail that was filed, restored or released. |
 | [Repeats in doubt](repeats-in-doubt.md) | The pair's time, quarantine when only the dates tell, and one identity for an only copy. |
+| [The stand-in's rules](stand-in-rules.md) | A lodgment is not a whole log; a strict judge, and what it found. |
 | [Moves that cross](crossed-moves.md) | A move beside a deletion, a spare, or a rival move; numbering the meetings. |
 | [Listening after a pause](listening-after-a-pause.md) | Why an old silence proves nothing, and how a starved side still serves. |
 | [Harmless verdicts](harmless-verdicts.md) | A snapshot can't always be told from its machine, so no verdict destroys mail. |
