@@ -78,7 +78,7 @@ func loseTheSideThatDeclared(t *testing.T, witnessToo, bothDeclare bool) {
 	p := pairWithMail(t, 1)
 	must.Succeed(t, p.B.Stop())
 	shown := declareGone(t, p.A)
-	must.Succeed(t, errors.Join(p.A.Stop(), p.A.Wipe()))
+	must.Succeed(t, errors.Join(p.A.Stop(), p.A.Wipe(), os.RemoveAll(p.A.Witness+".stand-in")))
 	if witnessToo {
 		must.Succeed(t, os.Remove(p.A.Witness))
 	}
@@ -86,7 +86,7 @@ func loseTheSideThatDeclared(t *testing.T, witnessToo, bothDeclare bool) {
 		expect(t, p.B, "declare-gone --yes", 0, "has noted that")
 	}
 	start(t, p.A)
-	if !witnessToo { // which knows that the last delivery went with the disk
+	if !witnessToo { // which knows that the last delivery went with the disk, and with the folder beside it
 		awaitStatus(t, p.A, "it has caught up", func(p status.Pair) bool { return p.State == status.Linked })
 		expect(t, p.B, "status", 2, "^CRITICAL: acknowledged changes may be lost: on side a an earlier disk had up to 1 message")
 		expect(t, p.B, "verify", 2, "only a lost disk had")

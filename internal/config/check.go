@@ -34,6 +34,7 @@ func (k *checker) all(c *Config) {
 	k.want(c.KeepRemoved.Duration > 0, "keep_removed", "must be above 0")
 	k.want(c.ScrubInterval.Duration > 0, "scrub_interval", "must be above 0")
 	k.want(c.KeepDeleted.Duration >= 0, "keep_deleted", "can't be negative; 0 keeps no deleted mail")
+	k.want(c.StandInFolderSize >= 0, "stand_in_folder_size", "can't be negative")
 	k.want(c.DiskBudget >= 0, "disk_budget", "can't be negative")
 	k.want(c.LogFormat == "text" || c.LogFormat == "json", "log_format", `must be "text" or "json"`)
 

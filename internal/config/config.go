@@ -46,10 +46,12 @@ type Config struct {
 	// DiskBudget defers new mail before the bodies take more than this. The gain was not measured. It is off because mail is deferred
 	// anyway when the disk is nearly full. Set it if other programs or servers share the disk. journal/full-disk.md has that reserve; no
 	// entry weighs this key.
-	DiskBudget Size   `toml:"disk_budget"`
-	LogLevel   Level  `toml:"log_level"`
-	MailLog    bool   `toml:"mail_log"`
-	LogFormat  string `toml:"log_format"`
+	DiskBudget Size `toml:"disk_budget"`
+	// StandInFolderSize is the most that the stand-in beside the witness may take. With 0 there is none.
+	StandInFolderSize Size   `toml:"stand_in_folder_size"`
+	LogLevel          Level  `toml:"log_level"`
+	MailLog           bool   `toml:"mail_log"`
+	LogFormat         string `toml:"log_format"`
 
 	IMAP     IMAP     `toml:"imap"`
 	OAuth    OAuth    `toml:"oauth"`
@@ -145,6 +147,7 @@ func defaults() Config {
 		RetryWindow:        Duration{7 * day},
 		KeepTombstones:     Duration{30 * day},
 		KeepDeleted:        Duration{14 * day},
+		StandInFolderSize:  4 << 30,
 		MaxHeldSize:        50 << 30,
 		KeepRemoved:        Duration{30 * day},
 		ScrubInterval:      Duration{7 * day},

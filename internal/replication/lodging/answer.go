@@ -43,6 +43,7 @@ func (l *Lodger) Await(a *Answer) {
 	if len(l.writers) == 0 {
 		return
 	}
+	l.fresh.want()
 	var usable []*writer
 	for _, w := range l.writers {
 		switch {

@@ -90,6 +90,7 @@ type Lodger struct {
 
 	lodged, unlodged atomic.Int64 // answers
 	cover            cover
+	fresh            fresh
 	storing          chan struct{} // a lock for readers, as two keepers may have the same bodies
 
 	ctx     context.Context

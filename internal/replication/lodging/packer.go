@@ -205,7 +205,11 @@ func (p *packer) packSmall(q *piece) error {
 		q.bodies = q.bodies[1:]
 		return nil
 	}
-	return p.endBody(q, p.w.l.opts.Bodies.Load(id, func(all []byte) { p.add(&record{content: id, part: all}) }))
+	pack := func(all []byte) { p.add(&record{content: id, part: all}) }
+	if p.w.l.fresh.take(id, pack) {
+		return p.endBody(q, nil)
+	}
+	return p.endBody(q, p.w.l.opts.Bodies.Load(id, pack))
 }
 
 // packPart packs a piece's next body, or the next part of that.
