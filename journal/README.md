@@ -81,6 +81,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Admitting a machine's changes](admitting-changes.md) | Why `admit` refuses until it is told to keep or drop them. |
 | [Spares](spares.md) | Who may take a side's place, what an admitted machine hands over, and who obeys whom. |
 | [How far to jump](how-far-to-jump.md) | Two jumps from the same UIDs must not land in one place. |
+| [Small jumps](small-jumps.md) | A limit for each folder, so that a loss leaves a gap that clients can bear; the registrar; what is weaker for it. |
 | [Closing old gaps](closing-old-gaps.md) | `twinbox renumber`, and a count for status that reads no entry. |
 | [Three clocks](three-clocks.md) | A lease that is held ends by any clock, at 155 ns a check. |
 | [Account commands while apart](account-commands-apart.md) | Which commands need the peer, and why most merge rules still can't go. |

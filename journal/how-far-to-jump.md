@@ -1,5 +1,7 @@
 # How far to jump
 
+**[Small jumps](small-jumps.md) supersede this for UIDs,** wherever somebody vouches for the survivor. It still holds for the other losses, and for modseqs and UIDVALIDITYs.
+
 **The problem.** After a loss, UIDs jumped by 2^24, which clears all that a lost disk can have shown, as long as that disk had not jumped too. It may have: after `declare-gone` ([Q8](bugs/Q8-declared-and-then-lost.md)),
 or because it had replaced the very machine that now outlives it ([E20](bugs/E20-two-jumps-to-one-place.md)). Tests showed one UID for two messages in both.
 The survivor's disk is the same whether or not that happened, so no rule can be exact.

@@ -22,22 +22,22 @@ func (b *Bounds) Code(c *codec.Coder) {
 	codec.Int(c, 2, &b.Ceiling)
 }
 
-// Use is about how many UIDs a folder has used lately: the count halves in a week.
-type Use struct {
+// Turnover is about how many UIDs a folder has used lately: the count halves in a week.
+type Turnover struct {
 	UIDs uint64
 	Day  uint32 // of the count, from 1970
 }
 
 // On returns what is left of the count on a day.
-func (u Use) On(day uint32) Use {
+func (u Turnover) On(day uint32) Turnover {
 	for ; u.Day < day && u.UIDs > 0; u.Day++ {
 		u.UIDs = u.UIDs * 29 / 32
 	}
-	return Use{u.UIDs, day}
+	return Turnover{u.UIDs, day}
 }
 
 // Max returns the higher count.
-func (u Use) Max(o Use) Use {
+func (u Turnover) Max(o Turnover) Turnover {
 	day := max(u.Day, o.Day)
-	return Use{max(u.On(day).UIDs, o.On(day).UIDs), day}
+	return Turnover{max(u.On(day).UIDs, o.On(day).UIDs), day}
 }

@@ -46,8 +46,8 @@ type View struct {
 	ShownUnder uint64
 
 	// Bounds are the highest that this side has sent or received. A quiet folder has none; see package merge's limit.go.
-	Bounds Bounds
-	Use    Use
+	Bounds   Bounds
+	Turnover Turnover
 }
 
 // Code implements codec.Record.
@@ -63,8 +63,8 @@ func (v *View) Code(c *codec.Coder) {
 	codec.Int(c, 9, &v.Restamped)
 	codec.Int(c, 10, &v.ShownBelow)
 	codec.Int(c, 11, &v.ShownUnder)
-	codec.Int(c, 12, &v.Use.UIDs)
-	codec.Int(c, 13, &v.Use.Day)
+	codec.Int(c, 12, &v.Turnover.UIDs)
+	codec.Int(c, 13, &v.Turnover.Day)
 	codec.Int(c, 14, &v.Bounds.Limit)
 	codec.Int(c, 15, &v.Bounds.Ceiling)
 }

@@ -59,13 +59,13 @@ const uidsPerMessage = 2
 func (a *Account) today() uint32 { return uint32(max(0, a.Self.Now.Unix()) / (24 * 60 * 60)) }
 
 func (a *Account) noteUse(f *ledger.Folder, messages int) {
-	f.Use = f.Use.On(a.today())
-	f.Use.UIDs += uidsPerMessage * uint64(messages)
+	f.Turnover = f.Turnover.On(a.today())
+	f.Turnover.UIDs += uidsPerMessage * uint64(messages)
 }
 
 // allowance lets a folder go on for about as long again as it has been busy. More UIDs are about to be used.
 func (a *Account) allowance(f *ledger.Folder, more uint64) uint64 {
-	return min(max(f.Use.On(a.today()).UIDs+more, a.Self.Limits.Obeys), MaxUnagreed)
+	return min(max(f.Turnover.On(a.today()).UIDs+more, a.Self.Limits.Obeys), MaxUnagreed)
 }
 
 // outside returns where a folder's own UIDs begin, by the facts of its import.
@@ -155,7 +155,7 @@ func (a *Account) noteStored(f *ledger.Folder, bounds mailbox.Bounds) {
 
 // received is for the peer's view of the same era.
 func (a *Account) received(f *ledger.Folder, v *mailbox.View) {
-	f.Use, f.Reach.Known, f.Reach.Unsent = f.Use.Max(v.Use), max(f.Reach.Known, v.Next), false
+	f.Turnover, f.Reach.Known, f.Reach.Unsent = f.Turnover.Max(v.Turnover), max(f.Reach.Known, v.Next), false
 	a.noteStored(f, v.Bounds)
 }
 
@@ -216,7 +216,9 @@ func (a *Account) DueRaises(ofPeer bool) (raises []Raise) {
 		if ofPeer {
 			slack *= 2
 		}
-		if next > f.Agreed.Next && next.Plus(slack) > a.reach(f) {
+		// A view that an import has started again may not have crossed. The peer could not tell that a raise was for its own.
+		shared := f.Agreed.Next != 0 || f.Reach.Known != 0
+		if shared && next > f.Agreed.Next && next.Plus(slack) > a.reach(f) {
 			f.Bounds = f.Bounds.Max(mailbox.BoundsAt(next, a.allowance(f, more)))
 			a.Ledger.Mention(f) // so that the peer has it before the registrar drops it
 			raises = append(raises, Raise{a.Key, f.ID(), f.Era, f.Bounds})

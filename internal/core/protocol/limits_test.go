@@ -190,11 +190,13 @@ func (p *limited) meet() {
 	p.pass(0)
 }
 
-// link has the sides meet and catch up.
+// link has the sides meet, catch up, and part again.
 func (p *limited) link() {
 	p.meet()
 	exchange(p.servers, math.MaxInt, func(int, []byte) {})
-	for _, m := range p.machines {
+	for side, m := range p.machines {
+		s := p.servers[side]
+		s.Broken(s.id, s.now)
 		m.disk.FinishRebuild()
 		m.disk.SetClear()
 		m.disk.RelyOnLimits()
@@ -254,16 +256,18 @@ func TestAQuietFoldersGap(t *testing.T) {
 		loss                func(*limited)
 		registrar, lonePair mailbox.UID
 	}{
-		"a new disk":                      {func(p *limited) { p.lose(1, false) }, 65_536, 524_288},
-		"a machine that is declared gone": {declared, 65_536, 524_288},
-		"a machine that just turns up":    {func(p *limited) { p.lose(1, true) }, 65_536, wide},
-		"a declarer that is lost":         {func(p *limited) { p.declare(1); p.lose(1, false) }, wide, 524_288},
-		"a silent registrar":              {func(p *limited) { p.lose(1, false); p.silent = true }, wide, 524_288},
-		"one that is silent at first":     {func(p *limited) { p.silent = true; declared(p); p.silent = false }, wide, 524_288},
-		"an emptied one":                  {func(p *limited) { p.lose(1, false); p.register = Register{} }, wide, 524_288},
-		"one from before the last term":   {func(p *limited) { p.lose(1, false); p.register.Term-- }, wide, 524_288},
-		"a new disk with 1.2.0":           {func(p *limited) { p.lose(1, false); p.machines[1].disk.Protocol15 = false }, wide, wide},
-		"a restart":                       {func(p *limited) { p.pass(60); p.restart(0); p.lose(1, false) }, 65_536, 524_288},
+		"a new disk":                             {func(p *limited) { p.lose(1, false) }, 65_536, 524_288},
+		"a machine that is declared gone":        {declared, 65_536, 524_288},
+		"a machine that just turns up":           {func(p *limited) { p.lose(1, true) }, 65_536, wide},
+		"a declarer that is lost":                {func(p *limited) { p.declare(1); p.lose(1, false) }, wide, 524_288},
+		"a silent registrar":                     {func(p *limited) { p.lose(1, false); p.silent = true }, wide, 524_288},
+		"one that is silent at first":            {func(p *limited) { p.silent = true; declared(p); p.silent = false }, wide, 524_288},
+		"one that missed a lost declarer":        {func(p *limited) { p.silent = true; p.declare(1); p.lose(1, false); p.silent = false }, wide, 524_288},
+		"a loss before an upgrade has caught up": {func(p *limited) { p.machines[0].disk.Limits = Limits{}; p.meet(); p.lose(1, false) }, wide, wide},
+		"an emptied one":                         {func(p *limited) { p.lose(1, false); p.register = Register{} }, wide, 524_288},
+		"one from before the last term":          {func(p *limited) { p.lose(1, false); p.register.Term-- }, wide, 524_288},
+		"a new disk with 1.2.0":                  {func(p *limited) { p.lose(1, false); p.machines[1].disk.Protocol15 = false }, wide, wide},
+		"a restart":                              {func(p *limited) { p.pass(60); p.restart(0); p.lose(1, false) }, 65_536, 524_288},
 	} {
 		for registrar, want := range map[bool]mailbox.UID{true: c.registrar, false: c.lonePair} {
 			p := newLimited(t, registrar, 1)
@@ -306,7 +310,7 @@ func TestABusyFolderGoesOnThroughSixHoursApartAndALoss(t *testing.T) {
 		p.link()
 		now := p.inbox(lost)
 		t.Logf("%s: UIDNEXT %d, then %d, then %d", name, seen.Next, declared.Next, now.Next)
-		if now.Validity != validity || seen.Validity != validity || declared.Next <= seen.Next || now.Next < declared.Next || now.Next-seen.Next > 2*merge.MaxUnagreed {
+		if now.Validity != validity || seen.Validity != validity || declared.Next <= seen.Next || now.Next < declared.Next || now.Next > 2*seen.Next+4*mailbox.BlockUIDs {
 			t.Errorf("%s: clients saw %+v, then %+v, then %+v", name, seen, declared, now)
 		}
 	}
@@ -401,6 +405,30 @@ func TestARaiseOvertakesABacklog(t *testing.T) {
 	}
 }
 
+// The follower counts its limit from a verdict that the leader can't know it to have.
+func TestADeclarationClearsAVerdictThatIsOnItsWay(t *testing.T) {
+	p := newLimited(t, false, 128)
+	home := int(mailbox.Home("u"))
+	away, s := 1-home, p.servers[1-home]
+	p.take(away, 1)
+	p.lookAlone(away) // so it leads, and its lane is far from the agreed UIDNEXT
+	p.meet()
+	agreed := func(side int) bool { return p.inbox(side).Agreed.Next > 1 }
+	for crossed := 1; !agreed(home); crossed++ {
+		exchange(p.servers, crossed, func(int, []byte) {})
+	}
+	if s.Broken(s.id, s.now); agreed(away) {
+		t.Fatal("the acknowledgement has crossed")
+	}
+	p.take(home, 100)
+	seen := p.lookAlone(home)
+	p.declare(away)
+	p.take(away, 1)
+	if now := p.lookAlone(away); now.Validity != seen.Validity || now.Next-2 < seen.Next {
+		t.Errorf("clients saw %+v, and then %+v", seen, now)
+	}
+}
+
 func TestTheSecondSideToDeclareIsRefused(t *testing.T) {
 	p := newLimited(t, true, 1)
 	if first, second := p.declare(0), p.declare(1); !first || second {
@@ -463,6 +491,57 @@ func TestAResumedDiskThatMayBeOldTakesNewUIDValidities(t *testing.T) {
 	p.link()
 	if now := p.inbox(1); resumed.Validity <= was.Validity || now.Validity != resumed.Validity || now.Next > 1<<20 {
 		t.Errorf("clients saw %+v, then %+v, then %+v", was, resumed, now)
+	}
+}
+
+func TestAFolderTakesItsAllowanceToAnotherPair(t *testing.T) {
+	from, to := newLimited(t, false, 1), newLimited(t, false, 1)
+	from.take(0, 10)
+	from.link()
+	var parcel *merge.Parcel
+	source, destination := from.servers[0], to.servers[0]
+	source.step(func() { parcel, _ = source.account.Rules.Pack(new(merge.Parcel)) })
+	destination.step(func() {
+		destination.account.Rules.Vacate()
+		must.Succeed(t, destination.account.Rules.Mirror(parcel))
+	})
+	if was, now := from.inbox(0).Turnover, to.inbox(0).Turnover; now != was || now.UIDs == 0 {
+		t.Errorf("its turnover was %+v, and is %+v", was, now)
+	}
+}
+
+// The peer may have taken the UIDVALIDITY from the name's fact, and would not know the raise for its own view's.
+func TestAnImportedViewThatThePeerLacksIsNotRaised(t *testing.T) {
+	p := newLimited(t, true, *shrink)
+	s := p.servers[0]
+	s.step(func() {
+		s.account.Rules.Stance = merge.Joined
+		must.Get(s.account.Rules.Import(&merge.Import{Name: mailbox.Inbox, Validity: 7, HighWater: mailbox.HighWater{Next: 1}, From: 1, Through: 1}))(t)
+	})
+	p.take(0, 100_000 / *shrink)
+	if seen := p.lookAlone(0); seen.Validity == 7 {
+		t.Errorf("clients saw %+v", seen)
+	}
+}
+
+// The peer's view has no limit, so a small jump would not clear it.
+func TestAUIDValidityFromTheLimitIsNotTakenWithoutItsView(t *testing.T) {
+	p := newLimited(t, false, *shrink)
+	show := func(s *server) (validity uint32) {
+		s.alone(func() { validity = must.Get(s.account.Rules.OpenName("New"))(t).Validity })
+		return validity
+	}
+	a, b := p.servers[0], p.servers[1]
+	a.alone(func() {
+		must.Succeed(t, a.account.Rules.Create("New", ""))
+		_, _, err := a.account.Rules.AddAll("New", make([]merge.Mail, 200_000 / *shrink), mailbox.Quota{})
+		must.Succeed(t, err)
+	})
+	again := show(a)
+	changes, _ := a.account.Rules.ChangesAfter(0, math.MaxInt)
+	b.step(func() { b.account.Rules.MergeBacklog(changes, 0) })
+	if got := show(b); got == again || again == a.account.Ledger.Lookup("New").Fact.FirstValidity {
+		t.Errorf("the sides show %d and %d", again, got)
 	}
 }
 

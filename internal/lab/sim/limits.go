@@ -9,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
 
 // This file is the registrar, and what a server does about its folders' limits. tight.go has the acts.
@@ -129,14 +130,28 @@ func (s *server) consult() {
 	s.sync()
 }
 
-// noteOutrun excuses the new UIDVALIDITY of a folder that was at its limit, but only on a side that has no full link.
+// outrun is a folder's taking a new UIDVALIDITY at its limit, in one outage of one process.
+type outrun struct {
+	process *process
+	folder  mailbox.FolderID
+	links   uint64
+}
+
+// noteOutrun excuses that, but only once, and only on a side that has no full link. A world with tight limits has one account.
 func (s *server) noteOutrun(acc *account, a *protocol.Account, names []string) {
 	for _, name := range names {
 		s.log("%s: %s HAS OUTRUN ITS LIMIT", acc.name, name)
 		s.w.stats["outrun_folders"]++
-		if f := a.Ledger.Lookup(name); f != nil && s.w.offer.Least != 0 && s.Standing(s.moment()).Link == 0 {
-			acc.judge.FolderRemade(f.ID())
+		f := a.Ledger.Lookup(name)
+		if f == nil || s.w.offer.Least == 0 || s.Standing(s.moment()).Link != 0 {
+			continue
 		}
+		now := outrun{s.process, f.ID(), s.w.links}
+		if s.outrun == now {
+			s.w.fail(judge.NewValidity, "%s of %s has outrun its limit twice", name, acc.name)
+		}
+		s.outrun = now
+		acc.judge.FolderRemade(f.ID())
 	}
 }
 

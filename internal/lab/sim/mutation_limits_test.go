@@ -15,7 +15,6 @@ func init() {
 	seen("no new UIDVALIDITY on a link", judge.NewValidity, raise, "case a.place.link != 0, mayBeRaised", "case a.place.link == 0 && mayBeRaised")
 	seen("counting only stored limits", judge.Backwards, limit, "stored := f.Reach.Stored.Max(", "stored := f.Bounds.Max(")
 	seen("a follower's own raise not counting as stored", judge.Backwards, "core/merge/verdict.go", "stored.folders[i].bounds = mailbox.Bounds{}", "_ = i")
-	seen("counting from a verdict that is on its way", judge.Backwards, leap, "r.Known, r.Offered, a.outside", "r.Known, a.outside")
 	seen("a limit for a view that has been sent", judge.Backwards, limit, "f.Reach = ledger.Reach{Known: f.Next}", "")
 	seen("no limit for a view that is unsent", judge.NewValidity, limit, "return f.Reach.Unsent || ", "return ")
 	seen("a declaration going to the limit", judge.LowNumber, leap, "max(from.Plus(l.early), f.Bounds.Limit)", "from")
@@ -25,15 +24,13 @@ func init() {
 	seen("a raise on a copy-only link", judge.NewValidity, "core/protocol/copyonly.go", "	a.hearRaises(m)\n", "")
 	seen("a raise at the registrar", judge.NewValidity, raise, "a.toRegister = raises", "")
 	seen("reading the registrar", judge.Backwards, registrar, "reply.Raises = slices.Clone(r.Raises)", "")
-	seen("the fence", judge.LowNumber, registrar, "r.Fence = p.Runs.last()", "")
+	seen("the fence", judge.Backwards, registrar, "r.Fence = p.Runs.last()", "")
 	seen("a wide rebuild without the registrar", judge.Backwards, limits, "small = ruling == Granted", "small = ruling != Refuted")
 	seen("a wide declaration without the registrar", judge.LowNumber, limits, `l.Registrar != "" && ruling != Granted`, "ruling == Refuted")
 	seen("noticing an emptied registrar", judge.Backwards, registrar, "case r.Term == 0 || r.Term < p.Oldest:", "case false:")
 	seen("the registrar's term", judge.Backwards, registrar, "case r.Term > p.Newest, r.Fence", "case r.Fence")
 	seen("a wide jump when nobody vouches", judge.Backwards, limits, "small = sound.PeerGone || lost.witnessedFor(&sound.Disk)", "small = true")
-	seen("the witness's word on limits", judge.Backwards, limits, "sound.Limits.Relies != 0 && kept &&", "sound.Limits.Relies != 0 && (kept || true) &&")
 	seen("wide jumps beside 1.2.0", judge.Backwards, limits, "if !ours.Protocol15 || !theirs.Protocol15 {", "if !ours.Protocol15 {")
-	seen("relying on limits only once caught up", judge.Backwards, limits, "if l.Relies == 0 || we.old || !peerKept {", "if peerKept && false {")
 
 	tested := func(rule, caughtBy, file, old, new string) {
 		row := rareMutations[0]
@@ -48,5 +45,11 @@ func init() {
 	tested("a late renewal dropping nothing", "TestARenewalThatComesLateDropsNoRaise", registrar, "if r.Latest < p.Newest {", "if true {")
 	tested("a wide jump while the registrar changes", "TestAChangeOfRegistrarCountsOnceTheSidesHaveCaughtUp", limits, "if !same || l.Registrar != was {", "if false {")
 	tested("a superseded survivor counting as old", "TestASurvivorThatTheRegistrarKnowsToBeOldTakesNewUIDValidities", "core/protocol/jump.go", "h.superseded(peer) || ", "")
+	tested("relying on limits only once caught up", "TestAQuietFoldersGap", limits, "if l.Relies == 0 || we.old || !peerKept {", "if peerKept && false {")
+	tested("the witness's word on limits", "TestAQuietFoldersGap", limits, "sound.Limits.Relies != 0 && kept &&", "sound.Limits.Relies != 0 && (kept || true) &&")
+	tested("counting from a verdict that is on its way", "TestADeclarationClearsAVerdictThatIsOnItsWay", leap, "r.Known, r.Offered, a.outside", "r.Known, a.outside")
+	tested("a move carrying the allowance", "TestAFolderTakesItsAllowanceToAnotherPair", "core/merge/parcel.go", "f.Turnover = packed.Turnover", "")
+	tested("no raise for an import's new view", "TestAnImportedViewThatThePeerLacksIsNotRaised", limit, "if shared && ", "if (shared || true) && ")
+	tested("no UIDVALIDITY without its view", "TestAUIDValidityFromTheLimitIsNotTakenWithoutItsView", "core/merge/tree.go", " && !a.mayLackEra(f, highest.Validity)", "")
 	tested("new UIDVALIDITYs after an override", "TestAResumedDiskThatMayBeOldTakesNewUIDValidities", limits, "d.Limits.Afresh = now", "")
 }

@@ -104,14 +104,18 @@ func (st *storm) outages() {
 		declarer := pick(st.world, []*server{nil, s, s.peer(), s.peer()})
 		st.pace = pace{tick: st.tick, sync: 50 * time.Millisecond, delay: 50 * time.Millisecond}
 		if declarer != s && st.chance(0.6) { // the link ends with a verdict or a raise on its way
-			st.server().slowness = leaseLength / 2
+			if slow := st.server(); slow.link != nil && st.chance(0.6) {
+				slow.link.stuck = st.now // its accounts' messages never arrive, though its signals do
+			} else {
+				slow.slowness = leaseLength / 2
+			}
 			st.burst()
 			st.burst()
 			st.sleep(st.upTo(2 * leaseLength))
 		}
 		s.sever()
 		st.bursts(s)
-		if st.chance(0.3) {
+		if st.chance(0.5) {
 			st.upsetRegistrar()
 		}
 		if declarer != nil {
@@ -133,7 +137,7 @@ func (st *storm) outages() {
 			s.peer().crash()
 			s.peer().start()
 		}
-		st.registrar.silent = st.registrar.silent != st.chance(0.2)
+		st.registrar.silent = st.registrar.silent != st.chance(0.4)
 		st.bursts(s.peer())
 		s.peer().slowness = 0
 		s.start()
