@@ -83,6 +83,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [How far to jump](how-far-to-jump.md) | Two jumps from the same UIDs must not land in one place. |
 | [Small jumps](small-jumps.md) | A limit for each folder, so that a loss leaves a gap that clients can bear; the registrar; what is weaker for it. |
 | [Closing old gaps](closing-old-gaps.md) | `twinbox renumber`, and a count for status that reads no entry. |
+| [The registrar](the-registrar.md) | Why a survivor can't vouch for itself, how a restore is told, and the command that leaves no step to forget. |
 | [Three clocks](three-clocks.md) | A lease that is held ends by any clock, at 155 ns a check. |
 | [Account commands while apart](account-commands-apart.md) | Which commands need the peer, and why most merge rules still can't go. |
 | [Keeping deleted mail](deleted-mail.md) | A bin that no rule reads, how it gives way, what returns, and the legal hold. |

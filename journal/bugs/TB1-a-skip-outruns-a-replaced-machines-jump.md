@@ -1,6 +1,7 @@
 # TB1: one restart in an outage put the pair's UIDs beyond a replaced machine's jump
 
-**Partly fixed.** A restart in the outage that ends with the replacement is cured. One in a later outage is not.
+**A limit.** It is left only without a third machine, and only if the replacement jumped wide too: see [the manual](../../docs/runbook/replace-a-disk.md#if-the-pair-goes-back-to-a-replaced-machine).
+With two servers the returning machine is the same whatever the lost ones did, so any finite jump can be outrun. A [registrar](../the-registrar.md) knows that it was replaced (`TestTheRegistrarKnowsAMachineThatWasReplaced`).
 
 - **Found by:** an independent test of the fix of [limit3](limit3-a-rolled-back-machine-reused-a-uid.md), which caused it. 1.1.0 holds.
 - **Promise:** replace-a-disk.md, "If the pair goes back to a replaced machine", says that a day and an hour are enough after a day.

@@ -201,6 +201,9 @@ func TestTheGuidesRoles(t *testing.T) {
 		fleettest.AwaitReady(t, p.A.Admin)
 		fleettest.AwaitReady(t, p.B.Admin)
 	}
+	must.Await(t, "a pair has enrolled with its registrar", func() bool {
+		return must.Get(root.Get(ctx, "/twinbox/1/witness/p17/register/", etcd.WithPrefix()))(t).Count == 1
+	})
 	portOf, home := startRouter(t, g.flags("router")...), mailbox.Home(ann)
 	must.Await(t, "the router knows Ann's server", func() bool { return portOf(ann) == port(pairs[0].Servers()[home].IMAP) })
 	must.Succeed(t, delivers(pairs[0].A, ann, 250))

@@ -79,6 +79,28 @@ func TestALinkedPairTakesALargeUploadWithNoWaitAndNoNewUIDValidity(t *testing.T)
 	}
 }
 
+// The leader is far ahead of its peer, so no verdict brings that a new limit in time: the link carries a thousand changes a second.
+func TestARaiseDoesNotWaitBehindABacklog(t *testing.T) {
+	rig.Long(t)
+	t.Parallel()
+	tell(t, setting{home: a, least: 32_768}, func(s *story) {
+		s.Part()
+		s.upload(a, 16_000)
+		s.Wire.Limit(25_000)
+		s.Wire.SetRoundTrip(rig.NarrowTrip)
+		s.Rejoin()
+		s.KeepsTheLink(func() { s.upload(a, 1500) })
+		if backlog := s.Sides[a].Status().Backlog; backlog.Changes < 5000 || s.look(a).Next < 32_768+2048 {
+			s.T.Fatalf("the limit was not passed behind a backlog: %+v", backlog)
+		}
+		s.lose(a)
+		s.Wire.Limit(0)
+		s.replace(a, true)
+		s.goesOn(b)
+		s.expectValidities(1)
+	})
+}
+
 // Each minute's mail is deleted in the next, which only keeps the test small.
 func TestABusyFolderGoesOnThroughSixHoursApartAndALoss(t *testing.T) {
 	if !*rig.Thorough {
