@@ -43,8 +43,10 @@ func onAStandIn(t *testing.T) backend {
 	}
 	start(disk)
 	return backend{
-		Registrar: registrar.StandIn(func(ctx context.Context, name string, request []byte) ([]byte, error) { return call(ctx, name, request) }),
-		restart:   func() { start(disk.CrashClone(vfs.CrashCloneCfg{})) },
+		Registrar: registrar.StandIn(func(ctx context.Context, name string, request []byte) ([]byte, error) {
+			return call(ctx, name, request)
+		}),
+		restart: func() { start(disk.CrashClone(vfs.CrashCloneCfg{})) },
 	}
 }
 
