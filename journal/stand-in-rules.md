@@ -60,8 +60,10 @@ Both unexplained seeds had one root: **a lodgment is not a whole log.** A replac
 - **Wrong guess: the spares' `peerPartedFrom` would do for streams.** It took the real machine for the clone whenever its successor was a snapshot: up to 15 seeds in 500. The one that has less of the shared run is the copy.
 - **Rule 16 made a sound disk old** in 3 seeds of 5,000. A meeting that only one side stores gives a birth out twice, and the lost disk's stream then refuted its successor at each start.
 - **Three mutations survived at first,** rule 16's among them: the check of the witness was reset by every loss, the judge didn't ask for what a sweep lodges, and no act looked at the UIDs after a declaration.
+- **The judge was wrong in 3 of 12,000 fresh seeds.** Two were a rescued copy that followed a move back. In the third a snapshot that had served alone was found old, came as a spare, and its stream was lost too.
 
 ## Limits
+- A snapshot that had served alone, and that a stand-in finds old, comes as a spare and needs `admit`.
 - A move lodges no body. If the reader has deleted that message meanwhile, keeps no deleted mail, and has collected the body, the rescued copy is named as lost. To lodge every moved body would have made one large MOVE fill a stand-in.
 - A stream that is read only after the reader has pruned a tombstone can't rescue that message.
 - If a machine goes back to a snapshot with its memory, the first run's mail is kept, but its flags, moves and deletions may pass for lines that were heard.

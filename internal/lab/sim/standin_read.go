@@ -118,6 +118,7 @@ func (s *server) noteRescued(acc *account, a *protocol.Account, changes []merge.
 		}
 		if m := a.Ledger.Message(ch.Message.ID.Rescued()); m != nil {
 			acc.unsentRescues[m.ID] = true
+			acc.judge.RescueFollowed(ch.Message.ID, ch.Message.Folder)
 			if !m.Gone && !s.bodies[m.Content] {
 				acc.judge.Collected(ch.Message.ID)
 			}

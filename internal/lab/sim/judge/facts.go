@@ -115,13 +115,14 @@ func (r *register[V]) allowed() (values []V) {
 func (r *register[V]) set(value V, by *Change) { r.writes = append(r.writes, write[V]{value, by}) }
 
 type message struct {
-	id       mailbox.ID
-	content  mailbox.ContentID
-	born     []string   // its first flags
-	handed   [][]string // or those of each side, if it came from another account
-	first    *Change    // its first creation, unless it is a rescued copy
-	acked    []*Change  // the creations that count once they are acknowledged
-	stranded []*Change  // those that no disk held at a loss
+	id         mailbox.ID
+	content    mailbox.ContentID
+	born       []string           // its first flags
+	handed     [][]string         // or those of each side, if it came from another account
+	first      *Change            // its first creation, unless it is a rescued copy
+	acked      []*Change          // the creations that count once they are acknowledged
+	stranded   []*Change          // those that no disk held at a loss
+	followedTo []mailbox.FolderID // where lodged moves have put its rescued copy
 	// At the last loss of a disk it had been acknowledged, and a disk held it. That may be one that has turned up late.
 	taken, held bool
 	deletions   []placement

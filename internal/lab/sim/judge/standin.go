@@ -49,6 +49,13 @@ func (j *Account) Doubted(side mailbox.Side) {
 	}
 }
 
+// MayBeDisowned notes that a stand-in has found a snapshot old which had served alone. It then comes as a spare, so only a stream can tell its changes.
+func (j *Account) MayBeDisowned(side mailbox.Side) {
+	for _, c := range j.changes {
+		c.lost = c.lost || c.Side == side && c.spread == 0
+	}
+}
+
 // Collected notes that a stream's reader has deleted a message, and that not even its bin has the body any more. A move lodges none, so it can't rescue it.
 func (j *Account) Collected(id mailbox.ID) {
 	if m := j.messages[id]; m != nil {
@@ -76,9 +83,14 @@ func (j *Account) Restored() {
 	}
 }
 
-// lostALodgedMove reports whether a stream may have had the message rescued. The copy then follows that stream's later moves, even back to where it was deleted.
-func (m *message) lostALodgedMove() bool {
-	return slices.ContainsFunc(m.moves, func(move placement) bool { return move.cover != Nothing && move.away != 0 })
+// RescueFollowed notes that a stream has a rescued message in a folder. The copy follows that stream's moves, even back to where it was deleted.
+func (j *Account) RescueFollowed(id mailbox.ID, to mailbox.FolderID) {
+	if m := j.messages[id]; m != nil {
+		m.followedTo = append(m.followedTo, to)
+	}
+	if rescued := j.messages[id.Rescued()]; rescued != nil {
+		rescued.folder.initial = append(rescued.folder.initial, to)
+	}
 }
 
 // MayBeDeleted reports whether a client may have deleted a message.
