@@ -10,15 +10,11 @@ import (
 	"runtime"
 	"syscall"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/server"
 	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/support/memory"
 )
-
-// heapFraction is how much of a container's memory Go tries to stay within. Pebble's cache takes another quarter.
-const heapFraction = 0.6
 
 type serveCommand struct {
 	configFlag
@@ -42,7 +38,7 @@ func (c serveCommand) Run() error {
 			stop()
 		}()
 	}
-	_, _ = memlimit.Set(memlimit.WithRatio(heapFraction)) // a limit that can't be read is as good as none
+	memory.Govern(unhurried)
 	s, err := c.server()
 	if err != nil {
 		return err

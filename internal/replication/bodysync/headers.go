@@ -14,6 +14,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/support/memory"
 )
 
 // A listing needs a kilobyte or two of each message. Those cross on the urgent track, and are kept only in memory.
@@ -147,7 +148,7 @@ func (l *listings) fill(id mailbox.ContentID, h *header, text []byte) {
 		l.drop(id)
 	}
 	for other := range l.kept {
-		if l.keptBytes <= headerMemory {
+		if l.keptBytes <= memory.Fit(headerMemory) {
 			break
 		}
 		l.drop(other)

@@ -9,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/support/memory"
 )
 
 // The peer holds a snapshot in memory until it has installed it. So the sound side bounds the messages of those that are under way,
@@ -28,17 +29,19 @@ const (
 // snapshots is a server's share in rebuilds.
 type snapshots struct {
 	room     [protocol.Hastes]*semaphore.Weighted
+	size     [protocol.Hastes]int64               // of the room
 	large    [protocol.Hastes]*semaphore.Weighted // one at a time
 	crossed  atomic.Int64                         // extracts, either way
 	gathered atomic.Int64                         // bytes, by all accounts
 	budget   int64                                // for those
 }
 
-func newSnapshots(memory int64) *snapshots {
+func newSnapshots(total int64) *snapshots {
 	s := new(snapshots)
-	s.budget = min(memory/memoryShare/installCost, mostGathered)
+	s.budget = min(total/memoryShare/installCost, mostGathered)
 	for haste, messages := range snapshotRoom {
-		s.room[haste], s.large[haste] = semaphore.NewWeighted(messages), semaphore.NewWeighted(1)
+		s.size[haste] = memory.Fit(messages)
+		s.room[haste], s.large[haste] = semaphore.NewWeighted(s.size[haste]), semaphore.NewWeighted(1)
 	}
 	return s
 }
@@ -133,9 +136,9 @@ func (a *account) requestRoom(messages int64, haste protocol.Haste) *roomRequest
 
 // holdRoom waits for some, calls granted, and keeps the room until ctx ends.
 func (s *snapshots) holdRoom(ctx context.Context, messages int64, haste protocol.Haste, granted func()) {
-	room, share := s.room[haste], min(messages, snapshotRoom[haste]*3/4)
+	room, share := s.room[haste], min(messages, s.size[haste]*3/4)
 	// Large ones queue apart, and leave some room, so that the others can pass.
-	if share > snapshotRoom[haste]/4 {
+	if share > s.size[haste]/4 {
 		if s.large[haste].Acquire(ctx, 1) != nil {
 			return
 		}

@@ -7,6 +7,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/support/memory"
 )
 
 const (
@@ -62,7 +63,7 @@ func (c *summaryCache) put(name summaryName, summary string, drops uint64) {
 	shelf.remove(name)
 	shelf.bytes += summaryOverhead + len(summary)
 	for other := range shelf.held {
-		if shelf.bytes <= summaryMemory/summaryShelves {
+		if shelf.bytes <= memory.Fit(summaryMemory/summaryShelves) {
 			break
 		}
 		shelf.remove(other)

@@ -11,6 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/support/memory"
 )
 
 // RuledOut is backend.Account's, for one of an account's folders.
@@ -201,7 +202,7 @@ func (s *desks) put(d *desk) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.of[d.owner], s.memory = s.recent.PushFront(d), s.memory+d.memory
-	for s.memory > deskMemory && s.recent.Len() > 1 {
+	for s.memory > memory.Fit(deskMemory) && s.recent.Len() > 1 {
 		s.remove(s.recent.Back())
 	}
 }
