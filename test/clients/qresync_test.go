@@ -130,8 +130,15 @@ func TestCommandsInFlightSurviveAPromotion(t *testing.T) {
 		fetched = append(fetched, subjectOf(m.Body))
 	}
 	expect(t, "the old numbering", fetched, "old", "copied", "deleted", "moved")
-	// These can announce new mail, but no expunge: the session then has both numbers.
+	// This can tell of no expunge, so it tells of no new mail either.
 	sessions[4].do("FETCH 1 FLAGS")
+	fetched = nil
+	for _, m := range sessions[4].do("FETCH 1:* BODY.PEEK[]").Messages() {
+		fetched = append(fetched, subjectOf(m.Body))
+	}
+	expect(t, "a promotion that waits", fetched, "old", "copied", "deleted", "moved")
+	// After a change by an old UID the next command may name that again: the session then has both numbers.
+	sessions[4].do(`UID STORE %d -FLAGS.SILENT (\Draft)`, apart.uidOf("moved"))
 	if found := sessions[4].do("SEARCH SUBJECT moved").Untagged[0].Fields; len(found) != 1 {
 		t.Errorf("SEARCH found one message %d times", len(found))
 	}
