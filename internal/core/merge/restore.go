@@ -128,7 +128,9 @@ func (a *Account) dropRestored(m *ledger.Message) {
 }
 
 // followDeletedCopy is for an original that is new to this side. If a user has deleted its last restored copy, that
-// was the only one which the user had, so the original goes too. One that a client has moved since the restore stays.
+// was the only one which the user had, so the original goes too. One that a client has moved since the restore stays,
+// and so does one that a move has rescued. What has arrived since the restore is no original, though it has its UIDL:
+// it is back from another account, or from quarantine.
 func (a *Account) followDeletedCopy(original *ledger.Message) {
 	if !a.Ledger.Replacements || original.Gone || original.Restored != 0 || original.Folder == 0 || a.Health() != Sound {
 		return
@@ -139,8 +141,9 @@ func (a *Account) followDeletedCopy(original *ledger.Message) {
 	}
 	k := chain[len(chain)-1]
 	byUser := k.Disposal == mailbox.Ordinary || k.Disposal == mailbox.Purged || k.Disposal == mailbox.HandedOff
-	escaped := original.LastMove() > k.Restored && original.Folder != k.Folder
-	if !byUser || escaped || k.MaybeMoved || k.Date != original.Date {
+	rescued := slices.ContainsFunc(a.withRescues(original.ID.First(original.UIDL, original.Content)), func(m *ledger.Message) bool { return m.Gone })
+	escaped := (original.LastMove() > k.Restored || rescued) && original.Folder != k.Folder
+	if !byUser || escaped || k.MaybeMoved || k.Date != original.Date || original.Arrived > k.Restored {
 		return
 	}
 	if k.Disposal == mailbox.Purged {

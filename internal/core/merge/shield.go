@@ -45,7 +45,7 @@ func (a *Account) shield(m *ledger.Message, audience *mailbox.Audience) {
 		a.buryAs(m, mailbox.Doubled)
 		return
 	}
-	a.move(m, private)
+	a.shift(m, a.Ledger.Folder(private), nil, a.justAbove(m.Moved))
 }
 
 // shieldOurs follows a grant of the peer's, which may have been made before that had our restored mail.
