@@ -70,7 +70,9 @@ The figures are messages in one quiet folder. A busy one's grow with its allowan
 A folder whose first import batch was on the lost disk still jumps wide, as does an account in which a rolled-back side has shown clashing UIDs.
 
 ## How it is checked
-Three seeds in 17 play again in five worlds with an allowance of 6 to 2,054, half of them with a registrar (`sim/tight.go`): the ordinary storm, outages with bursts and declarations, raises, a machine that comes back, and an upgrade with a loss at each step.
+Three seeds in 17 play again in six worlds with an allowance of 6 to 2,054, half of them with a registrar (`sim/tight.go`): the ordinary storm, outages with bursts and declarations, raises that succeed and that fail, a machine that comes back, and an upgrade with a loss at each step.
 The simulator plays 1.2.0 by taking the limits out of a disk and its messages. Each rule has a mutation, in `mutation_limits_test.go`.
 
-`protocol/limits_test.go` has the gaps at their real size, and the tests of much mail at a sixteenth of the allowance.
+`protocol/limits_test.go` has the gaps at their real size, and the tests of much mail at a sixteenth of the allowance. At full size the quiet folder took 130,000 messages apart, and 65,000 after five restarts.
+A folder took 50 a second for twelve hours and then six apart, on a side that was then lost, under one UIDVALIDITY: its UIDNEXT went from 6,479,553 to 8,640,514 at the declaration, and to 12,959,617 at the rebuild.
+The twin of that run, in which the other side is lost, was stopped at full size after ten minutes of its last catch-up.

@@ -407,20 +407,22 @@ func TestARaiseOvertakesABacklog(t *testing.T) {
 
 // The follower counts its limit from a verdict that the leader can't know it to have.
 func TestADeclarationClearsAVerdictThatIsOnItsWay(t *testing.T) {
-	p := newLimited(t, false, 128)
+	p := newLimited(t, false, 87) // an allowance of nearly three blocks
 	home := int(mailbox.Home("u"))
 	away, s := 1-home, p.servers[1-home]
-	p.take(away, 1)
-	p.lookAlone(away) // so it leads, and its lane is far from the agreed UIDNEXT
+	p.take(away, 100)
+	p.lookAlone(away) // so it leads, and has passed a block, which calls for no raise
 	p.meet()
 	agreed := func(side int) bool { return p.inbox(side).Agreed.Next > 1 }
-	for crossed := 1; !agreed(home); crossed++ {
-		exchange(p.servers, crossed, func(int, []byte) {})
+	exchange(p.servers, math.MaxInt, func(int, []byte) {
+		if agreed(home) {
+			s.Broken(s.id, s.now)
+		}
+	})
+	if !agreed(home) || agreed(away) {
+		t.Fatal("the link has not ended between the verdict and its acknowledgement")
 	}
-	if s.Broken(s.id, s.now); agreed(away) {
-		t.Fatal("the acknowledgement has crossed")
-	}
-	p.take(home, 100)
+	p.take(home, mailbox.BlockUIDs+30)
 	seen := p.lookAlone(home)
 	p.declare(away)
 	p.take(away, 1)
@@ -539,6 +541,7 @@ func TestAUIDValidityFromTheLimitIsNotTakenWithoutItsView(t *testing.T) {
 	})
 	again := show(a)
 	changes, _ := a.account.Rules.ChangesAfter(0, math.MaxInt)
+	changes = slices.DeleteFunc(changes, func(ch merge.Change) bool { return ch.Message != nil }) // or b would be at its limit too
 	b.step(func() { b.account.Rules.MergeBacklog(changes, 0) })
 	if got := show(b); got == again || again == a.account.Ledger.Lookup("New").Fact.FirstValidity {
 		t.Errorf("the sides show %d and %d", again, got)

@@ -24,7 +24,7 @@ func init() {
 	seen("a raise on a copy-only link", judge.NewValidity, "core/protocol/copyonly.go", "	a.hearRaises(m)\n", "")
 	seen("a raise at the registrar", judge.NewValidity, raise, "a.toRegister = raises", "")
 	seen("reading the registrar", judge.Backwards, registrar, "reply.Raises = slices.Clone(r.Raises)", "")
-	seen("the fence", judge.Backwards, registrar, "r.Fence = p.Runs.last()", "")
+	seen("the fence", judge.LowNumber, registrar, "r.Fence = p.Runs.last()", "")
 	seen("a wide rebuild without the registrar", judge.Backwards, limits, "small = ruling == Granted", "small = ruling != Refuted")
 	seen("a wide declaration without the registrar", judge.LowNumber, limits, `l.Registrar != "" && ruling != Granted`, "ruling == Refuted")
 	seen("noticing an emptied registrar", judge.Backwards, registrar, "case r.Term == 0 || r.Term < p.Oldest:", "case false:")

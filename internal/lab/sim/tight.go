@@ -15,7 +15,7 @@ var registrars = []string{"third"}
 
 // runTight has a world for the ordinary storm and acts, and one for each act of its own, as a storm's faults may waive what those check.
 func runTight(seed uint64, trace io.Writer, stats Stats) error {
-	for _, play := range []func(*storm){(*storm).tightStorm, (*storm).outages, (*storm).raises, (*storm).comeBack, (*storm).upgrade} {
+	for _, play := range []func(*storm){(*storm).tightStorm, (*storm).outages, (*storm).raises, (*storm).raisesInVain, (*storm).comeBack, (*storm).upgrade} {
 		w := newWorld(seed, trace, mailbox.Side(seed%2))
 		w.offer.Least = pick(w, []uint64{6, 6, 20, mailbox.BlockUIDs + 6, 2*mailbox.BlockUIDs + 6})
 		if w.chance(0.5) {
@@ -172,6 +172,34 @@ func (st *storm) raises() {
 	}
 	s.sever()
 	s.peer().slowness = 0
+	st.wipe(s, witnessKept)
+	s.start()
+	st.heal()
+}
+
+// raisesInVain has it go as far where it can't: its messages stall on a link that lasts, or its peer has declared it gone.
+func (st *storm) raisesInVain() {
+	st.calm()
+	s, acc := st.server(), st.accounts[0]
+	showMore := func(s *server, messages int) {
+		st.do(func(t *task) { _ = st.showMore(t, s, acc, mailbox.Inbox, messages) }) // only an answer is judged
+	}
+	showMore(s, 1)
+	st.heal()
+	if st.chance(0.5) && s.link != nil {
+		s.link.stuck = st.now
+	} else {
+		s.sever()
+		s.peer().declarePeerGone()
+		showMore(s.peer(), 1)
+		st.sleep(leaseLength) // for the answer to its own raise
+	}
+	raised := st.stats["registered_raises"]
+	showMore(s, 30)
+	if s.peer().disk.PeerGone && st.stats["registered_raises"] > raised { // the lanes mostly hide what clients would suffer
+		st.fail(judge.LowNumber, "%v may go on above the numbers that its peer has declared its own", s.side)
+	}
+	s.sever()
 	st.wipe(s, witnessKept)
 	s.start()
 	st.heal()
