@@ -252,3 +252,14 @@ func TestALodgedDeletionSparesADoubleUnlessItsDiskHadTheDrop(t *testing.T) {
 		})
 	}
 }
+
+func TestALodgedMoveAndDeletionTakeNoMailThatWeHaveMoved(t *testing.T) {
+	o := newOutage(t)
+	o.moveAll(o.b, mailbox.Inbox, "Sent")
+	o.moveAll(o.a, mailbox.Inbox, "Junk")
+	o.answer()
+	o.removeFirst(o.a, "Junk")
+	o.answer()
+	o.read()
+	o.wantIn('x', "Sent")
+}
