@@ -8,4 +8,6 @@
 - **Fix:** it is read in UTC, or in the zone that `connect` names. MySQL's `loc=Local` means UTC.
 - **Cost:** a site with such ids, on machines that are not in UTC, must name its zone before the upgrade. If it forgets, the accounts go on hold, and nothing is lost.
   We weighed accepting either spelling of an instant, but an account would then keep the one that depends on the machine.
-- **Test:** `TestAnIDThatIsATimeIsTheSameInAnyZone`.
+- **A second reading:** a zone that only PostgreSQL knows, such as `timezone=utc`, kept a server from starting, whatever its ids. Now only a query whose id is an instant fails.
+  The container has no files of zones, so the program now has its own.
+- **Test:** `TestAnIDThatIsATimeIsTheSameInAnyZone`, `TestAZoneThatOnlyPostgreSQLKnowsMattersOnlyToIDs`.

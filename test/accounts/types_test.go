@@ -15,14 +15,21 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
-// readRow returns the account that a query with these columns gives, in a listing and by name. options are added to connect.
-func readRow(t *testing.T, d *database, options, columns string) auth.Record {
+// openRow opens a query of one row, with these columns. options are added to connect.
+func openRow(t *testing.T, d *database, options, columns string) *userdb.DB {
 	t.Helper()
 	where := regexp.MustCompile(`(?m)^driver = .*\nconnect = "[^"]*`).FindString(d.shipped)
 	file := filepath.Join(t.TempDir(), "database.toml")
 	write(t, file, fmt.Sprintf("%s%s\"\naccounts = %q\n", where, options, "SELECT 'ann@x' AS name, '{PLAIN}a' AS password, "+columns))
 	db := must.Get(userdb.Open(file, slog.New(slog.DiscardHandler)))(t)
-	defer db.Close()
+	t.Cleanup(db.Close)
+	return db
+}
+
+// readRow returns the account that openRow's query gives, in a listing and by name.
+func readRow(t *testing.T, d *database, options, columns string) auth.Record {
+	t.Helper()
+	db := openRow(t, d, options, columns)
 	listed := must.Get(db.List(t.Context()))(t)
 	if len(listed.Troubles) > 0 {
 		t.Errorf("%s: %v", columns, listed.Troubles)
@@ -77,6 +84,47 @@ func TestAnIDThatIsATimeIsTheSameInAnyZone(t *testing.T) {
 	} {
 		if r := readRow(t, c.db, c.options, c.id+" AS id"); r.ID != auth.HashID(c.reads) {
 			t.Errorf("%s, with %q, does not read as %s", c.id, c.options, c.reads)
+		}
+	}
+}
+
+// Bug OS3.
+func TestAZeroIsAZeroInAnyType(t *testing.T) {
+	t.Parallel()
+	postgres, mariadb := newSite(t, "postgres", false).db, newSite(t, "mariadb", false).db
+	mariadb.change(`CREATE TABLE z (zero DECIMAL(4, 1) ZEROFILL, one DECIMAL(4, 1) ZEROFILL, bytes DECIMAL(12, 1) ZEROFILL, no BIT(16), yes BIT(16));
+		INSERT INTO z VALUES (0, 1, 2048.5, 0, 1);`)
+	for columns, d := range map[string]*database{
+		"zero AS disabled, one AS enable_imap, bytes AS quota FROM z":    mariadb,
+		"no AS disabled, yes AS enable_imap, 2048 AS quota FROM z":       mariadb,
+		"'-0'::float8 AS disabled, 1 AS enable_imap, 2048 AS quota":      postgres,
+		"0::bit(8) AS disabled, 1::bit(8) AS enable_imap, 2048 AS quota": postgres,
+	} {
+		if r := readRow(t, d, "", columns); r.Quota != 2048 || r.Disabled || !r.AllRules().Equal(auth.Rules{}) {
+			t.Errorf("%s: %s", columns, r.Line())
+		}
+	}
+}
+
+// Bug OS7.
+func TestAZoneThatOnlyPostgreSQLKnowsMattersOnlyToIDs(t *testing.T) {
+	t.Parallel()
+	d := newSite(t, "postgres", false).db
+	for _, zone := range []string{"?timezone=utc", "?timezone=europe/berlin", "?timezone=%2B02"} {
+		readRow(t, d, zone, "1 AS id, NULL::timestamptz AS disabled")
+		if _, err := openRow(t, d, zone, "now() AS id").List(t.Context()); !strings.Contains(fmt.Sprint(err), "timezone in connect") {
+			t.Errorf("with %s, an id that is a time gives %v", zone, err)
+		}
+	}
+}
+
+// Bug OS3.
+func TestAllowNetsMayBeAnArray(t *testing.T) {
+	t.Parallel()
+	d := newSite(t, "postgres", false).db
+	for _, kind := range []string{"inet", "cidr", "text"} {
+		if r := readRow(t, d, "", "'{10.0.0.0/8,192.0.2.0/24}'::"+kind+"[] AS allow_nets"); fmt.Sprint(r.Nets) != "[10.0.0.0/8 192.0.2.0/24]" {
+			t.Errorf("%s: %s", kind, r.Line())
 		}
 	}
 }

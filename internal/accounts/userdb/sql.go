@@ -21,8 +21,8 @@ import (
 type sqlDriver struct {
 	db                *sql.DB
 	accounts, aliases string
-	equals            string         // a condition on a column, with the name as its parameter
-	zone              *time.Location // in which PostgreSQL's instants are read
+	equals            string // a condition on a column, with the name as its parameter
+	zone              string // in which PostgreSQL's instants are read
 }
 
 func openSQL(c config.Database) (*sqlDriver, error) {
@@ -34,9 +34,7 @@ func openSQL(c config.Database) (*sqlDriver, error) {
 		if err != nil {
 			return nil, errors.New(`connect must be like "postgres://user:password@host/database", and the files that it names must be readable`)
 		}
-		if d.zone, err = time.LoadLocation(where.RuntimeParams["timezone"]); err != nil { // UTC, if there is none
-			return nil, fmt.Errorf("the timezone in connect: %w", err)
-		}
+		d.zone = where.RuntimeParams["timezone"]
 		where.DefaultQueryExecMode = pgx.QueryExecModeExec // no statement is prepared, so a pooler may be in between
 		d.db, d.equals = stdlib.OpenDB(*where, stdlib.OptionBeforeConnect(divideDeadline)), "lower(%s) = lower($1)"
 	} else {
@@ -168,7 +166,9 @@ func (d *sqlDriver) query(ctx context.Context, key, query string, columns []stri
 			return fmt.Errorf("the query for %s has the column %q; name each with AS, as one of %s", key, given[i], strings.Join(columns, ", "))
 		}
 		targets[i], cells[at].opaque = &cells[at], given[i] == "id"
-		cells[at].readAs(types[i], d.zone)
+		if err := cells[at].readAs(types[i], d.zone); err != nil {
+			return fmt.Errorf("the query for %s: %w", key, err)
+		}
 	}
 	for _, column := range columns[:required] {
 		if !slices.Contains(given, column) {
