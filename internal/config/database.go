@@ -72,6 +72,9 @@ type LDAP struct {
 // BindFolder is where a server remembers the passwords that an LDAP server has accepted.
 func (c *Config) BindFolder() string { return c.Witness + ".binds" }
 
+// DenialsFile has hashes of the addresses with a "+" of which the database has said that they are no account's.
+func (c *Config) DenialsFile() string { return c.Witness + ".details" }
+
 // LoadDatabase reads and checks a file, as Load does.
 func LoadDatabase(path string) (Database, error) {
 	decode := func(text []byte) (Database, error) {

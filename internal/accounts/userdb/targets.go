@@ -62,10 +62,10 @@ func (db *DB) withTargets(names []string, alias string) ([]string, error) {
 	return names, err
 }
 
-// Claims is an auth.Claimer's, for an address that the copy lacks. A question that fails is no denial. But known accounts take mail,
-// with any detail, beside a database that is away, or too slow for any question, or that can deny no name. Its last word then stands.
+// Claims is an auth.Claimer's, for an address that the copy lacks. A question that fails is no denial. Beside a database that is
+// away, or too slow for any question, its last word on the address stands. If it has had none, Claims fails with auth.ErrNoWord.
 func (db *DB) Claims(address string) (bool, error) {
-	var err error
+	err := auth.ErrNoWord
 	select {
 	case answer := <-db.claiming.DoChan(address, func() (any, error) { return nil, db.renewClaim(address) }):
 		err = answer.Err
@@ -75,13 +75,20 @@ func (db *DB) Claims(address string) (bool, error) {
 		}
 	}
 	_, claimed := db.claimed.Load(address)
-	return claimed, err
+	if !errors.Is(err, auth.ErrNoWord) {
+		return claimed, err
+	}
+	if claimed || db.denied.has(address) {
+		return claimed, nil
+	}
+	db.denied.noteUnanswered(address)
+	return false, err
 }
 
 // claimPatience is how long a known account's mail waits. It outlasts one question.
 const claimPatience = patience * 5 / 4
 
-// renewClaim returns nil if claimed may be acted on.
+// renewClaim returns nil if the database has answered.
 func (db *DB) renewClaim(address string) error {
 	defer db.failing.Delete(address)
 	var failure error
@@ -92,12 +99,14 @@ func (db *DB) renewClaim(address string) error {
 		switch {
 		case claimed:
 			db.claimed.Store(address, true)
+			db.denied.withdraw(address)
 			return nil
-		case err == nil, errors.Is(err, errReferred):
+		case err == nil, errors.Is(err, errReferred): // no listing follows a referral, so no account here comes from one
+			db.denied.add(address)
 			db.claimed.Delete(address)
 			return nil
 		case onlySlow, db.foundAway(context.Background()):
-			return nil
+			return auth.ErrNoWord
 		}
 		failure = err
 		if !errors.Is(err, errAway) {

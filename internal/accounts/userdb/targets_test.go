@@ -30,13 +30,14 @@ func (slowDriver) rows(ctx context.Context, _ string) (result, error) {
 }
 
 // Bug CN14.
-func TestASlowDatabaseDefersNoDetail(t *testing.T) {
+func TestASlowDatabaseDefersNoDetailThatItHasDenied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db := watched(t, slowDriver{})
 		if claimed, err := db.Claims("smith+jones"); !claimed || err != nil {
 			t.Errorf("a new row: got %v and %v", claimed, err)
 		}
 		for _, address := range []string{"smith+a", "smith+b", "smith+c", "smith+d"} {
+			db.denied.add(address)
 			go func() {
 				if claimed, err := db.Claims(address); claimed || err != nil {
 					t.Errorf("%s: got %v and %v", address, claimed, err)
@@ -105,6 +106,9 @@ func TestASlowOrFailingQuestionGivesNobodyAnothersMail(t *testing.T) {
 		claimed bool
 		err     error
 	}{
+		"silence":                    {[]turn{hangs}, false, auth.ErrNoWord},
+		"a no, and then silence":     {[]turn{no, hangs}, false, nil},
+		"a no, a yes, and silence":   {[]turn{no, yes, hangs}, true, nil},
 		"a late yes":                 {[]turn{{after: patience * 9 / 10, has: true}}, true, nil},
 		"a yes, and then silence":    {[]turn{yes, hangs}, true, nil},
 		"a yes that was taken back":  {[]turn{yes, no, hangs}, false, nil},
@@ -132,6 +136,7 @@ func TestASlowOrFailingQuestionGivesNobodyAnothersMail(t *testing.T) {
 func TestADeliveryThatSharesASlowQuestionIsNotDeferred(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db := watched(t, &scriptedDriver{turns: []turn{{after: time.Hour}}})
+		db.denied.add("smith+jones")
 		for range 10 {
 			if claimed, err := db.Claims("smith+jones"); claimed || err != nil {
 				t.Errorf("got %v and %v", claimed, err)
@@ -152,8 +157,9 @@ func (lockedDriver) rows(ctx context.Context, _ string) (result, error) {
 // Bug EC7.
 func TestADatabaseThatFailsSlowlyHoldsNoDetailUpForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		began := time.Now()
-		if claimed, err := watched(t, lockedDriver{}).Claims("smith+a"); claimed || err != nil || time.Since(began) >= 3*time.Second {
+		db, began := watched(t, lockedDriver{}), time.Now()
+		db.denied.add("smith+a")
+		if claimed, err := db.Claims("smith+a"); claimed || err != nil || time.Since(began) >= 3*time.Second {
 			t.Errorf("got %v and %v after %v", claimed, err, time.Since(began))
 		}
 		time.Sleep(time.Minute)

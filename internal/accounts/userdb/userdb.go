@@ -73,6 +73,7 @@ type DB struct {
 	claiming   singleflight.Group
 	claimed    sync.Map // the addresses that it had when Claims last got an answer
 	failing    sync.Map // those that are being asked about again, as a question has failed and the probe has not
+	denied     denials
 	questions  chan struct{}
 	doubt      chan struct{}                 // asks for a probe
 	probed     atomic.Pointer[chan struct{}] // closed at the end of a probe that has not begun yet
@@ -120,6 +121,7 @@ type Answer struct {
 func (db *DB) List(ctx context.Context) (a Answer, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, db.config.Timeout.Duration)
 	defer cancel()
+	listed := db.denied.beforeListing()
 	found, err := db.driver.rows(ctx, "")
 	if err != nil {
 		return a, err
@@ -151,6 +153,7 @@ func (db *DB) List(ctx context.Context) (a Answer, _ error) {
 	if len(a.Accounts) == 0 {
 		return a, errors.New("it lists no account at all")
 	}
+	listed(a)
 	return a, nil
 }
 
