@@ -2,11 +2,15 @@ package server
 
 import (
 	"context"
+	"strconv"
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/accounts/quota"
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -27,6 +31,56 @@ func (s *Server) filling(ready <-chan struct{}) func(context.Context, string) co
 		}
 		return ctx
 	}
+}
+
+// weighed is node.Options' Weighed.
+func (s *Server) weighed(key string, bytes int64, busy bool) {
+	s.domains.Note(key, bytes, busy)
+	if len(s.config.Quota.Warn) > 0 {
+		s.reweighed.Note(key)
+	}
+}
+
+// warnedSide implements quota.Store. The level is in a memo, which 1.2.0 carries too. If that lapses, the account's next mail leaves another.
+type warnedSide struct {
+	*node.Node
+	side     mailbox.Side
+	accounts *auth.Accounts
+}
+
+const (
+	levelMemo = "quota level"
+	keepLevel = 365 * 24 * time.Hour
+)
+
+func (s warnedSide) Current() bool {
+	status := s.Status()
+	return status.Linked && status.Current && !status.Rebuilding
+}
+
+func (s warnedSide) AtHome(key string) (auth.Account, bool) {
+	if mailbox.Home(key) != s.side {
+		return auth.Account{}, false
+	}
+	return s.accounts.WithKey(key)
+}
+
+func (s warnedSide) NotedLevel(key string) (level int, noted bool) {
+	_ = s.Peek(key, func(l *ledger.Ledger) { // it fails only once the store is closed
+		n, err := strconv.Atoi(l.Note(mailbox.NoteKey{Kind: mailbox.Memo, Name: levelMemo}).Text)
+		level, noted = n, err == nil
+	})
+	return level, noted
+}
+
+func (s warnedSide) NoteLevel(ctx context.Context, key string, level int) error {
+	if _, here := s.accounts.WithKey(key); !here {
+		return nil
+	}
+	return s.Change(ctx, key, func(a replica.Editor) error {
+		a.Jot(levelMemo, strconv.Itoa(level), time.Now().Add(keepLevel).Unix())
+		return nil
+	})
 }
 
 // keepCountingDomains follows which accounts count towards which domain's quota. It rests as keepRechecking does.

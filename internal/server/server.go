@@ -79,6 +79,7 @@ type Server struct {
 	domains        quota.Domains
 	domainsInDoubt bell
 	warnings       *quota.Warnings
+	reweighed      quota.Changes
 
 	roster       *roster.Roster              // nil in a fleet
 	syncAccounts func(context.Context) error // likewise
@@ -147,7 +148,7 @@ func (s *Server) Run(ctx context.Context) error {
 		RetryWindow: c.RetryWindow.Duration, KeepTombstones: c.KeepTombstones.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		KeepDeleted: c.KeepDeleted.Duration, MaxHeld: int64(c.MaxHeldSize),
 		Volumes: c.Volumes, Cache: int64(c.CacheSize), DiskBudget: int64(c.DiskBudget), Log: s.log,
-		Filter: s.filter, Weighed: s.domains.Note, Filling: s.filling(warning), AwaitScripts: len(c.Sieve.Listen) > 0,
+		Filter: s.filter, Weighed: s.weighed, Filling: s.filling(warning), AwaitScripts: len(c.Sieve.Listen) > 0,
 		NoSearchIndex: !c.SearchIndex, IndexingShare: s.fairness.Chore,
 		Unproven: backup.PlacedByHand(c.Data), StandIns: standIns, Limits: limits,
 	}
@@ -166,7 +167,7 @@ func (s *Server) Run(ctx context.Context) error {
 		return err
 	}
 	s.keepPrivate(c.Data)
-	s.warnings = quota.NewWarnings(c.Quota.Warn, c.Quota.WarnFrom, n, s.log)
+	s.warnings = quota.NewWarnings(c.Quota.Warn, c.Quota.WarnFrom, warnedSide{n, c.Side(), s.accounts}, &s.reweighed, s.log)
 	close(warning)
 	backup.AuditRestore(c.Data, s.log)
 	hearLogins := s.lastLogins.Connect(n.Replica)
@@ -298,7 +299,7 @@ func (s *Server) lmtpServer(n *node.Node) *lmtp.Server {
 		store, recipients = s.mover.Store(), s.mover
 	}
 	return lmtp.NewServer(lmtp.Options{
-		Store: store, Recipients: s.newAccounts(recipients), Quota: s.quota(n), Hostname: hostname(), TLS: s.tls, Log: s.log, MailLog: s.mailLog, Answered: s.monitor.Answered,
+		Store: store, Recipients: s.recipients(n, recipients), Quota: s.quota(n), Hostname: hostname(), TLS: s.tls, Log: s.log, MailLog: s.mailLog, Answered: s.monitor.Answered,
 		MaxConnections: c.LMTP.MaxConnections, MaxRecipients: c.LMTP.MaxRecipients, MaxAccountMessages: c.MaxAccountMessages, Fairness: s.fairness,
 		MaxMessageSize: int64(c.MaxMessageSize), IdleTimeout: c.LMTP.IdleTimeout.Duration, IgnoreDetails: !c.LMTP.FileByDetail,
 	})

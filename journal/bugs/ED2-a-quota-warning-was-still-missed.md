@@ -7,4 +7,4 @@
 - **Cause:** the peer's message passed the level between two of ours. Our second noted that level as needing no warning.
 - **Fix:** only the level at which a burst began, or one that it has warned of, needs none. The script then held in four runs of four.
 - **Cost:** both sides send the warning more often, and the store keeps one.
-- **Test:** `TestALevelThatThePeersMailPassesBetweenTwoOfOursIsWarnedOf`.
+- **Test:** `TestMailThatPassesALevelTogetherWithThePeersIsWarnedOf`. [AC17's memo](AC17-no-quota-warning-when-both-sides-took-mail.md) has since replaced this fix.

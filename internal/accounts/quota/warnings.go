@@ -23,6 +23,12 @@ const maxWaiting = 4096
 type Store interface {
 	backend.Store
 	Usage(key string) (mailbox.Usage, error)
+	// Current reports whether every account on this side has the peer's changes.
+	Current() bool
+	// AtHome returns an account of this pair, if this side is its home.
+	AtHome(key string) (auth.Account, bool)
+	NotedLevel(key string) (level int, noted bool)
+	NoteLevel(ctx context.Context, key string, level int) error
 }
 
 // Warnings tells users that their accounts are filling up. A nil one tells nobody.
@@ -32,7 +38,9 @@ type Warnings struct {
 	store   Store
 	log     *slog.Logger
 	waiting chan warning
-	added   additions
+	changes *Changes
+	first   firstLevels
+	failed  time.Time // when a warning or its note last did; only Run uses it
 }
 
 type warning struct {
@@ -42,11 +50,11 @@ type warning struct {
 }
 
 // NewWarnings returns nil if there are no levels. Run sends the mail.
-func NewWarnings(levels []int, from string, store Store, log *slog.Logger) *Warnings {
+func NewWarnings(levels []int, from string, store Store, changes *Changes, log *slog.Logger) *Warnings {
 	if len(levels) == 0 {
 		return nil
 	}
-	return &Warnings{levels: levels, from: from, store: store, log: log, waiting: make(chan warning, maxWaiting)}
+	return &Warnings{levels: levels, from: from, store: store, changes: changes, log: log, waiting: make(chan warning, maxWaiting)}
 }
 
 // Level returns the highest that an account has reached on this side, or 0.
@@ -68,7 +76,7 @@ func (w *Warnings) levelAt(bytes, quota int64) (reached int) {
 }
 
 // Watch returns a context for calls that add mail to an account. One whose own mail takes it to a higher level has it warned.
-// What the peer or a rebuild brings meanwhile warns nobody, as that mail has had its warning.
+// What the peer or a rebuild brings meanwhile is left to check.
 func (w *Warnings) Watch(ctx context.Context, a auth.Account) context.Context {
 	if w == nil || a.Quota == 0 {
 		return ctx
@@ -79,7 +87,7 @@ func (w *Warnings) Watch(ctx context.Context, a auth.Account) context.Context {
 			return
 		}
 		seen, from := warning{key, name, quota, w.levelAt(after, quota)}, w.levelAt(before, quota)
-		w.added.note(seen, from, after-before)
+		w.first.note(key, seen.level)
 		if seen.level > from {
 			w.queue(seen)
 		}
@@ -98,23 +106,37 @@ func (w *Warnings) Run(ctx context.Context) {
 	if w == nil {
 		return
 	}
-	again := time.NewTicker(recheckAfter)
+	again := time.NewTicker(checkAfter)
 	defer again.Stop()
 	for {
 		select {
 		case <-again.C:
-			w.recheck()
+			w.check(ctx)
 		case <-ctx.Done():
 			return
 		case next := <-w.waiting:
-			err := w.deliver(ctx, next)
-			if err != nil {
-				w.log.Warn("couldn't deliver a quota warning", "account", next.name, "error", err)
-			} else {
-				w.log.Info("delivered a quota warning", "account", next.name, "percent", next.level)
-			}
+			w.send(ctx, next)
 		}
 	}
+}
+
+// sendWaiting comes before a check, which would take their levels for news.
+func (w *Warnings) sendWaiting(ctx context.Context) {
+	for range len(w.waiting) {
+		w.send(ctx, <-w.waiting)
+	}
+}
+
+func (w *Warnings) send(ctx context.Context, next warning) {
+	if err := w.deliver(ctx, next); err != nil {
+		w.failed = time.Now()
+		w.log.Warn("couldn't deliver a quota warning", "account", next.name, "error", err)
+		return
+	}
+	if !w.noteLevel(ctx, next.key, next.level) {
+		w.failed = time.Now()
+	}
+	w.log.Info("delivered a quota warning", "account", next.name, "percent", next.level)
 }
 
 const letter = `From: %[1]s

@@ -21,6 +21,7 @@ type Reader interface {
 	CountLost() int
 	FolderFacts() map[mailbox.FolderID]mailbox.Folder
 	FolderName(mailbox.FolderID) string
+	FolderNamed(string) mailbox.FolderID
 	FolderToReturnTo(b *ledger.Binned, alone bool) string
 	SharedFolders() merge.SharedFolders
 	InboxValidity() uint32
@@ -59,6 +60,7 @@ type Editor interface {
 	Remove(mailbox.Ref, []mailbox.UID) error
 	Purge(mailbox.Ref, []mailbox.UID) error
 	SetLegalHold(held bool)
+	Jot(name, text string, until int64)
 	Release(quarantined []merge.Handed, into string) error
 	DiscardQuarantined([]merge.Handed) error
 	RevokeFrom(who string, before mailbox.Stamp) (folders int)
