@@ -7,7 +7,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/accounts/quota"
-	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/replication/replica"
@@ -66,8 +65,8 @@ func (s warnedSide) AtHome(key string) (auth.Account, bool) {
 }
 
 func (s warnedSide) NotedLevel(key string) (level int, noted bool) {
-	_ = s.Peek(key, func(l *ledger.Ledger) { // it fails only once the store is closed
-		n, err := strconv.Atoi(l.Note(mailbox.NoteKey{Kind: mailbox.Memo, Name: levelMemo}).Text)
+	_ = s.Consult(key, func(a replica.Reader) { // it fails only once the store is closed
+		n, err := strconv.Atoi(a.Jotted(levelMemo))
 		level, noted = n, err == nil
 	})
 	return level, noted

@@ -6,3 +6,6 @@ import "twinbox.dev/twinbox/internal/core/mailbox"
 func (a *Account) Jot(name, text string, until int64) {
 	a.writeNote(mailbox.Note{NoteKey: memoKey(name), Exists: true, Text: text, Until: until})
 }
+
+// Jotted returns its text, or "".
+func (a *Account) Jotted(name string) string { return a.Ledger.Note(memoKey(name)).Text }

@@ -21,6 +21,7 @@ type Reader interface {
 	CountLost() int
 	FolderFacts() map[mailbox.FolderID]mailbox.Folder
 	FolderName(mailbox.FolderID) string
+	Jotted(name string) string
 	FolderNamed(string) mailbox.FolderID
 	FolderToReturnTo(b *ledger.Binned, alone bool) string
 	SharedFolders() merge.SharedFolders
