@@ -17,7 +17,7 @@ Only the last was built.
 ## A lone pair
 A side is informed while it holds a lease and has had a round on the present link, or while it is alone. Those are the lease's own states, so a pause needs no rule.
 It stays informed between the end of a link and being alone, unless it was down or paused itself. Without that, each RCPT waited out the lease after the peer had crashed, to learn nothing.
-Otherwise `Roster.awaitNews` asks about the name. Any news but a quota holds back a login, and only news of who owns the name holds back mail. No answer means "try later", after 2.5 s on a side that stayed up.
+Otherwise `Roster.awaitNews` asks about the name. Any news but a quota holds back a login, and only news of who owns the name holds back mail. No answer means "try later", after 2.5 s, or a little over a longer lease, on a side that stayed up.
 The peer answers from memory, so its disk is not on our mail path. A peer with 1.1.0 answers the part about keys, which is enough for locks, passwords, renames and removals.
 
 `/readyz` says "catching up", and not "not ready": both sides are in that state together, and a balancer must keep one.

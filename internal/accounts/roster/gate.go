@@ -90,9 +90,9 @@ func (r *Roster) AwaitMissed(name string) error {
 // On a network that flaps, a link may end or fall silent before its round. A side that has stayed up then
 // goes by its own line, as it did a moment ago and will once it is alone, unless it has been told of news.
 func (r *Roster) askAbout(name string, why purpose) bool {
-	limit := newsPatience
-	if r.contact().Back { // it waits for a link for three leases at most
-		limit += 3 * r.lease
+	limit := max(newsPatience, r.lease+2*lookEvery) // only the lease tells a silent link from a slow peer
+	if r.contact().Back {                           // it waits for a link for three leases at most
+		limit = newsPatience + 3*r.lease
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()

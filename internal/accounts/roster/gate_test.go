@@ -112,6 +112,23 @@ func TestASideThatStayedUpAnswersInTime(t *testing.T) {
 	})
 }
 
+// Bug FG1.
+func TestASideOutwaitsTheLeaseOfANewLinkThatIsSilent(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r, began := twoRosters(t, "ann:*\n")[0], time.Now()
+		r.lease = 6 * time.Second
+		r.ask = func(context.Context, question) (answer, error) { return answer{}, replica.ErrApart }
+		r.heardOn.Store(1)
+		r.contact = func() replica.Contact {
+			return replica.Contact{Links: 2, Linked: true, Leased: time.Since(began) < r.lease}
+		}
+		if err := r.awaitNews("ann", forMail); err != nil {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
+}
+
 // Bug RE6.
 func TestASideAsksNothingOfAPeerThatHasNotChanged(t *testing.T) {
 	t.Parallel()
