@@ -33,11 +33,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [AC14](AC14-a-side-ignores-its-peers-hold.md) | fixed | a side without the database ignored its peer's hold |
 | [AC15](AC15-a-fleets-side-starts-with-old-locks.md) | fixed | a fleet's side started with its old locks and passwords |
 | [AC16](AC16-a-member-with-only-app-passwords.md) | fixed | in a fleet, a member who had only app passwords couldn't open a shared mailbox |
-| [AC17](AC17-no-quota-warning-when-both-sides-took-mail.md) | partly fixed | no quota warning came if both sides took mail as the account passed the level |
+| [AC17](AC17-no-quota-warning-when-both-sides-took-mail.md) | fixed | no quota warning came if both sides took mail as the account passed the level |
 | [AC18](AC18-a-lock-missed-a-file-that-was-cut-short.md) | fixed | `account lock` silently missed a side whose file was cut short |
 | [AC19](AC19-a-tokens-session-outlasted-a-new-password.md) | fixed | a token's session outlasted a new password |
 | [AC20](AC20-an-accept-let-the-next-owner-in.md) | fixed | a repeated `account accept --keep-mail` let the name's next owner in |
-| [admit](admit-drops-acknowledged-changes.md) | partly fixed | admitting a machine undid its deletions, flags, revocations and locks |
+| [admit](admit-drops-acknowledged-changes.md) | fixed | admitting a machine undid its deletions, flags, revocations and locks |
 | [AH1](AH1-two-lists-of-holds-in-one-file.md) | fixed | with a database, a legal hold kept both servers from starting again |
 | [AT1](AT1-a-snapshot-that-outruns-its-first-run.md) | fixed | a snapshot with its memory lost APPENDs, and revived deleted mail |
 | [AT2](AT2-an-admitted-machine-loses-its-own-mail.md) | fixed | an admitted machine lost the mail that it had handed over |
@@ -76,7 +76,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [BH6](BH6-a-fleet-cannot-hold-a-renamed-and-removed-account.md) | fixed | a fleet refuses a hold on a listed account that was renamed and removed before its pair joined |
 | [BH7](BH7-a-backup-lacked-held-mail.md) | fixed | a backup from a rebuild counted as whole, though it lacked the held mail |
 | [BH8](BH8-an-export-blamed-the-relay.md) | fixed | an export said that mail in quarantine waits for the relay |
-| [BK1](BK1-an-older-copy-revived-deleted-mail.md) | open | a restored pair had deleted mail again, from the side whose copy was older |
+| [BK1](BK1-an-older-copy-revived-deleted-mail.md) | fixed | a restored pair had deleted mail again, from the side whose copy was older |
 | [BK2](BK2-restored-mail-stayed-hidden.md) | fixed | `restore account --alone` restored mail that stayed hidden |
 | [BK3](BK3-a-replaced-machines-backup.md) | fixed | the backup of a replaced machine counted as the newest |
 | [BK4](BK4-a-damaged-pack-lost-its-catalog.md) | fixed | mending one bad byte took a whole pack out of the history |
@@ -146,14 +146,14 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CO9](CO9-an-old-disk-dropped-new-mail.md) | fixed | a restored side dropped new mail as a retry |
 | [CO10](CO10-a-forwarded-flag-hid-an-earlier-one.md) | fixed | a flag that had followed a message made its next MOVE drop an earlier one |
 | [CT1](CT1-a-filtered-repeat-was-lost-after-a-long-partition.md) | fixed | a repeat that a script had filed was lost after a long partition |
-| [CT2](CT2-a-repeat-is-lost-after-a-long-partition.md) | partly fixed | a repeat was lost if the sides were apart for over a retry window |
+| [CT2](CT2-a-repeat-is-lost-after-a-long-partition.md) | fixed | a repeat was lost if the sides were apart for over a retry window |
 | [CW1](CW1-a-new-disk-was-current-too-soon.md) | partly fixed | a new disk was "current", and yet could not serve alone |
 | [CY1](CY1-a-missing-folders-flags-marked-the-inbox.md) | fixed | flags for a missing folder marked the copy in INBOX |
-| [CY2](CY2-a-repeated-move-revives-mail-deleted-by-way-of-trash.md) | open | the same MOVE on both sides revives mail that was then deleted by way of Trash |
+| [CY2](CY2-a-repeated-move-revives-mail-deleted-by-way-of-trash.md) | fixed | the same MOVE on both sides revives mail that was then deleted by way of Trash |
 | [CY3](CY3-a-quick-retry-was-forwarded-twice.md) | fixed | a quick retry was forwarded twice by a linked pair |
 | [CY4](CY4-a-remembered-sort-left-out-promoted-mail.md) | fixed | a remembered SORT left out promoted mail |
 | [CY5](CY5-a-sound-copy-was-the-duplicate-of-lost-mail.md) | fixed | a sound copy was discarded as the duplicate of lost mail |
-| [CY6](CY6-ok-to-a-change-by-the-peers-old-uid.md) | open | a side says OK to a change by a promoted UID that only its peer showed |
+| [CY6](CY6-ok-to-a-change-by-the-peers-old-uid.md) | fixed | a side says OK to a change by a promoted UID that only its peer showed |
 | [CY7](CY7-renaming-a-new-folder-apart-takes-memory-for-all-its-mail.md) | open | in an outage, renaming a large new folder takes memory for all its mail, and holds up the account |
 | [CY8](CY8-mail-that-came-back-by-an-alias-was-forwarded-again.md) | fixed | mail that came back under another of the account's addresses was forwarded again |
 | [CY9](CY9-three-differences-from-pigeonhole.md) | fixed | three unlisted differences from Pigeonhole |
@@ -182,7 +182,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [DC1](DC1-a-bounded-gap-deferred-honest-mail.md) | fixed | One pattern with a bounded gap deferred an honest message for good |
 | [DC2](DC2-an-upgrade-leaves-two-mailboxids-for-a-folder.md) | fixed | after an upgrade the sides gave a folder two MAILBOXIDs |
 | [DC3](DC3-a-repeats-deletion-puts-the-other-message-in-trash.md) | fixed | new mail went to Trash, where another delivery of the same bytes had been deleted |
-| [DC4](DC4-beside-1.1.0-a-moved-repeat-is-doubled.md) | partly fixed | beside 1.1.0, a repeat that was moved was doubled |
+| [DC4](DC4-beside-1.1.0-a-moved-repeat-is-doubled.md) | gone | beside 1.1.0, a repeat that was moved was doubled |
 | [DC5](DC5-a-list-id-voided-the-operators-script.md) | fixed | A sender's List-Id voided the operator's script |
 | [DC6](DC6-patterns-with-a-variable-deferred-a-circular.md) | fixed | Ten patterns with a variable deferred a small message to 500 people |
 | [DF1](DF1-redoing-a-rename-gave-anothers-mail.md) | fixed | redoing a rename after a restore of etcd gave a user another's mail |
@@ -193,7 +193,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [DF6](DF6-a-vanished-name-could-not-be-settled.md) | fixed | the advice for a vanished name was refused |
 | [DF7](DF7-a-restore-gives-a-held-name-to-its-new-owner.md) | fixed | a restore of etcd gives a name's new owner the first one's mail |
 | [DP1](DP1-a-dense-sides-queue-adds-to-the-lease.md) | open | When its peer dies, a dense side's queue adds to the lease |
-| [DR1](DR1-a-rollback-in-an-outage-reuses-a-uid.md) | open | a machine that is rolled back within its peer's outage uses a UID again |
+| [DR1](DR1-a-rollback-in-an-outage-reuses-a-uid.md) | a limit | a machine that is rolled back within its peer's outage uses a UID again |
 | [DR2](DR2-a-snapshot-with-its-memory.md) | fixed | a snapshot with its memory dropped the mail that it took |
 | [DR3](DR3-a-real-side-refused-after-half-a-meeting.md) | fixed | a real side was refused after one start without its disk |
 | [DS1](DS1-a-second-restart-on-a-full-disk-opens-no-port.md) | fixed | a second restart on a full disk opens no port |
@@ -287,9 +287,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FF2](FF2-a-repeated-assume-lifted-a-hold.md) | fixed | after a restore of etcd, a repeated `--assume` lifted a legal hold |
 | [FF3](FF3-after-a-move-undelete-kept-mail-from-its-guests.md) | fixed | after a move to another pair, `undelete` put a shared folder's mail in a private one |
 | [FF4](FF4-a-missing-name-was-taken-for-its-other-form.md) | fixed | `account remove` of a name whose line is missing removed the account with its other form |
-| [FF5](FF5-alone-mail-returns-to-a-folder-that-the-peer-has-shared.md) | open | with `--alone`, deleted mail returns to a folder that the peer has shared meanwhile |
+| [FF5](FF5-alone-mail-returns-to-a-folder-that-the-peer-has-shared.md) | fixed | with `--alone`, deleted mail returns to a folder that the peer has shared meanwhile |
 | [FF6](FF6-a-restore-did-not-say-how-to-get-an-abandoned-sides-mail.md) | fixed | `restore account` did not say how to get an abandoned side's mail |
 | [FF7](FF7-presumed-deletions-returned-to-a-shared-folder.md) | fixed | mail whose deletion a rebuild had presumed returned to a folder that was shared since |
+| [FG1](FG1-a-flapping-link-refused-mail-and-logins.md) | fixed | a healthy side refused mail and logins while its link flapped |
 | [FL0](FL0-a-rolled-back-pair-got-the-wrong-advice.md) | fixed | a move whose new pair was rolled back said that the pair had lost both disks |
 | [FL1](FL1-a-move-in-a-rebuild-parted-sharers.md) | fixed | a move during a rebuild left behind the owner of a guest's shared folders |
 | [FL2](FL2-a-joining-pair-forgot-its-removed-accounts.md) | fixed | a pair that joined a fleet forgot its removed accounts |
@@ -323,7 +324,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [G43](G43-counting-domains-pushed-accounts-out-of-memory.md) | fixed | counting the domains pushed clients' accounts out of memory |
 | [G50](G50-a-machine-out-of-service-let-senders-in.md) | fixed | a machine that is out of service let locked users send |
 | [G51](G51-a-line-with-a-mistake-missed-a-lock.md) | fixed | a line with a mistake missed a lock for good |
-| [GR1](GR1-a-restored-machine-quarantines-deleted-mail.md) | open | a machine that is restored from an outage quarantines deleted mail, if its peer no longer keeps that |
+| [GR1](GR1-a-restored-machine-quarantines-deleted-mail.md) | fixed | a machine that is restored from an outage quarantines deleted mail, if its peer no longer keeps that |
 | [H1](H1-late-move-after-a-round-trip.md) | fixed | a late disk's move was dropped if the account had been on another pair meanwhile |
 | [H2](H2-replaced-machine-without-its-disk.md) | fixed | a replaced machine that had booted without its disk said to switch it off |
 | [H3](H3-double-in-a-parted-twin.md) | fixed | a merge that was taken back showed a double, and deleting one copy took both |
@@ -331,6 +332,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [H5](H5-scripts-misread-untidy-mail.md) | fixed | a script discarded or rejected untidy mail that it keeps in Pigeonhole |
 | [H6](H6-a-reset-just-after-a-start.md) | fixed | on a long link, a reset just after a start made that side serve alone |
 | [H7](H7-two-moves-to-two-accounts.md) | fixed | a message that both sides move at once, to different accounts, ends in both folders |
+| [HS1](HS1-any-user-could-make-status-warn.md) | fixed | any user could turn a fleet's status to WARNING, and its headline was false |
+| [HS2](HS2-status-was-ok-while-failover-was-broken.md) | fixed | status was OK while the directory had a replaced machine's address |
+| [HS3](HS3-replace-dropped-the-ports-not-repeated.md) | fixed | `pair add --replace` dropped the ports that were not repeated |
 | [I1](I1-strangers-who-do-not-read.md) | fixed | a stranger who didn't read escaped the limits on strangers, and could take every connection and file |
 | [I2](I2-seen-but-unsent.md) | fixed | FETCH marked mail `\Seen`, and then failed to send it |
 | [I3](I3-second-alias.md) | fixed | a second alias passed for a retry |
@@ -354,7 +358,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [I41](I41-a-restore-added-one-message-at-a-time.md) | fixed | `restore account` added one message at a time |
 | [I42](I42-acl-remove-failed-at-the-users-own-account.md) | fixed | `acl remove -A` failed at the user's own account |
 | [I43](I43-subscribe-read-every-folder.md) | fixed | each SUBSCRIBE read and sorted every folder |
-| [import](import-one-uid-names-two-messages.md) | open | while both servers take mail, one UID names two messages |
+| [import](import-one-uid-names-two-messages.md) | fixed | while both servers took mail, one UID named two messages |
 | [J1](J1-two-exports-at-once.md) | fixed | two runs of `export --all` left an account short, and marked it whole |
 | [J2](J2-two-restores-at-once.md) | fixed | two runs of `restore account` at once doubled every message |
 | [J3](J3-conditions-passed-over.md) | fixed | `twinbox mail` passed over some conditions, and expunged more than they name |
@@ -391,14 +395,14 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [J38](J38-half-a-meeting-made-a-spare.md) | fixed | a side that alone had stored a meeting was refused as a spare |
 | [J39](J39-a-spare-filled-from-a-clone.md) | fixed | a spare that was filled from a clone of the other side got in |
 | [K1](K1-late-disk-dropped.md) | fixed | a disk that turned up late had its mail confirmed and dropped |
-| [K2](K2-move-on-an-old-disk.md) | partly fixed | damaged metadata destroyed mail that was moved away from a deletion |
+| [K2](K2-move-on-an-old-disk.md) | a limit | damaged metadata destroyed mail that was moved away from a deletion |
 | [K3](K3-torn-log-after-a-power-cut.md) | fixed | a power cut that tore the log's end lost a change that the outbox held |
 | [K4](K4-stale-script.md) | fixed | a side that was behind discarded mail by a script that the user had replaced |
 | [K5](K5-copies-by-rank.md) | fixed | deleting the INBOX copy of a filtered message destroyed the Archive copy, and INBOX's came back |
 | [K6](K6-damaged-manifest.md) | fixed | one flipped bit while the other disk was being replaced destroyed all mail, in silence |
 | [K7](K7-bounce-while-apart.md) | fixed | a side that was apart answered 550 for an account that existed |
 | [K8](K8-served-as-empty.md) | fixed | after the directory was restored, one UID named two messages |
-| [K9](K9-withdrawn-uid-returns.md) | partly fixed | a withdrawn UID came back below UIDNEXT |
+| [K9](K9-withdrawn-uid-returns.md) | a limit | a withdrawn UID came back below UIDNEXT |
 | [K10](K10-rebuild-forgets-too-soon.md) | fixed | a rebuild forgot its own disk's mail before the peer's had come |
 | [K11](K11-repeat-swallowed.md) | fixed | a repeat after the retry window was swallowed |
 | [K12](K12-stop-waits-for-no-body.md) | fixed | A planned stop waited for no body, so new mail was hidden and renumbered |
@@ -425,7 +429,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [KC1](KC1-discarded-mail-under-a-hold-fills-both-disks-for-good.md) | fixed | discarded mail under a legal hold filled both disks for good |
 | [KC2](KC2-discarded-mail-fills-a-lone-sides-disk.md) | fixed | discarded mail filled a lone side's disk, whatever the quota |
 | [KC3](KC3-a-healthy-side-refuses-moves-to-a-shared-folder.md) | fixed | a healthy side refused moves to a shared folder while its peer was filled |
-| [KC4](KC4-a-move-to-a-shared-folder-and-back-revives-deleted-mail.md) | open | a move to a shared folder and back revives deleted mail |
+| [KC4](KC4-a-move-to-a-shared-folder-and-back-revives-deleted-mail.md) | fixed | a move to a shared folder and back revives deleted mail |
 | [KC5](KC5-rescued-mail-loses-the-deleting-sides-flags.md) | fixed | rescued mail loses the flags that the deleting side gave it |
 | [KC6](KC6-a-folders-mailboxid-changes-under-one-uidvalidity.md) | fixed | a folder's MAILBOXID changed under one UIDVALIDITY |
 | [KC7](KC7-refused-mail-pushes-out-deleted-mail.md) | fixed | refused mail pushed deleted mail off both disks |
@@ -439,13 +443,13 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [KN8](KN8-nothing-noticed-a-dead-account-follow.md) | fixed | nothing noticed a dead `account follow` |
 | [KN9](KN9-an-app-password-outlasted-a-lock-in-ldap.md) | fixed | an app password outlasted a lock in LDAP |
 | [KN10](KN10-a-server-could-not-start-on-a-full-disk.md) | fixed | a server that was restarted on a full disk opened no port |
-| [KN11](KN11-a-retry-ended-in-two-folders.md) | open | a retry that only one side had filtered ended in two folders |
+| [KN11](KN11-a-retry-ended-in-two-folders.md) | fixed | a retry that only one side had filtered ended in two folders |
 | [KN12](KN12-a-retried-messages-date-changed.md) | fixed | a retried message's INTERNALDATE changed when it was moved, undeleted or restored |
 | [KN13](KN13-backups-lacked-a-returned-volumes-mail.md) | fixed | after a volume had been away, a lone side's backups lacked its mail |
-| [KN14](KN14-a-retry-ended-twice-in-a-renamed-twin.md) | open | a retry ended twice in a twin that was renamed there and back |
-| [KN15](KN15-a-deleted-retry-came-back.md) | open | a deleted retry came back as its own first attempt |
+| [KN14](KN14-a-retry-ended-twice-in-a-renamed-twin.md) | fixed | a retry ended twice in a twin that was renamed there and back |
+| [KN15](KN15-a-deleted-retry-came-back.md) | fixed | a deleted retry came back as its own first attempt |
 | [KN16](KN16-status-was-ok-without-the-directory.md) | fixed | status said OK while a pair couldn't follow the directory |
-| [KN17](KN17-erased-mail-stayed-readable.md) | partly fixed | erased mail stayed readable in the data folder |
+| [KN17](KN17-erased-mail-stayed-readable.md) | fixed | erased mail stayed readable in the data folder |
 | [KN18](KN18-a-restore-lifted-a-hold.md) | fixed | a restore from before a legal hold lifted it |
 | [KN19](KN19-a-rollback-beside-a-lost-disk-was-silent.md) | fixed | a rolled-back machine beside a new disk had lost mail, and status said OK |
 | [KN20](KN20-a-server-without-the-database-bounced.md) | fixed | a fleet's server without `database` bounced a new account until the next listing |
@@ -493,7 +497,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [LF1](LF1-an-add-with-the-current-password-locks-the-account.md) | fixed | an account that both sides had with one password was locked, if one side's first password was another |
 | [LF2](LF2-a-cut-in-a-rebuild-gives-old-mail-to-a-names-new-owner.md) | fixed | a cut in a restored pair's rebuild gave the old owner's mail to a name's new owner |
 | [limit3](limit3-a-rolled-back-machine-reused-a-uid.md) | fixed | a machine that was rolled back, or a copy that was resumed, used a UID again |
-| [LK1](LK1-one-move-on-both-sides-makes-two-copies.md) | fixed | one MOVE to another account, made on both sides, makes two copies |
+| [LK1](LK1-one-move-on-both-sides-makes-two-copies.md) | partly fixed | one MOVE to another account, made on both sides, makes two copies |
 | [LM1](LM1-a-retry-was-dropped-after-a-loss.md) | fixed | after `loss acknowledge`, the MTA's retry got 250 and was thrown away |
 | [LM2](LM2-a-forwarded-warning-lost-its-from.md) | fixed | a quota warning that a script forwarded lost its From field |
 | [LM3](LM3-duplicate-and-vacation-raced.md) | fixed | on a healthy pair, `duplicate` kept both copies, and `vacation` answered twice |
@@ -526,7 +530,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [M60](M60-an-unmounted-bodies-folder-cost-its-messages-their-uids.md) | fixed | an unmounted `bodies` folder cost its messages their UIDs |
 | [MF1](MF1-a-recalled-spare-was-lost.md) | fixed | a MOVE that took back its spare was lost to the peer's deletion of that spare |
 | [MF2](MF2-a-missing-folder-took-the-keeps-flags.md) | fixed | a missing folder took the keep's flags too |
-| [MF3](MF3-deleting-a-spare-takes-the-moved-mail.md) | open | deleting a spare takes the mail that the other side moved beside it |
+| [MF3](MF3-deleting-a-spare-takes-the-moved-mail.md) | fixed | deleting a spare takes the mail that the other side moved beside it |
 | [MF4](MF4-a-dead-peers-move-blocked-moves.md) | fixed | a dead peer's half-crossed move blocked a MOVE, even after `declare-gone` |
 | [MR1](MR1-a-restored-side-drops-the-retry-of-lost-mail.md) | fixed | A restored side gives 250 for the retry of mail that was given up, and the rebuild drops it |
 | [MR2](MR2-a-fleets-snapshot-drops-its-mail-after-a-restart.md) | fixed | a fleet's snapshot with its memory dropped its mail after a restart |
@@ -560,8 +564,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [O6](O6-backup-from-the-future.md) | fixed | one backup by a clock that was ahead stayed "the newest" |
 | [O7](O7-replaced-beside-a-restored-peer.md) | fixed | a replaced machine took the link from a restored peer, and deleted mail came back |
 | [O8](O8-hung-disk-is-ready.md) | fixed | A side whose disk hung stayed "ready", so nobody was failed over |
-| [O9](O9-right-disks-emptied.md) | partly fixed | both right disks were emptied after both sides had run on older copies |
+| [O9](O9-right-disks-emptied.md) | fixed | both right disks were emptied after both sides had run on older copies |
 | [off-site](off-site-what-the-copy-left-out.md) | fixed | what the off-site copy left out, or kept quiet about |
+| [OM1](OM1-a-rebuild-got-the-sound-side-killed.md) | fixed | in a container of 512 MiB, a rebuild got the sound side killed |
 | [OP1](OP1-acl-split-a-folders-name.md) | fixed | `acl set` and `acl remove` split a folder's name at its comma |
 | [OP2](OP2-an-impossible-keyword-expunged-everything.md) | fixed | `--no-flag` with an impossible keyword expunged a whole folder |
 | [OP3](OP3-expunge-acted-on-an-outdated-list.md) | fixed | `mail expunge` acted on an outdated list |
@@ -576,13 +581,19 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [OP12](OP12-admit-doubled-undeleted-mail.md) | fixed | `admit` doubled mail that was deleted and undeleted on the admitted machine |
 | [OP13](OP13-admit-left-a-hold-on-one-side.md) | fixed | `admit` left a legal hold on the admitted side only |
 | [OP14](OP14-acknowledging-alone-destroyed-held-mail.md) | fixed | `loss acknowledge --alone` destroyed the peer's sound copy of held mail |
+| [OS3](OS3-a-quota-that-sql-works-out.md) | fixed | a quota that SQL worked out as a float or a decimal stopped the account's logins |
+| [OS4](OS4-a-snapshot-kept-erased-records.md) | fixed | an erased account's records stayed in the tables, though the log said that they were gone |
+| [OS5](OS5-status-was-ok-while-etcd-refused-writes.md) | fixed | status was OK while etcd refused every write |
+| [OS6](OS6-an-upload-through-a-proxy-never-finished.md) | fixed | an upload through a buffering proxy never finished, with no warning |
+| [OS7](OS7-a-time-zone-changed-every-id.md) | fixed | a change of the machine's time zone changed every id that was a `timestamptz` |
+| [OS8](OS8-an-idle-was-ended.md) | fixed | an IDLE that was never renewed was ended, where Dovecot keeps it |
 | [OY1](OY1-mail-deleted-before-a-share-reached-the-guest.md) | fixed | `undelete` and `restore account` showed guests mail that was deleted before the folder was shared |
 | [OY2](OY2-a-dead-sides-copy-revived-purged-mail.md) | fixed | `restore account` from off-site revived mail that was purged or deleted before `--at` |
 | [OY3](OY3-export-all-left-out-an-account-whose-line-is-missing.md) | fixed | `export --all` left out an account whose line is missing, and exited with 0 |
 | [OY4](OY4-a-restored-side-dated-old-deletions-today.md) | fixed | a restored side dated old deletions today |
 | [OY5](OY5-a-restore-alone-put-private-mail-in-a-shared-folder.md) | fixed | `restore account --alone` put private mail in a folder that the other side had shared |
 | [OY6](OY6-a-restore-took-mail-from-an-abandoned-copy.md) | fixed | `restore account` took mail from an abandoned copy, even for a name's new owner |
-| [OY7](OY7-a-dead-sides-restore-revives-deleted-mail.md) | open | restoring a dead side brings back mail whose restored copy was deleted |
+| [OY7](OY7-a-dead-sides-restore-revives-deleted-mail.md) | fixed | restoring a dead side brings back mail whose restored copy was deleted |
 | [OY8](OY8-a-purge-left-the-copy-in-quarantine.md) | fixed | a purge left the copy that waited in quarantine |
 | [OY9](OY9-undelete-took-the-older-deletion.md) | fixed | after an upgrade, `undelete` took the older of two deletions |
 | [OY10](OY10-a-restore-left-a-dead-sides-held-mail-and-scripts.md) | fixed | `restore account` left a dead side's held mail and scripts behind, and exited with 0 |
@@ -653,7 +664,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [R8](R8-two-silences.md) | fixed | two silences with a moment between them cost a command nearly 4 s |
 | [R9](R9-flooded-accounts.md) | fixed | readers of a flooded account wait |
 | [R10](R10-starved-sides-do-not-link.md) | fixed | starved sides did not link |
-| [R11](R11-three-uids.md) | open | a delivery that is crossing at the cut gets three UIDs |
+| [R11](R11-three-uids.md) | a limit | a delivery that is crossing at the cut gets three UIDs |
 | [R12](R12-250-for-mail-on-neither-disk.md) | fixed | a 250 for mail that both sides knew to be on neither disk |
 | [R13](R13-caught-up-too-soon.md) | fixed | "caught up" while the backlog's bodies were on one disk |
 | [R14](R14-waiting-for-a-slow-leader.md) | fixed | the healthy side's clients waited for a slow peer's disk, and for ever if its witness hung |
@@ -673,7 +684,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RB5](RB5-a-fleet-with-an-empty-etcd-was-ok.md) | fixed | the status of a fleet whose etcd had lost its data was OK |
 | [RB6](RB6-mending-a-name-stranded-its-mail.md) | fixed | mending a name for the upgrade left its mail behind |
 | [RB7](RB7-the-restore-drill-shut-renamed-accounts-out.md) | fixed | the restore drill shut renamed accounts out |
-| [RB8](RB8-status-says-ok-of-a-loss-that-the-witness-has-counted.md) | partly fixed | status, `loss` and `verify` say OK of a loss that the witness has counted |
+| [RB8](RB8-status-says-ok-of-a-loss-that-the-witness-has-counted.md) | fixed | status, `loss` and `verify` say OK of a loss that the witness has counted |
 | [RB9](RB9-no-alert-fires-for-mail-in-quarantine.md) | fixed | no alert fires for mail in quarantine |
 | [RB10](RB10-going-back-to-dovecot-bounces-mail.md) | fixed | after going back to Dovecot, mail for aliases and for names with capitals bounces |
 | [RB11](RB11-status-says-ok-while-the-off-site-copy-lacks-old-mail.md) | fixed | status says OK while the off-site copy lacks old mail |
@@ -711,8 +722,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RP9](RP9-mail-overtook-a-revocation.md) | fixed | mail crossed into a folder ahead of the revocation before it |
 | [RP10](RP10-a-mark-overtook-the-copy.md) | fixed | `\Deleted` crossed ahead of the COPY that was made first |
 | [RP11](RP11-vanished-uids-stayed-for-good.md) | fixed | a large folder that was emptied in an outage kept a record for each message |
+| [RT2](RT2-a-rebuild-pinned-every-delivery.md) | fixed | after a rebuild, all mail of that time left a record for good when it was deleted |
+| [RX1](RX1-restored-mail-is-deleted-when-it-comes-back.md) | fixed | restored mail is deleted when it comes back from another account |
+| [RX2](RX2-shielding-revives-and-doubles-restored-mail.md) | fixed | shielding restored mail from a guest revives it, doubles it, or undoes a move |
 | [RY1](RY1-a-promoted-retrys-old-uid-changed-its-date.md) | fixed | a promoted retry's old UID changed its date |
-| [RY2](RY2-rival-moves-home-share-a-uidl.md) | open | the two copies of rival moves home share one UIDL |
+| [RY2](RY2-rival-moves-home-share-a-uidl.md) | fixed | the two copies of rival moves home share one UIDL |
 | [RZ1](RZ1-a-new-app-password-is-refused-and-the-command-says-nothing.md) | fixed | In a fleet, `app-password add` named no side that had not heard |
 | [RZ2](RZ2-an-account-with-many-short-messages-can-never-be-moved.md) | fixed | An account with over 1,024 short messages in a row can never be moved |
 | [RZ3](RZ3-mail-that-waited-for-a-new-disks-link-skipped-the-script.md) | fixed | mail that waited for a new disk's first link skipped the user's script |
@@ -768,7 +782,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SD2](SD2-a-renamed-twins-revocation-undid-a-later-grant.md) | fixed | A revocation in a renamed twin undid its own side's later grant in the other |
 | [SF1](SF1-a-new-metadata-disk-saved-purged-mail.md) | fixed | a new metadata disk saved purged mail for good, if the pair had ever had a gap |
 | [SF2](SF2-one-select-spent-the-reserve-for-starts.md) | fixed | one SELECT spent the reserve for starts on a full disk |
-| [SF3](SF3-loss-names-mail-that-a-restore-brought-back.md) | open | `loss` names mail that a restore has brought back |
+| [SF3](SF3-loss-names-mail-that-a-restore-brought-back.md) | fixed | `loss` names mail that a restore has brought back |
+| [SJ1](SJ1-a-lost-declarers-withdrawn-uid-comes-back.md) | open | a UID that `declare-gone` withdrew comes back if that side is lost |
 | [SM1](SM1-a-refused-hello-hid-a-second-run.md) | fixed | A hello that was refused could hide that a disk had run twice |
 | [SM2](SM2-no-backup-after-a-start-with-nothing-to-replay.md) | fixed | After a start that had nothing to replay, every backup failed |
 | [SM3](SM3-a-returning-database-deferred-a-detail.md) | fixed | A database that had just returned deferred mail with a `+` |
@@ -810,7 +825,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [T40](T40-the-second-side-brought-an-account-too-late.md) | fixed | an account that only a pair's second side knew bounced, or opened empty, once the pair had joined a fleet |
 | [T41](T41-a-move-resends-deleted-mail.md) | fixed | a move that was tried again sent all deleted mail again, and missed a purge |
 | [T50](T50-a-directory-that-took-seven-seconds-to-stop.md) | fixed | the embedded directory took seven seconds to stop |
-| [TB1](TB1-a-skip-outruns-a-replaced-machines-jump.md) | partly fixed | one restart in an outage put the pair's UIDs beyond a replaced machine's jump |
+| [TB1](TB1-a-skip-outruns-a-replaced-machines-jump.md) | a limit | one restart in an outage put the pair's UIDs beyond a replaced machine's jump |
 | [TB2](TB2-an-upgrade-leaves-deleted-mail-on-one-disk.md) | fixed | an upgrade left deleted mail on one disk, and status said OK |
 | [TB3](TB3-a-purge-takes-a-copy-that-1-1-0-deletes-later.md) | fixed | a purge takes a copy that its user deletes later on a side with 1.1.0 |
 | [TB4](TB4-each-purged-message-leaves-a-record-for-good.md) | open | each purged message leaves a record for good |
@@ -865,5 +880,5 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [X11](X11-a-race-as-ldap-began-tls.md) | fixed | a question to LDAP that timed out just as TLS began was a data race |
 | [X70](X70-old-summaries-stayed-after-the-upgrade.md) | fixed | 50b7ed17's summaries stayed after the upgrade, unused |
 | [X71](X71-costly-summaries-outran-their-share.md) | fixed | costly summaries took more than their eighth of a core |
-| [Y4](Y4-second-renumbering.md) | open | hidden mail that a retry brings can get two new UIDs in one break |
+| [Y4](Y4-second-renumbering.md) | a limit | hidden mail that a retry brings can get two new UIDs in one break |
 | [Z12](Z12-peer-whose-reads-hang.md) | fixed | a peer whose reads hung made the healthy side's clients wait for ever |
