@@ -141,6 +141,8 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Informed deliveries](informed-deliveries.md) | What a delivery may decide on a side that is behind. |
 | [One delivery, one identity](one-delivery-one-identity.md) | Knowing a retry of mail that was filed, restored or released. |
 | [Repeats in doubt](repeats-in-doubt.md) | The pair's time, quarantine when only the dates tell, and one identity for an only copy. |
+| [The stand-in inside a side](stand-in.md) | How an answer gets there, why the folder is only a fallback, and a read that cost half the rate. |
+| [The stand-in's storage and service](stand-in-service.md) | The folder, the sealing and the service on a third machine. |
 | [The stand-in's rules](stand-in-rules.md) | A lodgment is not a whole log; a strict judge, and what it found. |
 | [Moves that cross](crossed-moves.md) | A move beside a deletion, a spare, or a rival move; numbering the meetings. |
 | [Listening after a pause](listening-after-a-pause.md) | Why an old silence proves nothing, and how a starved side still serves. |

@@ -289,7 +289,7 @@ func TestAReplacedMachinesMailOutlastsAnEarlierErase(t *testing.T) {
 	p.unasked(p.A, "", "rename first@x second@x")
 	p.B.Kill()
 	old := pairtest.CloneB(t, p.Pair, quickLease)
-	must.Succeed(t, errors.Join(p.B.Wipe(), os.Remove(p.B.Witness), os.RemoveAll(p.B.Witness+".stand-in")))
+	must.Succeed(t, errors.Join(p.B.Wipe(), os.Remove(p.B.Witness), p.B.WipeStandIn()))
 	p.Wire.Heal()
 	p.start(p.B)
 	awaitCalm(t, p.Pair)

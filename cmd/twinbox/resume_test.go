@@ -78,7 +78,7 @@ func loseTheSideThatDeclared(t *testing.T, witnessToo, bothDeclare bool) {
 	p := pairWithMail(t, 1)
 	must.Succeed(t, p.B.Stop())
 	shown := declareGone(t, p.A)
-	must.Succeed(t, errors.Join(p.A.Stop(), p.A.Wipe(), os.RemoveAll(p.A.Witness+".stand-in")))
+	must.Succeed(t, errors.Join(p.A.Stop(), p.A.Wipe(), p.A.WipeStandIn()))
 	if witnessToo {
 		must.Succeed(t, os.Remove(p.A.Witness))
 	}

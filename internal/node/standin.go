@@ -11,17 +11,23 @@ import (
 // witnessPatience is all that a stand-in can add to a start.
 const witnessPatience = time.Second
 
-// StandInDir returns the folder in which a side lodges what it answers without its peer.
+// StandIns are where a side lodges what it answers without its peer.
+type StandIns struct {
+	Machines     []lodging.Place // sealed
+	FolderBudget int64           // for the folder beside the witness; with 0 there is none
+}
+
+// StandInDir returns that folder.
 func StandInDir(witness string) string { return witness + ".stand-in" }
 
 // openStandIns comes after the store has made the witness's folder.
 func openStandIns(o Options) (_ lodging.Places, closeAll func()) {
-	places := lodging.Places{Machines: o.StandIns}
-	if o.StandInBudget == 0 {
+	places := lodging.Places{Machines: o.StandIns.Machines}
+	if o.StandIns.FolderBudget == 0 {
 		return places, func() {}
 	}
 	dir := StandInDir(o.Witness)
-	folder := lodging.OpenFolder(o.FS, dir, o.StandInBudget)
+	folder := lodging.OpenFolder(o.FS, dir, o.StandIns.FolderBudget)
 	places.Folder = lodging.Place{Name: dir, Keeper: standin.Seal(folder, o.Keys)}
 	device := disk.Device(o.FS, o.Data)
 	places.SharesDevice = device != 0 && device == disk.Device(o.FS, o.FS.PathDir(o.Witness))

@@ -17,11 +17,12 @@ import (
 func (s *Server) pairKeys() []string { return s.keys.Keys().Link }
 
 // connectStandIns doesn't wait for them. Close them after the node, whose last answers may need them.
-func (s *Server) connectStandIns() (places []lodging.Place, limits replica.Limits, closeAll func()) {
+func (s *Server) connectStandIns() (places node.StandIns, limits replica.Limits, closeAll func()) {
+	places.FolderBudget = int64(s.config.StandInFolderSize)
 	var clients []*standin.Client
 	for _, address := range s.config.StandIn {
 		c := standin.NewClient(standin.ClientOptions{Address: address, Keys: s.pairKeys, Log: s.log})
-		clients, places = append(clients, c), append(places, lodging.Place{Name: address, Keeper: standin.Seal(c, s.pairKeys)})
+		clients, places.Machines = append(clients, c), append(places.Machines, lodging.Place{Name: address, Keeper: standin.Seal(c, s.pairKeys)})
 	}
 	return places, s.limits(clients), func() {
 		for _, c := range clients {

@@ -46,7 +46,7 @@ func TestADiskThatTurnsUpInAMovesLastPhasesLosesNothing(t *testing.T) {
 			s.must(lmtp.Deliver(mail.Sender, s.account, late))
 			lmtp.Close()
 			p.B.Kill()
-			s.must(errors.Join(p.B.Snapshot("first"), p.B.Wipe()))
+			s.must(errors.Join(p.B.Snapshot("first"), p.B.Wipe(), p.B.WipeStandIn()))
 			p.Wire.Heal()
 			start()
 
@@ -79,7 +79,7 @@ func TestAMoveBackSaysThatALateDiskHoldsItUp(t *testing.T) {
 	s.must(lmtp.Deliver(mail.Sender, s.account, late))
 	lmtp.Close()
 	p.B.Kill()
-	s.must(errors.Join(p.B.Snapshot("first"), p.B.Wipe()))
+	s.must(errors.Join(p.B.Snapshot("first"), p.B.Wipe(), p.B.WipeStandIn()))
 	p.Wire.Heal()
 	start()
 	s.arrives(s.account, s.start(s.account))

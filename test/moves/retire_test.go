@@ -25,7 +25,7 @@ func TestMailThatALateDiskBringsToAnEmptiedPairIsNotGivenUp(t *testing.T) {
 	s.must(lmtp.Deliver(mail.Sender, s.account, late))
 	lmtp.Close()
 	p.B.Kill()
-	s.must(errors.Join(p.B.Snapshot("first"), p.B.Wipe()))
+	s.must(errors.Join(p.B.Snapshot("first"), p.B.Wipe(), p.B.WipeStandIn()))
 	p.Wire.Heal()
 	start()
 	for _, account := range s.Accounts {

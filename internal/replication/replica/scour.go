@@ -20,6 +20,9 @@ func (r *Replica) Scour(mark uint64) (scoured bool, _ error) {
 	if last, err := r.store.Scoured(); err != nil || last == mark {
 		return false, err
 	}
+	if err := r.lodger.AwaitDropped(); err != nil {
+		return false, err
+	}
 	if err := r.opts.Bodies.Scour(r.ctx); err != nil {
 		return false, err
 	}

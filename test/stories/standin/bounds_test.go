@@ -145,3 +145,20 @@ func TestAPeerThatAlwaysLagsDoesNotFillTheStandIn(t *testing.T) {
 		s.Converge()
 	}, third)
 }
+
+func TestAnErasureIsNotCompleteWhileAStandInHasOlderMail(t *testing.T) {
+	tell(t, func(s *story) {
+		s.alone()
+		s.send("erased", 2, 1000, instant)
+		s.thirds[0].away.Store(true)
+		s.boot(b)
+		s.Settle()
+		if done, err := s.Sides[a].Scour(1); done || err == nil {
+			s.T.Errorf("with the stand-in away it is done: %v, %v", done, err)
+		}
+		s.thirds[0].away.Store(false)
+		if done, err := s.Sides[a].Scour(1); !done || s.lodgedStreams() > 0 { // its last part, in Pebble, finds no room on a disk in memory
+			s.T.Errorf("it is done: %v, %v, with %d streams left", done, err, s.lodgedStreams())
+		}
+	}, third)
+}

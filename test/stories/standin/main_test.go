@@ -79,11 +79,11 @@ func newStory(r *rig.Rig, set setup) *story {
 	r.Tweak = func(o *node.Options) {
 		o.Keys, o.Memos = func() []string { return *s.keys.Load() }, s.memos[o.Side]
 		if set.folder {
-			o.StandInBudget = budget
+			o.StandIns.FolderBudget = budget
 		}
 		for i, m := range s.thirds {
 			way := &way{m, r.Sides[o.Side]}
-			o.StandIns = append(o.StandIns, lodging.Place{Name: fmt.Sprint("third ", i), Keeper: standin.Seal(way, o.Keys)})
+			o.StandIns.Machines = append(o.StandIns.Machines, lodging.Place{Name: fmt.Sprint("third ", i), Keeper: standin.Seal(way, o.Keys)})
 		}
 	}
 	return s
