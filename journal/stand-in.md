@@ -61,3 +61,5 @@ The medians give 0.80 of 1.2.0's rate; the worst pair gives 0.46. The aim of 1 i
 - A COPY lodges bodies that the peer has, as the peer may have deleted them. So one large COPY can fill the budget.
 - The reader holds a pin on each body of a stream until it has read all of it. Only the keeper's quota bounds that.
 - If a stand-in doesn't answer when the new disk links, the rebuild goes on without it. Status warns until it has been read, and clients may see mail that was deleted meanwhile.
+- The peer's folder is read over the link's calls, in pages of 1 MiB that no window paces. On a link of 1 Mbit/s a login at the sound side was told to try later meanwhile, probably as its own call waited behind a page.
+  The cure would be a connection of its own, or a bulk stream.

@@ -29,6 +29,7 @@ def story(trigger):
         pair.kill("a")
         shutil.rmtree(pair.data("a"))
         pair.data("a").mkdir()
+        shutil.rmtree(pair.data("a").parent / "witness.stand-in")  # or the bodies would come back from there
         if trigger:
             pair.start("a")
             if not within(15, lambda: pair.log("b").count("neither side has a sound copy") == 3):
