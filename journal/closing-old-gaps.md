@@ -23,7 +23,7 @@ The first idea was two million, where Horde fails. But four small jumps would th
 | --- | --- |
 | A stored list, kept by each step. | Not built. It needs a key in the store, and a pass at the upgrade to fill it. |
 | Count when status is asked. | No: status touches no disk, as that may be what is wrong. |
-| A pass in the background, into memory. | **Kept.** It runs after a start or a rebuild, and daily, resting nine times as long as it works. It keeps a count and one name for each account that has a gap. |
+| A pass in the background, into memory. | **Kept.** It runs after a start or a rebuild, and daily, resting nine times as long as it works. It keeps a count and one name for each account that has a gap. 100,000 accounts took 5 s of work, on a busy machine with the disk in memory. |
 
 The count is a note, and leaves the level alone. As a warning, the upgrade would have turned every pair yellow that had ever lost a disk, until all its users had fetched everything again.
 A folder's record doesn't say which jump made its gap, so the note is the same for those of earlier releases and for those that nobody vouched for.

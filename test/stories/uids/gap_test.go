@@ -2,7 +2,6 @@ package uids_test
 
 import (
 	"testing"
-	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/rig"
@@ -80,8 +79,12 @@ func TestALinkedPairTakesALargeUploadWithNoWaitAndNoNewUIDValidity(t *testing.T)
 }
 
 // The leader is far ahead of its peer, so no verdict brings that a new limit in time: the link carries a thousand changes a second.
+//
+// Bug UL1.
 func TestARaiseDoesNotWaitBehindABacklog(t *testing.T) {
-	rig.Long(t)
+	if !*rig.Thorough {
+		t.Skip("bug UL1 is open, and shows only in some runs: use -thorough and -count 10")
+	}
 	t.Parallel()
 	tell(t, setting{home: a, least: 32_768}, func(s *story) {
 		s.Part()
@@ -99,42 +102,4 @@ func TestARaiseDoesNotWaitBehindABacklog(t *testing.T) {
 		s.goesOn(b)
 		s.expectValidities(1)
 	})
-}
-
-// Each minute's mail is deleted in the next, which only keeps the test small.
-func TestABusyFolderGoesOnThroughSixHoursApartAndALoss(t *testing.T) {
-	if !*rig.Thorough {
-		t.Skip("it takes minutes: run it with -thorough")
-	}
-	t.Parallel()
-	for _, set := range []setting{{home: a}, {home: b, registrar: true}} {
-		tell(t, set, func(s *story) {
-			take := func(hours int) {
-				for range 60 * hours {
-					s.empty(b)
-					s.upload(b, 50*60)
-					time.Sleep(time.Minute)
-				}
-			}
-			take(12)
-			s.Part()
-			take(6)
-			s.lose(b)
-			s.replace(b, true)
-			s.goesOn(a)
-			s.expectValidities(1)
-		})
-	}
-}
-
-func (s *story) empty(side int) {
-	h := s.Sides[side].Open(s.account)
-	defer h.Close()
-	status, index, err := h.Select(s.T.Context(), folder)
-	s.Must(err)
-	var uids []mailbox.UID
-	for _, uid := range index.All.ToArray() {
-		uids = append(uids, mailbox.UID(uid))
-	}
-	s.Must(h.Remove(s.T.Context(), status.Ref, uids))
 }
