@@ -130,11 +130,10 @@ func (s *server) consult() {
 	s.sync()
 }
 
-// outrun is a folder's taking a new UIDVALIDITY at its limit, in one outage of one process.
+// outrun is a folder's taking a new UIDVALIDITY at its limit, in one process, since its side was last linked.
 type outrun struct {
 	process *process
 	folder  mailbox.FolderID
-	links   uint64
 }
 
 // noteOutrun excuses that, but only once, and only on a side that has no full link. A world with tight limits has one account.
@@ -146,7 +145,7 @@ func (s *server) noteOutrun(acc *account, a *protocol.Account, names []string) {
 		if f == nil || s.w.offer.Least == 0 || s.Standing(s.moment()).Link != 0 {
 			continue
 		}
-		now := outrun{s.process, f.ID(), s.w.links}
+		now := outrun{s.process, f.ID()}
 		if s.outrun == now {
 			s.w.fail(judge.NewValidity, "%s of %s has outrun its limit twice", name, acc.name)
 		}
