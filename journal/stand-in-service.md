@@ -86,6 +86,8 @@ so its clients saw mail that they had expunged there, under its old UID. The sho
 The streams are now read first, and the same three seeds then broke no promise. Nor did a run of every fault that needs no root.
 
 Two more runs each reported one message gone. In the first, both sides had moved it, and the lost side had then deleted it. Over a link the survivor's move is rescued.
-A stream has the later move and the deletion as two entries, so that move won, and the deletion took the message. The second run lost no disk at the time, and the message had been moved back to where it began.
+A stream has the later move and the deletion as two entries, so that move won, and the deletion took the message. The reader now rescues it. The second run lost no disk at the time, and the message had been moved back to where it began.
+
+A folder that only a stream knew comes back under a new UIDVALIDITY, as one does from a backup. The checker took that for a fault, and now allows it in the same narrow case.
 
 In one seed `undelete` could not bring back 34 of 857 deleted messages, where a machine was lost as its peer caught up. We didn't trace that: deleted mail crosses last, and the checker allows it.

@@ -60,6 +60,11 @@ func TestNoChangeIsLostWithADiskOrAMachineInAnOutage(t *testing.T) {
 			t.Log(s.judge(s.Run(t.Context(), chaos.Plan{Traffic: chaos.Traffic{Seed: uint64(i + 1), Pace: pace}, Faults: []string{fault}})))
 		})
 	}
+	t.Run("with no third machine", func(t *testing.T) {
+		s := newScene(t)
+		s.Lodges = true
+		t.Log(s.judge(s.Run(t.Context(), chaos.Plan{Traffic: chaos.Traffic{Seed: 5, Pace: pace}, Faults: []string{"disk-in-outage"}})))
+	})
 }
 
 func TestAHungStandInStopsNoMailAndIsCaughtUp(t *testing.T) {

@@ -48,7 +48,7 @@ func (l *Lab) LoseDisk(side history.Side, disk Disk) Repair {
 		s.Kill()
 		var err error
 		if disk.Machine {
-			err = errors.Join(os.RemoveAll(s.Witness), l.loseOwnFolder(side))
+			err = errors.Join(os.RemoveAll(s.Witness), s.WipeStandIn())
 		}
 		if disk.Machine && disk.witness != nil {
 			err = errors.Join(err, os.WriteFile(s.Witness, disk.witness, 0o600))

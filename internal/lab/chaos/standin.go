@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -44,17 +42,6 @@ func (l *Lab) hasLodged(side history.Side, disk Disk) bool {
 		l.unlodged = errors.Join(l.unlodged, fmt.Errorf("side %s was not lodging when it was to lose its disk: %w", side, err))
 	}
 	return err == nil
-}
-
-// loseOwnFolder removes what a side has lodged on its own machine.
-func (l *Lab) loseOwnFolder(side history.Side) error {
-	beside, err := filepath.Glob(l.Server(side).Witness + ".*")
-	for _, path := range beside {
-		if info, statErr := os.Stat(path); statErr == nil && info.IsDir() {
-			err = errors.Join(err, os.RemoveAll(path))
-		}
-	}
-	return err
 }
 
 // peerAway begins an outage of the side's peer.

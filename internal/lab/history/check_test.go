@@ -286,6 +286,23 @@ func numberTales() []tale {
 			s.lookIn(B, "Box", 1, nil).View.Validity++
 			s.end(1, nil)
 		}},
+		{"a folder that only a stand-in knew takes a new UIDVALIDITY", nil, func(s *story) {
+			s.apart(func() {
+				s.folder(Create, A, "Box")
+				s.lookIn(A, "Box", 1, nil)
+				s.loseDisk(A).Lodged = true
+			})
+			s.lookIn(B, "Box", 1, nil).View.Validity++
+			s.end(1, nil)
+		}},
+		{"a stand-in is no cause for that in a folder that the peer knew", only(Validity), func(s *story) {
+			s.folder(Create, A, "Box")
+			s.lookIn(A, "Box", 1, nil)
+			s.link()
+			s.apart(func() { s.loseDisk(A).Lodged = true })
+			s.lookIn(B, "Box", 1, nil).View.Validity++
+			s.end(1, nil)
+		}},
 		{"so does one that the peer knew", only(Validity), func(s *story) {
 			backUpBox(s)
 			s.link()

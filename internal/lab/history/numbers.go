@@ -34,11 +34,11 @@ func (a *account) checkNumbers() {
 	}
 }
 
-// handedOver reports whether the peer may have first heard of a folder from a restored backup.
+// handedOver reports whether the peer may have first heard of a folder from a restored backup, or from a stand-in.
 func (a *account) handedOver(folder string) bool {
 	return slices.ContainsFunc(a.folders.created[folder], func(create effect) bool {
 		return a.anyFault(create.Span, func(f *Event) bool {
-			return f.Fault == LoseDisk && f.Side == create.Side && create.End < f.AsOf &&
+			return f.Fault == LoseDisk && f.Side == create.Side && (create.End < f.AsOf || f.Lodged && create.Start < f.End) &&
 				!slices.ContainsFunc(a.events, func(e *Event) bool {
 					return e.Side == f.Side.Other() && e.Folder == folder && e.View != nil && e.End < f.Start
 				})
