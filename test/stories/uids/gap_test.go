@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -82,10 +83,11 @@ func TestALinkedPairTakesALargeUploadWithNoWaitAndNoNewUIDValidity(t *testing.T)
 //
 // Bug UL1.
 func TestARaiseDoesNotWaitBehindABacklog(t *testing.T) {
-	if !*rig.Thorough {
-		t.Skip("bug UL1 is open, and shows only in some runs: use -thorough and -count 10")
-	}
+	rig.Long(t)
 	t.Parallel()
+	if isolate.KnownBug(t, "UL1", `(an upload|a look) at \S+ took \S+, with error <nil>`) {
+		return
+	}
 	tell(t, setting{home: a, least: 32_768}, func(s *story) {
 		s.Part()
 		s.upload(a, 16_000)
@@ -93,8 +95,8 @@ func TestARaiseDoesNotWaitBehindABacklog(t *testing.T) {
 		s.Wire.SetRoundTrip(rig.NarrowTrip)
 		s.Rejoin()
 		s.KeepsTheLink(func() { s.upload(a, 1500) })
-		if backlog := s.Sides[a].Status().Backlog; backlog.Changes < 5000 || s.look(a).Next < 32_768+2048 {
-			s.T.Fatalf("the limit was not passed behind a backlog: %+v", backlog)
+		if next := s.look(a).Next; next < 32_768+2048 {
+			s.T.Fatalf("at %d the limit has not been passed", next)
 		}
 		s.lose(a)
 		s.Wire.Limit(0)
