@@ -148,6 +148,8 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Listening after a pause](listening-after-a-pause.md) | Why an old silence proves nothing, and how a starved side still serves. |
 | [Harmless verdicts](harmless-verdicts.md) | A snapshot can't always be told from its machine, so no verdict destroys mail. |
 | [The accounts' gate](accounts-gate.md) | A side hears the news of a name before it acts on it, and what that costs. |
+| [An address with a `+`](plus-addresses.md) | Whose it is while the database is silent: what it has denied before, and what names a folder. |
+| [Account commands, once](account-commands-once.md) | One interface over a pair's files and etcd, and where the two differ. |
 | [One guard before destruction](one-guard-before-destruction.md) | Where a legal hold is asked about. |
 | [Deleted mail on both disks](deleted-mail-on-both-disks.md) | And purged mail on neither. |
 | [Choosing a point](choosing-a-point.md) | Which side's off-site copy a restore may use. |

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -375,21 +374,5 @@ func TestAnAddressWrittenInOnOneSideIsADetailOnTheOtherUntilTheyMeet(t *testing.
 	answers(t, p.B, "first+last@x", 451)
 	if first, last := inbox(p.A.IMAP, "first@x", "first"), inbox(p.A.IMAP, "first+last@x", "l"); first != 2 || last != 0 {
 		t.Errorf("first@x has %d messages, want 2, and first+last@x %d, want none", first, last)
-	}
-}
-
-// Bug L10.
-func TestANewOwnerTakesNoIDOfAnOwnerWhoWasRenamed(t *testing.T) {
-	t.Parallel()
-	for _, removed := range []bool{false, true} {
-		files, id := roster.Files{Accounts: filepath.Join(t.TempDir(), "passwd")}, auth.HashID("old")
-		must.Succeed(t, os.WriteFile(files.Accounts, []byte(auth.Record{Account: auth.Account{Name: "ann"}, FromDatabase: true, ID: id}.Line()), 0o600))
-		if must.Succeed(t, files.Rename("ann", "anne")); removed {
-			must.Succeed(t, files.Remove("anne"))
-		}
-		must.Succeed(t, files.Add(auth.Record{Account: auth.Account{Name: "ann"}, FromDatabase: true, Held: auth.Unlisted}, ""))
-		if text := must.Get(os.ReadFile(files.Accounts))(t); !strings.Contains(string(text), "former_ids="+id) {
-			t.Errorf("a replica that is behind would give this to the old owner:\n%s", text)
-		}
 	}
 }

@@ -1,11 +1,11 @@
 package main
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"strings"
 
-	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/ops/accounts"
 )
 
 type accountLockCommand struct {
@@ -13,24 +13,22 @@ type accountLockCommand struct {
 	Name string `arg:"" account:"" help:"The account, or '*@example.org' for each of a domain."`
 }
 
-func (c accountLockCommand) Run() error { return c.setLock("lock", c.Name, true) }
+func (c accountLockCommand) Run() error { return c.setLock(true) }
 
 type accountUnlockCommand accountLockCommand
 
-func (c accountUnlockCommand) Run() error {
-	return c.setLock("unlock", c.Name, false)
-}
+func (c accountUnlockCommand) Run() error { return accountLockCommand(c).setLock(false) }
 
-func (f accountFlags) setLock(verb, pattern string, lock bool) error {
-	if !strings.Contains(pattern, "*") {
-		return f.setRules(verb, pattern, auth.ChangeLock(lock))
-	}
-	return f.apply(verb, pattern, auth.Settings{Rules: auth.ChangeDomainLock(lock)}, false, func(r auth.Record, _ string) error {
-		if r.Rules.Lock && !r.Rules.ByDomain {
-			fmt.Printf("%s was locked already, and stays so until you unlock it by its name\n", r.Name)
-		}
-		return nil
+func (c accountLockCommand) setLock(lock bool) error {
+	result, err := c.run(func(ctx context.Context, do accounts.Commands) (accounts.Result, error) {
+		return do.SetLock(ctx, c.Name, lock)
 	})
+	for _, a := range result.Accounts {
+		if strings.Contains(c.Name, "*") && a.Rules.Lock && !a.Rules.ByDomain {
+			fmt.Printf("%s was locked already, and stays so until you unlock it by its name\n", a.Name)
+		}
+	}
+	return err
 }
 
 type accountAppCommand struct {
@@ -44,30 +42,23 @@ type accountAppAddCommand struct {
 	App  string `arg:"" help:"The password's name, such as phone."`
 }
 
-const addApp = "app-password add"
-
 func (c accountAppAddCommand) Run() error {
-	typed, stored := auth.NewAppPassword()
-	if err := c.setApp(addApp, c.Name, c.App, stored); err != nil {
-		return err
+	var password string
+	_, err := c.run(func(ctx context.Context, do accounts.Commands) (result accounts.Result, err error) {
+		password, result, err = do.AddApp(ctx, c.Name, c.App)
+		return result, err
+	})
+	if err == nil {
+		_, err = fmt.Println(password)
 	}
-	_, err := fmt.Println(typed)
 	return err
 }
 
 type accountAppRevokeCommand accountAppAddCommand
 
 func (c accountAppRevokeCommand) Run() error {
-	return c.setApp("app-password revoke", c.Name, c.App, "")
-}
-
-func (f accountFlags) setApp(verb, name, app, stored string) error {
-	if strings.Contains(name, "*") {
-		return errors.New("an app password is added or revoked for one account at a time")
-	}
-	return f.setRules(verb, name, auth.ChangeApp(app, stored))
-}
-
-func (f accountFlags) setRules(verb, pattern string, changes auth.RuleChanges) error {
-	return f.apply(verb, pattern, auth.Settings{Rules: changes}, false, func(auth.Record, string) error { return nil })
+	_, err := c.run(func(ctx context.Context, do accounts.Commands) (accounts.Result, error) {
+		return do.RevokeApp(ctx, c.Name, c.App)
+	})
+	return err
 }

@@ -3,14 +3,12 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"strings"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/config"
-	"twinbox.dev/twinbox/internal/fleet/directory"
-	"twinbox.dev/twinbox/internal/support/domain"
+	"twinbox.dev/twinbox/internal/ops/accounts"
 )
 
 // quotaFlag is a size, or "unlimited".
@@ -65,58 +63,12 @@ func (c accountSetCommand) Run() error {
 	case !changes:
 		return errors.New("give --quota, --messages, --add-member, --remove-member, --deny, --allow, --legal-hold or --release-legal-hold")
 	}
-	return c.apply("set", c.Name, s, c.DryRun, func(r auth.Record, pair string) error {
-		return accountListCommand{JSON: c.JSON}.print(os.Stdout, r, pair)
+	result, err := c.run(func(ctx context.Context, do accounts.Commands) (accounts.Result, error) {
+		return do.Set(ctx, c.Name, s, c.DryRun)
 	})
-}
-
-// apply changes one account, or each of a domain once a trial has succeeded for all of them.
-// report is given each account as it then is, and in a fleet its pair.
-func (f accountFlags) apply(verb, pattern string, s auth.Settings, dryRun bool, report func(r auth.Record, pair string) error) error {
-	names := []string{pattern}
-	of, err := domain.InPattern(pattern)
-	if err == nil && of != "" {
-		names, err = f.namesIn(of)
-	}
-	if err != nil {
-		return err
-	}
-	var records []auth.Record
-	inFile := func(at side) (err error) { // in one edit, as each costs both servers a review of all accounts
-		records, err = at.Set(names, s, dryRun)
-		return err
-	}
-	inFleet := func(ctx context.Context, d *directory.Client) error {
-		set := func(name string) error {
-			a, err := d.Set(ctx, name, s, dryRun)
-			if err != nil {
-				return err
-			}
-			return report(a.Record(), a.Pair)
-		}
-		if of == "" {
-			return set(pattern)
-		}
-		for _, name := range names {
-			if _, err := d.Set(ctx, name, s, true); err != nil {
-				return fmt.Errorf("nothing was changed: %s: %w", name, err)
-			}
-		}
-		for _, name := range names {
-			if err := set(name); err != nil {
-				return fmt.Errorf("stopped at %s: %w", name, err)
-			}
-		}
-		return nil
-	}
-	if dryRun {
-		err = f.with(inFile, inFleet)
-	} else {
-		err = f.edit(verb, pattern, inFile, inFleet)
-	}
-	for _, r := range records {
-		if err == nil {
-			err = report(r, "")
+	for _, a := range result.Accounts {
+		if unprinted := printAccount(os.Stdout, a, c.JSON); unprinted != nil {
+			return errors.Join(err, unprinted)
 		}
 	}
 	return err

@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/backup/offsite"
 	"twinbox.dev/twinbox/internal/ops/backup/target"
+	"twinbox.dev/twinbox/internal/ops/reach"
 	"twinbox.dev/twinbox/internal/support/amount"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
@@ -96,7 +97,7 @@ func (c backupCommand) take(ctx context.Context, to backup.Recipients) error {
 		return err
 	}
 	from := sources[0]
-	behind, began := inStep(ctx, from), time.Now()
+	behind, began := reach.InStep(ctx, from), time.Now()
 	t, err := backup.Take(ctx, from, c.Dir, to)
 	if err != nil {
 		return err

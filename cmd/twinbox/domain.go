@@ -108,23 +108,3 @@ func (c domainListCommand) Run() error {
 		return err
 	})
 }
-
-// namesIn returns the accounts of a domain, of which there must be some.
-func (f accountFlags) namesIn(of string) (names []string, _ error) {
-	note := func(name, _ string) {
-		if domain.Of(name) == of {
-			names = append(names, name)
-		}
-	}
-	err := f.with(func(s side) error {
-		records, err := auth.List(s.Accounts)
-		for _, r := range records {
-			note(r.Name, "")
-		}
-		return err
-	}, func(ctx context.Context, d *directory.Client) error { return d.Places(ctx, note) })
-	if err == nil && len(names) == 0 {
-		err = domain.Empty(of)
-	}
-	return names, err
-}

@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/ops/maildir"
+	"twinbox.dev/twinbox/internal/ops/reach"
 	"twinbox.dev/twinbox/internal/support/amount"
 	"twinbox.dev/twinbox/internal/support/domain"
 )
@@ -47,11 +48,11 @@ func (c exportCommand) Run() error {
 		return c.exportAll(c.Account, c.Dir)
 	}
 	return c.withAnyOwner(c.Account, c.Key, func(ctx context.Context, find finder, key string) error {
-		server, err := eitherSide(ctx, find, key, c.Pair)
+		server, err := reach.EitherSide(ctx, find, key, c.Pair)
 		if err != nil {
 			return err
 		}
-		behind := inStep(ctx, server)
+		behind := reach.InStep(ctx, server)
 		messages, err := c.export(ctx, server, key, c.Dir)
 		if err == nil || errors.As(err, new(leftOut)) {
 			fmt.Printf("Wrote %s to %s\n", amount.Count(messages, "message"), c.Dir)

@@ -8,6 +8,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/inspect"
+	"twinbox.dev/twinbox/internal/ops/reach"
 )
 
 type inspectCommand struct {
@@ -45,6 +46,6 @@ func (c inspectCommand) toAsk(ctx context.Context, find finder) (admin.Client, e
 	if local, err := c.local(); len(c.Directory) == 0 && (local.config == nil || !local.config.InFleet()) {
 		return local.Client, err
 	}
-	s, err := eitherSide(ctx, find, c.Account, "")
+	s, err := reach.EitherSide(ctx, find, c.Account, "")
 	return admin.Client(s), err
 }

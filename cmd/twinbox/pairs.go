@@ -9,23 +9,18 @@ import (
 	"strings"
 	"time"
 
-	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/ops/accounts"
 	"twinbox.dev/twinbox/internal/ops/manage"
+	"twinbox.dev/twinbox/internal/ops/reach"
 	"twinbox.dev/twinbox/internal/support/domain"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // pairNames returns those of a fleet's pairs, or one "" for a lone pair.
 func (m mailFlags) pairNames() (names []string, err error) {
-	err = m.accounts().with(func(side) error {
-		names = []string{""}
-		return nil
-	}, func(ctx context.Context, d *directory.Client) error {
-		pairs, err := d.Pairs(ctx)
-		for _, p := range pairs {
-			names = append(names, p.Name)
-		}
+	err = m.withStore(func(ctx context.Context, store accounts.Store) (err error) {
+		names, err = store.Pairs(ctx)
 		return err
 	})
 	return names, err
@@ -44,7 +39,7 @@ func (m mailFlags) eachPair(account string, work func(context.Context, transfer.
 	}
 	return m.withOwner(account, key, func(ctx context.Context, find finder) (problems error) {
 		for _, pair := range pairs {
-			server, err := eitherSide(ctx, find, key, pair)
+			server, err := reach.EitherSide(ctx, find, key, pair)
 			if err == nil {
 				err = work(ctx, server)
 			}
@@ -74,7 +69,7 @@ func (m mailFlags) forAll(r manage.Request, visit func(manage.Line)) error {
 				return
 			}
 			var accounts []string
-			server, err := eitherSide(ctx, find, "", pair)
+			server, err := reach.EitherSide(ctx, find, "", pair)
 			if r.Among = among; err == nil {
 				accounts, err = manage.Client(server).Cover(ctx, r, visit)
 			}
@@ -114,8 +109,11 @@ func (m mailFlags) forAll(r manage.Request, visit func(manage.Line)) error {
 // places returns the names of some of a fleet's accounts, by pair. A lone pair has none.
 func (m mailFlags) places(wanted func(name, pair string) bool) (map[string][]string, error) {
 	names := map[string][]string{}
-	return names, m.accounts().with(func(side) error { return nil }, func(ctx context.Context, d *directory.Client) error {
-		return d.Places(ctx, func(name, pair string) {
+	return names, m.withStore(func(ctx context.Context, store accounts.Store) error {
+		if _, lone := store.(accounts.Side); lone { // whose files a token's holder may not be able to read
+			return nil
+		}
+		return store.Places(ctx, func(name, pair string) {
 			if wanted(name, pair) {
 				names[pair] = append(names[pair], name)
 			}

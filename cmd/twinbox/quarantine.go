@@ -9,6 +9,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
+	"twinbox.dev/twinbox/internal/ops/reach"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
 
@@ -27,7 +28,7 @@ type quarantineFlags struct {
 // rule prints the messages, and what has become of them.
 func (f quarantineFlags) rule(ruling transfer.Ruling, into, outcome string) error {
 	return f.withAnyOwner(f.Account, f.Key, func(ctx context.Context, find finder, key string) error {
-		server, err := eitherSide(ctx, find, key, "")
+		server, err := reach.EitherSide(ctx, find, key, "")
 		if err != nil {
 			return err
 		}

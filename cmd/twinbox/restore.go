@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/backup/offsite"
+	"twinbox.dev/twinbox/internal/ops/reach"
 	"twinbox.dev/twinbox/internal/server"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
@@ -124,14 +125,14 @@ func (c restoreAccountCommand) Run() (err error) {
 	defer then.Close()
 	then.GiveTo(key)
 	return c.withOwner(c.Account, key, func(ctx context.Context, find finder) error {
-		server, err := eitherSide(ctx, find, key, "")
+		server, err := reach.EitherSide(ctx, find, key, "")
 		if err != nil {
 			return err
 		}
 		if c.Undo {
 			return c.undo(ctx, then, server)
 		}
-		if err := inStep(ctx, server); err != nil && !errors.Is(err, errOnlyDeletedLeft) && !c.Alone {
+		if err := reach.InStep(ctx, server); err != nil && !errors.Is(err, reach.ErrOnlyDeletedLeft) && !c.Alone {
 			return fmt.Errorf("%w, so mail that has yet to cross could look deleted, and come back twice: wait until `twinbox status` says OK; "+
 				"or, if one side is down and this is a backup of the other, add --alone", err)
 		}

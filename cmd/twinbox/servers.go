@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -11,8 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
-	"twinbox.dev/twinbox/internal/ops/admin"
-	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/ops/reach"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
 
@@ -40,8 +38,7 @@ func (m mailFlags) caller() (we caller, err error) {
 	return we, err
 }
 
-// finder returns the two servers of the account with a key, in the order in which to try them. In a fleet, pair overrides the directory's word.
-type finder func(ctx context.Context, account, pair string) ([2]transfer.Client, error)
+type finder = reach.Finder
 
 // withServers calls f, whose context ends at Ctrl-C.
 func (m mailFlags) withServers(f func(context.Context, finder) error) error {
@@ -132,42 +129,9 @@ func (m mailFlags) ownFirstIfApart(ctx context.Context) func(servers [2]transfer
 	}
 }
 
-var errOnlyDeletedLeft = errors.New("the pair is catching up on deleted mail")
-
-// inStep returns an error unless a server is linked and caught up. Only then does it hold all of its pair's mail.
-func inStep(ctx context.Context, server transfer.Client) error {
-	p, err := admin.Client(server).Status(ctx)
-	switch {
-	case err != nil:
-		return err
-	case p.OnlyDeletedLeft:
-		return errOnlyDeletedLeft
-	case p.State != status.Linked:
-		return fmt.Errorf("the pair is %s", p.State)
-	case p.Sides[0].Error+p.Sides[1].Error != "":
-		return errors.New("one side doesn't answer, and may be apart")
-	}
-	return nil
-}
-
-// warnOfLack follows a copy of a server's mail. behind is what inStep said before that began.
+// warnOfLack follows a copy of a server's mail. behind is what reach.InStep said before that began.
 func warnOfLack(server transfer.Client, behind error) {
 	if behind != nil {
 		fmt.Fprintf(os.Stderr, "This copy of %s may lack mail that only its peer has: %v\n", server.Address, behind)
 	}
-}
-
-// eitherSide returns a server of an account that can answer.
-func eitherSide(ctx context.Context, find finder, account, pair string) (transfer.Client, error) {
-	servers, err := find(ctx, account, pair)
-	if err != nil {
-		return transfer.Client{}, err
-	}
-	for _, s := range servers {
-		problem := s.Ready(ctx)
-		if err = errors.Join(err, problem); problem == nil {
-			return s, nil
-		}
-	}
-	return transfer.Client{}, err
 }

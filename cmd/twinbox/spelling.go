@@ -9,8 +9,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
-	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
+	"twinbox.dev/twinbox/internal/ops/accounts"
 )
 
 // A speller is a command that can find the accounts.
@@ -49,14 +49,13 @@ func ownForm(command speller, name string) (own string) {
 	if auth.OtherForm(name) == "" {
 		return name
 	}
-	err := command.accounts().with(func(s side) (err error) {
-		own, err = s.OwnForm(name)
-		if admin, asks := command.(interface{ askOwnForm(string) (string, error) }); err != nil && asks {
+	f := command.accounts()
+	err := f.withStore(f.mail(), func(ctx context.Context, store accounts.Store) (err error) {
+		own, err = store.OwnForm(ctx, name)
+		_, lone := store.(accounts.Side)
+		if admin, asks := command.(interface{ askOwnForm(string) (string, error) }); err != nil && lone && asks {
 			own, err = admin.askOwnForm(name)
 		}
-		return err
-	}, func(ctx context.Context, d *directory.Client) (err error) {
-		own, err = d.OwnForm(ctx, name)
 		return err
 	})
 	if err != nil || own == name {

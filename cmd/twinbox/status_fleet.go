@@ -37,7 +37,7 @@ func (c statusCommand) reportFleet() error {
 func (c statusCommand) askFleet(ctx context.Context, d *directory.Client, we caller) (f status.Fleet, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*statusTimeout)
 	defer cancel()
-	pairs, err := accountListCommand{Pair: c.Pair}.pairs(ctx, d)
+	pairs, err := d.PairsOrOnly(ctx, c.Pair)
 	if err != nil {
 		return f, err
 	}

@@ -34,7 +34,7 @@ func (f Files) Add(r auth.Record, password string) error {
 			if e.Added && old.Line() == r.Line() && b.repeats(e) {
 				return nil
 			}
-			return fmt.Errorf("%s is already in %s", r.Name, f.Accounts)
+			return auth.Exists("%s is already in %s", r.Name, f.Accounts)
 		}
 		if b.owner(r.Name) == "" {
 			if err := cmp.Or(b.checkFresh(r.Name), b.checkHeard(r.Name, r.Key())); err != nil {

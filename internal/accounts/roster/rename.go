@@ -22,7 +22,7 @@ func (f Files) Rename(from, to string) error {
 			return b.unknown(from)
 		}
 		if _, taken := b.Find(to); taken != "" || b.owner(to) != "" {
-			return fmt.Errorf("%s is an account already", to)
+			return auth.Exists("%s is an account already", to)
 		}
 		if err := auth.CheckRename(r.Key(), to, b.formerOwners(to)); err != nil {
 			return err
