@@ -1,6 +1,6 @@
 # RX1: restored mail is deleted when it comes back from another account
 
-**Fixed.** Found by an independent reading of [OY7](OY7-a-dead-sides-restore-revives-mail-deleted-since.md)'s fix. No release had it.
+**Fixed.** Found by an independent reading of [OY7](OY7-a-dead-sides-restore-revives-deleted-mail.md)'s fix. No release had it.
 
 - **Showed:** on a healthy pair, a message is undeleted or restored. Its user moves it to a shared folder, and back. The peer deletes it, and it is then in neither account.
 - **Also:** apart, one side files a message, and on the other it is deleted, undeleted and deleted again. The filed copy went, though the first deletion alone would have spared it.
