@@ -76,13 +76,18 @@ func (s *Store) renewManifests(ctx context.Context) error {
 		if err != nil || len(manifests) == 0 {
 			return errors.Join(errors.New("can't find the metadata's manifest"), err)
 		}
-		if latest := slices.MaxFunc(manifests, byNumber); !slices.Contains(seen, latest) {
+		latest := slices.MaxFunc(manifests, byNumber)
+		if !slices.Contains(seen, latest) {
 			seen = append(seen, latest)
 		}
 		if len(seen) > 2 {
 			return nil
 		}
-		if err := s.flushIfRoomy(ctx, padding); err != nil {
+		key := padding
+		if info, err := s.opts.FS.Stat(s.opts.FS.PathJoin(s.path(metaDir), latest)); err == nil && info.Size() >= manifestSize {
+			key = append([]byte{scrubKey}, noRecord...) // only edits are wanted now, and padding each would cost 128 KiB a table
+		}
+		if err := s.flushIfRoomy(ctx, key); err != nil {
 			return err
 		}
 		if flushes > briskly && !sleep.For(ctx, remainsLook) { // a large store also wants as many edits as it has tables
