@@ -367,6 +367,14 @@ func mergeTales() []tale {
 			s.end(2, nil)
 			s.endIn("Work", 2, uids{1: "m"})
 		}},
+		{"a move out and back escapes no deletion, though its side later deletes another folder", nil, func(s *story) {
+			outAndBack(s, "INBOX")
+			s.end(3, nil)
+		}},
+		{"a move that goes on to a third folder does", only(Kept), func(s *story) {
+			outAndBack(s, "Third")
+			s.end(3, nil)
+		}},
 		{"a retry revives deleted mail", only(Deleted), func(s *story) {
 			s.deliver(A, "m")
 			s.do(Expunge, A, "m", "")
@@ -478,4 +486,17 @@ func serviceTales() []tale {
 		}},
 		{"the record breaks off", only(Converges), func(*story) {}},
 	}
+}
+
+// outAndBack has a delete a message with its folder, while b moves it twice. Later b deletes a folder of that name.
+func outAndBack(s *story, last string) {
+	s.deliver(A, "m")
+	s.link()
+	s.apart(func() {
+		s.do(Move, A, "m", "Box")
+		s.folder(Delete, A, "Box")
+		s.do(Move, B, "m", "Work")
+		s.do(Move, B, "m", last).Folder = "Work"
+	})
+	s.folder(Delete, B, "Box")
 }
