@@ -23,7 +23,7 @@ func (r *Run) loseDisk(side int, old, machine bool) error {
 		}
 		r.rest(1000, 2000)
 	}
-	loss, mend := Event{Op: "fault", Text: lostDisk, Side: side}, func() {}
+	loss, mend := Event{Op: "fault", Text: lostDisk, Side: side, Machine: machine, Lodged: r.lodges(machine)}, func() {}
 	switch moment {
 	case 0: // at rest, when nothing may be lost
 		r.gate.Lock()
@@ -42,12 +42,7 @@ func (r *Run) loseDisk(side int, old, machine bool) error {
 		loss.Start = r.now()
 		r.add(loss)
 		if machine {
-			s.unmet.Lock()
-			r.newMachine = s
-			files, _ := filepath.Glob(s.path("state/witness*"))
-			for _, file := range append(files, s.path("old")) {
-				os.RemoveAll(file)
-			}
+			r.forgetMachine(s)
 		}
 		err = s.replaceDisk(old)
 	}, 0, 3000)
@@ -94,7 +89,7 @@ func (r *Run) restoreServer(side int) error {
 		mend = r.cut()
 		r.rest(3000, 4500)
 	}
-	loss := Event{Op: "fault", Text: lostDisk, Side: side, Known: r.now()}
+	loss := Event{Op: "fault", Text: lostDisk, Side: side, Known: r.now(), Lodged: r.lodges(false)}
 	out, err := s.command("backup", s.path("backup"))
 	for try := 0; try < 100 && strings.Contains(out, "another backup"); try++ { // the operator's
 		time.Sleep(100 * time.Millisecond)

@@ -108,5 +108,5 @@ func (r *Run) loseMidway(side int) error {
 	mend, err := r.outage(side)
 	mend = r.partly(mend)
 	lost := pick(r.dice, []int{side, 1 - side, 1 - side})
-	return errors.Join(err, r.emptyDisk(Event{Side: lost}, nothingMore), r.hold(mend, 0, 3500))
+	return errors.Join(err, r.emptyDisk(Event{Side: lost, Lodged: r.lodges(false)}, nothingMore), r.hold(mend, 0, 3500))
 }
