@@ -99,6 +99,7 @@ type stepped struct {
 // run is the pure part of a step: it commits nothing, and sends no message. It needs the account's lock. Unless it fails, commit must follow.
 func (a *account) run(work func(*state)) (_ stepped, err error) {
 	r := a.r
+	meetings := r.state.Load().self.Meetings // or a step that began apart could pass for one from after the next link
 	place := r.side.Place(a.name, r.leaseTime())
 	s := r.state.Load()
 	if s.closed {
@@ -106,7 +107,9 @@ func (a *account) run(work func(*state)) (_ stepped, err error) {
 	}
 	defer a.survive(&err)
 	a.load(s)
-	a.rounds.Begin(place, a.setting(s))
+	setting := a.setting(s)
+	setting.Self.Meetings = meetings
+	a.rounds.Begin(place, setting)
 	work(s)
 	st := stepped{a, a.rounds.End()}
 	a.eventful = a.eventful || !st.ready.Quiet
