@@ -21,6 +21,8 @@ type Change struct {
 	spread Tick // since when both sides have it
 	lost   bool // perhaps, with a disk
 
+	HandsOff bool // its deletions are a MOVE to another account
+
 	cover Cover
 	swept Tick // when it was lodged, if that was after its answer
 
