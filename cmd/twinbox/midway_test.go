@@ -36,7 +36,7 @@ func TestAReplacedMachineHandsOverBodiesThatHadNotCrossed(t *testing.T) {
 	})
 	must.Succeed(t, p.B.Stop())
 	old := pairtest.CloneB(t, p, quickLease)
-	must.Succeed(t, errors.Join(p.B.Wipe(), os.Remove(p.B.Witness)))
+	must.Succeed(t, errors.Join(p.B.Wipe(), p.B.WipeStandIn(), os.Remove(p.B.Witness)))
 	p.Wire.SetRate(0)
 	start(t, p.B)
 	awaitStatus(t, p.A, "the message is lost", func(p status.Pair) bool { return p.Sides[0].LostBodies > 0 && p.Sides[1].LostBodies > 0 })

@@ -57,7 +57,7 @@ func TestStatusFollowsAnOutage(t *testing.T) {
 // The names are read from the document that promises them.
 func TestStatusKeepsItsJSONNames(t *testing.T) {
 	t.Parallel()
-	side := status.Side{Error: "rare", Backlog: status.Backlog{Account: "rare"}}
+	side := status.Side{Error: "rare", Findings: []status.Finding{{Kind: "rare"}}, Backlog: status.Backlog{Account: "rare"}}
 	text := must.Get(json.Marshal(status.Pair{CatchUp: &status.CatchUp{ETA: 1}, Sides: [2]status.Side{side, side}}))(t)
 	var pair map[string]any
 	must.Succeed(t, json.Unmarshal(text, &pair))

@@ -72,7 +72,9 @@ func TestARestoredBackupHandsOverWhatThePeerNeverSaw(t *testing.T) {
 	disk, err := s.Backup(a)
 	s.must(err)
 	s.deliver(a) // only the lost disk holds this one, so it is lost too
-	s.relink(s.LoseDisk(a, disk), heal)
+	replace := s.LoseDisk(a, disk)
+	s.must(s.Server(a).WipeStandIn()) // or that would hand over all of this
+	s.relink(replace, heal)
 
 	s.bothHold(inbox, unshared, returned)
 	s.bothHold(work, moved)

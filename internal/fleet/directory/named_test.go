@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
-	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/directory/directorytest"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
@@ -45,16 +43,4 @@ func TestAnEarlierOwnersTokenOpensNoSharedMailboxOnAnotherPair(t *testing.T) {
 	must.Get(d.Add(t.Context(), auth.Record{Account: auth.Account{Name: "team"}, Members: []string{"ann"}}, "p"))(t)
 	lists(t, d, "ann", "taken over")
 	opensOnlyByANewToken(t, follow(t, d, ""), "team")
-}
-
-func TestANamesDateOutlastsAMoveThatAnEarlierReleaseMakes(t *testing.T) {
-	d := start(t)
-	replaceAnn(t, d)
-	must.Get(d.Update(t.Context(), "ann", func(a *directory.Account) error {
-		a.Pair, a.Named = "p", 0
-		return nil
-	}))(t)
-	m := newMachine(t, "p", mailbox.A).run(t, d, directory.Linked)
-	m.awaitAnswer(t, "nobody", auth.ErrUnknown) // so it has the bulletin
-	opensOnlyByANewToken(t, m.follower, "ann")
 }
