@@ -46,6 +46,7 @@ type Options struct {
 	RivalOnly        bool          `help:"Run on the rival instead of Twinbox. By default that is Dovecot."`
 	Dir              string        `type:"existingdir" help:"Where to put the servers' data, which is deleted afterwards. By default the temporary folder."`
 	Config           string        `placeholder:"TOML" help:"More configuration for both Twinbox servers."`
+	StandIn          bool          `help:"Give Twinbox a stand-in, as a third process."`
 	Seed             uint64        `help:"Repeat an earlier run's mail. By default it is new each run."`
 	Mean             int           `default:"32768" help:"Mean message size, in bytes."`
 	Connections      int           `default:"256" help:"Deliveries, or mailboxes being checked, at once."`
