@@ -8,7 +8,7 @@ A suspect said "no message may ever come for this body". But a segment gets its 
 Collection now [vets](../internal/storage/body/vet.go) those segments' lines, and writes a suspect only for a body with no reference. What is destroyed is decided as before.
 Formats 4 and 5 need no conversion: their counted segments have their suspects. A refill's own mark went too.
 
-A lookup for each line would cost more than the two writes, and in a large store a read of the disk. So [a table of 8 MiB](../internal/storage/body/claims.go) remembers the last million or so links.
+A lookup for each line would cost more than the two writes, and in a large store a read of the disk. So [a table of 8 MiB](../internal/storage/body/linked.go) remembers the last million or so links.
 After a restart the unvetted lines are looked up once, and after a rebuild one scan does for all.
 
 `bench catchup --shape deep --mailboxes 600 --messages 150000 --mean 2048 --live 100 --opens 5`, on four cores of a busy machine, one checked run of each: **16.2 CPU s before, and 14.3 after.**

@@ -121,7 +121,7 @@ func (n *Node) Backup(ctx context.Context, search Search, use func(*Copy) error)
 	if c.checkpoint, err = store.OpenBackup(n.fs, dir); err != nil {
 		return err
 	}
-	defer c.checkpoint.DB().Close()
+	defer c.checkpoint.Close()
 	// A body is written before the metadata names it, so segments that are sealed afterwards lack none.
 	segments = append(segments, n.bodies.Seal()...)
 	if err := cmp.Or(c.addMetadata(ctx, dir, ""), c.addSegments(ctx, segments)); err != nil {
@@ -147,8 +147,8 @@ func (c *Copy) fill(ctx context.Context, dir string, search Search) error {
 	if err != nil {
 		return err
 	}
-	err = n.bodies.Fill(checkpoint.DB(), ids)
-	return errors.Join(err, checkpoint.DB().Close())
+	err = n.bodies.Fill(checkpoint.BodyIndex(), ids)
+	return errors.Join(err, checkpoint.Close())
 }
 
 func (n *Node) unfilled(ctx context.Context, dir string, search Search) ([]mailbox.ContentID, error) {
@@ -156,15 +156,15 @@ func (n *Node) unfilled(ctx context.Context, dir string, search Search) ([]mailb
 	if err != nil {
 		return nil, err
 	}
-	defer checkpoint.DB().Close()
+	defer checkpoint.Close()
 	if search == IfListed {
 		awaited, err := checkpoint.AwaitsBodies()
-		lost, lossErr := body.ListsLosses(checkpoint.DB())
+		lost, lossErr := body.ListsLosses(checkpoint.BodyIndex())
 		if !awaited && !lost {
 			return nil, errors.Join(err, lossErr)
 		}
 	}
-	return n.bodies.Unfilled(ctx, checkpoint.DB())
+	return n.bodies.Unfilled(ctx, checkpoint.BodyIndex())
 }
 
 // addMetadata adds a file of the checkpoint, or all in a folder.
@@ -212,7 +212,7 @@ func (c *Copy) addSegments(ctx context.Context, ids []segment.ID) error {
 	for _, id := range slices.Compact(ids) {
 		length, err := bodies.Length(id)
 		if errors.Is(err, fs.ErrNotExist) { // lost just now: the command will say so, and the rest is still worth saving
-			gone, err := body.Within(ctx, c.checkpoint.DB(), id)
+			gone, err := body.Within(ctx, c.checkpoint.BodyIndex(), id)
 			if err != nil {
 				return err
 			}
@@ -222,7 +222,7 @@ func (c *Copy) addSegments(ctx context.Context, ids []segment.ID) error {
 			return err
 		}
 		c.Files = append(c.Files, File{Name: path.Join(folder, id.String()), Size: length, Unique: true, Copy: func(to io.Writer) (bool, error) {
-			unsound, whole, err := bodies.CopySegment(ctx, c.checkpoint.DB(), id, length, to)
+			unsound, whole, err := bodies.CopySegment(ctx, c.checkpoint.BodyIndex(), id, length, to)
 			c.doubt(unsound)
 			return whole && len(unsound) == 0, err
 		}})
@@ -240,7 +240,7 @@ func (c *Copy) doubt(unsound []body.Placed) {
 func (c *Copy) Lacking() (messages []store.User, _ error) {
 	counted := map[mailbox.ContentID]bool{}
 	for _, unsound := range c.unsound {
-		owners, err := c.node.bodies.Deprived(c.checkpoint.DB(), unsound)
+		owners, err := c.node.bodies.Deprived(c.checkpoint.BodyIndex(), unsound)
 		if err != nil {
 			return messages, err
 		}

@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/replication/bodysync"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -126,7 +127,7 @@ func (f Feed) Pair(ctx context.Context) (uint64, error) {
 }
 
 // Base is store.Store.Base.
-func (f Feed) Base(ctx context.Context, visit func(store.Part, store.Span) error) error {
+func (f Feed) Base(ctx context.Context, visit func(store.Part, meta.Span) error) error {
 	return f.n.store.Base(ctx, visit)
 }
 

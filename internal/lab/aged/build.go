@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +19,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -46,7 +46,7 @@ func Build(ctx context.Context, dir string, h History, progress func(month int))
 	if b.meta, err = store.Open(store.Options{FS: vfs.Default, Dir: dir, Witness: filepath.Join(dir, "witness"), Log: slog.Default()}); err != nil {
 		return err
 	}
-	b.bodies, err = body.Open(body.Options{FS: vfs.Default, Dir: b.meta.BodyDir(), DB: b.meta.DB(), Claims: b.meta.Claims(), Sync: b.meta.Sync, Fail: b.meta.Fail, Log: slog.Default()})
+	b.bodies, err = body.Open(body.Options{FS: vfs.Default, Dir: b.meta.BodyDir(), Index: b.meta.BodyIndex(), Sync: b.meta.Sync, Fail: b.meta.Fail, Log: slog.Default()})
 	if err != nil {
 		return errors.Join(err, b.meta.Close())
 	}
@@ -195,10 +195,10 @@ func (b *builder) step(name string, m int, change func(*merge.Account, *store.Ac
 
 // settle waits for the collection and the compactions that years would have left time for.
 func (b *builder) settle(ctx context.Context) error {
-	if err := errors.Join(b.bodies.Collect(ctx), b.meta.DB().Flush()); err != nil {
+	if err := errors.Join(b.bodies.Collect(ctx), b.meta.BodyIndex().DB.Flush()); err != nil {
 		return err
 	}
-	for b.meta.DB().Metrics().Compact.NumInProgress > 0 && ctx.Err() == nil {
+	for b.meta.BodyIndex().DB.Stats().Compacting && ctx.Err() == nil {
 		time.Sleep(time.Second)
 	}
 	return ctx.Err()
@@ -210,23 +210,19 @@ func forgetSide(dir string) error {
 	if err != nil {
 		return err
 	}
-	for _, kind := range []byte("chyz") {
-		keys, iterErr := db.NewIter(&pebble.IterOptions{LowerBound: []byte{kind}, UpperBound: []byte{kind + 1}})
+	for _, kind := range []byte{meta.ChainKey, meta.HeardKey, meta.DiskKey, meta.ProgressKey} {
+		keys, iterErr := db.NewIter(meta.Under(kind))
 		if iterErr != nil {
 			return errors.Join(iterErr, db.Close())
 		}
 		for keys.First(); keys.Valid(); keys.Next() {
-			err = errors.Join(err, db.Delete(keys.Key(), pebble.Sync))
+			err = errors.Join(err, db.Delete(keys.Key()))
 		}
 		err = errors.Join(err, keys.Close())
 	}
 	return errors.Join(err, db.Flush(), db.Close())
 }
 
-func openRaw(dir string) (*pebble.DB, error) {
-	return pebble.Open(dir, &pebble.Options{DisableAutomaticCompactions: true, Logger: quiet{pebble.DefaultLogger}})
+func openRaw(dir string) (*meta.DB, error) {
+	return meta.Open(meta.Options{FS: vfs.Default, Dir: dir}, meta.AmendCopy)
 }
-
-type quiet struct{ pebble.Logger }
-
-func (quiet) Infof(string, ...any) {}

@@ -1,16 +1,16 @@
 package aged
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // Install makes a data folder, for either side, of a store that Build has made. The files
@@ -56,16 +56,15 @@ func Backdate(data string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, db.Close()) }()
-	diskKey := []byte("y") // see package store
-	stored, held, err := db.Get(diskKey)
-	if err != nil {
-		return err
+	diskKey := []byte{meta.DiskKey}
+	stored, found, err := db.Get(diskKey, meta.Likely)
+	if !found {
+		return cmp.Or(err, errors.New("no server has used the folder"))
 	}
-	defer held.Close()
 	var disk protocol.Disk
 	if err := codec.Decode(stored, &disk); err != nil {
 		return err
 	}
 	disk.Base = base
-	return db.Set(diskKey, codec.Append(nil, &disk), pebble.Sync)
+	return errors.Join(db.Set(diskKey, codec.Append(nil, &disk)), db.Sync())
 }

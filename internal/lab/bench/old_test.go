@@ -6,11 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/lab/aged"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
@@ -77,7 +78,7 @@ func TestOnlyAResumedSideMayRenumber(t *testing.T) {
 
 func TestWhatIsWrittenOverOldLogsIsCounted(t *testing.T) {
 	dir := t.TempDir()
-	db, err := pebble.Open(dir, &pebble.Options{DisableAutomaticCompactions: true})
+	db, err := meta.Open(meta.Options{FS: vfs.Default, Dir: dir}, meta.AmendCopy)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -86,7 +87,7 @@ func TestWhatIsWrittenOverOldLogsIsCounted(t *testing.T) {
 	var want, got int64
 	for _, size := range []int64{1e5, 1e5, 1e6, 1e6, 1e6, 1e5, 1e5, 1e5} {
 		want += size
-		err := errors.Join(db.LogData(make([]byte, size), pebble.Sync), eachFile(dir, longest.note), db.Set([]byte("k"), nil, nil), db.Flush())
+		err := errors.Join(db.SyncNote(make([]byte, size)), eachFile(dir, longest.note), db.Set([]byte("k"), nil), db.Sync(), db.Flush())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -6,10 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // DeleteUnread is mark for a client that fetches no body.
@@ -39,13 +38,13 @@ func (r *Rig) Letters(account string, n, size int) (ids []mailbox.ContentID) {
 func (r *Rig) Unsend() {
 	r.Settle()
 	r.Stop(A)
-	db, err := pebble.Open("/data/meta", &pebble.Options{FS: r.Sides[A].FS})
+	db, err := meta.Open(meta.Options{FS: r.Sides[A].FS, Dir: "/data/meta"}, meta.Plain)
 	r.Must(err)
-	it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte("b"), UpperBound: []byte("c")})
+	it, err := db.NewIter(meta.Span{From: []byte("b"), To: []byte("c")})
 	r.Must(err)
 	for it.First(); it.Valid(); it.Next() {
 		if len(it.Key()) == 1+len(mailbox.ContentID{}) {
-			r.Must(db.Delete(it.Key(), pebble.Sync))
+			r.Must(errors.Join(db.Delete(it.Key()), db.Sync()))
 		}
 	}
 	r.Must(errors.Join(it.Close(), db.Close()))

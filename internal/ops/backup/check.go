@@ -30,7 +30,7 @@ func openContents(fs vfs.FS, dir string) (c contents, err error) {
 	if c.store, err = store.OpenBackup(fs, dir); err != nil {
 		return c, err
 	}
-	if c.bodies, err = body.OpenBackup(fs, c.store.BodyDir(), c.store.DB()); err != nil {
+	if c.bodies, err = body.OpenBackup(fs, c.store.BodyDir(), c.store.BodyIndex()); err != nil {
 		return c, errors.Join(err, c.Close())
 	}
 	return c, nil
@@ -50,7 +50,7 @@ func (b *Backup) contents() (contents, error) {
 }
 
 // Close closes the backup.
-func (c contents) Close() error { return c.store.DB().Close() }
+func (c contents) Close() error { return c.store.Close() }
 
 // Check returns nil if no file is damaged and, unless the backup is locked, every message has its bytes.
 func (b *Backup) Check(ctx context.Context) error {

@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -386,7 +385,7 @@ func TestAFetchEndsWithItsContextOrTheLinkAndHoldsNothing(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	}
-	b.Delete(pebble.Sync, here...)
+	b.Delete(bodytest.Sync, here...)
 	must.Await(t, "the bodies are collected", func() bool { return b.Stats().Bytes == 0 })
 }
 

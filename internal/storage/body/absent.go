@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // A message may refer to a body that is still to come, with no pin. These find whether it has come. Such a
@@ -32,7 +32,7 @@ func (s *Store) WhichAbsent(ids []mailbox.ContentID) (absent []int, _ error) {
 	for i := range ids {
 		keys[i] = ids[i][:]
 	}
-	values, err := disk.FindAll(s.db, []byte{prefix}, keys)
+	values, err := s.db.FindAll([]byte{meta.BodyKey}, keys)
 	for i, value := range values {
 		e, badEntry := decodeEntry(value)
 		if !s.seemsSound(item{entry: e, stored: badEntry == nil}) {
@@ -77,7 +77,7 @@ func (s *Store) WorthScanning(bodies int64) bool {
 		return false
 	}
 	defer s.leave()
-	size, err := s.db.EstimateDiskUsage([]byte{prefix}, []byte{prefix + 1})
+	size, err := s.db.Size(meta.Under(meta.BodyKey))
 	return err == nil && bodies*perLookup > int64(size)+unflushed
 }
 

@@ -6,7 +6,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -34,7 +33,7 @@ func TestAFileThatWasAwayCountsAgainWhenItIsBack(t *testing.T) {
 			must.Succeed(t, fs.Rename("/away", "/one"))
 			must.Succeed(t, s.CheckFiles(t.Context()))
 			must.Succeed(t, s.Collect(t.Context()))
-			if unfilled := must.Get(s.Unfilled(t.Context(), s.Options.DB))(t); len(unfilled) > 0 || s.Stats().Bytes != stored {
+			if unfilled := must.Get(s.Unfilled(t.Context(), s.Options.Index))(t); len(unfilled) > 0 || s.Stats().Bytes != stored {
 				t.Errorf("after %s missed it, a backup would lack %d, and %d of %d bytes count", noticedBy, len(unfilled), s.Stats().Bytes, stored)
 			}
 			must.Succeed(t, s.Get(id))
@@ -54,7 +53,7 @@ func TestCollectionRemovesNoFileThatWasAwayAsItLooked(t *testing.T) {
 			return nil
 		})))
 		kept := s.Deliver(bodytest.Noise(1000))
-		s.Delete(pebble.Sync, s.Deliver(bodytest.Noise(100_000)))
+		s.Delete(bodytest.Sync, s.Deliver(bodytest.Noise(100_000)))
 		away.Store(true)
 		must.Succeed(t, s.Collect(t.Context()))
 		must.Succeed(t, s.Get(kept))
@@ -76,7 +75,7 @@ func TestAFileThatCantBeRemovedHoldsUpNoOther(t *testing.T) {
 		for range 3 {
 			ids = append(ids, s.Deliver(bodytest.Noise(3<<20)))
 		}
-		s.Delete(pebble.Sync, ids...)
+		s.Delete(bodytest.Sync, ids...)
 		if err := s.Collect(t.Context()); err == nil || s.Stats().Bytes > 4<<20 {
 			t.Errorf("a pass left %d bytes, and said: %v", s.Stats().Bytes, err)
 		}

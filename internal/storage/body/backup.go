@@ -9,12 +9,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/mail/backend"
-	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -28,14 +27,14 @@ func (s *Store) Seal() []segment.ID { return s.segments.SealAll() }
 func (s *Store) Length(id segment.ID) (int64, error) { return s.segments.Length(id) }
 
 // ListsLosses reports whether a checkpoint of the database knows of any body that is damaged or lost.
-func ListsLosses(checkpoint *pebble.DB) (bool, error) {
-	return disk.HasAny(checkpoint, []byte{lossPrefix}, []byte{lossPrefix + 1})
+func ListsLosses(checkpoint Index) (bool, error) {
+	return checkpoint.DB.HasAny(meta.Under(meta.LossKey))
 }
 
 // Unfilled returns the bodies that a checkpoint of the database uses, and of which it knows no good copy.
-func (s *Store) Unfilled(ctx context.Context, checkpoint *pebble.DB) (ids []mailbox.ContentID, err error) {
+func (s *Store) Unfilled(ctx context.Context, checkpoint Index) (ids []mailbox.ContentID, err error) {
 	var mu sync.Mutex
-	err = (&Store{db: checkpoint}).eachBodyAtOnce(ctx, func(it item) error {
+	err = (&Store{db: checkpoint.DB}).eachBodyAtOnce(ctx, func(it item) error {
 		if it.referenced && !s.seemsSound(it) {
 			mu.Lock()
 			defer mu.Unlock()
@@ -47,13 +46,13 @@ func (s *Store) Unfilled(ctx context.Context, checkpoint *pebble.DB) (ids []mail
 }
 
 // Fill tells a checkpoint where those of the bodies are that have come since it was made.
-func (s *Store) Fill(checkpoint *pebble.DB, ids []mailbox.ContentID) error {
+func (s *Store) Fill(checkpoint Index, ids []mailbox.ContentID) error {
 	for some := range slices.Chunk(ids, lossPage) {
-		batch := checkpoint.NewBatch()
+		batch := checkpoint.DB.NewBatch()
 		for _, p := range s.places(some) {
 			p.put(batch, p.id)
 		}
-		if err := errors.Join(batch.Commit(pebble.Sync), batch.Close()); err != nil {
+		if err := errors.Join(checkpoint.DB.Apply(batch), checkpoint.DB.Sync(), batch.Close()); err != nil {
 			return err
 		}
 	}
@@ -62,7 +61,7 @@ func (s *Store) Fill(checkpoint *pebble.DB, ids []mailbox.ContentID) error {
 
 // CopySegment writes a sealed segment, and tests the checksums of each record that a checkpoint has there as it goes by.
 // It returns those that failed, and whether it met no bad sector.
-func (s *Store) CopySegment(ctx context.Context, checkpoint *pebble.DB, id segment.ID, length int64, to io.Writer) (unsound []Placed, whole bool, _ error) {
+func (s *Store) CopySegment(ctx context.Context, checkpoint Index, id segment.ID, length int64, to io.Writer) (unsound []Placed, whole bool, _ error) {
 	copier, err := s.segments.Copy(id, length, to)
 	if err != nil {
 		return nil, false, err
@@ -80,12 +79,12 @@ func (s *Store) CopySegment(ctx context.Context, checkpoint *pebble.DB, id segme
 }
 
 // Within returns the bodies that a checkpoint has in a segment.
-func Within(ctx context.Context, checkpoint *pebble.DB, id segment.ID) ([]Placed, error) {
+func Within(ctx context.Context, checkpoint Index, id segment.ID) ([]Placed, error) {
 	return selectLines(ctx, checkpoint, id, func(line) bool { return true })
 }
 
-func selectLines(ctx context.Context, checkpoint *pebble.DB, id segment.ID, takes func(line) bool) (taken []Placed, err error) {
-	err = (&Store{db: checkpoint}).eachLines(ctx, segment.Location{Segment: id}, func(lines []line) error {
+func selectLines(ctx context.Context, checkpoint Index, id segment.ID, takes func(line) bool) (taken []Placed, err error) {
+	err = (&Store{db: checkpoint.DB}).eachLines(ctx, segment.Location{Segment: id}, func(lines []line) error {
 		for _, l := range lines {
 			if takes(l) {
 				taken = append(taken, Placed{ID: l.id, At: l.Location})
@@ -97,8 +96,8 @@ func selectLines(ctx context.Context, checkpoint *pebble.DB, id segment.ID, take
 }
 
 // Deprived returns the owners that a checkpoint leaves without a body, if that copy of it is unsound or there is none.
-func (s *Store) Deprived(checkpoint *pebble.DB, unsound Placed) (owners [][]byte, err error) {
-	err = (&Store{db: checkpoint}).withView(func(v view) error {
+func (s *Store) Deprived(checkpoint Index, unsound Placed) (owners [][]byte, err error) {
+	err = (&Store{db: checkpoint.DB}).withView(func(v view) error {
 		it, err := v.find(unsound.ID)
 		if err != nil || s.seemsSound(it) && it.Location != unsound.At {
 			return err
@@ -114,9 +113,9 @@ func (s *Store) Deprived(checkpoint *pebble.DB, unsound Placed) (owners [][]byte
 type Backup struct{ store *Store }
 
 // OpenBackup opens one. db is its database.
-func OpenBackup(fs vfs.FS, dir string, db *pebble.DB) (Backup, error) {
+func OpenBackup(fs vfs.FS, dir string, index Index) (Backup, error) {
 	segments, err := segment.Open(fs, dir, func(error) {})
-	return Backup{&Store{db: db, log: slog.New(slog.DiscardHandler), segments: segments, codec: segment.NewCodec()}}, err
+	return Backup{&Store{db: index.DB, log: slog.New(slog.DiscardHandler), segments: segments, codec: segment.NewCodec()}}, err
 }
 
 // Read is Store.Read.

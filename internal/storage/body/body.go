@@ -1,7 +1,7 @@
 // Package body stores message bodies, one copy for each content id.
 //
 // The bytes are in segments. The index is in the caller's Pebble database, under keys
-// that begin with one of ownPrefixes (see where each is defined),
+// that begin with a byte that package meta gives it,
 // so that a message and its reference to a body commit together.
 //
 // Three rules make this safe in a crash:
@@ -20,11 +20,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
 	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/volume"
 )
@@ -42,13 +42,18 @@ var (
 	errClosed   = fmt.Errorf("the body store is closed: %w", backend.ErrUnavailable)
 )
 
-// Options says where a store lives. Claims, Volumes, Budget and KeepAll may be left out.
+// Index is where the bodies' keys are kept: a store's metadata, or a copy of that.
+type Index struct {
+	DB *meta.DB
+	// Linked is where the caller notes the bodies that it links. It may be nil.
+	Linked *Linked
+}
+
+// Options says where a store lives. Volumes, Budget and KeepAll may be left out.
 type Options struct {
 	FS  vfs.FS
 	Dir string
-	DB  *pebble.DB
-	// Claims is where the caller notes the bodies that it links.
-	Claims *Claims
+	Index
 	// Volumes begins with Dir.
 	Volumes *volume.Set
 	// Budget bounds the bytes of all segments; 0 leaves that to the disk.
@@ -66,7 +71,7 @@ type Options struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	db        *pebble.DB
+	db        *meta.DB
 	log       *slog.Logger
 	segments  *segment.Dir
 	codec     *segment.Codec
@@ -78,7 +83,7 @@ type Store struct {
 	// replacing keeps a new copy's entry from being written while an old one's is changed.
 	replacing sync.RWMutex
 	filter    *filter
-	claims    *Claims
+	linked    *Linked
 
 	// open is held for reading during every use of db or segments, as Pebble panics once it is closed.
 	open   sync.RWMutex
@@ -108,7 +113,7 @@ func Open(o Options) (*Store, error) {
 		segments.ShareSyncs(o.Shared)
 	}
 	s := &Store{db: o.DB, log: o.Log, segments: segments, codec: segment.NewCodec(), spare: semaphore.NewWeighted(spareMemory)}
-	s.claims = cmp.Or(o.Claims, new(Claims))
+	s.linked = cmp.Or(o.Linked, new(Linked))
 	if err := s.startFilter(); err != nil {
 		segments.Close()
 		return nil, fmt.Errorf("opening the index of message bodies: %w", err)

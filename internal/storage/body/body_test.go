@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -158,7 +157,7 @@ func TestAnOnlyCopyIsKeptThoughDamaged(t *testing.T) {
 		data := bodytest.Noise(10_000)
 		id, sound, dead := s.Deliver(data), s.Deliver(bodytest.Noise(10_000)), s.Deliver(bodytest.Noise(500_000))
 		undo := s.Flip(data[:20])
-		s.Delete(pebble.Sync, dead)
+		s.Delete(bodytest.Sync, dead)
 		time.Sleep(time.Minute)
 		expect(t, s.Get(id), body.ErrDamaged)
 		must.Succeed(t, s.Get(sound))
@@ -178,9 +177,9 @@ func TestScrubReportsWhatIsWantedAndLost(t *testing.T) {
 		damaged, deleted, neverStored := bodytest.Noise(1000), bodytest.Noise(1000), bodytest.ID([]byte("elsewhere"))
 		s.Deliver(damaged)
 		s.Flip(damaged[:20])
-		s.Delete(pebble.Sync, s.Deliver(deleted))
+		s.Delete(bodytest.Sync, s.Deliver(deleted))
 		s.Flip(deleted[:20])
-		s.Link(pebble.Sync, neverStored)
+		s.Link(bodytest.Sync, neverStored)
 
 		want := []mailbox.ContentID{inLostFile, bodytest.ID(damaged), neverStored}
 		slices.SortFunc(want, func(a, b mailbox.ContentID) int { return bytes.Compare(a[:], b[:]) })

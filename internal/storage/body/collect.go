@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/volume"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
@@ -275,7 +273,7 @@ func (c *collector) rewrite(records []byte, batch []item) error {
 	return c.segments.Bulk.Append(records, func(at segment.Location) error {
 		c.rewritten.Add(at.Length)
 		if c.keepsUnlisted(batch[0].Segment) {
-			if err := c.db.Set(unlistedKey(at.Segment), nil, pebble.NoSync); err != nil {
+			if err := c.db.Set(unlistedKey(at.Segment), nil); err != nil {
 				return err
 			}
 		}

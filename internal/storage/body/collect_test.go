@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -21,6 +20,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 func TestSpaceComesBackAfterAGrace(t *testing.T) {
@@ -31,7 +31,7 @@ func TestSpaceComesBackAfterAGrace(t *testing.T) {
 		defer reader.Close()
 		for i, id := range ids {
 			if i%3 != 2 {
-				s.Delete(pebble.Sync, id)
+				s.Delete(bodytest.Sync, id)
 			}
 		}
 		time.Sleep(2 * time.Second)
@@ -50,7 +50,7 @@ func TestSpaceComesBackAfterAGrace(t *testing.T) {
 			t.Errorf("an open reader did not survive: %v", err)
 		}
 
-		s.Delete(pebble.Sync, ids...)
+		s.Delete(bodytest.Sync, ids...)
 		if time.Sleep(10 * time.Second); s.Stats().Bytes != 0 || s.Segments() != nil {
 			t.Errorf("left: %+v, %v", s.Stats(), s.Segments())
 		}
@@ -67,8 +67,8 @@ func TestPinsOwnersAndPausesKeepABody(t *testing.T) {
 		}
 		batch := s.Options.DB.NewBatch()
 		body.Link(batch, id, nil)
-		must.Succeed(t, batch.Commit(pebble.Sync))
-		s.Delete(pebble.Sync, id)
+		must.Succeed(t, errors.Join(s.Options.DB.Apply(batch), s.Options.DB.Sync()))
+		s.Delete(bodytest.Sync, id)
 		survives()
 
 		pin, _ := s.Hold(id)
@@ -77,7 +77,7 @@ func TestPinsOwnersAndPausesKeepABody(t *testing.T) {
 		pin.Release()
 		batch = s.Options.DB.NewBatch()
 		body.Unlink(batch, id, nil)
-		must.Succeed(t, batch.Commit(pebble.Sync))
+		must.Succeed(t, errors.Join(s.Options.DB.Apply(batch), s.Options.DB.Sync()))
 		s.Freed(1000)
 		survives()
 
@@ -93,10 +93,10 @@ func TestPinsOwnersAndPausesKeepABody(t *testing.T) {
 func TestABodyLinkedDuringAPassSurvivesIt(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *bodytest.Store) {
 		id := s.Deliver(bodytest.Noise(1000))
-		s.Delete(pebble.Sync, id)
+		s.Delete(bodytest.Sync, id)
 		time.Sleep(2 * time.Second)
 		pin, _ := s.Hold(id)
-		s.Link(pebble.Sync, id)
+		s.Link(bodytest.Sync, id)
 		pin.Release()
 		time.Sleep(time.Minute)
 		must.Succeed(t, s.Get(id))
@@ -136,10 +136,10 @@ func TestCollectionRacesWithEverything(t *testing.T) {
 					id := bodytest.ID(bodies[i])
 					if linked[i] {
 						must.Succeed(t, s.Get(id))
-						s.Delete(pebble.NoSync, id)
+						s.Delete(bodytest.NoSync, id)
 					} else if pin, ok := s.Hold(id); ok {
 						time.Sleep(time.Second)
-						s.Link(pebble.NoSync, id)
+						s.Link(bodytest.NoSync, id)
 						pin.Release()
 					} else {
 						s.Deliver(bodies[i])
@@ -163,7 +163,7 @@ func TestATornTailIsCutOff(t *testing.T) {
 			ids := deliverMany(s, 50, 20_000)
 			last, err := s.Put(t.Context(), bytes.NewReader(bodytest.Noise(100)), nil)
 			must.Succeed(t, err)
-			s.Link(pebble.Sync, last.Content())
+			s.Link(bodytest.Sync, last.Content())
 			ids = append(ids, last.Content())
 			path, end := filepath.Join(s.Options.Dir, last.At.Segment.String()), last.At.Offset+last.At.Length
 			last.Release()
@@ -235,10 +235,10 @@ func halfRead(t *testing.T) (dir string, last mailbox.ContentID) {
 	s.Pause()
 	last = deliverMany(s, 2, 20_000)[1]
 	db := s.Options.DB
-	lines := must.Get(db.NewIter(&pebble.IterOptions{LowerBound: []byte{'C'}, UpperBound: []byte{'C' + 1}}))(t)
+	lines := must.Get(db.NewIter(meta.Span{From: []byte{'C'}, To: []byte{'C' + 1}}))(t)
 	lines.Last()
-	must.Succeed(t, errors.Join(db.Delete(lines.Key(), pebble.Sync), db.Delete(append([]byte{'b'}, last[:]...), pebble.Sync),
-		db.Set(append([]byte{'U'}, lines.Key()[1:9]...), nil, pebble.Sync), lines.Close()))
+	must.Succeed(t, errors.Join(errors.Join(db.Delete(lines.Key()), db.Sync()), errors.Join(db.Delete(append([]byte{'b'}, last[:]...)), db.Sync()),
+		errors.Join(db.Set(append([]byte{'U'}, lines.Key()[1:9]...), nil), db.Sync()), lines.Close()))
 	return dir, last
 }
 

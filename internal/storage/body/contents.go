@@ -10,10 +10,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -23,10 +21,8 @@ import (
 //
 // Every entry has a line, which is written and deleted in the same batch. A line is
 // stale if another copy has since taken that one's place, so only the entry says what is live.
-const (
-	linePrefix = 'C'
-	linesPage  = 4096
-)
+
+const linesPage = 4096
 
 type line struct {
 	id mailbox.ContentID
@@ -34,7 +30,7 @@ type line struct {
 }
 
 func lineKey(at segment.Location) []byte {
-	key := binary.BigEndian.AppendUint64(append(make([]byte, 0, 18), linePrefix), uint64(at.Segment)) // hasLine adds a byte
+	key := binary.BigEndian.AppendUint64(append(make([]byte, 0, 18), meta.LineKey), uint64(at.Segment)) // hasLine adds a byte
 	return binary.BigEndian.AppendUint64(key, uint64(at.Offset))
 }
 
@@ -46,11 +42,11 @@ func (l line) value() []byte {
 	return binary.AppendUvarint(append(make([]byte, 0, len(l.id)+4), l.id[:]...), uint64(l.Length))
 }
 
-func (l line) put(batch *pebble.Batch) {
-	_ = batch.Set(lineKey(l.Location), l.value(), nil) // can't fail without an index
+func (l line) put(batch *meta.Batch) {
+	_ = batch.Set(lineKey(l.Location), l.value()) // can't fail without an index
 }
 
-func decodeLine(it *pebble.Iterator) (l line, err error) {
+func decodeLine(it *meta.Iterator) (l line, err error) {
 	key, value := it.Key(), it.Value()
 	if len(key) != 17 || len(value) <= len(l.id) {
 		return l, fmt.Errorf("bad line %x in a segment's table of contents", key)
@@ -61,12 +57,12 @@ func decodeLine(it *pebble.Iterator) (l line, err error) {
 }
 
 // withLines passes use an iterator over the lines between two places.
-func (s *Store) withLines(from, to segment.Location, use func(*pebble.Iterator) error) error {
+func (s *Store) withLines(from, to segment.Location, use func(*meta.Iterator) error) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
 	defer s.leave()
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: lineKey(from), UpperBound: lineKey(to)})
+	it, err := s.db.NewIter(meta.Span{From: lineKey(from), To: lineKey(to)})
 	if err != nil {
 		return err
 	}
@@ -78,7 +74,7 @@ func (s *Store) eachLines(ctx context.Context, from segment.Location, visit func
 	var page []line
 	for ctx.Err() == nil {
 		page = make([]line, 0, len(page)/linesPage*linesPage) // after a full one, there is probably another
-		if err := s.withLines(from, endOf(from.Segment), func(it *pebble.Iterator) error {
+		if err := s.withLines(from, endOf(from.Segment), func(it *meta.Iterator) error {
 			for it.First(); it.Valid() && len(page) < linesPage; it.Next() {
 				l, err := decodeLine(it)
 				if err != nil {
@@ -100,7 +96,7 @@ func (s *Store) eachLines(ctx context.Context, from segment.Location, visit func
 
 // lastLines returns the last line of each segment that has any, in order.
 func (s *Store) lastLines() (last []line, err error) {
-	err = s.withLines(segment.Location{}, endOf(math.MaxUint64), func(it *pebble.Iterator) error {
+	err = s.withLines(segment.Location{}, endOf(math.MaxUint64), func(it *meta.Iterator) error {
 		for ok := it.Last(); ok; {
 			l, err := decodeLine(it)
 			if err != nil {
@@ -120,7 +116,7 @@ func (s *Store) current(lines []line) (items []item, err error) {
 		return nil, err
 	}
 	defer s.leave()
-	index, err := s.db.NewIter(disk.Finding())
+	index, err := s.db.NewFinder()
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +125,7 @@ func (s *Store) current(lines []line) (items []item, err error) {
 	defer stale.Close()
 	for _, l := range slices.SortedFunc(slices.Values(lines), func(a, b line) int { return bytes.Compare(a.id[:], b.id[:]) }) {
 		it := item{id: l.id}
-		if value, found := disk.Find(index, entryKey(l.id)); found {
+		if value, found := index.Find(entryKey(l.id)); found {
 			it.entry, err = decodeEntry(value)
 		}
 		if err = cmp.Or(err, index.Error()); err != nil {
@@ -138,11 +134,11 @@ func (s *Store) current(lines []line) (items []item, err error) {
 		if it.stored = it.Location == l.Location; it.stored {
 			items = append(items, it)
 		} else {
-			_ = stale.Delete(lineKey(l.Location), nil)
+			_ = stale.Delete(lineKey(l.Location))
 		}
 	}
 	slices.SortFunc(items, func(a, b item) int { return inDiskOrder(a.Location, b.Location) })
-	return items, stale.Commit(pebble.NoSync)
+	return items, s.db.Apply(stale)
 }
 
 // listContents reads a segment that has no lines, and writes any that it should have. Mostly it is what a
@@ -158,7 +154,7 @@ func (s *Store) listContents(ctx context.Context, id segment.ID, wanted which) (
 	if err = cmp.Or(scanErr, err, ctx.Err()); err != nil {
 		return 0, err
 	} else if !whole {
-		return 0, s.db.Set(unreadKey(id), nil, pebble.NoSync)
+		return 0, s.db.Set(unreadKey(id), nil)
 	}
 	return end, nil
 }

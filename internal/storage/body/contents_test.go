@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -22,7 +21,7 @@ import (
 // forget deletes the index's keys that begin with these bytes.
 func forget(t *testing.T, s *bodytest.Store, kinds string) {
 	for _, kind := range []byte(kinds) {
-		must.Succeed(t, s.Options.DB.DeleteRange([]byte{kind}, []byte{kind + 1}, pebble.Sync))
+		must.Succeed(t, errors.Join(s.Options.DB.DeleteRange([]byte{kind}, []byte{kind + 1}), s.Options.DB.Sync()))
 	}
 }
 
@@ -39,9 +38,9 @@ func TestCollectionReadsOnlyWhatHasChanged(t *testing.T) {
 			}))
 		})
 		kept := deliverMany(s, 300, 20_000)
-		must.Succeed(t, s.Options.DB.Set(append([]byte{'b'}, make([]byte, len(mailbox.ContentID{}))...), nil, pebble.Sync))
+		must.Succeed(t, errors.Join(s.Options.DB.Set(append([]byte{'b'}, make([]byte, len(mailbox.ContentID{}))...), nil), s.Options.DB.Sync()))
 		before := s.Stats().Bytes
-		s.Delete(pebble.Sync, s.Deliver(bodytest.Noise(body.Small+1)))
+		s.Delete(bodytest.Sync, s.Deliver(bodytest.Noise(body.Small+1)))
 		must.Succeed(t, s.Collect(t.Context()))
 		if s.Stats().Bytes != before || opened.Load() > 0 {
 			t.Errorf("it has opened %d segments, and has %d bytes, not %d", opened.Load(), s.Stats().Bytes, before)
@@ -60,7 +59,7 @@ func TestASegmentWithNoTableOfContentsKeepsItsBodies(t *testing.T) {
 		s.Stop()
 
 		s = bodytest.Open(t, disk, "")
-		s.Delete(pebble.Sync, ids[:200]...)
+		s.Delete(bodytest.Sync, ids[:200]...)
 		time.Sleep(time.Minute)
 		for _, id := range ids[200:] {
 			must.Succeed(t, s.Get(id))
@@ -77,7 +76,7 @@ func TestABodyThatTheIndexHasLostTrackOfIsAdopted(t *testing.T) {
 		s := bodytest.Open(t, disk, "")
 		id := s.Deliver(bodytest.Noise(1000))
 		forget(t, s, "CN")
-		must.Succeed(t, s.Options.DB.Delete(append([]byte{'b'}, id[:]...), pebble.Sync))
+		must.Succeed(t, errors.Join(s.Options.DB.Delete(append([]byte{'b'}, id[:]...)), s.Options.DB.Sync()))
 		s.Stop()
 
 		s = bodytest.Open(t, disk, "")
@@ -122,7 +121,7 @@ func TestTheScrubFindsGarbageThatCollectionHasMissed(t *testing.T) {
 		}))
 		s.Seal()
 		must.Succeed(t, s.Collect(t.Context()))
-		s.Delete(pebble.Sync, id, s.Deliver(bodytest.Noise(1000)))
+		s.Delete(bodytest.Sync, id, s.Deliver(bodytest.Noise(1000)))
 		forget(t, s, "G")
 
 		scrub(t, s)
@@ -163,8 +162,8 @@ func TestOnlyBodiesWithAReferenceAreInUse(t *testing.T) {
 	refused := must.Get(s.Put(t.Context(), bytes.NewReader(bodytest.Noise(10)), nil))(t).Content()
 	batch := s.Options.DB.NewBatch()
 	body.Link(batch, shared, []byte("another"))
-	must.Succeed(t, batch.Commit(pebble.Sync))
-	s.Delete(pebble.Sync, deleted, shared)
+	must.Succeed(t, errors.Join(s.Options.DB.Apply(batch), s.Options.DB.Sync()))
+	s.Delete(bodytest.Sync, deleted, shared)
 	for id, want := range map[mailbox.ContentID]int{kept: 1, shared: 1, deleted: 0, refused: 0, elsewhere: 0} {
 		if used := sift(t, s, id); len(used) != want {
 			t.Errorf("%v is in use %d times, not %d", id, len(used), want)

@@ -7,9 +7,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -17,7 +16,6 @@ import (
 //
 //	'G' id        no message had come for it
 //	'G' id owner  that owner has let go of it
-const suspectPrefix = 'G'
 
 const (
 	// grace is how long a body stays readable after its last reference has gone.
@@ -32,14 +30,14 @@ const (
 type suspect []byte
 
 func suspectKey(id mailbox.ContentID, owner []byte) suspect {
-	return append(append(append(make([]byte, 0, keySize+len(owner)), suspectPrefix), id[:]...), owner...)
+	return append(append(append(make([]byte, 0, keySize+len(owner)), meta.SuspectKey), id[:]...), owner...)
 }
 
 func (s suspect) id() mailbox.ContentID { return mailbox.ContentID(s[1:]) }
 
 // cull deletes the entries of the suspects that have no reference, and still none after the grace.
 func (c *collector) cull(ctx context.Context) (err error) {
-	for from := []byte{suspectPrefix}; from != nil; {
+	for from := []byte{meta.SuspectKey}; from != nil; {
 		var dead []suspect
 		for from != nil && len(dead) < maxDead {
 			if dead, from, err = c.sift(dead, from); cmp.Or(err, ctx.Err()) != nil {
@@ -67,7 +65,7 @@ func (c *collector) cull(ctx context.Context) (err error) {
 
 // sift goes through a page of suspects. It clears those that are in use or retained, adds the rest to dead, and returns where to go on, or nil.
 func (c *collector) sift(dead []suspect, from []byte) (_ []suspect, next []byte, err error) {
-	list, err := c.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: []byte{suspectPrefix + 1}})
+	list, err := c.db.NewIter(meta.Span{From: from, To: []byte{meta.SuspectKey + 1}})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -89,13 +87,13 @@ func (c *collector) sift(dead []suspect, from []byte) (_ []suspect, next []byte,
 			if err != nil {
 				return err
 			} else if stays {
-				_ = cleared.Delete(list.Key(), nil) // can't fail without an index
+				_ = cleared.Delete(list.Key()) // can't fail without an index
 			} else {
 				dead = append(dead, bytes.Clone(list.Key()))
 			}
 			list.Next()
 		}
-		return cleared.Commit(pebble.NoSync)
+		return c.db.Apply(cleared)
 	})
 	if list.Valid() {
 		next = bytes.Clone(list.Key())
@@ -139,15 +137,15 @@ func (c *collector) drop(dead []suspect) error {
 			continue
 		case it.stored && (len(dropped) == 0 || dropped[len(dropped)-1] != it.id):
 			shard.early.take(it.id)
-			_ = batch.Delete(entryKey(it.id), nil)
-			_ = batch.Delete(lineKey(it.Location), nil)
+			_ = batch.Delete(entryKey(it.id))
+			_ = batch.Delete(lineKey(it.Location))
 			if live, counted := c.live[it.Segment]; counted {
 				c.count(batch, it.Segment, live-it.Length)
 			}
 			dropped = append(dropped, it.id)
 		}
-		c.claims.forget(it.id)
-		_ = batch.Delete(key, nil)
+		c.linked.forget(it.id)
+		_ = batch.Delete(key)
 	}
 	return c.commitWithoutSummaries(batch, dropped)
 }

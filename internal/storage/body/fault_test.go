@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -62,7 +61,7 @@ func TestPowerLossAtEverySync(t *testing.T) {
 			for _, id := range doomed {
 				note(id, false)
 			}
-			s.Delete(pebble.NoSync, doomed...)
+			s.Delete(bodytest.NoSync, doomed...)
 			time.Sleep(10 * time.Second)
 		}
 		if s.Stats().Rewritten == 0 {
@@ -155,7 +154,7 @@ func TestAStoreOverBudgetRecoversAfterDeletions(t *testing.T) {
 		ids := deliverMany(s, 50, 20_000)
 		expect(t, put(t, s, 100), backend.ErrDiskFull)
 		must.Succeed(t, s.Get(ids[0]))
-		s.Delete(pebble.Sync, ids[:3]...)
+		s.Delete(bodytest.Sync, ids[:3]...)
 		if time.Sleep(10 * time.Second); s.Full() {
 			t.Errorf("still full: %+v", s.Stats())
 		}

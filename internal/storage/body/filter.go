@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // A filter is a Bloom filter of the ids that have had an entry in this run. Nearly every body is new, and this tells so more cheaply than
@@ -92,7 +93,7 @@ func (s *Store) startFilter() error {
 
 // fillSmallFilter is fillFilter, if the index is small.
 func (s *Store) fillSmallFilter(ctx context.Context) error {
-	size, err := s.db.EstimateDiskUsage([]byte{prefix}, []byte{prefix + 1})
+	size, err := s.db.Size(meta.Under(meta.BodyKey))
 	if err != nil || size > filterIndex {
 		return err
 	}

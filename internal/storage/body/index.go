@@ -8,10 +8,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -19,31 +17,29 @@ import (
 //
 //	'b' id          its entry
 //	'b' id 0 owner  a reference
-const (
-	prefix  = 'b'
-	keySize = 1 + len(mailbox.ContentID{})
-)
+
+const keySize = 1 + len(mailbox.ContentID{})
 
 func entryKey(id mailbox.ContentID) []byte {
-	return append(append(make([]byte, 0, keySize), prefix), id[:]...)
+	return append(append(make([]byte, 0, keySize), meta.BodyKey), id[:]...)
 }
 
 // ReferenceKey is the key that Link writes. Its value is empty.
 func ReferenceKey(id mailbox.ContentID, owner []byte) []byte {
-	key := append(make([]byte, 0, keySize+1+len(owner)), prefix)
+	key := append(make([]byte, 0, keySize+1+len(owner)), meta.BodyKey)
 	return append(append(append(key, id[:]...), 0), owner...)
 }
 
 // Link records in batch that owner uses a body. Until the batch is committed, the caller must hold a
 // pin or another reference. A repeat changes nothing. Scrub reports a linked body that is not here.
-func Link(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
-	_ = batch.Set(ReferenceKey(id, owner), nil, nil) // a batch only appends to memory
+func Link(batch *meta.Batch, id mailbox.ContentID, owner []byte) {
+	_ = batch.Set(ReferenceKey(id, owner), nil) // a batch only appends to memory
 }
 
 // Unlink undoes Link. Tell Freed once the batch is committed.
-func Unlink(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
-	_ = batch.Delete(ReferenceKey(id, owner), nil)
-	_ = batch.Set(suspectKey(id, owner), nil, nil)
+func Unlink(batch *meta.Batch, id mailbox.ContentID, owner []byte) {
+	_ = batch.Delete(ReferenceKey(id, owner))
+	_ = batch.Set(suspectKey(id, owner), nil)
 }
 
 // entry is where a body is.
@@ -67,8 +63,8 @@ func (e entry) encode() []byte {
 }
 
 // put adds the entry of a copy that is new to the index, and its line.
-func (e entry) put(batch *pebble.Batch, id mailbox.ContentID) {
-	_ = batch.Set(entryKey(id), e.encode(), nil) // can't fail without an index
+func (e entry) put(batch *meta.Batch, id mailbox.ContentID) {
+	_ = batch.Set(entryKey(id), e.encode()) // can't fail without an index
 	line{id, e.Location}.put(batch)
 }
 
@@ -94,12 +90,12 @@ func (s *Store) known(id mailbox.ContentID) bool {
 	if s.filter.lacks(id) {
 		return false
 	}
-	_, found, _ := disk.Get(s.db, entryKey(id), disk.Unlikely)
+	_, found, _ := s.db.Get(entryKey(id), meta.Unlikely)
 	return found
 }
 
 func (s *Store) lookup(id mailbox.ContentID) (entry, error) {
-	value, found, err := disk.Get(s.db, entryKey(id), disk.Likely)
+	value, found, err := s.db.Get(entryKey(id), meta.Likely)
 	if !found {
 		return entry{}, cmp.Or(err, ErrMissing)
 	}
@@ -137,8 +133,8 @@ func (s *Store) setAll(pins []*Pin, from origin) error {
 	pins = slices.DeleteFunc(slices.Clone(pins), func(pin *Pin) bool { return pin == nil })
 	for _, pin := range pins {
 		if old, found := s.superseded(pin); found {
-			_ = batch.Delete(lineKey(old), nil)
-			_ = batch.Delete(countKey(old.Segment), nil) // so that a restart counts it again
+			_ = batch.Delete(lineKey(old))
+			_ = batch.Delete(countKey(old.Segment)) // so that a restart counts it again
 			defer s.Freed(old.Length)
 			defer s.collector.doubt(old.Segment)
 		}
@@ -147,9 +143,9 @@ func (s *Store) setAll(pins []*Pin, from origin) error {
 	}
 	slices.SortFunc(pins, func(a, b *Pin) int { return bytes.Compare(a.id[:], b.id[:]) })
 	for _, pin := range pins {
-		_ = batch.Set(entryKey(pin.id), entry{Location: pin.At, size: pin.size}.encode(), nil)
+		_ = batch.Set(entryKey(pin.id), entry{Location: pin.At, size: pin.size}.encode())
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil || from != fromPeer {
+	if err := s.db.Apply(batch); err != nil || from != fromPeer {
 		return err
 	}
 	for _, pin := range pins {
@@ -190,13 +186,13 @@ func (s *Store) replace(id mailbox.ContentID, from segment.Location, to entry) e
 		defer s.collector.doubt(to.Segment) // a repair will leave its line stale
 	}
 	if !moved {
-		return s.db.Set(entryKey(id), to.encode(), pebble.NoSync)
+		return s.db.Set(entryKey(id), to.encode())
 	}
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	_ = batch.Delete(lineKey(from), nil)
+	_ = batch.Delete(lineKey(from))
 	to.put(batch, id)
-	return batch.Commit(pebble.NoSync)
+	return s.db.Apply(batch)
 }
 
 // item is all that the index says about one body.
@@ -207,10 +203,10 @@ type item struct {
 }
 
 // view is the index as it was at one moment.
-type view struct{ *pebble.Iterator }
+type view struct{ *meta.Iterator }
 
 func (s *Store) view() (view, error) {
-	iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+	iter, err := s.db.NewIter(meta.Under(meta.BodyKey))
 	return view{iter}, err
 }
 

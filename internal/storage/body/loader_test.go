@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/storage/volume"
@@ -20,10 +21,10 @@ import (
 
 func TestEveryLoadedBodyHasItsEntryAndItsLine(t *testing.T) {
 	fs, codec := vfs.NewMem(), segment.NewCodec()
-	meta := must.Get(store.Assemble(fs, "/", store.AllKeys))(t)
-	defer meta.Close()
-	o := body.Options{FS: fs, Dir: "/bodies", Volumes: volume.Only(fs, "/bodies"), DB: meta.DB(), Fail: meta.Fail, Log: slog.New(slog.DiscardHandler)}
-	loader := must.Get(body.NewLoader(o, meta.AddTables))(t)
+	assembly := must.Get(store.Assemble(fs, "/", meta.AllKeys))(t)
+	defer assembly.Close()
+	o := body.Options{FS: fs, Dir: "/bodies", Volumes: volume.Only(fs, "/bodies"), Index: assembly.BodyIndex(), Fail: assembly.Fail, Log: slog.New(slog.DiscardHandler)}
+	loader := must.Get(body.NewLoader(o, assembly.AddTables))(t)
 	loader.SetPerTable(10)
 
 	var adds errgroup.Group
@@ -43,7 +44,7 @@ func TestEveryLoadedBodyHasItsEntryAndItsLine(t *testing.T) {
 	must.Succeed(t, adds.Wait())
 	must.Succeed(t, loader.Close())
 
-	loaded := must.Get(body.OpenBackup(fs, o.Dir, o.DB))(t)
+	loaded := must.Get(body.OpenBackup(fs, o.Dir, o.Index))(t)
 	for id := range unlisted {
 		r := must.Get(loaded.Read(id))(t) // which compares the record's header with the id
 		must.Get(r.ReadAt(make([]byte, 20), 0))(t)
@@ -51,7 +52,7 @@ func TestEveryLoadedBodyHasItsEntryAndItsLine(t *testing.T) {
 	}
 	files := must.Get(segment.Open(fs, o.Dir, o.Fail))(t)
 	for id := range files.Sizes() {
-		for _, p := range must.Get(body.Within(t.Context(), o.DB, id))(t) {
+		for _, p := range must.Get(body.Within(t.Context(), o.Index, id))(t) {
 			must.Succeed(t, files.LoadRun(p.At, func(record []byte) error { return must.Get(codec.Parse(p.ID, record))(t).Verify() }))
 			delete(unlisted, p.ID)
 		}

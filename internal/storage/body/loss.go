@@ -10,10 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -23,12 +21,10 @@ import (
 //
 // A body is listed when its copy here is found damaged, or when the caller says that it is lost.
 // One that has merely not arrived yet is not. It stays listed, even once it is repaired, until ForgetLoss.
-const (
-	lossPrefix = 'l'
-	lossPage   = 1024
-)
 
-func lossKey(id mailbox.ContentID) []byte { return append([]byte{lossPrefix}, id[:]...) }
+const lossPage = 1024
+
+func lossKey(id mailbox.ContentID) []byte { return append([]byte{meta.LossKey}, id[:]...) }
 
 // A Loss is a body that is on the list.
 type Loss struct {
@@ -54,14 +50,14 @@ func (s *Store) LossGrew() <-chan struct{} { return s.losses.grew }
 func (s *Store) list(id mailbox.ContentID, peerToo bool) (changed bool, err error) {
 	s.losses.mu.Lock()
 	defer s.losses.mu.Unlock()
-	value, listed, err := disk.Get(s.db, lossKey(id), disk.Unlikely)
+	value, listed, err := s.db.Get(lossKey(id), meta.Unlikely)
 	if err != nil || listed && (len(value) > 0 || !peerToo) {
 		return false, err
 	}
 	if peerToo {
 		value = []byte{1}
 	}
-	if err := s.db.Set(lossKey(id), value, pebble.NoSync); err != nil {
+	if err := s.db.Set(lossKey(id), value); err != nil {
 		return false, err
 	}
 	s.losses.changed()
@@ -113,7 +109,7 @@ func (s *Store) Listed(id mailbox.ContentID) bool {
 		return false
 	}
 	defer s.leave()
-	_, listed, _ := disk.Get(s.db, lossKey(id), disk.Unlikely)
+	_, listed, _ := s.db.Get(lossKey(id), meta.Unlikely)
 	return listed
 }
 
@@ -142,7 +138,7 @@ func (v view) describe(id mailbox.ContentID) (Loss, error) {
 
 // Losses visits the list, a page at a time.
 func (s *Store) Losses(ctx context.Context, visit func([]Loss) error) error {
-	for from := []byte{lossPrefix}; ctx.Err() == nil; {
+	for from := []byte{meta.LossKey}; ctx.Err() == nil; {
 		page, err := s.lossesFrom(from)
 		if err != nil || len(page) == 0 {
 			return err
@@ -157,7 +153,7 @@ func (s *Store) Losses(ctx context.Context, visit func([]Loss) error) error {
 
 func (s *Store) lossesFrom(from []byte) (page []Loss, err error) {
 	err = s.withView(func(v view) error {
-		list, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: []byte{lossPrefix + 1}})
+		list, err := s.db.NewIter(meta.Span{From: from, To: []byte{meta.LossKey + 1}})
 		if err != nil {
 			return err
 		}
@@ -190,7 +186,7 @@ func (s *Store) ForgetLoss(id mailbox.ContentID) error {
 	}
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	_ = batch.Delete(lossKey(id), nil) // can't fail without an index
+	_ = batch.Delete(lossKey(id)) // can't fail without an index
 	defer s.lock(id).Unlock()
 	return s.commitWithoutSummaries(batch, []mailbox.ContentID{id})
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -24,7 +23,7 @@ func TestABackupKnowsOfAMissingFileBeforeTheFilesAreChecked(t *testing.T) {
 	must.Succeed(t, disk.Remove(file))
 
 	s = bodytest.Open(t, disk, "")
-	if ids, err := s.Unfilled(t.Context(), s.Options.DB); err != nil || !slices.Equal(ids, []mailbox.ContentID{gone}) {
+	if ids, err := s.Unfilled(t.Context(), s.Options.Index); err != nil || !slices.Equal(ids, []mailbox.ContentID{gone}) {
 		t.Errorf("it would fetch %v (%v), not %v", ids, err, gone)
 	}
 }
@@ -49,7 +48,7 @@ func TestABodyThatCameEarlyIsNotHeldOnceItsFileHasGone(t *testing.T) {
 func TestAFileThatCollectionMissesFirstIsListed(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *bodytest.Store) {
 		id := s.Deliver(bodytest.Noise(1000))
-		s.Delete(pebble.Sync, s.Deliver(bodytest.Noise(100_000)))
+		s.Delete(bodytest.Sync, s.Deliver(bodytest.Noise(100_000)))
 		must.Succeed(t, s.Options.FS.Remove(s.Segments()[0]))
 		must.Succeed(t, s.Collect(t.Context()))
 		must.Succeed(t, s.CheckFiles(t.Context()))

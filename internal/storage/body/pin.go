@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -92,7 +91,7 @@ func (s *Store) HoldAll(ids []mailbox.ContentID) []*Pin {
 	for n, i := range unknown {
 		keys[n] = entryKey(ids[i])
 	}
-	values, _ := disk.FindAll(s.db, nil, keys) // one that can't be read is as good as absent
+	values, _ := s.db.FindAll(nil, keys) // one that can't be read is as good as absent
 	for n, i := range unknown {
 		if values[n] == nil || !s.check(pins[i], values[n]) {
 			pins[i].Release()

@@ -4,17 +4,17 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
 // Reindex gives every sound body in some folders of segments an entry in db, and returns their number. It
 // adds no references: deleted and refused mail lies there too, and only facts can tell which is which.
-func Reindex(fs vfs.FS, dir string, db *pebble.DB, others ...string) (int64, error) {
+func Reindex(fs vfs.FS, dir string, db *meta.DB, others ...string) (int64, error) {
 	segments, err := segment.Open(fs, dir, func(error) {}, others...) // Scan returns the error too
 	if err != nil {
 		return 0, err
@@ -28,7 +28,7 @@ func Reindex(fs vfs.FS, dir string, db *pebble.DB, others ...string) (int64, err
 		scans.Go(func() error {
 			batch := db.NewBatch()
 			defer batch.Close()
-			_ = batch.Delete(countKey(id), nil) // so that collection vets what is found
+			_ = batch.Delete(countKey(id)) // so that collection vets what is found
 			whole, err := segments.Scan(codec, id, func(content mailbox.ContentID, size int64, at segment.Location) {
 				entry{Location: at, size: size}.put(batch, content)
 				found.Add(1)
@@ -36,9 +36,9 @@ func Reindex(fs vfs.FS, dir string, db *pebble.DB, others ...string) (int64, err
 			if err != nil {
 				return err
 			} else if !whole {
-				_ = batch.Set(unreadKey(id), nil, nil) // can't fail without an index
+				_ = batch.Set(unreadKey(id), nil) // can't fail without an index
 			}
-			return batch.Commit(pebble.NoSync)
+			return db.Apply(batch)
 		})
 	}
 	err = scans.Wait()
@@ -47,7 +47,7 @@ func Reindex(fs vfs.FS, dir string, db *pebble.DB, others ...string) (int64, err
 
 // Matches reports whether some folders are known to be those of an index:
 // each segment that it names is in just one of them, and each that has segments has one of those.
-func Matches(fs vfs.FS, db *pebble.DB, dirs []string) bool {
+func Matches(fs vfs.FS, db *meta.DB, dirs []string) bool {
 	last, err := (&Store{db: db}).lastLines()
 	if err != nil {
 		return false

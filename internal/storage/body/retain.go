@@ -5,37 +5,35 @@ import (
 	"context"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/volume"
 )
 
 // A body that is retained is not collected. That is all: unless it has a reference too, it is not sent, repaired or missed.
 //
 //	'K' id owner
-const retainedPrefix = 'K'
 
 func retainedKey(id mailbox.ContentID, owner []byte) []byte {
-	return append(append(append(make([]byte, 0, keySize+len(owner)), retainedPrefix), id[:]...), owner...)
+	return append(append(append(make([]byte, 0, keySize+len(owner)), meta.RetainedKey), id[:]...), owner...)
 }
 
 // Retain is Link for an owner that can do without the body.
-func Retain(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
-	_ = batch.Set(retainedKey(id, owner), nil, nil) // a batch only appends to memory
+func Retain(batch *meta.Batch, id mailbox.ContentID, owner []byte) {
+	_ = batch.Set(retainedKey(id, owner), nil) // a batch only appends to memory
 }
 
 // Unretain undoes Retain. Tell Freed once the batch is committed.
-func Unretain(batch *pebble.Batch, id mailbox.ContentID, owner []byte) {
-	_ = batch.Delete(retainedKey(id, owner), nil)
-	_ = batch.Set(suspectKey(id, owner), nil, nil)
+func Unretain(batch *meta.Batch, id mailbox.ContentID, owner []byte) {
+	_ = batch.Delete(retainedKey(id, owner))
+	_ = batch.Set(suspectKey(id, owner), nil)
 }
 
 // retained is those keys, at the same moment as a view.
-type retained struct{ *pebble.Iterator }
+type retained struct{ *meta.Iterator }
 
 func (v view) retained() (retained, error) {
-	iter, err := v.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: []byte{retainedPrefix}, UpperBound: []byte{retainedPrefix + 1}}})
+	iter, err := v.Clone(meta.Under(meta.RetainedKey))
 	return retained{iter}, err
 }
 

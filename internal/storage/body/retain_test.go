@@ -4,11 +4,11 @@ import (
 	"log/slog"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 type fixedUsage struct {
@@ -29,8 +29,8 @@ func TestADiskIsAsFullAsDfSays(t *testing.T) {
 		"crowded, with a budget beyond that": {80, 20, 50, 5},
 	} {
 		fs := fixedUsage{vfs.NewMem(), vfs.DiskUsage{TotalBytes: 100 * gib, UsedBytes: c.used * gib, AvailBytes: c.free * gib}}
-		db := must.Get(pebble.Open("meta", &pebble.Options{FS: vfs.NewMem()}))(t)
-		s := must.Get(body.Open(body.Options{FS: fs, Dir: "/bodies", DB: db, Budget: int64(c.budget * gib), Log: slog.New(slog.DiscardHandler)}))(t)
+		db := must.Get(meta.Open(meta.Options{FS: vfs.NewMem(), Dir: "meta"}, meta.Plain))(t)
+		s := must.Get(body.Open(body.Options{FS: fs, Dir: "/bodies", Index: body.Index{DB: db}, Budget: int64(c.budget * gib), Log: slog.New(slog.DiscardHandler)}))(t)
 		if got := s.Excess(); got != int64(c.excess*gib) {
 			t.Errorf("%s: it is %d bytes over its mark, want %d GiB", name, got, c.excess)
 		}

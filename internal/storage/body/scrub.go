@@ -6,9 +6,8 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/support/workerpool"
 )
@@ -110,7 +109,7 @@ func (c *scrub) suspect(id mailbox.ContentID) error {
 		return err
 	}
 	defer c.leave()
-	return c.db.Set(suspectKey(id, nil), nil, pebble.NoSync)
+	return c.db.Set(suspectKey(id, nil), nil)
 }
 
 // newlyLacks is Lacks, but for a body that is known to be damaged, and so was reported with the index.
@@ -145,7 +144,7 @@ func (s *Store) eachBodyAhead(ctx context.Context, from mailbox.ContentID, visit
 	const stretchSize, atOnce, beginnings = 1 << 20, 8, 1 << 16
 	var size uint64
 	if err := s.withView(func(view) (err error) {
-		size, err = s.db.EstimateDiskUsage([]byte{prefix}, []byte{prefix + 1})
+		size, err = s.db.Size(meta.Under(meta.BodyKey))
 		return err
 	}); err != nil {
 		return err

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -24,7 +23,7 @@ func TestAnIndexThatIsReadInStretchesIsReportedWholeAndInOrder(t *testing.T) {
 	for _, id := range ids {
 		body.Link(batch, id, bodytest.Noise(2000)) // so that the index takes some megabytes
 	}
-	must.Succeed(t, batch.Commit(pebble.NoSync))
+	must.Succeed(t, s.Options.DB.Apply(batch))
 	must.Succeed(t, s.Options.DB.Flush())
 	slices.SortFunc(ids, func(a, b mailbox.ContentID) int { return bytes.Compare(a[:], b[:]) })
 	for _, want := range [][]mailbox.ContentID{ids, ids[1700:]} {

@@ -8,13 +8,12 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // doubts are the lists of the bodies that may be out of use, or damaged. One that has a line, was once linked or vetted, and is on none of them, is neither.
-var doubts = [...]byte{suspectPrefix, retainedPrefix, lossPrefix}
+var doubts = [...]byte{meta.SuspectKey, meta.RetainedKey, meta.LossKey}
 
 // bytesPerLookup is how much of those lists can be read in the time that it takes to look up one body.
 const bytesPerLookup = 2048
@@ -36,7 +35,7 @@ func (s *Store) Sieve() (*Sieve, error) {
 	defer s.leave()
 	v := &Sieve{store: s}
 	for _, list := range doubts {
-		size, err := s.db.EstimateDiskUsage([]byte{list}, []byte{list + 1})
+		size, err := s.db.Size(meta.Under(list))
 		if err != nil {
 			return nil, err
 		}
@@ -49,7 +48,7 @@ func (s *Store) Sieve() (*Sieve, error) {
 // that is marked as damaged, as the peer would take that on its checksums alone.
 func (v *Sieve) InUse(page []Placed) (used []Placed, err error) {
 	err = v.store.withView(func(index view) error {
-		lists, err := index.Clone(pebble.CloneOptions{IterOptions: new(pebble.IterOptions)})
+		lists, err := index.Clone(meta.Span{})
 		if err != nil {
 			return err
 		}
@@ -80,13 +79,11 @@ func (v *Sieve) InUse(page []Placed) (used []Placed, err error) {
 }
 
 // hasLine is quickest if the body's is the next.
-func hasLine(lines *pebble.Iterator, p Placed) bool {
+func hasLine(lines *meta.Iterator, p Placed) bool {
 	key := lineKey(p.At)
 	end := append(key, 0)
-	isAt := func(state pebble.IterValidityState) bool {
-		return state == pebble.IterValid && bytes.Equal(lines.Key(), key)
-	}
-	found := lines.Valid() && isAt(lines.NextWithLimit(end)) || isAt(lines.SeekGEWithLimit(key, end))
+	isAt := func(valid bool) bool { return valid && bytes.Equal(lines.Key(), key) }
+	found := lines.Valid() && isAt(lines.NextBefore(end)) || isAt(lines.SeekBefore(key, end))
 	return found && bytes.HasPrefix(lines.Value(), p.ID[:])
 }
 
@@ -100,10 +97,10 @@ func (v *Sieve) doubts(id mailbox.ContentID) bool {
 }
 
 // readDoubts is due again once it has cost each body one key.
-func (v *Sieve) readDoubts(lists *pebble.Iterator) error {
+func (v *Sieve) readDoubts(lists *meta.Iterator) error {
 	var doubted []uint32
 	for _, list := range doubts {
-		lists.SetBounds([]byte{list}, []byte{list + 1})
+		lists.SetSpan(meta.Under(list))
 		for lists.First(); lists.Valid(); lists.Next() {
 			doubted = append(doubted, binary.BigEndian.Uint32(lists.Key()[1:]))
 		}
@@ -111,9 +108,9 @@ func (v *Sieve) readDoubts(lists *pebble.Iterator) error {
 			return err
 		}
 	}
-	lists.SetBounds(nil, nil)
+	lists.SetSpan(meta.Span{})
 	slices.Sort(doubted)
 	v.doubted.Store(&doubted)
-	v.due.Store(int64(lists.Stats().InternalStats.PointCount)) // which counts deleted keys too
+	v.due.Store(lists.Passed())
 	return nil
 }

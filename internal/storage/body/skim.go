@@ -11,7 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/mail/backend"
-	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -70,7 +70,7 @@ func (s *Store) places(ids []mailbox.ContentID) []place {
 	places := make([]place, len(ids))
 	// look takes every step'th id from the first, for as long as goOn says, and returns the next.
 	look := func(i, step int, goOn func(took time.Duration) bool) int {
-		index, err := s.db.NewIter(nil) // without the last level's filters, as nearly all are here
+		index, err := s.db.NewIter(meta.Span{}) // without the last level's filters, as nearly all are here
 		if err != nil {
 			return len(ids)
 		}
@@ -80,7 +80,7 @@ func (s *Store) places(ids []mailbox.ContentID) []place {
 				continue
 			}
 			began := time.Now()
-			if value, found := disk.Find(index, entryKey(ids[i])); found {
+			if value, found := index.Find(entryKey(ids[i])); found {
 				if e, err := decodeEntry(value); err == nil && !e.damaged {
 					places[i] = place{i, ids[i], e}
 				}

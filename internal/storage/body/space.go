@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/volume"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -42,7 +42,7 @@ type space struct {
 	segments *segment.Dir
 	volumes  *volume.Set
 	mounts   []mount
-	db       *pebble.DB
+	db       *meta.DB
 	log      *slog.Logger
 
 	metadata atomic.Int64              // the size of its tables
@@ -108,7 +108,7 @@ func (s *space) watch(ctx context.Context) {
 
 // weighMetadata doesn't use Metrics, which waits for any write of the manifest, and so for room on a full disk.
 func (s *space) weighMetadata() {
-	size, err := s.db.EstimateDiskUsage([]byte{0}, []byte{0xff})
+	size, err := s.db.Size(meta.AllKeys)
 	if err == nil {
 		s.metadata.Store(int64(size))
 	}

@@ -2,15 +2,16 @@ package body
 
 import (
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // denseDisk has 10 GiB left of 40 TiB.
@@ -23,14 +24,14 @@ func (denseDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 // Bug G12.
 func TestTheReserveGrowsWithTheMetadata(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
-		db := must.Get(pebble.Open("meta", &pebble.Options{FS: vfs.NewMem()}))(t)
+		db := must.Get(meta.Open(meta.Options{FS: vfs.NewMem(), Dir: "meta"}, meta.Plain))(t)
 		defer db.Close()
 		disk := denseDisk{vfs.NewMem()}
-		s := must.Get(Open(Options{FS: disk, Dir: "/bodies", DB: db, Log: slog.New(slog.DiscardHandler)}))(t)
+		s := must.Get(Open(Options{FS: disk, Dir: "/bodies", Index: Index{DB: db}, Log: slog.New(slog.DiscardHandler)}))(t)
 		defer s.Close()
 		noise := make([]byte, 1<<20)
 		rand.Read(noise)
-		must.Succeed(t, db.Set([]byte("a"), noise, nil))
+		must.Succeed(t, errors.Join(db.Set([]byte("a"), noise), db.Sync()))
 		must.Succeed(t, db.Flush())
 		time.Sleep(watchEvery * 3 / 2)
 		if size := s.space.metadata.Load(); size < 1<<20 || s.Full() {

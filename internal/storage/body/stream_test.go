@@ -2,10 +2,10 @@ package body_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -32,12 +32,12 @@ func TestASieveNoticesWhatIsDeletedOrOnlyRetained(t *testing.T) {
 	}
 	batch := s.Options.DB.NewBatch()
 	body.Retain(batch, binned, []byte("bin"))
-	must.Succeed(t, batch.Commit(pebble.Sync))
-	s.Delete(pebble.Sync, binned)
+	must.Succeed(t, errors.Join(s.Options.DB.Apply(batch), s.Options.DB.Sync()))
+	s.Delete(bodytest.Sync, binned)
 	s.Resume()
 	must.Succeed(t, s.Collect(t.Context())) // so that it is no suspect
 	s.Pause()
-	s.Delete(pebble.Sync, deleted)
+	s.Delete(bodytest.Sync, deleted)
 	var used []body.Placed
 	for range 10 {
 		used = must.Get(sieve.InUse(page))(t)
@@ -59,7 +59,7 @@ func TestWhatARefillBringsForNoMessageIsCollectedEvenAfterACrash(t *testing.T) {
 					body.ReleaseAll(must.Get(s.ImportRun([]body.Loaded{r}, r.Bytes, true))(t))
 				}
 				must.Succeed(t, s.Collect(t.Context())) // which leaves them for their messages
-				s.Link(pebble.Sync, ids[0], ids[2])
+				s.Link(bodytest.Sync, ids[0], ids[2])
 				if crashes {
 					s = bodytest.Open(t, disk.CrashClone(vfs.CrashCloneCfg{}), "")
 				}
@@ -84,7 +84,7 @@ func TestEveryReferenceWithoutASoundBodyIsFound(t *testing.T) {
 	for first := range 256 { // the index is gone through in parts
 		ids = append(ids, mailbox.ContentID{byte(first)}, mailbox.ContentID(append([]byte{byte(first)}, bytes.Repeat([]byte{0xff}, 31)...)))
 	}
-	s.Link(pebble.Sync, ids[2:]...)
+	s.Link(bodytest.Sync, ids[2:]...)
 	found := 0
 	must.Succeed(t, s.EachAbsent(t.Context(), func(owners [][]byte) error {
 		found += len(owners)

@@ -7,11 +7,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/mail/backend"
-	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // A summary is something small that a front end has worked out from a body, such as its ENVELOPE. It is never synced
@@ -23,7 +21,6 @@ import (
 //	'M' kind account folder date id -> the summary
 //	'W' id kind account             -> its whereabouts: folder, date
 //	'm' id kind                     -> a summary of format 5 or before, which nothing reads
-const summaryPrefix, whereaboutsPrefix, oldSummaryPrefix = 'M', 'W', 'm'
 
 // A Series is a folder's summaries of one kind.
 type Series struct {
@@ -50,11 +47,11 @@ func (s Series) whereabouts(e *mailbox.Entry) []byte {
 }
 
 func (s Series) whereaboutsKey(id mailbox.ContentID) []byte {
-	return slices.Concat([]byte{whereaboutsPrefix}, id[:], s.owner[:])
+	return slices.Concat([]byte{meta.WhereaboutsKey}, id[:], s.owner[:])
 }
 
 func summaryKey(buf, owner, whereabouts []byte, id mailbox.ContentID) []byte {
-	return append(append(append(append(buf[:0], summaryPrefix), owner...), whereabouts...), id[:]...)
+	return append(append(append(append(buf[:0], meta.SummaryKey), owner...), whereabouts...), id[:]...)
 }
 
 // Summaries returns each entry's summary, or "" if it has none or that can't be read.
@@ -109,7 +106,7 @@ func (s *Store) findInSeries(series Series, entries []mailbox.Entry, chosen []in
 	keyOf := func(buf []byte, i int) []byte {
 		return summaryKey(buf, series.owner[:], series.whereabouts(&entries[i]), entries[i].Content)
 	}
-	stored, err := s.db.NewIter(&pebble.IterOptions{LowerBound: keyOf(nil, chosen[0]), UpperBound: append(keyOf(nil, chosen[len(chosen)-1]), 0)})
+	stored, err := s.db.NewIter(meta.Span{From: keyOf(nil, chosen[0]), To: append(keyOf(nil, chosen[len(chosen)-1]), 0)})
 	if err != nil {
 		return chosen
 	}
@@ -136,16 +133,16 @@ func (s *Store) findInSeries(series Series, entries []mailbox.Entry, chosen []in
 
 // findElsewhere is findInSeries for the summaries that lie with another of the account's folders.
 func (s *Store) findElsewhere(series Series, entries []mailbox.Entry, chosen []int, take func(int, []byte)) (rest []int) {
-	stored, err := s.db.NewIter(disk.Finding())
+	stored, err := s.db.NewFinder()
 	if err != nil {
 		return chosen
 	}
 	defer stored.Close()
 	for _, i := range chosen {
 		id := entries[i].Content
-		value, found := disk.Find(stored, series.whereaboutsKey(id))
+		value, found := stored.Find(series.whereaboutsKey(id))
 		if found {
-			value, found = disk.Find(stored, summaryKey(nil, series.owner[:], value, id))
+			value, found = stored.Find(summaryKey(nil, series.owner[:], value, id))
 		}
 		if found {
 			take(i, value)
@@ -189,31 +186,31 @@ func (s *Store) keepSummary(series Series, e *mailbox.Entry, summary string, whe
 	id, room := e.Content, s.RoomForSummaries()
 	shard := s.lock(id)
 	defer shard.Unlock()
-	if _, here, _ := disk.Get(s.db, entryKey(id), disk.Likely); !here {
+	if _, here, _ := s.db.Get(entryKey(id), meta.Likely); !here {
 		return
 	}
 	if where == inMemoryToo {
 		s.summaries.put(series.name(e), summary, s.summaries.drops.Load())
 	}
 	pointer, whereabouts := series.whereaboutsKey(id), series.whereabouts(e)
-	former, moved, err := disk.Get(s.db, pointer, disk.Unlikely)
+	former, moved, err := s.db.Get(pointer, meta.Unlikely)
 	if !room || err != nil {
 		return
 	}
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	if moved {
-		_ = batch.Delete(summaryKey(nil, series.owner[:], former, id), nil)
+		_ = batch.Delete(summaryKey(nil, series.owner[:], former, id))
 	}
-	_ = batch.Set(pointer, whereabouts, nil)
-	_ = batch.Set(summaryKey(nil, series.owner[:], whereabouts, id), []byte(summary), nil)
-	_ = batch.Commit(pebble.NoSync) // the next commit that matters will meet the error
+	_ = batch.Set(pointer, whereabouts)
+	_ = batch.Set(summaryKey(nil, series.owner[:], whereabouts, id), []byte(summary))
+	_ = s.db.Apply(batch) // the next commit that matters will meet the error
 }
 
 // dropOldSummaries deletes those of format 5 or before. The first pass calls it before it collects any body.
 func (s *Store) dropOldSummaries() error {
-	from, to := []byte{oldSummaryPrefix}, []byte{oldSummaryPrefix + 1}
-	old, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	from, to := []byte{meta.OldSummaryKey}, []byte{meta.OldSummaryKey + 1}
+	old, err := s.db.NewIter(meta.Span{From: from, To: to})
 	if err != nil {
 		return err
 	}
@@ -221,28 +218,28 @@ func (s *Store) dropOldSummaries() error {
 	if err := old.Close(); err != nil || !found {
 		return err
 	}
-	if err := s.db.DeleteRange(from, to, pebble.NoSync); err != nil {
+	if err := s.db.DeleteRange(from, to); err != nil {
 		return err
 	}
-	_, err = s.db.AsyncFlush() // Pebble gives the space back only once the deletion is in a table
+	_, err = s.db.StartFlush() // Pebble gives the space back only once the deletion is in a table
 	return err
 }
 
 // commitWithoutSummaries commits a batch, and deletes the summaries of some bodies with it. The caller holds their shard's lock.
-func (s *Store) commitWithoutSummaries(batch *pebble.Batch, ids []mailbox.ContentID) error {
-	stored, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{whereaboutsPrefix}, UpperBound: []byte{whereaboutsPrefix + 1}})
+func (s *Store) commitWithoutSummaries(batch *meta.Batch, ids []mailbox.ContentID) error {
+	stored, err := s.db.NewIter(meta.Under(meta.WhereaboutsKey))
 	if err != nil {
 		return err
 	}
 	for _, id := range ids {
 		// The bounds keep each seek from walking over the deletions of earlier passes.
-		first := append([]byte{whereaboutsPrefix}, id[:]...)
-		stored.SetBounds(first, slices.Concat(first, bytes.Repeat([]byte{0xff}, len(seriesOwner{})+1)))
+		first := append([]byte{meta.WhereaboutsKey}, id[:]...)
+		stored.SetSpan(meta.Span{From: first, To: slices.Concat(first, bytes.Repeat([]byte{0xff}, len(seriesOwner{})+1))})
 		for stored.First(); stored.Valid(); stored.Next() {
-			_ = batch.Delete(stored.Key(), nil)
+			_ = batch.Delete(stored.Key())
 			owner := stored.Key()[len(first):]
 			if len(owner) == len(seriesOwner{}) {
-				_ = batch.Delete(summaryKey(nil, owner, stored.Value(), id), nil)
+				_ = batch.Delete(summaryKey(nil, owner, stored.Value(), id))
 			}
 		}
 		err = cmp.Or(err, stored.Error())
@@ -250,7 +247,7 @@ func (s *Store) commitWithoutSummaries(batch *pebble.Batch, ids []mailbox.Conten
 	if err := cmp.Or(err, stored.Close()); err != nil {
 		return err
 	}
-	err = batch.Commit(pebble.NoSync)
+	err = s.db.Apply(batch)
 	s.summaries.forget(ids)
 	return err
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -16,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 func inbox(kind backend.SummaryKind) body.Series { return body.NewSeries("ann", mailbox.InboxID, kind) }
@@ -33,7 +33,7 @@ func entriesOf(ids ...mailbox.ContentID) (entries []mailbox.Entry) {
 
 // storedWith returns the stored values that have a text, in the order of their keys.
 func storedWith(t *testing.T, s *bodytest.Store, text string) (values []string) {
-	all := must.Get(s.Options.DB.NewIter(nil))(t)
+	all := must.Get(s.Options.DB.NewIter(meta.Span{}))(t)
 	defer all.Close()
 	for all.First(); all.Valid(); all.Next() {
 		if strings.Contains(string(all.Value()), text) {
@@ -75,7 +75,7 @@ func TestSummariesGoWithTheirBody(t *testing.T) {
 		}
 		s.Summarize(body.NewSeries("bob", 7, 1), entryOf(ids[0]), "erased in another account")
 		s.GatherSummaries(body.NewSeries("ann", 7, 255), entriesOf(ids...))
-		s.Delete(pebble.Sync, ids[0])
+		s.Delete(bodytest.Sync, ids[0])
 		time.Sleep(time.Minute)
 		s.Summarize(inbox(0), entryOf(ids[0]), "erased, but a slow reader had it open")
 		wantSummaries(t, s, 0, ids, "", "kept")
@@ -95,14 +95,14 @@ func TestTheSummariesOfFormat5LeaveTheDiskThoughTheirMailStays(t *testing.T) {
 		s := bodytest.Open(t, fs, "")
 		id := s.Deliver(bodytest.Noise(100))
 		for kind := range byte(kinds) {
-			must.Succeed(t, s.Options.DB.Set(slices.Concat([]byte("m"), id[:], []byte{kind}), append(bodytest.Noise(size), "of format 5"...), pebble.NoSync))
+			must.Succeed(t, s.Options.DB.Set(slices.Concat([]byte("m"), id[:], []byte{kind}), append(bodytest.Noise(size), "of format 5"...)))
 		}
 		s.Stop()
 		s = bodytest.Open(t, fs, "")
 		s.StoreSummary(inbox(1), entryOf(id), "of format 6")
 		time.Sleep(time.Minute)
 		wantSummaries(t, s, 1, []mailbox.ContentID{id}, "of format 6")
-		if n, bytes := len(storedWith(t, s, "of format 5")), s.Options.DB.Metrics().Total().TablesSize; n > 0 || bytes > kinds*size/10 {
+		if n, bytes := len(storedWith(t, s, "of format 5")), s.Options.DB.Stats().TableBytes; n > 0 || bytes > kinds*size/10 {
 			t.Errorf("%d are left, and the tables take %d bytes", n, bytes)
 		}
 	})

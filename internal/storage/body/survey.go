@@ -8,8 +8,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -17,20 +16,19 @@ import (
 // segments are worth emptying, so one that is wrong costs time or space, and never mail. The scrub notices those.
 //
 //	'N' segment -> its live bytes
-const countPrefix = 'N'
 
 func countKey(id segment.ID) []byte {
-	return binary.BigEndian.AppendUint64([]byte{countPrefix}, uint64(id))
+	return binary.BigEndian.AppendUint64([]byte{meta.CountKey}, uint64(id))
 }
 
-func (c *collector) count(batch *pebble.Batch, id segment.ID, live int64) {
+func (c *collector) count(batch *meta.Batch, id segment.ID, live int64) {
 	c.live[id] = live
-	_ = batch.Set(countKey(id), binary.AppendVarint(nil, live), nil) // can't fail without an index
+	_ = batch.Set(countKey(id), binary.AppendVarint(nil, live)) // can't fail without an index
 }
 
 func (c *collector) uncount(id segment.ID) error {
 	delete(c.live, id)
-	return c.db.Delete(countKey(id), pebble.NoSync)
+	return c.db.Delete(countKey(id))
 }
 
 // doubt has the next pass look for stale lines in a segment, and count it again.
@@ -38,7 +36,7 @@ func (c *collector) doubt(id segment.ID) { c.doubted.Store(id, nil) }
 
 // takeOver comes before the first pass. It reads the counts, and sees to the segments of earlier runs.
 func (c *collector) takeOver(ctx context.Context) error {
-	counts, err := c.db.NewIter(&pebble.IterOptions{LowerBound: []byte{countPrefix}, UpperBound: []byte{countPrefix + 1}})
+	counts, err := c.db.NewIter(meta.Under(meta.CountKey))
 	if err != nil {
 		return err
 	}
@@ -134,5 +132,5 @@ func (c *collector) recount(ctx context.Context, id segment.ID, doubted bool) (l
 	batch := c.db.NewBatch()
 	defer batch.Close()
 	c.count(batch, id, live)
-	return live, batch.Commit(pebble.NoSync)
+	return live, c.db.Apply(batch)
 }

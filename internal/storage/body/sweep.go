@@ -165,7 +165,7 @@ func (s *Store) InDiskOrder(ctx context.Context, from segment.Location, pageSize
 		vetted := s.isVetted(from.Segment)
 		err = s.eachLines(ctx, from, func(lines []line) error {
 			for _, l := range lines {
-				page = append(page, Placed{ID: l.id, At: l.Location, unvetted: !vetted && !s.claims.has(l.id)})
+				page = append(page, Placed{ID: l.id, At: l.Location, unvetted: !vetted && !s.linked.has(l.id)})
 				if len(page) == pageSize {
 					visit(page)
 					page = make([]Placed, 0, pageSize)

@@ -11,10 +11,10 @@ import (
 	"io"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/volume"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -25,7 +25,6 @@ import (
 //
 //	'O'          records may have been lost, and the segments have yet to be marked
 //	'O' segment  its unlisted bodies have yet to be saved
-const unlistedPrefix = 'O'
 
 // UnlistedDir, in a data folder, has those files.
 const UnlistedDir = "unlisted"
@@ -39,19 +38,19 @@ var (
 )
 
 func unlistedKey(id segment.ID) []byte {
-	return binary.BigEndian.AppendUint64([]byte{unlistedPrefix}, uint64(id))
+	return binary.BigEndian.AppendUint64([]byte{meta.UnlistedKey}, uint64(id))
 }
 
 // SaveUnlisted says that records may have been lost. It comes before Options.KeepAll ends.
-func SaveUnlisted(db *pebble.DB) error { return db.Set([]byte{unlistedPrefix}, nil, pebble.NoSync) }
+func SaveUnlisted(db *meta.DB) error { return db.Set([]byte{meta.UnlistedKey}, nil) }
 
 func (c *collector) unlistedDue() (bool, error) {
-	_, due, err := disk.Get(c.db, []byte{unlistedPrefix}, disk.Unlikely)
+	_, due, err := c.db.Get([]byte{meta.UnlistedKey}, meta.Unlikely)
 	return due, err
 }
 
 func (c *collector) keepsUnlisted(id segment.ID) bool {
-	_, found, err := disk.Get(c.db, unlistedKey(id), disk.Unlikely)
+	_, found, err := c.db.Get(unlistedKey(id), meta.Unlikely)
 	return found || err != nil
 }
 
@@ -65,11 +64,11 @@ func (c *collector) markUnlisted(ctx context.Context) error {
 	for id := range c.segments.Sizes() {
 		if _, counted := c.live[id]; !counted {
 			c.segments.Seal(id)
-			_ = batch.Set(unlistedKey(id), nil, nil) // can't fail without an index
+			_ = batch.Set(unlistedKey(id), nil) // can't fail without an index
 		}
 	}
-	_ = batch.Delete([]byte{unlistedPrefix}, nil)
-	err := batch.Commit(pebble.NoSync)
+	_ = batch.Delete([]byte{meta.UnlistedKey})
+	err := c.db.Apply(batch)
 	sleep.For(ctx, grace) // for the records of the newest bodies
 	return err
 }
@@ -77,7 +76,7 @@ func (c *collector) markUnlisted(ctx context.Context) error {
 // saveUnlisted fails no pass: what it can't save stays where it is, and other space must still be freed.
 func (c *collector) saveUnlisted(ctx context.Context) {
 	dir := c.space.fs.PathJoin(c.space.volumes.Data, UnlistedDir)
-	marked, err := c.segmentsUnder(unlistedPrefix)
+	marked, err := c.segmentsUnder(meta.UnlistedKey)
 	for i := 0; i < len(marked) && err == nil; i++ {
 		err = c.saveUnlistedIn(ctx, marked[i], dir)
 	}
@@ -112,7 +111,7 @@ func (c *collector) saveUnlistedIn(ctx context.Context, id segment.ID, dir strin
 			tryAgain = true
 			continue
 		}
-		_ = batch.Set(suspectKey(it.id, []byte(savedOwner)), nil, nil) // can't fail without an index
+		_ = batch.Set(suspectKey(it.id, []byte(savedOwner)), nil) // can't fail without an index
 	}
 	if len(sound) > 0 {
 		if err := c.saveArchive(ctx, dir, sound); err != nil {
@@ -120,14 +119,14 @@ func (c *collector) saveUnlistedIn(ctx context.Context, id segment.ID, dir strin
 		}
 	}
 	if !tryAgain {
-		_ = batch.Delete(unlistedKey(id), nil)
+		_ = batch.Delete(unlistedKey(id))
 	}
-	return batch.Commit(pebble.NoSync)
+	return c.db.Apply(batch)
 }
 
 func (c *collector) unlistedAmong(lines []line) (unlisted []item, _ error) {
 	err := c.withView(func(v view) error {
-		keys, err := v.Clone(pebble.CloneOptions{IterOptions: new(pebble.IterOptions)})
+		keys, err := v.Clone(meta.Span{})
 		if err != nil {
 			return err
 		}

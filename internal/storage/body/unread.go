@@ -8,10 +8,8 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -19,24 +17,23 @@ import (
 // now and then, and is neither cut nor collected until that works, or every body that is in use has a sound copy.
 //
 //	'U' segment
-const unreadPrefix = 'U'
 
 // readAgainEvery spares a failing disk.
 const readAgainEvery = 10 * time.Minute
 
 func unreadKey(id segment.ID) []byte {
-	return binary.BigEndian.AppendUint64([]byte{unreadPrefix}, uint64(id))
+	return binary.BigEndian.AppendUint64([]byte{meta.UnreadKey}, uint64(id))
 }
 
 func (s *Store) isUnread(id segment.ID) bool {
-	_, found, err := disk.Get(s.db, unreadKey(id), disk.Unlikely)
+	_, found, err := s.db.Get(unreadKey(id), meta.Unlikely)
 	return found || err != nil
 }
 
-func (s *Store) unread() ([]segment.ID, error) { return s.segmentsUnder(unreadPrefix) }
+func (s *Store) unread() ([]segment.ID, error) { return s.segmentsUnder(meta.UnreadKey) }
 
 func (s *Store) segmentsUnder(list byte) (ids []segment.ID, err error) {
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{list, 0}, UpperBound: []byte{list + 1}})
+	it, err := s.db.NewIter(meta.Span{From: []byte{list, 0}, To: []byte{list + 1}})
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +65,7 @@ func (s *Store) readAgain(ctx context.Context) error {
 			continue // it may be away to be rescued, and must not be cut when it is back
 		}
 		if err = cmp.Or(err, scanErr); err == nil && whole {
-			err = s.db.Delete(unreadKey(id), pebble.NoSync)
+			err = s.db.Delete(unreadKey(id))
 		}
 	}
 	return err
@@ -100,16 +97,16 @@ func (s *Store) adopt(id mailbox.ContentID, found entry, wanted which) (named bo
 	switch {
 	case it.Location == found.Location:
 		line{id, found.Location}.put(batch)
-		return true, batch.Commit(pebble.NoSync)
+		return true, s.db.Apply(batch)
 	case s.seemsSound(it), !it.referenced && wanted == onlyUsed:
 		return false, nil
 	}
 	s.filter.add(id)
 	found.put(batch, id)
-	_ = batch.Set(suspectKey(id, nil), nil, nil) // its segment may have been vetted already
+	_ = batch.Set(suspectKey(id, nil), nil) // its segment may have been vetted already
 	s.collector.doubt(found.Segment)
 	defer s.losses.changed() // it may be listed
-	return true, batch.Commit(pebble.NoSync)
+	return true, s.db.Apply(batch)
 }
 
 var errLacking = errors.New("a body has no sound copy")
@@ -135,7 +132,7 @@ func (c *collector) reviewUnread(ctx context.Context) error {
 	}
 	for _, id := range ids {
 		if err == nil {
-			err = c.db.Delete(unreadKey(id), pebble.NoSync)
+			err = c.db.Delete(unreadKey(id))
 		}
 	}
 	return err

@@ -6,10 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -21,11 +19,11 @@ const vetAtOnce = 1 << 17
 
 // A stretch is the lines that one segment has gained.
 type stretch struct {
-	from      segment.Location
-	end       int64
-	sealed    bool // then it is all of them
-	bytes     int64
-	unclaimed int64
+	from     segment.Location
+	end      int64
+	sealed   bool // then it is all of them
+	bytes    int64
+	unlinked int64
 }
 
 // vet sees to the segments that have no count, and counts those that are sealed.
@@ -33,7 +31,7 @@ func (c *collector) vet(ctx context.Context) error {
 	sizes := c.segments.Sizes()
 	maps.DeleteFunc(c.vetted, func(id segment.ID, _ int64) bool { return sizes[id] == 0 })
 	var stretches []stretch
-	var unclaimed int64
+	var unlinked int64
 	for id := range sizes {
 		if _, counted := c.live[id]; counted {
 			continue
@@ -42,13 +40,13 @@ func (c *collector) vet(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		stretches, unclaimed = append(stretches, s), unclaimed+s.unclaimed
+		stretches, unlinked = append(stretches, s), unlinked+s.unlinked
 	}
 	var err error
-	if c.WorthScanning(unclaimed) { // as after a rebuild
+	if c.WorthScanning(unlinked) { // as after a rebuild
 		err = c.suspectAllUnused(ctx)
 	} else {
-		err = c.suspectUnclaimed(ctx, stretches)
+		err = c.suspectUnlinked(ctx, stretches)
 	}
 	if err != nil {
 		return err
@@ -62,7 +60,7 @@ func (c *collector) vet(ctx context.Context) error {
 			c.vetted[s.from.Segment] = s.end
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+	return c.db.Apply(batch)
 }
 
 func (c *collector) newStretch(ctx context.Context, id segment.ID) (stretch, error) {
@@ -74,8 +72,8 @@ func (c *collector) newStretch(ctx context.Context, id segment.ID) (stretch, err
 	err := c.eachLines(ctx, s.from, func(lines []line) error {
 		for _, l := range lines {
 			s.end, s.bytes = l.Offset+l.Length, s.bytes+l.Length
-			if !c.claims.has(l.id) {
-				s.unclaimed++
+			if !c.linked.has(l.id) {
+				s.unlinked++
 			}
 		}
 		return nil
@@ -88,15 +86,15 @@ func (c *collector) suspectAllUnused(ctx context.Context) error {
 		if it.referenced {
 			return nil
 		}
-		return c.db.Set(suspectKey(it.id, nil), nil, pebble.NoSync)
+		return c.db.Set(suspectKey(it.id, nil), nil)
 	})
 }
 
-func (c *collector) suspectUnclaimed(ctx context.Context, stretches []stretch) error {
+func (c *collector) suspectUnlinked(ctx context.Context, stretches []stretch) error {
 	var ids []mailbox.ContentID
 	gather := func(lines []line) (err error) {
 		for _, l := range lines {
-			if !c.claims.has(l.id) {
+			if !c.linked.has(l.id) {
 				ids = append(ids, l.id)
 			}
 		}
@@ -106,7 +104,7 @@ func (c *collector) suspectUnclaimed(ctx context.Context, stretches []stretch) e
 		return err
 	}
 	for _, s := range stretches {
-		if s.unclaimed == 0 {
+		if s.unlinked == 0 {
 			continue
 		}
 		if err := c.eachLines(ctx, s.from, gather); err != nil {
@@ -123,7 +121,7 @@ func (c *collector) suspectUnused(ctx context.Context, ids []mailbox.ContentID) 
 			for _, id := range page {
 				used, err := v.referenced(id)
 				if err == nil && !used {
-					err = c.db.Set(suspectKey(id, nil), nil, pebble.NoSync)
+					err = c.db.Set(suspectKey(id, nil), nil)
 				}
 				if err != nil {
 					return err
@@ -144,6 +142,6 @@ func (s *Store) isVetted(id segment.ID) bool {
 		return false
 	}
 	defer s.leave()
-	_, counted, _ := disk.Get(s.db, countKey(id), disk.Likely) // a doubt costs only lookups
+	_, counted, _ := s.db.Get(countKey(id), meta.Likely) // a doubt costs only lookups
 	return counted
 }

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
@@ -37,8 +36,8 @@ func TestABodyThatNoMessageCameForGoesFromAnySegment(t *testing.T) {
 func TestABodyThatComesAfterItsMessageHasGoneIsCollected(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *bodytest.Store) {
 		data := bodytest.Noise(100)
-		s.Link(pebble.Sync, bodytest.ID(data))
-		s.Delete(pebble.Sync, bodytest.ID(data))
+		s.Link(bodytest.Sync, bodytest.ID(data))
+		s.Delete(bodytest.Sync, bodytest.ID(data))
 		must.Succeed(t, s.Collect(t.Context()))
 		abandon(t, s, data)
 		must.Succeed(t, s.Collect(t.Context()))
@@ -65,8 +64,8 @@ func TestInAnyOrderOfEventsJustTheLinkedBodiesStay(t *testing.T) {
 				case 1, 2:
 					abandon(t, s, texts[i])
 				case 3, 4: // perhaps before its body has come
-					s.Link(pebble.NoSync, bodytest.ID(texts[i]))
-					s.Delete(pebble.Sync, bodytest.ID(texts[i]))
+					s.Link(bodytest.NoSync, bodytest.ID(texts[i]))
+					s.Delete(bodytest.Sync, bodytest.ID(texts[i]))
 					linked[i] = false
 				case 5:
 					s.Seal()

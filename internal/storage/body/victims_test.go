@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
@@ -19,7 +18,7 @@ func thinned(t *testing.T, s *bodytest.Store, tenths ...int) (collectAllBut func
 	s.SetCopyBudget(-1e15)
 	garbage := map[string]int{}
 	for _, n := range tenths {
-		s.Delete(pebble.Sync, deliverMany(s, 10, 100*n*n*n)[:n]...)
+		s.Delete(bodytest.Sync, deliverMany(s, 10, 100*n*n*n)[:n]...)
 		s.Seal()
 		for _, file := range s.Segments() {
 			if garbage[file] == 0 {

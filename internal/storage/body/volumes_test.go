@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sync/errgroup"
@@ -60,7 +59,7 @@ func TestBulkWritesAndTheScrubUseEveryVolume(t *testing.T) {
 			for _, r := range records {
 				writes.Go(func() error {
 					pin, err := s.Import(r, false)
-					s.Link(pebble.NoSync, r.ID)
+					s.Link(bodytest.NoSync, r.ID)
 					pin.Release()
 					return err
 				})

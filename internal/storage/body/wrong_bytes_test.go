@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -51,7 +50,7 @@ func TestChecksumsDoNotClearACopyWithTheWrongBytes(t *testing.T) {
 				}
 			}
 
-			s.Delete(pebble.Sync, dead)
+			s.Delete(bodytest.Sync, dead)
 			must.Succeed(t, s.Collect(t.Context()))
 			stillDamaged("collection")
 			if record, err := s.Export(id); err == nil {
@@ -79,7 +78,7 @@ func TestAMarkThatIsSetDuringAMoveGoesAlong(t *testing.T) {
 		data := bodytest.Noise(20_000)
 		id, dead := s.Deliver(data), s.Deliver(bodytest.Noise(100_000))
 		misdirect(t, s, data)
-		s.Delete(pebble.Sync, dead)
+		s.Delete(bodytest.Sync, dead)
 		var found error
 		scrub := func() { found = s.Verify(id) }
 		scrubOnce.Store(&scrub)
@@ -120,7 +119,7 @@ func TestAVerdictThatComesAfterAMoveFollowsIt(t *testing.T) {
 		data := bodytest.Noise(20_000)
 		id, dead := s.Deliver(data), s.Deliver(bodytest.Noise(100_000))
 		misdirect(t, s, data)
-		s.Delete(pebble.Sync, dead)
+		s.Delete(bodytest.Sync, dead)
 		collect := func() { must.Succeed(t, s.Collect(t.Context())) }
 		collectOnce.Store(&collect)
 		expect(t, s.Verify(id), body.ErrDamaged)
@@ -144,7 +143,7 @@ func TestAMarkedCopyThatHasMovedIsCollectedOnceItIsRepaired(t *testing.T) {
 		data := bodytest.Noise(20_000)
 		id, dead := s.Deliver(data), s.Deliver(bodytest.Noise(100_000))
 		misdirect(t, s, data)
-		s.Delete(pebble.Sync, dead)
+		s.Delete(bodytest.Sync, dead)
 		scrub := func() { expect(t, s.Verify(id), body.ErrDamaged) }
 		scrubOnce.Store(&scrub)
 		must.Succeed(t, s.Collect(t.Context()))

@@ -104,9 +104,11 @@ func TestCommitsGoOnWhileAFlushWaitsForRoom(t *testing.T) {
 		db, _ = open(t, disk)
 		defer db.Close()
 		for _, key := range keys {
-			if _, found, err := Get(db, key, Likely); !found {
+			_, value, err := db.Get(key)
+			if err != nil {
 				t.Fatalf("a key is lost: %v", err)
 			}
+			must.Succeed(t, value.Close())
 		}
 	})
 }

@@ -2,6 +2,8 @@ package disk
 
 import (
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 
@@ -36,4 +38,18 @@ func ReplaceFile(fsys vfs.FS, name, text string) error {
 		return err
 	}
 	return fsys.Rename(name+".new", name)
+}
+
+// ListIfThere takes a folder that is missing for an empty one.
+func ListIfThere(fsys vfs.FS, dir string) ([]string, error) {
+	names, err := fsys.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}
+
+// WithChecksum adds a second line to the one line of a file. Later formats must keep that as it is.
+func WithChecksum(line string) string {
+	return fmt.Sprintf("%schecksum %08x\n", line, crc32.ChecksumIEEE([]byte(line)))
 }

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/body"
-	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // Account is one account's keys, as a ledger.KV. It gathers writes until Commit.
@@ -19,12 +17,12 @@ import (
 type Account struct {
 	s      *Store
 	name   string
-	prefix int           // the length of what all its keys begin with
-	key    []byte        // the prefix, then room for the rest
-	batch  *pebble.Batch // nil until it is first needed
-	queued Queue         // what the batch adds to the totals
-	binned BinTotals     // the same
-	bulk   bool          // the batch has a snapshot in it; see shelf.go
+	prefix int         // the length of what all its keys begin with
+	key    []byte      // the prefix, then room for the rest
+	batch  *meta.Batch // nil until it is first needed
+	queued Queue       // what the batch adds to the totals
+	binned BinTotals   // the same
+	bulk   bool        // the batch has a snapshot in it; see shelf.go
 
 	lastOwner []byte
 	releases  releases
@@ -32,10 +30,10 @@ type Account struct {
 
 	begun  bool
 	misses misses
-	finder *pebble.Iterator
+	finder *meta.Iterator
 	seen   uint32  // how many of the batch's writes the finder knows of
 	loan   *Reader // see Borrow
-	frozen *pebble.Snapshot
+	frozen *meta.Snapshot
 
 	keptAll bool   // the outbox has had all of the account since the start
 	kept    Ticket // makes the last copy durable
@@ -46,7 +44,7 @@ type Account struct {
 func (s *Store) Account(name string) *Account { return s.accountIn(nil, name) }
 
 // accountIn takes nil for the present.
-func (s *Store) accountIn(frozen *pebble.Snapshot, name string) *Account {
+func (s *Store) accountIn(frozen *meta.Snapshot, name string) *Account {
 	a := &Account{s: s, name: name, frozen: frozen}
 	prefix, err := s.locate(a.reader(), name)
 	a.check(err)
@@ -58,7 +56,7 @@ func (a *Account) usePrefix(prefix []byte) { a.key, a.prefix = prefix, len(prefi
 
 // owner names a message to package body, wherever the account's keys lie. It lasts until the next call.
 func (a *Account) owner(id mailbox.ID) []byte {
-	a.lastOwner = append(append(append(append(a.lastOwner[:0], accountKey), a.name...), 0), id[:]...)
+	a.lastOwner = append(append(append(append(a.lastOwner[:0], meta.AccountKey), a.name...), 0), id[:]...)
 	return a.lastOwner
 }
 
@@ -67,13 +65,13 @@ func (a *Account) full(key []byte) []byte {
 	return a.key
 }
 
-func (a *Account) reader() pebble.Reader {
+func (a *Account) reader() meta.Reader {
 	if a.batch != nil {
-		return a.batch
+		return a.batch.Reader()
 	} else if a.frozen != nil {
-		return a.frozen
+		return a.frozen.Reader()
 	}
-	return a.s.db
+	return a.s.db.Reader
 }
 
 // Snapshot returns the keys as they are committed now, for reading only, until release is called.
@@ -82,7 +80,7 @@ func (a *Account) Snapshot() (kv ledger.KV, release func()) {
 	return then, func() { then.check(then.frozen.Close()) }
 }
 
-func (a *Account) writer() *pebble.Batch {
+func (a *Account) writer() *meta.Batch {
 	if a.batch == nil {
 		a.batch = a.s.db.NewIndexedBatch()
 	}
@@ -109,7 +107,7 @@ func (a *Account) Get(key []byte) []byte {
 	if a.begun {
 		return a.getInStep(key)
 	}
-	value, _, err := disk.Get(a.reader(), a.full(key), disk.Likely)
+	value, _, err := a.reader().Get(a.full(key), meta.Likely)
 	a.check(err)
 	return value
 }
@@ -120,22 +118,22 @@ func (a *Account) find(key []byte) (value []byte) {
 	case a.mayGetBorrowed(key):
 		return a.getBorrowed(key)
 	case a.finder == nil:
-		if a.finder, err = a.writer().NewIter(disk.Finding()); err != nil {
+		if a.finder, err = a.writer().NewFinder(); err != nil {
 			a.Fail(err)
 			return nil
 		}
 	case a.seen != a.batch.Count():
-		a.finder.SetOptions(disk.Finding()) // which shows it the writes since
+		a.finder.Refresh()
 	}
 	a.seen = a.batch.Count()
-	value, _ = disk.Find(a.finder, a.full(key))
+	value, _ = a.finder.Find(a.full(key))
 	a.check(a.finder.Error())
 	return value
 }
 
 // GetAll implements ledger.KV.
 func (a *Account) GetAll(keys [][]byte) [][]byte {
-	values, err := disk.FindAll(a.reader(), a.key[:a.prefix], keys)
+	values, err := a.reader().FindAll(a.key[:a.prefix], keys)
 	a.check(err)
 	return values
 }
@@ -143,35 +141,35 @@ func (a *Account) GetAll(keys [][]byte) [][]byte {
 // Scan implements ledger.KV.
 func (a *Account) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	prefix := a.key[:a.prefix]
-	bounds := &pebble.IterOptions{LowerBound: slices.Concat(prefix, from), UpperBound: slices.Concat(prefix, to)}
-	walk := func(it *pebble.Iterator) {
+	bounds := meta.Span{From: slices.Concat(prefix, from), To: slices.Concat(prefix, to)}
+	walk := func(it *meta.Iterator) {
 		for ok := it.First(); ok && visit(it.Key()[a.prefix:], it.Value()); ok = it.Next() {
 		}
 	}
 	if a.mayScanBorrowed(from[0], to[0]) && !a.loan.scanning {
 		a.check(a.loan.scan(bounds, walk))
 	} else {
-		a.check(scanAlone(a.reader(), bounds, walk))
+		a.check(a.reader().Scan(bounds, walk))
 	}
 }
 
 // Set implements ledger.KV.
 func (a *Account) Set(key, value []byte) {
 	a.misses[key[0]] = hasSome
-	a.check(a.writer().Set(a.full(key), value, nil))
+	a.check(a.writer().Set(a.full(key), value))
 }
 
 // Delete implements ledger.KV.
-func (a *Account) Delete(key []byte) { a.check(a.writer().Delete(a.full(key), nil)) }
+func (a *Account) Delete(key []byte) { a.check(a.writer().Delete(a.full(key))) }
 
 // DeleteRange implements ledger.KV.
 func (a *Account) DeleteRange(from, to []byte) {
-	a.check(a.writer().DeleteRange(bytes.Clone(a.full(from)), a.full(to), nil))
+	a.check(a.writer().DeleteRange(bytes.Clone(a.full(from)), a.full(to)))
 }
 
 // Link implements ledger.KV.
 func (a *Account) Link(content mailbox.ContentID, id mailbox.ID) {
-	a.s.claims.Note(content)
+	a.s.linked.Note(content)
 	a.releases.keep(content, id, false)
 	body.Link(a.writer(), content, a.owner(id))
 }
@@ -210,16 +208,16 @@ func Users(owners [][]byte) []User {
 
 // Queue implements ledger.KV.
 func (a *Account) Queue(was, now *ledger.Due) {
-	a.setDue(append([]byte{queueKey}, a.name...), &a.queued, was, now)
+	a.setDue(append([]byte{meta.QueueKey}, a.name...), &a.queued, was, now)
 }
 
 // Remind implements ledger.KV.
 func (a *Account) Remind(age ledger.Age, key []byte) {
-	a.check(a.writer().Set(Reminder{age, a.name, key}.key(), nil, nil))
+	a.check(a.writer().Set(Reminder{age, a.name, key}.key(), nil))
 }
 
 // Dismiss deletes a reminder, in the same commit as whatever it led to.
-func (a *Account) Dismiss(r Reminder) { a.check(a.writer().Delete(r.key(), nil)) }
+func (a *Account) Dismiss(r Reminder) { a.check(a.writer().Delete(r.key())) }
 
 // Discard ends a step with none of its writes. The Account must not be used again.
 func (a *Account) Discard() {
@@ -239,6 +237,6 @@ type Reminder struct {
 }
 
 func (r Reminder) key() []byte {
-	key := binary.BigEndian.AppendUint64([]byte{reminderKey}, uint64(r.age))
+	key := binary.BigEndian.AppendUint64([]byte{meta.ReminderKey}, uint64(r.age))
 	return append(append(append(key, r.Account...), 0), r.Key...)
 }

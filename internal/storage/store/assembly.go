@@ -6,46 +6,42 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // An Assembly makes a backup's metadata out of parts: those of a base, and then those of the changes.
 type Assembly struct {
 	*Store
-	keys Span
+	keys meta.Span
 }
 
 // unfinishedKey is one too many for the chain of syncs. The manifest's first record sets it, and its last deletes it, with
 // no log to repeat that. So a manifest that has lost its end, and perhaps tables that are recorded nowhere else, shows as damaged.
-var unfinishedKey = []byte{chainKey, 0}
+var unfinishedKey = []byte{meta.ChainKey, 0}
 
 // Assemble starts one in an empty folder, for some of the keys.
-func Assemble(fsys vfs.FS, dir string, keys Span) (Assembly, error) {
-	s, err := openCopy(fsys, dir, func(s *Store, o *pebble.Options) {
-		o.ReadOnly, o.DisableAutomaticCompactions, o.DisableWAL = false, false, true
-		o.EventListener.BackgroundError = s.Fail // on a full disk, Pebble would try again for ever
-	})
+func Assemble(fsys vfs.FS, dir string, keys meta.Span) (Assembly, error) {
+	s, err := openCopy(fsys, dir, meta.FillCopy)
 	a := Assembly{s, keys}
 	if err != nil {
 		return a, err
 	}
-	return a, a.unlessFailed(func() error { return errors.Join(a.db.Set(unfinishedKey, nil, pebble.NoSync), a.db.Flush()) })
+	return a, a.unlessFailed(func() error { return errors.Join(a.db.Set(unfinishedKey, nil), a.db.Flush()) })
 }
 
 // AssembleAccount makes one in memory, with only an account's own records. It calls fill for each span that those need.
-func AssembleAccount(account string, fill func(Assembly, Span) error) (Assembly, error) {
+func AssembleAccount(account string, fill func(Assembly, meta.Span) error) (Assembly, error) {
 	home := homeOf(account)
 	a, err := Assemble(vfs.NewMem(), "/", spanOf(home))
 	if err != nil {
 		return a, err
 	}
 	err = fill(a, a.keys)
-	prefix, locateErr := a.locate(a.db, account)
+	prefix, locateErr := a.locate(a.db.Reader, account)
 	err = cmp.Or(err, locateErr)
 	if err == nil && !bytes.Equal(prefix, home) {
 		a.keys = spanOf(prefix)
@@ -87,15 +83,15 @@ func (a Assembly) AddBase(p Part) error {
 // AddUnpacked is AddBase for one that has been.
 func (a Assembly) AddUnpacked(batch Unpacked) error {
 	wanted := false
-	err := eachWrite(batch, func(w write) { wanted = wanted || a.keys.has(w.key) })
+	err := meta.EachWrite(batch, func(w meta.Write) { wanted = wanted || a.keys.Has(w.Key) })
 	if err != nil || !wanted {
 		return err
 	}
 	return a.AddTables(func(yield func(key, value []byte) bool) {
 		more := true
-		_ = eachWrite(batch, func(w write) { // it has just been read through
-			if more && a.keys.has(w.key) {
-				more = yield(w.key, w.value)
+		_ = meta.EachWrite(batch, func(w meta.Write) { // it has just been read through
+			if more && a.keys.Has(w.Key) {
+				more = yield(w.Key, w.Value)
 			}
 		})
 	})
@@ -103,9 +99,9 @@ func (a Assembly) AddUnpacked(batch Unpacked) error {
 
 // AddTables takes keys that it has never had.
 func (a Assembly) AddTables(sorted ...body.Table) error {
-	var tables []table
+	var tables []meta.Table
 	for _, keys := range sorted {
-		tables = append(tables, func(w *sstable.Writer) error {
+		tables = append(tables, func(w *meta.TableWriter) error {
 			for key, value := range keys {
 				if err := w.Set(key, value); err != nil {
 					return err
@@ -114,32 +110,26 @@ func (a Assembly) AddTables(sorted ...body.Table) error {
 			return nil
 		})
 	}
-	return a.unlessFailed(func() error { return a.ingest(tables, a.Err) })
+	return a.unlessFailed(func() error { return a.db.Ingest(tables, a.Err) })
 }
 
 // AddChanges takes the others, in order.
 func (a Assembly) AddChanges(p Part) error {
 	batch := a.db.NewBatch() // it has no index, so no write to it can fail
-	err := p.each(func(w write) {
-		switch {
-		case !a.keys.has(w.key):
-		case w.kind == pebble.InternalKeyKindRangeDelete:
-			_ = batch.DeleteRange(w.key, w.value, nil)
-		case w.kind == pebble.InternalKeyKindSet:
-			_ = batch.Set(w.key, w.value, nil)
-		default:
-			_ = batch.Delete(w.key, nil)
+	err := p.each(func(w meta.Write) {
+		if a.keys.Has(w.Key) {
+			batch.Add(w)
 		}
 	})
 	if err != nil {
 		return err
 	}
-	return a.unlessFailed(func() error { return errors.Join(batch.Commit(pebble.NoSync), batch.Close()) })
+	return a.unlessFailed(func() error { return errors.Join(a.db.Apply(batch), batch.Close()) })
 }
 
 // Finish follows the last part, and the bodies. The folder is then a backup, but for the syncing of its folders.
 func (a Assembly) Finish(label string) error {
-	if err := a.unlessFailed(func() error { return a.db.Delete(unfinishedKey, pebble.NoSync) }); err != nil {
+	if err := a.unlessFailed(func() error { return a.db.Delete(unfinishedKey) }); err != nil {
 		return err
 	}
 	if err := cmp.Or(a.readSelf(), a.checkChain()); err != nil {

@@ -9,11 +9,9 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
-	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // The bodies that accounts await (see ledger's awaited.go) are listed apart from the queue, under the number of
@@ -42,7 +40,7 @@ type awaitedChange struct {
 }
 
 func awaitedPrefix(way ledger.Way, catchUp uint64, kind byte) []byte {
-	return append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), awaitedKey, byte(way)), catchUp), kind)
+	return append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), meta.AwaitedKey, byte(way)), catchUp), kind)
 }
 
 func (s *Store) awaitedBounds(way ledger.Way, kind byte) (from, to []byte) {
@@ -52,7 +50,7 @@ func (s *Store) awaitedBounds(way ledger.Way, kind byte) (from, to []byte) {
 
 func (s *Store) readWatermarks() error {
 	for way := range ledger.Ways {
-		value, _, err := disk.Get(s.db, []byte{watermarkKey, byte(way)}, disk.Likely)
+		value, _, err := s.db.Get([]byte{meta.WatermarkKey, byte(way)}, meta.Likely)
 		if err != nil {
 			return err
 		}
@@ -74,7 +72,7 @@ func (a *Account) QueueAwaited(way ledger.Way, catchUp uint64, was, now *ledger.
 // Await implements ledger.KV.
 func (a *Account) Await(catchUp, position uint64, m ledger.Manifest) {
 	key := append(append(awaitedPrefix(ledger.In, catchUp, awaitedManifest), a.name...), 0)
-	a.check(a.writer().Set(binary.BigEndian.AppendUint64(key, position), m, nil))
+	a.check(a.writer().Set(binary.BigEndian.AppendUint64(key, position), m))
 }
 
 func (c *catchUps) commit(changes *[ledger.Ways]awaitedChange) {
@@ -147,7 +145,7 @@ func (s *Store) Manifests(last Manifest) ([]Manifest, error) {
 // ManifestsOf returns all of an account's, in order, or none if it awaits nothing.
 func (s *Store) ManifestsOf(account string) (all []Manifest, _ error) {
 	due, _ := s.awaitedBounds(ledger.In, awaitedDue)
-	_, awaits, err := disk.Get(s.db, append(due, account...), disk.Likely)
+	_, awaits, err := s.db.Get(append(due, account...), meta.Likely)
 	if !awaits {
 		return nil, err
 	}
@@ -168,7 +166,7 @@ func (m Manifest) Position() uint64 { return binary.BigEndian.Uint64(m.key[len(m
 
 func (s *Store) manifestPage(from, to []byte) ([]Manifest, error) {
 	prefix := len(awaitedPrefix(ledger.In, 0, awaitedManifest))
-	return page(s, from, to, func(it *pebble.Iterator) (Manifest, error) {
+	return page(s, from, to, func(it *meta.Iterator) (Manifest, error) {
 		defer it.Next()
 		account, _, _ := bytes.Cut(it.Key()[prefix:], []byte{0})
 		return Manifest{string(account), bytes.Clone(it.Value()), bytes.Clone(it.Key())}, nil
@@ -180,7 +178,7 @@ func (s *Store) manifestPage(from, to []byte) ([]Manifest, error) {
 func (s *Store) RaiseWatermark(way ledger.Way) (raised bool, _ error) {
 	number := s.catchUps[way].Load().number
 	from, to := awaitedPrefix(way, 0, 0), awaitedPrefix(way, number+1, 0) // a step may have outlasted an earlier one
-	lists, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	lists, err := s.db.NewIter(meta.Span{From: from, To: to})
 	if err != nil {
 		return false, err
 	}
@@ -189,9 +187,9 @@ func (s *Store) RaiseWatermark(way ledger.Way) (raised bool, _ error) {
 		return false, err
 	}
 	batch := s.db.NewBatch()
-	_ = batch.Set([]byte{watermarkKey, byte(way)}, binary.AppendUvarint(nil, number), nil) // can't fail without an index
-	_ = batch.DeleteRange(from, to, nil)
-	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+	_ = batch.Set([]byte{meta.WatermarkKey, byte(way)}, binary.AppendUvarint(nil, number)) // can't fail without an index
+	_ = batch.DeleteRange(from, to)
+	if err := errors.Join(s.db.Apply(batch), batch.Close()); err != nil {
 		return false, err
 	}
 	s.catchUps[way].Store(&catchUp{number: number + 1})
@@ -200,9 +198,9 @@ func (s *Store) RaiseWatermark(way ledger.Way) (raised bool, _ error) {
 
 func (a *Account) setDue(key []byte, change *Queue, was, now *ledger.Due) {
 	if now == nil {
-		a.check(a.writer().Delete(key, nil))
+		a.check(a.writer().Delete(key))
 	} else {
-		a.check(a.writer().Set(key, codec.Append(nil, now), nil))
+		a.check(a.writer().Set(key, codec.Append(nil, now)))
 	}
 	change.add(was, -1)
 	change.add(now, +1)

@@ -7,12 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // Bin is an account's line in the list of bins. That is in order of state and age, so expiry reads only the lines that are due.
@@ -24,10 +23,10 @@ type Bin struct {
 const signBit = 1 << 63
 
 func (b Bin) key() []byte {
-	return append(binary.BigEndian.AppendUint64([]byte{binKey, byte(b.State)}, uint64(b.Age)^signBit), b.Account...)
+	return append(binary.BigEndian.AppendUint64([]byte{meta.BinKey, byte(b.State)}, uint64(b.Age)^signBit), b.Account...)
 }
 
-func readBin(it *pebble.Iterator) (Bin, error) {
+func readBin(it *meta.Iterator) (Bin, error) {
 	defer it.Next()
 	key := it.Key()
 	b := Bin{Account: string(key[10:])}
@@ -51,10 +50,10 @@ func (a *Account) ListBin(was, now ledger.BinSummary) {
 	var none ledger.BinSummary
 	sameKey := now != none && was.State == now.State && was.Age == now.Age
 	if was != none && !sameKey {
-		a.check(a.writer().Delete(Bin{a.name, was}.key(), nil))
+		a.check(a.writer().Delete(Bin{a.name, was}.key()))
 	}
 	if now != none {
-		a.check(a.writer().Set(Bin{a.name, now}.key(), codec.Append(nil, &now.Tally), nil))
+		a.check(a.writer().Set(Bin{a.name, now}.key(), codec.Append(nil, &now.Tally)))
 	}
 	a.binned.add(was, -1)
 	a.binned.add(now, +1)
@@ -62,12 +61,12 @@ func (a *Account) ListBin(was, now ledger.BinSummary) {
 
 // ListBinBehind implements ledger.KV.
 func (a *Account) ListBinBehind(listed bool) {
-	a.list(append(append([]byte{binBehindKey, 0}, a.name...), 0), listed)
+	a.list(append(append([]byte{meta.BinBehindKey, 0}, a.name...), 0), listed)
 }
 
 // BinsBehind returns the next page of those accounts. Start after "".
 func (s *Store) BinsBehind(afterAccount string) ([]string, error) {
-	return s.accountsUnder(binBehindKey, "", afterAccount)
+	return s.accountsUnder(meta.BinBehindKey, "", afterAccount)
 }
 
 // Bins returns the bins in a state whose first message is from an age or before.
@@ -119,7 +118,7 @@ func (s *Store) BinTotals() (totals BinTotals) {
 }
 
 // countBins adds what was there at the start to the totals.
-func (s *Store) countBins(it *pebble.Iterator) {
+func (s *Store) countBins(it *meta.Iterator) {
 	defer it.Close()
 	var found BinTotals
 	for it.First(); it.Valid(); {
@@ -138,7 +137,7 @@ func (u *unixMicro) Code(c *codec.Coder) { codec.Int(c, 1, u) }
 // BinsWholeSince returns since when this disk has kept all deleted mail, or the zero time if it has yet to begin.
 func (s *Store) BinsWholeSince() (time.Time, error) {
 	var since unixMicro
-	_, err := s.read([]byte{binsWholeKey}, &since)
+	_, err := s.read([]byte{meta.BinsWholeKey}, &since)
 	if since <= 0 {
 		return time.Time{}, err
 	}
@@ -150,10 +149,10 @@ func (s *Store) SetBinsWholeSince(t time.Time) error {
 	if err := cmp.Or(s.Err(), s.Admit()); err != nil {
 		return err
 	}
-	return s.db.Set([]byte{binsWholeKey}, codec.Append(nil, new(unixMicro(t.UnixMicro()))), pebble.NoSync)
+	return s.db.Set([]byte{meta.BinsWholeKey}, codec.Append(nil, new(unixMicro(t.UnixMicro()))))
 }
 
-var binsOfferedKey = []byte{binsWholeKey, 'o'}
+var binsOfferedKey = []byte{meta.BinsWholeKey, 'o'}
 
 // BinsOffered reports whether the peer has been told of all the deleted mail that dates from 1.1.0.
 func (s *Store) BinsOffered() (bool, error) { return s.read(binsOfferedKey, new(unixMicro)) }
@@ -164,7 +163,7 @@ func (s *Store) SetBinsOffered(offered bool) error {
 		return err
 	}
 	if !offered {
-		return s.db.Delete(binsOfferedKey, pebble.NoSync)
+		return s.db.Delete(binsOfferedKey)
 	}
-	return s.db.Set(binsOfferedKey, codec.Append(nil, new(unixMicro(time.Now().UnixMicro()))), pebble.NoSync)
+	return s.db.Set(binsOfferedKey, codec.Append(nil, new(unixMicro(time.Now().UnixMicro()))))
 }

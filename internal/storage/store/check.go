@@ -8,12 +8,11 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/support/workerpool"
 )
 
@@ -28,47 +27,30 @@ func (s *Store) CheckFrom(ctx context.Context, after uint64, atOnce int, read fu
 	if err := cmp.Or(s.Err(), s.checkFiles(ctx)); err != nil {
 		return cmp.Or(s.Err(), err)
 	}
-	tables, err := s.tables()
-	maps.DeleteFunc(tables, func(number uint64, _ *pebble.SSTableInfo) bool { return number <= after })
+	tables, err := s.db.Tables()
+	maps.DeleteFunc(tables, func(number uint64, _ int64) bool { return number <= after })
 	nameOf := func(number uint64) string {
-		return s.opts.FS.PathJoin(s.path(metaDir), tables[number].BackingSSTNum.String()+tableSuffix)
+		return s.opts.FS.PathJoin(s.path(metaDir), meta.TableName(number))
 	}
-	check := func(number uint64) error { return s.checkTable(ctx, nameOf(number)) }
+	check := func(number uint64) error { return meta.CheckTable(ctx, s.opts.FS, nameOf(number)) }
 	for number, found := range workerpool.Ahead(slices.Sorted(maps.Keys(tables)), atOnce, check) {
 		if err = errors.Join(err, ctx.Err(), s.Err()); err != nil {
 			break
 		}
 		err = found
 		if errors.Is(err, fs.ErrNotExist) {
-			if now, _ := s.tables(); now[number] == nil {
+			if now, _ := s.db.Tables(); now[number] == 0 {
 				err = nil // a compaction has read it, and replaced it
 				continue
 			}
 		}
 		if err == nil {
-			read(number, int64(tables[number].Size))
-		} else if isDamage(err) && ctx.Err() == nil {
+			read(number, tables[number])
+		} else if meta.IsDamage(err) && ctx.Err() == nil {
 			s.failRead(fmt.Errorf("%s: %w", nameOf(number), err))
 		}
 	}
 	return errors.Join(s.Err(), err)
-}
-
-func (s *Store) tables() (map[uint64]*pebble.SSTableInfo, error) {
-	levels, err := s.db.SSTables()
-	tables := map[uint64]*pebble.SSTableInfo{}
-	for _, t := range slices.Concat(levels...) {
-		tables[uint64(t.BackingSSTNum)] = &t
-	}
-	return tables, err
-}
-
-func (s *Store) checkTable(ctx context.Context, name string) error {
-	table, err := openTable(ctx, s.opts.FS, name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(table.ValidateBlockChecksums(), table.Close())
 }
 
 // checkFiles sees to all but the tables. The outbox comes first, as a recovery will need it.
@@ -110,13 +92,13 @@ func (s *Store) checkOutbox() error {
 
 func (s *Store) mend(ctx context.Context, name string) (err error) {
 	switch base := s.opts.FS.PathBase(name); {
-	case strings.HasPrefix(base, manifestPrefix):
+	case meta.IsManifest(base):
 		err = fmt.Errorf("%s is not as it was written", name)
 		s.failRead(err)
-	case strings.HasSuffix(base, logSuffix):
+	case meta.IsLog(base):
 		s.noteSpoilt(name)
 		err = s.flush(ctx) // all that it held is in memory too
-	case strings.HasPrefix(base, optionsPrefix):
+	case meta.IsOptions(base):
 		s.noteSpoilt(name)
 		return s.rewriteOptions(name)
 	}
@@ -130,7 +112,7 @@ func (s *Store) flush(ctx context.Context) error {
 	if s.Cramped() || s.fs.LastLog() {
 		return fmt.Errorf("a log in %s is damaged, and the disk has too little room to replace it", s.path(metaDir))
 	}
-	flushed, err := s.db.AsyncFlush()
+	flushed, err := s.db.StartFlush()
 	if err != nil {
 		return err
 	}
@@ -145,13 +127,11 @@ func (s *Store) flush(ctx context.Context) error {
 }
 
 func (s *Store) rewriteOptions(name string) error {
-	o := s.pebbleOptions()
-	o.EnsureDefaults()
 	f, err := s.audit.Wrap(s.opts.FS).Create(name, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write([]byte(o.String()))
+	_, err = f.Write(s.db.OptionsFile())
 	return errors.Join(err, f.Sync(), f.Close(), disk.SyncDir(s.opts.FS, s.path(metaDir)))
 }
 
@@ -161,7 +141,7 @@ func (s *Store) replaceMarkers() error {
 	if err != nil {
 		return err
 	}
-	for _, marker := range missingMarkers(names) {
+	for _, marker := range meta.MissingMarkers(names) {
 		s.noteSpoilt(s.opts.FS.PathJoin(s.path(metaDir), marker))
 		err = cmp.Or(err, s.mark(s.opts.FS.PathJoin(metaDir, marker)))
 	}

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -35,7 +35,7 @@ func TestACheckpointThatCannotBeAmendedIsAPlainError(t *testing.T) {
 		account := s.Account("u")
 		account.Set([]byte("fact"), []byte{byte(i)})
 		must.Get(account.Commit())(t)
-		must.Succeed(t, s.DB().DeleteRange([]byte("\xff1"), []byte("\xff2"), pebble.Sync)) // Pebble collects statistics on a table with deletions
+		must.Succeed(t, errors.Join(s.DB().DeleteRange([]byte("\xff1"), []byte("\xff2")), s.DB().Sync())) // Pebble collects statistics on a table with deletions
 		if _, err := store.AmendCheckpoint(failingLateInOpen(fs), must.Get(s.Checkpoint())(t)); err == nil {
 			t.Fatal("the checkpoint has opened")
 		}
@@ -56,7 +56,7 @@ func TestASyncThatFailsAtAStartIsAPlainError(t *testing.T) {
 			account := s.Account("u")
 			account.Set([]byte("fact"), []byte{byte(i)})
 			must.Get(account.Commit())(t)
-			must.Succeed(t, s.DB().LogData(nil, pebble.Sync))
+			must.Succeed(t, s.DB().Sync())
 		}
 		crashed := fs.CrashClone(vfs.CrashCloneCfg{})
 		must.Succeed(t, s.Close())
@@ -81,7 +81,7 @@ func TestASyncThatFailsInTheLastOpeningIsAPlainError(t *testing.T) {
 			account := s.Account("u")
 			account.Set([]byte("fact"), []byte{byte(i)})
 			must.Get(account.Commit())(t)
-			must.Succeed(t, s.DB().LogData(nil, pebble.Sync))
+			must.Succeed(t, s.DB().Sync())
 		}
 		crashed := fs.CrashClone(vfs.CrashCloneCfg{})
 		must.Succeed(t, s.Close())
@@ -146,7 +146,7 @@ func crashedAfter(t *testing.T, flushes int, emptyLog bool) *vfs.MemFS {
 	}
 	must.Succeed(t, s.Close())
 	if emptyLog { // as after a start that has failed
-		db := must.Get(pebble.Open("/data/meta", &pebble.Options{FS: fs, DisableAutomaticCompactions: true}))(t)
+		db := must.Get(meta.Open(meta.Options{FS: fs, Dir: "/data/meta"}, meta.AmendCopy))(t)
 		must.Succeed(t, db.Close())
 	}
 	return fs

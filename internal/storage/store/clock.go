@@ -3,15 +3,14 @@ package store
 import (
 	"cmp"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/clock"
 	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // Clock returns what was last saved.
 func (s *Store) Clock() (r clock.Record, err error) {
-	_, err = s.read([]byte{clockKey}, &r)
+	_, err = s.read([]byte{meta.ClockKey}, &r)
 	return r, err
 }
 
@@ -20,5 +19,5 @@ func (s *Store) SaveClock(r clock.Record) error {
 	if err := cmp.Or(s.Err(), s.Admit()); err != nil {
 		return err
 	}
-	return s.db.Set([]byte{clockKey}, codec.Append(nil, &r), pebble.NoSync)
+	return s.db.Set([]byte{meta.ClockKey}, codec.Append(nil, &r))
 }

@@ -3,9 +3,8 @@ package store
 import (
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // The order of syncs. This file and sync.go own it: a caller commits, and waits for the ticket.
@@ -87,7 +86,7 @@ func (s *Store) apply(steps []Step) error {
 	if err := s.shelve(steps); err != nil {
 		return err
 	}
-	var all *pebble.Batch
+	var all *meta.Batch
 	for _, step := range steps {
 		own := step.Keys.batch
 		if own == nil {
@@ -100,7 +99,7 @@ func (s *Store) apply(steps []Step) error {
 		if all == nil {
 			all = s.db.NewBatch() // not one of theirs, whose index would have to grow
 		}
-		step.Keys.check(all.Apply(own, nil))
+		step.Keys.check(all.Append(own))
 	}
 	if err := s.Err(); err != nil || all == nil {
 		return err
@@ -108,7 +107,7 @@ func (s *Store) apply(steps []Step) error {
 	if len(steps) > 1 {
 		defer all.Close()
 	}
-	if err := errors.Join(s.logHeard(), all.Commit(pebble.NoSync)); err != nil {
+	if err := errors.Join(s.logHeard(), s.db.Apply(all)); err != nil {
 		s.Fail(err)
 		return s.Err()
 	}

@@ -5,19 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"slices"
-	"strings"
-	"syscall"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
-	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // ErrDamaged means that the metadata can't be trusted, and that the next Open will recover from that. It
@@ -27,30 +20,9 @@ var ErrDamaged = errors.New("the metadata is damaged")
 // damageFile marks a data folder whose metadata has to be set aside.
 const damageFile = "damage-found"
 
-// isDamage tells what is wrong with the files from what may pass, such as a lack of descriptors, memory or rights.
-func isDamage(err error) bool {
-	var errno syscall.Errno
-	var op *fs.PathError
-	switch {
-	case pebble.IsCorruptionError(err), !errors.As(err, &errno), errno == syscall.ENOENT:
-		return true
-	case errors.As(err, &op) && op.Op == "read":
-		return disk.Unreadable(errno)
-	}
-	return false
-}
-
-// unlessDamage returns an error that a later attempt might not meet.
-func unlessDamage(err error) error {
-	if err != nil && isDamage(err) {
-		return nil
-	}
-	return err
-}
-
 // failRead is Fail for an error in reading the metadata. If that is damage, it leaves word for the next start.
 func (s *Store) failRead(err error) {
-	if !isDamage(err) || s.readOnly {
+	if !meta.IsDamage(err) || s.readOnly {
 		s.Fail(fmt.Errorf("reading the metadata in %s: %w", s.opts.Dir, err))
 		return
 	}
@@ -63,74 +35,32 @@ func (s *Store) failRead(err error) {
 	})
 }
 
-// listenForDamage catches it whoever was reading. Left to itself, Pebble calls Fatalf, or tries again for ever.
-func (s *Store) listenForDamage(o *pebble.Options) {
-	o.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
-		s.failRead(fmt.Errorf("%s: %w", info.Path, info.Details))
-	}
-	o.FS = watchedFS{o.FS, s}
-}
-
-// watchedFS reports the tables that are cut short or unreadable, which Pebble takes for passing errors.
-// It repeats a read that fails, so that one which is passing starts no recovery.
-type watchedFS struct {
-	vfs.FS
-	s *Store
-}
-
-func (w watchedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	f, err := w.FS.Open(name, opts...)
-	if err != nil {
-		return nil, err
-	}
-	if f = (disk.Insistent{File: f}); !strings.HasSuffix(name, tableSuffix) {
-		return f, nil
-	}
-	return watchedTable{f, name, w.s}, nil
-}
-
-func (w watchedFS) Unwrap() vfs.FS { return w.FS }
-
-type watchedTable struct {
-	vfs.File
-	name string
-	s    *Store
-}
-
-func (t watchedTable) ReadAt(p []byte, offset int64) (int, error) {
-	n, err := t.File.ReadAt(p, offset)
-	if n < len(p) && (err == io.EOF || isDamage(err)) {
-		t.s.failRead(fmt.Errorf("%s: %w", t.name, err))
-	}
-	return n, err
-}
-
 // Pebble opens without complaint when a log is cut short or missing, or the manifest is. What that
 // takes from the end of its history shows against the outbox. For what it takes from the middle
 // there is a chain: each sync writes a key, and deletes that of the sync before. So a gap leaves a
 // key too many or, if it goes back to the beginning, takes the anchor that a new store gets.
 
 func chainKeyOf(at ledger.Position) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{chainKey}, at.Epoch), at.Seq)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{meta.ChainKey}, at.Epoch), at.Seq)
 }
 
 // positionOf undoes chainKeyOf. It reports false for any other key.
 func positionOf(key []byte) (ledger.Position, bool) {
-	if len(key) != 1+8+8 || key[0] != chainKey {
+	if len(key) != 1+8+8 || key[0] != meta.ChainKey {
 		return ledger.Position{}, false
 	}
 	return ledger.Position{Epoch: binary.BigEndian.Uint64(key[1:]), Seq: binary.BigEndian.Uint64(key[9:])}, true
 }
 
 // extendChain is part of each sync.
-func (s *Store) extendChain(batch *pebble.Batch, at ledger.Position) {
+func (s *Store) extendChain(batch *meta.Batch, at ledger.Position) {
 	// None of these can fail without an index.
 	if s.chained == (ledger.Position{}) {
-		_ = batch.Set([]byte{chainKey}, nil, nil)
+		_ = batch.Set([]byte{meta.ChainKey}, nil)
 	} else {
-		_ = batch.SingleDelete(chainKeyOf(s.chained), nil) // unlike Delete, it is gone at the next flush
+		_ = batch.SingleDelete(chainKeyOf(s.chained))
 	}
-	_ = batch.Set(chainKeyOf(at), nil, nil)
+	_ = batch.Set(chainKeyOf(at), nil)
 	s.chained = at
 }
 
@@ -139,9 +69,9 @@ func (s *Store) checkChain() error {
 	var want []string
 	if len(s.disk.Epochs) > 0 {
 		s.chained = *s.disk.Position()
-		want = []string{string(rune(chainKey)), string(chainKeyOf(s.chained))}
+		want = []string{string(rune(meta.ChainKey)), string(chainKeyOf(s.chained))}
 	}
-	have, err := page(s, []byte{chainKey}, []byte{chainKey + 1}, func(it *pebble.Iterator) (string, error) {
+	have, err := page(s, []byte{meta.ChainKey}, []byte{meta.ChainKey + 1}, func(it *meta.Iterator) (string, error) {
 		defer it.Next()
 		return string(it.Key()), nil
 	})
@@ -161,7 +91,7 @@ func (s *Store) checkEnd(last *frame, seen *protocol.Witness) error {
 		return nil
 	}
 	var replayed epochs
-	if _, err := s.read([]byte{replayedKey}, &replayed); err != nil || slices.Contains(replayed, last.at.Epoch) {
+	if _, err := s.read([]byte{meta.ReplayedKey}, &replayed); err != nil || slices.Contains(replayed, last.at.Epoch) {
 		return err // a recovery has made of those frames all that can be made
 	}
 	// Earlier releases synced the two side by side, so a crash could leave Pebble one sync behind, unless the witness had been told of it.
@@ -202,12 +132,12 @@ func (s *Store) checkBehind(last *frame, seen *protocol.Witness) error {
 	if outboxCurrent && s.volumes.HaveMail() && !s.volumes.Replaced() && !s.knownOld() {
 		return errors.New("its latest changes are missing, though the outbox is up to date: a log has been cut short or deleted")
 	}
-	logs, err := readLogs(s.opts.FS, s.path(metaDir))
+	logs, err := meta.ReadLogs(s.opts.FS, s.path(metaDir))
 	if err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(logs, func(l logFile) bool { return l.holed || l.torn }); i >= 0 {
-		return fmt.Errorf("part of the log %s can't be read", logs[i].name)
+	if i := slices.IndexFunc(logs, func(l meta.LogFile) bool { return l.Holed || l.Torn }); i >= 0 {
+		return fmt.Errorf("part of the log %s can't be read", logs[i].Name)
 	}
 	whole, err := s.outbox.Replay(func([]byte) error { return nil })
 	if err == nil && (!whole || len(logs) == 0) {

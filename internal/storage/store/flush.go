@@ -4,42 +4,11 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
-
-// flushes knows when memtables fill faster than Pebble writes them out. Two more, and it would stall every commit.
-type flushes struct {
-	mu      sync.Mutex
-	running bool
-	behind  chan struct{} // closed when the flush that is running ends; nil unless another memtable waits for that
-}
-
-func (f *flushes) listen(l *pebble.EventListener) {
-	l.FlushBegin = func(pebble.FlushInfo) { f.set(true) }
-	l.FlushEnd = func(pebble.FlushInfo) { f.set(false) }
-	l.WALCreated = func(pebble.WALCreateInfo) {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		if f.running && f.behind == nil {
-			f.behind = make(chan struct{})
-		}
-	}
-}
-
-func (f *flushes) set(running bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.running = running
-	if f.behind != nil {
-		close(f.behind)
-		f.behind = nil
-	}
-}
 
 // GiveWay waits while commits are coming too fast. It is for those that no client waits for.
 //
@@ -47,16 +16,12 @@ func (f *flushes) set(running bool) {
 // so on a starved machine workers that keep waking each other would hold up heartbeats and clients for seconds.
 func (s *Store) GiveWay(ctx context.Context) {
 	runtime.Gosched()
-	s.flushes.mu.Lock()
-	behind := s.flushes.behind
-	s.flushes.mu.Unlock()
-	for behind != nil && ctx.Err() == nil && !s.Cramped() { // on a full disk, what waits may be deletions
-		select {
-		case <-behind:
-			return
-		case <-ctx.Done():
-		case <-time.After(stuckAfter / 4):
-		}
+	s.db.AwaitFlush(ctx, s.Cramped) // on a full disk, what waits may be deletions
+}
+
+// AwaitCompactions waits while those are far behind. It comes before a large commit that no client waits for.
+func (s *Store) AwaitCompactions(ctx context.Context) {
+	for s.Err() == nil && s.db.CompactionsLag() && sleep.For(ctx, glance) {
 	}
 }
 
@@ -75,12 +40,12 @@ func (s *Store) keepLogShort() {
 			return
 		case <-time.After(glance):
 		}
-		m := s.db.Metrics()
-		disk.Weigh(m.Total().TablesSize, CacheSize(s.opts.Cache))
-		calm := m.WAL.BytesIn-logged <= calmBytes && m.Flush.NumInProgress == 0 && s.Stalled() < glance/2
+		m := s.db.Stats()
+		meta.Weigh(m.TableBytes, CacheSize(s.opts.Cache))
+		calm := m.Logged-logged <= calmBytes && !m.Flushing && s.Stalled() < glance/2
 		// A flush starts a new log, and a full disk has few of those.
-		if logged = m.WAL.BytesIn; calm && m.WAL.Size >= shortLog && s.fs.Ample() {
-			if _, err := s.db.AsyncFlush(); err != nil {
+		if logged = m.Logged; calm && m.Unflushed >= shortLog && s.fs.Ample() {
+			if _, err := s.db.StartFlush(); err != nil {
 				s.Fail(fmt.Errorf("flushing the metadata in %s: %w", s.opts.Dir, err))
 			}
 		}

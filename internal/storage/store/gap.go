@@ -12,7 +12,7 @@ const (
 	GapUnconfirmed
 )
 
-// The gap is the value of recoveringKey. An earlier release left that empty, and did not know.
+// The gap is the value of meta.RecoveringKey. An earlier release left that empty, and did not know.
 func (g Gap) value() []byte { return []byte{byte(g)} }
 
 func gapOf(value []byte) Gap {

@@ -5,10 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // heard keeps the peer's position ahead of our steps in Pebble's log. A step can survive a crash without
@@ -63,12 +62,12 @@ func (s *Store) logHeard() error {
 	news, at := h.news.Load(), s.disk.PeerPosition()
 	s.diskMu.Unlock()
 	defer h.logged.Store(news)
-	return s.db.Set([]byte{heardKey}, codec.Append(nil, &at), pebble.NoSync)
+	return s.db.Set([]byte{meta.HeardKey}, codec.Append(nil, &at))
 }
 
 func (s *Store) readHeard() error {
 	var at ledger.Position
-	_, err := s.read([]byte{heardKey}, &at)
+	_, err := s.read([]byte{meta.HeardKey}, &at)
 	if at.Epoch == s.disk.PeerPosition().Epoch {
 		s.disk.PeerSeq = max(s.disk.PeerSeq, at.Seq)
 	}

@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -70,7 +70,7 @@ func commitBulk(t *testing.T, s *store.Store) {
 // recordsOf returns those of the accounts, and of their bodies. It gives those on an account's shelf the keys that they would otherwise have, and leaves any others as they are.
 func recordsOf(t *testing.T, s *store.Store) map[string]string {
 	records := map[string]string{}
-	it := must.Get(s.DB().NewIter(&pebble.IterOptions{UpperBound: []byte("c")}))(t)
+	it := must.Get(s.DB().NewIter(meta.Span{To: []byte("c")}))(t)
 	for ok := it.First(); ok; ok = it.Next() {
 		if isPlate := it.Key()[0] == 'A' && len(it.Key()) == 1+8+1; !isPlate { // a shelf's own key
 			records[string(it.Key())] = string(it.Value())
@@ -114,7 +114,7 @@ func TestALargeCommitIsTheSameInTablesAsInTheLog(t *testing.T) {
 		commitOld(t, s)
 		commitBulk(t, s)
 	}
-	if ingests := [...]uint64{byTables.DB().Metrics().Ingest.Count, byLog.DB().Metrics().Ingest.Count}; ingests != [...]uint64{2, 0} {
+	if ingests := [...]uint64{byTables.DB().Stats().Ingests, byLog.DB().Stats().Ingests}; ingests != [...]uint64{2, 0} {
 		t.Errorf("the stores have taken tables %d times", ingests)
 	}
 	if got, want := recordsOf(t, byTables), recordsOf(t, byLog); !maps.Equal(got, want) || len(want) < 1000 {

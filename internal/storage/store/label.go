@@ -2,13 +2,13 @@ package store
 
 import (
 	"fmt"
-	"hash/crc32"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // The label says whose a data folder is. It can be read without opening the
@@ -19,11 +19,6 @@ const (
 )
 
 func (s *Store) labelPath() string { return s.path(labelFile) }
-
-// withChecksum adds a label's second line. Later formats must keep that as it is.
-func withChecksum(line string) string {
-	return fmt.Sprintf("%schecksum %08x\n", line, crc32.ChecksumIEEE([]byte(line)))
-}
 
 // beforeRelease1 ends the refusal of anything that was written then.
 const beforeRelease1 = "before release 1.0, and has been left as it is: run the old servers with the old release, " +
@@ -43,7 +38,7 @@ func RefuseOld(fsys vfs.FS, dir string) error {
 // checkLabel passes over a damaged label if the folder is known to be of our format: the metadata says the rest.
 func (s *Store) checkLabel(seen *protocol.Witness, ours bool) error {
 	data, err := disk.ReadFile(s.opts.FS, s.labelPath())
-	if data == nil && err == nil || err != nil && !isDamage(err) {
+	if data == nil && err == nil || err != nil && !meta.IsDamage(err) {
 		return err
 	}
 	var format int
@@ -52,7 +47,7 @@ func (s *Store) checkLabel(seen *protocol.Witness, ours bool) error {
 	line, rest, ended := strings.Cut(string(data), "\n")
 	_, _ = fmt.Sscanf(string(data), labelText, &format, &side, &pair) // the checksum will tell
 	foreign := ended && rest == "" && format != 0 && format > Format
-	switch sound := foreign || string(data) == withChecksum(line+"\n"); {
+	switch sound := foreign || string(data) == disk.WithChecksum(line+"\n"); {
 	case !sound && ours:
 		s.opts.Log.Warn("the data folder's label is damaged: writing it again", "file", s.labelPath())
 	case !sound:
@@ -78,7 +73,7 @@ func (s *Store) otherPair() error {
 
 // label names no pair that only the witness does, or that may yet change.
 func (s *Store) label(d *protocol.Disk) string {
-	return withChecksum(fmt.Sprintf(labelText, Format, s.opts.Side, min(d.Pair, d.NamedPair())))
+	return disk.WithChecksum(fmt.Sprintf(labelText, Format, s.opts.Side, min(d.Pair, d.NamedPair())))
 }
 
 func (s *Store) writeLabel(d *protocol.Disk) error {

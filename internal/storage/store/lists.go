@@ -8,10 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // The lists that span accounts are read a page at a time, since an
@@ -19,8 +18,8 @@ import (
 const pageSize = 1024
 
 // page reads up to pageSize items. item leaves the iterator at the next one.
-func page[T any](s *Store, from, to []byte, item func(*pebble.Iterator) (T, error)) (items []T, err error) {
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+func page[T any](s *Store, from, to []byte, item func(*meta.Iterator) (T, error)) (items []T, err error) {
+	it, err := s.db.NewIter(meta.Span{From: from, To: to})
 	if err != nil {
 		return nil, err
 	}
@@ -51,11 +50,11 @@ func (s *Store) Dirty(afterAccount string) ([]Queued, error) {
 }
 
 func (s *Store) queuePage(afterAccount string) ([]Queued, error) {
-	return s.duePage([]byte{queueKey}, []byte{queueKey + 1}, afterAccount)
+	return s.duePage([]byte{meta.QueueKey}, []byte{meta.QueueKey + 1}, afterAccount)
 }
 
 func (s *Store) duePage(from, to []byte, afterAccount string) ([]Queued, error) {
-	return page(s, slices.Concat(from, []byte(afterAccount), []byte{1}), to, func(it *pebble.Iterator) (Queued, error) {
+	return page(s, slices.Concat(from, []byte(afterAccount), []byte{1}), to, func(it *meta.Iterator) (Queued, error) {
 		defer it.Next()
 		q := Queued{Account: string(it.Key()[len(from):])}
 		err := codec.Decode(it.Value(), &q.Due)
@@ -73,20 +72,20 @@ func (s *Store) Accounts(afterAccount string) ([]Queued, error) {
 func (s *Store) AccountsBut(afterAccount string, uncounted func(account string) bool) ([]Queued, error) {
 	now := s.db.NewSnapshot()
 	defer now.Close()
-	return page(s, after(accountKey, afterAccount), []byte{accountKey + 1}, func(it *pebble.Iterator) (Queued, error) {
+	return page(s, after(meta.AccountKey, afterAccount), []byte{meta.AccountKey + 1}, func(it *meta.Iterator) (Queued, error) {
 		name, _, _ := bytes.Cut(it.Key()[1:], []byte{0})
 		q := Queued{Account: string(name)}
 		if !uncounted(q.Account) {
 			q.Changes = ledger.Open(s.accountIn(now, q.Account), 0).Messages
 		}
-		it.SeekGE(after(accountKey, q.Account))
+		it.SeekGE(after(meta.AccountKey, q.Account))
 		return q, nil
 	})
 }
 
 // Reminders returns the next page of reminders that date from before. Start after the zero value.
 func (s *Store) Reminders(last Reminder, before ledger.Age) ([]Reminder, error) {
-	return page(s, append(last.key(), 0), Reminder{age: before + 1}.key(), func(it *pebble.Iterator) (Reminder, error) {
+	return page(s, append(last.key(), 0), Reminder{age: before + 1}.key(), func(it *meta.Iterator) (Reminder, error) {
 		defer it.Next()
 		name, key, _ := bytes.Cut(it.Key()[9:], []byte{0})
 		return Reminder{ledger.Age(binary.BigEndian.Uint64(it.Key()[1:])), string(name), bytes.Clone(key)}, nil
@@ -163,12 +162,12 @@ func (s *Store) FirstBacklog() (since time.Time) {
 
 // startCounting has what is dirty now added to the totals, and none of the commits that follow.
 func (s *Store) startCounting() error {
-	lists := map[*queueTotals]*pebble.IterOptions{&s.queue: prefixBounds(queueKey)}
+	lists := map[*queueTotals]meta.Span{&s.queue: meta.Under(meta.QueueKey)}
 	for way := range ledger.Ways {
 		from, to := s.awaitedBounds(way, awaitedDue)
-		lists[&s.catchUps[way].Load().totals] = &pebble.IterOptions{LowerBound: from, UpperBound: to}
+		lists[&s.catchUps[way].Load().totals] = meta.Span{From: from, To: to}
 	}
-	it, err := s.db.NewIter(nil)
+	it, err := s.db.NewIter(meta.Span{})
 	if err != nil {
 		return err
 	}
@@ -177,14 +176,14 @@ func (s *Store) startCounting() error {
 		defer close(s.queue.counted)
 		defer it.Close()
 		for totals, bounds := range lists {
-			it.SetOptions(bounds)
+			it.SetSpan(bounds)
 			totals.add(s.countQueue(it))
 		}
 	})
 	return nil
 }
 
-func (s *Store) countQueue(it *pebble.Iterator) (q Queue) {
+func (s *Store) countQueue(it *meta.Iterator) (q Queue) {
 	for it.First(); it.Valid(); it.Next() {
 		if b := new(ledger.Due); codec.Decode(it.Value(), b) == nil {
 			q.add(b, +1)

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"maps"
 
-	"github.com/cockroachdb/pebble/v2"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // Owners returns what SaveOwners was last given.
 func (s *Store) Owners() (map[string]string, error) {
 	ids := map[string]string{}
-	err := scanAlone(s.db, prefixBounds(ownerKey), func(it *pebble.Iterator) {
+	err := s.db.Scan(meta.Under(meta.OwnerKey), func(it *meta.Iterator) {
 		for it.First(); it.Valid(); it.Next() {
 			ids[string(it.Key()[1:])] = string(it.Value())
 		}
@@ -43,9 +43,9 @@ func (s *Store) saveOwner(account, id string) error {
 		return err
 	}
 	defer s.unsynced.Store(true)
-	key := append([]byte{ownerKey}, account...)
+	key := append([]byte{meta.OwnerKey}, account...)
 	if id == "" {
-		return s.db.Delete(key, pebble.NoSync)
+		return s.db.Delete(key)
 	}
-	return s.db.Set(key, []byte(id), pebble.NoSync)
+	return s.db.Set(key, []byte(id))
 }

@@ -4,16 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/klauspost/compress/zstd"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // A Part is some writes to the metadata, as a compressed batch of Pebble's. It says nothing of where
@@ -41,32 +38,28 @@ func Compress(plain []byte) []byte { return compressor().EncodeAll(plain, nil) }
 // Decompress undoes that.
 func Decompress(compressed []byte) ([]byte, error) { return decompressor().DecodeAll(compressed, nil) }
 
-func partOf(batch *pebble.Batch) Part { return bytes.Clone(Compress(batch.Repr())) } // without the room to spare
+func partOf(batch *meta.Batch) Part { return bytes.Clone(Compress(batch.Bytes())) } // without the room to spare
 
 // portable reports whether a key means the same wherever the bodies lie.
 func portable(key []byte) bool {
-	return key[0] != unsentKey && key[0] != offeredKey && key[0] != scrubKey && !body.IsLocal(key)
+	return key[0] != meta.UnsentKey && key[0] != meta.OfferedKey && key[0] != meta.ScrubKey && !body.IsLocal(key)
 }
 
 // settleBatches returns a part that does what the batches do, with only the last write to each key. It reports false if one doesn't tell what it does.
 func settleBatches(batches [][]byte) (_ Part, told bool) {
-	var settled pebble.Batch // it has no index, so no write to it can fail
-	var points []write
+	var settled meta.Batch // it has no index, so no write to it can fail
+	var points []meta.Write
 	flush := func() {
-		slices.SortFunc(points, compareWrites)
-		for _, w := range settle(points) {
-			w.addTo(&settled)
-		}
+		settled.AddSettled(points)
 		points = points[:0]
 	}
 	for _, batch := range batches {
-		err := eachWrite(batch, func(w write) {
+		err := meta.EachWrite(batch, func(w meta.Write) {
 			switch {
-			case w.kind == pebble.InternalKeyKindRangeDelete:
+			case w.Kind == meta.KindDeleteRange:
 				flush()
-				_ = settled.DeleteRange(w.key, w.value, nil)
-			case portable(w.key):
-				w.abbreviated, w.order = abbreviate(w.key), uint32(len(points))
+				_ = settled.DeleteRange(w.Key, w.Value)
+			case portable(w.Key):
 				points = append(points, w)
 			}
 		})
@@ -78,35 +71,18 @@ func settleBatches(batches [][]byte) (_ Part, told bool) {
 	return partOf(&settled), true
 }
 
-// eachWrite visits what a batch sets and deletes. It fails if that does anything else, such as naming tables that Pebble has taken.
-func eachWrite(batch []byte, visit func(write)) error {
-	for r := batchrepr.Read(batch); ; {
-		kind, key, value, more, err := r.Next()
-		if !more {
-			return err
-		}
-		switch kind {
-		case pebble.InternalKeyKindLogData:
-		case pebble.InternalKeyKindSet, pebble.InternalKeyKindDelete, pebble.InternalKeyKindSingleDelete, pebble.InternalKeyKindRangeDelete:
-			visit(write{key: key, value: value, kind: kind})
-		default:
-			return errors.New("a batch of metadata has an entry of the kind " + kind.String())
-		}
-	}
-}
-
 // Unpacked is a part that has been decompressed.
 type Unpacked []byte
 
 // Unpack is for a part that has several readers.
 func (p Part) Unpack() (Unpacked, error) { return Decompress(p) }
 
-func (p Part) each(visit func(write)) error {
+func (p Part) each(visit func(meta.Write)) error {
 	batch, err := Decompress(p)
 	if err != nil {
 		return err
 	}
-	return eachWrite(batch, visit)
+	return meta.EachWrite(batch, visit)
 }
 
 // A Use is a part's word that a message, or the deleted mail, has begun or ceased to use a body.
@@ -128,47 +104,32 @@ func (p Part) Uses(visit func(Use)) error {
 
 // Uses is Part.Uses.
 func (batch Unpacked) Uses(visit func(Use)) error {
-	return eachWrite(batch, func(w write) {
-		id, owner, found := body.UseOf(w.key)
-		if found && w.kind != pebble.InternalKeyKindRangeDelete {
-			visit(Use{w.key, id, owner, w.kind != pebble.InternalKeyKindSet})
+	return meta.EachWrite(batch, func(w meta.Write) {
+		id, owner, found := body.UseOf(w.Key)
+		if found && w.Kind != meta.KindDeleteRange {
+			visit(Use{w.Key, id, owner, w.Kind != meta.KindSet})
 		}
 	})
 }
 
-// A Span is the keys from one up to, but without, another.
-type Span struct{ From, To []byte }
-
-// AllKeys is the span of a whole store.
-var AllKeys = Span{[]byte{0}, []byte{0xff}}
-
 // spanOf returns that of an account's keys, given what they begin with.
-func spanOf(prefix []byte) Span {
-	return Span{bytes.Clone(prefix), append(bytes.Clone(prefix[:len(prefix)-1]), 1)}
-}
-
-// Overlaps reports whether a key could be in both.
-func (s Span) Overlaps(t Span) bool {
-	return bytes.Compare(s.From, t.To) < 0 && bytes.Compare(t.From, s.To) < 0
-}
-
-func (s Span) has(key []byte) bool {
-	return bytes.Compare(s.From, key) <= 0 && bytes.Compare(key, s.To) < 0
+func spanOf(prefix []byte) meta.Span {
+	return meta.Span{From: bytes.Clone(prefix), To: append(bytes.Clone(prefix[:len(prefix)-1]), 1)}
 }
 
 // Base passes visit all of the metadata as it is at one moment, in order. That is after the last call of Changes,
 // and it does no harm that the next call's parts repeat what came in between.
-func (s *Store) Base(ctx context.Context, visit func(Part, Span) error) error {
+func (s *Store) Base(ctx context.Context, visit func(Part, meta.Span) error) error {
 	then := s.db.NewSnapshot()
 	defer then.Close()
 	err := s.Sync()
-	for rest := AllKeys; err == nil && rest.Overlaps(AllKeys); {
-		var batch pebble.Batch
+	for rest := meta.AllKeys; err == nil && rest.Overlaps(meta.AllKeys); {
+		var batch meta.Batch
 		span := rest
-		err = scanAlone(then, &pebble.IterOptions{LowerBound: rest.From, UpperBound: rest.To}, func(it *pebble.Iterator) {
+		err = then.Reader().Scan(rest, func(it *meta.Iterator) {
 			for it.First(); it.Valid() && batch.Len() < basePartSize; it.Next() {
 				if portable(it.Key()) {
-					_ = batch.Set(it.Key(), it.Value(), nil) // can't fail without an index
+					_ = batch.Set(it.Key(), it.Value()) // can't fail without an index
 				}
 			}
 			if it.Valid() {

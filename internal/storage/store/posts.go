@@ -3,13 +3,12 @@ package store
 import (
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 func keyOfPost(u User) []byte {
-	return slices.Concat([]byte{postKey}, []byte(u.Account), []byte{0}, u.Message[:])
+	return slices.Concat([]byte{meta.PostKey}, []byte(u.Account), []byte{0}, u.Message[:])
 }
 
 // Post implements ledger.KV.
@@ -18,15 +17,15 @@ func (a *Account) Post(id mailbox.ID, waiting bool) { a.list(keyOfPost(User{a.na
 // list adds a key to one of the lists that span accounts, or takes it off.
 func (a *Account) list(key []byte, listed bool) {
 	if listed {
-		a.check(a.writer().Set(key, nil, nil))
+		a.check(a.writer().Set(key, nil))
 	} else {
-		a.check(a.writer().Delete(key, nil))
+		a.check(a.writer().Delete(key))
 	}
 }
 
 // Posts returns the next page of the messages that wait for the relay. Start after the zero value.
 func (s *Store) Posts(last User) ([]User, error) {
-	return page(s, append(keyOfPost(last), 0), []byte{postKey + 1}, func(it *pebble.Iterator) (User, error) {
+	return page(s, append(keyOfPost(last), 0), []byte{meta.PostKey + 1}, func(it *meta.Iterator) (User, error) {
 		defer it.Next()
 		return Users([][]byte{it.Key()})[0], nil
 	})

@@ -5,10 +5,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/batchrepr"
 
-	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // Reader is iterators that the steps of neighbouring accounts use in turn. Each keeps its place in all of Pebble's
@@ -17,8 +15,8 @@ import (
 // It sees every commit that had ended when it was made, and perhaps no later one. It is not safe for concurrent use.
 type Reader struct {
 	s               *Store
-	finder, scanner *pebble.Iterator // each is nil until it is needed
-	scanning        bool             // a visitor that scans too can't have the scanner
+	finder, scanner *meta.Iterator // each is nil until it is needed
+	scanning        bool           // a visitor that scans too can't have the scanner
 	borrower
 }
 
@@ -34,7 +32,7 @@ func (s *Store) NewReader() *Reader { return &Reader{s: s} }
 
 // Close comes once no step uses the reader.
 func (r *Reader) Close() {
-	for _, it := range [...]*pebble.Iterator{r.finder, r.scanner} {
+	for _, it := range [...]*meta.Iterator{r.finder, r.scanner} {
 		if it != nil {
 			_ = it.Close() // the step that met an error has reported it
 		}
@@ -42,7 +40,7 @@ func (r *Reader) Close() {
 }
 
 // Borrow has a step read through r until Return, which must come before another borrows that. The account must have had no commit since r was made.
-func (a *Account) Borrow(r *Reader) { a.loan, r.borrower = r, borrower{noted: batchrepr.HeaderLen} }
+func (a *Account) Borrow(r *Reader) { a.loan, r.borrower = r, borrower{noted: meta.HeaderLen} }
 
 // Return ends Borrow.
 func (a *Account) Return() { a.loan = nil }
@@ -66,11 +64,11 @@ func (a *Account) noteWrites() {
 	if a.loan == nil || a.batch == nil || a.batch.Len() <= a.loan.noted {
 		return
 	}
-	writes := batchrepr.Reader(a.batch.Repr()[a.loan.noted:])
+	writes := meta.Writes(a.batch.Bytes()[a.loan.noted:])
 	a.loan.noted = a.batch.Len()
 	for len(writes) > 0 {
-		how, key, _, _, err := writes.Next()
-		if err != nil || how == pebble.InternalKeyKindRangeDelete {
+		how, key, _, err := writes.Next()
+		if err != nil || how == meta.KindDeleteRange {
 			a.Return()
 			return
 		}
@@ -89,35 +87,25 @@ func (a *Account) getBorrowed(key []byte) []byte {
 
 func (r *Reader) get(key []byte) (value []byte, err error) {
 	if r.finder == nil {
-		r.finder, err = r.s.db.NewIter(disk.Finding())
+		r.finder, err = r.s.db.NewFinder()
 		if err != nil {
 			return nil, err
 		}
 	}
-	value, _ = disk.Find(r.finder, key)
+	value, _ = r.finder.Find(key)
 	return value, r.finder.Error()
 }
 
-func (r *Reader) scan(bounds *pebble.IterOptions, walk func(*pebble.Iterator)) (err error) {
+func (r *Reader) scan(bounds meta.Span, walk func(*meta.Iterator)) (err error) {
 	if r.scanner == nil {
 		r.scanner, err = r.s.db.NewIter(bounds)
 		if err != nil {
 			return err
 		}
 	}
-	r.scanner.SetBounds(bounds.LowerBound, bounds.UpperBound)
+	r.scanner.SetSpan(bounds)
 	r.scanning = true
 	walk(r.scanner)
 	r.scanning = false
 	return r.scanner.Error()
-}
-
-// scanAlone is Reader.scan with an iterator of its own.
-func scanAlone(from pebble.Reader, bounds *pebble.IterOptions, walk func(*pebble.Iterator)) error {
-	it, err := from.NewIter(bounds)
-	if err != nil {
-		return err
-	}
-	walk(it)
-	return it.Close()
 }

@@ -7,13 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // Recovery turns a data folder with damaged metadata into an old disk, which the peer then rebuilds:
@@ -122,10 +121,7 @@ func (s *Store) draft(last *frame, seen *protocol.Witness) (err error) {
 		return err
 	}
 	s.useFolder(draftDir)
-	o := s.pebbleOptions()
-	o.DisableWAL = true // a crash starts it afresh, and a full disk has no room to spare
-	defer s.stopAtFailures(o)()
-	if s.db, err = pebble.Open(s.path(draftDir), o); err != nil {
+	if s.db, err = meta.Open(s.metaOptions(s.path(draftDir)), meta.Draft); err != nil {
 		return err
 	}
 	if err = s.fillDraft(last, seen); err == nil {
@@ -259,8 +255,8 @@ func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 	}
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	_ = batch.Set([]byte{recoveringKey}, gap.value(), nil) // can't fail without an index
-	_ = batch.Set([]byte{replayedKey}, codec.Append(nil, &saved.epochs), nil)
+	_ = batch.Set([]byte{meta.RecoveringKey}, gap.value()) // can't fail without an index
+	_ = batch.Set([]byte{meta.ReplayedKey}, codec.Append(nil, &saved.epochs))
 	if d := saved.disk; d != nil {
 		d.Position().Seq = saved.progress.seq
 		d.Recover()
@@ -269,7 +265,7 @@ func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 	q := s.Queue()
 	s.opts.Log.Warn("saved what could be saved: the peer will be handed what it lacks, and then rebuild this side",
 		"unconfirmed_changes", q.Changes, "unconfirmed_messages", q.Messages, "readable_accounts", len(readable), "left_out", gap, "bodies", bodies, "took", time.Since(began).Round(time.Millisecond))
-	return batch.Commit(pebble.NoSync)
+	return s.db.Apply(batch)
 }
 
 // Recovering reports whether the metadata was found damaged, and the rebuild that follows has yet to end.

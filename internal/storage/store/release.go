@@ -8,11 +8,10 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // References lie in the order of their bodies, so those of a large account can't be deleted as a range, and don't fit one batch.
@@ -55,13 +54,13 @@ func (a *Account) Release(reference ledger.Reference, retained bool) {
 	}
 	if all.list == nil {
 		epoch := new(a.s.Disk()).Position().Epoch
-		all.list = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{releaseKey}, epoch), rand.Uint64())
+		all.list = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{meta.ReleaseKey}, epoch), rand.Uint64())
 		all.kept = map[release]bool{}
 	}
 	delete(all.kept, r)
 	all.page = append(all.page, r[:]...)
 	if all.count%releasesPerPage == 0 && a.s.Err() == nil {
-		a.check(a.s.db.Set(all.pageKey(), all.page, pebble.NoSync))
+		a.check(a.s.db.Set(all.pageKey(), all.page))
 		all.page = all.page[:0]
 	}
 }
@@ -77,7 +76,7 @@ func (all *releases) keep(content mailbox.ContentID, owner mailbox.ID, retained 
 	}
 }
 
-func (a *Account) letGo(batch *pebble.Batch, r release) {
+func (a *Account) letGo(batch *meta.Batch, r release) {
 	content := mailbox.ContentID(r[:])
 	if owner := a.owner(mailbox.ID(r[len(content):])); r[len(r)-1] == 1 {
 		body.Unretain(batch, content, owner)
@@ -94,20 +93,20 @@ func (a *Account) sealReleases() []byte {
 		return nil
 	}
 	if len(all.page) > 0 {
-		a.check(a.writer().Set(all.pageKey(), all.page, nil))
+		a.check(a.writer().Set(all.pageKey(), all.page))
 	}
 	var kept []byte
 	for r := range all.kept {
 		kept = append(kept, r[:]...)
 	}
-	a.check(a.writer().Set(slices.Concat(all.list, []byte{0}, []byte(a.name)), kept, nil))
+	a.check(a.writer().Set(slices.Concat(all.list, []byte{0}, []byte(a.name)), kept))
 	return all.list
 }
 
 // finishReleases works off the lists whose keys begin with a prefix. It only deletes one that has no head, or is not of
 // the given epoch: a program that doesn't know of them has run since, and its references may be in use again.
 func (s *Store) finishReleases(prefix []byte, epoch uint64) (err error) {
-	scanErr := scanAlone(s.db, prefixBounds(releaseKey), func(it *pebble.Iterator) {
+	scanErr := s.db.Scan(meta.Under(meta.ReleaseKey), func(it *meta.Iterator) {
 		for it.SeekGE(prefix); it.Valid() && bytes.HasPrefix(it.Key(), prefix) && err == nil; {
 			head, kept := bytes.Clone(it.Key()), bytes.Clone(it.Value())
 			it.Next()
@@ -115,7 +114,7 @@ func (s *Store) finishReleases(prefix []byte, epoch uint64) (err error) {
 				err = s.finishList(it, head, kept)
 			}
 			if err == nil {
-				err = s.db.Delete(head, pebble.NoSync)
+				err = s.db.Delete(head)
 			}
 		}
 	})
@@ -125,7 +124,7 @@ func (s *Store) finishReleases(prefix []byte, epoch uint64) (err error) {
 func epochOfList(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
 
 // finishList moves an iterator past the pages that follow a head.
-func (s *Store) finishList(it *pebble.Iterator, head, kept []byte) error {
+func (s *Store) finishList(it *meta.Iterator, head, kept []byte) error {
 	a, stays := &Account{name: string(head[releaseListSize+1:])}, map[release]bool{}
 	for r := range slices.Chunk(kept, len(release{})) {
 		stays[release(r)] = true
@@ -141,7 +140,7 @@ func (s *Store) finishList(it *pebble.Iterator, head, kept []byte) error {
 				a.letGo(batch, release(r))
 			}
 		}
-		if err := cmp.Or(batch.Delete(it.Key(), nil), batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+		if err := cmp.Or(batch.Delete(it.Key()), s.db.Apply(batch), batch.Close()); err != nil {
 			return err
 		}
 	}

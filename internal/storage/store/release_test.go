@@ -6,7 +6,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -14,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 func numbered(i int) (m mailbox.Message) {
@@ -45,7 +45,7 @@ func (s side) stock(n int) {
 }
 
 func (s side) keysUnder(first byte) (n int64) {
-	it := must.Get(s.meta.DB().NewIter(&pebble.IterOptions{LowerBound: []byte{first}, UpperBound: []byte{first + 1}}))(s.t)
+	it := must.Get(s.meta.DB().NewIter(meta.Under(first)))(s.t)
 	defer it.Close()
 	for it.First(); it.Valid(); it.Next() {
 		n++

@@ -1,17 +1,15 @@
 package store_test
 
 import (
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -21,17 +19,12 @@ func TestAScourOfManyTablesLeavesSmallManifests(t *testing.T) {
 	dir := t.TempDir()
 	s := must.Get(store.Open(store.Options{FS: vfs.Default, Dir: dir, Witness: t.TempDir() + "/witness", Log: slog.New(slog.DiscardHandler)}))(t)
 	defer s.Close()
-	must.Succeed(t, s.DB().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-	var tables []string
+	must.Succeed(t, s.DB().Compact(t.Context(), []byte{0}, []byte{0xff}))
+	var tables []meta.Table
 	for i := range 200 {
-		path := filepath.Join(dir, fmt.Sprint("table", i))
-		file := must.Get(vfs.Default.Create(path, vfs.WriteCategoryUnspecified))(t)
-		w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: s.DB().TableFormat()})
-		must.Succeed(t, w.Set([]byte{0xfe, byte(i >> 8), byte(i)}, []byte("x")))
-		must.Succeed(t, w.Close())
-		tables = append(tables, path)
+		tables = append(tables, func(w *meta.TableWriter) error { return w.Set([]byte{0xfe, byte(i >> 8), byte(i)}, []byte("x")) })
 	}
-	must.Succeed(t, s.DB().Ingest(t.Context(), tables))
+	must.Succeed(t, s.DB().Ingest(tables, s.Err))
 	must.Succeed(t, s.Scour(t.Context(), 1))
 	for _, path := range must.Get(filepath.Glob(dir + "/*/MANIFEST-*"))(t) {
 		if info, err := os.Stat(path); err == nil && info.Size() > 3<<20 {

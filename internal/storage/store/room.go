@@ -3,8 +3,6 @@ package store
 import (
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
@@ -44,18 +42,4 @@ func (s *Store) WaitUnlessFull(t Ticket) error {
 		}
 	}
 	return nil
-}
-
-// flushToOneTable is for a start on a full disk. Pebble can't change the sizes later, so the whole run has larger tables in its first level.
-func (s *Store) flushToOneTable(o *pebble.Options) {
-	usual, policy := new(pebble.Options), o.Experimental.SpanPolicyFunc
-	usual.EnsureDefaults()
-	o.TargetFileSizes = usual.TargetFileSizes
-	o.TargetFileSizes[0] = 4 * memTableSize
-	o.Experimental.SpanPolicyFunc = func(first []byte) (pebble.SpanPolicy, []byte, error) {
-		if s.fs.Tight() {
-			return pebble.SpanPolicy{}, nil, nil
-		}
-		return policy(first)
-	}
 }

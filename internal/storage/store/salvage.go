@@ -4,16 +4,14 @@ import (
 	"bytes"
 	"log/slog"
 	"slices"
-	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // salvage reads around the damage in a store that has been set aside. A key that Pebble returns
@@ -27,22 +25,22 @@ type salvage struct {
 // openSalvage changes nothing in the damaged store.
 func (s *Store) openSalvage(end ledger.Position, seen *protocol.Witness) (salvage, error) {
 	fsys, dir := s.opts.FS, s.path(damagedDir)
-	names, err := listIfThere(fsys, dir)
+	names, err := disk.ListIfThere(fsys, dir)
 	if err != nil {
 		return salvage{}, err
 	}
-	logs, err := readLogs(fsys, dir)
+	logs, err := meta.ReadLogs(fsys, dir)
 	if err != nil {
 		return salvage{}, err
 	}
-	tables := numbered(names, tableSuffix)
+	tables := meta.TablesAmong(names)
 	damaged, err := s.openPatched(logs)
 	switch {
 	case err == nil && !damaged.overlooks(tables, end, seen):
 		return damaged, nil
 	case err == nil:
 		damaged.close()
-	case !isDamage(err):
+	case !meta.IsDamage(err):
 		return salvage{}, err
 	}
 	if len(tables)+len(logs) == 0 {
@@ -60,95 +58,34 @@ func (s *Store) newSalvage(fsys vfs.FS, dir string) salvage {
 }
 
 // openPatched has Pebble open the store, with all that can be read of its logs.
-func (s *Store) openPatched(logs []logFile) (damaged salvage, err error) {
-	fsys := patched{unlocked{s.opts.FS}, map[string]logFile{}}
-	damaged = s.newSalvage(fsys, s.path(damagedDir))
-	for _, log := range logs {
-		fsys.logs[log.name] = log
-	}
-	damaged.doubted = !unbroken(logs)
-	o := damaged.pebbleOptions()
-	o.DisableConsistencyCheck = true // a table that is missing spoils only its own keys
-	damaged.db, err = openPebble(s.path(damagedDir), o)
+func (s *Store) openPatched(logs []meta.LogFile) (damaged salvage, err error) {
+	damaged = s.newSalvage(s.opts.FS, s.path(damagedDir))
+	damaged.doubted = !meta.Unbroken(logs)
+	damaged.db, err = meta.OpenPatched(damaged.metaOptions(s.path(damagedDir)), logs)
 	return damaged, err
 }
 
 // overlooks reports whether the manifest seems to end too early. A table that it doesn't know of may be obsolete, or unfinished.
 // But not if it may have replaced one that is missing, or is the latest of all while the history is incomplete.
 func (s salvage) overlooks(tables []string, end ledger.Position, seen *protocol.Witness) bool {
-	known, _ := s.tables() // it can fail only if asked for their properties
-	var latestUnknown uint64
-	for _, name := range tables {
-		if number, _ := numberOf(name, tableSuffix); known[number] == nil {
-			latestUnknown = number
-		}
-	}
-	latestOfAll := latestUnknown != 0
-	for number, table := range known {
-		if number < latestUnknown && !slices.Contains(tables, table.BackingSSTNum.String()+tableSuffix) {
-			return true
-		}
-		latestOfAll = latestOfAll && number < latestUnknown
-	}
-	return latestOfAll && !s.complete(end, seen)
+	replacement, latestOfAll := s.db.Overlooks(tables)
+	return replacement || latestOfAll && !s.complete(end, seen)
 }
 
 // openMerged copies all that the tables and logs say into a new database.
-func (s *Store) openMerged(tables []string, logs []logFile) (merged salvage, err error) {
+func (s *Store) openMerged(tables []string, logs []meta.LogFile) (merged salvage, err error) {
 	merged = s.newSalvage(disk.ForPebble(disk.Options{FS: s.opts.FS, Dir: s.path(mergedDir), Ballast: body.Ballast(s.opts.FS, s.BodyDir()), Log: s.opts.Log}), s.path(mergedDir))
 	merged.doubted = true
-	o := merged.pebbleOptions()
-	o.ReadOnly, o.DisableWAL, o.Logger = false, true, pebbleLog{s}
-	if merged.db, err = pebble.Open(s.path(mergedDir), o); err != nil {
+	o := merged.metaOptions(s.path(mergedDir))
+	o.Log, o.Fatal = s.opts.Log, s.wedge
+	if merged.db, err = meta.Open(o, meta.Scratch); err != nil {
 		return salvage{}, err
 	}
-	if err := mergeInto(merged.db, s.opts.FS, s.path(damagedDir), tables, logs); err != nil {
+	if err := merged.db.Merge(s.opts.FS, s.path(damagedDir), tables, logs); err != nil {
 		merged.close()
 		return salvage{}, err
 	}
 	return merged, nil
-}
-
-// patched is a damaged store's folder as Pebble can open it. It has no options, which are not needed, logs
-// with no damage in them, and markers in place of any that have been deleted.
-type patched struct {
-	vfs.FS
-	logs map[string]logFile
-}
-
-func (p patched) List(dir string) ([]string, error) {
-	names, err := p.FS.List(dir)
-	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, optionsPrefix) })
-	return append(names, missingMarkers(names)...), err
-}
-
-// missingMarkers returns the stand-ins for those that are not among the names.
-func missingMarkers(names []string) (markers []string) {
-	with := func(prefix string) []string {
-		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, prefix) })
-	}
-	manifests := with(manifestPrefix)
-	if len(manifests) > 0 && len(with(manifestMarker)) == 0 {
-		markers = append(markers, manifestMarker+"000001."+slices.MaxFunc(manifests, byNumber))
-	}
-	if len(manifests) > 0 && len(with(formatMarker)) == 0 {
-		markers = append(markers, formatMarker+"000001."+pebbleFormat.String())
-	}
-	return markers
-}
-
-func (p patched) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	log, isLog := p.logs[p.PathBase(name)]
-	if !isLog {
-		return p.FS.Open(name, options...)
-	}
-	var mended bytes.Buffer
-	w := record.NewWriter(&mended)
-	for _, batch := range log.batches {
-		_, _ = w.WriteRecord(batch) // to memory
-	}
-	err := w.Close()
-	return vfs.NewMemFile(mended.Bytes()), err
 }
 
 func (s salvage) close() {
@@ -178,7 +115,7 @@ func (s salvage) complete(end ledger.Position, seen *protocol.Witness) bool {
 
 // trouble returns an error that a later attempt might not meet.
 func (s salvage) trouble() error {
-	if s.Store == nil || s.Err() == nil || isDamage(s.Err()) {
+	if s.Store == nil || s.Err() == nil || meta.IsDamage(s.Err()) {
 		return nil
 	}
 	return s.Err()
@@ -199,15 +136,15 @@ func (s salvage) accounts() map[string][]byte {
 	if s.Store == nil {
 		return found
 	}
-	s.eachPrefix(accountKey, 0, func(name string, _ []byte) {
-		prefix, err := s.locate(s.db, name)
+	s.eachPrefix(meta.AccountKey, 0, func(name string, _ []byte) {
+		prefix, err := s.locate(s.db.Reader, name)
 		if found[name] = prefix; err != nil {
 			s.failRead(err)
 		}
 	})
-	s.eachPrefix(shelfKey, len(shelf{}), func(name string, prefix []byte) {
+	s.eachPrefix(meta.ShelfKey, len(shelf{}), func(name string, prefix []byte) {
 		other := found[name]
-		if other == nil || other[0] != shelfKey || bytes.Compare(prefix, other) > 0 {
+		if other == nil || other[0] != meta.ShelfKey || bytes.Compare(prefix, other) > 0 {
 			found[name] = prefix
 		}
 	})
@@ -223,15 +160,15 @@ func (s salvage) eachPrefix(kind byte, between int, visit func(name string, pref
 		visit(string(name), bytes.Clone(key[:end+1]))
 		return bytes.Clone(key[:end])
 	}
-	forwards := func(it *pebble.Iterator) bool { return it.SeekGE(append(note(it.Key()), 1)) }
-	backwards := func(it *pebble.Iterator) bool { return it.SeekLT(append(note(it.Key()), 0)) }
-	if s.walk(prefixBounds(kind), (*pebble.Iterator).First, forwards) != nil {
-		_ = s.walk(prefixBounds(kind), (*pebble.Iterator).Last, backwards) // it ends at the damage too
+	forwards := func(it *meta.Iterator) bool { return it.SeekGE(append(note(it.Key()), 1)) }
+	backwards := func(it *meta.Iterator) bool { return it.SeekLT(append(note(it.Key()), 0)) }
+	if s.walk(meta.Under(kind), (*meta.Iterator).First, forwards) != nil {
+		_ = s.walk(meta.Under(kind), (*meta.Iterator).Last, backwards) // it ends at the damage too
 	}
 }
 
 // walk calls start, and then step for as long as that leaves the iterator at a key.
-func (s salvage) walk(bounds *pebble.IterOptions, start, step func(*pebble.Iterator) bool) error {
+func (s salvage) walk(bounds meta.Span, start, step func(*meta.Iterator) bool) error {
 	it, err := s.db.NewIter(bounds)
 	if err != nil {
 		return err
@@ -259,9 +196,9 @@ type salvagedAccount struct {
 // Scan implements ledger.KV, but for the keys that can't be read.
 func (a salvagedAccount) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	prefix := a.key[:a.prefix]
-	bounds := &pebble.IterOptions{LowerBound: slices.Concat(prefix, from), UpperBound: slices.Concat(prefix, to)}
+	bounds := meta.Span{From: slices.Concat(prefix, from), To: slices.Concat(prefix, to)}
 	var last []byte
-	err := a.from.walk(bounds, (*pebble.Iterator).First, func(it *pebble.Iterator) bool {
+	err := a.from.walk(bounds, (*meta.Iterator).First, func(it *meta.Iterator) bool {
 		last = append(last[:0], it.Key()...)
 		return visit(it.Key()[a.prefix:], it.Value()) && it.Next()
 	})
@@ -269,7 +206,7 @@ func (a salvagedAccount) Scan(from, to []byte, visit func(key, value []byte) boo
 		return
 	}
 	var beyond [][2][]byte
-	_ = a.from.walk(bounds, (*pebble.Iterator).Last, func(it *pebble.Iterator) bool {
+	_ = a.from.walk(bounds, (*meta.Iterator).Last, func(it *meta.Iterator) bool {
 		if bytes.Compare(it.Key(), last) <= 0 {
 			return false
 		}

@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -32,7 +33,7 @@ func TestAScourLeavesNoDeletedRecordInAnyFile(t *testing.T) {
 	account := s.Account("u")
 	account.Set([]byte("script"), script)
 	must.Get(account.Commit())(t)
-	must.Succeed(t, s.DB().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	must.Succeed(t, s.DB().Compact(t.Context(), []byte{0}, []byte{0xff}))
 	account.Delete([]byte("script"))
 	must.Get(account.Commit())(t)
 	if !inAFile() {
@@ -61,14 +62,14 @@ func TestAScourEndsOnlyOnceNoSnapshotOrManifestKeepsWhatWasDeleted(t *testing.T)
 	// They go straight to Pebble, so that they are alone in their tables, of which the name is then the last key.
 	key := slices.Concat([]byte{0xfe, 0xff}, name)
 	must.Succeed(t, s.Scour(t.Context(), 3)) // which leaves the store's own keys in tables of their own
-	must.Succeed(t, s.DB().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	must.Succeed(t, s.DB().Compact(t.Context(), []byte{0}, []byte{0xff}))
 	for i := range 1000 { // with so few deletions, Pebble would not rewrite the table by itself
-		must.Succeed(t, s.DB().Set([]byte{0xfe, byte(i >> 8), byte(i)}, bodytest.Noise(100), nil))
+		must.Succeed(t, errors.Join(s.DB().Set([]byte{0xfe, byte(i >> 8), byte(i)}, bodytest.Noise(100)), s.DB().Sync()))
 	}
-	must.Succeed(t, s.DB().Set(key, script, nil))
+	must.Succeed(t, errors.Join(s.DB().Set(key, script), s.DB().Sync()))
 	_, release := s.Account("u").Snapshot()
-	must.Succeed(t, s.DB().Delete(key, nil))
-	must.Succeed(t, s.DB().Compact(t.Context(), []byte{0xfe}, []byte{0xff}, false))
+	must.Succeed(t, errors.Join(s.DB().Delete(key), s.DB().Sync()))
+	must.Succeed(t, s.DB().Compact(t.Context(), []byte{0xfe}, []byte{0xff}))
 	commit(func(a *store.Account) { a.Set([]byte("other"), []byte("x")) })
 	if !slices.ContainsFunc(holders(), func(path string) bool { return strings.Contains(path, "MANIFEST") }) {
 		t.Fatalf("it is only in %q", holders())

@@ -1,10 +1,9 @@
 package store
 
 import (
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // A ScrubKind says who started a scrub. Each has a place of its own.
@@ -16,7 +15,7 @@ const (
 	VerifyScrub     ScrubKind = "v"
 )
 
-func (k ScrubKind) key() []byte { return append([]byte{scrubKey}, k...) }
+func (k ScrubKind) key() []byte { return append([]byte{meta.ScrubKey}, k...) }
 
 // Scrub is how far a scrub has got. It reads the metadata's tables, compares the accounts, and then reads the bodies.
 type Scrub struct {
@@ -62,11 +61,11 @@ func (s *Store) Scrub(kind ScrubKind) (at Scrub, err error) {
 
 // SaveScrub is durable with the next sync.
 func (s *Store) SaveScrub(kind ScrubKind, at Scrub) error {
-	return s.db.Set(kind.key(), codec.Append(nil, &at), pebble.NoSync)
+	return s.db.Set(kind.key(), codec.Append(nil, &at))
 }
 
 // TableBytes returns about the size of the metadata's tables. Unlike Pebble's metrics, it never waits for a full disk.
 func (s *Store) TableBytes() int64 {
-	size, _ := s.db.EstimateDiskUsage([]byte{0}, []byte{0xff}) // 0 will do
+	size, _ := s.db.Size(meta.AllKeys) // 0 will do
 	return int64(size)
 }

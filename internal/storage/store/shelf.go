@@ -11,10 +11,8 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // Pebble rewrites a table at every level where it meets other keys, and in a rebuild live mail is scattered over all the accounts. So accounts that
@@ -45,11 +43,11 @@ type shelves struct {
 
 // homeOf returns what an account's keys begin with unless it has a shelf, and is the key that names that.
 func homeOf(account string) []byte {
-	return append(append(append(make([]byte, 0, len(account)+32), accountKey), account...), 0)
+	return append(append(append(make([]byte, 0, len(account)+32), meta.AccountKey), account...), 0)
 }
 
 func (h shelf) prefixOf(account string) []byte {
-	key := append(append(make([]byte, 0, len(account)+40), shelfKey), h[:]...)
+	key := append(append(make([]byte, 0, len(account)+40), meta.ShelfKey), h[:]...)
 	return append(append(key, account...), 0)
 }
 
@@ -62,9 +60,9 @@ func (s *Store) checkShelves() (lack error) {
 	if !s.disk.Protocol14 && s.disk.Birth != 0 {
 		return s.checkEachAccountsShelf()
 	}
-	err := scanAlone(s.db, prefixBounds(filledKey), func(it *pebble.Iterator) {
+	err := s.db.Scan(meta.Under(meta.FilledKey), func(it *meta.Iterator) {
 		for it.First(); it.Valid() && lack == nil; it.Next() {
-			if _, found, err := disk.Get(s.db, shelf(it.Key()[1:]).plate(), disk.Likely); !found {
+			if _, found, err := s.db.Get(shelf(it.Key()[1:]).plate(), meta.Likely); !found {
 				lack = cmp.Or(err, errNoShelf)
 			}
 		}
@@ -75,10 +73,8 @@ func (s *Store) checkShelves() (lack error) {
 // checkEachAccountsShelf is for the first start after 1.1.0, whose shelves have no plates. Each account on one has some record in a table.
 func (s *Store) checkEachAccountsShelf() (lack error) {
 	var inner error
-	tables := prefixBounds(shelfKey)
-	tables.OnlyReadGuaranteedDurable = true // the log has its later changes
-	outer := scanAlone(s.db, tables, func(shelved *pebble.Iterator) {
-		inner = scanAlone(s.db, prefixBounds(accountKey), func(homes *pebble.Iterator) {
+	outer := s.db.ScanTables(meta.Under(meta.ShelfKey), func(shelved *meta.Iterator) { // the log has its later changes
+		inner = s.db.Scan(meta.Under(meta.AccountKey), func(homes *meta.Iterator) {
 			for homes.First(); homes.Valid() && lack == nil; {
 				name, key, _ := strings.Cut(string(homes.Key()[1:]), "\x00")
 				if key == "" && len(homes.Value()) == len(shelf{}) {
@@ -87,7 +83,7 @@ func (s *Store) checkEachAccountsShelf() (lack error) {
 						lack = errNoShelf
 					}
 				}
-				homes.SeekGE(after(accountKey, name))
+				homes.SeekGE(after(meta.AccountKey, name))
 			}
 		})
 	})
@@ -95,16 +91,16 @@ func (s *Store) checkEachAccountsShelf() (lack error) {
 }
 
 // locate returns what an account's keys begin with.
-func (s *Store) locate(from pebble.Reader, account string) ([]byte, error) {
+func (s *Store) locate(from meta.Reader, account string) ([]byte, error) {
 	home := homeOf(account)
 	if s.shelves.none.Load() {
 		return home, nil
 	}
-	value, found, err := disk.Get(from, home, disk.Likely)
+	value, found, err := from.Get(home, meta.Likely)
 	if !found {
 		return home, err
 	} else if len(value) != len(shelf{}) {
-		return home, pebble.ErrCorruption
+		return home, meta.ErrCorrupt
 	}
 	return shelf(value).prefixOf(account), err
 }
@@ -113,28 +109,28 @@ func (s *Store) locate(from pebble.Reader, account string) ([]byte, error) {
 func (s *Store) openShelves() error {
 	batch := s.db.NewBatch() // it has no index, so no write to it can fail
 	defer batch.Close()
-	lastErr := scanAlone(s.db, prefixBounds(shelfKey), func(it *pebble.Iterator) {
+	lastErr := s.db.Scan(meta.Under(meta.ShelfKey), func(it *meta.Iterator) {
 		if it.Last() {
 			s.shelves.last.Store(binary.BigEndian.Uint32(it.Key()[1:]))
 		}
 		s.shelves.none.Store(!it.Valid())
 	})
-	err := scanAlone(s.db, prefixBounds(fillingKey), func(it *pebble.Iterator) {
+	err := s.db.Scan(meta.Under(meta.FillingKey), func(it *meta.Iterator) {
 		for it.First(); it.Valid(); it.Next() {
-			from := append([]byte{shelfKey}, it.Key()[1:]...)
-			_ = batch.DeleteRange(from, append(from, 0xff), nil) // a name is UTF-8
-			_ = batch.Delete(it.Key(), nil)
+			from := append([]byte{meta.ShelfKey}, it.Key()[1:]...)
+			_ = batch.DeleteRange(from, append(from, 0xff)) // a name is UTF-8
+			_ = batch.Delete(it.Key())
 		}
 	})
-	filledErr := scanAlone(s.db, prefixBounds(filledKey), func(it *pebble.Iterator) {
+	filledErr := s.db.Scan(meta.Under(meta.FilledKey), func(it *meta.Iterator) {
 		for it.First(); it.Valid(); it.Next() { // a new manifest has begun with their tables
-			_ = batch.Delete(it.Key(), nil)
+			_ = batch.Delete(it.Key())
 		}
 	})
 	if err := cmp.Or(lastErr, err, filledErr); err != nil {
 		return err
 	}
-	return batch.Commit(pebble.NoSync)
+	return s.db.Apply(batch)
 }
 
 // worthShelving returns those of the steps' accounts that should move, in order.
@@ -162,13 +158,13 @@ func (s *Store) shelve(steps []Step) error {
 	var to shelf
 	binary.BigEndian.PutUint64(to[:], uint64(s.shelves.last.Add(1))<<32|uint64(rand.Uint32()))
 	s.shelves.none.Store(false)
-	filling := append([]byte{fillingKey}, to[:]...)
+	filling := append([]byte{meta.FillingKey}, to[:]...)
 
-	moves := make(chan *pebble.Batch)
+	moves := make(chan *meta.Batch)
 	go func() { moves <- s.moveTo(to, accounts) }()
-	err := s.ingest(tablesOf(to, accounts), func() error {
+	err := s.db.Ingest(tablesOf(to, accounts), func() error {
 		// A recovery may use the shelf even if the commit is lost, so all that the steps rest on is durable first.
-		return cmp.Or(s.db.Set(filling, nil, pebble.NoSync), s.logHeard(), s.Sync())
+		return cmp.Or(s.db.Set(filling, nil), s.logHeard(), s.Sync())
 	})
 	move := <-moves
 	if err != nil {
@@ -178,8 +174,8 @@ func (s *Store) shelve(steps []Step) error {
 		}
 		return s.Err()
 	}
-	_ = move.Delete(filling, nil) // neither can fail without an index
-	_ = move.Set(append([]byte{filledKey}, to[:]...), nil, nil)
+	_ = move.Delete(filling) // neither can fail without an index
+	_ = move.Set(append([]byte{meta.FilledKey}, to[:]...), nil)
 	for _, a := range accounts {
 		a.check(a.batch.Close())
 		a.batch, move = move, s.db.NewBatch()
@@ -189,7 +185,7 @@ func (s *Store) shelve(steps []Step) error {
 }
 
 // tablesOf cuts the accounts into several tables, so that cores can share the work for which they are locked.
-func tablesOf(to shelf, accounts []*Account) (tables []table) {
+func tablesOf(to shelf, accounts []*Account) (tables []meta.Table) {
 	const writesPerTable = 64 << 10
 	for len(accounts) > 0 {
 		n := 0
@@ -198,7 +194,7 @@ func tablesOf(to shelf, accounts []*Account) (tables []table) {
 		}
 		some, first := accounts[:n], len(tables) == 0
 		accounts = accounts[n:]
-		tables = append(tables, func(w *sstable.Writer) (err error) {
+		tables = append(tables, func(w *meta.TableWriter) (err error) {
 			if first {
 				err = w.Set(to.plate(), nil)
 			}
@@ -212,10 +208,10 @@ func tablesOf(to shelf, accounts []*Account) (tables []table) {
 }
 
 // copyTo writes all of the account's records, as its batch leaves them.
-func (a *Account) copyTo(w *sstable.Writer, to shelf) (err error) {
+func (a *Account) copyTo(w *meta.TableWriter, to shelf) (err error) {
 	key := to.prefixOf(a.name)
 	prefix := len(key)
-	a.check(scanAlone(a.batch, a.bounds(), func(it *pebble.Iterator) {
+	a.check(a.batch.Reader().Scan(a.bounds(), func(it *meta.Iterator) {
 		for it.First(); it.Valid() && err == nil; it.Next() {
 			key = append(key[:prefix], it.Key()[a.prefix:]...)
 			err = w.Set(key, it.Value())
@@ -225,50 +221,44 @@ func (a *Account) copyTo(w *sstable.Writer, to shelf) (err error) {
 }
 
 // bounds are those of all the account's records.
-func (a *Account) bounds() *pebble.IterOptions {
-	all := spanOf(a.key[:a.prefix])
-	return &pebble.IterOptions{LowerBound: all.From, UpperBound: all.To}
-}
+func (a *Account) bounds() meta.Span { return spanOf(a.key[:a.prefix]) }
 
 // moveTo returns a batch that moves the accounts, and has their steps' writes to other keys.
 // Most of those are references. They go in order, as Pebble finds each one's place in memory from that of the last.
-func (s *Store) moveTo(to shelf, accounts []*Account) *pebble.Batch {
+func (s *Store) moveTo(to shelf, accounts []*Account) *meta.Batch {
 	move, old := s.db.NewBatch(), s.NewReader() // it has no index, so no write to it can fail
 	defer old.Close()
 	var writes uint32
 	for _, a := range accounts {
 		writes += a.batch.Count()
 	}
-	others := make([]write, 0, writes/3) // a message has four, of which one is its reference
+	others := make([]meta.Write, 0, writes/3) // a message has four, of which one is its reference
 	for _, a := range accounts {
 		a.vacate(move, old)
-		_ = move.Set(homeOf(a.name), to[:], nil)
-		for r := a.batch.Reader(); len(r) > 0; {
-			kind, key, value, _, _ := r.Next() // the batch has never left memory
+		_ = move.Set(homeOf(a.name), to[:])
+		for r := meta.WritesOf(a.batch.Bytes()); len(r) > 0; {
+			kind, key, value, _ := r.Next() // the batch has never left memory
 			if key[0] != a.key[0] {
-				others = append(others, write{abbreviate(key), key, value, kind, uint32(len(others))})
+				others = append(others, meta.Write{Key: key, Value: value, Kind: kind})
 			}
 		}
 	}
-	slices.SortFunc(others, compareWrites)
-	for _, w := range settle(others) {
-		w.addTo(move)
-	}
+	move.AddSettled(others)
 	return move
 }
 
 // vacate deletes the records that are committed. Mostly there are few, and a deleted range costs every reader a little.
-func (a *Account) vacate(batch *pebble.Batch, old *Reader) {
+func (a *Account) vacate(batch *meta.Batch, old *Reader) {
 	const many = 64
 	all := a.bounds()
-	a.check(old.scan(all, func(it *pebble.Iterator) {
+	a.check(old.scan(all, func(it *meta.Iterator) {
 		it.First()
 		for n := 0; it.Valid() && n < many; n++ {
-			_ = batch.Delete(it.Key(), nil)
+			_ = batch.Delete(it.Key())
 			it.Next()
 		}
 		if it.Valid() {
-			_ = batch.DeleteRange(it.Key(), all.UpperBound, nil)
+			_ = batch.DeleteRange(it.Key(), all.To)
 		}
 	}))
 }

@@ -4,20 +4,19 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 func manifestIn(t *testing.T, fs vfs.FS) string {
-	names := slices.DeleteFunc(must.Get(fs.List("/data/meta"))(t), func(name string) bool { return !strings.HasPrefix(name, manifestPrefix) })
-	return "/data/meta/" + slices.MaxFunc(names, byNumber)
+	names := slices.DeleteFunc(must.Get(fs.List("/data/meta"))(t), func(name string) bool { return !meta.IsManifest(name) })
+	return "/data/meta/" + slices.Max(names)
 }
 
 var shelved = []string{"ann", "bob"}
@@ -73,7 +72,7 @@ func TestAManifestThatHasLostAShelfIsDamaged(t *testing.T) {
 func TestAManifestThatHasLostAnEarlierReleasesShelfIsDamaged(t *testing.T) {
 	fs := vfs.NewMem()
 	s, values := withShelves(t, fs)
-	must.Succeed(t, s.db.DeleteRange([]byte{filledKey}, []byte{filledKey + 1}, nil))
+	must.Succeed(t, errors.Join(s.db.DeleteRange([]byte{meta.FilledKey}, []byte{meta.FilledKey + 1}), s.db.Sync()))
 	must.Get(s.Update(func(d *protocol.Disk) error {
 		d.Protocol14, d.Birth = false, 1
 		return nil
@@ -87,11 +86,11 @@ func TestAManifestThatHasLostAnAssembledTableIsDamaged(t *testing.T) {
 	defer s.Close()
 	must.Succeed(t, s.Sync())
 	fs := vfs.NewMem()
-	a := must.Get(Assemble(fs, "/data", AllKeys))(t)
-	for _, keys := range []Span{{From: []byte{shelfKey + 1}, To: AllKeys.To}, {From: AllKeys.From, To: []byte{shelfKey + 1}}} { // the parts come in any order
-		must.Succeed(t, s.Base(t.Context(), func(p Part, _ Span) error { return Assembly{a.Store, keys}.AddBase(p) }))
+	a := must.Get(Assemble(fs, "/data", meta.AllKeys))(t)
+	for _, keys := range []meta.Span{{From: []byte{meta.ShelfKey + 1}, To: meta.AllKeys.To}, {From: meta.AllKeys.From, To: []byte{meta.ShelfKey + 1}}} { // the parts come in any order
+		must.Succeed(t, s.Base(t.Context(), func(p Part, _ meta.Span) error { return Assembly{a.Store, keys}.AddBase(p) }))
 	}
-	must.Succeed(t, a.db.DeleteRange([]byte{filledKey}, []byte{filledKey + 1}, pebble.NoSync)) // as a restart would have
+	must.Succeed(t, a.db.DeleteRange([]byte{meta.FilledKey}, []byte{meta.FilledKey + 1})) // as a restart would have
 	must.Succeed(t, errors.Join(a.Finish(s.Label()), a.Close()))
 	expectWholeOrDamaged(t, fs, values)
 }

@@ -6,18 +6,16 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // makeLarge pads an account's writes until they go on a shelf.
@@ -29,8 +27,8 @@ func makeLarge(a *Account) {
 
 // Bug S50.
 func TestLargeCommitsKeepTheirOrderWithoutTheManifest(t *testing.T) {
-	contents := func(db *pebble.DB) map[string]string {
-		all, it := map[string]string{}, must.Get(db.NewIter(&pebble.IterOptions{UpperBound: []byte{accountKey + 1}}))(t)
+	contents := func(db *meta.DB) map[string]string {
+		all, it := map[string]string{}, must.Get(db.NewIter(meta.Span{To: []byte{meta.AccountKey + 1}}))(t)
 		for it.First(); it.Valid(); it.Next() {
 			all[string(it.Key())] = string(it.Value())
 		}
@@ -60,15 +58,15 @@ func TestLargeCommitsKeepTheirOrderWithoutTheManifest(t *testing.T) {
 			case 0:
 				must.Succeed(t, s.db.Flush())
 			case 1:
-				must.Succeed(t, s.db.Compact(t.Context(), a.full(nil), []byte{accountKey + 1}, false))
+				must.Succeed(t, s.db.Compact(t.Context(), a.full(nil), []byte{meta.AccountKey + 1}))
 			}
 		}
 		want := contents(s.db)
 		must.Succeed(t, s.Close())
 
-		db := must.Get(pebble.Open("new", &pebble.Options{FS: fs, Logger: quiet{pebble.DefaultLogger}}))(t)
-		tables, logs := numbered(must.Get(fs.List("/data/meta"))(t), tableSuffix), must.Get(readLogs(fs, "/data/meta"))(t)
-		must.Succeed(t, mergeInto(db, fs, "/data/meta", tables, logs))
+		db := must.Get(meta.Open(meta.Options{FS: fs, Dir: "new"}, meta.Plain))(t)
+		tables, logs := meta.TablesAmong(must.Get(fs.List("/data/meta"))(t)), must.Get(meta.ReadLogs(fs, "/data/meta"))(t)
+		must.Succeed(t, db.Merge(fs, "/data/meta", tables, logs))
 		if got := contents(db); !maps.Equal(got, want) {
 			t.Errorf("seed %d: the tables and logs say %q, and not %q", seed, got, want)
 		}
@@ -142,15 +140,15 @@ func TestShelvesGoStraightIntoTheLastLevelBesideLiveMail(t *testing.T) {
 		for _, other := range names {
 			commitKeys(t, s.Account(other), 1, "live")
 		}
-		must.Succeed(t, s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		must.Succeed(t, s.db.Compact(t.Context(), []byte{0}, []byte{0xff}))
 		a := s.Account(name)
 		commitKeys(t, a, 1, "live")
-		before := s.db.Metrics()
+		before := s.db.Stats()
 		makeLarge(a)
 		commitKeys(t, a, 100, "old")
-		after := s.db.Metrics()
-		if after.Levels[6].TablesIngested == before.Levels[6].TablesIngested || after.Flush.Count != before.Flush.Count {
-			t.Errorf("%s's snapshot has left\n%v", name, after)
+		after := s.db.Stats()
+		if after.IngestedLast == before.IngestedLast || after.Flushes != before.Flushes {
+			t.Errorf("%s's snapshot has left\n%+v", name, after)
 		}
 	}
 }
@@ -165,10 +163,10 @@ func TestASalvageFindsShelvesWithoutTheTableThatNamesThem(t *testing.T) {
 		commitKeys(t, a, 1, name)
 	}
 	must.Succeed(t, s.db.Flush())
-	tables := must.Get(s.db.SSTables(pebble.WithKeyRangeFilter([]byte{accountKey}, []byte{accountKey + 1})))(t)
+	tables := must.Get(s.db.TablesWith(meta.Under(meta.AccountKey)))(t)
 	must.Succeed(t, s.Close())
-	for _, table := range slices.Concat(tables...) {
-		must.Succeed(t, fs.Remove("/data/meta/"+table.FileNum.String()+tableSuffix))
+	for _, table := range tables {
+		must.Succeed(t, fs.Remove("/data/meta/"+table))
 	}
 	must.Succeed(t, fs.Rename("/data/meta", s.path(damagedDir)))
 
@@ -192,7 +190,7 @@ func TestSnapshotsThatComeTogetherAreAllShelved(t *testing.T) {
 			a := s.Account(name)
 			makeLarge(a)
 			commitKeys(t, a, 1, name)
-			if again := s.Account(name); valuesOf(again) != name || again.key[0] != shelfKey {
+			if again := s.Account(name); valuesOf(again) != name || again.key[0] != meta.ShelfKey {
 				t.Errorf("%s has %q under %q", name, valuesOf(again), again.key)
 			}
 		})
@@ -240,10 +238,10 @@ func TestMoreShelvesThanDescriptorsAreReadWithoutTheManifest(t *testing.T) {
 	must.Succeed(t, s.Close())
 
 	merged := newStore(s.opts)
-	merged.db = must.Get(pebble.Open("new", &pebble.Options{FS: fs, Logger: quiet{pebble.DefaultLogger}}))(t)
+	merged.db = must.Get(meta.Open(meta.Options{FS: fs, Dir: "new"}, meta.Plain))(t)
 	defer merged.db.Close()
-	tables, logs := numbered(must.Get(fs.List("/data/meta"))(t), tableSuffix), must.Get(readLogs(fs, "/data/meta"))(t)
-	must.Succeed(t, mergeInto(merged.db, &fewFiles{fs, accounts / 3}, "/data/meta", tables, logs))
+	tables, logs := meta.TablesAmong(must.Get(fs.List("/data/meta"))(t)), must.Get(meta.ReadLogs(fs, "/data/meta"))(t)
+	must.Succeed(t, merged.db.Merge(&fewFiles{fs, accounts / 3}, "/data/meta", tables, logs))
 	for i := range accounts {
 		if got := valuesOf(merged.Account(fmt.Sprint("u", i))); got != "xx" {
 			t.Errorf("account %d has %q", i, got)
@@ -256,23 +254,23 @@ func TestAShelfThatIsCompactedEarlyHidesNoLogWithoutTheManifest(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s := openIn(t, fs)
 	for _, neighbour := range []shelf{{1}, {3}} {
-		must.Succeed(t, s.db.Set(append(neighbour.prefixOf("max"), 'x'), nil, pebble.NoSync))
+		must.Succeed(t, s.db.Set(append(neighbour.prefixOf("max"), 'x'), nil))
 	}
 	must.Succeed(t, s.db.Flush())
 	commitKeys(t, s.Account("ann"), 1, "only in the log")
 	reader := s.db.NewSnapshot() // which has the compaction keep sequence numbers
-	late := func(w *sstable.Writer) error { return w.Set(append(shelf{2}.prefixOf("zoe"), 'x'), nil) }
-	must.Succeed(t, s.ingest([]table{late}, s.Sync))
-	must.Succeed(t, s.db.Compact(t.Context(), []byte{shelfKey}, []byte{shelfKey + 1}, false))
+	late := func(w *meta.TableWriter) error { return w.Set(append(shelf{2}.prefixOf("zoe"), 'x'), nil) }
+	must.Succeed(t, s.db.Ingest([]meta.Table{late}, s.Sync))
+	must.Succeed(t, s.db.Compact(t.Context(), []byte{meta.ShelfKey}, []byte{meta.ShelfKey + 1}))
 	must.Succeed(t, reader.Close())
 	defer s.Close()
 
 	merged := newStore(s.opts)
-	merged.db = must.Get(pebble.Open("new", &pebble.Options{FS: fs, Logger: quiet{pebble.DefaultLogger}}))(t)
+	merged.db = must.Get(meta.Open(meta.Options{FS: fs, Dir: "new"}, meta.Plain))(t)
 	defer merged.db.Close()
 	image := fs.CrashClone(vfs.CrashCloneCfg{})
-	tables, logs := numbered(must.Get(image.List("/data/meta"))(t), tableSuffix), must.Get(readLogs(image, "/data/meta"))(t)
-	must.Succeed(t, mergeInto(merged.db, image, "/data/meta", tables, logs))
+	tables, logs := meta.TablesAmong(must.Get(image.List("/data/meta"))(t)), must.Get(meta.ReadLogs(image, "/data/meta"))(t)
+	must.Succeed(t, merged.db.Merge(image, "/data/meta", tables, logs))
 	if got := valuesOf(merged.Account("ann")); got != "only in the log" {
 		t.Errorf("the account has %q", got)
 	}

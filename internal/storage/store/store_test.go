@@ -1,11 +1,11 @@
 package store_test
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
@@ -44,7 +44,7 @@ func TestAStepSurvivesOnlyWithThePeersPosition(t *testing.T) {
 	account.Set([]byte("fact"), nil)
 	_, err := account.Commit()
 	must(err)
-	must(s.DB().LogData(nil, pebble.Sync)) // the log gets this far, and no further
+	must(s.DB().Sync()) // the log gets this far, and no further
 	if seq := open(fs.CrashClone(vfs.CrashCloneCfg{})).Disk().PeerSeq; seq != 7 {
 		t.Errorf("after a crash the peer is at %d", seq)
 	}
@@ -63,13 +63,13 @@ func TestACalmServerHasLittleToReplayAfterACrash(t *testing.T) {
 		defer s.Close()
 		expect := func(when string, flushes int64) {
 			t.Helper()
-			if m := s.DB().Metrics(); m.Flush.Count != flushes {
-				t.Errorf("%s: %d flushes, and %d bytes to replay", when, m.Flush.Count, m.WAL.Size)
+			if m := s.DB().Stats(); m.Flushes != flushes {
+				t.Errorf("%s: %d flushes, and %d bytes to replay", when, m.Flushes, m.Unflushed)
 			}
 		}
 		write := func(mebibytes int) {
 			for range 10 * mebibytes {
-				must.Succeed(t, s.DB().Set([]byte("k"), make([]byte, 100<<10), nil))
+				must.Succeed(t, errors.Join(s.DB().Set([]byte("k"), make([]byte, 100<<10)), s.DB().Sync()))
 				time.Sleep(10 * time.Millisecond)
 			}
 		}

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // While somebody follows the store, a tap keeps in memory what has lately gone into Pebble's log. It never makes a commit wait:
@@ -33,21 +33,14 @@ type tap struct {
 	ended atomic.Bool
 
 	mu     sync.Mutex // Pebble's writer takes it, so it is never held for long
-	writes []logWrite
+	writes []meta.LogWrite
 	size   int
 
 	folding sync.Mutex
-	begun   []byte        // of a batch whose end is still to come
-	next    pebble.SeqNum // 0 before the first batch
+	decoder meta.LogDecoder
 	parts   []tapped
 	dropped uint64 // parts before those
 	kept    int    // their bytes
-}
-
-// logWrite is whole chunks of a log, and perhaps padding.
-type logWrite struct {
-	log  uint32
-	data []byte
 }
 
 type tapped struct {
@@ -74,11 +67,11 @@ func (t tappedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory)
 }
 
 func (t tappedFS) follow(name string, f vfs.File, err error) (vfs.File, error) {
-	number, isLog := numberOf(t.PathBase(name), logSuffix)
+	number, isLog := meta.LogNumber(t.PathBase(name))
 	if err != nil || !isLog || t.PathDir(name) != t.s.path(metaDir) { // a checkpoint has logs too
 		return f, err
 	}
-	return tappedLog{f, t.s, uint32(number)}, nil
+	return tappedLog{f, t.s, number}, nil
 }
 
 type tappedLog struct {
@@ -89,7 +82,7 @@ type tappedLog struct {
 
 func (l tappedLog) Write(p []byte) (int, error) {
 	t := l.s.tap.Load()
-	if t != nil && !t.take(logWrite{l.number, bytes.Clone(p)}) {
+	if t != nil && !t.take(meta.LogWrite{Log: l.number, Data: bytes.Clone(p)}) {
 		t.ended.Store(true)
 		l.s.tap.CompareAndSwap(t, nil)
 	}
@@ -97,16 +90,16 @@ func (l tappedLog) Write(p []byte) (int, error) {
 }
 
 // take reports false if the tap must end.
-func (t *tap) take(w logWrite) bool {
+func (t *tap) take(w meta.LogWrite) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.ended.Load() || t.size > tapRoom || time.Since(time.Unix(t.asked.Load(), 0)) > tapMemory {
 		return false
 	}
-	if t.size < tapFold && t.size+len(w.data) >= tapFold {
+	if t.size < tapFold && t.size+len(w.Data) >= tapFold {
 		go t.fold(Cursor{})
 	}
-	t.writes, t.size = append(t.writes, w), t.size+len(w.data)
+	t.writes, t.size = append(t.writes, w), t.size+len(w.Data)
 	return true
 }
 
@@ -119,7 +112,7 @@ func (t *tap) fold(since Cursor) (end Cursor, parts []Part, _ error) {
 	t.writes, t.size = nil, 0
 	t.mu.Unlock()
 
-	batches, unbroken := t.batchesOf(writes)
+	batches, unbroken := t.decoder.Batches(writes)
 	part, told := settleBatches(batches)
 	if !unbroken || !told || t.ended.Load() {
 		t.ended.Store(true)
@@ -137,35 +130,6 @@ func (t *tap) fold(since Cursor) (end Cursor, parts []Part, _ error) {
 		}
 	}
 	return end, parts, nil
-}
-
-// batchesOf also reports whether each begins at the sequence number where the last ended.
-func (t *tap) batchesOf(writes []logWrite) (batches [][]byte, unbroken bool) {
-	for _, w := range writes {
-		for {
-			payload, which, size := chunkAt(w.data, w.log)
-			if size == 0 {
-				break
-			}
-			w.data = w.data[size:]
-			if which == onlyPart || which == firstPart {
-				t.begun = slices.Clip(payload)
-			} else if t.begun != nil {
-				t.begun = append(t.begun, payload...)
-			}
-			if which != onlyPart && which != lastPart {
-				continue
-			}
-			header, whole := batchrepr.ReadHeader(t.begun)
-			if !whole {
-				continue
-			} else if t.next != 0 && header.SeqNum != t.next {
-				return nil, false
-			}
-			batches, t.begun, t.next = append(batches, t.begun), nil, header.SeqNum+pebble.SeqNum(header.Count)
-		}
-	}
-	return batches, true
 }
 
 // Changes returns the parts that bring a copy from a cursor to now, and the cursor for the next call. All that they hold is durable.

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -31,10 +31,10 @@ func (m *mirror) catchUp(t *testing.T, s *store.Store) {
 		return err
 	})
 	if parts == nil {
-		fresh := must.Get(store.Assemble(vfs.NewMem(), "/", store.AllKeys))(t)
+		fresh := must.Get(store.Assemble(vfs.NewMem(), "/", meta.AllKeys))(t)
 		t.Cleanup(func() { must.Succeed(t, fresh.Close()) })
 		m.Assembly, m.bases = fresh, m.bases+1
-		must.Succeed(t, s.Base(t.Context(), func(p store.Part, _ store.Span) error { return m.AddBase(p) }))
+		must.Succeed(t, s.Base(t.Context(), func(p store.Part, _ meta.Span) error { return m.AddBase(p) }))
 	}
 	for _, p := range parts {
 		must.Succeed(t, m.AddChanges(p))
@@ -45,9 +45,9 @@ func (m *mirror) catchUp(t *testing.T, s *store.Store) {
 func (m *mirror) expectSame(t *testing.T, s *store.Store) {
 	t.Helper()
 	var keys [2]map[string]string
-	for i, db := range []*pebble.DB{s.DB(), m.DB()} {
+	for i, db := range []*meta.DB{s.DB(), m.DB()} {
 		keys[i] = map[string]string{}
-		it := must.Get(db.NewIter(&pebble.IterOptions{UpperBound: []byte("c")}))(t) // later keys change with each sync
+		it := must.Get(db.NewIter(meta.Span{To: []byte("c")}))(t) // later keys change with each sync
 		for it.First(); it.Valid(); it.Next() {
 			if it.Key()[0] != 'G' { // suspects are one disk's own
 				keys[i][string(it.Key())] = string(it.Value())
@@ -121,8 +121,8 @@ func TestOneAccountIsAssembledWhereverItLies(t *testing.T) {
 	commitOld(t, s)
 	commitBulk(t, s)
 	for name, want := range map[string]string{"zoe": "last", "bystander": "old", "nobody": ""} {
-		a := must.Get(store.AssembleAccount(name, func(a store.Assembly, _ store.Span) error {
-			return s.Base(t.Context(), func(p store.Part, _ store.Span) error { return a.AddBase(p) })
+		a := must.Get(store.AssembleAccount(name, func(a store.Assembly, _ meta.Span) error {
+			return s.Base(t.Context(), func(p store.Part, _ meta.Span) error { return a.AddBase(p) })
 		}))(t)
 		own, other := a.Account(name).Get([]byte("h")), a.Account("ann").Get([]byte("h"))
 		if string(own) != want || other != nil {

@@ -6,14 +6,13 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -25,7 +24,7 @@ func (s *Store) dropTorn(last *frame, seen *protocol.Witness) error {
 	}
 	tail, err := readTail(s.opts.FS, s.path(metaDir))
 	if err != nil {
-		return unlessDamage(err) // which load will meet
+		return meta.UnlessDamage(err) // which load will meet
 	}
 	if s.volumes.Replaced() { // the last sync may have ended, and its bodies have gone with a disk
 		tail.before = nil
@@ -49,7 +48,7 @@ func (s *Store) dropTorn(last *frame, seen *protocol.Witness) error {
 // foundNote is a note, and where it ends.
 type foundNote struct {
 	writeNote
-	log logFile
+	log meta.LogFile
 	end int
 }
 
@@ -66,8 +65,8 @@ type logTail struct {
 
 // readTail goes back from the end. It may come to a log that was flushed long ago, but no durable ticket follows a note that it takes from there.
 func readTail(fsys vfs.FS, dir string) (*logTail, error) {
-	names, err := listIfThere(fsys, dir)
-	t := &logTail{fs: fsys, dir: dir, logs: numbered(names, logSuffix)}
+	names, err := disk.ListIfThere(fsys, dir)
+	t := &logTail{fs: fsys, dir: dir, logs: meta.LogsAmong(names)}
 	for i := len(t.logs) - 1; i >= 0 && len(t.syncs) < 2 && err == nil; i-- {
 		err = t.readLog(t.logs[i])
 	}
@@ -77,23 +76,23 @@ func readTail(fsys vfs.FS, dir string) (*logTail, error) {
 }
 
 func (t *logTail) readLog(name string) error {
-	log, err := readLog(t.fs, t.dir, name)
-	for i := len(log.batches) - 1; i >= 0 && len(t.syncs) < 2 && err == nil; i-- {
-		err = t.readBatch(log.batches[i], foundNote{log: log, end: log.ends[i]})
+	log, err := meta.ReadLog(t.fs, t.dir, name)
+	for i := len(log.Batches) - 1; i >= 0 && len(t.syncs) < 2 && err == nil; i-- {
+		err = t.readBatch(log.Batches[i], foundNote{log: log, end: log.Ends[i]})
 	}
 	return err
 }
 
 func (t *logTail) readBatch(batch []byte, here foundNote) error {
-	for r := batchrepr.Read(batch); len(r) > 0; {
-		kind, key, _, _, err := r.Next()
+	for r := meta.WritesOf(batch); len(r) > 0; {
+		kind, key, _, err := r.Next()
 		at, chained := positionOf(key)
 		switch {
 		case err != nil:
 			return err
-		case kind == pebble.InternalKeyKindLogData && len(key) > 0:
+		case kind == meta.KindNote && len(key) > 0:
 			return t.readNote(key, here)
-		case kind == pebble.InternalKeyKindSet && chained:
+		case kind == meta.KindSet && chained:
 			t.syncs = append(t.syncs, at)
 		}
 	}
@@ -125,15 +124,15 @@ func (t *logTail) doubtful(last *frame, seen *protocol.Witness) []foundNote {
 
 // endAt drops all that follows a note. That stays, so a start that is cut short here is simply repeated.
 func (t *logTail) endAt(note foundNote) error {
-	for _, later := range slices.Backward(t.logs[slices.Index(t.logs, note.log.name)+1:]) {
+	for _, later := range slices.Backward(t.logs[slices.Index(t.logs, note.log.Name)+1:]) {
 		if err := cmp.Or(t.fs.Remove(t.fs.PathJoin(t.dir, later)), disk.SyncDir(t.fs, t.dir)); err != nil {
 			return err
 		}
 	}
-	file, err := t.fs.OpenReadWrite(t.fs.PathJoin(t.dir, note.log.name), vfs.WriteCategoryUnspecified)
+	file, err := t.fs.OpenReadWrite(t.fs.PathJoin(t.dir, note.log.Name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(make([]byte, note.log.reach-note.end), int64(note.end))
+	_, err = file.WriteAt(make([]byte, note.log.Reach-note.end), int64(note.end))
 	return errors.Join(err, file.SyncData(), file.Close())
 }

@@ -15,7 +15,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -41,7 +40,7 @@ func openSide(t *testing.T, fs vfs.FS) side {
 	must.Succeed(t, cmp.Or(disk.MakeDir(fs, "/one"), disk.MakeDir(fs, "/two")))
 	log := slog.New(slog.DiscardHandler)
 	meta := must.Get(store.Open(store.Options{FS: fs, Dir: "/data", Volumes: []string{"/one", "/two"}, Witness: "/state/witness", Log: log}))(t)
-	bodies := must.Get(body.Open(body.Options{FS: fs, Dir: meta.BodyDir(), Volumes: meta.Volumes(), DB: meta.DB(), Claims: meta.Claims(),
+	bodies := must.Get(body.Open(body.Options{FS: fs, Dir: meta.BodyDir(), Volumes: meta.Volumes(), Index: meta.BodyIndex(),
 		KeepAll: func() bool { return true }, Sync: meta.SyncToDestroy, Shared: meta, Fail: meta.Fail, Log: log}))(t)
 	s := side{t, meta, bodies, sync.OnceFunc(func() { _, _ = bodies.Close(), meta.Close() })}
 	t.Cleanup(s.close)
@@ -110,7 +109,7 @@ func logAhead(t *testing.T) (*vfs.MemFS, side) {
 	must.Succeed(t, s.meta.Sync())
 	s.deliver("2")
 	s.deliver("3")
-	must.Succeed(t, s.meta.DB().LogData(nil, pebble.Sync))
+	must.Succeed(t, s.meta.DB().Sync())
 	return fs, s
 }
 
@@ -190,7 +189,7 @@ func TestATornBodyTakesLaterLogsAlong(t *testing.T) {
 		synctest.Wait()
 		for _, name := range []string{"1", "2"} {
 			s.deliver(name)
-			must.Get(s.meta.DB().AsyncFlush())(t)
+			must.Get(s.meta.DB().StartFlush())(t)
 		}
 		s.deliver("3")
 		s.meta.Probe()

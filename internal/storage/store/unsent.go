@@ -5,11 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -33,20 +32,20 @@ func (a *Account) NoteUnsent(pin *body.Pin) {
 	if pin.At.Length == 0 {
 		return // it was here already
 	}
-	key := []byte{unsentKey}
+	key := []byte{meta.UnsentKey}
 	for _, part := range [...]uint64{uint64(a.s.Age()), uint64(pin.At.Segment), uint64(pin.At.Offset)} {
 		key = binary.BigEndian.AppendUint64(key, part)
 	}
-	a.check(a.writer().Set(key, codec.Append(nil, &Unsent{Content: pin.Content(), At: pin.At}), nil))
+	a.check(a.writer().Set(key, codec.Append(nil, &Unsent{Content: pin.Content(), At: pin.At})))
 }
 
 // Unsent returns the next page of the list. Start after the zero value.
 func (s *Store) Unsent(last Unsent) ([]Unsent, error) {
-	from := []byte{unsentKey}
+	from := []byte{meta.UnsentKey}
 	if last.key != nil {
 		from = append(bytes.Clone(last.key), 0)
 	}
-	return page(s, from, []byte{unsentKey + 1}, func(it *pebble.Iterator) (Unsent, error) {
+	return page(s, from, []byte{meta.UnsentKey + 1}, func(it *meta.Iterator) (Unsent, error) {
 		defer it.Next()
 		u := Unsent{key: bytes.Clone(it.Key())}
 		u.At.Segment, u.At.Offset = segment.ID(binary.BigEndian.Uint64(u.key[9:])), int64(binary.BigEndian.Uint64(u.key[17:]))
@@ -59,9 +58,9 @@ func (s *Store) Unsent(last Unsent) ([]Unsent, error) {
 func (s *Store) Sent(sent []Unsent) error {
 	batch := s.db.NewBatch()
 	for _, u := range sent {
-		_ = batch.Delete(u.key, nil) // can't fail without an index
+		_ = batch.Delete(u.key) // can't fail without an index
 	}
-	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+	return errors.Join(s.db.Apply(batch), batch.Close())
 }
 
 // Offered is how far a peer that is being rebuilt has been offered all our bodies. It too is only a hint.
@@ -79,7 +78,7 @@ func (o *Offered) Code(c *codec.Coder) {
 
 // Offered returns what was last saved for one of the peer's disks, or else the start.
 func (s *Store) Offered(peerBirth uint32) (o Offered, err error) {
-	_, err = s.read([]byte{offeredKey}, &o)
+	_, err = s.read([]byte{meta.OfferedKey}, &o)
 	if o.PeerBirth != peerBirth {
 		o = Offered{PeerBirth: peerBirth}
 	}
@@ -88,5 +87,5 @@ func (s *Store) Offered(peerBirth uint32) (o Offered, err error) {
 
 // SaveOffered is durable with the next sync.
 func (s *Store) SaveOffered(o Offered) error {
-	return s.db.Set([]byte{offeredKey}, codec.Append(nil, &o), pebble.NoSync)
+	return s.db.Set([]byte{meta.OfferedKey}, codec.Append(nil, &o))
 }

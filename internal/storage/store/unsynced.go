@@ -5,10 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -71,30 +70,30 @@ func (s *Store) Unsynced(w segment.Write) error {
 	if s.bodies.overdue == nil {
 		s.bodies.overdue = time.AfterFunc(bodyPatience, s.Probe)
 	}
-	return s.db.LogData(codec.Append(nil, &writeNote{write: w, sync: s.bodies.next}), pebble.NoSync)
+	return s.db.Note(codec.Append(nil, &writeNote{write: w, sync: s.bodies.next}))
 }
 
 // syncLogAndBodies commits a sync's own batch. It reports whether that covers any note.
-func (s *Store) syncLogAndBodies(batch *pebble.Batch, at ledger.Position) (noted bool, err error) {
+func (s *Store) syncLogAndBodies(batch *meta.Batch, at ledger.Position) (noted bool, err error) {
 	noted, err = s.startLogSync(batch, at)
 	if err != nil {
 		return false, err
 	}
-	return noted, errors.Join(s.bodies.run(), batch.SyncWait())
+	return noted, errors.Join(s.bodies.run(), batch.AwaitSync())
 }
 
-func (s *Store) startLogSync(batch *pebble.Batch, at ledger.Position) (noted bool, err error) {
+func (s *Store) startLogSync(batch *meta.Batch, at ledger.Position) (noted bool, err error) {
 	defer s.bodies.takeTurn()()
 	noted = s.bodies.overdue != nil
 	if noted {
 		s.bodies.overdue.Stop()
 	}
 	s.bodies.next, s.bodies.overdue = ledger.Position{Epoch: at.Epoch, Seq: at.Seq + 1}, nil
-	return noted, s.db.ApplyNoSyncWait(batch, pebble.Sync)
+	return noted, s.db.StartSync(batch)
 }
 
 // noteEnd follows syncLogAndBodies.
 func (s *Store) noteEnd(at ledger.Position) error {
 	nothing := segment.Write{Named: true} // which 1.1.0 passes over
-	return s.db.LogData(codec.Append(nil, &writeNote{write: nothing, sync: at, ended: true}), pebble.Sync)
+	return s.db.SyncNote(codec.Append(nil, &writeNote{write: nothing, sync: at, ended: true}))
 }

@@ -2,8 +2,8 @@ package store
 
 import (
 	"context"
-	"strings"
 
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -17,13 +17,13 @@ func (s *Store) Warm(ctx context.Context, peerDirty int64, throttle *segment.Thr
 	case <-s.queue.counted:
 	case <-ctx.Done():
 	}
-	if s.db.Metrics().Total().TablesSize > (s.Queue().Accounts+peerDirty)*scatteredCost {
+	if s.db.Stats().TableBytes > (s.Queue().Accounts+peerDirty)*scatteredCost {
 		return
 	}
 	dir := s.opts.FS.PathJoin(s.opts.Dir, metaDir)
 	names, _ := s.opts.FS.List(dir)
 	for _, name := range names {
-		if strings.HasSuffix(name, ".sst") {
+		if meta.IsTable(name) {
 			s.warm(ctx, s.opts.FS.PathJoin(dir, name), throttle)
 		}
 	}

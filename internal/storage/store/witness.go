@@ -17,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // The witness file is a checksum, a length and a protocol.Witness. It fits
@@ -39,7 +40,7 @@ type witness struct {
 // readWitness returns nil if there is none. One that is damaged is as good as none.
 func readWitness(fsys vfs.FS, path string) (*protocol.Witness, error) {
 	data, err := disk.ReadFile(fsys, path)
-	if err != nil && !isDamage(err) {
+	if err != nil && !meta.IsDamage(err) {
 		return nil, fmt.Errorf("reading the witness: %w", err)
 	}
 	data, rest := data[:min(len(data), witnessSize)], data[min(len(data), witnessSize):]

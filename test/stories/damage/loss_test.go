@@ -157,10 +157,10 @@ func TestABackupWaitsForBodiesThatAreStillOnThePeer(t *testing.T) {
 		}))
 		meta, err := store.OpenBackup(backup, "/data")
 		r.Must(err)
-		copied, err := body.OpenBackup(backup, meta.BodyDir(), meta.DB())
+		copied, err := body.OpenBackup(backup, meta.BodyDir(), meta.BodyIndex())
 		r.Must(err)
 		r.Must(copied.Missing(r.T.Context(), func(_ mailbox.ContentID, owners [][]byte) { t.Errorf("the backup lacks %v", store.Users(owners)) }))
-		r.Must(meta.DB().Close())
+		r.Must(meta.Close())
 
 		r.Fault.Store(nil)
 		r.Restore(a, backup)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -17,17 +16,18 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // loseEntry deletes a line of a view behind a side's back.
 func loseEntry(r *rig.Rig, side int, account string) {
 	r.Stop(side)
-	db, err := pebble.Open("/data/meta", &pebble.Options{FS: r.Sides[side].FS})
+	db, err := meta.Open(meta.Options{FS: r.Sides[side].FS, Dir: "/data/meta"}, meta.Plain)
 	r.Must(err)
-	it, err := db.NewIter(nil)
+	it, err := db.NewIter(meta.Span{})
 	r.Must(err)
 	it.SeekGE(append([]byte("a"+account), 0, ledger.EntryKey))
-	r.Must(errors.Join(db.Delete(it.Key(), pebble.Sync), it.Close(), db.Close()))
+	r.Must(errors.Join(errors.Join(db.Delete(it.Key()), db.Sync()), it.Close(), db.Close()))
 	r.Restart(side, r.Sides[side].FS)
 	r.Settle()
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -18,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // Bug K1. A disk that turns up late, as a replaced machine or as a restored data folder, holds acknowledged mail that no other
@@ -234,9 +234,9 @@ func TestTheScrubBringsBackMailThatNoSideLists(t *testing.T) {
 		r.Settle()
 		for side, s := range r.Sides {
 			r.Stop(side)
-			db, err := pebble.Open("/data/meta", &pebble.Options{FS: s.FS})
+			db, err := meta.Open(meta.Options{FS: s.FS, Dir: "/data/meta"}, meta.Plain)
 			r.Must(err)
-			r.Must(errors.Join(db.DeleteRange([]byte("l"), []byte("m"), pebble.Sync), db.Close()))
+			r.Must(errors.Join(errors.Join(db.DeleteRange([]byte("l"), []byte("m")), db.Sync()), db.Close()))
 		}
 		r.Fault.Store(nil)
 		r.Restart(a, r.Sides[a].FS)

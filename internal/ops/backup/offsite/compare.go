@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -13,8 +14,8 @@ import (
 // of the link will do: a side may be linked and lag. See journal/choosing-a-point.md.
 
 // filler gives an assembly some of the moment's keys.
-func (m *moment) filler(ctx context.Context) func(store.Assembly, store.Span) error {
-	return func(a store.Assembly, keys store.Span) error {
+func (m *moment) filler(ctx context.Context) func(store.Assembly, meta.Span) error {
+	return func(a store.Assembly, keys meta.Span) error {
 		if err := m.eachBasePart(ctx, keys, a.AddBase); err != nil {
 			return err
 		}

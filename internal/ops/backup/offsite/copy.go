@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/backup/target"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -173,7 +174,7 @@ func (m *moment) open(ctx context.Context, name string) ([]byte, error) {
 }
 
 // eachBasePart visits those that may have some keys, several at once.
-func (m *moment) eachBasePart(ctx context.Context, keys store.Span, visit func(store.Part) error) error {
+func (m *moment) eachBasePart(ctx context.Context, keys meta.Span, visit func(store.Part) error) error {
 	return each(ctx, fewAtOnce, m.base, func(ctx context.Context, _ int, part basePart) error {
 		if !keys.Overlaps(part.Keys) {
 			return nil
@@ -211,7 +212,7 @@ func (m *moment) eachUse(ctx context.Context, also func(store.Unpacked) error, v
 		}
 		return uses[:0]
 	}
-	return m.eachBasePart(ctx, store.AllKeys, func(part store.Part) error {
+	return m.eachBasePart(ctx, meta.AllKeys, func(part store.Part) error {
 		batch, err := part.Unpack()
 		if err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/ops/backup/target"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -76,7 +77,7 @@ type payload struct {
 
 type basePart struct {
 	Name string
-	Keys store.Span
+	Keys meta.Span
 }
 
 func encodePoint(h header, sealed []byte) []byte {

@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/storage/volume"
 )
@@ -70,26 +71,26 @@ func (c *Copy) Restore(ctx context.Context, to backup.Destination, accounts Acco
 }
 
 func (m *moment) fill(ctx context.Context, to backup.Layout, wanted *wants) (err error) {
-	meta, err := store.Assemble(vfs.Default, to.Dir, store.AllKeys)
+	assembly, err := store.Assemble(vfs.Default, to.Dir, meta.AllKeys)
 	if err != nil {
 		return err
 	}
-	defer func() { err = cmp.Or(err, meta.Close()) }()
-	if err := m.eachUse(ctx, meta.AddUnpacked, wanted.add); err != nil {
+	defer func() { err = cmp.Or(err, assembly.Close()) }()
+	if err := m.eachUse(ctx, assembly.AddUnpacked, wanted.add); err != nil {
 		return err
 	}
-	if err := m.addChanges(ctx, meta); err != nil {
+	if err := m.addChanges(ctx, assembly); err != nil {
 		return err
 	}
-	bodies, err := body.NewLoader(body.Options{FS: vfs.Default, Dir: to.BodyDirs[0], Volumes: volume.Only(vfs.Default, to.BodyDirs...), DB: meta.DB(),
-		Fail: meta.Fail, Log: slog.Default()}, meta.AddTables)
+	bodies, err := body.NewLoader(body.Options{FS: vfs.Default, Dir: to.BodyDirs[0], Volumes: volume.Only(vfs.Default, to.BodyDirs...), Index: assembly.BodyIndex(),
+		Fail: assembly.Fail, Log: slog.Default()}, assembly.AddTables)
 	if err != nil {
 		return err
 	}
 	if err := errors.Join(m.importAll(ctx, bodies, to.Stocked, wanted), bodies.Close()); err != nil {
 		return err
 	}
-	return meta.Finish(m.label)
+	return assembly.Finish(m.label)
 }
 
 func (m *moment) addChanges(ctx context.Context, to store.Assembly) (err error) {

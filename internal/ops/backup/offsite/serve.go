@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/backup"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -59,7 +60,7 @@ type copiedReport struct {
 
 type sentPart struct {
 	Part store.Part
-	Keys store.Span
+	Keys meta.Span
 }
 
 type bodiesRequest struct {
@@ -109,7 +110,7 @@ func Handler(n *node.Node, paths func() AccountPaths) http.Handler {
 		if err := w.Record(a); err != nil || len(a.Changes) > 0 {
 			return err
 		}
-		return f.Base(ctx, func(p store.Part, keys store.Span) error { return writeItem(w, encode(sentPart{p, keys})) })
+		return f.Base(ctx, func(p store.Part, keys meta.Span) error { return writeItem(w, encode(sentPart{p, keys})) })
 	})
 	handle(m, n, askPair, servePair)
 	handle(m, n, askValidity, func(ctx context.Context, f node.Feed, _ bool, w *transfer.Writer) error {

@@ -11,14 +11,13 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
 // Store is a body store whose helpers end the test on an error.
@@ -30,27 +29,25 @@ type Store struct {
 	t    testing.TB
 }
 
-type quiet struct{ pebble.Logger }
+// Syncing says whether a change is made durable.
+type Syncing bool
 
-func (quiet) Infof(string, ...any) {}
+// Its values.
+const (
+	Sync   Syncing = true
+	NoSync Syncing = false
+)
 
 // Open opens a store in dir. Each tweak may change its options.
 func Open(t testing.TB, fs vfs.FS, dir string, tweaks ...func(*body.Options)) *Store {
 	t.Helper()
-	bodies, meta, log := fs.PathJoin(dir, "bodies"), fs.PathJoin(dir, "meta"), slog.New(slog.DiscardHandler)
-	const memTableSize = 32 << 20
-	options := &pebble.Options{
-		FS:     disk.ForPebble(disk.Options{FS: fs, Dir: meta, Ballast: body.Ballast(fs, bodies), MemTableSize: memTableSize, Log: log}),
-		Logger: quiet{pebble.DefaultLogger}, MemTableSize: memTableSize, CacheSize: 128 << 20,
-		// As the server's. The older formats' writer pools channels, which tests on a fake clock can't share.
-		FormatMajorVersion: pebble.FormatValueSeparation,
-	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	db, err := pebble.Open(meta, options)
+	bodies, keys, log := fs.PathJoin(dir, "bodies"), fs.PathJoin(dir, "meta"), slog.New(slog.DiscardHandler)
+	through := disk.ForPebble(disk.Options{FS: fs, Dir: keys, Ballast: body.Ballast(fs, bodies), MemTableSize: meta.MemTableSize, Log: log})
+	db, err := meta.Open(meta.Options{FS: fs, Dir: keys, Through: through, Cache: 128 << 20}, meta.Plain)
 	must.Succeed(t, err)
 	s := &Store{t: t, Options: body.Options{
-		FS: fs, Dir: bodies, DB: db, Claims: new(body.Claims),
-		Sync: func() error { return db.LogData(nil, pebble.Sync) },
+		FS: fs, Dir: bodies, Index: body.Index{DB: db, Linked: new(body.Linked)},
+		Sync: db.Sync,
 		Fail: func(err error) { t.Error(err) },
 		Log:  log,
 	}}
@@ -87,31 +84,34 @@ func (s *Store) Deliver(data []byte) mailbox.ContentID {
 	pin, err := s.Put(s.t.Context(), bytes.NewReader(data), nil)
 	must.Succeed(s.t, err)
 	defer pin.Release()
-	s.Link(pebble.Sync, pin.Content())
+	s.Link(Sync, pin.Content())
 	return pin.Content()
 }
 
 // Link gives each body a reference.
-func (s *Store) Link(sync *pebble.WriteOptions, ids ...mailbox.ContentID) {
+func (s *Store) Link(sync Syncing, ids ...mailbox.ContentID) {
 	for _, id := range ids {
-		s.Options.Claims.Note(id)
+		s.Options.Linked.Note(id)
 	}
 	s.commit(body.Link, sync, ids)
 }
 
 // Delete undoes Link.
-func (s *Store) Delete(sync *pebble.WriteOptions, ids ...mailbox.ContentID) {
+func (s *Store) Delete(sync Syncing, ids ...mailbox.ContentID) {
 	s.commit(body.Unlink, sync, ids)
 	s.Freed(s.Stats().Bytes)
 }
 
-func (s *Store) commit(change func(*pebble.Batch, mailbox.ContentID, []byte), sync *pebble.WriteOptions, ids []mailbox.ContentID) {
+func (s *Store) commit(change func(*meta.Batch, mailbox.ContentID, []byte), sync Syncing, ids []mailbox.ContentID) {
 	batch := s.Options.DB.NewBatch()
 	defer batch.Close()
 	for _, id := range ids {
 		change(batch, id, []byte("owner"))
 	}
-	must.Succeed(s.t, batch.Commit(sync))
+	must.Succeed(s.t, s.Options.DB.Apply(batch))
+	if sync {
+		must.Succeed(s.t, s.Options.DB.Sync())
+	}
 }
 
 // Get reads a whole body. Bytes that don't match the id fail the test.

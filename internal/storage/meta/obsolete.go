@@ -1,4 +1,4 @@
-package store
+package meta
 
 import (
 	"errors"
@@ -72,7 +72,7 @@ func (o *obsoleteFS) write(list []string) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.Write([]byte(withChecksum(strings.Join(list, " ") + "\n")))
+	_, err = f.Write([]byte(disk.WithChecksum(strings.Join(list, " ") + "\n")))
 	return errors.Join(err, f.Sync(), f.Close())
 }
 
@@ -83,8 +83,8 @@ func (o *obsoleteFS) Unwrap() vfs.FS { return o.FS }
 func withoutObsolete(fsys vfs.FS, dir string, tables []string) ([]string, error) {
 	data, _, err := disk.GleanFile(fsys, fsys.PathJoin(dir, obsoleteFile))
 	line, _, _ := strings.Cut(string(data), "\n")
-	if err != nil || string(data) != withChecksum(line+"\n") {
-		return tables, unlessDamage(err)
+	if err != nil || string(data) != disk.WithChecksum(line+"\n") {
+		return tables, UnlessDamage(err)
 	}
 	obsolete := strings.Fields(line)
 	return slices.DeleteFunc(slices.Clone(tables), func(name string) bool { return slices.Contains(obsolete, name) }), nil

@@ -1,14 +1,12 @@
-package store
+package meta
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
-	"strconv"
-	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,44 +37,24 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// logFile is what can be read of one log.
-type logFile struct {
-	name    string
-	batches [][]byte
-	ends    []int // where each of those ends
-	reach   int   // and the last sound chunk
-	holed   bool  // it has a stretch that can't be read, and that is not simply its end
-	torn    bool  // it ends in part of a chunk
+// LogFile is what can be read of one log.
+type LogFile struct {
+	Name    string
+	Batches [][]byte
+	Ends    []int // where each of those ends
+	Reach   int   // and the last sound chunk
+	Holed   bool  // it has a stretch that can't be read, and that is not simply its end
+	Torn    bool  // it ends in part of a chunk
 }
 
-// numberOf returns the number of a file of Pebble's, if its name has that suffix.
-func numberOf(name, suffix string) (uint64, bool) {
-	digits, ok := strings.CutSuffix(name, suffix)
-	number, err := strconv.ParseUint(digits, 10, 64)
-	return number, ok && err == nil
-}
-
-// numbered returns the files of one kind, oldest first.
-func numbered(names []string, suffix string) []string {
-	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		_, ok := numberOf(name, suffix)
-		return !ok
-	})
-	slices.SortFunc(names, byNumber)
-	return names
-}
-
-// byNumber orders names that differ only in a number.
-func byNumber(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }
-
-// readLogs returns those in a folder, oldest first. Some may have been flushed, and wait to be reused.
-func readLogs(fsys vfs.FS, dir string) (logs []logFile, err error) {
-	names, err := listIfThere(fsys, dir)
+// ReadLogs returns those in a folder, oldest first. Some may have been flushed, and wait to be reused.
+func ReadLogs(fsys vfs.FS, dir string) (logs []LogFile, err error) {
+	names, err := disk.ListIfThere(fsys, dir)
 	if err != nil {
 		return nil, err
 	}
 	for _, name := range numbered(names, logSuffix) {
-		log, err := readLog(fsys, dir, name)
+		log, err := ReadLog(fsys, dir, name)
 		if err != nil {
 			return nil, err
 		}
@@ -85,20 +63,21 @@ func readLogs(fsys vfs.FS, dir string) (logs []logFile, err error) {
 	return logs, nil
 }
 
-func readLog(fsys vfs.FS, dir, name string) (logFile, error) {
+// ReadLog reads one.
+func ReadLog(fsys vfs.FS, dir, name string) (LogFile, error) {
 	data, whole, err := disk.GleanFile(fsys, fsys.PathJoin(dir, name))
 	if err != nil {
-		return logFile{}, err
+		return LogFile{}, err
 	}
 	number, _ := numberOf(name, logSuffix)
-	log := logFile{name: name, holed: !whole}
+	log := LogFile{Name: name, Holed: !whole}
 	log.parse(data, uint32(number))
-	rest := data[log.reach:]
-	log.torn = len(rest) > 0 && (len(rest) < shortHeader || binary.LittleEndian.Uint32(rest[7:]) == uint32(number))
+	rest := data[log.Reach:]
+	log.Torn = len(rest) > 0 && (len(rest) < shortHeader || binary.LittleEndian.Uint32(rest[7:]) == uint32(number))
 	return log, nil
 }
 
-func (l *logFile) parse(data []byte, number uint32) {
+func (l *LogFile) parse(data []byte, number uint32) {
 	var begun []byte // nil between batches
 	skipped := false
 	for at := 0; at < len(data); {
@@ -111,10 +90,10 @@ func (l *logFile) parse(data []byte, number uint32) {
 			continue
 		}
 		if skipped {
-			l.holed, begun, skipped = true, nil, false
+			l.Holed, begun, skipped = true, nil, false
 		}
 		at += size
-		l.reach = at
+		l.Reach = at
 		switch {
 		case which == onlyPart || which == firstPart:
 			begun = append([]byte{}, payload...)
@@ -123,7 +102,7 @@ func (l *logFile) parse(data []byte, number uint32) {
 		}
 		if which == onlyPart || which == lastPart {
 			if len(begun) >= batchrepr.HeaderLen {
-				l.batches, l.ends = append(l.batches, begun), append(l.ends, at)
+				l.Batches, l.Ends = append(l.Batches, begun), append(l.Ends, at)
 			}
 			begun = nil
 		}
@@ -160,19 +139,19 @@ func chunkAt(data []byte, number uint32) (payload []byte, which part, size int) 
 }
 
 // span returns the sequence numbers that a log's batches took: from the first, and up to but without the second.
-func (l logFile) span() (from, to uint64) {
-	first, _ := batchrepr.ReadHeader(l.batches[0])
-	last, _ := batchrepr.ReadHeader(l.batches[len(l.batches)-1])
+func (l LogFile) span() (from, to uint64) {
+	first, _ := batchrepr.ReadHeader(l.Batches[0])
+	last, _ := batchrepr.ReadHeader(l.Batches[len(l.Batches)-1])
 	return uint64(first.SeqNum), uint64(last.SeqNum) + uint64(last.Count)
 }
 
-// unbroken reports whether nothing is missing in the logs, or between them.
-func unbroken(logs []logFile) bool {
+// Unbroken reports whether nothing is missing in the logs, or between them.
+func Unbroken(logs []LogFile) bool {
 	var next uint64
 	for _, log := range logs {
-		if log.holed {
+		if log.Holed {
 			return false
-		} else if len(log.batches) == 0 {
+		} else if len(log.Batches) == 0 {
 			continue
 		}
 		from, to := log.span()
@@ -182,4 +161,45 @@ func unbroken(logs []logFile) bool {
 		next = to
 	}
 	return true
+}
+
+// A LogWrite is what Pebble has written to a log at once: whole chunks, and perhaps padding.
+type LogWrite struct {
+	Log  uint32
+	Data []byte
+}
+
+// A LogDecoder makes batches of all the writes to the logs from some moment on.
+type LogDecoder struct {
+	begun []byte        // of a batch whose end is still to come
+	next  pebble.SeqNum // 0 before the first batch
+}
+
+// Batches returns those that the next writes complete. It also reports whether each begins at the sequence number where the last ended.
+func (d *LogDecoder) Batches(writes []LogWrite) (batches [][]byte, unbroken bool) {
+	for _, w := range writes {
+		for {
+			payload, which, size := chunkAt(w.Data, w.Log)
+			if size == 0 {
+				break
+			}
+			w.Data = w.Data[size:]
+			if which == onlyPart || which == firstPart {
+				d.begun = slices.Clip(payload)
+			} else if d.begun != nil {
+				d.begun = append(d.begun, payload...)
+			}
+			if which != onlyPart && which != lastPart {
+				continue
+			}
+			header, whole := batchrepr.ReadHeader(d.begun)
+			if !whole {
+				continue
+			} else if d.next != 0 && header.SeqNum != d.next {
+				return nil, false
+			}
+			batches, d.begun, d.next = append(batches, d.begun), nil, header.SeqNum+pebble.SeqNum(header.Count)
+		}
+	}
+	return batches, true
 }

@@ -1,13 +1,10 @@
-package store
+package meta
 
 import (
-	"context"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // Pebble compacts after every second flush, and rewrites all of the next level for that, since the body index has no order of arrival.
@@ -57,11 +54,8 @@ type compactions struct {
 
 func depth(db *pebble.DB) int32 { return db.Metrics().Levels[0].Sublevels }
 
-// AwaitCompactions waits while those are far behind. It comes before a large commit that no client waits for.
-func (s *Store) AwaitCompactions(ctx context.Context) {
-	for s.Err() == nil && depth(s.db) > maxDepth && sleep.For(ctx, glance) {
-	}
-}
+// CompactionsLag reports whether those are so far behind that a large commit should wait.
+func (db *DB) CompactionsLag() bool { return depth(db.pebble) > maxDepth }
 
 func (c *compactions) Register(_ int, db pebble.DBForCompaction) {
 	c.db, c.wake, c.stop = db.(*pebble.DB), make(chan struct{}, 1), make(chan struct{})

@@ -1,4 +1,4 @@
-package store
+package meta
 
 import (
 	"bytes"
@@ -51,11 +51,11 @@ type cursor struct {
 // open reports false if the table has no first key, or is damaged. So is one that was being written.
 func (c *cursor) open(fsys vfs.FS) (found bool, err error) {
 	if c.table, err = openTable(context.Background(), fsys, c.path); err != nil {
-		return false, unlessDamage(err)
+		return false, UnlessDamage(err)
 	}
 	it, err := c.table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	if err != nil {
-		return false, unlessDamage(err)
+		return false, UnlessDamage(err)
 	}
 	c.Iterator = it
 	return c.advance(true), nil
@@ -63,7 +63,7 @@ func (c *cursor) open(fsys vfs.FS) (found bool, err error) {
 
 func (c *cursor) close() (err error) {
 	if c.Iterator != nil {
-		err = cmp.Or(unlessDamage(c.Error()), unlessDamage(c.Close()))
+		err = cmp.Or(UnlessDamage(c.Error()), UnlessDamage(c.Close()))
 	}
 	if c.table != nil {
 		_ = c.table.Close() // it was only read
@@ -125,7 +125,7 @@ func (m *merger) add(path string) error {
 	c := &cursor{path: path, rank: len(m.next)}
 	found, err := c.open(m.fs)
 	if err == nil && c.table != nil {
-		err = unlessDamage(m.addErased(c.table))
+		err = UnlessDamage(m.addErased(c.table))
 	}
 	if found {
 		c.key = c.key.Clone()
@@ -165,7 +165,7 @@ func (m *merger) each(visit func(key, value []byte) error) error {
 		}
 		if key := c.key.UserKey; !bytes.Equal(key, last) {
 			last = append(last[:0], key...)
-			if key[0] != shelfKey { // a shelf never was in a log, so it may be later than one that is still to be flushed
+			if key[0] != ShelfKey { // a shelf never was in a log, so it may be later than one that is still to be flushed
 				m.highest = max(m.highest, c.key.SeqNum())
 			}
 			for ; len(m.erased) > 0 && bytes.Compare(m.erased[0].from, key) <= 0; m.erased = m.erased[1:] {
@@ -195,8 +195,8 @@ func (m *merger) close() (err error) {
 	return err
 }
 
-// mergeInto fills an empty database from the tables and the logs of a folder.
-func mergeInto(db *pebble.DB, fsys vfs.FS, dir string, tables []string, logs []logFile) (err error) {
+// Merge fills an empty database from the tables and the logs of a folder.
+func (db *DB) Merge(fsys vfs.FS, dir string, tables []string, logs []LogFile) (err error) {
 	if tables, err = withoutObsolete(fsys, dir, tables); err != nil {
 		return err
 	}
@@ -207,16 +207,16 @@ func mergeInto(db *pebble.DB, fsys vfs.FS, dir string, tables []string, logs []l
 			return err
 		}
 	}
-	if err := m.each(func(key, value []byte) error { return db.Set(key, value, pebble.NoSync) }); err != nil {
+	if err := m.each(db.Set); err != nil {
 		return err
 	}
 	for _, log := range unflushed(logs, uint64(m.highest)) {
-		for _, data := range log.batches {
+		for _, data := range log.Batches {
 			batch := db.NewBatch()
-			if err := batch.SetRepr(data); err != nil {
+			if err := batch.raw().SetRepr(data); err != nil {
 				return err
 			}
-			if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+			if err := errors.Join(db.Apply(batch), batch.Close()); err != nil {
 				return err
 			}
 		}
@@ -226,8 +226,8 @@ func mergeInto(db *pebble.DB, fsys vfs.FS, dir string, tables []string, logs []l
 
 // unflushed returns the logs to replay over tables that reach a sequence number. One that has been flushed does
 // no harm if all that came after it is replayed too, but on its own it would undo later changes.
-func unflushed(logs []logFile, highest uint64) []logFile {
-	logs = slices.DeleteFunc(slices.Clone(logs), func(l logFile) bool { return len(l.batches) == 0 })
+func unflushed(logs []LogFile, highest uint64) []LogFile {
+	logs = slices.DeleteFunc(slices.Clone(logs), func(l LogFile) bool { return len(l.Batches) == 0 })
 	next := highest + 1
 	for i, log := range slices.Backward(logs) {
 		from, to := log.span()

@@ -1,4 +1,4 @@
-package store
+package meta
 
 import (
 	"strings"
@@ -10,32 +10,32 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// stopAtFailures has a call that fails stop the store on the spot, until lift is called. A start can't leave that to Pebble.
+// stopAtFailures has a call that fails stop the store on the spot, until Opened is called. A start can't leave that to Pebble.
 // It repeats a failed flush for ever. It panics at a failed sync of the folder, and if it gives up opening after a flush,
 // as that starts work in the background. A panic would end the process with no plain error, or pass for damage.
-func (s *Store) stopAtFailures(o *pebble.Options) (lift func()) {
-	checked := &checkedFS{o.FS, s, new(atomic.Bool)} // a pointer, as Pebble compares file systems when it takes a table
-	o.FS = checked
-	return func() { checked.lifted.Store(true) }
+func (db *DB) stopAtFailures(p *pebble.Options) {
+	p.FS = &checkedFS{p.FS, db} // a pointer, as Pebble compares file systems when it takes a table
 }
+
+// Opened ends a start. From then on Pebble deals with the failed calls that it can survive.
+func (db *DB) Opened() { db.opened.Store(true) }
 
 // checkedFS checks the outcome of each call that can fail an opening, once that has read what it needs.
 type checkedFS struct {
 	vfs.FS
-	s      *Store
-	lifted *atomic.Bool
+	db *DB
 }
 
 // stop returns only if there is no error.
 func (c checkedFS) stop(err error) error {
 	if err != nil {
-		pebbleLog{c.s}.Fatalf("%v", err)
+		c.db.o.Fatal(err)
 	}
 	return nil
 }
 
 func (c checkedFS) check(err error) error {
-	if c.lifted.Load() {
+	if c.db.opened.Load() {
 		return err
 	}
 	return c.stop(err)
@@ -93,7 +93,7 @@ func (c checkedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory
 // OpenDir keeps the database's own folder checked for good, as Pebble panics if that fails to sync when it starts a log.
 func (c checkedFS) OpenDir(name string) (vfs.File, error) {
 	f, err := c.FS.OpenDir(name)
-	if err != nil || c.lifted.Load() {
+	if err != nil || c.db.opened.Load() {
 		return c.file(f, err)
 	}
 	return checkedFile{f, c.stop}, nil

@@ -1,4 +1,4 @@
-package store
+package meta
 
 import (
 	"log/slog"
@@ -14,16 +14,16 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-func TestGiveWayWaitsOnlyForAFlushThatIsBehindAndCanEnd(t *testing.T) {
+func TestACommitWaitsOnlyForAFlushThatIsBehindAndCanEnd(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
-		s := &Store{fs: disk.ForPebble(disk.Options{FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)})}
+		db, fs := new(DB), disk.ForPebble(disk.Options{FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)})
 		var events pebble.EventListener
-		s.flushes.listen(&events)
+		db.flushes.listen(&events)
 		var waiting atomic.Int64
 		expect := func(when string, want int64) {
 			waiting.Add(1)
 			go func() {
-				s.GiveWay(t.Context())
+				db.AwaitFlush(t.Context(), fs.Waiting)
 				waiting.Add(-1)
 			}()
 			if time.Sleep(time.Second); waiting.Load() != want {
@@ -40,7 +40,7 @@ func TestGiveWayWaitsOnlyForAFlushThatIsBehindAndCanEnd(t *testing.T) {
 		events.FlushBegin(pebble.FlushInfo{})
 		events.WALCreated(pebble.WALCreateInfo{})
 		expect("behind again", 1)
-		go s.fs.Retry(func() error {
+		go fs.Retry(func() error {
 			if t.Context().Err() != nil {
 				return nil
 			}
