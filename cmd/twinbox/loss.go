@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/replication/repair"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/support/amount"
@@ -65,7 +66,7 @@ func (c lossListCommand) Run() error {
 		return cmp.Or(printJSON(map[string]any{"health": health, "sides": sides}), exitWith(health))
 	}
 	printLosses(sides)
-	if slices.ContainsFunc(slices.Concat(sides[0].Messages, sides[1].Messages), func(m replica.LostMessage) bool { return !m.PeerToo }) {
+	if slices.ContainsFunc(slices.Concat(sides[0].Messages, sides[1].Messages), func(m repair.LostMessage) bool { return !m.PeerToo }) {
 		fmt.Println("\nA side repairs its damaged mail from its peer, once they are linked and it has room: see `twinbox status`.")
 	}
 	if listed {
@@ -137,7 +138,7 @@ func (c lossAcknowledgeCommand) Run() error {
 // printLosses prints each message once, and returns how many there are.
 func printLosses(sides [2]admin.Lost) (total int64) {
 	type row struct {
-		replica.LostMessage
+		repair.LostMessage
 		name, where string
 	}
 	var rows []row

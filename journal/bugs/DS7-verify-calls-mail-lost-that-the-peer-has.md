@@ -4,7 +4,7 @@
 
 - **Promise:** D30 and D63: the operator is told the facts.
 - **Shows:** Side b is full, and one of its bodies has rotted. Side a is linked, and has it whole. `verify` says "1 lost", and "the peer was away or has no good copy". `loss` sends the operator to a backup, or to `loss acknowledge`. All that is needed is room: it then heals by itself.
-- **Cause:** `scrubPass.findings` (replica/scrub_pass.go) adds `Damaged` to `Lost`, and `judgeVerified` knows only those two reasons.
+- **Cause:** `scrubPass.findings` (repair/scrub_pass.go) adds `Damaged` to `Lost`, and `judgeVerified` knows only those two reasons.
 - **Earlier builds:** 1.1.0 and 2b23a2a5 have it too.
 - **Fix:** on a linked side that takes no bodies, damaged ones count as `unrepaired_bodies`, and not as lost. `verify` says to make room, and to give up neither disk. `loss` says that damaged mail is repaired from the peer.
   Both still exit with 2, as damage is left.

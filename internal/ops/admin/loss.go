@@ -8,14 +8,14 @@ import (
 	"net/url"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/replication/repair"
 )
 
 // Lost is one side's messages that are damaged or lost, or those of them that it has just deleted.
 type Lost struct {
 	Side  string `json:"side"`
 	Error string `json:"error,omitempty"`
-	replica.LostMail
+	repair.LostMail
 	// Names has the names that the messages' accounts have now, by key.
 	Names map[string]string `json:"names,omitempty"`
 }
@@ -34,7 +34,7 @@ func (c Client) Acknowledge(ctx context.Context, account string, alone bool) (si
 func (s *server) losses(ctx context.Context, r *http.Request) (sides [2]Lost, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectPatience)
 	defer cancel()
-	lost, errs := askBoth[replica.LostMail](ctx, s, question{Verb: lossVerb, Account: r.URL.Query().Get("account")})
+	lost, errs := askBoth[repair.LostMail](ctx, s, question{Verb: lossVerb, Account: r.URL.Query().Get("account")})
 	for i, err := range errs {
 		sides[i] = s.lostOn(mailbox.Side(i), lost[i], err)
 	}
@@ -45,12 +45,12 @@ func (s *server) losses(ctx context.Context, r *http.Request) (sides [2]Lost, _ 
 func (s *server) acknowledge(ctx context.Context, r *http.Request) (sides [2]Lost, _ error) {
 	account, alone := r.URL.Query().Get("account"), r.URL.Query().Get("alone") == "true"
 	deleted, err := s.Node.Acknowledge(ctx, account, alone)
-	if errors.Is(err, replica.ErrPeerMayHaveIt) {
+	if errors.Is(err, repair.ErrPeerMayHaveIt) {
 		return sides, refusal{http.StatusConflict, fmt.Errorf("%w: wait for the link or, if the peer's disk is gone for good, add --alone", err)}
 	}
 	disk := s.Node.Disk()
 	sides[disk.Side] = s.lostOn(disk.Side, deleted, err)
-	var rest replica.LostMail
+	var rest repair.LostMail
 	if err = nil; !alone {
 		err = s.askPeer(ctx, question{Side: disk.Side.Peer(), Pair: disk.Pair, Verb: acknowledgeVerb, Account: account}, &rest)
 	}
@@ -58,7 +58,7 @@ func (s *server) acknowledge(ctx context.Context, r *http.Request) (sides [2]Los
 	return sides, nil
 }
 
-func (s *server) lostOn(side mailbox.Side, mail replica.LostMail, err error) Lost {
+func (s *server) lostOn(side mailbox.Side, mail repair.LostMail, err error) Lost {
 	lost := Lost{Side: side.String(), LostMail: mail, Names: map[string]string{}}
 	for _, m := range mail.Messages {
 		lost.Names[m.Account] = s.Monitor.NameOf(m.Account)

@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/ops/inspect"
 	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/replication/repair"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
@@ -62,7 +63,7 @@ func (s *server) inspect(ctx context.Context, r *http.Request) (p inspect.Pair, 
 type Verified struct {
 	Side  string `json:"side"`
 	Error string `json:"error,omitempty"`
-	replica.Findings
+	repair.Findings
 }
 
 func (s *server) verify(ctx context.Context, r *http.Request) (sides [2]Verified, _ error) {
@@ -70,7 +71,7 @@ func (s *server) verify(ctx context.Context, r *http.Request) (sides [2]Verified
 	if err != nil || run == 0 {
 		run = time.Now().UnixMicro()
 	}
-	found, errs := askBoth[replica.Findings](ctx, s, question{Verb: verifyVerb, Run: run})
+	found, errs := askBoth[repair.Findings](ctx, s, question{Verb: verifyVerb, Run: run})
 	for i, err := range errs {
 		if sides[i] = (Verified{Side: mailbox.Side(i).String(), Findings: found[i]}); err != nil {
 			sides[i].Error = err.Error()

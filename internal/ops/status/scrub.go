@@ -5,18 +5,18 @@ import (
 	"math"
 	"time"
 
-	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/replication/repair"
 )
 
 // Scrub is how far a side has got with checking its disk.
 type Scrub struct {
 	// LastPassAge is the time since the scrub, or verify, last got to the end. It is nil if neither has on this disk.
-	LastPassAge *Seconds              `json:"last_pass_age_seconds"`
-	Background  replica.ScrubProgress `json:"background"`
-	Verify      replica.ScrubProgress `json:"verify"`
+	LastPassAge *Seconds             `json:"last_pass_age_seconds"`
+	Background  repair.ScrubProgress `json:"background"`
+	Verify      repair.ScrubProgress `json:"verify"`
 }
 
-func scrubOf(s replica.ScrubStatus) Scrub {
+func scrubOf(s repair.ScrubStatus) Scrub {
 	scrub := Scrub{Background: s.Background, Verify: s.Verify}
 	if s.LastWhole != 0 {
 		scrub.LastPassAge = new(seconds(max(0, time.Since(time.Unix(s.LastWhole, 0)))))

@@ -8,6 +8,7 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/lodging"
+	"twinbox.dev/twinbox/internal/replication/repair"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
@@ -148,7 +149,7 @@ type Side struct {
 	ImportingNames []string `json:"importing_account_names,omitempty"`
 	// Gaps are the events at which mail may have gone missing, until the operator acknowledges them.
 	Gaps []replica.Gap `json:"gaps"`
-	replica.LostDisk
+	repair.LostDisk
 	// Checking says that the counts may be too low, for a moment after the start or after damage is found.
 	Checking bool `json:"checking,omitempty"`
 

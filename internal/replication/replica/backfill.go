@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/sleep"
+	"twinbox.dev/twinbox/internal/support/waits"
 )
 
 // A long link takes more offers at once: each lasts two round trips, and clients may have pulled most of its bodies already.
@@ -62,7 +63,7 @@ func (b *backfill) run(beingRebuilt bool) error {
 	if err != nil {
 		return err
 	}
-	o := &offering{link: b.link, sieve: sieve, sharing: 1, mu: newLock()}
+	o := &offering{link: b.link, sieve: sieve, sharing: 1, mu: waits.NewLock()}
 	o.group, o.ctx = errgroup.WithContext(b.ctx)
 	o.group.SetLimit(bodysync.MaxOffers)
 	o.room = semaphore.NewWeighted(offerBytes * min(minOffers+int64(b.roundTrip/timePerOffer), maxOffers))
@@ -94,7 +95,7 @@ type offering struct {
 	room   *semaphore.Weighted // in bytes
 	ctx    context.Context     // ends if one of them fails
 
-	mu      lock
+	mu      waits.Lock
 	sharing int64    // from 1 to maxSharing
 	open    []*offer // in order, from the first that the peer has yet to answer
 }

@@ -6,6 +6,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/support/waits"
 )
 
 // batch is steps that no client waits for, which one worker runs in a row for neighbouring accounts.
@@ -25,7 +26,7 @@ type batch struct {
 	ticketMu sync.Mutex
 	ticket   store.Ticket // the last that any of its messages waits for
 
-	mu    lock        // not held while a step runs, so that a slow one keeps no other from its commit
+	mu    waits.Lock  // not held while a step runs, so that a slow one keeps no other from its commit
 	steps []stepped   // that have yet to be committed, and whose accounts are locked
 	late  *time.Timer // commits them
 }
@@ -39,7 +40,7 @@ const (
 // inBatch waits for a turn, and runs steps in a batch. Their accounts must have been acquired.
 func (l *link) inBatch(steps func(*batch)) {
 	defer l.takeTurn(nil, nil)()
-	b := &batch{link: l, number: l.r.accounts.batches.Add(1), reader: l.r.store.NewReader(), mu: newLock()}
+	b := &batch{link: l, number: l.r.accounts.batches.Add(1), reader: l.r.store.NewReader(), mu: waits.NewLock()}
 	steps(b)
 	b.commit()
 	b.reader.Close()

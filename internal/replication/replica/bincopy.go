@@ -159,7 +159,7 @@ func (b *Bins) keepHeldCopied() {
 	var told string
 	var grew <-chan struct{}
 	for s := r.state.Load(); r.sleep(heldCopyRest) && r.pause(r.ctx, s.replaced, grew, time.Second) == nil; {
-		grew = b.held.uncopied.grew.listen()
+		grew = b.held.uncopied.grew.Listen()
 		s = r.state.Load()
 		if s.link != on {
 			on, copied = s.link, map[string]ledger.Tally{}

@@ -247,3 +247,15 @@ func (r *Replica) spareBodies() {
 	}
 	r.spare.paused = pause
 }
+
+// pull is Carrier.Fetch for bodies whose facts are stored here. One whose pin is nil has become lost.
+func (l *link) pull(ctx context.Context, ids []mailbox.ContentID, meanSize int64, urgent bool) ([]*body.Pin, error) {
+	l.awaitSturdy()
+	pins, err := l.carrier.Fetch(ctx, ids, meanSize, urgent)
+	for i, pin := range pins {
+		if pin == nil {
+			l.r.crew.Losses.Lose(ids[i])
+		}
+	}
+	return pins, err
+}

@@ -18,7 +18,7 @@ type census struct {
 
 func (l *link) takeCensus() {
 	var all int64
-	_ = each(l.ctx, l.r.store.Accounts, func(q store.Queued) error { // the catch-up meets the same error
+	_ = Each(l.ctx, l.r.store.Accounts, func(q store.Queued) error { // the catch-up meets the same error
 		all += q.Changes
 		return nil
 	})

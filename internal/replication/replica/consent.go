@@ -39,7 +39,7 @@ func (r *Replica) AnyWithMail(ctx context.Context) (found string, _ error) {
 		return "", store.ErrClosed
 	}
 	defer r.workers.Done()
-	err := each(ctx, r.store.Accounts, func(q store.Queued) error {
+	err := Each(ctx, r.store.Accounts, func(q store.Queued) error {
 		if found != "" {
 			return nil
 		}

@@ -47,7 +47,7 @@ func (l *link) copyQueue() error {
 	}
 	var accounts errgroup.Group
 	accounts.SetLimit(copyWindow)
-	err := each(l.ctx, l.r.store.Dirty, func(q store.Queued) error {
+	err := Each(l.ctx, l.r.store.Dirty, func(q store.Queued) error {
 		accounts.Go(func() error { return l.copyAccount(q.Account) })
 		return nil
 	})
@@ -108,7 +108,7 @@ func (l *link) pullInTurn() {
 	}
 	for sleep.For(l.ctx, l.r.timing.Interval()) {
 		if l.turnedAway.Swap(false) {
-			l.fail(each(l.ctx, l.r.store.Dirty, visit))
+			l.fail(Each(l.ctx, l.r.store.Dirty, visit))
 		}
 	}
 }

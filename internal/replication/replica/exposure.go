@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/volume"
+	"twinbox.dev/twinbox/internal/support/waits"
 )
 
 // Exposure is the mail that may be on one disk only, though it is in no backlog.
@@ -23,9 +25,9 @@ type Exposure struct {
 }
 
 // judgeSafety is the one place that says whether a disk could be taken away. Operators replace disks on its word.
-func (r *Replica) judgeSafety(s *Status) {
+func (r *Replica) judgeSafety(s *Status, owed Debt) {
 	held := r.bins.held.uncopied.sum()
-	s.Exposure = Exposure{Held: held.Tally, HeldSince: held.since, Damaged: s.Losses.Damaged, DamagedSince: s.Losses.damagedSince}
+	s.Exposure.Held, s.Exposure.HeldSince = held.Tally, held.since
 	// Mail that has just been deleted is counted, but gets a moment to cross, as new mail does.
 	heldIsLate := len(held.newHolds) > 0 || held.Messages > 0 && (!s.KeepsUp || time.Since(held.since) > s.Lease)
 	volumeGone := slices.ContainsFunc(s.Bodies.Volumes, func(v body.VolumeStats) bool { return v.State == volume.Missing })
@@ -34,9 +36,9 @@ func (r *Replica) judgeSafety(s *Status) {
 	if binIsLate {
 		s.Exposure.DeletedSince = slices.MaxFunc([]time.Time{missed, s.Since}, time.Time.Compare)
 	}
-	restCrossed := s.CaughtUp && !heldIsLate && s.Losses.Damaged == 0
+	restCrossed := s.CaughtUp && !heldIsLate && owed&OwesMail == 0
 	s.crossed = restCrossed && !binIsLate
-	liveIsSafe := restCrossed && !s.Checking && !volumeGone
+	liveIsSafe := restCrossed && owed&OwesCheck == 0 && !volumeGone
 	s.Safe, s.OnlyDeletedLeft = liveIsSafe && !binIsLate, liveIsSafe && binIsLate
 }
 
@@ -60,7 +62,7 @@ func (g growth) and(later growth) growth {
 type uncopied struct {
 	mu             sync.Mutex
 	offered, newer growth
-	grew           bell
+	grew           waits.Bell
 }
 
 func (u *uncopied) sum() growth {
@@ -111,5 +113,20 @@ func (a *account) noteHeld() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.newer = u.newer.and(more)
-	u.grew.ring()
+	u.grew.Ring()
+}
+
+// ProvesSafe gives new mail two leases to cross. Mail may have come while this side was down, or since the verify passed its account.
+func (r Inside) ProvesSafe(ctx context.Context) bool {
+	const looks = 200
+	for range looks {
+		s := r.Status()
+		if s.crossed && s.Backlog.Lacking == 0 {
+			return true
+		}
+		if !s.Linked || ctx.Err() != nil || !r.sleep(2*s.Lease/looks) {
+			break
+		}
+	}
+	return false
 }

@@ -60,8 +60,8 @@ func (r *Replica) logGaps() {
 	}
 }
 
-// acknowledgeGaps returns those that were open.
-func (r *Replica) acknowledgeGaps() (gaps []Gap, err error) {
+// AcknowledgeGaps returns those that were open.
+func (r Inside) AcknowledgeGaps() (gaps []Gap, err error) {
 	r.diskMu.Lock()
 	defer r.diskMu.Unlock()
 	if gaps = r.Gaps(); len(gaps) == 0 {
@@ -82,7 +82,7 @@ func (r *Replica) offerAll() error {
 	if gap == 0 {
 		return nil
 	}
-	if err := each(r.ctx, r.store.Accounts, func(q store.Queued) error {
+	if err := Each(r.ctx, r.store.Accounts, func(q store.Queued) error {
 		if err := r.store.Admit(); err != nil {
 			return err
 		}

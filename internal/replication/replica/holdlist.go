@@ -9,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/support/waits"
 )
 
 // holdList keeps store.Holds. The account's note is the truth, but both sides may be restored from before it.
@@ -17,7 +18,7 @@ type holdList struct {
 	mu         sync.Mutex
 	holds      store.Holds
 	unsaved    bool
-	changed    bell
+	changed    waits.Bell
 	reinstated atomic.Bool // until then the side is not current, and so destroys nothing
 }
 
@@ -43,7 +44,7 @@ func (h *holdList) note(account string, hold mailbox.Note) {
 		return
 	}
 	h.unsaved = true
-	h.changed.ring()
+	h.changed.Ring()
 }
 
 func (h *holdList) all() store.Holds {
@@ -63,7 +64,7 @@ func (h *holdList) swapUnsaved(now bool) (was bool) {
 func (b *Bins) keepHoldsListed() {
 	r, h := b.r, &b.holds
 	for begun, told := false, false; ; {
-		changed, s := h.changed.listen(), r.state.Load()
+		changed, s := h.changed.Listen(), r.state.Load()
 		// Until then the peer may know that an account has left, or the account's records be replaced.
 		if status := r.Status(); !begun && status.Ready && (s.link == nil || s.current) {
 			begun = b.reinstateHolds() == nil

@@ -41,14 +41,14 @@ func (r *Replica) takeFromReplaced(v *peer.Visit, b bequest, visitor *protocol.D
 // bodiless returns the accounts that have damaged or lost mail, or are waiting for bodies.
 func (r *Replica) bodiless() ([]string, error) {
 	var names []string
-	err := each(r.ctx, r.store.Dirty, func(q store.Queued) error {
+	err := Each(r.ctx, r.store.Dirty, func(q store.Queued) error {
 		if q.Lacking.Messages > 0 {
 			names = append(names, q.Account)
 		}
 		return nil
 	})
 	// Afresh, and second: a body that is no longer waited for may have been found lost just now.
-	losses, reviewErr := r.review(r.ctx)
+	losses, reviewErr := r.crew.Losses.Review(r.ctx)
 	return slices.Concat(names, losses.Accounts), errors.Join(err, reviewErr)
 }
 
@@ -60,7 +60,7 @@ func (r *Replica) awaitBothDisks(began *state) error {
 	}
 	ctx, cancel := context.WithTimeout(began.link.ctx, handOverPatience)
 	defer cancel()
-	if _, err := r.review(ctx); err != nil {
+	if _, err := r.crew.Losses.Review(ctx); err != nil {
 		return err
 	}
 	if _, err := began.link.Calls.Call(ctx, []byte{callRepair}); err != nil { // for the lost bodies that the visitor has brought
@@ -75,7 +75,7 @@ func (r *Replica) awaitBothDisks(began *state) error {
 func (r *Replica) awaitBacklog(ctx context.Context, hasCrossed func(l *ledger.Ledger, own uint64) bool) error {
 	// A busy account is never done with its later changes. And all are noted first, or each would cost a round trip.
 	due := map[string]uint64{}
-	err := each(ctx, r.store.Dirty, func(q store.Queued) error {
+	err := Each(ctx, r.store.Dirty, func(q store.Queued) error {
 		return r.Peek(q.Account, func(l *ledger.Ledger) { due[q.Account] = l.Own })
 	})
 	for name, own := range due {

@@ -84,7 +84,7 @@ func (s lodgingSide) Gather(name string, from lodging.Cursor, thorough bool) (st
 }
 
 func (s lodgingSide) EachDirty(ctx context.Context, visit func(string)) error {
-	return each(ctx, s.r.store.Dirty, func(q store.Queued) error {
+	return Each(ctx, s.r.store.Dirty, func(q store.Queued) error {
 		if q.Changes+q.PeerLacks.Messages > 0 {
 			visit(q.Account)
 		}

@@ -83,7 +83,7 @@ func (r *Replica) accountsWith(messages int64, known func(account string) bool) 
 	}
 	defer r.workers.Done()
 	unknown := func(after string) ([]store.Queued, error) { return r.store.AccountsBut(after, known) }
-	err := each(r.ctx, unknown, func(q store.Queued) error {
+	err := Each(r.ctx, unknown, func(q store.Queued) error {
 		if q.Changes >= messages {
 			names = append(names, q.Account)
 		}
@@ -152,7 +152,7 @@ func (r *Replica) stopIdleWatches() {
 // and since when at the earliest. It reads the whole queue of dirty accounts.
 func (r *Replica) Oldest(ctx context.Context) (account string, since time.Time, err error) {
 	older := func(t time.Time) bool { return account == "" || t.Before(since) }
-	err = each(ctx, r.dirtyUnlessClosed, func(q store.Queued) error {
+	err = Each(ctx, r.dirtyUnlessClosed, func(q store.Queued) error {
 		began := time.Unix(q.Since, 0)
 		if q.Changes+q.PeerLacks.Messages == 0 || !older(began) {
 			return nil

@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/registrar"
 	"twinbox.dev/twinbox/internal/support/sleep"
+	"twinbox.dev/twinbox/internal/support/waits"
 )
 
 const (
@@ -39,7 +40,7 @@ type petitioner struct {
 	r    *Replica
 	wake chan struct{}
 	// consulting is held from a fence until the disk has its outcome. A hello waits for that.
-	consulting lock
+	consulting waits.Lock
 
 	mu      sync.Mutex
 	due     []merge.Raise
@@ -47,7 +48,7 @@ type petitioner struct {
 }
 
 func startPetitioner(r *Replica) *petitioner {
-	p := &petitioner{r: r, wake: make(chan struct{}, 1), consulting: newLock()}
+	p := &petitioner{r: r, wake: make(chan struct{}, 1), consulting: waits.NewLock()}
 	r.workers.Go(p.run)
 	return p
 }

@@ -216,7 +216,7 @@ func (l *link) pullPass() bool {
 			return failed
 		})
 	}
-	err := each(l.ctx, l.r.store.Dirty, func(q store.Queued) error {
+	err := Each(l.ctx, l.r.store.Dirty, func(q store.Queued) error {
 		if q.Lacking.Messages > 0 {
 			next <- q
 		}
@@ -252,7 +252,7 @@ func (r *Replica) startRecheck(ids []mailbox.ContentID) {
 	if len(ids) > 0 && r.enlist() { // it outlasts the link
 		go func() {
 			defer r.workers.Done()
-			r.recheck(r.ctx, ids)
+			r.crew.Losses.Recheck(r.ctx, ids)
 		}()
 	}
 }

@@ -37,7 +37,7 @@ func (l *link) post(m *protocol.Message) (a *account, urgent bool) {
 	}
 	due := l.r.side.Heard(l.id, l.r.now(), m)
 	q.messages = append(q.messages, due...)
-	a.news.ring()
+	a.news.Ring()
 	urgent = anyUrgent(due) || q.awaited == l.id
 	if urgent {
 		q.hurryNow()

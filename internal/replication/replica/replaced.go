@@ -153,7 +153,7 @@ func (r *Replica) visitAsReplaced(v *peer.Visit, asked *protocol.Disk, told *dis
 	if err := r.offerAll(); err != nil {
 		return err
 	}
-	err = each(r.ctx, r.store.Dirty, func(q store.Queued) error {
+	err = Each(r.ctx, r.store.Dirty, func(q store.Queued) error {
 		if err := r.bequeath(v, q.Account); err != nil || q.PeerLacks.Messages == 0 {
 			return err
 		}

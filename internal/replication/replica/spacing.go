@@ -39,5 +39,5 @@ func EachAccount(ctx context.Context, r *Replica, visit func(account string) err
 	uncounted := func(after string) ([]store.Queued, error) {
 		return r.store.AccountsBut(after, func(string) bool { return true })
 	}
-	return each(ctx, uncounted, func(q store.Queued) error { return visit(q.Account) })
+	return Each(ctx, uncounted, func(q store.Queued) error { return visit(q.Account) })
 }

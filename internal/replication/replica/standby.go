@@ -196,7 +196,7 @@ func (r *Replica) amendDisk(change func(*protocol.Disk)) error {
 }
 
 func (r *Replica) eachAccount(list func(string) ([]store.Queued, error), do func(*account) error) error {
-	return each(r.ctx, list, func(q store.Queued) error {
+	return Each(r.ctx, list, func(q store.Queued) error {
 		a := r.acquire(q.Account)
 		defer a.release()
 		return do(a)

@@ -12,10 +12,16 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-type counts struct{ deliveries, retries, repairs, repaired, revived, lateMail atomic.Int64 }
+type counts struct{ deliveries, retries, repairs, revived, lateMail atomic.Int64 }
 
 // Clocks is how long the sides took, from linking, to be current and to be safe.
 type Clocks struct{ Current, Safe time.Duration }
+
+// LossSummary counts the bodies that are damaged or lost.
+type LossSummary struct {
+	Damaged, Lost int64
+	Accounts      []string // whose mail they are, sorted; the caller must not change it
+}
 
 // Status is how a side stands.
 type Status struct {
@@ -93,7 +99,7 @@ func (r *Replica) Status() Status {
 		CurrentHere: standing.PeerThrough, Service: s.service, Clocks: s.clocks, Aside: r.side.Aside(),
 		Backlog: r.store.Queue(), Bodies: r.opts.Bodies.Stats(), Duplicates: r.counts.retries.Load(),
 		Deliveries: r.counts.deliveries.Load(), Links: s.links, RepairedFolders: r.counts.repairs.Load(),
-		RepairedBodies: r.counts.repaired.Load(), Revived: r.counts.revived.Load(), Losses: *r.losses.summary.Load(),
+		Revived: r.counts.revived.Load(),
 	}
 	status.RegistrarTrouble = r.petitions.lastTrouble()
 	status.HandedOver, status.LateMail = r.handedOver.Load(), r.counts.lateMail.Load()
@@ -105,8 +111,13 @@ func (r *Replica) Status() Status {
 		s.link.discountStreamed(&status.Backlog)
 	}
 	status.Quarantines, status.Unserved = r.quarantines.list(), r.unserved(s)
-	status.Checking = status.Bodies.Unchecked || status.Bodies.LossVersion > status.Losses.version
-	r.judgeSafety(&status)
+	var owed Debt
+	for _, w := range r.crew.All {
+		var debt Debt
+		status, debt = w.Report(s.standing(), status)
+		owed |= debt
+	}
+	r.judgeSafety(&status, owed)
 	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {
 		if planned := s.link.backfill.bytes.Load(); planned > 0 {
 			status.Uncrossed = min(status.Uncrossed, max(0, planned-s.link.carrier.Sent()))

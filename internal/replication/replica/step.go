@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/support/waits"
 )
 
 // account is an account in memory.
@@ -26,15 +27,15 @@ type account struct {
 	idle      *list.Element
 	passing   bool // likewise; see purpose
 	queue     queue
-	news      bell // rings when the peer is heard of the account
+	news      waits.Bell // rings when the peer is heard of the account
 	sendQueue sendQueue
 
-	clients  lock // see call.step
+	clients  waits.Lock // see call.step
 	incoming incoming
 	flooded  atomic.Bool  // as of the last step
 	arriving atomic.Int32 // deliveries that have yet to be answered
 
-	mu lock
+	mu waits.Lock
 	// The three layers of the pure core. All are nil until a step loads them.
 	rounds *protocol.Account
 	rules  *merge.Account

@@ -39,7 +39,7 @@ func (r *Replica) keepSweeping() {
 // sweep ends early if a link begins or ends, or the peer's offers do. The last pass over the accounts will meet any error again.
 func (r *Replica) sweep(s *state) {
 	var owed time.Duration
-	_ = each(r.ctx, r.store.Dirty, func(q store.Queued) error {
+	_ = Each(r.ctx, r.store.Dirty, func(q store.Queued) error {
 		if r.state.Load().link != s.link || s.link != nil && s.link.crossing.offersOver.Load() {
 			return context.Canceled
 		}

@@ -9,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 func (r *Replica) retryWindow() ledger.Age {
@@ -67,8 +68,8 @@ func (r *Replica) expire(l *link, before ledger.Age) error {
 	}
 }
 
-// audit compares one account with the peer's copy, and reports whether it could.
-func (r *Replica) audit(ctx context.Context, name string) (compared bool) {
+// Audit compares one account with the peer's copy, and reports whether it could.
+func (r Inside) Audit(ctx context.Context, name string) (compared bool) {
 	// Reading a large account takes seconds, so its clients wait for that only if something looks wrong.
 	kv, release := r.store.Account(name).Snapshot()
 	doubted := len((&merge.Account{Ledger: ledger.Open(kv, 0)}).Unsound()) > 0
@@ -101,5 +102,19 @@ func (r *Replica) clearWitness() {
 		if !live && r.store.Queue().Marked == 0 && r.state.Load().current {
 			r.store.ClearLiveMarks(noted)
 		}
+	}
+}
+
+// keepConfirming tells the store how old a change must be for the peer to have it. Only new work that has left counts
+// towards how far the peer is behind, so a lease is allowed for leaving, and for what was left over from the catch-up.
+func (l *link) keepConfirming() {
+	r := l.r
+	for wasSafe := false; sleep.For(l.ctx, r.timing.Lease); {
+		standing := l.standing()
+		safe := standing.Link == l.id && r.state.Load().safe && len(r.side.Aside()) == 0
+		if safe && wasSafe {
+			r.store.NoteConfirmed(standing.Behind + r.timing.Lease)
+		}
+		wasSafe = safe
 	}
 }

@@ -67,7 +67,7 @@ func (r *Replica) findVacated() {
 	if r.opts.Gate == nil {
 		return
 	}
-	_ = each(r.ctx, r.store.Accounts, func(q store.Queued) error { // the server is stopping, or its store has failed
+	_ = Each(r.ctx, r.store.Accounts, func(q store.Queued) error { // the server is stopping, or its store has failed
 		return r.Peek(q.Account, func(l *ledger.Ledger) { r.noteVacated(q.Account, l) })
 	})
 }

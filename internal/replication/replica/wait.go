@@ -2,36 +2,11 @@ package replica
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
-
-// bell wakes all who listened before it rang.
-type bell struct {
-	mu   sync.Mutex
-	next chan struct{} // nil if nobody listens
-}
-
-func (b *bell) listen() <-chan struct{} {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.next == nil {
-		b.next = make(chan struct{})
-	}
-	return b.next
-}
-
-func (b *bell) ring() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.next != nil {
-		close(b.next)
-		b.next = nil
-	}
-}
 
 // stir has every waiting call look again. It doesn't wait for that, as its caller may be answering a heartbeat.
 func (r *Replica) stir() {
@@ -48,7 +23,7 @@ func (r *Replica) keepStirring() {
 		case <-r.ctx.Done():
 		}
 		for i := range r.accounts.shards {
-			r.accounts.shards[i].stirred.ring()
+			r.accounts.shards[i].stirred.Ring()
 		}
 	}
 }

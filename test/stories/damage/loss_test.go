@@ -16,7 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node"
-	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/replication/repair"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -80,7 +80,7 @@ func TestKnownLossOutlastsPowerLossAndEndsWithARetryOrADeletion(t *testing.T) {
 		}
 		_, err := r.Sides[a].Verify(r.T.Context())
 		r.Must(err)
-		if _, err := r.Sides[a].Acknowledge(r.T.Context(), "", false); !errors.Is(err, replica.ErrPeerMayHaveIt) {
+		if _, err := r.Sides[a].Acknowledge(r.T.Context(), "", false); !errors.Is(err, repair.ErrPeerMayHaveIt) {
 			t.Errorf("acknowledging while apart gave %v", err)
 		}
 		r.AwaitLosses(a, 2, 0, "ann", "bob")

@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/replication/repair"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/meta"
 )
@@ -35,26 +36,26 @@ func loseEntry(r *rig.Rig, side int, account string) {
 func TestVerifyFindsAndRepairsDamage(t *testing.T) {
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
-		verify := func(want replica.Findings) {
+		verify := func(want repair.Findings) {
 			t.Helper()
 			if found, err := r.Sides[b].Verify(r.T.Context()); err != nil || found != want {
 				t.Errorf("found %+v (%v), not %+v", found, err, want)
 			}
 		}
 		rig.Stock(r)
-		verify(replica.Findings{Accounts: 2})
+		verify(repair.Findings{Accounts: 2})
 		for home := range 2 {
 			r.DamageBody(b, rig.AccountAt(home), "old 0")
 			loseEntry(r, b, rig.AccountAt(home))
-			verify(replica.Findings{Accounts: 2, RepairedFolders: 1, RepairedBodies: 1})
+			verify(repair.Findings{Accounts: 2, RepairedFolders: 1, RepairedBodies: 1})
 			r.Converge()
-			verify(replica.Findings{Accounts: 2})
+			verify(repair.Findings{Accounts: 2})
 		}
 
 		r.Wire.Cut()
 		time.Sleep(rig.Bound)
 		r.DamageBody(b, "u0", "old 1")
-		verify(replica.Findings{Skipped: 2, LostBodies: 1})
+		verify(repair.Findings{Skipped: 2, LostBodies: 1})
 		if err := r.Read(b, "u0"); !errors.Is(err, backend.ErrUnavailable) {
 			t.Errorf("reading a damaged body gave %v", err)
 		}
@@ -266,7 +267,7 @@ func TestVerifyDoesNotTakeABodyThatHasYetToCrossForDamage(t *testing.T) {
 		r.Letters("u0", 3, 100)
 		r.Unsend()
 		before := r.Sides[a].Status().Bodies.Bytes
-		if found, err := r.Sides[a].Verify(r.T.Context()); err != nil || found != (replica.Findings{Accounts: 1}) {
+		if found, err := r.Sides[a].Verify(r.T.Context()); err != nil || found != (repair.Findings{Accounts: 1}) {
 			t.Errorf("found %+v (%v)", found, err)
 		}
 		if r.Sides[a].Status().Bodies.Bytes <= before {

@@ -1,4 +1,4 @@
-package replica
+package repair
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -65,7 +66,7 @@ func (s *scrubs) publish(kind store.ScrubKind, at store.Scrub, running bool) {
 }
 
 // Scrubs is cheap.
-func (r *Replica) Scrubs() ScrubStatus {
+func (r *Repairer) Scrubs() ScrubStatus {
 	r.scrubs.mu.Lock()
 	defer r.scrubs.mu.Unlock()
 	return r.scrubs.status
@@ -75,7 +76,7 @@ func (r *Replica) Scrubs() ScrubStatus {
 const scrubResumePause = 10 * time.Second
 
 // savedScrub returns where one had got to. If that can't be read, it starts afresh.
-func (r *Replica) savedScrub(kind store.ScrubKind) store.Scrub {
+func (r *Repairer) savedScrub(kind store.ScrubKind) store.Scrub {
 	at, err := r.store.Scrub(kind)
 	if err != nil {
 		return store.Scrub{}
@@ -83,16 +84,8 @@ func (r *Replica) savedScrub(kind store.ScrubKind) store.Scrub {
 	return at
 }
 
-// startScrub reads the places before anybody can ask for the status.
-func (r *Replica) startScrub() {
-	for _, kind := range []store.ScrubKind{store.BackgroundScrub, store.VerifyScrub} {
-		r.scrubs.publish(kind, r.savedScrub(kind), false)
-	}
-	r.workers.Go(r.scrub)
-}
-
 // scrub keeps its timetable and its place on disk, or a server that restarts often would never finish one.
-func (r *Replica) scrub() {
+func (r *Repairer) scrub() {
 	interval := r.opts.ScrubInterval
 	at := r.savedScrub(store.BackgroundScrub)
 	if at.Due == 0 {
@@ -117,7 +110,7 @@ func (r *Replica) scrub() {
 	}
 }
 
-func (r *Replica) planScrub(last store.Scrub, after time.Duration) store.Scrub {
+func (r *Repairer) planScrub(last store.Scrub, after time.Duration) store.Scrub {
 	next := store.Scrub{Due: time.Now().Add(after).Unix(), LastWhole: last.LastWhole}
 	_ = r.store.SaveScrub(store.BackgroundScrub, next) // it only saves work
 	return next
@@ -125,17 +118,17 @@ func (r *Replica) planScrub(last store.Scrub, after time.Duration) store.Scrub {
 
 // Verify checks every body on this side against its content id, and compares every
 // account that has records here with the peer's copy. It repairs what it can.
-func (r *Replica) Verify(ctx context.Context) (Findings, error) { return r.VerifyRun(ctx, 0) }
+func (r *Repairer) Verify(ctx context.Context) (Findings, error) { return r.VerifyRun(ctx, 0) }
 
 // VerifyRun is Verify under a name. If the last one here had that name, and it is not 0, it goes on where that stopped.
-func (r *Replica) VerifyRun(ctx context.Context, run int64) (Findings, error) {
+func (r *Repairer) VerifyRun(ctx context.Context, run int64) (Findings, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
-	if !r.enlist() {
+	if !r.engine.Enlist() {
 		return Findings{}, store.ErrClosed
 	}
-	defer r.workers.Done()
+	defer r.engine.Done()
 	at := r.savedScrub(store.VerifyScrub)
 	if run == 0 || run != at.Run {
 		at = store.Scrub{Run: run, LastWhole: at.LastWhole}
@@ -145,24 +138,24 @@ func (r *Replica) VerifyRun(ctx context.Context, run int64) (Findings, error) {
 	pass := scrubPass{r: r, kind: store.VerifyScrub, at: at}
 	found, err := pass.run(ctx)
 	pass.save()
-	found.Gaps, found.LostDisk = len(r.Gaps()), r.LostDisk()
+	found.Gaps, found.LostDisk = len(r.engine.Gaps()), r.LostDisk()
 	if err == nil && found.Skipped+found.LostBodies+found.UnrepairedBodies+found.AwaitedBodies == 0 {
-		lone, uncompared := r.bins.compareHolds(ctx)
+		lone, uncompared := r.opts.Bins.CompareHolds(ctx)
 		found.LoneHolds = strings.Join(lone, ", ")
-		found.Unsafe = uncompared != nil || !r.provesSafe(ctx)
+		found.Unsafe = uncompared != nil || !r.engine.ProvesSafe(ctx)
 	}
 	return found, err
 }
 
 // awaits reports whether a body may still be wanted and not here, and is not counted with the losses.
-func (r *Replica) awaits(id mailbox.ContentID) bool {
+func (r *Repairer) awaits(id mailbox.ContentID) bool {
 	lacks, err := r.opts.Bodies.Lacks(id)
 	return (lacks || err != nil) && !r.opts.Bodies.Listed(id)
 }
 
 // calledLost returns the bodies that an account's facts call lost.
-func (r *Replica) calledLost(account string) (ids []mailbox.ContentID) {
-	_ = r.Peek(account, func(l *ledger.Ledger) { // the server is stopping
+func (r *Repairer) calledLost(account string) (ids []mailbox.ContentID) {
+	_ = r.engine.Peek(account, func(l *ledger.Ledger) { // the server is stopping
 		for _, id := range l.AllLost() {
 			if m := l.Message(id); m != nil {
 				ids = append(ids, m.Content)
@@ -173,15 +166,15 @@ func (r *Replica) calledLost(account string) (ids []mailbox.ContentID) {
 }
 
 // auditAll compares the accounts after one, and calls begun for each.
-func (r *Replica) auditAll(ctx context.Context, after string, begun func(store.Queued)) (_, _ int64, err error) {
+func (r *Repairer) auditAll(ctx context.Context, after string, begun func(store.Queued)) (_, _ int64, err error) {
 	var compared, skipped atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(64)
 	rest := func(last string) ([]store.Queued, error) { return r.store.Accounts(cmp.Or(last, after)) }
-	err = each(ctx, rest, func(q store.Queued) error {
+	err = replica.Each(ctx, rest, func(q store.Queued) error {
 		group.Go(func() error {
-			r.recheck(ctx, r.calledLost(q.Account))
-			if r.audit(ctx, q.Account) {
+			r.Recheck(ctx, r.calledLost(q.Account))
+			if r.engine.Audit(ctx, q.Account) {
 				compared.Add(1)
 			} else {
 				skipped.Add(1)

@@ -1,4 +1,4 @@
-package replica
+package repair
 
 import (
 	"cmp"
@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/support/waits"
 )
 
 // A body that a message here uses, and that can't be read here, is in one of three states:
@@ -19,41 +21,28 @@ import (
 //	damaged  Our copy is bad or gone, and the peer has yet to answer. That is known loss while there is no link.
 //	lost     The peer has answered that it has no sound copy either. That is known loss.
 //
-// Package body lists the last two on disk. A body becomes lost only in lose, and leaves either state only in
+// Package body lists the last two on disk. A body becomes lost only in Lose, and leaves either state only in
 // find, or when its last message is deleted. The peer is asked again for as long as it is listed.
 
-// LossSummary counts the bodies that are damaged or lost.
-type LossSummary struct {
-	Damaged, Lost int64
-	Accounts      []string // whose mail they are, sorted; the caller must not change it
-
+// summary is the last count of the list.
+type summary struct {
+	replica.LossSummary
 	version      int64     // of the list that was counted
 	damagedSince time.Time // when Damaged was last 0, or the server started
 }
 
 type losses struct {
-	mu      lock // keeps lose and find of one body in order
-	summary atomic.Pointer[LossSummary]
+	repaired atomic.Int64 // since the start
+	mu       waits.Lock   // keeps Lose and find of one body in order
+	summary  atomic.Pointer[summary]
 	// turn is held by the review that is running. Unlike a mutex it can be waited for with a context.
 	turn   chan struct{}
 	repair chan struct{} // tells the link that there is damage
 }
 
-// pull is Carrier.Fetch for bodies whose facts are stored here. One whose pin is nil has become lost.
-func (l *link) pull(ctx context.Context, ids []mailbox.ContentID, meanSize int64, urgent bool) ([]*body.Pin, error) {
-	l.awaitSturdy()
-	pins, err := l.carrier.Fetch(ctx, ids, meanSize, urgent)
-	for i, pin := range pins {
-		if pin == nil {
-			l.r.lose(ids[i])
-		}
-	}
-	return pins, err
-}
-
-// lose is called each time that the peer answers that it has no sound copy of a body.
+// Lose is called each time that the peer answers that it has no sound copy of a body.
 // Whatever a crash cuts short is therefore done again at the next link.
-func (r *Replica) lose(id mailbox.ContentID) {
+func (r *Repairer) Lose(id mailbox.ContentID) {
 	r.losses.mu.Lock()
 	defer r.losses.mu.Unlock()
 	// Our own trouble may have passed, or the message have been deleted. After an error the next answer will tell.
@@ -71,7 +60,7 @@ func (r *Replica) lose(id mailbox.ContentID) {
 
 // find is called once a body that was damaged or lost has a good copy here, from wherever that came.
 // The body stays listed until this has finished, so it too is done again after a crash.
-func (r *Replica) find(loss body.Loss) error {
+func (r *Repairer) find(loss body.Loss) error {
 	r.losses.mu.Lock()
 	defer r.losses.mu.Unlock()
 	users := store.Users(loss.Owners)
@@ -79,13 +68,13 @@ func (r *Replica) find(loss body.Loss) error {
 		r.log.Warn("a message that was lost has been found", "content", loss.ID, "accounts", accountsOf(users))
 	}
 	r.setLost(users, false)
-	r.counts.repaired.Add(1)
+	r.losses.repaired.Add(1)
 	return r.opts.Bodies.ForgetLoss(loss.ID)
 }
 
-// recheck is for bodies that a fact calls lost. Whoever said so may be gone with its list, so each side goes by
+// Recheck is for bodies that a fact calls lost. Whoever said so may be gone with its list, so each side goes by
 // its own copy: a sound one brings the messages back, and any other is listed, to be named and asked for.
-func (r *Replica) recheck(ctx context.Context, ids []mailbox.ContentID) {
+func (r *Repairer) Recheck(ctx context.Context, ids []mailbox.ContentID) {
 	for _, id := range ids {
 		if ctx.Err() != nil {
 			return
@@ -103,11 +92,11 @@ func (r *Replica) recheck(ctx context.Context, ids []mailbox.ContentID) {
 }
 
 // setLost has the messages' UIDs withdrawn, or new ones issued.
-func (r *Replica) setLost(users []store.User, lost bool) {
+func (r *Repairer) setLost(users []store.User, lost bool) {
 	for _, u := range users {
-		r.nudge(u.Account, func(a *account) {
-			a.rules.SetLost(u.Message, lost)
-			a.rules.Arrived(u.Message)
+		r.engine.Nudge(u.Account, func(a replica.Account) {
+			a.Rules.SetLost(u.Message, lost)
+			a.Rules.Arrived(u.Message)
 		})
 	}
 }
@@ -119,22 +108,14 @@ func accountsOf(users []store.User) (accounts []string) {
 	return slices.Compact(accounts) // the index keeps them sorted
 }
 
-// startLosses reads the list before anybody can ask for the status, which would otherwise forget it for a moment.
-func (r *Replica) startLosses() {
-	r.losses.mu, r.losses.turn, r.losses.repair = newLock(), make(chan struct{}, 1), make(chan struct{}, 1)
-	r.losses.summary.Store(&LossSummary{})
-	_, _ = r.review(r.ctx) // watchLosses will meet the error again
-	r.workers.Go(r.watchLosses)
-}
-
 // watchLosses notices files that have gone, and bodies that have come back or been deleted.
-func (r *Replica) watchLosses() {
+func (r *Repairer) watchLosses() {
 	const rest = 50 // times as long as the work took, which grows with the list
 	for {
 		err := r.opts.Bodies.CheckFiles(r.ctx)
 		began := time.Now()
 		if err == nil {
-			_, err = r.review(r.ctx)
+			_, err = r.Review(r.ctx)
 		}
 		if err != nil && r.ctx.Err() == nil && r.store.Err() == nil {
 			r.log.Error("looking for damaged mail", "error", err)
@@ -148,15 +129,15 @@ func (r *Replica) watchLosses() {
 	}
 }
 
-// review takes off the list what has been repaired or deleted, and counts the rest.
-func (r *Replica) review(ctx context.Context) (LossSummary, error) {
+// Review takes off the list what has been repaired or deleted, and counts the rest.
+func (r *Repairer) Review(ctx context.Context) (replica.LossSummary, error) {
 	select {
 	case r.losses.turn <- struct{}{}:
 		defer func() { <-r.losses.turn }()
 	case <-ctx.Done():
-		return LossSummary{}, ctx.Err()
+		return replica.LossSummary{}, ctx.Err()
 	}
-	sum := LossSummary{version: r.opts.Bodies.Stats().LossVersion}
+	sum := summary{version: r.opts.Bodies.Stats().LossVersion}
 	accounts := map[string]bool{}
 	err := r.opts.Bodies.Losses(ctx, func(page []body.Loss) (err error) {
 		for _, loss := range page {
@@ -179,7 +160,7 @@ func (r *Replica) review(ctx context.Context) (LossSummary, error) {
 		return err
 	})
 	if err != nil {
-		return sum, err
+		return sum.LossSummary, err
 	}
 	if sum.Damaged > 0 {
 		select {
@@ -190,7 +171,7 @@ func (r *Replica) review(ctx context.Context) (LossSummary, error) {
 	// What the status has once said must outlast a crash.
 	if last := r.losses.summary.Load(); sum.version != last.version || sum.Damaged+sum.Lost < last.Damaged+last.Lost {
 		if err := r.store.Sync(); err != nil {
-			return sum, err
+			return sum.LossSummary, err
 		}
 	}
 	if sum.Damaged > 0 {
@@ -198,18 +179,18 @@ func (r *Replica) review(ctx context.Context) (LossSummary, error) {
 	}
 	sum.Accounts = slices.Sorted(maps.Keys(accounts))
 	r.losses.summary.Store(&sum)
-	return sum, nil
+	return sum.LossSummary, nil
 }
 
-// keepRepairing asks for damaged bodies at once, and for lost ones now and then: the peer may have been restored.
-func (l *link) keepRepairing() {
+// KeepRepairing asks for damaged bodies at once, and for lost ones now and then: the peer may have been restored.
+func (r *Repairer) KeepRepairing(l *replica.Link) {
 	const pause = 8 // lease times
-	again := time.NewTicker(pause * l.r.opts.Lease)
+	again := time.NewTicker(pause * r.opts.Lease)
 	defer again.Stop()
 	for lostToo := true; ; {
-		_ = l.repair(l.ctx, lostToo) // the link has ended, or the disk is full and the status says so
+		_ = r.Repair(l.Context(), l, lostToo) // the link has ended, or the disk is full and the status says so
 		select {
-		case <-l.r.losses.repair:
+		case <-r.losses.repair:
 			lostToo = false
 		case <-again.C:
 			lostToo = true
@@ -219,16 +200,16 @@ func (l *link) keepRepairing() {
 	}
 }
 
-// repair pulls the bodies that are damaged, and perhaps the lost ones too.
-func (l *link) repair(ctx context.Context, lostToo bool) error {
-	return l.r.opts.Bodies.Losses(ctx, func(page []body.Loss) error {
+// Repair pulls the bodies that are damaged, and perhaps the lost ones too.
+func (r *Repairer) Repair(ctx context.Context, l *replica.Link, lostToo bool) error {
+	return r.opts.Bodies.Losses(ctx, func(page []body.Loss) error {
 		var ids []mailbox.ContentID
 		for _, loss := range page {
 			if !loss.Repaired && len(loss.Owners) > 0 && (lostToo || !loss.PeerToo) {
 				ids = append(ids, loss.ID)
 			}
 		}
-		pins, err := l.pull(ctx, ids, 0, false)
+		pins, err := l.Pull(ctx, ids)
 		body.ReleaseAll(pins)
 		return err
 	})

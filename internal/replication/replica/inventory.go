@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -13,130 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
-// What an operator can do about lost bodies: list their messages, supply them from a backup, or give them up.
-
-// ErrPeerMayHaveIt is Acknowledge's refusal.
-var ErrPeerMayHaveIt = errors.New("the peer is away, and may have good copies, which would be deleted too")
-
-// maxListed bounds an answer, which may have to cross the link.
-const maxListed = 1000
-
-// LostMail is the messages that can't be read on a side.
-type LostMail struct {
-	Count    int64         `json:"count"`
-	Messages []LostMessage `json:"messages"` // the first thousand
-	// Gaps may have cost any account mail, of which no record is left.
-	Gaps []Gap `json:"gaps,omitempty"`
-	LostDisk
-}
-
-// LostMessage is what is still known of one.
-type LostMessage struct {
-	Account string      `json:"account"`
-	ID      string      `json:"id"`
-	Folder  string      `json:"folder"`
-	UID     mailbox.UID `json:"uid,omitempty"`
-	Date    time.Time   `json:"date"`
-	Size    int64       `json:"size"`
-	PeerToo bool        `json:"lost_on_both"`
-}
-
-// LostMail lists the damaged and lost messages of an account, or of all if that is "".
-func (r *Replica) LostMail(ctx context.Context, account string) (LostMail, error) {
-	lost, err := r.eachLost(ctx, account, func(body.Loss, store.User) (bool, error) { return true, nil })
-	lost.Gaps, lost.LostDisk = r.Gaps(), r.LostDisk()
-	return lost, err
-}
-
-// Acknowledge deletes the lost messages of an account, or of all, and returns them. For all, it closes the gaps too.
-// It asks the peer once more first. Only if the operator says that the peer is gone does it go on without that.
-func (r *Replica) Acknowledge(ctx context.Context, account string, peerGone bool) (LostMail, error) {
-	l := r.state.Load().link
-	if l == nil && !peerGone {
-		return LostMail{}, ErrPeerMayHaveIt
-	}
-	if l != nil {
-		if err := l.repair(ctx, true); err != nil {
-			return LostMail{}, err
-		}
-	}
-	deleted, err := r.eachLost(ctx, account, func(loss body.Loss, u store.User) (bool, error) {
-		if l != nil && !loss.PeerToo {
-			return false, nil // it was found damaged just now
-		}
-		if lacks, err := r.opts.Bodies.Lacks(loss.ID); !lacks {
-			return false, err
-		}
-		r.log.Warn("the operator has acknowledged that a message is lost: deleting it", "account", u.Account, "message", u.Message)
-		return true, r.discard(ctx, u)
-	})
-	if err == nil && account == "" {
-		deleted.Gaps, err = r.acknowledgeGaps()
-	}
-	if err == nil && account == "" {
-		deleted.LostDisk, err = r.giveUpLostDisk()
-	}
-	_, reviewErr := r.review(ctx)
-	return deleted, errors.Join(err, reviewErr)
-}
-
-func (r *Replica) discard(ctx context.Context, u store.User) error {
-	var held *ledger.Binned
-	if err := r.Peek(u.Account, func(l *ledger.Ledger) { held = l.BinnedAs(u.Message) }); err != nil {
-		return err
-	}
-	if held != nil {
-		return r.bins.giveUp(ctx, u.Account, held.Content)
-	}
-	h := r.Open(u.Account).(*handle)
-	defer h.Close()
-	return h.write(ctx, func() error {
-		h.a.rules.Discard(u.Message)
-		return nil
-	}, nothing)
-}
-
-// eachLost returns those of the messages that take accepts.
-func (r *Replica) eachLost(ctx context.Context, account string, take func(body.Loss, store.User) (bool, error)) (taken LostMail, err error) {
-	err = r.opts.Bodies.Losses(ctx, func(page []body.Loss) error {
-		for _, loss := range page {
-			for _, u := range store.Users(loss.Owners) {
-				if loss.Repaired || account != "" && u.Account != account {
-					continue
-				}
-				m, err := r.describe(u, loss)
-				if err != nil {
-					return err
-				}
-				if ok, err := take(loss, u); err != nil {
-					return err
-				} else if ok {
-					taken.add(m)
-				}
-			}
-		}
-		return nil
-	})
-	return taken, err
-}
-
-func (l *LostMail) add(m LostMessage) {
-	if l.Count++; len(l.Messages) < maxListed {
-		l.Messages = append(l.Messages, m)
-	}
-}
-
-func (r *Replica) describe(u store.User, loss body.Loss) (LostMessage, error) {
-	d := LostMessage{Account: u.Account, ID: u.Message.String(), PeerToo: loss.PeerToo}
-	err := r.Peek(u.Account, func(l *ledger.Ledger) {
-		if m := l.Message(u.Message); m != nil && !m.Gone {
-			d.Folder, d.UID, d.Date, d.Size = l.Folder(m.Folder).Fact.Name, m.UIDIn(m.Folder), time.Unix(m.Date, 0).UTC(), m.Size
-		} else if held := l.BinnedAs(u.Message); held != nil {
-			d.Folder, d.Date, d.Size = held.Folder+" (deleted)", time.Unix(held.Date, 0).UTC(), held.Size
-		}
-	})
-	return d, err
-}
+// Which bodies an account uses and lacks, for a restore or a backup.
 
 // Inventory returns the bodies that an account's messages use, whether or not a view shows
 // them, and those that can't be had from either disk. It reads them all. Mail that only waits for the relay, or is deleted and held, is not in use.
@@ -257,7 +133,7 @@ func (r *Replica) Gather(ctx context.Context, ids []mailbox.ContentID) (lacking 
 // Supplied follows calls of Keep for bodies that were lacking. Once it returns they
 // are durable and no longer count as lost, on both sides if there is a link. Their messages are hidden no more.
 func (r *Replica) Supplied(ctx context.Context, ids []mailbox.ContentID) error {
-	if _, err := r.review(ctx); err != nil {
+	if _, err := r.crew.Losses.Review(ctx); err != nil {
 		return err
 	}
 	for _, id := range ids {
@@ -283,9 +159,9 @@ func (l *link) answerRepair(ctx context.Context) error {
 		return store.ErrClosed
 	}
 	defer l.r.workers.Done()
-	if err := l.repair(ctx, true); err != nil {
+	if err := l.r.crew.Losses.Repair(ctx, l.lent, true); err != nil {
 		return err
 	}
-	_, err := l.r.review(ctx)
+	_, err := l.r.crew.Losses.Review(ctx)
 	return err
 }

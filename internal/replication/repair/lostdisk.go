@@ -1,11 +1,10 @@
-package replica
+package repair
 
 import (
 	"fmt"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/support/amount"
-	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // LostDisk is what earlier disks of a side had acknowledged without the peer, and never handed over.
@@ -30,23 +29,9 @@ func (d LostDisk) Describe() string {
 }
 
 // LostDisk lasts until that disk is back, or the operator acknowledges the loss.
-func (r *Replica) LostDisk() LostDisk { return lostDiskOf(r.store.Missed()) }
+func (r *Repairer) LostDisk() LostDisk { return lostDiskOf(r.store.Missed()) }
 
-func (r *Replica) giveUpLostDisk() (LostDisk, error) {
+func (r *Repairer) giveUpLostDisk() (LostDisk, error) {
 	missed, err := r.store.GiveUpMissed()
 	return lostDiskOf(missed), err
-}
-
-// keepConfirming tells the store how old a change must be for the peer to have it. Only new work that has left counts
-// towards how far the peer is behind, so a lease is allowed for leaving, and for what was left over from the catch-up.
-func (l *link) keepConfirming() {
-	r := l.r
-	for wasSafe := false; sleep.For(l.ctx, r.timing.Lease); {
-		standing := l.standing()
-		safe := standing.Link == l.id && r.state.Load().safe && len(r.side.Aside()) == 0
-		if safe && wasSafe {
-			r.store.NoteConfirmed(standing.Behind + r.timing.Lease)
-		}
-		wasSafe = safe
-	}
 }

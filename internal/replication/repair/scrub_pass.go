@@ -1,4 +1,4 @@
-package replica
+package repair
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -29,7 +30,7 @@ const (
 
 // A scrubPass goes once through all that is on this disk, from a place on.
 type scrubPass struct {
-	r    *Replica
+	r    *Repairer
 	kind store.ScrubKind
 	at   store.Scrub
 	pace *scrubPace // nil for full speed
@@ -60,10 +61,10 @@ func (p *scrubPass) run(ctx context.Context) (Findings, error) {
 }
 
 func (p *scrubPass) findings(ctx context.Context) (Findings, error) {
-	left, err := p.r.review(ctx)
+	left, err := p.r.Review(ctx)
 	found := Findings{Accounts: p.at.Accounts, Skipped: p.at.Skipped, RepairedFolders: p.at.RepairedFolders,
 		RepairedBodies: p.at.RepairedBodies, AwaitedBodies: p.at.AwaitedBodies, LostBodies: left.Damaged + left.Lost}
-	if p.r.state.Load().link != nil && p.r.opts.Bodies.Full() {
+	if p.r.engine.Standing().Link != nil && p.r.opts.Bodies.Full() {
 		found.LostBodies, found.UnrepairedBodies = left.Lost, left.Damaged
 	}
 	return found, err
@@ -72,7 +73,7 @@ func (p *scrubPass) findings(ctx context.Context) (Findings, error) {
 // estimate weighs the stages. If it is wrong, the pace is uneven, but the pass still ends on time.
 func (p *scrubPass) estimate(ctx context.Context) {
 	p.work = [...]int64{1 + p.r.store.TableBytes(), 1, 1, 1 + p.r.opts.Bodies.Stats().Bytes}
-	_ = each(ctx, p.r.store.Accounts, func(q store.Queued) error { // the pass will meet the error again
+	_ = replica.Each(ctx, p.r.store.Accounts, func(q store.Queued) error { // the pass will meet the error again
 		p.work[comparingAccounts] += accountCost(q)
 		if q.Account <= p.at.Account {
 			p.compared += accountCost(q)
@@ -139,7 +140,7 @@ func (p *scrubPass) compareAccounts(ctx context.Context) (err error) {
 	if p.at.Compared {
 		return nil
 	}
-	repairs := p.r.counts.repairs.Load()
+	repairs := p.r.engine.Status().RepairedFolders
 	p.at.Accounts, p.at.Skipped, err = p.r.auditAll(ctx, p.at.Account, func(q store.Queued) {
 		p.compared += accountCost(q)
 		p.advance(comparingAccounts, float64(p.compared)/float64(p.work[comparingAccounts]))
@@ -149,7 +150,7 @@ func (p *scrubPass) compareAccounts(ctx context.Context) (err error) {
 			p.at.Account = q.Account
 		}
 	})
-	p.at.RepairedFolders += p.r.counts.repairs.Load() - repairs
+	p.at.RepairedFolders += p.r.engine.Status().RepairedFolders - repairs
 	p.at.Compared = cmp.Or(err, ctx.Err()) == nil
 	return err
 }
@@ -173,7 +174,7 @@ func (p *scrubPass) readBodies(ctx context.Context) error {
 }
 
 func (p *scrubPass) repair(ctx context.Context, id mailbox.ContentID, state body.Finding) {
-	err := p.r.obtain(ctx, id, false)
+	err := p.r.engine.Obtain(ctx, id)
 	switch {
 	case err == nil && state == body.Spoilt:
 		if lacks, _ := p.r.opts.Bodies.Lacks(id); lacks { // the disk can't read the repair either
