@@ -4,10 +4,11 @@ import (
 	"errors"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/journal"
 	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
-// The order of syncs. This file and sync.go own it: a caller commits, and waits for the ticket.
+// The order of syncs. This file and sync.go own it, over a journal: a caller commits, and waits for the ticket.
 //
 // Commit makes writes readable, and waits for no disk. One sync at a time then covers all that was committed before it began:
 //
@@ -15,7 +16,7 @@ import (
 //
 // Invariants:
 //
-//  1. A ticket covers the body of every pin that was taken before it, and no crash keeps a commit without those. See unsynced.go.
+//  1. A ticket covers the body of every pin that was taken before it, and no crash keeps a commit without those. See journal/pebblelog.go.
 //  2. Tickets become durable in order, so one covers every earlier commit, of any account.
 //  3. A ticket covers all of its step's Writes. It is taken last, after the sync has been told of them.
 //  4. The peer's position is in Pebble's log ahead of any step that took the peer's message. So a step
@@ -26,7 +27,7 @@ import (
 //  7. A sync that fails is never tried again. The store stops, and no later ticket becomes durable.
 
 // Ticket is the number of the sync that makes a commit durable.
-type Ticket = protocol.Ticket
+type Ticket = journal.Ticket
 
 // Step is what one step of an account has to store.
 type Step struct {
@@ -70,7 +71,7 @@ func (s *Store) Commit(steps ...Step) (Ticket, error) {
 	}
 	if unsynced {
 		s.unsynced.Store(true)
-		ticket = s.ticket()
+		ticket = s.journal.Ticket()
 		if s.own.open.Load() && s.peerHasOwnChanges() { // until the witness hears that, losing the disk would raise a false alarm
 			s.Probe()
 		}
@@ -152,12 +153,12 @@ func (a *Account) keepCopy(w protocol.Writes) {
 	a.s.outbox.add(a.name, w.Copy, w.CopyDue)
 	a.keptAll = a.keptAll || w.Copy.After == 0
 	if w.CopyDue {
-		a.kept = a.s.ticket()
+		a.kept = a.s.journal.Ticket()
 	}
 }
 
 // Sync makes everything that has been committed durable.
-func (s *Store) Sync() error { return s.Wait(s.ticket()) }
+func (s *Store) Sync() error { return s.Wait(s.journal.Ticket()) }
 
 // SyncCopies is Sync, for the copies that were not due too. See protocol.Call.OwesCopy.
 func (s *Store) SyncCopies() error {

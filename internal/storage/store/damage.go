@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/journal"
 	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
@@ -40,27 +40,15 @@ func (s *Store) failRead(err error) {
 // there is a chain: each sync writes a key, and deletes that of the sync before. So a gap leaves a
 // key too many or, if it goes back to the beginning, takes the anchor that a new store gets.
 
-func chainKeyOf(at ledger.Position) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{meta.ChainKey}, at.Epoch), at.Seq)
-}
-
-// positionOf undoes chainKeyOf. It reports false for any other key.
-func positionOf(key []byte) (ledger.Position, bool) {
-	if len(key) != 1+8+8 || key[0] != meta.ChainKey {
-		return ledger.Position{}, false
-	}
-	return ledger.Position{Epoch: binary.BigEndian.Uint64(key[1:]), Seq: binary.BigEndian.Uint64(key[9:])}, true
-}
-
 // extendChain is part of each sync.
 func (s *Store) extendChain(batch *meta.Batch, at ledger.Position) {
 	// None of these can fail without an index.
 	if s.chained == (ledger.Position{}) {
 		_ = batch.Set([]byte{meta.ChainKey}, nil)
 	} else {
-		_ = batch.SingleDelete(chainKeyOf(s.chained))
+		_ = batch.SingleDelete(journal.SyncKey(s.chained))
 	}
-	_ = batch.Set(chainKeyOf(at), nil)
+	_ = batch.Set(journal.SyncKey(at), nil)
 	s.chained = at
 }
 
@@ -69,7 +57,7 @@ func (s *Store) checkChain() error {
 	var want []string
 	if len(s.disk.Epochs) > 0 {
 		s.chained = *s.disk.Position()
-		want = []string{string(rune(meta.ChainKey)), string(chainKeyOf(s.chained))}
+		want = []string{string(rune(meta.ChainKey)), string(journal.SyncKey(s.chained))}
 	}
 	have, err := page(s, []byte{meta.ChainKey}, []byte{meta.ChainKey + 1}, func(it *meta.Iterator) (string, error) {
 		defer it.Next()

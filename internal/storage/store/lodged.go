@@ -6,7 +6,7 @@ func (s *Store) NoteLodged(all bool) Ticket {
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
 	if s.own.lodged != all {
-		s.own.lodged, s.own.lodgedAt = all, s.ticket()
+		s.own.lodged, s.own.lodgedAt = all, s.journal.Ticket()
 		if s.own.open.Load() {
 			s.Probe()
 		}

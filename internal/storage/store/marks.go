@@ -19,7 +19,7 @@ func (s *Store) noteLiveMark() Ticket {
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
 	if s.marks.noted++; s.disk.Clear {
-		s.disk.Clear, s.marks.ticket = false, s.ticket()
+		s.disk.Clear, s.marks.ticket = false, s.journal.Ticket()
 	}
 	return s.marks.ticket
 }

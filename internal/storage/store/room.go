@@ -26,7 +26,7 @@ func (s *Store) stuck() bool { return s.Cramped() && s.Stalled() > stuckAfter }
 // WaitUnlessFull is Wait for a caller that has changed nothing of a client's, and so may fail.
 func (s *Store) WaitUnlessFull(t Ticket) error {
 	var done chan struct{}
-	for uint64(t) > s.durable.Load() {
+	for t > s.journal.Durable() {
 		if s.stuck() {
 			return backend.ErrDiskFull
 		}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -9,9 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"twinbox.dev/twinbox/internal/storage/meta"
+	"twinbox.dev/twinbox/internal/storage/journal"
 )
 
 // While somebody follows the store, a tap keeps in memory what has lately gone into Pebble's log. It never makes a commit wait:
@@ -32,12 +29,8 @@ type tap struct {
 	asked atomic.Int64 // when, in Unix seconds
 	ended atomic.Bool
 
-	mu     sync.Mutex // Pebble's writer takes it, so it is never held for long
-	writes []meta.LogWrite
-	size   int
-
 	folding sync.Mutex
-	decoder meta.LogDecoder
+	feed    journal.Feed
 	parts   []tapped
 	dropped uint64 // parts before those
 	kept    int    // their bytes
@@ -48,58 +41,15 @@ type tapped struct {
 	at time.Time
 }
 
-// tappedFS shows the tap, if there is one, what is written to the logs.
-type tappedFS struct {
-	vfs.FS
-	s *Store
-}
-
-func (t tappedFS) Unwrap() vfs.FS { return t.FS }
-
-func (t tappedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := t.FS.Create(name, category)
-	return t.follow(name, f, err)
-}
-
-func (t tappedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := t.FS.ReuseForWrite(from, to, category)
-	return t.follow(to, f, err)
-}
-
-func (t tappedFS) follow(name string, f vfs.File, err error) (vfs.File, error) {
-	number, isLog := meta.LogNumber(t.PathBase(name))
-	if err != nil || !isLog || t.PathDir(name) != t.s.path(metaDir) { // a checkpoint has logs too
-		return f, err
-	}
-	return tappedLog{f, t.s, number}, nil
-}
-
-type tappedLog struct {
-	vfs.File
-	s      *Store
-	number uint32
-}
-
-func (l tappedLog) Write(p []byte) (int, error) {
-	t := l.s.tap.Load()
-	if t != nil && !t.take(meta.LogWrite{Log: l.number, Data: bytes.Clone(p)}) {
+// wants reports false if the tap must end. It is asked at each write to the log.
+func (t *tap) wants(waiting, added int) bool {
+	if t.ended.Load() || waiting > tapRoom || time.Since(time.Unix(t.asked.Load(), 0)) > tapMemory {
 		t.ended.Store(true)
-		l.s.tap.CompareAndSwap(t, nil)
-	}
-	return l.File.Write(p)
-}
-
-// take reports false if the tap must end.
-func (t *tap) take(w meta.LogWrite) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.ended.Load() || t.size > tapRoom || time.Since(time.Unix(t.asked.Load(), 0)) > tapMemory {
 		return false
 	}
-	if t.size < tapFold && t.size+len(w.Data) >= tapFold {
+	if waiting < tapFold && waiting+added >= tapFold {
 		go t.fold(Cursor{})
 	}
-	t.writes, t.size = append(t.writes, w), t.size+len(w.Data)
 	return true
 }
 
@@ -107,12 +57,7 @@ func (t *tap) take(w meta.LogWrite) bool {
 func (t *tap) fold(since Cursor) (end Cursor, parts []Part, _ error) {
 	t.folding.Lock()
 	defer t.folding.Unlock()
-	t.mu.Lock()
-	writes := t.writes
-	t.writes, t.size = nil, 0
-	t.mu.Unlock()
-
-	batches, unbroken := t.decoder.Batches(writes)
+	batches, unbroken := t.feed()
 	part, told := settleBatches(batches)
 	if !unbroken || !told || t.ended.Load() {
 		t.ended.Store(true)
@@ -137,12 +82,10 @@ func (t *tap) fold(since Cursor) (end Cursor, parts []Part, _ error) {
 func (s *Store) Changes(since Cursor) (parts []Part, next Cursor, _ error) {
 	t := s.tap.Load()
 	if t == nil || t.ended.Load() {
-		fresh := &tap{id: rand.Uint64() | 1}
-		fresh.asked.Store(time.Now().Unix())
-		if !s.tap.CompareAndSwap(t, fresh) {
-			return nil, next, errTapEnded
-		}
-		t = fresh
+		t = s.replaceTap(t)
+	}
+	if t == nil {
+		return nil, next, errTapEnded
 	}
 	t.asked.Store(time.Now().Unix())
 	if err := s.Sync(); err != nil { // which puts all commits so far in the log
@@ -153,4 +96,23 @@ func (s *Store) Changes(since Cursor) (parts []Part, next Cursor, _ error) {
 		return nil, next, err
 	}
 	return parts, next, s.Sync()
+}
+
+// replaceTap returns nil if somebody else has just done so.
+func (s *Store) replaceTap(old *tap) *tap {
+	t := &tap{id: rand.Uint64() | 1}
+	t.asked.Store(time.Now().Unix())
+	t.folding.Lock() // until it has its feed
+	defer t.folding.Unlock()
+	if !s.tap.CompareAndSwap(old, t) {
+		return nil
+	}
+	t.feed = s.journal.Follow(func(waiting, added int) bool {
+		wanted := t.wants(waiting, added)
+		if !wanted {
+			s.tap.CompareAndSwap(t, nil) // which frees its memory
+		}
+		return wanted
+	})
+	return t
 }

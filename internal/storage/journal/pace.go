@@ -1,4 +1,4 @@
-package store
+package journal
 
 import (
 	"sync/atomic"
@@ -22,5 +22,5 @@ func (p *pace) note(took time.Duration) {
 	}
 }
 
-// SyncsSlowly reports whether the disk has lately taken milliseconds for every sync.
-func (s *Store) SyncsSlowly() bool { return time.Duration(s.pace.slow.Load()) >= slowSpell }
+// Slow implements Tickets.
+func (q *tickets) Slow() bool { return time.Duration(q.pace.slow.Load()) >= slowSpell }

@@ -1,9 +1,10 @@
-package store
+package journal
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,29 +15,36 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/storage/volume"
 )
 
-// dropTorn ends Pebble's log at the first write of bodies that a power cut has torn. It comes before anything else reads the log. See unsynced.go.
-func (s *Store) dropTorn(last *frame, seen *protocol.Witness) error {
-	restored, err := s.exists(backupFile)
-	if err != nil || restored { // a backup has its bodies, but not always where they were
-		return err
-	}
-	tail, err := readTail(s.opts.FS, s.path(metaDir))
+// A Stopped store is what a start knows of the last run, before it opens the metadata.
+type Stopped struct {
+	FS      vfs.FS
+	Dir     string // of the metadata
+	Volumes *volume.Set
+	Framed  *ledger.Position  // of the outbox's last frame, if there is one
+	Seen    *protocol.Witness // likewise
+	Log     *slog.Logger
+}
+
+// DropTorn ends a PebbleLog at the first write of bodies that a power cut has torn. It comes before anything else reads the log.
+func DropTorn(s Stopped) error {
+	tail, err := readTail(s.FS, s.Dir)
 	if err != nil {
-		return meta.UnlessDamage(err) // which load will meet
+		return meta.UnlessDamage(err) // which the opening will meet
 	}
-	if s.volumes.Replaced() { // the last sync may have ended, and its bodies have gone with a disk
+	if s.Volumes.Replaced() { // the last sync may have ended, and its bodies have gone with a disk
 		tail.before = nil
 	}
-	notes := tail.doubtful(last, seen)
+	notes := tail.doubtful(s.Framed, s.Seen)
 	var writes []segment.Write
 	for _, note := range notes {
 		writes = append(writes, note.write)
 	}
-	whole, err := segment.Survivors(s.opts.FS, s.volumes.Dirs(), writes)
+	whole, err := segment.Survivors(s.FS, s.Volumes.Dirs(), writes)
 	if err == nil && whole < len(notes) {
-		s.opts.Log.Info("dropping changes that were only partly on disk when the server stopped")
+		s.Log.Info("dropping changes that were only partly on disk when the server stopped")
 		err = tail.endAt(notes[whole])
 	}
 	if err != nil {
@@ -114,9 +122,9 @@ func (t *logTail) readNote(data []byte, note foundNote) error {
 
 // doubtful returns the notes whose writes may be torn. If their sync is known to have ended, they can only be damaged, and
 // are repaired like any other body. A witness that is further on says nothing: this may be a snapshot from the middle of that sync.
-func (t *logTail) doubtful(last *frame, seen *protocol.Witness) []foundNote {
+func (t *logTail) doubtful(last *ledger.Position, seen *protocol.Witness) []foundNote {
 	return slices.DeleteFunc(slices.Concat(t.before, t.after), func(n foundNote) bool {
-		framed := last != nil && last.at.Epoch == n.sync.Epoch && last.at.Seq >= n.sync.Seq
+		framed := last != nil && last.Epoch == n.sync.Epoch && last.Seq >= n.sync.Seq
 		witnessed := seen != nil && seen.Epochs.Reached(n.sync.Epoch) == n.sync.Seq
 		return framed || slices.Contains(t.ended, n.sync) || witnessed && slices.Contains(t.syncs, n.sync)
 	})

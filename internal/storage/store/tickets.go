@@ -1,0 +1,36 @@
+package store
+
+import (
+	"time"
+
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// These are the journal's: see journal.Tickets and segment.Log.
+
+// Probe starts a sync without waiting for it.
+func (s *Store) Probe() { s.journal.Probe() }
+
+// After calls run once the ticket is durable. run must not block or use the store.
+func (s *Store) After(t Ticket, run func()) { s.journal.After(t, run) }
+
+// Whenever is After, but starts no sync.
+func (s *Store) Whenever(t Ticket, run func()) { s.journal.Whenever(t, run) }
+
+// Wait returns once the ticket is durable.
+func (s *Store) Wait(t Ticket) error { return s.journal.Wait(t) }
+
+// Seq returns how far the present epoch has durably got.
+func (s *Store) Seq() uint64 { return uint64(s.journal.Durable()) }
+
+// Stalled returns how long the sync that is running has taken so far.
+func (s *Store) Stalled() time.Duration { return s.journal.Stalled() }
+
+// SyncsSlowly reports whether the disk has lately taken milliseconds for every sync.
+func (s *Store) SyncsSlowly() bool { return s.journal.Slow() }
+
+// SyncWith implements segment.Log.
+func (s *Store) SyncWith(sync func() error) { s.journal.SyncWith(sync) }
+
+// Unsynced implements segment.Log.
+func (s *Store) Unsynced(w segment.Write) error { return s.journal.Unsynced(w) }
