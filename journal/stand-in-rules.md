@@ -54,7 +54,7 @@ Both unexplained seeds had one root: **a lodgment is not a whole log.** A replac
 - **Rule 9 by marks.** `NoteLostPeer` marks only deletions that the peer hadn't stored. If it had, it made the rescued copy itself, but no answer lodged that line. Now every lodged move
   rescues, even from a deletion after the rebuild. That is simpler, and let the judge drop an exception. A copy that is moved back to where it was deleted stays: a later entry may move it out again.
 - **Both sides deleted the copy that was kept for a double.** The writer's user had kept the double, and only the writer would have rescued it. 1 seed in 1,500.
-- **A move that overruled ours, and then a deletion, lost the message.** In a whole log that move is left out, and ours rescues. Real processes found it; the judge excuses a move that a later one overrules.
+- **A move that overruled ours, and then a deletion, lost the message.** In a whole log that move is left out, and ours rescues. Real processes found it, as the judge excused a move that a lodged one overruled. It no longer does.
 - **A UID came back** when a message was moved away and back, and the stream was read after the rebuild had withdrawn moved UIDs. 1 in 5,000.
 - **A restored disk that took one delivery alone made its own stream doubtful,** so every restore would have called for an operator. Worse, a drill on a copy of a *stopped*
   server lacks nothing of any run, and once it was admitted its deletions would have been read from its folder. Both were found by reading. Such a stream is now *spent*.
@@ -65,7 +65,7 @@ Both unexplained seeds had one root: **a lodgment is not a whole log.** A replac
 
 ## Limits
 - A snapshot that had served alone, and that a stand-in finds old, comes as a spare and needs `admit`.
-- A move lodges no body. If the reader has deleted that message meanwhile, keeps no deleted mail, and has collected the body, the rescued copy is named as lost. To lodge every moved body would have made one large MOVE fill a stand-in.
+- A move lodges its body only in a pair that keeps no deleted mail (RS3), or one large MOVE would fill a stand-in. If the reader has deleted that message, and its bin has let it go, the rescued copy is named as lost.
 - A stream that is read only after the reader has pruned a tombstone can't rescue that message.
 - If a machine goes back to a snapshot with its memory, the first run's mail is kept, but its flags, moves and deletions may pass for lines that were heard.
 - A copy of a stopped server passes for it under rule 16, until the real one has linked again.

@@ -102,17 +102,21 @@ func (v *view) memosFor(peer *peerHistory) (memos [][]byte) {
 
 // Take carries out a lost side's commands. Those of what may be a drill stay out of the pair, as a spare's do.
 func (m Memos) Take(ctx context.Context, memo []byte, doubted bool) error {
+	var a answer
+	if err := json.Unmarshal(memo, &a); err != nil {
+		return fmt.Errorf("reading an account command that was lodged: %w", err)
+	}
 	if doubted {
+		for _, e := range a.History { // all are of one name
+			m.log.Warn("an account command in a stream that may be a drill's is not carried out: repeat it if it was real", "account", e.Name)
+			break
+		}
 		return nil
 	}
 	select {
 	case <-m.connected:
 	case <-ctx.Done():
 		return ctx.Err()
-	}
-	var a answer
-	if err := json.Unmarshal(memo, &a); err != nil {
-		return fmt.Errorf("reading an account command that was lodged: %w", err)
 	}
 	v, lines := m.review(), map[string]listed{}
 	for _, l := range a.Lines {

@@ -46,6 +46,7 @@ func (st *storm) outageAndMore() {
 	st.loseInOutage()
 	st.converge()
 	st.playActs()
+	st.loseAfterCrossedMoves()
 }
 
 func (st *storm) importAndConverge() {
@@ -230,7 +231,7 @@ func (s *server) loseFolder(b backup, f fate) {
 	// If it goes back to the very end of a run, the later runs may as well have been a drill on a copy of the stopped server.
 	if runs := b.synced.Epochs; si != nil && f == witnessRolledBack && len(runs) > 0 && len(s.synced.Epochs) > 0 && slices.Contains(s.synced.Epochs[:len(s.synced.Epochs)-1], runs[len(runs)-1]) {
 		for _, acc := range s.w.accounts {
-			acc.judge.Doubted(s.side)
+			acc.judge.Doubted(s.side, b.copied)
 		}
 	}
 }
@@ -333,6 +334,34 @@ func (st *storm) loseInOutage() (kept []*keeper) {
 		st.setHold(survivor, acc, false)
 	}
 	return kept
+}
+
+// loseAfterCrossedMoves has each side move a message while they are apart. The later mover deletes it, and loses its disk.
+func (st *storm) loseAfterCrossedMoves() {
+	st.log("A DISK IS TO BE LOST AFTER MOVES THAT CROSS")
+	defer st.converge()
+	st.heal()
+	s, acc := st.server(), st.account()
+	saved := st.put(s, acc)
+	st.settle()
+	s.sever()
+	st.sleep(3 * leaseLength)
+	st.take(s.peer(), acc, saved, "Sent")
+	st.take(s, acc, saved, "Junk")
+	st.do(func(t *task) {
+		se, err := t.selectFolder(s, acc, "Junk", nil)
+		if err != nil {
+			return
+		}
+		if i := slices.IndexFunc(se.Entries, func(e mailbox.Entry) bool { return e.Content == saved.mail.Content }); i >= 0 {
+			uids := []mailbox.UID{se.Entries[i].UID}
+			if t.change(s, acc, se.store(uids, mailbox.AddFlags, mailbox.Deleted)) == nil {
+				_ = t.change(s, acc, se.expunge(uids)) // the judge knows what came of it
+			}
+		}
+	})
+	s.loseDisk(backup{drive: s.emptyDrive()}, witnessKept)
+	s.start()
 }
 
 // moveToAndFro takes a message out of INBOX and back, twice.

@@ -24,6 +24,8 @@ func init() {
 		{"stand-in 8: reading after an unnoticed rollback", Stuck, []edit{{lodgedFile, " || linked && disowned", " || false && disowned"}}},
 		{"stand-in 9: bodies whose lines were heard", judge.Lost, []edit{{"lab/sim/standin_read.go", "			s.storeBodies(e)\n			before", "			if !a.Ledger.HasHeard(l.Last()) { s.storeBodies(e) }\n			before"}}},
 		{"stand-in 9: a lodged move rescuing", judge.Unrescued, []edit{{lodgeFile, "a.rescue(*fact, tombstone)", ""}}},
+		{"stand-in 9: our move that a lodged one overruled", judge.Unrescued, []edit{{lodgeFile, "overruled = append(overruled, a.overruledBy(ch.Message)...)", ""}}},
+		{"stand-in 9: where an overruled move had gone", judge.Unmerged, []edit{{lodgeFile, "a.Ledger.NoteOverruled(m, m.Folder)", ""}}},
 		{"stand-in 10: no reading past a hole", judge.Lost, []edit{{lodgeFile, "!a.Ledger.HasHeard(l.After)", "false"}}},
 		{"stand-in 10: a run that has run twice", judge.Lost, []edit{{lodgedFile, "l.Changes = a.Rules.KeepUnproven(l.Changes)", ""}}},
 		{"stand-in 11: doubting a copy's stream", judge.Lost, []edit{{lodgedFile, " || d.takesForCopy(head)", ""}}},

@@ -95,7 +95,7 @@ func (s *server) inheritStream(st *lodgedStream, r *reading) {
 				return
 			}
 			s.log("%s: takes %d to %d of stream %d", e.acc.name, l.After.Seq, l.Last().Seq, st.id)
-			s.peer().noteTold(e.acc, l.Changes)
+			s.peer().noteLodged(e.acc, l.Changes)
 			r.taken[e.at], r.needed[e.acc] = true, a.Ledger.Own
 			s.noteRescued(e.acc, a, l.Changes)
 			if a.Ledger.Seq > before {
@@ -103,6 +103,17 @@ func (s *server) inheritStream(st *lodgedStream, r *reading) {
 				s.w.standIns.brought++
 			}
 		})
+	}
+}
+
+func (s *server) noteLodged(acc *account, changes []merge.Change) {
+	for _, ch := range changes {
+		if ch.Message != nil {
+			acc.judge.Lodged(s.side, ch.Message.ID, ch.Message.Gone)
+		}
+		if ch.Folder != nil {
+			acc.judge.ToldFolder(ch.Folder.ID)
+		}
 	}
 }
 
@@ -118,9 +129,11 @@ func (s *server) noteRescued(acc *account, a *protocol.Account, changes []merge.
 		}
 		if m := a.Ledger.Message(ch.Message.ID.Rescued()); m != nil {
 			acc.unsentRescues[m.ID] = true
-			acc.judge.RescueFollowed(ch.Message.ID, ch.Message.Folder)
+			if !ch.Message.Gone {
+				acc.judge.RescueFollowed(ch.Message.ID, ch.Message.Folder)
+			}
 			if !m.Gone && !s.bodies[m.Content] {
-				acc.judge.Collected(ch.Message.ID)
+				acc.judge.Collected(s.side.Peer(), ch.Message.ID)
 			}
 		}
 	}

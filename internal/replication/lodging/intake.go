@@ -37,6 +37,7 @@ type intake struct {
 	bytes    int
 	holes    map[string]bool // the accounts whose later lines must wait
 	changes  int
+	memos    int
 	doubted  bool
 }
 
@@ -57,6 +58,7 @@ func (in *intake) run(stores, doubted bool) error {
 		case len(r.lines.Changes) > 0:
 			return in.gather(r, size)
 		case len(r.memo) > 0 && l.opts.Memos != nil:
+			in.memos++
 			return l.opts.Memos.Take(l.ctx, r.memo, doubted)
 		case !stores:
 		case r.clock != nil:

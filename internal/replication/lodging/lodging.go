@@ -111,9 +111,7 @@ func New(o Options) *Lodger {
 	for _, w := range l.writers {
 		l.readers = append(l.readers, newReader(l, w.Place, w))
 	}
-	if len(l.writers) > 0 {
-		l.readers = append(l.readers, newReader(l, Place{"the peer's folder", o.PeersFolder}, nil))
-	}
+	l.readers = append(l.readers, newReader(l, Place{"the peer's folder", o.PeersFolder}, nil)) // it may have one though we have none
 	return l
 }
 

@@ -40,10 +40,10 @@ func (j *Account) Unlodged(side mailbox.Side, since Tick) {
 	}
 }
 
-// Doubted notes that what a side has lodged can't be told from a drill's.
-func (j *Account) Doubted(side mailbox.Side) {
+// Doubted notes that what a side has lodged since a tick can't be told from a drill's.
+func (j *Account) Doubted(side mailbox.Side, since Tick) {
 	for _, c := range j.changes {
-		if c.Side == side {
+		if c.Side == side && max(c.acked, c.swept) >= since {
 			c.cover = min(c.cover, OnlyMail)
 		}
 	}
@@ -56,11 +56,45 @@ func (j *Account) MayBeDisowned(side mailbox.Side) {
 	}
 }
 
+type telling struct {
+	side mailbox.Side
+	id   mailbox.ID
+}
+
+// lodgedWord is when a stream last told of a message as alive, and when its side itself last had.
+type lodgedWord struct{ at, before Tick }
+
+// Lodged is Told or ToldGone for a stream. A whole log leaves out the moves of a message that it goes on to delete,
+// so they overrule none of the reader's. That a stream has told of them one by one must not excuse more.
+func (j *Account) Lodged(side mailbox.Side, id mailbox.ID, gone bool) {
+	m, key := j.messages[id], telling{side, id}
+	if !gone {
+		m = j.message(id)
+	}
+	if m == nil {
+		return
+	}
+	word := j.lodged[key]
+	if word.at != m.told[side] {
+		word.before = m.told[side]
+	}
+	if gone {
+		j.ToldGone(id)
+		m.told[side] = word.before
+		return
+	}
+	j.Told(side, id)
+	word.at = m.told[side]
+	j.lodged[key] = word
+}
+
 // Collected notes that a stream's reader has deleted a message, and that not even its bin has the body any more. A move lodges none, so it can't rescue it.
-func (j *Account) Collected(id mailbox.ID) {
+func (j *Account) Collected(writer mailbox.Side, id mailbox.ID) {
 	if m := j.messages[id]; m != nil {
 		for _, move := range m.moves {
-			move.cover = min(move.cover, OnlyMail)
+			if move.Side == writer {
+				move.cover = min(move.cover, OnlyMail)
+			}
 		}
 	}
 }

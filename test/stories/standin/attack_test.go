@@ -1,0 +1,103 @@
+package standin_test
+
+import (
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/node"
+)
+
+// Bug RS1.
+func TestADoubtfulStreamWithOnlyAnAccountCommandIsKept(t *testing.T) {
+	tell(t, func(s *story) {
+		onA := &roster{}
+		s.memos[a], s.memos[b] = onA, &roster{}
+		s.Pair()
+		s.deliverToAll(a, "one")
+		s.Settle()
+		s.Stop(a)
+		stopped := s.Image(a, 100)
+		s.Stop(b)
+		s.boot(a)
+		onA.mu.Lock()
+		onA.unshared = []string{"lock"}
+		onA.mu.Unlock()
+		s.Sides[a].StandIn().LodgeMemos()
+		s.kill(a)
+		s.memos[a] = &roster{}
+		s.thirds[0].away.Store(true) // so the snapshot passes for the real machine, and the later run for a drill
+		s.boot(b)
+		s.Restart(a, stopped)
+		s.AwaitLink()
+		s.Settle()
+		s.thirds[0].away.Store(false)
+		time.Sleep(time.Minute)
+		if kept := s.status(b).Kept; len(kept) != 1 || kept[0].Changes != 1 {
+			s.T.Errorf("b keeps %+v", kept)
+		}
+	}, third)
+}
+
+// Bug RS2.
+func TestASideWithNoStandInReadsItsPeersFolder(t *testing.T) {
+	tell(t, func(s *story) {
+		both := s.Tweak
+		s.Tweak = func(o *node.Options) {
+			if both(o); o.Side == b {
+				o.StandIns.FolderBudget = 0
+			}
+		}
+		want := s.outage()
+		next := s.destroy(a)
+		s.boot(b)
+		s.Restart(a, next)
+		s.expectOnBoth(want, "after the rebuild")
+	}, byDefault)
+}
+
+// Bug RS3.
+func TestALostDisksMoveKeepsWhatAPeerWithNoBinHasDeletedLongAgo(t *testing.T) {
+	tell(t, func(s *story) {
+		s.KeepDeleted = 0
+		s.Pair()
+		s.deliverToAll(a, "one")
+		s.Settle()
+		s.Part()
+		for _, u := range users {
+			s.run(a, u, "CREATE Work", "UID MOVE <one> Work")
+			s.expunge(b, u, "one")
+		}
+		want := s.mailOf(a)
+		next := s.destroy(a)
+		time.Sleep(rig.Bound)
+		s.boot(b)
+		time.Sleep(10 * time.Minute)
+		s.Wire.Repair()
+		s.Restart(a, next)
+		s.expectOnBoth(want, "after the rebuild")
+	}, byDefault)
+}
+
+// Bug RS4.
+func TestAMoveThatALostDiskOverruledKeepsItsFolderAfterTheRebuild(t *testing.T) {
+	tell(t, func(s *story) {
+		s.Pair()
+		s.deliverToAll(a, "one")
+		s.Settle()
+		s.Part()
+		for _, u := range users {
+			s.run(b, u, "CREATE Work", "UID MOVE <one> Work")
+			time.Sleep(time.Second)
+			s.run(a, u, "CREATE Tmp", "UID MOVE <one> Tmp", "SELECT Tmp", `STORE 1 +FLAGS (\Deleted)`, "EXPUNGE")
+		}
+		want := s.mailOf(b)
+		s.thirds[0].away.Store(true)
+		s.Restart(a, s.destroy(a))
+		s.Wire.Repair()
+		s.AwaitLink()
+		time.Sleep(time.Minute)
+		s.thirds[0].away.Store(false)
+		s.expectOnBoth(want, "once the stand-in is back")
+	}, third)
+}
