@@ -24,7 +24,7 @@ One client sent a STORE 0.3 s after each answer. A cell is links that ended / co
 | all | 8 / 7 | 142 / 1 | 28 / 4 |
 
 So the shared limit adds 20 needless breaks, where the shorter lease adds 134. It is not free, and on long links the shorter lease bounds more waits. A break can cost new UIDs and a wait can't, so the fewer breaks won.
-The four slow commands were not traced. Three silences in a row would explain them: each pair is within the limit, and the command gets one round trip in each contact. That stays [a limit](../docs/promises.md#times-and-other-features).
+The four slow commands were not traced. Three silences in a row would explain them: each pair is within the limit, and the command gets one round trip in each contact. That stays [a limit](../docs/limits.md#times-and-other-features).
 To sum a whole chain would end the link of any starved machine.
 
 ## A peer on 50b7ed17

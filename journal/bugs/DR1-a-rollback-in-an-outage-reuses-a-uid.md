@@ -1,6 +1,6 @@
 # DR1: a machine that is rolled back within its peer's outage uses a UID again
 
-**A limit.** It is cured by [a stand-in on a third machine](../../docs/stand-in.md) that answers within a second of the start. Without one it stays: see [the manual](../../docs/promises.md#3-retries-rollbacks-and-uidvalidity).
+**A limit.** It is cured by [a stand-in on a third machine](../../docs/stand-in.md) that answers within a second of the start. Without one it stays: see [the manual](../../docs/limits.md#3-retries-rollbacks-and-uidvalidity).
 
 - **Found by:** an independent test of rollbacks.
 - **Shows:** b is stopped, and a's snapshot is taken. Side a shows new mail as UID 2, and is rolled back. Both start, and link before any client comes. The next message gets UID 2, and status says OK.

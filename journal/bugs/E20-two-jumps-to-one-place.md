@@ -1,6 +1,6 @@
 # E20: one UID named two messages after the pair went back to a replaced machine
 
-**Fixed, but for [a limit](../../docs/promises.md#5-several-losses-one-after-another).**
+**Fixed, but for [a limit](../../docs/limits.md#5-several-losses-one-after-another).**
 
 - **Found by:** the review of 50b7ed17.
 - **Showed:** b's machine was replaced, both machines were lost, and the first b was repaired and paired with a new a. UID 16777220 named two messages under one UIDVALIDITY. Nobody had overridden anything.

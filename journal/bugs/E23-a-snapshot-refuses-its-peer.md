@@ -15,7 +15,7 @@
 A sixth seed, 700044608, was [E24](E24-the-judge-and-a-spares-tombstone.md).
 
 ## Why the rest is a limit
-[A snapshot may pass for production](../../docs/promises.md#3-retries-rollbacks-and-uidvalidity) until `admit`. Take a backup of the pair, and a later moment of b's machine.
+[A snapshot may pass for production](../../docs/limits.md#3-retries-rollbacks-and-uidvalidity) until `admit`. Take a backup of the pair, and a later moment of b's machine.
 
 1. Both machines are lost. The operator restores the backup to two new ones, which link and serve. Then somebody boots a snapshot of b from that moment.
 2. b is stopped at that moment, and a is away. A drill restores the backup to two spares, which link and serve the same commands. Then b starts.

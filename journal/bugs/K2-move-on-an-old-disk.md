@@ -1,6 +1,6 @@
 # K2: damaged metadata destroyed mail that was moved away from a deletion
 
-**A limit.** It is fixed, but for a disk that fills, and for `keep_deleted = 0`. [The manual](../../docs/promises.md#1-what-only-one-disk-holds) states those, and `TestAMoveThatHasCrossedOutlastsItsMachine` shows that the loss is named.
+**A limit.** It is fixed, but for a disk that fills, and for `keep_deleted = 0`. [The manual](../../docs/limits.md#1-what-only-one-disk-holds) states those, and `TestAMoveThatHasCrossedOutlastsItsMachine` shows that the loss is named.
 
 - **Found by:** the review of 101206c.
 - **Showed:** apart, one side moved a message and the other deleted it. If the mover was then recovered, restored or replaced, the message was gone.

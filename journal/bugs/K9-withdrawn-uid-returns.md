@@ -1,6 +1,6 @@
 # K9: a withdrawn UID came back below UIDNEXT
 
-**A limit.** The UID still comes back if the machine is lost with its witness before the sides meet: see [the manual](../../docs/promises.md#5-several-losses-one-after-another). Status warns for as long as that could happen (`TestStatusWarnsOfWithdrawnUIDs...`).
+**A limit.** The UID still comes back if the machine is lost with its witness before the sides meet: see [the manual](../../docs/limits.md#5-several-losses-one-after-another). Status warns for as long as that could happen (`TestStatusWarnsOfWithdrawnUIDs...`).
 
 - **Found by:** the review of 101206c.
 - **Showed:** apart, a side withdrew the UID of a damaged body. Its metadata was then damaged, or its disk replaced. The message came back under that UID, so a client that follows UIDNEXT never fetched it again.

@@ -1,6 +1,6 @@
 # N9: behind a backlog on a flapping link, much of a busy folder's mail gets three UIDs
 
-**Fixed, but for [a limit](../../docs/promises.md#2-both-sides-serving-while-apart).** A link that ends while the bulk of a promotion is crossing now promotes nothing. One that ends in the moment after still does.
+**Fixed, but for [a limit](../../docs/limits.md#2-both-sides-serving-while-apart).** A link that ends while the bulk of a promotion is crossing now promotes nothing. One that ends in the moment after still does.
 
 - **Found by:** the review of 101206c.
 - **Showed:** 2,940 of 7,832 messages in the review. Its program was not kept, so this is a new one of that description, on the fake clock: 50 deliveries a second and a listing a second on each side,

@@ -13,5 +13,5 @@
   And a side makes no second declared jump until its witness has been clear, so two are enough. [How far to jump](../how-far-to-jump.md) has the sums.
 - **Its cost:** a folder lasts 56 to 63 replaced machines under one UIDVALIDITY, not 127. UIDNEXT rises at the rebuild after `declare-gone`, so the two checks that it stayed now go by the UIDs themselves.
 - **A wrong guess:** we had tried two jumps before, and undid that for its cost. A UID that names two messages is worse.
-- **Left:** if both sides declare and one is lost, the other keeps UIDs that may lie below a UIDNEXT which the lost one showed. The lanes keep them from naming two messages. It is [a limit](../../docs/promises.md#5-several-losses-one-after-another):
+- **Left:** if both sides declare and one is lost, the other keeps UIDs that may lie below a UIDNEXT which the lost one showed. The lanes keep them from naming two messages. It is [a limit](../../docs/limits.md#5-several-losses-one-after-another):
   the survivor can't tell that from the usual case, in which `declare-gone` promises to keep them.

@@ -1,6 +1,6 @@
 # R10: starved sides did not link
 
-**Fixed, but for [a limit](../../docs/promises.md#times-and-other-features).** They link, but when starved that badly they don't stay linked.
+**Fixed, but for [a limit](../../docs/limits.md#times-and-other-features).** They link, but when starved that badly they don't stay linked.
 
 - **Found by:** the review of 101206c.
 - **Showed:** two servers at nice 19, beside eight busy loops on one core, had no link after two minutes.

@@ -1,6 +1,6 @@
 # R8: two silences with a moment between them cost a command nearly 4 s
 
-**Fixed, but for [a limit](../../docs/promises.md#times-and-other-features).**
+**Fixed, but for [a limit](../../docs/limits.md#times-and-other-features).**
 
 - **Found by:** the review of 101206c.
 - **Showed:** a silence of 1.6 s, a contact too short for the command, and then a partition: a STORE took 3.7 s.

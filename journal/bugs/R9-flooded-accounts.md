@@ -1,6 +1,6 @@
 # R9: readers of a flooded account wait
 
-**Fixed, but for [a limit](../../docs/promises.md#times-and-other-features).** A flood is slowed to what the link carries, and deferred if it has too many connections for that. See also [R14](R14-waiting-for-a-slow-leader.md) and [R2](R2-one-burst-and-then-one-disk.md).
+**Fixed, but for [a limit](../../docs/limits.md#times-and-other-features).** A flood is slowed to what the link carries, and deferred if it has too many connections for that. See also [R14](R14-waiting-for-a-slow-leader.md) and [R2](R2-one-burst-and-then-one-disk.md).
 
 - **Found by:** the review of 101206c.
 - **Showed:** with 400 deliveries a second to one account on a link of 64 KB/s, STATUS waited 3.7 to 5.1 s.

@@ -1,6 +1,6 @@
 # X6: a second alias of one account passed for a retry, so its script never ran
 
-**Fixed, but for [a limit](../../docs/promises.md#6-folders-moves-and-names).**
+**Fixed, but for [a limit](../../docs/limits.md#6-folders-moves-and-names).**
 
 - **Found by:** the review of 101206c.
 - **Showed:** one message to `old@` and `sales@` got two 250s, and was filed only as the first asked.

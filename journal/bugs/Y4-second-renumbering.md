@@ -1,7 +1,7 @@
 # Y4: hidden mail that a retry brings can get two new UIDs in one break
 
 **A limit.**
-[The manual](../../docs/promises.md#2-both-sides-serving-while-apart) describes it. It is the price of [P3](P3-retry-of-hidden-mail.md), and no fix keeps the other promises.
+[The manual](../../docs/limits.md#2-both-sides-serving-while-apart) describes it. It is the price of [P3](P3-retry-of-hidden-mail.md), and no fix keeps the other promises.
 
 - **Found by:** the review of 101206c, whose guard test it is.
 - **Showed:** a side withdraws a UID, shows the message again after a retry, and the peer shows new mail in that folder too. The join then promotes it.

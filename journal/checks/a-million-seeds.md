@@ -40,7 +40,7 @@ It excuses none of these eleven. All but 3300231679 fail at 03097b4c too. None r
 | seeds | the judge says | what it is |
 | --- | --- | --- |
 | 3300136162 | An old disk went unnoticed. | **A real bug that can lose mail**, and is open: [K88](../bugs/K88-an-admitted-machine-trusts-an-old-copy.md). |
-| 3300158489 | Acknowledged mail is missing. | **A real loss, within [the first limit](../../docs/promises.md#1-what-only-one-disk-holds).** Side a proposed a delivery, and went down before its sync, having answered nobody. Side b stored the proposal, and was backed up. It acknowledged the retry alone, and its disk then went back to that backup. That is [K82](../bugs/K82-the-judge-wanted-a-proposal-from-a-backup.md), whose excuse needs a peer with no lost disk. Here a's had been swapped for a backup that lacked nothing. |
+| 3300158489 | Acknowledged mail is missing. | **A real loss, within [the first limit](../../docs/limits.md#1-what-only-one-disk-holds).** Side a proposed a delivery, and went down before its sync, having answered nobody. Side b stored the proposal, and was backed up. It acknowledged the retry alone, and its disk then went back to that backup. That is [K82](../bugs/K82-the-judge-wanted-a-proposal-from-a-backup.md), whose excuse needs a peer with no lost disk. Here a's had been swapped for a backup that lacked nothing. |
 | 3300009238, 3300114200, 3300128280, 3300150818, 3300231679 | Tombstones were not pruned. | [K87](../bugs/K87-a-resumed-side-keeps-tombstones.md), which no client sees. |
 | 3300111363 | A side is turned away, though it was not rolled back. | Side b is a new machine that has yet to be filled, when a is rolled back to a snapshot from before earlier replacements. The snapshot refuses b. With that check taken out, `admit` ends it, and the seed passes. But the judge asks little after two such losses. |
 | 3300093411, 3300243400 | The two ways to rebuild differ. | Through the log, the old disk makes a message again that its peer has already. We think that both are rescues of one move. Its UID is the same either way. In the first seed only stamps differ. In the second, only the log keeps a `\Deleted` that was set while apart, on the disk that was lost. |

@@ -112,7 +112,7 @@ In 836 the owner of the large account waited 14.6 s for its own records ([behind
 | Took a little mail, and had no clients. | 748 | 12 | 0 | 2.4 s |
 | Nothing. | 746 | 12 | 0 | 2.2 s |
 
-So b's clients wait that long only where the slow peer has shown UIDs in their account that b has yet to store. That is [limit 4](../../docs/promises.md#4-a-side-that-is-behind-needs-its-peer) to the letter, and D16's [behind].
+So b's clients wait that long only where the slow peer has shown UIDs in their account that b has yet to store. That is [limit 4](../../docs/limits.md#4-a-side-that-is-behind-needs-its-peer) to the letter, and D16's [behind].
 No delivery waited over 1 s. But a few UIDs are enough, and the wait then grows with b's own flood. Once, an account with no flood waited 3.1 s. The longest was 5.3 s (834). **Neither checker excuses these waits,** and that was left so.
 
 ### `scenario silence` once took 3.3 s: not seen again

@@ -127,7 +127,7 @@ Fifteen earlier runs, on 63cefe7b with B80's fix and five at a time, all passed.
 A client of the healthy side opened its inbox 70 ms after the link came back, and waited 4.4 s. The pair was current after 6.4 s. That was one of 44,224 checks of `prompt`.
 The slow side had served that account until 2.4 s before the cut, and took one delivery for it while apart. The healthy side had delivered, listed and flagged mail there meanwhile.
 
-The scenario's own limits let such an account wait. `prompt` lets it only if the slow side showed it while the sides were apart or behind, as in [limit 4](../../docs/promises.md#4-a-side-that-is-behind-needs-its-peer), and here it had not.
+The scenario's own limits let such an account wait. `prompt` lets it only if the slow side showed it while the sides were apart or behind, as in [limit 4](../../docs/limits.md#4-a-side-that-is-behind-needs-its-peer), and here it had not.
 So as it is worded, the promise was broken. It resembles [L72](../bugs/L72-a-slow-peer-in-a-catch-up.md), where a first command waits for a slow peer's bid, but we have not shown that it is that.
 
 Twenty forms of a story with one such account, and syncs of 0.9 or 1.5 s, waited 250 ms at most, so there is no test. A form with 100 more accounts did not finish in three tries: a commit waits for Pebble's lock, which stops a story's fake clock.

@@ -104,7 +104,7 @@ All had `--timing`. *Flood* is `--faults empty-disk,old-disk,rebuild-crash,power
 | 9710 | 256f2f4f | flood, with the six cores to itself | 24 | 2.4 s | held |
 
 ## What broke
-- **D9, at a cut.** Each of the nine messages was sent within 0.2 s of a break's start. That is [limit 2](../../docs/promises.md#2-both-sides-serving-while-apart), and [R11](../bugs/R11-three-uids.md).
+- **D9, at a cut.** Each of the nine messages was sent within 0.2 s of a break's start. That is [limit 2](../../docs/limits.md#2-both-sides-serving-while-apart), and [R11](../bugs/R11-three-uids.md).
 - **D9, on copy-only links.** Each side numbers the mail for its own clients, and the join gives it a third UID, [as before](after-the-shared-sync.md#the-other-breaches). Only a client that crosses sees all three.
 - **D16, beside a starved peer.** Ten commands waited 4.3 to 4.7 s, all in the flooded account, whose backlog that peer had to send. That is limit 4.
 - **D16, in a flap.** One APPEND waited 3.3 s, through ten breaks. The checker's relay is a TCP proxy, so that is [L60](../bugs/L60-a-one-way-flap-passed-for-a-stuck-connection.md).

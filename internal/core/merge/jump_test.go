@@ -9,7 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 )
 
-// docs/promises.md gives these figures.
+// docs/limits.md gives these figures.
 func TestALaterJumpLandsHigher(t *testing.T) {
 	const hour, day = 3600, 24 * 3600
 	for _, c := range []struct {

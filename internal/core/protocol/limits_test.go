@@ -316,7 +316,7 @@ func TestABusyFolderGoesOnThroughSixHoursApartAndALoss(t *testing.T) {
 	}
 }
 
-// docs/promises.md gives these figures.
+// docs/limits.md gives these figures.
 func TestHowMuchMailAQuietFolderTakesApart(t *testing.T) {
 	for _, c := range []struct {
 		registrar          bool
