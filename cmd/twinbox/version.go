@@ -6,7 +6,7 @@ import (
 	"runtime/debug"
 
 	"twinbox.dev/twinbox/internal/replication/peer"
-	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/storage/migrate"
 )
 
 // release is set by `make release`.
@@ -20,7 +20,7 @@ func (versionCommand) Run() error {
 }
 
 func versionLine() string {
-	return fmt.Sprintf("twinbox %s (peer protocol %d, disk format %d, %s)", version(), peer.Version, store.Format, runtime.Version())
+	return fmt.Sprintf("twinbox %s (peer protocol %d, disk format %d, %s)", version(), peer.Version, migrate.Format, runtime.Version())
 }
 
 // version is the release, or else the tag or commit that go build found in the checkout.

@@ -15,7 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
-	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/storage/snapshot"
 )
 
 // followedFile, in the data folder, remembers about how far the off-site copy has got, so that a restart doesn't silence the alert.
@@ -104,12 +104,12 @@ func (f Feed) Copied(until *time.Time, trouble CopyTrouble) error {
 	return disk.ReplaceFile(f.n.fs, w.path, until.Format(time.RFC3339))
 }
 
-// Changes is store.Store.Changes, unless this disk can't stand for its side.
-func (f Feed) Changes(ctx context.Context, since store.Cursor) ([]store.Part, store.Cursor, error) {
+// Changes is snapshot.Source.Changes, unless this disk can't stand for its side.
+func (f Feed) Changes(ctx context.Context, since snapshot.Cursor) ([]snapshot.Part, snapshot.Cursor, error) {
 	if err := f.check(ctx); err != nil {
 		return nil, since, err
 	}
-	parts, next, err := f.n.store.Changes(since)
+	parts, next, err := f.n.store.Parts().Changes(since)
 	return parts, next, cmp.Or(err, f.check(ctx))
 }
 
@@ -126,9 +126,9 @@ func (f Feed) Pair(ctx context.Context) (uint64, error) {
 	return f.n.Disk().Pair, err
 }
 
-// Base is store.Store.Base.
-func (f Feed) Base(ctx context.Context, visit func(store.Part, meta.Span) error) error {
-	return f.n.store.Base(ctx, visit)
+// Base is snapshot.Source.Base.
+func (f Feed) Base(ctx context.Context, visit func(snapshot.Part, meta.Span) error) error {
+	return f.n.store.Parts().Base(ctx, visit)
 }
 
 // Label is store.Store.Label.

@@ -16,12 +16,12 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/storage/migrate"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
 const (
-	oldestFormat = 4
 	// firstWithDeletedMail is the first format that keeps it.
 	firstWithDeletedMail = 6
 	patience             = time.Minute
@@ -46,7 +46,7 @@ type folder struct {
 
 func eachFormat(t *testing.T, test func(t *testing.T, format int)) {
 	t.Parallel()
-	for format := oldestFormat; format < store.Format; format++ {
+	for format := migrate.Oldest; format < migrate.Format; format++ {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			t.Parallel()
 			test(t, format)

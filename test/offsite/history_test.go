@@ -14,7 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
-	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/storage/snapshot"
 )
 
 // timeOf returns the time in a point's name, and that of its parent.
@@ -256,7 +256,7 @@ func TestALostAccountFileCostsNoMail(t *testing.T) {
 	f.kill()
 	parts, _ := s.objects("parts/*")
 	for _, path := range parts {
-		if bytes.Equal(must.Get(os.ReadFile(path))(t), store.Compress(accounts)) {
+		if bytes.Equal(must.Get(os.ReadFile(path))(t), snapshot.Compress(accounts)) {
 			must.Succeed(t, os.Remove(path))
 		}
 	}

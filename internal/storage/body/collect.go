@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"twinbox.dev/twinbox/internal/storage/migrate"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/volume"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
@@ -151,7 +152,7 @@ func (c *collector) pass(ctx context.Context) error {
 		if err := c.fillSmallFilter(ctx); err != nil {
 			return err
 		}
-		if err := c.dropOldSummaries(); err != nil {
+		if err := migrate.DropOldSummaries(c.db); err != nil {
 			return err
 		}
 		if err := c.takeOver(ctx); err != nil {

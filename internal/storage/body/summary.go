@@ -207,24 +207,6 @@ func (s *Store) keepSummary(series Series, e *mailbox.Entry, summary string, whe
 	_ = s.db.Apply(batch) // the next commit that matters will meet the error
 }
 
-// dropOldSummaries deletes those of format 5 or before. The first pass calls it before it collects any body.
-func (s *Store) dropOldSummaries() error {
-	from, to := []byte{meta.OldSummaryKey}, []byte{meta.OldSummaryKey + 1}
-	old, err := s.db.NewIter(meta.Span{From: from, To: to})
-	if err != nil {
-		return err
-	}
-	found := old.First()
-	if err := old.Close(); err != nil || !found {
-		return err
-	}
-	if err := s.db.DeleteRange(from, to); err != nil {
-		return err
-	}
-	_, err = s.db.StartFlush() // Pebble gives the space back only once the deletion is in a table
-	return err
-}
-
 // commitWithoutSummaries commits a batch, and deletes the summaries of some bodies with it. The caller holds their shard's lock.
 func (s *Store) commitWithoutSummaries(batch *meta.Batch, ids []mailbox.ContentID) error {
 	stored, err := s.db.NewIter(meta.Under(meta.WhereaboutsKey))

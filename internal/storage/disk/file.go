@@ -53,3 +53,29 @@ func ListIfThere(fsys vfs.FS, dir string) ([]string, error) {
 func WithChecksum(line string) string {
 	return fmt.Sprintf("%schecksum %08x\n", line, crc32.ChecksumIEEE([]byte(line)))
 }
+
+// Exists fails only if it can't tell.
+func Exists(fsys vfs.FS, path string) (bool, error) {
+	_, err := fsys.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Mark makes an empty file, durably.
+func Mark(fsys vfs.FS, path string) error {
+	f, err := fsys.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Close(), SyncDir(fsys, fsys.PathDir(path)))
+}
+
+// Unmark removes one, durably.
+func Unmark(fsys vfs.FS, path string) error {
+	if err := fsys.Remove(path); err != nil {
+		return err
+	}
+	return SyncDir(fsys, fsys.PathDir(path))
+}

@@ -13,7 +13,7 @@ const (
 	ReleaseKey    = 'R' // see store/release.go
 	AccountKey    = 'a' // account, 0, the ledger's key
 	ChainKey      = 'c' // nothing, or a ledger.Position: see store/damage.go
-	RecoveringKey = 'd' // -> Gap: is there from a recovery until its rebuild has ended
+	RecoveringKey = 'd' // -> recovery.Omission: is there from a recovery until its rebuild has ended
 	ReplayedKey   = 'e' // -> epochs: those whose frames the last recovery has used
 	GuestKey      = 'g' // guest, 0, account, 0, folder: the entries of access lists
 	HeardKey      = 'h' // -> ledger.Position: the peer's, which may be ahead of progress

@@ -143,7 +143,7 @@ func (s *Store) replaceMarkers() error {
 	}
 	for _, marker := range meta.MissingMarkers(names) {
 		s.noteSpoilt(s.opts.FS.PathJoin(s.path(metaDir), marker))
-		err = cmp.Or(err, s.mark(s.opts.FS.PathJoin(metaDir, marker)))
+		err = cmp.Or(err, disk.Mark(s.opts.FS, s.path(s.opts.FS.PathJoin(metaDir, marker))))
 	}
 	return err
 }

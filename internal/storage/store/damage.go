@@ -17,9 +17,6 @@ import (
 // should be in a new process, as there is no telling what Pebble's goroutines are doing in this one.
 var ErrDamaged = errors.New("the metadata is damaged")
 
-// damageFile marks a data folder whose metadata has to be set aside.
-const damageFile = "damage-found"
-
 // failRead is Fail for an error in reading the metadata. If that is damage, it leaves word for the next start.
 func (s *Store) failRead(err error) {
 	if !meta.IsDamage(err) || s.readOnly {
@@ -28,7 +25,7 @@ func (s *Store) failRead(err error) {
 	}
 	s.stop(err, func() error {
 		s.opts.Log.Error("the metadata is damaged", "dir", s.path(metaDir), "err", err.Error()) // as an error, Pebble's would come with a stack
-		if markErr := s.mark(damageFile); markErr != nil {
+		if markErr := s.folder().MarkDamaged(); markErr != nil {
 			return fmt.Errorf("the metadata in %s is damaged (%w), and can't be set aside: %w", s.opts.Dir, err, markErr)
 		}
 		return fmt.Errorf("%w in %s: %w", ErrDamaged, s.opts.Dir, err)
@@ -110,10 +107,11 @@ func (s *Store) checkBehind(last *frame, seen *protocol.Witness) error {
 		return nil
 	}
 	// A backup has no outbox, and copied its last log as that grew. A draft has no log.
-	for _, mark := range []string{backupFile, s.opts.FS.PathJoin(metaDir, draftFile)} {
-		if there, err := s.exists(mark); err != nil || there {
-			return err
-		}
+	if restored, err := s.exists(backupFile); err != nil || restored {
+		return err
+	}
+	if isDraft, err := s.folder().IsDraft(); err != nil || isDraft {
+		return err
 	}
 	// Without volumes it may as well pass for an old disk, which heals too. With them that would be refused.
 	outboxCurrent := last != nil && last.at.Epoch == seen.Epochs[len(seen.Epochs)-1].Epoch && last.at.Seq >= seen.Framed

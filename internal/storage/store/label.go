@@ -9,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/meta"
+	"twinbox.dev/twinbox/internal/storage/migrate"
 )
 
 // The label says whose a data folder is. It can be read without opening the
@@ -20,19 +21,10 @@ const (
 
 func (s *Store) labelPath() string { return s.path(labelFile) }
 
-// beforeRelease1 ends the refusal of anything that was written then.
-const beforeRelease1 = "before release 1.0, and has been left as it is: run the old servers with the old release, " +
-	"and copy their mail to a new pair with `twinbox import imap`, which keeps the UIDs (see docs/runbook/upgrade.md)"
-
-// RefuseOld fails for a data folder, or a backup of one, from before release 1.0. Those had no checksum in their labels.
+// RefuseOld fails for a data folder, or a backup of one, from before release 1.0.
 func RefuseOld(fsys vfs.FS, dir string) error {
 	data, _ := disk.ReadFile(fsys, fsys.PathJoin(dir, labelFile)) // any other trouble is for those who go on to read the folder
-	var format int
-	_, _ = fmt.Sscanf(string(data), "twinbox format %d", &format)
-	if _, rest, ended := strings.Cut(string(data), "\n"); ended && rest == "" && format != 0 && format < oldestFormat {
-		return fmt.Errorf("%s was written %s", dir, beforeRelease1)
-	}
-	return nil
+	return migrate.RefuseLabel(dir, data)
 }
 
 // checkLabel passes over a damaged label if the folder is known to be of our format: the metadata says the rest.
@@ -46,14 +38,14 @@ func (s *Store) checkLabel(seen *protocol.Witness, ours bool) error {
 	var pair uint64
 	line, rest, ended := strings.Cut(string(data), "\n")
 	_, _ = fmt.Sscanf(string(data), labelText, &format, &side, &pair) // the checksum will tell
-	foreign := ended && rest == "" && format != 0 && format > Format
+	foreign := ended && rest == "" && format != 0 && format > migrate.Format
 	switch sound := foreign || string(data) == disk.WithChecksum(line+"\n"); {
 	case !sound && ours:
 		s.opts.Log.Warn("the data folder's label is damaged: writing it again", "file", s.labelPath())
 	case !sound:
 		return fmt.Errorf("%s is damaged: if this is the server's own data folder, delete that file", s.labelPath())
-	case format > Format:
-		return fmt.Errorf("data folder %s has format %d, and this release knows up to %d: run a newer release", s.opts.Dir, format, Format)
+	case format > migrate.Format:
+		return fmt.Errorf("data folder %s has format %d, and this release knows up to %d: run a newer release", s.opts.Dir, format, migrate.Format)
 	case side != s.opts.Side.String():
 		return s.otherSide(side)
 	case seen != nil && seen.Pair != 0 && pair != 0 && seen.Pair != pair && !seen.Provisional:
@@ -73,7 +65,7 @@ func (s *Store) otherPair() error {
 
 // label names no pair that only the witness does, or that may yet change.
 func (s *Store) label(d *protocol.Disk) string {
-	return disk.WithChecksum(fmt.Sprintf(labelText, Format, s.opts.Side, min(d.Pair, d.NamedPair())))
+	return disk.WithChecksum(fmt.Sprintf(labelText, migrate.Format, s.opts.Side, min(d.Pair, d.NamedPair())))
 }
 
 func (s *Store) writeLabel(d *protocol.Disk) error {
@@ -82,8 +74,8 @@ func (s *Store) writeLabel(d *protocol.Disk) error {
 		return nil
 	}
 	// A label must never name a pair that the witness might not.
-	if err := s.witness.file.SyncData(); err != nil {
-		return s.witness.explain(err)
+	if err := s.witness.SyncAlways(); err != nil {
+		return err
 	}
 	// Each attempt starts afresh, so none trusts a sync that has failed.
 	if err := s.fs.Retry(func() error { return disk.ReplaceFile(fsys, s.labelPath(), text) }); err != nil {
@@ -91,3 +83,6 @@ func (s *Store) writeLabel(d *protocol.Disk) error {
 	}
 	return disk.SyncDir(fsys, s.opts.Dir)
 }
+
+// Label returns the text of the data folder's.
+func (s *Store) Label() string { return s.label(new(s.Disk())) }

@@ -1,6 +1,9 @@
 package store
 
-import "twinbox.dev/twinbox/internal/core/merge"
+import (
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/storage/witness"
+)
 
 // The witness says whether this side may have a live mark. If it doesn't, the loss of this disk renumbers nothing.
 
@@ -47,14 +50,11 @@ func (s *Store) ClearLiveMarks(since MarksNoted) bool {
 	return true
 }
 
-// maxWithdrawals keeps the hello of an empty disk, which has them all, short enough for a narrow link.
-const maxWithdrawals = 1 << 16
-
 // NoteWithdrawal has the witness keep one, unless it is full. That is durable with any commit that is made after the call.
 func (s *Store) NoteWithdrawal(w merge.Withdrawal) bool {
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
-	if len(s.disk.Withdrew) >= maxWithdrawals {
+	if len(s.disk.Withdrew) >= witness.MaxWithdrawals {
 		return false
 	}
 	s.marks.noted++

@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/witness"
 )
 
 func TestALiveMarkIsWitnessedThroughALossOfPower(t *testing.T) {
@@ -19,7 +20,7 @@ func TestALiveMarkIsWitnessedThroughALossOfPower(t *testing.T) {
 	s := must.Get(Open(Options{FS: fs, Dir: "/data", Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)}))(t)
 	defer s.Close()
 	clearAfterCrash := func() bool {
-		return must.Get(readWitness(fs.CrashClone(vfs.CrashCloneCfg{}), "/state/witness"))(t).Clear
+		return must.Get(witness.Read(fs.CrashClone(vfs.CrashCloneCfg{}), "/state/witness"))(t).Clear
 	}
 	update := func(change func(*protocol.Disk)) {
 		must.Get(s.Update(func(d *protocol.Disk) error { change(d); return nil }))(t)
@@ -61,16 +62,16 @@ func TestTheWitnessKeepsEachWithdrawalUntilItIsClear(t *testing.T) {
 			}
 		}
 		must.Succeed(t, s.Sync())
-		if got := must.Get(readWitness(fs.CrashClone(vfs.CrashCloneCfg{}), "/state/witness"))(t).Withdrew; !slices.Equal(got, want) {
+		if got := must.Get(witness.Read(fs.CrashClone(vfs.CrashCloneCfg{}), "/state/witness"))(t).Withdrew; !slices.Equal(got, want) {
 			t.Fatalf("after a loss of power the witness has %d, which are not the %d that it took", len(got), len(want))
 		}
 	}
-	for _, more := range []int{1, 300, maxWithdrawals} {
+	for _, more := range []int{1, 300, witness.MaxWithdrawals} {
 		earlier := s.MarksNoted()
 		if note(2); s.ClearLiveMarks(earlier) {
 			t.Error("a withdrawal that was noted meanwhile is dropped")
 		}
-		if note(more); len(want) != min(2+more, maxWithdrawals) {
+		if note(more); len(want) != min(2+more, witness.MaxWithdrawals) {
 			t.Errorf("it has taken %d of %d", len(want), 2+more)
 		}
 		s.noteLiveMark()

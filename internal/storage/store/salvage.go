@@ -12,11 +12,10 @@ import (
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/meta"
+	"twinbox.dev/twinbox/internal/storage/recovery"
 )
 
-// salvage reads around the damage in a store that has been set aside. A key that Pebble returns
-// has its latest value, since a read fails if any table that might hold a later one is unreadable.
-// There is no telling where a damaged stretch ends, so each range is read from both of its ends.
+// salvage is a store that has been set aside, opened for what can still be read of it.
 type salvage struct {
 	*Store       // nil if there is none
 	doubted bool // something may be missing from it, or out of date, though every read succeeds
@@ -24,7 +23,7 @@ type salvage struct {
 
 // openSalvage changes nothing in the damaged store.
 func (s *Store) openSalvage(end ledger.Position, seen *protocol.Witness) (salvage, error) {
-	fsys, dir := s.opts.FS, s.path(damagedDir)
+	fsys, dir := s.opts.FS, s.path(recovery.DamagedDir)
 	names, err := disk.ListIfThere(fsys, dir)
 	if err != nil {
 		return salvage{}, err
@@ -59,9 +58,9 @@ func (s *Store) newSalvage(fsys vfs.FS, dir string) salvage {
 
 // openPatched has Pebble open the store, with all that can be read of its logs.
 func (s *Store) openPatched(logs []meta.LogFile) (damaged salvage, err error) {
-	damaged = s.newSalvage(s.opts.FS, s.path(damagedDir))
+	damaged = s.newSalvage(s.opts.FS, s.path(recovery.DamagedDir))
 	damaged.doubted = !meta.Unbroken(logs)
-	damaged.db, err = meta.OpenPatched(damaged.metaOptions(s.path(damagedDir)), logs)
+	damaged.db, err = meta.OpenPatched(damaged.metaOptions(s.path(recovery.DamagedDir)), logs)
 	return damaged, err
 }
 
@@ -74,14 +73,14 @@ func (s salvage) overlooks(tables []string, end ledger.Position, seen *protocol.
 
 // openMerged copies all that the tables and logs say into a new database.
 func (s *Store) openMerged(tables []string, logs []meta.LogFile) (merged salvage, err error) {
-	merged = s.newSalvage(disk.ForPebble(disk.Options{FS: s.opts.FS, Dir: s.path(mergedDir), Ballast: body.Ballast(s.opts.FS, s.BodyDir()), Log: s.opts.Log}), s.path(mergedDir))
+	merged = s.newSalvage(disk.ForPebble(disk.Options{FS: s.opts.FS, Dir: s.path(recovery.MergedDir), Ballast: body.Ballast(s.opts.FS, s.BodyDir()), Log: s.opts.Log}), s.path(recovery.MergedDir))
 	merged.doubted = true
-	o := merged.metaOptions(s.path(mergedDir))
+	o := merged.metaOptions(s.path(recovery.MergedDir))
 	o.Log, o.Fatal = s.opts.Log, s.wedge
 	if merged.db, err = meta.Open(o, meta.Scratch); err != nil {
 		return salvage{}, err
 	}
-	if err := merged.db.Merge(s.opts.FS, s.path(damagedDir), tables, logs); err != nil {
+	if err := merged.db.Merge(s.opts.FS, s.path(recovery.DamagedDir), tables, logs); err != nil {
 		merged.close()
 		return salvage{}, err
 	}
@@ -94,11 +93,11 @@ func (s salvage) close() {
 	}
 }
 
-// gap comes after all has been read. It returns the gap that the store had from a recovery of its own, and whether
+// omission comes after all has been read. It returns the omission that the store had from a recovery of its own, and whether
 // the store is known to have been read whole.
-func (s salvage) gap(end ledger.Position, seen *protocol.Witness) (inherited Gap, whole bool) {
+func (s salvage) omission(end ledger.Position, seen *protocol.Witness) (inherited recovery.Omission, whole bool) {
 	if s.Store == nil {
-		return NoGap, false
+		return recovery.NoOmission, false
 	}
 	whole = s.complete(end, seen) && !s.doubted && s.Err() == nil
 	return s.LeftOut(), whole
@@ -136,13 +135,13 @@ func (s salvage) accounts() map[string][]byte {
 	if s.Store == nil {
 		return found
 	}
-	s.eachPrefix(meta.AccountKey, 0, func(name string, _ []byte) {
+	s.around().EachPrefix(meta.AccountKey, 0, func(name string, _ []byte) {
 		prefix, err := s.locate(s.db.Reader, name)
 		if found[name] = prefix; err != nil {
 			s.failRead(err)
 		}
 	})
-	s.eachPrefix(meta.ShelfKey, len(shelf{}), func(name string, prefix []byte) {
+	s.around().EachPrefix(meta.ShelfKey, len(shelf{}), func(name string, prefix []byte) {
 		other := found[name]
 		if other == nil || other[0] != meta.ShelfKey || bytes.Compare(prefix, other) > 0 {
 			found[name] = prefix
@@ -152,70 +151,22 @@ func (s salvage) accounts() map[string][]byte {
 	return found
 }
 
-// eachPrefix goes through one kind of keys, in which so many bytes come between the first and the account's name.
-func (s salvage) eachPrefix(kind byte, between int, visit func(name string, prefix []byte)) {
-	note := func(key []byte) (upToName []byte) {
-		name, _, _ := bytes.Cut(key[1+between:], []byte{0})
-		end := 1 + between + len(name)
-		visit(string(name), bytes.Clone(key[:end+1]))
-		return bytes.Clone(key[:end])
-	}
-	forwards := func(it *meta.Iterator) bool { return it.SeekGE(append(note(it.Key()), 1)) }
-	backwards := func(it *meta.Iterator) bool { return it.SeekLT(append(note(it.Key()), 0)) }
-	if s.walk(meta.Under(kind), (*meta.Iterator).First, forwards) != nil {
-		_ = s.walk(meta.Under(kind), (*meta.Iterator).Last, backwards) // it ends at the damage too
-	}
-}
-
-// walk calls start, and then step for as long as that leaves the iterator at a key.
-func (s salvage) walk(bounds meta.Span, start, step func(*meta.Iterator) bool) error {
-	it, err := s.db.NewIter(bounds)
-	if err != nil {
-		return err
-	}
-	for ok := start(it); ok; ok = step(it) {
-	}
-	err = it.Close()
-	if err != nil {
-		s.failRead(err)
-	}
-	return err
-}
+func (s salvage) around() recovery.Reader { return recovery.Reader{DB: s.db, Failed: s.failRead} }
 
 func (s salvage) account(name string, prefix []byte) ledger.KV {
 	a := &Account{s: s.Store, name: name}
 	a.usePrefix(prefix)
-	return salvagedAccount{a, s}
+	return salvagedAccount{a, s.around()}
 }
 
 type salvagedAccount struct {
 	*Account
-	from salvage
+	from recovery.Reader
 }
 
 // Scan implements ledger.KV, but for the keys that can't be read.
 func (a salvagedAccount) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	prefix := a.key[:a.prefix]
-	bounds := meta.Span{From: slices.Concat(prefix, from), To: slices.Concat(prefix, to)}
-	var last []byte
-	err := a.from.walk(bounds, (*meta.Iterator).First, func(it *meta.Iterator) bool {
-		last = append(last[:0], it.Key()...)
-		return visit(it.Key()[a.prefix:], it.Value()) && it.Next()
-	})
-	if a.check(err); err == nil {
-		return
-	}
-	var beyond [][2][]byte
-	_ = a.from.walk(bounds, (*meta.Iterator).Last, func(it *meta.Iterator) bool {
-		if bytes.Compare(it.Key(), last) <= 0 {
-			return false
-		}
-		beyond = append(beyond, [2][]byte{bytes.Clone(it.Key()[a.prefix:]), bytes.Clone(it.Value())})
-		return it.Prev()
-	}) // it ends at the damage too
-	for _, item := range slices.Backward(beyond) {
-		if !visit(item[0], item[1]) {
-			return
-		}
-	}
+	keys := meta.Span{From: slices.Concat(prefix, from), To: slices.Concat(prefix, to)}
+	a.from.Scan(keys, func(key, value []byte) bool { return visit(key[a.prefix:], value) })
 }

@@ -13,6 +13,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/meta"
+	"twinbox.dev/twinbox/internal/storage/migrate"
 )
 
 // Pebble rewrites a table at every level where it meets other keys, and in a rebuild live mail is scattered over all the accounts. So accounts that
@@ -57,8 +58,8 @@ var errNoShelf = errors.New("records that a rebuild brought are missing: the end
 
 // checkShelves looks for the tables that the log relies on. Only the manifest records those, and Pebble takes damage to its end for a torn write.
 func (s *Store) checkShelves() (lack error) {
-	if !s.disk.Protocol14 && s.disk.Birth != 0 {
-		return s.checkEachAccountsShelf()
+	if migrate.HasShelvesWithoutPlates(&s.disk) {
+		return migrate.CheckShelvesWithoutPlates(s.db, errNoShelf)
 	}
 	err := s.db.Scan(meta.Under(meta.FilledKey), func(it *meta.Iterator) {
 		for it.First(); it.Valid() && lack == nil; it.Next() {
@@ -68,26 +69,6 @@ func (s *Store) checkShelves() (lack error) {
 		}
 	})
 	return cmp.Or(err, lack)
-}
-
-// checkEachAccountsShelf is for the first start after 1.1.0, whose shelves have no plates. Each account on one has some record in a table.
-func (s *Store) checkEachAccountsShelf() (lack error) {
-	var inner error
-	outer := s.db.ScanTables(meta.Under(meta.ShelfKey), func(shelved *meta.Iterator) { // the log has its later changes
-		inner = s.db.Scan(meta.Under(meta.AccountKey), func(homes *meta.Iterator) {
-			for homes.First(); homes.Valid() && lack == nil; {
-				name, key, _ := strings.Cut(string(homes.Key()[1:]), "\x00")
-				if key == "" && len(homes.Value()) == len(shelf{}) {
-					prefix := shelf(homes.Value()).prefixOf(name)
-					if !shelved.SeekGE(prefix) || !bytes.HasPrefix(shelved.Key(), prefix) {
-						lack = errNoShelf
-					}
-				}
-				homes.SeekGE(after(meta.AccountKey, name))
-			}
-		})
-	})
-	return cmp.Or(outer, inner, lack)
 }
 
 // locate returns what an account's keys begin with.
@@ -261,4 +242,9 @@ func (a *Account) vacate(batch *meta.Batch, old *Reader) {
 			_ = batch.DeleteRange(it.Key(), all.To)
 		}
 	}))
+}
+
+// spanOf returns that of an account's keys, given what they begin with.
+func spanOf(prefix []byte) meta.Span {
+	return meta.Span{From: bytes.Clone(prefix), To: append(bytes.Clone(prefix[:len(prefix)-1]), 1)}
 }

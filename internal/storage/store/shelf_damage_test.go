@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/meta"
+	"twinbox.dev/twinbox/internal/storage/snapshot"
 )
 
 func manifestIn(t *testing.T, fs vfs.FS) string {
@@ -88,7 +89,7 @@ func TestAManifestThatHasLostAnAssembledTableIsDamaged(t *testing.T) {
 	fs := vfs.NewMem()
 	a := must.Get(Assemble(fs, "/data", meta.AllKeys))(t)
 	for _, keys := range []meta.Span{{From: []byte{meta.ShelfKey + 1}, To: meta.AllKeys.To}, {From: meta.AllKeys.From, To: []byte{meta.ShelfKey + 1}}} { // the parts come in any order
-		must.Succeed(t, s.Base(t.Context(), func(p Part, _ meta.Span) error { return Assembly{a.Store, keys}.AddBase(p) }))
+		must.Succeed(t, s.Parts().Base(t.Context(), func(p snapshot.Part, _ meta.Span) error { return a.Taking(keys).AddBase(p) }))
 	}
 	must.Succeed(t, a.db.DeleteRange([]byte{meta.FilledKey}, []byte{meta.FilledKey + 1})) // as a restart would have
 	must.Succeed(t, errors.Join(a.Finish(s.Label()), a.Close()))

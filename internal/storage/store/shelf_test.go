@@ -16,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/meta"
+	"twinbox.dev/twinbox/internal/storage/recovery"
 )
 
 // makeLarge pads an account's writes until they go on a shelf.
@@ -168,7 +169,7 @@ func TestASalvageFindsShelvesWithoutTheTableThatNamesThem(t *testing.T) {
 	for _, table := range tables {
 		must.Succeed(t, fs.Remove("/data/meta/"+table))
 	}
-	must.Succeed(t, fs.Rename("/data/meta", s.path(damagedDir)))
+	must.Succeed(t, fs.Rename("/data/meta", s.path(recovery.DamagedDir)))
 
 	damaged := must.Get(s.openSalvage(ledger.Position{}, nil))(t)
 	defer damaged.close()

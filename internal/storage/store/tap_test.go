@@ -14,27 +14,28 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/meta"
+	"twinbox.dev/twinbox/internal/storage/snapshot"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 // A mirror follows a store.
 type mirror struct {
 	store.Assembly
-	cursor store.Cursor
+	cursor snapshot.Cursor
 	bases  int
 }
 
 func (m *mirror) catchUp(t *testing.T, s *store.Store) {
-	var parts []store.Part
+	var parts []snapshot.Part
 	must.Eventually(t, func() (err error) {
-		parts, m.cursor, err = s.Changes(m.cursor)
+		parts, m.cursor, err = s.Parts().Changes(m.cursor)
 		return err
 	})
 	if parts == nil {
 		fresh := must.Get(store.Assemble(vfs.NewMem(), "/", meta.AllKeys))(t)
 		t.Cleanup(func() { must.Succeed(t, fresh.Close()) })
 		m.Assembly, m.bases = fresh, m.bases+1
-		must.Succeed(t, s.Base(t.Context(), func(p store.Part, _ meta.Span) error { return m.AddBase(p) }))
+		must.Succeed(t, s.Parts().Base(t.Context(), func(p snapshot.Part, _ meta.Span) error { return m.AddBase(p) }))
 	}
 	for _, p := range parts {
 		must.Succeed(t, m.AddChanges(p))
@@ -122,7 +123,7 @@ func TestOneAccountIsAssembledWhereverItLies(t *testing.T) {
 	commitBulk(t, s)
 	for name, want := range map[string]string{"zoe": "last", "bystander": "old", "nobody": ""} {
 		a := must.Get(store.AssembleAccount(name, func(a store.Assembly, _ meta.Span) error {
-			return s.Base(t.Context(), func(p store.Part, _ meta.Span) error { return a.AddBase(p) })
+			return s.Parts().Base(t.Context(), func(p snapshot.Part, _ meta.Span) error { return a.AddBase(p) })
 		}))(t)
 		own, other := a.Account(name).Get([]byte("h")), a.Account("ann").Get([]byte("h"))
 		if string(own) != want || other != nil {

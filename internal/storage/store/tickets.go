@@ -34,3 +34,6 @@ func (s *Store) SyncWith(sync func() error) { s.journal.SyncWith(sync) }
 
 // Unsynced implements segment.Log.
 func (s *Store) Unsynced(w segment.Write) error { return s.journal.Unsynced(w) }
+
+// WitnessStalled returns how long a sync has been waiting for the witness. That is on another disk, so Quiet says nothing of it.
+func (s *Store) WitnessStalled() time.Duration { return s.witness.Stalled() }

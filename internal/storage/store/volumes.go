@@ -8,6 +8,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/volume"
+	"twinbox.dev/twinbox/internal/storage/witness"
 )
 
 // stampEvery is how old a copy of a volume may be and pass for the volume after a crash. What it lacks is then repaired as any damage is.
@@ -15,7 +16,7 @@ const stampEvery = time.Minute
 
 // SurveyVolumes says what a start would find. It changes nothing, so the server may be running.
 func SurveyVolumes(o Options) (*volume.Set, error) {
-	seen, err := readWitness(o.FS, o.Witness)
+	seen, err := witness.Read(o.FS, o.Witness)
 	if err != nil {
 		return nil, err
 	}

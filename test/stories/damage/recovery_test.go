@@ -22,11 +22,12 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node/nodetest"
+	"twinbox.dev/twinbox/internal/storage/recovery"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 // leftOut has b's store recover on a copy of a disk.
-func leftOut(r *rig.Rig, disk *vfs.MemFS) store.Gap {
+func leftOut(r *rig.Rig, disk *vfs.MemFS) recovery.Omission {
 	r.T.Helper()
 	o := nodetest.Options(r.T, mailbox.B, disk.CrashClone(vfs.CrashCloneCfg{}))
 	open := func() (*store.Store, error) {
@@ -72,17 +73,17 @@ func TestARecoverySaysWhatItMayHaveLeftOut(t *testing.T) {
 	const marker, manifest, log, changes = "/data/meta/marker.format*", "/data/meta/MANIFEST-*", "/data/meta/*.log", "/data/outbox/changes-*"
 	for name, c := range map[string]struct {
 		harms map[string]rig.Harm
-		want  store.Gap
+		want  recovery.Omission
 	}{
-		"a marker":                      {map[string]rig.Harm{marker: nil}, store.NoGap},
-		"a marker, and the outbox":      {map[string]rig.Harm{marker: nil, changes: rig.FlipAt(50)}, store.NoGap},
-		"the manifest":                  {map[string]rig.Harm{manifest: rig.FlipAt(0)}, store.GapConfirmed},
-		"a bit of the log":              {map[string]rig.Harm{log: rig.FlipAt(50)}, store.GapConfirmed},
-		"the log's end":                 {map[string]rig.Harm{log: rig.Harms["halved"]}, store.GapConfirmed},
-		"the log, and a frame":          {map[string]rig.Harm{log: nil, changes: rig.FlipAt(50)}, store.GapUnconfirmed},
-		"the ends of both":              {map[string]rig.Harm{log: cutInARecord, changes: rig.Harms["halved"]}, store.GapUnconfirmed},
-		"the log, and the base":         {map[string]rig.Harm{log: nil, "/data/outbox/base-*": rig.FlipAt(50)}, store.GapUnconfirmed},
-		"the log, and the outbox's end": {map[string]rig.Harm{log: rig.FlipAt(10), changes: rig.Harms["halved"]}, store.GapUnconfirmed},
+		"a marker":                      {map[string]rig.Harm{marker: nil}, recovery.NoOmission},
+		"a marker, and the outbox":      {map[string]rig.Harm{marker: nil, changes: rig.FlipAt(50)}, recovery.NoOmission},
+		"the manifest":                  {map[string]rig.Harm{manifest: rig.FlipAt(0)}, recovery.OmitsConfirmed},
+		"a bit of the log":              {map[string]rig.Harm{log: rig.FlipAt(50)}, recovery.OmitsConfirmed},
+		"the log's end":                 {map[string]rig.Harm{log: rig.Harms["halved"]}, recovery.OmitsConfirmed},
+		"the log, and a frame":          {map[string]rig.Harm{log: nil, changes: rig.FlipAt(50)}, recovery.OmitsUnconfirmed},
+		"the ends of both":              {map[string]rig.Harm{log: cutInARecord, changes: rig.Harms["halved"]}, recovery.OmitsUnconfirmed},
+		"the log, and the base":         {map[string]rig.Harm{log: nil, "/data/outbox/base-*": rig.FlipAt(50)}, recovery.OmitsUnconfirmed},
+		"the log, and the outbox's end": {map[string]rig.Harm{log: rig.FlipAt(10), changes: rig.Harms["halved"]}, recovery.OmitsUnconfirmed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

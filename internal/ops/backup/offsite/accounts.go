@@ -16,7 +16,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/ops/backup"
-	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/storage/snapshot"
 )
 
 // AccountPaths says where a side of a lone pair keeps its accounts, by names that are the same on every machine.
@@ -102,7 +102,7 @@ func (r *round) putAccounts(ctx context.Context, a nextAnswer, before accountFil
 			object := cmp.Or(now.stored[sumOf(piece)], before.stored[sumOf(piece)])
 			if object == "" {
 				var err error
-				if object, err = r.putSealed(ctx, partsDir, store.Compress(piece)); err != nil {
+				if object, err = r.putSealed(ctx, partsDir, snapshot.Compress(piece)); err != nil {
 					return now, err
 				}
 			}
@@ -119,7 +119,7 @@ func (m *moment) readAccounts(ctx context.Context) (map[string][]byte, error) {
 		err := each(ctx, manyAtOnce, objects, func(ctx context.Context, i int, object string) error {
 			compressed, err := m.open(ctx, object)
 			if err == nil {
-				pieces[i], err = store.Decompress(compressed)
+				pieces[i], err = snapshot.Decompress(compressed)
 			}
 			return err
 		})

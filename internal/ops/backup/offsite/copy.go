@@ -16,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/ops/backup/target"
 	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/storage/snapshot"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -80,7 +81,7 @@ type moment struct {
 	// The rest needs the private key, if there is one.
 	label    string
 	base     []basePart
-	changes  []store.Part
+	changes  []snapshot.Part
 	accounts *accountFiles
 }
 
@@ -174,7 +175,7 @@ func (m *moment) open(ctx context.Context, name string) ([]byte, error) {
 }
 
 // eachBasePart visits those that may have some keys, several at once.
-func (m *moment) eachBasePart(ctx context.Context, keys meta.Span, visit func(store.Part) error) error {
+func (m *moment) eachBasePart(ctx context.Context, keys meta.Span, visit func(snapshot.Part) error) error {
 	return each(ctx, fewAtOnce, m.base, func(ctx context.Context, _ int, part basePart) error {
 		if !keys.Overlaps(part.Keys) {
 			return nil
@@ -188,11 +189,11 @@ func (m *moment) eachBasePart(ctx context.Context, keys meta.Span, visit func(st
 }
 
 // eachUse visits the uses of bodies that there were at the moment, one at a time. It shows also each part of the base.
-func (m *moment) eachUse(ctx context.Context, also func(store.Unpacked) error, visit func(store.Use)) error {
+func (m *moment) eachUse(ctx context.Context, also func(snapshot.Unpacked) error, visit func(snapshot.Use)) error {
 	changed := map[string]bool{}
 	for _, part := range slices.Backward(m.changes) {
-		last := map[string]store.Use{}
-		if err := part.Uses(func(u store.Use) { last[string(u.Key)] = u }); err != nil {
+		last := map[string]snapshot.Use{}
+		if err := part.Uses(func(u snapshot.Use) { last[string(u.Key)] = u }); err != nil {
 			return err
 		}
 		for key, u := range last {
@@ -204,7 +205,7 @@ func (m *moment) eachUse(ctx context.Context, also func(store.Unpacked) error, v
 	}
 	const usesPerTurn = 1024
 	var turn sync.Mutex
-	visitAll := func(uses []store.Use) (emptied []store.Use) {
+	visitAll := func(uses []snapshot.Use) (emptied []snapshot.Use) {
 		turn.Lock()
 		defer turn.Unlock()
 		for _, u := range uses {
@@ -212,13 +213,13 @@ func (m *moment) eachUse(ctx context.Context, also func(store.Unpacked) error, v
 		}
 		return uses[:0]
 	}
-	return m.eachBasePart(ctx, meta.AllKeys, func(part store.Part) error {
+	return m.eachBasePart(ctx, meta.AllKeys, func(part snapshot.Part) error {
 		batch, err := part.Unpack()
 		if err != nil {
 			return err
 		}
-		var uses []store.Use
-		err = batch.Uses(func(u store.Use) {
+		var uses []snapshot.Use
+		err = batch.Uses(func(u snapshot.Use) {
 			if !changed[string(u.Key)] {
 				uses = append(uses, u)
 			}
@@ -231,7 +232,7 @@ func (m *moment) eachUse(ctx context.Context, also func(store.Unpacked) error, v
 	})
 }
 
-func ignorePart(store.Unpacked) error { return nil }
+func ignorePart(snapshot.Unpacked) error { return nil }
 
 // wants is the bodies that are still to be found.
 type wants struct {
@@ -247,7 +248,7 @@ const (
 	forAMessage
 )
 
-func (w *wants) add(u store.Use) {
+func (w *wants) add(u snapshot.Use) {
 	if w.ids == nil {
 		w.ids = map[shortID]wish{}
 	}
@@ -274,7 +275,7 @@ func (m *moment) lack(ctx context.Context, left *wants) error {
 		return nil
 	}
 	var messages []store.User
-	err := m.eachUse(ctx, ignorePart, func(u store.Use) {
+	err := m.eachUse(ctx, ignorePart, func(u snapshot.Use) {
 		if u.Owner != nil && left.ids[short(u.Content)] == forAMessage {
 			messages = append(messages, store.Users([][]byte{u.Owner})...)
 		}

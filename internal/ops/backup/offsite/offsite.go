@@ -37,7 +37,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/ops/backup/target"
-	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/storage/snapshot"
 )
 
 const (
@@ -137,11 +137,11 @@ func isDamage(err error) bool { return errors.Is(err, errDamaged) || errors.Is(e
 func encode(record any) []byte {
 	var plain bytes.Buffer
 	_ = gob.NewEncoder(&plain).Encode(record) // ours hold nothing that it could refuse
-	return store.Compress(plain.Bytes())
+	return snapshot.Compress(plain.Bytes())
 }
 
 func decode(data []byte, record any) error {
-	plain, err := store.Decompress(data)
+	plain, err := snapshot.Decompress(data)
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/ops/backup/target"
 	"twinbox.dev/twinbox/internal/storage/meta"
-	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/storage/snapshot"
 )
 
 const (
@@ -59,7 +59,7 @@ type header struct {
 	Pair       uint64
 	Validity   uint32 // the pair's first UIDVALIDITY, which changes whenever it goes on from a copy
 	Recipients []string
-	Cursor     store.Cursor
+	Cursor     snapshot.Cursor
 	NoAccounts bool
 	Lacking    int      // bodies that neither side could give
 	Needs      []string // objects, beyond those that its parent needs
@@ -71,7 +71,7 @@ type header struct {
 type payload struct {
 	Label    string
 	Base     []basePart
-	Changes  []store.Part
+	Changes  []snapshot.Part
 	Accounts *accountFiles // nil if they are as its parent has them
 }
 

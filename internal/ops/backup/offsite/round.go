@@ -15,7 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/backup/target"
-	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/storage/snapshot"
 )
 
 // A round writes one point of one side. If it fails, the side's trail is as it was.
@@ -89,7 +89,7 @@ func (r *round) begin() (request nextRequest, first bool) {
 		}
 		request.Since[side], request.Accounts[side] = t.cursor, t.accounts.stamp
 		if t.address == r.server.Address && t.cursor.Tap != 0 && !busy && r.wornOut(t) {
-			request.Since[side], r.renewing = store.Cursor{}, true
+			request.Since[side], r.renewing = snapshot.Cursor{}, true
 		}
 	}
 	return request, len(r.points[0])+len(r.points[1]) == 0
@@ -147,9 +147,9 @@ func (r *round) trail() (trail, error) {
 }
 
 // use notes the bodies that a part uses.
-func (r *round) use(part store.Part) error {
+func (r *round) use(part snapshot.Part) error {
 	var ids []mailbox.ContentID
-	err := part.Uses(func(u store.Use) {
+	err := part.Uses(func(u snapshot.Use) {
 		if !u.Ended {
 			ids = append(ids, u.Content)
 		}

@@ -16,7 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
-	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/storage/snapshot"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -37,8 +37,8 @@ const (
 )
 
 type nextRequest struct {
-	Since    [2]store.Cursor // by side
-	Accounts [2]string       // stamps
+	Since    [2]snapshot.Cursor // by side
+	Accounts [2]string          // stamps
 }
 
 type nextAnswer struct {
@@ -46,9 +46,9 @@ type nextAnswer struct {
 	Pair     uint64
 	Validity uint32
 	Label    string
-	Cursor   store.Cursor
-	Changes  []store.Part // if there are none, a base follows
-	Lone     bool         // it is in no fleet, so it should have an account file
+	Cursor   snapshot.Cursor
+	Changes  []snapshot.Part // if there are none, a base follows
+	Lone     bool            // it is in no fleet, so it should have an account file
 	Stamp    string
 	Accounts map[string][]byte // unless the caller has the stamp
 }
@@ -59,7 +59,7 @@ type copiedReport struct {
 }
 
 type sentPart struct {
-	Part store.Part
+	Part snapshot.Part
 	Keys meta.Span
 }
 
@@ -110,7 +110,7 @@ func Handler(n *node.Node, paths func() AccountPaths) http.Handler {
 		if err := w.Record(a); err != nil || len(a.Changes) > 0 {
 			return err
 		}
-		return f.Base(ctx, func(p store.Part, keys meta.Span) error { return writeItem(w, encode(sentPart{p, keys})) })
+		return f.Base(ctx, func(p snapshot.Part, keys meta.Span) error { return writeItem(w, encode(sentPart{p, keys})) })
 	})
 	handle(m, n, askPair, servePair)
 	handle(m, n, askValidity, func(ctx context.Context, f node.Feed, _ bool, w *transfer.Writer) error {

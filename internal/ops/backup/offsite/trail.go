@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/storage/snapshot"
 )
 
 // A trail is how a side's chain of points stands.
 type trail struct {
 	address  string
-	cursor   store.Cursor // zero if the next point must be a base
-	breaks   int          // likewise, unless it is the follower's
+	cursor   snapshot.Cursor // zero if the next point must be a base
+	breaks   int             // likewise, unless it is the follower's
 	base     time.Time
 	last     time.Time
 	accounts accountFiles
@@ -66,13 +66,13 @@ func (f *follower) wornOut(t trail) bool {
 // recent is a side's last few points. If they are small, one repeats them all, so that a restore can skip those.
 type recent struct {
 	after         time.Time // the point before them
-	changes       []store.Part
+	changes       []snapshot.Part
 	needs         []string
 	points, bytes int
 }
 
 // extend returns the parent of the trail's next point, and all that it holds and needs beyond that.
-func (t *trail) extend(at time.Time, changes []store.Part, needs []string) (time.Time, []store.Part, []string) {
+func (t *trail) extend(at time.Time, changes []snapshot.Part, needs []string) (time.Time, []snapshot.Part, []string) {
 	const repeatAfter, repeatUpTo = 64, 8 << 20
 	parent, r := t.last, &t.recent
 	r.changes, r.needs, r.points = slices.Concat(r.changes, changes), slices.Concat(r.needs, needs), r.points+1

@@ -1,9 +1,7 @@
-package store
+package snapshot
 
 import (
 	"bytes"
-	"cmp"
-	"context"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -111,39 +109,3 @@ func (batch Unpacked) Uses(visit func(Use)) error {
 		}
 	})
 }
-
-// spanOf returns that of an account's keys, given what they begin with.
-func spanOf(prefix []byte) meta.Span {
-	return meta.Span{From: bytes.Clone(prefix), To: append(bytes.Clone(prefix[:len(prefix)-1]), 1)}
-}
-
-// Base passes visit all of the metadata as it is at one moment, in order. That is after the last call of Changes,
-// and it does no harm that the next call's parts repeat what came in between.
-func (s *Store) Base(ctx context.Context, visit func(Part, meta.Span) error) error {
-	then := s.db.NewSnapshot()
-	defer then.Close()
-	err := s.Sync()
-	for rest := meta.AllKeys; err == nil && rest.Overlaps(meta.AllKeys); {
-		var batch meta.Batch
-		span := rest
-		err = then.Reader().Scan(rest, func(it *meta.Iterator) {
-			for it.First(); it.Valid() && batch.Len() < basePartSize; it.Next() {
-				if portable(it.Key()) {
-					_ = batch.Set(it.Key(), it.Value()) // can't fail without an index
-				}
-			}
-			if it.Valid() {
-				span.To = bytes.Clone(it.Key())
-			}
-		})
-		err = cmp.Or(err, s.Err(), ctx.Err())
-		if err == nil {
-			err = visit(partOf(&batch), span)
-		}
-		rest.From = span.To
-	}
-	return err
-}
-
-// Label returns the text of the data folder's.
-func (s *Store) Label() string { return s.label(new(s.Disk())) }

@@ -1,4 +1,6 @@
-package store
+// Package witness keeps a small file, off the data folder's disk, that says how far that folder had got.
+// By it a start tells an old or empty disk from the current one. core/protocol/witness.go has the rules.
+package witness
 
 import (
 	"encoding/binary"
@@ -18,39 +20,44 @@ import (
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/meta"
+	"twinbox.dev/twinbox/internal/storage/migrate"
 )
 
 // The witness file is a checksum, a length and a protocol.Witness. It fits
 // in a sector, so it is overwritten in place. The withdrawals follow that sector. They
 // need no checksum, as one that is torn or left over matches no UID that is in use.
 const (
-	witnessSize    = 512
-	witnessHeader  = 4 + 2
+	fileSize       = 512
+	headerSize     = 4 + 2
 	withdrawalSize = 8
 )
 
-type witness struct {
+// MaxWithdrawals keeps the hello of an empty disk, which has them all, short enough for a narrow link.
+const MaxWithdrawals = 1 << 16
+
+// File is a witness that is being kept up to date. The caller makes one Write at a time.
+type File struct {
 	file     vfs.File
 	path     string
-	last     protocol.Witness // only the syncer uses it
+	last     protocol.Witness
 	unsynced atomic.Bool
 	writes   disk.Watch // those that a sync of the store waits for
 }
 
-// readWitness returns nil if there is none. One that is damaged is as good as none.
-func readWitness(fsys vfs.FS, path string) (*protocol.Witness, error) {
+// Read returns nil if there is none. One that is damaged is as good as none.
+func Read(fsys vfs.FS, path string) (*protocol.Witness, error) {
 	data, err := disk.ReadFile(fsys, path)
 	if err != nil && !meta.IsDamage(err) {
 		return nil, fmt.Errorf("reading the witness: %w", err)
 	}
-	data, rest := data[:min(len(data), witnessSize)], data[min(len(data), witnessSize):]
-	sound := len(data) > witnessHeader && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[4:])
-	if sound && len(data) < witnessSize { // its data folder may be merely unmounted
-		return nil, fmt.Errorf("the witness %s was written %s; if its mail has been copied, delete it", path, beforeRelease1)
+	data, rest := data[:min(len(data), fileSize)], data[min(len(data), fileSize):]
+	sound := len(data) > headerSize && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[4:])
+	if sound && len(data) < fileSize { // its data folder may be merely unmounted
+		return nil, migrate.OldWitness(path)
 	}
 	var w protocol.Witness
-	if !sound || len(data) != witnessSize ||
-		codec.Decode(data[witnessHeader:min(witnessHeader+int(binary.BigEndian.Uint16(data[4:])), witnessSize)], &w) != nil {
+	if !sound || len(data) != fileSize ||
+		codec.Decode(data[headerSize:min(headerSize+int(binary.BigEndian.Uint16(data[4:])), fileSize)], &w) != nil {
 		return nil, nil
 	}
 	for ; len(w.Withdrew) < w.Withdrawals && len(rest) >= withdrawalSize; rest = rest[withdrawalSize:] {
@@ -59,8 +66,9 @@ func readWitness(fsys vfs.FS, path string) (*protocol.Witness, error) {
 	return &w, nil
 }
 
-func openWitness(fsys vfs.FS, path string, atStart *protocol.Witness) (*witness, error) {
-	w := &witness{path: path}
+// Open takes what Read has returned.
+func Open(fsys vfs.FS, path string, atStart *protocol.Witness) (*File, error) {
+	w := &File{path: path}
 	err := disk.MakeDir(fsys, fsys.PathDir(path))
 	if err == nil && atStart == nil {
 		w.file, err = fsys.Create(path, vfs.WriteCategoryUnspecified)
@@ -80,8 +88,8 @@ func openWitness(fsys vfs.FS, path string, atStart *protocol.Witness) (*witness,
 
 // reserve takes the room that the file may need: if it had to grow on a disk that has filled up since, every sync would wait.
 // It never takes the last of a disk, as the files beside it are written far more often.
-func (w *witness) reserve(fsys vfs.FS) {
-	const most = witnessSize + maxWithdrawals*withdrawalSize
+func (w *File) reserve(fsys vfs.FS) {
+	const most = fileSize + MaxWithdrawals*withdrawalSize
 	if usage, err := fsys.GetDiskUsage(fsys.PathDir(w.path)); err != nil || usage.AvailBytes >= most+most/2 {
 		_ = disk.Reserve(w.file, most) // without it, writes find their own room
 	}
@@ -89,7 +97,7 @@ func (w *witness) reserve(fsys vfs.FS) {
 
 // remake puts the witness's bytes in a new file, as room can be reserved on Btrfs only in an empty one.
 // The caller syncs the folder before the next write. If it fails, the old file stays in use.
-func (w *witness) remake(fsys vfs.FS) error {
+func (w *File) remake(fsys vfs.FS) error {
 	info, err := os.Lstat(w.path)
 	if err != nil || !info.Mode().IsRegular() { // a link may be what keeps it off the mail's disk
 		return err
@@ -98,7 +106,7 @@ func (w *witness) remake(fsys vfs.FS) error {
 	if err != nil {
 		return err
 	}
-	next := witness{path: w.path + ".remade"}
+	next := File{path: w.path + ".remade"}
 	next.file, err = fsys.Create(next.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -116,20 +124,20 @@ func (w *witness) remake(fsys vfs.FS) error {
 	return next.file.Close()
 }
 
-func (w *witness) explain(err error) error {
+func (w *File) explain(err error) error {
 	if err != nil {
 		return fmt.Errorf("writing the witness %s: %w", w.path, err)
 	}
 	return nil
 }
 
-// write leaves the sync for later, except where a witness that was behind would mislead.
-func (w *witness) write(seen protocol.Witness) error {
+// Write leaves the sync for later, except where a witness that was behind would mislead.
+func (w *File) Write(seen protocol.Witness) error {
 	if reflect.DeepEqual(seen, w.last) {
 		return nil
 	}
-	var data [witnessSize]byte
-	binary.BigEndian.PutUint16(data[4:], uint16(len(codec.Append(data[witnessHeader:witnessHeader], &seen))))
+	var data [fileSize]byte
+	binary.BigEndian.PutUint16(data[4:], uint16(len(codec.Append(data[headerSize:headerSize], &seen))))
 	binary.BigEndian.PutUint32(data[:], crc32.ChecksumIEEE(data[4:]))
 	call := w.writes.Begin()
 	added, err := w.addWithdrawals(seen.Withdrew)
@@ -150,7 +158,7 @@ func (w *witness) write(seen protocol.Witness) error {
 }
 
 // addWithdrawals writes those that the file lacks, and reports whether there were any.
-func (w *witness) addWithdrawals(all []merge.Withdrawal) (bool, error) {
+func (w *File) addWithdrawals(all []merge.Withdrawal) (bool, error) {
 	had := len(w.last.Withdrew)
 	if had > len(all) || had > 0 && &all[0] != &w.last.Withdrew[0] && !slices.Equal(all[:had], w.last.Withdrew) {
 		had = 0 // they have been dropped since, and these are others
@@ -162,23 +170,31 @@ func (w *witness) addWithdrawals(all []merge.Withdrawal) (bool, error) {
 	for _, one := range all[had:] {
 		data = binary.BigEndian.AppendUint64(data, uint64(one))
 	}
-	_, err := w.file.WriteAt(data, int64(witnessSize+had*withdrawalSize))
+	_, err := w.file.WriteAt(data, int64(fileSize+had*withdrawalSize))
 	return true, err
 }
 
-// WitnessStalled returns how long a sync has been waiting for the witness. That is on another disk, so Quiet says nothing of it.
-func (s *Store) WitnessStalled() time.Duration { return s.witness.writes.Stalled() }
+// Last returns what was last written, or else found. It must not overlap a Write.
+func (w *File) Last() *protocol.Witness { return &w.last }
 
-func (w *witness) sync() error {
+// Stalled returns how long a Write has been waiting for the disk.
+func (w *File) Stalled() time.Duration { return w.writes.Stalled() }
+
+// SyncAlways is Sync, even if another Sync has taken on the last write and has yet to end.
+func (w *File) SyncAlways() error { return w.explain(w.file.SyncData()) }
+
+// Sync makes the last write durable.
+func (w *File) Sync() error {
 	if !w.unsynced.Swap(false) {
 		return nil
 	}
 	return w.explain(w.file.SyncData())
 }
 
-func (w *witness) close() error {
+// Close syncs it first.
+func (w *File) Close() error {
 	if w.file == nil {
 		return nil
 	}
-	return errors.Join(w.sync(), w.file.Close())
+	return errors.Join(w.Sync(), w.file.Close())
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io/fs"
 	"maps"
 	"slices"
 	"time"
@@ -11,25 +10,8 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/body"
-	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/meta"
-)
-
-// Recovery turns a data folder with damaged metadata into an old disk, which the peer then rebuilds:
-//
-//  1. The damaged store is renamed, and never written to again. One that was set aside earlier is kept inside it.
-//  2. A draft is made from what can be read of it, from the outbox, and from the segments.
-//  3. The mark is removed, which says that the draft is complete.
-//  4. The draft takes the store's name.
-//  5. It is adopted, before it serves. Until then it has nothing of its own, and if it is damaged it is simply made again.
-//
-// After a crash, the mark and the folders that are there say where to go on.
-const (
-	damagedDir = "meta-damaged" // the store that was last set aside
-	draftDir   = "meta-draft"
-	mergedDir  = "meta-merged" // the damaged store's tables, while a draft is made without their manifest
-	earlierDir = "earlier"     // in damagedDir
-	draftFile  = "draft"       // in a draft, until it is adopted
+	"twinbox.dev/twinbox/internal/storage/recovery"
 )
 
 var errDraftDamaged = errors.New("the metadata that has just been recovered is damaged too")
@@ -39,89 +21,14 @@ type epochs []uint64
 
 func (e *epochs) Code(c *codec.Coder) { codec.Ints(c, 1, (*[]uint64)(e)) }
 
-func (s *Store) exists(name string) (bool, error) {
-	_, err := s.opts.FS.Stat(s.path(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
+func (s *Store) folder() recovery.Folder {
+	return recovery.Folder{FS: s.opts.FS, Dir: s.opts.Dir, Log: s.opts.Log}
 }
 
-// renameIfThere replaces whatever has the new name.
-func (s *Store) renameIfThere(from, to string) error {
-	if there, err := s.exists(from); err != nil || !there {
-		return err
-	}
-	if err := s.opts.FS.RemoveAll(s.path(to)); err != nil {
-		return err
-	}
-	if err := s.opts.FS.Rename(s.path(from), s.path(to)); err != nil {
-		return err
-	}
-	if folder := s.opts.FS.PathDir(to); folder != "." {
-		if err := disk.SyncDir(s.opts.FS, s.path(folder)); err != nil {
-			return err
-		}
-	}
-	return disk.SyncDir(s.opts.FS, s.opts.Dir)
-}
-
-// recover comes before the metadata is opened, and does nothing unless that has been found damaged.
-func (s *Store) recover(last *frame, seen *protocol.Witness) (marked bool, err error) {
-	if marked, err = s.exists(damageFile); err != nil {
-		return false, err
-	}
-	if marked {
-		s.opts.Log.Warn("setting the damaged metadata aside, and saving what can be saved: this reads every stored message once", "to", s.path(damagedDir))
-		if err := s.putAside(); err != nil {
-			return false, err
-		}
-		disk.DropSpares(s.opts.FS, s.path(damagedDir))
-		if err := s.draft(last, seen); err != nil {
-			return false, err
-		}
-		if err := s.unmark(damageFile); err != nil {
-			return false, err
-		}
-	}
-	return marked, s.renameIfThere(draftDir, metaDir)
-}
-
-// putAside destroys nothing that has served: what an earlier recovery left out may be nowhere else.
-func (s *Store) putAside() error {
-	fsys := s.opts.FS
-	if there, err := s.exists(metaDir); err != nil || !there {
-		return err
-	}
-	isDraft, err := s.exists(fsys.PathJoin(metaDir, draftFile))
-	hasEarlier, earlierErr := s.exists(damagedDir)
-	switch {
-	case err != nil || earlierErr != nil:
-		return errors.Join(err, earlierErr)
-	case isDraft && hasEarlier:
-		return s.renameIfThere(metaDir, draftDir)
-	case hasEarlier:
-		if err := s.renameIfThere(damagedDir, fsys.PathJoin(metaDir, earlierDir)); err != nil {
-			return err
-		}
-	}
-	return s.renameIfThere(metaDir, damagedDir)
-}
-
-func (s *Store) adoptDraft() error {
-	name := s.opts.FS.PathJoin(metaDir, draftFile)
-	if isDraft, err := s.exists(name); err != nil || !isDraft {
-		return err
-	}
-	return s.unmark(name)
-}
-
+// draft makes new metadata from what can be saved. Package recovery has the steps around that.
 func (s *Store) draft(last *frame, seen *protocol.Witness) (err error) {
-	if err := errors.Join(s.opts.FS.RemoveAll(s.path(draftDir)), s.opts.FS.RemoveAll(s.path(mergedDir))); err != nil {
-		return err
-	}
-	s.useFolder(draftDir)
-	if s.db, err = meta.Open(s.metaOptions(s.path(draftDir)), meta.Draft); err != nil {
+	s.useFolder(recovery.DraftDir)
+	if s.db, err = meta.Open(s.metaOptions(s.path(recovery.DraftDir)), meta.Draft); err != nil {
 		return err
 	}
 	if err = s.fillDraft(last, seen); err == nil {
@@ -132,7 +39,7 @@ func (s *Store) draft(last *frame, seen *protocol.Witness) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.opts.FS.RemoveAll(s.path(mergedDir)), s.fs.Retry(func() error { return s.mark(s.opts.FS.PathJoin(draftDir, draftFile)) }))
+	return errors.Join(s.opts.FS.RemoveAll(s.path(recovery.MergedDir)), s.fs.Retry(s.folder().MarkDraft))
 }
 
 // replayed is what the outbox says.
@@ -239,11 +146,11 @@ func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 			return err
 		}
 	}
-	gap, whole := damaged.gap(saved.end, seen)
+	omission, whole := damaged.omission(saved.end, seen)
 	if !whole && saved.whole {
-		gap = max(gap, GapConfirmed)
+		omission = max(omission, recovery.OmitsConfirmed)
 	} else if !whole {
-		gap = GapUnconfirmed
+		omission = recovery.OmitsUnconfirmed
 	}
 	if err := damaged.trouble(); err != nil {
 		return err
@@ -255,7 +162,7 @@ func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 	}
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	_ = batch.Set([]byte{meta.RecoveringKey}, gap.value()) // can't fail without an index
+	_ = batch.Set([]byte{meta.RecoveringKey}, omission.Value()) // can't fail without an index
 	_ = batch.Set([]byte{meta.ReplayedKey}, codec.Append(nil, &saved.epochs))
 	if d := saved.disk; d != nil {
 		d.Position().Seq = saved.progress.seq
@@ -264,7 +171,7 @@ func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 	}
 	q := s.Queue()
 	s.opts.Log.Warn("saved what could be saved: the peer will be handed what it lacks, and then rebuild this side",
-		"unconfirmed_changes", q.Changes, "unconfirmed_messages", q.Messages, "readable_accounts", len(readable), "left_out", gap, "bodies", bodies, "took", time.Since(began).Round(time.Millisecond))
+		"unconfirmed_changes", q.Changes, "unconfirmed_messages", q.Messages, "readable_accounts", len(readable), "left_out", omission, "bodies", bodies, "took", time.Since(began).Round(time.Millisecond))
 	return s.db.Apply(batch)
 }
 
@@ -276,6 +183,15 @@ func (s *Store) Recovering() bool { return s.recovering.Load() }
 func (s *Store) HasSetAside() bool { return s.setAside.Load() }
 
 func (s *Store) lookForSetAside() {
-	there, _ := s.exists(damagedDir) // it is looked for again in a moment
+	there, _ := s.folder().HasSetAside() // it is looked for again in a moment
 	s.setAside.Store(there)
+}
+
+// LeftOut returns the omission of the recovery that is under way. It is the same at every start for as long as
+// the store is Recovering, and recovery.NoOmission from then on: whoever must remember it for longer does so before the sides meet.
+func (s *Store) LeftOut() recovery.Omission {
+	if !s.Recovering() {
+		return recovery.NoOmission
+	}
+	return s.omission
 }

@@ -1,4 +1,4 @@
-package store
+package snapshot
 
 import (
 	"errors"
@@ -11,7 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/journal"
 )
 
-// While somebody follows the store, a tap keeps in memory what has lately gone into Pebble's log. It never makes a commit wait:
+// While somebody follows the store, a tap keeps in memory what has lately gone into its journal. It never makes a commit wait:
 // if it can't keep up, or the log doesn't tell all, it ends, and the followers start again from a base. See journal/off-site-copy.md.
 const (
 	tapRoom   = 64 << 20 // bytes of parts, and as many again of the log that are yet to be folded into one
@@ -79,7 +79,7 @@ func (t *tap) fold(since Cursor) (end Cursor, parts []Part, _ error) {
 
 // Changes returns the parts that bring a copy from a cursor to now, and the cursor for the next call. All that they hold is durable.
 // If it returns none, the cursor is of no use: call Base next.
-func (s *Store) Changes(since Cursor) (parts []Part, next Cursor, _ error) {
+func (s *Source) Changes(since Cursor) (parts []Part, next Cursor, _ error) {
 	t := s.tap.Load()
 	if t == nil || t.ended.Load() {
 		t = s.replaceTap(t)
@@ -88,18 +88,18 @@ func (s *Store) Changes(since Cursor) (parts []Part, next Cursor, _ error) {
 		return nil, next, errTapEnded
 	}
 	t.asked.Store(time.Now().Unix())
-	if err := s.Sync(); err != nil { // which puts all commits so far in the log
+	if err := s.sync(); err != nil { // which puts all commits so far in the log
 		return nil, next, err
 	}
 	next, parts, err := t.fold(since)
 	if err != nil {
 		return nil, next, err
 	}
-	return parts, next, s.Sync()
+	return parts, next, s.sync()
 }
 
 // replaceTap returns nil if somebody else has just done so.
-func (s *Store) replaceTap(old *tap) *tap {
+func (s *Source) replaceTap(old *tap) *tap {
 	t := &tap{id: rand.Uint64() | 1}
 	t.asked.Store(time.Now().Unix())
 	t.folding.Lock() // until it has its feed
