@@ -127,6 +127,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [The off-site copy](off-site-copy.md) | A tap on Pebble's log, and bodies by their ids. Why it is not a backup in a loop. |
 | [Making summaries ahead](summaries-ahead.md) | The first listing after a failover, cold: 650 MiB read, and now 2.7. |
 | [A body shares its record's sync](sharing-a-sync.md) | Both files are synced side by side, and a start drops the log from the first torn body. |
+| [The seams of storage](storage-seams.md) | Pebble behind `meta`, syncs behind `Journal`, and the cuts that were left. |
 | [Writing Pebble back lazily](writing-back-lazily.md) | Tried again after batches: no profile shows a gain. Fewer lookups instead. |
 | [Pebble options](pebble-options.md) | Later compactions, other sizes and a guided build gain nothing. |
 | [What a change costs](cost-of-a-change.md) | Far fewer keys for a backlog saved next to no CPU. A wider window made it a tenth quicker. |
