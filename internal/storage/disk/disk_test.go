@@ -82,7 +82,7 @@ func TestCommitsGoOnWhileAFlushWaitsForRoom(t *testing.T) {
 		disk := disktest.Wrap(vfs.NewMem())
 		db, fs := open(t, disk)
 		var keys [][]byte
-		for range 3 { // the later ones find old logs to reuse, and save a spare
+		for range 3 { // the later ones find old logs to reuse, and save a reserve
 			disk.SetFull(true)
 			before := len(keys)
 			for !fs.LastLog() {
@@ -142,19 +142,19 @@ func TestCompactionsAndCheckpointsDoNotWaitForRoom(t *testing.T) {
 	})
 }
 
-func TestAStartGivesUpSparesOnlyIfItMust(t *testing.T) {
+func TestAStartGivesUpReservesOnlyIfItMust(t *testing.T) {
 	mem := vfs.NewMem()
 	disk := disktest.Wrap(mem)
 	db, fs := open(t, disk)
 	must.Succeed(t, db.Close())
-	exists := func(spare int64) bool {
-		_, err := mem.Stat(fs.spare(spare))
+	exists := func(reserve int64) bool {
+		_, err := mem.Stat(fs.reserve(reserve))
 		return err == nil
 	}
 	if err := forPebble(disk).MakeRoom(0); err != nil || !exists(2) {
 		t.Errorf("with room: %v", err)
 	}
-	must.Succeed(t, mem.Remove(fs.smallSpare(0))) // or it would start within its spares, and give up none
+	must.Succeed(t, mem.Remove(fs.smallReserve(0))) // or it would start within its reserves, and give up none
 	needsOne := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFilePreallocate && exists(2) {
 			return syscall.ENOSPC
@@ -170,9 +170,9 @@ func TestAStartGivesUpSparesOnlyIfItMust(t *testing.T) {
 	}
 }
 
-func TestACopiedSpareIsMadeAgain(t *testing.T) {
+func TestACopiedReserveIsMadeAgain(t *testing.T) {
 	o := Options{FS: vfs.Default, Dir: t.TempDir(), MemTableSize: memTableSize}
-	name := ForPebble(o).spare(0)
+	name := ForPebble(o).reserve(0)
 	must.Succeed(t, os.WriteFile(name, nil, 0o600))
 	ForPebble(o).Restock()
 	if info, err := vfs.Default.Stat(name); err != nil || info.Sys().(*syscall.Stat_t).Blocks == 0 {
@@ -227,7 +227,7 @@ func TestOnlyWhatHasChangedIsSynced(t *testing.T) {
 }
 
 // Bug C13. Each commit writes the log's last block again, which takes room there.
-func TestSpareLogsDoNotCountOnAFullBtrfs(t *testing.T) {
+func TestReserveLogsDoNotCountOnAFullBtrfs(t *testing.T) {
 	dir := disktest.Mount(t, "btrfs", 512)
 	fs := ForPebble(Options{FS: vfs.Default, Dir: dir, MemTableSize: memTableSize})
 	fs.Restock()

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// spareLogs is as many as Pebble can start, with no flush, before it stalls all commits.
-	spareLogs = 3
+	// reserveLogs is as many as Pebble can start, with no flush, before it stalls all commits.
+	reserveLogs = 3
 	// someRoom is enough to go on with changes, which may be the deletions that make more.
 	someRoom = 1 << 20
 	// compactionPause follows one that found no room. Pebble would start the next at once.
@@ -49,8 +49,8 @@ type Options struct {
 // PebbleFS is the file system to give Pebble, which takes a full disk as fatal.
 //
 // Here a write that finds no room waits for some. A flush can wait for long, but
-// commits need a log. So each log gets all its blocks when it starts, from a spare file if the disk has
-// none left. A spare changes only its name: blocks that were freed would go to whatever filled the disk.
+// commits need a log. So each log gets all its blocks when it starts, from a reserve file if the disk has
+// none left. A reserve changes only its name: blocks that were freed would go to whatever filled the disk.
 //
 // A sync is never tried again, whatever its error.
 type PebbleFS struct {
@@ -62,19 +62,19 @@ type PebbleFS struct {
 	vfs.FS
 	o Options
 
-	waiting atomic.Int64 // writes that have found no room
-	started atomic.Int64 // logs, since writes began to wait
-	spares  atomic.Int64
-	lean    atomic.Bool // the disk had no blocks for the latest new log
-	copying atomic.Bool // the file system copies a log's last block at each commit, so the blocks set aside are of no use
-	naming  sync.Mutex  // for taking or adding a spare
+	waiting  atomic.Int64 // writes that have found no room
+	started  atomic.Int64 // logs, since writes began to wait
+	reserves atomic.Int64
+	lean     atomic.Bool // the disk had no blocks for the latest new log
+	copying  atomic.Bool // the file system copies a log's last block at each commit, so the blocks set aside are of no use
+	naming   sync.Mutex  // for taking or adding a reserve
 
 	// These are for tight.go.
 	tight      atomic.Bool
 	smalls     atomic.Int64
 	hasUsedLog atomic.Bool
 	flushedLog atomic.Pointer[string]
-	largeFlush bool // its table may not fit a small spare
+	largeFlush bool // its table may not fit a small reserve
 
 	compactionFailed atomic.Pointer[time.Time]
 }
@@ -82,8 +82,8 @@ type PebbleFS struct {
 // ForPebble returns the file system for one database. Call Restock now and then, once that is open.
 func ForPebble(o Options) *PebbleFS {
 	fs := &PebbleFS{FS: o.FS, o: o}
-	fs.spares.Store(fs.count(largeSpares, fs.spare))
-	fs.smalls.Store(fs.count(smallSpares, fs.smallSpare))
+	fs.reserves.Store(fs.count(largeReserves, fs.reserve))
+	fs.smalls.Store(fs.count(smallReserves, fs.smallReserve))
 	_, missing := fs.Stat(fs.usedLog())
 	fs.hasUsedLog.Store(missing == nil)
 	return fs
@@ -94,12 +94,12 @@ func (fs *PebbleFS) Waiting() bool { return fs.waiting.Load() > 0 }
 
 // LastLog reports whether commits will have to wait too, once the present log is full.
 func (fs *PebbleFS) LastLog() bool {
-	needsRoom := fs.copying.Load() || fs.lean.Load() && fs.spares.Load() == 0
+	needsRoom := fs.copying.Load() || fs.lean.Load() && fs.reserves.Load() == 0
 	if needsRoom && fs.free() < someRoom {
 		return true
 	}
 	// Pebble may have had old logs to reuse. The one that led to the waiting flush is not counted.
-	return fs.Waiting() && fs.started.Load() >= spareLogs-1
+	return fs.Waiting() && fs.started.Load() >= reserveLogs-1
 }
 
 // OutOfFiles reports whether an error is for want of a descriptor.
@@ -127,7 +127,7 @@ func (fs *PebbleFS) Retry(attempt func() error) error {
 	}
 	_ = fs.FS.Remove(fs.o.Ballast) // it may be gone already
 	err = write()
-	for NoSpace(err) && fs.Tight() && fs.giveUpSpare() {
+	for NoSpace(err) && fs.Tight() && fs.giveUpReserve() {
 		err = write()
 	}
 	if !NoSpace(err) {
@@ -208,7 +208,7 @@ func (fs *PebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	case isLog(name):
 		return fs.open(name, func() (vfs.File, error) { return fs.createLog(name, category) })
 	case fs.Tight() && !isMarker:
-		return fs.open(name, func() (vfs.File, error) { return fs.createFromSpare(name, category) })
+		return fs.open(name, func() (vfs.File, error) { return fs.createFromReserve(name, category) })
 	}
 	return fs.open(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
 }

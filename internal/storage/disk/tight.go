@@ -9,10 +9,10 @@ import (
 )
 
 // A start makes a table, a log, a manifest, a file of options and a file of the outbox. On a full disk it is "tight": each of them takes over a
-// spare, and nothing is freed for them. So that this can be done again, each takes the smallest that will do, and the log takes an earlier run's.
+// reserve, and nothing is freed for them. So that this can be done again, each takes the smallest that will do, and the log takes an earlier run's.
 
-// MakeRoom comes before opening, which flushes the old logs: at most so many bytes. On a full disk that has the spares for it, the opening is Tight.
-// Otherwise it gives up the ballast and the spares if it must. If they aren't enough it fails, as opening would only wait.
+// MakeRoom comes before opening, which flushes the old logs: at most so many bytes. On a full disk that has the reserves for it, the opening is Tight.
+// Otherwise it gives up the ballast and the reserves if it must. If they aren't enough it fails, as opening would only wait.
 func (fs *PebbleFS) MakeRoom(flush int64) error {
 	var logs int64
 	var newest string
@@ -26,28 +26,28 @@ func (fs *PebbleFS) MakeRoom(flush int64) error {
 		}
 	}
 	need := min(logs, fs.o.MemTableSize) + someRoom
-	fs.largeFlush = flush >= smallSpareSize
+	fs.largeFlush = flush >= smallReserveSize
 	for ballast := true; ; ballast = false {
 		switch err := fs.allocate(need, func(string) error { return nil }); {
 		case !NoSpace(err):
 			return nil
 		case ballast && fs.canStartTight():
 			if fs.hasUsedLog.Swap(false) { // Pebble may remove the flushed log before it makes the next
-				_ = fs.FS.Rename(fs.usedLog(), fs.scratch()) // or else the log takes another spare
+				_ = fs.FS.Rename(fs.usedLog(), fs.scratch()) // or else the log takes another reserve
 			}
 			fs.flushedLog.Store(new(fs.PathJoin(fs.o.Dir, newest)))
 			fs.tight.Store(true)
 			return nil
 		case ballast:
 			_ = fs.FS.Remove(fs.o.Ballast) // it may be gone already
-		case !fs.giveUpSpare():
+		case !fs.giveUpReserve():
 			return fmt.Errorf("starting takes %d MiB of free space: %w", need>>20+1, err)
 		}
 	}
 }
 
 func (fs *PebbleFS) canStartTight() bool {
-	large, small := fs.spares.Load(), fs.smalls.Load()-3 // the manifest, the options and the outbox
+	large, small := fs.reserves.Load(), fs.smalls.Load()-3 // the manifest, the options and the outbox
 	if fs.largeFlush {
 		large--
 	} else {
@@ -59,33 +59,33 @@ func (fs *PebbleFS) canStartTight() bool {
 	return large >= 0 && small >= 0
 }
 
-// giveUpSpare frees the blocks of one, if there is any.
-func (fs *PebbleFS) giveUpSpare() bool {
+// giveUpReserve frees the blocks of one, if there is any.
+func (fs *PebbleFS) giveUpReserve() bool {
 	fs.naming.Lock()
 	defer fs.naming.Unlock()
-	if fs.spares.Load() == 0 {
+	if fs.reserves.Load() == 0 {
 		return fs.hasUsedLog.Swap(false) && fs.FS.Remove(fs.usedLog()) == nil
 	}
-	_ = fs.FS.Remove(fs.spare(fs.spares.Add(-1))) // if it stays, the next attempt fails too
+	_ = fs.FS.Remove(fs.reserve(fs.reserves.Add(-1))) // if it stays, the next attempt fails too
 	return true
 }
 
-// Tight reports whether the database is opening on a full disk. Each new file then takes a spare, so the flush should make one table.
+// Tight reports whether the database is opening on a full disk. Each new file then takes a reserve, so the flush should make one table.
 func (fs *PebbleFS) Tight() bool { return fs.tight.Load() }
 
 // Opened ends that.
 func (fs *PebbleFS) Opened() { fs.tight.Store(false) }
 
-// createFromSpare returns an empty file, which has blocks if a spare of its kind is left.
-func (fs *PebbleFS) createFromSpare(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+// createFromReserve returns an empty file, which has blocks if a reserve of its kind is left.
+func (fs *PebbleFS) createFromReserve(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	fs.naming.Lock()
 	defer fs.naming.Unlock()
-	count, spare := &fs.smalls, fs.smallSpare
+	count, reserve := &fs.smalls, fs.smallReserve
 	if fs.largeFlush && strings.HasSuffix(name, ".sst") {
-		count, spare = &fs.spares, fs.spare
+		count, reserve = &fs.reserves, fs.reserve
 	}
 	if count.Load() > 0 {
-		if f, err := fs.FS.ReuseForWrite(spare(count.Add(-1)), name, category); err == nil {
+		if f, err := fs.FS.ReuseForWrite(reserve(count.Add(-1)), name, category); err == nil {
 			return trimmedFile{f}, nil
 		}
 	}
@@ -116,12 +116,12 @@ func (fs *PebbleFS) Remove(name string) error {
 	return fs.FS.Remove(name)
 }
 
-// Lend gives a small spare another name, and returns the room that it has, or 0.
+// Lend gives a small reserve another name, and returns the room that it has, or 0.
 func (fs *PebbleFS) Lend(name string) int64 {
 	fs.naming.Lock()
 	defer fs.naming.Unlock()
-	if fs.smalls.Load() == 0 || fs.FS.Rename(fs.smallSpare(fs.smalls.Add(-1)), name) != nil {
+	if fs.smalls.Load() == 0 || fs.FS.Rename(fs.smallReserve(fs.smalls.Add(-1)), name) != nil {
 		return 0
 	}
-	return smallSpareSize
+	return smallReserveSize
 }

@@ -82,7 +82,7 @@ func (f Folder) Recover(draft func() error) (marked bool, err error) {
 		if err := f.putAside(); err != nil {
 			return false, err
 		}
-		disk.DropSpares(f.FS, f.path(DamagedDir))
+		disk.DropReserves(f.FS, f.path(DamagedDir))
 		if err := f.makeDraft(draft); err != nil {
 			return false, err
 		}

@@ -9,28 +9,28 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// largeSpares has one more than the logs need, for the table of a second start on a full disk.
-const largeSpares = spareLogs + 1
+// largeReserves has one more than the logs need, for the table of a second start on a full disk.
+const largeReserves = reserveLogs + 1
 
-// The small spares are for starts on a full disk: see tight.go.
+// The small reserves are for starts on a full disk: see tight.go.
 const (
-	smallSpares    = 24
-	smallSpareSize = 1 << 20
+	smallReserves    = 24
+	smallReserveSize = 1 << 20
 )
 
-// DropSpares frees the blocks that were set aside for a database that will never be written to again.
-func DropSpares(fs vfs.FS, dir string) {
+// DropReserves frees the blocks that were set aside for a database that will never be written to again.
+func DropReserves(fs vfs.FS, dir string) {
 	closed := PebbleFS{FS: fs, o: Options{Dir: dir}}
-	for i := range int64(largeSpares) {
-		_ = fs.Remove(closed.spare(i)) // it may be gone already
+	for i := range int64(largeReserves) {
+		_ = fs.Remove(closed.reserve(i)) // it may be gone already
 	}
-	for i := range int64(smallSpares) {
-		_ = fs.Remove(closed.smallSpare(i))
+	for i := range int64(smallReserves) {
+		_ = fs.Remove(closed.smallReserve(i))
 	}
 	_ = fs.Remove(closed.usedLog())
 }
 
-// holdsBlocks reports false for a spare that is missing, or has been copied with its folder.
+// holdsBlocks reports false for a reserve that is missing, or has been copied with its folder.
 func (fs *PebbleFS) holdsBlocks(name string, size int64) bool {
 	info, err := fs.Stat(name)
 	if err != nil {
@@ -40,30 +40,30 @@ func (fs *PebbleFS) holdsBlocks(name string, size int64) bool {
 	return !ok || stat.Blocks*512 >= size
 }
 
-func (fs *PebbleFS) smallSpare(i int64) string {
+func (fs *PebbleFS) smallReserve(i int64) string {
 	return fs.PathJoin(fs.o.Dir, fmt.Sprint("spare-small-", i))
 }
 
-func (fs *PebbleFS) spare(i int64) string { return fs.PathJoin(fs.o.Dir, fmt.Sprint("spare-", i)) }
+func (fs *PebbleFS) reserve(i int64) string { return fs.PathJoin(fs.o.Dir, fmt.Sprint("spare-", i)) }
 
 // logSize is what Pebble itself would ask for, later and without minding a refusal.
 func (fs *PebbleFS) logSize() int64 { return fs.o.MemTableSize + fs.o.MemTableSize/10 }
 
-// Restock makes the spares that are missing, if the disk has ample room. The caller makes one call at a time.
+// Restock makes the reserves that are missing, if the disk has ample room. The caller makes one call at a time.
 func (fs *PebbleFS) Restock() {
 	if fs.Waiting() {
 		return
 	}
 	fs.started.Store(0)
-	if fs.stock(&fs.spares, spareLogs, fs.spare, fs.logSize()) && fs.stock(&fs.smalls, smallSpares, fs.smallSpare, smallSpareSize) {
-		fs.stock(&fs.spares, largeSpares, fs.spare, fs.logSize())
+	if fs.stock(&fs.reserves, reserveLogs, fs.reserve, fs.logSize()) && fs.stock(&fs.smalls, smallReserves, fs.smallReserve, smallReserveSize) {
+		fs.stock(&fs.reserves, largeReserves, fs.reserve, fs.logSize())
 	}
 	if fs.hasUsedLog.Load() && fs.Ample() { // it has old changes, which a scour must not miss
 		fs.hasUsedLog.Store(fs.FS.RemoveAll(fs.usedLog()) != nil)
 	}
 }
 
-// count returns how many spares of a kind there are.
+// count returns how many reserves of a kind there are.
 func (fs *PebbleFS) count(most int64, name func(int64) string) (n int64) {
 	for n < most && fs.holdsBlocks(name(n), 1) {
 		n++
@@ -71,7 +71,7 @@ func (fs *PebbleFS) count(most int64, name func(int64) string) (n int64) {
 	return n
 }
 
-// stock reports whether it has brought the spares of a kind up to a number.
+// stock reports whether it has brought the reserves of a kind up to a number.
 func (fs *PebbleFS) stock(count *atomic.Int64, want int64, name func(int64) string, size int64) bool {
 	keep := func(made string) error {
 		fs.naming.Lock()
@@ -107,7 +107,7 @@ func (fs *PebbleFS) free() int64 {
 	return int64(usage.AvailBytes)
 }
 
-// scratch names a spare that is about to get another name. Whatever a crash leaves there is overwritten.
+// scratch names a reserve that is about to get another name. Whatever a crash leaves there is overwritten.
 func (fs *PebbleFS) scratch() string { return fs.PathJoin(fs.o.Dir, "spare-new") }
 
 // allocate makes an empty file that holds blocks, and removes it unless use renames it.
@@ -137,19 +137,19 @@ func (fs *PebbleFS) createLog(name string, category vfs.DiskWriteCategory) (vfs.
 	switch {
 	case fs.Tight() && fs.holdsBlocks(fs.scratch(), fs.logSize()):
 		from = fs.scratch()
-	case fs.spares.Load() > 0:
-		from = fs.spare(fs.spares.Add(-1))
+	case fs.reserves.Load() > 0:
+		from = fs.reserve(fs.reserves.Add(-1))
 	case fs.Tight() && fs.smalls.Load() > 0:
-		from = fs.smallSpare(fs.smalls.Add(-1))
+		from = fs.smallReserve(fs.smalls.Add(-1))
 	default:
 		return f, err
 	}
-	spare, spareErr := fs.FS.ReuseForWrite(from, name, category)
-	if spareErr != nil {
+	reserve, reserveErr := fs.FS.ReuseForWrite(from, name, category)
+	if reserveErr != nil {
 		return f, err
 	}
 	if err == nil {
 		f.Close() // it is empty, and has lost its name
 	}
-	return spare, nil
+	return reserve, nil
 }
