@@ -5,7 +5,7 @@ This was the manual's page on performance until 1.0.0: the second design beside 
 Six hours of divergence (400,000 mailboxes, 900,000 messages, 28 GiB) is on both disks in **47 to 48 s** under live load, which is 1.5 to 1.7 times as long as a plain copy of the same bytes.
 The first design (8838bd6) took 35 to 43 s. A linked pair replicates about 21,000 messages a second, nine times what Dovecot does.
 
-Each section names the commit that it measured, and each cell lists every run in order. Figures in bold miss their target. [benchmarks.md](../docs/benchmarks.md) defines them all.
+Each section names the commit that it measured, and each cell lists every run in order. Figures in bold miss their target. [twinlab's manual](../cmd/twinlab/README.md) defines them all.
 
 ## Catching up at full size
 900,000 messages (28 GiB, stored as 19), under 500 live deliveries and 50 opened mailboxes a second. Both servers shared one disk and 32 reserved cores, and the two builds took turns.

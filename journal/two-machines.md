@@ -20,7 +20,7 @@ A pair on separate virtual machines caught up on 11 GiB of mail (360,000 message
 | | deep, the poor pair | 156 | 48 | 105, 320 | 246 | 59, 40,429 |
 
 Seconds are `catchup_s`, which ends with a second of silence; without it the link is up to 2 points fuller. Full is the busier direction, without TCP's own bytes.
-[benchmarks.md](../docs/benchmarks.md) defines the rest. During the catch-ups no link ended and no delivery was retried. In 19 runs every mailbox was read back right.
+[twinlab's manual](../cmd/twinlab/README.md) defines the rest. During the catch-ups no link ended and no delivery was retried. In 19 runs every mailbox was read back right.
 
 **† Four runs ended with `result=wrong`,** for 30 mailboxes in all. The lab named 12, each for a read from b that timed out.
 With the sides still apart, we then read those 12 directly, and every mailbox of the run with the 18 unnamed: both sides had the same UIDs, flags and bytes. That is weaker than the lab's check against what was sent.
@@ -63,7 +63,7 @@ The server was 82a5a40, from `make static`. Since then its wait before linking a
 
 Side a had 8 cores, which it shared with `twinlab`, and b had 6. The network itself applied the delay and the cap. The machines could be no closer: TCP's least round trip was
 about 1.5 ms, which stands in for 1 ms. TCP was Linux's BBR, with default buffers and 60,000-byte packets. Clients reached b through a TCP relay on a third machine, so that only the pair's link
-was slowed. The page cache was dropped every second while the sides were apart. [benchmarks.md](../docs/benchmarks.md#on-two-machines) says how to set the servers up.
+was slowed. The page cache was dropped every second while the sides were apart. [twinlab's manual](../cmd/twinlab/README.md#on-two-machines) says how to set the servers up.
 
     twinlab bench catchup --shape wide --messages 360000 --mailboxes 160000 --connections 128 --quiet 1s \
         --imap a:1143,relay:1143 --lmtp a:2424,relay:2424 --peer a:7001,b:7001 --wire :7101,:7102

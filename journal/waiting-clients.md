@@ -5,7 +5,7 @@ The review of 50b7ed17 found that a catch-up nearly stops once 8,000 sessions ar
 A client that had to wait looked again every 31 ms, each time in a step of its own. So 5,000 waiting clients asked for 160,000 steps a second. That slowed the catch-up, and then more clients waited.
 
 ## The benchmark
-`twinlab bench catchup --shape day`, and `day-split` for a partition. [docs/benchmarks.md](../docs/benchmarks.md) describes them. All runs here add
+`twinlab bench catchup --shape day`, and `day-split` for a partition. [twinlab's manual](../cmd/twinlab/README.md) describes them. All runs here add
 `--mailboxes 20000 --depth 10 --mean 2048 --sessions 10000 --commands 10000 --round-trip 20ms`: a fifth of the day, which is a million changes, under all of its commands.
 The accounts are shallower than the default, to keep a run at 90 s. Both sides and the lab shared a reserved machine of 32 cores. Builds ran in turn, and no run gave a wrong answer.
 

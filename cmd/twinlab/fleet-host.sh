@@ -1,5 +1,5 @@
 #!/bin/bash
-# Starts one host's share of a throwaway fleet for `twinlab bench fleet`; see docs/benchmarks.md.
+# Starts one host's share of a throwaway fleet for `twinlab bench fleet`; see cmd/twinlab/README.md.
 #
 #   fleet-host.sh FOLDER PAIRS THIS_HOST ALL_HOSTS...
 #

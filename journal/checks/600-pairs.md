@@ -1,7 +1,7 @@
 # 600 pairs, with the second design
 
 Run by the author of the benchmark, of [the router's changes](../fleet.md#what-a-router-costs) and of [the link's reprieve](../starved-links.md), so it is no independent check.
-[docs/benchmarks.md](../../docs/benchmarks.md#a-fleet) has the commands, and [earlier-runs.md](../earlier-runs.md#a-fleet) the main figures.
+[twinlab's manual](../../cmd/twinlab/README.md#a-fleet) has the commands, and [earlier-runs.md](../earlier-runs.md#a-fleet) the main figures.
 
 **Machines.** 60 virtual hosts of four cores with 20 servers each, but that one gave ten of its servers to a 61st. Three etcd members with TLS held 3 million accounts. Each of 12 load machines ran a router, a Postfix and an nginx.
 The network ran through tunnels that took 15% of a host's cores, an fsync is cheap there, and hosts differ in speed by up to a factor of two. Passwords were plain, and nginx sent no PROXY header.

@@ -1,6 +1,6 @@
 # A dense pair under long load
 
-Run by the author of `twinlab bench dense`. [The manual](../../docs/benchmarks.md) says what that does and checks.
+Run by the author of `twinlab bench dense`. [The manual](../../cmd/twinlab/README.md) says what that does and checks.
 In all but [the last run](#the-release) both servers and the lab shared five cores, on a busy machine. Passwords were plain, there was no TLS, and new mail had 2 KiB.
 
 ## How answers are checked

@@ -18,7 +18,7 @@ Every run is counted here. None was repeated to make it pass, and seeds that had
 | [promises.md](../../docs/promises.md) | A linked pair looks like one server. | `visible`, and the scenarios' `stale` |
 | | A partition costs a message one new UID. A slow disk, a narrow link or a backlog costs none. | `renumbering`, and the scenarios' `renumbered` |
 | | No command to a healthy server waits more than 3 s. | `prompt` |
-| [benchmarks.md](../../docs/benchmarks.md#a-peer-that-is-behind-slow-or-silent) | Behind a backlog an open takes under 1 s at p99. Beside a slow disk a command takes under 0.6 s. Nothing ends a link. mbsync gets every message. | `twinlab scenario` |
+| [twinlab's manual](../../cmd/twinlab/README.md#a-peer-that-is-behind-slow-or-silent) | Behind a backlog an open takes under 1 s at p99. Beside a slow disk a command takes under 0.6 s. Nothing ends a link. mbsync gets every message. | `twinlab scenario` |
 | [test/README.md](../../test/README.md) | Filtered mail is filed and forwarded once. Moves between accounts lose nothing, and revocations hold. | `twinlab chaos` |
 | | One account or stranger can't take the machine. | `twinlab bench bully` |
 
@@ -74,7 +74,7 @@ The join gave the message a new UID, and the old one no longer named it, so the 
 
 ## The whole check, on f37f24b
 ### Scenarios
-Each row of [the table](../../docs/benchmarks.md#a-peer-that-is-behind-slow-or-silent) ran at least three times on four cores, once on two, and, but for `list-status`, once on two machines. 193 runs of 201 held.
+Each row of [the table](../../cmd/twinlab/README.md#a-peer-that-is-behind-slow-or-silent) ran at least three times on four cores, once on two, and, but for `list-status`, once on two machines. 193 runs of 201 held.
 On two machines the script could crash, freeze or slow only the side beside it, and its `cut` dropped packets where the lab's own resets connections.
 
 | scenario | runs | figures | missed |

@@ -23,7 +23,7 @@ The promises about a fleet, moves, imports, backups, TLS, Sieve and POP3 were no
 
 ## The scenarios, on two machines
 Each server had its own machine, with real TCP between them. `twinlab scenario ... --imap ... --lmtp ... --admin ...` ran beside b, and a script there
-answered [its requests](../../docs/benchmarks.md#a-peer-that-is-behind-slow-or-silent). The data of b was on ext4 on a loop device, slowed or hung by a cgroup; a power cut shut
+answered [its requests](../../cmd/twinlab/README.md#a-peer-that-is-behind-slow-or-silent). The data of b was on ext4 on a loop device, slowed or hung by a cgroup; a power cut shut
 that file system down unflushed. `tc` dropped or narrowed the peer port's packets alone, both ways, with `tbf` and a queue of 0.1 s or 256 KiB, whichever is more.
 The script could not reach the other machine's server, so `silence` and `restart` ran twice, once beside each side, and each skipped the other's crashes, freezes and disks.
 

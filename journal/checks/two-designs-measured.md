@@ -1,7 +1,7 @@
 # The two designs, measured
 
 The second design was to cure what a peer that is behind, slow or silent did to the first. `twinlab scenario` plays each of those cases, and
-[benchmarks.md](../../docs/benchmarks.md#a-peer-that-is-behind-slow-or-silent) gives the limits. Somebody who had not seen the second design's code wrote them,
+[twinlab's manual](../../cmd/twinlab/README.md#a-peer-that-is-behind-slow-or-silent) gives the limits. Somebody who had not seen the second design's code wrote them,
 and ran them on the first (8838bd6), to show that they can fail.
 
 Each figure is from one run, on one machine of 32 cores, with the data in memory (`--dir /dev/shm`). Up to ten runs went at once, beside other work. In the rows

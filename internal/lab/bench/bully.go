@@ -31,7 +31,7 @@ const (
 )
 
 type bully struct {
-	Attacks  []string      `placeholder:"NAME" help:"Which to run, each on a new pair. By default all; docs/benchmarks.md lists them."`
+	Attacks  []string      `placeholder:"NAME" help:"Which to run, each on a new pair. By default all; cmd/twinlab/README.md lists them."`
 	Duration time.Duration `default:"10s" help:"Of each attack, once it has made the mailbox that it needs. That is measured too."`
 	Calm     time.Duration `default:"5s" help:"How long to measure before it."`
 	Rate     float64       `default:"300" help:"The others' deliveries a second. They send a third as many IMAP commands, and log in a fifteenth as often."`
