@@ -187,7 +187,8 @@ func (r *Run) probeGap() {
 }
 
 // noteAlarm records whether status and verify tell of changes that went with a disk, and then acknowledges that, as the runbook says.
-func (r *Run) noteAlarm() {
+// earlier is the status before lost bodies were acknowledged.
+func (r *Run) noteAlarm(earlier Status) {
 	if !r.lostChanges.Load() {
 		return
 	}
@@ -201,6 +202,9 @@ func (r *Run) noteAlarm() {
 		out, _ = r.servers[0].command("loss", "acknowledge", "--yes")
 		cleared := r.await(func(s Status) bool { return s.safe() && !s.wentWithDisk() }, 20*time.Second)
 		r.want(cleared, "L1", 0, 0, "a loss that was acknowledged is still reported: %.300s", out)
+	}
+	if earlier.Sides[0].Lost+earlier.Sides[1].Lost > 0 {
+		e.On, e.Count = true, earlier.Health
 	}
 	r.add(e)
 }
