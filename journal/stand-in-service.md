@@ -90,4 +90,4 @@ A stream has the later move and the deletion as two entries, so that move won, a
 
 A folder that only a stream knew comes back under a new UIDVALIDITY, as one does from a backup. The checker took that for a fault, and now allows it in the same narrow case.
 
-In one seed `undelete` could not bring back 34 of 857 deleted messages, where a machine was lost as its peer caught up. We didn't trace that: deleted mail crosses last, and the checker allows it.
+In one seed `undelete` could not bring back 34 of 857 deleted messages, where a machine was lost as its peer caught up. That was [PC3](bugs/PC3-deleted-mail-goes-with-a-disk-in-a-catch-up.md).

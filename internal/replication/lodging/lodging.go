@@ -27,6 +27,8 @@ type Side interface {
 	EachDirty(ctx context.Context, visit func(account string)) error
 	// AwaitSafe returns nil once the peer has all that this side has now, bodies too. repaired has it fetch those that it had given up first.
 	AwaitSafe(repaired bool) error
+	// AwaitDeleted follows AwaitSafe, and is for the mail that was deleted before it had crossed. That crosses last.
+	AwaitDeleted() error
 
 	// Take is protocol.Account.TakeLodged. It reports false only for a hole, and returns ErrNotNow if the account can't take any lines yet.
 	Take(account string, r protocol.Reading, l *merge.Lodgment) (taken bool, _ error)

@@ -107,6 +107,18 @@ func (s lodgingSide) AwaitSafe(repaired bool) error {
 	return s.r.awaitBacklog(ctx, protocol.HasOnBoth)
 }
 
+func (s lodgingSide) AwaitDeleted() error {
+	l := s.r.state.Load().link
+	if l == nil {
+		return ErrApart
+	}
+	if !s.r.store.Disk().PeerProtocol15 { // it reads no stand-in
+		return nil
+	}
+	_, err := s.r.bins.peerAwaitCopied(l.ctx, binRequest{})
+	return err
+}
+
 func (s lodgingSide) Take(name string, reading protocol.Reading, l *merge.Lodgment) (taken bool, _ error) {
 	var hole bool
 	_, err := s.step(name, toUse, func(a *account, _ *state) {
