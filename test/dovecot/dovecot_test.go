@@ -111,8 +111,8 @@ func (c comparison) script(path string) {
 
 // listed checks that the documents explain a difference.
 func (c comparison) listed(reason string) {
-	if !strings.Contains(c.read("../../docs/dovecot.md"), "| `"+reason+"` |") {
-		c.t.Errorf("docs/dovecot.md doesn't list %q", reason)
+	if !strings.Contains(c.read("../../docs/dovecot.md")+c.read("README.md"), "| `"+reason+"` |") {
+		c.t.Errorf("neither docs/dovecot.md nor test/dovecot/README.md lists %q", reason)
 	}
 }
 
