@@ -16,7 +16,7 @@ import (
 // packDeleted adds the deleted mail that either side keeps to a parcel, in folders that the account doesn't have, and its bodies to ids.
 func (s mail) packDeleted(ctx context.Context, account string, p *merge.Parcel, ids []mailbox.ContentID) ([]mailbox.ContentID, error) {
 	access.Note(ctx, "deleted", true)
-	deleted, err := s.replica.Bins().Reader(account).Read(ctx)
+	deleted, err := s.bins.Reader(account).Read(ctx)
 	if err != nil && !errors.Is(err, replica.ErrApart) { // the caller warns of that, as for live mail
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (s mail) held(ctx context.Context, r Reader, w *Writer) error {
 		return err
 	}
 	access.Note(ctx, "account", request.Account)
-	held, err := s.replica.Bins().Held(request.Account)
+	held, err := s.bins.Held(request.Account)
 	if request.ForPair {
 		held, err = s.replica.HeldOnEitherSide(ctx, request.Account)
 	}

@@ -38,7 +38,7 @@ func ServeScripts(m *Mux, r *replica.Replica, accounts *auth.Accounts, site siev
 		var request scriptsRequest
 		var none Bodies
 		defer none.Release()
-		if err := (mail{r, accounts}).receive(ctx, in, &none, &request, &request.Account); err != nil {
+		if err := (mail{replica: r, accounts: accounts}).receive(ctx, in, &none, &request, &request.Account); err != nil {
 			return err
 		}
 		warnings := []string{}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -120,4 +121,12 @@ func (r Inside) Discard(ctx context.Context, name string, id mailbox.ID) error {
 		h.a.rules.Discard(id)
 		return nil
 	}, nothing)
+}
+
+// Retain keeps an account in memory between a worker's steps.
+func (r Inside) Retain(name string) (release func()) { return r.acquire(name).release }
+
+// Pause waits for a change of Standing or an event, but for so long at most. It fails once the replica or its store has stopped.
+func (r Inside) Pause(ctx context.Context, changed, event <-chan struct{}, most time.Duration) error {
+	return r.pause(ctx, changed, event, most)
 }

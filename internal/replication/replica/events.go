@@ -32,7 +32,7 @@ func subscriptions() []subscription {
 		{protocol.EventRepaired, (*account).reportRepairs},
 		{protocol.EventOutrun, (*account).reportOutrun},
 		on(protocol.EventStepped, func(a *account) { a.r.tellWeight(a.name, a.ledger) }),
-		on(protocol.EventStepped, (*account).noteHeld),
+		on(protocol.EventStepped, (*account).noteBin),
 		on(protocol.EventStepped, (*account).wakeWaiters),
 		on(protocol.EventStepped, (*account).noteHeadroom),
 		on(protocol.EventStepped, (*account).noteFlood),
@@ -68,6 +68,13 @@ func (a *account) pullBodies() {
 func (a *account) startHandoffs() {
 	if a.r.state.Load().link != nil { // without one, none can end
 		a.r.noteHandoffs()
+	}
+}
+
+func (a *account) noteBin() {
+	if was := a.lastBin; was != a.ledger.Bin {
+		a.lastBin = a.ledger.Bin
+		a.r.crew.Bins.BinChanged(a.lend(a.r.state.Load()), was)
 	}
 }
 

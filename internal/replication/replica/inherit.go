@@ -24,7 +24,7 @@ func (r *Replica) takeFromReplaced(v *peer.Visit, b bequest, visitor *protocol.D
 	case b.former != nil:
 		return true, r.keepCopy(b.former)
 	case b.ends:
-		held, err := r.bins.heldAccounts() // the visitor's own log may have brought a hold
+		held, err := r.crew.Bins.HeldAccounts() // the visitor's own log may have brought a hold
 		return err == nil && slices.Equal(held, told.held) && r.awaitBothDisks(began) == nil, err
 	case len(b.deleted) > 0:
 		return r.inheritBin(v, b)
@@ -58,7 +58,7 @@ func (r *Replica) awaitBothDisks(began *state) error {
 	if !began.safe {
 		return ErrApart
 	}
-	ctx, cancel := context.WithTimeout(began.link.ctx, handOverPatience)
+	ctx, cancel := context.WithTimeout(began.link.ctx, HandOverPatience)
 	defer cancel()
 	if _, err := r.crew.Losses.Review(ctx); err != nil {
 		return err

@@ -102,7 +102,7 @@ func (s lodgingSide) AwaitSafe(repaired bool) error {
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(now.link.ctx, handOverPatience)
+	ctx, cancel := context.WithTimeout(now.link.ctx, HandOverPatience)
 	defer cancel()
 	return s.r.awaitBacklog(ctx, protocol.HasOnBoth)
 }
@@ -115,8 +115,7 @@ func (s lodgingSide) AwaitDeleted() error {
 	if !s.r.store.Disk().PeerProtocol15 { // it reads no stand-in
 		return nil
 	}
-	_, err := s.r.bins.peerAwaitCopied(l.ctx, binRequest{})
-	return err
+	return s.r.crew.Bins.AwaitPeerCopied(l.ctx)
 }
 
 func (s lodgingSide) Take(name string, reading protocol.Reading, l *merge.Lodgment) (taken bool, _ error) {

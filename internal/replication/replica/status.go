@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
@@ -21,6 +22,13 @@ type Clocks struct{ Current, Safe time.Duration }
 type LossSummary struct {
 	Damaged, Lost int64
 	Accounts      []string // whose mail they are, sorted; the caller must not change it
+}
+
+// BinStatus is the deleted mail that a side keeps.
+type BinStatus struct {
+	ledger.Tally
+	HeldBytes int64         // the part that is under legal holds
+	Reach     time.Duration // it has all that was deleted within this time
 }
 
 // Status is how a side stands.
@@ -103,21 +111,20 @@ func (r *Replica) Status() Status {
 	}
 	status.RegistrarTrouble = r.petitions.lastTrouble()
 	status.HandedOver, status.LateMail = r.handedOver.Load(), r.counts.lateMail.Load()
-	status.Deleted, status.CaughtUp = r.binKeeper.status(), status.CaughtUp && r.bins.heldIsSafe(s.link)
-	if r.forwards.due.Load() > 0 || !r.bins.holds.reinstated.Load() || r.lodger.Reading() {
-		status.Current, status.CaughtUp = false, false
+	var owed Debt
+	if r.forwards.due.Load() > 0 || r.lodger.Reading() {
+		owed = OwesRecords
 	}
 	if s.current && !s.safe {
 		s.link.discountStreamed(&status.Backlog)
 	}
 	status.Quarantines, status.Unserved = r.quarantines.list(), r.unserved(s)
-	var owed Debt
 	for _, w := range r.crew.All {
 		var debt Debt
 		status, debt = w.Report(s.standing(), status)
 		owed |= debt
 	}
-	r.judgeSafety(&status, owed)
+	status.judge(owed)
 	if status.Uncrossed = status.Backlog.Bytes; status.Linked && !status.CaughtUp {
 		if planned := s.link.backfill.bytes.Load(); planned > 0 {
 			status.Uncrossed = min(status.Uncrossed, max(0, planned-s.link.carrier.Sent()))

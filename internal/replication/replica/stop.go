@@ -18,8 +18,8 @@ import (
 // It does not wait for a backlog, which may take hours.
 
 const (
-	// handOverPatience leaves a stop the time to close the data folder.
-	handOverPatience = 15 * time.Second
+	// HandOverPatience leaves a stop the time to close the data folder.
+	HandOverPatience = 15 * time.Second
 	// maxNewBodies is more than can cross in that time on a link that is too narrow to keep up with them.
 	maxNewBodies = 16384
 	// stillNew is how long before a link began a body may have come, on an earlier link that ended while it was crossing.
@@ -92,7 +92,7 @@ func (r *Replica) HandOver() {
 
 func (r *Replica) handOverMail(s *state) {
 	l := s.carrying()
-	ctx, cancel := context.WithTimeout(l.ctx, handOverPatience)
+	ctx, cancel := context.WithTimeout(l.ctx, HandOverPatience)
 	defer cancel()
 	since, crossing := s.since.Sub(r.started), func() bool { return s.safe && r.store.Queue().Messages+r.Status().Exposure.Held.Messages > 0 }
 	if s.copyOnly != nil { // that may have lasted for hours, and what it copies stays in the queue

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sync"
 
 	"twinbox.dev/twinbox/internal/replication/peer"
 )
@@ -13,10 +14,18 @@ import (
 // A request on a topic is this mark, the topic's name, the mark again, and JSON. No other request begins so.
 var topicMark = []byte{0}
 
+// Talker is a replica, or a worker's Engine.
+type Talker interface {
+	AskPeer(ctx context.Context, request []byte) ([]byte, error)
+	topics() *sync.Map
+}
+
+func (r *Replica) topics() *sync.Map { return &r.hooks.topics }
+
 // Topic lets a part of the server talk to the same part of its peer, over the link. It has answer
 // reply to the peer, and returns how to ask. Asking fails with ErrApart while there is no link.
-func Topic[Q, A any](r *Replica, name string, answer func(context.Context, Q) (A, error)) (ask func(context.Context, Q) (A, error)) {
-	r.hooks.topics.Store(name, peer.Answerer(func(ctx context.Context, request []byte) ([]byte, error) {
+func Topic[Q, A any](r Talker, name string, answer func(context.Context, Q) (A, error)) (ask func(context.Context, Q) (A, error)) {
+	r.topics().Store(name, peer.Answerer(func(ctx context.Context, request []byte) ([]byte, error) {
 		var q Q
 		if err := json.Unmarshal(request, &q); err != nil {
 			return nil, err
@@ -31,7 +40,7 @@ func Topic[Q, A any](r *Replica, name string, answer func(context.Context, Q) (A
 }
 
 // SecretTopic is a Topic that answers only the linked peer, and no machine that stands by, or was refused or replaced.
-func SecretTopic[Q, A any](r *Replica, name string, answer func(context.Context, Q) (A, error)) (ask func(context.Context, Q) (A, error)) {
+func SecretTopic[Q, A any](r Talker, name string, answer func(context.Context, Q) (A, error)) (ask func(context.Context, Q) (A, error)) {
 	return Topic(r, name, func(ctx context.Context, q Q) (none A, _ error) {
 		if peer.AskedApart(ctx) {
 			return none, ErrApart

@@ -3,7 +3,9 @@ package replica
 import (
 	"context"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/body"
 )
 
 // Worker is a feature that runs beside the engine. Package node lists them.
@@ -19,8 +21,11 @@ type Debt uint8
 
 // A Debt is a set of these.
 const (
-	OwesMail  Debt = 1 << iota // some mail is on one disk only
-	OwesCheck                  // that may be so, as something has yet to be checked
+	OwesRecords Debt = 1 << iota // an account may not be right yet, so the side is not even current
+	OwesBacklog                  // mail from before the link has yet to cross, so it has not caught up
+	OwesMail                     // other mail is on one disk only
+	OwesCheck                    // that may be so, as something has yet to be checked
+	OwesDeleted                  // deleted mail that is under no legal hold has yet to cross
 )
 
 // Crew is a replica's workers.
@@ -28,6 +33,7 @@ type Crew struct {
 	All []Worker // in the order in which they start
 	// These of them are told what the engine comes across.
 	Losses LossKeeper
+	Bins   BinKeeper
 }
 
 // LossKeeper keeps the list of bodies that are damaged or lost.
@@ -42,4 +48,19 @@ type LossKeeper interface {
 	Repair(_ context.Context, _ *Link, lostToo bool) error
 	// KeepRepairing runs for as long as a link does.
 	KeepRepairing(*Link)
+}
+
+// BinKeeper keeps the deleted mail.
+type BinKeeper interface {
+	// AwaitPeerCopied returns nil once the peer has all the deleted mail that it was missing.
+	AwaitPeerCopied(context.Context) error
+	// BinChanged follows each step that has changed an account's bin. It is bound by the rules for a subscription.
+	BinChanged(a Account, was ledger.Bin)
+
+	// HANDOVER
+	HeldAccounts() ([]string, error)
+	EachPage(_ context.Context, account string, after uint64, visit func([]ledger.Binned) error) error
+	PickLate(account string, offered []ledger.Binned) (picked []ledger.Binned, sure bool)
+	Pin(context.Context, []ledger.Binned) ([]*body.Pin, error)
+	AdoptLate(_ context.Context, account string, messages []ledger.Binned) error
 }

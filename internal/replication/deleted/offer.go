@@ -1,19 +1,20 @@
-package replica
+package deleted
 
 import (
 	"context"
 	"math"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // 1.1.0 lists no bin that is behind, and its tombstones tell of none. So a disk that it has written, or that has been
 // linked to it, offers its peer every bin, once, on the first link that copies them. Each side then reads the other's.
 
 func (b *Bins) loadOffered() {
-	offered, _ := b.r.store.BinsOffered() // then they are offered again
+	offered, _ := b.store.BinsOffered() // then they are offered again
 	b.offered.Store(offered)
-	for _, total := range b.r.store.BinTotals() {
+	for _, total := range b.store.BinTotals() {
 		if total.Messages > 0 {
 			return
 		}
@@ -23,29 +24,29 @@ func (b *Bins) loadOffered() {
 
 func (b *Bins) setOffered(offered bool) {
 	if b.offered.Swap(offered) != offered {
-		_ = b.r.store.SetBinsOffered(offered) // on a full disk it counts until the next start
+		_ = b.store.SetBinsOffered(offered) // on a full disk it counts until the next start
 	}
 }
 
-func (b *Bins) owesOffer(l *link) bool {
+func (b *Bins) owesOffer(l *replica.Link) bool {
 	return l != nil && !b.offered.Load()
 }
 
-func (b *Bins) offerAll(l *link) error {
+func (b *Bins) offerAll(l *replica.Link) error {
 	if !b.owesOffer(l) {
 		return nil
 	}
 	// In this order, one whose state changes meanwhile is not missed. The held ones are offered on every link.
 	for _, state := range []ledger.BinState{ledger.BinUnconfirmed, ledger.BinConfirmed, ledger.BinUnconfirmed} {
-		bins, err := b.r.store.Bins(state, math.MaxInt64)
+		bins, err := b.store.Bins(state, math.MaxInt64)
 		for i := 0; err == nil && i < len(bins); i++ {
-			err = b.missOnBothSides(l.ctx, binRequest{account: bins[i].Account})
+			err = b.missOnBothSides(l.Context(), binRequest{account: bins[i].Account})
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if err := b.missOnBothSides(l.ctx, binRequest{}); err != nil {
+	if err := b.missOnBothSides(l.Context(), binRequest{}); err != nil {
 		return err
 	}
 	b.setOffered(true)
@@ -62,12 +63,10 @@ func (b *Bins) missOnBothSides(ctx context.Context, q binRequest) error {
 // miss lists an account's bin as behind. With no account, it syncs those that it has listed.
 func (b *Bins) miss(_ context.Context, q binRequest) error {
 	if q.account == "" {
-		return b.r.store.Sync()
+		return b.store.Sync()
 	}
-	a := b.r.acquire(q.account)
-	defer a.release()
 	b.missed.cursors.Delete(q.account)
-	_, err := a.step(func(*state) { a.ledger.MissBinned(0) })
+	_, err := b.engine.Step(q.account, func(a replica.Account) { a.Ledger.MissBinned(0) })
 	b.missed.note(longAgo)
 	return err
 }

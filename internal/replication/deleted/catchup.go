@@ -1,4 +1,4 @@
-package replica
+package deleted
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/support/waits"
 )
@@ -65,21 +66,26 @@ func (m *missedBins) pass(copyAll func() error) error {
 }
 
 func (b *Bins) keepCaughtUp() {
-	r := b.r
 	for told := ""; ; {
-		more, s := b.missed.more.Listen(), r.state.Load()
-		if s.link != nil && s.safe && (!b.missed.since().IsZero() || b.owesOffer(s.link)) {
-			err := b.missed.pass(func() error { return b.catchUpAll(s.link) })
-			if err != nil && s.link.Err() == nil && r.ctx.Err() == nil && err.Error() != told {
+		more, s := b.missed.more.Listen(), b.engine.Standing()
+		if s.Link != nil && s.Safe && (!b.missed.since().IsZero() || b.owesOffer(s.Link)) {
+			err := b.missed.pass(func() error { return b.catchUpAll(s.Link) })
+			if err != nil && s.Link.Err() == nil && b.ctx.Err() == nil && err.Error() != told {
 				told = err.Error()
-				r.log.Warn("can't copy the peer's deleted mail yet", "error", err)
+				b.log.Warn("can't copy the peer's deleted mail yet", "error", err)
 			}
-			r.sleep(heldCopyRest)
+			b.sleep(heldCopyRest)
 		}
-		if r.pause(r.ctx, s.replaced, more, time.Second) != nil {
+		if b.engine.Pause(b.ctx, s.Changed, more, time.Second) != nil {
 			return
 		}
 	}
+}
+
+// AwaitPeerCopied implements replica.BinKeeper.
+func (b *Bins) AwaitPeerCopied(ctx context.Context) error {
+	_, err := b.peerAwaitCopied(ctx, binRequest{})
+	return err
 }
 
 // awaitCopied returns nil once this side has all the deleted mail that it was missing when the call came.
@@ -88,16 +94,16 @@ func (b *Bins) awaitCopied(ctx context.Context, _ binRequest) error {
 		if since := b.missed.since(); since.IsZero() || since.After(began) {
 			return nil
 		}
-		if time.Since(began) > handOverPatience {
+		if time.Since(began) > replica.HandOverPatience {
 			return context.DeadlineExceeded
 		}
-		if err := b.r.pause(ctx, nil, nil, heldCopyRest); err != nil {
+		if err := b.engine.Pause(ctx, nil, nil, heldCopyRest); err != nil {
 			return err
 		}
 	}
 }
 
-func (b *Bins) catchUpAll(l *link) error {
+func (b *Bins) catchUpAll(l *replica.Link) error {
 	if err := b.offerAll(l); err != nil {
 		return err
 	}
@@ -105,8 +111,8 @@ func (b *Bins) catchUpAll(l *link) error {
 	var copies errgroup.Group
 	copies.SetLimit(atOnce)
 	for last := ""; ; {
-		names, err := b.r.store.BinsBehind(last)
-		if err = cmp.Or(err, l.ctx.Err()); err != nil || len(names) == 0 {
+		names, err := b.store.BinsBehind(last)
+		if err = cmp.Or(err, l.Context().Err()); err != nil || len(names) == 0 {
 			return cmp.Or(copies.Wait(), err)
 		}
 		for _, name := range names {
@@ -119,13 +125,13 @@ func (b *Bins) catchUpAll(l *link) error {
 // binCursor is how far the two bins of an account have been gone through, on one link.
 type binCursor struct {
 	*binCopy
-	link     *link
+	link     *replica.Link
 	gathered uint64
 }
 
-func (b *Bins) catchUp(l *link, name string) error {
+func (b *Bins) catchUp(l *replica.Link, name string) error {
 	var bin ledger.Bin
-	if err := b.r.Peek(name, func(l *ledger.Ledger) { bin = l.Bin }); err != nil {
+	if err := b.engine.Peek(name, func(l *ledger.Ledger) { bin = l.Bin }); err != nil {
 		return err
 	}
 	last, _ := b.missed.cursors.LoadAndDelete(name) // after a failure it starts again
@@ -139,7 +145,7 @@ func (b *Bins) catchUp(l *link, name string) error {
 		q.from = c.from
 		return b.peerPage(ctx, q)
 	}
-	err := eachPage(l.ctx, b.page, name, &c.gathered, func(page []ledger.Binned) error {
+	err := eachPage(l.Context(), b.page, name, &c.gathered, func(page []ledger.Binned) error {
 		pins, err := b.gather(l, b.worthKeeping(bin, page))
 		body.ReleaseAll(pins)
 		return err
@@ -147,7 +153,7 @@ func (b *Bins) catchUp(l *link, name string) error {
 	if err != nil {
 		return err
 	}
-	err = eachPage(l.ctx, missedPage, name, &c.theirs, func(page []ledger.Binned) error {
+	err = eachPage(l.Context(), missedPage, name, &c.theirs, func(page []ledger.Binned) error {
 		page = b.worthKeeping(bin, page)
 		pins, err := b.gather(l, page)
 		defer body.ReleaseAll(pins)
@@ -157,7 +163,7 @@ func (b *Bins) catchUp(l *link, name string) error {
 		return c.store(page)
 	})
 	if err == nil && c.gathered+c.theirs > 0 {
-		err = b.r.store.Sync()
+		err = b.store.Sync()
 	}
 	if err != nil {
 		return err
@@ -166,15 +172,13 @@ func (b *Bins) catchUp(l *link, name string) error {
 		c.earlier = map[deletion]int64{} // it is nearly the whole bin, and the peer has named all that it will
 		b.missed.cursors.Store(name, c)
 	}
-	a := b.r.acquire(name)
-	defer a.release()
-	_, err = a.step(func(*state) { a.ledger.NoteBinCopied(bin.Missed) })
+	_, err = b.engine.Step(name, func(a replica.Account) { a.Ledger.NoteBinCopied(bin.Missed) })
 	return err
 }
 
 // worthKeeping leaves out what this side has dropped already, or would at once.
 func (b *Bins) worthKeeping(bin ledger.Bin, page []ledger.Binned) []ledger.Binned {
-	opts := &b.r.opts
+	opts := &b.opts
 	switch {
 	case bin.Held:
 		return page
@@ -187,9 +191,9 @@ func (b *Bins) worthKeeping(bin ledger.Bin, page []ledger.Binned) []ledger.Binne
 }
 
 // gather pins the messages' bodies, and fetches those that aren't here. Unlike Pin it reads none.
-func (b *Bins) gather(l *link, messages []ledger.Binned) ([]*body.Pin, error) {
+func (b *Bins) gather(l *replica.Link, messages []ledger.Binned) ([]*body.Pin, error) {
 	ids := bodiesOfBinned(messages)
-	pins := b.r.opts.Bodies.HoldAll(ids)
+	pins := b.opts.Bodies.HoldAll(ids)
 	var absent []mailbox.ContentID
 	for i, pin := range pins {
 		if pin == nil && !slices.Contains(absent, ids[i]) {
@@ -199,16 +203,16 @@ func (b *Bins) gather(l *link, messages []ledger.Binned) ([]*body.Pin, error) {
 	if len(absent) == 0 {
 		return pins, nil
 	}
-	fetched, err := l.pull(l.ctx, absent, 0, false)
+	fetched, err := l.Pull(l.Context(), absent)
 	return append(pins, fetched...), err
 }
 
 // HeldIsRefilled reports whether a rebuild has brought all the deleted mail that is under legal holds.
 func (b *Bins) HeldIsRefilled() bool {
-	names, err := b.heldAccounts()
+	names, err := b.HeldAccounts()
 	refilling := false
 	for i := 0; err == nil && !refilling && i < len(names); i++ {
-		err = b.r.Peek(names[i], func(l *ledger.Ledger) { refilling = l.Bin.Refilling })
+		err = b.engine.Peek(names[i], func(l *ledger.Ledger) { refilling = l.Bin.Refilling })
 	}
 	return err == nil && !refilling
 }

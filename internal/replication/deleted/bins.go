@@ -1,4 +1,4 @@
-package replica
+package deleted
 
 import (
 	"cmp"
@@ -6,37 +6,16 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
-
-// Bins is the deleted mail of both sides, for an operator's commands and for moves. The Age
-// of a message that it returns or takes counts from now, and so is not above zero.
-type Bins struct {
-	r *Replica
-	// Each of these has the peer run our method of that name.
-	peerPage, peerPurge, peerTidy, peerDropLost, peerAdopt, peerCopyHeld, peerMiss binCall
-	peerAwaitCopied                                                                binCall
-	peerVerifyHold                                                                 func(context.Context, string) (bool, error)
-
-	held       heldCopies
-	missed     missedBins
-	offered    atomic.Bool // see binoffer.go
-	holds      holdList
-	lastPurge  sync.Map // account -> a value that differs after each
-	bequeathed bequeathed
-}
-
-// Bins returns them.
-func (r *Replica) Bins() *Bins { return r.bins }
 
 // binRequest is what the sides ask each other about an account's bin, and answer.
 type binRequest struct {
@@ -57,36 +36,17 @@ func (q *binRequest) Code(c *codec.Coder) {
 
 type binCall func(context.Context, binRequest) ([]ledger.Binned, error)
 
-func newBins(r *Replica) *Bins {
-	b := &Bins{r: r, bequeathed: bequeathed{onBoth: map[string]uint64{}}}
-	b.holds.load(r)
-	b.loadOffered()
-	if names, err := r.store.BinsBehind(""); err != nil || len(names) > 0 {
-		b.missed.note(longAgo)
-	}
-	b.peerPage = b.topic("bin-page", b.page)
-	b.peerPurge = b.topic("bin-purge", unanswered(b.purge))
-	b.peerTidy = b.topic("bin-tidy", unanswered(b.tidy))
-	b.peerDropLost = b.topic("bin-drop-lost", unanswered(b.dropLost))
-	b.peerAdopt = b.topic("bin-adopt", unanswered(b.adopt))
-	b.peerCopyHeld = b.topic("bin-copy-held", unanswered(b.copyHeld))
-	b.peerMiss = b.topic("bin-miss", unanswered(b.miss))
-	b.peerAwaitCopied = b.topic("bin-await-copied", unanswered(b.awaitCopied))
-	b.peerVerifyHold = Topic(r, "bin-verify-hold", b.verifyHold)
-	return b
-}
-
 func unanswered(do func(context.Context, binRequest) error) binCall {
 	return func(ctx context.Context, q binRequest) ([]ledger.Binned, error) { return nil, do(ctx, q) }
 }
 
 // topic returns how to make a call on the peer.
 func (b *Bins) topic(name string, answer binCall) binCall {
-	ask := Topic(b.r, name, func(ctx context.Context, request []byte) (_ []byte, err error) {
-		if !b.r.enlist() {
+	ask := replica.Topic(b.engine, name, func(ctx context.Context, request []byte) (_ []byte, err error) {
+		if !b.engine.Enlist() {
 			return nil, store.ErrClosed
 		}
-		defer b.r.workers.Done()
+		defer b.engine.Done()
 		var q, reply binRequest
 		if err = codec.Decode(request, &q); err == nil {
 			reply.messages, err = answer(ctx, q)
@@ -105,16 +65,16 @@ func (b *Bins) topic(name string, answer binCall) binCall {
 
 // Held reports whether this side knows an account to be under a legal hold.
 func (b *Bins) Held(account string) (held bool, err error) {
-	err = b.r.Peek(account, func(l *ledger.Ledger) { held = l.Bin.Held })
+	err = b.engine.Peek(account, func(l *ledger.Ledger) { held = l.Bin.Held })
 	return held, err
 }
 
 // page returns this side's next messages.
 func (b *Bins) page(_ context.Context, q binRequest) (page []ledger.Binned, err error) {
-	now := int64(b.r.store.Age())
+	now := int64(b.store.Age())
 	for read := binStep; read == binStep && len(page) == 0 && err == nil; {
 		read = 0
-		err = b.r.Peek(q.account, func(l *ledger.Ledger) {
+		err = b.engine.Peek(q.account, func(l *ledger.Ledger) {
 			l.EachBinned(q.after, func(m *ledger.Binned) bool {
 				if !deletedBefore(m, q.from) {
 					m.Age = min(0, m.Age-now)
@@ -159,7 +119,7 @@ type BinReader struct {
 	bins         *Bins
 	account      string
 	ours, theirs uint64
-	link         *link // on another, the peer may have another disk
+	link         *replica.Link // on another, the peer may have another disk
 	seen         map[deletion]bool
 	lastPurge    any
 }
@@ -222,7 +182,7 @@ func (r *BinReader) Read(ctx context.Context) (all []ledger.Binned, _ error) {
 		}
 		return nil
 	}
-	if l := r.bins.r.state.Load().link; l != r.link {
+	if l := r.bins.engine.Standing().Link; l != r.link {
 		r.link, r.theirs = l, 0
 	}
 	err := eachPage(ctx, r.bins.page, r.account, &r.ours, add)
@@ -235,15 +195,15 @@ func (r *BinReader) Read(ctx context.Context) (all []ledger.Binned, _ error) {
 // Pin pins the bodies of deleted messages. No scrub looks after those, so it reads each, and fetches
 // from the peer any that is missing or damaged. The pin of one that neither side can supply is nil.
 func (b *Bins) Pin(ctx context.Context, messages []ledger.Binned) ([]*body.Pin, error) {
-	bodies, ids := b.r.opts.Bodies, bodiesOfBinned(messages)
+	bodies, ids := b.opts.Bodies, bodiesOfBinned(messages)
 	here := bodies.HoldAll(ids)
 	defer body.ReleaseAll(here)
 	absent, err := b.unsound(ids)
 	if err != nil {
 		return nil, err
 	}
-	if l := b.r.state.Load().link; l != nil && len(absent) > 0 {
-		fetched, err := l.pull(ctx, absent, 0, false)
+	if l := b.engine.Standing().Link; l != nil && len(absent) > 0 {
+		fetched, err := l.Pull(ctx, absent)
 		defer body.ReleaseAll(fetched)
 		if err != nil {
 			return nil, err
@@ -273,7 +233,7 @@ func (b *Bins) unsound(ids []mailbox.ContentID) (absent []mailbox.ContentID, _ e
 		result := new(error)
 		results[id] = result
 		reads.Go(func() error {
-			*result = b.r.opts.Bodies.Verify(id)
+			*result = b.opts.Bodies.Verify(id)
 			if body.Absent(*result) {
 				return nil
 			}
@@ -322,9 +282,9 @@ func naming(bodies []mailbox.ContentID) []ledger.Binned {
 }
 
 func (b *Bins) purge(_ context.Context, q binRequest) error {
-	b.drop(q, func(a *account, _ *ledger.Binned) bool { return a.rules.MayDestroy() == nil })
+	b.drop(q, func(a replica.Account, _ *ledger.Binned) bool { return a.Rules.MayDestroy() == nil })
 	b.lastPurge.Store(q.account, new(byte))
-	return b.r.store.Sync()
+	return b.store.Sync()
 }
 
 // Tidy has each side drop its records of the messages with some bodies, if they have been undeleted and it has them whole.
@@ -333,42 +293,44 @@ func (b *Bins) Tidy(ctx context.Context, account string, bodies []mailbox.Conten
 }
 
 func (b *Bins) tidy(_ context.Context, q binRequest) error {
-	b.drop(q, func(a *account, m *ledger.Binned) bool { return a.rules.MayDestroy() == nil && a.rules.HasUndeleted(m) })
+	b.drop(q, func(a replica.Account, m *ledger.Binned) bool {
+		return a.Rules.MayDestroy() == nil && a.Rules.HasUndeleted(m)
+	})
 	return nil
 }
 
 // GiveUp drops held messages whose body is lost, on the operator's word. A peer that is away keeps its own.
 func (b *Bins) GiveUp(ctx context.Context, account string, lost mailbox.ContentID) error {
 	err := onBothSides(ctx, b.dropLost, b.peerDropLost, binRequest{account: account, messages: []ledger.Binned{{Content: lost}}})
-	if errors.Is(err, ErrApart) {
+	if errors.Is(err, replica.ErrApart) {
 		return nil
 	}
 	return err
 }
 
 func (b *Bins) dropLost(_ context.Context, q binRequest) error {
-	b.drop(q, func(a *account, m *ledger.Binned) bool { return !a.holds(m.Content) })
-	return b.r.store.Sync()
+	b.drop(q, func(a replica.Account, m *ledger.Binned) bool { return !a.Rules.Self.Holds(m.Content) })
+	return b.store.Sync()
 }
 
 // drop goes through the deleted messages that have a body of the request's.
-func (b *Bins) drop(q binRequest, goes func(*account, *ledger.Binned) bool) {
+func (b *Bins) drop(q binRequest, goes func(replica.Account, *ledger.Binned) bool) {
 	named := map[mailbox.ContentID]bool{}
 	for _, m := range q.messages {
 		named[m.Content] = true
 	}
 	for read := binStep; read == binStep; {
 		read = 0
-		b.r.nudge(q.account, func(a *account) {
+		b.engine.Nudge(q.account, func(a replica.Account) {
 			var dropped []*ledger.Binned
-			a.ledger.EachBinned(q.after, func(m *ledger.Binned) bool {
+			a.Ledger.EachBinned(q.after, func(m *ledger.Binned) bool {
 				if named[m.Content] && goes(a, m) {
 					dropped = append(dropped, m)
 				}
 				q.after, read = m.Serial, read+1
 				return read < binStep
 			})
-			a.ledger.Unbin(dropped...)
+			a.Ledger.Unbin(dropped...)
 		})
 	}
 }
@@ -386,5 +348,5 @@ func (b *Bins) adopt(ctx context.Context, q binRequest) error {
 	if err := c.add(ctx, q.messages); err != nil {
 		return err
 	}
-	return b.r.store.Sync()
+	return b.store.Sync()
 }

@@ -1,23 +1,24 @@
-package replica
+package deleted
 
 import (
 	"context"
 	"errors"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // What a verify asks of the pair, after it has read this disk.
 
 // CompareHolds has the peer go through each held bin again. It returns the accounts that are held here, and not there.
 func (b *Bins) CompareHolds(ctx context.Context) (differ []string, _ error) {
-	names, err := b.heldAccounts()
+	names, err := b.HeldAccounts()
 	for _, name := range names {
 		var ours bool
-		if err := b.r.Survey(ctx, name, func(a Reader) { ours = a.MayDestroy() != nil }); err != nil {
+		if err := b.engine.Survey(ctx, name, func(a replica.Reader) { ours = a.MayDestroy() != nil }); err != nil {
 			return differ, err
 		}
-		if !ours || b.r.state.Load().link == nil {
+		if !ours || b.engine.Standing().Link == nil {
 			continue
 		}
 		theirs, err := b.peerVerifyHold(ctx, name)
@@ -33,11 +34,11 @@ func (b *Bins) CompareHolds(ctx context.Context) (differ []string, _ error) {
 
 // verifyHold is the peer's end.
 func (b *Bins) verifyHold(ctx context.Context, account string) (held bool, _ error) {
-	if !b.r.enlist() {
-		return false, ErrApart
+	if !b.engine.Enlist() {
+		return false, replica.ErrApart
 	}
-	defer b.r.workers.Done()
+	defer b.engine.Done()
 	b.held.copies.Delete(account)
-	err := errors.Join(b.copyHeld(ctx, binRequest{account: account}), b.r.Peek(account, func(l *ledger.Ledger) { held = l.Bin.Held }))
+	err := errors.Join(b.copyHeld(ctx, binRequest{account: account}), b.engine.Peek(account, func(l *ledger.Ledger) { held = l.Bin.Held }))
 	return held, err
 }

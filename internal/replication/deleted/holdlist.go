@@ -1,4 +1,4 @@
-package replica
+package deleted
 
 import (
 	"maps"
@@ -8,6 +8,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/waits"
 )
@@ -22,10 +23,10 @@ type holdList struct {
 	reinstated atomic.Bool // until then the side is not current, and so destroys nothing
 }
 
-func (h *holdList) load(r *Replica) {
+func (h *holdList) load(b *Bins) {
 	var err error
-	if h.holds, err = r.store.Holds(); err != nil {
-		r.log.Error("can't read the list of legal holds, and makes it anew: if both sides have been restored, see `twinbox quota --all`", "error", err)
+	if h.holds, err = b.store.Holds(); err != nil {
+		b.log.Error("can't read the list of legal holds, and makes it anew: if both sides have been restored, see `twinbox quota --all`", "error", err)
 	}
 	h.unsaved = err != nil
 	h.reinstated.Store(len(h.holds) == 0)
@@ -62,23 +63,23 @@ func (h *holdList) swapUnsaved(now bool) (was bool) {
 }
 
 func (b *Bins) keepHoldsListed() {
-	r, h := b.r, &b.holds
+	h := &b.holds
 	for begun, told := false, false; ; {
-		changed, s := h.changed.Listen(), r.state.Load()
+		changed, s := h.changed.Listen(), b.engine.Standing()
 		// Until then the peer may know that an account has left, or the account's records be replaced.
-		if status := r.Status(); !begun && status.Ready && (s.link == nil || s.current) {
+		if status := b.engine.Status(); !begun && status.Ready && (s.Link == nil || s.Current) {
 			begun = b.reinstateHolds() == nil
 		}
 		if h.swapUnsaved(false) {
-			err := r.store.SaveHolds(h.all())
+			err := b.store.SaveHolds(h.all())
 			if err != nil && !told {
-				r.log.Error("can't list the legal holds beside the witness yet", "error", err)
+				b.log.Error("can't list the legal holds beside the witness yet", "error", err)
 			}
 			if told = err != nil; told {
 				h.swapUnsaved(true)
 			}
 		}
-		if r.pause(r.ctx, s.replaced, changed, time.Second) != nil {
+		if b.engine.Pause(b.ctx, s.Changed, changed, time.Second) != nil {
 			return
 		}
 	}
@@ -86,7 +87,7 @@ func (b *Bins) keepHoldsListed() {
 
 func (b *Bins) reinstateHolds() error {
 	listed := b.holds.all()
-	names, err := b.heldAccounts()
+	names, err := b.HeldAccounts()
 	if err != nil {
 		return err
 	}
@@ -94,12 +95,12 @@ func (b *Bins) reinstateHolds() error {
 		listed[name] += 0
 	}
 	for name, began := range listed {
-		b.r.nudge(name, func(a *account) {
+		b.engine.Nudge(name, func(a replica.Account) {
 			// An account that has yet to be rebuilt lacks its hold as a matter of course.
-			if news := a.rules.ReinstateHold(began); news && a.rules.Health() == merge.Sound {
-				b.r.log.Warn("the data is from before an account's legal hold, which has been set again", "account", name)
+			if news := a.Rules.ReinstateHold(began); news && a.Rules.Health() == merge.Sound {
+				b.log.Warn("the data is from before an account's legal hold, which has been set again", "account", name)
 			}
-			b.holds.note(name, a.ledger.HoldNote())
+			b.holds.note(name, a.Ledger.HoldNote())
 		})
 	}
 	b.holds.reinstated.Store(true)

@@ -1,4 +1,4 @@
-package replica
+package deleted
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -17,7 +18,7 @@ const binStep = 1024
 
 // binKeeper drops deleted mail when it is old, or the disk is crowded. See journal/deleted-mail.md.
 type binKeeper struct {
-	r          *Replica
+	b          *Bins
 	wholeSince atomic.Pointer[time.Time] // see store.BinsWholeSince
 	saved      time.Time
 	// eagerness doubles with each round that has left the disk crowded, as a body may be compressed, or still in use.
@@ -25,32 +26,25 @@ type binKeeper struct {
 	warned    time.Time
 }
 
-// BinStatus is the deleted mail that a side keeps.
-type BinStatus struct {
-	ledger.Tally
-	HeldBytes int64         // the part that is under legal holds
-	Reach     time.Duration // it has all that was deleted within this time
-}
-
-func (k *binKeeper) status() (s BinStatus) {
-	totals := k.r.store.BinTotals()
+func (k *binKeeper) status() (s replica.BinStatus) {
+	totals := k.b.store.BinTotals()
 	for _, t := range totals {
 		s.Messages, s.Bytes = s.Messages+t.Messages, s.Bytes+t.Bytes
 	}
 	s.HeldBytes = totals[ledger.BinHeld].Bytes
 	if since := *k.wholeSince.Load(); !since.IsZero() {
-		s.Reach = max(0, min(k.r.opts.KeepDeleted, time.Since(since)))
+		s.Reach = max(0, min(k.b.opts.KeepDeleted, time.Since(since)))
 	}
 	return s
 }
 
-func newBinKeeper(r *Replica) *binKeeper {
-	k := &binKeeper{r: r, eagerness: 1}
-	k.saved, _ = r.store.BinsWholeSince() // then it is whole from now on
+func newBinKeeper(b *Bins) *binKeeper {
+	k := &binKeeper{b: b, eagerness: 1}
+	k.saved, _ = b.store.BinsWholeSince() // then it is whole from now on
 	switch {
-	case r.opts.KeepDeleted == 0:
+	case b.opts.KeepDeleted == 0:
 		k.wholeSince.Store(new(time.Time))
-	case k.saved.IsZero(), r.state.Load().self.Fill == merge.Old:
+	case k.saved.IsZero(), b.engine.Standing().Fill == merge.Old:
 		k.wholeSince.Store(new(time.Now()))
 	default:
 		k.wholeSince.Store(new(k.saved))
@@ -59,19 +53,19 @@ func newBinKeeper(r *Replica) *binKeeper {
 }
 
 func (k *binKeeper) run() {
-	r := k.r
+	b := k.b
 	var expired time.Time
-	for r.sleep(time.Second) {
-		if r.state.Load().self.Fill.Unfilled() && !r.opts.Bodies.Full() || !r.bins.holds.reinstated.Load() { // it may have yet to hear of a hold
+	for b.sleep(time.Second) {
+		if b.engine.Standing().Fill.Unfilled() && !b.opts.Bodies.Full() || !b.holds.reinstated.Load() { // it may have yet to hear of a hold
 			continue
 		}
 		var err error
-		if time.Since(expired) >= min(r.opts.KeepDeleted/16, time.Minute) {
+		if time.Since(expired) >= min(b.opts.KeepDeleted/16, time.Minute) {
 			expired, err = time.Now(), k.expire()
 		}
 		err = errors.Join(err, k.giveWay())
-		if err != nil && r.ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
-			r.log.Warn("can't drop deleted mail yet", "error", err)
+		if err != nil && b.ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
+			b.log.Warn("can't drop deleted mail yet", "error", err)
 		}
 		k.saveReach()
 	}
@@ -89,17 +83,17 @@ func (k *binKeeper) saveReach() {
 	if since.Equal(k.saved) {
 		return
 	}
-	if err := k.r.store.SetBinsWholeSince(since); err == nil { // a full disk only puts it off
+	if err := k.b.store.SetBinsWholeSince(since); err == nil { // a full disk only puts it off
 		k.saved = since
 	}
 }
 
 func (k *binKeeper) expire() error {
-	if k.r.store.BinTotals()[ledger.BinConfirmed].Messages == 0 {
+	if k.b.store.BinTotals()[ledger.BinConfirmed].Messages == 0 {
 		return nil
 	}
-	through := int64(k.r.store.Age()) - int64(math.Ceil(k.r.opts.KeepDeleted.Seconds())) - 1 // an age is rounded down
-	due, err := k.r.store.Bins(ledger.BinConfirmed, through)
+	through := int64(k.b.store.Age()) - int64(math.Ceil(k.b.opts.KeepDeleted.Seconds())) - 1 // an age is rounded down
+	due, err := k.b.store.Bins(ledger.BinConfirmed, through)
 	for _, bin := range due {
 		k.shed(bin, func(b *ledger.Binned, _ int64) bool { return b.Age <= through })
 	}
@@ -108,9 +102,9 @@ func (k *binKeeper) expire() error {
 
 // shed returns how many bytes it has dropped from the start of a bin.
 func (k *binKeeper) shed(bin store.Bin, goes func(b *ledger.Binned, left int64) bool) (bytes int64) {
-	for k.r.ctx.Err() == nil {
+	for k.b.ctx.Err() == nil {
 		var shed []*ledger.Binned
-		k.r.nudge(bin.Account, func(a *account) { shed = a.ledger.Shed(bin.State, binStep, goes) })
+		k.b.engine.Nudge(bin.Account, func(a replica.Account) { shed = a.Ledger.Shed(bin.State, binStep, goes) })
 		for _, b := range shed {
 			bytes += b.Charge()
 			k.missed(time.UnixMicro(b.At))
@@ -125,7 +119,7 @@ func (k *binKeeper) shed(bin store.Bin, goes func(b *ledger.Binned, left int64) 
 // giveWay drops about as much as the disk is over its mark, and has that collected before it looks again.
 func (k *binKeeper) giveWay() error {
 	const maxEagerness = 1 << 10
-	bodies := k.r.opts.Bodies
+	bodies := k.b.opts.Bodies
 	excess, uncollected := k.excess()
 	dropped, err := k.shedLargest(ledger.BinConfirmed, excess)
 	if err == nil && dropped == 0 && bodies.Full() {
@@ -138,29 +132,29 @@ func (k *binKeeper) giveWay() error {
 	k.eagerness = min(2*k.eagerness, maxEagerness)
 	if time.Since(k.warned) > time.Hour {
 		k.warned = time.Now()
-		k.r.log.Warn("the disk is over 75% full, so deleted mail is dropped before keep_deleted has passed: add space", "reaches_back", k.status().Reach.Round(time.Second))
+		k.b.log.Warn("the disk is over 75% full, so deleted mail is dropped before keep_deleted has passed: add space", "reaches_back", k.status().Reach.Round(time.Second))
 	}
-	if k.r.store.BinTotals()[ledger.BinConfirmed].Messages == 0 { // there is nothing left that more rewriting would save
-		return bodies.Collect(k.r.ctx)
+	if k.b.store.BinTotals()[ledger.BinConfirmed].Messages == 0 { // there is nothing left that more rewriting would save
+		return bodies.Collect(k.b.ctx)
 	}
-	return bodies.Squeeze(k.r.ctx)
+	return bodies.Squeeze(k.b.ctx)
 }
 
 // excess goes to the trouble of collecting the garbage only if there is deleted mail that it could save.
 func (k *binKeeper) excess() (int64, error) {
-	bodies, totals := k.r.opts.Bodies, k.r.store.BinTotals()
+	bodies, totals := k.b.opts.Bodies, k.b.store.BinTotals()
 	if totals[ledger.BinConfirmed].Messages > 0 || totals[ledger.BinUnconfirmed].Messages > 0 && bodies.Full() {
-		return bodies.NeededExcess(k.r.ctx)
+		return bodies.NeededExcess(k.b.ctx)
 	}
 	return 0, nil
 }
 
 // shedLargest cuts the largest bins down to one size, so that one account's deletions can't flush the others'.
 func (k *binKeeper) shedLargest(state ledger.BinState, excess int64) (dropped int64, _ error) {
-	if excess == 0 || k.r.store.BinTotals()[state].Messages == 0 {
+	if excess == 0 || k.b.store.BinTotals()[state].Messages == 0 {
 		return 0, nil
 	}
-	bins, err := k.r.store.Bins(state, math.MaxInt64)
+	bins, err := k.b.store.Bins(state, math.MaxInt64)
 	var largest int64
 	for _, bin := range bins {
 		largest = max(largest, bin.Bytes)
@@ -173,7 +167,7 @@ func (k *binKeeper) shedLargest(state ledger.BinState, excess int64) (dropped in
 	for _, bin := range bins {
 		if bin.Bytes > level {
 			dropped += k.shed(bin, func(b *ledger.Binned, left int64) bool {
-				return left > level && !k.r.opts.Bodies.Irremovable(b.Content)
+				return left > level && !k.b.opts.Bodies.Irremovable(b.Content)
 			})
 		}
 	}

@@ -1,0 +1,91 @@
+// Package deleted keeps a side's deleted mail: it drops what is old (keeper.go), copies what only the peer has (catchup.go),
+// and keeps what is under a legal hold on both disks (copy.go). It is one of a replica's workers. See journal/deleted-mail.md.
+package deleted
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// Engine is all that this package needs of a replica.
+type Engine interface {
+	replica.Engine
+	replica.Talker
+	Retain(account string) (release func())
+	Pause(_ context.Context, changed, event <-chan struct{}, most time.Duration) error
+	Survey(ctx context.Context, account string, look func(replica.Reader)) error
+	Owns(account string) bool
+}
+
+// Options are the parts and settings of a Bins.
+type Options struct {
+	Engine Engine
+	Store  *store.Store
+	Bodies *body.Store
+
+	KeepDeleted time.Duration // 0 keeps none
+	MaxHeld     int64         // see merge.BinRules
+	Log         *slog.Logger
+}
+
+// Bins is the deleted mail of both sides, for an operator's commands and for moves. The Age
+// of a message that it returns or takes counts from now, and so is not above zero.
+type Bins struct {
+	opts   Options
+	engine Engine
+	store  *store.Store
+	log    *slog.Logger
+	ctx    context.Context // the engine's
+
+	// Each of these has the peer run our method of that name.
+	peerPage, peerPurge, peerTidy, peerDropLost, peerAdopt, peerCopyHeld, peerMiss binCall
+	peerAwaitCopied                                                                binCall
+	peerVerifyHold                                                                 func(context.Context, string) (bool, error)
+
+	held      heldCopies
+	missed    missedBins
+	offered   atomic.Bool // see offer.go
+	holds     holdList
+	lastPurge sync.Map // account -> a value that differs after each
+	keeper    *binKeeper
+}
+
+// New returns one that the replica has yet to start.
+func New(o Options) *Bins {
+	b := &Bins{opts: o, engine: o.Engine, store: o.Store, log: o.Log, ctx: o.Engine.Context()}
+	b.holds.load(b)
+	b.loadOffered()
+	if names, err := b.store.BinsBehind(""); err != nil || len(names) > 0 {
+		b.missed.note(longAgo)
+	}
+	b.peerPage = b.topic("bin-page", b.page)
+	b.peerPurge = b.topic("bin-purge", unanswered(b.purge))
+	b.peerTidy = b.topic("bin-tidy", unanswered(b.tidy))
+	b.peerDropLost = b.topic("bin-drop-lost", unanswered(b.dropLost))
+	b.peerAdopt = b.topic("bin-adopt", unanswered(b.adopt))
+	b.peerCopyHeld = b.topic("bin-copy-held", unanswered(b.copyHeld))
+	b.peerMiss = b.topic("bin-miss", unanswered(b.miss))
+	b.peerAwaitCopied = b.topic("bin-await-copied", unanswered(b.awaitCopied))
+	b.peerVerifyHold = replica.Topic(b.engine, "bin-verify-hold", b.verifyHold)
+	b.keeper = newBinKeeper(b)
+	return b
+}
+
+// Start implements replica.Worker.
+func (b *Bins) Start() {
+	b.engine.Go(b.keeper.run)
+	b.engine.Go(b.keepHeldCopied)
+	b.engine.Go(b.keepCaughtUp)
+	b.engine.Go(b.keepHoldsListed)
+}
+
+// sleep reports false if the replica is closing.
+func (b *Bins) sleep(d time.Duration) bool { return sleep.For(b.ctx, d) }
