@@ -50,7 +50,22 @@ func (a *Account) passImport(f *ledger.Folder) {
 	if f.Name == "" || f.Validity == 0 {
 		return
 	}
-	name := a.Ledger.Name(f.Name).Fact
+	passImportOf(f, &a.Ledger.Name(f.Name).Fact)
+}
+
+// passFormerImport does so for a folder that was imported under another name. The peer may still have it under that, or have given it back.
+func (a *Account) passFormerImport(f *ledger.Folder) {
+	if f.Fact.Renamed == 0 || f.Validity == 0 {
+		return
+	}
+	for _, name := range a.Ledger.Names() {
+		if name.Fact.Arrival.Folder == f.ID() || name.Fact.Highest.Folder == f.ID() {
+			passImportOf(f, &name.Fact)
+		}
+	}
+}
+
+func passImportOf(f *ledger.Folder, name *mailbox.Name) {
 	if name.Announced.Validity == f.Validity {
 		f.Next = max(f.Next, name.Announced.Next.Plus(ImportMargin))
 	}

@@ -75,6 +75,7 @@ func (a *Account) outside(f *ledger.Folder, announced bool) mailbox.UID {
 	passLanding(&start)
 	if announced {
 		a.passImport(&start)
+		a.passFormerImport(&start)
 	}
 	return start.Next
 }
