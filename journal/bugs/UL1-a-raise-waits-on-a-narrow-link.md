@@ -1,12 +1,21 @@
 # UL1: on a narrow link, a folder at its limit waits over 3 s for its raise
 
-**Open.** Nothing is lost or renumbered.
+**Fixed.** Nothing was lost or renumbered.
 
-- **You see:** A client waits some seconds, once, just after an outage.
-- **When:** A folder has used nearly all its allowance of UIDs while apart, and passes it during the catch-up, on a link of about 25 KB/s.
-- **What to do:** Nothing, or raise `uids.least_allowance`.
 - **Found by:** `TestARaiseDoesNotWaitBehindABacklog` (`stories/uids`), which had passed at first.
-- **Showed:** behind 16,000 changes of the same account, an upload took 3.3 to 3.8 s in three runs of ten, and 8 s in one other. With an allowance of eight million none of ten took over 3 s. At 15 KB/s both wait about 10 s, so a part of this is not the raise's.
-- **Cause:** by reading, and not confirmed: a raise is one of its account's messages, which are taken in order. So it overtakes the backlog, but not the window of it that is in flight.
-- **Tried:** nothing yet. Sending it as a signal, or ahead of a link's first changes, should do.
-- **Test:** that one, which is expected to fail, and does so only in some runs.
+- **Showed:** behind 16,000 changes of the same account, on a link of 25 KB/s, an upload took 3.3 to 8 s.
+- **Cause:** there were two. A raise was one of its account's messages, which are taken in order, so it waited for up to 7,000 changes that were in flight.
+  And those changes held up the heartbeats, so that the client waited for a lease, whatever the allowance.
+- **Fix:** a raise and its answer have no number, and leave by themselves. A full chunk of changes is paced, however short it is. Until a path is seen to be wide, what clients wait for keeps within 16 KiB, and not 32 or 64.
+- **Test:** that one, and `TestARaiseOvertakesTheChangesThatAreInFlight`.
+
+| at 25 KB/s | waits over 3 s |
+| --- | --- |
+| Before | 16 in 40 runs |
+| A raise overtakes | 2 in 60 |
+| The same with an allowance of eight million, and so no raise | 2 in 80 |
+| A raise overtakes, and full chunks are paced | 2 in 60 |
+| A raise overtakes, and 16 KiB are in flight | 4 in 80 |
+| All three | none in 80 |
+
+The first guess was that overtaking would do. At 10 KB/s it changed nothing: a trace had the raise answered in 60 ms, and the lease missing for 10 s. That width is [W1](W1-burst-on-a-narrow-link.md)'s.

@@ -76,6 +76,7 @@ type step struct {
 	copyPutOff, clientChanged             bool // see outbox.go
 
 	toRegister []merge.Raise
+	raising    Message // see sendRaises
 }
 
 // progress moves with each change of a fact or a view, and with each body that arrives.
@@ -263,6 +264,10 @@ func (a *Account) Receive(link uint64, m *Message) {
 	if a.place.Link() != link || a.place.attempt != m.Attempt || a.garbled {
 		return
 	}
+	if m.Overtakes() {
+		a.hearRaises(m)
+		return
+	}
 	if a.garbled = !a.words.restore(m) || !a.keywords.restoreChanges(m) || !a.sketch.restore(m); a.garbled {
 		a.side.SetAside(a.name, a.place.now)
 		a.misheard = true
@@ -299,7 +304,6 @@ func (a *Account) Receive(link uint64, m *Message) {
 	}
 	a.hearResults(m.Results)
 	a.hearClaims(m)
-	a.hearRaises(m)
 	a.unanswered = slices.DeleteFunc(a.unanswered, func(number uint64) bool { return number <= m.Taken })
 	if len(m.Broken) > 0 {
 		a.retell(m.Broken)
@@ -336,6 +340,7 @@ func (a *Account) conclude() {
 	a.sendSnapshot()
 	a.unfinished = a.unfinished || batchesLeft
 	a.speak()
+	a.sendRaises()
 	if a.spoken && a.Idle() {
 		a.idleIn = a.place.term + 1
 		a.place.seat.kept = a.kept

@@ -139,7 +139,6 @@ func (a *Account) takeCopies(m *Message) {
 		return
 	}
 	a.hearOfProposals(m)
-	a.hearRaises(m)
 	if m.Through > 0 {
 		a.takeChanges(m)
 	}

@@ -78,7 +78,7 @@ type Message struct {
 	Claims             []Claim
 	Conceded, Released []Clearance
 
-	Raises, Raised []merge.Raise // see raise.go
+	Raises, Raised []merge.Raise // they come by themselves; see raise.go
 
 	Audit  bool               // asks for a verdict with every digest, or marks one
 	Broken []mailbox.FolderID // their views differ, and need repair

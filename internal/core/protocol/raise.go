@@ -84,10 +84,21 @@ func (a *Account) askForRaises() {
 		a.toRegister = raises
 	}
 	if toPeer {
-		a.next.Raises, a.due = raises, true
+		a.raising.Raises = raises
 		a.Want(a.place.link != 0)
 	}
 }
+
+// sendRaises ends a step. They are a message with no number, so that they overtake the account's changes that are in flight.
+func (a *Account) sendRaises() {
+	if m := a.raising; len(m.Raises)+len(m.Raised) > 0 {
+		m.Account, m.Attempt, m.Health, m.Urgent = a.name, a.place.attempt, a.Rules.Health(), true
+		a.out = append(a.out, &m)
+	}
+}
+
+// Overtakes reports whether the message is taken as soon as it comes. It is the last of its step, and should not share a queue with the others.
+func (m *Message) Overtakes() bool { return m.Number == 0 && len(m.Raises)+len(m.Raised) > 0 }
 
 // hearRaises answers the peer's, and takes its answers. A stale side is about to forget its views, and their limits.
 func (a *Account) hearRaises(m *Message) {
@@ -96,7 +107,7 @@ func (a *Account) hearRaises(m *Message) {
 	}
 	for _, r := range m.Raises {
 		if a.Hold(r) {
-			a.next.Raised, a.due = append(a.next.Raised, r), true
+			a.raising.Raised = append(a.raising.Raised, r)
 		}
 	}
 	for _, r := range m.Raised {

@@ -236,6 +236,9 @@ func (s *Side) Heard(id uint64, now Moment, m *Message) (due []*Message) {
 	if m.Attempt > t.attempt { // the peer has set it aside and tried again, ahead of its signal
 		t = s.setAside(t, m.Attempt)
 	}
+	if m.Overtakes() {
+		return []*Message{m}
+	}
 	if m.Attempt == t.attempt {
 		t.heard.pass(m, func(m *Message) {
 			s.hear(t, now, m)

@@ -243,6 +243,9 @@ func (w *window) holdsUpHeartbeats(class Class) bool {
 	if class != Awaited && w.gauge.veryNarrow() {
 		return w.lines[class].flying >= w.gauge.hope || time.Until(w.paced) > minSlack/2
 	}
+	if class == Awaited { // its client needs the lease too
+		return w.gauge.mayBeNarrow() && w.lines[class].flying >= max(w.gauge.hope, firstHope)
+	}
 	return class == Facts && w.gauge.mayBeNarrow() && w.lines[class].flying >= w.gauge.hope
 }
 
