@@ -54,7 +54,7 @@ A model of the first five, with no lanes or rollbacks, held in 112 million state
 - **We feared that a tiny allowance needs short lanes,** as the prototype had. It doesn't: with an allowance of 6, or of a lane and 6, a mere change of lane passes the limit.
 - **The check of one new UIDVALIDITY in an outage** counted outages by connections. In 1 seed of 2,000 a folder took one during a greeting, and rightly another after that link had ended.
 - **A look at a folder past its limit could spin.** With no verdict on its way it was let in to wait for the next, found the peer overdue, and came straight back. One seed in 5,000 never ended.
-- The new act also found [SJ1](bugs/SJ1-a-lost-declarers-withdrawn-uid-comes-back.md), which wide jumps have too.
+- The new act also found [SJ1](bugs/SJ1-a-lost-declarers-withdrawn-uid-comes-back.md), which wide jumps have too. [An independent reading](checks/attack-small-jumps.md) found [RG1](bugs/RG1-a-jump-misses-a-renamed-folders-import.md).
 
 ## What is left
 The figures are messages in one quiet folder. A busy one's grow with its allowance, and `uids.least_allowance` raises them for all, with the gap.

@@ -73,7 +73,7 @@ func (s *Server) uidFindings(n *node.Node, wide renumber.Summary) (all []status.
 	}
 	if hidden := len(disk.Withdrew); hidden > 0 && !n.Contact().Linked {
 		all = append(all, status.Finding{Kind: "withdrawn-uids", Health: status.Warning, Text: fmt.Sprintf(
-			"it has withdrawn the UIDs of %s that it could not read, and the peer may not know: "+
+			"it has withdrawn the UIDs of %s, and the peer may not know: "+
 				"if this machine is lost with its witness before they link, have clients fetch their folders again", amount.Count(hidden, "message"))})
 	}
 	return all

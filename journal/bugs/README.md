@@ -704,6 +704,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RE4](RE4-a-removed-accounts-folders-stay-open.md) | fixed | while account changes are crossing, a guest reads a removed account's folders, and moves mail into it |
 | [RE5](RE5-a-side-that-cannot-write-a-lock-ignores-it.md) | fixed | a linked side that can't write its account file lets a locked user and an old password in |
 | [RE6](RE6-the-healthy-side-waits-behind-the-accounts.md) | fixed | on the side that stayed up, each recipient and login waits behind the account changes that its peer fetches |
+| [RG1](RG1-a-jump-misses-a-renamed-folders-import.md) | fixed | a small jump misses the UIDs of an imported folder that was renamed |
 | [RJ1](RJ1-a-restored-side-keeps-stale-records-of-deleted-mail.md) | fixed | a restored side kept deleted mail as its backup had it |
 | [RJ2](RJ2-purged-mail-returns-after-a-move-there-and-back.md) | fixed | purged mail returned after a move there and back |
 | [RJ3](RJ3-a-replaced-machine-keeps-its-deleted-mail.md) | fixed | a replaced machine didn't hand over its deleted mail |
@@ -722,9 +723,14 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RP9](RP9-mail-overtook-a-revocation.md) | fixed | mail crossed into a folder ahead of the revocation before it |
 | [RP10](RP10-a-mark-overtook-the-copy.md) | fixed | `\Deleted` crossed ahead of the COPY that was made first |
 | [RP11](RP11-vanished-uids-stayed-for-good.md) | fixed | a large folder that was emptied in an outage kept a record for each message |
+| [RS1](RS1-lock-in-a-doubtful-stream.md) | fixed | a locked account opened again, with status OK, if its stream was doubtful |
+| [RS2](RS2-peers-folder-never-read.md) | fixed | a side with no stand-in of its own never read its peer's folder |
+| [RS3](RS3-lodged-move-without-a-bin.md) | fixed | with no bin, a lost disk's move could not rescue what the peer had deleted |
+| [RS4](RS4-overruled-move-rescued-into-inbox.md) | fixed | a message that the surviving side had filed came back in INBOX |
 | [RT2](RT2-a-rebuild-pinned-every-delivery.md) | fixed | after a rebuild, all mail of that time left a record for good when it was deleted |
 | [RX1](RX1-restored-mail-is-deleted-when-it-comes-back.md) | fixed | restored mail is deleted when it comes back from another account |
 | [RX2](RX2-shielding-revives-and-doubles-restored-mail.md) | fixed | shielding restored mail from a guest revives it, doubles it, or undoes a move |
+| [RX3](RX3-a-scour-bloats-the-manifest.md) | fixed | an erasure's scour grows Pebble's manifest with the number of tables |
 | [RY1](RY1-a-promoted-retrys-old-uid-changed-its-date.md) | fixed | a promoted retry's old UID changed its date |
 | [RY2](RY2-rival-moves-home-share-a-uidl.md) | fixed | the two copies of rival moves home share one UIDL |
 | [RZ1](RZ1-a-new-app-password-is-refused-and-the-command-says-nothing.md) | fixed | In a fleet, `app-password add` named no side that had not heard |
@@ -783,7 +789,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SF1](SF1-a-new-metadata-disk-saved-purged-mail.md) | fixed | a new metadata disk saved purged mail for good, if the pair had ever had a gap |
 | [SF2](SF2-one-select-spent-the-reserve-for-starts.md) | fixed | one SELECT spent the reserve for starts on a full disk |
 | [SF3](SF3-loss-names-mail-that-a-restore-brought-back.md) | fixed | `loss` names mail that a restore has brought back |
-| [SJ1](SJ1-a-lost-declarers-withdrawn-uid-comes-back.md) | open | a UID that `declare-gone` withdrew comes back if that side is lost |
+| [SJ1](SJ1-a-lost-declarers-withdrawn-uid-comes-back.md) | partly fixed | a UID that `declare-gone` withdrew comes back if that side is lost |
 | [SM1](SM1-a-refused-hello-hid-a-second-run.md) | fixed | A hello that was refused could hide that a disk had run twice |
 | [SM2](SM2-no-backup-after-a-start-with-nothing-to-replay.md) | fixed | After a start that had nothing to replay, every backup failed |
 | [SM3](SM3-a-returning-database-deferred-a-detail.md) | fixed | A database that had just returned deferred mail with a `+` |
@@ -845,6 +851,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [U11](U11-one-bit-drops-the-log.md) | fixed | one bit in Pebble's log made a recovery drop all logs |
 | [UG1](UG1-a-hold-from-1-0-0-opens-old-mail-to-a-new-owner.md) | fixed | An account that 1.0.0 put on hold opens its old owner's mail to whoever is given that name after the upgrade |
 | [UG2](UG2-an-import-deletes-scripts-unsaved-and-says-0-changes.md) | fixed | A repeated `import imap --sieve` deletes an account's scripts with no copy and no note, and says "0 changes" |
+| [UL1](UL1-a-raise-waits-on-a-narrow-link.md) | fixed | on a narrow link, a folder at its limit waits over 3 s for its raise |
 | [UP1](UP1-a-hold-was-lost-through-1-0-0.md) | fixed | a hold that had passed through 1.0.0 was not obeyed |
 | [UP2](UP2-an-import-copied-the-masters-mail.md) | fixed | through nginx, `import imap --master` gave every account the master's mail |
 | [UP3](UP3-a-deleted-parent-stopped-the-import.md) | fixed | a deleted folder with a subfolder failed every import of its account |

@@ -96,3 +96,4 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [A third record for 1.2](third-record-1.2.md) | Every promise, with long rival sessions. It found RY1 and RY2. |
 | [The promises, at release 1.2.0](release-1.2.md) | The last check, promise by promise. It found LK1. |
 | [The fixes after 1.2.0](fixes-after-1.2.md) | A reading of them, and of the checks that they changed. It found RX1 to RX3. |
+| [Small jumps](attack-small-jumps.md) | Limits, the registrar, upgrades and imports. It found RG1. |

@@ -121,6 +121,9 @@ func (a *Account) renumber(f *ledger.Folder, also []mailbox.ID) {
 }
 
 func (a *Account) vanish(f *ledger.Folder, v mailbox.Vanished) {
+	if v.Why == mailbox.LostDisk && a.Self.PeerGone {
+		a.witnessDeclared(f, v.UID)
+	}
 	a.Ledger.Vanish(f, v, a.Self.Age, a.Self.Now.Unix())
 }
 

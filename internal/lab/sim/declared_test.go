@@ -9,10 +9,16 @@ import (
 )
 
 // Bug SJ1.
-func TestAUIDThatALostDeclarerWithdrewStaysGone(t *testing.T) {
-	if isolate.KnownBug(t, "SJ1", "seed 0: a number appeared below a UIDNEXT") {
-		return
+func TestAUIDThatALostDeclarerWithdrewStaysGone(t *testing.T) { loseADeclarer(t, witnessKept) }
+
+// Bug SJ1.
+func TestAUIDThatADeclarerWithdrewStaysGoneWithoutItsWitness(t *testing.T) {
+	if !isolate.KnownBug(t, "SJ1", "seed 0: a number appeared below a UIDNEXT") {
+		loseADeclarer(t, witnessMissing)
 	}
+}
+
+func loseADeclarer(t *testing.T, witness fate) {
 	w := newWorld(0, nil, mailbox.A)
 	defer w.close()
 	err := w.guard(func() {
@@ -26,7 +32,7 @@ func TestAUIDThatALostDeclarerWithdrewStaysGone(t *testing.T) {
 		a.declarePeerGone()
 		st.sleep(2 * leaseLength)
 		st.viewsOn(a)
-		st.wipe(a, witnessKept)
+		st.wipe(a, witness)
 		a.start()
 		st.heal()
 		st.viewsOn(b)

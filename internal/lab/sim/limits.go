@@ -146,10 +146,10 @@ func (s *server) noteOutrun(acc *account, a *protocol.Account, names []string) {
 			continue
 		}
 		now := outrun{s.process, f.ID()}
-		if s.outrun == now {
+		if slices.Contains(s.outruns, now) {
 			s.w.fail(judge.NewValidity, "%s of %s has outrun its limit twice", name, acc.name)
 		}
-		s.outrun = now
+		s.outruns = append(s.outruns, now)
 		acc.judge.FolderRemade(f.ID())
 	}
 }

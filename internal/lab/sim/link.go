@@ -238,7 +238,7 @@ func (s *server) noteStanding() {
 	if peer := s.peer(); s.disk.Fill != merge.Rebuilt && peer.process != nil && peer.link == e.far && e.far.standing.Link != 0 {
 		s.w.rehearse()
 	}
-	s.outrun = outrun{}
+	s.outruns = nil
 	s.beginStream()
 	for _, acc := range s.w.accounts {
 		kv := s.kvs[acc.index]

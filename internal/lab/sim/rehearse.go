@@ -29,12 +29,23 @@ func (w *world) rehearse() {
 		}
 		w.stats["rehearsed_rebuilds"]++
 		for side := range byLog {
+			w.compareBounds(byLog[side], byLog[1-side])
+			w.compareBounds(bySnapshot[side], bySnapshot[1-side])
 			passing := passingCopies(w.servers[1-side].kvs[acc.index])
 			want, got := byLog[side].records(passing), bySnapshot[side].records(passing)
 			want, got = append(want, byLog[side].unheard(byLog[1-side])...), append(got, bySnapshot[side].unheard(bySnapshot[1-side])...)
 			if !slices.EqualFunc(want, got, record.equal) {
 				w.fail(Records, "%s on %v: only a rebuild through the log gives %q, and only one from a snapshot %q", acc.name, mailbox.Side(side), without(want, got), without(got, want))
 			}
+		}
+	}
+}
+
+// compareBounds stands in for a comparison of the two ways, whose bounds may differ: a side must count on none that its peer lacks.
+func (w *world) compareBounds(u, peer *understudy) {
+	for _, f := range u.account.Ledger.Folders() {
+		if held := peer.account.Ledger.Folder(f.ID()).Bounds; held.Max(f.Reach.Stored) != held {
+			w.fail(Records, "after a rebuild of %s, a side counts on %+v for %s, and its peer holds %+v", u.name, f.Reach.Stored, f.Name, held)
 		}
 	}
 }

@@ -103,7 +103,7 @@ func (st *storm) outages() {
 		st.settle()
 		declarer := pick(st.world, []*server{nil, s, s.peer(), s.peer()})
 		st.pace = pace{tick: st.tick, sync: 50 * time.Millisecond, delay: 50 * time.Millisecond}
-		if declarer != s && st.chance(0.6) { // the link ends with a verdict or a raise on its way
+		if (declarer != s || f == witnessKept) && st.chance(0.6) { // the link ends with a verdict or a raise on its way; bug SJ1 is the exception
 			if slow := st.server(); slow.link != nil && st.chance(0.6) {
 				slow.link.stuck = st.now // its accounts' messages never arrive, though its signals do
 			} else {
