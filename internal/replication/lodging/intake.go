@@ -57,6 +57,9 @@ func (in *intake) run(stores, doubted bool) error {
 		switch {
 		case len(r.lines.Changes) > 0:
 			return in.gather(r, size)
+		case r.account != "" && !doubted: // a cursor: if the pair hasn't heard that far, an earlier stream is missing
+			r.lines = merge.Lodgment{After: r.cursor.Last}
+			return in.gather(r, size)
 		case len(r.memo) > 0 && l.opts.Memos != nil:
 			in.memos++
 			return l.opts.Memos.Take(l.ctx, r.memo, doubted)

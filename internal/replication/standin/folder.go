@@ -215,17 +215,36 @@ func (f *Folder) all() []*stream {
 	return slices.SortedFunc(maps.Values(f.streams), func(a, b *stream) int { return cmp.Compare(a.name, b.name) })
 }
 
-// List implements Keeper. It doesn't touch the disk.
+// List implements Keeper. Of the disk it asks only whether the files are still there.
 func (f *Folder) List(context.Context) (list []Info, err error) {
 	if _, err := f.find("", false); errors.Is(err, ErrClosed) {
 		return nil, err
 	}
 	for _, s := range f.all() {
-		if info := s.info(); info.Length > 0 {
-			list = append(list, info)
+		if s.info().Length > 0 {
+			f.lookFor(s)
+			list = append(list, s.info())
 		}
 	}
 	return list, nil
+}
+
+// lookFor takes a stream for damaged if somebody has deleted its file. Appends to the open file would go on succeeding.
+func (f *Folder) lookFor(s *stream) (deleted bool) {
+	if s.info().Dropped {
+		return false
+	}
+	if _, err := f.fs.Stat(f.path(s.name, liveSuffix)); !errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	_ = disk.MakeDir(f.fs, f.dir) // if that fails, so does the next stream
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.dropped > 0 { // just now
+		return false
+	}
+	s.damaged, s.broken = true, cmp.Or(s.broken, ErrDamaged)
+	return true
 }
 
 // Read implements Keeper.
@@ -238,7 +257,9 @@ func (f *Folder) Read(ctx context.Context, name string, from uint64, visit func(
 	if err == nil {
 		defer file.Close()
 	}
-	if s.info().Dropped {
+	if err != nil && f.lookFor(s) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if s.info().Dropped {
 		return ErrDropped
 	} else if err != nil {
 		return err

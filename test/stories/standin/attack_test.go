@@ -6,6 +6,8 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/replication/lodging"
+	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 // Bug RS1.
@@ -100,4 +102,42 @@ func TestAMoveThatALostDiskOverruledKeepsItsFolderAfterTheRebuild(t *testing.T) 
 		s.thirds[0].away.Store(false)
 		s.expectOnBoth(want, "once the stand-in is back")
 	}, third)
+}
+
+// Bug RS5.
+func TestAFolderThatIsDeletedUnderItsServerIsFilledAgain(t *testing.T) {
+	tell(t, func(s *story) {
+		s.alone()
+		s.send("before", 2, 1000, instant)
+		s.Must(s.Sides[a].FS.RemoveAll(node.StandInDir("/state/witness")))
+		s.Must(disk.SyncDir(s.Sides[a].FS, "/state"))
+		time.Sleep(time.Minute)
+		s.send("after", 2, 1000, instant)
+		s.replace()
+	}, byDefault)
+}
+
+// Bug RS6.
+func TestAMissingStreamThatALaterOneWentOnFromIsReported(t *testing.T) {
+	tell(t, func(s *story) {
+		s.alone()
+		s.Must(s.Send(a, users[0], "first run", 1000))
+		dir := node.StandInDir("/state/witness")
+		first, err := s.Sides[a].FS.List(dir)
+		s.Must(err)
+		s.boot(a)
+		time.Sleep(rig.Bound)
+		s.Must(s.Send(a, users[1], "second run", 1000))
+		next := s.destroy(a)
+		for _, name := range first {
+			s.Must(next.Remove(next.PathJoin(dir, name)))
+		}
+		s.boot(b)
+		s.Restart(a, next)
+		s.AwaitLink()
+		time.Sleep(time.Minute)
+		if kept := s.status(b).Kept; len(kept) != 1 || kept[0].Why != lodging.WhyDamaged || !s.Sides[a].LostDisk().Any() {
+			s.T.Errorf("b keeps %+v, and a's alarm is on: %v", kept, s.Sides[a].LostDisk().Any())
+		}
+	}, byDefault)
 }
