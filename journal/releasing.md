@@ -20,7 +20,7 @@
 | a hash that doesn't exist | of depth 1 | Failed in CI, and was skipped outside it. |
 
 ## Moving in from 8838bd6
-By hand, as [the runbook](../docs/runbook/upgrade.md#from-before-10) says. A pair of 8838bd6 took 30 s of `twinlab drive --flood 50`, during which one side was killed, and then restarted
+By hand, as [the runbook](../docs/runbook/upgrade.md#below-disk-format-4) says. A pair of 8838bd6 took 30 s of `twinlab drive --flood 50`, during which one side was killed, and then restarted
 while the other was frozen. That left 2,070 messages in 61 folders of 6 accounts.
 
 The import into a new pair, from the release's tarball, took 1.2 s. On both new sides every folder had the old UIDVALIDITY, UIDNEXT and subscription, and every message
