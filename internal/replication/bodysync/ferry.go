@@ -68,7 +68,7 @@ func (f Ferry) Store(packed []byte) (pins []*body.Pin, _ error) {
 	if err != nil || fr.kind != kindRun {
 		return nil, errBadFrame
 	}
-	pins = f.Bodies.HoldAll(fr.ids)
+	pins = f.Bodies.PinAll(fr.ids)
 	wanted, all := fr.only(func(i int) bool { return pins[i] == nil || f.Bodies.Verify(fr.ids[i]) != nil })
 	if len(wanted) == 0 {
 		return pins, nil

@@ -183,7 +183,7 @@ func (r *receiver) ask(flights []*flight, meanSize int64) {
 		sought[i] = fl.id
 	}
 	full := r.bodies.Full()
-	for i, pin := range r.bodies.HoldAll(sought) {
+	for i, pin := range r.bodies.PinAll(sought) {
 		if fl := flights[i]; pin != nil {
 			r.settle(fl, pin, nil)
 		} else if full {

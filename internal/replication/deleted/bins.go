@@ -196,7 +196,7 @@ func (r *BinReader) Read(ctx context.Context) (all []ledger.Binned, _ error) {
 // from the peer any that is missing or damaged. The pin of one that neither side can supply is nil.
 func (b *Bins) Pin(ctx context.Context, messages []ledger.Binned) ([]*body.Pin, error) {
 	bodies, ids := b.opts.Bodies, bodiesOfBinned(messages)
-	here := bodies.HoldAll(ids)
+	here := bodies.PinAll(ids)
 	defer body.ReleaseAll(here)
 	absent, err := b.unsound(ids)
 	if err != nil {
@@ -209,7 +209,7 @@ func (b *Bins) Pin(ctx context.Context, messages []ledger.Binned) ([]*body.Pin, 
 			return nil, err
 		}
 	}
-	return bodies.HoldAll(ids), nil
+	return bodies.PinAll(ids), nil
 }
 
 func bodiesOfBinned(messages []ledger.Binned) []mailbox.ContentID {

@@ -193,7 +193,7 @@ func (b *Bins) worthKeeping(bin ledger.Bin, page []ledger.Binned) []ledger.Binne
 // gather pins the messages' bodies, and fetches those that aren't here. Unlike Pin it reads none.
 func (b *Bins) gather(l *replica.Link, messages []ledger.Binned) ([]*body.Pin, error) {
 	ids := bodiesOfBinned(messages)
-	pins := b.opts.Bodies.HoldAll(ids)
+	pins := b.opts.Bodies.PinAll(ids)
 	var absent []mailbox.ContentID
 	for i, pin := range pins {
 		if pin == nil && !slices.Contains(absent, ids[i]) {

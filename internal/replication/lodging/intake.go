@@ -91,7 +91,7 @@ func (in *intake) run(stores, doubted bool) error {
 // store takes a body even if its line has been heard: a lagging peer confirms lines before it has their bodies.
 func (in *intake) store(r *record) error {
 	if r.offset == 0 && !r.more {
-		if pin, here := in.r.l.opts.Bodies.Hold(r.content); here {
+		if pin, here := in.r.l.opts.Bodies.Pin(r.content); here {
 			in.pins = append(in.pins, pin)
 			return nil
 		}

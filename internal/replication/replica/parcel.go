@@ -187,9 +187,9 @@ func (r *Replica) Ferry() bodysync.Ferry { return bodysync.Ferry{Bodies: r.opts.
 
 // Hold pins a body, after fetching it from the peer if our copy is damaged or missing.
 func (r *Replica) Hold(ctx context.Context, id mailbox.ContentID) (*body.Pin, error) {
-	pin, ok := r.opts.Bodies.Hold(id)
+	pin, ok := r.opts.Bodies.Pin(id)
 	if !ok && r.obtain(ctx, id, true) == nil {
-		pin, ok = r.opts.Bodies.Hold(id)
+		pin, ok = r.opts.Bodies.Pin(id)
 	}
 	if !ok {
 		return nil, body.ErrMissing

@@ -104,7 +104,7 @@ func (l *link) crossOff(a *account, from mailbox.ID) (rest errand, next mailbox.
 			listed, next = listed[:crossAtOnce], listed[crossAtOnce].Message
 		}
 		ids := contentsLacking(listed)
-		pins := a.r.opts.Bodies.HoldAll(ids)
+		pins := a.r.opts.Bodies.PinAll(ids)
 		a.held, a.pins = pinsByID(ids, pins), append(a.pins, pins...)
 		a.unhurried = len(a.rounds.Pressing(1)) == 0
 		rest = a.errand(slices.DeleteFunc(listed, a.rules.CrossOff))

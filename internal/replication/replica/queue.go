@@ -172,7 +172,7 @@ func (l *link) take(b *batch, a *account, messages []*protocol.Message) {
 	for _, m := range messages {
 		ids = append(ids, m.Bodies(l.crossing.streaming.Load())...)
 	}
-	pins := l.r.opts.Bodies.HoldAll(ids)
+	pins := l.r.opts.Bodies.PinAll(ids)
 	a.sendQueue.taken(l, messages[len(messages)-1].Taken)
 	err := b.step(a, func(*state) {
 		a.held, a.pins, a.eventful = pinsByID(ids, pins), append(a.pins, pins...), true

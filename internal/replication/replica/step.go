@@ -202,7 +202,7 @@ func (a *account) setting(s *state) protocol.Setting {
 func (a *account) holds(id mailbox.ContentID) bool {
 	pin, known := a.held[id]
 	if !known {
-		pin, _ = a.r.opts.Bodies.Hold(id)
+		pin, _ = a.r.opts.Bodies.Pin(id)
 		a.pins = append(a.pins, pin)
 	}
 	return pin != nil

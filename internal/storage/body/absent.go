@@ -62,7 +62,7 @@ func (s *Store) WorthFetching(offered []mailbox.ContentID) []mailbox.ContentID {
 	if len(unknown) > len(offered)/8 { // the filter is then wrong about too many of the rest
 		return offered
 	}
-	pins := s.HoldAll(sample)
+	pins := s.PinAll(sample)
 	defer ReleaseAll(pins)
 	if slices.Contains(pins, nil) {
 		return offered

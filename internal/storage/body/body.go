@@ -30,7 +30,7 @@ import (
 )
 
 var (
-	// ErrDamaged means that the copy here can't be trusted. Hold reports the body
+	// ErrDamaged means that the copy here can't be trusted. Pin reports the body
 	// as absent from then on, so that it is fetched again.
 	ErrDamaged = segment.ErrDamaged
 	// ErrMissing means that there is no copy here.
@@ -78,7 +78,7 @@ type Store struct {
 	space     *space
 	collector *collector
 	shards    [256]shard
-	spare     *semaphore.Weighted // memory for spools beyond their allowance
+	pool      *semaphore.Weighted // memory for spools beyond their allowance
 
 	// replacing keeps a new copy's entry from being written while an old one's is changed.
 	replacing sync.RWMutex
@@ -112,7 +112,7 @@ func Open(o Options) (*Store, error) {
 	if o.Shared != nil {
 		segments.ShareSyncs(o.Shared)
 	}
-	s := &Store{db: o.DB, log: o.Log, segments: segments, codec: segment.NewCodec(), spare: semaphore.NewWeighted(spareMemory)}
+	s := &Store{db: o.DB, log: o.Log, segments: segments, codec: segment.NewCodec(), pool: semaphore.NewWeighted(poolMemory)}
 	s.linked = cmp.Or(o.Linked, new(Linked))
 	if err := s.startFilter(); err != nil {
 		segments.Close()

@@ -63,7 +63,7 @@ func TestBodiesOfAnySizeSurviveARestart(t *testing.T) {
 	s = bodytest.Open(t, vfs.Default, dir)
 	for id, size := range sizes {
 		must.Succeed(t, s.Get(id))
-		if pin, ok := s.Hold(id); !ok || pin.Size() != size {
+		if pin, ok := s.Pin(id); !ok || pin.Size() != size {
 			t.Errorf("a body of %d bytes is held as %v", size, pin)
 		}
 	}
@@ -135,14 +135,14 @@ func TestDamageIsNeverServedOrReliedOn(t *testing.T) {
 		s.Deliver(data) // nobody has noticed the damage yet
 		_, err = old.ReadAt(make([]byte, 1), 90_000)
 		expect(t, errors.Join(err, old.Close()), body.ErrDamaged)
-		if _, ok := s.Hold(id); !ok {
+		if _, ok := s.Pin(id); !ok {
 			t.Error("damage to the old copy was blamed on the new")
 		}
 		must.Succeed(t, s.Get(id))
 
 		s.Flip(data[90_000:][:20])
 		expect(t, s.Get(id), body.ErrDamaged)
-		if _, ok := s.Hold(id); ok {
+		if _, ok := s.Pin(id); ok {
 			t.Error("a damaged body was held")
 		}
 		_, err = s.Read(id)
@@ -163,7 +163,7 @@ func TestAnOnlyCopyIsKeptThoughDamaged(t *testing.T) {
 		must.Succeed(t, s.Get(sound))
 		undo()
 		must.Succeed(t, s.Get(id))
-		if _, ok := s.Hold(id); !ok {
+		if _, ok := s.Pin(id); !ok {
 			t.Error("a copy that reads well again still counts as damaged")
 		}
 	})
@@ -187,7 +187,7 @@ func TestScrubReportsWhatIsWantedAndLost(t *testing.T) {
 			t.Errorf("got %v, want %v", got, want)
 		}
 		for _, id := range want {
-			if _, ok := s.Hold(id); ok {
+			if _, ok := s.Pin(id); ok {
 				t.Errorf("%v would not be fetched again", id)
 			}
 		}

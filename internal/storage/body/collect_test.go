@@ -71,7 +71,7 @@ func TestPinsOwnersAndPausesKeepABody(t *testing.T) {
 		s.Delete(bodytest.Sync, id)
 		survives()
 
-		pin, _ := s.Hold(id)
+		pin, _ := s.Pin(id)
 		clone := pin.Clone()
 		pin.Release()
 		pin.Release()
@@ -95,7 +95,7 @@ func TestABodyLinkedDuringAPassSurvivesIt(t *testing.T) {
 		id := s.Deliver(bodytest.Noise(1000))
 		s.Delete(bodytest.Sync, id)
 		time.Sleep(2 * time.Second)
-		pin, _ := s.Hold(id)
+		pin, _ := s.Pin(id)
 		s.Link(bodytest.Sync, id)
 		pin.Release()
 		time.Sleep(time.Minute)
@@ -137,7 +137,7 @@ func TestCollectionRacesWithEverything(t *testing.T) {
 					if linked[i] {
 						must.Succeed(t, s.Get(id))
 						s.Delete(bodytest.NoSync, id)
-					} else if pin, ok := s.Hold(id); ok {
+					} else if pin, ok := s.Pin(id); ok {
 						time.Sleep(time.Second)
 						s.Link(bodytest.NoSync, id)
 						pin.Release()
@@ -191,7 +191,7 @@ func TestATornTailIsCutOff(t *testing.T) {
 	}
 }
 
-// Hold and Put ask a filter before the index, and the first pass fills that.
+// Pin and Put ask a filter before the index, and the first pass fills that.
 func TestBodiesAreKnownWheneverTheyCame(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := vfs.NewMem()
@@ -212,7 +212,7 @@ func TestBodiesAreKnownWheneverTheyCame(t *testing.T) {
 			}
 			before := s.Stats().Bytes
 			for i, data := range all {
-				held, ok := s.Hold(bodytest.ID(data))
+				held, ok := s.Pin(bodytest.ID(data))
 				if held.Release(); !ok {
 					t.Fatalf("body %d is unknown after %d s", i, second)
 				}

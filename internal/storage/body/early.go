@@ -3,7 +3,7 @@ package body
 import "twinbox.dev/twinbox/internal/core/mailbox"
 
 // early is the bodies of one shard that have come from the peer ahead of their messages,
-// with their sizes. It saves Hold a lookup when the message arrives, and needs the shard's lock.
+// with their sizes. It saves Pin a lookup when the message arrives, and needs the shard's lock.
 type early struct{ new, old map[mailbox.ContentID]uint32 }
 
 // maxEarly allows 65,536 in all: seconds of new mail. A backlog's bodies are looked for all together, in order.

@@ -275,7 +275,7 @@ func (s *Store) listMissing(ctx context.Context) error {
 // markMissing lists a body whose copy is not where its entry says, if it is in use.
 func (s *Store) markMissing(it item) (news bool, err error) {
 	shard := s.lock(it.id)
-	shard.early.take(it.id) // or Hold would vouch for it when its message comes
+	shard.early.take(it.id) // or Pin would vouch for it when its message comes
 	shard.Unlock()
 	err = s.withView(func(v view) error {
 		if used, err := v.referenced(it.id); err != nil || !used {

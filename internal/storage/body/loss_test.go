@@ -38,7 +38,7 @@ func TestABodyThatCameEarlyIsNotHeldOnceItsFileHasGone(t *testing.T) {
 		}))(t)
 		must.Succeed(t, s.Options.FS.Remove(s.Segments()[0]))
 		must.Succeed(t, s.CheckFiles(t.Context()))
-		if _, ok := s.Hold(bodytest.ID(data)); ok {
+		if _, ok := s.Pin(bodytest.ID(data)); ok {
 			t.Error("the peer would be told that it is on this disk")
 		}
 	})

@@ -58,14 +58,14 @@ func (s *Store) pin(id mailbox.ContentID, size int64) *Pin {
 	return &Pin{store: s, id: id, size: size, state: state}
 }
 
-// Hold pins a body, if it is here and not known to be damaged. It is durable once the database next syncs.
-func (s *Store) Hold(id mailbox.ContentID) (*Pin, bool) {
-	pin := s.HoldAll([]mailbox.ContentID{id})[0]
+// Pin pins a body, if it is here and not known to be damaged. It is durable once the database next syncs.
+func (s *Store) Pin(id mailbox.ContentID) (*Pin, bool) {
+	pin := s.PinAll([]mailbox.ContentID{id})[0]
 	return pin, pin != nil
 }
 
-// HoldAll is Hold for many, at less cost. The pin of one that isn't here is nil.
-func (s *Store) HoldAll(ids []mailbox.ContentID) []*Pin {
+// PinAll is Pin for many, at less cost. The pin of one that isn't here is nil.
+func (s *Store) PinAll(ids []mailbox.ContentID) []*Pin {
 	pins := make([]*Pin, len(ids))
 	if s.enter() != nil {
 		return pins

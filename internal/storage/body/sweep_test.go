@@ -91,7 +91,7 @@ func importWithDamage(t *testing.T, vouched bool) {
 	pins, err := s.ImportRun(records, slices.Concat(records[0].Bytes, records[1].Bytes, records[2].Bytes), false)
 	must.Succeed(t, err)
 	defer body.ReleaseAll(pins)
-	held := s.HoldAll(ids)
+	held := s.PinAll(ids)
 	defer body.ReleaseAll(held)
 	for i, id := range ids {
 		if want := i != 1; (pins[i] != nil) != want || (held[i] != nil) != want || (s.Get(id) == nil) != want {

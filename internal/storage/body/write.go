@@ -15,10 +15,10 @@ import (
 const (
 	// Small is the length of the longest record that is held in memory and shares a segment.
 	Small = 2 << 20
-	// allowance is the memory that any spool may use. Beyond it, spools share spareMemory;
+	// allowance is the memory that any spool may use. Beyond it, spools share poolMemory;
 	// one that finds none left goes to disk, so a crowd of slow senders makes nobody wait.
-	allowance   = 128 << 10
-	spareMemory = 64 << 20
+	allowance  = 128 << 10
+	poolMemory = 64 << 20
 )
 
 // Put stores a body. It can be read at once, and is durable once the database next syncs.
@@ -130,7 +130,7 @@ type Spool struct {
 	store    *Store
 	admit    func() error
 	record   []byte
-	borrowed int64 // from Store.spare
+	borrowed int64 // from Store.pool
 	draft    *segment.Draft
 }
 
@@ -161,7 +161,7 @@ func (sp *Spool) fits(length int) bool {
 	if need <= 0 {
 		return true
 	}
-	if length > Small || !sp.store.spare.TryAcquire(need) {
+	if length > Small || !sp.store.pool.TryAcquire(need) {
 		return false
 	}
 	sp.borrowed += need
@@ -180,7 +180,7 @@ func (sp *Spool) spill() (err error) {
 func (sp *Spool) freeMemory() {
 	bufferpool.Put(sp.record)
 	if sp.borrowed > 0 {
-		sp.store.spare.Release(sp.borrowed)
+		sp.store.pool.Release(sp.borrowed)
 	}
 	sp.record, sp.borrowed = nil, 0
 }

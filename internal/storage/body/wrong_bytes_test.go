@@ -43,7 +43,7 @@ func TestChecksumsDoNotClearACopyWithTheWrongBytes(t *testing.T) {
 			expect(t, s.Verify(id), body.ErrDamaged)
 			stillDamaged := func(after string) {
 				t.Helper()
-				if pin, ok := s.Hold(id); ok {
+				if pin, ok := s.Pin(id); ok {
 					pin.Release()
 					t.Errorf("%d bytes: it passes for sound after %s", size, after)
 					expect(t, s.Verify(id), body.ErrDamaged)
@@ -84,7 +84,7 @@ func TestAMarkThatIsSetDuringAMoveGoesAlong(t *testing.T) {
 		scrubOnce.Store(&scrub)
 		must.Succeed(t, s.Collect(t.Context()))
 		expect(t, found, body.ErrDamaged)
-		if pin, ok := s.Hold(id); ok {
+		if pin, ok := s.Pin(id); ok {
 			pin.Release()
 			t.Error("it passes for sound")
 		}
@@ -126,7 +126,7 @@ func TestAVerdictThatComesAfterAMoveFollowsIt(t *testing.T) {
 		if s.Stats().Rewritten == 0 {
 			t.Fatal("it has not moved")
 		}
-		if pin, ok := s.Hold(id); ok {
+		if pin, ok := s.Pin(id); ok {
 			pin.Release()
 			t.Error("it passes for sound")
 		}
