@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"twinbox.dev/twinbox/internal/replication/machines"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
@@ -106,14 +107,14 @@ func (c admitCommand) Run() error {
 	}
 	side := server.config.Side()
 	here := p.Sides[side]
-	named := slices.DeleteFunc(here.Refused, func(m replica.Refused) bool { return c.Machine != "" && m.Machine != c.Machine })
+	named := slices.DeleteFunc(here.Refused, func(m machines.Refused) bool { return c.Machine != "" && m.Machine != c.Machine })
 	switch {
 	case here.StandingBy:
 		return errors.New("this is the machine that stands by: run `twinbox admit` on the other side")
 	case c.Discard, len(named) == 0 && len(c.lodgedMachines(here)) > 0:
 		return c.admitLodged(ctx, server.Client, c.lodgedMachines(here))
 	case len(named) == 0:
-		return replica.ErrNotRefused
+		return machines.ErrNotRefused
 	case len(named) > 1:
 		return fmt.Errorf("side %s refuses %d machines: name one of those in `twinbox status`", side, len(named))
 	}

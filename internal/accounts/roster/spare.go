@@ -14,7 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
-// Commands that were run on a spare must not reach the pair, unless they only shut somebody out or the operator says so. This file implements replica.Accounts.
+// Commands that were run on a spare must not reach the pair, unless they only shut somebody out or the operator says so. This file implements node.Accounts.
 
 const (
 	copyTopic = "roster-copy"

@@ -13,8 +13,8 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/ops/inspect"
 	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/replication/machines"
 	"twinbox.dev/twinbox/internal/replication/repair"
-	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // How long a peer that is frozen or out of reach can hold up an answer.
@@ -116,12 +116,12 @@ func (s *server) admit(ctx context.Context, r *http.Request) (struct{}, error) {
 		s.Log.Warn("the operator has discarded what a machine had lodged with a stand-in", "machine", machine)
 		return struct{}{}, nil
 	}
-	changes := replica.RefuseChanges
+	changes := machines.RefuseChanges
 	switch r.URL.Query().Get("changes") {
 	case "keep":
-		changes = replica.KeepChanges
+		changes = machines.KeepChanges
 	case "drop":
-		changes = replica.DropChanges
+		changes = machines.DropChanges
 	}
 	if err := s.Node.Admit(ctx, machine, changes); err != nil {
 		return struct{}{}, refusal{http.StatusConflict, err}

@@ -8,6 +8,7 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/lodging"
+	"twinbox.dev/twinbox/internal/replication/machines"
 	"twinbox.dev/twinbox/internal/replication/repair"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
@@ -85,8 +86,8 @@ type Side struct {
 	RecordsLost bool `json:"records_lost"`
 
 	// Machine is what the other side calls it, until it is started again. Refused are the machines that it is turning away.
-	Machine string            `json:"machine"`
-	Refused []replica.Refused `json:"refused_machines"`
+	Machine string             `json:"machine"`
+	Refused []machines.Refused `json:"refused_machines"`
 
 	// Each of these three defers deliveries.
 	StandingBy bool `json:"standing_by"` // the other side has turned it away

@@ -83,8 +83,8 @@ func (r *Replica) compareClock(peer clock.Report) error {
 	return t.record.Compare(now, time.Since(t.since), peer)
 }
 
-// inheritDoubts comes before a replaced machine's changes are stored, and so is durable with them.
-func (r *Replica) inheritDoubts(former clock.Record) error {
+// InheritClock comes before a replaced machine's changes are stored, and so is durable with them.
+func (r Inside) InheritClock(former clock.Record) error {
 	t := &r.timeOfDay
 	t.mu.Lock()
 	t.record.Inherit(former)

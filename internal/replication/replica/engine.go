@@ -39,11 +39,15 @@ type Standing struct {
 	Current, Safe bool
 	MayServe      bool // the disk is known to be current
 	Fill          merge.Fill
+	Carrying      bool            // there is a link, if only one that copies
+	Replaced      bool            // this machine has been told that it has a successor
+	Late          uint64          // see merge.Births
 	Changed       <-chan struct{} // is closed when any of that may have
 }
 
 func (s *state) standing() Standing {
 	now := Standing{Current: s.current, Safe: s.safe, MayServe: s.mayServe, Fill: s.self.Fill, Changed: s.replaced}
+	now.Carrying, now.Replaced, now.Late = s.carrying() != nil, s.retired(), s.self.Late
 	if s.link != nil {
 		now.Link = s.link.lent
 	}

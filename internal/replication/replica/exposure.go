@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/storage/volume"
 )
 
@@ -46,4 +48,44 @@ func (r Inside) ProvesSafe(ctx context.Context) bool {
 		}
 	}
 	return false
+}
+
+// AwaitBothDisks returns nil once the peer has all that we have now, bodies too. The sides must
+// have caught up before the visit began, or we could not tell the visitor all that the pair lacks.
+func (r Inside) AwaitBothDisks(began Standing) error {
+	if !began.Safe {
+		return ErrApart
+	}
+	ctx, cancel := context.WithTimeout(began.Link.l.ctx, HandOverPatience)
+	defer cancel()
+	if _, err := r.crew.Losses.Review(ctx); err != nil {
+		return err
+	}
+	if _, err := began.Link.l.Calls.Call(ctx, []byte{callRepair}); err != nil { // for the lost bodies that the visitor has brought
+		return err
+	}
+	return r.awaitBacklog(ctx, func(l *ledger.Ledger, own uint64) bool {
+		return l.Safe >= own || l.Stored >= own && l.PeerMisses().Messages == 0
+	})
+}
+
+// awaitBacklog returns nil once each account has crossed as far as it has got by now.
+func (r *Replica) awaitBacklog(ctx context.Context, hasCrossed func(l *ledger.Ledger, own uint64) bool) error {
+	// A busy account is never done with its later changes. And all are noted first, or each would cost a round trip.
+	due := map[string]uint64{}
+	err := Each(ctx, r.store.Dirty, func(q store.Queued) error {
+		return r.Peek(q.Account, func(l *ledger.Ledger) { due[q.Account] = l.Own })
+	})
+	for name, own := range due {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			break
+		}
+		a := r.acquire(name)
+		err = a.whileLinked(ctx, func() bool {
+			a.rounds.Want(false)
+			return hasCrossed(a.ledger, own)
+		})
+		a.release()
+	}
+	return cmp.Or(err, ctx.Err())
 }

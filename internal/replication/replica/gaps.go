@@ -7,8 +7,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/protocol"
-	"twinbox.dev/twinbox/internal/replication/peer"
-	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 // Gap is an event at which mail may have gone missing, and that no operator has acknowledged. See protocol's gap.go.
@@ -76,45 +74,8 @@ func (r Inside) AcknowledgeGaps() (gaps []Gap, err error) {
 	return gaps, err
 }
 
-// offerAll has a replaced machine that is late put all its mail into its log, which an account does in its first step.
-func (r *Replica) offerAll() error {
-	gap := r.state.Load().self.Late
-	if gap == 0 {
-		return nil
-	}
-	if err := Each(r.ctx, r.store.Accounts, func(q store.Queued) error {
-		if err := r.store.Admit(); err != nil {
-			return err
-		}
-		a := r.acquire(q.Account)
-		defer a.release()
-		_, err := a.step(func(*state) {})
-		return err
-	}); err != nil {
-		return err
-	}
-	_, err := r.updateDisk(func(d *protocol.Disk) error {
-		d.NoteOffered(gap)
-		return nil
-	})
-	return err
-}
-
-// sayAllIsHandedOver ends a late machine's visit, if that is so.
-func (r *Replica) sayAllIsHandedOver(v *peer.Visit) error {
-	disk, q := r.store.Disk(), r.store.Queue()
-	if disk.Gaps.Offered == 0 || q.Changes+q.Messages > 0 {
-		return nil
-	}
-	if err := v.Send(codec.Append(nil, &bequest{former: &disk})); err != nil {
-		return err
-	}
-	_, err := hear(v)
-	return err
-}
-
-// keepCopy stores that, and tells the peer. A side that doesn't hear of it learns at its next meeting.
-func (r *Replica) keepCopy(former *protocol.Disk) error {
+// KeepCopy stores that a late machine has handed over all its mail, and tells the peer. A side that doesn't hear of it learns at its next meeting.
+func (r Inside) KeepCopy(former *protocol.Disk) error {
 	err := r.noteCopy(former)
 	if l := r.state.Load().link; err == nil && l != nil {
 		_, err = l.Calls.Call(l.ctx, codec.Append([]byte{callKeepCopy}, former))

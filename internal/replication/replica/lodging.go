@@ -98,7 +98,7 @@ func (s lodgingSide) AwaitSafe(repaired bool) error {
 		return ErrApart
 	}
 	if repaired {
-		if err := s.r.awaitBothDisks(now); err != nil {
+		if err := (Inside{s.r}).AwaitBothDisks(now.standing()); err != nil {
 			return err
 		}
 	}
@@ -174,4 +174,4 @@ func (s lodgingSide) Hear(head *protocol.Disk) {
 
 func (s lodgingSide) Clock() clock.Record { return s.r.ReadClock().Record }
 
-func (s lodgingSide) InheritClock(former clock.Record) error { return s.r.inheritDoubts(former) }
+func (s lodgingSide) InheritClock(former clock.Record) error { return Inside{s.r}.InheritClock(former) }

@@ -110,7 +110,7 @@ func (r *Replica) Status() Status {
 		Revived: r.counts.revived.Load(),
 	}
 	status.RegistrarTrouble = r.petitions.lastTrouble()
-	status.HandedOver, status.LateMail = r.handedOver.Load(), r.counts.lateMail.Load()
+	status.LateMail = r.counts.lateMail.Load()
 	var owed Debt
 	if r.forwards.due.Load() > 0 || r.lodger.Reading() {
 		owed = OwesRecords

@@ -5,7 +5,8 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/peer"
 )
 
 // Worker is a feature that runs beside the engine. Package node lists them.
@@ -34,6 +35,7 @@ type Crew struct {
 	// These of them are told what the engine comes across.
 	Losses LossKeeper
 	Bins   BinKeeper
+	Door   Doorkeeper
 }
 
 // LossKeeper keeps the list of bodies that are damaged or lost.
@@ -56,11 +58,13 @@ type BinKeeper interface {
 	AwaitPeerCopied(context.Context) error
 	// BinChanged follows each step that has changed an account's bin. It is bound by the rules for a subscription.
 	BinChanged(a Account, was ledger.Bin)
+}
 
-	// HANDOVER
-	HeldAccounts() ([]string, error)
-	EachPage(_ context.Context, account string, after uint64, visit func([]ledger.Binned) error) error
-	PickLate(account string, offered []ledger.Binned) (picked []ledger.Binned, sure bool)
-	Pin(context.Context, []ledger.Binned) ([]*body.Pin, error)
-	AdoptLate(_ context.Context, account string, messages []ledger.Binned) error
+// Doorkeeper deals with the machines that have the other side's key, and with this one once it is out of service.
+type Doorkeeper interface {
+	// TurnAway follows a meeting with a machine that is not our peer, and StopTurningAway any other.
+	TurnAway(*protocol.Disk, peer.Remote)
+	StopTurningAway(peer.Remote)
+	// NoteService follows each change of the disk's record.
+	NoteService(protocol.Service)
 }

@@ -1,4 +1,4 @@
-package replica
+package machines
 
 import (
 	"context"
@@ -52,33 +52,33 @@ func hear(v *peer.Visit) (yes bool, err error) {
 }
 
 // keepVisiting begins at once and is frequent, so that a machine is told within the lease that it waits before it serves alone.
-func (r *Replica) keepVisiting() {
+func (r *Machines) keepVisiting() {
 	var visited time.Time // as a replaced machine. It asks again now and then, as the pair may have lost mail since.
-	for ok := true; ok; ok = r.sleep(r.opts.Lease / 2) {
-		s, q := r.state.Load(), r.store.Queue()
+	for ok := true; ok; ok = sleep.For(r.ctx, r.opts.Lease/2) {
+		s, q := r.engine.Standing(), r.store.Queue()
 		rest := 2 * r.opts.Lease
 		if r.handedOver.Load() {
 			rest = 30 * r.opts.Lease
 		}
-		idle := r.Replaced() && s.self.Late == 0 && q.Changes+q.Messages == 0
-		if r.withPeer() || idle && time.Since(visited) < rest {
+		idle := s.Replaced && s.Late == 0 && q.Changes+q.Messages == 0
+		if r.engine.WithPeer() || idle && time.Since(visited) < rest {
 			continue
 		}
 		if err := r.visit(); err != nil {
 			r.log.Debug("visiting the other side", "error", err) // the search for a link reports the same trouble
-		} else if r.Replaced() {
+		} else if r.engine.Standing().Replaced {
 			visited = time.Now()
 		}
 	}
 }
 
-func (r *Replica) visit() error {
+func (r *Machines) visit() error {
 	v, err := r.opts.Peer.Visit(r.ctx)
 	if err != nil {
 		return err
 	}
 	defer v.Close()
-	asked := r.introduction()
+	asked := r.engine.Introduction()
 	if err := v.Send(codec.Append(nil, &asked)); err != nil {
 		return err
 	}
@@ -99,30 +99,19 @@ func (r *Replica) visit() error {
 	return r.visitAsReplaced(v, &asked, &told)
 }
 
-// unlessChanged runs heed under diskMu, if what the host was asked about still holds.
-func (r *Replica) unlessChanged(asked *protocol.Disk, heed func() error) (stands bool, _ error) {
-	r.diskMu.Lock()
-	defer r.diskMu.Unlock()
-	now := r.store.Disk()
-	if now.Machine != asked.Machine || now.Birth != asked.Birth || r.withPeer() {
-		return false, nil
-	}
-	return true, heed()
-}
-
 // host answers a visit.
-func (r *Replica) host(v *peer.Visit) {
-	if !r.enlist() {
+func (r *Machines) host(v *peer.Visit) {
+	if !r.engine.Enlist() {
 		return
 	}
-	defer r.workers.Done()
+	defer r.engine.Done()
 	defer context.AfterFunc(r.ctx, v.Close)()
 	var visitor protocol.Disk
 	frame, err := v.Receive()
 	if err != nil || codec.Decode(frame, &visitor) != nil || len(visitor.Epochs) == 0 {
 		return
 	}
-	began := r.state.Load()
+	began := r.engine.Standing()
 	told, err := r.receiveVisitor(&visitor, v.Remote())
 	switch {
 	case err != nil:
@@ -146,25 +135,22 @@ func (r *Replica) host(v *peer.Visit) {
 	}
 }
 
-func (r *Replica) receiveVisitor(visitor *protocol.Disk, from peer.Remote) (told dismissal, err error) {
+func (r *Machines) receiveVisitor(visitor *protocol.Disk, from peer.Remote) (told dismissal, err error) {
 	told.host = r.store.Disk()
 	if told.host.Receive(visitor, false) != protocol.Dismissed && !told.host.HasMet(visitor) {
-		told.linked = r.peerAnswersAgain()
+		told.linked = r.engine.PeerAnswersAgain()
 		told.host = r.store.Disk()
 	}
 	told.reception = told.host.Receive(visitor, told.linked)
 	if told.reception != protocol.StandBy {
-		r.stopTurningAway(from)
+		r.StopTurningAway(from)
 	} else {
 		told.admission = r.turnAway(visitor, from)
 		if told.admission != notAdmitted {
 			r.stateTerms(visitor, &told)
 		}
 		if told.linked && !told.host.HasKnocked(visitor) && !told.host.HasMet(visitor) {
-			_, err = r.updateDisk(func(d *protocol.Disk) error {
-				d.NoteKnock(visitor)
-				return nil
-			})
+			err = r.engine.UpdateDisk(func(d *protocol.Disk) { d.NoteKnock(visitor) })
 		}
 	}
 	if err == nil && (told.reception == protocol.Dismissed || told.admission != notAdmitted) {
@@ -172,24 +158,13 @@ func (r *Replica) receiveVisitor(visitor *protocol.Disk, from peer.Remote) (told
 	}
 	if err == nil && told.reception == protocol.Dismissed {
 		told.wantsBins = true
-		told.held, err = r.crew.Bins.HeldAccounts()
+		told.held, err = r.opts.Bins.HeldAccounts()
 	}
 	return told, err
 }
 
-// peerAnswersAgain waits until the peer has answered a heartbeat that has yet to be sent, or there is no link.
-func (r *Replica) peerAnswersAgain() bool {
-	l, since := r.state.Load().link, r.now()
-	for l != nil && sleep.For(l.ctx, r.timing.Glance()) {
-		if protocol.Moment(l.answered.Load()) > since {
-			return true
-		}
-	}
-	return false
-}
-
 // takeBequests answers each with whether it was taken, until the visit ends.
-func (r *Replica) takeBequests(v *peer.Visit, take func(bequest) (bool, error)) {
+func (r *Machines) takeBequests(v *peer.Visit, take func(bequest) (bool, error)) {
 	for {
 		frame, err := v.Receive()
 		if err != nil {

@@ -1,4 +1,4 @@
-package replica
+package machines
 
 import (
 	"errors"
@@ -7,6 +7,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
@@ -14,7 +15,7 @@ import (
 // all its deleted mail, beginning with the accounts that its host has under a legal hold.
 
 // bequeathBins reports whether both of the pair's disks have all that they want of it.
-func (r *Replica) bequeathBins(v *peer.Visit, told *dismissal) (onBoth bool, _ error) {
+func (r *Machines) bequeathBins(v *peer.Visit, told *dismissal) (onBoth bool, _ error) {
 	if r.handedOver.Load() { // each offer has the pair read the bodies
 		return true, nil
 	}
@@ -37,7 +38,7 @@ type bequeathed struct {
 }
 
 // bequeathUnheld goes on from where the last visit ended. A host that is apart is offered it all only once.
-func (r *Replica) bequeathUnheld(v *peer.Visit, held []string) (onBoth bool, _ error) {
+func (r *Machines) bequeathUnheld(v *peer.Visit, held []string) (onBoth bool, _ error) {
 	var names []string
 	for state := range ledger.BinStates {
 		bins, err := r.store.Bins(state, math.MaxInt64)
@@ -61,9 +62,9 @@ func (r *Replica) bequeathUnheld(v *peer.Visit, held []string) (onBoth bool, _ e
 }
 
 // bequeathBin offers an account's messages after a serial, and returns how far both disks have them.
-func (r *Replica) bequeathBin(v *peer.Visit, name string, after uint64) (through uint64, onBoth bool, err error) {
+func (r *Machines) bequeathBin(v *peer.Visit, name string, after uint64) (through uint64, onBoth bool, err error) {
 	through, onBoth = after, true
-	err = r.crew.Bins.EachPage(r.ctx, name, after, func(page []ledger.Binned) error {
+	err = r.opts.Bins.EachPage(r.ctx, name, after, func(page []ledger.Binned) error {
 		b := bequest{account: name, deleted: page}
 		for _, m := range page {
 			b.offer = append(b.offer, offered{m.Content})
@@ -79,12 +80,12 @@ func (r *Replica) bequeathBin(v *peer.Visit, name string, after uint64) (through
 }
 
 // inheritBin is the host's end. It leaves out what neither machine can read.
-func (r *Replica) inheritBin(v *peer.Visit, b bequest) (onBoth bool, _ error) {
-	picked, sure := r.crew.Bins.PickLate(b.account, b.deleted)
+func (r *Machines) inheritBin(v *peer.Visit, b bequest) (onBoth bool, _ error) {
+	picked, sure := r.opts.Bins.PickLate(b.account, b.deleted)
 	if !sure {
 		return false, nil
 	}
-	pins, err := r.crew.Bins.Pin(r.ctx, picked)
+	pins, err := r.opts.Bins.Pin(r.ctx, picked)
 	if err != nil {
 		return false, err
 	}
@@ -110,8 +111,8 @@ func (r *Replica) inheritBin(v *peer.Visit, b bequest) (onBoth bool, _ error) {
 			readable = append(readable, m)
 		}
 	}
-	err = r.crew.Bins.AdoptLate(r.ctx, b.account, readable)
-	if errors.Is(err, ErrApart) { // this disk has it
+	err = r.opts.Bins.AdoptLate(r.ctx, b.account, readable)
+	if errors.Is(err, replica.ErrApart) { // this disk has it
 		return false, nil
 	}
 	return err == nil, err

@@ -1,4 +1,4 @@
-package replica
+package machines
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
 
@@ -38,7 +39,7 @@ type terms struct {
 }
 
 // Admit is AdmitMachine on some terms. Unless they drop its changes, it waits until the machine has met them.
-func (r *Replica) Admit(ctx context.Context, machine string, changes Changes) error {
+func (r *Machines) Admit(ctx context.Context, machine string, changes Changes) error {
 	t := terms{changes, make(chan error, 1)}
 	var visits bool // of one that has only lodged with a stand-in, no changes can be kept
 	r.withRefusal(machine, func(m *refusal) { m.terms, visits = t, true })
@@ -52,13 +53,13 @@ func (r *Replica) Admit(ctx context.Context, machine string, changes Changes) er
 	case err := <-t.verdict:
 		return err
 	case <-ctx.Done():
-	case <-time.After(4 * refusedLeases * r.timing.Lease):
+	case <-time.After(4 * refusedLeases * r.opts.Lease):
 	}
 	r.judgeSpare(machine, errSpareIsSilent)
 	return errSpareIsSilent
 }
 
-func (r *Replica) withRefusal(machine string, do func(*refusal)) {
+func (r *Machines) withRefusal(machine string, do func(*refusal)) {
 	all, unlock := r.lockRefusals()
 	defer unlock()
 	for _, m := range all {
@@ -69,7 +70,7 @@ func (r *Replica) withRefusal(machine string, do func(*refusal)) {
 }
 
 // judgeSpare answers Admit. An error ends the admission.
-func (r *Replica) judgeSpare(machine string, err error) {
+func (r *Machines) judgeSpare(machine string, err error) {
 	r.withRefusal(machine, func(m *refusal) {
 		if err != nil {
 			m.Admitted, m.admission = false, notAdmitted
@@ -82,8 +83,8 @@ func (r *Replica) judgeSpare(machine string, err error) {
 }
 
 // stateTerms completes what an admitted spare is told.
-func (r *Replica) stateTerms(spare *protocol.Disk, told *dismissal) {
-	machine := MachineName(spare)
+func (r *Machines) stateTerms(spare *protocol.Disk, told *dismissal) {
+	machine := replica.MachineName(spare)
 	told.changes = RefuseChanges // if it has just dropped off the list
 	r.withRefusal(machine, func(m *refusal) { told.changes = m.terms.changes })
 	switch {
@@ -120,22 +121,22 @@ func (k reckoning) refusal() error {
 }
 
 // reckon is the host's end of askLeave.
-func (r *Replica) reckon(k *reckoning, b bequest, spare *protocol.Disk) (ok bool) {
+func (r *Machines) reckon(k *reckoning, b bequest, spare *protocol.Disk) (ok bool) {
 	if !b.asksLeave {
-		r.nudge(b.account, func(a *account) {
-			ok = a.rules.Health() == merge.Sound
-			a.rules.CountDropped(&k.Dropped, b.weighed)
+		r.engine.Nudge(b.account, func(in replica.Account) {
+			ok = in.Rules.Health() == merge.Sound
+			in.Rules.CountDropped(&k.Dropped, b.weighed)
 		})
 		return ok
 	}
 	k.commands = b.commands
 	err := k.refusal()
-	r.judgeSpare(MachineName(spare), err)
+	r.judgeSpare(replica.MachineName(spare), err)
 	return err == nil
 }
 
 // askLeave has the host count what this spare would drop, if it is admitted only with nothing to drop. That changes nothing on either.
-func (r *Replica) askLeave(v *peer.Visit, told *dismissal) (err error) {
+func (r *Machines) askLeave(v *peer.Visit, told *dismissal) (err error) {
 	if told.changes != RefuseChanges {
 		return nil
 	}
@@ -150,7 +151,7 @@ func (r *Replica) askLeave(v *peer.Visit, told *dismissal) (err error) {
 	})
 	last := bequest{asksLeave: true}
 	if err == nil && r.opts.Accounts != nil {
-		last.commands, err = r.opts.Accounts.CountCommands(r.ctx, r)
+		last.commands, err = r.opts.Accounts.CountCommands(r.ctx)
 	}
 	if err != nil {
 		return err
@@ -161,7 +162,7 @@ func (r *Replica) askLeave(v *peer.Visit, told *dismissal) (err error) {
 // handOverLog confirms no line, as a visit that breaks off begins again. The host passes over those that it has.
 func (a *account) handOverLog(v *peer.Visit) error {
 	return a.eachPartOfLog(func(log []merge.Change) error {
-		if err := a.r.sendBequest(v, bequest{account: a.name, changes: log, isLog: true, clock: a.r.ReadClock().Record}); err != nil {
+		if err := a.r.sendBequest(v, bequest{account: a.name, changes: log, isLog: true, clock: a.r.engine.ReadClock().Record}); err != nil {
 			return err
 		}
 		return hearYes(v)
@@ -173,9 +174,9 @@ func (a *account) eachPartOfLog(do func([]merge.Change) error) error {
 	var through uint64
 	for more := true; more; {
 		var log []merge.Change
-		_, err := a.step(func(*state) {
-			log, through = a.rules.LateChangesAfter(max(through, a.ledger.Stored), bequestChanges)
-			more = through < a.ledger.Own
+		_, err := a.step(func(in replica.Account) {
+			log, through = in.Rules.LateChangesAfter(max(through, in.Ledger.Stored), bequestChanges)
+			more = through < in.Ledger.Own
 		})
 		if err == nil && len(log) > 0 {
 			err = do(log)

@@ -1,4 +1,4 @@
-package replica
+package machines
 
 import (
 	"cmp"
@@ -7,11 +7,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // This file has the list of the spares that a side is turning away, and the operator's word on them. The rule is in protocol's spare.go.
@@ -48,9 +48,6 @@ func (m Refused) String() string {
 	return fmt.Sprintf("machine %s at %s", m.Machine, m.Address)
 }
 
-// MachineName is how operators know a running machine. It changes at each start, as a clone shares all else with its original.
-func MachineName(d *protocol.Disk) string { return fmt.Sprintf("%08x", d.Position().Epoch>>32) }
-
 type refusal struct {
 	Refused
 	admission admission
@@ -61,23 +58,22 @@ type refusal struct {
 type refusals struct {
 	mu        sync.Mutex
 	byProcess map[string]*refusal
-	suffered  atomic.Pointer[rebuff] // the last
 }
 
 // lockRefusals drops those that have lapsed.
-func (r *Replica) lockRefusals() (_ map[string]*refusal, unlock func()) {
+func (r *Machines) lockRefusals() (_ map[string]*refusal, unlock func()) {
 	l := &r.refusals
 	l.mu.Lock()
 	if l.byProcess == nil {
 		l.byProcess = map[string]*refusal{}
 	}
-	maps.DeleteFunc(l.byProcess, func(_ string, m *refusal) bool { return time.Since(m.seen) > refusedLeases*r.timing.Lease })
+	maps.DeleteFunc(l.byProcess, func(_ string, m *refusal) bool { return time.Since(m.seen) > refusedLeases*r.opts.Lease })
 	return l.byProcess, l.mu.Unlock
 }
 
 // turnAway lists a spare, and keeps it out of the real peer's way.
-func (r *Replica) turnAway(spare *protocol.Disk, from peer.Remote) admission {
-	r.opts.Peer.Shun(from, (refusedLeases-1)*r.timing.Lease) // one that can't visit is met again before it is off the list
+func (r *Machines) turnAway(spare *protocol.Disk, from peer.Remote) admission {
+	r.opts.Peer.Shun(from, (refusedLeases-1)*r.opts.Lease) // one that can't visit is met again before it is off the list
 	all, unlock := r.lockRefusals()
 	defer unlock()
 	m := all[from.Process]
@@ -85,19 +81,23 @@ func (r *Replica) turnAway(spare *protocol.Disk, from peer.Remote) admission {
 		return notAdmitted
 	}
 	if m == nil {
-		m = &refusal{Refused: Refused{Machine: MachineName(spare), Address: from.Host}}
+		m = &refusal{Refused: Refused{Machine: replica.MachineName(spare), Address: from.Host}}
 		all[from.Process] = m
 		r.log.Warn("turning away a machine that has the other side's key, and is not this side's peer: switch it off, or see `twinbox admit`",
 			"machine", m.Machine, "address", m.Address)
 	}
 	m.seen = time.Now()
-	if m.admission == toTakePlace && r.state.Load().carrying() != nil {
+	if m.admission == toTakePlace && r.engine.Standing().Carrying {
 		m.admission = toHandOver
 	}
 	return m.admission
 }
 
-func (r *Replica) stopTurningAway(from peer.Remote) {
+// TurnAway implements replica.Doorkeeper.
+func (r *Machines) TurnAway(spare *protocol.Disk, from peer.Remote) { r.turnAway(spare, from) }
+
+// StopTurningAway implements replica.Doorkeeper.
+func (r *Machines) StopTurningAway(from peer.Remote) {
 	r.opts.Peer.Shun(from, 0)
 	all, unlock := r.lockRefusals()
 	defer unlock()
@@ -105,7 +105,7 @@ func (r *Replica) stopTurningAway(from peer.Remote) {
 }
 
 // Refused returns the machines that this side is turning away.
-func (r *Replica) Refused() []Refused {
+func (r *Machines) Refused() []Refused {
 	all, unlock := r.lockRefusals()
 	defer unlock()
 	list := []Refused{}
@@ -117,10 +117,10 @@ func (r *Replica) Refused() []Refused {
 }
 
 // AdmitMachine has one of them hand over its mail. If this side has no link, now or by then, that machine becomes its peer.
-func (r *Replica) AdmitMachine(machine string) error {
-	s := r.state.Load()
-	if !s.mayServe {
-		return ErrNotSound
+func (r *Machines) AdmitMachine(machine string) error {
+	s := r.engine.Standing()
+	if !s.MayServe {
+		return replica.ErrNotSound
 	}
 	all, unlock := r.lockRefusals()
 	defer unlock()
@@ -129,12 +129,12 @@ func (r *Replica) AdmitMachine(machine string) error {
 			continue
 		}
 		m.Admitted, m.admission = true, toHandOver
-		if s.carrying() == nil {
+		if !s.Carrying {
 			m.admission = toTakePlace
 		}
 		return nil
 	}
-	if r.lodger.Admit(machine) {
+	if r.opts.StandIns.Admit(machine) {
 		return nil
 	}
 	return ErrNotRefused

@@ -1,17 +1,15 @@
-package replica
+package machines
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"io"
 	"slices"
 
-	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -19,17 +17,19 @@ import (
 // How a side takes what a replaced machine hands over. That machine runs replaced.go.
 
 // takeFromReplaced is the host's end.
-func (r *Replica) takeFromReplaced(v *peer.Visit, b bequest, visitor *protocol.Disk, told *dismissal, began *state) (taken bool, err error) {
+func (r *Machines) takeFromReplaced(v *peer.Visit, b bequest, visitor *protocol.Disk, told *dismissal, began replica.Standing) (taken bool, err error) {
 	switch {
 	case b.former != nil:
-		return true, r.keepCopy(b.former)
+		return true, r.engine.KeepCopy(b.former)
 	case b.ends:
-		held, err := r.crew.Bins.HeldAccounts() // the visitor's own log may have brought a hold
-		return err == nil && slices.Equal(held, told.held) && r.awaitBothDisks(began) == nil, err
+		held, err := r.opts.Bins.HeldAccounts() // the visitor's own log may have brought a hold
+		return err == nil && slices.Equal(held, told.held) && r.engine.AwaitBothDisks(began) == nil, err
 	case len(b.deleted) > 0:
 		return r.inheritBin(v, b)
 	case b.taken != nil:
-		r.nudge(b.account, func(a *account) { taken = a.rules.Health() == merge.Sound && a.ledger.HasAllThrough(*b.taken) })
+		r.engine.Nudge(b.account, func(in replica.Account) {
+			taken = in.Rules.Health() == merge.Sound && in.Ledger.HasAllThrough(*b.taken)
+		})
 	case len(b.offer) == 0:
 		return r.inherit(v, b, func(a *merge.Account, log []merge.Change) { a.InheritInDoubt(log, visitor.IsCopyTo(&told.host)) })
 	case r.isSound(b.account):
@@ -39,67 +39,27 @@ func (r *Replica) takeFromReplaced(v *peer.Visit, b bequest, visitor *protocol.D
 }
 
 // bodiless returns the accounts that have damaged or lost mail, or are waiting for bodies.
-func (r *Replica) bodiless() ([]string, error) {
+func (r *Machines) bodiless() ([]string, error) {
 	var names []string
-	err := Each(r.ctx, r.store.Dirty, func(q store.Queued) error {
+	err := replica.Each(r.ctx, r.store.Dirty, func(q store.Queued) error {
 		if q.Lacking.Messages > 0 {
 			names = append(names, q.Account)
 		}
 		return nil
 	})
 	// Afresh, and second: a body that is no longer waited for may have been found lost just now.
-	losses, reviewErr := r.crew.Losses.Review(r.ctx)
+	losses, reviewErr := r.opts.Losses.Review(r.ctx)
 	return slices.Concat(names, losses.Accounts), errors.Join(err, reviewErr)
 }
 
-// awaitBothDisks returns nil once the peer has all that we have now, bodies too. The sides must
-// have caught up before the visit began, or we could not tell the visitor all that the pair lacks.
-func (r *Replica) awaitBothDisks(began *state) error {
-	if !began.safe {
-		return ErrApart
-	}
-	ctx, cancel := context.WithTimeout(began.link.ctx, HandOverPatience)
-	defer cancel()
-	if _, err := r.crew.Losses.Review(ctx); err != nil {
-		return err
-	}
-	if _, err := began.link.Calls.Call(ctx, []byte{callRepair}); err != nil { // for the lost bodies that the visitor has brought
-		return err
-	}
-	return r.awaitBacklog(ctx, func(l *ledger.Ledger, own uint64) bool {
-		return l.Safe >= own || l.Stored >= own && l.PeerMisses().Messages == 0
-	})
-}
-
-// awaitBacklog returns nil once each account has crossed as far as it has got by now.
-func (r *Replica) awaitBacklog(ctx context.Context, hasCrossed func(l *ledger.Ledger, own uint64) bool) error {
-	// A busy account is never done with its later changes. And all are noted first, or each would cost a round trip.
-	due := map[string]uint64{}
-	err := Each(ctx, r.store.Dirty, func(q store.Queued) error {
-		return r.Peek(q.Account, func(l *ledger.Ledger) { due[q.Account] = l.Own })
-	})
-	for name, own := range due {
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			break
-		}
-		a := r.acquire(name)
-		err = a.whileLinked(ctx, func() bool {
-			a.rounds.Want(false)
-			return hasCrossed(a.ledger, own)
-		})
-		a.release()
-	}
-	return cmp.Or(err, ctx.Err())
-}
-
 // isSound reports whether our records of an account say which bodies it needs.
-func (r *Replica) isSound(name string) (sound bool) {
-	r.nudge(name, func(a *account) { sound = a.rounds.Trusted() })
+func (r *Machines) isSound(name string) (sound bool) {
+	r.engine.Nudge(name, func(in replica.Account) { sound = in.Rounds.Trusted() })
 	return sound
 }
 
 // takeOffer asks for the bodies that a message here lacks, and returns once they are durable.
-func (r *Replica) takeOffer(v *peer.Visit, offer []offered) error {
+func (r *Machines) takeOffer(v *peer.Visit, offer []offered) error {
 	wanted := make([]byte, len(offer))
 	for i, o := range offer {
 		if lacks, err := r.opts.Bodies.Lacks(o.content); err != nil {
@@ -127,14 +87,14 @@ func (r *Replica) takeOffer(v *peer.Visit, offer []offered) error {
 }
 
 // receiveSupplied is the other end of supply. The pin is nil if the visitor has no sound copy.
-func (r *Replica) receiveSupplied(v *peer.Visit, id mailbox.ContentID) (*body.Pin, error) {
+func (r *Machines) receiveSupplied(v *peer.Visit, id mailbox.ContentID) (*body.Pin, error) {
 	if comes, err := hear(v); !comes {
 		return nil, err
 	}
 	return r.receiveBody(v, id)
 }
 
-func (r *Replica) receiveBody(v *peer.Visit, id mailbox.ContentID) (*body.Pin, error) {
+func (r *Machines) receiveBody(v *peer.Visit, id mailbox.ContentID) (*body.Pin, error) {
 	pin, err := r.opts.Bodies.Put(r.ctx, &bodyFrames{visit: v}, nil)
 	if err == nil && pin.Content() != id {
 		pin.Release()
@@ -144,7 +104,7 @@ func (r *Replica) receiveBody(v *peer.Visit, id mailbox.ContentID) (*body.Pin, e
 }
 
 // inherit stores a bequest, unless our own records of the account are being rebuilt. If the account has left, the status names its mail.
-func (r *Replica) inherit(v *peer.Visit, b bequest, rule func(*merge.Account, []merge.Change)) (taken bool, err error) {
+func (r *Machines) inherit(v *peer.Visit, b bequest, rule func(*merge.Account, []merge.Change)) (taken bool, err error) {
 	for _, id := range b.bodies() {
 		pin, err := r.receiveBody(v, id)
 		if err != nil {
@@ -155,15 +115,13 @@ func (r *Replica) inherit(v *peer.Visit, b bequest, rule func(*merge.Account, []
 	if err := r.store.Admit(); err != nil {
 		return false, err
 	}
-	if err := r.inheritDoubts(b.clock); err != nil {
+	if err := r.engine.InheritClock(b.clock); err != nil {
 		return false, err
 	}
-	a := r.acquire(b.account)
-	defer a.release()
-	ticket, err := a.step(func(s *state) {
-		if taken = s.mayServe && a.rules.Health() == merge.Sound; taken {
-			a.rounds.Want(false)
-			rule(a.rules, b.changes)
+	ticket, err := r.engine.Step(b.account, func(in replica.Account) {
+		if taken = in.Standing.MayServe && in.Rules.Health() == merge.Sound; taken {
+			in.Rounds.Want(false)
+			rule(in.Rules, b.changes)
 		}
 	})
 	if err != nil {

@@ -1,8 +1,7 @@
-package replica
+package machines
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -13,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -24,76 +24,14 @@ import (
 //
 // A visit that breaks off begins again.
 
-const standByAdvice = "the other side does not take this machine for its peer: deferring deliveries, and answering no IMAP. " +
-	"Switch it off, or see `twinbox admit` on the other side"
-
 var errNotNow = errors.New("the other side can't take it now")
 
-// Accounts is what the rules for spares need of a lone pair's account files.
-type Accounts interface {
-	// Unshared reports whether an account command has been run here since the last link.
-	Unshared() bool
-	// Compared reports whether this machine has ever had a link. That is known without the witness.
-	Compared() bool
-	// WarnPeer tells the other side which removed accounts have been in use here, so that it erases none of the mail that follows.
-	// That side also takes over our locks, or with keep all our commands.
-	WarnPeer(_ context.Context, _ *Replica, keep bool) error
-	// CountCommands returns how many accounts have had a command here that the other side lacks, and that does more than shut somebody out.
-	CountCommands(context.Context, *Replica) (int, error)
-	// TakePeers puts the other side's accounts in the place of ours. There is no link.
-	TakePeers(context.Context, *Replica) error
-}
-
-// OutOfService reports whether this machine stands by, or has been replaced.
-func (r *Replica) OutOfService() bool { return !r.state.Load().service.Active() }
-
-// introduction returns the disk's record as the other side is to see it.
-func (r *Replica) introduction() protocol.Disk {
-	d := r.store.Introduced()
-	d.Commanded = r.opts.Accounts != nil && r.opts.Accounts.Unshared()
-	d.OnceLinked = d.Commanded && r.opts.Accounts.Compared()
-	return d
-}
-
-// noteUse is called in the step that serves a client, so that the note is as durable as what the client did.
-func (r *Replica) noteUse(need protocol.Need) {
-	if need != protocol.ToLearn && !r.withPeer() {
-		r.store.NoteUse()
-	}
-}
-
-// standBy needs diskMu.
-func (r *Replica) standBy(host *protocol.Disk, hostIsLinked bool) error {
-	r.refusals.suffered.Store(&rebuff{r.now(), protocol.ErrRefused})
-	d := r.introduction()
-	if !d.MustStandBy(host, hostIsLinked) {
-		return nil
-	}
-	r.log.Error(standByAdvice, "machine", MachineName(&d))
-	return r.amendDisk((*protocol.Disk).StandBy)
-}
-
-// rebuff is a time that the other side has turned this machine away.
-type rebuff struct {
-	at  protocol.Moment
-	why error
-}
-
-// rebuffed returns why the other side gives this machine no link, if it is there and has just said so.
-func (r *Replica) rebuffed() error {
-	if last := r.refusals.suffered.Load(); last != nil && r.now()-last.at < 2*r.timing.Lease {
-		return last.why
-	}
-	return nil
-}
-
-func (r *Replica) visitAsSpare(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
+func (r *Machines) visitAsSpare(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
 	// Its mail might go to the wrong person. The operator needs it in service to take that out.
-	if err := r.mayMeet(r.ctx); err != nil {
-		r.refusals.suffered.Store(&rebuff{r.now(), err})
+	if err := r.engine.MayMeet(); err != nil {
 		return err
 	}
-	stands, err := r.unlessChanged(asked, func() error { return r.standBy(&told.host, told.linked) })
+	stands, err := r.engine.UnlessChanged(asked, func(disk replica.LockedDisk) error { return disk.StandBy(&told.host, told.linked) })
 	if err != nil || !stands || told.admission == notAdmitted {
 		return err
 	}
@@ -104,20 +42,20 @@ func (r *Replica) visitAsSpare(v *peer.Visit, asked *protocol.Disk, told *dismis
 	return err
 }
 
-func (r *Replica) handOverAsSpare(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
+func (r *Machines) handOverAsSpare(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
 	if err := r.askLeave(v, told); err != nil {
 		return err
 	}
 	keep := told.changes == KeepChanges
 	// Even a machine that would not obey the host obeys the operator.
-	_, err := r.unlessChanged(asked, func() error { return r.amendDisk((*protocol.Disk).StandBy) })
+	_, err := r.engine.UnlessChanged(asked, func(disk replica.LockedDisk) error { return disk.Amend((*protocol.Disk).StandBy) })
 	if err == nil && r.opts.Accounts != nil {
-		err = r.opts.Accounts.WarnPeer(r.ctx, r, keep)
+		err = r.opts.Accounts.WarnPeer(r.ctx, keep)
 	}
 	if err != nil {
 		return err
 	}
-	r.passFence()               // no mail may be stored behind the lists that follow
+	r.engine.PassFence()        // no mail may be stored behind the lists that follow
 	if asked.Service.Active() { // it has served since it asked
 		err = r.askLeave(v, told)
 	}
@@ -160,20 +98,20 @@ func (r *Replica) handOverAsSpare(v *peer.Visit, asked *protocol.Disk, told *dis
 	if err := hearYes(v); err != nil {
 		return err
 	}
-	_, err = r.unlessChanged(asked, func() error { return r.yield(v, told, accounts) })
+	_, err = r.engine.UnlessChanged(asked, func(disk replica.LockedDisk) error { return r.yield(disk, v, told, accounts) })
 	return err
 }
 
-// yield needs diskMu, which keeps a meeting from finding it half done.
-func (r *Replica) yield(v *peer.Visit, told *dismissal, accounts func(string) ([]store.Queued, error)) error {
-	if err := r.amendDisk((*protocol.Disk).FindOld); err != nil {
+// yield has the disk locked, which keeps a meeting from finding it half done.
+func (r *Machines) yield(disk replica.LockedDisk, v *peer.Visit, told *dismissal, accounts func(string) ([]store.Queued, error)) error {
+	if err := disk.Amend((*protocol.Disk).FindOld); err != nil {
 		return err
 	}
 	if err := r.eachAccount(accounts, func(a *account) error { return a.disown(v, told.changes) }); err != nil {
 		return err
 	}
 	if r.opts.Accounts != nil {
-		if err := r.opts.Accounts.TakePeers(r.ctx, r); err != nil {
+		if err := r.opts.Accounts.TakePeers(r.ctx); err != nil {
 			return fmt.Errorf("taking the other side's accounts: %w", err)
 		}
 	}
@@ -182,21 +120,12 @@ func (r *Replica) yield(v *peer.Visit, told *dismissal, accounts func(string) ([
 		next = protocol.Admitted
 	}
 	r.log.Warn("the operator has admitted this machine, and it has handed over its mail, locks, legal holds and revocations", "other_changes_dropped", told.changes == DropChanges)
-	r.stopTurningAway(v.Remote())
-	return r.amendDisk(func(d *protocol.Disk) { d.Yield(&told.host, rand.Uint64()|1, next) })
+	r.StopTurningAway(v.Remote())
+	return disk.Amend(func(d *protocol.Disk) { d.Yield(&told.host, rand.Uint64()|1, next) })
 }
 
-// amendDisk is changeDisk for a change that can't fail.
-func (r *Replica) amendDisk(change func(*protocol.Disk)) error {
-	_, err := r.changeDisk(func(d *protocol.Disk) error {
-		change(d)
-		return nil
-	})
-	return err
-}
-
-func (r *Replica) eachAccount(list func(string) ([]store.Queued, error), do func(*account) error) error {
-	return Each(r.ctx, list, func(q store.Queued) error {
+func (r *Machines) eachAccount(list func(string) ([]store.Queued, error), do func(*account) error) error {
+	return replica.Each(r.ctx, list, func(q store.Queued) error {
 		a := r.acquire(q.Account)
 		defer a.release()
 		return do(a)
@@ -224,9 +153,9 @@ func enquire(v *peer.Visit, b bequest) ([]byte, error) {
 
 func (a *account) offerRestrictions(v *peer.Visit) error {
 	var left []merge.Change
-	return a.offerMail(v, func() (notes []merge.Change, more bool) {
+	return a.offerMail(v, func(in replica.Account) (notes []merge.Change, more bool) {
 		if left == nil {
-			left = a.rules.Restrictions()
+			left = in.Rules.Restrictions()
 		}
 		n := min(len(left), bequestChanges)
 		notes, left = left[:n], left[n:]
@@ -236,9 +165,9 @@ func (a *account) offerRestrictions(v *peer.Visit) error {
 
 func (a *account) offerLoggedMail(v *peer.Visit) error {
 	var through uint64
-	return a.offerMail(v, func() (mail []merge.Change, more bool) {
-		mail, through = a.rules.LoggedMail(max(through, a.ledger.Stored), bequestChanges)
-		return mail, through < a.ledger.Own
+	return a.offerMail(v, func(in replica.Account) (mail []merge.Change, more bool) {
+		mail, through = in.Rules.LoggedMail(max(through, in.Ledger.Stored), bequestChanges)
+		return mail, through < in.Ledger.Own
 	})
 }
 
@@ -254,17 +183,17 @@ func (a *account) offerDoubtfulMail(v *peer.Visit) error {
 
 func (a *account) offerStoredMail(v *peer.Visit, doubtful bool) error {
 	var next mailbox.ID
-	return a.offerMail(v, func() (mail []merge.Change, more bool) {
-		mail, next, more = a.rules.MailFrom(next, bequestChanges, doubtful)
+	return a.offerMail(v, func(in replica.Account) (mail []merge.Change, more bool) {
+		mail, next, more = in.Rules.MailFrom(next, bequestChanges, doubtful)
 		return mail, more
 	})
 }
 
 // offerMail runs next in step after step, and sends the messages that the host wants of each part.
-func (a *account) offerMail(v *peer.Visit, next func() ([]merge.Change, bool)) error {
+func (a *account) offerMail(v *peer.Visit, next func(replica.Account) ([]merge.Change, bool)) error {
 	for more := true; more; {
 		var mail []merge.Change
-		if _, err := a.step(func(*state) { mail, more = next() }); err != nil {
+		if _, err := a.step(func(in replica.Account) { mail, more = next(in) }); err != nil {
 			return err
 		}
 		if len(mail) == 0 {
@@ -277,7 +206,7 @@ func (a *account) offerMail(v *peer.Visit, next func() ([]merge.Change, bool)) e
 		if !slices.Contains(picks, 1) {
 			continue
 		}
-		b := bequest{account: a.name, clock: a.r.ReadClock().Record}
+		b := bequest{account: a.name, clock: a.r.engine.ReadClock().Record}
 		for i, ch := range mail {
 			if picks[i] == 1 {
 				b.changes = append(b.changes, ch)
@@ -302,24 +231,24 @@ func (a *account) disown(v *peer.Visit, changes Changes) error {
 	if err := errors.Join(codec.Decode(answer, &tree), a.r.store.Admit()); err != nil {
 		return err
 	}
-	_, err = a.step(func(*state) {
-		if d := a.rules.WouldDrop(); changes == DropChanges && d != (merge.Dropped{}) {
+	_, err = a.step(func(in replica.Account) {
+		if d := in.Rules.WouldDrop(); changes == DropChanges && d != (merge.Dropped{}) {
 			a.r.log.Warn("dropping changes that were made without the pair", "account", a.name,
 				"deletions", d.Deletions, "moves", d.Moves, "flags", d.Flags, "folders", d.Folders, "scripts", d.Scripts)
 		}
-		a.rules.Disown(tree.changes)
-		a.ledger.ForgetPeerMisses()
+		in.Rules.Disown(tree.changes)
+		in.Ledger.ForgetPeerMisses()
 	})
 	return err
 }
 
 // takeFromSpare is the host's end.
-func (r *Replica) takeFromSpare(v *peer.Visit, b bequest, admitted admission, began *state) (sound bool, err error) {
+func (r *Machines) takeFromSpare(v *peer.Visit, b bequest, admitted admission, began replica.Standing) (sound bool, err error) {
 	switch {
 	case b.ends && admitted == toTakePlace:
-		return !r.withPeer(), nil
+		return !r.engine.WithPeer(), nil
 	case b.ends:
-		return r.awaitBothDisks(began) == nil, nil
+		return r.engine.AwaitBothDisks(began) == nil, nil
 	case b.isLog:
 		return r.inherit(v, b, (*merge.Account).KeepChanges)
 	case len(b.changes) > 0:
@@ -328,11 +257,11 @@ func (r *Replica) takeFromSpare(v *peer.Visit, b bequest, admitted admission, be
 		return true, r.takeOffer(v, b.offer)
 	}
 	answer := make([]byte, len(b.listed))
-	r.nudge(b.account, func(a *account) {
-		sound = a.rules.Health() == merge.Sound
-		answer = a.rules.Picks(b.listed)
+	r.engine.Nudge(b.account, func(in replica.Account) {
+		sound = in.Rules.Health() == merge.Sound
+		answer = in.Rules.Picks(b.listed)
 		if b.wantsTree {
-			answer = codec.Append(nil, &bequest{changes: a.rules.TreeFacts()})
+			answer = codec.Append(nil, &bequest{changes: in.Rules.TreeFacts()})
 		}
 	})
 	return sound, v.Send(answer)

@@ -1,7 +1,6 @@
-package replica
+package machines
 
 import (
-	"context"
 	"errors"
 	"io"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -22,9 +22,6 @@ import (
 // Facts cross before bodies, so the host may also lack bodies for facts that it has confirmed. Those it is offered, and picks from.
 // The host's disk may be lost before the successor has any of that. So each visit asks whether it has still heard what it took,
 // and ends with the question whether both disks have it all. Only then is the machine no longer needed.
-
-const replacedAdvice = "this machine has been replaced by another: deferring deliveries, answering no IMAP, and handing over the mail that only it has. " +
-	"Switch it off when `twinbox status` says so, or see `twinbox reinstate`"
 
 const (
 	bequestChanges = 64
@@ -96,64 +93,20 @@ type offered struct{ content mailbox.ContentID }
 
 func (o *offered) Code(c *codec.Coder) { codec.Array(c, 1, o.content[:]) }
 
-// nextLink waits for a connection to the peer. A replaced machine looks for none, or it might get in before its successor.
-func (r *Replica) nextLink() (*peer.Link, error) {
-	for {
-		if err := r.awaitRetired(r.ctx, false); err != nil {
-			return nil, err
-		}
-		ctx, cancel := context.WithCancel(r.ctx)
-		go func() {
-			_ = r.awaitRetired(ctx, true) // either way the search is over
-			cancel()
-		}()
-		conn, err := r.opts.Peer.Next(ctx)
-		if cancel(); !errors.Is(err, context.Canceled) {
-			return conn, err
-		}
-	}
-}
-
-func (r *Replica) awaitRetired(ctx context.Context, retired bool) error {
-	for s := r.state.Load(); s.retired() != retired; s = r.state.Load() {
-		if err := await(ctx, s.replaced); err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-// Replaced reports whether this machine has been told that it has a successor.
-func (r *Replica) Replaced() bool { return r.state.Load().retired() }
-
-func (s *state) retired() bool { return s.service == protocol.Replaced }
-
-// retire needs diskMu.
-func (r *Replica) retire(other *protocol.Disk) error {
-	was := r.store.Disk()
-	now := was
-	now.Retire(other)
-	if was.Service == protocol.Replaced && now.Late == was.Late {
-		return nil
-	}
-	r.log.Error(replacedAdvice)
-	return r.amendDisk(func(d *protocol.Disk) { d.Retire(other) })
-}
-
-func (r *Replica) visitAsReplaced(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
+func (r *Machines) visitAsReplaced(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
 	for _, name := range told.bodiless { // first, so that status never says that all has been handed over
-		r.nudge(name, func(a *account) {
-			a.ledger.PeerLacks.Messages = max(a.ledger.PeerLacks.Messages, min(1, a.ledger.Messages))
+		r.engine.Nudge(name, func(in replica.Account) {
+			in.Ledger.PeerLacks.Messages = max(in.Ledger.PeerLacks.Messages, min(1, in.Ledger.Messages))
 		})
 	}
-	stands, err := r.unlessChanged(asked, func() error { return r.retire(&told.host) })
+	stands, err := r.engine.UnlessChanged(asked, func(disk replica.LockedDisk) error { return disk.Retire(&told.host) })
 	if err != nil || !stands {
 		return err
 	}
 	if err := r.offerAll(); err != nil {
 		return err
 	}
-	err = Each(r.ctx, r.store.Dirty, func(q store.Queued) error {
+	err = replica.Each(r.ctx, r.store.Dirty, func(q store.Queued) error {
 		if err := r.bequeath(v, q.Account); err != nil || q.PeerLacks.Messages == 0 {
 			return err
 		}
@@ -173,9 +126,11 @@ func (r *Replica) visitAsReplaced(v *peer.Visit, asked *protocol.Disk, told *dis
 }
 
 // askIfNeeded ends a visit, and notes whether this machine may be switched off.
-func (r *Replica) askIfNeeded(v *peer.Visit) error {
-	if err := await(r.ctx, r.store.Counted()); err != nil {
-		return err
+func (r *Machines) askIfNeeded(v *peer.Visit) error {
+	select {
+	case <-r.store.Counted():
+	case <-r.ctx.Done():
+		return r.ctx.Err()
 	}
 	if q := r.store.Queue(); q.Changes+q.Messages > 0 {
 		r.handedOver.Store(false)
@@ -190,10 +145,10 @@ func (r *Replica) askIfNeeded(v *peer.Visit) error {
 }
 
 // offerBodies offers all of an account's, as we know only how many the host lacked.
-func (r *Replica) offerBodies(v *peer.Visit, name string) error {
+func (r *Machines) offerBodies(v *peer.Visit, name string) error {
 	var all []mailbox.ContentID
 	r.handedOver.Store(false)
-	if err := r.Peek(name, func(l *ledger.Ledger) { all = l.Contents() }); err != nil {
+	if err := r.engine.Peek(name, func(l *ledger.Ledger) { all = l.Contents() }); err != nil {
 		return err
 	}
 	for ids := range slices.Chunk(all, bequestChanges) {
@@ -205,12 +160,12 @@ func (r *Replica) offerBodies(v *peer.Visit, name string) error {
 			return err
 		}
 	}
-	r.nudge(name, func(a *account) { a.ledger.ForgetPeerMisses() })
+	r.engine.Nudge(name, func(in replica.Account) { in.Ledger.ForgetPeerMisses() })
 	return r.store.Sync()
 }
 
 // makeOffer sends the bodies that the host picks. It answers with a byte for each, or with no.
-func (r *Replica) makeOffer(v *peer.Visit, b *bequest) (taken bool, _ error) {
+func (r *Machines) makeOffer(v *peer.Visit, b *bequest) (taken bool, _ error) {
 	if err := v.Send(codec.Append(nil, b)); err != nil {
 		return false, err
 	}
@@ -229,7 +184,7 @@ func (r *Replica) makeOffer(v *peer.Visit, b *bequest) (taken bool, _ error) {
 }
 
 // supply says whether we have a sound copy, and sends it if so.
-func (r *Replica) supply(v *peer.Visit, account string, id mailbox.ContentID) error {
+func (r *Machines) supply(v *peer.Visit, account string, id mailbox.ContentID) error {
 	sound, err := r.canHandOver(account, id)
 	if err != nil {
 		return err
@@ -241,7 +196,7 @@ func (r *Replica) supply(v *peer.Visit, account string, id mailbox.ContentID) er
 }
 
 // canHandOver reads a body through, as one that is damaged must not hold back the rest.
-func (r *Replica) canHandOver(account string, id mailbox.ContentID) (bool, error) {
+func (r *Machines) canHandOver(account string, id mailbox.ContentID) (bool, error) {
 	err := r.readBody(id, func([]byte) error { return nil })
 	if body.Absent(err) {
 		r.log.Error("can't hand over a message: if the other side never had it, it is lost", "account", account, "content", id, "error", err)
@@ -250,22 +205,22 @@ func (r *Replica) canHandOver(account string, id mailbox.ContentID) (bool, error
 	return err == nil, err
 }
 
-func (r *Replica) sendBody(v *peer.Visit, id mailbox.ContentID) error {
+func (r *Machines) sendBody(v *peer.Visit, id mailbox.ContentID) error {
 	return errors.Join(r.readBody(id, v.Send), v.Send(nil))
 }
 
 // bequeath hands over one account's log, unless the host can't take it now.
-func (r *Replica) bequeath(v *peer.Visit, name string) error {
+func (r *Machines) bequeath(v *peer.Visit, name string) error {
 	a := r.acquire(name)
 	defer a.release()
 	if err := a.reclaimUnheard(v); err != nil {
 		return err
 	}
 	for {
-		b, through := bequest{account: name, clock: r.ReadClock().Record}, uint64(0)
-		ticket, err := a.step(func(s *state) {
-			if s.retired() && a.ledger.Stored < a.ledger.Own {
-				b.changes, through = a.rules.LateChangesAfter(a.ledger.Stored, bequestChanges)
+		b, through := bequest{account: name, clock: r.engine.ReadClock().Record}, uint64(0)
+		ticket, err := a.step(func(in replica.Account) {
+			if in.Standing.Replaced && in.Ledger.Stored < in.Ledger.Own {
+				b.changes, through = in.Rules.LateChangesAfter(in.Ledger.Stored, bequestChanges)
 			}
 		})
 		if err != nil || len(b.changes) == 0 {
@@ -281,7 +236,7 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 		if taken, err := hear(v); !taken {
 			return err
 		}
-		if ticket, err = a.step(func(*state) { a.ledger.Bequeath(through, b.changes[len(b.changes)-1].Position) }); err != nil {
+		if ticket, err = a.step(func(in replica.Account) { in.Ledger.Bequeath(through, b.changes[len(b.changes)-1].Position) }); err != nil {
 			return err
 		}
 		r.store.After(ticket, func() {})
@@ -291,7 +246,7 @@ func (r *Replica) bequeath(v *peer.Visit, name string) error {
 // reclaimUnheard goes back to the start of what has been handed over, unless the host still has it. It passes over what it has heard.
 func (a *account) reclaimUnheard(v *peer.Visit) error {
 	var last ledger.Position
-	if _, err := a.step(func(*state) { last = a.ledger.Bequest.Last }); err != nil || last.Seq == 0 {
+	if _, err := a.step(func(in replica.Account) { last = in.Ledger.Bequest.Last }); err != nil || last.Seq == 0 {
 		return err
 	}
 	if err := v.Send(codec.Append(nil, &bequest{account: a.name, taken: &last})); err != nil {
@@ -300,11 +255,11 @@ func (a *account) reclaimUnheard(v *peer.Visit) error {
 	if heard, err := hear(v); heard || err != nil {
 		return err
 	}
-	_, err := a.step(func(*state) { a.ledger.Reclaim() })
+	_, err := a.step(func(in replica.Account) { in.Ledger.Reclaim() })
 	return err
 }
 
-func (r *Replica) sendBequest(v *peer.Visit, b bequest) error {
+func (r *Machines) sendBequest(v *peer.Visit, b bequest) error {
 	for _, ch := range b.changes {
 		m := ch.Message
 		if m == nil || m.Gone || m.Lost() || !ch.Creates && m.LastMove() == 0 {
@@ -330,7 +285,7 @@ func (r *Replica) sendBequest(v *peer.Visit, b bequest) error {
 	return nil
 }
 
-func (r *Replica) readBody(id mailbox.ContentID, use func([]byte) error) error {
+func (r *Machines) readBody(id mailbox.ContentID, use func([]byte) error) error {
 	opened, err := r.opts.Bodies.Read(id)
 	if err != nil {
 		return err
@@ -349,4 +304,35 @@ func (r *Replica) readBody(id mailbox.ContentID, use func([]byte) error) error {
 			return err
 		}
 	}
+}
+
+// offerAll has a replaced machine that is late put all its mail into its log, which an account does in its first step.
+func (r *Machines) offerAll() error {
+	gap := r.engine.Standing().Late
+	if gap == 0 {
+		return nil
+	}
+	if err := replica.Each(r.ctx, r.store.Accounts, func(q store.Queued) error {
+		if err := r.store.Admit(); err != nil {
+			return err
+		}
+		_, err := r.engine.Step(q.Account, func(replica.Account) {})
+		return err
+	}); err != nil {
+		return err
+	}
+	return r.engine.UpdateDisk(func(d *protocol.Disk) { d.NoteOffered(gap) })
+}
+
+// sayAllIsHandedOver ends a late machine's visit, if that is so.
+func (r *Machines) sayAllIsHandedOver(v *peer.Visit) error {
+	disk, q := r.store.Disk(), r.store.Queue()
+	if disk.Gaps.Offered == 0 || q.Changes+q.Messages > 0 {
+		return nil
+	}
+	if err := v.Send(codec.Append(nil, &bequest{former: &disk})); err != nil {
+		return err
+	}
+	_, err := hear(v)
+	return err
 }
