@@ -375,6 +375,8 @@ func mergeTales() []tale {
 			outAndBack(s, "Third")
 			s.end(3, nil)
 		}},
+		{"a move that the deleting side had made too escapes nothing", nil, func(s *story) { deleteByWayOf(s, "Kept") }},
+		{"one that it had not made does", only(Kept), func(s *story) { deleteByWayOf(s, "Third") }},
 		{"a retry revives deleted mail", only(Deleted), func(s *story) {
 			s.deliver(A, "m")
 			s.do(Expunge, A, "m", "")
@@ -499,4 +501,17 @@ func outAndBack(s *story, last string) {
 		s.do(Move, B, "m", last).Folder = "Work"
 	})
 	s.folder(Delete, B, "Box")
+}
+
+// deleteByWayOf has b move a message to Kept, while a moves it twice and deletes it. It ends nowhere.
+func deleteByWayOf(s *story, via string) {
+	s.deliver(A, "m")
+	s.link()
+	s.apart(func() {
+		s.do(Move, B, "m", "Kept")
+		s.do(Move, A, "m", via)
+		s.do(Move, A, "m", "Work").Folder = via
+		s.do(Expunge, A, "m", "").Folder = "Work"
+	})
+	s.end(3, nil)
 }
