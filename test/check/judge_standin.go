@@ -68,11 +68,20 @@ func (r *Round) judgeLosses(all map[key]*Message, ends map[key][]string, end *Ev
 	}
 	losses := r.faultsOf(lostDisk)
 	for _, e := range r.of("alarm") {
+		told := e.On || e.Flag == rotten
 		// If the witness is lost too, nothing can tell.
 		if missing != nil && !slices.ContainsFunc(losses, func(f *Event) bool { return f.Machine }) && !r.bins.weakened {
-			r.want(e.On && e.Count == 2, "L1", e, "status has health %d, and tells of a loss: %t; but %v is in no folder", e.Count, e.On, missing)
+			r.want(told && e.Count == 2, "L1", e, "status has health %d, and tells of a loss: %t; but %v is in no folder", e.Count, told, missing)
 		} else if missing == nil && r.stalls == nil && !slices.ContainsFunc(losses, func(f *Event) bool { return !f.Lodged }) {
 			r.want(!e.On, "L1", e, "status still tells of a loss that a stand-in has made good")
+			r.want(e.Flag != rotten || slices.ContainsFunc(losses, r.cutShort), "L1", e, "status tells of lost bodies, though the loss left no new mail unanswered")
 		}
 	}
+}
+
+// cutShort reports whether a lost side was taking mail that it never answered for. Its peer may have heard of that, and no stand-in need have the body.
+func (r *Round) cutShort(loss *Event) bool {
+	return slices.ContainsFunc(r.of("deliver", "append"), func(e *Event) bool {
+		return e.Side == loss.Side && e.Outcome == unknown && overlaps(e, loss.Start-second/4, loss.Start)
+	})
 }
