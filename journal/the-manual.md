@@ -9,7 +9,7 @@
 | The limits leave promises.md (2,391 words, now 521) for tables of trigger, symptom and remedy | None: 160 more, as most had no remedy. |
 | twinlab's manual goes to `cmd/twinlab`, as the packages don't have that program | 3,300 |
 | performance.md loses its commits and comparisons, which are [here](figures-of-1.2.md) | 600 |
-| The reference pages and the runbook keep the rule, the limit and the remedy. The rest goes to [test/behaviour.md](../test/behaviour.md), and protocol traces to [test/dovecot](../test/dovecot/README.md). | About 7,500 |
+| The reference pages and the runbook keep the rule, the limit and the remedy. The rest goes to [test/behaviour.md](../test/behaviour.md), and protocol traces to [test/dovecot](../test/dovecot/README.md). | About 7,700 |
 
 So most of the saving is text that moved, and the repository is no shorter. The price is that a rule can be in two places, briefly in the manual and exactly beside the tests: change both.
 
