@@ -11,6 +11,7 @@ A reader who wrote none of it read the rules, the side's part and the folder, an
 | [RS4](../bugs/RS4-overruled-move-rescued-into-inbox.md): a rescue into INBOX | the simulator, with a new act |
 | [RS5](../bugs/RS5-deleted-folder-went-unnoticed.md): a deleted folder went unnoticed | real processes |
 | [RS6](../bugs/RS6-missing-stream-ended-the-alarm.md): status OK with a stream missing | real processes |
+| [RS7](../bugs/RS7-drill-read-by-a-new-disk.md): a new disk read a drill | the script of L70 |
 
 ## What held on real processes
 Most runs put a script, had it file mail, and did deliveries, APPEND, flags, COPY and MOVE (also between accounts), expunges, renames, subscriptions and rights.

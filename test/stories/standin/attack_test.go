@@ -141,3 +141,35 @@ func TestAMissingStreamThatALaterOneWentOnFromIsReported(t *testing.T) {
 		}
 	}, byDefault)
 }
+
+// Bug RS7.
+func TestADrillsStreamStaysDoubtfulWhenItsReadersDiskIsReplaced(t *testing.T) {
+	tell(t, func(s *story) {
+		s.Pair()
+		s.deliverToAll(a, "one")
+		s.Settle()
+		s.Stop(a)
+		clone := s.Image(a, 100)
+		s.boot(a)
+		s.AwaitLink()
+		s.Settle()
+		want := s.mailOf(b)
+		s.Part()
+		s.Restart(a, clone)
+		time.Sleep(rig.Bound)
+		s.expunge(a, users[0], "one")
+		next := s.destroy(a)
+		s.Must(next.Remove("/state/witness"))
+		s.Wire.Repair()
+		s.Restart(a, next)
+		for _, when := range []string{"at first", "on b's new disk"} {
+			s.AwaitLink()
+			time.Sleep(time.Minute)
+			s.expect(b, want, when)
+			if kept := s.status(b).Kept; len(kept) != 1 {
+				s.T.Errorf("%s, b keeps %+v", when, kept)
+			}
+			s.Restart(b, s.destroy(b))
+		}
+	}, byDefault)
+}
