@@ -42,7 +42,7 @@ func (s *Server) newMover(n *node.Node) *move.Server {
 		return nil
 	}
 	return move.NewServer(move.Options{Pair: s.config.Pair, Side: s.config.Side(),
-		Directory: s.directory, Portion: s.portion, Replica: n.Replica, Bins: n.Bins(), Keyring: s.keyring, Logins: s.lastLogins, Partners: s.partners(n), Log: s.log})
+		Directory: s.directory, Portion: s.portion, Replica: n.Replica, Mail: n, Bins: n.Bins(), Keyring: s.keyring, Logins: s.lastLogins, Partners: s.partners(n), Log: s.log})
 }
 
 // testimony returns what the directory knows of our disk, if it answers soon.

@@ -13,7 +13,7 @@ import (
 )
 
 // drivers are the folders that run the pure core.
-var drivers = []string{"internal/core", "internal/replication", "internal/lab/sim", "internal/lab/aged"}
+var drivers = []string{"internal/core", "internal/replication", "internal/mailstore", "internal/lab/sim", "internal/lab/aged"}
 
 // confined lists an account's layers, each with the folders beside the drivers that may name it.
 var confined = map[string][]string{
@@ -23,8 +23,12 @@ var confined = map[string][]string{
 	// A worker's step lends it all three, so the ways to one are confined too.
 	"replica.Account": {"internal/replication"},
 	"replica.Engine":  {"internal/replication"},
+	"replica.Session": {"internal/mailstore"},
 	"replica.Inside":  {"internal/node"}, // it hands that to the workers
 }
+
+// lenders declare the ways from a replica.Inside to an account's layers.
+var lenders = []string{"/replica/engine.go", "/replica/session.go", "/mailstore/mailstore.go"}
 
 func within(pkg string, folders ...string) bool {
 	return slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(pkg+"/", module+folder+"/") })
@@ -60,11 +64,11 @@ func TestAccountsStayInsideReplication(t *testing.T) {
 					t.Errorf("%s names %s: add an operation to replica/outside.go instead", files.Position(at), layer)
 				}
 			})
-			if !within(pkg.PkgPath, "internal/replication") {
+			if !within(pkg.PkgPath, "internal/replication", "internal/mailstore") {
 				continue
 			}
 			layersIn(exportsOf(file), func(layer string, at token.Pos) {
-				if confined[layer] == nil && !strings.HasSuffix(path, "/replica/engine.go") { // which declares replica.Account
+				if confined[layer] == nil && !slices.ContainsFunc(lenders, func(file string) bool { return strings.HasSuffix(path, file) }) {
 					t.Errorf("%s exports %s", files.Position(at), layer)
 				}
 			})

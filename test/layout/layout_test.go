@@ -21,6 +21,7 @@ var layers = []string{
 	"internal/config",
 	"internal/storage",
 	"internal/replication",
+	"internal/mailstore",
 	"internal/accounts",
 	"internal/node",
 	"internal/frontend",

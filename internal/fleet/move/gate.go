@@ -53,7 +53,7 @@ func (s *Server) Claims(address string) (bool, error) { return s.Portion.Claims(
 
 // Store returns the replica for LMTP. A delivery that meets a freeze waits for it, and then follows
 // the account: if it were deferred, the MTA would keep it for minutes.
-func (s *Server) Store() backend.Store { return forwarder{s.Replica, s} }
+func (s *Server) Store() backend.Store { return forwarder{s.Mail, s} }
 
 type forwarder struct {
 	backend.Store

@@ -17,7 +17,8 @@ import (
 	"twinbox.dev/twinbox/internal/support/openfiles"
 )
 
-func (h *handle) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, error) {
+// Read implements backend.Account.
+func (h *Session) Read(ctx context.Context, e mailbox.Entry) (backend.Reader, error) {
 	opened, err := h.a.r.read(e.Content, func() error {
 		return h.obtainAll(ctx, []ledger.Lack{{Message: e.Message, Content: e.Content}})
 	})
@@ -48,7 +49,7 @@ func (d download) Close() error {
 
 // obtainAll returns once the bodies are here. While the peer is only slow, or not yet known to be gone, it waits. If
 // a body can't be had it returns backend.ErrWithdrawn, once that message has no UID: a client would never ask again for one that stood.
-func (h *handle) obtainAll(ctx context.Context, lacking []ledger.Lack) error {
+func (h *Session) obtainAll(ctx context.Context, lacking []ledger.Lack) error {
 	r, a := h.a.r, h.a
 	for {
 		if l := r.state.Load().link; l != nil {
@@ -80,9 +81,10 @@ func (h *handle) obtainAll(ctx context.Context, lacking []ledger.Lack) error {
 	}
 }
 
-func (h *handle) ReadAhead(entries []mailbox.Entry) {
+// ReadAhead implements backend.Account.
+func (h *Session) ReadAhead(entries []mailbox.Entry) {
 	r := h.a.r
-	ids, l := r.opts.Bodies.ReadAhead(contentsOf(entries)), r.state.Load().link
+	ids, l := r.opts.Bodies.ReadAhead(ContentsOf(entries)), r.state.Load().link
 	if len(ids) == 0 || l == nil || !r.enlist() {
 		return
 	}
@@ -97,9 +99,10 @@ func (h *handle) ReadAhead(entries []mailbox.Entry) {
 	}()
 }
 
-func (h *handle) RemoteHeaders(ctx context.Context, entries []mailbox.Entry) (_ map[mailbox.ContentID][]byte, fetched int, asked bool) {
+// RemoteHeaders implements backend.Account.
+func (h *Session) RemoteHeaders(ctx context.Context, entries []mailbox.Entry) (_ map[mailbox.ContentID][]byte, fetched int, asked bool) {
 	r := h.a.r
-	ids, l := r.opts.Bodies.NotHere(contentsOf(entries)), r.state.Load().link
+	ids, l := r.opts.Bodies.NotHere(ContentsOf(entries)), r.state.Load().link
 	if len(ids) == 0 || l == nil {
 		return nil, 0, len(ids) == 0
 	}
@@ -113,11 +116,13 @@ func (h *handle) RemoteHeaders(ctx context.Context, entries []mailbox.Entry) (_ 
 	return headers, fetched, err == nil
 }
 
-func (h *handle) Skim(entries []mailbox.Entry, visit func(int, io.ReaderAt) bool) {
-	h.a.r.opts.Bodies.Skim(contentsOf(entries), visit)
+// Skim implements backend.Account.
+func (h *Session) Skim(entries []mailbox.Entry, visit func(int, io.ReaderAt) bool) {
+	h.a.r.opts.Bodies.Skim(ContentsOf(entries), visit)
 }
 
-func contentsOf(entries []mailbox.Entry) []mailbox.ContentID {
+// ContentsOf returns the entries' bodies.
+func ContentsOf(entries []mailbox.Entry) []mailbox.ContentID {
 	ids := make([]mailbox.ContentID, len(entries))
 	for i, e := range entries {
 		ids[i] = e.Content

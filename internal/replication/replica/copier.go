@@ -13,7 +13,7 @@ import (
 
 // copier implements backend.Copier, with a batch in the target account. See package merge's batch.go.
 type copier struct {
-	source, target *handle
+	source, target *Session
 	from           backend.Ref
 	to             backend.Destination
 	batch          ledger.BatchID
@@ -23,8 +23,9 @@ type copier struct {
 	copied    []merge.Copied
 }
 
-func (h *handle) BeginCopy(from backend.Ref, to backend.Destination) backend.Copier {
-	return &copier{source: h, target: to.Account.(*handle), from: from, to: to, originals: map[mailbox.UID]mailbox.ID{}}
+// BeginCopy implements backend.Account.
+func (h *Session) BeginCopy(from backend.Ref, to backend.Destination) backend.Copier {
+	return &copier{source: h, target: sessionOf(to.Account), from: from, to: to, originals: map[mailbox.UID]mailbox.ID{}}
 }
 
 func (k *copier) Add(ctx context.Context, uids []mailbox.UID) error {

@@ -119,9 +119,9 @@ func (r Inside) Obtain(ctx context.Context, id mailbox.ContentID) error {
 
 // Discard deletes a message whose body is lost, as a client's command would.
 func (r Inside) Discard(ctx context.Context, name string, id mailbox.ID) error {
-	h := r.Open(name).(*handle)
+	h := r.OpenSession(name, nil)
 	defer h.Close()
-	return h.write(ctx, func() error {
+	return h.Write(ctx, func() error {
 		h.a.rules.Discard(id)
 		return nil
 	}, nothing)

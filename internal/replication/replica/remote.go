@@ -73,7 +73,7 @@ func (l *link) answerRead(request []byte) ([]byte, error) {
 }
 
 // obtainForChange is obtainAll for a COPY or a MOVE. That is how most clients delete, so on a full disk the bodies go into the reserve.
-func (h *handle) obtainForChange(ctx context.Context, lacking []ledger.Lack) error {
+func (h *Session) obtainForChange(ctx context.Context, lacking []ledger.Lack) error {
 	refusal := h.obtainAll(ctx, lacking)
 	l, bodies := h.a.r.state.Load().link, h.a.r.opts.Bodies
 	if l == nil || !errors.Is(refusal, backend.ErrDiskFull) {

@@ -11,10 +11,12 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/replication/listed"
 	"twinbox.dev/twinbox/internal/storage/fulltext"
 )
 
-func (h *handle) RuledOut(ctx context.Context, ref backend.Ref, q backend.Inquiry) *roaring.Bitmap {
+// RuledOut implements backend.Account.
+func (h *Session) RuledOut(ctx context.Context, ref backend.Ref, q backend.Inquiry) *roaring.Bitmap {
 	return h.a.r.search.RuledOut(ctx, h.a.name, ref.Folder, q)
 }
 
@@ -51,3 +53,6 @@ func (m indexedMail) GiveWay() {
 	}
 	m.opts.Bodies.Throttle().GiveWay()
 }
+
+// Listings has the folders that this side's clients list. Tell it of the peer's too.
+func (r *Replica) Listings() *listed.Book { return r.listings }

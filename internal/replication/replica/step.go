@@ -48,7 +48,7 @@ type account struct {
 	late      bool         // the last of those took longer than the peer waits
 	going     bool         // one is doing its long work
 	waiters   []*waiter
-	watchers  map[*handle]struct{}
+	watchers  map[*Session]struct{}
 	steps     uint64
 	changed   map[mailbox.ID]struct{} // see TrackChanges
 	trackers  int

@@ -47,7 +47,7 @@ func importOne(r *rig.Rig, ctx context.Context, account string, validity uint32)
 	r.Must(w.Close())
 
 	var mux transfer.Mux
-	transfer.ServeMail(&mux, r.Sides[a].Replica, r.Sides[a].Bins(), auth.New(rig.Anybody{}))
+	transfer.ServeMail(&mux, r.Sides[a].Node, auth.New(rig.Anybody{}))
 	answer := httptest.NewRecorder()
 	mux.ServeHTTP(answer, httptest.NewRequestWithContext(ctx, http.MethodPost, transfer.Prefix+"import", &request))
 	for items := tar.NewReader(answer.Body); ; {

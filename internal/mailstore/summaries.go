@@ -1,4 +1,4 @@
-package replica
+package mailstore
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/replication/listed"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
@@ -24,29 +25,26 @@ const (
 	summaryShare, summaryBurst = 1.0 / 8, time.Second
 )
 
-func (h *handle) Summaries(f mailbox.FolderID, kind backend.SummaryKind, entries []mailbox.Entry) []string {
+func (h *account) Summaries(f mailbox.FolderID, kind backend.SummaryKind, entries []mailbox.Entry) []string {
 	if len(entries) >= listed.Least {
-		h.a.r.listings.Note(listed.Folder{Account: h.a.name, ID: f}, kind, entries[0].UID)
+		h.all.opts.Listings.Note(listed.Folder{Account: h.Name(), ID: f}, kind, entries[0].UID)
 	}
-	return h.a.r.opts.Bodies.Summaries(body.NewSeries(h.a.name, f, kind), entries)
+	return h.all.opts.Bodies.Summaries(body.NewSeries(h.Name(), f, kind), entries)
 }
 
-func (h *handle) Summarize(f mailbox.FolderID, kind backend.SummaryKind, e mailbox.Entry, summary string) {
-	h.a.r.opts.Bodies.Summarize(body.NewSeries(h.a.name, f, kind), e, summary)
+func (h *account) Summarize(f mailbox.FolderID, kind backend.SummaryKind, e mailbox.Entry, summary string) {
+	h.all.opts.Bodies.Summarize(body.NewSeries(h.Name(), f, kind), e, summary)
 }
-
-// Listings has the folders that this side's clients list. Tell it of the peer's too.
-func (r *Replica) Listings() *listed.Book { return r.listings }
 
 // A Summarizer works out a summary from a body. It returns "" if it can't.
 type Summarizer func(kind backend.SummaryKind, body io.ReaderAt, size int64) string
 
 // SummarizeAhead makes the summaries that the Listings call for, until ctx ends. It rests
 // throughout a catch-up or while the disk is nearly full.
-func (r *Replica) SummarizeAhead(ctx context.Context, summarize Summarizer) {
+func (r *Store) SummarizeAhead(ctx context.Context, summarize Summarizer) {
 	work := func(l listed.Listing, from mailbox.UID) (next mailbox.UID, more bool) {
 		var entries []mailbox.Entry
-		_ = r.Peek(l.Account, func(a *ledger.Ledger) { // it fails only at a stop
+		_ = r.engine.Peek(l.Account, func(a *ledger.Ledger) { // it fails only at a stop
 			a.EntriesFrom(a.Folder(l.ID), from, summariesPerTurn, func(e *mailbox.Entry, _ uint64) { entries = append(entries, *e) })
 		})
 		if len(entries) == 0 {
@@ -56,14 +54,19 @@ func (r *Replica) SummarizeAhead(ctx context.Context, summarize Summarizer) {
 		return entries[len(entries)-1].UID + 1, len(entries) == summariesPerTurn
 	}
 	allowance := rate.NewLimiter(summaryShare*rate.Limit(time.Second), int(summaryBurst))
-	for await(ctx, r.listings.Due()) == nil {
+	for {
+		select {
+		case <-r.opts.Listings.Due():
+		case <-ctx.Done():
+			return
+		}
 		for pause, due := summaryPause, true; due && sleep.For(ctx, pause); {
-			if r.CatchingUp() || !r.opts.Bodies.RoomForSummaries() {
+			if r.engine.CatchingUp() || !r.opts.Bodies.RoomForSummaries() {
 				pause = summaryPause
 				continue
 			}
 			began := time.Now()
-			due, pause = r.listings.Turn(work), 0
+			due, pause = r.opts.Listings.Turn(work), 0
 			for owed := time.Since(began); owed > 0; owed -= summaryBurst { // the limiter grants no more at once
 				pause = allowance.ReserveN(time.Now(), int(min(owed, summaryBurst))).Delay()
 			}
@@ -72,7 +75,7 @@ func (r *Replica) SummarizeAhead(ctx context.Context, summarize Summarizer) {
 }
 
 // summarizeSome reads a body once for all the kinds that it lacks. One that isn't here is left to whoever lists it.
-func (r *Replica) summarizeSome(ctx context.Context, l listed.Listing, entries []mailbox.Entry, summarize Summarizer) {
+func (r *Store) summarizeSome(ctx context.Context, l listed.Listing, entries []mailbox.Entry, summarize Summarizer) {
 	bodies, lacks := r.opts.Bodies, map[mailbox.UID][]backend.SummaryKind{}
 	for kind, from := range l.From {
 		first := slices.IndexFunc(entries, func(e mailbox.Entry) bool { return e.UID >= from })
@@ -84,7 +87,7 @@ func (r *Replica) summarizeSome(ctx context.Context, l listed.Listing, entries [
 		}
 	}
 	unread := slices.DeleteFunc(slices.Clone(entries), func(e mailbox.Entry) bool { return lacks[e.UID] == nil })
-	bodies.Skim(contentsOf(unread), func(i int, text io.ReaderAt) bool {
+	bodies.Skim(replica.ContentsOf(unread), func(i int, text io.ReaderAt) bool {
 		e := unread[i]
 		for _, kind := range lacks[e.UID] {
 			summary := summarize(kind, untilDone{ctx, text}, e.Size)
