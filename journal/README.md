@@ -212,6 +212,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [The history checker](history-checker.md) | Holding what clients saw to the promises. **Partly superseded by** [The second design](second-design.md). |
 | [One step](one-step.md) | The server and the simulator carry out the same `Ready`. Where they had drifted, and what outsiders may do with an account. |
 | [The seams of storage](storage-seams.md) | Pebble behind `meta`, syncs behind `Journal`, and the cuts that were left. |
+| [The seams of the replica](seams-of-the-replica.md) | Workers behind an `Engine`, safety as a sum of debts, and why deliveries stayed. |
 | [Sorting the packages and the tests](sorting-the-tests.md) | Stories in nine packages by subject: under the race detector the longest takes 238 s of 860. Why `auth` stays whole. |
 | [Cures that cost more](cures-that-cost-more.md) | Five attempts that were worse than their bugs. |
 | [The benchmark's clock](benchmark-clock.md) | Telling from outside when a pair has caught up. |
