@@ -52,7 +52,7 @@ The first stories hung: that wait was under a `sync.Mutex`, for which the fake c
 | The same folder, after 34,816 messages while apart | the same UIDVALIDITY; 69,633 shown, and the survivor at 140,805 or 209,921 |
 | 200,000 messages on a link, a thousand a call, on the fake clock | no wait over 3 s, and one UIDVALIDITY |
 | The same on real processes, a hundred to an APPEND | the longest took 0.17 s; one UIDVALIDITY |
-| A raise behind 16,000 changes on a link of 25 KB/s | up to 8 s in some runs at first, and now under 3 s ([UL1](bugs/UL1-a-raise-waits-on-a-narrow-link.md)) |
+| A raise behind 16,000 changes on a link of 25 KB/s | up to 8 s in some runs at first, and now 3.3 s at most, in 2 of 200 ([UL1](bugs/UL1-a-raise-waits-on-a-narrow-link.md)) |
 
 That last test at first uploaded 20,000 messages over 10 KB/s, and waited 11 s. I took that for a raise in a queue. With an allowance of eight million it waited 15 s: the upload was only faster than the link.
 

@@ -610,6 +610,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [P80](P80-a-backups-copy-of-the-log-is-overtaken.md) | fixed | a backup's copy of the log is overtaken |
 | [PC1](PC1-a-crash-hides-a-move-from-the-junk-hook.md) | fixed | After a crash, moves to Junk stand that the Junk hook never hears of |
 | [PC2](PC2-a-power-cut-after-init-empties-the-pairs-key.md) | fixed | A power cut soon after `twinbox init` leaves the pair's key and configuration empty |
+| [PC3](PC3-deleted-mail-goes-with-a-disk-in-a-catch-up.md) | fixed | deleted mail, held mail too, went with a disk that was lost in a catch-up, though a stand-in had it |
 | [PR1](PR1-pruning-during-an-outage.md) | fixed | a moment of 404s made the follower prune what its history needed |
 | [PR2](PR2-a-slow-line-never-finished-a-pack.md) | fixed | on a line under 1.9 Mbit/s, no pack ever reached the bucket |
 | [PR3](PR3-an-empty-key-meant-no-encryption.md) | fixed | `backup --encrypt-to ""` wrote all mail in clear text |
@@ -727,6 +728,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RS2](RS2-peers-folder-never-read.md) | fixed | a side with no stand-in of its own never read its peer's folder |
 | [RS3](RS3-lodged-move-without-a-bin.md) | fixed | with no bin, a lost disk's move could not rescue what the peer had deleted |
 | [RS4](RS4-overruled-move-rescued-into-inbox.md) | fixed | a message that the surviving side had filed came back in INBOX |
+| [RS5](RS5-deleted-folder-went-unnoticed.md) | fixed | a stand-in's folder that was deleted under its server still counted as the second copy |
+| [RS6](RS6-missing-stream-ended-the-alarm.md) | fixed | status said OK though a lost disk's earlier stream was missing |
+| [RS7](RS7-drill-read-by-a-new-disk.md) | fixed | a drill's deletion got in once the reader's disk was replaced |
 | [RT2](RT2-a-rebuild-pinned-every-delivery.md) | fixed | after a rebuild, all mail of that time left a record for good when it was deleted |
 | [RX1](RX1-restored-mail-is-deleted-when-it-comes-back.md) | fixed | restored mail is deleted when it comes back from another account |
 | [RX2](RX2-shielding-revives-and-doubles-restored-mail.md) | fixed | shielding restored mail from a guest revives it, doubles it, or undoes a move |
@@ -851,7 +855,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [U11](U11-one-bit-drops-the-log.md) | fixed | one bit in Pebble's log made a recovery drop all logs |
 | [UG1](UG1-a-hold-from-1-0-0-opens-old-mail-to-a-new-owner.md) | fixed | An account that 1.0.0 put on hold opens its old owner's mail to whoever is given that name after the upgrade |
 | [UG2](UG2-an-import-deletes-scripts-unsaved-and-says-0-changes.md) | fixed | A repeated `import imap --sieve` deletes an account's scripts with no copy and no note, and says "0 changes" |
-| [UL1](UL1-a-raise-waits-on-a-narrow-link.md) | fixed | on a narrow link, a folder at its limit waits over 3 s for its raise |
+| [UL1](UL1-a-raise-waits-on-a-narrow-link.md) | partly fixed | on a narrow link, a folder at its limit waits over 3 s for its raise |
 | [UP1](UP1-a-hold-was-lost-through-1-0-0.md) | fixed | a hold that had passed through 1.0.0 was not obeyed |
 | [UP2](UP2-an-import-copied-the-masters-mail.md) | fixed | through nginx, `import imap --master` gave every account the master's mail |
 | [UP3](UP3-a-deleted-parent-stopped-the-import.md) | fixed | a deleted folder with a subfolder failed every import of its account |

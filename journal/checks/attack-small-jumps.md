@@ -1,7 +1,7 @@
 # An attack on small jumps
 
 An independent reading of [small jumps](../small-jumps.md) and [the registrar](../the-registrar.md), with runs on real processes. It found [RG1](../bugs/RG1-a-jump-misses-a-renamed-folders-import.md),
-cured [UL1](../bugs/UL1-a-raise-waits-on-a-narrow-link.md), and cured [SJ1](../bugs/SJ1-a-lost-declarers-withdrawn-uid-comes-back.md) for a side whose witness is left.
+nearly cured [UL1](../bugs/UL1-a-raise-waits-on-a-narrow-link.md), and cured [SJ1](../bugs/SJ1-a-lost-declarers-withdrawn-uid-comes-back.md) for a side whose witness is left.
 
 ## On real processes
 Each run compared every UIDNEXT with the highest that a client had seen under that UIDVALIDITY.

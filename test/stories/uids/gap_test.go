@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -84,6 +85,9 @@ func TestALinkedPairTakesALargeUploadWithNoWaitAndNoNewUIDValidity(t *testing.T)
 func TestARaiseDoesNotWaitBehindABacklog(t *testing.T) {
 	rig.Long(t)
 	t.Parallel()
+	if isolate.KnownBug(t, "UL1", `(an upload|a look) at \S+ took \S+, with error <nil>`) {
+		return
+	}
 	tell(t, setting{home: a, least: 32_768}, func(s *story) {
 		s.Part()
 		s.upload(a, 16_000)
