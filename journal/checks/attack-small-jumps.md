@@ -34,3 +34,5 @@ Each run compared every UIDNEXT with the highest that a client had seen under th
 | A rehearsal ignores `Bounds`. | Rightly, but nothing then checked them. Now a side must count on none that its rebuilt peer lacks, by either way. |
 | One new UIDVALIDITY is excused until the next link. | Right to count by links. But it remembered only the last folder, so two could take turns. It now remembers all. |
 | The outage act left no verdict on its way if the declarer was to be lost. | That hid more than SJ1 needs. It now does so only if the witness is lost too. |
+
+The simulator's witness had kept no withdrawals, and now does. At first it dropped them at a meeting, which the store never does: seed 1940 then showed SJ1 after a link that lasted 30 ms.

@@ -346,7 +346,7 @@ func (s *server) meet(theirs protocol.Hello) {
 		return
 	}
 	*met.Position(), met.Age, met.Highest = *s.disk.Position(), s.disk.Age, s.disk.Highest
-	met.Clear = met.Clear && s.disk.Clear
+	met.Clear, met.Withdrew = met.Clear && s.disk.Clear, s.disk.Withdrew
 	s.w.noteMisled(e.hello, theirs, met)
 	if s.doubted && met.Birth == s.disk.Birth {
 		if e.far.knew > s.copied {
