@@ -54,5 +54,7 @@ The start's order changed a little. The clock's record is now read before the li
 All that it must replace is in `deleted/catchup.go` and `offer.go`. It learns that an account is behind from `BinChanged`, and holds back "safe" with `OwesDeleted`.
 If deleted mail travels with the account's records, that debt can go, and nothing in `replica` reads the bins' lists.
 
-## Not done
-The words "spare", "hold" and "claim" keep their several meanings. "Spare" is also the runbook's word for a refused machine, so to change it in the code alone would make two words for one thing.
+## Words
+An old machine's "bequest" is now its hand-over, a moved message's "spare" is a duplicate, and the replica's `spare` is `earlyBodies`. The rest of the plan's words were not taken.
+"Spare" is the runbook's word for a refused machine, so "stranger" in the code alone would make two words for one thing. "Lock" for a MOVE's claim would be a second meaning, beside a locked account.
+"Suspended", for an account in doubt, has yet to be done.

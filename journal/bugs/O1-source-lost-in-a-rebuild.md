@@ -10,7 +10,7 @@
 - **Test:** the tests marked `Bug O1` (`stories`, `cmd/twinbox`), `gap_test.go` (`stories`, `protocol`), and the simulator's act in `gaps.go`.
 - **Limits:** see [O9](O9-right-disks-emptied.md) for the deletions that nobody remembers. What a machine handed over under 101206c is not offered again, as that build kept no record of it.
 - **Attack:** the case itself held, on real processes too, as did accounts that had moved since the backup. What broke was that a replaced machine handed its mail over once, to one disk, and never again if that was lost before its peer had the mail. See [the check](../checks/attack-gaps.md).
-- **The hand-over:** the machine's log stays whole, so each account remembers which part it has handed over (`ledger/bequest.go`), and the outbox keeps those lines for a recovery. Each visit asks whether the host has still heard the last line. If not, or if the machine is reinstated, it offers that part again, and the record of heard changes filters it. The host passes each inherited message on with the position that it came from, so a successor that got only half revives nothing.
+- **The hand-over:** the machine's log stays whole, so each account remembers which part it has handed over (`ledger/handover.go`), and the outbox keeps those lines for a recovery. Each visit asks whether the host has still heard the last line. If not, or if the machine is reinstated, it offers that part again, and the record of heard changes filters it. The host passes each inherited message on with the position that it came from, so a successor that got only half revives nothing.
   A visit ends with the question whether the host's peer has all that the host has, bodies too. Status says "switch it off" only after a yes, and never if a recovery has lost some of the machine's records: it then says to keep the disk.
   That costs a round trip for each such account at each visit, and new tags in the head, the queue, the log and the bequest. The machine is needed until the pair is linked and has caught up, on this release.
   Tests: `TestAReplacedMachine...` (`stories`, `cmd/twinbox`), `TestAHandOverAfterALostDisk...` (`stories`), `TestMailThatWasHalfPassedOn...` and `TestAMachineWhoseMetadata...` (`merge`). See [the check](../checks/attack-late-disks.md).

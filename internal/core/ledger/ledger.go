@@ -103,7 +103,7 @@ type Head struct {
 	Heard              Heard
 	HeardForgotten     uint64 // where the log stood when that record was last dropped, or lost
 	Omissions          int64  // how many messages are exceptions to that; see omissions.go
-	Bequest            Bequest
+	HandOver           HandOver
 	Proposals          []Proposal
 	VersionsFrom       uint64   // our lines from here on keep their subjects; 0 until one does
 	TreeChanged        Position // our last line about a folder, or the rights to one
@@ -186,7 +186,7 @@ func (h *Head) queued() *Due {
 	if !h.Dirty() && h.Lacking.Messages == 0 && h.PeerLacks.Messages == 0 && len(h.Batches) == 0 {
 		return nil
 	}
-	return &Due{h.Backlog, h.Lacking, h.PeerLacks, h.Mark > h.Confirmed, h.Refilling && h.Awaited[In].Messages == 0, h.Bequest.Last.Seq != 0}
+	return &Due{h.Backlog, h.Lacking, h.PeerLacks, h.Mark > h.Confirmed, h.Refilling && h.Awaited[In].Messages == 0, h.HandOver.Last.Seq != 0}
 }
 
 // Due is why an account is in the queue.
@@ -255,7 +255,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Int(c, 81, &h.LastBatch)
 	codec.Int(c, 90, &h.Reborn)
 	codec.Int(c, 91, &h.Renewed)
-	codec.Nested(c, 95, &h.Bequest)
+	codec.Nested(c, 95, &h.HandOver)
 	codec.Int(c, 110, &h.Extra)
 	codec.Nested(c, 120, &h.Bin)
 	codec.Bool(c, 130, &h.UIDLsIndexed)

@@ -277,7 +277,7 @@ func TestMailThatWasHalfPassedOnIsNeitherLostNorRevived(t *testing.T) {
 	changes, through := old.ChangesAfter(old.Ledger.Stored, 1000)
 	host.Inherit(changes)
 	backlog := old.Ledger.Backlog
-	old.Ledger.Bequeath(through, changes[len(changes)-1].Position)
+	old.Ledger.NoteHandOver(through, changes[len(changes)-1].Position)
 	for successor.Ledger.Messages == 0 {
 		passed, through := host.ChangesAfter(host.Ledger.Stored, 1)
 		successor.Merge(passed)
@@ -285,7 +285,7 @@ func TestMailThatWasHalfPassedOnIsNeitherLostNorRevived(t *testing.T) {
 	}
 	successor.Ledger.Forget(successor.Ledger.Message(mailbox.ID{1})) // as when it is deleted, and its tombstone pruned
 
-	if successor.Ledger.HasHeard(old.Ledger.Bequest.Last) {
+	if successor.Ledger.HasHeard(old.Ledger.HandOver.Last) {
 		t.Fatal("the machine would not offer the rest again")
 	}
 	if old.Ledger.Reclaim(); old.Ledger.Backlog != backlog {
@@ -303,7 +303,7 @@ func TestAMachineWhoseMetadataWasRecoveredStillHandsOverAgain(t *testing.T) {
 	old, recovered, successor := emptyAccount(1), emptyAccount(2), emptyAccount(3)
 	takeMail(t, old, 1)
 	changes, through := old.ChangesAfter(old.Ledger.Stored, 1000)
-	old.Ledger.Bequeath(through, changes[len(changes)-1].Position)
+	old.Ledger.NoteHandOver(through, changes[len(changes)-1].Position)
 	recovered.Ledger.Recover(old.Ledger, nil, 0, 0)
 	recovered.Ledger.Reclaim()
 	changes, _ = recovered.ChangesAfter(recovered.Ledger.Stored, 1000)

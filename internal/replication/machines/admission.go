@@ -121,7 +121,7 @@ func (k reckoning) refusal() error {
 }
 
 // reckon is the host's end of askLeave.
-func (r *Machines) reckon(k *reckoning, b bequest, spare *protocol.Disk) (ok bool) {
+func (r *Machines) reckon(k *reckoning, b handOver, spare *protocol.Disk) (ok bool) {
 	if !b.asksLeave {
 		r.engine.Nudge(b.account, func(in replica.Account) {
 			ok = in.Rules.Health() == merge.Sound
@@ -140,16 +140,16 @@ func (r *Machines) askLeave(v *peer.Visit, told *dismissal) (err error) {
 	if told.changes != RefuseChanges {
 		return nil
 	}
-	ask := func(b bequest) error {
+	ask := func(b handOver) error {
 		if err := v.Send(codec.Append(nil, &b)); err != nil {
 			return err
 		}
 		return hearYes(v)
 	}
 	err = r.eachAccount(r.store.Dirty, func(a *account) error {
-		return a.eachPartOfLog(func(log []merge.Change) error { return ask(bequest{account: a.name, weighed: log}) })
+		return a.eachPartOfLog(func(log []merge.Change) error { return ask(handOver{account: a.name, weighed: log}) })
 	})
-	last := bequest{asksLeave: true}
+	last := handOver{asksLeave: true}
 	if err == nil && r.opts.Accounts != nil {
 		last.commands, err = r.opts.Accounts.CountCommands(r.ctx)
 	}
@@ -162,7 +162,7 @@ func (r *Machines) askLeave(v *peer.Visit, told *dismissal) (err error) {
 // handOverLog confirms no line, as a visit that breaks off begins again. The host passes over those that it has.
 func (a *account) handOverLog(v *peer.Visit) error {
 	return a.eachPartOfLog(func(log []merge.Change) error {
-		if err := a.r.sendBequest(v, bequest{account: a.name, changes: log, isLog: true, clock: a.r.engine.ReadClock().Record}); err != nil {
+		if err := a.r.sendHandOver(v, handOver{account: a.name, changes: log, isLog: true, clock: a.r.engine.ReadClock().Record}); err != nil {
 			return err
 		}
 		return hearYes(v)
@@ -175,7 +175,7 @@ func (a *account) eachPartOfLog(do func([]merge.Change) error) error {
 	for more := true; more; {
 		var log []merge.Change
 		_, err := a.step(func(in replica.Account) {
-			log, through = in.Rules.LateChangesAfter(max(through, in.Ledger.Stored), bequestChanges)
+			log, through = in.Rules.LateChangesAfter(max(through, in.Ledger.Stored), changesAtOnce)
 			more = through < in.Ledger.Own
 		})
 		if err == nil && len(log) > 0 {

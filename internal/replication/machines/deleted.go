@@ -14,31 +14,31 @@ import (
 // Mail that came and went while a machine was alone is in no bin but its own. So if it is replaced, it offers
 // all its deleted mail, beginning with the accounts that its host has under a legal hold.
 
-// bequeathBins reports whether both of the pair's disks have all that they want of it.
-func (r *Machines) bequeathBins(v *peer.Visit, told *dismissal) (onBoth bool, _ error) {
+// handOverBins reports whether both of the pair's disks have all that they want of it.
+func (r *Machines) handOverBins(v *peer.Visit, told *dismissal) (onBoth bool, _ error) {
 	if r.handedOver.Load() { // each offer has the pair read the bodies
 		return true, nil
 	}
 	onBoth = true
 	for _, name := range told.held {
-		_, taken, err := r.bequeathBin(v, name, 0)
+		_, taken, err := r.handOverBin(v, name, 0)
 		if err != nil {
 			return false, err
 		}
 		onBoth = onBoth && taken
 	}
-	taken, err := r.bequeathUnheld(v, told.held)
+	taken, err := r.handOverUnheld(v, told.held)
 	return onBoth && taken, err
 }
 
-// bequeathed is how far a replaced machine has got with the bins that are under no hold. Only its visits use it.
-type bequeathed struct {
+// binsHandedOver is how far a replaced machine has got with the bins that are under no hold. Only its visits use it.
+type binsHandedOver struct {
 	onBoth  map[string]uint64 // by account, the last serial
 	offered bool              // it has been through them all once
 }
 
-// bequeathUnheld goes on from where the last visit ended. A host that is apart is offered it all only once.
-func (r *Machines) bequeathUnheld(v *peer.Visit, held []string) (onBoth bool, _ error) {
+// handOverUnheld goes on from where the last visit ended. A host that is apart is offered it all only once.
+func (r *Machines) handOverUnheld(v *peer.Visit, held []string) (onBoth bool, _ error) {
 	var names []string
 	for state := range ledger.BinStates {
 		bins, err := r.store.Bins(state, math.MaxInt64)
@@ -49,9 +49,9 @@ func (r *Machines) bequeathUnheld(v *peer.Visit, held []string) (onBoth bool, _ 
 			names = append(names, bin.Account)
 		}
 	}
-	done, onBoth := &r.bequeathed, true
+	done, onBoth := &r.binsHandedOver, true
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return slices.Contains(held, name) }) {
-		through, taken, err := r.bequeathBin(v, name, done.onBoth[name])
+		through, taken, err := r.handOverBin(v, name, done.onBoth[name])
 		done.onBoth[name], onBoth = through, onBoth && taken
 		if err != nil || !taken && done.offered {
 			return false, err
@@ -61,11 +61,11 @@ func (r *Machines) bequeathUnheld(v *peer.Visit, held []string) (onBoth bool, _ 
 	return onBoth, nil
 }
 
-// bequeathBin offers an account's messages after a serial, and returns how far both disks have them.
-func (r *Machines) bequeathBin(v *peer.Visit, name string, after uint64) (through uint64, onBoth bool, err error) {
+// handOverBin offers an account's messages after a serial, and returns how far both disks have them.
+func (r *Machines) handOverBin(v *peer.Visit, name string, after uint64) (through uint64, onBoth bool, err error) {
 	through, onBoth = after, true
 	err = r.opts.Bins.EachPage(r.ctx, name, after, func(page []ledger.Binned) error {
-		b := bequest{account: name, deleted: page}
+		b := handOver{account: name, deleted: page}
 		for _, m := range page {
 			b.offer = append(b.offer, offered{m.Content})
 		}
@@ -80,7 +80,7 @@ func (r *Machines) bequeathBin(v *peer.Visit, name string, after uint64) (throug
 }
 
 // inheritBin is the host's end. It leaves out what neither machine can read.
-func (r *Machines) inheritBin(v *peer.Visit, b bequest) (onBoth bool, _ error) {
+func (r *Machines) inheritBin(v *peer.Visit, b handOver) (onBoth bool, _ error) {
 	picked, sure := r.opts.Bins.PickLate(b.account, b.deleted)
 	if !sure {
 		return false, nil

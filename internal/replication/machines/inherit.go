@@ -17,7 +17,7 @@ import (
 // How a side takes what a replaced machine hands over. That machine runs replaced.go.
 
 // takeFromReplaced is the host's end.
-func (r *Machines) takeFromReplaced(v *peer.Visit, b bequest, visitor *protocol.Disk, told *dismissal, began replica.Standing) (taken bool, err error) {
+func (r *Machines) takeFromReplaced(v *peer.Visit, b handOver, visitor *protocol.Disk, told *dismissal, began replica.Standing) (taken bool, err error) {
 	switch {
 	case b.former != nil:
 		return true, r.engine.KeepCopy(b.former)
@@ -103,8 +103,8 @@ func (r *Machines) receiveBody(v *peer.Visit, id mailbox.ContentID) (*body.Pin, 
 	return pin, err
 }
 
-// inherit stores a bequest, unless our own records of the account are being rebuilt. If the account has left, the status names its mail.
-func (r *Machines) inherit(v *peer.Visit, b bequest, rule func(*merge.Account, []merge.Change)) (taken bool, err error) {
+// inherit stores a hand-over, unless our own records of the account are being rebuilt. If the account has left, the status names its mail.
+func (r *Machines) inherit(v *peer.Visit, b handOver, rule func(*merge.Account, []merge.Change)) (taken bool, err error) {
 	for _, id := range b.bodies() {
 		pin, err := r.receiveBody(v, id)
 		if err != nil {
@@ -130,7 +130,7 @@ func (r *Machines) inherit(v *peer.Visit, b bequest, rule func(*merge.Account, [
 	return taken, r.store.Wait(ticket)
 }
 
-// bodyFrames reads one body of a bequest.
+// bodyFrames reads one body of a hand-over.
 type bodyFrames struct {
 	visit *peer.Visit
 	left  []byte

@@ -86,15 +86,15 @@ type Machines struct {
 	log    *slog.Logger
 	ctx    context.Context // the engine's
 
-	refusals   refusals
-	bequeathed bequeathed
+	refusals       refusals
+	binsHandedOver binsHandedOver
 	// handedOver says that this machine has been replaced, and that both of the pair's disks had its mail when it last asked.
 	handedOver atomic.Bool
 }
 
 // New returns one that the replica has yet to start.
 func New(o Options) *Machines {
-	return &Machines{opts: o, engine: o.Engine, store: o.Store, log: o.Log, ctx: o.Engine.Context(), bequeathed: bequeathed{onBoth: map[string]uint64{}}}
+	return &Machines{opts: o, engine: o.Engine, store: o.Store, log: o.Log, ctx: o.Engine.Context(), binsHandedOver: binsHandedOver{onBoth: map[string]uint64{}}}
 }
 
 // Start implements replica.Worker.

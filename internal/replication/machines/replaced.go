@@ -18,18 +18,18 @@ import (
 )
 
 // A machine that is told at a visit that it was replaced (see protocol's machine.go) hands over its log:
-// a bequest and the bodies that it needs, which the host answers with yes once they are durable, and then the next.
+// a hand-over and the bodies that it needs, which the host answers with yes once they are durable, and then the next.
 // Facts cross before bodies, so the host may also lack bodies for facts that it has confirmed. Those it is offered, and picks from.
 // The host's disk may be lost before the successor has any of that. So each visit asks whether it has still heard what it took,
 // and ends with the question whether both disks have it all. Only then is the machine no longer needed.
 
 const (
-	bequestChanges = 64
-	bodyFrame      = 256 << 10 // a body is several, and then an empty one
+	changesAtOnce = 64
+	bodyFrame     = 256 << 10 // a body is several, and then an empty one
 )
 
-// bequest is a part of one account's log, or an offer of some of its bodies.
-type bequest struct {
+// handOver is a part of one account's log, or an offer of some of its bodies.
+type handOver struct {
 	account string
 	changes []merge.Change
 	offer   []offered
@@ -57,8 +57,8 @@ type bequest struct {
 	commands  int
 }
 
-// bodies returns those that follow the bequest, in order.
-func (b *bequest) bodies() (ids []mailbox.ContentID) {
+// bodies returns those that follow the hand-over, in order.
+func (b *handOver) bodies() (ids []mailbox.ContentID) {
 	for _, ch := range b.changes {
 		if ch.NeedsBody() && !slices.Contains(b.unreadable, offered{ch.Message.Content}) {
 			ids = append(ids, ch.Message.Content)
@@ -70,7 +70,7 @@ func (b *bequest) bodies() (ids []mailbox.ContentID) {
 	return ids
 }
 
-func (b *bequest) Code(c *codec.Coder) {
+func (b *handOver) Code(c *codec.Coder) {
 	codec.String(c, 1, &b.account)
 	codec.List(c, 2, &b.changes)
 	codec.List(c, 3, &b.offer)
@@ -107,7 +107,7 @@ func (r *Machines) visitAsReplaced(v *peer.Visit, asked *protocol.Disk, told *di
 		return err
 	}
 	err = replica.Each(r.ctx, r.store.Dirty, func(q store.Queued) error {
-		if err := r.bequeath(v, q.Account); err != nil || q.PeerLacks.Messages == 0 {
+		if err := r.handOverAccount(v, q.Account); err != nil || q.PeerLacks.Messages == 0 {
 			return err
 		}
 		return r.offerBodies(v, q.Account)
@@ -118,7 +118,7 @@ func (r *Machines) visitAsReplaced(v *peer.Visit, asked *protocol.Disk, told *di
 	if err := r.sayAllIsHandedOver(v); err != nil {
 		return err
 	}
-	onBoth, err := r.bequeathBins(v, told)
+	onBoth, err := r.handOverBins(v, told)
 	if !onBoth {
 		return err
 	}
@@ -136,7 +136,7 @@ func (r *Machines) askIfNeeded(v *peer.Visit) error {
 		r.handedOver.Store(false)
 		return nil
 	}
-	if err := v.Send(codec.Append(nil, &bequest{ends: true})); err != nil {
+	if err := v.Send(codec.Append(nil, &handOver{ends: true})); err != nil {
 		return err
 	}
 	onBoth, err := hear(v)
@@ -151,8 +151,8 @@ func (r *Machines) offerBodies(v *peer.Visit, name string) error {
 	if err := r.engine.Peek(name, func(l *ledger.Ledger) { all = l.Contents() }); err != nil {
 		return err
 	}
-	for ids := range slices.Chunk(all, bequestChanges) {
-		b := bequest{account: name}
+	for ids := range slices.Chunk(all, changesAtOnce) {
+		b := handOver{account: name}
 		for _, id := range ids {
 			b.offer = append(b.offer, offered{id})
 		}
@@ -165,7 +165,7 @@ func (r *Machines) offerBodies(v *peer.Visit, name string) error {
 }
 
 // makeOffer sends the bodies that the host picks. It answers with a byte for each, or with no.
-func (r *Machines) makeOffer(v *peer.Visit, b *bequest) (taken bool, _ error) {
+func (r *Machines) makeOffer(v *peer.Visit, b *handOver) (taken bool, _ error) {
 	if err := v.Send(codec.Append(nil, b)); err != nil {
 		return false, err
 	}
@@ -209,18 +209,18 @@ func (r *Machines) sendBody(v *peer.Visit, id mailbox.ContentID) error {
 	return errors.Join(r.readBody(id, v.Send), v.Send(nil))
 }
 
-// bequeath hands over one account's log, unless the host can't take it now.
-func (r *Machines) bequeath(v *peer.Visit, name string) error {
+// handOverAccount hands over one account's log, unless the host can't take it now.
+func (r *Machines) handOverAccount(v *peer.Visit, name string) error {
 	a := r.acquire(name)
 	defer a.release()
 	if err := a.reclaimUnheard(v); err != nil {
 		return err
 	}
 	for {
-		b, through := bequest{account: name, clock: r.engine.ReadClock().Record}, uint64(0)
+		b, through := handOver{account: name, clock: r.engine.ReadClock().Record}, uint64(0)
 		ticket, err := a.step(func(in replica.Account) {
 			if in.Standing.Replaced && in.Ledger.Stored < in.Ledger.Own {
-				b.changes, through = in.Rules.LateChangesAfter(in.Ledger.Stored, bequestChanges)
+				b.changes, through = in.Rules.LateChangesAfter(in.Ledger.Stored, changesAtOnce)
 			}
 		})
 		if err != nil || len(b.changes) == 0 {
@@ -230,13 +230,13 @@ func (r *Machines) bequeath(v *peer.Visit, name string) error {
 			return err
 		}
 		r.handedOver.Store(false)
-		if err := r.sendBequest(v, b); err != nil {
+		if err := r.sendHandOver(v, b); err != nil {
 			return err
 		}
 		if taken, err := hear(v); !taken {
 			return err
 		}
-		if ticket, err = a.step(func(in replica.Account) { in.Ledger.Bequeath(through, b.changes[len(b.changes)-1].Position) }); err != nil {
+		if ticket, err = a.step(func(in replica.Account) { in.Ledger.NoteHandOver(through, b.changes[len(b.changes)-1].Position) }); err != nil {
 			return err
 		}
 		r.store.After(ticket, func() {})
@@ -246,10 +246,10 @@ func (r *Machines) bequeath(v *peer.Visit, name string) error {
 // reclaimUnheard goes back to the start of what has been handed over, unless the host still has it. It passes over what it has heard.
 func (a *account) reclaimUnheard(v *peer.Visit) error {
 	var last ledger.Position
-	if _, err := a.step(func(in replica.Account) { last = in.Ledger.Bequest.Last }); err != nil || last.Seq == 0 {
+	if _, err := a.step(func(in replica.Account) { last = in.Ledger.HandOver.Last }); err != nil || last.Seq == 0 {
 		return err
 	}
-	if err := v.Send(codec.Append(nil, &bequest{account: a.name, taken: &last})); err != nil {
+	if err := v.Send(codec.Append(nil, &handOver{account: a.name, taken: &last})); err != nil {
 		return err
 	}
 	if heard, err := hear(v); heard || err != nil {
@@ -259,7 +259,7 @@ func (a *account) reclaimUnheard(v *peer.Visit) error {
 	return err
 }
 
-func (r *Machines) sendBequest(v *peer.Visit, b bequest) error {
+func (r *Machines) sendHandOver(v *peer.Visit, b handOver) error {
 	for _, ch := range b.changes {
 		m := ch.Message
 		if m == nil || m.Gone || m.Lost() || !ch.Creates && m.LastMove() == 0 {
@@ -330,7 +330,7 @@ func (r *Machines) sayAllIsHandedOver(v *peer.Visit) error {
 	if disk.Gaps.Offered == 0 || q.Changes+q.Messages > 0 {
 		return nil
 	}
-	if err := v.Send(codec.Append(nil, &bequest{former: &disk})); err != nil {
+	if err := v.Send(codec.Append(nil, &handOver{former: &disk})); err != nil {
 		return err
 	}
 	_, err := hear(v)

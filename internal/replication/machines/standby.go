@@ -92,7 +92,7 @@ func (r *Machines) handOverAsSpare(v *peer.Visit, asked *protocol.Disk, told *di
 	if err != nil {
 		return err
 	}
-	if err := v.Send(codec.Append(nil, &bequest{ends: true})); err != nil {
+	if err := v.Send(codec.Append(nil, &handOver{ends: true})); err != nil {
 		return err
 	}
 	if err := hearYes(v); err != nil {
@@ -139,8 +139,8 @@ func hearYes(v *peer.Visit) error {
 	return nil
 }
 
-// enquire sends a bequest that is answered with a frame, ahead of its yes or no.
-func enquire(v *peer.Visit, b bequest) ([]byte, error) {
+// enquire sends a hand-over that is answered with a frame, ahead of its yes or no.
+func enquire(v *peer.Visit, b handOver) ([]byte, error) {
 	if err := v.Send(codec.Append(nil, &b)); err != nil {
 		return nil, err
 	}
@@ -157,7 +157,7 @@ func (a *account) offerRestrictions(v *peer.Visit) error {
 		if left == nil {
 			left = in.Rules.Restrictions()
 		}
-		n := min(len(left), bequestChanges)
+		n := min(len(left), changesAtOnce)
 		notes, left = left[:n], left[n:]
 		return notes, len(left) > 0
 	})
@@ -166,7 +166,7 @@ func (a *account) offerRestrictions(v *peer.Visit) error {
 func (a *account) offerLoggedMail(v *peer.Visit) error {
 	var through uint64
 	return a.offerMail(v, func(in replica.Account) (mail []merge.Change, more bool) {
-		mail, through = in.Rules.LoggedMail(max(through, in.Ledger.Stored), bequestChanges)
+		mail, through = in.Rules.LoggedMail(max(through, in.Ledger.Stored), changesAtOnce)
 		return mail, through < in.Ledger.Own
 	})
 }
@@ -184,7 +184,7 @@ func (a *account) offerDoubtfulMail(v *peer.Visit) error {
 func (a *account) offerStoredMail(v *peer.Visit, doubtful bool) error {
 	var next mailbox.ID
 	return a.offerMail(v, func(in replica.Account) (mail []merge.Change, more bool) {
-		mail, next, more = in.Rules.MailFrom(next, bequestChanges, doubtful)
+		mail, next, more = in.Rules.MailFrom(next, changesAtOnce, doubtful)
 		return mail, more
 	})
 }
@@ -199,20 +199,20 @@ func (a *account) offerMail(v *peer.Visit, next func(replica.Account) ([]merge.C
 		if len(mail) == 0 {
 			continue
 		}
-		picks, err := enquire(v, bequest{account: a.name, listed: mail})
+		picks, err := enquire(v, handOver{account: a.name, listed: mail})
 		if err != nil || len(picks) != len(mail) {
 			return cmp.Or(err, codec.ErrMalformed)
 		}
 		if !slices.Contains(picks, 1) {
 			continue
 		}
-		b := bequest{account: a.name, clock: a.r.engine.ReadClock().Record}
+		b := handOver{account: a.name, clock: a.r.engine.ReadClock().Record}
 		for i, ch := range mail {
 			if picks[i] == 1 {
 				b.changes = append(b.changes, ch)
 			}
 		}
-		if err := a.r.sendBequest(v, b); err != nil {
+		if err := a.r.sendHandOver(v, b); err != nil {
 			return err
 		}
 		if err := hearYes(v); err != nil {
@@ -223,11 +223,11 @@ func (a *account) offerMail(v *peer.Visit, next func(replica.Account) ([]merge.C
 }
 
 func (a *account) disown(v *peer.Visit, changes Changes) error {
-	answer, err := enquire(v, bequest{account: a.name, wantsTree: true})
+	answer, err := enquire(v, handOver{account: a.name, wantsTree: true})
 	if err != nil {
 		return err
 	}
-	var tree bequest
+	var tree handOver
 	if err := errors.Join(codec.Decode(answer, &tree), a.r.store.Admit()); err != nil {
 		return err
 	}
@@ -243,7 +243,7 @@ func (a *account) disown(v *peer.Visit, changes Changes) error {
 }
 
 // takeFromSpare is the host's end.
-func (r *Machines) takeFromSpare(v *peer.Visit, b bequest, admitted admission, began replica.Standing) (sound bool, err error) {
+func (r *Machines) takeFromSpare(v *peer.Visit, b handOver, admitted admission, began replica.Standing) (sound bool, err error) {
 	switch {
 	case b.ends && admitted == toTakePlace:
 		return !r.engine.WithPeer(), nil
@@ -261,7 +261,7 @@ func (r *Machines) takeFromSpare(v *peer.Visit, b bequest, admitted admission, b
 		sound = in.Rules.Health() == merge.Sound
 		answer = in.Rules.Picks(b.listed)
 		if b.wantsTree {
-			answer = codec.Append(nil, &bequest{changes: in.Rules.TreeFacts()})
+			answer = codec.Append(nil, &handOver{changes: in.Rules.TreeFacts()})
 		}
 	})
 	return sound, v.Send(answer)

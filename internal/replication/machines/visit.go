@@ -122,10 +122,10 @@ func (r *Machines) host(v *peer.Visit) {
 		if visitor.Service != protocol.Replaced {
 			r.log.Warn("a machine that has been replaced is running again: told it so, and taking over the mail that only it has")
 		}
-		r.takeBequests(v, func(b bequest) (bool, error) { return r.takeFromReplaced(v, b, &visitor, &told, began) })
+		r.takeHandOvers(v, func(b handOver) (bool, error) { return r.takeFromReplaced(v, b, &visitor, &told, began) })
 	case told.admission != notAdmitted:
 		var count reckoning
-		r.takeBequests(v, func(b bequest) (bool, error) {
+		r.takeHandOvers(v, func(b handOver) (bool, error) {
 			r.turnAway(&visitor, v.Remote()) // it is still there, however long this takes
 			if len(b.weighed) > 0 || b.asksLeave {
 				return r.reckon(&count, b, &visitor), nil
@@ -163,14 +163,14 @@ func (r *Machines) receiveVisitor(visitor *protocol.Disk, from peer.Remote) (tol
 	return told, err
 }
 
-// takeBequests answers each with whether it was taken, until the visit ends.
-func (r *Machines) takeBequests(v *peer.Visit, take func(bequest) (bool, error)) {
+// takeHandOvers answers each with whether it was taken, until the visit ends.
+func (r *Machines) takeHandOvers(v *peer.Visit, take func(handOver) (bool, error)) {
 	for {
 		frame, err := v.Receive()
 		if err != nil {
 			return
 		}
-		var b bequest
+		var b handOver
 		taken, err := false, codec.ErrMalformed
 		if codec.Decode(frame, &b) == nil && !strings.ContainsRune(b.account, 0) {
 			taken, err = take(b)

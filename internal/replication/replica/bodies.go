@@ -213,8 +213,8 @@ func (l *link) obtain(ctx context.Context, ids []mailbox.ContentID, urgent bool)
 	return true, err
 }
 
-// spare keeps bodies that no message names yet from being collected.
-type spare struct {
+// earlyBodies keeps bodies that no message names yet from being collected.
+type earlyBodies struct {
 	mu     sync.Mutex
 	paused bool
 	until  atomic.Int64 // the moment up to which bodies that came ahead of their messages wait for them
@@ -227,30 +227,30 @@ const earlyPatience = 5 * time.Minute
 func (l *link) noteEarlyBodies() {
 	select {
 	case <-l.current:
-		l.r.spare.until.Store(0)
+		l.r.early.until.Store(0)
 	default:
 		if l.carrier.Offered() {
-			l.r.spare.until.Store(int64(l.r.now() + earlyPatience))
+			l.r.early.until.Store(int64(l.r.now() + earlyPatience))
 		}
 	}
 }
 
-// spareBodies pauses collection while a catch-up or a rebuild is about to need
+// keepEarlyBodies pauses collection while a catch-up or a rebuild is about to need
 // such bodies. That only saves sending them again, so a full disk comes first.
-func (r *Replica) spareBodies() {
-	r.spare.mu.Lock()
-	defer r.spare.mu.Unlock()
+func (r *Replica) keepEarlyBodies() {
+	r.early.mu.Lock()
+	defer r.early.mu.Unlock()
 	s := r.state.Load()
 	if s.link != nil {
 		s.link.noteEarlyBodies()
 	}
-	pause := (int64(r.now()) < r.spare.until.Load() || s.self.Fill.Unfilled()) && !r.opts.Bodies.Full()
-	if pause && !r.spare.paused {
+	pause := (int64(r.now()) < r.early.until.Load() || s.self.Fill.Unfilled()) && !r.opts.Bodies.Full()
+	if pause && !r.early.paused {
 		r.opts.Bodies.Pause()
-	} else if !pause && r.spare.paused {
+	} else if !pause && r.early.paused {
 		r.opts.Bodies.Resume()
 	}
-	r.spare.paused = pause
+	r.early.paused = pause
 }
 
 // pull is Carrier.Fetch for bodies whose facts are stored here. One whose pin is nil has become lost.

@@ -2,39 +2,39 @@ package ledger
 
 import "twinbox.dev/twinbox/internal/core/codec"
 
-// Bequest is the part of its log that a replaced machine has handed over. One disk took that, and may be lost
+// HandOver is the part of its log that a replaced machine has handed over. One disk took that, and may be lost
 // before its peer has it. The machine agrees on nothing more, so its log stays whole, and it can offer those lines again.
-type Bequest struct {
+type HandOver struct {
 	After uint64   // where Stored stood before
 	Last  Position // the last line, or zero if there is none
 }
 
 // Code implements codec.Record.
-func (b *Bequest) Code(c *codec.Coder) {
+func (b *HandOver) Code(c *codec.Coder) {
 	codec.Int(c, 1, &b.After)
 	codec.Nested(c, 2, &b.Last)
 }
 
-// Bequeath is Confirm for a replaced machine. last is the last line that it has handed over.
-func (l *Ledger) Bequeath(seq uint64, last Position) {
-	if l.Bequest.Last.Seq == 0 {
-		l.Bequest.After = l.Stored
+// NoteHandOver is Confirm for a replaced machine. last is the last line that it has handed over.
+func (l *Ledger) NoteHandOver(seq uint64, last Position) {
+	if l.HandOver.Last.Seq == 0 {
+		l.HandOver.After = l.Stored
 	}
-	l.Bequest.Last = last
+	l.HandOver.Last = last
 	l.Confirm(seq)
 }
 
 // passedOn is how much of the log will never be offered again, and so needs no second copy.
 func (l *Ledger) passedOn() uint64 {
-	if l.Bequest.Last.Seq == 0 {
+	if l.HandOver.Last.Seq == 0 {
 		return l.Stored
 	}
-	return max(l.Bequest.After, l.Covered)
+	return max(l.HandOver.After, l.Covered)
 }
 
-// Reclaim counts all that has been bequeathed as still to be stored.
+// Reclaim counts all that has been handed over as still to be stored.
 func (l *Ledger) Reclaim() {
-	if l.Bequest.Last.Seq == 0 {
+	if l.HandOver.Last.Seq == 0 {
 		return
 	}
 	after := l.passedOn()
@@ -44,5 +44,5 @@ func (l *Ledger) Reclaim() {
 		}
 		return ch.Seq < l.Stored
 	})
-	l.Stored, l.Bequest = after, Bequest{}
+	l.Stored, l.HandOver = after, HandOver{}
 }
