@@ -47,10 +47,7 @@ type warnedSide struct {
 	accounts *auth.Accounts
 }
 
-const (
-	levelMemo = "quota level"
-	keepLevel = 365 * 24 * time.Hour
-)
+const keepLevel = 365 * 24 * time.Hour
 
 func (s warnedSide) Current() bool {
 	status := s.Status()
@@ -64,20 +61,20 @@ func (s warnedSide) AtHome(key string) (auth.Account, bool) {
 	return s.accounts.WithKey(key)
 }
 
-func (s warnedSide) NotedLevel(key string) (level int, noted bool) {
+func (s warnedSide) NotedLevel(key, note string) (level int, noted bool) {
 	_ = s.Consult(key, func(a replica.Reader) { // it fails only once the store is closed
-		n, err := strconv.Atoi(a.Jotted(levelMemo))
+		n, err := strconv.Atoi(a.Jotted(note))
 		level, noted = n, err == nil
 	})
 	return level, noted
 }
 
-func (s warnedSide) NoteLevel(ctx context.Context, key string, level int) error {
+func (s warnedSide) NoteLevel(ctx context.Context, key, note string, level int) error {
 	if _, here := s.accounts.WithKey(key); !here {
 		return nil
 	}
 	return s.Change(ctx, key, func(a replica.Editor) error {
-		a.Jot(levelMemo, strconv.Itoa(level), time.Now().Add(keepLevel).Unix())
+		a.Jot(note, strconv.Itoa(level), time.Now().Add(keepLevel).Unix())
 		return nil
 	})
 }

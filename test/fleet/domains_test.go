@@ -90,6 +90,9 @@ func TestCommandsTakeAWholeDomain(t *testing.T) {
 	h.refuses("quota *@none.test", "no account has the domain")
 	h.refuses("account set *@none.test --quota 1MiB", "no account has the domain")
 	h.refuses("account set *@acme.test --quota 2MiB --add-member nobody@acme.test", "nothing was changed")
+	for _, flag := range []string{"", " --dry-run"} { // Bug RA1: this domain has one account.
+		h.refuses("account set *@sub.acme.test --add-member nobody@acme.test"+flag, "nothing was changed: eve@sub.acme.test")
+	}
 	h.refuses("account remove *@acme.test", "no such account")
 
 	for name, s := range map[string]*pair.Server{"ann@acme.test": h.Pairs[0].B, "eve@sub.acme.test": h.Pairs[0].A, "bob@acme.test": h.Pairs[1].A} {

@@ -10,6 +10,10 @@ import (
 // that has had mail keeps the level that its user knows of in a note, which both sides have. Once the pair is current, its home side
 // holds each change against that. An account with no note, as after an upgrade or an import, is warned of nothing that it has passed.
 
+// The first level has a note of its own, which counts only while there is no other.
+// An old disk writes one too, and that must not replace the word of a warning which it has yet to hear of.
+const firstNote, knownNote = "first quota level", "quota level"
+
 const (
 	// checkAfter is time for the peer's warning, and its note, to cross.
 	checkAfter = time.Second
@@ -75,7 +79,7 @@ func (f *firstLevels) take() (byKey map[string]int) {
 func (w *Warnings) check(ctx context.Context) {
 	for key, level := range w.first.take() {
 		w.sendWaiting(ctx)
-		if _, noted := w.store.NotedLevel(key); !noted && !w.noteLevel(ctx, key, level) {
+		if _, noted := w.notedLevel(key); !noted && !w.noteLevel(ctx, key, firstNote, level) {
 			w.first.note(key, level)
 		}
 	}
@@ -97,7 +101,7 @@ func (w *Warnings) checkAccount(ctx context.Context, key string) {
 	if !ours {
 		return
 	}
-	known, noted := w.store.NotedLevel(key)
+	known, noted := w.notedLevel(key)
 	if !noted {
 		return
 	}
@@ -105,14 +109,21 @@ func (w *Warnings) checkAccount(ctx context.Context, key string) {
 	case level > known:
 		w.send(ctx, warning{key, a.Name, a.Quota, level})
 	case level < known:
-		w.noteLevel(ctx, key, level)
+		w.noteLevel(ctx, key, knownNote, level)
 	}
 }
 
-func (w *Warnings) noteLevel(ctx context.Context, key string, level int) (done bool) {
+func (w *Warnings) notedLevel(key string) (level int, noted bool) {
+	if level, noted = w.store.NotedLevel(key, knownNote); noted {
+		return level, true
+	}
+	return w.store.NotedLevel(key, firstNote)
+}
+
+func (w *Warnings) noteLevel(ctx context.Context, key, note string, level int) (done bool) {
 	ctx, cancel := context.WithTimeout(ctx, checkAfter) // an account that is set aside must not hold up the others
 	defer cancel()
-	err := w.store.NoteLevel(ctx, key, level)
+	err := w.store.NoteLevel(ctx, key, note, level)
 	if err != nil {
 		w.log.Debug("couldn't note an account's level of quota", "account", key, "error", err)
 	}

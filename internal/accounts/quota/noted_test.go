@@ -21,7 +21,7 @@ type side struct {
 	*Warnings
 	t        *testing.T
 	bytes    int64
-	note     *int
+	notes    map[string]int
 	behind   bool
 	warnings int
 }
@@ -36,13 +36,14 @@ func (s *side) AtHome(string) (auth.Account, bool)                       { retur
 func (s *side) Receive(context.Context, io.Reader) (backend.Body, error) { return letterBody{}, nil }
 func (s *side) Deliver(context.Context, backend.Delivery) error          { s.warnings++; return nil }
 
-func (s *side) NoteLevel(_ context.Context, _ string, level int) error { s.note = &level; return nil }
+func (s *side) NoteLevel(_ context.Context, _, note string, level int) error {
+	s.notes[note] = level
+	return nil
+}
 
-func (s *side) NotedLevel(string) (int, bool) {
-	if s.note == nil {
-		return 0, false
-	}
-	return *s.note, true
+func (s *side) NotedLevel(_, note string) (int, bool) {
+	level, noted := s.notes[note]
+	return level, noted
 }
 
 // start forgets all that is only in memory.
@@ -76,9 +77,17 @@ func (s *side) rest() *side {
 func (s *side) current(is bool) *side { s.behind = !is; return s }
 
 // peerWarns is the note that comes with the peer's warning.
-func (s *side) peerWarns() *side { s.note = new(80); return s }
+func (s *side) peerWarns() *side { s.notes[knownNote] = 80; return s }
 
-// Bug AC17. Bug ED2.
+// peerHadWarned is that note from before any of ours, so it replaces none.
+func (s *side) peerHadWarned() *side {
+	if _, ours := s.notes[knownNote]; ours {
+		return s
+	}
+	return s.peerWarns()
+}
+
+// Bug AC17. Bug ED2. Bug RA2.
 func TestMailThatPassesALevelTogetherWithThePeersIsWarnedOf(t *testing.T) {
 	for name, c := range map[string]struct {
 		story    func(*side)
@@ -92,11 +101,12 @@ func TestMailThatPassesALevelTogetherWithThePeersIsWarnedOf(t *testing.T) {
 		"apart":                          {func(s *side) { s.current(false).other(70).ours(7).rest().other(7).rest().current(true) }, 1},
 		"apart, with a restart":          {func(s *side) { s.current(false).other(70).ours(7).rest().start().other(7).current(true) }, 1},
 		"a rebuild brings back the old":  {func(s *side) { s.current(false).peerWarns().other(2).rest().other(85).rest().current(true) }, 0},
+		"an old disk takes mail":         {func(s *side) { s.current(false).ours(1).rest().other(85).peerHadWarned().current(true) }, 0},
 		"full before there were notes":   {func(s *side) { s.other(85).rest().ours(1).rest().other(1) }, 0},
 		"emptied, and filled again":      {func(s *side) { s.ours(85).rest().other(-15).rest().ours(7).other(7) }, 2},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			s := (&side{t: t}).start()
+			s := (&side{t: t, notes: map[string]int{}}).start()
 			if c.story(s); s.rest().warnings != c.warnings {
 				t.Errorf("%s: there are %d warnings, want %d", name, s.warnings, c.warnings)
 			}

@@ -27,8 +27,9 @@ type Store interface {
 	Current() bool
 	// AtHome returns an account of this pair, if this side is its home.
 	AtHome(key string) (auth.Account, bool)
-	NotedLevel(key string) (level int, noted bool)
-	NoteLevel(ctx context.Context, key string, level int) error
+	// NotedLevel and NoteLevel read and write one of an account's notes. Of two with one name, the later wins.
+	NotedLevel(key, note string) (level int, noted bool)
+	NoteLevel(ctx context.Context, key, note string, level int) error
 }
 
 // Warnings tells users that their accounts are filling up. A nil one tells nobody.
@@ -133,7 +134,7 @@ func (w *Warnings) send(ctx context.Context, next warning) {
 		w.log.Warn("couldn't deliver a quota warning", "account", next.name, "error", err)
 		return
 	}
-	if !w.noteLevel(ctx, next.key, next.level) {
+	if !w.noteLevel(ctx, next.key, knownNote, next.level) {
 		w.failed = time.Now()
 	}
 	w.log.Info("delivered a quota warning", "account", next.name, "percent", next.level)

@@ -76,6 +76,7 @@ func TestImport(t *testing.T) {
 		// Bug import.
 		{"our own mail keeps clear of the source's next", steps{from(7, 1), deliver}, "7: 1=1 65538=99", nil},
 		{"and keeps its UID when that comes", steps{from(7, 1), deliver, from(7, 2)}, "7: 1=1 65538=99 65539=2", nil},
+		{"but gives way once the source has come so far", steps{from(7, 1), deliver, from(7, 2, 65538)}, "7: 1=1 131075=99 131076=2 131077=65538", nil},
 		{"it does so after mail came here", steps{from(7, 1), deliver, from(8, 1, 2)}, "8: 1=1 2=2 65539=1 65540=99", nil},
 		{"our own UIDVALIDITY, unused", steps{from(inboxValidity, 1, 2)}, "3003: 1=1 2=2", nil},
 		{"our own UIDVALIDITY, used", steps{deliver, from(inboxValidity, 1, 2)}, "3003: 65539=99 65540=1 65541=2", nil},

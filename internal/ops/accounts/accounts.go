@@ -87,8 +87,8 @@ type Store interface {
 	Change(ctx context.Context, verb, name string, edit func(Editor) error) ([]Warning, error)
 	// Hear returns nil once no server has a command that the store lacks. why is what could go wrong otherwise.
 	Hear(ctx context.Context, name string, why roster.NeedsPeer) error
-	// Try is Editor.Set, and changes nothing.
-	Try(ctx context.Context, names []string, s auth.Settings) ([]Account, error)
+	// Try is Editor.Set for the names of a pattern, and changes nothing.
+	Try(ctx context.Context, pattern string, names []string, s auth.Settings) ([]Account, error)
 
 	// MayErase returns nil once the servers have said that a key is under no legal hold.
 	MayErase(ctx context.Context, key string) error

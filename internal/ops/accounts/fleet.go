@@ -21,8 +21,8 @@ type Fleet struct {
 }
 
 // Change implements Store.
-func (f Fleet) Change(ctx context.Context, verb, _ string, edit func(Editor) error) ([]Warning, error) {
-	e := &fleetEditor{Fleet: f, ctx: ctx}
+func (f Fleet) Change(ctx context.Context, verb, name string, edit func(Editor) error) ([]Warning, error) {
+	e := &fleetEditor{Fleet: f, ctx: ctx, pattern: name}
 	if err := onceHeard(ctx, func() error { return edit(e) }); err != nil {
 		return nil, err
 	}
@@ -44,10 +44,10 @@ func (Fleet) Hear(context.Context, string, roster.NeedsPeer) error { return nil 
 func (Fleet) Tell(context.Context, string, string) error { return nil }
 
 // Try implements Store.
-func (f Fleet) Try(ctx context.Context, names []string, s auth.Settings) (all []Account, _ error) {
+func (f Fleet) Try(ctx context.Context, pattern string, names []string, s auth.Settings) (all []Account, _ error) {
 	for _, name := range names {
 		a, err := f.Directory.Set(ctx, name, s, true)
-		if err != nil && len(names) > 1 {
+		if err != nil && isDomain(pattern) {
 			return nil, fmt.Errorf("nothing was changed: %s: %w", name, err)
 		} else if err != nil {
 			return nil, err
@@ -159,6 +159,7 @@ func (f Fleet) Pairs(ctx context.Context) (names []string, _ error) {
 type fleetEditor struct {
 	Fleet
 	ctx      context.Context
+	pattern  string
 	warnings []Warning
 }
 
@@ -175,15 +176,15 @@ func (e *fleetEditor) SetPassword(name string, p Password, enable bool) error {
 }
 
 func (e *fleetEditor) Set(names []string, s auth.Settings) (changed []Account, _ error) {
-	several := len(names) > 1
-	if several {
-		if _, err := e.Try(e.ctx, names, s); err != nil {
+	whole := isDomain(e.pattern)
+	if whole {
+		if _, err := e.Try(e.ctx, e.pattern, names, s); err != nil {
 			return nil, err
 		}
 	}
 	for _, name := range names {
 		a, err := e.Directory.Set(e.ctx, name, s, false)
-		if err != nil && several {
+		if err != nil && whole {
 			return changed, refuse(ErrUnfinished, "stopped at %s: %w", name, err)
 		} else if err != nil {
 			return nil, err

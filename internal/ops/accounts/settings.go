@@ -10,6 +10,8 @@ import (
 
 // A pattern is an account's name, or *@example.org for each account of a domain.
 
+func isDomain(pattern string) bool { return strings.Contains(pattern, "*") }
+
 // Set changes quotas, members or the services that accounts may use.
 func (c Commands) Set(ctx context.Context, pattern string, s auth.Settings, dryRun bool) (Result, error) {
 	if !dryRun {
@@ -19,7 +21,7 @@ func (c Commands) Set(ctx context.Context, pattern string, s auth.Settings, dryR
 	if err != nil {
 		return Result{}, err
 	}
-	tried, err := c.Store.Try(ctx, names, s)
+	tried, err := c.Store.Try(ctx, pattern, names, s)
 	return Result{Accounts: tried}, err
 }
 
@@ -29,7 +31,7 @@ func (c Commands) SetLock(ctx context.Context, pattern string, lock bool) (Resul
 	if lock {
 		verb = "lock"
 	}
-	if strings.Contains(pattern, "*") {
+	if isDomain(pattern) {
 		change = auth.ChangeDomainLock(lock)
 	}
 	return c.apply(ctx, verb, pattern, auth.Settings{Rules: change})
@@ -53,7 +55,7 @@ func (c Commands) RevokeApp(ctx context.Context, name, app string) (Result, erro
 }
 
 func (c Commands) setApp(ctx context.Context, verb, name, app, stored string) (Result, error) {
-	if strings.Contains(name, "*") {
+	if isDomain(name) {
 		return Result{}, refuse(ErrInvalid, "an app password is added or revoked for one account at a time")
 	}
 	return c.apply(ctx, verb, name, auth.Settings{Rules: auth.ChangeApp(app, stored)})

@@ -80,7 +80,7 @@ func (s Side) Tell(ctx context.Context, verb, name string) error {
 }
 
 // Try implements Store.
-func (s Side) Try(_ context.Context, names []string, settings auth.Settings) ([]Account, error) {
+func (s Side) Try(_ context.Context, _ string, names []string, settings auth.Settings) ([]Account, error) {
 	return s.set(names, settings, true)
 }
 
