@@ -12,4 +12,5 @@
 - **Cost:** One memo for each account that gets mail, if warnings are on, and one read a second of each account that is in use. A quota that is lowered now brings a warning.
   If the sides write an account's first memo at once, the lower may win, and a warning is repeated. On the same day the store keeps one.
   During an upgrade, an account whose home still runs 1.2.0 gets this warning only at its next change after that side is upgraded.
+  And 1.2.0 leaves no memo of its own warnings, so an upgraded home may repeat one. On the same day the store keeps one.
 - **Test:** `TestMailThatPassesALevelTogetherWithThePeersIsWarnedOf`, `TestALevelThatTheSidesPassTogetherWhileApartIsWarnedOf`.

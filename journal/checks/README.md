@@ -98,3 +98,4 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [The fixes after 1.2.0](fixes-after-1.2.md) | A reading of them, and of the checks that they changed. It found RX1 to RX3. |
 | [Small jumps](attack-small-jumps.md) | Limits, the registrar, upgrades and imports. It found RG1. |
 | [An attack on the stand-in](attack-stand-in.md) | What held on real processes, and the judge's excuses. It found RS1 to RS8. |
+| [Accounts, status and changed tests](accounts-and-changed-tests-after-1.2.md) | A test beside 1.2.0, and a second reading of checks. It found RA1 to RA3. |

@@ -39,3 +39,21 @@ func TestMailThatIsRestoredAloneNeverMeetsAGuestThatItsSideKnewNothingOf(t *test
 		}
 	}
 }
+
+// Bug RA3. The sides have met since the restore, so whoever shares the folder now has seen that mail in it.
+func TestRetellingShieldsNoMailThatWasSharedOnPurpose(t *testing.T) {
+	for _, folder := range []string{mailbox.Inbox, mailbox.Inbox + merge.Recovered} {
+		t.Run(folder, func(t *testing.T) {
+			r := newRace(t)
+			if folder != mailbox.Inbox {
+				r.share(r.b, mailbox.Inbox, mailbox.MayRead)
+			}
+			r.restore(r.a, 'x', mailbox.Inbox)
+			r.endsIn(folder)
+			r.share(r.a, folder, mailbox.MayRead)
+			r.endsIn(folder)
+			r.a.Retell()
+			r.endsIn(folder)
+		})
+	}
+}
