@@ -678,6 +678,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [R21](R21-a-stop-on-a-copy-only-link.md) | fixed | a planned stop handed over no bodies on a copy-only link |
 | [R22](R22-a-restart-forgot-a-bad-network.md) | partly fixed | a side that restarted forgot the bad network, and joined for 2 s |
 | [R23](R23-status-for-bodies-that-are-crossing.md) | fixed | status said "bring the peer back" of bodies that were only crossing |
+| [RA1](RA1-a-domains-only-account-was-not-named.md) | fixed | in a fleet, a refusal for a domain with one account didn't name it |
+| [RA2](RA2-an-old-disk-repeats-a-quota-warning.md) | fixed | mail to an old disk repeats a quota warning |
+| [RA3](RA3-retelling-moves-mail-that-was-shared-on-purpose.md) | fixed | a repair moves restored mail out of a folder that its user has shared on purpose |
 | [RB1](RB1-a-new-metadata-disk-destroys-the-bodies-that-the-old-one-needs.md) | fixed | a new disk for the metadata destroys the bodies that the old one needs |
 | [RB2](RB2-the-steps-for-an-older-copy-lose-its-mail-beside-volumes.md) | fixed | beside volumes, the steps for an older copy lose its mail |
 | [RB3](RB3-status-said-ok-of-a-side-with-no-directory.md) | fixed | status said OK of a side that had no copy of the directory |
