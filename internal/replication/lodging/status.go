@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/replication/standin"
 )
@@ -123,9 +122,8 @@ func (l *Lodger) AwaitRead(cancel, linkEnded <-chan struct{}) bool {
 // cover is whether every change that has been answered is with the peer or a stand-in.
 // The witness has that too. It tells the next disk whether to raise an alarm that only an operator can end.
 type cover struct {
-	mu        sync.Mutex
-	whole     bool
-	sawOrphan atomic.Bool
+	mu    sync.Mutex
+	whole bool
 }
 
 func (l *Lodger) isCovered() bool {
@@ -156,7 +154,7 @@ func (l *Lodger) restoreCover(unlodged int64) {
 
 // noteMadeGood ends the alarm about this side's last disk, once the peer has dropped its streams. It does that when both disks have them.
 func (l *Lodger) noteMadeGood() {
-	if !l.cover.sawOrphan.Load() || !l.store.Missed().Lodged {
+	if !l.store.Missed().Found {
 		return
 	}
 	for _, w := range l.writers {

@@ -116,6 +116,18 @@ func (s *Store) Missed() protocol.Missed {
 	return s.missed
 }
 
+// NoteMissedFound has the witness keep that a stand-in was seen to have those.
+func NoteMissedFound(s *Store) error {
+	s.diskMu.Lock()
+	news := s.missed.Lodged && !s.missed.Found
+	s.missed.Found = s.missed.Lodged
+	s.diskMu.Unlock()
+	if !news {
+		return nil
+	}
+	return s.Sync()
+}
+
 // GiveUpMissed returns that once the witness has durably forgotten it.
 func (s *Store) GiveUpMissed() (protocol.Missed, error) {
 	s.diskMu.Lock()
