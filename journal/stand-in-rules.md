@@ -59,6 +59,7 @@ Both unexplained seeds had one root: **a lodgment is not a whole log.** A replac
 - **A restored disk that took one delivery alone made its own stream doubtful,** so every restore would have called for an operator. Worse, a drill on a copy of a *stopped*
   server lacks nothing of any run, and once it was admitted its deletions would have been read from its folder. Both were found by reading. Such a stream is now *spent*.
 - **Wrong guess: the spares' `peerPartedFrom` would do for streams.** It took the real machine for the clone whenever its successor was a snapshot: up to 15 seeds in 500. The one that has less of the shared run is the copy.
+- **A drill's own witness cleared its stream** ([RS8](bugs/RS8-a-wiped-drill-machine-brings-its-deletions.md)). Now one former machine that parted from a stream's disk, and linked, is enough for doubt.
 - **Rule 16 made a sound disk old** in 3 seeds of 5,000. A meeting that only one side stores gives a birth out twice, and the lost disk's stream then refuted its successor at each start.
 - **Three mutations survived at first,** rule 16's among them: the check of the witness was reset by every loss, the judge didn't ask for what a sweep lodges, and no act looked at the UIDs after a declaration.
 - **The judge was wrong in 3 of 12,000 fresh seeds.** Two were a rescued copy that followed a move back. In the third a snapshot that had served alone was found old, came as a spare, and its stream was lost too.
@@ -68,4 +69,4 @@ Both unexplained seeds had one root: **a lodgment is not a whole log.** A replac
 - A move lodges its body only in a pair that keeps no deleted mail (RS3), or one large MOVE would fill a stand-in. If the reader has deleted that message, and its bin has let it go, the rescued copy is named as lost.
 - A stream that is read only after the reader has pruned a tombstone can't rescue that message.
 - If a machine goes back to a snapshot with its memory, the first run's mail is kept, but its flags, moves and deletions may pass for lines that were heard.
-- A copy of a stopped server passes for it under rule 16, until the real one has linked again.
+- A copy of a stopped server passes for it under rules 11 and 16, until the real one has linked again.

@@ -1,17 +1,18 @@
-# RS8: a drill's deletions get in if its machine joins the pair with its witness
+# RS8: a drill's deletions got in if its machine joined the pair with its witness
 
-**Open.** Rank 1. Found by an independent test of aee9ad7f.
+**Fixed.**
 
-- **You see:** Mail that was deleted in a drill is deleted in the pair too. Status is OK.
-- **When:** The drill ran on a whole copy of a stopped server. That machine then takes the server's place, with an empty data folder, but with the drill's witness and the folder beside it.
-- **What to do:** Delete the witness, and the `.stand-in` folder beside it, before you reuse a drill's machine.
-- **Promise:** A drill's deletions never reach the pair. 1.2.0 kept that.
+- **Found by:** an independent test of aee9ad7f, before the stand-in was released.
+- **Showed:** a drill ran on a whole copy of a stopped server. That machine then took the server's place, with an empty data folder, but with the drill's witness and the folder beside it. What the drill had deleted was deleted in the pair. Status was OK.
+- **Cause:** the peer took it for the same machine with a new disk, so the drill's runs replaced the real machine's in `PeerRuns`. Those were the only proof that the stream was a copy's. And any one machine that had made a stream's run cleared it.
+- **Fix:** a career is kept when a witness lacks the run in which the peer last linked (`Forsaken`). A stream is doubtful if any former machine has parted from its disk and linked, whoever vouches for it (`wasOvertaken`).
+- **Test:** `TestADrillsStreamIsDoubtfulThoughItsWitnessJoinsThePair`.
 
-## Cause
-The peer takes it for the same machine with a new disk. So the drill's runs, which the witness tells of, replace the real machine's in `PeerRuns`. Those were the only proof that the stream is a copy's.
+## Options
+| | result |
+| --- | --- |
+| Keep that career in `Careers`. | Not built. The rules for spares read those, and their verdicts were not at fault. A list that only streams read can change nothing but a stream's fate, and only towards doubt. |
+| Ask that the machine made none of the runs since the stream's disk last met us. | By reading, it misses a copy of a server that had last run alone: both have that run. So the rule goes by the last run that they share. |
+| Look only at the forsaken careers. | By reading, it misses a drill machine that is reinstated after a third has served. |
 
-## Tried
-Doubting a stream if a former machine went on from the run that last met us, made none of the stream's later runs, and linked. That alone does nothing, as `meetMachines` keeps a career only for a machine that is replaced.
-It would also have to keep one when a witness lacks the run in which the peer last linked. The rules for spares read those careers too, so that needs the simulator first.
-
-The test is `test/known/scripts/RS8-a-wiped-drill-machine-brings-its-deletions.py`.
+**The price.** A backup of a stopped server that serves alone on another machine, and loses that disk too before it has linked, looks the same. Its stream waits for `admit`, with status critical.

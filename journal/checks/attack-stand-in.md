@@ -12,7 +12,7 @@ A reader who wrote none of it read the rules, the side's part and the folder, an
 | [RS5](../bugs/RS5-deleted-folder-went-unnoticed.md): a deleted folder went unnoticed | real processes |
 | [RS6](../bugs/RS6-missing-stream-ended-the-alarm.md): status OK with a stream missing | real processes |
 | [RS7](../bugs/RS7-drill-read-by-a-new-disk.md): a new disk read a drill | the script of L70 |
-| [RS8](../bugs/RS8-a-wiped-drill-machine-brings-its-deletions.md), **open**: a drill machine that is reused with its witness | a first draft of the story for RS7 |
+| [RS8](../bugs/RS8-a-wiped-drill-machine-brings-its-deletions.md): a drill machine that is reused with its witness | a first draft of the story for RS7 |
 
 ## What held on real processes
 Most runs put a script, had it file mail, and did deliveries, APPEND, flags, COPY and MOVE (also between accounts), expunges, renames, subscriptions and rights.
