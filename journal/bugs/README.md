@@ -736,7 +736,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RS5](RS5-deleted-folder-went-unnoticed.md) | fixed | a stand-in's folder that was deleted under its server still counted as the second copy |
 | [RS6](RS6-missing-stream-ended-the-alarm.md) | fixed | status said OK though a lost disk's earlier stream was missing |
 | [RS7](RS7-drill-read-by-a-new-disk.md) | fixed | a drill's deletion got in once the reader's disk was replaced |
-| [RS8](RS8-a-wiped-drill-machine-brings-its-deletions.md) | open | a drill's deletions get in if its machine joins the pair with its witness |
+| [RS8](RS8-a-wiped-drill-machine-brings-its-deletions.md) | fixed | a drill's deletions got in if its machine joined the pair with its witness |
 | [RT2](RT2-a-rebuild-pinned-every-delivery.md) | fixed | after a rebuild, all mail of that time left a record for good when it was deleted |
 | [RX1](RX1-restored-mail-is-deleted-when-it-comes-back.md) | fixed | restored mail is deleted when it comes back from another account |
 | [RX2](RX2-shielding-revives-and-doubles-restored-mail.md) | fixed | shielding restored mail from a guest revives it, doubles it, or undoes a move |
