@@ -56,6 +56,20 @@ load was about 60, so 1.2.0 alone varies by nearly twice. The runs were in turn.
 The medians give 0.80 of 1.2.0's rate; the worst pair gives 0.46. The aim of 1 is missed. A profile puts 16% of the server's CPU in lodging: 8% in writing and syncing the file, 2% in sealing,
 2% in packing, and 4% in the answers' own part. A second step for each answer is only 1%, so it was not merged with the first.
 
+### On 32 reserved cores
+`twinlab bench steady --alone --connections 64 --mailboxes 2000`, for 5 s, and for 3 s with `--rate 200`; 2bbcac1b and 43dbbf6a in turn. All of it shares one disk.
+The host was not quiet: the cores waited for it for 34 s in 1.2.0's first run, and for 25 s and 85 s in our second and third.
+
+| | 1.2.0 | with the folder | with `--stand-in` |
+| --- | --- | --- | --- |
+| Deliveries a second | 6,752, 10,075, 10,234 | 7,587, 7,129, 6,301 | 8,157, 6,879, 5,098 |
+| The ack's median at 200 a second, in ms | 2.8, 2.5, 3.2 | 3.5, 3.7, 4.0 | 3.3, 3.4, 3.9 |
+
+The medians give 0.71 with the folder and 0.68 with the service, against a must of 0.7. The runs that had their cores give 0.75 and 0.80, and three earlier quiet runs of the folder had 7,342 to 7,790.
+So the must is about met, with no margin. An answer waits for three syncs in a row where it waited for two, as lines may leave only after our own: the rate can reach 1 only once there are fewer of those.
+
+A linked pair pays nothing that we could measure. The same command without `--alone`, on 832f61bd: 6,128, 5,822 and 6,316 a second, against 5,832, 6,059 and 5,954.
+
 ## What is left
 - An answer whose own lodging takes over `peer.wait`, such as a message of 100 MB or a COPY of a whole folder, is given from one disk, and counted. The rest follows at once.
 - A COPY lodges bodies that the peer has, as the peer may have deleted them. So one large COPY can fill the budget.

@@ -91,7 +91,8 @@ func (a *Account) askForRaises() {
 
 // sendRaises ends a step. They are a message with no number, so that they overtake the account's changes that are in flight.
 func (a *Account) sendRaises() {
-	if m := a.raising; len(m.Raises)+len(m.Raised) > 0 {
+	if len(a.raising.Raises)+len(a.raising.Raised) > 0 {
+		m := a.raising // not before the test, or every step would allocate it
 		m.Account, m.Attempt, m.Health, m.Urgent = a.name, a.place.attempt, a.Rules.Health(), true
 		a.out = append(a.out, &m)
 	}
