@@ -6,7 +6,7 @@
 - **Showed:** a drill ran on a whole copy of a stopped server. That machine then took the server's place, with an empty data folder, but with the drill's witness and the folder beside it. What the drill had deleted was deleted in the pair. Status was OK.
 - **Cause:** the peer took it for the same machine with a new disk, so the drill's runs replaced the real machine's in `PeerRuns`. Those were the only proof that the stream was a copy's. And any one machine that had made a stream's run cleared it.
 - **Fix:** a career is kept when a witness lacks the run in which the peer last linked (`Forsaken`). A stream is doubtful if any former machine has parted from its disk and linked, whoever vouches for it (`wasOvertaken`).
-- **Test:** `TestADrillsStreamIsDoubtfulThoughItsWitnessJoinsThePair`.
+- **Test:** `TestADrillsStreamIsDoubtfulThoughItsWitnessJoinsThePair`, and the simulator's `lodgeAsClone`. Seed 28 catches the mutation. A first form of that act caught nothing: it let the real side restart and link between the drill and the takeover.
 
 ## Options
 | | result |

@@ -45,3 +45,13 @@ Status is critical, and `admit` brings back only the mail. Flags, moves and dele
 | `MayBeDisowned` | Sound: it leaves the cover, so `Restored` takes it back unless the side was admitted as a spare. |
 | `haunt` | Sound: it passes only a message that a client deleted, and only with stand-ins. |
 | `replaceQuietly` | Loose, but it excuses no change. If a stream brings anything during the rebuild, no account's UIDs are compared with those before. The other checks of UIDs still run. |
+
+### A second reading
+A reader who wrote none of them read the judge's changes up to c669ff33. None has to be undone. Two are looser than they might be.
+
+| | verdict |
+| --- | --- |
+| `Lodged` | Sound, and only stricter. A tombstone takes back the stream's own tellings, and leaves one that came over a link. A stream that is read twice comes out the same. |
+| `Doubted` | Sound: it goes by the fault that was played, and still demands the mail. If the copy was of a disk that was itself in doubt, its tick is 0, and it reaches as far back as before. |
+| `Collected` | Right for a bin that has let a body go. But it asks whether the reader has the body, so a writer that fails to lodge one excuses itself. Only the story of RS3 guards that rule. |
+| `RescueFollowed` | Sound, but loose: it allows every folder that a stream has had the message in, and not only the last. With the copy's following taken out, 2 of 1,789 seeds still failed (1097 and 1787), by another check. |

@@ -263,7 +263,10 @@ func (st *storm) loseInOutage() (kept []*keeper) {
 	st.clients()
 	st.settle()
 	if len(st.standIns.machines) > 0 && st.chance(0.2) {
-		st.lodgeAsClone(s, snapshot)
+		if st.lodgeAsClone(s, snapshot) {
+			snapshot, saved = s.justOld(), st.put(s, acc)
+			st.settle()
+		}
 	}
 	switch st.rand.IntN(4) {
 	case 0:
@@ -418,7 +421,8 @@ func (st *storm) rollBackAfterALook() {
 }
 
 // lodgeAsClone starts a snapshot somewhere else, where a drill deletes all the mail. The real side goes on, and restarts.
-func (st *storm) lodgeAsClone(s *server, snapshot backup) {
+// Or the drill's machine takes its place, with an empty disk and the drill's witness.
+func (st *storm) lodgeAsClone(s *server, snapshot backup) (tookOver bool) {
 	st.log("A CLONE LODGES")
 	st.stats["clones_that_lodge"]++
 	if st.chance(0.5) {
@@ -427,6 +431,7 @@ func (st *storm) lodgeAsClone(s *server, snapshot backup) {
 		snapshot = s.backups[len(s.backups)-1]
 		s.start()
 		st.heal()
+		tookOver = st.chance(0.5)
 	}
 	clone := &server{w: st.world, side: s.side, drive: snapshot.survivor(nothing), witness: snapshot.witness, wentBack: true}
 	si := st.standIns
@@ -438,6 +443,12 @@ func (st *storm) lodgeAsClone(s *server, snapshot backup) {
 		clone.write(si.machines[0], acc, []mailbox.ContentID{})
 	}
 	s.crash()
+	if tookOver {
+		st.log("THE DRILL'S MACHINE TAKES OVER")
+		st.stats["reused_drills"]++
+		s.loseDisk(backup{drive: s.emptyDrive(), witness: clone.witness}, witnessRolledBack)
+	}
 	s.start()
 	st.heal()
+	return tookOver
 }

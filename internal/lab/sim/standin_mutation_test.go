@@ -30,6 +30,7 @@ func init() {
 		{"stand-in 10: a run that has run twice", judge.Lost, []edit{{lodgedFile, "l.Changes = a.Rules.KeepUnproven(l.Changes)", ""}}},
 		{"stand-in 11: doubting a copy's stream", judge.Lost, []edit{{lodgedFile, " || d.takesForCopy(head)", ""}}},
 		{"stand-in 11: doubting a stopped server's copy", judge.Lost, []edit{{lodgedFile, " || d.peerWentOnWithout(head.Epochs)", ""}}},
+		{"stand-in 11: a drill's witness clearing nothing", judge.Lost, []edit{{lodgedFile, " || d.wasOvertaken(head)", ""}}},
 		{"stand-in 11: admitting a doubtful stream's mail", judge.Lost, []edit{{lodgeFile, "a.Adopt(offeredIn(changes))", ""}}},
 		{"stand-in 12: withdrawing a moved UID at once", judge.Renumbered, []edit{{"core/merge/rebuild.go", "a.lodged && a.Self.PeerGone &&", "false &&"}}},
 		{"stand-in 13: dropping only at Safe", judge.Lost, []edit{{lodgedFile, "l.Safe >= own && l.PeerMisses().Messages == 0", "l.Stored >= own"}}},
