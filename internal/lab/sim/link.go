@@ -330,7 +330,9 @@ func (s *server) take(acc *account, m *protocol.Message) {
 
 func (s *server) meet(theirs protocol.Hello) {
 	e := s.link
-	met, err := protocol.Meet(e.hello, theirs)
+	ours := e.hello // which may still be on its way
+	ours.Answered(s.age())
+	met, err := protocol.Meet(ours, theirs)
 	if err != nil {
 		s.disk.KeepProof(&e.hello.Disk, &theirs.Disk)
 		s.turnedAway(err)
