@@ -612,7 +612,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [PC2](PC2-a-power-cut-after-init-empties-the-pairs-key.md) | fixed | A power cut soon after `twinbox init` leaves the pair's key and configuration empty |
 | [PC3](PC3-deleted-mail-goes-with-a-disk-in-a-catch-up.md) | fixed | deleted mail, held mail too, went with a disk that was lost in a catch-up, though a stand-in had it |
 | [PC4](PC4-a-restart-keeps-the-alarm-about-a-loss-that-was-made-good.md) | fixed | status stayed critical about a loss that a stand-in had made good, if the new disk's server restarted |
-| [PC5](PC5-a-move-is-repeated-before-a-stand-in-is-read.md) | open | a move between accounts can be made a second time before a stand-in has been read, which doubles the message |
+| [PC5](PC5-a-move-is-repeated-before-a-stand-in-is-read.md) | partly fixed | a move between accounts can be made a second time before a stand-in has been read, which doubles the message |
 | [PR1](PR1-pruning-during-an-outage.md) | fixed | a moment of 404s made the follower prune what its history needed |
 | [PR2](PR2-a-slow-line-never-finished-a-pack.md) | fixed | on a line under 1.9 Mbit/s, no pack ever reached the bucket |
 | [PR3](PR3-an-empty-key-meant-no-encryption.md) | fixed | `backup --encrypt-to ""` wrote all mail in clear text |

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Side a moves a message to another account and back while apart. Only one of the two accounts has crossed when its disk is lost.
-Once the new disk links, and before the stand-in has been read, a client of b makes the same moves, and gets a second message.
+The new disk links while the folder beside its witness is missing. A client of b makes the same moves, and gets a second message.
 
 --control has the stand-in read first.
 """
@@ -51,7 +51,7 @@ def story(trigger):
         shutil.rmtree(pair.data("a"))
         pair.data("a").mkdir()
         stand_in, late = pair.folder / "a/witness.stand-in", pair.folder / "late"
-        if trigger:  # as one that is slow to read
+        if trigger:  # as one that is mounted late
             stand_in.rename(late)
         pair.start("a")
         pair.settle()
