@@ -57,3 +57,22 @@ func TestRetellingShieldsNoMailThatWasSharedOnPurpose(t *testing.T) {
 		})
 	}
 }
+
+// Bug LR1. Both sides have restored it, and b chose a folder with no guest.
+func TestARestoreThatBothSidesMadeNeverMeetsAnUnknownGuest(t *testing.T) {
+	for _, folders := range [][2]string{{"Junk", "Sent"}, {"Sent", "Junk"}} { // one of them wins
+		t.Run(folders[0], func(t *testing.T) {
+			r, shared := newRace(t), folders[0]
+			r.share(r.b, shared, mailbox.MayRead)
+			r.restore(r.a, 'x', shared)
+			r.restore(r.b, 'x', folders[1])
+			tell(r.a, r.b)
+			r.b.EachMessage(func(m *mailbox.Message) {
+				if r.b.FolderName(m.Folder) == shared {
+					t.Errorf("b has it in %s", shared)
+				}
+			})
+			r.endsWithCopies(1)
+		})
+	}
+}
