@@ -18,7 +18,7 @@ If both messages live, the later goes to quarantine too. They look alike, but a 
 - The merge mixes the two ages. So one side proved a repeat and filed it, and the other then saw only the dates, and put a third copy in quarantine. The filed one now ends the doubt when it comes.
 - A release passes over mail whose UIDL is in use. So the copy in quarantine has the repeat's identity, and not the shared one.
 - A meeting with 1.2.0 counted as setting the pair's time, though that release tells none. We found that by reading.
-- Each meeting could add a second, so a flapping link made the time run fast ([SD3](bugs/SD3-the-pairs-time-ran-fast.md)).
+- Each meeting could add a second, so a flapping link made the time run fast. An old disk could make it leap ([SD3](bugs/SD3-the-pairs-time-ran-fast.md)).
 
 Beside 1.2.0 only the ages can prove a repeat. On real servers the rest was kept whichever side was the old one, as quarantine crosses as ordinary facts.
 
