@@ -10,11 +10,36 @@ Each seed is played without stand-ins and with them. Replay one with `twinlab si
 | the same, stopped early | 8100020000 | 2,843 | 0 |
 | 17d330a8, with the act as it is | 8100030000 | 5,000 | 1 |
 | 17d330a8 | 8100040000 | 8,000 | 3 |
+| c382a87f | 8200000000 | 100,000 | 15 |
 
-All four fail in the same way on d9be84fc. **None is mended,** and the judge was left as it is.
+The first four fail in the same way on d9be84fc. Of the 19, two are mended and 17 still fail. The judge was left as it is. After the fixes only seeds 1 to 500 were played, and none failed.
 
-| seed | the judge says | what the trace shows |
+## The product's
+| seed | the judge says | cause |
 | --- | --- | --- |
-| 8100040117 | A message was doubled. | **A client sees it, and the cause is not known.** No stand-in; proposals are forgotten. Side a acknowledges a delivery while b is rebuilt from a backup. Then b takes a retry of it, before a's line has crossed, and acknowledges that too. About 2 s later both sides log a second message with that content, under one new id, which is neither the rescued copy's nor a filed copy's. INBOX shows both. |
-| 8100030508 | Deleted mail came back. | The judge is too strict. No stand-in. Side a has a delivery in INBOX and a copy in Junk, and b has filed the delivery itself in Junk. So b drops the copy as a double, while a's user expunges the one in INBOX. The copy, which nobody deleted, is rescued. `lastCopyRefuges` wants a move, and overlooks a message that was filed in two places. With that allowed for this message, the seed passes. |
-| 8100044923, 8100045744 | Acknowledged mail is missing. | Probably the judge. With stand-ins, a machine is rolled back, takes a message alone, and its own client expunges it. The disk then goes back to a backup, and is admitted as a spare. The stream is spent. The judge seems to count the deletion as lost with the disk, while it still demands the lodged mail. That was not confirmed by a change to the judge. |
+| 8100040117 | A message was doubled. | **Mended:** [SD3](../bugs/SD3-the-pairs-time-ran-fast.md). Each meeting could add a second to the pair's time, which then confirmed a wrong clock. 1.2.0 has no such rule. |
+| 8200050984 | The same. | **Mended:** SD3 too. An old disk made the pair's time leap. |
+| 8200052275 | Deleted mail came back. | **Open, and a client sees it:** [SD4](../bugs/SD4-a-lodged-deletion-is-undone-by-an-overruled-move.md). |
+
+## The simulator's
+| seed | the judge says | cause |
+| --- | --- | --- |
+| 8100030508, 8200021762, 8200074914 | Deleted mail came back. | **Confirmed.** One side has a delivery in INBOX and a copy in Junk, and the other has filed the delivery itself in Junk. That side drops the copy as a double, while the first's user expunges the one in INBOX. The copy, which nobody deleted, is rescued. `lastCopyRefuges` wants a move, and overlooks a message that was filed in two folders. In a trial that allowed for that, all three passed. |
+| 8100044923, 8100045744 | Acknowledged mail is missing. | **Confirmed.** A machine that was rolled back takes a message, and its own client expunges it. It is backed up, and goes back to that backup, which has the tombstone. But `backUp` leaves the old date on the backup of a disk that is still `doubted`. So the judge holds the deletion lost, while the stand-in's cover keeps the delivery owed. In a trial that dated every backup, both passed. That is no cure, as `copied` also says what a peer can notice. |
+| 8200052965 | Acknowledged mail is missing. | **By the trace only.** One side drops a double. The other renames its folder, and moves it within that folder. Such a move ends where it began, so it rescues nothing, but `movedFromDrops` counts it. The delivery's other copy stays. |
+| 8200023543, 8200080986, 8200098106 | A limit was not raised. | **By the trace only.** The copy-only link ends at a missed heartbeat, a second after the loss of packets. The side is then alone, and outruns its limit by design. `raises` takes only a new link for the end of the old one. Why that heartbeat is missed was not traced. |
+
+## Not traced to the end
+The judge found no fault in what clients were shown.
+
+| seed | the judge says | what is known |
+| --- | --- | --- |
+| 8200056495 | The pair did not converge. | The mail agrees, but one stream is never dropped. A resumed side wrote it, and then each side went back to an older disk. Both now judge it `Unneeded`, and `MayDrop` refuses it on both. Such a stream holds up erasure, and it is not known whether it has mail that the pair lacks. **This one should be next.** |
+| 8200038375, 8200091637 | A tombstone was not pruned. | It is pinned, and its message had come with an account's move, as no delivery. `mayKeep` has no cause for that. Whether the pin is needed is not known. |
+| 8200002635, 8200034216, 8200048740, 8200032921 | A rebuild through the log and one from a snapshot differ. | In the first two, a message's stamps differ. In the third its date does, by a wrong clock's 1,000 hours, which a client could see as another INTERNALDATE. In the last, they hold 7 and 6 bodies. |
+
+## A second reading of `lodgeAsClone` (17d330a8)
+No fault was found. The drill's machine takes over only from a stopped server's copy, as in RS8, and the act renews its snapshot and its saved message afterwards. No seed that a test replays comes through that act.
+
+- A witness that is rolled back can mark the side `misled`, so those runs may go on to waive the numbers. The mail is still judged, as the mutation shows.
+- `TestSeeds` does not ask for `reused_drills`. Only the mutation would notice if the branch were never taken.
