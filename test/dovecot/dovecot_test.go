@@ -1,5 +1,5 @@
 // Package dovecot sends the same commands to Twinbox and to Dovecot, and compares the
-// answers. docs/dovecot.md explains the scripts, and every difference that is allowed.
+// answers. README.md explains the scripts. It and docs/dovecot.md list every difference that is allowed.
 package dovecot
 
 import (
