@@ -4,7 +4,7 @@ An independent test of 57fe5430 to 839418ac, on four cores of a crowded machine,
 
 **No acknowledged live mail, flag, move or deletion was lost** in 100 lost disks and machines that a stand-in covered. It found three bugs:
 [PC3](../bugs/PC3-deleted-mail-goes-with-a-disk-in-a-catch-up.md) lost deleted and held mail, and [PC4](../bugs/PC4-a-restart-keeps-the-alarm-about-a-loss-that-was-made-good.md) was a false alarm. Both are fixed.
-[PC5](../bugs/PC5-a-move-is-repeated-before-a-stand-in-is-read.md) doubles a message, and is open.
+[PC5](../bugs/PC5-a-move-is-repeated-before-a-stand-in-is-read.md) doubles a message, and is partly fixed.
 
 ## Each promise
 [test/check](../../test/check/README.md#after-a-loss) learnt the first four. Its 14 runs had 596,000 requests and 110 losses. The other ids are in [the list](PROMISES.md).
@@ -62,6 +62,18 @@ Three more runs show that the new rules assert something. No run has made S2 fai
 | 7106 | 839418ac | The stand-in's faults | Held |
 
 The upgrades ran on f20387a3 with PC3's fix, on 75b87120 and on 839418ac. The first ended early, in a step that went back to 1.2.0 on the same disk: that refuses format 7, as it should. The others expect the refusal, and go on to 1.2.0's backups.
+
+## After the last fixes
+Somebody else ran test/check four more times, for 90 s each, after the fixes of PC5 and LR1. "Losses" here has `stand-in-away` too. None had `-sharing`, so none tried PC5's fix.
+
+| seed | commit | test/check | requests | result |
+| --- | --- | --- | --- | --- |
+| 9241 | f74f5b49 | The default faults | 83,247 | Held |
+| 9242 | f74f5b49 | Losses, `-stand-in` | 79,275 | Held |
+| 9243 | 79fe1e60 | The default faults | 77,223 | Held |
+| 9244 | 79fe1e60 | Losses, `-stand-in` | 86,545 | Held |
+
+The second two were run because the rule for repeated deliveries had changed meanwhile.
 
 ## An alarm that is right, and will surprise
 If a side is lost while its peer lags, the peer may have the line of a delivery that was never answered, and no stand-in has its body. Status is then critical, with `lost on both sides`, until the MTA retries or an operator acknowledges it.
