@@ -27,12 +27,6 @@ func TestAFleetKnowsWhenItsCopyOfADatabaseIsOutOfDate(t *testing.T) {
 	m.answers(t, map[string]error{"nobody": auth.ErrBusy})
 	awaitRoute(t, router, "nobody", auth.ErrBusy)
 
-	raw := rawClient(t, d)
-	revision := func() int64 { return must.Get(raw.Get(ctx, "any"))(t).Header.Revision }
-	before := revision()
-	if must.Succeed(t, d.AfterListing(ctx, nil, time.Hour)); revision() != before {
-		t.Error("a listing that goes well wakes every server")
-	}
 	must.Succeed(t, d.AfterListing(ctx, errors.New("it lists no account at all"), time.Hour))
 	m.awaitStatus(t, stale, true)
 
@@ -48,6 +42,25 @@ func TestAFleetKnowsWhenItsCopyOfADatabaseIsOutOfDate(t *testing.T) {
 	must.Succeed(t, d.ForgetDatabase(ctx))
 	m.awaitStatus(t, "database", false)
 	m.awaitAnswer(t, "nobody", auth.ErrUnknown)
+}
+
+// The server is stopped, as its own reports would change the revision.
+func TestAListingThatGoesWellWakesNoServer(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	addPairs(t, d, "not-started")
+	m := newMachine(t, "q", mailbox.A).run(t, d, directory.Linked)
+	m.awaitAnswer(t, "nobody", auth.ErrUnknown)
+	must.Succeed(t, d.AfterListing(ctx, nil, time.Hour))
+	m.awaitStatus(t, "give servers `database`", true)
+	m.stop()
+
+	raw := rawClient(t, d)
+	revision := func() int64 { return must.Get(raw.Get(ctx, "any"))(t).Header.Revision }
+	must.Get(raw.Put(ctx, "any", ""))(t) // it follows any write that the server had in flight
+	before := revision()
+	if must.Succeed(t, d.AfterListing(ctx, nil, time.Hour)); revision() != before {
+		t.Error("a listing that goes well wakes every server")
+	}
 }
 
 // Bug KN16.
