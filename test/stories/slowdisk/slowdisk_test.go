@@ -75,19 +75,23 @@ func TestAPartitionFromASlowDiskRenumbersMailOnce(t *testing.T) {
 	rig.Long(t)
 	t.Parallel()
 	for _, delay := range slowSyncs {
-		rig.AtEachHome(t, fmt.Sprint("syncs of ", delay), func(r *rig.Rig, account string) {
-			cure, stop := r.Stall(delay, rig.Metadata, rig.Bodies), useBothSides(r, account, rig.Bound, 1)
-			r.Wire.Cut()
-			time.Sleep(5 * time.Second)
-			ends := time.After(15 * time.Second)
-			r.Rejoin()
-			r.KeepsTheLink(func() {
-				<-ends
-				cure()
-				stop()
-			})
-			r.Converge()
+		rig.AtEachHome(t, fmt.Sprint("syncs of ", delay), partFromASlowDisk(delay))
+	}
+}
+
+func partFromASlowDisk(delay time.Duration) func(*rig.Rig, string) {
+	return func(r *rig.Rig, account string) {
+		cure, stop := r.Stall(delay, rig.Metadata, rig.Bodies), useBothSides(r, account, rig.Bound, 1)
+		r.Wire.Cut()
+		time.Sleep(5 * time.Second)
+		ends := time.After(15 * time.Second)
+		r.Rejoin()
+		r.KeepsTheLink(func() {
+			<-ends
+			cure()
+			stop()
 		})
+		r.Converge()
 	}
 }
 
