@@ -26,18 +26,26 @@ type reading struct {
 	Clocks
 }
 
+// uncounted returns how much more the other clocks have counted since than the monotonic one.
+func (r reading) uncounted(now Moment, c Clocks) time.Duration {
+	return c.since(r.Clocks) - (now - r.at)
+}
+
 // ReadClocks must come before each Tick, Place and Confirm. The clocks must have been read after now was.
 func (s *Side) ReadClocks(now Moment, c Clocks) {
-	if s.knowsClocks(now, c) {
+	if s.readsInPassing(now, c) {
 		return
 	}
 	s.looking.Lock()
 	defer s.looking.Unlock()
-	if s.knowsClocks(now, c) {
+	if s.readsInPassing(now, c) {
 		return
 	}
 	defer s.lockToChange(now)()
-	uncounted := c.since(s.latest.Clocks) - (now - s.latest.at)
+	if now < s.latest.at { // another caller has read them meanwhile, and found the lease as it should be
+		return
+	}
+	uncounted := s.latest.uncounted(now, c)
 	if s.latest.at != 0 && uncounted > s.Lease/2 {
 		// A link that has died meanwhile may take a whole silence to end, and only then can the next begin.
 		s.returned(s.latest.at, max(now, s.silent), uncounted)
@@ -46,14 +54,26 @@ func (s *Side) ReadClocks(now Moment, c Clocks) {
 	s.heedClocks()
 }
 
-// knowsClocks reports whether a reading says nothing new: no clock has moved by more than an instant, or has ended the lease.
-func (s *Side) knowsClocks(now Moment, c Clocks) bool {
+// readsInPassing takes a reading without holding up other callers, unless it shows a suspend or has ended the lease.
+func (s *Side) readsInPassing(now Moment, c Clocks) bool {
 	defer s.anyTable(now).lock().Unlock()
-	if now < s.latest.at {
-		return true // another caller has read them since
+	for {
+		noted := s.passing.reading.Load()
+		last := s.latest
+		if noted != nil {
+			last = *noted
+		}
+		switch {
+		case now < last.at:
+			return true // another caller has read them since
+		case last.at == 0, last.uncounted(now, c) > s.Lease/2, s.held != 0 && c.since(s.heldUntil) >= 0:
+			return false
+		case max(now-last.at, c.since(last.Clocks), last.since(c)) <= s.instant():
+			return true
+		case s.passing.reading.CompareAndSwap(noted, &reading{now, c}):
+			return true
+		}
 	}
-	moved := max(now-s.latest.at, c.since(s.latest.Clocks), s.latest.since(c))
-	return s.latest.at != 0 && moved <= s.instant() && (s.held == 0 || c.since(s.heldUntil) < 0)
 }
 
 // grantedByClocks notes when a lease ends by the other clocks. It counts from readings made before its heartbeat left.

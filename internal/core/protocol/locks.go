@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -10,7 +11,8 @@ import (
 //
 //   - A table's lock guards its seats. Holding it also allows reading all else of the Side.
 //   - Changing anything else takes every table's lock. So a lease is still given wholly before a notice, or after it.
-//   - Many callers notice at once that time has passed. They take Side.looking first, so that only one takes every table's lock.
+//   - That time has merely passed changes nothing. It is noted in passing, under any table's lock.
+//   - Many callers notice a pause at once. They take Side.looking first, so that only one takes every table's lock.
 //   - The link's debts have a lock of their own, which is taken last.
 
 // table is what a side knows of some of the accounts.
@@ -26,6 +28,38 @@ type seated struct {
 	seats  map[string]*seat
 	packed map[string]string // more seats; see rest.go
 	aside  map[string]*seat
+}
+
+// passing is what callers have noted since every table's lock was last taken. Whoever takes them next brings the Side up to date with it.
+// On a starved machine, gathering those locks waits for each holder that has lost its core, and thousands of callers wait behind that.
+type passing struct {
+	awake, queued atomic.Int64            // for the lease's
+	reading       atomic.Pointer[reading] // for Side.latest, or nil
+}
+
+// advance needs a table's lock. It writes once an instant, so that the cores can share the cache line.
+func (s *Side) advance(noted *atomic.Int64, now Moment) {
+	for was := noted.Load(); now > Moment(was)+s.instant() && !noted.CompareAndSwap(was, int64(now)); {
+		was = noted.Load()
+	}
+}
+
+// ranUntil notes that the process is running, unless it may have been paused: that is for lease.wake to judge. It needs a table's lock.
+func (s *Side) ranUntil(now Moment) bool {
+	if now > max(s.awake, Moment(s.passing.awake.Load()))+s.Interval() {
+		return false
+	}
+	s.advance(&s.passing.awake, now)
+	return true
+}
+
+// takeInPassing needs every table's lock.
+func (s *Side) takeInPassing() {
+	s.awake = max(s.awake, Moment(s.passing.awake.Load()))
+	s.queued = max(s.queued, Moment(s.passing.queued.Load()))
+	if noted := s.passing.reading.Swap(nil); noted != nil {
+		s.latest = *noted
+	}
 }
 
 func (s *Side) tableOf(name string) *table {
@@ -70,7 +104,7 @@ func (s *Side) lockAndLook(t *table, now Moment) *table {
 // mustLook needs the table's lock.
 func (s *Side) mustLook(t *table, now Moment) bool {
 	becomesAlone := s.contact.leaseless() && now >= s.free() && (!s.alone || t.together != nil)
-	return becomesAlone || now > s.awake+s.instant()
+	return becomesAlone || !s.ranUntil(now)
 }
 
 // lockToChange is for whatever may change the link or the lease. Unlocking wakes the calls that this concerns.
@@ -78,6 +112,7 @@ func (s *Side) lockToChange(now Moment) (unlock func()) {
 	for i := range s.tables {
 		s.tables[i].Lock()
 	}
+	s.takeInPassing()
 	before, held, given := s.outlook(), s.held, s.given
 	lapsed := held <= max(now, s.awake)+2*s.instant() // a call may have read the clock after the caller did
 	return func() {
