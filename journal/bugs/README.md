@@ -800,6 +800,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SD2](SD2-a-renamed-twins-revocation-undid-a-later-grant.md) | fixed | A revocation in a renamed twin undid its own side's later grant in the other |
 | [SD3](SD3-the-pairs-time-ran-fast.md) | fixed | the pair's time ran fast or leapt, and a retry was filed twice |
 | [SD4](SD4-a-lodged-deletion-is-undone-by-an-overruled-move.md) | fixed | a deletion that was read from a stand-in could leave the message in INBOX |
+| [SD5](SD5-a-stream-whose-birth-was-given-out-twice-is-never-read.md) | fixed | a lost disk's stream was never read, if its birth had been given out twice |
 | [SF1](SF1-a-new-metadata-disk-saved-purged-mail.md) | fixed | a new metadata disk saved purged mail for good, if the pair had ever had a gap |
 | [SF2](SF2-one-select-spent-the-reserve-for-starts.md) | fixed | one SELECT spent the reserve for starts on a full disk |
 | [SF3](SF3-loss-names-mail-that-a-restore-brought-back.md) | fixed | `loss` names mail that a restore has brought back |

@@ -12,13 +12,14 @@ Each seed is played without stand-ins and with them. Replay one with `twinlab si
 | 17d330a8 | 8100040000 | 8,000 | 3 |
 | c382a87f | 8200000000 | 100,000 | 15 |
 
-The first four fail in the same way on d9be84fc. Of the 19, two are mended and 17 still fail. The judge was left as it is. After the fixes only seeds 1 to 500 were played, and none failed.
+The first four fail in the same way on d9be84fc. Of the 19, three are mended and 16 still fail. The judge was left as it is. After the fixes only seeds 1 to 500 were played, and none failed.
 
 ## The product's
 | seed | the judge says | cause |
 | --- | --- | --- |
 | 8100040117 | A message was doubled. | **Mended:** [SD3](../bugs/SD3-the-pairs-time-ran-fast.md). Each meeting could add a second to the pair's time, which then confirmed a wrong clock. 1.2.0 has no such rule. |
 | 8200050984 | The same. | **Mended:** SD3 too. An old disk made the pair's time leap. |
+| 8200056495 | The pair did not converge. | **Mended:** [SD5](../bugs/SD5-a-stream-whose-birth-was-given-out-twice-is-never-read.md). A lost disk's stream was neither read nor dropped. |
 | 8200052275 | Deleted mail came back. | **Open, and a client sees it:** [SD4](../bugs/SD4-a-lodged-deletion-is-undone-by-an-overruled-move.md). |
 
 ## The simulator's
@@ -34,7 +35,6 @@ The judge found no fault in what clients were shown.
 
 | seed | the judge says | what is known |
 | --- | --- | --- |
-| 8200056495 | The pair did not converge. | The mail agrees, but one stream is never dropped. A resumed side wrote it, and then each side went back to an older disk. Both now judge it `Unneeded`, and `MayDrop` refuses it on both. Such a stream holds up erasure, and it is not known whether it has mail that the pair lacks. **This one should be next.** |
 | 8200038375, 8200091637 | A tombstone was not pruned. | It is pinned, and its message had come with an account's move, as no delivery. `mayKeep` has no cause for that. Whether the pin is needed is not known. |
 | 8200002635, 8200034216, 8200048740, 8200032921 | A rebuild through the log and one from a snapshot differ. | In the first two, a message's stamps differ. In the third its date does, by a wrong clock's 1,000 hours, which a client could see as another INTERNALDATE. In the last, they hold 7 and 6 bodies. |
 

@@ -94,6 +94,22 @@ func TestWhatBecomesOfAStream(t *testing.T) {
 	}
 }
 
+// Bug SD5. The peer has gone back to before the writer's birth, so the next disk gets the same one, and the writer's run by its rebuild.
+func TestAStreamIsReadThoughItsBirthWasGivenOutTwice(t *testing.T) {
+	f := newFork(t, false)
+	earlier := stopped(f.b1)
+	f.a.disk.FindOld()
+	f.link(f.a, f.b1)
+	head := lodged(f.a)
+	a, b := f.boot(machine{}), f.boot(earlier)
+	if f.link(a, b); b.disk.PeerBirth != head.Birth {
+		t.Fatalf("the births are %d and %d", head.Birth, b.disk.PeerBirth)
+	}
+	if b.disk.Judge(head, true).Fate == Unneeded || !b.disk.MayDrop(head, true) {
+		t.Error("nobody reads the stream, or drops it")
+	}
+}
+
 func TestWhoMayDropAStream(t *testing.T) {
 	f := newFork(t, false)
 	head := lodged(f.a)
