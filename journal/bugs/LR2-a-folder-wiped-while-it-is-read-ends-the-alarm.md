@@ -1,11 +1,11 @@
-# LR2: the alarm about a lost disk ends if its stand-in's folder is wiped while the peer reads it
+# LR2: the alarm about a lost disk ended if its stand-in's folder was wiped while the peer read it
 
-**Open.**
+**Fixed.** Found by an independent test of PC4's fix. The folder was wiped in a restart, 10 s into a slow reading.
 
-- **You see:** The alarm `acknowledged changes may be lost` ends by itself, though they are lost.
-- **When:** A disk is lost, the new one links, and the stand-in's folder is deleted or lost too before the peer has read it all.
-- **What to do:** Leave the stand-in's folder alone until the alarm has ended. If it went sooner, see the mail log for what to have sent again.
-- **Found by:** an independent test of PC4's fix. The folder was wiped in a restart, 10 s into a slow reading.
-- **Cause:** A stream that was seen and is gone passes for one that the peer has dropped. Before PC4's fix a restart made the side forget that it had seen it. If the folder goes before the first link, the alarm stays.
-- **Tried:** No cure. A keeper lists its last 32 dropped streams, so the alarm could wait for the very ones that were seen. The witness would have to name those, as the lost disk's own drops are listed too.
-- **Test:** `TestTheAlarmAboutALostDiskOutlastsAFolderThatIsWipedUnread`, which is expected to fail.
+- **Showed:** The alarm `acknowledged changes may be lost` ended by itself, though they were lost.
+- **Cause:** A stream that was seen and is gone passed for one that the peer had dropped. Before PC4's fix a restart made the side forget that it had seen it.
+- **Fix:** A stand-in lists its last 32 dropped streams. The witness names the streams that were seen, and the alarm lasts until those very ones are listed as dropped.
+  Its sector has room for four hashes. That is enough, as a wipe takes all of a stand-in's streams at once, and the next stream is watched when one has been dropped.
+- **Of the same kind:** a second lost disk's streams ended the alarm about the first too, even if that one's had never been seen. They no longer do.
+- **Still so:** if a stand-in is wiped between the drop and the next listing, the alarm stays though nothing is lost. A single file that is deleted by hand from among more than four may go unnoticed.
+- **Tests:** `TestTheAlarmAboutALostDiskOutlastsAFolderThatIsWipedUnread`, `TestOnlyADropMakesALostDisksStreamGood`.

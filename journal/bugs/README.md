@@ -520,7 +520,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [LO8](LO8-an-old-copy-crossed-marked.md) | fixed | a copy from before the upgrade crossed marked `\Deleted` |
 | [LO9](LO9-a-backups-mail-went-back-a-folder.md) | fixed | a backup's mail returned to a folder that it had left |
 | [LR1](LR1-mail-that-both-sides-restored-met-a-guest.md) | fixed | mail that both sides had restored could come into a folder that one of them had shared |
-| [LR2](LR2-a-folder-wiped-while-it-is-read-ends-the-alarm.md) | open | the alarm about a lost disk ends if its stand-in's folder is wiped while the peer reads it |
+| [LR2](LR2-a-folder-wiped-while-it-is-read-ends-the-alarm.md) | fixed | the alarm about a lost disk ended if its stand-in's folder was wiped while the peer read it |
+| [LR3](LR3-shielded-mail-was-deleted-or-shared.md) | fixed | restored mail that had to leave a shared folder could be deleted, or shared again |
 | [LW1](LW1-a-deferred-recipient-held-up-the-others.md) | fixed | mail for INBOX waited 3 s for another recipient who had to be deferred |
 | [M1](M1-clock-behind-autoexpunge.md) | fixed | a clock that was behind made autoexpunge destroy fresh mail |
 | [M2](M2-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail |

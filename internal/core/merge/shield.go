@@ -39,11 +39,9 @@ func (a *Account) shield(m *ledger.Message, audience *mailbox.Audience) {
 	name := a.SharedFolders().Avoid(0, a.Ledger.Folder(m.Folder).Fact.Name+Recovered, nil)
 	private := a.FolderNamed(name)
 	if private == 0 {
-		private = a.createForScript(mailbox.Copy{Folder: name})
-	}
-	if private == 0 { // it is deleted mail again
-		a.buryAs(m, mailbox.Doubled)
-		return
+		// Nobody could be told of a refusal, so the limits on clients' folders don't apply. Nor do the guests of the folder above.
+		private = a.newFolder(name, "", a.sharedValidity(name), 0).ID()
+		a.subscribeUnasked(name)
 	}
 	a.shift(m, a.Ledger.Folder(private), nil, a.justAbove(m.Moved))
 }

@@ -76,3 +76,47 @@ func TestARestoreThatBothSidesMadeNeverMeetsAnUnknownGuest(t *testing.T) {
 		})
 	}
 }
+
+// Bug LR3. No client could make the private folder, on either side.
+func TestShieldedMailHasAFolderThoughTheAccountIsAtALimit(t *testing.T) {
+	for limit, reach := range map[string]func(*merge.Account){
+		"names":        func(a *merge.Account) { a.Ledger.NameBytes += mailbox.MaxNameBytes },
+		"UIDVALIDITYs": func(a *merge.Account) { a.Ledger.Counter = max(a.Ledger.Counter, a.Ledger.Floor) + merge.ValidityJump },
+	} {
+		for first := range 2 {
+			t.Run(fmt.Sprint(limit, first), func(t *testing.T) {
+				r := newRace(t)
+				r.share(r.b, "Sent", mailbox.MayRead)
+				r.restore(r.a, 'x', "Sent")
+				sides := []*merge.Account{r.a, r.b}
+				for _, side := range sides {
+					reach(side)
+					r.wantError("CREATE", side.Create("Work", ""), mailbox.ErrLimit)
+				}
+				tell(sides[first], sides[1-first])
+				r.endsIn("Sent" + merge.Recovered)
+			})
+		}
+	}
+}
+
+// Bug LR3. A folder that a client or a script makes has the guests of the one above it.
+func TestShieldedMailsFolderInheritsNoGuest(t *testing.T) {
+	for first := range 2 {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			const folder = "Sent" + mailbox.Separator + "Old"
+			r := newRace(t)
+			r.must(r.a.Create(folder, ""))
+			r.endsWithCopies(0)
+			r.share(r.b, "Sent", mailbox.MayRead)
+			r.share(r.b, folder, mailbox.MayRead)
+			r.restore(r.a, 'x', folder)
+			sides := []*merge.Account{r.a, r.b}
+			tell(sides[first], sides[1-first])
+			r.endsIn(folder + merge.Recovered)
+			for _, side := range sides {
+				r.wantShared(side, folder+merge.Recovered, 0)
+			}
+		})
+	}
+}

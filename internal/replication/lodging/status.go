@@ -6,7 +6,9 @@ import (
 	"slices"
 	"sync"
 
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/standin"
+	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 // Status is how a side stands with its stand-ins.
@@ -152,6 +154,17 @@ func (l *Lodger) restoreCover(unlodged int64) {
 	}
 }
 
+// watch follows a listing. It takes the youngest of a lost disk's streams, which the peer drops last, and so are listed for longest.
+func (l *Lodger) watch(orphans []stream, dropped []string) {
+	slices.SortStableFunc(orphans, compareAge)
+	share := max(1, protocol.MostWatched/len(l.writers))
+	var kept []string
+	for _, s := range orphans[max(0, len(orphans)-share):] {
+		kept = append(kept, s.Stream)
+	}
+	_ = store.SeeMissed(l.store, kept, dropped) // on a full disk it counts until the next start
+}
+
 // noteMadeGood ends the alarm about this side's last disk, once the peer has dropped its streams. It does that when both disks have them.
 func (l *Lodger) noteMadeGood() {
 	if !l.store.Missed().Found {
@@ -161,6 +174,9 @@ func (l *Lodger) noteMadeGood() {
 		if _, err := w.look(); err != nil || w.lastListing().orphans > 0 {
 			return
 		}
+	}
+	if !l.store.Missed().MadeGood() {
+		return
 	}
 	if _, err := l.store.GiveUpMissed(); err == nil {
 		l.log.Info("both disks now have what this side's lost data folder had lodged")

@@ -116,11 +116,12 @@ func (s *Store) Missed() protocol.Missed {
 	return s.missed
 }
 
-// NoteMissedFound has the witness keep that a stand-in was seen to have those.
-func NoteMissedFound(s *Store) error {
+// SeeMissed has the witness keep what a stand-in was seen to have of those: see protocol.Missed.See.
+func SeeMissed(s *Store, kept, dropped []string) error {
 	s.diskMu.Lock()
-	news := s.missed.Lodged && !s.missed.Found
-	s.missed.Found = s.missed.Lodged
+	before := s.missed
+	s.missed.See(kept, dropped)
+	news := s.missed != before
 	s.diskMu.Unlock()
 	if !news {
 		return nil

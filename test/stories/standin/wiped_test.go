@@ -4,15 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/node"
 )
 
 // Bug LR2. The new disk has seen the stream, and the peer is still reading it.
 func TestTheAlarmAboutALostDiskOutlastsAFolderThatIsWipedUnread(t *testing.T) {
-	if isolate.KnownBug(t, "LR2", "the mail is gone, and so is the alarm") {
-		return
-	}
 	tell(t, func(s *story) {
 		s.alone()
 		s.send("lodged", 4, 500_000, instant)
