@@ -41,11 +41,12 @@ type Limits struct {
 type Pool struct {
 	limits       Limits
 	cores        cores
+	overruns     *rate.Limiter // see work.go
 	door         door
 	scriptMemory scriptMemory
 	// All strangers together get no more cores than one account, which leaves some to accept the next connections.
 	// The same goes for all scripts and large messages, as anybody can send mail.
-	strangersRunning, mailRunning int // under the lock of the cores
+	strangersRunning int // under the lock of the cores, which count the latter
 
 	mu       sync.Mutex
 	accounts map[string]*Account
@@ -53,7 +54,7 @@ type Pool struct {
 
 // NewPool returns a pool that nobody uses yet.
 func NewPool(l Limits) *Pool {
-	p := &Pool{accounts: map[string]*Account{}, scriptMemory: newScriptMemory(), limits: Limits{
+	p := &Pool{accounts: map[string]*Account{}, scriptMemory: newScriptMemory(), overruns: newOverruns(), limits: Limits{
 		Cores:      cmp.Or(l.Cores, max(2, runtime.GOMAXPROCS(0)*3/4)),
 		Memory:     cmp.Or(l.Memory, 64<<20),
 		Upload:     cmp.Or(l.Upload, 512<<20),
@@ -113,7 +114,7 @@ func (p *Pool) running(key string) *int {
 	case key == strangers, key == familiarStrangers, key == wordyStrangers:
 		return &p.strangersRunning
 	case key == largeMail, strings.HasPrefix(key, scriptsOf):
-		return &p.mailRunning
+		return &p.cores.mailRunning
 	}
 	return new(int)
 }

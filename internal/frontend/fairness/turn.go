@@ -133,7 +133,7 @@ func (t *Turn) Rest() {
 // Worked is Rest, after a piece of work that may have been done without calling Work.
 func (t *Turn) Worked(took time.Duration) {
 	if t != nil && t.began.IsZero() {
-		t.account.work.add(took)
+		t.account.charge(took)
 	}
 	t.Rest()
 }
@@ -144,7 +144,7 @@ func (t *Turn) charge() (busy bool) {
 	if !t.began.IsZero() {
 		took, t.began = time.Since(t.began), time.Time{}
 	}
-	return t.account.work.add(took) > allowance || t.heavy
+	return t.account.charge(took) || t.heavy
 }
 
 func (t *Turn) giveUpCore() {
