@@ -31,6 +31,14 @@ func (r reading) uncounted(now Moment, c Clocks) time.Duration {
 	return c.since(r.Clocks) - (now - r.at)
 }
 
+// orLater returns the later of two readings, and r if they are of one moment.
+func (r reading) orLater(other reading) reading {
+	if other.at > r.at {
+		return other
+	}
+	return r
+}
+
 // ReadClocks must come before each Tick, Place and Confirm. The clocks must have been read after now was.
 func (s *Side) ReadClocks(now Moment, c Clocks) {
 	if s.readsInPassing(now, c) {
@@ -56,24 +64,17 @@ func (s *Side) ReadClocks(now Moment, c Clocks) {
 
 // readsInPassing takes a reading without holding up other callers, unless it shows a suspend or has ended the lease.
 func (s *Side) readsInPassing(now Moment, c Clocks) bool {
-	defer s.anyTable(now).lock().Unlock()
-	for {
-		noted := s.passing.reading.Load()
-		last := s.latest
-		if noted != nil {
-			last = *noted
-		}
-		switch {
-		case now < last.at:
-			return true // another caller has read them since
-		case last.at == 0, last.uncounted(now, c) > s.Lease/2, s.held != 0 && c.since(s.heldUntil) >= 0:
-			return false
-		case max(now-last.at, c.since(last.Clocks), last.since(c)) <= s.instant():
-			return true
-		case s.passing.reading.CompareAndSwap(noted, &reading{now, c}):
-			return true
-		}
+	t := s.anyTable(now).lock()
+	defer t.Unlock()
+	last := t.read.orLater(s.latest)
+	switch {
+	case now < last.at:
+		return true // another caller has read them since
+	case last.at == 0, last.uncounted(now, c) > s.Lease/2, s.held != 0 && c.since(s.heldUntil) >= 0:
+		return false
 	}
+	t.read = reading{now, c}
+	return true
 }
 
 // grantedByClocks notes when a lease ends by the other clocks. It counts from readings made before its heartbeat left.

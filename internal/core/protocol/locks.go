@@ -20,6 +20,7 @@ type table struct {
 	sync.Mutex
 	seated
 	together map[string]struct{} // see Side.alone
+	read     reading             // of the clocks, in passing
 	_        [64]byte            // keeps the next lock out of this one's cache line
 }
 
@@ -33,8 +34,7 @@ type seated struct {
 // passing is what callers have noted since every table's lock was last taken. Whoever takes them next brings the Side up to date with it.
 // On a starved machine, gathering those locks waits for each holder that has lost its core, and thousands of callers wait behind that.
 type passing struct {
-	awake, queued atomic.Int64            // for the lease's
-	reading       atomic.Pointer[reading] // for Side.latest, or nil
+	awake, queued atomic.Int64 // for the lease's
 }
 
 // advance needs a table's lock. It writes once an instant, so that the cores can share the cache line.
@@ -57,8 +57,9 @@ func (s *Side) ranUntil(now Moment) bool {
 func (s *Side) takeInPassing() {
 	s.awake = max(s.awake, Moment(s.passing.awake.Load()))
 	s.queued = max(s.queued, Moment(s.passing.queued.Load()))
-	if noted := s.passing.reading.Swap(nil); noted != nil {
-		s.latest = *noted
+	for i := range s.tables {
+		t := &s.tables[i]
+		s.latest, t.read = t.read.orLater(s.latest), reading{}
 	}
 }
 
