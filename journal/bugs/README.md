@@ -891,6 +891,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [W2](W2-a-path-that-narrows.md) | a limit | a path that suddenly narrows a hundredfold can end the link |
 | [WA1](WA1-a-snapshot-dropped-flags-of-rescued-mail.md) | fixed | a rebuild from a snapshot dropped an old disk's flags on rescued mail |
+| [WS1](WS1-status-is-ok-after-a-machine-is-lost-with-announced-mail.md) | fixed | status says OK after a machine is lost with mail that it had given notice of |
+| [WS2](WS2-a-loss-is-reported-of-mail-that-was-never-acknowledged.md) | fixed | status reports the loss of mail that was never acknowledged |
 | [X1](X1-uncounted-scripts.md) | fixed | a script could run for minutes without counting as slow, and hold all of the MTA's connections |
 | [X2](X2-redirects-beyond-the-quota.md) | fixed | mail that was only redirected was never checked against the quota |
 | [X3](X3-refused-redirects.md) | fixed | mail whose redirects were all refused was in INBOX once for each of them |

@@ -311,6 +311,8 @@ type Signal struct {
 
 	Account                 string
 	Attempt, Term, Position uint64
+	// Lodges says that a notice's answer will wait for a third machine. The driver fills that in, and takes it.
+	Lodges bool
 
 	// NamesDecision says that a yield's Position and Taken are those of the sender's last decision. See decide.go.
 	NamesDecision bool
@@ -336,4 +338,5 @@ func (s *Signal) Code(c *codec.Coder) {
 	codec.Bool(c, 32, &s.ShowedAlone)
 	codec.Bool(c, 60, &s.NamesDecision)
 	codec.Int(c, 61, &s.Taken)
+	codec.Bool(c, 300, &s.Lodges)
 }

@@ -39,9 +39,10 @@ func (l *Lodger) Begin(a *Answer) {
 }
 
 // Await returns once a stand-in has all that the answer rests on, or after peer.wait in all. Its step must be durable.
-func (l *Lodger) Await(a *Answer) {
+// It reports whether a third machine has that.
+func (l *Lodger) Await(a *Answer) (elsewhere bool) {
 	if len(l.writers) == 0 {
-		return
+		return false
 	}
 	l.fresh.want()
 	var usable []*writer
@@ -59,8 +60,9 @@ func (l *Lodger) Await(a *Answer) {
 	switch {
 	case len(usable) == 1:
 		lodged = usable[0].lodge(a, l.opts.Wait)
+		elsewhere = lodged && !usable[0].local
 	case len(usable) > 1:
-		lodged = l.lodgeWithAny(*a, usable[0], usable[1:])
+		lodged, elsewhere = l.lodgeWithAny(*a, usable[0], usable[1:])
 	}
 	switch {
 	case !a.Changed:
@@ -69,10 +71,11 @@ func (l *Lodger) Await(a *Answer) {
 	default:
 		l.uncover()
 	}
+	return elsewhere
 }
 
 // lodgeWithAny gives the first half the time, and then asks the others too. Our own folder doesn't end the wait for a third machine.
-func (l *Lodger) lodgeWithAny(a Answer, first *writer, others []*writer) (lodged bool) {
+func (l *Lodger) lodgeWithAny(a Answer, first *writer, others []*writer) (lodged, elsewhere bool) {
 	results := make(chan *writer, 1+len(others)) // nil for a failure
 	deadline := time.Now().Add(l.opts.Wait)
 	try := func(w *writer) {
@@ -91,7 +94,7 @@ func (l *Lodger) lodgeWithAny(a Answer, first *writer, others []*writer) (lodged
 			for _, other := range others {
 				other.passOver()
 			}
-			return true
+			return true, !w.local
 		}
 	case <-half.C:
 		waiting++
@@ -101,12 +104,12 @@ func (l *Lodger) lodgeWithAny(a Answer, first *writer, others []*writer) (lodged
 	}
 	for ; waiting > 0; waiting-- {
 		if w := <-results; w != nil && !w.local {
-			return true
+			return true, true
 		} else if w != nil {
 			lodged = true
 		}
 	}
-	return lodged
+	return lodged, false
 }
 
 // lodge reports whether the keeper has got all that an answer rests on in time. If not, the account is left to the sweep.

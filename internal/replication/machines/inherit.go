@@ -23,7 +23,13 @@ func (r *Machines) takeFromReplaced(v *peer.Visit, b handOver, visitor *protocol
 		return true, r.engine.KeepCopy(b.former)
 	case b.ends:
 		held, err := r.opts.Bins.HeldAccounts() // the visitor's own log may have brought a hold
-		return err == nil && slices.Equal(held, told.held) && r.engine.AwaitBothDisks(began) == nil, err
+		if err != nil || !slices.Equal(held, told.held) || r.engine.AwaitBothDisks(began) != nil {
+			return false, err
+		}
+		if r.store.Disk().Arrears.SettledBy(visitor) {
+			err = r.engine.UpdateDisk(func(d *protocol.Disk) { d.Arrears.Lost = protocol.Missed{} })
+		}
+		return true, err
 	case len(b.deleted) > 0:
 		return r.inheritBin(v, b)
 	case b.taken != nil:

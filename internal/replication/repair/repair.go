@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
@@ -22,6 +23,7 @@ type Engine interface {
 	Obtain(context.Context, mailbox.ContentID) error
 	ProvesSafe(context.Context) bool
 	Discard(ctx context.Context, account string, id mailbox.ID) error
+	UpdateDisk(func(*protocol.Disk)) error
 	Gaps() []replica.Gap
 	AcknowledgeGaps() ([]replica.Gap, error)
 }

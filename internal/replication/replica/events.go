@@ -33,6 +33,7 @@ func subscriptions() []subscription {
 		{protocol.EventOutrun, (*account).reportOutrun},
 		on(protocol.EventStepped, func(a *account) { a.r.tellWeight(a.name, a.ledger) }),
 		on(protocol.EventStepped, (*account).noteBin),
+		on(protocol.EventStepped, (*account).meetNotices),
 		on(protocol.EventStepped, (*account).wakeWaiters),
 		on(protocol.EventStepped, (*account).noteHeadroom),
 		on(protocol.EventStepped, (*account).noteFlood),

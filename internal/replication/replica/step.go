@@ -55,6 +55,7 @@ type account struct {
 	lastBatch uint64 // the number of the last that had begun when its last step ended
 	supply    supply
 	lastBin   ledger.Bin // as of its last step
+	reach     reach      // likewise
 
 	// Of the step that is running.
 	batch     *batch                          // the one that it is part of, or nil

@@ -59,7 +59,7 @@ func (s *Store) Commit(steps ...Step) (Ticket, error) {
 		a, w := step.Keys, step.Writes
 		wrote := a.endWrites()
 		if w.Alone {
-			s.NoteOwnChange()
+			s.own.fresh.Store(true)
 		}
 		a.keepCopy(w)
 		if w.Marked {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,26 +15,44 @@ import (
 
 // ownChanges follows the acknowledged changes that the peer may lack.
 type ownChanges struct {
-	fresh atomic.Bool // there has been one since the last sync began
-	// In nanoseconds since opening: when the last was, and the time before which the peer is known to have all.
+	fresh atomic.Bool     // since the last sync began, there has been a change whose answer may not wait for the peer
+	at    ledger.Position // the last sync that had one; only the syncer uses it, once started
+
+	// In nanoseconds since opening: when the last such answer was, and the time before which the peer is known to have all.
 	lastAt, confirmed atomic.Int64
-	open              atomic.Bool     // at is not zero
-	at                ledger.Position // protocol.Witness.Own; only the syncer uses it, once started
+	mu                sync.Mutex  // is held to change open
+	open              atomic.Bool // the witness is to have at, as its Own
+	openedAt          Ticket
 
 	// See NoteLodged. These are under diskMu.
 	lodged   bool
 	lodgedAt Ticket
 }
 
-// NoteOwnChange says that an answer will rest on this disk alone. The next sync tells the witness.
-func (s *Store) NoteOwnChange() {
-	s.own.lastAt.Store(int64(time.Since(s.opened)))
-	s.own.fresh.Store(true)
+// NoteOwnAnswer comes just before an answer that rests on this disk alone, which must wait for the ticket unless that is zero.
+// A change that is never acknowledged is no loss, so its commit only tells the witness where it lies.
+func (s *Store) NoteOwnAnswer() Ticket {
+	o := &s.own
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.lastAt.Store(int64(time.Since(s.opened)))
+	if !o.open.Swap(true) { // before the queue is read, or the commit that empties it might ask for no sync
+		if s.peerHasOwnChanges() {
+			o.open.Store(false)
+			return 0
+		}
+		o.fresh.Store(true) // a retry's change may be an earlier run's
+		o.openedAt = s.journal.Ticket()
+	}
+	return o.openedAt
 }
+
+// HasOwnAnswers reports whether the peer may lack an acknowledged change.
+func HasOwnAnswers(s *Store) bool { return s.own.open.Load() }
 
 // NoteConfirmed says that the peer has all changes that are older than age. A busy side's queue is never empty, and so can't.
 func (s *Store) NoteConfirmed(age time.Duration) {
-	s.own.confirmed.Store(int64(time.Since(s.opened) - age))
+	s.own.confirmed.Store(max(s.own.confirmed.Load(), int64(time.Since(s.opened)-age)))
 	if s.own.open.Load() && s.peerHasOwnChanges() {
 		s.Probe()
 	}
@@ -52,13 +71,14 @@ func (s *Store) peerHasOwnChanges() bool {
 // ownForWitness ends a sync. fresh is what own.fresh was when that began.
 func (s *Store) ownForWitness(fresh bool, at ledger.Position) ledger.Position {
 	o := &s.own
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	if fresh || o.fresh.Load() {
 		o.at = at
-		o.open.Store(true) // before the queue is read, or the commit that empties it might ask for no sync
 	}
-	if o.open.Load() && s.peerHasOwnChanges() {
-		o.at = ledger.Position{}
+	if !o.open.Load() || s.peerHasOwnChanges() {
 		o.open.Store(false)
+		return ledger.Position{}
 	}
 	return o.at
 }
