@@ -14,6 +14,8 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/support/memory"
+	"twinbox.dev/twinbox/internal/support/openfiles"
 )
 
 // Config is a configuration file, with its defaults filled in and its paths made absolute.
@@ -156,7 +158,7 @@ func defaults() Config {
 		LogFormat:          "text",
 		IMAP: IMAP{
 			Listener:              Listener{Allow: Everyone()},
-			MaxConnections:        50_000,
+			MaxConnections:        min(openfiles.Process.Clients(), memory.Sessions()),
 			MaxAccountConnections: 1000,
 			IdleTimeout:           Duration{31 * time.Minute},
 		},

@@ -53,6 +53,20 @@ func fit[N int | int64](ample N, heap int64) N {
 	return N(float64(ample) * min(max(float64(heap)/ampleHeap, 1.0/8), 1))
 }
 
+// A session that idles over TLS takes 31 KiB, and the collector needs some room beside that. The rest of the server needs besideSessions.
+const (
+	perSession     = 48 << 10
+	besideSessions = 128 << 20
+	leastSessions  = 1000
+)
+
+// Sessions returns how many clients' sessions fit in Go's share.
+func Sessions() int { return sessionsIn(Total()) }
+
+func sessionsIn(total int64) int {
+	return int(max(leastSessions, (heapFor(total, 0)-besideSessions)/perSession))
+}
+
 // Govern keeps Go within what the rest of the process leaves of the container's limit, until ctx ends. GOMEMLIMIT overrides it.
 // That rest is mostly Pebble's, in C, and can be much more than its cache.
 func Govern(ctx context.Context) {

@@ -40,3 +40,11 @@ func TestMemoryThatIsNotGosIsCounted(t *testing.T) {
 		t.Errorf("%d MiB outside Go count as %d", size/mib, grown/mib)
 	}
 }
+
+func TestSessionsAreAsManyAsFit(t *testing.T) {
+	for total, want := range map[int64]int{128: 1000, 512: 3822, 8192: 102_126} {
+		if got := sessionsIn(total * mib); got != want {
+			t.Errorf("in %d MiB: got %d, want %d", total, got, want)
+		}
+	}
+}
