@@ -17,6 +17,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/sites"
 )
 
 // Command is the command line of `twinlab bench`.
@@ -37,6 +38,7 @@ type Command struct {
 	Flags    flagging  `cmd:"" help:"Time single flag changes, in many sessions at once."`
 	Sessions sessions  `cmd:"" help:"Measure the memory of an idle TLS session."`
 	Herd     herd      `cmd:"" help:"Take a side away from many TLS sessions, and time their return to the other."`
+	Failover failover  `cmd:"" help:"Time one side's users while its peer, or the link, fails and comes back."`
 }
 
 // Options are the flags that all benchmarks share.
@@ -58,7 +60,8 @@ type Options struct {
 
 	Running Running `embed:"" group:"Servers that are already running (lists are A,B)"`
 
-	oneMaster bool // side a takes every delivery
+	oneMaster bool        // side a takes every delivery
+	line      *sites.Line // in place of the wire
 }
 
 // The rivals.
@@ -160,6 +163,9 @@ func fitsOneMaster(b benchmark) bool {
 // measure runs a benchmark on a new pair.
 func measure(ctx context.Context, b benchmark, o Options, progress io.Writer) (figures, error) {
 	o.oneMaster = o.RivalOnly && o.Rival == cyrus && fitsOneMaster(b)
+	if f, ok := b.(*failover); ok && f.Packets {
+		o.line = &sites.Line{RoundTrip: o.RoundTrip, Mbit: cmp.Or(o.LinkMbit, 1000), Queue: 50 * time.Millisecond}
+	}
 	r, err := newRig(o, b.accounts(), progress)
 	if err != nil {
 		return nil, err

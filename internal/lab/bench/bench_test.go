@@ -107,6 +107,7 @@ func TestEachBenchmarkRuns(t *testing.T) {
 		"old":       passes("old --messages 400 --large 100 --mailboxes 4 --months 2 --stores old --rows listing,catchup,collect --duration 300ms --live 20 --backlog 5", "old.collect.open_samples"),
 		"sessions":  passes("sessions --count 10 --rest 0s", "rss_after_mib"),
 		"herd":      passes("herd --sessions 20 --cores 0 --scheme PLAIN --listed 10 --rate 20", "back_99_s", "ack_samples", "first_listing_vs_repeat"),
+		"failover":  passes("failover --mailboxes 9 --rate 20 --commands 40 --mean 2000 --duration 1s --events kill,mute", "kill.delivery_max_ms", "mute.stay_read_max_ms", "renumbered"),
 		"search":    passes("search --mib 0.3 --mean 2000 --queries 1 --prose ../../../docs", "index_percent", "word.found", "part.scan_p50_ms"),
 		"bulk":      passes("bulk --messages 100", "expunge_s"),
 		"flags":     passes("flags --sessions 8 --duration 300ms", "store_p50_ms"),

@@ -79,7 +79,7 @@ func newRig(o Options, accounts int, progress io.Writer) (r *rig, err error) {
 		}
 	} else {
 		r.pair, err = pair.New(pair.Options{
-			Dir: o.Dir, Program: o.Server, Users: at.FirstAccount + accounts, Config: o.Config, StandIn: o.StandIn,
+			Dir: o.Dir, Program: o.Server, Users: at.FirstAccount + accounts, Config: o.Config, StandIn: o.StandIn, Line: o.line,
 			Dovecot: o.product() == dovecot, Cyrus: o.product() == cyrus, OneMaster: o.oneMaster,
 		})
 		if err != nil {

@@ -39,7 +39,7 @@ type Options struct {
 	Config string
 	// Env is added to the servers' environment, as "NAME=value".
 	Env []string
-	// StandIn gives a Twinbox pair of 1.3.0 or later a third machine. It doesn't go with Line.
+	// StandIn gives a Twinbox pair of 1.3.0 or later a third machine.
 	StandIn bool
 	// Line, if set, puts each Twinbox in a site of its own, with that in place of the wire. Only IMAP, LMTP and the admin port can be reached.
 	Line *sites.Line
@@ -120,6 +120,11 @@ func (p *Pair) prepare(opts Options) error {
 	if t, ok := product.(*twinbox); ok && opts.StandIn {
 		if err := p.addStandIn(t, dir, opts.Env); err != nil {
 			return err
+		}
+		if opts.Line != nil {
+			if err := p.each(func(s *Server) error { return s.Site.Reach(p.StandIn.Address) }); err != nil {
+				return err
+			}
 		}
 	}
 	err = p.each(func(s *Server) error { return s.Configure(opts.Config) })

@@ -122,34 +122,44 @@ func (s *Site) Drop(match string) error {
 func (s *Site) Heal() error { return s.run("nft", "flush chain inet faults arriving") }
 
 // Forward has a loopback address of the caller's lead to the same one in the site.
-func (s *Site) Forward(address string) error {
-	l, err := net.Listen("tcp", address)
-	if err != nil {
+func (s *Site) Forward(address string) error { return s.bridge(address, outside, s.do) }
+
+// Reach is Forward the other way.
+func (s *Site) Reach(address string) error { return s.bridge(address, s.do, outside) }
+
+func outside(job func() error) error { return job() }
+
+func (s *Site) bridge(address string, from, to func(job func() error) error) error {
+	var l net.Listener
+	if err := from(func() (err error) {
+		l, err = net.Listen("tcp", address)
+		return err
+	}); err != nil {
 		return err
 	}
 	s.listeners = append(s.listeners, l)
 	s.forwarding.Go(func() {
-		for outer, err := l.Accept(); err == nil; outer, err = l.Accept() {
-			s.forward(outer, address)
+		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
+			forward(near, address, to)
 		}
 	})
 	return nil
 }
 
-func (s *Site) forward(outer net.Conn, address string) {
-	var inner net.Conn
-	err := s.do(func() (err error) {
-		inner, err = net.Dial("tcp", address)
+func forward(near net.Conn, address string, in func(job func() error) error) {
+	var far net.Conn
+	err := in(func() (err error) {
+		far, err = net.Dial("tcp", address)
 		return err
 	})
 	if err != nil {
-		outer.Close()
+		near.Close()
 		return
 	}
 	pump := func(to, from net.Conn) {
 		io.Copy(to, from)
 		to.Close()
 	}
-	go pump(inner, outer)
-	go pump(outer, inner)
+	go pump(far, near)
+	go pump(near, far)
 }
