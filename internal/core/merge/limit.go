@@ -49,6 +49,7 @@ const (
 // Limiting is a call's part in that.
 type Limiting struct {
 	AtLimit AtLimit
+	Offers  bool // what it shows counts as on its way to the peer already, so that sending it will need no write
 	Overran mailbox.FolderID
 	Outrun  []string // the folders that have started again in this step
 }

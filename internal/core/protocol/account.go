@@ -25,6 +25,7 @@ type Account struct {
 	// durable is how much of our own log is, and unsynced the commits beyond that.
 	durable  uint64
 	unsynced []commit
+	shown    shown
 	opened   Ticket // the ticket that covers what it was loaded with
 	uncopied uint64 // our log's last line whose copy was put off, or 0 once a later one has been due
 	requests uint64 // numbers ours
@@ -122,6 +123,7 @@ type session struct {
 	raisedAt uint64 // where the log stood when we last looked for raises that are due
 
 	keywords       words // of changes
+	reportedAhead  bool  // see slowreport.go
 	hurried        bool  // we have told the peer that its bid is late
 	hurriedThrough bool  // and it was through its queue then
 }
@@ -174,7 +176,7 @@ func Open(name string, kv ledger.KV, base uint32, side *Side) *Account {
 func (a *Account) Begin(place Place, setting Setting) {
 	was := a.place
 	if was.now == 0 {
-		a.opened = setting.Pending
+		a.opened, a.shown = setting.Pending, shown{setting.Pending, a.Ledger.Own}
 	}
 	if setting.Service != Replaced {
 		a.Ledger.Reclaim() // a machine that has been reinstated hands over its log as any old disk does

@@ -203,6 +203,8 @@ type Bid struct {
 	From, Position uint64
 	// Cedes says that the sender has given up the lead already. See cede.go.
 	Cedes bool
+	// Slow says that the sender has a live mark, and that its disk is lagging. See slowreport.go.
+	Slow bool
 
 	Snapshot bool          // the sender can rebuild the account from one
 	Renewed  mailbox.Stamp // the sender's, which names the last snapshot that it has installed
@@ -221,6 +223,7 @@ func (b *Bid) Code(c *codec.Coder) {
 	codec.Int(c, 11, &b.Renewed)
 	codec.Int(c, 12, &b.Base)
 	codec.Bool(c, 15, &b.Cedes)
+	codec.Bool(c, 80, &b.Slow)
 }
 
 // Holding says how much of the receiver's log the sender has on its disk.

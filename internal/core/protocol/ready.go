@@ -162,6 +162,9 @@ func (a *Account) Committed(rd *Ready, ticket Ticket) {
 		rd.Ticket = ticket
 		rd.Events.set |= EventChanged
 	}
+	if a.step.changedViews(a.progress()) {
+		a.shown = shown{rd.Ticket, a.Ledger.Own}
+	}
 	for _, m := range rd.Messages {
 		m.Ticket = rd.Ticket
 		if m.proposed {
