@@ -14,9 +14,13 @@ func TestAFullWitnessFitsInASector(t *testing.T) {
 	for range maxWitnessed {
 		w.Epochs = append(w.Epochs, ledger.Position{Epoch: math.MaxUint64, Seq: syncs})
 	}
-	w.Withdrawals, w.Unsent, w.FileSystems = math.MaxInt, math.MaxInt64, math.MaxInt
-	w.Peer, w.KeepsBodies, w.Own, w.Missed = w.Epochs[0], true, w.Epochs[0], Missed{Messages: math.MaxInt64, Changes: true, In: w.Epochs[0]}
-	w.Lodged, w.Missed.Lodged = true, true
+	w.Withdrawals, w.Unsent, w.FileSystems = 1<<16, syncs, 4096/2 // witness.MaxWithdrawals; a file system for each part of the longest path
+	w.Peer, w.KeepsBodies, w.Own, w.Missed = w.Epochs[0], true, w.Epochs[0], Missed{Messages: syncs, Changes: true, In: w.Epochs[0]}
+	w.Lodged, w.Missed.Lodged, w.Missed.Found, w.Kept = true, true, true, true
+	w.Term = 30_000_000_000 // it may be the revision of a directory that was restored 30 times
+	for i := range w.Missed.Watched {
+		w.Missed.Watched[i] = math.MaxUint8
+	}
 	if n := len(codec.Append(nil, &w)); n > 512-6 {
 		t.Errorf("it takes %d bytes", n)
 	}

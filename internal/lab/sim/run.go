@@ -49,6 +49,9 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 	if err == nil && seed%17 < 3 {
 		err = runTight(seed, trace, w.stats)
 	}
+	if err == nil {
+		err = runSeats(seed, trace, w.stats)
+	}
 	return w.stats, err
 }
 

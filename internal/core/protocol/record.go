@@ -1,0 +1,105 @@
+package protocol
+
+import (
+	"errors"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/seating"
+)
+
+// In a fleet, a disk holds its pair's record (package seating). A meeting that all other rules allow also needs both machines to be seated
+// in it. If only one is, that one asks the directory to seat the other, and they meet again. Disks without a record skip all this.
+
+// Why the record allows no link.
+var (
+	ErrCaller    = errors.New("the peer is a new machine, which the directory has yet to seat")
+	ErrOtherTerm = errors.New("the sides hold different records of the pair, and one has yet to read the directory")
+	ErrNoSeat    = errors.New("the pair's record in the directory does not name this machine")
+)
+
+// MemberOf returns what the disk knows of its machine's part in the record.
+func MemberOf(d *Disk) seating.Member {
+	return seating.Member{Side: d.Side, Own: seating.Seat{Machine: d.Machine}, Pair: d.NamedPair(), Held: heldBy(d),
+		Active: d.Service.Active(), Sound: d.sound(), Resumed: d.Fill == merge.Resumed, PeerHolds: d.PeerProtocol15}
+}
+
+// heldBy leaves out a record that the disk took while it was empty, and had the wrong pair's name.
+func heldBy(d *Disk) seating.Record {
+	if !d.Record.IsOf(d.NamedPair()) {
+		return seating.Record{}
+	}
+	return d.Record
+}
+
+// TakeRecord stores the directory's record, unless that is older. It reports whether a link with the last peer must end.
+func TakeRecord(d *Disk, r seating.Record) (parts bool) {
+	if !MemberOf(d).Takes(r) {
+		return false
+	}
+	d.Record = r
+	if r.IsFormer(d.Machine) && d.Service.Active() {
+		d.Service = Unseated
+	}
+	return !r.Has(d.Side, d.Machine) || !r.Has(d.Side.Peer(), d.PeerMachine)
+}
+
+// checkSeats is a meeting's last test.
+func checkSeats(ours, theirs *Disk) error {
+	our, their := heldBy(ours), heldBy(theirs)
+	switch {
+	case our.SameTerm(their) && (our.Term == 0 || seatsBoth(ours, theirs)):
+	case vouchesAlone(ours, theirs), vouchesAlone(theirs, ours):
+	case our.Term < their.Term, seatsBoth(ours, theirs):
+		return ErrOtherTerm
+	case our.Has(ours.Side, ours.Machine):
+		return ErrCaller
+	default:
+		return ErrNoSeat
+	}
+	return nil
+}
+
+func seatsBoth(d, other *Disk) bool {
+	return heldBy(d).Has(d.Side, d.Machine) && heldBy(d).Has(other.Side, other.Machine)
+}
+
+// vouchesAlone reports whether one record will do. The first only writes down what was so, and 1.2.0 holds none.
+func vouchesAlone(d, other *Disk) bool {
+	return seatsBoth(d, other) && heldBy(other).Term == 0 && (d.Record.Term == 1 || !other.Protocol15)
+}
+
+// RecordedAsFormer reports whether a side that is seated, and has the pair's mail, knows by a record that other has lost its seat.
+func RecordedAsFormer(host, other *Disk) bool {
+	former := other.Service == Unseated || outranks(host, other)
+	return former && heldBy(host).Has(host.Side, host.Machine) && host.current() && host.judges(other)
+}
+
+// outranks reports whether a machine's record shows that other is former, whatever other makes of it.
+func outranks(d, other *Disk) bool {
+	return heldBy(d).IsFormer(other.Machine) && heldBy(other).Term <= d.Record.Term
+}
+
+// leftAsHeard reports whether a former machine's disk has all that host has heard of it. With no successor yet, Gaps.Ends can't tell.
+func leftAsHeard(d, host *Disk) bool {
+	return !d.Epochs.fallsShortOf(slices.Concat(host.PeerEnds, History{host.peerLastSeen()}))
+}
+
+// awaitedBy reports whether host's record has room for this empty or restored disk. That it has called too early then counts for nothing.
+func awaitedBy(d, host *Disk) bool {
+	r, side := heldBy(host), host.Side.Peer()
+	room := r.Awaits(side) || r.Has(side, d.Machine) && d.Machine != host.PeerMachine
+	return room && (d.Pair == 0 || d.Fill == merge.Old)
+}
+
+// startSeated returns the machine's number, as a rule the witness's. But a seated disk doesn't become former by a witness that has turned up again.
+// An old or empty disk is left with only the witness's term: it links with nobody, and takes no lower one.
+func startSeated(d *Disk, w *Witness, epoch uint64) (machine uint64) {
+	if d.Record.IsFormer(w.Machine) && d.Record.Has(d.Side, d.Machine) && !d.oldOrResumed() {
+		return epoch
+	}
+	if w.Term > d.Record.Term {
+		d.Record = seating.Record{Pair: w.Pair, Term: w.Term}
+	}
+	return w.Machine
+}
