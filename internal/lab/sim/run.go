@@ -46,6 +46,9 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 	if err == nil {
 		err = runWithStandIns(seed, trace, w.stats)
 	}
+	if err == nil && seed%10 == 8 {
+		err = runRetirement(seed, trace, w.stats)
+	}
 	if err == nil && seed%17 < 3 {
 		err = runTight(seed, trace, w.stats)
 	}
