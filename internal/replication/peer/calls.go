@@ -16,7 +16,11 @@ const (
 	callCancel
 	callAnswer
 	callFailure
-	callHead = 1 + 8
+	callDownload // this and the rest are in download.go
+	callPart
+	callRoom
+	callGoesOn = 0x80 // is added to the byte of a piece that isn't the last
+	callHead   = 1 + 8
 )
 
 var errBadCall = errors.New("a malformed call")
@@ -30,13 +34,16 @@ type Calls struct {
 	stream *Stream
 	slots  chan struct{}
 
+	downloadSlots chan struct{}
+	inboxes       sync.Map // number -> *inbox
+
 	mu      sync.Mutex
 	last    uint64
 	waiting map[uint64]chan []byte
 }
 
 func newCalls(s *Stream) *Calls {
-	return &Calls{stream: s, slots: make(chan struct{}, maxCalls), waiting: map[uint64]chan []byte{}}
+	return &Calls{stream: s, slots: make(chan struct{}, maxCalls), downloadSlots: make(chan struct{}, maxDownloads), waiting: map[uint64]chan []byte{}}
 }
 
 func (c *Calls) send(kind byte, id uint64, rest []byte) {
@@ -51,27 +58,36 @@ func (c *Calls) Call(ctx context.Context, request []byte) ([]byte, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	answered := make(chan []byte, 1)
-	c.mu.Lock()
-	c.last++
-	id := c.last
-	c.waiting[id] = answered
-	c.mu.Unlock()
+	id, answered := c.expect()
 	defer c.take(id)
 
 	c.send(callRequest, id, request)
 	select {
 	case frame := <-answered:
-		if frame[0] == callFailure {
-			return nil, errors.New(string(frame[callHead:]))
-		}
-		return frame[callHead:], nil
+		return outcome(frame)
 	case <-ctx.Done():
 		c.send(callCancel, id, nil)
 		return nil, ctx.Err()
 	case <-c.stream.link.Done():
 		return nil, c.stream.link.Err()
 	}
+}
+
+// expect numbers a call. The caller must take it.
+func (c *Calls) expect() (id uint64, answered chan []byte) {
+	answered = make(chan []byte, 1)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.last++
+	c.waiting[c.last] = answered
+	return c.last, answered
+}
+
+func outcome(frame []byte) ([]byte, error) {
+	if frame[0] == callFailure {
+		return nil, errors.New(string(frame[callHead:]))
+	}
+	return frame[callHead:], nil
 }
 
 func (c *Calls) take(id uint64) chan []byte {
@@ -85,6 +101,20 @@ func (c *Calls) take(id uint64) chan []byte {
 // Serve reads the stream until the link ends. It doesn't wait for the answers that are under way.
 func (c *Calls) Serve(answer Answerer) {
 	var running sync.Map // number -> context.CancelFunc
+	d := &downloads{calls: c, requests: map[uint64][]byte{}}
+	start := func(ctx context.Context, id uint64, request []byte) {
+		ctx, cancel := context.WithCancel(ctx)
+		running.Store(id, cancel)
+		go func() {
+			defer cancel()
+			defer running.Delete(id)
+			defer d.uploads.Delete(id)
+			c.reply(ctx, id, answer, request)
+		}()
+	}
+	startUpload := func(u *upload, request []byte) {
+		start(context.WithValue(c.stream.link.ctx, uploadKey{}, u), u.id, request)
+	}
 	for {
 		frame, err := c.stream.Receive()
 		if err != nil {
@@ -96,20 +126,20 @@ func (c *Calls) Serve(answer Answerer) {
 		}
 		switch id := binary.BigEndian.Uint64(frame[1:]); frame[0] {
 		case callRequest:
-			ctx, cancel := context.WithCancel(c.stream.link.ctx)
-			running.Store(id, cancel)
-			go func() {
-				defer cancel()
-				defer running.Delete(id)
-				c.reply(ctx, id, answer, frame[callHead:])
-			}()
+			start(c.stream.link.ctx, id, frame[callHead:])
 		case callCancel:
+			delete(d.requests, id)
 			if cancel, ok := running.Load(id); ok {
 				cancel.(context.CancelFunc)()
 			}
-		default:
+		case callAnswer, callFailure:
 			if answered := c.take(id); answered != nil {
 				answered <- frame
+			}
+		default:
+			if !d.hear(frame[0], id, frame[callHead:], startUpload) {
+				c.stream.fail(errBadCall)
+				return
 			}
 		}
 	}

@@ -159,11 +159,12 @@ func (q *Queue) next(room int) (frames [][]byte) {
 	return frames
 }
 
-func (q *Queue) pieceSize() int {
-	w := q.link.window
+func (q *Queue) pieceSize() int { return q.link.window.pieceOf(q.class) }
+
+func (w *window) pieceOf(class Class) int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if q.class == Facts && w.gauge.mayBeNarrow() {
+	if class == Facts && w.gauge.mayBeNarrow() {
 		return narrowPiece
 	}
 	return int(w.gauge.piece())
