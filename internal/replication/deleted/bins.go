@@ -63,6 +63,30 @@ func (b *Bins) topic(name string, answer binCall) binCall {
 	}
 }
 
+// pacedTopic is for a long request with no answer. Hundreds may be under way, unless the peer has 1.2.0.
+func (b *Bins) pacedTopic(name string, do func(context.Context, binRequest) error) binCall {
+	plain := b.topic(name, unanswered(do))
+	paced := replica.DownloadTopic(b.engine, name+"-paced", func(ctx context.Context, request []byte, _ func([]byte) error) error {
+		if !b.engine.Enlist() {
+			return store.ErrClosed
+		}
+		defer b.engine.Done()
+		var q binRequest
+		if err := codec.Decode(request, &q); err != nil {
+			return err
+		}
+		return do(ctx, q)
+	})
+	return func(ctx context.Context, q binRequest) ([]ledger.Binned, error) {
+		if err := paced(ctx, codec.Append(nil, &q), noParts); !errors.Is(err, replica.ErrNoDownloads) {
+			return nil, err
+		}
+		return plain(ctx, q)
+	}
+}
+
+func noParts([]byte) error { return codec.ErrMalformed }
+
 // Held reports whether this side knows an account to be under a legal hold.
 func (b *Bins) Held(account string) (held bool, err error) {
 	err = b.engine.Peek(account, func(l *ledger.Ledger) { held = l.Bin.Held })
@@ -71,21 +95,24 @@ func (b *Bins) Held(account string) (held bool, err error) {
 
 // page returns this side's next messages.
 func (b *Bins) page(_ context.Context, q binRequest) (page []ledger.Binned, err error) {
-	now := int64(b.store.Age())
-	for read := binStep; read == binStep && len(page) == 0 && err == nil; {
-		read = 0
-		err = b.engine.Peek(q.account, func(l *ledger.Ledger) {
-			l.EachBinned(q.after, func(m *ledger.Binned) bool {
-				if !deletedBefore(m, q.from) {
-					m.Age = min(0, m.Age-now)
-					page = append(page, *m)
-				}
-				q.after, read = m.Serial, read+1
-				return read < binStep
-			})
-		})
+	for room := 0; room == 0 && len(page) == 0 && err == nil; {
+		err = b.engine.Peek(q.account, func(l *ledger.Ledger) { page, room = b.read(l, &q, binStep) })
 	}
 	return page, err
+}
+
+// read looks at up to so many messages, and advances the request. If any room is left, the bin has no more.
+func (b *Bins) read(l *ledger.Ledger, q *binRequest, room int) (page []ledger.Binned, left int) {
+	now := int64(b.store.Age())
+	l.EachBinned(q.after, func(m *ledger.Binned) bool {
+		if !deletedBefore(m, q.from) {
+			m.Age = min(0, m.Age-now)
+			page = append(page, *m)
+		}
+		q.after, room = m.Serial, room-1
+		return room > 0
+	})
+	return page, room
 }
 
 // deletedBefore is never true of the time 0.

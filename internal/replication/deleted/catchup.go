@@ -1,13 +1,10 @@
 package deleted
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -24,7 +21,7 @@ type missedBins struct {
 	mu             sync.Mutex
 	taken, waiting time.Time // the oldest that the running pass covers, and that it doesn't
 	more           waits.Bell
-	cursors        sync.Map // account -> *binCursor, for large bins
+	cursors        sync.Map // account -> *binFetch, for large bins
 }
 
 // longAgo dates what a catch-up or a rebuild has left, which gets no moment to cross before the pair counts as unsafe.
@@ -107,73 +104,25 @@ func (b *Bins) catchUpAll(l *replica.Link) error {
 	if err := b.offerAll(l); err != nil {
 		return err
 	}
-	const atOnce = 8
-	var copies errgroup.Group
-	copies.SetLimit(atOnce)
-	for last := ""; ; {
-		names, err := b.store.BinsBehind(last)
-		if err = cmp.Or(err, l.Context().Err()); err != nil || len(names) == 0 {
-			return cmp.Or(copies.Wait(), err)
-		}
-		for _, name := range names {
-			copies.Go(func() error { return b.catchUp(l, name) })
-		}
-		last = names[len(names)-1]
-	}
+	return b.fetchAll(l, b.store.BinsBehind, fetchKind{
+		cursors: &b.missed.cursors, begin: b.beginCatchUp, pick: b.worthKeeping, pin: b.gather, mendsOurs: true, end: endCatchUp,
+	})
 }
 
-// binCursor is how far the two bins of an account have been gone through, on one link.
-type binCursor struct {
-	*binCopy
-	link     *replica.Link
-	gathered uint64
+func (b *Bins) beginCatchUp(f *binFetch, l *replica.Link, name string, bin ledger.Bin) *binFetch {
+	if f == nil || f.link != l || bin.MissedFrom < f.from {
+		f = &binFetch{binCopy: b.newCopy(name), link: l}
+		f.unless = isSettled
+	}
+	f.from = bin.MissedFrom
+	return f
 }
 
-func (b *Bins) catchUp(l *replica.Link, name string) error {
-	var bin ledger.Bin
-	if err := b.engine.Peek(name, func(l *ledger.Ledger) { bin = l.Bin }); err != nil {
-		return err
-	}
-	last, _ := b.missed.cursors.LoadAndDelete(name) // after a failure it starts again
-	c, _ := last.(*binCursor)
-	if c == nil || c.link != l || bin.MissedFrom < c.from {
-		c = &binCursor{binCopy: b.newCopy(name), link: l}
-		c.unless = isSettled
-	}
-	c.from = bin.MissedFrom
-	missedPage := func(ctx context.Context, q binRequest) ([]ledger.Binned, error) {
-		q.from = c.from
-		return b.peerPage(ctx, q)
-	}
-	err := eachPage(l.Context(), b.page, name, &c.gathered, func(page []ledger.Binned) error {
-		pins, err := b.gather(l, b.worthKeeping(bin, page))
-		body.ReleaseAll(pins)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	err = eachPage(l.Context(), missedPage, name, &c.theirs, func(page []ledger.Binned) error {
-		page = b.worthKeeping(bin, page)
-		pins, err := b.gather(l, page)
-		defer body.ReleaseAll(pins)
-		if err != nil {
-			return err
-		}
-		return c.store(page)
-	})
-	if err == nil && c.gathered+c.theirs > 0 {
-		err = b.store.Sync()
-	}
-	if err != nil {
-		return err
-	}
-	if bin.Messages > binStep {
-		c.earlier = map[deletion]int64{} // it is nearly the whole bin, and the peer has named all that it will
-		b.missed.cursors.Store(name, c)
-	}
-	_, err = b.engine.Step(name, func(a replica.Account) { a.Ledger.NoteBinCopied(bin.Missed) })
-	return err
+// endCatchUp may take the account off the list before its records are durable, as no later commit outlasts an earlier one.
+func endCatchUp(f *binFetch, a replica.Account) (keep bool) {
+	a.Ledger.NoteBinCopied(f.bin.Missed)
+	f.earlier = map[deletion]int64{} // it is nearly the whole bin, and the peer has named all that it will
+	return f.bin.Messages > binStep
 }
 
 // worthKeeping leaves out what this side has dropped already, or would at once.
@@ -195,9 +144,10 @@ func (b *Bins) gather(l *replica.Link, messages []ledger.Binned) ([]*body.Pin, e
 	ids := bodiesOfBinned(messages)
 	pins := b.opts.Bodies.PinAll(ids)
 	var absent []mailbox.ContentID
+	listed := map[mailbox.ContentID]bool{}
 	for i, pin := range pins {
-		if pin == nil && !slices.Contains(absent, ids[i]) {
-			absent = append(absent, ids[i])
+		if pin == nil && !listed[ids[i]] {
+			absent, listed[ids[i]] = append(absent, ids[i]), true
 		}
 	}
 	if len(absent) == 0 {

@@ -8,9 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 // binCopy adds another server's deleted messages to an account's bin, but for those that it has.
@@ -118,30 +122,63 @@ func isLive(m *ledger.Message) bool { return m != nil && !m.Gone }
 // that leaves what a lost disk had, and mail that came and went before it crossed. A side whose bin grows has its peer look.
 type heldCopies struct {
 	whole  atomic.Pointer[replica.Link] // the last on which the peer has copied all that we had
-	copies sync.Map                     // account -> heldCopy, of the peer's bins
+	copies sync.Map                     // account -> *binFetch, of the peer's bins
 
 	uncopied uncopied
 }
 
-type heldCopy struct {
-	*binCopy
-	link *replica.Link
+// copyHeld takes what the peer has in the bins of some accounts.
+func (b *Bins) copyHeld(names []string) error {
+	l := b.engine.Standing().Link
+	if l == nil {
+		return replica.ErrApart
+	}
+	next := func(string) (page []string, _ error) {
+		n := min(len(names), binStep)
+		page, names = names[:n], names[n:]
+		return page, nil
+	}
+	return b.fetchAll(l, next, fetchKind{
+		cursors: &b.held.copies,
+		begin: func(f *binFetch, l *replica.Link, name string, _ ledger.Bin) *binFetch {
+			if f == nil || f.link != l {
+				f = &binFetch{binCopy: b.newCopy(name), link: l}
+				f.unless = hasLeft
+			}
+			return f
+		},
+		pick: func(_ ledger.Bin, all []ledger.Binned) []ledger.Binned { return all },
+		pin: func(l *replica.Link, messages []ledger.Binned) ([]*body.Pin, error) {
+			return b.Pin(l.Context(), messages)
+		},
+		end: func(*binFetch, replica.Account) bool { return true },
+	})
 }
 
-// copyHeld takes what the peer has in an account's bin.
-func (b *Bins) copyHeld(ctx context.Context, q binRequest) error {
-	l := b.engine.Standing().Link
-	last, _ := b.held.copies.LoadAndDelete(q.account) // after a failure it starts again
-	c, _ := last.(heldCopy)
-	if c.binCopy == nil || c.link != l {
-		c = heldCopy{b.newCopy(q.account), l}
-		c.unless = hasLeft
+// answerCopyHeld is the peer's end of havePeerCopy.
+func (b *Bins) answerCopyHeld(_ context.Context, request []byte, _ func([]byte) error) error {
+	if !b.engine.Enlist() {
+		return store.ErrClosed
 	}
-	if err := eachPage(ctx, b.peerPage, q.account, &c.theirs, func(page []ledger.Binned) error { return c.add(ctx, page) }); err != nil {
+	defer b.engine.Done()
+	var wanted binsWanted
+	if err := wanted.decode(request); err != nil {
 		return err
 	}
-	b.held.copies.Store(q.account, c)
-	return b.store.Sync()
+	return b.copyHeld(wanted.names())
+}
+
+// havePeerCopy returns once some held bins are on the peer's disk.
+func (b *Bins) havePeerCopy(l *replica.Link, wanted binsWanted) error {
+	if l.HasDownloads() && len(wanted.bins) > 0 {
+		return b.peerCopyAllHeld(l.Context(), codec.Append(nil, &wanted), noParts)
+	}
+	for _, q := range wanted.bins {
+		if _, err := b.peerCopyHeld(l.Context(), q); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // heldIsSafe reports whether the held mail that this side had when a link came up is on the peer's disk too.
@@ -169,7 +206,7 @@ func (b *Bins) keepHeldCopied() {
 		if on == nil || !s.Safe || grown.Messages == 0 && now == total && b.held.whole.Load() == on {
 			continue
 		}
-		err := b.offerHeld(on.Context(), grown.newHolds, copied)
+		err := b.offerHeld(on, grown.newHolds, copied)
 		if err == nil {
 			total = now
 			b.held.uncopied.copied()
@@ -182,22 +219,28 @@ func (b *Bins) keepHeldCopied() {
 }
 
 // offerHeld has the peer copy each held bin that has changed since it last did.
-func (b *Bins) offerHeld(ctx context.Context, newHolds []string, copied map[string]ledger.Tally) error {
+func (b *Bins) offerHeld(l *replica.Link, newHolds []string, copied map[string]ledger.Tally) error {
+	const surveysAtOnce = 1024
+	var surveys errgroup.Group
+	surveys.SetLimit(surveysAtOnce)
 	for _, account := range newHolds {
 		delete(copied, account)
 		// The hold crosses first, or what the peer copies could expire there.
-		if err := b.engine.Survey(ctx, account, func(replica.Reader) {}); err != nil {
-			return err
-		}
+		surveys.Go(func() error { return b.engine.Survey(l.Context(), account, func(replica.Reader) {}) })
+	}
+	if err := surveys.Wait(); err != nil {
+		return err
 	}
 	bins, err := b.store.Bins(ledger.BinHeld, math.MaxInt64)
+	bins = slices.DeleteFunc(bins, func(bin store.Bin) bool { return bin.Tally == copied[bin.Account] })
+	var wanted binsWanted
 	for _, bin := range bins {
-		if bin.Tally == copied[bin.Account] {
-			continue
-		}
-		if _, err := b.peerCopyHeld(ctx, binRequest{account: bin.Account}); err != nil {
-			return err
-		}
+		wanted.bins = append(wanted.bins, binRequest{account: bin.Account})
+	}
+	if err := b.havePeerCopy(l, wanted); err != nil {
+		return err
+	}
+	for _, bin := range bins {
 		if most := b.opts.MaxHeld; copied[bin.Account].Bytes < most && most <= bin.Bytes {
 			b.log.Error("an account under a legal hold has its new mail deferred, as it has so much deleted mail: raise max_held_size", "account", bin.Account)
 		}

@@ -48,6 +48,7 @@ type Bins struct {
 	// Each of these has the peer run our method of that name.
 	peerPage, peerPurge, peerTidy, peerDropLost, peerAdopt, peerCopyHeld, peerMiss binCall
 	peerAwaitCopied                                                                binCall
+	peerParts, peerCopyAllHeld                                                     replica.Downloader
 	peerVerifyHold                                                                 func(context.Context, string) (bool, error)
 
 	held      heldCopies
@@ -67,11 +68,13 @@ func New(o Options) *Bins {
 		b.missed.note(longAgo)
 	}
 	b.peerPage = b.topic("bin-page", b.page)
+	b.peerParts = replica.DownloadTopic(b.engine, "bin-parts", b.sendParts)
 	b.peerPurge = b.topic("bin-purge", unanswered(b.purge))
 	b.peerTidy = b.topic("bin-tidy", unanswered(b.tidy))
 	b.peerDropLost = b.topic("bin-drop-lost", unanswered(b.dropLost))
-	b.peerAdopt = b.topic("bin-adopt", unanswered(b.adopt))
-	b.peerCopyHeld = b.topic("bin-copy-held", unanswered(b.copyHeld))
+	b.peerAdopt = b.pacedTopic("bin-adopt", b.adopt)
+	b.peerCopyHeld = b.topic("bin-copy-held", unanswered(func(_ context.Context, q binRequest) error { return b.copyHeld([]string{q.account}) }))
+	b.peerCopyAllHeld = replica.DownloadTopic(b.engine, "bin-copy-all-held", b.answerCopyHeld)
 	b.peerMiss = b.topic("bin-miss", unanswered(b.miss))
 	b.peerAwaitCopied = b.topic("bin-await-copied", unanswered(b.awaitCopied))
 	b.peerVerifyHold = replica.Topic(b.engine, "bin-verify-hold", b.verifyHold)

@@ -33,12 +33,12 @@ func (b *Bins) CompareHolds(ctx context.Context) (differ []string, _ error) {
 }
 
 // verifyHold is the peer's end.
-func (b *Bins) verifyHold(ctx context.Context, account string) (held bool, _ error) {
+func (b *Bins) verifyHold(_ context.Context, account string) (held bool, _ error) {
 	if !b.engine.Enlist() {
 		return false, replica.ErrApart
 	}
 	defer b.engine.Done()
 	b.held.copies.Delete(account)
-	err := errors.Join(b.copyHeld(ctx, binRequest{account: account}), b.engine.Peek(account, func(l *ledger.Ledger) { held = l.Bin.Held }))
+	err := errors.Join(b.copyHeld([]string{account}), b.engine.Peek(account, func(l *ledger.Ledger) { held = l.Bin.Held }))
 	return held, err
 }

@@ -13,6 +13,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/clock"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/replication/standin"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
@@ -137,10 +138,15 @@ func (l *Lodger) Close() {
 
 // AnswerPeer is the other end of the peer's PeersFolder.
 func (l *Lodger) AnswerPeer(ctx context.Context, request []byte) []byte {
-	if l.opts.Folder.Keeper == nil {
-		return standin.Answer(ctx, noFolder{}, request)
+	var folder standin.Keeper = noFolder{}
+	if l.opts.Folder.Keeper != nil {
+		folder = l.opts.Folder.Keeper
 	}
-	return standin.Answer(ctx, l.opts.Folder.Keeper, request)
+	if send := peer.PartSender(ctx); send != nil {
+		_ = standin.AnswerInParts(ctx, folder, request, send) // the peer finds that the last page is missing
+		return nil
+	}
+	return standin.Answer(ctx, folder, request)
 }
 
 // callPatience ends a call to a keeper that has hung, so that it is tried again. No answer waits that long.

@@ -8,6 +8,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/lodging"
+	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/replication/standin"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -28,6 +29,14 @@ func newLodger(r *Replica) *lodging.Lodger {
 			return nil, ErrApart
 		}
 		return l.Calls.Call(ctx, append([]byte{callFolder}, request...))
+	})
+	peers = standin.Downloading(peers, func(ctx context.Context, request []byte, take func([]byte) error) error {
+		const room = 16 << 20 // for 200 MB a second, at a round trip of 80 ms
+		l := r.state.Load().link
+		if l == nil {
+			return ErrApart
+		}
+		return l.Calls.Download(ctx, peer.Download{Request: append([]byte{callFolder}, request...), Class: peer.Facts, Room: room, Take: take})
 	})
 	return lodging.New(lodging.Options{Side: lodgingSide{r}, Store: r.store, Bodies: o.Bodies, Places: o.StandIns, PeersFolder: peers,
 		Memos: o.Memos, Timing: o.Timing, Log: r.log})

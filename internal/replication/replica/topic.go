@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"sync"
 
 	"twinbox.dev/twinbox/internal/replication/peer"
 )
@@ -17,15 +16,15 @@ var topicMark = []byte{0}
 // Talker is a replica, or a worker's Engine.
 type Talker interface {
 	AskPeer(ctx context.Context, request []byte) ([]byte, error)
-	topics() *sync.Map
+	talker() *Replica
 }
 
-func (r *Replica) topics() *sync.Map { return &r.hooks.topics }
+func (r *Replica) talker() *Replica { return r }
 
 // Topic lets a part of the server talk to the same part of its peer, over the link. It has answer
 // reply to the peer, and returns how to ask. Asking fails with ErrApart while there is no link.
 func Topic[Q, A any](r Talker, name string, answer func(context.Context, Q) (A, error)) (ask func(context.Context, Q) (A, error)) {
-	r.topics().Store(name, peer.Answerer(func(ctx context.Context, request []byte) ([]byte, error) {
+	r.talker().hooks.topics.Store(name, peer.Answerer(func(ctx context.Context, request []byte) ([]byte, error) {
 		var q Q
 		if err := json.Unmarshal(request, &q); err != nil {
 			return nil, err

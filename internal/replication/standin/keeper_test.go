@@ -20,6 +20,12 @@ var keepers = map[string]func(t *testing.T, budget int64) Keeper{
 		return Seal(open(t, vfs.NewMem(), budget), having("new", "old"))
 	},
 	"over calls": func(t *testing.T, budget int64) Keeper { return overCalls(open(t, vfs.NewMem(), budget)) },
+	"in parts": func(t *testing.T, budget int64) Keeper {
+		k := open(t, vfs.NewMem(), budget)
+		return Downloading(overCalls(k), func(ctx context.Context, request []byte, take func([]byte) error) error {
+			return AnswerInParts(ctx, k, request, take)
+		})
+	},
 	"service": func(t *testing.T, budget int64) Keeper {
 		return Seal(startService(t, vfs.NewMem(), Pair{"p", CodeOf("key"), budget}).client(having("key")), having("key"))
 	},

@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 )
@@ -77,25 +78,87 @@ func (send remote) List(ctx context.Context) (list []Info, _ error) {
 }
 
 // Read implements Keeper.
-func (send remote) Read(ctx context.Context, stream string, from uint64, visit func(uint64, []byte) error) (damage error) {
-	for {
-		a, err := send.ask(ctx, message{kind: askRead, name: stream, number: from})
+func (send remote) Read(ctx context.Context, stream string, from uint64, visit func(uint64, []byte) error) error {
+	r := reading{stream: stream, from: from, visit: visit}
+	for !r.over {
+		a, err := send.ask(ctx, message{kind: askRead, name: stream, number: r.from})
+		if err == nil {
+			err = r.take(a)
+		}
 		if err != nil {
 			return err
-		} else if len(a.entries) == 0 {
-			return damage
-		} else if a.number < from || a.number >= 1<<63 {
-			return errGarbled
-		} else if a.number > from {
-			damage = fmt.Errorf("%w: %s lacks entry %d", ErrDamaged, stream, from)
-		}
-		for i, entry := range a.entries {
-			if err := visit(a.number+uint64(i), entry); err != nil {
-				return err
-			}
-		}
-		if from = a.number + uint64(len(a.entries)); len(a.note) == 0 {
-			return damage
 		}
 	}
+	return r.damage
+}
+
+// reading goes through the pages of a stream.
+type reading struct {
+	stream string
+	from   uint64
+	visit  func(uint64, []byte) error
+	over   bool
+	damage error
+}
+
+func (r *reading) take(page message) error {
+	switch {
+	case r.over, len(page.entries) > 0 && (page.number < r.from || page.number >= 1<<63):
+		return errGarbled
+	case len(page.entries) > 0 && page.number > r.from:
+		r.damage = fmt.Errorf("%w: %s lacks entry %d", ErrDamaged, r.stream, r.from)
+	}
+	for i, entry := range page.entries {
+		if err := r.visit(page.number+uint64(i), entry); err != nil {
+			return err
+		}
+	}
+	r.from, r.over = page.next()
+	return nil
+}
+
+// next returns where the page after this one begins, unless it is the last.
+func (m *message) next() (from uint64, last bool) {
+	return m.number + uint64(len(m.entries)), len(m.entries) == 0 || len(m.note) == 0
+}
+
+// A Downloader makes a call at whose other end is AnswerInParts.
+type Downloader func(ctx context.Context, request []byte, take func(part []byte) error) error
+
+// Downloading returns a keeper that reads each of k's streams with one call, and so with no round trip between its pages.
+func Downloading(k Keeper, download Downloader) Keeper { return downloading{k, download} }
+
+type downloading struct {
+	Keeper
+	download Downloader
+}
+
+// Read implements Keeper.
+func (k downloading) Read(ctx context.Context, stream string, from uint64, visit func(uint64, []byte) error) error {
+	r, q := reading{stream: stream, from: from, visit: visit}, message{kind: askRead, name: stream, number: from}
+	err := k.download(ctx, q.bytes(), func(part []byte) error {
+		page, err := settle(func() (message, error) { return parseMessage(part) })
+		if err != nil {
+			return err
+		}
+		return r.take(page)
+	})
+	if err == nil && !r.over {
+		return errGarbled
+	}
+	return cmp.Or(err, r.damage)
+}
+
+// AnswerInParts sends one page after another.
+func AnswerInParts(ctx context.Context, k Keeper, request []byte, send func(part []byte) error) error {
+	q, err := parseMessage(request)
+	if err == nil && q.kind != askRead {
+		return errGarbled
+	}
+	for last := false; err == nil && !last; {
+		page := readPage(ctx, k, q.name, q.number)
+		q.number, last = page.next()
+		err = send(page.bytes())
+	}
+	return err
 }
