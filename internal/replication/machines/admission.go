@@ -136,18 +136,18 @@ func (r *Machines) reckon(k *reckoning, b handOver, spare *protocol.Disk) (ok bo
 }
 
 // askLeave has the host count what this spare would drop, if it is admitted only with nothing to drop. That changes nothing on either.
-func (r *Machines) askLeave(v *peer.Visit, told *dismissal) (err error) {
+func (r *Machines) askLeave(v visit, told *dismissal) (err error) {
 	if told.changes != RefuseChanges {
 		return nil
 	}
-	ask := func(b handOver) error {
+	ask := func(v *peer.Visit, b handOver) error {
 		if err := v.Send(codec.Append(nil, &b)); err != nil {
 			return err
 		}
 		return hearYes(v)
 	}
-	err = r.eachAccount(r.store.Dirty, func(a *account) error {
-		return a.eachPartOfLog(func(log []merge.Change) error { return ask(handOver{account: a.name, weighed: log}) })
+	err = r.eachAccount(v, r.store.Dirty, func(v *peer.Visit, a *account) error {
+		return a.eachPartOfLog(func(log []merge.Change) error { return ask(v, handOver{account: a.name, weighed: log}) })
 	})
 	last := handOver{asksLeave: true}
 	if err == nil && r.opts.Accounts != nil {
@@ -156,7 +156,7 @@ func (r *Machines) askLeave(v *peer.Visit, told *dismissal) (err error) {
 	if err != nil {
 		return err
 	}
-	return ask(last)
+	return ask(v.Visit, last)
 }
 
 // handOverLog confirms no line, as a visit that breaks off begins again. The host passes over those that it has.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/replication/peer"
@@ -15,30 +17,31 @@ import (
 // all its deleted mail, beginning with the accounts that its host has under a legal hold.
 
 // handOverBins reports whether both of the pair's disks have all that they want of it.
-func (r *Machines) handOverBins(v *peer.Visit, told *dismissal) (onBoth bool, _ error) {
+func (r *Machines) handOverBins(v visit, told *dismissal) (onBoth bool, _ error) {
 	if r.handedOver.Load() { // each offer has the pair read the bodies
 		return true, nil
 	}
-	onBoth = true
-	for _, name := range told.held {
+	var refused atomic.Bool
+	err := v.eachNamed(told.held, func(v *peer.Visit, name string) error {
 		_, taken, err := r.handOverBin(v, name, 0)
-		if err != nil {
-			return false, err
-		}
-		onBoth = onBoth && taken
+		refused.CompareAndSwap(false, !taken)
+		return err
+	})
+	if err != nil {
+		return false, err
 	}
 	taken, err := r.handOverUnheld(v, told.held)
-	return onBoth && taken, err
+	return !refused.Load() && taken, err
 }
 
 // binsHandedOver is how far a replaced machine has got with the bins that are under no hold. Only its visits use it.
 type binsHandedOver struct {
-	onBoth  map[string]uint64 // by account, the last serial
-	offered bool              // it has been through them all once
+	onBoth  sync.Map // by account, the last serial
+	offered bool     // it has been through them all once
 }
 
 // handOverUnheld goes on from where the last visit ended. A host that is apart is offered it all only once.
-func (r *Machines) handOverUnheld(v *peer.Visit, held []string) (onBoth bool, _ error) {
+func (r *Machines) handOverUnheld(v visit, held []string) (onBoth bool, _ error) {
 	var names []string
 	for state := range ledger.BinStates {
 		bins, err := r.store.Bins(state, math.MaxInt64)
@@ -49,16 +52,22 @@ func (r *Machines) handOverUnheld(v *peer.Visit, held []string) (onBoth bool, _ 
 			names = append(names, bin.Account)
 		}
 	}
-	done, onBoth := &r.binsHandedOver, true
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return slices.Contains(held, name) }) {
-		through, taken, err := r.handOverBin(v, name, done.onBoth[name])
-		done.onBoth[name], onBoth = through, onBoth && taken
-		if err != nil || !taken && done.offered {
-			return false, err
+	slices.Sort(names) // one whose state has changed meanwhile is there twice
+	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return slices.Contains(held, name) })
+	done := &r.binsHandedOver
+	var refused atomic.Bool
+	err := v.eachNamed(names, func(v *peer.Visit, name string) error {
+		if done.offered && refused.Load() {
+			return nil
 		}
-	}
-	done.offered = true
-	return onBoth, nil
+		last, _ := done.onBoth.LoadOrStore(name, uint64(0))
+		through, taken, err := r.handOverBin(v, name, last.(uint64))
+		done.onBoth.Store(name, through)
+		refused.CompareAndSwap(false, !taken)
+		return err
+	})
+	done.offered = done.offered || err == nil
+	return err == nil && !refused.Load(), err
 }
 
 // handOverBin offers an account's messages after a serial, and returns how far both disks have them.

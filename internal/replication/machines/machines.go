@@ -86,6 +86,7 @@ type Machines struct {
 	log    *slog.Logger
 	ctx    context.Context // the engine's
 
+	reading        chan struct{} // see readsAtOnce
 	refusals       refusals
 	binsHandedOver binsHandedOver
 	// handedOver says that this machine has been replaced, and that both of the pair's disks had its mail when it last asked.
@@ -94,7 +95,7 @@ type Machines struct {
 
 // New returns one that the replica has yet to start.
 func New(o Options) *Machines {
-	return &Machines{opts: o, engine: o.Engine, store: o.Store, log: o.Log, ctx: o.Engine.Context(), binsHandedOver: binsHandedOver{onBoth: map[string]uint64{}}}
+	return &Machines{opts: o, engine: o.Engine, store: o.Store, log: o.Log, ctx: o.Engine.Context(), reading: make(chan struct{}, readsAtOnce)}
 }
 
 // Start implements replica.Worker.

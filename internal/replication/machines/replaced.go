@@ -55,6 +55,8 @@ type handOver struct {
 	weighed   []merge.Change
 	asksLeave bool
 	commands  int
+	// forks, in place of all else, says that the visit goes on in branches. It has no answer.
+	forks bool
 }
 
 // bodies returns those that follow the hand-over, in order.
@@ -87,13 +89,14 @@ func (b *handOver) Code(c *codec.Coder) {
 	codec.List(c, 204, &b.weighed)
 	codec.Bool(c, 205, &b.asksLeave)
 	codec.Int(c, 206, &b.commands)
+	codec.Bool(c, 207, &b.forks)
 }
 
 type offered struct{ content mailbox.ContentID }
 
 func (o *offered) Code(c *codec.Coder) { codec.Array(c, 1, o.content[:]) }
 
-func (r *Machines) visitAsReplaced(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
+func (r *Machines) visitAsReplaced(v visit, asked *protocol.Disk, told *dismissal) error {
 	for _, name := range told.bodiless { // first, so that status never says that all has been handed over
 		r.engine.Nudge(name, func(in replica.Account) {
 			in.Ledger.PeerLacks.Messages = max(in.Ledger.PeerLacks.Messages, min(1, in.Ledger.Messages))
@@ -106,7 +109,7 @@ func (r *Machines) visitAsReplaced(v *peer.Visit, asked *protocol.Disk, told *di
 	if err := r.offerAll(); err != nil {
 		return err
 	}
-	err = replica.Each(r.ctx, r.store.Dirty, func(q store.Queued) error {
+	err = v.eachListed(r.ctx, r.store.Dirty, func(v *peer.Visit, q store.Queued) error {
 		if err := r.handOverAccount(v, q.Account); err != nil || q.PeerLacks.Messages == 0 {
 			return err
 		}
@@ -115,14 +118,14 @@ func (r *Machines) visitAsReplaced(v *peer.Visit, asked *protocol.Disk, told *di
 	if err != nil {
 		return err
 	}
-	if err := r.sayAllIsHandedOver(v); err != nil {
+	if err := r.sayAllIsHandedOver(v.Visit); err != nil {
 		return err
 	}
 	onBoth, err := r.handOverBins(v, told)
 	if !onBoth {
 		return err
 	}
-	return r.askIfNeeded(v)
+	return r.askIfNeeded(v.Visit)
 }
 
 // askIfNeeded ends a visit, and notes whether this machine may be switched off.
@@ -286,6 +289,8 @@ func (r *Machines) sendHandOver(v *peer.Visit, b handOver) error {
 }
 
 func (r *Machines) readBody(id mailbox.ContentID, use func([]byte) error) error {
+	r.reading <- struct{}{}
+	defer func() { <-r.reading }()
 	opened, err := r.opts.Bodies.Read(id)
 	if err != nil {
 		return err

@@ -26,7 +26,7 @@ import (
 
 var errNotNow = errors.New("the other side can't take it now")
 
-func (r *Machines) visitAsSpare(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
+func (r *Machines) visitAsSpare(v visit, asked *protocol.Disk, told *dismissal) error {
 	// Its mail might go to the wrong person. The operator needs it in service to take that out.
 	if err := r.engine.MayMeet(); err != nil {
 		return err
@@ -42,7 +42,7 @@ func (r *Machines) visitAsSpare(v *peer.Visit, asked *protocol.Disk, told *dismi
 	return err
 }
 
-func (r *Machines) handOverAsSpare(v *peer.Visit, asked *protocol.Disk, told *dismissal) error {
+func (r *Machines) handOverAsSpare(v visit, asked *protocol.Disk, told *dismissal) error {
 	if err := r.askLeave(v, told); err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (r *Machines) handOverAsSpare(v *peer.Visit, asked *protocol.Disk, told *di
 		err = r.askLeave(v, told)
 	}
 	if err == nil && keep {
-		err = r.eachAccount(r.store.Dirty, func(a *account) error {
+		err = r.eachAccount(v, r.store.Dirty, func(v *peer.Visit, a *account) error {
 			if err := a.offerRestrictions(v); err != nil {
 				return err
 			}
@@ -78,16 +78,14 @@ func (r *Machines) handOverAsSpare(v *peer.Visit, asked *protocol.Disk, told *di
 	default:
 		accounts, offer = r.store.Accounts, (*account).offerAllMail
 	}
-	err = r.eachAccount(accounts, func(a *account) error {
+	err = r.eachAccount(v, accounts, func(v *peer.Visit, a *account) error {
 		if err := a.offerRestrictions(v); err != nil { // first, so that no guest who was shut out sees the mail
 			return err
 		}
 		return offer(a, v)
 	})
-	for _, name := range told.bodiless {
-		if err == nil {
-			err = r.offerBodies(v, name)
-		}
+	if err == nil {
+		err = v.eachNamed(told.bodiless, r.offerBodies)
 	}
 	if err != nil {
 		return err
@@ -95,7 +93,7 @@ func (r *Machines) handOverAsSpare(v *peer.Visit, asked *protocol.Disk, told *di
 	if err := v.Send(codec.Append(nil, &handOver{ends: true})); err != nil {
 		return err
 	}
-	if err := hearYes(v); err != nil {
+	if err := hearYes(v.Visit); err != nil {
 		return err
 	}
 	_, err = r.engine.UnlessChanged(asked, func(disk replica.LockedDisk) error { return r.yield(disk, v, told, accounts) })
@@ -103,11 +101,11 @@ func (r *Machines) handOverAsSpare(v *peer.Visit, asked *protocol.Disk, told *di
 }
 
 // yield has the disk locked, which keeps a meeting from finding it half done.
-func (r *Machines) yield(disk replica.LockedDisk, v *peer.Visit, told *dismissal, accounts func(string) ([]store.Queued, error)) error {
+func (r *Machines) yield(disk replica.LockedDisk, v visit, told *dismissal, accounts func(string) ([]store.Queued, error)) error {
 	if err := disk.Amend((*protocol.Disk).FindOld); err != nil {
 		return err
 	}
-	if err := r.eachAccount(accounts, func(a *account) error { return a.disown(v, told.changes) }); err != nil {
+	if err := r.eachAccount(v, accounts, func(v *peer.Visit, a *account) error { return a.disown(v, told.changes) }); err != nil {
 		return err
 	}
 	if r.opts.Accounts != nil {
@@ -124,11 +122,11 @@ func (r *Machines) yield(disk replica.LockedDisk, v *peer.Visit, told *dismissal
 	return disk.Amend(func(d *protocol.Disk) { d.Yield(&told.host, rand.Uint64()|1, next) })
 }
 
-func (r *Machines) eachAccount(list func(string) ([]store.Queued, error), do func(*account) error) error {
-	return replica.Each(r.ctx, list, func(q store.Queued) error {
+func (r *Machines) eachAccount(v visit, list func(string) ([]store.Queued, error), do func(*peer.Visit, *account) error) error {
+	return v.eachListed(r.ctx, list, func(v *peer.Visit, q store.Queued) error {
 		a := r.acquire(q.Account)
 		defer a.release()
-		return do(a)
+		return do(v, a)
 	})
 }
 

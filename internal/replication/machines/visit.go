@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/support/sleep"
+	"twinbox.dev/twinbox/internal/support/waits"
 )
 
 // A side that has no link may be a machine that was replaced, or a spare, while the other side is linked to somebody else.
@@ -26,6 +28,7 @@ type dismissal struct {
 	bodiless  []string  // the accounts in which the host lacks bodies, however long ago it confirmed them
 	held      []string  // those that it has under a legal hold
 	wantsBins bool      // only 1.2.0 reads it
+	forks     bool      // the host takes a visit in branches
 }
 
 func (d *dismissal) Code(c *codec.Coder) {
@@ -37,6 +40,7 @@ func (d *dismissal) Code(c *codec.Coder) {
 	codec.Strings(c, 20, &d.held)
 	codec.Bool(c, 21, &d.wantsBins)
 	codec.Int(c, 203, &d.changes)
+	codec.Bool(c, 204, &d.forks)
 }
 
 func say(v *peer.Visit, yes bool) error {
@@ -93,10 +97,15 @@ func (r *Machines) visit() error {
 	if codec.Decode(answer, &told) != nil || len(told.host.Epochs) == 0 {
 		return codec.ErrMalformed
 	}
-	if told.reception == protocol.StandBy {
-		return r.visitAsSpare(v, &asked, &told)
+	forked, end, err := fork(v, &told)
+	if err != nil {
+		return err
 	}
-	return r.visitAsReplaced(v, &asked, &told)
+	defer end()
+	if told.reception == protocol.StandBy {
+		return r.visitAsSpare(forked, &asked, &told)
+	}
+	return r.visitAsReplaced(forked, &asked, &told)
 }
 
 // host answers a visit.
@@ -122,12 +131,15 @@ func (r *Machines) host(v *peer.Visit) {
 		if visitor.Service != protocol.Replaced {
 			r.log.Warn("a machine that has been replaced is running again: told it so, and taking over the mail that only it has")
 		}
-		r.takeHandOvers(v, func(b handOver) (bool, error) { return r.takeFromReplaced(v, b, &visitor, &told, began) })
+		r.takeHandOvers(v, func(v *peer.Visit, b handOver) (bool, error) { return r.takeFromReplaced(v, b, &visitor, &told, began) })
 	case told.admission != notAdmitted:
 		var count reckoning
-		r.takeHandOvers(v, func(b handOver) (bool, error) {
+		counting := waits.NewLock()
+		r.takeHandOvers(v, func(v *peer.Visit, b handOver) (bool, error) {
 			r.turnAway(&visitor, v.Remote()) // it is still there, however long this takes
 			if len(b.weighed) > 0 || b.asksLeave {
+				counting.Lock()
+				defer counting.Unlock()
 				return r.reckon(&count, b, &visitor), nil
 			}
 			return r.takeFromSpare(v, b, told.admission, began)
@@ -154,6 +166,7 @@ func (r *Machines) receiveVisitor(visitor *protocol.Disk, from peer.Remote) (tol
 		}
 	}
 	if err == nil && (told.reception == protocol.Dismissed || told.admission != notAdmitted) {
+		told.forks = true
 		told.bodiless, err = r.bodiless()
 	}
 	if err == nil && told.reception == protocol.Dismissed {
@@ -164,22 +177,37 @@ func (r *Machines) receiveVisitor(visitor *protocol.Disk, from peer.Remote) (tol
 }
 
 // takeHandOvers answers each with whether it was taken, until the visit ends.
-func (r *Machines) takeHandOvers(v *peer.Visit, take func(handOver) (bool, error)) {
+func (r *Machines) takeHandOvers(v *peer.Visit, take func(*peer.Visit, handOver) (bool, error)) {
+	var told atomic.Bool // of the first failure, which ends all branches
+	serve := func(v *peer.Visit) (forks bool) {
+		forks, err := takeInTurn(v, take)
+		if err != nil && !errors.Is(err, context.Canceled) && !told.Swap(true) {
+			r.log.Warn("can't take over another machine's mail now; it will try again", "error", err)
+		}
+		return forks
+	}
+	if serve(v) {
+		takeBranches(v, func(branch *peer.Visit) { serve(branch) })
+	}
+}
+
+// takeInTurn returns when the visit ends or forks. Its error is that of a hand-over.
+func takeInTurn(v *peer.Visit, take func(*peer.Visit, handOver) (bool, error)) (forks bool, _ error) {
 	for {
 		frame, err := v.Receive()
 		if err != nil {
-			return
+			return false, nil
 		}
 		var b handOver
-		taken, err := false, codec.ErrMalformed
-		if codec.Decode(frame, &b) == nil && !strings.ContainsRune(b.account, 0) {
-			taken, err = take(b)
+		if codec.Decode(frame, &b) != nil || strings.ContainsRune(b.account, 0) {
+			return false, codec.ErrMalformed
 		}
-		if err != nil && !errors.Is(err, context.Canceled) {
-			r.log.Warn("can't take over another machine's mail now; it will try again", "error", err)
+		if b.forks {
+			return true, nil
 		}
+		taken, err := take(v, b)
 		if err != nil || say(v, taken) != nil {
-			return
+			return false, err
 		}
 	}
 }
