@@ -185,7 +185,10 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	if err := r.addPlainCopy(ctx, &r.figures, backlog, took); err != nil {
 		return err
 	}
-	return r.prove(ctx)
+	if err := r.prove(ctx); err != nil {
+		return err
+	}
+	return r.checkDeleted(ctx)
 }
 
 // diverge makes the outage and its backlog, and returns the mark where they began.

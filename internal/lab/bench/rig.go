@@ -40,6 +40,7 @@ type rig struct {
 
 	delivered, deliveredBytes atomic.Int64
 	edited                    atomic.Int64 // single changes of a working day
+	expunged                  sync.Map     // of the tokens of messages that rig.expunge has deleted
 	buffers                   sync.Pool
 
 	began time.Time

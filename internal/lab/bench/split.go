@@ -111,6 +111,7 @@ func (r *rig) archive(account int, e tally.Entry) edit {
 
 func (r *rig) expunge(account int, e tally.Entry) edit {
 	r.tally.Delete(account, e.Token, e.Token)
+	r.expunged.Store(e.Token, nil)
 	return expungeUIDs(fmt.Sprint(e.UID))
 }
 
