@@ -12,13 +12,13 @@ func (r *Replica) SetLinkError(err *error) { r.linkErr.Store(err) }
 
 // StopBatches takes all the turns of the link's background work, as a long catch-up does.
 func (r *Replica) StopBatches() (resume func()) {
-	turns := r.conn.Load().turns
-	for range cap(turns) {
-		turns <- struct{}{}
+	var taken []func()
+	for range backgroundWorkers() {
+		taken = append(taken, r.conn.Load().turns.Take(nil))
 	}
 	return func() {
-		for range cap(turns) {
-			<-turns
+		for _, done := range taken {
+			done()
 		}
 	}
 }

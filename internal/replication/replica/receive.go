@@ -23,7 +23,7 @@ const (
 // Each one beyond six makes a catch-up some 4% quicker, and clients' slowest answers a tenth slower. See journal/joining-in-batches.md.
 func backgroundWorkers() int { return min(max(2, runtime.GOMAXPROCS(0)/2), 8) }
 
-// takeTurn waits until such a step may run. However many are due, they leave at least half of the processors to clients and heartbeats.
+// takeTurn waits until such a step may run. However many are due, they leave at least half of the processors to clients and heartbeats, and more while deliveries are late.
 // It returns at once if hurry is closed. A step that waited for its account's lock would waste the turn, so that comes first.
 func (l *link) takeTurn(a *account, hurry <-chan struct{}) (done func()) {
 	if a == nil || hurry != nil {
@@ -35,12 +35,7 @@ func (l *link) takeTurn(a *account, hurry <-chan struct{}) (done func()) {
 	if a != nil {
 		a.awaitStep()
 	}
-	select {
-	case l.turns <- struct{}{}:
-		return func() { <-l.turns }
-	case <-hurry:
-		return func() {}
-	}
+	return l.turns.Take(hurry)
 }
 
 // receiveAll hands each message to its account, until the link ends. Those that no client waits
