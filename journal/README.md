@@ -150,6 +150,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | --- | --- |
 | [Fair shares](fair-shares.md) | Keeping one user, or one guesser, from taking the machine. |
 | [Finishing fair shares](finishing-fair-shares.md) | Argon2's memory, storms of connections, the records of deleted folders, and a clerk for moves. |
+| [A crowd at the cores](a-crowd-at-the-cores.md) | A queue that was quadratic, stalls that made thousands busy, clocks without every lock, and how many sessions fit. |
 | [A crowd waits at the door](the-door.md) | Why 19,000 clients never logged in, and who is let in to TLS and login now. |
 | [Hashing on more cores](hashing-on-more-cores.md) | Seven eighths of the cores, but only for passwords that prove right. |
 | [A budget for open files](open-files.md) | How 19,000 sessions fit in 20,000 files, and what is kept for the store. |
