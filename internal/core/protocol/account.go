@@ -343,6 +343,9 @@ func (a *Account) conclude() {
 	a.unfinished = a.unfinished || batchesLeft
 	a.speak()
 	a.sendRaises()
+	if t := a.place.seat; t != nil {
+		t.reached.note(a)
+	}
 	if a.spoken && a.Idle() {
 		a.idleIn = a.place.term + 1
 		a.place.seat.kept = a.kept

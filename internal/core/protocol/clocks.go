@@ -95,7 +95,7 @@ func (s *Side) heedClocks() {
 // Leased reports whether the side holds a lease, and so has just heard its peer.
 func (s *Side) Leased(now Moment) bool {
 	defer s.anyTable(now).lock().Unlock()
-	return now < s.held
+	return s.contact != apart && now < s.held
 }
 
 // Back reports whether the side has just been down or paused, and so may have missed what a peer in reach has done.

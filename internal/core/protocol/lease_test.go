@@ -82,10 +82,25 @@ func TestALeaseIsWithheldFromAPeerThatCannotHearUs(t *testing.T) {
 	}
 }
 
-func TestALeaseEndsWithItsLink(t *testing.T) {
+// Each of these makes the peer forget the lease that it gave.
+func TestALeaseOutlastsAResetButNoGoodbyeOrNewLink(t *testing.T) {
+	for name, end := range map[string]func(*server){
+		"a goodbye":          func(s *server) { s.Leave(s.id, s.now) },
+		"a goodbye after it": func(s *server) { s.Broken(s.id, s.now); s.Leave(0, s.now) },
+		"a new link":         func(s *server) { s.Broken(s.id, s.now); s.Connect(s.now, func(*Signal) {}) },
+		"an abandoned link": func(s *server) {
+			s.Broken(s.id, s.now)
+			_, _ = s.Hear(s.id, s.now, &Signal{Kind: Goodbye, Redial: true})
+		},
+	} {
+		s := calm(t)[0]
+		if end(s); s.now < s.held {
+			t.Errorf("it is still held after %s", name)
+		}
+	}
 	s := calm(t)[0]
-	if s.Broken(s.id, s.now); s.now < s.held {
-		t.Error("it is still held")
+	if s.Broken(s.id, s.now); s.now >= s.held {
+		t.Error("a reset has ended it")
 	}
 }
 

@@ -230,6 +230,7 @@ func (s *Side) hearAbandoned(now Moment) {
 	if s.contact != apart {
 		s.abandon(now)
 	}
+	s.held = 0
 	s.hearsay = 0 // the peer is running, and will say what it finds
 	redial := min(s.Lease/4+handshakesPerLink*s.distance, s.Lease)
 	s.silent, s.given, s.next = min(s.silent, now+redial), min(s.given, now), 0

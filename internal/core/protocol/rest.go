@@ -49,4 +49,7 @@ func (t *seat) Code(c *codec.Coder) {
 	}
 	codec.Int(c, 40, &t.ballot)
 	codec.Bool(c, 60, &t.together)
+	codec.Int(c, 70, &t.reached.received)
+	codec.Bool(c, 71, &t.reached.settled)
+	codec.Bool(c, 72, &t.reached.torn)
 }

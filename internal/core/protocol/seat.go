@@ -58,7 +58,9 @@ type seat struct {
 	// turn is since when the leader has had all that it needs from us for a verdict: our report, and our last acknowledgement.
 	turn Moment
 
-	kept kept // under the account's lock, and not the table's
+	// These two are under the account's lock, and not the table's.
+	kept    kept
+	reached reached
 }
 
 // sequence puts messages back in order.
