@@ -14,6 +14,8 @@ import (
 type pairCommand struct {
 	Add     pairAddCommand     `cmd:"" help:"Tell the directory of a pair, so that it gets accounts and mail."`
 	List    pairListCommand    `cmd:"" help:"List the pairs."`
+	Show    pairShowCommand    `cmd:"" help:"Show which machines are a pair's sides, and which have been."`
+	Vacate  pairVacateCommand  `cmd:"" help:"Take a side's machine out of its pair for good, so that a new one can have its seat."`
 	Drain   pairDrainCommand   `cmd:"" help:"Give a pair no new accounts, and move those that it has to the others."`
 	Remove  pairRemoveCommand  `cmd:"" help:"Remove a pair that holds no accounts and no mail."`
 	Reclaim pairReclaimCommand `cmd:"" help:"Give a pair the accounts whose mail it has, and that the directory put elsewhere before it joined, or by a restore."`
@@ -34,7 +36,7 @@ type pairAddCommand struct {
 	Admin []string `placeholder:"PORT" help:"The same for the admin port (7080)."`
 	// Replace points the fleet at a pair's new machines. The gain was not measured. It is off so that a mistyped name can't redirect a
 	// pair that is in use. Use it when an address changes. journal/fleet.md has the directory; no entry weighs this flag.
-	Replace bool `help:"Change the hosts of a pair that exists, and the ports that are named. All else stays."`
+	Replace bool `help:"Change the hosts of a pair that exists, and the ports that are named. All else stays. A running server that has \"host\" set registers its own again."`
 }
 
 // usualPorts stands in for the record of a pair that is new.
@@ -104,7 +106,13 @@ func (c pairListCommand) Run() error {
 			if p.Draining {
 				state = "draining"
 			}
-			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", p.Name, counts[i], state, p.Sides[0].IMAP, p.Sides[1].IMAP)
+			at := func(side int) string {
+				if p.Vacant[side] {
+					return "vacant"
+				}
+				return p.Sides[side].IMAP
+			}
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", p.Name, counts[i], state, at(0), at(1))
 		}
 		return table.Flush()
 	})

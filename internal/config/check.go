@@ -1,7 +1,6 @@
 package config
 
 import (
-	"slices"
 	"time"
 )
 
@@ -62,9 +61,7 @@ func (k *checker) all(c *Config) {
 	k.want(c.LMTP.IdleTimeout.Duration > 0, "lmtp.idle_timeout", "must be above 0")
 
 	k.listens("peer.listen", c.Peer.Listen)
-	if k.address("peer.address", c.Peer.Address) {
-		k.want(!slices.Contains(c.Peer.Listen, c.Peer.Address), "peer.address", "must be the other side's address, not this side's own")
-	}
+	k.host(c)
 	k.required("peer.key_file", c.Peer.KeyFile)
 	k.want(c.Peer.Lease.Duration >= 100*time.Millisecond && c.Peer.Lease.Duration <= time.Minute,
 		"peer.lease", "must be between 100ms and 1m")

@@ -25,6 +25,9 @@ type Config struct {
 	Data     string `toml:"data"`
 	Witness  string `toml:"witness"`
 	Accounts string `toml:"accounts"`
+	// Host has a server of a fleet register its addresses under this name, so that routers and its peer follow a replacement with no command.
+	// It is off because a machine can't know the name by which others reach it. Set it unless ports are forwarded. See journal/pair-record.md.
+	Host string `toml:"host"`
 	// StandIn names third machines, with which the loss of a whole machine during its peer's outage loses nothing. It is off because a
 	// pair needs no other machine. Set it if you have one. See journal/stand-in-service.md.
 	StandIn Addresses `toml:"stand_in"`
@@ -133,11 +136,12 @@ type LMTP struct {
 
 // Peer is the [peer] table.
 type Peer struct {
-	Listen  Addresses `toml:"listen"`
-	Address string    `toml:"address"`
-	KeyFile string    `toml:"key_file"`
-	Lease   Duration  `toml:"lease"`
-	Wait    Duration  `toml:"wait"` // 0 is an eighth of the lease
+	Listen    Addresses `toml:"listen"`
+	Address   string    `toml:"address"`
+	Advertise string    `toml:"advertise"` // what Host registers for the link, if not its own name with Listen's port
+	KeyFile   string    `toml:"key_file"`
+	Lease     Duration  `toml:"lease"`
+	Wait      Duration  `toml:"wait"` // 0 is an eighth of the lease
 }
 
 const day = 24 * time.Hour

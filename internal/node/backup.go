@@ -59,7 +59,7 @@ func (n *Node) Filling(ctx context.Context) Filling {
 		d = n.store.Disk()
 	}
 	service := n.Disk().Service
-	if d.Pair == 0 || d.Awaits != 0 || d.Fill.Unfilled() || service == protocol.StandingBy || service == protocol.Replaced {
+	if d.Pair == 0 || d.Awaits != 0 || d.Fill.Unfilled() || service == protocol.StandingBy || service.Former() {
 		return Unfilled
 	}
 	if !d.PeerGone && d.Fill != merge.Resumed && !n.Bins().HeldIsRefilled() {

@@ -58,7 +58,7 @@ func (e Entry) Vacate(side mailbox.Side, host string) (Record, error) {
 // Overrule is Vacate on the operator's word alone, for one side or both. Its term is above any that a restore may have lost,
 // if least is, so that no machine writes one of those back. Two vacant seats are open to any pair's disks.
 func (e Entry) Overrule(hosts map[mailbox.Side]string, least uint64) (Record, error) {
-	if e.Term == 0 {
+	if e.Term == 0 && len(hosts) < len(e.Seats) {
 		return e.Record, ErrNoRecord
 	}
 	r := e.Record

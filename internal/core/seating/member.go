@@ -33,7 +33,7 @@ func (m Member) Takes(r Record) bool {
 
 // Speaks reports whether the machine may write to the directory in its side's name, while that has this record.
 func (m Member) Speaks(r Record) bool {
-	return r.SameTerm(m.Held) && (r.Term == 0 || r.Has(m.Side, m.Own.Machine))
+	return r.Term >= m.Held.Term && (r.Term == 0 || r.Has(m.Side, m.Own.Machine))
 }
 
 // Duty says what a machine is to write.
@@ -52,7 +52,7 @@ const (
 func (m Member) Next(e Entry) (Duty, Record, Report) {
 	duty, r := m.change(e)
 	report := Report{m.Own.Machine, e.Term, m.Sound}
-	if duty == None && e.Term != 0 && m.Active && m.Speaks(e.Record) && e.Reports[m.Side] != report {
+	if duty == None && e.Term != 0 && m.Active && e.SameTerm(m.Held) && m.Speaks(e.Record) && e.Reports[m.Side] != report {
 		duty = ToReport
 	}
 	return duty, r, report

@@ -20,7 +20,7 @@ type Atlas struct {
 	domains       map[string]bool // that have ever had an account; under the lock of places
 
 	decoded   map[string]Pair // for the one caller of Pairs
-	decodedAt int64
+	decodedAt [2]int64        // the revisions of the pairs and of their records
 }
 
 // Atlas reads the copy in a folder, unless that is "". Run keeps it up to date.
@@ -73,13 +73,14 @@ func (a *Atlas) Pairs() map[string]Pair {
 	if a.places.at() == 0 || a.Keyring.copy.at() == 0 {
 		return nil
 	}
+	records := a.Keyring.copy.at()
 	a.pairs.mu.RLock()
 	defer a.pairs.mu.RUnlock()
-	if a.decodedAt != a.pairs.revision {
-		a.decoded, a.decodedAt = map[string]Pair{}, a.pairs.revision
+	if at := [2]int64{a.pairs.revision, records}; a.pairs.revision != 0 && a.decodedAt != at {
+		a.decoded, a.decodedAt = map[string]Pair{}, at
 		for name, value := range a.pairs.entries {
 			if p, err := decodePair(name, []byte(value)); err == nil {
-				a.decoded[name] = p
+				a.decoded[name] = a.Keyring.seated(p)
 			}
 		}
 	}

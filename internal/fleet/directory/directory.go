@@ -35,7 +35,7 @@ const (
 	moveKey    = root + "move/"    // account -> nothing; the accounts that are moving
 	stepKey    = root + "step/"    // pair, "/", account, " ", a random name -> Step, until a clerk has taken it
 	memberKey  = root + "member/"  // member, "*", shared mailbox -> nothing
-	publicKey  = root + "key/"     // pair, "/", side -> the public keys that it has announced, one to a line. Also the bulletin
+	publicKey  = root + "key/"     // pair, "/", side -> the public keys that it has announced, one to a line. Also the bulletin, and recordName
 	removedKey = root + "removed/" // pair, "/", key -> removal; kept for good. Also the pair's notes on departures: see notePath
 	sealKey    = root + "seal/"    // key -> seal of the account in its removal, which the pair could rewrite
 	leftKey    = root + "left/"    // name, " ", key -> departure; kept for good
@@ -43,7 +43,7 @@ const (
 	renamedKey = root + "renamed/" // key -> its account's name, if that has ever changed
 	joiningKey = root + "joining/" // pair -> nothing; it had not run in the fleet when an import began
 	lockKey    = root + "lock/"    // a Lock, "/", a lease -> nothing, while a command that moves accounts runs
-	witnessKey = root + "witness/" // pair, "/", side -> what that side last said of its disk. Also broughtPath, clearedPath and restoredPath
+	witnessKey = root + "witness/" // pair, "/", side -> what that side last said of its disk. Also holdsPath, broughtPath, clearedPath and restoredPath
 )
 
 const (

@@ -25,21 +25,23 @@ func decodeKeys(value string) (keys []trust.PublicKey) {
 
 // Announce records the public keys by which a side proves that it is of its pair.
 // The pair need not have been added yet.
-func (c *Client) Announce(ctx context.Context, pair string, side mailbox.Side, keys []trust.PublicKey) error {
+func (c *Client) Announce(ctx context.Context, pair string, side mailbox.Side, keys []trust.PublicKey, guards ...Guard) error {
 	var value string
 	for _, key := range keys {
 		value += string(key) + "\n"
 	}
 	// Every server watches these, so one that only restarts mustn't write.
 	name := publicKey + sideName(pair, side)
-	_, err := c.txn(ctx, []etcd.Cmp{etcd.Compare(etcd.Value(name), "=", value)}, nil, etcd.OpPut(name, value))
+	_, err := guarded(ctx, c, guards, etcd.OpTxn([]etcd.Cmp{etcd.Compare(etcd.Value(name), "=", value)}, nil, []etcd.Op{etcd.OpPut(name, value)}))
 	return err
 }
 
 // PublicKeys returns what a pair's sides have announced.
 func (c *Client) PublicKeys(ctx context.Context, pair string) (keys []trust.PublicKey, err error) {
-	_, err = c.scan(ctx, publicKey+pair+"/", func(_ string, value []byte, _ int64) error {
-		keys = append(keys, decodeKeys(string(value))...)
+	_, err = c.scan(ctx, publicKey+pair+"/", func(name string, value []byte, _ int64) error {
+		if pair+"/"+name != recordName(pair) {
+			keys = append(keys, decodeKeys(string(value))...)
+		}
 		return nil
 	})
 	return keys, err

@@ -15,28 +15,23 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/core/seating"
 )
 
 // ErrNoPair means that the directory has no pair of that name.
 var ErrNoPair = errors.New("no such pair; see `twinbox pair list`")
 
-// Pair is two servers, as others reach them.
+// Pair is two servers, as others reach them: at the addresses that they have registered, or else at the operator's.
 type Pair struct {
 	Name     string  `json:"name"`
 	Sides    [2]Side `json:"sides"`              // a, then b
 	Draining bool    `json:"draining,omitempty"` // it gets no new accounts
+	// Vacant says that the pair's record has no machine for that side, so that its addresses may be a former one's. It is never stored.
+	Vacant [2]bool `json:"vacant,omitzero"`
 }
 
 // Side has a host and a port for each service.
-type Side struct {
-	IMAP  string `json:"imap"`
-	LMTP  string `json:"lmtp"`
-	Admin string `json:"admin"`
-	// A side need not serve these.
-	POP3  string `json:"pop3,omitempty"`
-	Sieve string `json:"sieve,omitempty"`
-	SASL  string `json:"sasl,omitempty"`
-}
+type Side = seating.Services
 
 // Admins returns the addresses of the two admin ports.
 func (p Pair) Admins() [2]string { return [...]string{p.Sides[0].Admin, p.Sides[1].Admin} }
@@ -68,14 +63,22 @@ func (c *Client) AddPair(ctx context.Context, p Pair, replace bool) error {
 	if err := c.found(ctx); err != nil {
 		return err
 	}
+	seats := Seats{c, p.Name}
+	record, err := seats.Read(ctx)
+	if err != nil {
+		return err
+	}
 	old, revision, err := c.pair(ctx, p.Name)
 	switch {
 	case err != nil && !errors.Is(err, ErrNoPair):
 		return err
-	case err == nil && old.Sides != p.Sides && !replace:
+	case err == nil && old.seated(record.Record).Sides != p.Sides && !replace:
 		return fmt.Errorf("pair %s exists, with other addresses; to change them, add --replace", p.Name)
 	}
-	return c.putPair(ctx, p, revision)
+	if err := c.putPair(ctx, p, revision); err != nil {
+		return err
+	}
+	return seats.forgetAddresses(ctx, p.Sides)
 }
 
 // DrainPair keeps new accounts off a pair.
@@ -158,7 +161,12 @@ func (c *Client) checkRemovable(ctx context.Context, name string) error {
 // Pair fails with ErrNoPair if there is none.
 func (c *Client) Pair(ctx context.Context, name string) (Pair, error) {
 	p, _, err := c.pair(ctx, name)
-	return p, err
+	if err != nil {
+		return p, err
+	}
+	one := []Pair{p}
+	err = seatAll(ctx, c, one)
+	return one[0], err
 }
 
 // Pairs returns all of them, by name.
@@ -169,7 +177,10 @@ func (c *Client) Pairs(ctx context.Context) ([]Pair, error) {
 		pairs = append(pairs, p)
 		return err
 	})
-	return pairs, err
+	if err != nil {
+		return pairs, err
+	}
+	return pairs, seatAll(ctx, c, pairs)
 }
 
 // Counts returns how many accounts each of the pairs has. One that is moving counts for both.
@@ -202,6 +213,7 @@ func (c *Client) pair(ctx context.Context, name string) (Pair, int64, error) {
 }
 
 func (c *Client) putPair(ctx context.Context, p Pair, revision int64) error {
+	p.Vacant = [2]bool{}
 	r, err := c.txn(ctx, []etcd.Cmp{unchanged(pairKey+p.Name, revision)}, []etcd.Op{etcd.OpPut(pairKey+p.Name, encode(p))})
 	if err == nil && !r.Succeeded {
 		return fmt.Errorf("pair %s: %w", p.Name, ErrConflict)
@@ -216,7 +228,7 @@ func decodePair(name string, value []byte) (p Pair, err error) {
 	return p, nil
 }
 
-func encode[T Pair | Account | Step | removal | departure | seal | request](record T) string {
+func encode[T Pair | Account | Step | removal | departure | seal | request | storedRecord | seating.Report](record T) string {
 	text, _ := json.Marshal(record) // these hold nothing that it could refuse
 	return string(text)
 }

@@ -31,11 +31,11 @@ func (c *Client) Testimony(ctx context.Context, pair string, side mailbox.Side) 
 const obeysMark = "-obeys-rules"
 
 // Testify records how far a side's disk has durably got, if the directory knows the pair.
-func (c *Client) Testify(ctx context.Context, pair string, side mailbox.Side, t protocol.Testimony) error {
-	r, err := c.txn(ctx, []etcd.Cmp{present(pairKey + pair)}, []etcd.Op{
+func (c *Client) Testify(ctx context.Context, pair string, side mailbox.Side, t protocol.Testimony, guards ...Guard) error {
+	r, err := guarded(ctx, c, guards, etcd.OpTxn([]etcd.Cmp{present(pairKey + pair)}, []etcd.Op{
 		etcd.OpPut(testimonyKey(pair, side), string(codec.Append(nil, &t))), etcd.OpPut(testimonyKey(pair, side)+obeysMark, ""),
-	})
-	if err == nil && !r.Succeeded {
+	}, nil))
+	if err == nil && !r.Responses[0].GetResponseTxn().Succeeded {
 		return fmt.Errorf("%s: %w", pair, ErrNoPair)
 	}
 	return err

@@ -36,5 +36,5 @@ func (k *Keyring) WriteCheckEvery() time.Duration {
 func (k *Keyring) Pair(name string) (Pair, bool) {
 	value, found := k.pairs.get(name)
 	p, err := decodePair(name, []byte(value))
-	return p, found && err == nil
+	return k.seated(p), found && err == nil
 }

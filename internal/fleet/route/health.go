@@ -47,8 +47,9 @@ type health struct {
 }
 
 type pairHealth struct {
-	sides [2]directory.Side
-	stop  context.CancelFunc
+	sides  [2]directory.Side
+	vacant [2]bool // whatever answers at that side's address has lost its seat
+	stop   context.CancelFunc
 
 	said   [2]condition
 	asked  [2]bool // so that said counts
@@ -89,6 +90,20 @@ func newPairHealth(sides [2]directory.Side, stop context.CancelFunc) *pairHealth
 	return &pairHealth{sides: sides, stop: stop, well: both, inUse: both}
 }
 
+// succeed takes over what is known of a side that stays. Its new peer is then down until it says otherwise, as a vacant one is for good.
+func (p *pairHealth) succeed(last pairHealth, vacant [2]bool) {
+	stays := func(side int) bool { return last.sides[side] == p.sides[side] && !last.vacant[side] && !vacant[side] }
+	p.vacant = vacant
+	for side := range p.sides {
+		switch {
+		case stays(side) && last.probed:
+			p.said[side], p.asked[side], p.well[side], p.inUse[side], p.probed = last.said[side], true, last.well[side], last.said[side] != down, true
+		case vacant[side], stays(1-side) && last.probed:
+			p.asked[side], p.well[side], p.inUse[side] = true, false, false
+		}
+	}
+}
+
 func (h *health) loaded() bool {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
@@ -115,7 +130,7 @@ func (h *health) watch(ctx context.Context, list func() map[string]directory.Pai
 		}
 		next := make(map[string]*pairHealth, len(listed))
 		for name, p := range h.pairs {
-			if listed[name].Sides == p.sides {
+			if listed[name].Sides == p.sides && listed[name].Vacant == p.vacant {
 				next[name] = p
 			} else {
 				p.stop()
@@ -125,9 +140,13 @@ func (h *health) watch(ctx context.Context, list func() map[string]directory.Pai
 			if next[name] == nil {
 				ctx, stop := context.WithCancel(ctx)
 				p := newPairHealth(pair.Sides, stop)
+				last, _ := h.pair(name)
+				p.succeed(last, pair.Vacant)
 				next[name] = p
 				for side := range p.sides {
-					probes.Go(func() { h.follow(ctx, name, p, side) })
+					if !p.vacant[side] {
+						probes.Go(func() { h.follow(ctx, name, p, side) })
+					}
 				}
 			}
 		}

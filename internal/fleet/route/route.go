@@ -48,7 +48,7 @@ func (r *Router) Run(ctx context.Context, socketmap, authHTTP net.Listener) {
 	all.Wait()
 }
 
-// sides returns the sides of an account's pair, the one to use first, and whether that one is well.
+// sides returns the sides of an account's pair, the one to use first, and whether that one is well. With a vacant seat, both are the other.
 // It fails with auth.ErrUnknown or auth.ErrBusy.
 //
 // An account stays on its home side for as long as that is in use, since a folder
@@ -66,7 +66,17 @@ func (r *Router) sides(account string) (sides [2]directory.Side, well bool, err 
 	if !pair.inUse[first] && pair.inUse[1-first] {
 		first = 1 - first
 	}
-	return [2]directory.Side{pair.sides[first], pair.sides[1-first]}, pair.inUse[first], nil
+	if pair.vacant[first] {
+		first = 1 - first
+	}
+	if pair.vacant[first] {
+		return sides, false, auth.ErrBusy
+	}
+	second := 1 - first
+	if pair.vacant[second] {
+		second = first
+	}
+	return [2]directory.Side{pair.sides[first], pair.sides[second]}, pair.inUse[first], nil
 }
 
 // sideForLogin returns the side that a client should use. It fails as sides does, and also if neither is well.

@@ -20,7 +20,7 @@ func init() {
 		{"record: compare-and-swap", Forked, []edit{{"lab/sim/seats.go", ", d.revision != r.revision:", ":"}}},
 		{"record: only a seated machine seats another", Forked, []edit{{memberFile, "case seated && m.Refusal(e) == nil:", "case m.Refusal(e) == nil && m.Caller.Machine != 0:"}}},
 		{"record: only a sound side gives up its peer", Forked, []edit{{memberFile, "case !m.Sound && !m.Resumed &&", "case false &&"}}},
-		{"record: no lower term", Forked, []edit{{memberFile, " && r.Term >= m.Held.Term", ""}}},
+		{"record: no lower term", Forked, []edit{{memberFile, "r.Term != 0 && r.Term >= m.Held.Term", "r.Term != 0"}}},
 		{"record: the term in the witness", Forked, []edit{{recordFile, "if w.Term > d.Record.Term {", "if false {"}}},
 		{"record: both sides confirm it after a restore", Forked, []edit{{entryFile, "e.Reported(mailbox.A) && e.Reported(mailbox.B)", "e.Reported(mailbox.A) || e.Reported(mailbox.B)"}}},
 		{"record: a seat is vacated only beside a whole copy", Abandoned, []edit{{entryFile, " || !e.Reports[other].Sound", ""}}},

@@ -206,7 +206,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		PeerBehind: seconds(s.Behind), PeerKeepsUp: s.KeepsUp, Awaited: s.Backlog.Lacking, Ahead: s.Backlog.Marked,
 		Aside: len(s.Aside), AsideNames: m.someNames(s.Aside),
 		Ready: s.Ready, Refilling: disk.Fill.Unfilled(), Rebuilding: s.Rebuilding,
-		AwaitsDisk: disk.Awaits != 0, Replaced: s.Service == protocol.Replaced, Late: disk.Late != 0, Gaps: m.node.Gaps(), WitnessClear: disk.Clear, PeerGone: disk.PeerGone,
+		AwaitsDisk: disk.Awaits != 0, Replaced: s.Service.Former(), Late: disk.Late != 0, Gaps: m.node.Gaps(), WitnessClear: disk.Clear, PeerGone: disk.PeerGone,
 		MetadataDamaged: m.node.Recovering(), MetadataSetAside: m.node.HasSetAside(), RecordsLost: disk.Gaps.Incomplete,
 		Deleted: deletedOf(s.Deleted), Stored: s.Bodies.Bytes, DiskFull: s.Bodies.Full, Stalled: seconds(m.node.Stalled()),
 		Duplicates: s.Duplicates, HandedOver: s.HandedOver && disk.Awaits == 0,

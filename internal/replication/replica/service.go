@@ -59,7 +59,7 @@ func (r *Replica) awaitRetired(ctx context.Context, retired bool) error {
 // Replaced reports whether this machine has been told that it has a successor.
 func (r *Replica) Replaced() bool { return r.state.Load().retired() }
 
-func (s *state) retired() bool { return s.service == protocol.Replaced }
+func (s *state) retired() bool { return s.service.Former() }
 
 // retire needs diskMu.
 func (r *Replica) retire(other *protocol.Disk) error {
