@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/backup/offsite"
 	"twinbox.dev/twinbox/internal/ops/reach"
+	"twinbox.dev/twinbox/internal/ops/seed"
 	"twinbox.dev/twinbox/internal/server"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
@@ -47,6 +48,8 @@ func (c restoreServerCommand) Run() error {
 	to := backup.Destination{Side: settings.Side(), Volumes: volumes, Agent: agent()}
 	if offsite.Holds(c.Backup) {
 		return c.fromCopy(settings, to)
+	} else if seed.Holds(c.Backup) {
+		return restoreSeed(c.Backup, to)
 	}
 	from, err := c.findBackup(c.Backup)
 	if err != nil {

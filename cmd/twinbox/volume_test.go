@@ -67,13 +67,15 @@ func (p *spreadPair) awaitB(what string, holds func(status.Side) bool) {
 	awaitStatus(p.t, p.B, what, func(s status.Pair) bool { return holds(s.Sides[1]) })
 }
 
-func (p *spreadPair) send() {
+func (p *spreadPair) send() { p.sendTo(p.B) }
+
+func (p *spreadPair) sendTo(s *pair.Server) {
 	p.t.Helper()
 	var text strings.Builder
 	for range letterSize / 570 {
 		text.WriteString("\r\n" + base64.StdEncoding.EncodeToString(bodytest.Noise(570)))
 	}
-	must.Succeed(p.t, deliver(p.B.LMTP, pair.User(0), "large\r\n"+text.String()))
+	must.Succeed(p.t, deliver(s.LMTP, pair.User(0), "large\r\n"+text.String()))
 	p.sent++
 }
 

@@ -156,6 +156,10 @@ func (s *Server) Run(ctx context.Context) error {
 		options.Accepted, options.MayMeet, options.Accounts = s.roster.Prepare, s.roster.MayMeet, s.roster
 		options.Memos = roster.Memos{Roster: s.roster}
 	}
+	tendSeed, err := s.seatSeed(ctx, &options)
+	if err != nil {
+		return err
+	}
 	var n *node.Node
 	if err := unlessStopped(ctx, stopPatience, func() (err error) {
 		n, err = node.Open(options)
@@ -182,6 +186,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}()
 	defer func() { leaveFleet(time.Until(exitBy)) }()
 	defer s.watch(n)()
+	defer tendSeed(n)()
 	defer inBackground(hearLogins, s.lastLogins.KeepSaving)()
 	stopMailLog := s.keepMailLog(n)
 	defer stopMailLog()

@@ -98,6 +98,7 @@ func TestEachBenchmarkRuns(t *testing.T) {
 		"kill":      passes("steady --mailboxes 10 --rate 20 --duration 2s --kill", "after_samples"),
 		"wide":      passes(catchup+"wide --unchanged 5 --depth 2 --indexed", "catchup_s", "current_s", "safe_s", "copy_s", "peak_rss_mib"),
 		"rebuild":   passes(catchup+"rebuild", "safe_s", "copy_s"),
+		"seed":      passes(catchup+"seed --round-trip 10ms", "seed_s", "safe_vs_copy", "safe_vs_rebuild"),
 		"split":     passes(catchup+"split --round-trip 10ms --link-mbit 100", "catchup_s", "link_full_percent"),
 		"day":       passes(catchup+"day --depth 5 --mean 2000 --messages 60 --changes 90 --commands 200", "safe_s", "cpu_ms_per_change", "command_samples"),
 		"day-split": passes(catchup+"day-split --depth 5 --mean 2000 --messages 60 --changes 90 --commands 200", "safe_s", "command_samples"),

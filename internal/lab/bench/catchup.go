@@ -22,7 +22,7 @@ const (
 )
 
 type catchup struct {
-	Shape string `enum:"wide,deep,split,rebuild,two,day,day-split" default:"split" help:"wide: side b was down. deep: the same, in few mailboxes. split: a partition, with work and readers on both sides. rebuild: side b returns with an empty disk. two: two changes to one large folder. day: side b was down for six hours of a working day, and clients stay attached. day-split: the same as a partition."`
+	Shape string `enum:"wide,deep,split,rebuild,seed,two,day,day-split" default:"split" help:"wide: side b was down. deep: the same, in few mailboxes. split: a partition, with work and readers on both sides. rebuild: side b returns with an empty disk. seed: the same after \"twinbox seed\", and then again without. two: two changes to one large folder. day: side b was down for six hours of a working day, and clients stay attached. day-split: the same as a partition."`
 	// Full measures the size that is promised in 60 s: the split shape took 47 s. It is off because of the disk that it needs. Use it
 	// before a release. See journal/cost-of-the-fixes.md.
 	Full      bool    `help:"A six-hour outage: 900,000 messages in 400,000 mailboxes (deep: 5,000), which takes 65 GB. day: 2 million messages and 3 million changes in 100,000 mailboxes. By default a twentieth."`
@@ -108,6 +108,9 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	after, err := r.shelves()
 	if err != nil {
 		return err
+	}
+	if c.Shape == "seed" {
+		return c.seed(ctx, r, after[wire.A])
 	}
 	if c.Shape == "rebuild" {
 		before = [2]shelf{}
@@ -206,7 +209,7 @@ func (c *catchup) diverge(ctx context.Context, r *rig) (mark, error) {
 	if c.Shape == "split" {
 		return c.split(ctx, r, recipients)
 	}
-	if c.Shape == "rebuild" {
+	if c.Shape == "rebuild" || c.Shape == "seed" {
 		return loseDisk(ctx, r, recipients)
 	}
 	r.takeDown()

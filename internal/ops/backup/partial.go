@@ -112,7 +112,7 @@ func (p *partial) fetch(ctx context.Context, server transfer.Client, last *Backu
 			close(before)
 			const room = 32 << 20
 			relayed := newRelay(ctx, room)
-			savers.Go(func() error { return p.save(name, relayed, own) })
+			savers.Go(func() error { return p.save(name, relayed, own, nil) })
 			p.copied += size
 			err := relayed.take(content, size)
 			relayed.end(err)
@@ -137,7 +137,8 @@ func readStamp(content io.Reader, to chan<- int64) error {
 	return err
 }
 
-func (p *partial) save(name string, content io.Reader, stamp <-chan int64) error {
+// save keeps no file that fails check, if there is one.
+func (p *partial) save(name string, content io.Reader, stamp <-chan int64, check func(path string) error) error {
 	if _, replaces := p.kept.Files[name]; replaces {
 		stored, _ := p.kept.stored(name)
 		if err := os.Remove(filepath.Join(p.Dir, stored)); err != nil {
@@ -145,6 +146,9 @@ func (p *partial) save(name string, content io.Reader, stamp <-chan int64) error
 		}
 	}
 	plain, stored, err := p.to.save(p.Dir, name, content)
+	if err == nil && check != nil {
+		err = check(filepath.Join(p.Dir, name))
+	}
 	if err != nil {
 		return err
 	}
@@ -159,8 +163,8 @@ func (p *partial) save(name string, content io.Reader, stamp <-chan int64) error
 	return json.NewEncoder(p.progress).Encode(progressLine{name, plain, stored, p.to.names})
 }
 
-// finish adds the files that the server has not sent, and makes the folder a durable backup.
-func (p *partial) finish(last *Backup, same []string) error {
+// gather adds the files that the server has not sent, and removes those that it no longer has.
+func (p *partial) gather(last *Backup, same []string) error {
 	for _, name := range same {
 		plain, kept := p.kept.Files[name]
 		if kept {
@@ -169,9 +173,11 @@ func (p *partial) finish(last *Backup, same []string) error {
 			return fmt.Errorf("%w; backups need a file system with hard links", err)
 		}
 	}
-	if err := p.removeOthers(); err != nil {
-		return err
-	}
+	return p.removeOthers()
+}
+
+// seal follows that, and makes the folder a durable backup.
+func (p *partial) seal() error {
 	text, _ := json.MarshalIndent(p.manifest, "", "\t") // it holds nothing that JSON could refuse
 	if _, err := save(p.Dir, manifestFile, bytes.NewReader(text)); err != nil {
 		return err

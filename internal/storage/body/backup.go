@@ -66,8 +66,14 @@ func (s *Store) CopySegment(ctx context.Context, checkpoint Index, id segment.ID
 	if err != nil {
 		return nil, false, err
 	}
-	unsound, err = selectLines(ctx, checkpoint, id, func(l line) bool {
-		record, err := s.codec.NewReader(l.id, io.NewSectionReader(copier, l.Offset, l.Length), l.Length)
+	return CheckCopy(ctx, checkpoint, id, copier)
+}
+
+// CheckCopy is that for a copy that has been begun. It finishes it.
+func CheckCopy(ctx context.Context, checkpoint Index, id segment.ID, copier *segment.Copier) (unsound []Placed, whole bool, _ error) {
+	codec := segment.NewCodec()
+	unsound, err := selectLines(ctx, checkpoint, id, func(l line) bool {
+		record, err := codec.NewReader(l.id, io.NewSectionReader(copier, l.Offset, l.Length), l.Length)
 		if err != nil {
 			return true
 		}

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/ops/backup"
+	"twinbox.dev/twinbox/internal/ops/seed"
+	"twinbox.dev/twinbox/internal/server"
+	"twinbox.dev/twinbox/internal/support/amount"
+)
+
+type seedCommand struct {
+	configFlag
+	From     string          `placeholder:"HOST:PORT" help:"Where the other side listens for its peer, if that is not peer.address."`
+	Follow   bool            `xor:"end" help:"Keep the seed about a minute behind, until this is stopped."`
+	Seat     bool            `xor:"end" help:"Index the mail at the end, which the server's first start does otherwise. No further pass can follow."`
+	Patience config.Duration `default:"10m" placeholder:"DURATION" help:"How long to keep trying while the other side doesn't answer (${default})."`
+	// Rate leaves room on a line that other traffic needs too: the survivor gives way at its disks, but can't see a queue in the network.
+	// The gain was not measured. It is off because all mail is on one disk meanwhile. Use it for a planned move. See journal/seeds.md.
+	Rate config.Size `placeholder:"SIZE" help:"Copy no more than this in a second, such as 200MB."`
+	JSON bool        `help:"Print the progress as a line of JSON each second."`
+}
+
+func (c seedCommand) Run() error {
+	ctx, stop := untilSignal()
+	defer stop()
+	settings, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	keys, err := settings.Peer.Keys()
+	if err != nil {
+		return err
+	}
+	volumes, err := server.SurveyVolumes(settings)
+	if err != nil {
+		return err
+	}
+	latestKeys := func() []string { // a seed may outlast a rotation
+		if now, err := settings.Peer.Keys(); err == nil {
+			return now
+		}
+		return keys
+	}
+	end, err := seed.Take(ctx, seed.Options{Side: settings.Side(), Volumes: volumes, Keys: latestKeys, From: cmp.Or(c.From, settings.Peer.Address),
+		Follow: c.Follow, Patience: c.Patience.Duration, MaxRate: int64(c.Rate), Report: c.reporter()})
+	switch stopped := errors.Is(err, context.Canceled); {
+	case stopped && c.Follow && end.Ready:
+	case stopped:
+		return errors.New("stopped before the seed was ready: run this again to go on")
+	case err != nil:
+		return err
+	case c.Seat:
+		if err := seed.Seat(ctx, volumes, slog.New(slog.DiscardHandler)); err != nil {
+			return err
+		}
+	}
+	if end.Damaged > 0 {
+		fmt.Fprintf(os.Stderr, "%s failed their checksums, and will be asked for again. Run `twinbox verify` on side %s.\n", amount.Count(end.Damaged, "stored message"), settings.Side().Peer())
+	}
+	if !c.JSON {
+		fmt.Printf("The seed has side %s's mail as of %s: %s, of which %s is new. Once no other machine is side %s, start this one.\n",
+			settings.Side().Peer(), end.AsOf.Format(time.RFC3339), amount.Size(end.Total), amount.Size(end.Copied), settings.Side())
+	}
+	return nil
+}
+
+// reporter tells a person of each new trouble, and of the rest now and then.
+func (c seedCommand) reporter() func(seed.Progress) {
+	if c.JSON {
+		return func(p seed.Progress) { _ = printJSON(p) } // the seed matters more than its reader
+	}
+	const every = 10 * time.Second
+	told, trouble := time.Now(), ""
+	return func(p seed.Progress) {
+		switch {
+		case p.Phase == seed.Retrying && p.Error != trouble:
+			fmt.Fprintln(os.Stderr, "The pass broke off:", p.Error)
+		case (p.Phase == seed.Records || p.Phase == seed.Mail) && time.Since(told) >= every:
+			fmt.Fprintf(os.Stderr, "Pass %d: %s of %s left, at %s a second.\n", p.Pass, amount.Size(p.Left), amount.Size(p.Total), amount.Size(p.PerSecond))
+			told = time.Now()
+		}
+		trouble = p.Error
+	}
+}
+
+// restoreSeed is `twinbox restore server` for a seed.
+func restoreSeed(root string, to backup.Destination) error {
+	asOf, err := seed.Restore(root, to)
+	if err != nil {
+		return err
+	}
+	sayRestored(root, to.Volumes.Data)
+	if asOf.IsZero() {
+		return errors.New("the seed had not got to its end, so some mail is missing: once the server runs, `twinbox loss` lists it")
+	}
+	fmt.Printf("It has the mail as of %s.\n", asOf.Format(time.RFC3339))
+	return nil
+}

@@ -1,0 +1,121 @@
+// Package seed copies a running side to a new machine, which is no member of the pair until its server first starts.
+//
+// A seed is a backup whose files of mail already lie on the right volumes:
+//
+//	DATA/seed/state.json  whose it is, and where its volumes are
+//	DATA/seed/records/    the survivor's metadata, as package backup keeps it
+//	DATA/seed/checked     a line for each file of mail whose messages have been checked
+//	VOLUME/seed/          those files
+//
+// Take fills it, in passes. Seat makes an unused data folder of it, and Restore a copy of the survivor's. See journal/seeds.md.
+package seed
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/ops/backup"
+	"twinbox.dev/twinbox/internal/replication/seeding"
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/storage/volume"
+)
+
+const (
+	stateFile   = "state.json"
+	recordsDir  = "records"
+	checkedFile = "checked"
+)
+
+// state changes only between passes.
+type state struct {
+	Source  seeding.Source `json:"source"`
+	Folders []string       `json:"folders"`        // that have its files of mail
+	Whole   time.Time      `json:"whole,omitzero"` // when the last pass began that got to its end
+}
+
+func rootOf(path string) string { return filepath.Join(path, store.SeedDir) }
+
+// Holds reports whether a folder is a seed: the one of that name in a data folder.
+func Holds(root string) bool {
+	_, err := os.Stat(filepath.Join(root, stateFile))
+	return err == nil
+}
+
+func readState(root string) (s state, _ error) {
+	text, err := disk.ReadFile(vfs.Default, filepath.Join(root, stateFile))
+	if err == nil && text != nil {
+		err = json.Unmarshal(text, &s)
+	}
+	if err != nil {
+		return s, fmt.Errorf("reading the seed in %s: %w; if the other side is sound, delete that folder", root, err)
+	}
+	return s, nil
+}
+
+func (s state) write(root string) error {
+	text, _ := json.Marshal(s) // it holds nothing that JSON could refuse
+	if err := disk.ReplaceFile(vfs.Default, filepath.Join(root, stateFile), string(text)+"\n"); err != nil {
+		return err
+	}
+	return disk.SyncDir(vfs.Default, root)
+}
+
+// foldersOn returns where a seed has its files of mail.
+func foldersOn(volumes *volume.Set) (folders []string) {
+	for _, v := range volumes.All {
+		path, _ := filepath.Abs(v.Path) // only a working folder that is gone has none
+		folders = append(folders, rootOf(path))
+	}
+	return folders
+}
+
+// records returns those that a seed can be used with.
+func records(root string) (*backup.Backup, error) {
+	return backup.Find(filepath.Join(root, recordsDir))
+}
+
+// remove takes the state last, so that a crash leaves something to go on from.
+func remove(volumes *volume.Set) (err error) {
+	folders := foldersOn(volumes)
+	for _, folder := range folders[1:] {
+		err = errors.Join(err, os.RemoveAll(folder))
+	}
+	entries, _ := os.ReadDir(folders[0])
+	for _, e := range entries {
+		if e.Name() != stateFile {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(folders[0], e.Name())))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(folders[0])
+}
+
+// Restore fills the empty data folder of the side that a seed is of, if that is lost too. It may be the folder that has the seed, which is then used up.
+// The server finds out which mail had yet to be copied. asOf is zero unless a pass had got to its end.
+func Restore(root string, to backup.Destination) (asOf time.Time, _ error) {
+	s, err := readState(root)
+	if err != nil {
+		return asOf, err
+	}
+	b, err := records(root)
+	if err != nil {
+		return asOf, fmt.Errorf("the seed had yet to copy the records: %w", err)
+	}
+	files, err := openShelf(root, append([]string{root}, s.Folders...))
+	if err != nil {
+		return asOf, err
+	}
+	if err := b.Restore(to, files.paths()...); err != nil || !disk.Same(vfs.Default, root, rootOf(to.Volumes.Data)) {
+		return s.Whole, err
+	}
+	return s.Whole, remove(to.Volumes)
+}

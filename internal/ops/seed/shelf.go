@@ -1,0 +1,216 @@
+package seed
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// arrivingSuffix ends the name of a file until all of it is durable.
+const arrivingSuffix = ".arriving"
+
+// A shelf is a seed's files of mail. It is safe for concurrent use.
+type shelf struct {
+	root    string
+	folders []string
+
+	mu    sync.Mutex
+	files map[segment.ID]*file
+}
+
+// A file is one of those.
+type file struct {
+	path    string
+	size    int64
+	checked *check // nil until it has been
+}
+
+// A check is a line of checkedFile. One that a crash loses costs a read.
+type check struct {
+	Segment segment.ID `json:"segment"`
+	Size    int64      `json:"size"`
+	Unsound []int64    `json:"unsound,omitempty"` // the offsets of the records that failed
+	// Only names the one checkpoint that it holds for, if the survivor was still writing to the file.
+	Only string `json:"only,omitempty"`
+}
+
+// A checkpoint is the records that mail is checked against.
+type checkpoint struct {
+	name      string
+	index     body.Index
+	unsettled []segment.ID
+}
+
+func openShelf(root string, folders []string) (*shelf, error) {
+	s := &shelf{root: root, folders: folders, files: map[segment.ID]*file{}}
+	for _, folder := range folders {
+		entries, err := os.ReadDir(folder)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, e := range entries {
+			if id, isSegment := segment.ParseID(e.Name()); isSegment {
+				info, err := e.Info()
+				if err != nil {
+					return nil, err
+				}
+				s.files[id] = &file{path: filepath.Join(folder, e.Name()), size: info.Size()}
+			}
+		}
+	}
+	text, _ := os.ReadFile(filepath.Join(root, checkedFile)) // without it, all is checked again
+	for line := range bytes.Lines(text) {
+		var c check
+		if json.Unmarshal(line, &c) == nil && s.files[c.Segment] != nil && s.files[c.Segment].size == c.Size {
+			s.files[c.Segment].checked = &c
+		}
+	}
+	return s, nil
+}
+
+func (s *shelf) find(id segment.ID) *file {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.files[id]
+}
+
+func (s *shelf) paths() (all []string) {
+	for _, f := range s.files {
+		all = append(all, f.path)
+	}
+	return all
+}
+
+// totals returns its bytes, and how many of its messages' bodies are damaged.
+func (s *shelf) totals() (size, damaged int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.files {
+		if size += f.size; f.checked != nil {
+			damaged += int64(len(f.checked.Unsound))
+		}
+	}
+	return size, damaged
+}
+
+// isChecked reports whether all that a checkpoint has in the file has been.
+func (f *file) isChecked(against string) bool {
+	return f.checked != nil && (f.checked.Only == "" || f.checked.Only == against)
+}
+
+// receive stores a file, and checks each record as it goes by.
+func (s *shelf) receive(ctx context.Context, c checkpoint, id segment.ID, folder string, content *io.LimitedReader) error {
+	f := &file{path: filepath.Join(folder, id.String()), size: content.N}
+	to, err := vfs.Default.Create(f.path+arrivingSuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	unsound, _, err := body.CheckCopy(ctx, c.index, id, segment.Receive(to, content, f.size))
+	if err != nil {
+		return errors.Join(err, os.Remove(f.path+arrivingSuffix))
+	}
+	if err := os.Rename(f.path+arrivingSuffix, f.path); err != nil {
+		return err
+	}
+	return s.note(c, id, f, unsound)
+}
+
+// recheck reads a file that is here.
+func (s *shelf) recheck(ctx context.Context, c checkpoint, id segment.ID) error {
+	f := *s.find(id)
+	from, err := vfs.Default.Open(f.path)
+	if err != nil {
+		return err
+	}
+	unsound, _, err := body.CheckCopy(ctx, c.index, id, segment.Reread(from, f.size))
+	if err != nil {
+		return err
+	}
+	return s.note(c, id, &f, unsound)
+}
+
+func (s *shelf) note(c checkpoint, id segment.ID, f *file, unsound []body.Placed) error {
+	f.checked = &check{Segment: id, Size: f.size}
+	if slices.Contains(c.unsettled, id) {
+		f.checked.Only = c.name
+	}
+	for _, p := range unsound {
+		f.checked.Unsound = append(f.checked.Unsound, p.At.Offset)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.files[id] = f
+	lines, err := os.OpenFile(filepath.Join(s.root, checkedFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(json.NewEncoder(lines).Encode(f.checked), lines.Close())
+}
+
+// has reports whether a sound copy lies at a place. Nothing may change the shelf meanwhile.
+func (s *shelf) has(at segment.Location) bool {
+	f := s.files[at.Segment]
+	if f == nil || f.checked == nil || at.Offset+at.Length > f.size {
+		return false
+	}
+	_, unsound := slices.BinarySearch(f.checked.Unsound, at.Offset)
+	return !unsound
+}
+
+// keepOnly removes the files that a checkpoint has nothing in, and what broken passes have left. No file may be arriving.
+func (s *shelf) keepOnly(used map[segment.ID]int64) (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, f := range s.files {
+		if _, isUsed := used[id]; !isUsed {
+			err = errors.Join(err, os.Remove(f.path))
+			delete(s.files, id)
+		}
+	}
+	return errors.Join(err, s.sweep())
+}
+
+// sweep removes the files that never arrived whole, and makes the others' names durable.
+func (s *shelf) sweep() (err error) {
+	for _, folder := range s.folders {
+		entries, listErr := os.ReadDir(folder)
+		if errors.Is(listErr, fs.ErrNotExist) {
+			continue
+		}
+		for _, e := range entries {
+			if strings.HasSuffix(e.Name(), arrivingSuffix) {
+				err = errors.Join(err, os.Remove(filepath.Join(folder, e.Name())))
+			}
+		}
+		err = errors.Join(err, listErr, disk.SyncDir(vfs.Default, folder))
+	}
+	return err
+}
+
+// checkRest reads those of some files that are here, and have yet to be checked against a checkpoint. Those are few.
+func (s *shelf) checkRest(ctx context.Context, c checkpoint, ids []segment.ID) error {
+	var reads errgroup.Group
+	reads.SetLimit(minConnections)
+	for _, id := range ids {
+		if f := s.find(id); f != nil && !f.isChecked(c.name) {
+			reads.Go(func() error { return s.recheck(ctx, c, id) })
+		}
+	}
+	return reads.Wait()
+}

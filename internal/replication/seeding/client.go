@@ -1,0 +1,59 @@
+package seeding
+
+import (
+	"errors"
+	"io"
+	"path"
+
+	"twinbox.dev/twinbox/internal/storage/segment"
+)
+
+// A Client is the seed's end of one connection. It is of no more use after an error, but for ErrGone.
+type Client struct{ Conn io.ReadWriter }
+
+func (c Client) ask(r request) (a answer, err error) {
+	if err = writeNote(c.Conn, r); err == nil {
+		err = readNote(c.Conn, &a, maxAnswer)
+	}
+	switch {
+	case err != nil:
+		return a, err
+	case a.Gone:
+		return a, ErrGone
+	case a.Error != "":
+		return a, errors.New(a.Error)
+	case a.Size < 0:
+		return a, errors.New("a file's size is negative")
+	}
+	return a, nil
+}
+
+// Ping takes a round trip.
+func (c Client) Ping() error {
+	_, err := c.ask(request{})
+	return err
+}
+
+// Checkpoint has the survivor make one, and keep it until this connection ends or stands still. Only pings may follow.
+func (c Client) Checkpoint() (*Listing, error) {
+	a, err := c.ask(request{Checkpoint: true})
+	if err == nil && a.Listing == nil {
+		err = errors.New("the answer has no listing")
+	}
+	return a.Listing, err
+}
+
+// File begins to read one of a checkpoint's. The caller must read all of it.
+func (c Client) File(l *Listing, name string) (*io.LimitedReader, error) {
+	return c.open(request{File: path.Join(l.Folder, name)})
+}
+
+// Segment is File for one of mail.
+func (c Client) Segment(id segment.ID) (*io.LimitedReader, error) {
+	return c.open(request{Segment: id.String()})
+}
+
+func (c Client) open(r request) (*io.LimitedReader, error) {
+	a, err := c.ask(r)
+	return &io.LimitedReader{R: c.Conn, N: a.Size}, err
+}

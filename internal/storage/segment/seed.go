@@ -1,0 +1,99 @@
+package segment
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// sendPiece is one read for a seed. See journal/seeds.md.
+const sendPiece = 1 << 20
+
+var sendBuffers = &hugeBuffers{size: sendPiece, count: 64}
+
+// Send writes the first bytes of any file, with zeros for its bad sectors. It looks at none of them, reads past the page cache, and
+// gives way to live mail. All that a seed costs the disk goes through here.
+func (t *Throttle) Send(to io.Writer, file vfs.File, length int64) error {
+	bypassCache(file)
+	from := disk.Glean(file)
+	buffer, release := sendBuffers.get(min(sendPiece, length))
+	defer release()
+	for at := int64(0); at < length; at += sendPiece {
+		size := min(sendPiece, length-at)
+		done := t.Bulk(size)
+		n, err := from.ReadAt(buffer[:roundUp(size)], at) // the file may end within the last page
+		if done(); int64(n) < size {
+			return cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+		if _, err := to.Write(buffer[:size]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Open opens a segment for Send.
+func (d *Dir) Open(id ID) (vfs.File, error) {
+	return d.open(id, func(name string) (vfs.File, error) { return d.fs.Open(name) })
+}
+
+// Receive is Dir.Copy for a segment that comes over the network. Finish makes the file durable, and closes it.
+func Receive(to vfs.File, from io.Reader, length int64) *Copier {
+	w := &pageWriter{File: to, direct: bypassCache(to), length: length}
+	extend(to, 0, length)
+	return &Copier{file: w, from: disk.Glean(arrival{from, length}), to: w, length: length}
+}
+
+// Reread is Receive for one that is here already.
+func Reread(file vfs.File, length int64) *Copier {
+	bypassCache(file)
+	return &Copier{file: file, from: disk.Glean(file), to: io.Discard, length: length}
+}
+
+// An arrival is read once, in order, as a Copier does.
+type arrival struct {
+	from   io.Reader
+	length int64
+}
+
+func (a arrival) ReadAt(p []byte, at int64) (int, error) {
+	n, err := io.ReadFull(a.from, p[:min(int64(len(p)), a.length-at)])
+	if err != nil {
+		return n, fmt.Errorf("%v", err) // so that none passes for a bad sector
+	} else if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+// A pageWriter takes a Copier's pieces, which have room to the end of their last page.
+type pageWriter struct {
+	vfs.File
+	direct bool
+	length int64
+}
+
+func (w *pageWriter) Write(p []byte) (int, error) {
+	padded := p
+	if w.direct {
+		padded = p[:roundUp(int64(len(p)))]
+		clear(padded[len(p):])
+	}
+	n, err := w.File.Write(padded)
+	return min(n, len(p)), err
+}
+
+func (w *pageWriter) Close() (err error) {
+	if w.direct && w.length%pageSize != 0 {
+		err = syscall.Ftruncate(int(w.Fd()), w.length)
+	}
+	return cmp.Or(err, w.Sync(), w.File.Close())
+}
+
+// ParseID reports false if a name is not that of a segment's file.
+func ParseID(name string) (ID, bool) { return parseID(name) }
