@@ -64,6 +64,7 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.portion.NoteStart()
+	s.usher = s.newUsher(n)
 	if !heard || s.portion.LoadIfRestored(ctx) != nil {
 		s.log.Info("starting without word from the directory")
 	}
@@ -134,7 +135,9 @@ func (s *Server) keepAnnouncing(ctx context.Context, n *node.Node) {
 			s.unannounced.Store(false)
 			continue
 		}
-		err := s.directory.Announce(ctx, s.config.Pair, s.config.Side(), keys)
+		err := s.usher.Speak(ctx, func(seated directory.Guard) error {
+			return s.directory.Announce(ctx, s.config.Pair, s.config.Side(), keys, seated)
+		})
 		s.unannounced.Store(err != nil)
 		if err != nil && ctx.Err() == nil {
 			quiet.Do(func() { s.log.Warn(unannounced, "error", err) })
@@ -145,7 +148,7 @@ func (s *Server) keepAnnouncing(ctx context.Context, n *node.Node) {
 const unannounced = "can't tell the directory this server's public key, which routers and moves need"
 
 func (s *Server) directoryTroubles() []auth.Trouble {
-	troubles := slices.Concat(s.portion.Troubles(), s.keyring.Troubles())
+	troubles := slices.Concat(s.portion.Troubles(), s.keyring.Troubles(), s.usher.Troubles())
 	if s.unannounced.Load() {
 		troubles = append(troubles, auth.Trouble{What: "it " + unannounced + ", so don't go on with a change of the pair's key: its log says why"})
 	}
@@ -170,7 +173,10 @@ func (s *Server) keepTestifying(ctx context.Context, n *node.Node) {
 		if t.Pair == 0 || !(due && t != said) && !overwritten(ctx) {
 			return
 		}
-		if s.directory.Testify(ctx, s.config.Pair, s.config.Side(), t) == nil {
+		err := s.usher.Speak(ctx, func(seated directory.Guard) error {
+			return s.directory.Testify(ctx, s.config.Pair, s.config.Side(), t, seated)
+		})
+		if err == nil {
 			said, saidAt = t, time.Now()
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
+	"twinbox.dev/twinbox/internal/fleet/usher"
 	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/imap"
@@ -90,6 +91,7 @@ type Server struct {
 	unannounced atomic.Bool
 	lone        lonePast
 	mover       *move.Server
+	usher       *usher.Usher
 }
 
 // New reads the key, the accounts and the certificate. It opens no port and writes nothing.
@@ -150,7 +152,7 @@ func (s *Server) Run(ctx context.Context) error {
 		Volumes: c.Volumes, Cache: int64(c.CacheSize), DiskBudget: int64(c.DiskBudget), Log: s.log,
 		Filter: s.filter, Weighed: s.weighed, Filling: s.filling(warning), AwaitScripts: len(c.Sieve.Listen) > 0,
 		NoSearchIndex: !c.SearchIndex, IndexingShare: s.fairness.Chore,
-		Unproven: backup.PlacedByHand(c.Data), StandIns: standIns, Limits: limits,
+		Unproven: backup.PlacedByHand(c.Data), StandIns: standIns, Limits: limits, Seat: c.Seat(),
 	}
 	if s.roster != nil {
 		options.Accepted, options.MayMeet, options.Accounts = s.roster.Prepare, s.roster.MayMeet, s.roster
