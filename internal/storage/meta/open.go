@@ -7,7 +7,6 @@ import (
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
@@ -137,7 +136,7 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	p.Experimental.DisableIngestAsFlushable = func() bool { return true } // so that the log never names a table
 	db.flushes.listen(p.EventListener)
 	db.listenForDamage(p)
-	p.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // every new message is a lookup that finds nothing
+	p.Levels[0].FilterPolicy = smallFilter{}
 	p.Levels[0].BlockSize = 8 << 10
 	p.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	return p
@@ -158,6 +157,7 @@ func (db *DB) serve(p *pebble.Options) {
 	if db.o.Tight != nil {
 		db.flushToOneTable(p)
 	}
+	db.useWholeFilters(p)
 	listObsolete(p, db.o.FS, db.o.Dir)
 	db.stopAtFailures(p)
 }

@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -100,13 +99,6 @@ func (r Reader) Get(key []byte, odds Odds) (value []byte, found bool, err error)
 }
 
 func finding() *pebble.IterOptions { return &pebble.IterOptions{UseL6Filters: !outgrown.Load()} }
-
-// outgrown says that the filters of the database that this process serves no longer fit its cache. It changes only what lookups cost.
-var outgrown atomic.Bool
-
-// Weigh is told the sizes of that database's tables and cache. Filters are a fortieth of the tables, and Pebble reads a table's
-// whole, so one that is not cached costs a megabyte, to spare a block of 8 KiB. See journal/new-bodies.md.
-func Weigh(tables, cache int64) { outgrown.Store(tables/40 > cache*2/3) }
 
 // Most of what a lookup costs is cache misses, which keys that come in order share. Many are also made side by side.
 const keysPerFinder, mostFinders = 64, 8
