@@ -660,6 +660,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [Q41](Q41-cr-line-ends-hid-accounts.md) | fixed | an account file with CR line ends was read as one line |
 | [Q50](Q50-a-side-declared-gone-misfiled-in-silence.md) | a limit | a side that was declared gone gave a new owner's mail to a renamed account, without a word |
 | [Q51](Q51-accept-called-a-removed-account-unchanged.md) | fixed | `account accept` called an account unchanged that it had just removed |
+| [QR1](QR1-a-repeats-copy-left-the-quarantine.md) | fixed | a rebuild could drop a message's copy from the quarantine |
 | [R1](R1-own-view-on-a-link.md) | fixed | a linked side showed a stale folder, and that look renumbered mail |
 | [R2](R2-one-burst-and-then-one-disk.md) | fixed | after one burst in a busy folder, all mail was acknowledged from one disk |
 | [R3](R3-refused-long-after-a-rebuild.md) | fixed | long after a rebuild had ended, the survivor refused a busy account |

@@ -52,6 +52,9 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 	if err == nil && seed%17 < 3 {
 		err = runTight(seed, trace, w.stats)
 	}
+	if err == nil && seed%5 == 3 {
+		err = runWithRecords(seed, trace, w.stats)
+	}
 	if err == nil {
 		err = runSeats(seed, trace, w.stats)
 	}
