@@ -13,7 +13,7 @@ import (
 // TestPure keeps I/O, clocks, randomness and goroutines out of the packages that the
 // simulator drives. With any of them, a seed would no longer replay a failure.
 func TestPure(t *testing.T) {
-	pure := []string{"mailbox", "codec", "clock", "ledger", "merge", "protocol"}
+	pure := []string{"mailbox", "codec", "clock", "ledger", "merge", "seating", "protocol"}
 	imports := strings.Fields(`bytes cmp crypto/sha256 encoding/binary encoding/hex errors fmt maps math math/bits
 		slices strconv strings sync sync/atomic time github.com/cespare/xxhash/v2 github.com/RoaringBitmap/roaring/v2 github.com/RoaringBitmap/roaring/v2/roaring64
 		google.golang.org/protobuf/encoding/protowire`)
