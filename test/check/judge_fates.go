@@ -129,7 +129,19 @@ func (r *Round) took(a act, m *Message) bool {
 
 // made reports whether a reader had to know that the message had been made.
 func (r *Round) made(m *Message, read *Event) bool {
-	return m.wasIn != "" || slices.ContainsFunc(m.makes, func(a act) bool { return a.certain && r.sees(read, a.Event) })
+	return m.wasIn != "" || slices.ContainsFunc(m.makes, func(a act) bool { return a.certain && r.sees(read, a.Event) && !r.unwarned(read, a.Event) })
+}
+
+// unwarned is D14's exception: mail that was acknowledged while the reader's side was silent may be missing there for a lease.
+func (r *Round) unwarned(read, made *Event) bool {
+	const lease = 2 * second
+	if made.Op != "deliver" || made.Side == read.Side || read.Start >= made.End+lease || r.safeAt(made) < read.Start {
+		return false
+	}
+	silenced := func(f *Event) bool {
+		return (f.Text == brokenLink || f.Text == down && f.Side == read.Side) && overlaps(f, made.Start, made.End)
+	}
+	return slices.ContainsFunc(r.faults, silenced) || slices.ContainsFunc(r.stalls, func(f *Event) bool { return overlaps(f, made.Start, made.End) })
 }
 
 // mayHide reports whether the reader's side may have been apart, without the message's body.

@@ -117,7 +117,8 @@ func (r *Roster) askAbout(name string, why purpose) bool {
 		limit -= min(time.Since(looked), lookEvery) // our own pause is no silence of the peer's
 		looked = time.Now()
 		c := r.contact()
-		peerLost := !c.Linked || limit <= 0 && !c.Leased
+		// Mail goes on beside a silent peer, as it would if the link had ended.
+		peerLost := !c.Linked || limit <= 0 && !c.Leased || why == forMail && c.Doubtful && r.informedBy(replica.Contact{Links: c.Links, Alone: c.Alone})
 		if peerLost && !c.Back && !r.returning.Load() && !toldOfNews.Load() {
 			return true
 		} else if limit <= 0 {

@@ -107,6 +107,7 @@ type Head struct {
 	Proposals          []Proposal
 	VersionsFrom       uint64   // our lines from here on keep their subjects; 0 until one does
 	TreeChanged        Position // our last line about a folder, or the rights to one
+	AfterSteering      uint64   // see steering.go; 0 if unknown
 	Replacements       bool     // it has had restored mail
 	StandIns           bool     // see StandInMemo
 	UIDLsIndexed       bool     // see uidl.go
@@ -272,6 +273,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Nested(c, 171, &h.TreeChanged)
 	codec.Bool(c, 172, &h.StandIns)
 	codec.Int(c, 173, &h.VersionsFrom)
+	codec.Int(c, 179, &h.AfterSteering)
 	codec.Int(c, 185, &h.Textless)
 	codec.Int(c, 197, &h.Resumed)
 	codec.Int(c, 220, &h.Passed)

@@ -40,8 +40,10 @@ type word struct {
 	link   uint64 // 0 if there is neither
 	leased bool
 	// told says that the peer has no change from before the link that we lack.
-	told    bool
-	noticed uint64
+	told bool
+	// recent says that it was surely not alone a lease ago.
+	recent            bool
+	noticed, steering uint64
 	reached
 }
 
@@ -54,9 +56,10 @@ func (s *Side) wordOf(t *seat, now Moment) word {
 	if from.link == 0 {
 		return word{}
 	}
-	w := word{link: from.link, leased: now < s.held, told: from.peerThrough}
+	w := word{link: from.link, leased: now < s.held, told: from.peerThrough, recent: now < s.vouched+s.Lease}
 	if t != nil {
-		w.told, w.noticed, w.reached = w.told && t.attempt == 0 || t.reached.settled, t.noticed, t.reached
+		w.told = w.told && t.attempt == 0 || t.reached.settled
+		w.noticed, w.steering, w.reached = t.noticed, t.steering, t.reached
 	}
 	return w
 }

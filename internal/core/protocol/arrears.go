@@ -54,5 +54,5 @@ func (c *Call) Notice() *Signal {
 	if c.stored {
 		return nil
 	}
-	return &Signal{Kind: Notice, Account: c.name, Position: c.own}
+	return noticeFor(c)
 }

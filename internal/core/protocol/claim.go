@@ -157,7 +157,7 @@ func (a *Account) TakeMemoTurn(t *MemoTurn, want mailbox.Filing) bool {
 		a.EndTurn(&t.Turn)
 		t.hashes = hashes
 	}
-	if len(hashes) == 0 || !a.Trusted() || a.behind() || a.place.now >= a.place.overdue {
+	if len(hashes) == 0 || !a.Trusted() || a.behind() || a.place.now >= a.place.overdue || a.place.silent {
 		return true
 	}
 	return a.TakeTurn(&t.Turn, mailbox.Ref{}, hashes)

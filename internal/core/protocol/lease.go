@@ -13,6 +13,8 @@ type Timing struct {
 	Lease time.Duration
 	// Wait is how far behind the peer may be before nobody waits for it.
 	Wait time.Duration
+	// Prompt lets a side with a stand-in on a third machine wait less, as the peer's disk is then not the only second one.
+	Prompt bool
 }
 
 // Interval is the time between heartbeats.
@@ -53,6 +55,12 @@ type lease struct {
 
 	listening listening // see absence.go
 
+	// See silence.go for these.
+	trips   roundTrips
+	prompt  bool   // Timing.Prompt holds, and such a stand-in is at hand
+	excused Moment // until when the peer's answers may have been held up by our own stall
+	vouched Moment // until when the peer was surely not alone, as of the last lease
+
 	// Of the present link.
 	born      Moment
 	mature    bool
@@ -76,6 +84,9 @@ func newLease(t Timing, now Moment) lease {
 
 // wake notices a pause. Our own absence is no silence of the peer's.
 func (l *lease) wake(now Moment) {
+	if now-l.awake > l.Interval()*3/2 {
+		l.excused = now
+	}
 	switch gap := now - l.awake; {
 	case gap > l.Lease/2:
 		l.returned(l.awake, now, gap)
@@ -139,6 +150,8 @@ func usable(length time.Duration) time.Duration { return length - length/16 }
 // granted takes the peer's answer to a heartbeat. Only answers break a silence, as only they show that the link works both ways.
 func (l *lease) granted(now, asked Moment, length time.Duration) {
 	l.held = max(l.held, asked+usable(length))
+	l.vouched = max(l.vouched, l.held)
+	l.trips.note(now - asked)
 	if l.roundTrip == 0 {
 		l.roundTrip = now - asked
 	}
@@ -185,6 +198,7 @@ func (l *lease) fragile(alone bool) bool {
 // disconnect ends a link. If links kept dying young with no pause between them, their leases would keep us from ever being alone.
 // The pause is short: a peer that starts meanwhile must find us within a lease, or it would serve alone.
 func (l *lease) disconnect(now Moment) {
+	l.vouched = min(l.vouched, now)
 	if l.held = 0; !l.mature && now >= max(l.silent, l.rested) {
 		l.next = now + l.Lease/2
 	}

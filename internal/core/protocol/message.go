@@ -201,6 +201,7 @@ type Bid struct {
 	Mark, Absorbed uint64
 	// The sender's log has been confirmed up to From, and is durable up to Position. That makes the bid a notice too.
 	From, Position uint64
+	AfterSteering  uint64 // as in its ledger
 	// Cedes says that the sender has given up the lead already. See cede.go.
 	Cedes bool
 	// Slow says that the sender has a live mark, and that its disk is lagging. See slowreport.go.
@@ -223,6 +224,7 @@ func (b *Bid) Code(c *codec.Coder) {
 	codec.Int(c, 11, &b.Renewed)
 	codec.Int(c, 12, &b.Base)
 	codec.Bool(c, 15, &b.Cedes)
+	codec.Int(c, 70, &b.AfterSteering)
 	codec.Bool(c, 80, &b.Slow)
 }
 
@@ -314,6 +316,7 @@ type Signal struct {
 
 	Account                 string
 	Attempt, Term, Position uint64
+	AfterSteering           uint64 // in a notice: the sender's, as of Position
 	// Lodges says that a notice's answer will wait for a third machine. The driver fills that in, and takes it.
 	Lodges bool
 
@@ -341,5 +344,6 @@ func (s *Signal) Code(c *codec.Coder) {
 	codec.Bool(c, 32, &s.ShowedAlone)
 	codec.Bool(c, 60, &s.NamesDecision)
 	codec.Int(c, 61, &s.Taken)
+	codec.Int(c, 70, &s.AfterSteering)
 	codec.Bool(c, 300, &s.Lodges)
 }

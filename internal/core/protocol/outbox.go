@@ -5,7 +5,7 @@ package protocol
 
 // peerKeepsUp reports whether a call's change is likely to be on the peer's disk, bodies too, by the time of its answer.
 func (a *Account) peerKeepsUp(c *Call) bool {
-	prompt := c.onBoth && a.place.now < a.place.overdue
+	prompt := c.onBoth && a.place.now < a.place.overdue && !a.place.silent
 	hasBodies := a.peer.Whole || a.Ledger.PeerMisses().Messages == 0
 	return prompt && hasBodies
 }

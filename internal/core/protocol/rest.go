@@ -52,4 +52,5 @@ func (t *seat) Code(c *codec.Coder) {
 	codec.Int(c, 70, &t.reached.received)
 	codec.Bool(c, 71, &t.reached.settled)
 	codec.Bool(c, 72, &t.reached.torn)
+	codec.Int(c, 73, &t.steering)
 }

@@ -47,6 +47,7 @@ type seat struct {
 	handOver       handOver
 
 	noticed          uint64 // of the peer's log: what it may have answered its clients for
+	steering         uint64 // the last line of those that may steer mail
 	warned, receipts uint64 // of our log: what our notices have named, and what the peer has noted
 
 	facts, fresh uint64 // see Holding; as the peer last said
@@ -120,10 +121,11 @@ func (s *Side) hearOfAccount(now Moment, g *Signal) bool {
 	t := s.seat(g.Account)
 	switch {
 	case g.Kind == Notice: // it outlives terms and attempts
-		t.noticed = max(t.noticed, g.Position)
+		t.noticed, t.steering = max(t.noticed, g.Position), max(t.steering, steeringUpTo(g.Position, g.AfterSteering))
 		s.link.send(&Signal{Kind: Receipt, Account: t.name, Position: g.Position})
 	case g.Kind == Receipt:
 		t.receipts = max(t.receipts, g.Position)
+		s.link.hearing.noteAnswer(now)
 	case g.Attempt < t.attempt:
 	case g.Kind == Aside:
 		s.setAside(t, g.Attempt+1).retry = now + s.asideTime()
@@ -261,6 +263,7 @@ func (s *Side) hear(t *seat, now Moment, m *Message) {
 		}
 		for ; len(t.owed) > 0 && t.owed[0].position <= t.fresh; t.owed = t.owed[1:] {
 			s.settle(&t.owed[0])
+			s.link.hearing.noteAnswer(now)
 		}
 		if len(t.owed) == 0 {
 			t.owed = nil

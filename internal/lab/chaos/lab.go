@@ -71,6 +71,7 @@ func (l *Lab) watch(ctx context.Context) {
 func (l *Lab) Check(opts history.Options) (*history.Report, error) {
 	l.stop()
 	l.watchdog.Wait()
+	opts.StandIn = l.Pair.StandIn != nil
 	report, err := l.Clients.Check(opts)
 	if len(l.Extras) > 0 {
 		events, loadErr := history.Load(l.path)

@@ -25,7 +25,7 @@ func isSickness(f *Event) bool { return f.Fault == SlowDisk || f.Fault == Narrow
 // isBreak tells the faults after which a side may serve alone.
 func isBreak(f *Event) bool { return f.Fault != Damage && !isSickness(f) }
 
-func newArrears(faults, events []*Event) *arrears {
+func newArrears(faults, events []*Event, opts Options) *arrears {
 	r := &arrears{}
 	for _, e := range events {
 		if e.Op == Safe {
@@ -41,10 +41,14 @@ func newArrears(faults, events []*Event) *arrears {
 	}
 	// Whatever made the peer late, the first client to meet that has waited for it.
 	for _, e := range events {
-		if e.Wait < PeerWait || !e.answered() || e.Op == Watch || e.Op == Expunge { // those two start before their commands
+		least := PeerWait
+		if opts.StandIn && e.Op == Deliver {
+			least = MailWait
+		}
+		if e.Wait < least || !e.answered() || e.Op == Watch || e.Op == Expunge { // those two start before their commands
 			continue
 		}
-		waiting := Span{e.Start, e.Start.add(PeerWait)}
+		waiting := Span{e.Start, e.Start.add(least)}
 		if !slices.ContainsFunc(faults, func(f *Event) bool { return isBreak(f) && f.overlaps(waiting) }) {
 			r.ahead = append(r.ahead, r.untilSafe(e.Span))
 		}

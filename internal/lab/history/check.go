@@ -17,6 +17,8 @@ const (
 	Calm = Lease / 2
 	// PeerWait is how long a side waits for its peer's disk before it goes ahead, at the least.
 	PeerWait = 250 * time.Millisecond
+	// MailWait is the same for a delivery, beside a stand-in on a third machine.
+	MailWait = 50 * time.Millisecond
 	// WaitLimit is how long a healthy server may keep a client waiting.
 	WaitLimit = 3 * time.Second
 	// Current is how long after the link is back a side may still show a stale folder, if the account's facts can cross in a second.
@@ -32,6 +34,8 @@ type Options struct {
 	// Skew is how far the clocks that timed the faults may be from the clients'.
 	// All clients of one account must share a clock.
 	Skew time.Duration
+	// StandIn says that the pair had one on a third machine, and so made a delivery wait only for MailWait.
+	StandIn bool
 }
 
 // account is the part of a record that concerns one account. Accounts share nothing but faults.
@@ -79,7 +83,7 @@ func Check(events []Event, opts Options) *Report {
 		report.blame(Converges, "the record", "it holds no requests")
 	}
 
-	arrears := newArrears(faults, sorted)
+	arrears := newArrears(faults, sorted, opts)
 	for _, name := range slices.Sorted(maps.Keys(accounts)) {
 		a := &account{Report: report, name: name, events: accounts[name]}
 		for _, e := range a.events {

@@ -146,10 +146,15 @@ func (r *Rig) Status(side int, account string) error {
 
 // Current lists an inbox, and fails if that lacks mail which a client had been told of before, on either side.
 func (r *Rig) Current(side int, account string) error {
+	return r.CurrentBut(side, account, func(string) bool { return false })
+}
+
+// CurrentBut is Current, but for the mail of some names.
+func (r *Rig) CurrentBut(side int, account string, excused func(name string) bool) error {
 	due := map[string]bool{}
 	r.Note(account, "", func(*Fate) {
 		for s, f := range r.Fates {
-			if s.Account == account && f.Kept && !f.Doomed {
+			if s.Account == account && f.Kept && !f.Doomed && !excused(s.Name) {
 				due[s.Name] = true
 			}
 		}

@@ -90,6 +90,7 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 		s.log("%s: acknowledges %s", acc.name, judge.Short(l.id))
 		s.w.stats["deliveries"]++
 		change.Acked(false)
+		r.noteUnwarned(change)
 		for _, p := range posts {
 			p.acked = true
 		}

@@ -40,6 +40,7 @@ type end struct {
 	peerSyncs protocol.Ticket
 	early     []*protocol.Message // have come, and wait for earlier ones
 
+	questions questions
 	inflow    inflow
 	peerWhole bool
 	swept     func() // see sweep
@@ -67,6 +68,7 @@ func (e *end) send(f frame) {
 	if s := e.w.servers[e.side]; f.signal == nil && s.process != nil {
 		s.told = max(s.told, f.seq)
 	}
+	e.questions.noteSent(f.signal, e.w.now)
 	overtakes := f.acc != nil
 	if f.signal != nil && f.signal.Redial {
 		overtakes, e.abandoned = true, e.w.now
@@ -158,7 +160,7 @@ func (s *server) leave(why string) {
 
 // tick is the server's timer.
 func (s *server) tick() {
-	c := protocol.Condition{Trusted: s.disk.MayServe()}
+	c := protocol.Condition{Trusted: s.disk.MayServe(), ThirdMachine: s.w.isPrompt()}
 	if s.link != nil {
 		c.Traffic, c.Network = s.link.heard, s.link.sample()
 	}
@@ -264,7 +266,12 @@ func (s *server) receive(f frame) {
 	switch {
 	case f.hello != nil:
 		s.meet(*f.hello)
+	case f.signal != nil && f.signal.IsProbe():
+		e.questions.noteHeard(f.signal, s.w.now)
+		_, _ = s.Hear(e.id, s.moment(), f.signal) // it ends no link
 	case f.signal != nil:
+		e.questions.noteHeard(f.signal, s.w.now)
+		noteNotice(s, f.signal)
 		if f.signal.Kind >= protocol.Notice {
 			s.log("%s hears the signal %+v", f.signal.Account, *f.signal)
 			s.w.stats[signalNames[f.signal.Kind]]++

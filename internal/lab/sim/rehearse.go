@@ -194,6 +194,7 @@ func (u *understudy) records(passing map[mailbox.ID]*ledger.Message) (all []reco
 	l := ledger.Open(copyKV(u.kv), 0)
 	head := l.Head
 	head.Seq, head.Own, head.Stored, head.Covered, head.Safe, head.Reborn, head.HeardForgotten, head.ImportingLine = 0, 0, 0, 0, 0, 0, 0, 0
+	head.AfterSteering = 0
 	head.Heard, head.Backlog.Since, head.Clock, head.TreeChanged = ledger.Heard{}, 0, 0, ledger.Position{}
 	head.Bin = ledger.Bin{Tally: head.Bin.Tally, Held: head.Bin.Held, Last: head.Bin.Last}
 	for _, b := range l.AllBinned() {

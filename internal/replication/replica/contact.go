@@ -9,6 +9,8 @@ type Contact struct {
 	Leased bool // the peer has just been heard, and won't serve without this side yet
 	Alone  bool // the peer has said goodbye, or been silent for a lease while this side was running
 	Back   bool // this side has just been down or paused
+	// Doubtful says that the peer has stopped answering, though it was not alone a lease ago, or this side is.
+	Doubtful bool
 }
 
 // Contact costs far less than Status, and notices a pause by itself.
@@ -21,5 +23,5 @@ func (r *Replica) Contact() Contact {
 	// A side whose disk may not serve never becomes alone, but still takes deliveries.
 	waited := !s.mayServe && time.Since(s.since) >= r.timing.Lease && !r.side.Listening(now)
 	return Contact{Links: s.links, Linked: s.link != nil || uncounted, Leased: leased && s.link != nil, Alone: standing.Alone || waited,
-		Back: r.side.Back(now)}
+		Back: r.side.Back(now), Doubtful: r.side.Doubtful(now)}
 }

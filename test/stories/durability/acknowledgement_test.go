@@ -272,6 +272,7 @@ func TestAPairHasCaughtUpOnlyOnceTheBacklogsBodiesHaveCrossed(t *testing.T) {
 			r.Wire.HoldUp(a, time.Second)
 			time.AfterFunc(time.Second/2, r.Wire.Cut)
 			r.Must(r.Send(a, account, "backlog", 3<<20)) // it was on its way at the cut, so it won't be offered
+			time.Sleep(rig.Bound)
 			r.Must(r.Send(a, "other", "offered", 100))
 			var offer sync.Once
 			r.Inject(func(side int, op errorfs.Op) error {

@@ -105,7 +105,7 @@ func TestNoRoomForAnyWrite(t *testing.T) {
 			t.Parallel()
 			rig.Story(t, func(r *rig.Rig) {
 				rig.Stock(r)
-				r.Wire.Cut()
+				r.Part()
 				r.Must(r.Send(b, "unread", "mail", 100))
 				r.Must(r.Read(b, "u0"))
 				r.Starve(part)

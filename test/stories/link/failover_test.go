@@ -1,10 +1,14 @@
 package link_test
 
 import (
+	"fmt"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 const (
@@ -46,5 +50,65 @@ func TestANoticeOutlastsAReset(t *testing.T) {
 		time.AfterFunc(time.Second/2, r.Wire.Repair)
 		r.Must(r.Current(a, account))
 		r.ConvergeWithin(0)
+	})
+}
+
+// soon is how long a side takes to find its peer silent.
+const soon = 300 * time.Millisecond
+
+// faults are the ways in which side a stops hearing from b, for longer than a lease.
+var faults = map[string]func(r *rig.Rig){
+	"a reset": func(r *rig.Rig) { r.Wire.Cut() },
+	"deaf":    func(r *rig.Rig) { r.Wire.HoldUp(b, rig.Bound) },
+	"mute":    func(r *rig.Rig) { r.Wire.HoldUp(a, rig.Bound) },
+}
+
+// throughALease calls do again and again, until the side has long been alone.
+func throughALease(r *rig.Rig, do func(i int)) {
+	stop := r.Every(40*time.Millisecond, func(i int, clients *sync.WaitGroup) { clients.Go(func() { do(i) }) })
+	time.Sleep(rig.Bound - soon)
+	stop()
+}
+
+func deliverTo(r *rig.Rig, side int, account, folder, text string) error {
+	n := r.Sides[side]
+	body, err := n.Receive(r.T.Context(), strings.NewReader(text))
+	if err != nil {
+		return err
+	}
+	defer body.Release()
+	return n.Deliver(r.T.Context(), backend.Delivery{Account: account, Detail: folder, Body: body})
+}
+
+func TestADeliveryWaitsForNoLease(t *testing.T) {
+	t.Parallel()
+	for name, fail := range faults {
+		rig.AtEachHome(t, name, func(r *rig.Rig, account string) {
+			inUse(r, account, a, b)
+			fail(r)
+			throughALease(r, func(i int) {
+				r.InTime(soon, "a delivery", func() error { return r.Send(a, account, fmt.Sprint("m", i), 10) })
+				r.InTime(soon, "one for a folder", func() error { return deliverTo(r, a, account, "Junk", fmt.Sprint("j", i)) })
+			})
+			r.Rejoin()
+			r.ConvergeWithin(0)
+		})
+	}
+}
+
+func TestNoMailIsFiledByNamesThatAreKnownToBeOld(t *testing.T) {
+	t.Parallel()
+	rig.AtEachHome(t, "", func(r *rig.Rig, account string) {
+		inUse(r, account, a, b)
+		r.Wire.HoldUpAllButSignals(b, time.Second)
+		h := r.Sides[b].Open(account)
+		defer h.Close()
+		r.Must(h.Create(r.T.Context(), "Lists", ""))
+		r.Wire.Cut()
+		time.AfterFunc(time.Second, r.Wire.Repair)
+		r.Must(deliverTo(r, a, account, "Lists", "for the new folder"))
+		if status, _, err := rig.ReadFolder(r.T.Context(), r.Sides[a].Node, account, "Lists"); err != nil || status.Messages != 1 {
+			r.T.Errorf("the folder has %d messages: %v", status.Messages, err)
+		}
 	})
 }

@@ -3,6 +3,7 @@ package link_test
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -120,7 +121,7 @@ func TestAStuckStreamDelaysNoReaderOfALargeMessageOnALongLink(t *testing.T) {
 
 // Bug Z4. A guard against the fix of R8. It PASSES without any fix, and fails if an answer that comes late in the lease makes the
 // link young again. A path that stalls for 1.4 s at a time is never silent for 2 s, so the sides must stay linked, show
-// nothing stale and renumber nothing.
+// nothing stale but what D14 allows, and renumber nothing.
 func TestStallsThatAreShorterThanALeaseEndNoLink(t *testing.T) {
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
@@ -128,7 +129,11 @@ func TestStallsThatAreShorterThanALeaseEndNoLink(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		account := rig.AccountAt(a)
 		r.KeepsTheLink(func() {
+			var mayLack [2]sync.Map // until when, of mail that was acknowledged in a stall
+			var stalledUntil atomic.Value
+			stalledUntil.Store(time.Now())
 			stalls := r.Every(1600*time.Millisecond, func(int, *sync.WaitGroup) {
+				stalledUntil.Store(time.Now().Add(1400 * time.Millisecond))
 				r.Wire.HoldUp(a, 1400*time.Millisecond)
 				r.Wire.HoldUp(b, 1400*time.Millisecond)
 			})
@@ -136,8 +141,15 @@ func TestStallsThatAreShorterThanALeaseEndNoLink(t *testing.T) {
 			clients := r.Every(time.Second, func(i int, clients *sync.WaitGroup) {
 				for side := range r.Sides {
 					clients.Go(func() {
-						r.Must(r.Send(side, account, fmt.Sprint(side, " ", i), 10))
-						if err := r.Current(side, account); err != nil {
+						name := fmt.Sprint(side, " ", i)
+						r.Must(r.Send(side, account, name, 10))
+						if time.Now().Before(stalledUntil.Load().(time.Time)) {
+							mayLack[1-side].Store(name, time.Now().Add(2*time.Second))
+						}
+						if err := r.CurrentBut(side, account, func(name string) bool {
+							until, found := mayLack[side].Load(name)
+							return found && time.Now().Before(until.(time.Time))
+						}); err != nil {
 							stale.Do(func() { t.Error(err) })
 						}
 					})

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/ops/status"
 )
 
@@ -18,18 +19,21 @@ func (s *story) alarmed() bool {
 
 // dieBeforeAnswering has side a commit a delivery beside a lagging peer, and lose power while the answer waits for that peer.
 func (s *story) dieBeforeAnswering() *vfs.MemFS {
-	s.Wire.HoldUp(a, time.Minute)
-	go func() { _ = s.Send(a, users[0], "makes the peer late", 100) }()
-	time.Sleep(2 * wait)
-	answered := make(chan error, 1)
+	s.Wire.SetRoundTrip(600 * time.Millisecond) // a receipt takes so long, and a silent peer would not be waited for
+	time.Sleep(rig.Bound)
+	s.Wire.HoldUpAllButSignals(a, time.Minute)
+	answered := make(chan error, 2)
+	go func() { answered <- s.Send(a, users[0], "makes the peer late", 100) }()
+	time.Sleep(4*wait + wait/5)
 	go func() { answered <- s.Send(a, users[1], "unanswered", 100) }()
-	time.Sleep(wait)
+	time.Sleep(wait / 2)
 	if len(answered) > 0 {
 		s.T.Fatal("the delivery was answered")
 	}
 	s.Wire.Cut()
 	left := s.kill(a)
-	s.Wire.HoldUp(a, 0)
+	s.Wire.HoldUpAllButSignals(a, 0)
+	s.Wire.SetRoundTrip(0)
 	s.Wire.Repair()
 	return left
 }
@@ -63,7 +67,7 @@ func TestANoticeOfMailThatWasNeverLodgedRaisesNoAlarm(t *testing.T) {
 		s.Wire.HoldUpAllButSignals(a, time.Minute)
 		s.thirds[0].hung.Store(true)
 		go func() { _ = s.Send(a, users[0], "unanswered", 100) }()
-		time.Sleep(wait + wait/4)
+		time.Sleep(wait)
 		s.Wire.Cut()
 		s.Sides[a].Dead.Store(true)
 		s.thirds[0].hung.Store(false)

@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -19,6 +20,7 @@ type Change struct {
 	j      *Account
 	acked  Tick
 	spread Tick // since when both sides have it
+	due    Tick // see InSilence
 	lost   bool // perhaps, with a disk
 
 	HandsOff bool // its deletions are a MOVE to another account
@@ -60,8 +62,16 @@ func (c *Change) before(v Visit) bool {
 
 // knownTo reports whether what a visit shows must reflect c.
 func (c *Change) knownTo(v Visit) bool {
-	return c.sure() && c.acked < v.asked && (c.before(v) || !v.Alone)
+	return c.sure() && c.acked < v.asked && (c.before(v) || !v.Alone && !c.excused(v))
 }
+
+// InSilence is for new mail that was acknowledged while the peer was silent. It may be missing there until the function is called, a lease later.
+func (c *Change) InSilence() (over func()) {
+	c.due = math.MaxUint64
+	return func() { c.due = c.j.clock.Tick() }
+}
+
+func (c *Change) excused(v Visit) bool { return v.Side != c.Side && v.asked < c.due }
 
 // Heard notes that the peer has stored a side's log up to through, as that was at the tick sent.
 func (j *Account) Heard(side mailbox.Side, sent Tick, through uint64) {
