@@ -15,7 +15,7 @@ import (
 // seed gives the same mail two copies again twice, under live load: by a seed and the rebuild that follows it, and by a rebuild alone.
 // Both are compared with a plain copy of what side a held when side b was lost.
 func (c *catchup) seed(ctx context.Context, r *rig, held shelf) error {
-	if err := r.dropCache(); err != nil {
+	if err := r.outwaitLease(ctx); err != nil {
 		return err
 	}
 	r.say("the clock starts")
@@ -56,6 +56,12 @@ func (c *catchup) seed(ctx context.Context, r *rig, held shelf) error {
 	return c.rebuildAlone(ctx, r, took)
 }
 
+// outwaitLease returns once side a answers alone, with nothing in the page cache. That wait is no part of a seed.
+func (r *rig) outwaitLease(ctx context.Context) error {
+	_, _, err := r.deliver(ctx, wire.A, 0, tally.Small)
+	return errors.Join(err, r.dropCache())
+}
+
 // rebuildAlone has a little more to copy than the seed had: the live mail of that.
 func (c *catchup) rebuildAlone(ctx context.Context, r *rig, seeded time.Duration) error {
 	r.say("and again with no seed")
@@ -63,7 +69,7 @@ func (c *catchup) rebuildAlone(ctx context.Context, r *rig, seeded time.Duration
 	if err := r.awaitSafe(ctx, r.mark()); err != nil {
 		return err
 	}
-	if err := errors.Join(r.emptyB(), r.dropCache()); err != nil {
+	if err := errors.Join(r.emptyB(), r.outwaitLease(ctx)); err != nil {
 		return err
 	}
 	began, l := r.mark(), newLive(r, c.Mailboxes)
