@@ -65,6 +65,9 @@ func (c seedCommand) Run() error {
 	if end.Damaged > 0 {
 		fmt.Fprintf(os.Stderr, "%s failed their checksums, and will be asked for again. Run `twinbox verify` on side %s.\n", amount.Count(end.Damaged, "stored message"), settings.Side().Peer())
 	}
+	if end.Gone > 0 {
+		fmt.Fprintf(os.Stderr, "Side %s lacks %s of mail: see `twinbox status` there.\n", settings.Side().Peer(), amount.Count(end.Gone, "file"))
+	}
 	if !c.JSON {
 		fmt.Printf("The seed has side %s's mail as of %s: %s, of which %s is new. Once no other machine is side %s, start this one.\n",
 			settings.Side().Peer(), end.AsOf.Format(time.RFC3339), amount.Size(end.Total), amount.Size(end.Copied), settings.Side())

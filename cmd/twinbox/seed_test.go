@@ -242,15 +242,20 @@ func TestASeedIsNoMemberOfThePair(t *testing.T) {
 	}
 }
 
+// letterOnA returns a file of side a's that holds one.
+func (p *spreadPair) letterOnA() (path string) {
+	for _, file := range must.Get(filepath.Glob(filepath.Join(p.A.Data, "bodies", "*.seg")))(p.t) {
+		if must.Get(os.Stat(file))(p.t).Size()/100_000 == letterSize/100_000 {
+			path = file
+		}
+	}
+	return path
+}
+
 func TestASeedTakesNoDamagedBodyForACopy(t *testing.T) {
 	p := seedPair(t, 3)
 	p.loseB(true)
-	var victim string
-	for _, file := range must.Get(filepath.Glob(filepath.Join(p.A.Data, "bodies", "*.seg")))(t) {
-		if must.Get(os.Stat(file))(t).Size()/100_000 == letterSize/100_000 {
-			victim = file
-		}
-	}
+	victim := p.letterOnA()
 	flip := func() {
 		text := must.Get(os.ReadFile(victim))(t)
 		text[len(text)/2] ^= 1
@@ -275,6 +280,35 @@ func TestMailThatIsPurgedDuringASeedLeavesTheNewDisk(t *testing.T) {
 	p.sendTo(p.A)
 	p.wantSeated(1)
 	p.awaitB("it has only the last letter", func(b status.Side) bool { return b.Stored < letterSize*3/2 })
+}
+
+func TestTheSurvivorCollectsDuringASeedWhichThenTakesAnotherPass(t *testing.T) {
+	p := seedPair(t, 20)
+	p.loseB(true)
+	awaitStatus(t, p.A, "side a is alone", func(s status.Pair) bool { return !s.Sides[0].Linked })
+	expect(t, p.A, "declare-gone --yes", 0)
+	s := p.seeding("--rate", "8MB")
+	s.until("it copies mail", func(now seed.Progress) bool { return now.Phase == seed.Mail })
+	must.Succeed(t, s.cmd.Process.Signal(syscall.SIGSTOP))
+	expect(t, p.A, fmt.Sprintf("mail expunge %s --folder * --subject large --purge --apart", pair.User(0)), 0)
+	awaitStatus(t, p.A, "side a has given the space back", func(s status.Pair) bool { return s.Sides[0].Stored < letterSize })
+	p.sent = 0
+	p.sendTo(p.A)
+	must.Succeed(t, s.cmd.Process.Signal(syscall.SIGCONT))
+	if end := s.end(); end.Pass < 2 || end.Gone > 0 || len(p.largest(20)) != 1 {
+		t.Errorf("it ended with %+v, and has %v", end, p.largest(20))
+	}
+	p.wantSeated(0)
+}
+
+func TestASeedEndsThoughTheSurvivorHasLostAFile(t *testing.T) {
+	p := seedPair(t, 3)
+	p.loseB(true)
+	must.Succeed(t, os.Remove(p.letterOnA()))
+	expect(t, p.B, "seed", 0, "The seed has")
+	if got := len(p.largest(3)); got != 2 {
+		t.Errorf("it has %d letters", got)
+	}
 }
 
 func TestDeletedMailDoesNotCrossAgainAfterASeed(t *testing.T) {

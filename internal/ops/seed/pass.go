@@ -28,7 +28,7 @@ import (
 
 const (
 	// Linux lets one connection have about 2 MB under way, so 10 Gbit/s takes another for each roundTripEach. The least keep a disk busy.
-	minConnections, maxConnections = 6, 48
+	minConnections, maxConnections = 12, 48
 	roundTripEach                  = 1600 * time.Microsecond
 	// pingEvery keeps the survivor's checkpoint.
 	pingEvery = 30 * time.Second
@@ -42,10 +42,15 @@ type pass struct {
 	listing *seeding.Listing
 	draft   *backup.Draft
 	lines   []line
+	// overtaken says that a file has gone since the checkpoint. Its mail may be in one that only the next knows of.
+	overtaken atomic.Bool
 }
 
 // A line is a connection that is dialled when it is first used.
 type line func() (seeding.Client, error)
+
+// errOvertaken calls for another pass at once. It is no failure.
+var errOvertaken = errors.New("the survivor has collected some files meanwhile")
 
 // pass returns how much mail it had to copy.
 func (t *taking) pass(ctx context.Context) (mail int64, err error) {
@@ -73,7 +78,9 @@ func (t *taking) pass(ctx context.Context) (mail int64, err error) {
 		}
 	}
 	used, mail, err := p.copyMail(ctx, hangUp)
-	if err = cmp.Or(err, t.shelf.sweep()); err == nil && !early {
+	if err = cmp.Or(err, t.shelf.sweep()); err == nil && p.overtaken.Load() {
+		err = errOvertaken
+	} else if err == nil && !early {
 		err = p.draft.Replace()
 	}
 	if err != nil {
@@ -212,7 +219,10 @@ func (p *pass) copyMail(ctx context.Context, hangUp func()) (used map[segment.ID
 	slices.SortFunc(wanted, func(a, b segment.ID) int { return cmp.Compare(used[b], used[a]) }) // so that all lines end together
 	err = each(p.lines, wanted, hangUp, func(c seeding.Client, id segment.ID) error {
 		content, err := c.Segment(id)
-		if errors.Is(err, seeding.ErrGone) { // its mail has been deleted, or moved to a file that the next pass will find
+		if errors.Is(err, seeding.ErrGone) {
+			if _, before := p.gone.Swap(id, nil); !before { // one that a later checkpoint still names is lost
+				p.overtaken.Store(true)
+			}
 			p.meter.left.Add(-used[id])
 			p.meter.update(func(now *Progress) { now.Gone++ })
 			return nil

@@ -35,7 +35,7 @@ type Progress struct {
 	PerSecond int64 `json:"bytes_per_second"`
 	// AsOf is a time at which the survivor had no mail that the seed lacks, if there is one.
 	AsOf time.Time `json:"as_of,omitzero"`
-	// Damaged counts the bodies that failed their checksums, and Gone the files that the survivor no longer had. The rebuild asks for those again.
+	// Damaged counts the bodies that failed their checksums, and Gone the files that the survivor didn't have in this pass. The rebuild asks for those again.
 	Damaged int64  `json:"damaged_bodies"`
 	Gone    int64  `json:"gone_files"`
 	Error   string `json:"error,omitempty"`

@@ -47,7 +47,9 @@ func Seat(ctx context.Context, volumes *volume.Set, log *slog.Logger) error {
 	} else if err == nil {
 		err = seat(ctx, volumes, b.Dir, log)
 	}
-	if err != nil {
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("stopped while seating the seed, which the next start does again: %w", ctx.Err())
+	} else if err != nil {
 		return fmt.Errorf("seating the seed in %s: %w; to do without it, delete that folder", root, err)
 	}
 	return nil

@@ -61,6 +61,7 @@ type taking struct {
 	state state
 	shelf *shelf
 	meter *meter
+	gone  sync.Map // of segment.ID: the files that the survivor was found not to have
 }
 
 // Take begins a seed in an empty data folder, or goes on with one, and returns once it is ready. It may be stopped or killed at any moment.
@@ -136,6 +137,8 @@ func (t *taking) run(ctx context.Context) error {
 		mail, err := t.pass(ctx)
 		if ctx.Err() != nil {
 			break
+		} else if err == errOvertaken {
+			continue
 		}
 		size, damaged := t.shelf.totals()
 		if err == nil || size > before || !failing {
