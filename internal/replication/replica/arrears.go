@@ -115,8 +115,5 @@ func (c *call) vouchFor(p *protocol.Call, lodged bool) error {
 	if l := c.r.state.Load().link; l != nil && !lodged && c.r.lodger.HasThirdMachine() { // the first notice may have said that it would
 		l.Control.Send(codec.Append(nil, notice))
 	}
-	if ticket := c.r.store.NoteOwnAnswer(); ticket != 0 {
-		_ = c.r.store.WaitUnlessFull(ticket) // the change itself is durable
-	}
-	return c.r.store.Err()
+	return c.r.store.NoteOwnAnswer()
 }

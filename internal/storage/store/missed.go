@@ -8,6 +8,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/support/waits"
 )
 
 // A change that is acknowledged without the peer is lost with its disk. So the witness, which is on another, hears of
@@ -16,35 +17,52 @@ import (
 // ownChanges follows the acknowledged changes that the peer may lack.
 type ownChanges struct {
 	fresh atomic.Bool     // since the last sync began, there has been a change whose answer may not wait for the peer
-	at    ledger.Position // the last sync that had one; only the syncer uses it, once started
+	at    ledger.Position // the last sync that had one; under writing, once started
 
 	// In nanoseconds since opening: when the last such answer was, and the time before which the peer is known to have all.
 	lastAt, confirmed atomic.Int64
-	mu                sync.Mutex  // is held to change open
+	writing           waits.Lock  // is held to decide what the witness says, and to write that
+	mu                sync.Mutex  // keeps an answer from passing while the witness forgets
 	open              atomic.Bool // the witness is to have at, as its Own
-	openedAt          Ticket
+	witnessed         atomic.Bool // and has
 
 	// See NoteLodged. These are under diskMu.
 	lodged   bool
 	lodgedAt Ticket
 }
 
-// NoteOwnAnswer comes just before an answer that rests on this disk alone, which must wait for the ticket unless that is zero.
-// A change that is never acknowledged is no loss, so its commit only tells the witness where it lies.
-func (s *Store) NoteOwnAnswer() Ticket {
+// NoteOwnAnswer comes just before an answer that rests on this disk alone, and returns once the witness knows of that.
+// A change that is never acknowledged is no loss, so its commit only notes where it lies. Only the first answer waits, and for no other disk.
+func (s *Store) NoteOwnAnswer() error {
 	o := &s.own
 	o.mu.Lock()
-	defer o.mu.Unlock()
 	o.lastAt.Store(int64(time.Since(s.opened)))
-	if !o.open.Swap(true) { // before the queue is read, or the commit that empties it might ask for no sync
-		if s.peerHasOwnChanges() {
-			o.open.Store(false)
-			return 0
-		}
-		o.fresh.Store(true) // a retry's change may be an earlier run's
-		o.openedAt = s.journal.Ticket()
+	witnessed := o.witnessed.Load()
+	o.mu.Unlock()
+	if witnessed {
+		return nil
 	}
-	return o.openedAt
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	if o.witnessed.Load() {
+		return nil
+	}
+	o.open.Store(true) // before the queue is read, or the commit that empties it might ask for no sync
+	if s.peerHasOwnChanges() {
+		o.open.Store(false)
+		return nil
+	}
+	seen := *s.witness.Last()
+	o.at = seen.Epochs[len(seen.Epochs)-1] // a retry's change may be an earlier run's
+	s.diskMu.Lock()
+	seen.Own, seen.Lodged = o.at, o.lodged
+	s.diskMu.Unlock()
+	if err := s.fs.Retry(func() error { return s.witness.Write(seen) }); err != nil {
+		s.Fail(err)
+		return s.Err()
+	}
+	o.witnessed.Store(true)
+	return nil
 }
 
 // HasOwnAnswers reports whether the peer may lack an acknowledged change.
@@ -68,7 +86,7 @@ func (s *Store) peerHasOwnChanges() bool {
 	}
 }
 
-// ownForWitness ends a sync. fresh is what own.fresh was when that began.
+// ownForWitness ends a sync, and needs writing. fresh is what own.fresh was when that began.
 func (s *Store) ownForWitness(fresh bool, at ledger.Position) ledger.Position {
 	o := &s.own
 	o.mu.Lock()
@@ -78,6 +96,7 @@ func (s *Store) ownForWitness(fresh bool, at ledger.Position) ledger.Position {
 	}
 	if !o.open.Load() || s.peerHasOwnChanges() {
 		o.open.Store(false)
+		o.witnessed.Store(false)
 		return ledger.Position{}
 	}
 	return o.at
@@ -101,6 +120,7 @@ func (s *Store) lacksOwnChanges(seen *protocol.Witness) bool {
 
 // findMissed comes before the epoch is opened.
 func (s *Store) findMissed(seen *protocol.Witness) {
+	s.own.writing = waits.NewLock()
 	defer func() { s.own.open.Store(s.own.at != ledger.Position{}) }()
 	if seen == nil || len(seen.Epochs) == 0 {
 		s.own.at = s.chained // any backlog may have been acknowledged
