@@ -24,6 +24,7 @@ type commands struct {
 	DeclareGone declareGoneCommand `cmd:"" help:"Say that the peer's machine is lost, so that mail which comes until it is replaced keeps its UIDs."`
 	ReplacePeer replacePeerCommand `cmd:"" help:"Say that the peer's machine is lost, and write the files for a new one."`
 	Seed        seedCommand        `cmd:"" help:"On a new machine, copy the other side's mail before this one joins the pair."`
+	Retire      retireCommand      `cmd:"" help:"Take this machine out of service for good, so that its successor changes no UID."`
 	Reinstate   reinstateCommand   `cmd:"" help:"Put a machine that has been replaced back into service."`
 	Admit       admitCommand       `cmd:"" help:"Take the mail of a machine that this side refuses, and let it in."`
 	Volume      volumeCommand      `cmd:"" help:"Say that one of a server's volumes has been replaced."`

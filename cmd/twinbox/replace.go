@@ -49,7 +49,7 @@ func (c replacePeerCommand) Run() error {
 			return err
 		}
 	}
-	if !p.Sides[side].PeerGone {
+	if !p.Sides[side].PeerGone && !p.Sides[side].PeerRetired {
 		fmt.Printf(declareGoneRisks, side)
 		if err := c.confirm(p.Sides[side.Peer()]); err != nil {
 			return err

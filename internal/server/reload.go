@@ -13,7 +13,7 @@ import (
 func reloadable(key string) bool {
 	_, inTable, _ := strings.Cut(key, ".")
 	return slices.Contains([]string{"allow", "proxy_from", "plain_from"}, inTable) ||
-		slices.Contains([]string{"log_level", "mail_log", "tls.names", "quota.domains", "admin.hosts", "admin.operators", "admin.backups", "admin.monitors"}, key)
+		slices.Contains([]string{"log_level", "mail_log", "peer.address", "admin.peer", "tls.names", "quota.domains", "admin.hosts", "admin.operators", "admin.backups", "admin.monitors"}, key)
 }
 
 // Reload reads the configuration again. It applies what it can, and logs that and the keys that wait for a restart.
@@ -34,6 +34,14 @@ func (s *Server) Reload(path string) {
 	if waiting := slices.DeleteFunc(s.config.Changes(next), reloadable); len(waiting) > 0 {
 		s.log.Warn("some changes need a restart; restart one side at a time", "keys", strings.Join(waiting, ","))
 	}
+}
+
+// peerAddress is where the peer listens now.
+func (s *Server) peerAddress() string { return s.latest.Load().Peer.Address }
+
+// peerAdminAddress is where its admin port probably is.
+func (s *Server) peerAdminAddress() string {
+	return s.latest.Load().AdminAddresses()[s.config.Side().Peer()]
 }
 
 // among returns a test of whether an address is in a list of the latest configuration.

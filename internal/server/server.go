@@ -146,7 +146,7 @@ func (s *Server) Run(ctx context.Context) error {
 	options := node.Options{
 		Uptime: uptime.Read, HostCrowded: new(contention.Gauge).Crowded,
 		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony, Gate: s.gate(),
-		Keys: s.pairKeys, PeerListener: ports.peer, PeerAddress: c.Peer.Address, Lease: c.Peer.Lease.Duration, Wait: c.Peer.Wait.Duration,
+		Keys: s.pairKeys, PeerListener: ports.peer, LocatePeer: s.peerAddress, Lease: c.Peer.Lease.Duration, Wait: c.Peer.Wait.Duration,
 		RetryWindow: c.RetryWindow.Duration, KeepTombstones: c.KeepTombstones.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		KeepDeleted: c.KeepDeleted.Duration, MaxHeld: int64(c.MaxHeldSize),
 		Volumes: c.Volumes, Cache: int64(c.CacheSize), DiskBudget: int64(c.DiskBudget), Log: s.log,

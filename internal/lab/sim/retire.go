@@ -148,11 +148,11 @@ func (r retirement) finish() {
 	r.mayCrash()
 	s.crash()
 	r.clients()
+	r.sleep(2 * leaseLength)
+	before, brought, harmful := r.viewsOn(host), r.broughtBack(), host.disk.Harmful
 	if told && r.chance(0.3) {
 		host.declarePeerGone() // as `twinbox replace-peer` does
 	}
-	r.sleep(2 * leaseLength)
-	before, brought, harmful := r.viewsOn(host), r.broughtBack(), host.disk.Harmful
 	r.succeed(backup{drive: s.emptyDrive()}, func() {
 		switch {
 		case !told && host.disk.Harmful == harmful:

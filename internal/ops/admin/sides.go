@@ -99,7 +99,7 @@ func (s *server) askPeer(ctx context.Context, q question, result any) error {
 	}
 	answer, err := s.Node.AskPeer(ctx, request)
 	if errors.Is(err, replica.ErrApart) {
-		return s.Peer.call(ctx, http.MethodPost, "/api/side", request, result)
+		return s.Peer().call(ctx, http.MethodPost, "/api/side", request, result)
 	} else if err != nil {
 		return err
 	}

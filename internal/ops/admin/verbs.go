@@ -95,7 +95,9 @@ func (s *server) declareGone(context.Context, *http.Request) (struct{}, error) {
 	if err := s.Node.DeclarePeerGone(); err != nil {
 		return struct{}{}, refusal{http.StatusConflict, err}
 	}
-	s.Log.Warn("the operator says that the peer's machine is gone: UIDs jump now, and not when it is replaced")
+	if s.Node.Disk().PeerGone { // or else it has retired
+		s.Log.Warn("the operator says that the peer's machine is gone: UIDs jump now, and not when it is replaced")
+	}
 	return struct{}{}, nil
 }
 

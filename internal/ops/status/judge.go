@@ -150,6 +150,10 @@ func state(sides [2]Side) State {
 
 func (p *Pair) judgeService(s Side) {
 	switch {
+	case s.Replaced && s.Retired:
+		p.judgeRetired(s)
+	case s.Retiring:
+		p.note(Warning, "side %s is retiring, and sending its clients to its peer", s.Side)
 	case s.Replaced && s.AwaitsDisk:
 		p.note(Critical, replaced+"keep its disk, as its data folder is empty though it has had mail: mount the disk, and start it again to hand that over", s.Side)
 	case s.Replaced && s.Late:
@@ -162,6 +166,8 @@ func (p *Pair) judgeService(s Side) {
 		p.note(Critical, replaced+"leave it running, as its mail is not yet known to be on both of the pair's disks: they must be linked, and have caught up", s.Side)
 	case s.Replaced && s.RecordsLost:
 		p.note(Critical, replaced+"keep its disk, as it has lost some of its metadata, and so can't tell whether it holds mail that the pair lacks", s.Side)
+	case s.Replaced && s.Keep != "":
+		p.note(Critical, replaced+"keep its disk, as %s", s.Side, s.Keep)
 	case s.Replaced:
 		p.note(Critical, replaced+"it has handed over all that it held, so switch it off, or see `twinbox reinstate`", s.Side)
 	case s.StandingBy:
@@ -178,6 +184,17 @@ func (p *Pair) judgeService(s Side) {
 	}
 }
 
+// judgeRetired wakes nobody, as a retirement is planned.
+func (p *Pair) judgeRetired(s Side) {
+	advice := "leave it running until its successor has caught up"
+	if s.MayWipe {
+		advice = "it has handed over all that it held, so it may be wiped"
+	} else if s.Keep != "" {
+		advice = "keep its disk, as " + s.Keep
+	}
+	p.note(Warning, "side %s's machine %s has retired, so it answers no IMAP and defers deliveries: %s", s.Side, s.Machine, advice)
+}
+
 func (p *Pair) judgePeer(s Side) {
 	for _, m := range s.Refused {
 		if m.Admitted {
@@ -189,6 +206,9 @@ func (p *Pair) judgePeer(s Side) {
 	if near := s.NearLimit; near != nil {
 		p.note(Warning, "side %s has used %d%% of the UIDs that %s of %s may have without the peer: at 100%% it gets a new UIDVALIDITY, and clients fetch it again; bring the peer back",
 			s.Side, int(100*near.Used), cmp.Or(near.Folder, "a folder"), cmp.Or(near.Account, "an account"))
+	}
+	if s.PeerRetired {
+		p.note(Warning, "side %s's peer has retired: all new mail is on one disk until its successor is started", s.Side)
 	}
 	if s.PeerGone {
 		p.note(Warning, "side %s has been told that its peer's machine is gone: all mail is on one disk until that is replaced", s.Side)

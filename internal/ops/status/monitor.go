@@ -216,6 +216,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		Importing: len(s.Unserved), ImportingNames: m.someNames(s.Unserved),
 		LossAccounts: len(s.Losses.Accounts), LossNames: m.someNames(s.Losses.Accounts),
 	}
+	side.Wipe, side.Retiring, side.Retired, side.PeerRetired = m.node.Wipe(), m.node.Retiring(), disk.Retirement.Retired, disk.Retirement.PeerRetired
 	if m.AwaitsAccounts() {
 		side.Current, side.CaughtUp = false, false
 	}

@@ -95,6 +95,12 @@ type Side struct {
 	Replaced   bool `json:"replaced"`    // by another machine
 	// HandedOver says that it has been replaced, and that both of the pair's disks have its mail.
 	HandedOver bool `json:"handed_over"`
+	machines.Wipe
+	// Retiring says that it is sending its clients away to retire. One that has Retired is Replaced too.
+	Retiring bool `json:"retiring"`
+	Retired  bool `json:"retired"`
+	// PeerRetired says that a new machine in its peer's place would change no UID.
+	PeerRetired bool `json:"peer_retired"`
 	// Late says that its disk may have mail that the pair lost in a gap, and has yet to offer it all.
 	Late bool `json:"late"`
 	// WitnessClear says that replacing its disk now would change no UID.

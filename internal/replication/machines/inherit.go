@@ -37,7 +37,7 @@ func (r *Machines) takeFromReplaced(v *peer.Visit, b handOver, visitor *protocol
 			taken = in.Rules.Health() == merge.Sound && in.Ledger.HasAllThrough(*b.taken)
 		})
 	case len(b.offer) == 0:
-		return r.inherit(v, b, func(a *merge.Account, log []merge.Change) { a.InheritInDoubt(log, visitor.IsCopyTo(&told.host)) })
+		return r.inherit(v, b, func(a *merge.Account, log []merge.Change) { protocol.InheritFrom(a, log, &told.host, visitor) })
 	case r.isSound(b.account):
 		return true, r.takeOffer(v, b.offer)
 	}

@@ -21,6 +21,7 @@ import (
 // Engine is all that this package needs of a replica.
 type Engine interface {
 	replica.Engine
+	replica.Talker
 	Retain(account string) (release func())
 	PassFence()
 
@@ -30,6 +31,8 @@ type Engine interface {
 
 	Introduction() protocol.Disk
 	MayMeet() error
+	RefuseClients(bool)
+	RetireDisk() error
 	UpdateDisk(func(*protocol.Disk)) error
 	UnlessChanged(asked *protocol.Disk, heed func(replica.LockedDisk) error) (stands bool, _ error)
 	KeepCopy(former *protocol.Disk) error
@@ -52,6 +55,12 @@ type Losses interface {
 	Review(context.Context) (replica.LossSummary, error)
 }
 
+// StandIns is all that it needs of those.
+type StandIns interface {
+	Admit(machine string) bool
+	Undone() string
+}
+
 // Accounts is what it needs of a lone pair's account files.
 type Accounts interface {
 	// WarnPeer tells the other side which removed accounts have been in use here, so that it erases none of the mail that follows.
@@ -72,7 +81,7 @@ type Options struct {
 	Bins     Bins
 	Losses   Losses
 	Accounts Accounts // nil in a fleet
-	StandIns interface{ Admit(machine string) bool }
+	StandIns StandIns
 
 	Lease time.Duration
 	Log   *slog.Logger
@@ -91,6 +100,8 @@ type Machines struct {
 	binsHandedOver binsHandedOver
 	// handedOver says that this machine has been replaced, and that both of the pair's disks had its mail when it last asked.
 	handedOver atomic.Bool
+	receipt    atomic.Pointer[time.Time] // see wipe.go
+	retirement retirement
 }
 
 // New returns one that the replica has yet to start.
@@ -100,13 +111,14 @@ func New(o Options) *Machines {
 
 // Start implements replica.Worker.
 func (r *Machines) Start() {
+	r.retirement.askPeer = replica.SecretTopic(r.engine, "retirement", r.objection)
 	r.opts.Peer.OnVisit(r.host)
 	r.engine.Go(r.keepVisiting)
 }
 
 // Report implements replica.Worker. It owes the pair nothing: what a visit brings is in the backlog.
 func (r *Machines) Report(_ replica.Standing, s replica.Status) (replica.Status, replica.Debt) {
-	s.HandedOver = r.handedOver.Load()
+	s.HandedOver = r.handedOver.Load() && r.hasReceipt()
 	return s, 0
 }
 
@@ -114,6 +126,7 @@ func (r *Machines) Report(_ replica.Standing, s replica.Status) (replica.Status,
 func (r *Machines) NoteService(s protocol.Service) {
 	if s != protocol.Replaced {
 		r.handedOver.Store(false)
+		r.retirement.heard.Store(false)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/clock"
 	"twinbox.dev/twinbox/internal/core/codec"
@@ -106,6 +107,7 @@ func (r *Machines) visitAsReplaced(v visit, asked *protocol.Disk, told *dismissa
 	if err != nil || !stands {
 		return err
 	}
+	r.noteHeard(asked, &told.host)
 	if err := r.offerAll(); err != nil {
 		return err
 	}
@@ -143,7 +145,9 @@ func (r *Machines) askIfNeeded(v *peer.Visit) error {
 		return err
 	}
 	onBoth, err := hear(v)
-	r.handedOver.Store(onBoth)
+	if r.handedOver.Store(onBoth); onBoth {
+		r.receipt.Store(new(time.Now()))
+	}
 	return err
 }
 

@@ -62,7 +62,7 @@ func (r *Machines) keepVisiting() {
 		s, q := r.engine.Standing(), r.store.Queue()
 		rest := 2 * r.opts.Lease
 		if r.handedOver.Load() {
-			rest = 30 * r.opts.Lease
+			rest = askLeases * r.opts.Lease
 		}
 		idle := s.Replaced && s.Late == 0 && q.Changes+q.Messages == 0
 		if r.engine.WithPeer() || idle && time.Since(visited) < rest {
@@ -77,12 +77,13 @@ func (r *Machines) keepVisiting() {
 }
 
 func (r *Machines) visit() error {
+	defer r.receipt.CompareAndSwap(r.receipt.Load(), nil) // unless this visit brings another
 	v, err := r.opts.Peer.Visit(r.ctx)
 	if err != nil {
 		return err
 	}
 	defer v.Close()
-	asked := r.engine.Introduction()
+	asked := r.introduce()
 	if err := v.Send(codec.Append(nil, &asked)); err != nil {
 		return err
 	}
@@ -148,6 +149,9 @@ func (r *Machines) host(v *peer.Visit) {
 }
 
 func (r *Machines) receiveVisitor(visitor *protocol.Disk, from peer.Remote) (told dismissal, err error) {
+	if err := r.takeWord(visitor); err != nil {
+		return told, err
+	}
 	told.host = r.store.Disk()
 	if told.host.Receive(visitor, false) != protocol.Dismissed && !told.host.HasMet(visitor) {
 		told.linked = r.engine.PeerAnswersAgain()

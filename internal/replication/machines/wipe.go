@@ -1,0 +1,53 @@
+package machines
+
+import (
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/volume"
+)
+
+// A receipt is the pair's yes, at the end of a visit, to whether both its disks have all that this machine has handed over.
+// The machine asks again every askLeases. Any visit that ends otherwise voids it, and so does its age, should a visit hang.
+const (
+	askLeases     = 5
+	receiptLeases = 15
+)
+
+// Wipe says whether a machine's disks are still needed.
+type Wipe struct {
+	// MayWipe rests on nothing but this machine's own fresh receipt.
+	MayWipe bool `json:"may_wipe"`
+	// Keep says why a receipt would not do, for a machine that has been replaced.
+	Keep string `json:"keep_disk_because,omitempty"`
+}
+
+// Wipe is cheap.
+func (r *Machines) Wipe() Wipe {
+	s := r.engine.Status()
+	if s.Service != protocol.Replaced {
+		return Wipe{}
+	}
+	d, keep := r.store.Disk(), r.opts.StandIns.Undone()
+	switch {
+	case d.Awaits != 0:
+		keep = "its data folder is empty though it has had mail: mount the disk, and start it again to hand that over"
+	case d.Gaps.Incomplete:
+		keep = "it has lost some of its metadata, and so can't tell whether it holds mail that the pair lacks"
+	case slices.ContainsFunc(s.Bodies.Volumes, func(v body.VolumeStats) bool { return v.State == volume.Missing }):
+		keep = "a volume is missing: mount it, and start it again to hand that over"
+	case r.store.Missed().Any(), d.Fill == merge.Old && d.Finding == protocol.Vouched:
+		keep = "this is not its latest data folder: start it on that one"
+	case r.opts.Accounts != nil && r.engine.Introduction().Commanded:
+		keep = "its account file may have commands that the pair never heard of: repeat them there"
+	}
+	return Wipe{keep == "" && s.HandedOver && d.Late == 0 && s.Backlog.Changes+s.Backlog.Messages == 0, keep}
+}
+
+func (r *Machines) hasReceipt() bool {
+	at := r.receipt.Load()
+	return at != nil && time.Since(*at) < receiptLeases*r.opts.Lease
+}
