@@ -90,7 +90,7 @@ func (s *search) answerProof(c conn) (label, error) {
 func (s *search) awaitProof(wait func() error) error {
 	overdue := time.AfterFunc(max(mostRedialPause, 4*s.took), func() {
 		if s.gathered() == 0 {
-			s.trouble.diagnosed(s.opts.Locate(), ErrNoData)
+			s.trouble.diagnosed(s.opts.address(), ErrNoData)
 		}
 	})
 	defer overdue.Stop()
