@@ -101,6 +101,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Small jumps](small-jumps.md) | A limit for each folder, so that a loss leaves a gap that clients can bear; the registrar; what is weaker for it. |
 | [The registrar](the-registrar.md) | Why a survivor can't vouch for itself, how a restore is told, and the command that leaves no step to forget. |
 | [Closing old gaps](closing-old-gaps.md) | `twinbox renumber`, and a count for status that reads no entry. |
+| [Retirement](retirement.md) | How a side changes its machine with no jump, and when the old one may be wiped. |
 | [A loss is never OK](a-loss-is-never-ok.md) | What the witness must know for a lost disk to alarm, and only then. |
 
 ## Storage and damage

@@ -24,7 +24,7 @@ So no answer waits for another of Pebble's syncs. The witness itself is synced w
 
 ## Only answers count
 `Own` was at first set by the commit, so that no answer waited for another sync. But beside a lagging peer an answer comes up to a lease after its commit, and a disk that died in between raised an alarm that no stream could end ([WS2](bugs/WS2-a-loss-is-reported-of-mail-that-was-never-acknowledged.md)).
-Now the commit only moves the position, and the witness gets it when the first answer is about to leave, after the stand-in. That answer waits for one more sync, and later ones for none until the peer has caught up.
+Now the commit only moves the position, and the witness gets it when the first answer is about to leave, after the stand-in. That answer waits for a sync of the witness alone, and later ones for none until the peer has caught up. A first try used a whole sync of the store, which a test of early acknowledgements counted.
 
 The other way was to trust an empty stand-in: "all was lodged, and there is no stream, so nothing was answered". That costs no sync, but a wiped stand-in looks just the same, and a pair with none would gain nothing.
 

@@ -133,7 +133,7 @@ func gauges(s Side) []value {
 		{"disk_stalled_seconds", float64(s.Stalled), "How long the oldest sync or read that is under way has taken."},
 		{"metadata_set_aside", bit(s.MetadataSetAside), "1 from a recovery from damaged metadata until its folder, meta-damaged, is deleted."},
 		{"gaps", float64(len(s.Gaps)), "Events at which mail may have gone missing, and that no operator has acknowledged."},
-		{"lost_disk_had_changes", bit(s.HadChanges), "1 from the loss of a disk with acknowledged changes that the peer had not confirmed, until they are back or given up."},
+		{"lost_disk_had_changes", bit(s.HadChanges || s.PeerOwed), "1 from the loss of a disk with acknowledged changes that the peer had not confirmed, until they are back or given up."},
 		{"lost_bodies", float64(s.LostBodies), "Bodies that are lost on both sides, or damaged here while the peer is away."},
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -210,4 +211,33 @@ func TestARetiredSideCanBeReinstated(t *testing.T) {
 		r.Must(r.Send(a, "u0", "meanwhile", 100))
 		r.Converge()
 	})
+}
+
+func TestAMachineThatCannotVouchForItselfIsKept(t *testing.T) {
+	t.Parallel()
+	for why, spoil := range map[string]func(r *rig.Rig, backup *vfs.MemFS){
+		"":                    func(*rig.Rig, *vfs.MemFS) {},
+		"a volume is missing": func(r *rig.Rig, _ *vfs.MemFS) { r.Must(r.Sides[b].FS.RemoveAll("/one")) },
+		"not its latest":      func(r *rig.Rig, backup *vfs.MemFS) { r.Restore(b, backup); r.Start(b) },
+	} {
+		t.Run(why, func(t *testing.T) {
+			rig.Story(t, func(r *rig.Rig) {
+				r.Tweak = func(o *node.Options) {
+					if o.Side == b && why == "a volume is missing" {
+						o.Volumes = []string{"/one", "/two"}
+						r.Must(errors.Join(o.FS.MkdirAll("/one", 0o700), o.FS.MkdirAll("/two", 0o700)))
+					}
+				}
+				rig.Stock(r)
+				backup := r.Image(b, 100)
+				r.Must(r.Send(b, "u0", "since the backup", 100))
+				r.Must(retire(r, b))
+				spoil(r, backup)
+				time.Sleep(2 * time.Minute)
+				if keep := r.Sides[b].Wipe().Keep; !strings.Contains(keep, why) || why == "" && keep != "" {
+					t.Errorf("it is kept as %q", keep)
+				}
+			})
+		})
+	}
 }
