@@ -64,9 +64,14 @@ func (l *link) receive(s *peer.Stream, backlog chan<- []*account) error {
 	var urgent, quiet []*account
 	var size int // of quiet's messages
 	var u unpacker
+	ahead := newAhead(l)
+	defer ahead.close()
 	for {
 		m, err := l.read(s, &u)
 		if m != nil {
+			if m.Bid != nil && !m.Urgent {
+				ahead.add(m.Account)
+			}
 			n := m.Size() // once it is posted, a step may change it
 			a, isUrgent := l.post(m)
 			if isUrgent {

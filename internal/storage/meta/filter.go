@@ -85,4 +85,12 @@ func (db *DB) useWholeFilters(p *pebble.Options) {
 var outgrown atomic.Bool
 
 // Weigh is told the sizes of that database's tables and cache. See journal/new-bodies.md.
-func Weigh(tables, cache int64) { outgrown.Store(!fitsCache(tables/perSmallFilter, cache)) }
+func Weigh(tables, cache int64) {
+	outgrown.Store(!fitsCache(tables/perSmallFilter, cache))
+	cold.Store(tables > 8*cache)
+}
+
+var cold atomic.Bool
+
+// MostlyCold reports whether they are so much larger that a read will probably wait for the disk.
+func MostlyCold() bool { return cold.Load() }
