@@ -9,4 +9,4 @@
 - **What nearly spoilt that:** a view's departure is itself a write (`Reach.Offered`, for the size of a jump). A slow side now makes that write when it shows the view.
 - **Not chosen:** to send a report before its views are durable. After a crash the slow side could issue those UIDs again, for other mail.
 - **What is left:** a report of over 256 entries, or one with an unsynced STORE behind it, goes the usual way. So does a slow side that was alone beside a peer that was not, as it must lead.
-- **Tests:** `TestAMeetingWithASlowDiskDelaysNoPollForLong` tries 32 timings. `TestASlowSideThatHasShownNumbersFollowsAndReportsWithItsBid`, and the simulator's mutation "a report ahead resting on what is durable".
+- **Tests:** `TestAMeetingWithASlowDiskDelaysNoPollForLong` tries 32 timings. `TestASlowSideThatHasShownNumbersFollowsAndReportsWithItsBid`, and `TestAReportAheadWaitsForItsViewsAndForNoLaterMail`.

@@ -48,6 +48,7 @@ const (
 
 // Limiting is a call's part in that.
 type Limiting struct {
+	Glance  Glance
 	AtLimit AtLimit
 	Offers  bool // what it shows counts as on its way to the peer already, so that sending it will need no write
 	Overran mailbox.FolderID

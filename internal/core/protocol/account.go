@@ -22,6 +22,8 @@ type Account struct {
 	session
 	// exported says that our views may have been sent since the mark last rose.
 	exported bool
+	// markedApart says that it last rose with no link, and that we have made no bid since.
+	markedApart bool
 	// durable is how much of our own log is, and unsynced the commits beyond that.
 	durable  uint64
 	unsynced []commit
@@ -195,6 +197,9 @@ func (a *Account) Begin(place Place, setting Setting) {
 		a.sit()
 	} else if place.term != was.term {
 		a.term = term{}
+	}
+	if a.ours != nil && place.role == Unelected && place.offRoll {
+		a.atSeat(func(s *Side, t *seat) { s.leadAtOnce(t, a.ours, &a.place) })
 	}
 	a.wasSettled = a.settled
 	a.Ledger.Roomy = a.settled || place.link == 0
@@ -416,7 +421,7 @@ func (a *Account) emit(m Message) {
 // rebuild takes the next step after an old or empty disk, on either side, if one is due. All of them come before the join.
 func (a *Account) rebuild() {
 	switch stale, peer := a.Rules.Health() == merge.Stale, a.peer.health; {
-	case a.place.role == Unelected:
+	case a.place.role == Unelected, a.ours != nil: // only the peer's bid tells how its records are
 		return
 	case stale && peer != merge.Sound, a.Rules.Health() == merge.Rebuilding && a.Rules.OwesResupply() && peer != merge.Stale:
 		a.Rules.Salvage()

@@ -15,7 +15,7 @@ import (
 //	undecided -> pressed  the peer has asked it to hurry
 //	pressed   -> ceded    it knows that its disk has nothing to say
 //	those     -> hasBid   its bid is made
-//	hasBid    -> granted  the peer has ceded
+//	hasBid    -> granted  the peer has ceded, if only by its roll
 //	granted   -> hasBid   the peer's bid has come
 type ballot uint8
 
@@ -39,12 +39,14 @@ func (q *Queue) has(name string) bool {
 }
 
 // KnowQueue lets a side cede before it is through. It keeps q, which must have been read after the last step from before the link.
-// Call it only if the disk is SelfSufficient: in a rebuild any account may have something to tell.
-func (s *Side) KnowQueue(id uint64, now Moment, q *Queue) {
+// It returns the roll that the peer is to be sent. d is the disk as the meeting left it.
+func (s *Side) KnowQueue(id uint64, now Moment, d *Disk, q *Queue) *RollCall {
 	slices.Sort(q.hashes)
+	roll := q.roll(d)
 	defer s.lockToChange(now)()
-	if !s.on(id) {
-		return
+	roll.page.Alone = s.alone
+	if !s.on(id) || !d.SelfSufficient() { // in a rebuild the peer would take a cession for a sound account's
+		return roll
 	}
 	s.link.queue = q
 	var waiting []string
@@ -59,6 +61,7 @@ func (s *Side) KnowQueue(id uint64, now Moment, q *Queue) {
 	for _, name := range waiting {
 		s.cede(s.find(name))
 	}
+	return roll
 }
 
 // hurryAt returns when a call that waits for the peer's bid should ask for the lead instead. That may be never.

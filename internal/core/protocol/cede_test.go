@@ -86,7 +86,7 @@ func TestASideThatIsCatchingUpCedesOnlyWhatIsNotInItsQueue(t *testing.T) {
 			queue := new(Queue)
 			queue.Add(queued)
 			events := []func(){
-				func() { home.KnowQueue(home.id, home.now, queue) },
+				func() { home.KnowQueue(home.id, home.now, &Disk{Pair: 1, Births: home.self.Births}, queue) },
 				func() { away.signals = []*Signal{{Kind: Hurry, Account: "u"}} },
 			}
 			if askedFirst {

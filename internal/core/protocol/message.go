@@ -206,6 +206,8 @@ type Bid struct {
 	Cedes bool
 	// Slow says that the sender has a live mark, and that its disk is lagging. See slowreport.go.
 	Slow bool
+	// Takes says that the sender leads already, as the account is not on the receiver's roll. See roll.go.
+	Takes bool
 
 	Snapshot bool          // the sender can rebuild the account from one
 	Renewed  mailbox.Stamp // the sender's, which names the last snapshot that it has installed
@@ -226,6 +228,7 @@ func (b *Bid) Code(c *codec.Coder) {
 	codec.Bool(c, 15, &b.Cedes)
 	codec.Int(c, 70, &b.AfterSteering)
 	codec.Bool(c, 80, &b.Slow)
+	codec.Bool(c, 81, &b.Takes)
 }
 
 // Holding says how much of the receiver's log the sender has on its disk.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 )
 
 // Bug SW1.
@@ -50,5 +51,33 @@ func TestASlowSideStopsServingAloneOnceOnlyItHoldsUpTheLink(t *testing.T) {
 		if away.Met(away.id, away.now, false); serves() == slow {
 			t.Errorf("slow %v: that it serves once the peer is ready is the same", slow)
 		}
+	}
+}
+
+// Bug SW1.
+func TestAReportAheadWaitsForItsViewsAndForNoLaterMail(t *testing.T) {
+	pair, s, _ := unelected(true)
+	s.self.Peer15 = true
+	s.alone(func() {})
+	a := s.account
+	step := func(ticket Ticket, do func()) Ready {
+		a.Begin(s.Place("u", s.now), Setting{Self: s.self, Trusted: true, Synced: 1, Pending: ticket - 1})
+		do()
+		rd := a.End()
+		a.Committed(&rd, ticket)
+		return rd
+	}
+	deliver := func(id byte) func() {
+		return func() { _ = a.Rules.Deliver(mailbox.ID{id}, merge.Mail{Size: 1}, "", mailbox.Quota{}) }
+	}
+	s.lagging = s.now + time.Minute
+	step(2, deliver(1))
+	step(3, func() { a.Admit(&Call{Command: new(Command)}, func() { _, _ = a.Rules.OpenName(mailbox.Inbox) }) })
+	step(4, deliver(2))
+	connect(pair)
+	early := step(5, func() { a.Want(true) }).Early
+	report := slices.IndexFunc(early, func(m *Message) bool { return m.Report != nil })
+	if report != 2 || early[1].Ticket != 3 || len(early[1].Changes) != 1 || early[report].Ticket != 3 {
+		t.Errorf("the report is message %d of %+v", report, early)
 	}
 }

@@ -12,9 +12,12 @@ type outlook struct {
 	contact            contact
 	link               uint64
 	alone, peerThrough bool
+	roll               uint32
 }
 
-func (s *Side) outlook() outlook { return outlook{s.contact, s.link.id, s.alone, s.link.peerThrough} }
+func (s *Side) outlook() outlook {
+	return outlook{s.contact, s.link.id, s.alone, s.link.peerThrough, s.link.roll.end}
+}
 
 // LookAgain returns when a call that Admit has turned away must ask again, unless it is woken before. That may be never.
 func (c *Call) LookAgain() Moment { return c.again }
@@ -36,7 +39,7 @@ func (a *Account) nextLook(c *Call) Moment {
 		return p.retry
 	case !p.leased:
 		return never
-	case (!a.urgent || a.mustTellClientWaits(c)) && a.wayOnLink(c) != agreed: // a new sitting, which has yet to hear that a client waits
+	case (!a.urgent || a.mustTellClientWaits(c)) && !a.wayOnLink(c).needsNoJoin(): // a new sitting, which has yet to hear that a client waits
 		return p.now
 	case a.promoting:
 		return p.now + a.side.Interval() // for worthWaiting

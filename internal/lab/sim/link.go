@@ -52,6 +52,7 @@ type frame struct {
 	due     time.Duration
 	hello   *protocol.Hello
 	signal  *protocol.Signal
+	page    *protocol.RollPage
 	acc     *account
 	message []byte
 	seq     uint64          // how far the sender's disk had got
@@ -248,13 +249,7 @@ func (s *server) noteStanding() {
 			e.unjoined, e.uncalled = append(e.unjoined, acc), append(e.uncalled, acc)
 		}
 	}
-	if s.disk.SelfSufficient() {
-		queue := new(protocol.Queue)
-		for _, acc := range e.unjoined {
-			queue.Add(acc.name)
-		}
-		s.KnowQueue(e.id, s.moment(), queue)
-	}
+	e.callRoll(s)
 	if s.w.chance(0.3) {
 		e.callAt = s.w.now + s.w.upTo(2*leaseLength) // other accounts come first
 	}
@@ -293,6 +288,8 @@ func (s *server) receive(f frame) {
 			s.heardOf(s.w.account(f.signal.Account))
 			s.step(s.w.account(f.signal.Account), nil)
 		}
+	case f.page != nil:
+		e.hearRoll(s, f.page)
 	case f.onlyPosition:
 		s.hearPosition(f)
 		s.Echo(e.id, f.syncs)

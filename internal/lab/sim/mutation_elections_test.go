@@ -2,13 +2,27 @@ package sim
 
 import "twinbox.dev/twinbox/internal/lab/sim/judge"
 
-// The rules by which a side's clients go on before an account has joined.
+// The rules by which a side's clients go on before an account has joined. See journal/one-election.md.
 func init() {
-	const slow = "core/protocol/slowreport.go"
-	seen := func(rule string, caughtBy judge.Promise, edits ...edit) {
+	const slow, roll, glance = "core/protocol/slowreport.go", "core/protocol/roll.go", "core/protocol/glance.go"
+	seen := func(rule string, caughtBy judge.Promise, file, old, new string) {
 		row := mutations[0]
-		row.rule, row.caughtBy, row.edits = rule, caughtBy, edits
+		row.rule, row.caughtBy, row.edits = rule, caughtBy, []edit{{file, old, new}}
 		mutations = append(mutations, row)
 	}
-	seen("a report ahead resting on what is durable", judge.Lost, edit{slow, "commit{s.ticket, max", "commit{0, max"}, edit{slow, "Ticket: s.ticket}", "Ticket: 0}"})
+	rare := func(rule, caughtBy, file, old, new string) {
+		row := rareMutations[0]
+		row.rule, row.caughtBy, row.edits = rule, caughtBy, []edit{{file, old, new}}
+		rareMutations = append(rareMutations, row)
+	}
+	seen("roll: heeding what is on it", judge.Lost, roll, "hash < r.end && !found", "hash < r.end && (!found || true)")
+	seen("roll: waiting for its pages", judge.Lost, roll, "hash < r.end && !found", "r.end > 0 && !found")
+	seen("roll: a notice voiding it", judge.Lost, roll, " && p.noticed == 0", " && (p.noticed == 0 || !p.peerThrough)")
+	seen("roll: a glance finding new mail", judge.Lost, "core/merge/glance.go", " || len(a.pending(f)) > 0", "")
+	seen("roll: a taken lead winning", Stuck, "core/protocol/place.go", "case b.Takes:", "case false:")
+	rare("taking only what is on our own roll", "TestASideTakesTheLeadOnlyOfWhatThePeerHasNotChanged", roll, "l.queue != nil && l.queue.has(t.name)", "true")
+	rare("taking nothing from a side that is alone", "TestASideTakesTheLeadOnlyOfWhatThePeerHasNotChanged", roll, " && (ours.Alone || !l.roll.alone)", "")
+	rare("no glance before a jump", "TestAGlanceShowsOnlyWhatNeedsNoNewMark", glance, "plain && jumped", "plain && (jumped || true)")
+	rare("a glance only under a mark that has not left", "TestAGlanceShowsOnlyWhatNeedsNoNewMark", "core/protocol/account.go", "exported: true}", "exported: true, markedApart: true}")
+	rare("a report ahead resting on what is durable", "TestAReportAheadWaitsForItsViewsAndForNoLaterMail", slow, "Ticket: s.ticket}", "Ticket: 0}")
 }

@@ -1,0 +1,26 @@
+package merge
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+)
+
+// Glance is for a look that may be shown only what needs no new number and no new mark. See package protocol's glance.go.
+type Glance struct {
+	On        bool
+	UnderMark bool // no view has left for the peer since the mark rose
+	FoundNews bool // what the look saw must not be shown
+}
+
+// check comes before a folder is shown.
+func (g *Glance) check(a *Account, f *ledger.Folder) {
+	if !g.On {
+		return
+	}
+	_, unagreed := slices.BinarySearch(a.Ledger.Touched, f.ID())
+	shown := g.UnderMark && f.Served == a.Ledger.Mark
+	if unagreed && !shown || f.Withholds || len(a.pending(f)) > 0 {
+		g.FoundNews = true
+	}
+}
