@@ -144,7 +144,8 @@ type kept struct {
 type term struct {
 	phase phase
 	// covers is what the last verdict of this term was made from.
-	covers position
+	covers      position
+	presumption presumption
 	parts
 	leader
 }
@@ -294,7 +295,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 	a.awaitNoStalePeer()
 	if m.Bid != nil && (a.place.role == Unelected || a.ours != nil) {
 		if !a.spoken {
-			a.bid()
+			a.bid(m.Bid.Presumes)
 		}
 		if a.ours != nil {
 			a.elect(m.Bid)
@@ -315,6 +316,7 @@ func (a *Account) Receive(link uint64, m *Message) {
 	if len(m.Broken) > 0 {
 		a.retell(m.Broken)
 	}
+	a.presumption.hear(a, m)
 	a.hearOfSnapshot(m)
 	switch {
 	case m.Report != nil && m.Health == merge.Stale:
@@ -370,7 +372,7 @@ func (a *Account) advance() {
 		return
 	}
 	if !a.spoken {
-		if a.bid(); !a.spoken {
+		if a.bid(false); !a.spoken {
 			return
 		}
 	}
@@ -405,6 +407,7 @@ func (a *Account) emit(m Message) {
 	if m.Health = a.Rules.Health(); m.Health == merge.Sound && a.Rules.Self.Fill == merge.Resumed {
 		m.Health = merge.Rebuilding // a stale peer must not trust us enough to forget its own
 	}
+	m.Presumed = a.presumption.open && m.Verdict != nil
 	m.ClientWaits = a.clientWaits && !a.settled
 	m.Owes = m.Bid == nil && a.Rules.OwesResupply() // a bid doesn't wait until that is stored
 	if a.draft != nil && m.Verdict != nil {

@@ -18,7 +18,7 @@ func (a *Account) mayLinger(m *Message) bool {
 	}
 	confirmsNothing := m.Taken <= 1 // the peer may be waiting for that
 	wholeBacklog := m.Number == 2 && m.Through >= max(1, a.Ledger.Own) && len(m.Changes) <= a.sizes().chunk
-	return confirmsNothing && wholeBacklog && m.Report == nil
+	return confirmsNothing && wholeBacklog && m.Report == nil && m.Verdict == nil
 }
 
 // Joined is Account.Settled for an account that is not in memory. Both sides go through their queues, so one often

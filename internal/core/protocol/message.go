@@ -59,9 +59,10 @@ type Message struct {
 
 	Holding *Holding
 
-	Report  *merge.Views // from the follower, or from a stale side
-	Verdict *merge.Views // from the leader
-	More    bool         // the rest of that report or verdict is still to come
+	Report   *merge.Views // from the follower, or from a stale side
+	Verdict  *merge.Views // from the leader
+	Presumed bool         // that verdict was made without a report; see presume.go
+	More     bool         // the rest of that report or verdict is still to come
 	// Glossary has the flags of that report's or verdict's entries, if they come without.
 	Glossary *Glossary
 	Draft    *Draft // from the leader, ahead of a long promotion
@@ -137,6 +138,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Int(c, 60, &m.Proposal)
 	codec.List(c, 61, &m.Returned)
 	codec.List(c, 62, &m.Bodiless)
+	codec.Bool(c, 80, &m.Presumed)
 	codec.List(c, 220, &m.Raises)
 	codec.List(c, 221, &m.Raised)
 }
@@ -208,6 +210,8 @@ type Bid struct {
 	Slow bool
 	// Takes says that the sender leads already, as the account is not on the receiver's roll. See roll.go.
 	Takes bool
+	// Presumes says that it needs no report, unless that has something to say. See presume.go.
+	Presumes bool
 
 	Snapshot bool          // the sender can rebuild the account from one
 	Renewed  mailbox.Stamp // the sender's, which names the last snapshot that it has installed
@@ -229,6 +233,7 @@ func (b *Bid) Code(c *codec.Coder) {
 	codec.Int(c, 70, &b.AfterSteering)
 	codec.Bool(c, 80, &b.Slow)
 	codec.Bool(c, 81, &b.Takes)
+	codec.Bool(c, 82, &b.Presumes)
 }
 
 // Holding says how much of the receiver's log the sender has on its disk.
