@@ -17,11 +17,11 @@ const Uninformed judge.Promise = "a delivery went by records that were out of da
 // ackedChange is a change to an account that a side has answered for.
 type ackedChange struct {
 	ledger.Position
-	by    *process
-	birth uint32 // a machine that is admitted gets a new one, and hands over only its mail
-	at    time.Duration
-	// steers says that it is of a script, a name or a right, and unwarned that it is mail which the silent peer may lack for a lease.
-	steers, unwarned bool
+	by       *process
+	birth    uint32 // a machine that is admitted gets a new one, and hands over only its mail
+	at       time.Duration
+	steers   uint64 // its last line about a script, a name or a right, or 0
+	unwarned bool   // it is mail which the silent peer may lack for a lease
 }
 
 // toldOf is the last notice that a side has had.
@@ -42,7 +42,9 @@ func (r *request) noteAcked(c *protocol.Call) {
 // noteSteering follows a call whose lines follow seq.
 func (r *request) noteSteering(a *protocol.Account, seq uint64) {
 	a.Ledger.Log(seq, func(ch *ledger.Change) bool {
-		r.steers = r.steers || ch.Own && (ch.Folder != nil || ch.Name != nil || ch.Note != nil && ch.Note.Kind != mailbox.Memo)
+		if ch.Own && (ch.Folder != nil || ch.Name != nil || ch.Note != nil && ch.Note.Kind != mailbox.Memo) {
+			r.steers = ch.Seq
+		}
 		return true
 	})
 }
@@ -67,13 +69,14 @@ func (r *request) watchFiling() func(a *protocol.Account, seq uint64, retry bool
 			if ch.by != r.peer().process || ch.birth != r.peer().disk.Birth || a.Ledger.HasHeard(ch.Position) {
 				continue
 			}
+			steers := ch.steers != 0 && !a.Ledger.HasHeard(ledger.Position{Epoch: ch.Epoch, Seq: ch.steers})
 			recent := came < ch.at+leaseLength
 			switch {
-			case ch.steers && !alone && told.by == r.of && told.link == r.w.links && ch.Seq <= told.position:
+			case steers && !alone && told.by == r.of && told.link == r.w.links && ch.Seq <= told.position:
 				r.w.fail(Uninformed, "%s: without line %d, of which it had notice", r.acc.name, ch.Seq)
 			case link == 0 || link != a.Link():
 			case ch.unwarned && recent:
-			case peerSilent(r.server) && (recent || alone || !ch.steers):
+			case peerSilent(r.server) && (recent || alone || !steers):
 			default:
 				r.w.fail(Uninformed, "%s: without line %d, which the linked peer had acknowledged", r.acc.name, ch.Seq)
 			}
