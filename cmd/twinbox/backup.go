@@ -136,7 +136,8 @@ func (c backupCommand) sources() ([]transfer.Client, error) {
 	case c.Admin != nil || err != nil:
 		return reach(server.Via, c.Admin...), err
 	}
-	return reach(server.Via, server.Address, server.config.AdminAddresses()[server.config.Side().Peer()]), nil
+	_, peer := locatePeer(context.Background(), server.config)
+	return reach(server.Via, server.Address, peer), nil
 }
 
 func (c backupCommand) check(ctx context.Context) error {

@@ -116,7 +116,8 @@ func (c restoreServerCommand) fromCopy(settings *config.Config, to backup.Destin
 	}
 	if !c.BothSides {
 		here, _ := adminFlags{configFlag: c.configFlag}.local() // without the secrets, the peer doesn't answer
-		peer := transfer.Client{Address: settings.AdminAddresses()[to.Side.Peer()], Via: here.Via}
+		_, address := locatePeer(ctx, settings)
+		peer := transfer.Client{Address: address, Via: here.Via}
 		if err := copied.CheckHistory(ctx, to.Side, peer); err != nil {
 			return err
 		}

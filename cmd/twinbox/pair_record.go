@@ -1,18 +1,40 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/seating"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 )
+
+// locatePeer returns the other side's addresses for the link and for commands. In a fleet, those that it has registered come first.
+func locatePeer(ctx context.Context, c *config.Config) (link, admin string) {
+	link, admin = c.Peer.Address, c.AdminAddresses()[c.Side().Peer()]
+	if !c.InFleet() {
+		return link, admin
+	}
+	d, err := directory.Open(c.Directory)
+	if err != nil {
+		return link, admin // these commands need no directory
+	}
+	defer d.Close()
+	ctx, cancel := context.WithTimeout(ctx, locatePatience)
+	defer cancel()
+	r, _ := directory.Seats{Client: d, Pair: c.Pair}.Read(ctx) // likewise
+	seat := r.Seats[c.Side().Peer()]
+	return cmp.Or(seat.Link, link), cmp.Or(seat.Services.Admin, admin)
+}
+
+const locatePatience = 2 * time.Second
 
 type pairShowCommand struct {
 	directoryFlags
@@ -56,20 +78,13 @@ func (c pairShowCommand) Run() error {
 			case r.Reported(side):
 				state = "needs its peer"
 			}
-			fmt.Fprintf(table, "%v\t%s\t%s\t%s\n", side, hostOrDash(r.Seats[side].Host), imap, state)
+			fmt.Fprintf(table, "%v\t%s\t%s\t%s\n", side, cmp.Or(r.Seats[side].Host, "-"), imap, state)
 		}
 		for _, f := range r.Former {
-			fmt.Fprintf(table, "former\t%s\t-\t-\n", hostOrDash(f.Host))
+			fmt.Fprintf(table, "former\t%s\t-\t-\n", cmp.Or(f.Host, "-"))
 		}
 		return table.Flush()
 	})
-}
-
-func hostOrDash(host string) string {
-	if host == "" {
-		return "-"
-	}
-	return host
 }
 
 type pairVacateCommand struct {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,8 +15,9 @@ import (
 type replacePeerCommand struct {
 	adminFlags
 	riskFlag
-	Host string `arg:"" help:"The name or address by which the new machine reaches this one."`
-	Dir  string `default:"twinbox-new" placeholder:"DIR" help:"The new folder to write to (${default})."`
+	Host    string `arg:"" help:"The name or address by which the new machine reaches this one."`
+	NewHost string `placeholder:"HOST" help:"In a fleet, the new machine's own name or address, under which routers and this side are to find it."`
+	Dir     string `default:"twinbox-new" placeholder:"DIR" help:"The new folder to write to (${default})."`
 }
 
 func (replacePeerCommand) Help() string {
@@ -32,11 +34,17 @@ func (c replacePeerCommand) Run() error {
 	if p.Sides[side].Linked {
 		return fmt.Errorf("%w: stop it first", replica.ErrLinked)
 	}
+	switch {
+	case c.NewHost == "" && own.Host != "":
+		return errors.New("this side registers its addresses, so give the new machine's name too, with --new-host")
+	case c.NewHost != "" && (!own.InFleet() || !config.IsHost(c.NewHost)):
+		return errors.New("--new-host must be a name or an address with no port, and is only for a fleet")
+	}
 	dir := filepath.Join(c.Dir, side.Peer().String())
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty; name another folder with --dir", dir)
 	}
-	settings, err := config.Mirror(c.Config, c.Host)
+	settings, err := config.Mirror(c.Config, c.Host, c.NewHost)
 	if err != nil {
 		return err
 	}
@@ -61,10 +69,14 @@ func (c replacePeerCommand) Run() error {
 	if err := writeSide(dir, settings, files); err != nil {
 		return fmt.Errorf("side %s has noted that its peer is gone, but the files could not be written, so run this again: %w", side, err)
 	}
+	naming := " Give it the old machine's name, or change peer.address here."
+	if c.NewHost != "" {
+		naming = ""
+	}
 	fmt.Printf(`Wrote the files of a new side %s. Next:
   1. Install those in %s on the new machine, as in docs/runbook/deploy.md, and any others that "twinbox config check" misses there.
-  2. Check its listening addresses, which are this side's. Give it the old machine's name, or change peer.address here.
+  2. Check its listening addresses, which are this side's.%s
   3. Start it, and follow "twinbox status --watch".
-`, side.Peer(), dir)
+`, side.Peer(), dir, naming)
 	return nil
 }

@@ -49,7 +49,8 @@ func (c seedCommand) Run() error {
 		}
 		return keys
 	}
-	end, err := seed.Take(ctx, seed.Options{Side: settings.Side(), Volumes: volumes, Keys: latestKeys, From: cmp.Or(c.From, settings.Peer.Address),
+	peer, _ := locatePeer(ctx, settings)
+	end, err := seed.Take(ctx, seed.Options{Side: settings.Side(), Volumes: volumes, Keys: latestKeys, From: cmp.Or(c.From, peer),
 		Follow: c.Follow, Patience: c.Patience.Duration, MaxRate: int64(c.Rate), Report: c.reporter()})
 	switch stopped := errors.Is(err, context.Canceled); {
 	case stopped && c.Follow && end.Ready:

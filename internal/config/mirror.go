@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"os"
@@ -9,7 +10,8 @@ import (
 )
 
 // Mirror returns the text of a file for the other side, which reaches this one at a host. All else is as in this side's file, but for its comments.
-func Mirror(path, host string) ([]byte, error) {
+// That side registers its addresses under newHost, unless that is "".
+func Mirror(path, host, newHost string) ([]byte, error) {
 	c, err := Load(path)
 	if err != nil {
 		return nil, err
@@ -32,12 +34,17 @@ func Mirror(path, host string) ([]byte, error) {
 		return nil, fmt.Errorf("%s must spell the tables [peer] and [admin] in small letters", path)
 	}
 	keys["side"], peer["address"] = c.Side().Peer().String(), here(c.Peer.Listen)
+	delete(keys, "host")
+	delete(peer, "advertise")
+	if newHost != "" {
+		keys["host"] = newHost
+	}
 	if c.Admin.Peer != "" {
 		admin["peer"] = here(c.Admin.Listen)
 	}
 	if len(c.Admin.Hosts) > 0 {
 		peerHost, _, _ := net.SplitHostPort(c.Peer.Address)
-		admin["hosts"] = []string{peerHost}
+		admin["hosts"] = []string{cmp.Or(newHost, peerHost, "localhost")}
 	}
 	return toml.Marshal(keys)
 }

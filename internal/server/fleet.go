@@ -91,6 +91,7 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 		s.portion.Run(ctx)
 	})
 	work.Go(func() { s.mover.Run(ctx) })
+	work.Go(func() { s.usher.Run(ctx) })
 	work.Go(func() {
 		// The testimony is evidence, so it isn't overwritten before it has been heard.
 		for !heard {
@@ -138,8 +139,9 @@ func (s *Server) keepAnnouncing(ctx context.Context, n *node.Node) {
 		err := s.usher.Speak(ctx, func(seated directory.Guard) error {
 			return s.directory.Announce(ctx, s.config.Pair, s.config.Side(), keys, seated)
 		})
-		s.unannounced.Store(err != nil)
-		if err != nil && ctx.Err() == nil {
+		failed := err != nil && !errors.Is(err, directory.ErrNotSeated) // the usher explains that
+		s.unannounced.Store(failed)
+		if failed && ctx.Err() == nil {
 			quiet.Do(func() { s.log.Warn(unannounced, "error", err) })
 		}
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -36,12 +37,14 @@ func (s *Server) Reload(path string) {
 	}
 }
 
-// peerAddress is where the peer listens now.
-func (s *Server) peerAddress() string { return s.latest.Load().Peer.Address }
+// peerAddress is where the peer listens now: where it has registered, or else where the configuration says.
+func (s *Server) peerAddress() string {
+	return cmp.Or(s.registered().Link, s.latest.Load().Peer.Address)
+}
 
 // peerAdminAddress is where its admin port probably is.
 func (s *Server) peerAdminAddress() string {
-	return s.latest.Load().AdminAddresses()[s.config.Side().Peer()]
+	return cmp.Or(s.registered().Services.Admin, s.latest.Load().AdminAddresses()[s.config.Side().Peer()])
 }
 
 // among returns a test of whether an address is in a list of the latest configuration.

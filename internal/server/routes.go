@@ -45,7 +45,7 @@ func (s *Server) keepCheckingRoutes(ctx context.Context, n *node.Node, findings 
 			continue
 		}
 		var found []status.Finding
-		if listed && !n.OutOfService() {
+		if m := n.Seating.Member(); listed && m.Active && m.Speaks(m.Held) {
 			if found = s.checkRoutes(ctx, n, entry); found == nil {
 				right, rightAt = entry, time.Now()
 			}

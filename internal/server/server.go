@@ -21,6 +21,7 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/roster"
 	"twinbox.dev/twinbox/internal/accounts/userdb"
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/core/seating"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/move"
 	"twinbox.dev/twinbox/internal/fleet/usher"
@@ -92,6 +93,7 @@ type Server struct {
 	lone        lonePast
 	mover       *move.Server
 	usher       *usher.Usher
+	peersSeat   atomic.Pointer[seating.Seat] // as the record on our disk has it
 }
 
 // New reads the key, the accounts and the certificate. It opens no port and writes nothing.

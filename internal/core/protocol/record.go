@@ -44,9 +44,12 @@ func TakeRecord(d *Disk, r seating.Record) (parts bool) {
 	return !r.Has(d.Side, d.Machine) || !r.Has(d.Side.Peer(), d.PeerMachine)
 }
 
+// ForgetRecord follows Start on a server that has no directory, as in a restore drill. Nobody could seat a machine there.
+func ForgetRecord(d *Disk) { d.Record = seating.Record{} }
+
 // checkSeats is a meeting's last test.
-func checkSeats(ours, theirs *Disk) error {
-	our, their := heldBy(ours), heldBy(theirs)
+func checkSeats(ours, theirs *Hello) error {
+	our, their := heldBy(&ours.Disk), heldBy(&theirs.Disk)
 	switch {
 	case our.SameTerm(their) && (our.Term == 0 || seatsBoth(ours, theirs)):
 	case vouchesAlone(ours, theirs), vouchesAlone(theirs, ours):
@@ -60,13 +63,14 @@ func checkSeats(ours, theirs *Disk) error {
 	return nil
 }
 
-func seatsBoth(d, other *Disk) bool {
-	return heldBy(d).Has(d.Side, d.Machine) && heldBy(d).Has(other.Side, other.Machine)
+func seatsBoth(h, other *Hello) bool {
+	r := heldBy(&h.Disk)
+	return r.Has(h.Side, h.Machine) && r.Has(other.Side, other.Machine)
 }
 
-// vouchesAlone reports whether one record will do. The first only writes down what was so, and 1.2.0 holds none.
-func vouchesAlone(d, other *Disk) bool {
-	return seatsBoth(d, other) && heldBy(other).Term == 0 && (d.Record.Term == 1 || !other.Protocol15)
+// vouchesAlone reports whether one record will do. The first only writes down what was so, and 1.2.0 or a lone server holds none.
+func vouchesAlone(h, other *Hello) bool {
+	return seatsBoth(h, other) && heldBy(&other.Disk).Term == 0 && (h.Record.Term == 1 || !other.Protocol15 || other.Lone)
 }
 
 // RecordedAsFormer reports whether a side that is seated, and has the pair's mail, knows by a record that other has lost its seat.

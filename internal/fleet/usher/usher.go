@@ -143,7 +143,14 @@ func (u *Usher) explain(m seating.Member, e seating.Entry) string {
 		return fmt.Sprintf("the directory has another pair's machines under its name: correct `pair`, or if those are gone for good, run `%s a b --force`", vacate)
 	case e.Term < m.Held.Term:
 		return fmt.Sprintf("the directory has an older record of the pair than this machine has had: start its peer, or if that is gone, run `%s %v --force`", vacate, other)
-	case !m.Speaks(e.Record), refusal == nil, errors.Is(refusal, seating.ErrNoCaller):
+	case e.IsFormer(m.Own.Machine):
+		return ""
+	case !m.Speaks(e.Record):
+		return fmt.Sprintf("this machine has no seat in the pair, and gets no mail from routers, until it meets side %v: "+
+			"if both of the pair's machines are gone for good, run `%s a b --force`", other, vacate)
+	case e.Awaits(other) && m.Caller.Vacant():
+		return fmt.Sprintf("the seat of side %v is vacant: start a new machine", other)
+	case refusal == nil, errors.Is(refusal, seating.ErrNoCaller):
 		return ""
 	case errors.Is(refusal, seating.ErrKept):
 		return fmt.Sprintf("a new machine with `host` %q is calling, but %v, %s", m.Caller.Host, refusal, e.Seats[other].Host)

@@ -16,7 +16,7 @@ func init() {
 		edits    []edit
 	}{
 		{"record: only seated machines link", Forked, []edit{{"core/protocol/disk.go", "case unseated != nil:", "case unseated != nil && false:"}}},
-		{"record: both sides hold it", Forked, []edit{{recordFile, " && heldBy(other).Term == 0 && (d.Record.Term == 1 || !other.Protocol15)", ""}}},
+		{"record: both sides hold it", Forked, []edit{{recordFile, " && heldBy(&other.Disk).Term == 0 && (h.Record.Term == 1 || !other.Protocol15 || other.Lone)", ""}}},
 		{"record: compare-and-swap", Forked, []edit{{"lab/sim/seats.go", ", d.revision != r.revision:", ":"}}},
 		{"record: only a seated machine seats another", Forked, []edit{{memberFile, "case seated && m.Refusal(e) == nil:", "case m.Refusal(e) == nil && m.Caller.Machine != 0:"}}},
 		{"record: only a sound side gives up its peer", Forked, []edit{{memberFile, "case !m.Sound && !m.Resumed &&", "case false &&"}}},

@@ -13,9 +13,10 @@ var errNewTerm = errors.New("the pair's record no longer names both machines")
 
 // Seating is a replica's part in its pair's record. Whoever talks to the fleet's directory drives it.
 type Seating struct {
-	r       *Replica
-	caller  atomic.Pointer[caller]
-	changed chan struct{}
+	r          *Replica
+	caller     atomic.Pointer[caller]
+	peerIsLone atomic.Bool // at the last meeting
+	changed    chan struct{}
 }
 
 // caller is a machine that only lacked a seat, at the last meeting.
@@ -32,7 +33,7 @@ func (s *Seating) Member() seating.Member {
 	m := protocol.MemberOf(&d)
 	m.Own, m.Own.Machine = r.opts.Seat, d.Machine
 	if linked {
-		m.Linked = d.PeerMachine
+		m.Linked, m.PeerHolds = d.PeerMachine, m.PeerHolds && !s.peerIsLone.Load()
 	}
 	if c := s.caller.Load(); c != nil && r.now()-c.at < 2*r.timing.Lease {
 		m.Caller = c.seat
@@ -85,6 +86,7 @@ func (s *Seating) noteMeeting(theirs *protocol.Hello, outcome error) error {
 	switch {
 	case outcome == nil:
 		s.caller.Store(nil)
+		s.peerIsLone.Store(theirs.Lone)
 	case errors.Is(outcome, protocol.ErrCaller):
 		c := &caller{theirs.Seat, s.r.now()}
 		c.seat.Machine = theirs.Machine
