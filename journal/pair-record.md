@@ -14,7 +14,7 @@ The directory has one record for each pair: a term, two seats, and the former ma
 - **`pair vacate` is for a machine that still runs,** and for naming the successor's host. It asks the other side to report anew, as its last report may be a dead machine's.
 - **A former machine is first only `Unseated`.** It stops serving, but the pair decides at its visit whether it hands over its log, or is a spare. A drill's clone has the same number, and its deletions must not count.
 - **After a restore** any machine that the record names writes a higher term back. No seat changes until both seats have reported that record. `--force` overrules this, and takes etcd's revision for its term, which is above any lost one.
-- **The first record** is written by a linked side whose peer holds records too. It changes nothing, so one side's copy will do for a link. A side of 1.2.0, or a lone one, is seated like any other, and need hold nothing.
+- **The first record** is written by a linked side whose peer holds records too. It changes nothing, so one side's copy will do for a link. A side of 1.2.0, or a lone one, is seated like any other, and need hold nothing. It can seat nobody, so its new peer links by the old rules, and then seats itself.
 
 ## Options
 | question | chosen | not chosen |

@@ -180,10 +180,17 @@ func TestAnUpgradeGivesAPairItsRecord(t *testing.T) {
 	c := s.newcomer(wire.B, "peer.address = \""+s.a.Peer+"\"\n")
 	c.Program = last
 	s.bothSafe(s.a, c.start())
+	s.b.start().awaitHandedOver()
+	s.b.Kill()
+
+	// While it has, it can seat nobody, and the old rules hold.
+	must.Succeed(t, s.a.Stop())
+	d := s.peerFor(c)
+	s.bothSafe(d, c)
 	must.Succeed(t, c.Stop())
 	c.Program = ""
-	s.configure(c.Server, "host = \"127.0.0.1\"\npeer.address = \""+s.a.Peer+"\"\n").start()
-	if s.end(s.a, c, s.b.start()); s.record().Term != 2 {
+	s.configure(c.Server, hosted).start()
+	if s.end(d, c, s.a.start()); s.record().Term != 3 {
 		t.Errorf("the record is %+v", s.record())
 	}
 }

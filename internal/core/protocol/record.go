@@ -53,6 +53,7 @@ func checkSeats(ours, theirs *Hello) error {
 	switch {
 	case our.SameTerm(their) && (our.Term == 0 || seatsBoth(ours, theirs)):
 	case vouchesAlone(ours, theirs), vouchesAlone(theirs, ours):
+	case followsOldRules(ours, theirs), followsOldRules(theirs, ours):
 	case our.Term < their.Term, seatsBoth(ours, theirs):
 		return ErrOtherTerm
 	case our.Has(ours.Side, ours.Machine):
@@ -71,6 +72,12 @@ func seatsBoth(h, other *Hello) bool {
 // vouchesAlone reports whether one record will do. The first only writes down what was so, and 1.2.0 or a lone server holds none.
 func vouchesAlone(h, other *Hello) bool {
 	return seatsBoth(h, other) && heldBy(&other.Disk).Term == 0 && (h.Record.Term == 1 || !other.Protocol15 || other.Lone)
+}
+
+// followsOldRules reports whether the seated machine is one of those two kinds, which can seat nobody. The newcomer then seats itself, once they are linked.
+func followsOldRules(h, newcomer *Hello) bool {
+	r := heldBy(&newcomer.Disk)
+	return (!h.Protocol15 || h.Lone) && r.Has(h.Side, h.Machine) && !r.IsFormer(newcomer.Machine)
 }
 
 // RecordedAsFormer reports whether a side that is seated, and has the pair's mail, knows by a record that other has lost its seat.

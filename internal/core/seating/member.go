@@ -72,10 +72,11 @@ func (m Member) change(e Entry) (Duty, Record) {
 	case seated && m.Refusal(e) == nil:
 		return ToBegin, r.with(m.Side.Peer(), m.Caller)
 	case !m.Active:
-	case r.empty() && e.Settled() && !r.keptFrom(m.Side, m.Own.Host) && !r.IsFormer(m.Own.Machine):
-		return ToBegin, r.with(m.Side, m.Own)
 	case seated:
 		return m.register(r)
+	case !e.Settled(), r.keptFrom(m.Side, m.Own.Host), r.IsFormer(m.Own.Machine):
+	case r.empty(), r.Has(m.Side.Peer(), m.Linked) && !m.PeerHolds: // nobody else can seat it
+		return ToBegin, r.with(m.Side, m.Own)
 	}
 	return None, r
 }
