@@ -54,6 +54,8 @@ type Options struct {
 	Connections      int           `default:"256" help:"Deliveries, or mailboxes being checked, at once."`
 	RivalConnections int           `default:"32" help:"The same for a rival, which gets slower with more."`
 	RoundTrip        time.Duration `help:"Delay to add to the link, there and back."`
+	SlowSyncs        time.Duration `help:"Delay to add to each sync of either side."`
+	SlowVolume       time.Duration `help:"The same, for only the syncs of Twinbox's bodies."`
 	LinkMbit         float64       `help:"Cap on each direction of the link, in Mbit/s."`
 	Quiet            time.Duration `default:"200ms" help:"Silence on the link that counts as caught up. It is on the clock; if too short, the run fails."`
 	Patience         time.Duration `default:"60s" help:"How long a server may take to answer, or a linked pair to converge."`

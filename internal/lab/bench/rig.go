@@ -92,6 +92,7 @@ func newRig(o Options, accounts int, progress io.Writer) (r *rig, err error) {
 		}
 		for side, s := range r.pair.Servers() {
 			r.imap[side], lmtp[side] = s.IMAP, s.LMTP
+			s.SlowSyncs = pair.SlowSyncs{All: o.SlowSyncs, Volume: o.SlowVolume}
 		}
 	}
 	if o.oneMaster {

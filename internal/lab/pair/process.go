@@ -41,7 +41,7 @@ type process struct {
 	most Usage // the highest CPU and PeakRSS seen
 }
 
-func startProcess(cmd *exec.Cmd, forks bool, cores []int) (*process, error) {
+func startProcess(cmd *exec.Cmd, forks bool, cores []int, slow SlowSyncs) (*process, error) {
 	cmd.SysProcAttr = cmp.Or(cmd.SysProcAttr, new(syscall.SysProcAttr))
 	cmd.SysProcAttr.Setpgid, cmd.SysProcAttr.Pdeathsig = true, syscall.SIGKILL
 	p := &process{forks: forks, ended: make(chan struct{})}
@@ -50,7 +50,11 @@ func startProcess(cmd *exec.Cmd, forks bool, cores []int) (*process, error) {
 		// Pdeathsig fires when the thread that forked ends, so keep that thread.
 		// It is never unlocked, as it may have been confined to the server's cores.
 		runtime.LockOSThread()
-		if err := startOn(cmd, cores); err != nil {
+		err := slow.impose()
+		if err == nil {
+			err = startOn(cmd, cores)
+		}
+		if err != nil {
 			started <- err
 			return
 		}

@@ -43,6 +43,8 @@ type Server struct {
 	Program string
 	// Cores, if set, are the only ones that it runs on, from its next start.
 	Cores []int
+	// SlowSyncs holds from its next start too.
+	SlowSyncs SlowSyncs
 
 	dials   string
 	product product
@@ -99,7 +101,7 @@ func (s *Server) Start() error {
 	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(cmd.Environ(), s.env...)
-	next, err := startProcess(cmd, s.product.forks(), s.Cores)
+	next, err := startProcess(cmd, s.product.forks(), s.Cores, s.SlowSyncs)
 	if err != nil {
 		return fmt.Errorf("starting side %v: %w", s.Side, err)
 	}

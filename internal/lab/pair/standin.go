@@ -49,7 +49,7 @@ func (s *StandIn) Start(ctx context.Context) error {
 		defer log.Close()
 		cmd := exec.Command(s.program, "stand-in", "--dir", s.Dir, "--pairs", s.PairsFile, "--listen", s.Address, "--metrics", s.Metrics)
 		cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(cmd.Environ(), s.env...)
-		if s.process, err = startProcess(cmd, false, nil); err != nil {
+		if s.process, err = startProcess(cmd, false, nil, SlowSyncs{}); err != nil {
 			return fmt.Errorf("starting the stand-in: %w", err)
 		}
 	}
