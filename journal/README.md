@@ -52,6 +52,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Steady load](steady-load.md) | Three syncs in a row, a profile with no peak, and the targets that we missed. |
 | [Fewer syncs in a row](proposals.md) | What a delivery and a STORE wait for, sending them before our own sync, and why only on a slow disk. |
 | [A cheaper delivery](a-cheaper-delivery.md) | The time line of a delivery on 64 connections, a padded log, fewer wake-ups, and what is left. |
+| [The ring](the-ring.md) | One write and one sync hold new bodies and their commits. Segments and Pebble's log are written behind it. |
 | [A body shares its record's sync](sharing-a-sync.md) | Both files are synced side by side, and a start drops the log from the first torn body. |
 | [Writing Pebble back lazily](writing-back-lazily.md) | Tried again after batches: no profile shows a gain. Fewer lookups instead. |
 | [Pebble options](pebble-options.md) | Later compactions, other sizes and a guided build gain nothing. |

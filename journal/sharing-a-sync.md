@@ -12,7 +12,7 @@ A delivery waited for three syncs in a row: its body, its record, and the peer's
 | **Sync both files side by side. After a power cut, drop the log from the first torn body.** | That leaves what an earlier power cut would have, so no rule, key or format changes. | kept |
 | Put off the body's write too, until that sync. | It would save a wait, and part of the 7% of CPU that those writes take under light load. But a full disk could then no longer refuse one delivery: it would hold up every commit behind it. | not built |
 
-[pebblelog.go](../internal/storage/journal/pebblelog.go) has the three invariants, and [torn.go](../internal/storage/journal/torn.go) the start. The peer stores a pushed body in the same way.
+[The ring](the-ring.md) has since replaced this. [torn.go](../internal/storage/migrate/torn.go) is left, for the first start after an upgrade. The peer stores a pushed body in the same way.
 
 ## What it gains by itself
 `twinlab bench steady`, in turn with 294e0dbc, on four cores and a disk that other work shared. Syncs were slowed as [before](steady-load.md).

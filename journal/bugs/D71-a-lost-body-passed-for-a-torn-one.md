@@ -15,4 +15,5 @@
 - **Other cures:** syncing the bodies ahead of the log's batch worked too. It has as many syncs in a row, and no body may be written meanwhile, so one slow volume held up the writes to all.
   Not built: syncing the witness, which puts a third disk in each delivery's way; and a frame for each such sync, which fills the outbox.
   Taking changed bytes for damage would have ordinary power cuts report mail as lost: a disk may leave anything in a sector that it was writing.
-- **Tests:** `TestALostVolumeTakesNoRecord`, `TestADeletedFileTakesNoRecord`, `TestAnUnreadableBodyTakesNoRecord`, `TestBytesThatChangeAfterTheLastSyncTakeNoRecord`, `TestTheDeletionOfAFileThatTheLastSyncMadeTakesNoRecord` (`internal/storage/store`), and `TestThePeerHasWhatIsTakenForTorn` (`test/stories/durability`).
+- **Since 1.3.0** [the ring](../the-ring.md) holds the bodies of the last syncs, so all of this damage is made up for at the start, and the second sync is gone.
+- **Tests:** `TestALostVolumeTakesNoRecord`, `TestADeletedFileTakesNoRecord`, `TestAnUnreadableBodyTakesNoRecord`, `TestBytesThatChangeAfterTheLastSyncTakeNoRecord`, `TestTheDeletionOfAFileThatTheLastSyncMadeTakesNoRecord` (`internal/storage/store`), and `TestThePeerHasWhatIsTakenForTorn` (`test/stories/durability`). For damage to the ring itself, `TestADamagedLastFrameIsNotDroppedQuietly` (`test/stories/damage`).

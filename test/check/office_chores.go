@@ -139,8 +139,9 @@ func (t *Tidier) step() {
 // lacks counts the bodies whose SHA-256 is in none of the files that have been written to since then.
 func (s *Server) lacks(sums [][sha256.Size]byte, since time.Time) int {
 	sums = slices.Clone(sums)
+	rings, _ := filepath.Glob(filepath.Join(s.data(), "*.ring")) // first, as a body leaves those only once its segment has it
 	files, _ := filepath.Glob(filepath.Join(s.data(), "bodies/*.seg"))
-	for _, file := range files {
+	for _, file := range append(rings, files...) {
 		if info, err := os.Stat(file); err == nil && info.ModTime().Before(since.Add(-time.Second)) {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -102,8 +103,21 @@ func RecoverSide(r *Rig, side int) {
 	}
 }
 
+// AwaitSegments waits until new bodies are in their files, and no longer read from memory.
+func AwaitSegments() { time.Sleep(110 * time.Millisecond) }
+
+// AwaitEmptyRing waits until a side's ring could make up for no damage to its other files.
+func (r *Rig) AwaitEmptyRing(side int) {
+	disk := r.Sides[side].FS
+	r.Await("an empty ring", func() bool {
+		info, err := disk.Stat(r.Files(disk, "/data/*"+Ring)[0])
+		return err == nil && info.Size() == 0
+	})
+}
+
 // DamageBody overwrites a side's copy of a message.
 func (r *Rig) DamageBody(side int, account, name string) {
+	AwaitSegments()
 	disk, text := r.Sides[side].FS, r.Fates[Subject{account, name}].Text
 	names, err := disk.List("/data/bodies")
 	r.Must(err)
@@ -120,6 +134,7 @@ func (r *Rig) DamageBody(side int, account, name string) {
 
 // HarmSegments applies harm to each of a side's files of bodies.
 func (r *Rig) HarmSegments(side int, harm func(disk vfs.FS, path string) error) {
+	AwaitSegments()
 	disk := r.Sides[side].FS
 	names, err := disk.List("/data/bodies")
 	r.Must(err)

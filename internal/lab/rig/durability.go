@@ -55,6 +55,7 @@ func (r *Rig) AwaitSpace(side int) {
 
 // FailReads fails the reads of a side's bodies while when says so.
 func (r *Rig) FailReads(failing int, kind errorfs.OpKind, when func() bool) {
+	AwaitSegments()
 	r.Inject(func(side int, op errorfs.Op) error {
 		if side == failing && op.Kind == kind && strings.HasSuffix(op.Path, Bodies) && when() {
 			return syscall.EIO
@@ -102,7 +103,7 @@ func Exhaust(r *Rig, between func(round int)) {
 // Starve leaves no room for any write to a part of b's disk, as if it could neither set blocks aside nor overwrite them.
 func (r *Rig) Starve(part string) {
 	r.Inject(func(side int, op errorfs.Op) error {
-		if side == B && strings.HasSuffix(op.Path, part) && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
+		if side == B && Touches(op, part) && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
 			return syscall.ENOSPC
 		}
 		return nil

@@ -19,6 +19,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/node/nodetest"
+	"twinbox.dev/twinbox/internal/storage/ring"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -99,9 +100,15 @@ func IsSync(op errorfs.Op) bool {
 const (
 	Metadata = ".log"
 	Bodies   = ".seg"
+	Ring     = ring.Suffix
 )
 
-func Syncs(op errorfs.Op, part string) bool { return IsSync(op) && strings.HasSuffix(op.Path, part) }
+// Touches counts the ring with the metadata, whose log it stands in for.
+func Touches(op errorfs.Op, part string) bool {
+	return strings.HasSuffix(op.Path, part) || part == Metadata && strings.HasSuffix(op.Path, Ring)
+}
+
+func Syncs(op errorfs.Op, part string) bool { return IsSync(op) && Touches(op, part) }
 
 func (r *Rig) Start(side int) {
 	r.T.Helper()

@@ -45,9 +45,10 @@ func (v *vitals) hung(peerSlow bool) time.Duration {
 	}
 	noRead := min(r.opts.MetadataReads.Quiet(), r.opts.BodyReads.Quiet())
 	stillSyncs := min(sync, noRead, r.store.Quiet(), r.opts.Bodies.Quiet())
+	stillWrites := min(r.opts.Bodies.Stalled(), noRead, r.opts.Bodies.Quiet()) // the ring goes on while a volume hangs
 	stillMetadata := min(metadata, noRead, time.Since(v.ahead))
 	stillBodies := min(bodies, noRead, time.Since(v.synced))
-	return max(stillSyncs, stillMetadata, stillBodies/longBodyRead, r.store.WitnessStalled(), longest/longQueue)
+	return max(stillSyncs, stillWrites, stillMetadata, stillBodies/longBodyRead, r.store.WitnessStalled(), longest/longQueue)
 }
 
 // slow reports whether a call has taken half a lease within the last one.

@@ -110,7 +110,7 @@ func Open(o Options) (*Store, error) {
 		segments.Volumes()[i].Refused = v.Suspect
 	}
 	if o.Shared != nil {
-		segments.ShareSyncs(o.Shared)
+		segments.WriteBehind(o.Shared)
 	}
 	s := &Store{db: o.DB, log: o.Log, segments: segments, codec: segment.NewCodec(), pool: semaphore.NewWeighted(poolMemory)}
 	s.linked = cmp.Or(o.Linked, new(Linked))
@@ -122,8 +122,11 @@ func Open(o Options) (*Store, error) {
 	s.losses.unchecked.Store(!s.filter.complete.Load()) // as it is for an empty index
 	s.space = newSpace(o, segments)
 	s.collector = newCollector(s, o)
+	strays := &rescuer{store: s}
+	strays.rescue() // before anybody misses them
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())
+	s.background.Go(func() { strays.run(ctx) })
 	s.background.Go(func() { s.space.watch(ctx) })
 	s.background.Go(func() { s.collector.run(ctx) })
 	return s, nil

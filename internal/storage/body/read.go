@@ -66,12 +66,15 @@ func (s *Store) judge(id mailbox.ContentID, e entry, result error) {
 	}
 }
 
-// Verify reads all of a body, and returns an error unless it is sound.
+// Verify reads all of a body from its disk, and returns an error unless it is sound.
 func (s *Store) Verify(id mailbox.ContentID) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
 	defer s.leave()
+	if e, err := s.lookup(id); err == nil {
+		s.segments.WriteOut(e.Location)
+	}
 	return s.inspect(id, (*segment.Reader).Verify)
 }
 

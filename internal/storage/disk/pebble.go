@@ -37,13 +37,8 @@ type Options struct {
 	// MemTableSize is Pebble's, which bounds the length of a log.
 	MemTableSize int64
 	Log          *slog.Logger
-	// Settle, if set, is called before each write to the manifest, and so before any table takes the place of a log.
-	Settle func() error
 	// Fatal, if set, is called instead of failing to start a log for want of a descriptor, at which Pebble would panic.
 	Fatal func(error)
-	// LogFailed, if set, is told of a write to a log that has failed. Unless a sync is waiting, Pebble would only panic
-	// in some later commit, with the lock that all commits need, and a caller that recovered would leave the server hanging.
-	LogFailed func(error)
 }
 
 // PebbleFS is the file system to give Pebble, which takes a full disk as fatal.
@@ -160,23 +155,7 @@ func (fs *PebbleFS) open(name string, open func() (vfs.File, error)) (f vfs.File
 	if isLog(name) {
 		fs.copying.Store(CopiesOnWrite(f))
 	}
-	f = patientFile{f, fs, isLog(name)}
-	if fs.o.Settle != nil && strings.HasPrefix(fs.PathBase(name), "MANIFEST-") {
-		f = manifestFile{f, fs.o.Settle}
-	}
-	return f, nil
-}
-
-type manifestFile struct {
-	vfs.File
-	settle func() error
-}
-
-func (f manifestFile) Write(p []byte) (int, error) {
-	if err := f.settle(); err != nil {
-		return 0, err
-	}
-	return f.File.Write(p)
+	return patientFile{f, fs}, nil
 }
 
 func isLog(name string) bool { return strings.HasSuffix(name, ".log") }
@@ -237,8 +216,7 @@ func (fs *PebbleFS) Unwrap() vfs.FS { return fs.FS }
 
 type patientFile struct {
 	vfs.File
-	fs    *PebbleFS
-	isLog bool
+	fs *PebbleFS
 }
 
 func (f patientFile) Write(p []byte) (written int, err error) {
@@ -248,9 +226,6 @@ func (f patientFile) Write(p []byte) (written int, err error) {
 		f.fs.Pulse.Beat()
 		return err
 	})
-	if err != nil && f.isLog && f.fs.o.LogFailed != nil {
-		f.fs.o.LogFailed(err)
-	}
 	return written, err
 }
 

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
@@ -20,7 +18,7 @@ type tap struct {
 }
 
 // Follow implements Journal.
-func (j *PebbleLog) Follow(wanted func(waiting, added int) bool) Feed {
+func (j *Ring) Follow(wanted func(waiting, added int) bool) Feed {
 	t := &tap{wanted: wanted}
 	j.tap.Store(t)
 	return t.feed
@@ -45,46 +43,10 @@ func (t *tap) keep(w meta.LogWrite) bool {
 	return true
 }
 
-// Watch implements Writer.
-func (j *PebbleLog) Watch(fsys vfs.FS, dir string) vfs.FS { return tappedFS{fsys, dir, j} }
-
-// tappedFS shows the tap, if there is one, what is written to the logs.
-type tappedFS struct {
-	vfs.FS
-	dir string
-	j   *PebbleLog
-}
-
-func (t tappedFS) Unwrap() vfs.FS { return t.FS }
-
-func (t tappedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := t.FS.Create(name, category)
-	return t.follow(name, f, err)
-}
-
-func (t tappedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := t.FS.ReuseForWrite(from, to, category)
-	return t.follow(to, f, err)
-}
-
-func (t tappedFS) follow(name string, f vfs.File, err error) (vfs.File, error) {
-	number, isLog := meta.LogNumber(t.PathBase(name))
-	if err != nil || !isLog || t.PathDir(name) != t.dir { // a checkpoint has logs too
-		return f, err
+// show passes the tap, if there is one, a copy of what Pebble writes to a log.
+func (j *Ring) show(w meta.LogWrite) {
+	t := j.tap.Load()
+	if t != nil && !t.keep(meta.LogWrite{Log: w.Log, Data: bytes.Clone(w.Data)}) {
+		j.tap.CompareAndSwap(t, nil)
 	}
-	return tappedLog{f, t.j, number}, nil
-}
-
-type tappedLog struct {
-	vfs.File
-	j      *PebbleLog
-	number uint32
-}
-
-func (l tappedLog) Write(p []byte) (int, error) {
-	t := l.j.tap.Load()
-	if t != nil && !t.keep(meta.LogWrite{Log: l.number, Data: bytes.Clone(p)}) {
-		l.j.tap.CompareAndSwap(t, nil)
-	}
-	return l.File.Write(p)
 }

@@ -1,11 +1,12 @@
 // Package journal says when a commit is durable. A commit is applied to the metadata, where it is readable at once, and takes a ticket.
 // One sync at a time then covers all that came before it began. store/commit.go has the invariants.
 //
-// There is one Journal: PebbleLog. Its tickets are in a type of their own, which knows nothing of how a sync is done.
+// There is one Journal: Ring. Its tickets are in a type of their own, which knows nothing of how a sync is done.
 package journal
 
 import (
 	"encoding/binary"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -25,7 +26,7 @@ type Ticket = protocol.Ticket
 type Journal interface {
 	Tickets
 	Writer
-	// Log takes the writes of new mail's bodies. A ticket covers those that came before it was taken.
+	// Log takes new mail's bodies. A ticket covers those that came before it was taken.
 	segment.Log
 
 	// Follow returns a feed of the batches that are applied from now on, in place of any earlier one. It never makes a commit wait.
@@ -58,17 +59,21 @@ type Tickets interface {
 type Writer interface {
 	// Watch wraps the file system with which the metadata in a folder is opened.
 	Watch(fsys vfs.FS, dir string) vfs.FS
-	// Settle must come before each write to the metadata's manifest, so that no table is ahead of the journal.
-	Settle() error
+	// Replay has the files catch up with the rings that earlier runs have left, or with nil discards those. It comes before anything else reads the files.
+	Replay(to *Files, log *slog.Logger) error
 
 	// Start has the journal call sync whenever one is wanted, one at a time. That calls Begin and then Write, and does what else a ticket
 	// promises. If it returns nil the ticket is durable. If not, it must have stopped the store, and it is never called again.
-	Start(db *meta.DB, pulse *disk.Pulse, sync func() error)
+	Start(db *meta.DB, fs *disk.PebbleFS, sync func() error)
 	// Begin returns the ticket of this sync. Later commits get the next.
 	Begin() Ticket
-	// Write applies the sync's own batch, which must set SyncKey(at), and makes that and all before it durable.
-	// framed says that a frame in the outbox will follow, and so show that this sync has ended.
-	Write(last *meta.Batch, at ledger.Position, framed bool) error
+	// Write applies the sync's own batch, and makes that and all before it durable.
+	Write(last *meta.Batch) error
+
+	// Scour leaves nothing in the ring that was durable before the call.
+	Scour() error
+	// Close follows that of the metadata. It leaves no ring, unless a write has failed.
+	Close() error
 }
 
 // A Feed returns the batches since its last call. It has all that are durable, and perhaps more. It reports false if
@@ -80,6 +85,7 @@ type Owner struct {
 	// Stopped is closed when the store has failed or is closed. Err then says which.
 	Stopped <-chan struct{}
 	Err     func() error
+	Fail    func(error)
 	// Workers has the journal's goroutines, which end once the store has stopped.
 	Workers *sync.WaitGroup
 }
@@ -87,12 +93,4 @@ type Owner struct {
 // SyncKey returns the key by which a sync's own batch is known.
 func SyncKey(at ledger.Position) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{meta.ChainKey}, at.Epoch), at.Seq)
-}
-
-// positionOf undoes SyncKey. It reports false for any other key.
-func positionOf(key []byte) (ledger.Position, bool) {
-	if len(key) != 1+8+8 || key[0] != meta.ChainKey {
-		return ledger.Position{}, false
-	}
-	return ledger.Position{Epoch: binary.BigEndian.Uint64(key[1:]), Seq: binary.BigEndian.Uint64(key[9:])}, true
 }

@@ -60,10 +60,7 @@ func (q *tickets) run(sync func() error) error {
 	}
 	q.pace.note(q.Stalled())
 	q.durable.Store(q.begun.Load())
-	select {
-	case q.synced <- struct{}{}:
-	default:
-	}
+	signal(q.synced)
 	return nil
 }
 
@@ -106,12 +103,7 @@ func (q *tickets) runDue() {
 }
 
 // Probe implements Tickets.
-func (q *tickets) Probe() {
-	select {
-	case q.wake <- struct{}{}:
-	default:
-	}
-}
+func (q *tickets) Probe() { signal(q.wake) }
 
 // After implements Tickets.
 func (q *tickets) After(t Ticket, run func()) {

@@ -38,6 +38,9 @@ func IsOptions(name string) bool { return strings.HasPrefix(name, optionsPrefix)
 // TableName returns that of the table with a number.
 func TableName(number uint64) string { return fmt.Sprintf("%06d%s", number, tableSuffix) }
 
+// LogName is the same for a log.
+func LogName(number uint64) string { return fmt.Sprintf("%06d%s", number, logSuffix) }
+
 // TablesAmong returns the tables among the names of a folder's files, oldest first.
 func TablesAmong(names []string) []string { return numbered(names, tableSuffix) }
 

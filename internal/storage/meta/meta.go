@@ -65,10 +65,7 @@ func (db *DB) applyOwn(b *Batch) error {
 // StartSync is Apply, and starts a sync of the log. The batch's AwaitSync must follow.
 func (db *DB) StartSync(b *Batch) error { return db.pebble.ApplyNoSyncWait(b.raw(), pebble.Sync) }
 
-// Note puts some bytes in the log, and nowhere else.
-func (db *DB) Note(data []byte) error { return db.pebble.LogData(data, pebble.NoSync) }
-
-// SyncNote is Note, and then syncs the log.
+// SyncNote puts some bytes in the log, and nowhere else, and then syncs that.
 func (db *DB) SyncNote(data []byte) error { return db.pebble.LogData(data, pebble.Sync) }
 
 // Sync makes the log durable. In a server that is the journal's task, as more than the log must be.

@@ -19,6 +19,7 @@ import (
 //	        puts rebuilt accounts on shelves          take them for empty                    CheckShelvesWithoutPlates, after 1.1.0
 //	        stores a folder's summaries together      leave erased mail's summaries          DropOldSummaries
 //	7       keeps tombstones for a time               forget deletions that are relied on    none: the new fields start as zero
+//	        has a ring beside the metadata            leave out the last mail of a crash     DropTorn, which ends the old way
 const (
 	// Oldest is the first that is opened.
 	Oldest = 4
@@ -30,10 +31,15 @@ const (
 const beforeRelease1 = "before release 1.0, and has been left as it is: run the old servers with the old release, " +
 	"and copy their mail to a new pair with `twinbox import imap`, which keeps the UIDs (see docs/runbook/upgrade.md)"
 
+// formatOf returns 0 for a label that names none.
+func formatOf(label []byte) (format int) {
+	_, _ = fmt.Sscanf(string(label), "twinbox format %d", &format)
+	return format
+}
+
 // RefuseLabel fails if a data folder's label is from before release 1.0. Those had no checksum.
 func RefuseLabel(dir string, label []byte) error {
-	var format int
-	_, _ = fmt.Sscanf(string(label), "twinbox format %d", &format)
+	format := formatOf(label)
 	if _, rest, ended := strings.Cut(string(label), "\n"); ended && rest == "" && format != 0 && format < Oldest {
 		return fmt.Errorf("%s was written %s", dir, beforeRelease1)
 	}

@@ -24,7 +24,7 @@ func (d *Dir) Length(id ID) (int64, error) {
 		return 0, err
 	}
 	s := d.find(id)
-	if s != nil && info.Size() > roundUp(s.size.Load()) {
+	if s != nil && info.Size() > disk.RoundUp(s.size.Load()) {
 		return s.size.Load(), nil
 	}
 	return info.Size(), nil
@@ -49,7 +49,7 @@ func (d *Dir) Copy(id ID, length int64, to io.Writer) (*Copier, error) {
 	if err != nil {
 		return nil, err
 	}
-	bypassCache(file)
+	disk.BypassCache(file)
 	return &Copier{file: file, from: disk.Glean(file), to: to, length: length}, nil
 }
 
@@ -57,7 +57,7 @@ func (c *Copier) next() {
 	at, slot := c.done*copyPiece, c.done%2
 	size := min(copyPiece, c.length-at)
 	bufferpool.Put(c.buffers[slot])
-	c.pieces[slot], c.buffers[slot] = pages(size)
+	c.pieces[slot], c.buffers[slot] = disk.Pages(size)
 	n, err := c.from.ReadAt(c.pieces[slot], at) // the file may end within the last page
 	if int64(n) < size {
 		c.err = cmp.Or(err, io.ErrUnexpectedEOF)

@@ -1,7 +1,7 @@
 // Package segment keeps message bodies in append-only files.
 //
 // A segment is a short header and then records. The caller keeps the index, and learns a
-// record's location only once the record is durable, or a Log has been told of it. Nothing is ever added to a segment
+// record's location only once the record is durable, or a Log has it. Nothing is ever added to a segment
 // from an earlier run, or to one whose write failed. So a torn tail is out of reach from
 // the start: no location names it. Cut removes it, once the caller knows where it begins.
 package segment
@@ -64,8 +64,6 @@ type Dir struct {
 	runs    *hugeBuffers
 	bytes   atomic.Int64
 
-	shared sharedSync
-
 	mu       sync.RWMutex
 	segments map[ID]*segment
 	unsealed map[ID]*segment // those of them that may take more records
@@ -83,7 +81,7 @@ type segment struct {
 	// The rest is for segments of this run.
 	file      vfs.File
 	name      string
-	named     atomic.Bool // a shared sync has made that durable
+	unwritten atomic.Pointer[unwritten] // nil unless it is written behind a Log
 	closeFile sync.Once
 	fileUsers atomic.Int32   // beside its writer
 	sealed    bool           // takes no more records; guarded by Dir.mu
@@ -226,20 +224,48 @@ func (d *Dir) Read(id ID) (vfs.File, error) {
 func (d *Dir) open(id ID, open func(name string) (vfs.File, error)) (vfs.File, error) {
 	for {
 		v := d.VolumeOf(id)
+		unwritten := d.unwrittenOf(id) // first: it goes only once the file has all
 		file, err := open(d.nameOn(v, id))
+		if err == nil && unwritten != nil {
+			return overlaid{file, unwritten}, nil
+		}
 		if err == nil || d.VolumeOf(id) == v {
 			return file, err
 		}
 	}
 }
 
-// Seal ends the writing of a segment. When it returns, every record in the segment has been indexed or given up.
+func (d *Dir) unwrittenOf(id ID) *unwritten {
+	if s := d.find(id); s != nil {
+		return s.unwritten.Load()
+	}
+	return nil
+}
+
+// Seal ends the writing of a segment. When it returns, every record in the segment has been indexed or given up,
+// and is in its file unless that has refused it.
 func (d *Dir) Seal(id ID) {
 	if s := d.find(id); s != nil {
-		d.retire(s)
-		s.unindexed.Wait()
-		s.close()
+		d.seal(s)
 	}
+}
+
+// seal reports whether the file is whole.
+func (d *Dir) seal(s *segment) bool {
+	d.retire(s)
+	s.unindexed.Wait()
+	s.close()
+	return d.Live.behind.finish(s)
+}
+
+// hold keeps a segment from being sealed until n appends are done. It reports false if it is too late.
+func (d *Dir) hold(s *segment, n int) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if !s.sealed {
+		s.unindexed.Add(n)
+	}
+	return !s.sealed
 }
 
 // Sealed reports whether a segment takes no more records. If so, it returns when Seal would.
@@ -286,8 +312,8 @@ func (d *Dir) Cut(id ID, end int64) error {
 	}
 	defer file.Close()
 	// Zeros to the end of the page are how most segments end. Cutting those would make the next backup copy them all.
-	if s.size.Load() == roundUp(end) {
-		rest := make([]byte, roundUp(end)-end)
+	if s.size.Load() == disk.RoundUp(end) {
+		rest := make([]byte, disk.RoundUp(end)-end)
 		if _, err := file.ReadAt(rest, end); err != nil || len(bytes.Trim(rest, "\x00")) == 0 {
 			return err
 		}

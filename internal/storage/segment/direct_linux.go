@@ -5,29 +5,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// bypassCache reports whether it could.
-func bypassCache(file vfs.File) bool {
-	if file.Fd() == vfs.InvalidFd || !pagesWillDo(file) {
-		return false
+// extend lengthens a real file, which vfs's Preallocate does not. A file system that can't do that is no error: writes will.
+func extend(file vfs.File, offset, length int64) error {
+	if file.Fd() == vfs.InvalidFd {
+		return file.Preallocate(offset, length)
 	}
-	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
-	return err == nil
-}
-
-// pagesWillDo reports whether our pages are aligned well enough for a file. A disk with larger sectors takes O_DIRECT, and then
-// refuses each write. A kernel that is too old to tell has no sectors larger than its own pages.
-func pagesWillDo(file vfs.File) bool {
-	var stat unix.Statx_t
-	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &stat)
-	if err != nil || stat.Mask&unix.STATX_DIOALIGN == 0 {
-		return unix.Getpagesize() <= pageSize
+	for {
+		switch err := unix.Fallocate(int(file.Fd()), 0, offset, length); err {
+		case unix.EINTR:
+		case unix.EOPNOTSUPP, unix.ENOSYS:
+			return nil
+		default:
+			return err
+		}
 	}
-	return max(stat.Dio_offset_align, stat.Dio_mem_align) <= pageSize
-}
-
-// extend lengthens a real file, which vfs's Preallocate does not. If it can't, writes will.
-func extend(file vfs.File, offset, length int64) {
-	_ = unix.Fallocate(int(file.Fd()), 0, offset, length)
 }
 
 func preferHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }

@@ -4,8 +4,6 @@ package segment
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-func bypassCache(vfs.File) bool { return false }
-
-func extend(vfs.File, int64, int64) {}
+func extend(vfs.File, int64, int64) error { return nil }
 
 func preferHugePages([]byte) {}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	need "twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/disk/disktest"
 )
 
@@ -62,7 +63,7 @@ func TestARecordIsSyncedBeforeItIsIndexedOnARealDisk(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer probe.Close()
-	if !bypassCache(probe) {
+	if !disk.BypassCache(probe) {
 		t.Skip("only buffered writes were tested: set TMPDIR to a file system that has O_DIRECT")
 	}
 	for _, stream := range []*Stream{d.Live, d.Bulk} {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
 
@@ -33,9 +34,9 @@ type hugeBuffers struct {
 // get returns aligned memory for n bytes rounded up. Nobody may touch it after release.
 func (h *hugeBuffers) get(n int64) (aligned []byte, release func()) {
 	if buffer := h.take(int(n)); buffer != nil {
-		return buffer[:roundUp(n)], func() { h.put(buffer) }
+		return buffer[:disk.RoundUp(n)], func() { h.put(buffer) }
 	}
-	aligned, buffer := pages(n)
+	aligned, buffer := disk.Pages(n)
 	return aligned, func() { bufferpool.Put(buffer) }
 }
 

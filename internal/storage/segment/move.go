@@ -19,9 +19,8 @@ const movingSuffix = ".moving"
 // Move seals a segment, and takes its file to another volume that has room. Its locations stay right.
 // It must not run beside Cut, Remove or another Move of that segment.
 func (d *Dir) Move(ctx context.Context, id ID) error {
-	d.Seal(id)
 	s := d.find(id)
-	if s == nil {
+	if s == nil || !d.seal(s) { // Rescue comes first
 		return nil
 	}
 	from, err := s.volume.Load(), error(syscall.ENOSPC)

@@ -19,14 +19,14 @@ var sendBuffers = &hugeBuffers{size: sendPiece, count: 64}
 // Send writes the first bytes of any file, with zeros for its bad sectors. It looks at none of them, reads past the page cache, and
 // gives way to live mail. All that a seed costs the disk goes through here.
 func (t *Throttle) Send(to io.Writer, file vfs.File, length int64) error {
-	bypassCache(file)
+	disk.BypassCache(file)
 	from := disk.Glean(file)
 	buffer, release := sendBuffers.get(min(sendPiece, length))
 	defer release()
 	for at := int64(0); at < length; at += sendPiece {
 		size := min(sendPiece, length-at)
 		done := t.Bulk(size)
-		n, err := from.ReadAt(buffer[:roundUp(size)], at) // the file may end within the last page
+		n, err := from.ReadAt(buffer[:disk.RoundUp(size)], at) // the file may end within the last page
 		if done(); int64(n) < size {
 			return cmp.Or(err, io.ErrUnexpectedEOF)
 		}
@@ -44,14 +44,14 @@ func (d *Dir) Open(id ID) (vfs.File, error) {
 
 // Receive is Dir.Copy for a segment that comes over the network. Finish makes the file durable, and closes it.
 func Receive(to vfs.File, from io.Reader, length int64) *Copier {
-	w := &pageWriter{File: to, direct: bypassCache(to), length: length}
+	w := &pageWriter{File: to, direct: disk.BypassCache(to), length: length}
 	extend(to, 0, length)
 	return &Copier{file: w, from: disk.Glean(arrival{from, length}), to: w, length: length}
 }
 
 // Reread is Receive for one that is here already.
 func Reread(file vfs.File, length int64) *Copier {
-	bypassCache(file)
+	disk.BypassCache(file)
 	return &Copier{file: file, from: disk.Glean(file), to: io.Discard, length: length}
 }
 
@@ -81,7 +81,7 @@ type pageWriter struct {
 func (w *pageWriter) Write(p []byte) (int, error) {
 	padded := p
 	if w.direct {
-		padded = p[:roundUp(int64(len(p)))]
+		padded = p[:disk.RoundUp(int64(len(p)))]
 		clear(padded[len(p):])
 	}
 	n, err := w.File.Write(padded)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 const (
@@ -27,6 +29,7 @@ type Stream struct {
 	dir     *Dir
 	bulk    bool
 	buffers *hugeBuffers
+	behind  *behind // nil unless it has a Log
 	// indexing keeps a bulk group's appends, which all return at once, to half of the processors.
 	indexing chan struct{}
 
@@ -72,6 +75,9 @@ func newStream(dir *Dir, bulk bool) *Stream {
 
 // Stalled returns how long the slowest write that is under way has taken so far.
 func (s *Stream) Stalled() (longest time.Duration) {
+	if s.behind != nil {
+		longest = s.behind.calls.Stalled()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, w := range s.all {
@@ -83,8 +89,11 @@ func (s *Stream) Stalled() (longest time.Duration) {
 }
 
 // Append makes one or more records durable and then calls index, whose error it returns.
-// If the stream shares its syncs with a Log, they are only written by then. The segment can't be collected before index has returned.
+// If the stream has a Log, it takes one record, which may only be in that by then. The segment can't be collected before index has returned.
 func (s *Stream) Append(records []byte, index func(Location) error) error {
+	if s.behind.takes() {
+		return s.behind.append(records, index)
+	}
 	r := &request{records: records}
 	r.done.Add(1)
 	s.mu.Lock()
@@ -170,12 +179,8 @@ func (s *Stream) write(w *writer, group []*request, size int) error {
 	}
 	isNew := w.segment.size.Load() == 0
 	err := v.changed(w.append(s, group, size))
-	switch {
-	case err != nil:
-	case s.bulk || d.shared.log == nil:
+	if err == nil {
 		err = d.sync(w.segment, isNew)
-	default:
-		err = d.syncLater(w.segment, isNew, group)
 	}
 	if err != nil || w.segment.size.Load() >= d.Limit() {
 		d.retire(w.segment)
@@ -204,14 +209,13 @@ func (w *writer) append(s *Stream, group []*request, size int) error {
 		return err
 	}
 	w.tail = append(w.tail[:0], data[len(data)&^(pageSize-1):]...)
-	aligned = aligned[:roundUp(int64(len(data)))]
-	clear(aligned[len(data):])
+	aligned = disk.Padded(data)
 	if need, limit := offset+int64(len(aligned)), d.Limit(); need > w.length && (need < limit || w.bulk) {
 		// A write that doesn't lengthen the file syncs in half the time, and needn't wait for another.
 		w.length = max(need, min(need+limit/4, limit))
 		calls := &w.segment.volume.Load().calls
 		call := calls.Begin()
-		extend(w.segment.file, offset, w.length-offset)
+		_ = extend(w.segment.file, offset, w.length-offset) // the write will tell
 		calls.End(call)
 	}
 	if w.bulk {
@@ -254,21 +258,13 @@ func (w *writer) claim(d *Dir, n int) (err error) {
 		d.retire(w.segment)
 		w.segment.close()
 	}
-	if w.segment != nil {
-		d.mu.RLock()
-		open := !w.segment.sealed
-		if open {
-			w.segment.unindexed.Add(n)
-		}
-		d.mu.RUnlock()
-		if open {
-			return nil
-		}
+	if w.segment != nil && d.hold(w.segment, n) {
+		return nil
 	}
 	if w.segment, err = d.create(); err != nil {
 		return err
 	}
-	w.direct, w.tail, w.length = bypassCache(w.segment.file), w.tail[:0], 0
+	w.direct, w.tail, w.length = disk.BypassCache(w.segment.file), w.tail[:0], 0
 	w.segment.unindexed.Add(n)
 	d.list(w.segment)
 	return nil

@@ -9,8 +9,26 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
+
+// Write is some records that a release of format 6 has written together, and noted in its log before they were synced.
+type Write struct {
+	Location
+	Sum uint64
+	// Named says that the file's name was durable already, so no power cut can have taken the file.
+	Named bool
+}
+
+// Code implements codec.Record.
+func (w *Write) Code(c *codec.Coder) {
+	codec.Int(c, 1, &w.Segment)
+	codec.Int(c, 2, &w.Offset)
+	codec.Int(c, 3, &w.Length)
+	codec.Int(c, 4, &w.Sum)
+	codec.Bool(c, 5, &w.Named)
+}
 
 // Survivors returns how many of the writes from before a crash are whole, up to the first that isn't. It makes those durable.
 // One that the disk can't read, or whose file has been deleted, counts as whole: it may have been acknowledged, and is repaired like any other damage.

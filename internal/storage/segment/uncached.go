@@ -6,16 +6,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
 
 // Pour copies all of a reader, and shows seen what goes by. Where an end is a file, which must be at its start, that goes past the page cache.
 func Pour(to io.Writer, from io.Reader, seen func([]byte)) error {
-	aligned, buffer := pages(copyPiece)
+	aligned, buffer := disk.Pages(copyPiece)
 	defer bufferpool.Put(buffer)
 	source, directIn := from.(vfs.File)
 	target, directOut := to.(vfs.File)
-	directIn, directOut = directIn && bypassCache(source), directOut && bypassCache(target)
+	directIn, directOut = directIn && disk.BypassCache(source), directOut && disk.BypassCache(target)
 	read := fill
 	if directIn {
 		read = readPages
@@ -29,7 +30,7 @@ func Pour(to io.Writer, from io.Reader, seen func([]byte)) error {
 		seen(piece)
 		size += int64(len(piece))
 		if directOut {
-			padded := roundUp(int64(len(piece)))
+			padded := disk.RoundUp(int64(len(piece)))
 			clear(aligned[len(piece):padded])
 			piece = aligned[:padded]
 		}

@@ -12,11 +12,11 @@ import (
 //
 // Commit makes writes readable, and waits for no disk. One sync at a time then covers all that was committed before it began:
 //
-//	Pebble's log, and beside it new mail's bodies  ->  a frame in the outbox, if one is due  ->  the witness  ->  the ticket is durable
+//	Pebble's log, in one frame of the ring with new mail's bodies  ->  a frame in the outbox, if one is due  ->  the witness  ->  the ticket is durable
 //
 // Invariants:
 //
-//  1. A ticket covers the body of every pin that was taken before it, and no crash keeps a commit without those. See journal/pebblelog.go.
+//  1. A ticket covers the body of every pin that was taken before it, and no crash keeps a commit without those. See journal/ring.go.
 //  2. Tickets become durable in order, so one covers every earlier commit, of any account.
 //  3. A ticket covers all of its step's Writes. It is taken last, after the sync has been told of them.
 //  4. The peer's position is in Pebble's log ahead of any step that took the peer's message. So a step

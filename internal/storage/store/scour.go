@@ -19,7 +19,7 @@ func (s *Store) Scoured() (uint64, error) {
 	return uint64(mark), err
 }
 
-// Scour takes all that has been deleted out of the outbox, and of Pebble's logs, tables and manifests, and then notes a mark.
+// Scour takes all that has been deleted out of the ring and the outbox, and of Pebble's logs, tables and manifests, and then notes a mark.
 // It waits for those who are reading what was there before.
 func (s *Store) Scour(ctx context.Context, mark uint64) error {
 	steps := meta.Scourer{DB: s.db, Err: s.Err, Admit: s.Admit, Ample: s.fs.Ample}
@@ -32,7 +32,7 @@ func (s *Store) Scour(ctx context.Context, mark uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := s.scourOutbox(); err != nil {
+	if err := cmp.Or(s.journal.Scour(), s.scourOutbox()); err != nil {
 		return err
 	}
 	if err := steps.Rewrite(ctx); err != nil {

@@ -6,7 +6,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
-// These are the journal's: see journal.Tickets and segment.Log.
+// These are the journal's: see journal.Tickets.
 
 // Probe starts a sync without waiting for it.
 func (s *Store) Probe() { s.journal.Probe() }
@@ -29,11 +29,8 @@ func (s *Store) Stalled() time.Duration { return s.journal.Stalled() }
 // SyncsSlowly reports whether the disk has lately taken milliseconds for every sync.
 func (s *Store) SyncsSlowly() bool { return s.journal.Slow() }
 
-// SyncWith implements segment.Log.
-func (s *Store) SyncWith(sync func() error) { s.journal.SyncWith(sync) }
-
-// Unsynced implements segment.Log.
-func (s *Store) Unsynced(w segment.Write) error { return s.journal.Unsynced(w) }
+// Journal is for package body.
+func (s *Store) Journal() segment.Log { return s.journal }
 
 // WitnessStalled returns how long a sync has been waiting for the witness. That is on another disk, so Quiet says nothing of it.
 func (s *Store) WitnessStalled() time.Duration { return s.witness.Stalled() }

@@ -15,9 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/ring"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -30,16 +32,20 @@ func justSynced(t *testing.T, earlier ...string) (crashed *vfs.MemFS, segment st
 		s.deliver(name)
 		must.Succeed(t, s.meta.Sync())
 	}
-	return crash(fs, 0), s.onlySegment(fs)
+	segment = s.onlySegment(fs)
+	must.Succeed(t, disk.SyncDir(fs, fs.PathDir(segment))) // as the kernel may have, so that there is a file to harm
+	return crash(fs, 0), segment
 }
 
 func wantRecord(t *testing.T, fs vfs.FS) {
 	t.Helper()
 	s := openSide(t, fs)
 	defer s.close()
-	if s.meta.Account("u").Get([]byte("m1")) == nil {
+	id := s.meta.Account("u").Get([]byte("m1"))
+	if id == nil {
 		t.Fatal("an acknowledged record is gone")
 	}
+	must.Succeed(t, s.bodies.Verify(mailbox.ContentID(id))) // the ring had it
 }
 
 // Bug D71.
@@ -121,7 +127,7 @@ func cutsUnderLoad(t *testing.T, fs *vfs.MemFS, run int, durable []string) map[*
 	cuts := map[*vfs.MemFS][]string{}
 	s := openSide(t, withFault(fs, func(op errorfs.Op) error {
 		odds := 80
-		if syncsFile(op, ".seg") || syncsFile(op, "/bodies") {
+		if syncsFile(op, ".seg") || syncsFile(op, "/bodies") || syncsFile(op, ring.Suffix) {
 			odds = 8
 			time.Sleep(rand.N(time.Millisecond))
 		}

@@ -23,6 +23,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/ring"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -41,7 +42,7 @@ func openSide(t *testing.T, fs vfs.FS) side {
 	log := slog.New(slog.DiscardHandler)
 	meta := must.Get(store.Open(store.Options{FS: fs, Dir: "/data", Volumes: []string{"/one", "/two"}, Witness: "/state/witness", Log: log}))(t)
 	bodies := must.Get(body.Open(body.Options{FS: fs, Dir: meta.BodyDir(), Volumes: meta.Volumes(), Index: meta.BodyIndex(),
-		KeepAll: func() bool { return true }, Sync: meta.SyncToDestroy, Shared: meta, Fail: meta.Fail, Log: log}))(t)
+		KeepAll: func() bool { return true }, Sync: meta.SyncToDestroy, Shared: meta.Journal(), Fail: meta.Fail, Log: log}))(t)
 	s := side{t, meta, bodies, sync.OnceFunc(func() { _, _ = bodies.Close(), meta.Close() })}
 	t.Cleanup(s.close)
 	return s
@@ -100,19 +101,6 @@ func syncsFile(op errorfs.Op, suffix string) bool {
 	return (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.HasSuffix(op.Path, suffix)
 }
 
-// logAhead returns a disk on which message 1 is durable, and only the records of 2 and 3 are.
-func logAhead(t *testing.T) (*vfs.MemFS, side) {
-	fs := vfs.NewCrashableMem()
-	s := openSide(t, fs)
-	synctest.Wait()
-	s.deliver("1")
-	must.Succeed(t, s.meta.Sync())
-	s.deliver("2")
-	s.deliver("3")
-	must.Succeed(t, s.meta.DB().Sync())
-	return fs, s
-}
-
 // cutsInAStart returns what a power cut leaves at each sync of a start, and after it.
 func cutsInAStart(t *testing.T, fs *vfs.MemFS) (images []*vfs.MemFS) {
 	var mu sync.Mutex
@@ -127,27 +115,39 @@ func cutsInAStart(t *testing.T, fs *vfs.MemFS) (images []*vfs.MemFS) {
 	return append(images, crash(fs, 0))
 }
 
+// Pebble may write to its log at any time, and the kernel may keep any of that.
 func TestARecordDoesNotSurviveWithoutItsBody(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
-		fs, _ := logAhead(t)
-		for _, image := range cutsInAStart(t, crash(fs, 0)) {
+		fs := vfs.NewCrashableMem()
+		s := openSide(t, fs)
+		synctest.Wait()
+		s.deliver("1")
+		must.Succeed(t, s.meta.Sync())
+		s.deliver("2")
+		s.deliver("3")
+		must.Succeed(t, s.meta.DB().Set([]byte("\xfe"), make([]byte, 100<<10))) // several of the log's blocks
+		synctest.Wait()
+		for _, image := range cutsInAStart(t, crash(fs, 100)) {
 			wantMail(t, image, "1")
 		}
 	})
 }
 
-func TestAStartSyncsTheBodiesOfAServerThatWasKilled(t *testing.T) {
-	fakeclock.Test(t, func(t *testing.T) {
-		fs, s := logAhead(t)
-		killed := crash(fs, 0)
-		path := s.onlySegment(fs)
-		overwrite(t, killed, path, 0, must.Get(disk.ReadFile(fs, path))(t))
-		images := cutsInAStart(t, killed)
-		for _, image := range images[:len(images)-1] {
-			mailAfter(t, image)
-		}
-		wantMail(t, images[len(images)-1], "1", "2", "3")
-	})
+func TestAStartPutsBackWhatOnlyTheRingHas(t *testing.T) {
+	for _, percentKept := range []int{0, 50, 100} {
+		fakeclock.Test(t, func(t *testing.T) {
+			fs := vfs.NewCrashableMem()
+			s := openSide(t, fs)
+			synctest.Wait()
+			for _, name := range []string{"1", "2", "3"} {
+				s.deliver(name)
+				must.Succeed(t, s.meta.Sync())
+			}
+			for _, image := range cutsInAStart(t, crash(fs, percentKept)) {
+				wantMail(t, image, "1", "2", "3")
+			}
+		})
+	}
 }
 
 func overwrite(t *testing.T, fs vfs.FS, path string, at int64, data []byte) {
@@ -159,24 +159,31 @@ func overwrite(t *testing.T, fs vfs.FS, path string, at int64, data []byte) {
 func TestATableNamesNoUnsyncedBody(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		fs := vfs.NewCrashableMem()
-		var logClosed *vfs.MemFS
+		var mu sync.Mutex
+		var images []*vfs.MemFS
+		var cutting atomic.Bool
 		s := openSide(t, withFault(fs, func(op errorfs.Op) error {
-			if syncsFile(op, ".seg") {
-				logClosed = crash(fs, 0)
+			if cutting.Load() && syncsFile(op, "") {
+				mu.Lock()
+				defer mu.Unlock()
+				images = append(images, crash(fs, 0), crash(fs, 100))
 			}
 			return nil
 		}))
 		synctest.Wait()
 		s.deliver("1")
+		cutting.Store(true)
 		must.Succeed(t, s.meta.DB().Flush())
+		cutting.Store(false)
+		synctest.Wait()
 		wantMail(t, crash(fs, 0), "1")
-		if !t.Failed() {
-			wantMail(t, logClosed)
+		for _, image := range images {
+			mailAfter(t, image)
 		}
 	})
 }
 
-func TestATornBodyTakesLaterLogsAlong(t *testing.T) {
+func TestTheRingHasTheBodiesOfSeveralLogs(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		fs, hung := vfs.NewCrashableMem(), make(chan struct{})
 		defer close(hung)
@@ -192,18 +199,18 @@ func TestATornBodyTakesLaterLogsAlong(t *testing.T) {
 			must.Get(s.meta.DB().StartFlush())(t)
 		}
 		s.deliver("3")
-		s.meta.Probe()
-		synctest.Wait()
+		must.Succeed(t, s.meta.Sync())
+		time.Sleep(time.Second)
 		for _, image := range cutsInAStart(t, crash(fs, 0)) {
-			wantMail(t, image)
+			wantMail(t, image, "1", "2", "3")
 		}
 	})
 }
 
-// A power cut can bring back a log that a start has replayed and deleted.
-func TestATornBodyOfAnEarlierRunTakesNothing(t *testing.T) {
+// A power cut can bring back a ring and a log that a start has replayed and deleted.
+func TestTheRingOfAnEarlierRunTakesNothing(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
-		first, _ := logAhead(t)
+		first, _ := justSynced(t)
 		second := crash(first, 0)
 		s := openSide(t, second)
 		synctest.Wait()
@@ -215,8 +222,9 @@ func TestATornBodyOfAnEarlierRunTakesNothing(t *testing.T) {
 		for _, flushed := range logsOf(t, third)[1:] {
 			must.Succeed(t, third.Remove(flushed))
 		}
-		old := logsOf(t, first)[0]
-		overwrite(t, third, old, 0, must.Get(disk.ReadFile(first, old))(t))
+		for _, old := range []string{logsOf(t, first)[0], ringsOf(t, first)[0]} {
+			overwrite(t, third, old, 0, must.Get(disk.ReadFile(first, old))(t))
+		}
 		wantMail(t, third, "1", "4")
 	})
 }
@@ -237,9 +245,8 @@ func TestASnapshotFromTheMiddleOfASyncHasNoTornBody(t *testing.T) {
 		fs := vfs.NewCrashableMem()
 		var snapshot *vfs.MemFS
 		s := openSide(t, withFault(fs, func(op errorfs.Op) error {
-			if syncsFile(op, ".seg") {
-				synctest.Wait() // for the log's
-				snapshot = crash(fs, 0)
+			if syncsFile(op, ring.Suffix) {
+				snapshot = crash(fs, 100)
 			}
 			return nil
 		}))
@@ -247,8 +254,12 @@ func TestASnapshotFromTheMiddleOfASyncHasNoTornBody(t *testing.T) {
 		s.deliver("1")
 		must.Succeed(t, s.meta.Sync())
 		s.close()
+		overwrite(t, snapshot, ringsOf(t, snapshot)[0], disk.PageSize, make([]byte, disk.PageSize))
 		must.Get(vfs.Clone(fs, snapshot, "/state", "/state"))(t)
-		wantMail(t, snapshot)
+		crashed := openSide(t, snapshot)
+		if crashed.meta.Account("u").Get([]byte("m1")) != nil {
+			t.Error("it has a record without its body")
+		}
 	})
 }
 
@@ -282,7 +293,7 @@ func TestAFailedSyncOfABodyMakesNoTicketDurable(t *testing.T) {
 	var failed atomic.Bool
 	committed := make(chan struct{})
 	s := openSide(t, withFault(vfs.NewMem(), func(op errorfs.Op) error {
-		if syncsFile(op, ".seg") && failed.CompareAndSwap(false, true) {
+		if syncsFile(op, ring.Suffix) && failed.CompareAndSwap(false, true) {
 			<-committed
 			return syscall.EIO
 		}
@@ -302,7 +313,7 @@ func TestPowerCutsUnderLoadKeepWhatIsDurable(t *testing.T) {
 	var durable []string
 	cuts := map[*vfs.MemFS][]string{}
 	s := openSide(t, withFault(fs, func(op errorfs.Op) error {
-		if !syncsFile(op, ".seg") {
+		if !syncsFile(op, ".seg") && !syncsFile(op, ring.Suffix) {
 			return nil
 		}
 		time.Sleep(rand.N(time.Millisecond))

@@ -228,6 +228,7 @@ func TestABadSectorDoesNotStopEveryBackup(t *testing.T) {
 				r.Must(r.Send(a, "u0", "in the bad sector", 10_000))
 				r.Must(r.Send(a, "u0", "beside it", 200_000))
 				r.Settle()
+				rig.AwaitSegments()
 				files, err := r.Sides[a].FS.List("/data/bodies")
 				r.Must(err)
 				var bad string // the largest

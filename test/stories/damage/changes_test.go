@@ -1,7 +1,9 @@
 package damage_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -138,8 +140,14 @@ func TestAChangeThatTheOutboxHasSurvivesAPowerCutThatDamagesTheLog(t *testing.T)
 				r.Sides[b].Dead.Store(true)
 				r.Unplug(b)
 				disk := r.Image(b, 0)
+				at := sound + 40                                     // in what the change has added
+				if int(must.Get(disk.Stat(log))(r.T).Size()) <= at { // only the ring has that yet
+					added := must.Get(io.ReadAll(must.Get(r.Sides[b].FS.Open(log))(r.T)))(r.T)[at:][:32]
+					log = slices.Max(r.Files(disk, ringFiles))
+					at = bytes.Index(must.Get(io.ReadAll(must.Get(disk.Open(log))(r.T)))(r.T), added)
+				}
 				r.Spoil(disk, log, func(data []byte) []byte {
-					data[sound+40] ^= 1 // in what the change has added
+					data[at] ^= 1
 					return data
 				})
 				r.Restart(b, disk)

@@ -88,6 +88,7 @@ func TestKnownLossOutlastsPowerLossAndEndsWithARetryOrADeletion(t *testing.T) {
 		r.AwaitLosses(a, 0, 2, "ann", "bob")
 		r.AwaitLosses(b, 0, 2, "ann", "bob")
 
+		r.AwaitEmptyRing(a) // or the start would mend them
 		r.Wire.Cut()
 		r.Restart(a, r.Image(a, 0))
 		if s := r.Sides[a].Status(); s.Losses.Lost != 2 || len(s.Losses.Accounts) != 2 {

@@ -34,6 +34,19 @@ var metadataFiles = []string{
 // backlog leaves b with changes in two tables, in Pebble's log, and in both kinds of the outbox's files. If the
 // sides are to be apart, only b holds them. It returns b's disk as a kill would leave it.
 func backlog(r *rig.Rig, apart bool) *vfs.MemFS {
+	makeBacklog(r, apart)
+	r.AwaitEmptyRing(b)
+	return kill(r, 100)
+}
+
+// kill returns b's disk after a loss of power.
+func kill(r *rig.Rig, percentKept int) *vfs.MemFS {
+	r.Sides[b].Dead.Store(true)
+	r.Unplug(b)
+	return r.Image(b, percentKept)
+}
+
+func makeBacklog(r *rig.Rig, apart bool) {
 	rig.Stock(r)
 	r.Restart(b, r.Sides[b].FS)
 	r.Settle()
@@ -55,9 +68,6 @@ func backlog(r *rig.Rig, apart bool) *vfs.MemFS {
 		}
 	}
 	r.Must(r.Send(b, rig.AccountAt(a), "the last", 100))
-	r.Sides[b].Dead.Store(true)
-	r.Unplug(b)
-	return r.Image(b, 100)
 }
 
 // findDamage has b read all its metadata, and starts it again if it has failed for damage.

@@ -38,6 +38,10 @@ func TestAFailedSyncStopsTheServer(t *testing.T) {
 				}
 				return nil
 			})
+			if c.part == rig.Bodies { // that sync is behind the ring, and so after the answer
+				_ = r.Send(b, "u0", "in the ring", 100)
+				must.Await(t, "the server to stop", func() bool { return len(r.Sides[b].Failed()) > 0 })
+			}
 			for i := range 3 {
 				if r.Send(b, "u0", fmt.Sprint("after ", i), 100) == nil {
 					t.Error("a delivery was acknowledged")

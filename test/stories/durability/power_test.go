@@ -195,7 +195,7 @@ func TestPowerLossCatchesAnEarlyAcknowledgement(t *testing.T) {
 		synctest.Wait() // or a sync that is left over could take the delivery along
 		var behind []*vfs.MemFS
 		r.Inject(func(side int, op errorfs.Op) error {
-			if side == a && rig.Syncs(op, rig.Metadata) {
+			if side == a && rig.Syncs(op, rig.Ring) {
 				behind = append(behind, r.Image(a, 0))
 			}
 			return nil

@@ -57,7 +57,7 @@ func TestTheSyncsOfTwoSlowDisksOverlap(t *testing.T) {
 			}
 		}
 		client := r.Login(account)
-		takes("a delivery", 2, func(i int) error { return r.Send(a, account, fmt.Sprint("new ", i), 1000) })
+		takes("a delivery", 1, func(i int) error { return r.Send(a, account, fmt.Sprint("new ", i), 1000) })
 		takes("a STORE", 2, func(i int) error { return client.Do(fmt.Sprintf("STORE 1 +FLAGS (k%d)", i)) })
 	})
 }

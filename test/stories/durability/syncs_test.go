@@ -11,7 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
-// series is how many syncs of each kind an answer waits for, one after another. One of the bodies has one of the metadata beside it.
+// series is how many syncs of each kind an answer waits for, one after another. The ring counts as metadata.
 type series struct{ bodies, metadata, outbox int }
 
 // Each kind of sync takes ten times as long as the last, and on the fake clock nothing else takes as long as the
@@ -64,9 +64,9 @@ func TestSyncsInSeries(t *testing.T) {
 		alone           bool
 		delivery, store series
 	}{
-		{name: "on the leader", side: a, delivery: series{2, 2, 0}, store: series{0, 2, 0}},
-		{name: "on the follower", side: b, delivery: series{2, 2, 0}, store: series{0, 3, 0}},
-		{name: "alone", side: a, alone: true, delivery: series{1, 0, 1}, store: series{0, 1, 1}},
+		{name: "on the leader", side: a, delivery: series{0, 2, 0}, store: series{0, 2, 0}},
+		{name: "on the follower", side: b, delivery: series{0, 2, 0}, store: series{0, 3, 0}},
+		{name: "alone", side: a, alone: true, delivery: series{0, 1, 1}, store: series{0, 1, 1}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			rig.Story(t, func(r *rig.Rig) {
@@ -86,21 +86,22 @@ func TestSyncsInSeries(t *testing.T) {
 
 // The peer's first sync would be of no use to the delivery, and the second would have to wait for it.
 func TestAFactThatOvertakesItsBodyCostsNoSync(t *testing.T) {
-	const sync, peersWrite = 1500 * time.Microsecond, 3100 * time.Microsecond
+	const sync, peersWrite = 1500 * time.Microsecond, 2000 * time.Microsecond
+	const size = 1100 << 10 // so that each waits for room in its segment
 	rig.Story(t, func(r *rig.Rig) {
 		rig.Stock(r)
 		r.Inject(func(side int, op errorfs.Op) error {
 			switch {
 			case rig.Syncs(op, rig.Metadata):
 				time.Sleep(sync)
-			case side == b && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, rig.Bodies):
+			case side == b && op.Kind == errorfs.OpFilePreallocate && strings.HasSuffix(op.Path, rig.Bodies):
 				time.Sleep(peersWrite)
 			}
 			return nil
 		})
-		took := quickest(r, func(i int) error { return r.Send(a, rig.AccountAt(a), fmt.Sprint("new ", i), 1000) })
-		if took < peersWrite+2*sync || took >= 5*sync {
-			t.Errorf("a delivery took %v, want the peer's write and two syncs: %v", took, peersWrite+2*sync)
+		took := quickest(r, func(i int) error { return r.Send(a, rig.AccountAt(a), fmt.Sprint("new ", i), size) })
+		if took < peersWrite+sync || took >= 3*sync {
+			t.Errorf("a delivery took %v, want the peer's write and one sync: %v", took, peersWrite+sync)
 		}
 	})
 }

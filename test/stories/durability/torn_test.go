@@ -16,6 +16,7 @@ func TestThePeerHasWhatIsTakenForTorn(t *testing.T) {
 			r.Settle()
 			r.Must(r.Send(taker, account, "last", 5000))
 			r.Wire.Cut()
+			r.Must(disk.SyncDir(r.Sides[b].FS, "/data/bodies")) // as the kernel may have, so that there is a file to delete
 			image := r.Image(b, 0)
 			for _, file := range r.Files(image, "/data/bodies/*.seg") {
 				r.Must(image.Remove(file))

@@ -15,7 +15,7 @@ import (
 
 func (s *story) slowDisk(slow int, sync time.Duration) {
 	s.Inject(func(side int, op errorfs.Op) error {
-		if side == slow && rig.Syncs(op, rig.Bodies) { // Pebble holds a mutex over some syncs, which would stop the fake clock
+		if side == slow && op.Kind == errorfs.OpFileWriteAt && rig.Touches(op, "witness") { // Each sync ends with that. Pebble holds a mutex over some of the others, which would stop the fake clock
 			time.Sleep(sync)
 		}
 		return nil

@@ -1,7 +1,8 @@
-package journal
+package migrate
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,18 +19,46 @@ import (
 	"twinbox.dev/twinbox/internal/storage/volume"
 )
 
+// Releases 1.1.0 and 1.2.0 synced new mail's bodies beside Pebble's log. So a power cut can have left that with commits whose bodies are torn.
+// Each write of bodies has a note in the log, ahead of every commit that names them. See journal/sharing-a-sync.md.
+
+// writeNote is such a note.
+type writeNote struct {
+	write segment.Write
+	sync  ledger.Position // of the next batch of a sync
+	ended bool            // it has no write, and says that this sync has ended
+}
+
+func (n *writeNote) Code(c *codec.Coder) {
+	codec.Nested(c, 1, &n.write)
+	codec.Nested(c, 2, &n.sync)
+	codec.Bool(c, 3, &n.ended)
+}
+
+// positionOf returns that of a sync, from the key by which its batch is known. It reports false for any other key.
+func positionOf(key []byte) (ledger.Position, bool) {
+	if len(key) != 1+8+8 || key[0] != meta.ChainKey {
+		return ledger.Position{}, false
+	}
+	return ledger.Position{Epoch: binary.BigEndian.Uint64(key[1:]), Seq: binary.BigEndian.Uint64(key[9:])}, true
+}
+
 // A Stopped store is what a start knows of the last run, before it opens the metadata.
 type Stopped struct {
 	FS      vfs.FS
 	Dir     string // of the metadata
+	Label   []byte // of the data folder
 	Volumes *volume.Set
 	Framed  *ledger.Position  // of the outbox's last frame, if there is one
 	Seen    *protocol.Witness // likewise
 	Log     *slog.Logger
 }
 
-// DropTorn ends a PebbleLog at the first write of bodies that a power cut has torn. It comes before anything else reads the log.
+// DropTorn ends the log of format 6 at the first write of bodies that a power cut has torn. It comes before anything else reads the log.
 func DropTorn(s Stopped) error {
+	if formatOf(s.Label) > 6 {
+		return nil
+	}
 	tail, err := readTail(s.FS, s.Dir)
 	if err != nil {
 		return meta.UnlessDamage(err) // which the opening will meet

@@ -1,0 +1,72 @@
+package body
+
+import (
+	"context"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// A rescuer finds a new place for the bodies that are durable only in the ring, as their segments can't be written. See segment.Stray.
+type rescuer struct {
+	store  *Store
+	warned bool
+}
+
+func (r *rescuer) run(ctx context.Context) {
+	for sleep.For(ctx, watchEvery) {
+		r.rescue()
+	}
+}
+
+func (r *rescuer) rescue() {
+	err := r.store.segments.Rescue(r.adopt)
+	if err != nil && !r.warned {
+		r.store.log.Warn("some new mail can't be written to any volume yet; it is safe beside the metadata", "err", err)
+	}
+	r.warned = err != nil
+}
+
+func (r *rescuer) adopt(strays []segment.Stray) error {
+	const atOnce = 2 << 20
+	for len(strays) > 0 {
+		var pins []*Pin
+		var records []byte
+		for ; len(strays) > 0 && len(records) < atOnce; strays = strays[1:] {
+			if pin := r.pin(strays[0]); pin != nil {
+				pin.At = segment.Location{Offset: int64(len(records)), Length: strays[0].At.Length}
+				pins, records = append(pins, pin), append(records, strays[0].Record...)
+			}
+		}
+		err := r.write(pins, records)
+		if ReleaseAll(pins); err != nil {
+			return err
+		}
+	}
+	return r.store.Sync()
+}
+
+// pin returns nil if the body has a good copy elsewhere. One that the index doesn't know is kept: a recovery may have mail for it.
+func (r *rescuer) pin(stray segment.Stray) *Pin {
+	s := r.store
+	pin := s.pin(mailbox.ContentID(stray.Record), segment.BodySize(stray.Record))
+	if e, err := s.lookup(pin.id); err == nil && e.Location != stray.At && !e.damaged && s.segments.Has(e.Location) {
+		pin.Release()
+		return nil
+	}
+	return pin
+}
+
+// write takes pins whose places are within records.
+func (r *rescuer) write(pins []*Pin, records []byte) error {
+	if len(pins) == 0 {
+		return nil
+	}
+	return r.store.segments.Bulk.Append(records, func(at segment.Location) error {
+		for _, pin := range pins {
+			pin.At.Segment, pin.At.Offset = at.Segment, at.Offset+pin.At.Offset
+		}
+		return r.store.setInPieces(pins, offered)
+	})
+}

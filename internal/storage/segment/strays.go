@@ -1,0 +1,96 @@
+package segment
+
+import (
+	"cmp"
+	"maps"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/storage/ring"
+)
+
+// A Stray is a record that is durable in the ring, and can't be written to its place: its file is gone, older, or refuses.
+type Stray struct {
+	At     Location
+	Record []byte
+}
+
+// PutBack is for a start. It makes a ring's pieces durable in their segments, which may be in any of the folders.
+func PutBack(fsys vfs.FS, dirs []string, pieces []ring.Piece) (strays []Stray) {
+	for id, all := range ring.ByFile(pieces, ring.OfSegment) {
+		left := all
+		for _, dir := range dirs {
+			if misfits, err := ring.PutBack(fsys, fsys.PathJoin(dir, ID(id).String()), all); err == nil && len(misfits) < len(left) {
+				left = misfits
+			}
+		}
+		for _, p := range left {
+			strays = appendStray(strays, Location{ID(id), p.Offset, int64(len(p.Data))}, p.Data)
+		}
+	}
+	return strays
+}
+
+func appendStray(strays []Stray, at Location, record []byte) []Stray {
+	if at.Length < HeaderSize { // it is the file's own header
+		return strays
+	}
+	return append(strays, Stray{at, record})
+}
+
+// Rescue has adopt store the strays anew and make that durable, if there are any. One goroutine calls it, now and then.
+func (d *Dir) Rescue(adopt func([]Stray) error) error {
+	b := d.Live.behind
+	if b == nil {
+		return nil
+	}
+	if b.adopted != nil {
+		if err := adopt(b.strays); err != nil {
+			return err
+		}
+		if err := b.adopted(); err != nil {
+			return err
+		}
+		b.strays, b.adopted = nil, nil
+	}
+	if !b.failing.Load() || d.failure() != nil {
+		return nil
+	}
+	b.mu.Lock()
+	due := maps.Clone(b.due)
+	b.mu.Unlock()
+	var err error
+	for s := range due {
+		err = cmp.Or(err, b.rescue(s, adopt))
+	}
+	return cmp.Or(err, b.flush())
+}
+
+func (b *behind) rescue(s *segment, adopt func([]Stray) error) error {
+	u := s.unwritten.Load()
+	if b.dir.seal(s) {
+		return nil
+	}
+	var strays []Stray
+	b.flushing <- struct{}{}
+	for _, at := range u.records(s.id) {
+		record := make([]byte, at.Length)
+		u.overlay(record, at.Offset)
+		strays = appendStray(strays, at, record)
+	}
+	<-b.flushing
+	if err := adopt(strays); err != nil {
+		return err
+	}
+	b.flushing <- struct{}{}
+	defer func() { <-b.flushing }()
+	s.unwritten.Store(nil) // whoever is reading keeps it
+	u.closeFolder()
+	b.mu.Lock()
+	added := b.due[s]
+	b.mu.Unlock()
+	if added > 0 {
+		b.clear(s, added)
+	}
+	return nil
+}
