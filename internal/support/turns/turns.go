@@ -31,9 +31,9 @@ type Turns struct {
 	period   time.Time        // when this one began
 }
 
-// New returns so many turns. At least three in eight stay in use, as what waits for them has only one copy.
+// New returns so many turns. At least two, and three in eight, stay in use, as what waits for them has only one copy.
 func New(most int) *Turns {
-	return &Turns{taken: make(chan struct{}, most), spare: most - (most*3+7)/8}
+	return &Turns{taken: make(chan struct{}, most), spare: max(0, most-max(2, (most*3+7)/8))}
 }
 
 // Take waits for a turn, or until hurry is closed. Call done, once, when the work is.
