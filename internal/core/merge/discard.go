@@ -20,17 +20,17 @@ func (a *Account) Discard(id mailbox.ID) {
 // lostAttempt comes before a change is merged. It returns the attempt that would thereby be lost, or nil.
 func (a *Account) lostAttempt(ch *Change) *mailbox.Message {
 	told, held := ch.Message, a.Ledger.Message(ch.Message.ID)
-	var attempt mailbox.Message
+	var attempt *mailbox.Message
 	switch {
 	case held.GivenUp() && ch.Creates:
-		attempt = *told
+		attempt = told
 	case held != nil && told.Gone && told.Disposal == mailbox.Unreadable && a.cameHere(held), held != nil && outlivesLoss(&held.Message, told):
-		attempt = held.Message
+		attempt = &held.Message
 	}
-	if !soundAttempt(&attempt) {
+	if attempt == nil || !soundAttempt(attempt) {
 		return nil
 	}
-	return &attempt
+	return new(*attempt) // the merge may change it
 }
 
 // soundAttempt reports whether a message is an MTA's, and is not known to lack its bytes.

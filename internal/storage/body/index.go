@@ -131,13 +131,13 @@ func (s *Store) setAll(pins []*Pin, from origin) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	pins = slices.DeleteFunc(slices.Clone(pins), func(pin *Pin) bool { return pin == nil })
+	for _, old := range s.superseded(pins) {
+		_ = batch.Delete(lineKey(old))
+		_ = batch.Delete(countKey(old.Segment)) // so that a restart counts it again
+		defer s.Freed(old.Length)
+		defer s.collector.doubt(old.Segment)
+	}
 	for _, pin := range pins {
-		if old, found := s.superseded(pin); found {
-			_ = batch.Delete(lineKey(old))
-			_ = batch.Delete(countKey(old.Segment)) // so that a restart counts it again
-			defer s.Freed(old.Length)
-			defer s.collector.doubt(old.Segment)
-		}
 		s.filter.add(pin.id)
 		line{pin.id, pin.At}.put(batch)
 	}
@@ -156,13 +156,25 @@ func (s *Store) setAll(pins []*Pin, from origin) error {
 	return nil
 }
 
-// superseded returns the copy that a pin's repairs. One that it fails to find only takes up space until the next scrub.
-func (s *Store) superseded(pin *Pin) (_ segment.Location, found bool) {
-	if !s.known(pin.id) {
-		return segment.Location{}, false
+// superseded returns the copies that the pins' repair. One that it fails to find only takes up space until the next scrub.
+func (s *Store) superseded(pins []*Pin) (copies []segment.Location) {
+	var doubted []*Pin
+	var keys [][]byte
+	for _, pin := range pins {
+		if !s.filter.lacks(pin.id) {
+			doubted, keys = append(doubted, pin), append(keys, pin.id[:])
+		}
 	}
-	old, err := s.lookup(pin.id)
-	return old.Location, err == nil && old.Location != pin.At
+	values, _ := s.db.FindAll([]byte{meta.BodyKey}, keys)
+	for i, value := range values {
+		if value == nil {
+			continue
+		}
+		if old, err := decodeEntry(value); err == nil && old.Location != doubted[i].At {
+			copies = append(copies, old.Location)
+		}
+	}
+	return copies
 }
 
 // replace changes an entry, unless it has stopped naming the copy at from.

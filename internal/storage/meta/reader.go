@@ -98,7 +98,15 @@ func (r Reader) Get(key []byte, odds Odds) (value []byte, found bool, err error)
 	return value, found && err == nil, err
 }
 
-func finding() *pebble.IterOptions { return &pebble.IterOptions{UseL6Filters: !outgrown.Load()} }
+// Pebble copies an iterator's options.
+var withAllFilters, withUpperFilters = pebble.IterOptions{UseL6Filters: true}, pebble.IterOptions{}
+
+func finding() *pebble.IterOptions {
+	if outgrown.Load() {
+		return &withUpperFilters
+	}
+	return &withAllFilters
+}
 
 // Most of what a lookup costs is cache misses, which keys that come in order share. Many are also made side by side.
 const keysPerFinder, mostFinders = 64, 8
