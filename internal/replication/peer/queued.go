@@ -3,7 +3,13 @@ package peer
 import "time"
 
 // Queued reports whether the answer to a signal that left so long ago may be waiting in the network's queue, going by what has just come.
-// Either the peer reports that what we sent before is arriving, or its own traffic is, and no signal has got past that.
+// Backlog and the reports of it flow only while both ends hear each other. Other traffic counts if no signal has got past it.
 func (l *Link) Queued(asked, just time.Duration) bool {
-	return l.streams[paceStream].conn.socket.sinceHeard() < just || l.Quiet() < just && l.Control.conn.socket.sinceHeard() >= asked
+	for i, s := range l.streams {
+		paced := i == longStream || i == backlogStream || i >= firstBulkStream
+		if paced && s.conn.socket.sinceHeard() < just {
+			return true
+		}
+	}
+	return l.Quiet() < just && l.Control.conn.socket.sinceHeard() >= asked
 }
