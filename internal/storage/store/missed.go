@@ -54,6 +54,7 @@ func (s *Store) NoteOwnAnswer() error {
 	}
 	seen := *s.witness.Last()
 	o.at = seen.Epochs[len(seen.Epochs)-1] // a retry's change may be an earlier run's
+	seen.Unsent = s.unsentForWitness()
 	s.diskMu.Lock()
 	seen.Own, seen.Lodged = o.at, o.lodged
 	s.diskMu.Unlock()
