@@ -19,7 +19,7 @@ func (c *Config) Seat() seating.Seat {
 		return seating.Seat{}
 	}
 	at := func(listen Addresses) string {
-		if _, port, _ := net.SplitHostPort(listen.Port()); port != "" {
+		if _, port, _ := net.SplitHostPort(listen.Port()); port != "" && port != "0" {
 			return net.JoinHostPort(c.Host, port)
 		}
 		return ""
@@ -47,5 +47,6 @@ func (k *checker) host(c *Config) {
 	k.want(c.InFleet(), "host", "is only for a server of a fleet")
 	k.want(IsHost(c.Host) && !net.ParseIP(c.Host).IsUnspecified(), "host", "must be this machine's name or address, with no port")
 	seat := c.Seat()
-	k.want(seat.Link != "" && seat.Services.IMAP != "" && seat.Services.LMTP != "", "host", "needs a port in each of imap.listen, lmtp.listen and peer.listen, which it registers")
+	needed := []string{seat.Link, seat.Services.IMAP, seat.Services.LMTP, seat.Services.Admin}
+	k.want(!slices.Contains(needed, ""), "host", "needs a fixed port in each of imap.listen, lmtp.listen, admin.listen and peer.listen, which it registers")
 }

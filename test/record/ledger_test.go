@@ -125,7 +125,7 @@ func (l *ledger) work(m *machine, user string) error {
 		lmtp, _ = l.router.LMTP(user) // without an answer there is nobody to call
 		imap, _ = l.router.IMAP(user)
 	}
-	if err := deliver(lmtp[0], user, subject); err != nil && (lmtp[1] == "" || deliver(lmtp[1], user, subject) != nil) {
+	if err := deliver(lmtp[0], user, subject, 100); err != nil && (lmtp[1] == "" || deliver(lmtp[1], user, subject, 100) != nil) {
 		return err
 	}
 	l.note(subject, delivered)
@@ -162,13 +162,22 @@ func (l *ledger) work(m *machine, user string) error {
 	return err
 }
 
-func deliver(address, user, subject string) error {
+func deliver(address, user, subject string, lines int) error {
 	c, err := client.DialLMTP(address, 10*time.Second)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	return c.Deliver(mail.Sender, user, []byte("Subject: "+subject+"\r\n\r\n"+strings.Repeat(subject+"\r\n", 100)))
+	return c.Deliver(mail.Sender, user, []byte("Subject: "+subject+"\r\n\r\n"+noise(lines)))
+}
+
+// noise is text that the link can't compress.
+func noise(lines int) string {
+	var text strings.Builder
+	for range lines {
+		fmt.Fprintf(&text, "%x\r\n", rand.Uint64())
+	}
+	return text.String()
 }
 
 // read leaves the INBOX open. It fails the test if a UID has stood for another message before.

@@ -1,10 +1,13 @@
 package record_test
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
@@ -68,6 +71,45 @@ func TestASuccessorThatCalledTooEarlyNeedsNoAdmission(t *testing.T) {
 	stranger.Kill()
 	c.start().LMTP = strings.Replace(c.LMTP, "127.0.0.1", "localhost", 1)
 	s.end(s.a, c, s.b)
+}
+
+// b is told that it is replaced, and then a dies before c has the bodies. The pair goes on from c, and b hands over to the new a.
+func TestTheSurvivorDiesDuringTheRebuild(t *testing.T) {
+	s := begin(t, "")
+	for i := range 40 {
+		user := pair.User(i % users)
+		subject := fmt.Sprint(user, "/large", i)
+		must.Succeed(t, deliver(s.a.LMTP, user, subject, 10_000))
+		s.ledger.note(subject, delivered)
+	}
+	s.ledger.rest()
+	s.bothSafe(s.a, s.b)
+	must.Succeed(t, s.b.Stop())
+	c := s.newcomer(wire.B, "")
+	narrow := must.Get(wire.New(s.a.Peer, c.Peer))(t)
+	defer narrow.Close()
+	narrow.SetRate(50_000)
+	c = s.configure(c.Server, fmt.Sprintf("host = \"127.0.0.1\"\npeer.address = %q\npeer.advertise = %q", narrow.Address(wire.B), narrow.Address(wire.A))).start()
+	c.await("it is linked", func(s standing) bool { return s.Linked })
+	s.b.start().awaitReplaced()
+	s.a.Kill()
+	c.awaitApart()
+	c.do("resume", "--yes")
+	narrow.SetRate(0)
+	s.end(c, s.newcomer(wire.A, hosted).start(), s.b)
+}
+
+func TestReplacePeerNamesTheNewHost(t *testing.T) {
+	s, dir := begin(t, hosted), t.TempDir()
+	s.b.Kill()
+	s.a.awaitApart()
+	if out, err := s.a.Command(t.Context(), "replace-peer", "mail-a.example.test", "--yes", "--dir", dir); err == nil || !strings.Contains(string(out), "--new-host") {
+		t.Errorf("the new machine would register nothing: %s", out)
+	}
+	s.a.do("replace-peer", "mail-a.example.test", "--yes", "--dir", dir, "--new-host", "localhost")
+	if c := must.Get(config.Load(filepath.Join(dir, "b", "twinbox.toml")))(t); c.Host != "localhost" || c.SideName != "b" {
+		t.Errorf("the new machine is side %s, at %q", c.SideName, c.Host)
+	}
 }
 
 func TestFourSuccessorsDieInTurn(t *testing.T) {

@@ -52,10 +52,11 @@ func decodeRecord(value []byte) (r storedRecord) {
 
 func isSeat(s seating.Seat) bool {
 	at := s.Services
-	return (s.Host == "" || config.IsHost(s.Host)) && !slices.ContainsFunc([]string{s.Link, at.IMAP, at.LMTP, at.Admin, at.POP3, at.Sieve, at.SASL}, func(address string) bool {
+	whole := at == Side{} || at.IMAP != "" && at.LMTP != "" && at.Admin != ""
+	return whole && (s.Host == "" || config.IsHost(s.Host)) && !slices.ContainsFunc([]string{s.Link, at.IMAP, at.LMTP, at.Admin, at.POP3, at.Sieve, at.SASL}, func(address string) bool {
 		host, port, _ := net.SplitHostPort(address)
-		_, err := strconv.ParseUint(port, 10, 16)
-		return address != "" && (err != nil || !config.IsHost(host))
+		n, err := strconv.ParseUint(port, 10, 16)
+		return address != "" && (err != nil || n == 0 || !config.IsHost(host))
 	})
 }
 

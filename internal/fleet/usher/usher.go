@@ -19,7 +19,7 @@ import (
 const (
 	// lookEvery is for what has no signal, and for another try. A look asks the directory only if something has changed.
 	lookEvery = time.Second
-	// mostWrites ends a pass, in case a clone undoes each.
+	// mostWrites ends a pass, and more than that come only one in lookEvery: a clone may undo each, and the whole fleet hears of them.
 	mostWrites = 8
 )
 
@@ -44,6 +44,7 @@ type Options struct {
 type Usher struct {
 	Options
 	trouble atomic.Pointer[string]
+	swaps   *rate.Limiter
 }
 
 // occasion is all that a pass goes by, but for the other side's report.
@@ -58,6 +59,7 @@ type occasion struct {
 func (u *Usher) Run(ctx context.Context) {
 	quiet, tick := rate.Sometimes{Interval: time.Minute}, time.NewTicker(lookEvery)
 	defer tick.Stop()
+	u.swaps = rate.NewLimiter(rate.Every(lookEvery), mostWrites)
 	var done occasion
 	for {
 		news, changed := u.News()
@@ -115,7 +117,9 @@ func (u *Usher) pass(ctx context.Context) error {
 		case seating.ToReport:
 			err = u.Seats.Report(ctx, r, m.Side, report)
 		default:
-			err = u.Seats.Swap(ctx, r, duty, next)
+			if err = u.swaps.Wait(ctx); err == nil {
+				err = u.Seats.Swap(ctx, r, duty, next)
+			}
 		}
 		if err != nil && !errors.Is(err, directory.ErrConflict) {
 			return err
