@@ -123,6 +123,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Keeping deleted mail](deleted-mail.md) | A bin that no rule reads, how it gives way, what returns, and the legal hold. |
 | [Deleted mail on both disks](deleted-mail-on-both-disks.md) | And purged mail on neither. |
 | [The tail of a catch-up](the-tail-of-a-catch-up.md) | Deleted mail, last logins and hand-overs, with no round trip for each account. |
+| [Joins that resume](joins-that-resume.md) | A new link only names the bytes that crossed on the last. |
 | [What a script discards](discarded-mail.md) | Keeping it as deleted mail, and the periods of `duplicate`. |
 | [One guard before destruction](one-guard-before-destruction.md) | Where a legal hold is asked about. |
 | [Erasing in bounded memory](erasing-in-bounded-memory.md) | Erasing an account of any size. |

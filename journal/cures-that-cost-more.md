@@ -11,5 +11,5 @@ Each of these bugs is left over from a fix, and a review had named a cure. Each 
 | [S56](bugs/S56-a-verdict-that-never-crosses.md): outside a rebuild, a report and its verdict must cross on one link. | Any follower that has shown nothing reports only how far it has got. | 181 of 600 seeds failed, most with digests that differ. Its views may have numbers of its own, which the leader then never takes back. |
 | [R22](bugs/R22-a-restart-forgot-a-bad-network.md): if both sides restart at once, they forget a bad network. | Store that. | Not built. It would save one join, and so at most a UID. If the network was repaired meanwhile, both sides would show stale mail for 5 s. |
 
-For S56, the next thing to try is to keep a gathered report from link to link. That needs a handshake on the report's revision, and memory for accounts that are not open.
+S56 was later cured [another way](joins-that-resume.md).
 The third UID of mail that is crossing at a cut has [its own attempt](bugs/R11-three-uids.md).

@@ -777,7 +777,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S53](S53-a-backup-during-an-ingest.md) | fixed | a backup during a rebuild failed, and blamed the disk |
 | [S54](S54-small-accounts-behind-a-large-snapshot.md) | fixed | small accounts waited for the largest snapshots |
 | [S55](S55-a-client-waited-for-ever-after-a-snapshot.md) | fixed | a client that waited for an account's snapshot went on waiting for ever |
-| [S56](S56-a-verdict-that-never-crosses.md) | partly fixed | a large account's verdict began again on each link |
+| [S56](S56-a-verdict-that-never-crosses.md) | fixed | a large account's verdict began again on each link |
 | [S57](S57-a-rebuild-that-held-up-the-heartbeats.md) | fixed | on a very narrow link a rebuild held up the heartbeats |
 | [S70](S70-pings-that-passed-for-a-long-link.md) | fixed | on a very narrow link, pings that had piled up passed for a long round trip |
 | [S71](S71-binned-twice-in-a-rebuild.md) | fixed | a rebuild through the log could put one message in the bin twice |

@@ -104,7 +104,10 @@ func (l *link) read(s *peer.Stream, u *unpacker) (*protocol.Message, error) {
 	}
 	defer s.Recycle(frame)
 	m := new(protocol.Message)
-	if frame, err = u.unpack(frame); err != nil || len(frame) < positionSize {
+	if frame, err = u.unpack(frame); err == nil {
+		frame, err = l.r.carried.Restore(frame, peer.MaxRoundsFrame)
+	}
+	if err != nil || len(frame) < positionSize {
 		return nil, codec.ErrMalformed
 	}
 	position := binary.BigEndian.Uint64(frame)
