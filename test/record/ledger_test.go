@@ -3,6 +3,7 @@ package record_test
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -168,14 +169,14 @@ func deliver(address, user, subject string, lines int) error {
 		return err
 	}
 	defer c.Close()
-	return c.Deliver(mail.Sender, user, []byte("Subject: "+subject+"\r\n\r\n"+noise(lines)))
+	return c.Deliver(mail.Sender, user, []byte("Subject: "+subject+"\r\n\r\n"+noise(subject, lines)))
 }
 
-// noise is text that the link can't compress.
-func noise(lines int) string {
+// noise is text that the link can't compress. A retry has the same.
+func noise(subject string, lines int) string {
 	var text strings.Builder
-	for range lines {
-		fmt.Fprintf(&text, "%x\r\n", rand.Uint64())
+	for i := range lines {
+		fmt.Fprintf(&text, "%.8x\r\n", sha256.Sum256(fmt.Append(nil, subject, i)))
 	}
 	return text.String()
 }
