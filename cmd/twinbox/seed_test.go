@@ -342,6 +342,22 @@ func TestASeedIsRestoredIfTheSurvivorIsLostToo(t *testing.T) {
 	expect(t, p.A, "export "+pair.User(0)+" "+t.TempDir(), 0, "Wrote 5 messages")
 }
 
+func TestASeedBecomesTheLostSurvivorWhereItLies(t *testing.T) {
+	p := seedPair(t, 5)
+	p.loseB(true, "one", "two")
+	expect(t, p.B, "seed", 0)
+	p.A.Kill()
+	expect(t, p.B, "restore server "+p.path("data/seed"), 1, "is a backup of side a, and this server is side b")
+	must.Succeed(t, p.B.Configure(fmt.Sprintf("side = 'a'\nvolumes = [%q, %q]", p.path("one"), p.path("two"))))
+	expect(t, p.B, "restore server "+p.path("data/seed"), 0)
+	if left := must.Get(filepath.Glob(p.path("*/seed")))(t); len(left) > 0 {
+		t.Errorf("the seed is still in %v", left)
+	}
+	must.Succeed(t, errors.Join(p.B.Start(), p.B.WaitReady(t.Context())))
+	expect(t, p.B, "resume --yes", 0)
+	expect(t, p.B, "export "+pair.User(0)+" "+t.TempDir(), 0, "Wrote 5 messages")
+}
+
 func TestHalfASeedIsRestoredAndSaysSo(t *testing.T) {
 	p := seedPair(t, 16)
 	p.loseB(true)

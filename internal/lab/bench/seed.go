@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/lab/tally"
+	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
 
@@ -56,9 +57,11 @@ func (c *catchup) seed(ctx context.Context, r *rig, held shelf) error {
 	return c.rebuildAlone(ctx, r, took)
 }
 
-// outwaitLease returns once side a answers alone, with nothing in the page cache. That wait is no part of a seed.
+// outwaitLease returns once side a has lost its link, with nothing in the page cache. That wait is no part of a seed.
 func (r *rig) outwaitLease(ctx context.Context) error {
-	_, _, err := r.deliver(ctx, wire.A, 0, tally.Small)
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	err := watch.Await(ctx, r.admin, func(s watch.Side) bool { return !s.Linked })
 	return errors.Join(err, r.dropCache())
 }
 

@@ -29,6 +29,7 @@ const arrivingSuffix = ".arriving"
 type shelf struct {
 	root    string
 	folders []string
+	disks   *segment.Throttle
 
 	mu    sync.Mutex
 	files map[segment.ID]*file
@@ -58,7 +59,7 @@ type checkpoint struct {
 }
 
 func openShelf(root string, folders []string) (*shelf, error) {
-	s := &shelf{root: root, folders: folders, files: map[segment.ID]*file{}}
+	s := &shelf{root: root, folders: folders, disks: segment.NewThrottle(len(folders)), files: map[segment.ID]*file{}}
 	for _, folder := range folders {
 		entries, err := os.ReadDir(folder)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -121,7 +122,7 @@ func (s *shelf) receive(ctx context.Context, c checkpoint, id segment.ID, folder
 	if err != nil {
 		return err
 	}
-	unsound, _, err := body.CheckCopy(ctx, c.index, id, segment.Receive(to, content, f.size))
+	unsound, _, err := body.CheckCopy(ctx, c.index, id, s.disks.Receive(to, content, f.size))
 	if err != nil {
 		return errors.Join(err, os.Remove(f.path+arrivingSuffix))
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
-	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
 
 // FormatFile is the empty file that a copy of the folder needs beside its segments.
@@ -39,8 +38,11 @@ type Copier struct {
 	length int64
 	err    error
 
-	done            int64     // how many pieces have gone by
-	pieces, buffers [2][]byte // the last two, by their numbers' parity
+	piece    int64        // the size of one
+	memory   *hugeBuffers // may be nil
+	done     int64        // how many pieces have gone by
+	pieces   [2][]byte    // the last two, by their numbers' parity
+	releases [2]func()
 }
 
 // Copy begins to copy the first bytes of a segment. The caller must call Finish.
@@ -50,14 +52,16 @@ func (d *Dir) Copy(id ID, length int64, to io.Writer) (*Copier, error) {
 		return nil, err
 	}
 	disk.BypassCache(file)
-	return &Copier{file: file, from: disk.Glean(file), to: to, length: length}, nil
+	return &Copier{file: file, from: disk.Glean(file), to: to, length: length, piece: copyPiece}, nil
 }
 
 func (c *Copier) next() {
-	at, slot := c.done*copyPiece, c.done%2
-	size := min(copyPiece, c.length-at)
-	bufferpool.Put(c.buffers[slot])
-	c.pieces[slot], c.buffers[slot] = disk.Pages(size)
+	at, slot := c.done*c.piece, c.done%2
+	size := min(c.piece, c.length-at)
+	if c.releases[slot] != nil {
+		c.releases[slot]()
+	}
+	c.pieces[slot], c.releases[slot] = c.memory.get(size)
 	n, err := c.from.ReadAt(c.pieces[slot], at) // the file may end within the last page
 	if int64(n) < size {
 		c.err = cmp.Or(err, io.ErrUnexpectedEOF)
@@ -71,7 +75,7 @@ func (c *Copier) next() {
 func (c *Copier) ReadAt(p []byte, offset int64) (n int, _ error) {
 	for n < len(p) && c.err == nil {
 		at := offset + int64(n)
-		piece := at / copyPiece
+		piece := at / c.piece
 		switch {
 		case at >= c.length:
 			return n, io.EOF
@@ -80,7 +84,7 @@ func (c *Copier) ReadAt(p []byte, offset int64) (n int, _ error) {
 		case piece < c.done-2:
 			return n, errors.New("the copy has gone past that place")
 		default:
-			n += copy(p[n:], c.pieces[piece%2][at%copyPiece:])
+			n += copy(p[n:], c.pieces[piece%2][at%c.piece:])
 		}
 	}
 	return n, c.err
@@ -88,11 +92,13 @@ func (c *Copier) ReadAt(p []byte, offset int64) (n int, _ error) {
 
 // Finish copies the rest, and reports whether it met no bad sector.
 func (c *Copier) Finish() (whole bool, _ error) {
-	for c.err == nil && c.done*copyPiece < c.length {
+	for c.err == nil && c.done*c.piece < c.length {
 		c.next()
 	}
-	for _, buffer := range c.buffers {
-		bufferpool.Put(buffer)
+	for _, release := range c.releases {
+		if release != nil {
+			release()
+		}
 	}
 	return c.from.Whole(), errors.Join(c.err, c.file.Close())
 }

@@ -11,20 +11,23 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// sendPiece is one read for a seed. See journal/seeds.md.
-const sendPiece = 1 << 20
+// seedPiece is one read or write for a seed. See journal/seeds.md.
+const seedPiece = 1 << 20
 
-var sendBuffers = &hugeBuffers{size: sendPiece, count: 64}
+var seedBuffers = &hugeBuffers{size: seedPiece, count: 96}
+
+// NewThrottle returns one for a process that has no Dir.
+func NewThrottle(volumes int) *Throttle { return newThrottle(volumes) }
 
 // Send writes the first bytes of any file, with zeros for its bad sectors. It looks at none of them, reads past the page cache, and
 // gives way to live mail. All that a seed costs the disk goes through here.
 func (t *Throttle) Send(to io.Writer, file vfs.File, length int64) error {
 	disk.BypassCache(file)
 	from := disk.Glean(file)
-	buffer, release := sendBuffers.get(min(sendPiece, length))
+	buffer, release := seedBuffers.get(min(seedPiece, length))
 	defer release()
-	for at := int64(0); at < length; at += sendPiece {
-		size := min(sendPiece, length-at)
+	for at := int64(0); at < length; at += seedPiece {
+		size := min(seedPiece, length-at)
 		done := t.Bulk(size)
 		n, err := from.ReadAt(buffer[:disk.RoundUp(size)], at) // the file may end within the last page
 		if done(); int64(n) < size {
@@ -43,16 +46,17 @@ func (d *Dir) Open(id ID) (vfs.File, error) {
 }
 
 // Receive is Dir.Copy for a segment that comes over the network. Finish makes the file durable, and closes it.
-func Receive(to vfs.File, from io.Reader, length int64) *Copier {
-	w := &pageWriter{File: to, direct: disk.BypassCache(to), length: length}
+// It keeps the disk's queue short, as other servers may use that disk.
+func (t *Throttle) Receive(to vfs.File, from io.Reader, length int64) *Copier {
+	w := &pageWriter{File: to, throttle: t, direct: disk.BypassCache(to), length: length}
 	extend(to, 0, length)
-	return &Copier{file: w, from: disk.Glean(arrival{from, length}), to: w, length: length}
+	return &Copier{file: w, from: disk.Glean(arrival{from, length}), to: w, length: length, piece: seedPiece, memory: seedBuffers}
 }
 
 // Reread is Receive for one that is here already.
 func Reread(file vfs.File, length int64) *Copier {
 	disk.BypassCache(file)
-	return &Copier{file: file, from: disk.Glean(file), to: io.Discard, length: length}
+	return &Copier{file: file, from: disk.Glean(file), to: io.Discard, length: length, piece: copyPiece}
 }
 
 // An arrival is read once, in order, as a Copier does.
@@ -74,8 +78,9 @@ func (a arrival) ReadAt(p []byte, at int64) (int, error) {
 // A pageWriter takes a Copier's pieces, which have room to the end of their last page.
 type pageWriter struct {
 	vfs.File
-	direct bool
-	length int64
+	throttle *Throttle
+	direct   bool
+	length   int64
 }
 
 func (w *pageWriter) Write(p []byte) (int, error) {
@@ -84,6 +89,7 @@ func (w *pageWriter) Write(p []byte) (int, error) {
 		padded = p[:disk.RoundUp(int64(len(p)))]
 		clear(padded[len(p):])
 	}
+	defer w.throttle.Bulk(int64(len(p)))()
 	n, err := w.File.Write(padded)
 	return min(n, len(p)), err
 }
