@@ -22,8 +22,8 @@ type seedCommand struct {
 	Follow   bool            `xor:"end" help:"Keep the seed about a minute behind, until this is stopped."`
 	Seat     bool            `xor:"end" help:"Index the mail at the end, which the server's first start does otherwise. No further pass can follow."`
 	Patience config.Duration `default:"10m" placeholder:"DURATION" help:"How long to keep trying while the other side doesn't answer (${default})."`
-	// Rate leaves room on a line that other traffic needs too: the survivor gives way at its disks, but can't see a queue in the network.
-	// The gain was not measured. It is off because all mail is on one disk meanwhile. Use it for a planned move. See journal/seeds.md.
+	// Rate spares a line that is paid for by its peak; the gain was not measured. It is off because all mail may be on one disk
+	// meanwhile, and a seed keeps the network's queue short by itself. Use it for a planned move on such a line. See journal/seeds.md.
 	Rate config.Size `placeholder:"SIZE" help:"Copy no more than this in a second, such as 200MB."`
 	JSON bool        `help:"Print the progress as a line of JSON each second."`
 }

@@ -42,6 +42,7 @@ type pass struct {
 	listing *seeding.Listing
 	draft   *backup.Draft
 	lines   []line
+	window  *seeding.Window
 	// overtaken says that a file has gone since the checkpoint. Its mail may be in one that only the next knows of.
 	overtaken atomic.Bool
 }
@@ -56,10 +57,10 @@ var errOvertaken = errors.New("the survivor has collected some files meanwhile")
 func (t *taking) pass(ctx context.Context) (mail int64, err error) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	p, began := &pass{taking: t}, time.Now()
+	p, began := &pass{taking: t, window: seeding.NewWindow(t.MaxRate)}, time.Now()
 	holding, release := context.WithCancel(ctx)
 	defer release()
-	if err := p.begin(ctx, holding); err != nil {
+	if err := p.begin(ctx, holding, hangUp); err != nil {
 		return 0, err
 	}
 	if p.draft, err = backup.NewDraft(filepath.Join(t.root, recordsDir)); err != nil {
@@ -92,11 +93,11 @@ func (t *taking) pass(ctx context.Context) (mail int64, err error) {
 
 func (p *pass) dial(ctx context.Context) (seeding.Client, error) {
 	pipe, err := peer.DialSeed(ctx, peer.Options{Side: p.Side, Keys: p.Keys, Address: p.From, Dial: p.Dial})
-	return seeding.Client{Conn: pipe}, err
+	return seeding.Client{Conn: pipe, Window: p.window}, err
 }
 
 // begin gets a checkpoint, which the survivor keeps until holding ends.
-func (p *pass) begin(ctx, holding context.Context) error {
+func (p *pass) begin(ctx, holding context.Context, hangUp func()) error {
 	c, err := p.dial(holding)
 	if err != nil {
 		return fmt.Errorf("%w; is the other side running there, with release 1.3 or later?", err)
@@ -111,6 +112,12 @@ func (p *pass) begin(ctx, holding context.Context) error {
 	for _, l := range p.lines {
 		go l() // beside the checkpoint; it ends with ctx
 	}
+	go func() {
+		defer hangUp() // the window would stand still
+		if pings, err := p.dial(ctx); err == nil {
+			_ = p.window.Watch(ctx, pings.Conn) // the others fail too
+		}
+	}()
 	if p.listing, err = c.Checkpoint(); err != nil {
 		return err
 	}
@@ -168,11 +175,11 @@ func (p *pass) copyRecords(ctx context.Context, hangUp func()) error {
 	})
 	slices.SortFunc(wanted, func(a, b seeding.File) int { return cmp.Compare(b.Size, a.Size) })
 	err := each(p.lines, wanted, hangUp, func(c seeding.Client, f seeding.File) error {
-		content, err := c.File(p.listing, f.Name)
+		content, err := c.File(ctx, p.listing, f.Name)
 		if err != nil {
 			return fmt.Errorf("%s: %w", f.Name, err)
 		}
-		return p.draft.Save(f.Name, f.Stamp, p.meter.watch(ctx, content, f.Size), func(path string) error { return checkTable(ctx, path) })
+		return p.draft.Save(f.Name, f.Stamp, p.meter.watch(content, f.Size), func(path string) error { return checkTable(ctx, path) })
 	})
 	if err == nil {
 		err = p.draft.Save(nameFile, 0, strings.NewReader(p.listing.Folder), nil)
@@ -218,7 +225,7 @@ func (p *pass) copyMail(ctx context.Context, hangUp func()) (used map[segment.ID
 	p.meter.update(func(now *Progress) { now.Phase = Mail })
 	slices.SortFunc(wanted, func(a, b segment.ID) int { return cmp.Compare(used[b], used[a]) }) // so that all lines end together
 	err = each(p.lines, wanted, hangUp, func(c seeding.Client, id segment.ID) error {
-		content, err := c.Segment(id)
+		content, err := c.Segment(ctx, id)
 		if errors.Is(err, seeding.ErrGone) {
 			if _, before := p.gone.Swap(id, nil); !before { // one that a later checkpoint still names is lost
 				p.overtaken.Store(true)
@@ -229,7 +236,7 @@ func (p *pass) copyMail(ctx context.Context, hangUp func()) (used map[segment.ID
 		} else if err != nil {
 			return err
 		}
-		return p.shelf.receive(ctx, against, id, volumes.folderFor(content.N), p.meter.watch(ctx, content, used[id]))
+		return p.shelf.receive(ctx, against, id, volumes.folderFor(content.N), p.meter.watch(content, used[id]))
 	})
 	if err != nil {
 		return nil, lacking, err

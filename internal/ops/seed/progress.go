@@ -1,13 +1,10 @@
 package seed
 
 import (
-	"context"
 	"io"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 // A Phase is what a seed is doing.
@@ -44,7 +41,6 @@ type Progress struct {
 // A meter counts what crosses, and tells the caller.
 type meter struct {
 	report       func(Progress)
-	limit        *rate.Limiter // nil if there is none
 	copied, left atomic.Int64
 
 	mu         sync.Mutex
@@ -53,19 +49,7 @@ type meter struct {
 	lastCopied int64
 }
 
-const (
-	reportEvery = time.Second
-	// limitedRead is the most that one read takes under a limit.
-	limitedRead = 64 << 10
-)
-
-func newMeter(o Options) *meter {
-	m := &meter{report: o.Report, lastAt: time.Now()}
-	if o.MaxRate > 0 {
-		m.limit = rate.NewLimiter(rate.Limit(o.MaxRate), max(limitedRead, int(o.MaxRate/50)))
-	}
-	return m
-}
+const reportEvery = time.Second
 
 // update reports the change at once.
 func (m *meter) update(change func(*Progress)) Progress {
@@ -83,29 +67,23 @@ func (m *meter) update(change func(*Progress)) Progress {
 	return m.now
 }
 
-// watch returns a reader that counts, and keeps to the limit. The file was expected to have so many bytes.
-func (m *meter) watch(ctx context.Context, content *io.LimitedReader, expected int64) *io.LimitedReader {
+// watch returns a reader that counts. The file was expected to have so many bytes.
+func (m *meter) watch(content *io.LimitedReader, expected int64) *io.LimitedReader {
 	m.left.Add(content.N - expected)
-	return &io.LimitedReader{R: metered{ctx, m, content}, N: content.N}
+	return &io.LimitedReader{R: metered{m, content}, N: content.N}
 }
 
 type metered struct {
-	ctx   context.Context
 	meter *meter
 	from  *io.LimitedReader
 }
 
 func (r metered) Read(p []byte) (int, error) {
-	if r.meter.limit != nil {
-		p = p[:min(len(p), limitedRead)]
-	}
 	n, err := r.from.Read(p)
 	r.meter.copied.Add(int64(n))
 	r.meter.left.Add(-int64(n))
 	if err == io.EOF && r.from.N > 0 {
 		err = io.ErrUnexpectedEOF
-	} else if err == nil && r.meter.limit != nil {
-		err = r.meter.limit.WaitN(r.ctx, n)
 	}
 	return n, err
 }

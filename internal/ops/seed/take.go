@@ -66,7 +66,7 @@ type taking struct {
 
 // Take begins a seed in an empty data folder, or goes on with one, and returns once it is ready. It may be stopped or killed at any moment.
 func Take(ctx context.Context, o Options) (Progress, error) {
-	t := &taking{Options: o, root: rootOf(o.Volumes.Data), meter: newMeter(o)}
+	t := &taking{Options: o, root: rootOf(o.Volumes.Data), meter: &meter{report: o.Report, lastAt: time.Now()}}
 	if err := checkUnused(o.Volumes); err != nil {
 		return Progress{}, err
 	}

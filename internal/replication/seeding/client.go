@@ -1,6 +1,7 @@
 package seeding
 
 import (
+	"context"
 	"errors"
 	"io"
 	"path"
@@ -9,7 +10,10 @@ import (
 )
 
 // A Client is the seed's end of one connection. It is of no more use after an error, but for ErrGone.
-type Client struct{ Conn io.ReadWriter }
+type Client struct {
+	Conn   io.ReadWriter
+	Window *Window // for files
+}
 
 func (c Client) ask(r request) (a answer, err error) {
 	if err = writeNote(c.Conn, r); err == nil {
@@ -43,17 +47,21 @@ func (c Client) Checkpoint() (*Listing, error) {
 	return a.Listing, err
 }
 
-// File begins to read one of a checkpoint's. The caller must read all of it.
-func (c Client) File(l *Listing, name string) (*io.LimitedReader, error) {
-	return c.open(request{File: path.Join(l.Folder, name)})
+// File begins to read one of a checkpoint's. The caller must read all of it, or end ctx.
+func (c Client) File(ctx context.Context, l *Listing, name string) (*io.LimitedReader, error) {
+	return c.open(ctx, request{File: path.Join(l.Folder, name)})
 }
 
 // Segment is File for one of mail.
-func (c Client) Segment(id segment.ID) (*io.LimitedReader, error) {
-	return c.open(request{Segment: id.String()})
+func (c Client) Segment(ctx context.Context, id segment.ID) (*io.LimitedReader, error) {
+	return c.open(ctx, request{Segment: id.String()})
 }
 
-func (c Client) open(r request) (*io.LimitedReader, error) {
+func (c Client) open(ctx context.Context, r request) (*io.LimitedReader, error) {
 	a, err := c.ask(r)
-	return &io.LimitedReader{R: c.Conn, N: a.Size}, err
+	if err != nil {
+		return nil, err
+	}
+	go c.Window.grantAll(ctx, c.Conn, a.Size)
+	return &io.LimitedReader{R: arriving{c.Conn, c.Window}, N: a.Size}, nil
 }

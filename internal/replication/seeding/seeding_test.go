@@ -47,11 +47,11 @@ func FuzzEitherEndTakesAnyBytes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		_ = Serve(t.Context(), halves{bytes.NewReader(text), io.Discard}, bare{new(int)})
-		c := Client{halves{bytes.NewReader(text), io.Discard}}
+		c := Client{halves{bytes.NewReader(text), io.Discard}, NewWindow(0)}
 		if l, err := c.Checkpoint(); err == nil && l == nil {
 			t.Error("a checkpoint has no listing")
 		}
-		if content, err := c.Segment(7); err == nil && content.N < 0 {
+		if content, err := c.Segment(t.Context(), 7); err == nil && content.N < 0 {
 			t.Errorf("a file has %d bytes", content.N)
 		}
 	})

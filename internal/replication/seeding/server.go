@@ -67,7 +67,7 @@ func refuse(conn io.Writer, why error) error {
 	return why
 }
 
-func send(conn io.Writer, s Survivor, open func() (vfs.File, int64, error)) error {
+func send(conn io.ReadWriter, s Survivor, open func() (vfs.File, int64, error)) error {
 	file, size, err := open()
 	if errors.Is(err, fs.ErrNotExist) {
 		return writeNote(conn, answer{Gone: true})
@@ -78,5 +78,5 @@ func send(conn io.Writer, s Survivor, open func() (vfs.File, int64, error)) erro
 	if err := writeNote(conn, answer{Size: size}); err != nil {
 		return err
 	}
-	return s.Throttle().Send(conn, file, size)
+	return s.Throttle().Send(&granted{conn: conn}, file, size)
 }

@@ -26,7 +26,7 @@ type request struct {
 	Segment    string `json:"segment,omitempty"`
 }
 
-// An answer is followed by Size bytes.
+// An answer is followed by Size bytes, as the seed grants them: see window.go.
 type answer struct {
 	Error   string   `json:"error,omitempty"`
 	Gone    bool     `json:"gone,omitempty"`
