@@ -256,6 +256,7 @@ func TestAReceiptEndsWhenThePairCanNoLongerGiveIt(t *testing.T) {
 	must.Succeed(t, deliver(p.A.LMTP, pair.User(0), "kept"))
 	awaitCalm(t, p)
 	expect(t, p.B, "retire --yes --dead-disk", 1, "stop the server first")
+	expect(t, p.B, "account lock "+pair.User(1), 0) // which its peer must have first
 	expect(t, p.B, "retire --yes", 0)
 	next := newMachine(t, p, 0, fmt.Sprintf("%s\npeer.address = %q", quickLease, p.A.Peer))
 	for range 2 {

@@ -213,6 +213,20 @@ func TestARetiredSideCanBeReinstated(t *testing.T) {
 	})
 }
 
+func TestARetiredSideIsTheWayBackIfItsPeerDies(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		rig.Stock(r)
+		r.Must(r.Send(a, "u0", "kept", 100))
+		r.Must(retire(r, b))
+		r.Stop(a)
+		r.Must(errors.Join(r.Sides[b].Reinstate(), r.Sides[b].Resume()))
+		if !hasMail(r, b, "kept") {
+			r.T.Error("it lacks the pair's mail")
+		}
+	})
+}
+
 func TestAMachineThatCannotVouchForItselfIsKept(t *testing.T) {
 	t.Parallel()
 	for why, spoil := range map[string]func(r *rig.Rig, backup *vfs.MemFS){
