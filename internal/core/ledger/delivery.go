@@ -72,20 +72,19 @@ func (l *Ledger) forgetRepeat(m *Message) {
 // Expunged reports whether it is a tombstone that no view shows.
 func (m *Message) Expunged() bool { return m.Gone && len(m.Places) == 0 }
 
-// AllExpunged returns all of those.
-func (l *Ledger) AllExpunged() (tombstones []*Message) {
+// AllExpunged yields all of those, and keeps none in memory.
+func (l *Ledger) AllExpunged(yield func(*Message) bool) {
 	l.flushMessages()
 	var peek glance // a move waits for this scan, and most records are no tombstones
 	l.scan(l.key(MessageKey), 0, func(key, value []byte) bool {
 		ok := l.decode(key, value, &peek)
 		if ok && peek.fact.gone {
 			if m := l.decodeMessage(key, value); m.Expunged() {
-				tombstones = append(tombstones, m)
+				return yield(m)
 			}
 		}
 		return ok
 	})
-	return tombstones
 }
 
 // glance reads only whether a Message is Gone.

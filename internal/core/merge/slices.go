@@ -49,3 +49,20 @@ func (a *Account) PackSlices(room int) func(yield func(*Parcel, []mailbox.Conten
 		}
 	}
 }
+
+// InParts returns the parcel with only so many of its tombstones, and then the rest in parcels that change nothing else.
+// A copy that lacks those is sound: any Pack brings them again.
+func (p *Parcel) InParts(room int) (parts []*Parcel) {
+	part := *p
+	for left := p.Deleted; len(left) > 0 || parts == nil; {
+		n := min(len(left), room)
+		part.Deleted, left = left[:n], left[n:]
+		parts = append(parts, new(part))
+		part.Folders, part.Delivered, part.Former, part.Purges = slices.Clone(p.Folders), nil, nil, nil
+		for i := range part.Folders {
+			f := &part.Folders[i]
+			f.Delta, f.Arrived = mailbox.Delta{}, nil
+		}
+	}
+	return parts
+}

@@ -1,6 +1,7 @@
 package merge_test
 
 import (
+	"slices"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -39,5 +40,28 @@ func TestSlicesAreSmallAndAddUpToTheAccount(t *testing.T) {
 		if rest, bodies := old.Pack(moved.Outline()); more || len(bodies) > 0 || !rest.Matches(moved.Outline()) || moved.Ledger.Messages != 2*messages {
 			t.Errorf("with room for %d, the copy has %d messages, and lacks %d", room, moved.Ledger.Messages, len(bodies))
 		}
+	}
+}
+
+// Bug FL9.
+func TestTombstonesGoInParts(t *testing.T) {
+	const room, deleted = 2, 5
+	r := newRace(t)
+	for i := range byte(deleted + 1) {
+		r.deliver(r.a, 'a'+i, mailbox.Inbox)
+	}
+	for range deleted {
+		r.removeFirst(r.a, mailbox.Inbox)
+	}
+	moved := merge.Account{Ledger: ledger.Open(new(memkv.KV), 3000)}
+	moved.Vacate()
+	whole, _ := r.a.Pack(moved.Outline())
+	for i, part := range whole.InParts(room) {
+		if err := moved.Mirror(part); err != nil || len(part.Deleted) > room {
+			t.Fatalf("part %d has %d tombstones, and gives %v", i, len(part.Deleted), err)
+		}
+	}
+	if got := len(slices.Collect(moved.Ledger.AllExpunged)); got != deleted || moved.Ledger.Messages != 1 || !whole.Matches(moved.Outline()) {
+		t.Errorf("the copy has %d tombstones and %d messages", got, moved.Ledger.Messages)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -140,84 +139,6 @@ type deletion struct {
 }
 
 func deletionOf(m *ledger.Binned) deletion { return deletion{m.ID, m.Content} }
-
-// BinReader returns an account's deleted messages, each once, whichever side has them.
-type BinReader struct {
-	bins         *Bins
-	account      string
-	ours, theirs uint64
-	link         *replica.Link // on another, the peer may have another disk
-	seen         map[deletion]bool
-	lastPurge    any
-}
-
-// Reader returns one that is at the start.
-func (b *Bins) Reader(account string) *BinReader {
-	lastPurge, _ := b.lastPurge.Load(account)
-	return &BinReader{bins: b, account: account, seen: map[deletion]bool{}, lastPurge: lastPurge}
-}
-
-// Outdated reports whether a purge may have dropped some of what it has returned.
-func (r *BinReader) Outdated() bool {
-	now, _ := r.bins.lastPurge.Load(r.account)
-	return now != r.lastPurge
-}
-
-// Count returns how many it has returned in all.
-func (r *BinReader) Count() int64 { return int64(len(r.seen)) }
-
-// Kept returns this side's deleted messages. Those that it can't read name only their body.
-func (b *Bins) Kept(ctx context.Context, account string) (kept []ledger.Binned, _ error) {
-	err := eachPage(ctx, b.page, account, new(uint64), func(page []ledger.Binned) error {
-		absent, err := b.unsound(bodiesOfBinned(page))
-		sound := slices.DeleteFunc(page, func(m ledger.Binned) bool { return slices.Contains(absent, m.Content) })
-		kept = append(append(kept, sound...), naming(absent)...)
-		return err
-	})
-	return kept, err
-}
-
-// CompareBins returns those of all our deleted messages that either side of another pair lacks, and the bodies that only it keeps.
-func CompareBins(ours []ledger.Binned, theirs [2][]ledger.Binned) (lacking []ledger.Binned, surplus []mailbox.ContentID) {
-	has := [2]map[deletion]bool{{}, {}}
-	extra := map[mailbox.ContentID]bool{}
-	for side, kept := range theirs {
-		for _, m := range kept {
-			has[side][deletionOf(&m)], extra[m.Content] = true, true
-		}
-	}
-	for _, m := range ours {
-		delete(extra, m.Content)
-		if !has[0][deletionOf(&m)] || !has[1][deletionOf(&m)] {
-			lacking = append(lacking, m)
-		}
-	}
-	return lacking, slices.Collect(maps.Keys(extra))
-}
-
-// Read returns those that it has not returned before. With ErrApart it returns only this side's.
-func (r *BinReader) Read(ctx context.Context) (all []ledger.Binned, _ error) {
-	at := map[deletion]int{}
-	add := func(page []ledger.Binned) error {
-		for _, m := range page {
-			key := deletionOf(&m)
-			if i, again := at[key]; again && m.Supersedes(&all[i]) {
-				all[i] = m
-			} else if !r.seen[key] {
-				r.seen[key], at[key], all = true, len(all), append(all, m)
-			}
-		}
-		return nil
-	}
-	if l := r.bins.engine.Standing().Link; l != r.link {
-		r.link, r.theirs = l, 0
-	}
-	err := eachPage(ctx, r.bins.page, r.account, &r.ours, add)
-	if err == nil {
-		err = eachPage(ctx, r.bins.peerPage, r.account, &r.theirs, add)
-	}
-	return all, err
-}
 
 // Pin pins the bodies of deleted messages. No scrub looks after those, so it reads each, and fetches
 // from the peer any that is missing or damaged. The pin of one that neither side can supply is nil.
@@ -369,6 +290,10 @@ func (b *Bins) Adopt(ctx context.Context, account string, messages []ledger.Binn
 
 func (b *Bins) adopt(ctx context.Context, q binRequest) error {
 	c := b.newCopy(q.account)
+	c.only = make(map[deletion]bool, len(q.messages))
+	for _, m := range q.messages {
+		c.only[deletionOf(&m)] = true
+	}
 	if q.late {
 		c.unless = isTooLate
 	}

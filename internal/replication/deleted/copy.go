@@ -24,6 +24,7 @@ type binCopy struct {
 	ours, theirs uint64                                     // how far each bin has been read
 	unmatched    map[deletion][]uint64                      // the serials of ours that the other server has yet to name
 	unless       func(replica.Account, *ledger.Binned) bool // may be nil
+	only         map[deletion]bool                          // all that the other server will name, if that is known
 
 	// The other server names only what it deleted from this time on. earlier has the dates of the rest of ours.
 	from    int64
@@ -65,9 +66,11 @@ func (c *binCopy) store(messages []ledger.Binned) (err error) {
 func (c *binCopy) readOurs(a replica.Account) bool {
 	read := 0
 	a.Ledger.EachBinned(c.ours, func(m *ledger.Binned) bool {
-		if key := deletionOf(m); deletedBefore(m, c.from) {
+		switch key := deletionOf(m); {
+		case c.only != nil && !c.only[key]:
+		case deletedBefore(m, c.from):
 			c.earlier[key] = m.Date
-		} else {
+		default:
 			c.unmatched[key] = append(c.unmatched[key], m.Serial)
 		}
 		c.ours, read = m.Serial, read+1

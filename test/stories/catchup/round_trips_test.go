@@ -60,7 +60,7 @@ func (c crowd) expectAlone(side, kept, deleted int) {
 	c.Part()
 	c.each(func(account string) {
 		view, err := c.Look(side, account)
-		all, binErr := c.Sides[side].Bins().Kept(c.T.Context(), account)
+		all, _, binErr := c.Sides[side].Bins().Kept(c.T.Context(), account, 0, 100)
 		readable := 0
 		for _, m := range all {
 			if m.Size > 0 {

@@ -1,6 +1,7 @@
 package rebuild_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ func wantTombstones(r *rig.Rig, when string, want int) {
 	r.T.Helper()
 	for side, s := range r.Sides {
 		var got int
-		r.Must(s.Peek("u0", func(l *ledger.Ledger) { got = len(l.AllExpunged()) }))
+		r.Must(s.Peek("u0", func(l *ledger.Ledger) { got = len(slices.Collect(l.AllExpunged)) }))
 		if got != want {
 			r.T.Errorf("%s, side %d has %d tombstones, want %d", when, side, got, want)
 		}
