@@ -154,7 +154,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CY4](CY4-a-remembered-sort-left-out-promoted-mail.md) | fixed | a remembered SORT left out promoted mail |
 | [CY5](CY5-a-sound-copy-was-the-duplicate-of-lost-mail.md) | fixed | a sound copy was discarded as the duplicate of lost mail |
 | [CY6](CY6-ok-to-a-change-by-the-peers-old-uid.md) | fixed | a side says OK to a change by a promoted UID that only its peer showed |
-| [CY7](CY7-renaming-a-new-folder-apart-takes-memory-for-all-its-mail.md) | open | in an outage, renaming a large new folder takes memory for all its mail, and holds up the account |
+| [CY7](CY7-renaming-a-new-folder-apart-takes-memory-for-all-its-mail.md) | partly fixed | after an outage, merging a large new folder into its twin takes memory for all its mail, and holds up the account |
 | [CY8](CY8-mail-that-came-back-by-an-alias-was-forwarded-again.md) | fixed | mail that came back under another of the account's addresses was forwarded again |
 | [CY9](CY9-three-differences-from-pigeonhole.md) | fixed | three unlisted differences from Pigeonhole |
 | [CY10](CY10-after-a-crash-a-move-there-and-back-revived-mail.md) | fixed | after a crash, a move there and back revived deleted mail |
@@ -300,7 +300,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FL6](FL6-a-side-that-served-nobody-said-ready.md) | fixed | after a restore of etcd, a side that served nobody said that it was ready |
 | [FL7](FL7-mail-deleted-during-a-move-was-destroyed.md) | fixed | mail that was deleted during a move was destroyed |
 | [FL8](FL8-old-passwords-after-a-compaction.md) | fixed | after etcd's compaction, a restarted side obeyed old passwords for a second |
-| [FL9](FL9-a-move-held-a-whole-account-in-memory.md) | partly fixed | a move held all of an account's records in memory at once |
+| [FL9](FL9-a-move-held-a-whole-account-in-memory.md) | fixed | a move held all of an account's records in memory at once |
 | [FL10](FL10-rebalance-gave-a-new-pair-nothing.md) | fixed | if one pair kept a large domain, `rebalance` gave a new pair nothing |
 | [FL11](FL11-erase-missed-a-copy-after-a-restore.md) | fixed | after a restore of etcd, `account erase` missed the copy of a forgotten move |
 | [FL12](FL12-a-renamed-guest-on-another-pair.md) | fixed | a renamed guest on another pair was listed under their old name |
