@@ -209,6 +209,7 @@ func (a *Account) Begin(place Place, setting Setting) {
 // sit starts a session, or takes one up again for an account that was dropped from memory.
 func (a *Account) sit() {
 	a.session, a.exported = session{stream: stream{sent: a.Ledger.Stored, backlog: a.Ledger.Own}}, true
+	a.wanted = a.place.link != 0 && a.place.word.parted // the peer waits for our bid
 	if t := a.place.seat; t != nil && t.kept.spoken {
 		a.kept, a.wanted = t.kept, true
 		if a.idleIn == a.place.term+1 {

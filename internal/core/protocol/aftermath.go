@@ -6,8 +6,8 @@ package protocol
 
 // aftermath is what a side knows of a link that has ended. It lasts, and so do the seats, until the next begins or the side is alone.
 type aftermath struct {
-	link        uint64 // its id, or 0
-	peerThrough bool
+	link                 uint64 // its id, or 0
+	through, peerThrough bool
 }
 
 // keepAftermath comes just before the link is forgotten.
@@ -16,7 +16,7 @@ func (s *Side) keepAftermath() {
 		s.unseat()
 		return
 	}
-	s.after = aftermath{s.link.id, s.link.peerThrough}
+	s.after = aftermath{s.link.id, s.link.through, s.link.peerThrough}
 	for i := range s.tables {
 		s.tables[i].aside = nil
 	}
@@ -45,19 +45,28 @@ type word struct {
 	recent            bool
 	noticed, steering uint64
 	reached
+
+	// See solo.go for these.
+	use      use
+	joined   bool // neither side is still alone in the account
+	parted   bool
+	binding  uint64
+	soloFrom Moment
 }
 
 // wordOf needs the lock of t's table. t may be nil.
-func (s *Side) wordOf(t *seat, now Moment) word {
+func (s *Side) wordOf(name string, t *seat, now Moment) word {
 	from := s.after
 	if s.contact == linked {
-		from = aftermath{s.link.id, s.link.peerThrough}
+		from = aftermath{s.link.id, s.link.through, s.link.peerThrough}
 	}
 	if from.link == 0 {
 		return word{}
 	}
 	w := word{link: from.link, leased: now < s.held, told: from.peerThrough, recent: now < s.vouched+s.Lease}
+	w.use, w.joined, w.soloFrom = s.Interests.of(name), from.through && from.peerThrough, s.soloFrom()
 	if t != nil {
+		w.joined, w.parted, w.binding = w.joined && t.attempt == 0 || t.reached.settled, t.parted, t.late.binding(t, s.answered)
 		w.told = w.told && t.attempt == 0 || t.reached.settled
 		w.noticed, w.steering, w.reached = t.noticed, t.steering, t.reached
 	}
@@ -66,7 +75,7 @@ func (s *Side) wordOf(t *seat, now Moment) word {
 
 // recalls reports whether a call may go on with no link, as nothing that it sees can have changed on the peer.
 func (w *word) recalls(a *Account, c *Call) bool {
-	if a.place.link != 0 || !w.leased || !w.told || w.received < w.noticed || a.Ledger.Refilling {
+	if a.place.link != 0 || !w.leased || !w.told || w.received < w.noticed || a.Ledger.Refilling || !w.entitled(c) {
 		return false
 	}
 	return c.Need == ToLearn || c.Need == ToLook && a.clean() && !w.torn

@@ -54,5 +54,7 @@ func (c *Call) Notice() *Signal {
 	if c.stored {
 		return nil
 	}
-	return noticeFor(c)
+	notice := noticeFor(c)
+	notice.Late = c.isMail() // it has been answered for
+	return notice
 }

@@ -20,6 +20,7 @@ type table struct {
 	sync.Mutex
 	seated
 	together map[string]struct{} // see Side.alone
+	sessions map[string]int32    // see use.go
 	read     reading             // of the clocks, in passing
 	_        [64]byte            // keeps the next lock out of this one's cache line
 }
@@ -29,6 +30,7 @@ type seated struct {
 	seats  map[string]*seat
 	packed map[string]string // more seats; see rest.go
 	aside  map[string]*seat
+	uses   uses
 }
 
 // passing is what callers have noted since every table's lock was last taken. Whoever takes them next brings the Side up to date with it.

@@ -206,6 +206,8 @@ type Bid struct {
 	AfterSteering  uint64 // as in its ledger
 	// Cedes says that the sender has given up the lead already. See cede.go.
 	Cedes bool
+	// Parted says that the sender has gone solo, and so must lead.
+	Parted bool
 	// Slow says that the sender has a live mark, and that its disk is lagging. See slowreport.go.
 	Slow bool
 	// Takes says that the sender leads already, as the account is not on the receiver's roll. See roll.go.
@@ -231,6 +233,7 @@ func (b *Bid) Code(c *codec.Coder) {
 	codec.Int(c, 12, &b.Base)
 	codec.Bool(c, 15, &b.Cedes)
 	codec.Int(c, 70, &b.AfterSteering)
+	codec.Bool(c, 71, &b.Parted)
 	codec.Bool(c, 80, &b.Slow)
 	codec.Bool(c, 81, &b.Takes)
 	codec.Bool(c, 82, &b.Presumes)
@@ -307,6 +310,14 @@ const (
 	Echo                  // the sender has heard that the receiver's disk has got to Position
 )
 
+// More kinds about one account, for a peer that has Interests.
+const (
+	Interest Kind = iota + 20 // the sender's clients are about to use it
+	Heeded                    // answers that
+	Disuse                    // they no longer do
+	Part                      // the sender goes solo, and Attempt is over
+)
+
 // Signal is what a side says from memory. Signals have a connection of their own, and wait for no disk and no account.
 type Signal struct {
 	Kind Kind
@@ -325,6 +336,8 @@ type Signal struct {
 	Account                 string
 	Attempt, Term, Position uint64
 	AfterSteering           uint64 // in a notice: the sender's, as of Position
+	Late                    bool   // in a notice: it is of mail that waits for no receipt, and needs none
+	Unused                  bool   // in Heeded: it is a Disuse too
 	// Lodges says that a notice's answer will wait for a third machine. The driver fills that in, and takes it.
 	Lodges bool
 
@@ -353,5 +366,7 @@ func (s *Signal) Code(c *codec.Coder) {
 	codec.Bool(c, 60, &s.NamesDecision)
 	codec.Int(c, 61, &s.Taken)
 	codec.Int(c, 70, &s.AfterSteering)
+	codec.Bool(c, 71, &s.Late)
+	codec.Bool(c, 72, &s.Unused)
 	codec.Bool(c, 300, &s.Lodges)
 }

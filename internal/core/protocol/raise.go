@@ -39,7 +39,7 @@ func (a *Account) atLimit(c *Call) merge.AtLimit {
 	switch givesUp := c.overrun.givesUp; {
 	case c.Need != ToLook || !c.Marked():
 		return merge.Unseen
-	case a.place.link != 0, mayBeRaised && (givesUp == 0 || a.place.now < givesUp):
+	case a.place.link != 0, c.way == solo, mayBeRaised && (givesUp == 0 || a.place.now < givesUp):
 		return merge.Waits
 	}
 	return merge.StartsAgain
@@ -53,7 +53,7 @@ func (a *Account) overran(c *Call) bool {
 		return false
 	}
 	c.overrun.folder, c.overrun.sitting = folder, a.place.sitting
-	if a.place.link == 0 && c.overrun.givesUp == 0 {
+	if a.place.link == 0 && c.overrun.givesUp == 0 && c.way != solo {
 		c.overrun.givesUp = a.place.now + a.side.raiseTime()
 	}
 	a.askForRaises()

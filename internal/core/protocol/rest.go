@@ -53,4 +53,8 @@ func (t *seat) Code(c *codec.Coder) {
 	codec.Bool(c, 71, &t.reached.settled)
 	codec.Bool(c, 72, &t.reached.torn)
 	codec.Int(c, 73, &t.steering)
+	codec.Int(c, 74, &t.hinted)
+	codec.Int(c, 75, &t.late.before)
+	codec.Int(c, 76, &t.late.since)
+	codec.Bool(c, 77, &t.parted)
 }

@@ -31,6 +31,7 @@ type seat struct {
 	attempt  uint64
 	retry    Moment // if it is set aside, until when
 	together bool   // see Side.alone
+	parted   bool   // we have begun this attempt by going solo
 
 	heard, sent sequence // the peer's messages, and ours
 	// How much of our log has left, and how much of that the peer can take. The rest is behind a message that waits for our disk.
@@ -49,6 +50,8 @@ type seat struct {
 	noticed          uint64 // of the peer's log: what it may have answered its clients for
 	steering         uint64 // the last line of those that may steer mail
 	warned, receipts uint64 // of our log: what our notices have named, and what the peer has noted
+	hinted           uint64 // likewise, our late notices
+	late             lateNotices
 
 	facts, fresh uint64 // see Holding; as the peer last said
 	safe         uint64 // up to here it has said that it has every body too, the backlog's included
@@ -118,17 +121,26 @@ func (s *Side) seat(name string) *seat {
 
 // hearOfAccount reports whether the account's role has changed.
 func (s *Side) hearOfAccount(now Moment, g *Signal) bool {
+	if g.Kind == Interest || g.Kind == Heeded || g.Kind == Disuse {
+		return s.Interests.hear(now, g)
+	}
 	t := s.seat(g.Account)
 	switch {
 	case g.Kind == Notice: // it outlives terms and attempts
+		t.late.hear(t, g, now, s.answered)
 		t.noticed, t.steering = max(t.noticed, g.Position), max(t.steering, steeringUpTo(g.Position, g.AfterSteering))
-		s.link.send(&Signal{Kind: Receipt, Account: t.name, Position: g.Position})
+		if !g.Late {
+			s.link.send(&Signal{Kind: Receipt, Account: t.name, Position: g.Position})
+		}
 	case g.Kind == Receipt:
 		t.receipts = max(t.receipts, g.Position)
 		s.link.hearing.noteAnswer(now)
 	case g.Attempt < t.attempt:
 	case g.Kind == Aside:
 		s.setAside(t, g.Attempt+1).retry = now + s.asideTime()
+		return true
+	case g.Kind == Part:
+		s.reseat(t, g.Attempt+1)
 		return true
 	case g.Attempt > t.attempt: // its bid is on its way, so it has no role to give or take
 	case g.Kind == Hurry:
@@ -237,7 +249,11 @@ func (s *Side) Heard(id uint64, now Moment, m *Message) (due []*Message) {
 		return nil
 	}
 	t := s.seat(m.Account)
-	if m.Attempt > t.attempt { // the peer has set it aside and tried again, ahead of its signal
+	switch {
+	case m.Attempt <= t.attempt:
+	case m.Bid != nil && m.Bid.Parted: // it has overtaken its signal
+		t = s.reseat(t, m.Attempt)
+	default: // the peer has set it aside and tried again, ahead of its signal
 		t = s.setAside(t, m.Attempt)
 	}
 	if m.Overtakes() {
@@ -300,15 +316,20 @@ func (s *Side) SetAside(name string, now Moment) {
 }
 
 func (s *Side) setAside(old *seat, attempt uint64) *seat {
+	t := s.reseat(old, attempt)
+	s.timesAside.Add(1)
+	put(&s.tableOf(t.name).aside, t.name, t)
+	return t
+}
+
+// reseat ends a sitting, and begins the next.
+func (s *Side) reseat(old *seat, attempt uint64) *seat {
 	for i := range old.owed {
 		s.settle(&old.owed[i])
 	}
 	s.settle(&old.verdict)
 	t := &seat{name: old.name, attempt: attempt, together: old.together, warned: old.warned, receipts: old.receipts}
-	table := s.tableOf(t.name)
-	put(&table.seats, t.name, t)
-	s.timesAside.Add(1)
-	put(&table.aside, t.name, t)
+	put(&s.tableOf(t.name).seats, t.name, t)
 	return t
 }
 

@@ -127,15 +127,26 @@ func (s *Side) givesUp(c *Call, t *seat) Moment {
 }
 
 // spares reports whether a call waits for the peer no longer, as that is silent.
-func (s *Side) spares(c *Call, now Moment) bool { return c.isMail() && now >= s.silentFrom(now) }
+func (s *Side) spares(c *Call, now Moment) bool {
+	return (c.isMail() || !c.steers && s.hasSoleUse(c)) && now >= s.silentFrom(now)
+}
+
+// silenceHelps reports whether a call that Admit has turned away might go on if the peer were silent.
+func (p *Place) silenceHelps(c *Call) bool {
+	return c.delivers && !c.insists || c.showsOrChanges() && p.word.use.sole() && p.word.joined
+}
 
 // listenOut is the Side's, for a call that Admit has turned away.
 func (p *Place) listenOut(s *Side, c *Call) Moment {
-	if !c.delivers || c.insists {
+	if c.listens = p.silenceHelps(c); !c.listens {
 		return never
 	}
 	defer s.anyTable(p.now).lock().Unlock()
-	return s.listenOut(p.now)
+	again := s.listenOut(p.now)
+	if p.link == 0 && p.now < p.word.soloFrom {
+		return min(again, p.word.soloFrom)
+	}
+	return again
 }
 
 // noticeFor returns the notice of a call's changes.
@@ -146,13 +157,18 @@ func noticeFor(c *Call) *Signal {
 // steeringUpTo returns the last line that may steer mail, as a notice or a bid tells of that. An earlier release's doesn't.
 func steeringUpTo(position, afterSteering uint64) uint64 { return min(afterSteering-1, position) }
 
-// files reports whether a delivery may go by this side's records, though the peer can't be asked.
-// They must be no older than a lease, and the peer must not have told of a later script, name or right.
-func (p *Place) files(c *Call) bool {
-	if !c.delivers || c.Need != ToLearn || c.insists || !p.silent || p.word.received < p.word.steering {
-		return false
+// files reports whether a delivery may go by this side's records, though it lacks some of the peer's changes, or can't ask.
+// The peer must not have told of a later script, name or right. Its bid tells of those in its backlog, so the rest of that need not be waited for.
+func (p *Place) files(a *Account, c *Call) bool {
+	switch {
+	case !c.delivers || c.Need != ToLearn || c.insists:
+	case max(p.word.received, a.received) < p.word.steering:
+	case p.silent && p.word.told && p.word.recent:
+		return true
+	case p.leased && p.role != Unelected && !a.settled: // it waits a little, as it may be a retry
+		return c.began != 0 && p.now >= c.began+p.patience
 	}
-	return p.alone && !p.listening || p.word.told && p.word.recent
+	return false
 }
 
 // Insist keeps a delivery from going by records that may be old, as what it is about to do can't be undone.

@@ -9,21 +9,23 @@ package protocol
 
 // outlook is what all waiting calls depend on.
 type outlook struct {
-	contact            contact
-	link               uint64
-	alone, peerThrough bool
-	roll               uint32
+	contact                     contact
+	link                        uint64
+	alone, through, peerThrough bool
+	roll                        uint32
 }
 
 func (s *Side) outlook() outlook {
-	return outlook{s.contact, s.link.id, s.alone, s.link.peerThrough, s.link.roll.end}
+	return outlook{s.contact, s.link.id, s.alone, s.link.through, s.link.peerThrough, s.link.roll.end}
 }
 
 // LookAgain returns when a call that Admit has turned away must ask again, unless it is woken before. That may be never.
 func (c *Call) LookAgain() Moment { return c.again }
 
 // Wakes reports, at the end of a step, whether a call that Admit has turned away must ask again now.
-func (a *Account) Wakes(c *Call) bool { return a.way(c) != waiting || a.nextLook(c) < c.again }
+func (a *Account) Wakes(c *Call) bool {
+	return a.way(c) != waiting || a.nextLook(c) < c.again || !c.listens && a.place.silenceHelps(c)
+}
 
 // nextLook returns the earliest moment at which time alone could admit a call, or give press something to do.
 func (a *Account) nextLook(c *Call) Moment {
@@ -37,7 +39,9 @@ func (a *Account) nextLook(c *Call) Moment {
 		return p.free
 	case p.aside:
 		return p.retry
-	case !p.leased:
+	case !p.word.entitled(c) && p.word.use.ours < awaited: // it has been given up
+		return p.now
+	case !p.leased, !p.word.entitled(c):
 		return never
 	case (!a.urgent || a.mustTellClientWaits(c)) && !a.wayOnLink(c).needsNoJoin(): // a new sitting, which has yet to hear that a client waits
 		return p.now

@@ -150,6 +150,8 @@ func (r *request) look(name string, cache *judge.Cache) (view *judge.View, err e
 	view.Stored = r.stored()
 	r.log("%s: SHOWS %v alone=%v marked=%v cached=%v", r.acc.name, view, view.Alone, view.Marked, cache != nil)
 	switch {
+	case view.Marked && !view.Alone && peerSilent(r.server):
+		r.w.stats["reads_beside_a_silent_peer"]++
 	case view.Alone:
 		r.w.stats["alone_reads"]++
 	case view.Marked:

@@ -21,7 +21,7 @@ type ackedChange struct {
 	birth    uint32 // a machine that is admitted gets a new one, and hands over only its mail
 	at       time.Duration
 	steers   uint64 // its last line about a script, a name or a right, or 0
-	unwarned bool   // it is mail which the silent peer may lack for a lease
+	unwarned bool   // it is new mail, or steers none, and the silent peer may lack it for a lease
 }
 
 // toldOf is the last notice that a side has had.
@@ -35,7 +35,7 @@ type toldOf struct {
 func (r *request) noteAcked(c *protocol.Call) {
 	if r.wrote.Seq != 0 {
 		r.acc.acked[r.side] = append(r.acc.acked[r.side],
-			ackedChange{r.wrote, r.of, r.birth, r.w.now, r.steers, c.Need == protocol.ToDeliver && peerSilent(r.server)})
+			ackedChange{r.wrote, r.of, r.birth, r.w.now, r.steers, (c.Need == protocol.ToDeliver || r.steers == 0) && peerSilent(r.server)})
 	}
 }
 
@@ -76,7 +76,8 @@ func (r *request) watchFiling() func(a *protocol.Account, seq uint64, retry bool
 				r.w.fail(Uninformed, "%s: without line %d, of which it had notice", r.acc.name, ch.Seq)
 			case link == 0 || link != a.Link():
 			case ch.unwarned && recent:
-			case peerSilent(r.server) && (recent || alone || !steers):
+			case !steers && !a.Settled(): // mail goes ahead of a backlog that has no script, name or right in it
+			case peerSilent(r.server) && (recent || !steers):
 			default:
 				r.w.fail(Uninformed, "%s: without line %d, which the linked peer had acknowledged", r.acc.name, ch.Seq)
 			}

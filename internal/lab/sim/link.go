@@ -223,6 +223,7 @@ func (s *server) tendLink() {
 	if s.caughtUp() && s.disk.SelfSufficient() {
 		s.MayCopyOnly(e.id, s.moment())
 	}
+	giveUpInterests(s)
 	s.pullBodies()
 }
 
@@ -314,7 +315,8 @@ func (s *server) receive(f frame) {
 
 var signalNames = map[protocol.Kind]string{protocol.Notice: "notices", protocol.Receipt: "receipts",
 	protocol.Take: "requests_for_the_lead", protocol.Yield: "hand_overs", protocol.Aside: "accounts_set_aside",
-	protocol.Hurry: "late_bids", protocol.Cede: "leads_ceded", protocol.Echo: "echoes"}
+	protocol.Hurry: "late_bids", protocol.Cede: "leads_ceded", protocol.Echo: "echoes",
+	protocol.Interest: "interests", protocol.Heeded: "interests_heeded", protocol.Disuse: "interests_given_up", protocol.Part: "partings"}
 
 func (s *server) take(acc *account, m *protocol.Message) {
 	s.log("%s hears %v", acc.name, said{m})
@@ -370,6 +372,9 @@ func (s *server) meet(theirs protocol.Hello) {
 	s.sync()
 	if s.disk.SelfSufficient() {
 		s.MayCopyOnly(e.id, s.moment())
+	}
+	if s.w.hasInterests() {
+		s.Interests.Declare(e.id, s.moment(), s.side)
 	}
 	s.Met(e.id, s.moment(), reborn)
 }

@@ -43,6 +43,9 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 	if err == nil && seed%10 == 5 {
 		err = runTidying(seed, trace, w.stats)
 	}
+	if err == nil && seed%3 == 0 {
+		err = runFailovers(seed, trace, w.stats)
+	}
 	if err == nil {
 		err = runWithStandIns(seed, trace, w.stats)
 	}
@@ -115,10 +118,12 @@ func runImport(seed uint64, trace io.Writer, stats Stats) error {
 // that rare combinations of the rest get their turn ("swarm testing").
 type storm struct {
 	*world
-	folders  []string
-	events   []func()
-	resumed  bool
-	storming pace // the world's, until the faults end
+	folders []string
+	events  []func()
+	// usersSide returns the side that an account's next client comes to.
+	usersSide func(*account) *server
+	resumed   bool
+	storming  pace // the world's, until the faults end
 }
 
 func newStorm(w *world) *storm {
@@ -132,6 +137,7 @@ func newStorm(w *world) *storm {
 		bodyLag: pick(w, []float64{0, 0.5, 0.97}),
 	}
 	st := &storm{world: w, storming: w.pace}
+	st.usersSide = func(*account) *server { return st.server() }
 	st.folders = pick(w, [][]string{{"INBOX"}, {"INBOX", "Trash"}, {"INBOX", "X", "Y"}, {"X", "Y"}, {"INBOX", "Trash", "X", "Y", "X/Z", "X (conflict)"}})
 	harsh := pick(w, []int{1, 1, 2, 4})
 	for _, kind := range []struct {
@@ -225,7 +231,7 @@ func (st *storm) attempt(acc *account, l letter) {
 func (st *storm) read() {
 	acc := st.account()
 	st.spawn(func(t *task) {
-		if se, err := t.selectFolder(st.server(), acc, st.folder(), nil); err == nil && len(se.Entries) > 0 {
+		if se, err := t.selectFolder(st.usersSide(acc), acc, st.folder(), nil); err == nil && len(se.Entries) > 0 {
 			acc.sessions = append(acc.sessions[max(0, len(acc.sessions)-5):], se)
 			t.fetch(se, acc, pick(st.world, se.Entries))
 		}
@@ -253,7 +259,7 @@ func (st *storm) roam() {
 	if r := pick(st.world, acc.roamers); !r.busy {
 		r.busy = true
 		st.spawn(func(t *task) {
-			_, _ = t.selectFolder(st.server(), acc, name, r.cache(name)) // it will try again
+			_, _ = t.selectFolder(st.usersSide(acc), acc, name, r.cache(name)) // it will try again
 			r.busy = false
 		})
 	}

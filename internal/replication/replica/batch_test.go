@@ -73,6 +73,8 @@ func TestAVerdictThatWaitsForABatchCostsAClientNoRoundTrip(t *testing.T) {
 	rig.Story(t, func(r *rig.Rig) {
 		account := rig.AccountAt(rig.A)
 		resume := stopAJoin(r, 1, account)
+		defer r.Sides[rig.B].Open(account).Close() // a new session's interest takes a round trip of its own
+		time.Sleep(3 * leg)
 		wantNoMailYet(r, account)
 		lookWithin(r, leg, rig.B, account)
 		resume()

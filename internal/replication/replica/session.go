@@ -24,6 +24,7 @@ type Session struct {
 // OpenSession opens an account for its owner or, unless that is nil, for a guest.
 func (r Inside) OpenSession(name string, guest *mailbox.Guest) *Session {
 	h := &Session{a: r.acquire(name), guest: guest, changed: make(chan struct{}, 1)}
+	r.side.Interests.Opened(name)
 	h.a.mu.Lock()
 	defer h.a.mu.Unlock()
 	if h.a.watchers == nil {
@@ -39,6 +40,7 @@ func (h *Session) Close() {
 		h.a.mu.Lock()
 		delete(h.a.watchers, h)
 		h.a.mu.Unlock()
+		h.a.r.side.Interests.Closed(h.a.name)
 		h.a.release()
 	})
 }

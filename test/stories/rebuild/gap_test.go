@@ -421,9 +421,9 @@ func TestAHandOverAfterALostDiskRevivesAndDoublesNothing(t *testing.T) {
 				r.Part()
 				h := r.Sides[b].Open("u0")
 				for _, name := range []string{"deleted", "kept"} {
-					body, err := r.Sides[b].Receive(t.Context(), strings.NewReader(name+"\n"))
+					body, err := r.Sides[b].Receive(r.T.Context(), strings.NewReader(name+"\n"))
 					r.Must(err)
-					_, err = h.Append(t.Context(), mailbox.Inbox, mailbox.Quota{}, backend.NewMessage{Body: body})
+					_, err = h.Append(r.T.Context(), mailbox.Inbox, mailbox.Quota{}, backend.NewMessage{Body: body})
 					body.Release()
 					r.Must(err)
 				}

@@ -148,7 +148,7 @@ func TestAMoveThatWasLostLongAgoRevivesNothingAtALaterLoss(t *testing.T) {
 		r.Start(b)
 		r.Wire.Repair()
 		r.Settle()
-		if _, messages, err := rig.ReadFolder(t.Context(), r.Sides[a].Node, "u0", "Sent"); err != nil || len(messages) > 0 {
+		if _, messages, err := rig.ReadFolder(r.T.Context(), r.Sides[a].Node, "u0", "Sent"); err != nil || len(messages) > 0 {
 			t.Errorf("the deleted message is back (%v)", err)
 		}
 	})
