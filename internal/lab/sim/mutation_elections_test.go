@@ -19,7 +19,7 @@ func init() {
 	seen("roll: waiting for its pages", judge.Lost, roll, "hash < r.end && !found", "r.end > 0 && !found")
 	seen("roll: a notice voiding it", judge.Lost, roll, " && p.noticed == 0", " && (p.noticed == 0 || !p.peerThrough)")
 	seen("roll: a glance finding new mail", judge.Lost, "core/merge/glance.go", " || len(a.pending(f)) > 0", "")
-	seen("roll: a taken lead winning", Stuck, "core/protocol/place.go", "case b.Takes:", "case false:")
+	seen("roll: a taken lead winning", Stuck, "core/protocol/place.go", "case b.Takes, b.Parted:", "case b.Parted:")
 	rare("taking only what is on our own roll", "TestASideTakesTheLeadOnlyOfWhatThePeerHasNotChanged", roll, "l.queue != nil && l.queue.has(t.name)", "true")
 	rare("taking nothing from a side that is alone", "TestASideTakesTheLeadOnlyOfWhatThePeerHasNotChanged", roll, " && (ours.Alone || !l.roll.alone)", "")
 	rare("no glance before a jump", "TestAGlanceShowsOnlyWhatNeedsNoNewMark", glance, "plain && jumped", "plain && (jumped || true)")

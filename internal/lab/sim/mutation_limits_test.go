@@ -12,7 +12,7 @@ func init() {
 	}
 	seen("a new UIDVALIDITY at the limit", judge.Backwards, raise, "return merge.StartsAgain", "return merge.Unseen")
 	seen("a leader's wait at the limit", judge.Backwards, raise, "case c.Need != ToLook || !c.Marked():", "case c.Need != ToLook || !c.Alone():")
-	seen("no new UIDVALIDITY on a link", judge.NewValidity, raise, "case a.place.link != 0, mayBeRaised", "case a.place.link == 0 && mayBeRaised")
+	seen("no new UIDVALIDITY on a link", judge.NewValidity, raise, "case a.place.link != 0, c.way == solo, mayBeRaised", "case a.place.link == 0 && mayBeRaised")
 	seen("counting only stored limits", judge.Backwards, limit, "stored := f.Reach.Stored.Max(", "stored := f.Bounds.Max(")
 	seen("a follower's own raise not counting as stored", judge.Backwards, "core/merge/verdict.go", "stored.folders[i].bounds = mailbox.Bounds{}", "_ = i")
 	seen("a limit for a view that has been sent", judge.Backwards, limit, "f.Reach = ledger.Reach{Known: f.Next}", "")
