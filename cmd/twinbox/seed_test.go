@@ -16,6 +16,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/ops/seed"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/support/client"
@@ -31,15 +32,18 @@ func seedPair(t *testing.T, letters int) *spreadPair {
 	return p
 }
 
-// loseB leaves side b its configuration, with some new volumes, and its witness if only its disks are lost.
-func (p *spreadPair) loseB(witnessToo bool, volumes ...string) {
+// loseB leaves side b only its configuration, with some new volumes.
+func (p *spreadPair) loseB(volumes ...string) {
 	p.stop()
-	must.Succeed(p.t, p.B.Wipe())
 	for _, file := range must.Get(filepath.Glob(p.B.Witness + "*"))(p.t) {
-		if witnessToo {
-			must.Succeed(p.t, os.RemoveAll(file))
-		}
+		must.Succeed(p.t, os.RemoveAll(file))
 	}
+	p.emptyB(volumes...)
+}
+
+// emptyB is for new disks, beside the old witness.
+func (p *spreadPair) emptyB(volumes ...string) {
+	must.Succeed(p.t, p.B.Wipe())
 	for _, name := range volumes {
 		must.Succeed(p.t, os.RemoveAll(p.path(name)))
 	}
@@ -124,7 +128,7 @@ func (p *spreadPair) wantSeated(fetched int) {
 
 func TestASeededMachineIsRebuiltWithLittleButRecords(t *testing.T) {
 	p := seedPair(t, 8)
-	p.loseB(true, "one", "two")
+	p.loseB("one", "two")
 	expect(t, p.B, "seed", 0, "The seed has side a's mail as of")
 	if len(p.seeded("one")) == 0 || len(p.seeded("two")) == 0 || len(p.seeded("data")) > 0 {
 		t.Errorf("the volumes have %v and %v, and the data folder %v", p.seeded("one"), p.seeded("two"), p.seeded("data"))
@@ -143,9 +147,14 @@ func TestASeededMachineIsRebuiltWithLittleButRecords(t *testing.T) {
 
 func TestNewDisksBesideAnOldWitnessAreSeeded(t *testing.T) {
 	p := newSpreadPair(t, "one", "two")
-	p.loseB(false, "one", "two", "three")
+	p.awaitSafe()
+	pairtest.Part(t, p.Pair)
+	p.send() // which only the witness and the stand-in beside it will know of
+	p.B.Kill()
+	p.emptyB("one", "two", "three")
+	p.Wire.Heal()
 	expect(t, p.B, "seed --seat", 0)
-	p.wantSeated(0)
+	p.wantSeated(2) // that letter, there and back
 }
 
 func TestASeedTakesMailFromAllOfTheSurvivorsVolumes(t *testing.T) {
@@ -165,7 +174,7 @@ func TestASeedTakesMailFromAllOfTheSurvivorsVolumes(t *testing.T) {
 func TestASeedGoesOnAfterEitherEndIsKilled(t *testing.T) {
 	const letters = 24
 	p := seedPair(t, letters)
-	p.loseB(true)
+	p.loseB()
 	has := func(files int) func(seed.Progress) bool {
 		return func(seed.Progress) bool { return len(p.seeded("data")) >= files }
 	}
@@ -196,7 +205,7 @@ func TestASeedGoesOnAfterEitherEndIsKilled(t *testing.T) {
 func TestHalfASeedIsSeatedToo(t *testing.T) {
 	const letters = 16
 	p := seedPair(t, letters)
-	p.loseB(true)
+	p.loseB()
 	expect(t, p.B, "seed", 0)
 	for _, file := range p.largest(5) {
 		must.Succeed(t, os.Remove(file))
@@ -254,7 +263,7 @@ func (p *spreadPair) letterOnA() (path string) {
 
 func TestASeedTakesNoDamagedBodyForACopy(t *testing.T) {
 	p := seedPair(t, 3)
-	p.loseB(true)
+	p.loseB()
 	victim := p.letterOnA()
 	flip := func() {
 		text := must.Get(os.ReadFile(victim))(t)
@@ -271,7 +280,7 @@ func TestASeedTakesNoDamagedBodyForACopy(t *testing.T) {
 
 func TestMailThatIsPurgedDuringASeedLeavesTheNewDisk(t *testing.T) {
 	p := seedPair(t, 3)
-	p.loseB(true)
+	p.loseB()
 	expect(t, p.B, "seed", 0)
 	awaitStatus(t, p.A, "side a is alone", func(s status.Pair) bool { return !s.Sides[0].Linked })
 	expect(t, p.A, "declare-gone --yes", 0)
@@ -284,7 +293,7 @@ func TestMailThatIsPurgedDuringASeedLeavesTheNewDisk(t *testing.T) {
 
 func TestTheSurvivorCollectsDuringASeedWhichThenTakesAnotherPass(t *testing.T) {
 	p := seedPair(t, 20)
-	p.loseB(true)
+	p.loseB()
 	awaitStatus(t, p.A, "side a is alone", func(s status.Pair) bool { return !s.Sides[0].Linked })
 	expect(t, p.A, "declare-gone --yes", 0)
 	s := p.seeding("--rate", "8MB")
@@ -303,7 +312,7 @@ func TestTheSurvivorCollectsDuringASeedWhichThenTakesAnotherPass(t *testing.T) {
 
 func TestASeedEndsThoughTheSurvivorHasLostAFile(t *testing.T) {
 	p := seedPair(t, 3)
-	p.loseB(true)
+	p.loseB()
 	must.Succeed(t, os.Remove(p.letterOnA()))
 	expect(t, p.B, "seed", 0, "The seed has")
 	if got := len(p.largest(3)); got != 2 {
@@ -315,7 +324,7 @@ func TestDeletedMailDoesNotCrossAgainAfterASeed(t *testing.T) {
 	p := seedPair(t, 3)
 	expect(t, p.A, fmt.Sprintf("mail expunge %s --folder * --subject large", pair.User(0)), 0)
 	p.sent = 0
-	p.loseB(true)
+	p.loseB()
 	expect(t, p.B, "seed", 0)
 	p.wantSeated(0)
 	p.awaitB("it keeps the deleted mail", func(b status.Side) bool { return b.Deleted.Messages == 3 })
@@ -333,7 +342,7 @@ func (p *spreadPair) restoreAsA(code int, says string) {
 
 func TestASeedIsRestoredIfTheSurvivorIsLostToo(t *testing.T) {
 	p := seedPair(t, 5)
-	p.loseB(true, "one", "two")
+	p.loseB("one", "two")
 	expect(t, p.B, "seed --seat", 0)
 	p.restoreAsA(0, "It has the mail as of")
 	if got := inbox(p.A.IMAP, pair.User(0), pair.Password); got != p.sent {
@@ -344,7 +353,7 @@ func TestASeedIsRestoredIfTheSurvivorIsLostToo(t *testing.T) {
 
 func TestASeedBecomesTheLostSurvivorWhereItLies(t *testing.T) {
 	p := seedPair(t, 5)
-	p.loseB(true, "one", "two")
+	p.loseB("one", "two")
 	expect(t, p.B, "seed", 0)
 	p.A.Kill()
 	expect(t, p.B, "restore server "+p.path("data/seed"), 1, "is a backup of side a, and this server is side b")
@@ -360,7 +369,7 @@ func TestASeedBecomesTheLostSurvivorWhereItLies(t *testing.T) {
 
 func TestHalfASeedIsRestoredAndSaysSo(t *testing.T) {
 	p := seedPair(t, 16)
-	p.loseB(true)
+	p.loseB()
 	s := p.seeding("--rate", "4MB")
 	s.until("it has some files", func(seed.Progress) bool { return len(p.largest(2)) == 2 })
 	s.kill()
@@ -377,7 +386,7 @@ func TestHalfASeedIsRestoredAndSaysSo(t *testing.T) {
 
 func TestASeedIsKeptIfAnEmptyPeerIsAllThatItMeets(t *testing.T) {
 	p := seedPair(t, 2)
-	p.loseB(true)
+	p.loseB()
 	expect(t, p.B, "seed", 0)
 	p.A.Kill()
 	must.Succeed(t, errors.Join(p.A.Wipe(), os.Remove(p.A.Witness), p.Start(t.Context())))
@@ -392,7 +401,7 @@ func TestASeedIsKeptIfAnEmptyPeerIsAllThatItMeets(t *testing.T) {
 
 func TestASeedNeedsThePairsKey(t *testing.T) {
 	p := seedPair(t, 1)
-	p.loseB(true)
+	p.loseB()
 	other := filepath.Join(t.TempDir(), "key")
 	must.Succeed(t, os.WriteFile(other, []byte(strings.Repeat("another key ", 4)), 0o600))
 	must.Succeed(t, p.B.Configure(fmt.Sprintf("peer.key_file = %q", other)))

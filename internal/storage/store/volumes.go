@@ -80,14 +80,14 @@ func (s *Store) takeVolumes(seen *protocol.Witness) error {
 // orphansBodies reports whether the volumes may have bodies that only an earlier data folder names.
 func (s *Store) orphansBodies(seen *protocol.Witness, lacksOwn, restored bool) bool {
 	switch {
-	case !s.volumes.HaveMail(), restored && s.volumes.StampedOnce(), isSeated(s): // the restore, or the seed, found them blank
+	case !s.volumes.HaveMail(), restored && s.volumes.StampedOnce(): // the restore found them blank
 		return false
 	case seen == nil:
 		return s.reindexed
 	case seen.KeepsBodies:
 		return lacksOwn || s.reindexed || restored
 	}
-	return lacksOwn && seen.Unsent > 0
+	return lacksOwn && seen.Unsent > 0 && !isSeated(s)
 }
 
 func (s *Store) stampVolumes() error { return s.volumes.Stamp(new(s.Disk()).NamedPair()) }
