@@ -36,11 +36,12 @@ The price: a new machine, and a disk that is older than the record, wait for etc
 
 With those mended, 20,000 seeds of the first world and 3,000 of the second pass. Reading the manual found one more: a restore drill's spares have no directory, and their backup has the record. A server that is in no fleet now forgets it.
 
-`test/record` has the review's stories on real servers, etcd and a router, with a ledger.
+`test/record` has the review's stories on real servers, etcd and a router, with a ledger. It leaves out those of the physical move, which was given up, of going back to a former machine, and `bodies`, which is about hand-overs. In one log, with a lease of 1 s, a new machine was seated and linked 1.2 s after its start; nearly all of that is the pause between meetings.
 
 ## What it doesn't do
 - Two former machines that both can't reach etcd, and were never told, can still link with each other. That takes `--force`, or clones.
 - A former machine that can reach neither etcd nor the pair serves on, as any side that is cut off. Routers send it nobody.
+- A clone of a seated machine, witness and all, is seated too. If it reaches etcd and meets an empty machine, it can unseat the real peer. A drill must leave the directory out, as before.
 - A router whose copy is old still uses the old addresses. After a restore its copy is old until the write-back.
 - A thief of a pair's etcd credential can rewrite that pair's record, and so stop its sides. It could already replace the pair's public keys.
 
