@@ -37,6 +37,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | --- | --- |
 | [Old disks](old-disks.md) | A server that comes back empty or out of date, and when a tombstone may go. **Partly superseded by** [Tombstones for a time](tombstones-for-a-time.md). |
 | [Empty and replaced](empty-and-replaced.md) | Unmounted disks, a replaced machine that boots again, and a rebuild that renumbers nothing. |
+| [Seeds](seeds.md) | Copying before joining: why it uses the link's port, who checks the bytes, and what seating keeps. |
 | [Measuring a rebuild](measuring-a-rebuild.md) | The rebuild of an aged store as a row of `bench old`, and what it doesn't measure yet. |
 | [Rebuilding from a snapshot](snapshots.md) | Why it is gathered in memory and installed in one step, pinning by a count, tables instead of the log, and each one's gain. |
 | [Shelves](shelves.md) | Why a rebuild rewrote its metadata seven times, and the fresh keys that bring that to two. |
