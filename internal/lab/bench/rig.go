@@ -129,6 +129,11 @@ func (r *rig) crashes() (err error) {
 
 // start starts whichever sides are down, and waits for them.
 func (r *rig) start(ctx context.Context) error {
+	if r.pair != nil && r.pair.StandIn != nil {
+		if err := r.pair.StandIn.Start(ctx); err != nil {
+			return err
+		}
+	}
 	for _, s := range r.servers() {
 		if !s.Running() {
 			if err := errors.Join(s.Err(), s.Start()); err != nil {
