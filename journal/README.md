@@ -65,6 +65,8 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [The link](link.md) | The transport between the sides, and how soon it comes back. |
 | [Tagged fields](tagged-fields.md) | Protobuf on the link and the disk, and a version that the sides negotiate. |
 | [Leases](leases.md) | Bounding a client's wait, whatever is wrong with the peer. **Partly superseded by** [The second design](second-design.md). |
+| [Deliveries wait for no lease](deliveries-wait-for-no-lease.md) | Keeping the lease through a reset, telling a silent peer from a slow one, and what filing really depends on. |
+| [Who uses an account](who-uses-an-account.md) | Users who keep to one side don't wait for its peer, and a model of what that does to promotions. |
 | [Three clocks](three-clocks.md) | A lease that is held ends by any clock, at 155 ns a check. |
 | [Two silences](two-silences.md) | One limit for two stalls in a row, against a shorter lease. |
 | [Listening after a pause](listening-after-a-pause.md) | Why an old silence proves nothing, and how a starved side still serves. |
