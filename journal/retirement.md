@@ -45,6 +45,9 @@ Three processes on four busy cores, a round trip of 20 ms, a lease of 4 s, and a
 
 The simulator plays retirements with crashes of either side, tight limits, a registrar and stand-ins, and notices each of eight rules being taken out.
 
+Of 4,000 seeds of that world, one fails, and is not cured: 1068, with `tombstones were not pruned`. No mail or number is wrong. Two pinned deliveries stop counting as deliveries in the simulator's own move between pairs, whose first pass is an empty state from the middle of its previous move. They are deleted later, and the judge sees no cause for their pins.
+That move follows a plain loss of a disk. Taking no first pass from a vacated account changed nothing, so it is not known whether a real move can do this.
+
 ## Wrong guesses
 - That the visitor's witness always has the last position that the peer has heard. It is synced once a second, so after a power cut only the disk has, and the word was never taken. Either now counts.
 - That a declaration's jump would show in the simulator. Its act looked at the folders only after the declaration, and that mutation survived.
