@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -21,9 +22,8 @@ type Account struct {
 	step
 	session
 	// exported says that our views may have been sent since the mark last rose.
-	exported bool
-	// markedApart says that it last rose with no link, and that we have made no bid since.
-	markedApart bool
+	exported    bool
+	markedApart markedApart
 	// durable is how much of our own log is, and unsynced the commits beyond that.
 	durable  uint64
 	unsynced []commit
@@ -208,6 +208,9 @@ func (a *Account) Begin(place Place, setting Setting) {
 
 // sit starts a session, or takes one up again for an account that was dropped from memory.
 func (a *Account) sit() {
+	if a.markedApart.until != math.MaxUint64 {
+		a.markedApart = markedApart{}
+	}
 	a.session, a.exported = session{stream: stream{sent: a.Ledger.Stored, backlog: a.Ledger.Own}}, true
 	a.wanted = a.place.link != 0 && a.place.word.parted // the peer waits for our bid
 	if t := a.place.seat; t != nil && t.kept.spoken {

@@ -121,6 +121,37 @@ func TestASideTakesTheLeadOnlyOfWhatThePeerHasNotChanged(t *testing.T) {
 }
 
 func TestAGlanceShowsOnlyWhatNeedsNoNewMark(t *testing.T) {
+	testGlances(t, false)
+	testGlances(t, true)
+}
+
+// The catch-up's join takes a bid, a verdict and their two answers. A follower that owes a jump has something to report after all.
+func TestAJoinByTheRollTakesOneRoundTripUnlessThereIsAReport(t *testing.T) {
+	for _, jumps := range []bool{false, true} {
+		pair, follower, leader := unelected(false)
+		leader.Broken(leader.id, leader.now)
+		leader.deliver(mailbox.ID{1})
+		connect(pair)
+		callRolls(t, pair)
+		if jumps {
+			follower.step(func() { follower.account.Rules.Audit(); follower.account.began = follower.account.progress() })
+		}
+		trips, messages := 0, 0
+		for sent := leader.catchUp(); !leader.account.Settled() && trips < 5; trips++ {
+			answers := follower.receivesAll(sent)
+			messages += len(sent) + len(answers)
+			if follower.account.Settled() != (trips > 0 || !jumps) {
+				t.Errorf("jumps %v: after %d round trips, that the follower has a verdict is %v", jumps, trips, follower.account.Settled())
+			}
+			sent = leader.receivesAll(answers)
+		}
+		if jumps && trips != 2 || !jumps && (trips != 1 || messages != 4) {
+			t.Errorf("jumps %v: it took %d round trips, and %d messages", jumps, trips, messages)
+		}
+	}
+}
+
+func testGlances(t *testing.T, hasBid bool) {
 	for name, c := range map[string]struct {
 		then    func(s *server)
 		folder  string
@@ -142,9 +173,12 @@ func TestAGlanceShowsOnlyWhatNeedsNoNewMark(t *testing.T) {
 		}
 		connect(pair)
 		callRolls(t, pair)
+		if hasBid {
+			s.catchUp()
+		}
 		mark := s.account.Ledger.Mark
 		if admitted, sent := s.looks(c.folder); admitted != c.glances || (len(sent) == 0) != c.glances || s.account.Ledger.Mark != mark {
-			t.Errorf("%s: admitted %v, with %d messages", name, admitted, len(sent))
+			t.Errorf("%s, after its bid %v: admitted %v, with %d messages", name, hasBid, admitted, len(sent))
 		}
 	}
 }

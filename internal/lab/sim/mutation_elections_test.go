@@ -5,6 +5,7 @@ import "twinbox.dev/twinbox/internal/lab/sim/judge"
 // The rules by which a side's clients go on before an account has joined. See journal/one-election.md.
 func init() {
 	const slow, roll, glance = "core/protocol/slowreport.go", "core/protocol/roll.go", "core/protocol/glance.go"
+	const presume = "core/protocol/presume.go"
 	seen := func(rule string, caughtBy judge.Promise, file, old, new string) {
 		row := mutations[0]
 		row.rule, row.caughtBy, row.edits = rule, caughtBy, []edit{{file, old, new}}
@@ -22,7 +23,10 @@ func init() {
 	seen("roll: a taken lead winning", Stuck, "core/protocol/place.go", "case b.Takes, b.Parted:", "case b.Parted:")
 	rare("taking only what is on our own roll", "TestASideTakesTheLeadOnlyOfWhatThePeerHasNotChanged", roll, "l.queue != nil && l.queue.has(t.name)", "true")
 	rare("taking nothing from a side that is alone", "TestASideTakesTheLeadOnlyOfWhatThePeerHasNotChanged", roll, " && (ours.Alone || !l.roll.alone)", "")
+	rare("reporting in spite of a presumption", "TestAJoinByTheRollTakesOneRoundTripUnlessThereIsAReport", presume, "len(l.Touched) == 0 && ", "")
+	rare("passing over a presumed verdict", "TestAJoinByTheRollTakesOneRoundTripUnlessThereIsAReport", presume, "m.Verdict = nil", "")
 	rare("no glance before a jump", "TestAGlanceShowsOnlyWhatNeedsNoNewMark", glance, "plain && jumped", "plain && (jumped || true)")
-	rare("a glance only under a mark that has not left", "TestAGlanceShowsOnlyWhatNeedsNoNewMark", "core/protocol/account.go", "exported: true}", "exported: true, markedApart: true}")
+	rare("a glance only under a mark that has not left", "TestAGlanceShowsOnlyWhatNeedsNoNewMark", "core/protocol/account.go", "exported: true}", "exported: true, markedApart: newMarkedApart(l.Mark)}")
+	rare("no glance at what the verdict has numbered", "TestAGlanceShowsOnlyWhatNeedsNoNewMark", "core/merge/glance.go", " && f.Revision <= g.Until", "")
 	rare("a report ahead resting on what is durable", "TestAReportAheadWaitsForItsViewsAndForNoLaterMail", slow, "Ticket: s.ticket}", "Ticket: 0}")
 }
