@@ -209,7 +209,7 @@ func (s *server) mayKeep(acc *account, m *ledger.Message) bool {
 		return false
 	case acc.adopted[m.ID]: // that spare, or a copy of it, may offer it again
 		return true
-	case acc.unsentRescues[m.ID]: // and so may that disk
+	case acc.unsentRescues[m.ID], acc.movedPins[m.ID]: // and so may that disk
 		return true
 	case m.Delivered: // a lost disk may have another attempt
 		return s.w.serials[cmp.Or(m.Repeats, m.ID)] <= s.w.exposed

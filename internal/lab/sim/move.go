@@ -35,6 +35,11 @@ func (w *world) move(acc *account) {
 	home := w.servers[mailbox.Home(acc.name)]
 	w.join(acc)
 	earlier, now := acc.earlier, home.snapshot(acc)
+	for _, m := range ledger.Open(copyKV(now.kv), home.disk.Base).Recount() {
+		if m.Pinned && m.Delivered && home.mayKeep(acc, m) {
+			acc.movedPins[m.ID] = true
+		}
+	}
 	w.stats["moves"]++
 	if earlier != nil && w.bring(acc, home, earlier, now) {
 		w.stats["moves_in_two_passes"]++
