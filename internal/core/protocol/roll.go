@@ -143,15 +143,16 @@ func (p *Place) quiet() bool {
 	return (p.peerThrough || p.offRoll) && p.attempt == 0 && p.noticed == 0
 }
 
-// mayTake reports whether our bid, which has yet to leave, may win whatever the peer's says. It would not have won a
-// side that is alone, unless we are too. And a slow leader's mark would stay live, and keep the peer's clients waiting.
-func (s *Side) mayTake(t *seat, ours *Bid, slow bool) bool {
-	l := &s.link
+// mayTake reports whether our bid, which has yet to leave, may win whatever the peer's says. A side that is alone gives way only to another.
+// Home keeps a tie in which we have shown nothing. And a slow leader's mark would stay live, and keep the peer's clients waiting.
+func (s *Side) mayTake(t *seat, a *Account) bool {
+	l, ours := &s.link, a.ours
 	if t.attempt > 0 || ours.Old || ours.Cedes || l.through || !l.offRoll(t.name) {
 		return false
 	}
 	queued := l.queue != nil && l.queue.has(t.name)
-	return l.roll.unfilled || queued && !slow && (ours.Alone || !l.roll.alone)
+	wins := ours.Alone && !l.roll.alone || a.Rules.Home || a.Ledger.Mark > a.Ledger.Confirmed
+	return l.roll.unfilled || queued && wins && !a.place.slow && (ours.Alone || !l.roll.alone)
 }
 
 // outranks reports whether a bid of ours is sure to win as it is, though it may have left before the roll came.

@@ -87,15 +87,17 @@ func FuzzRollPage(f *testing.F) {
 
 func TestASideTakesTheLeadOnlyOfWhatThePeerHasNotChanged(t *testing.T) {
 	for name, c := range map[string]struct{ changed, alone, takes [2]bool }{
-		"a return":               {changed: [2]bool{true}, alone: [2]bool{true}, takes: [2]bool{true}},
-		"a reset":                {changed: [2]bool{true}, takes: [2]bool{true}},
-		"a split brain":          {changed: [2]bool{true}, alone: [2]bool{true, true}, takes: [2]bool{true}},
-		"changes on both sides":  {changed: [2]bool{true, true}, alone: [2]bool{true, true}},
-		"changes on neither":     {alone: [2]bool{true, true}},
-		"only the peer is alone": {changed: [2]bool{true}, alone: [2]bool{false, true}},
+		"a return":                  {changed: [2]bool{true}, alone: [2]bool{true}, takes: [2]bool{true}},
+		"home's return":             {changed: [2]bool{false, true}, alone: [2]bool{false, true}, takes: [2]bool{false, true}},
+		"a tie, with nothing shown": {changed: [2]bool{false, true}, alone: [2]bool{true, true}},
+		"a reset":                   {changed: [2]bool{true}, takes: [2]bool{true}},
+		"a split brain":             {changed: [2]bool{true}, alone: [2]bool{true, true}, takes: [2]bool{true}},
+		"changes on both sides":     {changed: [2]bool{true, true}, alone: [2]bool{true, true}},
+		"changes on neither":        {alone: [2]bool{true, true}},
+		"only the peer is alone":    {changed: [2]bool{true}, alone: [2]bool{false, true}},
 	} {
 		pair, home, away := unelected(false)
-		sides := [2]*server{away, home}
+		sides := [2]*server{home, away}
 		for i, s := range sides {
 			if s.Broken(s.id, s.now); c.changed[i] {
 				s.deliver(mailbox.ID{byte(1 + i)})
@@ -112,10 +114,10 @@ func TestASideTakesTheLeadOnlyOfWhatThePeerHasNotChanged(t *testing.T) {
 				t.Errorf("%s: side %d is %v before the peer's bid", name, i, s.account.place.role)
 			}
 		}
-		home.receivesAll(sent[0])
-		away.receivesAll(sent[1])
-		if r := away.account.place.role; r == home.account.place.role || c.takes[0] && r != Leading {
-			t.Errorf("%s: the roles are %v and %v", name, r, home.account.place.role)
+		away.receivesAll(sent[0])
+		home.receivesAll(sent[1])
+		if r := home.account.place.role; r == away.account.place.role || c.takes[0] && r != Leading || c.takes[1] && r != Following {
+			t.Errorf("%s: the roles are %v and %v", name, r, away.account.place.role)
 		}
 	}
 }
@@ -128,7 +130,7 @@ func TestAGlanceShowsOnlyWhatNeedsNoNewMark(t *testing.T) {
 // The catch-up's join takes a bid, a verdict and their two answers. A follower that owes a jump has something to report after all.
 func TestAJoinByTheRollTakesOneRoundTripUnlessThereIsAReport(t *testing.T) {
 	for _, jumps := range []bool{false, true} {
-		pair, follower, leader := unelected(false)
+		pair, leader, follower := unelected(false)
 		leader.Broken(leader.id, leader.now)
 		leader.deliver(mailbox.ID{1})
 		connect(pair)

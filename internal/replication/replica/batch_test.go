@@ -17,7 +17,7 @@ const leg = 50 * time.Millisecond
 
 // The joins stop at each of their legs in turn, with the peer's last message waiting for a worker.
 func TestAClientTakesItsAccountOutOfABatch(t *testing.T) {
-	for legs := range 6 {
+	for legs := -1; legs < 6; legs++ {
 		for n := range 4 {
 			side, home := n%2, n/2
 			t.Run(fmt.Sprint(legs, " legs, side ", side, ", home ", home), func(t *testing.T) {
@@ -32,14 +32,14 @@ func TestAClientTakesItsAccountOutOfABatch(t *testing.T) {
 }
 
 // stopAJoin gives side a one message while apart, and stops both sides' batches so many legs after its bid has arrived.
-// That leaves when side a has the link, which may be a leg before side b or a leg after.
+// That leaves when side b's roll has come, a leg after side b has the link. With -1 legs it is on its way.
 func stopAJoin(r *rig.Rig, legs int, account string) (resume func()) {
 	r.Pair()
 	r.DeliverApart(rig.A, account, 1)
 	r.Wire.SetRoundTrip(2 * leg)
 	r.Wire.Repair()
-	r.Await("side a's link", func() bool { return r.Sides[rig.A].Status().Linked })
-	time.Sleep(time.Duration(1+legs)*leg + leg/4)
+	r.Await("side b's link", func() bool { return r.Sides[rig.B].Status().Linked })
+	time.Sleep(time.Duration(2+legs)*leg + leg/4)
 	resumeA, resumeB := r.Sides[rig.A].StopBatches(), r.Sides[rig.B].StopBatches()
 	time.Sleep(time.Second)
 	return func() {
@@ -72,7 +72,7 @@ func wantNoMailYet(r *rig.Rig, account string) {
 func TestAVerdictThatWaitsForABatchCostsAClientNoRoundTrip(t *testing.T) {
 	rig.Story(t, func(r *rig.Rig) {
 		account := rig.AccountAt(rig.A)
-		resume := stopAJoin(r, 1, account)
+		resume := stopAJoin(r, -1, account)        // home's verdict comes with its bid
 		defer r.Sides[rig.B].Open(account).Close() // a new session's interest takes a round trip of its own
 		time.Sleep(3 * leg)
 		wantNoMailYet(r, account)

@@ -62,7 +62,10 @@ func TestTheHealthySideLeadsWithoutTheOthersBids(t *testing.T) {
 		r.Pair()
 		r.Part()
 		r.Must(r.Send(b, "m0", "apart", 10))
-		forAccounts(20, func(account string) { r.Must(r.Send(a, account, "meanwhile", 10)) })
+		forAccounts(20, func(account string) {
+			r.Must(r.Read(a, account))
+			r.Must(r.Send(a, account, "meanwhile", 10))
+		})
 		r.Wire.SetRoundTrip(200 * time.Millisecond)
 		r.Rejoin()
 		time.Sleep(150 * time.Millisecond)
