@@ -154,7 +154,13 @@ func TestNewDisksBesideAnOldWitnessAreSeeded(t *testing.T) {
 	p.emptyB("one", "two", "three")
 	p.Wire.Heal()
 	expect(t, p.B, "seed --seat", 0)
-	p.wantSeated(2) // that letter, there and back
+	must.Succeed(t, p.B.Start())
+	p.awaitB("it has been rebuilt", func(b status.Side) bool { return b.Linked && b.CaughtUp && !b.Rebuilding })
+	// Whether the stand-in ends the alarm about that one letter is another matter.
+	if said, _ := p.B.Command(t.Context(), "status"); bytes.Contains(said, []byte("may be missing")) || strings.Contains(p.B.Log(), "may be missing") {
+		t.Errorf("the seed's bodies passed for a lost data folder's:\n%s", said)
+	}
+	must.Await(t, "the seed has been removed", func() bool { return strings.Contains(p.B.Log(), "the seed has been removed") })
 }
 
 func TestASeedTakesMailFromAllOfTheSurvivorsVolumes(t *testing.T) {
