@@ -24,6 +24,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Waits behind a backlog](waits.md) | A reader that missed acknowledged mail, and what stood in front of small accounts. **Partly superseded by** [The second design](second-design.md). |
 | [Catching up beside a plain copy](as-fast-as-a-copy.md) | What a catch-up costs beyond its bytes, and what did and did not help. |
 | [Joining in batches](joining-in-batches.md) | What neighbouring accounts share in a catch-up, why there is no second protocol, and trials that gained nothing. |
+| [Workers follow the acks](workers-follow-the-acks.md) | A catch-up does less at once while deliveries are late, what that gains and costs, and where its CPU goes. |
 | [Joins first](joins-first.md) | Work that no client waits for, why more workers don't help, and a rebuild's empty searches. |
 | [A watermark for a backlog's bodies](watermark.md) | One number in place of crossing off, and why the receiver trusts no range of bytes. |
 | [Clients that wait cost nothing](waiting-clients.md) | The working day, the stall that it showed, and split locks that gained nothing. |
@@ -58,6 +59,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Writing Pebble back lazily](writing-back-lazily.md) | Tried again after batches: no profile shows a gain. Fewer lookups instead. |
 | [Pebble options](pebble-options.md) | Later compactions, other sizes and a guided build gain nothing. |
 | [What a new body writes](new-bodies.md) | No suspects for new bodies, filters that outgrow the cache, and the indexes that we didn't build. |
+| [Metadata beyond memory](metadata-beyond-memory.md) | Filters of only the keys that are often missed, and reading accounts side by side. |
 
 ## The link, leases and slow peers
 | entry | |

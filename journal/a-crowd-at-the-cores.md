@@ -20,6 +20,16 @@ That is 4 µs a turn at any size, most of it the wake-up of a goroutine. A stall
 - **Forgiving each account's first overrun** was the review's idea. It would give a lone bully a free round each time that it had rested. The pool's allowance forgives nothing until the machine is plainly stalled, and never an account that is busy already.
 - **A cap on each charge** fails: a step of 200 ms earns back 20 while it runs, so an account whose every step is long would never be busy.
 
+`bench bully`, one run of each, with both sides, the lab and the attacker on four cores. These are the others' p99 in ms, for IMAP, logins and deliveries:
+
+| | before | after |
+| --- | --- | --- |
+| `search` | 12, 79, 18 | 11, 63, 16 |
+| `gang` | 35, 99, 50 | 30, 95, 37 |
+| `sieve-flood`, which both fail on so few cores | 123, 219, 165 | 135, 397, 182 |
+
+A build may have overlapped the last of those. The other attacks were not run.
+
 ## The clocks
 Three paths each took all 64 tables' locks, 32 times a second: reading the clocks, looking at the time, and hearing a notice. Gathering them waits for each holder that has lost its core, while everybody else waits for those already gathered.
 But nearly always they only noted that time had passed. They now do that *in passing*, under one table's lock, and whoever next takes all the locks folds it in. What is left is the tick, the heartbeat and its answer: 12 times a second, where it was up to 108.
