@@ -57,6 +57,7 @@ func (s SlowSyncs) impose() error {
 	if errno != 0 {
 		return fmt.Errorf("slowing syncs needs Linux 5.19, with seccomp: %w", errno)
 	}
+	_ = unix.IoctlSetInt(int(listener), unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP) // since Linux 6.6; it only saves time
 	go s.serve(os.NewFile(listener, "syncs"))
 	return nil
 }
@@ -74,12 +75,17 @@ func (s SlowSyncs) serve(listener *os.File) {
 		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, listener.Fd(), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&call))); errno != 0 {
 			continue // a signal has come first, and the call will be made again
 		}
-		time.AfterFunc(s.delayOf(call), func() {
+		release := func() {
 			answer := callsAnswer{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 			for errno := unix.EINTR; errno == unix.EINTR; { // any other says that the server has been killed
 				_, _, errno = unix.Syscall(unix.SYS_IOCTL, listener.Fd(), unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&answer)))
 			}
-		})
+		}
+		if delay := s.delayOf(call); delay > 0 {
+			time.AfterFunc(delay, release)
+		} else {
+			release()
+		}
 	}
 }
 
