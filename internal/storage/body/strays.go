@@ -2,6 +2,7 @@ package body
 
 import (
 	"context"
+	"slices"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/segment"
@@ -30,6 +31,9 @@ func (r *rescuer) rescue() {
 
 func (r *rescuer) adopt(strays []segment.Stray) error {
 	const atOnce = 2 << 20
+	isSuspect := func(stray segment.Stray) bool { return stray.Record == nil }
+	all := strays
+	strays = slices.DeleteFunc(slices.Clone(all), isSuspect)
 	for len(strays) > 0 {
 		var pins []*Pin
 		var records []byte
@@ -44,7 +48,25 @@ func (r *rescuer) adopt(strays []segment.Stray) error {
 			return err
 		}
 	}
+	for _, stray := range all {
+		if !isSuspect(stray) {
+			continue
+		}
+		if err := r.store.eachLines(context.Background(), stray.At, r.check); err != nil {
+			return err
+		}
+	}
 	return r.store.Sync()
+}
+
+// check lists those that are damaged, so that they are fetched at once.
+func (r *rescuer) check(lines []line) error {
+	for _, l := range lines {
+		if err := r.store.inspect(l.id, (*segment.Reader).Check); err != nil && !Absent(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // pin returns nil if the body has a good copy elsewhere. One that the index doesn't know is kept: a recovery may have mail for it.

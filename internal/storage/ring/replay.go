@@ -19,6 +19,8 @@ type Contents struct {
 	// Torn says that the last frame is not whole, so that its piece of the log has been left out.
 	// Damaged says that a frame which had ended is not.
 	Torn, Damaged bool
+	// Suspects is the segments that it speaks of, if a body of theirs may have been lost.
+	Suspects []uint64
 }
 
 // Read reads a ring, past any damage. It changes nothing.
@@ -64,6 +66,11 @@ func scan(data []byte, salt uint64) (all []found, settled uint64) {
 func parse(data []byte, salt uint64) (c Contents) {
 	all, previous := scan(data, salt)
 	adrift := false
+	for _, f := range all {
+		if f.Kind == OfSegment && !slices.Contains(c.Suspects, f.File) {
+			c.Suspects = append(c.Suspects, f.File)
+		}
+	}
 	for len(all) > 0 {
 		number, n := all[0].frame, 1
 		for n < len(all) && all[n].frame == number {
@@ -80,8 +87,11 @@ func parse(data []byte, salt uint64) (c Contents) {
 				c.Pieces = append(c.Pieces, f.Piece)
 			}
 		}
-		c.Damaged = c.Damaged || adrift || !whole
+		c.Damaged = c.Damaged || adrift || !whole && !c.Torn
 		previous, adrift = number, adrift || !hasLog
+	}
+	if !c.Damaged {
+		c.Suspects = nil
 	}
 	c.Damaged = c.Damaged && !c.Torn // a torn frame may have overwritten some that only it says are settled
 	return c

@@ -10,14 +10,15 @@ import (
 )
 
 // A Stray is a record that is durable in the ring, and can't be written to its place: its file is gone, older, or refuses.
+// One with no record says that damage to the ring may have taken some of its segment.
 type Stray struct {
 	At     Location
 	Record []byte
 }
 
 // PutBack is for a start. It makes a ring's pieces durable in their segments, which may be in any of the folders.
-func PutBack(fsys vfs.FS, dirs []string, pieces []ring.Piece) (strays []Stray) {
-	for id, all := range ring.ByFile(pieces, ring.OfSegment) {
+func PutBack(fsys vfs.FS, dirs []string, contents ring.Contents) (strays []Stray) {
+	for id, all := range ring.ByFile(contents.Pieces, ring.OfSegment) {
 		left := all
 		for _, dir := range dirs {
 			if misfits, err := ring.PutBack(fsys, fsys.PathJoin(dir, ID(id).String()), all); err == nil && len(misfits) < len(left) {
@@ -27,6 +28,9 @@ func PutBack(fsys vfs.FS, dirs []string, pieces []ring.Piece) (strays []Stray) {
 		for _, p := range left {
 			strays = appendStray(strays, Location{ID(id), p.Offset, int64(len(p.Data))}, p.Data)
 		}
+	}
+	for _, id := range contents.Suspects {
+		strays = append(strays, Stray{At: Location{Segment: ID(id)}})
 	}
 	return strays
 }

@@ -140,6 +140,9 @@ func TestABadBodyInAFrameThatHasEndedTakesNoRecord(t *testing.T) {
 		overwrite(t, fs, ringsOf(t, fs)[0], 4*disk.PageSize, []byte("damage"))
 		s := openSide(t, fs)
 		s.wantReadable("1", "3")
+		if found := s.bodies.Stats().Damaged; found != 1 {
+			t.Errorf("the start has found %d damaged bodies", found)
+		}
 		if id := s.meta.Account("u").Get([]byte("m2")); id == nil || s.bodies.Verify(mailbox.ContentID(id)) == nil {
 			t.Error("the record is gone, or its body passes for sound")
 		}

@@ -37,6 +37,23 @@ func TestDamageToTheRingLosesNothingThatThePeerHas(t *testing.T) {
 	}
 }
 
+func TestABodyThatRotsInTheRingIsFetchedAtOnce(t *testing.T) {
+	t.Parallel()
+	rig.AtEachHome(t, "", func(r *rig.Rig, account string) {
+		r.Settle()
+		for _, name := range []string{"before", "rots", "after"} {
+			r.Must(r.Send(b, account, name, 5000))
+		}
+		image, text := kill(r, 100), r.Fates[rig.Subject{Account: account, Name: "rots"}].Text
+		r.Spoil(image, slices.Max(r.Files(image, ringFiles)), func(data []byte) []byte {
+			return bytes.Replace(data, []byte(text[len(text)-32:]), make([]byte, 32), 1)
+		})
+		r.Restart(b, image)
+		r.Await("the repair", func() bool { return r.Sides[b].Status().RepairedBodies == 1 })
+		r.ConvergeWithin(0)
+	})
+}
+
 // The ring makes up for some of that damage, and must hide none of the rest.
 func TestDamageToALogThatIsBehindTheRingLosesNothing(t *testing.T) {
 	rig.Long(t)
