@@ -20,6 +20,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/fakeclock"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/ring"
@@ -312,5 +313,40 @@ func TestAFailedSyncBehindTheRingLosesNothing(t *testing.T) {
 				t.Errorf("it has %q", kept)
 			}
 		})
+	}
+}
+
+// The settler sees only the log that is open.
+func TestALogIsSyncedBeforeItIsClosed(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		fs, hung := vfs.NewCrashableMem(), make(chan struct{})
+		defer close(hung)
+		s := openSide(t, withFault(fs, func(op errorfs.Op) error {
+			if syncsFile(op, ".sst") {
+				<-hung
+			}
+			return nil
+		}))
+		synctest.Wait()
+		s.deliver("1")
+		must.Get(s.meta.DB().StartFlush())(t)
+		time.Sleep(200 * time.Millisecond)
+		s.acknowledge("2")
+		wantMail(t, crash(fs, 0), "1", "2")
+	})
+}
+
+func TestAScourLeavesNothingInTheRing(t *testing.T) {
+	dir, text := t.TempDir(), bodytest.Noise(1000)
+	log := slog.New(slog.DiscardHandler)
+	s := must.Get(store.Open(store.Options{FS: vfs.Default, Dir: dir, Witness: t.TempDir() + "/witness", Log: log}))(t)
+	defer s.Close()
+	bodies := must.Get(body.Open(body.Options{FS: vfs.Default, Dir: s.BodyDir(), Index: s.BodyIndex(), Sync: s.SyncToDestroy, Shared: s.Journal(), Fail: s.Fail, Log: log}))(t)
+	defer bodies.Close()
+	first := must.Get(ring.List(vfs.Default, dir))(t)
+	must.Get(bodies.Put(t.Context(), bytes.NewReader(text), nil))(t).Release()
+	must.Succeed(t, errors.Join(s.Sync(), s.Scour(t.Context(), 1)))
+	if left := must.Get(ring.List(vfs.Default, dir))(t); len(first) != 1 || slices.Contains(left, first[0]) {
+		t.Errorf("it had %q, and has %q", first, left)
 	}
 }
