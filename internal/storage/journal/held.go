@@ -99,7 +99,9 @@ func (l *heldLog) write() error {
 	} else if l.given == len(l.held) {
 		return nil
 	}
-	_, err := l.File.Write(l.held[l.given:])
+	data := append(bufferpool.Get(len(l.held) - l.given)[:0], l.held[l.given:]...) // a write may change its bytes
+	defer bufferpool.Put(data)
+	_, err := l.File.Write(data)
 	l.given = len(l.held)
 	l.unsynced.Store(true)
 	return err
