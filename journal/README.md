@@ -26,6 +26,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Joining in batches](joining-in-batches.md) | What neighbouring accounts share in a catch-up, why there is no second protocol, and trials that gained nothing. |
 | [Workers follow the acks](workers-follow-the-acks.md) | A catch-up does less at once while deliveries are late, what that gains and costs, and where its CPU goes. |
 | [Joins first](joins-first.md) | Work that no client waits for, why more workers don't help, and a rebuild's empty searches. |
+| [One election for a whole side](one-election.md) | A roll of each queue, polls that need no join, and a join in one round trip; the model, and what gained nothing. |
 | [A watermark for a backlog's bodies](watermark.md) | One number in place of crossing off, and why the receiver trusts no range of bytes. |
 | [Clients that wait cost nothing](waiting-clients.md) | The working day, the stall that it showed, and split locks that gained nothing. |
 | [What a change costs](cost-of-a-change.md) | Far fewer keys for a backlog saved next to no CPU. A wider window made it a tenth quicker. |
