@@ -38,6 +38,7 @@ type shelf map[string]int64
 
 // shelves is empty for servers that aren't ours, or aren't Twinbox.
 func (r *rig) shelves() (both [2]shelf, err error) {
+	time.Sleep(300 * time.Millisecond) // segments are written behind the ring
 	for side, s := range r.servers() {
 		both[side], err = shelfOf(filepath.Join(s.Data, "bodies"), ".seg")
 		if err != nil {
