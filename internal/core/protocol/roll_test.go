@@ -184,3 +184,16 @@ func testGlances(t *testing.T, hasBid bool) {
 		}
 	}
 }
+
+func TestANoticeVoidsTheRoll(t *testing.T) {
+	pair, home, away := unelected(false)
+	callRolls(t, pair)
+	if admitted, _ := home.looks(mailbox.Inbox); !admitted {
+		t.Fatal("an account that neither side has changed is not shown")
+	}
+	away.signals = []*Signal{{Kind: Notice, Account: "u", Position: 1}}
+	signal(pair, 0, 1)
+	if admitted, _ := home.looks(mailbox.Inbox); admitted {
+		t.Error("it is shown without the peer's change")
+	}
+}

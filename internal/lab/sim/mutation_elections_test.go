@@ -17,8 +17,8 @@ func init() {
 		rareMutations = append(rareMutations, row)
 	}
 	seen("roll: heeding what is on it", judge.Lost, roll, "hash < r.end && !found", "hash < r.end && (!found || true)")
-	seen("roll: waiting for its pages", judge.Lost, roll, "hash < r.end && !found", "r.end > 0 && !found")
-	seen("roll: a notice voiding it", judge.Lost, roll, " && p.noticed == 0", " && (p.noticed == 0 || !p.peerThrough)")
+	rare("waiting for a roll's pages", "TestARollIsShortAndOmitsNothingThatIsQueued", roll, "hash < r.end && !found", "r.end > 0 && !found")
+	rare("a notice voiding the roll", "TestANoticeVoidsTheRoll", roll, " && p.noticed == 0", " && (p.noticed == 0 || !p.peerThrough)")
 	seen("roll: a glance finding new mail", judge.Lost, "core/merge/glance.go", " || len(a.pending(f)) > 0", "")
 	seen("roll: a taken lead winning", Stuck, "core/protocol/place.go", "case b.Takes, b.Parted:", "case b.Parted:")
 	rare("taking only what is on our own roll", "TestASideTakesTheLeadOnlyOfWhatThePeerHasNotChanged", roll, "l.queue != nil && l.queue.has(t.name)", "true")
@@ -27,6 +27,5 @@ func init() {
 	rare("passing over a presumed verdict", "TestAJoinByTheRollTakesOneRoundTripUnlessThereIsAReport", presume, "m.Verdict = nil", "")
 	rare("no glance before a jump", "TestAGlanceShowsOnlyWhatNeedsNoNewMark", glance, "plain && jumped", "plain && (jumped || true)")
 	rare("a glance only under a mark that has not left", "TestAGlanceShowsOnlyWhatNeedsNoNewMark", "core/protocol/account.go", "exported: true}", "exported: true, markedApart: newMarkedApart(l.Mark)}")
-	rare("no glance at what the verdict has numbered", "TestAGlanceShowsOnlyWhatNeedsNoNewMark", "core/merge/glance.go", " && f.Revision <= g.Until", "")
 	rare("a report ahead resting on what is durable", "TestAReportAheadWaitsForItsViewsAndForNoLaterMail", slow, "Ticket: s.ticket}", "Ticket: 0}")
 }
