@@ -305,8 +305,7 @@ func TestAFailedSyncBehindTheRingLosesNothing(t *testing.T) {
 			}))
 			s.acknowledge("1")
 			failing.Store(true)
-			s.deliver("2")
-			s.meta.Probe()
+			_, _ = s.bodies.Put(t.Context(), strings.NewReader("in case the first has been settled"), nil) // or else it may have stopped already
 			must.Await(t, "the store to stop", func() bool { return s.meta.Err() != nil })
 			s.close()
 			if kept := mailAfter(t, crash(fs, 0)); !slices.Contains(kept, "1") {
