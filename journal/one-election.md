@@ -19,7 +19,7 @@ An old or empty disk sends one too, unless it is late or was recovered. The soun
 ## What we did otherwise than first planned
 - **The returning side cedes nothing; the other takes.** A cession has to be remembered by the side that gives it, and must not cross with one from the other. A side takes only what is on its own roll and not on the peer's, so that can't happen, and a split brain gains too.
 - **The survivor does not simply go on as leader.** Whatever it shows ahead is renumbered if the link breaks and the peer shows that folder too, and a join in the background may be minutes away. So a look that would number new mail asks for the join, and waits `peer.wait` at most, as before.
-- **No notice for the whole queue.** One for each account that is in use costs its first look a round trip, and nothing else.
+- **No notice for the whole queue.** One for each account that is in use costs its first look a round trip. In the first burst of a narrow link that took up to 0.4 s. Before the bid it could be left out, as the peer must wait for that anyway; this has not been tried.
 
 ## The model
 [one-election-model.go.txt](one-election-model.go.txt) explores every interleaving for one folder. Copy it to `main.go` in an empty module, and `go run .`: that takes seven minutes.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -45,7 +46,13 @@ func TestAPollThatFindsNothingNewWaitsForNoJoin(t *testing.T) {
 				r.Restart(b, r.Sides[b].FS)
 				r.AwaitLink()
 				time.Sleep(200 * time.Millisecond)
-				r.InTime(150*time.Millisecond, "a NOOP", func() error { return session.Do("NOOP") })
+				r.Promptly("a NOOP", func() error { return session.Do("NOOP") }) // its notice shares the link's queue
+				time.Sleep(time.Second)
+				r.Must(r.Sides[b].Peek(last, func(l *ledger.Ledger) {
+					if l.Messages != 0 {
+						r.T.Error("the poll has made the account join ahead of its turn")
+					}
+				}))
 				r.Must(r.Send(b, last, "since", 10))
 				r.Must(r.Current(a, last))
 				r.Wire.Limit(0)
