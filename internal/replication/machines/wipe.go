@@ -22,7 +22,7 @@ type Wipe struct {
 	// MayWipe rests on nothing but this machine's own fresh receipt.
 	MayWipe bool `json:"may_wipe"`
 	// Keep says why a receipt would not do, for a machine that has been replaced.
-	Keep string `json:"keep_disk_because,omitempty"`
+	Keep string `json:"keep_disk_because"`
 }
 
 // Wipe is cheap.
