@@ -48,7 +48,11 @@ The longest wait in ms on the survivor, by `twinlab bench failover --round-trip 
 | now | 212; 190 | 211; 211 | 184; 274 | 193; 288 | 163; 272 | 1,138; 1,045 |
 | with a third machine | 169; 135 | 158; 163 | 174; 189 | 203; 194 | **1,457**; 158 | 1,451; 1,126 |
 
-We didn't trace the one read of 1,457 ms. A side that isn't heard may have a message without its body, or a notice without its change, and either must wait.
+When the side isn't heard, two runs of four had a read of over a second: 1,457 and 1,097 ms. We didn't trace them. Such a side may have a message without its body, or a notice without its change, and either must wait.
+In a fast flap the longest read was 0.2 to 3.4 s in six runs, against 0.3 to 2.0 s in four of 1.2.0. We don't know whether that is chance.
+
+**The benchmark counts more promoted UIDs than with 1.2.0,** all of users with clients on both sides: 1,091 against 896 over all events, 376 against 289 in three cuts, and 1,009 against 797 in three fast flaps.
+No side goes solo in those accounts. Our guess is that the first looks after the lease find more new mail, which used to be queued in the MTA then. We have not shown that.
 
 - Users who fail over wait 1.8 to 2.2 s, as before. But all of them do now, where a read of unchanged mail used to go on under the held lease.
 - So does a user whose first session on this link begins after the failure, on the side that isn't home.
