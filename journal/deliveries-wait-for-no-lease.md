@@ -36,7 +36,7 @@ Behind 10,000 messages of catch-up at 1 Mbit/s, mail that a script files got 451
 
 ## What failed, and wrong guesses
 - **We took late answers for silence.** On a narrow link they queue behind the peer's backlog, so mail went without a receipt, and a look on a linked pair missed it. `Link.BackedUp` was too slow to tell.
-  Any traffic can't count either, as a peer that doesn't hear us goes on sending. Now backlog and the reports of it count, which flow only both ways, and other traffic only if no signal has got past it. The first try lacked the backlog, and failed 3 runs of 16.
+  Any traffic can't count either, as a peer that doesn't hear us goes on sending. Now backlog and the reports of it count, which flow only both ways, and other traffic only if no signal has got past it. For a while the server didn't call that check at all, and a story that failed 3 runs of 16 seemed cured twice by chance. The figures above are from before it did.
 - **We let a side that had been alone file by its own records whenever a new link was silent.** A story then filed mail under a name that the peer had changed in the outage. Those records are older than a lease, so it waits again.
 - **The mean round trip is useless after a break**, as the late answers lengthen it. The shortest of the last eight isn't.
 - **A flood was slowed beside a silent peer,** for up to 2.5 s: 32 unconfirmed deliveries to one account look like one.
