@@ -120,6 +120,9 @@ func New(o Options) *Lodger {
 
 // Start begins its work in the background.
 func (l *Lodger) Start() {
+	if l.IsOn() && !store.HasOwnAnswers(l.store) { // no earlier run has left an answer that a sweep would have to lodge
+		l.restoreCover(0)
+	}
 	for _, w := range l.writers {
 		l.workers.Go(w.keepWriting)
 		l.workers.Go(w.keepUp)

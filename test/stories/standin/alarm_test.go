@@ -2,8 +2,14 @@ package standin_test
 
 import (
 	"fmt"
+	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
 // Bug PC4.
@@ -25,4 +31,75 @@ func TestTheAlarmAboutALostDiskEndsThoughTheNewOneRestarts(t *testing.T) {
 			}, byDefault)
 		})
 	}
+}
+
+// Bug TA1. The stand-in has yet to be swept or trimmed, but there is nothing that it could lack.
+func TestTheAlarmEndsThoughTheDiskIsLostAtItsFirstAnswerAlone(t *testing.T) {
+	tell(t, func(s *story) {
+		s.Pair()
+		s.Stop(b)
+		s.thirds[0].delay.Store(int64(10 * time.Millisecond))
+		s.slowDisk(a, 10*time.Millisecond)
+		var mta sync.WaitGroup
+		mta.Go(func() {
+			time.Sleep(5 * time.Millisecond)
+			_ = s.Send(a, users[1], "behind it", 1000) // the first sweep waits for this
+		})
+		s.send("lodged", 1, 1000, rig.Bound)
+		if st := s.status(a); st.OneDisk > 0 {
+			s.T.Fatalf("side a has %+v", st)
+		}
+		next := s.kill(a)
+		mta.Wait()
+		s.Must(next.RemoveAll("/data"))
+		s.boot(b)
+		s.Restart(a, next)
+		s.rest()
+		if s.Converge(); s.Sides[a].LostDisk().Any() {
+			s.T.Error("the alarm is still on")
+		}
+	}, third)
+}
+
+func TestTheAlarmStaysIfAnEarlierRunsAnswerWasNeverLodged(t *testing.T) {
+	tell(t, func(s *story) {
+		s.alone()
+		s.thirds[0].away.Store(true)
+		s.Must(s.Send(a, users[0], "on one disk", 1000))
+		left := s.kill(a)
+		s.thirds[0].away.Store(false)
+		s.Restart(a, left)
+		s.slowDisk(a, 10*time.Millisecond)
+		s.Must(s.Send(a, users[1], "lodged", 1000))
+		next := s.kill(a)
+		s.Must(next.RemoveAll("/data"))
+		s.boot(b)
+		s.Restart(a, next)
+		if s.rest(); len(s.mailOf(b).texts) < 2 && !s.Sides[a].LostDisk().Any() {
+			s.T.Error("the mail is gone, and so is the alarm")
+		}
+	}, third)
+}
+
+// The limit: an answer waits for a stand-in only for peer.wait. The peer then reads a stream, but that has only a part of the body.
+func TestTheAlarmStaysIfASlowStandInHadOnlyBegunAMessage(t *testing.T) {
+	tell(t, func(s *story) {
+		s.alone()
+		s.send("lodged", 1, 1000, instant)
+		s.Inject(func(_ int, op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(op.Path, ".stand-in") {
+				time.Sleep(wait * 3 / 4)
+			}
+			return nil
+		})
+		s.send("large", 1, 2_900_000, wait+instant)
+		next := s.destroy(a)
+		s.Fault.Store(nil)
+		s.boot(b)
+		s.Restart(a, next)
+		s.rest()
+		if got := s.mailOf(b); len(got.texts) != 1 || !s.Sides[a].LostDisk().Any() {
+			s.T.Errorf("b has %s, and a says %+v", got.names(), s.Sides[a].LostDisk())
+		}
+	}, byDefault)
 }
