@@ -63,27 +63,11 @@ func (h *account) CreatePrivate(ctx context.Context, name string) error {
 }
 
 func (h *account) Rename(ctx context.Context, from, to string) error {
-	return h.rename(ctx, &merge.Renaming{From: from, To: to})
+	return h.Write(ctx, func() error { return h.Rules().Rename(from, to) }, nothing)
 }
 
 func (h *account) RenameWith(ctx context.Context, from, to string, children map[string]bool) error {
-	if children == nil {
-		children = map[string]bool{}
-	}
-	return h.rename(ctx, &merge.Renaming{From: from, To: to, Children: children})
-}
-
-// renamedAtOnce is how many messages one step moves, while the account's other clients wait.
-const renamedAtOnce = 1024
-
-func (h *account) rename(ctx context.Context, r *merge.Renaming) (err error) {
-	for done := false; !done && err == nil; {
-		err = h.Write(ctx, func() (err error) {
-			done, err = r.Step(h.Rules(), renamedAtOnce)
-			return err
-		}, nothing)
-	}
-	return err
+	return h.Write(ctx, func() error { return h.Rules().RenameWith(from, to, children) }, nothing)
 }
 
 func (h *account) Subscribe(ctx context.Context, name string, on bool) error {

@@ -154,7 +154,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CY4](CY4-a-remembered-sort-left-out-promoted-mail.md) | fixed | a remembered SORT left out promoted mail |
 | [CY5](CY5-a-sound-copy-was-the-duplicate-of-lost-mail.md) | fixed | a sound copy was discarded as the duplicate of lost mail |
 | [CY6](CY6-ok-to-a-change-by-the-peers-old-uid.md) | fixed | a side says OK to a change by a promoted UID that only its peer showed |
-| [CY7](CY7-renaming-a-new-folder-apart-takes-memory-for-all-its-mail.md) | partly fixed | after an outage, merging a large new folder into its twin takes memory for all its mail, and holds up the account |
+| [CY7](CY7-renaming-a-new-folder-apart-takes-memory-for-all-its-mail.md) | open | in an outage, renaming a large new folder takes memory for all its mail, and holds up the account |
 | [CY8](CY8-mail-that-came-back-by-an-alias-was-forwarded-again.md) | fixed | mail that came back under another of the account's addresses was forwarded again |
 | [CY9](CY9-three-differences-from-pigeonhole.md) | fixed | three unlisted differences from Pigeonhole |
 | [CY10](CY10-after-a-crash-a-move-there-and-back-revived-mail.md) | fixed | after a crash, a move there and back revived deleted mail |
@@ -849,6 +849,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [T40](T40-the-second-side-brought-an-account-too-late.md) | fixed | an account that only a pair's second side knew bounced, or opened empty, once the pair had joined a fleet |
 | [T41](T41-a-move-resends-deleted-mail.md) | fixed | a move that was tried again sent all deleted mail again, and missed a purge |
 | [T50](T50-a-directory-that-took-seven-seconds-to-stop.md) | fixed | the embedded directory took seven seconds to stop |
+| [TA1](TA1-a-false-alarm-about-a-disk-lost-soon-after-a-start.md) | fixed | the alarm about a lost disk stayed, though its stand-in had everything |
+| [TA2](TA2-a-rename-that-broke-off-left-two-folders.md) | fixed | a large RENAME that broke off left its mail in two folders |
 | [TB1](TB1-a-skip-outruns-a-replaced-machines-jump.md) | a limit | one restart in an outage put the pair's UIDs beyond a replaced machine's jump |
 | [TB2](TB2-an-upgrade-leaves-deleted-mail-on-one-disk.md) | fixed | an upgrade left deleted mail on one disk, and status said OK |
 | [TB3](TB3-a-purge-takes-a-copy-that-1-1-0-deletes-later.md) | fixed | a purge takes a copy that its user deletes later on a side with 1.1.0 |
