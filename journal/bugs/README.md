@@ -541,6 +541,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [MR4](MR4-a-clones-move-to-trash-escapes-the-quarantine.md) | fixed | what a clone deleted by way of another account's Trash escaped the quarantine |
 | [MR5](MR5-a-stopped-sides-command-acts-on-its-peer-unsaid.md) | fixed | a stopped side's command acted on its peer, and didn't say so |
 | [MR6](MR6-a-retry-doubles-mail-that-was-given-up-and-restored.md) | fixed | A retry doubles a message that was given up and then restored |
+| [MW1](MW1-may-wipe-beside-a-snapshot.md) | fixed | a former machine could be wiped with the only copy of mail that a snapshot lacked |
+| [MW2](MW2-may-wipe-with-unread-mail.md) | fixed | a former machine could be wiped with mail that it could not read just then |
+| [MW3](MW3-deleted-mail-handed-over-only-once.md) | fixed | a former machine did not hand its deleted mail to a pair that had been restored |
 | [N1](N1-a-huge-promotion-misses-the-minute.md) | fixed | a huge account's promotion misses the 60 s |
 | [N2](N2-a-busy-host-catches-up.md) | partly fixed | clients wait while all of a busy host's servers catch up |
 | [N3](N3-others-miss-their-100-ms.md) | fixed | under `spray`, `botnet` and `renames` other users missed their 100 ms, and `copies` worked on after its client had gone |

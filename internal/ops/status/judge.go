@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/replication/machines"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/amount"
 )
@@ -150,6 +151,8 @@ func state(sides [2]Side) State {
 
 func (p *Pair) judgeService(s Side) {
 	switch {
+	case s.Replaced && s.Keep == machines.PairWentBack:
+		p.note(Critical, replaced+"keep its disk, as %s", s.Side, s.Keep)
 	case s.Replaced && s.Retired:
 		p.judgeRetired(s)
 	case s.Retiring:

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -38,6 +39,15 @@ func (r *Machines) handOverBins(v visit, told *dismissal) (onBoth bool, _ error)
 type binsHandedOver struct {
 	onBoth  sync.Map // by account, the last serial
 	offered bool     // it has been through them all once
+	hostRun uint64   // the epoch of the host that took them
+}
+
+// noteHost has all bins offered again to a host that has started since: it may have done so on a backup or a snapshot.
+func (r *Machines) noteHost(host *protocol.Disk) {
+	if run := host.Position().Epoch; run != r.binsHandedOver.hostRun {
+		r.binsHandedOver = binsHandedOver{hostRun: run}
+		r.handedOver.Store(false)
+	}
 }
 
 // handOverUnheld goes on from where the last visit ended. A host that is apart is offered it all only once.

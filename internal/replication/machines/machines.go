@@ -101,6 +101,8 @@ type Machines struct {
 	// handedOver says that this machine has been replaced, and that both of the pair's disks had its mail when it last asked.
 	handedOver atomic.Bool
 	receipt    atomic.Pointer[time.Time] // see wipe.go
+	outlasts   atomic.Bool               // protocol.Outlasts, at the last visit
+	unreadable atomic.Bool               // in this run, it could not read a body that it was to hand over
 	retirement retirement
 }
 

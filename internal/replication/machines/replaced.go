@@ -108,6 +108,8 @@ func (r *Machines) visitAsReplaced(v visit, asked *protocol.Disk, told *dismissa
 		return err
 	}
 	r.noteHeard(asked, &told.host)
+	r.noteHost(&told.host)
+	r.outlasts.Store(protocol.Outlasts(asked, &told.host))
 	if err := r.offerAll(); err != nil {
 		return err
 	}
@@ -137,7 +139,7 @@ func (r *Machines) askIfNeeded(v *peer.Visit) error {
 	case <-r.ctx.Done():
 		return r.ctx.Err()
 	}
-	if q := r.store.Queue(); q.Changes+q.Messages > 0 {
+	if q := r.store.Queue(); q.Changes+q.Messages > 0 || r.outlasts.Load() {
 		r.handedOver.Store(false)
 		return nil
 	}
@@ -207,6 +209,9 @@ func (r *Machines) canHandOver(account string, id mailbox.ContentID) (bool, erro
 	err := r.readBody(id, func([]byte) error { return nil })
 	if body.Absent(err) {
 		r.log.Error("can't hand over a message: if the other side never had it, it is lost", "account", account, "content", id, "error", err)
+		if body.WasStored(r.opts.Bodies, id) {
+			r.unreadable.Store(true)
+		}
 		return false, nil
 	}
 	return err == nil, err

@@ -17,6 +17,9 @@ const (
 	receiptLeases = 15
 )
 
+// PairWentBack is the one reason to keep a disk that says that the pair lacks mail.
+const PairWentBack = "the other side has gone back to a snapshot, and may lack mail that this machine has: stop its successor, and run `twinbox reinstate` here"
+
 // Wipe says whether a machine's disks are still needed.
 type Wipe struct {
 	// MayWipe rests on nothing but this machine's own fresh receipt.
@@ -33,6 +36,8 @@ func (r *Machines) Wipe() Wipe {
 	}
 	d, keep := r.store.Disk(), r.opts.StandIns.Undone()
 	switch {
+	case r.outlasts.Load():
+		keep = PairWentBack
 	case d.Awaits != 0:
 		keep = "its data folder is empty though it has had mail: mount the disk, and start it again to hand that over"
 	case d.Gaps.Incomplete:
@@ -41,6 +46,8 @@ func (r *Machines) Wipe() Wipe {
 		keep = "a volume is missing: mount it, and start it again to hand that over"
 	case r.store.Missed().Any(), d.Fill == merge.Old && d.Finding == protocol.Vouched:
 		keep = "this is not its latest data folder: start it on that one"
+	case r.unreadable.Load():
+		keep = "it can't read some mail that it was to hand over: see its log, check its disks and their owner, and start it again"
 	case r.opts.Accounts != nil && r.engine.Introduction().Commanded:
 		keep = "its account file may have commands that the pair never heard of: repeat them there"
 	}

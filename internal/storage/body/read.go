@@ -112,6 +112,16 @@ func passing(err error) bool {
 // Absent reports whether an error from reading a body means that there is no sound copy here. After any other, try again.
 func Absent(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing) }
 
+// WasStored reports whether a body that is Absent has had a copy here, which a repair of the machine might bring back.
+func WasStored(s *Store, id mailbox.ContentID) bool {
+	if s.enter() != nil {
+		return true
+	}
+	defer s.leave()
+	_, err := s.lookup(id)
+	return !errors.Is(err, ErrMissing)
+}
+
 // BodySize returns the size of the body, as mail.
 func (r *Record) BodySize() int64 { return r.entry.size }
 
