@@ -725,6 +725,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RJ5](RJ5-a-move-blames-the-old-pair-for-the-new-pairs-recovery.md) | fixed | a move blamed the old pair for the new pair's recovery |
 | [RK1](RK1-an-import-shared-a-folders-other-mail.md) | fixed | an import shared mail that the source's folder never had |
 | [RK2](RK2-sides-apart-give-an-entry-two-mailboxes.md) | open | sides that are apart give one LDAP entry two mailboxes |
+| [RN1](RN1-a-run-of-bodies-was-one-stray.md) | fixed | bodies that came from the peer in one run were lost when their segment could not be written |
+| [RN2](RN2-a-body-that-was-read-back-was-never-synced.md) | fixed | a body that had been read back was never synced if its volume then refused a write |
+| [RN3](RN3-a-ring-grew-while-it-waited-for-room.md) | fixed | the ring's file grew without bound while it waited for room |
+| [RN4](RN4-bodies-that-went-with-the-ring-were-not-missed.md) | fixed | bodies that had gone with the ring were not missed until somebody read them |
 | [RP1](RP1-a-rename-in-an-outage-split-a-copy.md) | fixed | with the peer down, a RENAME during a large COPY left the copies in two folders |
 | [RP2](RP2-keywords-set-accounts-aside.md) | fixed | on a copy-only link, a backlog with keywords got its accounts set aside |
 | [RP3](RP3-each-folder-reread-the-backlog.md) | fixed | in an outage, the first look at each folder read the whole backlog |

@@ -197,7 +197,7 @@ func (s *Store) seemsSound(it item) bool {
 }
 
 // CheckFiles lists the bodies whose files are missing or too short. It compares each file with its table
-// of contents: the first time, and whenever one has gone since. It reads only the bodies whose files have come back.
+// of contents: the first time, and whenever one has gone since. It reads only the bodies whose files have come back, or end in zeros.
 // It is for one goroutine.
 func (s *Store) CheckFiles(ctx context.Context) error {
 	return cmp.Or(s.listMissing(ctx), s.clearReturned(ctx))
@@ -247,6 +247,9 @@ func (s *Store) listMissing(ctx context.Context) error {
 		return nil
 	}
 	last, err := s.lastLines()
+	if err == nil {
+		err = (&rescuer{store: s}).checkEnds(ctx, last)
+	}
 	for _, l := range last {
 		if err != nil || s.segments.Has(l.Location) {
 			continue

@@ -61,6 +61,10 @@ func (r *rescuer) adopt(strays []segment.Stray) error {
 
 // check lists those that are damaged, so that they are fetched at once.
 func (r *rescuer) check(lines []line) error {
+	if err := r.store.enter(); err != nil {
+		return err
+	}
+	defer r.store.leave()
 	for _, l := range lines {
 		if err := r.store.inspect(l.id, (*segment.Reader).Check); err != nil && !Absent(err) {
 			return err
@@ -69,15 +73,41 @@ func (r *rescuer) check(lines []line) error {
 	return nil
 }
 
-// pin returns nil if the body has a good copy elsewhere. One that the index doesn't know is kept: a recovery may have mail for it.
+// checkEnds takes each segment's last line. If a ring has gone with bodies that only it had, their file is long enough, but has zeros there.
+func (r *rescuer) checkEnds(ctx context.Context, last []line) error {
+	s, seeks := r.store, 1000 // only a rebuild leaves more segments unvetted
+	for _, l := range last {
+		if seeks == 0 || !s.segments.Has(l.Location) || s.isVetted(l.Segment) { // a vetted one has been sealed, and so written
+			continue
+		}
+		if seeks--; !s.segments.EndsInZeros(l.Location) {
+			continue
+		}
+		if err := s.eachLines(ctx, segment.Location{Segment: l.Segment}, r.check); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pin returns nil if the body has a good copy elsewhere, or this is none. One that the index doesn't know is kept: a recovery may have mail for it.
 func (r *rescuer) pin(stray segment.Stray) *Pin {
 	s := r.store
-	pin := s.pin(mailbox.ContentID(stray.Record), segment.BodySize(stray.Record))
+	id := mailbox.ContentID(stray.Record)
+	if s.testRecord(id, stray.Record, (*segment.Reader).Verify) != nil && !r.names(id, stray.At) { // a run has those that ImportRun refused too
+		return nil
+	}
+	pin := s.pin(id, segment.BodySize(stray.Record))
 	if e, err := s.lookup(pin.id); err == nil && e.Location != stray.At && !e.damaged && s.segments.Has(e.Location) {
 		pin.Release()
 		return nil
 	}
 	return pin
+}
+
+func (r *rescuer) names(id mailbox.ContentID, at segment.Location) bool {
+	e, err := r.store.lookup(id)
+	return err == nil && e.Location == at
 }
 
 // write takes pins whose places are within records.

@@ -124,13 +124,14 @@ func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, er
 		return nil, err
 	}
 	defer s.leave()
-	pins := make([]*Pin, len(records))
+	pins, lengths := make([]*Pin, len(records)), make([]int, len(records))
 	for i, r := range records {
+		lengths[i] = len(r.Bytes)
 		if s.testImport(r) == nil {
 			pins[i] = s.pin(r.ID, segment.BodySize(r.Bytes))
 		}
 	}
-	if err := s.stream(urgent).Append(all, func(at segment.Location) error {
+	if err := s.stream(urgent).AppendRun(all, lengths, func(at segment.Location) error {
 		for i, pin := range pins {
 			if at.Length = int64(len(records[i].Bytes)); pin != nil {
 				pin.At = at

@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -72,32 +73,41 @@ func Create(fsys vfs.FS, dir string) (*File, error) {
 	return f, nil
 }
 
-// Write sends a frame to the disk. It is durable after Sync.
+// Write sends a frame to the disk. It is durable after Sync. One that fails uses up its number, as some of it may be there, but no pages.
 func (f *File) Write(frame *Frame) error {
 	f.mu.Lock()
 	f.last++
 	number, settled := f.last, f.settled
-	at := f.place(disk.RoundUp(int64(frame.Len())))
+	size := disk.RoundUp(int64(frame.Len()))
+	at := f.place(size)
 	f.mu.Unlock()
-	_, err := f.file.WriteAt(frame.seal(f.salt, number, settled), at)
-	return err
+	if _, err := f.file.WriteAt(frame.seal(f.salt, number, settled), at); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.take(run{at, at + size, number})
+	return nil
 }
 
 // Sync must never be tried again.
 func (f *File) Sync() error { return f.file.SyncData() }
 
-// place takes the lowest free pages. Those have mostly been written before, so their sync needn't touch the file system's own journal.
+// place finds the lowest free pages. Those have mostly been written before, so their sync needn't touch the file system's own journal.
 func (f *File) place(size int64) (at int64) {
-	i := 0
-	for ; i < len(f.live) && f.live[i].from-at < size; i++ {
+	for i := 0; i < len(f.live) && f.live[i].from-at < size; i++ {
 		at = f.live[i].to
 	}
-	if i > 0 && f.live[i-1].last > f.cut {
-		f.live[i-1].to, f.live[i-1].last = at+size, f.last
-	} else {
-		f.live = slices.Insert(f.live, i, run{at, at + size, f.last})
-	}
 	return at
+}
+
+func (f *File) take(r run) {
+	i, _ := slices.BinarySearchFunc(f.live, r.from, func(r run, from int64) int { return cmp.Compare(r.from, from) })
+	if i > 0 && f.live[i-1].last > f.cut && f.live[i-1].to == r.from {
+		f.live[i-1].to, f.live[i-1].last = r.to, r.last
+	} else {
+		f.live = slices.Insert(f.live, i, r)
+	}
 }
 
 // Cut returns the number of the last frame, for Settle.

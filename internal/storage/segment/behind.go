@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -53,29 +54,29 @@ func (d *Dir) WriteBehind(log Log) {
 
 func (b *behind) takes() bool { return b != nil && !b.failing.Load() && b.log.Room() }
 
-func (b *behind) append(record []byte, index func(Location) error) error {
+func (b *behind) append(records []byte, lengths []int, index func(Location) error) error {
 	for {
 		if err := b.dir.failure(); err != nil {
 			return err
 		}
-		if s, offset := b.place(record); s != nil {
+		if s, offset := b.place(records, lengths); s != nil {
 			defer s.unindexed.Done()
-			return index(Location{s.id, offset, int64(len(record))})
+			return index(Location{s.id, offset, int64(len(records))})
 		}
-		if err := b.makeRoom(int64(len(record))); err != nil {
+		if err := b.makeRoom(int64(len(records))); err != nil {
 			return err
 		}
 	}
 }
 
-// place returns a segment that it holds, or nil if none has room.
-func (b *behind) place(record []byte) (s *segment, offset int64) {
+// place returns a segment that it holds, or nil if none has room. Each record is a piece of its own, so that it can be a Stray.
+func (b *behind) place(records []byte, lengths []int) (s *segment, offset int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if s = b.hold(); s == nil {
 		return nil, 0
 	}
-	if b.lacks(int64(len(record))) > 0 {
+	if b.lacks(int64(len(records))) > 0 {
 		s.unindexed.Done()
 		return nil, 0
 	}
@@ -86,7 +87,11 @@ func (b *behind) place(record []byte) (s *segment, offset int64) {
 		b.add([]byte(magic))
 	}
 	offset = b.tail.Offset
-	if b.add(record); b.tail.Offset >= b.dir.Limit() {
+	for _, length := range lengths {
+		b.add(records[:length])
+		records = records[length:]
+	}
+	if b.tail.Offset >= b.dir.Limit() {
 		b.end()
 	}
 	return s, offset
@@ -211,9 +216,19 @@ func (b *behind) flushOne(s *segment) error {
 	if err := d.failure(); err != nil {
 		return err
 	}
-	if err := s.volume.Load().changed(u.writeTo(s.file, &d.Pulse)); err != nil {
-		return fmt.Errorf("writing %s: %w", s.name, err)
+	err := s.volume.Load().changed(u.writeTo(s.file, &d.Pulse))
+	if err != nil {
+		err = fmt.Errorf("writing %s: %w", s.name, err)
 	}
+	if !u.unsynced && err != nil { // otherwise WriteOut has left records in the file, which Rescue knows nothing of
+		return err
+	}
+	return cmp.Or(b.syncOne(s, u), err)
+}
+
+func (b *behind) syncOne(s *segment, u *unwritten) error {
+	d := b.dir
+	u.unsynced = false
 	if err := d.synced(s.file.SyncData(), s.name); err != nil || u.folder == nil {
 		return err
 	}

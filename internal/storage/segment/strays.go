@@ -42,6 +42,17 @@ func appendStray(strays []Stray, at Location, record []byte) []Stray {
 	return append(strays, Stray{at, record})
 }
 
+// EndsInZeros reports whether a record may never have been written. One that can't be read is left to its readers.
+func (d *Dir) EndsInZeros(at Location) bool {
+	file, err := d.Read(at.Segment)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var end [HeaderSize]byte
+	return ReadFull(file, end[:], at.Offset+at.Length-HeaderSize) == nil && end == [HeaderSize]byte{}
+}
+
 // Rescue has adopt store the strays anew and make that durable, if there are any. One goroutine calls it, now and then.
 func (d *Dir) Rescue(adopt func([]Stray) error) error {
 	b := d.Live.behind

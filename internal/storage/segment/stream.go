@@ -88,11 +88,16 @@ func (s *Stream) Stalled() (longest time.Duration) {
 	return longest
 }
 
-// Append makes one or more records durable and then calls index, whose error it returns.
-// If the stream has a Log, it takes one record, which may only be in that by then. The segment can't be collected before index has returned.
-func (s *Stream) Append(records []byte, index func(Location) error) error {
+// Append is AppendRun for one record. The Bulk stream has no Log, so there it may be several.
+func (s *Stream) Append(record []byte, index func(Location) error) error {
+	return s.AppendRun(record, []int{len(record)}, index)
+}
+
+// AppendRun makes records of these lengths durable and then calls index, whose error it returns.
+// If the stream has a Log, they may only be in that by then. The segment can't be collected before index has returned.
+func (s *Stream) AppendRun(records []byte, lengths []int, index func(Location) error) error {
 	if s.behind.takes() {
-		return s.behind.append(records, index)
+		return s.behind.append(records, lengths, index)
 	}
 	r := &request{records: records}
 	r.done.Add(1)

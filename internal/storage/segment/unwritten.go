@@ -15,6 +15,8 @@ import (
 type unwritten struct {
 	direct bool     // the file bypasses the cache
 	folder vfs.File // until the file's name is durable; only a flush uses it
+	// unsynced says that writeTo has let go of records since the last sync. It is guarded by behind.flushing.
+	unsynced bool
 
 	mu     sync.RWMutex
 	spans  []span
@@ -79,6 +81,7 @@ func (u *unwritten) writeTo(file vfs.File, pulse *disk.Pulse) error {
 		u.tail = append(u.tail[:0], u.tailOf(s)...)
 		bufferpool.Put(s.buffer)
 	}
+	u.unsynced = u.unsynced || records > 0
 	u.spans, u.starts, u.closed = slices.Delete(u.spans, 0, len(spans)), slices.Delete(u.starts, 0, records), 0
 	return nil
 }

@@ -1,0 +1,1 @@
+# The ring, read by somebody else
