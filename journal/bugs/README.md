@@ -429,7 +429,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [KC1](KC1-discarded-mail-under-a-hold-fills-both-disks-for-good.md) | fixed | discarded mail under a legal hold filled both disks for good |
 | [KC2](KC2-discarded-mail-fills-a-lone-sides-disk.md) | fixed | discarded mail filled a lone side's disk, whatever the quota |
 | [KC3](KC3-a-healthy-side-refuses-moves-to-a-shared-folder.md) | fixed | a healthy side refused moves to a shared folder while its peer was filled |
-| [KC4](KC4-a-move-to-a-shared-folder-and-back-revives-deleted-mail.md) | fixed | a move to a shared folder and back revives deleted mail |
+| [KC4](KC4-a-move-to-a-shared-folder-and-back-revives-deleted-mail.md) | partly fixed | a move to a shared folder and back revives deleted mail |
 | [KC5](KC5-rescued-mail-loses-the-deleting-sides-flags.md) | fixed | rescued mail loses the flags that the deleting side gave it |
 | [KC6](KC6-a-folders-mailboxid-changes-under-one-uidvalidity.md) | fixed | a folder's MAILBOXID changed under one UIDVALIDITY |
 | [KC7](KC7-refused-mail-pushes-out-deleted-mail.md) | fixed | refused mail pushed deleted mail off both disks |
