@@ -1,7 +1,7 @@
 # R11: a delivery that is crossing at the cut gets three UIDs
 
 **A limit.** [The manual](../../docs/limits.md#2-both-sides-serving-while-apart) states it, by the proof below. It goes for mail that crosses a bad network too.
-[The manual](../../docs/limits.md#2-both-sides-serving-while-apart) describes it. It breaks B11, and the "once" of [promise 3](../../docs/promises.md), only for a client that uses both sides while they are apart. Each side shows one new UID, which is what D9 of [the list](../checks/PROMISES.md) allows. Every cure breaks a promise or slows every delivery.
+It breaks B11, and the "once" of [promise 3](../../docs/promises.md), only for a client that uses both sides while they are apart. Each side shows one new UID, which is what D9 of [the list](../checks/PROMISES.md) allows. Every cure breaks a promise or slows every delivery.
 
 - **Found by:** the review of 101206c.
 - **Showed:** the follower took a message, the leader stored and numbered it, and the verdict was lost. Each side showed it under its own UID, and the join gave it a third.
