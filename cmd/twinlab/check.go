@@ -17,6 +17,7 @@ type judgeFlags struct {
 type checkCommand struct {
 	judgeFlags
 	Skew    time.Duration `help:"How far the clocks that timed the faults may be from the clients'."`
+	StandIn bool          `help:"The pair had a stand-in on a third machine, so a delivery waited only 50 ms for a silent peer."`
 	Records []string      `arg:"" type:"existingfile" help:"Records, and lists of faults, in any order."`
 }
 
@@ -25,7 +26,7 @@ func (c *checkCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	return announce(history.Check(events, history.Options{Timing: c.Timing, Skew: c.Skew}))
+	return announce(history.Check(events, history.Options{Timing: c.Timing, Skew: c.Skew, StandIn: c.StandIn}))
 }
 
 // announce prints a report, and returns an error if a promise was broken.

@@ -31,6 +31,7 @@ type Lab struct {
 
 	stop     context.CancelFunc
 	watchdog sync.WaitGroup
+	delay    time.Duration
 	unlodged error // the losses that the record has had to excuse, though it Lodges
 }
 
@@ -59,12 +60,26 @@ func NewLab(p *pair.Pair, accounts int, seed uint64) (*Lab, error) {
 
 // watch records it as a fault if this process is starved, since it carries the link.
 func (l *Lab) watch(ctx context.Context) {
-	for last := l.record.Now(); sleep.For(ctx, history.Calm/10); {
+	for last := l.record.Now(); sleep.For(ctx, history.MailWait/5); {
 		gap := history.Span{Start: last, End: l.record.Now()}
 		if last = gap.End; gap.Length() > history.Calm {
 			l.record.Add(history.Event{Op: history.Inject, Fault: history.Link, Span: gap, Reply: "the lab itself stalled"})
+		} else if gap.Length() >= history.MailWait {
+			held := history.Span{Start: gap.Start, End: gap.End + history.Time(history.MailWait)} // until what was held up has crossed
+			l.record.Add(history.Event{Op: history.Hiccup, Span: held, Wait: gap.Length(), Reply: "the lab itself stalled"})
 		}
 	}
+}
+
+// SetDelay sets the time that bytes take each way. A side goes by its last lease of round trips, so for that long a rise makes each answer late.
+func (l *Lab) SetDelay(oneWay time.Duration) {
+	now := l.record.Now()
+	l.Pair.Wire.SetDelay(oneWay)
+	if oneWay > l.delay {
+		span := history.Span{Start: now, End: l.record.Now() + history.Time(history.Lease+history.Calm/2)}
+		l.record.Add(history.Event{Op: history.Hiccup, Span: span, Wait: 2 * (oneWay - l.delay), Reply: "the link got longer"})
+	}
+	l.delay = oneWay
 }
 
 // Check ends the record and judges it. It is an error if a server has died by itself.

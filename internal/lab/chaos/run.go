@@ -83,11 +83,11 @@ func (l *Lab) startExtras(ctx context.Context, traffic Traffic) (stopAll func(),
 func (l *Lab) torment(ctx context.Context, plan Plan) error {
 	r := rand.New(rand.NewPCG(plan.Seed, 2))
 	end := time.Now().Add(plan.Duration)
-	defer l.Pair.Wire.SetDelay(0)
+	defer l.SetDelay(0)
 	for {
 		for _, i := range r.Perm(len(plan.Faults)) {
 			// A slow link is no fault: it only widens the races that a linked pair must hide.
-			l.Pair.Wire.SetDelay(pick(r, []time.Duration{0, 0, 2 * time.Millisecond, 40 * time.Millisecond}))
+			l.SetDelay(pick(r, []time.Duration{0, 0, 2 * time.Millisecond, 40 * time.Millisecond}))
 			if !sleep.For(ctx, between(r, 0, 2*time.Second)) || plan.Duration > 0 && time.Now().After(end) {
 				return nil
 			}

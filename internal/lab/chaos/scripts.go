@@ -148,7 +148,7 @@ func (s script) crashRebuild() error {
 		return err
 	}
 	s.wait()
-	s.Pair.Wire.SetDelay(30 * time.Millisecond) // so that the rebuild lasts long enough to be hit
+	s.SetDelay(30 * time.Millisecond) // so that the rebuild lasts long enough to be hit
 	err = s.LoseDisk(s.side, pick(s.r, []Disk{disk, {}}))()
 	for range 1 + s.r.IntN(3) {
 		s.blink()

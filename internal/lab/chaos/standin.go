@@ -70,7 +70,7 @@ func (s script) loseInCatchUp() error {
 	return s.linked(func() error {
 		back := s.peerAway()
 		s.rest(history.Lease, 2*history.Lease)
-		s.Pair.Wire.SetDelay(40 * time.Millisecond)
+		s.SetDelay(40 * time.Millisecond)
 		err := back()
 		s.blink()
 		return errors.Join(err, s.hold(s.LoseDisk(s.side, Disk{Machine: true})))

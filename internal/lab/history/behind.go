@@ -18,6 +18,8 @@ type arrears struct {
 	// unsafe is that, and when bodies may still have been crossing after a break.
 	unsafe []Span
 	safe   []*Event // by Start
+
+	silences silences
 }
 
 func isSickness(f *Event) bool { return f.Fault == SlowDisk || f.Fault == NarrowLink }
@@ -26,7 +28,7 @@ func isSickness(f *Event) bool { return f.Fault == SlowDisk || f.Fault == Narrow
 func isBreak(f *Event) bool { return f.Fault != Damage && !isSickness(f) }
 
 func newArrears(faults, events []*Event, opts Options) *arrears {
-	r := &arrears{}
+	r := &arrears{silences: newSilences(faults, events, opts)}
 	for _, e := range events {
 		if e.Op == Safe {
 			r.safe = append(r.safe, e)

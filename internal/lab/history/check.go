@@ -70,7 +70,7 @@ func Check(events []Event, opts Options) *Report {
 				widened.Fault, widened.AsOf = LoseDisk, never // the disk that comes back lacks nothing
 			}
 			faults = append(faults, &widened)
-		} else if e.Op != Safe {
+		} else if e.Op != Safe && e.Op != Hiccup {
 			accounts[e.Account] = append(accounts[e.Account], e)
 		}
 	}

@@ -42,7 +42,7 @@ func (e effect) mayShow(read *Event) bool { return e.on(read.Side).Start <= read
 // mustShow reports whether the effect had certainly reached the server of a read.
 // On a link that is as soon as it is answered, even if a later break finds it on one disk.
 func (e effect) mustShow(read *Event) bool {
-	return e.certain && (e.on(read.Side).End < read.Start || e.End < read.Start && len(e.timeline.during(read.Span)) == 0)
+	return e.certain && (e.on(read.Side).End < read.Start || e.timeline.silences.due(e.Event, read.Side) < read.Start && len(e.timeline.during(read.Span)) == 0)
 }
 
 // values lists what a read may find.

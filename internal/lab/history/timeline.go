@@ -209,7 +209,7 @@ func (t *timeline) certain(e *Event) bool { return e.Outcome == OK && !t.atRisk(
 
 // landing is when e's effect, if it has one, reaches side: not before Start, and by End.
 func (t *timeline) landing(e *Event, side Side) Span {
-	lands := e.Span
+	lands := Span{e.Start, t.silences.due(e, side)}
 	episodes := t.threats(e.Span)
 	// A side that was merely away, from a peer with no trouble, catches up before it shows anything.
 	mayLag := anyOf(episodes, func(f *Event) bool { return f.Side != side || f.Fault == BadDisk })
@@ -220,7 +220,7 @@ func (t *timeline) landing(e *Event, side Side) Span {
 		return Span{e.Start, max(e.End, t.settled)}
 	}
 	if last := episodes[len(episodes)-1]; e.answered() {
-		lands.End = max(e.End, last.current)
+		lands.End = max(lands.End, last.current)
 	} else {
 		lands.End = max(e.End, last.End)
 	}

@@ -109,10 +109,10 @@ func (s *stage) narrow(mbit float64) repair {
 
 func bytesPerSecond(mbit float64) float64 { return mbit * 1e6 / 8 }
 
-// lengthen sets the link's round trip. That is no fault, and the record doesn't have it.
+// lengthen sets the link's round trip. That is no fault.
 func (s *stage) lengthen(roundTrip time.Duration) {
 	if s.lab != nil {
-		s.lab.Pair.Wire.SetDelay(roundTrip / 2)
+		s.lab.SetDelay(roundTrip / 2)
 		return
 	}
 	s.try(s.operator.Ask(s.ctx, fmt.Sprintf("set the link's round trip to %v", roundTrip)))
