@@ -99,12 +99,18 @@ type roll struct {
 	hashes          []uint32
 	end             uint32
 	alone, unfilled bool
+	ignored         bool // a page has been
 }
 
 // HearRoll takes the pages of the peer's roll, in order. d is our disk as the meeting left it.
 func (s *Side) HearRoll(id uint64, now Moment, d *Disk, page *RollPage) error {
 	defer s.lockToChange(now)()
-	if !s.on(id) || !d.MayServe() || !d.Refilled() { // if neither disk is sound, both hand over all that they have
+	if !s.on(id) {
+		return nil
+	}
+	// If neither disk is sound, both hand over all that they have. A page makes no sense without those before it.
+	if r := &s.link.roll; r.ignored || !d.MayServe() || !d.Refilled() {
+		r.ignored = true
 		return nil
 	}
 	return s.link.roll.add(page)
@@ -124,7 +130,7 @@ func (r *roll) add(page *RollPage) error {
 		}
 		hashes = append(hashes, uint32(hash))
 	}
-	*r = roll{hashes, page.End, page.Alone, page.Unfilled}
+	*r = roll{hashes: hashes, end: page.End, alone: page.Alone, unfilled: page.Unfilled}
 	return nil
 }
 

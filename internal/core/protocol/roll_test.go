@@ -197,3 +197,42 @@ func TestANoticeVoidsTheRoll(t *testing.T) {
 		t.Error("it is shown without the peer's change")
 	}
 }
+
+// A leader's change numbers the folder's new mail without showing it, and may then find nothing to do. The mark that left with the bid doesn't cover those numbers.
+func TestAGlanceShowsNothingThatWasNumberedAfterTheBid(t *testing.T) {
+	pair, _, s := unelected(false)
+	s.Broken(s.id, s.now)
+	s.deliver(mailbox.ID{1})
+	open := func() { _, _ = s.account.Rules.OpenName(mailbox.Inbox) }
+	s.alone(open)
+	pair[0].now, pair[1].now = s.now, s.now
+	connect(pair)
+	callRolls(t, pair)
+	s.catchUp()
+	s.deliver(mailbox.ID{2})
+	var changed bool
+	s.step(func() { changed = s.account.Admit(&Call{Command: new(Command), Need: ToChange}, open) })
+	if shown, _ := s.looks(mailbox.Inbox); !changed || shown {
+		t.Errorf("the change was admitted: %v, and the look: %v", changed, shown)
+	}
+}
+
+// The gaps of a page count from the last one's hashes.
+func TestTheRestOfARollIsIgnoredOnceAPageHasBeen(t *testing.T) {
+	pair, home, away := unelected(false)
+	connect(pair)
+	queue, names := new(Queue), []string{"u", "v", "w"}
+	for _, name := range names {
+		queue.Add(name)
+	}
+	call, unfilled := away.KnowQueue(away.id, away.now, away.soundDisk(), queue), home.soundDisk()
+	unfilled.Fill = merge.Filling
+	for _, d := range []*Disk{unfilled, home.soundDisk()} {
+		if err := home.HearRoll(home.id, home.now, d, call.Next(2)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if slices.ContainsFunc(names, home.link.roll.omits) {
+		t.Error("an account of the peer's queue is off its roll")
+	}
+}

@@ -27,5 +27,6 @@ func init() {
 	rare("passing over a presumed verdict", "TestAJoinByTheRollTakesOneRoundTripUnlessThereIsAReport", presume, "m.Verdict = nil", "")
 	rare("no glance before a jump", "TestAGlanceShowsOnlyWhatNeedsNoNewMark", glance, "plain && jumped", "plain && (jumped || true)")
 	rare("a glance only under a mark that has not left", "TestAGlanceShowsOnlyWhatNeedsNoNewMark", "core/protocol/account.go", "exported: true}", "exported: true, markedApart: newMarkedApart(l.Mark)}")
+	rare("no glance at what was numbered after the bid", "TestAGlanceShowsNothingThatWasNumberedAfterTheBid", "core/merge/glance.go", " && f.Revision <= g.Until", "")
 	rare("a report ahead resting on what is durable", "TestAReportAheadWaitsForItsViewsAndForNoLaterMail", slow, "Ticket: s.ticket}", "Ticket: 0}")
 }
