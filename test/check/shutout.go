@@ -148,7 +148,7 @@ func (r *Run) staleMachine(side int) error {
 	s.unmet.Lock()
 	r.newMachine = s
 	r.await(Status.safe, time.Minute)
-	err = r.emptyDisk(Event{Side: side}, func() error {
+	err = r.emptyDisk(Event{Side: side, Machine: true}, func() error {
 		return errors.Join(os.RemoveAll(s.path("old")), os.RemoveAll(s.path("state")), os.Mkdir(s.path("state"), 0o700),
 			os.WriteFile(s.path("state/passwd"), passwd, 0o600))
 	})
