@@ -19,6 +19,8 @@ import (
 type Files struct {
 	Metadata string
 	Volumes  []string
+	// MarkDamaged has the metadata recovered, as it would be for a log that can't be read.
+	MarkDamaged func() error
 }
 
 // replayed is the rings that earlier runs have left.
@@ -56,6 +58,11 @@ func (r *replayed) putBack(name string, to *Files, log *slog.Logger) error {
 	switch {
 	case err != nil:
 		return err
+	case contents.Unfinished:
+		log.Error("the last changes can't be read: the metadata will be recovered, but check the disk", "file", r.fsys.PathJoin(r.dir, name))
+		if err := to.MarkDamaged(); err != nil {
+			return err
+		}
 	case contents.Torn:
 		log.Info("dropping changes that were only partly on disk when the server stopped")
 	case contents.Damaged:

@@ -19,15 +19,19 @@ type Contents struct {
 	// Torn says that the last frame is not whole, so that its piece of the log has been left out.
 	// Damaged says that a frame which had ended is not.
 	Torn, Damaged bool
+	// Unfinished says that the disk can't read a part that may have had the last commits.
+	Unfinished bool
 	// Suspects is the segments that it speaks of, if a body of theirs may have been lost.
 	Suspects []uint64
 }
 
 // Read reads a ring, past any damage. It changes nothing.
 func Read(fsys vfs.FS, dir, name string) (Contents, error) {
-	data, _, err := disk.GleanFile(fsys, fsys.PathJoin(dir, name))
+	data, readable, err := disk.GleanFile(fsys, fsys.PathJoin(dir, name))
 	_, salt, _ := parseName(name)
-	return parse(data, salt), err
+	c := parse(data, salt, readable)
+	c.Unfinished = err == nil && !readable && !c.Damaged
+	return c, err
 }
 
 type found struct {
@@ -63,7 +67,8 @@ func scan(data []byte, salt uint64) (all []found, settled uint64) {
 	return all, settled
 }
 
-func parse(data []byte, salt uint64) (c Contents) {
+// parse takes a last frame for damaged, and not for torn, if it has its commits and the disk has a bad sector to show for the rest.
+func parse(data []byte, salt uint64, readable bool) (c Contents) {
 	all, previous := scan(data, salt)
 	adrift := false
 	for _, f := range all {
@@ -80,7 +85,7 @@ func parse(data []byte, salt uint64) (c Contents) {
 		all, adrift = all[n:], adrift || number != previous+1
 		hasLog := len(frame) > 0 && frame[len(frame)-1].Kind == OfLog
 		whole := hasLog && int(frame[len(frame)-1].index) == len(frame)-1
-		c.Torn = !whole && len(all) == 0
+		c.Torn = !whole && len(all) == 0 && (readable || !hasLog)
 		for _, f := range frame {
 			f.adrift = adrift && f.Kind == OfLog
 			if len(f.Data) > 0 && (f.Kind != OfLog || !c.Torn) {

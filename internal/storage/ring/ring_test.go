@@ -60,7 +60,7 @@ func TestDamageCostsOnlyThePieceThatItTouches(t *testing.T) {
 			want = []string{"(a)(b)b(c)c damaged", "(a)a(b)(c)c damaged", "(a)a(b)b(c) torn"}[at/frameSize]
 		}
 		data[at] ^= 0x10
-		if got := summary(parse(data, w.file.salt)); got != want {
+		if got := summary(parse(data, w.file.salt, true)); got != want {
 			t.Fatalf("with byte %d changed it has %q, want %q", at, got, want)
 		}
 		data[at] ^= 0x10
@@ -74,7 +74,7 @@ func TestOnlySettledPagesAreUsedAgain(t *testing.T) {
 	w.write("c")
 	w.file.Settle(cut)
 	w.write("d", "e", "f")
-	if got := summary(parse(w.bytes(), w.file.salt)); got != "(c)c(d)d(e)e(f)f" || len(w.bytes()) != 8*disk.PageSize || w.file.Live() != 8*disk.PageSize {
+	if got := summary(parse(w.bytes(), w.file.salt, true)); got != "(c)c(d)d(e)e(f)f" || len(w.bytes()) != 8*disk.PageSize || w.file.Live() != 8*disk.PageSize {
 		t.Errorf("it has %q in %d bytes", got, len(w.bytes()))
 	}
 }
@@ -88,7 +88,7 @@ func TestMailThatQuotesAnotherRingIsNoPiece(t *testing.T) {
 	must.Succeed(t, w.file.Write(&frame))
 	data := w.bytes()
 	data[0]++
-	if got := summary(parse(data, w.file.salt)); got != " torn" {
+	if got := summary(parse(data, w.file.salt, true)); got != " torn" {
 		t.Errorf("it has %q", got)
 	}
 }
@@ -98,7 +98,7 @@ func TestAPieceGoesOnlyWhereItsSeamFits(t *testing.T) {
 	w.write("a")
 	w.file.Settle(w.file.Cut())
 	w.write("b", "c")
-	pieces := ByFile(parse(w.bytes(), w.file.salt).Pieces, OfLog)[2]
+	pieces := ByFile(parse(w.bytes(), w.file.salt, true).Pieces, OfLog)[2]
 	of := func(name string) string { return string(bytes.Repeat([]byte(name), 100)) }
 	for before, want := range map[string]string{
 		of("a"):           of("a") + of("b") + of("c"),
@@ -125,7 +125,7 @@ func FuzzParse(f *testing.F) {
 				data = slices.Clone(data)
 				order.PutUint32(data[headerSumAt:], checksum(data[:headerSumAt]))
 			}
-			for _, p := range parse(data, 1).Pieces {
+			for _, p := range parse(data, 1, resealed).Pieces {
 				if len(p.Data) == 0 || !bytes.Contains(data, p.Data) {
 					t.Fatalf("it has made up %+v", p)
 				}

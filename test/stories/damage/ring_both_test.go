@@ -1,0 +1,120 @@
+package damage_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"twinbox.dev/twinbox/internal/lab/isolate"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// lastFrame is b's ring after a power cut.
+type lastFrame struct {
+	image         *vfs.MemFS
+	ring          string
+	body, commits int // offsets
+}
+
+// cutBoth has both sides lose power just after a client of b has seen a new message. It starts a again, with the link cut.
+func cutBoth(r *rig.Rig, taker int, account string) (f lastFrame) {
+	r.Must(r.Send(taker, account, "first", 5000))
+	r.Settle()
+	r.Must(r.Read(b, account))
+	time.Sleep(11 * time.Second)
+	r.Must(r.Send(taker, account, "last", 5000))
+	r.Must(r.Read(b, account))
+	r.Sides[a].Dead.Store(true)
+	f.image = kill(r, 0)
+	peers := r.Image(a, 0)
+	r.Wire.Cut()
+	r.Restart(a, peers)
+
+	text := r.Fates[rig.Subject{Account: account, Name: "last"}].Text
+	f.ring = slices.Max(r.Files(f.image, ringFiles))
+	data := must.Get(disk.ReadFile(f.image, f.ring))(r.T)
+	f.body, f.commits = bytes.Index(data, []byte(text[len(text)/2:][:32])), len(bytes.TrimRight(data, "\x00"))-1
+	return f
+}
+
+func (f lastFrame) flip(r *rig.Rig) {
+	r.Spoil(f.image, f.ring, func(data []byte) []byte {
+		data[f.body] ^= 1
+		return data
+	})
+}
+
+// serveApart has b take new mail before it meets its peer, and show it if it will.
+func serveApart(r *rig.Rig, account string) {
+	r.Must(r.Send(b, account, "next", 5000))
+	_, _ = r.List(b, account) // the judge has what it shows
+	r.Wire.Repair()
+	r.Converge()
+}
+
+func TestBothSidesLosePowerAndALastFrameRots(t *testing.T) {
+	t.Parallel()
+	for _, taker := range []int{a, b} {
+		rig.AtEachHome(t, fmt.Sprint("delivered to side ", taker), func(r *rig.Rig, account string) {
+			f := cutBoth(r, taker, account)
+			f.flip(r)
+			r.Restart(b, f.image)
+			r.Wire.Repair()
+			r.Converge()
+		})
+	}
+}
+
+// lose makes a page unreadable. An operation has no length, but the first read from the start is of the whole file.
+func (f lastFrame) lose(r *rig.Rig, at int) {
+	var tried atomic.Bool
+	r.Inject(func(side int, op errorfs.Op) error {
+		inPage := op.Kind == errorfs.OpFileReadAt && (op.Offset/disk.PageSize == int64(at/disk.PageSize) || op.Offset == 0 && op.Path == f.ring && !tried.Swap(true))
+		if side == b && op.Path == f.ring && (op.Kind == errorfs.OpFileRead || inPage) {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+// Bug RN5.
+func TestABadSectorInALastFrameDoesNotPassForATornWrite(t *testing.T) {
+	t.Parallel()
+	for _, taker := range []int{a, b} {
+		for _, inBody := range []bool{true, false} {
+			rig.AtEachHome(t, fmt.Sprint("delivered to side ", taker, ", in the body ", inBody), func(r *rig.Rig, account string) {
+				f := cutBoth(r, taker, account)
+				f.lose(r, map[bool]int{true: f.body, false: f.commits}[inBody])
+				r.Restart(b, f.image)
+				if inBody && r.Sides[b].Recovering() {
+					r.T.Error("a body has cost a recovery")
+				}
+				serveApart(r, account)
+			})
+		}
+	}
+}
+
+// Bug RN6.
+func TestALastFrameWhoseBytesChangeLeavesOnePairThoughTheSidesStartApart(t *testing.T) {
+	if isolate.KnownBug(t, "RN6", `gave up waiting for the sides to agree|\{Side:`) {
+		return
+	}
+	rig.Story(t, func(r *rig.Rig) {
+		rig.Stock(r)
+		account := rig.AccountAt(b)
+		f := cutBoth(r, a, account)
+		f.flip(r)
+		r.Restart(b, f.image)
+		serveApart(r, account)
+	})
+}
