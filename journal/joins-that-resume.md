@@ -24,4 +24,4 @@ That happens only while frames are packed, so a wide link pays nothing. Accounts
 We also took it that facts resume, and need none of this. With several accounts they didn't: the confirmation of our facts queues behind the peer's own, so no link got that far. And a change that is sent again differs in a few bytes, so no long stretch matched.
 The last step cured that. It also lets a draft name the facts' identities, and a verdict the draft's entries.
 
-**What is left.** Each link still carries its handshakes, and a head and an answer for each part of 256 entries, and each side reads its views again. Nothing outlasts a restart. A 1.2.0 peer gets whole frames.
+**What is left.** The split brain took 5 links only in two runs of three, until [the heads were packed](bugs/TA3-a-resumed-join-could-stall-on-its-heads.md). Each link still carries its handshakes, and a head and an answer for each part of 256 entries, and each side reads its views again. Nothing outlasts a restart. A 1.2.0 peer gets whole frames.

@@ -860,6 +860,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [T50](T50-a-directory-that-took-seven-seconds-to-stop.md) | fixed | the embedded directory took seven seconds to stop |
 | [TA1](TA1-a-false-alarm-about-a-disk-lost-soon-after-a-start.md) | fixed | the alarm about a lost disk stayed, though its stand-in had everything |
 | [TA2](TA2-a-rename-that-broke-off-left-two-folders.md) | fixed | a large RENAME that broke off left its mail in two folders |
+| [TA3](TA3-a-resumed-join-could-stall-on-its-heads.md) | fixed | a join that had all crossed could still outlast each short link |
 | [TB1](TB1-a-skip-outruns-a-replaced-machines-jump.md) | a limit | one restart in an outage put the pair's UIDs beyond a replaced machine's jump |
 | [TB2](TB2-an-upgrade-leaves-deleted-mail-on-one-disk.md) | fixed | an upgrade left deleted mail on one disk, and status said OK |
 | [TB3](TB3-a-purge-takes-a-copy-that-1-1-0-deletes-later.md) | fixed | a purge takes a copy that its user deletes later on a side with 1.1.0 |

@@ -84,6 +84,16 @@ func (p *packer) inOrder(account string, frame []byte, send func(...[]byte)) {
 	p.dictionaries.add(slot, frame)
 }
 
+// leaving packs a long frame as it has been spelled, when its place on its connection is settled.
+// Of one that has crossed before, little is left but its head, and that repeats the last one's.
+func (p *packer) leaving(frame, spelled []byte) (packed []byte) {
+	if len(spelled) >= dictionarySize {
+		return pack(packedAlone, spelled, nil)
+	}
+	p.inOrder(ownerOf(frame), spelled, func(parts ...[]byte) { packed = parts[0] })
+	return packed
+}
+
 func pack(kind byte, frame, dictionary []byte) []byte {
 	out := bytes.NewBuffer(append(make([]byte, 0, len(frame)), kind))
 	_ = flate.StatelessDeflate(out, frame, true, dictionary) // only writing could fail

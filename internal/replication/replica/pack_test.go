@@ -86,3 +86,19 @@ func BenchmarkPack(b *testing.B) {
 		p.inOrder("ann", frame, func(parts ...[]byte) { _, _ = u.unpack(parts[0]) })
 	}
 }
+
+// Bug TA3.
+func TestAFrameThatHasCrossedBeforeDoesNotRepeatItsHead(t *testing.T) {
+	p, u, head := new(packer), new(unpacker), noise(1, 100)
+	for i := range byte(10) {
+		frame := noise(i, 2*dictionarySize)
+		spelled := slices.Concat(head, frame[:10])
+		packed := p.leaving(frame, spelled)
+		if !bytes.Equal(must.Get(u.unpack(packed))(t), spelled) || i > 0 && len(packed) > len(head)/2 {
+			t.Fatalf("frame %d has changed, or takes %d bytes", i, len(packed))
+		}
+		if !bytes.Equal(must.Get(u.unpack(p.leaving(frame, frame)))(t), frame) {
+			t.Fatal("a new frame between them has changed")
+		}
+	}
+}
