@@ -405,6 +405,25 @@ func TestASeedIsKeptIfAnEmptyPeerIsAllThatItMeets(t *testing.T) {
 	expect(t, p.A, "export "+pair.User(0)+" "+t.TempDir(), 0, "Wrote 2 messages")
 }
 
+// Bug MW4.
+func TestASeedOutlastsARollbackOfTheSurvivor(t *testing.T) {
+	p := seedPair(t, 1)
+	p.loseB()
+	snapshot := t.TempDir()
+	must.Succeed(t, errors.Join(p.A.Stop(), exec.Command("cp", "-a", p.A.Data, p.A.Witness, snapshot).Run()))
+	start(t, p.A)
+	must.Eventually(t, func() error { return deliver(p.A.LMTP, pair.User(0), "since the snapshot") })
+	expect(t, p.B, "seed", 0)
+	must.Succeed(t, errors.Join(p.A.Stop(), p.A.Wipe(), p.A.WipeStandIn(), exec.Command("cp", "-a", snapshot+"/.", p.A.Dir).Run()))
+	start(t, p.A)
+	expect(t, p.B, "seed", 1, "another data folder than the one that this seed is of")
+	start(t, p.B)
+	must.Await(t, "status warns", func() bool {
+		out, _ := p.B.Command(t.Context(), "status") // its exit status is that of the warning
+		return bytes.Contains(out, []byte("is kept, as the data folder that it is of has not rebuilt this one"))
+	})
+}
+
 func TestASeedNeedsThePairsKey(t *testing.T) {
 	p := seedPair(t, 1)
 	p.loseB()

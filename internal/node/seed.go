@@ -87,6 +87,9 @@ func (s *seeder) Checkpoint(ctx context.Context, use func(*seeding.Listing) erro
 	name := n.fs.PathJoin(seedCheckpoints, l.Folder)
 	defer n.fs.RemoveAll(n.fs.PathJoin(s.data, name)) // or else the next start does
 	dir, err := store.CheckpointAs(n.store, name)
+	if l.Epochs = n.store.Disk().Epochs; err == nil {
+		err = n.store.Sync() // or a power cut could pass for a rollback
+	}
 	if err != nil {
 		return n.store.Explain(ctx, err)
 	}

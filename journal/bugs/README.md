@@ -544,6 +544,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [MW1](MW1-may-wipe-beside-a-snapshot.md) | fixed | a former machine could be wiped with the only copy of mail that a snapshot lacked |
 | [MW2](MW2-may-wipe-with-unread-mail.md) | fixed | a former machine could be wiped with mail that it could not read just then |
 | [MW3](MW3-deleted-mail-handed-over-only-once.md) | fixed | a former machine did not hand its deleted mail to a pair that had been restored |
+| [MW4](MW4-a-seed-followed-a-rolled-back-survivor.md) | fixed | a seed was given up for a survivor that had gone back to a snapshot |
+| [MW5](MW5-an-early-successor-was-refused-after-a-retirement.md) | fixed | a new machine that was started too early stayed refused after the retirement |
+| [MW6](MW6-a-new-disk-blamed-the-record.md) | fixed | with the directory away, a new disk said that its machine had no seat |
 | [N1](N1-a-huge-promotion-misses-the-minute.md) | fixed | a huge account's promotion misses the 60 s |
 | [N2](N2-a-busy-host-catches-up.md) | partly fixed | clients wait while all of a busy host's servers catch up |
 | [N3](N3-others-miss-their-100-ms.md) | fixed | under `spray`, `botnet` and `renames` other users missed their 100 ms, and `copies` worked on after its client had gone |

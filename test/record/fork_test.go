@@ -1,6 +1,7 @@
 package record_test
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -193,4 +194,18 @@ func TestAnUpgradeGivesAPairItsRecord(t *testing.T) {
 	if s.end(d, c, s.a.start()); s.record().Term != 3 {
 		t.Errorf("the record is %+v", s.record())
 	}
+}
+
+// Bug MW6.
+func TestANewDiskSaysThatItWaitsForTheDirectory(t *testing.T) {
+	s := begin(t, hosted)
+	s.ledger.rest()
+	s.bothSafe(s.a, s.b)
+	s.StopDirectory()
+	s.b.Kill()
+	s.b = s.configure(s.b.Server, "host = \"127.0.0.1\"\npeer.address = \""+s.a.Peer+"\"\n")
+	must.Succeed(t, errors.Join(s.b.Wipe(), s.b.Start()))
+	s.b.says("links only while the directory answers")
+	must.Succeed(t, s.StartDirectory())
+	s.end(s.a, s.b)
 }

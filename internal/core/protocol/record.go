@@ -14,7 +14,7 @@ import (
 // Why the record allows no link.
 var (
 	ErrCaller    = errors.New("the peer is a new machine, which the directory has yet to seat")
-	ErrOtherTerm = errors.New("the sides hold different records of the pair, and one has yet to read the directory")
+	ErrOtherTerm = errors.New("the sides hold different records of the pair, and one has yet to read it: a new machine or disk links only while the directory answers")
 	ErrNoSeat    = errors.New("the pair's record in the directory does not name this machine")
 )
 
@@ -54,7 +54,7 @@ func checkSeats(ours, theirs *Hello) error {
 	case our.SameTerm(their) && (our.Term == 0 || seatsBoth(ours, theirs)):
 	case vouchesAlone(ours, theirs), vouchesAlone(theirs, ours):
 	case followsOldRules(ours, theirs), followsOldRules(theirs, ours):
-	case our.Term < their.Term, seatsBoth(ours, theirs):
+	case our.Term < their.Term, seatsBoth(ours, theirs), isOnlyATerm(our):
 		return ErrOtherTerm
 	case our.Has(ours.Side, ours.Machine):
 		return ErrCaller
@@ -63,6 +63,9 @@ func checkSeats(ours, theirs *Hello) error {
 	}
 	return nil
 }
+
+// isOnlyATerm reports whether a record is what startSeated leaves, which says nothing of any machine.
+func isOnlyATerm(r seating.Record) bool { return r.Equal(seating.Record{Pair: r.Pair, Term: r.Term}) }
 
 func seatsBoth(h, other *Hello) bool {
 	r := heldBy(&h.Disk)
@@ -96,10 +99,10 @@ func leftAsHeard(d, host *Disk) bool {
 	return !d.Epochs.fallsShortOf(slices.Concat(host.PeerEnds, History{host.peerLastSeen()}))
 }
 
-// awaitedBy reports whether host's record has room for this empty or restored disk. That it has called too early then counts for nothing.
+// awaitedBy reports whether host has room for this empty or restored disk, by its record or as its peer has retired. That it has called too early then counts for nothing.
 func awaitedBy(d, host *Disk) bool {
 	r, side := heldBy(host), host.Side.Peer()
-	room := r.Awaits(side) || r.Has(side, d.Machine) && d.Machine != host.PeerMachine
+	room := host.Retirement.PeerRetired || r.Awaits(side) || r.Has(side, d.Machine) && d.Machine != host.PeerMachine
 	return room && (d.Pair == 0 || d.Fill == merge.Old)
 }
 

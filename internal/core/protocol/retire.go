@@ -84,5 +84,6 @@ func TakeRetirement(host, visitor *Disk) bool {
 // empty folder or a restored backup, on a machine whose witness has known no other.
 func (r Retirement) excuses(newcomer *Disk) bool {
 	restored := newcomer.Finding == Unwitnessed && newcomer.Fill == merge.Old && newcomer.Used.Epoch == 0 && !newcomer.Relapsed
-	return r.PeerRetired && newcomer.Service == InService && (restored || newcomer.Pair == 0 && newcomer.Finding != Vouched)
+	unadmitted := newcomer.Service == InService || newcomer.Service == StandingBy // which it does if it was started too early
+	return r.PeerRetired && unadmitted && (restored || newcomer.Pair == 0 && newcomer.Finding != Vouched)
 }

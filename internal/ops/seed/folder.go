@@ -20,6 +20,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/replication/seeding"
 	"twinbox.dev/twinbox/internal/storage/disk"
@@ -35,9 +37,15 @@ const (
 
 // state changes only between passes.
 type state struct {
-	Source  seeding.Source `json:"source"`
-	Folders []string       `json:"folders"`        // that have its files of mail
-	Whole   time.Time      `json:"whole,omitzero"` // when the last pass began that got to its end
+	Source  seeding.Source  `json:"source"`
+	Reached ledger.Position `json:"reached"`        // how far that had got at the last pass
+	Folders []string        `json:"folders"`        // that have its files of mail
+	Whole   time.Time       `json:"whole,omitzero"` // when the last pass began that got to its end
+}
+
+// isWithin reports whether a data folder of the seed's Source has all that the seed has, by how far its runs have got.
+func (s state) isWithin(runs protocol.History) bool {
+	return runs.Reached(s.Reached.Epoch) >= s.Reached.Seq
 }
 
 func rootOf(path string) string { return filepath.Join(path, store.SeedDir) }

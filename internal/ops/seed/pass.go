@@ -125,11 +125,8 @@ func (p *pass) begin(ctx, holding context.Context, hangUp func()) error {
 		for sleep.For(holding, pingEvery) && c.Ping() == nil { // a failure shows when the next file is gone
 		}
 	}()
-	switch p.state.Source {
-	case p.listing.Source:
-		return nil
-	case seeding.Source{}:
-		p.state.Source = p.listing.Source
+	if runs := p.listing.Epochs; len(runs) > 0 && cmp.Or(p.state.Source, p.listing.Source) == p.listing.Source && p.state.isWithin(runs) {
+		p.state.Source, p.state.Reached = p.listing.Source, runs[len(runs)-1]
 		return p.state.write(p.root)
 	}
 	return fmt.Errorf("%w: if that one is lost, restore the seed; if no mail is missing there, delete %s", ErrOtherSource, strings.Join(p.state.Folders, " and "))

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/storage/volume"
@@ -41,7 +43,8 @@ func (t *Tender) Tend(ctx context.Context, n *node.Node) {
 		if !rebuilt && !d.PeerGone && d.Fill != merge.Resumed {
 			continue
 		}
-		sameSource := d.Pair == s.Source.Pair && d.PeerBirth == s.Source.Birth && len(d.Gaps.Open()) == 0
+		sameSource := d.Pair == s.Source.Pair && d.PeerBirth == s.Source.Birth && len(d.Gaps.Open()) == 0 &&
+			s.isWithin(slices.Concat(d.PeerEnds, protocol.History{d.PeerPosition()}))
 		if err == nil && rebuilt && (sameSource || s.Source.Pair == 0) {
 			if err = remove(t.volumes); err == nil {
 				t.log.Info("the rebuild has ended, and the seed has been removed")

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -43,8 +44,10 @@ type Source struct {
 // A Listing is a checkpoint's. Its segments are those that it has lines for.
 type Listing struct {
 	Source
-	Folder string `json:"folder"`
-	Files  []File `json:"files"`
+	// Epochs says how far each of the data folder's runs has got, durably. A snapshot of it has the same Source.
+	Epochs []ledger.Position `json:"epochs"`
+	Folder string            `json:"folder"`
+	Files  []File            `json:"files"`
 	// Unsettled are the segments that were open. They may have bodies that only a later checkpoint knows of.
 	Unsettled []segment.ID `json:"unsettled"`
 	MailBytes int64        `json:"mail_bytes"`

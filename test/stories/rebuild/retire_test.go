@@ -24,13 +24,15 @@ func noSessions(context.Context, bool) error { return nil }
 func retire(r *rig.Rig, side int) error { return r.Sides[side].Retire(r.T.Context(), noSessions) }
 
 // succeedB starts a new machine, and reports whether new mail's UIDs have jumped. If not, none may have changed.
-func succeedB(r *rig.Rig) (jumped bool) {
+func succeedB(r *rig.Rig) (jumped bool) { return succeedBWith(r, vfs.NewCrashableMem()) }
+
+func succeedBWith(r *rig.Rig, disk *vfs.MemFS) (jumped bool) {
 	r.T.Helper()
 	r.Stop(b)
 	r.Wire.Repair()
 	r.Must(r.Send(a, "u0", "between the machines", 100))
 	must.Get(r.Look(a, "u0"))(r.T)
-	r.Restart(b, vfs.NewCrashableMem())
+	r.Restart(b, disk)
 	r.Settle()
 	r.Must(r.Send(b, "u0", "on the new machine", 100))
 	r.Converge()
@@ -254,4 +256,20 @@ func TestAMachineThatCannotVouchForItselfIsKept(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug MW5.
+func TestASuccessorThatIsStartedTooEarlyJoinsOnceTheSideHasRetired(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		rig.Stock(r)
+		disk := vfs.NewCrashableMem()
+		early, stop := r.StartThird(b, disk)
+		r.Await("it to stand by", early.OutOfService)
+		stop()
+		r.Must(retire(r, b))
+		if succeedBWith(r, disk) {
+			t.Error("the UIDs have jumped")
+		}
+	})
 }

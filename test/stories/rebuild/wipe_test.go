@@ -197,3 +197,24 @@ func TestDeletedMailIsHandedOverAgainToAPairThatIsRestored(t *testing.T) {
 		r.WantBinned("at the receipt", "u0", 1, 1)
 	})
 }
+
+// The other side has confirmed the message, so it is in no log.
+func TestAMachineIsNeededUntilBothDisksHaveABodyThatNeverCrossed(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		rig.Stock(r)
+		r.Part()
+		r.Must(r.Send(b, "u0", onlyCopy, 1<<20))
+		r.Wire.Limit(64 << 10)
+		r.Rejoin()
+		r.Await("the join", func() bool { return r.Sides[a].Status().Current && r.Sides[b].Status().Current })
+		r.Wire.Cut()
+		r.Stop(b)
+		disk := r.Sides[b].FS
+		r.Restart(b, vfs.NewCrashableMem())
+		r.RejoinAtFullSpeed()
+		r.AwaitLosses(b, 0, 1, "u0")
+		old, _ := r.StartThird(b, disk)
+		expectWipeLosesNothing(r, old)
+	})
+}
