@@ -30,7 +30,7 @@ But a declaration would still have jumped, and `replace-peer` makes one, so it d
 
 ## The receipt
 `handed_over` was asked for every minute, and stayed true when a visit failed. It is now asked for every five leases, and any visit that doesn't end in a yes voids it. `may_wipe` is that, on a machine which can vouch for itself:
-not with lost records, an empty or older data folder, a missing volume, an earlier disk's stream beside the witness, or account commands that no peer has heard of.
+not with lost records, an empty or older data folder, a missing volume, an earlier disk's stream beside the witness, account commands that no peer has heard of, or [mail that it could not read](bugs/MW2-may-wipe-with-unread-mail.md). Nor beside a pair that has [gone back to a snapshot](bugs/MW1-may-wipe-beside-a-snapshot.md).
 
 A replaced machine's deletions skip quarantine only if the pair's record names it as former, it is not known to be a copy, and deleted mail is kept. A lone pair can't tell it from a clone in a drill, and has a person at hand, so nothing changes there.
 

@@ -110,20 +110,27 @@ func (p *spreadPair) wantSeated(fetched int) {
 	p.t.Helper()
 	before := p.Wire.Bytes()
 	p.start()
-	must.Await(p.t, "the seed has been removed", func() bool { return strings.Contains(p.B.Log(), "the seed has been removed") })
-	if crossed := (p.Wire.Bytes() - before + letterSize/2) / letterSize; crossed != int64(fetched) {
+	if crossed := p.awaitSeedUsedUp(before); crossed != int64(fetched) {
 		p.t.Errorf("%d of %d letters crossed in the rebuild, want %d", crossed, p.sent, fetched)
 	}
+	expect(p.t, p.B, "verify", 0, "side b: .* 0 bodies repaired, 0 lost", "whole and the same")
+	if got := inbox(p.B.IMAP, pair.User(0), pair.Password); got != p.sent {
+		p.t.Errorf("side b shows %d messages of %d", got, p.sent)
+	}
+}
+
+// awaitSeedUsedUp returns how many letters have crossed since the wire had carried so many bytes.
+func (p *spreadPair) awaitSeedUsedUp(before int64) (crossed int64) {
+	p.t.Helper()
+	must.Await(p.t, "the seed has been removed", func() bool { return strings.Contains(p.B.Log(), "the seed has been removed") })
+	crossed = (p.Wire.Bytes() - before + letterSize/2) / letterSize
 	if log := p.B.Log(); strings.Contains(log, "reading every stored message") || strings.Contains(log, "reading all its mail") {
 		p.t.Error("side b has read its mail again")
 	}
 	if left := must.Get(filepath.Glob(p.path("*/seed")))(p.t); len(left) > 0 {
 		p.t.Errorf("the seed is still in %v", left)
 	}
-	expect(p.t, p.B, "verify", 0, "side b: .* 0 bodies repaired, 0 lost", "whole and the same")
-	if got := inbox(p.B.IMAP, pair.User(0), pair.Password); got != p.sent {
-		p.t.Errorf("side b shows %d messages of %d", got, p.sent)
-	}
+	return crossed
 }
 
 func TestASeededMachineIsRebuiltWithLittleButRecords(t *testing.T) {
@@ -154,13 +161,17 @@ func TestNewDisksBesideAnOldWitnessAreSeeded(t *testing.T) {
 	p.emptyB("one", "two", "three")
 	p.Wire.Heal()
 	expect(t, p.B, "seed --seat", 0)
+	before := p.Wire.Bytes()
 	must.Succeed(t, p.B.Start())
 	p.awaitB("it has been rebuilt", func(b status.Side) bool { return b.Linked && b.CaughtUp && !b.Rebuilding })
 	// Whether the stand-in ends the alarm about that one letter is another matter.
 	if said, _ := p.B.Command(t.Context(), "status"); bytes.Contains(said, []byte("may be missing")) || strings.Contains(p.B.Log(), "may be missing") {
 		t.Errorf("the seed's bodies passed for a lost data folder's:\n%s", said)
 	}
-	must.Await(t, "the seed has been removed", func() bool { return strings.Contains(p.B.Log(), "the seed has been removed") })
+	if crossed := p.awaitSeedUsedUp(before); crossed > 2 { // that letter, there and back
+		t.Errorf("%d letters crossed in the rebuild", crossed)
+	}
+	p.awaitB("it has all the letters", func(status.Side) bool { return inbox(p.B.IMAP, pair.User(0), pair.Password) == p.sent })
 }
 
 func TestASeedTakesMailFromAllOfTheSurvivorsVolumes(t *testing.T) {
