@@ -39,11 +39,20 @@ func (t *trialOfStore) read(c *client.IMAP, account, first, last int) ([]client.
 	if err != nil {
 		return nil, err
 	}
-	messages := fetched.Messages()
-	for _, m := range messages {
+	var messages []client.Message
+	for _, m := range fetched.Messages() {
+		place := int(m.Seq) - 1 + t.deleted[account]
+		old := place < t.history.Holds(account)
+		if m.Body == nil { // when UIDs jump for a lost disk, an open session is told all flags again
+			if old && slices.Contains(m.Flags, `\Seen`) != t.history.Seen(place) {
+				return nil, fmt.Errorf("%w: number %d is said to have the flags %v", errWrong, m.Seq, m.Flags)
+			}
+			continue
+		}
+		messages = append(messages, m)
 		token, _ := mail.TokenOf(m.Body)
 		source := t.tally.Source(token)
-		if place := int(m.Seq) - 1 + t.deleted[account]; place < t.history.Holds(account) {
+		if old {
 			if source = t.source; token != t.history.Token(account, place) || slices.Contains(m.Flags, `\Seen`) != t.history.Seen(place) {
 				return nil, fmt.Errorf("%w: number %d is message %d, with the flags %v", errWrong, m.Seq, token, m.Flags)
 			}
