@@ -26,6 +26,8 @@ type seedCommand struct {
 	// meanwhile, and a seed keeps the network's queue short by itself. Use it for a planned move on such a line. See journal/seeds.md.
 	Rate config.Size `placeholder:"SIZE" help:"Copy no more than this in a second, such as 200MB."`
 	JSON bool        `help:"Print the progress as a line of JSON each second."`
+
+	Connections int `hidden:"" help:"Copy so many files at once, whatever the round trip. It is for tests that stop a seed half-way."`
 }
 
 func (c seedCommand) Run() error {
@@ -51,7 +53,7 @@ func (c seedCommand) Run() error {
 	}
 	peer, _ := locatePeer(ctx, settings)
 	end, err := seed.Take(ctx, seed.Options{Side: settings.Side(), Volumes: volumes, Keys: latestKeys, From: cmp.Or(c.From, peer),
-		Follow: c.Follow, Patience: c.Patience.Duration, MaxRate: int64(c.Rate), Report: c.reporter()})
+		Follow: c.Follow, Patience: c.Patience.Duration, MaxRate: int64(c.Rate), Connections: c.Connections, Report: c.reporter()})
 	switch stopped := errors.Is(err, context.Canceled); {
 	case stopped && c.Follow && end.Ready:
 	case stopped:

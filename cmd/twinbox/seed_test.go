@@ -67,6 +67,20 @@ func (p *spreadPair) seeding(flags ...string) *seeding {
 	return s
 }
 
+// partSeeding gets about so many letters, and no more until the wire is healed. It takes two at a time:
+// a busy machine passes for a long line, on which a seed begins every file at once, and ends them together.
+func (p *spreadPair) partSeeding(rate string, letters int64) *seeding {
+	p.mendWire()
+	p.Wire.SilenceAfter(p.A.Side, letters*letterSize)
+	return p.seeding("--rate", rate, "--connections", "2")
+}
+
+// mendWire drops what a silence has held.
+func (p *spreadPair) mendWire() {
+	p.Wire.Cut()
+	p.Wire.Heal()
+}
+
 func (s *seeding) next() bool {
 	more := s.lines.Scan()
 	if more {
@@ -195,14 +209,14 @@ func TestASeedGoesOnAfterEitherEndIsKilled(t *testing.T) {
 	has := func(files int) func(seed.Progress) bool {
 		return func(seed.Progress) bool { return len(p.seeded("data")) >= files }
 	}
-	first := p.seeding("--rate", "4MB")
+	first := p.partSeeding("4MB", 8)
 	first.until("it has some files", has(4))
 	expect(t, p.B, "serve", 1, "`twinbox seed` is still filling")
 	expect(t, p.A, "backup "+filepath.Join(t.TempDir(), "backups"), 0, "Wrote")
 	first.kill()
 
 	kept := len(p.seeded("data"))
-	second := p.seeding("--rate", "4MB")
+	second := p.partSeeding("4MB", 4)
 	second.until("it copies mail", func(now seed.Progress) bool { return now.Phase == seed.Mail })
 	if left := second.last.Left / letterSize; left > int64(letters-kept+1) {
 		t.Errorf("with %d files here, it has %d letters of %d left", kept, left, letters)
@@ -313,13 +327,14 @@ func TestTheSurvivorCollectsDuringASeedWhichThenTakesAnotherPass(t *testing.T) {
 	p.loseB()
 	awaitStatus(t, p.A, "side a is alone", func(s status.Pair) bool { return !s.Sides[0].Linked })
 	expect(t, p.A, "declare-gone --yes", 0)
-	s := p.seeding("--rate", "8MB")
+	s := p.partSeeding("8MB", 4)
 	s.until("it copies mail", func(now seed.Progress) bool { return now.Phase == seed.Mail })
 	must.Succeed(t, s.cmd.Process.Signal(syscall.SIGSTOP))
 	expect(t, p.A, fmt.Sprintf("mail expunge %s --folder * --subject large --purge --apart", pair.User(0)), 0)
 	awaitStatus(t, p.A, "side a has given the space back", func(s status.Pair) bool { return s.Sides[0].Stored < letterSize })
 	p.sent = 0
 	p.sendTo(p.A)
+	p.Wire.Heal()
 	must.Succeed(t, s.cmd.Process.Signal(syscall.SIGCONT))
 	if end := s.end(); end.Pass < 2 || end.Gone > 0 || len(p.largest(20)) != 1 {
 		t.Errorf("it ended with %+v, and has %v", end, p.largest(20))
@@ -387,9 +402,10 @@ func TestASeedBecomesTheLostSurvivorWhereItLies(t *testing.T) {
 func TestHalfASeedIsRestoredAndSaysSo(t *testing.T) {
 	p := seedPair(t, 16)
 	p.loseB()
-	s := p.seeding("--rate", "4MB")
+	s := p.partSeeding("4MB", 6)
 	s.until("it has some files", func(seed.Progress) bool { return len(p.largest(2)) == 2 })
 	s.kill()
+	p.mendWire()
 	saved := len(p.largest(16))
 	p.restoreAsA(1, "some mail is missing")
 	awaitStatus(t, p.A, "it knows what it lacks", func(s status.Pair) bool {

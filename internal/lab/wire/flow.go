@@ -20,6 +20,25 @@ type flow struct {
 	mu   sync.Mutex
 	held chan struct{} // closed by release; nil unless silent
 	busy time.Time     // when the cap has let through all that was booked
+	left int64         // bytes until it falls silent; 0 if it won't
+}
+
+func (f *flow) holdAfter(bytes int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.left = bytes
+}
+
+// spend counts bytes towards holdAfter's.
+func (f *flow) spend(n int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.left == 0 {
+		return
+	}
+	if f.left = max(0, f.left-int64(n)); f.left == 0 && f.held == nil {
+		f.held = make(chan struct{})
+	}
 }
 
 func (f *flow) hold() {
@@ -33,6 +52,7 @@ func (f *flow) hold() {
 func (f *flow) release() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.left = 0
 	if f.held != nil {
 		close(f.held)
 		f.held = nil

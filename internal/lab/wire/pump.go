@@ -69,6 +69,7 @@ func (p *pump) collect(ctx context.Context) error {
 			if err := p.flow.await(ctx, turn); err != nil {
 				return err
 			}
+			p.flow.spend(n)
 			if err := p.forward(pipe, n); err != nil {
 				return err
 			}

@@ -85,6 +85,10 @@ func (w *Wire) Silence() {
 // SilenceFrom is Silence for what one side sends, whoever dialled.
 func (w *Wire) SilenceFrom(sender Side) { w.flows[sender].hold() }
 
+// SilenceAfter is SilenceFrom once so many more bytes have crossed, and the rest of the write that has the last.
+// It keeps a transfer from ending before a test has looked, however late that is.
+func (w *Wire) SilenceAfter(sender Side, bytes int64) { w.flows[sender].holdAfter(bytes) }
+
 // Heal ends a cut and any silence. The delay and the rate stay.
 func (w *Wire) Heal() {
 	w.mu.Lock()

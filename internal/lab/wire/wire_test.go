@@ -151,6 +151,20 @@ func TestSilenceFromOneSide(t *testing.T) {
 	}
 }
 
+func TestSilenceAfterSomeBytes(t *testing.T) {
+	r := newRig(t)
+	near, far := r.connect(A)
+	r.SilenceAfter(A, 6)
+	for _, word := range []string{"one", "two"} {
+		near.Write([]byte(word))
+		r.expect(far, word)
+	}
+	near.Write([]byte("three"))
+	r.expectNothing(far)
+	r.Heal()
+	r.expect(far, "three")
+}
+
 func TestDelay(t *testing.T) {
 	const delay = 30 * time.Millisecond
 	r := newRig(t)

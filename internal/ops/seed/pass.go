@@ -106,7 +106,7 @@ func (p *pass) begin(ctx, holding context.Context, hangUp func()) error {
 	if err := c.Ping(); err != nil {
 		return err
 	}
-	for range min(minConnections+int(time.Since(asked)/roundTripEach), maxConnections) {
+	for range min(cmp.Or(max(p.Connections, 0), minConnections+int(time.Since(asked)/roundTripEach)), maxConnections) {
 		p.lines = append(p.lines, sync.OnceValues(func() (seeding.Client, error) { return p.dial(ctx) }))
 	}
 	for _, l := range p.lines {

@@ -46,6 +46,8 @@ type Options struct {
 	Patience time.Duration
 	// MaxRate is in bytes a second. Zero is no limit.
 	MaxRate int64
+	// Connections is how many files are copied at once. Zero goes by the round trip.
+	Connections int
 	// Report is called each second, and at each change of phase. The calls take turns, and must be quick.
 	Report func(Progress)
 	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
