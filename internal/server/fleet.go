@@ -100,7 +100,7 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 			}
 			var t protocol.Testimony
 			t, heard = s.testimony(ctx)
-			if disk := n.Disk(); disk.Fill != merge.Old && disk.Refuted(t) {
+			if disk := n.Disk(); disk.Fill != merge.Old && disk.Refuted(t) && s.mustStop(ctx) {
 				close(found)
 				return
 			}
@@ -114,6 +114,17 @@ func (s *Server) joinFleet(n *node.Node, heard bool) (refuted <-chan struct{}, l
 			s.log.Warn("gave up waiting for a move, or for the copy of the directory to be saved: the next start goes on from there")
 		}
 	}
+}
+
+// mustStop is for a disk that the directory has refuted. A former machine serves nobody, and is still needed for its hand-over.
+func (s *Server) mustStop(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, witnessRetry)
+	defer cancel()
+	if !s.usher.IsDismissed(ctx) {
+		return true
+	}
+	s.log.Info("the directory has seen a later disk of this side, which is this machine's successor's")
+	return false
 }
 
 func voice(n *node.Node) directory.Voice {

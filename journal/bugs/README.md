@@ -547,6 +547,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [MW4](MW4-a-seed-followed-a-rolled-back-survivor.md) | fixed | a seed was given up for a survivor that had gone back to a snapshot |
 | [MW5](MW5-an-early-successor-was-refused-after-a-retirement.md) | fixed | a new machine that was started too early stayed refused after the retirement |
 | [MW6](MW6-a-new-disk-blamed-the-record.md) | fixed | with the directory away, a new disk said that its machine had no seat |
+| [MW7](MW7-a-former-machine-exited-on-its-successors-word.md) | fixed | a former machine exited when the directory came back |
+| [MW8](MW8-may-wipe-on-an-older-folder-in-a-fleet.md) | fixed | in a fleet, a former machine could be wiped while it ran on an older data folder |
 | [N1](N1-a-huge-promotion-misses-the-minute.md) | fixed | a huge account's promotion misses the 60 s |
 | [N2](N2-a-busy-host-catches-up.md) | partly fixed | clients wait while all of a busy host's servers catch up |
 | [N3](N3-others-miss-their-100-ms.md) | fixed | under `spray`, `botnet` and `renames` other users missed their 100 ms, and `copies` worked on after its client had gone |

@@ -103,5 +103,5 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [Fresh seeds after 1.2](seeds-after-1.2.md) | 19 of 126,843 failed. Two doubled a message, and are mended (SD3). One revives deleted mail (SD4). Nine are the simulator's, and seven are not traced to the end. |
 | [The last fixes after 1.2](last-fixes-after-1.2.md) | A short test of those, and a reading of six changed checks. It found LR1 and LR2. |
 | [The catch-up, after the stand-in](speed-after-the-stand-in.md) | Four shapes against 43dbbf6a, at a round trip of 20 ms. None has changed. |
-| [Wiping, seeds, retirement and the record](wiping-seeds-and-the-record.md) | A reading, and the runbook in the wrong order. It found MW1 to MW6. |
+| [Wiping, seeds, retirement and the record](wiping-seeds-and-the-record.md) | A reading, and the runbook in the wrong order. It found MW1 to MW8. |
 | [The ring, read](the-ring-read.md) | Power cuts on three file systems, kills, full and frozen disks, and its changed tests. It found RN1 to RN6. |

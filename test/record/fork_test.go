@@ -6,6 +6,9 @@ import (
 	"sync"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/lab/wire"
@@ -208,4 +211,23 @@ func TestANewDiskSaysThatItWaitsForTheDirectory(t *testing.T) {
 	s.b.says("links only while the directory answers")
 	must.Succeed(t, s.StartDirectory())
 	s.end(s.a, s.b)
+}
+
+// Bug MW7.
+func TestAFormerMachineGoesOnRunningWhenTheDirectoryIsBack(t *testing.T) {
+	s := begin(t, "")
+	must.Succeed(t, s.b.Stop())
+	c := s.peerFor(s.a)
+	s.bothSafe(s.a, c)
+	d := must.Get(directory.Open(config.Directory{Endpoints: []string{s.Endpoint}}))(t)
+	defer d.Close()
+	must.Await(t, "the successor's word on its disk", func() bool { return must.Get(d.Testimony(t.Context(), name, mailbox.B))(t).Birth > 0 })
+	s.b.toDirectory.Cut()
+	s.b.start()
+	s.b.toDirectory.Heal()
+	must.Await(t, "it to hear of its successor's disk", func() bool { return !s.b.Running() || strings.Contains(s.b.Log(), "has seen a later disk") })
+	if !s.b.Running() {
+		t.Fatal("it has stopped")
+	}
+	s.end(s.a, c, s.b)
 }

@@ -99,11 +99,8 @@ func (u *Usher) pass(ctx context.Context) error {
 		if err != nil || !r.Listed {
 			return err
 		}
-		if u.member().Takes(r.Record) {
-			if err := u.Machine.Take(r.Record); err != nil {
-				return err
-			}
-			u.Taken()
+		if err := u.take(r.Record); err != nil {
+			return err
 		}
 		m := u.member()
 		if r.Aging[m.Side] {
@@ -129,6 +126,23 @@ func (u *Usher) pass(ctx context.Context) error {
 		}
 	}
 	return directory.ErrConflict
+}
+
+func (u *Usher) take(r seating.Record) error {
+	if !u.member().Takes(r) {
+		return nil
+	}
+	if err := u.Machine.Take(r); err != nil {
+		return err
+	}
+	u.Taken()
+	return nil
+}
+
+// IsDismissed reads the record now, and reports whether it has taken the machine out of service for good.
+func (u *Usher) IsDismissed(ctx context.Context) bool {
+	r, err := u.Seats.Read(ctx)
+	return err == nil && r.IsFormer(u.member().Own.Machine) && u.take(r.Record) == nil && !u.member().Active
 }
 
 func (u *Usher) noteAway(m seating.Member) {

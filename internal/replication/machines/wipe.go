@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/volume"
@@ -44,7 +43,7 @@ func (r *Machines) Wipe() Wipe {
 		keep = "it has lost some of its metadata, and so can't tell whether it holds mail that the pair lacks"
 	case slices.ContainsFunc(s.Bodies.Volumes, func(v body.VolumeStats) bool { return v.State == volume.Missing }):
 		keep = "a volume is missing: mount it, and start it again to hand that over"
-	case r.store.Missed().Any(), d.Fill == merge.Old && d.Finding == protocol.Vouched:
+	case r.store.Missed().Any(), protocol.HasLaterFolder(&d):
 		keep = "this is not its latest data folder: start it on that one"
 	case r.unreadable.Load():
 		keep = "it can't read some mail that it was to hand over: see its log, check its disks and their owner, and start it again"

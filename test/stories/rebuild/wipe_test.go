@@ -218,3 +218,33 @@ func TestAMachineIsNeededUntilBothDisksHaveABodyThatNeverCrossed(t *testing.T) {
 		expectWipeLosesNothing(r, old)
 	})
 }
+
+// Bug MW8. What the directory has heard of the successor's disk makes any of the old machine's look old.
+func TestAFleetsMachineIsKeptOnlyOnAnOlderDataFolder(t *testing.T) {
+	t.Parallel()
+	for _, older := range []bool{false, true} {
+		t.Run(fmt.Sprint("older: ", older), func(t *testing.T) {
+			rig.Story(t, func(r *rig.Rig) {
+				rig.Stock(r)
+				backup := r.Image(b, 100)
+				r.Must(r.Send(a, "u0", onlyCopy, 100))
+				r.Must(retire(r, b))
+				if older {
+					r.Restore(b, backup)
+				}
+				disk := r.Sides[b].FS
+				r.Restart(b, vfs.NewCrashableMem())
+				r.Settle()
+				successors := new(r.Sides[b].Disk()).Testimony()
+				r.Tweak = func(o *node.Options) { o.Testimony = successors }
+				for range 2 {
+					old, stop := r.StartThird(b, disk)
+					if mayEverWipe(old) == older {
+						t.Errorf("it says %+v", old.Wipe())
+					}
+					stop()
+				}
+			})
+		})
+	}
+}
