@@ -168,6 +168,10 @@ func TestASeededMachineIsRebuiltWithLittleButRecords(t *testing.T) {
 
 func TestNewDisksBesideAnOldWitnessAreSeeded(t *testing.T) {
 	p := newSpreadPair(t, "one", "two")
+	must.Succeed(t, p.B.Stop())
+	// On a starved machine the usual wait would let the answer go ahead of the stand-in.
+	must.Succeed(t, p.B.Configure(fmt.Sprintf("peer.lease = \"4s\"\npeer.wait = \"30s\"\nvolumes = [%q, %q]", p.path("one"), p.path("two"))))
+	p.start()
 	p.awaitSafe()
 	pairtest.Part(t, p.Pair)
 	p.send() // which only the witness and the stand-in beside it will know of
@@ -175,17 +179,7 @@ func TestNewDisksBesideAnOldWitnessAreSeeded(t *testing.T) {
 	p.emptyB("one", "two", "three")
 	p.Wire.Heal()
 	expect(t, p.B, "seed --seat", 0)
-	before := p.Wire.Bytes()
-	must.Succeed(t, p.B.Start())
-	p.awaitB("it has been rebuilt", func(b status.Side) bool { return b.Linked && b.CaughtUp && !b.Rebuilding })
-	// Whether the stand-in ends the alarm about that one letter is another matter.
-	if said, _ := p.B.Command(t.Context(), "status"); bytes.Contains(said, []byte("may be missing")) || strings.Contains(p.B.Log(), "may be missing") {
-		t.Errorf("the seed's bodies passed for a lost data folder's:\n%s", said)
-	}
-	if crossed := p.awaitSeedUsedUp(before); crossed > 2 { // that letter, there and back
-		t.Errorf("%d letters crossed in the rebuild", crossed)
-	}
-	p.awaitB("it has all the letters", func(status.Side) bool { return inbox(p.B.IMAP, pair.User(0), pair.Password) == p.sent })
+	p.wantSeated(2) // that letter, there and back
 }
 
 func TestASeedTakesMailFromAllOfTheSurvivorsVolumes(t *testing.T) {

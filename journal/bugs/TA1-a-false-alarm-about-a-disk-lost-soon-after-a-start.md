@@ -8,4 +8,4 @@
 - **Still so:** After a restart within an outage, the cover is whole only after the first sweep, some 3 s on. The stand-in might have been wiped meanwhile.
 - **The same status can be right.** An answer waits `peer.wait` for a slow stand-in, and then goes ahead. If the disk is lost before the stand-in has caught up, **that acknowledged message is lost**. The peer still logs `took over what a lost disk had lodged`, as there is a stream. That is [a limit](../../docs/limits.md#1-what-only-one-disk-holds). A longer `peer.wait` narrows it.
 - **Not chosen:** to wait on while a large message makes headway. A stand-in that hangs midway would then cost more than one `peer.wait`, and a starved machine shows no headway to go by.
-- **Tests:** `TestTheAlarmEndsThoughTheDiskIsLostAtItsFirstAnswerAlone`, `TestTheAlarmStaysIfAnEarlierRunsAnswerWasNeverLodged`, `TestTheAlarmStaysIfASlowStandInHadOnlyBegunAMessage`.
+- **Tests:** `TestNewDisksBesideAnOldWitnessAreSeeded`, where it was seen: under load it failed 2 of 8 runs without the fix, and none of 12 with it. Also `TestTheAlarmEndsThoughTheDiskIsLostAtItsFirstAnswerAlone`, `TestTheAlarmStaysIfAnEarlierRunsAnswerWasNeverLodged`, `TestTheAlarmStaysIfASlowStandInHadOnlyBegunAMessage`.
