@@ -105,3 +105,4 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [The catch-up, after the stand-in](speed-after-the-stand-in.md) | Four shapes against 43dbbf6a, at a round trip of 20 ms. None has changed. |
 | [Wiping, seeds, retirement and the record](wiping-seeds-and-the-record.md) | A reading, and the runbook in the wrong order. It found MW1 to MW8. |
 | [The ring, read](the-ring-read.md) | Power cuts on three file systems, kills, full and frozen disks, and its changed tests. It found RN1 to RN6. |
+| [The catch-up, read](the-catch-up-read.md) | Power cuts, hand-overs beside 1.2.0, and joins that resume. It found TA1 to TA3. |
