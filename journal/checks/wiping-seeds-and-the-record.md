@@ -11,6 +11,8 @@ A third machine ran beside a pair on the fake clock. It was asked every 5 ms, an
 | The old machine: its log, manifest or tables harmed in eight ways, or no metadata, witness, bodies or data, or an older folder; after one start, and two | 62 | With lost records it was always kept. With its bodies away it was not: [MW2](../bugs/MW2-may-wipe-with-unread-mail.md). |
 | The pair, after a receipt | 2 | Live mail came again. Deleted mail did not: [MW3](../bugs/MW3-deleted-mail-handed-over-only-once.md). |
 
+A snapshot of the survivor from between the two machines, with no registrar, is rebuilt from the successor, and nothing is lost. If the successor is lost too, a UID is used again. That is so without a retirement as well, and is in limit 3.
+
 On real processes, an account command on a cut-off or retired machine kept its disk. That command still says that the other side will make the same change when they are next linked, which they never are. Status says to repeat it.
 
 ## The runbook, on real processes
@@ -38,7 +40,7 @@ Reading the rule for deleting a seed found [MW4](../bugs/MW4-a-seed-followed-a-r
 
 ## Changed tests
 - `TestAFullWitnessFitsInASector` is sound. Each new bound is one that the code or a path's length enforces, or a century's count, and it now fills more fields. It left out `Apart`, which is added. With 15 starts a witness forgets one start sooner.
-- `TestNewDisksBesideAnOldWitnessAreSeeded` had lost more than the alarm that flaked: that the mail is there, doesn't cross again, isn't read again, and leaves no seed. Those are back. It still doesn't ask for OK, or run `verify`.
+- `TestNewDisksBesideAnOldWitnessAreSeeded` had lost more than the alarm that flaked: that the mail is there, doesn't cross again, isn't read again, and leaves no seed. The alarm was a real bug, TA1, so the narrowing was wrong, and is undone.
 
 ## Only read
 - `own.writing`: a hung witness holds up an answer just as it does the sync before it, and either write counts as a stall.
