@@ -94,6 +94,13 @@ func (l *Link) Wide() bool {
 	return l.window.gauge.unpaced() > minUnpaced
 }
 
+// Fast reports whether the path has lately carried more than 100 Mbit/s.
+func (l *Link) Fast() bool {
+	l.window.mu.Lock()
+	defer l.window.mu.Unlock()
+	return l.window.gauge.carries(time.Second) > 100_000_000/8
+}
+
 // Flying is how many bytes of a class are on their way.
 func (l *Link) Flying(class Class) int {
 	l.window.mu.Lock()

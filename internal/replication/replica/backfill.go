@@ -67,7 +67,8 @@ func (b *backfill) run(beingRebuilt bool) error {
 	o.group, o.ctx = errgroup.WithContext(b.ctx)
 	o.group.SetLimit(bodysync.MaxOffers)
 	o.room = semaphore.NewWeighted(offerBytes * min(minOffers+int64(b.roundTrip/timePerOffer), maxOffers))
-	err = o.offerUnsent()
+	// 1.2.0 copies bins so slowly that it would collect their bodies first.
+	err = o.offerUnsent(!beingRebuilt && b.HasDownloads())
 	if err == nil && !beingRebuilt && b.allIsWanted(o.ctx) {
 		err = o.offerAll()
 	}
@@ -104,9 +105,10 @@ type offer struct {
 	bodies   []body.Placed
 	then     func() error // is run once the peer has answered this, and all before it
 	answered bool
+	binsToo  bool // deleted mail may go along
 }
 
-func (o *offering) offerUnsent() error {
+func (o *offering) offerUnsent(binsToo bool) error {
 	kept := o.link.r.store
 	for last := (store.Unsent{}); o.ctx.Err() == nil; {
 		page, err := kept.Unsent(last)
@@ -117,7 +119,7 @@ func (o *offering) offerUnsent() error {
 		for i, u := range page {
 			placed[i] = body.Placed{ID: u.Content, At: u.At}
 		}
-		o.start(placed, func(from, to int) error { return kept.Sent(page[from:to]) })
+		o.start(placed, binsToo, func(from, to int) error { return kept.Sent(page[from:to]) })
 		last = page[len(page)-1]
 	}
 	return nil
@@ -134,14 +136,14 @@ func (o *offering) offerAll() error {
 		return err
 	}
 	return r.opts.Bodies.InDiskOrder(o.ctx, reached.Next, bodysync.MaxOffered, func(page []body.Placed) {
-		o.start(page, func(_, to int) error {
+		o.start(page, false, func(_, to int) error {
 			return r.store.SaveOffered(store.Offered{PeerBirth: reached.PeerBirth, Next: page[to-1].At})
 		})
 	})
 }
 
 // start cuts a page into offers, and begins each once there is room. It tells taken of those that are answered, in order.
-func (o *offering) start(page []body.Placed, taken func(from, to int) error) {
+func (o *offering) start(page []body.Placed, binsToo bool, taken func(from, to int) error) {
 	for next := 0; next < len(page); {
 		from, end := next, min(next+o.link.carrier.OfferLength(), len(page))
 		var size int64
@@ -149,7 +151,7 @@ func (o *offering) start(page []body.Placed, taken func(from, to int) error) {
 			size += page[next].At.Length
 		}
 		to := next
-		f := &offer{bodies: page[from:to], then: func() error { return taken(from, to) }}
+		f := &offer{bodies: page[from:to], binsToo: binsToo, then: func() error { return taken(from, to) }}
 		o.mu.Lock()
 		o.open = append(o.open, f)
 		size = min(max(size, offerBytes/o.sharing), offerBytes)
@@ -164,11 +166,15 @@ func (o *offering) start(page []body.Placed, taken func(from, to int) error) {
 	}
 }
 
-// make leaves out the mail that has been deleted.
+// make leaves out the mail that has been deleted, unless the path is so fast that live mail hardly waits for it.
 func (o *offering) make(f *offer) error {
 	done := o.link.carrier.TurnFor(int(o.making.Add(1)))
 	defer o.making.Add(-1)
-	used, err := o.sieve.InUse(f.bodies)
+	sift := o.sieve.InUse
+	if f.binsToo && o.link.Fast() {
+		sift = o.sieve.InUseOrKept
+	}
+	used, err := sift(f.bodies)
 	done()
 	began := time.Now()
 	if err == nil && len(used) > 0 {

@@ -38,9 +38,10 @@ type collector struct {
 	keepAll              func() bool
 	freed                atomic.Int64 // since the last pass began
 	reclaimed, rewritten atomic.Int64
-	squeezes             atomic.Int32 // calls of Squeeze that are running
-	refills              atomic.Int32 // and of Refill
-	doubted              sync.Map     // of segment.ID
+	squeezes             atomic.Int32              // calls of Squeeze that are running
+	refills              atomic.Int32              // and of Refill
+	offeredAt            atomic.Pointer[time.Time] // when a body of the peer's backlog last came
+	doubted              sync.Map                  // of segment.ID
 	scouring             atomic.Pointer[scouring]
 
 	// running is held during a pass, and guards the next six. It is no sync.Mutex, as the tests' fake clock stands still while one is waited for.
@@ -115,12 +116,21 @@ func (c *collector) due(waited time.Duration) bool {
 	switch {
 	case freed > 0 && (low || freed > c.segments.Bytes()/10):
 		return true
+	case !low && c.awaitsOwners():
+		return false
 	case freed > 0:
 		return waited > patience
 	case low: // a pass looks at every segment's count, so an idle server waits that long for each TiB
 		return waited > patience*time.Duration(1+c.segments.Bytes()>>40)
 	}
 	return waited > leakPatience
+}
+
+// awaitsOwners reports whether offered bodies may still be ahead of their records, as those of deleted mail come last.
+// A pass would throw them away, and they would cross again. A refill has its own way, and a scouring doesn't wait.
+func (c *collector) awaitsOwners() bool {
+	at := c.offeredAt.Load()
+	return at != nil && time.Since(*at) < patience && c.refills.Load() == 0 && c.scouring.Load() == nil
 }
 
 func (c *collector) passUnlessPaused(ctx context.Context) error {

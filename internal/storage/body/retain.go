@@ -10,7 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/volume"
 )
 
-// A body that is retained is not collected. That is all: unless it has a reference too, it is not sent, repaired or missed.
+// A body that is retained is not collected. That is all: unless it has a reference too, it is not repaired or missed.
 //
 //	'K' id owner
 

@@ -46,7 +46,17 @@ func (s *Store) Sieve() (*Sieve, error) {
 
 // InUse returns those of the bodies that some message refers to. It leaves out any
 // that is marked as damaged, as the peer would take that on its checksums alone.
-func (v *Sieve) InUse(page []Placed) (used []Placed, err error) {
+func (v *Sieve) InUse(page []Placed) ([]Placed, error) { return v.sift(page, 0) }
+
+// InUseOrKept is InUse, and has the small bodies of deleted mail too. The disk reads those with their neighbours anyway, and
+// later each would cost a read, a frame and a commit of its own. See journal/deleted-bodies-cross-with-their-neighbours.md.
+func (v *Sieve) InUseOrKept(page []Placed) ([]Placed, error) {
+	const small = 16 << 10
+	return v.sift(page, small)
+}
+
+// sift lets bodies that are only retained pass, up to a length.
+func (v *Sieve) sift(page []Placed, longestRetained int64) (used []Placed, err error) {
 	err = v.store.withView(func(index view) error {
 		lists, err := index.Clone(meta.Span{})
 		if err != nil {
@@ -66,10 +76,15 @@ func (v *Sieve) InUse(page []Placed) (used []Placed, err error) {
 			}
 		}
 		slices.SortFunc(unsure, func(a, b Placed) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+		lists.SetSpan(meta.Under(meta.RetainedKey))
 		for _, p := range unsure {
 			it, findErr := index.find(p.ID)
+			sound, wanted := it.stored && !it.damaged, it.referenced
+			if sound && !wanted && it.Length <= longestRetained && findErr == nil {
+				wanted, findErr = retained{lists}.has(p.ID)
+			}
 			err = cmp.Or(err, findErr)
-			if it.stored && it.referenced && !it.damaged {
+			if sound && wanted {
 				used = append(used, Placed{ID: p.ID, At: it.Location})
 			}
 		}

@@ -3,6 +3,7 @@ package body
 import (
 	"context"
 	"slices"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/segment"
@@ -124,6 +125,9 @@ func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, er
 		return nil, err
 	}
 	defer s.leave()
+	if records[0].Vouched {
+		s.collector.offeredAt.Store(new(time.Now()))
+	}
 	pins, lengths := make([]*Pin, len(records)), make([]int, len(records))
 	for i, r := range records {
 		lengths[i] = len(r.Bytes)
