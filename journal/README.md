@@ -129,6 +129,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Keeping deleted mail](deleted-mail.md) | A bin that no rule reads, how it gives way, what returns, and the legal hold. |
 | [Deleted mail on both disks](deleted-mail-on-both-disks.md) | And purged mail on neither. |
 | [The tail of a catch-up](the-tail-of-a-catch-up.md) | Deleted mail, last logins and hand-overs, with no round trip for each account. |
+| [Deleted bodies cross with their neighbours](deleted-bodies-cross-with-their-neighbours.md) | Why a working day was safe long after it was current, and what a fast link now sends along. |
 | [Joins that resume](joins-that-resume.md) | A new link only names the bytes that crossed on the last. |
 | [What a script discards](discarded-mail.md) | Keeping it as deleted mail, and the periods of `duplicate`. |
 | [One guard before destruction](one-guard-before-destruction.md) | Where a legal hold is asked about. |

@@ -46,6 +46,7 @@ With the other changes of that day, a rebuild of 1,000 accounts at 10 Mbit/s wen
 
 ## What is left
 **The tail is now CPU.** 15,127 deleted messages took 0.69 s, and 100 µs each on the side that copies them. The profile is flat: a quarter is steps, and an eighth storing bodies. Its floor is two round trips and a sync.
+At a larger size that proved wrong: most of it was [a read for each body](deleted-bodies-cross-with-their-neighbours.md).
 A rebuild still takes a step for each empty bin, which is about 0.5 s for 20,000 accounts. A snapshot could say that its bin is empty. That was not built.
 
 **The link is full.** These have `--mean 65536 --link-mbit 1000`.

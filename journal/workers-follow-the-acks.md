@@ -30,7 +30,26 @@ A fixed, smaller number would slow every catch-up that has no live mail beside i
 - **One worker is too few.** It cost a fifth of the time and gained nothing at p99. That is why two stay, so a machine of up to five cores is as it was.
 - **The slowest acks are all in the first second.** In the last pair, the worst of each tenth of a second was 59 to 133 ms in the first half second, and then mostly 15 to 35. With fixed workers it was over 110 ms for 0.9 s, and then mostly 30 to 60.
   We guess that this is the bodies' burst: up to eight offers take no turn, and nor does storing what they bring. To let `offering.sharing` follow the acks too is the next thing to try.
-- **32 cores were not run.** So the target of 40 ms there is not shown.
+
+### On 32 cores
+`split`, with 25,000 mailboxes and 56,000 messages. One run each.
+
+| turns | current, s | safe, s | ack p50, ms | ack p99, ms |
+| --- | --- | --- | --- | --- |
+| none is ever withheld | 1.43 | 1.80 | 45 | 98 |
+| they follow the acks | 2.00 | 2.06 | 33 | 65 |
+| a quarter of them, fixed | 3.10 | 3.31 | 13 | 62 |
+
+So following the acks takes a third off the p99, for a seventh more time until safe. Fewer turns still lower the median, but not the p99. **The target of 40 ms is not reached.**
+
+The quarter `split` before the ring, in three runs in turn:
+
+| | current, s | safe, s | ack p99, ms |
+| --- | --- | --- | --- |
+| fe188f56 | 6.9; 9.5; 8.0 | 7.0; 11.6; 8.1 | 78; 233; 116 |
+| 43dbbf6a (1.2.0) | 5.3; 5.5; 5.3 | 5.8; 12.2; 12.4 | 84; 390; 114 |
+
+It was current later than 1.2.0 in every run. Safe and the p99 varied too much to tell.
 
 ## The CPU of a catch-up
 Profiles at a round trip of 20 ms, of the timed part only. `split` had 12,000 mailboxes and took 0.54 ms a message. The day had 3,000, and took 0.19 ms a message, or 0.077 a change.
