@@ -32,7 +32,8 @@ type socket struct {
 	sent, received atomic.Int64
 	waitingSince   atomic.Int64 // nanoseconds after opened, plus one; zero outside a read
 	heardAt        atomic.Int64 // likewise, when bytes last came
-	waited         atomic.Int64 // since then, in reads that a detour has cut short
+	burstAt        atomic.Int64 // and when more came at once than a keepalive or a report; or zero
+	waited         atomic.Int64 // since heardAt, in reads that a detour has cut short
 
 	in     io.Reader
 	mu     sync.Mutex // TLS may write an alert from the reading goroutine
@@ -122,7 +123,7 @@ func (u unbuffered) Read(p []byte) (int, error) {
 			s.waited.Store(s.now() - since)
 		} else {
 			s.waited.Store(0)
-			s.heardAt.Store(s.now())
+			s.noteHeard(n)
 		}
 		s.waitingSince.Store(0)
 		if n, err = s.spare.sift(p[:n], s.received.Add(int64(n)), err); n > 0 || err != nil {
