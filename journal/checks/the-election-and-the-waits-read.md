@@ -7,7 +7,7 @@ An independent reading of [one election for a whole side](../one-election.md), [
 | what | outcome |
 | --- | --- |
 | A story showed a stale folder on a linked pair, 3 runs in 16. Its cure, `Link.Queued`, had no caller, so a queue still passed for a silence. That story is a poor witness: it also passed 16 runs of 16 without. | The server calls it now. With 100 deliveries in a catch-up at 64 KiB/s, each run had 2 to 27 stale looks without it, and none with it. |
-| That was not enough. A narrow link brings its backlog in lumps, with gaps longer than `Queued` allows: 6 runs of 160 had stale looks at 80 KiB/s, and nearly all at 24 to 48. | Until a catch-up is over, backlog that has moved in the last quarter of a lease counts too (`MovesBacklog`). Then none of 87 runs had one, at 24 to 80 KiB/s. The price: if the link fails in a catch-up, a delivery may wait 500 ms, or out the lease if only we are unheard. We didn't time that. |
+| That was not enough. A narrow link brings its backlog in lumps, with gaps longer than `Queued` allows: 6 runs of 160 had stale looks at 80 KiB/s, and nearly all at 24 to 48. | Until a catch-up is over, backlog that has moved in the last quarter of a lease counts too (`MovesBacklog`). Then none of 240 runs had one, at 24 to 80 KiB/s. The price: if the link fails in a catch-up, a delivery may wait 500 ms, or out the lease if only we are unheard. We didn't time that. |
 | `twinlab chaos --seed 673290697` broke `visible`. The lab had just taken the round trip from 0 to 80 ms, so a side with a stand-in found its peer silent. The promise allows that, and the history's judge didn't. | The record now has *hiccups*. They and a pause excuse only a delivery, only on the other side, and only for a lease. That record passes with its hiccup, and fails without. |
 | A side that ignored the first page of a roll, and then became sound, read the next page's gaps from the wrong hash. We found no way to harm by it, as a rebuild ends only when all has joined. | It ignores the rest too. |
 | `f.Revision <= g.Until` had lost its mutation, as no test caught it. It is needed: a change that finds nothing to do numbers new mail, which a glance would show under a mark that has left. | It has a test and a mutation again. |
