@@ -106,3 +106,4 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [Wiping, seeds, retirement and the record](wiping-seeds-and-the-record.md) | A reading, and the runbook in the wrong order. It found MW1 to MW8. |
 | [The ring, read](the-ring-read.md) | Power cuts on three file systems, kills, full and frozen disks, and its changed tests. It found RN1 to RN6. |
 | [The catch-up, read](the-catch-up-read.md) | Power cuts, hand-overs beside 1.2.0, and joins that resume. It found TA1 to TA3. |
+| [The election and the waits, read](the-election-and-the-waits-read.md) | A queue still passed for a silence, and a judge lacked the new exception. No more is renumbered than with 1.2.0, in all. |
