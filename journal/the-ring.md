@@ -34,7 +34,7 @@ That is quiet only if nobody knows of the later position, and each answer leaves
 | the peer | the peer, which was sent the position and has the change | the disk is old, and is rebuilt |
 
 So there is no hidden state, no new question to the peer, and no tombstone. The price is a rebuild where a fetch would do, if the power fails within a tenth of a second of a frame *and* that frame then rots.
-A sector that can't be read is never taken for torn ([RN5](bugs/RN5-a-bad-sector-in-the-ring-passed-for-a-torn-write.md)). If only the peer knows, and the side serves before it has met that, it is a rollback ([RN6](bugs/RN6-changed-bytes-in-a-last-frame-pass-for-a-torn-write.md), open).
+A sector that can't be read is never taken for torn ([RN5](bugs/RN5-a-bad-sector-in-the-ring-passed-for-a-torn-write.md)). If only the peer knows, and the side serves before it has met that, it lacks that frame until they meet. Its record names the position, so it is then rebuilt, and not refused as a snapshot ([RN6](bugs/RN6-changed-bytes-in-a-last-frame-pass-for-a-torn-write.md), partly fixed).
 A frame with a successor has ended: its commits stay, and the start lists a bad body, so that it is fetched at once. A segment that is damaged or deleted after the last sync (D71) now loses nothing at all.
 
 ### The rest

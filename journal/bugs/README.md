@@ -735,7 +735,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RN3](RN3-a-ring-grew-while-it-waited-for-room.md) | fixed | the ring's file grew without bound while it waited for room |
 | [RN4](RN4-bodies-that-went-with-the-ring-were-not-missed.md) | fixed | bodies that had gone with the ring were not missed until somebody read them |
 | [RN5](RN5-a-bad-sector-in-the-ring-passed-for-a-torn-write.md) | fixed | a bad sector in the ring's last frame passed for a torn write |
-| [RN6](RN6-changed-bytes-in-a-last-frame-pass-for-a-torn-write.md) | open | a side whose last frame has changed, and that starts without its peer, can use a UID again |
+| [RN6](RN6-changed-bytes-in-a-last-frame-pass-for-a-torn-write.md) | partly fixed | a side whose last frame has changed, and that starts without its peer, goes back by one write |
 | [RP1](RP1-a-rename-in-an-outage-split-a-copy.md) | fixed | with the peer down, a RENAME during a large COPY left the copies in two folders |
 | [RP2](RP2-keywords-set-accounts-aside.md) | fixed | on a copy-only link, a backlog with keywords got its accounts set aside |
 | [RP3](RP3-each-folder-reread-the-backlog.md) | fixed | in an outage, the first look at each folder read the whole backlog |

@@ -12,7 +12,7 @@ Reading found the first four, and a story the others. No random fault found any.
 | [RN3](../bugs/RN3-a-ring-grew-while-it-waited-for-room.md) | The file grew without bound on a full disk. | fixed |
 | [RN4](../bugs/RN4-bodies-that-went-with-the-ring-were-not-missed.md) | Nobody missed the bodies of a ring that had gone. | fixed |
 | [RN5](../bugs/RN5-a-bad-sector-in-the-ring-passed-for-a-torn-write.md) | A bad sector in the last frame passed for a torn write. | fixed |
-| [RN6](../bugs/RN6-changed-bytes-in-a-last-frame-pass-for-a-torn-write.md) | So do changed bytes, if the side starts without its peer. | **open** |
+| [RN6](../bugs/RN6-changed-bytes-in-a-last-frame-pass-for-a-torn-write.md) | So do changed bytes, if the side starts without its peer. | **partly fixed** |
 
 Left as they are:
 - A write that found no room leaves a gap among the frames' numbers. A crash then logs "check the disk" needlessly, as it did on a full Btrfs. Status is not affected. To use the number again would let that write's remains spoil a sound frame.

@@ -21,6 +21,8 @@ type Files struct {
 	Volumes  []string
 	// MarkDamaged has the metadata recovered, as it would be for a log that can't be read.
 	MarkDamaged func() error
+	// MarkTorn records that the last frame's commits are left out. It comes before the ring goes.
+	MarkTorn func() error
 }
 
 // replayed is the rings that earlier runs have left.
@@ -65,6 +67,9 @@ func (r *replayed) putBack(name string, to *Files, log *slog.Logger) error {
 		}
 	case contents.Torn:
 		log.Info("dropping changes that were only partly on disk when the server stopped")
+		if err := to.MarkTorn(); err != nil {
+			return err
+		}
 	case contents.Damaged:
 		log.Warn("part of the last changes can't be read: the peer will make up for that, but check the disk", "file", r.fsys.PathJoin(r.dir, name))
 	}

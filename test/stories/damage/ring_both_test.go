@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/storage/disk"
@@ -46,9 +45,9 @@ func cutBoth(r *rig.Rig, taker int, account string) (f lastFrame) {
 	return f
 }
 
-func (f lastFrame) flip(r *rig.Rig) {
+func (f lastFrame) flip(r *rig.Rig, at int) {
 	r.Spoil(f.image, f.ring, func(data []byte) []byte {
-		data[f.body] ^= 1
+		data[at] ^= 1
 		return data
 	})
 }
@@ -59,6 +58,7 @@ func serveApart(r *rig.Rig, account string) {
 	_, _ = r.List(b, account) // the judge has what it shows
 	r.Wire.Repair()
 	r.Converge()
+	wantOneMessageForEachUID(r, account)
 }
 
 func TestBothSidesLosePowerAndALastFrameRots(t *testing.T) {
@@ -66,7 +66,7 @@ func TestBothSidesLosePowerAndALastFrameRots(t *testing.T) {
 	for _, taker := range []int{a, b} {
 		rig.AtEachHome(t, fmt.Sprint("delivered to side ", taker), func(r *rig.Rig, account string) {
 			f := cutBoth(r, taker, account)
-			f.flip(r)
+			f.flip(r, f.body)
 			r.Restart(b, f.image)
 			r.Wire.Repair()
 			r.Converge()
@@ -106,15 +106,15 @@ func TestABadSectorInALastFrameDoesNotPassForATornWrite(t *testing.T) {
 
 // Bug RN6.
 func TestALastFrameWhoseBytesChangeLeavesOnePairThoughTheSidesStartApart(t *testing.T) {
-	if isolate.KnownBug(t, "RN6", `gave up waiting for the sides to agree|\{Side:`) {
-		return
+	t.Parallel()
+	for _, taker := range []int{a, b} {
+		for _, inBody := range []bool{true, false} {
+			rig.AtEachHome(t, fmt.Sprint("delivered to side ", taker, ", in the body ", inBody), func(r *rig.Rig, account string) {
+				f := cutBoth(r, taker, account)
+				f.flip(r, map[bool]int{true: f.body, false: f.commits}[inBody])
+				r.Restart(b, f.image)
+				serveApart(r, account)
+			})
+		}
 	}
-	rig.Story(t, func(r *rig.Rig) {
-		rig.Stock(r)
-		account := rig.AccountAt(b)
-		f := cutBoth(r, a, account)
-		f.flip(r)
-		r.Restart(b, f.image)
-		serveApart(r, account)
-	})
 }
