@@ -43,5 +43,6 @@ Behind 10,000 messages of catch-up at 1 Mbit/s, mail that a script files got 451
 - **A side that has just started or been paused** keeps the old wait when it has no link. It has not listened for long enough to call its peer silent.
 
 ## What is left
+A peer that hears nothing still sends some backlog, and so is found silent up to 0.3 s late: [MU2](bugs/MU2-a-deaf-peers-backlog-passes-for-a-queue.md).
 Mail for a folder still waits if a script, a name or a right lies deep in the account's backlog, and gets 451 after 3 s. Those lines would have to cross ahead of the rest.
 It also waits on a new link that falls silent before the account has joined, and on a link so narrow that no lease gets through.

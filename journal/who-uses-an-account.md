@@ -38,6 +38,40 @@ Others are saved, as a leader no longer raises its mark for a client that has fa
 
 If a side without an interest waited a heartbeat more after *every* silence, one break gave 0 more and 24,814 fewer. But each user who fails over would wait 250 ms longer, and two faults would still give some. We didn't build that.
 
+## Counted on whole servers
+`bench failover` counted a quarter more promoted UIDs than with 1.2.0, all of users with clients on both sides: 1,091 against 896 over all events, 376 against 289 in three cuts, and 1,009 against 797 in three fast flaps.
+**These rules are not the cause.** The benchmark counts the old UIDs that clients fetch, and they now fetch more of those *after* the promotion.
+
+[A story](one-schedule.go.txt) offers both releases the same mail, looks and changes on the fake clock, over 90 accounts. Its MTA has either no limit, or connections for half a second of mail. These are the promoted UIDs of eight seeds:
+
+| | no limit: 1.2.0 | now | limited: 1.2.0 | now |
+| --- | ---: | ---: | ---: | ---: |
+| a cut of 4 s | 271 | 271 | 251 | 271 |
+| deaf | 307 | 308 | 266 | 308 |
+| mute | 270 | 272 | 246 | 275 |
+| a reset | 318 | 275 | 316 | 273 |
+| a cut of 2.3 s | 75 | 74 | 45 | 74 |
+| mute for 2.1 s | 70 | 70 | 39 | 70 |
+| all | 1,311 | 1,270 | 1,163 | 1,271 |
+
+So at one schedule no more is promoted. With a limit 1.2.0 takes less mail in its stall, and mail that waits in the MTA has no UID to lose.
+**We took that for the whole cause, and were wrong:** with connections for all of the stall, the benchmark still counted 290 against 394. So we noted when each UID was fetched, in four cuts of 4 s. Each row is one run, on busy cores:
+
+| | in the cut | in the next 1.5 s | later |
+| --- | ---: | ---: | ---: |
+| 1.2.0 | 151 | 83 | 23 |
+| now | 167 | 72 | 104 |
+| with no interests, and no peer ever silent | 169 | 68 | 127 |
+| now, without the fix of CY11, on idle cores | 139 | 52 | 6 |
+
+Since [CY11](bugs/CY11-a-deletion-by-a-dropped-doubles-uid-did-nothing.md), a session that can't yet be told of a promotion's expunge is not told of the new UID either. So its next `UID FETCH *` still gets the message under the old one, and the benchmark counts that.
+We didn't count flaps apart: the story's promote nothing with either release, as it has no TCP to back off.
+Users who keep to one side, or fail over, lost UIDs only in a mute cut, and to [MU1](bugs/MU1-mail-without-its-body-in-a-one-way-cut.md): 163 then, and 169 now.
+
+[Another story](breaks-of-a-lease.go.txt) looks for the model's cases, in 18,000 scenarios: breaks of 1.7 to 2.3 s, each way, at ten phases of the heartbeats. In two runs 1.2.0 promoted in 11,077 and 11,094, and this release in 11,055 and 11,091.
+The releases differ in 131 and 250 scenarios, and two runs of one release in about 200. So one break shows no difference, though one as rare as the model's could hide in that.
+**Two faults do:** a side that goes solo and dies within that lease costs a promotion that 1.2.0 spares. That is [SO1](bugs/SO1-a-side-that-went-solo-and-then-died.md), and is open.
+
 ## What it gains, and costs
 The longest wait in ms on the survivor, by `twinlab bench failover --round-trip 20ms --packets --mean 4000`, with [the same load](deliveries-wait-for-no-lease.md#what-each-gains). Each is one run.
 
@@ -48,11 +82,9 @@ The longest wait in ms on the survivor, by `twinlab bench failover --round-trip 
 | now | 212; 190 | 211; 211 | 184; 274 | 193; 288 | 163; 272 | 1,138; 1,045 |
 | with a third machine | 169; 135 | 158; 163 | 174; 189 | 203; 194 | **1,457**; 158 | 1,451; 1,126 |
 
-When the side isn't heard, two runs of four had a read of over a second: 1,457 and 1,097 ms. We didn't trace them. Such a side may have a message without its body, or a notice without its change, and either must wait.
-In a fast flap the longest read was 0.2 to 3.4 s in six runs, against 0.3 to 2.0 s in four of 1.2.0. We don't know whether that is chance.
-
-**The benchmark counts more promoted UIDs than with 1.2.0,** all of users with clients on both sides: 1,091 against 896 over all events, 376 against 289 in three cuts, and 1,009 against 797 in three fast flaps.
-No side goes solo in those accounts. Our guess is that the first looks after the lease find more new mail, which used to be queued in the MTA then. We have not shown that.
+When the side isn't heard, two runs of four had a read of over a second, as it listed a message without its body: [MU1](bugs/MU1-mail-without-its-body-in-a-one-way-cut.md).
+In a fast flap the longest read was 0.2 to 3.4 s in six runs, against 0.3 to 2.0 s in four of 1.2.0. In the worst that we traced, TCP had backed off on the control connection.
+The table is from before the server asked whether late answers are only queued. Since then a mute cut holds deliveries and changes for up to 0.6 s: [MU2](bugs/MU2-a-deaf-peers-backlog-passes-for-a-queue.md).
 
 - Users who fail over wait 1.8 to 2.2 s, as before. But all of them do now, where a read of unchanged mail used to go on under the held lease.
 - So does a user whose first session on this link begins after the failure, on the side that isn't home.

@@ -541,6 +541,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [MR4](MR4-a-clones-move-to-trash-escapes-the-quarantine.md) | fixed | what a clone deleted by way of another account's Trash escaped the quarantine |
 | [MR5](MR5-a-stopped-sides-command-acts-on-its-peer-unsaid.md) | fixed | a stopped side's command acted on its peer, and didn't say so |
 | [MR6](MR6-a-retry-doubles-mail-that-was-given-up-and-restored.md) | fixed | A retry doubles a message that was given up and then restored |
+| [MU1](MU1-mail-without-its-body-in-a-one-way-cut.md) | open | a side that isn't heard lists mail whose body it can't get |
+| [MU2](MU2-a-deaf-peers-backlog-passes-for-a-queue.md) | open | a peer that hears nothing is found silent late, if it sends backlog |
 | [MW1](MW1-may-wipe-beside-a-snapshot.md) | fixed | a former machine could be wiped with the only copy of mail that a snapshot lacked |
 | [MW2](MW2-may-wipe-with-unread-mail.md) | fixed | a former machine could be wiped with mail that it could not read just then |
 | [MW3](MW3-deleted-mail-handed-over-only-once.md) | fixed | a former machine did not hand its deleted mail to a pair that had been restored |
@@ -827,6 +829,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SM4](SM4-one-side-kept-the-other-attempts-date.md) | fixed | One side kept the date of another attempt, whose move had ended where it began |
 | [SM5](SM5-a-new-account-that-refused-a-snapshot-never-joined.md) | fixed | A new account that refused a snapshot never joined |
 | [SM6](SM6-a-double-that-the-peer-had-poured-stayed.md) | fixed | A double that the peer had poured stayed, if the peer's disk was then lost |
+| [SO1](SO1-a-side-that-went-solo-and-then-died.md) | open | a side that went solo, and died within that lease, costs a promotion that 1.2.0 spared |
 | [SS1](SS1-an-erasure-waited-for-a-catch-up-that-waited-for-room.md) | fixed | on a full pair, an erasure waited for a catch-up that waited for room |
 | [ST1](ST1-verify-reads-the-page-cache.md) | fixed | `verify` read large messages and tables from the page cache |
 | [ST2](ST2-a-lost-volume-counted-as-safe.md) | fixed | a lost volume's mail counted as safe |
