@@ -66,7 +66,8 @@ So at one schedule no more is promoted. With a limit 1.2.0 takes less mail in it
 
 Since [CY11](bugs/CY11-a-deletion-by-a-dropped-doubles-uid-did-nothing.md), a session that can't yet be told of a promotion's expunge is not told of the new UID either. So its next `UID FETCH *` still gets the message under the old one, and the benchmark counts that.
 We didn't count flaps apart: the story's promote nothing with either release, as it has no TCP to back off.
-Users who keep to one side, or fail over, lost UIDs only in a mute cut, and to [MU1](bugs/MU1-mail-without-its-body-in-a-one-way-cut.md): 163 then, and 169 now.
+In the story, users who keep to one side, or fail over, lost UIDs only in a mute cut, and to [MU1](bugs/MU1-mail-without-its-body-in-a-one-way-cut.md): 163 then, and 169 now.
+On the busy cores the benchmark also counted some for users who fail over: 13 with 1.2.0, 35 now, and 21 without these rules. On quieter ones it had 0 to 4. We did not trace them.
 
 [Another story](breaks-of-a-lease.go.txt) looks for the model's cases, in 18,000 scenarios: breaks of 1.7 to 2.3 s, each way, at ten phases of the heartbeats. In two runs 1.2.0 promoted in 11,077 and 11,094, and this release in 11,055 and 11,091.
 The releases differ in 131 and 250 scenarios, and two runs of one release in about 200. So one break shows no difference, though one as rare as the model's could hide in that.
