@@ -3,7 +3,7 @@
 **The problem.** On 32 cores, at bf342e8d, a fifth of a working day (20,000 mailboxes, mail of 2 KiB, a round trip of 20 ms) was current in 5.2 s and safe in 10.5. The target is 6.
 1.1.0, which copied no deleted mail, was safe in 4.6 to 5.2.
 
-**How we knew.** A timeline of 4,000 mailboxes on four cores. Live mail was safe 0.04 to 0.25 s after current, and the rest was the bins. Their records had all been read in 0.4 to 0.8 s, and the parts then waited for their bodies.
+**How we knew.** A timeline of 4,000 mailboxes on four cores. Live mail was safe 0.04 to 0.4 s after current, and the rest was the bins. Their records had all been read in 0.4 to 0.8 s, and the parts then waited for their bodies.
 Goroutine dumps had up to 1,587 runs of bodies waiting to be indexed, out of at most 8,192 bodies that were asked for.
 
 Mail lies on disk in the order in which it came. A part's thousand bodies belong to some 150 accounts, so they lie all over the backlog, and each is nearly a run of its own: a read past the cache, a frame, a goroutine and a commit.
@@ -30,10 +30,13 @@ Only the last was built.
 
 | mailboxes | | current, s | safe, s | copying the bins, s | bodies pulled for them |
 | --- | --- | --- | --- | --- | --- |
-| 4,000 | before | 5.46 | 8.52 | 2.72 | 21,111 |
-| | after | 5.34 | 6.66 | 1.15 | 446 |
+| 4,000 | before | 5.46; 6.62 | 8.52; 8.84 | 2.72; 2.00 | 21,111; 21,088 |
+| | after | 5.34; 5.22 | 6.66; 6.15 | 1.15; 0.78 | 446; 532 |
+| 6,000 | before | 8.82 | 13.8 | 4.94 | 31,897 |
+| | after | 9.80 | 11.3 | 1.36 | 222 |
 
-With the stores in memory, the bins took 1.53 s before. So the disk's reads were nearly half. **32 cores were not run.**
+The builds took turns. At 6,000 it was current a second later, which may be the stream's share of cores that were short: 4,000 didn't show it.
+With the stores in memory, the bins of 4,000 took 1.53 s before, in one run. **32 cores were not run.**
 
 ## Wrong guesses
 We looked for a pause of the throttle, a sleep, a check of the index or a sync in a row between current and safe. The check takes 0.04 to 0.07 s, and none of the others showed.
