@@ -1,0 +1,59 @@
+# A record against the promises, before 1.3.0
+
+An independent test of the ring, deliveries that wait for no lease, declared interest, one election for a side, seeds and retirement. It ran on four crowded cores.
+
+**Nothing was lost, doubled or revived, and no UID named two messages.** It found no bug in the server, and one in test/check.
+
+## What was run
+| commit | runs |
+| --- | --- |
+| 54535246 | 218 scripts of earlier bugs. test/check 8 times: all faults with a stand-in, an upgrade, power cuts with scripts and sharing, a short lease, an operator, losses at "safe", logins that are shut out, and retirement. `twinlab chaos` with all faults, and with those of disks. |
+| a6caf5cb | test/check 4 times: volumes, a fleet that is upgraded, and two beside 1.2.0. Chaos once beside 1.2.0. [A fixed rate](record-1.3-fixed-rate.py.txt) twice. |
+| 7c131f35 | test/check twice: retirement with holds, and lost packets with drills. An earlier start of each was spoilt, as we deleted its disks by mistake. A fixed rate 7 times. |
+| 99ac8a64 | test/check once, with damage and bulk commands. A fixed rate twice. |
+| 4548458c | The 218 scripts again. test/check and chaos, each with all faults. |
+| 4797aa3c | test/check 3 times: power cuts with retirement, an upgrade, and logins that are shut out. |
+| ee2215ad | test/check once, mostly on narrow links. Chaos once, with `--timing`. |
+| d6c72a13 | test/check once, with power cuts and damage. |
+
+test/check's rounds have round trips of 0, 4 or 30 ms, chaos's up to 80 ms, and the fixed rate's 20 ms. A run of test/check with all faults draws about 20 of the 41.
+It has two new ones: `retire`, which excuses only what a restart does, and `seeded`.
+
+## Each promise
+The ids are in [the list](PROMISES.md), and S1, S2, G1 and L1 in [test/check](../../test/check/README.md#after-a-loss).
+
+| promise | verdict |
+| --- | --- |
+| B1 to B8, B10, D1 to D8, D10 to D13, D17, D18 | Held, through power cuts, hung and full disks, and damage. |
+| D14, with its new exception | Held in over 6 million checks. Beside those, 9,900 first looks just after a change on the other side met short faults: 76 lacked a delivery, each beside a fault and within a lease, and none lacked an APPEND, a flag or a deletion. See the alarms for one more run. |
+| B11, D9 | Held on each side. Twice a message had three UIDs across the sides, which is [R11](../bugs/R11-three-uids.md): one was delivered as the link was cut, and one into a one-way cut. |
+| B9, D15 | Held. |
+| D16 | Held in test/check, and in chaos with `--timing`: 2.8 s at most. Two other runs of chaos that judged no wait, and noted 16 and 23 stalls of the machine, had longest waits of 3.6 and 3.7 s. Those were not traced. |
+| D19, D21 to D27, D29 to D41, D46, D51, D52 | Held, some in one run only. |
+| D57, D58 | Held: crashes in rebuilds, and 8 disks lost on status's word. |
+| D60 | Held in one run with lost packets. |
+| D62, from 1.2.0 | Held three times, with a backlog on both sides, once in a fleet. |
+| S1, S2, G1, L1 | Held. |
+| A retirement changes no UID and loses nothing. A seeded disk is rebuilt whole. | Held, with the old machine wiped at once. A quiet folder's next UID moved on by one block at most. |
+| B13, D20, D28, D42 to D45, D47 to D50, D53 to D56, D59, D61, D63 to D65 | Not recorded, but for what the scripts of earlier bugs and the faults of volumes and drills reach. |
+| B12; the pair's record through faults of etcd; `may_wipe`; the times of a failover | Not tried. |
+
+Of the scripts, 212 held both times, FG2 among them. RT2, RP11, K87, OP12, BK6 and OS4 failed, as at 89d2d6b9: they take for granted what was changed on purpose. Four slow ones were left out.
+
+## Is more renumbered than with 1.2.0?
+These are the messages that were shown under a second UID, on the same seeds.
+
+| load | now | 1.2.0 |
+| --- | --- | --- |
+| A fixed rate; ten kinds of fault; three seeds | 193, 194, 191 of 12,729 | 247, 178, 178 of 13,275 |
+| A fixed rate; flaps, on overloaded cores; three seeds | 359, 463, 376 of 13,929 | 658, 593, 408 of 15,031 |
+| test/check, whose senders wait for each answer; two seeds | 367, 400 of 3,599 | 184, 203 of 2,482 |
+| Chaos, likewise; one seed | 912 | 646 |
+
+**Given the same mail, no more is renumbered. With senders that wait, up to twice as much is.** 1.2.0 holds those up for a lease, so they write less in each break.
+That supports the guess in [Who uses an account](../who-uses-an-account.md). At a fixed rate, users who kept to one side or failed over had 11 renumbered, all in the overloaded flaps, against 53.
+
+## Alarms
+- **G1, twice: a gap of 33 million UIDs.** `stale-machine` deletes the witness, but recorded only a lost disk. The runbook states that gap for a machine that just turns up. The record now says that the machine was lost.
+- **376 wrong answers, in one run of first looks with 1.2.0 on one side.** It takes each fault for a short one. But we had started six more pairs on its cores, and both logs show that a new link ended after a second, for want of heartbeats, and stayed down for 8 s.
+  It printed only the first 30, which were stale looks, all answered after that link had ended. The rest were not read. The same seed held on quiet cores.
