@@ -36,7 +36,9 @@ Only the last was built.
 | | after | 9.80 | 11.3 | 1.36 | 222 |
 
 The builds took turns. At 6,000 it was current a second later, which may be the stream's share of cores that were short: 4,000 didn't show it.
-With the stores in memory, the bins of 4,000 took 1.53 s before, in one run. **32 cores were not run.**
+With the stores in memory, the bins of 4,000 took 1.53 s before, in one run.
+
+On 32 reserved cores, with 20,000 mailboxes, it was current in 5.26, 4.97 and 5.42 s, and safe in 6.94, 6.59 and 7.15. The one run before had 5.24 and 10.5. A plain copy of those bytes takes 0.5 to 0.6 s, so the records' CPU is all that is left: the target of 6 s is missed.
 
 ## Wrong guesses
 We looked for a pause of the throttle, a sleep, a check of the index or a sync in a row between current and safe. The check takes 0.04 to 0.07 s, and none of the others showed.
