@@ -45,8 +45,8 @@ Three processes on four busy cores, a round trip of 20 ms, a lease of 4 s, and a
 
 The simulator plays retirements with crashes of either side, tight limits, a registrar and stand-ins, and notices each of eight rules being taken out.
 
-Of 4,000 seeds of that world, one fails, and is not cured: 1068, with `tombstones were not pruned`. No mail or number is wrong. Two pinned deliveries stop counting as deliveries in the simulator's own move between pairs, whose first pass is an empty state from the middle of its previous move. They are deleted later, and the judge sees no cause for their pins.
-That move follows a plain loss of a disk. Taking no first pass from a vacated account changed nothing, so it is not known whether a real move can do this.
+Of 4,000 seeds of that world, one failed: 1068, with `tombstones were not pruned`. No mail or number was wrong, and the fault was the simulator's. A move between pairs drops the flag of a delivery that is past the retry window, and keeps its pin, so the judge took its tombstone for a leftover. It now remembers such pins (`movedPins`).
+We first suspected the move's first pass, which was an empty state. Taking none from a vacated account changed nothing.
 
 ## Wrong guesses
 - That the visitor's witness always has the last position that the peer has heard. It is synced once a second, so after a power cut only the disk has, and the word was never taken. Either now counts.

@@ -95,7 +95,7 @@ In CPU, frames take 5% of a server, and adding bodies and their index entries 5%
 
 ## Under faults
 `twinlab chaos --faults power-cut` broke no promise on ext4 (12 cuts, 21,299 events), nor on XFS with `--flood 300` (10 cuts, 85,595 events; the lab's `mkfs` was changed by hand). Btrfs and ZFS were not cut.
-A later run with full, slow and hung disks too (seed 673290697, 14 faults) lost nothing, but had one stale look on a side that lagged, with no restart near it. Its cause was not traced.
+A later run with full, slow and hung disks too (seed 673290697, 14 faults) lost nothing, but had one stale look on a side that lagged, with no restart near it. It was [new mail beside a silent peer](checks/the-election-and-the-waits-read.md#found), which the promise allows, and the history's judge didn't.
 `TestAPowerCutAtEveryWriteOfARingsLife` does what it says. Of eight rules that we took out in turn, the store's tests noticed six. The other two now have tests.
 
 ## What failed, and what we guessed wrong

@@ -22,9 +22,9 @@ An independent reading of [one election for a whole side](../one-election.md), [
 | seed | what |
 | --- | --- |
 | 9100000693 | The simulator's: the sharing storm faked a link, and didn't tell the judge of its end. Mended. |
-| 9100002320 | A side loses two disks, and is resumed from a backup of the first. It takes the birth that the second had, whose stream is still at the stand-in, so its next start finds it old. It shows nothing wrong, but stops serving. Not mended. |
-| 9100005514 | Both sides make one folder while apart, and one is declared gone. The merged folder is shown, and gets a new UIDVALIDITY at the rebuild. Not traced to the end. |
-| 9100009698 | One side moves a message, and the other moves and deletes it, and loses its disk. The operator admits its doubtful stream, and the message stays where the first side put it. The judge calls that a return, though such a move wins. Not traced to the end. |
+| 9100002320 | A side loses two disks, and is resumed from a backup of the first. It takes the birth that the second had, whose stream is still at the stand-in, so its next start finds it old. It shows nothing wrong, but stops serving: [TC1](../bugs/TC1-a-resumed-disk-is-found-old-by-a-lost-disks-stream.md). |
+| 9100005514 | Both sides make one folder while apart, and one is declared gone. The merged folder is shown, and gets a new UIDVALIDITY at the rebuild. The lost side had made it before it knew itself alone, and so under a higher value than the shared one. The survivor reads that in the stream, and `publishName` waits for a verdict, which only the rebuild brings. The folder changes once, as [the manual says](../../docs/imap.md#when-uidvalidity-changes) of one that both sides create. So it is the simulator's: `replaceDeclared` allows no change at that point. That is not mended, and the seed still fails. |
+| 9100009698 | One side moves a message, and the other moves and deletes it, and loses its disk. The operator admits its doubtful stream, and the message stays where the first side put it. We first blamed the judge, as such a move wins. But the stream should not have been doubted: [TC3](../bugs/TC3-a-once-restored-disks-stream-is-doubted.md). |
 
 ## Changed checks
 | check | verdict |
