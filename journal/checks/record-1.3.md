@@ -57,3 +57,32 @@ That supports the guess in [Who uses an account](../who-uses-an-account.md). At 
 - **G1, twice: a gap of 33 million UIDs.** `stale-machine` deletes the witness, but recorded only a lost disk. The runbook states that gap for a machine that just turns up. The record now says that the machine was lost.
 - **376 wrong answers, in one run of first looks with 1.2.0 on one side.** It takes each fault for a short one. But we had started six more pairs on its cores, and both logs show that a new link ended after a second, for want of heartbeats, and stayed down for 8 s.
   It printed only the first 30, which were stale looks, all answered after that link had ended. The rest were not read. The same seed held on quiet cores.
+
+## After the last fixes
+A second independent test ran these at 38b04587, side by side on 12 busy cores, for about three minutes each. Nothing was lost or doubled, and no answer was wrong.
+
+| run | seed | result |
+| --- | --- | --- |
+| test/check, all faults | 704211 | Held, in 18 rounds. |
+| The same with a stand-in | 704212 | Held, in 17. |
+| test/check: power cuts, dying disks, kills and damage | 704213 | Held, in 20. |
+| test/check: narrow links, backlogs and silences | 704214 | **D9 and B11 broke once**, in 13 rounds. All else held. |
+| test/check `-shut-out`: stale and new machines, with G1 as below | 704217 | Held, in 15. |
+| Chaos, all faults, no `--timing` | 704215, 704216 | No violation, in 34 and 29 faults. The longest wait was 2.1 s. |
+
+In that breach a COPY began 84 ms before a silence, and was answered in it. It had UID 4100 on a and 5121 on b, and then 6145 on both.
+By the record that is [R11](../bugs/R11-three-uids.md), the limit for mail that is crossing as the link fails. The run was not repeated.
+
+### Changed checks, read a second time
+| check | as strict as before? |
+| --- | --- |
+| `history/silence.go` | Yes, but for D14's new sentence: only a delivery, on the other side, for a lease. It is a little wider than that, as any overlap with a silence counts, and a pause of any length. |
+| The end of a faked link, in `sim/sharing.go` | Yes. It reaches only the rule of a third UID, as a real link's end does. |
+| `stale-machine` records a lost machine | The record is right, but G1 then held its gap to no bound. **Tightened** to the runbook's 38 million, for every machine that just turns up where there is no registrar. 14 gaps were all 33.6 million. |
+| Three seed tests that stop half-way | Yes, their assertions are the same. They no longer stop a seed that chooses its own number of connections. |
+| `TestNewDisksBesideAnOldWitnessAreSeeded` | Stricter: it wants a calm pair and a clean `verify`. Its `peer.wait` of 30 s only makes sure that the stand-in has the letter. |
+| RN6's tests, and `protocol/torn.go` | Stricter, and we found no flaw in the rule. Without it 8 cases fail, all with the account's home on the damaged side. The simulator doesn't play it, and none asserts a deletion's copy in quarantine. |
+| `TestALeaseOutlastsAResetButNoGoodbyeOrNewLink` | Reversed on purpose for a reset. **Tightened:** a reset may not lengthen the lease. |
+| `TestStallsThatAreShorterThanALeaseEndNoLink` | **No.** It sends only mail, which is now excused, so it passes if every change is taken for mail. `TestStallsThatAreShorterThanALeaseHideNoDeletion` is new, and fails then. |
+| `TestNoRoomForAnyWrite`, `TestAPairHasCaughtUpOnlyOnce…` | Yes. They wait out the lease themselves, as their delivery used to. |
+| `TestAVerdictThatWaitsForABatchCostsAClientNoRoundTrip` | **No.** It now opens its session first, as a new one costs a round trip. `TestAVerdictThatWaitsForABatchCostsANewSessionOneRoundTrip` is new, and holds that to one. |

@@ -6,6 +6,7 @@ import "slices"
 const (
 	gapWithRegistrar = 65536
 	gapWithout       = 524288
+	gapUnvouched     = 38_000_000 // a new machine just turns up
 	// The sides own alternating blocks of UIDs, so the next one may be up to two blocks further on, with or without a loss.
 	uidBlock = 1024
 )
@@ -41,8 +42,10 @@ func (r *Round) judgeGap() {
 		most := uint32(gapWithout)
 		if e.On && r.stalls == nil { // a registrar that is silent counts for nothing
 			most = gapWithRegistrar
-		} else if !vouched || e.On {
+		} else if e.On {
 			continue
+		} else if !vouched {
+			most = gapUnvouched
 		}
 		if r.has(brokenLink) || slices.ContainsFunc(r.faultsOf(down), func(f *Event) bool { return f.Side != losses[0].Side }) {
 			most += most / 4 // a start without the peer skips up to half an allowance

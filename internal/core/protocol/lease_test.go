@@ -99,8 +99,11 @@ func TestALeaseOutlastsAResetButNoGoodbyeOrNewLink(t *testing.T) {
 		}
 	}
 	s := calm(t)[0]
+	held := s.held
 	if s.Broken(s.id, s.now); s.now >= s.held {
 		t.Error("a reset has ended it")
+	} else if s.held > held {
+		t.Error("a reset has lengthened it")
 	}
 }
 

@@ -81,6 +81,16 @@ func TestAVerdictThatWaitsForABatchCostsAClientNoRoundTrip(t *testing.T) {
 	})
 }
 
+func TestAVerdictThatWaitsForABatchCostsANewSessionOneRoundTrip(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		account := rig.AccountAt(rig.A)
+		resume := stopAJoin(r, -1, account)
+		wantNoMailYet(r, account)
+		lookWithin(r, 3*leg, rig.B, account)
+		resume()
+	})
+}
+
 // Side a's account is locked, as by a step that waits for a slow disk.
 func TestABacklogThatLingersNeedsNoStepToReachThePeersClient(t *testing.T) {
 	rig.Story(t, func(r *rig.Rig) {

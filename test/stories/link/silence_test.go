@@ -162,3 +162,36 @@ func TestStallsThatAreShorterThanALeaseEndNoLink(t *testing.T) {
 		r.ConvergeWithin(0)
 	})
 }
+
+// Only new mail may be missing after such a stall.
+func TestStallsThatAreShorterThanALeaseHideNoDeletion(t *testing.T) {
+	t.Parallel()
+	rig.AtEachHome(t, "", func(r *rig.Rig, account string) {
+		const letters = 16
+		for i := range letters {
+			r.Must(r.Send(a, account, fmt.Sprint(i, " old"), 10))
+		}
+		time.Sleep(5 * time.Second)
+		before, err := r.List(a, account)
+		r.Must(err)
+		r.KeepsTheLink(func() {
+			for i := range letters {
+				side, name := i%2, fmt.Sprint(i, " old")
+				r.Must(r.Read(1-side, account))
+				r.Must(r.Read(side, account))
+				r.Wire.HoldUp(side, 1400*time.Millisecond)
+				if i%4 > 1 {
+					r.Wire.HoldUp(1-side, 1400*time.Millisecond)
+				}
+				time.Sleep(time.Duration(i/4) * 300 * time.Millisecond)
+				r.Must(r.Mark(side, account, name, mailbox.Deleted))
+				v, err := r.List(1-side, account)
+				if r.Must(err); len(v.Listed) != len(before.Listed)-1-i {
+					r.T.Errorf("side %d shows %d messages after %d deletions", 1-side, len(v.Listed), i+1)
+				}
+				time.Sleep(2 * time.Second)
+			}
+		})
+		r.ConvergeWithin(0)
+	})
+}
