@@ -34,6 +34,8 @@ func TestTheConsoleComparesSidesThatAreApart(t *testing.T) {
 	tab.Await(`text("#verdict") == "identical" && count(".subject") == 6`)
 
 	pairtest.Part(t, p)
+	// A leader that has yet to see the cut numbers its mail.
+	awaitStatus(t, p.A, "both sides have seen the cut", func(now status.Pair) bool { return !now.Sides[0].Linked && !now.Sides[1].Linked })
 	send(p.A, "to a ", 2)
 	send(p.B, "to b ", 2)
 	tab.Await(`text("#folders").match(/2 not numbered/g).length == 2 && text("#verdict") == "may differ"`)

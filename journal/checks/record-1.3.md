@@ -86,3 +86,9 @@ By the record that is [R11](../bugs/R11-three-uids.md), the limit for mail that 
 | `TestStallsThatAreShorterThanALeaseEndNoLink` | **No.** It sends only mail, which is now excused, so it passes if every change is taken for mail. `TestStallsThatAreShorterThanALeaseHideNoDeletion` is new, and fails then. |
 | `TestNoRoomForAnyWrite`, `TestAPairHasCaughtUpOnlyOnce…` | Yes. They wait out the lease themselves, as their delivery used to. |
 | `TestAVerdictThatWaitsForABatchCostsAClientNoRoundTrip` | **No.** It now opens its session first, as a new one costs a round trip. `TestAVerdictThatWaitsForABatchCostsANewSessionOneRoundTrip` is new, and holds that to one. |
+
+## Two tests that raced
+A full run on 47f10c0a failed twice, by its logs in the tests' own timing. Neither failure was seen again, before or after these changes, and no assertion was touched.
+
+- `TestTheConsoleComparesSidesThatAreApart` delivered before side a had seen the cut, so a numbered that message. It now waits until both sides have.
+- `TestANewMachineThatWasResumedGivesNoMailToAnEarlierOwner` ran `mail expunge --folder '*'` with the network up. Once INBOX was empty nothing kept the sides from meeting; a retry fell in the next 10 ms, the machine became a spare, and the command said that Trash must be tried again. That answer is right. The test now cuts the network for that one command.
