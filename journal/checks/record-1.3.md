@@ -87,8 +87,11 @@ By the record that is [R11](../bugs/R11-three-uids.md), the limit for mail that 
 | `TestNoRoomForAnyWrite`, `TestAPairHasCaughtUpOnlyOnce…` | Yes. They wait out the lease themselves, as their delivery used to. |
 | `TestAVerdictThatWaitsForABatchCostsAClientNoRoundTrip` | **No.** It now opens its session first, as a new one costs a round trip. `TestAVerdictThatWaitsForABatchCostsANewSessionOneRoundTrip` is new, and holds that to one. |
 
-## Two tests that raced
+## Tests that raced
 A full run on 47f10c0a failed twice, by its logs in the tests' own timing. Neither failure was seen again, before or after these changes, and no assertion was touched.
 
 - `TestTheConsoleComparesSidesThatAreApart` delivered before side a had seen the cut, so a numbered that message. It now waits until both sides have.
 - `TestANewMachineThatWasResumedGivesNoMailToAnEarlierOwner` ran `mail expunge --folder '*'` with the network up. Once INBOX was empty nothing kept the sides from meeting; a retry fell in the next 10 ms, the machine became a spare, and the command said that Trash must be tried again. That answer is right. The test now cuts the network for that one command.
+
+The next run failed on `TestAFlagThatOnlyThePeerKeptEndsOnBothSides`, in its set-up: the power cut had kept a flag that the story needs lost. That came in 7 runs of 640.
+Its `forget` holds up new syncs, but not one behind the ring that has begun. It now lets that end first, and passed 1,440 runs. Its assertions are unchanged.

@@ -64,6 +64,7 @@ func TestTheSyncsOfTwoSlowDisksOverlap(t *testing.T) {
 
 // forget runs a client's call on a, which loses power before its sync. It starts again apart from b.
 func forget(r *rig.Rig, call func() error) {
+	time.Sleep(200 * time.Millisecond) // a sync behind the ring that had already begun would take the call's write with it
 	dead := make(chan struct{})
 	r.Inject(func(side int, op errorfs.Op) error {
 		if side == a && rig.Syncs(op, rig.Metadata) {
