@@ -95,3 +95,6 @@ A full run on 47f10c0a failed twice, by its logs in the tests' own timing. Neith
 
 The next run failed on `TestAFlagThatOnlyThePeerKeptEndsOnBothSides`, in its set-up: the power cut had kept a flag that the story needs lost. That came in 7 runs of 640.
 Its `forget` holds up new syncs, but not one behind the ring that has begun. It now lets that end first, and passed 1,440 runs. Its assertions are unchanged.
+
+**One still fails by chance, and is unchanged:** `TestBothSidesKnowTheUIDOfMailThatIsAcknowledgedOnASlowDisk` ended the run after that. A follower had answered a delivery before it knew the UID, so a fault at that instant left the sides with two.
+Its two cases on the follower failed 25 times in 2,842 on busy cores, and 40 in 2,860 on 89d2d6b9, so neither the ring nor the waits brought it in. Two cases of "the first away" fail too. The cause is not traced: see [P70](../bugs/P70-an-early-answer-costs-mail-its-uid.md).
