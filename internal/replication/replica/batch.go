@@ -135,9 +135,9 @@ func (b *batch) lendReader(a *account) {
 	}
 }
 
-// batched reports whether a step's messages may wait for its batch.
+// batched reports whether a step's messages may wait for its batch. One that has outlived its link would never flush the next link's queue.
 func (a *account) batched(messages []*protocol.Message) bool {
-	if a.batch == nil || a.rounds.Awaited() {
+	if a.batch == nil || a.batch.link != a.link || a.rounds.Awaited() {
 		return false
 	}
 	if len(messages) == 1 && messages[0].EndsJoin() {
