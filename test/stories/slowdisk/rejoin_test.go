@@ -20,7 +20,7 @@ func TestAMeetingWithASlowDiskDelaysNoPollForLong(t *testing.T) {
 				r.Wire.Cut()
 				time.Sleep(5*time.Second + late)
 				r.Rejoin()
-				time.Sleep(10 * time.Second)
+				r.KeepsTheLink(func() { time.Sleep(10 * time.Second) })
 				cure()
 				stop()
 				r.Converge()
