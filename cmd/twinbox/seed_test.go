@@ -348,6 +348,12 @@ func TestASeedEndsThoughTheSurvivorHasLostAFile(t *testing.T) {
 
 func TestDeletedMailDoesNotCrossAgainAfterASeed(t *testing.T) {
 	p := seedPair(t, 3)
+	p.more = roomy
+	must.Succeed(t, p.A.Stop())
+	must.Succeed(t, p.A.Configure(roomy+`peer.lease = "4s"`))
+	must.Succeed(t, p.A.Start())
+	must.Succeed(t, p.A.WaitReady(t.Context()))
+	p.awaitSafe()
 	expect(t, p.A, fmt.Sprintf("mail expunge %s --folder * --subject large", pair.User(0)), 0)
 	p.sent = 0
 	p.loseB()

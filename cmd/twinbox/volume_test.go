@@ -24,6 +24,7 @@ type spreadPair struct {
 	*pair.Pair
 	t    *testing.T
 	sent int
+	more string // configuration for side b
 }
 
 func newSpreadPair(t *testing.T, volumes ...string) *spreadPair {
@@ -52,7 +53,7 @@ func (p *spreadPair) use(volumes ...string) {
 		must.Succeed(p.t, os.MkdirAll(p.path(name), 0o700))
 		quoted = append(quoted, fmt.Sprintf("%q", p.path(name)))
 	}
-	must.Succeed(p.t, p.B.Configure(fmt.Sprintf("peer.lease = \"4s\"\nvolumes = [%s]", strings.Join(quoted, ", "))))
+	must.Succeed(p.t, p.B.Configure(p.more+fmt.Sprintf("peer.lease = \"4s\"\nvolumes = [%s]", strings.Join(quoted, ", "))))
 }
 
 func (p *spreadPair) start() {
