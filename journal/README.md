@@ -11,6 +11,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Numbering](numbering.md) | Facts first and numbers by agreement, and five simpler ideas that fail. **Partly superseded by** [The second design](second-design.md). |
 | [The second design](second-design.md) | Why the first gave way, what was weighed, what the simulator found, and what it cost. |
 | [Where the main job stands](where-the-main-job-stands.md) | Batches, the watermark and snapshots on a quiet machine, and the distance left. |
+| [Where the time goes](where-the-time-goes.md) | The main job at full size beside its limit, phase by phase. |
 
 ## Catching up
 | entry | |

@@ -93,15 +93,16 @@ func TestBusyFolder(t *testing.T) {
 func TestEachBenchmarkRuns(t *testing.T) {
 	t.Parallel()
 	const catchup = "catchup --mailboxes 24 --live 20 --opens 10 --shape "
+	const roomy = ` --config disk_budget="1GiB"` // or deleted mail would give way on a machine whose own disk is over 75% full
 	together(t, map[string]func(*testing.T){
 		"steady":    passes("steady --mailboxes 10 --rate 50 --duration 1s", "replicated_per_s", "lag_samples", "disk_mib_s"),
 		"kill":      passes("steady --mailboxes 10 --rate 20 --duration 2s --kill", "after_samples"),
 		"wide":      passes(catchup+"wide --unchanged 5 --depth 2 --indexed", "catchup_s", "current_s", "safe_s", "copy_s", "peak_rss_mib"),
-		"rebuild":   passes(catchup+"rebuild", "safe_s", "copy_s"),
+		"rebuild":   passes(catchup+"rebuild --timeline "+t.TempDir(), "safe_s", "copy_s", "accounts_90_s", "cores_busy"),
 		"seed":      passes(catchup+"seed --round-trip 10ms", "seed_s", "safe_vs_copy", "safe_vs_rebuild"),
-		"split":     passes(catchup+"split --round-trip 10ms --link-mbit 100", "catchup_s", "link_full_percent"),
-		"day":       passes(catchup+"day --depth 5 --mean 2000 --messages 60 --changes 90 --commands 200", "safe_s", "cpu_ms_per_change", "command_samples"),
-		"day-split": passes(catchup+"day-split --depth 5 --mean 2000 --messages 60 --changes 90 --commands 200", "safe_s", "command_samples"),
+		"split":     passes(catchup+"split --round-trip 10ms --link-mbit 100"+roomy, "catchup_s", "link_full_percent"),
+		"day":       passes(catchup+"day --depth 5 --mean 2000 --messages 60 --changes 90 --commands 200"+roomy, "safe_s", "cpu_ms_per_change", "command_samples"),
+		"day-split": passes(catchup+"day-split --depth 5 --mean 2000 --messages 60 --changes 90 --commands 200"+roomy, "safe_s", "command_samples"),
 		"dense":     passes("dense --mailboxes 24 --depth 10 --mean 2000 --sessions 8 --commands 200 --live 20 --duration 3s --faults kill-a,cut,rebuild", "changes", "3.rebuild.safe_s", "a.q4.other_files"),
 		"two":       passes("catchup --shape two --depth 50", "link_bytes"),
 		"churn":     passes("churn --messages 150 --mailboxes 2 --rate 50", "messages"),

@@ -36,6 +36,7 @@ type catchup struct {
 	Sessions  int     `help:"day: clients that stay attached, of which half change sides. By default one for five mailboxes, and at most 15,000."`
 	Commands  float64 `help:"day: what they all send in a second. By default one for ten mailboxes."`
 	Indexed   bool    `help:"Search every mailbox on both sides beforehand, so that each has a search index."`
+	Timeline  string  `type:"existingdir" placeholder:"FOLDER" help:"Write there what is left to do and what the machine is busy with, five times a second, and both sides' profiles. It costs a few percent."`
 
 	activity mail.Zipf
 }
@@ -146,6 +147,8 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 		}
 		return nil
 	})
+	course := &timeline{r: r, dir: c.Timeline}
+	all.Go(func() error { return course.follow(stop, began) })
 	all.Go(func() error { return o.run(stop, began, c.Opens) })
 	all.Go(func() error { return clients.run(stop, c.Commands) })
 	all.Go(func() (err error) {
@@ -171,6 +174,7 @@ func (c *catchup) run(ctx context.Context, r *rig) error {
 	r.figures.add("first_byte_s", o.linked.Load().Sub(began.at).Seconds())
 	r.figures.add("live_held_s", l.heldFor.Seconds())
 	l.addFigures()
+	course.addFigures()
 	r.figures.addLatencies("open", &o.took)
 	r.figures.addLatencies("select", &o.selected)
 	r.figures.add("open_refused", o.refused.Load())

@@ -38,6 +38,8 @@ type Side struct {
 	// WitnessClear is nil for a server whose witness keeps no such note.
 	WitnessClear *bool `json:"witness_clear"`
 	Backlog      struct {
+		Accounts int64   `json:"accounts"`
+		Bytes    int64   `json:"bytes"`
 		Changes  int64   `json:"changes"`
 		Messages int64   `json:"messages"` // whose fact or body is on this disk only
 		Oldest   float64 `json:"oldest_seconds"`
@@ -160,6 +162,11 @@ func MetricsOf(ctx context.Context, admin string) (Metrics, error) {
 		Heap: values["go_memstats_heap_alloc_bytes"], Goroutines: values["go_goroutines"], OpenFiles: values["process_open_fds"],
 		StandIns: standIns,
 	}, nil
+}
+
+// Profile returns one of a side's pprof profiles, such as "profile?seconds=2".
+func Profile(ctx context.Context, admin, which string) ([]byte, error) {
+	return get(ctx, admin, "/debug/pprof/"+which)
 }
 
 // channel is plain HTTP, which every release answers on loopback, unless we are given a token for servers on other machines.
