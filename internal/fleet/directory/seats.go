@@ -42,6 +42,10 @@ type storedRecord struct {
 	Asked int64 `json:"asked,omitempty"`
 }
 
+func (r storedRecord) isDoubted(now int64) bool {
+	return r.Term != 0 && (r.Began == 0 || now-r.Began >= restoreJump)
+}
+
 // decodeRecord takes a damaged record for none, so that a side writes its own back. Routers pass the addresses on.
 func decodeRecord(value []byte) (r storedRecord) {
 	if json.Unmarshal(value, &r) != nil || len(r.Former) > seating.MaxFormer || r.Term == 0 || !isSeat(r.Seats[0]) || !isSeat(r.Seats[1]) {
@@ -124,7 +128,7 @@ func (s Seats) Read(ctx context.Context) (r Reading, _ error) {
 		r.stored, r.written = decodeRecord(kv.Value), kv.ModRevision
 	}
 	r.Record = r.stored.Record
-	r.Doubted = r.Term != 0 && (r.stored.Began == 0 || r.now-r.stored.Began >= restoreJump)
+	r.Doubted = r.stored.isDoubted(r.now)
 	for side := range r.Reports {
 		for _, kv := range got.Responses[side].GetResponseRange().Kvs {
 			if r.Aging[side] = r.now-kv.ModRevision >= restoreJump/2; r.now-kv.ModRevision >= restoreJump || json.Unmarshal(kv.Value, &r.Reports[side]) != nil {

@@ -1,0 +1,131 @@
+// Package healing decides how a fleet of hosts gets back to two copies of every pair: copy first, seat last, and wipe only on a receipt.
+// Fleet.Plan is the healer, and Pair.Task is a host's agent. Neither keeps any state, so both may die at any step. See journal/healer.md.
+package healing
+
+import (
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// Host is all that the directory has of one.
+type Host struct {
+	Name   string
+	Report Report // its own last word, however old
+	Wish   Wish   // the operator's
+	Pulse  Pulse
+	// Back says that it was Silent less than a grace ago.
+	Back bool
+}
+
+// Pulse is how long the directory has not heard from a host. Leases measure it, so no two clocks are compared.
+type Pulse uint8
+
+// The pulses.
+const (
+	Silent Pulse = iota // for the whole grace
+	Away                // for a few seconds
+	Alive
+)
+
+func (p Pulse) String() string { return [...]string{"silent", "away", "alive"}[p] }
+
+// Report is what a host's agent says. It must list all that is on the host's disks, from its first report on.
+type Report struct {
+	Site    string `json:"site"`
+	Address string `json:"address"` // the host and port at which other agents reach it
+	Version string `json:"version"` // of the agent that runs
+	// Installed is the version that a restart would run.
+	Installed string   `json:"installed,omitempty"`
+	Volumes   []Volume `json:"volumes"`
+	// Slots is how many copies it can have in all, by its ports and memory.
+	Slots int `json:"slots"`
+	// Trouble says why it should get no new sides, or is "".
+	Trouble string          `json:"trouble,omitempty"`
+	Copies  map[string]Copy `json:"copies,omitempty"` // by pair: a host has at most one of each
+}
+
+// Volume is a file system for mail. A new copy goes whole onto the one that has most room.
+type Volume struct {
+	Path string `json:"path"`
+	Size int64  `json:"size"`
+	Free int64  `json:"free"`
+	Dead bool   `json:"dead,omitempty"`
+}
+
+// Copy is a side or a seed on a host's disks. All below State is the running server's word, and is zero unless that is Running.
+type Copy struct {
+	Side  mailbox.Side `json:"side"`
+	Bytes int64        `json:"bytes"` // of mail; for a seed, what it has so far
+	// Trouble says why the agent can't do its task, or is "".
+	Trouble string `json:"trouble,omitempty"`
+	State   State  `json:"state"`
+
+	Version string `json:"version,omitempty"`
+	Machine uint64 `json:"machine,string,omitempty"`
+	Term    uint64 `json:"term,omitempty"`  // of the record on its disk
+	Sound   bool   `json:"sound,omitempty"` // see seating.Report
+	// Unused says that it has never been in a pair, and has taken no mail.
+	Unused bool    `json:"unused,omitempty"`
+	Peer   Contact `json:"peer,omitempty"`
+	// Lacks says that the peer's stand-ins hold changes that this side has not, and PeerWrites that they have got more within the grace.
+	Lacks      bool `json:"lacks,omitempty"`
+	PeerWrites bool `json:"peer_writes,omitempty"`
+	PeerGone   bool `json:"peer_gone,omitempty"` // it has declared that
+	// Retired is for good. PeerRetired says that it has heard the same of its peer.
+	Retired     bool `json:"retired,omitempty"`
+	PeerRetired bool `json:"peer_retired,omitempty"`
+	// MayWipe is a former machine's receipt.
+	MayWipe bool `json:"may_wipe,omitempty"`
+}
+
+// State is how far a copy has come.
+type State uint8
+
+// The states. A copy that has been a side never becomes a seed again.
+const (
+	None    State = iota // the host has no copy
+	Seeding              // a seed that is not Seeded, whether it runs or not
+	Seeded               // a seed that runs, and whose last pass left little
+	Stopped              // a side that doesn't answer its agent
+	Dead                 // one that has not for the whole grace
+	Running
+)
+
+func (s State) String() string {
+	return [...]string{"none", "seeding", "seeded", "stopped", "dead", "running"}[min(s, Running)]
+}
+
+// IsSeed reports whether the copy is no member of its pair.
+func (s State) IsSeed() bool { return s == Seeding || s == Seeded }
+
+// Contact is what a side has of its peer.
+type Contact uint8
+
+// The contacts, from least to most.
+const (
+	Apart    Contact = iota
+	Unheard          // apart for the whole grace, with not even a copy-only link
+	CopyOnly         // apart, but mail crosses
+	Linked
+	Safe // linked, and both disks have all mail, but for the last moment's
+)
+
+// Wish is what the operator wants of a host.
+type Wish struct {
+	// Drain moves its sides away, and keeps new ones off.
+	Drain bool `json:"drain,omitempty"`
+	// StopUntil keeps its silence from counting before then.
+	StopUntil time.Time `json:"stop_until,omitzero"`
+	// Lost is the operator's word that it won't be back. Its sides are declared gone and replaced, with no grace and no holding back.
+	// It counts only while the host is not Alive, and wipes nothing.
+	Lost bool `json:"lost,omitempty"`
+	// Upgrade has the agent restart itself and its sides, if they run another version than this, and this one is installed.
+	Upgrade string `json:"upgrade,omitempty"`
+}
+
+// Move is the operator's wish that a machine give up its seat to a new one. It is spent when the machine has.
+type Move struct {
+	Machine uint64 `json:"machine,string"`
+	To      string `json:"to,omitempty"` // a host, or "" for the best
+}

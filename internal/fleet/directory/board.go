@@ -1,0 +1,171 @@
+package directory
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"strings"
+	"sync"
+
+	"twinbox.dev/twinbox/internal/core/healing"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/seating"
+)
+
+// Board is a copy of all that agents and healers go by. Its four ranges are followed apart, so one may be a moment behind another.
+type Board struct {
+	client                        *Client
+	hosts, orders, wishes, public *mirror
+	changed                       chan struct{}
+
+	mu      sync.Mutex
+	written map[string]int64 // by path
+	decoded map[string]decodedValue
+}
+
+type decodedValue struct {
+	text  string
+	value any
+}
+
+// Board returns an empty one, for Run to fill.
+func (c *Client) Board(log *slog.Logger) *Board {
+	b := &Board{client: c, changed: make(chan struct{}, 1), written: map[string]int64{}, decoded: map[string]decodedValue{}}
+	follow := func(prefix string, log *slog.Logger) *mirror {
+		m := c.mirror(prefix, "", 0, func(_, _ string) {}, log)
+		m.dated = func(name string, revision int64) {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.written[prefix+name] = revision
+		}
+		return m
+	}
+	quiet := slog.New(slog.DiscardHandler)
+	b.hosts, b.orders, b.wishes, b.public = follow(hostKey, quiet), follow(orderKey, log), follow(wishKey, quiet), follow(publicKey, quiet)
+	b.orders.strict = true
+	return b
+}
+
+func (b *Board) mirrors() []*mirror { return []*mirror{b.hosts, b.orders, b.wishes, b.public} }
+
+// Run follows the directory until ctx ends.
+func (b *Board) Run(ctx context.Context) {
+	var all sync.WaitGroup
+	for _, m := range b.mirrors() {
+		all.Go(func() { m.run(ctx) })
+		all.Go(func() {
+			_ = m.wait(ctx, func() bool { // only ctx ends it
+				ring(b.changed)
+				return false
+			})
+		})
+	}
+	all.Wait()
+}
+
+// Changed receives when View may have. It is for one reader.
+func (b *Board) Changed() <-chan struct{} { return b.changed }
+
+// View is a fleet as it was read. Its hosts' reports are shared, and must not be changed.
+type View struct {
+	healing.Fleet
+	// Current says that the directory is there, and that the board follows it.
+	Current bool
+
+	orders  map[string]int64 // each pair's revision
+	records map[string]Reading
+}
+
+// View asks nobody.
+func (b *Board) View() View {
+	v := View{Fleet: healing.Fleet{Hosts: map[string]healing.Host{}, Pairs: map[string]healing.Pair{}}, Current: true,
+		orders: map[string]int64{}, records: map[string]Reading{}}
+	var now int64
+	for _, m := range b.mirrors() {
+		m.mu.RLock()
+		defer m.mu.RUnlock()
+		now, v.Current = max(now, m.revision), v.Current && m.following
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, m := range b.mirrors() { // one has yet to hear of a restore
+		v.Current = v.Current && now-m.revision < restoreJump
+	}
+	reported := map[string]bool{} // since the last restore
+	for path := range b.hosts.entries {
+		if name, isReport := strings.CutSuffix(path, "/"+reportLeaf); isReport {
+			reported[name] = now-b.written[hostKey+path] < restoreJump
+			v.Hosts[name] = b.host(name, reported[name])
+		}
+	}
+	for name := range b.orders.entries {
+		stored := decodedOnce(b, b.public, recordName(name), decodeRecord)
+		r := Reading{stored: stored, written: b.written[publicKey+recordName(name)], now: now}
+		if _, found := b.public.entries[recordName(name)]; !found {
+			r.written = 0
+		}
+		r.Record, r.Doubted = stored.Record, stored.isDoubted(now)
+		for side := range mailbox.Side(2) {
+			host := r.Seats[side].Host
+			if c := v.Hosts[host].Report.Copies[name]; reported[host] {
+				r.Reports[side] = seating.Report{Machine: c.Machine, Term: c.Term, Sound: c.Sound}
+			}
+		}
+		v.Pairs[name] = healing.Pair{Name: name, Entry: r.Entry,
+			Order: decodedOnce(b, b.orders, name, decodeOrZero[healing.Order]), Move: decodedOnce(b, b.wishes, "pair/"+name, decodeOrZero[healing.Move])}
+		v.orders[name], v.records[name] = b.written[orderKey+name], r
+	}
+	return v
+}
+
+// host takes one whose report a restore has brought back for no more than away: so has it brought its leases.
+func (b *Board) host(name string, reported bool) healing.Host {
+	has := func(leaf string) bool {
+		_, found := b.hosts.entries[name+"/"+leaf]
+		return found
+	}
+	h := healing.Host{Name: name, Back: has(backLeaf),
+		Report: decodedOnce(b, b.hosts, name+"/"+reportLeaf, decodeOrZero[healing.Report]), Wish: decodedOnce(b, b.wishes, "host/"+name, decodeOrZero[healing.Wish])}
+	switch {
+	case has(aliveLeaf) && reported && h.Report.Site != "":
+		h.Pulse = healing.Alive
+	case has(aliveLeaf), has(heardLeaf):
+		h.Pulse = healing.Away
+	}
+	return h
+}
+
+// decodedOnce spares each View from decoding all that has not changed.
+func decodedOnce[T any](b *Board, m *mirror, name string, decode func([]byte) T) (value T) {
+	text, found := m.entries[name]
+	if !found {
+		return value
+	}
+	last, known := b.decoded[m.prefix+name]
+	if !known || last.text != text {
+		last = decodedValue{text, decode([]byte(text))}
+		b.decoded[m.prefix+name] = last
+	}
+	return last.value.(T)
+}
+
+// decodeOrZero is for values whose zero asks for nothing, and vouches for nothing.
+func decodeOrZero[T any](text []byte) (value T) {
+	if json.Unmarshal(text, &value) != nil {
+		var zero T
+		return zero
+	}
+	return value
+}
+
+// ReadFleet is for a command. Each range is read linearizably.
+func (c *Client) ReadFleet(ctx context.Context) (View, error) {
+	b := c.Board(slog.New(slog.DiscardHandler))
+	for _, m := range b.mirrors() {
+		if err := m.load(ctx); err != nil {
+			return View{}, err
+		}
+		m.following = true
+	}
+	return b.View(), nil
+}
