@@ -120,6 +120,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [An old store](old-store.md) | Twenty million messages: collection that costs what changed, and a cache that took four times its size. |
 | [The upkeep of a large store](upkeep-of-a-large-store.md) | An idle server, the pace of the scrub, `verify`, the reserve, and a budget for collection. |
 | [Volumes](volumes.md) | No location names a volume, and a start that misses one is refused. |
+| [Slow disks](slow-disks.md) | A modelled spinning disk, and the scheduler that keeps its head in one place. |
 | [A full disk](full-disk.md) | Keeping a reserve that another program can't take, and cutting torn tails. |
 | [Lost bodies](lost-bodies.md) | Loss that is known, kept and named, and backups that say what they lack. |
 | [Damaged metadata](damaged-metadata.md) | A second copy of unconfirmed changes, and the damage that Pebble opens without complaint. |

@@ -29,6 +29,7 @@ type Command struct {
 	Hot      hot       `cmd:"" help:"Deliver to one folder on both sides, and count what is renumbered."`
 	Churn    churn     `cmd:"" help:"Run 90 compressed days of deliveries and deletions, and watch the disk."`
 	Old      oldStore  `cmd:"" help:"Build a store with years of mail, and compare it with a new one, with cold caches."`
+	Disks    disks     `cmd:"" help:"Keep the bodies on modelled spinning disks, and time background work and the clients beside it. As root."`
 	Dense    dense     `cmd:"" help:"Load a pair of many accounts and sessions for an hour, with faults, and watch its memory and open files."`
 	Fleet    manyPairs `cmd:"" help:"Deliver to many pairs, here or on other machines, with IMAP clients."`
 	Bully    bully     `cmd:"" help:"Attack a pair as one user or one stranger, and check that the others don't notice."`

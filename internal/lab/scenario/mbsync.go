@@ -1,45 +1,18 @@
 package scenario
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"fmt"
-	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"time"
 
 	"twinbox.dev/twinbox/internal/lab/chaos"
 	"twinbox.dev/twinbox/internal/lab/history"
+	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/watch"
 )
-
-const mbsyncConfig = `IMAPStore far
-Host %s
-Port %s
-User %s
-Pass %s
-SSLType None
-AuthMechs LOGIN
-
-MaildirStore near
-Path ./
-Inbox ./INBOX
-
-Channel all
-Far :far:
-Near :near:
-Patterns INBOX
-Create Near
-Sync Pull
-Expunge Near
-SyncState *
-`
 
 // crossingFor is how long the bodies cross before the link fails.
 const crossingFor = 4 * time.Second
@@ -55,19 +28,11 @@ func (c *mbsync) needs() needs { return needs{accounts: 1} }
 // fails. mbsync asks for no UID twice, so it never gets a message that was refused under a UID that stands.
 func (c *mbsync) play(s *stage) func(*judge) {
 	account, dir := s.Accounts[0], filepath.Join(s.Dir, "mbsync")
-	host, port, err := net.SplitHostPort(s.Sides[b].IMAP)
-	s.try(errors.Join(err, os.Mkdir(dir, 0o755)))
 	defer os.RemoveAll(dir)
-	s.try(os.WriteFile(filepath.Join(dir, "config"), fmt.Appendf(nil, mbsyncConfig, host, port, account, s.Password), 0o600))
 	sync := func() error {
 		ctx, cancel := context.WithTimeout(s.ctx, s.Patience)
 		defer cancel()
-		cmd := exec.CommandContext(ctx, "mbsync", "--config", "config", "all")
-		cmd.Dir = dir
-		if out, err := cmd.CombinedOutput(); err != nil {
-			return fmt.Errorf("mbsync: %w: %s", err, out)
-		}
-		return nil
+		return load.Mbsync(ctx, dir, s.Sides[b].IMAP, account, s.Password)
 	}
 	const old = 10
 	s.fill(old, s.Accounts, a)
@@ -118,21 +83,12 @@ func (c *mbsync) play(s *stage) func(*judge) {
 
 // readMaildir returns, by message, the sum of each copy as it was sent.
 func readMaildir(dir string) (map[string][]string, error) {
-	paths, err := filepath.Glob(filepath.Join(dir, "INBOX", "[cn][ue][rw]", "*"))
-	if err != nil {
-		return nil, err
-	}
-	ownHeader := regexp.MustCompile("X-TUID: .{12}\n")
 	held := map[string][]string{}
-	for _, path := range paths {
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return held, err
-		}
+	err := load.ReadMaildir(dir, func(text []byte) error {
 		token, _ := mail.TokenOf(text)
 		name := strconv.FormatUint(uint64(token), 10)
-		text = bytes.ReplaceAll(ownHeader.ReplaceAll(text, nil), []byte("\n"), []byte("\r\n"))
 		held[name] = append(held[name], chaos.SumOf(text))
-	}
-	return held, nil
+		return nil
+	})
+	return held, err
 }
