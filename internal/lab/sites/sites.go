@@ -1,7 +1,8 @@
 // Package sites puts each side of a pair in a network namespace of its own, with a line for IP packets between the two.
+// A Switch does that for many hosts.
 // Unlike package wire, it has the kernel's TCP run from end to end, so that a lost packet costs what it really does.
 //
-// The namespaces have no names, and end with their last user, however that ends. Nothing changes in the caller's own.
+// The namespaces have no names, and end with their last user, however that ends. A Network changes nothing in the caller's own.
 // It needs root, iproute2 and nftables.
 package sites
 
@@ -37,11 +38,10 @@ func New(line Line) (*Network, error) {
 	n := new(Network)
 	addresses := [2]string{"10.77.9.1", "10.77.9.2"}
 	for i := range n {
-		n[i] = &Site{Address: addresses[i], jobs: make(chan func())}
-		err := n[i].open(addresses[1-i])
-		if err != nil {
+		n[i] = &Site{Address: addresses[i]}
+		if err := n[i].open(fmt.Sprintf(setUp, addresses[i], addresses[1-i])); err != nil {
 			n.Close()
-			return nil, fmt.Errorf("making a network namespace, which takes root, iproute2 and nftables: %w", err)
+			return nil, err
 		}
 	}
 	go line.carry(n[0].line, n[1].line)
@@ -52,16 +52,19 @@ func New(line Line) (*Network, error) {
 // Close lets go of the namespaces.
 func (n *Network) Close() {
 	for _, s := range n {
-		if s == nil {
-			continue
+		if s != nil {
+			s.close()
 		}
-		for _, l := range s.listeners {
-			l.Close()
-		}
-		s.forwarding.Wait()
-		s.line.Close()
-		close(s.jobs)
 	}
+}
+
+func (s *Site) close() {
+	for _, l := range s.listeners {
+		l.Close()
+	}
+	s.forwarding.Wait()
+	s.line.Close()
+	close(s.jobs)
 }
 
 const setUp = `
@@ -72,14 +75,15 @@ ip route add %s/32 dev wan congctl cubic
 nft add table inet faults
 nft add chain inet faults arriving '{ type filter hook input priority 0; }'`
 
-func (s *Site) open(other string) error {
+func (s *Site) open(script string) error {
+	s.jobs = make(chan func())
 	go func() {
 		runtime.LockOSThread() // for good, so that the thread ends with this goroutine
 		for job := range s.jobs {
 			job()
 		}
 	}()
-	return s.do(func() (err error) {
+	err := s.do(func() (err error) {
 		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 			return err
 		}
@@ -88,8 +92,12 @@ func (s *Site) open(other string) error {
 		if err != nil {
 			return err
 		}
-		return s.run("sh", "-ec", fmt.Sprintf(setUp, s.Address, other))
+		return s.run("sh", "-ec", script)
 	})
+	if err != nil {
+		return fmt.Errorf("making a network namespace, which takes root, iproute2 and nftables: %w", err)
+	}
+	return nil
 }
 
 // do runs a job in the site.
