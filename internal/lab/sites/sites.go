@@ -36,7 +36,7 @@ type Site struct {
 // New makes both sites and the line.
 func New(line Line) (*Network, error) {
 	n := new(Network)
-	addresses := [2]string{"10.77.9.1", "10.77.9.2"}
+	addresses := [2]string{"198.18.9.1", "198.18.9.2"}
 	for i := range n {
 		n[i] = &Site{Address: addresses[i]}
 		if err := n[i].open(fmt.Sprintf(setUp, addresses[i], addresses[1-i])); err != nil {
