@@ -26,11 +26,11 @@ type timeline struct {
 
 // A moment has what is left to do, and what has been used since the clock started.
 type moment struct {
-	at                    float64
-	accounts, bytes       int64
-	cpu                   [2]float64 // by side
-	busy, onDisk, all     float64    // seconds of the whole machine's cores, the lab's work included
-	linkMiB, fromDisksMiB float64
+	at                       float64
+	accounts, changes, bytes int64
+	cpu                      [2]float64 // by side
+	busy, onDisk, idle       float64    // seconds of the whole machine's cores, the lab's work included
+	linkMiB, fromDisksMiB    float64
 }
 
 func (t *timeline) follow(ctx context.Context, began mark) error {
@@ -50,9 +50,10 @@ func (t *timeline) sample(ctx context.Context, began mark) error {
 	if err != nil {
 		return err
 	}
-	table := bytes.NewBufferString("s\taccounts\tMiB left\tcpu a\tcpu b\tall busy\ton disk\tlink MiB\tread MiB\n")
+	table := bytes.NewBufferString("s\taccounts\tchanges\tMiB left\tcpu a\tcpu b\tall busy\ton disk\tlink MiB\tread MiB\n")
 	var first moment
-	for ok := true; ok; ok = sleep.For(ctx, 200*time.Millisecond) {
+	for last := false; !last; {
+		last = len(t.moments) > 0 && !sleep.For(ctx, 200*time.Millisecond)
 		sides, _ := watch.Status(context.WithoutCancel(ctx), t.r.admin) // a side that can't say has nothing left
 		stat, err := machine.Stat()
 		if err != nil {
@@ -61,30 +62,35 @@ func (t *timeline) sample(ctx context.Context, began mark) error {
 		cores := stat.CPUTotal
 		m := moment{at: time.Since(began.at).Seconds(), onDisk: cores.Iowait, linkMiB: float64(t.r.wire.Bytes()-began.linkBytes()) / mebibyte}
 		m.busy = cores.User + cores.Nice + cores.System + cores.IRQ + cores.SoftIRQ
-		m.all = m.busy + cores.Iowait + cores.Idle + cores.Steal
+		m.idle = cores.Idle
 		for i, s := range t.r.servers() {
 			used := s.Usage()
 			m.cpu[i], m.fromDisksMiB = used.CPU.Seconds(), m.fromDisksMiB+float64(used.Read)/mebibyte
 			m.accounts, m.bytes = max(m.accounts, sides[i].Backlog.Accounts), m.bytes+sides[i].Backlog.Bytes
+			m.changes += sides[i].Backlog.Changes
 		}
 		if len(t.moments) == 0 {
 			first = m
 		}
 		m.cpu = [2]float64{m.cpu[0] - first.cpu[0], m.cpu[1] - first.cpu[1]}
-		m.busy, m.onDisk, m.all, m.fromDisksMiB = m.busy-first.busy, m.onDisk-first.onDisk, m.all-first.all, m.fromDisksMiB-first.fromDisksMiB
+		m.busy, m.onDisk, m.idle, m.fromDisksMiB = m.busy-first.busy, m.onDisk-first.onDisk, m.idle-first.idle, m.fromDisksMiB-first.fromDisksMiB
 		t.moments = append(t.moments, m)
-		fmt.Fprintf(table, "%.1f\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.0f\t%.0f\n",
-			m.at, m.accounts, m.bytes/mebibyte, m.cpu[0], m.cpu[1], m.busy, m.onDisk, m.linkMiB, m.fromDisksMiB)
+		fmt.Fprintf(table, "%.1f\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.0f\t%.0f\n",
+			m.at, m.accounts, m.changes, m.bytes/mebibyte, m.cpu[0], m.cpu[1], m.busy, m.onDisk, m.linkMiB, m.fromDisksMiB)
 	}
 	return os.WriteFile(filepath.Join(t.dir, "timeline.tsv"), table.Bytes(), 0o644)
 }
 
 // profile saves what a side computes in each two seconds, and what its goroutines wait for at their end.
 func (t *timeline) profile(ctx context.Context, s *pair.Server, began mark) error {
+	token, err := s.Command(context.WithoutCancel(ctx), "config", "token")
+	if err != nil {
+		return fmt.Errorf("twinbox config token: %w: %s", err, token)
+	}
 	for sleep.For(ctx, watch.Every) {
 		name := filepath.Join(t.dir, fmt.Sprintf("%v-%05.1f", s.Side, time.Since(began.at).Seconds()))
 		for _, kind := range [][2]string{{"profile?seconds=2", ".cpu"}, {"goroutine?debug=1", ".waits"}} {
-			data, err := watch.Profile(ctx, s.Admin, kind[0])
+			data, err := watch.Profile(ctx, s.Admin, string(bytes.TrimSpace(token)), kind[0])
 			if err != nil { // it has yet to start, or the clock has stopped
 				break
 			}
@@ -97,18 +103,18 @@ func (t *timeline) profile(ctx context.Context, s *pair.Server, began mark) erro
 }
 
 func (t *timeline) addFigures() {
-	if len(t.moments) < 2 {
+	if len(t.moments) == 0 {
 		return
 	}
-	accounts, bytes := func(m moment) int64 { return m.accounts }, func(m moment) int64 { return m.bytes }
+	changes, bytes := func(m moment) int64 { return m.changes }, func(m moment) int64 { return m.bytes }
 	for _, percent := range []int64{50, 90} {
-		t.r.figures.add(fmt.Sprintf("accounts_%d_s", percent), t.done(percent, accounts).at)
+		t.r.figures.add(fmt.Sprintf("changes_%d_s", percent), t.done(percent, changes).at)
 		t.r.figures.add(fmt.Sprintf("bytes_%d_s", percent), t.done(percent, bytes).at)
 	}
 	last := t.moments[len(t.moments)-1]
 	t.r.figures.add("cores_busy", last.busy/last.at)
 	t.r.figures.add("cores_on_disk", last.onDisk/last.at)
-	t.r.figures.add("cores_idle", (last.all-last.busy-last.onDisk)/last.at)
+	t.r.figures.add("cores_idle", last.idle/last.at) // the rest went to other virtual machines
 }
 
 // done returns the first moment, after the most was left, at which a share of that was done.

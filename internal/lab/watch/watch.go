@@ -164,9 +164,16 @@ func MetricsOf(ctx context.Context, admin string) (Metrics, error) {
 	}, nil
 }
 
-// Profile returns one of a side's pprof profiles, such as "profile?seconds=2".
-func Profile(ctx context.Context, admin, which string) ([]byte, error) {
-	return get(ctx, admin, "/debug/pprof/"+which)
+// Profile returns one of a side's pprof profiles, such as "profile?seconds=2". It needs the admin token.
+func Profile(ctx context.Context, admin, token, which string) ([]byte, error) {
+	via := channelOf(token)
+	defer via.Close()
+	return getVia(ctx, via, admin, "/debug/pprof/"+which)
+}
+
+func channelOf(token string) *trust.Channel {
+	we := trust.OfToken(token)
+	return trust.NewChannel(trust.Ends{We: func() trust.Identity { return we }})
 }
 
 // channel is plain HTTP, which every release answers on loopback, unless we are given a token for servers on other machines.
@@ -176,8 +183,7 @@ var channel = sync.OnceValues(func() (*trust.Channel, error) {
 		return nil, nil
 	}
 	token, err := config.ReadToken(path)
-	we := trust.OfToken(token)
-	return trust.NewChannel(trust.Ends{We: func() trust.Identity { return we }}), err
+	return channelOf(token), err
 })
 
 func get(ctx context.Context, admin, path string) ([]byte, error) {
@@ -185,6 +191,10 @@ func get(ctx context.Context, admin, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return getVia(ctx, via, admin, path)
+}
+
+func getVia(ctx context.Context, via *trust.Channel, admin, path string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+admin+path, nil)
