@@ -6,7 +6,7 @@
 //   - seat.go: who leads each account on a link, and the notices about it.
 //   - account.go: an account's rounds.
 //   - ready.go: what a step asks of its driver.
-//   - call.go: when a client may be answered.
+//   - call.go, admit.go and confirm.go: when a client may be answered.
 //   - proposals.go: what may cross before it is durable.
 //   - claim.go: how two moves of one message take turns.
 //
