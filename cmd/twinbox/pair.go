@@ -12,7 +12,7 @@ import (
 )
 
 type pairCommand struct {
-	Add     pairAddCommand     `cmd:"" help:"Tell the directory of a pair, so that it gets accounts and mail."`
+	Add     pairAddCommand     `cmd:"" help:"Start a pair on the fleet's hosts, or tell the directory of one that you run yourself."`
 	List    pairListCommand    `cmd:"" help:"List the pairs."`
 	Show    pairShowCommand    `cmd:"" help:"Show which machines are a pair's sides, and which have been."`
 	Vacate  pairVacateCommand  `cmd:"" help:"Take a side's machine out of its pair for good, so that a new one can have its seat."`
@@ -25,9 +25,9 @@ type pairCommand struct {
 
 type pairAddCommand struct {
 	directoryFlags
-	Name  string   `arg:"" help:"The name that both sides have as \"pair\" in their configuration."`
-	HostA string   `arg:"" help:"The name or address by which MTAs, proxies and routers reach side a."`
-	HostB string   `arg:"" help:"The same for side b."`
+	Name  string   `arg:"" help:"The pair's name. With nothing more, the fleet's hosts run it."`
+	HostA string   `arg:"" optional:"" help:"For a pair that you run yourself: the name or address by which MTAs, proxies and routers reach side a."`
+	HostB string   `arg:"" optional:"" help:"The same for side b."`
 	IMAP  []string `name:"imap" placeholder:"PORT" help:"The IMAP port of both sides (143), or of each, as A,B."`
 	LMTP  []string `name:"lmtp" placeholder:"PORT" help:"The same for LMTP (24)."`
 	POP3  []string `name:"pop3" placeholder:"PORT" help:"The same for POP3 (110), if the pair serves it."`
@@ -37,12 +37,19 @@ type pairAddCommand struct {
 	// Replace points the fleet at a pair's new machines. The gain was not measured. It is off so that a mistyped name can't redirect a
 	// pair that is in use. Use it when an address changes. journal/fleet.md has the directory; no entry weighs this flag.
 	Replace bool `help:"Change the hosts of a pair that exists, and the ports that are named. All else stays. A running server that has \"host\" set registers its own again."`
+	waitFlag
 }
 
 // usualPorts stands in for the record of a pair that is new.
 var usualPorts = directory.Side{IMAP: ":143", LMTP: ":24", POP3: ":110", Sieve: ":4190", Admin: ":7080"}
 
 func (c pairAddCommand) Run() error {
+	switch {
+	case c.HostA == "":
+		return c.found()
+	case c.HostB == "":
+		return errors.New("name the hosts of both sides, or of neither")
+	}
 	for _, ports := range [][]string{c.IMAP, c.LMTP, c.POP3, c.Sieve, c.SASL, c.Admin} {
 		if len(ports) > 2 {
 			return errors.New("give one port for both sides, or two")

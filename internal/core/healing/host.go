@@ -16,7 +16,19 @@ type Host struct {
 	Pulse  Pulse
 	// Back says that it was Silent less than a grace ago.
 	Back bool
+	// Restarted says that its agent has started since the wish was written.
+	Restarted bool
 }
+
+// isExcused reports whether the operator has said that it may be silent now.
+func (h Host) isExcused(now time.Time) bool { return now.Before(h.Wish.StopUntil) && !h.isLost() }
+
+// IsStopping reports whether it is excused, and has yet to stop and come back.
+func (h Host) IsStopping(now time.Time) bool {
+	return h.isExcused(now) && !(h.Restarted && h.Pulse == Alive)
+}
+
+func (h Host) isLost() bool { return h.Wish.Lost && h.Pulse != Alive }
 
 // Pulse is how long the directory has not heard from a host. Leases measure it, so no two clocks are compared.
 type Pulse uint8
@@ -57,7 +69,7 @@ type Volume struct {
 type Copy struct {
 	Side  mailbox.Side `json:"side"`
 	Bytes int64        `json:"bytes"` // of mail; for a seed, what it has so far
-	// Trouble says why the agent can't do its task, or is "".
+	// Trouble says why the agent has not been able to do its task for the whole grace, or is "". It may page.
 	Trouble string `json:"trouble,omitempty"`
 	State   State  `json:"state"`
 
@@ -118,7 +130,7 @@ type Wish struct {
 	// StopUntil keeps its silence from counting before then.
 	StopUntil time.Time `json:"stop_until,omitzero"`
 	// Lost is the operator's word that it won't be back. Its sides are declared gone and replaced, with no grace and no holding back.
-	// It counts only while the host is not Alive, and wipes nothing.
+	// It wipes nothing, and is void once the host reports again.
 	Lost bool `json:"lost,omitempty"`
 	// Upgrade has the agent restart itself and its sides, if they run another version than this, and this one is installed.
 	Upgrade string `json:"upgrade,omitempty"`

@@ -20,8 +20,12 @@ var (
 
 // MemberOf returns what the disk knows of its machine's part in the record.
 func MemberOf(d *Disk) seating.Member {
-	return seating.Member{Side: d.Side, Own: seating.Seat{Machine: d.Machine}, Pair: d.NamedPair(), Held: heldBy(d),
+	m := seating.Member{Side: d.Side, Own: seating.Seat{Machine: d.Machine}, Pair: d.NamedPair(), Held: heldBy(d),
 		Active: d.Service.Active(), Sound: d.sound(), Resumed: d.Fill == merge.Resumed, PeerHolds: d.PeerProtocol15}
+	if !d.PeerGone {
+		m.LastPeer = d.PeerMachine
+	}
+	return m
 }
 
 // heldBy leaves out a record that the disk took while it was empty, and had the wrong pair's name.

@@ -22,6 +22,8 @@ type Member struct {
 	PeerHolds bool
 	// Caller is a machine that it has just met, and would have linked with if that had had a seat.
 	Caller Seat
+	// LastPeer is the machine that it last linked with, or 0 if it has declared that gone.
+	LastPeer uint64
 	// Seeks says that only a record can tell it where its peer is.
 	Seeks bool
 }
@@ -34,6 +36,11 @@ func (m Member) Takes(r Record) bool {
 // Speaks reports whether the machine may write to the directory in its side's name, while that has this record.
 func (m Member) Speaks(r Record) bool {
 	return r.Term >= m.Held.Term && (r.Term == 0 || r.Has(m.Side, m.Own.Machine))
+}
+
+// Declares reports whether the machine is to declare its peer gone. The record must be fresh from the directory, and have been taken.
+func (m Member) Declares(e Entry) bool {
+	return e.Gone != 0 && e.Gone == m.LastPeer && m.Linked == 0 && m.Active && e.Equal(m.Held) && e.Has(m.Side, m.Own.Machine) && e.Settled()
 }
 
 // Duty says what a machine is to write.
@@ -85,6 +92,7 @@ func (m Member) change(e Entry) (Duty, Record) {
 var (
 	ErrNoCaller   = errors.New("no new machine is calling")
 	ErrKept       = errors.New("the vacant seat is kept for another host")
+	ErrNotKept    = errors.New("the pair runs on hosts, and only the healer gives its seats away")
 	ErrNoSurvivor = errors.New("this side lacks some of the pair's mail, so it does not give up its peer by itself")
 )
 
@@ -98,6 +106,8 @@ func (m Member) Refusal(e Entry) error {
 		return ErrDoubted
 	case e.keptFrom(other, m.Caller.Host):
 		return ErrKept
+	case e.Hosted && (!e.Awaits(other) || e.Seats[other].Host == ""):
+		return ErrNotKept
 	case !m.Sound && !m.Resumed && !e.Awaits(other):
 		return ErrNoSurvivor
 	}
@@ -122,6 +132,9 @@ func (m Member) register(r Record) (Duty, Record) {
 	}
 	if r.Pair == 0 {
 		next.Pair = m.Pair
+	}
+	if m.Linked != 0 {
+		next.Gone = 0
 	}
 	if next.Equal(r) {
 		return None, r

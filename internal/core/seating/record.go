@@ -21,6 +21,10 @@ type Record struct {
 	Term   uint64   `json:"term"`
 	Seats  [2]Seat  `json:"seats"` // a, then b
 	Former []Former `json:"former,omitempty"`
+	// Hosted says that a healer looks after the pair. Its sides then give a seat only to the host that it is kept for.
+	Hosted bool `json:"hosted,omitempty"`
+	// Gone is a machine that its peer is to declare gone, or 0. It changes within a term, as that machine may come back and link.
+	Gone uint64 `json:"gone,string,omitempty"`
 }
 
 // Seat is one side's place in a record.
@@ -57,6 +61,8 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Nested(c, 3, &r.Seats[mailbox.A])
 	codec.Nested(c, 4, &r.Seats[mailbox.B])
 	codec.List(c, 5, &r.Former)
+	codec.Bool(c, 6, &r.Hosted)
+	codec.Int(c, 7, &r.Gone)
 }
 
 // Code implements codec.Record.
@@ -106,7 +112,8 @@ func (r Record) SameTerm(other Record) bool {
 
 // Equal reports whether they don't differ.
 func (r Record) Equal(other Record) bool {
-	return r.Pair == other.Pair && r.Term == other.Term && r.Seats == other.Seats && slices.Equal(r.Former, other.Former)
+	return r.Pair == other.Pair && r.Term == other.Term && r.Seats == other.Seats && slices.Equal(r.Former, other.Former) &&
+		r.Hosted == other.Hosted && r.Gone == other.Gone
 }
 
 // keptFrom reports whether a side's seat waits for another host than this.

@@ -74,6 +74,8 @@ type View struct {
 
 	orders  map[string]int64 // each pair's revision
 	records map[string]Reading
+	// The latest revision of any range, and those of two.
+	now, ordersAt, wishesAt int64
 }
 
 // View asks nobody.
@@ -86,6 +88,7 @@ func (b *Board) View() View {
 		defer m.mu.RUnlock()
 		now, v.Current = max(now, m.revision), v.Current && m.following
 	}
+	v.now, v.ordersAt, v.wishesAt = now, b.orders.revision, b.wishes.revision
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, m := range b.mirrors() { // one has yet to hear of a restore
@@ -112,7 +115,7 @@ func (b *Board) View() View {
 			}
 		}
 		v.Pairs[name] = healing.Pair{Name: name, Entry: r.Entry,
-			Order: decodedOnce(b, b.orders, name, decodeOrZero[healing.Order]), Move: decodedOnce(b, b.wishes, "pair/"+name, decodeOrZero[healing.Move])}
+			Order: decodedOnce(b, b.orders, name, decodeOrder), Move: decodedOnce(b, b.wishes, "pair/"+name, decodeOrZero[healing.Move])}
 		v.orders[name], v.records[name] = b.written[orderKey+name], r
 	}
 	return v
@@ -125,7 +128,10 @@ func (b *Board) host(name string, reported bool) healing.Host {
 		return found
 	}
 	h := healing.Host{Name: name, Back: has(backLeaf),
-		Report: decodedOnce(b, b.hosts, name+"/"+reportLeaf, decodeOrZero[healing.Report]), Wish: decodedOnce(b, b.wishes, "host/"+name, decodeOrZero[healing.Wish])}
+		Report: decodedOnce(b, b.hosts, name+"/"+reportLeaf, decodeReport), Wish: decodedOnce(b, b.wishes, "host/"+name, decodeOrZero[healing.Wish])}
+	wished := b.written[wishKey+"host/"+name]
+	h.Restarted = b.written[hostKey+name+"/"+aliveLeaf] > wished
+	h.Wish.Lost = h.Wish.Lost && b.written[hostKey+name+"/"+reportLeaf] < wished
 	switch {
 	case has(aliveLeaf) && reported && h.Report.Site != "":
 		h.Pulse = healing.Alive
@@ -156,6 +162,25 @@ func decodeOrZero[T any](text []byte) (value T) {
 		return zero
 	}
 	return value
+}
+
+func decodeOrder(text []byte) healing.Order {
+	o := decodeOrZero[healing.Order](text)
+	if o.Seed.Side > mailbox.B {
+		o.Seed = healing.Seed{}
+	}
+	return o
+}
+
+// decodeReport takes a damaged one for none, which leaves the host no more than away.
+func decodeReport(text []byte) healing.Report {
+	r := decodeOrZero[healing.Report](text)
+	for _, c := range r.Copies {
+		if c.Side > mailbox.B || c.State > healing.Running || c.Peer > healing.Safe || c.Bytes < 0 {
+			return healing.Report{}
+		}
+	}
+	return r
 }
 
 // ReadFleet is for a command. Each range is read linearizably.

@@ -173,6 +173,10 @@ func (s Seats) Swap(ctx context.Context, r Reading, duty seating.Duty, next seat
 	if !isSeat(next.Seats[0]) || !isSeat(next.Seats[1]) {
 		return fmt.Errorf("pair %s: a machine's host or address is malformed", s.Pair)
 	}
+	return s.write(ctx, r, s.put(r.successor(duty, next)))
+}
+
+func (r Reading) successor(duty seating.Duty, next seating.Record) storedRecord {
 	stored := storedRecord{Record: next}
 	switch duty {
 	case seating.ToBegin:
@@ -180,7 +184,7 @@ func (s Seats) Swap(ctx context.Context, r Reading, duty seating.Duty, next seat
 	case seating.ToRegister:
 		stored.Began = r.stored.Began
 	}
-	return s.write(ctx, r, s.put(stored))
+	return stored
 }
 
 // Report stores a side's, or fails with ErrConflict.

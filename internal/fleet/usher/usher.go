@@ -27,6 +27,7 @@ const (
 type Machine interface {
 	Member() seating.Member
 	Take(seating.Record) error
+	DeclarePeerGone() error
 	Changed() <-chan struct{}
 }
 
@@ -110,7 +111,7 @@ func (u *Usher) pass(ctx context.Context) error {
 		switch duty {
 		case seating.None:
 			u.trouble.Store(new(u.explain(m, r.Entry)))
-			return nil
+			return u.declare(m, r.Entry)
 		case seating.ToReport:
 			err = u.Seats.Report(ctx, r, m.Side, report)
 		default:
@@ -136,6 +137,17 @@ func (u *Usher) take(r seating.Record) error {
 		return err
 	}
 	u.Taken()
+	return nil
+}
+
+func (u *Usher) declare(m seating.Member, e seating.Entry) error {
+	if !m.Declares(e) {
+		return nil
+	}
+	if err := u.Machine.DeclarePeerGone(); err != nil {
+		return fmt.Errorf("declaring the peer gone: %w", err)
+	}
+	u.Log.Warn("declared the peer gone, as the pair's record says")
 	return nil
 }
 
@@ -166,6 +178,10 @@ func (u *Usher) explain(m seating.Member, e seating.Entry) string {
 	case !m.Speaks(e.Record):
 		return fmt.Sprintf("this machine has no seat in the pair, and gets no mail from routers, until it meets side %v: "+
 			"if both of the pair's machines are gone for good, run `%s a b --force`", other, vacate)
+	case e.Hosted && e.Awaits(other) && m.Caller.Vacant():
+		return ""
+	case errors.Is(refusal, seating.ErrNotKept):
+		return fmt.Sprintf("a new machine with `host` %q is calling, but %v", m.Caller.Host, refusal)
 	case e.Awaits(other) && m.Caller.Vacant():
 		return fmt.Sprintf("the seat of side %v is vacant: start a new machine", other)
 	case refusal == nil, errors.Is(refusal, seating.ErrNoCaller):

@@ -217,6 +217,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 		LossAccounts: len(s.Losses.Accounts), LossNames: m.someNames(s.Losses.Accounts),
 	}
 	side.Wipe, side.Retiring, side.Retired, side.PeerRetired = m.node.Wipe(), m.node.Retiring(), disk.Retirement.Retired, disk.Retirement.PeerRetired
+	side.Seat = seatOf(&disk, s)
 	if m.AwaitsAccounts() {
 		side.Current, side.CaughtUp = false, false
 	}

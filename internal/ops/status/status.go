@@ -89,6 +89,9 @@ type Side struct {
 	Machine string             `json:"machine"`
 	Refused []machines.Refused `json:"refused_machines"`
 
+	// Seat is there once it holds its pair's record.
+	Seat Seat `json:"seat,omitzero"`
+
 	// Each of these three defers deliveries.
 	StandingBy bool `json:"standing_by"` // the other side has turned it away
 	AwaitsDisk bool `json:"awaits_disk"` // its data folder is empty, though it has had mail

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/replication/standin"
@@ -24,6 +25,9 @@ type Status struct {
 	// Unheard names the stand-ins that may have a lost disk's changes, and have yet to be read.
 	Unheard []string `json:"unheard,omitempty"`
 	Kept    []Kept   `json:"kept,omitempty"`
+	// PeerLodged says that an absent peer has lodged changes which this side has not read. PeerWrote is when it was last seen to add any.
+	PeerLodged bool      `json:"peer_lodged,omitempty"`
+	PeerWrote  time.Time `json:"peer_wrote,omitzero"`
 }
 
 // Where a second copy is.
@@ -72,6 +76,7 @@ func (l *Lodger) Status() Status {
 		if r.reading || l.followsLoss(standing) && r.heard != occasionOf(standing) {
 			s.Unheard = append(s.Unheard, r.Name)
 		}
+		r.silent.addTo(&s, standing)
 		for _, f := range r.found {
 			if f.kept != nil && !f.givenUp {
 				s.Kept = append(s.Kept, *f.kept)

@@ -41,6 +41,9 @@ func (s *Seating) Member() seating.Member {
 	return m
 }
 
+// DeclarePeerGone is the replica's.
+func (s *Seating) DeclarePeerGone() error { return s.r.DeclarePeerGone() }
+
 // Changed receives after most changes of that.
 func (s *Seating) Changed() <-chan struct{} { return s.changed }
 

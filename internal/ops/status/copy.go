@@ -1,0 +1,50 @@
+package status
+
+import (
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/healing"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/replica"
+)
+
+// Seat is how a machine stands with its pair's record. See healing.Copy.
+type Seat struct {
+	Machine uint64 `json:"machine,string"`
+	Term    uint64 `json:"term"`
+	Sound   bool   `json:"sound"`
+	Unused  bool   `json:"unused"`
+}
+
+func seatOf(d *protocol.Disk, s replica.Status) Seat {
+	m := protocol.MemberOf(d)
+	if m.Held.Term == 0 {
+		return Seat{}
+	}
+	return Seat{Machine: m.Own.Machine, Term: m.Held.Term, Sound: m.Sound && m.Active, Unused: m.Pair == 0 && s.Backlog.Changes+s.Backlog.Messages == 0}
+}
+
+// Copy returns what a host's agent reports of a side that has answered it.
+func (s Side) Copy(grace time.Duration) healing.Copy {
+	c := healing.Copy{State: healing.Running, Bytes: s.Stored, Version: s.Version,
+		Machine: s.Seat.Machine, Term: s.Seat.Term, Sound: s.Seat.Sound && !s.RecordsLost, Unused: s.Seat.Unused,
+		PeerGone: s.PeerGone, Retired: s.Retired, PeerRetired: s.PeerRetired, MayWipe: s.MayWipe}
+	if s.Side == mailbox.B.String() {
+		c.Side = mailbox.B
+	}
+	switch {
+	case s.Linked && s.CaughtUp:
+		c.Peer = healing.Safe
+	case s.Linked:
+		c.Peer = healing.Linked
+	case s.CopyOnly:
+		c.Peer = healing.CopyOnly
+	case s.For >= seconds(grace):
+		c.Peer = healing.Unheard
+	}
+	if in := s.StandIn; in != nil {
+		c.Lacks, c.PeerWrites = in.PeerLodged, time.Since(in.PeerWrote) < grace/2
+	}
+	return c
+}
