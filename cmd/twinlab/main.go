@@ -21,6 +21,7 @@ type commands struct {
 	Chaos    chaosCommand     `cmd:"" help:"Run a pair under load and faults, and check what its clients saw against each promise."`
 	Scenario scenario.Command `cmd:"" help:"Play one case of a peer that is behind, slow or silent, and hold the pair to its limits."`
 	Drive    driveCommand     `cmd:"" help:"Put the load of chaos on a pair that is already running, and record it for check."`
+	Heal     bench.HealSteps  `cmd:"" help:"Run one step of bench heal on a fleet that is already running."`
 	Check    checkCommand     `cmd:"" help:"Check records against each promise."`
 	Attacker bench.Attacker   `cmd:"" hidden:"" help:"The attacker of bench bully, which starts it."`
 }

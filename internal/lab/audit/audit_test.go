@@ -16,7 +16,8 @@ import (
 
 func TestACheckPassesASoundPairAndFindsEachKindOfHarm(t *testing.T) {
 	p := pairtest.Start(t, pair.Options{Users: 2})
-	b, route, sides := NewBook("p", []string{pair.User(0), pair.User(1)}, 1, 2000), Direct{p.A.LMTP, p.A.IMAP}, [2]string{p.A.IMAP, p.B.IMAP}
+	b, route, sides := new(Book), Direct{p.A.LMTP, p.A.IMAP}, [2]string{p.A.IMAP, p.B.IMAP}
+	b.Begin("p", []string{pair.User(0), pair.User(1)}, 1, 2000)
 	must.Succeed(t, b.Fill(t.Context(), route, 100_000))
 	var r Record
 	ctx, stop := context.WithCancel(t.Context())

@@ -44,13 +44,12 @@ type Account struct {
 	Shown map[number]uint32 // an index of Fates
 }
 
-// NewBook returns one for accounts that are empty, and have the lab's password.
-func NewBook(pair string, users []string, seed uint64, mean int) *Book {
-	b := &Book{Pair: pair, Seed: seed, Mean: mean}
+// Begin opens a new book, for accounts that are empty and have the lab's password.
+func (b *Book) Begin(pair string, users []string, seed uint64, mean int) {
+	b.Pair, b.Seed, b.Mean = pair, seed, mean
 	for _, name := range users {
 		b.Accounts = append(b.Accounts, Account{Name: name})
 	}
-	return b
 }
 
 // sources are large, so books share them.

@@ -32,6 +32,7 @@ type Command struct {
 	Disks    disks     `cmd:"" help:"Keep the bodies on modelled spinning disks, and time background work and the clients beside it. As root."`
 	Dense    dense     `cmd:"" help:"Load a pair of many accounts and sessions for an hour, with faults, and watch its memory and open files."`
 	Fleet    manyPairs `cmd:"" help:"Deliver to many pairs, here or on other machines, with IMAP clients."`
+	Heal     heal      `cmd:"" help:"Destroy one of many hosts under load, and time the fleet's way back to two copies. It needs root."`
 	Bully    bully     `cmd:"" help:"Attack a pair as one user or one stranger, and check that the others don't notice."`
 	Bulk     bulk      `cmd:"" help:"Time STORE, COPY, MOVE and EXPUNGE of a large folder, and the account's other clients meanwhile."`
 	Search   search    `cmd:"" help:"Index one large account of real prose, time searches, and compare their answers with a scan's."`
@@ -102,12 +103,23 @@ type benchmark interface {
 	run(ctx context.Context, r *rig) error
 }
 
+// A fleetBenchmark starts its own servers, and prints its own figures.
+type fleetBenchmark interface {
+	run(ctx context.Context, o Options, out, progress io.Writer) error
+}
+
 // Run runs the chosen benchmark. Progress goes to stderr, and one line of
 // figures to stdout, even if an answer was wrong.
 func (c *Command) Run(ctx context.Context, cli *kong.Context) error {
 	// The lab's heap is small and its garbage is mail, so by default it would
 	// collect all the time, on the servers' cores.
 	debug.SetGCPercent(800)
+	chosen := cli.Selected().Target.Addr().Interface()
+	if chosen == &c.Heal {
+		if err := sites.Enclose(); err != nil {
+			return err
+		}
+	}
 	o := c.Options
 	if o.RivalOnly {
 		o.Rival = cmp.Or(o.Rival, dovecot)
@@ -121,8 +133,7 @@ func (c *Command) Run(ctx context.Context, cli *kong.Context) error {
 		defer os.RemoveAll(dir)
 		err = os.Chmod(dir, 0o755)
 	}
-	chosen := cli.Selected().Target.Addr().Interface()
-	if many, ok := chosen.(*manyPairs); ok && err == nil {
+	if many, ok := chosen.(fleetBenchmark); ok && err == nil {
 		o.Dir = dir
 		return many.run(ctx, o, cli.Stdout, cli.Stderr)
 	}

@@ -46,19 +46,18 @@ type Options struct {
 
 // A Fleet is not safe for concurrent use, but its pairs are.
 type Fleet struct {
+	Directory
 	Pairs []*pair.Pair
 	// Endpoint is the directory's URL.
 	Endpoint string
 
-	opts      Options
-	ports     ports.Held
-	member    embedded.Options
-	directory *embedded.Server // nil while it is stopped
+	opts  Options
+	ports ports.Held
 }
 
 // New starts the directory, and enters the pairs and their users. It starts no server.
 func New(ctx context.Context, opts Options) (*Fleet, error) {
-	f := &Fleet{opts: opts, member: embedded.Options{Dir: filepath.Join(opts.Dir, "directory")}}
+	f := &Fleet{opts: opts, Directory: Directory{Member: embedded.Options{Dir: filepath.Join(opts.Dir, "directory")}}}
 	if err := f.prepare(ctx); err != nil {
 		f.Close()
 		return nil, err
@@ -67,10 +66,10 @@ func New(ctx context.Context, opts Options) (*Fleet, error) {
 }
 
 func (f *Fleet) prepare(ctx context.Context) error {
-	if err := f.ports.Reserve(&f.member.Listen); err != nil {
+	if err := f.ports.Reserve(&f.Member.Listen); err != nil {
 		return err
 	}
-	f.Endpoint = "http://" + f.member.Listen
+	f.Endpoint = "http://" + f.Member.Listen
 	if err := f.StartDirectory(); err != nil {
 		return err
 	}
@@ -147,20 +146,6 @@ func (f *Fleet) Start(ctx context.Context) error {
 		starting.Go(func() error { return p.Start(ctx) })
 	}
 	return starting.Wait()
-}
-
-// StartDirectory undoes StopDirectory.
-func (f *Fleet) StartDirectory() (err error) {
-	f.directory, err = embedded.Restart(f.member)
-	return err
-}
-
-// StopDirectory takes the directory away.
-func (f *Fleet) StopDirectory() {
-	if f.directory != nil {
-		f.directory.Close()
-		f.directory = nil
-	}
 }
 
 // Close kills what still runs.

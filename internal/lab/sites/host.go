@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -22,9 +21,11 @@ type Host struct {
 }
 
 // Start starts a command on the host. It is killed if this process dies.
-func (h *Host) Start(cmd *exec.Cmd) error {
+func (h *Host) Start(cmd *exec.Cmd) error { return h.start(cmd) }
+
+func (s *Site) start(cmd *exec.Cmd) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-	return h.do(cmd.Start)
+	return s.do(cmd.Start)
 }
 
 // Processes returns all that run on the host, whoever has started them there.
@@ -60,11 +61,4 @@ func ProcessesIn(thread string) (found []procfs.Proc) {
 		}
 	}
 	return found
-}
-
-// runOnOneThread is for a command with a Pdeathsig, which fires when the thread that forked ends.
-func runOnOneThread(cmd *exec.Cmd) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	return cmd.Run()
 }

@@ -75,7 +75,8 @@ ip route add %s/32 dev wan congctl cubic
 nft add table inet faults
 nft add chain inet faults arriving '{ type filter hook input priority 0; }'`
 
-func (s *Site) open(script string) error {
+// work starts the site's thread.
+func (s *Site) work() {
 	s.jobs = make(chan func())
 	go func() {
 		runtime.LockOSThread() // for good, so that the thread ends with this goroutine
@@ -83,6 +84,10 @@ func (s *Site) open(script string) error {
 			job()
 		}
 	}()
+}
+
+func (s *Site) open(script string) error {
+	s.work()
 	err := s.do(func() (err error) {
 		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 			return err

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"os/signal"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -33,9 +35,15 @@ func Enclose() error {
 	cmd.Args[0], cmd.Env = os.Args[0], append(os.Environ(), enclosed+"=1")
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGTERM}
-	if err := runOnOneThread(cmd); cmd.ProcessState == nil {
+	runtime.LockOSThread() // Pdeathsig fires when the thread that forked ends
+	defer runtime.UnlockOSThread()
+	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("making a network namespace, which takes root: %w", err)
 	}
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() { _ = cmd.Process.Signal(<-signals) }() // it may have ended
+	_ = cmd.Wait()                                    // it has said why
 	os.Exit(cmd.ProcessState.ExitCode())
 	return nil
 }
@@ -54,8 +62,9 @@ type Switch struct {
 	// Network has all the addresses.
 	Network string
 
-	prefix string
-	own    *os.File
+	prefix  string
+	own     *os.File
+	outside Site // only a thread
 
 	mu    sync.Mutex
 	line  Line
@@ -93,6 +102,7 @@ func NewSwitch() (_ *Switch, err error) {
 		s.own.Close()
 		return nil, err
 	}
+	s.outside.work()
 	go s.carry(s.own, nil)
 	return s, nil
 }
@@ -118,6 +128,9 @@ func (s *Switch) Add(site string) (*Host, error) {
 	go s.carry(h.line, h)
 	return h, nil
 }
+
+// Start starts a command in the caller's namespace. It is killed if this process dies, or the switch is closed.
+func (s *Switch) Start(cmd *exec.Cmd) error { return s.outside.start(cmd) }
 
 // Cut loses every packet between one of these addresses and one of those.
 func (s *Switch) Cut(these, those []string) {
@@ -154,6 +167,7 @@ func (s *Switch) Close() {
 		h.close()
 	}
 	s.own.Close()
+	s.outside.close()
 	for _, packets := range s.ways {
 		close(packets)
 	}
