@@ -38,6 +38,9 @@ type commands struct {
 	Renumber    renumberCommand    `cmd:"" help:"List the folders with a wide gap in their UIDs, or close it under a new UIDVALIDITY."`
 	ACL         aclCommand         `cmd:"" name:"acl" help:"List or change who may open an account's folders."`
 	Sessions    sessionsCommand    `cmd:"" help:"List or end clients' sessions."`
+	Fleet       fleetCommand       `cmd:"" help:"Set up and look after a fleet of hosts, which heals by itself."`
+	Host        hostCommand        `cmd:"" help:"Work with the hosts of a fleet."`
+	Side        sideCommand        `cmd:"" help:"Work with one side of a pair that runs on hosts."`
 	Pair        pairCommand        `cmd:"" help:"Work with the pairs of a fleet."`
 	Domain      domainCommand      `cmd:"" help:"Keep all accounts of a domain on one pair of a fleet."`
 	Rebalance   rebalanceCommand   `cmd:"" help:"Move accounts until the pairs of a fleet have equally many."`

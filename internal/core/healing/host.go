@@ -16,6 +16,8 @@ type Host struct {
 	Pulse  Pulse
 	// Back says that it was Silent less than a grace ago.
 	Back bool
+	// Outdated says that a restore of the directory has brought the report back. The host is then not Alive.
+	Outdated bool
 	// Restarted says that its agent has started since the wish was written.
 	Restarted bool
 }
@@ -140,4 +142,11 @@ type Wish struct {
 type Move struct {
 	Machine uint64 `json:"machine,string"`
 	To      string `json:"to,omitempty"` // a host, or "" for the best
+}
+
+// Discard is the operator's word that a host's former machine may be wiped with no receipt, as one with a dead disk can give none.
+// It counts only in one term, so never for a later machine there.
+type Discard struct {
+	Host string `json:"host"`
+	Term uint64 `json:"term"`
 }

@@ -12,8 +12,14 @@ import (
 type Pair struct {
 	Name  string
 	Order Order
-	Entry seating.Entry
-	Move  Move
+	// Entry needs no reports: the hosts' count.
+	Entry   seating.Entry
+	Move    Move
+	Discard Discard
+}
+
+func (p Pair) discards(host string) bool {
+	return p.Discard == Discard{host, p.Entry.Term} && p.Entry.Seats[mailbox.A].Host != host && p.Entry.Seats[mailbox.B].Host != host
 }
 
 // Order is the healer's word on one pair. Neither pairs nor hosts can write it.
@@ -23,7 +29,7 @@ type Order struct {
 	Seed  Seed      `json:"seed,omitzero"`
 	// StandIn is the third host that stores what a side's peer has not confirmed, or "".
 	StandIn string `json:"stand_in,omitempty"`
-	// Drop names hosts whose seed, or unused machine, the pair was safe without.
+	// Drop names hosts whose seed, or unused or discarded machine, the pair was safe without.
 	Drop []string `json:"drop,omitempty"`
 	// Healed has the times of the last two seatings that no person asked for, the later one last.
 	Healed [2]time.Time `json:"healed,omitzero"`
@@ -81,13 +87,14 @@ func (a Action) String() string {
 
 // Task says what a host is to do, given the copy that it has of the pair, or the zero one.
 // For a pair that the directory doesn't have, or while that is away, use the zero Pair or the last that was read.
-// It needs no reports in the entry.
 func (p Pair) Task(host string, c Copy) Task {
 	o, r := p.Order, p.Entry.Record
 	dropped := slices.Contains(o.Drop, host) && !p.Entry.Doubted
 	if c.State != None && !c.State.IsSeed() {
 		t := Task{Do: Serve, Side: c.Side}
 		switch seated := r.Has(c.Side, c.Machine); {
+		case dropped && p.discards(host):
+			t.Do = Wipe
 		case c.State != Running:
 		case c.MayWipe && r.IsFormer(c.Machine), c.Unused && dropped && !seated:
 			t.Do = Wipe

@@ -35,6 +35,9 @@ func (p *planner) examine(pair Pair) *patient {
 		c.sides[s].absent = p.isGone(h) || seated && own.Retired || seat.Vacant() && seat.Host != h.Name ||
 			h.Pulse == Alive && !h.isExcused(p.now) && (own.State == Dead || another)
 		c.bytes = max(c.bytes, own.Bytes)
+		if c.Entry.Reports[s] = (seating.Report{}); !h.Outdated {
+			c.Entry.Reports[s] = seating.Report{Machine: own.Machine, Term: own.Term, Sound: own.Sound}
+		}
 	}
 	return c
 }

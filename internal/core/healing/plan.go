@@ -116,7 +116,7 @@ func (f Fleet) planner(now time.Time) *planner {
 	p := &planner{Fleet: f, Plan: Plan{Pairs: make(map[string]Condition, len(f.Pairs))}, now: now, loads: f.loads(), spares: map[string][]string{}}
 	for _, l := range p.loads.all {
 		for pair, c := range l.Report.Copies {
-			if c.State.IsSeed() || c.Unused {
+			if c.State.IsSeed() || c.Unused || f.Pairs[pair].discards(l.Name) {
 				p.spares[pair] = append(p.spares[pair], l.Name)
 			}
 		}

@@ -9,7 +9,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/core/seating"
 )
 
 // Board is a copy of all that agents and healers go by. Its four ranges are followed apart, so one may be a moment behind another.
@@ -94,11 +93,9 @@ func (b *Board) View() View {
 	for _, m := range b.mirrors() { // one has yet to hear of a restore
 		v.Current = v.Current && now-m.revision < restoreJump
 	}
-	reported := map[string]bool{} // since the last restore
 	for path := range b.hosts.entries {
 		if name, isReport := strings.CutSuffix(path, "/"+reportLeaf); isReport {
-			reported[name] = now-b.written[hostKey+path] < restoreJump
-			v.Hosts[name] = b.host(name, reported[name])
+			v.Hosts[name] = b.host(name, now-b.written[hostKey+path] >= restoreJump)
 		}
 	}
 	for name := range b.orders.entries {
@@ -108,32 +105,27 @@ func (b *Board) View() View {
 			r.written = 0
 		}
 		r.Record, r.Doubted = stored.Record, stored.isDoubted(now)
-		for side := range mailbox.Side(2) {
-			host := r.Seats[side].Host
-			if c := v.Hosts[host].Report.Copies[name]; reported[host] {
-				r.Reports[side] = seating.Report{Machine: c.Machine, Term: c.Term, Sound: c.Sound}
-			}
-		}
-		v.Pairs[name] = healing.Pair{Name: name, Entry: r.Entry,
-			Order: decodedOnce(b, b.orders, name, decodeOrder), Move: decodedOnce(b, b.wishes, "pair/"+name, decodeOrZero[healing.Move])}
+		v.Pairs[name] = healing.Pair{Name: name, Entry: r.Entry, Order: decodedOnce(b, b.orders, name, decodeOrder),
+			Move:    decodedOnce(b, b.wishes, "pair/"+name, decodeOrZero[healing.Move]),
+			Discard: decodedOnce(b, b.wishes, "discard/"+name, decodeOrZero[healing.Discard])}
 		v.orders[name], v.records[name] = b.written[orderKey+name], r
 	}
 	return v
 }
 
 // host takes one whose report a restore has brought back for no more than away: so has it brought its leases.
-func (b *Board) host(name string, reported bool) healing.Host {
+func (b *Board) host(name string, outdated bool) healing.Host {
 	has := func(leaf string) bool {
 		_, found := b.hosts.entries[name+"/"+leaf]
 		return found
 	}
-	h := healing.Host{Name: name, Back: has(backLeaf),
+	h := healing.Host{Name: name, Outdated: outdated, Back: has(backLeaf),
 		Report: decodedOnce(b, b.hosts, name+"/"+reportLeaf, decodeReport), Wish: decodedOnce(b, b.wishes, "host/"+name, decodeOrZero[healing.Wish])}
 	wished := b.written[wishKey+"host/"+name]
 	h.Restarted = b.written[hostKey+name+"/"+aliveLeaf] > wished
 	h.Wish.Lost = h.Wish.Lost && b.written[hostKey+name+"/"+reportLeaf] < wished
 	switch {
-	case has(aliveLeaf) && reported && h.Report.Site != "":
+	case has(aliveLeaf) && !outdated && h.Report.Site != "":
 		h.Pulse = healing.Alive
 	case has(aliveLeaf), has(heardLeaf):
 		h.Pulse = healing.Away

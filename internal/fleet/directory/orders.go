@@ -70,6 +70,12 @@ func (c *Client) WishMove(ctx context.Context, pair string, m healing.Move) erro
 	return err
 }
 
+// WishDiscard does likewise.
+func (c *Client) WishDiscard(ctx context.Context, pair string, d healing.Discard) error {
+	_, err := c.txn(ctx, nil, []etcd.Op{etcd.OpPut(wishKey+"discard/"+pair, encode(d))})
+	return err
+}
+
 // ForgetHost deletes a host's report and wish. It fails with ErrConflict if any order has been written since the view, or the host is back.
 func (c *Client) ForgetHost(ctx context.Context, v View, host string) error {
 	_, err := guarded(ctx, c, []Guard{noneSince(orderKey, v.ordersAt), {absent(Post{Host: host}.path(aliveLeaf))}},

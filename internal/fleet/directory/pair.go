@@ -120,7 +120,7 @@ func (c *Client) removePair(ctx context.Context, name string, gone bool) error {
 		return err
 	}
 	r, err := c.txn(ctx, []etcd.Cmp{absent(portionOf(name)).WithPrefix()},
-		[]etcd.Op{etcd.OpDelete(pairKey + name), etcd.OpDelete(orderKey + name), etcd.OpDelete(wishKey + "pair/" + name),
+		[]etcd.Op{etcd.OpDelete(pairKey + name), etcd.OpDelete(orderKey + name), etcd.OpDelete(wishKey + "pair/" + name), etcd.OpDelete(wishKey + "discard/" + name),
 			etcd.OpDelete(witnessKey+name+"/", etcd.WithPrefix()), etcd.OpDelete(publicKey+name+"/", etcd.WithPrefix())})
 	if err == nil && !r.Succeeded {
 		return errInUse
@@ -230,7 +230,7 @@ func decodePair(name string, value []byte) (p Pair, err error) {
 	return p, nil
 }
 
-func encode[T Pair | Account | Step | removal | departure | seal | request | storedRecord | seating.Report | healing.Order | healing.Wish | healing.Move](record T) string {
+func encode[T Pair | Account | Step | removal | departure | seal | request | storedRecord | seating.Report | healing.Order | healing.Wish | healing.Move | healing.Discard](record T) string {
 	text, _ := json.Marshal(record) // these hold nothing that it could refuse
 	return string(text)
 }

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/core/healing"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+)
+
+// fleetUpgradeCommand keeps no state: a host is done when it runs what is installed on it, and can be done without.
+type fleetUpgradeCommand struct {
+	directoryFlags
+	Hosts    []string        `arg:"" optional:"" help:"Only these hosts."`
+	Patience config.Duration `default:"10m" placeholder:"DURATION" help:"How long to wait for each host's pairs to be safe, before and after (${default})."`
+}
+
+func (c fleetUpgradeCommand) Run() error {
+	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
+		v, err := d.ReadFleet(ctx)
+		if err != nil {
+			return err
+		}
+		hosts, err := c.outdated(v)
+		if err != nil {
+			return err
+		}
+		for _, h := range hosts {
+			if err := c.upgrade(ctx, d, h.Name, h.Report.Installed); err != nil {
+				return fmt.Errorf("stopped at %s: %w\nMend that, and run this again to go on", h.Name, err)
+			}
+			fmt.Printf("%s runs %s, and its pairs are safe.\n", h.Name, h.Report.Installed)
+		}
+		fmt.Println("Each of the hosts runs the version that is installed on it.")
+		return nil
+	})
+}
+
+// outdated goes site by site, but begins with any host at which the last run stopped.
+func (c fleetUpgradeCommand) outdated(v directory.View) (hosts []healing.Host, _ error) {
+	named := map[string]bool{}
+	for _, name := range c.Hosts {
+		if _, err := hostIn(v, name); err != nil {
+			return nil, err
+		}
+		named[name] = true
+	}
+	for _, h := range hostsInOrder(v) {
+		switch {
+		case len(named) > 0 && !named[h.Name], h.Pulse != healing.Alive && (h.Wish.Lost || v.Duties(h.Name) == 0):
+		case h.Wish.Upgrade != "":
+			hosts = append([]healing.Host{h}, hosts...)
+		case h.Pulse != healing.Alive:
+			return nil, fmt.Errorf("%s is %v: bring it back, or wait until its sides have been replaced", h.Name, h.Pulse)
+		case h.Report.Installed == "":
+			return nil, fmt.Errorf("%s can't tell which version is installed on it: see its agent's log", h.Name)
+		case !h.Runs(h.Report.Installed):
+			hosts = append(hosts, h)
+		}
+	}
+	return hosts, nil
+}
+
+func (c fleetUpgradeCommand) upgrade(ctx context.Context, d *directory.Client, name, version string) error {
+	for begun := false; !begun; {
+		err := c.await(ctx, d, func(v directory.View) error {
+			if v.Hosts[name].Wish.Upgrade == version {
+				return nil
+			}
+			return checkStop(v, name)
+		})
+		if err != nil {
+			return err
+		}
+		err = wishFor(ctx, d, name, func(v directory.View, w *healing.Wish) error {
+			resumed := w.Upgrade == version
+			if w.Upgrade, w.StopUntil = version, time.Now().Add(c.Patience.Duration); resumed {
+				return nil
+			}
+			return checkStop(v, name)
+		})
+		if begun = err == nil; !begun && !errors.Is(err, errNeeded) {
+			return err
+		}
+	}
+	if err := c.await(ctx, d, func(v directory.View) error { return checkUpgraded(v, name, version) }); err != nil {
+		return err
+	}
+	return wishFor(ctx, d, name, func(_ directory.View, w *healing.Wish) error {
+		w.Upgrade, w.StopUntil = "", time.Time{}
+		return nil
+	})
+}
+
+func checkUpgraded(v directory.View, name, version string) error {
+	if !v.Hosts[name].Runs(version) {
+		return fmt.Errorf("its agent and its sides don't all run %s", version)
+	}
+	for pair, state := range v.Plan(time.Now()).Pairs {
+		if hosts := v.Pairs[pair].Order.Hosts; (hosts[0] == name || hosts[1] == name) && state != healing.Whole && state != healing.Moving {
+			return fmt.Errorf("pair %s is %s", pair, state)
+		}
+	}
+	return nil
+}
+
+// await returns the last objection when its patience ends.
+func (c fleetUpgradeCommand) await(ctx context.Context, d *directory.Client, check func(directory.View) error) error {
+	patient, cancel := context.WithTimeout(ctx, c.Patience.Duration)
+	defer cancel()
+	objection := errors.New("the directory does not answer")
+	err := awaitFleet(patient, d, func(v directory.View) (bool, error) {
+		objection = check(v)
+		return objection == nil, nil
+	})
+	if err != nil && ctx.Err() == nil {
+		return fmt.Errorf("after %v, %w", c.Patience.Duration, objection)
+	}
+	return err
+}

@@ -1,0 +1,93 @@
+package healing
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// These answer an operator's questions, before a wish is stored.
+
+// AgainstStop returns why a host should not be stopped now, in the order of the pairs' names. It is empty if no user would notice,
+// and no pair would have fewer copies on disk than two, or be healed later.
+func (f Fleet) AgainstStop(host string, now time.Time) (reasons []string) {
+	p := f.planner(now)
+	for _, name := range slices.Sorted(maps.Keys(f.Pairs)) {
+		if o := f.Pairs[name].Order; o.Entrusts(host) || o.StandIn == host {
+			if why := p.examine(f.Pairs[name]).againstStop(host); why != "" {
+				reasons = append(reasons, "pair "+name+": "+why)
+			}
+		}
+	}
+	return reasons
+}
+
+func (c *patient) againstStop(host string) string {
+	s := slices.Index(c.Order.Hosts[:], host)
+	if s < 0 {
+		switch isSeed := c.Order.Seed.Host == host; {
+		case isSeed && (!c.isSafe() || c.Order.Seed.Retire != 0):
+			return "it is waiting for the seed on this host"
+		case !isSeed && !c.isSafe() && c.sides[mailbox.A].up != c.sides[mailbox.B].up:
+			return "a side is away, and this host stands in for it"
+		}
+		return ""
+	}
+	own, other := c.sides[s], c.sides[1-s]
+	switch {
+	case other.host.IsStopping(c.p.now):
+		return "its other side is on " + other.host.Name + ", which is being stopped"
+	case !c.survives(mailbox.Side(1 - s)):
+		return "its other side, on " + c.Order.Hosts[1-s] + ", can't serve alone"
+	case c.Order.Seed.Retire != 0:
+		return "a side is retiring"
+	case (own.up || other.copy.Peer >= CopyOnly || c.Entry.Awaits(mailbox.Side(s))) && !c.isSafe():
+		return "some of its mail is on one disk only"
+	}
+	return ""
+}
+
+// CheckMove says why a side can't go to a host, or with "" to any. A host that is only busy or away will do.
+func (f Fleet) CheckMove(pair string, s mailbox.Side, to string, now time.Time) error {
+	p := f.planner(now)
+	c := p.examine(f.Pairs[pair])
+	c.Move = Move{Machine: c.Entry.Seats[s].Machine, To: to}
+	_, known := f.Hosts[c.Order.Hosts[s.Peer()]]
+	if c.Move.Machine == 0 || !known {
+		return fmt.Errorf("pair %s has a vacant seat: wait until it has two sides", pair)
+	}
+	if seed := c.Order.Seed; seed.Host != "" && seed.Side == s && (to == "" || to == seed.Host) {
+		return nil
+	}
+	if host, waits := p.place(c, s, to, !c.sides[s].absent); host != "" || waits {
+		return nil
+	}
+	const needs = "have room, have no copy of the pair, not be draining or in trouble, and be in another site than the pair's other side"
+	if to != "" {
+		return fmt.Errorf("%s can't take side %v of pair %s: a host must %s", to, s, pair, needs)
+	}
+	return fmt.Errorf("no host can take side %v of pair %s: one must %s", s, pair, needs)
+}
+
+// Duties counts the pairs whose orders name a host in any way.
+func (f Fleet) Duties(host string) (n int) {
+	for _, p := range f.Pairs {
+		if p.Order.Entrusts(host) || p.Order.StandIn == host {
+			n++
+		}
+	}
+	return n
+}
+
+// Runs reports whether the host's agent and all its running sides have a version.
+func (h Host) Runs(version string) bool {
+	for _, c := range h.Report.Copies {
+		if c.State == Stopped || c.State == Running && c.Version != version {
+			return false
+		}
+	}
+	return h.Pulse == Alive && h.Report.Version == version
+}
