@@ -24,7 +24,7 @@ A frame begins on a page of 4 KiB and is padded to one, so no write touches an a
 5. A sync with no new body needs no frame, and is mostly a plain sync of the log. So a ring that a hung volume has filled holds up no deletion, and no huge batch need fit.
 
 ### A damaged last frame
-One disk can't tell a torn last frame from a damaged one. Its sound bodies are put back either way. Its commits are dropped, which leaves the disk at the position before.
+[Its parity](the-rings-parity.md) mends most damage. Beyond that, one disk can't always tell a torn last frame from a damaged one. Its sound bodies are put back either way. Its commits are dropped, which leaves the disk at the position before.
 That is quiet only if nobody knows of the later position, and each answer leaves somebody who does. The checks are those that already guard the end of Pebble's log:
 
 | the answer rested on | who knows | what follows |

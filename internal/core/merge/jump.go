@@ -81,6 +81,19 @@ func (a *Account) skipUnheard(f *ledger.Folder) {
 	f.Next, f.ModSeq, f.Skipped = next, modseq, f.Skipped+uids
 }
 
+// passDropped comes before a folder is shown; see Self.Dropped. Clients may know modseqs and flags that this disk doesn't, so it
+// goes past those, and has them read all flags again. UIDNEXT stays: above a UID that only the peer has, it would hide that message for good.
+func passDropped(a *Account, f *ledger.Folder) {
+	past := f.Agreed.ModSeq + mailbox.ModSeq(a.Self.Skip)
+	if !a.Self.Dropped || a.Stance != Apart || a.Self.Skip == 0 || f.Restamped >= past {
+		return
+	}
+	modseq := max(f.ModSeq+1, past)
+	f.Unagreed += uint64(modseq - f.ModSeq)
+	f.ModSeq, f.Restamped, f.Horizon = modseq, modseq, modseq
+	a.Ledger.Touch(f)
+}
+
 // takeSkipped returns how much of a distance a folder has gone already. Its skip and the extra stand for the same time, which the
 // lost machine counts only once if it returns. The whole jumps are never shortened, as they clear what that machine has shown.
 func takeSkipped(f *ledger.Folder, distance uint64) uint64 {

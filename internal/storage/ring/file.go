@@ -40,6 +40,7 @@ type File struct {
 	Name string
 	file vfs.File
 	salt uint64
+	sums sectorSums // only for Write
 
 	mu                 sync.Mutex
 	last, cut, settled uint64 // numbers of frames
@@ -78,10 +79,12 @@ func (f *File) Write(frame *Frame) error {
 	f.mu.Lock()
 	f.last++
 	number, settled := f.last, f.settled
-	size := disk.RoundUp(int64(frame.Len()))
+	size := sizeWithParity(frame.Len())
 	at := f.place(size)
 	f.mu.Unlock()
-	if _, err := f.file.WriteAt(frame.seal(f.salt, number, settled), at); err != nil {
+	sums := f.sums.of(at, size)
+	if _, err := f.file.WriteAt(frame.seal(f.salt, number, settled, sums), at); err != nil {
+		clear(sums) // to anySum
 		return err
 	}
 	f.mu.Lock()

@@ -2,6 +2,7 @@
 // says where in which file it belongs, and is needed only until that file has been synced. See journal/the-ring.md.
 //
 // A frame begins on a page, and is padded to one. It is pieces of segments, and last one of the metadata's log, which may be empty.
+// Its parity follows, on the next page.
 // Each has this header, in little-endian numbers, and can be found and checked without any other:
 //
 //	salt (8), frame (8), settled (8), file (8), offset (8), length (4), seam (4), kind (1), index (3), checksums of the bytes (4) and of the header (4)
@@ -36,6 +37,7 @@ type Kind uint8
 const (
 	OfSegment Kind = iota + 1
 	OfLog
+	ofParity
 )
 
 // A Piece is some bytes that are appended to a file.
@@ -84,32 +86,49 @@ func (f *Frame) Len() int { return len(f.data) }
 
 // Add copies a piece. One of the log comes last.
 func (f *Frame) Add(p Piece) {
-	if need := len(f.data) + headerSize + len(p.Data); need > cap(f.data) {
+	length := len(f.data) + headerSize + len(p.Data)
+	if need := int(sizeWithParity(length)); need > cap(f.data) {
 		const least = 128<<10 - disk.PageSize
 		aligned, buffer := disk.Pages(int64(max(need, 3*len(f.data), least)))
 		f.data = append(aligned[:0], f.data...)
 		bufferpool.Put(f.buffer)
 		f.buffer = buffer
 	}
-	header := f.data[len(f.data):][:headerSize]
+	p.describe(f.data[len(f.data):length], f.pieces)
+	f.data, f.pieces = append(f.data[:len(f.data)+headerSize], p.Data...), f.pieces+1
+}
+
+// describe fills in the part of a header that is the piece's own.
+func (p Piece) describe(header []byte, index uint32) {
 	order.PutUint64(header[fileAt:], p.File)
 	order.PutUint64(header[offsetAt:], uint64(p.Offset))
 	order.PutUint32(header[lengthAt:], uint32(len(p.Data)))
 	order.PutUint32(header[seamAt:], p.seam)
-	order.PutUint32(header[kindAt:], f.pieces<<8|uint32(p.Kind))
+	order.PutUint32(header[kindAt:], index<<8|uint32(p.Kind))
 	order.PutUint32(header[sumAt:], checksum(p.Data))
-	f.data, f.pieces = append(f.data[:len(f.data)+headerSize], p.Data...), f.pieces+1
 }
 
-// seal fills in the rest of each header, and returns whole pages.
-func (f *Frame) seal(salt, number, settled uint64) []byte {
-	for rest := f.data; len(rest) > 0; rest = rest[headerSize+order.Uint32(rest[lengthAt:]):] {
-		order.PutUint64(rest, salt)
-		order.PutUint64(rest[frameAt:], number)
-		order.PutUint64(rest[settledAt:], settled)
-		order.PutUint32(rest[headerSumAt:], checksum(rest[:headerSumAt]))
+// seal fills in the rest of each header, adds the parity, and returns whole pages. It updates the sums of those that they replace.
+func (f *Frame) seal(salt, number, settled uint64, sums sectorSums) []byte {
+	stamp := func(header []byte) {
+		order.PutUint64(header, salt)
+		order.PutUint64(header[frameAt:], number)
+		order.PutUint64(header[settledAt:], settled)
+		order.PutUint32(header[headerSumAt:], checksum(header[:headerSumAt]))
 	}
-	return disk.Padded(f.data)
+	for rest := f.data; len(rest) > 0; rest = rest[headerSize+order.Uint32(rest[lengthAt:]):] {
+		stamp(rest)
+	}
+	covered := disk.Padded(f.data)
+	all := covered[:len(covered)+headerSize+paritySize(len(covered))]
+	header := all[len(covered):]
+	parity := Piece{Kind: ofParity, Offset: int64(len(covered)), Data: header[headerSize:]}
+	fillParity(parity.Data, covered, sums)
+	parity.describe(header, f.pieces)
+	stamp(header)
+	all = disk.Padded(all)
+	sums[len(covered)/sectorSize:].note(all[len(covered):])
+	return all
 }
 
 // Release empties it.

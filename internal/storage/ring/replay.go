@@ -36,40 +36,76 @@ func Read(fsys vfs.FS, dir, name string) (Contents, error) {
 
 type found struct {
 	Piece
-	frame uint64
-	index uint32
-	sound bool
+	frame, settled uint64
+	index          uint32
+	at             int // of its header
+	sound, mended  bool
+	ended          bool // its parity shows that the write has reached every sector
 }
 
-// scan returns the pieces that have a sound header, and are not known to be settled.
-func scan(data []byte, salt uint64) (all []found, settled uint64) {
-	mark := order.AppendUint64(nil, salt)
+// scan returns the pieces that have a sound header.
+func scan(data []byte, salt uint64) (all []found) {
+	mark, size := order.AppendUint64(nil, salt), len(data)
 	for {
 		at := bytes.Index(data, mark)
 		if at < 0 || len(data)-at < headerSize {
-			break
+			return all
 		}
 		header, rest := data[at:][:headerSize], data[at+headerSize:]
 		if order.Uint32(header[headerSumAt:]) != checksum(header[:headerSumAt]) {
 			data = data[at+1:]
 			continue
 		}
-		f := found{frame: order.Uint64(header[frameAt:]), index: order.Uint32(header[kindAt:]) >> 8}
+		f := found{frame: order.Uint64(header[frameAt:]), settled: order.Uint64(header[settledAt:]), index: order.Uint32(header[kindAt:]) >> 8, at: size - len(data) + at}
 		f.Piece = Piece{Kind: Kind(header[kindAt]), File: order.Uint64(header[fileAt:]), Offset: int64(order.Uint64(header[offsetAt:])), seam: order.Uint32(header[seamAt:])}
 		length := int(order.Uint32(header[lengthAt:]))
 		if f.sound = length <= len(rest) && checksum(rest[:length]) == order.Uint32(header[sumAt:]); f.sound {
 			f.Data, rest = rest[:length], rest[length:] // otherwise a later frame may begin within
 		}
-		all, settled, data = append(all, f), max(settled, order.Uint64(header[settledAt:])), rest
+		all, data = append(all, f), rest
+	}
+}
+
+// gather returns the pieces that are not known to be settled, in order, with those that parity gives back.
+func gather(data []byte, salt uint64) (all []found, settled uint64) {
+	all = scan(data, salt)
+	for _, f := range all {
+		settled = max(settled, f.settled)
 	}
 	all = slices.DeleteFunc(all, func(f found) bool { return f.frame <= settled })
-	slices.SortFunc(all, func(a, b found) int { return cmp.Or(cmp.Compare(a.frame, b.frame), cmp.Compare(a.index, b.index)) })
+	for i, parity := range all {
+		if parity.Kind != ofParity {
+			continue
+		}
+		var mended []byte
+		mended, all[i].ended = mend(data[:parity.at], parity.Piece)
+		for _, f := range scan(mended, salt) {
+			if f.mended = true; f.frame == parity.frame {
+				all = append(all, f)
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b found) int { return cmp.Or(cmp.Compare(a.frame, b.frame), cmp.Compare(a.index, b.index)) })
 	return all, settled
 }
 
-// parse takes a last frame for damaged, and not for torn, if it has its commits and the disk has a bad sector to show for the rest.
+// soundOf returns one of each of a frame's sound pieces, but for its parity. marred says that some part of it is bad on the disk.
+func soundOf(frame []found) (sound []found, marred bool) {
+	hasParity := false
+	for _, f := range frame {
+		marred = marred || f.mended
+		if f.Kind == ofParity {
+			hasParity = f.sound
+		} else if f.sound && (len(sound) == 0 || sound[len(sound)-1].index != f.index) {
+			sound = append(sound, f)
+		}
+	}
+	return sound, marred || !hasParity
+}
+
+// parse takes a last frame for damaged, and not for torn, if it has its commits and a bad sector or its parity accounts for the rest.
 func parse(data []byte, salt uint64, readable bool) (c Contents) {
-	all, previous := scan(data, salt)
+	all, previous := gather(data, salt)
 	adrift := false
 	for _, f := range all {
 		if f.Kind == OfSegment && !slices.Contains(c.Suspects, f.File) {
@@ -81,18 +117,19 @@ func parse(data []byte, salt uint64, readable bool) (c Contents) {
 		for n < len(all) && all[n].frame == number {
 			n++
 		}
-		frame := slices.DeleteFunc(all[:n:n], func(f found) bool { return !f.sound })
+		frame, marred := soundOf(all[:n])
+		ended := !readable || slices.ContainsFunc(all[:n], func(f found) bool { return f.ended })
 		all, adrift = all[n:], adrift || number != previous+1
 		hasLog := len(frame) > 0 && frame[len(frame)-1].Kind == OfLog
 		whole := hasLog && int(frame[len(frame)-1].index) == len(frame)-1
-		c.Torn = !whole && len(all) == 0 && (readable || !hasLog)
+		c.Torn = !whole && len(all) == 0 && (!ended || !hasLog)
 		for _, f := range frame {
 			f.adrift = adrift && f.Kind == OfLog
 			if len(f.Data) > 0 && (f.Kind != OfLog || !c.Torn) {
 				c.Pieces = append(c.Pieces, f.Piece)
 			}
 		}
-		c.Damaged = c.Damaged || adrift || !whole && !c.Torn
+		c.Damaged = c.Damaged || adrift || !whole && !c.Torn || whole && marred && (ended || len(all) > 0)
 		previous, adrift = number, adrift || !hasLog
 	}
 	if !c.Damaged {
