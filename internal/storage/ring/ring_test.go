@@ -2,8 +2,11 @@ package ring
 
 import (
 	"bytes"
+	"crypto/rand"
 	"fmt"
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,23 +15,24 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
-// writer makes frames of two pages, each with a body and a piece of the log.
+// writer makes frames with a body and a piece of the log. Those of the usual size take two pages, and two of parity.
 type writer struct {
 	t           testing.TB
 	fs          vfs.FS
 	file        *File
 	bodies, log Tail
+	size        int // of a body
 }
 
 func newWriter(t testing.TB) *writer {
 	fs := vfs.NewMem()
-	return &writer{t, fs, must.Get(Create(fs, "/"))(t), Tail{Kind: OfSegment, File: 1}, Tail{Kind: OfLog, File: 2}}
+	return &writer{t, fs, must.Get(Create(fs, "/"))(t), Tail{Kind: OfSegment, File: 1}, Tail{Kind: OfLog, File: 2}, 5000}
 }
 
 func (w *writer) write(names ...string) {
 	for _, name := range names {
 		var frame Frame
-		body, commit := bytes.Repeat([]byte(name), 5000), bytes.Repeat([]byte(name), 100)
+		body, commit := bytes.Repeat([]byte(name), w.size), bytes.Repeat([]byte(name), 100)
 		frame.Add(w.bodies.Next(body))
 		frame.Add(w.log.Next(commit))
 		w.bodies.Advance(body)
@@ -47,8 +51,10 @@ func summary(c Contents) (text string) {
 	return text + map[bool]string{true: " torn"}[c.Torn] + map[bool]string{true: " damaged"}[c.Damaged]
 }
 
-func TestDamageCostsOnlyThePieceThatItTouches(t *testing.T) {
-	const frameSize, bodySize = 2 * disk.PageSize, headerSize + 5000
+const frameSize = 4 * disk.PageSize
+
+func TestDamageBeyondParityCostsOnlyThePieceThatItTouches(t *testing.T) {
+	const bodySize = headerSize + 5000
 	w := newWriter(t)
 	w.write("a", "b", "c")
 	data := w.bytes()
@@ -59,11 +65,89 @@ func TestDamageCostsOnlyThePieceThatItTouches(t *testing.T) {
 		} else if within < bodySize+headerSize+100 {
 			want = []string{"(a)(b)b(c)c damaged", "(a)a(b)(c)c damaged", "(a)a(b)b(c) torn"}[at/frameSize]
 		}
-		data[at] ^= 0x10
-		if got := summary(parse(data, w.file.salt, true)); got != want {
+		harmed := slices.Clone(data)
+		harmed[at] ^= 0x10
+		if clear(harmed[at/frameSize*frameSize:][frameSize/2 : frameSize]); !strings.Contains(want, " ") && at < 2*frameSize {
+			want += " damaged"
+		}
+		if got := summary(parse(harmed, w.file.salt, true)); got != want {
 			t.Fatalf("with byte %d changed it has %q, want %q", at, got, want)
 		}
-		data[at] ^= 0x10
+	}
+}
+
+// Bug RN6.
+func TestParityMendsAnyByteAndAnyPage(t *testing.T) {
+	for _, size := range []int{1, 4000, 5000, 30_000, 300_000} {
+		w := newWriter(t)
+		w.size = size
+		w.write("a", "b")
+		data := w.bytes()
+		want := parse(data, w.file.salt, true).Pieces
+		check := func(at int, harm func([]byte)) {
+			harmed := slices.Clone(data)
+			harm(harmed[at:])
+			if got := parse(harmed, w.file.salt, true); got.Torn || len(want) != 4 || !reflect.DeepEqual(got.Pieces, want) {
+				t.Fatalf("with bodies of %d bytes and damage at %d it has %q", size, at, summary(got))
+			}
+		}
+		for at := 0; at < len(data); at += 1 + size/5001*53 {
+			check(at, func(from []byte) { from[0] ^= 0x10 })
+		}
+		for at := 0; at < len(data); at += disk.PageSize {
+			check(at, func(from []byte) { clear(from[:disk.PageSize]) })
+			check(at, func(from []byte) { _, _ = rand.Read(from[:disk.PageSize]) })
+		}
+	}
+}
+
+// Bug RN6. The frame takes the place of another.
+func TestOnlyWhatWasThereBeforePassesForATornWrite(t *testing.T) {
+	w := newWriter(t)
+	w.size = 30_000
+	w.write("a")
+	before := w.bytes()
+	w.file.Settle(w.file.Cut())
+	w.write("b")
+	const from, to = disk.PageSize, 6 * disk.PageSize
+	for _, c := range []struct {
+		want string
+		harm func(data []byte)
+	}{
+		{"b damaged", func(data []byte) { _, _ = rand.Read(data[from:to]) }},
+		{"b damaged", func(data []byte) { clear(data[from:to]) }},
+		{" torn", func(data []byte) { copy(data[from:to], before[from:]) }},
+		{" torn", func(data []byte) {
+			clear(data[from:to])
+			copy(data[from:][:sectorSize], before[from:])
+		}},
+	} {
+		data := w.bytes()
+		c.harm(data)
+		if got := summary(parse(data, w.file.salt, true)); got != c.want {
+			t.Errorf("it has %q, want %q", got, c.want)
+		}
+	}
+}
+
+func TestNoTornWriteKeepsCommitsWithoutTheirBody(t *testing.T) {
+	w := newWriter(t)
+	w.size = 20_000
+	w.write("a")
+	before := w.bytes()
+	w.file.Settle(w.file.Cut())
+	w.write("b")
+	after := w.bytes()
+	for landed := range 1 << (len(after) / disk.PageSize) {
+		data := slices.Clone(before)
+		for page := range len(after) / disk.PageSize {
+			if landed>>page&1 == 1 {
+				copy(data[page*disk.PageSize:][:disk.PageSize], after[page*disk.PageSize:])
+			}
+		}
+		if got := summary(parse(data, w.file.salt, true)); strings.Contains(strings.ReplaceAll(got, "(b)b", ""), "b") && got != "(b) torn" {
+			t.Errorf("with the pages %b it has %q", landed, got)
+		}
 	}
 }
 
@@ -74,7 +158,7 @@ func TestOnlySettledPagesAreUsedAgain(t *testing.T) {
 	w.write("c")
 	w.file.Settle(cut)
 	w.write("d", "e", "f")
-	if got := summary(parse(w.bytes(), w.file.salt, true)); got != "(c)c(d)d(e)e(f)f" || len(w.bytes()) != 8*disk.PageSize || w.file.Live() != 8*disk.PageSize {
+	if got := summary(parse(w.bytes(), w.file.salt, true)); got != "(c)c(d)d(e)e(f)f" || len(w.bytes()) != 4*frameSize || w.file.Live() != 4*frameSize {
 		t.Errorf("it has %q in %d bytes", got, len(w.bytes()))
 	}
 }
@@ -86,7 +170,7 @@ func TestMailThatQuotesAnotherRingIsNoPiece(t *testing.T) {
 	frame.Add(w.bodies.Next(other.bytes()))
 	frame.Add(w.log.Next(nil))
 	must.Succeed(t, w.file.Write(&frame))
-	data := w.bytes()
+	data := w.bytes()[:disk.RoundUp(int64(frame.Len()))] // without its parity
 	data[0]++
 	if got := summary(parse(data, w.file.salt, true)); got != " torn" {
 		t.Errorf("it has %q", got)
@@ -118,7 +202,8 @@ func FuzzParse(f *testing.F) {
 	w := newWriter(f)
 	w.file.salt = 1
 	w.write("a", "b")
-	f.Add(w.bytes())
+	sound := w.bytes() // which parity may give back
+	f.Add(sound)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, resealed := range []bool{false, true} {
 			if resealed && len(data) >= headerSize { // or no change to a header would get far
@@ -126,10 +211,24 @@ func FuzzParse(f *testing.F) {
 				order.PutUint32(data[headerSumAt:], checksum(data[:headerSumAt]))
 			}
 			for _, p := range parse(data, 1, resealed).Pieces {
-				if len(p.Data) == 0 || !bytes.Contains(data, p.Data) {
+				if len(p.Data) == 0 || !bytes.Contains(data, p.Data) && !bytes.Contains(sound, p.Data) {
 					t.Fatalf("it has made up %+v", p)
 				}
 			}
 		}
 	})
+}
+
+func BenchmarkSeal(b *testing.B) {
+	for _, size := range []int{5000, 1 << 20} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			var frame Frame
+			var sums sectorSums
+			frame.Add(Piece{Kind: OfSegment, Data: make([]byte, size)})
+			b.SetBytes(int64(size))
+			for b.Loop() {
+				frame.seal(1, 1, 0, sums.of(0, sizeWithParity(frame.Len())))
+			}
+		})
+	}
 }

@@ -124,7 +124,7 @@ func TestAPowerCutAtEveryWriteOfARingsLife(t *testing.T) {
 	})
 }
 
-// threeFrames returns what a power cut leaves of messages 1 to 3, each in a frame of three pages.
+// threeFrames returns what a power cut leaves of messages 1 to 3, each in a frame of three pages and two of parity.
 func threeFrames(t *testing.T, last func(*store.Store) error) *vfs.MemFS {
 	fs := vfs.NewCrashableMem()
 	s := openSide(t, fs)
@@ -135,10 +135,27 @@ func threeFrames(t *testing.T, last func(*store.Store) error) *vfs.MemFS {
 	return crash(fs, 0)
 }
 
+// loseParity leaves one of those frames, counted from 0, with nothing to be mended by.
+func loseParity(t *testing.T, fs vfs.FS, ring string, frame int64) {
+	overwrite(t, fs, ring, (5*frame+3)*disk.PageSize, make([]byte, 2*disk.PageSize))
+}
+
+// Bug RN6.
+func TestABadPageInTheRingTakesNothing(t *testing.T) {
+	for page := range int64(15) {
+		fakeclock.Test(t, func(t *testing.T) {
+			fs := threeFrames(t, (*store.Store).Sync)
+			overwrite(t, fs, ringsOf(t, fs)[0], page*disk.PageSize, make([]byte, disk.PageSize))
+			wantMail(t, fs, "1", "2", "3")
+		})
+	}
+}
+
 func TestABadBodyInAFrameThatHasEndedTakesNoRecord(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		fs := threeFrames(t, (*store.Store).Sync)
-		overwrite(t, fs, ringsOf(t, fs)[0], 4*disk.PageSize, []byte("damage"))
+		overwrite(t, fs, ringsOf(t, fs)[0], 6*disk.PageSize, []byte("damage"))
+		loseParity(t, fs, ringsOf(t, fs)[0], 1)
 		s := openSide(t, fs)
 		s.wantReadable("1", "3")
 		if found := s.bodies.Stats().Damaged; found != 1 {
@@ -151,11 +168,12 @@ func TestABadBodyInAFrameThatHasEndedTakesNoRecord(t *testing.T) {
 }
 
 func TestABadLastFrameIsDroppedOnlyIfTheOutboxDeniesIt(t *testing.T) {
-	for page := int64(6); page < 9; page++ {
+	for page := int64(10); page < 13; page++ {
 		fakeclock.Test(t, func(t *testing.T) {
 			denied, known := threeFrames(t, (*store.Store).Sync), threeFrames(t, (*store.Store).SyncToDestroy)
 			for _, fs := range []vfs.FS{denied, known} {
 				overwrite(t, fs, ringsOf(t, fs)[0], page*disk.PageSize, make([]byte, disk.PageSize))
+				loseParity(t, fs, ringsOf(t, fs)[0], 2)
 			}
 			wantMail(t, denied, "1", "2")
 			_, err := store.Open(store.Options{FS: known, Dir: "/data", Volumes: []string{"/one", "/two"}, Witness: "/state/witness", Log: slog.New(slog.DiscardHandler)})

@@ -116,7 +116,7 @@ func TestARingDoesNotGrowWhileItWaitsForRoom(t *testing.T) {
 		time.Sleep(75 * time.Millisecond) // before the settler, which would wait for a sync.Mutex
 		full.Store(false)
 		must.Succeed(t, s.meta.Wait(ticket))
-		if size := len(ringBytes(t, fs)); size > 3*disk.PageSize {
+		if size := len(ringBytes(t, fs)); size > 5*disk.PageSize {
 			t.Errorf("one frame has taken %d bytes", size)
 		}
 		wantMail(t, crash(fs, 0), "1")
@@ -131,7 +131,8 @@ func TestBodiesThatWentWithTheRingAreMissedWithoutAReader(t *testing.T) {
 	}{
 		"deleted": {func(t *testing.T, fs vfs.FS, ring string) { must.Succeed(t, fs.Remove(ring)) }, 2},
 		"its last body": {func(t *testing.T, fs vfs.FS, ring string) {
-			overwrite(t, fs, ring, 4*disk.PageSize, []byte("damage"))
+			overwrite(t, fs, ring, 6*disk.PageSize, []byte("damage"))
+			loseParity(t, fs, ring, 1)
 		}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -255,6 +255,7 @@ func TestASnapshotFromTheMiddleOfASyncHasNoTornBody(t *testing.T) {
 		must.Succeed(t, s.meta.Sync())
 		s.close()
 		overwrite(t, snapshot, ringsOf(t, snapshot)[0], disk.PageSize, make([]byte, disk.PageSize))
+		loseParity(t, snapshot, ringsOf(t, snapshot)[0], 0)
 		must.Get(vfs.Clone(fs, snapshot, "/state", "/state"))(t)
 		crashed := openSide(t, snapshot)
 		if crashed.meta.Account("u").Get([]byte("m1")) != nil {

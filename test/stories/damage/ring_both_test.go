@@ -19,9 +19,9 @@ import (
 
 // lastFrame is b's ring after a power cut.
 type lastFrame struct {
-	image         *vfs.MemFS
-	ring          string
-	body, commits int // offsets
+	image                 *vfs.MemFS
+	ring                  string
+	body, commits, parity int // offsets
 }
 
 // cutBoth has both sides lose power just after a client of b has seen a new message. It starts a again, with the link cut.
@@ -38,10 +38,16 @@ func cutBoth(r *rig.Rig, taker int, account string) (f lastFrame) {
 	r.Wire.Cut()
 	r.Restart(a, peers)
 
-	text := r.Fates[rig.Subject{Account: account, Name: "last"}].Text
-	f.ring = slices.Max(r.Files(f.image, ringFiles))
-	data := must.Get(disk.ReadFile(f.image, f.ring))(r.T)
-	f.body, f.commits = bytes.Index(data, []byte(text[len(text)/2:][:32])), len(bytes.TrimRight(data, "\x00"))-1
+	return findLastFrame(r, f.image, account)
+}
+
+func findLastFrame(r *rig.Rig, image *vfs.MemFS, account string) lastFrame {
+	f := lastFrame{image: image, ring: slices.Max(r.Files(image, ringFiles))}
+	text, data := r.Fates[rig.Subject{Account: account, Name: "last"}].Text, must.Get(disk.ReadFile(image, f.ring))(r.T)
+	for f.parity = len(data) - disk.PageSize; !bytes.HasPrefix(data[f.parity:], data[:8]); { // each piece begins with the salt
+		f.parity -= disk.PageSize
+	}
+	f.body, f.commits = bytes.Index(data, []byte(text[len(text)/2:][:32])), len(bytes.TrimRight(data[:f.parity], "\x00"))-1
 	return f
 }
 
@@ -50,6 +56,12 @@ func (f lastFrame) flip(r *rig.Rig, at int) {
 		data[at] ^= 1
 		return data
 	})
+}
+
+// ruin is a flip with no parity left to mend it.
+func (f lastFrame) ruin(r *rig.Rig, at int) {
+	f.flip(r, at)
+	r.Spoil(f.image, f.ring, func(data []byte) []byte { return data[:f.parity] })
 }
 
 // serveApart has b take new mail before it meets its peer, and show it if it will.
@@ -66,7 +78,7 @@ func TestBothSidesLosePowerAndALastFrameRots(t *testing.T) {
 	for _, taker := range []int{a, b} {
 		rig.AtEachHome(t, fmt.Sprint("delivered to side ", taker), func(r *rig.Rig, account string) {
 			f := cutBoth(r, taker, account)
-			f.flip(r, f.body)
+			f.ruin(r, f.body)
 			r.Restart(b, f.image)
 			r.Wire.Repair()
 			r.Converge()
@@ -111,7 +123,7 @@ func TestALastFrameWhoseBytesChangeLeavesOnePairThoughTheSidesStartApart(t *test
 		for _, inBody := range []bool{true, false} {
 			rig.AtEachHome(t, fmt.Sprint("delivered to side ", taker, ", in the body ", inBody), func(r *rig.Rig, account string) {
 				f := cutBoth(r, taker, account)
-				f.flip(r, map[bool]int{true: f.body, false: f.commits}[inBody])
+				f.ruin(r, map[bool]int{true: f.body, false: f.commits}[inBody])
 				r.Restart(b, f.image)
 				serveApart(r, account)
 			})

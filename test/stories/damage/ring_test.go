@@ -9,7 +9,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/rig"
-	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 const ringFiles = "/data/*" + rig.Ring
@@ -42,11 +41,12 @@ func TestABodyThatRotsInTheRingIsFetchedAtOnce(t *testing.T) {
 	rig.AtEachHome(t, "", func(r *rig.Rig, account string) {
 		r.Settle()
 		for _, name := range []string{"before", "rots", "after"} {
-			r.Must(r.Send(b, account, name, 5000))
+			r.Must(r.Send(b, account, name, 20_000))
 		}
 		image, text := kill(r, 100), r.Fates[rig.Subject{Account: account, Name: "rots"}].Text
 		r.Spoil(image, slices.Max(r.Files(image, ringFiles)), func(data []byte) []byte {
-			return bytes.Replace(data, []byte(text[len(text)-32:]), make([]byte, 32), 1)
+			clear(data[bytes.Index(data, []byte(text[len(text)-32:]))-15_000:][:15_000]) // too much for its parity
+			return data
 		})
 		r.Restart(b, image)
 		r.Await("the repair", func() bool { return r.Sides[b].Status().RepairedBodies == 1 })
@@ -96,19 +96,9 @@ func TestADamagedLastFrameIsNotDroppedQuietly(t *testing.T) {
 			}
 			time.Sleep(time.Minute)
 			r.Must(r.Send(c.taker, account, "last", 5000))
-			image := kill(r, 0)
-			text := r.Fates[rig.Subject{Account: account, Name: "last"}].Text
-			name := slices.Max(r.Files(image, ringFiles))
-			data := must.Get(disk.ReadFile(image, name))(r.T)
-			at := len(bytes.TrimRight(data, "\x00")) - 1
-			if c.inBody {
-				at = bytes.Index(data, []byte(text[len(text)-32:]))
-			}
-			r.Spoil(image, name, func(data []byte) []byte {
-				data[at] ^= 1
-				return data
-			})
-			r.Restart(b, image)
+			f := findLastFrame(r, kill(r, 0), account)
+			f.ruin(r, map[bool]int{true: f.body, false: f.commits}[c.inBody])
+			r.Restart(b, f.image)
 			if c.apart && !r.Sides[b].Recovering() {
 				r.T.Error("the outbox has not shown the damage")
 			}

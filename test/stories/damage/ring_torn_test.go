@@ -1,7 +1,6 @@
 package damage_test
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
-	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
 // save is an APPEND at b.
@@ -65,7 +63,7 @@ func TestWhatIsDoneOnASideThatHasDroppedADamagedFrameCounts(t *testing.T) {
 	} {
 		rig.AtEachHome(t, name, func(r *rig.Rig, account string) {
 			f := cutBoth(r, a, account)
-			f.flip(r, f.body)
+			f.ruin(r, f.body)
 			r.Restart(b, f.image)
 			r.ReadWhatIsLeft(b, account) // if a later sync has kept the commits, only the body is gone
 			meanwhile(r, account)
@@ -82,6 +80,43 @@ func TestWhatIsDoneOnASideThatHasDroppedADamagedFrameCounts(t *testing.T) {
 
 // Bug RN6.
 func TestASideWhoseLastFrameHasChangedDoesNotGoBackWhileItIsAlone(t *testing.T) {
+	t.Parallel()
+	for _, inBody := range []bool{true, false} {
+		rig.AtEachHome(t, fmt.Sprint("in the body ", inBody), func(r *rig.Rig, account string) {
+			f := cutBoth(r, a, account)
+			before, birth := r.Views[account][len(r.Views[account])-1], r.Sides[a].Disk().PeerBirth
+			f.flip(r, map[bool]int{true: f.body, false: f.commits}[inBody])
+			r.Restart(b, f.image)
+			r.Must(r.Read(b, account))
+			if now := must.Get(r.List(b, account))(r.T); now.Next < before.Next || now.ModSeq < before.ModSeq || len(now.Listed) != len(before.Listed) {
+				r.T.Errorf("it has gone back from %+v to %+v", before.Status, now.Status)
+			}
+			if serveApart(r, account); r.Sides[b].Disk().Birth != birth {
+				r.T.Error("it has been rebuilt")
+			}
+		})
+	}
+}
+
+// Bug RN6.
+func TestASideThatHasDroppedAFrameUsesNoModSeqAgain(t *testing.T) {
+	t.Parallel()
+	rig.AtEachHome(t, "", func(r *rig.Rig, account string) {
+		f := cutBoth(r, a, account)
+		before := r.Views[account][len(r.Views[account])-1]
+		f.ruin(r, f.commits)
+		r.Restart(b, f.image)
+		now := must.Get(r.List(b, account))(r.T)
+		dropped := r.Sides[b].Disk().Torn.Epoch != 0
+		if now.ModSeq < before.ModSeq || dropped && now.Listed[0].ModSeq <= before.ModSeq {
+			r.T.Errorf("a client that has seen %+v would not read the flags of %+v", before.Status, now)
+		}
+		serveApart(r, account)
+	})
+}
+
+// Bug RN6.
+func TestASideWhoseLastFrameIsRuinedKeepsItsUIDNextWhileItIsAlone(t *testing.T) {
 	if isolate.KnownBug(t, "RN6", `it has gone back`) {
 		return
 	}
@@ -90,9 +125,9 @@ func TestASideWhoseLastFrameHasChangedDoesNotGoBackWhileItIsAlone(t *testing.T) 
 		account := rig.AccountAt(a)
 		f := cutBoth(r, a, account)
 		before := r.Views[account][len(r.Views[account])-1]
-		f.flip(r, f.body)
+		f.ruin(r, f.body)
 		r.Restart(b, f.image)
-		if now, err := r.List(b, account); err == nil && (now.Next < before.Next || now.ModSeq < before.ModSeq) {
+		if now, err := r.List(b, account); err == nil && now.Next < before.Next {
 			r.T.Errorf("it has gone back from %+v to %+v", before.Status, now.Status)
 		}
 	})
@@ -109,15 +144,15 @@ func TestAFrameThatIsOnlyTornCostsNoRebuild(t *testing.T) {
 		r.Inject(func(side int, op errorfs.Op) error {
 			if side == b && op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, rig.Ring) && f.image == nil {
 				r.Wire.Cut()
-				f.image, f.ring = kill(r, 100), op.Path
+				f.image = kill(r, 100)
 			}
 			return nil
 		})
 		if r.Send(b, account, "last", 5000) == nil {
 			r.T.Fatal("the MTA was answered")
 		}
-		text := r.Fates[rig.Subject{Account: account, Name: "last"}].Text
-		f.flip(r, bytes.Index(must.Get(disk.ReadFile(f.image, f.ring))(r.T), []byte(text[len(text)-32:])))
+		f = findLastFrame(r, f.image, account)
+		f.ruin(r, f.body)
 		r.Restart(b, f.image)
 		if r.Sides[b].Disk().Torn.Epoch == 0 {
 			r.T.Fatal("no frame was dropped")
