@@ -76,8 +76,17 @@ func (d *Disk) KeepProof(ours, theirs *Disk) bool {
 
 // IsCopyTo reports whether a machine that has been replaced is not as host knew it, and so may have run twice.
 func (d *Disk) IsCopyTo(host *Disk) bool {
-	heard := slices.Concat(host.PeerEnds, History{host.PeerPosition()}, host.Gaps.Ends)
+	heard := slices.Concat(host.PeerEnds, History{host.PeerPosition()}, endsAgainst(d, host))
 	return d.Relapsed || d.Epochs.fallsShortOf(heard) || slices.ContainsFunc(heard, d.neverSent)
+}
+
+// endsAgainst returns those of host's Gaps.Ends that show a disk to be a copy, if it falls short of one.
+// A disk that was restored falls short for good. But if it has learnt of an end by meeting host, the pair has taken it as it is.
+func endsAgainst(d, host *Disk) History {
+	if !d.Protocol15 || !host.Protocol15 || !host.has(ledger.Position{Epoch: d.PeerPosition().Epoch}) {
+		return host.Gaps.Ends
+	}
+	return slices.DeleteFunc(slices.Clone(host.Gaps.Ends), d.Gaps.Ends.has)
 }
 
 // Relapse is FindOld for a disk that has run twice, and gone further the second time. Its use stays on record.

@@ -44,6 +44,10 @@ func (d *Disk) Refuted(t Testimony) bool {
 	if t.ResumedOn != 0 && t.ResumedOn != d.Machine && d.Finding != Unwitnessed {
 		return false
 	}
+	// A backup doesn't know which births have been given out since. But Resume has put Base above all that was said before it.
+	if d.Fill == merge.Resumed && t.Highest < d.Base {
+		return false
+	}
 	return d.Pair != 0 && t.Pair == d.Pair && t.Birth >= d.Birth && !d.has(t.Position)
 }
 

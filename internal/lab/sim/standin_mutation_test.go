@@ -41,6 +41,8 @@ func init() {
 		rule, caughtBy string
 		edits          []edit
 	}{
+		{"stand-in 11: an end that a restored disk was taken with", "TestTheStreamOfAOnceRestoredDiskIsRead", []edit{{"core/protocol/relapse.go", "if !d.Protocol15 ||", "if true ||"}}},
+		{"stand-in 16: what was said before a resume", "TestALostDisksStreamDoesNotMakeAResumedOneOld", []edit{{"core/protocol/testimony.go", "t.Highest < d.Base", "false"}}},
 		{"stand-in 12: giving up a moved UID after the rebuild", "TestAUIDThatALostDiskShowedGoneIsGivenUpAfterTheRebuild", []edit{{lodgeFile, "a.giveUpNumber(m)", ""}}},
 		{"stand-in 9: a drop that the lost disk had stored", "TestALodgedDeletionSparesADoubleUnlessItsDiskHadTheDrop", []edit{{lodgeFile, "a.forgetAnsweredDrops(ch.Message.ID, l.Heard)", ""}}},
 		{"stand-in 9: a double that the lost disk's user kept", "TestALodgedDeletionSparesADoubleUnlessItsDiskHadTheDrop", []edit{{lodgeFile, "a.rescueLastCopies(fact, m)", ""}}},
