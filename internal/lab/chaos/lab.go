@@ -75,6 +75,7 @@ func (l *Lab) watch(ctx context.Context) {
 func (l *Lab) SetDelay(oneWay time.Duration) {
 	now := l.record.Now()
 	l.Pair.Wire.SetDelay(oneWay)
+	l.record.Add(history.Event{Op: history.Delay, Span: history.Span{Start: now, End: l.record.Now()}, Wait: 2 * oneWay})
 	if oneWay > l.delay {
 		span := history.Span{Start: now, End: l.record.Now() + history.Time(history.Lease+history.Calm/2)}
 		l.record.Add(history.Event{Op: history.Hiccup, Span: span, Wait: 2 * (oneWay - l.delay), Reply: "the link got longer"})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A side may go ahead of a peer that is late, and bodies follow their facts. Neither is a break, and by
@@ -15,9 +16,11 @@ type arrears struct {
 	sick []*Event // slow disks and narrow links
 	// ahead is when a side may have answered a client without its peer's disk.
 	ahead []Span
+	// marked is the part of that in which more than a delivery may have gone ahead, which takes a mark.
+	marked []Span
 	// unsafe is that, and when bodies may still have been crossing after a break.
-	unsafe []Span
-	safe   []*Event // by Start
+	unsafe       []Span
+	safe, delays []*Event // by Start
 
 	silences silences
 }
@@ -32,6 +35,8 @@ func newArrears(faults, events []*Event, opts Options) *arrears {
 	for _, e := range events {
 		if e.Op == Safe {
 			r.safe = append(r.safe, e)
+		} else if e.Op == Delay {
+			r.delays = append(r.delays, e)
 		}
 	}
 	for _, f := range faults {
@@ -41,22 +46,48 @@ func newArrears(faults, events []*Event, opts Options) *arrears {
 			r.unsafe = append(r.unsafe, r.untilSafe(f.Span))
 		}
 	}
+	r.marked, r.unsafe = slices.Clone(r.ahead), union(r.unsafe)
 	// Whatever made the peer late, the first client to meet that has waited for it.
 	for _, e := range events {
 		least := PeerWait
-		if opts.StandIn && e.Op == Deliver {
-			least = MailWait
+		if opts.StandIn && e.Op == Deliver && e.Wait >= MailWait {
+			least = min(least, MailWait+r.usualRoundTrip(e))
 		}
 		if e.Wait < least || !e.answered() || e.Op == Watch || e.Op == Expunge { // those two start before their commands
 			continue
 		}
 		waiting := Span{e.Start, e.Start.add(least)}
-		if !slices.ContainsFunc(faults, func(f *Event) bool { return isBreak(f) && f.overlaps(waiting) }) {
-			r.ahead = append(r.ahead, r.untilSafe(e.Span))
+		if slices.ContainsFunc(faults, func(f *Event) bool { return isBreak(f) && f.overlaps(waiting) }) {
+			continue
+		}
+		lag := r.untilSafe(e.Span)
+		r.ahead = append(r.ahead, lag)
+		if e.Wait < PeerWait { // others go ahead with no wait of their own, but only once the peer is that late
+			lag.Start = e.Start.add(PeerWait)
+		}
+		if lag.Start <= lag.End {
+			r.marked = append(r.marked, lag)
 		}
 	}
-	r.ahead, r.unsafe = union(r.ahead), union(slices.Concat(r.ahead, r.unsafe))
+	r.ahead, r.marked, r.unsafe = union(r.ahead), union(r.marked), union(slices.Concat(r.ahead, r.unsafe))
 	return r
+}
+
+// usualRoundTrip returns the shortest that a request's side may go by. It remembers a lease of them, through any break.
+func (r *arrears) usualRoundTrip(e *Event) (shortest time.Duration) {
+	const memory = Lease + Calm/2
+	since := widen(Span{e.Start.add(-memory), e.End}, r.unsafe).Start
+	if since < e.Start.add(-memory) {
+		since = since.add(-memory)
+	}
+	for _, d := range r.delays {
+		if d.End <= since {
+			shortest = d.Wait
+		} else if d.Start <= e.End {
+			shortest = min(shortest, d.Wait)
+		}
+	}
+	return shortest
 }
 
 // untilSafe extends a span until all that was done in it is on both disks.

@@ -1,6 +1,9 @@
 package history
 
-import "time"
+import (
+	"testing"
+	"time"
+)
 
 // pass lets time go by, so that a wait is over before the next step.
 func (s *story) pass(d time.Duration) { s.now = s.now.add(d) }
@@ -151,4 +154,35 @@ func appendToDeleted(s *story, first string, meanwhile bool) {
 	}
 	s.folder(Delete, B, map[string]string{"Work": "Other", "Other": "Work"}[first])
 	s.end(1, nil)
+}
+
+func TestWhatAShortWaitOfADeliveryExcusesBesideAStandIn(t *testing.T) {
+	const roundTrip = 80 * time.Millisecond
+	lengthen := func(ago time.Duration) func(*story) {
+		return func(s *story) {
+			s.add(Event{Op: Delay, Wait: roundTrip}).Account = ""
+			s.pass(ago)
+		}
+	}
+	for name, c := range map[string]struct {
+		before      func(*story)
+		wait, until time.Duration // the crash
+		excused     bool
+	}{
+		"a peer that may have been late since":     {lengthen(0), MailWait, Lease, true},
+		"one that can't be late enough for a mark": {lengthen(0), MailWait, 0, false},
+		"no more than the round trip":              {lengthen(2 * Lease), roundTrip + MailWait - 1, Lease, false},
+		"that much more":                           {lengthen(2 * Lease), roundTrip + MailWait, Lease, true},
+	} {
+		s := newStory()
+		c.before(s)
+		s.deliver(A, "m").Wait = c.wait
+		s.look(A, 2, uids{1: "m"})
+		s.pass(c.until)
+		s.during(Kill, A, func() { s.look(B, 1, nil) })
+		s.end(1026, uids{1025: "m"})
+		if broken := Check(s.events, Options{Timing: true, StandIn: true}).Broken(); (len(broken) == 0) != c.excused {
+			t.Errorf("%s: broken are %v", name, broken)
+		}
+	}
 }

@@ -17,7 +17,7 @@ const (
 	Calm = Lease / 2
 	// PeerWait is how long a side waits for its peer's disk before it goes ahead, at the least.
 	PeerWait = 250 * time.Millisecond
-	// MailWait is the same for a delivery, beside a stand-in on a third machine.
+	// MailWait and a round trip is the same for a delivery, beside a stand-in on a third machine.
 	MailWait = 50 * time.Millisecond
 	// WaitLimit is how long a healthy server may keep a client waiting.
 	WaitLimit = 3 * time.Second
@@ -70,7 +70,7 @@ func Check(events []Event, opts Options) *Report {
 				widened.Fault, widened.AsOf = LoseDisk, never // the disk that comes back lacks nothing
 			}
 			faults = append(faults, &widened)
-		} else if e.Op != Safe && e.Op != Hiccup {
+		} else if e.Op != Safe && e.Op != Hiccup && e.Op != Delay {
 			accounts[e.Account] = append(accounts[e.Account], e)
 		}
 	}
@@ -143,7 +143,7 @@ func (a *account) checkService(opts Options) {
 			continue
 		}
 		a.checkWait(e, opts)
-		if e.Unnumbered && !a.holds(Available, len(a.during(e.Span)) > 0 || slices.ContainsFunc(a.ahead, e.overlaps) || a.folders.deletedDuring(e)) {
+		if e.Unnumbered && !a.holds(Available, len(a.during(e.Span)) > 0 || slices.ContainsFunc(a.marked, e.overlaps) || a.folders.deletedDuring(e)) {
 			a.blame(Available, a.about(e.String()), "gave no new UID, though the peer was keeping up")
 		}
 		// A folder that comes and goes may be missing, or end the sessions in it.

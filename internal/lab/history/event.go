@@ -80,6 +80,7 @@ const (
 	Inject Op = "fault"  // from before a fault began until after it ended: Fault, Side, Severed, AsOf, Lodged
 	Settle Op = "settle" // waited, free of faults, for an account's sides to agree
 	Safe   Op = "safe"   // status said by End that all from before Start was on both disks; it has no Account
+	Delay  Op = "delay"  // the link's round trip is at least Wait from now on; it has no Account
 	Hiccup Op = "hiccup" // the link held up answers for Wait longer than usual, though it didn't break; it has no Account
 	Cache  Op = "cache"  // what a caching client believes at the end: Client, Folder, View
 )

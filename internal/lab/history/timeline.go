@@ -13,6 +13,7 @@ type episode struct {
 	ahead Time
 	// current is when each side must show what the other had acknowledged.
 	current Time
+	marked  bool // a side may have had a live mark when it began
 }
 
 func (ep *episode) add(f *Event) {
@@ -26,7 +27,7 @@ func (ep *episode) add(f *Event) {
 // split reports whether both sides may have served alone. A side that merely
 // was away did not: it tries its peer first. But if it had gone ahead of that peer, it comes to the same.
 func (ep *episode) split() bool {
-	if ep.ahead < ep.Start {
+	if ep.marked {
 		return true
 	}
 	away := map[Side]bool{}
@@ -87,6 +88,7 @@ func newTimeline(faults, events []*Event, arrears *arrears, opts Options) *timel
 	t.episodes = append(t.episodes, ep)
 	for _, ep := range t.episodes {
 		ep.ahead, ep.current = widen(Span{ep.Start, ep.Start}, t.ahead).Start, ep.End
+		ep.marked = widen(Span{ep.Start, ep.Start}, t.marked).Start < ep.Start
 		if opts.Timing && t.joinsAtOnce(ep, events) {
 			ep.current = min(ep.End, ep.healed.add(Current))
 		}
