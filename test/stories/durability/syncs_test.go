@@ -3,12 +3,14 @@ package durability_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/node"
 )
 
 // series is how many syncs of each kind an answer waits for, one after another. The ring counts as metadata.
@@ -87,21 +89,34 @@ func TestSyncsInSeries(t *testing.T) {
 // The peer's first sync would be of no use to the delivery, and the second would have to wait for it.
 func TestAFactThatOvertakesItsBodyCostsNoSync(t *testing.T) {
 	const sync, peersWrite = 1500 * time.Microsecond, 2000 * time.Microsecond
-	const size = 1100 << 10 // so that each waits for room in its segment
-	rig.Story(t, func(r *rig.Rig) {
-		rig.Stock(r)
-		r.Inject(func(side int, op errorfs.Op) error {
-			switch {
-			case rig.Syncs(op, rig.Metadata):
-				time.Sleep(sync)
-			case side == b && op.Kind == errorfs.OpFilePreallocate && strings.HasSuffix(op.Path, rig.Bodies):
-				time.Sleep(peersWrite)
+	for _, size := range []int{1000, 1100 << 10} {
+		rig.Story(t, func(r *rig.Rig) {
+			rig.Stock(r)
+			var slowed atomic.Int32
+			r.Inject(func(side int, op errorfs.Op) error {
+				switch {
+				case rig.Syncs(op, rig.Metadata):
+					time.Sleep(sync)
+				case side == b && op.Kind == errorfs.OpFilePreallocate && strings.HasSuffix(op.Path, rig.Bodies):
+					slowed.Add(1)
+					time.Sleep(peersWrite)
+				}
+				return nil
+			})
+			took := time.Hour
+			for i := range 5 {
+				// A body is written only to memory, unless it waits for room. A backup seals the segment, so that even a small one does.
+				r.Must(r.Sides[b].Backup(r.T.Context(), node.IfListed, func(*node.Copy) error { return nil }))
+				time.Sleep(130 * time.Millisecond)
+				began, before := time.Now(), slowed.Load()
+				r.Must(r.Send(a, rig.AccountAt(a), fmt.Sprint("new ", i), size))
+				if slowed.Load() > before {
+					took = min(took, time.Since(began))
+				}
 			}
-			return nil
+			if took < peersWrite+sync || took >= 3*sync {
+				t.Errorf("a delivery of %d bytes took %v, want the peer's write and one sync: %v", size, took, peersWrite+sync)
+			}
 		})
-		took := quickest(r, func(i int) error { return r.Send(a, rig.AccountAt(a), fmt.Sprint("new ", i), size) })
-		if took < peersWrite+sync || took >= 3*sync {
-			t.Errorf("a delivery took %v, want the peer's write and one sync: %v", took, peersWrite+sync)
-		}
-	})
+	}
 }
