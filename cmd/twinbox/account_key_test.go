@@ -101,7 +101,6 @@ func (p twoFiles) keepApart() {
 	}
 	expect(t, p.B, "resume --yes", 0)
 	expect(t, p.B, "export first@x "+t.TempDir(), 0, "Wrote 1 message")
-	p.Wire.Cut() // once INBOX is empty the sides can meet, and a spare refuses the command's other folders
 	expect(t, p.B, "mail expunge first@x --apart --folder * --every-message", 0)
 	p.meetByAdmission()
 	awaitCalm(t, p.Pair)

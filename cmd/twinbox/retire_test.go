@@ -275,3 +275,31 @@ func TestAReceiptEndsWhenThePairCanNoLongerGiveIt(t *testing.T) {
 	expect(t, p.B, "status", 1, "keep its disk, as its data folder is empty")
 	expect(t, p.B, "status --json", 1, `"may_wipe": ?false`)
 }
+
+// Bug RW1.
+func TestACopyOfARetiredWitnessStrandsNoNewMachine(t *testing.T) {
+	t.Parallel()
+	for name, seeded := range map[string]bool{"seeded": true, "empty": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := pairtest.Start(t, pair.Options{Users: 1})
+			next := newMachine(t, p, 1, fmt.Sprintf("peer.address = %q", p.A.Peer))
+			l := newTally(t, 1)
+			must.Succeed(t, l.work(p.A))
+			awaitCalm(t, p)
+			if seeded {
+				expect(t, next, "seed", 0)
+			}
+			expect(t, p.B, "retire --yes", 0)
+			must.Succeed(t, p.B.Stop())
+			must.Succeed(t, os.MkdirAll(filepath.Dir(next.Witness), 0o700))
+			must.Succeed(t, os.WriteFile(next.Witness, must.Get(os.ReadFile(p.B.Witness))(t), 0o600))
+			if must.Succeed(t, next.Start()); !seeded {
+				awaitStatusText(t, next, `delete\s+the\s+witness`)
+				must.Succeed(t, errors.Join(next.Stop(), next.Wipe(), os.Remove(next.Witness), next.Start()))
+			}
+			awaitStatus(t, next, "the pair is safe", func(p status.Pair) bool { return p.State == status.Linked })
+			l.check(next)
+		})
+	}
+}

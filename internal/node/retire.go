@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/witness"
 )
 
@@ -27,4 +28,14 @@ func RetireWitness(fs vfs.FS, path string) error {
 		err = file.Write(next)
 	}
 	return errors.Join(err, file.Close())
+}
+
+// DropRetiredWitness is for a data folder that holds only a seed, and so is meant for a new machine. The witness of one that has
+// retired can only have been copied there, or left behind, and would retire this one too. It stays if it still misses mail.
+func DropRetiredWitness(fs vfs.FS, path string) (dropped bool, _ error) {
+	seen, err := witness.Read(fs, path)
+	if err != nil || seen == nil || !seen.Retired || seen.Missed.Any() {
+		return false, err
+	}
+	return true, disk.Unmark(fs, path)
 }

@@ -16,7 +16,7 @@ import (
 func (s *Server) manager(n *node.Node) manage.Server {
 	m := manage.Server{Node: n, Accounts: s.accounts, MaxMessages: s.config.MaxAccountMessages, MailLog: s.mailLog, Sharing: s.sharing()}
 	if s.roster != nil {
-		m.Names, m.Missing = s.roster.Names, s.roster.Missing
+		m.Names, m.Missing, m.WhileEmptying = s.roster.Names, s.roster.Missing, s.roster.WhileEmptying
 	} else {
 		m.Names = s.portion.Names
 	}

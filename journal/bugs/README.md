@@ -737,7 +737,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RN3](RN3-a-ring-grew-while-it-waited-for-room.md) | fixed | the ring's file grew without bound while it waited for room |
 | [RN4](RN4-bodies-that-went-with-the-ring-were-not-missed.md) | fixed | bodies that had gone with the ring were not missed until somebody read them |
 | [RN5](RN5-a-bad-sector-in-the-ring-passed-for-a-torn-write.md) | fixed | a bad sector in the ring's last frame passed for a torn write |
-| [RN6](RN6-changed-bytes-in-a-last-frame-pass-for-a-torn-write.md) | partly fixed | a side whose last frame has changed, and that starts without its peer, goes back by one write |
+| [RN6](RN6-changed-bytes-in-a-last-frame-pass-for-a-torn-write.md) | partly fixed | a side whose last frame is ruined, and that starts without its peer, goes back by one write |
 | [RP1](RP1-a-rename-in-an-outage-split-a-copy.md) | fixed | with the peer down, a RENAME during a large COPY left the copies in two folders |
 | [RP2](RP2-keywords-set-accounts-aside.md) | fixed | on a copy-only link, a backlog with keywords got its accounts set aside |
 | [RP3](RP3-each-folder-reread-the-backlog.md) | fixed | in an outage, the first look at each folder read the whole backlog |
@@ -758,6 +758,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RS7](RS7-drill-read-by-a-new-disk.md) | fixed | a drill's deletion got in once the reader's disk was replaced |
 | [RS8](RS8-a-wiped-drill-machine-brings-its-deletions.md) | fixed | a drill's deletions got in if its machine joined the pair with its witness |
 | [RT2](RT2-a-rebuild-pinned-every-delivery.md) | fixed | after a rebuild, all mail of that time left a record for good when it was deleted |
+| [RW1](RW1-a-copied-witness-retired-the-new-machine.md) | fixed | a witness that was copied after `twinbox retire` retired the new machine |
+| [RW2](RW2-the-sides-met-in-the-middle-of-an-expunge.md) | fixed | the sides met in the middle of the `mail expunge` that lets them |
 | [RX1](RX1-restored-mail-is-deleted-when-it-comes-back.md) | fixed | restored mail is deleted when it comes back from another account |
 | [RX2](RX2-shielding-revives-and-doubles-restored-mail.md) | fixed | shielding restored mail from a guest revives it, doubles it, or undoes a move |
 | [RX3](RX3-a-scour-bloats-the-manifest.md) | fixed | an erasure's scour grows Pebble's manifest with the number of tables |
@@ -876,9 +878,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [TB5](TB5-every-first-start-logs-an-error-about-legal-holds.md) | fixed | every first start logs an error about legal holds |
 | [TB6](TB6-status-counts-no-mail-while-deleted-mail-crosses.md) | fixed | while deleted mail crosses, `restore account` refuses, and status counts no mail on one disk |
 | [TB7](TB7-one-deletion-in-an-outage-sends-the-whole-bin.md) | fixed | one deletion in an outage sends the account's whole bin over the link |
-| [TC1](TC1-a-resumed-disk-is-found-old-by-a-lost-disks-stream.md) | open | a resumed disk is found old again by a lost disk's stream |
+| [TC1](TC1-a-resumed-disk-is-found-old-by-a-lost-disks-stream.md) | fixed | a resumed disk was found old again by a lost disk's stream |
 | [TC2](TC2-a-clone-unseats-the-real-peer.md) | open | a clone that meets an empty machine unseats the real peer |
-| [TC3](TC3-a-once-restored-disks-stream-is-doubted.md) | open | after several restores, a sound disk's stream is taken for a copy's |
+| [TC3](TC3-a-once-restored-disks-stream-is-doubted.md) | fixed | after several restores, a sound disk's stream was taken for a copy's |
 | [U1](U1-copy-by-number.md) | fixed | after a promotion, COPY, STORE and EXPUNGE destroyed another message |
 | [U2](U2-second-move.md) | fixed | a MOVE between accounts said OK, and filed nothing |
 | [U3](U3-merged-folders.md) | fixed | merging folders of one name dropped revocations |

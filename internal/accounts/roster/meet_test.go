@@ -184,3 +184,15 @@ func TestANewMachineTakesARenamedAccountsNewPassword(t *testing.T) {
 		t.Errorf("it has %v (%v), and the troubles %v", record, err, fresh.Troubles())
 	}
 }
+
+// Bug RW2.
+func TestANewSideMeetsNobodyWhileACommandEmptiesIt(t *testing.T) {
+	t.Parallel()
+	r := twoRosters(t, "ann:{PLAIN}first\n")[0]
+	r.WhileEmptying(func() {
+		if err := r.MayMeet(t.Context(), nil); err != errEmptying {
+			t.Errorf("meanwhile it says %v", err)
+		}
+	})
+	must.Succeed(t, r.MayMeet(t.Context(), nil))
+}

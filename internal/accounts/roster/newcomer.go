@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,6 +30,17 @@ type newcomer struct {
 	reachedAt atomic.Pointer[time.Time] // when a peer last turned up
 	heard     chan struct{}             // closed once it has answered a round
 	clearedAt time.Time                 // only MayMeet uses it
+	emptying  atomic.Int32              // commands; see WhileEmptying
+}
+
+var errEmptying = errors.New("a command is still taking mail out of this new side")
+
+// WhileEmptying puts the first meeting off until a command has ended. The mail that the command removes may be all that
+// keeps the sides apart, and a side that has been turned away would refuse the rest of it.
+func (n *newcomer) WhileEmptying(command func()) {
+	n.emptying.Add(1)
+	defer n.emptying.Add(-1)
+	command()
 }
 
 // mayHaveAnothersKey reports whether an account was added on a side that has never heard its peer, and MayMeet would not see its mail.
@@ -68,12 +80,15 @@ func (r *Roster) MayMeet(ctx context.Context, side *replica.Replica) error {
 			}
 		}
 	}
+	if ours != nil && r.emptying.Load() > 0 {
+		return errEmptying
+	}
 	r.clearedAt = time.Now()
 	r.reachedAt.Store(new(r.clearedAt))
 	return nil
 }
 
-// addedWithMail is empty if the peer's names have ever been heard.
+// addedWithMail is nil if the peer's names have ever been heard.
 func (r *Roster) addedWithMail(side *replica.Replica) (history, error) {
 	known, err := r.files.readNames()
 	if err != nil || strings.HasPrefix(string(known), compared) {

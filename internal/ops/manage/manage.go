@@ -28,11 +28,13 @@ type Server struct {
 	// Names returns those of the pair's accounts.
 	Names func() []string
 	// Missing returns those that have lost their lines. It is nil in a fleet.
-	Missing     func() []string
-	MaxMessages int64 // in an account whose quota doesn't say
-	MailLog     *maillog.Log
-	Sharing     namespace.Options
-	Renumberer  *renumber.Renumberer
+	Missing func() []string
+	// WhileEmptying runs a command that expunges with no link. It is nil in a fleet.
+	WhileEmptying func(func())
+	MaxMessages   int64 // in an account whose quota doesn't say
+	MailLog       *maillog.Log
+	Sharing       namespace.Options
+	Renumberer    *renumber.Renumberer
 }
 
 // Verb is what a request asks for.
@@ -174,6 +176,14 @@ func (j job) chosen(names []string) []string {
 }
 
 func (j job) run(ctx context.Context, names []string) {
+	if j.Verb == Expunge && j.Apart && j.WhileEmptying != nil {
+		j.WhileEmptying(func() { j.forEach(ctx, names) })
+	} else {
+		j.forEach(ctx, names)
+	}
+}
+
+func (j job) forEach(ctx context.Context, names []string) {
 	if j.Many() && j.Missing != nil {
 		for _, name := range j.chosen(j.Missing()) {
 			j.emit(Line{Problem: name + ": passed over, as it is missing from the account file: see `twinbox status`"})

@@ -195,6 +195,9 @@ func (p *Pair) judgeRetired(s Side) {
 	} else if s.Keep != "" {
 		advice = "keep its disk, as " + s.Keep
 	}
+	if s.AwaitsDisk {
+		advice += "; if this is the new machine, stop it, and delete the witness that was copied to it and its empty data folder"
+	}
 	p.note(Warning, "side %s's machine %s has retired, so it answers no IMAP and defers deliveries: %s", s.Side, s.Machine, advice)
 }
 
