@@ -37,23 +37,12 @@ func (c seedCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	keys, err := settings.Peer.Keys()
+	o, err := seedOptions(ctx, settings)
 	if err != nil {
 		return err
 	}
-	volumes, err := server.SurveyVolumes(settings)
-	if err != nil {
-		return err
-	}
-	latestKeys := func() []string { // a seed may outlast a rotation
-		if now, err := settings.Peer.Keys(); err == nil {
-			return now
-		}
-		return keys
-	}
-	peer, _ := locatePeer(ctx, settings)
-	end, err := seed.Take(ctx, seed.Options{Side: settings.Side(), Volumes: volumes, Keys: latestKeys, From: cmp.Or(c.From, peer),
-		Follow: c.Follow, Patience: c.Patience.Duration, MaxRate: int64(c.Rate), Connections: c.Connections, Report: c.reporter()})
+	o.From, o.Follow, o.Patience, o.MaxRate, o.Connections, o.Report = cmp.Or(c.From, o.From), c.Follow, c.Patience.Duration, int64(c.Rate), c.Connections, c.reporter()
+	end, err := seed.Take(ctx, o)
 	switch stopped := errors.Is(err, context.Canceled); {
 	case stopped && c.Follow && end.Ready:
 	case stopped:
@@ -61,7 +50,7 @@ func (c seedCommand) Run() error {
 	case err != nil:
 		return err
 	case c.Seat:
-		if err := seed.Seat(ctx, volumes, slog.New(slog.DiscardHandler)); err != nil {
+		if err := seed.Seat(ctx, o.Volumes, slog.New(slog.DiscardHandler)); err != nil {
 			return err
 		}
 	}
@@ -76,6 +65,26 @@ func (c seedCommand) Run() error {
 			settings.Side().Peer(), end.AsOf.Format(time.RFC3339), amount.Size(end.Total), amount.Size(end.Copied), settings.Side())
 	}
 	return nil
+}
+
+// seedOptions has those that follow from a configuration.
+func seedOptions(ctx context.Context, settings *config.Config) (seed.Options, error) {
+	keys, err := settings.Peer.Keys()
+	if err != nil {
+		return seed.Options{}, err
+	}
+	volumes, err := server.SurveyVolumes(settings)
+	if err != nil {
+		return seed.Options{}, err
+	}
+	latestKeys := func() []string { // a seed may outlast a rotation
+		if now, err := settings.Peer.Keys(); err == nil {
+			return now
+		}
+		return keys
+	}
+	peer, _ := locatePeer(ctx, settings)
+	return seed.Options{Side: settings.Side(), Volumes: volumes, Keys: latestKeys, From: peer}, nil
 }
 
 // reporter tells a person of each new trouble, and of the rest now and then.

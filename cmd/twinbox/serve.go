@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/signal"
 	"runtime"
@@ -18,12 +17,15 @@ import (
 
 type serveCommand struct {
 	configFlag
-	DiskWarning uint   `default:"80" placeholder:"PERCENT" env:"TWINBOX_DISK_WARNING" help:"Status warns once the disk, or disk_budget, is this full (${default}). 0 is never."`
-	UntilEOF    bool   `name:"until-eof" hidden:"" help:"Stop when standard input ends, as it does when a parent dies."`
-	Demo        string `hidden:"" help:"Where twinbox up takes the console's buttons."`
+	DiskWarning uint `default:"80" placeholder:"PERCENT" env:"TWINBOX_DISK_WARNING" help:"Status warns once the disk, or disk_budget, is this full (${default}). 0 is never."`
+	lifelineFlag
+	Demo string `hidden:"" help:"Where twinbox up takes the console's buttons."`
 }
 
-func (c serveCommand) Run() error {
+func (c serveCommand) Run() error { return c.run(func(context.Context) bool { return true }) }
+
+// run calls first before it reads the configuration, and goes on if that says so.
+func (c serveCommand) run(first func(context.Context) bool) error {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	unhurried, hurry := context.WithCancel(context.Background())
@@ -32,13 +34,11 @@ func (c serveCommand) Run() error {
 	reloads := make(chan os.Signal, 1)
 	signal.Notify(reloads, syscall.SIGHUP)
 	outliveTheLogsReader()
-	if c.UntilEOF {
-		go func() {
-			io.Copy(io.Discard, os.Stdin)
-			stop()
-		}()
-	}
+	c.atEOF(stop)
 	memory.Govern(unhurried)
+	if !first(ctx) {
+		return nil
+	}
 	s, err := c.server()
 	if err != nil {
 		return err

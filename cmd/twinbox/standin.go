@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"os/signal"
 	"syscall"
 
@@ -22,20 +23,23 @@ type standInServeCommand struct {
 	Listen  []string         `default:":7072" placeholder:"ADDR" help:"Where the sides connect (${default})."`
 	Allow   []config.Network `placeholder:"NET" help:"Who may connect, besides loopback, such as 10.0.5.0/24. By default anybody may try, and only loopback gets the metrics."`
 	Metrics []string         `placeholder:"ADDR" help:"Where to serve /metrics, such as 127.0.0.1:7073."`
+	lifelineFlag
 }
 
 func (c standInServeCommand) Run() error {
-	signal.Ignore(syscall.SIGHUP) // it follows its file by itself
+	look := make(chan os.Signal, 1) // it follows its file by itself too
+	signal.Notify(look, syscall.SIGHUP)
 	log, flush := serviceLog()
 	defer flush()
 	ctx, stop := untilSignal()
 	defer stop()
+	c.atEOF(stop)
 	port := config.Listener{Listen: c.Listen, Allow: c.Allow}
 	if len(c.Allow) == 0 {
 		port.Allow = config.Everyone()
 	}
 	host, err := standinhost.Open(standinhost.Options{Dir: c.Dir, Admission: standinhost.PairsFile(c.Pairs), Port: port,
-		Metrics: config.Listener{Listen: c.Metrics, Allow: c.Allow}, Log: log})
+		Metrics: config.Listener{Listen: c.Metrics, Allow: c.Allow}, Look: look, Log: log})
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,8 @@ type Config struct {
 	// Host has a server of a fleet register its addresses under this name, so that routers and its peer follow a replacement with no command.
 	// It is off because a machine can't know the name by which others reach it. Set it unless ports are forwarded. See journal/pair-record.md.
 	Host string `toml:"host"`
+	// HostAddress is the name or address at which others reach it, if that is not Host.
+	HostAddress string `toml:"host_address"`
 	// StandIn names third machines, with which the loss of a whole machine during its peer's outage loses nothing. It is off because a
 	// pair needs no other machine. Set it if you have one. See journal/stand-in-service.md.
 	StandIn Addresses `toml:"stand_in"`
@@ -187,6 +189,10 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the configuration: %w", err)
 	}
+	return parse(path, text)
+}
+
+func parse(path string, text []byte) (*Config, error) {
 	c, err := decode(text)
 	if err != nil {
 		return nil, explain(path, text, err, decode)

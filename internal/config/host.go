@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"net"
 	"regexp"
 	"slices"
@@ -13,6 +14,9 @@ var hostName = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,253}$`)
 // IsHost reports whether a text is a machine's name or address, with no port.
 func IsHost(host string) bool { return hostName.MatchString(host) || net.ParseIP(host) != nil }
 
+// IsHostName reports whether a host of a fleet can have this name, which is also that of keys and users in etcd.
+func IsHostName(name string) bool { return IsPairName(name) && name[0] != '.' }
+
 // Seat returns what the server registers in its pair's record: nothing, unless it has a Host. Routers speak no implicit TLS.
 func (c *Config) Seat() seating.Seat {
 	if c.Host == "" {
@@ -20,7 +24,7 @@ func (c *Config) Seat() seating.Seat {
 	}
 	at := func(listen Addresses) string {
 		if _, port, _ := net.SplitHostPort(listen.Port()); port != "" && port != "0" {
-			return net.JoinHostPort(c.Host, port)
+			return net.JoinHostPort(cmp.Or(c.HostAddress, c.Host), port)
 		}
 		return ""
 	}
@@ -41,6 +45,7 @@ func (k *checker) host(c *Config) {
 		host, _, _ := net.SplitHostPort(c.Peer.Advertise)
 		k.want(IsHost(host) && c.Host != "", "peer.advertise", "must have a name or an address, and needs `host`")
 	}
+	k.want(c.HostAddress == "" || c.Host != "" && IsHost(c.HostAddress), "host_address", "must be a name or an address, with no port, and needs `host`")
 	if c.Host == "" {
 		return
 	}

@@ -66,10 +66,15 @@ func (c *Config) AdminTokens() ([]string, error) {
 		return []string{token}, nil
 	}
 	keys, err := c.Peer.Keys()
-	for i, key := range keys {
-		keys[i] = derive(key, "twinbox admin token")
+	return TokensOf(keys), err
+}
+
+// TokensOf returns the admin tokens that follow from a pair's keys.
+func TokensOf(keys []string) (tokens []string) {
+	for _, key := range keys {
+		tokens = append(tokens, derive(key, "twinbox admin token"))
 	}
-	return keys, err
+	return tokens
 }
 
 // MonitorToken returns the read-only token that goes with an admin token, and doesn't give that away.

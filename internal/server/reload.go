@@ -30,12 +30,23 @@ func (s *Server) Reload(path string) {
 	}
 	last := s.latest.Swap(next)
 	s.domainsInDoubt.ring()
-	applied := slices.DeleteFunc(last.Changes(next), func(key string) bool { return !reloadable(key) })
+	s.moveStandIns()
+	waiting := s.waiting(next)
+	applied := slices.DeleteFunc(last.Changes(next), func(key string) bool { return !reloadable(key) && (key != "stand_in" || slices.Contains(waiting, key)) })
 	s.log.Info("reloaded the configuration", "applied", strings.Join(applied, ","))
-	if waiting := slices.DeleteFunc(s.config.Changes(next), reloadable); len(waiting) > 0 {
+	if len(waiting) > 0 {
 		s.log.Warn("some changes need a restart; restart one side at a time", "keys", strings.Join(waiting, ","))
 	}
 }
+
+// waiting returns the keys of a configuration that need a restart. A stand-in can be replaced without one, but not added.
+func (s *Server) waiting(next *config.Config) []string {
+	return slices.DeleteFunc(s.config.Changes(next), func(key string) bool {
+		return reloadable(key) || key == "stand_in" && len(next.StandIn) == len(s.config.StandIn)
+	})
+}
+
+func (s *Server) isStale() bool { return len(s.waiting(s.latest.Load())) > 0 }
 
 // peerAddress is where the peer listens now: where it has registered, or else where the configuration says.
 func (s *Server) peerAddress() string {

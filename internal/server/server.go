@@ -36,6 +36,7 @@ import (
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/status"
+	"twinbox.dev/twinbox/internal/replication/standin"
 	"twinbox.dev/twinbox/internal/support/contention"
 	"twinbox.dev/twinbox/internal/support/logqueue"
 	"twinbox.dev/twinbox/internal/support/uptime"
@@ -81,6 +82,7 @@ type Server struct {
 	domains        quota.Domains
 	domainsInDoubt bell
 	warnings       *quota.Warnings
+	standIns       atomic.Pointer[[]*standin.Client]
 	reweighed      quota.Changes
 
 	roster       *roster.Roster              // nil in a fleet

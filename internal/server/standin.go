@@ -22,11 +22,22 @@ func (s *Server) connectStandIns() (places node.StandIns, limits replica.Limits,
 	var clients []*standin.Client
 	for _, address := range s.config.StandIn {
 		c := standin.NewClient(standin.ClientOptions{Address: address, Keys: s.pairKeys, Log: s.log})
-		clients, places.Machines = append(clients, c), append(places.Machines, lodging.Place{Name: address, Keeper: standin.Seal(c, s.pairKeys)})
+		clients, places.Machines = append(clients, c), append(places.Machines, lodging.Place{Name: address, NameNow: c.Address, Keeper: standin.Seal(c, s.pairKeys)})
 	}
+	s.standIns.Store(&clients)
+	s.moveStandIns()
 	return places, s.limits(clients), func() {
 		for _, c := range clients {
 			c.Close()
+		}
+	}
+}
+
+// moveStandIns follows the latest configuration. To the lodger that is as if a stand-in had been replaced by an empty one.
+func (s *Server) moveStandIns() {
+	if clients, addresses := s.standIns.Load(), s.latest.Load().StandIn; clients != nil && len(*clients) == len(addresses) {
+		for i, c := range *clients {
+			c.Move(addresses[i])
 		}
 	}
 }

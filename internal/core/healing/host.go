@@ -73,8 +73,14 @@ type Copy struct {
 	Bytes int64        `json:"bytes"` // of mail; for a seed, what it has so far
 	// Trouble says why the agent has not been able to do its task for the whole grace, or is "". It may page.
 	Trouble string `json:"trouble,omitempty"`
-	State   State  `json:"state"`
+	// Key and NextKey are the IDs of the pair's keys that the host has: see Rotation. Restarted is the last Wish.Restart that it has followed.
+	Key       string `json:"key,omitempty"`
+	NextKey   string `json:"next_key,omitempty"`
+	Restarted string `json:"restarted,omitempty"`
+	State     State  `json:"state"`
 
+	// Stale says that some of its settings wait for a restart.
+	Stale   bool   `json:"stale,omitempty"`
 	Version string `json:"version,omitempty"`
 	Machine uint64 `json:"machine,string,omitempty"`
 	Term    uint64 `json:"term,omitempty"`  // of the record on its disk
@@ -136,6 +142,8 @@ type Wish struct {
 	Lost bool `json:"lost,omitempty"`
 	// Upgrade has the agent restart itself and its sides, if they run another version than this, and this one is installed.
 	Upgrade string `json:"upgrade,omitempty"`
+	// Restart has it restart those that are Stale, once for each new value.
+	Restart string `json:"restart,omitempty"`
 }
 
 // Move is the operator's wish that a machine give up its seat to a new one. It is spent when the machine has.

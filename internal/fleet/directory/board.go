@@ -48,19 +48,7 @@ func (c *Client) Board(log *slog.Logger) *Board {
 func (b *Board) mirrors() []*mirror { return []*mirror{b.hosts, b.orders, b.wishes, b.public} }
 
 // Run follows the directory until ctx ends.
-func (b *Board) Run(ctx context.Context) {
-	var all sync.WaitGroup
-	for _, m := range b.mirrors() {
-		all.Go(func() { m.run(ctx) })
-		all.Go(func() {
-			_ = m.wait(ctx, func() bool { // only ctx ends it
-				ring(b.changed)
-				return false
-			})
-		})
-	}
-	all.Wait()
-}
+func (b *Board) Run(ctx context.Context) { followAll(ctx, b.changed, b.mirrors()...) }
 
 // Changed receives when View may have. It is for one reader.
 func (b *Board) Changed() <-chan struct{} { return b.changed }

@@ -5,20 +5,18 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/ops/admin"
+	"twinbox.dev/twinbox/internal/ops/runner"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const (
 	restartAfter = 10 * time.Second // long enough to try the other side alone
-	killAfter    = 15 * time.Second
 	readyTimeout = 2 * time.Minute
 	logTail      = 1000
 )
@@ -60,16 +58,10 @@ func (s *side) run(ctx context.Context, out io.Writer) (how string) {
 		return err.Error()
 	}
 	defer log.Close()
-	cmd := exec.CommandContext(ctx, thisProgram(), "serve", "--config", s.configFile(), "--until-eof", "--demo", s.controls)
-	cmd.Args[0] = os.Args[0]
-	cmd.Stdout, cmd.Stderr = log, log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is ours to pass on
-	// The server stops when this pipe closes, which it does however we die.
-	lifeline, err := cmd.StdinPipe()
+	cmd, err := runner.Child(ctx, runner.ThisProgram(), log, "serve", "--config", s.configFile(), "--demo", s.controls)
 	if err != nil {
 		return err.Error()
 	}
-	cmd.Cancel, cmd.WaitDelay = lifeline.Close, killAfter
 	if err := cmd.Start(); err != nil {
 		return err.Error()
 	}
@@ -78,15 +70,6 @@ func (s *side) run(ctx context.Context, out io.Writer) (how string) {
 	}
 	cmd.Wait()
 	return cmd.ProcessState.String()
-}
-
-// thisProgram prefers a path that still works if the program's file is replaced or removed.
-func thisProgram() string {
-	const running = "/proc/self/exe"
-	if _, err := os.Stat(running); err == nil {
-		return running
-	}
-	return os.Args[0]
 }
 
 func (s *side) waitReady(ctx context.Context) error {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,8 @@ type Options struct {
 	Dir       string
 	Admission Admission
 	Port      config.Listener
-	Metrics   config.Listener // with no address there are none
+	Metrics   config.Listener  // with no address there are none
+	Look      <-chan os.Signal // if set, has Admission asked at once
 	Log       *slog.Logger
 }
 
@@ -99,6 +101,8 @@ func (h *Host) Run(ctx context.Context) error {
 		case err := <-ended:
 			return errors.Join(fmt.Errorf("a port has failed: %w", err), h.close())
 		case <-time.After(lookEvery):
+			h.follow()
+		case <-h.o.Look:
 			h.follow()
 		}
 	}

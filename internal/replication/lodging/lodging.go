@@ -56,6 +56,15 @@ type Standing struct {
 type Place struct {
 	Name   string // for the operator
 	Keeper standin.Keeper
+	// NameNow, if set, is for a Keeper that can be moved.
+	NameNow func() string
+}
+
+func (p Place) name() string {
+	if p.NameNow != nil {
+		return p.NameNow()
+	}
+	return p.Name
 }
 
 // Options are a Lodger's parts.
@@ -114,7 +123,7 @@ func New(o Options) *Lodger {
 	for _, w := range l.writers {
 		l.readers = append(l.readers, newReader(l, w.Place, w))
 	}
-	l.readers = append(l.readers, newReader(l, Place{"the peer's folder", o.PeersFolder}, nil)) // it may have one though we have none
+	l.readers = append(l.readers, newReader(l, Place{Name: "the peer's folder", Keeper: o.PeersFolder}, nil)) // it may have one though we have none
 	return l
 }
 

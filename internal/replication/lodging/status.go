@@ -57,7 +57,7 @@ func (l *Lodger) Status() Status {
 	s.Exposed = s.OneDisk > 0 && !l.isCovered()
 	for _, w := range l.writers {
 		w.mu.Lock()
-		p := PlaceStatus{Name: w.Name, Local: w.local, SharesDevice: w.local && l.opts.SharesDevice, Bytes: w.listed.bytes, OldKey: w.listed.oldKey}
+		p := PlaceStatus{Name: w.name(), Local: w.local, SharesDevice: w.local && l.opts.SharesDevice, Bytes: w.listed.bytes, OldKey: w.listed.oldKey}
 		if w.trouble != nil {
 			p.Trouble, p.Full = w.trouble.Error(), errors.Is(w.trouble, standin.ErrFull)
 		}
@@ -74,7 +74,7 @@ func (l *Lodger) Status() Status {
 	for _, r := range l.readers {
 		r.mu.Lock()
 		if r.reading || l.followsLoss(standing) && r.heard != occasionOf(standing) {
-			s.Unheard = append(s.Unheard, r.Name)
+			s.Unheard = append(s.Unheard, r.name())
 		}
 		r.silent.addTo(&s, standing)
 		for _, f := range r.found {

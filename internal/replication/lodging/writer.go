@@ -209,7 +209,7 @@ func (w *writer) skip(why error) {
 	}
 	w.mu.Unlock()
 	if was == nil && w.l.ctx.Err() == nil {
-		w.l.log.Warn("doing without a stand-in until it has caught up", "stand_in", w.Name, "error", why)
+		w.l.log.Warn("doing without a stand-in until it has caught up", "stand_in", w.name(), "error", why)
 	}
 }
 
@@ -312,7 +312,7 @@ func (w *writer) confirm(c *chain, f *flight) bool {
 			return false
 		case isWrong && !again: // perhaps only because the append before it had failed
 		case isWrong, errors.Is(err, standin.ErrDropped), errors.Is(err, standin.ErrDamaged), errors.Is(err, standin.ErrNoStream):
-			w.l.log.Warn("a stand-in can't go on with this side's stream: beginning another", "stand_in", w.Name, "error", err)
+			w.l.log.Warn("a stand-in can't go on with this side's stream: beginning another", "stand_in", w.name(), "error", err)
 			w.restart(c, true)
 			return false
 		default:

@@ -46,7 +46,9 @@ type Client struct {
 	ended chan struct{}
 
 	mu      sync.Mutex
-	session *session // nil while there is none
+	address string
+	leave   context.CancelCauseFunc // ends the connection to it
+	session *session                // nil while there is none
 	why     error
 }
 
@@ -55,13 +57,30 @@ func NewClient(o ClientOptions) *Client {
 	if o.Dial == nil {
 		o.Dial = new(net.Dialer).DialContext
 	}
-	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler)).With("stand_in", o.Address)
-	c := &Client{o: o, id: rand.Text(), tried: make(chan struct{}), ended: make(chan struct{})}
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	c := &Client{o: o, address: o.Address, leave: func(error) {}, id: rand.Text(), tried: make(chan struct{}), ended: make(chan struct{})}
 	c.remote = c.send
 	var ctx context.Context
 	ctx, c.stop = context.WithCancelCause(context.Background())
 	go c.stayConnected(ctx)
 	return c
+}
+
+// Address is where it connects now.
+func (c *Client) Address() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.address
+}
+
+// Move has it use another service from now on. The calls that are under way fail.
+func (c *Client) Move(address string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if address != c.address {
+		c.address = address
+		c.leave(errors.New("another stand-in takes its place"))
+	}
 }
 
 // Close fails the calls that are under way.
@@ -113,19 +132,24 @@ func (c *Client) stayConnected(ctx context.Context) {
 	}
 	defer set(nil, ErrClosed)
 	for pause := leastPause; ; pause = min(2*pause, longestPause) {
-		s, err := c.connect(ctx)
+		visit, leave := context.WithCancelCause(ctx)
+		c.mu.Lock()
+		address := c.address
+		c.leave = leave
+		c.mu.Unlock()
+		s, err := c.connect(visit, address)
 		if err == nil {
 			if was := set(s, nil); was != nil {
-				c.o.Log.Info("the stand-in answers again")
+				c.o.Log.Info("the stand-in answers again", "stand_in", address)
 			}
 			pause, err = leastPause, c.tellOfKeys(s)
 			s.close(err)
 		}
-		if ctx.Err() != nil {
+		if leave(err); ctx.Err() != nil {
 			return
 		}
 		if was := set(nil, err); was == nil || errors.Is(was, ErrNotAdmitted) != errors.Is(err, ErrNotAdmitted) {
-			c.o.Log.Warn("the stand-in can't be reached", "error", err)
+			c.o.Log.Warn("the stand-in can't be reached", "stand_in", address, "error", err)
 		}
 		select {
 		case <-ctx.Done():
@@ -135,10 +159,10 @@ func (c *Client) stayConnected(ctx context.Context) {
 	}
 }
 
-func (c *Client) connect(life context.Context) (*session, error) {
+func (c *Client) connect(life context.Context, address string) (*session, error) {
 	ctx, cancel := context.WithTimeoutCause(life, handshakePatience, errors.New("it has not answered in time"))
 	defer cancel()
-	raw, err := c.o.Dial(ctx, "tcp", c.o.Address)
+	raw, err := c.o.Dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"os"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,6 +43,15 @@ func identify(fsys vfs.FS, path string) (at [2]uint64, known bool) {
 func Device(fsys vfs.FS, path string) uint64 {
 	at, _ := identify(fsys, path)
 	return at[0]
+}
+
+// Owner returns the number of the user whose a file is, or -1.
+func Owner(path string) int {
+	info, err := os.Stat(path)
+	if err != nil {
+		return -1
+	}
+	return int(info.Sys().(*syscall.Stat_t).Uid)
 }
 
 // Same reports whether two paths are known to lead to one file or folder.

@@ -5,7 +5,9 @@ package memory
 import (
 	"cmp"
 	"context"
+	"os"
 	"runtime/metrics"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,9 +27,15 @@ const (
 	measureEvery = 100 * time.Millisecond
 )
 
-// Limit returns the container's, or 0 if there is none.
+// ShareVariable is the one by which a host's agent tells each of its processes how many bytes it may take.
+const ShareVariable = "TWINBOX_MEMORY"
+
+// Limit returns the container's, or the process's share if that is less, or 0 if there is neither.
 var Limit = sync.OnceValue(func() int64 {
 	limit, _ := memlimit.FromCgroup() // one that can't be read is as good as none
+	if share, err := strconv.ParseUint(os.Getenv(ShareVariable), 10, 63); err == nil && share > 0 && (limit == 0 || share < limit) {
+		limit = share
+	}
 	return int64(limit)
 })
 

@@ -32,7 +32,14 @@ func publicKeyOf(key *ecdsa.PublicKey) PublicKey {
 	return PublicKey(base64.RawURLEncoding.EncodeToString(point))
 }
 
-func (k PublicKey) parse() (*ecdsa.PublicKey, error) {
+// ID is a short name for it.
+func (k PublicKey) ID() string {
+	sum := sha256.Sum256([]byte(k))
+	return fmt.Sprintf("%x", sum[:16])
+}
+
+// Parse fails unless it is Valid.
+func (k PublicKey) Parse() (*ecdsa.PublicKey, error) {
 	point, err := base64.RawURLEncoding.DecodeString(string(k))
 	if err != nil {
 		return nil, err
@@ -42,7 +49,7 @@ func (k PublicKey) parse() (*ecdsa.PublicKey, error) {
 
 // Valid reports whether some secret could have this key.
 func (k PublicKey) Valid() bool {
-	_, err := k.parse()
+	_, err := k.Parse()
 	return err == nil
 }
 
@@ -116,7 +123,7 @@ func KeyOf(c *x509.Certificate) PublicKey {
 // Proves reports whether the other end of a handshake, which showed a chain, holds one of some keys.
 func Proves(chain []*x509.Certificate, keys ...PublicKey) bool {
 	return slices.ContainsFunc(keys, func(k PublicKey) bool {
-		key, err := k.parse()
+		key, err := k.Parse()
 		return err == nil && Vouches(key, chain)
 	})
 }

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/fleet/authority"
+	hostagent "twinbox.dev/twinbox/internal/ops/agent"
+	"twinbox.dev/twinbox/internal/ops/seed"
+)
+
+// hostAgentCommands are those that run on the host itself.
+type hostAgentCommands struct {
+	Join hostJoinCommand `cmd:"" help:"On a machine, join a fleet with its token. Repeat it, with the agent stopped, to add a volume."`
+	Run  hostRunCommand  `cmd:"" help:"Run this machine's agent in the foreground."`
+	Side hostSideCommand `cmd:"" hidden:"" help:"Run one of this machine's copies: as a seed, and then as a side."`
+}
+
+type stateFlag struct {
+	State string `default:"/var/lib/twinbox-host" placeholder:"DIR" env:"TWINBOX_STATE" help:"The host's keys and witnesses, on another disk than its volumes (${default})."`
+}
+
+type hostJoinCommand struct {
+	stateFlag
+	TokenFile string      `required:"" placeholder:"FILE" help:"What \"twinbox fleet init\" has printed, or - for standard input."`
+	Site      string      `required:"" placeholder:"NAME" help:"Its building or zone. A pair's sides are put in two."`
+	Volume    []string    `required:"" sep:"none" placeholder:"DIR" help:"An empty folder on a disk for mail. Name each."`
+	Name      string      `placeholder:"NAME" help:"Its name in the fleet, if not the machine's."`
+	Metadata  string      `placeholder:"DIR" help:"A folder on a fast disk, for all but the messages' bodies."`
+	Address   string      `placeholder:"HOST" help:"The name or address at which others reach it, if not its name."`
+	Listen    string      `placeholder:"IP" help:"The only address to listen at."`
+	Ports     string      `placeholder:"FIRST-LAST" help:"Two, and eight for each side that it may have (7100-7293, for 24)."`
+	Memory    config.Size `placeholder:"SIZE" help:"For all its sides together, if not nine tenths of the machine's."`
+	Runner    string      `default:"systemd" enum:"systemd,children" help:"Run each side as a unit of systemd with its own user, or as children of the agent, which can read each other's keys (${default})."`
+}
+
+func (c hostJoinCommand) Run() error {
+	ctx, stop := untilSignal()
+	defer stop()
+	read := os.ReadFile
+	if c.TokenFile == "-" {
+		read = func(string) ([]byte, error) { return io.ReadAll(os.Stdin) }
+	}
+	text, err := read(c.TokenFile)
+	if err != nil {
+		return fmt.Errorf("reading the token: %w", err)
+	}
+	token, err := authority.ParseToken(string(text), time.Now())
+	if err != nil {
+		return err
+	}
+	machine, _ := os.Hostname() // Join refuses an empty name
+	h := hostagent.Host{Name: cmp.Or(c.Name, strings.ToLower(machine)), Site: c.Site, Volumes: c.Volume, Runner: c.Runner,
+		Metadata: c.Metadata, Address: c.Address, Listen: c.Listen, Memory: int64(c.Memory)}
+	if c.Ports != "" {
+		from, to, _ := strings.Cut(c.Ports, "-")
+		first, err := strconv.Atoi(from)
+		last, lastErr := strconv.Atoi(to)
+		if h.Port, h.Sides = first, hostagent.SidesIn(last-first+1); err != nil || lastErr != nil || first < 1 || h.Sides < 1 {
+			return errors.New("--ports must be a range of ten or more, such as 7100-7293")
+		}
+	}
+	if err := hostagent.Join(ctx, c.State, token, h); err != nil {
+		return err
+	}
+	next := "systemctl enable --now twinbox-host"
+	if c.Runner == hostagent.Children {
+		next = "twinbox host run --state " + c.State
+	}
+	fmt.Printf("%s has joined. Start its agent: %s\n", h.Name, next)
+	return nil
+}
+
+type hostRunCommand struct {
+	stateFlag
+	lifelineFlag
+}
+
+func (c hostRunCommand) Run() error {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // it has nothing to reload
+	log, flush := serviceLog()
+	defer flush()
+	ctx, stop := untilSignal()
+	defer stop()
+	c.atEOF(stop)
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	err = hostagent.Run(ctx, hostagent.Options{State: c.State, Program: program, Version: version(), Log: log})
+	if !errors.Is(err, hostagent.ErrUpgraded) {
+		return err
+	}
+	flush()
+	return syscall.Exec(program, os.Args, os.Environ())
+}
+
+type hostSideCommand struct {
+	lifelineFlag
+	Home        string `arg:"" help:"Its folder in the host's state."`
+	DiskWarning uint   `default:"80" env:"TWINBOX_DISK_WARNING" hidden:""`
+}
+
+// seedPatience is short, as each new try finds out where the other side now is.
+const seedPatience = 5 * time.Second
+
+func (c hostSideCommand) Run() error {
+	home := hostagent.Home(c.Home)
+	take := func(ctx context.Context, report func(seed.Progress)) error {
+		settings, err := config.Load(home.Config())
+		if err != nil {
+			return err
+		}
+		o, err := seedOptions(ctx, settings)
+		if err == nil {
+			o.Follow, o.Patience, o.Report = true, seedPatience, report
+			_, err = seed.Take(ctx, o)
+		}
+		return err
+	}
+	serve := serveCommand{configFlag: configFlag{home.Config()}, lifelineFlag: c.lifelineFlag, DiskWarning: c.DiskWarning}
+	return serve.run(func(ctx context.Context) bool {
+		home.WhileSeed(ctx, take)
+		return ctx.Err() == nil
+	})
+}

@@ -1,0 +1,132 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Settings are what a fleet of hosts keeps in its directory: keys of a server's configuration, and these for the agents.
+type Settings struct {
+	// Grace is how long a host or a side may be silent before it is replaced.
+	Grace Duration `toml:"grace"`
+	// StandInQuota is what each pair may keep on its third host.
+	StandInQuota Size `toml:"stand_in_quota"`
+	// Services names those of OptionalServices that each side gets a port for.
+	Services []string `toml:"services"`
+
+	keys table
+}
+
+type table = map[string]any
+
+// OptionalServices are the tables whose `listen` is set only on request.
+var OptionalServices = []string{"pop3", "sieve", "sasl"}
+
+// hostsKeys are set by a side's host.
+var hostsKeys = []string{"side", "pair", "data", "witness", "accounts", "host", "host_address", "stand_in", "volumes", "cold_volumes", "directory",
+	"peer.address", "peer.advertise", "peer.key_file", "admin.peer", "admin.token_file", "imap.listen_tls", "pop3.listen_tls",
+	"imap.listen", "lmtp.listen", "peer.listen", "admin.listen", "pop3.listen", "sieve.listen", "sasl.listen", "quota.listen"}
+
+const leastGrace = 2 * time.Second
+
+// ParseSettings reads the fleet's, and then any that override them.
+func ParseSettings(texts ...string) (Settings, error) {
+	s := Settings{Grace: Duration{15 * time.Minute}, StandInQuota: 20 << 30, keys: table{}}
+	for _, text := range texts {
+		var keys table
+		if err := errors.Join(toml.Unmarshal([]byte(text), &keys), toml.Unmarshal([]byte(text), &s)); err != nil {
+			return Settings{}, fmt.Errorf("the settings: %w", err)
+		}
+		overlay(s.keys, keys)
+	}
+	for _, own := range []string{"grace", "stand_in_quota", "services"} {
+		delete(s.keys, own)
+	}
+	for _, key := range hostsKeys {
+		if _, set := lookUp(s.keys, key); set {
+			return Settings{}, fmt.Errorf("the settings have %s, which each side gets from its host", key)
+		}
+	}
+	switch {
+	case s.Grace.Duration < leastGrace:
+		return Settings{}, fmt.Errorf("grace must be %v or more", leastGrace)
+	case s.StandInQuota <= 0:
+		return Settings{}, errors.New("stand_in_quota must be above 0")
+	case slices.ContainsFunc(s.Services, func(name string) bool { return !slices.Contains(OptionalServices, name) }):
+		return Settings{}, fmt.Errorf("services may have only %s", strings.Join(OptionalServices, ", "))
+	}
+	return s, nil
+}
+
+// overlay copies keys, and the tables that they are in. The decoder ignores case, so this must too.
+func overlay(onto, keys table) {
+	for _, name := range slices.Sorted(maps.Keys(keys)) {
+		value := keys[name]
+		if isOwnKey(name) {
+			name = strings.ToLower(name)
+		}
+		inner, isTable := value.(table)
+		if !isTable {
+			onto[name] = value
+			continue
+		}
+		if _, has := onto[name].(table); !has {
+			onto[name] = table{}
+		}
+		overlay(onto[name].(table), inner)
+	}
+}
+
+// isOwnKey tells the words of hostsKeys from names such as a folder's, whose case counts.
+func isOwnKey(name string) bool {
+	return slices.ContainsFunc(hostsKeys, func(key string) bool { return slices.Contains(strings.Split(key, "."), strings.ToLower(name)) })
+}
+
+func lookUp(keys table, dotted string) (value any, set bool) {
+	name, rest, inTable := strings.Cut(dotted, ".")
+	if value, set = keys[name]; !inTable {
+		return value, set
+	}
+	inner, _ := value.(table)
+	return lookUp(inner, rest)
+}
+
+// placeInFile is of no use to an operator, who has not written that file.
+var placeInFile = regexp.MustCompile(`(?m)^/(, line \d+)?: `)
+
+// Render returns a side's configuration, if that is valid. Its own keys are dotted. A list of them is added to any that the settings have.
+func (s Settings) Render(own map[string]any) ([]byte, error) {
+	keys := table{}
+	overlay(keys, s.keys)
+	for dotted, value := range own {
+		if list, isList := value.([]string); isList {
+			before, _ := lookUp(keys, dotted)
+			longer, _ := before.([]any)
+			for _, item := range list {
+				longer = append(slices.Clip(longer), item)
+			}
+			value = longer
+		}
+		names := strings.Split(dotted, ".")
+		for _, name := range slices.Backward(names) {
+			value = table{name: value}
+		}
+		overlay(keys, value.(table))
+	}
+	text, err := toml.Marshal(keys)
+	if err != nil {
+		return nil, err
+	}
+	text = append([]byte("# The host's agent writes this file. To change it, use `twinbox fleet settings`.\n"), text...)
+	if _, err = parse("/", text); err != nil {
+		return nil, errors.New(placeInFile.ReplaceAllString(err.Error(), ""))
+	}
+	return text, nil
+}

@@ -1,0 +1,146 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	etcd "go.etcd.io/etcd/client/v3"
+)
+
+// The users of a fleet's own services. Each has the role of its name.
+const (
+	RootUser   = "root"
+	RouterUser = "router"
+	ClerkUser  = "clerk"
+	HealerUser = "healer"
+	joinRole   = "join"
+)
+
+// A role is some prefixes. All but the token's go with the router's.
+type role struct {
+	name         string
+	read, change []string
+}
+
+var serviceRoles = []role{
+	{RouterUser, []string{idKey, pairKey, publicKey, placeKey}, nil},
+	{ClerkUser, nil, []string{placeKey, portionKey, moveKey, stepKey}},
+	{HealerUser, []string{hostKey, wishKey, settingsKey}, []string{orderKey}}, // and each pair's record
+	{joinRole, []string{idKey, badgeKey + hostKind}, []string{askKey + joinKind}},
+}
+
+func hostRole(host string) role {
+	return role{"host:" + host, []string{hostKey, orderKey, wishKey, settingsKey, badgeKey, rotationKey}, []string{hostKey + host + "/", askKey + hostKind + host + "/"}}
+}
+
+func pairRole(pair string) role {
+	own := pair + "/"
+	return role{"pair:" + pair, []string{portionKey + own, renamedKey}, []string{publicKey + own, witnessKey + own, removedKey + own, stepKey + own}}
+}
+
+// IsDenied reports whether etcd's roles have refused a request.
+func IsDenied(err error) bool { return errors.Is(err, rpctypes.ErrPermissionDenied) }
+
+// manage makes one call about users and roles. It takes some errors for a sign that this was done before.
+func (c *Client) manage(ctx context.Context, call func(context.Context) (any, error), done ...error) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err := call(ctx)
+	if slices.ContainsFunc(done, func(e error) bool { return errors.Is(err, e) }) {
+		return nil
+	}
+	return c.explain(err)
+}
+
+func (c *Client) permit(ctx context.Context, role, from, to string, how etcd.PermissionType) error {
+	return c.manage(ctx, func(ctx context.Context) (any, error) { return c.etcd.RoleGrantPermission(ctx, role, from, to, how) })
+}
+
+func (c *Client) addRole(ctx context.Context, r role) error {
+	err := c.manage(ctx, func(ctx context.Context) (any, error) { return c.etcd.RoleAdd(ctx, r.name) }, rpctypes.ErrRoleAlreadyExist)
+	for how, prefixes := range map[etcd.PermissionType][]string{etcd.PermissionType(etcd.PermRead): r.read, etcd.PermissionType(etcd.PermReadWrite): r.change} {
+		for _, prefix := range prefixes {
+			if err == nil {
+				err = c.permit(ctx, r.name, prefix, etcd.GetPrefixRangeEnd(prefix), how)
+			}
+		}
+	}
+	return err
+}
+
+func (c *Client) addUser(ctx context.Context, user string, roles ...string) error {
+	err := c.manage(ctx, func(ctx context.Context) (any, error) {
+		return c.etcd.UserAddWithOptions(ctx, user, "", &etcd.UserAddOptions{NoPassword: true})
+	}, rpctypes.ErrUserAlreadyExist)
+	for _, role := range roles {
+		if err == nil {
+			err = c.manage(ctx, func(ctx context.Context) (any, error) { return c.etcd.UserGrantRole(ctx, user, role) })
+		}
+	}
+	return err
+}
+
+func (c *Client) users(ctx context.Context) (names []string, _ error) {
+	err := c.manage(ctx, func(ctx context.Context) (any, error) {
+		r, err := c.etcd.UserList(ctx)
+		if err == nil {
+			names = r.Users
+		}
+		return r, err
+	})
+	return names, err
+}
+
+func (c *Client) deleteUsers(ctx context.Context, which func(user string) bool) error {
+	users, err := c.users(ctx)
+	for _, user := range users {
+		if err == nil && which(user) {
+			err = c.manage(ctx, func(ctx context.Context) (any, error) { return c.etcd.UserDelete(ctx, user) }, rpctypes.ErrUserNotFound)
+		}
+	}
+	return err
+}
+
+// Found gives a new directory its id.
+func (c *Client) Found(ctx context.Context) error { return c.found(ctx) }
+
+// Guard makes the roles and users of the fleet's services, and has etcd enforce them. It may be repeated.
+func (c *Client) Guard(ctx context.Context) error {
+	users, err := c.users(ctx)
+	if err != nil {
+		return err
+	}
+	if pairs, err := c.names(ctx, pairKey); err != nil {
+		return err
+	} else if len(pairs) > 0 && !slices.Contains(users, RootUser) {
+		return fmt.Errorf("the directory has pairs, such as %s, and no users, so roles would lock those out: first give them theirs, as docs/fleet.md says", pairs[0])
+	}
+	err = c.addUser(ctx, RootUser, RootUser)
+	for _, r := range serviceRoles {
+		if err == nil {
+			err = c.addRole(ctx, r)
+		}
+		if err == nil && r.name != joinRole {
+			err = c.addUser(ctx, r.name, r.name, RouterUser)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.manage(ctx, func(ctx context.Context) (any, error) { return c.etcd.AuthEnable(ctx) })
+}
+
+// AllowJoining makes the user of a token, and deletes those of all earlier ones. An open etcd has no users.
+func (c *Client) AllowJoining(ctx context.Context, keyID string, open bool) (user string, _ error) {
+	if user = joinRole + ":" + keyID; open {
+		return user, nil
+	}
+	if err := c.addUser(ctx, user, joinRole); err != nil {
+		return "", err
+	}
+	return user, c.deleteUsers(ctx, func(other string) bool { return other != user && strings.HasPrefix(other, joinRole+":") })
+}

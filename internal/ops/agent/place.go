@@ -1,0 +1,89 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/healing"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/storage/disk"
+)
+
+// create makes a Home, all at once. It has no mail yet.
+func (t *tender) create(ctx context.Context, view directory.View, task healing.Task) error {
+	keys, err := t.firstKeys(ctx, view, task)
+	if err != nil {
+		return err
+	}
+	t.placing.Lock()
+	defer t.placing.Unlock()
+	p, err := t.choosePlace(view)
+	if err != nil {
+		return err
+	}
+	p.Side, p.Restarted = task.Side, view.Hosts[t.host.Name].Wish.Restart
+	draft := t.home.aside()
+	if err := errors.Join(os.RemoveAll(string(draft)), os.Mkdir(string(draft), 0o700)); err != nil {
+		return err
+	}
+	if err = errors.Join(draft.writeKeys(keys...), writeJSON(draft.path(placeFile), p)); err == nil && task.Do == healing.Follow {
+		err = disk.Mark(vfs.Default, draft.path(seedingFile))
+	}
+	if err != nil {
+		return err
+	}
+	t.Log.Info("making a copy", "pair", t.pair, "side", task.Side, "volume", p.Volume, "seed", task.Do == healing.Follow)
+	t.certified, t.configured, t.probe.bytes = "", "", 0
+	t.refusal.Store(nil)
+	t.probe.restart()
+	t.wake.ring()
+	return rename(string(draft), string(t.home))
+}
+
+// newSideRoom spreads sides that are still empty over the volumes.
+const newSideRoom = 1 << 30
+
+// choosePlace takes the volume with most room, once the seeds that are on their way have arrived.
+func (t *tender) choosePlace(view directory.View) (p place, _ error) {
+	homes, err := t.state.homes()
+	if err != nil {
+		return p, err
+	}
+	taken, coming := make([]bool, t.host.Sides), map[string]int64{}
+	for _, home := range homes {
+		var other place
+		if err := readJSON(home.path(placeFile), &other); err != nil || other.Slot < 0 || other.Slot >= len(taken) {
+			continue // its tender says so
+		}
+		if taken[other.Slot] = true; home.isSeed() {
+			source := view.Pairs[home.pair()].Order.Hosts[other.Side.Peer()]
+			coming[other.Volume] += max(0, view.Hosts[source].Report.Copies[home.pair()].Bytes-home.seedsState().Bytes)
+		}
+		coming[other.Volume] += newSideRoom
+	}
+	if p.Slot, p.Metadata = slices.Index(taken, false), t.host.Metadata; p.Slot < 0 {
+		return p, fmt.Errorf("this host has all the %d copies that it joined for", len(taken))
+	}
+	var most int64
+	for _, path := range t.host.disks() {
+		if checkMounted(path, t.host.Name) != nil {
+			continue
+		} else if folder := filepath.Join(path, t.pair); exists(folder) {
+			return p, fmt.Errorf("%s is in the way", folder)
+		}
+		usage, err := vfs.Default.GetDiskUsage(path)
+		if room := int64(usage.AvailBytes) - coming[path]; err == nil && path != p.Metadata && (p.Volume == "" || room > most) {
+			p.Volume, most = path, room
+		}
+	}
+	if p.Volume == "" {
+		return p, errors.New("none of this host's volumes is there")
+	}
+	return p, nil
+}

@@ -1,0 +1,189 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"twinbox.dev/twinbox/internal/core/healing"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+const (
+	// A report in which only bytes have changed waits for a fifth of the grace, but no longer than this.
+	bytesEvery = 30 * time.Second
+	// surveyPatience is how long a volume may hang before it is reported as dead.
+	surveyPatience = 30 * time.Second
+)
+
+// A reporter tells the directory what the host has, and that it is there.
+type reporter struct {
+	*machine
+	installed *installed
+	standIn   *standIn
+	surveys   []atomic.Pointer[survey] // one for each of the host's disks
+}
+
+// A survey is one look at a volume.
+type survey struct {
+	healing.Volume
+	strays []string // the pairs that have a folder there, and no Home
+	at     time.Time
+}
+
+func (r *reporter) run(ctx context.Context) {
+	r.surveys = make([]atomic.Pointer[survey], len(r.host.disks()))
+	for i, path := range r.host.disks() {
+		r.surveys[i].Store(&survey{Volume: healing.Volume{Path: path}, at: time.Now()})
+		go r.keepSurveying(ctx, i, path) // nobody waits for a disk that hangs
+	}
+	var (
+		pulsing   sync.WaitGroup
+		stopPulse = func() {}
+		grace     time.Duration
+		again     atomic.Bool
+		sent      healing.Report
+		sentAt    time.Time
+		quiet     = rate.Sometimes{Interval: time.Minute}
+	)
+	defer pulsing.Wait()
+	failed := func(err error) { quiet.Do(func() { r.Log.Warn("can't report to the directory", "error", err) }) }
+	for r.changed.wait(ctx, lookEvery) {
+		view, current := r.current() // so it is the fleet's own directory, and its grace
+		report, whole := r.gather(ctx, view)
+		if !current || !whole {
+			continue
+		}
+		wanted := r.grace()
+		due := time.Since(sentAt) > min(bytesEvery, wanted/5) && !reflect.DeepEqual(report, sent)
+		if again.Swap(false) || due || !reflect.DeepEqual(withoutBytes(report), withoutBytes(sent)) {
+			if err := r.post.Report(ctx, report); err != nil {
+				if again.Store(true); ctx.Err() == nil {
+					failed(err)
+				}
+				continue
+			}
+			sent, sentAt = report, time.Now()
+		}
+		if grace != wanted {
+			stopPulse()
+			pulsing.Wait()
+			pulse, stop := context.WithCancel(ctx)
+			grace, stopPulse = wanted, stop
+			pulsing.Go(func() { r.post.Pulse(pulse, wanted, func() { again.Store(true); r.changed.ring() }, failed) })
+		}
+	}
+}
+
+func withoutBytes(r healing.Report) healing.Report {
+	r.Volumes, r.Copies = slices.Clone(r.Volumes), maps.Clone(r.Copies)
+	for i := range r.Volumes {
+		r.Volumes[i].Free = 0
+	}
+	for name, c := range r.Copies {
+		c.Bytes = 0
+		r.Copies[name] = c
+	}
+	return r
+}
+
+// gather is not whole until each copy that was found at the start, and each volume, has been looked at.
+func (r *reporter) gather(ctx context.Context, view directory.View) (report healing.Report, whole bool) {
+	report = healing.Report{Site: r.host.Site, Address: r.host.reach(0), Version: r.Version, Installed: r.installed.version(ctx),
+		Slots: r.host.Sides, Trouble: r.standIn.trouble(), Copies: map[string]healing.Copy{}}
+	whole = true
+	r.mu.Lock()
+	for name, t := range r.tenders {
+		if c := t.seen.Load(); c == nil {
+			whole = false
+		} else if c.State != healing.None || c.Trouble != "" {
+			report.Copies[name] = *c
+		}
+	}
+	r.mu.Unlock()
+	for i := range r.surveys {
+		s := *r.surveys[i].Load()
+		s.Dead = s.Dead || time.Since(s.at) > surveyPatience
+		if whole = whole && (s.Size > 0 || s.Dead); i < len(r.host.Volumes) {
+			report.Volumes = append(report.Volumes, s.Volume)
+		} else if s.Dead {
+			report.Trouble = "the disk for metadata, " + s.Path + ", is not there"
+		}
+		for _, pair := range s.strays {
+			report.Copies[pair] = r.stray(view.Pairs[pair], filepath.Join(s.Path, pair))
+		}
+	}
+	return report, whole
+}
+
+// stray is mail whose Home is gone, as after a new system disk. It can give no receipt, so only a person deletes it.
+func (r *reporter) stray(p healing.Pair, folder string) healing.Copy {
+	c := healing.Copy{State: healing.Dead, Trouble: folder + " has mail, but its key and its witness are gone: delete it once its pair has two copies again"}
+	if p.Order.Hosts[mailbox.B] == r.host.Name {
+		c.Side = mailbox.B
+	}
+	return c
+}
+
+func (r *reporter) keepSurveying(ctx context.Context, i int, path string) {
+	// A Home is there for all the time that its mail is.
+	isOwned := func(pair string) bool {
+		return exists(string(r.state.Home(pair))) || !exists(filepath.Join(path, pair))
+	}
+	for first := true; first || sleep.For(ctx, lookEvery); first = false {
+		s := &survey{Volume: healing.Volume{Path: path, Dead: true}}
+		if checkMounted(path, r.host.Name) == nil {
+			usage, err := vfs.Default.GetDiskUsage(path)
+			pairs, listErr := pairsIn(path)
+			s.Size, s.Free, s.strays, s.Dead = int64(usage.TotalBytes), int64(usage.AvailBytes), slices.DeleteFunc(pairs, isOwned), cmp.Or(err, listErr) != nil
+		}
+		s.at = time.Now()
+		if r.surveys[i].Store(s); first {
+			r.changed.ring()
+		}
+	}
+}
+
+// installed knows the version of a program, which it asks again when the file is replaced.
+type installed struct {
+	program string
+
+	mu    sync.Mutex
+	file  os.FileInfo
+	known string
+}
+
+func (p *installed) version(ctx context.Context) string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	file, err := os.Stat(p.program)
+	if err != nil {
+		return ""
+	}
+	if p.file == nil || !os.SameFile(file, p.file) || !file.ModTime().Equal(p.file.ModTime()) {
+		const patience = 10 * time.Second
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		out, err := exec.CommandContext(ctx, p.program, "version").Output()
+		words := strings.Fields(string(out))
+		if err != nil || len(words) < 2 {
+			return ""
+		}
+		p.file, p.known = file, words[1]
+	}
+	return p.known
+}

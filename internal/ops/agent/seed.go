@@ -1,0 +1,84 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/healing"
+	"twinbox.dev/twinbox/internal/ops/seed"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+// A seed is taken by the process that will be the side, as the side's user. It and the agent speak through two files, so either may restart.
+
+const (
+	progressFile = "progress.json"
+	// staleAfter is several times the pause between a seed's reports.
+	staleAfter = 10 * time.Second
+	markEvery  = 10 * time.Millisecond
+)
+
+func (h Home) progressPath() string { return filepath.Join(h.path(ownDir), progressFile) }
+
+// WhileSeed calls take again and again until the copy is to become a side. Its context ends then.
+func (h Home) WhileSeed(ctx context.Context, take func(ctx context.Context, report func(seed.Progress)) error) {
+	if !h.isSeed() {
+		return
+	}
+	defer os.Remove(h.progressPath())
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		defer stop()
+		for sleep.For(ctx, markEvery) && h.isSeed() {
+		}
+	}()
+	var last seed.Progress
+	report := func(p seed.Progress) {
+		if p.Error == "" && p.Copied == 0 && !p.Ready { // another try has got no further yet
+			p.Error = last.Error
+		}
+		last = p
+		text, _ := json.Marshal(p)                                        // it holds nothing that could be refused
+		if os.WriteFile(h.progressPath()+".draft", text, secret) == nil { // else the agent finds it stale
+			_ = os.Rename(h.progressPath()+".draft", h.progressPath())
+		}
+	}
+	for ctx.Err() == nil {
+		if err := take(ctx, report); err != nil && ctx.Err() == nil {
+			last.Phase, last.Ready, last.Error = seed.Retrying, false, err.Error()
+			report(last)
+			sleep.For(ctx, lookEvery)
+		}
+	}
+}
+
+// progress trusts nothing about a file that the side's user can replace.
+func (h Home) progress() (p seed.Progress, fresh bool) {
+	f, err := os.OpenFile(h.progressPath(), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return p, false
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil || !info.Mode().IsRegular() || json.NewDecoder(io.LimitReader(f, maxAnswer)).Decode(&p) != nil {
+		return seed.Progress{}, false
+	}
+	return p, time.Since(info.ModTime()).Abs() < staleAfter
+}
+
+func (h Home) seedsState() healing.Copy {
+	p, fresh := h.progress()
+	c := healing.Copy{State: healing.Seeding, Bytes: p.Total - p.Left, Trouble: p.Error}
+	if !fresh {
+		c.Trouble = "the seed is not running: see the log of twinbox@" + h.pair()
+	} else if p.Ready {
+		c.State = healing.Seeded
+	}
+	return c
+}

@@ -1,0 +1,158 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/healing"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/ops/runner"
+	"twinbox.dev/twinbox/internal/replication/standin"
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+const (
+	standInPort   = 1 // from the host's first
+	standInMemory = 1 << 30
+	pairsFile     = "pairs"
+)
+
+// standIn runs the host's, and admits the pairs whose orders name it.
+type standIn struct {
+	*machine
+	wake    bell
+	failure atomic.Pointer[string]
+	guests  map[string]guest
+	started bool
+}
+
+// A guest is a line in the file of pairs.
+type guest struct{ code, keyID string }
+
+func (k *standIn) trouble() string {
+	if why := k.failure.Load(); why != nil {
+		return *why
+	}
+	return ""
+}
+
+func (k *standIn) process() runner.Process {
+	home := k.state.path(standInDir)
+	own := filepath.Join(home, ownDir)
+	return runner.Process{Name: "_stand-in", Home: home, Folders: []string{own}, Memory: standInMemory,
+		Args: []string{"stand-in", "serve", "--dir", own, "--pairs", filepath.Join(home, pairsFile), "--listen", k.host.bind(standInPort)}}
+}
+
+func (k *standIn) run(ctx context.Context) {
+	path := filepath.Join(k.process().Home, pairsFile)
+	text, _ := os.ReadFile(path) // the pairs' hosts can say it all again
+	k.guests = parseGuests(string(text))
+	for ok := true; ok; ok = sleep.For(ctx, hurryEvery) && k.wake.wait(ctx, lookEvery) {
+		if view, current := k.current(); current {
+			k.admit(ctx, view)
+		}
+		if err := k.keep(ctx, path); err == nil {
+			k.failure.Store(nil)
+		} else if k.failure.Swap(new("its stand-in: "+err.Error())) == nil {
+			k.Log.Error("can't run the stand-in", "error", err)
+		}
+	}
+}
+
+func (k *standIn) keep(ctx context.Context, path string) error {
+	p := k.process()
+	if !k.started {
+		if err := disk.MakeDir(vfs.Default, p.Folders[0]); err != nil {
+			return err
+		}
+	}
+	var lines strings.Builder
+	for _, pair := range slices.Sorted(maps.Keys(k.guests)) {
+		fmt.Fprintf(&lines, "%s %s %v # %s\n", pair, k.guests[pair].code, k.settings.Load().StandInQuota, k.guests[pair].keyID)
+	}
+	switch changed, err := update(path, []byte(lines.String()), forSide); {
+	case err != nil:
+		return err
+	case k.started && changed:
+		return k.runner.Reload(ctx, p)
+	case k.started:
+		return nil
+	}
+	if err := k.runner.Prepare(ctx, p); err != nil {
+		return err
+	}
+	ran := filepath.Join(p.Home, "version")
+	if last, err := os.ReadFile(ran); err == nil && string(last) != k.Version {
+		if err := k.runner.Stop(ctx, p); err != nil {
+			return err
+		}
+	}
+	_, err := update(ran, []byte(k.Version), secret)
+	err = errors.Join(err, k.runner.Start(ctx, p))
+	k.started = err == nil
+	return err
+}
+
+func parseGuests(text string) map[string]guest {
+	guests := map[string]guest{}
+	for line := range strings.Lines(text) {
+		if words := strings.Fields(line); len(words) == 5 && isHostable(words[0]) && standin.Code(words[1]).Valid() {
+			guests[words[0]] = guest{words[1], words[4]}
+		}
+	}
+	return guests
+}
+
+// admit keeps a pair that has another stand-in until both its sides have all: this one may have the last copy of some change. It deletes no stream.
+func (k *standIn) admit(ctx context.Context, view directory.View) {
+	for pair, p := range view.Pairs {
+		g, known := k.guests[pair]
+		if !known && p.Order.StandIn != k.host.Name || !isHostable(pair) {
+			continue
+		}
+		var sides [2]healing.Copy
+		for side, host := range p.Order.Hosts {
+			if h := view.Hosts[host]; h.Pulse == healing.Alive {
+				sides[side] = h.Report.Copies[pair]
+			}
+		}
+		if p.Order.StandIn != k.host.Name {
+			if p.Order.StandIn != "" && sides[0].Peer == healing.Safe && sides[1].Peer == healing.Safe {
+				delete(k.guests, pair)
+			}
+			continue
+		}
+		for side, c := range sides {
+			if rekeyed := c.Key != g.keyID && sides[0].Key == sides[1].Key; c.Key != "" && (!known || rekeyed) && k.enrol(ctx, view, pair, p.Order.Hosts[side]) {
+				break
+			}
+		}
+	}
+}
+
+func (k *standIn) enrol(ctx context.Context, view directory.View, pair, from string) bool {
+	const patience = 2 * time.Second // other pairs may be waiting
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	answer, err := k.fetch(ctx, view, from, codeWord, pair)
+	if err != nil || len(answer) != 2 {
+		return false // the pair's status says that it has no stand-in
+	}
+	g, valid := parseGuests(fmt.Sprintln(pair, answer[0], "- #", answer[1]))[pair]
+	if valid {
+		k.guests[pair] = g
+		k.Log.Info("standing in for a pair", "pair", pair)
+	}
+	return valid
+}

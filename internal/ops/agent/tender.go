@@ -1,0 +1,303 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinbox.dev/twinbox/internal/core/healing"
+	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/ops/admin"
+	"twinbox.dev/twinbox/internal/ops/runner"
+	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/support/sleep"
+)
+
+const (
+	// hurryFor is how long a tender hurries after anything has changed.
+	hurryFor = 10 * time.Second
+	// watchEvery is for a copy whose pair lacks one, in the hours in which nothing changes.
+	watchEvery = 200 * time.Millisecond
+	// A failure is logged once it has lasted so long. It is reported, which pages, after that and the grace.
+	troubleAfter = 10 * time.Second
+)
+
+// A tender looks after one pair's copy. Each pass reads its Home, so a pass that broke off is no different from a crash.
+type tender struct {
+	*machine
+	pair string
+	home Home
+	wake bell
+	seen atomic.Pointer[healing.Copy] // nil before the first look
+
+	// As of this pass:
+	place place
+	keys  []string
+	copy  healing.Copy
+
+	started, stopped bool // the last that this agent has told the runner
+	certified        string
+	askedFor         directory.Holder
+	askedAt          time.Time
+	configured       string // what the configuration was last made from
+	unread           bool   // the side may not have read it since
+	probe            probe
+	retiring         atomic.Bool
+	refusal          atomic.Pointer[error] // of the last request to retire
+
+	failure              error
+	failingAt, changedAt time.Time
+	logged               bool
+}
+
+func (t *tender) run(ctx context.Context) {
+	defer t.probe.close()
+	for pause := time.Duration(0); t.wake.wait(ctx, pause); {
+		err := t.look(ctx)
+		if t.publish(); err == nil {
+			err = t.act(ctx)
+		}
+		if err == nil && t.copy.Trouble != "" {
+			err = errors.New(t.copy.Trouble)
+		}
+		if (err == nil) != (t.failure == nil) {
+			t.failingAt, t.changedAt, t.logged = time.Now(), time.Now(), false
+		}
+		switch t.failure = err; {
+		case err == nil && (t.copy.Peer == healing.Safe || t.copy.State == healing.None):
+			pause = min(lookEvery, t.grace()/10)
+		case time.Since(t.changedAt) < hurryFor:
+			pause = hurryEvery
+		case err != nil:
+			pause = lookEvery
+		default:
+			pause = watchEvery
+		}
+	}
+}
+
+// publish gives the reporter what look has found.
+func (t *tender) publish() {
+	c := t.copy
+	if c.Trouble = ""; t.failure != nil && time.Since(t.failingAt) > troubleAfter {
+		if !t.logged {
+			t.logged = true
+			t.Log.Warn("a copy has trouble", "pair", t.pair, "error", t.failure)
+		}
+		if time.Since(t.failingAt) > t.grace() {
+			c.Trouble = fmt.Sprintf("%.500s", t.failure)
+		}
+	}
+	last := t.seen.Swap(new(c))
+	if last != nil {
+		c.Bytes = last.Bytes
+	}
+	if last == nil || c != *last {
+		t.changedAt = time.Now()
+		t.changed.ring()
+	}
+}
+
+// look finds out what there is. After an error the copy is one that doesn't answer.
+func (t *tender) look(ctx context.Context) error {
+	if t.place, t.copy = (place{}), (healing.Copy{}); !exists(string(t.home)) {
+		return nil
+	}
+	keys, err := t.home.keys()
+	t.keys, err = keys, errors.Join(err, readJSON(t.home.path(placeFile), &t.place))
+	switch {
+	case t.home.isSeed():
+		t.copy = t.home.seedsState()
+	case err != nil, t.place.Wiping:
+		t.copy = t.probe.silent(t.grace())
+	default:
+		t.copy = t.probe.ask(ctx, t)
+	}
+	if t.copy.Side = t.place.Side; err != nil {
+		return err
+	}
+	t.copy.Key, t.copy.Restarted = keyID(keys[len(keys)-1]), t.place.Restarted
+	if len(keys) > 1 && t.notices.Badge(holderOf(t.pair, keys[0])) != nil {
+		t.copy.NextKey = keyID(keys[0])
+	}
+	return nil
+}
+
+func (t *tender) act(ctx context.Context) error {
+	view, current := t.current()
+	p := view.Pairs[t.pair]
+	task := p.Task(t.host.Name, t.copy)
+	switch {
+	case task.Do == healing.Wipe, t.place.Wiping:
+		return t.wipe(ctx)
+	case task.Do == healing.Rest && current && t.copy.State != healing.None:
+		t.copy.Trouble = ""
+		return t.stop(ctx)
+	case task.Do == healing.Rest:
+		return nil // a seed goes on while the directory is away
+	case t.copy.State == healing.None:
+		return t.create(ctx, view, task)
+	}
+	var trouble error // none of which keeps a side that has once run from running
+	if current {
+		trouble = errors.Join(t.certify(ctx, p.Order), t.configure(ctx, view))
+	}
+	if !exists(t.home.path(credentialFile)) || !exists(t.home.Config()) {
+		return cmp.Or(trouble, errors.New("it has yet to get its configuration and its certificate from the directory"))
+	}
+	if task.Do == healing.Start {
+		if err := disk.Unmark(vfs.Default, t.home.path(seedingFile)); err != nil {
+			return err
+		}
+		t.Log.Info("a seed becomes a side", "pair", t.pair, "side", task.Side)
+		t.probe.restart()
+		t.wake.ring()
+	} else if current && !t.copy.State.IsSeed() {
+		trouble = errors.Join(trouble, t.rotate(ctx, view), t.refresh(ctx, view.Hosts[t.host.Name].Wish))
+	}
+	if task.Do == healing.Retire {
+		trouble = errors.Join(trouble, t.retire(ctx))
+	}
+	if t.unread && t.copy.State == healing.Running { // the signal would end one that is only just starting
+		err := t.runner.Reload(ctx, t.process())
+		trouble, t.unread = errors.Join(trouble, err), err != nil
+	}
+	return errors.Join(trouble, t.start(ctx))
+}
+
+// folders returns those of its mail.
+func (t *tender) folders() (folders []string) {
+	for _, path := range t.place.disks() {
+		folders = append(folders, filepath.Join(path, t.pair))
+	}
+	return folders
+}
+
+func (t *tender) process() runner.Process {
+	return runner.Process{Name: t.pair, Args: []string{"host", "side", string(t.home)}, Home: string(t.home),
+		Folders: append(t.folders(), t.home.path(ownDir)), Memory: t.host.share()}
+}
+
+func (t *tender) checkMounted() (err error) {
+	for _, path := range t.place.disks() {
+		err = errors.Join(err, checkMounted(path, t.host.Name))
+	}
+	return err
+}
+
+// start also tries again for a side that is dead, which somebody may have stopped.
+func (t *tender) start(ctx context.Context) error {
+	if t.started && (t.copy.State != healing.Dead || time.Since(t.probe.triedAt) < startPatience) {
+		return nil
+	}
+	if err := t.checkMounted(); err != nil {
+		return err
+	}
+	p := t.process()
+	for _, folder := range p.Folders {
+		if err := disk.MakeDir(vfs.Default, folder); err != nil {
+			return err
+		}
+	}
+	if err := t.runner.Prepare(ctx, p); err != nil {
+		return err
+	}
+	if t.probe.triedAt = time.Now(); !t.started && t.copy.State != healing.Running {
+		t.probe.restart()
+	}
+	err := t.runner.Start(ctx, p)
+	t.started, t.stopped = err == nil, false
+	return err
+}
+
+// stop also ends what an earlier agent has started.
+func (t *tender) stop(ctx context.Context) error {
+	if t.stopped {
+		return nil
+	}
+	t.copy = healing.Copy{Side: t.copy.Side, Bytes: t.copy.Bytes, State: min(t.copy.State, healing.Stopped), Key: t.copy.Key, Restarted: t.copy.Restarted}
+	t.publish()
+	err := t.runner.Stop(ctx, t.process())
+	t.started, t.stopped = false, err == nil
+	return err
+}
+
+// mayRestart reports whether the pair can do without this side for a moment.
+func (t *tender) mayRestart() bool { return t.copy.Peer == healing.Safe || t.copy.Retired }
+
+// refresh restarts a side that runs an old version or configuration, if the operator has said that now is the time.
+func (t *tender) refresh(ctx context.Context, wish healing.Wish) error {
+	old := wish.Upgrade == t.Version && t.copy.Version != t.Version
+	asked := wish.Restart != "" && wish.Restart != t.place.Restarted
+	if t.copy.State != healing.Running || !old && !asked {
+		return nil
+	}
+	if old || t.copy.Stale {
+		if !t.mayRestart() && t.copy.Sound {
+			return nil
+		}
+		t.Log.Info("restarting a side", "pair", t.pair)
+		if err := t.stop(ctx); err != nil {
+			return err
+		}
+	}
+	t.place.Restarted = wish.Restart
+	return writeJSON(t.home.path(placeFile), t.place)
+}
+
+// retire asks in the background, as it takes seconds, and returns the last refusal.
+func (t *tender) retire(ctx context.Context) error {
+	if t.copy.Retired {
+		return nil
+	}
+	if t.retiring.CompareAndSwap(false, true) {
+		go func(side admin.Client) {
+			defer t.retiring.Store(false)
+			t.refusal.Store(new(side.Retire(ctx)))
+			t.wake.ring()
+			sleep.For(ctx, watchEvery)
+		}(t.probe.side)
+	}
+	if why := t.refusal.Load(); why != nil && *why != nil {
+		return fmt.Errorf("it has not retired: %w", *why)
+	}
+	return nil
+}
+
+// wipe deletes the mail first, and the witness and the key last.
+func (t *tender) wipe(ctx context.Context) error {
+	if err := t.checkMounted(); err != nil {
+		return err
+	}
+	if !t.place.Wiping {
+		t.place.Wiping = true
+		if err := writeJSON(t.home.path(placeFile), t.place); err != nil {
+			return err
+		}
+		t.Log.Info("wiping a copy", "pair", t.pair, "state", t.copy.State, "receipt", t.copy.MayWipe)
+	}
+	if err := t.stop(ctx); err != nil {
+		return err
+	}
+	for _, folder := range t.folders() {
+		if err := errors.Join(os.RemoveAll(folder), disk.SyncDir(vfs.Default, filepath.Dir(folder))); err != nil {
+			return err
+		}
+	}
+	aside := string(t.home.aside())
+	if err := errors.Join(t.runner.Remove(ctx, t.process()), os.RemoveAll(aside)); err != nil {
+		return err
+	}
+	if err := rename(string(t.home), aside); err != nil {
+		return err
+	}
+	t.wake.ring()
+	return os.RemoveAll(aside)
+}
