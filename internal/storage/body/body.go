@@ -129,6 +129,7 @@ func Open(o Options) (*Store, error) {
 	s.background.Go(func() { strays.run(ctx) })
 	s.background.Go(func() { s.space.watch(ctx) })
 	s.background.Go(func() { s.collector.run(ctx) })
+	s.background.Go(func() { s.filter.fillOnceItPays(ctx, s) })
 	return s, nil
 }
 

@@ -6,15 +6,20 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/meta"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // A filter is a Bloom filter of the ids that have had an entry in this run. Nearly every body is new, and this tells so more cheaply than
-// the index's own filters. It is only in memory, and grows by layers. A store that is too large to be read into it does without.
+// the index's own filters. It is only in memory, and grows by layers. The index is read into it once that pays.
 type filter struct {
-	complete atomic.Bool // until then it rules nothing out
+	complete atomic.Bool  // until then it rules nothing out
+	missed   atomic.Int64 // lookups that it would have spared
+	wanted   chan struct{}
+	filling  sync.Mutex
 	added    atomic.Int64
 	growing  sync.Mutex
 	layers   [filterLayers]atomic.Pointer[layer]
@@ -31,7 +36,7 @@ const (
 	filterLayers = 7
 	firstLayer   = 1 << 16
 	idsPerBlock  = 32
-	// filterIndex is the size of the largest index that is worth reading for it, but in a refill: about a million bodies.
+	// filterIndex is the size of the largest index that is worth reading for it, but in a refill or a catch-up: about a million bodies.
 	filterIndex = 128 << 20
 )
 
@@ -84,7 +89,7 @@ func (f *filter) lacks(id mailbox.ContentID) bool {
 
 // startFilter finds the filter complete if the index is empty.
 func (s *Store) startFilter() error {
-	s.filter = new(filter)
+	s.filter = &filter{wanted: make(chan struct{}, 1)}
 	return s.withView(func(v view) error {
 		s.filter.complete.Store(!v.First() && v.Error() == nil)
 		return v.Error()
@@ -98,6 +103,35 @@ func (s *Store) fillSmallFilter(ctx context.Context) error {
 		return err
 	}
 	return s.fillFilter(ctx)
+}
+
+// miss counts the lookups for a run of offered bodies.
+func (f *filter) miss(lookups int) {
+	if !f.complete.Load() {
+		f.missed.Add(int64(lookups))
+		select {
+		case f.wanted <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// fillOnceItPays waits until a catch-up's lookups have cost as much as reading the index would. So no catch-up, long or short,
+// pays more than twice what it had to. See journal/where-the-time-goes.md.
+func (f *filter) fillOnceItPays(ctx context.Context, s *Store) {
+	for !f.complete.Load() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.wanted:
+		}
+		size, err := s.db.Size(meta.Under(meta.BodyKey))
+		if err == nil && uint64(f.missed.Load())*bytesPerLookup >= size {
+			_ = s.fillFilter(ctx) // without it there are only more lookups
+			return
+		}
+		sleep.For(ctx, 50*time.Millisecond)
+	}
 }
 
 // Refill runs take, during which the peer offers all its bodies. Meanwhile it reads the index into the filter, however large that is.
@@ -116,6 +150,8 @@ func (s *Store) Refill(ctx context.Context, take func() error) error {
 
 // fillFilter adds the bodies of earlier runs.
 func (s *Store) fillFilter(ctx context.Context) error {
+	s.filter.filling.Lock()
+	defer s.filter.filling.Unlock()
 	if s.filter.complete.Load() {
 		return nil
 	}

@@ -53,3 +53,29 @@ func TestAnOfferedBodyWaitsAWhileForItsRecord(t *testing.T) {
 		}
 	})
 }
+
+// Collection fills the filter too, but waits for a catch-up to end.
+func TestACatchUpHasTheFilterFilled(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		_, _, records := neighbours(t, bodytest.Open(t, vfs.NewMem(), ""))
+		fs := vfs.NewMem()
+		s := bodytest.Open(t, fs, "")
+		earlier := s.Deliver(bodytest.Noise(1000))
+		s.Stop()
+		s = bodytest.Open(t, fs, "")
+		s.Pause()
+		time.Sleep(time.Second)
+		if s.FilterComplete() {
+			t.Fatal("the index was read before anything was offered")
+		}
+		for _, r := range records {
+			r.Vouched = true
+			body.ReleaseAll(must.Get(s.ImportRun([]body.Loaded{r}, r.Bytes, false))(t))
+		}
+		time.Sleep(time.Second)
+		if !s.FilterComplete() {
+			t.Error("each offered body is still looked up")
+		}
+		must.Succeed(t, errors.Join(s.Verify(earlier), s.Verify(records[0].ID)))
+	})
+}

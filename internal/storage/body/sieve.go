@@ -15,7 +15,7 @@ import (
 // doubts are the lists of the bodies that may be out of use, or damaged. One that has a line, was once linked or vetted, and is on none of them, is neither.
 var doubts = [...]byte{meta.SuspectKey, meta.RetainedKey, meta.LossKey}
 
-// bytesPerLookup is how much of those lists can be read in the time that it takes to look up one body.
+// bytesPerLookup is how much of those lists, or of the index, can be read in the time that it takes to look up one body.
 const bytesPerLookup = 2048
 
 // A Sieve picks the bodies that are fit to be offered. Bodies in the order of the disk lie all over the index, and a

@@ -127,6 +127,7 @@ func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, er
 	defer s.leave()
 	if records[0].Vouched {
 		s.collector.offeredAt.Store(new(time.Now()))
+		s.filter.miss(len(records))
 	}
 	pins, lengths := make([]*Pin, len(records)), make([]int, len(records))
 	for i, r := range records {
