@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -27,6 +28,10 @@ func (c accountLockCommand) setLock(lock bool) error {
 		if strings.Contains(c.Name, "*") && a.Rules.Lock && !a.Rules.ByDomain {
 			fmt.Printf("%s was locked already, and stays so until you unlock it by its name\n", a.Name)
 		}
+	}
+	if lock && errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%w\nA lock needs most of the directory's members, so don't count on the lock, and repeat this when they are back. "+
+			"Meanwhile `twinbox sessions end` works on a server, but keeps nobody from logging in again", err)
 	}
 	return err
 }

@@ -9,6 +9,9 @@ import (
 
 // keyOf returns the key under which the servers have the mail of a name.
 func (f mailFlags) keyOf(name string) (string, error) {
+	if f.recalled != nil {
+		return f.recalled.Key, nil
+	}
 	keys, err := f.keysOf([]string{name})
 	if err != nil {
 		return "", err

@@ -19,6 +19,12 @@ import (
 
 // pairNames returns those of a fleet's pairs, or one "" for a lone pair.
 func (m mailFlags) pairNames() (names []string, err error) {
+	if m.recalled != nil {
+		for _, p := range m.recalled.Pairs {
+			names = append(names, p.Name)
+		}
+		return names, nil
+	}
 	err = m.withStore(func(ctx context.Context, store accounts.Store) (err error) {
 		names, err = store.Pairs(ctx)
 		return err
@@ -109,6 +115,9 @@ func (m mailFlags) forAll(r manage.Request, visit func(manage.Line)) error {
 // places returns the names of some of a fleet's accounts, by pair. A lone pair has none.
 func (m mailFlags) places(wanted func(name, pair string) bool) (map[string][]string, error) {
 	names := map[string][]string{}
+	if m.recalled != nil { // no account can move meanwhile
+		return names, nil
+	}
 	return names, m.withStore(func(ctx context.Context, store accounts.Store) error {
 		if _, lone := store.(accounts.Side); lone { // whose files a token's holder may not be able to read
 			return nil

@@ -18,6 +18,10 @@ import (
 type mailFlags struct {
 	adminFlags
 	etcdFlags
+
+	// orRecalling sets these while the directory is away.
+	recalled *directory.Recollection
+	unasked  error
 }
 
 func (m mailFlags) accounts() accountFlags {
@@ -62,11 +66,12 @@ func (m mailFlags) withServers(f func(context.Context, finder) error) error {
 			return ownFirst(transfer.Reach(c.AdminAddresses(), server.Via, account), server.Address)
 		})
 	}
-	d, err := directory.Open(c.Directory)
+	client, err := directory.Open(c.Directory)
 	if err != nil {
 		return err
 	}
-	defer d.Close()
+	defer client.Close()
+	d := m.guide(client)
 	var channels sync.Map // by pair
 	return f(ctx, func(ctx context.Context, account, pair string) (none [2]transfer.Client, _ error) {
 		if pair == "" {
@@ -75,10 +80,11 @@ func (m mailFlags) withServers(f func(context.Context, finder) error) error {
 				return none, err
 			}
 		}
-		p, err := d.Pair(ctx, pair)
+		only, err := d.PairsOrOnly(ctx, pair)
 		if err != nil {
 			return none, err
 		}
+		p := only[0]
 		via, known := channels.Load(pair)
 		if !known {
 			keys, err := d.PublicKeys(ctx, pair)

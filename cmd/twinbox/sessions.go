@@ -37,7 +37,7 @@ func (f sessionFlags) list(end bool) (n int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	err = f.eachPair("", func(ctx context.Context, server transfer.Client) error {
+	ask := func(ctx context.Context, server transfer.Client) error {
 		all, err := f.ask(ctx, admin.Client(server), of, end)
 		for _, s := range all.Found {
 			if n++; f.JSON {
@@ -51,7 +51,8 @@ func (f sessionFlags) list(end bool) (n int, err error) {
 			err = errors.Join(err, errors.New(problem))
 		}
 		return err
-	})
+	}
+	err = f.orRecalling("", func() error { return f.eachPair("", ask) })
 	return n, err
 }
 

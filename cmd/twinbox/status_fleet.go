@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,7 +13,17 @@ import (
 	"twinbox.dev/twinbox/internal/support/trust"
 )
 
-func (c statusCommand) reportFleet() error {
+func (c *statusCommand) reportFleet() error {
+	if c.Watch { // which must notice when the directory is back
+		return c.reportPairs()
+	}
+	return c.orRecalling("", c.reportPairs)
+}
+
+func (c *statusCommand) reportPairs() error {
+	if c.unasked != nil {
+		return fmt.Errorf("the directory is away, and this server has heard of no pair since it started: `twinbox status` shows only pair %s", c.recalled.Own)
+	}
 	we, err := c.caller()
 	if err != nil && c.TokenFile != "" {
 		return err
@@ -21,7 +32,7 @@ func (c statusCommand) reportFleet() error {
 	}
 	return c.accounts().withDirectory(func(ctx context.Context, d *directory.Client) error {
 		return c.report(ctx, func() (report, status.Health) {
-			switch f, err := c.askFleet(ctx, d, we); {
+			switch f, err := c.askFleet(ctx, c.guide(d), we); {
 			case err != nil:
 				return status.Unchecked(err), status.Unknown
 			case c.Pair != "":
@@ -34,7 +45,7 @@ func (c statusCommand) reportFleet() error {
 }
 
 // askFleet asks every pair, or the one that is named.
-func (c statusCommand) askFleet(ctx context.Context, d *directory.Client, we caller) (f status.Fleet, err error) {
+func (c statusCommand) askFleet(ctx context.Context, d directory.Guide, we caller) (f status.Fleet, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*statusTimeout)
 	defer cancel()
 	pairs, err := d.PairsOrOnly(ctx, c.Pair)
@@ -67,6 +78,9 @@ func (c statusCommand) askFleet(ctx context.Context, d *directory.Client, we cal
 			return nil
 		})
 	}
-	_ = asking.Wait() // nothing more can fail
-	return status.JudgeFleet(f.Pairs), nil
+	_ = asking.Wait()                                      // nothing more can fail
+	if f = status.JudgeFleet(f.Pairs); c.recalled != nil { // the servers take longer to warn
+		f.Health = max(f.Health, status.Warning)
+	}
+	return f, nil
 }

@@ -1,0 +1,62 @@
+package fleet_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/fleet"
+	"twinbox.dev/twinbox/internal/lab/fleet/fleettest"
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/support/client"
+	"twinbox.dev/twinbox/internal/support/trust"
+)
+
+func TestCommandsOnAServerDoWhatTheyCanWithoutTheDirectory(t *testing.T) {
+	t.Parallel()
+	token, tokenFile := rand.Text(), filepath.Join(t.TempDir(), "token")
+	must.Succeed(t, os.WriteFile(tokenFile, []byte(token), 0o600))
+	f := fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: 1, Config: fmt.Sprintf("admin.operators.alice = %q", trust.KeyOfToken(token))}})
+	ann, bob, steady, restarted := pair.User(0), pair.User(1), f.Pairs[0].A, f.Pairs[1].A
+	says := func(s *pair.Server, line string, fails bool, phrases ...string) error {
+		out, err := s.Command(t.Context(), strings.Fields(strings.Replace(line, "TOKEN", "--token-file "+tokenFile, 1))...)
+		for _, phrase := range phrases {
+			if !strings.Contains(string(out), phrase) || (err != nil) != fails {
+				return fmt.Errorf("%s ends with %v, and should say %q:\n%s", line, err, phrase, out)
+			}
+		}
+		return nil
+	}
+	must.Eventually(t, func() error { return says(steady, "status --fleet TOKEN", false, "OK: 2 of 2 pairs") })
+	must.Eventually(t, func() error { return delivers(steady, bob, 451) }) // it has heard all that the directory has
+	session := must.Get(client.DialIMAP(f.Pairs[1].B.IMAP, time.Minute))(t)
+	defer session.Close()
+	must.Succeed(t, session.Login(bob, pair.Password))
+
+	f.StopDirectory()
+	restart(t, restarted)
+	var commands sync.WaitGroup // each waits for the directory first
+	expect := func(s *pair.Server, line string, fails bool, phrases ...string) {
+		commands.Go(func() {
+			if err := says(s, line, fails, phrases...); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	expect(steady, "status --fleet TOKEN", true, "The directory doesn't answer", "of 2 pairs linked")
+	expect(steady, "quota "+ann, false, ann+"  0 B")
+	expect(steady, "quota "+bob, true, "only the directory knows")
+	expect(steady, "quota --all TOKEN", false, ann+"  0 B", bob+"  0 B")
+	expect(steady, "sessions end TOKEN "+bob, false, "Ended 1 session")
+	expect(steady, "account lock "+ann, true, "don't count on the lock", "sessions end")
+	expect(restarted, "quota "+bob, false, bob+"  0 B")
+	expect(restarted, "quota --all", true, bob+"  0 B", "only pair "+fleet.PairName(1)+" was asked")
+	expect(restarted, "status --fleet", true, "UNKNOWN", "only pair "+fleet.PairName(1))
+	commands.Wait()
+}
