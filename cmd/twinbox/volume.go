@@ -8,12 +8,12 @@ import (
 )
 
 type volumeCommand struct {
-	Accept volumeAcceptCommand `cmd:"" help:"Let a server start though a volume, or its metadata, is lost or is an older copy."`
+	Accept volumeAcceptCommand `cmd:"" help:"Take what is at a path now in place of a lost volume, or of lost metadata."`
 }
 
 type volumeAcceptCommand struct {
 	configFlag
-	Path string `arg:"" type:"path" help:"The path that the server's refusal names."`
+	Path string `arg:"" type:"path" help:"The path that status, or the server's refusal, names."`
 }
 
 func (c volumeAcceptCommand) Run() error {

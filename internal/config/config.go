@@ -35,8 +35,9 @@ type Config struct {
 	StandIn Addresses `toml:"stand_in"`
 	// Volumes puts the bodies on disks of their own, whose space and bandwidth add up. It is off because one folder is simpler to run.
 	// Set it if the mail outgrows a disk, or only the metadata is to have a fast one. See journal/volumes.md.
-	Volumes   []string `toml:"volumes"`
-	CacheSize Size     `toml:"cache_size"` // of metadata; 0 follows the machine
+	Volumes     []string `toml:"volumes"`
+	VolumeGrace Duration `toml:"volume_grace"` // how long one may be missing before it is given up
+	CacheSize   Size     `toml:"cache_size"`   // of metadata; 0 follows the machine
 	// Database keeps the accounts in step with SQL or LDAP. The gain was not measured. With 5,000 accounts a side used 1.6 s of CPU in
 	// 30 s, and with 400,000, 7.0 s. It is off because a pair needs no other machine. Set it if the users are already kept in one. See
 	// journal/databases.md.
@@ -158,6 +159,7 @@ func defaults() Config {
 		StandInFolderSize:  4 << 30,
 		MaxHeldSize:        50 << 30,
 		KeepRemoved:        Duration{30 * day},
+		VolumeGrace:        Duration{15 * time.Minute},
 		ScrubInterval:      Duration{7 * day},
 		SearchIndex:        true,
 		MailLog:            true,

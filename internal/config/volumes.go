@@ -22,6 +22,7 @@ func within(dir, path string) bool {
 
 // volumes keeps each out of the data folder and the others, so that any one disk can be replaced by itself.
 func (k *checker) volumes(c *Config) {
+	k.want(c.VolumeGrace.Duration > 0, "volume_grace", "must be above 0")
 	data := filepath.Clean(c.Data)
 	for i, path := range c.Volumes {
 		around := func(dir string) bool { return dir != path && within(dir, path) }

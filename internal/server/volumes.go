@@ -48,6 +48,10 @@ func describeVolume(v *volume.Volume, earlier []*volume.Volume) string {
 		text = "data folder %s has only the metadata"
 	case isData:
 		text = "data folder %s has the metadata, and its mail moves to the volumes"
+	case v.State() == volume.Missing:
+		return fmt.Sprintf("volume %s is missing: the server goes on without it, and gives it up unless it is mounted in time", v.Path)
+	case v.State() == volume.Dead:
+		return fmt.Sprintf("volume %s is dead: take it out of `volumes`, or mount an empty disk there and run `twinbox volume accept`", v.Path)
 	case !active:
 		text = "volume %s is retiring: its mail moves to the others"
 	case v.Blank():

@@ -36,6 +36,7 @@ func partialOf(dir string) string { return filepath.Join(dir, partialDir) }
 func claimVolumes(volumes *volume.Set) (*spread, error) {
 	s := &spread{volumes: volumes}
 	volumes.ReplaceMetadata()
+	volumes.NeedAll()
 	if err := volumes.Err(); err != nil {
 		return nil, err
 	}
@@ -45,7 +46,7 @@ func claimVolumes(volumes *volume.Set) (*spread, error) {
 	if err := s.clear(); err != nil {
 		return nil, err
 	}
-	for _, v := range volumes.All {
+	for _, v := range volumes.InUse() {
 		usage, err := vfs.Default.GetDiskUsage(v.Path)
 		if err != nil {
 			return nil, err
@@ -59,7 +60,7 @@ func claimVolumes(volumes *volume.Set) (*spread, error) {
 
 // clear removes what a restore that has failed has written. None resumes, and it could keep a volume full.
 func (s *spread) clear() (err error) {
-	for _, v := range s.volumes.All {
+	for _, v := range s.volumes.InUse() {
 		err = errors.Join(err, os.RemoveAll(partialOf(v.Path)))
 	}
 	return err
@@ -71,7 +72,7 @@ func isSegment(name string) bool {
 
 // holder returns the volume that has a file of this name already, or "".
 func (s *spread) holder(name string) string {
-	for _, v := range s.volumes.All {
+	for _, v := range s.volumes.InUse() {
 		_, err := os.Stat(filepath.Join(v.Path, name))
 		if err == nil && isSegment(name) {
 			return v.Path
@@ -133,7 +134,7 @@ func (s *spread) finish() error {
 	if err := s.volumes.Stamp(s.volumes.Pair); err != nil {
 		return err
 	}
-	for _, v := range s.volumes.All[1:] {
+	for _, v := range s.volumes.InUse()[1:] {
 		share := filepath.Join(partialOf(v.Path), volume.Folder)
 		if err := os.MkdirAll(share, 0o700); err != nil {
 			return err

@@ -93,6 +93,7 @@ func seat(ctx context.Context, volumes *volume.Set, dir string, log *slog.Logger
 
 // link gives each file its place on the volume that has it. The labels come first, as mail without one is refused.
 func link(volumes *volume.Set, files *shelf) error {
+	volumes.NeedAll()
 	if err := volumes.Err(); err != nil {
 		return err
 	}

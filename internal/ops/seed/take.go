@@ -103,6 +103,7 @@ func checkUnused(volumes *volume.Set) error {
 			return fmt.Errorf("a server has used %s, so it may hold mail that is nowhere else: start that server, which catches up by itself; or move the contents aside", v.Path)
 		}
 	}
+	volumes.NeedAll()
 	return volumes.Err()
 }
 

@@ -251,7 +251,7 @@ func (p *Pair) judgeLosses(s Side) {
 			s.Side, amount.Count(s.DamagedBodies, "damaged message"), s.DamagedFor, whose)
 	case s.DamagedBodies > 0:
 		p.note(Warning, "side %s is fetching %s from its peer, in %s: check its disk", s.Side, amount.Count(s.DamagedBodies, "damaged message"), whose)
-	case s.Checking:
+	case s.Checking && !s.lacksVolume():
 		p.note(Warning, "side %s is still checking that it has all its mail", s.Side)
 	}
 }

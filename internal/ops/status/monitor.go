@@ -229,6 +229,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 	}
 	side.OnlyDeletedLeft = s.OnlyDeletedLeft && side.Current && !unproven
 	side.Unrebuilt, side.Volumes = s.Unrebuilt, s.Bodies.Volumes
+	side.RefillBytes, side.RefillStuck = s.Bodies.Refill.Bytes, s.Bodies.Refill.Stuck
 	offsite := m.node.CopyTrouble()
 	side.OffsiteBehind, side.OffsiteUpkeepFails, side.OffsiteLacksPeer = ageOf(m.node.CopiedUntil()), offsite.UpkeepFails, offsite.LacksPeer
 	side.OffsiteUnfinished, side.OffsiteDamagedUntil = m.node.AwaitsFirstCopy(), offsite.DamagedUntil

@@ -35,7 +35,9 @@ func (s Side) volumeUse(path string) string {
 	used := fmt.Sprintf("%d%% used", 100*(v.Size-v.Free)/max(v.Size, 1))
 	switch {
 	case v.State == volume.Missing:
-		return "missing"
+		return "missing for " + Seconds(v.MissingSeconds).String()
+	case v.State == volume.Dead:
+		return "dead"
 	case v.State == volume.Unwritable:
 		return amount.Size(v.Stored) + ", unwritable"
 	case v.State == volume.Retiring:
@@ -60,8 +62,25 @@ func (p *Pair) judgeVolumes(s Side) {
 		p.note(Critical, "side %s can't write to its volume %s, which may be read-only, or out of inodes or quota: see docs/runbook/volumes.md", s.Side, v.Path)
 	}
 	for _, v := range s.volumesThatAre(volume.Missing) {
-		p.note(Critical, "side %s's volume %s has gone: stop the server, and mount or replace it; see docs/runbook/volumes.md", s.Side, v.Path)
+		then := either(s.Linked, "its mail is read from the peer, and will be copied to the other volumes if it stays away", "its mail can't be read without the peer")
+		p.note(Critical, "side %s's volume %s has gone, and %s: mount it; see docs/runbook/volumes.md", s.Side, v.Path, then)
 	}
+	for _, v := range s.volumesThatAre(volume.Dead) {
+		p.note(Warning, "side %s's volume %s is dead: replace it, or take it out of `volumes`; see docs/runbook/volumes.md", s.Side, v.Path)
+	}
+	switch left := amount.Size(s.RefillBytes); {
+	case s.RefillStuck:
+		p.note(Critical, "side %s has no room for a lost volume's mail, which is on its peer's disks only: add a volume; see docs/runbook/volumes.md", s.Side)
+	case s.RefillBytes > 0 && !s.Linked:
+		p.note(Critical, "side %s lacks %s of a dead volume's mail, and waits for its peer, which has the only copy", s.Side, left)
+	case s.RefillBytes > 0:
+		p.note(Warning, "side %s is fetching a dead volume's mail, with %s to go: keep the peer's disks, which have the only copy", s.Side, left)
+	}
+}
+
+// lacksVolume reports whether some of its mail is on its peer's disks only for that reason.
+func (s Side) lacksVolume() bool {
+	return s.RefillBytes > 0 || len(s.volumesThatAre(volume.Missing)) > 0
 }
 
 func collectVolumes(s Side, to chan<- prometheus.Metric) {
@@ -70,7 +89,7 @@ func collectVolumes(s Side, to chan<- prometheus.Metric) {
 			{"volume_stored_bytes", float64(v.Stored), "Bodies on a volume, or in the data folder."},
 			{"volume_size_bytes", float64(v.Size), "The size of its file system."},
 			{"volume_free_bytes", float64(v.Free), "The free space of its file system."},
-			{"volume_takes_mail", bit(v.State == volume.Active && !v.Full), "0 if it is full, missing or retiring, or has only metadata."},
+			{"volume_takes_mail", bit(v.State == volume.Active && !v.Full), "0 if it is full, missing, dead or retiring, or has only metadata."},
 		} {
 			to <- prometheus.MustNewConstMetric(prometheus.NewDesc("twinbox_"+gauge.name, gauge.help, []string{"path"}, nil), prometheus.GaugeValue, gauge.value, v.Path)
 		}

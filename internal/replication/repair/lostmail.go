@@ -92,6 +92,11 @@ func (r *Repairer) discard(ctx context.Context, u store.User) error {
 
 // eachLost returns those of the messages that take accepts.
 func (r *Repairer) eachLost(ctx context.Context, account string, take func(body.Loss, store.User) (bool, error)) (taken LostMail, err error) {
+	if r.engine.Standing().Link == nil {
+		if err := r.opts.Bodies.ListUnrefilled(ctx); err != nil {
+			return taken, err
+		}
+	}
 	err = r.opts.Bodies.Losses(ctx, func(page []body.Loss) error {
 		for _, loss := range page {
 			for _, u := range store.Users(loss.Owners) {

@@ -70,6 +70,11 @@ func New(o Options) *Repairer {
 func (r *Repairer) Start() {
 	_, _ = r.Review(r.ctx) // watchLosses will meet the error again
 	r.engine.Go(r.watchLosses)
+	if len(r.opts.Bodies.Stats().Volumes) > 0 || !r.opts.Bodies.Complete() {
+		r.engine.Go(r.giveUpVolumes)
+		r.engine.Go(r.refillVolumes)
+		r.engine.Go(r.reclaimVolumes)
+	}
 	for _, kind := range []store.ScrubKind{store.BackgroundScrub, store.VerifyScrub} {
 		r.scrubs.publish(kind, r.savedScrub(kind), false)
 	}
@@ -82,7 +87,7 @@ func (r *Repairer) Report(_ replica.Standing, s replica.Status) (_ replica.Statu
 	s.Losses, s.RepairedBodies = sum.LossSummary, r.losses.repaired.Load()
 	s.Exposure.Damaged, s.Exposure.DamagedSince = sum.Damaged, sum.damagedSince
 	s.Checking = s.Bodies.Unchecked || s.Bodies.LossVersion > sum.version
-	if sum.Damaged > 0 {
+	if sum.Damaged > 0 || !r.opts.Bodies.Complete() {
 		owed |= replica.OwesMail
 	}
 	if s.Checking {

@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -100,6 +102,9 @@ func (r *Repairer) scrub() {
 		case r.ctx.Err() != nil:
 			_ = r.store.SaveScrub(pass.kind, pass.at) // closing the store syncs it
 			return
+		case errors.Is(err, body.ErrAway):
+			at, pause = pass.at, min(time.Minute, interval/16)
+			continue
 		case err != nil || found.LostBodies+found.UnrepairedBodies > 0:
 			r.log.Error("the scrub found trouble", "findings", found, "error", err)
 		default:

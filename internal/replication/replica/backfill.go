@@ -59,14 +59,10 @@ func (b *backfill) finish(ctx context.Context, wantsAll bool) error {
 func (b *backfill) run(beingRebuilt bool) error {
 	b.bytes.Store(b.r.store.Queue().Bytes)
 	b.awaitSturdy()
-	sieve, err := b.r.opts.Bodies.Sieve()
+	o, err := b.newOffering(b.ctx)
 	if err != nil {
 		return err
 	}
-	o := &offering{link: b.link, sieve: sieve, sharing: 1, mu: waits.NewLock()}
-	o.group, o.ctx = errgroup.WithContext(b.ctx)
-	o.group.SetLimit(bodysync.MaxOffers)
-	o.room = semaphore.NewWeighted(offerBytes * min(minOffers+int64(b.roundTrip/timePerOffer), maxOffers))
 	// 1.2.0 copies bins so slowly that it would collect their bodies first.
 	err = o.offerUnsent(!beingRebuilt && b.HasDownloads())
 	if err == nil && !beingRebuilt && b.allIsWanted(o.ctx) {
@@ -76,6 +72,15 @@ func (b *backfill) run(beingRebuilt bool) error {
 		close(b.over)
 	}
 	return err
+}
+
+func (b *backfill) newOffering(ctx context.Context) (*offering, error) {
+	sieve, err := b.r.opts.Bodies.Sieve()
+	o := &offering{link: b.link, sieve: sieve, sharing: 1, mu: waits.NewLock()}
+	o.group, o.ctx = errgroup.WithContext(ctx)
+	o.group.SetLimit(bodysync.MaxOffers)
+	o.room = semaphore.NewWeighted(offerBytes * min(minOffers+int64(b.roundTrip/timePerOffer), maxOffers))
+	return o, err
 }
 
 func (b *backfill) allIsWanted(ctx context.Context) bool {

@@ -138,7 +138,7 @@ func (r *Replica) Read(ctx context.Context, id mailbox.ContentID) (backend.Reade
 func (r *Replica) read(id mailbox.ContentID, obtain func() error) (backend.Reader, error) {
 	b := &readThrough{r: r, obtain: obtain, id: id}
 	opened, err := r.opts.Bodies.Read(id)
-	if body.Absent(err) {
+	if body.Absent(err) || errors.Is(err, body.ErrAway) {
 		opened, err = b.pull(err)
 	}
 	if err != nil {
@@ -158,7 +158,7 @@ type readThrough struct {
 
 func (b *readThrough) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := b.opened.ReadAt(p, offset)
-	if !body.Absent(err) {
+	if !body.Absent(err) && !errors.Is(err, body.ErrAway) {
 		return n, err
 	}
 	repaired, err := b.pull(err)
@@ -172,15 +172,22 @@ func (b *readThrough) ReadAt(p []byte, offset int64) (int, error) {
 
 func (b *readThrough) Close() error { return b.opened.Close() }
 
+// pull keeps no copy of a body whose volume may only be away, and never takes its UID.
 func (b *readThrough) pull(cause error) (backend.Reader, error) {
-	err := b.obtain()
-	if l := b.r.state.Load().link; l != nil && errors.Is(err, backend.ErrDiskFull) {
+	err := cause
+	if !errors.Is(cause, body.ErrAway) {
+		err = b.obtain()
+	}
+	var opened backend.Reader
+	if err == nil {
+		if opened, err = b.r.opts.Bodies.Read(b.id); !errors.Is(err, body.ErrAway) {
+			return opened, err
+		}
+	}
+	if l := b.r.state.Load().link; l != nil && (errors.Is(err, backend.ErrDiskFull) || errors.Is(err, body.ErrAway)) {
 		return &remoteBody{link: l, id: b.id}, nil
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%w (%w, and %w)", backend.ErrUnavailable, cause, err)
-	}
-	return b.r.opts.Bodies.Read(b.id)
+	return nil, fmt.Errorf("%w (%w, and %w)", backend.ErrUnavailable, cause, err)
 }
 
 var errPeerLacks = errors.New("the peer has no sound copy either")

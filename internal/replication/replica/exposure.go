@@ -3,13 +3,10 @@ package replica
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
-	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
-	"twinbox.dev/twinbox/internal/storage/volume"
 )
 
 // Exposure is the mail that may be on one disk only, though it is in no backlog.
@@ -28,9 +25,6 @@ type Exposure struct {
 func (s *Status) judge(owed Debt) {
 	s.Current = s.Current && owed&OwesRecords == 0
 	s.CaughtUp = s.CaughtUp && owed&(OwesRecords|OwesBacklog) == 0
-	if slices.ContainsFunc(s.Bodies.Volumes, func(v body.VolumeStats) bool { return v.State == volume.Missing }) {
-		owed |= OwesCheck
-	}
 	s.crossed = s.CaughtUp && owed&^OwesCheck == 0
 	s.Safe, s.OnlyDeletedLeft = s.CaughtUp && owed == 0, s.CaughtUp && owed == OwesDeleted
 }
@@ -56,12 +50,15 @@ func (r Inside) AwaitBothDisks(began Standing) error {
 	if !began.Safe {
 		return ErrApart
 	}
+	if !r.opts.Bodies.Complete() {
+		return errLacksVolume
+	}
 	ctx, cancel := context.WithTimeout(began.Link.l.ctx, HandOverPatience)
 	defer cancel()
 	if _, err := r.crew.Losses.Review(ctx); err != nil {
 		return err
 	}
-	if _, err := began.Link.l.Calls.Call(ctx, []byte{callRepair}); err != nil { // for the lost bodies that the visitor has brought
+	if _, err := began.Link.l.Calls.Call(ctx, []byte{callRepair, 1}); err != nil { // for the lost bodies that the visitor has brought
 		return err
 	}
 	return r.awaitBacklog(ctx, func(l *ledger.Ledger, own uint64) bool {

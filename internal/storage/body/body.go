@@ -35,6 +35,8 @@ var (
 	ErrDamaged = segment.ErrDamaged
 	// ErrMissing means that there is no copy here.
 	ErrMissing = errors.New("the message has no stored copy")
+	// ErrAway means that the copy here may be on a volume that is missing. It is not Absent.
+	ErrAway = segment.ErrAway
 	// ErrLarge is Load's answer for a record that is not small.
 	ErrLarge = errors.New("the message is too large to hold in memory")
 
@@ -54,7 +56,7 @@ type Options struct {
 	FS  vfs.FS
 	Dir string
 	Index
-	// Volumes begins with Dir.
+	// Volumes begins with Dir. If it has been surveyed, FS should be its Gated one.
 	Volumes *volume.Set
 	// Budget bounds the bytes of all segments; 0 leaves that to the disk.
 	Budget int64
@@ -93,7 +95,12 @@ type Store struct {
 	background sync.WaitGroup
 	damaged    atomic.Int64
 	losses     losses
-	summaries  summaryCache
+	unrefilled atomic.Int64 // about how many bytes; see refill.go
+	counted    atomic.Bool  // since the last volume died
+	// stranded says that some bodies are only in the ring, and settling that a volume is back whose files lack those.
+	stranded, settling atomic.Bool
+	relistedAt         atomic.Pointer[time.Time] // when one last came back
+	summaries          summaryCache
 }
 
 // Open opens or creates a store. Its cost does not depend on the number of bodies.
@@ -101,7 +108,11 @@ func Open(o Options) (*Store, error) {
 	if o.Volumes == nil {
 		o.Volumes = volume.Only(o.FS, o.Dir)
 	}
-	segments, err := segment.Open(o.FS, o.Dir, o.Fail, o.Volumes.Dirs()[1:]...)
+	var folders []segment.Folder
+	for _, v := range o.Volumes.All {
+		folders = append(folders, segment.Folder{Path: v.Dir, Gate: v.Gate(), Detached: !v.State().InUse()})
+	}
+	segments, err := segment.OpenFolders(o.FS, folders, o.Fail)
 	if err != nil {
 		return nil, fmt.Errorf("opening the message bodies: %w", err)
 	}
@@ -127,7 +138,7 @@ func Open(o Options) (*Store, error) {
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())
 	s.background.Go(func() { strays.run(ctx) })
-	s.background.Go(func() { s.space.watch(ctx) })
+	s.background.Go(func() { s.space.watch(ctx, s.reviewVolumes) })
 	s.background.Go(func() { s.collector.run(ctx) })
 	s.background.Go(func() { s.filter.fillOnceItPays(ctx, s) })
 	return s, nil
@@ -189,6 +200,7 @@ type Stats struct {
 	Rewritten int64   // bytes that it copied to do so
 	Damaged   int64   // copies that a read found damaged
 	Volumes   []VolumeStats
+	Refill    RefillStats
 
 	Unchecked   bool  // CheckFiles has work to do
 	LossVersion int64 // rises whenever the list of losses gets worse
@@ -204,8 +216,9 @@ func (s *Store) Stats() Stats {
 		Rewritten: s.collector.rewritten.Load(),
 		Damaged:   s.damaged.Load(),
 		Volumes:   s.space.volumeStats(),
+		Refill:    s.refillStats(),
 
-		Unchecked:   s.losses.unchecked.Load(), // first, as it ends only after the version has risen
+		Unchecked:   s.losses.unchecked.Load() || !s.Complete(), // first, as it ends only after the version has risen
 		LossVersion: s.losses.version.Load(),
 	}
 }

@@ -158,6 +158,9 @@ func (c *collector) passUnlessPaused(ctx context.Context) error {
 }
 
 func (c *collector) pass(ctx context.Context) error {
+	if recordsLost, err := c.unlistedDue(); err != nil || recordsLost && c.away() { // its files would come back unmarked
+		return cmp.Or(err, ErrAway)
+	}
 	if c.earlier != nil {
 		if err := c.fillSmallFilter(ctx); err != nil {
 			return err

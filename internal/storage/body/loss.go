@@ -232,7 +232,7 @@ func (s *Store) retestDamaged(lines []line) error {
 		if !it.damaged {
 			continue
 		}
-		if err := s.Verify(it.id); err != nil && !Absent(err) {
+		if err := s.Verify(it.id); err != nil && !Absent(err) && !errors.Is(err, ErrAway) {
 			return err
 		}
 	}
@@ -241,10 +241,17 @@ func (s *Store) retestDamaged(lines []line) error {
 
 func (s *Store) listMissing(ctx context.Context) error {
 	if s.segments.DropMissing() {
+		s.space.volumes.Check()
 		s.losses.unchecked.Store(true)
 	}
-	if !s.losses.unchecked.Load() {
+	if !s.losses.unchecked.Load() || s.away() {
 		return nil
+	}
+	if s.refills() { // it stays unchecked until that has ended
+		if s.counted.Swap(true) {
+			return nil
+		}
+		return s.countUnrefilled(ctx)
 	}
 	last, err := s.lastLines()
 	if err == nil {
@@ -253,6 +260,8 @@ func (s *Store) listMissing(ctx context.Context) error {
 	for _, l := range last {
 		if err != nil || s.segments.Has(l.Location) {
 			continue
+		} else if !s.Complete() {
+			return nil
 		}
 		s.segments.Await(l.Location)
 		bodies := 0
@@ -271,7 +280,7 @@ func (s *Store) listMissing(ctx context.Context) error {
 			s.log.Error("a file of stored mail is missing or cut short; its messages will be fetched from the peer, but check the disk", "file", l.Segment.String(), "bodies", bodies)
 		}
 	}
-	s.losses.unchecked.Store(err != nil)
+	s.losses.unchecked.Store(err != nil || !s.Complete())
 	return err
 }
 

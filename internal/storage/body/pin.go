@@ -1,6 +1,7 @@
 package body
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,7 +59,7 @@ func (s *Store) pin(id mailbox.ContentID, size int64) *Pin {
 	return &Pin{store: s, id: id, size: size, state: state}
 }
 
-// Pin pins a body, if it is here and not known to be damaged. It is durable once the database next syncs.
+// Pin pins a body, if it is here or may only be away, and is not known to be damaged. It is durable once the database next syncs.
 func (s *Store) Pin(id mailbox.ContentID) (*Pin, bool) {
 	pin := s.PinAll([]mailbox.ContentID{id})[0]
 	return pin, pin != nil
@@ -108,7 +109,7 @@ func (s *Store) check(pin *Pin, value []byte) bool {
 		e, err = s.locate(pin.id) // it has moved, or is lost
 	}
 	pin.size = e.size
-	return err == nil && !e.damaged
+	return (err == nil || errors.Is(err, ErrAway)) && !e.damaged
 }
 
 // Content returns the body's id.

@@ -33,10 +33,11 @@ func (s *Store) follow(id mailbox.ContentID, use func(entry) error) (entry, erro
 		if err != nil {
 			return e, err
 		}
-		if e.Location == last.Location {
-			s.judge(id, e, ErrDamaged) // it has not moved: the segment is lost, or away
-			s.losses.missed.Store(e.Segment, nil)
-			return e, ErrMissing
+		if e.Location == last.Location { // it has not moved
+			return e, s.miss(id, e)
+		}
+		if s.settling.Load() {
+			return e, ErrAway
 		}
 		if err := use(e); !errors.Is(err, fs.ErrNotExist) {
 			return e, err
@@ -92,7 +93,7 @@ func (s *Store) openRecord(id mailbox.ContentID) (*Record, error) {
 	var file vfs.File
 	e, err := s.follow(id, func(e entry) (err error) {
 		file, err = s.segments.Read(e.Segment)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !passing(err) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrAway) && !passing(err) {
 			err = fmt.Errorf("%w: %w", ErrDamaged, err)
 			s.judge(id, e, err)
 		}

@@ -43,11 +43,11 @@ func (r retained) has(id mailbox.ContentID) (bool, error) {
 }
 
 // Excess returns by how many bytes the store is over three quarters full. It is 0 while no space would be given back,
-// and while a volume is missing: its room may be back in a moment, and what has given way won't.
+// and while a volume is missing or being refilled: its room may be back in a moment, and what has given way won't.
 func (s *Store) Excess() int64 {
 	s.collector.mu.Lock()
 	defer s.collector.mu.Unlock()
-	if s.collector.forbidden() || s.space.anyVolume(volume.Missing) || !s.space.anyVolume(volume.Active) {
+	if s.collector.forbidden() || !s.Complete() || !s.space.anyVolume(volume.Active) {
 		return 0
 	}
 	if s.space.anyVolume(volume.Unwritable) && time.Since(*s.space.writable.Load()) < unwritablePatience {

@@ -36,8 +36,9 @@ func (s *Store) Scour(ctx context.Context) error {
 
 // scour ends a pass that began after the call of Scour.
 func (c *collector) scour(ctx context.Context, this *scouring) error {
+	away := c.away() // it may be back with what was erased; a dead one is emptied if it returns
 	all, err := c.survey(ctx)
-	if err != nil {
+	if err != nil || away || c.away() {
 		return err
 	}
 	if this.segments == nil {
@@ -58,8 +59,10 @@ func (c *collector) scour(ctx context.Context, this *scouring) error {
 		if err := c.evacuate(ctx, []usage{u}); err != nil {
 			return err
 		}
-		delete(this.segments, u.segment)
+		if !c.away() {
+			delete(this.segments, u.segment)
+		}
 	}
-	this.done.Store(done)
+	this.done.Store(done && !c.away())
 	return nil
 }

@@ -42,6 +42,7 @@ type space struct {
 	segments *segment.Dir
 	volumes  *volume.Set
 	mounts   []mount
+	tending  chan struct{} // holds a value while a volume's segments are brought into line with its state
 	db       *meta.DB
 	log      *slog.Logger
 
@@ -76,7 +77,7 @@ func (m *measurement) base() int64 { return min(m.reserve, baseReserve) }
 func (m *measurement) nearlyGone() bool { return m.free < m.base()/4 }
 
 func newSpace(o Options, segments *segment.Dir) *space {
-	s := &space{fs: o.FS, dir: o.Dir, budget: o.Budget, segments: segments, db: o.DB, log: o.Log, ballast: -1}
+	s := &space{fs: o.FS, dir: o.Dir, budget: o.Budget, segments: segments, db: o.DB, log: o.Log, ballast: -1, tending: make(chan struct{}, 1)}
 	s.volumes, s.mounts = o.Volumes, mountsOf(o.FS, o.Volumes, segments)
 	s.writable.Store(new(time.Now()))
 	s.weighMetadata()
@@ -84,15 +85,9 @@ func newSpace(o Options, segments *segment.Dir) *space {
 	return s
 }
 
-func (s *space) watch(ctx context.Context) {
+func (s *space) watch(ctx context.Context, reviewVolumes func()) {
 	for pause := watchEvery; sleep.For(ctx, pause); {
-		for _, v := range s.mounts {
-			hasRoom := func() bool {
-				c := s.capacityOf(v.Dir)
-				return c.total > 0 && c.room() > 0
-			}
-			s.volumes.Review(v.Volume, v.segments.Empty(), hasRoom, s.log)
-		}
+		reviewVolumes()
 		if !s.anyVolume(volume.Unwritable) {
 			s.writable.Store(new(time.Now()))
 		}
@@ -235,8 +230,9 @@ func (s *space) overdraft() int64 {
 }
 
 // low reports whether the store is full or soon will be.
-func (s *space) low() bool {
-	m := s.current()
+func (s *space) low() bool { return s.lowAt(s.current()) }
+
+func (s *space) lowAt(m *measurement) bool {
 	return s.free(m) < 2*m.bodies.reserve || m.free < m.reserve || s.budget > 0 && s.segments.Bytes() > s.budget-s.budget/8
 }
 

@@ -2,17 +2,18 @@ package body
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/storage/volume"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // A rescuer finds a new place for the bodies that are durable only in the ring, as their segments can't be written. See segment.Stray.
 type rescuer struct {
-	store  *Store
-	warned bool
+	store *Store
 }
 
 func (r *rescuer) run(ctx context.Context) {
@@ -22,11 +23,16 @@ func (r *rescuer) run(ctx context.Context) {
 }
 
 func (r *rescuer) rescue() {
-	err := r.store.segments.Rescue(r.adopt)
-	if err != nil && !r.warned {
+	s := r.store
+	back := s.settling.Load() && !s.space.anyVolume(volume.Missing)
+	if back {
+		s.space.measure() // or it would still be shut
+		defer s.settling.Store(false)
+	}
+	err := s.segments.Rescue(r.adopt)
+	if !s.stranded.Swap(err != nil) && err != nil {
 		r.store.log.Warn("some new mail can't be written to any volume yet; it is safe beside the metadata", "err", err)
 	}
-	r.warned = err != nil
 }
 
 func (r *rescuer) adopt(strays []segment.Stray) error {
@@ -66,7 +72,7 @@ func (r *rescuer) check(lines []line) error {
 	}
 	defer r.store.leave()
 	for _, l := range lines {
-		if err := r.store.inspect(l.id, (*segment.Reader).Check); err != nil && !Absent(err) {
+		if err := r.store.inspect(l.id, (*segment.Reader).Check); err != nil && !Absent(err) && !errors.Is(err, ErrAway) {
 			return err
 		}
 	}

@@ -16,7 +16,6 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
-	"twinbox.dev/twinbox/internal/storage/volume"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -32,10 +31,7 @@ const UnlistedDir = "unlisted"
 // savedOwner lets go of an unlisted body that has been saved, or is beyond that.
 const savedOwner = "saved"
 
-var (
-	errCrowded    = errors.New("its disk would be over 75% full")
-	errVolumeAway = errors.New("a volume is missing")
-)
+var errCrowded = errors.New("its disk would be over 75% full")
 
 func unlistedKey(id segment.ID) []byte {
 	return binary.BigEndian.AppendUint64([]byte{meta.UnlistedKey}, uint64(id))
@@ -87,8 +83,8 @@ func (c *collector) saveUnlisted(ctx context.Context) {
 }
 
 func (c *collector) saveUnlistedIn(ctx context.Context, id segment.ID, dir string) error {
-	if c.space.anyVolume(volume.Missing) {
-		return errVolumeAway
+	if c.away() {
+		return ErrAway
 	}
 	var unlisted []item
 	err := c.eachLines(ctx, segment.Location{Segment: id}, func(lines []line) error {

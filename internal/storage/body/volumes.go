@@ -30,7 +30,10 @@ type mount struct {
 func mountsOf(fs vfs.FS, volumes *volume.Set, segments *segment.Dir) (mounts []mount) {
 	home := disk.Device(fs, volumes.Data)
 	for i, v := range volumes.All {
-		device := disk.Device(fs, v.Dir)
+		var device uint64
+		if v.State().InUse() {
+			device = disk.Device(fs, v.Dir)
+		}
 		mounts = append(mounts, mount{v, segments.Volumes()[i], device, device == home && (i == 0 || home != 0)})
 	}
 	return mounts
@@ -57,7 +60,9 @@ func (c capacity) used() float64 {
 
 func (s *space) capacityOf(dir string) capacity {
 	usage, err := s.fs.GetDiskUsage(dir)
-	if err != nil { // a file system that can't tell still refuses a write when it is full
+	if errors.Is(err, ErrAway) {
+		return capacity{}
+	} else if err != nil { // a file system that can't tell still refuses a write when it is full
 		return capacity{free: math.MaxInt64 / 2 / int64(len(s.mounts))}
 	}
 	return capacity{int64(usage.UsedBytes + usage.AvailBytes), int64(usage.AvailBytes), reserveFor(int64(usage.TotalBytes), s.metadata.Load())}
@@ -68,7 +73,10 @@ func (s *space) measureVolumes(m *measurement) {
 	spread := slices.ContainsFunc(s.mounts, func(v mount) bool { return !v.home && v.State() == volume.Active })
 	counted := map[uint64]bool{}
 	for _, v := range s.mounts {
-		c := s.capacityOf(v.Dir)
+		var c capacity
+		if v.State().InUse() || v.Volume == s.volumes.All[0] {
+			c = s.capacityOf(v.Dir)
+		}
 		switch {
 		case !v.home:
 			c.reserve = min(c.reserve, baseReserve)
@@ -102,6 +110,8 @@ type VolumeStats struct {
 	Size   int64        `json:"size_bytes"` // of its file system; 0 if there is no telling
 	Free   int64        `json:"free_bytes"`
 	Full   bool         `json:"full"`
+	// MissingSeconds is how long it has been missing while the server ran.
+	MissingSeconds int64 `json:"missing_seconds,omitempty"`
 }
 
 // volumeStats goes by the last measurement. It returns nothing if all is in the data folder, and that takes mail.
@@ -111,7 +121,11 @@ func (s *space) volumeStats() (all []VolumeStats) {
 	}
 	for i, c := range s.last.Load().volumes {
 		v := s.mounts[i]
-		all = append(all, VolumeStats{v.Path, v.State(), i == 0, v.segments.Bytes(), c.total, min(c.free, c.total), c.room() <= 0})
+		if v.State() == volume.Dead && !v.Listed() {
+			continue
+		}
+		all = append(all, VolumeStats{Path: v.Path, State: v.State(), Data: i == 0, Stored: v.segments.Bytes(), Size: c.total, Free: min(c.free, c.total),
+			Full: c.room() <= 0 && v.State().InUse(), MissingSeconds: int64(v.MissingFor() / time.Second)})
 	}
 	return all
 }
@@ -121,14 +135,12 @@ func (s *space) stateOf(id segment.ID) volume.State {
 	return s.mounts[slices.Index(s.segments.Volumes(), s.segments.VolumeOf(id))].State()
 }
 
-func (s *space) anyVolume(state volume.State) bool {
-	return slices.ContainsFunc(s.mounts, func(v mount) bool { return v.State() == state })
-}
+func (s *space) anyVolume(state volume.State) bool { return s.volumes.Any(state) }
 
 // canEmpty reports whether collection may take a segment on. To copy from a file that then stays would only use up room.
 func (s *space) canEmpty(u usage) bool {
 	switch s.stateOf(u.segment) {
-	case volume.Missing:
+	case volume.Missing, volume.Dead:
 		return false
 	case volume.Unwritable: // if that is for want of inodes or quota, a removal is the cure
 		return u.live == 0

@@ -22,6 +22,27 @@ func ReadFile(fsys vfs.FS, path string) ([]byte, error) {
 	return io.ReadAll(Insistent{File: f})
 }
 
+// ReadUncached is ReadFile for a short one, from the disk itself if the file system allows it.
+func ReadUncached(fsys vfs.FS, path string) ([]byte, error) {
+	f, err := fsys.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	BypassCache(f)
+	aligned, _ := Pages(info.Size())
+	if n, err := f.ReadAt(aligned, 0); int64(n) < info.Size() {
+		return nil, err
+	}
+	return aligned[:info.Size()], nil
+}
+
 // WriteFile makes a file's bytes durable, but not its name.
 func WriteFile(fsys vfs.FS, name, text string) error {
 	f, err := fsys.Create(name, vfs.WriteCategoryUnspecified)

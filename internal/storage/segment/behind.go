@@ -148,9 +148,9 @@ func (b *behind) makeRoom(size int64) error {
 	v, limit := s.volume.Load(), b.dir.Limit()
 	defer v.calls.End(v.calls.Begin())
 	more := max(lacking, min(lacking+limit/4, limit-length))
-	err := extend(s.file, length, more)
+	err := v.extend(s.file, length, more)
 	if disk.NoSpace(err) {
-		more, err = lacking, extend(s.file, length, lacking)
+		more, err = lacking, v.extend(s.file, length, lacking)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -220,7 +220,7 @@ func (b *behind) flushOne(s *segment) error {
 	if err != nil {
 		err = fmt.Errorf("writing %s: %w", s.name, err)
 	}
-	if !u.unsynced && err != nil { // otherwise WriteOut has left records in the file, which Rescue knows nothing of
+	if len(u.unsynced.starts) == 0 && err != nil { // otherwise WriteOut has left records in the file, which Rescue knows nothing of
 		return err
 	}
 	return cmp.Or(b.syncOne(s, u), err)
@@ -228,12 +228,13 @@ func (b *behind) flushOne(s *segment) error {
 
 func (b *behind) syncOne(s *segment, u *unwritten) error {
 	d := b.dir
-	u.unsynced = false
-	if err := d.synced(s.file.SyncData(), s.name); err != nil || u.folder == nil {
-		return err
+	err := d.synced(s.file.SyncData(), s.name)
+	if err == nil && u.folder != nil {
+		err = d.synced(u.folder.Sync(), d.fs.PathDir(s.name))
+		u.closeFolder()
 	}
-	defer u.closeFolder()
-	return d.synced(u.folder.Sync(), d.fs.PathDir(s.name))
+	u.endSync(err)
+	return err
 }
 
 func (u *unwritten) closeFolder() {

@@ -9,6 +9,7 @@ package segment
 import (
 	"bytes"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -90,9 +91,26 @@ type segment struct {
 
 // Open opens or creates a folder of segments, and any others that are named, as one. It calls fail if a sync ever fails, and writes nothing after that.
 func Open(fs vfs.FS, path string, fail func(error), others ...string) (*Dir, error) {
-	d := &Dir{fs: fs, fail: fail, Throttle: newThrottle(1 + len(others)), segments: map[ID]*segment{}, unsealed: map[ID]*segment{}, awaited: map[ID]int64{}}
-	for _, path := range append([]string{path}, others...) {
-		if err := d.addVolume(path); err != nil {
+	folders := []Folder{{Path: path}}
+	for _, path := range others {
+		folders = append(folders, Folder{Path: path})
+	}
+	return OpenFolders(fs, folders, fail)
+}
+
+// A Folder describes a Volume.
+type Folder struct {
+	Path string
+	// Gate is set if the file system's calls there go through one. A sync that fails there costs only its own file.
+	Gate     *Gate
+	Detached bool
+}
+
+// OpenFolders is Open for volumes.
+func OpenFolders(fs vfs.FS, folders []Folder, fail func(error)) (*Dir, error) {
+	d := &Dir{fs: fs, fail: fail, Throttle: newThrottle(len(folders)), segments: map[ID]*segment{}, unsealed: map[ID]*segment{}, awaited: map[ID]int64{}}
+	for _, folder := range folders {
+		if err := d.addVolume(folder); err != nil {
 			return nil, err
 		}
 	}
@@ -152,8 +170,14 @@ func (d *Dir) syncDir(v *Volume, path string) error {
 }
 
 // synced makes a failed sync final: the kernel may have dropped the data, and a second sync would not say so.
+// Behind a gate that is left to the caller, who must count on nothing that it has written to the file since the last.
 func (d *Dir) synced(result error, path string) error {
 	if d.Pulse.Beat(); result != nil {
+		for _, v := range d.volumes[1:] {
+			if v.gate != nil && (path == v.path || d.fs.PathDir(path) == v.path || path == d.fs.PathDir(v.path)) {
+				return v.changed(fmt.Errorf("syncing %s: %w", path, result))
+			}
+		}
 		err := fmt.Errorf("syncing %s: %w; check the disk before restarting", path, result)
 		if d.failed.CompareAndSwap(nil, &err) {
 			d.fail(err)
@@ -225,6 +249,9 @@ func (d *Dir) open(id ID, open func(name string) (vfs.File, error)) (vfs.File, e
 	for {
 		v := d.VolumeOf(id)
 		unwritten := d.unwrittenOf(id) // first: it goes only once the file has all
+		if v.detached.Load() && d.find(id) == nil {
+			return nil, fs.ErrNotExist
+		}
 		file, err := open(d.nameOn(v, id))
 		if err == nil && unwritten != nil {
 			return overlaid{file, unwritten}, nil

@@ -47,6 +47,9 @@ func (l *lookout) noteListing(began time.Time) {
 func (d *Dir) DropMissing() (dropped bool) {
 	var missing []*segment
 	for _, v := range d.volumes {
+		if v.detached.Load() {
+			continue
+		}
 		if d.worthListing(v) {
 			missing = append(missing, d.unlisted(v)...)
 		} else {
@@ -54,8 +57,7 @@ func (d *Dir) DropMissing() (dropped bool) {
 		}
 	}
 	for _, s := range missing {
-		d.Seal(s.id) // or new mail would go on into a file that has no name
-		d.forget(s)
+		d.park(s)
 	}
 	return len(missing) > 0
 }
@@ -131,7 +133,7 @@ func (d *Dir) welcome(v *Volume, id ID) {
 	if err != nil || info.Size() < length || v.InPlace != nil && v.InPlace() != nil {
 		return
 	}
-	d.listFound(v, id, info.Size())
+	d.listFound(v, id, info)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.awaited, id)

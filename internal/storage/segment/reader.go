@@ -108,7 +108,12 @@ func ReadFull(file io.ReaderAt, p []byte, offset int64) error {
 }
 
 // unreadable does not wrap err, as an EOF in a segment is not the end of a body.
-func unreadable(err error) error { return fmt.Errorf("%w: %v", ErrUnreadable, err) }
+func unreadable(err error) error {
+	if errors.Is(err, ErrAway) {
+		return ErrAway
+	}
+	return fmt.Errorf("%w: %v", ErrUnreadable, err)
+}
 
 func (r *Reader) plainSize(i int) int64 { return min(blockStart(i+1), r.size) - blockStart(i) }
 

@@ -220,7 +220,7 @@ func (w *writer) append(s *Stream, group []*request, size int) error {
 		w.length = max(need, min(need+limit/4, limit))
 		calls := &w.segment.volume.Load().calls
 		call := calls.Begin()
-		_ = extend(w.segment.file, offset, w.length-offset) // the write will tell
+		_ = w.segment.volume.Load().extend(w.segment.file, offset, w.length-offset) // the write will tell
 		calls.End(call)
 	}
 	if w.bulk {

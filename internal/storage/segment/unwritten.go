@@ -15,8 +15,12 @@ import (
 type unwritten struct {
 	direct bool     // the file bypasses the cache
 	folder vfs.File // until the file's name is durable; only a flush uses it
-	// unsynced says that writeTo has let go of records since the last sync. It is guarded by behind.flushing.
-	unsynced bool
+	// unsynced is what writeTo has written since the last sync, and spoilt the error of one that failed. They are guarded by behind.flushing.
+	unsynced struct {
+		spans  []span
+		starts []int64
+	}
+	spoilt error
 
 	mu     sync.RWMutex
 	spans  []span
@@ -58,6 +62,9 @@ func (u *unwritten) add(data []byte) {
 
 // writeTo writes all that it has now. One goroutine calls it at a time.
 func (u *unwritten) writeTo(file vfs.File, pulse *disk.Pulse) error {
+	if u.spoilt != nil {
+		return u.spoilt
+	}
 	u.mu.Lock()
 	spans, records := slices.Clone(u.spans), len(u.starts)
 	u.closed = len(spans)
@@ -79,11 +86,25 @@ func (u *unwritten) writeTo(file vfs.File, pulse *disk.Pulse) error {
 	defer u.mu.Unlock()
 	for _, s := range spans {
 		u.tail = append(u.tail[:0], u.tailOf(s)...)
-		bufferpool.Put(s.buffer)
 	}
-	u.unsynced = u.unsynced || records > 0
+	u.unsynced.spans, u.unsynced.starts = append(u.unsynced.spans, spans...), append(u.unsynced.starts, u.starts[:records]...)
 	u.spans, u.starts, u.closed = slices.Delete(u.spans, 0, len(spans)), slices.Delete(u.starts, 0, records), 0
 	return nil
+}
+
+// endSync lets go of what has been written. After a failure it takes that back, for Rescue.
+func (u *unwritten) endSync(err error) {
+	written := u.unsynced
+	if u.unsynced.spans, u.unsynced.starts, u.spoilt = nil, nil, err; err == nil {
+		for _, s := range written.spans {
+			bufferpool.Put(s.buffer)
+		}
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.spans, u.starts = append(written.spans, u.spans...), append(written.starts, u.starts...)
+	u.closed = len(u.spans)
 }
 
 // has reports whether the file lacks a record. It may be called on nil.

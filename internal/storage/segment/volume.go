@@ -24,14 +24,18 @@ const stalledAfter = time.Second
 
 // A Volume is one of a Dir's folders. No location names it, so a segment's file may lie in any.
 type Volume struct {
-	path    string
-	fs      vfs.FS // for all that changes it, so that calls times that
-	calls   disk.Watch
-	bytes   atomic.Int64
-	files   atomic.Int64
-	room    atomic.Int64
-	writing atomic.Int32 // bulk writes that are under way
-	lookout lookout
+	path     string
+	fs       vfs.FS // for all that changes it, so that calls times that
+	calls    disk.Watch
+	bytes    atomic.Int64
+	files    atomic.Int64
+	room     atomic.Int64
+	writing  atomic.Int32 // bulk writes that are under way
+	lookout  lookout
+	gate     *Gate // or nil
+	detached atomic.Bool
+	opened   bool        // its files have been listed once
+	parked   map[ID]bool // see park; guarded by Dir.mu
 	// InPlace, if set before the first write, says whether the path still leads to this volume.
 	InPlace func() error
 	// Refused, likewise, is told when a file can't be made, written or removed there.
@@ -69,6 +73,9 @@ func (d *Dir) VolumeOf(id ID) *Volume {
 		return s.volume.Load()
 	}
 	for _, v := range d.volumes[1:] { // a file that was missed may have been put back
+		if v.detached.Load() {
+			continue
+		}
 		if _, err := d.fs.Stat(d.nameOn(v, id)); err == nil {
 			return v
 		}
@@ -126,11 +133,32 @@ func (d *Dir) crowdedOut(s *segment) bool {
 	return !s.volume.Load().hasRoom() && slices.ContainsFunc(d.volumes, (*Volume).hasRoom)
 }
 
-// addVolume opens or creates a folder.
-func (d *Dir) addVolume(path string) error {
-	v := &Volume{path: path}
+// extend is the one call that doesn't go through the file.
+func (v *Volume) extend(file vfs.File, offset, length int64) error {
+	if v.gate == nil || file.Fd() == vfs.InvalidFd {
+		return extend(file, offset, length)
+	}
+	return v.gate.Do(func() error { return extend(file, offset, length) })
+}
+
+func (d *Dir) addVolume(folder Folder) error {
+	v := &Volume{path: folder.Path, gate: folder.Gate, parked: map[ID]bool{}}
 	v.fs = v.calls.Writes(d.fs)
 	d.volumes = append(d.volumes, v)
+	if v.detached.Store(folder.Detached); folder.Detached {
+		return nil
+	}
+	err := d.openVolume(v, true)
+	if errors.Is(err, ErrAway) {
+		d.Detach(v)
+		return nil
+	}
+	return err
+}
+
+// openVolume opens or creates a folder.
+func (d *Dir) openVolume(v *Volume, atStart bool) error {
+	path := v.path
 	if err := d.fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
@@ -144,7 +172,7 @@ func (d *Dir) addVolume(path string) error {
 		}
 	}
 	for _, name := range names {
-		if err := d.load(v, name); err != nil {
+		if err := d.load(v, name, atStart); err != nil {
 			return err
 		}
 	}
@@ -153,7 +181,9 @@ func (d *Dir) addVolume(path string) error {
 			return err
 		}
 	}
-	return errors.Join(d.syncDir(v, path), d.syncDir(v, d.fs.PathDir(path)))
+	err = errors.Join(d.syncDir(v, path), d.syncDir(v, d.fs.PathDir(path)))
+	v.opened = err == nil
+	return err
 }
 
 // mark records the format in a file's name, where neither a torn write nor a flipped bit can change it.
@@ -165,7 +195,7 @@ func (d *Dir) mark(v *Volume) error {
 	return file.Close()
 }
 
-func (d *Dir) load(v *Volume, name string) error {
+func (d *Dir) load(v *Volume, name string, atStart bool) error {
 	if strings.HasSuffix(name, suffix+movingSuffix) {
 		return d.fs.Remove(d.fs.PathJoin(v.path, name))
 	}
@@ -177,19 +207,27 @@ func (d *Dir) load(v *Volume, name string) error {
 	if err != nil {
 		return err
 	}
-	if twin := d.segments[id]; twin != nil {
+	switch twin := d.find(id); {
+	case twin == nil:
+	case twin.volume.Load() == v: // an earlier try has got this far
+		return nil
+	case !atStart && info.Size() <= twin.size.Load(): // a crash in a move has left it
+		return d.fs.Remove(d.nameOn(v, id))
+	case !atStart:
+		return nil
+	default:
 		kept, err := d.dropLesser(twin, v)
 		if err != nil || kept != v {
 			return err
 		}
 	}
-	d.listFound(v, id, info.Size())
+	d.listFound(v, id, info)
 	return nil
 }
 
-func (d *Dir) listFound(v *Volume, id ID, size int64) {
+func (d *Dir) listFound(v *Volume, id ID, info vfs.FileInfo) {
 	s := &segment{id: id, sealed: true}
 	s.volume.Store(v)
-	d.grow(s, size)
+	d.grow(s, info.Size())
 	d.list(s)
 }

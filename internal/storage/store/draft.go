@@ -156,6 +156,9 @@ func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 		return err
 	}
 
+	if s.volumes.NeedAll(); s.volumes.Err() != nil {
+		return s.volumes.Err()
+	}
 	bodies, err := body.Reindex(s.opts.FS, s.BodyDir(), s.db, s.volumes.Dirs()[1:]...)
 	if err != nil {
 		return err

@@ -27,15 +27,31 @@ func (s *Set) doubt(text, path string) {
 // Err returns what is wrong, and has not been accepted.
 func (s *Set) Err() (err error) {
 	for _, p := range s.problems {
-		if p.path == "" || !slices.Contains(s.markers, marker(p.path)) {
+		if p.path == "" || !s.accepts(p.path) {
 			err = errors.Join(err, p.error)
 		}
 	}
 	return err
 }
 
-// Replaced reports whether any disk is not as the last run left it. If Err is nil, the operator has accepted that.
-func (s *Set) Replaced() bool { return len(s.problems) > 0 }
+func (s *Set) accepts(path string) bool { return slices.Contains(s.markers, marker(path)) }
+
+// NeedAll has Err refuse a missing volume. It is for a caller who can't count on the metadata to know what lies there.
+func (s *Set) NeedAll() {
+	for _, v := range s.All {
+		if v.State() == Missing {
+			s.doubtMissing(v.Path)
+		}
+	}
+}
+
+func (s *Set) doubtMissing(path string) {
+	name := s.nameOf(path)
+	s.doubt(fmt.Sprintf("the volume that was at %s is missing: mount it. If it is lost, the peer can send its mail again", name), name)
+}
+
+// Replaced reports whether any disk is not as the last run left it.
+func (s *Set) Replaced() bool { return len(s.problems) > 0 || s.Any(Missing) }
 
 // A marker is an empty file in the data folder, so it doesn't matter which user has made it.
 const (
@@ -50,7 +66,8 @@ func marker(path string) string {
 // Accept is the operator's word that what is at a path now, if anything, takes the place of what was there. It holds for one start.
 // It fails if nothing is amiss there, as it would then excuse some later mistake.
 func (s *Set) Accept(path string) error {
-	if !slices.ContainsFunc(s.problems, func(p problem) bool { return p.path != "" && marker(p.path) == marker(path) }) {
+	isPath := func(other string) bool { return other != "" && marker(other) == marker(path) }
+	if !slices.ContainsFunc(s.acceptable, isPath) && !slices.ContainsFunc(s.problems, func(p problem) bool { return isPath(p.path) }) {
 		return errors.Join(fmt.Errorf("there is nothing to accept at %s", path), s.Err())
 	}
 	return s.mark(marker(path))

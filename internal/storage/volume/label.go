@@ -9,7 +9,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
-	"syscall"
+	"time"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
@@ -22,10 +22,11 @@ const (
 )
 
 type label struct {
-	ID    string `json:"twinbox_volume"`
-	Side  string `json:"side"`
-	Pair  uint64 `json:"pair"`
-	Stamp uint64 `json:"stamp"`
+	ID    string  `json:"twinbox_volume"`
+	Side  string  `json:"side"`
+	Pair  uint64  `json:"pair"`
+	Stamp uint64  `json:"stamp"`
+	Dead  []entry `json:"dead,omitempty"`
 }
 
 // An entry is a volume in the roster.
@@ -34,11 +35,19 @@ type entry struct {
 	Path      string `json:"path"`
 	Stamp     uint64 `json:"stamp"`
 	Unindexed bool   `json:"unindexed,omitempty"`
+	Missing   int64  `json:"missing_seconds,omitempty"`
+	// A dead one has no path once another has taken its place.
+	Dead     bool `json:"dead,omitempty"`
+	Refilled bool `json:"refilled,omitempty"`
 }
 
 // readLabel returns nil for a label that is missing or damaged.
-func (s *Set) readLabel(v *Volume) (_ *label, damaged bool, _ error) {
-	data, err := disk.ReadFile(s.FS, s.FS.PathJoin(v.Dir, labelFile))
+func (s *Set) readLabel(v *Volume, uncached bool) (_ *label, damaged bool, _ error) {
+	read := disk.ReadFile
+	if uncached {
+		read = disk.ReadUncached
+	}
+	data, err := ask(s, v, func() ([]byte, error) { return read(s.bare, s.bare.PathJoin(v.Dir, labelFile)) })
 	var l label
 	if err != nil || json.Unmarshal(data, &l) != nil || l.ID == "" {
 		return nil, err == nil && data != nil, err
@@ -72,7 +81,7 @@ func (s *Set) readRoster() error {
 // redraftRoster takes the labels' word for it, if the metadata bears that out. Stamp then writes the roster again.
 // A volume with no label may be a mount point without its disk, so that is left to the operator.
 func (s *Set) redraftRoster() {
-	labelled := slices.DeleteFunc(slices.Clone(s.All), func(v *Volume) bool { return v.label == nil && !s.needsLabel(v) })
+	labelled := slices.DeleteFunc(slices.Clone(s.All), func(v *Volume) bool { return v.label == nil && !s.needsLabel(v) || s.wasGivenUp(v) })
 	foreign := func(v *Volume) bool {
 		return v.label == nil || v.label.Side != s.Side || v.label.Pair != 0 && v.label.Pair != s.Pair
 	}
@@ -83,6 +92,18 @@ func (s *Set) redraftRoster() {
 		v.recorded = &entry{ID: v.label.ID, Stamp: v.label.Stamp}
 	}
 	s.problems = nil // so far there can only be the roster's
+}
+
+func (s *Set) wasGivenUp(v *Volume) bool {
+	return v.State() == Dead || v.Blank() && slices.ContainsFunc(s.graves, func(e entry) bool { return e.Path == v.Path })
+}
+
+func (s *Set) save(roster []entry) error {
+	err := s.write(s.Data, rosterFile, roster)
+	if err == nil {
+		s.saved = roster
+	}
+	return err
 }
 
 func (s *Set) write(dir, name string, record any) error {
@@ -101,37 +122,6 @@ func (s *Set) needsLabel(v *Volume) bool {
 	return (v.inUse || v.listed) && disk.Elsewhere(s.FS, v.Dir)
 }
 
-// Lock keeps other processes off the volumes, until Unlock.
-func (s *Set) Lock() (err error) {
-	for _, v := range s.All {
-		if !s.needsLabel(v) {
-			continue
-		}
-		if err := disk.MakeDir(s.FS, v.Dir); err != nil {
-			return fmt.Errorf("volume %s: %w; see that it is mounted, and that the server may write there", v.Path, err)
-		}
-		v.lock, err = s.FS.Lock(s.FS.PathJoin(v.Dir, lockFile))
-		if err != nil {
-			return fmt.Errorf("volume %s is in use by another process, or can't be locked: %w", v.Path, err)
-		}
-		if v.folder, err = s.FS.Stat(v.Dir); err != nil {
-			return fmt.Errorf("volume %s: %w", v.Path, err)
-		}
-	}
-	return nil
-}
-
-// Unlock may follow a Lock that has failed.
-func (s *Set) Unlock() (err error) {
-	defer s.takeTurn()()
-	for _, v := range s.All {
-		if v.lock != nil {
-			err, v.lock = errors.Join(err, v.lock.Close()), nil
-		}
-	}
-	return err
-}
-
 // takeTurn uses no mutex, as the tests' fake clock stands still while one is waited for.
 func (s *Set) takeTurn() (done func()) {
 	s.turn <- struct{}{}
@@ -142,10 +132,11 @@ func (s *Set) takeTurn() (done func()) {
 // It fails only if it can't record a change: a full disk must not stop a server whose volumes are as they were.
 func (s *Set) Stamp(pair uint64) error {
 	defer s.takeTurn()()
+	s.pair = pair
 	next := map[*Volume]entry{}
 	var roster []entry
 	for _, v := range s.All {
-		if v.lock == nil {
+		if v.lock == nil && v.State() != Missing {
 			continue
 		}
 		e, err := s.stamp(v, pair)
@@ -154,77 +145,42 @@ func (s *Set) Stamp(pair uint64) error {
 		}
 		next[v], roster = e, append(roster, e)
 	}
-	if slices.Equal(roster, s.saved) {
+	if roster = append(roster, s.graves...); slices.Equal(roster, s.saved) {
 		return s.dropMarkers()
 	}
-	err := s.write(s.Data, rosterFile, roster)
-	if err == nil {
-		s.saved = roster
+	if err := s.save(roster); err == nil {
 		for v, e := range next {
 			v.recorded = &e
 		}
-	} else if !slices.EqualFunc(roster, s.saved, sameButForStamp) {
+	} else if !slices.EqualFunc(roster, s.saved, sameButForTime) {
 		return err
 	}
 	return s.dropMarkers()
 }
 
-func sameButForStamp(a, b entry) bool {
-	a.Stamp = b.Stamp
+func sameButForTime(a, b entry) bool {
+	a.Stamp, a.Missing = b.Stamp, b.Missing
 	return a == b
 }
 
 // stamp returns the volume's entry as it was if its label can't be replaced, or if another disk has been mounted there.
 func (s *Set) stamp(v *Volume, pair uint64) (entry, error) {
 	e := *cmp.Or(v.recorded, &entry{ID: rand.Text()})
-	e.Path = v.Path
-	if v.recorded != nil && s.checkMount(v) != nil {
+	e.Path, e.Missing = v.Path, int64(v.MissingFor()/time.Second)
+	if v.recorded != nil && (v.State() == Missing || s.checkMount(v, false) != nil) {
 		return e, nil
 	}
-	next := &label{e.ID, s.Side, pair, e.Stamp + 1}
+	next := &label{e.ID, s.Side, pair, e.Stamp + 1, slices.Clone(s.graves)}
 	err := s.write(v.Dir, labelFile, next)
 	if err == nil {
 		v.label, e.Stamp = next, next.Stamp
+		v.sight()
 	} else if v.recorded == nil {
 		return e, err
 	} else {
 		v.Suspect()
 	}
 	return e, nil
-}
-
-var errOtherDisk = errors.New("its label is gone, or another disk or an older copy has been mounted there")
-
-func (s *Set) checkMount(v *Volume) error {
-	now, damaged, err := s.readLabel(v)
-	if damaged { // the next stamp replaces it
-		return s.InPlace(v)
-	} else if now == nil || now.ID != v.label.ID || now.Stamp < v.label.Stamp {
-		return cmp.Or(err, errOtherDisk)
-	}
-	return s.InPlace(v)
-}
-
-// InPlace fails unless a volume's path leads to the very folder that was locked: a fresh copy has the same label. It waits for no other volume.
-func (s *Set) InPlace(v *Volume) error {
-	if v.folder == nil {
-		return nil
-	}
-	now, err := s.FS.Stat(v.Dir)
-	if err != nil || inodeOf(now) != inodeOf(v.folder) {
-		return cmp.Or(err, errOtherDisk)
-	}
-	return nil
-}
-
-type inode struct{ device, number uint64 }
-
-// inodeOf returns the zero value for a file system in memory.
-func inodeOf(info fs.FileInfo) inode {
-	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-		return inode{uint64(stat.Dev), stat.Ino}
-	}
-	return inode{}
 }
 
 // Made returns the files and folders that Lock and Stamp have written.

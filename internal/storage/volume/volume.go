@@ -1,8 +1,8 @@
 // Package volume knows which folders hold a server's bodies, and whether the right disks are mounted there.
 //
 // Each volume has a label, and the data folder has a roster of them. Both carry a stamp that rises while the server runs, so an
-// older copy of either shows. A server that finds anything amiss doesn't start: it would hide messages, write new ones where the
-// right disk will cover them, or collect bodies that only the right metadata knows. See journal/volumes.md.
+// older copy of either shows. A server goes on without a volume that is missing (fate.go). With anything else amiss it doesn't start:
+// it would write mail where the right disk will cover it, or collect bodies that only the right metadata knows. See journal/volumes.md.
 package volume
 
 import (
@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,7 +28,9 @@ const Folder = "bodies"
 type Layout struct {
 	FS      vfs.FS
 	Data    string
-	Volumes []string // that take new mail; with none, Data does
+	Volumes []string      // that take new mail; with none, Data does
+	Cold    []string      // that take old mail
+	Grace   time.Duration // see Absence; 0 means the usual
 	Side    string
 	Pair    uint64 // 0 if it isn't known
 	// Vouch, if set, is asked when the roster or a label is damaged: is the metadata current, and are these the very folders that have its bodies?
@@ -38,17 +41,26 @@ type Layout struct {
 type Volume struct {
 	Path string // as the operator knows it
 	Dir  string // of its segments
+	Cold bool
 
 	listed    bool // in the configuration
 	state     atomic.Value
 	suspect   atomic.Bool
+	known     atomic.Pointer[sighting] // nil until it has a lock and a label
+	missedAt  atomic.Pointer[time.Time]
+	gate      *segment.Gate
+	logged    State
+	trouble   error  // in reading it, when it was surveyed
 	label     *label // nil if it has none
 	illegible bool   // it had a damaged one when it was surveyed
 	inUse     bool   // it had segments when it was surveyed
 	recorded  *entry // nil while it isn't in the roster
 	lock      io.Closer
-	folder    fs.FileInfo // as it was when it was locked
+	folder    inode // as it was when it was locked
 }
+
+// Listed reports whether the configuration has it.
+func (v *Volume) Listed() bool { return v.listed }
 
 // Blank reports whether it has neither a label nor mail.
 func (v *Volume) Blank() bool { return v.label == nil && !v.inUse }
@@ -58,37 +70,50 @@ type Set struct {
 	Layout
 	All []*Volume
 
-	markers  []string // see Accept
-	problems []problem
-	noRoster bool // it was missing or damaged when it was surveyed
-	writes   disk.Watch
-	turn     chan struct{} // guards the rest, and the volumes' own fields, once the server runs
-	saved    []entry       // the roster, as it is on disk
+	markers    []string // see Accept
+	problems   []problem
+	acceptable []string // paths that Accept takes, though they stop no start
+	bare       vfs.FS   // without the gates
+	gated      []*Volume
+	refills    atomic.Bool
+	noRoster   bool // it was missing or damaged when it was surveyed
+	writes     disk.Watch
+	turn       chan struct{} // guards the rest, and the volumes' own fields, once the server runs
+	saved      []entry       // the roster, as it is on disk
+	graves     []entry       // its dead volumes, as they are to be saved
+	pair       uint64        // of the last Stamp
 }
 
 // Survey looks at the volumes and changes nothing. See Err for what it has found.
 func Survey(l Layout) (*Set, error) {
 	l.Data = filepath.Clean(l.Data)
-	s := &Set{Layout: l, turn: make(chan struct{}, 1)}
-	s.FS = s.writes.Writes(l.FS)
+	s := &Set{Layout: l, bare: l.FS, turn: make(chan struct{}, 1)}
+	s.FS = s.writes.Writes(s.Gated(l.FS))
 	if err := s.readRoster(); err != nil {
 		return nil, err
 	}
-	for i, path := range append([]string{l.Data}, l.Volumes...) {
-		if i > 0 && path == l.Data {
-			continue
+	for i, path := range slices.Concat([]string{l.Data}, l.Volumes, l.Cold) {
+		if i == 0 || path != l.Data {
+			s.All = append(s.All, s.look(path))
 		}
-		v, err := s.look(path)
-		if err != nil {
-			return nil, fmt.Errorf("volume %s: %w", path, err)
-		}
-		s.All = append(s.All, v)
 	}
-	if s.noRoster {
+	if s.findGraves(); s.noRoster {
 		s.redraftRoster()
 	}
+	var unfound []entry
 	for _, e := range s.saved {
-		s.find(e)
+		if !e.Dead && !s.find(e) {
+			unfound = append(unfound, e)
+		}
+	}
+	for _, e := range unfound {
+		s.lack(e)
+	}
+	s.placeGraves()
+	for _, v := range s.All {
+		if v.trouble != nil && (v.State().InUse() || !hasFailed(v.trouble)) {
+			return nil, fmt.Errorf("volume %s: %w", v.Path, v.trouble)
+		}
 	}
 	for i, v := range s.All {
 		s.judge(v, s.All[:i])
@@ -96,12 +121,15 @@ func Survey(l Layout) (*Set, error) {
 	if slices.Contains(s.markers, oldMarker) {
 		s.doubtMetadataOfAll()
 	}
+	if slices.ContainsFunc(s.All, func(v *Volume) bool { return v.recorded != nil && v.recorded.Unindexed }) {
+		s.NeedAll()
+	}
 	return s, nil
 }
 
 // Only returns a set of some folders of segments, which get no labels.
 func Only(fsys vfs.FS, dirs ...string) *Set {
-	s := &Set{Layout: Layout{FS: fsys, Data: dirs[0]}, turn: make(chan struct{}, 1)}
+	s := &Set{Layout: Layout{FS: fsys, Data: dirs[0]}, bare: fsys, turn: make(chan struct{}, 1)}
 	for _, dir := range dirs {
 		v := &Volume{Path: dir, Dir: dir, listed: true}
 		v.state.Store(Active)
@@ -110,41 +138,86 @@ func Only(fsys vfs.FS, dirs ...string) *Set {
 	return s
 }
 
-func (s *Set) look(path string) (*Volume, error) {
-	listed := slices.Contains(s.Volumes, path) || len(s.Volumes) == 0 && path == s.Data
-	v := &Volume{Path: path, Dir: s.FS.PathJoin(path, Folder), listed: listed}
+func (s *Set) look(path string) *Volume {
+	v := &Volume{Path: path, Dir: s.FS.PathJoin(path, Folder), Cold: slices.Contains(s.Cold, path)}
+	v.listed = v.Cold || slices.Contains(s.Volumes, path) || len(s.Volumes) == 0 && path == s.Data
 	v.state.Store(v.intended())
+	if path != s.Data {
+		s.addGate(v)
+	}
 	names, err := s.FS.List(v.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return v, nil
+		return v
 	}
-	v.inUse = slices.ContainsFunc(names, segment.IsFile)
 	if err == nil && slices.Contains(names, labelFile) {
-		v.label, v.illegible, err = s.readLabel(v)
+		v.label, v.illegible, err = s.readLabel(v, false)
 	}
-	return v, err
+	v.inUse, v.trouble = err == nil && slices.ContainsFunc(names, segment.IsFile), err
+	return v
+}
+
+func (s *Set) first(is func(*Volume) bool) *Volume {
+	if i := slices.IndexFunc(s.All, is); i >= 0 {
+		return s.All[i]
+	}
+	return nil
+}
+
+func (s *Set) at(path string) *Volume { return s.first(func(v *Volume) bool { return v.Path == path }) }
+
+func (s *Set) labelled(id string) *Volume {
+	return s.first(func(v *Volume) bool { return v.label != nil && v.label.ID == id })
 }
 
 // find looks for a volume of the roster: at any path of the configuration, as mount points may be swapped, and then where it last was.
-func (s *Set) find(e entry) {
-	has := func(v *Volume) bool { return v.label != nil && v.label.ID == e.ID }
-	if i := slices.IndexFunc(s.All, has); i >= 0 {
-		s.All[i].recorded = &e
-		return
+func (s *Set) find(e entry) bool {
+	v := s.labelled(e.ID)
+	if v == nil && s.at(e.Path) == nil {
+		if last := s.look(e.Path); last.label != nil && last.label.ID == e.ID {
+			v, s.All = last, append(s.All, last)
+		} else {
+			s.gated = s.gated[:len(s.gated)-1]
+		}
 	}
-	illegible := func(v *Volume) bool { return v.Path == e.Path && v.illegible }
-	if i := slices.IndexFunc(s.All, illegible); i >= 0 && s.Vouch != nil && s.Vouch(s.Dirs()) {
-		s.All[i].recorded, s.All[i].label = &e, &label{e.ID, s.Side, s.Pair, e.Stamp}
-		return
+	if last := s.at(e.Path); v == nil && last != nil && last.illegible && s.Vouch != nil && s.Vouch(s.Dirs()) {
+		v, last.label = last, &label{ID: e.ID, Side: s.Side, Pair: s.Pair, Stamp: e.Stamp}
 	}
-	v, err := s.look(e.Path)
-	if err == nil && has(v) {
+	if v != nil {
 		v.recorded = &e
-		s.All = append(s.All, v)
+	}
+	return v != nil
+}
+
+// lack is for one that is nowhere. The server goes on without it, unless something else is in its place.
+func (s *Set) lack(e entry) {
+	if s.accepts(s.nameOf(e.Path)) {
+		s.doubtMissing(e.Path)
+		s.setGraves(append(s.graves, entry{ID: e.ID, Stamp: e.Stamp, Dead: true}))
 		return
 	}
-	name := s.nameOf(e.Path)
-	s.doubt(fmt.Sprintf("the volume that was at %s is missing: mount it. If it is lost, the peer can send its mail again", name), name)
+	v := s.at(e.Path)
+	if v == nil {
+		v = s.look(e.Path)
+		s.All = append(s.All, v)
+	}
+	if v.recorded == nil && v.Blank() {
+		if v.recorded = &e; s.goOnWithout(v) {
+			return
+		}
+		v.recorded = nil
+	}
+	s.doubtMissing(e.Path)
+}
+
+// goOnWithout is for a start. It reports false if that needs the volume.
+func (s *Set) goOnWithout(v *Volume) bool {
+	if v.Path == s.Data || v.recorded == nil || v.recorded.Unindexed {
+		return false
+	}
+	v.missedAt.Store(new(time.Now().Add(-time.Duration(v.recorded.Missing) * time.Second)))
+	v.miss()
+	s.acceptable = append(s.acceptable, v.Path)
+	return true
 }
 
 // nameOf tells the bodies of the data folder from its metadata.
@@ -156,8 +229,14 @@ func (s *Set) nameOf(path string) string {
 }
 
 func (s *Set) judge(v *Volume, earlier []*Volume) {
+	if !v.State().InUse() {
+		return
+	}
 	name := s.nameOf(v.Path)
 	for _, other := range earlier {
+		if !other.State().InUse() {
+			continue
+		}
 		sameLabel := v.label != nil && other.label != nil && v.label.ID == other.label.ID
 		if sameLabel || disk.Same(s.FS, v.Path, other.Path) || disk.Same(s.FS, v.Dir, other.Dir) {
 			s.refuse("%s and %s are one volume, or a volume and its copy: list only one of them in `volumes`", s.nameOf(other.Path), name)
@@ -212,7 +291,7 @@ func (s *Set) doubtMetadata(v *Volume) {
 
 // FindMetadataOld is for a caller who knows that by other means than the stamps. It leaves a marker, so that Accept knows it too.
 func (s *Set) FindMetadataOld() error {
-	if !s.HaveMail() {
+	if s.NeedAll(); !s.HaveMail() {
 		return nil
 	}
 	s.doubtMetadataOfAll()
@@ -224,10 +303,10 @@ func (s *Set) HaveMail() bool { return slices.ContainsFunc(s.All, (*Volume).keep
 
 // StampedOnce reports whether no volume had more than its first label when it was surveyed.
 func (s *Set) StampedOnce() bool {
-	return !slices.ContainsFunc(s.All, func(v *Volume) bool { return v.label != nil && v.label.Stamp > 1 })
+	return !slices.ContainsFunc(s.All, func(v *Volume) bool { return v.label != nil && v.label.Stamp > 1 && v.State() != Dead })
 }
 
-func (v *Volume) keepsMailApart() bool { return v.label != nil && v.inUse }
+func (v *Volume) keepsMailApart() bool { return v.label != nil && v.inUse && v.State() != Dead }
 
 func (s *Set) doubtMetadataOfAll() {
 	for _, v := range s.All {
@@ -237,9 +316,14 @@ func (s *Set) doubtMetadataOfAll() {
 	}
 }
 
-// Dirs returns the folders of segments.
+// InUse returns the data folder, and the volumes that are neither missing nor dead.
+func (s *Set) InUse() []*Volume {
+	return slices.DeleteFunc(slices.Clone(s.All), func(v *Volume) bool { return v != s.All[0] && !v.State().InUse() })
+}
+
+// Dirs returns their folders of segments.
 func (s *Set) Dirs() (dirs []string) {
-	for _, v := range s.All {
+	for _, v := range s.InUse() {
 		dirs = append(dirs, v.Dir)
 	}
 	return dirs

@@ -1,0 +1,58 @@
+package repair
+
+import (
+	"errors"
+	"time"
+
+	"twinbox.dev/twinbox/internal/replication/replica"
+	"twinbox.dev/twinbox/internal/storage/body"
+)
+
+// peerCurrent returns the link, if a volume's mail may be asked for on it.
+func (r *Repairer) peerCurrent() *replica.Link {
+	if s := r.engine.Standing(); s.Current {
+		return s.Link
+	}
+	return nil
+}
+
+// giveUpVolumes runs beside a refill, which may be waiting for the next to die.
+func (r *Repairer) giveUpVolumes() {
+	r.keepTrying("recording that a volume is dead", time.Second, func() error { return r.opts.Bodies.GiveUpVolumes(r.peerCurrent() != nil) })
+}
+
+func (r *Repairer) refillVolumes() {
+	r.keepTrying("refilling a dead volume's mail", time.Second, func() error {
+		l := r.peerCurrent()
+		if l == nil || r.opts.Bodies.Complete() {
+			return nil
+		}
+		err := r.opts.Bodies.RefillVolumes(l.Context(), l)
+		if l.Err() != nil || errors.Is(err, body.ErrAway) {
+			return nil
+		} else if err == nil && r.opts.Bodies.Complete() {
+			r.log.Info("the peer has sent all that it has of the dead volume's mail")
+		}
+		return err
+	})
+}
+
+func (r *Repairer) reclaimVolumes() {
+	nothingLacks := func() bool {
+		s := r.engine.Status()
+		return s.Safe && s.Losses.Lost == 0 && len(r.engine.Gaps()) == 0 && !r.LostDisk().Any()
+	}
+	r.keepTrying("taking back a dead volume", 10*time.Second, func() error { return r.opts.Bodies.ReclaimVolumes(r.ctx, nothingLacks) })
+}
+
+// keepTrying logs the first failure of each row. Work that has taken long is done less often.
+func (r *Repairer) keepTrying(what string, every time.Duration, work func() error) {
+	for failing, pause := false, every; r.sleep(pause); {
+		began := time.Now()
+		err := work()
+		if err != nil && !failing && r.ctx.Err() == nil && r.store.Err() == nil {
+			r.log.Error(what, "error", err)
+		}
+		failing, pause = err != nil, min(max(every, 10*time.Since(began)), 10*every)
+	}
+}

@@ -1,0 +1,68 @@
+package volume
+
+import "time"
+
+// State is a volume's while the server runs:
+//
+//	Active   <-> Unwritable
+//	Retiring  -> Retired
+//	Active, Unwritable, Retiring <-> Missing -> Dead
+//
+// A dead volume that is mounted again is emptied, and then begins anew.
+type State string
+
+// The states.
+const (
+	Active   State = "active"   // it takes new mail
+	Retiring State = "retiring" // its bodies are moving to the others
+	Retired  State = "retired"  // they have, and it may be unmounted
+
+	Unwritable State = "unwritable" // it can be read, and seems to have room, but is read-only, or out of inodes or quota
+
+	// Missing is for one that is unmounted, emptied or swapped, has failed, or hangs. It may only be away:
+	// its mail keeps its UIDs and is read from the peer, and nothing is written in its place.
+	Missing State = "missing"
+	// Dead is for one that has been given up. The peer sends its mail again, to the others.
+	Dead State = "dead"
+)
+
+// InUse reports whether its files count.
+func (s State) InUse() bool { return s != Missing && s != Dead }
+
+// Grace is how long a volume may be missing, unless the configuration says otherwise. A reboot or a swap of cables takes less.
+const Grace = 15 * time.Minute
+
+// An Absence is all that the fate of a missing volume rests on.
+type Absence struct {
+	For, Grace time.Duration // of the server's running time, as a clock may jump
+	// PeerCurrent is whether the peer is linked, and both sides have all of each other's records.
+	PeerCurrent bool
+	// Elsewhere is whether another volume takes mail.
+	Elsewhere bool
+	// Data is whether it is the data folder's own, without which a start is refused.
+	Data bool
+}
+
+// A Fate is what becomes of a missing volume for now.
+type Fate int
+
+// The fates.
+const (
+	AwaitsVolume   Fate = iota // it may be back in a moment
+	AwaitsOperator             // its mail has nowhere to go
+	AwaitsPeer                 // its mail would be hidden and renumbered, and it may have the only copy
+	Dies
+)
+
+// Fate is the one rule by which a volume is given up without an operator.
+func (a Absence) Fate() Fate {
+	switch {
+	case a.For < a.Grace:
+		return AwaitsVolume
+	case a.Data || !a.Elsewhere:
+		return AwaitsOperator
+	case !a.PeerCurrent:
+		return AwaitsPeer
+	}
+	return Dies
+}
