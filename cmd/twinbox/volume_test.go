@@ -22,9 +22,10 @@ const letterSize = 2_200_000
 // spreadPair is a pair whose side b has volumes.
 type spreadPair struct {
 	*pair.Pair
-	t    *testing.T
-	sent int
-	more string // configuration for side b
+	t        *testing.T
+	sent     int
+	settings string // beside the volumes
+	more     string // configuration for side b
 }
 
 func newSpreadPair(t *testing.T, volumes ...string) *spreadPair {
@@ -53,7 +54,7 @@ func (p *spreadPair) use(volumes ...string) {
 		must.Succeed(p.t, os.MkdirAll(p.path(name), 0o700))
 		quoted = append(quoted, fmt.Sprintf("%q", p.path(name)))
 	}
-	must.Succeed(p.t, p.B.Configure(p.more+fmt.Sprintf("peer.lease = \"4s\"\nvolumes = [%s]", strings.Join(quoted, ", "))))
+	must.Succeed(p.t, p.B.Configure(p.more+fmt.Sprintf("peer.lease = \"4s\"\nvolumes = [%s]\n%s", strings.Join(quoted, ", "), p.settings)))
 }
 
 func (p *spreadPair) start() {
@@ -134,6 +135,27 @@ func (p *spreadPair) wantRefusal(why string) {
 	}
 }
 
+// wantAway starts side b without a volume, and then mounts that. No mail may be stored again, or be written where the disk will cover it.
+func (p *spreadPair) wantAway(name string) {
+	p.t.Helper()
+	mount := p.unmount(name)
+	expect(p.t, p.B, "config check", 0, name+" is missing")
+	must.Succeed(p.t, p.B.Start())
+	p.awaitB("it is linked", func(b status.Side) bool { return b.Current })
+	expect(p.t, p.A, "status", 2, "volume .*/"+name+" has gone")
+	expect(p.t, p.B, "verify", 1, "volume is missing")
+	if left := must.Get(os.ReadDir(p.path(name)))(p.t); len(left) > 0 {
+		p.t.Errorf("the bare mount point has %v", left)
+	}
+	before := p.Wire.Bytes()
+	mount()
+	awaitCalm(p.t, p.Pair)
+	expect(p.t, p.B, "verify", 0, "side b: .* 0 bodies repaired, 0 lost", "whole and the same")
+	if crossed := (p.Wire.Bytes() - before) / letterSize; crossed > 0 {
+		p.t.Errorf("%d messages crossed again", crossed)
+	}
+}
+
 // wantWhole starts side b, which must need just so many messages from its peer.
 func (p *spreadPair) wantWhole(fetched int) {
 	p.t.Helper()
@@ -175,11 +197,11 @@ func TestVolumesAreAddedAndRetired(t *testing.T) {
 func TestAnUnmountedDiskCostsNothing(t *testing.T) {
 	p := newSpreadPair(t, "one", "two")
 	p.stop()
-	for name, why := range map[string]string{"two": "two is missing: mount it", "data": "data is empty, or older"} {
-		mount := p.unmount(name)
-		p.wantRefusal(why)
-		mount()
-	}
+	mount := p.unmount("data")
+	p.wantRefusal("data is empty, or older")
+	mount()
+	p.wantAway("two")
+	p.stop()
 	expect(t, p.B, "volume accept "+p.path("two"), 1, "nothing to accept")
 
 	p.move("one", "swapped")
@@ -215,9 +237,32 @@ func TestOnlyALostVolumesMailCrossesAgain(t *testing.T) {
 	lost = p.files("two")
 	p.unmount("two")
 	p.use("one")
-	p.wantRefusal("two is missing")
+	expect(t, p.B, "config check", 0, "two is missing")
 	expect(t, p.B, "volume accept "+p.path("two"), 0)
 	p.wantWhole(lost)
+}
+
+func TestADeadVolumeNeedsNoCommandUntilItIsReplaced(t *testing.T) {
+	p := newSpreadPair(t, "one", "two")
+	p.awaitSafe()
+	p.settings = `volume_grace = "1s"`
+	p.use("one", "two")
+	p.start()
+	lost, before := p.files("two"), p.Wire.Bytes()
+	p.unmount("two")
+	p.awaitB("it is refilled", func(b status.Side) bool { return b.Volumes[2].State == volume.Dead && b.CaughtUp })
+	expect(t, p.A, "status", 1, "volume .*/two is dead")
+	expect(t, p.B, "verify", 0, "side b: .* 0 bodies repaired, 0 lost", "whole and the same")
+	if crossed := (p.Wire.Bytes() - before) / letterSize; crossed != int64(lost) {
+		t.Errorf("%d messages crossed again, want %d", crossed, lost)
+	}
+	if _, metrics := page(t, "GET", "http://"+p.B.Admin+"/metrics"); !strings.Contains(metrics, "twinbox_volumes_dead 1") {
+		t.Errorf("the metrics lack it:\n%s", metrics)
+	}
+	must.Succeed(t, p.B.Stop())
+	expect(t, p.B, "volume accept "+p.path("two"), 0)
+	p.wantWhole(0)
+	p.fill("two")
 }
 
 func TestAVolumeThatGoesWhileTheServerRunsGetsNoMail(t *testing.T) {
@@ -233,7 +278,8 @@ func TestAVolumeThatGoesWhileTheServerRunsGetsNoMail(t *testing.T) {
 	if left := must.Get(os.ReadDir(p.path("two")))(t); len(left) > 0 {
 		t.Errorf("the bare mount point has %v", left)
 	}
-	expect(t, p.B, "verify", 0, "side b: .* 0 lost")
+	expect(t, p.B, "verify", 1, "volume is missing")
+	expect(t, p.B, "backup "+t.TempDir(), 1, "incomplete|lacks")
 	must.Succeed(t, p.B.Stop())
 	mount()
 	p.wantWhole(0)
@@ -308,10 +354,7 @@ func TestABackupIsRestoredOntoVolumes(t *testing.T) {
 	if two, three := p.files("two"), p.files("three"); two == 0 || three == 0 || two+three != p.sent {
 		t.Errorf("the volumes have %d and %d files of %d", two, three, p.sent)
 	}
-	mount := p.unmount("two")
-	p.wantRefusal("two is missing")
-	mount()
-	p.wantWhole(0)
+	p.wantAway("two")
 
 	p.send()
 	p.stop()

@@ -310,27 +310,49 @@ func TestAFrameThatFindsNoRoomIsSyncedInItsOwnFiles(t *testing.T) {
 }
 
 func TestAFailedSyncBehindTheRingLosesNothing(t *testing.T) {
-	for _, suffix := range []string{".seg", ".log"} {
-		t.Run(suffix, func(t *testing.T) {
-			fs := vfs.NewCrashableMem()
-			var failing atomic.Bool
-			must.Succeed(t, errors.Join(disk.MakeDir(fs, "/one"), disk.MakeDir(fs, "/two")))
-			s := openSide(t, withFault(fs, func(op errorfs.Op) error {
-				if syncsFile(op, suffix) && failing.CompareAndSwap(true, false) {
-					return syscall.EIO
-				}
-				return nil
-			}))
-			s.acknowledge("1")
-			failing.Store(true)
-			_, _ = s.bodies.Put(t.Context(), strings.NewReader("in case the first has been settled"), nil) // or else it may have stopped already
-			must.Await(t, "the store to stop", func() bool { return s.meta.Err() != nil })
-			s.close()
-			if kept := mailAfter(t, crash(fs, 0)); !slices.Contains(kept, "1") {
-				t.Errorf("it has %q", kept)
-			}
-		})
+	fs := vfs.NewCrashableMem()
+	var failing atomic.Bool
+	must.Succeed(t, errors.Join(disk.MakeDir(fs, "/one"), disk.MakeDir(fs, "/two")))
+	s := openSide(t, withFault(fs, func(op errorfs.Op) error {
+		if syncsFile(op, ".log") && failing.CompareAndSwap(true, false) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	s.acknowledge("1")
+	failing.Store(true)
+	_, _ = s.bodies.Put(t.Context(), strings.NewReader("in case the first has been settled"), nil) // or else it may have stopped already
+	must.Await(t, "the store to stop", func() bool { return s.meta.Err() != nil })
+	s.close()
+	if kept := mailAfter(t, crash(fs, 0)); !slices.Contains(kept, "1") {
+		t.Errorf("it has %q", kept)
 	}
+}
+
+// The kernel may have dropped what was written, and would not say so again.
+func TestNothingCountsOnAVolumesFileOnceItsSyncHasFailed(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		fs := vfs.NewCrashableMem()
+		var failed atomic.Pointer[string]
+		s := openSide(t, withFault(fs, func(op errorfs.Op) error {
+			if syncsFile(op, ".seg") && failed.CompareAndSwap(nil, &op.Path) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		s.acknowledge("1")
+		for range 30 {
+			time.Sleep(100 * time.Millisecond)
+			wantMail(t, crash(fs, 0), "1")
+		}
+		s.acknowledge("2")
+		s.close()
+		if rings := ringsOf(t, fs); len(rings) > 0 || !errors.Is(s.meta.Err(), store.ErrClosed) {
+			t.Errorf("it has left %v, and stopped with %v", rings, s.meta.Err())
+		}
+		must.Succeed(t, fs.Remove(*failed.Load()))
+		wantMail(t, fs, "1", "2")
+	})
 }
 
 // The settler sees only the log that is open.
