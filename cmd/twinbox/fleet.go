@@ -166,7 +166,7 @@ func (c fleetSettingsCommand) Run() error {
 				return fmt.Errorf("for pair %s: %w", pair, err)
 			}
 		}
-		if err := d.SetSettings(ctx, c.Pair, string(text)); err != nil {
+		if err := (directory.Root{Client: d}).SetSettings(ctx, c.Pair, string(text)); err != nil {
 			return err
 		}
 		fmt.Println("Hosts apply them now. For keys that need a restart, run `twinbox fleet restart`.")

@@ -14,7 +14,11 @@ import (
 // fleetUpgradeCommand keeps no state: a host is done when it runs what is installed on it, and can be done without.
 type fleetUpgradeCommand struct {
 	directoryFlags
-	Hosts    []string        `arg:"" optional:"" help:"Only these hosts."`
+	patienceFlag
+	Hosts []string `arg:"" optional:"" help:"Only these hosts."`
+}
+
+type patienceFlag struct {
 	Patience config.Duration `default:"10m" placeholder:"DURATION" help:"How long to wait for each host's pairs to be safe, before and after (${default})."`
 }
 
@@ -34,7 +38,7 @@ func (c fleetUpgradeCommand) Run() error {
 			}
 			fmt.Printf("%s runs %s, and its pairs are safe.\n", h.Name, h.Report.Installed)
 		}
-		fmt.Println("Each of the hosts runs the version that is installed on it.")
+		fmt.Println("Each of the hosts runs the version that is installed on it, with the latest settings.")
 		return nil
 	})
 }
@@ -97,7 +101,7 @@ func (c fleetUpgradeCommand) upgrade(ctx context.Context, d *directory.Client, n
 
 func checkUpgraded(v directory.View, name, version string) error {
 	if !v.Hosts[name].Runs(version) {
-		return fmt.Errorf("its agent and its sides don't all run %s", version)
+		return fmt.Errorf("its agent and its sides don't all run %s, with the latest settings", version)
 	}
 	for pair, state := range v.Plan(time.Now()).Pairs {
 		if hosts := v.Pairs[pair].Order.Hosts; (hosts[0] == name || hosts[1] == name) && state != healing.Whole && state != healing.Moving {
@@ -108,7 +112,7 @@ func checkUpgraded(v directory.View, name, version string) error {
 }
 
 // await returns the last objection when its patience ends.
-func (c fleetUpgradeCommand) await(ctx context.Context, d *directory.Client, check func(directory.View) error) error {
+func (c patienceFlag) await(ctx context.Context, d *directory.Client, check func(directory.View) error) error {
 	patient, cancel := context.WithTimeout(ctx, c.Patience.Duration)
 	defer cancel()
 	objection := errors.New("the directory does not answer")

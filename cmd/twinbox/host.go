@@ -24,6 +24,7 @@ type hostOperations struct {
 	Drain    hostDrainCommand    `cmd:"" help:"Move all of a host's sides to others, with no change of UIDs, and give it no more."`
 	Lost     hostLostCommand     `cmd:"" help:"Say that silent hosts are gone for good, so that their sides are replaced at once."`
 	Resume   hostResumeCommand   `cmd:"" help:"Take back a stop, a drain or a loss."`
+	Revoke   hostRevokeCommand   `cmd:"" help:"Shut a stolen host out of the directory, and take it for lost."`
 	Remove   hostRemoveCommand   `cmd:"" help:"Forget a host that has been drained or lost, and switched off."`
 }
 
@@ -249,6 +250,9 @@ func (c hostRemoveCommand) Run() error {
 				return fmt.Errorf("%s is alive: stop its agent first", c.Name)
 			case len(h.Report.Copies) > 0 && !h.Wish.Lost:
 				return fmt.Errorf("%s may have mail that it has yet to hand over: bring it back, or run `twinbox host lost`", c.Name)
+			}
+			if err := (directory.Root{Client: d}).RevokeHost(ctx, c.Name); err != nil {
+				return err
 			}
 			return d.ForgetHost(ctx, v, c.Name)
 		})

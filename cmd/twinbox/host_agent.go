@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -21,9 +23,10 @@ import (
 
 // hostAgentCommands are those that run on the host itself.
 type hostAgentCommands struct {
-	Join hostJoinCommand `cmd:"" help:"On a machine, join a fleet with its token. Repeat it, with the agent stopped, to add a volume."`
-	Run  hostRunCommand  `cmd:"" help:"Run this machine's agent in the foreground."`
-	Side hostSideCommand `cmd:"" hidden:"" help:"Run one of this machine's copies: as a seed, and then as a side."`
+	Join  hostJoinCommand  `cmd:"" help:"On a machine, join a fleet with its token. Repeat it, with the agent stopped, to add a volume."`
+	Run   hostRunCommand   `cmd:"" help:"Run this machine's agent in the foreground."`
+	Adopt hostAdoptCommand `cmd:"" help:"Give this host a side that was set up by hand. Stop both it and the agent first."`
+	Side  hostSideCommand  `cmd:"" hidden:"" help:"Run one of this machine's copies: as a seed, and then as a side."`
 }
 
 type stateFlag struct {
@@ -93,7 +96,7 @@ func (c hostRunCommand) Run() error {
 	ctx, stop := untilSignal()
 	defer stop()
 	c.atEOF(stop)
-	program, err := os.Executable()
+	program, err := installedProgram()
 	if err != nil {
 		return err
 	}
@@ -103,6 +106,15 @@ func (c hostRunCommand) Run() error {
 	}
 	flush()
 	return syscall.Exec(program, os.Args, os.Environ())
+}
+
+// installedProgram follows no link, as an upgrade may be one that leads elsewhere.
+func installedProgram() (string, error) {
+	path, err := exec.LookPath(os.Args[0])
+	if err != nil {
+		return os.Executable()
+	}
+	return filepath.Abs(path)
 }
 
 type hostSideCommand struct {

@@ -20,6 +20,7 @@ type pairCommand struct {
 	Remove  pairRemoveCommand  `cmd:"" help:"Remove a pair that holds no accounts and no mail."`
 	Reclaim pairReclaimCommand `cmd:"" help:"Give a pair the accounts whose mail it has, and that the directory put elsewhere before it joined, or by a restore."`
 	Excuse  pairExcuseCommand  `cmd:"" help:"After a restore of the directory, stop waiting for a pair that is down to say which accounts it had."`
+	Adopt   pairAdoptCommand   `cmd:"" help:"Have a pair healed from now on, once two hosts have adopted its sides."`
 	Clerk   pairClerkCommand   `cmd:"" help:"Record the steps of moves for the pairs, whose roles in etcd keep them from it. Keep this running."`
 }
 

@@ -98,6 +98,19 @@ func lookUp(keys table, dotted string) (value any, set bool) {
 	return lookUp(inner, rest)
 }
 
+// SettingsThatDiffer is Changes, without the keys that a side's host sets, or adds to. A port that is lost counts.
+func (c *Config) SettingsThatDiffer(other *Config) []string {
+	keys := slices.DeleteFunc(c.Changes(other), func(key string) bool {
+		table, _, _ := strings.Cut(key, ".")
+		isKept := key == "admin.hosts" || strings.HasSuffix(key, ".listen") && slices.Contains(OptionalServices, table)
+		return isKept || slices.Contains(hostsKeys, table) || slices.Contains(hostsKeys, key) && !strings.HasSuffix(key, "_tls") && key != "quota.listen"
+	})
+	if len(c.POP3.Listen) > 0 && len(other.POP3.Listen) == 0 || len(c.Sieve.Listen) > 0 && len(other.Sieve.Listen) == 0 || len(c.SASL.Listen) > 0 && len(other.SASL.Listen) == 0 {
+		keys = append(keys, "services")
+	}
+	return keys
+}
+
 // placeInFile is of no use to an operator, who has not written that file.
 var placeInFile = regexp.MustCompile(`(?m)^/(, line \d+)?: `)
 

@@ -73,11 +73,10 @@ type Copy struct {
 	Bytes int64        `json:"bytes"` // of mail; for a seed, what it has so far
 	// Trouble says why the agent has not been able to do its task for the whole grace, or is "". It may page.
 	Trouble string `json:"trouble,omitempty"`
-	// Key and NextKey are the IDs of the pair's keys that the host has: see Rotation. Restarted is the last Wish.Restart that it has followed.
-	Key       string `json:"key,omitempty"`
-	NextKey   string `json:"next_key,omitempty"`
-	Restarted string `json:"restarted,omitempty"`
-	State     State  `json:"state"`
+	// Key and NextKey are the IDs of the pair's keys that the host has: see Rotation.
+	Key     string `json:"key,omitempty"`
+	NextKey string `json:"next_key,omitempty"`
+	State   State  `json:"state"`
 
 	// Stale says that some of its settings wait for a restart.
 	Stale   bool   `json:"stale,omitempty"`
@@ -92,6 +91,8 @@ type Copy struct {
 	Lacks      bool `json:"lacks,omitempty"`
 	PeerWrites bool `json:"peer_writes,omitempty"`
 	PeerGone   bool `json:"peer_gone,omitempty"` // it has declared that
+	// Unread says that a stand-in may have a lost disk's changes, which it has not been able to read, or keeps for the operator.
+	Unread bool `json:"unread,omitempty"`
 	// Retired is for good. PeerRetired says that it has heard the same of its peer.
 	Retired     bool `json:"retired,omitempty"`
 	PeerRetired bool `json:"peer_retired,omitempty"`
@@ -140,10 +141,8 @@ type Wish struct {
 	// Lost is the operator's word that it won't be back. Its sides are declared gone and replaced, with no grace and no holding back.
 	// It wipes nothing, and is void once the host reports again.
 	Lost bool `json:"lost,omitempty"`
-	// Upgrade has the agent restart itself and its sides, if they run another version than this, and this one is installed.
+	// Upgrade has the agent restart itself and its sides, if they run another version than this, and this one is installed. So do sides that are Stale.
 	Upgrade string `json:"upgrade,omitempty"`
-	// Restart has it restart those that are Stale, once for each new value.
-	Restart string `json:"restart,omitempty"`
 }
 
 // Move is the operator's wish that a machine give up its seat to a new one. It is spent when the machine has.

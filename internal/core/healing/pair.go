@@ -283,7 +283,9 @@ func (c *patient) tend() Condition {
 		}
 	}
 	next.Drop = slices.DeleteFunc(slices.Clone(c.p.spares[c.Name]), next.Entrusts)
-	if h, found := c.p.Hosts[next.StandIn]; !found || c.p.isGone(h) || h.Wish.Drain || slices.Contains(next.Hosts[:], h.Name) {
+	switch h, found := c.p.Hosts[next.StandIn]; {
+	case found && !h.isLost() && (c.sides[mailbox.A].copy.Unread || c.sides[mailbox.B].copy.Unread): // it may have the last copy of some change
+	case !found, c.p.isGone(h), h.Wish.Drain, slices.Contains(next.Hosts[:], h.Name):
 		next.StandIn = c.p.loads.standIn(next, c.p.now)
 	}
 	if !next.Equal(c.Order) {

@@ -1,5 +1,16 @@
 package healing
 
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
 // Rotation is how far a change of a pair's key has got. Only the operator's command writes it. Keys are named by their IDs.
 type Rotation struct {
 	// From is the old key. Side a's host makes a new one beside it, and side b's fetches that.
@@ -8,4 +19,44 @@ type Rotation struct {
 	To string `json:"to,omitempty"`
 	// Dropped is how many of the sides, a first, are to give up the old one, and restart.
 	Dropped int `json:"dropped,omitempty"`
+	// Done says that etcd has forgotten it too.
+	Done bool `json:"done,omitempty"`
+}
+
+// NextRotation returns a pair's next step, or why there is none yet. Each step needs a pair that can do without either side.
+// The old key is needed for a hand-over and for what stand-ins keep, so it waits for those too.
+func (f Fleet) NextRotation(pair string, r Rotation, now time.Time) (Rotation, error) {
+	c := f.planner(now).examine(f.Pairs[pair])
+	for _, name := range slices.Sorted(maps.Keys(f.Hosts)) {
+		h := f.Hosts[name]
+		if h.Report.Copies[pair].State != None && !slices.Contains(c.Order.Hosts[:], name) && !h.isLost() {
+			return r, fmt.Errorf("%s has a seed or a former machine of it, which needs the old key: wait until that is wiped, or run `twinbox host lost %[1]s`", name)
+		}
+	}
+	a, b := c.sides[mailbox.A].copy, c.sides[mailbox.B].copy
+	switch {
+	case !c.isSafe():
+		return r, errors.New("it does not have all its mail on two sides that run")
+	case c.Order.Seed.Host != "":
+		return r, errors.New("a side of it is being moved")
+	case c.sides[mailbox.A].host.IsStopping(now), c.sides[mailbox.B].host.IsStopping(now):
+		return r, errors.New("one of its hosts is being stopped")
+	case a.Unread || b.Unread:
+		return r, errors.New("its stand-in may have changes that it has yet to read: see `twinbox status`")
+	case r.From == "" && a.Key == b.Key && a.Key != "":
+		r.From = a.Key
+	case r.From == "":
+		return r, errors.New("its sides have different keys")
+	case r.To == "" && a.NextKey != "" && a.NextKey == b.NextKey:
+		r.To = a.NextKey
+	case r.To == "":
+		return r, errors.New("its hosts don't both have a new key, with its certificate: is `twinbox fleet serve` running?")
+	case a.Key == r.To && b.Key == r.To:
+		r.Done = true
+	case r.Dropped == 0 && cmp.Or(a.NextKey, a.Key) == r.To && cmp.Or(b.NextKey, b.Key) == r.To, r.Dropped == 1 && a.Key == r.To:
+		r.Dropped++
+	default:
+		return r, errors.New("a side has yet to take the new key: see `twinbox host list`")
+	}
+	return r, nil
 }

@@ -50,8 +50,8 @@ func (f Folder) Init(ctx context.Context, endpoints []string, allow config.Netwo
 		return err
 	}
 	defer c.Close()
-	if err = c.Found(ctx); err == nil && !isOpen(endpoints) {
-		err = c.Guard(ctx)
+	if err = (directory.Root{Client: c}).Found(ctx); err == nil && !isOpen(endpoints) {
+		err = directory.Root{Client: c}.Guard(ctx)
 	}
 	if err == nil {
 		err = f.settle(ctx, c, allow)
@@ -82,7 +82,7 @@ func (f Folder) settle(ctx context.Context, c *directory.Client, allow config.Ne
 	for _, n := range allow {
 		networks = append(networks, strconv.Quote(n.String()))
 	}
-	return c.SetSettings(ctx, "", fmt.Sprintf("[lmtp]\nallow = [%[1]s]\n\n[admin]\nallow = [%[1]s]\noperators.fleet = %[2]q\n", strings.Join(networks, ", "), trust.KeyOfToken(token)))
+	return directory.Root{Client: c}.SetSettings(ctx, "", fmt.Sprintf("[lmtp]\nallow = [%[1]s]\n\n[admin]\nallow = [%[1]s]\noperators.fleet = %[2]q\n", strings.Join(networks, ", "), trust.KeyOfToken(token)))
 }
 
 func (f Folder) writeEnvironment(endpoints []string) error {
@@ -177,7 +177,7 @@ func (f Folder) NewToken(ctx context.Context, life time.Duration) (t Token, _ er
 	}
 	defer c.Close()
 	key := trust.KeyOfToken(t.Secret)
-	user, err := c.AllowJoining(ctx, key.ID(), isOpen(t.Endpoints))
+	user, err := directory.Root{Client: c}.AllowJoining(ctx, key.ID(), isOpen(t.Endpoints))
 	if err != nil {
 		return t, err
 	}

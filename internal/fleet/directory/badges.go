@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,8 +50,8 @@ func (h Holder) badge() string {
 	return hostKind + h.Name
 }
 
-// Badge returns a holder's certificate, or nil. A host's is for the key that it joined with, which may be another.
-func (c *Client) Badge(ctx context.Context, h Holder) ([]byte, error) {
+// read returns a holder's certificate, or nil. A host's is for the key that it joined with, which may be another.
+func (h Holder) read(ctx context.Context, c *Client) ([]byte, error) {
 	r, err := c.get(ctx, badgeKey+h.badge())
 	if err != nil || len(r.Kvs) == 0 {
 		return nil, err
@@ -61,15 +62,15 @@ func (c *Client) Badge(ctx context.Context, h Holder) ([]byte, error) {
 // ErrNoDoorkeeper means that nobody has answered a request for a certificate.
 var ErrNoDoorkeeper = errors.New("nobody has signed its certificate: is `twinbox fleet serve` running?")
 
-// AskToJoin asks for a host's certificate, with a token's credential, and returns the one that its name then has.
-func (c *Client) AskToJoin(ctx context.Context, h Holder, within time.Duration) ([]byte, error) {
+// Join asks for a host's certificate, with a token's credential, and returns the one that its name then has.
+func (h Holder) Join(ctx context.Context, c *Client, within time.Duration) ([]byte, error) {
 	asked, err := c.txn(ctx, nil, []etcd.Op{etcd.OpPut(askKey+joinKind+h.Name+"/"+string(h.Key), "")})
 	if err != nil {
 		return nil, err
 	}
-	badge, err := c.Badge(ctx, h)
+	badge, err := h.read(ctx, c)
 	if err == nil && badge == nil && c.awaitEvent(ctx, within, badgeKey+h.badge(), etcd.WithRev(asked.Header.Revision)) {
-		badge, err = c.Badge(ctx, h)
+		badge, err = h.read(ctx, c)
 	}
 	if err == nil && badge == nil {
 		err = ErrNoDoorkeeper
@@ -83,9 +84,9 @@ func (p Post) Ask(ctx context.Context, pair Holder) error {
 	return err
 }
 
-// Warrant returns a pair's order and a host's certificate as they are now, or zero values.
-func (c *Client) Warrant(ctx context.Context, pair, host string) (order healing.Order, badge []byte, _ error) {
-	r, err := c.txn(ctx, nil, []etcd.Op{etcd.OpGet(orderKey + pair), etcd.OpGet(badgeKey + hostKind + host)})
+// Warrant returns a pair's order and the host's certificate as they are now, or zero values.
+func (p Post) Warrant(ctx context.Context, pair string) (order healing.Order, badge []byte, _ error) {
+	r, err := p.Client.txn(ctx, nil, []etcd.Op{etcd.OpGet(orderKey + pair), etcd.OpGet(badgeKey + hostKind + p.Host)})
 	if err != nil {
 		return order, nil, err
 	}
@@ -149,7 +150,7 @@ func parseAsk(request string) (h Holder, host string, ok bool) {
 func (d Doorkeeper) answer(ctx context.Context, request string) error {
 	h, host, allowed := parseAsk(request)
 	if allowed && h.IsPair {
-		order, badge, err := d.Client.Warrant(ctx, h.Name, host)
+		order, badge, err := Post{d.Client, host}.Warrant(ctx, h.Name)
 		if err != nil {
 			return err
 		}
@@ -166,18 +167,18 @@ func (d Doorkeeper) answer(ctx context.Context, request string) error {
 
 // admit publishes the certificate last, so that it works at once. Of two hosts that ask for one name, the loser's user is of no use without one.
 func (d Doorkeeper) admit(ctx context.Context, h Holder) error {
-	c := d.Client
-	if badge, err := c.Badge(ctx, h); err != nil || badge != nil {
+	c, root := d.Client, Root{d.Client}
+	if badge, err := h.read(ctx, c); err != nil || badge != nil {
 		return err
 	}
 	badge, err := d.Sign(h.user(), h.Key)
 	if err == nil && !d.Open {
-		err = c.addRole(ctx, h.role())
+		err = root.addRole(ctx, h.role())
 		if err == nil {
-			err = c.addUser(ctx, h.user(), h.role().name, RouterUser)
+			err = root.addUser(ctx, h.user(), h.role().name, RouterUser)
 		}
 		if err == nil && h.IsPair {
-			err = c.permit(ctx, HealerUser, publicKey+recordName(h.Name), "", etcd.PermissionType(etcd.PermReadWrite))
+			err = root.permit(ctx, HealerUser, publicKey+recordName(h.Name), "", etcd.PermissionType(etcd.PermReadWrite))
 		}
 	}
 	if err != nil {
@@ -202,39 +203,44 @@ func (d Doorkeeper) sweep(ctx context.Context) error {
 	})
 	for _, badge := range badges {
 		if pair, _, _ := strings.Cut(badge, "/"); err == nil && !ordered[pair] {
-			err = d.Client.RevokePair(ctx, pair, "")
+			err = Root{d.Client}.RevokePair(ctx, pair, "")
 		}
 	}
 	return err
 }
 
-// RevokePair shuts all of a pair's keys out of etcd, but for the one with an ID.
-func (c *Client) RevokePair(ctx context.Context, pair, except string) error {
+// RevokePair shuts all of a pair's keys out of etcd, but for the one with an ID. So it does the user that it had before it was adopted.
+func (c Root) RevokePair(ctx context.Context, pair, except string) error {
 	prefix := pairRole(pair).name + ":"
-	if err := c.deleteUsers(ctx, func(user string) bool { return strings.HasPrefix(user, prefix) && user != prefix+except }); err != nil {
+	isService := pair == RootUser || slices.ContainsFunc(serviceRoles, func(r role) bool { return r.name == pair })
+	err := c.deleteUsers(ctx, func(user string) bool {
+		return strings.HasPrefix(user, prefix) && user != prefix+except || user == pair && except != "" && !isService
+	})
+	if err != nil {
 		return err
 	}
 	badges := badgeKey + pairKind + pair + "/"
-	ids, err := c.names(ctx, badges)
+	ids, err := c.Client.names(ctx, badges)
 	var ops []etcd.Op
 	for _, id := range ids {
 		if id != except {
 			ops = append(ops, etcd.OpDelete(badges+id))
 		}
 	}
-	return errors.Join(err, c.each(ctx, ops))
+	return errors.Join(err, c.Client.each(ctx, ops))
 }
 
-// RevokeHost shuts a host out of etcd, and of other hosts, and frees its name. With forget, its entries go too.
-func (c *Client) RevokeHost(ctx context.Context, host string, forget bool) error {
+// RevokeHost shuts a host out of etcd, and of other hosts, and frees its name. It is silent from then on.
+func (c Root) RevokeHost(ctx context.Context, host string) error {
 	if err := c.deleteUsers(ctx, func(user string) bool { return strings.HasPrefix(user, hostRole(host).name+":") }); err != nil {
 		return err
 	}
-	own := hostKey + host + "/"
-	ops := []etcd.Op{etcd.OpDelete(badgeKey + hostKind + host), etcd.OpDelete(own + aliveLeaf), etcd.OpDelete(own + heardLeaf)}
-	if forget {
-		ops = []etcd.Op{ops[0], etcd.OpDelete(own, etcd.WithPrefix()), etcd.OpDelete(wishKey + "host/" + host)}
-	}
-	_, err := c.txn(ctx, nil, ops)
+	p := Post{Host: host}
+	return c.Client.each(ctx, []etcd.Op{etcd.OpDelete(badgeKey + hostKind + host), etcd.OpDelete(p.path(aliveLeaf)), etcd.OpDelete(p.path(heardLeaf))})
+}
+
+// Entrust writes the first order of a pair that hosts have adopted. It fails with ErrConflict if there is one, or the record has changed.
+func (s Seats) Entrust(ctx context.Context, r Reading, o healing.Order) error {
+	_, err := guarded(ctx, s.Client, []Guard{s.guard(r), {absent(orderKey + s.Pair)}}, etcd.OpPut(orderKey+s.Pair, encode(o)))
 	return err
 }

@@ -39,19 +39,19 @@ func (c *Client) Settings(ctx context.Context) (map[string]string, error) {
 }
 
 // SetSettings replaces one of those.
-func (c *Client) SetSettings(ctx context.Context, pair, text string) error {
+func (c Root) SetSettings(ctx context.Context, pair, text string) error {
 	op := etcd.OpPut(settingsKey+settingsOf(pair), text)
 	if text == "" {
 		op = etcd.OpDelete(settingsKey + settingsOf(pair))
 	}
-	_, err := c.txn(ctx, nil, []etcd.Op{op})
+	_, err := c.Client.txn(ctx, nil, []etcd.Op{op})
 	return err
 }
 
 // Rotations returns those that have begun and not ended, by pair.
-func (c *Client) Rotations(ctx context.Context) (map[string]healing.Rotation, error) {
+func (c Root) Rotations(ctx context.Context) (map[string]healing.Rotation, error) {
 	all := map[string]healing.Rotation{}
-	_, err := c.scan(ctx, rotationKey, func(pair string, value []byte, _ int64) error {
+	_, err := c.Client.scan(ctx, rotationKey, func(pair string, value []byte, _ int64) error {
 		all[pair] = decodeOrZero[healing.Rotation](value)
 		return nil
 	})
@@ -59,7 +59,7 @@ func (c *Client) Rotations(ctx context.Context) (map[string]healing.Rotation, er
 }
 
 // SetRotation takes a pair's to its next step, or with the zero one ends it. It fails with ErrConflict unless it is at the last.
-func (c *Client) SetRotation(ctx context.Context, pair string, last, next healing.Rotation) error {
+func (c Root) SetRotation(ctx context.Context, pair string, last, next healing.Rotation) error {
 	text := func(r healing.Rotation) string {
 		text, _ := json.Marshal(r) // it holds nothing that could be refused
 		return string(text)
@@ -72,8 +72,17 @@ func (c *Client) SetRotation(ctx context.Context, pair string, last, next healin
 	if next == (healing.Rotation{}) {
 		op = etcd.OpDelete(path)
 	}
-	_, err := guarded(ctx, c, []Guard{{holds}}, op)
+	_, err := guarded(ctx, c.Client, []Guard{{holds}}, op)
 	return err
+}
+
+// EndRotations forgets those of some pairs, which must be done.
+func (c Root) EndRotations(ctx context.Context, pairs []string) error {
+	var ops []etcd.Op
+	for _, pair := range pairs {
+		ops = append(ops, etcd.OpDelete(rotationKey+pair))
+	}
+	return c.Client.each(ctx, ops)
 }
 
 // Notices is a copy of what an agent goes by, besides its Board.

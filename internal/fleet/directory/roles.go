@@ -20,6 +20,9 @@ const (
 	joinRole   = "join"
 )
 
+// Root is the directory as only its root may use it.
+type Root struct{ Client *Client }
+
 // A role is some prefixes. All but the token's go with the router's.
 type role struct {
 	name         string
@@ -46,22 +49,24 @@ func pairRole(pair string) role {
 func IsDenied(err error) bool { return errors.Is(err, rpctypes.ErrPermissionDenied) }
 
 // manage makes one call about users and roles. It takes some errors for a sign that this was done before.
-func (c *Client) manage(ctx context.Context, call func(context.Context) (any, error), done ...error) error {
+func (c Root) manage(ctx context.Context, call func(context.Context) (any, error), done ...error) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	_, err := call(ctx)
 	if slices.ContainsFunc(done, func(e error) bool { return errors.Is(err, e) }) {
 		return nil
 	}
-	return c.explain(err)
+	return c.Client.explain(err)
 }
 
-func (c *Client) permit(ctx context.Context, role, from, to string, how etcd.PermissionType) error {
-	return c.manage(ctx, func(ctx context.Context) (any, error) { return c.etcd.RoleGrantPermission(ctx, role, from, to, how) })
+func (c Root) permit(ctx context.Context, role, from, to string, how etcd.PermissionType) error {
+	return c.manage(ctx, func(ctx context.Context) (any, error) {
+		return c.Client.etcd.RoleGrantPermission(ctx, role, from, to, how)
+	})
 }
 
-func (c *Client) addRole(ctx context.Context, r role) error {
-	err := c.manage(ctx, func(ctx context.Context) (any, error) { return c.etcd.RoleAdd(ctx, r.name) }, rpctypes.ErrRoleAlreadyExist)
+func (c Root) addRole(ctx context.Context, r role) error {
+	err := c.manage(ctx, func(ctx context.Context) (any, error) { return c.Client.etcd.RoleAdd(ctx, r.name) }, rpctypes.ErrRoleAlreadyExist)
 	for how, prefixes := range map[etcd.PermissionType][]string{etcd.PermissionType(etcd.PermRead): r.read, etcd.PermissionType(etcd.PermReadWrite): r.change} {
 		for _, prefix := range prefixes {
 			if err == nil {
@@ -72,21 +77,21 @@ func (c *Client) addRole(ctx context.Context, r role) error {
 	return err
 }
 
-func (c *Client) addUser(ctx context.Context, user string, roles ...string) error {
+func (c Root) addUser(ctx context.Context, user string, roles ...string) error {
 	err := c.manage(ctx, func(ctx context.Context) (any, error) {
-		return c.etcd.UserAddWithOptions(ctx, user, "", &etcd.UserAddOptions{NoPassword: true})
+		return c.Client.etcd.UserAddWithOptions(ctx, user, "", &etcd.UserAddOptions{NoPassword: true})
 	}, rpctypes.ErrUserAlreadyExist)
 	for _, role := range roles {
 		if err == nil {
-			err = c.manage(ctx, func(ctx context.Context) (any, error) { return c.etcd.UserGrantRole(ctx, user, role) })
+			err = c.manage(ctx, func(ctx context.Context) (any, error) { return c.Client.etcd.UserGrantRole(ctx, user, role) })
 		}
 	}
 	return err
 }
 
-func (c *Client) users(ctx context.Context) (names []string, _ error) {
+func (c Root) users(ctx context.Context) (names []string, _ error) {
 	err := c.manage(ctx, func(ctx context.Context) (any, error) {
-		r, err := c.etcd.UserList(ctx)
+		r, err := c.Client.etcd.UserList(ctx)
 		if err == nil {
 			names = r.Users
 		}
@@ -95,26 +100,26 @@ func (c *Client) users(ctx context.Context) (names []string, _ error) {
 	return names, err
 }
 
-func (c *Client) deleteUsers(ctx context.Context, which func(user string) bool) error {
+func (c Root) deleteUsers(ctx context.Context, which func(user string) bool) error {
 	users, err := c.users(ctx)
 	for _, user := range users {
 		if err == nil && which(user) {
-			err = c.manage(ctx, func(ctx context.Context) (any, error) { return c.etcd.UserDelete(ctx, user) }, rpctypes.ErrUserNotFound)
+			err = c.manage(ctx, func(ctx context.Context) (any, error) { return c.Client.etcd.UserDelete(ctx, user) }, rpctypes.ErrUserNotFound)
 		}
 	}
 	return err
 }
 
 // Found gives a new directory its id.
-func (c *Client) Found(ctx context.Context) error { return c.found(ctx) }
+func (c Root) Found(ctx context.Context) error { return c.Client.found(ctx) }
 
 // Guard makes the roles and users of the fleet's services, and has etcd enforce them. It may be repeated.
-func (c *Client) Guard(ctx context.Context) error {
+func (c Root) Guard(ctx context.Context) error {
 	users, err := c.users(ctx)
 	if err != nil {
 		return err
 	}
-	if pairs, err := c.names(ctx, pairKey); err != nil {
+	if pairs, err := c.Client.names(ctx, pairKey); err != nil {
 		return err
 	} else if len(pairs) > 0 && !slices.Contains(users, RootUser) {
 		return fmt.Errorf("the directory has pairs, such as %s, and no users, so roles would lock those out: first give them theirs, as docs/fleet.md says", pairs[0])
@@ -131,11 +136,11 @@ func (c *Client) Guard(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.manage(ctx, func(ctx context.Context) (any, error) { return c.etcd.AuthEnable(ctx) })
+	return c.manage(ctx, func(ctx context.Context) (any, error) { return c.Client.etcd.AuthEnable(ctx) })
 }
 
 // AllowJoining makes the user of a token, and deletes those of all earlier ones. An open etcd has no users.
-func (c *Client) AllowJoining(ctx context.Context, keyID string, open bool) (user string, _ error) {
+func (c Root) AllowJoining(ctx context.Context, keyID string, open bool) (user string, _ error) {
 	if user = joinRole + ":" + keyID; open {
 		return user, nil
 	}

@@ -30,10 +30,13 @@ func (t *tender) configure(ctx context.Context, view directory.View) error {
 	if from == t.configured {
 		return nil
 	}
-	if last, err := config.Load(t.home.Config()); err == nil && standIn == "" && len(last.StandIn) > 0 {
-		standIn = last.StandIn[0] // which may yet have the last copy of some change
+	var standIns []string
+	if standIn != "" {
+		standIns = []string{standIn}
+	} else if last, err := config.Load(t.home.Config()); err == nil {
+		standIns = last.StandIn // which may yet have the last copy of some change
 	}
-	text, err := render(t.host, t.home, t.place, standIn, fleet, own)
+	text, err := render(t.host, t.home, t.place, standIns, fleet, own)
 	if err != nil {
 		return fmt.Errorf("can't take the settings: %w", err)
 	}
@@ -53,20 +56,24 @@ func standInAt(h healing.Host) string {
 	return ""
 }
 
-func render(h Host, home Home, p place, standIn string, texts ...string) ([]byte, error) {
+func render(h Host, home Home, p place, standIns []string, texts ...string) ([]byte, error) {
 	settings, err := config.ParseSettings(texts...)
 	if err != nil {
 		return nil, err
 	}
 	pair := home.pair()
-	own := map[string]any{"side": p.Side.String(), "pair": pair, "host": h.Name, "host_address": h.Address, "data": filepath.Join(p.Volume, pair),
-		"witness": filepath.Join(home.path(ownDir), "witness"), "peer.key_file": home.path(pairKeyFile), "directory.endpoints": h.Endpoints,
+	folders := p.folders(pair)
+	own := map[string]any{"side": p.Side.String(), "pair": pair, "host": h.Name, "host_address": h.Address, "data": folders[0],
+		"witness": filepath.Join(home.path(ownDir), witnessFile), "peer.key_file": home.path(pairKeyFile), "directory.endpoints": h.Endpoints,
 		"admin.hosts": []string{h.Address}}
-	if p.Metadata != "" {
-		own["data"], own["volumes"] = filepath.Join(p.Metadata, pair), []string{filepath.Join(p.Volume, pair)}
+	if len(folders) > 1 {
+		own["volumes"] = folders[1:]
 	}
-	if standIn != "" {
-		own["stand_in"] = []string{standIn}
+	if len(standIns) > 0 {
+		own["stand_in"] = standIns
+	}
+	if p.Adopted != nil && p.Adopted.Peer != "" { // until that has registered
+		own["peer.address"] = p.Adopted.Peer
 	}
 	ca := filepath.Join(filepath.Dir(filepath.Dir(string(home))), authority.CAFile)
 	if d := authority.Reach(h.Endpoints, ca, home.path(credentialFile)); d.CAFile != "" {
@@ -85,6 +92,6 @@ func render(h Host, home Home, p place, standIn string, texts ...string) ([]byte
 
 // CheckSettings says why no side could have some.
 func CheckSettings(texts ...string) error {
-	_, err := render(Host{Name: "host", Address: "host", Port: DefaultPort, Endpoints: []string{"https://etcd:2379"}}, State("/state").Home("pair"), place{Volume: "/volume"}, "", texts...)
+	_, err := render(Host{Name: "host", Address: "host", Port: DefaultPort, Endpoints: []string{"https://etcd:2379"}}, State("/state").Home("pair"), place{Volume: "/volume"}, nil, texts...)
 	return err
 }

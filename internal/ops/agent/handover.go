@@ -65,7 +65,7 @@ func (m *machine) handOver(r *http.Request) ([]string, error) {
 	if !isHostable(pair) || !config.IsHostName(caller.Name) || !trust.Proves(r.TLS.PeerCertificates, keyOf(m.notices.Badge(caller))) {
 		return nil, errStranger
 	}
-	order, badge, err := m.post.Client.Warrant(ctx, pair, caller.Name)
+	order, badge, err := directory.Post{Client: m.post.Client, Host: caller.Name}.Warrant(ctx, pair)
 	switch {
 	case err != nil:
 		return nil, err

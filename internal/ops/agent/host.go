@@ -205,7 +205,7 @@ func (s State) askToJoin(ctx context.Context, token authority.Token, we director
 		return nil, err
 	}
 	defer c.Close()
-	badge, err := c.AskToJoin(ctx, we, joinPatience)
+	badge, err := we.Join(ctx, c, joinPatience)
 	switch {
 	case directory.IsDenied(err):
 		return nil, fmt.Errorf("a later token has replaced this one: %w", err)

@@ -27,7 +27,7 @@ func (t *tender) create(ctx context.Context, view directory.View, task healing.T
 	if err != nil {
 		return err
 	}
-	p.Side, p.Restarted = task.Side, view.Hosts[t.host.Name].Wish.Restart
+	p.Side = task.Side
 	draft := t.home.aside()
 	if err := errors.Join(os.RemoveAll(string(draft)), os.Mkdir(string(draft), 0o700)); err != nil {
 		return err
@@ -49,13 +49,13 @@ func (t *tender) create(ctx context.Context, view directory.View, task healing.T
 // newSideRoom spreads sides that are still empty over the volumes.
 const newSideRoom = 1 << 30
 
-// choosePlace takes the volume with most room, once the seeds that are on their way have arrived.
-func (t *tender) choosePlace(view directory.View) (p place, _ error) {
-	homes, err := t.state.homes()
+// survey returns a free slot, and what each volume has yet to get.
+func (m *machine) survey(view directory.View) (slot int, coming map[string]int64, _ error) {
+	homes, err := m.state.homes()
 	if err != nil {
-		return p, err
+		return 0, nil, err
 	}
-	taken, coming := make([]bool, t.host.Sides), map[string]int64{}
+	taken, coming := make([]bool, m.host.Sides), map[string]int64{}
 	for _, home := range homes {
 		var other place
 		if err := readJSON(home.path(placeFile), &other); err != nil || other.Slot < 0 || other.Slot >= len(taken) {
@@ -67,8 +67,18 @@ func (t *tender) choosePlace(view directory.View) (p place, _ error) {
 		}
 		coming[other.Volume] += newSideRoom
 	}
-	if p.Slot, p.Metadata = slices.Index(taken, false), t.host.Metadata; p.Slot < 0 {
-		return p, fmt.Errorf("this host has all the %d copies that it joined for", len(taken))
+	if slot = slices.Index(taken, false); slot < 0 {
+		return 0, nil, fmt.Errorf("this host has all the %d copies that it joined for", len(taken))
+	}
+	return slot, coming, nil
+}
+
+// choosePlace takes the volume with most room, once the seeds that are on their way have arrived.
+func (t *tender) choosePlace(view directory.View) (place, error) {
+	slot, coming, err := t.survey(view)
+	p := place{Slot: slot, Metadata: t.host.Metadata}
+	if err != nil {
+		return p, err
 	}
 	var most int64
 	for _, path := range t.host.disks() {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,6 +39,7 @@ const (
 	configFile     = "twinbox.toml"
 	pairKeyFile    = "pair.key"
 	placeFile      = "place.json"
+	witnessFile    = "witness"
 	seedingFile    = "seeding" // is there until the copy becomes a side
 	ownDir         = "own"     // has the witness, and a seed's progress
 )
@@ -54,17 +56,32 @@ type place struct {
 	Slot     int          `json:"slot"`
 	Volume   string       `json:"volume"`
 	Metadata string       `json:"metadata,omitempty"`
+	Adopted  *adopted     `json:"adopted,omitempty"` // in place of those two
 	// Wiping says that it has been found needless, and may be half gone.
 	Wiping bool `json:"wiping,omitempty"`
-	// Restarted is the last healing.Wish.Restart that it has followed.
-	Restarted string `json:"restarted,omitempty"`
 }
 
+// adopted has the folders of a side that was set up by hand, which may be whole disks, and where its peer was then.
+type adopted struct {
+	Data    string   `json:"data"`
+	Volumes []string `json:"volumes,omitempty"`
+	Peer    string   `json:"peer,omitempty"`
+}
+
+// disks returns those of the host's that it is on.
 func (p place) disks() []string {
-	if p.Metadata == "" {
-		return []string{p.Volume}
+	return slices.DeleteFunc([]string{p.Metadata, p.Volume}, func(path string) bool { return path == "" })
+}
+
+// folders returns the data folder, and then any that have the bodies.
+func (p place) folders(pair string) (folders []string) {
+	if p.Adopted != nil {
+		return append([]string{p.Adopted.Data}, p.Adopted.Volumes...)
 	}
-	return []string{p.Volume, p.Metadata}
+	for _, path := range p.disks() {
+		folders = append(folders, filepath.Join(path, pair))
+	}
+	return folders
 }
 
 // openState keeps other agents and commands out until the lock is closed.

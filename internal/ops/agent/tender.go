@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/runner"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -123,7 +125,7 @@ func (t *tender) look(ctx context.Context) error {
 	if t.copy.Side = t.place.Side; err != nil {
 		return err
 	}
-	t.copy.Key, t.copy.Restarted = keyID(keys[len(keys)-1]), t.place.Restarted
+	t.copy.Key = keyID(keys[len(keys)-1])
 	if len(keys) > 1 && t.notices.Badge(holderOf(t.pair, keys[0])) != nil {
 		t.copy.NextKey = keyID(keys[0])
 	}
@@ -160,7 +162,7 @@ func (t *tender) act(ctx context.Context) error {
 		t.probe.restart()
 		t.wake.ring()
 	} else if current && !t.copy.State.IsSeed() {
-		trouble = errors.Join(trouble, t.rotate(ctx, view), t.refresh(ctx, view.Hosts[t.host.Name].Wish))
+		trouble = errors.Join(trouble, t.rotate(ctx, view), t.refresh(ctx, p, view.Hosts[t.host.Name].Wish))
 	}
 	if task.Do == healing.Retire {
 		trouble = errors.Join(trouble, t.retire(ctx))
@@ -172,22 +174,17 @@ func (t *tender) act(ctx context.Context) error {
 	return errors.Join(trouble, t.start(ctx))
 }
 
-// folders returns those of its mail.
-func (t *tender) folders() (folders []string) {
-	for _, path := range t.place.disks() {
-		folders = append(folders, filepath.Join(path, t.pair))
-	}
-	return folders
-}
-
 func (t *tender) process() runner.Process {
 	return runner.Process{Name: t.pair, Args: []string{"host", "side", string(t.home)}, Home: string(t.home),
-		Folders: append(t.folders(), t.home.path(ownDir)), Memory: t.host.share()}
+		Folders: append(t.place.folders(t.pair), t.home.path(ownDir)), Memory: t.host.share()}
 }
 
 func (t *tender) checkMounted() (err error) {
 	for _, path := range t.place.disks() {
 		err = errors.Join(err, checkMounted(path, t.host.Name))
+	}
+	if a := t.place.Adopted; a != nil && !t.place.Wiping && !store.HasBeenUsed(vfs.Default, a.Data) {
+		return fmt.Errorf("%s is empty: mount its disk", a.Data)
 	}
 	return err
 }
@@ -222,7 +219,7 @@ func (t *tender) stop(ctx context.Context) error {
 	if t.stopped {
 		return nil
 	}
-	t.copy = healing.Copy{Side: t.copy.Side, Bytes: t.copy.Bytes, State: min(t.copy.State, healing.Stopped), Key: t.copy.Key, Restarted: t.copy.Restarted}
+	t.copy = healing.Copy{Side: t.copy.Side, Bytes: t.copy.Bytes, State: min(t.copy.State, healing.Stopped), Key: t.copy.Key}
 	t.publish()
 	err := t.runner.Stop(ctx, t.process())
 	t.started, t.stopped = false, err == nil
@@ -230,26 +227,18 @@ func (t *tender) stop(ctx context.Context) error {
 }
 
 // mayRestart reports whether the pair can do without this side for a moment.
-func (t *tender) mayRestart() bool { return t.copy.Peer == healing.Safe || t.copy.Retired }
+func (t *tender) mayRestart(p healing.Pair) bool {
+	return t.copy.Peer == healing.Safe || p.Entry.IsFormer(t.copy.Machine)
+}
 
 // refresh restarts a side that runs an old version or configuration, if the operator has said that now is the time.
-func (t *tender) refresh(ctx context.Context, wish healing.Wish) error {
-	old := wish.Upgrade == t.Version && t.copy.Version != t.Version
-	asked := wish.Restart != "" && wish.Restart != t.place.Restarted
-	if t.copy.State != healing.Running || !old && !asked {
+func (t *tender) refresh(ctx context.Context, p healing.Pair, wish healing.Wish) error {
+	isOld := t.copy.State == healing.Running && (t.copy.Version != t.Version || t.copy.Stale)
+	if wish.Upgrade != t.Version || !isOld || !t.mayRestart(p) {
 		return nil
 	}
-	if old || t.copy.Stale {
-		if !t.mayRestart() && t.copy.Sound {
-			return nil
-		}
-		t.Log.Info("restarting a side", "pair", t.pair)
-		if err := t.stop(ctx); err != nil {
-			return err
-		}
-	}
-	t.place.Restarted = wish.Restart
-	return writeJSON(t.home.path(placeFile), t.place)
+	t.Log.Info("restarting a side", "pair", t.pair)
+	return t.stop(ctx)
 }
 
 // retire asks in the background, as it takes seconds, and returns the last refusal.
@@ -286,8 +275,8 @@ func (t *tender) wipe(ctx context.Context) error {
 	if err := t.stop(ctx); err != nil {
 		return err
 	}
-	for _, folder := range t.folders() {
-		if err := errors.Join(os.RemoveAll(folder), disk.SyncDir(vfs.Default, filepath.Dir(folder))); err != nil {
+	for _, folder := range t.place.folders(t.pair) {
+		if err := removeMail(folder, t.place.Adopted != nil); err != nil {
 			return err
 		}
 	}
@@ -300,4 +289,16 @@ func (t *tender) wipe(ctx context.Context) error {
 	}
 	t.wake.ring()
 	return os.RemoveAll(aside)
+}
+
+// removeMail can leave the folder itself, which may be a mount point.
+func removeMail(folder string, keep bool) error {
+	if !keep {
+		return errors.Join(os.RemoveAll(folder), disk.SyncDir(vfs.Default, filepath.Dir(folder)))
+	}
+	names, err := disk.ListIfThere(vfs.Default, folder)
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }) {
+		err = errors.Join(err, removeMail(filepath.Join(folder, name), false))
+	}
+	return err
 }

@@ -44,6 +44,7 @@ func (s Side) Copy(grace time.Duration) healing.Copy {
 		c.Peer = healing.Unheard
 	}
 	if in := s.StandIn; in != nil {
+		c.Unread = len(in.Unheard)+len(in.Kept) > 0
 		c.Lacks, c.PeerWrites = in.PeerLodged, time.Since(in.PeerWrote) < grace/2
 	}
 	return c
