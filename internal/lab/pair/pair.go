@@ -10,11 +10,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
 
 	"twinbox.dev/twinbox/internal/lab/ports"
 	"twinbox.dev/twinbox/internal/lab/sites"
 	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/lab/wire"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // Password is every user's.
@@ -193,10 +195,19 @@ func (p *Pair) Kick(ctx context.Context) error {
 }
 
 // Part cuts the link, once status says that all mail is on both disks. Only then
-// does a read prove that a side has a body: on a link it would ask its peer.
+// does a read prove that a side has a body: on a link it would ask its peer. It returns once both have seen the cut.
 func (p *Pair) Part(ctx context.Context) error {
 	err := watch.AwaitSafe(ctx, p.A.Admin)
 	p.Wire.Cut()
+	for _, s := range p.Servers() {
+		for err == nil && s.Running() {
+			var link watch.Link
+			if link, err = watch.LinkOf(ctx, s.Admin); !link.Up {
+				break
+			}
+			sleep.For(ctx, 5*time.Millisecond)
+		}
+	}
 	return err
 }
 
