@@ -20,7 +20,7 @@ The first four fail in the same way on d9be84fc. Of the 19, three are mended and
 | 8100040117 | A message was doubled. | **Mended:** [SD3](../bugs/SD3-the-pairs-time-ran-fast.md). Each meeting could add a second to the pair's time, which then confirmed a wrong clock. 1.2.0 has no such rule. |
 | 8200050984 | The same. | **Mended:** SD3 too. An old disk made the pair's time leap. |
 | 8200056495 | The pair did not converge. | **Mended:** [SD5](../bugs/SD5-a-stream-whose-birth-was-given-out-twice-is-never-read.md). A lost disk's stream was neither read nor dropped. |
-| 8200052275 | Deleted mail came back. | **Open, and a client sees it:** [SD4](../bugs/SD4-a-lodged-deletion-is-undone-by-an-overruled-move.md). |
+| 8200052275 | Deleted mail came back. | **Mended since:** [SD4](../bugs/SD4-a-lodged-deletion-is-undone-by-an-overruled-move.md). |
 
 ## The simulator's
 | seed | the judge says | cause |
@@ -30,13 +30,15 @@ The first four fail in the same way on d9be84fc. Of the 19, three are mended and
 | 8200052965 | Acknowledged mail is missing. | **By the trace only.** One side drops a double. The other renames its folder, and moves it within that folder. Such a move ends where it began, so it rescues nothing, but `movedFromDrops` counts it. The delivery's other copy stays. |
 | 8200023543, 8200080986, 8200098106 | A limit was not raised. | **By the trace only.** The copy-only link ends at a missed heartbeat, a second after the loss of packets. The side is then alone, and outruns its limit by design. `raises` takes only a new link for the end of the old one. Why that heartbeat is missed was not traced. |
 
-## Not traced to the end
-The judge found no fault in what clients were shown.
+## Traced later
+These replay only on c382a87f, where we printed both sides' records after each way of rebuilding, and tried the cures. The judge found no fault in what clients were shown.
 
-| seed | the judge says | what is known |
+| seed | the judge says | cause |
 | --- | --- | --- |
-| 8200038375, 8200091637 | A tombstone was not pruned. | It is pinned, and its message had come with an account's move, as no delivery. `mayKeep` has no cause for that. Whether the pin is needed is not known. |
-| 8200002635, 8200034216, 8200048740, 8200032921 | A rebuild through the log and one from a snapshot differ. | In the first two, a message's stamps differ. In the third its date does, by a wrong clock's 1,000 hours, which a client could see as another INTERNALDATE. In the last, they hold 7 and 6 bodies. |
+| 8200048740 | A rebuild through the log and one from a snapshot differ. | **The product's, and mended:** [SM4](../bugs/SM4-one-side-kept-the-other-attempts-date.md) again. A follower's record had the other attempt's date, so a MOVE could have changed INTERNALDATE. With the fix the seed passes. |
+| 8200038375, 8200091637 | A tombstone was not pruned. | **The simulator's.** Both pass with fbedc98d, which remembers the pins of an account that has moved. |
+| 8200032921 | The two ways hold 7 and 6 bodies. | **The simulator's.** The log brings one passing copy to the bin. The comparison takes that off the bin's count, but not off the bodies'. |
+| 8200002635, 8200034216 | The two ways differ in a message's stamps. | After either way both sides have the same record, with the same folder, flags and date. Only the stamp of its arrival, or of its last move, depends on the way. Why it does was not traced. |
 
 ## A second reading of `lodgeAsClone` (17d330a8)
 No fault was found. The drill's machine takes over only from a stopped server's copy, as in RS8, and the act renews its snapshot and its saved message afterwards. No seed that a test replays comes through that act.
