@@ -106,7 +106,7 @@ func (s *seeder) Checkpoint(ctx context.Context, use func(*seeding.Listing) erro
 	for _, f := range c.Files {
 		l.Files = append(l.Files, seeding.File{Name: f.Name, Size: f.Size, Stamp: f.Stamp})
 	}
-	l.MailBytes = n.bodies.Stats().Bytes
+	l.MailBytes, l.Seeking = n.bodies.Stats().Bytes, body.Seeking(n.bodies)
 	return use(l)
 }
 

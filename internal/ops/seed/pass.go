@@ -30,6 +30,9 @@ const (
 	// Linux lets one connection have about 2 MB under way, so 10 Gbit/s takes another for each roundTripEach. The least keep a disk busy.
 	minConnections, maxConnections = 12, 48
 	roundTripEach                  = 1600 * time.Microsecond
+	// A disk that seeks gets so many files at once. Each takes long stretches, and those take memory at both ends.
+	// A long round trip adds its share of the further connections: so many such disks would fill the line that those are for.
+	filesPerDisk, disksPerLine = 4, 8
 	// pingEvery keeps the survivor's checkpoint.
 	pingEvery = 30 * time.Second
 	// nameFile, among the records, tells one checkpoint from another.
@@ -221,7 +224,12 @@ func (p *pass) copyMail(ctx context.Context, hangUp func()) (used map[segment.ID
 	p.meter.left.Store(lacking)
 	p.meter.update(func(now *Progress) { now.Phase = Mail })
 	slices.SortFunc(wanted, func(a, b segment.ID) int { return cmp.Compare(used[b], used[a]) }) // so that all lines end together
-	err = each(p.lines, wanted, hangUp, func(c seeding.Client, id segment.ID) error {
+	lines := p.lines
+	if seeking := max(p.listing.Seeking, p.shelf.openDisks()); seeking > 0 && p.Connections <= 0 {
+		lines = lines[:min(len(lines), seeking*(filesPerDisk+(len(lines)-minConnections)/disksPerLine))]
+	}
+	defer p.shelf.closeDisks()
+	err = each(lines, wanted, hangUp, func(c seeding.Client, id segment.ID) error {
 		content, err := c.Segment(ctx, id)
 		if errors.Is(err, seeding.ErrGone) {
 			if _, before := p.gone.Swap(id, nil); !before { // one that a later checkpoint still names is lost
@@ -235,7 +243,7 @@ func (p *pass) copyMail(ctx context.Context, hangUp func()) (used map[segment.ID
 		}
 		return p.shelf.receive(ctx, against, id, volumes.folderFor(content.N), p.meter.watch(content, used[id]))
 	})
-	if err != nil {
+	if err = cmp.Or(err, p.shelf.settle(against)); err != nil {
 		return nil, lacking, err
 	}
 	return used, lacking, p.shelf.checkRest(ctx, against, slices.Collect(maps.Keys(used)))

@@ -19,6 +19,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/iosched"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -27,12 +28,26 @@ const arrivingSuffix = ".arriving"
 
 // A shelf is a seed's files of mail. It is safe for concurrent use.
 type shelf struct {
-	root    string
-	folders []string
-	disks   *segment.Throttle
+	root     string
+	folders  []string
+	throttle *segment.Throttle
+	disks    map[string]*iosched.Disk // by folder, while mail is copied
 
-	mu    sync.Mutex
-	files map[segment.ID]*file
+	mu           sync.Mutex
+	files        map[segment.ID]*file
+	arrived      []arrival // on disks that seek, and not yet synced
+	arrivedBytes int64
+}
+
+// A sync costs a disk that seeks as much as 3 MB, so there many files share one.
+const filesPerSync, bytesPerSync = 128, 512 << 20
+
+// An arrival is a file that has been written and checked, and is still open.
+type arrival struct {
+	id      segment.ID
+	path    string
+	file    vfs.File
+	unsound []body.Placed
 }
 
 // A file is one of those.
@@ -59,7 +74,7 @@ type checkpoint struct {
 }
 
 func openShelf(root string, folders []string) (*shelf, error) {
-	s := &shelf{root: root, folders: folders, disks: segment.NewThrottle(len(folders)), files: map[segment.ID]*file{}}
+	s := &shelf{root: root, folders: folders, throttle: segment.NewThrottle(len(folders)), files: map[segment.ID]*file{}}
 	for _, folder := range folders {
 		entries, err := os.ReadDir(folder)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -83,6 +98,23 @@ func openShelf(root string, folders []string) (*shelf, error) {
 		}
 	}
 	return s, nil
+}
+
+// openDisks returns how many of them seek.
+func (s *shelf) openDisks() (seeking int) {
+	s.disks = map[string]*iosched.Disk{}
+	for _, folder := range s.folders {
+		if s.disks[folder] = iosched.Open(folder, true); s.disks[folder].Seeks() {
+			seeking++
+		}
+	}
+	return seeking
+}
+
+func (s *shelf) closeDisks() {
+	for _, d := range s.disks {
+		d.Close()
+	}
 }
 
 func (s *shelf) find(id segment.ID) *file {
@@ -117,19 +149,55 @@ func (f *file) isChecked(against string) bool {
 
 // receive stores a file, and checks each record as it goes by.
 func (s *shelf) receive(ctx context.Context, c checkpoint, id segment.ID, folder string, content *io.LimitedReader) error {
-	f := &file{path: filepath.Join(folder, id.String()), size: content.N}
-	to, err := vfs.Default.Create(f.path+arrivingSuffix, vfs.WriteCategoryUnspecified)
+	path, size, on := filepath.Join(folder, id.String()), content.N, s.disks[folder]
+	to, err := vfs.Default.Create(path+arrivingSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	unsound, _, err := body.CheckCopy(ctx, c.index, id, s.disks.Receive(to, content, f.size))
+	unsound, _, err := body.CheckCopy(ctx, c.index, id, s.throttle.Receive(segment.InTurn(to, on, id), content, size))
 	if err != nil {
-		return errors.Join(err, os.Remove(f.path+arrivingSuffix))
+		return errors.Join(err, to.Close(), os.Remove(path+arrivingSuffix))
 	}
-	if err := os.Rename(f.path+arrivingSuffix, f.path); err != nil {
-		return err
+	if !on.Seeks() {
+		return s.keep(c, arrival{id, path, to, unsound})
 	}
-	return s.note(c, id, f, unsound)
+	s.mu.Lock()
+	s.arrived, s.arrivedBytes = append(s.arrived, arrival{id, path, to, unsound}), s.arrivedBytes+size
+	due := len(s.arrived) >= filesPerSync || s.arrivedBytes >= bytesPerSync
+	s.mu.Unlock()
+	if !due {
+		return nil
+	}
+	return s.settle(c)
+}
+
+// settle keeps the files that have arrived.
+func (s *shelf) settle(c checkpoint) error {
+	s.mu.Lock()
+	arrived := s.arrived
+	s.arrived, s.arrivedBytes = nil, 0
+	s.mu.Unlock()
+	return s.keep(c, arrived...)
+}
+
+// keep makes files durable, and only then gives them their names. In that order the first sync does the work of all.
+func (s *shelf) keep(c checkpoint, arrived ...arrival) (err error) {
+	for _, a := range arrived {
+		err = errors.Join(err, a.file.Sync(), a.file.Close())
+	}
+	for _, a := range arrived {
+		var info fs.FileInfo
+		if err == nil {
+			info, err = os.Stat(a.path + arrivingSuffix)
+		}
+		if err == nil {
+			err = os.Rename(a.path+arrivingSuffix, a.path)
+		}
+		if err == nil {
+			err = s.note(c, a.id, &file{path: a.path, size: info.Size()}, a.unsound)
+		}
+	}
+	return err
 }
 
 // recheck reads a file that is here.
@@ -139,7 +207,7 @@ func (s *shelf) recheck(ctx context.Context, c checkpoint, id segment.ID) error 
 	if err != nil {
 		return err
 	}
-	unsound, _, err := body.CheckCopy(ctx, c.index, id, segment.Reread(from, f.size))
+	unsound, _, err := body.CheckCopy(ctx, c.index, id, segment.Reread(segment.InTurn(from, s.disks[filepath.Dir(f.path)], id), f.size))
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,7 @@ func (f Ferry) Pack(ctx context.Context, ids []mailbox.ContentID, send func(part
 func (f Ferry) Read(ctx context.Context, ids []mailbox.ContentID, send func([]body.Loaded) error, alone func(mailbox.ContentID) error) error {
 	reads, failed := errgroup.WithContext(ctx)
 	reads.SetLimit(ferryReaders)
+	pacer := body.NewPacer(f.Bodies)
 	if f.Unhurried {
 		reads.SetLimit(1)
 	}
@@ -47,7 +48,7 @@ func (f Ferry) Read(ctx context.Context, ids []mailbox.ContentID, send func([]bo
 			if failed.Err() != nil {
 				return failed.Err()
 			}
-			rest := f.load(run, func(sound []body.Loaded) { err = send(sound) })
+			rest := f.load(pacer, run, func(sound []body.Loaded) { err = send(sound) })
 			for i := 0; i < len(rest) && err == nil; i++ {
 				err = alone(rest[i])
 			}
@@ -57,8 +58,10 @@ func (f Ferry) Read(ctx context.Context, ids []mailbox.ContentID, send func([]bo
 	return reads.Wait()
 }
 
-func (f Ferry) load(run body.Run, use func([]body.Loaded)) (rest []mailbox.ContentID) {
-	return f.Bodies.LoadRun(run, f.Bodies.Throttle().Bulk(max(run.Size(), minRead)), use)
+func (f Ferry) load(pacer *body.Pacer, run body.Run, use func([]body.Loaded)) (rest []mailbox.ContentID) {
+	read, used := pacer.Admit(run)
+	defer used()
+	return f.Bodies.LoadRun(run, read, use)
 }
 
 // Store takes one of Pack's frames, whose bytes it may change. The caller must release the pins, even after an error.
@@ -90,8 +93,9 @@ func (f Ferry) readBack(run []body.Loaded, pins []*body.Pin) error {
 		}
 		ids, places = append(ids, pin.Content()), append(places, pin.At)
 	}
+	pacer := body.NewPacer(f.Bodies)
 	for _, run := range f.Bodies.Plan(ids, places) {
-		for _, id := range f.load(run, func([]body.Loaded) {}) {
+		for _, id := range f.load(pacer, run, func([]body.Loaded) {}) {
 			if err := f.Bodies.Verify(id); err != nil {
 				return fmt.Errorf("reading back a message that has just been stored: %w", err)
 			}

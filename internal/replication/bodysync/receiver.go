@@ -87,6 +87,7 @@ func newReceiver(f *Carrier) *receiver {
 	for t := range tracks {
 		r.inlets[t] = &inlet{slots: semaphore.NewWeighted(maxWanted), memory: semaphore.NewWeighted(storeMemory)}
 	}
+	r.inlets[bulk].memory = semaphore.NewWeighted(max(storeMemory, body.BulkMemory(f.bodies)))
 	return r
 }
 

@@ -43,9 +43,10 @@ type sender struct {
 	*Carrier
 	outlets [tracks]*outlet
 	reading *semaphore.Weighted // see readAhead
-	sent    atomic.Int64        // see Carrier.Sent
-	given   atomic.Int64        // see Carrier.Crossed
-	jobs    atomic.Int64        // begun so far
+	pacer   *body.Pacer
+	sent    atomic.Int64 // see Carrier.Sent
+	given   atomic.Int64 // see Carrier.Crossed
+	jobs    atomic.Int64 // begun so far
 
 	mu      sync.Mutex
 	wanted  map[mailbox.ContentID]need   // asked for and not yet begun
@@ -100,6 +101,7 @@ const (
 
 func newSender(f *Carrier) *sender {
 	s := &sender{Carrier: f, wanted: map[mailbox.ContentID]need{}, pushing: map[mailbox.ContentID]bool{}, hurried: map[mailbox.ContentID]func(){}}
+	s.pacer = body.NewPacer(f.bodies)
 	s.reading, s.had = semaphore.NewWeighted(readAhead), map[mailbox.ContentID]prefix{}
 	for t := range tracks {
 		s.outlets[t] = &outlet{track: t, large: make(chan struct{}, maxLarge/tracks)}
@@ -214,9 +216,13 @@ func (s *sender) want(fr frame) error {
 }
 
 func (s *sender) work(o *outlet) {
+	plan := s.bodies.Plan
+	if o.track == urgent {
+		plan = s.bodies.PlanUrgent
+	}
 	for ids, rank := s.next(o); ids != nil; ids, rank = s.next(o) {
 		j, done := s.begin(o, rank), s.serve()
-		for _, run := range s.bodies.Plan(ids, s.offers.hinted(ids)) {
+		for _, run := range plan(ids, s.offers.hinted(ids)) {
 			s.sendRun(j, run)
 		}
 		done()
@@ -231,31 +237,33 @@ func (s *sender) begin(o *outlet, rank int) job {
 	return job{o, peer.Place{Class: peer.Awaited, Rank: rank, Begun: s.jobs.Add(1)}}
 }
 
-// awaitDisk returns once a track may read n more bytes. Call done, once, when it has.
-func (s *sender) awaitDisk(t track, n int64) (done func(), _ error) {
+// awaitDisk returns once a track may read a run. See body.Pacer.
+func (s *sender) awaitDisk(t track, run body.Run) (read, used func(), _ error) {
 	if err := s.ctx.Err(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if t == bulk {
 		s.pauseBulk()
-		return s.bodies.Throttle().Bulk(n), nil
+		read, used = s.pacer.Admit(run)
+		return read, used, nil
 	}
-	n = min(n, readAhead)
+	n := min(max(run.Size(), minRead), readAhead)
 	if err := s.reading.Acquire(s.ctx, n); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if s.link.Flying(peer.Awaited) >= readAhead { // with a backlog that a client has opened; less may be what a late delivery waits for
 		s.bodies.Throttle().GiveWay()
 	}
-	return func() { s.reading.Release(n) }, nil
+	return func() { s.reading.Release(n) }, func() {}, nil
 }
 
 // sendRun ignores errors in sending: they mean that the link has ended, and next then says so.
 func (s *sender) sendRun(o job, run body.Run) {
-	read, err := s.awaitDisk(o.track, max(run.Size(), minRead))
+	read, used, err := s.awaitDisk(o.track, run)
 	if err != nil {
 		return
 	}
+	defer used()
 	send := func(run []body.Loaded) {
 		for len(run) > 0 {
 			frameSize := s.link.PieceSize()

@@ -51,6 +51,8 @@ type Listing struct {
 	// Unsettled are the segments that were open. They may have bodies that only a later checkpoint knows of.
 	Unsettled []segment.ID `json:"unsettled"`
 	MailBytes int64        `json:"mail_bytes"`
+	// Seeking is how many of its volumes are on disks that seek.
+	Seeking int `json:"seeking,omitempty"`
 }
 
 // A File is one of a checkpoint's.

@@ -251,19 +251,24 @@ func (c *collector) move(ctx context.Context, items []item) (all bool, err error
 		return false, err
 	}
 	defer file.Close()
-	records := bufferpool.Get(copySize + Small)[:0]
+	first, last, size := items[0], items[len(items)-1], copySize
+	span := segment.Location{Segment: first.Segment, Offset: first.Offset, Length: last.Offset + last.Length - first.Offset}
+	if c.segments.Seeking() > 0 {
+		size = int(min(segment.Stretch()-Small, span.Length))
+	}
+	walk, records := c.segments.Walk(file, span), bufferpool.Get(size + Small)[:0]
 	defer bufferpool.Put(records)
 	var batch []item
 	all = true
 	for i, it := range items {
 		if it.Length > Small {
 			all = false // it has a segment to itself
-		} else if record := records[len(records):][:it.Length]; c.load(file, it, record) != nil {
+		} else if record := records[len(records):][:it.Length]; c.load(walk, it, record) != nil {
 			all = false
 		} else {
 			records, batch = records[:len(records)+len(record)], append(batch, it)
 		}
-		if len(records) >= copySize || len(records) > 0 && i == len(items)-1 {
+		if len(records) >= size || len(records) > 0 && i == len(items)-1 {
 			if err := cmp.Or(c.rewrite(records, batch), ctx.Err()); err != nil {
 				return false, err
 			}

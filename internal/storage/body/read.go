@@ -126,6 +126,11 @@ func WasStored(s *Store, id mailbox.ContentID) bool {
 // BodySize returns the size of the body, as mail.
 func (r *Record) BodySize() int64 { return r.entry.size }
 
+// from returns the record, as one of the segments' ways to read has it.
+func (r *Record) from(way func(vfs.File, segment.Location) io.ReaderAt) io.ReaderAt {
+	return io.NewSectionReader(way(r.file, r.entry.Location), r.entry.Offset, r.entry.Length)
+}
+
 // Close closes the record's file.
 func (r *Record) Close() error { return r.file.Close() }
 
@@ -150,7 +155,7 @@ func (r *Record) test(test func(*segment.Reader) error) (err error) {
 	if r.Size() <= Small {
 		return segment.Load(r.file, r.entry.Location, func(record []byte) error { return r.store.testRecord(r.id, record, test) })
 	}
-	reader, err := r.store.codec.NewReader(r.id, r, r.Size())
+	reader, err := r.store.codec.NewReader(r.id, r.from(r.store.segments.Walk), r.Size())
 	if err != nil {
 		return err
 	}
@@ -235,21 +240,13 @@ func (s *Store) Read(id mailbox.ContentID) (backend.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	advise(record.file, record.entry.Location)
-	blocks, err := s.codec.NewReader(id, record, record.Size())
+	blocks, err := s.codec.NewReader(id, record.from(s.segments.ForClient), record.Size())
 	if err != nil {
 		s.judge(id, record.entry, err)
 		record.Close()
 		return nil, err
 	}
 	return &reader{record: record, blocks: blocks}, nil
-}
-
-// advise keeps the kernel from reading megabytes of other people's mail along with a short record.
-func advise(file vfs.File, at segment.Location) {
-	if at.Length < runSize {
-		vfs.RandomReadsOption.Apply(file)
-	}
 }
 
 type reader struct {

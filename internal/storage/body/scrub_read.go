@@ -18,11 +18,15 @@ const scrubReaders = 32
 // runsPerVolume is how far ahead it looks for the other volumes' runs: two segments' worth for each, as neighbours lie on volumes at random.
 const runsPerVolume = 256
 
+// longRun is how many runs one counts as on a disk that seeks, where it is a whole stretch.
+const longRun = 10
+
 // A scrubRun is some neighbours in a segment, which one read fetches.
 type scrubRun struct {
-	lines []line
-	share float64     // of all segments' bytes, up to its end
-	sound chan []bool // receives once
+	lines  []line
+	weight int
+	share  float64     // of all segments' bytes, up to its end
+	sound  chan []bool // receives once
 }
 
 // readAll checks the records from its place on. It reads ahead, but reports them in order, so that all before a place are done.
@@ -44,8 +48,10 @@ func (c *scrub) readAll(ctx context.Context) error {
 		turns[v] = semaphore.NewWeighted(int64(c.readers))
 	}
 	var ahead []scrubRun
+	var weight int // of those
 	reportAllBut := func(n int) error {
-		for ; len(ahead) > n; ahead = ahead[1:] {
+		for ; weight > n; ahead = ahead[1:] {
+			weight -= ahead[0].weight
 			if err := c.report(ctx, ahead[0]); err != nil {
 				return err
 			}
@@ -54,10 +60,14 @@ func (c *scrub) readAll(ctx context.Context) error {
 	}
 	begin := func(lines []line) error {
 		for len(lines) > 0 {
-			n, turn := runLength(lines), turns[c.segments.VolumeOf(lines[0].Segment)]
-			run := scrubRun{lines[:n], float64(before+lines[n-1].Offset+lines[n-1].Length) / float64(total), make(chan []bool, 1)}
-			readers.Go(func() { run.sound <- c.verifyRun(ctx, run.lines, turn) })
-			ahead, lines = append(ahead, run), lines[n:]
+			size, counts, turn := int64(runSize), 1, turns[c.segments.VolumeOf(lines[0].Segment)]
+			if c.segments.Seeks(lines[0].Segment) {
+				size, counts = segment.Stretch(), longRun
+			}
+			n := runLength(lines, size)
+			run := scrubRun{lines[:n], counts, float64(before+lines[n-1].Offset+lines[n-1].Length) / float64(total), make(chan []bool, 1)}
+			readers.Go(func() { run.sound <- c.verifyRun(ctx, run, turn) })
+			ahead, lines, weight = append(ahead, run), lines[n:], weight+counts
 			if err := reportAllBut(c.readers - 1 + runsPerVolume*(len(turns)-1)); err != nil {
 				return err
 			}
@@ -80,9 +90,9 @@ func (c *scrub) readAll(ctx context.Context) error {
 	return reportAllBut(0)
 }
 
-func runLength(lines []line) int {
+func runLength(lines []line, size int64) int {
 	n := 1
-	for n < len(lines) && lines[n].Offset+lines[n].Length <= lines[0].Offset+runSize {
+	for n < len(lines) && lines[n].Offset+lines[n].Length <= lines[0].Offset+size {
 		n++
 	}
 	return n
@@ -113,28 +123,29 @@ func (c *scrub) report(ctx context.Context, run scrubRun) error {
 }
 
 // verifyRun says which of some neighbours are sound. It leaves those that have moved to Lacks.
-func (c *scrub) verifyRun(ctx context.Context, lines []line, turn *semaphore.Weighted) []bool {
+func (c *scrub) verifyRun(ctx context.Context, run scrubRun, turn *semaphore.Weighted) []bool {
+	lines, weight := run.lines, int64(min(run.weight, c.readers))
 	sound, all, last := make([]bool, len(lines)), lines[0].Location, lines[len(lines)-1]
 	all.Length = last.Offset + last.Length - all.Offset
-	if turn.Acquire(ctx, 1) != nil {
+	if turn.Acquire(ctx, weight) != nil {
 		return sound
 	}
-	defer turn.Release(1)
+	defer turn.Release(weight)
 	file, err := c.segments.Read(all.Segment)
 	if err != nil {
 		return sound
 	}
 	defer file.Close()
-	if all.Length > Small { // so it is one record
+	if len(lines) == 1 && all.Length > Small {
 		disk.DropCache(file)
-		reader, err := c.codec.NewReader(last.id, io.NewSectionReader(file, all.Offset, all.Length), all.Length)
+		reader, err := c.codec.NewReader(last.id, io.NewSectionReader(c.segments.Walk(file, all), all.Offset, all.Length), all.Length)
 		if err == nil {
 			defer reader.Release()
 			sound[0] = reader.Verify() == nil
 		}
 		return sound
 	}
-	_ = segment.Load(file, all, func(records []byte) error {
+	_ = segment.Load(segment.InTurn(file, c.segments.VolumeOf(all.Segment).Disk, all.Segment), all, func(records []byte) error {
 		for i, l := range lines {
 			sound[i] = c.testRecord(l.id, records[l.Offset-all.Offset:][:l.Length], (*segment.Reader).Verify) == nil
 		}

@@ -39,14 +39,12 @@ func (s *Store) Skim(ids []mailbox.ContentID, visit func(i int, body io.ReaderAt
 		began := time.Now()
 		if i == 0 || p.Segment != places[i-1].Segment || max(p.Length, places[i-1].Length) >= runSize {
 			closeFile()
-			if file, _ = s.segments.Read(p.Segment); file != nil {
-				advise(file, p.Location)
-			}
+			file, _ = s.segments.Read(p.Segment)
 		}
 		if file == nil {
 			continue
 		}
-		reader, err := s.codec.NewReader(p.id, io.NewSectionReader(file, p.Offset, p.Length), p.Length)
+		reader, err := s.codec.NewReader(p.id, io.NewSectionReader(s.segments.ForClient(file, p.Location), p.Offset, p.Length), p.Length)
 		if err != nil {
 			continue
 		}
@@ -132,12 +130,14 @@ func (s *Store) ReadAhead(ids []mailbox.ContentID) (notHere []mailbox.ContentID)
 
 func (s *Store) readAhead(places []place) {
 	const each = 64 << 10
+	// On a disk that seeks, every other client would wait behind them all.
+	places = slices.DeleteFunc(slices.Clone(places), func(p place) bool { return s.segments.Seeks(p.Segment) })
 	ids, hints := make([]mailbox.ContentID, len(places)), make([]segment.Location, len(places))
 	for i, p := range places {
 		ids[i], hints[i] = p.id, p.Location
 	}
 	s.Throttle().GiveWayBesideBacklog()
-	for _, run := range s.Plan(ids, hints) {
+	for _, run := range s.PlanUrgent(ids, hints) {
 		if file, err := s.segments.Read(run.at.Segment); err == nil {
 			_ = file.Prefetch(run.at.Offset, min(run.at.Length, each*int64(len(run.IDs))))
 			file.Close()

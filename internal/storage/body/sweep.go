@@ -5,7 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/iosched"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
@@ -21,6 +24,9 @@ type Run struct {
 	IDs []mailbox.ContentID
 	at  segment.Location // of them all; none if the run is one body that Load must see to
 	in  []segment.Location
+
+	urgent bool
+	seeks  bool // it is background work on a disk that seeks, and so may be long
 }
 
 // Size returns how many bytes the run reads, as far as is known.
@@ -42,9 +48,18 @@ func (r Loaded) origin() origin {
 	return fromPeer
 }
 
-// Plan sorts bodies into runs, in the order in which they lie on disk. Each has a hint, which
+// Plan sorts bodies into runs for background work, in the order in which they lie on disk. Each has a hint, which
 // saves looking it up unless it is zero. One that is wrong costs the body a read of its own.
 func (s *Store) Plan(ids []mailbox.ContentID, hints []segment.Location) []Run {
+	return s.plan(ids, hints, false)
+}
+
+// PlanUrgent is Plan for bodies that somebody waits for.
+func (s *Store) PlanUrgent(ids []mailbox.ContentID, hints []segment.Location) []Run {
+	return s.plan(ids, hints, true)
+}
+
+func (s *Store) plan(ids []mailbox.ContentID, hints []segment.Location, urgent bool) []Run {
 	var runs []Run
 	small := make([]line, 0, len(ids))
 	open := s.enter() == nil
@@ -57,8 +72,8 @@ func (s *Store) Plan(ids []mailbox.ContentID, hints []segment.Location) []Run {
 		switch {
 		case at.Length == 0 || at.Length > Small:
 			runs = append(runs, Run{IDs: []mailbox.ContentID{id}})
-		case at.Length > runSize:
-			runs = append(runs, Run{[]mailbox.ContentID{id}, at, []segment.Location{at}})
+		case at.Length > runSize && (urgent || !s.segments.Seeks(at.Segment)):
+			runs = append(runs, Run{IDs: []mailbox.ContentID{id}, at: at, in: []segment.Location{at}, urgent: urgent})
 		default:
 			small = append(small, line{id, at})
 		}
@@ -66,18 +81,21 @@ func (s *Store) Plan(ids []mailbox.ContentID, hints []segment.Location) []Run {
 	if open {
 		s.leave()
 	}
-	return appendRuns(runs, small)
+	return s.appendRuns(runs, small, urgent)
 }
 
-func appendRuns(runs []Run, lines []line) []Run {
+func (s *Store) appendRuns(runs []Run, lines []line, urgent bool) []Run {
 	slices.SortFunc(lines, func(a, b line) int { return inDiskOrder(a.Location, b.Location) })
 	ids, in := make([]mailbox.ContentID, len(lines)), make([]segment.Location, len(lines)) // each run fills its part
 	var run *Run
+	var size, gap int64
 	for i, it := range lines {
 		end := it.Offset + it.Length
-		if run == nil || it.Segment != run.at.Segment || it.Offset > run.at.Offset+run.at.Length+runGap || end > run.at.Offset+runSize {
-			runs = append(runs, Run{IDs: ids[i:i], at: it.Location, in: in[i:i]})
-			run = &runs[len(runs)-1]
+		if run == nil || it.Segment != run.at.Segment || it.Offset > run.at.Offset+run.at.Length+gap || end > run.at.Offset+size {
+			runs = append(runs, Run{IDs: ids[i:i], at: it.Location, in: in[i:i], urgent: urgent, seeks: !urgent && s.segments.Seeks(it.Segment)})
+			if run, size, gap = &runs[len(runs)-1], runSize, runGap; run.seeks {
+				size, gap = segment.Stretch(), iosched.Gap
+			}
 		}
 		run.IDs, run.in, run.at.Length = append(run.IDs, it.id), append(run.in, it.Location), max(run.at.Length, end-run.at.Offset)
 	}
@@ -87,6 +105,36 @@ func appendRuns(runs []Run, lines []line) []Run {
 // Throttle returns the disk's.
 func (s *Store) Throttle() *segment.Throttle { return s.segments.Throttle }
 
+// Seeking returns how many of the volumes are on disks that seek.
+func Seeking(s *Store) int { return s.segments.Seeking() }
+
+// BulkMemory returns how much one kind of background work must have in memory, if all those disks are to stay busy.
+func BulkMemory(s *Store) int64 { return 2 * segment.Stretch() * int64(min(Seeking(s), 4)) }
+
+// A Pacer admits one reader's runs to the disks. It is safe for concurrent use.
+type Pacer struct {
+	throttle *segment.Throttle
+	memory   *semaphore.Weighted // for long runs; not the store's, as one reader may wait for a network that another doesn't
+	size     int64
+}
+
+// NewPacer returns one.
+func NewPacer(s *Store) *Pacer {
+	size := BulkMemory(s)
+	return &Pacer{s.Throttle(), semaphore.NewWeighted(size), size}
+}
+
+// Admit waits until a run of Plan's may be read. Pass read to LoadRun, and call used after that.
+func (p *Pacer) Admit(run Run) (read, used func()) {
+	const leastRead = 32 << 10
+	if !run.seeks {
+		return p.throttle.Bulk(max(run.Size(), leastRead)), func() {}
+	}
+	size := min(run.Size(), p.size)
+	_ = p.memory.Acquire(context.Background(), size) // which never ends
+	return func() {}, func() { p.memory.Release(size) }
+}
+
 // LoadRun reads a run, and passes use those of its records that are sound, valid only during the
 // call. It returns the other ids, for Load: they may be large or damaged, or have moved.
 func (s *Store) LoadRun(run Run, read func(), use func([]Loaded)) (rest []mailbox.ContentID) {
@@ -94,7 +142,11 @@ func (s *Store) LoadRun(run Run, read func(), use func([]Loaded)) (rest []mailbo
 		read()
 		return run.IDs
 	}
-	err := s.segments.LoadRun(run.at, func(all []byte) error {
+	load := s.segments.LoadRun
+	if run.urgent {
+		load = s.segments.LoadUrgent
+	}
+	err := load(run.at, func(all []byte) error {
 		read()
 		sound := make([]Loaded, 0, len(run.IDs))
 		for i, id := range run.IDs {

@@ -21,6 +21,9 @@ const (
 	settlePatience = 100 * time.Millisecond
 	settleSize     = 4 << 20
 	ringSize       = 32 << 20
+	// On a volume that seeks that takes 20 ms, and twenty servers may share it. So there they wait for these instead.
+	seekingPatience = 5 * time.Second
+	seekingSize     = ringSize / 2
 	// idleAfter is when a ring is replaced by an empty one, which gives back its room and leaves no copy of deleted mail.
 	idleAfter = 10 * time.Second
 	// troublePause follows a write to a volume that has failed.
@@ -34,6 +37,7 @@ type settler struct {
 	dir  string
 
 	flush        atomic.Pointer[func() error] // nil until the bodies are open
+	seeks        atomic.Pointer[func() bool]  // likewise
 	files        atomic.Pointer[[]*ring.File] // the last takes the frames; changed under settling
 	waiting      atomic.Int64                 // bytes of bodies that are not yet in a frame
 	live         atomic.Int64                 // bytes of the frames that are not settled
@@ -63,8 +67,9 @@ func signal(c chan struct{}) {
 }
 
 // Attach implements segment.Log.
-func (j *Ring) Attach(flush func() error) ([]segment.Stray, func() error) {
+func (j *Ring) Attach(flush func() error, seeks func() bool) ([]segment.Stray, func() error) {
 	s := j.settler
+	s.seeks.Store(&seeks)
 	s.flush.Store(&flush)
 	_ = s.renew() // without a ring each body is synced by itself, until the side is idle
 	return j.replayed.hand()
@@ -133,11 +138,8 @@ func (s *settler) run() {
 				err = s.renew()
 			}
 		case <-s.added:
-			if !s.pause(settlePatience, s.heavy) {
+			if !s.gather() {
 				return
-			}
-			if s.waiting.Load() > 0 { // only a sync shows that a disk has hung
-				s.j.Probe()
 			}
 			s.settling.Lock()
 			err = s.settle()
@@ -148,6 +150,19 @@ func (s *settler) run() {
 		}
 		idle.Reset(idleAfter)
 	}
+}
+
+// gather returns once it is time to settle, or false if the store stops first.
+func (s *settler) gather() bool {
+	for began := time.Now(); s.pause(settlePatience, s.heavy); {
+		if s.waiting.Load() > 0 { // only a sync shows that a disk has hung
+			s.j.Probe()
+		}
+		if seeks := s.seeks.Load(); seeks == nil || !(*seeks)() || s.load() >= seekingSize || time.Since(began) >= seekingPatience {
+			return true
+		}
+	}
+	return false
 }
 
 // pause reports false if the store stops first.

@@ -16,7 +16,8 @@ import (
 type Log interface {
 	// Attach is given what makes all that has been added durable in its segments. It returns what an earlier run could not
 	// put back, and what to call once that is durable elsewhere.
-	Attach(flush func() error) (strays []Stray, adopted func() error)
+	// seeks says whether that costs a disk several seeks.
+	Attach(flush func() error, seeks func() bool) (strays []Stray, adopted func() error)
 	// Room waits until the log has some. It reports false if a record must be written and synced by itself.
 	Room() bool
 	// Add copies a piece, and never waits.
@@ -49,7 +50,18 @@ type behind struct {
 func (d *Dir) WriteBehind(log Log) {
 	b := &behind{dir: d, log: log, making: make(chan struct{}, 1), flushing: make(chan struct{}, 1), due: map[*segment]int{}}
 	d.Live.behind = b
-	b.strays, b.adopted = log.Attach(b.flush)
+	b.strays, b.adopted = log.Attach(b.flush, b.seeks)
+}
+
+func (b *behind) seeks() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for s := range b.due {
+		if s.volume.Load().seeks() {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *behind) takes() bool { return b != nil && !b.failing.Load() && b.log.Room() }
@@ -216,6 +228,7 @@ func (b *behind) flushOne(s *segment) error {
 	if err := d.failure(); err != nil {
 		return err
 	}
+	defer s.volume.Load().Disk.Client()() // in one go, it costs background work fewer seeks
 	err := s.volume.Load().changed(u.writeTo(s.file, &d.Pulse))
 	if err != nil {
 		err = fmt.Errorf("writing %s: %w", s.name, err)

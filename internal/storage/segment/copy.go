@@ -51,8 +51,9 @@ func (d *Dir) Copy(id ID, length int64, to io.Writer) (*Copier, error) {
 	if err != nil {
 		return nil, err
 	}
-	disk.BypassCache(file)
-	return &Copier{file: file, from: disk.Glean(file), to: to, length: length, piece: copyPiece}, nil
+	copier := Reread(InTurn(file, d.VolumeOf(id).Disk, id), length)
+	copier.to = to
+	return copier, nil
 }
 
 func (c *Copier) next() {

@@ -64,6 +64,7 @@ type Dir struct {
 	failed  atomic.Pointer[error]
 	runs    *hugeBuffers
 	bytes   atomic.Int64
+	trails  trails
 
 	mu       sync.RWMutex
 	segments map[ID]*segment
@@ -385,4 +386,9 @@ func (d *Dir) forget(s *segment) {
 }
 
 // Close closes the files that are open for writing. No append may be running.
-func (d *Dir) Close() { d.SealAll() }
+func (d *Dir) Close() {
+	d.SealAll()
+	for _, v := range d.volumes {
+		v.Disk.Close()
+	}
+}

@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"sync"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
@@ -18,14 +20,29 @@ func Load(file vfs.File, at Location, use func(record []byte) error) error {
 	return load(nil, file, at, use)
 }
 
-// LoadRun is Load for one of many runs of records.
+// LoadRun is Load for one of many runs of records, as background work.
 func (d *Dir) LoadRun(at Location, use func(records []byte) error) error {
-	file, err := d.Read(at.Segment)
+	file, err := d.ReadInTurn(at.Segment)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	return load(d.runs, file, at, use)
+}
+
+// LoadUrgent is LoadRun for records that somebody waits for.
+func (d *Dir) LoadUrgent(at Location, use func(records []byte) error) error {
+	file, err := d.Read(at.Segment)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	read := sync.OnceFunc(d.VolumeOf(at.Segment).Disk.Client())
+	defer read()
+	return load(d.runs, file, at, func(records []byte) error {
+		read()
+		return use(records)
+	})
 }
 
 func newRunBuffers() *hugeBuffers { return &hugeBuffers{size: hugePageSize, count: 16} }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/iosched"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
 
@@ -16,7 +17,12 @@ const (
 	hugePageSize = 2 << 20
 	// hugeLull is how long such memory is kept after its last use.
 	hugeLull = time.Second
+	// longestPooled is the most that ordinary memory is kept for.
+	longestPooled = 4 << 20
 )
+
+// stretches is for the disks that seek. Only what is used of it takes memory.
+var stretches = &hugeBuffers{size: iosched.Stretch + hugePageSize, count: 32}
 
 // hugeBuffers lends a backlog the memory for its direct reads and writes, in huge pages if the kernel has any. A request
 // from ordinary memory is a list of its pages, and a few long ones fill a virtual disk's queue, so that every sync waits
@@ -35,6 +41,9 @@ type hugeBuffers struct {
 func (h *hugeBuffers) get(n int64) (aligned []byte, release func()) {
 	if buffer := h.take(int(n)); buffer != nil {
 		return buffer[:disk.RoundUp(n)], func() { h.put(buffer) }
+	}
+	if n > longestPooled && h != stretches {
+		return stretches.get(n)
 	}
 	aligned, buffer := disk.Pages(n)
 	return aligned, func() { bufferpool.Put(buffer) }

@@ -24,11 +24,12 @@ func NewThrottle(volumes int) *Throttle { return newThrottle(volumes) }
 func (t *Throttle) Send(to io.Writer, file vfs.File, length int64) error {
 	disk.BypassCache(file)
 	from := disk.Glean(file)
-	buffer, release := seedBuffers.get(min(seedPiece, length))
+	piece := pieceOf(file, seedPiece)
+	buffer, release := seedBuffers.get(min(piece, length))
 	defer release()
-	for at := int64(0); at < length; at += seedPiece {
-		size := min(seedPiece, length-at)
-		done := t.Bulk(size)
+	for at := int64(0); at < length; at += piece {
+		size := min(piece, length-at)
+		done := t.bulkOn(file, size)
 		n, err := from.ReadAt(buffer[:disk.RoundUp(size)], at) // the file may end within the last page
 		if done(); int64(n) < size {
 			return cmp.Or(err, io.ErrUnexpectedEOF)
@@ -42,21 +43,33 @@ func (t *Throttle) Send(to io.Writer, file vfs.File, length int64) error {
 
 // Open opens a segment for Send.
 func (d *Dir) Open(id ID) (vfs.File, error) {
-	return d.open(id, func(name string) (vfs.File, error) { return d.fs.Open(name) })
+	file, err := d.open(id, func(name string) (vfs.File, error) { return d.fs.Open(name) })
+	if err != nil {
+		return nil, err
+	}
+	return InTurn(file, d.VolumeOf(id).Disk, id), nil
 }
 
-// Receive is Dir.Copy for a segment that comes over the network. Finish makes the file durable, and closes it.
-// It keeps the disk's queue short, as other servers may use that disk.
+// bulkOn is Bulk, unless the file has turns of its own.
+func (t *Throttle) bulkOn(file vfs.File, n int64) (done func()) {
+	if takesTurns(file) {
+		return func() {}
+	}
+	return t.Bulk(n)
+}
+
+// Receive is Dir.Copy for a segment that comes over the network. The caller syncs the file and closes it, after Finish.
+// It keeps the disk's queue short, as other servers may use that disk. One that seeks keeps zeros to the end of the last page, as to cut them costs two seeks.
 func (t *Throttle) Receive(to vfs.File, from io.Reader, length int64) *Copier {
 	w := &pageWriter{File: to, throttle: t, direct: disk.BypassCache(to), length: length}
 	extend(to, 0, length)
-	return &Copier{file: w, from: disk.Glean(arrival{from, length}), to: w, length: length, piece: seedPiece, memory: seedBuffers}
+	return &Copier{file: w, from: disk.Glean(arrival{from, length}), to: w, length: length, piece: pieceOf(to, seedPiece), memory: seedBuffers}
 }
 
 // Reread is Receive for one that is here already.
 func Reread(file vfs.File, length int64) *Copier {
 	disk.BypassCache(file)
-	return &Copier{file: file, from: disk.Glean(file), to: io.Discard, length: length, piece: copyPiece}
+	return &Copier{file: file, from: disk.Glean(file), to: io.Discard, length: length, piece: pieceOf(file, copyPiece)}
 }
 
 // An arrival is read once, in order, as a Copier does.
@@ -78,9 +91,9 @@ func (a arrival) ReadAt(p []byte, at int64) (int, error) {
 // A pageWriter takes a Copier's pieces, which have room to the end of their last page.
 type pageWriter struct {
 	vfs.File
-	throttle *Throttle
-	direct   bool
-	length   int64
+	throttle   *Throttle
+	direct     bool
+	length, at int64
 }
 
 func (w *pageWriter) Write(p []byte) (int, error) {
@@ -89,16 +102,17 @@ func (w *pageWriter) Write(p []byte) (int, error) {
 		padded = p[:disk.RoundUp(int64(len(p)))]
 		clear(padded[len(p):])
 	}
-	defer w.throttle.Bulk(int64(len(p)))()
-	n, err := w.File.Write(padded)
+	defer w.throttle.bulkOn(w.File, int64(len(p)))()
+	n, err := w.WriteAt(padded, w.at)
+	w.at += int64(n)
 	return min(n, len(p)), err
 }
 
-func (w *pageWriter) Close() (err error) {
-	if w.direct && w.length%pageSize != 0 {
-		err = syscall.Ftruncate(int(w.Fd()), w.length)
+func (w *pageWriter) Close() error {
+	if w.direct && w.length%pageSize != 0 && !takesTurns(w.File) {
+		return syscall.Ftruncate(int(w.Fd()), w.length)
 	}
-	return cmp.Or(err, w.Sync(), w.File.Close())
+	return nil
 }
 
 // ParseID reports false if a name is not that of a segment's file.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/iosched"
 )
 
 const (
@@ -104,7 +105,7 @@ func (s *Stream) AppendRun(records []byte, lengths []int, index func(Location) e
 	s.mu.Lock()
 	s.queue = append(s.queue, r)
 	s.queued += len(records)
-	if last := len(s.idle) - 1; last >= 0 && (s.busy == 0 || s.queued >= crowd) {
+	if last := len(s.idle) - 1; last >= 0 && (s.busy == 0 || s.queued >= crowd && !s.hasAllDisks()) {
 		go s.run(s.idle[last])
 		s.idle, s.busy = s.idle[:last], s.busy+1
 	}
@@ -141,13 +142,41 @@ func (s *Stream) run(w *writer) {
 	}
 }
 
+// seeks reports whether it is a bulk stream on disks that seek. Each sync costs those 2 MB, so a disk gets one writer, and that takes all it can.
+func (s *Stream) seeks() bool {
+	return s.bulk && slices.ContainsFunc(s.dir.volumes, func(v *Volume) bool { return v.seeks() && v.room.Load() != Shut })
+}
+
+// hasAllDisks needs mu.
+func (s *Stream) hasAllDisks() bool {
+	if !s.seeks() {
+		return false
+	}
+	wanted := 0
+	for _, v := range s.dir.volumes {
+		if v.seeks() {
+			wanted++
+		} else if v.room.Load() != Shut {
+			wanted += writers
+		}
+	}
+	return s.busy >= wanted
+}
+
+func (s *Stream) groupSize() int {
+	if s.seeks() {
+		return max(groupSize, int(Stretch()))
+	}
+	return groupSize
+}
+
 // gather gives a small group a moment to grow: a sync costs a disk as much as writing half a megabyte.
 func (s *Stream) gather() {
 	for range bulkPatience {
 		s.mu.Lock()
 		queued := s.queued
 		s.mu.Unlock()
-		if queued == 0 || queued >= groupSize {
+		if queued == 0 || queued >= s.groupSize() {
 			return
 		}
 		time.Sleep(time.Millisecond)
@@ -163,8 +192,8 @@ func (s *Stream) take(w *writer) (group []*request, size int) {
 		return nil, 0
 	}
 	w.began = time.Now()
-	n := 0
-	for ; n < len(s.queue) && (n == 0 || size+len(s.queue[n].records) <= groupSize); n++ {
+	n, most := 0, s.groupSize()
+	for ; n < len(s.queue) && (n == 0 || size+len(s.queue[n].records) <= most); n++ {
 		size += len(s.queue[n].records)
 	}
 	group, s.queue = s.queue[:n], append([]*request(nil), s.queue[n:]...)
@@ -223,9 +252,17 @@ func (w *writer) append(s *Stream, group []*request, size int) error {
 		_ = w.segment.volume.Load().extend(w.segment.file, offset, w.length-offset) // the write will tell
 		calls.End(call)
 	}
+	on := w.segment.volume.Load().Disk
+	if w.bulk && on.Seeks() {
+		_, err := on.Do(iosched.Place{File: uint64(w.segment.id), Offset: offset}, len(aligned), func(from, to int) (int, error) {
+			return 0, w.writePiece(d, aligned[from:to], offset+int64(from))
+		})
+		return err
+	}
 	if w.bulk {
 		return w.writeSideBySide(d, aligned, offset)
 	}
+	defer on.Client()()
 	for piece := range slices.Chunk(aligned, writeSize) {
 		if err := w.writePiece(d, piece, offset); err != nil {
 			return err

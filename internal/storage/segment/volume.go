@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/iosched"
 )
 
 // Shut is the room of a volume that must get no segment, even if all others are full.
@@ -36,6 +37,8 @@ type Volume struct {
 	detached atomic.Bool
 	opened   bool        // its files have been listed once
 	parked   map[ID]bool // see park; guarded by Dir.mu
+	// Disk gives its background work turns, if it seeks.
+	Disk *iosched.Disk
 	// InPlace, if set before the first write, says whether the path still leads to this volume.
 	InPlace func() error
 	// Refused, likewise, is told when a file can't be made, written or removed there.
@@ -162,6 +165,7 @@ func (d *Dir) openVolume(v *Volume, atStart bool) error {
 	if err := d.fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
+	d.openDisk(v)
 	names, err := d.fs.List(path)
 	if err != nil {
 		return err
