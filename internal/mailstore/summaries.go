@@ -39,6 +39,11 @@ func (h *account) Summarize(f mailbox.FolderID, kind backend.SummaryKind, e mail
 // A Summarizer works out a summary from a body. It returns "" if it can't.
 type Summarizer func(kind backend.SummaryKind, body io.ReaderAt, size int64) string
 
+// SummarizeArrivals gives every body its summaries, whether anybody lists it or not, if this server has a disk that seeks.
+func (r *Store) SummarizeArrivals(ctx context.Context, summarize body.Summarizer) {
+	body.MakeDigests(ctx, r.opts.Bodies, summarize, r.engine.CatchingUp)
+}
+
 // SummarizeAhead makes the summaries that the Listings call for, until ctx ends. It rests
 // throughout a catch-up or while the disk is nearly full.
 func (r *Store) SummarizeAhead(ctx context.Context, summarize Summarizer) {

@@ -17,6 +17,7 @@ func keepSummarizing(ctx context.Context, n *node.Node) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	running.Go(func() { n.SummarizeAhead(ctx, imap.Summarize) })
+	running.Go(func() { n.SummarizeArrivals(ctx, imap.SummarizeAll) })
 	go keepFetching(ctx, n, shareListings(n), func() {})
 	return func() {
 		cancel()

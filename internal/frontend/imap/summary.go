@@ -150,6 +150,17 @@ func Summarize(kind backend.SummaryKind, body io.ReaderAt, size int64) string {
 	return summarize(kind, message.New(body, size))
 }
 
+// SummarizeAll is Summarize for every kind, which parses the message once.
+func SummarizeAll(body io.ReaderAt, size int64) (all map[backend.SummaryKind]string) {
+	defer func() { _ = recover() }() // likewise
+	m := message.New(body, size)
+	all = map[backend.SummaryKind]string{}
+	for _, kind := range []backend.SummaryKind{keysSummary, fieldsSummary, envelopeSummary, searchSummary, bodySummary, structureSummary, previewSummary} {
+		all[kind] = summarize(kind, m)
+	}
+	return all
+}
+
 // summarize returns "" on an error, which whoever reads the message next will meet.
 func summarize(kind backend.SummaryKind, m *message.Message) string {
 	item, fetched := itemsOfSummaries[kind]

@@ -216,13 +216,13 @@ func (s *sender) want(fr frame) error {
 }
 
 func (s *sender) work(o *outlet) {
-	plan := s.bodies.Plan
+	plan := (*body.Store).Plan
 	if o.track == urgent {
-		plan = s.bodies.PlanUrgent
+		plan = body.PlanUrgent
 	}
 	for ids, rank := s.next(o); ids != nil; ids, rank = s.next(o) {
 		j, done := s.begin(o, rank), s.serve()
-		for _, run := range plan(ids, s.offers.hinted(ids)) {
+		for _, run := range plan(s.bodies, ids, s.offers.hinted(ids)) {
 			s.sendRun(j, run)
 		}
 		done()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
@@ -45,7 +46,7 @@ func Extents(checkpoint Index) (map[segment.ID]int64, error) {
 	return ends, err
 }
 
-// CopyIndex fills an empty database with a checkpoint's entries and lines, for the copies that are here, and with no reference.
+// CopyIndex fills an empty database with a checkpoint's entries, digests and lines, for the copies that are here, and with no reference.
 // The bodies are then as if the peer had just sent them: the rebuild links those that are in use, and collection takes the rest.
 func CopyIndex(ctx context.Context, from Index, to *meta.DB, here func(segment.Location) bool) error {
 	var damaged sync.Map // of segment.Location
@@ -60,6 +61,15 @@ func CopyIndex(ctx context.Context, from Index, to *meta.DB, here func(segment.L
 		return !e.damaged && here(e.Location), err
 	})
 	if err != nil {
+		return err
+	}
+	if err := copyKeys(ctx, from.DB, to, meta.WhereaboutsKey, func(it *meta.Iterator) (bool, error) {
+		if len(it.Key()) != keySize {
+			return false, nil
+		}
+		_, here, err := to.Get(entryKey(mailbox.ContentID(it.Key()[1:])), meta.Likely)
+		return here, err
+	}); err != nil {
 		return err
 	}
 	return copyKeys(ctx, from.DB, to, meta.LineKey, func(it *meta.Iterator) (bool, error) {

@@ -137,7 +137,7 @@ func (s *Store) readAhead(places []place) {
 		ids[i], hints[i] = p.id, p.Location
 	}
 	s.Throttle().GiveWayBesideBacklog()
-	for _, run := range s.PlanUrgent(ids, hints) {
+	for _, run := range PlanUrgent(s, ids, hints) {
 		if file, err := s.segments.Read(run.at.Segment); err == nil {
 			_ = file.Prefetch(run.at.Offset, min(run.at.Length, each*int64(len(run.IDs))))
 			file.Close()

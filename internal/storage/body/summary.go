@@ -131,7 +131,7 @@ func (s *Store) findInSeries(series Series, entries []mailbox.Entry, chosen []in
 	return rest
 }
 
-// findElsewhere is findInSeries for the summaries that lie with another of the account's folders.
+// findElsewhere is findInSeries for the summaries that lie with another of the account's folders, or in their bodies' digests.
 func (s *Store) findElsewhere(series Series, entries []mailbox.Entry, chosen []int, take func(int, []byte)) (rest []int) {
 	stored, err := s.db.NewFinder()
 	if err != nil {
@@ -144,7 +144,11 @@ func (s *Store) findElsewhere(series Series, entries []mailbox.Entry, chosen []i
 		if found {
 			value, found = stored.Find(summaryKey(nil, series.owner[:], value, id))
 		}
-		if found {
+		if !found {
+			value, _ = stored.Find(digestKey(id))
+			value = digest(value).summary(backend.SummaryKind(series.owner[0]))
+		}
+		if len(value) > 0 {
 			take(i, value)
 		} else {
 			rest = append(rest, i)

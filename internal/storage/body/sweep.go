@@ -51,15 +51,15 @@ func (r Loaded) origin() origin {
 // Plan sorts bodies into runs for background work, in the order in which they lie on disk. Each has a hint, which
 // saves looking it up unless it is zero. One that is wrong costs the body a read of its own.
 func (s *Store) Plan(ids []mailbox.ContentID, hints []segment.Location) []Run {
-	return s.plan(ids, hints, false)
+	return plan(s, ids, hints, false)
 }
 
 // PlanUrgent is Plan for bodies that somebody waits for.
-func (s *Store) PlanUrgent(ids []mailbox.ContentID, hints []segment.Location) []Run {
-	return s.plan(ids, hints, true)
+func PlanUrgent(s *Store, ids []mailbox.ContentID, hints []segment.Location) []Run {
+	return plan(s, ids, hints, true)
 }
 
-func (s *Store) plan(ids []mailbox.ContentID, hints []segment.Location, urgent bool) []Run {
+func plan(s *Store, ids []mailbox.ContentID, hints []segment.Location, urgent bool) []Run {
 	var runs []Run
 	small := make([]line, 0, len(ids))
 	open := s.enter() == nil
@@ -81,10 +81,10 @@ func (s *Store) plan(ids []mailbox.ContentID, hints []segment.Location, urgent b
 	if open {
 		s.leave()
 	}
-	return s.appendRuns(runs, small, urgent)
+	return appendRuns(s, runs, small, urgent)
 }
 
-func (s *Store) appendRuns(runs []Run, lines []line, urgent bool) []Run {
+func appendRuns(s *Store, runs []Run, lines []line, urgent bool) []Run {
 	slices.SortFunc(lines, func(a, b line) int { return inDiskOrder(a.Location, b.Location) })
 	ids, in := make([]mailbox.ContentID, len(lines)), make([]segment.Location, len(lines)) // each run fills its part
 	var run *Run
@@ -199,6 +199,11 @@ func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, er
 	}); err != nil {
 		ReleaseAll(pins)
 		return nil, s.space.explain(err)
+	}
+	for i, pin := range pins {
+		if pin != nil {
+			s.digester.Load().offer(pin.id, records[i].Bytes)
+		}
 	}
 	return pins, nil
 }

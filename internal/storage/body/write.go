@@ -60,10 +60,10 @@ func (s *Store) put(ctx context.Context, r io.Reader, early func(mailbox.Content
 		if err := sp.draft.SetHeader(header); err != nil {
 			return nil, s.space.explain(err)
 		}
-		return s.keep(id, size, fromClient, sp.draft.Commit)
+		return s.keep(id, size, fromClient, nil, sp.draft.Commit)
 	}
 	copy(sp.record, header)
-	return s.keep(id, size, fromClient, func(index func(segment.Location) error) error {
+	return s.keep(id, size, fromClient, sp.record, func(index func(segment.Location) error) error {
 		if early != nil {
 			early(id, sp.record)
 		}
@@ -80,7 +80,7 @@ func (s *Store) Import(r Loaded, urgent bool) (*Pin, error) {
 	if err := s.testImport(r); err != nil {
 		return nil, err
 	}
-	return s.keep(r.ID, segment.BodySize(r.Bytes), r.origin(), func(index func(segment.Location) error) error { return s.stream(urgent).Append(r.Bytes, index) })
+	return s.keep(r.ID, segment.BodySize(r.Bytes), r.origin(), r.Bytes, func(index func(segment.Location) error) error { return s.stream(urgent).Append(r.Bytes, index) })
 }
 
 func (s *Store) testImport(r Loaded) error { return s.testRecord(r.ID, r.Bytes, importTest(r.Vouched)) }
@@ -99,8 +99,8 @@ func (s *Store) stream(urgent bool) *segment.Stream {
 	return s.segments.Bulk
 }
 
-// keep pins a body, and writes it unless a sound copy is here.
-func (s *Store) keep(id mailbox.ContentID, size int64, from origin, write func(index func(segment.Location) error) error) (*Pin, error) {
+// keep pins a body, and writes it unless a sound copy is here. A large one has no record in memory.
+func (s *Store) keep(id mailbox.ContentID, size int64, from origin, record []byte, write func(index func(segment.Location) error) error) (*Pin, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
@@ -119,6 +119,7 @@ func (s *Store) keep(id mailbox.ContentID, size int64, from origin, write func(i
 		pin.Release()
 		return nil, s.space.explain(err)
 	}
+	s.digester.Load().offer(id, record)
 	return pin, nil
 }
 
@@ -192,7 +193,7 @@ func (sp *Spool) Import(id mailbox.ContentID, urgent bool) (*Pin, error) {
 	}
 	size, err := sp.readBack(id, importTest(sp.Vouched))
 	if err == nil {
-		return sp.store.keep(id, size, fromPeer, sp.draft.Commit)
+		return sp.store.keep(id, size, fromPeer, nil, sp.draft.Commit)
 	}
 	// ErrDamaged says that the peer has no sound copy. It has just tested the checksums, so if those fail, or a read does, the fault is ours.
 	if !errors.Is(err, segment.ErrUnreadable) {

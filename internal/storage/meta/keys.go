@@ -44,6 +44,7 @@ const (
 	SummaryKey     = 'M' // see body/summary.go
 	CountKey       = 'N' // segment -> its live bytes
 	UnlistedKey    = 'O' // see body/unlisted.go
+	SweptKey       = 'S' // segment: see body/digest.go
 	UnreadKey      = 'U' // segment: those that could not be read to their end
 	WhereaboutsKey = 'W' // see body/summary.go
 	BodyKey        = 'b' // id -> where it lies; id, 0, owner: a reference
@@ -54,7 +55,7 @@ const (
 // IsOfBodies reports whether a key is in the second list.
 func IsOfBodies(key []byte) bool {
 	switch key[0] {
-	case LineKey, SuspectKey, RetainedKey, SummaryKey, CountKey, UnlistedKey, UnreadKey, WhereaboutsKey, BodyKey, LossKey, OldSummaryKey:
+	case LineKey, SuspectKey, RetainedKey, SummaryKey, CountKey, UnlistedKey, SweptKey, UnreadKey, WhereaboutsKey, BodyKey, LossKey, OldSummaryKey:
 		return true
 	}
 	return false
