@@ -22,6 +22,8 @@ const (
 	// Piece is one request. With piecesAtOnce of them under way the head never waits for the next.
 	Piece        = 1 << 20
 	piecesAtOnce = 2
+	// headStart keeps them in order. One that overtook the other would cost two seeks.
+	headStart = 2 * time.Millisecond
 
 	// Clients that never let go leave background work fewestPieces after each longestHold, which is a quarter of the time.
 	longestHold  = 80 * time.Millisecond
@@ -53,6 +55,7 @@ type Disk struct {
 	certain   bool // the operator has said so
 	fastReads atomic.Int32
 	host      *host
+	served    chan struct{} // tells giveWay that a client is done
 	clients   atomic.Int32
 
 	mu      sync.Mutex
@@ -72,7 +75,7 @@ type waiter struct {
 
 // Open returns the disk of a folder. One that is not real, as a test's may be, is neither tried nor shared.
 func Open(dir string, real bool) *Disk {
-	d := new(Disk)
+	d := &Disk{served: make(chan struct{}, 1)}
 	seeks, err := strconv.ParseBool(os.Getenv(Override))
 	if d.certain = err == nil; !d.certain {
 		seeks = real && spins(dir)
@@ -103,6 +106,10 @@ func (d *Disk) Client() (done func()) {
 	return func() {
 		t.drop()
 		d.clients.Add(-1)
+		select {
+		case d.served <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -135,24 +142,30 @@ func (d *Disk) Do(at Place, length int, piece func(from, to int) (int, error)) (
 	d.enter(at)
 	defer d.leave()
 	type result struct {
-		n   int
-		err error
+		n    int
+		err  error
+		done chan struct{}
 	}
-	var underWay []chan result
+	var underWay []*result
 	finishOne := func() {
-		r := <-underWay[0]
-		if underWay = underWay[1:]; err == nil {
+		r := underWay[0]
+		if <-r.done; err == nil {
 			n, err = n+r.n, r.err
 		}
+		underWay = underWay[1:]
 	}
 	for from := 0; from < length && err == nil; from += Piece {
 		d.giveWay()
-		done := make(chan result, 1)
+		r := &result{done: make(chan struct{})}
 		go func() {
-			n, err := piece(from, min(from+Piece, length))
-			done <- result{n, err}
+			defer close(r.done)
+			r.n, r.err = piece(from, min(from+Piece, length))
 		}()
-		if underWay = append(underWay, done); len(underWay) == piecesAtOnce {
+		select {
+		case <-r.done:
+		case <-time.After(headStart):
+		}
+		if underWay = append(underWay, r); len(underWay) == piecesAtOnce {
 			finishOne()
 		}
 	}
@@ -213,10 +226,14 @@ func (d *Disk) giveWay() {
 		d.owed--
 		return
 	}
-	for began := time.Now(); d.clients.Load() > 0 || d.host.hasClients(); time.Sleep(glance) {
+	for began := time.Now(); d.clients.Load() > 0 || d.host.hasClients(); {
 		if time.Since(began) >= longestHold {
 			d.owed = fewestPieces - 1
 			return
+		}
+		select {
+		case <-d.served:
+		case <-time.After(glance):
 		}
 	}
 }

@@ -39,8 +39,8 @@ type clientFile struct {
 }
 
 func (f *clientFile) ReadAt(p []byte, offset int64) (int, error) {
-	defer f.disk.Client()()
 	if offset < f.from || offset+int64(len(p)) > f.to {
+		defer f.disk.Client()()
 		start := offset
 		if f.from <= offset && offset < f.to {
 			start = f.to

@@ -24,7 +24,7 @@ func NewThrottle(volumes int) *Throttle { return newThrottle(volumes) }
 func (t *Throttle) Send(to io.Writer, file vfs.File, length int64) error {
 	disk.BypassCache(file)
 	from := disk.Glean(file)
-	piece := pieceOf(file, seedPiece)
+	piece := pieceOf(file, length, 1, seedPiece)
 	buffer, release := seedBuffers.get(min(piece, length))
 	defer release()
 	for at := int64(0); at < length; at += piece {
@@ -63,13 +63,13 @@ func (t *Throttle) bulkOn(file vfs.File, n int64) (done func()) {
 func (t *Throttle) Receive(to vfs.File, from io.Reader, length int64) *Copier {
 	w := &pageWriter{File: to, throttle: t, direct: disk.BypassCache(to), length: length}
 	extend(to, 0, length)
-	return &Copier{file: w, from: disk.Glean(arrival{from, length}), to: w, length: length, piece: pieceOf(to, seedPiece), memory: seedBuffers}
+	return &Copier{file: w, from: disk.Glean(arrival{from, length}), to: w, length: length, piece: pieceOf(to, length, 2, seedPiece), memory: seedBuffers}
 }
 
 // Reread is Receive for one that is here already.
 func Reread(file vfs.File, length int64) *Copier {
 	disk.BypassCache(file)
-	return &Copier{file: file, from: disk.Glean(file), to: io.Discard, length: length, piece: pieceOf(file, copyPiece)}
+	return &Copier{file: file, from: disk.Glean(file), to: io.Discard, length: length, piece: pieceOf(file, length, 2, copyPiece)}
 }
 
 // An arrival is read once, in order, as a Copier does.

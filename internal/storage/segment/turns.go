@@ -59,12 +59,13 @@ func takesTurns(file vfs.File) bool {
 	return does
 }
 
-// pieceOf returns how much to copy at once. A copy holds two pieces.
-func pieceOf(file vfs.File, usual int64) int64 {
-	if takesTurns(file) {
-		return Stretch() / 2
+// pieceOf returns how much of a file to copy at once, for one who holds so many pieces. A little more is better than a seek for a short last one.
+func pieceOf(file vfs.File, length, held, usual int64) int64 {
+	if !takesTurns(file) {
+		return usual
 	}
-	return usual
+	most := Stretch()/held + iosched.Piece
+	return max(usual, disk.RoundUp(length/(length/most+1)+1))
 }
 
 func (f inTurn) at(offset int64) iosched.Place {

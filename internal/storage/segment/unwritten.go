@@ -69,9 +69,11 @@ func (u *unwritten) writeTo(file vfs.File, pulse *disk.Pulse) error {
 	spans, records := slices.Clone(u.spans), len(u.starts)
 	u.closed = len(spans)
 	u.mu.Unlock()
-	for _, s := range spans {
+	for i, s := range spans {
 		data, offset := s.data, s.offset
-		if u.direct {
+		if i < len(spans)-1 {
+			data = data[:len(data)-len(u.tailOf(s))] // the next has that page, and to write it twice takes a platter a whole turn
+		} else if u.direct {
 			data = disk.Padded(data)
 		}
 		for piece := range slices.Chunk(data, writeSize) {
