@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"twinbox.dev/twinbox/internal/lab/load"
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/platter"
@@ -152,14 +154,19 @@ func (t *trialOfDisks) awaitRest(ctx context.Context, lull time.Duration) error 
 	}
 }
 
-// stored returns the length of a side's files of mail.
+// stored returns the length of a side's files of mail, without the room that was made ahead.
 func (t *trialOfDisks) stored(side wire.Side) (bytes int64, _ error) {
 	err := eachFile(t.platters[side].Path, func(path string) error {
-		info, err := os.Stat(path)
-		if err == nil && filepath.Ext(path) == ".seg" {
-			bytes += info.Size()
+		if filepath.Ext(path) != ".seg" {
+			return nil
 		}
-		return err
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		written, _ := file.Seek(0, unix.SEEK_HOLE) // an empty file has no such place
+		bytes += written
+		return file.Close()
 	})
 	return bytes, err
 }
