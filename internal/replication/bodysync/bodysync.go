@@ -25,6 +25,7 @@ import (
 type Carrier struct {
 	link     *peer.Link
 	bodies   *body.Store
+	pacer    *body.Pacer
 	remnants *Remnants
 	takeTurn func() (done func())
 	ctx      context.Context // ends with the link
@@ -42,7 +43,7 @@ type Carrier struct {
 // New takes over the link's Asks, Urgent and Bulk streams. takeTurn waits until some work may be done that no client waits for.
 func New(link *peer.Link, bodies *body.Store, remnants *Remnants, takeTurn func() (done func())) *Carrier {
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &Carrier{link: link, bodies: bodies, remnants: remnants, takeTurn: takeTurn, ctx: ctx}
+	f := &Carrier{link: link, bodies: bodies, pacer: body.NewPacer(bodies), remnants: remnants, takeTurn: takeTurn, ctx: ctx}
 	f.pool = workerpool.New(&f.tasks, link.Done())
 	f.offers.answered = map[int64]chan struct{}{}
 	f.listings.room, f.listings.waiting = semaphore.NewWeighted(headersAtOnce), map[int64]*listing{}

@@ -9,6 +9,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/peer"
+	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/support/bufferpool"
 )
 
@@ -31,7 +32,11 @@ func (s *sender) sendLarge(o job, id mailbox.ContentID) {
 		return
 	}
 	defer s.serve()()
-	record, err := s.bodies.Export(id)
+	export := (*body.Store).Export
+	if o.track == urgent {
+		export = body.ExportUrgent
+	}
+	record, err := export(s.bodies, id)
 	if err != nil {
 		s.failed(o, id, err)
 		return

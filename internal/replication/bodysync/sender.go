@@ -43,10 +43,9 @@ type sender struct {
 	*Carrier
 	outlets [tracks]*outlet
 	reading *semaphore.Weighted // see readAhead
-	pacer   *body.Pacer
-	sent    atomic.Int64 // see Carrier.Sent
-	given   atomic.Int64 // see Carrier.Crossed
-	jobs    atomic.Int64 // begun so far
+	sent    atomic.Int64        // see Carrier.Sent
+	given   atomic.Int64        // see Carrier.Crossed
+	jobs    atomic.Int64        // begun so far
 
 	mu      sync.Mutex
 	wanted  map[mailbox.ContentID]need   // asked for and not yet begun
@@ -101,7 +100,6 @@ const (
 
 func newSender(f *Carrier) *sender {
 	s := &sender{Carrier: f, wanted: map[mailbox.ContentID]need{}, pushing: map[mailbox.ContentID]bool{}, hurried: map[mailbox.ContentID]func(){}}
-	s.pacer = body.NewPacer(f.bodies)
 	s.reading, s.had = semaphore.NewWeighted(readAhead), map[mailbox.ContentID]prefix{}
 	for t := range tracks {
 		s.outlets[t] = &outlet{track: t, large: make(chan struct{}, maxLarge/tracks)}

@@ -126,9 +126,11 @@ func WasStored(s *Store, id mailbox.ContentID) bool {
 // BodySize returns the size of the body, as mail.
 func (r *Record) BodySize() int64 { return r.entry.size }
 
-// from returns the record, as one of the segments' ways to read has it.
-func (r *Record) from(way func(vfs.File, segment.Location) io.ReaderAt) io.ReaderAt {
-	return io.NewSectionReader(way(r.file, r.entry.Location), r.entry.Offset, r.entry.Length)
+// A way to read is ForClient or Walk, of the segments.
+type way func(vfs.File, segment.Location) io.ReaderAt
+
+func (r *Record) from(w way) io.ReaderAt {
+	return io.NewSectionReader(w(r.file, r.entry.Location), r.entry.Offset, r.entry.Length)
 }
 
 // Close closes the record's file.
@@ -149,13 +151,13 @@ func (e entry) fitTest(usual func(*segment.Reader) error) func(*segment.Reader) 
 }
 
 // test applies a test to the whole record, and notes the result. A small record can't be read afterwards.
-func (r *Record) test(test func(*segment.Reader) error) (err error) {
+func (r *Record) test(w way, test func(*segment.Reader) error) (err error) {
 	defer func() { r.store.judge(r.id, r.entry, err) }()
 	test = r.entry.fitTest(test)
 	if r.Size() <= Small {
 		return segment.Load(r.file, r.entry.Location, func(record []byte) error { return r.store.testRecord(r.id, record, test) })
 	}
-	reader, err := r.store.codec.NewReader(r.id, r.from(r.store.segments.Walk), r.Size())
+	reader, err := r.store.codec.NewReader(r.id, r.from(w), r.Size())
 	if err != nil {
 		return err
 	}
@@ -165,12 +167,16 @@ func (r *Record) test(test func(*segment.Reader) error) (err error) {
 
 // inspect tests the whole of a body's copy. If that fails and has been replaced meanwhile, it tests the new one: collection may have copied the fault.
 func (s *Store) inspect(id mailbox.ContentID, test func(*segment.Reader) error) error {
+	return inspectBy(s, s.segments.ForClient, id, test)
+}
+
+func inspectBy(s *Store, w way, id mailbox.ContentID, test func(*segment.Reader) error) error {
 	for {
 		r, err := s.openRecord(id)
 		if err != nil {
 			return err
 		}
-		err = r.test(test)
+		err = r.test(w, test)
 		if r.Close(); !errors.Is(err, ErrDamaged) {
 			return err
 		}
@@ -210,13 +216,20 @@ func (s *Store) Load(id mailbox.ContentID, use func(record []byte)) error {
 	return err
 }
 
-// Export opens a body's record, after testing its checksums.
-func (s *Store) Export(id mailbox.ContentID) (*Record, error) {
+// Export opens a body's record, after testing its checksums as background work.
+func (s *Store) Export(id mailbox.ContentID) (*Record, error) { return export(s, s.segments.Walk, id) }
+
+// ExportUrgent is Export for a body that somebody waits for.
+func ExportUrgent(s *Store, id mailbox.ContentID) (*Record, error) {
+	return export(s, s.segments.ForClient, id)
+}
+
+func export(s *Store, w way, id mailbox.ContentID) (*Record, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
 	defer s.leave()
-	if err := s.inspect(id, (*segment.Reader).Check); err != nil {
+	if err := inspectBy(s, w, id, (*segment.Reader).Check); err != nil {
 		return nil, err
 	}
 	return s.openRecord(id)

@@ -192,8 +192,10 @@ func (sp *Spool) Import(id mailbox.ContentID, urgent bool) (*Pin, error) {
 		return sp.store.Import(Loaded{ID: id, Bytes: sp.record, Vouched: sp.Vouched}, urgent)
 	}
 	size, err := sp.readBack(id, importTest(sp.Vouched))
-	if err == nil {
+	if err == nil && urgent {
 		return sp.store.keep(id, size, fromPeer, nil, sp.draft.Commit)
+	} else if err == nil {
+		return sp.store.keep(id, size, fromPeer, nil, sp.draft.CommitInTurn)
 	}
 	// ErrDamaged says that the peer has no sound copy. It has just tested the checksums, so if those fail, or a read does, the fault is ours.
 	if !errors.Is(err, segment.ErrUnreadable) {

@@ -1,6 +1,10 @@
 package segment
 
-import "io"
+import (
+	"io"
+
+	"twinbox.dev/twinbox/internal/storage/iosched"
+)
 
 // writeBehind is how much of a draft may sit in the page cache before it is sent to the disk,
 // so that the final sync has little to do and holds up no other.
@@ -59,8 +63,22 @@ func (d *Draft) Record() *io.SectionReader {
 
 // Commit is like Stream.Append.
 func (d *Draft) Commit(index func(Location) error) error {
-	if err := d.dir.sync(d.segment, true); err != nil {
-		return err
+	return d.commit(d.dir.sync(d.segment, true), index)
+}
+
+// CommitInTurn is Commit for background work.
+func (d *Draft) CommitInTurn(index func(Location) error) error {
+	on := d.segment.volume.Load().Disk
+	if !on.Seeks() {
+		return d.Commit(index)
+	}
+	_, err := on.Do(iosched.Place{File: uint64(d.segment.id)}, 1, func(int, int) (int, error) { return 0, d.dir.sync(d.segment, true) })
+	return d.commit(err, index)
+}
+
+func (d *Draft) commit(synced error, index func(Location) error) error {
+	if synced != nil {
+		return synced
 	}
 	d.committed = true
 	d.segment.unindexed.Add(1)

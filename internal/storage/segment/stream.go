@@ -176,7 +176,7 @@ func (s *Stream) gather() {
 		s.mu.Lock()
 		queued := s.queued
 		s.mu.Unlock()
-		if queued == 0 || queued >= s.groupSize() {
+		if queued == 0 || queued >= groupSize {
 			return
 		}
 		time.Sleep(time.Millisecond)
