@@ -104,7 +104,8 @@ func openShelf(root string, folders []string) (*shelf, error) {
 func (s *shelf) openDisks() (seeking int) {
 	s.disks = map[string]*iosched.Disk{}
 	for _, folder := range s.folders {
-		if s.disks[folder] = iosched.Open(folder, true); s.disks[folder].Seeks() {
+		s.disks[folder] = iosched.New()
+		if s.disks[folder].Open(folder, true); s.disks[folder].Seeks() {
 			seeking++
 		}
 	}

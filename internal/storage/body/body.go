@@ -101,7 +101,7 @@ type Store struct {
 	stranded, settling atomic.Bool
 	relistedAt         atomic.Pointer[time.Time] // when one last came back
 	summaries          summaryCache
-	digester   atomic.Pointer[digester] // nil unless MakeDigests is at work
+	digester           atomic.Pointer[digester] // nil unless MakeDigests is at work
 }
 
 // Open opens or creates a store. Its cost does not depend on the number of bodies.

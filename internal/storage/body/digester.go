@@ -44,10 +44,12 @@ type arrival struct {
 	record []byte // nil for a large one, which is still in the page cache
 }
 
-// MakeDigests does so until ctx ends, or returns at once if no volume seeks. It reads no disk for that while busy says so.
+// MakeDigests does so until ctx ends, if any volume seeks. It reads no disk for that while busy says so.
 func MakeDigests(ctx context.Context, s *Store, summarize Summarizer, busy func() bool) {
-	if Seeking(s) == 0 {
-		return
+	for Seeking(s) == 0 { // such a volume may be missing
+		if !sleep.For(ctx, time.Minute) {
+			return
+		}
 	}
 	d := &digester{store: s, summarize: summarize, arrivals: make(chan arrival, digestQueue), missed: make(chan struct{}, 1)}
 	s.digester.Store(d)

@@ -120,7 +120,7 @@ type Pacer struct {
 
 // NewPacer returns one.
 func NewPacer(s *Store) *Pacer {
-	size := BulkMemory(s)
+	size := max(BulkMemory(s), 2*segment.Stretch()) // such a disk may come later
 	return &Pacer{s.Throttle(), semaphore.NewWeighted(size), size}
 }
 

@@ -52,9 +52,9 @@ type Disk struct {
 	Pause func()
 
 	seeks     atomic.Bool
-	certain   bool // the operator has said so
+	certain   atomic.Bool // the operator has said so
 	fastReads atomic.Int32
-	host      *host
+	host      atomic.Pointer[host]
 	served    chan struct{} // tells giveWay that a client is done
 	clients   atomic.Int32
 
@@ -73,27 +73,24 @@ type waiter struct {
 	turn chan struct{}
 }
 
-// Open returns the disk of a folder. One that is not real, as a test's may be, is neither tried nor shared.
-func Open(dir string, real bool) *Disk {
-	d := &Disk{served: make(chan struct{}, 1)}
+// New returns a disk that doesn't seek, until Open finds that it does.
+func New() *Disk { return &Disk{served: make(chan struct{}, 1)} }
+
+// Open tries the disk of a folder. One that is not real, as a test's may be, is neither tried nor shared.
+func (d *Disk) Open(dir string, real bool) {
 	seeks, err := strconv.ParseBool(os.Getenv(Override))
-	if d.certain = err == nil; !d.certain {
+	if d.certain.Store(err == nil); err != nil {
 		seeks = real && spins(dir)
 	}
 	if d.seeks.Store(seeks); seeks && real {
-		d.host = openHost(dir)
-	}
-	return d
-}
-
-// Close ends its sharing with other servers.
-func (d *Disk) Close() {
-	if d != nil {
-		d.host.close()
+		d.host.Swap(openHost(dir)).close()
 	}
 }
 
-// Seeks reports whether it does. That may come to be false, but not to be true.
+// Close ends its sharing with other servers, which keeps its file system from being unmounted. It may be opened again.
+func (d *Disk) Close() { d.host.Swap(nil).close() }
+
+// Seeks reports whether it does, as far as is known now.
 func (d *Disk) Seeks() bool { return d != nil && d.seeks.Load() }
 
 // Client holds background work back until done is called, once.
@@ -102,7 +99,7 @@ func (d *Disk) Client() (done func()) {
 		return func() {}
 	}
 	d.clients.Add(1)
-	t := d.host.take(clientsLine)
+	t := d.host.Load().take(clientsLine)
 	return func() {
 		t.drop()
 		d.clients.Add(-1)
@@ -122,7 +119,7 @@ func (d *Disk) ReadAt(file io.ReaderAt, p []byte, at Place) (int, error) {
 	n, err := d.Do(at, len(p), func(from, to int) (int, error) { return file.ReadAt(p[from:to], at.Offset+int64(from)) })
 	if n >= Stretch/8 && float64(n) < tooFast*time.Since(began).Seconds() {
 		d.fastReads.Store(0)
-	} else if n >= Stretch/8 && d.fastReads.Add(1) >= fastProof && !d.certain {
+	} else if n >= Stretch/8 && d.fastReads.Add(1) >= fastProof && !d.certain.Load() {
 		d.seeks.Store(false) // it was only busy when it was tried, or is slow to sync
 	}
 	return n, err
@@ -184,7 +181,7 @@ func (d *Disk) enter(at Place) {
 	d.mu.Unlock()
 	<-w.turn
 	if d.ticket == nil {
-		d.ticket = d.host.take(turnsLine)
+		d.ticket = d.host.Load().take(turnsLine)
 		for d.ticket.isBehind() {
 			time.Sleep(glance)
 		}
@@ -226,7 +223,7 @@ func (d *Disk) giveWay() {
 		d.owed--
 		return
 	}
-	for began := time.Now(); d.clients.Load() > 0 || d.host.hasClients(); {
+	for began := time.Now(); d.clients.Load() > 0 || d.host.Load().hasClients(); {
 		if time.Since(began) >= longestHold {
 			d.owed = fewestPieces - 1
 			return

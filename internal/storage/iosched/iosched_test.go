@@ -15,7 +15,9 @@ import (
 
 func seeking(t *testing.T) *Disk {
 	t.Setenv(Override, "true")
-	return Open("", false)
+	d := New()
+	d.Open("", false)
+	return d
 }
 
 // slowPiece is a piece of a disk that takes 7 ms.
@@ -106,7 +108,7 @@ func TestClientsGoFirstButStarveNothing(t *testing.T) {
 func TestADiskThatReadsFastStopsTakingTurns(t *testing.T) {
 	for name, took := range map[string]time.Duration{"fast": time.Millisecond, "slow": 7 * time.Millisecond} {
 		d := seeking(t)
-		d.certain = false
+		d.certain.Store(false)
 		synctest.Test(t, func(t *testing.T) {
 			for range fastProof {
 				_, _ = d.ReadAt(sleeper(took), make([]byte, Stretch/8), Place{})

@@ -15,6 +15,7 @@ func HoldsMail(name string) bool { return IsFile(strings.TrimSuffix(name, moving
 
 // Detach forgets the segments of a volume that is missing. Nothing looks there until Attach. It may be called again and again.
 func (d *Dir) Detach(v *Volume) {
+	v.Disk.Close()
 	if v.detached.Store(true); v.Empty() {
 		return
 	}

@@ -11,12 +11,29 @@ import (
 	"twinbox.dev/twinbox/internal/support/memory"
 )
 
-// openDisk finds out whether a volume seeks. Its background work pauses for late deliveries only if their syncs go to that disk too.
-func (d *Dir) openDisk(v *Volume) {
-	device := disk.Device(d.fs, v.path)
-	if v.Disk = iosched.Open(v.path, device != 0); device == disk.Device(d.fs, d.volumes[0].path) {
-		v.Disk.Pause = d.Throttle.GiveWay
+// newDisk returns a volume's. Its background work pauses for late deliveries only if their syncs go to that disk too.
+func (d *Dir) newDisk(v *Volume) *iosched.Disk {
+	on := iosched.New()
+	on.Pause = func() {
+		if v.device.Load() == d.volumes[0].device.Load() {
+			d.Throttle.GiveWay()
+		}
 	}
+	return on
+}
+
+// openDisk finds out whether a volume seeks.
+func (d *Dir) openDisk(v *Volume) error {
+	device := disk.Device(d.fs, v.path)
+	v.device.Store(device)
+	open := func() error {
+		v.Disk.Open(v.path, device != 0)
+		return nil
+	}
+	if v.gate != nil {
+		return v.gate.Do(open)
+	}
+	return open()
 }
 
 // Seeking returns how many of the volumes seek.

@@ -33,6 +33,7 @@ type Volume struct {
 	room     atomic.Int64
 	writing  atomic.Int32 // bulk writes that are under way
 	lookout  lookout
+	device   atomic.Uint64
 	gate     *Gate // or nil
 	detached atomic.Bool
 	opened   bool        // its files have been listed once
@@ -146,7 +147,7 @@ func (v *Volume) extend(file vfs.File, offset, length int64) error {
 
 func (d *Dir) addVolume(folder Folder) error {
 	v := &Volume{path: folder.Path, gate: folder.Gate, parked: map[ID]bool{}}
-	v.fs = v.calls.Writes(d.fs)
+	v.fs, v.Disk = v.calls.Writes(d.fs), d.newDisk(v)
 	d.volumes = append(d.volumes, v)
 	if v.detached.Store(folder.Detached); folder.Detached {
 		return nil
@@ -165,7 +166,9 @@ func (d *Dir) openVolume(v *Volume, atStart bool) error {
 	if err := d.fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	d.openDisk(v)
+	if err := d.openDisk(v); err != nil {
+		return err
+	}
 	names, err := d.fs.List(path)
 	if err != nil {
 		return err
