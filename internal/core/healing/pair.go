@@ -34,6 +34,9 @@ func (p *planner) examine(pair Pair) *patient {
 		c.sides[s] = side{host: h, copy: own, up: h.Pulse == Alive && seated && !own.Retired}
 		c.sides[s].absent = p.isGone(h) || seated && own.Retired || seat.Vacant() && seat.Host != h.Name ||
 			h.Pulse == Alive && !h.isExcused(p.now) && (own.State == Dead || another)
+		if !seat.Vacant() && seat.Host != "" && seat.Host != h.Name { // and reconcile can't follow
+			c.sides[s].absent = p.Hosts[seat.Host].Pulse != Away
+		}
 		c.bytes = max(c.bytes, own.Bytes)
 		if c.Entry.Reports[s] = (seating.Report{}); !h.Outdated {
 			c.Entry.Reports[s] = seating.Report{Machine: own.Machine, Term: own.Term, Sound: own.Sound}
@@ -81,7 +84,7 @@ func (c *patient) treat() Condition {
 		c.write(next, seating.ToBegin, c.Entry.Record, "both sides have confirmed the record since the restore")
 		return CatchingUp
 	case c.Entry.Doubted, c.Entry.Term == 0:
-		if c.isAbsent() {
+		if c.isAbsent() || c.Entry.Awaits(mailbox.A) || c.Entry.Awaits(mailbox.B) { // a vacant seat never reports
 			return c.page(Unsettled)
 		}
 		return Waiting
@@ -188,7 +191,7 @@ func (c *patient) replace(s mailbox.Side, next Order) Condition {
 
 func seeding(now, was Seed) string {
 	switch {
-	case now.Host == was.Host:
+	case now.Host == was.Host && now.Side == was.Side:
 		return ""
 	case now.Host == "":
 		return ": give up the seed on " + was.Host
@@ -199,8 +202,9 @@ func seeding(now, was Seed) string {
 // keepsSeed reports whether there is one, on a host that can still be expected to finish it.
 func (c *patient) keepsSeed() bool {
 	h, found := c.p.Hosts[c.Order.Seed.Host]
-	state := h.Report.Copies[c.Name].State
-	return found && !h.isLost() && h.Pulse != Silent && !h.Wish.Drain && h.Report.Trouble == "" && (state == None || state.IsSeed())
+	seed := h.Report.Copies[c.Name]
+	fits := seed.State == None || seed.State.IsSeed() && seed.Side == c.Order.Seed.Side // an agent may have acted on an earlier order
+	return found && !h.isLost() && h.Pulse != Silent && !h.Wish.Drain && h.Report.Trouble == "" && fits
 }
 
 func (c *patient) isSeeded() bool {
