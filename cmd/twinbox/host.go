@@ -51,7 +51,7 @@ func wishFor(ctx context.Context, d *directory.Client, name string, change func(
 		if err := change(v, &h.Wish); err != nil {
 			return err
 		}
-		return d.Wish(ctx, v, map[string]healing.Wish{name: h.Wish})
+		return v.Wish(ctx, map[string]healing.Wish{name: h.Wish})
 	})
 }
 
@@ -196,7 +196,7 @@ func (c hostLostCommand) Run() error {
 				asked = true
 				return directory.ErrConflict // one may have come back meanwhile
 			}
-			return d.Wish(ctx, v, wishes)
+			return v.Wish(ctx, wishes)
 		})
 	})
 }
@@ -254,7 +254,7 @@ func (c hostRemoveCommand) Run() error {
 			if err := (directory.Root{Client: d}).RevokeHost(ctx, c.Name); err != nil {
 				return err
 			}
-			return d.ForgetHost(ctx, v, c.Name)
+			return v.ForgetHost(ctx, c.Name)
 		})
 	})
 }

@@ -101,8 +101,8 @@ func hostTroubles(v directory.View, h healing.Host) (lines []string) {
 		if c.Trouble != "" {
 			lines = append(lines, h.Name+", pair "+pair+": "+c.Trouble)
 		}
-		if p, isHosted := v.Pairs[pair]; isHosted && c.State == healing.Dead && !p.Order.Entrusts(h.Name) {
-			lines = append(lines, fmt.Sprintf("%s, pair %s: its former machine doesn't run, and so can't hand over: mend it, or see `twinbox side discard`", h.Name, pair))
+		if p, isHosted := v.Pairs[pair]; isHosted && (c.State == healing.Dead || c.Broken) && !p.Order.Entrusts(h.Name) {
+			lines = append(lines, fmt.Sprintf("%s, pair %s: its former machine doesn't run, or lacks a volume, and so gives no receipt: mend it, or see `twinbox side discard`", h.Name, pair))
 		}
 	}
 	return lines

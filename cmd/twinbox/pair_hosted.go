@@ -35,7 +35,7 @@ func (c pairAddCommand) found() error {
 			if step, err = v.Found(c.Name, time.Now()); err != nil {
 				return err
 			}
-			return d.FoundPair(ctx, v, step)
+			return v.FoundPair(ctx, step)
 		})
 		if err != nil {
 			return err

@@ -37,7 +37,7 @@ func (c sideMoveCommand) Run() error {
 		}
 		move, err := c.move(v, side)
 		if err == nil {
-			err = d.WishMove(ctx, c.Pair, move)
+			err = v.WishMove(ctx, c.Pair, move)
 		}
 		if err != nil || c.NoWait || c.Cancel {
 			return err
@@ -100,6 +100,6 @@ func (c sideDiscardCommand) Run() error {
 		if err := c.ask(); err != nil {
 			return err
 		}
-		return d.WishDiscard(ctx, c.Pair, healing.Discard{Host: c.Host, Term: p.Entry.Term})
+		return v.WishDiscard(ctx, c.Pair, healing.Discard{Host: c.Host, Term: p.Entry.Term})
 	})
 }

@@ -87,6 +87,8 @@ type Copy struct {
 	// Unused says that it has never been in a pair, and has taken no mail.
 	Unused bool    `json:"unused,omitempty"`
 	Peer   Contact `json:"peer,omitempty"`
+	// Broken says that it has lost a volume, and has no room to fetch that mail again.
+	Broken bool `json:"broken,omitempty"`
 	// Lacks says that the peer's stand-ins hold changes that this side has not, and PeerWrites that they have got more within the grace.
 	Lacks      bool `json:"lacks,omitempty"`
 	PeerWrites bool `json:"peer_writes,omitempty"`

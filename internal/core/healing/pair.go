@@ -72,6 +72,12 @@ func (c *patient) isDown(s mailbox.Side) bool {
 	return c.hasRetired(s) && heard < CopyOnly || c.sides[s].absent && (heard == Unheard || heard == Apart && c.isAsked(s))
 }
 
+// isBroken reports whether a side that is linked will never be a whole copy again, and its peer is one.
+func (c *patient) isBroken(s mailbox.Side) bool {
+	own, other := c.sides[s], c.sides[s.Peer()].copy
+	return own.up && own.copy.Broken && !other.Broken && other.Peer >= Linked
+}
+
 // treat adds the pair's step and its page, if it needs either.
 func (c *patient) treat() Condition {
 	next := c.Order
@@ -126,7 +132,7 @@ func (c *patient) heal(next Order) Condition {
 	for s := range mailbox.Side(2) {
 		switch {
 		case !c.survives(s.Peer()):
-		case c.isDown(s):
+		case c.isDown(s), c.isBroken(s):
 			return c.replace(s, next)
 		case c.sides[s].absent && c.sides[s.Peer()].copy.Peer == Apart && next.Seed.Host == "":
 			c.p.place(c, s, "", false) // the survivors' graces end a moment apart, and the first mustn't take the best host from a larger pair
@@ -152,7 +158,7 @@ func (c *patient) isStarting(s mailbox.Side) bool {
 	return c.Entry.Awaits(s) || c.sides[s].copy.State.IsSeed()
 }
 
-// replace is for a side that is down, beside a survivor.
+// replace is for a side that is down or broken, beside a survivor.
 func (c *patient) replace(s mailbox.Side, next Order) Condition {
 	if next.Seed.Side != s || !c.keepsSeed() {
 		next.Seed = Seed{}
@@ -173,6 +179,8 @@ func (c *patient) replace(s mailbox.Side, next Order) Condition {
 		if c.p.Hosts[next.Seed.Host].Report.Copies[c.Name].Trouble != "" {
 			condition = c.page(Failing)
 		}
+	case c.isBroken(s) && c.sides[s].copy.Trouble == "": // or else it has refused for the whole grace
+		next.Seed.Retire = c.Entry.Seats[s].Machine
 	case c.isRelapsing(s):
 		condition = c.page(Relapsing)
 	case c.seat(s, next):
@@ -191,6 +199,8 @@ func (c *patient) replace(s mailbox.Side, next Order) Condition {
 
 func seeding(now, was Seed) string {
 	switch {
+	case now.Retire != 0 && was.Retire == 0:
+		return ": retire it"
 	case now.Host == was.Host && now.Side == was.Side:
 		return ""
 	case now.Host == "":

@@ -204,3 +204,32 @@ func (f Fleet) Found(name string, now time.Time) (Step, error) {
 	step.Order.StandIn = ls.standIn(step.Order, now)
 	return step, nil
 }
+
+// Weights says where new accounts should go, given how many each open pair has: to the lightest. A pair with more than its share of
+// bytes weighs as many accounts as those would be. One that lacks a copy, or whose host is nearly full, is left out, unless nearly all are.
+func (f Fleet) Weights(accounts map[string]int, now time.Time) map[string]int {
+	p, bytes := f.planner(now), map[string]float64{}
+	var allBytes, allAccounts float64
+	ailing := map[string]bool{}
+	for name, n := range accounts {
+		if pair, isHosted := f.Pairs[name]; isHosted {
+			c := p.examine(pair)
+			bytes[name], allBytes, allAccounts = float64(c.bytes), allBytes+float64(c.bytes), allAccounts+float64(n)
+			ailing[name] = !c.isSafe() || slices.ContainsFunc(pair.Order.Hosts[:], func(host string) bool { return p.loads.byName[host].isNearlyFull() })
+		}
+	}
+	weights := map[string]int{}
+	for name, n := range accounts {
+		weights[name] = max(n, int(bytes[name]/max(allBytes, leastToWeigh)*allAccounts))
+	}
+	well := maps.Clone(weights)
+	if maps.DeleteFunc(well, func(name string, _ int) bool { return ailing[name] }); len(well) > 0 && 4*len(well) >= len(weights) {
+		return well
+	}
+	return weights
+}
+
+// leastToWeigh keeps the first few messages of a fleet from counting for much.
+const leastToWeigh = 1 << 30
+
+func (l *load) isNearlyFull() bool { return l.fullness() >= 18 }

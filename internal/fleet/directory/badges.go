@@ -241,6 +241,6 @@ func (c Root) RevokeHost(ctx context.Context, host string) error {
 
 // Entrust writes the first order of a pair that hosts have adopted. It fails with ErrConflict if there is one, or the record has changed.
 func (s Seats) Entrust(ctx context.Context, r Reading, o healing.Order) error {
-	_, err := guarded(ctx, s.Client, []Guard{s.guard(r), {absent(orderKey + s.Pair)}}, etcd.OpPut(orderKey+s.Pair, encode(o)))
+	_, err := guarded(ctx, s.Client, []Guard{s.guard(r), {absent(orderKey + s.Pair)}}, etcd.OpPut(orderKey+s.Pair, encode(storedOrder{Order: o})))
 	return err
 }

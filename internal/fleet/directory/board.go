@@ -20,6 +20,12 @@ type Board struct {
 	mu      sync.Mutex
 	written map[string]int64 // by path
 	decoded map[string]decodedValue
+	shown   map[string]shownOrder // by pair
+}
+
+type shownOrder struct {
+	healing.Order
+	written int64
 }
 
 type decodedValue struct {
@@ -29,7 +35,7 @@ type decodedValue struct {
 
 // Board returns an empty one, for Run to fill.
 func (c *Client) Board(log *slog.Logger) *Board {
-	b := &Board{client: c, changed: make(chan struct{}, 1), written: map[string]int64{}, decoded: map[string]decodedValue{}}
+	b := &Board{client: c, changed: make(chan struct{}, 1), written: map[string]int64{}, decoded: map[string]decodedValue{}, shown: map[string]shownOrder{}}
 	follow := func(prefix string, log *slog.Logger) *mirror {
 		m := c.mirror(prefix, "", 0, func(_, _ string) {}, log)
 		m.dated = func(name string, revision int64) {
@@ -59,6 +65,7 @@ type View struct {
 	// Current says that the directory is there, and that the board follows it.
 	Current bool
 
+	client  *Client
 	orders  map[string]int64 // each pair's revision
 	records map[string]Reading
 	// The latest revision of any range, and those of two.
@@ -67,7 +74,7 @@ type View struct {
 
 // View asks nobody.
 func (b *Board) View() View {
-	v := View{Fleet: healing.Fleet{Hosts: map[string]healing.Host{}, Pairs: map[string]healing.Pair{}}, Current: true,
+	v := View{Fleet: healing.Fleet{Hosts: map[string]healing.Host{}, Pairs: map[string]healing.Pair{}}, Current: true, client: b.client,
 		orders: map[string]int64{}, records: map[string]Reading{}}
 	var now int64
 	for _, m := range b.mirrors() {
@@ -87,18 +94,32 @@ func (b *Board) View() View {
 		}
 	}
 	for name := range b.orders.entries {
+		order, found := b.order(name)
+		if !found {
+			continue
+		}
 		stored := decodedOnce(b, b.public, recordName(name), decodeRecord)
 		r := Reading{stored: stored, written: b.written[publicKey+recordName(name)], now: now}
 		if _, found := b.public.entries[recordName(name)]; !found {
 			r.written = 0
 		}
 		r.Record, r.Doubted = stored.Record, stored.isDoubted(now)
-		v.Pairs[name] = healing.Pair{Name: name, Entry: r.Entry, Order: decodedOnce(b, b.orders, name, decodeOrder),
+		v.Pairs[name] = healing.Pair{Name: name, Entry: r.Entry, Order: order.Order,
 			Move:    decodedOnce(b, b.wishes, "pair/"+name, decodeOrZero[healing.Move]),
 			Discard: decodedOnce(b, b.wishes, "discard/"+name, decodeOrZero[healing.Discard])}
-		v.orders[name], v.records[name] = b.written[orderKey+name], r
+		v.orders[name], v.records[name] = order.written, r
 	}
 	return v
+}
+
+// order holds a new one back until the record that came with it is here too.
+func (b *Board) order(pair string) (o shownOrder, found bool) {
+	stored, written := decodedOnce(b, b.orders, pair, decodeOrder), b.written[orderKey+pair]
+	if !stored.WithRecord || b.public.revision >= written {
+		b.shown[pair] = shownOrder{stored.Order, written}
+	}
+	o, found = b.shown[pair]
+	return o, found
 }
 
 // host takes one whose report a restore has brought back for no more than away: so has it brought its leases.
@@ -144,8 +165,8 @@ func decodeOrZero[T any](text []byte) (value T) {
 	return value
 }
 
-func decodeOrder(text []byte) healing.Order {
-	o := decodeOrZero[healing.Order](text)
+func decodeOrder(text []byte) storedOrder {
+	o := decodeOrZero[storedOrder](text)
 	if o.Seed.Side > mailbox.B {
 		o.Seed = healing.Seed{}
 	}

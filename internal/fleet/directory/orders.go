@@ -11,17 +11,23 @@ import (
 	"twinbox.dev/twinbox/internal/core/seating"
 )
 
+// storedOrder is the value at orderKey.
+type storedOrder struct {
+	healing.Order
+	WithRecord bool `json:"with_record,omitempty"` // the same transaction wrote the pair's record
+}
+
 // Carry writes a healer's step, or fails with ErrConflict if the pair's order or record is no longer as the view has it.
-func (c *Client) Carry(ctx context.Context, v View, step healing.Step) error {
+func (v View) Carry(ctx context.Context, step healing.Step) error {
 	guards, ops := v.transaction(step)
-	_, err := guarded(ctx, c, guards, ops...)
+	_, err := guarded(ctx, v.client, guards, ops...)
 	return err
 }
 
 func (v View) transaction(step healing.Step) ([]Guard, []etcd.Op) {
 	seats, r := Seats{Pair: step.Pair}, v.records[step.Pair]
 	r.now = v.now
-	ops := []etcd.Op{etcd.OpPut(orderKey+step.Pair, encode(step.Order))}
+	ops := []etcd.Op{etcd.OpPut(orderKey+step.Pair, encode(storedOrder{step.Order, step.Duty != seating.None}))}
 	if step.Duty != seating.None {
 		ops = append(ops, seats.put(r.successor(step.Duty, step.Record)))
 	}
@@ -30,11 +36,11 @@ func (v View) transaction(step healing.Step) ([]Guard, []etcd.Op) {
 
 // FoundPair adds a pair that is to run on hosts, with the step that healing.Fleet.Found has returned.
 // It fails with ErrConflict if any order has been written since the view, as the choice of hosts rests on them all.
-func (c *Client) FoundPair(ctx context.Context, v View, step healing.Step) error {
+func (v View) FoundPair(ctx context.Context, step healing.Step) error {
 	if !config.IsPairName(step.Pair) {
 		return fmt.Errorf("%q: a pair's name %s", step.Pair, config.PairNameRule)
 	}
-	ran, err := c.txn(ctx, nil, []etcd.Op{etcd.OpGet(pairKey+step.Pair, etcd.WithCountOnly()), etcd.OpGet(publicKey+step.Pair+"/", etcd.WithPrefix(), etcd.WithCountOnly())})
+	ran, err := v.client.txn(ctx, nil, []etcd.Op{etcd.OpGet(pairKey+step.Pair, etcd.WithCountOnly()), etcd.OpGet(publicKey+step.Pair+"/", etcd.WithPrefix(), etcd.WithCountOnly())})
 	switch {
 	case err != nil:
 		return err
@@ -45,7 +51,7 @@ func (c *Client) FoundPair(ctx context.Context, v View, step healing.Step) error
 	}
 	guards, ops := v.transaction(step)
 	guards = append(guards, Guard{absent(pairKey + step.Pair)}, noneSince(orderKey, v.ordersAt))
-	_, err = guarded(ctx, c, guards, append(ops, etcd.OpPut(pairKey+step.Pair, encode(Pair{Name: step.Pair})))...)
+	_, err = guarded(ctx, v.client, guards, append(ops, etcd.OpPut(pairKey+step.Pair, encode(Pair{Name: step.Pair})))...)
 	return err
 }
 
@@ -55,30 +61,30 @@ func noneSince(prefix string, revision int64) Guard {
 
 // Wish stores what the operator wants of some hosts, by name. It fails with ErrConflict if any wish has been written since the view:
 // of two operators who would stop the two hosts of a pair, one must hear of the other.
-func (c *Client) Wish(ctx context.Context, v View, wishes map[string]healing.Wish) error {
+func (v View) Wish(ctx context.Context, wishes map[string]healing.Wish) error {
 	var ops []etcd.Op
 	for host, w := range wishes {
 		ops = append(ops, etcd.OpPut(wishKey+"host/"+host, encode(w)))
 	}
-	_, err := guarded(ctx, c, []Guard{noneSince(wishKey, v.wishesAt)}, ops...)
+	_, err := guarded(ctx, v.client, []Guard{noneSince(wishKey, v.wishesAt)}, ops...)
 	return err
 }
 
 // WishMove replaces any earlier one for that pair.
-func (c *Client) WishMove(ctx context.Context, pair string, m healing.Move) error {
-	_, err := c.txn(ctx, nil, []etcd.Op{etcd.OpPut(wishKey+"pair/"+pair, encode(m))})
+func (v View) WishMove(ctx context.Context, pair string, m healing.Move) error {
+	_, err := v.client.txn(ctx, nil, []etcd.Op{etcd.OpPut(wishKey+"pair/"+pair, encode(m))})
 	return err
 }
 
 // WishDiscard does likewise.
-func (c *Client) WishDiscard(ctx context.Context, pair string, d healing.Discard) error {
-	_, err := c.txn(ctx, nil, []etcd.Op{etcd.OpPut(wishKey+"discard/"+pair, encode(d))})
+func (v View) WishDiscard(ctx context.Context, pair string, d healing.Discard) error {
+	_, err := v.client.txn(ctx, nil, []etcd.Op{etcd.OpPut(wishKey+"discard/"+pair, encode(d))})
 	return err
 }
 
 // ForgetHost deletes a host's report and wish. It fails with ErrConflict if any order has been written since the view, or the host is back.
-func (c *Client) ForgetHost(ctx context.Context, v View, host string) error {
-	_, err := guarded(ctx, c, []Guard{noneSince(orderKey, v.ordersAt), {absent(Post{Host: host}.path(aliveLeaf))}},
+func (v View) ForgetHost(ctx context.Context, host string) error {
+	_, err := guarded(ctx, v.client, []Guard{noneSince(orderKey, v.ordersAt), {absent(Post{Host: host}.path(aliveLeaf))}},
 		etcd.OpDelete(hostKey+host+"/", etcd.WithPrefix()), etcd.OpDelete(wishKey+"host/"+host))
 	return err
 }

@@ -230,7 +230,7 @@ func decodePair(name string, value []byte) (p Pair, err error) {
 	return p, nil
 }
 
-func encode[T Pair | Account | Step | removal | departure | seal | request | storedRecord | seating.Report | healing.Order | healing.Wish | healing.Move | healing.Discard](record T) string {
+func encode[T Pair | Account | Step | removal | departure | seal | request | storedRecord | seating.Report | storedOrder | healing.Wish | healing.Move | healing.Discard](record T) string {
 	text, _ := json.Marshal(record) // these hold nothing that it could refuse
 	return string(text)
 }

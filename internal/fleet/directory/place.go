@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	etcd "go.etcd.io/etcd/client/v3"
 )
 
 // ErrNotStarted refuses to choose a pair for an account whose mail may be on one that has yet to say what it has.
@@ -102,11 +105,39 @@ func (c *Client) placer(ctx context.Context) (*placer, error) {
 	if len(p.open) == 0 {
 		return nil, errors.New("no pair takes new accounts; add one with `twinbox pair add`")
 	}
-	p.counts, err = c.Counts(ctx, p.open)
-	return p, err
+	if p.counts, err = c.Counts(ctx, p.open); err != nil {
+		return nil, err
+	}
+	return p, p.weigh(ctx, c)
 }
 
-// next returns the pair with the fewest accounts. It stays with that pair for a short run,
+// weigh brings in what hosts report. A credential that may not read that goes by the counts alone.
+func (p *placer) weigh(ctx context.Context, c *Client) error {
+	orders, err := c.get(ctx, orderKey, etcd.WithPrefix(), etcd.WithCountOnly())
+	if IsDenied(err) || err == nil && orders.Count == 0 {
+		return nil
+	}
+	v, err := c.ReadFleet(ctx)
+	if err != nil {
+		return err
+	}
+	counts := map[string]int{}
+	for i, pair := range p.open {
+		counts[pair.Name] = p.counts[i]
+	}
+	weights := v.Weights(counts, time.Now())
+	p.open = slices.DeleteFunc(p.open, func(pair Pair) bool {
+		_, takes := weights[pair.Name]
+		return !takes
+	})
+	p.counts = p.counts[:0]
+	for _, pair := range p.open {
+		p.counts = append(p.counts, weights[pair.Name])
+	}
+	return nil
+}
+
+// next returns the pair with the fewest accounts, as weighed. It stays with that pair for a short run,
 // so that a bulk import wakes two servers with each transaction, and not a hundred.
 func (p *placer) next() string {
 	if p.left == 0 {

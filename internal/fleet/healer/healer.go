@@ -32,7 +32,6 @@ type Options struct {
 
 type healer struct {
 	Options
-	client     *directory.Client
 	metrics    metrics
 	paged      map[healing.Page]bool
 	complaints rate.Sometimes
@@ -40,7 +39,7 @@ type healer struct {
 
 // Run heals until ctx ends.
 func Run(ctx context.Context, client *directory.Client, o Options) {
-	h := &healer{Options: o, client: client, metrics: newMetrics(o.Metrics), complaints: rate.Sometimes{Interval: time.Minute}}
+	h := &healer{Options: o, metrics: newMetrics(o.Metrics), complaints: rate.Sometimes{Interval: time.Minute}}
 	board := client.Board(o.Log)
 	var following sync.WaitGroup
 	defer following.Wait()
@@ -70,7 +69,7 @@ func (h *healer) take(ctx context.Context, view directory.View, steps []healing.
 	writes.SetLimit(mostWrites)
 	for _, step := range steps {
 		writes.Go(func() error {
-			err := h.client.Carry(ctx, view, step)
+			err := view.Carry(ctx, step)
 			if err == nil {
 				h.Log.Info(step.What, "pair", step.Pair)
 				h.metrics.steps.Inc()

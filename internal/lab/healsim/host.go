@@ -222,7 +222,7 @@ func (w *world) copyOf(m *machine) healing.Copy {
 	case m.broken:
 		c.State = healing.Stopped
 	default:
-		c.State, c.Peer = healing.Running, w.contact(m)
+		c.State, c.Peer, c.Broken = healing.Running, w.contact(m), m.lame
 		c.PeerGone, c.Retired, c.PeerRetired, c.MayWipe = m.peerGone, m.retired, m.peerRetired, m.receipt
 		if m.held.Term != 0 {
 			c.Machine, c.Term, c.Sound, c.Unused = m.id, m.held.Term, m.sound && m.active, m.peer == nil
@@ -236,7 +236,7 @@ func (w *world) copyOf(m *machine) healing.Copy {
 
 func (w *world) contact(m *machine) healing.Contact {
 	switch {
-	case m.link != nil && m.sound && m.link.sound:
+	case m.link != nil && m.sound && m.link.sound && !m.lame:
 		return healing.Safe
 	case m.link != nil:
 		return healing.Linked

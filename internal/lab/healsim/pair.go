@@ -47,6 +47,7 @@ type machine struct {
 	parted                         time.Time
 	rebuild                        time.Duration // left
 	broken                         bool
+	lame                           bool // it runs without a volume
 	brokeAt                        time.Time
 	lodged                         mail // with a stand-in, which outlasts it
 	lodgedAt                       time.Time
@@ -65,7 +66,7 @@ func (p *pair) machine(id uint64) *machine {
 
 func (p *pair) isWhole() bool {
 	a, b := p.last[mailbox.A], p.last[mailbox.B]
-	return a != nil && a.link == b && a.sound && b.sound
+	return a != nil && a.link == b && a.sound && b.sound && !a.lame && !b.lame
 }
 
 func (p *pair) onDisks() (all mail) {
@@ -191,7 +192,7 @@ func (w *world) visit(m, host *machine) {
 		w.changed, host.peerRetired = w.changed || !host.peerRetired, true
 	case host.held.IsFormer(m.id) && m.peer != nil:
 		if host.peerRetired = host.peerRetired || m.retired && host.peer == m; host.sound {
-			m.receipt = host.link != nil && host.link.sound && m.mail&^(host.mail&host.link.mail) == 0
+			m.receipt = !m.lame && host.link != nil && host.link.sound && m.mail&^(host.mail&host.link.mail) == 0
 			w.changed = w.changed || m.active || m.mail&^host.mail != 0
 			m.active, host.mail = false, host.mail|m.mail
 		}

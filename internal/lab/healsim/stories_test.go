@@ -332,6 +332,20 @@ func TestADeadSideIsReplacedAndKeptUntilItIsDiscarded(t *testing.T) {
 	w.expect(t, map[string]int{"wipes": 1})
 }
 
+func TestASideThatHasLostItsVolumeRetires(t *testing.T) {
+	w := small(6, 1)
+	p := w.pairs[0]
+	p.last[mailbox.B].lame = true
+	w.pass(time.Minute)
+	if len(w.view().AgainstStop(w.hostOf(mailbox.A).name, w.now)) == 0 {
+		t.Error("the only whole copy may be stopped")
+	}
+	w.pass(time.Hour)
+	if w.expectCounts(t, map[string]int{"seatings": 1, "retirements": 1, "wipes": 0}); !p.isWhole() {
+		t.Errorf("the pair is %s", w.plan.Pairs[p.name])
+	}
+}
+
 // A restore to before a seating, with the survivor cut off and the former machine alive.
 func TestAFormerMachineDoesNotPassForTheSurvivorAfterARestore(t *testing.T) {
 	w := small(8, 1)
@@ -346,6 +360,39 @@ func TestAFormerMachineDoesNotPassForTheSurvivorAfterARestore(t *testing.T) {
 	w.pass(2 * time.Hour)
 	expectPages(t, pages, healing.Page{Cause: healing.Unsettled, Subject: "p000"})
 	a.deaf, a.cut, c.deaf, c.cut = false, false, false, false
+	w.pass(time.Hour)
+	w.expect(t, map[string]int{"seatings": 1})
+}
+
+// One healer means to replace b, and stalls. The other replaces a, and then the first one's write arrives.
+func TestASlowHealerDoesNotForkThePair(t *testing.T) {
+	w := small(8, 1)
+	p, a, b := w.pairs[0], w.hostOf(mailbox.A), w.hostOf(mailbox.B)
+	isolate := func(h *host, so bool) { h.deaf, h.cut = so, so }
+	isolate(b, true)
+	w.pass(17 * time.Minute)
+	w.copySeeds(time.Hour)
+	w.report(w.byName[p.order.Seed.Host])
+	slow := healer{steps: w.view().Plan(w.now).Steps, revisions: map[string]int{p.name: p.revision}}
+	if len(slow.steps) != 1 || !slow.steps[0].Record.Awaits(mailbox.B) {
+		t.Fatalf("the slow healer has %+v", slow.steps)
+	}
+	seed := w.byName[p.order.Seed.Host]
+	isolate(seed, true)
+	isolate(a, true)
+	isolate(b, false)
+	for p.last[mailbox.A].host == a && w.failure == nil {
+		w.pass(time.Minute)
+	}
+	d := w.hostOf(mailbox.A)
+	isolate(b, true)
+	isolate(d, true)
+	w.runHealer(&slow)
+	isolate(a, false)
+	isolate(seed, false)
+	w.pass(time.Hour)
+	isolate(b, false)
+	isolate(d, false)
 	w.pass(time.Hour)
 	w.expect(t, map[string]int{"seatings": 1})
 }

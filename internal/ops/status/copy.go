@@ -29,7 +29,7 @@ func seatOf(d *protocol.Disk, s replica.Status) Seat {
 func (s Side) Copy(grace time.Duration) healing.Copy {
 	c := healing.Copy{State: healing.Running, Bytes: s.Stored, Version: s.Version,
 		Machine: s.Seat.Machine, Term: s.Seat.Term, Sound: s.Seat.Sound && !s.RecordsLost, Unused: s.Seat.Unused,
-		PeerGone: s.PeerGone, Retired: s.Retired, PeerRetired: s.PeerRetired, MayWipe: s.MayWipe}
+		Broken: s.RefillStuck, PeerGone: s.PeerGone, Retired: s.Retired, PeerRetired: s.PeerRetired, MayWipe: s.MayWipe}
 	if s.Side == mailbox.B.String() {
 		c.Side = mailbox.B
 	}
