@@ -72,6 +72,8 @@ type lease struct {
 	distance  time.Duration // the shortest round trip, which no queue of ours has lengthened
 
 	next Moment // when there may be another link
+	// hastened counts the pauses that were skipped since the last mature link.
+	hastened int
 	// leeway is how much longer than a lease a side that is alone gives a greeting. It grows while greetings lapse, as on starved machines.
 	leeway time.Duration
 }
@@ -163,7 +165,7 @@ func (l *lease) granted(now, asked Moment, length time.Duration) {
 	l.noteAnswer(now)
 	l.mature = l.mature || now >= l.born+l.youth()
 	if l.mature {
-		l.silent = now + l.length(now)
+		l.silent, l.hastened = now+l.length(now), 0
 	}
 }
 
@@ -201,6 +203,17 @@ func (l *lease) disconnect(now Moment) {
 	l.vouched = min(l.vouched, now)
 	if l.held = 0; !l.mature && now >= max(l.silent, l.rested) {
 		l.next = now + l.Lease/2
+	}
+}
+
+// mostHastened is what a new machine needs: a meeting that finds the records to differ, one that has it seated, and one that has the registrar asked.
+const mostHastened = 3
+
+// Hasten skips that pause, after a meeting that failed only for something that takes a moment. A side that is alone has nothing to wait for.
+func (s *Side) Hasten(now Moment) {
+	defer s.lockToChange(now)()
+	if s.alone && s.hastened < mostHastened {
+		s.next, s.hastened = 0, s.hastened+1
 	}
 }
 

@@ -222,6 +222,28 @@ func TestLinksThatDieYoungDoNotKeepASideFromBeingAlone(t *testing.T) {
 	}
 }
 
+func TestOnlyASideThatIsAloneSkipsItsPauseAndOnlyAFewTimes(t *testing.T) {
+	pair := calm(t)
+	s := pair[0]
+	skips := func() bool {
+		connect(pair)
+		s.Broken(s.id, s.now)
+		pair[1].Broken(pair[1].id, pair[1].now)
+		s.Hasten(s.now)
+		return s.NextLink() <= s.now
+	}
+	for range 2 { // a link that lasts renews the allowance
+		s.Broken(s.id, s.now)
+		pair[1].Broken(pair[1].id, pair[1].now)
+		run(t, pair, 2*timing.Lease)
+		if got := [...]bool{skips(), skips(), skips(), skips()}; got != [...]bool{true, true, true, false} {
+			t.Errorf("the pauses that were skipped: %v", got)
+		}
+		connect(pair)
+		run(t, pair, 2*timing.Lease, 0, 1)
+	}
+}
+
 // On starved machines, the first answer on each link takes longer than a lease.
 func TestSidesThatAreAloneGiveEachGreetingMoreTime(t *testing.T) {
 	pair := [2]*server{newServer(0), newServer(1)}
