@@ -20,6 +20,9 @@ contents:
   - {expand: true, src: "${WORK}/twinbox.service", dst: /lib/systemd/system/twinbox.service}
   - {expand: true, src: "${WORK}/twinbox-stand-in.service", dst: /lib/systemd/system/twinbox-stand-in.service}
   - {expand: true, src: "${WORK}/twinbox-offsite@.service", dst: /lib/systemd/system/twinbox-offsite@.service}
+  - {expand: true, src: "${WORK}/twinbox-host.service", dst: /lib/systemd/system/twinbox-host.service}
+  - {expand: true, src: "${WORK}/twinbox@.service", dst: /lib/systemd/system/twinbox@.service}
+  - {expand: true, src: "${WORK}/twinbox-fleet.service", dst: /lib/systemd/system/twinbox-fleet.service}
   - {expand: true, src: "${WORK}/twinbox.1.gz", dst: /usr/share/man/man1/twinbox.1.gz}
   - {expand: true, src: "${TREE}/completions/twinbox.bash", dst: /usr/share/bash-completion/completions/twinbox}
   - {expand: true, src: "${TREE}/completions/twinbox.zsh", dst: /usr/share/zsh/vendor-completions/_twinbox}

@@ -75,7 +75,7 @@ for shell in bash zsh fish; do
 done
 
 # What the .deb wants in another form.
-for unit in twinbox.service twinbox-stand-in.service twinbox-offsite@.service; do
+for unit in $(cd deploy && echo *.service); do
 	sed 's|/usr/local/bin/|/usr/bin/|' "deploy/$unit" >"$work/$unit"
 done
 gzip -9n <"$common/twinbox.1" >"$work/twinbox.1.gz"
