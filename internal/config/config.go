@@ -35,7 +35,11 @@ type Config struct {
 	StandIn Addresses `toml:"stand_in"`
 	// Volumes puts the bodies on disks of their own, whose space and bandwidth add up. It is off because one folder is simpler to run.
 	// Set it if the mail outgrows a disk, or only the metadata is to have a fast one. See journal/volumes.md.
-	Volumes     []string `toml:"volumes"`
+	Volumes []string `toml:"volumes"`
+	// ColdVolumes take the mail that is older than ColdAfter, so that nine tenths of it can lie on spinning disks, at half the price of a
+	// pair. It is off because that takes two kinds of disk. Set it if you have both. See journal/hot-and-cold.md.
+	ColdVolumes []string `toml:"cold_volumes"`
+	ColdAfter   Duration `toml:"cold_after"`
 	VolumeGrace Duration `toml:"volume_grace"` // how long one may be missing before it is given up
 	CacheSize   Size     `toml:"cache_size"`   // of metadata; 0 follows the machine
 	// Database keeps the accounts in step with SQL or LDAP. The gain was not measured. With 5,000 accounts a side used 1.6 s of CPU in
@@ -159,6 +163,7 @@ func defaults() Config {
 		StandInFolderSize:  4 << 30,
 		MaxHeldSize:        50 << 30,
 		KeepRemoved:        Duration{30 * day},
+		ColdAfter:          Duration{30 * day},
 		VolumeGrace:        Duration{15 * time.Minute},
 		ScrubInterval:      Duration{7 * day},
 		SearchIndex:        true,

@@ -17,14 +17,14 @@ import (
 
 // SurveyVolumes says what a server would find at its start.
 func SurveyVolumes(c *config.Config) (*volume.Set, error) {
-	return store.SurveyVolumes(store.Options{FS: vfs.Default, Dir: c.Data, Volumes: c.Volumes, Witness: c.Witness, Side: c.Side()})
+	return store.SurveyVolumes(store.Options{FS: vfs.Default, Dir: c.Data, Volumes: c.Volumes, Cold: c.ColdVolumes, ColdAfter: c.ColdAfter.Duration, Witness: c.Witness, Side: c.Side()})
 }
 
 // checkVolumes has a line for each, unless all is in the data folder.
 func (s *Server) checkVolumes() (notes []string, _ error) {
 	volumes, err := SurveyVolumes(s.config)
 	switch {
-	case err != nil && len(s.config.Volumes) == 0:
+	case err != nil && len(s.config.Volumes)+len(s.config.ColdVolumes) == 0:
 		return nil, nil // checkKind has the data folder's troubles
 	case errors.Is(err, fs.ErrPermission):
 		return []string{"this user can't check the volumes: " + err.Error()}, nil
@@ -56,6 +56,8 @@ func describeVolume(v *volume.Volume, earlier []*volume.Volume) string {
 		text = "volume %s is retiring: its mail moves to the others"
 	case v.Blank():
 		text = "volume %s is empty, and has no label yet"
+	case v.Cold:
+		text = "volume %s takes old mail"
 	default:
 		text = "volume %s takes mail"
 	}

@@ -99,3 +99,22 @@ func TestARestoreToBlankVolumesMakesNoGap(t *testing.T) {
 		t.Errorf("it knows of %v", gaps)
 	}
 }
+
+func TestMailThatGoesDownToAColdVolumeIsNotSentAgain(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	want := s.deliver(s.A, 0, 300_000, 300_000, 300_000, 3<<20)
+	s.follow()
+	s.awaitCopy(s.A, s.B)
+	_, before := s.objects("*/*")
+	cold := t.TempDir()
+	must.Succeed(t, errors.Join(s.A.Stop(), s.A.Configure(fmt.Sprintf("cold_volumes = [%q]\ncold_after = \"1s\"", cold)), s.A.Start()))
+	must.Await(t, "all has gone down", func() bool { return len(must.Get(filepath.Glob(s.A.Data+"/bodies/*.seg"))(t)) == 0 })
+	s.awaitLink()
+	want = append(want, s.deliver(s.A, 0, 1000)...)
+	s.awaitCopy(s.A, s.B)
+	if _, after := s.objects("*/*"); before < 2<<20 || after-before > 200_000 {
+		t.Errorf("the copy has grown from %d bytes to %d", before, after)
+	}
+	s.expectInbox(0, want)
+}

@@ -230,7 +230,7 @@ func (p *pass) copyMail(ctx context.Context, hangUp func()) (used map[segment.ID
 	}
 	defer p.shelf.closeDisks()
 	err = each(lines, wanted, hangUp, func(c seeding.Client, id segment.ID) error {
-		content, err := c.Segment(ctx, id)
+		content, age, err := c.Segment(ctx, id)
 		if errors.Is(err, seeding.ErrGone) {
 			if _, before := p.gone.Swap(id, nil); !before { // one that a later checkpoint still names is lost
 				p.overtaken.Store(true)
@@ -241,7 +241,7 @@ func (p *pass) copyMail(ctx context.Context, hangUp func()) (used map[segment.ID
 		} else if err != nil {
 			return err
 		}
-		return p.shelf.receive(ctx, against, id, volumes.folderFor(content.N), p.meter.watch(content, used[id]))
+		return p.shelf.receive(ctx, against, id, volumes.folderFor(content.N, age >= p.Volumes.OldAt()), p.meter.watch(content, used[id]))
 	})
 	if err = cmp.Or(err, p.shelf.settle(against)); err != nil {
 		return nil, lacking, err

@@ -25,6 +25,7 @@ type room struct {
 
 type taker struct {
 	folder      string
+	cold        bool
 	free, given float64
 }
 
@@ -45,7 +46,7 @@ func findRoom(volumes *volume.Set, mail, records int64) (*room, error) {
 			return nil, fmt.Errorf("%w: its records need %s more in %s", ErrNoRoom, amount.Size(-spare), v.Path)
 		}
 		if v.State() == volume.Active {
-			r.takers, free[device] = append(r.takers, &taker{folder: folders[i], free: float64(spare + 1)}), spare
+			r.takers, free[device] = append(r.takers, &taker{folder: folders[i], cold: v.Cold, free: float64(spare + 1)}), spare
 		}
 	}
 	for _, spare := range free {
@@ -57,10 +58,17 @@ func findRoom(volumes *volume.Set, mail, records int64) (*room, error) {
 	return r, nil
 }
 
-func (r *room) folderFor(size int64) string {
+// folderFor keeps old and new mail apart, as long as that leaves a volume a quarter of its room.
+func (r *room) folderFor(size int64, old bool) string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	share := func(t *taker) float64 { return (t.given + float64(size)) / t.free }
+	share := func(t *taker) float64 {
+		share := (t.given + float64(size)) / t.free
+		if t.cold != old {
+			return max(share, 0.75+share/4)
+		}
+		return share
+	}
 	t := slices.MinFunc(r.takers, func(a, b *taker) int { return cmp.Compare(share(a), share(b)) })
 	t.given += float64(size)
 	return t.folder

@@ -45,7 +45,7 @@ func (s Side) volumeUse(path string) string {
 	case v.State == volume.Retired:
 		return either(v.Data, "metadata, "+used, "retired")
 	}
-	return either(v.Data, "metadata and ", "") + amount.Size(v.Stored) + ", " + either(v.Full, "full", used)
+	return either(v.Data, "metadata and ", "") + either(v.Cold, "cold, ", "") + amount.Size(v.Stored) + ", " + either(v.Full, "full", used)
 }
 
 func (s Side) volumesThatAre(states ...volume.State) []Volume {

@@ -64,6 +64,7 @@ type frame struct {
 	count    int64
 	ids      []mailbox.ContentID
 	lengths  []int // of each id's share of the data, if there are several
+	age      int64 // of an offer's newest body, in seconds
 	meanSize int64 // of the bodies that are wanted
 	// had is what an earlier link has brought of a record: in a want of that one alone, and in its parts if they go on from there.
 	// Protocol 13 ignores it, and sends the whole record.
@@ -88,6 +89,7 @@ func (f *frame) Code(c *codec.Coder) {
 	codec.Int(c, 6, &f.meanSize)
 	codec.Int(c, 7, &f.had.length)
 	codec.Int(c, 8, &f.had.sum)
+	codec.Int(c, 9, &f.age)
 }
 
 // codeIDs puts them end to end, in one field.

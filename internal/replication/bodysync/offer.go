@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/peer"
@@ -52,8 +53,11 @@ type offers struct {
 func (f *Carrier) Offer(ctx context.Context, bodies []body.Placed) error {
 	defer f.offers.hint(&bodies)()
 	ids := make([]mailbox.ContentID, len(bodies))
+	age := segment.Ancient
 	for i := range bodies {
-		ids[i] = bodies[i].ID
+		if ids[i] = bodies[i].ID; i == 0 || bodies[i].At.Segment != bodies[i-1].At.Segment {
+			age = min(age, f.bodies.Age(bodies[i].At.Segment))
+		}
 	}
 	pass, err := f.link.Admit(peer.Place{Class: peer.Bodies}, len(ids)*idSize)
 	if err != nil {
@@ -63,7 +67,7 @@ func (f *Carrier) Offer(ctx context.Context, bodies []body.Placed) error {
 	o.mu.Lock()
 	o.last++
 	o.answered[o.last] = answered
-	pass.SendBulk(frame{kind: kindOffer, count: o.last, ids: ids}.head())
+	pass.SendBulk(frame{kind: kindOffer, count: o.last, ids: ids, age: int64(age / time.Second)}.head())
 	o.mu.Unlock()
 	select {
 	case <-answered:
@@ -88,8 +92,9 @@ func (f *Carrier) takeOffer(fr frame) error {
 		done := f.TurnFor(int(o.taking.Load()))
 		ids := f.bodies.WorthFetching(fr.ids)
 		done()
-		_ = f.receiver.fetch(f.ctx, wish{ids: ids, track: bulk, offered: true}, nil) // whoever needs one of them will fetch it, and see the error
-		_ = f.bodies.Sync()                                                          // the peer will not offer them again; if this fails the server is stopping
+		tier := f.bodies.TierFor(time.Duration(fr.age) * time.Second)
+		_ = f.receiver.fetch(f.ctx, wish{ids: ids, track: bulk, offered: true, tier: tier}, nil) // whoever needs one of them will fetch it, and see the error
+		_ = f.bodies.Sync()                                                                      // the peer will not offer them again; if this fails the server is stopping
 		o.taking.Add(-1)
 		f.tell(frame{kind: kindAnswer, count: fr.count})
 	})

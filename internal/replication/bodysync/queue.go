@@ -82,7 +82,7 @@ func (in *queue) storeRun(fr frame, flights []*flight) {
 				copy(all[len(all)-len(r.Bytes):], r.Bytes)
 			}
 			flights[len(wanted)] = flights[i]
-			wanted = append(wanted, body.Loaded{ID: r.ID, Bytes: all[len(all)-len(r.Bytes):], Vouched: flights[i].offered})
+			wanted = append(wanted, body.Loaded{ID: r.ID, Bytes: all[len(all)-len(r.Bytes):], Vouched: flights[i].offered, Tier: flights[i].tier})
 		}
 	}
 	if len(wanted) == 0 {
@@ -140,16 +140,19 @@ func (in *queue) takePart(fr frame) error {
 
 // beginRecord returns the remnant that a record's first part goes on from, or else an empty one.
 func (in *queue) beginRecord(id mailbox.ContentID, had prefix) (p *partial) {
+	var tier segment.Tier
 	in.mu.Lock()
 	if fl := in.flights[id]; fl != nil {
-		p, fl.remnant = fl.remnant, nil
+		p, fl.remnant, tier = fl.remnant, nil, fl.tier
 	}
 	in.mu.Unlock()
 	if p != nil && p.prefix() == had {
 		return p
 	}
 	p.close()
-	return &partial{spool: in.bodies.Spool(), sum: xxhash.New()}
+	p = &partial{spool: in.bodies.Spool(), sum: xxhash.New()}
+	p.spool.Tier = tier
+	return p
 }
 
 func (in *queue) discard(id mailbox.ContentID) {

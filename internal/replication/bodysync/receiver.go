@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
 const (
@@ -54,6 +55,7 @@ type flight struct {
 	id      mailbox.ContentID
 	slot    *semaphore.Weighted // nil if it began with a push
 	offered bool
+	tier    segment.Tier
 
 	// Guarded by receiver.mu.
 	stage   stage
@@ -105,6 +107,7 @@ type wish struct {
 	track    track
 	meanSize int64
 	offered  bool
+	tier     segment.Tier
 }
 
 func (r *receiver) fetch(ctx context.Context, w wish, pins []*body.Pin) error {
@@ -159,7 +162,7 @@ func (r *receiver) join(w wish, slots *semaphore.Weighted) (flights, begun []*fl
 		fl := r.flights[id]
 		if fl == nil {
 			fl = r.begin(id, t, slots)
-			fl.offered, begun = w.offered, append(begun, fl)
+			fl.offered, fl.tier, begun = w.offered, w.tier, append(begun, fl)
 		} else if t == urgent && fl.track == bulk {
 			if fl.track = urgent; fl.stage == asked {
 				hurried = append(hurried, id)

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/replication/bodysync"
 	"twinbox.dev/twinbox/internal/storage/body"
+	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/sleep"
 	"twinbox.dev/twinbox/internal/support/waits"
@@ -152,7 +154,7 @@ func (o *offering) start(page []body.Placed, binsToo bool, taken func(from, to i
 	for next := 0; next < len(page); {
 		from, end := next, min(next+o.link.carrier.OfferLength(), len(page))
 		var size int64
-		for ; next < end && size < offerBytes; next++ {
+		for ; next < end && size < offerBytes && (next == from || o.ofAnAge(page[next-1].At, page[next].At)); next++ {
 			size += page[next].At.Length
 		}
 		to := next
@@ -169,6 +171,12 @@ func (o *offering) start(page []body.Placed, binsToo bool, taken func(from, to i
 			return o.make(f)
 		})
 	}
+}
+
+// ofAnAge reports whether two bodies may share an offer, all of which goes to one tier of the peer's.
+func (o *offering) ofAnAge(a, b segment.Location) bool {
+	magnitude := func(id segment.ID) int { return bits.Len64(uint64(o.link.r.opts.Bodies.Age(id) / time.Hour)) }
+	return a.Segment == b.Segment || magnitude(a.Segment) == magnitude(b.Segment)
 }
 
 // make leaves out the mail that has been deleted, unless the path is so fast that live mail hardly waits for it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"path"
+	"time"
 
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
@@ -49,19 +50,20 @@ func (c Client) Checkpoint() (*Listing, error) {
 
 // File begins to read one of a checkpoint's. The caller must read all of it, or end ctx.
 func (c Client) File(ctx context.Context, l *Listing, name string) (*io.LimitedReader, error) {
-	return c.open(ctx, request{File: path.Join(l.Folder, name)})
+	content, _, err := c.open(ctx, request{File: path.Join(l.Folder, name)})
+	return content, err
 }
 
 // Segment is File for one of mail.
-func (c Client) Segment(ctx context.Context, id segment.ID) (*io.LimitedReader, error) {
+func (c Client) Segment(ctx context.Context, id segment.ID) (_ *io.LimitedReader, age time.Duration, _ error) {
 	return c.open(ctx, request{Segment: id.String()})
 }
 
-func (c Client) open(ctx context.Context, r request) (*io.LimitedReader, error) {
+func (c Client) open(ctx context.Context, r request) (*io.LimitedReader, time.Duration, error) {
 	a, err := c.ask(r)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	go c.Window.grantAll(ctx, c.Conn, a.Size)
-	return &io.LimitedReader{R: arriving{c.Conn, c.Window}, N: a.Size}, nil
+	return &io.LimitedReader{R: arriving{c.Conn, c.Window}, N: a.Size}, a.Age, nil
 }

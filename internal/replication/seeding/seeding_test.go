@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,6 +26,7 @@ func (b bare) Checkpoint(_ context.Context, use func(*Listing) error) error {
 }
 
 func (bare) OpenFile(string) (vfs.File, int64, error)        { return nil, 0, fs.ErrNotExist }
+func (bare) Age(segment.ID) time.Duration                    { return 0 }
 func (bare) OpenSegment(segment.ID) (vfs.File, int64, error) { return nil, 0, fs.ErrPermission }
 func (bare) Throttle() *segment.Throttle                     { return nil }
 
@@ -51,7 +53,7 @@ func FuzzEitherEndTakesAnyBytes(f *testing.F) {
 		if l, err := c.Checkpoint(); err == nil && l == nil {
 			t.Error("a checkpoint has no listing")
 		}
-		if content, err := c.Segment(t.Context(), 7); err == nil && content.N < 0 {
+		if content, _, err := c.Segment(t.Context(), 7); err == nil && content.N < 0 {
 			t.Errorf("a file has %d bytes", content.N)
 		}
 	})

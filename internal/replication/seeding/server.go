@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,6 +19,7 @@ type Survivor interface {
 	// These return how much of the file to send.
 	OpenFile(name string) (vfs.File, int64, error)
 	OpenSegment(segment.ID) (vfs.File, int64, error)
+	Age(segment.ID) time.Duration
 	Throttle() *segment.Throttle
 }
 
@@ -28,9 +30,9 @@ func Serve(ctx context.Context, conn io.ReadWriter, s Survivor) error {
 		case r.Checkpoint:
 			return refuse(conn, s.Checkpoint(ctx, func(l *Listing) error { return hold(conn, l) }))
 		case isSegment:
-			return send(conn, s, func() (vfs.File, int64, error) { return s.OpenSegment(id) })
+			return send(conn, s, s.Age(id), func() (vfs.File, int64, error) { return s.OpenSegment(id) })
 		case r.File != "":
-			return send(conn, s, func() (vfs.File, int64, error) { return s.OpenFile(r.File) })
+			return send(conn, s, 0, func() (vfs.File, int64, error) { return s.OpenFile(r.File) })
 		}
 		return refuse(conn, errRequest)
 	})
@@ -67,7 +69,7 @@ func refuse(conn io.Writer, why error) error {
 	return why
 }
 
-func send(conn io.ReadWriter, s Survivor, open func() (vfs.File, int64, error)) error {
+func send(conn io.ReadWriter, s Survivor, age time.Duration, open func() (vfs.File, int64, error)) error {
 	file, size, err := open()
 	if errors.Is(err, fs.ErrNotExist) {
 		return writeNote(conn, answer{Gone: true})
@@ -75,7 +77,7 @@ func send(conn io.ReadWriter, s Survivor, open func() (vfs.File, int64, error)) 
 		return refuse(conn, err)
 	}
 	defer file.Close()
-	if err := writeNote(conn, answer{Size: size}); err != nil {
+	if err := writeNote(conn, answer{Size: size, Age: age}); err != nil {
 		return err
 	}
 	return s.Throttle().Send(&granted{conn: conn}, file, size)

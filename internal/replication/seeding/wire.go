@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/storage/segment"
@@ -29,10 +30,11 @@ type request struct {
 
 // An answer is followed by Size bytes, as the seed grants them: see window.go.
 type answer struct {
-	Error   string   `json:"error,omitempty"`
-	Gone    bool     `json:"gone,omitempty"`
-	Size    int64    `json:"size,omitempty"`
-	Listing *Listing `json:"listing,omitempty"`
+	Error   string        `json:"error,omitempty"`
+	Gone    bool          `json:"gone,omitempty"`
+	Size    int64         `json:"size,omitempty"`
+	Age     time.Duration `json:"age,omitempty"` // of a segment
+	Listing *Listing      `json:"listing,omitempty"`
 }
 
 // A Source is a data folder in one of its lives. Another may have other mail.

@@ -79,6 +79,8 @@ type Store struct {
 	codec     *segment.Codec
 	space     *space
 	collector *collector
+	tiered    bool // some volume is cold
+	coldAfter time.Duration
 	shards    [256]shard
 	pool      *semaphore.Weighted // memory for spools beyond their allowance
 
@@ -111,7 +113,7 @@ func Open(o Options) (*Store, error) {
 	}
 	var folders []segment.Folder
 	for _, v := range o.Volumes.All {
-		folders = append(folders, segment.Folder{Path: v.Dir, Gate: v.Gate(), Detached: !v.State().InUse()})
+		folders = append(folders, segment.Folder{Path: v.Dir, Tier: segment.Tier(v.Cold), Gate: v.Gate(), Detached: !v.State().InUse()})
 	}
 	segments, err := segment.OpenFolders(o.FS, folders, o.Fail)
 	if err != nil {
@@ -125,6 +127,7 @@ func Open(o Options) (*Store, error) {
 		segments.WriteBehind(o.Shared)
 	}
 	s := &Store{db: o.DB, log: o.Log, segments: segments, codec: segment.NewCodec(), pool: semaphore.NewWeighted(poolMemory)}
+	s.tiered, s.coldAfter = len(o.Volumes.Cold) > 0, o.Volumes.OldAt()
 	s.linked = cmp.Or(o.Linked, new(Linked))
 	if err := s.startFilter(); err != nil {
 		segments.Close()

@@ -24,8 +24,9 @@ const (
 	leakPatience = time.Hour
 
 	// A segment is rewritten when this share of it is garbage.
-	worthwhile        = 0.2
-	worthwhileWhenLow = 0.02
+	worthwhile         = 0.2
+	worthwhileWhenCold = 0.5
+	worthwhileWhenLow  = 0.02
 
 	copySize = 1 << 20 // bytes copied by one append
 )
@@ -42,6 +43,7 @@ type collector struct {
 	refills              atomic.Int32              // and of Refill
 	offeredAt            atomic.Pointer[time.Time] // when a body of the peer's backlog last came
 	doubted              sync.Map                  // of segment.ID
+	nextWave             atomic.Pointer[time.Time] // see mover.go
 	scouring             atomic.Pointer[scouring]
 
 	// running is held during a pass, and guards the next six. It is no sync.Mutex, as the tests' fake clock stands still while one is waited for.
@@ -60,6 +62,7 @@ type collector struct {
 
 func newCollector(s *Store, o Options) *collector {
 	c := &collector{Store: s, running: make(chan struct{}, 1), sync: o.Sync, keepAll: o.KeepAll, cancel: func() {}, earlier: s.segments.Sizes(), live: map[segment.ID]int64{}, vetted: map[segment.ID]int64{}}
+	c.nextWave.Store(new(time.Now().Add(min(s.coldAfter, patience))))
 	if s.segments.Bytes() > 0 {
 		c.freed.Store(1) // the last run may have left garbage
 	}
@@ -118,6 +121,8 @@ func (c *collector) due(waited time.Duration) bool {
 		return true
 	case !low && c.awaitsOwners():
 		return false
+	case c.waveDue(waited) && c.refills.Load() == 0:
+		return true
 	case freed > 0:
 		return waited > patience
 	case low: // a pass looks at every segment's count, so an idle server waits that long for each TiB
@@ -192,12 +197,12 @@ func (c *collector) pass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.space.explain(cmp.Or(c.evacuate(ctx, c.victims(all)), c.drain(ctx)))
+	return c.space.explain(cmp.Or(c.evacuate(ctx, c.victims(all), c.tierOf), c.drain(ctx), c.descend(ctx)))
 }
 
 // evacuate moves what is live out of the victims and removes them. The counts only
 // chose them: what they hold is read afresh, once nothing can be added.
-func (c *collector) evacuate(ctx context.Context, victims []usage) (unremoved error) {
+func (c *collector) evacuate(ctx context.Context, victims []usage, to func(segment.ID) segment.Tier) (unremoved error) {
 	synced := false
 	for _, u := range victims {
 		if !c.space.canEmpty(u) {
@@ -213,7 +218,7 @@ func (c *collector) evacuate(ctx context.Context, victims []usage) (unremoved er
 			if synced = false; err != nil {
 				return err
 			}
-			all, err := c.move(ctx, items)
+			all, err := c.move(ctx, items, to(u.segment))
 			emptied = emptied && all
 			return err
 		}); err != nil {
@@ -238,9 +243,9 @@ func (c *collector) evacuate(ctx context.Context, victims []usage) (unremoved er
 	return unremoved
 }
 
-// move copies records of one segment, which are in order, to the bulk stream. It leaves those that are damaged
+// move copies records of one segment, which are in order, to a bulk stream. It leaves those that are damaged
 // where they are, until a good copy replaces them or they are deleted.
-func (c *collector) move(ctx context.Context, items []item) (all bool, err error) {
+func (c *collector) move(ctx context.Context, items []item, to segment.Tier) (all bool, err error) {
 	if len(items) == 0 {
 		return true, nil
 	}
@@ -253,7 +258,7 @@ func (c *collector) move(ctx context.Context, items []item) (all bool, err error
 	defer file.Close()
 	first, last, size := items[0], items[len(items)-1], copySize
 	span := segment.Location{Segment: first.Segment, Offset: first.Offset, Length: last.Offset + last.Length - first.Offset}
-	if c.segments.Seeking() > 0 {
+	if c.segments.Seeking() > 0 && (!c.tiered || to == segment.Cold) {
 		size = int(min(segment.Stretch()-Small, span.Length))
 	}
 	walk, records := c.segments.Walk(file, span), bufferpool.Get(size + Small)[:0]
@@ -269,7 +274,7 @@ func (c *collector) move(ctx context.Context, items []item) (all bool, err error
 			records, batch = records[:len(records)+len(record)], append(batch, it)
 		}
 		if len(records) >= size || len(records) > 0 && i == len(items)-1 {
-			if err := cmp.Or(c.rewrite(records, batch), ctx.Err()); err != nil {
+			if err := cmp.Or(c.rewrite(records, batch, to), ctx.Err()); err != nil {
 				return false, err
 			}
 			records, batch = records[:0], batch[:0]
@@ -288,8 +293,8 @@ func (c *collector) load(file io.ReaderAt, it item, record []byte) error {
 	return err
 }
 
-func (c *collector) rewrite(records []byte, batch []item) error {
-	return c.segments.Bulk.Append(records, func(at segment.Location) error {
+func (c *collector) rewrite(records []byte, batch []item, to segment.Tier) error {
+	return c.segments.StreamTo(to).Append(records, func(at segment.Location) error {
 		c.rewritten.Add(at.Length)
 		if c.keepsUnlisted(batch[0].Segment) {
 			if err := c.db.Set(unlistedKey(at.Segment), nil); err != nil {

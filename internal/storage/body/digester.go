@@ -44,9 +44,9 @@ type arrival struct {
 	record []byte // nil for a large one, which is still in the page cache
 }
 
-// MakeDigests does so until ctx ends, if any volume seeks. It reads no disk for that while busy says so.
+// MakeDigests does so until ctx ends, if any volume seeks or is cold. It reads no disk for that while busy says so.
 func MakeDigests(ctx context.Context, s *Store, summarize Summarizer, busy func() bool) {
-	for Seeking(s) == 0 { // such a volume may be missing
+	for !s.wantsDigests() { // such a volume may be missing
 		if !sleep.For(ctx, time.Minute) {
 			return
 		}
@@ -72,13 +72,15 @@ func MakeDigests(ctx context.Context, s *Store, summarize Summarizer, busy func(
 	}
 }
 
+func (s *Store) wantsDigests() bool { return s.tiered || Seeking(s) > 0 }
+
 // offer takes a body that has its entry. It copies the record, and never waits. d may be nil.
 func (d *digester) offer(id mailbox.ContentID, record []byte) {
-	if d == nil || Seeking(d.store) == 0 {
+	if d == nil || !d.store.wantsDigests() {
 		return
 	}
 	a, size := arrival{id: id}, int64(len(record))
-	if d.held.Add(size) <= BulkMemory(d.store) {
+	if d.held.Add(size) <= max(BulkMemory(d.store), 2*segment.Stretch()) {
 		if record != nil {
 			a.record = append(bufferpool.Get(len(record))[:0], record...)
 		}
@@ -220,7 +222,7 @@ func (d *digester) unswept() (ids []segment.ID, _ error) {
 func (d *digester) sweep(ctx context.Context, busy func() bool) error {
 	s := d.store
 	ids, err := d.unswept()
-	for i := 0; i < len(ids) && err == nil && Seeking(s) > 0; i++ {
+	for i := 0; i < len(ids) && err == nil && s.wantsDigests(); i++ {
 		for (busy() || !s.RoomForSummaries()) && sleep.For(ctx, sweepPause) {
 		}
 		began, sealed := time.Now(), s.segments.Sealed(ids[i])

@@ -121,7 +121,7 @@ func (l *Loader) write(records []byte) (at segment.Location, err error) {
 		err = l.segments.Bulk.Append(records, note)
 		return at, err
 	}
-	draft, err := l.segments.Draft()
+	draft, err := l.segments.Draft(segment.Hot)
 	if err != nil {
 		return at, err
 	}

@@ -56,7 +56,7 @@ func (c *collector) scour(ctx context.Context, this *scouring) error {
 			continue
 		}
 		c.budget.left -= float64(u.live)
-		if err := c.evacuate(ctx, []usage{u}); err != nil {
+		if err := c.evacuate(ctx, []usage{u}, c.tierOf); err != nil {
 			return err
 		}
 		if !c.away() {

@@ -66,9 +66,9 @@ type measurement struct {
 	volumes  []capacity
 
 	// The rest is of the volumes that take mail.
-	active         int
-	bodies         capacity
-	room, mostFree int64
+	active            int
+	bodies, hot, cold capacity
+	room, mostFree    int64
 }
 
 // base is the part of the reserve that doesn't grow. The ballast goes by it, as its blocks are for the very end.
@@ -112,12 +112,12 @@ func (s *space) weighMetadata() {
 func (s *space) measure() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.measureLocked()
+	s.measureLocked(nil)
 }
 
-func (s *space) measureLocked() {
+func (s *space) measureLocked(ofCold *measurement) {
 	m := &measurement{when: time.Now(), stored: s.segments.Bytes()}
-	s.measureVolumes(m)
+	s.measureVolumes(m, ofCold)
 	if m.reserve > 0 {
 		s.trim(m)
 	}
@@ -177,7 +177,7 @@ func (s *space) setBallast(size int64) {
 // current returns a recent measurement. It never waits for another goroutine's.
 func (s *space) current() *measurement {
 	if time.Since(s.last.Load().when) > staleAfter && s.mu.TryLock() {
-		s.measureLocked()
+		s.measureLocked(s.last.Load())
 		s.mu.Unlock()
 	}
 	return s.last.Load()

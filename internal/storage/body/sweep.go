@@ -39,6 +39,7 @@ type Loaded struct {
 	// Vouched says that the peer has offered it as a sound copy. Its checksums then show that it has arrived as it was, at a
 	// tenth of the cost of comparing it with its id. The scrub will do that. A copy that is asked for may be a repair, and is compared now.
 	Vouched bool
+	Tier    segment.Tier // where it belongs, unless it is urgent
 }
 
 func (r Loaded) origin() origin {
@@ -188,7 +189,7 @@ func (s *Store) ImportRun(records []Loaded, all []byte, urgent bool) ([]*Pin, er
 			pins[i] = s.pin(r.ID, segment.BodySize(r.Bytes))
 		}
 	}
-	if err := s.stream(urgent).AppendRun(all, lengths, func(at segment.Location) error {
+	if err := s.stream(urgent, records[0].Tier).AppendRun(all, lengths, func(at segment.Location) error {
 		for i, pin := range pins {
 			if at.Length = int64(len(records[i].Bytes)); pin != nil {
 				pin.At = at

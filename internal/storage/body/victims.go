@@ -48,13 +48,24 @@ func (b *copyBudget) afford(victims []usage) (chosen []usage) {
 
 func (u usage) fullness() float64 { return float64(u.live) / float64(max(u.size, 1)) }
 
+// threshold returns the share of a segment that must be garbage. To rewrite an old one on a hot volume would make it young again.
+func (c *collector) threshold(id segment.ID, pressed bool) float64 {
+	switch {
+	case pressed:
+		return worthwhileWhenLow
+	case c.tiered && c.segments.Age(id) > c.coldAfter/2:
+		return worthwhileWhenCold
+	}
+	return worthwhile
+}
+
+// tierOf returns where a segment's bodies belong.
+func (s *Store) tierOf(id segment.ID) segment.Tier { return s.TierFor(s.segments.Age(id)) }
+
 // victims returns the segments to empty now, those first that free the most for each byte copied.
 func (c *collector) victims(all []usage) []usage {
-	pressed, fraction := c.space.low() || c.squeezes.Load() > 0, worthwhile
-	if pressed {
-		fraction = worthwhileWhenLow
-	}
-	due := slices.DeleteFunc(all, func(u usage) bool { return !u.wastes(fraction) })
+	pressed := c.space.low() || c.squeezes.Load() > 0
+	due := slices.DeleteFunc(all, func(u usage) bool { return !u.wastes(c.threshold(u.segment, pressed)) })
 	slices.SortFunc(due, func(a, b usage) int { return cmp.Compare(a.fullness(), b.fullness()) })
 	if c.Full() { // each must make room for the next
 		slices.SortFunc(due, func(a, b usage) int { return cmp.Compare(a.live, b.live) })

@@ -47,6 +47,10 @@ type capacity struct {
 
 func (c capacity) room() int64 { return c.free - c.reserve }
 
+func (c capacity) plus(d capacity) capacity {
+	return capacity{c.total + d.total, c.free + d.free, c.reserve + d.reserve}
+}
+
 // wanted is the free space below which deleted mail gives way.
 func (c capacity) wanted() int64 { return max(c.total/4, 2*c.reserve) }
 
@@ -68,16 +72,23 @@ func (s *space) capacityOf(dir string) capacity {
 	return capacity{int64(usage.UsedBytes + usage.AvailBytes), int64(usage.AvailBytes), reserveFor(int64(usage.TotalBytes), s.metadata.Load())}
 }
 
-// measureVolumes fills in m, and tells the segments where there is room.
-func (s *space) measureVolumes(m *measurement) {
+// measureVolumes fills in m, and tells the segments where there is room. A delivery must not wait for a cold volume, so it passes the last measurement of those.
+func (s *space) measureVolumes(m, ofCold *measurement) {
 	spread := slices.ContainsFunc(s.mounts, func(v mount) bool { return !v.home && v.State() == volume.Active })
-	counted := map[uint64]bool{}
-	for _, v := range s.mounts {
+	type share struct {
+		device uint64
+		cold   bool
+	}
+	counted, tiers := map[uint64]bool{}, map[share]bool{}
+	for i, v := range s.mounts {
 		var c capacity
-		if v.State().InUse() || v.Volume == s.volumes.All[0] {
+		if v.Cold && ofCold != nil {
+			c = ofCold.volumes[i]
+		} else if v.State().InUse() || v.Volume == s.volumes.All[0] {
 			c = s.capacityOf(v.Dir)
 		}
 		switch {
+		case v.Cold && ofCold != nil:
 		case !v.home:
 			c.reserve = min(c.reserve, baseReserve)
 		case spread: // the metadata goes on growing once this volume is full
@@ -90,9 +101,16 @@ func (s *space) measureVolumes(m *measurement) {
 		}
 		v.segments.SetRoom(c.room())
 		m.active++
+		if tier := (share{v.device, v.Cold}); !tiers[tier] {
+			if tiers[tier] = v.device != 0; v.Cold {
+				m.cold = m.cold.plus(c)
+			} else {
+				m.hot = m.hot.plus(c)
+			}
+		}
 		if !counted[v.device] {
 			counted[v.device] = v.device != 0
-			m.bodies = capacity{m.bodies.total + c.total, m.bodies.free + c.free, m.bodies.reserve + c.reserve}
+			m.bodies = m.bodies.plus(c)
 			m.room, m.mostFree = m.room+max(0, c.room()), max(m.mostFree, c.free)
 		}
 	}
@@ -110,6 +128,7 @@ type VolumeStats struct {
 	Size   int64        `json:"size_bytes"` // of its file system; 0 if there is no telling
 	Free   int64        `json:"free_bytes"`
 	Full   bool         `json:"full"`
+	Cold   bool         `json:"cold,omitempty"`
 	// MissingSeconds is how long it has been missing while the server ran.
 	MissingSeconds int64 `json:"missing_seconds,omitempty"`
 }
@@ -124,7 +143,7 @@ func (s *space) volumeStats() (all []VolumeStats) {
 		if v.State() == volume.Dead && !v.Listed() {
 			continue
 		}
-		all = append(all, VolumeStats{Path: v.Path, State: v.State(), Data: i == 0, Stored: v.segments.Bytes(), Size: c.total, Free: min(c.free, c.total),
+		all = append(all, VolumeStats{Path: v.Path, State: v.State(), Data: i == 0, Cold: v.Cold, Stored: v.segments.Bytes(), Size: c.total, Free: min(c.free, c.total),
 			Full: c.room() <= 0 && v.State().InUse(), MissingSeconds: int64(v.MissingFor() / time.Second)})
 	}
 	return all
@@ -179,7 +198,7 @@ func (c *collector) drain(ctx context.Context) error {
 			continue
 		}
 		moves.Go(func() error {
-			err := c.segments.Move(ctx, id)
+			err := c.segments.Move(ctx, id, c.segments.VolumeOf(id).Tier())
 			if !errors.Is(err, ErrDamaged) || c.isUnread(id) {
 				return err
 			}
@@ -190,5 +209,5 @@ func (c *collector) drain(ctx context.Context) error {
 		})
 	}
 	err := moves.Wait()
-	return errors.Join(err, c.evacuate(ctx, unreadable))
+	return errors.Join(err, c.evacuate(ctx, unreadable, c.tierOf))
 }

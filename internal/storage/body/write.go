@@ -80,7 +80,7 @@ func (s *Store) Import(r Loaded, urgent bool) (*Pin, error) {
 	if err := s.testImport(r); err != nil {
 		return nil, err
 	}
-	return s.keep(r.ID, segment.BodySize(r.Bytes), r.origin(), r.Bytes, func(index func(segment.Location) error) error { return s.stream(urgent).Append(r.Bytes, index) })
+	return s.keep(r.ID, segment.BodySize(r.Bytes), r.origin(), r.Bytes, func(index func(segment.Location) error) error { return s.stream(urgent, r.Tier).Append(r.Bytes, index) })
 }
 
 func (s *Store) testImport(r Loaded) error { return s.testRecord(r.ID, r.Bytes, importTest(r.Vouched)) }
@@ -92,11 +92,11 @@ func importTest(vouched bool) func(*segment.Reader) error {
 	return (*segment.Reader).Verify
 }
 
-func (s *Store) stream(urgent bool) *segment.Stream {
+func (s *Store) stream(urgent bool, tier segment.Tier) *segment.Stream {
 	if urgent {
 		return s.segments.Live
 	}
-	return s.segments.Bulk
+	return s.segments.StreamTo(tier)
 }
 
 // keep pins a body, and writes it unless a sound copy is here. A large one has no record in memory.
@@ -126,7 +126,8 @@ func (s *Store) keep(id mailbox.ContentID, size int64, from origin, record []byt
 // Spool gathers a record that arrives in pieces: in memory while it can, and then in a
 // segment of its own. It is for one goroutine.
 type Spool struct {
-	Vouched bool // see Loaded
+	Vouched bool         // see Loaded
+	Tier    segment.Tier // likewise; it is set before the first Write
 
 	store    *Store
 	admit    func() error
@@ -170,7 +171,7 @@ func (sp *Spool) fits(length int) bool {
 }
 
 func (sp *Spool) spill() (err error) {
-	if sp.draft, err = sp.store.segments.Draft(); err != nil {
+	if sp.draft, err = sp.store.segments.Draft(sp.Tier); err != nil {
 		return err
 	}
 	_, err = sp.draft.Write(sp.record)
@@ -189,7 +190,7 @@ func (sp *Spool) freeMemory() {
 // Import is Store.Import for what has been written.
 func (sp *Spool) Import(id mailbox.ContentID, urgent bool) (*Pin, error) {
 	if sp.draft == nil {
-		return sp.store.Import(Loaded{ID: id, Bytes: sp.record, Vouched: sp.Vouched}, urgent)
+		return sp.store.Import(Loaded{ID: id, Bytes: sp.record, Vouched: sp.Vouched, Tier: sp.Tier}, urgent)
 	}
 	size, err := sp.readBack(id, importTest(sp.Vouched))
 	if err == nil && urgent {

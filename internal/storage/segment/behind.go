@@ -175,7 +175,7 @@ func (b *behind) makeRoom(size int64) error {
 }
 
 func (b *behind) begin() error {
-	s, err := b.dir.create()
+	s, err := b.dir.create(Hot)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"twinbox.dev/twinbox/internal/storage/disk"
@@ -58,6 +59,7 @@ type Dir struct {
 	Throttle   *Throttle
 	Pulse      disk.Pulse
 
+	cold    *Stream // nil without a cold volume
 	fs      vfs.FS
 	volumes []*Volume
 	fail    func(error)
@@ -75,14 +77,16 @@ type Dir struct {
 }
 
 type segment struct {
-	id     ID
-	volume atomic.Pointer[Volume]
-	size   atomic.Int64
-	seen   int64 // the last listing that had its file, or that began before it was made; guarded by Dir.mu
+	id      ID
+	volume  atomic.Pointer[Volume]
+	size    atomic.Int64
+	written atomic.Int64 // when it last grew, in milliseconds of the time of day
+	seen    int64        // the last listing that had its file, or that began before it was made; guarded by Dir.mu
 
 	// The rest is for segments of this run.
 	file      vfs.File
 	name      string
+	tier      Tier                      // that it was meant for
 	unwritten atomic.Pointer[unwritten] // nil unless it is written behind a Log
 	closeFile sync.Once
 	fileUsers atomic.Int32   // beside its writer
@@ -102,6 +106,7 @@ func Open(fs vfs.FS, path string, fail func(error), others ...string) (*Dir, err
 // A Folder describes a Volume.
 type Folder struct {
 	Path string
+	Tier Tier
 	// Gate is set if the file system's calls there go through one. A sync that fails there costs only its own file.
 	Gate     *Gate
 	Detached bool
@@ -116,26 +121,30 @@ func OpenFolders(fs vfs.FS, folders []Folder, fail func(error)) (*Dir, error) {
 		}
 	}
 	d.Live, d.Bulk, d.runs = newStream(d, false), newStream(d, true), newRunBuffers()
+	d.openCold()
 	return d, nil
 }
 
 func (d *Dir) grow(s *segment, n int64) {
-	s.size.Add(n)
+	if s.size.Add(n); n > 0 {
+		s.written.Store(time.Now().UnixMilli())
+	}
 	s.volume.Load().bytes.Add(n)
 	d.bytes.Add(n)
 }
 
 // create makes an empty segment, which is neither durable nor listed yet. It passes over a volume that refuses.
-func (d *Dir) create() (*segment, error) {
+func (d *Dir) create(tier Tier) (*segment, error) {
 	if err := d.failed.Load(); err != nil {
 		return nil, *err
 	}
-	s, err := &segment{id: ID(rand.Uint64())}, error(syscall.ENOSPC)
-	for _, v := range d.choices() {
+	s, err := &segment{id: ID(rand.Uint64()), tier: tier}, error(syscall.ENOSPC)
+	for _, v := range d.choices(tier) {
 		s.name = d.nameOn(v, s.id)
 		s.file, err = d.createOn(v, s.name)
 		if err == nil {
 			s.volume.Store(v)
+			s.written.Store(time.Now().UnixMilli())
 			return s, nil
 		}
 	}

@@ -49,7 +49,7 @@ func TestARecordIsSyncedBeforeItIsIndexedOnARealDisk(t *testing.T) {
 			}
 		}
 	}
-	draft, err := d.Draft()
+	draft, err := d.Draft(Hot)
 	if err != nil {
 		t.Fatal(err)
 	}

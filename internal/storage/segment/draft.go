@@ -19,8 +19,8 @@ type Draft struct {
 }
 
 // Draft starts a segment. The caller must call Close.
-func (d *Dir) Draft() (*Draft, error) {
-	s, err := d.create()
+func (d *Dir) Draft(tier Tier) (*Draft, error) {
+	s, err := d.create(tier)
 	if err != nil {
 		return nil, err
 	}

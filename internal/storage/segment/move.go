@@ -16,15 +16,15 @@ import (
 // movingSuffix ends the name of a copy that is not yet whole and durable.
 const movingSuffix = ".moving"
 
-// Move seals a segment, and takes its file to another volume that has room. Its locations stay right.
+// Move seals a segment, and takes its file to another volume that has room, of a tier if it can. Its locations stay right.
 // It must not run beside Cut, Remove or another Move of that segment.
-func (d *Dir) Move(ctx context.Context, id ID) error {
+func (d *Dir) Move(ctx context.Context, id ID, tier Tier) error {
 	s := d.find(id)
 	if s == nil || !d.seal(s) { // Rescue comes first
 		return nil
 	}
 	from, err := s.volume.Load(), error(syscall.ENOSPC)
-	for _, to := range d.choices() {
+	for _, to := range d.choices(tier) {
 		if to == from || to.room.Load() <= s.size.Load() {
 			continue
 		}
@@ -42,7 +42,7 @@ func (d *Dir) Move(ctx context.Context, id ID) error {
 func (d *Dir) copyTo(ctx context.Context, to *Volume, id ID) error {
 	to.writing.Add(1)
 	defer to.writing.Add(-1)
-	source, err := d.Read(id)
+	source, err := d.ReadInTurn(id)
 	if err != nil {
 		return unreadable(err)
 	}
@@ -54,7 +54,7 @@ func (d *Dir) copyTo(ctx context.Context, to *Volume, id ID) error {
 	}
 	defer to.fs.RemoveAll(name + movingSuffix) // or else the next start does
 	defer target.Close()
-	if err := d.copyFile(ctx, target, source); err != nil {
+	if err := d.copyFile(ctx, InTurn(target, to.Disk, id), source); err != nil {
 		return err
 	}
 	if err := d.synced(target.SyncData(), name); err != nil {
@@ -69,11 +69,20 @@ func (d *Dir) copyTo(ctx context.Context, to *Volume, id ID) error {
 // copyFile copies the zeros at the end too, as a backup knows a file by its name and length.
 func (d *Dir) copyFile(ctx context.Context, target, source vfs.File) error {
 	info, err := source.Stat()
-	for offset := int64(0); err == nil && offset < info.Size(); offset += writeSize {
-		piece := Location{Offset: offset, Length: min(writeSize, info.Size()-offset)}
-		done := d.Throttle.Bulk(piece.Length)
+	if err != nil {
+		return err
+	}
+	size, inTurns := int64(writeSize), takesTurns(target) || takesTurns(source)
+	if inTurns {
+		size = Stretch()
+	}
+	for offset := int64(0); err == nil && offset < info.Size(); offset += size {
+		piece, done := Location{Offset: offset, Length: min(size, info.Size()-offset)}, func() {}
+		if !inTurns {
+			done = d.Throttle.Bulk(piece.Length)
+		}
 		err = Load(source, piece, func(data []byte) error {
-			if _, err := target.Write(data); err != nil {
+			if _, err := target.WriteAt(data, offset); err != nil {
 				return err
 			}
 			_, err := target.SyncTo(offset + piece.Length)

@@ -29,6 +29,7 @@ const (
 type Stream struct {
 	dir     *Dir
 	bulk    bool
+	tier    Tier
 	buffers *hugeBuffers
 	behind  *behind // nil unless it has a Log
 	// indexing keeps a bulk group's appends, which all return at once, to half of the processors.
@@ -144,8 +145,10 @@ func (s *Stream) run(w *writer) {
 
 // seeks reports whether it is a bulk stream on disks that seek. Each sync costs those 2 MB, so a disk gets one writer, and that takes all it can.
 func (s *Stream) seeks() bool {
-	return s.bulk && slices.ContainsFunc(s.dir.volumes, func(v *Volume) bool { return v.seeks() && v.room.Load() != Shut })
+	return s.bulk && slices.ContainsFunc(s.dir.volumes, func(v *Volume) bool { return v.seeks() && s.fills(v) })
 }
+
+func (s *Stream) fills(v *Volume) bool { return v.tier == s.tier && v.room.Load() != Shut }
 
 // hasAllDisks needs mu.
 func (s *Stream) hasAllDisks() bool {
@@ -154,9 +157,9 @@ func (s *Stream) hasAllDisks() bool {
 	}
 	wanted := 0
 	for _, v := range s.dir.volumes {
-		if v.seeks() {
+		if s.fills(v) && v.seeks() {
 			wanted++
-		} else if v.room.Load() != Shut {
+		} else if s.fills(v) {
 			wanted += writers
 		}
 	}
@@ -203,7 +206,7 @@ func (s *Stream) take(w *writer) (group []*request, size int) {
 
 func (s *Stream) write(w *writer, group []*request, size int) error {
 	d := s.dir
-	if err := w.claim(d, len(group)); err != nil {
+	if err := w.claim(d, s.tier, len(group)); err != nil {
 		return err
 	}
 	v := w.segment.volume.Load()
@@ -295,7 +298,7 @@ func (w *writer) writePiece(d *Dir, piece []byte, offset int64) error {
 }
 
 // claim finds w a segment that is not sealed, and holds it for n appends.
-func (w *writer) claim(d *Dir, n int) (err error) {
+func (w *writer) claim(d *Dir, tier Tier, n int) (err error) {
 	if w.segment != nil && d.crowdedOut(w.segment) {
 		d.retire(w.segment)
 		w.segment.close()
@@ -303,7 +306,7 @@ func (w *writer) claim(d *Dir, n int) (err error) {
 	if w.segment != nil && d.hold(w.segment, n) {
 		return nil
 	}
-	if w.segment, err = d.create(); err != nil {
+	if w.segment, err = d.create(tier); err != nil {
 		return err
 	}
 	w.direct, w.tail, w.length = disk.BypassCache(w.segment.file), w.tail[:0], 0

@@ -25,6 +25,7 @@ const stalledAfter = time.Second
 
 // A Volume is one of a Dir's folders. No location names it, so a segment's file may lie in any.
 type Volume struct {
+	tier     Tier
 	path     string
 	fs       vfs.FS // for all that changes it, so that calls times that
 	calls    disk.Watch
@@ -109,7 +110,8 @@ func (d *Dir) createOn(v *Volume, name string) (vfs.File, error) {
 
 // choices returns the volumes for a new segment, best first. Among those with room that is the least busy, so that a
 // backlog keeps all disks at work. Lots that are weighted by room settle a tie, so that they become full together.
-func (d *Dir) choices() []*Volume {
+// The other tier is better than none.
+func (d *Dir) choices(tier Tier) []*Volume {
 	type rank struct{ busy, lot float64 }
 	ranks := map[*Volume]rank{}
 	var open []*Volume
@@ -119,6 +121,8 @@ func (d *Dir) choices() []*Volume {
 			continue
 		case room > 0 && v.Stalled() > stalledAfter:
 			ranks[v] = rank{math.MaxInt32, v.Stalled().Seconds()}
+		case room > 0 && v.tier != tier:
+			ranks[v] = rank{math.MaxInt16, rand.ExpFloat64() / float64(room)}
 		case room > 0:
 			ranks[v] = rank{float64(v.writing.Load()), rand.ExpFloat64() / float64(room)}
 		default:
@@ -132,9 +136,14 @@ func (d *Dir) choices() []*Volume {
 	return open
 }
 
-// crowdedOut reports whether a segment should end early, as its volume is full and another is not.
+// crowdedOut reports whether a segment should end early, as its volume is full or of the wrong tier, and another is not.
 func (d *Dir) crowdedOut(s *segment) bool {
-	return !s.volume.Load().hasRoom() && slices.ContainsFunc(d.volumes, (*Volume).hasRoom)
+	if on := s.volume.Load(); !on.hasRoom() {
+		return slices.ContainsFunc(d.volumes, (*Volume).hasRoom)
+	} else if on.tier == s.tier {
+		return false
+	}
+	return slices.ContainsFunc(d.volumes, func(v *Volume) bool { return v.tier == s.tier && v.hasRoom() && v.Stalled() <= stalledAfter })
 }
 
 // extend is the one call that doesn't go through the file.
@@ -146,7 +155,7 @@ func (v *Volume) extend(file vfs.File, offset, length int64) error {
 }
 
 func (d *Dir) addVolume(folder Folder) error {
-	v := &Volume{path: folder.Path, gate: folder.Gate, parked: map[ID]bool{}}
+	v := &Volume{path: folder.Path, tier: folder.Tier, gate: folder.Gate, parked: map[ID]bool{}}
 	v.fs, v.Disk = v.calls.Writes(d.fs), d.newDisk(v)
 	d.volumes = append(d.volumes, v)
 	if v.detached.Store(folder.Detached); folder.Detached {
@@ -236,5 +245,6 @@ func (d *Dir) listFound(v *Volume, id ID, info vfs.FileInfo) {
 	s := &segment{id: id, sealed: true}
 	s.volume.Store(v)
 	d.grow(s, info.Size())
+	s.written.Store(info.ModTime().UnixMilli())
 	d.list(s)
 }

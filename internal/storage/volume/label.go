@@ -35,6 +35,7 @@ type entry struct {
 	Path      string `json:"path"`
 	Stamp     uint64 `json:"stamp"`
 	Unindexed bool   `json:"unindexed,omitempty"`
+	Cold      bool   `json:"cold,omitempty"`
 	Missing   int64  `json:"missing_seconds,omitempty"`
 	// A dead one has no path once another has taken its place.
 	Dead     bool `json:"dead,omitempty"`
@@ -166,7 +167,7 @@ func sameButForTime(a, b entry) bool {
 // stamp returns the volume's entry as it was if its label can't be replaced, or if another disk has been mounted there.
 func (s *Set) stamp(v *Volume, pair uint64) (entry, error) {
 	e := *cmp.Or(v.recorded, &entry{ID: rand.Text()})
-	e.Path, e.Missing = v.Path, int64(v.MissingFor()/time.Second)
+	e.Path, e.Cold, e.Missing = v.Path, v.Cold, int64(v.MissingFor()/time.Second)
 	if v.recorded != nil && (v.State() == Missing || s.checkMount(v, false) != nil) {
 		return e, nil
 	}

@@ -6,6 +6,7 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -26,13 +27,14 @@ const Folder = "bodies"
 
 // Layout is what a server's configuration and witness say.
 type Layout struct {
-	FS      vfs.FS
-	Data    string
-	Volumes []string      // that take new mail; with none, Data does
-	Cold    []string      // that take old mail
-	Grace   time.Duration // see Absence; 0 means the usual
-	Side    string
-	Pair    uint64 // 0 if it isn't known
+	FS        vfs.FS
+	Data      string
+	Volumes   []string      // that take new mail; with none, Data does
+	Cold      []string      // that take old mail
+	ColdAfter time.Duration // see OldAt
+	Grace     time.Duration // see Absence; 0 means the usual
+	Side      string
+	Pair      uint64 // 0 if it isn't known
 	// Vouch, if set, is asked when the roster or a label is damaged: is the metadata current, and are these the very folders that have its bodies?
 	Vouch func(dirs []string) bool
 }
@@ -41,7 +43,7 @@ type Layout struct {
 type Volume struct {
 	Path string // as the operator knows it
 	Dir  string // of its segments
-	Cold bool
+	Cold bool   // a retiring one is as it was
 
 	listed    bool // in the configuration
 	state     atomic.Value
@@ -174,7 +176,7 @@ func (s *Set) find(e entry) bool {
 	v := s.labelled(e.ID)
 	if v == nil && s.at(e.Path) == nil {
 		if last := s.look(e.Path); last.label != nil && last.label.ID == e.ID {
-			v, s.All = last, append(s.All, last)
+			v, s.All, last.Cold = last, append(s.All, last), e.Cold
 		} else {
 			s.gated = s.gated[:len(s.gated)-1]
 		}
@@ -342,3 +344,6 @@ func (s *Set) Index(index func(dirs []string) error) error {
 	}
 	return index(dirs)
 }
+
+// OldAt returns the age at which mail belongs on a cold volume.
+func (l Layout) OldAt() time.Duration { return cmp.Or(l.ColdAfter, 30*24*time.Hour) }
