@@ -71,6 +71,12 @@ func (h *heal) run(ctx context.Context, o Options, out, progress io.Writer) (err
 			return err
 		}
 	}
+	if installed := filepath.Join(o.Dir, "installed"); h.Event == upgradeEvent {
+		if err := install(o.Server, installed); err != nil {
+			return err
+		}
+		o.Server = installed
+	}
 	o.RoundTrip, o.LinkMbit = cmp.Or(o.RoundTrip, 20*time.Millisecond), cmp.Or(o.LinkMbit, 50)
 	fmt.Fprintf(progress, "starting %d pairs on %d hosts\n", h.Pairs, h.Hosts)
 	starting, cancel := context.WithTimeout(ctx, o.Patience)
@@ -123,6 +129,18 @@ func (t *healTrial) play(ctx context.Context) error {
 	f.KillHealer()
 	f.Net.Cut(f.In(hosts.Sites[0]), f.In(hosts.Sites[1]))
 	return t.site.check(ctx)
+}
+
+// install replaces a program as a package would.
+func install(program, path string) error {
+	text, err := os.ReadFile(program)
+	if err == nil {
+		err = os.WriteFile(path+".new", text, 0o755)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }
 
 // fullest returns the host with the most sides.
@@ -197,10 +215,7 @@ func (t *healTrial) strike(ctx context.Context) (err error) {
 	case drainEvent:
 		_, err = f.Run(ctx, "", "host", "drain", t.report.Host[0])
 	case upgradeEvent:
-		for _, h := range f.Hosts {
-			err = errors.Join(err, h.Install(t.Package))
-		}
-		if err == nil {
+		if err = install(t.Package, t.opts.Server); err == nil {
 			_, err = f.Run(ctx, "", "fleet", "upgrade")
 		}
 	case siteEvent:

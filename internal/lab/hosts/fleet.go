@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/fleet/authority"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/directory/embedded"
 	"twinbox.dev/twinbox/internal/lab/fleet"
@@ -85,7 +87,7 @@ func (f *Fleet) start(ctx context.Context) error {
 		return err
 	}
 	for i := range f.opts.Pairs {
-		if _, err := f.Run(ctx, "", "pair", "add", fleet.PairName(i)); err != nil {
+		if _, err := f.Run(ctx, "", "pair", "add", "--no-wait", fleet.PairName(i)); err != nil {
 			return err
 		}
 	}
@@ -96,28 +98,32 @@ func (f *Fleet) start(ctx context.Context) error {
 
 // found starts the directory, with TLS and roles, and gives it the settings.
 func (f *Fleet) found(ctx context.Context) error {
-	keys := func(name string) string { return f.path("keys", name) }
-	f.Member = embedded.Options{Dir: f.path("directory"), Listen: f.Net.Services + ":2379",
-		TLS: transport.TLSInfo{CertFile: keys("member.pem"), KeyFile: keys("member.key"), TrustedCAFile: keys("ca.pem"), ClientCertAuth: true}}
-	root := config.Directory{Endpoints: []string{"https://" + f.Member.Listen}, CAFile: keys("ca.pem"), CertFile: keys("root.pem"), KeyFile: keys("root.key")}
-	f.Env = append(os.Environ(), f.opts.Env...)
-	if _, err := f.Run(ctx, "", "fleet", "certificates", "--dir", keys(""), f.Net.Services); err != nil {
+	keys := authority.Folder(f.path("keys"))
+	f.Member = embedded.Options{Dir: f.path("directory"), Listen: f.Net.Services + ":2379", TLS: transport.TLSInfo{ClientCertAuth: true,
+		CertFile: keys.Path(authority.MemberFile), KeyFile: keys.Path(authority.MemberKeyFile), TrustedCAFile: keys.Path(authority.CAFile)}}
+	f.Env = slices.Concat(os.Environ(), f.opts.Env, []string{"TWINBOX_FLEET=" + string(keys), "TWINBOX_DIRECTORY=https://" + f.Member.Listen})
+	if _, err := f.Run(ctx, "", "fleet", "certificates", f.Net.Services); err != nil {
 		return err
 	}
 	if err := f.StartDirectory(); err != nil {
 		return err
 	}
-	token, err := f.Run(ctx, "", "fleet", "init", "--dir", keys(""), "--directory", root.Endpoints[0])
+	token, err := f.Run(ctx, "", "fleet", "init", "--allow", f.Net.Network)
 	if err != nil {
 		return err
 	}
-	f.Env = append(f.Env, "TWINBOX_DIRECTORY="+root.Endpoints[0], "TWINBOX_DIRECTORY_CA="+root.CAFile,
-		"TWINBOX_DIRECTORY_CERT="+root.CertFile, "TWINBOX_DIRECTORY_KEY="+root.KeyFile)
-	settings := fmt.Sprintf("grace = %q\nimap.plain_from = [%[2]q]\nlmtp.allow = [%[2]q]\nadmin.allow = [%[2]q]\n%s\n", f.opts.Grace, f.Net.Network, f.opts.Settings)
-	if err := errors.Join(os.WriteFile(f.path("token"), []byte(token), 0o600), os.WriteFile(f.path("settings.toml"), []byte(settings), 0o600)); err != nil {
+	root, err := keys.As(directory.RootUser)
+	if err := errors.Join(err, os.WriteFile(f.path("token"), []byte(token), 0o600)); err != nil {
 		return err
 	}
-	if _, err := f.Run(ctx, "", "fleet", "settings", f.path("settings.toml")); err != nil {
+	f.Env = append(f.Env, "TWINBOX_TOKEN_FILE="+keys.Path(authority.OperatorFile),
+		"TWINBOX_DIRECTORY_CA="+root.CAFile, "TWINBOX_DIRECTORY_CERT="+root.CertFile, "TWINBOX_DIRECTORY_KEY="+root.KeyFile)
+	first, err := f.Run(ctx, "", "fleet", "settings")
+	if err != nil {
+		return err
+	}
+	settings := fmt.Sprintf("grace = %q\nimap.plain_from = [%q]\n%s\n%s", f.opts.Grace, f.Net.Network, f.opts.Settings, first)
+	if _, err := f.Run(ctx, settings, "fleet", "settings", "-"); err != nil {
 		return err
 	}
 	f.Board, f.stopBoard, err = Follow(root)
@@ -181,7 +187,7 @@ func background(cmd *exec.Cmd, log string, start func() error) error {
 
 // StartHealer runs `twinbox fleet serve`.
 func (f *Fleet) StartHealer() error {
-	cmd := f.Command(context.Background(), "fleet", "serve", "--dir", f.path("keys"))
+	cmd := f.Command(context.Background(), "fleet", "serve")
 	err := background(cmd, f.path("healer.log"), func() error { return f.Net.Start(cmd) })
 	if err == nil {
 		f.healer = cmd

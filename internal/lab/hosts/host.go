@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/lab/sites"
@@ -31,10 +30,10 @@ func (f *Fleet) AddHost(ctx context.Context, site string) (_ *Host, err error) {
 		return nil, err
 	}
 	f.Hosts = append(f.Hosts, h)
-	if err := errors.Join(os.MkdirAll(h.Volume, 0o755), h.Install(f.opts.Program)); err != nil {
+	if err := os.MkdirAll(h.Volume, 0o755); err != nil {
 		return nil, err
 	}
-	_, err = h.Run(ctx, h.program(), "host", "join", "--token-file", f.path("token"), "--name", name, "--site", site,
+	_, err = h.Run(ctx, h.fleet.opts.Program, "host", "join", "--token-file", f.path("token"), "--name", name, "--site", site,
 		"--state", h.State, "--volume", h.Volume, "--address", h.Address, "--runner", "children")
 	if err != nil {
 		return nil, err
@@ -60,20 +59,6 @@ func (f *Fleet) In(site string) (addresses []string) {
 	return addresses
 }
 
-func (h *Host) program() string { return h.fleet.path(h.Name, "twinbox") }
-
-// Install puts a program in the place of the host's twinbox, as a package would. It restarts nothing.
-func (h *Host) Install(program string) error {
-	program, err := filepath.Abs(program)
-	if err == nil {
-		err = os.Symlink(program, h.program()+".new")
-	}
-	if err != nil {
-		return err
-	}
-	return os.Rename(h.program()+".new", h.program())
-}
-
 // Command returns one for Start. It has none of the operator's credentials.
 func (h *Host) Command(ctx context.Context, program string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, program, args...)
@@ -90,7 +75,7 @@ func (h *Host) Run(ctx context.Context, program string, args ...string) (string,
 // StartAgent also plugs the host in.
 func (h *Host) StartAgent() error {
 	h.fleet.Net.Unplug(h.Host, false)
-	cmd := h.Command(context.Background(), h.program(), "host", "run", "--state", h.State)
+	cmd := h.Command(context.Background(), h.fleet.opts.Program, "host", "run", "--state", h.State)
 	err := background(cmd, h.fleet.path(h.Name+".log"), func() error { return h.Start(cmd) })
 	if err == nil {
 		h.agent = cmd
