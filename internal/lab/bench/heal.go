@@ -28,9 +28,9 @@ type heal struct {
 	Hosts   int     `default:"8" help:"How many hosts, in two sites."`
 	Pairs   int     `default:"16" help:"How many pairs."`
 	PairMiB float64 `name:"pair-mib" default:"8" help:"The mean of their mail. Some have several times as much as others."`
-	HostMiB float64 `name:"host-mib" default:"120" help:"The same again, for only the pairs of the host that is destroyed or drained."`
+	HostMiB float64 `name:"host-mib" default:"300" help:"The same again, for only the pairs of the host that is destroyed or drained."`
 	Package string  `type:"existingfile" placeholder:"PATH" help:"For an upgrade: a twinbox program of another version."`
-	Logs    string  `placeholder:"FILE" help:"Save the logs there."`
+	Keep    string  `placeholder:"DIR" help:"Save the results and the logs in this new folder."`
 	healEvent
 	healTraffic
 }
@@ -50,7 +50,7 @@ type healEvent struct {
 }
 
 // margin is how long the load runs before the event, and after it is over.
-const margin = 5 * time.Second
+const margin = 8 * time.Second
 
 // A healTrial is one run of it.
 type healTrial struct {
@@ -77,7 +77,7 @@ func (h *heal) run(ctx context.Context, o Options, out, progress io.Writer) (err
 		}
 		o.Server = installed
 	}
-	o.RoundTrip, o.LinkMbit = cmp.Or(o.RoundTrip, 20*time.Millisecond), cmp.Or(o.LinkMbit, 50)
+	o.RoundTrip, o.LinkMbit = cmp.Or(o.RoundTrip, 20*time.Millisecond), cmp.Or(o.LinkMbit, 200)
 	fmt.Fprintf(progress, "starting %d pairs on %d hosts\n", h.Pairs, h.Hosts)
 	starting, cancel := context.WithTimeout(ctx, o.Patience)
 	defer cancel()
@@ -90,13 +90,13 @@ func (h *heal) run(ctx context.Context, o Options, out, progress io.Writer) (err
 		site:   &healSite{dir: filepath.Join(o.Dir, "results"), board: f.Board, route: f.Router, twinbox: f.Command, parts: 1, patience: o.Patience},
 		report: healReport{healEvent: h.healEvent, LinkMbit: o.LinkMbit}}
 	err = t.play(ctx)
-	if h.Logs != "" {
-		err = errors.Join(err, os.WriteFile(h.Logs, []byte(f.Logs(mebibyte)), 0o644))
+	if h.Keep != "" {
+		err = errors.Join(err, os.CopyFS(h.Keep, os.DirFS(t.site.dir)), os.WriteFile(filepath.Join(h.Keep, "logs"), []byte(f.Logs(mebibyte)), 0o644))
 	}
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "seed=%d ", o.Seed)
+	fmt.Fprintf(out, "seed=%d at=%.3f ", o.Seed, t.report.At)
 	return t.report.print(t.site.dir, out, progress)
 }
 
@@ -117,18 +117,24 @@ func (t *healTrial) play(ctx context.Context) error {
 			return err
 		}
 	}
-	f.Net.Set(sites.Line{RoundTrip: t.opts.RoundTrip, Mbit: t.opts.LinkMbit, Queue: 50 * time.Millisecond})
+	line := sites.Line{RoundTrip: t.opts.RoundTrip, Mbit: t.opts.LinkMbit, Queue: 50 * time.Millisecond}
+	f.Net.Set(line)
 	if err := t.underLoad(ctx); err != nil {
-		return err
-	}
-	if err := t.copy(ctx); err != nil {
 		return err
 	}
 	fmt.Fprintln(t.progress, "checking each side alone")
 	f.Net.Set(sites.Line{})
 	f.KillHealer()
 	f.Net.Cut(f.In(hosts.Sites[0]), f.In(hosts.Sites[1]))
-	return t.site.check(ctx)
+	if err := t.site.check(ctx); err != nil {
+		return err
+	}
+	for _, h := range f.Hosts {
+		h.Kill()
+	}
+	f.Net.Heal()
+	f.Net.Set(line)
+	return t.copy(ctx)
 }
 
 // install replaces a program as a package would.
@@ -235,7 +241,7 @@ func (t *healTrial) strike(ctx context.Context) (err error) {
 	return cmp.Or(err, hosts.Await(ctx, f.Board, hosts.AllSafe(t.report.Host...)))
 }
 
-// copy times a plain copy along the ways that the healing took.
+// copy times a plain copy along the ways that the healing took, with nothing else running.
 func (t *healTrial) copy(ctx context.Context) error {
 	found, err := readResults(t.site.dir)
 	ways := found.ways()

@@ -159,12 +159,9 @@ type clientTimes struct {
 	examples             []string
 }
 
-func (s *healSheet) clientsOf(chosen func(pair string) bool) (c clientTimes) {
-	from := s.began
-	if s.Event == destroyEvent || s.Event == siteEvent {
-		from = from.Add(unnoticed)
-	}
-	meanwhile := func(one audit.Sample) bool { return one.Began >= from.UnixMicro() && one.Began <= s.ended.UnixMicro() }
+// clientsOf sums up what began in a period.
+func (s *healSheet) clientsOf(from, until time.Time, chosen func(pair string) bool) (c clientTimes) {
+	meanwhile := func(one audit.Sample) bool { return one.Began >= from.UnixMicro() && one.Began <= until.UnixMicro() }
 	for pair, r := range s.Clients {
 		if !chosen(pair) {
 			continue
@@ -216,10 +213,17 @@ func (s *healSheet) count(c *clientTimes, i audit.Incident, noticed time.Time) {
 
 // judgeClients holds the pairs that were hit to the limits by themselves, or a large fleet's others would hide them.
 func (s *healSheet) judgeClients() {
-	all := s.clientsOf(func(string) bool { return true })
-	hit := s.clientsOf(func(pair string) bool {
+	from, every := s.began, func(string) bool { return true }
+	if s.Event == destroyEvent || s.Event == siteEvent {
+		from = from.Add(unnoticed)
+	}
+	all := s.clientsOf(from, s.ended, every)
+	hit := s.clientsOf(from, s.ended, func(pair string) bool {
 		return len(s.Host) == 0 || len(s.Turns[pair]) > 0 && slices.ContainsFunc(s.Host, s.Turns[pair][0].Order.Entrusts)
 	})
+	before := s.clientsOf(time.Time{}, s.began.Add(-time.Second), every).acks
+	s.row("Before it: ack p99", "", "", true, "%.0f ms (p50 %.0f, of %d)", milliseconds(before.Quantile(0.99)), milliseconds(before.Quantile(0.5)), before.Len())
+	s.figures.addLatencies("before.ack", before)
 	s.figures.addLatencies("ack", all.acks)
 	s.figures.addLatencies("hit.ack", hit.acks)
 	s.figures.addLatencies("command", all.commands)

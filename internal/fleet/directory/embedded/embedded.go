@@ -36,6 +36,9 @@ func Start(o Options) (*Server, error) {
 	c := embed.NewConfig()
 	c.Dir, c.ClientTLSInfo = o.Dir, o.TLS
 	c.ListenClientUrls, c.AdvertiseClientUrls = []url.URL{address}, []url.URL{address}
+	if !o.TLS.Empty() { // on a port that it shares with HTTP, gRPC can't end a connection, and Close waits for a client that has died
+		c.ListenClientHttpUrls = []url.URL{{Scheme: "https", Host: "127.0.0.1:0"}}
+	}
 	c.ListenPeerUrls = []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}} // there are no peers
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
 	c.EnableGRPCGateway = false
