@@ -879,7 +879,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [TB6](TB6-status-counts-no-mail-while-deleted-mail-crosses.md) | fixed | while deleted mail crosses, `restore account` refuses, and status counts no mail on one disk |
 | [TB7](TB7-one-deletion-in-an-outage-sends-the-whole-bin.md) | fixed | one deletion in an outage sends the account's whole bin over the link |
 | [TC1](TC1-a-resumed-disk-is-found-old-by-a-lost-disks-stream.md) | fixed | a resumed disk was found old again by a lost disk's stream |
-| [TC2](TC2-a-clone-unseats-the-real-peer.md) | open | a clone that meets an empty machine unseats the real peer |
+| [TC2](TC2-a-clone-unseats-the-real-peer.md) | fixed | a clone that met an empty machine unseated the real peer |
 | [TC3](TC3-a-once-restored-disks-stream-is-doubted.md) | fixed | after several restores, a sound disk's stream was taken for a copy's |
 | [U1](U1-copy-by-number.md) | fixed | after a promotion, COPY, STORE and EXPUNGE destroyed another message |
 | [U2](U2-second-move.md) | fixed | a MOVE between accounts said OK, and filed nothing |

@@ -26,7 +26,7 @@ On real processes, an account command on a cut-off or retired machine kept its d
 | A side of either pair retires as an account moves, six times | The move ends, or waits for the successor and says why. One pair served the account meanwhile. |
 | etcd is away | A new machine's peer says so plainly. A new disk did not: [MW6](../bugs/MW6-a-new-disk-blamed-the-record.md). |
 | Both machines are lost, with a backup, a seed or nothing | Both newcomers print the `pair vacate` command, which works. Beside the seed, the retired machine made up the rest. |
-| A clone of a seated machine reaches etcd, and meets an empty one | With registered addresses it finds the real peer, and stands by. **Without, it unseats the real peer,** and leaves the pair on one copy. That machine does not say that it may be wiped. The drill's steps forbid this, and nothing else prevents it: [TC2](../bugs/TC2-a-clone-unseats-the-real-peer.md). |
+| A clone of a seated machine reaches etcd, and meets an empty one | With registered addresses it finds the real peer, and stands by. **Without, it unseats the real peer,** and leaves the pair on one copy. That machine does not say that it may be wiped. The drill's steps forbid this, and nothing else prevents it: [TC2](../bugs/TC2-a-clone-unseats-the-real-peer.md), since fixed. |
 
 Reading the rule for deleting a seed found [MW4](../bugs/MW4-a-seed-followed-a-rolled-back-survivor.md). A failure of `TestAnUntoldMachineGetsNoPeer` under the race detector led to [MW7](../bugs/MW7-a-former-machine-exited-on-its-successors-word.md) and [MW8](../bugs/MW8-may-wipe-on-an-older-folder-in-a-fleet.md).
 

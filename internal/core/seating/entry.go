@@ -28,6 +28,8 @@ type Report struct {
 	Machine uint64 `json:"machine,string"`
 	Term    uint64 `json:"term"`  // of the record on its disk
 	Sound   bool   `json:"sound"` // that disk has every account, for all that it knows
+	// Linked is no word on now: the machine may have died since.
+	Linked bool `json:"linked,omitempty"`
 }
 
 // Reported reports whether a side's machine has said that it holds this record.

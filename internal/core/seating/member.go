@@ -22,6 +22,8 @@ type Member struct {
 	PeerHolds bool
 	// Caller is a machine that it has just met, and would have linked with if that had had a seat.
 	Caller Seat
+	// HasLinked is the last machine that this process has been linked with, or 0. A clone never has.
+	HasLinked uint64
 	// LastPeer is the machine that it last linked with, or 0 if it has declared that gone.
 	LastPeer uint64
 	// Seeks says that only a record can tell it where its peer is.
@@ -58,7 +60,7 @@ const (
 // Next returns one write, which must fail if the entry's record has changed. The machine must first store any record that it Takes.
 func (m Member) Next(e Entry) (Duty, Record, Report) {
 	duty, r := m.change(e)
-	report := Report{m.Own.Machine, e.Term, m.Sound}
+	report := Report{m.Own.Machine, e.Term, m.Sound, m.Linked != 0}
 	if duty == None && e.Term != 0 && m.Active && e.SameTerm(m.Held) && m.Speaks(e.Record) && e.Reports[m.Side] != report {
 		duty = ToReport
 	}
@@ -90,9 +92,12 @@ func (m Member) change(e Entry) (Duty, Record) {
 
 // Why a seated machine doesn't give its caller the other seat. ErrDoubted is one more.
 var (
-	ErrNoCaller   = errors.New("no new machine is calling")
-	ErrKept       = errors.New("the vacant seat is kept for another host")
-	ErrNotKept    = errors.New("the pair runs on hosts, and only the healer gives its seats away")
+	ErrNoCaller  = errors.New("no new machine is calling")
+	ErrKept      = errors.New("the vacant seat is kept for another host")
+	ErrNotKept   = errors.New("the pair runs on hosts, and only the healer gives its seats away")
+	ErrOtherHost = errors.New("this machine's seat is registered for another host, so it may be a clone")
+	// ErrPeerLinked lasts until the other side has been asked to report again, and has not said the same.
+	ErrPeerLinked = errors.New("the seated peer says that it is linked with another machine of this one's number, so this may be a clone")
 	ErrNoSurvivor = errors.New("this side lacks some of the pair's mail, so it does not give up its peer by itself")
 )
 
@@ -110,6 +115,11 @@ func (m Member) Refusal(e Entry) error {
 		return ErrNotKept
 	case !m.Sound && !m.Resumed && !e.Awaits(other):
 		return ErrNoSurvivor
+	case e.Awaits(other), m.HasLinked == e.Seats[other].Machine:
+	case e.Seats[m.Side].Host != "" && e.Seats[m.Side].Host != m.Own.Host:
+		return ErrOtherHost
+	case e.Reported(other) && e.Reports[other].Linked:
+		return ErrPeerLinked
 	}
 	return nil
 }

@@ -192,6 +192,12 @@ func (s Seats) Report(ctx context.Context, r Reading, side mailbox.Side, report 
 	return s.write(ctx, r, etcd.OpPut(holdsPath(s.Pair, side), encode(report)))
 }
 
+// AskIfLinked takes that out of a side's report, and has it look at the report again. If it is alive, it then puts that back.
+func (s Seats) AskIfLinked(ctx context.Context, r Reading, side mailbox.Side) error {
+	r.stored.Asked, r.Reports[side].Linked = r.now, false
+	return s.write(ctx, r, s.put(r.stored), etcd.OpPut(holdsPath(s.Pair, side), encode(r.Reports[side])))
+}
+
 // Speak has a machine write in its side's name, if it may.
 func (s Seats) Speak(ctx context.Context, m seating.Member, write func(Guard) error) error {
 	for {

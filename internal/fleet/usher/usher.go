@@ -12,8 +12,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/seating"
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	lookEvery = time.Second
 	// mostWrites ends a pass, and more than that come only one in lookEvery: a clone may undo each, and the whole fleet hears of them.
 	mostWrites = 8
+	// A seated peer has answerTime to say that it is still linked, and is asked once in askEvery.
+	answerTime, askEvery = 5 * time.Second, 15 * time.Second
 )
 
 // Machine is all that it needs of a replica.
@@ -44,8 +48,9 @@ type Options struct {
 // Usher does so while Run lasts.
 type Usher struct {
 	Options
-	trouble atomic.Pointer[string]
-	swaps   *rate.Limiter
+	trouble     atomic.Pointer[string]
+	swaps, asks *rate.Limiter
+	hasLinked   atomic.Uint64
 }
 
 // occasion is all that a pass goes by, but for the other side's report.
@@ -61,6 +66,7 @@ func (u *Usher) Run(ctx context.Context) {
 	quiet, tick := rate.Sometimes{Interval: time.Minute}, time.NewTicker(lookEvery)
 	defer tick.Stop()
 	u.swaps = rate.NewLimiter(rate.Every(lookEvery), mostWrites)
+	u.asks = rate.NewLimiter(rate.Every(askEvery), 1)
 	var done occasion
 	for {
 		news, changed := u.News()
@@ -89,7 +95,10 @@ func (u *Usher) Run(ctx context.Context) {
 
 func (u *Usher) member() seating.Member {
 	m := u.Machine.Member()
-	m.Seeks = u.Seeks
+	if m.Linked != 0 {
+		u.hasLinked.Store(m.Linked)
+	}
+	m.Seeks, m.HasLinked = u.Seeks, u.hasLinked.Load()
 	return m
 }
 
@@ -110,8 +119,11 @@ func (u *Usher) pass(ctx context.Context) error {
 		duty, next, report := m.Next(r.Entry)
 		switch duty {
 		case seating.None:
-			u.trouble.Store(new(u.explain(m, r.Entry)))
-			return u.declare(m, r.Entry)
+			if !errors.Is(m.Refusal(r.Entry), seating.ErrPeerLinked) || !m.Speaks(r.Record) || !u.asks.Allow() {
+				u.trouble.Store(new(u.explain(m, r.Entry)))
+				return u.declare(m, r.Entry)
+			}
+			err = u.ask(ctx, r, m.Side.Peer())
 		case seating.ToReport:
 			err = u.Seats.Report(ctx, r, m.Side, report)
 		default:
@@ -138,6 +150,12 @@ func (u *Usher) take(r seating.Record) error {
 	}
 	u.Taken()
 	return nil
+}
+
+// ask waits even after an error, as the write may have been made.
+func (u *Usher) ask(ctx context.Context, r directory.Reading, peer mailbox.Side) error {
+	defer sleep.For(ctx, answerTime)
+	return u.Seats.AskIfLinked(ctx, r, peer)
 }
 
 func (u *Usher) declare(m seating.Member, e seating.Entry) error {
@@ -186,6 +204,8 @@ func (u *Usher) explain(m seating.Member, e seating.Entry) string {
 		return fmt.Sprintf("the seat of side %v is vacant: start a new machine", other)
 	case refusal == nil, errors.Is(refusal, seating.ErrNoCaller):
 		return ""
+	case errors.Is(refusal, seating.ErrOtherHost), errors.Is(refusal, seating.ErrPeerLinked):
+		return fmt.Sprintf("a new machine is calling, but %v: if it is not, and side %v is gone for good, run `%s %[2]v`", refusal, other, vacate)
 	case errors.Is(refusal, seating.ErrKept):
 		return fmt.Sprintf("a new machine with `host` %q is calling, but %v, %s", m.Caller.Host, refusal, e.Seats[other].Host)
 	default:

@@ -165,6 +165,9 @@ func (h *hall) read(m *box) {
 	case m.peer != nil && m.disk.Record.IsFormer(m.peer.disk.Machine):
 		h.fail(Usurped, "%s stays linked with %s", m.host, m.peer.host)
 	}
+	if errors.Is(m.member().Refusal(h.Entry), seating.ErrPeerLinked) { // it asks, and gets no answer in time
+		h.Reports[m.disk.Side.Peer()].Linked = false
+	}
 	m.draft = h.draftFor(m.member())
 }
 
