@@ -117,6 +117,18 @@ func TestSummariesThatAreMadeAheadGiveTheSameAnswers(t *testing.T) {
 	}
 }
 
+func TestSummariesThatAreMadeTogetherAreTheSame(t *testing.T) {
+	t.Parallel()
+	text := strings.NewReader("From: ann@example.test\r\nSubject: both\r\nContent-Type: multipart/mixed; boundary=b\r\n\r\n" +
+		"--b\r\n\r\nhello\r\n--b\r\nContent-Type: message/rfc822\r\n\r\nSubject: inner\r\n\r\nbye\r\n--b--\r\n")
+	all := imap.SummarizeAll(text, text.Size())
+	for kind := range backend.SummaryKind(255) {
+		if want := imap.Summarize(kind, text, text.Size()); all[kind] != want {
+			t.Errorf("kind %d is %q, and by itself %q", kind, all[kind], want)
+		}
+	}
+}
+
 // appendAll adds messages with one command.
 func (c *client) appendAll(status string, n int, message func(i int) string) {
 	c.t.Helper()

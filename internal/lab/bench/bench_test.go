@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -13,8 +14,10 @@ import (
 	"github.com/alecthomas/kong"
 
 	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/platter"
 	"twinbox.dev/twinbox/internal/lab/tally"
 	"twinbox.dev/twinbox/internal/lab/wire"
 )
@@ -115,6 +118,18 @@ func TestEachBenchmarkRuns(t *testing.T) {
 		"flags":     passes("flags --sessions 8 --duration 300ms", "store_p50_ms"),
 		"pipeline":  passes("pipeline --commands 10 --mean 2000", "b.store_s"),
 		"running":   runningServers,
+	})
+}
+
+func TestThePairWorksOnSpinningDisks(t *testing.T) {
+	t.Parallel()
+	d, err := platter.Mount(filepath.Join(t.TempDir(), "disk"))
+	if err != nil {
+		t.Skip(err)
+	}
+	must.Succeed(t, d.Close())
+	together(t, map[string]func(*testing.T){
+		"disks": passes("disks --messages 60 --mailboxes 3 --size 400000 --live 2 --rows verify,seed,listing,rebuild", "verify.mb_s", "seed.mb_s", "listing.messages", "rebuild.mb_s"),
 	})
 }
 

@@ -31,6 +31,7 @@ type disks struct {
 	Size      int           `default:"180000" help:"Mean message size, in bytes, in place of --mean."`
 	Live      float64       `default:"10" help:"Deliveries a second beside background work."`
 	Fetches   float64       `default:"5" help:"Old messages read a second beside it."`
+	Shared    bool          `help:"Put both sides' volumes on one disk, as a host's servers may be. Its figures are then given for both."`
 	Duration  time.Duration `default:"5s" help:"Of the rows that have no end of their own."`
 }
 
@@ -41,6 +42,7 @@ type trialOfDisks struct {
 	*disks
 	*rig
 	platters [2]*platter.Disk
+	volumes  [2]string // on those
 }
 
 func (d *disks) run(ctx context.Context, r *rig) (err error) {
@@ -74,11 +76,17 @@ func (d *disks) run(ctx context.Context, r *rig) (err error) {
 // stock starts the pair, and gives it its old mail.
 func (t *trialOfDisks) stock(ctx context.Context) (err error) {
 	for side, s := range t.servers() {
-		if t.platters[side], err = platter.Mount(filepath.Join(s.Dir, "disk")); err != nil {
+		if t.Shared && s.Side == wire.B {
+			t.platters[side] = t.platters[wire.A]
+		} else if t.platters[side], err = platter.Mount(filepath.Join(s.Dir, "disk")); err != nil {
+			return err
+		}
+		t.volumes[side] = filepath.Join(t.platters[side].Path, s.Side.String())
+		if err := os.Mkdir(t.volumes[side], 0o700); err != nil {
 			return err
 		}
 		t.platters[side].SetSlow(true) // as the server starts, which is when it looks
-		config := fmt.Sprintf("volumes = [%q]\nkeep_deleted = \"0s\"\n%s", t.platters[side].Path, t.Config)
+		config := fmt.Sprintf("volumes = [%q]\nkeep_deleted = \"0s\"\n%s", t.volumes[side], t.Config)
 		if err := s.Configure(config); err != nil {
 			return err
 		}
@@ -100,10 +108,11 @@ func (t *trialOfDisks) stock(ctx context.Context) (err error) {
 }
 
 func (t *trialOfDisks) unmount() (err error) {
-	for side, s := range t.servers() {
-		if d := t.platters[side]; d != nil {
-			d.SetSlow(false)
-			s.Kill()
+	for _, s := range t.servers() {
+		s.Kill()
+	}
+	for _, d := range t.platters {
+		if d != nil {
 			err = errors.Join(err, d.Close())
 		}
 	}
@@ -132,7 +141,7 @@ func (t *trialOfDisks) chill(ctx context.Context) error {
 }
 
 func (t *trialOfDisks) dropAllCaches() error {
-	return errors.Join(t.dropCache(), dropCacheOf(t.platters[wire.A].Path), dropCacheOf(t.platters[wire.B].Path))
+	return errors.Join(t.dropCache(), dropCacheOf(t.volumes[wire.A]), dropCacheOf(t.volumes[wire.B]))
 }
 
 func (t *trialOfDisks) uses() [2]platter.Use {
@@ -156,7 +165,7 @@ func (t *trialOfDisks) awaitRest(ctx context.Context, lull time.Duration) error 
 
 // stored returns the length of a side's files of mail, without the room that was made ahead.
 func (t *trialOfDisks) stored(side wire.Side) (bytes int64, _ error) {
-	err := eachFile(t.platters[side].Path, func(path string) error {
+	err := eachFile(t.volumes[side], func(path string) error {
 		if filepath.Ext(path) != ".seg" {
 			return nil
 		}

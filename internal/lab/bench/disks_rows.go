@@ -120,14 +120,14 @@ func (t *trialOfDisks) verify(ctx context.Context, found *figures) error {
 func (t *trialOfDisks) loseB(ctx context.Context, metadataToo bool) error {
 	return t.quickly(func() error {
 		t.takeDown()
-		lost, err := filepath.Glob(filepath.Join(t.platters[wire.B].Path, "*"))
+		lost, err := filepath.Glob(filepath.Join(t.volumes[wire.B], "*"))
 		for _, path := range lost {
 			err = cmp.Or(err, os.RemoveAll(path))
 		}
 		if metadataToo {
 			err = cmp.Or(err, t.emptyB())
 		} else {
-			err = cmp.Or(err, command(ctx, t.pair.B, "volume", "accept", t.platters[wire.B].Path))
+			err = cmp.Or(err, command(ctx, t.pair.B, "volume", "accept", t.volumes[wire.B]))
 		}
 		return cmp.Or(err, t.outwaitLease(ctx), t.dropAllCaches(), t.awaitRest(ctx, time.Second))
 	})

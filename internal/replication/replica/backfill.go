@@ -81,7 +81,10 @@ func (b *backfill) newOffering(ctx context.Context) (*offering, error) {
 	o := &offering{link: b.link, sieve: sieve, sharing: 1, mu: waits.NewLock()}
 	o.group, o.ctx = errgroup.WithContext(ctx)
 	o.group.SetLimit(bodysync.MaxOffers)
-	o.room = semaphore.NewWeighted(offerBytes * min(minOffers+int64(b.roundTrip/timePerOffer), maxOffers))
+	o.room = semaphore.NewWeighted(max(
+		offerBytes*min(minOffers+int64(b.roundTrip/timePerOffer), maxOffers),
+		2*body.BulkMemory(b.r.opts.Bodies), // which reaches the files of several disks
+	))
 	return o, err
 }
 

@@ -10,12 +10,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
 	"twinbox.dev/twinbox/internal/storage/iosched"
+	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
 // makeDigests gives each body one summary, of its size, and counts how often. It goes on until stop.
@@ -81,6 +84,19 @@ func TestASweepSummarizesOlderMailOnce(t *testing.T) {
 			}
 			wantSummaries(t, s, 1, ids, "size 100", "size 3145728")
 		}
+	})
+}
+
+func TestASeedKeepsTheSummariesOfTheBodiesThatItHas(t *testing.T) {
+	t.Setenv(iosched.Override, "true")
+	inBubble(t, func(t *testing.T, s *bodytest.Store) {
+		ids := []mailbox.ContentID{s.Deliver(bodytest.Noise(100)), s.Deliver(bodytest.Noise(2000))}
+		_, stop := makeDigests(t, s, false)
+		stop()
+		seed := bodytest.Open(t, vfs.NewMem(), "")
+		defer seed.Stop()
+		must.Succeed(t, body.CopyIndex(t.Context(), s.Options.Index, seed.Options.DB, func(at segment.Location) bool { return at.Length < 1000 }))
+		wantSummaries(t, seed, 1, ids, "size 100", "")
 	})
 }
 

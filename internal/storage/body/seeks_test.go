@@ -65,8 +65,8 @@ func (f cachingFile) ReadAt(p []byte, offset int64) (int, error) {
 	return f.File.ReadAt(p, offset)
 }
 
-// neighbours stores so many bodies of a size in one segment, on a disk that seeks.
-func neighbours(t *testing.T, n, size int) (s *bodytest.Store, fs *cachingFS, ids []mailbox.ContentID) {
+// oneSegment stores so many bodies of a size in one segment, on a disk that seeks.
+func oneSegment(t *testing.T, n, size int) (s *bodytest.Store, fs *cachingFS, ids []mailbox.ContentID) {
 	t.Setenv(iosched.Override, "true")
 	fs = &cachingFS{FS: vfs.NewMem()}
 	s = bodytest.Open(t, fs, "")
@@ -81,7 +81,7 @@ func neighbours(t *testing.T, n, size int) (s *bodytest.Store, fs *cachingFS, id
 }
 
 func TestABodyCostsADiskThatSeeksOneRequest(t *testing.T) {
-	s, fs, ids := neighbours(t, 2, 900<<10)
+	s, fs, ids := oneSegment(t, 2, 900<<10)
 	must.Succeed(t, s.Get(ids[1]))
 	if n := fs.since(); n != 1 {
 		t.Errorf("it took %d", n)
@@ -89,7 +89,7 @@ func TestABodyCostsADiskThatSeeksOneRequest(t *testing.T) {
 }
 
 func TestOnlyAClientThatReadsNeighboursInOrderIsReadAheadOf(t *testing.T) {
-	s, fs, ids := neighbours(t, 20, 90<<10)
+	s, fs, ids := oneSegment(t, 20, 90<<10)
 	for _, id := range slices.Backward(ids) {
 		must.Succeed(t, s.Get(id))
 	}
@@ -105,7 +105,7 @@ func TestOnlyAClientThatReadsNeighboursInOrderIsReadAheadOf(t *testing.T) {
 }
 
 func TestBackgroundRunsAreLongOnADiskThatSeeks(t *testing.T) {
-	s, _, ids := neighbours(t, 20, 90<<10)
+	s, _, ids := oneSegment(t, 20, 90<<10)
 	hints, loaded := make([]segment.Location, len(ids)), 0
 	runs := s.Plan(ids, hints)
 	rest := s.LoadRun(runs[0], func() {}, func(sound []body.Loaded) { loaded += len(sound) })

@@ -77,18 +77,19 @@ type trail struct {
 func (t *trails) follow(at Location) (ahead Location) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	end := at.Offset + at.Length
+	var r *trail // the longest that leads here
 	for i := range t.all {
-		r := &t.all[i]
-		if r.segment != at.Segment || at.Offset < r.end || at.Offset > r.end+trailGap {
-			continue
+		if c := &t.all[i]; c.segment == at.Segment && c.end <= at.Offset && at.Offset <= c.end+trailGap && (r == nil || c.length > r.length) {
+			r = c
 		}
-		if r.end, r.length = end, r.length+1; r.length >= trailProof && r.ordered < end+trailAhead/2 {
-			ahead = Location{at.Segment, max(end, r.ordered), trailAhead}
-			r.ordered = ahead.Offset + ahead.Length
-		}
-		return ahead
 	}
-	t.all[t.next], t.next = trail{segment: at.Segment, end: end, length: 1}, (t.next+1)%trailsKept
+	if r == nil {
+		r, t.next = &t.all[t.next], (t.next+1)%trailsKept
+		*r = trail{segment: at.Segment}
+	}
+	if r.end, r.length = at.Offset+at.Length, r.length+1; r.length >= trailProof && r.ordered < r.end+trailAhead/2 {
+		ahead = Location{at.Segment, max(r.end, r.ordered), trailAhead}
+		r.ordered = ahead.Offset + ahead.Length
+	}
 	return ahead
 }

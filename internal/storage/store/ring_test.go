@@ -23,6 +23,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/iosched"
 	"twinbox.dev/twinbox/internal/storage/ring"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -78,6 +79,30 @@ func TestADeliveryTakesOneWriteAndOneSync(t *testing.T) {
 		if syncs.Load() != 3 || ringWrites.Load() != 3 {
 			t.Errorf("three took %d syncs and %d writes", syncs.Load(), ringWrites.Load())
 		}
+	})
+}
+
+func TestAVolumeThatSeeksIsSyncedSeldomAndLosesNothing(t *testing.T) {
+	t.Setenv(iosched.Override, "true")
+	fakeclock.Test(t, func(t *testing.T) {
+		var syncs atomic.Int64
+		var names []string
+		fs := vfs.NewCrashableMem()
+		s := openSide(t, withFault(fs, func(op errorfs.Op) error {
+			if syncsFile(op, ".seg") {
+				syncs.Add(1)
+			}
+			return nil
+		}))
+		for i := range 40 {
+			names = append(names, fmt.Sprintf("%02d", i))
+			s.acknowledge(names[i])
+			time.Sleep(time.Second / 5)
+		}
+		if syncs.Load() != 1 {
+			t.Errorf("in eight seconds it was synced %d times", syncs.Load())
+		}
+		wantMail(t, crash(fs, 0), names...)
 	})
 }
 
