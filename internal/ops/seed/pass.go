@@ -229,6 +229,7 @@ func (p *pass) copyMail(ctx context.Context, hangUp func()) (used map[segment.ID
 		lines = lines[:min(len(lines), seeking*(filesPerDisk+(len(lines)-minConnections)/disksPerLine))]
 	}
 	defer p.shelf.closeDisks()
+	settle := p.shelf.keepSettling(against, hangUp)
 	err = each(lines, wanted, hangUp, func(c seeding.Client, id segment.ID) error {
 		content, age, err := c.Segment(ctx, id)
 		if errors.Is(err, seeding.ErrGone) {
@@ -243,7 +244,7 @@ func (p *pass) copyMail(ctx context.Context, hangUp func()) (used map[segment.ID
 		}
 		return p.shelf.receive(ctx, against, id, volumes.folderFor(content.N, age >= p.Volumes.OldAt()), p.meter.watch(content, used[id]))
 	})
-	if err = cmp.Or(err, p.shelf.settle(against)); err != nil {
+	if err = cmp.Or(settle(), err); err != nil {
 		return nil, lacking, err
 	}
 	return used, lacking, p.shelf.checkRest(ctx, against, slices.Collect(maps.Keys(used)))

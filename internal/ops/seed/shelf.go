@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -21,6 +22,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/iosched"
 	"twinbox.dev/twinbox/internal/storage/segment"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // arrivingSuffix ends the name of a file until all of it is durable.
@@ -33,14 +35,13 @@ type shelf struct {
 	throttle *segment.Throttle
 	disks    map[string]*iosched.Disk // by folder, while mail is copied
 
-	mu           sync.Mutex
-	files        map[segment.ID]*file
-	arrived      []arrival // on disks that seek, and not yet synced
-	arrivedBytes int64
+	mu      sync.Mutex
+	files   map[segment.ID]*file
+	arrived []arrival // on disks that seek, and not yet synced
 }
 
 // A sync costs a disk that seeks as much as 3 MB, so there many files share one.
-const filesPerSync, bytesPerSync = 128, 512 << 20
+const filesPerSync, syncEvery = 128, 4 * time.Second
 
 // An arrival is a file that has been written and checked, and is still open.
 type arrival struct {
@@ -163,8 +164,8 @@ func (s *shelf) receive(ctx context.Context, c checkpoint, id segment.ID, folder
 		return s.keep(c, arrival{id, path, to, unsound})
 	}
 	s.mu.Lock()
-	s.arrived, s.arrivedBytes = append(s.arrived, arrival{id, path, to, unsound}), s.arrivedBytes+size
-	due := len(s.arrived) >= filesPerSync || s.arrivedBytes >= bytesPerSync
+	s.arrived = append(s.arrived, arrival{id, path, to, unsound})
+	due := len(s.arrived) >= filesPerSync
 	s.mu.Unlock()
 	if !due {
 		return nil
@@ -172,11 +173,29 @@ func (s *shelf) receive(ctx context.Context, c checkpoint, id segment.ID, folder
 	return s.settle(c)
 }
 
+// keepSettling does so now and then, and a last time in end. A failure calls hangUp.
+func (s *shelf) keepSettling(c checkpoint, hangUp func()) (end func() error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var settling errgroup.Group
+	settling.Go(func() (err error) {
+		for err == nil && sleep.For(ctx, syncEvery) {
+			if err = s.settle(c); err != nil {
+				hangUp()
+			}
+		}
+		return err
+	})
+	return func() error {
+		cancel()
+		return cmp.Or(settling.Wait(), s.settle(c))
+	}
+}
+
 // settle keeps the files that have arrived.
 func (s *shelf) settle(c checkpoint) error {
 	s.mu.Lock()
 	arrived := s.arrived
-	s.arrived, s.arrivedBytes = nil, 0
+	s.arrived = nil
 	s.mu.Unlock()
 	return s.keep(c, arrived...)
 }
