@@ -26,6 +26,7 @@ type Change struct {
 	Renewed mailbox.Stamp // the sender's; it comes with Heard, a message that has been moved, and a delivery's tombstone
 	Omits   *ledger.Omission
 	Offer   *ledger.Offer
+	Slipped *ledger.Position // see ledger.Change
 	// Elapsed is how long ago the message was delivered.
 	Elapsed ledger.Age
 	// Unrecorded says that the receiver may have had it, and kept no record of that. See quarantine.go.
@@ -61,6 +62,7 @@ func (ch *Change) Code(c *codec.Coder) {
 	codec.Bool(c, 140, &ch.Outdated)
 	codec.Bool(c, 141, &ch.MarkedLater)
 	codec.Optional(c, 142, &ch.Then)
+	codec.Optional(c, 330, &ch.Slipped)
 }
 
 // Weight is how many plain changes it counts for.
@@ -127,7 +129,7 @@ func (a *Account) changesAfter(after uint64, room int, late bool) (changes []Cha
 		if omitted = logged.Position; a.leftOver(logged) {
 			return true
 		}
-		ch := Change{Position: logged.Position, Creates: logged.Creates, Vacates: logged.Vacates, Moving: logged.Moving, Folder: logged.Folder, Name: logged.Name, Heard: logged.Heard, Omits: logged.Omits, Offer: logged.Offer}
+		ch := Change{Position: logged.Position, Creates: logged.Creates, Vacates: logged.Vacates, Moving: logged.Moving, Folder: logged.Folder, Name: logged.Name, Heard: logged.Heard, Omits: logged.Omits, Offer: logged.Offer, Slipped: logged.Slipped}
 		if logged.Source != nil {
 			ch.Heard = []ledger.Position{*logged.Source}
 		}

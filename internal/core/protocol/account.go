@@ -71,6 +71,7 @@ type step struct {
 	// proposer is the client's command that it has run, if the lines of that may go early. Those are ours after ownBefore.
 	proposer  *Command
 	ownBefore uint64
+	slip      *sentSlip // of the delivery that it has run
 
 	// For its Events.
 	misheard                              bool
@@ -204,6 +205,7 @@ func (a *Account) Begin(place Place, setting Setting) {
 	}
 	a.wasSettled = a.settled
 	a.Ledger.Roomy = a.settled || place.link == 0
+	fileSlips(a)
 }
 
 // sit starts a session, or takes one up again for an account that was dropped from memory.

@@ -26,6 +26,11 @@ func (s *Side) Confirm(c *Call, now Moment) (Outcome, Moment) {
 }
 
 func (s *Side) confirm(c *Call, now Moment) (Outcome, Moment) {
+	slip := c.slip.standing()
+	if slip == slipReceipted { // whatever has become of the link since
+		c.stored = true
+		return Answer, 0
+	}
 	t := s.find(c.name)
 	leased := c.way == agreed || c.way == ahead || c.way == glancing
 	if leased && (!s.on(c.link) || c.seat != nil && t != c.seat) {
@@ -48,7 +53,7 @@ func (s *Side) confirm(c *Call, now Moment) (Outcome, Moment) {
 		}
 	}
 	// A view that goes ahead has done its waiting. A delivery, or a change that is agreed, waits for the peer's disk.
-	waitsForPeer := c.onBoth && !c.Marked() && s.on(c.link)
+	waitsForPeer := (c.onBoth || slip == slipPending) && !c.Marked() && s.on(c.link)
 	peerOwes := t != nil && t.fresh < c.own || s.awaitsEcho(c)
 	if overdue := s.givesUp(c, t); waitsForPeer && peerOwes && now < overdue && !s.spares(c, now) {
 		return Wait, overdue

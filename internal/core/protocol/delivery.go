@@ -17,7 +17,11 @@ func (a *Account) AdmitDelivery(c *Call, id mailbox.ID, alias string, file func(
 		a.Rules.Behind = false
 		c.retry = a.Ledger.Seq == seq && (a.Rules.Delivered(id) != nil || a.Rules.Retry(id, alias) != nil)
 	})
-	c.copyPutOff = refusal == nil && a.peerKeepsUp(c)
+	if refusal == nil && !c.retry {
+		c.slip = slipFor(a, c, seq)
+		a.slip = c.slip
+	}
+	c.copyPutOff = refusal == nil && (a.peerKeepsUp(c) || c.slip != nil)
 	if c.copyPutOff {
 		a.countOnPeer(c)
 	}

@@ -19,10 +19,11 @@ import (
 type table struct {
 	sync.Mutex
 	seated
-	together map[string]struct{} // see Side.alone
-	sessions map[string]int32    // see use.go
-	read     reading             // of the clocks, in passing
-	_        [64]byte            // keeps the next lock out of this one's cache line
+	together map[string]struct{}    // see Side.alone
+	sessions map[string]int32       // see use.go
+	slips    map[string][]*HeldSlip // see slipbox.go; oldest first
+	read     reading                // of the clocks, in passing
+	_        [64]byte               // keeps the next lock out of this one's cache line
 }
 
 // seated is forgotten when the link ends.

@@ -57,6 +57,8 @@ type Message struct {
 	Returned []merge.Change // the receiver's proposals, which it may have forgotten
 	Bodiless []mailbox.ID   // those of the sender's that have come back, and whose bodies it lacks
 
+	Slip *Slip // such a message has only its Account besides, and is for Side.Slips
+
 	Holding *Holding
 
 	Report   *merge.Views // from the follower, or from a stale side
@@ -141,6 +143,7 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Bool(c, 80, &m.Presumed)
 	codec.List(c, 220, &m.Raises)
 	codec.List(c, 221, &m.Raised)
+	codec.Optional(c, 330, &m.Slip)
 }
 
 // Bodies returns those that the message's changes bring into use. If the peer is streaming, it leaves out those that will only be awaited.
@@ -318,6 +321,12 @@ const (
 	Part                      // the sender goes solo, and Attempt is over
 )
 
+// The kinds that answer slips.
+const (
+	Kept   Kind = iota + 30 // they are durable on the sender, with their bodies
+	Unkept                  // it has no room for them
+)
+
 // Signal is what a side says from memory. Signals have a connection of their own, and wait for no disk and no account.
 type Signal struct {
 	Kind Kind
@@ -344,6 +353,8 @@ type Signal struct {
 	// NamesDecision says that a yield's Position and Taken are those of the sender's last decision. See decide.go.
 	NamesDecision bool
 	Taken         uint64
+
+	Slips []uint64 // their numbers
 }
 
 // Code implements codec.Record.
@@ -369,4 +380,5 @@ func (s *Signal) Code(c *codec.Coder) {
 	codec.Bool(c, 71, &s.Late)
 	codec.Bool(c, 72, &s.Unused)
 	codec.Bool(c, 300, &s.Lodges)
+	codec.Ints(c, 330, &s.Slips)
 }

@@ -13,7 +13,7 @@ func (a *Account) peerKeepsUp(c *Call) bool {
 // countOnPeer puts off the copy of all that the step has logged, and lets that go early.
 func (a *Account) countOnPeer(c *Call) {
 	a.copyPutOff, a.uncopied = true, a.Ledger.Own
-	if a.setting.Propose {
+	if a.setting.Propose && c.slip == nil {
 		a.proposer = c.Command
 	}
 }

@@ -22,8 +22,11 @@ type Ready struct {
 	Early    []*Message // they rest on nothing that this step wrote
 	Writes   Writes
 	Messages []*Message
-	Events   Events
-	Raises   []merge.Raise // for the registrar, in the background; see Disk.Raising
+	// Slip, which Committed sets, leaves at once. Once its Ticket is durable, the driver sends the peer how far the disk has got.
+	Slip   *Message
+	Spent  []*HeldSlip // for SlipBox.Drop
+	Events Events
+	Raises []merge.Raise // for the registrar, in the background; see Disk.Raising
 
 	// Quiet says that nobody relies on what the step wrote: if that is lost, the next join repeats it.
 	Quiet bool
@@ -107,7 +110,7 @@ func (a *Account) End() Ready {
 		early++
 	}
 	rd.Early, rd.Messages, a.out = a.out[:early:early], a.out[early:], nil
-	rd.Writes = a.writes()
+	rd.Writes, rd.Spent = a.writes(), spentSlips(a)
 	if a.place.link == 0 {
 		a.Ledger.BindLines()
 	}
@@ -164,6 +167,9 @@ func (a *Account) Committed(rd *Ready, ticket Ticket) {
 	}
 	if a.step.changedViews(a.progress()) {
 		a.shown = shown{rd.Ticket, a.Ledger.Own}
+	}
+	if a.slip != nil {
+		rd.Slip = a.side.Receipts.expect(a.slip, rd.Ticket)
 	}
 	for _, m := range rd.Messages {
 		m.Ticket = rd.Ticket

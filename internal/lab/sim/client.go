@@ -59,6 +59,9 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 			change, s.bodies[l.mail.Content] = acc.judge.Change(v), true
 			if s.carries() && s.peer().process != nil && !s.w.chance(s.w.bodyLag) {
 				s.peer().bodies[l.mail.Content] = true // it was pushed ahead
+				if sendsSlips(s.w) {
+					call.PushedOn, r.pushedTo, r.pushedOnto = s.link.id, s.peer().process, s.peer().losses
+				}
 			}
 			s.log("%s: takes %s for %q", acc.name, judge.Short(l.id), l.folder)
 			l.mail.Date = s.timeOfDay().Unix()
@@ -81,6 +84,10 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 			})
 			return err
 		})
+		defer r.of.Receipts.Forget(call)
+		if r.process == r.of {
+			r.slip, r.ticket = r.slipper.last, r.tickets[acc.index]
+		}
 		if err != nil || r.confirm(call) != protocol.Answer {
 			return errUnavailable
 		}

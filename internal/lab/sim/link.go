@@ -243,6 +243,7 @@ func (s *server) noteStanding() {
 		s.w.rehearse()
 	}
 	s.outruns = nil
+	s.slipper.stepDue()
 	s.beginStream()
 	for _, acc := range s.w.accounts {
 		kv := s.kvs[acc.index]
@@ -265,7 +266,12 @@ func (s *server) receive(f frame) {
 	case f.signal != nil && f.signal.IsProbe():
 		e.questions.noteHeard(f.signal, s.w.now)
 		_, _ = s.Hear(e.id, s.moment(), f.signal) // it ends no link
+	case f.signal != nil && f.signal.IsAboutSlips() && f.signal.Kind != protocol.Echo:
+		for _, name := range s.Receipts.Hear(e.id, f.signal) {
+			s.heardOf(s.w.account(name))
+		}
 	case f.signal != nil:
+		s.Receipts.Hear(e.id, f.signal)
 		e.questions.noteHeard(f.signal, s.w.now)
 		noteNotice(s, f.signal)
 		if f.signal.Kind >= protocol.Notice {
@@ -293,7 +299,7 @@ func (s *server) receive(f frame) {
 		e.hearRoll(s, f.page)
 	case f.onlyPosition:
 		s.hearPosition(f)
-		s.Echo(e.id, f.syncs)
+		s.Slips.Echo(e.id, s.moment(), f.syncs)
 	case f.acc != nil:
 		m := new(protocol.Message)
 		if err := codec.Decode(f.message, m); err != nil {
@@ -301,6 +307,10 @@ func (s *server) receive(f frame) {
 		}
 		s.dropLimits(m)
 		s.hearPosition(f)
+		if m.Slip != nil {
+			s.slipper.take(m, f.message)
+			return
+		}
 		s.sentAt[m] = f.sent
 		s.heardOf(f.acc)
 		e.early = append(e.early, m)

@@ -96,7 +96,9 @@ func (f *Carrier) pauseBulk() {
 
 // Push sends a record that body.Store.Put has passed to its callback. It copies the record
 // and never blocks. If the peer is far behind, or the link too narrow, it sends nothing, and the peer pulls the body.
-func (f *Carrier) Push(id mailbox.ContentID, record []byte) { f.sender.push(id, record) }
+func (f *Carrier) Push(id mailbox.ContentID, record []byte) (sent bool) {
+	return f.sender.push(id, record)
+}
 
 // Fetch returns a pin for each id, once its body is stored here. The pin is nil if the peer
 // has no sound copy. It fails, holding no pins, if the link or ctx ends or the disk does not take a body.

@@ -109,19 +109,20 @@ func newSender(f *Carrier) *sender {
 	return s
 }
 
-func (s *sender) push(id mailbox.ContentID, record []byte) {
+func (s *sender) push(id mailbox.ContentID, record []byte) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.pushBytes >= pushWindow || s.pushing[id] {
-		return
+		return s.pushing[id]
 	}
 	if sent := s.link.Urgent.TrySend(frame{kind: kindPush, ids: []mailbox.ContentID{id}}.head(), record); !sent {
-		return
+		return false
 	}
 	s.pushes = append(s.pushes, push{id, cost(record)})
 	s.pushing[id] = true
 	s.pushBytes += cost(record)
 	delete(s.wanted, id)
+	return true
 }
 
 // obey acts on a frame from the peer's receiver. It does not block.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"runtime"
 	"strings"
@@ -96,7 +97,7 @@ func (l *link) receive(s *peer.Stream, backlog chan<- []*account) error {
 	}
 }
 
-// read returns no message and no error for a position by itself, and for a message that only its account need suffer for.
+// read returns no message and no error for a position by itself, for a slip, and for a message that only its account need suffer for.
 func (l *link) read(s *peer.Stream, u *unpacker) (*protocol.Message, error) {
 	frame, err := s.Receive()
 	if err != nil {
@@ -113,13 +114,13 @@ func (l *link) read(s *peer.Stream, u *unpacker) (*protocol.Message, error) {
 	position := binary.BigEndian.Uint64(frame)
 	if len(frame) == positionSize {
 		l.r.store.HeardPeer(position)
-		l.r.side.Echo(l.id, protocol.Ticket(position))
+		l.r.side.Slips.Echo(l.id, l.r.now(), protocol.Ticket(position))
 		l.proposals.hearPosition(position)
 		return nil, nil
 	}
 	err = codec.Decode(frame[positionSize:], m)
 	switch {
-	case m.Account == "" || strings.ContainsRune(m.Account, 0):
+	case m.Account == "" || strings.ContainsRune(m.Account, 0), err == nil && m.Slip != nil && !m.Slip.Lines.Valid():
 		return nil, codec.ErrMalformed
 	case err != nil:
 		l.r.log.Error("setting an account aside, as the peer's message about it makes no sense", "account", m.Account)
@@ -128,5 +129,9 @@ func (l *link) read(s *peer.Stream, u *unpacker) (*protocol.Message, error) {
 		return nil, nil
 	}
 	l.r.store.HeardPeer(position)
+	if m.Slip != nil {
+		l.slips.take(m, bytes.Clone(frame[positionSize:]))
+		return nil, nil
+	}
 	return m, nil
 }

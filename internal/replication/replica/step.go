@@ -149,7 +149,12 @@ func (r *Replica) commit(steps []stepped) error {
 func (st *stepped) finish() (err error) {
 	a := st.account
 	defer a.survive(&err)
-	a.send(st.ready.Messages)
+	if st.ready.Slip != nil && a.link != nil {
+		a.link.slips.send(st.ready.Slip, func() { a.send(st.ready.Messages) })
+	} else {
+		a.send(st.ready.Messages)
+	}
+	a.r.side.Slips.Drop(st.ready.Spent)
 	a.r.petitions.raise(st.ready.Raises)
 	a.publish(st.ready.Events)
 	a.steps++

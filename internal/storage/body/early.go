@@ -38,3 +38,19 @@ func (s *Store) ageEarly() {
 		shard.Unlock()
 	}
 }
+
+// PinEarly is Pin for a body that has just come from the peer, and reads no disk. Without a pin, it reports whether Pin might find one.
+func PinEarly(s *Store, id mailbox.ContentID) (_ *Pin, mayBeHere bool) {
+	if s.filter.lacks(id) {
+		return nil, false
+	}
+	pin := s.pin(id, 0) // first, or collection could follow the look
+	shard := s.lock(id)
+	size, known := shard.early.new[id] // and it stays there, for its message
+	shard.Unlock()
+	if pin.size = int64(size); !known {
+		pin.Release()
+		return nil, true
+	}
+	return pin, true
+}

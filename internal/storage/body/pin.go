@@ -35,6 +35,8 @@ type Pin struct {
 	At segment.Location
 	// Received is when Put had read all of it, and began to wait for the disk.
 	Received time.Time
+	// PushedOn is for Put's caller, to note the link that has taken the record.
+	PushedOn uint64
 
 	store    *Store
 	id       mailbox.ContentID
