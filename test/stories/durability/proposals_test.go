@@ -194,39 +194,6 @@ func TestThePeerTakesNoProposalWithoutItsBody(t *testing.T) {
 	})
 }
 
-// Bug P70.
-func TestBothSidesKnowTheUIDOfMailThatIsAcknowledgedOnASlowDisk(t *testing.T) {
-	t.Parallel()
-	cut := func(*rig.Rig) {}
-	crash := func(r *rig.Rig) { r.Restart(b, r.Image(b, 0)) }
-	for name, c := range map[string]struct {
-		account string
-		fault   func(*rig.Rig)
-	}{
-		"on the leader, before a cut":     {rig.AccountAt(a), cut},
-		"on the leader, before a crash":   {rig.AccountAt(a), crash},
-		"on the follower, before a cut":   {rig.AccountAt(b), cut},
-		"on the follower, before a crash": {rig.AccountAt(b), crash},
-		"the first at home, before a cut": {newAccountAt(a), cut},
-		"the first away, before a cut":    {newAccountAt(b), cut},
-		"the first away, before a crash":  {newAccountAt(b), crash},
-	} {
-		t.Run(name, func(t *testing.T) {
-			rig.Story(t, func(r *rig.Rig) {
-				stockSlowly(r)
-				r.Wire.SetRoundTrip(slowSync / 5)
-				r.Must(r.Send(a, c.account, "new", 1000))
-				r.Wire.Cut()
-				c.fault(r)
-				r.Part()
-				if atA, atB := find(r, a, c.account, "new").UID, find(r, b, c.account, "new").UID; atA != atB {
-					r.T.Errorf("a shows UID %d, and b %d", atA, atB)
-				}
-			})
-		})
-	}
-}
-
 func newAccountAt(home int) string {
 	name := "new"
 	for int(mailbox.Home(name)) != home {

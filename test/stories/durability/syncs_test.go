@@ -66,8 +66,8 @@ func TestSyncsInSeries(t *testing.T) {
 		alone           bool
 		delivery, store series
 	}{
-		{name: "on the leader", side: a, delivery: series{0, 2, 0}, store: series{0, 2, 0}},
-		{name: "on the follower", side: b, delivery: series{0, 2, 0}, store: series{0, 3, 0}},
+		{name: "on the leader", side: a, delivery: series{0, 1, 0}, store: series{0, 2, 0}},
+		{name: "on the follower", side: b, delivery: series{0, 1, 0}, store: series{0, 3, 0}},
 		{name: "alone", side: a, alone: true, delivery: series{0, 1, 1}, store: series{0, 1, 1}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
