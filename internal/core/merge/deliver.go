@@ -61,7 +61,6 @@ func (a *Account) DeliverTo(delivery mailbox.ID, mail Mail, to mailbox.Recipient
 
 // retried is for a message that an MTA has sent again. Its body is here now.
 func (a *Account) retried(m *ledger.Message, content mailbox.ContentID) {
-	a.relyOn(m.ID)
 	a.Arrived(m.ID)
 	a.showAgain(content)
 }

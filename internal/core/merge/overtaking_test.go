@@ -127,17 +127,24 @@ func TestNoPartOfTheLogShowsAGuestPrivateMail(t *testing.T) {
 	}
 }
 
-// A proposal goes back ahead of our log, to a peer whose crash has taken it.
-func TestAReturnedProposalBringsNoneOfOurLaterChanges(t *testing.T) {
+// A proposal that 1.2.0 has listed goes back behind our log, to a peer whose crash has taken it.
+func TestAnAdoptedProposalOvertakesNoneOfOurLaterChanges(t *testing.T) {
 	r, beforeCrash := newRace(t), newRace(t)
 	beforeCrash.deliver(beforeCrash.b, 'x', "")
 	proposed, _ := beforeCrash.b.ChangesAfter(0, math.MaxInt)
 	r.a.Merge(proposed)
-	r.a.NoteProposals(proposed)
+	r.a.Ledger.Proposals = []ledger.Proposal{{Position: proposed[0].Position, Message: proposed[0].Message.ID, Creates: true}}
 	r.copySole(mailbox.Inbox, "Sent")
 	r.flagSole(mailbox.Inbox, mailbox.AddFlags, mailbox.Deleted)
-	r.b.TakeBack(r.a.ReturnProposals())
-	r.peerHasAnUnmarkedCopy()
+	r.a.AdoptProposals()
+	told, _ := r.a.ChangesAfter(0, math.MaxInt)
+	for i := range told {
+		r.b.Merge(told[i : i+1])
+		r.peerHasAnUnmarkedCopy()
+	}
+	if r.b.Ledger.Message(proposed[0].Message.ID) == nil {
+		t.Error("the peer has not got its delivery back")
+	}
 }
 
 // Bug CO3. The disk that had the new folder is lost, and turns up later.

@@ -60,7 +60,7 @@ func (s Slip) MergedBy(a *Account) bool {
 // It hears no position, as lines before these may be missing.
 func (s Slip) File(a *Account) {
 	a.merging = mergingNews
-	defer func() { a.merging, a.slipped = notMerging, nil }()
+	defer func() { a.merging = notMerging }()
 	for _, ch := range s {
 		switch {
 		case a.reflects(&ch):
@@ -78,13 +78,20 @@ func fileCopy(a *Account, ch *Change) {
 		a.mergeFolder(*ch.Folder)
 	}
 	a.takeMessage(ch, false)
-	m := a.Ledger.Message(ch.Message.ID)
+	adopt(a, ch.Message.ID, true, ch.Position)
+}
+
+// adopt logs as ours a message that a line of the peer's has made or changed, unless it has gone.
+func adopt(a *Account, id mailbox.ID, creates bool, line ledger.Position) {
+	m := a.Ledger.Message(id)
 	if m == nil || m.Gone {
 		return
 	}
-	a.slipped = &ch.Position
-	m = a.recordMessage(m.Message, true, ours)
-	m.Origin, a.slipped = a.Ledger.Seq, nil
+	a.slipped = &line
+	m = a.recordMessage(m.Message, creates, ours)
+	if a.slipped = nil; creates {
+		m.Origin = a.Ledger.Seq
+	}
 }
 
 // slipIsSpent reports whether a change has filed a slip whose mail has been here, and has been deleted and forgotten.

@@ -48,8 +48,6 @@ type Setting struct {
 	PeerWhole bool
 	// Small makes chunks, parts and verdicts as small as they go, so that the simulator's short logs need several.
 	Small bool
-	// Propose lets changes cross before they are durable; see proposals.go.
-	Propose bool
 
 	// Snapshots lets an account be rebuilt from one. See snapshot.go for Room and Frozen.
 	Snapshots, Room bool
@@ -68,10 +66,7 @@ type step struct {
 	out     []*Message
 	// unfinished says that it has done a slice of some long work, and leaves all else to the next step, which is due at once.
 	unfinished bool
-	// proposer is the client's command that it has run, if the lines of that may go early. Those are ours after ownBefore.
-	proposer  *Command
-	ownBefore uint64
-	slip      *sentSlip // of the delivery that it has run
+	slip       *sentSlip // of the delivery that it has run
 
 	// For its Events.
 	misheard                              bool
@@ -111,9 +106,8 @@ type session struct {
 	offering    merge.Offering
 	supply      supply
 	refill      refill
-	clientWaits bool        // for the account to be rebuilt, on either side
-	promised    uint64      // the mark that our bid said a resupply would raise
-	echo        awaitedEcho // of our last proposal
+	clientWaits bool   // for the account to be rebuilt, on either side
+	promised    uint64 // the mark that our bid said a resupply would raise
 	stream
 	arrivals
 	claims
@@ -185,7 +179,7 @@ func (a *Account) Begin(place Place, setting Setting) {
 	if setting.Service != Replaced {
 		a.Ledger.Reclaim() // a machine that has been reinstated hands over its log as any old disk does
 	}
-	a.step = step{place: place, setting: setting, began: a.progress(), ownBefore: a.Ledger.Own, gauged: a.gauges()}
+	a.step = step{place: place, setting: setting, began: a.progress(), gauged: a.gauges()}
 	for ; len(a.unsynced) > 0 && a.unsynced[0].ticket <= setting.Synced; a.unsynced = a.unsynced[1:] {
 		a.durable = a.unsynced[0].own
 	}
@@ -205,6 +199,7 @@ func (a *Account) Begin(place Place, setting Setting) {
 	}
 	a.wasSettled = a.settled
 	a.Ledger.Roomy = a.settled || place.link == 0
+	a.Rules.AdoptProposals()
 	fileSlips(a)
 }
 
@@ -337,7 +332,6 @@ func (a *Account) Receive(link uint64, m *Message) {
 	case a.place.role == Following:
 		a.hearLeader(m)
 	}
-	a.listProposals(m)
 	a.advance()
 	// The rest can wait for the step's end, and share a message. These are bound to the moment.
 	if a.next.Verdict != nil || a.next.Ack != 0 || !a.bothSound() {

@@ -197,7 +197,6 @@ func (a *Account) Admit(c *Call, work func()) bool {
 	if c.Need.installs() {
 		a.Rules.MarkTouched()
 	}
-	a.Rules.AdoptProposals()
 	changed := c.Need != ToLook && a.Ledger.Seq > seq
 	if changed || !w.needsNoJoin() && w != recalled {
 		a.Want(w != delivering || !a.behind())
@@ -226,12 +225,9 @@ func (a *Account) Admit(c *Call, work func()) bool {
 	if c.earlier.own, c.earlier.changed = c.asked.own, c.changed; changed || restsOnOthers {
 		c.asked.own, c.changed = a.Ledger.Own, a.Ledger.Own
 	}
-	if c.Need != ToLook && c.Need != ToLearn {
-		c.echo = a.echo
-	}
 	a.clientChanged = a.clientChanged || changed
 	if changed && w == agreed && a.peerKeepsUp(c) {
-		a.countOnPeer(c)
+		a.countOnPeer()
 	}
 	c.copyPutOff = c.changed != 0 && a.uncopied > a.Ledger.Safe
 	return true

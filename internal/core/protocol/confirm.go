@@ -54,7 +54,7 @@ func (s *Side) confirm(c *Call, now Moment) (Outcome, Moment) {
 	}
 	// A view that goes ahead has done its waiting. A delivery, or a change that is agreed, waits for the peer's disk.
 	waitsForPeer := (c.onBoth || slip == slipPending) && !c.Marked() && s.on(c.link)
-	peerOwes := t != nil && t.fresh < c.own || s.awaitsEcho(c)
+	peerOwes := t != nil && t.fresh < c.own
 	if overdue := s.givesUp(c, t); waitsForPeer && peerOwes && now < overdue && !s.spares(c, now) {
 		return Wait, overdue
 	}

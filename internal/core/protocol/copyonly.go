@@ -119,9 +119,6 @@ func (a *Account) sendCopies() {
 	if !a.spoken {
 		a.atSeat(func(*Side, *seat) { a.spoken = true })
 		a.Rules.ListAwaited() // no stream will bring them
-		if a.spoken {
-			a.returnProposals()
-		}
 	}
 	if a.spoken {
 		a.backlog = 0

@@ -23,7 +23,7 @@ func (a *Account) AdmitDelivery(c *Call, id mailbox.ID, alias string, file func(
 	}
 	c.copyPutOff = refusal == nil && (a.peerKeepsUp(c) || c.slip != nil)
 	if c.copyPutOff {
-		a.countOnPeer(c)
+		a.countOnPeer()
 	}
 }
 

@@ -36,8 +36,8 @@ func (c *Call) mayGlance(a *Account) bool {
 	if a.spoken && (p.role != Leading || !unjoined) || !a.spoken && !p.quiet() {
 		return false
 	}
-	// A side that is alone hides mail whose body it lacks, and shows the peer's proposals only by adopting them.
-	plain := !l.TreeStale && l.Missing().Messages == 0 && len(l.Proposals) == 0 && !a.needsPeer(c)
+	// A side that is alone hides mail whose body it lacks.
+	plain := !l.TreeStale && l.Missing().Messages == 0 && !a.needsPeer(c)
 	jumped := l.Jumped >= a.setting.Harmful && l.Extra >= a.setting.Extra
 	treeShown := a.markedApart.mark != 0 && l.TreeRevision <= a.markedApart.until
 	return plain && jumped && (treeShown || len(l.Touched) == 0)

@@ -7,7 +7,7 @@
 //   - account.go: an account's rounds.
 //   - ready.go: what a step asks of its driver.
 //   - call.go, admit.go and confirm.go: when a client may be answered.
-//   - proposals.go: what may cross before it is durable.
+//   - slips.go and slipbox.go: what crosses before it is durable.
 //   - claim.go: how two moves of one message take turns.
 //
 // Whoever drives them keeps these rules. Signals arrive in order. Messages may overtake each other or come twice, but
@@ -52,7 +52,7 @@ type Message struct {
 	Through uint64 // the sender's log has been sent up to here
 	Backlog uint64 // up to here, that log is from before this link or is a rebuild's
 
-	// See proposals.go for these.
+	// These are for a peer of 1.2.0; see proposals.go.
 	Proposal Ticket         // unless it is 0, the message has left before this sync of the sender's
 	Returned []merge.Change // the receiver's proposals, which it may have forgotten
 	Bodiless []mailbox.ID   // those of the sender's that have come back, and whose bodies it lacks
@@ -92,8 +92,6 @@ type Message struct {
 	stored bool
 	// lingers is explained in catchup.go. It doesn't travel.
 	lingers bool
-	// proposed says that Committed must set Proposal. It doesn't travel.
-	proposed bool
 	// Ticket must be durable before it leaves, and is 0 for a bid. An early message has one from the start, and comes first in its step. Neither field travels.
 	Ticket Ticket
 	early  bool

@@ -10,13 +10,8 @@ func (a *Account) peerKeepsUp(c *Call) bool {
 	return prompt && hasBodies
 }
 
-// countOnPeer puts off the copy of all that the step has logged, and lets that go early.
-func (a *Account) countOnPeer(c *Call) {
-	a.copyPutOff, a.uncopied = true, a.Ledger.Own
-	if a.setting.Propose && c.slip == nil {
-		a.proposer = c.Command
-	}
-}
+// countOnPeer puts off the copy of all that the step has logged.
+func (a *Account) countOnPeer() { a.copyPutOff, a.uncopied = true, a.Ledger.Own }
 
 // OwesCopy reports whether a call that Confirm lets answer must first wait for one more sync, which covers the copies that were put off.
 // A retry always must: the first attempt's copy may be among those, and it may have brought a body that this side had lost.

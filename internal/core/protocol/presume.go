@@ -18,7 +18,7 @@ type presumption struct {
 // begin is for our bid, which has yet to leave.
 func (p *presumption) begin(a *Account) {
 	short := a.Ledger.Backlog.Changes <= int64(a.sizes().chunk) // a longer one takes several round trips anyway
-	if !a.ours.Takes || !a.bothSound() || !a.Trusted() || !short || len(a.Ledger.Proposals) > 0 {
+	if !a.ours.Takes || !a.bothSound() || !a.Trusted() || !short {
 		return
 	}
 	p.open, a.ours.Presumes = true, true
@@ -29,7 +29,7 @@ func (p *presumption) begin(a *Account) {
 func (p *presumption) answer(a *Account, theirs *Bid) {
 	l := a.Ledger
 	untouched := len(l.Touched) == 0 && l.Counter == l.AgreedCounter && l.Mark == theirs.Absorbed
-	p.refused = !untouched || !a.bothSound() || len(l.Proposals) > 0 || a.reportedAhead
+	p.refused = !untouched || !a.bothSound() || a.reportedAhead
 	if !p.refused {
 		a.joinUp()
 		a.phase, a.exported = joined, true

@@ -15,7 +15,7 @@ type Ticket uint64
 //  3. queues Messages, behind the Early ones;
 //  4. tells its subscribers of the Events.
 //
-// A message leaves once its own Ticket is durable, and only on Link. A proposal leaves at once, but is Sent only then. What the step's work has learned may reach a client
+// A message leaves once its own Ticket is durable, and only on Link. What the step's work has learned may reach a client
 // once Ready.Ticket is durable. The account's next step comes after all four, but waits for no sync.
 type Ready struct {
 	Link     uint64
@@ -173,9 +173,6 @@ func (a *Account) Committed(rd *Ready, ticket Ticket) {
 	}
 	for _, m := range rd.Messages {
 		m.Ticket = rd.Ticket
-		if m.proposed {
-			a.noteProposal(m)
-		}
 	}
 }
 

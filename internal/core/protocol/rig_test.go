@@ -26,7 +26,6 @@ type server struct {
 	hurried   bool      // its clients have waited too long for a draft
 	signals   []*Signal // that it has sent, and that have yet to arrive
 	peerWhole bool
-	proposes  bool
 
 	lingering [][]byte // see Message.Lingers
 }
@@ -44,7 +43,7 @@ func newServer(side int) *server {
 func (s *server) step(do func()) (sent [][]byte) {
 	a := s.account
 	a.Begin(s.Place("u", s.now), Setting{Self: s.self, Trusted: true, Synced: 1, PeerWhole: s.peerWhole, Small: s.small,
-		Propose: s.proposes, Snapshots: bySnapshot, Room: true, Frozen: s.frozen, MaxGathered: 1 << 30})
+		Snapshots: bySnapshot, Room: true, Frozen: s.frozen, MaxGathered: 1 << 30})
 	do()
 	if s.hurried {
 		a.urgent, a.draftBegan = true, s.now-s.longestQueue()-1

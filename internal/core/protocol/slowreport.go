@@ -30,7 +30,7 @@ func (s *step) changedViews(now progress) bool {
 // reportAhead follows our bid. It does nothing if the report is long, or rests on this step.
 func (s shown) reportAhead(a *Account) {
 	rests := commit{s.ticket, max(s.own, a.durable)}
-	plain := a.sound() && !a.Rules.OwesResupply() && !a.Rules.OwesCopies() && len(a.Ledger.Proposals) == 0
+	plain := a.sound() && !a.Rules.OwesResupply() && !a.Rules.OwesCopies()
 	if !a.ours.Slow || !plain || !a.onlyAddsAfter(rests.own) {
 		return
 	}

@@ -91,9 +91,6 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 		if err != nil || r.confirm(call) != protocol.Answer {
 			return errUnavailable
 		}
-		if call.Retry() {
-			r.checkRetry(l.id)
-		}
 		s.log("%s: acknowledges %s", acc.name, judge.Short(l.id))
 		s.w.stats["deliveries"]++
 		change.Acked(false)

@@ -38,7 +38,6 @@ type end struct {
 
 	lingering map[*account]frame // see protocol.Message.Lingers
 	peerSyncs protocol.Ticket
-	early     []*protocol.Message // have come, and wait for earlier ones
 
 	questions questions
 	inflow    inflow
@@ -59,7 +58,7 @@ type frame struct {
 	synced  judge.Tick      // and when
 	syncs   protocol.Ticket // and its last ticket that was durable
 
-	onlyPosition, proposal bool
+	onlyPosition bool
 }
 
 func (e *end) send(f frame) {
@@ -189,7 +188,7 @@ func (s *server) notePeerHeard() {
 func (s *server) tendLink() {
 	e := s.link
 	for i := 0; i < len(e.queue) && !e.closed && !s.w.blocked[s.side.Peer()]; i++ {
-		if f := e.queue[i]; f.due <= s.w.now && (s.carries() || f.acc == nil) && !s.mustWait(f) {
+		if f := e.queue[i]; f.due <= s.w.now && (s.carries() || f.acc == nil) {
 			if f.acc == nil || !s.w.chance(0.05) { // a message that a client waits for may be sent twice
 				e.queue = slices.Delete(e.queue, i, i+1)
 				i--
@@ -266,12 +265,11 @@ func (s *server) receive(f frame) {
 	case f.signal != nil && f.signal.IsProbe():
 		e.questions.noteHeard(f.signal, s.w.now)
 		_, _ = s.Hear(e.id, s.moment(), f.signal) // it ends no link
-	case f.signal != nil && f.signal.IsAboutSlips() && f.signal.Kind != protocol.Echo:
+	case f.signal != nil && f.signal.IsAboutSlips():
 		for _, name := range s.Receipts.Hear(e.id, f.signal) {
 			s.heardOf(s.w.account(name))
 		}
 	case f.signal != nil:
-		s.Receipts.Hear(e.id, f.signal)
 		e.questions.noteHeard(f.signal, s.w.now)
 		noteNotice(s, f.signal)
 		if f.signal.Kind >= protocol.Notice {
@@ -283,11 +281,6 @@ func (s *server) receive(f frame) {
 		}
 		if f.signal.Kind == protocol.Receipt {
 			s.heardOf(s.w.account(f.signal.Account))
-		}
-		if f.signal.Kind == protocol.Echo {
-			for _, acc := range s.w.accounts {
-				s.heardOf(acc)
-			}
 		}
 		if step, ended := s.Hear(e.id, s.moment(), f.signal); ended != nil {
 			s.unlink(ended.Error())
@@ -313,9 +306,7 @@ func (s *server) receive(f frame) {
 		}
 		s.sentAt[m] = f.sent
 		s.heardOf(f.acc)
-		e.early = append(e.early, m)
 		for _, m := range s.Heard(e.id, s.moment(), m) {
-			e.early = slices.DeleteFunc(e.early, func(o *protocol.Message) bool { return o.Account == m.Account && o.Number <= m.Number })
 			s.take(f.acc, m)
 		}
 	default:
@@ -325,17 +316,14 @@ func (s *server) receive(f frame) {
 
 var signalNames = map[protocol.Kind]string{protocol.Notice: "notices", protocol.Receipt: "receipts",
 	protocol.Take: "requests_for_the_lead", protocol.Yield: "hand_overs", protocol.Aside: "accounts_set_aside",
-	protocol.Hurry: "late_bids", protocol.Cede: "leads_ceded", protocol.Echo: "echoes",
+	protocol.Hurry: "late_bids", protocol.Cede: "leads_ceded",
 	protocol.Interest: "interests", protocol.Heeded: "interests_heeded", protocol.Disuse: "interests_given_up", protocol.Part: "partings"}
 
 func (s *server) take(acc *account, m *protocol.Message) {
 	s.log("%s hears %v", acc.name, said{m})
 	id, sent := s.link.id, s.sentAt[m]
 	delete(s.sentAt, m)
-	s.step(acc, func(a *protocol.Account) {
-		s.checkReturned(acc, a, m)
-		a.Receive(id, m)
-	})
+	s.step(acc, func(a *protocol.Account) { a.Receive(id, m) })
 	if m.Through > 0 {
 		s.whenDurable(func() { acc.judge.Heard(s.side.Peer(), sent, m.Through) })
 	}

@@ -54,7 +54,7 @@ func (st *storm) importAndConverge() {
 	st.converge()
 }
 
-// roughStorm adds a bad network, and proposals that are forgotten.
+// roughStorm adds a bad network, and slips whose senders crash.
 func (st *storm) roughStorm() {
 	st.sync = max(st.sync, 50*time.Millisecond)
 	st.events = append(st.events, slices.Repeat([]func(){st.stick, st.lose, st.forget, st.loseDisk}, 1+len(st.events)/32)...)

@@ -27,7 +27,6 @@ func (m said) String() string {
 	add(m.Health == merge.Stale, " stale")
 	add(m.Health == merge.Rebuilding, " rebuilding")
 	add(m.More, " more")
-	add(m.Proposal != 0, " PROPOSAL")
 	add(len(m.Returned) > 0, " RETURNED")
 	add(len(m.Bodiless) > 0, " bodiless=%d", len(m.Bodiless))
 	add(m.Ask != nil, " asks for a snapshot")

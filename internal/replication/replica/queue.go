@@ -136,21 +136,13 @@ func (l *link) takeAtLength(a *account, messages []*protocol.Message) {
 		return
 	}
 	l.awaitLanding(messages)
-	for len(messages) > 0 {
-		n := l.awaitTakable(messages)
-		if n == 0 {
-			return
-		}
-		done := l.takeTurn(a, hurry)
-		l.take(nil, a, messages[:n])
-		done()
-		messages = messages[n:]
-	}
+	defer l.takeTurn(a, hurry)()
+	l.take(nil, a, messages)
 }
 
 // quick reports whether the messages can be taken at once. In a batch no client waits behind them, however long they take.
 func (l *link) quick(b *batch, a *account, messages []*protocol.Message) bool {
-	if convoyed(messages) > 0 || l.takable(messages) < len(messages) || l.landing(messages) != nil || !a.mu.TryLock() {
+	if convoyed(messages) > 0 || l.landing(messages) != nil || !a.mu.TryLock() {
 		return false
 	}
 	defer a.mu.Unlock()

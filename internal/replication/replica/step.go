@@ -193,7 +193,6 @@ func (a *account) load(s *state) {
 func (a *account) setting(s *state) protocol.Setting {
 	set := protocol.Setting{Self: s.self, Trusted: s.mayServe, Service: s.service, Synced: store.Ticket(a.r.store.Seq()), Pending: a.ticket}
 	linked := a.r.conn.Load() != nil // the state has it only a moment after the first step may speak on it
-	set.Propose = linked && a.r.store.SyncsSlowly()
 	set.Now, set.Age, set.Base, set.Holds = time.Now(), a.r.store.Age(), a.r.base(s, a.name), a.holds
 	set.Changed, set.CopyAll = a.changed, a.kv.NeedsWholeCopy()
 	if s.link != nil {

@@ -51,8 +51,6 @@ type Tickets interface {
 	Wait(Ticket) error
 	// Stalled returns how long the sync that is running has taken so far.
 	Stalled() time.Duration
-	// Slow reports whether the disk has lately taken milliseconds for every sync.
-	Slow() bool
 }
 
 // Writer is a journal as its owner sees it.

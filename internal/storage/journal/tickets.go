@@ -12,7 +12,6 @@ type tickets struct {
 	made  time.Time
 
 	begun, durable atomic.Uint64 // durable is the watermark
-	pace           pace
 	busySince      atomic.Int64  // since it was made; 0 between syncs
 	wake, synced   chan struct{} // nil until the start
 
@@ -58,7 +57,6 @@ func (q *tickets) run(sync func() error) error {
 	if err := sync(); err != nil {
 		return err
 	}
-	q.pace.note(q.Stalled())
 	q.durable.Store(q.begun.Load())
 	signal(q.synced)
 	return nil

@@ -26,9 +26,6 @@ func (s *Store) Seq() uint64 { return uint64(s.journal.Durable()) }
 // Stalled returns how long the sync that is running has taken so far.
 func (s *Store) Stalled() time.Duration { return s.journal.Stalled() }
 
-// SyncsSlowly reports whether the disk has lately taken milliseconds for every sync.
-func (s *Store) SyncsSlowly() bool { return s.journal.Slow() }
-
 // Journal is for package body.
 func (s *Store) Journal() segment.Log { return s.journal }
 

@@ -98,7 +98,6 @@ func TestADeliveryOnSlowDisksTakesOneSync(t *testing.T) {
 // loseDisk gives a an empty machine, so that no outbox and no stand-in can help.
 func loseDisk(r *rig.Rig) {
 	r.Restart(a, vfs.NewCrashableMem())
-	r.Wire.Limit(0)
 	r.Rejoin()
 	r.Settle()
 }
@@ -113,33 +112,28 @@ func TestMailThatThePeerHasOnlyAsASlipSurvivesItsPowerCutAndOurDisk(t *testing.T
 }
 
 // sendBehindBacklog delivers to a, in an account whose backlog has yet to cross, and then cuts the link.
-func sendBehindBacklog(r *rig.Rig, account string, meanwhile func()) {
-	r.Pair()
+func sendBehindBacklog(r *rig.Rig, account string) {
 	r.Part()
-	for i := range 12 {
-		r.Must(r.Send(a, account, fmt.Sprint("backlog ", i), 10))
-	}
-	r.Must(r.Transact(account, 1))
-	r.Multiply(account, 9)
-	r.Wire.Limit(64 << 10)
+	r.Multiply(account, 11)
+	slowMetadata(r)
+	r.Wire.SetRoundTrip(slowSync)
 	r.Rejoin()
 	r.Must(r.Send(a, account, "new", 100))
-	meanwhile()
 	r.Wire.Cut()
-	if r.Sides[a].Status().Current {
-		r.T.Fatal("the backlog has crossed")
+	if left := r.Sides[a].Status().Backlog.Changes; left < 2048 {
+		r.T.Fatalf("only %d changes have yet to cross", left)
 	}
 }
 
 func TestMailBehindABacklogIsOnThePeerToo(t *testing.T) {
 	t.Parallel()
-	rig.AtEachHome(t, "", func(r *rig.Rig, account string) {
-		sendBehindBacklog(r, account, func() {})
+	rig.AtEachHome(t, "a cut", func(r *rig.Rig, account string) {
+		sendBehindBacklog(r, account)
 		r.Part()
 		if v := r.ReadWhatIsLeft(b, account); !shows(v, "new") {
 			r.T.Error("b doesn't show it")
 		}
-		r.RejoinAtFullSpeed()
+		r.Rejoin()
 		r.ConvergeApart()
 	})
 }
@@ -202,8 +196,7 @@ func TestASlipInABackupRevivesNothing(t *testing.T) {
 // The peer's readers wait for a slip only once its sender has synced.
 func TestASlipFromAStalledDiskHoldsUpNoReader(t *testing.T) {
 	t.Parallel()
-	rig.AtEachHome(t, "", func(r *rig.Rig, account string) {
-		rig.Stock(r)
+	rig.AtEachHome(t, "a look", func(r *rig.Rig, account string) {
 		cure := r.Stall(time.Second, rig.Metadata)
 		sent := make(chan error)
 		go func() { sent <- r.Send(b, account, "new", 1000) }()

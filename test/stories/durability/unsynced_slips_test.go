@@ -1,8 +1,6 @@
 package durability_test
 
 import (
-	"fmt"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -30,17 +28,13 @@ func slowMetadata(r *rig.Rig) {
 	})
 }
 
-// stockSlowly is Stock, and leaves both sides knowing that their disks are slow.
+// stockSlowly is Stock, on slow disks.
 func stockSlowly(r *rig.Rig) {
 	rig.Stock(r)
 	slowMetadata(r)
-	for i := range 12 {
-		r.Must(r.Send(a, "other", fmt.Sprint(i), 100))
-	}
-	r.Settle()
 }
 
-// followingSlowly tells a story of an account for which a proposes.
+// followingSlowly tells a story of an account that b leads.
 func followingSlowly(t *testing.T, tell func(r *rig.Rig, account string)) {
 	rig.Story(t, func(r *rig.Rig) {
 		stockSlowly(r)
@@ -48,21 +42,8 @@ func followingSlowly(t *testing.T, tell func(r *rig.Rig, account string)) {
 	})
 }
 
-func TestTheSyncsOfTwoSlowDisksOverlap(t *testing.T) {
-	t.Parallel()
-	followingSlowly(t, func(r *rig.Rig, account string) {
-		takes := func(what string, syncs time.Duration, call func(i int) error) {
-			if took := quickest(r, call); took != syncs*slowSync {
-				r.T.Errorf("%s takes %v, want %v", what, took, syncs*slowSync)
-			}
-		}
-		client := r.Login(account)
-		takes("a delivery", 1, func(i int) error { return r.Send(a, account, fmt.Sprint("new ", i), 1000) })
-		takes("a STORE", 2, func(i int) error { return client.Do(fmt.Sprintf("STORE 1 +FLAGS (k%d)", i)) })
-	})
-}
-
-// forget runs a client's call on a, which loses power before its sync. It starts again apart from b.
+// forget runs a client's call on a, which loses power before its sync. So does b, which then can't tell whether
+// a client was answered, and files the slip. They start again apart.
 func forget(r *rig.Rig, call func() error) {
 	time.Sleep(200 * time.Millisecond) // a sync behind the ring that had already begun would take the call's write with it
 	dead := make(chan struct{})
@@ -79,12 +60,14 @@ func forget(r *rig.Rig, call func() error) {
 		}
 	})
 	time.Sleep(100 * time.Millisecond)
+	peersDisk := r.Image(b, 0)
 	r.Wire.Cut()
 	r.Sides[a].Dead.Store(true)
 	disk := r.Image(a, 0)
 	close(dead)
 	client.Wait()
 	r.Restart(a, disk)
+	r.Restart(b, peersDisk)
 	r.Part()
 }
 
@@ -143,27 +126,24 @@ func TestADeliveryThatOnlyThePeerKeptStaysDeleted(t *testing.T) {
 	})
 }
 
-func TestAFlagThatOnlyThePeerKeptEndsOnBothSides(t *testing.T) {
+func TestAFlagThatACrashHasTakenIsOnNeitherSide(t *testing.T) {
 	t.Parallel()
 	followingSlowly(t, func(r *rig.Rig, account string) {
 		r.Must(r.Send(a, account, "new", 1000))
 		r.Settle()
 		forget(r, func() error { return r.Mark(a, account, "new", mailbox.Flagged) })
-		if flags := find(r, a, account, "new").Flags; len(flags) > 0 {
-			r.T.Fatalf("the crash has left %v", flags)
+		for side := range r.Sides {
+			if flags := find(r, side, account, "new").Flags; len(flags) > 0 {
+				r.T.Errorf("side %d has %v", side, flags)
+			}
 		}
 		r.Rejoin()
 		r.ConvergeWithin(0)
-		r.Part() // the next entry is made from a's own facts
-		r.Must(r.Login(account).Do(`STORE 1:* +FLAGS (\Seen)`))
-		if flags := find(r, a, account, "new").Flags; !slices.Contains(flags, mailbox.Flagged) {
-			r.T.Errorf("a has only %v", flags)
-		}
 	})
 }
 
 // The peer's answer to the retry rests on a record that it did not make.
-func TestARetryOfAProposedDeliverySurvivesDamagedMetadata(t *testing.T) {
+func TestARetryOfAFiledSlipSurvivesDamagedMetadata(t *testing.T) {
 	t.Parallel()
 	followingSlowly(t, func(r *rig.Rig, account string) {
 		forget(r, func() error { return r.Send(a, account, "new", 1000) })
@@ -177,7 +157,7 @@ func TestARetryOfAProposedDeliverySurvivesDamagedMetadata(t *testing.T) {
 	})
 }
 
-func TestThePeerTakesNoProposalWithoutItsBody(t *testing.T) {
+func TestThePeerFilesNoSlipWithoutItsBody(t *testing.T) {
 	t.Parallel()
 	const neverPushed = body.Small + 1000
 	followingSlowly(t, func(r *rig.Rig, account string) {
@@ -202,9 +182,9 @@ func newAccountAt(home int) string {
 	return name
 }
 
-// goBackByAProposal takes a's machine back to before a change, and cuts the link as soon as that is acknowledged.
+// goBackByASync takes a's machine back to before a change, and cuts the link as soon as that is acknowledged.
 // The peer's disk is the quicker, so its reply is ready before a's sync has ended. It reports whether b noticed.
-func goBackByAProposal(r *rig.Rig, account string, change func() error, meanwhile func()) (noticed bool) {
+func goBackByASync(r *rig.Rig, account string, change func() error, meanwhile func()) (noticed bool) {
 	r.Inject(func(side int, op errorfs.Op) error {
 		if side == a && rig.Syncs(op, rig.Metadata) {
 			time.Sleep(2 * slowSync)
@@ -234,7 +214,7 @@ func goBackByAProposal(r *rig.Rig, account string, change func() error, meanwhil
 }
 
 // Bug P71.
-func TestAMachineThatGoesBackByItsLastProposalIsNoticed(t *testing.T) {
+func TestAMachineThatGoesBackByItsLastSyncIsNoticed(t *testing.T) {
 	t.Parallel()
 	for _, change := range []string{"delivery", "STORE"} {
 		followingSlowly(t, func(r *rig.Rig, account string) {
@@ -242,7 +222,7 @@ func TestAMachineThatGoesBackByItsLastProposalIsNoticed(t *testing.T) {
 			if change == "STORE" {
 				call = func() error { return r.Mark(a, account, "old", mailbox.Flagged) }
 			}
-			noticed := goBackByAProposal(r, account, call, func() {})
+			noticed := goBackByASync(r, account, call, func() {})
 			if !noticed {
 				r.T.Errorf("b links with a snapshot from before a %s, and asks nobody", change)
 			}
@@ -255,6 +235,6 @@ func TestAMachineThatGoesBackAsItsPeerCrashesLosesNothing(t *testing.T) {
 	t.Parallel()
 	followingSlowly(t, func(r *rig.Rig, account string) {
 		deliver := func() error { return r.Send(a, account, "after the snapshot", 100) }
-		goBackByAProposal(r, account, deliver, func() { r.Restart(b, r.Image(b, 0)) })
+		goBackByASync(r, account, deliver, func() { r.Restart(b, r.Image(b, 0)) })
 	})
 }

@@ -1,0 +1,21 @@
+package sim
+
+import "twinbox.dev/twinbox/internal/lab/sim/judge"
+
+// The rules of slips. See journal/slips.md.
+func init() {
+	seen := func(rule string, caughtBy judge.Promise, file, old, new string) {
+		row := mutations[0]
+		row.rule, row.caughtBy, row.edits = rule, caughtBy, []edit{{file, old, new}}
+		mutations = append(mutations, row)
+	}
+	const sender, box, lines = "core/protocol/slips.go", "core/protocol/slipbox.go", "core/merge/slips.go"
+	seen("a receipt before a slip's answer", Unreceipted, sender, "case s.kept && s.echoed:", "case s.echoed:")
+	seen("an echo before a slip's answer", Unechoed, sender, "case s.kept && s.echoed:", "case s.kept:")
+	seen("a slip being a notice", judge.Lost, box, "t.noticed = max(t.noticed, h.Lines.Through())", "")
+	seen("filing the slips of a link that has ended", Unfiled, box, "h.Lines.File(&a.Rules)", "")
+	seen("filing the slips that a start finds", Unfiled, box, "release: release, synced: true}", "release: release}")
+	seen("keeping a slip until its lines have come", Unreceipted, box, "h.link != a.place.link || h.Lines.MergedBy(&a.Rules) {\n\t\t\tspent", "true {\n\t\t\tspent")
+	seen("logging a filed slip as ours", judge.Different, lines, "adopt(a, ch.Message.ID, true, ch.Position)", "")
+	seen("no slip ahead of a script, a name or a right", SlippedPast, sender, "a.Ledger.LastSteering() > a.Ledger.Stored && !peerShowsNothing", "false && !peerShowsNothing")
+}
