@@ -66,7 +66,7 @@ func (r *rig) fetch(isUrgent bool, ids ...mailbox.ContentID) {
 // deliver returns how long a message took to be durable on both sides.
 func (r *rig) deliver(i int) time.Duration {
 	start := time.Now()
-	r.fetch(true, r.put(i, r.from.Push))
+	r.fetch(true, r.put(i, pushing(r.from)))
 	return time.Since(start)
 }
 

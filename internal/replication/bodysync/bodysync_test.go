@@ -165,7 +165,7 @@ func TestAWantThatCrossesAPushDoesNotDoubleIt(t *testing.T) {
 	for i := range senders {
 		deliveries.Go(func() {
 			for range each {
-				pin, err := a.Put(t.Context(), bytes.NewReader(bodytest.Noise(size)), a.Push)
+				pin, err := a.Put(t.Context(), bytes.NewReader(bodytest.Noise(size)), pushing(a))
 				must.Succeed(t, err)
 				b.fetch(t, i%2 == 0, pin.Content())
 			}
@@ -190,7 +190,7 @@ func TestPushesThatAreDroppedArePulled(t *testing.T) {
 	if n := len(a.sender.pushes); n == len(ids) {
 		t.Errorf("all %d pushes were queued for a silent peer", n)
 	}
-	dropped, err := a.Put(t.Context(), bytes.NewReader(bodytest.Noise(100)), a.Push)
+	dropped, err := a.Put(t.Context(), bytes.NewReader(bodytest.Noise(100)), pushing(a))
 	must.Succeed(t, err)
 	network.Heal()
 	b.fetch(t, true, dropped.Content())
@@ -205,7 +205,7 @@ func TestARequestDoesNotQueueBehindTheAskersOwnMail(t *testing.T) {
 	a, b := connect(t, inMemory(t), inMemory(t), func(w *wire.Wire) { between = w; w.SetRate(32 << 10) })
 	wanted := a.deliver(1, 100)
 	for range 64 {
-		pin, err := b.Put(t.Context(), bytes.NewReader(bodytest.Noise(4<<10)), b.Push)
+		pin, err := b.Put(t.Context(), bytes.NewReader(bodytest.Noise(4<<10)), pushing(b))
 		must.Succeed(t, err)
 		pin.Release()
 	}
@@ -515,7 +515,7 @@ func TestWhatAClientWaitsForPassesPushesThatAreLate(t *testing.T) {
 	wanted := a.deliver(1, 100)
 	must.Await(t, "the path passes for a wide one", func() bool {
 		before := a.link.Urgent.Sent()
-		pin := must.Get(a.Put(t.Context(), bytes.NewReader(bodytest.Noise(120<<10)), a.Push))(t)
+		pin := must.Get(a.Put(t.Context(), bytes.NewReader(bodytest.Noise(120<<10)), pushing(a)))(t)
 		defer pin.Release()
 		pushed := a.link.Urgent.Sent() > before+120<<10
 		b.fetch(t, true, append(a.deliver(1, 100), pin.Content())...)
@@ -524,11 +524,18 @@ func TestWhatAClientWaitsForPassesPushesThatAreLate(t *testing.T) {
 	between.SetRate(8 << 10)
 	sent := a.link.Urgent.Sent()
 	must.Await(t, "the pushes are late", func() bool {
-		must.Get(a.Put(t.Context(), bytes.NewReader(bodytest.Noise(16<<10)), a.Push))(t).Release()
+		must.Get(a.Put(t.Context(), bytes.NewReader(bodytest.Noise(16<<10)), pushing(a)))(t).Release()
 		return a.link.Urgent.Clogged()
 	})
 	if b.fetch(t, true, wanted...); b.link.Urgent.Received()-sent > (a.link.Urgent.Sent()-sent)*3/4 {
 		t.Error("the body came after the pushes")
 	}
 	between.SetRate(0)
+}
+
+// pushing returns Push as body.Store.Put takes it.
+func pushing(to interface {
+	Push(mailbox.ContentID, []byte) bool
+}) func(mailbox.ContentID, []byte) {
+	return func(id mailbox.ContentID, record []byte) { to.Push(id, record) }
 }
