@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -231,9 +230,12 @@ func TestATransactionWaitsForThePeerOnceForAllRecipients(t *testing.T) {
 	rig.AtEachHome(t, "a healthy peer", func(r *rig.Rig, account string) {
 		r.Wire.SetRoundTrip(rig.FarAway)
 		r.KeepsTheLink(func() { r.Promptly("the transaction", func() error { return r.Transact(account, 100) }) })
-		synctest.Wait() // no time passes, but the status takes in what has been heard
-		if n := r.Sides[a].Status().Backlog.Messages; n > 0 {
-			r.T.Errorf("%d messages were acknowledged on one disk", n)
+		r.Wire.Cut()
+		r.Restart(b, r.Image(b, 0))
+		r.Part()
+		const stocked = 2
+		if _, shown, err := rig.Inbox(r.T.Context(), r.Sides[b].Node, account); err != nil || len(shown) != stocked+100 {
+			r.T.Errorf("after a power cut the peer has %d messages: %v", len(shown), err)
 		}
 	})
 }

@@ -29,7 +29,10 @@ func TestOnlyAThirdMachineShortensTheWaitForThePeer(t *testing.T) {
 			tell(t, func(s *story) {
 				holdUp, least := s.Wire.HoldUp, wait
 				if receipt > 0 {
-					holdUp = s.Wire.HoldUpAllButSignals
+					holdUp = func(side int, while time.Duration) {
+						s.Wire.HoldUpAllButSignals(side, while)
+						s.Wire.HoldUpAllButSignals(1-side, while) // or it would have the slip, and its receipt is a signal
+					}
 				}
 				if s.machines > 0 {
 					least = short
