@@ -115,7 +115,6 @@ func TestMailThatThePeerHasOnlyAsASlipSurvivesItsPowerCutAndOurDisk(t *testing.T
 func sendBehindBacklog(r *rig.Rig, account string) {
 	r.Part()
 	r.Multiply(account, 11)
-	slowMetadata(r)
 	r.Wire.SetRoundTrip(slowSync)
 	r.Rejoin()
 	r.Must(r.Send(a, account, "new", 100))
