@@ -1,5 +1,7 @@
 # Fewer syncs in a row
 
+*[Slips](slips.md) have replaced proposals. [This patch](proposals.patch) puts them back.*
+
 With syncs of 10 ms, on 64 connections, an ack took 55 ms and a STORE 63 or 104. Under load each sync in the row costs one and a half to two, as it first waits for the one that is running.
 
 ## What lay in a row

@@ -33,3 +33,5 @@ The peer writes it under one key, in the frame that has the body, and sends a **
 | solo, use, the aftermath | They go by notices. |
 | 1.2.0; a body that was not pushed; a lagging or silent peer; a copy-only link | No slip. |
 | bounds | The peer refuses slips beyond 256 for an account, or 16,384 in all, and says so at once. |
+
+## UIDs after a fault

@@ -6,4 +6,4 @@
 - **Cause:** a proposal leaves before its sync, so it can't tell the peer of that sync. A later frame did, but the answer could come first, and a cut then lost the frame.
 - **Fix:** the peer echoes that frame from memory, and the answer waits for the echo as it does for the peer's disk.
 - **Left:** the peer can forget what it has echoed, if it loses power before its next sync. It then returns the change, and nothing is lost.
-- **Tests:** `TestAMachineThatGoesBackByItsLastProposalIsNoticed`, and `TestAMachineThatGoesBackAsItsPeerCrashesLosesNothing`.
+- **Tests:** `TestAMachineThatGoesBackByItsLastSyncIsNoticed`, and `TestAMachineThatGoesBackAsItsPeerCrashesLosesNothing`.

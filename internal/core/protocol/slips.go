@@ -37,17 +37,17 @@ type sentSlip struct {
 	message               Message
 	link                  uint64
 	kept, refused, echoed bool
-	state                 atomic.Uint32
+	state                 atomic.Int64
 }
 
 // How a call stands with its slip.
 const (
-	unslipped uint32 = iota // it has none, or the peer has refused it
+	unslipped int64 = iota // it has none, or the peer has refused it
 	slipPending
 	slipReceipted
 )
 
-func (s *sentSlip) standing() uint32 {
+func (s *sentSlip) standing() int64 {
 	if s == nil {
 		return unslipped
 	}

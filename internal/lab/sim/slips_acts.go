@@ -16,7 +16,7 @@ func runForgetting(seed uint64, trace io.Writer, stats Stats) error {
 		st := newStorm(w)
 		st.log("SLIPS ARE TO BE LEFT OVER")
 		st.sync = max(st.sync, 50*time.Millisecond)
-		st.events = append(st.events, slices.Repeat([]func(){st.forget, st.strike}, 1+len(st.events)/16)...)
+		st.events = append(st.events, slices.Repeat([]func(){st.forget, func() { strike(st) }}, 1+len(st.events)/16)...)
 		st.run()
 		w.converge()
 		stats["filed_slips"] += w.stats["filed_slips"]
@@ -67,7 +67,7 @@ func (st *storm) attemptBoth(first *server, acc *account) {
 }
 
 // strike has something befall the pair as soon as a delivery has been answered.
-func (st *storm) strike() {
+func strike(st *storm) {
 	s, acc := st.server(), st.account()
 	if !st.until(4*leaseLength, func() bool { return s.running() && s.linked() }) {
 		return
