@@ -15,11 +15,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/fleet/authority"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/healer"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	hostagent "twinbox.dev/twinbox/internal/ops/agent"
+	"twinbox.dev/twinbox/internal/support/amount"
 )
 
 // fleetSetupCommands are those that make a fleet of hosts, and keep it going.
@@ -97,11 +99,11 @@ func (c fleetServeCommand) Run() error {
 	ctx, stop := untilSignal()
 	defer stop()
 	c.atEOF(stop)
-	healing, err := c.Dir.Open(directory.HealerUser)
+	orders, err := c.Dir.Open(directory.HealerUser)
 	if err != nil {
 		return err
 	}
-	defer healing.Close()
+	defer orders.Close()
 	clerk, err := c.Dir.Open(directory.ClerkUser)
 	if err != nil {
 		return err
@@ -121,7 +123,7 @@ func (c fleetServeCommand) Run() error {
 	var parts sync.WaitGroup
 	defer parts.Wait()
 	defer stop()
-	parts.Go(func() { healer.Run(ctx, healing, healer.Options{Log: log, Metrics: registry}) })
+	parts.Go(func() { healer.Run(ctx, orders, healer.Options{Log: log, Metrics: registry}) })
 	parts.Go(func() { clerk.Clerk(ctx, log) })
 	if c.NoAdmission {
 		<-ctx.Done()
@@ -141,7 +143,7 @@ func (c fleetSettingsCommand) Run() error {
 		if c.Pair != "" && !config.IsPairName(c.Pair) {
 			return fmt.Errorf("%q: a pair's name %s", c.Pair, config.PairNameRule)
 		}
-		all, err := d.Settings(ctx)
+		all, err := directory.ReadSettings(ctx, d)
 		if err != nil {
 			return err
 		}
@@ -169,7 +171,35 @@ func (c fleetSettingsCommand) Run() error {
 		if err := (directory.Root{Client: d}).SetSettings(ctx, c.Pair, string(text)); err != nil {
 			return err
 		}
-		fmt.Println("Hosts apply them now. For keys that need a restart, run `twinbox fleet restart`.")
+		return awaitSettings(ctx, d, all)
+	})
+}
+
+// awaitSettings returns once each side that runs has read them, so that `fleet restart` can follow at once.
+func awaitSettings(ctx context.Context, d *directory.Client, all map[string]string) error {
+	stale := 0
+	err := patienceFlag{config.Duration{Duration: time.Minute}}.await(ctx, d, func(v directory.View) error {
+		stale = 0
+		for _, h := range v.Hosts {
+			for pair, c := range h.Report.Copies {
+				switch {
+				case h.Pulse != healing.Alive || c.State != healing.Running:
+				case c.Settings != config.SettingsID(all[""], all[pair]):
+					return fmt.Errorf("the side of %s on %s has not taken them: see its agent's log", pair, h.Name)
+				case c.Stale:
+					stale++
+				}
+			}
+		}
 		return nil
 	})
+	switch {
+	case err != nil:
+		return fmt.Errorf("the settings are stored, but %w", err)
+	case stale > 0:
+		fmt.Printf("Some of them need a restart of %s: run `twinbox fleet restart`.\n", amount.Count(stale, "side"))
+	default:
+		fmt.Println("The settings are in force.")
+	}
+	return nil
 }

@@ -39,7 +39,8 @@ type hostJoinCommand struct {
 	Site      string      `required:"" placeholder:"NAME" help:"Its building or zone. A pair's sides are put in two."`
 	Volume    []string    `required:"" sep:"none" placeholder:"DIR" help:"An empty folder on a disk for mail. Name each."`
 	Name      string      `placeholder:"NAME" help:"Its name in the fleet, if not the machine's."`
-	Metadata  string      `placeholder:"DIR" help:"A folder on a fast disk, for all but the messages' bodies."`
+	Metadata  string      `xor:"fast" placeholder:"DIR" help:"A folder on a fast disk, for all but the messages' bodies."`
+	Hot       string      `xor:"fast" placeholder:"DIR" help:"The same, and for mail that is younger than cold_after too. The volumes get the rest."`
 	Address   string      `placeholder:"HOST" help:"The name or address at which others reach it, if not its name."`
 	Listen    string      `placeholder:"IP" help:"The only address to listen at."`
 	Ports     string      `placeholder:"FIRST-LAST" help:"Two, and eight for each side that it may have (7100-7293, for 24)."`
@@ -64,7 +65,7 @@ func (c hostJoinCommand) Run() error {
 	}
 	machine, _ := os.Hostname() // Join refuses an empty name
 	h := hostagent.Host{Name: cmp.Or(c.Name, strings.ToLower(machine)), Site: c.Site, Volumes: c.Volume, Runner: c.Runner,
-		Metadata: c.Metadata, Address: c.Address, Listen: c.Listen, Memory: int64(c.Memory)}
+		Metadata: cmp.Or(c.Metadata, c.Hot), Hot: c.Hot != "", Address: c.Address, Listen: c.Listen, Memory: int64(c.Memory)}
 	if c.Ports != "" {
 		from, to, _ := strings.Cut(c.Ports, "-")
 		first, err := strconv.Atoi(from)

@@ -43,10 +43,10 @@ func (c serveCommand) run(first func(context.Context) bool) error {
 	if err != nil {
 		return err
 	}
-	s.Demo, s.DiskWarning, s.Unhurried = c.Demo, c.DiskWarning, unhurried
+	s.ConfigFile, s.Demo, s.DiskWarning, s.Unhurried = c.Config, c.Demo, c.DiskWarning, unhurried
 	go func() {
 		for range reloads {
-			s.Reload(c.Config)
+			_ = s.Reload() // which logs it
 		}
 	}()
 	if err := s.Run(ctx); !errors.Is(err, store.ErrDamaged) {

@@ -1,6 +1,8 @@
 package config
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -44,7 +46,7 @@ func ParseSettings(texts ...string) (Settings, error) {
 		if err := errors.Join(toml.Unmarshal([]byte(text), &keys), toml.Unmarshal([]byte(text), &s)); err != nil {
 			return Settings{}, fmt.Errorf("the settings: %w", err)
 		}
-		overlay(s.keys, keys)
+		overlay(s.keys, keys, false)
 	}
 	for _, own := range []string{"grace", "stand_in_quota", "services"} {
 		delete(s.keys, own)
@@ -65,11 +67,17 @@ func ParseSettings(texts ...string) (Settings, error) {
 	return s, nil
 }
 
-// overlay copies keys, and the tables that they are in. The decoder ignores case, so this must too.
-func overlay(onto, keys table) {
+// SettingsID tells some settings from others.
+func SettingsID(fleet, own string) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q%q", fleet, own))
+	return hex.EncodeToString(sum[:8])
+}
+
+// overlay copies keys, and the tables that they are in. The decoder ignores the case of all but names such as a folder's, so this must too.
+func overlay(onto, keys table, hasNames bool) {
 	for _, name := range slices.Sorted(maps.Keys(keys)) {
 		value := keys[name]
-		if isOwnKey(name) {
+		if !hasNames {
 			name = strings.ToLower(name)
 		}
 		inner, isTable := value.(table)
@@ -80,13 +88,8 @@ func overlay(onto, keys table) {
 		if _, has := onto[name].(table); !has {
 			onto[name] = table{}
 		}
-		overlay(onto[name].(table), inner)
+		overlay(onto[name].(table), inner, slices.Contains([]string{"autoexpunge", "operators", "monitors", "backups", "names", "domains", "extra"}, name))
 	}
-}
-
-// isOwnKey tells the words of hostsKeys from names such as a folder's, whose case counts.
-func isOwnKey(name string) bool {
-	return slices.ContainsFunc(hostsKeys, func(key string) bool { return slices.Contains(strings.Split(key, "."), strings.ToLower(name)) })
 }
 
 func lookUp(keys table, dotted string) (value any, set bool) {
@@ -117,7 +120,7 @@ var placeInFile = regexp.MustCompile(`(?m)^/(, line \d+)?: `)
 // Render returns a side's configuration, if that is valid. Its own keys are dotted. A list of them is added to any that the settings have.
 func (s Settings) Render(own map[string]any) ([]byte, error) {
 	keys := table{}
-	overlay(keys, s.keys)
+	overlay(keys, s.keys, false)
 	for dotted, value := range own {
 		if list, isList := value.([]string); isList {
 			before, _ := lookUp(keys, dotted)
@@ -131,7 +134,7 @@ func (s Settings) Render(own map[string]any) ([]byte, error) {
 		for _, name := range slices.Backward(names) {
 			value = table{name: value}
 		}
-		overlay(keys, value.(table))
+		overlay(keys, value.(table), false)
 	}
 	text, err := toml.Marshal(keys)
 	if err != nil {

@@ -19,14 +19,16 @@ func reloadable(key string) bool {
 
 // Reload reads the configuration again. It applies what it can, and logs that and the keys that wait for a restart.
 // Sessions that are open stay so. A file with an error changes nothing.
-func (s *Server) Reload(path string) {
-	next, err := config.Load(path)
+func (s *Server) Reload() error {
+	s.reloading.Lock()
+	defer s.reloading.Unlock()
+	next, err := config.Load(s.ConfigFile)
 	if err == nil && !maps.Equal(next.TLS.Names, s.latest.Load().TLS.Names) {
 		err = s.certificates.SetNames(next.TLS.Names)
 	}
 	if err != nil {
 		s.log.Error("the configuration was not reloaded, and the next start would fail", "error", err)
-		return
+		return err
 	}
 	last := s.latest.Swap(next)
 	s.domainsInDoubt.ring()
@@ -37,6 +39,7 @@ func (s *Server) Reload(path string) {
 	if len(waiting) > 0 {
 		s.log.Warn("some changes need a restart; restart one side at a time", "keys", strings.Join(waiting, ","))
 	}
+	return nil
 }
 
 // waiting returns the keys of a configuration that need a restart. A stand-in can be replaced without one, but not added.

@@ -53,6 +53,8 @@ const (
 
 // Server is a configuration with the files that it names read and found good.
 type Server struct {
+	// ConfigFile, if set before Run, is what Reload reads.
+	ConfigFile string
 	// DiskWarning, if set before Run, is the percentage of the disk from which status warns.
 	DiskWarning uint
 	// Demo is the address of the controls of `twinbox up`, if that started the server.
@@ -82,6 +84,7 @@ type Server struct {
 	domains        quota.Domains
 	domainsInDoubt bell
 	warnings       *quota.Warnings
+	reloading      sync.Mutex
 	standIns       atomic.Pointer[[]*standin.Client]
 	reweighed      quota.Changes
 

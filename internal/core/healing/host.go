@@ -78,6 +78,10 @@ type Copy struct {
 	NextKey string `json:"next_key,omitempty"`
 	State   State  `json:"state"`
 
+	// Settings is the ID of those that it has read, once its agent is sure of that.
+	Settings string `json:"settings,omitempty"`
+	// Lodges says that it was started with a stand-in on a third machine.
+	Lodges bool `json:"lodges,omitempty"`
 	// Stale says that some of its settings wait for a restart.
 	Stale   bool   `json:"stale,omitempty"`
 	Version string `json:"version,omitempty"`

@@ -75,7 +75,7 @@ func (f Folder) settle(ctx context.Context, c *directory.Client, allow config.Ne
 	if err != nil {
 		return err
 	}
-	if all, err := c.Settings(ctx); err != nil || all[""] != "" {
+	if all, err := directory.ReadSettings(ctx, c); err != nil || all[""] != "" {
 		return err
 	}
 	networks := []string{}

@@ -27,8 +27,8 @@ func settingsOf(pair string) string {
 	return pairKind + pair
 }
 
-// Settings returns each pair's own, and under "" the fleet's.
-func (c *Client) Settings(ctx context.Context) (map[string]string, error) {
+// ReadSettings returns each pair's own, and under "" the fleet's.
+func ReadSettings(ctx context.Context, c *Client) (map[string]string, error) {
 	all := map[string]string{}
 	_, err := c.scan(ctx, settingsKey, func(name string, text []byte, _ int64) error {
 		_, pair, _ := strings.Cut(name, pairKind)

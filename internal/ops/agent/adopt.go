@@ -55,7 +55,7 @@ func Adopt(ctx context.Context, dir, configPath string, force bool) (pair string
 	}
 	defer server.Close()
 	home := state.Home(c.Pair)
-	draft := home.aside() + adoptedSuffix
+	draft := home + "+adopting" // which no pair can be called, and no agent sweeps away
 	if !begun {
 		if err := m.draftAdopted(ctx, c, draft, force); err != nil {
 			return "", err
@@ -91,11 +91,11 @@ func (m *machine) draftAdopted(ctx context.Context, c *config.Config, draft Home
 	} else if r.Term == 0 {
 		return errors.New("the pair has no record, by which its other side would find this one: upgrade both sides first, and let them link")
 	}
-	settings, err := m.post.Client.Settings(ctx)
+	settings, err := directory.ReadSettings(ctx, m.post.Client)
 	if err != nil {
 		return err
 	}
-	p := place{Side: c.Side(), Adopted: &adopted{Data: c.Data, Volumes: c.Volumes, Peer: c.Peer.Address}}
+	p := place{Side: c.Side(), Adopted: &adopted{Data: c.Data, Volumes: c.Volumes, Cold: c.ColdVolumes, Peer: c.Peer.Address}}
 	if p.Slot, _, err = m.survey(directory.View{}); err != nil {
 		return err
 	}

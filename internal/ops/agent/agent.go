@@ -113,6 +113,9 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	if err := state.sweep(); err != nil {
+		return err
+	}
 	defer m.runner.Close()
 
 	var parts sync.WaitGroup

@@ -22,11 +22,14 @@ func (p place) port(service string) int {
 	return 2 + p.Slot*portsEach + slices.Index(services, service)
 }
 
+// source is what a configuration was made from.
+type source struct{ settings, standIn string }
+
 // configure keeps a copy's file in step with the settings and its order. What a side can't reload waits for a restart.
 func (t *tender) configure(ctx context.Context, view directory.View) error {
 	fleet, own := t.notices.Settings(""), t.notices.Settings(t.pair)
 	standIn := standInAt(view.Hosts[view.Pairs[t.pair].Order.StandIn])
-	from := fmt.Sprintf("%q", []string{fleet, own, standIn})
+	from := source{config.SettingsID(fleet, own), standIn}
 	if from == t.configured {
 		return nil
 	}
@@ -45,6 +48,18 @@ func (t *tender) configure(ctx context.Context, view directory.View) error {
 		t.configured = from
 	}
 	return err
+}
+
+// reload is for a side that runs.
+func (t *tender) reload(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	if err := t.probe.side.Reload(ctx); err != nil {
+		return fmt.Errorf("it can't take the settings: %w", err)
+	}
+	t.unread = false
+	t.wake.ring()
+	return nil
 }
 
 // standInAt returns the address of a host's, or "".
@@ -66,11 +81,16 @@ func render(h Host, home Home, p place, standIns []string, texts ...string) ([]b
 	own := map[string]any{"side": p.Side.String(), "pair": pair, "host": h.Name, "host_address": h.Address, "data": folders[0],
 		"witness": filepath.Join(home.path(ownDir), witnessFile), "peer.key_file": home.path(pairKeyFile), "directory.endpoints": h.Endpoints,
 		"admin.hosts": []string{h.Address}}
-	if len(folders) > 1 {
-		own["volumes"] = folders[1:]
+	lists := map[string][]string{"volumes": folders[1:], "stand_in": standIns}
+	if p.Adopted != nil {
+		lists["volumes"], lists["cold_volumes"] = p.Adopted.Volumes, p.Adopted.Cold
+	} else if p.Hot {
+		lists["volumes"], lists["cold_volumes"] = nil, folders[1:]
 	}
-	if len(standIns) > 0 {
-		own["stand_in"] = standIns
+	for key, list := range lists {
+		if len(list) > 0 {
+			own[key] = list
+		}
 	}
 	if p.Adopted != nil && p.Adopted.Peer != "" { // until that has registered
 		own["peer.address"] = p.Adopted.Peer

@@ -36,6 +36,7 @@ type Host struct {
 	Runner  string   `json:"runner"`
 
 	Metadata string `json:"metadata,omitempty"` // a fast disk, for all but the bodies
+	Hot      bool   `json:"hot,omitempty"`      // that disk has the recent bodies too, and the volumes are cold
 	Address  string `json:"address"`            // by which others reach it
 	Listen   string `json:"listen,omitempty"`   // an IP address, or "" for all
 	// Port is the agent's. The next is the stand-in's, and each of the Sides then has portsEach.

@@ -39,7 +39,7 @@ func (t *tender) create(ctx context.Context, view directory.View, task healing.T
 		return err
 	}
 	t.Log.Info("making a copy", "pair", t.pair, "side", task.Side, "volume", p.Volume, "seed", task.Do == healing.Follow)
-	t.certified, t.configured, t.probe.bytes = "", "", 0
+	t.certified, t.configured, t.probe.bytes = "", source{}, 0
 	t.refusal.Store(nil)
 	t.probe.restart()
 	t.wake.ring()
@@ -76,7 +76,7 @@ func (m *machine) survey(view directory.View) (slot int, coming map[string]int64
 // choosePlace takes the volume with most room, once the seeds that are on their way have arrived.
 func (t *tender) choosePlace(view directory.View) (place, error) {
 	slot, coming, err := t.survey(view)
-	p := place{Slot: slot, Metadata: t.host.Metadata}
+	p := place{Slot: slot, Metadata: t.host.Metadata, Hot: t.host.Hot}
 	if err != nil {
 		return p, err
 	}

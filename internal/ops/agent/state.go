@@ -56,6 +56,7 @@ type place struct {
 	Slot     int          `json:"slot"`
 	Volume   string       `json:"volume"`
 	Metadata string       `json:"metadata,omitempty"`
+	Hot      bool         `json:"hot,omitempty"`
 	Adopted  *adopted     `json:"adopted,omitempty"` // in place of those two
 	// Wiping says that it has been found needless, and may be half gone.
 	Wiping bool `json:"wiping,omitempty"`
@@ -65,6 +66,7 @@ type place struct {
 type adopted struct {
 	Data    string   `json:"data"`
 	Volumes []string `json:"volumes,omitempty"`
+	Cold    []string `json:"cold,omitempty"`
 	Peer    string   `json:"peer,omitempty"`
 }
 
@@ -76,7 +78,7 @@ func (p place) disks() []string {
 // folders returns the data folder, and then any that have the bodies.
 func (p place) folders(pair string) (folders []string) {
 	if p.Adopted != nil {
-		return append([]string{p.Adopted.Data}, p.Adopted.Volumes...)
+		return slices.Concat([]string{p.Adopted.Data}, p.Adopted.Volumes, p.Adopted.Cold)
 	}
 	for _, path := range p.disks() {
 		folders = append(folders, filepath.Join(path, pair))
@@ -131,6 +133,17 @@ func (s State) homes() (homes []Home, _ error) {
 		homes = append(homes, s.Home(name))
 	}
 	return homes, err
+}
+
+// sweep deletes the homes that a crash has left half made or half deleted. They have keys.
+func (s State) sweep() error {
+	names, err := disk.ListIfThere(vfs.Default, s.path(sidesDir))
+	for _, name := range names {
+		if pair, isAside := strings.CutPrefix(name, "_"); isAside && isHostable(pair) {
+			err = errors.Join(err, os.RemoveAll(string(s.Home(pair).aside())))
+		}
+	}
+	return err
 }
 
 // pairsIn lists the folders that have a pair's name.

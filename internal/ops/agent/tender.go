@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/core/healing"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/ops/admin"
 	"twinbox.dev/twinbox/internal/ops/runner"
@@ -48,8 +49,8 @@ type tender struct {
 	certified        string
 	askedFor         directory.Holder
 	askedAt          time.Time
-	configured       string // what the configuration was last made from
-	unread           bool   // the side may not have read it since
+	configured       source
+	unread           bool // the side may not have read it since
 	probe            probe
 	retiring         atomic.Bool
 	refusal          atomic.Pointer[error] // of the last request to retire
@@ -126,6 +127,9 @@ func (t *tender) look(ctx context.Context) error {
 		return err
 	}
 	t.copy.Key = keyID(keys[len(keys)-1])
+	if t.copy.State == healing.Running && !t.unread {
+		t.copy.Settings = t.configured.settings
+	}
 	if len(keys) > 1 && t.notices.Badge(holderOf(t.pair, keys[0])) != nil {
 		t.copy.NextKey = keyID(keys[0])
 	}
@@ -162,14 +166,13 @@ func (t *tender) act(ctx context.Context) error {
 		t.probe.restart()
 		t.wake.ring()
 	} else if current && !t.copy.State.IsSeed() {
-		trouble = errors.Join(trouble, t.rotate(ctx, view), t.refresh(ctx, p, view.Hosts[t.host.Name].Wish))
+		trouble = errors.Join(trouble, t.rotate(ctx, view), t.refresh(ctx, view))
 	}
 	if task.Do == healing.Retire {
 		trouble = errors.Join(trouble, t.retire(ctx))
 	}
-	if t.unread && t.copy.State == healing.Running { // the signal would end one that is only just starting
-		err := t.runner.Reload(ctx, t.process())
-		trouble, t.unread = errors.Join(trouble, err), err != nil
+	if t.unread && t.copy.State == healing.Running {
+		trouble = errors.Join(trouble, t.reload(ctx))
 	}
 	return errors.Join(trouble, t.start(ctx))
 }
@@ -199,6 +202,9 @@ func (t *tender) start(ctx context.Context) error {
 	}
 	p := t.process()
 	for _, folder := range p.Folders {
+		if !exists(folder) && exists(filepath.Join(t.home.path(ownDir), witnessFile)) {
+			return fmt.Errorf("%s is gone, though the side has run", folder)
+		}
 		if err := disk.MakeDir(vfs.Default, folder); err != nil {
 			return err
 		}
@@ -232,9 +238,14 @@ func (t *tender) mayRestart(p healing.Pair) bool {
 }
 
 // refresh restarts a side that runs an old version or configuration, if the operator has said that now is the time.
-func (t *tender) refresh(ctx context.Context, p healing.Pair, wish healing.Wish) error {
-	isOld := t.copy.State == healing.Running && (t.copy.Version != t.Version || t.copy.Stale)
-	if wish.Upgrade != t.Version || !isOld || !t.mayRestart(p) {
+// For its first stand-in it restarts unasked: side a, and then side b.
+func (t *tender) refresh(ctx context.Context, view directory.View) error {
+	p, own, now := view.Pairs[t.pair], t.copy, time.Now()
+	other := view.Hosts[p.Order.Hosts[own.Side.Peer()]]
+	isOld := own.State == healing.Running && (own.Version != t.Version || own.Stale) && view.Hosts[t.host.Name].Wish.Upgrade == t.Version
+	isBare := own.Stale && !own.Lodges && t.configured.standIn != "" && own.Peer == healing.Safe && p.Order.Seed.Host == "" && !other.IsStopping(now) &&
+		(own.Side == mailbox.A || other.Report.Copies[t.pair].Lodges)
+	if !isOld && !isBare || !t.mayRestart(p) {
 		return nil
 	}
 	t.Log.Info("restarting a side", "pair", t.pair)

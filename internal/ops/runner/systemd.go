@@ -36,12 +36,12 @@ func unit(p Process) string { return "twinbox@" + p.Name + ".service" }
 
 // UserOf returns the name of a process's user, and of its group.
 func UserOf(p Process) string {
-	const prefix, longest = "twinbox-p-", 32
-	if len(prefix+p.Name) <= longest {
+	const prefix, longest = "twinbox-p-", 31
+	if len(prefix+p.Name) <= longest && !strings.Contains(p.Name, ".") {
 		return prefix + p.Name
 	}
 	sum := sha256.Sum256([]byte(p.Name))
-	return fmt.Sprintf("twinbox-h-%x", sum[:11])
+	return fmt.Sprintf("twinbox-h-%x", sum[:10])
 }
 
 func command(ctx context.Context, program string, args ...string) error {

@@ -1,11 +1,13 @@
 package status
 
 import (
+	"slices"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/lodging"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
@@ -44,6 +46,7 @@ func (s Side) Copy(grace time.Duration) healing.Copy {
 		c.Peer = healing.Unheard
 	}
 	if in := s.StandIn; in != nil {
+		c.Lodges = slices.ContainsFunc(in.Places, func(p lodging.PlaceStatus) bool { return !p.Local })
 		c.Unread = len(in.Unheard)+len(in.Kept) > 0
 		c.Lacks, c.PeerWrites = in.PeerLodged, time.Since(in.PeerWrote) < grace/2
 	}

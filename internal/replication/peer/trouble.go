@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -50,6 +51,17 @@ func (t *trouble) failed(address string, why error) {
 	t.err = fmt.Errorf("no link to the peer at %s, still trying: %w", address, why)
 	if due(&t.loggedFailure) {
 		t.log.Warn("cannot link", "error", t.err)
+	}
+}
+
+var errNoAddress = errors.New("the pair's record in the directory has no address of the peer yet")
+
+// await is for what every start meets for a moment, and so is not logged.
+func (t *trouble) await(why error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(t.refusedAt) >= refusalStands {
+		t.err = why
 	}
 }
 
