@@ -35,7 +35,7 @@ Sealing takes 3 microseconds for one message of 5 KB, and runs at 5.7 GB/s for a
 | 64 connections | a second | 1,760; 1,513; 1,621 | 1,718; 1,422; 1,575 |
 | | CPU ms a message | 0.93; 1.01; 1.04 | 0.96; 1.05; 1.05 |
 
-So it takes 1 to 6% of the rate.
+So it takes 1 to 6% of the rate. Power cuts have been played only on the tests' file system since, and on no real one.
 
 ## A wrong guess
 That a test could ruin a frame by one bit in its body and one in the parity's header. Most columns of a small frame have one sector, so the row is a copy, and a start finds the pieces in it by their salt.

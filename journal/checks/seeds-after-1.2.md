@@ -40,6 +40,10 @@ These replay only on c382a87f, where we printed both sides' records after each w
 | 8200032921 | The two ways hold 7 and 6 bodies. | **The simulator's.** The log brings one passing copy to the bin. The comparison takes that off the bin's count, but not off the bodies'. |
 | 8200002635, 8200034216 | The two ways differ in a message's stamps. | After either way both sides have the same record, with the same folder, flags and date. Only the stamp of its arrival, or of its last move, depends on the way. Why it does was not traced. |
 
+## After the ring's parity, TC1 and TC3
+Of 2,500 seeds from 9300000000, one failed: 9300002011, with `b is turned away, though it was neither rolled back nor resumed`. That is the simulator's.
+Side b was restored without its witness, and lacked only idle syncs. It alone stored a meeting, served, and was then refused, which is [J38's stated cost](../bugs/J38-half-a-meeting-made-a-spare.md). The judge forgets a restore at such half a meeting.
+
 ## A second reading of `lodgeAsClone` (17d330a8)
 No fault was found. The drill's machine takes over only from a stopped server's copy, as in RS8, and the act renews its snapshot and its saved message afterwards. No seed that a test replays comes through that act.
 

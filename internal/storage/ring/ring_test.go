@@ -232,3 +232,15 @@ func BenchmarkSeal(b *testing.B) {
 		})
 	}
 }
+
+// FuzzMend gets further than FuzzParse, whose changes to a piece of parity spoil its checksum.
+func FuzzMend(f *testing.F) {
+	data := make([]byte, 2*disk.PageSize)
+	f.Add(data, make([]byte, paritySize(len(data))), int64(len(data)))
+	f.Fuzz(func(t *testing.T, before, parity []byte, size int64) {
+		was := slices.Clone(before)
+		if mended, _ := mend(before, Piece{Offset: size, Data: parity}); mended != nil && int64(len(mended)) != size || !bytes.Equal(before, was) {
+			t.Fatalf("it has made %d bytes of %d, or changed the ring", len(mended), size)
+		}
+	})
+}
