@@ -9,4 +9,4 @@
 - **Fix:** `Resume` puts the disk's first UIDVALIDITY above the time of day and all that it has heard of, now strictly. So that number dates a testimony: one below it is from before the operator's word, and says nothing of a resumed disk. Its own later streams have the number, and still give a snapshot of it away.
 - **Weighed:** a birth above any that a stand-in has told of fails if that is away. One in the witness fails if the machine is lost. A birth from the time of day would outrank the peer's witness, which `leftBehind` relies on.
 - **Left:** if the lost disk's numbers were ahead of the clock, and neither its witness nor a stand-in told of them in time, it takes a second `resume`. That one is needed, to get above them.
-- **Test:** `TestADiskThatIsResumedAfterTwoLossesGoesOnServing`, `TestAResumedDiskIsFoundOldByItsOwnStream`, and the seed. None has whole servers.
+- **Test:** `TestADiskThatIsResumedAfterTwoLossesGoesOnServing`, `TestAResumedDiskIsFoundOldByItsOwnStream`, the seed, and on whole servers `TestASideThatIsResumedFromBeforeItsRebuildOutlastsARestart`, which fails without the fix.
