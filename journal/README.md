@@ -145,7 +145,8 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | --- | --- |
 | [IMAP](imap.md) | One steady numbering for a session, at a cost that follows what changed. |
 | [A header of every message](long-fetch.md) | Long FETCHes and SEARCHes, prepared side by side with bounded memory. |
-| [Large and pipelined changes](large-changes.md) | Sharing waits, reading each record once, and why 50,000 still take over a second. |
+| [Large and pipelined changes](large-changes.md) | Sharing waits, reading each record once, and why 50,000 took over a second. |
+| [Flags in pages](flags-in-pages.md) | One line for a large STORE, pages that lie over the records, and what is left of COPY, MOVE and EXPUNGE. |
 | [A large COPY](large-copy.md) | All or nothing in many steps, and why nothing is undone. |
 | [Receipts](receipts.md) | When a client has got its mail, and a delayed acknowledgement that cost 45 ms. |
 | [Summaries and sorting](summaries.md) | What is kept of each message, a folder of 50,000 beside Dovecot, and UIDLs. |

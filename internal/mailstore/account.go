@@ -125,11 +125,13 @@ func (h *account) Statuses(ctx context.Context, names []string) (all map[string]
 }
 
 func (h *account) Select(ctx context.Context, name string) (status backend.Status, index backend.Index, err error) {
-	err = h.named(ctx, name, func(f *ledger.Folder) {
-		sets := h.Rules().Ledger.Index(f)
-		status, index = h.statusOf(f), backend.Index{All: sets[ledger.All], Unseen: sets[ledger.Unseen], Apart: f.Served != 0}
-	})
+	err = h.named(ctx, name, func(f *ledger.Folder) { status, index = h.statusOf(f), h.indexOf(f) })
 	return status, index, err
+}
+
+func (h *account) indexOf(f *ledger.Folder) backend.Index {
+	sets := h.Rules().Ledger.Index(f)
+	return backend.Index{All: sets[ledger.All], Unseen: sets[ledger.Unseen], Apart: f.Served != 0}
 }
 
 // surveyStep is how many changes a look goes through, while the account's other clients wait.
@@ -157,9 +159,18 @@ func (h *account) Deleted(ctx context.Context, ref backend.Ref) (uids *roaring.B
 	return uids, err
 }
 
+func (h *account) Unseen(ctx context.Context, ref backend.Ref) (index backend.Index, err error) {
+	err = h.selected(ctx, ref, func(f *ledger.Folder) { index = h.indexOf(f) })
+	return index, err
+}
+
 func (h *account) Entries(ctx context.Context, ref backend.Ref, uids []mailbox.UID) (entries []mailbox.Entry, err error) {
 	err = h.selected(ctx, ref, func(f *ledger.Folder) {
-		entries = h.Rules().Resolve(f, uids)
+		if backend.ReadsOnlyFlags(ctx) {
+			entries = h.Rules().ResolveFlags(f, uids)
+		} else {
+			entries = h.Rules().Resolve(f, uids)
+		}
 		// If the peer holds the same there is nothing to wait for, or each part of a long FETCH would cost the leader a round trip.
 		if len(entries) == len(uids) && !slices.ContainsFunc(entries, func(e mailbox.Entry) bool { return e.ModSeq > f.Agreed.ModSeq }) {
 			h.Rules().Saw = 0

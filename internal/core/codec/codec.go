@@ -66,6 +66,14 @@ func (c *Coder) Decode(data []byte, r Record) error {
 // Decoding tells the two directions apart, for a field that is held in another shape than it is coded in.
 func (c *Coder) Decoding() bool { return c.decoding }
 
+// Require makes the record that is being decoded malformed, unless a condition holds. It returns that.
+func Require(c *Coder, holds bool) bool {
+	if !holds {
+		c.fail()
+	}
+	return holds
+}
+
 // decode fills r from a part of buf, and then goes on from where it was.
 func (c *Coder) decode(from, to int, r Record) {
 	at, end, last, ahead, kind := c.at, c.end, c.last, c.ahead, c.kind

@@ -20,34 +20,41 @@ const (
 	nearLines = 64   // and so many are cheaper to read than to seek past
 )
 
-// Bearing returns the messages of the lines above after that may bear on a folder's view.
+// Bearing returns the messages of the lines above after that may bear on a folder's view, and those lines that are ranges.
 // A message that left another folder may be there too, by a verdict that knew nothing of that.
-func (l *Ledger) Bearing(f mailbox.FolderID, after uint64) (ids []mailbox.ID) {
+func (l *Ledger) Bearing(f mailbox.FolderID, after uint64) (ids []mailbox.ID, ranges []Change) {
+	add := func(ch *Change) {
+		if ch.Range != nil {
+			ranges = append(ranges, *ch)
+		} else {
+			ids = append(ids, ch.Message)
+		}
+	}
 	after = min(max(after, l.Covered), l.Seq)
 	if l.Seq-after <= shortLog {
-		l.Log(after, func(ch *Change) bool {
+		l.Lines(after, func(ch *Change) bool {
 			if ch.To == f || ch.leaves() {
-				ids = append(ids, ch.Message)
+				add(ch)
 			}
 			return true
 		})
-		return ids
+		return ids, ranges
 	}
 	lines := l.bearingsAbove(after).lines[f]
 	if lines == nil {
-		return nil
+		return nil, nil
 	}
 	due := lines.Iterator()
 	for due.AdvanceIfNeeded(after + 1); due.HasNext(); {
-		l.Log(due.Next()-1, func(ch *Change) bool {
+		l.Lines(due.Next()-1, func(ch *Change) bool {
 			if lines.Contains(ch.Seq) {
-				ids = append(ids, ch.Message)
+				add(ch)
 			}
 			due.AdvanceIfNeeded(ch.Seq + 1)
 			return due.HasNext() && due.PeekNext()-ch.Seq <= nearLines
 		})
 	}
-	return ids
+	return ids, ranges
 }
 
 func (ch *Change) leaves() bool { return ch.From != 0 && ch.From != ch.To }
@@ -60,7 +67,7 @@ func (l *Ledger) bearingsAbove(after uint64) *bearings {
 		l.bearings = &bearings{after, after, map[mailbox.FolderID]*roaring64.Bitmap{}}
 	}
 	b := l.bearings
-	l.Log(b.through, func(ch *Change) bool {
+	l.Lines(b.through, func(ch *Change) bool {
 		b.add(ch.To, ch.Seq)
 		if !ch.leaves() {
 			return true

@@ -12,7 +12,8 @@ const (
 	maxCached       = 256
 	maxCachedChunks = 4
 	roomyLines      = 8192
-	roomyBytes      = 3 << 20 // of records that are read and written; it keeps up to twice that
+	tailPositions   = 64 << 10 // which bounds the ranges among those lines
+	roomyBytes      = 3 << 20  // of records that are read and written; it keeps up to twice that
 
 	// fewRecords are not worth reading together.
 	fewRecords = 32
@@ -64,6 +65,14 @@ func (c *cache[K, V]) put(k K, v *V) {
 	}
 }
 
+func (c *cache[K, V]) isUnwritten(k K) bool {
+	if c.isDirty == nil {
+		return slices.Contains(c.dirty, k)
+	}
+	_, dirty := c.isDirty[k]
+	return dirty
+}
+
 func (c *cache[K, V]) flush(write func(K, *V)) {
 	for _, k := range c.dirty {
 		write(k, c.items[k])
@@ -91,6 +100,10 @@ func (l *Ledger) trimCaches() {
 	if len(l.chunks.items) > maxCachedChunks {
 		l.chunks.items = nil
 	}
+	l.tail = l.tailAbove(l.Seq - min(l.Seq, tailPositions))
+	if len(l.pages.items) > maxCachedPages || resting {
+		l.pages.items = nil
+	}
 }
 
 func (l *Ledger) dropCaches() {
@@ -115,7 +128,7 @@ func (l *Ledger) LoadEntries(f *Folder, n int, uidOf func(i int) mailbox.UID) {
 		}
 	}
 	slices.Sort(missing)
-	l.Find(f, slices.Compact(missing))
+	l.findStored(f, slices.Compact(missing))
 }
 
 // LoadMessages prepares for the use of n messages, one by one. If they are many, it reads them all at once. Any may be unknown.
@@ -156,7 +169,7 @@ func (l *Ledger) noteEntry(p Place, e *mailbox.Entry) {
 	}
 }
 
-// cachedEntries is Find, if it can be done in memory.
+// cachedEntries is findStored, if it can be done in memory.
 func (l *Ledger) cachedEntries(f *Folder, uids []mailbox.UID) (found []mailbox.Entry, all bool) {
 	if l.entries.items == nil {
 		return nil, false

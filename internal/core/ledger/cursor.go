@@ -23,8 +23,8 @@ func (l *Ledger) LastEntry(f *Folder) (modseq mailbox.ModSeq, uid mailbox.UID) {
 	if f.Messages == 0 {
 		return 0, 0
 	}
-	l.scan(l.modSeqKey(modSeqKey, f, 0, 0), 1, func(key, _ []byte) bool {
-		modseq, uid = mailbox.ModSeq(part(key, 1)), mailbox.UID(part(key, 2))
+	l.eachChange(f, point{}, func(at point, _ changeKind) bool {
+		modseq, uid = at.modseq, at.uid
 		return true
 	})
 	return modseq, uid
@@ -38,10 +38,13 @@ func (f *Folder) CursorAfter(modseq mailbox.ModSeq, uid mailbox.UID) Cursor {
 // vanishedPerEntry is how many vanished UIDs take the room of one entry.
 const vanishedPerEntry = 8
 
+// pagedPerEntry is the same for entries that are named by their groups, or passed over.
+const pagedPerEntry = 32
+
 // Unagreed reads on through what a view has beyond the agreed point, and takes from room what that weighs. Unless
 // room is then used up, there is no more. Entries come only after all that has vanished, so that a view which is
-// built from these never has two numbers for one message.
-func (l *Ledger) Unagreed(f *Folder, c *Cursor, room *int) (d mailbox.Delta) {
+// built from these never has two numbers for one message. Unless groups is nil, entries that are in pages are added to that instead.
+func (l *Ledger) Unagreed(f *Folder, c *Cursor, room *int, groups *[]Group) (d mailbox.Delta) {
 	start, end := point{modseq: f.Agreed.ModSeq + 1}, point{modseq: f.ModSeq + 1}
 	if *c == (Cursor{}) || c.era != f.Era {
 		*c = Cursor{f.Era, start, start}
@@ -56,14 +59,13 @@ func (l *Ledger) Unagreed(f *Folder, c *Cursor, room *int) (d mailbox.Delta) {
 		}
 		d = mailbox.Delta{}
 	}
-	// read visits one kind of key while there is room, and moves next past them.
-	read := func(kind byte, next *point, visit func(uid mailbox.UID, key, value []byte)) {
+	// read has one kind of key visited while there is room, and moves next past them.
+	read := func(next *point, each func(from point, passed func(point) bool)) {
 		if *room <= 0 || next.modseq > f.ModSeq {
 			return
 		}
-		l.scan(l.modSeqKey(kind, f, next.modseq, next.uid), 1, func(key, value []byte) bool {
-			*next = point{mailbox.ModSeq(part(key, 1)), mailbox.UID(part(key, 2)) + 1}
-			visit(next.uid-1, key, value)
+		each(*next, func(at point) bool {
+			*next = point{at.modseq, at.uid + 1}
 			return *room > 0
 		})
 		if *room > 0 {
@@ -71,23 +73,38 @@ func (l *Ledger) Unagreed(f *Folder, c *Cursor, room *int) (d mailbox.Delta) {
 		}
 	}
 	if f.vanished > 0 {
-		read(vanishedKey, &c.vanished, func(uid mailbox.UID, key, value []byte) {
-			// One that no client saw go may have been put back by a join.
-			if v := (mailbox.Vanished{}); !l.indexed(f, uid) && l.decode(key, value, &v) {
-				if d.Vanished = append(d.Vanished, v); len(d.Vanished)%vanishedPerEntry == 1 {
-					*room--
+		read(&c.vanished, func(from point, passed func(point) bool) {
+			l.scan(l.modSeqKey(vanishedKey, f, from.modseq, from.uid), 1, func(key, value []byte) bool {
+				// One that no client saw go may have been put back by a join.
+				if v := (mailbox.Vanished{}); !l.indexed(f, pointOf(key).uid) && l.decode(key, value, &v) {
+					if d.Vanished = append(d.Vanished, v); len(d.Vanished)%vanishedPerEntry == 1 {
+						*room--
+					}
 				}
-			}
+				return passed(pointOf(key))
+			})
 		})
 	}
 	if f.Messages == 0 && *room > 0 { // as most folders are, of those that a rebuild mentions
 		c.entries = end
 	}
-	read(modSeqKey, &c.entries, func(uid mailbox.UID, _, _ []byte) {
-		if e, ok := l.Entry(f, uid); ok {
-			d.Entries = append(d.Entries, e)
-			*room -= e.Weight()
-		}
+	paged := 0
+	read(&c.entries, func(from point, passed func(point) bool) {
+		l.eachChange(f, from, func(at point, kind changeKind) bool {
+			if kind == grouped && groups != nil {
+				*groups = l.addToGroups(*groups, f, at)
+			} else if kind != outdated {
+				if e, ok := l.Entry(f, at.uid); ok {
+					d.Entries = append(d.Entries, e)
+					*room -= e.Weight()
+				}
+				return passed(at)
+			}
+			if paged++; paged%pagedPerEntry == 0 {
+				*room--
+			}
+			return passed(at)
+		})
 	})
 	return ByUID(d)
 }

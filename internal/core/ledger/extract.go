@@ -55,6 +55,20 @@ func (r run) cut() (key, value []byte, rest run) {
 	return key, value, r[k+v:]
 }
 
+// withoutPages returns what a record would be if there were none, as a snapshot has none. It lasts until the next is coded.
+func (l *Ledger) withoutPages(key, value []byte) []byte {
+	if l.Paged && key[0] == EntryKey {
+		return l.shownRecord(l.Folder(mailbox.FolderID(part(key, 0))), key, value)
+	}
+	if l.Paged && key[0] == MessageKey {
+		if m := l.decodeMessage(key, value); m.pagedAt.UID != 0 {
+			l.valueBuf = l.appendMessage(l.valueBuf[:0], m)
+			return l.valueBuf
+		}
+	}
+	return value
+}
+
 // Extract reads about so many bytes of records from a key on, or with none from the start. It returns where the next begins, or nil.
 // All parts of one snapshot must be read from the same state.
 func (l *Ledger) Extract(from []byte, size int, now Age) (x *Extract, next []byte) {
@@ -81,7 +95,7 @@ func (l *Ledger) Extract(from []byte, size int, now Age) (x *Extract, next []byt
 			case len(x.Records) >= size:
 				next = bytes.Clone(key)
 			default:
-				x.Records, passed = x.Records.with(key, value), 0
+				x.Records, passed = x.Records.with(key, l.withoutPages(key, value)), 0
 			}
 			return next == nil
 		})

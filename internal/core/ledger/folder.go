@@ -34,6 +34,7 @@ type Folder struct {
 	vanished uint32         // roughly how many vanished UIDs are remembered
 	pruned   mailbox.ModSeq // none of those is older than this
 	lately   uint32         // how many have vanished that no pruning has allowed for; not stored
+	paged    bool           // it may have pages of flags
 	recent   recent
 }
 
@@ -63,6 +64,7 @@ func (f *Folder) Code(c *codec.Coder) {
 	codec.Int(c, 80, &f.pruned)
 	codec.Int(c, 140, &f.Skipped)
 	f.Reach.code(c)
+	codec.Bool(c, 230, &f.paged)
 }
 
 // ValidityLanes is the stride of UIDVALIDITYs. The remainder says who issued one:

@@ -86,6 +86,8 @@ const (
 	uidlKey      = 'u' // UIDL -> bearers
 	forwardKey   = 'a' // identity -> Departure
 	binKey       = 't' // serial -> Binned
+	flagPageKey  = 'j' // folder, first UID -> flagPage
+	groupKey     = 'q' // folder, modseq, first UID: the pages' groups in order of change
 )
 
 // Head is the account's summary.
@@ -176,6 +178,9 @@ type Head struct {
 	LastBatch uint64 // its number
 
 	Bin Bin
+
+	Flagged mailbox.Stamp // the latest that a flag of any message has been given here
+	Paged   bool          // a folder has had pages of flags
 }
 
 // Dirty reports whether the account needs a round.
@@ -280,6 +285,8 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Int(c, 221, &h.Spared)
 	codec.Int(c, 222, &h.Afresh)
 	codec.Int(c, 223, &h.AnnouncedLine)
+	codec.Int(c, 230, &h.Flagged)
+	codec.Bool(c, 231, &h.Paged)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.
@@ -309,8 +316,9 @@ type Ledger struct {
 	names       cache[string, Name]
 	messages    cache[mailbox.ID, Message]
 	chunks      cache[Place, chunk]
+	pages       cache[Place, flagPage]
 	rights      map[accessKey]mailbox.Rights
-	entries     cache[Place, mailbox.Entry] // only for large changes; each is written at once
+	entries     cache[Place, mailbox.Entry] // records, and only for large changes; each is written at once
 	cachedBytes int
 	wasClean    bool       // at the last Flush
 	dropped     bool       // see TakeDropped
@@ -371,6 +379,7 @@ func (l *Ledger) Flush() {
 	l.folders.flush(func(id mailbox.FolderID, f *Folder) { l.set(l.key(folderKey, uint64(id)), f) })
 	l.flushNames()
 	l.flushMessages()
+	l.flushPages()
 	l.flushOmissions()
 	l.chunks.flush(l.writeChunk)
 	l.writeLines()
@@ -405,7 +414,7 @@ func (l *Ledger) Shrink() {
 		f.ForgetRecent()
 	}
 	l.dropCaches()
-	l.tail, l.rights, l.bearings = nil, nil, nil
+	l.tail, l.rights, l.bearings, l.pages.items = nil, nil, nil, nil
 }
 
 // key builds a key in a buffer that the next call reuses.

@@ -25,6 +25,12 @@ const maxRecent = 128
 // ForgetRecent has the changes so far read from the disk.
 func (f *Folder) ForgetRecent() { f.recent = recent{after: f.ModSeq} }
 
+// forgetThrough is for changes that are too many to remember.
+func (r *recent) forgetThrough(modseq mailbox.ModSeq) {
+	r.after = max(r.after, modseq)
+	r.events = slices.DeleteFunc(r.events, func(e event) bool { return e.ModSeq <= r.after })
+}
+
 func (f *Folder) remember(e event) {
 	r := &f.recent
 	if n := len(r.events); n > 0 && e.ModSeq < r.events[n-1].ModSeq {

@@ -79,7 +79,8 @@ func (in *Intake) contest(key []byte, r *rewritten) {
 
 // dropViews deletes the records of every view, and the index of UIDLs, which is made again when it is needed.
 func (l *Ledger) dropViews() {
-	for _, kind := range [...]byte{EntryKey, indexKey, promotionKey, modSeqKey, uidlKey, vanishedKey} {
+	l.dropPages()
+	for _, kind := range [...]byte{EntryKey, indexKey, flagPageKey, promotionKey, groupKey, modSeqKey, uidlKey, vanishedKey} {
 		l.dropAll(kind)
 	}
 	l.UIDLsIndexed = false
@@ -120,7 +121,7 @@ func (l *Ledger) writeRun(r run) {
 // takeCounts starts every view afresh, with the counts and bitmaps of another ledger.
 func (l *Ledger) takeCounts(from *Ledger) {
 	l.Bytes, l.Messages, l.Surcharge, l.Posts, l.Handoffs = from.Bytes, from.Messages, from.Surcharge, 0, 0
-	l.Replacements = l.Replacements || from.Replacements
+	l.Replacements, l.Flagged = l.Replacements || from.Replacements, max(l.Flagged, from.Flagged)
 	l.Folders() // which loads those with no name too
 	for _, f := range l.folders.items {
 		f.Holds, f.Lost = 0, 0

@@ -6,7 +6,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
-// DigestOf returns what an entry, as it is stored, adds to its folder's Digest.
+// DigestOf returns what an entry adds to its folder's Digest.
 func (l *Ledger) DigestOf(e *mailbox.Entry) uint64 { return l.digest(e) }
 
 // EntriesFrom visits up to so many entries, with their digests. It returns the UID to go on from, or 0 at the end.
@@ -20,7 +20,11 @@ func (l *Ledger) EntriesFrom(f *Folder, first mailbox.UID, most int, visit func(
 		e, most = mailbox.Entry{}, most-1
 		sound := l.decode(key, value, &e)
 		if sound {
-			visit(&e, xxhash.Sum64(value))
+			digest := xxhash.Sum64(value)
+			if l.page(f, e.UID).show(&e) {
+				digest = l.digest(&e)
+			}
+			visit(&e, digest)
 		}
 		return sound
 	})

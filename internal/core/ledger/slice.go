@@ -16,36 +16,37 @@ type Slice struct {
 // SliceAbove returns about room of the entries and vanished UIDs above a modseq, the oldest first. It never parts those of one modseq.
 func (l *Ledger) SliceAbove(f *Folder, since mailbox.ModSeq, room int) Slice {
 	s := Slice{Through: f.ModSeq}
-	for _, kind := range [...]byte{modSeqKey, vanishedKey} {
-		left := room
-		l.scan(l.modSeqKey(kind, f, since+1, 0), 1, func(key, _ []byte) bool {
-			if left--; left <= 0 {
-				s.Through = min(s.Through, mailbox.ModSeq(part(key, 1)))
-			}
-			return left > 0
-		})
+	left := room
+	count := func(at point) bool {
+		if left--; left <= 0 {
+			s.Through = min(s.Through, at.modseq)
+		}
+		return left > 0
 	}
-	each := func(kind byte, visit func(key, value []byte)) {
-		l.scan(l.modSeqKey(kind, f, since+1, 0), 1, func(key, value []byte) bool {
-			inside := mailbox.ModSeq(part(key, 1)) <= s.Through
-			if inside {
-				visit(key, value)
-			}
-			return inside
-		})
-	}
+	start := point{modseq: since + 1}
+	l.eachChange(f, start, func(at point, kind changeKind) bool { return kind == outdated || count(at) })
+	left = room
+	l.scan(l.modSeqKey(vanishedKey, f, since+1, 0), 1, func(key, _ []byte) bool { return count(pointOf(key)) })
+
 	var uids []mailbox.UID
-	each(modSeqKey, func(key, _ []byte) { uids = append(uids, mailbox.UID(part(key, 2))) })
+	l.eachChange(f, start, func(at point, kind changeKind) bool {
+		if at.modseq <= s.Through && kind != outdated {
+			uids = append(uids, at.uid)
+		}
+		return at.modseq <= s.Through
+	})
 	slices.Sort(uids)
 	s.Entries = l.Find(f, uids)
 	for i := range s.Entries {
 		s.Digest += l.digest(&s.Entries[i])
 	}
 	var vanished []mailbox.Vanished
-	each(vanishedKey, func(key, value []byte) {
-		if v := (mailbox.Vanished{}); l.decode(key, value, &v) {
+	l.scan(l.modSeqKey(vanishedKey, f, since+1, 0), 1, func(key, value []byte) bool {
+		inside := pointOf(key).modseq <= s.Through
+		if v := (mailbox.Vanished{}); inside && l.decode(key, value, &v) {
 			vanished = append(vanished, v)
 		}
+		return inside
 	})
 	putBack := func(v mailbox.Vanished) bool { return l.indexed(f, v.UID) }
 	s.Vanished = ByUID(mailbox.Delta{Vanished: slices.DeleteFunc(vanished, putBack)}).Vanished

@@ -76,10 +76,11 @@ func (v *Version) Rewind(m mailbox.Message, folder mailbox.FolderID) *mailbox.Me
 
 // At returns the message's last live fact as one of our lines left it.
 func (m *Message) At(line *Change, last mailbox.Message) *mailbox.Message {
-	if line.Version == nil && line.To != 0 {
+	version := m.versionAt(line)
+	if version == nil && line.To != 0 {
 		return m.upgraded.Rewind(last, m.upgradedIn)
 	}
-	return line.Version.Rewind(last, line.To)
+	return version.Rewind(last, line.To)
 }
 
 // keepForOldLines comes before a live message changes. The lines that 1.1.0 has logged have no versions, so they travel with the one that it left.
@@ -118,7 +119,7 @@ func (l *Ledger) noteSubject(line *Change) {
 			line.NotedAt, l.Textless = n.Changed, l.Seq+1
 		}
 	}
-	if line.AboutMessage() && line.To != 0 {
+	if line.AboutMessage() && line.To != 0 && line.Range == nil {
 		line.Version = l.VersionOf(&l.Message(line.Message).Message)
 	}
 }

@@ -40,17 +40,16 @@ func (l *Ledger) Survey(f *Folder, s Survey, room, most int) (_ Survey, done boo
 		s = Survey{Since: s.Since, restamped: f.Restamped, changed: roaring.New(), gone: roaring.New(), entries: start, vanished: start}
 	}
 	s.changed, s.gone = s.changed.Clone(), s.gone.Clone()
-	read := func(kind byte, next *point, uids *roaring.Bitmap) {
-		l.scan(l.modSeqKey(kind, f, next.modseq, next.uid), 1, func(key, _ []byte) bool {
-			if room--; room >= 0 {
-				*next = point{mailbox.ModSeq(part(key, 1)), mailbox.UID(part(key, 2)) + 1}
-				uids.Add(uint32(next.uid - 1))
-			}
-			return room >= 0
-		})
+	read := func(at point, next *point, uids *roaring.Bitmap) bool {
+		if room--; room >= 0 {
+			*next = point{at.modseq, at.uid + 1}
+			uids.Add(uint32(at.uid))
+		}
+		return room >= 0
 	}
-	if read(modSeqKey, &s.entries, s.changed); f.vanished > 0 && s.Since >= f.Horizon {
-		read(vanishedKey, &s.vanished, s.gone)
+	l.eachChange(f, s.entries, func(at point, _ changeKind) bool { return read(at, &s.entries, s.changed) })
+	if f.vanished > 0 && s.Since >= f.Horizon {
+		l.scan(l.modSeqKey(vanishedKey, f, s.vanished.modseq, s.vanished.uid), 1, func(key, _ []byte) bool { return read(pointOf(key), &s.vanished, s.gone) })
 	}
 	if room < 0 {
 		return s, false

@@ -10,6 +10,26 @@ func (f Flag) Beats(other Flag) bool {
 	return f.Changed > other.Changed || f.Changed == other.Changed && other.On && !f.On
 }
 
+// LaterFlags returns some flags with those of the changes that are later, and whether any is.
+func LaterFlags(flags, changes []Flag) (merged []Flag, changed bool) {
+	merged = slices.Clone(flags)
+	had := (&Message{Flags: flags}).FindFlags()
+	for _, flag := range changes {
+		if i := had.Index(flag.Name); i < 0 {
+			merged, changed = append(merged, flag), true
+		} else if flag.Beats(merged[i]) {
+			merged[i], changed = flag, true
+		}
+	}
+	return merged, changed
+}
+
+// StillApplying returns those of some changes, made in a folder, that apply to a message whose history since is unknown.
+// \Deleted stays behind if that may have a move in it.
+func (m *Message) StillApplying(changes []Flag, in FolderID) []Flag {
+	return slices.DeleteFunc(slices.Clone(changes), func(f Flag) bool { return f.Name == Deleted && (m.Folder != in || m.LastMove() > f.Changed) })
+}
+
 // FlagFinder finds names in a list without regard to case, at a cost that doesn't grow with the list.
 type FlagFinder[T any] struct {
 	list   []T

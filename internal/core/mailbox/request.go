@@ -50,6 +50,11 @@ type FlagChange struct {
 	Lacks Rights
 }
 
+// MakesRanges reports whether the change is of a kind that costs little for each message, if they are many. See package merge's ranges.go.
+func (f *FlagChange) MakesRanges() bool {
+	return !f.Conditional && KeywordBytes(f.Flags...) == 0 && (f.Op != RemoveFlags || !FindNames(f.Flags).Has(Deleted))
+}
+
 // Code implements codec.Record.
 func (f *FlagChange) Code(c *codec.Coder) {
 	codec.Int(c, 1, &f.Op)

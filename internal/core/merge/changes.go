@@ -24,6 +24,7 @@ type Change struct {
 	// Heard says what the facts that came before it reflect.
 	Heard   []ledger.Position
 	Renewed mailbox.Stamp // the sender's; it comes with Heard, a message that has been moved, and a delivery's tombstone
+	Range   *Range
 	Omits   *ledger.Omission
 	Offer   *ledger.Offer
 	Slipped *ledger.Position // see ledger.Change
@@ -62,6 +63,7 @@ func (ch *Change) Code(c *codec.Coder) {
 	codec.Bool(c, 140, &ch.Outdated)
 	codec.Bool(c, 141, &ch.MarkedLater)
 	codec.Optional(c, 142, &ch.Then)
+	codec.Optional(c, 230, &ch.Range)
 	codec.Optional(c, 330, &ch.Slipped)
 }
 
@@ -73,6 +75,9 @@ func (ch *Change) Weight() int {
 		if m.Post != nil {
 			bytes += len(m.Post.Text)
 		}
+	}
+	if ch.Range != nil {
+		bytes += len(ch.Range.IDs) * mailbox.PlainBytes / rangedPerChange
 	}
 	if ch.Note != nil {
 		bytes += len(ch.Note.Text)
@@ -119,7 +124,7 @@ func (a *Account) changesAfter(after uint64, room int, late bool) (changes []Cha
 	if after != a.scriptsTold.through {
 		a.scriptsTold = scriptsTold{}
 	}
-	a.Ledger.Log(after, func(logged *ledger.Change) bool {
+	add := func(logged *ledger.Change) bool {
 		if through = logged.Seq; !logged.Own {
 			return true
 		}
@@ -139,7 +144,11 @@ func (a *Account) changesAfter(after uint64, room int, late bool) (changes []Cha
 		if logged.Note != nil {
 			ch.Note, ch.Scripts = a.noteAt(logged)
 		}
-		if logged.AboutMessage() {
+		if logged.Range != nil {
+			ch.Range = &Range{Range: *logged.Range, Folder: logged.To, Received: a.Received}
+		} else if r := a.unspelled(logged); r != nil {
+			ch.Range = r
+		} else if logged.AboutMessage() {
 			m := a.Ledger.Message(logged.Message)
 			if m == nil {
 				return true
@@ -164,6 +173,14 @@ func (a *Account) changesAfter(after uint64, room int, late bool) (changes []Cha
 		room -= ch.Weight() - 1
 		changes, omitted = append(changes, ch), ledger.Position{}
 		return len(changes) < room || logged.Tied && len(changes) < maxTied
+	}
+	start := through
+	a.Ledger.Lines(start, func(logged *ledger.Change) bool {
+		if logged.Range != nil && (!logged.Own || !late && logged.Before() >= start && a.crossesWhole(logged)) {
+			return add(logged)
+		}
+		a.loadRange(logged, start, room-len(changes))
+		return logged.Spell(start, add)
 	})
 	account()
 	a.scriptsTold.through = through

@@ -32,7 +32,7 @@ func (a *Account) Foresee(report *Views) (agreed Forecast, promotes bool) {
 // Draft returns the entries, with no numbers, that about room lines of the log call for, from after on. They are in the
 // order in which Number would take them. It returns how far it got.
 func (a *Account) Draft(agreed Forecast, after uint64, room int) (entries []mailbox.Entry, through uint64) {
-	due, through := a.due(after, room)
+	due, _, through := a.due(after, room)
 	for _, id := range slices.Sorted(maps.Keys(due)) {
 		f := a.Ledger.Folder(id)
 		var messages []*ledger.Message

@@ -18,12 +18,6 @@ func stampedFlags(flags []mailbox.Flag, rights mailbox.Rights) []mailbox.Flag {
 	})
 }
 
-// laterFlags returns some flags with those of the changes that are later, and whether any is.
-func laterFlags(flags, changes []mailbox.Flag) (_ []mailbox.Flag, changed bool) {
-	merged, changed := mergeMessage(mailbox.Message{Flags: flags}, mailbox.Message{Flags: changes})
-	return merged.Flags, changed
-}
-
 // hearFlags puts our later stamps above theirs.
 func (a *Account) hearFlags(flags []mailbox.Flag) {
 	for _, flag := range flags {
@@ -74,10 +68,10 @@ func (a *Account) reflagged(m *ledger.Message, changes []mailbox.Flag) (fact mai
 	fact = m.Message
 	switch {
 	case !m.Gone:
-		fact.Flags, changed = laterFlags(m.Flags, fitFlags(a.Ledger.Folder(m.Folder), changes))
+		fact.Flags, changed = mailbox.LaterFlags(m.Flags, fitFlags(a.Ledger.Folder(m.Folder), changes))
 	case m.Went != nil:
 		fact.Went = new(*m.Went)
-		fact.Went.Flags, changed = laterFlags(m.Went.Flags, stampedFlags(changes, m.Went.Rights))
+		fact.Went.Flags, changed = mailbox.LaterFlags(m.Went.Flags, stampedFlags(changes, m.Went.Rights))
 	}
 	return fact, changed
 }

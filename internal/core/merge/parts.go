@@ -18,13 +18,28 @@ type Bookmark struct {
 // NextPart returns about room more entries of this side's views beyond the agreed point. The views may change between
 // parts. Once none is left, the part is the last, unless wait says that more changes are coming; it then names every folder.
 func (a *Account) NextPart(b *Bookmark, room int, wait bool) (part *Views, last bool) {
+	return a.nextPart(b, room, wait, false)
+}
+
+// NextOfLaterVerdict is NextPart for a follower that has stored an earlier verdict of this term, and so has every entry that is agreed.
+func (a *Account) NextOfLaterVerdict(b *Bookmark, room int, wait bool) (part *Views, last bool) {
+	return a.nextPart(b, room, wait, a.Ranges)
+}
+
+func (a *Account) nextPart(b *Bookmark, room int, wait, inGroups bool) (part *Views, last bool) {
 	part = a.noViews()
 	cursors := make([]ledger.Cursor, len(a.Ledger.Touched))
 	for i, id := range a.Ledger.Touched {
 		f := a.Ledger.Folder(id)
 		a.sending(f)
 		cursors[i] = b.folders[id]
-		part.Folders = append(part.Folders, FolderView{id, f.View, a.Ledger.Unagreed(f, &cursors[i], &room)})
+		part.Folders = append(part.Folders, FolderView{ID: id, View: f.View})
+		v := &part.Folders[i]
+		var groups *[]ledger.Group
+		if inGroups {
+			groups = &v.Groups
+		}
+		v.Delta = a.Ledger.Unagreed(f, &cursors[i], &room, groups)
 	}
 	if room > 0 && !wait {
 		return part, true
@@ -33,7 +48,7 @@ func (a *Account) NextPart(b *Bookmark, room int, wait bool) (part *Views, last 
 	for i, id := range a.Ledger.Touched {
 		b.folders[id] = cursors[i]
 	}
-	part.Folders = slices.DeleteFunc(part.Folders, func(f FolderView) bool { return len(f.Entries)+len(f.Vanished) == 0 })
+	part.Folders = slices.DeleteFunc(part.Folders, func(f FolderView) bool { return len(f.Entries)+len(f.Vanished)+len(f.Groups) == 0 })
 	return part, false
 }
 

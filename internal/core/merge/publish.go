@@ -9,9 +9,11 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
-// publish brings a view up to date with the facts of some messages.
-func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID) {
-	modseq, changed := f.ModSeq+1, false
+// publish brings a view up to date with the facts of some messages, and of some ranges.
+func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID, ranges ...ledger.Change) {
+	modseq := f.ModSeq + 1
+	rest, changed := a.publishRanges(f, ranges, modseq)
+	ids = append(slices.Clip(ids), rest...)
 	var fresh []*ledger.Message
 	a.Ledger.LoadEntries(f, len(ids), func(i int) mailbox.UID {
 		if m := a.Ledger.Message(ids[i]); m != nil {
@@ -135,7 +137,16 @@ func (a *Account) notePromoted(f *ledger.Folder, e mailbox.Entry, why mailbox.Re
 
 // pending returns the messages whose facts may be ahead of a folder's view.
 func (a *Account) pending(f *ledger.Folder) []mailbox.ID {
-	return a.Ledger.Bearing(f.ID(), f.Published)
+	return a.bearing(f, f.Published)
+}
+
+// bearing returns the messages of the lines above after that may bear on a folder's view.
+func (a *Account) bearing(f *ledger.Folder, after uint64) []mailbox.ID {
+	ids, ranges := a.Ledger.Bearing(f.ID(), after)
+	for i := range ranges {
+		ids = append(ids, ranges[i].Range.IDs...)
+	}
+	return ids
 }
 
 // unnumbered is pending, with the messages that go without a number for want of their bodies.
@@ -145,7 +156,7 @@ func (a *Account) unnumbered(f *ledger.Folder) []mailbox.ID {
 		ids = a.Ledger.AllLost()
 	}
 	if f.Withholds {
-		return append(ids, a.Ledger.Bearing(f.ID(), 0)...)
+		return append(ids, a.bearing(f, 0)...)
 	}
 	return append(ids, a.pending(f)...)
 }

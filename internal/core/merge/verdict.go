@@ -23,6 +23,7 @@ type FolderView struct {
 	ID mailbox.FolderID
 	mailbox.View
 	mailbox.Delta
+	Groups []ledger.Group // more entries; see ranges.go
 }
 
 // Code implements codec.Record.
@@ -31,6 +32,7 @@ func (f *FolderView) Code(c *codec.Coder) {
 	codec.Nested(c, 2, &f.View)
 	codec.List(c, 3, &f.Entries)
 	codec.List(c, 4, &f.Vanished)
+	codec.List(c, 5, &f.Groups)
 }
 
 // Code implements codec.Record.
@@ -60,11 +62,11 @@ func (a *Account) Repair(broken []mailbox.FolderID) {
 func (a *Account) Number(after uint64, room int) (through uint64, all bool) {
 	a.Stance = Joined
 	a.publishTree()
-	due, through := a.due(after, room)
+	due, ranges, through := a.due(after, room)
 	all = through == a.Ledger.Seq
 	for _, id := range slices.Sorted(maps.Keys(due)) {
 		f := a.Ledger.Folder(id)
-		if a.publish(f, due[id]); !all { // or a client that can't wait would go through it all again
+		if a.publish(f, due[id], ranges...); !all { // or a client that can't wait would go through it all again
 			f.Published = max(f.Published, through)
 			a.Ledger.PutFolder(f)
 		}
@@ -72,12 +74,17 @@ func (a *Account) Number(after uint64, room int) (through uint64, all bool) {
 	return through, all
 }
 
-// due reads about room lines of the log, from after on. It returns the messages that each folder's view may have otherwise, and how far it got.
-func (a *Account) due(after uint64, room int) (due map[mailbox.FolderID][]mailbox.ID, through uint64) {
+// due reads about room lines of the log, from after on. It returns the messages that each folder's view may have otherwise, the ranges, and how far it got.
+func (a *Account) due(after uint64, room int) (due map[mailbox.FolderID][]mailbox.ID, ranges []ledger.Change, through uint64) {
 	through = max(after, a.Ledger.Covered)
 	due = map[mailbox.FolderID][]mailbox.ID{}
-	a.Ledger.Log(after, func(ch *ledger.Change) bool {
+	a.Ledger.Lines(after, func(ch *ledger.Change) bool {
 		through, room = ch.Seq, room-1
+		if ch.Range != nil {
+			ranges, due[ch.To] = append(ranges, *ch), slices.Clip(due[ch.To])
+			room -= len(ch.Range.IDs) / rangedPerChange
+			return room > 0
+		}
 		if ch.To != 0 {
 			due[ch.To] = append(due[ch.To], ch.Message)
 		}
@@ -92,7 +99,7 @@ func (a *Account) due(after uint64, room int) (due map[mailbox.FolderID][]mailbo
 		}
 		return room > 0
 	})
-	return due, through
+	return due, ranges, through
 }
 
 // subject returns the message of a change that bears on the views, or nil.
@@ -126,6 +133,7 @@ func (a *Account) take(f *ledger.Folder, v *FolderView) (displaced []mailbox.ID)
 		}
 	}
 	a.adopt(f, v.Delta)
+	a.Ledger.PutGroups(f, v.Groups)
 	a.Ledger.Touch(f)
 	return displaced
 }

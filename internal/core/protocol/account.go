@@ -186,6 +186,7 @@ func (a *Account) Begin(place Place, setting Setting) {
 	births := [...]uint32{a.Ledger.Birth, a.Ledger.PeerBirth}
 	a.Rules.Home = mailbox.Home(a.name) == setting.Side
 	a.Rules.Begin(setting.Self)
+	a.Rules.Ranges = false                                                                        // until the log is sent
 	a.Ledger.Refilling = a.Ledger.Refilling && setting.Fill != merge.Resumed && !setting.PeerGone // the operator says that no more bodies will come
 	a.Rules.Unrivalled, a.Rules.Unlinked = place.unrivalled, place.unlinked
 	a.loud = births != [...]uint32{a.Ledger.Birth, a.Ledger.PeerBirth}

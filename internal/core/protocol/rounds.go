@@ -97,7 +97,11 @@ func (a *Account) issue() {
 	if a.send(); !a.ready() { // numbering has added more to the log than the window takes
 		return
 	}
-	verdict, last := a.Rules.NextPart(&a.bookmark, a.sizes().part, !numbered)
+	next := a.Rules.NextPart
+	if a.phase == current {
+		next = a.Rules.NextOfLaterVerdict
+	}
+	verdict, last := next(&a.bookmark, a.sizes().part, !numbered)
 	if !last {
 		a.sendPart(verdict, &a.next.Verdict)
 		return

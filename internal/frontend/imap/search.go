@@ -19,8 +19,14 @@ func hasKey(k command.Key, kind command.KeyKind) bool {
 
 func isAll(k command.Key) bool { return k.Kind == command.And && len(k.Keys) == 0 }
 
-func isUndeleted(k command.Key) bool {
-	return k.Kind == command.Not && k.Keys[0].Kind == command.HasFlag && k.Keys[0].Text == mailbox.Deleted
+func isFlag(k command.Key, flag string) bool { return k.Kind == command.HasFlag && k.Text == flag }
+
+func isNot(k command.Key, flag string) bool { return k.Kind == command.Not && isFlag(k.Keys[0], flag) }
+
+// isIndexed reports whether a key of the search's own list needs only the session's view and the folder's bitmaps.
+func isIndexed(k command.Key) bool {
+	return isAll(k) || k.Kind == command.InSequence || k.Kind == command.InUIDs ||
+		isFlag(k, mailbox.Seen) || isNot(k, mailbox.Seen) || isNot(k, mailbox.Deleted)
 }
 
 const readsBody = 3 // the highest cost
@@ -234,16 +240,13 @@ func (s *session) find(c command.Search, found *hits) error {
 	uids.AndNot(skipped)
 	uids.AndNot(index.ruledOut(c.Key))
 	// A webmail asks one of these for each page that it shows.
-	if s.view.gone.IsEmpty() && !slices.ContainsFunc(c.Key.Keys, func(k command.Key) bool { return !isAll(k) && !isUndeleted(k) }) {
-		if slices.ContainsFunc(c.Key.Keys, isUndeleted) {
-			deleted, err := s.account.Deleted(s.ctx, s.view.ref)
-			if err != nil {
-				return err
-			}
-			uids.AndNot(deleted)
+	if s.view.gone.IsEmpty() {
+		if complete, err := s.narrowByFlags(c.Key, uids); err != nil {
+			return err
+		} else if complete {
+			found.addAll(uids)
+			return nil
 		}
-		found.addAll(uids)
-		return nil
 	}
 	if cost(c.Key) == 0 && s.view.gone.IsEmpty() {
 		for uid := range roaring.Values(uids) {
@@ -270,6 +273,34 @@ func (s *session) find(c command.Search, found *hits) error {
 		}
 	}
 	return nil
+}
+
+// narrowByFlags drops the candidates that the folder's bitmaps rule out, and reports whether the rest all match.
+func (s *session) narrowByFlags(all command.Key, uids *roaring.Bitmap) (complete bool, _ error) {
+	has := func(is func(command.Key, string) bool, flag string) bool {
+		return slices.ContainsFunc(all.Keys, func(k command.Key) bool { return is(k, flag) })
+	}
+	if seen, unseen := has(isFlag, mailbox.Seen), has(isNot, mailbox.Seen); seen || unseen {
+		index, err := s.account.Unseen(s.ctx, s.view.ref)
+		if err != nil || uids.AndCardinality(index.All) < uids.GetCardinality() { // one has just gone, or been promoted
+			return false, err
+		}
+		if seen {
+			uids.AndNot(index.Unseen)
+		}
+		if unseen {
+			uids.And(index.Unseen)
+		}
+	}
+	complete = !slices.ContainsFunc(all.Keys, func(k command.Key) bool { return !isIndexed(k) })
+	if complete && has(isNot, mailbox.Deleted) {
+		deleted, err := s.account.Deleted(s.ctx, s.view.ref)
+		if err != nil {
+			return false, err
+		}
+		uids.AndNot(deleted)
+	}
+	return complete, nil
 }
 
 // candidates narrows a search by those of its keys that need no look at each message.

@@ -21,7 +21,9 @@ func (se *session) store(uids []mailbox.UID, op mailbox.FlagOp, flags ...string)
 		return slices.ContainsFunc(flags, func(f string) bool { return m.Has(f) == (op == mailbox.RemoveFlags) })
 	}
 	c.run = func(a *protocol.Account) error {
-		_, err := a.Rules.Store(se.Ref, uids, mailbox.FlagChange{Op: op, Flags: flags})
+		change := mailbox.FlagChange{Op: op, Flags: flags}
+		se.server.storeBothWays(a, se.Ref, uids, change)
+		_, err := a.Rules.Store(se.Ref, uids, change)
 		return err
 	}
 	return c

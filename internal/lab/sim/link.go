@@ -323,7 +323,10 @@ func (s *server) take(acc *account, m *protocol.Message) {
 	s.log("%s hears %v", acc.name, said{m})
 	id, sent := s.link.id, s.sentAt[m]
 	delete(s.sentAt, m)
-	s.step(acc, func(a *protocol.Account) { a.Receive(id, m) })
+	s.step(acc, func(a *protocol.Account) {
+		s.mergeBothWays(acc, a, m)
+		a.Receive(id, m)
+	})
 	if m.Through > 0 {
 		s.whenDurable(func() { acc.judge.Heard(s.side.Peer(), sent, m.Through) })
 	}

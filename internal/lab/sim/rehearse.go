@@ -195,6 +195,7 @@ func (u *understudy) records(passing map[mailbox.ID]*ledger.Message) (all []reco
 	head := l.Head
 	head.Seq, head.Own, head.Stored, head.Covered, head.Safe, head.Reborn, head.HeardForgotten, head.ImportingLine = 0, 0, 0, 0, 0, 0, 0, 0
 	head.AfterSteering = 0
+	head.Flagged, head.Paged = 0, false // they only bound what the messages have had, as the clock does
 	head.Heard, head.Backlog.Since, head.Clock, head.TreeChanged = ledger.Heard{}, 0, 0, ledger.Position{}
 	head.Bin = ledger.Bin{Tally: head.Bin.Tally, Held: head.Bin.Held, Last: head.Bin.Last}
 	for _, b := range l.AllBinned() {

@@ -140,6 +140,8 @@ type Account interface {
 	Changes(ctx context.Context, f Ref, since mailbox.ModSeq, most int) (Changes, error)
 	// Deleted returns the UIDs that have \Deleted.
 	Deleted(ctx context.Context, f Ref) (*roaring.Bitmap, error)
+	// Unseen returns those that lack \Seen, and all.
+	Unseen(ctx context.Context, f Ref) (Index, error)
 	// Entries returns the entries with these UIDs. For a UID that promotion has
 	// withdrawn it returns the message's current state under the old UID, as the
 	// session may not have been told yet. Ask for a few thousand at a time.
