@@ -171,6 +171,9 @@ type hostLostCommand struct {
 	riskFlag
 	Names []string `arg:"" optional:"" help:"The hosts."`
 	Site  string   `help:"All of this site's hosts, none of which may be alive."`
+	// Force has pairs healed whose record their lost side can't confirm. It is off because a machine that was replaced since the
+	// directory's backup could pass for a survivor. Use it once every host that is left is alive. See journal/healer.md.
+	Force bool `help:"After a restore of the directory: go on from the other sides, with no word from these."`
 }
 
 const lostRisks = `This gives up %s. UIDs jump in their pairs, and each gets a new side, in its survivor's site if no other has room.
@@ -183,7 +186,7 @@ func (c hostLostCommand) Run() error {
 	}
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
 		asked := false
-		return changeFleet(ctx, d, func(v directory.View) error {
+		err := changeFleet(ctx, d, func(v directory.View) error {
 			wishes, err := c.wishes(v)
 			if err != nil {
 				return err
@@ -198,7 +201,34 @@ func (c hostLostCommand) Run() error {
 			}
 			return v.Wish(ctx, wishes)
 		})
+		if err != nil {
+			return err
+		}
+		return c.overrule(ctx, d)
 	})
+}
+
+// overrule is `pair vacate --force` for each pair that needs it. A host that is away may know of a later record.
+func (c hostLostCommand) overrule(ctx context.Context, d *directory.Client) error {
+	v, err := d.ReadFleet(ctx)
+	if err != nil {
+		return err
+	}
+	sides := v.Unconfirmed(time.Now())
+	if len(sides) > 0 && !c.Force {
+		return fmt.Errorf("the hosts are marked as lost, but the directory was restored, and %s can't be healed without their word: add --force", amount.Count(len(sides), "pair"))
+	}
+	for _, h := range hostsInOrder(v) {
+		if len(sides) > 0 && h.Pulse != healing.Alive && !h.Wish.Lost {
+			return fmt.Errorf("%s is %v, and may have a later machine of some pair than the restored directory knows: bring it back, or name it too", h.Name, h.Pulse)
+		}
+	}
+	for pair, side := range sides {
+		if err := v.Overrule(ctx, pair, side); err != nil {
+			return fmt.Errorf("pair %s: %w; run this again", pair, err)
+		}
+	}
+	return nil
 }
 
 func (c hostLostCommand) wishes(v directory.View) (map[string]healing.Wish, error) {

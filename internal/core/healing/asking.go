@@ -91,3 +91,18 @@ func (h Host) Runs(version string) bool {
 	}
 	return h.Pulse == Alive && h.Report.Version == version
 }
+
+// Unconfirmed returns the sides on lost hosts that would have to confirm their pair's record after a restore, by pair.
+// It has only those whose other side runs with every account, and knows of no later record.
+func (f Fleet) Unconfirmed(now time.Time) map[string]mailbox.Side {
+	p, sides := f.planner(now), map[string]mailbox.Side{}
+	for name, pair := range f.Pairs {
+		c := p.examine(pair)
+		for s := range mailbox.Side(2) {
+			if !c.Entry.Settled() && f.Hosts[c.Entry.Seats[s].Host].isLost() && c.survives(s.Peer()) && c.Entry.Reported(s.Peer()) {
+				sides[name] = s
+			}
+		}
+	}
+	return sides
+}

@@ -58,7 +58,7 @@ var Causes = map[Cause]string{
 	SiteSilent: "too many of its hosts are silent, so none is replaced: bring them back, or run `twinbox host lost` for those that are gone for good",
 	NoSurvivor: "no side that runs has all its accounts: bring one back",
 	NoRoom:     "it is on one copy, and no host has room for another: add one",
-	Unsettled:  "the directory was restored, and a side has not confirmed its record since: bring that back, or run `twinbox pair vacate --force`",
+	Unsettled:  "the directory was restored, and a side has not confirmed its record since: bring that back, or run `twinbox host lost --force`, or `twinbox pair vacate --force`",
 	Parted:     "both sides run, and have not heard each other for the whole grace: mend the network between their hosts",
 	Failing:    "it is on one copy, and the agent can't make another: see `twinbox host list`",
 	Relapsing:  "it has had two new sides within a day, and needs a third: find out why, and run `twinbox side move` or `twinbox host lost`",

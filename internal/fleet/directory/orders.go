@@ -8,6 +8,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/core/healing"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/seating"
 )
 
@@ -32,6 +33,15 @@ func (v View) transaction(step healing.Step) ([]Guard, []etcd.Op) {
 		ops = append(ops, seats.put(r.successor(step.Duty, step.Record)))
 	}
 	return []Guard{seats.guard(r), {unchanged(orderKey+step.Pair, v.orders[step.Pair])}}, ops
+}
+
+// Overrule is Seats.Overrule for one side, on the record that the view has.
+func (v View) Overrule(ctx context.Context, pair string, side mailbox.Side) error {
+	next, err := v.records[pair].Overrule(map[mailbox.Side]string{side: ""}, uint64(v.now))
+	if err != nil {
+		return err
+	}
+	return v.Carry(ctx, healing.Step{Pair: pair, Order: v.Pairs[pair].Order, Duty: seating.ToBegin, Record: next})
 }
 
 // FoundPair adds a pair that is to run on hosts, with the step that healing.Fleet.Found has returned.
