@@ -91,6 +91,8 @@ type Copy struct {
 	// Unused says that it has never been in a pair, and has taken no mail.
 	Unused bool    `json:"unused,omitempty"`
 	Peer   Contact `json:"peer,omitempty"`
+	// LongApart says that it has been Unheard for long enough to wake somebody.
+	LongApart bool `json:"long_apart,omitempty"`
 	// Broken says that it has lost a volume, and has no room to fetch that mail again.
 	Broken bool `json:"broken,omitempty"`
 	// Lacks says that the peer's stand-ins hold changes that this side has not, and PeerWrites that they have got more within the grace.

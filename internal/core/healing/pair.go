@@ -144,7 +144,7 @@ func (c *patient) heal(next Order) Condition {
 	}
 	switch {
 	case a.host.Pulse != Alive || b.host.Pulse != Alive:
-	case a.copy.Peer == Unheard && b.copy.Peer == Unheard:
+	case a.copy.LongApart && b.copy.LongApart:
 		return c.page(Parted)
 	case !a.up && a.copy.Trouble != "" && c.Entry.Awaits(mailbox.A), !b.up && b.copy.Trouble != "" && c.Entry.Awaits(mailbox.B):
 		return c.page(Failing)

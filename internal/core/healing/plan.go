@@ -131,7 +131,8 @@ func (p *planner) holdBack() {
 	type tally struct{ hosts, troubled, silent int }
 	sites := map[string]tally{}
 	for _, l := range p.loads.all {
-		if l.isLost() || l.Pulse != Alive && l.seats == 0 {
+		emptied := l.seats == 0 && (len(l.Report.Copies) > 0 || l.Wish.Drain) // one that was only a spare still says something of its site
+		if l.isLost() || l.Pulse != Alive && emptied {
 			continue
 		}
 		t := sites[l.Report.Site]

@@ -223,6 +223,7 @@ func (w *world) copyOf(m *machine) healing.Copy {
 		c.State = healing.Stopped
 	default:
 		c.State, c.Peer, c.Broken = healing.Running, w.contact(m), m.lame
+		c.LongApart = c.Peer == healing.Unheard
 		c.PeerGone, c.Retired, c.PeerRetired, c.MayWipe = m.peerGone, m.retired, m.peerRetired, m.receipt
 		if m.held.Term != 0 {
 			c.Machine, c.Term, c.Sound, c.Unused = m.id, m.held.Term, m.sound && m.active, m.peer == nil

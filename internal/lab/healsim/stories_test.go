@@ -72,8 +72,8 @@ func expectPages(t *testing.T, got *[]healing.Page, want ...healing.Page) {
 func (w *world) hostOf(s mailbox.Side) *host { return w.pairs[0].last[s].host }
 
 func TestASilentSiteIsPagedOnceAndNotReplaced(t *testing.T) {
-	for _, hosts := range []int{4, 12} {
-		w := small(hosts, 2*hosts)
+	for _, size := range [][2]int{{4, 1}, {4, 8}, {12, 24}} {
+		w := small(size[0], size[1])
 		pages := w.pages()
 		for _, h := range w.site("west") {
 			w.switchOff(h)

@@ -28,7 +28,7 @@ var healingMutations = []struct {
 	{"holding a site back", "TestThreeSilentHostsOfASiteAreHeldBackAndTwoAreNot", []edit{{healingPlan, "t.troubled > mostSilent || ", ""}}},
 	{"holding a small site back", "TestASilentSiteIsPagedOnceAndNotReplaced", []edit{{healingPlan, " || t.troubled == t.hosts && t.hosts > 1", ""}}},
 	{"holding it back while it returns", "TestASilentSiteIsPagedOnceAndNotReplaced", []edit{{healingPlan, " || l.Back)", ")"}}},
-	{"not counting hosts that were replaced", "TestHostsThatDieOneAfterAnotherAreAllReplaced", []edit{{healingPlan, " || l.Pulse != Alive && l.seats == 0", ""}}},
+	{"not counting hosts that were replaced", "TestHostsThatDieOneAfterAnotherAreAllReplaced", []edit{{healingPlan, "l.Pulse != Alive && emptied", "false && emptied"}}},
 	{"waiting for a stopped host", "TestAStoppedHostIsWaitedFor", []edit{{healingPlan, "h.Pulse == Silent && !h.isExcused(p.now)", "h.Pulse == Silent"}}},
 	{"one stop in a pair", "TestAStoppedHostIsWaitedFor", []edit{{"core/healing/asking.go", "case other.host.IsStopping(c.p.now):", "case false:"}}},
 	{"copying first", "before its seed was ready", []edit{{healingPair, "seed.State == Seeded && ", ""}}},

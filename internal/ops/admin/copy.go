@@ -14,7 +14,7 @@ func (s *server) copy(_ context.Context, r *http.Request) (healing.Copy, error) 
 	if err != nil {
 		return healing.Copy{}, refusal{http.StatusBadRequest, err}
 	}
-	c := s.Monitor.Side(false).Copy(grace)
+	c := s.Monitor.Copy(grace)
 	c.Stale = s.Stale != nil && s.Stale()
 	return c, nil
 }

@@ -28,7 +28,14 @@ func seatOf(d *protocol.Disk, s replica.Status) Seat {
 }
 
 // Copy returns what a host's agent reports of a side that has answered it.
-func (s Side) Copy(grace time.Duration) healing.Copy {
+func (m *Monitor) Copy(grace time.Duration) healing.Copy {
+	return m.Side(false).copy(grace, m.node.Status().Lease)
+}
+
+// leastToPage is more than a new machine takes to link, however short the grace.
+const leastToPage = time.Minute
+
+func (s Side) copy(grace, lease time.Duration) healing.Copy {
 	c := healing.Copy{State: healing.Running, Bytes: s.Stored, Version: s.Version,
 		Machine: s.Seat.Machine, Term: s.Seat.Term, Sound: s.Seat.Sound && !s.RecordsLost, Unused: s.Seat.Unused,
 		Broken: s.RefillStuck, PeerGone: s.PeerGone, Retired: s.Retired, PeerRetired: s.PeerRetired, MayWipe: s.MayWipe}
@@ -42,8 +49,8 @@ func (s Side) Copy(grace time.Duration) healing.Copy {
 		c.Peer = healing.Linked
 	case s.CopyOnly:
 		c.Peer = healing.CopyOnly
-	case s.For >= seconds(grace):
-		c.Peer = healing.Unheard
+	case s.For >= seconds(grace-lease): // a link ends a lease after its last word
+		c.Peer, c.LongApart = healing.Unheard, s.For >= seconds(max(grace, leastToPage))
 	}
 	if in := s.StandIn; in != nil {
 		c.Lodges = slices.ContainsFunc(in.Places, func(p lodging.PlaceStatus) bool { return !p.Local })
