@@ -148,6 +148,16 @@ func TestAHostIsStoppedDrainedAndRemoved(t *testing.T) {
 	}
 }
 
+func TestARemovedPairIsWipedAndItsNameIsFree(t *testing.T) {
+	f := start(t, time.Hour)
+	a, b := f.side(mailbox.A), f.side(mailbox.B)
+	f.do("pair remove %s", name)
+	for _, h := range []*hosts.Host{a, b} {
+		f.awaitHost(h.Name, "empty", func(h healing.Host) bool { return len(h.Report.Copies) == 0 })
+	}
+	f.do("pair add %s", name)
+}
+
 func TestASideThatHangsIsReplacedAndKeptUntilItIsDiscarded(t *testing.T) {
 	f := start(t, 3*time.Second)
 	b := f.side(mailbox.B)

@@ -128,4 +128,14 @@ func (p Pair) Task(host string, c Copy) Task {
 type Fleet struct {
 	Hosts map[string]Host
 	Pairs map[string]Pair
+	// Ended has, for each pair that was removed, the two machines that said that they had no mail left.
+	Ended map[string][2]uint64
+}
+
+// Task is Pair.Task, for any name.
+func (f Fleet) Task(pair, host string, c Copy) Task {
+	if ended := f.Ended[pair]; c.State == Running && c.Machine != 0 && ended[c.Side] == c.Machine {
+		return Task{Do: Wipe, Side: c.Side}
+	}
+	return f.Pairs[pair].Task(host, c)
 }

@@ -23,7 +23,7 @@ type load struct {
 	seats, copies, standIns int
 	incoming, outgoing      int   // seeds that have much left
 	arriving                int64 // their bytes
-	size                    int64
+	size, mail              int64
 	free                    []int64        // of each volume, once those have come
 	peers                   map[string]int // how many pairs it shares with each host
 }
@@ -42,6 +42,9 @@ func (f Fleet) loads() loads {
 			if !v.Dead {
 				l.size, l.free = l.size+v.Size, append(l.free, v.Free)
 			}
+		}
+		for _, c := range l.Report.Copies {
+			l.mail += c.Bytes
 		}
 		if !l.isLost() {
 			sites[l.Report.Site] = true
@@ -106,9 +109,9 @@ func (l *load) welcomes() bool {
 
 func (l *load) isReady(now time.Time) bool { return l.Pulse == Alive && !l.IsStopping(now) }
 
-// fits leaves a tenth more for the records, and for growth.
+// fits leaves a tenth more for the records, and as much for the sides that are there to grow.
 func (l *load) fits(bytes int64) bool {
-	return l.copies < l.Report.Slots && len(l.free) > 0 && slices.Max(l.free) > bytes+bytes/10
+	return l.copies < l.Report.Slots && len(l.free) > 0 && slices.Max(l.free) > bytes+(bytes+l.mail/int64(len(l.free)))/10
 }
 
 // fullness is in steps of a twentieth, so that a few bytes don't outweigh a whole side.

@@ -74,7 +74,7 @@ type View struct {
 
 // View asks nobody.
 func (b *Board) View() View {
-	v := View{Fleet: healing.Fleet{Hosts: map[string]healing.Host{}, Pairs: map[string]healing.Pair{}}, Current: true, client: b.client,
+	v := View{Fleet: healing.Fleet{Hosts: map[string]healing.Host{}, Pairs: map[string]healing.Pair{}, Ended: map[string][2]uint64{}}, Current: true, client: b.client,
 		orders: map[string]int64{}, records: map[string]Reading{}}
 	var now int64
 	for _, m := range b.mirrors() {
@@ -91,6 +91,11 @@ func (b *Board) View() View {
 	for path := range b.hosts.entries {
 		if name, isReport := strings.CutSuffix(path, "/"+reportLeaf); isReport {
 			v.Hosts[name] = b.host(name, now-b.written[hostKey+path] >= restoreJump)
+		}
+	}
+	for path := range b.wishes.entries {
+		if name, isEnded := strings.CutPrefix(path, "ended/"); isEnded {
+			v.Ended[name] = decodedOnce(b, b.wishes, path, decodeOrZero[[2]uint64])
 		}
 	}
 	for name := range b.orders.entries {

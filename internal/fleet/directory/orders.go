@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"fmt"
+	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
@@ -97,4 +98,31 @@ func (v View) ForgetHost(ctx context.Context, host string) error {
 	_, err := guarded(ctx, v.client, []Guard{noneSince(orderKey, v.ordersAt), {absent(Post{Host: host}.path(aliveLeaf))}},
 		etcd.OpDelete(hostKey+host+"/", etcd.WithPrefix()), etcd.OpDelete(wishKey+"host/"+host))
 	return err
+}
+
+// endOrders is part of a pair's removal. If that runs on hosts, and has said that it has no mail, its sides are then wiped.
+// It must be safe, or one might have mail that the other has not answered for.
+func endOrders(ctx context.Context, c *Client, pair string, gone bool) ([]etcd.Op, error) {
+	order, err := c.get(ctx, orderKey+pair, etcd.WithCountOnly())
+	if err != nil || order.Count == 0 {
+		return nil, err
+	}
+	ops := []etcd.Op{etcd.OpDelete(orderKey + pair), etcd.OpDelete(wishKey + "pair/" + pair), etcd.OpDelete(wishKey + "discard/" + pair)}
+	if gone {
+		return ops, nil
+	}
+	v, err := c.ReadFleet(ctx)
+	if err != nil {
+		return nil, err
+	}
+	p := v.Pairs[pair]
+	if state := v.Plan(time.Now()).Pairs[pair]; state != healing.Whole {
+		return nil, fmt.Errorf("pair %s is %s: wait until `twinbox fleet plan` leaves it out", pair, state)
+	}
+	for name, h := range v.Hosts {
+		if _, has := h.Report.Copies[pair]; has && !p.Order.Entrusts(name) && !h.Wish.Lost {
+			return nil, fmt.Errorf("%s has a seed or a former machine of pair %s: wait until that is wiped, or run `twinbox host lost %[1]s`", name, pair)
+		}
+	}
+	return append(ops, etcd.OpPut(wishKey+"ended/"+pair, encode([2]uint64{p.Entry.Seats[mailbox.A].Machine, p.Entry.Seats[mailbox.B].Machine}))), nil
 }

@@ -119,9 +119,12 @@ func (c *Client) removePair(ctx context.Context, name string, gone bool) error {
 	if err := c.keepDepartures(ctx, name); err != nil {
 		return err
 	}
+	ops, err := endOrders(ctx, c, name, gone)
+	if err != nil {
+		return err
+	}
 	r, err := c.txn(ctx, []etcd.Cmp{absent(portionOf(name)).WithPrefix()},
-		[]etcd.Op{etcd.OpDelete(pairKey + name), etcd.OpDelete(orderKey + name), etcd.OpDelete(wishKey + "pair/" + name), etcd.OpDelete(wishKey + "discard/" + name),
-			etcd.OpDelete(witnessKey+name+"/", etcd.WithPrefix()), etcd.OpDelete(publicKey+name+"/", etcd.WithPrefix())})
+		append(ops, etcd.OpDelete(pairKey+name), etcd.OpDelete(witnessKey+name+"/", etcd.WithPrefix()), etcd.OpDelete(publicKey+name+"/", etcd.WithPrefix())))
 	if err == nil && !r.Succeeded {
 		return errInUse
 	}
@@ -230,7 +233,7 @@ func decodePair(name string, value []byte) (p Pair, err error) {
 	return p, nil
 }
 
-func encode[T Pair | Account | Step | removal | departure | seal | request | storedRecord | seating.Report | storedOrder | healing.Wish | healing.Move | healing.Discard](record T) string {
+func encode[T Pair | Account | Step | removal | departure | seal | request | storedRecord | seating.Report | storedOrder | healing.Wish | healing.Move | healing.Discard | [2]uint64](record T) string {
 	text, _ := json.Marshal(record) // these hold nothing that it could refuse
 	return string(text)
 }

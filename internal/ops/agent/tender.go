@@ -139,7 +139,7 @@ func (t *tender) look(ctx context.Context) error {
 func (t *tender) act(ctx context.Context) error {
 	view, current := t.current()
 	p := view.Pairs[t.pair]
-	task := p.Task(t.host.Name, t.copy)
+	task := view.Task(t.pair, t.host.Name, t.copy)
 	switch {
 	case task.Do == healing.Wipe, t.place.Wiping:
 		return t.wipe(ctx)
