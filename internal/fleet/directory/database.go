@@ -120,7 +120,7 @@ func (c *Client) allAccounts(ctx context.Context, visit func(path string, a Acco
 
 // withBrought adds the accounts that lone pairs have brought and that have no place yet, so that each keeps its key, and no other id gets it.
 func (c *Client) withBrought(ctx context.Context, accounts map[string]auth.Record, retired, hadOwner map[string]bool) (map[string]auth.Record, error) {
-	o, err := c.origins(ctx)
+	o, err := readOrigins(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -223,7 +223,7 @@ func (c *Client) addAll(ctx context.Context, records []auth.Record, before map[s
 	if len(records) == 0 {
 		return nil, nil
 	}
-	placer, err := c.placer(ctx)
+	placer, err := newPlacer(ctx, c)
 	if err != nil {
 		return nil, err
 	}

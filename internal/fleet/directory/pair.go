@@ -103,7 +103,7 @@ func (c *Client) RemoveLostPair(ctx context.Context, name string) error {
 }
 
 func (c *Client) removePair(ctx context.Context, name string, gone bool) error {
-	if err := c.checkRemovable(ctx, name); err != nil {
+	if err := checkRemovable(ctx, c, name); err != nil {
 		return err
 	}
 	if err := c.checkKeepsNone(ctx, name); err != nil {
@@ -150,7 +150,7 @@ func (c *Client) checkHasNoMail(ctx context.Context, name string, gone bool) err
 }
 
 // checkRemovable fails while a pair claims an account. It passes a name that servers have run under, and that was never added.
-func (c *Client) checkRemovable(ctx context.Context, name string) error {
+func checkRemovable(ctx context.Context, c *Client, name string) error {
 	var claimed error
 	err := c.Reclaim(ctx, name, true, func(a Account) { claimed = NeverHandedOver(a.Name, name) })
 	if !errors.Is(err, ErrNoPair) {

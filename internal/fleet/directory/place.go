@@ -24,7 +24,7 @@ type origins struct {
 	domains Kept
 }
 
-func (c *Client) origins(ctx context.Context) (origins, error) {
+func readOrigins(ctx context.Context, c *Client) (origins, error) {
 	o := origins{known: map[string]bool{}, brought: map[string][]place{}}
 	pairs, err := c.names(ctx, pairKey)
 	if err != nil {
@@ -91,12 +91,12 @@ type placer struct {
 	left    int // of the present run
 }
 
-func (c *Client) placer(ctx context.Context) (*placer, error) {
+func newPlacer(ctx context.Context, c *Client) (*placer, error) {
 	pairs, err := c.Pairs(ctx)
 	if err != nil {
 		return nil, err
 	}
-	o, err := c.origins(ctx)
+	o, err := readOrigins(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -165,11 +165,11 @@ func (p *placer) assign(a *Account) error {
 }
 
 // keepWithMail is keep for a command that adds one name. It reports whether that is a lone pair's account.
-func (c *Client) keepWithMail(ctx context.Context, a *Account, free vacancy) (bool, error) {
+func keepWithMail(ctx context.Context, c *Client, a *Account, free vacancy) (bool, error) {
 	if free.revision != 0 {
 		return false, nil
 	}
-	o, err := c.origins(ctx)
+	o, err := readOrigins(ctx, c)
 	if err != nil {
 		return false, err
 	}

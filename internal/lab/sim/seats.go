@@ -56,6 +56,9 @@ func (r *registry) commit(d draft) bool {
 }
 
 func (r *registry) draftFor(m seating.Member) draft {
+	if errors.Is(m.Refusal(r.Entry), seating.ErrPeerLinked) { // it asks, and gets no answer in time
+		r.Reports[m.Side.Peer()].Linked = false
+	}
 	duty, record, report := m.Next(r.Entry)
 	return draft{duty, record, m.Side, report, r.revision}
 }
@@ -164,9 +167,6 @@ func (h *hall) read(m *box) {
 		h.fail(Usurped, "%s has read that it is former, and takes mail", m.host)
 	case m.peer != nil && m.disk.Record.IsFormer(m.peer.disk.Machine):
 		h.fail(Usurped, "%s stays linked with %s", m.host, m.peer.host)
-	}
-	if errors.Is(m.member().Refusal(h.Entry), seating.ErrPeerLinked) { // it asks, and gets no answer in time
-		h.Reports[m.disk.Side.Peer()].Linked = false
 	}
 	m.draft = h.draftFor(m.member())
 }
