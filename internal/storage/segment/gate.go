@@ -275,6 +275,8 @@ func (f gatedFile) Preallocate(at, length int64) error {
 	return f.gate.Do(func() error { return f.File.Preallocate(at, length) })
 }
 
+// Prefetch never asks Gone, which reads the disk: Pebble's returns an error even when it succeeds.
 func (f gatedFile) Prefetch(at, length int64) error {
-	return f.gate.Do(func() error { return f.File.Prefetch(at, length) })
+	_, err := Bounded(f.gate, func() (struct{}, error) { return struct{}{}, f.File.Prefetch(at, length) })
+	return err
 }
