@@ -74,5 +74,5 @@ That vanishes in hours. What stays is the records, twice, so 10 TB of ordinary m
 - Tiny mail misses the target, as the records cross twice. The rebuild could start from the seed's checkpoint as from an old disk of the other side, which needs new rules in the core.
 - For a small store a plain rebuild is quicker. The seed is for what it doesn't risk.
 - While the seated disk is rebuilt, some acks take about `peer.wait` and a round trip, which misses the 100 ms. We have not traced why they are slower than in a rebuild alone.
-- A spinning disk would want longer reads, and fewer files at once.
+- A spinning disk now gets [longer reads, and fewer files at once](slow-disks.md).
 - A seed is taken only from the other side, and not from the machine that it will replace.

@@ -27,7 +27,7 @@ The two halves below were not measured apart. By arithmetic, summaries under the
 ## Options
 | option | verdict |
 | --- | --- |
-| Make all at delivery | A quarter more CPU on both sides, for mail that nobody lists, and nothing for old mail. Not built. |
+| Make all at delivery | A quarter more CPU on both sides, for mail that nobody lists, and nothing for old mail. Built later, [only where a disk seeks](slow-disks.md#summaries). |
 | Send the summaries to the peer | Spares it the reading, but takes some 600 bytes a message of the link, and needs a catch-up of its own after a partition or a new disk. Not built. |
 | Key them by UID | Needs no sorting, but a million copies of one message would store a million summaries. Not built. |
 | Half of a core for the work | Built first, and the table's runs had it. After `bench bully --attacks threads` the pair kept 1.4 cores busy for a user who had left, where 0.5 is allowed. |

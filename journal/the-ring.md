@@ -40,7 +40,7 @@ A frame with a successor has ended: its commits stay, and the start lists a bad 
 ### The rest
 | | |
 | --- | --- |
-| reuse | Every 100 ms, or 4 MiB, the segments are written and synced, and the log. Frames say where they belong, so a new one takes the lowest free pages. |
+| reuse | Every 100 ms, or 4 MiB ([5 s or 16 MiB on a disk that seeks](slow-disks.md)), the segments are written and synced, and the log. Frames say where they belong, so a new one takes the lowest free pages. |
 | size | Nothing is set aside. The file grows with the load, to about 32 MiB, at which new bodies wait. It is replaced by an empty one when the side is idle, and a clean stop leaves none. |
 | reading | A body that is not yet in its segment is read from memory. An import's read-back writes it out first. |
 | sectors | A frame is whole pages of 4 KiB. A disk with larger sectors is written through the cache, and a power cut may tear a neighbour, as in any log. |
