@@ -29,6 +29,7 @@ type disks struct {
 	Messages  int           `default:"16000" help:"Old messages, which go to the mailboxes at random."`
 	Mailboxes int           `default:"40" help:"Mailboxes that have old mail."`
 	Size      int           `default:"180000" help:"Mean message size, in bytes, in place of --mean."`
+	Cold      bool          `help:"Keep new mail in the data folder, and time the move of the old mail to the spinning disk first."`
 	Live      float64       `default:"10" help:"Deliveries a second beside background work."`
 	Fetches   float64       `default:"5" help:"Old messages read a second beside it."`
 	Shared    bool          `help:"Put both sides' volumes on one disk, as a host's servers may be. Its figures are then given for both."`
@@ -55,22 +56,46 @@ func (d *disks) run(ctx context.Context, r *rig) (err error) {
 	if err := t.stock(ctx); err != nil {
 		return err
 	}
+	if d.Cold {
+		if err := t.row(ctx, "move", t.move); err != nil {
+			return err
+		}
+	}
 	rows := map[string]func(context.Context, *figures) error{
 		"listing": t.listing, "flags": t.flags, "delivery": t.delivery, "fetch": t.fetchAlone, "mbsync": t.mbsync,
 		"verify": t.verify, "seed": t.seed, "rebuild": t.rebuild, "refill": t.refill, "collect": t.collect,
 	}
 	for _, name := range d.Rows {
-		var found figures
-		if err := t.chill(ctx); err != nil {
+		if err := t.row(ctx, name, rows[name]); err != nil {
 			return err
-		}
-		err := rows[name](ctx, &found)
-		r.say("%s: %v", name, found)
-		if r.figures.addUnder(name, found); err != nil {
-			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
 	return t.quickly(func() error { return r.checkApart(ctx, mark{}) })
+}
+
+func (t *trialOfDisks) row(ctx context.Context, name string, measure func(context.Context, *figures) error) error {
+	var found figures
+	if err := t.chill(ctx); err != nil {
+		return err
+	}
+	err := measure(ctx, &found)
+	t.say("%s: %v", name, found)
+	if t.figures.addUnder(name, found); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+// configure holds from each side's next start.
+func (t *trialOfDisks) configure(coldAfter string) (err error) {
+	for side, s := range t.servers() {
+		volumes := fmt.Sprintf("volumes = [%q]", t.volumes[side])
+		if t.Cold {
+			volumes = fmt.Sprintf("cold_%s\ncold_after = %q", volumes, coldAfter)
+		}
+		err = errors.Join(err, s.Configure(fmt.Sprintf("%s\nkeep_deleted = \"0s\"\n%s", volumes, t.Config)))
+	}
+	return err
 }
 
 // stock starts the pair, and gives it its old mail.
@@ -86,10 +111,9 @@ func (t *trialOfDisks) stock(ctx context.Context) (err error) {
 			return err
 		}
 		t.platters[side].SetSlow(true) // as the server starts, which is when it looks
-		config := fmt.Sprintf("volumes = [%q]\nkeep_deleted = \"0s\"\n%s", t.volumes[side], t.Config)
-		if err := s.Configure(config); err != nil {
-			return err
-		}
+	}
+	if err := t.configure("30d"); err != nil {
+		return err
 	}
 	if err := t.start(ctx); err != nil {
 		return err

@@ -213,3 +213,27 @@ func (t *trialOfDisks) collect(ctx context.Context, found *figures) error {
 		return t.awaitStored(ctx, wire.A, func(bytes int64) bool { return bytes < before*3/4 })
 	})
 }
+
+// move has all old mail go down, on both sides at once. The clock runs from side a's first write there.
+func (t *trialOfDisks) move(ctx context.Context, found *figures) error {
+	var old [2][]string
+	for side, s := range t.servers() {
+		old[side], _ = filepath.Glob(filepath.Join(s.Data, "bodies", "*.seg")) // the pattern is sound
+	}
+	t.sender.HangUp()
+	err := cmp.Or(t.pair.B.Stop(), t.pair.A.Stop(), t.configure("2s"), t.repair(ctx), t.configure("30d"))
+	if err = cmp.Or(err, t.awaitStored(ctx, wire.A, func(bytes int64) bool { return bytes > 0 })); err != nil {
+		return err
+	}
+	awaitGone := func(ctx context.Context, side wire.Side) error {
+		return t.awaitStored(ctx, side, func(int64) bool {
+			return !slices.ContainsFunc(old[side], func(path string) bool { _, err := os.Stat(path); return err == nil })
+		})
+	}
+	before, err := t.stored(wire.A)
+	began := time.Now()
+	err = cmp.Or(err, t.inBackground(ctx, found, 0, func(ctx context.Context) error { return awaitGone(ctx, wire.A) }))
+	after, storedErr := t.stored(wire.A)
+	found.add("mb_s", float64(after-before)/1e6/time.Since(began).Seconds())
+	return cmp.Or(err, storedErr, awaitGone(ctx, wire.B))
+}
