@@ -121,7 +121,9 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Body compression](body-compression.md) | One encoding for the disk and the link, and what it costs. |
 | [An old store](old-store.md) | Twenty million messages: collection that costs what changed, and a cache that took four times its size. |
 | [The upkeep of a large store](upkeep-of-a-large-store.md) | An idle server, the pace of the scrub, `verify`, the reserve, and a budget for collection. |
-| [Volumes](volumes.md) | No location names a volume, and a start that misses one is refused. |
+| [Volumes](volumes.md) | No location names a volume. Labels tell the right disk from a bare mount point or an older copy. |
+| [A volume may die](a-volume-may-die.md) | A missing one is away, and then dead. Its segments' lines are the list of what to fetch, and the peer chooses the order. |
+| [Hot and cold volumes](hot-and-cold.md) | A file's time is its age. Mail goes down in waves, account by account, and never comes back. |
 | [Slow disks](slow-disks.md) | A modelled spinning disk, and the scheduler that keeps its head in one place. |
 | [A full disk](full-disk.md) | Keeping a reserve that another program can't take, and cutting torn tails. |
 | [Lost bodies](lost-bodies.md) | Loss that is known, kept and named, and backups that say what they lack. |

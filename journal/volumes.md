@@ -52,6 +52,8 @@ One run, with both servers on two cores and one busy disk, and 30,000 messages s
 | They are retired again, with ten kills under deliveries | `verify` repaired nothing, all 32,368 messages were there, and the first 30,000 had their UIDs. |
 
 ## Left as it is
+A start without a volume is no longer refused, and the first, third and fourth of these have changed: see [a volume may die](a-volume-may-die.md).
+
 - A lost volume is repaired from the list of losses, in the order of content ids. From spinning disks that is a seek a message. The rebuild's stream would be quicker, but it offers every body.
 - The peer's side of a rebuild reads few segments at once, so it may not keep many volumes busy.
 - A volume that hangs while other disks answer looks like a long queue, so its side leaves the link after 15 leases, and not after one.
