@@ -47,3 +47,12 @@ func TestACallThatIsGivenUpTouchesNoneOfItsCallersMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsThatWorkNeverAskWhetherTheVolumeHasGone(t *testing.T) {
+	gate := &Gate{Gone: func(bool) bool { t.Error("it was asked"); return false }}
+	fs, name := Gated(vfs.Default, func(string) *Gate { return gate }), t.TempDir()+"/file"
+	must.Succeed(t, disk.WriteFile(fs, name, "stored"))
+	file := must.Get(fs.Open(name))(t)
+	_ = file.Prefetch(0, 6)
+	must.Succeed(t, errors.Join(Load(file, Location{Length: 6}, func([]byte) error { return nil }), file.Close()))
+}
