@@ -3,6 +3,7 @@ package segment
 import (
 	"io"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,6 +15,8 @@ const (
 	trailAhead = 4 * iosched.Piece
 	// That takes so many in a row, each at most trailGap after the last.
 	trailProof, trailGap = 3, 64 << 10
+	// On a cold volume an account's folders are mixed, in the order of arrival. So there it is enough that they are near, and soon after each other.
+	trailNear, trailSoon = trailAhead, time.Second / 4
 	trailsKept           = 32
 )
 
@@ -27,7 +30,8 @@ func (d *Dir) ForClient(file vfs.File, at Location) io.ReaderAt {
 	if !seeks {
 		return file
 	}
-	return &clientFile{file: file, disk: d.VolumeOf(at.Segment).Disk, end: at.Offset + at.Length, ahead: d.trails.follow(at)}
+	on := d.VolumeOf(at.Segment)
+	return &clientFile{file: file, disk: on.Disk, end: at.Offset + at.Length, ahead: d.trails.follow(at, on.tier)}
 }
 
 type clientFile struct {
@@ -71,15 +75,16 @@ type trail struct {
 	segment      ID
 	end, ordered int64
 	length       int // in records
+	read         time.Time
 }
 
 // follow notes a record that is about to be read, and returns what to order beyond it.
-func (t *trails) follow(at Location) (ahead Location) {
+func (t *trails) follow(at Location, tier Tier) (ahead Location) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var r *trail // the longest that leads here
 	for i := range t.all {
-		if c := &t.all[i]; c.segment == at.Segment && c.end <= at.Offset && at.Offset <= c.end+trailGap && (r == nil || c.length > r.length) {
+		if c := &t.all[i]; c.leadsTo(at, tier) && (r == nil || c.length > r.length) {
 			r = c
 		}
 	}
@@ -87,9 +92,18 @@ func (t *trails) follow(at Location) (ahead Location) {
 		r, t.next = &t.all[t.next], (t.next+1)%trailsKept
 		*r = trail{segment: at.Segment}
 	}
-	if r.end, r.length = at.Offset+at.Length, r.length+1; r.length >= trailProof && r.ordered < r.end+trailAhead/2 {
-		ahead = Location{at.Segment, max(r.end, r.ordered), trailAhead}
-		r.ordered = ahead.Offset + ahead.Length
+	from := at.Offset + at.Length
+	if !r.leadsTo(at, Hot) { // it may come back for what it has passed over
+		from = at.Offset - trailAhead/2
+	}
+	if r.end, r.length, r.read = at.Offset+at.Length, r.length+1, time.Now(); r.length >= trailProof && r.ordered < r.end+trailAhead/2 {
+		from, r.ordered = max(from, r.ordered), max(r.end, r.ordered)+trailAhead
+		ahead = Location{at.Segment, from, r.ordered - from}
 	}
 	return ahead
+}
+
+func (r *trail) leadsTo(at Location, tier Tier) bool {
+	gap := at.Offset - r.end
+	return r.segment == at.Segment && (0 <= gap && gap <= trailGap || tier == Cold && max(gap, -gap) <= trailNear && time.Since(r.read) < trailSoon)
 }
