@@ -45,14 +45,19 @@ func (r *Repairer) reclaimVolumes() {
 	r.keepTrying("taking back a dead volume", 10*time.Second, func() error { return r.opts.Bodies.ReclaimVolumes(r.ctx, nothingLacks) })
 }
 
-// keepTrying logs the first failure of each row. Work that has taken long is done less often.
+// keepTrying logs the first failure of each row. It tries again at once when the link changes, and otherwise the later the longer the work has taken.
 func (r *Repairer) keepTrying(what string, every time.Duration, work func() error) {
-	for failing, pause := false, every; r.sleep(pause); {
-		began := time.Now()
+	for failing := false; r.ctx.Err() == nil; {
+		began, changed := time.Now(), r.engine.Standing().Changed
 		err := work()
 		if err != nil && !failing && r.ctx.Err() == nil && r.store.Err() == nil {
 			r.log.Error(what, "error", err)
 		}
-		failing, pause = err != nil, min(max(every, 10*time.Since(began)), 10*every)
+		failing = err != nil
+		select {
+		case <-time.After(min(max(every, 10*time.Since(began)), 10*every)):
+		case <-changed:
+		case <-r.ctx.Done():
+		}
 	}
 }

@@ -26,7 +26,6 @@ const (
 	crowdedHot, roomyHot = 0.75, 0.6
 
 	waveBodies = 1 << 21 // at 16 bytes of memory each
-	packSize   = 3 << 20
 )
 
 // TierFor returns where mail of an age belongs.
@@ -164,7 +163,8 @@ func (v view) accountOf(id mailbox.ContentID) uint32 {
 func (p *packing) write(ctx context.Context) error {
 	slices.SortStableFunc(p.bodies, func(a, b packed) int { return cmp.Compare(a.account, b.account) })
 	packs, ctx := errgroup.WithContext(ctx)
-	packs.SetLimit(2 + int(segment.Stretch()/packSize)) // so that each sync has a whole stretch
+	packs.SetLimit(4)
+	packSize := int(segment.Stretch() / 2) // two are read while two share a sync
 	for left := p.bodies; len(left) > 0 && ctx.Err() == nil; {
 		n, size := 0, 0
 		for ; n < len(left) && (n == 0 || size+int(left[n].length) <= packSize); n++ {

@@ -164,6 +164,7 @@ func (s *Store) RefillVolumes(ctx context.Context, peer Source) error {
 		return err
 	}
 	s.losses.unchecked.Store(true) // which lists whatever has been passed over
+	defer s.losses.changed()
 	return end()
 }
 

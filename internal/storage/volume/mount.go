@@ -104,11 +104,30 @@ func (s *Set) checkMount(v *Volume, uncached bool) error {
 	if known == nil {
 		return nil
 	}
-	now, damaged, err := s.readLabel(v, uncached)
-	if !damaged && (now == nil || now.ID != known.id || now.Stamp < known.stamp) { // the next stamp replaces a damaged one
-		return cmp.Or(err, errOtherDisk)
+	file := s.labelOf(v)
+	if last := v.checked.Load(); uncached || last == nil || *last != file || file.inode == (inode{}) {
+		now, damaged, err := s.readLabel(v, uncached)
+		if !damaged && (now == nil || now.ID != known.id || now.Stamp < known.stamp) { // the next stamp replaces a damaged one
+			v.checked.Store(nil)
+			return cmp.Or(err, errOtherDisk)
+		}
+		v.checked.Store(&file)
 	}
 	return s.InPlace(v)
+}
+
+// A version tells a file from those that replace it. So an idle disk is not asked for a label that has left the cache.
+type version struct {
+	inode
+	written int64
+}
+
+func (s *Set) labelOf(v *Volume) version {
+	info, err := ask(s, v, func() (vfs.FileInfo, error) { return s.bare.Stat(s.bare.PathJoin(v.Dir, labelFile)) })
+	if err != nil {
+		return version{}
+	}
+	return version{inodeOf(info), info.ModTime().UnixNano()}
 }
 
 // InPlace fails unless a volume's path leads to the very folder that was locked: a fresh copy has the same label. It waits for no other volume.

@@ -49,6 +49,7 @@ type Volume struct {
 	state     atomic.Value
 	suspect   atomic.Bool
 	known     atomic.Pointer[sighting] // nil until it has a lock and a label
+	checked   atomic.Pointer[version]  // of the label, when it was last read
 	missedAt  atomic.Pointer[time.Time]
 	gate      *segment.Gate
 	logged    State
