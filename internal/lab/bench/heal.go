@@ -124,8 +124,7 @@ func (t *healTrial) play(ctx context.Context) error {
 	}
 	fmt.Fprintln(t.progress, "checking each side alone")
 	f.Net.Set(sites.Line{})
-	f.KillHealer()
-	f.Net.Cut(f.In(hosts.Sites[0]), f.In(hosts.Sites[1]))
+	f.Part()
 	if err := t.site.check(ctx); err != nil {
 		return err
 	}
@@ -205,7 +204,9 @@ func (t *healTrial) underLoad(ctx context.Context) error {
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	return cmp.Or(load.Sleep(ctx, 2*time.Second), t.site.await(ctx, hosts.AllSafe())) // reports lag a little
+	ctx, cancel := context.WithTimeout(ctx, t.opts.Patience)
+	defer cancel()
+	return t.fleet.AwaitSettled(ctx)
 }
 
 // strike returns when the event is over.

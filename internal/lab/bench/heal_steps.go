@@ -192,10 +192,6 @@ type healFill struct {
 
 var errNoLedger = errors.New("it has no ledger in this folder: fill it first, with the same --part and --parts")
 
-func imapOf(p healing.Pair) [2]string {
-	return [2]string{p.Entry.Seats[0].Services.IMAP, p.Entry.Seats[1].Services.IMAP}
-}
-
 // fill ends by noting every UID, so that any renumbering shows later.
 func (s *healSite) fill(ctx context.Context, f healFill) error {
 	if f.Seed == 0 {
@@ -225,7 +221,7 @@ func (s *healSite) fill(ctx context.Context, f healFill) error {
 		if err := b.Fill(ctx, s.route, int64(f.MiB*weightOf(b)*mebibyte)); err != nil {
 			return err
 		}
-		_, err := b.Check(imapOf(p), false)
+		_, err := b.Check(hosts.IMAPOf(p), false)
 		return err
 	})
 }
@@ -262,7 +258,7 @@ func (s *healSite) check(ctx context.Context) error {
 		if b.Pair == "" {
 			return errNoLedger
 		}
-		v, err := b.Check(imapOf(p), true)
+		v, err := b.Check(hosts.IMAPOf(p), true)
 		mu.Lock()
 		defer mu.Unlock()
 		if found.Verdict.Add(v); err == nil {

@@ -2,12 +2,15 @@ package hosts
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -82,6 +85,11 @@ func SidesOf(f healing.Fleet, p healing.Pair) Sides {
 	return s
 }
 
+// IMAPOf returns the addresses of a pair's sides.
+func IMAPOf(p healing.Pair) [2]string {
+	return [2]string{p.Entry.Seats[0].Services.IMAP, p.Entry.Seats[1].Services.IMAP}
+}
+
 // Safe reports whether both sides are seated, and say so.
 func (s Sides) Safe() bool {
 	for side, c := range s.Copies {
@@ -90,4 +98,33 @@ func (s Sides) Safe() bool {
 		}
 	}
 	return true
+}
+
+// AwaitSettled waits until every side says that its peer has all that it has. The load must have ended.
+func (f *Fleet) AwaitSettled(ctx context.Context) error {
+	for {
+		var status struct {
+			Pairs []struct{ Sides [2]watch.Side }
+		}
+		out, _ := f.Run(ctx, "", "status", "--fleet", "--json") // its exit status is the fleet's health
+		settled := json.Unmarshal([]byte(out), &status) == nil && len(status.Pairs) > 0
+		for _, p := range status.Pairs {
+			for _, s := range p.Sides {
+				settled = settled && s.Linked && s.CaughtUp && !s.Rebuilding && s.Backlog.Changes+s.Backlog.Messages == 0
+			}
+		}
+		if settled {
+			return nil
+		}
+		if !sleep.For(ctx, 200*time.Millisecond) {
+			return fmt.Errorf("not all mail is on both disks: %s", out)
+		}
+	}
+}
+
+// Part stops the healer, and cuts each host off from the others, so that every side answers from its own disk.
+func (f *Fleet) Part() {
+	f.KillHealer()
+	all := slices.Concat(f.In(Sites[0]), f.In(Sites[1]))
+	f.Net.Cut(all, all)
 }

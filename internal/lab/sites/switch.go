@@ -133,13 +133,18 @@ func (s *Switch) Add(site string) (*Host, error) {
 func (s *Switch) Start(cmd *exec.Cmd) error { return s.outside.start(cmd) }
 
 // Cut loses every packet between one of these addresses and one of those.
-func (s *Switch) Cut(these, those []string) {
+func (s *Switch) Cut(these, those []string) { s.setCut(these, those, true) }
+
+// Join undoes that.
+func (s *Switch) Join(these, those []string) { s.setCut(these, those, false) }
+
+func (s *Switch) setCut(these, those []string, cut bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, x := range these {
 		for _, y := range those {
 			x, y := netip.MustParseAddr(x).As4()[3], netip.MustParseAddr(y).As4()[3]
-			s.cut[[2]byte{x, y}], s.cut[[2]byte{y, x}] = true, true
+			s.cut[[2]byte{x, y}], s.cut[[2]byte{y, x}] = cut, cut
 		}
 	}
 }
