@@ -1,28 +1,31 @@
 # Prometheus rules for Twinbox. Scrape every server's admin port as the job "twinbox".
 # docs/monitoring.md says what to do about each, and `twinbox status` has the same limits.
+# A target with the label fleet_host is a side that a healer looks after. Its outages and disks are left to alerts-fleet.yml.
 groups:
   - name: twinbox
     rules:
       - alert: TwinboxDown
-        expr: up{job="twinbox"} == 0
+        expr: up{job="twinbox", fleet_host=""} == 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} doesn't answer. Its peer's new mail is on one disk."
       - alert: TwinboxNotReady
-        expr: twinbox_ready == 0
+        expr: twinbox_ready{fleet_host=""} == 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} can't answer IMAP for all accounts: its disk hangs, or is new or old and needs the peer. See twinbox status."
       - alert: TwinboxApart
-        expr: twinbox_linked == 0
+        expr: twinbox_linked{fleet_host=""} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has no link to its peer. `twinbox status` says why."
       - alert: TwinboxMailOnOneDisk
-        expr: (twinbox_backlog_messages > 0 and twinbox_backlog_oldest_seconds > 60) or (twinbox_bodies_awaited > 0 and twinbox_damaged_for_seconds > 60)
+        expr: |
+          (twinbox_backlog_messages{fleet_host=""} > 0 and twinbox_backlog_oldest_seconds > 60)
+          or (twinbox_bodies_awaited{fleet_host=""} > 0 and twinbox_damaged_for_seconds > 60)
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} messages are only on {{ $labels.instance }}, some for over a minute."
@@ -74,37 +77,37 @@ groups:
         annotations:
           summary: "Some accounts on {{ $labels.instance }} have a broken script, or are on hold. The servers are sound. `twinbox status` names them."
       - alert: TwinboxWarning
-        expr: twinbox_finding == 1
+        expr: twinbox_finding{fleet_host=""} == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has a warning of the kind {{ $labels.kind }}. `twinbox status` says what to do."
       - alert: TwinboxCritical
-        expr: twinbox_finding == 2
+        expr: twinbox_finding{fleet_host=""} == 2
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has a critical problem of the kind {{ $labels.kind }}. `twinbox status` says what to do."
       - alert: TwinboxDiskNearlyFull
-        expr: twinbox_disk_used_ratio >= 0.8
+        expr: twinbox_disk_used_ratio{fleet_host=""} >= 0.8
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }}, or its disk_budget, is {{ $value | humanizePercentage }} full. Add space on both sides."
       - alert: TwinboxVolumeMissing
-        expr: twinbox_volumes_missing > 0
+        expr: twinbox_volumes_missing{fleet_host=""} > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "A volume of {{ $labels.instance }} has been unmounted, or has failed."
       - alert: TwinboxDiskFull
-        expr: twinbox_disk_full == 1 unless twinbox_volumes_missing > 0
+        expr: twinbox_disk_full{fleet_host=""} == 1 unless twinbox_volumes_missing > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is out of disk, and defers deliveries."
       - alert: TwinboxDiskHung
-        expr: twinbox_disk_stalled_seconds > 5
+        expr: twinbox_disk_stalled_seconds{fleet_host=""} > 5
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is waiting for its disk."

@@ -86,7 +86,7 @@ func (c fleetInitCommand) Run() error {
 type fleetServeCommand struct {
 	folderFlag
 	lifelineFlag
-	HTTP  []string         `name:"http" placeholder:"ADDR" help:"Where to serve /metrics, such as 127.0.0.1:7090."`
+	HTTP  []string         `name:"http" placeholder:"ADDR" help:"Where to serve /metrics and /targets for Prometheus, such as 127.0.0.1:7090."`
 	Allow []config.Network `placeholder:"NET" help:"Who may ask for those, besides loopback."`
 	// NoAdmission keeps etcd's root off a machine; it gains no speed. It is off because some machine must admit hosts and new pairs.
 	// Set it for a further healer on a machine that is not one of etcd's. See journal/hosts-keys.md.
@@ -111,6 +111,7 @@ func (c fleetServeCommand) Run() error {
 	defer clerk.Close()
 	registry, mux := prometheus.NewRegistry(), http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /targets", healer.Targets(healing))
 	if len(c.HTTP) > 0 {
 		port, err := listen.Open(config.Listener{Listen: c.HTTP, Allow: c.Allow}, log)
 		if err != nil {

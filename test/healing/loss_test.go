@@ -64,6 +64,7 @@ func TestHealingLeavesASilentSiteAlone(t *testing.T) {
 	s.until("a has waited out the grace", func(sides hosts.Sides) bool { return sides.Copies[0].Peer == healing.Unheard })
 	s.awaitMore(s.routed, s.routed, s.routed)
 	s.awaitPage(healing.SiteSilent)
+	s.checkMonitoring()
 	if seed := s.pair().Order.Seed; seed.Host != "" {
 		t.Errorf("a seed was ordered: %+v", seed)
 	}
@@ -120,7 +121,7 @@ func TestHealingMakesNoJumpForDeadSeeds(t *testing.T) {
 		must.Get(s.AddHost(s.limited(), s.b.SiteName))(t)
 		must.Succeed(t, at.Destroy())
 		s.awaitPulse(at, healing.Silent)
-		s.do("host", "lost", at.Name)
+		s.do("host", "lost", "--yes", at.Name)
 		dead = append(dead, at)
 	}
 	s.comeBack(s.b)
@@ -164,7 +165,7 @@ func TestHealingPagesInsteadOfAThirdSeating(t *testing.T) {
 	for i := range 3 {
 		must.Get(s.AddHost(s.limited(), s.b.SiteName))(t)
 		if dead != nil {
-			s.do("host", "lost", dead.Name)
+			s.do("host", "lost", "--yes", dead.Name)
 		}
 		dead = s.hostOf(1)
 		if must.Succeed(t, dead.Destroy()); i < 2 {
@@ -173,7 +174,7 @@ func TestHealingPagesInsteadOfAThirdSeating(t *testing.T) {
 		}
 	}
 	s.awaitPage(healing.Relapsing)
-	s.do("host", "lost", dead.Name)
+	s.do("host", "lost", "--yes", dead.Name)
 	s.await(hosts.AllSafe(dead.Name))
 	s.endWithin(smallGap)
 }

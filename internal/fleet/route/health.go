@@ -20,6 +20,8 @@ const (
 	probeTimeout = 2 * time.Second
 	// A side says how it is each second. If it is later than this, it is asked afresh.
 	newsTimeout = 1500 * time.Millisecond
+	// lateTimeout is for that request. With newsTimeout it is under the 3 s after which no client may be sent to a dead host.
+	lateTimeout = 1200 * time.Millisecond
 	pairsEvery  = 200 * time.Millisecond
 )
 
@@ -158,13 +160,14 @@ func (h *health) watch(ctx context.Context, list func() map[string]directory.Pai
 
 // follow takes a side for down when it fails a fresh request, and not when an old one breaks off: that may be our own fault.
 func (h *health) follow(ctx context.Context, name string, p *pairHealth, side int) {
-	for ctx.Err() == nil {
+	for patience := probeTimeout; ctx.Err() == nil; {
 		began, answered := time.Now(), false
-		for c := range h.conditions(ctx, name, p.sides[side].Admin) {
-			answered = true
+		for c := range h.conditions(ctx, name, p.sides[side].Admin, patience) {
+			answered, patience = true, lateTimeout
 			h.note(name, p, side, c)
 		}
 		if !answered && ctx.Err() == nil {
+			patience = probeTimeout
 			h.note(name, p, side, down)
 		}
 		if time.Since(began) < probeEvery {
@@ -189,11 +192,11 @@ func (h *health) note(name string, p *pairHealth, side int, c condition) {
 // conditions yields what a side says of itself, for as long as it goes on. A request for each would cost several times as much.
 // The side must prove that it is of its pair, as the next thing sent there is a password.
 // We ask for its own word, and weigh the two ourselves: the better side may be out of this router's reach.
-func (h *health) conditions(ctx context.Context, pair, admin string) iter.Seq[condition] {
+func (h *health) conditions(ctx context.Context, pair, admin string, patience time.Duration) iter.Seq[condition] {
 	return func(yield func(condition) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		silence := time.AfterFunc(probeTimeout, cancel)
+		silence := time.AfterFunc(patience, cancel)
 		defer silence.Stop()
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+admin+"/readyz?own&follow", nil)
 		if err != nil {

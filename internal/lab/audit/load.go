@@ -22,7 +22,7 @@ const (
 	mtaPatience = time.Minute
 	// mtaConnections leaves room beside the deliveries that wait for a dead host.
 	mtaConnections = 256
-	fillers        = 16
+	fillers        = 48
 )
 
 // A Route says where a user's mail and sessions go. A front.Router is one.

@@ -185,9 +185,12 @@ func background(cmd *exec.Cmd, log string, start func() error) error {
 	return start()
 }
 
+// HealerAddress is where that serves Prometheus.
+func (f *Fleet) HealerAddress() string { return f.Net.Services + ":7090" }
+
 // StartHealer runs `twinbox fleet serve`.
 func (f *Fleet) StartHealer() error {
-	cmd := f.Command(context.Background(), "fleet", "serve")
+	cmd := f.Command(context.Background(), "fleet", "serve", "--http", f.HealerAddress(), "--allow", f.Net.Network)
 	err := background(cmd, f.path("healer.log"), func() error { return f.Net.Start(cmd) })
 	if err == nil {
 		f.healer = cmd

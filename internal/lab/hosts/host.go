@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/lab/sites"
@@ -99,9 +100,15 @@ func (h *Host) Crash() {
 	h.KillAgent()
 }
 
-// Destroy is Crash, and the disks go too.
+// Destroy is Crash, and the disks go too. Only its logs are kept, elsewhere.
 func (h *Host) Destroy() error {
 	h.Crash()
+	logs, _ := filepath.Glob(filepath.Join(h.State, "sides", "*", "log")) // the pattern is good
+	for _, log := range logs {
+		if err := os.Rename(log, h.fleet.path(h.Name+"-"+filepath.Base(filepath.Dir(log))+".log")); err != nil {
+			return err
+		}
+	}
 	return errors.Join(os.RemoveAll(h.State), os.RemoveAll(h.Volume))
 }
 
