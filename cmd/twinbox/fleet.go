@@ -111,7 +111,7 @@ func (c fleetServeCommand) Run() error {
 	defer clerk.Close()
 	registry, mux := prometheus.NewRegistry(), http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	mux.Handle("GET /targets", healer.Targets(healing))
+	mux.Handle("GET /targets", healer.Targets(orders))
 	if len(c.HTTP) > 0 {
 		port, err := listen.Open(config.Listener{Listen: c.HTTP, Allow: c.Allow}, log)
 		if err != nil {

@@ -14,7 +14,8 @@ import (
 // that. So the survivor sends only the bytes that the seed has granted, and the seed grants what keeps the queue short.
 const (
 	targetQueue          = 10 * time.Millisecond
-	minWindow, maxWindow = 256 << 10, 256 << 20
+	minWindow, maxWindow = 32 << 10, 256 << 20
+	firstWindow          = 128 << 10
 	minGrant, maxGrant   = 16 << 10, 1 << 20
 	grantsPerWindow      = 32
 	pingEvery            = 5 * time.Millisecond
@@ -23,6 +24,9 @@ const (
 	shortestTurn = 20 * time.Millisecond
 	// Traffic that gives way to nobody would starve a seed. So it keeps one part in leastShare of its best second's rate.
 	leastShare = 2
+	// A stalled disk at either end also leaves the window full and the queue empty, and all that was granted meanwhile then comes at once.
+	// So it grows only if one part in leastTurnover has arrived in the turn. While it doubles, that is a half.
+	leastTurnover = 3
 )
 
 // A Window is the bytes that all of a seed's connections may have under way. It is safe for concurrent use.
@@ -37,13 +41,14 @@ type Window struct {
 
 	// Only steer uses these.
 	base    time.Duration // the shortest round trip
+	counted int64         // of arrived, when the turn began
 	settled bool          // it has seen a queue, and no longer doubles
 	best    float64       // bytes a second
 }
 
 // NewWindow takes a limit in bytes a second, or 0. Watch must run beside its use.
 func NewWindow(maxRate int64) *Window {
-	w := &Window{size: minWindow}
+	w := &Window{size: firstWindow}
 	if w.room.L = &w.mu; maxRate > 0 {
 		w.limit = rate.NewLimiter(rate.Limit(maxRate), maxGrant)
 	}
@@ -105,11 +110,11 @@ func (w *Window) steer(roundTrip time.Duration) int64 {
 	if factor < 1 {
 		w.size = min(w.size, max(w.underWay, w.size/2)) // room that isn't used has made no queue
 	}
-	if factor < 1 || w.wasFull {
+	if factor < 1 || w.wasFull && (w.arrived-w.counted)*leastTurnover >= w.size {
 		w.size = int64(float64(w.size) * factor)
 	}
 	w.size = min(max(w.size, minWindow, int64(w.best/leastShare*roundTrip.Seconds())), maxWindow)
-	w.wasFull = false
+	w.wasFull, w.counted = false, w.arrived
 	w.room.Signal()
 	return w.arrived
 }

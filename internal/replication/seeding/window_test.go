@@ -14,14 +14,15 @@ type line struct {
 // play has a window that is always full, and hears of each turn's queue a turn late. It returns the last turns' longest queue of its own, and their mean rate.
 func (l line) play(w *Window, turns int) (longest time.Duration, rate float64) {
 	const last = 50
-	heard := l.base + l.others
+	heard, granted := l.base+l.others, w.size
 	for turn := range turns {
 		own := max(0, time.Duration(float64(w.size)/l.rate*float64(time.Second))-l.base-l.others)
 		roundTrip := l.base + l.others + own
 		if turn >= turns-last {
 			longest, rate = max(longest, own), rate+float64(w.size)/roundTrip.Seconds()/last
 		}
-		w.underWay, w.wasFull = w.size, true
+		w.underWay, w.wasFull, w.arrived = w.size, true, w.arrived+granted
+		granted = w.size
 		w.steer(heard)
 		heard = roundTrip
 	}
@@ -44,5 +45,20 @@ func TestTrafficThatFillsTheQueueDoesNotStarveASeed(t *testing.T) {
 	l.others = 100 * time.Millisecond
 	if _, got := l.play(w, 100); got < 0.95*l.rate/leastShare {
 		t.Errorf("it is down to %g bytes a second", got)
+	}
+}
+
+func TestAStalledDiskDoesNotOpenTheWindow(t *testing.T) {
+	for _, turns := range []int{0, 100} {
+		w, l := NewWindow(0), line{rate: 25e6, base: 20 * time.Millisecond}
+		l.play(w, turns)
+		before := w.size
+		for range 20 {
+			w.underWay, w.wasFull = w.size, true
+			w.steer(l.base)
+		}
+		if w.size > before {
+			t.Errorf("it has grown from %d bytes to %d, while none arrived", before, w.size)
+		}
 	}
 }
