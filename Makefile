@@ -38,8 +38,8 @@ STORIES = $(addprefix ./test/stories/,damage rebuild sessions durability link ..
 SIMULATED = ./internal/lab/sim/... ./internal/core/merge ./internal/core/protocol
 
 # These fail if a server is kept waiting, so they get the machine to themselves. TIMED_IN must have each one's package.
-TIMED_IN = ./internal/lab/bench ./internal/lab/scenario ./internal/replication/peer ./test/stories/durability
-TIMED = TestAFleetIsRoutedWhileAccountsMove|TestAFleetsLoadIsSplitAndMerged|TestAFullLineWithAShortQueueIsNotTakenForABadOne
+TIMED_IN = ./test/healing ./internal/lab/bench ./internal/lab/scenario ./internal/replication/peer ./test/stories/durability
+TIMED = TestHealing|TestAFleetIsRoutedWhileAccountsMove|TestAFleetsLoadIsSplitAndMerged|TestAFullLineWithAShortQueueIsNotTakenForABadOne
 TIMED := $(TIMED)|TestBackPressureIsNotSilenceAndSparesControl|TestSomeStuckConnectionsDoNotPassForAQueue|TestAFailedSyncStopsTheServer
 
 # These start no server process.

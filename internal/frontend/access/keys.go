@@ -51,7 +51,11 @@ func OpenKeyFiles(c *config.Config, log *slog.Logger) (*KeyFiles, error) {
 }
 
 // Keys returns those in the files or, while one is unreadable or half written, the last that were good.
+// A gate that is no pair's has nil, and so no keys.
 func (f *KeyFiles) Keys() *Keys {
+	if f == nil {
+		return new(Keys)
+	}
 	f.mu.Lock()
 	if f.reading == nil {
 		var done context.CancelFunc

@@ -10,8 +10,10 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path"
+	"time"
 
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/ops/admin"
@@ -31,6 +33,9 @@ type Options struct {
 	PairOf  func(account string) string // "" if there is no telling
 	Keyring Keyring
 	Demo    admin.Client // the controls of `twinbox up`, if that has started this server
+	// These are for the console of `twinbox up --hosts`, which is no pair's.
+	Hosts        func() healing.Fleet
+	HostControls http.Handler
 }
 
 // Keyring is how this server knows the other pairs. A directory.Keyring is one.
@@ -55,11 +60,19 @@ func Mount(mux *http.ServeMux, o Options) {
 	handle := func(pattern string, role access.Role, h http.HandlerFunc) { mux.Handle(pattern, access.Need(role, h)) }
 	handle("GET /api/fleet", access.Viewer, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(struct { // fails only if the browser has gone
+		all := struct {
 			survey
-			Demo bool `json:"demo"`
-		}{f.latest(r.Context()), o.Demo.Address != ""})
+			Demo  bool        `json:"demo"`
+			Hosts *hostsPanel `json:"hosts,omitempty"`
+		}{survey: f.latest(r.Context()), Demo: o.Demo.Address != ""}
+		if o.Hosts != nil {
+			all.Hosts = new(panelOf(o.Hosts(), time.Now()))
+		}
+		_ = json.NewEncoder(w).Encode(all) // fails only if the browser has gone
 	})
+	if o.HostControls != nil {
+		handle("/api/host-controls", access.Operator, o.HostControls.ServeHTTP)
+	}
 	handle("GET /pairs/{name}/api/status", access.Viewer, func(w http.ResponseWriter, r *http.Request) {
 		forward(w, r, f.latest(r.Context()).server(r.PathValue("name")), "/api/status")
 	})

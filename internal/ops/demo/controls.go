@@ -3,7 +3,6 @@ package demo
 import (
 	"context"
 	"encoding/json"
-	"log/slog"
 	"net"
 	"net/http"
 	"sync"
@@ -39,7 +38,6 @@ func (p *pair) serveControls(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	quiet := slog.New(slog.DiscardHandler)
 	keys, err := access.OpenKeyFiles(c, quiet)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"strings"
 	"syscall"
@@ -20,6 +21,7 @@ import (
 // Options says what to start.
 type Options struct {
 	Pairs int
+	Hosts int // 0 for pairs that no agent runs
 	Dir   string
 	Port  int // the first one; 0 picks free ones
 	Out   io.Writer
@@ -35,6 +37,20 @@ func Run(ctx context.Context, opts Options) error {
 		return err
 	}
 	defer lock.Close()
+	run := runPairs
+	if opts.Hosts != 0 {
+		run = runHosts
+	}
+	if err := run(ctx, opts); err != nil {
+		return err
+	}
+	fmt.Fprintf(opts.Out, "\nStopped. The mail stays in %s for the next run.\n", opts.Dir)
+	return nil
+}
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func runPairs(ctx context.Context, opts Options) (err error) {
 	pairs := make([]*pair, opts.Pairs)
 	ports := &ports{next: opts.Port}
 	for i := range pairs {
@@ -87,11 +103,7 @@ func Run(ctx context.Context, opts Options) error {
 		describe(opts, pairs, f, standIn, token)
 		return nil
 	})
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	fmt.Fprintf(opts.Out, "\nStopped. The mail stays in %s for the next run.\n", opts.Dir)
-	return nil
+	return group.Wait()
 }
 
 // consoleToken returns one that opens all the pairs.

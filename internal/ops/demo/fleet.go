@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -58,7 +57,6 @@ func startFleet(ctx context.Context, root string, pairs []*pair, ports *ports) (
 		client.Close()
 		member.Close()
 	}
-	quiet := slog.New(slog.DiscardHandler)
 	socketmap, err1 := listen.Open(config.Listener{Listen: f.socketmap}, quiet)
 	web, err2 := listen.Open(config.Listener{Listen: f.authHTTP}, quiet)
 	err = errors.Join(err1, err2)

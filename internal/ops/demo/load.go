@@ -9,10 +9,11 @@ import (
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
+var subjects = []string{"Lunch on Friday?", "Your invoice", "Minutes of the meeting", "Holiday photos", "Re: the roof", "Tickets for Saturday"}
+
 // startLoad trickles mail into the first user's inbox, slowly enough to follow by eye, with a
 // reader on each side. The other users get more, for the plots.
 func (p *pair) startLoad(ctx context.Context) {
-	subjects := []string{"Lunch on Friday?", "Your invoice", "Minutes of the meeting", "Holiday photos", "Re: the roof", "Tickets for Saturday"}
 	for i, s := range p.sides {
 		send := func(to string) {
 			subject := fmt.Sprintf("%s (via %s, %s)", subjects[rand.N(len(subjects))], s.config.SideName, time.Now().Format(time.TimeOnly))

@@ -36,12 +36,16 @@ func (p *pair) open(ctx context.Context) error {
 }
 
 func (s *side) deliver(to, id, subject, text string) error {
-	c, err := client.DialLMTP(s.config.LMTP.Listen.Port(), time.Minute)
+	return deliverAt(s.config.LMTP.Listen.Port(), s.config.SideName, to, id, subject, text)
+}
+
+func deliverAt(address, side, to, id, subject, text string) error {
+	c, err := client.DialLMTP(address, time.Minute)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	return c.Deliver(sender, to, fmt.Appendf(nil, "From: Twinbox <%s>\r\nTo: <%s>\r\nSubject: %s\r\nDate: %s\r\nMessage-ID: <%s.%s>\r\n\r\n"+
 		"%s\r\n\r\nThis message came in on side %s.\r\n",
-		sender, to, subject, time.Now().Format(time.RFC1123Z), id, to, text, s.config.SideName))
+		sender, to, subject, time.Now().Format(time.RFC1123Z), id, to, text, side))
 }

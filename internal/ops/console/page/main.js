@@ -1,6 +1,7 @@
 import { showDemo } from "./demo.js";
 import { $ } from "./dom.js";
 import { showFleet } from "./fleet.js";
+import { showHosts } from "./hosts.js";
 import { fetched, showMail, showNoMail, showVerdict } from "./mail.js";
 import { showPair, showUnknown } from "./pair.js";
 
@@ -11,6 +12,7 @@ const overdue = 3000;
 let fleet = {};
 let selected = ""; // a pair of the fleet; empty for this server's own
 let shownName = null; // that pair's name, once it is known
+let hostControls; // the state of the demo's, if it has hosts and the page has the token
 let chosen = null; // the account and folder to show
 
 function setToken(token) {
@@ -59,6 +61,9 @@ const refreshFleet = poll(() => ask("api/fleet"), (answer) => {
   fleet = answer;
   $("#offline").hidden = true;
   showFleet(fleet, shownName);
+  if (!fleet.hosts) return;
+  showHosts(fleet.hosts, hostControls);
+  if (!selected && fleet.pairs?.length) location.hash = new URLSearchParams({ pair: fleet.pairs[0].name }); // this console has no pair of its own
 }, () => showOffline("This server doesn't answer. Try its peer's admin port."), () => showOffline("Waiting for this server."));
 
 const refreshPair = poll(() => ask(api("status"), { history: 1 }), (pair) => {
@@ -94,11 +99,27 @@ const control = (action) => ask(api("demo"), { action }, action ? "POST" : "GET"
 const refreshDemo = poll(async () => fleet.demo && shownName !== null && control(""), (state) => {
   if (!state) return;
   showDemo(state);
-  if (!chosen) {
-    $("#account").value = state.account;
-    $("#choose").requestSubmit();
-  }
+  suggest(state.account);
 }, () => showDemo());
+
+function suggest(account) {
+  if (chosen) return;
+  $("#account").value = account;
+  $("#choose").requestSubmit();
+}
+
+const refreshHostControls = poll(async () => fleet.hosts && sessionStorage.token && ask("api/host-controls"), (state) => {
+  hostControls = state;
+  if (fleet.hosts) showHosts(fleet.hosts, hostControls);
+  if (state && selected && selected === fleet.pairs?.[0]?.name) suggest(state.account);
+}, () => { hostControls = undefined; });
+
+async function pressForHosts({ target }) {
+  if (target.tagName !== "BUTTON") return;
+  const pressed = ask("api/host-controls", { action: target.value, name: target.name }, "POST");
+  $("#host-refusal").textContent = await pressed.then(() => "", (error) => error.message);
+  refreshHostControls();
+}
 
 // The token comes in the fragment, which a browser sends to nobody, and is taken out of the history.
 async function navigate() {
@@ -112,6 +133,7 @@ async function navigate() {
   await Promise.all([refreshFleet(), refreshPair(), refreshMail(), refreshDemo()]);
   showFleet(fleet, shownName);
   refreshDemo();
+  refreshHostControls();
 }
 
 function onSubmit(form, action) {
@@ -133,5 +155,6 @@ $("#lock").addEventListener("click", () => {
 });
 $("#find").addEventListener("input", () => showFleet(fleet, shownName));
 for (const button of $("#demo").children) button.addEventListener("click", () => control(button.value).finally(refreshDemo));
+$("#hosts").addEventListener("click", pressForHosts);
 addEventListener("hashchange", navigate);
 navigate();
