@@ -138,10 +138,10 @@ func voice(n *node.Node) directory.Voice {
 	return directory.Mute
 }
 
-// keepAnnouncing sees that the directory has our public keys: at the start, after a rotation, and after it is restored.
+// keepAnnouncing sees that the directory has our public keys: once it is seated, after a rotation, and after it is restored.
 func (s *Server) keepAnnouncing(ctx context.Context, n *node.Node) {
 	quiet := rate.Sometimes{Interval: time.Minute}
-	for ok := true; ok; ok = sleep.About(ctx, witnessRetry) {
+	for ok := true; ok; ok = s.recordTaken.wait(ctx, witnessRetry) {
 		keys := s.identity().Keys
 		if n.OutOfService() || slices.Equal(keys, s.keyring.OfSide(s.config.Pair, s.config.Side())) {
 			s.unannounced.Store(false)

@@ -83,6 +83,7 @@ type Server struct {
 
 	domains        quota.Domains
 	domainsInDoubt bell
+	recordTaken bell
 	warnings       *quota.Warnings
 	reloading      sync.Mutex
 	standIns       atomic.Pointer[[]*standin.Client]
@@ -104,7 +105,7 @@ type Server struct {
 // New reads the key, the accounts and the certificate. It opens no port and writes nothing.
 func New(c *config.Config, version string, logTo io.Writer) (*Server, error) {
 	s := &Server{Unhurried: context.Background(), config: c, logQueue: logqueue.New(logTo), version: version, proofsInDoubt: make(bell, 1)}
-	s.domainsInDoubt = make(bell, 1)
+	s.domainsInDoubt, s.recordTaken = make(bell, 1), make(bell, 1)
 	s.latest.Store(c)
 	s.log = slog.New(s.logHandler(s.logQueue, s.logLevel, nameAccount))
 	keys, keyErr := access.OpenKeyFiles(c, s.log)

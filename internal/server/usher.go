@@ -11,6 +11,7 @@ func (s *Server) newUsher(n *node.Node) *usher.Usher {
 	findPeer := func() {
 		m := n.Seating.Member()
 		s.peersSeat.Store(&m.Held.Seats[m.Side.Peer()])
+		s.recordTaken.ring()
 	}
 	findPeer()
 	return &usher.Usher{Options: usher.Options{

@@ -92,9 +92,9 @@ type Notices struct {
 }
 
 // Notices returns an empty one, for Run to fill.
-func (c *Client) Notices() *Notices {
+func (p Post) Notices() *Notices {
 	follow := func(prefix string) *mirror {
-		return c.mirror(prefix, "", 0, func(_, _ string) {}, slog.New(slog.DiscardHandler)) // the board tells of outages
+		return p.Client.mirror(prefix, "", 0, func(_, _ string) {}, slog.New(slog.DiscardHandler)) // the board tells of outages
 	}
 	return &Notices{follow(settingsKey), follow(badgeKey), follow(rotationKey), make(chan struct{}, 1)}
 }

@@ -185,7 +185,8 @@ func openMachine(o Options, state State) (m *machine, err error) {
 	if err != nil {
 		return nil, err
 	}
-	m.post, m.notices = directory.Post{Client: client, Host: m.host.Name}, client.Notices()
+	m.post = directory.Post{Client: client, Host: m.host.Name}
+	m.notices = m.post.Notices()
 	return m, nil
 }
 
