@@ -9,27 +9,27 @@ and a pair's credential can rewrite its own record. A host must write only its o
 | --- | --- | --- |
 | `twinbox fleet serve`, on etcd's machines, which can write anything anyway | The authority's key, and so `root` | It makes users and roles, and signs certificates. Only joining, a new pair and a change of keys need that. |
 | The healer | Its certificate's key | Read hosts, pairs and their reports. Write orders and pairs' records. No hashes. |
-| The token | The key of the user `join`, whose certificate expires | Ask under `join/`, and read certificates. |
+| The token | The key of the user `join`, whose certificate expires | Ask under `ask/join/`, and read hosts' certificates. |
 | A host | `host.key`, made there, and never sent | Read what a router reads, the hosts, orders, settings and certificates. Write its own entries. No hashes. |
 | A pair | `pair.key`, made by the host of its first side a | As before. The key of its certificate follows from `pair.key`, so there is one secret to hand over or change. |
 
 etcd holds only public keys and certificates.
 
 ## The steps
-1. **Joining.** The host writes its name and public key under `join/`, with the token. `fleet serve` makes its user and role, and publishes its certificate. A name that has another key is refused.
+1. **Joining.** The host writes its name and public key under `ask/join/`, with the token. `fleet serve` makes its user and role, and publishes its certificate. A name that has another key is refused.
 2. **A new pair.** The host that the order names for side a makes the key, and asks for a certificate under its own name. It is signed only if the healer's order names that host for that pair.
 3. **Handing over.** The new host calls the agent of a host that the order names. Each proves the key in its published certificate, over TLS 1.3.
-   The one that is called reads the order afresh, with a linearizable read, and gives the key and the certificate only to a host that it names as a side or as seeding. The pair's record counts for nothing here.
-4. **A stand-in** is enrolled the same way: a host that the order names as a side calls the one that it names as stand-in. That gets the pair's code, which opens no mail.
-5. **Wiping** needs both the order, and the side's own `may_wipe`, asked for at that moment over TLS with the pair's key.
-6. **A change of keys.** A user's name has a hash of its public key, so a new key is a new user. The old user is deleted once no host of the pair asks for it. etcd needs no list of revoked certificates.
+   The one that is called reads the order afresh, with a linearizable read, and gives the key only to a host that it names as a side or as seeding. The pair's record counts for nothing here. The certificate is public, and comes from etcd.
+4. **A stand-in** is enrolled the same way: the host that the order names as stand-in calls a side's, and gets the pair's code, which opens no mail.
+5. **Wiping** needs the side's own `may_wipe`, asked for at that moment over TLS with the pair's key, and a record that has it as former. A seed is wiped only by order.
+6. **A change of keys.** A user's name has a hash of its public key, so a new key is a new user. `fleet rotate-keys` deletes the old user once both sides have restarted with the new. It waits while any other host reports a copy, unless that is lost. etcd needs no list of revoked certificates, and only a token's expires.
 
 ## What a thief gets
 | with | can | can't |
 | --- | --- | --- |
 | The token, until it expires | Join a host under an unused name. That may then be given sides, and their mail. | Pose as a host that has joined, or read a hash. |
-| A host | Read and change the mail of the pairs that it runs. Lie in its reports, say to draw seeds. | Get any other pair's key or hashes, or write an order or another host's entry. |
-| A pair's key | That pair's mail and record. | Make an agent start, hand over, or wipe anything: those need an order. |
+| A host | Read and change the mail of the pairs that it runs. Lie in its reports, say to draw seeds. | Get the key or hashes of a pair that no order has sent to it, or write an order or another host's entry. |
+| A pair's key | That pair's mail and record, and so a false receipt for that pair. | Make an agent start or hand over anything: those need an order. |
 | The healer's key | Send seeds to any host that has joined, and vacate seats. | Read mail without a host too, or wipe a disk that has given no receipt. |
 
 ## What was weighed
@@ -37,3 +37,9 @@ etcd holds only public keys and certificates.
 - **One role for all hosts,** with signed entries: any host could delete another's heartbeat.
 - **Passwords** need no authority, as etcd takes a hash. But each login is then a write, its tokens expire under a watch, and an etcd that demands certificates needs those besides.
 - **A credential for each machine of a pair** would make healing need `root`.
+
+## After the attack
+[A second reader](checks/attack-hosts-keys.md) found 13 things in the first draft. Its 1 to 7, 9 and 12 are mended, and `test/agent` or a unit test has most. These stand:
+- A host that lies about its room draws seeds, and so keys (8). The answer is `host revoke`, and then a change of every pair's key.
+- etcd checks a watch's rights only when it is made (10), so a thief's open watch lasts until its member restarts. We have not tried that. The manual says to restart them.
+- The token, or any host, can fill etcd's quota, and the token can take a name first (11). It can't overwrite another's request, which has its key in its path, but can delete it.

@@ -39,8 +39,6 @@ func (c pairAdoptCommand) Run() error {
 			r, err := seats.Read(ctx)
 			if err != nil {
 				return err
-			} else if !r.Listed {
-				return fmt.Errorf("%s: %w", c.Name, directory.ErrNoPair)
 			}
 			order, err := v.Adopt(c.Name, r.Entry, [2]string{c.A, c.B}, time.Now())
 			if err != nil {

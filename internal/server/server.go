@@ -83,7 +83,7 @@ type Server struct {
 
 	domains        quota.Domains
 	domainsInDoubt bell
-	recordTaken bell
+	recordTaken    bell
 	warnings       *quota.Warnings
 	reloading      sync.Mutex
 	standIns       atomic.Pointer[[]*standin.Client]

@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -207,4 +208,38 @@ func TestKeysChangeUnderLoadOnceNoFormerMachineNeedsThem(t *testing.T) {
 	if _, err := oldCredential.Get(t.Context(), root+"share/p1/", etcd.WithPrefix()); !directory.IsDenied(err) {
 		t.Errorf("the old credential reads the pair's hashes: %v", err)
 	}
+}
+
+func TestAHostAndAPairThatARestoreHasLostAreTakenBack(t *testing.T) {
+	s := found(t, 1)
+	must.Succeed(t, s.SnapshotDirectory())
+	later := []*host{s.machine(2), s.machine(3), s.machine(4)}
+	for _, h := range later {
+		s.do(h.joining("--runner", "children")...)
+		h.start()
+	}
+	s.await(hosts.AllAlive(4))
+	mail := s.addPair("p1")
+	a, b := s.sidesOf("p1")
+	must.Succeed(t, s.RestoreDirectory())
+
+	for _, h := range later {
+		h.stop()
+		s.do(h.joining("--runner", "children")...)
+		h.start()
+	}
+	s.await(func(f healing.Fleet) error {
+		if len(f.Pairs) > 0 {
+			return errors.New("the board has yet to hear of the restore")
+		}
+		return hosts.AllAlive(4)(f)
+	})
+	s.awaitCopy(a, "p1", func(c healing.Copy) bool { return c.Peer == healing.Safe })
+	s.refuses("may have mail", "pair", "add", "p1")
+	must.Eventually(t, func() error { return s.command("pair", "adopt", "p1", a.name, b.name).Run() })
+	s.do("account", "import", s.path("accounts"))
+	mail.check()
+	b.lose()
+	s.await(hosts.AllSafe(b.name))
+	mail.check()
 }

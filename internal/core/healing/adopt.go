@@ -8,7 +8,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/seating"
 )
 
-// Adopt returns the first order of a pair that was set up by hand, and whose sides two hosts now run.
+// Adopt returns the first order of a pair that was set up by hand, or that a restore of the directory has lost, and whose sides two hosts run.
 // The operator names those, as the order entrusts them with its key.
 func (f Fleet) Adopt(name string, e seating.Entry, hosts [2]string, now time.Time) (Order, error) {
 	if _, found := f.Pairs[name]; found {
@@ -20,9 +20,9 @@ func (f Fleet) Adopt(name string, e seating.Entry, hosts [2]string, now time.Tim
 		switch c := h.Report.Copies[name]; {
 		case h.Pulse != Alive:
 			return o, fmt.Errorf("no host %s is alive: see `twinbox host list`", hosts[side])
-		case c.State != Running || !e.Has(side, c.Machine):
+		case c.State != Running || c.Side != side || e.Term != 0 && !e.Has(side, c.Machine):
 			return o, fmt.Errorf("%s does not run side %v of %s: run `twinbox host adopt` there", h.Name, side, name)
-		case c.Peer != Safe || e.Seats[side].Host != h.Name:
+		case c.Peer != Safe || e.Term != 0 && e.Seats[side].Host != h.Name:
 			return o, fmt.Errorf("side %v has yet to catch up, and to register as %s: wait until status says OK", side, h.Name)
 		}
 	}

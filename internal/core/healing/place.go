@@ -3,6 +3,7 @@ package healing
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -188,6 +189,11 @@ func (ls loads) standIn(o Order, now time.Time) string {
 // Found places a new pair. Side a goes to the emptiest host, and side b to the one that shares the fewest pairs with that,
 // so that the seeds after a host's death come from as many hosts as can be.
 func (f Fleet) Found(name string, now time.Time) (Step, error) {
+	for _, h := range f.Hosts {
+		if c := h.Report.Copies[name]; c.Sound && h.Pulse == Alive {
+			return Step{}, fmt.Errorf("%s runs a side of a pair %s, which may have mail: see `twinbox pair adopt`, or choose another name", h.Name, name)
+		}
+	}
 	ls := f.loads()
 	open := slices.DeleteFunc(slices.Clone(ls.all), func(l *load) bool {
 		_, has := l.Report.Copies[name]

@@ -13,6 +13,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/core/healing"
+	"twinbox.dev/twinbox/internal/core/seating"
 	"twinbox.dev/twinbox/internal/support/sleep"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
@@ -239,8 +240,13 @@ func (c Root) RevokeHost(ctx context.Context, host string) error {
 	return c.Client.each(ctx, []etcd.Op{etcd.OpDelete(badgeKey + hostKind + host), etcd.OpDelete(p.path(aliveLeaf)), etcd.OpDelete(p.path(heardLeaf))})
 }
 
-// Entrust writes the first order of a pair that hosts have adopted. It fails with ErrConflict if there is one, or the record has changed.
+// Entrust writes the first order of a pair that hosts run already, and lists it if need be. It fails with ErrConflict if there is one, or the record has changed.
 func (s Seats) Entrust(ctx context.Context, r Reading, o healing.Order) error {
-	_, err := guarded(ctx, s.Client, []Guard{s.guard(r), {absent(orderKey + s.Pair)}}, etcd.OpPut(orderKey+s.Pair, encode(storedOrder{Order: o})))
+	ops := []etcd.Op{etcd.OpPut(orderKey+s.Pair, encode(storedOrder{o, r.Term != 0})), putNew(pairKey+s.Pair, encode(Pair{Name: s.Pair}))}
+	if next := r.Record; next.Term != 0 {
+		next.Hosted = true
+		ops = append(ops, s.put(r.successor(seating.ToRegister, next)))
+	}
+	_, err := guarded(ctx, s.Client, []Guard{s.guard(r), {absent(orderKey + s.Pair)}}, ops...)
 	return err
 }

@@ -75,6 +75,7 @@ type machine struct {
 
 	view     atomic.Pointer[directory.View]  // nil unless the directory is there
 	settings atomic.Pointer[config.Settings] // the fleet's last good ones
+	surveys  []atomic.Pointer[survey]        // one for each of the host's disks
 	changed  bell                            // the report may have
 
 	mu      sync.Mutex
@@ -122,6 +123,7 @@ func Run(ctx context.Context, o Options) error {
 	defer parts.Wait()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	m.beginSurveys(ctx)
 	begin := func(part func(context.Context)) { parts.Go(func() { part(ctx) }) }
 	for _, home := range homes {
 		begin(m.addTender(home.pair()).run)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -81,14 +82,14 @@ func (t *tender) choosePlace(view directory.View) (place, error) {
 		return p, err
 	}
 	var most int64
-	for _, path := range t.host.disks() {
-		if checkMounted(path, t.host.Name) != nil {
+	for i, path := range t.host.disks() { // by their surveys, so that one which hangs holds up no other
+		v := t.volume(i)
+		if v.Dead || v.Size == 0 || time.Since(v.at) > 5*lookEvery {
 			continue
 		} else if folder := filepath.Join(path, t.pair); exists(folder) {
 			return p, fmt.Errorf("%s is in the way", folder)
 		}
-		usage, err := vfs.Default.GetDiskUsage(path)
-		if room := int64(usage.AvailBytes) - coming[path]; err == nil && path != p.Metadata && (p.Volume == "" || room > most) {
+		if room := v.Free - coming[path]; path != p.Metadata && (p.Volume == "" || room > most) {
 			p.Volume, most = path, room
 		}
 	}

@@ -26,8 +26,8 @@ import (
 const (
 	// A report in which only bytes have changed waits for a fifth of the grace, but no longer than this.
 	bytesEvery = 30 * time.Second
-	// surveyPatience is how long a volume may hang before it is reported as dead.
-	surveyPatience = 30 * time.Second
+	// hangPatience is how long a volume or a tender may hang before the report gives it up.
+	hangPatience = 45 * time.Second
 )
 
 // A reporter tells the directory what the host has, and that it is there.
@@ -35,7 +35,6 @@ type reporter struct {
 	*machine
 	installed *installed
 	standIn   *standIn
-	surveys   []atomic.Pointer[survey] // one for each of the host's disks
 }
 
 // A survey is one look at a volume.
@@ -45,12 +44,22 @@ type survey struct {
 	at     time.Time
 }
 
-func (r *reporter) run(ctx context.Context) {
-	r.surveys = make([]atomic.Pointer[survey], len(r.host.disks()))
-	for i, path := range r.host.disks() {
-		r.surveys[i].Store(&survey{Volume: healing.Volume{Path: path}, at: time.Now()})
-		go r.keepSurveying(ctx, i, path) // nobody waits for a disk that hangs
+// volume returns the last survey of one of the host's disks.
+func (m *machine) volume(i int) survey {
+	s := *m.surveys[i].Load()
+	s.Dead = s.Dead || time.Since(s.at) > hangPatience
+	return s
+}
+
+func (m *machine) beginSurveys(ctx context.Context) {
+	m.surveys = make([]atomic.Pointer[survey], len(m.host.disks()))
+	for i, path := range m.host.disks() {
+		m.surveys[i].Store(&survey{Volume: healing.Volume{Path: path}, at: time.Now()})
+		go m.keepSurveying(ctx, i, path) // nobody waits for a disk that hangs
 	}
+}
+
+func (r *reporter) run(ctx context.Context) {
 	var (
 		pulsing   sync.WaitGroup
 		stopPulse = func() {}
@@ -111,13 +120,12 @@ func (r *reporter) gather(ctx context.Context, view directory.View) (report heal
 		if c := t.seen.Load(); c == nil {
 			whole = false
 		} else if c.State != healing.None || c.Trouble != "" {
-			report.Copies[name] = *c
+			report.Copies[name] = c.now(r.grace())
 		}
 	}
 	r.mu.Unlock()
 	for i := range r.surveys {
-		s := *r.surveys[i].Load()
-		s.Dead = s.Dead || time.Since(s.at) > surveyPatience
+		s := r.volume(i)
 		if whole = whole && (s.Size > 0 || s.Dead); i < len(r.host.Volumes) {
 			report.Volumes = append(report.Volumes, s.Volume)
 		} else if s.Dead {
@@ -139,21 +147,21 @@ func (r *reporter) stray(p healing.Pair, folder string) healing.Copy {
 	return c
 }
 
-func (r *reporter) keepSurveying(ctx context.Context, i int, path string) {
+func (m *machine) keepSurveying(ctx context.Context, i int, path string) {
 	// A Home is there for all the time that its mail is.
 	isOwned := func(pair string) bool {
-		return exists(string(r.state.Home(pair))) || !exists(filepath.Join(path, pair))
+		return exists(string(m.state.Home(pair))) || !exists(filepath.Join(path, pair))
 	}
 	for first := true; first || sleep.For(ctx, lookEvery); first = false {
 		s := &survey{Volume: healing.Volume{Path: path, Dead: true}}
-		if checkMounted(path, r.host.Name) == nil {
+		if checkMounted(path, m.host.Name) == nil {
 			usage, err := vfs.Default.GetDiskUsage(path)
 			pairs, listErr := pairsIn(path)
 			s.Size, s.Free, s.strays, s.Dead = int64(usage.TotalBytes), int64(usage.AvailBytes), slices.DeleteFunc(pairs, isOwned), cmp.Or(err, listErr) != nil
 		}
 		s.at = time.Now()
-		if r.surveys[i].Store(s); first {
-			r.changed.ring()
+		if m.surveys[i].Store(s); first {
+			m.changed.ring()
 		}
 	}
 }

@@ -38,7 +38,7 @@ type tender struct {
 	pair string
 	home Home
 	wake bell
-	seen atomic.Pointer[healing.Copy] // nil before the first look
+	seen atomic.Pointer[sight] // nil before the first look
 
 	// As of this pass:
 	place place
@@ -86,6 +86,25 @@ func (t *tender) run(ctx context.Context) {
 	}
 }
 
+// A sight is a copy as it was at some time.
+type sight struct {
+	healing.Copy
+	at time.Time
+}
+
+// now vouches for nothing once the tender has hung, as it does with a disk.
+func (s sight) now(grace time.Duration) healing.Copy {
+	switch age := time.Since(s.at); {
+	case age < hangPatience || s.State == healing.None:
+		return s.Copy
+	case s.State.IsSeed():
+		return healing.Copy{Side: s.Side, Bytes: s.Bytes, State: healing.Seeding}
+	case age < grace:
+		return healing.Copy{Side: s.Side, Bytes: s.Bytes, State: healing.Stopped}
+	}
+	return healing.Copy{Side: s.Side, Bytes: s.Bytes, State: healing.Dead}
+}
+
 // publish gives the reporter what look has found.
 func (t *tender) publish() {
 	c := t.copy
@@ -98,11 +117,11 @@ func (t *tender) publish() {
 			c.Trouble = fmt.Sprintf("%.500s", t.failure)
 		}
 	}
-	last := t.seen.Swap(new(c))
+	last := t.seen.Swap(&sight{c, time.Now()})
 	if last != nil {
 		c.Bytes = last.Bytes
 	}
-	if last == nil || c != *last {
+	if last == nil || c != last.Copy {
 		t.changedAt = time.Now()
 		t.changed.ring()
 	}
