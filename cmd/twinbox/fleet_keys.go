@@ -132,7 +132,8 @@ func (c hostRevokeCommand) Run() error {
 		if err != nil {
 			return err
 		}
-		fmt.Printf("%s is shut out of the directory, and counts as lost. Cut it off the network: a side is not replaced while its peer hears it.\n", c.Name)
+		fmt.Printf("%s is shut out of the directory, and counts as lost. Cut it off the network: a side is not replaced while its peer hears it.\n"+
+			"If it may have the token, run `twinbox fleet token`.\n", c.Name)
 		if len(pairs) > 0 {
 			fmt.Printf("It has the keys of these pairs, and may have had others. Once they are healed, run `twinbox fleet rotate-keys`: %v\n", pairs)
 		}

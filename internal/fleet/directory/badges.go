@@ -237,7 +237,8 @@ func (c Root) RevokeHost(ctx context.Context, host string) error {
 		return err
 	}
 	p := Post{Host: host}
-	return c.Client.each(ctx, []etcd.Op{etcd.OpDelete(badgeKey + hostKind + host), etcd.OpDelete(p.path(aliveLeaf)), etcd.OpDelete(p.path(heardLeaf))})
+	return c.Client.each(ctx, []etcd.Op{etcd.OpDelete(askKey+joinKind+host+"/", etcd.WithPrefix()), etcd.OpDelete(badgeKey + hostKind + host),
+		etcd.OpDelete(p.path(aliveLeaf)), etcd.OpDelete(p.path(heardLeaf))})
 }
 
 // Entrust writes the first order of a pair that hosts run already, and lists it if need be. It fails with ErrConflict if there is one, or the record has changed.
