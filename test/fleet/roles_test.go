@@ -125,7 +125,7 @@ func (g guarded) etcdctl(c *etcd.Client, line string) {
 // makeRoles runs the guide's commands, with those for its pair p17 once for each of some pairs.
 func (g guarded) makeRoles(pairs ...string) {
 	root := g.client("root")
-	for _, line := range regexp.MustCompile(`(?m)^etcdctl .*`).FindAllString(string(must.Get(os.ReadFile("../../docs/fleet.md"))(g.t)), -1) {
+	for _, line := range regexp.MustCompile(`(?m)^etcdctl .*`).FindAllString(string(must.Get(os.ReadFile("../../deploy/etcd-roles.sh"))(g.t)), -1) {
 		if !strings.Contains(line, "p17") {
 			g.etcdctl(root, line)
 			continue
