@@ -103,9 +103,13 @@ func lookUp(keys table, dotted string) (value any, set bool) {
 
 // SettingsThatDiffer is Changes, without the keys that a side's host sets, or adds to. A port that is lost counts.
 func (c *Config) SettingsThatDiffer(other *Config) []string {
+	keepsOperators := true
+	for name, key := range c.Admin.Operators {
+		keepsOperators = keepsOperators && other.Admin.Operators[name] == key
+	}
 	keys := slices.DeleteFunc(c.Changes(other), func(key string) bool {
 		table, _, _ := strings.Cut(key, ".")
-		isKept := key == "admin.hosts" || strings.HasSuffix(key, ".listen") && slices.Contains(OptionalServices, table)
+		isKept := key == "admin.hosts" || key == "admin.operators" && keepsOperators || strings.HasSuffix(key, ".listen") && slices.Contains(OptionalServices, table)
 		return isKept || slices.Contains(hostsKeys, table) || slices.Contains(hostsKeys, key) && !strings.HasSuffix(key, "_tls") && key != "quota.listen"
 	})
 	if len(c.POP3.Listen) > 0 && len(other.POP3.Listen) == 0 || len(c.Sieve.Listen) > 0 && len(other.Sieve.Listen) == 0 || len(c.SASL.Listen) > 0 && len(other.SASL.Listen) == 0 {

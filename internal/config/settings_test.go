@@ -1,9 +1,12 @@
 package config
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 var ownKeys = map[string]any{"side": "a", "pair": "p", "data": "/mail", "witness": "/witness", "host": "h", "directory.endpoints": []string{"https://etcd:2379"},
@@ -30,6 +33,22 @@ func TestAPairsSettingsOverrideTheFleetsKeyByKey(t *testing.T) {
 	if s.Grace.Duration != time.Hour || c.Peer.Lease.Duration != 3*time.Second || c.Peer.Wait.Duration != 2*time.Second ||
 		!slices.Equal(c.Admin.Hosts, []string{"x", "h"}) || c.Autoexpunge["Data"].Duration != day {
 		t.Errorf("got %+v", c)
+	}
+}
+
+func TestWhatASideWouldLoseByAdoption(t *testing.T) {
+	hosted, _, err := rendered(fmt.Sprintf("admin.operators.fleet = %q", trust.KeyOfToken("x")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	own := *hosted
+	own.Data, own.Peer.Address, own.IMAP.Listen, own.Admin.Operators, own.Admin.Hosts, own.Directory.CAFile = "/srv", "b:7001", Addresses{":143"}, nil, nil, "/ca"
+	if differ := own.SettingsThatDiffer(hosted); len(differ) > 0 {
+		t.Errorf("only what a host sets differs, yet: %v", differ)
+	}
+	own.KeepDeleted.Duration, own.IMAP.ListenTLS, own.POP3.Listen, own.Admin.Operators = 0, Addresses{":993"}, Addresses{":110"}, map[string]trust.PublicKey{"ann": "y"}
+	if differ := own.SettingsThatDiffer(hosted); !slices.Equal(differ, []string{"keep_deleted", "imap.listen_tls", "admin.operators", "services"}) {
+		t.Errorf("got %v", differ)
 	}
 }
 

@@ -135,6 +135,13 @@ func (s *site) sidesOf(pair string) (a, b *host) {
 // awaitOK waits for what an operator would see, which takes a stand-in on a third host too.
 func (s *site) awaitOK(pair string) {
 	s.t.Helper()
+	s.await(func(f healing.Fleet) error { // first, as it is cheaper than a command
+		o := f.Pairs[pair].Order
+		if sides := hosts.SidesOf(f, f.Pairs[pair]); !sides.Safe() || o.Entrusts(o.StandIn) || f.Hosts[o.StandIn].Pulse != healing.Alive {
+			return fmt.Errorf("%+v", sides)
+		}
+		return nil
+	})
 	must.Eventually(s.t, func() error {
 		out, err := s.command("status", "--pair", pair).CombinedOutput()
 		o := s.order(pair)
@@ -228,11 +235,13 @@ func (h *host) read(pair, name string) string {
 // lose stops a host, and tells the healer.
 func (h *host) lose() {
 	h.stop()
-	h.declareLost()
-}
-
-func (h *host) declareLost() {
-	must.Eventually(h.t, func() error { return h.command("host", "lost", "--yes", h.name).Run() }) // once it is no longer alive
+	h.await(func(f healing.Fleet) error {
+		if f.Hosts[h.name].Pulse == healing.Alive {
+			return fmt.Errorf("%s is still alive", h.name)
+		}
+		return nil
+	})
+	h.do("host", "lost", "--yes", h.name)
 }
 
 // ledger is a pair's mail, and all that its clients were told.

@@ -49,11 +49,11 @@ func (h Home) WhileSeed(ctx context.Context, take func(ctx context.Context, repo
 			_ = os.Rename(h.progressPath()+".draft", h.progressPath())
 		}
 	}
-	for ctx.Err() == nil {
+	for pause := lookEvery; ctx.Err() == nil; pause = min(2*pause, staleAfter/2) { // each try may cost the survivor a checkpoint
 		if err := take(ctx, report); err != nil && ctx.Err() == nil {
 			last.Phase, last.Ready, last.Error = seed.Retrying, false, err.Error()
 			report(last)
-			sleep.For(ctx, lookEvery)
+			sleep.For(ctx, pause)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -108,8 +109,23 @@ func (r *Children) Start(_ context.Context, p Process) error {
 	return nil
 }
 
-func (r *Children) run(ctx context.Context, c *child, p Process) error {
+// openLog waits for the end of any child that an earlier caller has left behind. The lock passes to a child with the file.
+func openLog(ctx context.Context, p Process) (*os.File, error) {
 	log, err := os.OpenFile(filepath.Join(p.Home, LogFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	for err == nil {
+		if err = syscall.Flock(int(log.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+			return log, nil
+		} else if errors.Is(err, syscall.EWOULDBLOCK) && sleep.For(ctx, 10*time.Millisecond) {
+			err = nil
+		} else {
+			log.Close()
+		}
+	}
+	return nil, err
+}
+
+func (r *Children) run(ctx context.Context, c *child, p Process) error {
+	log, err := openLog(ctx, p)
 	if err != nil {
 		return err
 	}
@@ -136,15 +152,23 @@ func (r *Children) find(name string) *child {
 }
 
 // Stop implements Runner.
-func (r *Children) Stop(_ context.Context, p Process) error {
-	if c := r.find(p.Name); c != nil {
+func (r *Children) Stop(ctx context.Context, p Process) error {
+	r.stop(p.Name)
+	log, err := openLog(ctx, p)
+	if err != nil {
+		return err
+	}
+	return log.Close()
+}
+
+func (r *Children) stop(name string) {
+	if c := r.find(name); c != nil {
 		c.stop()
 		<-c.ended
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		delete(r.running, p.Name)
+		delete(r.running, name)
 	}
-	return nil
 }
 
 // Reload implements Runner.
@@ -162,7 +186,7 @@ func (r *Children) Close() {
 	r.mu.Unlock()
 	var stopping sync.WaitGroup
 	for _, name := range names {
-		stopping.Go(func() { _ = r.Stop(context.Background(), Process{Name: name}) })
+		stopping.Go(func() { r.stop(name) })
 	}
 	stopping.Wait()
 }
