@@ -57,6 +57,13 @@ type story struct {
 	routed    *audit.Record
 }
 
+// needsNetwork skips a test without root, even in CI, which may not be allowed to make a network namespace or a tunnel.
+func needsNetwork(t *testing.T) {
+	if _, noTunnel := os.Stat("/dev/net/tun"); enclosure != nil || noTunnel != nil {
+		t.Skip("needs root, iproute2 and /dev/net/tun:", enclosure, noTunnel)
+	}
+}
+
 func needsLong(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")
@@ -65,9 +72,7 @@ func needsLong(t *testing.T) {
 
 // begin returns a pair that is safe, has some mail, and takes more through the router.
 func begin(t *testing.T, hostCount int) *story {
-	if enclosure != nil && os.Getenv("CI") == "" {
-		t.Skip(enclosure)
-	}
+	needsNetwork(t)
 	t.Parallel()
 	s, o := &story{t: t}, pairtest.WithDefaults(t, pair.Options{})
 	s.Fleet = must.Get(hosts.New(s.limited(), hosts.Options{Dir: o.Dir, Program: o.Program, Env: append(o.Env, "TWINBOX_DISK_WARNING=0"), Hosts: hostCount, Pairs: 1, Grace: grace}))(t)
