@@ -222,9 +222,7 @@ func (t *healTrial) strike(ctx context.Context) (err error) {
 	case drainEvent:
 		_, err = f.Run(ctx, "", "host", "drain", t.report.Host[0])
 	case upgradeEvent:
-		if err = install(t.Package, t.opts.Server); err == nil {
-			_, err = f.Run(ctx, "", "fleet", "upgrade")
-		}
+		err = t.upgrade(ctx)
 	case siteEvent:
 		var silent []*hosts.Host
 		for _, h := range f.Hosts {
@@ -240,6 +238,30 @@ func (t *healTrial) strike(ctx context.Context) (err error) {
 		return cmp.Or(err, hosts.Await(ctx, f.Board, hosts.AllSafe()))
 	}
 	return cmp.Or(err, hosts.Await(ctx, f.Board, hosts.AllSafe(t.report.Host...)))
+}
+
+// upgrade fails unless every host has gone from one version to another.
+func (t *healTrial) upgrade(ctx context.Context) error {
+	allRun := func(installed bool) error {
+		return hosts.Await(ctx, t.fleet.Board, func(f healing.Fleet) error {
+			for _, h := range f.Hosts {
+				if h.Runs(h.Report.Installed) != installed {
+					return fmt.Errorf("%s runs %s, and has %s installed", h.Name, h.Report.Version, h.Report.Installed)
+				}
+			}
+			return nil
+		})
+	}
+	if err := install(t.Package, t.opts.Server); err != nil {
+		return err
+	}
+	if err := allRun(false); err != nil {
+		return err
+	}
+	if _, err := t.fleet.Run(ctx, "", "fleet", "upgrade"); err != nil {
+		return err
+	}
+	return allRun(true)
 }
 
 // copy times a plain copy along the ways that the healing took, with nothing else running.
