@@ -39,6 +39,8 @@ type behind struct {
 	open   *segment // or nil
 	tail   ring.Tail
 	length int64 // of its file, with the room made ahead
+	// filled says that the last one became full. One that is sealed early keeps the room made ahead until the next start.
+	filled bool
 	// due has those that a flush must see to, each a user of its file. The value is how often it has been added to.
 	due map[*segment]int
 
@@ -133,6 +135,7 @@ func (b *behind) add(data []byte) {
 }
 
 func (b *behind) end() {
+	b.filled = b.tail.Offset >= b.dir.Limit()
 	b.dir.retire(b.open)
 	b.open.close()
 	b.open = nil
@@ -144,7 +147,7 @@ func (b *behind) makeRoom(size int64) error {
 	defer func() { <-b.making }()
 	defer b.calls.End(b.calls.Begin())
 	b.mu.Lock()
-	s, length, lacking := b.hold(), b.length, b.lacks(size)
+	s, length, lacking, filled := b.hold(), b.length, b.lacks(size), b.filled
 	if s != nil {
 		s.fileUsers.Add(1)
 		s.unindexed.Done()
@@ -160,6 +163,9 @@ func (b *behind) makeRoom(size int64) error {
 	v, limit := s.volume.Load(), b.dir.Limit()
 	defer v.calls.End(v.calls.Begin())
 	more := max(lacking, min(lacking+limit/4, limit-length))
+	if v.seeks() && filled { // so that the file lies in one piece
+		more = max(more, min(limit-length, v.room.Load()/2))
+	}
 	err := v.extend(s.file, length, more)
 	if disk.NoSpace(err) {
 		more, err = lacking, v.extend(s.file, length, lacking)

@@ -338,6 +338,10 @@ func (d *Dir) Cut(id ID, end int64) error {
 	if s == nil || s.size.Load() <= end {
 		return nil
 	}
+	// To look at each last page, as below, would cost every start a seek for each segment. What stays is garbage, which a scour rewrites.
+	if s.size.Load() == disk.RoundUp(end) && s.volume.Load().seeks() {
+		return nil
+	}
 	if info, err := d.fs.Stat(d.name(id)); err != nil || info.Size() <= end {
 		return err
 	}

@@ -63,7 +63,10 @@ func (d *Draft) Record() *io.SectionReader {
 
 // Commit is like Stream.Append.
 func (d *Draft) Commit(index func(Location) error) error {
-	return d.commit(d.dir.sync(d.segment, true), index)
+	done := d.segment.volume.Load().Disk.Client()
+	err := d.dir.sync(d.segment, true)
+	done()
+	return d.commit(err, index)
 }
 
 // CommitInTurn is Commit for background work.
