@@ -41,15 +41,8 @@ With those mended, 20,000 seeds of the first world and 3,000 of the second pass.
 ## What it doesn't do
 - Two former machines that both can't reach etcd, and were never told, can still link with each other. That takes `--force`, or clones.
 - A former machine that can reach neither etcd nor the pair serves on, as any side that is cut off. Routers send it nobody.
-- A clone of a seated machine, witness and all, is seated too. If it reaches etcd and meets an empty machine, it can unseat the real peer. A drill must leave the directory out, as before.
+- A clone of a seated machine, witness and all, is seated too. It [no longer unseats](bugs/TC2-a-clone-unseats-the-real-peer.md) a peer that is linked, but a drill must leave the directory out, as before.
 - A router whose copy is old still uses the old addresses. After a restore its copy is old until the write-back.
 - A thief of a pair's etcd credential can rewrite that pair's record, and so stop its sides. It could already replace the pair's public keys.
 
-## For hosts and a healer
-- **Its input** is `seating.Entry`: the record, the doubt, and each seat's report of its term and soundness. `Entry.Vacate(side, host)` is rule 7's write, and `directory.Seats.Swap` stores it. A seat that is kept for a host is the order to start a side there; the survivor does the rest.
-- **A seeding host** would be one more field of the record, changed within a term, so that a dead seed costs no term. Vacating must then require that host.
-- **A side declared gone** would be a field too, set by a swap that fails if the other side is named. The survivor declares when it takes that record. It belongs within the term as well, since the side may come back and link.
-- **Reports have no lease.** Silence should come from the hosts' own entries. `Report` is where "my stand-ins hold changes that I lack" goes.
-- **An agent must not trust the record alone,** since the pair can write it. It should start a side only if the healer's own key, which pairs can't write, names its host too.
-- **The survivor seats any unused machine while its peer is away.** For hosted pairs that should be off, leaving only kept seats.
-- **Former machines are only dropped past 32.** The healer can drop one on its receipt.
+Hosts and a healer [came later](healer.md).

@@ -41,8 +41,10 @@ func (m Member) Speaks(r Record) bool {
 }
 
 // Declares reports whether the machine is to declare its peer gone. The record must be fresh from the directory, and have been taken.
+// If the machine that it names had yet to link, that falls on its predecessor.
 func (m Member) Declares(e Entry) bool {
-	return e.Gone != 0 && e.Gone == m.LastPeer && m.Linked == 0 && m.Active && e.Equal(m.Held) && e.Has(m.Side, m.Own.Machine) && e.Settled()
+	named := e.Gone == m.LastPeer || e.Has(m.Side.Peer(), e.Gone) && e.IsFormer(m.LastPeer)
+	return e.Gone != 0 && named && m.Linked == 0 && m.Active && e.Equal(m.Held) && e.Has(m.Side, m.Own.Machine) && e.Settled()
 }
 
 // Duty says what a machine is to write.

@@ -30,8 +30,8 @@ const (
 	backLeaf   = "back"   // -> nothing, for a grace after heardLeaf was found to have run out
 )
 
-// aliveFor is the short lease, unless the grace is shorter.
-const aliveFor = 10 * time.Second
+// The short lease is half the grace, within these bounds. So all hosts of a site that goes are away before the first is silent.
+const leastAlive, mostAlive = 2 * time.Second, 10 * time.Second
 
 // Post is the directory as one host's agent writes to it.
 type Post struct {
@@ -53,7 +53,7 @@ func (p Post) Report(ctx context.Context, r healing.Report) error {
 // Pulse tells the directory that the host is there, until ctx ends. It comes after the first Report, or an old one would pass for new.
 // It calls renewed each time that it has had to begin anew: the directory may have been restored, so Report again, whether changed or not.
 func (p Post) Pulse(ctx context.Context, grace time.Duration, renewed func(), failed func(error)) {
-	short := min(aliveFor, grace)
+	short := min(max(leastAlive, grace/2), mostAlive, grace)
 	for ctx.Err() == nil {
 		leases, err := p.beginPulse(ctx, short, grace)
 		if err == nil {

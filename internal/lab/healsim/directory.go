@@ -108,7 +108,7 @@ func (w *world) checkStep(p *pair, step healing.Step) {
 			}
 		}
 		if step.Record.Gone != p.Gone && p.Has(s, step.Record.Gone) {
-			if w.counts["declarations"]++; !old.hasLodged && !from.wasLost {
+			if w.counts["declarations"]++; !other.peer.hasLodged && !old.hasLodged && !from.wasLost {
 				w.fail(Needless, "%s", p.name)
 			}
 		}

@@ -248,6 +248,25 @@ func TestASideIsDeclaredGoneOnlyOnceItsStreamHasStopped(t *testing.T) {
 	}
 }
 
+// Seed 8725 of the storms.
+func TestAFormerMachineIsDeclaredIfItsSuccessorDiesBeforeItLinks(t *testing.T) {
+	w := small(8, 1)
+	p := w.pairs[0]
+	a, b := p.last[mailbox.A], p.last[mailbox.B]
+	w.switchOff(b.host)
+	w.watch = func() {
+		if c := p.all[len(p.all)-1]; p.Has(mailbox.B, c.id) && c != b && !c.host.destroyed {
+			w.destroy(c.host)
+			p.bytes *= 100
+			b.mail, b.lodged, b.hasLodged = 1, 1, true
+		}
+	}
+	w.pass(time.Hour)
+	if w.expectCounts(t, map[string]int{"declarations": 1, "seatings": 1}); a.mail != b.mail {
+		t.Error("users are missing mail")
+	}
+}
+
 func TestASideThatCameBackCanBeDeclaredAgain(t *testing.T) {
 	w := small(6, 1)
 	p := w.pairs[0]

@@ -65,9 +65,6 @@ func (r *records) tend(s *server) {
 		}
 		s.sync()
 	}
-	if errors.Is(r.member(s).Refusal(r.Entry), seating.ErrPeerLinked) { // it asks, and the seated machine is gone: this world has no clones
-		r.Reports[s.side.Peer()].Linked = false
-	}
 	if d := r.draftFor(r.member(s)); r.commit(d) && d.duty == seating.ToBegin {
 		s.log("begins term %d", r.Term)
 		r.refused = 0
