@@ -75,7 +75,7 @@ Dead hosts were healed after 4 h 20 min, but for one after 6 h 6 min. About 900 
 
 ## Left
 - Nothing moves sides onto a new, empty host but a healing, a new pair or `side move`.
-- If the whole of a healing's seed is lost, or its survivor, only a person goes on.
+- If the survivor is lost too, only a person goes on: with `resume` on what is left, or by taking the pair off the hosts, and restoring it by hand.
 - Stand-ins are placed by count, and with two sites share one with a side.
 - `host ok-to-stop` goes by reports, so for two or three seconds after another host's death it still says yes.
 - A former machine stays in the record until 32 more have come.

@@ -3,6 +3,7 @@ package hosts_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -171,6 +172,28 @@ func TestASideThatHangsIsReplacedAndKeptUntilItIsDiscarded(t *testing.T) {
 	must.Await(t, "the wiping", func() bool { return strings.Contains(f.Logs(1<<20), "wiping a copy") })
 	_ = syscall.Kill(pid, syscall.SIGKILL) // as the agent does, after a while
 	f.awaitHost(b.Name, "empty", func(h healing.Host) bool { return len(h.Report.Copies) == 0 })
+}
+
+func TestAPairWithNoSurvivorGoesOnOnlyOnAPersonsWord(t *testing.T) {
+	f := start(t, 3*time.Second)
+	a, b := f.side(mailbox.A), f.side(mailbox.B)
+	b.Crash()
+	data := filepath.Join(b.Volume, name)
+	must.Succeed(t, errors.Join(a.Destroy(), os.RemoveAll(data), os.Mkdir(data, 0o700), b.StartAgent()))
+	f.awaitHost(b.Name, "running without its mail", func(h healing.Host) bool {
+		return h.Report.Copies[name].Peer == healing.Unheard && !h.Report.Copies[name].Sound
+	})
+	must.Await(t, "a page", func() bool { return strings.Contains(f.do("fleet plan"), "no side that runs") })
+	if seed := f.Board.View().Pairs[name].Order.Seed; seed.Host != "" {
+		t.Fatalf("an empty disk is copied to %s", seed.Host)
+	}
+	must.Get(b.Run(t.Context(), pairtest.Program(t), "resume", "--yes", "--config", filepath.Join(b.State, "sides", name, "twinbox.toml")))(t)
+	f.await(hosts.AllSafe(a.Name))
+
+	f.do("pair vacate %s a b --force", name)
+	if plan := f.do("fleet plan"); !strings.HasPrefix(plan, "0 pairs") {
+		t.Error(plan)
+	}
 }
 
 // As docs/runbook/lose-a-site.md has it.

@@ -87,7 +87,7 @@ type Copy struct {
 	Version string `json:"version,omitempty"`
 	Machine uint64 `json:"machine,string,omitempty"`
 	Term    uint64 `json:"term,omitempty"`  // of the record on its disk
-	Sound   bool   `json:"sound,omitempty"` // see seating.Report
+	Sound   bool   `json:"sound,omitempty"` // see seating.Report; or the operator has resumed it
 	// Unused says that it has never been in a pair, and has taken no mail.
 	Unused bool    `json:"unused,omitempty"`
 	Peer   Contact `json:"peer,omitempty"`

@@ -70,7 +70,7 @@ func (e Entry) Overrule(hosts map[mailbox.Side]string, least uint64) (Record, er
 		}
 	}
 	if r.empty() {
-		r.Pair = 0
+		r.Pair, r.Hosted = 0, false // what is left to go on from is for a person to say
 	}
 	r.Term = max(r.Term, least)
 	return r, nil

@@ -263,6 +263,9 @@ func (s Seats) Overrule(ctx context.Context, hosts map[mailbox.Side]string) erro
 	if err != nil {
 		return err
 	}
+	if r.Hosted && !next.Hosted {
+		return s.write(ctx, r, s.put(r.successor(seating.ToBegin, next)), etcd.OpDelete(orderKey+s.Pair))
+	}
 	return s.Swap(ctx, r, seating.ToBegin, next)
 }
 

@@ -63,7 +63,7 @@ func (w *world) runHealer(h *healer) {
 			p.write(step.Duty, step.Record)
 		}
 	}
-	if !w.acts() && !w.acts() {
+	if w.lag > 0 && w.rand.Float64() < w.lag*w.lag {
 		h.steps = nil
 	}
 }

@@ -24,7 +24,7 @@ func seatOf(d *protocol.Disk, s replica.Status) Seat {
 	if m.Held.Term == 0 {
 		return Seat{}
 	}
-	return Seat{Machine: m.Own.Machine, Term: m.Held.Term, Sound: m.Sound && m.Active, Unused: m.Pair == 0 && s.Backlog.Changes+s.Backlog.Messages == 0}
+	return Seat{Machine: m.Own.Machine, Term: m.Held.Term, Sound: m.Active && (m.Sound && !d.Gaps.Incomplete || m.Resumed), Unused: m.Pair == 0 && s.Backlog.Changes+s.Backlog.Messages == 0}
 }
 
 // Copy returns what a host's agent reports of a side that has answered it.
@@ -37,7 +37,7 @@ const leastToPage = time.Minute
 
 func (s Side) copy(grace, lease time.Duration) healing.Copy {
 	c := healing.Copy{State: healing.Running, Bytes: s.Stored, Version: s.Version,
-		Machine: s.Seat.Machine, Term: s.Seat.Term, Sound: s.Seat.Sound && !s.RecordsLost, Unused: s.Seat.Unused,
+		Machine: s.Seat.Machine, Term: s.Seat.Term, Sound: s.Seat.Sound, Unused: s.Seat.Unused,
 		Broken: s.RefillStuck, PeerGone: s.PeerGone, Retired: s.Retired, PeerRetired: s.PeerRetired, MayWipe: s.MayWipe}
 	if s.Side == mailbox.B.String() {
 		c.Side = mailbox.B
