@@ -9,6 +9,7 @@
 package codec
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -151,7 +152,11 @@ func (c *Coder) skip(n int) {
 		c.ahead = noMore
 		return
 	}
-	c.ahead, c.kind, n = protowire.ConsumeTag(c.rest())
+	if first := c.buf[c.at]; first >= 1<<3 && first < 0x80 { // most tags take one byte
+		c.ahead, c.kind, n = Tag(first>>3), protowire.Type(first&7), 1
+	} else {
+		c.ahead, c.kind, n = protowire.ConsumeTag(c.rest())
+	}
 	if n < 0 || c.ahead >= noMore || c.kind == protowire.StartGroupType {
 		c.fail()
 		return
@@ -243,6 +248,13 @@ func Int[T integer](c *Coder, tag Tag, v *T) {
 
 // Bool codes a truth value.
 func Bool(c *Coder, tag Tag, v *bool) {
+	if !c.decoding && !*v || c.decoding && c.ahead > tag { // as most are
+		c.name(tag)
+		if c.decoding {
+			*v = false
+		}
+		return
+	}
 	n := protowire.EncodeBool(*v)
 	if Int(c, tag, &n); c.decoding {
 		*v = n != 0
@@ -252,9 +264,13 @@ func Bool(c *Coder, tag Tag, v *bool) {
 // Array codes bytes whose number both ends know.
 func Array(c *Coder, tag Tag, b []byte) {
 	if c.name(tag); !c.decoding {
-		if slices.ContainsFunc(b, func(x byte) bool { return x != 0 }) {
+		if !isZero(b) {
 			appendBytes(c, tag, b)
 		}
+		return
+	}
+	if c.ahead > tag {
+		clear(b)
 		return
 	}
 	data, found := c.next(tag)
@@ -262,6 +278,15 @@ func Array(c *Coder, tag Tag, b []byte) {
 		c.fail()
 	}
 	clear(b[copy(b, data):])
+}
+
+func isZero(b []byte) bool {
+	for ; len(b) >= 8; b = b[8:] {
+		if binary.LittleEndian.Uint64(b) != 0 {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(b, func(x byte) bool { return x != 0 })
 }
 
 // Bytes codes any number of bytes.

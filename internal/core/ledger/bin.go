@@ -156,6 +156,8 @@ func (l *Ledger) flushBin() {
 	}
 }
 
+const maxNewBinned = 1024
+
 // PutBinned adds a message to the end of the bin, unless it has been purged.
 func (l *Ledger) PutBinned(b Binned) {
 	if l.IsPurged(&b) {
@@ -169,6 +171,9 @@ func (l *Ledger) PutBinned(b Binned) {
 	}
 	l.Bin.add(b.Charge(), +1)
 	l.set(l.key(binKey, b.Serial), &b)
+	if b.Line != 0 && len(l.newBinned) < maxNewBinned {
+		l.newBinned = append(l.newBinned, b)
+	}
 	l.kv.Retain(b.Content, binOwner(b.Serial), true)
 	if l.Bin.Held {
 		l.kv.Link(b.Content, binOwner(b.Serial))
@@ -216,6 +221,7 @@ func (l *Ledger) scanBin(from uint64, visit func(*Binned) bool) {
 // Unbin drops messages that this step has read from the bin.
 func (l *Ledger) Unbin(messages ...*Binned) {
 	l.linkHeld()
+	l.newBinned = nil
 	for _, b := range messages {
 		l.Bin.add(b.Charge(), -1)
 		l.kv.Delete(l.key(binKey, b.Serial))

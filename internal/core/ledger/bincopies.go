@@ -39,6 +39,7 @@ func (l *Ledger) CorrectBinned(serial uint64, theirs Binned) {
 		return
 	}
 	l.linkHeld()
+	l.newBinned = nil
 	theirs.Serial, theirs.Age, theirs.Line = ours.Serial, ours.Age, ours.Line
 	l.Bin.add(ours.Charge(), -1)
 	l.Bin.add(theirs.Charge(), +1)
@@ -47,7 +48,8 @@ func (l *Ledger) CorrectBinned(serial uint64, theirs Binned) {
 
 // copyBinned adds the bin's records of our deletions among a copy's lines. The newest are at its end.
 func (l *Ledger) copyBinned(u *Unconfirmed) {
-	wanted := map[mailbox.ID]bool{}
+	wanted, fresh := map[mailbox.ID]bool{}, l.newBinned
+	l.newBinned = nil
 	for _, ch := range u.Lines {
 		if !ch.Own || !ch.Deletes {
 			continue
@@ -57,7 +59,13 @@ func (l *Ledger) copyBinned(u *Unconfirmed) {
 		}
 	}
 	for serial := l.Bin.Last; len(wanted) > 0 && l.Bin.Messages > 0 && serial >= l.Bin.first; serial-- {
-		if b := l.Binned(serial); b != nil && wanted[b.ID] {
+		var b *Binned
+		if last := len(fresh) - 1; last >= 0 && fresh[last].Serial == serial {
+			b, fresh = &fresh[last], fresh[:last]
+		} else {
+			b = l.Binned(serial)
+		}
+		if b != nil && wanted[b.ID] {
 			u.Binned = append(u.Binned, *b)
 			delete(wanted, b.ID)
 		}

@@ -330,6 +330,7 @@ type Ledger struct {
 	valueBuf    []byte
 	coder       codec.Coder
 
+	newBinned    []Binned                // the first of ours since the last copy; see copyBinned
 	newOmissions map[mailbox.ID]Omission // not stored yet
 }
 

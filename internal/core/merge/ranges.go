@@ -60,7 +60,7 @@ type plannedRange struct {
 // planRanges returns a range for each different change that a STORE makes, and the UIDs that it must deal with singly.
 func (a *Account) planRanges(f *ledger.Folder, uids []mailbox.UID, c mailbox.FlagChange) (ranges []plannedRange, rest []mailbox.UID) {
 	l := a.Ledger
-	if a.Self.FewestInRange == 0 || len(uids) < a.Self.FewestInRange || !c.MakesRanges() || a.Health() != Sound || !a.Self.Peer15 || !l.MayPage() {
+	if !a.areMany(uids) || !c.MakesRanges() || !a.Self.Peer15 || !l.MayPage() {
 		return nil, uids
 	}
 	ahead, known := a.aheadOfView(f)
@@ -137,6 +137,25 @@ func (a *Account) aheadOfView(f *ledger.Folder) (ahead map[mailbox.ID]bool, know
 		}
 	}
 	return ahead, left > 0
+}
+
+// settledEntries returns the entries of many messages if those tell all that a COPY needs to know of their facts, or else nil.
+func (a *Account) settledEntries(f *ledger.Folder, uids []mailbox.UID) []mailbox.Entry {
+	l := a.Ledger
+	if !a.areMany(uids) || l.Missing().Messages > 0 || l.Awaited[ledger.In].All {
+		return nil
+	}
+	ahead, known := a.aheadOfView(f)
+	entries := l.Find(f, uids)
+	if !known || len(entries) < len(uids) || slices.ContainsFunc(entries, func(e mailbox.Entry) bool { return ahead[e.Message] }) {
+		return nil
+	}
+	return f.Restamp(entries)
+}
+
+// areMany reports whether it is worth finding out if a command can do with its messages' entries.
+func (a *Account) areMany(uids []mailbox.UID) bool {
+	return a.Self.FewestInRange > 0 && len(uids) >= a.Self.FewestInRange && a.Health() == Sound
 }
 
 func (a *Account) storeRanges(f *ledger.Folder, ranges []plannedRange) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"container/list"
 	"fmt"
+	"maps"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
@@ -194,6 +195,7 @@ func (a *account) setting(s *state) protocol.Setting {
 	set := protocol.Setting{Self: s.self, Trusted: s.mayServe, Service: s.service, Synced: store.Ticket(a.r.store.Seq()), Pending: a.ticket}
 	linked := a.r.conn.Load() != nil // the state has it only a moment after the first step may speak on it
 	set.Now, set.Age, set.Base, set.Holds = time.Now(), a.r.store.Age(), a.r.base(s, a.name), a.holds
+	set.Expect = a.expect
 	set.Changed, set.CopyAll = a.changed, a.kv.NeedsWholeCopy()
 	if s.link != nil {
 		s.link.crossing.describe(&set)
@@ -211,6 +213,14 @@ func (a *account) holds(id mailbox.ContentID) bool {
 		a.pins = append(a.pins, pin)
 	}
 	return pin != nil
+}
+
+// expect implements merge.Self.Expect.
+func (a *account) expect(ids []mailbox.ContentID) {
+	pins := a.r.opts.Bodies.PinAll(ids)
+	found := pinsByID(ids, pins)
+	maps.Copy(found, a.held)
+	a.held, a.pins = found, append(a.pins, pins...)
 }
 
 // setAside undoes a step that has met a bug, so that it costs only this account, and only until it is tried again.
