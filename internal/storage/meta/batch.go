@@ -128,6 +128,42 @@ func latestFirst(a, b Write) int {
 
 func sameKey(a, b Write) bool { return a.abbreviated == b.abbreviated && bytes.Equal(a.Key, b.Key) }
 
+// Gathered returns a batch's writes in an order that Pebble takes sooner, or nil if they aren't all to single keys. It looks for each key's place
+// from the last one's, so each kind of key comes together, roughly in order. A kind is a first byte, or the byte after prefix.
+func (db *DB) Gathered(b *Batch, prefix []byte) *Batch {
+	type placed struct {
+		next     uint64 // the bytes after the kind
+		from, to uint32 // of the write
+	}
+	var kinds [2 << 8][]placed
+	all := b.Bytes()
+	for writes := WritesOf(all); len(writes) > 0; {
+		from := len(all) - len(writes)
+		how, key, _, err := writes.Next()
+		if err != nil || how != KindSet && how != KindDelete || len(key) == 0 {
+			return nil
+		}
+		kind := int(key[0])
+		if len(key) > len(prefix) && bytes.HasPrefix(key, prefix) {
+			key = key[len(prefix):]
+			kind = 1<<8 + int(key[0])
+		}
+		kinds[kind] = append(kinds[kind], placed{pebble.DefaultComparer.AbbreviatedKey(key[1:]), uint32(from), uint32(len(all) - len(writes))})
+	}
+	gathered := append(make([]byte, 0, len(all)), all[:HeaderLen]...)
+	for _, kind := range kinds {
+		slices.SortFunc(kind, func(a, b placed) int { return cmp.Or(cmp.Compare(a.next, b.next), cmp.Compare(a.from, b.from)) })
+		for _, w := range kind {
+			gathered = append(gathered, all[w.from:w.to]...)
+		}
+	}
+	sorted := db.NewBatch()
+	if sorted.raw().SetRepr(gathered) != nil {
+		return nil
+	}
+	return sorted
+}
+
 // Add is for a batch with no index, which can't fail.
 func (b *Batch) Add(w Write) {
 	switch w.Kind {

@@ -82,6 +82,9 @@ func (s *Store) Commit(steps ...Step) (Ticket, error) {
 // Commit is Store.Commit for writes that are no step's, and so need nothing of the outbox or the witness.
 func (a *Account) Commit() (Ticket, error) { return a.s.Commit(Step{Keys: a}) }
 
+// worthGathering is how many writes a step must have for their order to matter. See journal/large-changes.md.
+const worthGathering = 512
+
 // apply gives Pebble the steps' writes as one batch.
 func (s *Store) apply(steps []Step) error {
 	if err := s.shelve(steps); err != nil {
@@ -92,6 +95,12 @@ func (s *Store) apply(steps []Step) error {
 		own := step.Keys.batch
 		if own == nil {
 			continue
+		}
+		if own.Count() >= worthGathering && !step.Keys.bulk {
+			if gathered := s.db.Gathered(own, step.Keys.key[:step.Keys.prefix]); gathered != nil {
+				defer gathered.Close()
+				own = gathered
+			}
 		}
 		if len(steps) == 1 {
 			all = own
