@@ -47,13 +47,16 @@ func (r *Store) SummarizeArrivals(ctx context.Context, summarize body.Summarizer
 // SummarizeAhead makes the summaries that the Listings call for, until ctx ends. It rests
 // throughout a catch-up or while the disk is nearly full.
 func (r *Store) SummarizeAhead(ctx context.Context, summarize Summarizer) {
+	var putOff bool // the last folder's account is in the middle of a large change, which needs the processors more
 	work := func(l listed.Listing, from mailbox.UID) (next mailbox.UID, more bool) {
 		var entries []mailbox.Entry
 		_ = r.engine.Peek(l.Account, func(a *ledger.Ledger) { // it fails only at a stop
-			a.EntriesFrom(a.Folder(l.ID), from, summariesPerTurn, func(e *mailbox.Entry, _ uint64) { entries = append(entries, *e) })
+			if putOff = a.InLargeChange(); !putOff {
+				a.EntriesFrom(a.Folder(l.ID), from, summariesPerTurn, func(e *mailbox.Entry, _ uint64) { entries = append(entries, *e) })
+			}
 		})
 		if len(entries) == 0 {
-			return from, false
+			return from, putOff
 		}
 		r.summarizeSome(ctx, l, entries, summarize)
 		return entries[len(entries)-1].UID + 1, len(entries) == summariesPerTurn
@@ -72,6 +75,10 @@ func (r *Store) SummarizeAhead(ctx context.Context, summarize Summarizer) {
 			}
 			began := time.Now()
 			due, pause = r.opts.Listings.Turn(work), 0
+			if putOff {
+				putOff, pause = false, summaryPause/8
+				continue
+			}
 			for owed := time.Since(began); owed > 0; owed -= summaryBurst { // the limiter grants no more at once
 				pause = allowance.ReserveN(time.Now(), int(min(owed, summaryBurst))).Delay()
 			}

@@ -372,6 +372,20 @@ func Strings[T ~string](c *Coder, tag Tag, list *[]T) {
 	}
 }
 
+// StringsLike decodes what Strings has coded. It allocates nothing if that is like, or the start of it.
+func StringsLike(c *Coder, tag Tag, like []string) (list []string) {
+	c.name(tag)
+	same := true
+	for data, found := c.next(tag); found; data, found = c.next(tag) {
+		if n := len(list); same && n < len(like) && like[n] == string(data) {
+			list = like[: n+1 : n+1]
+		} else {
+			list, same = append(list, string(data)), false
+		}
+	}
+	return list
+}
+
 // Ints codes a slice of integers, packed.
 func Ints[T integer](c *Coder, tag Tag, list *[]T) {
 	if c.name(tag); !c.decoding {

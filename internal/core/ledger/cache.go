@@ -106,7 +106,13 @@ func (l *Ledger) trimCaches() {
 	}
 }
 
+// InLargeChange reports whether the account is keeping the records of a large command, and the sides are agreeing on its parts.
+func (l *Ledger) InLargeChange() bool {
+	return l.entries.items != nil && l.Dirty() && l.Seq-l.Covered <= roomyLines
+}
+
 func (l *Ledger) dropCaches() {
+	l.scanned = nil
 	l.messages.items, l.messages.older, l.entries, l.cachedBytes = nil, nil, cache[Place, mailbox.Entry]{}, 0
 }
 

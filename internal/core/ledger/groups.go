@@ -30,7 +30,7 @@ func (l *Ledger) PutGroups(f *Folder, groups []Group) {
 		uids = append(uids, g.UIDs...)
 	}
 	slices.Sort(uids)
-	all := l.findStored(f, slices.Compact(uids)) // in one pass, as their UIDs interleave
+	all := l.takeScanned(f, slices.Compact(uids)) // in one pass, as their UIDs interleave
 	for _, g := range groups {
 		w, stored := regrouping{l: l, f: f, modseq: g.ModSeq}, all
 		for _, uid := range g.UIDs {

@@ -54,6 +54,21 @@ func (l *Ledger) indexed(f *Folder, uid mailbox.UID) bool {
 	return k[All][offset/64]>>(offset%64)&1 == 1
 }
 
+// countBetween counts the view's UIDs between two, up to most. An old folder's are far apart, and so are the lanes' blocks.
+// It gives up, with most, if that would take more of the index than a lookup costs.
+func (l *Ledger) countBetween(f *Folder, below, above mailbox.UID, most int) (n int) {
+	if above-below > 2*chunkUIDs {
+		return most
+	}
+	for uid := below + 1; uid < above && n < most; {
+		k, _, offset := l.chunkOf(Place{f.ID(), uid})
+		span := min(64-offset%64, above-uid)
+		n += bits.OnesCount64(k[All][offset/64] >> (offset % 64) << (64 - span))
+		uid += span
+	}
+	return n
+}
+
 func (l *Ledger) index(p Place, member [sets]bool) {
 	k, p, offset := l.chunkOf(p)
 	for set, in := range member {

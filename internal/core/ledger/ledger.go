@@ -319,6 +319,7 @@ type Ledger struct {
 	pages       cache[Place, flagPage]
 	rights      map[accessKey]mailbox.Rights
 	entries     cache[Place, mailbox.Entry] // records, and only for large changes; each is written at once
+	scanned     []scanned
 	cachedBytes int
 	wasClean    bool       // at the last Flush
 	dropped     bool       // see TakeDropped

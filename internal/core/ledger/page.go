@@ -183,7 +183,7 @@ func (l *Ledger) writePage(at Place, p *flagPage) {
 // dropPages empties the cache, before the stored ones are deleted.
 func (l *Ledger) dropPages() {
 	l.flushPages()
-	l.pages = cache[Place, flagPage]{}
+	l.pages, l.scanned = cache[Place, flagPage]{}, nil
 }
 
 // groupOf returns the group that has a UID, or nil.
@@ -220,7 +220,7 @@ func (l *Ledger) showAll(f *Folder, entries []mailbox.Entry) []mailbox.Entry {
 // FindFlags is Find for a caller that reads only UIDs, modseqs and flags. It reads no record that a page lies over.
 func (l *Ledger) FindFlags(f *Folder, uids []mailbox.UID) []mailbox.Entry {
 	if !f.paged {
-		return l.findStored(f, uids)
+		return l.findRecords(f, uids, new(flagsOnly).of)
 	}
 	found := make([]mailbox.Entry, len(uids))
 	var p *flagPage
@@ -236,13 +236,29 @@ func (l *Ledger) FindFlags(f *Folder, uids []mailbox.UID) []mailbox.Entry {
 	if len(unpaged) == 0 {
 		return found
 	}
-	stored := l.findStored(f, unpaged)
+	stored := l.findRecords(f, unpaged, new(flagsOnly).of)
 	for i := 0; len(stored) > 0; i++ {
 		if found[i].UID == stored[0].UID {
 			found[i], stored = stored[0], stored[1:]
 		}
 	}
 	return slices.DeleteFunc(found, func(e mailbox.Entry) bool { return e.ModSeq == 0 })
+}
+
+// flagsOnly reads only that much of a record. Neighbours mostly have the same flags, which they then share.
+type flagsOnly struct {
+	entry *mailbox.Entry
+	last  []string
+}
+
+func (r *flagsOnly) of(e *mailbox.Entry) codec.Record {
+	r.entry = e
+	return r
+}
+
+func (r *flagsOnly) Code(c *codec.Coder) {
+	r.entry.CodeFlags(c, r.last)
+	r.last = r.entry.Flags
 }
 
 // ungroup is for an entry whose record is written or deleted.

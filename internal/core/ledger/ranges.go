@@ -172,7 +172,7 @@ func (l *Ledger) ShowRange(f *Folder, line *Change, modseq mailbox.ModSeq) (rest
 		}
 	}
 	w := regrouping{l: l, f: f, modseq: modseq, agreedOnly: true}
-	stored := l.findStored(f, due)
+	stored := l.takeScanned(f, due)
 	for i, uid := range due {
 		if len(stored) == 0 || stored[0].UID != uid { // it is damaged
 			rest = append(rest, ids[i])

@@ -108,6 +108,13 @@ func (e *Entry) Code(c *codec.Coder) {
 	codec.String(c, 9, &e.UIDL)
 }
 
+// CodeFlags decodes only the UID, the modseq and the flags. If those are like, it takes that list.
+func (e *Entry) CodeFlags(c *codec.Coder, like []string) {
+	codec.Int(c, 1, &e.UID)
+	codec.Int(c, 2, &e.ModSeq)
+	e.Flags = codec.StringsLike(c, 7, like)
+}
+
 // PlainBytes is about what a change or an entry takes without its keywords.
 const PlainBytes = 128
 

@@ -67,7 +67,7 @@ func (a *Account) planRanges(f *ledger.Folder, uids []mailbox.UID, c mailbox.Fla
 	if !known {
 		return nil, uids
 	}
-	entries := l.Find(f, uids)
+	entries := l.FindForRange(f, uids)
 	var flags []mailbox.Flag
 	for _, uid := range uids {
 		if len(entries) == 0 || entries[0].UID != uid {
@@ -164,6 +164,9 @@ func (a *Account) storeRanges(f *ledger.Folder, ranges []plannedRange) {
 		for k := range r.Flags {
 			r.Flags[k].Changed = stamp
 		}
+		if a.deeds != nil {
+			*a.deeds = slices.Grow(*a.deeds, len(r.marked))
+		}
 		for _, e := range r.marked {
 			a.did(mailbox.FlaggedDeleted, &mailbox.Message{Content: e.Content, Size: e.Size}, f.ID(), 0)
 		}
@@ -238,7 +241,7 @@ func (a *Account) mergeRange(r *Range) {
 	var entries []mailbox.Entry
 	beaten := func(flag mailbox.Flag) bool { return flag.Changed <= l.Flagged || a.needsFact(flag) }
 	if left > 0 && l.MayPage() && !slices.ContainsFunc(r.Flags, beaten) {
-		entries = l.Find(f, r.UIDs)
+		entries = l.FindForRange(f, r.UIDs)
 	}
 	paged := &ledger.Range{Flags: r.Flags}
 	var rest []mailbox.ID

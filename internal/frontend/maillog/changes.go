@@ -9,13 +9,17 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // A change's Message-IDs are in its bodies. They are read after the command has been answered, and before collection
 // gets to a deleted one. When that falls behind, the command writes its own lines, without: each has an id, which the delivery's line has too.
 const (
-	maxPending = 1 << 14 // deeds
+	maxPending = 1 << 17 // deeds
+	maxChanges = 1 << 14
 	readAtOnce = 64
+	// The headers of a command that comes in parts are read once no more has come for so long, as they take a third of its work.
+	partsPause = 100 * time.Millisecond
 )
 
 // change is what one call to the store has done.
@@ -33,11 +37,18 @@ func (s *Session) Did(deeds []mailbox.Deed) {
 	if s == nil || !s.log.enabled() {
 		return
 	}
-	if c := (change{time.Now(), s, deeds}); s.log.pending.Add(int64(len(deeds))) > maxPending {
-		s.log.writeChange(c, false)
-	} else {
-		s.log.changes <- c // each has a deed, so there is room
+	c := change{time.Now(), s, deeds}
+	if len(deeds) > readAtOnce {
+		s.log.lastPart.Store(new(c.at))
 	}
+	if s.log.pending.Add(int64(len(deeds))) <= maxPending {
+		select {
+		case s.log.changes <- c:
+			return
+		default:
+		}
+	}
+	s.log.writeChange(c, false)
 }
 
 // Intend returns that option.
@@ -55,7 +66,8 @@ func (l *Log) Run(ctx context.Context) {
 	for reported := int64(0); ; {
 		select {
 		case c := <-l.changes:
-			l.writeChange(c, true)
+			l.awaitParts(ctx, c)
+			l.writeChange(c, ctx.Err() == nil)
 		case <-tick.C:
 			if lost := l.opts.Dropped(); lost > reported {
 				l.opts.Warn.Warn("the log has lost lines, as it was too slow or couldn't be written", "lines", lost-reported)
@@ -65,6 +77,16 @@ func (l *Log) Run(ctx context.Context) {
 			for len(l.changes) > 0 {
 				l.writeChange(<-l.changes, false)
 			}
+			return
+		}
+	}
+}
+
+// awaitParts puts off a part of a large command until that is over, or lines have been waiting for too long, or may have no room.
+func (l *Log) awaitParts(ctx context.Context, c change) {
+	const longest = 3 * time.Second
+	for len(c.deeds) > readAtOnce && l.pending.Load() < maxPending/2 && len(l.changes) < maxChanges/2 && time.Since(c.at) < longest {
+		if left := partsPause - time.Since(*l.lastPart.Load()); left <= 0 || !sleep.For(ctx, left) {
 			return
 		}
 	}

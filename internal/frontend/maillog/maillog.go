@@ -40,8 +40,9 @@ type Log struct {
 	opts Options
 	metrics
 
-	changes chan change
-	pending atomic.Int64 // the deeds in changes
+	changes  chan change
+	lastPart atomic.Pointer[time.Time] // when a change of many messages last came
+	pending  atomic.Int64              // the deeds in changes
 
 	mu       sync.Mutex
 	sessions map[*Session]struct{}
@@ -49,7 +50,7 @@ type Log struct {
 
 // New returns a log. Run makes it write changes.
 func New(o Options) *Log {
-	return &Log{opts: o, metrics: newMetrics(o.Dropped), changes: make(chan change, maxPending), sessions: map[*Session]struct{}{}}
+	return &Log{opts: o, metrics: newMetrics(o.Dropped), changes: make(chan change, maxChanges), sessions: map[*Session]struct{}{}}
 }
 
 func (l *Log) enabled() bool {
