@@ -202,10 +202,10 @@ func fileSlips(a *Account) {
 	}
 }
 
-// spentSlips ends each step.
+// spentSlips ends each step. Lines that have overtaken their body spend no slip, as its receipt is still the quickest answer.
 func spentSlips(a *Account) (spent []*HeldSlip) {
 	for _, h := range a.place.slips {
-		if h.link == 0 || h.link != a.place.link || h.Lines.MergedBy(&a.Rules) {
+		if h.link == 0 || h.link != a.place.link || h.Lines.MergedBy(&a.Rules) && !a.Ledger.Lacks(h.Lines.Mail().ID) {
 			spent = append(spent, h)
 		}
 	}

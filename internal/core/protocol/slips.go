@@ -23,6 +23,7 @@ type Slip struct {
 	Number uint64
 	Ticket Ticket // the sender's sync that makes the lines durable
 	Lines  merge.Slip
+	Pull   bool // the body has not been pushed
 }
 
 // Code implements codec.Record.
@@ -30,6 +31,7 @@ func (s *Slip) Code(c *codec.Coder) {
 	codec.Int(c, 1, &s.Number)
 	codec.Int(c, 2, &s.Ticket)
 	codec.List(c, 3, (*[]merge.Change)(&s.Lines))
+	codec.Bool(c, 4, &s.Pull)
 }
 
 // sentSlip is one of ours. Receipts.mu guards its ticket and its flags.
@@ -60,7 +62,11 @@ func (c *Call) Receipted() bool { return c.slip.standing() == slipReceipted && c
 // slipFor returns the slip of a delivery whose lines follow a position, or nil if it gets none.
 func slipFor(a *Account, c *Call, after uint64) *sentSlip {
 	p := &a.place
-	if p.link == 0 || c.PushedOn != p.link || p.aside || p.lagging || p.silent || p.now >= p.overdue {
+	if p.link == 0 || c.SlipOn != p.link || p.aside || p.lagging || p.silent || p.now >= p.overdue {
+		return nil
+	}
+	// The link may be narrow. Only mail that would be waited for anyway is pulled, and a flood's in the order of the log.
+	if !c.Pushed && (!c.onBoth || a.Flooded()) {
 		return nil
 	}
 	peerShowsNothing := !a.settled && (a.Rules.OwesResupply() || a.peer.health != merge.Sound)
@@ -71,7 +77,7 @@ func slipFor(a *Account, c *Call, after uint64) *sentSlip {
 	if lines == nil {
 		return nil
 	}
-	s := &sentSlip{message: Message{Account: a.name, Slip: &Slip{Lines: lines}}, link: p.link}
+	s := &sentSlip{message: Message{Account: a.name, Slip: &Slip{Lines: lines, Pull: !c.Pushed}}, link: p.link}
 	s.state.Store(slipPending)
 	return s
 }

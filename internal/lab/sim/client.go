@@ -59,9 +59,10 @@ func (t *task) deliver(s *server, acc *account, l letter) error {
 			change, s.bodies[l.mail.Content] = acc.judge.Change(v), true
 			if s.carries() && s.peer().process != nil && !s.w.chance(s.w.bodyLag) {
 				s.peer().bodies[l.mail.Content] = true // it was pushed ahead
-				if sendsSlips(s.w) {
-					call.PushedOn, r.pushedTo, r.pushedOnto = s.link.id, s.peer().process, s.peer().losses
-				}
+				call.Pushed = true
+			}
+			if s.carries() && sendsSlips(s.w) {
+				call.SlipOn, r.slipTo, r.peersLosses = s.link.id, s.peer().process, s.peer().losses
 			}
 			s.log("%s: takes %s for %q", acc.name, judge.Short(l.id), l.folder)
 			l.mail.Date = s.timeOfDay().Unix()

@@ -15,7 +15,7 @@ func init() {
 	seen("a slip being a notice", judge.Lost, box, "t.noticed = max(t.noticed, h.Lines.Through())", "")
 	seen("filing the slips of a link that has ended", Unfiled, box, "h.Lines.File(&a.Rules)", "")
 	seen("filing the slips that a start finds", Unfiled, box, "release: release, synced: true}", "release: release}")
-	seen("keeping a slip until its lines have come", Unreceipted, box, "h.link != a.place.link || h.Lines.MergedBy(&a.Rules) {\n\t\t\tspent", "true {\n\t\t\tspent")
+	seen("keeping a slip until its lines have come", Unreceipted, box, "h.Lines.MergedBy(&a.Rules) && !a.Ledger.Lacks(h.Lines.Mail().ID)", "true")
 	seen("logging a filed slip as ours", judge.Different, lines, "adopt(a, ch.Message.ID, true, ch.Position)", "")
 	seen("no slip ahead of a script, a name or a right", SlippedPast, sender, "a.Ledger.LastSteering() > a.Ledger.Stored && !peerShowsNothing", "false && !peerShowsNothing")
 }

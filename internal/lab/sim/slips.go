@@ -98,6 +98,9 @@ func (p *slipper) keep() {
 	s := p.s
 	p.bodiless = slices.DeleteFunc(p.bodiless, func(a arrivedSlip) bool {
 		mail := a.Lines.Mail()
+		if peer := s.peer(); a.Pull && s.link != nil && peer.running() && peer.link == s.link.far && peer.bodies[mail.Content] && !s.w.chance(s.w.bodyLag) {
+			s.bodies[mail.Content] = true
+		}
 		if !s.bodies[mail.Content] {
 			return s.Slips.Dropped(a.HeldSlip)
 		}
@@ -165,7 +168,7 @@ func (r *request) checkReceipt(c *protocol.Call) bool {
 	}
 	r.w.stats["receipted_deliveries"]++
 	peer := r.peer()
-	if r.pushedTo != peer.process || r.pushedOnto != peer.losses { // it has crashed since, and may have lost its disk
+	if peer.process == nil || r.slipTo != peer.process || r.peersLosses != peer.losses { // it has crashed since, and may have lost its disk
 		return true
 	}
 	if peer.link != nil && peer.link.far == r.link && peer.link.peerSyncs < r.ticket {

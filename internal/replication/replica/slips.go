@@ -38,6 +38,17 @@ type unsyncedSlip struct {
 	ticket store.Ticket
 }
 
+// slipOn returns those fields of a delivery's protocol.Call. l may be nil.
+func slipOn(l *link, pin *body.Pin) (link uint64, pushed bool) {
+	if l == nil || l.Version < slipsVersion {
+		return 0, false
+	}
+	if pushed = pin.PushedOn == l.id; !pushed && (pin.Size() > body.Small || l.Crowded()) {
+		return 0, false
+	}
+	return l.id, pushed
+}
+
 // send is for Ready.Slip. The position follows the step's messages, so that the peer seldom has notice of lines that it lacks.
 func (s *slips) send(m *protocol.Message, sendMessages func()) {
 	const usual = 256
@@ -73,8 +84,19 @@ func (s *slips) take(m *protocol.Message, record []byte) {
 	switch pin, mayBeHere := body.PinEarly(r.opts.Bodies, id); {
 	case pin != nil:
 		s.keepAll(pin)
+	case h.Pull:
+		s.l.pool.Go(func() { s.pull(h.Lines.Mail()) })
 	case mayBeHere: // looking it up may wait for the disk
 		s.l.pool.Go(func() { s.bodyCame(id) })
+	}
+}
+
+// pull is for a body that the link had no room to push, as on one that is not yet known to be wide.
+func (s *slips) pull(mail *mailbox.Message) {
+	s.l.awaitSturdy()
+	pins, err := s.l.carrier.Fetch(s.l.ctx, []mailbox.ContentID{mail.Content}, mail.Size, true)
+	if err == nil && pins[0] != nil { // otherwise the log's line will have it asked for again
+		s.keepAll(pins[0])
 	}
 }
 
