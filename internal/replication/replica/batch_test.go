@@ -156,3 +156,17 @@ func TestALossOfPowerAtAnyLegOfABatchLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+// Nothing else crosses the new link, so nothing else would flush its queue.
+func TestABatchThatOutlivesItsLinkHoldsNothingOfTheNext(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		join := r.Sides[rig.A].LateBatch()
+		r.Part()
+		r.Rejoin()
+		r.Settle()
+		time.Sleep(time.Second)
+		join("late")
+		r.Await("the join", func() bool { return r.Sides[rig.A].HasJoined("late") })
+	})
+}

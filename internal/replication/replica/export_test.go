@@ -59,3 +59,22 @@ func (r *Replica) Pulling() (n int) {
 	})
 	return n
 }
+
+// LateBatch returns what a worker of the present link may do after that has ended: start an account's join in a batch.
+func (r *Replica) LateBatch() (join func(name string)) {
+	l := r.state.Load().link
+	return func(name string) {
+		a := r.acquireFor(name, toPass)
+		defer a.release()
+		l.inBatch(func(b *batch) { _ = b.step(a, func(*state) { a.rounds.Want(false) }) }) // HasJoined shows whether it worked
+	}
+}
+
+// HasJoined asks without a step, which might hurry the account.
+func (r *Replica) HasJoined(name string) bool {
+	a := r.acquireFor(name, toPass)
+	defer a.release()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.rounds != nil && a.rounds.Settled() || r.side.Joined(r.state.Load().link.id, name)
+}
