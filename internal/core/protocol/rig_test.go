@@ -50,6 +50,7 @@ func (s *server) step(do func()) (sent [][]byte) {
 	}
 	rd := a.End()
 	a.Committed(&rd, 1)
+	s.Slips.Drop(rd.Spent)
 	s.freeze()
 	for _, m := range append(rd.Early, rd.Messages...) {
 		s.Sent(s.id, s.now, m)
