@@ -329,6 +329,7 @@ func (s *Side) reseat(old *seat, attempt uint64) *seat {
 	}
 	s.settle(&old.verdict)
 	t := &seat{name: old.name, attempt: attempt, together: old.together, warned: old.warned, receipts: old.receipts}
+	s.Slips.renewNotices(t)
 	put(&s.tableOf(t.name).seats, t.name, t)
 	return t
 }

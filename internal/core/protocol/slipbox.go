@@ -88,6 +88,16 @@ func (b *SlipBox) notice(now Moment, h *HeldSlip) {
 	t.noticed = max(t.noticed, h.Lines.Through())
 }
 
+// renewNotices is for a new seat, and needs its table's lock. The peer's next bid renews other notices, but a slip
+// may have overtaken the signal that ends a sitting, and so be later than that bid.
+func (b *SlipBox) renewNotices(t *seat) {
+	for _, h := range b.side.tableOf(t.name).slips[t.name] {
+		if h.synced && h.link == b.side.link.id {
+			t.noticed = max(t.noticed, h.Lines.Through())
+		}
+	}
+}
+
 // Echo answers the peer's word that its disk has got to a ticket. The driver must have noted that in its Disk.
 func (b *SlipBox) Echo(link uint64, now Moment, synced Ticket) {
 	b.mu.Lock()

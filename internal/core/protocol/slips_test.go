@@ -114,6 +114,17 @@ func TestAnAccountHoldsOnlySoManySlipsAndSaysSo(t *testing.T) {
 	}
 }
 
+func TestASlipsNoticeOutlastsTheSitting(t *testing.T) {
+	_, sender, peer := joinedWithWork()
+	m := sender.file(twoCopies)
+	peer.Slips.Take(peer.id, peer.now, m)
+	peer.Slips.Echo(peer.id, peer.now, m.Slip.Ticket)
+	_, _ = peer.Hear(peer.id, peer.now, &Signal{Kind: Part, Account: "u"}) // it ends no link
+	if p := peer.Place("u", peer.now); p.attempt != 1 || p.noticed != m.Slip.Lines.Through() {
+		t.Errorf("attempt %d has notice of line %d, and not of %d", p.attempt, p.noticed, m.Slip.Lines.Through())
+	}
+}
+
 // The copy stands for a backup that starts long after the mail has been deleted and forgotten.
 func TestAFiledSlipRevivesNothingWhereItsLineHasBeen(t *testing.T) {
 	_, sender, backup := joinedWithWork()
