@@ -11,7 +11,7 @@ const (
 	ScouredKey    = 'E' // -> the mark of the last Scour
 	OwnerKey      = 'I' // account -> its id in a database
 	ReleaseKey    = 'R' // see store/release.go
-	SlipKey       = 'S' // number -> protocol.Message: the peer's slips
+	SlipKey       = 'P' // number -> protocol.Message: the peer's slips
 	AccountKey    = 'a' // account, 0, the ledger's key
 	ChainKey      = 'c' // nothing, or a ledger.Position: see store/damage.go
 	RecoveringKey = 'd' // -> recovery.Omission: is there from a recovery until its rebuild has ended
