@@ -131,7 +131,7 @@ func (b *Book) Load(ctx context.Context, route Route, t Traffic, r *Record) {
 	}
 	sender := load.NewSender([2]string{}, mtaConnections, mtaPatience)
 	defer sender.HangUp()
-	sender.HangPatience = hangPatience
+	sender.HangPatience, sender.Redial = hangPatience, true
 	sender.Tried = func(address, _ string, began time.Time, err error) {
 		if _, answered := errors.AsType[client.Reply](err); answered {
 			add(r, &r.Incidents, Incident{Sample: since(began), Kind: Refused, Server: address, What: err.Error()})

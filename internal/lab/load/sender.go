@@ -26,6 +26,8 @@ type Sender struct {
 	// HangPatience, if set, ends an attempt sooner than the timeout. A side that
 	// has hung then gets one delivery in each such period, until it answers again.
 	HangPatience time.Duration
+	// Redial has it try a server again if an idle connection turns out to have been closed, as Postfix does, and not count that as an attempt.
+	Redial bool
 	// Tried, if set, hears how each attempt has ended.
 	Tried func(address, to string, began time.Time, err error)
 
@@ -115,8 +117,10 @@ func (s *Sender) attempt(at *server, to string, message []byte) error {
 
 func (s *Sender) converse(at *server, to string, message []byte) (err error) {
 	var c *client.LMTP
+	var reused bool
 	select {
 	case c = <-at.idle:
+		reused = true
 	default:
 		if c, err = client.DialLMTP(at.address, cmp.Or(s.HangPatience, s.timeout)); err != nil {
 			return err
@@ -127,6 +131,9 @@ func (s *Sender) converse(at *server, to string, message []byte) (err error) {
 		c.Close()
 		if _, answered := errors.AsType[client.Reply](err); !answered {
 			at.hangUp() // they would fail too, perhaps long after the server is back
+			if e, ok := errors.AsType[net.Error](err); s.Redial && reused && !(ok && e.Timeout()) {
+				return s.converse(at, to, message)
+			}
 		}
 		return err
 	}
