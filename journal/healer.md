@@ -49,16 +49,17 @@ There was one page, and no seed. Each report goes to every agent, about 5 KB tim
 
 ## The simulator
 `lab/healsim` runs `Plan`, `Task` and `seating.Member` over modelled hosts and mail. The rules between disks are `sim`'s, and here are taken on trust; so are receipts. In a storm everybody's news may be minutes old: two healers stall and die, hosts are cut from etcd or from each other, die or are wished away, and etcd is restored.
-20,000 storms pass. Stories cover what is policy, and kill each host after each step of a healing and of a move. All 33 mutations are noticed. One needed a story: a healer's write with no comparison survived 1,000 storms, as the machines write a higher term back.
+20,000 storms pass. Stories cover what is policy, and kill each host after each step of a healing and of a move. All 34 mutations are noticed. One needed a story: a healer's write with no comparison survived 1,000 storms, as the machines write a higher term back.
 
 | found by | what |
 | --- | --- |
 | A storm | A restore set an order back, and the host in the record was dead, so the order could not follow. The pair waited for good, with no page. So did one with a vacant seat. |
 | Reading a trace | A seed's host was kept for the other side, while its agent had begun the first. |
 | Storm 8,725 | A successor died before it linked. The healer named it, and the survivor, whose last peer was another, declared nobody. |
+| Another | A restore lost a declaration, and by the rule above the other side was later declared too. The healer now puts it back when it ends the doubt. |
 | Real agents | A new pair's order came a moment before its record, and paged. A board now holds such an order back. |
 | Real hosts | A silent site whose other host was a spare passed for one silent host, and its side was replaced. Only hosts that have been emptied are left out now. |
-| The benchmark | The grace lasted a lease longer, as it counted from the link's end. With a short grace, a new machine that had yet to link paged. |
+| The benchmark | `fleet upgrade` did nothing just after an installation, which the agents had yet to report. The grace lasted a lease longer, as it counted from the link's end. With a short grace, a new machine that had yet to link paged. |
 
 ## A year
 `go test ./internal/lab/healsim -run Years -v -years 16 -rack 10`. The rates are for each host and year, from Dean (2008, 2009) and Backblaze where those have any: 12 planned reboots, 2 crashes of 15 minutes on average, 0.67 failures of its rack, 0.42 of half its site's power, 0.1 of its site, 0.04 boards, 0.28 disks with a side each, and 0.015 deaths. Fires are left out, at one in 250 years.
@@ -76,6 +77,6 @@ Dead hosts were healed after 4 h 20 min, but for one after 6 h 6 min. About 900 
 ## Left
 - Nothing moves sides onto a new, empty host but a healing, a new pair or `side move`.
 - If the survivor is lost too, only a person goes on: with `resume` on what is left, or by taking the pair off the hosts, and restoring it by hand.
-- Stand-ins are placed by count, and with two sites share one with a side.
+- A pair has one stand-in, which with two sites shares one with a side. So in a site's outage half the survivors have only their own folder. It can't be changed then, as it may have the other side's last changes. One in each site is the cure, but a side can't yet lengthen or shorten its list without a restart, and small fleets need both.
 - `host ok-to-stop` goes by reports, so for two or three seconds after another host's death it still says yes.
 - A former machine stays in the record until 32 more have come.

@@ -4,11 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/support/amount"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // fleetUpgradeCommand keeps no state: a host is done when it runs what is installed on it, and can be done without.
@@ -22,25 +27,46 @@ type patienceFlag struct {
 	Patience config.Duration `default:"10m" placeholder:"DURATION" help:"How long to wait for each host's pairs to be safe, before and after (${default})."`
 }
 
+// noticeTime is several times what an agent takes to report a program that has just been installed.
+const noticeTime = 3 * time.Second
+
 func (c fleetUpgradeCommand) Run() error {
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
-		v, err := d.ReadFleet(ctx)
-		if err != nil {
-			return err
-		}
-		hosts, err := c.outdated(v)
-		if err != nil {
-			return err
-		}
-		for _, h := range hosts {
+		sleep.For(ctx, noticeTime)
+		for {
+			v, err := d.ReadFleet(ctx)
+			if err != nil {
+				return err
+			}
+			hosts, err := c.outdated(v)
+			if err != nil {
+				return err
+			}
+			if len(hosts) == 0 {
+				fmt.Printf("Each of the hosts runs what is installed on it, with the latest settings: %s.\n", versionsOf(v))
+				return nil
+			}
+			h := hosts[0]
 			if err := c.upgrade(ctx, d, h.Name, h.Report.Installed); err != nil {
 				return fmt.Errorf("stopped at %s: %w\nMend that, and run this again to go on", h.Name, err)
 			}
 			fmt.Printf("%s runs %s, and its pairs are safe.\n", h.Name, h.Report.Installed)
 		}
-		fmt.Println("Each of the hosts runs the version that is installed on it, with the latest settings.")
-		return nil
 	})
+}
+
+func versionsOf(v directory.View) string {
+	hosts := map[string]int{}
+	for _, h := range v.Hosts {
+		if h.Pulse == healing.Alive {
+			hosts[h.Report.Version]++
+		}
+	}
+	var all []string
+	for _, version := range slices.Sorted(maps.Keys(hosts)) {
+		all = append(all, version+" on "+amount.Count(hosts[version], "host"))
+	}
+	return strings.Join(all, ", ")
 }
 
 // outdated goes site by site, but begins with any host at which the last run stopped.

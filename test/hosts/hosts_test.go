@@ -36,7 +36,12 @@ func TestMain(m *testing.M) {
 
 type fleet struct {
 	*hosts.Fleet
-	t *testing.T
+	t       *testing.T
+	program string
+}
+
+func install(t *testing.T, program, path string) {
+	must.Succeed(t, errors.Join(os.Symlink(program, path+".new"), os.Rename(path+".new", path)))
 }
 
 // start returns four hosts with one pair.
@@ -45,8 +50,10 @@ func start(t *testing.T, grace time.Duration) fleet {
 		pairtest.Lack(t, "%v", errNetwork)
 	}
 	t.Parallel()
-	f := fleet{must.Get(hosts.New(t.Context(), hosts.Options{Dir: t.TempDir(), Program: pairtest.Program(t), Env: []string{pair.NoDiskWarning},
-		Hosts: 4, Pairs: 1, Grace: grace}))(t), t}
+	program := filepath.Join(t.TempDir(), "twinbox")
+	install(t, pairtest.Program(t), program)
+	f := fleet{must.Get(hosts.New(t.Context(), hosts.Options{Dir: t.TempDir(), Program: program, Env: []string{pair.NoDiskWarning},
+		Hosts: 4, Pairs: 1, Grace: grace}))(t), t, program}
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Log(f.Logs(3000))
@@ -146,6 +153,33 @@ func TestAHostIsStoppedDrainedAndRemoved(t *testing.T) {
 	})
 	if list := f.do("host list"); strings.Contains(list, a.Name) || !strings.Contains(list, b.Name) {
 		t.Error(list)
+	}
+}
+
+// The script in the package's place only claims another version, so the first host never comes to run that.
+func TestAnUpgradeStopsAtTheFirstTroubleAndResumes(t *testing.T) {
+	f := start(t, time.Hour)
+	program, liar := pairtest.Program(t), filepath.Join(t.TempDir(), "liar")
+	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1\" = version ]; then echo twinbox 99.0.0; else exec %s \"$@\"; fi\n", program)
+	must.Succeed(t, os.WriteFile(liar, []byte(script), 0o755))
+	awaitNews := func(lies bool) {
+		for _, h := range f.Hosts {
+			f.awaitHost(h.Name, "aware of it", func(h healing.Host) bool { return h.Report.Installed != "" && (h.Report.Installed == "99.0.0") == lies })
+		}
+	}
+	install(t, liar, f.program)
+	awaitNews(true)
+	first := f.Hosts[0]
+	f.refuses("stopped at "+first.Name, "fleet upgrade --patience 5s")
+	for name, h := range f.Board.View().Hosts {
+		if name != first.Name && h.Wish != (healing.Wish{}) {
+			t.Errorf("it has gone on to %s", name)
+		}
+	}
+	install(t, program, f.program)
+	awaitNews(false)
+	if out := f.do("fleet upgrade"); !strings.HasPrefix(out, first.Name+" runs") || !strings.Contains(out, "on 4 hosts") {
+		t.Error(out)
 	}
 }
 

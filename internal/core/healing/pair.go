@@ -87,7 +87,7 @@ func (c *patient) treat() Condition {
 		c.order(next, "follow the record")
 		return CatchingUp
 	case c.Entry.Doubted && c.Entry.Settled():
-		c.write(next, seating.ToBegin, c.Entry.Record, "both sides have confirmed the record since the restore")
+		c.write(next, seating.ToBegin, c.confirmed(), "both sides have confirmed the record since the restore")
 		return CatchingUp
 	case c.Entry.Doubted, c.Entry.Term == 0:
 		if c.isAbsent() || c.Entry.Awaits(mailbox.A) || c.Entry.Awaits(mailbox.B) { // a vacant seat never reports
@@ -103,6 +103,17 @@ func (c *patient) treat() Condition {
 		c.order(next, "keep the spare copies, as the pair is no longer safe")
 	}
 	return condition
+}
+
+// confirmed is the record with any declaration that the restore has lost, or the other side could be declared too.
+func (c *patient) confirmed() seating.Record {
+	r := c.Entry.Record
+	for s := range mailbox.Side(2) {
+		if c.sides[s].copy.PeerGone {
+			r.Gone = r.Seats[s.Peer()].Machine
+		}
+	}
+	return r
 }
 
 // reconcile brings an order that a restore has set back up to the record. The pair can write that, so the host must say the same.

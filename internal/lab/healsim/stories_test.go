@@ -267,6 +267,25 @@ func TestAFormerMachineIsDeclaredIfItsSuccessorDiesBeforeItLinks(t *testing.T) {
 	}
 }
 
+// In one storm, the side that had declared then died, and so did its successor. The other side declared it in turn.
+func TestARestoreForgetsNoDeclaration(t *testing.T) {
+	w := small(8, 1)
+	p, before := w.pairs[0], w.snapshot()
+	p.bytes *= 100
+	b := p.last[mailbox.B]
+	b.host.cut = true
+	w.pass(time.Minute)
+	w.deliver(b)
+	w.switchOff(b.host)
+	w.pass(time.Hour)
+	w.restore(before)
+	w.switchOn(b.host)
+	w.pass(time.Minute)
+	if w.expectCounts(t, nil); p.Doubted || p.Gone != b.id {
+		t.Errorf("%+v", p.Entry)
+	}
+}
+
 func TestASideThatCameBackCanBeDeclaredAgain(t *testing.T) {
 	w := small(6, 1)
 	p := w.pairs[0]

@@ -39,6 +39,7 @@ var healingMutations = []struct {
 	{"declaring no side that writes", "TestASideIsDeclaredGoneOnlyOnceItsStreamHasStopped", []edit{{healingPair, "case other.PeerWrites:", "case false:"}}},
 	{"declaring one side only", "each side has declared the other gone", []edit{{healingPair, "c.Entry.Gone != 0, ", "c.Entry.Has(s, c.Entry.Gone), "}, {healingPair, ", own.copy.PeerGone:", ":"}}},
 	{"declaring a successor's predecessor", "TestAFormerMachineIsDeclaredIfItsSuccessorDiesBeforeItLinks", []edit{{"core/seating/member.go", " && e.IsFormer(m.LastPeer)", " && false"}}},
+	{"a declaration outlasting a restore", "TestARestoreForgetsNoDeclaration", []edit{{healingPair, "seating.ToBegin, c.confirmed()", "seating.ToBegin, c.Entry.Record"}}},
 	{"a link ending a declaration", "TestASideThatCameBackCanBeDeclaredAgain", []edit{{"core/seating/member.go", "		next.Gone = 0\n", ""}}},
 	{"wiping on a receipt", "a last copy was wiped", []edit{{healingTask, "c.MayWipe && r.IsFormer", "r.IsFormer"}}},
 	{"wiping a seed only when told", "a seed was wiped", []edit{{healingTask, "c.State != None && dropped", "c.State != None"}}},
