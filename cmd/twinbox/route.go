@@ -2,10 +2,17 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"os"
 	"os/signal"
+	"path/filepath"
+	"strings"
 	"syscall"
+	"time"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/accounts/userdb"
@@ -14,29 +21,42 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/route"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/postfix"
-	"twinbox.dev/twinbox/internal/frontend/sieve/manage"
 )
 
 type routeCommand struct {
 	directoryFlags
-	Socketmap []string         `default:"127.0.0.1:7090" placeholder:"ADDR" help:"Where to answer Postfix (${default}). Either may be a list, and have sockets such as unix:/run/twinbox/route."`
-	HTTP      []string         `name:"http" default:"127.0.0.1:7091" placeholder:"ADDR" help:"Where to answer nginx (${default})."`
-	Allow     []config.Network `placeholder:"NET" help:"Who may ask, besides loopback, such as 10.0.5.0/24."`
-	Sieve     []string         `placeholder:"ADDR" help:"Pass ManageSieve clients on to their servers, from an address such as :4190. Anybody may connect."`
-	Cert      string           `name:"sieve-cert" and:"tls" placeholder:"FILE" help:"The certificate for that. Without it, only clients on this machine can log in."`
-	Key       string           `name:"sieve-key" and:"tls" placeholder:"FILE" help:"Its private key."`
+	Socketmap []string         `default:"127.0.0.1:7090" placeholder:"ADDR" help:"Where to answer Postfix (${default}). Each address may be a list, and have sockets such as unix:/run/twinbox/route."`
+	HTTP      []string         `name:"http" default:"127.0.0.1:7091" placeholder:"ADDR" help:"Where to serve /metrics and /readyz, and to answer nginx (${default})."`
 	SASL      []string         `name:"sasl" placeholder:"ADDR" help:"Where Postfix may have senders' passwords checked, such as unix:/var/spool/postfix/twinbox/auth."`
-	Tokens    bool             `name:"sasl-oauth" help:"Offer senders OAUTHBEARER and XOAUTH2 too. Use it if the servers have an [oauth] table."`
-	Database  string           `placeholder:"FILE" help:"If the accounts come from a database, its settings. Without them, mail for unknown names is deferred."`
-	Cache     string           `placeholder:"DIR" help:"Keep a copy of the directory here, so as to answer after a restart while that is away."`
+	Quota     []string         `placeholder:"ADDR" help:"Where Postfix may ask whether an account has room, such as 127.0.0.1:7092."`
+	Allow     []config.Network `placeholder:"NET" help:"Who may use those four, besides loopback, such as 10.0.5.0/24."`
 
+	IMAP      []string         `name:"imap" placeholder:"ADDR" help:"Pass IMAP clients on to their servers, from an address such as :143. Anybody may connect, as to the next four."`
+	IMAPS     []string         `name:"imaps" placeholder:"ADDR" help:"The same for those that begin with TLS, such as :993."`
+	POP3      []string         `name:"pop3" placeholder:"ADDR" help:"POP3, such as :110."`
+	POP3S     []string         `name:"pop3s" placeholder:"ADDR" help:"POP3 with TLS, such as :995."`
+	Sieve     []string         `placeholder:"ADDR" help:"ManageSieve, such as :4190."`
+	Cert      string           `aliases:"sieve-cert" and:"tls" placeholder:"FILE" help:"The certificate for those. Without it, only clients on this machine can log in."`
+	Key       string           `aliases:"sieve-key" and:"tls" placeholder:"FILE" help:"Its private key."`
+	Certs     string           `placeholder:"DIR" help:"Certificates for other names, as NAME/fullchain.pem and NAME/privkey.pem. SIGHUP finds new names."`
+	ProxyFrom []config.Network `placeholder:"NET" help:"Load balancers, which must begin each client's connection with a PROXY header."`
+	OAuth     bool             `name:"oauth" aliases:"sasl-oauth" help:"Offer OAUTHBEARER and XOAUTH2 too. Use it if the servers have an [oauth] table."`
+	Drain     time.Duration    `default:"30s" help:"How long clients may stay after SIGTERM (${default})."`
+
+	Database      string        `placeholder:"FILE" help:"If the accounts come from a database, its settings. Without them, mail for unknown names is deferred."`
+	Cache         string        `placeholder:"DIR" help:"Where to keep a copy of the directory, for a restart while that is away (under ~/.cache/twinbox)."`
 	DefaultDomain config.Domain `placeholder:"DOMAIN" help:"The domain of users who log in with none: the servers' login.default_domain."`
 }
 
 func (c routeCommand) Run() error {
-	signal.Ignore(syscall.SIGHUP) // a router has no file to read again
+	reloads := make(chan os.Signal, 1)
+	signal.Notify(reloads, syscall.SIGHUP)
 	log, flush := serviceLog()
 	defer flush()
+	certificates, err := c.certificates(reloads, log)
+	if err != nil {
+		return err
+	}
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
 		if c.Database != "" {
 			db, err := userdb.Open(c.Database, log)
@@ -45,21 +65,31 @@ func (c routeCommand) Run() error {
 			}
 			d.UseDatabase(db)
 		}
-		socketmap, err := listen.Open(config.Listener{Listen: c.Socketmap, Allow: c.Allow}, log)
-		if err != nil {
-			return fmt.Errorf("--socketmap: %w", err)
-		}
-		web, err := listen.Open(config.Listener{Listen: c.HTTP, Allow: c.Allow}, log)
-		if err != nil {
-			return fmt.Errorf("--http: %w", err)
-		}
-		router := route.New(d.Atlas(c.Cache, log), log)
+		router := route.New(d.Atlas(c.cache(log), log), log) // before any port is open, as it reads the cache
 		router.DefaultDomain = auth.DefaultDomain(c.DefaultDomain)
-		if err := c.passSieve(ctx, router, log); err != nil {
-			return fmt.Errorf("--sieve: %w", err)
+
+		var problems error
+		open := func(flag string, addresses []string, rules config.Listener) net.Listener {
+			if rules.Listen = addresses; len(addresses) == 0 && flag != "socketmap" && flag != "http" {
+				return nil
+			}
+			l, err := listen.OpenShared(rules, log)
+			if err != nil {
+				problems = errors.Join(problems, fmt.Errorf("--%s: %w", flag, err))
+			}
+			return l
 		}
-		if err := c.passSASL(ctx, router, log); err != nil {
-			return fmt.Errorf("--sasl: %w", err)
+		private, public := config.Listener{Allow: c.Allow}, config.Listener{Allow: config.Everyone(), ProxyFrom: c.ProxyFrom}
+		socketmap, web, senders := open("socketmap", c.Socketmap, private), open("http", c.HTTP, private), open("sasl", c.SASL, private)
+		router.Quota = open("quota", c.Quota, private)
+		router.Doors = route.Doors{IMAP: open("imap", c.IMAP, public), IMAPS: open("imaps", c.IMAPS, public),
+			POP3: open("pop3", c.POP3, public), POP3S: open("pop3s", c.POP3S, public), Sieve: open("sieve", c.Sieve, public),
+			TLS: certificates.Config, OAuth: c.OAuth, Version: version(), Drain: c.Drain}
+		if problems != nil {
+			return problems
+		}
+		if senders != nil {
+			go c.sasl(router, log).Serve(ctx, senders)
 		}
 		log.Info("routing", "socketmap", socketmap.Addr().String(), "http", web.Addr().String())
 		router.Run(ctx, socketmap, web)
@@ -67,35 +97,54 @@ func (c routeCommand) Run() error {
 	})
 }
 
-// passSieve starts the proxy for ManageSieve, if there is to be one. It runs until ctx ends.
-func (c routeCommand) passSieve(ctx context.Context, router *route.Router, log *slog.Logger) error {
-	if len(c.Sieve) == 0 {
-		return nil
-	}
-	secure, err := listen.TLS(config.TLS{CertFile: c.Cert, KeyFile: c.Key}, log)
-	if err != nil {
-		return err
-	}
-	l, err := listen.Open(config.Listener{Listen: c.Sieve, Allow: config.Everyone()}, log)
-	if err == nil {
-		go manage.NewProxy(manage.ProxyOptions{Find: router.SieveServer, TLS: secure.Config, Log: log}).Serve(ctx, listen.Fair(l, nil))
-	}
-	return err
-}
-
-// passSASL does the same for senders' logins.
-func (c routeCommand) passSASL(ctx context.Context, router *route.Router, log *slog.Logger) error {
-	if len(c.SASL) == 0 {
-		return nil
-	}
+func (c routeCommand) sasl(router *route.Router, log *slog.Logger) *postfix.SASL {
 	relay := postfix.NewRelay(router.SASLServers, log)
 	sasl := &postfix.SASL{Login: relay.Login}
-	if c.Tokens {
+	if c.OAuth {
 		sasl.LoginWithToken = relay.LoginWithToken
 	}
-	l, err := listen.Open(config.Listener{Listen: c.SASL, Allow: c.Allow}, log)
-	if err == nil {
-		go sasl.Serve(ctx, l)
+	return sasl
+}
+
+// cache returns the folder for the copy of a directory. A router of 1.2.0 needed none, so one that can make none runs all the same.
+func (c routeCommand) cache(log *slog.Logger) string {
+	if c.Cache != "" {
+		return c.Cache
 	}
-	return err
+	var err error
+	root, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":") // systemd's
+	if root == "" {
+		root, err = os.UserCacheDir()
+		root = filepath.Join(root, "twinbox")
+	}
+	dir := filepath.Join(root, fmt.Sprintf("route-%.8x", sha256.Sum256(fmt.Append(nil, c.Directory, c.Config))))
+	if err == nil {
+		err = os.MkdirAll(dir, 0o700)
+	}
+	if err != nil {
+		log.Warn("can't keep a copy of the directory, so after a restart while that is away nobody can log in: give --cache", "error", err)
+		return ""
+	}
+	return dir
+}
+
+// certificates reads them now, and looks for other names at each signal. A renewal needs none.
+func (c routeCommand) certificates(reloads <-chan os.Signal, log *slog.Logger) (*listen.Certificates, error) {
+	if c.Cert == "" && (len(c.IMAPS)+len(c.POP3S) > 0 || c.Certs != "") {
+		return nil, errors.New("--imaps, --pop3s and --certs need --cert and --key")
+	}
+	all, err := listen.TLS(config.TLS{CertFile: c.Cert, KeyFile: c.Key}, log)
+	if err != nil || c.Certs == "" {
+		return all, err
+	}
+	go func() {
+		for range reloads {
+			if err := all.SetNamesIn(c.Certs); err != nil {
+				log.Error("keeping the certificates read earlier", "error", err)
+			} else {
+				log.Info("read the certificates again")
+			}
+		}
+	}()
+	return all, all.SetNamesIn(c.Certs)
 }

@@ -11,7 +11,7 @@ import (
 func (s *Server) servePOP3(ports []*port, n *node.Node) *pop3.Server {
 	c := s.config.POP3
 	server := pop3.NewServer(pop3.Options{
-		Store: n, Auth: s.accounts.For(auth.POP3), Fairness: s.fairness, TLS: s.tls, Log: s.log, MailLog: s.mailLog,
+		Store: n, Auth: s.accounts.For(auth.POP3), Fairness: s.fairness, TLS: s.tls, Log: s.log, MailLog: s.mailLog, Identity: s.identity,
 		PlainFrom:   s.among(func(c *config.Config) config.Networks { return c.POP3.PlainFrom }),
 		Connections: c.MaxConnections, AccountConnections: c.MaxAccountConnections, IdleTimeout: c.IdleTimeout.Duration,
 	})

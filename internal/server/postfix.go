@@ -2,10 +2,13 @@ package server
 
 import (
 	"context"
+	"net/http"
+	"net/netip"
 	"sync"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/frontend/access"
 	"twinbox.dev/twinbox/internal/frontend/lmtp"
 	"twinbox.dev/twinbox/internal/frontend/postfix"
 	"twinbox.dev/twinbox/internal/node"
@@ -38,7 +41,7 @@ func (s *Server) lacksPairsAccounts(n *node.Node) bool {
 }
 
 // servePostfix answers on the SASL socket and the policy service, if they are configured, until stop is called.
-func (s *Server) servePostfix(ps ports, n *node.Node, deliveries *lmtp.Server) (stop func()) {
+func (s *Server) servePostfix(ps ports, n *node.Node, policy *postfix.Policy) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var work sync.WaitGroup
 	// Our listeners fail only by being closed.
@@ -54,16 +57,39 @@ func (s *Server) servePostfix(ps ports, n *node.Node, deliveries *lmtp.Server) (
 		work.Go(func() { _ = sasl.Serve(ctx, ps.sasl) })
 	}
 	if ps.policy.Listener != nil {
-		// Postfix asks about every recipient, those of outgoing mail too. None must wait for the peer, the directory or a database.
-		known := auth.Resolver(s.roster)
-		if s.portion != nil {
-			known = s.portion
-		}
-		policy := &postfix.Policy{Lookup: s.newAccounts(auth.Offhand(known)).Lookup, Refusal: deliveries.Refusal}
 		work.Go(func() { _ = policy.Serve(ctx, ps.policy) })
 	}
 	return func() {
 		cancel()
 		work.Wait()
 	}
+}
+
+func (s *Server) policy(deliveries *lmtp.Server) *postfix.Policy {
+	// Postfix asks about every recipient, those of outgoing mail too. None must wait for the peer, the directory or a database.
+	known := auth.Resolver(s.roster)
+	if s.portion != nil {
+		known = s.portion
+	}
+	accounts := s.newAccounts(auth.Offhand(known))
+	return &postfix.Policy{Refusal: func(_ context.Context, recipient string, size int64) string {
+		account, _, err := accounts.Lookup(recipient)
+		if err != nil {
+			return ""
+		}
+		return deliveries.Refusal(account, size)
+	}}
+}
+
+// forMTAs admits the machines that may deliver mail or ask about quotas, and so could learn the same on those ports.
+func (s *Server) forMTAs(h http.Handler) http.Handler {
+	others := access.Need(access.Viewer, h)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		from, _ := netip.ParseAddrPort(r.RemoteAddr)
+		if c, ip := s.latest.Load(), from.Addr().Unmap(); c.LMTP.Allow.Contains(ip) || c.Quota.Allow.Contains(ip) {
+			h.ServeHTTP(w, r)
+		} else {
+			others.ServeHTTP(w, r)
+		}
+	})
 }

@@ -214,13 +214,14 @@ func (s *Server) Run(ctx context.Context) error {
 	stopWarning := inBackground(s.warnings.Run)
 	defer stopWarning()
 	stopSummarizing := keepSummarizing(ctx, n)
-	stopPostfix := s.servePostfix(ports, n, lmtpServer)
+	policy := s.policy(lmtpServer)
+	stopPostfix := s.servePostfix(ports, n, policy)
 	pop3Server := s.servePOP3(ports.pop3, n)
 	stopSieve := s.serveSieve(ports, n)
 	defer stopSieve()
 	adminOpen, closeAdmin := context.WithCancel(context.Background())
 	defer closeAdmin()
-	adminHandler := untilStop(ctx, s.adminHandler(n))
+	adminHandler := untilStop(ctx, s.adminHandler(n, policy))
 	ended := make(chan error, len(ports.imap)+2)
 	for _, l := range ports.imap {
 		go func() { ended <- l.serve(imapServer) }()
@@ -299,7 +300,7 @@ func (s *Server) imapServer(n *node.Node) *imap.Server {
 	c := s.config
 	return imap.NewServer(imap.Options{
 		Store: n, Auth: s.accounts.For(auth.IMAP), TLS: s.tls, Log: s.log, MailLog: s.mailLog, Version: s.version, Fairness: s.fairness, Sharing: s.sharing(),
-		PlainFrom: s.among(func(c *config.Config) config.Networks { return c.IMAP.PlainFrom }), CatchingUp: n.CatchingUp,
+		PlainFrom: s.among(func(c *config.Config) config.Networks { return c.IMAP.PlainFrom }), CatchingUp: n.CatchingUp, Identity: s.identity,
 		Limits: imap.Limits{
 			Connections: c.IMAP.MaxConnections, AccountConnections: c.IMAP.MaxAccountConnections, AccountMessages: c.MaxAccountMessages,
 			MessageSize: int64(c.MaxMessageSize), IdleTimeout: c.IMAP.IdleTimeout.Duration, Strangers: c.Login.MaxAddressConnections,

@@ -46,6 +46,7 @@ func TestAFleetFollowsADatabase(t *testing.T) {
 	}
 	background := func(args ...string) {
 		cmd := f.Command(t.Context(), args...)
+		cmd.Env = append(cmd.Env, "STATE_DIRECTORY="+t.TempDir())
 		must.Succeed(t, cmd.Start())
 		t.Cleanup(func() { cmd.Wait() })
 	}

@@ -42,7 +42,7 @@ import (
 
 func twinbox(t *testing.T, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(t.Context(), pairtest.Program(t), args...)
-	cmd.Env = append(cmd.Environ(), "GORACE=atexit_sleep_ms=0")
+	cmd.Env = append(cmd.Environ(), "GORACE=atexit_sleep_ms=0", "STATE_DIRECTORY="+t.TempDir())
 	return cmd
 }
 

@@ -90,7 +90,9 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 			name = a.complete(name)
 		}
 		account, holder, err := admit(a.find, cmp.Or(name, g.user), g.user, g.from, g.service)
-		if err != nil {
+		if name == "" && errors.Is(err, ErrBusy) {
+			return Grant{}, NotHere{Owner: g.user}
+		} else if err != nil {
 			return Grant{}, err
 		}
 		if a.mayBeAnEarlierOwners(holder, issued) {
@@ -100,6 +102,14 @@ func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, to
 		return g, nil
 	})
 }
+
+// NotHere is the ErrBusy for a good token whose owner this server can't serve now. It may be another pair's.
+type NotHere struct{ Owner string }
+
+func (NotHere) Error() string { return ErrBusy.Error() }
+
+// Unwrap returns ErrBusy.
+func (NotHere) Unwrap() error { return ErrBusy }
 
 // inOwnForm is complete for a claim. No password vouches for the other form, so the claimed one must never have been anybody's.
 func (a *Accounts) inOwnForm(claimed string) string {

@@ -17,7 +17,7 @@ type Atlas struct {
 	Keyring *Keyring
 
 	pairs, places *mirror
-	domains       map[string]bool // that have ever had an account; under the lock of places
+	domains       map[string]map[string]bool // that have ever had an account, and on which pairs; under the lock of places
 
 	decoded   map[string]Pair // for the one caller of Pairs
 	decodedAt [2]int64        // the revisions of the pairs and of their records
@@ -31,11 +31,17 @@ func (c *Client) Atlas(dir string, log *slog.Logger) *Atlas {
 		}
 		return filepath.Join(dir, name)
 	}
-	a := &Atlas{Keyring: c.Keyring(file("keys"), nil, log), domains: map[string]bool{}}
+	a := &Atlas{Keyring: c.Keyring(file("keys"), nil, log), domains: map[string]map[string]bool{}}
 	a.pairs = c.mirror(pairKey, file("pairs"), time.Second, func(_, _ string) {}, log)
 	urgent := make(chan struct{}, 1)
-	a.places = c.mirror(placeKey, file("places"), time.Minute, func(name, _ string) {
-		a.domains[domainOf(name)] = true
+	a.places = c.mirror(placeKey, file("places"), time.Minute, func(name, value string) {
+		domain := domainOf(name)
+		if a.domains[domain] == nil {
+			a.domains[domain] = map[string]bool{}
+		}
+		if !strings.HasPrefix(name, aliasMark) {
+			a.domains[domain][readPlace(value).pair] = true
+		}
 		if strings.Contains(name, "+") { // a copy without it would give its mail to another account
 			ring(urgent)
 		}
@@ -56,7 +62,7 @@ func domainOf(name string) string {
 func (a *Atlas) Foreign(address string) bool {
 	a.places.mu.RLock()
 	defer a.places.mu.RUnlock()
-	return a.places.revision > 0 && !a.domains[domainOf(auth.Canonical(address))]
+	return a.places.revision > 0 && a.domains[domainOf(auth.Canonical(address))] == nil
 }
 
 // Run follows the directory until ctx ends.

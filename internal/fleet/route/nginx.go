@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/url"
 
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -18,13 +20,24 @@ func (r *Router) handler() http.Handler {
 	mux.HandleFunc("GET /auth", r.answerNginx)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if !r.health.loaded() {
-			http.Error(w, "not ready: waiting for a first copy of the directory", http.StatusServiceUnavailable)
+		if why := r.unready(); why != "" {
+			http.Error(w, "not ready: "+why, http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ready")
 	})
+	mux.Handle("GET /metrics", promhttp.HandlerFor(r.metrics, promhttp.HandlerOpts{}))
 	return mux
+}
+
+func (r *Router) unready() (why string) {
+	switch {
+	case r.stopping.Load():
+		return "stopping"
+	case !r.health.loaded():
+		return "waiting for a first copy of the directory"
+	}
+	return ""
 }
 
 // A protocol is one that nginx passes on. Its refusals have the codes that a server's own would (RFC 5530 and 3206).

@@ -1,5 +1,5 @@
-// Package route tells an MTA and a proxy which servers hold an account. It keeps
-// nothing that it couldn't fetch again, and any number of routers give the same answers.
+// Package route tells an MTA and a proxy which servers hold an account, and is such a proxy itself.
+// It keeps nothing that it couldn't fetch again, and any number of routers give the same answers.
 package route
 
 import (
@@ -11,11 +11,17 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/frontend/postfix"
+	"twinbox.dev/twinbox/internal/frontend/proxy"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
 
@@ -23,27 +29,43 @@ import (
 type Router struct {
 	// DefaultDomain, if set before any use, is the servers' login.default_domain.
 	DefaultDomain auth.DefaultDomain
+	// Doors and Quota, where Postfix asks whether an account has room, may be set likewise.
+	Doors Doors
+	Quota net.Listener
 
 	atlas     *directory.Atlas
 	addresses *auth.Accounts // so that user+detail is read as a server would read it
 	health    *health
+	proxy     *proxy.Proxy
+	metrics   *prometheus.Registry
+	stopping  atomic.Bool
 	log       *slog.Logger
 }
 
 // New returns a router. Run makes it work.
 func New(atlas *directory.Atlas, log *slog.Logger) *Router {
-	return &Router{atlas: atlas, addresses: auth.New(placed{atlas}), health: &health{log: log, keyring: atlas.Keyring}, log: log}
+	r := &Router{metrics: prometheus.NewRegistry(), atlas: atlas, addresses: auth.New(placed{atlas}), health: &health{log: log, keyring: atlas.Keyring}, log: log}
+	r.proxy = proxy.New(r.servers, r.metrics, log)
+	r.metrics.MustRegister(gauges{r}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return r
 }
 
-// Run answers Postfix on one listener and nginx on the other, until ctx ends. It closes both.
-func (r *Router) Run(ctx context.Context, socketmap, authHTTP net.Listener) {
+// Run answers Postfix on one listener and nginx on the other, until stopping ends and the clients of its Doors have left. It closes all.
+func (r *Router) Run(stopping context.Context, socketmap, authHTTP net.Listener) {
+	ctx, stop := context.WithCancel(context.WithoutCancel(stopping))
+	context.AfterFunc(stopping, func() { r.stopping.Store(true) })
 	web := &http.Server{Handler: r.handler(), ReadHeaderTimeout: requestTimeout, IdleTimeout: time.Minute}
 	var all sync.WaitGroup
 	all.Go(func() { r.atlas.Run(ctx) })
 	all.Go(func() { r.health.watch(ctx, r.atlas.Pairs) })
 	all.Go(func() { r.serveSocketmap(ctx, socketmap) })
 	all.Go(func() { _ = web.Serve(authHTTP) })
-	<-ctx.Done()
+	all.Go(func() { r.watchSessions(ctx) })
+	if r.Quota != nil {
+		all.Go(func() { _ = (&postfix.Policy{Refusal: r.refusal}).Serve(ctx, r.Quota) })
+	}
+	r.serveDoors(stopping)
+	stop()
 	_ = errors.Join(socketmap.Close(), web.Close())
 	all.Wait()
 }
@@ -58,6 +80,11 @@ func (r *Router) sides(account string) (sides [2]directory.Side, well bool, err 
 	if err != nil {
 		return sides, false, err
 	}
+	return r.sidesOf(name, key)
+}
+
+// sidesOf is sides for the account with a key on a pair.
+func (r *Router) sidesOf(name, key string) (sides [2]directory.Side, well bool, err error) {
 	pair, found := r.health.pair(name)
 	if !found {
 		return sides, false, auth.ErrBusy
@@ -86,14 +113,6 @@ func (r *Router) sideForLogin(user string) (directory.Side, error) {
 		err = auth.ErrBusy
 	}
 	return sides[0], err
-}
-
-// SieveServer returns the address for a ManageSieve login, and the keys of which that server must hold one.
-// It fails with auth.ErrUnknown or auth.ErrBusy.
-func (r *Router) SieveServer(user string) (address string, _ []trust.PublicKey, _ error) {
-	side, err := r.sideForLogin(user)
-	pair, _, _ := r.atlas.Place(r.accountIn(user)) // if it has moved just now the keys don't fit, and the client is told to try again
-	return side.Sieve, r.atlas.Keyring.OfPair(pair), err
 }
 
 // SASLServers is a postfix.Finder. A side that isn't well may still know a password, so it names both.

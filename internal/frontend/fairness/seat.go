@@ -101,7 +101,7 @@ func (s *Seat) Handshake(ctx context.Context, raw net.Conn, config *tls.Config) 
 	under := &paced{Conn: raw, ctx: ctx, seat: s}
 	secured := tls.Server(under, config)
 	err := secured.Handshake()
-	under.seat = nil // the caller paces the rest, and may read from another goroutine
+	under.seat, under.ctx = nil, nil // the caller paces the rest, and may read from another goroutine
 	return secured, err
 }
 

@@ -1,12 +1,14 @@
 package imap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/frontend/imap/command"
+	"twinbox.dev/twinbox/internal/frontend/proxy"
 )
 
 // tokenAuthenticator is an Authenticator that may take OAuth tokens too, as auth.Accounts does.
@@ -29,15 +31,25 @@ func (s *session) loginWithToken(c command.Authenticate) (code string, err error
 	if err != nil {
 		return "", err
 	}
+	if s.srv.opts.Proxy != nil {
+		return s.forward(proxy.Credentials{Mechanism: c.Mechanism, Response: response})
+	}
 	name, token := auth.ParseBearer(c.Mechanism, response)
 	grant, err := s.awaitGrant(func() (auth.Grant, error) {
 		return s.tokens().LoginWithToken(s.ending, s.conn.raw.RemoteAddr(), name, token)
 	})
+	if referral := proxy.Referral(grant, err); s.routed && name == "" && referral != "" {
+		return "", no("[UNAVAILABLE] " + referral)
+	}
 	code, refusal := s.enter(name, grant, err) // first, so that a client can't keep its failure out of the log by hanging up
 	if errors.Is(err, auth.ErrDenied) {
-		if _, err := s.challenge(auth.BearerRefusal, ""); err != nil {
-			return "", err
-		}
+		return "", s.refuseToken(refusal)
 	}
 	return code, refusal
+}
+
+// refuseToken sends the challenge that comes before a refusal (RFC 7628, section 3.2.2).
+func (s *session) refuseToken(refusal error) error {
+	_, err := s.challenge(auth.BearerRefusal, "")
+	return cmp.Or(err, refusal)
 }

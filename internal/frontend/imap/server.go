@@ -22,7 +22,9 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
 	"twinbox.dev/twinbox/internal/frontend/namespace"
+	"twinbox.dev/twinbox/internal/frontend/proxy"
 	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // Authenticator checks passwords. It fails with auth.ErrDenied if the credentials are
@@ -35,7 +37,7 @@ type Authenticator interface {
 	Confirm(auth.Grant) error
 }
 
-// Options configures a Server. Store and Auth are required.
+// Options configures a Server. Store and Auth are required, unless there is a Proxy.
 type Options struct {
 	Store    backend.Store
 	Auth     Authenticator
@@ -50,6 +52,10 @@ type Options struct {
 	PlainFrom func(netip.Addr) bool
 	// CatchingUp is for the fairness.Rush.
 	CatchingUp func() bool
+	// Identity, if set, returns what proves to a router that this is a server of its pair.
+	Identity func() trust.Identity
+	// Proxy makes this a router's server, which passes logins on.
+	Proxy *proxy.Proxy
 }
 
 // Limits bounds what clients can cost. A zero field takes its default.

@@ -1,6 +1,9 @@
 package imap
 
-import "twinbox.dev/twinbox/internal/frontend/imap/command"
+import (
+	"twinbox.dev/twinbox/internal/frontend/imap/command"
+	"twinbox.dev/twinbox/internal/frontend/proxy"
+)
 
 // A verb is one IMAP command: how it is read, when it is allowed, and what it does.
 type verb struct {
@@ -51,7 +54,8 @@ func init() {
 		"ID":         {syntax: command.IDSyntax, run: do((*session).id)},
 		"LOGOUT":     {syntax: bare, run: do(func(s *session) { s.hangUp("Logging out") })},
 
-		"STARTTLS":     {syntax: bare, needs: anonymous, run: try((*session).mayStartTLS), then: (*session).startTLS},
+		"STARTTLS":     {syntax: bare, needs: anonymous, run: try((*session).mayStartTLS), then: func(s *session) { s.startTLS(s.srv.opts.TLS) }},
+		proxy.PairTLS:  {syntax: bare, needs: anonymous, run: try((*session).mayStartPairTLS), then: (*session).startPairTLS},
 		"LOGIN":        {syntax: command.LoginSyntax, needs: anonymous, run: private(coded(func(s *session, c command.Login) (string, error) { return s.login(c.User, "", c.Password) }))},
 		"AUTHENTICATE": {syntax: command.AuthenticateSyntax, needs: anonymous, run: private(coded((*session).authenticate))},
 

@@ -47,6 +47,9 @@ func (l *budgeted) Accept() (net.Conn, error) {
 	}
 }
 
+// TakeFile counts a file that a client needs besides its connection, until release is called. It returns nil if there is none.
+func TakeFile() (release func()) { return everyStranger.findFile(openfiles.Process, openfiles.Client) }
+
 // findFile is files.Take for a new connection. While any file is free, only those who have had time to speak are evicted.
 // After that a newcomer waits for the file of the one that it evicts, so that it costs one connection and not both.
 func (s *Strangers) findFile(files *openfiles.Budget, use openfiles.Use) (release func()) {

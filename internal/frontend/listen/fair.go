@@ -26,18 +26,23 @@ type fair struct {
 	order    [2][]netip.Addr           // of the lines, the next to go first: unfamiliar and familiar ones, which go by turns
 	unserved int
 	served   uint
+	dry      bool // no more will come
 	closed   bool
 }
 
 // Fair is for a port that strangers can reach. It takes a listener whose Accept fails only once it is closed.
 // Those from familiar addresses wait for no storm from thousands of others. familiar may be nil.
+// If l itself is closed, those who have come are still handed out.
 func Fair(l net.Listener, familiar func(net.Addr) bool) net.Listener {
 	f := &fair{Listener: l, familiar: familiar, most: max(1, min(maxUnserved, everyStranger.limit/4)), lines: map[netip.Addr][]net.Conn{}}
 	f.changed.L = &f.mu
 	go func() {
 		for conn, err := l.Accept(); err == nil && f.add(conn); conn, err = l.Accept() {
 		}
-		f.end()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.dry = true
+		f.changed.Broadcast()
 	}()
 	return f
 }
@@ -74,10 +79,10 @@ func (f *fair) Accept() (net.Conn, error) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for f.unserved == 0 && !f.closed {
+	for f.unserved == 0 && !f.closed && !f.dry {
 		f.changed.Wait()
 	}
-	if f.closed {
+	if f.closed || f.unserved == 0 {
 		return nil, net.ErrClosed
 	}
 	order := &f.order[f.served%2]

@@ -20,7 +20,7 @@ func TestAStormFromManyAddressesDelaysNoFamiliarOne(t *testing.T) {
 
 // passesAStorm has 127.0.0.3 connect after some other hosts, and be served after so many of them.
 func passesAStorm(t *testing.T, familiar func(net.Addr) bool, hosts [4]byte, after int) {
-	l := Fair(must.Get(open("127.0.0.1:0", 0))(t), familiar).(*fair)
+	l := Fair(must.Get(open("127.0.0.1:0", 0, false))(t), familiar).(*fair)
 	defer l.Close()
 	dial := func(host byte) net.Conn {
 		c := must.Get((&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}).Dial("tcp", l.Addr().String()))(t)

@@ -10,7 +10,7 @@ import (
 )
 
 func TestConnectionsAreKeptAlive(t *testing.T) {
-	l := must.Get(open("127.0.0.1:0", 0))(t)
+	l := must.Get(open("127.0.0.1:0", 0, false))(t)
 	defer l.Close()
 	client := must.Get(net.Dial("tcp", l.Addr().String()))(t)
 	defer client.Close()

@@ -8,9 +8,11 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"github.com/pires/go-proxyproto"
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"twinbox.dev/twinbox/internal/config"
@@ -38,12 +40,21 @@ func Open(rules config.Listener, log *slog.Logger) (net.Listener, error) {
 
 // Follow is Open, but asks latest for the allowed clients and proxies at each connection.
 func Follow(rules config.Listener, latest func() config.Listener, log *slog.Logger) (net.Listener, error) {
+	return follow(rules, latest, false, log)
+}
+
+// OpenShared is Open for ports that another process of the same user may have open so too. A new router starts beside the old one that way.
+func OpenShared(rules config.Listener, log *slog.Logger) (net.Listener, error) {
+	return follow(rules, func() config.Listener { return rules }, true, log)
+}
+
+func follow(rules config.Listener, latest func() config.Listener, shared bool, log *slog.Logger) (net.Listener, error) {
 	if len(rules.Listen) == 0 {
 		return nil, errors.New("there is no address to listen at")
 	}
 	var all []net.Listener
 	for _, address := range rules.Listen {
-		l, err := open(address, fs.FileMode(rules.SocketMode))
+		l, err := open(address, fs.FileMode(rules.SocketMode), shared)
 		if err != nil {
 			return nil, errors.Join(err, closeAll(all))
 		}
@@ -52,11 +63,23 @@ func Follow(rules config.Listener, latest func() config.Listener, log *slog.Logg
 	return merge(all), nil
 }
 
-func open(address string, mode fs.FileMode) (net.Listener, error) {
-	if path, unix := config.SocketPath(address); unix {
+func open(address string, mode fs.FileMode, shared bool) (net.Listener, error) {
+	if path, isSocket := config.SocketPath(address); isSocket {
 		return openSocket(path, mode)
 	}
-	return tcpSettings.Listen(context.Background(), "tcp", address)
+	settings := tcpSettings
+	if shared {
+		settings.Control = func(network, address string, raw syscall.RawConn) (err error) {
+			if tcpSettings.Control != nil {
+				err = tcpSettings.Control(network, address, raw)
+			}
+			controlErr := raw.Control(func(fd uintptr) {
+				err = errors.Join(err, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1))
+			})
+			return errors.Join(controlErr, err)
+		}
+	}
+	return settings.Listen(context.Background(), "tcp", address)
 }
 
 // Accept fails only when the listener is closed. It sits out other errors, such as

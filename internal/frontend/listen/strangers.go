@@ -36,6 +36,13 @@ type stranger struct {
 // everyStranger has those of all protocols, who may take the files that sessions have no use for. See Budgeted.
 var everyStranger = NewSubset(openfiles.Process.Clients())
 
+// CountStrangers returns how many the process has.
+func CountStrangers() int {
+	everyStranger.mu.Lock()
+	defer everyStranger.mu.Unlock()
+	return everyStranger.all.Len()
+}
+
 // NewStrangers returns one protocol's. It takes the limit for one address.
 func NewStrangers(limit int) *Strangers {
 	s := NewSubset(limit)

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -45,6 +47,21 @@ func (cs *Certificates) SetNames(names map[string]config.Certificate) (problems 
 		cs.named.Store(&named)
 	}
 	return problems
+}
+
+// SetNamesIn is SetNames for a folder like certbot's, with NAME/fullchain.pem and NAME/privkey.pem.
+func (cs *Certificates) SetNamesIn(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	names := map[string]config.Certificate{}
+	for _, e := range entries {
+		if in := filepath.Join(dir, e.Name()); !e.Type().IsRegular() && !strings.HasPrefix(e.Name(), ".") {
+			names[strings.ToLower(e.Name())] = config.Certificate{CertFile: filepath.Join(in, "fullchain.pem"), KeyFile: filepath.Join(in, "privkey.pem")}
+		}
+	}
+	return cs.SetNames(names)
 }
 
 // choose goes by the name that the client asks for (RFC 6066, section 3).

@@ -1,6 +1,7 @@
 package pop3
 
 import (
+	"cmp"
 	"crypto/tls"
 	"encoding/base64"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/frontend/proxy"
 )
 
 func (s *session) encrypted() bool {
@@ -32,7 +34,7 @@ func (s *session) capabilities() {
 		s.out.WriteString("STLS\r\n")
 	}
 	if s.private() {
-		s.out.WriteString("USER\r\nSASL " + strings.Join(s.mechanisms(), " ") + "\r\n")
+		s.out.WriteString("USER\r\nSASL " + strings.Join(s.mechanisms(true), " ") + "\r\n")
 	}
 	s.out.WriteString(".\r\n")
 }
@@ -46,6 +48,8 @@ func (s *session) executeAnonymous(name, argument string) error {
 		return errHangUp
 	case name == "STLS":
 		return s.startTLS()
+	case name == proxy.PairTLS && s.srv.opts.Identity != nil && !s.encrypted():
+		return s.startPairTLS()
 	case name != "USER" && name != "PASS" && name != "AUTH":
 		return refusal("Log in first")
 	case !s.private():
@@ -70,19 +74,20 @@ func (s *session) startTLS() error {
 	if s.ok("Begin TLS"); s.out.Flush() != nil {
 		return errHangUp
 	}
-	return s.handshake()
+	return s.handshake(s.srv.opts.TLS)
 }
 
-func (s *session) handshake() error {
-	secured, err := s.turn.Handshake(s.ctx, s.raw, s.srv.opts.TLS)
+func (s *session) handshake(config *tls.Config) error {
+	secured, err := s.turn.Handshake(s.ctx, s.raw, config)
 	if s.use(secured); err != nil {
 		return errHangUp
 	}
 	return nil
 }
 
-func (s *session) mechanisms() []string {
-	if s.srv.opts.Auth.TakesTokens() {
+// mechanisms returns those that are taken, or of those the ones to list.
+func (s *session) mechanisms(listed bool) []string {
+	if p := s.srv.opts.Proxy; p == nil && s.srv.opts.Auth.TakesTokens() || p != nil && (p.OffersTokens || !listed) {
 		return []string{"PLAIN", "OAUTHBEARER", "XOAUTH2"}
 	}
 	return []string{"PLAIN"}
@@ -91,7 +96,7 @@ func (s *session) mechanisms() []string {
 // authenticate is AUTH (RFC 5034), with PLAIN (RFC 4616) or a token (RFC 7628).
 func (s *session) authenticate(argument string) (err error) {
 	mechanism, response, given := strings.Cut(argument, " ")
-	if mechanism = strings.ToUpper(mechanism); !slices.Contains(s.mechanisms(), mechanism) {
+	if mechanism = strings.ToUpper(mechanism); !slices.Contains(s.mechanisms(false), mechanism) {
 		return refusal("Unknown mechanism; CAPA lists them")
 	}
 	if !given {
@@ -102,6 +107,9 @@ func (s *session) authenticate(argument string) (err error) {
 	decoded, err := base64.StdEncoding.DecodeString(response)
 	if err != nil {
 		return refusal("Cancelled, or not base64")
+	}
+	if mechanism != "PLAIN" && s.srv.opts.Proxy != nil {
+		return s.forward(proxy.Credentials{Mechanism: mechanism, Response: string(decoded)})
 	}
 	if mechanism != "PLAIN" {
 		return s.loginWithToken(auth.ParseBearer(mechanism, string(decoded)))
@@ -121,16 +129,26 @@ func (s *session) challenge(text string) (response string, _ error) {
 func (s *session) loginWithToken(name, token string) error {
 	s.turn.Rest()
 	grant, err := s.srv.opts.Auth.LoginWithToken(s.ctx, s.raw.RemoteAddr(), name, token)
+	if referral := proxy.Referral(grant, err); s.routed && name == "" && referral != "" {
+		return refusal("[SYS/TEMP] " + referral)
+	}
 	refused := s.enter(name, grant, err) // first, so that a client can't keep its failure out of the log by hanging up
 	if errors.Is(err, auth.ErrDenied) {
-		if _, err := s.challenge(auth.BearerRefusal); err != nil {
-			return err
-		}
+		return s.refuseToken(refused)
 	}
 	return refused
 }
 
+// refuseToken sends the challenge that comes before a refusal (RFC 7628, section 3.2.2).
+func (s *session) refuseToken(refused error) error {
+	_, err := s.challenge(auth.BearerRefusal)
+	return cmp.Or(err, refused)
+}
+
 func (s *session) login(user, authzid, password string) error {
+	if s.srv.opts.Proxy != nil {
+		return s.forward(proxy.Password(user, authzid, password))
+	}
 	s.turn.Rest()
 	grant, err := s.srv.opts.Auth.Login(auth.WithTicket(s.ctx, s.turn.Ticket()), s.raw.RemoteAddr(), user, authzid, password)
 	return s.enter(user, grant, err)
@@ -138,7 +156,11 @@ func (s *session) login(user, authzid, password string) error {
 
 var errCrowded = errors.New("the account or the server has too many connections")
 
-const errInUse = refusal("[IN-USE] Too many connections; try again later")
+const (
+	errInUse       = refusal("[IN-USE] Too many connections; try again later")
+	errLoginFailed = refusal("[AUTH] Authentication failed")
+	errLoginPutOff = refusal("[SYS/TEMP] The password can't be checked now; try again")
+)
 
 // enter answers a login, for the name that the client gave.
 func (s *session) enter(user string, grant auth.Grant, err error) error {
@@ -155,11 +177,11 @@ func (s *session) enter(user string, grant auth.Grant, err error) error {
 	s.srv.opts.MailLog.Login(client, user, grant, err)
 	switch {
 	case errors.Is(err, auth.ErrDenied):
-		return refusal("[AUTH] Authentication failed")
+		return errLoginFailed
 	case err == errCrowded:
 		return errInUse
 	case err != nil:
-		return refusal("[SYS/TEMP] The password can't be checked now; try again")
+		return errLoginPutOff
 	}
 	s.grant, s.record = grant, s.srv.opts.MailLog.Open(client, grant, s.abort)
 	s.recognised()

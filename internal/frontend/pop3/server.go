@@ -18,7 +18,9 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/frontend/proxy"
 	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 const (
@@ -46,6 +48,10 @@ type Options struct {
 	MailLog  *maillog.Log
 	// PlainFrom, if set, names the proxies whose connections may carry passwords without TLS.
 	PlainFrom func(netip.Addr) bool
+	// Identity, if set, returns what proves to a router that this is a server of its pair.
+	Identity func() trust.Identity
+	// Proxy makes this a router's server, which passes logins on, and needs no Store or Auth.
+	Proxy *proxy.Proxy
 
 	Connections        int           // in all; 5,000
 	AccountConnections int           // logged in to one account; 10, as each holds a list of the whole INBOX

@@ -49,6 +49,11 @@ type session struct {
 	recognised func() // takes it off the list of strangers
 	user       string // from USER
 
+	routed     bool        // the client is a router
+	written    int64       // since it has said so
+	keepOpen   func() bool // lets the connection outlast the session, unless that is too late
+	handedOver bool        // to a router's relay
+
 	grant    auth.Grant
 	drop     *maildrop        // nil until logged in
 	record   *maillog.Session // likewise
@@ -69,7 +74,7 @@ func (s *session) use(stream net.Conn) {
 
 func (s *session) serve(implicitTLS bool) {
 	defer s.release()
-	context.AfterFunc(s.ctx, func() { s.raw.Close() })
+	s.keepOpen = context.AfterFunc(s.ctx, func() { s.raw.Close() })
 	defer context.AfterFunc(s.srv.ending, func() { s.raw.SetReadDeadline(time.Now()) })()
 	s.raw.SetDeadline(s.loginBy)
 	from := auth.Origin(s.raw.RemoteAddr())
@@ -81,13 +86,13 @@ func (s *session) serve(implicitTLS bool) {
 	}
 	if !implicitTLS {
 		s.use(s.raw)
-	} else if s.handshake() != nil {
+	} else if s.handshake(s.srv.opts.TLS) != nil {
 		return
 	}
 	s.ok("Twinbox is ready")
 	for s.next() == nil {
 	}
-	if s.out.Flush() == nil {
+	if !s.handedOver && s.out.Flush() == nil {
 		s.turn.Rest()
 		s.closeDrop()
 		listen.Close(s.ctx, s.raw, s.stream)
@@ -123,14 +128,24 @@ func (s *session) readLine() (string, error) {
 	if err != nil || s.turn.Work(s.ctx) != nil {
 		return "", errHangUp
 	}
-	if d := s.drop; d != nil && d.inFlight && s.out.Buffered() == 0 { // asked now, as the client may leave without our later answers
+	if d := s.drop; d != nil && d.inFlight && s.out.Buffered() == 0 && !s.routed { // asked now, as the client may leave without our later answers
 		d.inFlight = !listen.HasReceipt(s.raw)
 	}
-	return strings.TrimSuffix(string(line[:len(line)-1]), "\r"), nil
+	return withoutEnd(string(line)), nil
+}
+
+func withoutEnd(line string) string { return strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r") }
+
+func splitCommand(line string) (name, argument string) {
+	name, argument, _ = strings.Cut(line, " ")
+	return strings.ToUpper(name), argument
 }
 
 // awaitReceipt returns once the client's machine has all that has been written.
 func (s *session) awaitReceipt() error {
+	if s.routed {
+		return s.awaitRoutersReceipt()
+	}
 	if err := s.out.Flush(); err != nil {
 		return err
 	}
@@ -144,8 +159,8 @@ func (s *session) next() error {
 	if err != nil {
 		return err
 	}
-	name, argument, _ := strings.Cut(line, " ")
-	switch name = strings.ToUpper(name); {
+	name, argument := splitCommand(line)
+	switch {
 	case name == "CAPA":
 		s.capabilities()
 	case s.drop == nil:
@@ -198,7 +213,7 @@ func (s output) Write(p []byte) (int, error) {
 	}
 	s.turn.BeginIO()
 	n, err := s.stream.Write(p)
-	if err != nil {
+	if s.written += int64(n); err != nil {
 		s.abort()
 		return n, err
 	}

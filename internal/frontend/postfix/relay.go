@@ -16,12 +16,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
+	"twinbox.dev/twinbox/internal/frontend/proxy"
 	"twinbox.dev/twinbox/internal/support/sleep"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
 
-// pairTLS is our own STARTTLS, in which the server proves its pair's key. So no password goes to an impostor, or in clear text.
-const pairTLS = "XPAIRTLS"
+const pairTLS = proxy.PairTLS
 
 // sidePatience is how long a side has to prove itself before the other is called too.
 const sidePatience = time.Second

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
 	"strings"
 	"time"
@@ -30,8 +31,9 @@ type Router struct {
 	// Loading is how long it took to be ready.
 	Loading time.Duration
 
-	idle chan socketmap
-	web  *http.Client
+	state string
+	idle  chan socketmap
+	web   *http.Client
 }
 
 type socketmap struct {
@@ -49,10 +51,16 @@ func StartRouter(ctx context.Context, cmd *exec.Cmd) (*Router, error) {
 	r := &Router{Socketmap: socketmapAddress, HTTP: httpAddress, idle: make(chan socketmap, maxIdle),
 		web: &http.Client{Timeout: askPatience, Transport: &http.Transport{MaxIdleConnsPerHost: maxIdle}}}
 	cmd.Args = append(cmd.Args, "--socketmap", r.Socketmap, "--http", r.HTTP)
-	began := time.Now()
-	if r.program, err = launch(cmd); err != nil {
+	state, err := os.MkdirTemp("", "router") // for its cache, unless the command names one
+	if err != nil {
 		return nil, err
 	}
+	cmd.Env = append(cmd.Environ(), "STATE_DIRECTORY="+state)
+	began := time.Now()
+	if r.program, err = launch(cmd); err != nil {
+		return nil, errors.Join(err, os.Remove(state))
+	}
+	r.state = state
 	err = r.await(ctx, func() error {
 		_, err := r.get("/readyz", nil)
 		return err
@@ -60,6 +68,15 @@ func StartRouter(ctx context.Context, cmd *exec.Cmd) (*Router, error) {
 	r.Loading = time.Since(began)
 	return r, err
 }
+
+// Close stops it, and returns all that it has printed.
+func (r *Router) Close() string {
+	defer os.RemoveAll(r.state)
+	return r.program.Close()
+}
+
+// Signal sends it one.
+func (r *Router) Signal(s os.Signal) error { return r.cmd.Process.Signal(s) }
 
 // Usage says what it has used so far.
 func (r *Router) Usage() (pair.Usage, error) {

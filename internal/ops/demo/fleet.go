@@ -23,6 +23,7 @@ import (
 type fleet struct {
 	endpoint            string
 	socketmap, authHTTP config.Addresses
+	imap                config.Addresses
 	tokenFile           string // of the operator, who may open every pair
 	stop                func()
 }
@@ -31,7 +32,7 @@ type fleet struct {
 func startFleet(ctx context.Context, root string, pairs []*pair, ports *ports) (*fleet, error) {
 	f := &fleet{tokenFile: filepath.Join(root, "operator.token")}
 	var address config.Addresses
-	if err := ports.take(&address, &f.socketmap, &f.authHTTP); err != nil {
+	if err := ports.take(&address, &f.socketmap, &f.authHTTP, &f.imap); err != nil {
 		return nil, err
 	}
 	token := rand.Text()
@@ -59,7 +60,8 @@ func startFleet(ctx context.Context, root string, pairs []*pair, ports *ports) (
 	}
 	socketmap, err1 := listen.Open(config.Listener{Listen: f.socketmap}, quiet)
 	web, err2 := listen.Open(config.Listener{Listen: f.authHTTP}, quiet)
-	err = errors.Join(err1, err2)
+	door, err3 := listen.Open(config.Listener{Listen: f.imap}, quiet)
+	err = errors.Join(err1, err2, err3)
 	for _, p := range pairs {
 		if err == nil {
 			err = p.enter(ctx, client, where, trust.KeyOfToken(token))
@@ -69,7 +71,9 @@ func startFleet(ctx context.Context, root string, pairs []*pair, ports *ports) (
 		f.stop()
 		return nil, err
 	}
-	router.Go(func() { route.New(client.Atlas("", quiet), quiet).Run(routing, socketmap, web) })
+	r := route.New(client.Atlas("", quiet), quiet)
+	r.Doors.IMAP = door
+	router.Go(func() { r.Run(routing, socketmap, web) })
 	return f, nil
 }
 
@@ -110,7 +114,9 @@ Each pair has %[1]d users: u0 to u%[2]d are on pair1, and so on. The directory k
   %[7]s account list
 Each pair has its own key and token. To inspect or export any account through any server, be the operator:
   export TWINBOX_TOKEN_FILE=%[8]s
-A router answers Postfix at %[4]s, and nginx:
+A router takes every user's IMAP, and follows a failover:
+  curl --user %[6]s:%[10]s imap://%[9]s/
+It also answers Postfix at %[4]s, and nginx:
   curl -i -H 'Auth-Protocol: imap' -H 'Auth-User: %[6]s' http://%[5]s/auth
-`, users, users-1, f.endpoint, f.socketmap, f.authHTTP, user(users), command(), f.tokenFile)
+`, users, users-1, f.endpoint, f.socketmap, f.authHTTP, user(users), command(), f.tokenFile, f.imap, password)
 }

@@ -126,6 +126,12 @@ func (r *Reader) Size() int { return r.limit - r.budget }
 // Pipelined reports whether the client has already sent more than the current command.
 func (r *Reader) Pipelined() bool { return r.in.Buffered() > 0 }
 
+// Unread returns what has come behind the last command. It is good until the next.
+func (r *Reader) Unread() []byte {
+	waiting, _ := r.in.Peek(r.in.Buffered())
+	return waiting
+}
+
 // HasLine reports whether the next command's first line can be had. It reads until that fails, and forgets the failure.
 func (r *Reader) HasLine() bool {
 	for n := r.in.Buffered(); ; n = r.in.Buffered() + 1 {

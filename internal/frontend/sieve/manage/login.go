@@ -9,6 +9,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/frontend/proxy"
 )
 
 func (s *session) mechanisms() []string {
@@ -44,7 +45,7 @@ func (s *session) authenticate(mechanism string, initial []string) response {
 
 	s.turn.Rest()
 	if s.srv.proxy != nil {
-		return s.forward(mechanism, said[0])
+		return s.forward(proxy.Credentials{Mechanism: mechanism, Response: said[0]})
 	}
 	ctx, cancel := context.WithDeadline(s.ctx, s.loginBy)
 	defer cancel()
@@ -58,6 +59,9 @@ func (s *session) authenticate(mechanism string, initial []string) response {
 	}
 	name, token := auth.ParseBearer(mechanism, said[0])
 	grant, err := accounts.LoginWithToken(ctx, remote, name, token)
+	if referral := proxy.Referral(grant, err); s.routed && name == "" && referral != "" {
+		return no("TRYLATER", referral)
+	}
 	answer := s.enter(name, grant, err)
 	if errors.Is(err, auth.ErrDenied) { // RFC 7628, section 3.2.2
 		if _, refusal := s.challenge(auth.BearerRefusal, nil); refusal != nil {
@@ -89,6 +93,8 @@ var (
 	loginPutOff = no("TRYLATER", "The password can't be checked now; try again")
 	loginEnded  = bye("", "The account has changed, or the operator has ended this session; log in again")
 )
+
+var tokenChallenge = quote(base64.StdEncoding.EncodeToString([]byte(auth.BearerRefusal)))
 
 var errCrowded = errors.New("too many connections")
 

@@ -2,8 +2,10 @@ package manage
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/listen"
+	"twinbox.dev/twinbox/internal/frontend/proxy"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/support/client"
 	"twinbox.dev/twinbox/internal/support/trust"
@@ -44,9 +47,10 @@ func TestARouterGivesNoPasswordToAnImpostor(t *testing.T) {
 		back := must.Get(listen.Open(config.Listener{Listen: config.Addresses{"127.0.0.1:0"}, ProxyFrom: config.Everyone()}, quiet))(t)
 		go NewServer(Options{Auth: accounts, Identity: c.identity, Fairness: fairness.NewPool(fairness.Limits{}), Strangers: 10}).Serve(t.Context(), back)
 		front := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
-		go NewProxy(ProxyOptions{Log: quiet, Find: func(string) (string, []trust.PublicKey, error) {
-			return back.Addr().String(), ours.Keys, nil
-		}}).Serve(t.Context(), front)
+		find := func(context.Context, string, string) iter.Seq[proxy.Server] {
+			return slices.Values([]proxy.Server{{Address: back.Addr().String(), Keys: ours.Keys}})
+		}
+		go NewProxy(proxy.New(find, nil, quiet), fairness.NewPool(fairness.Limits{}), nil).Serve(t.Context(), front)
 
 		editor := must.Get(client.DialSieve(front.Addr().String(), time.Minute, nil))(t)
 		defer editor.Close()

@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/frontend/proxy"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/support/trust"
@@ -56,7 +57,7 @@ type Options struct {
 // Server is a ManageSieve server.
 type Server struct {
 	opts      Options
-	proxy     *proxy // nil unless it is one
+	proxy     *proxy.Proxy // nil unless it is one
 	strangers *listen.Strangers
 	compiling *semaphore.Weighted // so that uploads take little from mail
 
@@ -79,9 +80,9 @@ func (srv *Server) Serve(ctx context.Context, l net.Listener) {
 		sessions.Go(func() {
 			ctx, end := context.WithCancel(ctx)
 			defer end()
-			context.AfterFunc(ctx, func() { conn.Close() })
+			keepOpen := context.AfterFunc(ctx, func() { conn.Close() })
 			from := auth.Origin(conn.RemoteAddr())
-			s := &session{srv: srv, end: end, raw: conn, turn: srv.opts.Fairness.Seat(from), loginBy: time.Now().Add(loginTimeout)}
+			s := &session{srv: srv, end: end, keepOpen: keepOpen, raw: conn, turn: srv.opts.Fairness.Seat(from), loginBy: time.Now().Add(loginTimeout)}
 			s.ctx = backend.WithMeter(ctx, func(took time.Duration) { s.turn.Worked(took) })
 			s.calls, s.stopCalls = context.WithCancel(s.ctx)
 			defer s.stopCalls()

@@ -17,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/fairness"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/maillog"
+	"twinbox.dev/twinbox/internal/frontend/proxy"
 )
 
 // session is one client's connection.
@@ -39,6 +40,10 @@ type session struct {
 	// calls is the context of a command on scripts. It ends at a dismissal, which leaves the connection a moment for the BYE.
 	calls     context.Context
 	stopCalls context.CancelFunc
+
+	routed     bool        // the client is a router
+	keepOpen   func() bool // lets the connection outlast the session, unless that is too late
+	handedOver bool        // to a router's relay
 }
 
 func (s *session) use(stream net.Conn) {
@@ -63,7 +68,11 @@ func (s *session) run() {
 		if refusal != nil {
 			s.answer(*refusal)
 		} else if len(words) > 0 {
-			s.answer(s.handle(strings.ToUpper(words[0]), words[1:]))
+			answer := s.handle(strings.ToUpper(words[0]), words[1:])
+			if s.handedOver {
+				return
+			}
+			s.answer(answer)
 		}
 	}
 }
@@ -127,7 +136,8 @@ func (s *session) handle(verb string, args []string) response {
 		return s.onScripts(verb, args)
 	case verb == "STARTTLS" && len(args) == 0 && s.offersTLS():
 		return s.startTLS(s.srv.opts.TLS)
-	case verb == pairTLS && len(args) == 0 && s.srv.opts.Identity != nil && !s.encrypted:
+	case verb == proxy.PairTLS && len(args) == 0 && s.srv.opts.Identity != nil && !s.encrypted:
+		s.routed = true
 		return s.startTLS(s.srv.opts.Identity().ServerTLS())
 	case verb == "AUTHENTICATE" && (len(args) == 1 || len(args) == 2):
 		return s.authenticate(strings.ToUpper(args[0]), args[1:])
