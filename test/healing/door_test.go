@@ -50,7 +50,7 @@ func (i *idler) listen(ctx context.Context, c *client.IMAP) {
 		if err != nil {
 			return
 		}
-		i.messages.Store(uint32(inbox.Folder().Exists))
+		i.messages.Store(uint32(inbox.Folder().Messages))
 		i.began.Store(new(time.Now()))
 		if len(news.Untagged) == 0 {
 			_, _, err = c.Next(time.Hour)
