@@ -222,7 +222,7 @@ func TestLinksThatDieYoungDoNotKeepASideFromBeingAlone(t *testing.T) {
 	}
 }
 
-func TestOnlyASideThatIsAloneSkipsItsPauseAndOnlyAFewTimes(t *testing.T) {
+func TestASideThatIsAloneSkipsItsPauseOnlyAFewTimes(t *testing.T) {
 	pair := calm(t)
 	s := pair[0]
 	skips := func() bool {
