@@ -20,7 +20,7 @@ import (
 func TestSystemdTakesTheUnits(t *testing.T) {
 	pairtest.Need(t, "systemd-analyze", "systemd")
 	dir, program := t.TempDir(), pairtest.Program(t)
-	p := runner.Process{Name: "p-1.x", Args: []string{"host", "side", "/a b/100%/$x"}, Folders: []string{"/srv/a b/p-1.x", "/var/lib/100%"}, Memory: 1 << 30}
+	p := runner.Process{Name: "p-1.x", Args: []string{"host", "side", "/a b/100%/$x"}, Folders: []string{"/srv/a b/p-1.x", "/var/lib/100%"}, Spare: []string{"/srv/c d"}, Memory: 1 << 30}
 	must.Succeed(t, os.Mkdir(filepath.Join(dir, "twinbox@p-1.x.service.d"), 0o755))
 	must.Succeed(t, os.WriteFile(filepath.Join(dir, "twinbox@p-1.x.service.d", "host.conf"), []byte((&runner.Systemd{Program: program}).Settings(p)), 0o644))
 	for _, unit := range []string{"twinbox@.service", "twinbox-host.service", "twinbox-fleet.service"} {

@@ -197,8 +197,12 @@ func (t *tender) act(ctx context.Context) error {
 }
 
 func (t *tender) process() runner.Process {
+	needed, spare := t.place.folders(t.pair), []string(nil)
+	if t.place.Adopted != nil { // with several volumes it refills a dead one by itself
+		needed, spare = needed[:1:1], needed[1:]
+	}
 	return runner.Process{Name: t.pair, Args: []string{"host", "side", string(t.home)}, Home: string(t.home),
-		Folders: append(t.place.folders(t.pair), t.home.path(ownDir)), Memory: t.host.share()}
+		Folders: append(needed, t.home.path(ownDir)), Spare: spare, Memory: t.host.share()}
 }
 
 func (t *tender) checkMounted() (err error) {

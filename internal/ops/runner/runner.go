@@ -10,7 +10,9 @@ type Process struct {
 	// Home is the folder with its configuration, which it only reads. It writes in Folders.
 	Home    string
 	Folders []string
-	Memory  int64 // its share, in bytes
+	// Spare are more of those, which it can do without.
+	Spare  []string
+	Memory int64 // its share, in bytes
 }
 
 // A Runner's methods may be repeated, and may be called at once for different processes.

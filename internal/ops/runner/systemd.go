@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -89,6 +90,9 @@ func (r *Systemd) Prepare(ctx context.Context, p Process) error {
 	for _, folder := range p.Folders {
 		err = errors.Join(err, give(folder, uid, gid))
 	}
+	for _, folder := range p.Spare {
+		_ = give(folder, uid, gid) // the side reports one that it can't use
+	}
 	if err != nil {
 		return err
 	}
@@ -131,6 +135,10 @@ func give(folder string, uid, gid int) error {
 
 // Settings returns what a process's unit has beyond deploy/twinbox@.service. A side keeps to its share of memory by itself, so the limit is only for one that runs wild.
 func (r *Systemd) Settings(p Process) string {
+	writable := slices.Clone(p.Folders)
+	for _, folder := range p.Spare {
+		writable = append(writable, "-"+folder)
+	}
 	return fmt.Sprintf(`# Written by the agent of this host.
 [Unit]
 RequiresMountsFor=%[1]s
@@ -139,10 +147,10 @@ RequiresMountsFor=%[1]s
 ExecStart=
 ExecStart=%[2]s
 User=%[3]s
-ReadWritePaths=%[1]s
+ReadWritePaths=%[7]s
 Environment=%[4]s=%[5]d
 MemoryMax=%[6]d
-`, quote(p.Folders), strings.ReplaceAll(quote(append([]string{r.Program}, p.Args...)), "$", "$$"), UserOf(p), memory.ShareVariable, p.Memory, 2*p.Memory)
+`, quote(p.Folders), strings.ReplaceAll(quote(append([]string{r.Program}, p.Args...)), "$", "$$"), UserOf(p), memory.ShareVariable, p.Memory, 2*p.Memory, quote(writable))
 }
 
 func quote(words []string) string {
