@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,6 +23,8 @@ type bulk struct {
 	Messages int     `default:"50000" help:"In the folder."`
 	Side     string  `enum:"a,b" default:"a" help:"Where the commands go. The account's home is a, so there they go to the leader."`
 	Rate     float64 `default:"50" help:"Deliveries a second to the same account meanwhile. Another session on each side asks about it all the time."`
+	Aged     bool    `help:"First delete as many messages again, in runs of any length, and give the rest mixed flags and keywords."`
+	Apart    bool    `help:"Cut the link before the commands, and check only their side until the end."`
 }
 
 func (b *bulk) accounts() int { return 1 }
@@ -31,6 +34,7 @@ type folder struct {
 	name   string
 	tokens []mail.Token // in the order of their UIDs
 	flags  []string
+	others map[mail.Token][]string // flags that only some have
 }
 
 func (b *bulk) run(ctx context.Context, r *rig) error {
@@ -54,8 +58,17 @@ func (b *bulk) run(ctx context.Context, r *rig) error {
 	if err != nil {
 		return err
 	}
+	if b.Aged {
+		if large, err = b.age(r, c, large); err != nil {
+			return err
+		}
+	}
+	if b.Apart {
+		r.wire.Cut()
+		r.only = &side
+	}
 	r.figures.add("messages", b.Messages)
-	seen := func(name string) folder { return folder{name, large.tokens, []string{`\Seen`}} }
+	seen := func(name string) folder { return folder{name, large.tokens, []string{`\Seen`}, large.others} }
 	for _, step := range []struct {
 		name, in, command string
 		expunges          int
@@ -100,6 +113,18 @@ func (b *bulk) run(ctx context.Context, r *rig) error {
 			return fmt.Errorf("%s: %w", step.command, err)
 		}
 	}
+	if b.Apart && !r.RivalOnly {
+		healed := r.mark()
+		r.only = nil
+		r.wire.Heal()
+		if err := r.awaitSafe(ctx, healed); err != nil {
+			return err
+		}
+		r.figures.add("catch_up_s", time.Since(healed.at).Seconds())
+		if err := r.checkFolder(seen("Copies")); err != nil {
+			return err
+		}
+	}
 	if r.pair != nil {
 		r.figures.add("peak_rss_mib", float64(max(r.pair.A.Usage().PeakRSS, r.pair.B.Usage().PeakRSS))/mebibyte)
 	}
@@ -119,6 +144,9 @@ func (r *rig) sidesInUse() []wire.Side {
 	if r.RivalOnly {
 		return []wire.Side{wire.A}
 	}
+	if r.only != nil {
+		return []wire.Side{*r.only}
+	}
 	return []wire.Side{wire.A, wire.B}
 }
 
@@ -126,11 +154,15 @@ func (r *rig) sidesInUse() []wire.Side {
 // It makes no such difference to Dovecot, whose deliveries to one folder are slow.
 func (b *bulk) fill(ctx context.Context, r *rig, c *client.IMAP) (large folder, err error) {
 	began, source, large := r.mark(), mail.NewSource(r.Seed, 1000), folder{name: "Large"}
+	n := b.Messages
+	if b.Aged {
+		n *= 2
+	}
 	if r.RivalOnly {
 		const perAppend = 1000
-		for first := 0; first < b.Messages && err == nil; first += perAppend {
+		for first := 0; first < n && err == nil; first += perAppend {
 			var text strings.Builder
-			for i := first; i < min(first+perAppend, b.Messages); i++ {
+			for i := first; i < min(first+perAppend, n); i++ {
 				message := source.Message(mail.Token(i))
 				fmt.Fprintf(&text, " {%d+}\r\n%s", len(message), message)
 			}
@@ -138,7 +170,7 @@ func (b *bulk) fill(ctx context.Context, r *rig, c *client.IMAP) (large folder, 
 		}
 	} else {
 		to := strings.Replace(r.user(0), "@", "+Large@", 1)
-		err = r.each(ctx, "delivering", b.Messages, func(ctx context.Context, i int) error {
+		err = r.each(ctx, "delivering", n, func(ctx context.Context, i int) error {
 			_, err := r.sender.Deliver(ctx, wire.A, to, func() []byte { return source.Message(mail.Token(i)) })
 			return err
 		})
@@ -153,8 +185,37 @@ func (b *bulk) fill(ctx context.Context, r *rig, c *client.IMAP) (large folder, 
 		return large, err
 	}
 	sorted := slices.Compact(slices.Sorted(slices.Values(large.tokens)))
-	if len(large.tokens) != b.Messages || len(sorted) != b.Messages {
+	if len(large.tokens) != n || len(sorted) != n {
 		return large, fmt.Errorf("%w: the folder has %d messages, and %d different ones", errWrong, len(large.tokens), len(sorted))
+	}
+	return large, r.checkFolder(large)
+}
+
+// age deletes half of the folder's mail, and flags some of the rest.
+func (b *bulk) age(r *rig, c *client.IMAP, large folder) (folder, error) {
+	all, marks := large.tokens, map[string][]string{}
+	large.tokens, large.others = nil, map[mail.Token][]string{}
+	for i, deleting := 0, false; i < len(all); i++ {
+		deleting = deleting != (r.intN(1+i%100) == 0)
+		if deleting && len(all)-i > b.Messages-len(large.tokens) || len(large.tokens) == b.Messages {
+			marks[`\Deleted`] = append(marks[`\Deleted`], strconv.Itoa(i+1))
+			continue
+		}
+		large.tokens = append(large.tokens, all[i])
+		for rarity, flag := range []string{`\Answered`, "$NotJunk", `\Flagged`, "$Forwarded", "$Label1"} {
+			if r.intN(3<<rarity) == 0 {
+				marks[flag], large.others[all[i]] = append(marks[flag], strconv.Itoa(i+1)), append(large.others[all[i]], flag)
+			}
+		}
+	}
+	commands := []string{"SELECT Large"}
+	for flag, numbers := range marks {
+		for some := range slices.Chunk(numbers, 50) { // so that they have many modseqs
+			commands = append(commands, fmt.Sprintf("STORE %s +FLAGS.SILENT (%s)", strings.Join(some, ","), flag))
+		}
+	}
+	if _, err := do(c, append(commands, "EXPUNGE")...); err != nil {
+		return large, err
 	}
 	return large, r.checkFolder(large)
 }
@@ -187,7 +248,7 @@ func (b *bulk) amongOthers(ctx context.Context, r *rig, name, in string, command
 	}
 	others.Go(func() error {
 		err := load.Pace(running, b.Rate, func(due time.Time) error {
-			_, _, err := r.deliver(ctx, wire.Side(r.intN(len(r.sidesInUse()))), 0, tally.Small)
+			_, _, err := r.deliver(ctx, r.sidesInUse()[r.intN(len(r.sidesInUse()))], 0, tally.Small)
 			deliveries.Add(due, time.Since(due))
 			return err
 		})
@@ -237,10 +298,10 @@ func checkCopyUID(answer client.Result, want int) error {
 func (r *rig) checkFolder(want folder) error {
 	numbers := make([]map[mail.Token]uint32, len(r.sidesInUse()))
 	var checks errgroup.Group
-	for _, side := range r.sidesInUse() {
+	for i, side := range r.sidesInUse() {
 		checks.Go(func() (err error) {
 			var tokens []mail.Token
-			if tokens, numbers[side], err = r.listFolder(side, want); err == nil && !slices.Equal(tokens, want.tokens) {
+			if tokens, numbers[i], err = r.listFolder(side, want); err == nil && !slices.Equal(tokens, want.tokens) {
 				err = fmt.Errorf("%w: %s on side %v has %d messages, not these %d", errWrong, want.name, side, len(tokens), len(want.tokens))
 			}
 			return err
@@ -263,7 +324,7 @@ func (r *rig) listFolder(side wire.Side, f folder) (tokens []mail.Token, uids ma
 		_, err := c.WaitEach(func(line client.Response) {
 			if m := line.Message(); line.Kind == "FETCH" && m.Body != nil {
 				token, ok := mail.TokenOf(m.Body)
-				if tokens, uids[token] = append(tokens, token), m.UID; !ok || !slices.Equal(m.Flags, f.flags) {
+				if tokens, uids[token] = append(tokens, token), m.UID; !ok || !slices.Equal(slices.Sorted(slices.Values(m.Flags)), slices.Sorted(slices.Values(slices.Concat(f.flags, f.others[token])))) {
 					wrong = fmt.Errorf("%w: UID %d of %s on side %v has the flags %v and the header %q", errWrong, m.UID, f.name, side, m.Flags, m.Body)
 				}
 			}

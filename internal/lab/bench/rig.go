@@ -47,6 +47,8 @@ type rig struct {
 	mu    sync.Mutex // guards what follows
 	dice  *rand.Rand
 	log   io.Writer
+
+	only *wire.Side // the one side in use, while the link is cut
 }
 
 // product names what is being measured.
