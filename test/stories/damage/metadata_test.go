@@ -386,7 +386,7 @@ func TestTheSecondCopyShrinksAsThePeerConfirms(t *testing.T) {
 		h := r.Sides[b].Open("u0")
 		defer h.Close()
 		for i := range 100 {
-			_, err := h.Store(t.Context(), v.Ref, uids, mailbox.FlagChange{Op: mailbox.SetFlags, Flags: []string{mailbox.Seen}[:i%2]})
+			_, err := h.Store(t.Context(), v.Ref, uids, mailbox.FlagChange{Op: mailbox.SetFlags, Flags: []string{"$Todo"}[:i%2]})
 			r.Must(err)
 		}
 		if time.Sleep(time.Minute); size() < 1<<20 {
