@@ -153,6 +153,12 @@ func (a *Account) settledEntries(f *ledger.Folder, uids []mailbox.UID) []mailbox
 	return f.Restamp(entries)
 }
 
+// RangesAreQuick reports whether a folder's ranges would probably not be spelled out, as they are for a stand-in. The second is for those that set \Deleted.
+func (a *Account) RangesAreQuick(f *ledger.Folder) (flags, marks bool) {
+	flags = a.Self.Peer15 && !a.Marked && f.Served == 0 && a.Health() == Sound
+	return flags, flags && !a.Ledger.Replacements
+}
+
 // areMany reports whether it is worth finding out if a command can do with its messages' entries.
 func (a *Account) areMany(uids []mailbox.UID) bool {
 	return a.Self.FewestInRange > 0 && len(uids) >= a.Self.FewestInRange && a.Health() == Sound

@@ -66,6 +66,9 @@ func (b *bulk) run(ctx context.Context, r *rig) error {
 	if b.Apart {
 		r.wire.Cut()
 		r.only = &side
+		if _, err := c.Do("CREATE Apart"); err != nil { // which waits for the lease to run out
+			return err
+		}
 	}
 	r.figures.add("messages", b.Messages)
 	seen := func(name string) folder { return folder{name, large.tokens, []string{`\Seen`}, large.others} }

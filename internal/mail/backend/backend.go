@@ -272,6 +272,8 @@ type Changes struct {
 	// folder's horizon. Every UID that it lacks has vanished (RFC 7162, section 5.3).
 	Present *roaring.Bitmap
 	Apart   bool // see Index
+	// QuickFlags says that a large STORE of system flags would now cost little for each message, and QuickMarks that one which sets \Deleted would too.
+	QuickFlags, QuickMarks bool
 }
 
 // NewMessage is what APPEND adds.

@@ -32,6 +32,7 @@ func TestALargeStoreOutlastsEachFault(t *testing.T) {
 			store()
 			r.Settle()
 			r.Restore(side, backup)
+			r.Start(side)
 		},
 	} {
 		for side := range 2 {
