@@ -129,6 +129,6 @@ func (s *seeder) OpenSegment(id segment.ID) (vfs.File, int64, error) {
 	return body.OpenSegment(s.node.bodies, id)
 }
 
-func (s *seeder) Age(id segment.ID) time.Duration { return s.node.bodies.Age(id) }
+func (s *seeder) Age(id segment.ID) time.Duration { return s.node.bodies.Volumes.Age(id) }
 
 func (s *seeder) Throttle() *segment.Throttle { return s.node.bodies.Throttle() }

@@ -56,7 +56,7 @@ func (f *Carrier) Offer(ctx context.Context, bodies []body.Placed) error {
 	age := segment.Ancient
 	for i := range bodies {
 		if ids[i] = bodies[i].ID; i == 0 || bodies[i].At.Segment != bodies[i-1].At.Segment {
-			age = min(age, f.bodies.Age(bodies[i].At.Segment))
+			age = min(age, f.bodies.Volumes.Age(bodies[i].At.Segment))
 		}
 	}
 	pass, err := f.link.Admit(peer.Place{Class: peer.Bodies}, len(ids)*idSize)
@@ -92,7 +92,7 @@ func (f *Carrier) takeOffer(fr frame) error {
 		done := f.TurnFor(int(o.taking.Load()))
 		ids := f.bodies.WorthFetching(fr.ids)
 		done()
-		tier := f.bodies.TierFor(time.Duration(fr.age) * time.Second)
+		tier := f.bodies.Volumes.TierFor(time.Duration(fr.age) * time.Second)
 		_ = f.receiver.fetch(f.ctx, wish{ids: ids, track: bulk, offered: true, tier: tier}, nil) // whoever needs one of them will fetch it, and see the error
 		_ = f.bodies.Sync()                                                                      // the peer will not offer them again; if this fails the server is stopping
 		o.taking.Add(-1)

@@ -241,8 +241,9 @@ func (p *packer) packPart(q *piece) (err error) {
 }
 
 // endBody goes on to a piece's next body. One that isn't here has been deleted since, or is the peer's.
+// Nor may one whose volume is missing keep all later changes from the stand-in.
 func (p *packer) endBody(q *piece, err error) error {
-	if err != nil && !body.Absent(err) {
+	if err != nil && !body.Absent(err) && !errors.Is(err, body.ErrAway) {
 		return err
 	}
 	if len(p.recent) == rememberedBodies {

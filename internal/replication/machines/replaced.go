@@ -207,7 +207,7 @@ func (r *Machines) supply(v *peer.Visit, account string, id mailbox.ContentID) e
 // canHandOver reads a body through, as one that is damaged must not hold back the rest.
 func (r *Machines) canHandOver(account string, id mailbox.ContentID) (bool, error) {
 	err := r.readBody(id, func([]byte) error { return nil })
-	if body.Absent(err) {
+	if body.Absent(err) || errors.Is(err, body.ErrAway) {
 		r.log.Error("can't hand over a message: if the other side never had it, it is lost", "account", account, "content", id, "error", err)
 		if body.WasStored(r.opts.Bodies, id) {
 			r.unreadable.Store(true)

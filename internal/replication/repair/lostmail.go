@@ -93,7 +93,7 @@ func (r *Repairer) discard(ctx context.Context, u store.User) error {
 // eachLost returns those of the messages that take accepts.
 func (r *Repairer) eachLost(ctx context.Context, account string, take func(body.Loss, store.User) (bool, error)) (taken LostMail, err error) {
 	if r.engine.Standing().Link == nil {
-		if err := r.opts.Bodies.ListUnrefilled(ctx); err != nil {
+		if err := r.opts.Bodies.Volumes.ListUnrefilled(ctx); err != nil {
 			return taken, err
 		}
 	}

@@ -70,7 +70,7 @@ func New(o Options) *Repairer {
 func (r *Repairer) Start() {
 	_, _ = r.Review(r.ctx) // watchLosses will meet the error again
 	r.engine.Go(r.watchLosses)
-	if len(r.opts.Bodies.Stats().Volumes) > 0 || !r.opts.Bodies.Complete() {
+	if len(r.opts.Bodies.Stats().Volumes) > 0 || !r.opts.Bodies.Volumes.Complete() {
 		r.engine.Go(r.giveUpVolumes)
 		r.engine.Go(r.refillVolumes)
 		r.engine.Go(r.reclaimVolumes)
@@ -87,7 +87,7 @@ func (r *Repairer) Report(_ replica.Standing, s replica.Status) (_ replica.Statu
 	s.Losses, s.RepairedBodies = sum.LossSummary, r.losses.repaired.Load()
 	s.Exposure.Damaged, s.Exposure.DamagedSince = sum.Damaged, sum.damagedSince
 	s.Checking = s.Bodies.Unchecked || s.Bodies.LossVersion > sum.version
-	if sum.Damaged > 0 || !r.opts.Bodies.Complete() {
+	if sum.Damaged > 0 || !r.opts.Bodies.Volumes.Complete() {
 		owed |= replica.OwesMail
 	}
 	if s.Checking {

@@ -18,19 +18,19 @@ func (r *Repairer) peerCurrent() *replica.Link {
 
 // giveUpVolumes runs beside a refill, which may be waiting for the next to die.
 func (r *Repairer) giveUpVolumes() {
-	r.keepTrying("recording that a volume is dead", time.Second, func() error { return r.opts.Bodies.GiveUpVolumes(r.peerCurrent() != nil) })
+	r.keepTrying("recording that a volume is dead", time.Second, func() error { return r.opts.Bodies.Volumes.GiveUp(r.peerCurrent() != nil) })
 }
 
 func (r *Repairer) refillVolumes() {
 	r.keepTrying("refilling a dead volume's mail", time.Second, func() error {
 		l := r.peerCurrent()
-		if l == nil || r.opts.Bodies.Complete() {
+		if l == nil || r.opts.Bodies.Volumes.Complete() {
 			return nil
 		}
-		err := r.opts.Bodies.RefillVolumes(l.Context(), l)
+		err := r.opts.Bodies.Volumes.Refill(l.Context(), l)
 		if l.Err() != nil || errors.Is(err, body.ErrAway) {
 			return nil
-		} else if err == nil && r.opts.Bodies.Complete() {
+		} else if err == nil && r.opts.Bodies.Volumes.Complete() {
 			r.log.Info("the peer has sent all that it has of the dead volume's mail")
 		}
 		return err
@@ -42,7 +42,7 @@ func (r *Repairer) reclaimVolumes() {
 		s := r.engine.Status()
 		return s.Safe && s.Losses.Lost == 0 && len(r.engine.Gaps()) == 0 && !r.LostDisk().Any()
 	}
-	r.keepTrying("taking back a dead volume", 10*time.Second, func() error { return r.opts.Bodies.ReclaimVolumes(r.ctx, nothingLacks) })
+	r.keepTrying("taking back a dead volume", 10*time.Second, func() error { return r.opts.Bodies.Volumes.Reclaim(r.ctx, r.peerCurrent() != nil, nothingLacks) })
 }
 
 // keepTrying logs the first failure of each row. It tries again at once when the link changes, and otherwise the later the longer the work has taken.

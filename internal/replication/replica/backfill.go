@@ -178,7 +178,7 @@ func (o *offering) start(page []body.Placed, binsToo bool, taken func(from, to i
 
 // ofAnAge reports whether two bodies may share an offer, all of which goes to one tier of the peer's.
 func (o *offering) ofAnAge(a, b segment.Location) bool {
-	magnitude := func(id segment.ID) int { return bits.Len64(uint64(o.link.r.opts.Bodies.Age(id) / time.Hour)) }
+	magnitude := func(id segment.ID) int { return bits.Len64(uint64(o.link.r.opts.Bodies.Volumes.Age(id) / time.Hour)) }
 	return a.Segment == b.Segment || magnitude(a.Segment) == magnitude(b.Segment)
 }
 

@@ -50,7 +50,7 @@ func (r Inside) AwaitBothDisks(began Standing) error {
 	if !began.Safe {
 		return ErrApart
 	}
-	if !r.opts.Bodies.Complete() {
+	if !r.opts.Bodies.Volumes.Complete() {
 		return errLacksVolume
 	}
 	ctx, cancel := context.WithTimeout(began.Link.l.ctx, HandOverPatience)

@@ -47,7 +47,7 @@ func (s *Store) WhichAbsent(ids []mailbox.ContentID) (absent []int, _ error) {
 // it believes the filter. Whatever that passes over is found, like any body that was never offered, by the other calls in this file.
 func (s *Store) WorthFetching(offered []mailbox.ContentID) []mailbox.ContentID {
 	const perSample = 64
-	if s.refills() && s.crowded() { // see ErrNoRoom
+	if s.Volumes.refills() && s.Volumes.crowded() { // see ErrNoRoom
 		return nil
 	}
 	if s.collector.refills.Load() == 0 || !s.filter.complete.Load() {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -18,40 +18,51 @@ import (
 //	or else, until a refill ends  It was on a dead one. Its bodies are absent, and its lines are the list of them: see refill.go.
 //	or else                       It is lost. Its bodies are marked as damaged, and listed one by one.
 
-// away reports whether a segment that is nowhere may be back.
-func (s *Store) away() bool {
-	return s.space != nil && (s.space.anyVolume(volume.Missing) || s.settling.Load()) // a backup has no volumes
+// Volumes sees to the volumes that are missing or dead, and says which tier mail belongs to. It is safe for concurrent use.
+type Volumes struct {
+	s *Store // nil in a backup, which has none
+
+	unrefilled atomic.Int64 // about how many bytes; see refill.go
+	counted    atomic.Bool  // those, since the last volume died
+	// stranded says that some bodies are only in the ring, and settling that a volume is back whose files lack those.
+	stranded, settling atomic.Bool
+	relistedAt         atomic.Pointer[time.Time] // when one last came back
 }
 
-func (s *Store) refills() bool { return s.space != nil && s.space.volumes.Refills() }
+// away reports whether a segment that is nowhere may be back.
+func (vs *Volumes) away() bool {
+	return vs.s != nil && (vs.s.space.anyVolume(volume.Missing) || vs.settling.Load())
+}
+
+func (vs *Volumes) refills() bool { return vs.s != nil && vs.s.space.volumes.Refills() }
 
 // Complete reports whether no volume is missing, and none has yet to be refilled.
-func (s *Store) Complete() bool { return !s.away() && !s.refills() }
+func (vs *Volumes) Complete() bool { return !vs.away() && !vs.refills() }
 
 // miss returns the error for a body whose segment has not been found.
-func (s *Store) miss(id mailbox.ContentID, e entry) error {
+func (vs *Volumes) miss(id mailbox.ContentID, e entry) error {
 	switch {
-	case s.away() && !e.damaged:
+	case vs.away() && !e.damaged:
 		return ErrAway
-	case s.refills() && !s.segments.Knows(e.Segment):
+	case vs.refills() && !vs.s.segments.Knows(e.Segment):
 		return ErrMissing
-	case s.space != nil && !e.damaged && s.checkVolumes(), s.relisted(e):
+	case vs.s != nil && !e.damaged && vs.check(), vs.relisted(e):
 		return ErrAway
 	}
-	s.judge(id, e, ErrDamaged)
-	s.losses.missed.Store(e.Segment, nil)
+	vs.s.judge(id, e, ErrDamaged)
+	vs.s.losses.missed.Store(e.Segment, nil)
 	return ErrMissing
 }
 
-// checkVolumes reports whether a volume has just gone.
-func (s *Store) checkVolumes() bool {
-	s.space.volumes.Check()
-	return s.away()
+// check reports whether a volume has just gone.
+func (vs *Volumes) check() bool {
+	vs.s.space.volumes.Check()
+	return vs.away()
 }
 
 // relisted reports whether a body's volume may have come back since its file was looked for.
-func (s *Store) relisted(e entry) bool {
-	at := s.relistedAt.Load()
+func (vs *Volumes) relisted(e entry) bool {
+	at := vs.relistedAt.Load()
 	return at != nil && time.Since(*at) < watchEvery && !e.damaged
 }
 
@@ -69,76 +80,79 @@ func (c contents) HasRoom() bool {
 }
 
 func (c contents) Relist() error {
-	if c.stranded.Load() { // its files lack those, which had nowhere else to go
-		c.settling.Store(true)
+	if c.Volumes.stranded.Load() { // its files lack those, which had nowhere else to go
+		c.Volumes.settling.Store(true)
 	}
 	defer c.losses.unchecked.Store(true)
 	defer c.Freed(0)
-	defer func() { c.relistedAt.Store(new(time.Now())) }()
+	defer func() { c.Volumes.relistedAt.Store(new(time.Now())) }()
 	return c.segments.Attach(c.mount.segments)
 }
 
-// reviewVolumes is called by one goroutine.
-func (s *Store) reviewVolumes() {
-	for _, v := range s.space.mounts {
-		s.space.tending <- struct{}{}
-		if s.space.volumes.Review(v.Volume, contents{s, v}, s.log); !v.State().InUse() {
+// review is called by one goroutine.
+func (vs *Volumes) review() {
+	for _, v := range vs.s.space.mounts {
+		vs.s.space.tending <- struct{}{}
+		if vs.s.space.volumes.Review(v.Volume, contents{vs.s, v}, vs.s.log); !v.State().InUse() {
 			v.segments.SetRoom(segment.Shut)
-			s.segments.Detach(v.segments)
+			vs.s.segments.Detach(v.segments)
 		}
-		<-s.space.tending
+		<-vs.s.space.tending
 	}
 }
 
-// GiveUpVolumes makes dead those that have been missing for too long, if their mail can be had again.
-func (s *Store) GiveUpVolumes(peerCurrent bool) error {
-	if !s.space.anyVolume(volume.Missing) {
+// GiveUp makes dead those that have been missing for too long, if their mail can be had again.
+func (vs *Volumes) GiveUp(peerCurrent bool) error {
+	if !vs.s.space.anyVolume(volume.Missing) {
 		return nil
 	}
-	s.space.tending <- struct{}{}
-	defer func() { <-s.space.tending }()
-	for _, v := range s.space.mounts {
+	vs.s.space.tending <- struct{}{}
+	defer func() { <-vs.s.space.tending }()
+	for _, v := range vs.s.space.mounts {
 		if v.State() == volume.Missing {
-			s.segments.Detach(v.segments)
+			vs.s.segments.Detach(v.segments)
 		}
 	}
-	s.counted.Store(false)
-	s.losses.unchecked.Store(true)
-	return s.space.volumes.GiveUp(peerCurrent, s.log)
+	vs.counted.Store(false)
+	vs.s.losses.unchecked.Store(true)
+	return vs.s.space.volumes.GiveUp(peerCurrent, vs.s.log)
 }
 
-// ReclaimVolumes sees to the dead volumes that are mounted again. It copies from them the bodies that are wanted, and nowhere else here.
+// Reclaim sees to the dead volumes that are mounted again. It copies from them the bodies that are wanted, and nowhere else here.
 // Nothing else of theirs is ever read. Once the caller knows that no mail is lacking anywhere, they are emptied and take mail again.
-func (s *Store) ReclaimVolumes(ctx context.Context, nothingLacks func() bool) error {
-	for _, v := range s.space.mounts {
-		if v.State() != volume.Dead || !s.space.volumes.Returned(v.Volume) {
+func (vs *Volumes) Reclaim(ctx context.Context, peerCurrent bool, nothingLacks func() bool) error {
+	if vs.refills() && (peerCurrent || vs.crowded()) { // the refill goes first, as such a disk may be failing
+		return nil
+	}
+	for _, v := range vs.s.space.mounts {
+		if v.State() != volume.Dead || !vs.s.space.volumes.Returned(v.Volume) {
 			continue
 		}
-		if err := s.salvage(ctx, v); err != nil || !s.Complete() || s.collector.keepAll != nil && s.collector.keepAll() || !nothingLacks() {
+		err := vs.salvage(ctx, v)
+		if err != nil || !vs.Complete() || vs.s.collector.keepAll != nil && vs.s.collector.keepAll() || !nothingLacks() {
 			return err
 		}
-		if err := s.Sync(); err != nil {
+		if err := vs.s.Sync(); err != nil {
 			return err
 		}
-		s.space.tending <- struct{}{}
-		err := s.space.volumes.Renew(v.Volume, func() error { return s.segments.Attach(v.segments) })
-		if <-s.space.tending; err != nil {
+		vs.s.space.tending <- struct{}{}
+		err = vs.s.space.volumes.Renew(v.Volume, func() error { return vs.s.segments.Attach(v.segments) })
+		if <-vs.s.space.tending; err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// salvage leaves to the refill what the peer can send, as this disk may be failing.
-func (s *Store) salvage(ctx context.Context, from mount) error {
-	return s.eachUnrefilled(ctx, func(items []item) error {
-		if s.refills() {
-			items = slices.DeleteFunc(items, func(it item) bool { return !it.damaged })
+func (vs *Volumes) salvage(ctx context.Context, from mount) error {
+	return vs.eachUnrefilled(ctx, func(items []item) error {
+		if vs.refills() && vs.crowded() {
+			return ErrNoRoom
 		}
 		if len(items) == 0 {
 			return nil
 		}
-		file, err := s.segments.ReadDetached(from.segments, items[0].Segment)
+		file, err := vs.s.segments.ReadDetached(from.segments, items[0].Segment)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		} else if err != nil {
@@ -146,7 +160,7 @@ func (s *Store) salvage(ctx context.Context, from mount) error {
 		}
 		defer file.Close()
 		for _, it := range items {
-			if err := s.importFrom(file, it); err != nil && !errors.Is(err, ErrDamaged) {
+			if err := vs.importFrom(file, it); err != nil && !errors.Is(err, ErrDamaged) {
 				return err
 			}
 		}

@@ -73,6 +73,8 @@ type Options struct {
 
 // Store is safe for concurrent use.
 type Store struct {
+	Volumes Volumes
+
 	db        *meta.DB
 	log       *slog.Logger
 	segments  *segment.Dir
@@ -97,13 +99,8 @@ type Store struct {
 	background sync.WaitGroup
 	damaged    atomic.Int64
 	losses     losses
-	unrefilled atomic.Int64 // about how many bytes; see refill.go
-	counted    atomic.Bool  // since the last volume died
-	// stranded says that some bodies are only in the ring, and settling that a volume is back whose files lack those.
-	stranded, settling atomic.Bool
-	relistedAt         atomic.Pointer[time.Time] // when one last came back
-	summaries          summaryCache
-	digester           atomic.Pointer[digester] // nil unless MakeDigests is at work
+	summaries  summaryCache
+	digester   atomic.Pointer[digester] // nil unless MakeDigests is at work
 }
 
 // Open opens or creates a store. Its cost does not depend on the number of bodies.
@@ -127,6 +124,7 @@ func Open(o Options) (*Store, error) {
 		segments.WriteBehind(o.Shared)
 	}
 	s := &Store{db: o.DB, log: o.Log, segments: segments, codec: segment.NewCodec(), pool: semaphore.NewWeighted(poolMemory)}
+	s.Volumes.s = s
 	s.tiered, s.coldAfter = len(o.Volumes.Cold) > 0, o.Volumes.OldAt()
 	s.linked = cmp.Or(o.Linked, new(Linked))
 	if err := s.startFilter(); err != nil {
@@ -142,7 +140,7 @@ func Open(o Options) (*Store, error) {
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())
 	s.background.Go(func() { strays.run(ctx) })
-	s.background.Go(func() { s.space.watch(ctx, s.reviewVolumes) })
+	s.background.Go(func() { s.space.watch(ctx, s.Volumes.review) })
 	s.background.Go(func() { s.collector.run(ctx) })
 	s.background.Go(func() { s.filter.fillOnceItPays(ctx, s) })
 	return s, nil
@@ -220,9 +218,9 @@ func (s *Store) Stats() Stats {
 		Rewritten: s.collector.rewritten.Load(),
 		Damaged:   s.damaged.Load(),
 		Volumes:   s.space.volumeStats(),
-		Refill:    s.refillStats(),
+		Refill:    s.Volumes.refillStats(),
 
-		Unchecked:   s.losses.unchecked.Load() || !s.Complete(), // first, as it ends only after the version has risen
+		Unchecked:   s.losses.unchecked.Load() || !s.Volumes.Complete(), // first, as it ends only after the version has risen
 		LossVersion: s.losses.version.Load(),
 	}
 }

@@ -163,7 +163,7 @@ func (c *collector) passUnlessPaused(ctx context.Context) error {
 }
 
 func (c *collector) pass(ctx context.Context) error {
-	if recordsLost, err := c.unlistedDue(); err != nil || recordsLost && c.away() { // its files would come back unmarked
+	if recordsLost, err := c.unlistedDue(); err != nil || recordsLost && c.Volumes.away() { // its files would come back unmarked
 		return cmp.Or(err, ErrAway)
 	}
 	if c.earlier != nil {
@@ -197,7 +197,7 @@ func (c *collector) pass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.space.explain(cmp.Or(c.evacuate(ctx, c.victims(all), c.tierOf), c.drain(ctx), c.descend(ctx)))
+	return c.space.explain(cmp.Or(c.evacuate(ctx, c.victims(all), c.Volumes.tierOf), c.drain(ctx), c.descend(ctx)))
 }
 
 // evacuate moves what is live out of the victims and removes them. The counts only

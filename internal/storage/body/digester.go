@@ -46,7 +46,7 @@ type arrival struct {
 
 // MakeDigests does so until ctx ends, if any volume seeks or is cold. It reads no disk for that while busy says so.
 func MakeDigests(ctx context.Context, s *Store, summarize Summarizer, busy func() bool) {
-	for !s.wantsDigests() { // such a volume may be missing
+	for !s.Volumes.wantsDigests() { // such a volume may be missing
 		if !sleep.For(ctx, time.Minute) {
 			return
 		}
@@ -72,11 +72,11 @@ func MakeDigests(ctx context.Context, s *Store, summarize Summarizer, busy func(
 	}
 }
 
-func (s *Store) wantsDigests() bool { return s.tiered || Seeking(s) > 0 }
+func (vs *Volumes) wantsDigests() bool { return vs.s.tiered || Seeking(vs.s) > 0 }
 
 // offer takes a body that has its entry. It copies the record, and never waits. d may be nil.
 func (d *digester) offer(id mailbox.ContentID, record []byte) {
-	if d == nil || !d.store.wantsDigests() {
+	if d == nil || !d.store.Volumes.wantsDigests() {
 		return
 	}
 	a, size := arrival{id: id}, int64(len(record))
@@ -222,7 +222,7 @@ func (d *digester) unswept() (ids []segment.ID, _ error) {
 func (d *digester) sweep(ctx context.Context, busy func() bool) error {
 	s := d.store
 	ids, err := d.unswept()
-	for i := 0; i < len(ids) && err == nil && s.wantsDigests(); i++ {
+	for i := 0; i < len(ids) && err == nil && s.Volumes.wantsDigests(); i++ {
 		for (busy() || !s.RoomForSummaries()) && sleep.For(ctx, sweepPause) {
 		}
 		began, sealed := time.Now(), s.segments.Sealed(ids[i])

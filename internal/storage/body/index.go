@@ -133,8 +133,8 @@ func (s *Store) setAll(pins []*Pin, from origin) error {
 	pins = slices.DeleteFunc(slices.Clone(pins), func(pin *Pin) bool { return pin == nil })
 	for _, old := range s.superseded(pins) {
 		_ = batch.Delete(lineKey(old))
-		if s.refills() && !s.segments.Knows(old.Segment) {
-			s.unrefilled.Add(-old.Length)
+		if s.Volumes.refills() && !s.segments.Knows(old.Segment) {
+			s.Volumes.unrefilled.Add(-old.Length)
 			continue
 		}
 		_ = batch.Delete(countKey(old.Segment)) // so that a restart counts it again

@@ -244,14 +244,14 @@ func (s *Store) listMissing(ctx context.Context) error {
 		s.space.volumes.Check()
 		s.losses.unchecked.Store(true)
 	}
-	if !s.losses.unchecked.Load() || s.away() {
+	if !s.losses.unchecked.Load() || s.Volumes.away() {
 		return nil
 	}
-	if s.refills() { // it stays unchecked until that has ended
-		if s.counted.Swap(true) {
+	if s.Volumes.refills() { // it stays unchecked until that has ended
+		if s.Volumes.counted.Swap(true) {
 			return nil
 		}
-		return s.countUnrefilled(ctx)
+		return s.Volumes.countUnrefilled(ctx)
 	}
 	last, err := s.lastLines()
 	if err == nil {
@@ -260,7 +260,7 @@ func (s *Store) listMissing(ctx context.Context) error {
 	for _, l := range last {
 		if err != nil || s.segments.Has(l.Location) {
 			continue
-		} else if !s.Complete() {
+		} else if !s.Volumes.Complete() {
 			return nil
 		}
 		s.segments.Await(l.Location)
@@ -280,7 +280,7 @@ func (s *Store) listMissing(ctx context.Context) error {
 			s.log.Error("a file of stored mail is missing or cut short; its messages will be fetched from the peer, but check the disk", "file", l.Segment.String(), "bodies", bodies)
 		}
 	}
-	s.losses.unchecked.Store(err != nil || !s.Complete())
+	s.losses.unchecked.Store(err != nil || !s.Volumes.Complete())
 	return err
 }
 

@@ -29,12 +29,12 @@ const (
 )
 
 // TierFor returns where mail of an age belongs.
-func (s *Store) TierFor(age time.Duration) segment.Tier {
-	return segment.Tier(s.tiered && age >= s.coldAfter)
+func (vs *Volumes) TierFor(age time.Duration) segment.Tier {
+	return segment.Tier(vs.s.tiered && age >= vs.s.coldAfter)
 }
 
 // Age returns that of a segment's newest mail.
-func (s *Store) Age(id segment.ID) time.Duration { return s.segments.Age(id) }
+func (vs *Volumes) Age(id segment.ID) time.Duration { return vs.s.segments.Age(id) }
 
 // hotExcess returns how many bytes should leave the hot volumes, whatever their age.
 func (m *measurement) hotExcess() int64 {
@@ -184,6 +184,7 @@ func (p *packing) writePack(pack []packed, size int) error {
 	var batch []item
 	for _, b := range pack {
 		at := segment.Location{Segment: p.from[b.segment].segment, Offset: int64(b.offset), Length: int64(b.length)}
+		read := p.Throttle().Bulk(at.Length)
 		_ = p.segments.LoadRun(at, func(record []byte) error { // evacuate will meet the error again
 			id := mailbox.ContentID(record) // it gets the new place only if it has the old one
 			if p.testRecord(id, record, (*segment.Reader).Check) == nil {
@@ -191,6 +192,7 @@ func (p *packing) writePack(pack []packed, size int) error {
 			}
 			return nil
 		})
+		read()
 	}
 	if len(batch) == 0 {
 		return nil

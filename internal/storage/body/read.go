@@ -34,9 +34,9 @@ func (s *Store) follow(id mailbox.ContentID, use func(entry) error) (entry, erro
 			return e, err
 		}
 		if e.Location == last.Location { // it has not moved
-			return e, s.miss(id, e)
+			return e, s.Volumes.miss(id, e)
 		}
-		if s.settling.Load() {
+		if s.Volumes.settling.Load() {
 			return e, ErrAway
 		}
 		if err := use(e); !errors.Is(err, fs.ErrNotExist) {

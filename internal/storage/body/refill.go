@@ -23,33 +23,33 @@ type RefillStats struct {
 	Stuck bool  // there is no volume, or no room, for that or for the mail of a missing one
 }
 
-func (s *Store) refillStats() (stats RefillStats) {
-	if s.refills() {
-		stats.Bytes, stats.Stuck = max(1, s.unrefilled.Load()), s.crowded()
+func (vs *Volumes) refillStats() (stats RefillStats) {
+	if vs.refills() {
+		stats.Bytes, stats.Stuck = max(1, vs.unrefilled.Load()), vs.crowded()
 	}
-	for _, v := range s.space.mounts {
-		stats.Stuck = stats.Stuck || v.State() == volume.Missing && s.space.volumes.Absence(v.Volume, false).Fate() == volume.AwaitsOperator
+	for _, v := range vs.s.space.mounts {
+		stats.Stuck = stats.Stuck || v.State() == volume.Missing && vs.s.space.volumes.Absence(v.Volume, false).Fate() == volume.AwaitsOperator
 	}
 	return stats
 }
 
 // crowded goes by the last measurement, and so never waits for the disk.
-func (s *Store) crowded() bool {
-	m := s.space.last.Load()
-	return m.active == 0 || s.space.lowAt(m)
+func (vs *Volumes) crowded() bool {
+	m := vs.s.space.last.Load()
+	return m.active == 0 || vs.s.space.lowAt(m)
 }
 
 // nowhere returns the segments that have lines, and no file.
-func (s *Store) nowhere() ([]line, error) {
-	last, err := s.lastLines()
-	return slices.DeleteFunc(last, func(l line) bool { return s.segments.Knows(l.Segment) }), err
+func (vs *Volumes) nowhere() ([]line, error) {
+	last, err := vs.s.lastLines()
+	return slices.DeleteFunc(last, func(l line) bool { return vs.s.segments.Knows(l.Segment) }), err
 }
 
-func (s *Store) countUnrefilled(ctx context.Context) error {
+func (vs *Volumes) countUnrefilled(ctx context.Context) error {
 	var total int64
-	last, err := s.nowhere()
+	last, err := vs.nowhere()
 	for i := 0; i < len(last) && err == nil; i++ {
-		err = s.eachLines(ctx, segment.Location{Segment: last[i].Segment}, func(lines []line) error {
+		err = vs.s.eachLines(ctx, segment.Location{Segment: last[i].Segment}, func(lines []line) error {
 			for _, l := range lines {
 				total += l.Length
 			}
@@ -57,19 +57,19 @@ func (s *Store) countUnrefilled(ctx context.Context) error {
 		})
 	}
 	if err == nil {
-		s.unrefilled.Store(total)
+		vs.unrefilled.Store(total)
 	}
 	return err
 }
 
 // eachUnrefilled visits the bodies of those segments that are in use, or kept as deleted mail. Each page is of one segment, in order.
-func (s *Store) eachUnrefilled(ctx context.Context, visit func([]item) error) error {
-	last, err := s.nowhere()
+func (vs *Volumes) eachUnrefilled(ctx context.Context, visit func([]item) error) error {
+	last, err := vs.nowhere()
 	for i := 0; i < len(last) && err == nil; i++ {
-		err = s.eachLines(ctx, segment.Location{Segment: last[i].Segment}, func(lines []line) error {
-			items, err := s.current(lines)
+		err = vs.s.eachLines(ctx, segment.Location{Segment: last[i].Segment}, func(lines []line) error {
+			items, err := vs.s.current(lines)
 			if err == nil {
-				items, err = s.wanted(items)
+				items, err = vs.wanted(items)
 			}
 			if err != nil {
 				return err
@@ -80,8 +80,8 @@ func (s *Store) eachUnrefilled(ctx context.Context, visit func([]item) error) er
 	return err
 }
 
-func (s *Store) wanted(items []item) (kept []item, _ error) {
-	err := s.withView(func(v view) error {
+func (vs *Volumes) wanted(items []item) (kept []item, _ error) {
+	err := vs.s.withView(func(v view) error {
 		retained, err := v.retained()
 		if err != nil {
 			return err
@@ -111,18 +111,18 @@ type Source interface {
 	Pull(context.Context, []mailbox.ContentID) ([]*Pin, error)
 }
 
-// RefillVolumes gets the mail of the dead volumes, if that is due. It waits for no missing one: call it again.
-func (s *Store) RefillVolumes(ctx context.Context, peer Source) error {
-	// An offer costs a lookup, and a pull a seek of the peer's.
+// Refill gets the mail of the dead volumes, if that is due. It waits for no missing one: call it again.
+func (vs *Volumes) Refill(ctx context.Context, peer Source) error {
+	// An offer costs a lookup, and a pull a seek of the peer'vs.s.
 	const offersPerPull, pullAtOnce = 200, 8192
-	if !s.refills() || s.away() {
+	if !vs.refills() || vs.away() {
 		return nil
 	}
-	end := s.space.volumes.BeginRefill()
+	end := vs.s.space.volumes.BeginRefill()
 	goOn := func() error {
-		if s.away() {
+		if vs.away() {
 			return ErrAway
-		} else if s.crowded() {
+		} else if vs.crowded() {
 			return ErrNoRoom
 		}
 		return nil
@@ -130,10 +130,10 @@ func (s *Store) RefillVolumes(ctx context.Context, peer Source) error {
 	if err := goOn(); err != nil {
 		return err
 	}
-	if err := s.countUnrefilled(ctx); err != nil {
+	if err := vs.countUnrefilled(ctx); err != nil {
 		return err
 	}
-	if s.unrefilled.Load()*offersPerPull > s.segments.Bytes() {
+	if vs.unrefilled.Load()*offersPerPull > vs.s.segments.Bytes() {
 		if err := peer.OfferAll(ctx); err != nil {
 			return err
 		}
@@ -148,7 +148,7 @@ func (s *Store) RefillVolumes(ctx context.Context, peer Source) error {
 		ids = nil
 		return err
 	}
-	err := s.eachUnrefilled(ctx, func(items []item) error {
+	err := vs.eachUnrefilled(ctx, func(items []item) error {
 		for _, it := range items {
 			ids = append(ids, it.id)
 		}
@@ -158,32 +158,32 @@ func (s *Store) RefillVolumes(ctx context.Context, peer Source) error {
 		return pull()
 	})
 	if err == nil {
-		err = errors.Join(pull(), s.Sync())
+		err = errors.Join(pull(), vs.s.Sync())
 	}
 	if err != nil {
 		return err
 	}
-	s.losses.unchecked.Store(true) // which lists whatever has been passed over
-	defer s.losses.changed()
+	vs.s.losses.unchecked.Store(true) // which lists whatever has been passed over
+	defer vs.s.losses.changed()
 	return end()
 }
 
 // ListUnrefilled puts what the refill has yet to get on the list of losses. It is for an operator whose peer may never be back.
-func (s *Store) ListUnrefilled(ctx context.Context) error {
-	if !s.refills() || s.away() {
+func (vs *Volumes) ListUnrefilled(ctx context.Context) error {
+	if !vs.refills() || vs.away() {
 		return nil
 	}
-	return s.eachUnrefilled(ctx, func(items []item) (err error) {
+	return vs.eachUnrefilled(ctx, func(items []item) (err error) {
 		for i := 0; i < len(items) && err == nil; i++ {
-			_, err = s.markMissing(items[i])
+			_, err = vs.s.markMissing(items[i])
 		}
 		return err
 	})
 }
 
 // importFrom stores a body anew from a file, if it is sound there.
-func (s *Store) importFrom(file io.ReaderAt, it item) error {
-	spool := s.Spool()
+func (vs *Volumes) importFrom(file io.ReaderAt, it item) error {
+	spool := vs.s.Spool()
 	defer spool.Close()
 	piece := make([]byte, min(it.Length, copySize))
 	for done := int64(0); done < it.Length; done += int64(len(piece)) {

@@ -47,7 +47,7 @@ func (r retained) has(id mailbox.ContentID) (bool, error) {
 func (s *Store) Excess() int64 {
 	s.collector.mu.Lock()
 	defer s.collector.mu.Unlock()
-	if s.collector.forbidden() || !s.Complete() || !s.space.anyVolume(volume.Active) {
+	if s.collector.forbidden() || !s.Volumes.Complete() || !s.space.anyVolume(volume.Active) {
 		return 0
 	}
 	if s.space.anyVolume(volume.Unwritable) && time.Since(*s.space.writable.Load()) < unwritablePatience {

@@ -36,9 +36,9 @@ func (s *Store) Scour(ctx context.Context) error {
 
 // scour ends a pass that began after the call of Scour.
 func (c *collector) scour(ctx context.Context, this *scouring) error {
-	away := c.away() // it may be back with what was erased; a dead one is emptied if it returns
+	away := c.Volumes.away() // it may be back with what was erased; a dead one is emptied if it returns
 	all, err := c.survey(ctx)
-	if err != nil || away || c.away() {
+	if err != nil || away || c.Volumes.away() {
 		return err
 	}
 	if this.segments == nil {
@@ -56,13 +56,13 @@ func (c *collector) scour(ctx context.Context, this *scouring) error {
 			continue
 		}
 		c.budget.left -= float64(u.live)
-		if err := c.evacuate(ctx, []usage{u}, c.tierOf); err != nil {
+		if err := c.evacuate(ctx, []usage{u}, c.Volumes.tierOf); err != nil {
 			return err
 		}
-		if !c.away() {
+		if !c.Volumes.away() {
 			delete(this.segments, u.segment)
 		}
 	}
-	this.done.Store(done && !c.away())
+	this.done.Store(done && !c.Volumes.away())
 	return nil
 }

@@ -90,7 +90,7 @@ func (v *Sieve) sift(page []Placed, longestRetained int64) (used []Placed, err e
 		}
 		return errors.Join(err, lists.Close())
 	})
-	if !v.store.Complete() { // an offer would wait for them
+	if !v.store.Volumes.Complete() { // an offer would wait for them
 		used = slices.DeleteFunc(used, func(p Placed) bool { return !v.store.segments.Has(p.At) })
 	}
 	return used, err

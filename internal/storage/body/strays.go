@@ -24,13 +24,13 @@ func (r *rescuer) run(ctx context.Context) {
 
 func (r *rescuer) rescue() {
 	s := r.store
-	back := s.settling.Load() && !s.space.anyVolume(volume.Missing)
+	back := s.Volumes.settling.Load() && !s.space.anyVolume(volume.Missing)
 	if back {
 		s.space.measure() // or it would still be shut
-		defer s.settling.Store(false)
+		defer s.Volumes.settling.Store(false)
 	}
 	err := s.segments.Rescue(r.adopt)
-	if !s.stranded.Swap(err != nil) && err != nil {
+	if !s.Volumes.stranded.Swap(err != nil) && err != nil {
 		r.store.log.Warn("some new mail can't be written to any volume yet; it is safe beside the metadata", "err", err)
 	}
 }

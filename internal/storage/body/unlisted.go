@@ -83,7 +83,7 @@ func (c *collector) saveUnlisted(ctx context.Context) {
 }
 
 func (c *collector) saveUnlistedIn(ctx context.Context, id segment.ID, dir string) error {
-	if c.away() {
+	if c.Volumes.away() {
 		return ErrAway
 	}
 	var unlisted []item

@@ -60,7 +60,7 @@ func (c *collector) threshold(id segment.ID, pressed bool) float64 {
 }
 
 // tierOf returns where a segment's bodies belong.
-func (s *Store) tierOf(id segment.ID) segment.Tier { return s.TierFor(s.segments.Age(id)) }
+func (vs *Volumes) tierOf(id segment.ID) segment.Tier { return vs.TierFor(vs.s.segments.Age(id)) }
 
 // victims returns the segments to empty now, those first that free the most for each byte copied.
 func (c *collector) victims(all []usage) []usage {

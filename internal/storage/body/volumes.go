@@ -209,5 +209,5 @@ func (c *collector) drain(ctx context.Context) error {
 		})
 	}
 	err := moves.Wait()
-	return errors.Join(err, c.evacuate(ctx, unreadable, c.tierOf))
+	return errors.Join(err, c.evacuate(ctx, unreadable, c.Volumes.tierOf))
 }

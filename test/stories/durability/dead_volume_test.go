@@ -278,6 +278,73 @@ func TestWhatBothSidesLoseIsReportedAndComesBackWithEitherVolume(t *testing.T) {
 	})
 }
 
+func TestADeadVolumeStandsInForAPeerThatGoesDuringTheRefill(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		stockDoomed(r)
+		r.Stop(rig.B)
+		mount := unmount(r, rig.B)
+		r.Restart(rig.B, r.Sides[rig.B].FS)
+		r.Inject(func(side int, op errorfs.Op) error {
+			if side == rig.A && op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".seg") {
+				return syscall.EMFILE // which it waits out
+			}
+			return nil
+		})
+		awaitState(r, rig.B, volume.Dead)
+		r.Part()
+		r.Fault.Store(nil)
+		if s := r.Sides[rig.B].Status(); s.Bodies.Refill.Bytes < letters*20_000 || s.Safe {
+			t.Errorf("it says %+v", s.Bodies)
+		}
+		if lost, err := r.Sides[rig.B].LostMail(t.Context(), ""); err != nil || lost.Count != letters {
+			t.Errorf("the operator is told of %d messages: %v", lost.Count, err)
+		}
+		mount()
+		r.AwaitLosses(rig.B, 0, 0)
+		r.Must(r.Read(rig.B, "u0"))
+		if len(filesOn(r, doomed)) == 0 {
+			t.Error("it was emptied without the peer")
+		}
+		r.Rejoin()
+		awaitState(r, rig.B, volume.Active)
+		r.ConvergeWithin(0)
+	})
+}
+
+func TestARefillLeavesRoomForNewMail(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		stockDoomed(r)
+		withVolumes, free := r.Tweak, new(atomic.Uint64)
+		r.Tweak = func(o *node.Options) { withVolumes(o); o.FS = withFree{o.FS, free} }
+		free.Store(700 << 20)
+		r.Restart(rig.B, r.Sides[rig.B].FS)
+		unmount(r, rig.B)
+		awaitState(r, rig.B, volume.Dead)
+		time.Sleep(time.Minute)
+		r.Must(r.Send(rig.B, "u1", "new", 100))
+		if s := r.Sides[rig.B].Status(); !s.Bodies.Refill.Stuck || s.Bodies.Bytes > 20_000 || s.Safe {
+			t.Errorf("it says %+v", s.Bodies)
+		}
+		free.Store(1 << 40)
+		awaitSafe(r)
+		r.ConvergeApart()
+	})
+}
+
+// withFree says how much room /one has.
+type withFree struct {
+	vfs.FS
+	free *atomic.Uint64
+}
+
+func (fs withFree) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	free := uint64(1 << 40)
+	if strings.HasPrefix(dir, "/one") {
+		free = fs.free.Load()
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: free, UsedBytes: 1<<40 - free}, nil
+}
+
 func TestTheLastVolumeIsNeverGivenUp(t *testing.T) {
 	rig.Story(t, func(r *rig.Rig) {
 		useVolumes(r, doomed)
