@@ -300,7 +300,7 @@ func TestADeadVolumeStandsInForAPeerThatGoesDuringTheRefill(t *testing.T) {
 			t.Errorf("the operator is told of %d messages: %v", lost.Count, err)
 		}
 		mount()
-		r.AwaitLosses(rig.B, 0, 0)
+		r.Await("nothing is lacking", func() bool { return r.Sides[rig.B].Status().RepairedBodies == letters })
 		r.Must(r.Read(rig.B, "u0"))
 		if len(filesOn(r, doomed)) == 0 {
 			t.Error("it was emptied without the peer")
