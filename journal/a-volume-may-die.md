@@ -52,7 +52,16 @@ A failed sync on a volume now ends only that file. The ring's records stay in me
 
 The refill stops before the other volumes are full. Old mail on one disk is better than all new mail on one.
 
-FIGURES
+`twinlab bench disks --rows refill`, on [the modelled disk](slow-disks.md), beside ten deliveries and five fetches a second. The clock includes the server's start.
+
+| stored | MB/s | FETCH p99, ms |
+| --- | --- | --- |
+| 2.1 GB | 115; 118; 117 | 45; 48; 40 |
+| 1.6 GB, with `--cold` | 115; 118; 117 | 39; 53; not kept |
+| 0.26 GB | 77 | |
+
+**That misses the 120 that was asked for.** About 1.3 s is fixed, so each further byte comes at 125. Both disks are busy nine tenths of the time, and make 24 seeks a second, which cost an eighth of it.
+A first version polled for the link once a second, and looked for its own end a second late: 89 MB/s for 0.76 GB, and 108 without those.
 
 ## A dead volume that returns
 It stays in the roster, and in the other volumes' labels, which outlast the metadata. Its files never count as segments again, so no scan can find erased mail there.
