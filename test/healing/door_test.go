@@ -101,7 +101,7 @@ func TestHealingBringsIdleClientsBackThroughARouter(t *testing.T) {
 					return err
 				}
 				defer mta.Close()
-				return mta.Deliver("ann@example.org", idlers[i].user, []byte("Subject: news\r\n\r\n"))
+				return mta.Deliver("ann@example.org", idlers[i].user, fmt.Appendf(nil, "Subject: news %d\r\n\r\n", sent))
 			})
 		}
 		for i := range idlers {
