@@ -70,8 +70,12 @@ func Restart(o Options) (*Server, error) {
 
 // Close stops the member at once.
 func (s *Server) Close() {
-	s.etcd.Server.HardStop()
 	s.clients.Stop() // or Close might wait 7 s for the watchers
+	if s.etcd.Server.AuthStore().IsAuthEnabled() {
+		// etcd renews a lease in a goroutine that nothing waits for, and that panics if it looks up its user once the database is closed.
+		time.Sleep(100 * time.Millisecond)
+	}
+	s.etcd.Server.HardStop()
 	s.etcd.Close()
 }
 
