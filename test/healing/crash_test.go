@@ -1,11 +1,16 @@
 package healing_test
 
 import (
+	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/lab/hosts"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
 
 // playSteps destroys b, and calls strike after each step of its replacement, with the new host.
@@ -107,5 +112,45 @@ func TestHealingLetsAFormerHostHandOverAfterAMoveAndARotation(t *testing.T) {
 	s.awaitMore(stranded, s.routed, stranded, s.routed)
 	s.Net.Heal()
 	s.awaitPulse(s.b, healing.Alive)
+	s.end()
+}
+
+// The pair can't go back to b, which has lost its seat. A person goes on from its successor, and b hands over to the new a.
+// Bug HL1: of what a had taken alone, only the mail comes back from its stand-in.
+func TestHealingPagesWhenTheSurvivorDiesInTheRebuild(t *testing.T) {
+	needsLong(t)
+	if isolate.KnownBug(t, "HL1", `\d+ lost \(0 of them messages\), 0 doubled, 0 wrong and 0 forked|p0000 side . has lost the (flag|deletion) `) {
+		return
+	}
+	s := begin(t, 8)
+	s.awaitStandIn()
+	s.fill(slowSeed)
+	s.Net.Set(slow)
+	s.b.Crash()
+	s.until("the successor is linked", func(sides hosts.Sides) bool {
+		return sides.Order.Hosts[1] != s.b.Name && sides.Copies[1].Peer >= healing.Linked
+	})
+	must.Succeed(t, s.a.Destroy())
+	s.Net.Set(fast)
+	s.comeBack(s.b)
+	s.awaitPage(healing.NoSurvivor)
+	c := s.hostOf(1)
+	onC := func(args ...string) error {
+		_, err := c.Run(s.limited(), pairtest.Program(t), append(args, "--yes", "--config", filepath.Join(c.State, "sides", name, "twinbox.toml"))...)
+		return err
+	}
+	must.Succeed(t, onC("resume"))
+	s.await(hosts.AllSafe(s.a.Name, s.b.Name))
+	var machine []string
+	must.Await(t, "status to name a's stream", func() bool {
+		status, _ := s.Run(t.Context(), "", "status", "--pair", name, "--json") // it is critical
+		machine = regexp.MustCompile(`twinbox admit --drop-changes (\w+)`).FindStringSubmatch(status)
+		return machine != nil
+	})
+	must.Succeed(t, onC("admit", "--drop-changes", machine[1]))
+	must.Await(t, "the stream to be taken", func() bool {
+		status, _ := s.Run(t.Context(), "", "status", "--pair", name, "--json")
+		return status != "" && !strings.Contains(status, machine[0])
+	})
 	s.end()
 }

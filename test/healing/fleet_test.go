@@ -27,7 +27,10 @@ import (
 
 // long adds the stories that take a minute or more each. They are off to keep CI short. Run them after any change to the healer or
 // the agent. See journal/healing-measured.md.
-var long = flag.Bool("long", false, "play the long stories too")
+var long = flag.Bool("long", os.Getenv(longVariable) != "", "play the long stories too")
+
+// longVariable passes that on to a story in a process of its own.
+const longVariable = "TWINBOX_LONG_STORIES"
 
 const (
 	grace    = 4 * time.Second
@@ -43,6 +46,9 @@ var enclosure error
 
 func TestMain(m *testing.M) {
 	enclosure = sites.Enclose()
+	if flag.Parse(); *long {
+		os.Setenv(longVariable, "1")
+	}
 	os.Exit(m.Run())
 }
 
@@ -225,7 +231,7 @@ func (s *story) end() audit.Verdict {
 	must.Succeed(s.t, s.AwaitSettled(s.limited()))
 	s.Part()
 	v := must.Get(s.book.Check(hosts.IMAPOf(s.pair()), true))(s.t)
-	if s.t.Logf("%+v", v); v.Err() != nil {
+	if fmt.Fprintf(s.t.Output(), "%+v\n", v); v.Err() != nil {
 		s.t.Error(v.Err())
 	}
 	return v

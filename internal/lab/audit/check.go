@@ -21,6 +21,7 @@ type Verdict struct {
 	Messages, Changes int // acknowledged deliveries; flags and deletions
 	// These break a promise. Each side that has lost or doubled something counts. A fork is an account in which the sides differ.
 	Lost, Doubled, Wrong, Forks int
+	LostMail                    int // the part of Lost that is whole messages
 	Examples                    []string
 	// These cost clients work.
 	Renumbered    int    // messages that have been shown under several UIDs
@@ -33,7 +34,7 @@ func (v *Verdict) Add(other Verdict) {
 	v.Messages, v.Changes = v.Messages+other.Messages, v.Changes+other.Changes
 	v.Lost, v.Doubled, v.Wrong, v.Forks = v.Lost+other.Lost, v.Doubled+other.Doubled, v.Wrong+other.Wrong, v.Forks+other.Forks
 	v.Renumbered, v.NewValidities = v.Renumbered+other.Renumbered, v.NewValidities+other.NewValidities
-	v.WidestGap = max(v.WidestGap, other.WidestGap)
+	v.LostMail, v.WidestGap = v.LostMail+other.LostMail, max(v.WidestGap, other.WidestGap)
 	v.Examples = append(v.Examples, other.Examples[:min(len(other.Examples), maxExamples-len(v.Examples))]...)
 }
 
@@ -42,7 +43,7 @@ func (v Verdict) Err() error {
 	if v.Lost+v.Doubled+v.Wrong+v.Forks == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d lost, %d doubled, %d wrong and %d forked, such as:\n%s", v.Lost, v.Doubled, v.Wrong, v.Forks, strings.Join(v.Examples, "\n"))
+	return fmt.Errorf("%d lost (%d of them messages), %d doubled, %d wrong and %d forked, such as:\n%s", v.Lost, v.LostMail, v.Doubled, v.Wrong, v.Forks, strings.Join(v.Examples, "\n"))
 }
 
 func (v *Verdict) count(kind *int, format string, args ...any) {
@@ -130,6 +131,7 @@ func (v *Verdict) compare(a *Account, side string, shown []held) {
 		case len(has) > 1:
 			v.count(&v.Doubled, "%s has message %d of %s under the UIDs %d and %d", side, index, a.Name, has[0].UID, has[1].UID)
 		case len(has) == 0 && (f == delivered || f == flagged):
+			v.LostMail++
 			v.count(&v.Lost, "%s lacks message %d of %s", side, index, a.Name)
 		case len(has) == 1 && f == expunged:
 			v.count(&v.Lost, "%s has lost the deletion of message %d of %s", side, index, a.Name)

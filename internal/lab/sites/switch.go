@@ -28,11 +28,11 @@ var switches atomic.Uint32
 // Enclose runs this program again in an empty network namespace, and exits as that does. There it returns nil.
 // A Switch needs that, as it gives the caller addresses and a route.
 func Enclose() error {
-	if os.Getenv(enclosed) != "" {
+	if isEnclosed() {
 		return shell("ip link set lo up")
 	}
 	cmd := exec.Command("/proc/self/exe", os.Args[1:]...)
-	cmd.Args[0], cmd.Env = os.Args[0], append(os.Environ(), enclosed+"=1")
+	cmd.Args[0], cmd.Env = os.Args[0], append(os.Environ(), fmt.Sprint(enclosed, "=", os.Getpid()))
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGTERM}
 	runtime.LockOSThread() // Pdeathsig fires when the thread that forked ends
@@ -47,6 +47,9 @@ func Enclose() error {
 	os.Exit(cmd.ProcessState.ExitCode())
 	return nil
 }
+
+// isEnclosed is false in that program's own children, whose switches would get the same addresses.
+func isEnclosed() bool { return os.Getenv(enclosed) == fmt.Sprint(os.Getppid()) }
 
 func shell(script string) error {
 	if out, err := exec.Command("sh", "-ec", script).CombinedOutput(); err != nil {
@@ -86,7 +89,7 @@ var buffers = sync.Pool{New: func() any { return new([jumbo]byte) }}
 
 // NewSwitch returns one with no hosts, no delay and no cap.
 func NewSwitch() (_ *Switch, err error) {
-	if os.Getenv(enclosed) == "" {
+	if !isEnclosed() {
 		return nil, errors.New("a switch needs sites.Enclose first")
 	}
 	n := switches.Add(1)
