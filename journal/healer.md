@@ -59,6 +59,7 @@ There was one page, and no seed. Each report goes to every agent, about 5 KB tim
 | Another | A restore lost a declaration, and by the rule above the other side was later declared too. The healer now puts it back when it ends the doubt. |
 | Real agents | A new pair's order came a moment before its record, and paged. A board now holds such an order back. |
 | Real hosts | A silent site whose other host was a spare passed for one silent host, and its side was replaced. Only hosts that have been emptied are left out now. |
+| The same, one run in five | A move took the only host that could replace a lost stand-in, and the side would not retire beside one that it could not read. The seed's host now stands in meanwhile. |
 | The benchmark | `fleet upgrade` did nothing just after an installation, which the agents had yet to report. The grace lasted a lease longer, as it counted from the link's end. With a short grace, a new machine that had yet to link paged. |
 
 ## A year

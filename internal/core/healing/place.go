@@ -173,6 +173,9 @@ func (ls loads) standIn(o Order, now time.Time) string {
 		return slices.ContainsFunc(o.Hosts[:], func(host string) bool { return ls.byName[host].Report.Site == l.Report.Site })
 	}
 	others := slices.DeleteFunc(slices.Clone(ls.all), func(l *load) bool { return o.Entrusts(l.Name) || !l.welcomes() || !l.isReady(now) })
+	if seed, old := ls.byName[o.Seed.Host], ls.byName[o.StandIn]; len(others) == 0 && seed != nil && old != nil && old.Pulse != Alive {
+		others = append(others, seed) // no side retires beside a stand-in that it can't read
+	}
 	if len(others) == 0 {
 		if slices.Contains(o.Hosts[:], o.StandIn) {
 			return ""

@@ -52,7 +52,7 @@ type machine struct {
 	lodged                         mail // with a stand-in, which outlasts it
 	lodgedAt                       time.Time
 
-	wasAlone, hasLodged, discarded bool // ever
+	wasAlone, hasLodged, hasDeclared, discarded bool // ever
 }
 
 func (m *machine) runs() bool { return !m.isSeed && !m.host.off && !m.broken }
@@ -166,7 +166,7 @@ func (w *world) usher(m *machine) {
 	case seating.None:
 		if member.Declares(p.Entry) && m.sound && !m.peerRetired {
 			w.log("machine %d declares %d gone", m.id, m.peer.id)
-			if m.peerGone, m.mail = true, m.mail|m.peer.lodged; m.peer.peerGone && m.peer.peer == m {
+			if m.peerGone, m.hasDeclared, m.mail = true, true, m.mail|m.peer.lodged; m.peer.peerGone && m.peer.peer == m {
 				w.fail(BothGone, "%s", p.name)
 			}
 		}

@@ -357,6 +357,25 @@ func TestADrainRetiresEverySideAndMovesTheStandIns(t *testing.T) {
 	}
 }
 
+func TestALostStandInMakesWayThoughOnlyTheSeedsHostIsLeft(t *testing.T) {
+	w := small(4, 1)
+	p := w.pairs[0]
+	lost := w.byName[p.order.StandIn]
+	spare := w.hosts[slices.IndexFunc(w.hosts, func(h *host) bool { return h != lost && h.copies[p] == nil })]
+	side := mailbox.Side(slices.IndexFunc(p.last[:], func(m *machine) bool { return m.host.site == spare.site }))
+	p.move = healing.Move{Machine: p.Seats[side].Machine}
+	w.pass(time.Second)
+	w.destroy(lost)
+	lost.wish.Lost = true
+	if w.pass(time.Minute); p.order.StandIn != spare.name {
+		t.Errorf("during the move: %+v", p.order)
+	}
+	w.pass(time.Hour)
+	if w.expect(t, map[string]int{"retirements": 1}); p.order.StandIn == lost.name || p.order.StandIn == "" || p.order.Entrusts(p.order.StandIn) {
+		t.Errorf("after it: %+v", p.order)
+	}
+}
+
 func TestADeadSideIsReplacedAndKeptUntilItIsDiscarded(t *testing.T) {
 	w := small(6, 1)
 	p, b := w.pairs[0], w.pairs[0].last[mailbox.B]
