@@ -32,7 +32,7 @@ const (
 	roundTripEach                  = 1600 * time.Microsecond
 	// A disk that seeks gets so many files at once. Each takes long stretches, and those take memory at both ends.
 	// A long round trip adds its share of the further connections: so many such disks would fill the line that those are for.
-	filesPerDisk, disksPerLine = 3, 8
+	filesPerDisk, disksPerLine = 4, 8
 	// pingEvery keeps the survivor's checkpoint.
 	pingEvery = 30 * time.Second
 	// nameFile, among the records, tells one checkpoint from another.
