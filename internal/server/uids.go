@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"time"
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
@@ -16,12 +17,18 @@ import (
 	"twinbox.dev/twinbox/internal/support/amount"
 )
 
+// directoryBlip outlasts an election or a restart of etcd. A healing takes hours, and a wide jump stops some clients for good.
+const directoryBlip = 5 * time.Minute
+
 // limits offers a fleet's directory as the registrar, or else the stand-ins on third machines. It takes a client for each of stand_in.
 func (s *Server) limits(standIns []*standin.Client) replica.Limits {
 	c := s.config
 	l := replica.Limits{LeastAllowance: uint64(c.UIDs.LeastAllowance)}
 	if s.directory != nil {
 		l.Registrars = []registrar.Offer{{Name: "the directory", Registrar: directory.Registrar{Client: s.directory, Pair: c.Pair}}}
+		if c.HostAddress != "" { // as an agent gives it
+			l.Insist = directoryBlip
+		}
 		return l
 	}
 	for i, address := range c.StandIn {

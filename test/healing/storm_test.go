@@ -69,7 +69,7 @@ func (s *storm) play() {
 		}
 		return hosts.AllSafe(s.destroyed.Name)(f)
 	})
-	s.end()
+	s.endWithin(smallGap)
 }
 
 func (s *storm) calm() {

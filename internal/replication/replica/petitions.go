@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// registrarPatience is all that a silent registrar adds to a declaration or a rebuild.
+	// registrarPatience is all that a silent registrar adds to a declaration or a rebuild, but for Limits.Insist.
 	registrarPatience = 2 * time.Second
 	petitionRetry     = 5 * time.Second
 	// renewEvery bounds how long a linked pair goes without a registrar that has been emptied.
@@ -27,12 +27,19 @@ const (
 var ErrRefuted = errors.New("the registrar says that the other side has gone on without this machine, so nothing was changed: bring that side back; " +
 	"if it is lost too, see \"If the pair goes back to a replaced machine\" in docs/runbook/replace-a-disk.md")
 
+// ErrRegistrarSilent puts off a declaration.
+var ErrRegistrarSilent = errors.New("the registrar doesn't answer, and without it UIDs would jump by millions, so nothing was changed: " +
+	"if it stays away, repeat this for a few minutes, and it goes ahead")
+
 var errNotListed = errors.New("it is no longer in this side's configuration")
 
 // Limits is what a side's configuration says of its folders' limits.
 type Limits struct {
 	Registrars     []registrar.Offer // the best first
 	LeastAllowance uint64            // 0 is the default
+	// Insist is how long a declaration or a rebuild is put off while the registrar is silent, before it makes the wide jump.
+	// It is for sides whose peers are replaced with nobody watching.
+	Insist time.Duration
 }
 
 // petitioner takes a side's errands to the registrar that its disk records.
@@ -41,6 +48,8 @@ type petitioner struct {
 	wake chan struct{}
 	// consulting is held from a fence until the disk has its outcome. A hello waits for that.
 	consulting waits.Lock
+	// Under that: the first and the last of a run of fences that got no answer.
+	firstSilence, lastSilence time.Time
 
 	mu      sync.Mutex
 	due     []merge.Raise
@@ -129,7 +138,7 @@ func (p *petitioner) run() {
 			p.sendRaises()
 		case <-retry.C:
 			if disk := p.r.store.Disk(); disk.OwesFence() {
-				_ = p.consult((*protocol.Disk).OwesFence) // the store has stopped
+				_ = p.consult((*protocol.Disk).OwesFence) // the next tick tries again
 			}
 		}
 	}
@@ -159,7 +168,7 @@ func (p *petitioner) consultSoon() {
 	if p.consulting.TryLock() { // or else one is under way
 		p.r.workers.Go(func() {
 			defer p.consulting.Unlock()
-			_ = p.fence(func(*protocol.Disk) bool { return true }) // the store has stopped
+			_ = p.fence(func(*protocol.Disk) bool { return true }) // the next meeting asks again
 		})
 	}
 }
@@ -175,7 +184,7 @@ func (p *petitioner) consult(wanted func(*protocol.Disk) bool) error {
 	return p.fence(wanted)
 }
 
-// fence shuts the peer out at the registrar, and stores the raises that it has made there. A registrar that is silent is no error.
+// fence shuts the peer out at the registrar, and stores the raises that it has made there. A registrar that is silent is no error, once the side no longer insists.
 func (p *petitioner) fence(wanted func(*protocol.Disk) bool) error {
 	r := p.r
 	r.diskMu.Lock()
@@ -187,6 +196,9 @@ func (p *petitioner) fence(wanted func(*protocol.Disk) bool) error {
 		return nil
 	}
 	reply := p.ask(r.ctx, disk.Limits.Registrar, petition)
+	if p.insists(reply) {
+		return ErrRegistrarSilent
+	}
 	for _, raise := range reply.Raises {
 		a := r.acquire(raise.Account)
 		_, err := a.step(func(*state) { a.rounds.Hold(raise) })
@@ -201,6 +213,20 @@ func (p *petitioner) fence(wanted func(*protocol.Disk) bool) error {
 		return nil
 	})
 	return err
+}
+
+// insists reports whether a fence's reply is to be taken as if it had yet to come. Whoever needs it then asks again.
+func (p *petitioner) insists(reply protocol.Reply) bool {
+	now, insist := time.Now(), p.r.opts.Limits.Insist
+	if reply.Ruling != protocol.Silent {
+		p.lastSilence = time.Time{}
+		return false
+	}
+	if now.Sub(p.lastSilence) > insist {
+		p.firstSilence = now
+	}
+	p.lastSilence = now
+	return now.Sub(p.firstSilence) < insist
 }
 
 // keepEnrolled begins the term that a link's meeting has named. It starts once both sides are through their queues.

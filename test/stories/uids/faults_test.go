@@ -98,6 +98,32 @@ func TestARegistrarThatCannotVouchMeansAWideJump(t *testing.T) {
 	}
 }
 
+// Bug HL2.
+func TestASideThatInsistsWaitsAWhileForASilentRegistrar(t *testing.T) {
+	t.Parallel()
+	const insist = 20 * time.Second
+	for silence, gap := range map[time.Duration][2]int{insist / 2: {gapWith - 2048, gapWith + 2048}, time.Hour: {wideGap, 3 * wideGap}} {
+		for home, declare := range []bool{false, true} {
+			tell(t, setting{home: home, registrar: true, insist: insist}, func(s *story) {
+				s.Part()
+				s.upload(b, 10)
+				s.lose(b)
+				s.third.silent.Store(true)
+				defer time.AfterFunc(silence, func() { s.third.silent.Store(false) }).Stop()
+				for began := time.Now(); declare; {
+					err := s.Sides[a].DeclarePeerGone()
+					if declare = errors.Is(err, replica.ErrRegistrarSilent) && time.Since(began) < 2*insist; !declare {
+						s.Must(err)
+					}
+				}
+				s.replace(b, false)
+				s.expectGap(a, gap[0], gap[1])
+				s.expectValidities(1)
+			})
+		}
+	}
+}
+
 func TestTheRegistrarRefusesASecondDeclaration(t *testing.T) {
 	tellWithRegistrar(t, func(s *story) {
 		s.Part()

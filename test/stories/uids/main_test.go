@@ -68,6 +68,7 @@ type story struct {
 	account string
 	third   *thirdMachine // nil if there is none
 	least   uint64        // uids.least_allowance
+	insist  time.Duration
 
 	validities []uint32
 	seen       map[uint32]mailbox.UID // the highest UIDNEXT under each
@@ -77,18 +78,19 @@ type setting struct {
 	registrar bool
 	home      int
 	least     uint64
+	insist    time.Duration
 }
 
 func tell(t *testing.T, set setting, plot func(s *story)) {
 	t.Run(fmt.Sprintf("%+v", set), func(t *testing.T) {
 		t.Parallel()
 		rig.Story(t, func(r *rig.Rig) {
-			s := &story{Rig: r, account: rig.AccountAt(set.home), least: set.least, seen: map[uint32]mailbox.UID{}}
+			s := &story{Rig: r, account: rig.AccountAt(set.home), least: set.least, insist: set.insist, seen: map[uint32]mailbox.UID{}}
 			if set.registrar {
 				s.third = &thirdMachine{disk: vfs.NewCrashableMem()}
 			}
 			r.Tweak = func(o *node.Options) {
-				if o.Limits.LeastAllowance = s.least; s.third != nil {
+				if o.Limits.LeastAllowance, o.Limits.Insist = s.least, set.insist; s.third != nil {
 					o.Limits.Registrars = []registrar.Offer{{Name: "third", Registrar: registrar.StandIn(s.third.call)}}
 				}
 			}
@@ -211,7 +213,7 @@ func (s *story) replace(side int, witness bool) {
 	s.Start(side)
 	s.Wire.Repair()
 	began := time.Now()
-	if s.AwaitLink(); time.Since(began) > 2*rig.Bound {
+	if s.AwaitLink(); time.Since(began) > 2*rig.Bound+s.insist {
 		s.T.Errorf("the rebuild has waited %v", time.Since(began))
 	}
 	s.rest()
