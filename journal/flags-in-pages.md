@@ -18,3 +18,58 @@ Any other it looks up by identity, and merges singly. So a range needs no agreem
 **A verdict names groups** in place of entries, once the term has had its first verdict, and only for entries whose records are agreed.
 
 Keywords (which count against the quota), conditional STOREs and the removal of `\Deleted` (which later deletions may count on) stay single facts.
+
+**The outbox has the range without its messages.** After a recovery that has lost a message's record too, its line crosses as a range of one. `\Deleted` then applies only if the message is still in that folder, and has no later move.
+
+| instead | why not |
+| --- | --- |
+| Pages as the only home of flags, with a digest term for each | Every folder must be converted, and a 1.2.0 peer's digest worked out beside ours. It would save the one scan that is left. |
+| A range of UIDs only, on an agreed view | The receiver may have moved a message meanwhile, and then can't tell which was meant. That needs a refusal and a resend. Identities cost 16 bytes each: 0.8 MB for 50,000. |
+| Ranges for keywords | A keyword that is off still counts against the quota, and only the message's record says whether it has one. |
+
+## Each change's gain
+`twinlab bench bulk`, with every answer checked. Both sides and the lab shared four cores of a machine whose load went from 5 to 64 meanwhile, which slowed one build by up to a half. **Each figure is one run.**
+
+| STORE on 50,000 | s | CPU s |
+| --- | --- | --- |
+| before | 1.53 | 3.5 |
+| ranges and pages, in parts of 384, spelled out for the outbox | 1.09 | 1.9 |
+| in parts of 3,840, and the session reads only flags | 1.06 | 1.7 |
+| the outbox takes the range whole | 0.18 | 0.35 |
+| one scan for making and showing a range | 0.16; 0.18 | 0.32; 0.38 |
+
+For the other commands the seconds were too noisy, so these are the milliseconds of CPU for which the leader held the account, from `perf`.
+
+| | COPY | MOVE | EXPUNGE |
+| --- | --- | --- | --- |
+| before | 1,301 | 1,795 | 3,265 |
+| COPY reads no message that its entry describes | −180 | | |
+| a part's bodies are looked up together | | | −590 |
+| the outbox's copy of the bin is not read back | | | −190 |
+| a commit's writes go to Pebble by kind of key | −40 | −95 | −120 |
+| now | 1,014 | 1,653 | 2,263 |
+
+- **The sides took turns.** In a MOVE each was in a step for 45% of the time. The look for a part's new UIDs waited for the folder's latest verdict, and so for all later parts. Now it waits only if those UIDs aren't agreed, and four parts are on their way: 65% and 58%. COPY stayed near 50%.
+- The mail log's header reads (0.4 to 0.9 s of CPU) wait until the parts have ended. That moves the work, and saves none. Summaries are put off too, but the follower's still showed in the profile.
+
+| after all of it, s | STORE | COPY | MOVE | `\Deleted` | EXPUNGE |
+| --- | --- | --- | --- | --- | --- |
+| before, at a load of 5 | 1.53 | 2.32 | 3.05 | 2.00 | 3.24 |
+| on the leader, with `perf` | 0.20 | 2.14 | 2.91 | 0.37 | 3.60 |
+| `--side b` | 0.18 | 1.48 | 2.37 | 0.22 | 3.06 |
+| `--round-trip 20ms` | 0.24 | 2.23 | 3.06 | 0.28 | 3.02 |
+| `--aged` | 0.30 | 1.82 | 3.29 | 0.25 | 3.30 |
+| `--apart`, 20,000: before | | 2.13 | 0.90 | 0.89 | 1.28 |
+| now | | 2.40 | 0.83 | 0.86 | 1.08 |
+
+## What we guessed wrong
+- We took the outbox's copy to be made only when the peer lags. It is always made, and only its sync is put off. Spelling ranges out for it was four fifths of what was left.
+- Large parts everywhere held other sessions for 1 s while apart, as a stand-in gets single facts. They are now large only while the pair is in step.
+- A range that had a modseq of its own made a rebuild through the log differ from a snapshot. It shares its step's.
+- A range that crossed as a proposal was not handed back after a crash. The simulator found both of these within 600 seeds.
+
+## What stands in the way
+- **STORE:** the floor is one scan of the entries on each side, for the digest: about 25 ms. The session scans once more, to know what `.SILENT` may hide, and that comes before the first part.
+- **While apart nothing is gained,** nor in the catch-up afterwards, as a stand-in and a backlog get single facts. The rules that read a lodgment need each fact's moves.
+- **MOVE and EXPUNGE** write seven to ten keys for each message on each side, of which one to five lie at random. Pebble's memtable is a third of the leader's step, and no other part is over a tenth.
+  To reach 0.5 s a move or a deletion would have to lie over the records too, and the bin take a body's reference over in place.

@@ -180,6 +180,14 @@ func (l *Ledger) writePage(at Place, p *flagPage) {
 	p.listed = now
 }
 
+// findPages is for damaged records, whose head and folders may no longer say that there are any.
+func (l *Ledger) findPages() {
+	l.scan(l.key(flagPageKey), 0, func(key, _ []byte) bool {
+		l.Paged, l.Folder(mailbox.FolderID(part(key, 0))).paged = true, true
+		return true
+	})
+}
+
 // dropPages empties the cache, before the stored ones are deleted.
 func (l *Ledger) dropPages() {
 	l.flushPages()

@@ -90,7 +90,7 @@ type Entry struct {
 	Content ContentID
 	Size    int64
 	Date    int64    // the internal date, in Unix seconds
-	Flags   []string // sorted
+	Flags   []string // sorted; entries may share one list, so it is never changed in place
 	Saved   int64    // when it came to the folder, in Unix seconds (RFC 8514)
 	UIDL    string   // see Message
 }

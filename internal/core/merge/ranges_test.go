@@ -246,6 +246,25 @@ func TestARangeIsHandedOverFromTheOutboxAlone(t *testing.T) {
 	}
 }
 
+func TestASalvageKeepsFlagsThatAreInPages(t *testing.T) {
+	t.Parallel()
+	pair := flaggers(merge.FewestInRange)
+	damaged := pair[0]
+	damaged.add(t, 100)
+	flagRound(t, pair, 256)
+	damaged.store(t, damaged.uids(), mailbox.AddFlags, mailbox.Seen)
+	flagRound(t, pair, 256)
+	damaged.Ledger.Flush()
+	for _, key := range slices.Concat(damaged.kv.Keys("h"), damaged.kv.Keys("f")) { // the head and the folders
+		damaged.kv.Delete([]byte(key))
+	}
+	recovered := flaggers(0)[0].Ledger
+	recovered.Recover(ledger.Open(damaged.kv, flaggedBase), nil, 0, flaggedBase)
+	if seen := recovered.MessagesWhere(func(m *ledger.Message) bool { return m.Has(mailbox.Seen) }); len(seen) != 100 {
+		t.Errorf("%d of 100 messages are still seen", len(seen))
+	}
+}
+
 func FuzzRange(f *testing.F) {
 	r := ledger.Range{Flags: []mailbox.Flag{{Name: mailbox.Deleted, On: true, Changed: math.MaxInt64}}, UIDs: []mailbox.UID{1, 300}, IDs: []mailbox.ID{{7: 1, 15: 1}, {2}}}
 	f.Add(codec.Append(nil, &merge.Range{Range: r, Folder: mailbox.InboxID}))

@@ -150,7 +150,7 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client, only ...s
 			case present:
 				m.Lost = append(m.Lost, e)
 			default:
-				e.Flags = slices.DeleteFunc(e.Flags, func(flag string) bool { return flag == mailbox.Deleted })
+				e.Flags = slices.DeleteFunc(slices.Clone(e.Flags), func(flag string) bool { return flag == mailbox.Deleted })
 				m.Deleted = append(m.Deleted, e)
 			}
 		}
