@@ -69,7 +69,7 @@ func slipFor(a *Account, c *Call, after uint64) *sentSlip {
 	if !c.Pushed && (!c.onBoth || a.Flooded()) {
 		return nil
 	}
-	peerShowsNothing := !a.settled && (a.Rules.OwesResupply() || a.peer.health != merge.Sound)
+	peerShowsNothing := !a.settled && (a.sound() && a.Rules.OwesResupply() || a.peer.health != merge.Sound)
 	if a.Ledger.LastSteering() > a.Ledger.Stored && !peerShowsNothing {
 		return nil
 	}

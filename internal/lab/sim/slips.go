@@ -70,7 +70,7 @@ func (p *slipper) send(e *end, acc *account, m *protocol.Message) {
 // checkOrder holds a slip against what a peer that may show the account has heard.
 func (p *slipper) checkOrder(acc *account, slip *protocol.Slip) {
 	s, peer := p.s, p.s.peer()
-	if peer.process == nil || peer.link != s.link.far || s.w.stats["lost_disks"] > 0 {
+	if peer.process == nil || peer.link != s.link.far || peer.lost { // a first meeting that broke off counts as a loss too
 		return
 	}
 	ours, theirs := s.open[acc.index].Ledger, ledger.Open(copyKV(peer.kvs[acc.index]), 0)
