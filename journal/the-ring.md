@@ -85,7 +85,7 @@ So each pair of figures is of two runs at the same moment, on those same cores. 
 With the cores to itself, the median on slow syncs was 37 to 39 ms, against 73 for 1.2.0. A lone side gains little, as its outbox already spared it the second sync.
 Where the cores are the limit, the rate is only their share: in turn it was 3,480 against 3,296, and alone 5,251 against 8,192. The rate on 32 cores has not been measured.
 
-**The distance left.** The floor is one sync, 10 ms. Two in a row take nearly four, as each first waits for the one that is running. Only receipts put the two side by side.
+**The distance left.** The floor is one sync, 10 ms. Two in a row take nearly four, as each first waits for the one that is running. [Slips](slips.md) have since put the two side by side.
 In CPU, frames take 5% of a server, and adding bodies and their index entries 5%. Pebble's memtable takes 12%.
 
 **The price.**

@@ -97,9 +97,9 @@ The next run failed on `TestAFlagThatOnlyThePeerKeptEndsOnBothSides`, in its set
 Its `forget` holds up new syncs, but not one behind the ring that has begun. It now lets that end first, and passed 1,440 runs. Its assertions are unchanged.
 
 **One still fails by chance, and is unchanged:** `TestBothSidesKnowTheUIDOfMailThatIsAcknowledgedOnASlowDisk` ended the run after that. A follower had answered a delivery before it knew the UID, so a fault at that instant left the sides with two.
-Its two cases on the follower failed 25 times in 2,842 on busy cores, and 40 in 2,860 on 89d2d6b9, so neither the ring nor the waits brought it in. Two cases of "the first away" fail too. The cause is not traced: see [P70](../bugs/P70-an-early-answer-costs-mail-its-uid.md).
+Its two cases on the follower failed 25 times in 2,842 on busy cores, and 40 in 2,860 on 89d2d6b9, so neither the ring nor the waits brought it in. Two cases of "the first away" fail too. The cause has [since been traced](../slips.md#uids-after-a-fault), and the test replaced.
 
 ## A join that never began
 The run after that failed in `TestDamageToAnyOneMetadataFileLosesNothing`: two links came in one instant, and the pair was never current. That was the server's fault, in about one story of 7,000.
 A dump showed a bid that had been queued and never sent. A batch of the first link had stepped the account on the second, and then flushed its own link's queue. Such a step's messages now go as if there were no batch (`batched`, which 1.2.0 has too).
-The cause is by that dump and by reading. The story is too rare to prove the cure, and **no test fails for certain without it.**
+The cause is by that dump and by reading. The story is too rare to prove the cure. A second reader found no other use of an old batch's link, and wrote `TestABatchThatOutlivesItsLinkHoldsNothingOfTheNext`, which always fails without it.
