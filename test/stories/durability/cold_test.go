@@ -103,11 +103,12 @@ func TestARebuildKeepsOldAndNewMailApart(t *testing.T) {
 }
 
 func TestARebuildFromASideWithNoColdVolumeGoesByAge(t *testing.T) {
+	rig.Long(t)
 	rig.Story(t, func(r *rig.Rig) {
 		r.Pair()
 		r.Must(r.Send(rig.A, "u0", "old", 100_000))
 		r.Stop(rig.B)
-		time.Sleep(2 * time.Hour)
+		time.Sleep(time.Hour + time.Minute)
 		r.Restart(rig.A, r.Sides[rig.A].FS) // for a new segment
 		r.Must(r.Send(rig.A, "u0", "new", 5000))
 		r.Tweak = func(o *node.Options) {
