@@ -75,6 +75,9 @@ An answer may now come before the UID is agreed, which reverses [P70](bugs/P70-a
 
 Most of those are of mail that came while the sides were apart, so this would not show a few more for each fault.
 
+**One case is worse.** Mail behind a backlog used to be missing on the peer after a break. Now both sides have it, so if clients look on both, each shows it under a UID of its own, and the promotion gives it a third.
+That is one new UID on each side, as promised, and the same as for any mail that had crossed. Seed 5500000339 showed it, and the judge now counts a filed slip as mail that both sides held.
+
 **Why P70's test failed by chance.** An answer counts the peer's message as it is read, and the step that stores its verdict comes a moment later. The story's cut could end the link between the two.
 On the last commit without slips, one case failed 14 times in 400, and each time a verdict was dropped for that. It failed 0 times in 400 if the story let that step run first.
 That verdict had not been acknowledged, so its UID was not agreed, and no client had seen it. It is no bug.
@@ -85,7 +88,7 @@ A peer of 1.2.0 still sends them: they now wait until its sync has ended. A list
 
 ## How it was checked
 - **The simulator** has slips in 16 seeds of 17, and a storm that crashes, cuts or empties a side as soon as a delivery is answered. It checks each receipted answer against the peer's durable disk.
-  Twelve rules are rows of `mutation_slips_test.go`. Some 4,500 fresh seeds found one fault, which is below.
+  Twelve rules are rows of `mutation_slips_test.go`. Some 6,000 fresh seeds found one fault, which is below.
 - **The stories** in `test/stories/durability` cut the peer's power at the answer and then lose our disk, deliver behind a backlog, and restore a backup that has a slip.
 - **A pair with one side of 1.2.0,** on slow syncs, passed `bench steady`'s check. That was one run by hand.
 

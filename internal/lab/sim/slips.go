@@ -148,7 +148,7 @@ func (p *slipper) stepDue() {
 }
 
 // countFiled follows a step whose lines follow seq.
-func (p *slipper) countFiled(a *protocol.Account, seq uint64) {
+func (p *slipper) countFiled(acc *account, a *protocol.Account, seq uint64) {
 	if a.Ledger.Own <= seq {
 		return
 	}
@@ -156,6 +156,7 @@ func (p *slipper) countFiled(a *protocol.Account, seq uint64) {
 		if ch.Slipped != nil {
 			p.s.log("FILES the slip of %s", judge.Short(ch.Message))
 			p.s.w.stats["filed_slips"]++
+			acc.judge.SlipFiled(ch.Message)
 		}
 		return true
 	})

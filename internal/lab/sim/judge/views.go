@@ -193,6 +193,14 @@ type numbered struct {
 	numbers []number
 	// private is when it was first shown, if its side had not told the peer of it by then.
 	private Tick
+	slipped bool // the peer has filed its slip, so both sides held it when they parted
+}
+
+// SlipFiled notes that a side has taken a delivery from its peer's slip.
+func (j *Account) SlipFiled(id mailbox.ID) {
+	if m := j.messages[id]; m != nil {
+		m.numbered.slipped = true
+	}
 }
 
 // countUIDs checks that mail which one side showed before it crossed gets one new UID at most, until the sides part again.
@@ -207,7 +215,7 @@ func (j *Account) countUIDs(v *View) {
 		if n.numbers = append(n.numbers, now); len(n.numbers) == 1 && m.told == [2]Tick{} {
 			n.private = v.ran
 		}
-		bothTook := slices.ContainsFunc(m.acked, func(c *Change) bool { return c.Side != m.acked[0].Side })
+		bothTook := n.slipped || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.Side != m.acked[0].Side })
 		oneValidity := !slices.ContainsFunc(n.numbers, func(o number) bool { return o.validity != now.validity })
 		if len(n.numbers) > 2 && oneValidity && n.private > max(j.parted[0], j.parted[1], j.diskLost) && !j.repairing && !bothTook && j.Stayed(m.id) {
 			j.fail(Numbers, ThirdUID, "%s has had %v in %v", Short(m.id), n.numbers, v)
