@@ -149,7 +149,7 @@ func (h *account) Changes(ctx context.Context, ref backend.Ref, since mailbox.Mo
 			} else {
 				c.Vanished = survey.Vanished
 			}
-			c.QuickFlags, c.QuickMarks = h.Rules().RangesAreQuick(f)
+			c.QuickFlags, c.QuickMarks = h.Rules().Ranger().RangesAreQuick(f)
 		})
 	}
 	return c, err

@@ -134,7 +134,7 @@ func (l *Ledger) LoadEntries(f *Folder, n int, uidOf func(i int) mailbox.UID) {
 		}
 	}
 	slices.Sort(missing)
-	l.findStored(f, slices.Compact(missing))
+	l.records().findStored(f, slices.Compact(missing))
 }
 
 // LoadMessages prepares for the use of n messages, one by one. If they are many, it reads them all at once. Any may be unknown.
@@ -165,7 +165,8 @@ func (l *Ledger) LoadMessages(n int, idOf func(i int) mailbox.ID) {
 }
 
 // noteEntry says what a place now has. An entry is never changed where it lies.
-func (l *Ledger) noteEntry(p Place, e *mailbox.Entry) {
+func (rs records) noteEntry(p Place, e *mailbox.Entry) {
+	l := rs.of
 	switch {
 	case l.entries.items == nil:
 	case e == nil:
@@ -176,7 +177,8 @@ func (l *Ledger) noteEntry(p Place, e *mailbox.Entry) {
 }
 
 // cachedEntries is findStored, if it can be done in memory.
-func (l *Ledger) cachedEntries(f *Folder, uids []mailbox.UID) (found []mailbox.Entry, all bool) {
+func (rs records) cachedEntries(f *Folder, uids []mailbox.UID) (found []mailbox.Entry, all bool) {
+	l := rs.of
 	if l.entries.items == nil {
 		return nil, false
 	}

@@ -23,7 +23,7 @@ func (l *Ledger) LastEntry(f *Folder) (modseq mailbox.ModSeq, uid mailbox.UID) {
 	if f.Messages == 0 {
 		return 0, 0
 	}
-	l.eachChange(f, point{}, func(at point, _ changeKind) bool {
+	l.Pages().eachChange(f, point{}, func(at point, _ changeKind) bool {
 		modseq, uid = at.modseq, at.uid
 		return true
 	})
@@ -90,9 +90,9 @@ func (l *Ledger) Unagreed(f *Folder, c *Cursor, room *int, groups *[]Group) (d m
 	}
 	paged := 0
 	read(&c.entries, func(from point, passed func(point) bool) {
-		l.eachChange(f, from, func(at point, kind changeKind) bool {
+		l.Pages().eachChange(f, from, func(at point, kind changeKind) bool {
 			if kind == grouped && groups != nil {
-				*groups = l.addToGroups(*groups, f, at)
+				*groups = l.Pages().addToGroups(*groups, f, at)
 			} else if kind != outdated {
 				if e, ok := l.Entry(f, at.uid); ok {
 					d.Entries = append(d.Entries, e)

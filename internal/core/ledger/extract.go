@@ -56,9 +56,10 @@ func (r run) cut() (key, value []byte, rest run) {
 }
 
 // withoutPages returns what a record would be if there were none, as a snapshot has none. It lasts until the next is coded.
-func (l *Ledger) withoutPages(key, value []byte) []byte {
+func (rs records) withoutPages(key, value []byte) []byte {
+	l := rs.of
 	if l.Paged && key[0] == EntryKey {
-		return l.shownRecord(l.Folder(mailbox.FolderID(part(key, 0))), key, value)
+		return rs.shownRecord(l.Folder(mailbox.FolderID(part(key, 0))), key, value)
 	}
 	if l.Paged && key[0] == MessageKey {
 		if m := l.decodeMessage(key, value); m.pagedAt.UID != 0 {
@@ -95,7 +96,7 @@ func (l *Ledger) Extract(from []byte, size int, now Age) (x *Extract, next []byt
 			case len(x.Records) >= size:
 				next = bytes.Clone(key)
 			default:
-				x.Records, passed = x.Records.with(key, l.withoutPages(key, value)), 0
+				x.Records, passed = x.Records.with(key, l.records().withoutPages(key, value)), 0
 			}
 			return next == nil
 		})

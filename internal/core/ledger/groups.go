@@ -24,13 +24,14 @@ func (g *Group) Code(c *codec.Coder) {
 }
 
 // PutGroups is PutEntry for each of their entries. One that is missing stays so, which the digest shows.
-func (l *Ledger) PutGroups(f *Folder, groups []Group) {
+func (ps Pages) PutGroups(f *Folder, groups []Group) {
+	l := ps.of
 	var uids []mailbox.UID
 	for _, g := range groups {
 		uids = append(uids, g.UIDs...)
 	}
 	slices.Sort(uids)
-	all := l.takeScanned(f, slices.Compact(uids)) // in one pass, as their UIDs interleave
+	all := ps.takeScanned(f, slices.Compact(uids)) // in one pass, as their UIDs interleave
 	for _, g := range groups {
 		w, stored := regrouping{l: l, f: f, modseq: g.ModSeq}, all
 		for _, uid := range g.UIDs {
@@ -64,7 +65,7 @@ type regrouping struct {
 // shown returns an entry as it is now. It comes before put.
 func (w *regrouping) shown(stored *mailbox.Entry) mailbox.Entry {
 	if first := pageStart(stored.UID); w.page == nil || first != w.first {
-		w.first, w.page, w.chunk = first, w.l.page(w.f, first), nil
+		w.first, w.page, w.chunk = first, w.l.Pages().page(w.f, first), nil
 	}
 	e := *stored
 	w.page.show(&e)
@@ -99,7 +100,7 @@ func (w *regrouping) groupFor(flags []string) *pagedGroup {
 	if w.chunk == nil {
 		k, at, _ := w.l.chunkOf(Place{w.f.ID(), w.first})
 		w.l.chunks.put(at, k)
-		w.page, w.chunk = w.l.changePage(w.f, w.first), k
+		w.page, w.chunk = w.l.Pages().changePage(w.f, w.first), k
 	}
 	p := w.page
 	for i := range p.groups {
@@ -143,12 +144,13 @@ const (
 )
 
 // eachChange visits a view's entries in order of change, from a point on, until visit returns false.
-func (l *Ledger) eachChange(f *Folder, from point, visit func(point, changeKind) bool) {
+func (ps Pages) eachChange(f *Folder, from point, visit func(point, changeKind) bool) {
+	l := ps.of
 	more := true
 	records := func(from, to point, visit func(point, changeKind) bool) {
 		l.kv.Scan(bytes.Clone(l.modSeqKey(modSeqKey, f, from.modseq, from.uid)), bytes.Clone(l.modSeqKey(modSeqKey, f, to.modseq, to.uid)), func(key, _ []byte) bool {
 			at, kind := pointOf(key), recorded
-			if l.page(f, at.uid).groupOf(at.uid) != nil {
+			if ps.page(f, at.uid).groupOf(at.uid) != nil {
 				kind = outdated
 			}
 			more = visit(at, kind)
@@ -156,11 +158,11 @@ func (l *Ledger) eachChange(f *Folder, from point, visit func(point, changeKind)
 		})
 	}
 	if f.paged {
-		l.flushPages()
+		ps.flushPages()
 		l.scan(l.modSeqKey(groupKey, f, from.modseq, pageStart(from.uid)), 1, func(key, _ []byte) bool {
 			start := pointOf(key)
 			var in slots
-			for _, g := range l.page(f, start.uid).groups {
+			for _, g := range ps.page(f, start.uid).groups {
 				for i := 0; g.modseq == start.modseq && i < len(in); i++ {
 					in[i] |= g.slots[i]
 				}
@@ -193,8 +195,8 @@ func (p point) before(o point) bool {
 }
 
 // addToGroups adds an entry that is in a page. It is given them in order of change.
-func (l *Ledger) addToGroups(groups []Group, f *Folder, at point) []Group {
-	flags := l.page(f, at.uid).groupOf(at.uid).flags
+func (ps Pages) addToGroups(groups []Group, f *Folder, at point) []Group {
+	flags := ps.page(f, at.uid).groupOf(at.uid).flags
 	for i := len(groups) - 1; i >= 0 && groups[i].ModSeq == at.modseq; i-- {
 		if slices.Equal(groups[i].Flags, flags) {
 			groups[i].UIDs = append(groups[i].UIDs, at.uid)

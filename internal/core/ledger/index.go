@@ -56,7 +56,8 @@ func (l *Ledger) indexed(f *Folder, uid mailbox.UID) bool {
 
 // countBetween counts the view's UIDs between two, up to most. An old folder's are far apart, and so are the lanes' blocks.
 // It gives up, with most, if that would take more of the index than a lookup costs.
-func (l *Ledger) countBetween(f *Folder, below, above mailbox.UID, most int) (n int) {
+func (rs records) countBetween(f *Folder, below, above mailbox.UID, most int) (n int) {
+	l := rs.of
 	if above-below > 2*chunkUIDs {
 		return most
 	}

@@ -381,7 +381,7 @@ func (l *Ledger) Flush() {
 	l.folders.flush(func(id mailbox.FolderID, f *Folder) { l.set(l.key(folderKey, uint64(id)), f) })
 	l.flushNames()
 	l.flushMessages()
-	l.flushPages()
+	l.Pages().flushPages()
 	l.flushOmissions()
 	l.chunks.flush(l.writeChunk)
 	l.writeLines()

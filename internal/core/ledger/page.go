@@ -19,6 +19,12 @@ const (
 	maxCachedPages                  = 64
 )
 
+// Pages is the part of a ledger that deals with pages, ranges and groups.
+type Pages struct{ of *Ledger }
+
+// Pages returns that part.
+func (l *Ledger) Pages() Pages { return Pages{l} }
+
 type flagPage struct {
 	changes []pagedChange // of facts, oldest first
 	groups  []pagedGroup  // of entries; no UID is in two
@@ -115,7 +121,8 @@ func pageStart(uid mailbox.UID) mailbox.UID { return uid - uid%pageUIDs }
 var noPage flagPage
 
 // page returns the one that has a UID, for reading.
-func (l *Ledger) page(f *Folder, uid mailbox.UID) *flagPage {
+func (ps Pages) page(f *Folder, uid mailbox.UID) *flagPage {
+	l := ps.of
 	if !f.paged {
 		return &noPage
 	}
@@ -130,12 +137,13 @@ func (l *Ledger) page(f *Folder, uid mailbox.UID) *flagPage {
 }
 
 // changePage returns it for a change.
-func (l *Ledger) changePage(f *Folder, uid mailbox.UID) *flagPage {
+func (ps Pages) changePage(f *Folder, uid mailbox.UID) *flagPage {
+	l := ps.of
 	if !f.paged {
 		f.paged, l.Paged = true, true
 		l.PutFolder(f)
 	}
-	p := l.page(f, uid)
+	p := ps.page(f, uid)
 	l.pages.put(Place{f.ID(), pageStart(uid)}, p)
 	return p
 }
@@ -154,9 +162,13 @@ func (p *flagPage) dropEmpty() {
 	p.groups = slices.DeleteFunc(p.groups, func(g pagedGroup) bool { return g.slots == slots{} })
 }
 
-func (l *Ledger) flushPages() { l.pages.flush(l.writePage) }
+func (ps Pages) flushPages() {
+	l := ps.of
+	l.pages.flush(ps.writePage)
+}
 
-func (l *Ledger) writePage(at Place, p *flagPage) {
+func (ps Pages) writePage(at Place, p *flagPage) {
+	l := ps.of
 	p.dropEmpty()
 	if key := l.key(flagPageKey, uint64(at.Folder), uint64(at.UID)); len(p.changes)+len(p.groups) == 0 {
 		l.kv.Delete(key)
@@ -181,7 +193,8 @@ func (l *Ledger) writePage(at Place, p *flagPage) {
 }
 
 // findPages is for damaged records, whose head and folders may no longer say that there are any.
-func (l *Ledger) findPages() {
+func (ps Pages) findPages() {
+	l := ps.of
 	l.scan(l.key(flagPageKey), 0, func(key, _ []byte) bool {
 		l.Paged, l.Folder(mailbox.FolderID(part(key, 0))).paged = true, true
 		return true
@@ -189,8 +202,9 @@ func (l *Ledger) findPages() {
 }
 
 // dropPages empties the cache, before the stored ones are deleted.
-func (l *Ledger) dropPages() {
-	l.flushPages()
+func (ps Pages) dropPages() {
+	l := ps.of
+	ps.flushPages()
 	l.pages, l.scanned = cache[Place, flagPage]{}, nil
 }
 
@@ -214,11 +228,11 @@ func (p *flagPage) show(e *mailbox.Entry) bool {
 }
 
 // showAll does so for records that ascend.
-func (l *Ledger) showAll(f *Folder, entries []mailbox.Entry) []mailbox.Entry {
+func (ps Pages) showAll(f *Folder, entries []mailbox.Entry) []mailbox.Entry {
 	var p *flagPage
 	for i := 0; f.paged && i < len(entries); i++ {
 		if i == 0 || pageStart(entries[i].UID) != pageStart(entries[i-1].UID) {
-			p = l.page(f, entries[i].UID)
+			p = ps.page(f, entries[i].UID)
 		}
 		p.show(&entries[i])
 	}
@@ -226,16 +240,17 @@ func (l *Ledger) showAll(f *Folder, entries []mailbox.Entry) []mailbox.Entry {
 }
 
 // FindFlags is Find for a caller that reads only UIDs, modseqs and flags. It reads no record that a page lies over.
-func (l *Ledger) FindFlags(f *Folder, uids []mailbox.UID) []mailbox.Entry {
+func (ps Pages) FindFlags(f *Folder, uids []mailbox.UID) []mailbox.Entry {
+	l := ps.of
 	if !f.paged {
-		return l.findRecords(f, uids, new(flagsOnly).of)
+		return l.records().findRecords(f, uids, new(flagsOnly).of)
 	}
 	found := make([]mailbox.Entry, len(uids))
 	var p *flagPage
 	var unpaged []mailbox.UID
 	for i, uid := range uids {
 		if i == 0 || pageStart(uid) != pageStart(uids[i-1]) {
-			p = l.page(f, uid)
+			p = ps.page(f, uid)
 		}
 		if found[i].UID = uid; !p.show(&found[i]) {
 			unpaged = append(unpaged, uid)
@@ -244,7 +259,7 @@ func (l *Ledger) FindFlags(f *Folder, uids []mailbox.UID) []mailbox.Entry {
 	if len(unpaged) == 0 {
 		return found
 	}
-	stored := l.findRecords(f, unpaged, new(flagsOnly).of)
+	stored := l.records().findRecords(f, unpaged, new(flagsOnly).of)
 	for i := 0; len(stored) > 0; i++ {
 		if found[i].UID == stored[0].UID {
 			found[i], stored = stored[0], stored[1:]
@@ -270,30 +285,32 @@ func (r *flagsOnly) Code(c *codec.Coder) {
 }
 
 // ungroup is for an entry whose record is written or deleted.
-func (l *Ledger) ungroup(f *Folder, uid mailbox.UID) {
-	if g := l.page(f, uid).groupOf(uid); g != nil {
+func (ps Pages) ungroup(f *Folder, uid mailbox.UID) {
+	if g := ps.page(f, uid).groupOf(uid); g != nil {
 		g.slots.remove(uid)
-		l.changePage(f, uid)
+		ps.changePage(f, uid)
 	}
 }
 
 // applyPages brings a message that has just been read up to date, as if each change had been made to its record.
-func (l *Ledger) applyPages(m *Message) {
+func (ps Pages) applyPages(m *Message) {
+	l := ps.of
 	m.ranged = slices.DeleteFunc(m.ranged, func(v rangedVersion) bool { return v.line <= l.Covered })
 	if !l.Paged {
 		return
 	}
 	for _, place := range m.Places {
-		changes := l.page(l.Folder(place.Folder), place.UID).changes
+		changes := ps.page(l.Folder(place.Folder), place.UID).changes
 		for i := range changes {
 			if changes[i].left.has(place.UID) {
-				l.applyChange(m, &changes[i], place)
+				ps.applyChange(m, &changes[i], place)
 			}
 		}
 	}
 }
 
-func (l *Ledger) applyChange(m *Message, ch *pagedChange, at Place) {
+func (ps Pages) applyChange(m *Message, ch *pagedChange, at Place) {
+	l := ps.of
 	m.pagedAt = at
 	m.Flags, _ = mailbox.LaterFlags(m.Flags, ch.flags)
 	if !ch.own {
@@ -306,14 +323,15 @@ func (l *Ledger) applyChange(m *Message, ch *pagedChange, at Place) {
 }
 
 // unpage is for a message whose record is written or deleted.
-func (l *Ledger) unpage(m *Message) {
+func (ps Pages) unpage(m *Message) {
+	l := ps.of
 	at := m.pagedAt
 	if at.UID == 0 {
 		return
 	}
 	m.pagedAt = Place{}
 	if f := l.Folder(at.Folder); f.paged {
-		changes := l.changePage(f, at.UID).changes
+		changes := ps.changePage(f, at.UID).changes
 		for i := range changes {
 			changes[i].left.remove(at.UID)
 		}
@@ -321,7 +339,8 @@ func (l *Ledger) unpage(m *Message) {
 }
 
 // makeRoom comes before a change is added to a page. It drops what later changes have replaced, and if need be has the records take in the smallest.
-func (l *Ledger) makeRoom(f *Folder, p *flagPage, first mailbox.UID) {
+func (ps Pages) makeRoom(f *Folder, p *flagPage, first mailbox.UID) {
+	l := ps.of
 	// A line that may yet be spelled out needs the flags as it left them.
 	inLog := func(ch pagedChange) bool { return ch.own && ch.first+uint64(ch.all.count())-1 > l.Covered }
 	for i := 0; i < len(p.changes) && !slices.ContainsFunc(p.changes, inLog); i++ {

@@ -119,13 +119,17 @@ func (ch *Change) Unspelled(m *Message) *Range {
 }
 
 // MayPage reports whether ranges may be put. 1.1.0's lines need their messages as those were; see keepForOldLines.
-func (l *Ledger) MayPage() bool { return l.Stored >= l.lastOldLine() }
+func (ps Pages) MayPage() bool {
+	l := ps.of
+	return l.Stored >= l.lastOldLine()
+}
 
 // PutRange changes the facts of a range's messages. Its line must be the next to be appended. Each message must be in the
 // folder, under that UID, and have no later stamp on those flags. No pointer to a message lasts beyond this.
-func (l *Ledger) PutRange(f *Folder, r *Range, own bool) {
+func (ps Pages) PutRange(f *Folder, r *Range, own bool) {
+	l := ps.of
 	l.flushMessages()
-	l.noteFlags(r.Flags)
+	ps.noteFlags(r.Flags)
 	for i := 0; i < len(r.UIDs); {
 		first := pageStart(r.UIDs[i])
 		ch := pagedChange{flags: r.Flags, first: l.Seq + 1 + uint64(i), own: own}
@@ -133,8 +137,8 @@ func (l *Ledger) PutRange(f *Folder, r *Range, own bool) {
 			ch.all.add(r.UIDs[i])
 		}
 		ch.left = ch.all
-		p := l.changePage(f, first)
-		l.makeRoom(f, p, first)
+		p := ps.changePage(f, first)
+		ps.makeRoom(f, p, first)
 		p.changes = append(p.changes, ch)
 	}
 	for i := 0; len(l.messages.items)+len(l.messages.older) > 0 && i < len(r.IDs); i++ {
@@ -143,7 +147,8 @@ func (l *Ledger) PutRange(f *Folder, r *Range, own bool) {
 	}
 }
 
-func (l *Ledger) noteFlags(flags []mailbox.Flag) {
+func (ps Pages) noteFlags(flags []mailbox.Flag) {
+	l := ps.of
 	for _, flag := range flags {
 		l.Flagged = max(l.Flagged, flag.Changed)
 	}
@@ -151,7 +156,8 @@ func (l *Ledger) noteFlags(flags []mailbox.Flag) {
 
 // ShowRange gives the entries of a range's messages the flags that their facts now have, at a modseq, and reports whether any has changed.
 // It leaves to the caller the messages that have been written since, or whose entries have.
-func (l *Ledger) ShowRange(f *Folder, line *Change, modseq mailbox.ModSeq) (rest []mailbox.ID, changed bool) {
+func (ps Pages) ShowRange(f *Folder, line *Change, modseq mailbox.ModSeq) (rest []mailbox.ID, changed bool) {
+	l := ps.of
 	r, before := line.Range, line.Before()
 	var due []mailbox.UID
 	var ids []mailbox.ID
@@ -160,7 +166,7 @@ func (l *Ledger) ShowRange(f *Folder, line *Change, modseq mailbox.ModSeq) (rest
 	var flags flagsAfter
 	for i, uid := range r.UIDs {
 		if i == 0 || pageStart(uid) != pageStart(r.UIDs[i-1]) {
-			p, share = l.page(f, uid), slots{}
+			p, share = ps.page(f, uid), slots{}
 			if k := slices.IndexFunc(p.changes, func(ch pagedChange) bool { return ch.first == before+1+uint64(i) }); k >= 0 {
 				share = p.changes[k].left
 			}
@@ -172,7 +178,7 @@ func (l *Ledger) ShowRange(f *Folder, line *Change, modseq mailbox.ModSeq) (rest
 		}
 	}
 	w := regrouping{l: l, f: f, modseq: modseq, agreedOnly: true}
-	stored := l.takeScanned(f, due)
+	stored := ps.takeScanned(f, due)
 	for i, uid := range due {
 		if len(stored) == 0 || stored[0].UID != uid { // it is damaged
 			rest = append(rest, ids[i])

@@ -79,7 +79,7 @@ func (in *Intake) contest(key []byte, r *rewritten) {
 
 // dropViews deletes the records of every view, and the index of UIDLs, which is made again when it is needed.
 func (l *Ledger) dropViews() {
-	l.dropPages()
+	l.Pages().dropPages()
 	for _, kind := range [...]byte{EntryKey, indexKey, flagPageKey, promotionKey, groupKey, modSeqKey, uidlKey, vanishedKey} {
 		l.dropAll(kind)
 	}

@@ -15,8 +15,9 @@ type scanned struct {
 }
 
 // FindForRange is Find for a range that is about to be put. The caller must not change the entries.
-func (l *Ledger) FindForRange(f *Folder, uids []mailbox.UID) []mailbox.Entry {
-	records, kept := l.findStored(f, uids), 0
+func (ps Pages) FindForRange(f *Folder, uids []mailbox.UID) []mailbox.Entry {
+	l := ps.of
+	records, kept := l.records().findStored(f, uids), 0
 	if l.entries.items == nil && l.Roomy && len(records) > 0 {
 		l.scanned = append(l.scanned, scanned{f.ID(), records})
 	}
@@ -29,11 +30,12 @@ func (l *Ledger) FindForRange(f *Folder, uids []mailbox.UID) []mailbox.Entry {
 	if !f.paged {
 		return records
 	}
-	return l.showAll(f, slices.Clone(records))
+	return ps.showAll(f, slices.Clone(records))
 }
 
 // takeScanned is findStored, which spares what FindForRange has kept. That is then used up.
-func (l *Ledger) takeScanned(f *Folder, uids []mailbox.UID) (found []mailbox.Entry) {
+func (ps Pages) takeScanned(f *Folder, uids []mailbox.UID) (found []mailbox.Entry) {
+	l := ps.of
 	for len(uids) > 0 {
 		i := slices.IndexFunc(l.scanned, func(s scanned) bool { return s.spans(Place{f.ID(), uids[0]}) })
 		if i < 0 {
@@ -57,7 +59,7 @@ func (l *Ledger) takeScanned(f *Folder, uids []mailbox.UID) (found []mailbox.Ent
 	if len(uids) == 0 {
 		return found
 	}
-	return append(found, l.findStored(f, uids)...)
+	return append(found, l.records().findStored(f, uids)...)
 }
 
 func (s scanned) spans(p Place) bool {
@@ -65,6 +67,7 @@ func (s scanned) spans(p Place) bool {
 }
 
 // forgetScanned comes when a record is written or deleted.
-func (l *Ledger) forgetScanned(p Place) {
+func (ps Pages) forgetScanned(p Place) {
+	l := ps.of
 	l.scanned = slices.DeleteFunc(l.scanned, func(s scanned) bool { return s.spans(p) })
 }

@@ -21,7 +21,7 @@ func (l *Ledger) EntriesFrom(f *Folder, first mailbox.UID, most int, visit func(
 		sound := l.decode(key, value, &e)
 		if sound {
 			digest := xxhash.Sum64(value)
-			if l.page(f, e.UID).show(&e) {
+			if l.Pages().page(f, e.UID).show(&e) {
 				digest = l.digest(&e)
 			}
 			visit(&e, digest)

@@ -24,12 +24,12 @@ func (l *Ledger) SliceAbove(f *Folder, since mailbox.ModSeq, room int) Slice {
 		return left > 0
 	}
 	start := point{modseq: since + 1}
-	l.eachChange(f, start, func(at point, kind changeKind) bool { return kind == outdated || count(at) })
+	l.Pages().eachChange(f, start, func(at point, kind changeKind) bool { return kind == outdated || count(at) })
 	left = room
 	l.scan(l.modSeqKey(vanishedKey, f, since+1, 0), 1, func(key, _ []byte) bool { return count(pointOf(key)) })
 
 	var uids []mailbox.UID
-	l.eachChange(f, start, func(at point, kind changeKind) bool {
+	l.Pages().eachChange(f, start, func(at point, kind changeKind) bool {
 		if at.modseq <= s.Through && kind != outdated {
 			uids = append(uids, at.uid)
 		}

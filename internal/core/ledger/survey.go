@@ -47,7 +47,7 @@ func (l *Ledger) Survey(f *Folder, s Survey, room, most int) (_ Survey, done boo
 		}
 		return room >= 0
 	}
-	l.eachChange(f, s.entries, func(at point, _ changeKind) bool { return read(at, &s.entries, s.changed) })
+	l.Pages().eachChange(f, s.entries, func(at point, _ changeKind) bool { return read(at, &s.entries, s.changed) })
 	if f.vanished > 0 && s.Since >= f.Horizon {
 		l.scan(l.modSeqKey(vanishedKey, f, s.vanished.modseq, s.vanished.uid), 1, func(key, _ []byte) bool { return read(pointOf(key), &s.vanished, s.gone) })
 	}

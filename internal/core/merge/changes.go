@@ -146,7 +146,7 @@ func (a *Account) changesAfter(after uint64, room int, late bool) (changes []Cha
 		}
 		if logged.Range != nil {
 			ch.Range = &Range{Range: *logged.Range, Folder: logged.To, Received: a.Received}
-		} else if r := a.unspelled(logged); r != nil {
+		} else if r := a.Ranger().unspelled(logged); r != nil {
 			ch.Range = r
 		} else if logged.AboutMessage() {
 			m := a.Ledger.Message(logged.Message)
@@ -176,10 +176,10 @@ func (a *Account) changesAfter(after uint64, room int, late bool) (changes []Cha
 	}
 	start := through
 	a.Ledger.Lines(start, func(logged *ledger.Change) bool {
-		if logged.Range != nil && (!logged.Own || !late && logged.Before() >= start && a.crossesWhole(logged)) {
+		if logged.Range != nil && (!logged.Own || !late && logged.Before() >= start && a.Ranger().crossesWhole(logged)) {
 			return add(logged)
 		}
-		a.loadRange(logged, start, room-len(changes))
+		a.Ranger().loadRange(logged, start, room-len(changes))
 		return logged.Spell(start, add)
 	})
 	account()

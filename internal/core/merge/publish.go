@@ -12,7 +12,7 @@ import (
 // publish brings a view up to date with the facts of some messages, and of some ranges.
 func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID, ranges ...ledger.Change) {
 	modseq := f.ModSeq + 1
-	rest, changed := a.publishRanges(f, ranges, modseq)
+	rest, changed := a.Ranger().publishRanges(f, ranges, modseq)
 	ids = append(slices.Clip(ids), rest...)
 	var fresh []*ledger.Message
 	a.Ledger.LoadEntries(f, len(ids), func(i int) mailbox.UID {

@@ -22,6 +22,12 @@ const (
 	longestSurveyed = 16 << 10
 )
 
+// Ranger has an account's rules for ranges.
+type Ranger struct{ of *Account }
+
+// Ranger returns them.
+func (a *Account) Ranger() Ranger { return Ranger{a} }
+
 // Range is a ledger.Range as it travels.
 type Range struct {
 	ledger.Range
@@ -58,16 +64,17 @@ type plannedRange struct {
 }
 
 // planRanges returns a range for each different change that a STORE makes, and the UIDs that it must deal with singly.
-func (a *Account) planRanges(f *ledger.Folder, uids []mailbox.UID, c mailbox.FlagChange) (ranges []plannedRange, rest []mailbox.UID) {
+func (rg Ranger) planRanges(f *ledger.Folder, uids []mailbox.UID, c mailbox.FlagChange) (ranges []plannedRange, rest []mailbox.UID) {
+	a := rg.of
 	l := a.Ledger
-	if !a.areMany(uids) || !c.MakesRanges() || !a.Self.Peer15 || !l.MayPage() {
+	if !rg.areMany(uids) || !c.MakesRanges() || !a.Self.Peer15 || !l.Pages().MayPage() {
 		return nil, uids
 	}
-	ahead, known := a.aheadOfView(f)
+	ahead, known := rg.aheadOfView(f)
 	if !known {
 		return nil, uids
 	}
-	entries := l.FindForRange(f, uids)
+	entries := l.Pages().FindForRange(f, uids)
 	var flags []mailbox.Flag
 	for _, uid := range uids {
 		if len(entries) == 0 || entries[0].UID != uid {
@@ -78,7 +85,7 @@ func (a *Account) planRanges(f *ledger.Folder, uids []mailbox.UID, c mailbox.Fla
 		entries, flags = entries[1:], flags[:0]
 		eachFlagChange(e.Flags, c, func(name string, on bool) { flags = append(flags, mailbox.Flag{Name: name, On: on}) })
 		switch {
-		case ahead[e.Message], slices.ContainsFunc(flags, a.needsFact):
+		case ahead[e.Message], slices.ContainsFunc(flags, rg.needsFact):
 			rest = append(rest, uid)
 		case len(flags) > 0:
 			i := slices.IndexFunc(ranges, func(r plannedRange) bool { return slices.Equal(r.Flags, flags) })
@@ -114,12 +121,14 @@ func eachFlagChange(on []string, c mailbox.FlagChange, change func(name string, 
 
 // needsFact reports whether a change can't be part of a range. A keyword counts against the quota, later deletions
 // may count on the removal of \Deleted, and whether that mark undoes a restore takes the sender's whole fact to tell.
-func (a *Account) needsFact(flag mailbox.Flag) bool {
+func (rg Ranger) needsFact(flag mailbox.Flag) bool {
+	a := rg.of
 	return mailbox.KeywordBytes(flag.Name) > 0 || flag.Name == mailbox.Deleted && (!flag.On || a.Ledger.Replacements)
 }
 
 // aheadOfView returns the messages whose facts may be ahead of a folder's view, unless they are too many.
-func (a *Account) aheadOfView(f *ledger.Folder) (ahead map[mailbox.ID]bool, known bool) {
+func (rg Ranger) aheadOfView(f *ledger.Folder) (ahead map[mailbox.ID]bool, known bool) {
+	a := rg.of
 	ahead, left := map[mailbox.ID]bool{}, longestSurveyed
 	var ranges []*ledger.Range
 	a.Ledger.Lines(f.Published, func(line *ledger.Change) bool {
@@ -140,12 +149,13 @@ func (a *Account) aheadOfView(f *ledger.Folder) (ahead map[mailbox.ID]bool, know
 }
 
 // settledEntries returns the entries of many messages if those tell all that a COPY needs to know of their facts, or else nil.
-func (a *Account) settledEntries(f *ledger.Folder, uids []mailbox.UID) []mailbox.Entry {
+func (rg Ranger) settledEntries(f *ledger.Folder, uids []mailbox.UID) []mailbox.Entry {
+	a := rg.of
 	l := a.Ledger
-	if !a.areMany(uids) || l.Missing().Messages > 0 || l.Awaited[ledger.In].All {
+	if !rg.areMany(uids) || l.Missing().Messages > 0 || l.Awaited[ledger.In].All {
 		return nil
 	}
-	ahead, known := a.aheadOfView(f)
+	ahead, known := rg.aheadOfView(f)
 	entries := l.Find(f, uids)
 	if !known || len(entries) < len(uids) || slices.ContainsFunc(entries, func(e mailbox.Entry) bool { return ahead[e.Message] }) {
 		return nil
@@ -154,17 +164,20 @@ func (a *Account) settledEntries(f *ledger.Folder, uids []mailbox.UID) []mailbox
 }
 
 // RangesAreQuick reports whether a folder's ranges would probably not be spelled out, as they are for a stand-in. The second is for those that set \Deleted.
-func (a *Account) RangesAreQuick(f *ledger.Folder) (flags, marks bool) {
+func (rg Ranger) RangesAreQuick(f *ledger.Folder) (flags, marks bool) {
+	a := rg.of
 	flags = a.Self.Peer15 && !a.Marked && f.Served == 0 && a.Health() == Sound
 	return flags, flags && !a.Ledger.Replacements
 }
 
 // areMany reports whether it is worth finding out if a command can do with its messages' entries.
-func (a *Account) areMany(uids []mailbox.UID) bool {
+func (rg Ranger) areMany(uids []mailbox.UID) bool {
+	a := rg.of
 	return a.Self.FewestInRange > 0 && len(uids) >= a.Self.FewestInRange && a.Health() == Sound
 }
 
-func (a *Account) storeRanges(f *ledger.Folder, ranges []plannedRange) {
+func (rg Ranger) storeRanges(f *ledger.Folder, ranges []plannedRange) {
+	a := rg.of
 	for i := range ranges {
 		r, stamp := &ranges[i], a.stamp()
 		for k := range r.Flags {
@@ -176,18 +189,20 @@ func (a *Account) storeRanges(f *ledger.Folder, ranges []plannedRange) {
 		for _, e := range r.marked {
 			a.did(mailbox.FlaggedDeleted, &mailbox.Message{Content: e.Content, Size: e.Size}, f.ID(), 0)
 		}
-		a.recordRange(f, new(r.Range), ours)
+		rg.recordRange(f, new(r.Range), ours)
 	}
 }
 
-func (a *Account) recordRange(f *ledger.Folder, r *ledger.Range, from origin) {
-	a.Ledger.PutRange(f, r, bool(from))
+func (rg Ranger) recordRange(f *ledger.Folder, r *ledger.Range, from origin) {
+	a := rg.of
+	a.Ledger.Pages().PutRange(f, r, bool(from))
 	a.log(ledger.Change{Range: r, From: f.ID(), To: f.ID()}, from)
 }
 
 // crossesWhole reports whether a range of ours may travel as one. The peer takes \Deleted for set in view of all
 // the moves and restores that we have heard of by now, so we must have heard of none since.
-func (a *Account) crossesWhole(line *ledger.Change) bool {
+func (rg Ranger) crossesWhole(line *ledger.Change) bool {
+	a := rg.of
 	whole := a.Ranges && (!marks(line.Range.Flags) || !a.Ledger.Replacements)
 	if whole && marks(line.Range.Flags) {
 		a.Ledger.Lines(line.Seq, func(later *ledger.Change) bool {
@@ -199,7 +214,8 @@ func (a *Account) crossesWhole(line *ledger.Change) bool {
 }
 
 // loadRange prepares for spelling out so many lines of a range, from after on.
-func (a *Account) loadRange(line *ledger.Change, after uint64, most int) {
+func (rg Ranger) loadRange(line *ledger.Change, after uint64, most int) {
+	a := rg.of
 	if line.Range != nil {
 		ids := line.Range.IDs[max(after, line.Before())-line.Before():]
 		a.Ledger.LoadMessages(min(len(ids), most), func(i int) mailbox.ID { return ids[i] })
@@ -207,7 +223,8 @@ func (a *Account) loadRange(line *ledger.Change, after uint64, most int) {
 }
 
 // unspelled returns what crosses for a range's line about a message whose fact has been lost, or else nil.
-func (a *Account) unspelled(line *ledger.Change) *Range {
+func (rg Ranger) unspelled(line *ledger.Change) *Range {
+	a := rg.of
 	if !line.AboutMessage() {
 		return nil
 	}
@@ -218,12 +235,13 @@ func (a *Account) unspelled(line *ledger.Change) *Range {
 }
 
 // mergeRange does what the facts of its messages would.
-func (a *Account) mergeRange(r *Range) {
+func (rg Ranger) mergeRange(r *Range) {
+	a := rg.of
 	l, f := a.Ledger, a.Ledger.Folder(r.Folder)
 	a.hearFlags(r.Flags)
 	if r.Recovered {
 		if m := l.Message(r.IDs[0]); m != nil {
-			a.mergeFlags(m.ID, m.StillApplying(r.Flags, r.Folder), 0)
+			rg.mergeFlags(m.ID, m.StillApplying(r.Flags, r.Folder), 0)
 		}
 		return
 	}
@@ -245,9 +263,9 @@ func (a *Account) mergeRange(r *Range) {
 		return true
 	})
 	var entries []mailbox.Entry
-	beaten := func(flag mailbox.Flag) bool { return flag.Changed <= l.Flagged || a.needsFact(flag) }
-	if left > 0 && l.MayPage() && !slices.ContainsFunc(r.Flags, beaten) {
-		entries = l.FindForRange(f, r.UIDs)
+	beaten := func(flag mailbox.Flag) bool { return flag.Changed <= l.Flagged || rg.needsFact(flag) }
+	if left > 0 && l.Pages().MayPage() && !slices.ContainsFunc(r.Flags, beaten) {
+		entries = l.Pages().FindForRange(f, r.UIDs)
 	}
 	paged := &ledger.Range{Flags: r.Flags}
 	var rest []mailbox.ID
@@ -264,15 +282,16 @@ func (a *Account) mergeRange(r *Range) {
 	}
 	l.LoadMessages(len(rest), func(i int) mailbox.ID { return rest[i] })
 	for _, id := range rest {
-		a.mergeFlags(id, r.Flags, moves[id])
+		rg.mergeFlags(id, r.Flags, moves[id])
 	}
 	if len(paged.IDs) > 0 {
-		a.recordRange(f, paged, theirs)
+		rg.recordRange(f, paged, theirs)
 	}
 }
 
 // mergeFlags merges a range's change of one message. unheardMove is the stamp of its last move that the sender had not heard of, or 0.
-func (a *Account) mergeFlags(id mailbox.ID, flags []mailbox.Flag, unheardMove mailbox.Stamp) {
+func (rg Ranger) mergeFlags(id mailbox.ID, flags []mailbox.Flag, unheardMove mailbox.Stamp) {
+	a := rg.of
 	m := a.Ledger.Message(id)
 	switch {
 	case m == nil:
@@ -296,10 +315,11 @@ func (a *Account) mergeFlags(id mailbox.ID, flags []mailbox.Flag, unheardMove ma
 }
 
 // publishRanges is publish for those of some ranges that are the folder's. It returns the messages that it leaves to that.
-func (a *Account) publishRanges(f *ledger.Folder, lines []ledger.Change, modseq mailbox.ModSeq) (rest []mailbox.ID, changed bool) {
+func (rg Ranger) publishRanges(f *ledger.Folder, lines []ledger.Change, modseq mailbox.ModSeq) (rest []mailbox.ID, changed bool) {
+	a := rg.of
 	for i := range lines {
 		if lines[i].To == f.ID() {
-			left, shown := a.Ledger.ShowRange(f, &lines[i], modseq)
+			left, shown := a.Ledger.Pages().ShowRange(f, &lines[i], modseq)
 			rest, changed = append(rest, left...), changed || shown
 		}
 	}

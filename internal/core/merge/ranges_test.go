@@ -117,7 +117,7 @@ func (s *flagger) readings(since mailbox.ModSeq) map[string]string {
 	for _, m := range l.Recount() {
 		facts = append(facts, fmt.Sprint(m.ID, m.Folder, m.FlagsOn()))
 	}
-	for _, e := range l.FindFlags(f, s.uids()) {
+	for _, e := range l.Pages().FindFlags(f, s.uids()) {
 		flags = append(flags, fmt.Sprint(e.UID, e.ModSeq, e.Flags))
 	}
 	l.EntriesFrom(f, 0, math.MaxInt, func(e *mailbox.Entry, digest uint64) { listed = append(listed, fmt.Sprint(e.UID, digest)) })
@@ -279,7 +279,7 @@ func FuzzRange(f *testing.F) {
 		}
 		s.Number(0, math.MaxInt)
 		if v := new(merge.FolderView); codec.Decode(data, v) == nil {
-			s.Ledger.PutGroups(s.inbox(), v.Groups)
+			s.Ledger.Pages().PutGroups(s.inbox(), v.Groups)
 		}
 		if s.reopen(); !s.Ledger.Sound(s.inbox()) {
 			t.Fatal("the entries no longer add up")

@@ -133,7 +133,7 @@ func (a *Account) take(f *ledger.Folder, v *FolderView) (displaced []mailbox.ID)
 		}
 	}
 	a.adopt(f, v.Delta)
-	a.Ledger.PutGroups(f, v.Groups)
+	a.Ledger.Pages().PutGroups(f, v.Groups)
 	a.Ledger.Touch(f)
 	return displaced
 }

@@ -241,7 +241,7 @@ func (s *session) find(c command.Search, found *hits) error {
 	uids.AndNot(index.ruledOut(c.Key))
 	// A webmail asks one of these for each page that it shows.
 	if s.view.gone.IsEmpty() {
-		if complete, err := s.narrowByFlags(c.Key, uids); err != nil {
+		if complete, err := narrowByFlags(s, c.Key, uids); err != nil {
 			return err
 		} else if complete {
 			found.addAll(uids)
@@ -276,7 +276,7 @@ func (s *session) find(c command.Search, found *hits) error {
 }
 
 // narrowByFlags drops the candidates that the folder's bitmaps rule out, and reports whether the rest all match.
-func (s *session) narrowByFlags(all command.Key, uids *roaring.Bitmap) (complete bool, _ error) {
+func narrowByFlags(s *session, all command.Key, uids *roaring.Bitmap) (complete bool, _ error) {
 	has := func(is func(command.Key, string) bool, flag string) bool {
 		return slices.ContainsFunc(all.Keys, func(k command.Key) bool { return is(k, flag) })
 	}

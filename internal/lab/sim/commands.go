@@ -22,7 +22,7 @@ func (se *session) store(uids []mailbox.UID, op mailbox.FlagOp, flags ...string)
 	}
 	c.run = func(a *protocol.Account) error {
 		change := mailbox.FlagChange{Op: op, Flags: flags}
-		se.server.storeBothWays(a, se.Ref, uids, change)
+		storeBothWays(se.server, a, se.Ref, uids, change)
 		_, err := a.Rules.Store(se.Ref, uids, change)
 		return err
 	}

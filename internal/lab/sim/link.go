@@ -324,7 +324,7 @@ func (s *server) take(acc *account, m *protocol.Message) {
 	id, sent := s.link.id, s.sentAt[m]
 	delete(s.sentAt, m)
 	s.step(acc, func(a *protocol.Account) {
-		s.mergeBothWays(acc, a, m)
+		mergeBothWays(s, acc, a, m)
 		a.Receive(id, m)
 	})
 	if m.Through > 0 {

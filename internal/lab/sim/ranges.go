@@ -29,7 +29,7 @@ type spelledKey struct {
 }
 
 // doubleOf returns the rules on a copy of an account's records, as they were before this step.
-func (s *server) doubleOf(a *protocol.Account, fewestInRange int) (*merge.Account, func()) {
+func doubleOf(s *server, a *protocol.Account, fewestInRange int) (*merge.Account, func()) {
 	kv := copyKV(s.kvs[slices.Index(s.open[:], a)])
 	double := &merge.Account{Ledger: ledger.Open(kv, s.disk.Base), Key: a.Rules.Key, Home: a.Rules.Home, Self: a.Rules.Self, Stance: a.Rules.Stance}
 	double.Self.FewestInRange, double.Self.Withdrew, double.Self.Changed = fewestInRange, nil, nil
@@ -40,13 +40,13 @@ func (s *server) doubleOf(a *protocol.Account, fewestInRange int) (*merge.Accoun
 }
 
 // storeBothWays compares the facts that a STORE leaves, what is then sent of them to a peer that takes no ranges, and the view.
-func (s *server) storeBothWays(a *protocol.Account, ref mailbox.Ref, uids []mailbox.UID, c mailbox.FlagChange) {
+func storeBothWays(s *server, a *protocol.Account, ref mailbox.Ref, uids []mailbox.UID, c mailbox.FlagChange) {
 	if !s.w.makesRanges() || s.w.accounts[slices.Index(s.open[:], a)].damaged {
 		return
 	}
 	var results [2][]string
 	for fewest := range results {
-		double, reopen := s.doubleOf(a, fewest)
+		double, reopen := doubleOf(s, a, fewest)
 		if _, err := double.Open(ref); err != nil {
 			return
 		}
@@ -66,11 +66,11 @@ func (s *server) storeBothWays(a *protocol.Account, ref mailbox.Ref, uids []mail
 		}
 		results[fewest] = append(result, outcomeIn(double, ref.Folder, clock)...)
 	}
-	s.compareWays("a STORE", results)
+	compareWays(s, "a STORE", results)
 }
 
 // noteRanges keeps the facts that the ranges among some changes stand for.
-func (s *server) noteRanges(acc *account, changes []merge.Change) {
+func noteRanges(s *server, acc *account, changes []merge.Change) {
 	for _, ch := range changes {
 		if ch.Range == nil || ch.Range.Recovered {
 			continue
@@ -87,7 +87,7 @@ func (s *server) noteRanges(acc *account, changes []merge.Change) {
 }
 
 // mergeBothWays comes before a message is taken.
-func (s *server) mergeBothWays(acc *account, a *protocol.Account, m *protocol.Message) {
+func mergeBothWays(s *server, acc *account, a *protocol.Account, m *protocol.Message) {
 	for i, ch := range m.Changes {
 		var spelled protocol.Message
 		coded := s.w.spelled[spelledKey{acc, ch.Position}]
@@ -96,13 +96,13 @@ func (s *server) mergeBothWays(acc *account, a *protocol.Account, m *protocol.Me
 		}
 		var results [2][]string
 		for way, changes := range [...][]merge.Change{spelled.Changes, {ch}} {
-			double, reopen := s.doubleOf(a, 0)
+			double, reopen := doubleOf(s, a, 0)
 			double.Merge(m.Changes[:i])
 			double.Merge(changes)
 			reopen()
 			results[way] = outcomeIn(double, ch.Range.Folder, math.MaxUint64)
 		}
-		s.compareWays("a merge", results)
+		compareWays(s, "a merge", results)
 	}
 }
 
@@ -130,7 +130,7 @@ func factOf(m mailbox.Message, clock mailbox.Stamp) string {
 	return fmt.Sprintf("%s %v %x", judge.Short(m.ID), m.Flags, codec.Append(nil, &m))
 }
 
-func (s *server) compareWays(what string, results [2][]string) {
+func compareWays(s *server, what string, results [2][]string) {
 	s.w.stats["ranges_compared"]++
 	slices.Sort(results[0])
 	slices.Sort(results[1])
