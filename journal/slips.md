@@ -59,9 +59,9 @@ Both sides and the lab had four cores of a busy machine, and the runs were in tu
 | `catchup --shape rebuild --round-trip 20ms`, 4,000 accounts, one run | ack p50; p99 | 34; 145 | 31; 110 |
 | `catchup --shape split`, 4,000 accounts, one run | ack p50; p99 | 57; 165 | 46; 122 |
 | `flags --slow-syncs 10ms`, one run | a STORE's p50 at home; away | 40; 42 | 40; **55** |
-| `flags --sessions 8` | a STORE's p50 | 2.7; 2.9 | 3.1; 3.2 |
+| `flags --sessions 8` | a STORE's p50 | 2.9; 2.7; 2.8 | 2.8; 2.7; 2.8 |
 
-On the quick disk four connections show no gain beyond the noise. The last row has flag pages too, and slips don't touch a STORE on a quick disk; we have not traced its difference. Nothing here was run on 32 cores.
+On the quick disk four connections show no gain beyond the noise. The last row is of b3680e5a. A later build, b4a4eb57, took 3.1 and 3.2 against 2.7 and 2.9, which we have not traced. Nothing here was run on 32 cores.
 
 ## UIDs after a fault
 An answer may now come before the UID is agreed, which reverses [P70](bugs/P70-an-early-answer-costs-mail-its-uid.md). No client is shown a UID any sooner. The mail that is in flight at a fault is the same as before, but it has had its 250, and the peer files it where the MTA used to retry it.
@@ -91,6 +91,7 @@ A peer of 1.2.0 still sends them: they now wait until its sync has ended. A list
   Twelve rules are rows of `mutation_slips_test.go`. Some 6,000 fresh seeds found one fault, which is below.
 - **The stories** in `test/stories/durability` cut the peer's power at the answer and then lose our disk, deliver behind a backlog, and restore a backup that has a slip.
 - **A pair with one side of 1.2.0,** on slow syncs, passed `bench steady`'s check. That was one run by hand.
+- **Not run:** `chaos --faults power-cut`, on a real file system.
 
 ## What failed, and what we guessed wrong
 - **We took a body that was not pushed for a rare case.** A young link pushes nothing while a backlog waits. In a rebuild at 20 ms that was 17 deliveries of 343, with a median of 128 ms, and so all of the p99. With the pull they took 89.
