@@ -93,13 +93,14 @@ func (h Host) Runs(version string) bool {
 }
 
 // Unconfirmed returns the sides on lost hosts that would have to confirm their pair's record after a restore, by pair.
-// It has only those whose other side runs with every account, and knows of no later record.
+// It has only those whose other side runs with every account, and of which no host has a later term: an emptied disk's witness can't write that back.
 func (f Fleet) Unconfirmed(now time.Time) map[string]mailbox.Side {
 	p, sides := f.planner(now), map[string]mailbox.Side{}
 	for name, pair := range f.Pairs {
 		c := p.examine(pair)
+		outdated := slices.ContainsFunc(p.loads.all, func(l *load) bool { return l.Report.Copies[name].Term > pair.Entry.Term })
 		for s := range mailbox.Side(2) {
-			if !c.Entry.Settled() && f.Hosts[c.Entry.Seats[s].Host].isLost() && c.survives(s.Peer()) && c.Entry.Reported(s.Peer()) {
+			if !outdated && !c.Entry.Settled() && f.Hosts[c.Entry.Seats[s].Host].isLost() && c.survives(s.Peer()) && c.Entry.Reported(s.Peer()) {
 				sides[name] = s
 			}
 		}
