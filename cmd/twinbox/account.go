@@ -78,7 +78,7 @@ type accountAddCommand struct {
 	Name     string    `arg:"" help:"The address, such as ann@example.org."`
 	Quota    quotaFlag `placeholder:"SIZE" help:"The most mail that it may hold, such as 2GiB, or unlimited."`
 	Messages uint32    `placeholder:"N" help:"The most messages that it may hold, in place of the server's max_account_messages."`
-	Pair     string    `placeholder:"NAME" help:"In a fleet, the pair to put it on. By default the one with the fewest accounts."`
+	Pair     string    `placeholder:"NAME" help:"In a fleet, the pair to put it on. By default its domain's, while that has room, or else the emptiest."`
 	Members  []string  `placeholder:"NAME" account:"" help:"Make it a shared mailbox, which these accounts open with their own passwords."`
 }
 

@@ -222,12 +222,12 @@ func (f Fleet) Found(name string, now time.Time) (Step, error) {
 func (f Fleet) Weights(accounts map[string]int, now time.Time) map[string]int {
 	p, bytes := f.planner(now), map[string]float64{}
 	var allBytes, allAccounts float64
-	ailing := map[string]bool{}
+	ailing, full := map[string]bool{}, f.NearlyFull(now)
 	for name, n := range accounts {
 		if pair, isHosted := f.Pairs[name]; isHosted {
 			c := p.examine(pair)
 			bytes[name], allBytes, allAccounts = float64(c.bytes), allBytes+float64(c.bytes), allAccounts+float64(n)
-			ailing[name] = !c.isSafe() || slices.ContainsFunc(pair.Order.Hosts[:], func(host string) bool { return p.loads.byName[host].isNearlyFull() })
+			ailing[name] = !c.isSafe() || full[name]
 		}
 	}
 	weights := map[string]int{}
@@ -239,6 +239,18 @@ func (f Fleet) Weights(accounts map[string]int, now time.Time) map[string]int {
 		return well
 	}
 	return weights
+}
+
+// NearlyFull says of each pair whether one of its hosts is.
+func (f Fleet) NearlyFull(now time.Time) map[string]bool {
+	p, full := f.planner(now), map[string]bool{}
+	for name, pair := range f.Pairs {
+		full[name] = slices.ContainsFunc(pair.Order.Hosts[:], func(host string) bool {
+			l := p.loads.byName[host]
+			return l != nil && l.isNearlyFull()
+		})
+	}
+	return full
 }
 
 // leastToWeigh keeps the first few messages of a fleet from counting for much.

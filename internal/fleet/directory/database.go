@@ -244,7 +244,7 @@ func (c *Client) addAll(ctx context.Context, records []auth.Record, before map[s
 			refused[r.Name] = err
 			continue
 		}
-		switch err := placer.assign(&a); {
+		switch err := placer.assign(ctx, &a); {
 		case err != nil:
 			refused[r.Name] = err
 		case auth.NameOf(a.Key()) != a.Name:
@@ -261,7 +261,7 @@ func (c *Client) addAll(ctx context.Context, records []auth.Record, before map[s
 			return err
 		})
 	}
-	return refused, writers.Wait()
+	return refused, cmp.Or(writers.Wait(), placer.colleagues.save(ctx, c))
 }
 
 // placeAliases tells routers of the accounts' aliases. placed is what they know now.

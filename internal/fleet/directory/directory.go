@@ -26,24 +26,25 @@ import (
 // The keys. Each reader's part is a range of its own, so that it watches nothing else,
 // and so that etcd's roles can keep it from the password hashes of others.
 const (
-	root       = "/twinbox/1/"     // the number is the format's
-	idKey      = root + "id"       // -> a random name, which tells this directory from a new or foreign one
-	pairKey    = root + "pair/"    // pair -> Pair
-	placeKey   = root + "place/"   // account -> place; written with every change of the account. Aliases too: see aliasMark
-	portionKey = root + "share/"   // pair, "/", account -> Account, under each pair that has a part in it
-	domainKey  = root + "domain/"  // domain -> the pair that keeps it
-	moveKey    = root + "move/"    // account -> nothing; the accounts that are moving
-	stepKey    = root + "step/"    // pair, "/", account, " ", a random name -> Step, until a clerk has taken it
-	memberKey  = root + "member/"  // member, "*", shared mailbox -> nothing
-	publicKey  = root + "key/"     // pair, "/", side -> the public keys that it has announced, one to a line. Also the bulletin, and recordName
-	removedKey = root + "removed/" // pair, "/", key -> removal; kept for good. Also the pair's notes on departures: see notePath
-	sealKey    = root + "seal/"    // key -> seal of the account in its removal, which the pair could rewrite
-	leftKey    = root + "left/"    // name, " ", key -> departure; kept for good
-	formerKey  = root + "former/"  // name, " ", key -> the pair that has its removal
-	renamedKey = root + "renamed/" // key -> its account's name, if that has ever changed
-	joiningKey = root + "joining/" // pair -> nothing; it had not run in the fleet when an import began
-	lockKey    = root + "lock/"    // a Lock, "/", a lease -> nothing, while a command that moves accounts runs
-	witnessKey = root + "witness/" // pair, "/", side -> what that side last said of its disk. Also holdsPath, broughtPath, clearedPath and restoredPath
+	root         = "/twinbox/1/"       // the number is the format's
+	idKey        = root + "id"         // -> a random name, which tells this directory from a new or foreign one
+	pairKey      = root + "pair/"      // pair -> Pair
+	placeKey     = root + "place/"     // account -> place; written with every change of the account. Aliases too: see aliasMark
+	portionKey   = root + "share/"     // pair, "/", account -> Account, under each pair that has a part in it
+	domainKey    = root + "domain/"    // domain -> the pair that keeps it
+	colleagueKey = root + "colleague/" // domain -> one of its accounts, which new ones join
+	moveKey      = root + "move/"      // account -> nothing; the accounts that are moving
+	stepKey      = root + "step/"      // pair, "/", account, " ", a random name -> Step, until a clerk has taken it
+	memberKey    = root + "member/"    // member, "*", shared mailbox -> nothing
+	publicKey    = root + "key/"       // pair, "/", side -> the public keys that it has announced, one to a line. Also the bulletin, and recordName
+	removedKey   = root + "removed/"   // pair, "/", key -> removal; kept for good. Also the pair's notes on departures: see notePath
+	sealKey      = root + "seal/"      // key -> seal of the account in its removal, which the pair could rewrite
+	leftKey      = root + "left/"      // name, " ", key -> departure; kept for good
+	formerKey    = root + "former/"    // name, " ", key -> the pair that has its removal
+	renamedKey   = root + "renamed/"   // key -> its account's name, if that has ever changed
+	joiningKey   = root + "joining/"   // pair -> nothing; it had not run in the fleet when an import began
+	lockKey      = root + "lock/"      // a Lock, "/", a lease -> nothing, while a command that moves accounts runs
+	witnessKey   = root + "witness/"   // pair, "/", side -> what that side last said of its disk. Also holdsPath, broughtPath, clearedPath and restoredPath
 )
 
 const (

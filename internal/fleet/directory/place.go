@@ -84,11 +84,14 @@ func (o origins) errSilent(name string) error {
 
 // placer picks pairs for new accounts.
 type placer struct {
-	open    []Pair // those that are not draining
-	counts  []int
-	origins origins
-	at      int // in open
-	left    int // of the present run
+	client     *Client
+	colleagues colleagues
+	healing    map[string]bool // pairs that are passed over for now
+	open       []Pair          // those that are not draining
+	counts     []int
+	origins    origins
+	at         int // in open
+	left       int // of the present run
 }
 
 func newPlacer(ctx context.Context, c *Client) (*placer, error) {
@@ -100,7 +103,10 @@ func newPlacer(ctx context.Context, c *Client) (*placer, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &placer{origins: o}
+	p := &placer{client: c, origins: o, healing: map[string]bool{}}
+	if p.colleagues, err = readColleagues(ctx, c); err != nil {
+		return nil, err
+	}
 	p.open = slices.DeleteFunc(pairs, func(pair Pair) bool { return pair.Draining })
 	if len(p.open) == 0 {
 		return nil, errors.New("no pair takes new accounts; add one with `twinbox pair add`")
@@ -125,9 +131,10 @@ func (p *placer) weigh(ctx context.Context, c *Client) error {
 	for i, pair := range p.open {
 		counts[pair.Name] = p.counts[i]
 	}
-	weights := v.Weights(counts, time.Now())
+	weights, full := v.Weights(counts, time.Now()), v.NearlyFull(time.Now())
 	p.open = slices.DeleteFunc(p.open, func(pair Pair) bool {
 		_, takes := weights[pair.Name]
+		p.healing[pair.Name] = !takes && !full[pair.Name]
 		return !takes
 	})
 	p.counts = p.counts[:0]
@@ -150,7 +157,7 @@ func (p *placer) next() string {
 }
 
 // assign sees that an account of an import or a database has a pair, and can be stored.
-func (p *placer) assign(a *Account) error {
+func (p *placer) assign(ctx context.Context, a *Account) error {
 	if a.Pair != "" && !p.origins.known[a.Pair] {
 		return fmt.Errorf("%s: %w", a.Pair, ErrNoPair)
 	}
@@ -159,7 +166,9 @@ func (p *placer) assign(a *Account) error {
 	}
 	err := p.origins.keep(a)
 	if err == nil && a.Pair == "" {
-		a.Pair = p.next()
+		a.Pair, err = p.choose(ctx, a.Name)
+	} else if err == nil {
+		p.colleagues.note(*a)
 	}
 	return err
 }
