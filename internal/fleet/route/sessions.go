@@ -14,6 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/frontend/proxy"
 	"twinbox.dev/twinbox/internal/support/sleep"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // Where the logins that a router passes on itself go, and when their sessions must leave. See journal/the-front-door.md.
@@ -142,7 +143,8 @@ func (r *Router) attend(ctx context.Context, side proxy.Side) {
 			return
 		}
 		// A refusal comes from a machine that is up, and has closed the connections of a server that has ended. Their last bytes get a moment.
-		if err != nil && (!errors.Is(err, syscall.ECONNREFUSED) || time.Since(began) > signOfLife) {
+		// And a side whose new key we have yet to hear of is no dead one.
+		if err != nil && !errors.Is(err, trust.ErrImpostor) && (!errors.Is(err, syscall.ECONNREFUSED) || time.Since(began) > signOfLife) {
 			r.log.Warn("ended the sessions of a side that doesn't answer", "pair", side.Pair, "server", side.Admin, "sessions", r.proxy.Cut(side))
 			return
 		}

@@ -13,8 +13,8 @@ var dialect = &proxy.Dialect{
 	Service: "pop3", Harmless: "CAPA", StartTLS: "STLS", Greets: true,
 	Authenticate: func(mechanism, response string) string { return "AUTH " + mechanism + " " + response },
 	Commits: func(line string) bool {
-		name, _ := splitCommand(withoutEnd(line))
-		return name == "QUIT"
+		name, argument := splitCommand(withoutEnd(line))
+		return name == "QUIT" && strings.TrimSpace(argument) == ""
 	},
 	Read: readReply,
 }

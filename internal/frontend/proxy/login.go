@@ -105,7 +105,9 @@ func (s *Session) secure(server Server) error {
 		return err
 	case reply.Kind == OK:
 		s.proved = true
-		return s.handshake(trust.ClientTLS(server.Keys))
+		config := trust.ClientTLS(server.Keys)
+		config.CurvePreferences = []tls.CurveID{tls.CurveP256} // the default hybrid was a fifth of all that a login cost the router
+		return s.handshake(config)
 	case s.dialect.StartTLS == "" || server.IsOld == nil || !server.IsOld(s.ctx):
 		return trust.ErrImpostor
 	}

@@ -4,12 +4,16 @@ package front
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"runtime"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
+	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -74,4 +78,20 @@ func (p *program) Close() string {
 		<-p.ended
 	}
 	return p.output.String()
+}
+
+// PID is its process's.
+func (p *program) PID() int { return p.cmd.Process.Pid }
+
+// Signal sends it one.
+func (p *program) Signal(s os.Signal) error { return p.cmd.Process.Signal(s) }
+
+// Usage says what it has used so far.
+func (p *program) Usage() (pair.Usage, error) {
+	process, err := procfs.NewProc(p.cmd.Process.Pid)
+	if err != nil {
+		return pair.Usage{}, err
+	}
+	stat, err := process.Stat()
+	return pair.Usage{CPU: time.Duration(stat.CPUTime() * float64(time.Second)), RSS: int64(stat.ResidentMemory())}, err
 }

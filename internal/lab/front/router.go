@@ -13,9 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
-
-	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/ports"
 )
 
@@ -73,19 +70,6 @@ func StartRouter(ctx context.Context, cmd *exec.Cmd) (*Router, error) {
 func (r *Router) Close() string {
 	defer os.RemoveAll(r.state)
 	return r.program.Close()
-}
-
-// Signal sends it one.
-func (r *Router) Signal(s os.Signal) error { return r.cmd.Process.Signal(s) }
-
-// Usage says what it has used so far.
-func (r *Router) Usage() (pair.Usage, error) {
-	process, err := procfs.NewProc(r.cmd.Process.Pid)
-	if err != nil {
-		return pair.Usage{}, err
-	}
-	stat, err := process.Stat()
-	return pair.Usage{CPU: time.Duration(stat.CPUTime() * float64(time.Second)), RSS: int64(stat.ResidentMemory())}, err
 }
 
 // LMTP returns the two servers for a recipient, the better one first.
