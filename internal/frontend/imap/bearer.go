@@ -32,13 +32,13 @@ func (s *session) loginWithToken(c command.Authenticate) (code string, err error
 		return "", err
 	}
 	if s.srv.opts.Proxy != nil {
-		return s.forward(proxy.Credentials{Mechanism: c.Mechanism, Response: response})
+		return s.hop.forward(proxy.Credentials{Mechanism: c.Mechanism, Response: response})
 	}
 	name, token := auth.ParseBearer(c.Mechanism, response)
 	grant, err := s.awaitGrant(func() (auth.Grant, error) {
 		return s.tokens().LoginWithToken(s.ending, s.conn.raw.RemoteAddr(), name, token)
 	})
-	if referral := proxy.Referral(grant, err); s.routed && name == "" && referral != "" {
+	if referral := proxy.Referral(grant, err); s.hop.routed && name == "" && referral != "" {
 		return "", no("[UNAVAILABLE] " + referral)
 	}
 	code, refusal := s.enter(name, grant, err) // first, so that a client can't keep its failure out of the log by hanging up

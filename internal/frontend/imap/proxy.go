@@ -2,11 +2,19 @@ package imap
 
 import (
 	"strings"
+	"sync/atomic"
 
 	"twinbox.dev/twinbox/internal/frontend/proxy"
 )
 
-// What a session does as a router's (see package proxy), and what it does for one.
+// A hop is a session's part in the way from a router (see package proxy) to a server, at either end.
+type hop struct {
+	session *session
+
+	routed     bool           // in a server: the client is a router
+	onward     *proxy.Session // in a router, once the login has succeeded
+	handedOver atomic.Bool    // the connection is that session's
+}
 
 var dialect = &proxy.Dialect{
 	Service: "imap", Tag: "r ", Harmless: "NOOP", StartTLS: "STARTTLS",
@@ -34,9 +42,10 @@ func readReply(line string) proxy.Reply {
 }
 
 // forward answers a login as the account's server does. After an OK, the session hands over.
-func (s *session) forward(c proxy.Credentials) (code string, _ error) {
+func (h *hop) forward(c proxy.Credentials) (code string, _ error) {
+	s := h.session
 	var reply proxy.Reply
-	s.watchingClient(func() { s.onward, reply = s.srv.opts.Proxy.Login(s.ending, dialect, s.conn.raw, c) })
+	s.watchingClient(func() { h.onward, reply = s.srv.opts.Proxy.Login(s.ending, dialect, s.conn.raw, c) })
 	switch {
 	case reply.Kind == proxy.OK:
 		s.recognised()
@@ -52,23 +61,24 @@ func (s *session) forward(c proxy.Credentials) (code string, _ error) {
 }
 
 // handOver leaves the connection to the relay, unless the session has been ended meanwhile.
-func (s *session) handOver() {
+func (h *hop) handOver() {
+	s := h.session
 	if s.ending.Err() != nil || s.out.Err() != nil {
-		s.onward.Close()
+		h.onward.Close()
 		return
 	}
-	s.handedOver.Store(true)
-	s.onward.Relay(s.conn.raw, s.conn.stream, s.in.Unread())
+	h.handedOver.Store(true)
+	h.onward.Relay(s.conn.raw, s.conn.stream, s.in.Unread())
 }
 
-func (s *session) mayStartPairTLS() error {
-	if s.srv.opts.Identity == nil || s.conn.encrypted() {
+func (h *hop) mayStartPairTLS() error {
+	if s := h.session; s.srv.opts.Identity == nil || s.conn.encrypted() {
 		return bad("Unknown command")
 	}
 	return nil
 }
 
-func (s *session) startPairTLS() {
-	s.routed = true
-	s.startTLS(s.srv.opts.Identity().ServerTLS())
+func (h *hop) startPairTLS() {
+	h.routed = true
+	h.session.startTLS(h.session.srv.opts.Identity().ServerTLS())
 }

@@ -55,7 +55,7 @@ func init() {
 		"LOGOUT":     {syntax: bare, run: do(func(s *session) { s.hangUp("Logging out") })},
 
 		"STARTTLS":     {syntax: bare, needs: anonymous, run: try((*session).mayStartTLS), then: func(s *session) { s.startTLS(s.srv.opts.TLS) }},
-		proxy.PairTLS:  {syntax: bare, needs: anonymous, run: try((*session).mayStartPairTLS), then: (*session).startPairTLS},
+		proxy.PairTLS:  {syntax: bare, needs: anonymous, run: try(func(s *session) error { return s.hop.mayStartPairTLS() }), then: func(s *session) { s.hop.startPairTLS() }},
 		"LOGIN":        {syntax: command.LoginSyntax, needs: anonymous, run: private(coded(func(s *session, c command.Login) (string, error) { return s.login(c.User, "", c.Password) }))},
 		"AUTHENTICATE": {syntax: command.AuthenticateSyntax, needs: anonymous, run: private(coded((*session).authenticate))},
 
