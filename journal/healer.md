@@ -21,7 +21,7 @@ A review of 43dbbf6a played the obvious design on real servers, and lost mail in
 
 **Holding back.** Over two silent hosts of a site, or all of it, stop all replacing there. Hosts count from their short lease, as the long ones end a moment apart. A host that was silent counts for one more grace after its return, by a third lease. Without that the last two hosts of a returning site were replaced.
 
-**Declaring a side gone** lets the survivor read its stand-ins. It is one field of the record, so only one side can be named, and a link clears it. It is set when the grace ends, if the survivor sees a stream with mail that has not grown for half a grace, or on `host lost`.
+**Declaring a side gone** lets the survivor read its stand-ins. It is one field of the record, so only one side can be named, and the healer clears it once the pair is safe. At first any link did, and on real hosts a copy-only one then let the other side be declared too, for a gap of 33 million UIDs. The price: a side that returns, and goes again before that, is declared again with no grace. It is set when the grace ends, if the survivor sees a stream with mail that has not grown for half a grace, or on `host lost`.
 Any such stream counts as lacked: a linked side drops its own within seconds, and to find out exactly would mean reading it all.
 
 **New accounts** go to the pair with the fewest, where a pair with more than its share of bytes counts as that many accounts. By bytes alone, an import of empty accounts would all go to one pair.

@@ -94,6 +94,11 @@ func (c *patient) treat() Condition {
 			return c.page(Unsettled)
 		}
 		return Waiting
+	case c.isSafe() && c.Entry.Gone != 0: // a link is not enough: until both have stored the jump, the other side must not make one too
+		record := c.Entry.Record
+		record.Gone = 0
+		c.write(next, seating.ToRegister, record, "end the declaration, as the pair is safe")
+		return CatchingUp
 	case c.isSafe():
 		return c.tend()
 	}

@@ -145,9 +145,6 @@ func (m Member) register(r Record) (Duty, Record) {
 	if r.Pair == 0 {
 		next.Pair = m.Pair
 	}
-	if m.Linked != 0 {
-		next.Gone = 0
-	}
 	if next.Equal(r) {
 		return None, r
 	}

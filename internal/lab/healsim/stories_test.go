@@ -286,6 +286,25 @@ func TestARestoreForgetsNoDeclaration(t *testing.T) {
 	}
 }
 
+// Bug HL3. The sides link, and part again before they are safe.
+func TestADeclarationLastsUntilThePairIsSafe(t *testing.T) {
+	w := small(6, 1)
+	p := w.pairs[0]
+	p.bytes *= 100
+	a, b := p.last[mailbox.A], p.last[mailbox.B]
+	for _, m := range []*machine{b, a} {
+		m.host.cut = true
+		w.pass(time.Minute)
+		w.deliver(m)
+		w.switchOff(m.host)
+		w.pass(time.Hour)
+		m.host.cut, b.lame, a.lame = false, true, true // which keeps them from being safe
+		w.switchOn(m.host)
+		w.pass(time.Minute)
+	}
+	w.expectCounts(t, map[string]int{"declarations": 1})
+}
+
 func TestASideThatCameBackCanBeDeclaredAgain(t *testing.T) {
 	w := small(6, 1)
 	p := w.pairs[0]
