@@ -79,7 +79,7 @@ A seed keeps the survivor's digests. Servers on fast disks make none, as there t
 - **A large delivery waited for a turn,** 0.7 s, as the peer's urgent pull shared its code with the backlog's.
 - **Pebble's `Prefetch` returns an error when it succeeds.** The gate of a volume then read its label, a second seek for every message.
 - **Every start read the last page of every segment,** 20 s in, which showed only in longer runs. For 10 TB that is 160,000 seeks.
-- **Files that grow by quarters lie in pieces.** A server whose last segment filled now takes the next one's room at once. To punch out what is left over was written and dropped: a race with the segment's removal could have punched mail.
+- **Files that grow by quarters lie in pieces.** A server whose last segment filled now takes the next one's room at once. What is left over is [cut off when it is sealed](bugs/SL1-a-sealed-segment-kept-its-spare-room.md).
 
 ## What is left
 - The seeks that remain are the clients' (10 a second), a young store's small segments and large messages' own files (about 7), and the joins of runs.

@@ -39,7 +39,7 @@ type behind struct {
 	open   *segment // or nil
 	tail   ring.Tail
 	length int64 // of its file, with the room made ahead
-	// filled says that the last one became full. One that is sealed early keeps the room made ahead until the next start.
+	// filled says that the last one became full.
 	filled bool
 	// due has those that a flush must see to, each a user of its file. The value is how often it has been added to.
 	due map[*segment]int
@@ -285,6 +285,26 @@ func (d *Dir) WriteOut(at Location) {
 	defer b.calls.End(b.calls.Begin())
 	if u := s.unwritten.Load(); u.has(at) { // so it is due, and its file is open
 		_ = u.writeTo(s.file, &d.Pulse) // the next flush deals with it
+	}
+}
+
+// trim comes before the sealing of a segment. If that is the open one, it gives back the room made ahead, which nothing counts or collects.
+func (b *behind) trim(s *segment) {
+	if b == nil {
+		return
+	}
+	b.mu.Lock()
+	if b.open != s {
+		b.mu.Unlock()
+		return
+	}
+	used, length := disk.RoundUp(b.tail.Offset), b.length
+	s.fileUsers.Add(1)
+	defer s.leaveFile()
+	b.end()
+	b.mu.Unlock()
+	if used < length {
+		_ = s.volume.Load().shorten(s.file, used) // or else the next start does
 	}
 }
 

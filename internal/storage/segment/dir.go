@@ -89,6 +89,7 @@ type segment struct {
 	tier      Tier                      // that it was meant for
 	unwritten atomic.Pointer[unwritten] // nil unless it is written behind a Log
 	closeFile sync.Once
+	trimmed   sync.Once
 	fileUsers atomic.Int32   // beside its writer
 	sealed    bool           // takes no more records; guarded by Dir.mu
 	unindexed sync.WaitGroup // counts appends that have yet to return
@@ -289,6 +290,7 @@ func (d *Dir) Seal(id ID) {
 
 // seal reports whether the file is whole.
 func (d *Dir) seal(s *segment) bool {
+	s.trimmed.Do(func() { d.Live.behind.trim(s) }) // so no file gets shorter once any seal has returned
 	d.retire(s)
 	s.unindexed.Wait()
 	s.close()

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -146,12 +147,24 @@ func (d *Dir) crowdedOut(s *segment) bool {
 	return slices.ContainsFunc(d.volumes, func(v *Volume) bool { return v.tier == s.tier && v.hasRoom() && v.Stalled() <= stalledAfter })
 }
 
-// extend is the one call that doesn't go through the file.
+// extend and shorten are the calls that don't go through the file.
 func (v *Volume) extend(file vfs.File, offset, length int64) error {
 	if v.gate == nil || file.Fd() == vfs.InvalidFd {
 		return extend(file, offset, length)
 	}
 	return v.gate.Do(func() error { return extend(file, offset, length) })
+}
+
+func (v *Volume) shorten(file vfs.File, length int64) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	defer v.calls.End(v.calls.Begin())
+	cut := func() error { return syscall.Ftruncate(int(file.Fd()), length) }
+	if v.gate == nil {
+		return cut()
+	}
+	return v.gate.Do(cut)
 }
 
 func (d *Dir) addVolume(folder Folder) error {
