@@ -101,7 +101,7 @@ func TestEachBenchmarkRuns(t *testing.T) {
 		"steady":    passes("steady --mailboxes 10 --rate 50 --duration 1s", "replicated_per_s", "lag_samples", "disk_mib_s"),
 		"kill":      passes("steady --mailboxes 10 --rate 20 --duration 2s --kill", "after_samples"),
 		"wide":      passes(catchup+"wide --unchanged 5 --depth 2 --indexed", "catchup_s", "current_s", "safe_s", "copy_s", "peak_rss_mib"),
-		"rebuild":   passes(catchup+"rebuild --timeline "+t.TempDir(), "safe_s", "copy_s", "cores_busy"),
+		"rebuild":   passes(catchup+"rebuild --timeline "+t.TempDir(), "safe_s", "copy_s", "changes_90_s", "cores_busy"),
 		"seed":      passes(catchup+"seed --round-trip 10ms", "seed_s", "safe_vs_copy", "safe_vs_rebuild"),
 		"split":     passes(catchup+"split --round-trip 10ms --link-mbit 100"+roomy, "catchup_s", "link_full_percent"),
 		"day":       passes(catchup+"day --depth 5 --mean 2000 --messages 60 --changes 90 --commands 200"+roomy, "safe_s", "cpu_ms_per_change", "command_samples"),
