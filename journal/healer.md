@@ -49,14 +49,14 @@ There was one page, and no seed. Each report goes to every agent, about 5 KB tim
 
 ## The simulator
 `lab/healsim` runs `Plan`, `Task` and `seating.Member` over modelled hosts and mail. The rules between disks are `sim`'s, and here are taken on trust; so are receipts. In a storm everybody's news may be minutes old: two healers stall and die, hosts are cut from etcd or from each other, die or are wished away, and etcd is restored.
-20,000 storms pass. Stories cover what is policy, and kill each host after each step of a healing and of a move. All 34 mutations are noticed. One needed a story: a healer's write with no comparison survived 1,000 storms, as the machines write a higher term back.
+20,000 storms passed before the last two changes to declarations, and 10,000 after them. Stories cover what is policy, and kill each host after each step of a healing and of a move. All 34 mutations are noticed. One needed a story: a healer's write with no comparison survived 1,000 storms, as the machines write a higher term back.
 
 | found by | what |
 | --- | --- |
 | A storm | A restore set an order back, and the host in the record was dead, so the order could not follow. The pair waited for good, with no page. So did one with a vacant seat. |
 | Reading a trace | A seed's host was kept for the other side, while its agent had begun the first. |
 | Storm 8,725 | A successor died before it linked. The healer named it, and the survivor, whose last peer was another, declared nobody. |
-| Another | A restore lost a declaration, and by the rule above the other side was later declared too. The healer now puts it back when it ends the doubt. |
+| Another | A restore lost a declaration, and by the rule above the other side was later declared too. Or it brought back an earlier one. Nobody declares during a doubt now, and the healer ends that with what the sides report. |
 | Real agents | A new pair's order came a moment before its record, and paged. A board now holds such an order back. |
 | Real hosts | A silent site whose other host was a spare passed for one silent host, and its side was replaced. Only hosts that have been emptied are left out now. |
 | The same, one run in five | A move took the only host that could replace a lost stand-in, and the side would not retire beside one that it could not read. The seed's host now stands in meanwhile. |

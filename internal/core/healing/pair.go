@@ -110,9 +110,10 @@ func (c *patient) treat() Condition {
 	return condition
 }
 
-// confirmed is the record with any declaration that the restore has lost, or the other side could be declared too.
+// confirmed is the record with the declaration that the sides report. A restore may have lost that, or brought an earlier one back.
 func (c *patient) confirmed() seating.Record {
 	r := c.Entry.Record
+	r.Gone = 0
 	for s := range mailbox.Side(2) {
 		if c.sides[s].copy.PeerGone {
 			r.Gone = r.Seats[s.Peer()].Machine

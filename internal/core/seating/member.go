@@ -44,7 +44,7 @@ func (m Member) Speaks(r Record) bool {
 // If the machine that it names had yet to link, that falls on its predecessor.
 func (m Member) Declares(e Entry) bool {
 	named := e.Gone == m.LastPeer || e.Has(m.Side.Peer(), e.Gone) && e.IsFormer(m.LastPeer)
-	return e.Gone != 0 && named && m.Linked == 0 && m.Active && e.Equal(m.Held) && e.Has(m.Side, m.Own.Machine) && e.Settled()
+	return e.Gone != 0 && named && m.Linked == 0 && m.Active && e.Equal(m.Held) && e.Has(m.Side, m.Own.Machine) && !e.Doubted
 }
 
 // Duty says what a machine is to write.
