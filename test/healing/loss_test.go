@@ -7,6 +7,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/lab/audit"
 	"twinbox.dev/twinbox/internal/lab/hosts"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
@@ -194,5 +195,30 @@ func TestHealingReplacesADeadStandIn(t *testing.T) {
 	s.awaitMore(alone, alone)
 	must.Succeed(t, s.b.Destroy())
 	s.await(hosts.AllSafe(s.b.Name))
+	s.endWithin(smallGap)
+}
+
+// b has lodged changes, and so is declared gone, though it has only crashed. Then a dies, and b is all that is left.
+// Bug HL3: nothing is lost, but the gap in UIDs is wide.
+func TestHealingGoesOnFromASideThatWasDeclaredGone(t *testing.T) {
+	needsLong(t)
+	if isolate.KnownBug(t, "HL3", `UIDs have jumped by \d+, and 0 accounts`) {
+		return
+	}
+	s := begin(t, 8)
+	s.awaitStandIn()
+	s.fill(slowSeed)
+	alone := s.load(s.at(1))
+	s.Net.Cut([]string{s.a.Address}, []string{s.b.Address})
+	s.until("the sides are apart", func(sides hosts.Sides) bool { return sides.Copies[1].Peer < healing.Linked })
+	s.awaitMore(alone)
+	s.Net.Set(slow)
+	s.b.Crash()
+	s.until("b is declared gone", func(sides hosts.Sides) bool { return sides.Copies[0].PeerGone })
+	s.awaitMore(s.routed)
+	must.Succeed(t, s.a.Destroy())
+	s.Net.Set(fast)
+	s.comeBack(s.b)
+	s.await(hosts.AllSafe(s.a.Name))
 	s.endWithin(smallGap)
 }
