@@ -27,6 +27,8 @@ Each host's cores, link and threads that wait for a disk are sampled four times 
 | The same seed, after all but the grace's | 25.4 | 19.2 | 1.32 | 1.35 | 71; 108; 110 | 0; 0 |
 | The same seed, after all | 22.7 | 19.2 | 1.18 | 1.21 | 48; **104; 129** | 0; 0 |
 | Another | 16.7 | 13.9 | 1.20 | 1.71 | 47; **102; 117** | 0; 0 |
+| Another | 22.8 | 18.5 | 1.24 | 1.52 | 45; 87; **106** | 0; 0 |
+| The first seed again, with the seed's queue at 5 ms | 22.8 | 19.1 | 1.20 | 1.22 | 42; 92; **104** | 0; 0 |
 | A drain | 13.4 | 5.1 | | | 52; 88; 90 | 0; 0 |
 | An upgrade | 12.0 | | | | 44; **131** | 0; 0 |
 | A silent site, and its return | | | | | 46; **180** | 0; 0 |
@@ -57,12 +59,13 @@ In the run at 1.71 of the limit, four like seeds went to three hosts. The limit 
 | The same flood put the survivor's stand-in out of use. In a story on a narrow line, in which the survivor then died, that lost mail. | 9 changes lost | None |
 | A router named a dead side first for up to 3.5 s. Its second request now gets 1.2 s, not 2. | 5 deliveries past the first 3 s waited for a timeout of 5 s | None |
 | Those together, in one run each with the same mail | ack p99 253 ms | 108 ms |
+| A seed's queue is now a quarter of the round trip, from 5 to 10 ms. At 5 ms on a line of 80, the model's window swung, to a queue of 44. | ack p50 40 ms, p99 104 | 32 ms and 92, in the same time |
 | Two refused meetings each waited a second for the next dial ([the agent](agent.md)). | 3.0 s from the seating to a rebuilt side | 0.8 s |
 | The grace counted from the link's end, a lease late ([the healer](healer.md)). | 12.2 s for 10 | 10.1 s |
 | A silent site whose other host was a spare had its side replaced. | | Held back |
 | `fleet upgrade` straight after the package did nothing, and said that all was well. | | It waits for the agents |
 | [HL2](bugs/HL2-a-blip-of-etcd-makes-a-healing-jump-by-millions.md): a blip of etcd at the seating. | 3 storms in 48 left a gap of 33 million | 1 in 17, which was the next row |
-| The healer declared one side gone, and after a copy-only link the other too. The registrar then rightly refused to vouch. A declaration now lasts until the pair is safe. | Storm 23, twice | See [the healer](healer.md) |
+| The healer declared one side gone, and after a copy-only link the other too. The registrar then rightly refused to vouch. A declaration now lasts until the pair is safe. | Storm 23, twice | [HL3](bugs/HL3-going-on-from-a-side-that-was-declared-gone-jumps-by-millions.md) is **open** |
 | [HL1](bugs/HL1-a-survivor-that-dies-in-the-rebuild-loses-its-flags.md): the survivor dies in the rebuild. | | **Open** |
 
 Wrong guesses. We first blamed the slow acks on the narrow link, and a trace of the window showed the flood. One delivery in an upgrade counted as deferred, but both sides' restarts had closed the lab's cached connections, which Postfix would have dialled again.
@@ -79,6 +82,8 @@ A hosted side's outage pages nobody by itself: the label `fleet_host` takes it o
 To silence a side's alerts only while the healer says that it has the pair in hand would have let 600 fire when a site takes etcd with it.
 
 ## Left
+- **The pairs that are hit miss the 100 ms,** by 4 to 30. Most of their slow acks come in the second in which the new side is rebuilt, and take up to 270 ms, as [a seed's own benchmark](seeds.md#left) also shows. We have not traced why.
+  Here that second is a thirtieth of the healing, so it sets the p99. The aim of 30 ms is out of reach on this line, where an idle fleet has 42 to 48.
 - A pair has one stand-in. When a site goes, the survivors whose stand-in was there have new mail on one host.
 - When a site returns, all its pairs catch up at once, and for 1.5 s acks took up to 350 ms here.
 - The console with hosts is only `twinbox up`'s. A side may not read the hosts' reports, so a real fleet's would belong to `fleet serve`.

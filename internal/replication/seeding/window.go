@@ -13,6 +13,7 @@ import (
 // Dozens of connections would fill the network's queue, and every live delivery that waits for the peer or a stand-in would stand in
 // that. So the survivor sends only the bytes that the seed has granted, and the seed grants what keeps the queue short.
 const (
+	// The queue is to be a quarter of the round trip, between half of this and all of it. On a long line a shorter one makes the window swing.
 	targetQueue          = 10 * time.Millisecond
 	minWindow, maxWindow = 32 << 10, 256 << 20
 	firstWindow          = 128 << 10
@@ -97,14 +98,14 @@ func (w *Window) steer(roundTrip time.Duration) int64 {
 	if w.base == 0 || roundTrip < w.base {
 		w.base = roundTrip
 	}
-	queue := roundTrip - w.base
-	w.settled = w.settled || w.wasFull && queue > targetQueue/2
+	queue, target := roundTrip-w.base, min(max(w.base/4, targetQueue/2), targetQueue)
+	w.settled = w.settled || w.wasFull && queue > target/2
 	// The queue shows a turn late, so it goes only half of the way.
 	const mostGrowth, mostLoss = 1.25, 0.7
-	factor := min(max((1+float64(w.base+targetQueue)/float64(roundTrip))/2, mostLoss), mostGrowth)
+	factor := min(max((1+float64(w.base+target)/float64(roundTrip))/2, mostLoss), mostGrowth)
 	if !w.settled {
 		factor = 2
-	} else if queue < targetQueue/4 {
+	} else if queue < target/4 {
 		factor = mostGrowth
 	}
 	if factor < 1 {
