@@ -37,6 +37,10 @@ nginx 1.22's CPU includes the router that it asks. It left part of its core idle
 nginx's column is from the second occasion. On the first it made 976 to 1,054 logins for a second of CPU, and 465 to 511 MiB: the change does nothing for bytes, so about a tenth of its gain is the machine's.
 The handshake with the server was 36% of a login's CPU, and Go's default key exchange, X25519 with ML-KEM, 21%. P-256 gives up post-quantum secrecy on that hop.
 
+A session that has read mail keeps crypto/tls's input buffer, which doubles when it holds parts of two records. With `readers`, where all 2,000 have read 200 KB, each took 101 KB.
+Reading a record at a time, with records of full size from the start, made that 66 KB, in one run each: **still over the aim of 60**. The two were not measured apart. They cost bytes: 703, 603 and 591 MiB a second, beside nginx's 552, 521 and 540.
+Logins were then 917, 865 and 882. What is left is an 18 KB buffer that only a change to crypto/tls could free, and the collector's slack.
+
 **With an RSA certificate the aim of 1.5 times nginx is missed**: it is 1.4 to 1.8, and 1.7 to 2.2 by CPU. RSA adds 1.6 ms to our login, and 0.5 ms to OpenSSL's. Use an ECDSA certificate.
 Not built: connections kept ready, or many sessions in one, which would save the second handshake and the port for each session. They would not touch the signature.
 

@@ -23,7 +23,7 @@ import (
 )
 
 // measure is off because it takes minutes, and only prints figures. Use it after a change to the proxy. See journal/the-front-door.md.
-var measure = flag.String("measure", "", "time the router beside nginx: logins, and any of bytes, idle and rsa, with commas between")
+var measure = flag.String("measure", "", "time the router beside nginx: logins, and any of bytes, idle, readers (all idlers have read mail, not a quarter) and rsa, with commas between")
 
 type measured interface {
 	Usage() (pair.Usage, error)
@@ -42,7 +42,9 @@ func TestMeasureBesideNginx(t *testing.T) {
 	for u := range 8 {
 		s.deliver(u, mailOf(size))
 	}
-	s.deliver(8, mailOf(200<<10))
+	for u := range 8 {
+		s.deliver(8+u, mailOf(200<<10))
+	}
 	for _, algorithm := range [][]string{{"ec", "-pkeyopt", "ec_paramgen_curve:P-256"}, {"rsa:2048"}} {
 		wanted := func(what string) bool { return strings.Contains(*measure, what) && algorithm[0] == "ec" }
 		if algorithm[0] != "ec" && !strings.Contains(*measure, "rsa") {
@@ -103,10 +105,10 @@ func TestMeasureBesideNginx(t *testing.T) {
 			opening.SetLimit(16)
 			for i := range held {
 				opening.Go(func() (err error) {
-					if held[i], err = open(p[1], 8+i%4*(1+i%47)); err == nil {
+					if held[i], err = open(p[1], 8+i%8); err == nil {
 						_, err = held[i].Do("EXAMINE INBOX")
 					}
-					if err == nil && i%4 == 0 { // one in four has read mail
+					if err == nil && (i%4 == 0 || wanted("readers")) {
 						err = fetch(held[i], 200<<10)
 					}
 					if err == nil {

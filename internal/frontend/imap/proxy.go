@@ -80,5 +80,7 @@ func (h *hop) mayStartPairTLS() error {
 
 func (h *hop) startPairTLS() {
 	h.routed = true
-	h.session.startTLS(h.session.srv.opts.Identity().ServerTLS())
+	config := h.session.srv.opts.Identity().ServerTLS()
+	config.DynamicRecordSizingDisabled = true // records that grow step by step would leave the router a buffer of twice their size
+	h.session.startTLS(config)
 }

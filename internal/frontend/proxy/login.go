@@ -131,7 +131,7 @@ func (s *Session) secure(server Server) error {
 }
 
 func (s *Session) handshake(config *tls.Config) error {
-	secured := tls.Client(s.server.raw, config)
+	secured := tls.Client(&byRecord{Conn: s.server.raw}, config)
 	s.server.stream = secured
 	s.in.Reset(secured)
 	s.passed.Store(0)
