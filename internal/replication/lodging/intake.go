@@ -20,6 +20,7 @@ const (
 
 // intake is one reading of a stream.
 type intake struct {
+	l    *Lodger
 	r    *reader
 	s    *stream
 	take func(account string, l *merge.Lodgment) (taken bool, _ error)
@@ -42,17 +43,14 @@ type intake struct {
 }
 
 func newIntake(r *reader, s *stream, take func(string, *merge.Lodgment) (bool, error)) *intake {
-	return &intake{r: r, s: s, take: take, gathered: map[string][]merge.Lodgment{}, holes: map[string]bool{}}
+	return &intake{l: r.l, r: r, s: s, take: take, gathered: map[string][]merge.Lodgment{}, holes: map[string]bool{}}
 }
 
 // run returns once all that it has taken is durable. Unless it stores, it only passes the lines to take.
 func (in *intake) run(stores, doubted bool) error {
-	l := in.r.l
+	l := in.l
 	in.doubted = doubted
-	defer func() {
-		body.ReleaseAll(in.pins)
-		in.closeSpool()
-	}()
+	defer in.release()
 	err := read(l.ctx, in.r.Keeper, in.s.Stream, 1, func(r *record, size int) error {
 		switch {
 		case len(r.lines.Changes) > 0:
@@ -88,13 +86,25 @@ func (in *intake) run(stores, doubted bool) error {
 	return err
 }
 
+func (in *intake) release() {
+	body.ReleaseAll(in.pins)
+	in.closeSpool()
+}
+
 // store takes a body even if its line has been heard: a lagging peer confirms lines before it has their bodies.
 func (in *intake) store(r *record) error {
 	if r.offset == 0 && !r.more {
-		if pin, here := in.r.l.opts.Bodies.Pin(r.content); here {
+		if pin, here := in.l.opts.Bodies.Pin(r.content); here { // if it is only away, retrieve sees to it
 			in.pins = append(in.pins, pin)
 			return nil
 		}
+	}
+	return in.write(r)
+}
+
+// write takes a body, or its next part.
+func (in *intake) write(r *record) error {
+	if r.offset == 0 && !r.more {
 		in.small, in.smallBytes = append(in.small, body.Loaded{ID: r.content, Bytes: r.part}), in.smallBytes+len(r.part)
 		if in.smallBytes < runBytes {
 			return nil
@@ -103,7 +113,7 @@ func (in *intake) store(r *record) error {
 	}
 	if r.offset == 0 {
 		in.closeSpool()
-		in.spool, in.content, in.spooled = in.r.l.opts.Bodies.Spool(), r.content, 0
+		in.spool, in.content, in.spooled = in.l.opts.Bodies.Spool(), r.content, 0
 	}
 	if in.spool == nil || in.content != r.content || in.spooled != r.offset {
 		in.spoilt = true
@@ -136,13 +146,13 @@ func (in *intake) storeSmall() error {
 		all = append(all, r.Bytes...)
 		records[i].Bytes = all[len(all)-len(r.Bytes):]
 	}
-	return in.keep(func() ([]*body.Pin, error) { return in.r.l.opts.Bodies.ImportRun(records, all, false) })
+	return in.keep(func() ([]*body.Pin, error) { return in.l.opts.Bodies.ImportRun(records, all, false) })
 }
 
 // keep holds the bodies that write has stored. One without a pin was damaged, and the rest may be sound.
 func (in *intake) keep(write func() ([]*body.Pin, error)) error {
-	in.r.l.storing <- struct{}{}
-	defer func() { <-in.r.l.storing }()
+	in.l.storing <- struct{}{}
+	defer func() { <-in.l.storing }()
 	pins, err := write()
 	in.pins, in.spoilt = append(in.pins, pins...), in.spoilt || err == nil && slices.Contains(pins, nil)
 	return err
@@ -183,7 +193,7 @@ func (in *intake) flush() error {
 	}
 	for _, account := range slices.Sorted(maps.Keys(in.gathered)) {
 		for _, l := range in.gathered[account] {
-			if err := errors.Join(in.r.l.ctx.Err(), in.r.l.store.Admit()); err != nil {
+			if err := errors.Join(in.l.ctx.Err(), in.l.store.Admit()); err != nil {
 				return err
 			}
 			taken, err := in.take(account, &l)

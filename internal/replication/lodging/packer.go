@@ -143,7 +143,7 @@ func (p *packer) next(index uint64, n *note) *flight {
 	for _, to := range p.cuts {
 		f.batch.Entries, from = append(f.batch.Entries, (*p.buffer)[from:to]), to
 	}
-	n.mail = n.mail || p.hasMail
+	n.mail, n.lacks = n.mail || p.hasMail, p.c.lacks.Load()
 	p.buffer, p.cuts, p.pieces = emptyBuffer(), p.cuts[:0], nil
 	return f
 }
@@ -241,9 +241,13 @@ func (p *packer) packPart(q *piece) (err error) {
 }
 
 // endBody goes on to a piece's next body. One that isn't here has been deleted since, or is the peer's.
-// Nor may one whose volume is missing keep all later changes from the stand-in.
+// Nor may one whose volume is missing keep all later changes from the stand-in: catchUp begins again once that is back.
 func (p *packer) endBody(q *piece, err error) error {
-	if err != nil && !body.Absent(err) && !errors.Is(err, body.ErrAway) {
+	if errors.Is(err, body.ErrAway) {
+		if !p.c.lacks.Swap(true) {
+			p.w.l.uncover()
+		}
+	} else if err != nil && !body.Absent(err) {
 		return err
 	}
 	if len(p.recent) == rememberedBodies {

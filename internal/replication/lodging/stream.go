@@ -107,6 +107,7 @@ type note struct {
 	cursors uint64 // the entries from this one on name every account's cursor
 	serial  uint64 // the stream's place among those of its run
 	written int64  // when, in Unix seconds
+	lacks   bool   // some bodies that its cursors cover are not in it
 }
 
 func (n *note) Code(c *codec.Coder) {
@@ -116,6 +117,7 @@ func (n *note) Code(c *codec.Coder) {
 	codec.Int(c, 4, &n.cursors)
 	codec.Int(c, 5, &n.serial)
 	codec.Int(c, 6, &n.written)
+	codec.Bool(c, 7, &n.lacks)
 }
 
 // headEpochs keeps a head within standin.MaxHead, however often a side has been started.

@@ -34,6 +34,9 @@ type writer struct {
 	vouchedAt        time.Time // only keepUp uses it
 	abandoned        int       // streams in a row; only confirm uses it
 
+	retrieving chan struct{} // a lock
+	retrieved  int64         // the body.Mishaps that have been seen to
+
 	mu     sync.Mutex
 	chain  *chain
 	serial uint64
@@ -59,6 +62,7 @@ type chain struct {
 	name  string
 	noted atomic.Uint64 // the position that the keeper has
 	kept  atomic.Uint64 // and the length
+	lacks atomic.Bool   // it has passed over bodies whose volume was missing
 
 	// These are under writer.mu.
 	accounts  map[string]*account
@@ -93,7 +97,7 @@ type piece struct {
 }
 
 func newWriter(l *Lodger, p Place, local bool) *writer {
-	w := &writer{Place: p, l: l, local: local, resumed: make(chan struct{}), toWrite: newBell(), toSweep: newBell(),
+	w := &writer{Place: p, l: l, local: local, resumed: make(chan struct{}), toWrite: newBell(), toSweep: newBell(), retrieving: make(chan struct{}, 1),
 		sent: map[string]uint64{}, owed: map[string]struct{}{}, sweepDue: true, failed: make(chan struct{})}
 	w.beginChain(l.store.Disk())
 	return w

@@ -27,6 +27,7 @@ type Volumes struct {
 	// stranded says that some bodies are only in the ring, and settling that a volume is back whose files lack those.
 	stranded, settling atomic.Bool
 	relistedAt         atomic.Pointer[time.Time] // when one last came back
+	mishaps            atomic.Int64              // see Mishaps
 }
 
 // away reports whether a segment that is nowhere may be back.
@@ -95,9 +96,16 @@ func (vs *Volumes) review() {
 		vs.s.space.tending <- struct{}{}
 		if vs.s.space.volumes.Review(v.Volume, contents{vs.s, v}, vs.s.log); !v.State().InUse() {
 			v.segments.SetRoom(segment.Shut)
-			vs.s.segments.Detach(v.segments)
+			vs.detach(v)
 		}
 		<-vs.s.space.tending
+	}
+}
+
+func (vs *Volumes) detach(v mount) {
+	hadMail := !v.segments.Empty()
+	if vs.s.segments.Detach(v.segments); hadMail {
+		vs.mishaps.Add(1)
 	}
 }
 
@@ -110,7 +118,7 @@ func (vs *Volumes) GiveUp(peerCurrent bool) error {
 	defer func() { <-vs.s.space.tending }()
 	for _, v := range vs.s.space.mounts {
 		if v.State() == volume.Missing {
-			vs.s.segments.Detach(v.segments)
+			vs.detach(v)
 		}
 	}
 	vs.counted.Store(false)

@@ -135,6 +135,7 @@ func Open(o Options) (*Store, error) {
 	s.losses.unchecked.Store(!s.filter.complete.Load()) // as it is for an empty index
 	s.space = newSpace(o, segments)
 	s.collector = newCollector(s, o)
+	s.Volumes.noteEarlierMishaps()
 	strays := &rescuer{store: s}
 	strays.rescue() // before anybody misses them
 	var ctx context.Context

@@ -113,7 +113,7 @@ type Source interface {
 
 // Refill gets the mail of the dead volumes, if that is due. It waits for no missing one: call it again.
 func (vs *Volumes) Refill(ctx context.Context, peer Source) error {
-	// An offer costs a lookup, and a pull a seek of the peer'vs.s.
+	// An offer costs a lookup, and a pull a seek of the peer's.
 	const offersPerPull, pullAtOnce = 200, 8192
 	if !vs.refills() || vs.away() {
 		return nil
