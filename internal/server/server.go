@@ -157,7 +157,7 @@ func (s *Server) Run(ctx context.Context) error {
 		Keys: s.pairKeys, PeerListener: ports.peer, LocatePeer: s.peerAddress, Lease: c.Peer.Lease.Duration, Wait: c.Peer.Wait.Duration,
 		RetryWindow: c.RetryWindow.Duration, KeepTombstones: c.KeepTombstones.Duration, ScrubInterval: c.ScrubInterval.Duration,
 		KeepDeleted: c.KeepDeleted.Duration, MaxHeld: int64(c.MaxHeldSize),
-		Volumes: c.Volumes, Cold: c.ColdVolumes, ColdAfter: c.ColdAfter.Duration, VolumeGrace: c.VolumeGrace.Duration, Cache: int64(c.CacheSize), DiskBudget: int64(c.DiskBudget), Log: s.log,
+		Volumes: c.Volumes, Cold: c.ColdVolumes, ColdAfter: c.ColdAfter.Duration, VolumeGrace: c.VolumeGrace.Duration, SharedDisks: c.Host != "", Cache: int64(c.CacheSize), DiskBudget: int64(c.DiskBudget), Log: s.log,
 		Filter: s.filter, Weighed: s.weighed, Filling: s.filling(warning), AwaitScripts: len(c.Sieve.Listen) > 0,
 		NoSearchIndex: !c.SearchIndex, IndexingShare: s.fairness.Chore,
 		Unproven: backup.PlacedByHand(c.Data), StandIns: standIns, Limits: limits, Seat: c.Seat(),

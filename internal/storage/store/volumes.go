@@ -20,7 +20,7 @@ func SurveyVolumes(o Options) (*volume.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	layout := volume.Layout{FS: cmp.Or(o.VolumeFS, o.FS), Data: o.Dir, Volumes: o.Volumes, Cold: o.Cold, ColdAfter: o.ColdAfter, Grace: o.VolumeGrace, Side: o.Side.String()}
+	layout := volume.Layout{FS: cmp.Or(o.VolumeFS, o.FS), Data: o.Dir, Volumes: o.Volumes, Cold: o.Cold, ColdAfter: o.ColdAfter, Grace: o.VolumeGrace, Shared: o.SharedDisks, Side: o.Side.String()}
 	if seen != nil && !seen.Provisional {
 		layout.Pair = seen.Pair
 		layout.Vouch = func(dirs []string) bool { return vouch(o, seen, dirs) }

@@ -15,7 +15,8 @@ import (
 
 // Absence describes a volume that is missing.
 func (s *Set) Absence(v *Volume, peerCurrent bool) Absence {
-	return Absence{For: v.MissingFor(), Grace: cmp.Or(s.Grace, Grace), PeerCurrent: peerCurrent, Elsewhere: s.Any(Active), Data: v == s.All[0]}
+	takesItsMail := func(other *Volume) bool { return other.State() == Active && (other.Cold || !v.Cold || !s.Shared) }
+	return Absence{For: v.MissingFor(), Grace: cmp.Or(s.Grace, Grace), PeerCurrent: peerCurrent, Elsewhere: slices.ContainsFunc(s.All, takesItsMail), Data: v == s.All[0]}
 }
 
 // Any reports whether some volume is in a state.

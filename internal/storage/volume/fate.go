@@ -37,7 +37,7 @@ type Absence struct {
 	For, Grace time.Duration // of the server's running time, as a clock may jump
 	// PeerCurrent is whether the peer is linked, and both sides have all of each other's records.
 	PeerCurrent bool
-	// Elsewhere is whether another volume takes mail.
+	// Elsewhere is whether another volume can take its mail.
 	Elsewhere bool
 	// Data is whether it is the data folder's own, without which a start is refused.
 	Data bool

@@ -33,8 +33,10 @@ type Layout struct {
 	Cold      []string      // that take old mail
 	ColdAfter time.Duration // see OldAt
 	Grace     time.Duration // see Absence; 0 means the usual
-	Side      string
-	Pair      uint64 // 0 if it isn't known
+	// Shared says that other servers use the hot disks too. A lost cold volume's mail must then not fill those.
+	Shared bool
+	Side   string
+	Pair   uint64 // 0 if it isn't known
 	// Vouch, if set, is asked when the roster or a label is damaged: is the metadata current, and are these the very folders that have its bodies?
 	Vouch func(dirs []string) bool
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -149,4 +150,71 @@ func TestNewMailGoesToAColdVolumeWhileNoHotOneTakesIt(t *testing.T) {
 		awaitSafe(r)
 		r.ConvergeApart()
 	})
+}
+
+// Bug VT3. A healer replaces a side whose refill is stuck.
+func TestALostColdVolumeDoesNotFillAHotDiskThatOthersShare(t *testing.T) {
+	for _, cold := range [][]string{{doomed}, {doomed, "/three"}} {
+		rig.Story(t, func(r *rig.Rig) {
+			stockCold(r, doomed)
+			alone := r.Tweak
+			r.Tweak = func(o *node.Options) { alone(o); o.Cold, o.SharedDisks = cold, true }
+			r.Restart(rig.B, r.Sides[rig.B].FS)
+			r.Settle()
+			unmount(r, rig.B)
+			time.Sleep(time.Minute)
+			stuck, hot := r.Sides[rig.B].Status().Bodies.Refill.Stuck, volumeOf(r, rig.B, "/one")
+			if stuck != (len(cold) == 1) || hot.Stored >= letters*20_000 {
+				t.Errorf("with %v, stuck is %v, and the hot volume is %+v", cold, stuck, hot)
+			}
+			r.Must(r.Read(rig.B, "u0"))
+		})
+	}
+}
+
+// The peer is away, so b's disks have the only copy.
+func TestAVolumeThatFailsAtEachStepOfAMoveLosesNothing(t *testing.T) {
+	rig.Long(t)
+	for _, failing := range []string{"/one", doomed} {
+		for step, reached := int32(1), true; reached && !t.Failed(); step++ {
+			rig.Story(t, func(r *rig.Rig) {
+				const coldAfter = 20 * time.Second
+				makeVolumes(r, r.Sides[rig.B].FS)
+				r.Tweak = func(o *node.Options) {
+					if o.Side == mailbox.B {
+						o.Volumes, o.Cold, o.ColdAfter = []string{"/one"}, []string{doomed}, coldAfter
+					}
+				}
+				r.Pair()
+				r.Part()
+				for _, size := range []int{100, 20_000, body.Small + 50_000} {
+					r.Must(r.Send(rig.B, "u0", fmt.Sprint("old", size), size))
+				}
+				r.AwaitEmptyRing(rig.B)
+				var calls atomic.Int32
+				r.Inject(func(side int, op errorfs.Op) error {
+					if side != rig.B || !strings.HasPrefix(op.Path, failing) {
+						return nil
+					}
+					if calls.Load() >= step || strings.Contains(op.Path, ".seg") && calls.Add(1) >= step {
+						return syscall.EIO
+					}
+					return nil
+				})
+				time.Sleep(3 * coldAfter)
+				reached = calls.Load() >= step
+				r.Fault.Store(nil)
+				r.Await("the move has ended", func() bool {
+					hot := volumeOf(r, rig.B, "/one")
+					return hot.State == volume.Active && hot.Stored == 0 && volumeOf(r, rig.B, doomed).State == volume.Active
+				})
+				r.Restart(rig.B, r.Image(rig.B, 0))
+				if err := r.Read(rig.B, "u0"); err != nil {
+					t.Fatalf("after %s failed at call %d: %v", failing, step, err)
+				}
+				r.Rejoin()
+				r.ConvergeWithin(0)
+			})
+		}
+	}
 }
