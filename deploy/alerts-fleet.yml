@@ -46,7 +46,7 @@ groups:
           summary: "{{ $value }} hosts are silent. Mend or remove them in working hours: see twinbox host list."
 
       - alert: TwinboxHostDiskFails
-        expr: count by (fleet_host) (twinbox_volumes_missing{fleet_host!=""} > 0)
+        expr: count by (fleet_host) (twinbox_volumes_missing{fleet_host!=""} > 0 or twinbox_volumes_dead{fleet_host!=""} > 0)
         for: 1m
         labels: {severity: warning}
         annotations:

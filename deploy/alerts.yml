@@ -97,9 +97,29 @@ groups:
       - alert: TwinboxVolumeMissing
         expr: twinbox_volumes_missing{fleet_host=""} > 0
         for: 1m
-        labels: {severity: critical}
+        labels: {severity: warning}
         annotations:
           summary: "A volume of {{ $labels.instance }} has been unmounted, or has failed."
+      - alert: TwinboxVolumeDead
+        expr: twinbox_volumes_dead{fleet_host=""} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has given up a volume, and gets its mail from the peer. Replace it in working hours."
+      - alert: TwinboxVolumeCannotHeal
+        expr: |
+          twinbox_refill_stuck{fleet_host=""} == 1
+          or (twinbox_volumes_missing{fleet_host=""} + twinbox_refill_bytes > 0 and twinbox_linked == 0)
+          or (twinbox_volumes_missing{fleet_host=""} > 0 and twinbox_disk_full == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lacks a volume, and has no peer or no room to make up for it. See docs/runbook/volumes.md."
+      - alert: TwinboxVolumeStaysMissing
+        expr: twinbox_volumes_missing{fleet_host=""} > 0
+        for: 30m # more than volume_grace
+        labels: {severity: critical}
+        annotations:
+          summary: "A volume of {{ $labels.instance }} has been missing or unwritable for half an hour. See twinbox status."
       - alert: TwinboxDiskFull
         expr: twinbox_disk_full{fleet_host=""} == 1 unless twinbox_volumes_missing > 0
         for: 1m

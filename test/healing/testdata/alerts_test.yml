@@ -74,3 +74,32 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{alertname="TwinboxHostDiskBlocksMail"}', value: 1}, {labels: '{alertname="TwinboxDown"}', value: 1}]
+  - name: a volume that heals pages nobody, and one that can't does
+    interval: 1m
+    input_series:
+      - {series: 'twinbox_volumes_missing{instance="heals"}', values: 1x15 0x45}
+      - {series: 'twinbox_volumes_dead{instance="heals"}', values: 0x15 1x45}
+      - {series: 'twinbox_refill_bytes{instance="heals"}', values: 0x15 9x45}
+      - {series: 'twinbox_linked{instance="heals"}', values: 1x60}
+      - {series: 'twinbox_volumes_missing{instance="apart"}', values: 1x9 0x50}
+      - {series: 'twinbox_refill_bytes{instance="apart"}', values: 0x60}
+      - {series: 'twinbox_linked{instance="apart"}', values: 0x60}
+      - {series: 'twinbox_volumes_missing{instance="refills apart"}', values: 0x60}
+      - {series: 'twinbox_refill_bytes{instance="refills apart"}', values: 9x60}
+      - {series: 'twinbox_linked{instance="refills apart"}', values: 0x60}
+      - {series: 'twinbox_refill_stuck{instance="no room"}', values: 1x60}
+      - {series: 'twinbox_volumes_missing{instance="its only one"}', values: 1x9 0x50}
+      - {series: 'twinbox_disk_full{instance="its only one"}', values: 1x9 0x50}
+      - {series: 'twinbox_volumes_missing{instance="unwritable"}', values: 1x60}
+    promql_expr_test:
+      - expr: group by (instance) (count_over_time(ALERTS{severity="critical", alertstate="firing"}[1h]))
+        eval_time: 55m
+        exp_samples:
+          - {labels: '{instance="apart"}', value: 1}
+          - {labels: '{instance="refills apart"}', value: 1}
+          - {labels: '{instance="no room"}', value: 1}
+          - {labels: '{instance="its only one"}', value: 1}
+          - {labels: '{instance="unwritable"}', value: 1}
+      - expr: group by (alertname) (count_over_time(ALERTS{instance="heals", alertstate="firing"}[1h]))
+        eval_time: 55m
+        exp_samples: [{labels: '{alertname="TwinboxVolumeMissing"}', value: 1}, {labels: '{alertname="TwinboxVolumeDead"}', value: 1}]
