@@ -21,6 +21,7 @@ it has been missing for 15 minutes, the peer is linked and current, and another 
 **Without the peer it never dies.** It may have the only copy, and nothing is gained. The price is that a client's sync stops at the first such message until either is back, or the operator accepts the loss.
 **Time is the server's own,** added up in the roster. The time of day could jump, and a count from each start would never end on a host that keeps rebooting.
 **If both sides lose one,** both die, and what was on both is reported as lost. To wait would have left all the rest on one disk.
+**What a stand-in has is stored again at once,** as the peer may lack it ([VT1](bugs/VT1-a-stand-in-had-what-a-volume-lost.md)). **On a host, cold mail goes only to a cold volume** ([VT3](bugs/VT3-a-dead-cold-volume-filled-a-hosts-fast-disk.md)).
 **While any volume is missing the refill waits,** as no location names a volume, and a start can't tell whose files it lacks. That costs a second failure 15 minutes.
 **With damaged, old or new metadata a start still needs every volume.** The index would not know its files, and they would come back as garbage.
 
@@ -74,7 +75,7 @@ Only the places that the index still names for wanted bodies are read. It is emp
 - The watch for hung metadata lay beneath the gate, so a label's read that had been given up kept the side off the link.
 
 ## Left
-- Mail that only this side had, on that volume, is lost with it, though a stand-in may have it. The pair reads a stand-in only when the metadata's disk is lost.
+- A peer that is being rebuilt counts as current once it has the records. A volume that is away for that long dies, and its mail is hidden until it is mounted again.
 - If the peer's files mix what we lack with what we have, it reads both, or seeks. Only the loss of a side's one volume has been timed.
 - A disk that fails only some reads is repaired body by body, and one that only refuses writes stays `unwritable`.
 - A disk that keeps dying and returning is taken back each time.

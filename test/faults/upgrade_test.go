@@ -46,6 +46,7 @@ func upgradeFrom(t *testing.T, old string) {
 	})
 	t.Run("its backups are continued and restored", func(t *testing.T) { continueBackups(t, old) })
 	t.Run("half done survives faults", func(t *testing.T) { faultsBetweenReleases(onProgram(t, old, "")) })
+	t.Run("it refills a dead volume", func(t *testing.T) { volumeDiesBeside(t, old) })
 }
 
 // That build speaks only peer protocol 11, so both sides are upgraded at once.
