@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/storage/iosched"
 )
 
 // A harm changes a file's bytes. Nil deletes it.
@@ -104,7 +107,12 @@ func RecoverSide(r *Rig, side int) {
 }
 
 // AwaitSegments waits until new bodies are in their files, and no longer read from memory.
-func AwaitSegments() { time.Sleep(110 * time.Millisecond) }
+func AwaitSegments() {
+	time.Sleep(110 * time.Millisecond)
+	if seeks, _ := strconv.ParseBool(os.Getenv(iosched.Override)); seeks {
+		time.Sleep(5100 * time.Millisecond)
+	}
+}
 
 // AwaitEmptyRing waits until a side's ring could make up for no damage to its other files.
 func (r *Rig) AwaitEmptyRing(side int) {
