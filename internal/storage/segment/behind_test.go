@@ -24,14 +24,14 @@ func TestASegmentThatIsSealedEarlyKeepsNoSpareRoom(t *testing.T) {
 	d := must.Get(Open(vfs.Default, t.TempDir(), func(err error) { t.Error(err) }))(t)
 	defer d.Close()
 	d.WriteBehind(idleLog{})
-	for _, flushed := range []bool{false, true} {
+	for i, stream := range []*Stream{d.Live, d.Live, d.Bulk} {
 		var at Location
 		record := bytes.Repeat([]byte("mail"), 2500)
-		must.Succeed(t, d.Live.Append(record, func(l Location) error {
+		must.Succeed(t, stream.Append(record, func(l Location) error {
 			at = l
 			return nil
 		}))
-		if flushed {
+		if i == 1 {
 			must.Succeed(t, d.Live.behind.flush())
 		}
 		d.SealAll()

@@ -90,6 +90,7 @@ type segment struct {
 	unwritten atomic.Pointer[unwritten] // nil unless it is written behind a Log
 	closeFile sync.Once
 	trimmed   sync.Once
+	spareFrom int64          // where a stream's room made ahead begins, if there is any; set during appends
 	fileUsers atomic.Int32   // beside its writer
 	sealed    bool           // takes no more records; guarded by Dir.mu
 	unindexed sync.WaitGroup // counts appends that have yet to return
@@ -205,9 +206,13 @@ func (d *Dir) failure() error {
 	return nil
 }
 
-func (s *segment) close() {
+func (s *segment) close() { s.closeAfter(func() {}) }
+
+// closeAfter calls last only if the file is still open.
+func (s *segment) closeAfter(last func()) {
 	s.closeFile.Do(func() {
 		if s.file != nil {
+			last()
 			s.leaveFile()
 		}
 	})
@@ -293,7 +298,11 @@ func (d *Dir) seal(s *segment) bool {
 	s.trimmed.Do(func() { d.Live.behind.trim(s) }) // so no file gets shorter once any seal has returned
 	d.retire(s)
 	s.unindexed.Wait()
-	s.close()
+	s.closeAfter(func() {
+		if s.spareFrom > 0 {
+			_ = s.volume.Load().shorten(s.file, s.spareFrom) // or else the next start does
+		}
+	})
 	return d.Live.behind.finish(s)
 }
 

@@ -255,6 +255,11 @@ func (w *writer) append(s *Stream, group []*request, size int) error {
 		_ = w.segment.volume.Load().extend(w.segment.file, offset, w.length-offset) // the write will tell
 		calls.End(call)
 	}
+	if used := offset + int64(len(aligned)); w.length > used {
+		w.segment.spareFrom = used
+	} else {
+		w.segment.spareFrom = 0
+	}
 	on := w.segment.volume.Load().Disk
 	if w.bulk && on.Seeks() {
 		_, err := on.Do(iosched.Place{File: uint64(w.segment.id), Offset: offset}, len(aligned), func(from, to int) (int, error) {
