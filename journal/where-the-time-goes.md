@@ -1,5 +1,107 @@
 # Where the time goes
 
-**The question for a machine of its own:** at full size, with nothing else on its 32 cores, is the dense pair's catch-up bound by the cores, the disk, the link, or by waiting? A fifth of the day can't say, as its metadata fits the caches.
+The main job at the largest size that we could have, beside the least time that its hardware needs. **A fleet's healing is near its limit. The dense pair is not,** and a site's return found a fault that no smaller run had shown.
 
+| | took | the limit | over it | machines were |
+| --- | --- | --- | --- | --- |
+| 600 pairs on 60 hosts; one host is destroyed | 38.1 s, beside the grace | 30.1 s | 1.26 | sending, and then waiting for the two largest pairs |
+| The same fleet; a site returns after a minute | 320 s | about 5 s | 60 | waiting for the directory |
+| The dense pair, after six hours of a working day | 93.6 s | 22 s | 4.3 | computing |
+
+## A fleet of 600 pairs
 **The questions for separate machines,** as sixteen pairs heal on one: with 600 pairs on 60 hosts, do twenty seeds add up, or do they meet at some host or in the directory? And how does the directory bear a site of 600 sides going and coming back?
+
+At 13a44352: 60 virtual machines of four cores in two sites, 20 ms apart, each held to 200 Mbit/s towards the other site; three for etcd, and six for the routers and the load. That was 2,400 deliveries and 9,600 IMAP commands a second, with a ledger. Their processors differed, and their traffic went through tunnels that used their cores.
+**The pairs were not of 10 TB:** the machines had 24 GB free. The dead host had 19 sides of 156 to 719 MiB, 5,886 in all. The commands are `twinlab heal`'s. It is one run.
+
+### A host is destroyed
+The limit is the largest pair's 718 MiB through one host's link. A plain copy of the same bytes between the same hosts took 30.5 s, so the healing took **1.25 times a copy**.
+
+| phase | half of the pairs had ended it, s | 90% | the last | its median length |
+| --- | --- | --- | --- | --- |
+| grace (20 s here) | 20.6 | 20.7 | 20.7 | 20.6 |
+| placing | 20.8 | 21.0 | 21.0 | 0.2 |
+| seed | 34.5 | 54.3 | 54.6 | 13.9 |
+| seating | 35.2 | 55.1 | 55.6 | 0.7 |
+| rebuild | 36.1 | 57.0 | 57.3 | 0.9 |
+| safe | 36.2 | 57.2 | 58.1 | 0.1 |
+
+| after the grace, until 90% were safe | computing | sending | on disk | waiting | for |
+| --- | --- | --- | --- | --- | --- |
+| the survivors' hosts | 44% | 45% | 14% | 31% | other hosts' seeds 26%; all else 5% |
+| the new hosts | 46% | 45% | 14% | 31% | other hosts' seeds 25%; all else 6% |
+
+The first three columns overlap, and the computing includes each host's twenty live sides.
+
+| single requests meanwhile, ms | typical | slowest 1% | the same before the fault |
+| --- | --- | --- | --- |
+| a delivery, to any pair | 30 | **145** | 29; 308 |
+| to a pair that was hit | 29 | **207** | |
+| an IMAP command | 2.7 | 53 | |
+
+**The seeds add up.** Nineteen hosts sent to nineteen others, and no two shared a link. Nobody was paged, and none of 646,087 deliveries and 58,675 other changes was lost or doubled. 1,265 messages were renumbered.
+**The last were last for having more work:** two pairs of 718 MiB, 2.8 times the median, whose seeds took 33.7 s beside their hosts' live mail. One of 263 MiB took 20.8 s where 11 would do, as it began late; that is not traced.
+The acks' target of 100 ms is missed, but it was before the fault too, when the load had only just logged in.
+
+**What stands in the way:** a pair has one survivor, so its seed can't leave faster than that host's link or disks. Spread evenly over the site's 29 links, the same bytes would take 8.5 s. So the cure is pairs of like size, and not more speed.
+
+### A site goes, and comes back
+While it was silent, nothing was replaced, and there was one page. Nothing was lost, of 1,573,584 deliveries. But on its return the directory stayed overloaded for 320 s, with acks of 4.5 s at p99, and 4,699 deliveries that both sides deferred.
+The limit is an estimate: a pair that had the directory was current in under a second. See [a crowd at the directory](a-crowd-at-the-directory.md).
+
+## The dense pair
+**The question for a machine of its own:** at full size, with nothing else on its 32 cores, is the catch-up bound by the cores, the disk, the link, or by waiting? A fifth of the day can't say, as its metadata fits the caches.
+
+`twinlab bench catchup --shape day --full --depth 10 --mean 2048 --round-trip 20ms --timeline FOLDER`, at f22e9421: 5.2 million changes in 100,000 accounts, with 15,000 sessions that send 10,000 commands a second. Every answer was right.
+**The machine's host gave it only 26 of its 32 cores, and slow ones.** A fifth of the day took 23.8 s there, and 6.6 to 7.2 on reserved cores. So trust the shares more than the seconds. It is one run, with profiles being taken.
+
+| the limit | counted as | s |
+| --- | --- | --- |
+| the disk | a plain copy of the 2,477 MiB | 2.8 |
+| the cores, for the bytes alone | 0.2 ms for each 32 KiB that is packed, hashed and sent | under 1 |
+| the cores, for today's records | 0.11 ms a change, which the catch-up's steps, Pebble's upkeep and the bodies take here, on 26 cores | **22** |
+
+The last is a limit of this design, and not of the hardware. Against the disk's, the catch-up is 33 times too slow.
+
+| phase | half was done, s | 90% | all |
+| --- | --- | --- | --- |
+| starting side b, and linking | | | 1.0 |
+| the changes, until current | 49.6 | 72.2 | 77.1 |
+| the bodies, by the link's bytes | 47 | 64 | 77.1 |
+| deleted mail, until safe | | | 93.6 |
+
+| of 32 cores, on average | computing | on disk | idle | taken by the host |
+| --- | --- | --- | --- | --- |
+| | 19.3 | 0.7 | 6.0 | 6.0 |
+
+The link carried 310 Mbit/s, and had no cap. Both sides computed about equally:
+
+| % of a side's CPU | a | b |
+| --- | --- | --- |
+| the attached clients' commands | 28 | 27 |
+| the catch-up's batches of steps | 24 | 23 |
+| collecting garbage; Pebble's compactions | 6; 6 | 6; 8 |
+| *within all of those:* looking up single keys | 22 | 27 |
+| *and within that:* reading blocks | 19 | 12 |
+
+| single requests, ms | typical | slowest 1% | the slowest |
+| --- | --- | --- | --- |
+| a delivery | 63 | **4,006** | 5,430 |
+| an attached session's command | 3.8 | 1,822 | **6,512** |
+| opening a mailbox | 86 | **14,689** | 22,144 |
+
+**The tail is deleted mail:** 16.5 s, in which only side b works, on thirteen cores. It can't begin before the pair is current.
+**The slower it is, the more it has to do.** The clients take over a quarter of the CPU for as long as it lasts. Late acks also take turns from the catch-up: it fell from 150,000 changes a second to 30,000 at worst.
+
+### What was changed
+| | before | after |
+| --- | --- | --- |
+| The filter of bodies is filled once a catch-up's lookups have cost as much as reading the index. Only collection had filled it, and that waits for a catch-up to end. | 31 s of side b's CPU in those lookups (in a fifth of the day, 8.6% of it) | 12 s |
+| The cache follows the machine's memory: 2 GiB there, not 512 MiB. Each miss allocates under the C library's one lock. | 129 and 94 s in reading blocks, on a and b | 50 and 83 s |
+
+**Neither gain showed on the clock.** The one run with both took 118 s, and was stopped before its answers had all been checked. Work that had not changed, such as Go's allocator, took 1.3 to 1.6 times as long in it, so we blame the host; that is not shown.
+
+### What stands in the way
+A change costs a dozen lookups and writes in one sorted store, on each side, and the profile is otherwise flat. A rebuild avoids that by sending tables, at 45 µs a message. To come near the disk's limit, an account with a long backlog would have to cross in that way too, with its deleted mail.
+
+`twinbox undelete --all --dry-run`, which the lab's check uses, took over four minutes a side for these 100,000 accounts.
