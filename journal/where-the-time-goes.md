@@ -67,7 +67,7 @@ The last is a limit of this design, and not of the hardware. Against the disk's,
 | --- | --- | --- | --- |
 | starting side b, and linking | | | 1.0 |
 | the changes, until current | 49.6 | 72.2 | 77.1 |
-| the bodies, by the link's bytes | 47 | 64 | 77.1 |
+| the bodies, by the link's bytes | 49 | 66 | 77.1 |
 | deleted mail, until safe | | | 93.6 |
 
 | of 32 cores, on average | computing | on disk | idle | taken by the host |
@@ -91,7 +91,7 @@ The link carried 310 Mbit/s, and had no cap. Both sides computed about equally:
 | opening a mailbox | 86 | **14,689** | 22,144 |
 
 **The tail is deleted mail:** 16.5 s, in which only side b works, on thirteen cores. It can't begin before the pair is current.
-**The slower it is, the more it has to do.** The clients take over a quarter of the CPU for as long as it lasts. Late acks also take turns from the catch-up: it fell from 150,000 changes a second to 30,000 at worst.
+**The slower it is, the more it has to do.** The clients take over a quarter of the CPU for as long as it lasts. The catch-up also fell from 190,000 changes a second to 30,000 at worst, probably as late acks take turns from it.
 
 ### What was changed
 | | before | after |
@@ -102,6 +102,6 @@ The link carried 310 Mbit/s, and had no cap. Both sides computed about equally:
 **Neither gain showed on the clock.** The one run with both took 118 s, and was stopped before its answers had all been checked. Work that had not changed, such as Go's allocator, took 1.3 to 1.6 times as long in it, so we blame the host; that is not shown.
 
 ### What stands in the way
-A change costs a dozen lookups and writes in one sorted store, on each side, and the profile is otherwise flat. A rebuild avoids that by sending tables, at 45 µs a message. To come near the disk's limit, an account with a long backlog would have to cross in that way too, with its deleted mail.
+A change costs several lookups and writes in one sorted store, on each side, and the profile is otherwise flat. A rebuild avoids that by sending tables, at 45 µs a message. To come near the disk's limit, an account with a long backlog would have to cross in that way too, with its deleted mail.
 
 `twinbox undelete --all --dry-run`, which the lab's check uses, took over four minutes a side for these 100,000 accounts.
