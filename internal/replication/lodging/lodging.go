@@ -136,6 +136,7 @@ func (l *Lodger) Start() {
 		l.workers.Go(w.keepWriting)
 		l.workers.Go(w.keepUp)
 		l.workers.Go(w.keepTrimmed)
+		l.workers.Go(w.keepRetrieving)
 	}
 	for _, r := range l.readers {
 		l.workers.Go(r.keepReading)
