@@ -9,6 +9,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/browser"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/ops/console"
 )
 
 func TestANewcomerDestroysAHostAndWatchesTheFleetHeal(t *testing.T) {
@@ -19,11 +20,11 @@ func TestANewcomerDestroysAHostAndWatchesTheFleetHeal(t *testing.T) {
 	read := func(name string) string {
 		return strings.TrimSpace(string(must.Get(os.ReadFile(filepath.Join(dir, name)))(t)))
 	}
-	url := "http://" + strings.Fields(read("hosts-network"))[0] + ".254:7101/"
-	if code, _ := page(t, "POST", url+"api/host-controls?action=destroy&name=host1"); code != http.StatusUnauthorized {
+	address := strings.Fields(read("hosts-network"))[0] + ".254:7101"
+	if code, _ := page(t, "POST", "http://"+address+"/api/host-controls?action=destroy&name=host1"); code != http.StatusUnauthorized {
 		t.Errorf("destroying a host without the token: %d", code)
 	}
-	tab.Visit(url + "#token=" + read("fleet/operator.token"))
+	tab.Visit(console.Link(address, read("fleet/operator.token"))) // half of all tokens have a +, which a link must escape
 	tab.Await(`count(".host.ok") == 4 && count(".host li.ok") == 4 && text("#state") == "linked" && text(".folder.b .subject") == "Welcome to Twinbox"`)
 	tab.Click("#host-load")
 	tab.Await(`count(".folder.a .subject") > 1`)
