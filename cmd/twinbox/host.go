@@ -132,7 +132,7 @@ func (c hostDrainCommand) Run() error {
 
 // progress says what is left whenever that changes. A stand-in stays if no other host can be one.
 func (c hostDrainCommand) progress() func(directory.View) (bool, error) {
-	told := -1
+	told, toldOf := -1, ""
 	return func(v directory.View) (bool, error) {
 		h, err := hostIn(v, c.Name)
 		if err != nil {
@@ -148,16 +148,22 @@ func (c hostDrainCommand) progress() func(directory.View) (bool, error) {
 			}
 		}
 		for _, step := range plan.Steps {
-			pending = pending || v.Pairs[step.Pair].Order.StandIn == c.Name
+			pending = pending || v.Pairs[step.Pair].Order.LodgesAt(c.Name)
 		}
+		guest := v.CountsOn(c.Name, time.Now())
 		switch {
-		case len(left) == 0 && !pending:
+		case len(left) == 0 && !pending && guest == "":
 			fmt.Printf("%s has no mail left, and can be switched off.\n", c.Name)
 			return true, nil
 		case !h.Wish.Drain:
 			return false, errors.New("the drain has been called off")
 		case h.Pulse == healing.Silent:
 			return false, fmt.Errorf("%s is silent, so its sides are replaced, and not moved: keep its disks until `twinbox host list` shows them empty", c.Name)
+		case len(left) == 0 && !pending:
+			if guest != toldOf {
+				toldOf = guest
+				fmt.Printf("%s stands in for pair %s, until that is safe and has read it. The drain goes on if you end this.\n", c.Name, guest)
+			}
 		case len(left) != told:
 			told = len(left)
 			fmt.Printf("%s has %s left. The drain goes on if you end this.\n", c.Name, amount.Count(told, "side"))

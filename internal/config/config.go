@@ -33,6 +33,8 @@ type Config struct {
 	// StandIn names third machines, with which the loss of a whole machine during its peer's outage loses nothing. It is off because a
 	// pair needs no other machine. Set it if you have one. See journal/stand-in-service.md.
 	StandIn Addresses `toml:"stand_in"`
+	// LastStandIn is only read, while the peer may still use it. A host's agent sets it. See journal/checks/hosts-and-healing.md.
+	LastStandIn string `toml:"last_stand_in"`
 	// Volumes puts the bodies on disks of their own, whose space and bandwidth add up. It is off because one folder is simpler to run.
 	// Set it if the mail outgrows a disk, or only the metadata is to have a fast one. See journal/volumes.md.
 	Volumes []string `toml:"volumes"`

@@ -32,7 +32,7 @@ type table = map[string]any
 var OptionalServices = []string{"pop3", "sieve", "sasl"}
 
 // hostsKeys are set by a side's host.
-var hostsKeys = []string{"side", "pair", "data", "witness", "accounts", "host", "host_address", "stand_in", "volumes", "cold_volumes", "directory",
+var hostsKeys = []string{"side", "pair", "data", "witness", "accounts", "host", "host_address", "stand_in", "last_stand_in", "volumes", "cold_volumes", "directory",
 	"peer.address", "peer.advertise", "peer.key_file", "admin.peer", "admin.token_file", "imap.listen_tls", "pop3.listen_tls",
 	"imap.listen", "lmtp.listen", "peer.listen", "admin.listen", "pop3.listen", "sieve.listen", "sasl.listen", "quota.listen"}
 

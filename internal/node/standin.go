@@ -14,6 +14,7 @@ const witnessPatience = time.Second
 // StandIns are where a side lodges what it answers without its peer.
 type StandIns struct {
 	Machines     []lodging.Place // sealed
+	Last         lodging.Place   // see lodging.Places
 	FolderBudget int64           // for the folder beside the witness; with 0 there is none
 }
 
@@ -22,7 +23,7 @@ func StandInDir(witness string) string { return witness + ".stand-in" }
 
 // openStandIns comes after the store has made the witness's folder.
 func openStandIns(o Options) (_ lodging.Places, closeAll func()) {
-	places := lodging.Places{Machines: o.StandIns.Machines}
+	places := lodging.Places{Machines: o.StandIns.Machines, Last: o.StandIns.Last}
 	if o.StandIns.FolderBudget == 0 {
 		return places, func() {}
 	}

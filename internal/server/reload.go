@@ -14,7 +14,7 @@ import (
 func reloadable(key string) bool {
 	_, inTable, _ := strings.Cut(key, ".")
 	return slices.Contains([]string{"allow", "proxy_from", "plain_from"}, inTable) ||
-		slices.Contains([]string{"log_level", "mail_log", "peer.address", "admin.peer", "tls.names", "quota.domains", "admin.hosts", "admin.operators", "admin.backups", "admin.monitors"}, key)
+		slices.Contains([]string{"log_level", "mail_log", "last_stand_in", "peer.address", "admin.peer", "tls.names", "quota.domains", "admin.hosts", "admin.operators", "admin.backups", "admin.monitors"}, key)
 }
 
 // Reload reads the configuration again. It applies what it can, and logs that and the keys that wait for a restart.

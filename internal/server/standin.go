@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,12 +23,17 @@ func (s *Server) connectStandIns() (places node.StandIns, limits replica.Limits,
 	var clients []*standin.Client
 	for _, address := range s.config.StandIn {
 		c := standin.NewClient(standin.ClientOptions{Address: address, Keys: s.pairKeys, Log: s.log})
-		clients, places.Machines = append(clients, c), append(places.Machines, lodging.Place{Name: address, NameNow: c.Address, Keeper: standin.Seal(c, s.pairKeys)})
+		clients, places.Machines = append(clients, c), append(places.Machines, lodging.Place{Name: address, NameNow: c.Address, Moved: c.Moved, Keeper: standin.Seal(c, s.pairKeys)})
 	}
-	s.standIns.Store(&clients)
+	all := clients
+	if len(clients) > 0 {
+		c := standin.NewClient(standin.ClientOptions{Address: s.config.LastStandIn, Keys: s.pairKeys, Log: s.log})
+		all, places.Last = append(all, c), lodging.Place{NameNow: c.Address, Moved: c.Moved, Keeper: standin.Seal(c, s.pairKeys)}
+	}
+	s.standIns.Store(&all)
 	s.moveStandIns()
 	return places, s.limits(clients), func() {
-		for _, c := range clients {
+		for _, c := range all {
 			c.Close()
 		}
 	}
@@ -35,8 +41,9 @@ func (s *Server) connectStandIns() (places node.StandIns, limits replica.Limits,
 
 // moveStandIns follows the latest configuration. To the lodger that is as if a stand-in had been replaced by an empty one.
 func (s *Server) moveStandIns() {
-	if clients, addresses := s.standIns.Load(), s.latest.Load().StandIn; clients != nil && len(*clients) == len(addresses) {
-		for i, c := range *clients {
+	latest := s.latest.Load()
+	if clients, addresses := s.standIns.Load(), append(slices.Clone(latest.StandIn), latest.LastStandIn); clients != nil && len(*clients) == len(addresses) {
+		for i, c := range slices.Backward(*clients) { // so the one that is left is read all the time
 			c.Move(addresses[i])
 		}
 	}

@@ -16,7 +16,7 @@ import (
 func (f Fleet) AgainstStop(host string, now time.Time) (reasons []string) {
 	p := f.planner(now)
 	for _, name := range slices.Sorted(maps.Keys(f.Pairs)) {
-		if o := f.Pairs[name].Order; o.Entrusts(host) || o.StandIn == host {
+		if o := f.Pairs[name].Order; o.Entrusts(host) || o.LodgesAt(host) {
 			if why := p.examine(f.Pairs[name]).againstStop(host); why != "" {
 				reasons = append(reasons, "pair "+name+": "+why)
 			}
@@ -75,7 +75,7 @@ func (f Fleet) CheckMove(pair string, s mailbox.Side, to string, now time.Time) 
 // Duties counts the pairs whose orders name a host in any way.
 func (f Fleet) Duties(host string) (n int) {
 	for _, p := range f.Pairs {
-		if p.Order.Entrusts(host) || p.Order.StandIn == host {
+		if p.Order.Entrusts(host) || p.Order.LodgesAt(host) {
 			n++
 		}
 	}

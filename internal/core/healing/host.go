@@ -80,6 +80,8 @@ type Copy struct {
 
 	// Settings is the ID of those that it has read, once its agent is sure of that.
 	Settings string `json:"settings,omitempty"`
+	// StandIn is the one in the last order that it has followed, once its agent is sure of that.
+	StandIn string `json:"stand_in,omitempty"`
 	// Lodges says that it was started with a stand-in on a third machine.
 	Lodges bool `json:"lodges,omitempty"`
 	// Stale says that some of its settings wait for a restart.
@@ -101,6 +103,8 @@ type Copy struct {
 	PeerGone   bool `json:"peer_gone,omitempty"` // it has declared that
 	// Unread says that a stand-in may have a lost disk's changes, which it has not been able to read, or keeps for the operator.
 	Unread bool `json:"unread,omitempty"`
+	// Unreached says that it has not read each of its stand-ins since it last linked, whether or not it knows of a loss.
+	Unreached bool `json:"unreached,omitempty"`
 	// Retired is for good. PeerRetired says that it has heard the same of its peer.
 	Retired     bool `json:"retired,omitempty"`
 	PeerRetired bool `json:"peer_retired,omitempty"`

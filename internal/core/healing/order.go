@@ -29,6 +29,10 @@ type Order struct {
 	Seed  Seed      `json:"seed,omitzero"`
 	// StandIn is the third host that stores what a side's peer has not confirmed, or "".
 	StandIn string `json:"stand_in,omitempty"`
+	// LastStandIn is the one before it. The sides go on reading that, as either may not have left it yet.
+	LastStandIn string `json:"last_stand_in,omitempty"`
+	// Unread says that a side was lost, and that the stand-ins have not been read since. The sides forget that when they restart.
+	Unread bool `json:"unread,omitempty"`
 	// Drop names hosts whose seed, or unused or discarded machine, the pair was safe without.
 	Drop []string `json:"drop,omitempty"`
 	// Healed has the times of the last two seatings that no person asked for, the later one last.
@@ -45,8 +49,8 @@ type Seed struct {
 
 // Equal reports whether two orders don't differ.
 func (o Order) Equal(other Order) bool {
-	return o.Hosts == other.Hosts && o.Seed == other.Seed && o.StandIn == other.StandIn && slices.Equal(o.Drop, other.Drop) &&
-		o.Healed[0].Equal(other.Healed[0]) && o.Healed[1].Equal(other.Healed[1])
+	return o.Hosts == other.Hosts && o.Seed == other.Seed && o.StandIn == other.StandIn && o.LastStandIn == other.LastStandIn && o.Unread == other.Unread &&
+		slices.Equal(o.Drop, other.Drop) && o.Healed[0].Equal(other.Healed[0]) && o.Healed[1].Equal(other.Healed[1])
 }
 
 // Entrusts reports whether a host may be given the pair's key and its credential for the directory.

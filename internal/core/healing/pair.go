@@ -255,6 +255,7 @@ func (c *patient) seat(s mailbox.Side, next Order) bool {
 		next.Healed = [2]time.Time{next.Healed[1], c.p.now}
 	}
 	what := fmt.Sprintf("seat side %v on %s, in place of %s", s, next.Seed.Host, next.Hosts[s])
+	next.Unread = next.Unread || !c.hasRetired(s)
 	next.Hosts[s], next.Seed = next.Seed.Host, Seed{}
 	c.write(next, seating.ToBegin, record, what)
 	return true
@@ -314,11 +315,7 @@ func (c *patient) tend() Condition {
 		}
 	}
 	next.Drop = slices.DeleteFunc(slices.Clone(c.p.spares[c.Name]), next.Entrusts)
-	switch h, found := c.p.Hosts[next.StandIn]; {
-	case found && !h.isLost() && (c.sides[mailbox.A].copy.Unread || c.sides[mailbox.B].copy.Unread): // it may have the last copy of some change
-	case !found, c.p.isGone(h), h.Wish.Drain, slices.Contains(next.Hosts[:], h.Name):
-		next.StandIn = c.p.loads.standIn(next, c.p.now)
-	}
+	c.tendStandIn(&next)
 	if !next.Equal(c.Order) {
 		c.order(next, what)
 	}

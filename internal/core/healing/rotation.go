@@ -41,7 +41,7 @@ func (f Fleet) NextRotation(pair string, r Rotation, now time.Time) (Rotation, e
 		return r, errors.New("a side of it is being moved")
 	case c.sides[mailbox.A].host.IsStopping(now), c.sides[mailbox.B].host.IsStopping(now):
 		return r, errors.New("one of its hosts is being stopped")
-	case a.Unread || b.Unread:
+	case c.isUnread():
 		return r, errors.New("its stand-in may have changes that it has yet to read: see `twinbox status`")
 	case r.From == "" && a.Key == b.Key && a.Key != "":
 		r.From = a.Key

@@ -140,6 +140,9 @@ func (w *world) work(h *host, p *pair, t healing.Task) {
 	if m == nil {
 		return
 	}
+	if o := h.known[p].Order; !m.stuck {
+		m.standIn = o.StandIn
+	}
 	m.following, m.from = t.Do == healing.Follow, w.byName[t.From]
 	switch t.Do {
 	case healing.Start:
@@ -223,7 +226,8 @@ func (w *world) copyOf(m *machine) healing.Copy {
 		c.State = healing.Stopped
 	default:
 		c.State, c.Peer, c.Broken = healing.Running, w.contact(m), m.lame
-		c.LongApart = c.Peer == healing.Unheard
+		c.LongApart, c.StandIn = c.Peer == healing.Unheard, m.standIn
+		c.Unreached = m.standIn != "" && w.byName[m.standIn].off
 		c.PeerGone, c.Retired, c.PeerRetired, c.MayWipe = m.peerGone, m.retired, m.peerRetired, m.receipt
 		if m.held.Term != 0 {
 			c.Machine, c.Term, c.Sound, c.Unused = m.id, m.held.Term, m.sound && m.active, m.peer == nil

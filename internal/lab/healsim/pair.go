@@ -51,6 +51,8 @@ type machine struct {
 	brokeAt                        time.Time
 	lodged                         mail // with a stand-in, which outlasts it
 	lodgedAt                       time.Time
+	standIn                        string // the last that its agent gave it
+	stuck                          bool   // and it takes no other
 
 	wasAlone, hasLodged, hasDeclared, discarded bool // ever
 }

@@ -6,10 +6,11 @@ import (
 )
 
 const (
-	healingPair  = "core/healing/pair.go"
-	healingPlan  = "core/healing/plan.go"
-	healingTask  = "core/healing/order.go"
-	healingPlace = "core/healing/place.go"
+	healingPair    = "core/healing/pair.go"
+	healingPlan    = "core/healing/plan.go"
+	healingTask    = "core/healing/order.go"
+	healingStandIn = "core/healing/standin.go"
+	healingPlace   = "core/healing/place.go"
 )
 
 // healingMutations are for package healsim. Each is caught by what that must then print: a promise that a storm breaks, or a story's name.
@@ -20,6 +21,8 @@ var healingMutations = []struct {
 	{"a comparison with each write", "TestASlowHealerDoesNotForkThePair", []edit{{"lab/healsim/directory.go", "h.revisions[p.name] == p.revision", "true"}}},
 	{"no healing after a restore", "TestAFormerMachineDoesNotPassForTheSurvivorAfterARestore", []edit{{healingPair, "case c.Entry.Doubted && c.Entry.Settled():", "case c.Entry.Doubted:"}}},
 	{"no report from before a restore", "TestAFormerMachineDoesNotPassForTheSurvivorAfterARestore", []edit{{healingPair, "!h.Outdated", "true"}}},
+	{"reading the last stand-in", "TestAStandInIsKeptUntilBothSidesHaveLeftIt", []edit{{healingStandIn, "settled := c.hasFollowed() && ", "settled := "}}},
+	{"remembering an unread stand-in", "TestAStandInThatFellSilentWithASideIsKeptUntilItIsRead", []edit{{healingPair, "next.Unread || !c.hasRetired(s)", "false"}}},
 	{"following a record that was written back", "names other hosts", []edit{{healingPair, "	c.reconcile(&next)\n", ""}}},
 	{"a page where it can't be followed", "nobody was paged", []edit{{healingPair, "c.sides[s].absent = p.Hosts[seat.Host].Pulse != Away", ""}}},
 	{"the directory's silence", "TestASideIsGivenUpOnlyIfBothTheDirectoryAndItsPeerMissIt", []edit{{healingPair, "c.sides[s].absent && (heard == Unheard", "(heard == Unheard"}}},

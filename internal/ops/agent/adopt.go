@@ -81,6 +81,9 @@ func (m *machine) draftAdopted(ctx context.Context, c *config.Config, draft Home
 	if c.Admin.TokenFile != "" {
 		return errors.New("a side on a host can't have admin.token_file: list that token in admin.operators instead, on both sides")
 	}
+	if len(c.StandIn) > 1 { // it would take the fleet's only at its next restart, and its peer at another time
+		return errors.New("a side on a host has one stand-in: while status is OK, leave only one in stand_in, on both sides")
+	}
 	sides, err := directory.Open(c.Directory)
 	if err != nil {
 		return err
@@ -99,7 +102,7 @@ func (m *machine) draftAdopted(ctx context.Context, c *config.Config, draft Home
 	if p.Slot, _, err = m.survey(directory.View{}); err != nil {
 		return err
 	}
-	text, err := render(m.host, m.state.Home(c.Pair), p, c.StandIn, settings[""], settings[c.Pair])
+	text, err := render(m.host, m.state.Home(c.Pair), p, c.StandIn, "", settings[""], settings[c.Pair])
 	if err != nil {
 		return err
 	}

@@ -23,13 +23,14 @@ func (p place) port(service string) int {
 }
 
 // source is what a configuration was made from.
-type source struct{ settings, standIn string }
+type source struct{ settings, standInHost, standIn, lastStandIn string }
 
 // configure keeps a copy's file in step with the settings and its order. What a side can't reload waits for a restart.
 func (t *tender) configure(ctx context.Context, view directory.View) error {
 	fleet, own := t.notices.Settings(""), t.notices.Settings(t.pair)
-	standIn := standInAt(view.Hosts[view.Pairs[t.pair].Order.StandIn])
-	from := source{config.SettingsID(fleet, own), standIn}
+	order := view.Pairs[t.pair].Order
+	standIn := standInAt(view.Hosts[order.StandIn])
+	from := source{config.SettingsID(fleet, own), order.StandIn, standIn, standInAt(view.Hosts[order.LastStandIn])}
 	if from == t.configured {
 		return nil
 	}
@@ -39,7 +40,7 @@ func (t *tender) configure(ctx context.Context, view directory.View) error {
 	} else if last, err := config.Load(t.home.Config()); err == nil {
 		standIns = last.StandIn // which may yet have the last copy of some change
 	}
-	text, err := render(t.host, t.home, t.place, standIns, fleet, own)
+	text, err := render(t.host, t.home, t.place, standIns, from.lastStandIn, fleet, own)
 	if err != nil {
 		return fmt.Errorf("can't take the settings: %w", err)
 	}
@@ -71,7 +72,7 @@ func standInAt(h healing.Host) string {
 	return ""
 }
 
-func render(h Host, home Home, p place, standIns []string, texts ...string) ([]byte, error) {
+func render(h Host, home Home, p place, standIns []string, lastStandIn string, texts ...string) ([]byte, error) {
 	settings, err := config.ParseSettings(texts...)
 	if err != nil {
 		return nil, err
@@ -81,6 +82,9 @@ func render(h Host, home Home, p place, standIns []string, texts ...string) ([]b
 	own := map[string]any{"side": p.Side.String(), "pair": pair, "host": h.Name, "host_address": h.Address, "data": folders[0],
 		"witness": filepath.Join(home.path(ownDir), witnessFile), "peer.key_file": home.path(pairKeyFile), "directory.endpoints": h.Endpoints,
 		"admin.hosts": []string{h.Address}}
+	if lastStandIn != "" && !slices.Contains(standIns, lastStandIn) {
+		own["last_stand_in"] = lastStandIn
+	}
 	lists := map[string][]string{"volumes": folders[1:], "stand_in": standIns}
 	if p.Adopted != nil {
 		lists["volumes"], lists["cold_volumes"] = p.Adopted.Volumes, p.Adopted.Cold
@@ -112,6 +116,6 @@ func render(h Host, home Home, p place, standIns []string, texts ...string) ([]b
 
 // CheckSettings says why no side could have some.
 func CheckSettings(texts ...string) error {
-	_, err := render(Host{Name: "host", Address: "host", Port: DefaultPort, Endpoints: []string{"https://etcd:2379"}}, State("/state").Home("pair"), place{Volume: "/volume"}, nil, texts...)
+	_, err := render(Host{Name: "host", Address: "host", Port: DefaultPort, Endpoints: []string{"https://etcd:2379"}}, State("/state").Home("pair"), place{Volume: "/volume"}, nil, "", texts...)
 	return err
 }

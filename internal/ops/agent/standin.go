@@ -118,7 +118,7 @@ func parseGuests(text string) map[string]guest {
 func (k *standIn) admit(ctx context.Context, view directory.View) {
 	for pair, p := range view.Pairs {
 		g, known := k.guests[pair]
-		if !known && p.Order.StandIn != k.host.Name || !isHostable(pair) {
+		if !known && !p.Order.LodgesAt(k.host.Name) || !isHostable(pair) {
 			continue
 		}
 		var sides [2]healing.Copy
@@ -127,7 +127,7 @@ func (k *standIn) admit(ctx context.Context, view directory.View) {
 				sides[side] = h.Report.Copies[pair]
 			}
 		}
-		if p.Order.StandIn != k.host.Name {
+		if !p.Order.LodgesAt(k.host.Name) {
 			if p.Order.StandIn != "" && sides[0].Peer == healing.Safe && sides[1].Peer == healing.Safe {
 				delete(k.guests, pair)
 			}

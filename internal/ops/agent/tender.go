@@ -147,7 +147,7 @@ func (t *tender) look(ctx context.Context) error {
 	}
 	t.copy.Key = keyID(keys[len(keys)-1])
 	if t.copy.State == healing.Running && !t.unread {
-		t.copy.Settings = t.configured.settings
+		t.copy.Settings, t.copy.StandIn = t.configured.settings, t.configured.standInHost
 	}
 	if len(keys) > 1 && t.notices.Badge(holderOf(t.pair, keys[0])) != nil {
 		t.copy.NextKey = keyID(keys[0])

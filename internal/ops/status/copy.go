@@ -54,7 +54,7 @@ func (s Side) copy(grace, lease time.Duration) healing.Copy {
 	}
 	if in := s.StandIn; in != nil {
 		c.Lodges = slices.ContainsFunc(in.Places, func(p lodging.PlaceStatus) bool { return !p.Local })
-		c.Unread = len(in.Unheard)+len(in.Kept) > 0
+		c.Unread, c.Unreached = len(in.Unheard)+len(in.Kept) > 0, in.Unreached
 		c.Lacks, c.PeerWrites = in.PeerLodged, time.Since(in.PeerWrote) < grace/2
 	}
 	return c

@@ -21,6 +21,6 @@ func (l *Lodger) Expects() bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		declared := standing.PeerGone && (!r.tried.peerGone || time.Since(r.goneAt) < awayPatience)
-		return r.reading || (reborn || declared) && r.heard != occasionOf(standing)
+		return r.reading || (reborn || declared) && r.heard != r.occasionOf(standing)
 	})
 }

@@ -58,6 +58,15 @@ type Place struct {
 	Keeper standin.Keeper
 	// NameNow, if set, is for a Keeper that can be moved.
 	NameNow func() string
+	// Moved, if set, returns a channel that is closed when it next is.
+	Moved func() <-chan struct{}
+}
+
+func (p Place) moved() <-chan struct{} {
+	if p.Moved != nil {
+		return p.Moved()
+	}
+	return nil
 }
 
 func (p Place) name() string {
@@ -84,6 +93,8 @@ type Options struct {
 type Places struct {
 	// Machines are on third machines, the preferred one first.
 	Machines []Place
+	// Last is a machine that is only read, as the peer may not have left it yet. It is passed over while its name is "", and may have no Keeper.
+	Last Place
 	// Folder is on another disk of this machine, and has no Keeper if there is none. It is used when no machine answers.
 	Folder Place
 	// SharesDevice says that it isn't on another disk after all.
@@ -98,7 +109,6 @@ type Lodger struct {
 	log     *slog.Logger
 	writers []*writer // in the order of preference
 	readers []*reader
-	born    merge.Births // at the start
 
 	lodged, unlodged atomic.Int64 // answers
 	cover            cover
@@ -112,7 +122,7 @@ type Lodger struct {
 
 // New returns one that has yet to be started.
 func New(o Options) *Lodger {
-	l := &Lodger{opts: o, side: o.Side, store: o.Store, log: o.Log, storing: make(chan struct{}, 1), born: o.Side.Standing().Births}
+	l := &Lodger{opts: o, side: o.Side, store: o.Store, log: o.Log, storing: make(chan struct{}, 1)}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	for _, p := range o.Machines {
 		l.writers = append(l.writers, newWriter(l, p, false))
@@ -123,7 +133,11 @@ func New(o Options) *Lodger {
 	for _, w := range l.writers {
 		l.readers = append(l.readers, newReader(l, w.Place, w))
 	}
-	l.readers = append(l.readers, newReader(l, Place{Name: "the peer's folder", Keeper: o.PeersFolder}, nil)) // it may have one though we have none
+	if o.Last.Keeper != nil {
+		l.readers = append(l.readers, newReader(l, o.Last, nil))
+	}
+	peers := newReader(l, Place{Name: "the peer's folder", Keeper: o.PeersFolder}, nil) // it may have one though we have none
+	peers.overLink, l.readers = true, append(l.readers, peers)
 	return l
 }
 

@@ -24,7 +24,9 @@ type Status struct {
 	Exposed bool `json:"exposed"`
 	// Unheard names the stand-ins that may have a lost disk's changes, and have yet to be read.
 	Unheard []string `json:"unheard,omitempty"`
-	Kept    []Kept   `json:"kept,omitempty"`
+	// Unreached says that a third machine has not been read since the sides last met or parted, though no loss may be known.
+	Unreached bool   `json:"-"`
+	Kept      []Kept `json:"kept,omitempty"`
 	// PeerLodged says that an absent peer has lodged changes which this side has not read. PeerWrote is when it was last seen to add any.
 	PeerLodged bool      `json:"peer_lodged,omitempty"`
 	PeerWrote  time.Time `json:"peer_wrote,omitzero"`
@@ -73,9 +75,10 @@ func (l *Lodger) Status() Status {
 	standing := l.side.Standing()
 	for _, r := range l.readers {
 		r.mu.Lock()
-		if r.reading || l.followsLoss(standing) && r.heard != occasionOf(standing) {
+		if r.reading || r.followsLoss(standing) && r.heard != r.occasionOf(standing) {
 			s.Unheard = append(s.Unheard, r.name())
 		}
+		s.Unreached = s.Unreached || r.NameNow != nil && r.heard != r.occasionOf(standing)
 		r.silent.addTo(&s, standing)
 		for _, f := range r.found {
 			if f.kept != nil && !f.givenUp {
@@ -88,7 +91,9 @@ func (l *Lodger) Status() Status {
 	return s
 }
 
-func (l *Lodger) followsLoss(s Standing) bool { return s.PeerGone || s.PeerBirth != l.born.PeerBirth }
+func (r *reader) followsLoss(s Standing) bool {
+	return r.name() != "" && (s.PeerGone || s.PeerBirth != r.peerBirth.Load())
+}
 
 // Reading reports whether a lost disk's changes may be about to come. A stand-in that is away doesn't count.
 func (l *Lodger) Reading() bool {
@@ -96,7 +101,7 @@ func (l *Lodger) Reading() bool {
 	return slices.ContainsFunc(l.readers, func(r *reader) bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		return r.reading || l.followsLoss(standing) && r.tried != occasionOf(standing)
+		return r.reading || r.followsLoss(standing) && r.tried != r.occasionOf(standing)
 	})
 }
 
@@ -111,7 +116,7 @@ func (l *Lodger) AwaitRead(cancel, linkEnded <-chan struct{}) bool {
 			r.mu.Lock()
 			tried, passed := r.tried, r.passed
 			r.mu.Unlock()
-			if tried == occasionOf(standing) {
+			if tried == r.occasionOf(standing) {
 				break
 			}
 			select {

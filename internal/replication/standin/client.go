@@ -45,8 +45,11 @@ type Client struct {
 	tried chan struct{} // closed after the first attempt to connect
 	ended chan struct{}
 
+	needsAddress bool
+
 	mu      sync.Mutex
 	address string
+	moved   chan struct{}
 	leave   context.CancelCauseFunc // ends the connection to it
 	session *session                // nil while there is none
 	why     error
@@ -54,11 +57,12 @@ type Client struct {
 
 // NewClient begins to connect.
 func NewClient(o ClientOptions) *Client {
-	if o.Dial == nil {
+	needsAddress := o.Dial == nil
+	if needsAddress {
 		o.Dial = new(net.Dialer).DialContext
 	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	c := &Client{o: o, address: o.Address, leave: func(error) {}, id: rand.Text(), tried: make(chan struct{}), ended: make(chan struct{})}
+	c := &Client{o: o, needsAddress: needsAddress, address: o.Address, moved: make(chan struct{}), leave: func(error) {}, id: rand.Text(), tried: make(chan struct{}), ended: make(chan struct{})}
 	c.remote = c.send
 	var ctx context.Context
 	ctx, c.stop = context.WithCancelCause(context.Background())
@@ -73,14 +77,25 @@ func (c *Client) Address() string {
 	return c.address
 }
 
-// Move has it use another service from now on. The calls that are under way fail.
+var errMoved = errors.New("another stand-in takes its place")
+
+// Move has it use another service from now on, or with "" none. The calls that are under way fail.
 func (c *Client) Move(address string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if address != c.address {
-		c.address = address
-		c.leave(errors.New("another stand-in takes its place"))
+		c.address, c.session, c.why = address, nil, errMoved
+		c.leave(errMoved)
+		close(c.moved)
+		c.moved = make(chan struct{})
 	}
+}
+
+// Moved returns a channel that the next Move to another address closes.
+func (c *Client) Moved() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.moved
 }
 
 // Close fails the calls that are under way.
@@ -134,12 +149,12 @@ func (c *Client) stayConnected(ctx context.Context) {
 	for pause := leastPause; ; pause = min(2*pause, longestPause) {
 		visit, leave := context.WithCancelCause(ctx)
 		c.mu.Lock()
-		address := c.address
+		address, moved := c.address, c.moved
 		c.leave = leave
 		c.mu.Unlock()
 		s, err := c.connect(visit, address)
 		if err == nil {
-			if was := set(s, nil); was != nil {
+			if was := set(s, nil); was != nil && !errors.Is(was, errMoved) {
 				c.o.Log.Info("the stand-in answers again", "stand_in", address)
 			}
 			pause, err = leastPause, c.tellOfKeys(s)
@@ -148,18 +163,28 @@ func (c *Client) stayConnected(ctx context.Context) {
 		if leave(err); ctx.Err() != nil {
 			return
 		}
-		if was := set(nil, err); was == nil || errors.Is(was, ErrNotAdmitted) != errors.Is(err, ErrNotAdmitted) {
+		if c.Address() != address {
+			set(nil, errMoved)
+			pause = leastPause
+			continue
+		}
+		if was := set(nil, err); was == nil || errors.Is(was, errMoved) || errors.Is(was, ErrNotAdmitted) != errors.Is(err, ErrNotAdmitted) {
 			c.o.Log.Warn("the stand-in can't be reached", "stand_in", address, "error", err)
 		}
 		select {
 		case <-ctx.Done():
 			return
+		case <-moved:
 		case <-time.After(pause):
 		}
 	}
 }
 
 func (c *Client) connect(life context.Context, address string) (*session, error) {
+	if address == "" && c.needsAddress {
+		<-life.Done()
+		return nil, context.Cause(life)
+	}
 	ctx, cancel := context.WithTimeoutCause(life, handshakePatience, errors.New("it has not answered in time"))
 	defer cancel()
 	raw, err := c.o.Dial(ctx, "tcp", address)

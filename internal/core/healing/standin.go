@@ -1,0 +1,60 @@
+package healing
+
+import (
+	"slices"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// LodgesAt reports whether a host's stand-in must admit the pair.
+func (o Order) LodgesAt(host string) bool {
+	return host != "" && (o.StandIn == host || o.LastStandIn == host)
+}
+
+// hasFollowed reports whether both sides use the order's stand-in.
+func (c *patient) hasFollowed() bool {
+	return c.sides[mailbox.A].copy.StandIn == c.Order.StandIn && c.sides[mailbox.B].copy.StandIn == c.Order.StandIn
+}
+
+// isUnread reports whether a stand-in may have the last copy of some change, though the pair is safe.
+func (c *patient) isUnread() bool {
+	a, b := c.sides[mailbox.A].copy, c.sides[mailbox.B].copy
+	return a.Unread || b.Unread || c.Order.Unread && (a.Unreached || b.Unreached || !c.hasFollowed())
+}
+
+// tendStandIn is for a pair that is safe. Each side reads wherever the other may lodge: so the last stand-in stays until both have
+// left it, and no change begins before that. Only `host lost` gives up one that is unread.
+func (c *patient) tendStandIn(next *Order) {
+	isLeft := func(host string) bool {
+		h, found := c.p.Hosts[host]
+		return found && !h.isLost()
+	}
+	settled := c.hasFollowed() && !c.isUnread()
+	if next.Unread = next.Unread && !settled; !isLeft(next.LastStandIn) || settled && next.StandIn != "" {
+		next.LastStandIn = ""
+	}
+	was, h := next.StandIn, c.p.Hosts[next.StandIn]
+	if !isLeft(was) || settled && (c.p.isGone(h) || h.Wish.Drain || slices.Contains(next.Hosts[:], was)) {
+		next.StandIn = c.p.loads.standIn(*next, c.p.now)
+	}
+	if next.StandIn != was && isLeft(was) {
+		next.LastStandIn = was
+	} else if next.StandIn == next.LastStandIn {
+		next.LastStandIn = ""
+	}
+}
+
+// CountsOn returns a pair for which a host's stand-in may have, or be about to get, the only other copy of some change, or "".
+func (f Fleet) CountsOn(host string, now time.Time) (pair string) {
+	p := f.planner(now)
+	for name, one := range f.Pairs {
+		if !one.Order.LodgesAt(host) || pair != "" && pair < name {
+			continue
+		}
+		if c := p.examine(one); !c.isSafe() || !c.hasFollowed() || c.isUnread() {
+			pair = name
+		}
+	}
+	return pair
+}

@@ -1,0 +1,51 @@
+package agent_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/healing"
+	"twinbox.dev/twinbox/internal/lab/audit"
+	"twinbox.dev/twinbox/internal/lab/hosts"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+// Side b's agent can't write its configuration, which to that side is as if the agent were dead.
+func TestMailIsReadThatASideLodgedWithTheStandInOfAnEarlierOrder(t *testing.T) {
+	s := found(t, 5)
+	mail := s.addPair("p1")
+	s.awaitOK("p1")
+	a, b := s.sidesOf("p1")
+	first := s.hosts[s.order("p1").StandIn]
+	must.Succeed(t, os.MkdirAll(b.file("p1", "twinbox.toml.draft/in the way"), 0o700))
+	s.do("host", "drain", "--no-wait", first.name)
+	must.Await(t, "side a's new stand-in", func() bool {
+		next := s.hosts[s.order("p1").StandIn]
+		return next != first && strings.Contains(a.read("p1", "twinbox.toml"), next.address+":")
+	})
+
+	a.stop()
+	s.awaitCopy(b, "p1", func(c healing.Copy) bool { return c.Peer < healing.CopyOnly })
+	must.Succeed(t, mail.Fill(t.Context(), audit.Direct{LMTPAddress: s.board.View().Pairs["p1"].Entry.Seats[1].Services.LMTP}, 50_000))
+	must.Await(t, "mail at the first stand-in", func() bool { return sizeOf(filepath.Join(first.state, "stand-in", "own")) > 50_000 })
+	b.lose()
+	a.start()
+	s.await(hosts.AllSafe(b.name))
+	mail.check()
+	s.do("host", "drain", first.name)
+	if n := s.board.View().Duties(first.name); n > 0 {
+		t.Errorf("the drained host has a part in %d pairs", n)
+	}
+}
+
+func sizeOf(dir string) (bytes int64) {
+	_ = filepath.Walk(dir, func(_ string, info os.FileInfo, err error) error { // a file that has just gone counts for nothing
+		if err == nil && !info.IsDir() {
+			bytes += info.Size()
+		}
+		return nil
+	})
+	return bytes
+}
