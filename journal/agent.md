@@ -52,11 +52,10 @@ To stock the reserves only once the disk is fairly full would save 165 MiB a sid
 ## Found on the way
 - `fleet settings` returned before the sides had read them, so a `fleet restart` right after it found nothing to do. The agent now reloads by a call, not a signal, and reports which settings a side has. The signal had also killed sides that were just starting.
 - A new pair announced its public keys up to 7 s after it was seated, so `status --fleet` took its sides for impostors.
-- A stand-in that had died with a side was replaced as soon as the pair was safe, and what it held was never read. It now stays until it has been read, or is declared lost.
+- A stand-in that had died with a side was replaced as soon as the pair was safe, and what it held was never read. It now stays until it has been read, or is declared lost. [A reader](checks/hosts-and-healing.md) found more of that kind.
 - **Wrong guess:** that each new user in etcd would fail the requests that it overtook. A test of that passed without our retry, as etcd's client has its own.
 
 ## What it doesn't do
 - No systemd ran here. `systemd-analyze verify` takes the units, and a script stood in for `systemctl`, with real users and permissions. So their confinement is untried.
-- If a side's agent is dead while its stand-in changes, that side lodges with the old one, which its peer no longer reads. The old one keeps those streams.
 - With `--runner children` the sides stop with the agent, and can read each other's keys.
 - A side has no port for implicit TLS or for Postfix's quota policy, as routers use neither.

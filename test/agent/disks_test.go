@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/lab/audit"
 	"twinbox.dev/twinbox/internal/lab/hosts"
@@ -191,6 +192,13 @@ func TestAPairThatWasSetUpByHandIsAdoptedAndThenHealed(t *testing.T) {
 				s.do("fleet", "settings", "--pair", "old", s.write("settings", "keep_deleted = '3d'"))
 			}
 			s.do(append(adopt, "--force")...) // the lab's pairs have settings of their own
+			// Side a's adoption is put back to a crash before its last step, and side b's to one before the witness moved.
+			draft := h.file("old+adopting", "")
+			must.Succeed(t, os.Rename(h.file("old", ""), draft))
+			if i == 1 {
+				must.Succeed(t, os.Rename(filepath.Join(draft, "own", "witness"), must.Get(config.Load(side.ConfigFile+".adopted"))(t).Witness))
+			}
+			s.do(adopt...)
 			s.refuses("has a copy of old already", adopt...)
 			h.start()
 			s.awaitCopy(h, "old", func(c healing.Copy) bool { return c.Peer == healing.Safe })

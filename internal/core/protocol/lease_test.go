@@ -244,6 +244,16 @@ func TestASideThatIsAloneSkipsItsPauseOnlyAFewTimes(t *testing.T) {
 	}
 }
 
+func TestHasteDoesNotKeepASideFromBeingAlone(t *testing.T) {
+	pair := calm(t)
+	s := pair[0]
+	s.Broken(s.id, s.now)
+	s.next = s.now + timing.Lease/2 // as after a link that died young
+	if s.Hasten(s.now); s.isAlone() || s.NextLink() <= s.now {
+		t.Error("a side that is not alone has skipped its pause")
+	}
+}
+
 // On starved machines, the first answer on each link takes longer than a lease.
 func TestSidesThatAreAloneGiveEachGreetingMoreTime(t *testing.T) {
 	pair := [2]*server{newServer(0), newServer(1)}

@@ -22,6 +22,9 @@ import (
 // adoptedSuffix is added to a side's old configuration, so that no second server starts with it.
 const adoptedSuffix = ".adopted"
 
+// adoptingSuffix makes the name of a Home's draft, which no pair can have, and no agent sweeps away.
+const adoptingSuffix = "+adopting"
+
 // Adopt gives a host a side that was set up by hand, and is stopped. Its mail stays where it is. After a crash, repeat it.
 func Adopt(ctx context.Context, dir, configPath string, force bool) (pair string, _ error) {
 	state, lock, err := openState(dir, false)
@@ -55,7 +58,7 @@ func Adopt(ctx context.Context, dir, configPath string, force bool) (pair string
 	}
 	defer server.Close()
 	home := state.Home(c.Pair)
-	draft := home + "+adopting" // which no pair can be called, and no agent sweeps away
+	draft := home + adoptingSuffix
 	if !begun {
 		if err := m.draftAdopted(ctx, c, draft, force); err != nil {
 			return "", err
@@ -99,6 +102,12 @@ func (m *machine) draftAdopted(ctx context.Context, c *config.Config, draft Home
 		return err
 	}
 	p := place{Side: c.Side(), Adopted: &adopted{Data: c.Data, Volumes: c.Volumes, Cold: c.ColdVolumes, Peer: c.Peer.Address}}
+	if err := m.state.checkApart(m.host, p.folders(c.Pair)...); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(string(draft)); err != nil { // or it would keep a slot
+		return err
+	}
 	if p.Slot, _, err = m.survey(directory.View{}); err != nil {
 		return err
 	}
@@ -122,7 +131,7 @@ func (m *machine) draftAdopted(ctx context.Context, c *config.Config, draft Home
 			credential = append(append(credential, part...), '\n')
 		}
 	}
-	if err := errors.Join(os.RemoveAll(string(draft)), disk.MakeDir(vfs.Default, draft.path(ownDir))); err != nil {
+	if err := disk.MakeDir(vfs.Default, draft.path(ownDir)); err != nil {
 		return err
 	}
 	err = errors.Join(draft.writeKeys(keys...), writeJSON(draft.path(placeFile), p), writeFile(draft.Config(), text, forSide), writeFile(draft.path(credentialFile), credential, forSide))

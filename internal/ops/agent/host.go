@@ -112,15 +112,41 @@ func (h *Host) complete(state State) (err error) {
 	case len(h.Volumes) == 0:
 		return errors.New("a host needs a volume")
 	}
-	folders := append(slices.Clone(h.disks()), string(state))
-	for i, inner := range folders {
-		for j, outer := range folders {
-			if i != j && strings.HasPrefix(inner+"/", strings.TrimSuffix(outer, "/")+"/") {
-				return fmt.Errorf("%s lies in %s: the volumes and the state must each have a folder of their own", inner, outer)
+	return state.checkApart(*h)
+}
+
+// checkApart refuses folders that lie in one another, as a wipe empties an adopted side's, whatever is in them. more are of one that is about to be adopted.
+func (s State) checkApart(h Host, more ...string) error {
+	owners := [][]string{more, {string(s)}}
+	for _, path := range h.disks() {
+		owners = append(owners, []string{path})
+	}
+	homes, err := s.homes()
+	for _, home := range homes {
+		var p place
+		if readJSON(home.path(placeFile), &p) == nil && p.Adopted != nil {
+			owners = append(owners, p.folders(home.pair()))
+		}
+	}
+	for i, folders := range owners {
+		others := slices.Concat(slices.Concat(owners[:i], owners[i+1:])...)
+		for _, inner := range folders {
+			if j := slices.IndexFunc(others, func(outer string) bool { return liesIn(inner, outer) }); j >= 0 {
+				return fmt.Errorf("%s lies in %s: the volumes, the state and each adopted side must have a folder of their own", inner, others[j])
 			}
 		}
 	}
-	return nil
+	return err
+}
+
+func liesIn(inner, outer string) bool {
+	resolve := func(path string) string {
+		if target, err := filepath.EvalSymlinks(path); err == nil {
+			path = target
+		}
+		return strings.TrimSuffix(path, "/") + "/"
+	}
+	return strings.HasPrefix(resolve(inner), resolve(outer))
 }
 
 // Join registers a machine with a token's fleet, and writes its state. It may be repeated, as after a crash or to add a volume.

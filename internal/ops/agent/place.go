@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,6 +56,10 @@ func (m *machine) survey(view directory.View) (slot int, coming map[string]int64
 	homes, err := m.state.homes()
 	if err != nil {
 		return 0, nil, err
+	}
+	drafts, _ := fs.Glob(os.DirFS(m.state.path(sidesDir)), "*"+adoptingSuffix) // the pattern is well formed
+	for _, name := range drafts {
+		homes = append(homes, m.state.Home(name))
 	}
 	taken, coming := make([]bool, m.host.Sides), map[string]int64{}
 	for _, home := range homes {
