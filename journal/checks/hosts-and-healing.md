@@ -32,4 +32,4 @@ The rule is that each side reads wherever the other may lodge. The order keeps t
 - A side that restarts after a loss says OK while an unread stand-in is away. The healer keeps that stand-in, and it is read when it returns.
 - Whatever a side left with its last stand-in stays there: nothing deletes a former guest's streams.
 - `host stop` allows a pair's stand-in and one of its sides together, while both still run. That pair's new mail is then on two disks of one host.
-- Still no real systemd has run the units. TC2's cure and the roles were only read on paper, and the manual was followed only as far as `test/agent` does.
+- Still no real systemd has run the units. TC2's cure and the roles were only read, with no finding, and the manual was followed only as far as `test/agent` does.
