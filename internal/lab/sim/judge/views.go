@@ -204,7 +204,7 @@ func (j *Account) SlipFiled(id mailbox.ID) {
 }
 
 // countUIDs checks that mail which one side showed before it crossed gets one new UID at most, until the sides part again.
-// Mail that both sides held when they parted is another matter: each has to show it, under a UID of its own.
+// Mail that both sides held when they parted is another matter: each has to show it, under a UID of its own. A filed slip excuses that one UID, and no more.
 func (j *Account) countUIDs(v *View) {
 	for _, e := range v.Entries {
 		m, now := j.messages[e.Message], number{v.Validity, e.UID}
@@ -215,9 +215,13 @@ func (j *Account) countUIDs(v *View) {
 		if n.numbers = append(n.numbers, now); len(n.numbers) == 1 && m.told == [2]Tick{} {
 			n.private = v.ran
 		}
-		bothTook := n.slipped || slices.ContainsFunc(m.acked, func(c *Change) bool { return c.Side != m.acked[0].Side })
+		most := 2
+		if n.slipped { // the peer's own
+			most++
+		}
+		bothTook := slices.ContainsFunc(m.acked, func(c *Change) bool { return c.Side != m.acked[0].Side })
 		oneValidity := !slices.ContainsFunc(n.numbers, func(o number) bool { return o.validity != now.validity })
-		if len(n.numbers) > 2 && oneValidity && n.private > max(j.parted[0], j.parted[1], j.diskLost) && !j.repairing && !bothTook && j.Stayed(m.id) {
+		if len(n.numbers) > most && oneValidity && n.private > max(j.parted[0], j.parted[1], j.diskLost) && !j.repairing && !bothTook && j.Stayed(m.id) {
 			j.fail(Numbers, ThirdUID, "%s has had %v in %v", Short(m.id), n.numbers, v)
 		}
 	}
