@@ -28,12 +28,12 @@ The peer writes it under one key, in the frame that has the body, and sends a **
 | our disk is lost, or old | The peer has filed the slip before it rebuilds us. So an answer by receipt needs no outbox and no stand-in, even behind a backlog. |
 | the peer's is | We have the line, unconfirmed, as before. |
 | the peer's disk turns up late | Rule 5. A disk that knows it is old also drops slips from before the retry window, for a line that its sender had forgotten in a crash. |
-| "safe", retirement, `may_wipe` | They go by the log, in which the line is unconfirmed until it is merged. A receipt moves neither `Stored` nor `Safe`. |
+| "safe", retirement, `may_wipe` | They go by the log, in which the line is unconfirmed until it is merged. A receipt moves neither `Stored` nor `Safe`. A machine files its slips before each visit. |
 | erasure, moves between pairs | Each is a step on both sides, behind the line, so the slip has gone. |
 | solo, use, the aftermath | They go by notices. |
 | a body that was not pushed | The peer pulls it for the slip, if it is of 2 MiB or less, the link is not crowded, and the delivery would have waited for the peer anyway. |
 | 1.2.0; a lagging or silent peer; a copy-only link | No slip. |
-| backups | A backup of the peer has its slips, and a start files them. `restore account` reads only the accounts, so it lacks mail that was acknowledged in the last sync or two before that backup. |
+| backups | A backup, or a point of the off-site copy, first waits up to a lease for the slips' lines ([SLP1](bugs/SLP1-a-copy-lacked-mail-that-was-only-a-slip.md)). A backup has the slips that are left, and a start or `restore account` files them. |
 | bounds | The peer refuses slips beyond 256 for an account, or 16,384 in all, and says so at once. |
 
 ### The options
@@ -76,7 +76,7 @@ An answer may now come before the UID is agreed, which reverses [P70](bugs/P70-a
 Most of those are of mail that came while the sides were apart, so this would not show a few more for each fault.
 
 **One case is worse.** Mail behind a backlog used to be missing on the peer after a break. Now both sides have it, so if clients look on both, each shows it under a UID of its own, and the promotion gives it a third.
-That is one new UID on each side, as promised, and the same as for any mail that had crossed. Seed 5500000339 showed it, and the judge now counts a filed slip as mail that both sides held.
+That is one new UID on each side, as promised, and the same as for any mail that had crossed. Seed 5500000339 showed it, and the judge now allows a filed slip that one UID more.
 
 **Why P70's test failed by chance.** An answer counts the peer's message as it is read, and the step that stores its verdict comes a moment later. The story's cut could end the link between the two.
 On the last commit without slips, one case failed 14 times in 400, and each time a verdict was dropped for that. It failed 0 times in 400 if the story let that step run first.

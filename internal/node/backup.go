@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/segment"
@@ -103,6 +104,7 @@ func (n *Node) Backup(ctx context.Context, search Search, use func(*Copy) error)
 	if err := n.store.Err(); err != nil {
 		return err
 	}
+	replica.AwaitSlips(ctx, n.Replica)
 	n.bodies.Pause()
 	defer n.bodies.Resume()
 	segments := n.bodies.Segments() // so that one which is lost from now on is missed

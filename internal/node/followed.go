@@ -11,6 +11,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/bodysync"
+	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/meta"
@@ -109,6 +110,7 @@ func (f Feed) Changes(ctx context.Context, since snapshot.Cursor) ([]snapshot.Pa
 	if err := f.check(ctx); err != nil {
 		return nil, since, err
 	}
+	replica.AwaitSlips(ctx, f.n.Replica) // or the point would lack the mail, as it has only the bodies that accounts use
 	parts, next, err := f.n.store.Parts().Changes(since)
 	return parts, next, cmp.Or(err, f.check(ctx))
 }

@@ -829,6 +829,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SF3](SF3-loss-names-mail-that-a-restore-brought-back.md) | fixed | `loss` names mail that a restore has brought back |
 | [SJ1](SJ1-a-lost-declarers-withdrawn-uid-comes-back.md) | partly fixed | a UID that `declare-gone` withdrew comes back if that side is lost |
 | [SL1](SL1-a-sealed-segment-kept-its-spare-room.md) | fixed | a segment that was sealed early kept its spare room until the next start |
+| [SLP1](SLP1-a-copy-lacked-mail-that-was-only-a-slip.md) | fixed | a copy of the peer lacked mail that it had only as a slip |
 | [SM1](SM1-a-refused-hello-hid-a-second-run.md) | fixed | A hello that was refused could hide that a disk had run twice |
 | [SM2](SM2-no-backup-after-a-start-with-nothing-to-replay.md) | fixed | After a start that had nothing to replay, every backup failed |
 | [SM3](SM3-a-returning-database-deferred-a-detail.md) | fixed | A database that had just returned deferred mail with a `+` |

@@ -89,11 +89,13 @@ type Restorable struct {
 	PeersDeleted []*ledger.Binned
 }
 
-// ReadBackup reads an account's records from a backup. It may write to kv, which must not be committed.
-func ReadBackup(kv ledger.KV) Restorable { return readBackup(kv, nil) }
+// ReadBackup reads an account's records from a backup, and files its slips, as a start would. It may write to kv, which must not be committed.
+func ReadBackup(kv ledger.KV, slips ...Slip) Restorable { return readBackup(kv, nil, slips) }
 
 // ReadOlderBackup is ReadBackup, without what the other side's later backup knows to be deleted.
-func ReadOlderBackup(kv, later ledger.KV) Restorable { return readBackup(kv, ledger.Open(later, 0)) }
+func ReadOlderBackup(kv, later ledger.KV) Restorable {
+	return readBackup(kv, ledger.Open(later, 0), nil)
+}
 
 // deletedIn leaves out mail that was given up for want of its body, or was moved away unknown to the deletion.
 func deletedIn(later *ledger.Ledger, m *ledger.Message) bool {
@@ -107,9 +109,12 @@ func deletedIn(later *ledger.Ledger, m *ledger.Message) bool {
 	return tombstone.Disposal == mailbox.Purged || m.LastMove() <= tombstone.LastMove()
 }
 
-func readBackup(kv ledger.KV, later *ledger.Ledger) Restorable {
+func readBackup(kv ledger.KV, later *ledger.Ledger, slips []Slip) Restorable {
 	// As a leader, so that mail which had no number yet is in the views too.
 	then := Account{Ledger: ledger.Open(kv, 1), Stance: Joined}
+	for _, s := range slips {
+		s.File(&then)
+	}
 	r := Restorable{Hidden: map[mailbox.FolderID][]mailbox.Entry{}}
 	r.Parcel, _ = then.PackShown()
 	if then.Ledger.Bin.Held {

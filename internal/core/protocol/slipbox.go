@@ -180,6 +180,25 @@ func (b *SlipBox) Dropped(h *HeldSlip) bool {
 	return h.dropped
 }
 
+// Answered returns those for which the peer may have answered its MTA.
+func (b *SlipBox) Answered() (held []*HeldSlip) {
+	for i := 0; i < len(b.side.tables) && b.count.Load() > 0; i++ {
+		t := b.side.tables[i].lock()
+		for _, name := range slices.Sorted(maps.Keys(t.slips)) {
+			for _, h := range t.slips[name] {
+				if h.mayBeAnswered() {
+					held = append(held, h)
+				}
+			}
+		}
+		t.Unlock()
+	}
+	return held
+}
+
+// mayBeAnswered is false if it wasn't kept, or its sender has not said that it has synced.
+func (h *HeldSlip) mayBeAnswered() bool { return h.release != nil && h.synced }
+
 // Due returns the accounts that need a step for their slips: those of a link that has ended, and those that have waited
 // for a lease, as their lines may have overtaken them. A side is not Through before the first kind have had theirs.
 func (b *SlipBox) Due(now Moment) (names []string) {
@@ -196,10 +215,10 @@ func (b *SlipBox) Due(now Moment) (names []string) {
 	return names
 }
 
-// fileSlips begins each step. Nobody has been answered for a slip that wasn't kept, or before its sender said that it had synced.
+// fileSlips begins each step.
 func fileSlips(a *Account) {
 	for _, h := range a.place.slips {
-		if h.link != 0 && h.link == a.place.link || h.release == nil || !h.synced || h.Lines.MergedBy(&a.Rules) {
+		if h.link != 0 && h.link == a.place.link || !h.mayBeAnswered() || h.Lines.MergedBy(&a.Rules) {
 			continue
 		}
 		// An old disk may have a slip whose sender lost it in a crash. The pair then had the MTA's retry, and may have forgotten that by now.

@@ -70,8 +70,9 @@ func (b *Backup) OpenAccount(name string) (*Account, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := NewAccount(b.Dir, name, merge.ReadBackup(c.store.Account(name)), c.bodies, c.Close)
-	if err := c.store.Err(); err != nil {
+	slips, err := c.store.Slips.Of(name)
+	a := NewAccount(b.Dir, name, merge.ReadBackup(c.store.Account(name), slips...), c.bodies, c.Close)
+	if err := cmp.Or(err, c.store.Err()); err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
 	return a, nil

@@ -24,6 +24,7 @@ type Engine interface {
 	replica.Talker
 	Retain(account string) (release func())
 	PassFence()
+	FileSlips()
 
 	WithPeer() bool
 	PeerAnswersAgain() bool

@@ -83,6 +83,7 @@ func (r *Machines) visit() error {
 		return err
 	}
 	defer v.Close()
+	r.engine.FileSlips() // or the lists that follow would lack their mail
 	asked := r.introduce()
 	if err := v.Send(codec.Append(nil, &asked)); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -186,6 +187,27 @@ func (s *slips) tidy() {
 func stepForSlips(r *Replica) {
 	for _, name := range r.side.Slips.Due(r.now()) {
 		r.nudge(name, func(*account) {})
+	}
+}
+
+// FileSlips returns once those of links that have ended have had their steps.
+func (r Inside) FileSlips() { stepForSlips(r.Replica) }
+
+// AwaitSlips comes before a copy of the records. It returns once the acknowledged mail that this side has only as slips is in its accounts.
+// It waits for a lease at most: what takes longer is behind a backlog, which the copy lacks too.
+func AwaitSlips(ctx context.Context, r *Replica) {
+	ctx, cancel := context.WithTimeout(ctx, r.timing.Lease)
+	defer cancel()
+	box := &r.side.Slips
+	for _, h := range box.Answered() {
+		if !box.Dropped(h) {
+			r.nudge(h.Account, func(*account) {}) // its lines may have overtaken it
+		}
+		for !box.Dropped(h) {
+			if !sleep.For(ctx, r.timing.Glance()) {
+				return
+			}
+		}
 	}
 }
 

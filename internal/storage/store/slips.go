@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/storage/meta"
 )
 
@@ -44,6 +47,18 @@ func (p *Slips) Load(visit func(SlipKey, []byte)) error {
 			visit(f.key, f.record)
 		}
 	}
+}
+
+// Of is Load for a backup. It returns an account's.
+func (p *Slips) Of(account string) (slips []merge.Slip, _ error) {
+	p.last = 0
+	err := p.Load(func(_ SlipKey, record []byte) {
+		var m protocol.Message
+		if codec.Decode(record, &m) == nil && m.Account == account && m.Slip != nil && m.Slip.Lines.Valid() {
+			slips = append(slips, m.Slip.Lines)
+		}
+	})
+	return slips, err
 }
 
 // Put takes over a record. The ticket covers the bodies that were pinned before it too.

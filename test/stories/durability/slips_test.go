@@ -111,14 +111,13 @@ func TestMailThatThePeerHasOnlyAsASlipSurvivesItsPowerCutAndOurDisk(t *testing.T
 	})
 }
 
-// sendBehindBacklog delivers to a, in an account whose backlog has yet to cross, and then cuts the link.
+// sendBehindBacklog delivers to a, in an account whose backlog has yet to cross.
 func sendBehindBacklog(r *rig.Rig, account string) {
 	r.Part()
 	r.Multiply(account, 11)
 	r.Wire.SetRoundTrip(slowSync)
 	r.Rejoin()
 	r.Must(r.Send(a, account, "new", 100))
-	r.Wire.Cut()
 	if left := r.Sides[a].Status().Backlog.Changes; left < 2048 {
 		r.T.Fatalf("only %d changes have yet to cross", left)
 	}
@@ -128,6 +127,7 @@ func TestMailBehindABacklogIsOnThePeerToo(t *testing.T) {
 	t.Parallel()
 	rig.AtEachHome(t, "a cut", func(r *rig.Rig, account string) {
 		sendBehindBacklog(r, account)
+		r.Wire.Cut()
 		r.Part()
 		if v := r.ReadWhatIsLeft(b, account); !shows(v, "new") {
 			r.T.Error("b doesn't show it")

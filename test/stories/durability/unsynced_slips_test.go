@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -45,6 +46,12 @@ func followingSlowly(t *testing.T, tell func(r *rig.Rig, account string)) {
 // forget runs a client's call on a, which loses power before its sync. So does b, which then can't tell whether
 // a client was answered, and files the slip. They start again apart.
 func forget(r *rig.Rig, call func() error) {
+	r.Restart(b, forgetOn(r, call))
+	r.Part()
+}
+
+// forgetOn is that, but returns b's disk, and doesn't start it.
+func forgetOn(r *rig.Rig, call func() error) *vfs.MemFS {
 	time.Sleep(200 * time.Millisecond) // a sync behind the ring that had already begun would take the call's write with it
 	dead := make(chan struct{})
 	r.Inject(func(side int, op errorfs.Op) error {
@@ -67,8 +74,7 @@ func forget(r *rig.Rig, call func() error) {
 	close(dead)
 	client.Wait()
 	r.Restart(a, disk)
-	r.Restart(b, peersDisk)
-	r.Part()
+	return peersDisk
 }
 
 // find returns the entry of a message that a side lists. Its UID is 0 if there is none.
