@@ -922,6 +922,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [VT1](VT1-a-stand-in-had-what-a-volume-lost.md) | fixed | mail that a volume lost was given up, though a stand-in had it |
 | [VT2](VT2-a-stand-in-never-got-a-missing-volumes-mail.md) | fixed | a stand-in never got the mail of a volume that had been missing |
 | [VT3](VT3-a-dead-cold-volume-filled-a-hosts-fast-disk.md) | fixed | a dead cold volume's mail was sent to the fast disk that a host's sides share |
+| [VT4](VT4-a-backup-that-lacked-a-file-crashed-its-check.md) | fixed | a backup that lacked a file crashed its check |
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [W2](W2-a-path-that-narrows.md) | a limit | a path that suddenly narrows a hundredfold can end the link |
 | [WA1](WA1-a-snapshot-dropped-flags-of-rescued-mail.md) | fixed | a rebuild from a snapshot dropped an old disk's flags on rescued mail |

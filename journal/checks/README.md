@@ -111,5 +111,5 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [The catch-up, the ring and the waits, on 32 cores](speed-after-the-ring.md) | Which targets are met, missed or not run. |
 | [The hosts' keys, on paper](attack-hosts-keys.md) | Seven ways to lose mail or stop a healing, and what a thief gets. |
 | [Slow disks and the ring's parity, read](slow-disks-and-parity-read.md) | The stories on disks that seek, and nine changed checks. It found SL1. |
-| [Volumes that die, and cold ones, read](volumes-read.md) | Stand-ins, wiping, moves that fail, and a refill from 1.2.0. It found VT1 to VT3. |
+| [Volumes that die, and cold ones, read](volumes-read.md) | Stand-ins, wiping, moves that fail, and a refill from 1.2.0. It found VT1 to VT4. |
 | [Hosts and healing, read](hosts-and-healing.md) | An adopted side's wipe could take a host's volume, and a change of stand-in could strand mail. |

@@ -3,7 +3,7 @@
 An independent reading of [a volume may die](../a-volume-may-die.md) and [hot and cold](../hot-and-cold.md).
 
 ## Found
-[VT1](../bugs/VT1-a-stand-in-had-what-a-volume-lost.md) and [VT2](../bugs/VT2-a-stand-in-never-got-a-missing-volumes-mail.md) lost acknowledged mail. [VT3](../bugs/VT3-a-dead-cold-volume-filled-a-hosts-fast-disk.md) would have filled a host's fast disk.
+[VT1](../bugs/VT1-a-stand-in-had-what-a-volume-lost.md) and [VT2](../bugs/VT2-a-stand-in-never-got-a-missing-volumes-mail.md) lost acknowledged mail. [VT3](../bugs/VT3-a-dead-cold-volume-filled-a-hosts-fast-disk.md) would have filled a host's fast disk. [VT4](../bugs/VT4-a-backup-that-lacked-a-file-crashed-its-check.md) crashed the check of a backup.
 A lone pair's alerts paged for a volume that heals by itself, and were silent about one that was dead, or whose refill had no room.
 
 ## Held

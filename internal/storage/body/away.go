@@ -40,18 +40,18 @@ func (vs *Volumes) refills() bool { return vs.s != nil && vs.s.space.volumes.Ref
 // Complete reports whether no volume is missing, and none has yet to be refilled.
 func (vs *Volumes) Complete() bool { return !vs.away() && !vs.refills() }
 
-// miss returns the error for a body whose segment has not been found.
-func (vs *Volumes) miss(id mailbox.ContentID, e entry) error {
+// miss returns the error for a body whose segment has not been found in a store, which may be a backup.
+func (vs *Volumes) miss(s *Store, id mailbox.ContentID, e entry) error {
 	switch {
 	case vs.away() && !e.damaged:
 		return ErrAway
-	case vs.refills() && !vs.s.segments.Knows(e.Segment):
+	case vs.refills() && !s.segments.Knows(e.Segment):
 		return ErrMissing
 	case vs.s != nil && !e.damaged && vs.check(), vs.relisted(e):
 		return ErrAway
 	}
-	vs.s.judge(id, e, ErrDamaged)
-	vs.s.losses.missed.Store(e.Segment, nil)
+	s.judge(id, e, ErrDamaged)
+	s.losses.missed.Store(e.Segment, nil)
 	return ErrMissing
 }
 

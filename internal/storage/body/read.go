@@ -34,7 +34,7 @@ func (s *Store) follow(id mailbox.ContentID, use func(entry) error) (entry, erro
 			return e, err
 		}
 		if e.Location == last.Location { // it has not moved
-			return e, s.Volumes.miss(id, e)
+			return e, s.Volumes.miss(s, id, e)
 		}
 		if s.Volumes.settling.Load() {
 			return e, ErrAway
