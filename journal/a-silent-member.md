@@ -20,4 +20,4 @@ If none answers, none is left out. Reads and watches then begin again. A write i
 An idle server makes no requests, so it asks each member something every 3 s. If that fails outright it stops counting as following, and status warns.
 
 ## What it costs
-With three members, one read a second for each server and router: 1,200 for 600 pairs. That has not been measured. When a member is left out, every copy is compared with the directory again.
+With three members, one read a second for each server and router: 1,200 for 600 pairs. At that size these rules [kept etcd overloaded](a-crowd-at-the-directory.md), and have since been eased.

@@ -94,7 +94,7 @@ func Open(c config.Directory) (*Client, error) {
 	}
 	members := newMembers(options)
 	options.DialOptions = append(slices.Clone(options.DialOptions),
-		grpc.WithChainUnaryInterceptor(members.call, callWithLeader), grpc.WithChainStreamInterceptor(streamWithLeader))
+		grpc.WithStatsHandler(addressing{}), grpc.WithChainUnaryInterceptor(members.call, callWithLeader), grpc.WithChainStreamInterceptor(streamWithLeader))
 	client, err := etcd.New(options)
 	if err != nil {
 		return nil, fmt.Errorf("the directory: %w", err)

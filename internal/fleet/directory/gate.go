@@ -96,7 +96,7 @@ func (s *Portion) keepCatchingUp(ctx context.Context) {
 			if err := s.copy.catchUp(ctx); err == nil || errors.Is(err, rpctypes.ErrPermissionDenied) { // that is as good as away
 				break
 			}
-			sleep.For(ctx, retryPause/10)
+			sleep.About(ctx, retryPause/10)
 		}
 		s.absences.settled.Store(noted)
 	}
@@ -170,11 +170,16 @@ func (m *mirror) catchUp(ctx context.Context) error {
 	})
 }
 
-// hasLatest asks the directory whether it has the same for a name as the copy.
+// hasLatest asks the directory whether it has the same for a name as the copy. One that is slow gets one such question at a time:
+// more would only hold up catchUp, which answers for all names.
 func (m *mirror) hasLatest(ctx context.Context, name string) bool {
+	turns := m.asking
+	if m.client.members.slowLately() {
+		turns = m.askingOne
+	}
 	select {
-	case m.asking <- struct{}{}:
-		defer func() { <-m.asking }()
+	case turns <- struct{}{}:
+		defer func() { <-turns }()
 	case <-ctx.Done():
 		return false
 	}

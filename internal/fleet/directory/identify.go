@@ -51,12 +51,18 @@ func (m *mirror) identify(ctx context.Context) (string, int64, error) {
 // checkPast returns nil if the directory had just what the copy has, at the copy's revision. Only then do its later changes fit.
 // After errCompacted the copy must be loaded afresh.
 func (m *mirror) checkPast(ctx context.Context) error {
+	if same, err := m.endsAlike(ctx); errors.Is(err, rpctypes.ErrCompacted) {
+		return errCompacted
+	} else if same || err != nil {
+		return err
+	}
+	m.recent = recent{}
 	same := 0
 	_, err := m.client.scanAt(ctx, m.prefix, m.revision, func(name string, value []byte, revision int64) error {
 		if ours, found := m.entries[name]; !found || ours != string(value) {
 			return errDiffers
 		}
-		m.dated(name, revision)
+		m.date(name, revision)
 		same++
 		return nil
 	})

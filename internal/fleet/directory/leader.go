@@ -15,12 +15,16 @@ import (
 // The client asks the members in turn, and one that is cut off from the others would keep each request until its deadline.
 // So every request tells a member without a leader to refuse it. That comes before any change, so a write may be repeated too.
 
-const nextMemberPause = 20 * time.Millisecond
+const (
+	nextMemberPause = 20 * time.Millisecond
+	// electionPause is what that grows to, while no member has a leader.
+	electionPause = 400 * time.Millisecond
+)
 
 func callWithLeader(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	for {
+	for pause := nextMemberPause; ; pause = min(pause+pause/2, electionPause) {
 		err := invoke(etcd.WithRequireLeader(ctx), method, request, reply, conn, options...)
-		if !errors.Is(err, rpctypes.ErrGRPCNoLeader) || !sleep.For(ctx, nextMemberPause) {
+		if !errors.Is(err, rpctypes.ErrGRPCNoLeader) || !sleep.About(ctx, pause) {
 			return err
 		}
 	}
