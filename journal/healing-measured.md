@@ -73,7 +73,7 @@ That is read from the logs, which show a side up at the time. The lab's own etcd
 
 ## The stories
 `go test ./test/healing` plays six, and `-long` the rest, each with real agents, etcd with roles, the healer, a router and the ledger. The design's stories of a physical move have no counterpart, as nothing moves a disk.
-`-storms N` adds overlapping faults by chance. The ledger is its own package, as `test/record`'s holds a test and its machines.
+`-storms N` adds overlapping faults by chance. Seeds 1 to 69 lost and doubled nothing. **Seed 23 still fails,** by the wide gap of HL3. The ledger is its own package, as `test/record`'s holds a test and its machines.
 
 Horde's IMAP library, with 128 MB, synced on both sides after each of two healings of one pair. The gaps were about 66,000 UIDs each, and cost it 10 MiB. That was one run by hand, as CI has no Horde. The stories and the benchmark bound the gap at a million.
 
