@@ -19,7 +19,7 @@ type filter struct {
 	complete atomic.Bool  // until then it rules nothing out
 	missed   atomic.Int64 // lookups that it would have spared
 	wanted   chan struct{}
-	filling  sync.Mutex
+	filling  chan struct{} // holds a value meanwhile; a refill must be able to end without waiting for another's
 	added    atomic.Int64
 	growing  sync.Mutex
 	layers   [filterLayers]atomic.Pointer[layer]
@@ -89,7 +89,7 @@ func (f *filter) lacks(id mailbox.ContentID) bool {
 
 // startFilter finds the filter complete if the index is empty.
 func (s *Store) startFilter() error {
-	s.filter = &filter{wanted: make(chan struct{}, 1)}
+	s.filter = &filter{wanted: make(chan struct{}, 1), filling: make(chan struct{}, 1)}
 	return s.withView(func(v view) error {
 		s.filter.complete.Store(!v.First() && v.Error() == nil)
 		return v.Error()
@@ -150,8 +150,12 @@ func (s *Store) Refill(ctx context.Context, take func() error) error {
 
 // fillFilter adds the bodies of earlier runs.
 func (s *Store) fillFilter(ctx context.Context) error {
-	s.filter.filling.Lock()
-	defer s.filter.filling.Unlock()
+	select {
+	case s.filter.filling <- struct{}{}:
+		defer func() { <-s.filter.filling }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	if s.filter.complete.Load() {
 		return nil
 	}
