@@ -83,7 +83,7 @@ A seed keeps the survivor's digests. Servers on fast disks make none, as there t
 
 ## What is left
 - The seeks that remain are the clients' (10 a second), a young store's small segments and large messages' own files (about 7), and the joins of runs.
-- A message over 2 MiB is synced on its volume before the ack, on both sides in turn. That is the acks' p99 of up to 0.2 s.
+- A message over 2 MiB is synced on its volume before the ack, on both sides in turn. That was taken for the acks' p99 of up to 0.2 s, but [a trace](checks/slow-disks-and-parity-read.md) doesn't bear it out.
 - Two file systems on one spindle don't share turns, nor do containers that see only their own folders.
 - Building a search index counts as a client, and so can slow a seed to a quarter.
 - The window of a rebuild grows with the survivor's disks, but several such disks on one side have not been measured. Nor have tiny messages, for which the digests would fall behind.
