@@ -25,6 +25,9 @@ Every server of both sites began its watches again every 8 to 15 s, at an unchan
 The loop: a request took a second, so the client opened three new TLS connections to [ask the members](a-silent-member.md). Under load one is always a second behind, so it was left out.
 That ended *every* watch and read of the client, on whichever member. Each watch then compared its whole copy: 300 KB for each of 1,200 servers, 365 MB a round. So requests took a second.
 
+A side whose accounts are in doubt reports that it has not caught up (`Monitor.AwaitsAccounts`), whatever its disks have. So each new watch made a pair count as unsafe for a while.
+That doesn't explain a `safe_after` of 7 s beside a `current_after` of 0.9 s: `awaitSafe` waits for the peer's bodies and a sync, and makes no request to the directory.
+
 ## What changed
 The figures are from crowd_test.go: six servers, two members, and 160 KB of public keys. Each test meets one change, but the first, which meets two.
 
@@ -56,6 +59,7 @@ So the strict copies (a pair's accounts, a router's places, the healer's orders)
 
 ## What is left
 - After an election during the outage, a start, or a compaction beyond the copy, each server still reads `key/` and `pair/` once.
+- A watch of a quiet range resumes from a revision that may be ten minutes old, and etcd goes through all writes since then for it. That has not been measured.
 - With 5,000 accounts a pair, 600 sides that come back read their own accounts once: roughly a gigabyte, by estimate.
 - At rest the bytes follow the writes: 0.33 MB/s at 12 proposals a second, 1.5 at 27, and 3.2 at 55. So they are probably the watches' events, and not reads.
   The CPU hardly does (0.5 to 0.7 cores). That leaves the 400 pulses and 80 reads of testimony that a member gets each second. A slower pulse would find a silent member later, so it stays.
