@@ -41,6 +41,7 @@ type routeCommand struct {
 	Certs     string           `placeholder:"DIR" help:"Certificates for other names, as NAME/fullchain.pem and NAME/privkey.pem. SIGHUP finds new names."`
 	ProxyFrom []config.Network `placeholder:"NET" help:"Load balancers, which must begin each client's connection with a PROXY header."`
 	OAuth     bool             `name:"oauth" aliases:"sasl-oauth" help:"Offer OAUTHBEARER and XOAUTH2 too. Use it if the servers have an [oauth] table."`
+	TrustOld  bool             `name:"trust-old-servers" help:"Pass IMAP and POP3 logins to servers of 1.2.0 too, which can't prove their key. Only on a network that you trust."`
 	Drain     time.Duration    `default:"30s" help:"How long clients may stay after SIGTERM (${default})."`
 
 	Database      string        `placeholder:"FILE" help:"If the accounts come from a database, its settings. Without them, mail for unknown names is deferred."`
@@ -65,7 +66,10 @@ func (c routeCommand) Run() error {
 			}
 			d.UseDatabase(db)
 		}
-		router := route.New(d.Atlas(c.cache(log), log), log) // before any port is open, as it reads the cache
+		cache := c.cache(log)
+		isSuccessor, leave := joinCache(cache)
+		defer leave()
+		router := route.New(d.Atlas(cache, log), log) // before any port is open, as it reads the cache
 		router.DefaultDomain = auth.DefaultDomain(c.DefaultDomain)
 
 		var problems error
@@ -73,7 +77,7 @@ func (c routeCommand) Run() error {
 			if rules.Listen = addresses; len(addresses) == 0 && flag != "socketmap" && flag != "http" {
 				return nil
 			}
-			l, err := listen.OpenShared(rules, log)
+			l, err := openPorts(rules, isSuccessor, log)
 			if err != nil {
 				problems = errors.Join(problems, fmt.Errorf("--%s: %w", flag, err))
 			}
@@ -84,14 +88,14 @@ func (c routeCommand) Run() error {
 		router.Quota = open("quota", c.Quota, private)
 		router.Doors = route.Doors{IMAP: open("imap", c.IMAP, public), IMAPS: open("imaps", c.IMAPS, public),
 			POP3: open("pop3", c.POP3, public), POP3S: open("pop3s", c.POP3S, public), Sieve: open("sieve", c.Sieve, public),
-			TLS: certificates.Config, OAuth: c.OAuth, Version: version(), Drain: c.Drain}
+			TLS: certificates.Config, OAuth: c.OAuth, TrustOld: c.TrustOld, Version: version(), Drain: c.Drain}
 		if problems != nil {
 			return problems
 		}
 		if senders != nil {
 			go c.sasl(router, log).Serve(ctx, senders)
 		}
-		log.Info("routing", "socketmap", socketmap.Addr().String(), "http", web.Addr().String())
+		log.Info("routing", "socketmap", socketmap.Addr().String(), "http", web.Addr().String(), "cache", cache)
 		router.Run(ctx, socketmap, web)
 		return nil
 	})
@@ -126,6 +130,33 @@ func (c routeCommand) cache(log *slog.Logger) string {
 		return ""
 	}
 	return dir
+}
+
+// joinCache reports whether another router has the same cache, and so the same directory. Later ones see this one until it leaves.
+func joinCache(dir string) (shared bool, leave func()) {
+	_ = os.MkdirAll(dir, 0o700) // saving the copy will say what is wrong
+	folder, err := os.Open(dir)
+	if err != nil {
+		return false, func() {}
+	}
+	shared = syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == syscall.EWOULDBLOCK
+	_ = syscall.Flock(int(folder.Fd()), syscall.LOCK_SH) // without it, a successor is only told that its ports are in use
+	return shared, func() { folder.Close() }
+}
+
+// openPorts shares them only with a router that this one succeeds. One for another directory would refuse half of all mail as unknown.
+func openPorts(rules config.Listener, isSuccessor bool, log *slog.Logger) (net.Listener, error) {
+	if !isSuccessor {
+		alone, err := listen.Open(rules, log)
+		if errors.Is(err, syscall.EADDRINUSE) {
+			err = fmt.Errorf("%w; only routers with the same cache can share a port", err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		alone.Close()
+	}
+	return listen.OpenShared(rules, log)
 }
 
 // certificates reads them now, and looks for other names at each signal. A renewal needs none.

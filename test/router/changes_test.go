@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/support/client"
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
@@ -69,6 +71,41 @@ func TestClientsLeaveASideThatFreezesDiesOrStops(t *testing.T) {
 		t.Errorf("a side that stops has not been left to say so: %q", said)
 	}
 	s.idle()
+}
+
+// plainRouter has only a home folder for its cache.
+func (s *site) plainRouter(home string) *exec.Cmd {
+	cmd := s.Command(s.t.Context(), "route", "--socketmap", s.at["quota"], "--http", s.at["sieve"], "--imap", s.at["imap"]) // any ports will do
+	cmd.Env = append(cmd.Env, "HOME="+home, "XDG_CACHE_HOME=", "STATE_DIRECTORY=")
+	return cmd
+}
+
+func TestARouterRestartsFromItsDefaultCacheAndSharesNoPortWithAStranger(t *testing.T) {
+	t.Parallel()
+	s, home := newSite(t, 1, pair.Options{Users: 1, Config: behind}), t.TempDir()
+	run := func(home string, meanwhile func()) {
+		router := s.plainRouter(home)
+		must.Succeed(t, router.Start())
+		defer router.Wait()
+		defer router.Process.Signal(syscall.SIGTERM)
+		must.Eventually(t, func() error {
+			c, err := client.DialIMAP(s.at["imap"], patience)
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			return c.Login(pair.User(0), pair.Password)
+		})
+		meanwhile()
+	}
+	run("", func() {}) // with no home there is no cache, as in 1.2.0
+	run(home, func() {
+		if said, err := s.plainRouter(t.TempDir()).CombinedOutput(); err == nil || !strings.Contains(string(said), "address already in use") {
+			t.Errorf("a router with another cache: %v\n%s", err, said)
+		}
+	})
+	s.StopDirectory()
+	run(home, func() {})
 }
 
 func TestARouterIsReplacedWithoutAFailedLogin(t *testing.T) {

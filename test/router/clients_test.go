@@ -6,12 +6,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/postfixtest"
 )
 
 func mailOf(size int) string {
@@ -93,6 +95,22 @@ func TestPOP3DeletesNothingThatHasOnlyReachedTheRouter(t *testing.T) {
 
 	dial(t, elsewhere, s.at["pop3"]).say(all, "+OK Goodbye")
 	expect(t, "after a whole session", left(), "* STATUS INBOX (MESSAGES 0)")
+}
+
+func TestPostfixRefusesMailForAFullAccountOfAFleet(t *testing.T) {
+	postfixtest.Need(t)
+	t.Parallel()
+	s := newSite(t, 1, pair.Options{Users: 1, Config: behind})
+	must.Get(s.Run(t.Context(), "secret\n", "account", "add", "small@example.test", "--quota", "100KiB"))(t)
+	s.route()
+	shipped := strings.NewReplacer("127.0.0.1:7090", s.router.Socketmap, "127.0.0.1:7092", s.at["quota"]).Replace(postfixtest.Shipped(t, "postfix-fleet.cf"))
+	check := regexp.MustCompile(`check_policy_service .*`).FindString(shipped)
+	mta := postfixtest.Start(t, s.Pairs[0], fmt.Sprintf("%s\nsmtpd_recipient_restrictions = %s\nsmtpd_end_of_data_restrictions = %[2]s\n", shipped, check))
+	large := []byte(mailOf(200 << 10))
+	must.Await(t, "a refusal", func() bool { return strings.Contains(fmt.Sprint(mta.Submit("small@example.test", large)), ".2.2 ") })
+	must.Succeed(t, mta.Submit(pair.User(0), large))
+	must.Succeed(t, mta.Submit("small@example.test", []byte(mailOf(1000))))
+	mta.AwaitLogged(t, "status=sent", 2)
 }
 
 func TestARouterTellsPostfixWhoIsFull(t *testing.T) {

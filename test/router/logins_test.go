@@ -125,7 +125,7 @@ func TestServersOfTheLastReleaseWorkBehindARouter(t *testing.T) {
 		"with a certificate": fmt.Sprintf("tls = {cert_file = %q, key_file = %q}", cert, key),
 	} {
 		s := newSite(t, 1, pair.Options{Users: 1, Program: old, Config: behind + config})
-		s.route()
+		s.route("--trust-old-servers")
 		s.deliver(0, "Subject: one\r\n\r\n")
 		imap, pop3, sieve := s.authenticate(elsewhere, "PLAIN", "\x00"+pair.User(0)+"\x00"+pair.Password)
 		expect(t, name, imap, "a OK")

@@ -53,8 +53,8 @@ func newSite(t *testing.T, pairs int, o pair.Options) *site {
 	return s
 }
 
-// route starts a router, and waits until a login can pass.
-func (s *site) route(flags ...string) {
+// launch starts a router.
+func (s *site) launch(flags ...string) {
 	for flag, address := range s.at {
 		flags = append(flags, "--"+flag, address)
 	}
@@ -67,6 +67,11 @@ func (s *site) route(flags ...string) {
 		}
 	})
 	s.router = router
+}
+
+// route also waits until a login can pass.
+func (s *site) route(flags ...string) {
+	s.launch(flags...)
 	for i := range s.Pairs {
 		must.Eventually(s.t, func() error {
 			c, err := s.logIn(pair.User(i * s.users))

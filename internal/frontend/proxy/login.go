@@ -108,7 +108,9 @@ func (s *Session) secure(server Server) error {
 		config := trust.ClientTLS(server.Keys)
 		config.CurvePreferences = []tls.CurveID{tls.CurveP256} // the default hybrid was a fifth of all that a login cost the router
 		return s.handshake(config)
-	case s.dialect.StartTLS == "" || server.IsOld == nil || !server.IsOld(s.ctx):
+	case s.dialect.StartTLS != "" && server.IsOld == nil:
+		return fmt.Errorf("%w; if it runs 1.2.0, upgrade it, or see --trust-old-servers", trust.ErrImpostor)
+	case s.dialect.StartTLS == "" || !server.IsOld(s.ctx):
 		return trust.ErrImpostor
 	}
 

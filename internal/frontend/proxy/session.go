@@ -158,7 +158,7 @@ type committing struct {
 }
 
 func (c *committing) Write(p []byte) (int, error) {
-	const enough = 16
+	const enough = 16 << 10 // a server hangs up on a longer one
 	n := 0
 	for piece := range bytes.Lines(p) {
 		n += len(piece)
