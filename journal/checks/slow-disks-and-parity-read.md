@@ -9,6 +9,7 @@ A reading of [the scheduler and the digests](../slow-disks.md), [the ring's pari
 
 ## The tests with `TWINBOX_DISKS_SEEK=true`
 All stories and storage's tests were run so, and the real processes' tests of seeds, backups, purges and erasures. Those last passed, as did the stories of power cuts.
+So did `twinlab chaos --duration 2m`, without `--timing`: 22 faults, 48,677 events and no violation.
 
 | what failed | why |
 | --- | --- |
@@ -36,5 +37,5 @@ Our guess is that it waited for a new segment or for room in one, the only steps
 `TestEachBenchmarkRuns` had stopped asking for a figure that was renamed, and asks again.
 
 ## Not done
-The parity and the fixes were only read, beside their own tests. No history was recorded under faults on disks that seek.
+The parity and the fixes were only read, beside their own tests.
 One corner of RN6 remains by the code: a folder that was further ahead of its peer than the skip goes only one modseq on, which a ruined frame may have used.
