@@ -6,9 +6,9 @@ A second reader of the agent, the runners, the healer, the fleet's commands, and
 | what | how it was shown | the cure |
 | --- | --- | --- |
 | **A wipe of other pairs' mail.** An adopted side's folder is emptied when it moves, whatever is in it. A host with one disk would have its volume in there, as in `/srv/twinbox/fleet`. | Read. `TestNothingElseLiesWhereAnAdoptedSideWillBeWiped` | `host adopt` and `host join` refuse folders that lie in one another, through links too. |
-| **A side lodged where its peer no longer read,** if its agent had not followed a change of stand-in. The old one also stopped admitting the pair as soon as both sides were safe. | `TestMailIsReadThatASideLodgedWithTheStandInOfAnEarlierOrder`, on real processes | See below. |
+| **A side lodged where its peer no longer read,** if its agent had not followed a change of stand-in. The old one also stopped admitting the pair as soon as both sides were safe. | `TestMailIsReadThatASideLodgedWithTheStandInOfAnEarlierOrder`, on real processes. Without `last_stand_in` both sides lack acknowledged mail, and status says OK. | See below. |
 | **A survivor that restarted forgot that a stand-in was unread.** One that had fallen silent with the lost side was then replaced, and never read. | Read. `TestAStandInThatFellSilentWithASideIsKeptUntilItIsRead` | The order remembers a loss, until both sides have read their stand-ins. |
-| **`host drain` said "can be switched off"** of the stand-in of a pair that lacked a side, or had not read it. The healer plans no step then, which passed for done. | Read. `TestAPairThatLacksASideCountsOnItsStandIn` | It waits, and names the pair. |
+| **`host drain` said "can be switched off"** of the stand-in of a pair that lacked a side, or had not read it. The healer plans no step then, which passed for done. | Read. `TestAPairThatLacksASideCountsOnItsStandIn`, and the real test above | It waits, and names the pair. |
 | An adopted side with two stand-ins took the fleet's only at its next restart, and its peer at another time. | Read | `host adopt` refuses it. |
 | After a crash in an adoption, the agent could give its ports to another copy. | `TestAnAdoptionThatBrokeOffKeepsItsPorts` | The draft keeps its slot. The real test now repeats the command from both later steps. |
 
@@ -30,6 +30,7 @@ The rule is that each side reads wherever the other may lodge. The order keeps t
 
 ## Left
 - A side that restarts after a loss says OK while an unread stand-in is away. The healer keeps that stand-in, and it is read when it returns.
+- So does a survivor that has not followed a change, of what its lost peer lodged with the new one. The order keeps both until it has.
 - Whatever a side left with its last stand-in stays there: nothing deletes a former guest's streams.
 - `host stop` allows a pair's stand-in and one of its sides together, while both still run. That pair's new mail is then on two disks of one host.
 - Still no real systemd has run the units. TC2's cure and the roles were only read, with no finding, and the manual was followed only as far as `test/agent` does.

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"bufio"
 	"os"
 	"path/filepath"
 	"strings"
@@ -30,6 +31,14 @@ func TestMailIsReadThatASideLodgedWithTheStandInOfAnEarlierOrder(t *testing.T) {
 	s.awaitCopy(b, "p1", func(c healing.Copy) bool { return c.Peer < healing.CopyOnly })
 	must.Succeed(t, mail.Fill(t.Context(), audit.Direct{LMTPAddress: s.board.View().Pairs["p1"].Entry.Seats[1].Services.LMTP}, 50_000))
 	must.Await(t, "mail at the first stand-in", func() bool { return sizeOf(filepath.Join(first.state, "stand-in", "own")) > 50_000 })
+	drain := s.command("host", "drain", first.name)
+	out := must.Get(drain.StdoutPipe())(t)
+	must.Succeed(t, drain.Start())
+	said, _ := bufio.NewReader(out).ReadString('\n')
+	_, _ = drain.Process.Kill(), drain.Wait() // it may have ended
+	if !strings.Contains(said, "stands in for pair p1") {
+		t.Errorf("while it has the only other copy, a drain says %q", said)
+	}
 	b.lose()
 	a.start()
 	s.await(hosts.AllSafe(b.name))
