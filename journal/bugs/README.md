@@ -305,6 +305,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FL11](FL11-erase-missed-a-copy-after-a-restore.md) | fixed | after a restore of etcd, `account erase` missed the copy of a forgotten move |
 | [FL12](FL12-a-renamed-guest-on-another-pair.md) | fixed | a renamed guest on another pair was listed under their old name |
 | [FL13](FL13-a-replaced-machine-claimed-moved-accounts.md) | fixed | after a restore of etcd, a replaced machine claimed the accounts that had left its pair |
+| [FP1](FP1-a-range-that-waited-marked-moved-mail.md) | fixed | a range that had waited put `\Deleted` on mail that the peer had moved |
 | [G1](G1-stop-waits-for-room.md) | fixed | a stop never ended while a command waited for room on the disk |
 | [G2](G2-a-long-hello.md) | fixed | after very many starts, the sides never linked again on a narrow link |
 | [G3](G3-own-disk-blamed-on-the-peer.md) | fixed | a disk that couldn't read back a large message called it lost on both sides |

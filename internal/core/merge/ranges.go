@@ -200,13 +200,14 @@ func (rg Ranger) recordRange(f *ledger.Folder, r *ledger.Range, from origin) {
 }
 
 // crossesWhole reports whether a range of ours may travel as one. The peer takes \Deleted for set in view of all
-// the moves and restores that we have heard of by now, so we must have heard of none since.
+// the moves and restores that we have heard of by now, so we must have heard of none since. A move that has
+// met a later move or deletion of ours has no line, so there must be none of those either.
 func (rg Ranger) crossesWhole(line *ledger.Change) bool {
 	a := rg.of
 	whole := a.Ranges && (!marks(line.Range.Flags) || !a.Ledger.Replacements)
 	if whole && marks(line.Range.Flags) {
 		a.Ledger.Lines(line.Seq, func(later *ledger.Change) bool {
-			whole = later.Own || !later.Moves
+			whole = !later.Moves && !(later.Own && later.Deletes)
 			return whole
 		})
 	}

@@ -286,3 +286,39 @@ func FuzzRange(f *testing.F) {
 		}
 	})
 }
+
+// Bug FP1. A range may wait behind a full window while its side hears of the peer's move. That adds no line if the message has
+// been deleted or moved again since. \Deleted must stay behind all the same, or an EXPUNGE would take the mail from its new folder.
+func TestARangeThatHasWaitedMarksNothingThatThePeerHasMoved(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(*flagger, []mailbox.UID) error{
+		"expunged": func(s *flagger, uids []mailbox.UID) error { return s.Expunge(s.inbox().Ref(), uids) },
+		"moved": func(s *flagger, uids []mailbox.UID) error {
+			_, _, err := s.Move(s.inbox().Ref(), uids, "Junk")
+			return err
+		},
+	} {
+		for side := range 2 {
+			pair := flaggers(merge.FewestInRange)
+			pair[0].add(t, 100)
+			flagRound(t, pair, 256)
+			marker, mover := pair[side], pair[1-side]
+			uids := marker.uids()
+			marker.store(t, uids, mailbox.AddFlags, mailbox.Deleted)
+			trash, _, err := mover.Move(mover.inbox().Ref(), uids[:1], "Trash")
+			must.Succeed(t, err)
+			marker.Self.Now = marker.Self.Now.Add(time.Second)
+			must.Succeed(t, then(marker, uids[:1]))
+			mover.tell(t, marker)
+
+			changes, _ := marker.ChangesAfter(marker.Ledger.Stored, math.MaxInt)
+			for i := range changes { // the link may end after any
+				mover.Merge([]merge.Change{*crossed(t, &changes[i])})
+				kept := mover.Ledger.MessagesWhere(func(m *ledger.Message) bool { return !m.Gone && m.Folder != mailbox.InboxID })
+				if len(kept) != 1 || kept[0].Folder == trash && kept[0].Has(mailbox.Deleted) { // a later move takes its own side's mark along
+					t.Errorf("%s on side %d: after %d of %d changes the peer's moved message is lost or marked", name, side, i+1, len(changes))
+				}
+			}
+		}
+	}
+}
