@@ -18,6 +18,8 @@ A lone pair's alerts paged for a volume that heals by itself, and were silent ab
 
 The checks that 71cba0b8 changed are as strict as before: each refusal became a check that nothing is stored again or written on the bare mount point, and ends with the same `verify`.
 
+On loaded cores the stories in dead_volume_test.go and cold_test.go passed 20 times or more, but for the sweep of power cuts, which was not run. The new stories of stand-ins and wiping passed 50 times, and 7 to 18 times under the race detector.
+
 ## Left
 - A volume dies beside a peer that is being rebuilt, and so has none of its mail. Nothing is lost if it is mounted again, but that mail gets new UIDs.
 - Hosts have cold volumes by `--hot`, which no test runs. systemd stops a host's side if its one volume is unmounted, and the healer then sees to it. That was not run either.
