@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"strings"
 	"syscall"
 	"time"
@@ -57,6 +59,12 @@ func (c routeCommand) Run() error {
 	certificates, err := c.certificates(reloads, log)
 	if err != nil {
 		return err
+	}
+	if len(c.IMAP)+len(c.IMAPS) > 0 && os.Getenv("GOGC") == "" {
+		// This saves a sixth of each idle session. The ballast is never touched, and keeps a small heap from being collected
+		// every few logins. See journal/the-front-door.md.
+		debug.SetGCPercent(50)
+		defer runtime.KeepAlive(make([]byte, 16<<20))
 	}
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
 		if c.Database != "" {
