@@ -114,3 +114,4 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [Volumes that die, and cold ones, read](volumes-read.md) | Stand-ins, wiping, moves that fail, and a refill from 1.2.0. It found VT1 to VT4. |
 | [Hosts and healing, read](hosts-and-healing.md) | An adopted side's wipe could take a host's volume, and a change of stand-in could strand mail. |
 | [Slips, read](slips-read.md) | Backups and the off-site copy lacked mail that was only a slip. A third UID breaks no promise, and a real 1.2.0 with proposals upgrades. |
+| [The router's proxy, read](the-front-door-read.md) | Odd input, addresses, old servers and the cache. Passwords could reach an impostor, and any router shared another's ports. |
