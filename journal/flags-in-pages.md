@@ -13,7 +13,7 @@ The digest stays the sum over the entries as clients see them, which a 1.2.0 pee
 **It crosses as a range only between two sound sides of protocol 15 that have settled.** The receiver writes a stroke for each message whose entry has that identity, which no unnumbered line names, if the stamp beats every flag of the account.
 Any other it looks up by identity, and merges singly. So a range needs no agreement about UIDs, and is never refused.
 
-**`\Deleted` stays behind when the other side moves the message.** A single fact shows that by its stamps of moves. A range has none, so it says how much of the receiver's log its sender had, and a message remembers the line of its last move.
+**`\Deleted` stays behind when the other side moves the message.** A single fact shows that by its stamps of moves. A range has none, so it says how much of the receiver's log its sender has had, and the receiver looks for moves in its later lines. A range that a move or a deletion follows is spelled out ([FP1](bugs/FP1-a-range-that-waited-marked-moved-mail.md)).
 
 **A verdict names groups** in place of entries, once the term has had its first verdict, and only for entries whose records are agreed.
 
@@ -49,7 +49,7 @@ For the other commands the seconds were too noisy, so these are the milliseconds
 | a commit's writes go to Pebble by kind of key | −40 | −95 | −120 |
 | now | 1,014 | 1,653 | 2,263 |
 
-- **The sides took turns.** In a MOVE each was in a step for 45% of the time. The look for a part's new UIDs waited for the folder's latest verdict, and so for all later parts. Now it waits only if those UIDs aren't agreed, and four parts are on their way: 65% and 58%. COPY stayed near 50%.
+- **The sides took turns.** In a MOVE each was in a step for 45% of the time. The look for a part's new UIDs waited for the folder's latest verdict, and so for all later parts. Now it waits only if those UIDs aren't agreed, and with four parts on their way that was 65% and 58%. COPY stayed near 50%.
 - The mail log's header reads (0.4 to 0.9 s of CPU) wait until the parts have ended. That moves the work, and saves none. Summaries are put off too, but the follower's still showed in the profile.
 
 | after all of it, s | STORE | COPY | MOVE | `\Deleted` | EXPUNGE |
@@ -61,6 +61,21 @@ For the other commands the seconds were too noisy, so these are the milliseconds
 | `--aged` | 0.30 | 1.82 | 3.29 | 0.25 | 3.30 |
 | `--apart`, 20,000: before | | 2.13 | 0.90 | 0.89 | 1.28 |
 | now | | 2.40 | 0.83 | 0.86 | 1.08 |
+
+### Two parts on their way, or four
+Four made the account's other sessions wait nearly twice as long, against a target of 100 ms, and gained no time that shows. So there are two again.
+`bulk --mean 2048`, three runs in turn, on four cores of a busy machine. With cores to spare four may be faster; that was not measured.
+
+| | COPY, s | MOVE, s | EXPUNGE, s | longest wait in MOVE, ms | in EXPUNGE |
+| --- | --- | --- | --- | --- | --- |
+| 1.2.0 | 2.55; 2.67; 2.64 | 3.19; 3.66; 3.20 | 3.64; 4.00; 3.85 | 64; 81; 73 | 158; 147; 161 |
+| four | 1.65; 1.69; 1.74 | 2.99; 2.61; 2.71 | 3.33; 2.88; 3.17 | 142; 95; 140 | 258; 185; 241 |
+| two | 1.75; 1.61; 2.09 | 2.73; 2.66; 2.87 | 3.00; 2.95; 3.26 | 78; 80; 99 | 96; 122; 176 |
+
+### A single STORE is a little slower
+The target was "no worse", and it is **missed**. `flags --duration 4s` on the same cores gave 5,114; 5,118; 5,307 a second with 1.2.0, and 5,091; 4,750; 4,951 with all of 1.3.0's changes: 5% fewer.
+One `perf` of each gave 599 and 616 µs of both servers' own code for a STORE. Of the difference, 10 µs are the runtime's allocation and copying, 3.5 the protocol, 3.3 the ring's tickets, 2.3 the ledger, 1.6 the codec and 0.9 the rules.
+No function has grown by over 1.6 µs, so there is no one thing to mend, and pages are the smaller part.
 
 ## What we guessed wrong
 - We took the outbox's copy to be made only when the peer lags. It is always made, and only its sync is put off. Spelling ranges out for it was four fifths of what was left.

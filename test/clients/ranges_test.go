@@ -18,7 +18,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
 
-// A STORE of over 64 messages is logged as ranges, and kept in pages. Other tests' folders are too small for that.
+// A STORE of over 64 messages is logged as ranges, and kept in pages. Most tests' folders are too small for that.
 
 // marked is an account whose messages are changed by the hundred, and what they should then have.
 type marked struct {
