@@ -109,6 +109,7 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [The election and the waits, read](the-election-and-the-waits-read.md) | A queue still passed for a silence, and a judge lacked the new exception. No more is renumbered than with 1.2.0, in all. |
 | [The promises, before 1.3.0](record-1.3.md) | The ring, the waits, seeds and retirement under faults, and how much is renumbered beside 1.2.0. It found no bug in the server. |
 | [The catch-up, the ring and the waits, on 32 cores](speed-after-the-ring.md) | Which targets are met, missed or not run. |
+| [Slips and flag pages, on 32 cores](speed-after-slips.md) | Which targets are met or missed, and what slips gain and cost by themselves. |
 | [The hosts' keys, on paper](attack-hosts-keys.md) | Seven ways to lose mail or stop a healing, and what a thief gets. |
 | [Slow disks and the ring's parity, read](slow-disks-and-parity-read.md) | The stories on disks that seek, and nine changed checks. It found SL1. |
 | [Volumes that die, and cold ones, read](volumes-read.md) | Stand-ins, wiping, moves that fail, and a refill from 1.2.0. It found VT1 to VT4. |
