@@ -6,5 +6,5 @@
 - **Cause:** the survivor gave its registrar 2 s, and then made the wide jump. That suits an operator who is waiting, and not a healer.
 - **Fix:** on a fleet's hosts a silent fence is not stored for five minutes (`Limits.Insist`). The meeting or the declaration is refused, and tried again. To the rules that is only a slow registrar, so none has changed.
 - **Rejected:** a longer wait for one answer, as each hello waits behind it, the old peer's too. No limit at all, which would leave mail on one disk for as long as etcd is away.
-- **Left:** the jump is still wide if the registrar has been restored from a snapshot, and the pair loses a side before it has been safe again.
+- **Left:** the jump is still wide if the registrar has been restored from a snapshot, and the pair loses a side before it has been safe again. The wait is itself [HL4](HL4-an-old-disk-waits-five-minutes-for-a-silent-directory.md).
 - **Test:** `TestASideThatInsistsWaitsAWhileForASilentRegistrar`, and `TestHealingInAStorm`.

@@ -336,6 +336,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [HL1](HL1-a-survivor-that-dies-in-the-rebuild-loses-its-flags.md) | open | a survivor that dies in the rebuild loses the flags and deletions that it took alone |
 | [HL2](HL2-a-blip-of-etcd-makes-a-healing-jump-by-millions.md) | fixed | a blip of etcd makes a healing jump by millions |
 | [HL3](HL3-going-on-from-a-side-that-was-declared-gone-jumps-by-millions.md) | open | going on from a side that the healer had declared gone makes UIDs jump by millions |
+| [HL4](HL4-an-old-disk-waits-five-minutes-for-a-silent-directory.md) | open | on a fleet's hosts, an old disk waits five minutes for a silent directory |
 | [HS1](HS1-any-user-could-make-status-warn.md) | fixed | any user could turn a fleet's status to WARNING, and its headline was false |
 | [HS2](HS2-status-was-ok-while-failover-was-broken.md) | fixed | status was OK while the directory had a replaced machine's address |
 | [HS3](HS3-replace-dropped-the-ports-not-repeated.md) | fixed | `pair add --replace` dropped the ports that were not repeated |

@@ -117,3 +117,4 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [Slips, read](slips-read.md) | Backups and the off-site copy lacked mail that was only a slip. A third UID breaks no promise, and a real 1.2.0 with proposals upgrades. |
 | [The router's proxy, read](the-front-door-read.md) | Odd input, addresses, old servers and the cache. Passwords could reach an impostor, and any router shared another's ports. |
 | [Pages and ranges, read](pages-and-ranges-read.md) | Real servers beside 1.2.0, a stand-in, and other suites with every STORE a range. It found FP1. |
+| [Late changes, read](late-changes-read.md) | Sealed segments, copies that are compared by their ends, and the checks and promises that changed. It found HL4. |

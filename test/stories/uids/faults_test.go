@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/replication/registrar"
@@ -122,6 +123,34 @@ func TestASideThatInsistsWaitsAWhileForASilentRegistrar(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Bug HL4.
+func TestAnOldDiskLinksWithinAMinuteThoughTheRegistrarIsSilent(t *testing.T) {
+	rig.Long(t)
+	if isolate.KnownBug(t, "HL4", `the sides could talk for \S+ before they linked`) {
+		return
+	}
+	const asOnHosts = 5 * time.Minute
+	tell(t, setting{home: a, registrar: true, insist: asOnHosts}, func(s *story) {
+		older := s.Image(b, 0)
+		s.Part()
+		s.upload(b, 10)
+		s.lose(b)
+		s.third.silent.Store(true)
+		s.Restore(b, older)
+		s.Start(b)
+		s.Wire.Repair()
+		began := time.Now()
+		for !s.Sides[a].Status().Linked && time.Since(began) < 2*asOnHosts {
+			time.Sleep(time.Second)
+		}
+		if s.AwaitLink(); time.Since(began) > time.Minute {
+			s.T.Errorf("the sides could talk for %v before they linked", time.Since(began))
+		}
+		s.rest()
+		s.goesOn(a)
+	})
 }
 
 func TestTheRegistrarRefusesASecondDeclaration(t *testing.T) {
