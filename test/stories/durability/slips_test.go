@@ -112,11 +112,17 @@ func TestMailThatThePeerHasOnlyAsASlipSurvivesItsPowerCutAndOurDisk(t *testing.T
 }
 
 // sendBehindBacklog delivers to a, in an account whose backlog has yet to cross.
+// It does so before that backlog can fill the new link's window, as a body that finds no room there gets no slip.
 func sendBehindBacklog(r *rig.Rig, account string) {
 	r.Part()
 	r.Multiply(account, 11)
 	r.Wire.SetRoundTrip(slowSync)
-	r.Rejoin()
+	r.Wire.Repair()
+	for began := time.Now(); !r.Sides[a].Status().Linked || !r.Sides[b].Status().Linked; time.Sleep(slowSync / 20) {
+		if time.Since(began) > time.Minute {
+			r.T.Fatal("the sides don't link")
+		}
+	}
 	r.Must(r.Send(a, account, "new", 100))
 	if left := r.Sides[a].Status().Backlog.Changes; left < 2048 {
 		r.T.Fatalf("only %d changes have yet to cross", left)
