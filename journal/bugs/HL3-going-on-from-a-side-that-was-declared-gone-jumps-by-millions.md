@@ -8,4 +8,5 @@
 - **Found by:** a storm of faults on real hosts. There the healer had also declared both sides gone in turn, which is mended. That storm, 23, still ends with the wide gap.
 - **Cause:** the declaration fenced this side out at the registrar, which so can't vouch for it. Only the wide jump is then sure to pass what the peer has shown.
 - **A lead:** the register has the peer's fence and raises, which bound how far that has gone.
+- **Why that is not enough, by reading:** a fence does not say how its side then jumped. That is wide if it relied on no limits, or the reply was lost (`Limits.declare`). It may also have met a successor, and gone on from the ceiling, before any renewal reached the register. So the register must first store each jump, before anything past it is shown.
 - **Test:** `TestHealingGoesOnFromASideThatWasDeclaredGone` in test/healing, with `-long`, which is expected to fail.

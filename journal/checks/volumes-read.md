@@ -21,6 +21,6 @@ The checks that 71cba0b8 changed are as strict as before: each refusal became a 
 On loaded cores the stories in dead_volume_test.go and cold_test.go passed 20 times or more, but for the sweep of power cuts, which was not run. The new stories of stand-ins and wiping passed 50 times, and 7 to 18 times under the race detector.
 
 ## Left
-- A volume dies beside a peer that is being rebuilt, and so has none of its mail. Nothing is lost if it is mounted again, but that mail gets new UIDs.
+- A volume dies beside a peer that is being rebuilt, and so has none of its mail. Nothing is lost if it is mounted again, but that mail gets new UIDs ([VT5](../bugs/VT5-a-volume-dies-beside-a-peer-that-is-being-rebuilt.md)).
 - Hosts have cold volumes by `--hot`, which no test runs. systemd stops a host's side if its one volume is unmounted, and the healer then sees to it. That was not run either.
 - No real disk failed or hung, and nothing was timed.

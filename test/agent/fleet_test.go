@@ -163,7 +163,7 @@ func (s *site) review() {
 			}
 		}
 		if s.t.Failed() {
-			s.t.Logf("%s ends:\n%s", name, text[max(0, len(text)-3000):])
+			fmt.Fprintf(s.t.Output(), "%s ends:\n%s\n", name, text[max(0, len(text)-3000):])
 		}
 	}
 }

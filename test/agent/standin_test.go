@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"bufio"
+	"flag"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,8 +11,13 @@ import (
 	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/lab/audit"
 	"twinbox.dev/twinbox/internal/lab/hosts"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
+
+const longRuns = "TWINBOX_LONG"
+
+var long = flag.Bool("long", false, "also run the slow tests")
 
 // Side b's agent can't write its configuration, which to that side is as if the agent were dead.
 func TestMailIsReadThatASideLodgedWithTheStandInOfAnEarlierOrder(t *testing.T) {
@@ -46,6 +52,64 @@ func TestMailIsReadThatASideLodgedWithTheStandInOfAnEarlierOrder(t *testing.T) {
 	s.do("host", "drain", first.name)
 	if n := s.board.View().Duties(first.name); n > 0 {
 		t.Errorf("the drained host has a part in %d pairs", n)
+	}
+}
+
+// Bug HL6. Side b's agent can't write its configuration, so b never hears of the stand-in that a has lodged with.
+func TestStatusIsNotOKWhileTheSurvivorHasNotHeardOfAStandIn(t *testing.T) {
+	if !*long && os.Getenv(longRuns) == "" {
+		t.Skip("it takes most of a minute: use -long")
+	}
+	must.Succeed(t, os.Setenv(longRuns, "1")) // for the process in which it is run again
+	if isolate.KnownBug(t, "HL6", "status says OK, and the stand-in is unread") {
+		return
+	}
+	s := found(t, 6)
+	mail := s.addPair("p1")
+	s.awaitOK("p1")
+	a, b := s.sidesOf("p1")
+	first := s.hosts[s.order("p1").StandIn]
+	must.Succeed(t, os.MkdirAll(b.file("p1", "twinbox.toml.draft/in the way"), 0o700))
+	s.do("host", "drain", "--no-wait", first.name)
+	must.Await(t, "a new stand-in", func() bool { return s.order("p1").StandIn != first.name })
+	next := s.hosts[s.order("p1").StandIn]
+	must.Await(t, "side a to use it", func() bool { return strings.Contains(s.tell("status", "--pair", "p1"), "at "+next.address+":") })
+
+	b.stop()
+	s.awaitCopy(a, "p1", func(c healing.Copy) bool { return c.Peer < healing.CopyOnly })
+	must.Succeed(t, mail.Fill(t.Context(), audit.Direct{LMTPAddress: s.board.View().Pairs["p1"].Entry.Seats[0].Services.LMTP}, 50_000))
+	must.Await(t, "mail at the new stand-in", func() bool { return sizeOf(filepath.Join(next.state, "stand-in", "own")) > 50_000 })
+	a.lose()
+	b.start()
+	s.await(hosts.AllSafe(a.name))
+	if s.command("status", "--pair", "p1").Run() == nil && s.order("p1").Unread {
+		t.Error("status says OK, and the stand-in is unread")
+	}
+	must.Succeed(t, os.RemoveAll(b.file("p1", "twinbox.toml.draft")))
+	must.Await(t, "it to be read", func() bool { return !s.order("p1").Unread })
+	mail.check()
+}
+
+// Bug HL7.
+func TestAFormerStandInKeepsNothingOfAPair(t *testing.T) {
+	if isolate.KnownBug(t, "HL7", `it keeps \d+ bytes of the pair's`) {
+		return
+	}
+	s := found(t, 4)
+	mail := s.addPair("p1")
+	s.awaitOK("p1")
+	a, b := s.sidesOf("p1")
+	first := s.hosts[s.order("p1").StandIn]
+	a.stop()
+	s.awaitCopy(b, "p1", func(c healing.Copy) bool { return c.Peer < healing.CopyOnly })
+	must.Succeed(t, mail.Fill(t.Context(), audit.Direct{LMTPAddress: s.board.View().Pairs["p1"].Entry.Seats[1].Services.LMTP}, 50_000))
+	a.start()
+	s.awaitOK("p1")
+	s.do("host", "drain", first.name)
+	home := filepath.Join(first.state, "stand-in")
+	must.Await(t, "the pair to be let go", func() bool { return sizeOf(filepath.Join(home, "pairs")) == 0 })
+	if first.stop(); sizeOf(filepath.Join(home, "own", "p1")) > 0 {
+		t.Errorf("it keeps %d bytes of the pair's", sizeOf(filepath.Join(home, "own", "p1")))
 	}
 }
 

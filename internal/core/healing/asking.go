@@ -33,6 +33,8 @@ func (c *patient) againstStop(host string) string {
 			return "it is waiting for the seed on this host"
 		case !isSeed && !c.isSafe() && c.sides[mailbox.A].up != c.sides[mailbox.B].up:
 			return "a side is away, and this host stands in for it"
+		case c.Order.StandIn == host && (c.sides[mailbox.A].host.IsStopping(c.p.now) || c.sides[mailbox.B].host.IsStopping(c.p.now)):
+			return "a side's host is being stopped, and this host stands in for it"
 		}
 		return ""
 	}
@@ -46,6 +48,8 @@ func (c *patient) againstStop(host string) string {
 		return "a side is retiring"
 	case (own.up || other.copy.Peer >= CopyOnly || c.Entry.Awaits(mailbox.Side(s))) && !c.isSafe():
 		return "some of its mail is on one disk only"
+	case own.up && c.p.Hosts[c.Order.StandIn].IsStopping(c.p.now):
+		return "its stand-in is on " + c.Order.StandIn + ", which is being stopped"
 	}
 	return ""
 }

@@ -53,3 +53,25 @@ func TestAPairThatLacksASideCountsOnItsStandIn(t *testing.T) {
 		t.Error("a drain would say that it can be switched off")
 	}
 }
+
+// Bug HL4. Both still run when the second is asked for.
+func TestASideAndItsStandInAreNotStoppedTogether(t *testing.T) {
+	for side := range mailbox.Side(2) {
+		for first := range 2 {
+			w := small(6, 1)
+			two := [2]*host{w.hostOf(side), w.byName[w.pairs[0].order.StandIn]}
+			one, other := two[first], two[1-first]
+			one.wish.StopUntil, one.restarted = w.now.Add(time.Hour), false
+			if len(w.view().AgainstStop(other.name, w.now)) == 0 {
+				t.Errorf("%s may be stopped with %s", other.name, one.name)
+			}
+			w.switchOff(one)
+			w.pass(time.Minute)
+			w.switchOn(one)
+			w.pass(time.Minute)
+			if reasons := w.view().AgainstStop(other.name, w.now); len(reasons) > 0 {
+				t.Errorf("once %s is back: %q", one.name, reasons)
+			}
+		}
+	}
+}

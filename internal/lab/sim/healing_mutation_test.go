@@ -34,6 +34,8 @@ var healingMutations = []struct {
 	{"not counting hosts that were replaced", "TestHostsThatDieOneAfterAnotherAreAllReplaced", []edit{{healingPlan, "l.Pulse != Alive && emptied", "false && emptied"}}},
 	{"waiting for a stopped host", "TestAStoppedHostIsWaitedFor", []edit{{healingPlan, "h.Pulse == Silent && !h.isExcused(p.now)", "h.Pulse == Silent"}}},
 	{"one stop in a pair", "TestAStoppedHostIsWaitedFor", []edit{{"core/healing/asking.go", "case other.host.IsStopping(c.p.now):", "case false:"}}},
+	{"no stop of a side beside its stand-in's", "TestASideAndItsStandInAreNotStoppedTogether", []edit{{"core/healing/asking.go", "case own.up && c.p.Hosts", "case false && c.p.Hosts"}}},
+	{"no stop of a stand-in beside a side's", "TestASideAndItsStandInAreNotStoppedTogether", []edit{{"core/healing/asking.go", "case c.Order.StandIn == host &&", "case false &&"}}},
 	{"copying first", "before its seed was ready", []edit{{healingPair, "seed.State == Seeded && ", ""}}},
 	{"a sound survivor", "TestASurvivorThatDiesInTheRebuildIsPagedFor", []edit{{healingPair, " && c.sides[s].copy.Sound }", " }"}, {"core/seating/entry.go", " || !e.Reports[other].Sound", ""}}},
 	{"no third seating in a day", "TestAThirdSeatingInADayIsPagedFor", []edit{{healingPair, "case c.isRelapsing(s):", "case false:"}}},

@@ -32,6 +32,9 @@ func standInFindings(s lodging.Status) (all []Finding) {
 	if len(s.Unheard) > 0 {
 		add("stand-in-unread", Warning, "it has yet to read what the peer's lost disk may have lodged with %s", strings.Join(s.Unheard, " and "))
 	}
+	if len(s.Unchecked) > 0 {
+		add("stand-in-unread", Warning, "it can't reach %s, to make sure that no lost disk's changes are left there", strings.Join(s.Unchecked, " and "))
+	}
 	if s.Exposed && len(s.Places) > 0 {
 		add("one-disk", Warning, "it has answered changes that neither the peer nor a stand-in has yet")
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -111,4 +112,26 @@ func TestARebuildFromASideThatLacksAVolumeEndsWhenThatIsBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug VT5.
+func TestAVolumeDoesNotDieBesideAPeerThatHasNoneOfItsMail(t *testing.T) {
+	t.Parallel()
+	if isolate.KnownBug(t, "VT5", "the volume with the only copy was given up") {
+		return
+	}
+	rig.Story(t, func(r *rig.Rig) {
+		useVolumes(r, doomed)
+		rig.Stock(r)
+		r.Settle()
+		useVolumes(r, doomed, "/one")
+		r.Restart(b, r.Sides[b].FS)
+		r.Settle()
+		unmount(r, r.Sides[b].FS)
+		r.Await("it is missed", func() bool { return hasVolume(r, volume.Missing) })
+		r.Restart(a, vfs.NewCrashableMem())
+		if time.Sleep(2 * grace); hasVolume(r, volume.Dead) {
+			t.Error("the volume with the only copy was given up")
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/node"
 )
 
 // Bug PC4.
@@ -102,4 +103,40 @@ func TestTheAlarmStaysIfASlowStandInHadOnlyBegunAMessage(t *testing.T) {
 			s.T.Errorf("b has %s, and a says %+v", got.names(), s.Sides[a].LostDisk())
 		}
 	}, byDefault)
+}
+
+// Bug HL5. Nothing is written to the last stand-in, so no other warning names it.
+func TestARestartDoesNotHideThatTheLastStandInIsUnread(t *testing.T) {
+	tell(t, func(s *story) {
+		s.alone()
+		s.send("lodged", 4, 1000, instant)
+		want, next := s.mailOf(a), s.destroy(a)
+		s.thirds[0].away.Store(true)
+		usual := s.Tweak
+		s.Tweak = func(o *node.Options) {
+			usual(o)
+			o.StandIns.Last, o.StandIns.Machines = o.StandIns.Machines[0], o.StandIns.Machines[1:]
+		}
+		s.boot(b)
+		s.Restart(a, next)
+		s.AwaitLink()
+		s.Settle()
+		s.Restart(b, s.kill(b))
+		s.AwaitLink()
+		s.Settle()
+		time.Sleep(rig.Bound)
+		if st := s.status(b); len(st.Unheard)+len(st.Unchecked) != 1 {
+			s.T.Errorf("b has %q, and says %+v", s.mailOf(b).names(), st)
+		}
+		s.thirds[0].away.Store(false)
+		s.rest()
+		s.expect(b, want, "once it is back")
+		s.thirds[0].away.Store(true)
+		s.Restart(a, s.kill(a))
+		s.AwaitLink()
+		time.Sleep(rig.Bound)
+		if st := s.status(b); len(st.Unchecked) > 0 {
+			s.T.Errorf("b has read it, and says %+v", st)
+		}
+	}, setup{machines: 2})
 }
