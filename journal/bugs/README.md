@@ -336,11 +336,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [HL1](HL1-a-survivor-that-dies-in-the-rebuild-loses-its-flags.md) | open | a survivor that dies in the rebuild loses the flags and deletions that it took alone |
 | [HL2](HL2-a-blip-of-etcd-makes-a-healing-jump-by-millions.md) | fixed | a blip of etcd makes a healing jump by millions |
 | [HL3](HL3-going-on-from-a-side-that-was-declared-gone-jumps-by-millions.md) | open | going on from a side that the healer had declared gone makes UIDs jump by millions |
-| [HL4](HL4-a-side-and-its-stand-in-could-be-stopped-together.md) | fixed | `host stop` allowed a side and its stand-in together |
 | [HL4](HL4-an-old-disk-waits-five-minutes-for-a-silent-directory.md) | open | on a fleet's hosts, an old disk waits five minutes for a silent directory |
 | [HL5](HL5-a-restart-hid-an-unread-stand-in.md) | fixed | after a restart, status said OK while a stand-in with a lost disk's mail was unread |
 | [HL6](HL6-status-is-ok-though-the-survivor-never-heard-of-a-stand-in.md) | open | status says OK though the survivor has never heard of the stand-in that has its peer's mail |
 | [HL7](HL7-a-former-stand-in-keeps-a-pairs-streams.md) | open | a former stand-in keeps a pair's streams for good |
+| [HL8](HL8-a-side-and-its-stand-in-could-be-stopped-together.md) | fixed | `host stop` allowed a side and its stand-in together |
 | [HS1](HS1-any-user-could-make-status-warn.md) | fixed | any user could turn a fleet's status to WARNING, and its headline was false |
 | [HS2](HS2-status-was-ok-while-failover-was-broken.md) | fixed | status was OK while the directory had a replaced machine's address |
 | [HS3](HS3-replace-dropped-the-ports-not-repeated.md) | fixed | `pair add --replace` dropped the ports that were not repeated |

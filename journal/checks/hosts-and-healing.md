@@ -29,5 +29,5 @@ The rule is that each side reads wherever the other may lodge. The order keeps t
 - `Side.Hasten` has two mutations now. Nothing had tested that it waits until the side is alone.
 
 ## Left
-- Four more findings have pages: [HL4](../bugs/HL4-a-side-and-its-stand-in-could-be-stopped-together.md), [HL5](../bugs/HL5-a-restart-hid-an-unread-stand-in.md), [HL6](../bugs/HL6-status-is-ok-though-the-survivor-never-heard-of-a-stand-in.md) and [HL7](../bugs/HL7-a-former-stand-in-keeps-a-pairs-streams.md).
+- Four more findings have pages: [HL8](../bugs/HL8-a-side-and-its-stand-in-could-be-stopped-together.md), [HL5](../bugs/HL5-a-restart-hid-an-unread-stand-in.md), [HL6](../bugs/HL6-status-is-ok-though-the-survivor-never-heard-of-a-stand-in.md) and [HL7](../bugs/HL7-a-former-stand-in-keeps-a-pairs-streams.md).
 - Still no real systemd has run the units. TC2's cure and the roles were only read, with no finding, and the manual was followed only as far as `test/agent` does.

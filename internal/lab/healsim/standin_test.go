@@ -54,7 +54,7 @@ func TestAPairThatLacksASideCountsOnItsStandIn(t *testing.T) {
 	}
 }
 
-// Bug HL4. Both still run when the second is asked for.
+// Bug HL8. Both still run when the second is asked for.
 func TestASideAndItsStandInAreNotStoppedTogether(t *testing.T) {
 	for side := range mailbox.Side(2) {
 		for first := range 2 {

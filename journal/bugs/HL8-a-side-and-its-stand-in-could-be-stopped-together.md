@@ -1,4 +1,4 @@
-# HL4: `host stop` allowed a side and its stand-in together
+# HL8: `host stop` allowed a side and its stand-in together
 
 **Fixed.** Found by [a reading](../checks/hosts-and-healing.md).
 
