@@ -78,6 +78,9 @@ func start(t *testing.T, hosts, pairs int) *fleet {
 func (f *fleet) found(name string, machine uint64) {
 	var step healing.Step
 	f.await("a new pair", func(v directory.View) bool {
+		if count(v, healing.Alive) < len(f.reports) { // on a starved machine a pulse may lapse, and the others would get its share
+			return false
+		}
 		step = must.Get(v.Found(name, time.Now()))(f.T)
 		return v.FoundPair(f.Context(), step) == nil
 	})
