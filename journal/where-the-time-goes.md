@@ -5,7 +5,7 @@ The main job at the largest size that we could have, beside the least time that 
 | | took | the limit | over it | machines were |
 | --- | --- | --- | --- | --- |
 | 600 pairs on 60 hosts; one host is destroyed | 38.1 s, beside the grace | 30.1 s | 1.26 | sending, and then waiting for the two largest pairs |
-| The same fleet; a site returns after a minute | 320 s | about 5 s | 60 | waiting for the directory |
+| The same fleet; a site returns after a minute | 320 s; after the cure, 16 to 48 | about 5 s | 60; 3 to 10 | waiting for the directory |
 | The dense pair, after six hours of a working day | 93.6 s | 22 s | 4.3 | computing |
 
 ## A fleet of 600 pairs
@@ -48,6 +48,21 @@ The acks' target of 100 ms is missed, but it was before the fault too, when the 
 ### A site goes, and comes back
 While it was silent, nothing was replaced, and there was one page. Nothing was lost, of 1,573,584 deliveries. But on its return the directory stayed overloaded for 320 s, with acks of 4.5 s at p99, and 4,699 deliveries that both sides deferred.
 The limit is an estimate: a pair that had the directory was current in under a second. See [a crowd at the directory](a-crowd-at-the-directory.md).
+
+The same was run again with that cure, at a43f8b1f, on new machines and with no host destroyed first.
+
+| after the return | before | with the cure |
+| --- | --- | --- |
+| half of the pairs were safe, by `fleet plan`, s | 300 | 5 |
+| 90%; all | 315; 321 | 10; 16 |
+| the last was safe for good, by the lab's watcher | 320 | 48 |
+| ack p99, from the cut until then, ms | 4,550 | **915**, and 536 before the cut |
+| deliveries that one side deferred; both | 59,523; 4,699 | 4; 0 |
+| changes lost or doubled | 0 | 0 |
+
+We did not trace which pair was unsafe again between 16 and 48 s. The refusals came in the first four seconds after the return.
+
+**Making the fleet is slow.** `pair add` took 0.55 s each, one after another. Six at a time they took 3.5 minutes in all, but the certificates took over six, and the healer paged `no_survivor` for pairs that were waiting for theirs.
 
 ## The dense pair
 **The question for a machine of its own:** at full size, with nothing else on its 32 cores, is the catch-up bound by the cores, the disk, the link, or by waiting? A fifth of the day can't say, as its metadata fits the caches.
