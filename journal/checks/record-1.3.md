@@ -103,3 +103,5 @@ Its two cases on the follower failed 25 times in 2,842 on busy cores, and 40 in 
 The run after that failed in `TestDamageToAnyOneMetadataFileLosesNothing`: two links came in one instant, and the pair was never current. That was the server's fault, in about one story of 7,000.
 A dump showed a bid that had been queued and never sent. A batch of the first link had stepped the account on the second, and then flushed its own link's queue. Such a step's messages now go as if there were no batch (`batched`, which 1.2.0 has too).
 The cause is by that dump and by reading. The story is too rare to prove the cure. A second reader found no other use of an old batch's link, and wrote `TestABatchThatOutlivesItsLinkHoldsNothingOfTheNext`, which always fails without it.
+
+## After slips, flag pages and dying volumes
