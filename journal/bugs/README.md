@@ -858,7 +858,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [ST12](ST12-a-repairs-old-copy-is-never-collected.md) | fixed | after a repair and a restart, the old copies were never collected |
 | [ST13](ST13-a-purge-in-a-catch-up-left-a-copy.md) | fixed | a purge during a catch-up left a deleted copy |
 | [ST14](ST14-a-damaged-label-kept-a-volume-missing.md) | fixed | a damaged label made a volume missing for good, and stopped the start |
-| [ST15](ST15-a-refill-is-not-counted-as-on-one-disk.md) | open | status doesn't count a lost volume's mail as on one disk while it is refilled |
+| [ST15](ST15-a-refill-is-not-counted-as-on-one-disk.md) | fixed | status doesn't count a lost volume's mail as on one disk while it is refilled |
 | [SW1](SW1-a-meeting-with-a-slow-disk-takes-a-third-sync.md) | fixed | after a split brain with a slow disk, the healthy side's clients could wait for three of its syncs |
 | [T1](T1-backup-shared-a-damaged-copy.md) | fixed | a backup shared a damaged copy of a file, and exited with 0 |
 | [T2](T2-checksums-cleared-wrong-bytes.md) | fixed | a copy that was known to have the wrong bytes passed for sound again |

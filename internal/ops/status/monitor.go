@@ -48,6 +48,7 @@ type Monitor struct {
 	node    *node.Node
 	version string
 	started time.Time
+	refill  refillClock
 	metrics
 
 	worstLag atomic.Int64 // since the last sample
@@ -230,6 +231,7 @@ func (m *Monitor) Side(withHistory bool) Side {
 	side.OnlyDeletedLeft = s.OnlyDeletedLeft && side.Current && !unproven
 	side.Unrebuilt, side.Volumes = s.Unrebuilt, s.Bodies.Volumes
 	side.RefillBytes, side.RefillStuck = s.Bodies.Refill.Bytes, s.Bodies.Refill.Stuck
+	side.RefillFor = m.refill.read(side.RefillBytes > 0)
 	offsite := m.node.CopyTrouble()
 	side.OffsiteBehind, side.OffsiteUpkeepFails, side.OffsiteLacksPeer = ageOf(m.node.CopiedUntil()), offsite.UpkeepFails, offsite.LacksPeer
 	side.OffsiteUnfinished, side.OffsiteDamagedUntil = m.node.AwaitsFirstCopy(), offsite.DamagedUntil

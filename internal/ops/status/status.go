@@ -133,8 +133,9 @@ type Side struct {
 	// Volumes begins with the data folder. It is empty if all mail is there.
 	Volumes []Volume `json:"volumes,omitempty"`
 	// RefillBytes is what the peer has yet to send of a dead volume's mail. RefillStuck says that such mail has no volume, or no room, to go to.
-	RefillBytes int64 `json:"refill_bytes"`
-	RefillStuck bool  `json:"refill_stuck"`
+	RefillBytes int64   `json:"refill_bytes"`
+	RefillFor   Seconds `json:"refill_for_seconds"`
+	RefillStuck bool    `json:"refill_stuck"`
 
 	Deleted Deleted `json:"deleted_mail"`
 	Scrub   Scrub   `json:"scrub"`

@@ -73,18 +73,20 @@ func (p Pair) Print(out io.Writer) {
 	})
 	rowBySide("on this disk only", func(side mailbox.Side) string {
 		b := p.Sides[side].Backlog
+		peer := p.Sides[side.Peer()]
 		if deleted := p.deletedOnlyOn(side); deleted != "" && b.Messages == 0 {
-			return deleted
+			return peer.besideRefill(0, deleted)
 		}
-		return tally(b.Messages+p.Sides[side.Peer()].DamagedBodies, "message", p.Counts(side)) +
-			either(b.Messages == 0, "", ", "+amount.Size(b.Bytes)+either(b.Oldest < 1, "", ", for up to "+b.Oldest.String()))
+		messages := b.Messages + peer.DamagedBodies
+		return peer.besideRefill(messages, tally(messages, "message", p.Counts(side))+
+			either(b.Messages == 0, "", ", "+amount.Size(b.Bytes)+either(b.Oldest < 1, "", ", for up to "+b.Oldest.String())))
 	})
 	rowBySide("on the peer's disk only", func(side mailbox.Side) string { // a side awaits only the mail that it has heard of
 		live := max(p.Sides[side].Awaited, p.Sides[side.Peer()].Backlog.Messages)
 		if deleted := p.deletedOnlyOn(side.Peer()); deleted != "" && live == 0 {
-			return deleted
+			return p.Sides[side].besideRefill(0, deleted)
 		}
-		return tally(live, "message", p.Counts(side.Peer()))
+		return p.Sides[side].besideRefill(live, tally(live, "message", p.Counts(side.Peer())))
 	})
 	row("second copy when alone", Side.secondCopy)
 	row("stored", func(s Side) string { return amount.Size(s.Stored) + either(s.DiskFull && !s.noVolume(), " (full)", "") })
@@ -98,7 +100,7 @@ func (p Pair) Print(out io.Writer) {
 		row("off-site copy", Side.offsite)
 	}
 	rowBySide("a new disk here", func(side mailbox.Side) string {
-		if p.Sides[side.Peer()].DamagedBodies > 0 {
+		if peer := p.Sides[side.Peer()]; peer.DamagedBodies > 0 || peer.lacksVolume() {
 			return "would lose mail"
 		}
 		return either(p.Sides[side].WitnessClear, "keeps every UID", "may change recent UIDs")

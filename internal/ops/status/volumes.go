@@ -1,8 +1,11 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -73,9 +76,32 @@ func (p *Pair) judgeVolumes(s Side) {
 		p.note(Critical, "side %s has no room for a lost volume's mail, which is on its peer's disks only: add a volume; see docs/runbook/volumes.md", s.Side)
 	case s.RefillBytes > 0 && !s.Linked:
 		p.note(Critical, "side %s lacks %s of a dead volume's mail, and waits for its peer, which has the only copy", s.Side, left)
+	case s.RefillBytes > 0 && s.RefillFor > exposedAfter:
+		p.note(Critical, "side %s is still fetching a dead volume's mail after %v, with %s to go: keep the peer's disks, which have the only copy", s.Side, s.RefillFor, left)
 	case s.RefillBytes > 0:
 		p.note(Warning, "side %s is fetching a dead volume's mail, with %s to go: keep the peer's disks, which have the only copy", s.Side, left)
 	}
+}
+
+// A refillClock says how long a refill has been seen to run.
+type refillClock struct{ since atomic.Pointer[time.Time] }
+
+func (c *refillClock) read(running bool) Seconds {
+	now := time.Now()
+	if !running {
+		c.since.Store(nil)
+		return 0
+	}
+	c.since.CompareAndSwap(nil, &now)
+	return seconds(now.Sub(*cmp.Or(c.since.Load(), &now)))
+}
+
+// besideRefill adds what a side lacks of a lost volume's mail to a count of other mail that only its peer has.
+func (s Side) besideRefill(messages int64, count string) string {
+	if s.RefillBytes == 0 {
+		return count
+	}
+	return either(messages == 0, "", count+"; ") + amount.Size(s.RefillBytes) + " of a lost volume's mail"
 }
 
 // lacksVolume reports whether some of its mail is on its peer's disks only for that reason.
