@@ -931,7 +931,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [VT3](VT3-a-dead-cold-volume-filled-a-hosts-fast-disk.md) | fixed | a dead cold volume's mail was sent to the fast disk that a host's sides share |
 | [VT4](VT4-a-backup-that-lacked-a-file-crashed-its-check.md) | fixed | a backup that lacked a file crashed its check |
 | [VT5](VT5-a-volume-dies-beside-a-peer-that-is-being-rebuilt.md) | open | a volume dies beside a peer that is being rebuilt |
-| [VT6](VT6-a-lost-metadata-disks-stream-is-not-read.md) | open | with volumes, a stand-in's copy of a lost metadata disk's changes is not read |
+| [VT6](VT6-a-lost-metadata-disks-stream-is-not-read.md) | fixed | with volumes, a stand-in's copy of a lost metadata disk's changes is not read |
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [W2](W2-a-path-that-narrows.md) | a limit | a path that suddenly narrows a hundredfold can end the link |
 | [WA1](WA1-a-snapshot-dropped-flags-of-rescued-mail.md) | fixed | a rebuild from a snapshot dropped an old disk's flags on rescued mail |

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/store"
@@ -12,9 +11,6 @@ import (
 
 // Bug VT6.
 func TestWhatALostMetadataDiskHadAnsweredAloneComesBack(t *testing.T) {
-	if isolate.KnownBug(t, "VT6", `side . is not at rest: .*Why:doubtful|after the rebuild, (side . has the same mail and flags: false|1 streams are left)|(got|want) u0/`) {
-		return
-	}
 	tell(t, func(s *story) {
 		s.useVolumes(doomed)
 		want := s.outage()
