@@ -17,7 +17,7 @@ import (
 func TestEveryFlagRefusesAnEmptyValueAndKeepsCommasInText(t *testing.T) {
 	t.Parallel()
 	// No address, port, account or public key has a comma.
-	lists := strings.Fields("add-member admin allow directory encrypt-to http imap listen lmtp members metrics pop3 remove-member sasl sieve socketmap")
+	lists := strings.Fields("add-member admin allow directory encrypt-to http imap imaps listen lmtp members metrics pop3 pop3s proxy-from quota remove-member sasl sieve socketmap")
 	parser := must.Get(kong.New(&commands{}, parserOptions()...))(t)
 	for _, command := range parser.Model.Leaves(true) {
 		for _, flag := range command.Flags {

@@ -27,7 +27,8 @@ func TestStatusFollowsAnOutage(t *testing.T) {
 	for i := range 3 {
 		must.Succeed(t, deliver(p.A.LMTP, pair.User(0), fmt.Sprint(i)))
 	}
-	awaitStatus(t, p.A, "the mail has aged", func(p status.Pair) bool { return p.Sides[0].Backlog.Oldest >= 1 })
+	sent := time.Now() // status gives only an upper bound, which may fall
+	awaitStatus(t, p.A, "the mail has aged", func(p status.Pair) bool { return time.Since(sent) > time.Second && p.Sides[0].Backlog.Oldest >= 1 })
 	expect(t, p.A, "status", 1, "^WARNING: apart", `disk only +3 messages, \d+ B, for up to \d+s +\?`, "set admin.peer")
 	expect(t, p.A, "status --json", 1, `"state":"apart"`, `"oldest_account":"u0@`)
 	if _, open := page(t, "GET", "http://"+p.A.Admin+"/api/status"); strings.Contains(open, "u0@") {
@@ -57,7 +58,7 @@ func TestStatusFollowsAnOutage(t *testing.T) {
 // The names are read from the document that promises them.
 func TestStatusKeepsItsJSONNames(t *testing.T) {
 	t.Parallel()
-	side := status.Side{Error: "rare", Findings: []status.Finding{{Kind: "rare"}}, Backlog: status.Backlog{Account: "rare"}}
+	side := status.Side{Error: "rare", Findings: []status.Finding{{Kind: "rare"}}, Backlog: status.Backlog{Account: "rare"}, Seat: status.Seat{Term: 1}}
 	text := must.Get(json.Marshal(status.Pair{CatchUp: &status.CatchUp{ETA: 1}, Sides: [2]status.Side{side, side}}))(t)
 	var pair map[string]any
 	must.Succeed(t, json.Unmarshal(text, &pair))
