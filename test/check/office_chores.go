@@ -141,7 +141,8 @@ func (s *Server) lacks(sums [][sha256.Size]byte, since time.Time) int {
 	sums = slices.Clone(sums)
 	rings, _ := filepath.Glob(filepath.Join(s.data(), "*.ring")) // first, as a body leaves those only once its segment has it
 	files, _ := filepath.Glob(filepath.Join(s.data(), "bodies/*.seg"))
-	for _, file := range append(rings, files...) {
+	onVolumes, _ := filepath.Glob(s.path("volume?/disk/bodies/*.seg"))
+	for _, file := range slices.Concat(rings, files, onVolumes) {
 		if info, err := os.Stat(file); err == nil && info.ModTime().Before(since.Add(-time.Second)) {
 			continue
 		}
