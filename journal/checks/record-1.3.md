@@ -105,3 +105,38 @@ A dump showed a bid that had been queued and never sent. A batch of the first li
 The cause is by that dump and by reading. The story is too rare to prove the cure. A second reader found no other use of an old batch's link, and wrote `TestABatchThatOutlivesItsLinkHoldsNothingOfTheNext`, which always fails without it.
 
 ## After slips, flag pages and dying volumes
+A third independent test, which had the first power cuts on a real file system since the ring's parity and slips. It ran on eight busy cores beside CI, for one to five minutes each, under `unshare -m`.
+**It found two bugs, both since fixed:** [VT6](../bugs/VT6-a-lost-metadata-disks-stream-is-not-read.md) and [ST15](../bugs/ST15-a-refill-is-not-counted-as-on-one-disk.md). But for VT6 nothing was lost, doubled or revived.
+
+| run, at 9c2fc66f | seed | result |
+| --- | --- | --- |
+| Chaos `--faults power-cut,kill-both --flood 100`, without a stand-in and with one | 710101, 710102 | No violation, in 19 and 22 faults. |
+| Chaos, all faults, `--flood 50` | 710110 | No violation, in 31. No run of chaos judged waits. |
+| test/check: `power,dying-disk,lost-volume,shift-volumes,kill-both` | 710103 | Held, in 16 rounds. |
+| All faults | 710104 | **D9 broke 3 times,** for mail delivered into a one-way cut: [R11](../bugs/R11-three-uids.md). **D16 too,** by 4.1 s in `starve`. |
+| The same with a stand-in | 710106 | **D16 broke 3 times,** by 3.5 s in `starve`. |
+| `starve` alone; and on 1.2.0 | 710108 | **D16** in 1 round of 11; and in 4. Both reached 4.1 s. That is limit 4, as before. |
+| An upgrade from 1.2.0, with `kill-apart` | 710105 | Held, in 19. |
+| `-at-safe -scripts -sharing`: power cuts and lost disks | 710107 | Held, in 12, with 11 disks lost on status's word. |
+| `-bulk -holds -stand-in`: power cuts, damage, seeds and retirement | 710111 | **D16 broke twice,** by 3.1 s in the bulk account, just after a successor's rebuild. That was not traced. |
+| The same with `retire` alone | 710118 | Held, in 14. |
+| `-operator`: power cuts, the faults of volumes, `restored` and `old-disk` | 710112 | **VT6: 40 messages were missing.** It had both alarms below too. |
+| `restored,lost-volume`; and on 1.2.0 | 710113 | **VT6** again. 1.2.0 failed too, as it has no stand-in. |
+| `restored` without volumes; `lost-cut-off,lost-stopped` with them | 710115, 710116 | Held, in 12 and 7. |
+| With VT6's fix | 710113, 710116, 710112 | The first two held. The last lost nothing, and had both alarms. |
+
+Of the 218 scripts 210 held. The same six failed as before, and the same four were left out. ST2 showed ST15: it holds just before 58e36302, and fails on it. OS1 lacked Horde, and held once it had that.
+
+### Two alarms that were test/check's own
+- **D36: "this disk lacked 36 bodies",** on both sides. The Tidier looked for segments in the data folder only. It now looks on the volumes too.
+- **A start was refused after `old-disk`,** which ended the run and broke D15 and D36. An earlier `lost-volume` had replaced a volume, so the old data folder misses one. [That refusal is meant](../../docs/runbook/volumes.md#the-start-is-refused), and test/check doesn't accept the volume. **That is not mended:** keep the two faults apart.
+
+### On the last code
+| run, at e67adc97 | seed | result |
+| --- | --- | --- |
+| test/check, all faults | 710121 | Held, in 17 rounds. |
+| With a stand-in and volumes: power cuts, lost disks and `restored` | 710122 | Held, in 22. |
+| An upgrade from 1.2.0 | 710123 | Held, in 13. |
+| `-operator` as above, with the mended Tidier | 710112 | Held, in 9. It was shorter, and ended before the round with the refused start. |
+| Chaos: `power-cut,kill-both` | 710124 | No violation, in 36 faults. |
+| ST2's script | | **It still fails one of its three tests.** Status is critical, and its table is right, but `bodies_awaited` and `backlog` leave that mail out. `refill_bytes` has it. |
