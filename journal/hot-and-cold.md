@@ -43,6 +43,7 @@ An account there has 50 MB in one wave. A real one has a few megabytes in each, 
 - We took the first figure for mbsync, 1.67, for a fault of the order, and changed the read-ahead for it. A trace showed that the mail was in order, and that [the gate](a-volume-may-die.md#what-we-got-wrong) added a seek to each read.
 - The look at each volume's label, once a second, showed as one request in every row, as the lab empties the cache. A label is now read only if its file has changed.
 - Deliveries asked every volume for its free space, 50 times a second. They now use the last answer of a cold one.
+- After a start, the zeros that fill a last page counted as garbage. So a small segment was rewritten at each start, and the next backup copied it again. The test of that saw it only if collection came before its backup.
 
 ## Left
 - A rebuild, a seed, a restore and collection make hot mail young again. That only delays it.

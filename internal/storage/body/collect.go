@@ -46,11 +46,12 @@ type collector struct {
 	nextWave             atomic.Pointer[time.Time] // see mover.go
 	scouring             atomic.Pointer[scouring]
 
-	// running is held during a pass, and guards the next six. It is no sync.Mutex, as the tests' fake clock stands still while one is waited for.
+	// running is held during a pass, and guards the next seven. It is no sync.Mutex, as the tests' fake clock stands still while one is waited for.
 	running  chan struct{}
 	earlier  map[segment.ID]int64 // the segments that were here at the start; nil once takeOver has seen to them
 	live     map[segment.ID]int64 // the counts
 	vetted   map[segment.ID]int64 // how far, of those that are still open
+	padding  map[segment.ID]int64 // what fills the last page of those from earlier runs, and counts in their size
 	reviewed time.Time            // when the unread segments last were
 	warned   time.Time            // when the log last said that unlisted bodies can't be saved
 	budget   copyBudget
@@ -61,7 +62,7 @@ type collector struct {
 }
 
 func newCollector(s *Store, o Options) *collector {
-	c := &collector{Store: s, running: make(chan struct{}, 1), sync: o.Sync, keepAll: o.KeepAll, cancel: func() {}, earlier: s.segments.Sizes(), live: map[segment.ID]int64{}, vetted: map[segment.ID]int64{}}
+	c := &collector{Store: s, running: make(chan struct{}, 1), sync: o.Sync, keepAll: o.KeepAll, cancel: func() {}, earlier: s.segments.Sizes(), live: map[segment.ID]int64{}, vetted: map[segment.ID]int64{}, padding: map[segment.ID]int64{}}
 	c.nextWave.Store(new(time.Now().Add(min(s.coldAfter, patience))))
 	if s.segments.Bytes() > 0 {
 		c.freed.Store(1) // the last run may have left garbage

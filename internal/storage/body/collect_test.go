@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -289,4 +290,22 @@ func TestAFileThatIsTakenAwayAsItsScanBeginsKeepsItsMark(t *testing.T) {
 	s = bodytest.Open(t, vfs.Default, dir)
 	must.Succeed(t, s.Collect(t.Context()))
 	must.Succeed(t, s.Get(last))
+}
+
+// A backup would copy the new file.
+func TestARestartDoesNotRewriteASmallSegmentForItsPadding(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		s := bodytest.Open(t, vfs.Default, dir)
+		deliverMany(s, 5, 50)
+		before := s.Seal()
+		s.Stop()
+		must.Succeed(t, os.Truncate(filepath.Join(s.Options.Dir, before[0].String()), 4096)) // as a write past the cache leaves it
+
+		s = bodytest.Open(t, vfs.Default, dir)
+		must.Succeed(t, s.Collect(t.Context()))
+		if after := s.Seal(); !slices.Contains(after, before[0]) {
+			t.Errorf("%v has become %v", before, after)
+		}
+	})
 }

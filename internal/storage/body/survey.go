@@ -76,6 +76,11 @@ func (c *collector) takeOver(ctx context.Context) error {
 			c.log.Warn("can't cut off a segment's tail; it will go when the segment is collected", "err", err)
 		}
 	}
+	for id, size := range c.segments.Sizes() {
+		if _, was := c.earlier[id]; was && ends[id] > 0 && !slices.Contains(unread, id) {
+			c.padding[id] = segment.Padding(size, ends[id])
+		}
+	}
 	c.earlier = nil
 	return nil
 }

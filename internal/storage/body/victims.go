@@ -65,7 +65,10 @@ func (vs *Volumes) tierOf(id segment.ID) segment.Tier { return vs.TierFor(vs.s.s
 // victims returns the segments to empty now, those first that free the most for each byte copied.
 func (c *collector) victims(all []usage) []usage {
 	pressed := c.space.low() || c.squeezes.Load() > 0
-	due := slices.DeleteFunc(all, func(u usage) bool { return !u.wastes(c.threshold(u.segment, pressed)) })
+	due := slices.DeleteFunc(all, func(u usage) bool {
+		u.size -= c.padding[u.segment] // a copy would have as much, and a backup would have to take it
+		return !u.wastes(c.threshold(u.segment, pressed))
+	})
 	slices.SortFunc(due, func(a, b usage) int { return cmp.Compare(a.fullness(), b.fullness()) })
 	if c.Full() { // each must make room for the next
 		slices.SortFunc(due, func(a, b usage) int { return cmp.Compare(a.live, b.live) })

@@ -380,6 +380,14 @@ func (d *Dir) Cut(id ID, end int64) error {
 	return nil
 }
 
+// Padding returns how much of a size from Sizes only fills the page in which the last record ends.
+func Padding(size, end int64) int64 {
+	if length := size + int64(len(magic)); length == disk.RoundUp(end) {
+		return length - end
+	}
+	return 0
+}
+
 // Remove deletes a sealed segment and returns its size. If a crash brings it back, it is only garbage.
 func (d *Dir) Remove(id ID) (int64, error) {
 	if s := d.find(id); s != nil {
