@@ -45,3 +45,15 @@ docs/promises.md is unchanged.
 | New mail reaches a volume that seeks within 5 s, and not 100 ms. | A described behaviour, and no promise. The mail is synced in the ring. |
 | Modseqs skip after a torn write. | It replaces a wrong answer (RN6). |
 | Sides converge within 60 s. | Not meant: HL4. |
+
+## The last changes, up to e67adc97
+These were only read.
+
+| | |
+| --- | --- |
+| ea45f7fd | As strict: the same minute, and 2,048 changes must still be left. The case that it now avoids, a body that finds the window full, has no slip and is not tested there. It narrows a race, and doesn't remove it. |
+| 4cb522bf | As strict: it only waits before it places a pair. The cause is a guess, and a pair placed while a pulse has lapsed no longer comes up by chance. |
+| b32d7019 | As strict. It now tests the product's own link. |
+| `--trust-old-servers` in `TestServersOfTheLastReleaseWorkBehindARouter` | The same checks, for what is now an option. `TestAServerThatProvesNothingGetsNoPassword` has the default. |
+| 36f210d6 | Sound, and its test is stricter. The 60 s count from when the refill is first seen, and begin again at a restart. |
+| `isUnchecked`, b34de13f | Sound: it only adds a warning. It is silent until a first try has ended. As no disk records a reading, it may warn of a stand-in that an earlier run has read. |
