@@ -57,3 +57,5 @@ These were only read.
 | `--trust-old-servers` in `TestServersOfTheLastReleaseWorkBehindARouter` | The same checks, for what is now an option. `TestAServerThatProvesNothingGetsNoPassword` has the default. |
 | 36f210d6 | Sound, and its test is stricter. The 60 s count from when the refill is first seen, and begin again at a restart. |
 | `isUnchecked`, b34de13f | Sound: it only adds a warning. It is silent until a first try has ended. As no disk records a reading, it may warn of a stand-in that an earlier run has read. |
+| 022dac8f | As strict. The four flags are lists of addresses, the wait only gains a condition, and the names now include `seat`. |
+| 46275537 | As strict: it looks in more files of the same side, by the same rule. |
