@@ -128,6 +128,22 @@ func (p *spreadPair) awaitSafe() {
 	p.awaitB("side a has every body", func(b status.Side) bool { return b.Backlog.Messages == 0 })
 }
 
+// awaitNoneLodged comes before side b's metadata is lost. A letter that side a confirmed late is in the stand-in's folder
+// for a lease longer, and side a must read what a lost disk has left there. The wire can't tell that from a refill.
+func (p *spreadPair) awaitNoneLodged() {
+	p.t.Helper()
+	p.awaitSafe()
+	must.Await(p.t, "side b's stand-in keeps no letter", func() bool {
+		var kept int64
+		for _, file := range must.Get(filepath.Glob(p.B.Witness + ".stand-in/*"))(p.t) {
+			if info, err := os.Stat(file); err == nil { // or it has just been dropped
+				kept += info.Size()
+			}
+		}
+		return kept < letterSize/2
+	})
+}
+
 func (p *spreadPair) wantRefusal(why string) {
 	p.t.Helper()
 	if expect(p.t, p.B, "config check", 1, why); !p.t.Failed() {
@@ -319,6 +335,7 @@ func TestNoBodyCrossesAgainWhenTheMetadataIsLost(t *testing.T) {
 	for _, lose := range []func(){func() { p.move("older", "data") }, func() { p.unmount("data") }} {
 		p.start()
 		p.send()
+		p.awaitNoneLodged()
 		p.stop()
 		lose()
 		p.wantRefusal("is empty, or older")
@@ -334,7 +351,7 @@ func TestMetadataThatOnlyTheWitnessKnowsToBeOldIsRefusedUntilItIsAccepted(t *tes
 	p.copy("data", "older")
 	p.start()
 	p.send()
-	p.awaitSafe()
+	p.awaitNoneLodged()
 	p.B.Kill()
 	p.move("older", "data")
 	expect(t, p.B, "serve", 1, "is empty, or older")
@@ -347,6 +364,7 @@ func TestMetadataThatOnlyTheWitnessKnowsToBeOldIsRefusedUntilItIsAccepted(t *tes
 func TestABackupIsRestoredOntoVolumes(t *testing.T) {
 	p, backups := newSpreadPair(t, "data", "one"), t.TempDir()
 	expect(t, p.B, "backup "+backups, 0)
+	p.awaitNoneLodged()
 	p.stop()
 	p.unmount("data")
 	p.use("two", "three")
@@ -357,6 +375,7 @@ func TestABackupIsRestoredOntoVolumes(t *testing.T) {
 	p.wantAway("two")
 
 	p.send()
+	p.awaitNoneLodged()
 	p.stop()
 	p.unmount("data")
 	expect(t, p.B, "restore server "+backups, 0)
