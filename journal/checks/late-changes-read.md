@@ -59,3 +59,5 @@ These were only read.
 | `isUnchecked`, b34de13f | Sound: it only adds a warning. It is silent until a first try has ended. As no disk records a reading, it may warn of a stand-in that an earlier run has read. |
 | 022dac8f | As strict. The four flags are lists of addresses, the wait only gains a condition, and the names now include `seat`. |
 | 46275537 | As strict: it looks in more files of the same side, by the same rule. |
+
+4fcb3602 had a second reader too: it only adds a wait before the fault, and its limit of no letter stands.
