@@ -103,9 +103,15 @@ func TestARingDoesNotGrowWhileItWaitsForRoom(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		fs := vfs.NewCrashableMem()
 		var full atomic.Bool
+		var refusedAt, writtenAt atomic.Pointer[int64] // the first of each: the start's own frame may lie before, and another may follow
 		s := openSide(t, withFault(fs, func(op errorfs.Op) error {
 			if full.Load() && (writes(op, ring.Suffix) || writes(op, ".seg")) {
+				if writes(op, ring.Suffix) {
+					refusedAt.CompareAndSwap(nil, &op.Offset)
+				}
 				return syscall.ENOSPC
+			} else if refusedAt.Load() != nil && writes(op, ring.Suffix) {
+				writtenAt.CompareAndSwap(nil, &op.Offset)
 			}
 			return nil
 		}))
@@ -116,8 +122,10 @@ func TestARingDoesNotGrowWhileItWaitsForRoom(t *testing.T) {
 		time.Sleep(75 * time.Millisecond) // before the settler, which would wait for a sync.Mutex
 		full.Store(false)
 		must.Succeed(t, s.meta.Wait(ticket))
-		if size := len(ringBytes(t, fs)); size > 5*disk.PageSize {
-			t.Errorf("one frame has taken %d bytes", size)
+		if at := writtenAt.Load(); at == nil {
+			t.Error("no frame was refused, and then written")
+		} else if moved := *at - *refusedAt.Load(); moved > 0 {
+			t.Errorf("the frame has moved on by %d bytes while it waited", moved)
 		}
 		wantMail(t, crash(fs, 0), "1")
 	})
