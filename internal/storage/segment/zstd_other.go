@@ -12,7 +12,7 @@ type compressor struct {
 // compress returns text as a zstd frame, in dst if there is room.
 func (c *compressor) compress(dst, text []byte) ([]byte, error) {
 	if c.encoder == nil {
-		c.encoder = must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		c.encoder = orPanic(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(blockSize), zstd.WithEncoderCRC(false)))
 	}
 	return c.encoder.EncodeAll(text, dst), nil
@@ -21,13 +21,13 @@ func (c *compressor) compress(dst, text []byte) ([]byte, error) {
 // decompress returns a frame's text in dst, which must be long enough.
 func (c *compressor) decompress(dst, frame []byte) ([]byte, error) {
 	if c.decoder == nil {
-		c.decoder = must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(blockSize)))
+		c.decoder = orPanic(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(blockSize)))
 	}
 	return c.decoder.DecodeAll(frame, dst[:0])
 }
 
-// must is for constructors that fail only on bad options.
-func must[T any](v T, err error) T {
+// orPanic is for constructors that fail only on bad options.
+func orPanic[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
 	}
