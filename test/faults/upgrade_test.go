@@ -29,7 +29,7 @@ func TestAnUpgradeFromDiskFormat5(t *testing.T) {
 	t.Run("at once, with a backlog", func(t *testing.T) { upgradeAtOnce(onProgram(t, old, "peer.lease = '1m'")) })
 	t.Run("after one side has skipped a release", func(t *testing.T) { upgradeWithoutALink(onProgram(t, old, "")) })
 	t.Run("by way of each release", func(t *testing.T) {
-		between := []string{pairtest.Build(t, pairtest.Release1_1), pairtest.LastRelease(t)}
+		between := []string{pairtest.Build(t, pairtest.Release1_1), pairtest.Build(t, pairtest.Release1_2), pairtest.LastRelease(t)}
 		s := onProgram(t, old, "peer.lease = '1m'")
 		s.Part = nil // or the last reading would wait that long
 		upgradeInTurn(s, append(between, pairtest.Program(t))...)
@@ -49,10 +49,18 @@ func upgradeFrom(t *testing.T, old string) {
 	t.Run("it refills a dead volume", func(t *testing.T) { volumeDiesBeside(t, old) })
 }
 
-// That build speaks only peer protocol 11, so both sides are upgraded at once.
 func TestAnUpgradeFromDiskFormat4KeepsAllMailAndItsUIDs(t *testing.T) {
 	t.Parallel()
-	old := pairtest.Build(t, pairtest.LastOfFormat4)
+	upgradeUnlinked(t, pairtest.Build(t, pairtest.LastOfFormat4))
+}
+
+func TestAnUpgradeFromDiskFormat6KeepsAllMailAndItsUIDs(t *testing.T) {
+	t.Parallel()
+	upgradeUnlinked(t, pairtest.Build(t, pairtest.Release1_2))
+}
+
+// upgradeUnlinked is for a release that shares no peer protocol with this one, so that both sides are upgraded at once.
+func upgradeUnlinked(t *testing.T, old string) {
 	t.Run("its backups are continued and restored", func(t *testing.T) { continueBackups(t, old) })
 	t.Run("with a backlog", func(t *testing.T) { upgradeAtOnce(onProgram(t, old, "peer.lease = '1m'")) })
 }

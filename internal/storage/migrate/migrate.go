@@ -20,11 +20,12 @@ import (
 //	        stores a folder's summaries together      leave erased mail's summaries          DropOldSummaries
 //	7       keeps tombstones for a time               forget deletions that are relied on    none: the new fields start as zero
 //	        has a ring beside the metadata            leave out the last mail of a crash     DropTorn, which ends the old way
+//	8       (nothing yet: replace this line)
 const (
 	// Oldest is the first that is opened.
 	Oldest = 4
 	// Format is the one that this release writes.
-	Format = 7
+	Format = 8
 )
 
 // beforeRelease1 ends the refusal of anything that was written then.
