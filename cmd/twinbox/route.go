@@ -43,7 +43,6 @@ type routeCommand struct {
 	Certs     string           `placeholder:"DIR" help:"Certificates for other names, as NAME/fullchain.pem and NAME/privkey.pem. SIGHUP finds new names."`
 	ProxyFrom []config.Network `placeholder:"NET" help:"Load balancers, which must begin each client's connection with a PROXY header."`
 	OAuth     bool             `name:"oauth" aliases:"sasl-oauth" help:"Offer OAUTHBEARER and XOAUTH2 too. Use it if the servers have an [oauth] table."`
-	TrustOld  bool             `name:"trust-old-servers" help:"Pass IMAP and POP3 logins to servers of 1.2.0 too, which can't prove their key. Only on a network that you trust."`
 	Drain     time.Duration    `default:"30s" help:"How long clients may stay after SIGTERM (${default})."`
 
 	Database      string        `placeholder:"FILE" help:"If the accounts come from a database, its settings. Without them, mail for unknown names is deferred."`
@@ -96,7 +95,7 @@ func (c routeCommand) Run() error {
 		router.Quota = open("quota", c.Quota, private)
 		router.Doors = route.Doors{IMAP: open("imap", c.IMAP, public), IMAPS: open("imaps", c.IMAPS, public),
 			POP3: open("pop3", c.POP3, public), POP3S: open("pop3s", c.POP3S, public), Sieve: open("sieve", c.Sieve, public),
-			TLS: certificates.Config, OAuth: c.OAuth, TrustOld: c.TrustOld, Version: version(), Drain: c.Drain}
+			TLS: certificates.Config, OAuth: c.OAuth, Version: version(), Drain: c.Drain}
 		if problems != nil {
 			return problems
 		}
@@ -118,7 +117,7 @@ func (c routeCommand) sasl(router *route.Router, log *slog.Logger) *postfix.SASL
 	return sasl
 }
 
-// cache returns the folder for the copy of a directory. A router of 1.2.0 needed none, so one that can make none runs all the same.
+// cache returns the folder for the copy of a directory. A router that can make none runs all the same.
 func (c routeCommand) cache(log *slog.Logger) string {
 	if c.Cache != "" {
 		return c.Cache

@@ -53,7 +53,6 @@ func awaitRebuilt(t *testing.T, p *pair.Pair) {
 	}
 }
 
-// A side with 1.2.0 obeys no limit, so its peer must jump wide for it, however far that one's own upgrade has got.
 func TestALossAtEachStepOfAnUpgradeUsesNoUIDAgain(t *testing.T) {
 	t.Parallel()
 	old := pairtest.LastRelease(t)
@@ -73,7 +72,7 @@ func TestALossAtEachStepOfAnUpgradeUsesNoUIDAgain(t *testing.T) {
 		{"each relies on the other", func(t *testing.T, p *pair.Pair) {
 			awaitStatus(t, p.A, "jumps are small", func(p status.Pair) bool { return p.Sides[0].UIDGap > 0 && p.Sides[1].UIDGap > 0 })
 		}},
-		{"b is back on 1.2.0", func(t *testing.T, p *pair.Pair) {
+		{"b is back on the last release", func(t *testing.T, p *pair.Pair) {
 			must.Succeed(t, errors.Join(p.B.Stop(), p.B.Wipe()))
 			run(t, p.B, old, "")
 			awaitRebuilt(t, p)

@@ -9,7 +9,6 @@ import (
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
 
-// 1.2.0 has no downloads, so each side asks the other for one bin at a time.
 func TestDeletedMailCrossesBothWaysHalfWayThroughAnUpgrade(t *testing.T) {
 	t.Parallel()
 	p := pairtest.New(t, pair.Options{Users: 2, Config: roomy})

@@ -165,7 +165,7 @@ func TestRangesOfALostMachineComeFromTheStandIn(t *testing.T) {
 	m.check()
 }
 
-// A side that goes back to the last release does so on an empty disk, and knows of neither pages nor ranges.
+// A side that goes back to the last release does so on an empty disk.
 func TestPagedFoldersAgreeWithTheLastRelease(t *testing.T) {
 	t.Parallel()
 	old := pairtest.LastRelease(t)

@@ -12,7 +12,15 @@ import (
 
 func TestTheLastReleasesCopyIsRestoredAndContinued(t *testing.T) {
 	t.Parallel()
-	old := pairtest.LastRelease(t)
+	continueCopy(t, pairtest.LastRelease(t))
+}
+
+func TestACopyOfDiskFormat6IsRestoredAndContinued(t *testing.T) {
+	t.Parallel()
+	continueCopy(t, pairtest.Build(t, pairtest.Release1_2))
+}
+
+func continueCopy(t *testing.T, old string) {
 	// copied returns a site whose pair and follower have run that release, with the inbox that the copy has.
 	copied := func(t *testing.T) (*site, [][]byte) {
 		s := &site{Pair: pairtest.Start(t, pair.Options{Users: users, Program: old}), t: t, target: filepath.Join(t.TempDir(), "copy"), program: old}

@@ -157,7 +157,26 @@ func TestOnlyAReplacementWaitsForTheDirectory(t *testing.T) {
 	s.end(s.a, c, s.b.start())
 }
 
+// Release 1.2.0 has no record, and links with no later one than 1.3.0.
 func TestAnUpgradeGivesAPairItsRecord(t *testing.T) {
+	s := prepare(t, "")
+	old := pairtest.Build(t, pairtest.Release1_2)
+	s.a.Program, s.b.Program = old, old
+	s.bothSafe(s.a.start(), s.b.start())
+	s.ledger.load(nil)
+	s.ledger.awaitMore()
+	if r := s.record(); r.Term != 0 {
+		t.Fatalf("a pair of that release has the record %+v", r)
+	}
+	must.Succeed(t, errors.Join(s.a.Stop(), s.b.Stop()))
+	s.a.Program, s.b.Program = "", ""
+	s.bothSafe(s.a.start(), s.b.start())
+	if s.end(s.a, s.b); s.record().Term != 1 {
+		t.Errorf("the record is %+v", s.record())
+	}
+}
+
+func TestARecordOutlastsAnUpgradeAndNewMachinesOfEitherRelease(t *testing.T) {
 	s := prepare(t, "")
 	last := pairtest.LastRelease(t)
 	s.a.Program, s.b.Program = last, last
@@ -165,9 +184,6 @@ func TestAnUpgradeGivesAPairItsRecord(t *testing.T) {
 	s.ledger.load(nil)
 	for _, m := range []*machine{s.a, s.b} {
 		s.ledger.awaitMore()
-		if r := s.record(); r.Term != 0 {
-			t.Fatalf("a pair with a side of the last release has the record %+v", r)
-		}
 		must.Succeed(t, m.Stop())
 		m.Program = ""
 		m.start()
@@ -179,7 +195,7 @@ func TestAnUpgradeGivesAPairItsRecord(t *testing.T) {
 		t.Error("the last release's commands can't reach the pair")
 	}
 
-	// A new machine that has the last release is seated too, and takes the record when it is upgraded.
+	// A new machine that has the last release is seated too.
 	must.Succeed(t, s.b.Stop())
 	c := s.newcomer(wire.B, "peer.address = \""+s.a.Peer+"\"\n")
 	c.Program = last
@@ -187,7 +203,7 @@ func TestAnUpgradeGivesAPairItsRecord(t *testing.T) {
 	s.b.start().awaitHandedOver()
 	s.b.Kill()
 
-	// While it has, it can seat nobody, and the old rules hold.
+	// And it seats one that has this release.
 	must.Succeed(t, s.a.Stop())
 	d := s.peerFor(c)
 	s.bothSafe(d, c)

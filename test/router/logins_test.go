@@ -119,23 +119,14 @@ func TestAServerThatDoesNotBelieveTheRouterGetsOnlyItsOwnMachinesClients(t *test
 func TestServersOfTheLastReleaseWorkBehindARouter(t *testing.T) {
 	old := pairtest.LastRelease(t)
 	t.Parallel()
-	cert, key := pairtest.Certificate(t)
-	for name, config := range map[string]string{
-		"as behind nginx":    "imap.plain_from = ['127.0.0.1']\npop3.plain_from = ['127.0.0.1']",
-		"with a certificate": fmt.Sprintf("tls = {cert_file = %q, key_file = %q}", cert, key),
-	} {
-		s := newSite(t, 1, pair.Options{Users: 1, Program: old, Config: behind + config})
-		s.route("--trust-old-servers")
-		s.deliver(0, "Subject: one\r\n\r\n")
-		imap, pop3, sieve := s.authenticate(elsewhere, "PLAIN", "\x00"+pair.User(0)+"\x00"+pair.Password)
-		expect(t, name, imap, "a OK")
-		expect(t, name, pop3, "+OK")
-		expect(t, name, sieve, "OK")
-		c := dial(t, elsewhere, s.at["pop3"])
-		c.say("USER "+pair.User(0)+"\r\nPASS "+pair.Password+"\r\nRETR 1\r\nDELE 1\r\nQUIT", "Subject: one")
-		c.say("", "+OK Goodbye")
-		if !strings.Contains(s.page("/metrics"), "twinbox_route_unproved_logins_total{") {
-			t.Error("the metrics don't say that a server has proved nothing")
-		}
-	}
+	s := newSite(t, 1, pair.Options{Users: 1, Program: old, Config: behind})
+	s.route()
+	s.deliver(0, "Subject: one\r\n\r\n")
+	imap, pop3, sieve := s.authenticate(elsewhere, "PLAIN", "\x00"+pair.User(0)+"\x00"+pair.Password)
+	expect(t, "IMAP", imap, "a OK")
+	expect(t, "POP3", pop3, "+OK")
+	expect(t, "ManageSieve", sieve, "OK")
+	c := dial(t, elsewhere, s.at["pop3"])
+	c.say("USER "+pair.User(0)+"\r\nPASS "+pair.Password+"\r\nRETR 1\r\nDELE 1\r\nQUIT", "Subject: one")
+	c.say("", "+OK Goodbye")
 }

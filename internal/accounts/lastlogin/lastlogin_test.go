@@ -10,30 +10,19 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/lab/must"
-	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
-// answeredBy has a book download the answers of ask or, as from 1.2.0, ask for each.
-func answeredBy(b *Book, inParts bool, ask func(context.Context, question) (answer, error)) {
-	b.peer.ask, b.peer.download = ask, func(ctx context.Context, request []byte, take func([]byte) error) error {
-		if !inParts {
-			return replica.ErrNoDownloads
-		}
-		return answerAll(ask)(ctx, request, take)
-	}
+// answeredBy has a book download the answers of ask.
+func answeredBy(b *Book, ask func(context.Context, question) (answer, error)) {
+	b.peer.ask, b.peer.download = ask, answerAll(ask)
 }
 
 func TestOnlyNewsCrossesTheLink(t *testing.T) {
-	t.Run("in parts", func(t *testing.T) { onlyNewsCrosses(t, true) })
-	t.Run("from 1.2.0", func(t *testing.T) { onlyNewsCrosses(t, false) })
-}
-
-func onlyNewsCrosses(t *testing.T, inParts bool) {
 	a, b := Open("", slog.Default()), Open("", slog.Default())
 	fetches := func(to, from *Book, want int) {
 		t.Helper()
 		crossed := 0
-		answeredBy(to, inParts, func(ctx context.Context, q question) (answer, error) {
+		answeredBy(to, func(ctx context.Context, q question) (answer, error) {
 			said, err := from.answer(ctx, q)
 			crossed += len(said.Times)
 			return said, err
@@ -67,7 +56,7 @@ func TestANewBookIsUnfilledUntilItHasSavedThePeers(t *testing.T) {
 		old.Put(fmt.Sprint(i), Times{5})
 	}
 	asked := 0
-	answeredBy(fresh, true, func(ctx context.Context, q question) (answer, error) {
+	answeredBy(fresh, func(ctx context.Context, q question) (answer, error) {
 		asked++
 		if !fresh.Unfilled() {
 			t.Errorf("it counts as filled before answer %d", asked)

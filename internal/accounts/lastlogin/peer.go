@@ -3,7 +3,6 @@ package lastlogin
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -138,18 +137,15 @@ func (b *Book) Hear(ctx context.Context, key string) error {
 
 // each is the peer's eachAnswer. Somebody waits for a single account, so that is not paced.
 func (p *peer) each(ctx context.Context, q question, visit func(answer) error) error {
-	if q.Key == "" {
-		request, _ := json.Marshal(q) // it holds nothing that could be refused
-		err := p.download(ctx, request, func(part []byte) error {
-			var a answer
-			if err := json.Unmarshal(part, &a); err != nil {
-				return err
-			}
-			return visit(a)
-		})
-		if !errors.Is(err, replica.ErrNoDownloads) {
+	if q.Key != "" {
+		return eachAnswer(ctx, p.ask, q, visit)
+	}
+	request, _ := json.Marshal(q) // it holds nothing that could be refused
+	return p.download(ctx, request, func(part []byte) error {
+		var a answer
+		if err := json.Unmarshal(part, &a); err != nil {
 			return err
 		}
-	}
-	return eachAnswer(ctx, p.ask, q, visit)
+		return visit(a)
+	})
 }

@@ -305,7 +305,6 @@ func (a *Account) Receive(link uint64, m *Message) {
 		}
 	}
 	a.peer.bid.Mark = max(a.peer.bid.Mark, m.Mark)
-	a.hearOfProposals(m)
 	if m.Through > 0 {
 		a.takeGuardedly(m)
 	}

@@ -135,7 +135,6 @@ func (a *Account) takeCopies(m *Message) {
 	if a.garbled {
 		return
 	}
-	a.hearOfProposals(m)
 	if m.Through > 0 {
 		a.takeChanges(m)
 	}

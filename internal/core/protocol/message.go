@@ -52,11 +52,6 @@ type Message struct {
 	Through uint64 // the sender's log has been sent up to here
 	Backlog uint64 // up to here, that log is from before this link or is a rebuild's
 
-	// These are for a peer of 1.2.0; see proposals.go.
-	Proposal Ticket         // unless it is 0, the message has left before this sync of the sender's
-	Returned []merge.Change // the receiver's proposals, which it may have forgotten
-	Bodiless []mailbox.ID   // those of the sender's that have come back, and whose bodies it lacks
-
 	Slip *Slip // such a message has only its Account besides, and is for Side.Slips
 
 	Holding *Holding
@@ -135,9 +130,6 @@ func (m *Message) Code(c *codec.Coder) {
 	codec.Optional(c, 42, &m.Extract)
 	codec.Optional(c, 43, &m.Closing)
 	codec.Bool(c, 44, &m.Refuses)
-	codec.Int(c, 60, &m.Proposal)
-	codec.List(c, 61, &m.Returned)
-	codec.List(c, 62, &m.Bodiless)
 	codec.Bool(c, 80, &m.Presumed)
 	codec.List(c, 220, &m.Raises)
 	codec.List(c, 221, &m.Raised)
@@ -165,7 +157,7 @@ func (m *Message) ofSnapshot() bool { return m.Ask != nil || m.Extract != nil }
 
 // OnlyHolding reports whether the message says nothing but what its sender holds.
 func (m *Message) OnlyHolding() bool {
-	return !m.AwaitsReply() && m.Ack == 0 && len(m.Results)+len(m.Claims)+len(m.Conceded)+len(m.Released)+len(m.Returned)+len(m.Bodiless)+len(m.Raised) == 0 && !m.MayTakeLong()
+	return !m.AwaitsReply() && m.Ack == 0 && len(m.Results)+len(m.Claims)+len(m.Conceded)+len(m.Released)+len(m.Raised) == 0 && !m.MayTakeLong()
 }
 
 // Size counts the message, its changes and its entries.

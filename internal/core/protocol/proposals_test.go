@@ -4,7 +4,6 @@ import (
 	"math"
 	"testing"
 
-	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -55,19 +54,5 @@ func TestAUIDThatALostDiskWithdrewFromItsOwnProposalIsNotShownAgain(t *testing.T
 	after.lookAlone(taker)
 	if len(after[proposedID]) != 1 || after[proposedID][0] <= before[proposedID][0] {
 		t.Errorf("the UID %v was withdrawn, and the peer now shows %v", before[proposedID], after[proposedID])
-	}
-}
-
-func TestAProposalThatComesBackIsMergedAndItsBodyAskedFor(t *testing.T) {
-	pair, maker, _, proposed := forgottenProposal()
-	connect(pair)
-	maker.step(func() { maker.account.Want(true) })
-	returned := decode(codec.Append(nil, &Message{Account: "u", Number: 1, Returned: proposed}))
-	var bodiless []mailbox.ID
-	for _, frame := range maker.receive(returned) {
-		bodiless = append(bodiless, decode(frame).Bodiless...)
-	}
-	if maker.account.Ledger.Message(proposedID) == nil || len(bodiless) != 1 {
-		t.Errorf("it has %v, and says that it lacks %v", maker.account.Ledger.Message(proposedID), bodiless)
 	}
 }

@@ -28,10 +28,6 @@ type Doors struct {
 	TLS     *tls.Config
 	OAuth   bool   // list its mechanisms
 	Version string // shown by ID
-	// TrustOld gives IMAP and POP3 logins to servers of 1.2.0, so that a fleet can drop nginx before it has upgraded them all.
-	// It is off because those can't prove their key there: whoever answers at the address gets the password, in clear text if it asks so.
-	// Turn it on for an upgrade, on a network that you trust. See journal/the-front-door.md.
-	TrustOld bool
 	// Drain is how long sessions may go on once the router is to stop.
 	Drain time.Duration
 }

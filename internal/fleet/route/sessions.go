@@ -79,16 +79,8 @@ func await(ctx context.Context, patience time.Duration, condition func() bool) b
 }
 
 func (r *Router) server(service, pair string, at directory.Side) proxy.Server {
-	side := proxy.Side{Pair: pair, Admin: at.Admin}
-	server := proxy.Server{Side: side, Keys: r.atlas.Keyring.OfPair(pair),
+	return proxy.Server{Side: proxy.Side{Pair: pair, Admin: at.Admin}, Keys: r.atlas.Keyring.OfPair(pair),
 		Address: map[string]string{"imap": at.IMAP, "pop3": at.POP3, "sieve": at.Sieve}[service]}
-	if r.Doors.TrustOld {
-		server.IsOld = func(ctx context.Context) bool {
-			answer, _, err := r.ask(ctx, side, "/readyz?own", probeTimeout)
-			return err == nil && answer.StatusCode == http.StatusOK && answer.Header.Get("Twinbox-Server") == "" // later ones name themselves
-		}
-	}
-	return server
 }
 
 // A plight is why a side's sessions may have to leave.

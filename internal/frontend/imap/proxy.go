@@ -17,7 +17,7 @@ type hop struct {
 }
 
 var dialect = &proxy.Dialect{
-	Service: "imap", Tag: "r ", Harmless: "NOOP", StartTLS: "STARTTLS",
+	Service: "imap", Tag: "r ", Harmless: "NOOP",
 	Authenticate: func(mechanism, response string) string { return "AUTHENTICATE " + mechanism + " " + response },
 	Read:         readReply,
 }

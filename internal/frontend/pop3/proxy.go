@@ -10,7 +10,7 @@ import (
 // What a session does as a router's (see package proxy), and what it does for one.
 
 var dialect = &proxy.Dialect{
-	Service: "pop3", Harmless: "CAPA", StartTLS: "STLS", Greets: true,
+	Service: "pop3", Harmless: "CAPA", Greets: true,
 	Authenticate: func(mechanism, response string) string { return "AUTH " + mechanism + " " + response },
 	Commits: func(line string) bool {
 		name, argument := splitCommand(withoutEnd(line))

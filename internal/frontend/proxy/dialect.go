@@ -20,8 +20,6 @@ type Dialect struct {
 	Tag     string // what comes before each command
 	// Harmless is a command that gets an OK.
 	Harmless string
-	// StartTLS is for a server that lacks PairTLS, if the protocol has ever had such.
-	StartTLS string
 	// Authenticate is the format of a login, given a mechanism and a response in base64.
 	Authenticate func(mechanism, response string) string
 	// Greets says that the greeting reads as an OK, and GreetsAgain that another follows the handshake.

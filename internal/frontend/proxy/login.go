@@ -3,6 +3,7 @@ package proxy
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
@@ -11,7 +12,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/pires/go-proxyproto"
@@ -100,39 +100,11 @@ func (s *Session) introduce(client net.Conn) error {
 
 // secure has the server prove that it holds one of the keys.
 func (s *Session) secure(server Server) error {
-	switch reply, err := s.read(); {
-	case err != nil:
-		return err
-	case reply.Kind == OK:
-		s.proved = true
-		config := trust.ClientTLS(server.Keys)
-		config.CurvePreferences = []tls.CurveID{tls.CurveP256} // the default hybrid was a fifth of all that a login cost the router
-		return s.handshake(config)
-	case s.dialect.StartTLS != "" && server.IsOld == nil:
-		return fmt.Errorf("%w; if it runs 1.2.0, upgrade it, or see --trust-old-servers", trust.ErrImpostor)
-	case s.dialect.StartTLS == "" || !server.IsOld(s.ctx):
-		return trust.ErrImpostor
+	if reply, err := s.read(); err != nil || reply.Kind != OK {
+		return cmp.Or(err, trust.ErrImpostor)
 	}
-
-	// A server of 1.2.0 gets what nginx gave it, with TLS if it has a certificate.
-	s.proxy.unproved.WithLabelValues(server.Pair).Inc()
-	switch reply, err := s.ask(s.dialect.StartTLS); {
-	case err != nil:
-		return err
-	case reply.Kind == OK:
-		return s.handshake(&tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true})
-	}
-	// Whether it allows passwords in clear text is for its operator to say, so we ask before we send one.
-	if reply, err := s.ask(strings.TrimSpace(s.dialect.Authenticate("PLAIN", ""))); err != nil || reply.Kind != Challenge {
-		return errors.Join(err, fmt.Errorf("it runs 1.2.0, and has neither a certificate nor this router in %s.plain_from", s.dialect.Service))
-	}
-	if _, err := io.WriteString(s.server.raw, "*\r\n"); err != nil {
-		return err
-	}
-	return s.expect(Refusal)
-}
-
-func (s *Session) handshake(config *tls.Config) error {
+	config := trust.ClientTLS(server.Keys)
+	config.CurvePreferences = []tls.CurveID{tls.CurveP256} // the default hybrid was a fifth of all that a login cost the router
 	secured := tls.Client(&byRecord{Conn: s.server.raw}, config)
 	s.server.stream = secured
 	s.in.Reset(secured)

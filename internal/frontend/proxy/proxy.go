@@ -30,8 +30,6 @@ type Server struct {
 	Side
 	Address string
 	Keys    []trust.PublicKey // of which it must hold one
-	// IsOld, if set, reports whether the side has proved elsewhere that it runs 1.2.0, which can prove nothing on this port.
-	IsOld func(context.Context) bool
 }
 
 // A Finder yields the servers for a login name, the next only if the last has failed.
@@ -47,8 +45,8 @@ type Proxy struct {
 	log   *slog.Logger
 	quiet rate.Sometimes
 
-	logins, failures, unproved, bytes, ended *prometheus.CounterVec
-	relayed                                  *prometheus.GaugeVec
+	logins, failures, bytes, ended *prometheus.CounterVec
+	relayed                        *prometheus.GaugeVec
 
 	mu       sync.Mutex
 	sessions map[Side]map[*Session]struct{} // those that are still logging in too
@@ -63,7 +61,6 @@ func New(find Finder, metrics prometheus.Registerer, log *slog.Logger) *Proxy {
 	return &Proxy{find: find, log: log, quiet: rate.Sometimes{Interval: 10 * time.Second}, sessions: map[Side]map[*Session]struct{}{},
 		logins:   counters("logins", "Logins, by how they were answered.", "service", "result"),
 		failures: counters("server_failures", "The times that a side could not be given a login, or broke off in it.", "pair"),
-		unproved: counters("unproved_logins", "Logins given to a server of 1.2.0, which can't prove its key on that port.", "pair"),
 		bytes:    counters("bytes", "What has been relayed.", "to"),
 		ended:    counters("ended_sessions", "Sessions that the router has ended: at once, as their side was dead, or gently.", "how"),
 		relayed:  with.NewGaugeVec(prometheus.GaugeOpts{Name: "twinbox_route_sessions", Help: "Sessions that are being relayed."}, []string{"service"}),

@@ -58,7 +58,6 @@ type Session struct {
 
 	client, server end
 	in             *bufio.Reader // from the server, until the relay begins
-	proved         bool          // the server has taken PairTLS
 
 	passed  atomic.Int64    // the server's bytes since the handshake that we are done with
 	stirred [2]atomic.Int64 // by direction: when something last went, since started, or busy
@@ -110,7 +109,7 @@ func (s *Session) Relay(raw, stream net.Conn, pipelined []byte) {
 // hear copies what the client sends.
 func (s *Session) hear(ctx context.Context, from *source) {
 	to := s.sink(toServer)
-	if s.proved && s.dialect.Commits != nil {
+	if s.dialect.Commits != nil {
 		to = &committing{Writer: to, commits: s.dialect.Commits}
 	}
 	switch err := from.pour(to); {

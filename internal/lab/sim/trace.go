@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -27,8 +26,6 @@ func (m said) String() string {
 	add(m.Health == merge.Stale, " stale")
 	add(m.Health == merge.Rebuilding, " rebuilding")
 	add(m.More, " more")
-	add(len(m.Returned) > 0, " RETURNED")
-	add(len(m.Bodiless) > 0, " bodiless=%d", len(m.Bodiless))
 	add(m.Ask != nil, " asks for a snapshot")
 	add(m.Extract != nil, " extract")
 	add(m.Closing != nil, " closing=%+v", m.Closing)
@@ -41,7 +38,7 @@ func (m said) String() string {
 	add(m.Audit, " audit")
 	add(len(m.Broken) > 0, " broken=%x", m.Broken)
 	add(len(m.Requests)+len(m.Results) > 0, " requests=%v results=%v", m.Requests, m.Results)
-	for _, ch := range slices.Concat(m.Returned, m.Changes) {
+	for _, ch := range m.Changes {
 		add(true, "\n\t\t%d:", ch.Seq)
 		if f := ch.Message; f != nil {
 			add(true, " %s in %x%s", judge.Short(f.ID), f.Folder, strings.Join(f.FlagsOn(), ""))

@@ -62,9 +62,8 @@ func (b *Bins) topic(name string, answer binCall) binCall {
 	}
 }
 
-// pacedTopic is for a long request with no answer. Hundreds may be under way, unless the peer has 1.2.0.
+// pacedTopic is for a long request with no answer. Hundreds may be under way.
 func (b *Bins) pacedTopic(name string, do func(context.Context, binRequest) error) binCall {
-	plain := b.topic(name, unanswered(do))
 	paced := replica.DownloadTopic(b.engine, name+"-paced", func(ctx context.Context, request []byte, _ func([]byte) error) error {
 		if !b.engine.Enlist() {
 			return store.ErrClosed
@@ -77,10 +76,7 @@ func (b *Bins) pacedTopic(name string, do func(context.Context, binRequest) erro
 		return do(ctx, q)
 	})
 	return func(ctx context.Context, q binRequest) ([]ledger.Binned, error) {
-		if err := paced(ctx, codec.Append(nil, &q), noParts); !errors.Is(err, replica.ErrNoDownloads) {
-			return nil, err
-		}
-		return plain(ctx, q)
+		return nil, paced(ctx, codec.Append(nil, &q), noParts)
 	}
 }
 

@@ -173,15 +173,10 @@ func (b *Bins) answerCopyHeld(_ context.Context, request []byte, _ func([]byte) 
 
 // havePeerCopy returns once some held bins are on the peer's disk.
 func (b *Bins) havePeerCopy(l *replica.Link, wanted binsWanted) error {
-	if l.HasDownloads() && len(wanted.bins) > 0 {
-		return b.peerCopyAllHeld(l.Context(), codec.Append(nil, &wanted), noParts)
+	if len(wanted.bins) == 0 {
+		return nil
 	}
-	for _, q := range wanted.bins {
-		if _, err := b.peerCopyHeld(l.Context(), q); err != nil {
-			return err
-		}
-	}
-	return nil
+	return b.peerCopyAllHeld(l.Context(), codec.Append(nil, &wanted), noParts)
 }
 
 // heldIsSafe reports whether the held mail that this side had when a link came up is on the peer's disk too.

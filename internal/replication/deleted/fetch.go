@@ -43,13 +43,7 @@ func (b *Bins) fetchAll(l *replica.Link, list func(after string) ([]string, erro
 			}
 			return err
 		}
-		perRequest := len(names)
-		if !l.HasDownloads() {
-			perRequest = 1
-		}
-		for some := range slices.Chunk(names, perRequest) {
-			requests.Go(func() error { return b.fetch(l, some, k) })
-		}
+		requests.Go(func() error { return b.fetch(l, names, k) })
 		last = names[len(names)-1]
 	}
 }

@@ -115,9 +115,6 @@ func (b *Bins) sendParts(_ context.Context, request []byte, send func([]byte) er
 
 // eachPeerPart is the peer's eachPart.
 func (b *Bins) eachPeerPart(l *replica.Link, wanted []binRequest, visit func(binPart) error) error {
-	if !l.HasDownloads() {
-		return b.eachPeerPage(l, wanted, visit)
-	}
 	done := 0
 	err := b.peerParts(l.Context(), codec.Append(nil, &binsWanted{wanted}), func(data []byte) error {
 		var part binPart
@@ -131,21 +128,4 @@ func (b *Bins) eachPeerPart(l *replica.Link, wanted []binRequest, visit func(bin
 		return codec.ErrMalformed
 	}
 	return err
-}
-
-// eachPeerPage asks 1.2.0, at a round trip for each page.
-func (b *Bins) eachPeerPage(l *replica.Link, wanted []binRequest, visit func(binPart) error) error {
-	for i, q := range wanted {
-		read := func(ctx context.Context, _ binRequest) ([]ledger.Binned, error) { return b.peerPage(ctx, q) }
-		err := eachPage(l.Context(), read, q.account, &q.after, func(page []ledger.Binned) error {
-			return visit(binPart{[]binPage{{i, page}}, i})
-		})
-		if err == nil {
-			err = visit(binPart{done: i + 1})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

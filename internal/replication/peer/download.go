@@ -13,15 +13,6 @@ import (
 // maxDownloads is how many a side has under way. More wait their turn.
 const maxDownloads = 1024
 
-// downloadsSince is the first Version that has them.
-const downloadsSince = 15
-
-// ErrNoDownloads is the answer of a peer that must be asked for one part after another.
-var ErrNoDownloads = errors.New("the peer's release can't answer in parts")
-
-// HasDownloads reports whether Calls.Download works.
-func (l *Link) HasDownloads() bool { return l.Version >= downloadsSince }
-
 // Download describes one.
 type Download struct {
 	Request []byte
@@ -75,9 +66,6 @@ func partCost(part []byte) int { return len(part) + 32 }
 
 // Download returns nil once it has taken all the parts that the peer's Answerer has sent with PartSender.
 func (c *Calls) Download(ctx context.Context, d Download) error {
-	if !c.stream.link.HasDownloads() {
-		return ErrNoDownloads
-	}
 	select {
 	case c.downloadSlots <- struct{}{}:
 		defer func() { <-c.downloadSlots }()

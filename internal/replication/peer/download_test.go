@@ -60,15 +60,6 @@ func TestADownloadThatIsNotTakenHoldsUpOnlyItsSender(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleaseIsAskedForNoDownload(t *testing.T) {
-	r := newRig(t)
-	r.versions[1] = versions{14, 14}
-	a, _ := r.link()
-	if err := a.Calls.Download(t.Context(), Download{}); !errors.Is(err, ErrNoDownloads) {
-		t.Errorf("got %v", err)
-	}
-}
-
 func FuzzDownloadFrames(f *testing.F) {
 	f.Add(byte(callDownload), []byte{byte(Bodies), 0, 0, 1, 0, 'q'})
 	f.Add(byte(callPart|callGoesOn), []byte("piece"))

@@ -65,8 +65,7 @@ func (b *backfill) run(beingRebuilt bool) error {
 	if err != nil {
 		return err
 	}
-	// 1.2.0 copies bins so slowly that it would collect their bodies first.
-	err = o.offerUnsent(!beingRebuilt && b.HasDownloads())
+	err = o.offerUnsent(!beingRebuilt)
 	if err == nil && !beingRebuilt && b.allIsWanted(o.ctx) {
 		err = o.offerAll()
 	}

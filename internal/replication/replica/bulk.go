@@ -11,9 +11,6 @@ import (
 
 // What a worker needs to deal with thousands of accounts, at the cost of a catch-up: a loop that asks the peer about one at a time is a bug.
 
-// ErrNoDownloads means that the peer has 1.2.0, and must be asked on a Topic.
-var ErrNoDownloads = peer.ErrNoDownloads
-
 // downloadRoom is how much of a topic's answer may wait in memory. At a round trip of 80 ms that allows 25 MB a second.
 const downloadRoom = 2 << 20
 
@@ -39,9 +36,6 @@ func DownloadTopic(t Talker, name string, answer func(ctx context.Context, reque
 		return l.Calls.Download(ctx, peer.Download{Request: request, Class: peer.Bodies, Room: downloadRoom, Take: take})
 	}
 }
-
-// HasDownloads reports whether the peer answers a DownloadTopic.
-func (l *Link) HasDownloads() bool { return l.l.HasDownloads() }
 
 // PeekEach is Peek for some accounts, until look returns false. It takes its turn like a catch-up, and pushes no account out of memory.
 func (l *Link) PeekEach(names []string, look func(i int, l *ledger.Ledger) (more bool)) error {

@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	carriedRoom  = 64 << 20 // the entries of some 600,000 messages
-	carriedSince = 15       // the first protocol that has it
+	carriedRoom = 64 << 20 // the entries of some 600,000 messages
 	// carriedLingers is far longer than the peer takes to find that the pair is current, and for its last such frame to cross.
 	carriedLingers = 5 * time.Minute
 )
@@ -41,9 +40,6 @@ func (l *link) spell(frame []byte) []byte {
 // carryOver has the long frames of a catch-up kept until that is over. Only those that are packed are, so a wide link pays nothing.
 // It comes before the link's first frame.
 func (l *link) carryOver() {
-	if l.Version < carriedSince {
-		return
-	}
 	shelf := &l.r.carried
 	offer := shelf.Begin(l.id, memory.Fit(carriedRoom))
 	if len(offer) > 0 {

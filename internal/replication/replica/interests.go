@@ -2,10 +2,7 @@ package replica
 
 import "twinbox.dev/twinbox/internal/support/sleep"
 
-// interestsVersion is the first protocol in which a side declares which accounts its clients use.
-const interestsVersion = 15
-
-// interests keeps the peer told of that, where no client's call does. Package protocol's use.go has the rules.
+// interests keeps the peer told which accounts our clients use, where no client's call does. Package protocol's use.go has the rules.
 type interests struct{ l *link }
 
 // renew declares the accounts whose sessions have been idle since before the link. It is slow enough to hold up no heartbeat.

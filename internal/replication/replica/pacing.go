@@ -23,7 +23,7 @@ func hearOfLateDeliveries(r *Replica) {
 func (s *state) noteDelivered(received time.Time) {
 	if l := s.link; l != nil && l.turns.Answered(received) && !s.safe {
 		go func() {
-			_, _ = askTopic[struct{}](l.ctx, l.r.AskPeer, lateTopic, struct{}{}) // 1.2.0 just goes on
+			_, _ = askTopic[struct{}](l.ctx, l.r.AskPeer, lateTopic, struct{}{}) // it fails only with the link
 		}()
 	}
 }

@@ -69,7 +69,7 @@ func (l *link) receive(s *peer.Stream, backlog chan<- []*account) error {
 	defer ahead.close()
 	for {
 		m, err := l.read(s, &u)
-		if m != nil && !l.proposals.hold(m) {
+		if m != nil {
 			if m.Bid != nil && !m.Urgent {
 				ahead.add(m.Account)
 			}
@@ -115,10 +115,6 @@ func (l *link) read(s *peer.Stream, u *unpacker) (*protocol.Message, error) {
 	if len(frame) == positionSize {
 		l.r.store.HeardPeer(position)
 		l.r.side.Slips.Echo(l.id, l.r.now(), protocol.Ticket(position))
-		for _, m := range l.proposals.hearPosition(protocol.Ticket(position)) {
-			a, _ := l.post(m)
-			l.pool.Go(func() { l.serve(nil, []*account{a}) })
-		}
 		return nil, nil
 	}
 	err = codec.Decode(frame[positionSize:], m)

@@ -10,16 +10,10 @@ import (
 	"twinbox.dev/twinbox/internal/storage/segment"
 )
 
-// offersAgainSince is the first protocol with callOfferAll.
-const offersAgainSince = 15
-
 var errLacksVolume = errors.New("a volume is missing, or its mail is being refilled")
 
 // OfferAll implements body.Source.
 func (l *Link) OfferAll(ctx context.Context) error {
-	if l.l.Version < offersAgainSince {
-		return nil
-	}
 	_, err := l.l.Calls.Call(ctx, []byte{callOfferAll})
 	return err
 }

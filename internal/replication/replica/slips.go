@@ -15,9 +15,6 @@ import (
 	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
-// slipsVersion is the first peer.Version that keeps slips.
-const slipsVersion = 15
-
 // slips is a link's part in those, both ways. Package protocol's slips.go has the rules.
 type slips struct {
 	l      *link
@@ -41,7 +38,7 @@ type unsyncedSlip struct {
 
 // slipOn returns those fields of a delivery's protocol.Call. l may be nil.
 func slipOn(l *link, pin *body.Pin) (link uint64, pushed bool) {
-	if l == nil || l.Version < slipsVersion {
+	if l == nil {
 		return 0, false
 	}
 	if pushed = pin.PushedOn == l.id; !pushed && (pin.Size() > body.Small || l.Crowded()) {

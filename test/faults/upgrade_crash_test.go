@@ -12,11 +12,20 @@ import (
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
 
-// Release 1.2.0 sends proposals from a slow disk. Both sides crash with some under way, and one or both come back upgraded.
+// Release 1.2.0 sends proposals from a slow disk, and lists them. Both sides crash with some under way, and come back upgraded.
 func TestAnUpgradeAfterACrashAmongProposals(t *testing.T) {
 	t.Parallel()
-	old := pairtest.LastRelease(t)
-	for name, upgraded := range map[string][]history.Side{"the first to die": {a}, "the other": {b}, "both": {a, b}} {
+	upgradeAfterACrash(t, pairtest.Build(t, pairtest.Release1_2), map[string][]history.Side{"both": {a, b}})
+}
+
+func TestAnUpgradeAfterACrashAmongSlips(t *testing.T) {
+	t.Parallel()
+	upgradeAfterACrash(t, pairtest.LastRelease(t), map[string][]history.Side{"the first to die": {a}, "the other": {b}, "both": {a, b}})
+}
+
+// upgradeAfterACrash has, for each case, the sides that come back upgraded.
+func upgradeAfterACrash(t *testing.T, old string, cases map[string][]history.Side) {
+	for name, upgraded := range cases {
 		t.Run(name, func(t *testing.T) {
 			s := newSceneWith(t, func(p *pair.Pair) error {
 				for _, server := range p.Servers() {
@@ -52,7 +61,7 @@ func TestAnUpgradeAfterACrashAmongProposals(t *testing.T) {
 				s.Server(side).Program = pairtest.Program(t)
 			}
 			s.relink(startB, startA)
-			s.relink(crash()) // and with two releases, or with slips
+			s.relink(crash()) // and with two releases, or with this one
 			t.Log(s.finish())
 		})
 	}
