@@ -34,7 +34,7 @@ Proposals are in their first form here, which both roles made. [That had a price
 At 30 deliveries a second, both took an ack from 35 ms to 13.6. The time from an ack until the other side shows the message rose from 1 ms to 11-15 under load: the UID comes no sooner for the earlier ack.
 
 ## The rule
-A follower's delivery or change of flags leaves at once, and is answered when both disks have it. [proposals.go](../internal/core/protocol/proposals.go) has the rule.
+A follower's delivery or change of flags leaves at once, and is answered when both disks have it. proposals.go has the rule.
 The trap is a crash between the two: the peer then has a line that our log has forgotten.
 
 | option | | |
