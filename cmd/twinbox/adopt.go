@@ -18,7 +18,11 @@ type hostAdoptCommand struct {
 func (c hostAdoptCommand) Run() error {
 	ctx, stop := untilSignal()
 	defer stop()
-	pair, err := hostagent.Adopt(ctx, c.State, c.Config, c.Force)
+	program, err := installedProgram()
+	if err != nil {
+		return err
+	}
+	pair, err := hostagent.Adopt(ctx, hostagent.Options{State: c.State, Program: program}, c.Config, c.Force)
 	if err == nil {
 		fmt.Printf("The agent now runs this side of %s, with its mail where it was: start the agent. Once status says OK, adopt the other side, and then run `twinbox pair adopt`.\n", pair)
 	}

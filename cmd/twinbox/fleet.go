@@ -1,13 +1,9 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,13 +11,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"twinbox.dev/twinbox/internal/config"
-	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/fleet/authority"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/healer"
 	"twinbox.dev/twinbox/internal/frontend/listen"
-	hostagent "twinbox.dev/twinbox/internal/ops/agent"
-	"twinbox.dev/twinbox/internal/support/amount"
 )
 
 // fleetSetupCommands are those that make a fleet of hosts, and keep it going.
@@ -131,76 +124,4 @@ func (c fleetServeCommand) Run() error {
 		return nil
 	}
 	return c.Dir.KeepDoor(ctx, log)
-}
-
-type fleetSettingsCommand struct {
-	directoryFlags
-	Pair string `placeholder:"PAIR" help:"One pair's own, which override the fleet's."`
-	File string `arg:"" optional:"" help:"The new ones, or - for standard input."`
-}
-
-func (c fleetSettingsCommand) Run() error {
-	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
-		if c.Pair != "" && !config.IsPairName(c.Pair) {
-			return fmt.Errorf("%q: a pair's name %s", c.Pair, config.PairNameRule)
-		}
-		all, err := directory.ReadSettings(ctx, d)
-		if err != nil {
-			return err
-		}
-		read := os.ReadFile
-		switch c.File {
-		case "":
-			fmt.Print(all[c.Pair])
-			return nil
-		case "-":
-			read = func(string) ([]byte, error) { return io.ReadAll(os.Stdin) }
-		}
-		text, err := read(c.File)
-		if err != nil {
-			return err
-		}
-		all[c.Pair] = string(text)
-		if err := hostagent.CheckSettings(all[""]); err != nil {
-			return err
-		}
-		for pair, own := range all {
-			if err := hostagent.CheckSettings(all[""], own); err != nil && slices.Contains([]string{"", pair}, c.Pair) {
-				return fmt.Errorf("for pair %s: %w", pair, err)
-			}
-		}
-		if err := (directory.Root{Client: d}).SetSettings(ctx, c.Pair, string(text)); err != nil {
-			return err
-		}
-		return awaitSettings(ctx, d, all)
-	})
-}
-
-// awaitSettings returns once each side that runs has read them, so that `fleet restart` can follow at once.
-func awaitSettings(ctx context.Context, d *directory.Client, all map[string]string) error {
-	stale := 0
-	err := patienceFlag{config.Duration{Duration: time.Minute}}.await(ctx, d, func(v directory.View) error {
-		stale = 0
-		for _, h := range v.Hosts {
-			for pair, c := range h.Report.Copies {
-				switch {
-				case h.Pulse != healing.Alive || c.State != healing.Running:
-				case c.Settings != config.SettingsID(all[""], all[pair]):
-					return fmt.Errorf("the side of %s on %s has not taken them: see its agent's log", pair, h.Name)
-				case c.Stale:
-					stale++
-				}
-			}
-		}
-		return nil
-	})
-	switch {
-	case err != nil:
-		return fmt.Errorf("the settings are stored, but %w", err)
-	case stale > 0:
-		fmt.Printf("Some of them need a restart of %s: run `twinbox fleet restart`.\n", amount.Count(stale, "side"))
-	default:
-		fmt.Println("The settings are in force.")
-	}
-	return nil
 }

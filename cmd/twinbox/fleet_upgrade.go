@@ -81,6 +81,8 @@ func (c fleetUpgradeCommand) outdated(v directory.View) (hosts []healing.Host, _
 	for _, h := range hostsInOrder(v) {
 		switch {
 		case len(named) > 0 && !named[h.Name], h.Pulse != healing.Alive && (h.Wish.Lost || v.Duties(h.Name) == 0):
+		case h.Pulse == healing.Alive && h.Report.Refuses.Why != "":
+			return nil, fmt.Errorf("%s: %s. Mend that first", h.Name, h.Report.Trouble)
 		case h.Wish.Upgrade != "":
 			hosts = append([]healing.Host{h}, hosts...)
 		case h.Pulse != healing.Alive:

@@ -19,6 +19,7 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/authority"
 	hostagent "twinbox.dev/twinbox/internal/ops/agent"
 	"twinbox.dev/twinbox/internal/ops/seed"
+	"twinbox.dev/twinbox/internal/server"
 )
 
 // hostAgentCommands are those that run on the host itself.
@@ -27,6 +28,7 @@ type hostAgentCommands struct {
 	Run   hostRunCommand   `cmd:"" help:"Run this machine's agent in the foreground."`
 	Adopt hostAdoptCommand `cmd:"" help:"Give this host a side that was set up by hand. Stop both it and the agent first."`
 	Side  hostSideCommand  `cmd:"" hidden:"" help:"Run one of this machine's copies: as a seed, and then as a side."`
+	Try   hostTryCommand   `cmd:"" hidden:"" help:"Fail if a copy could not start with the configuration on standard input."`
 }
 
 type stateFlag struct {
@@ -146,4 +148,20 @@ func (c hostSideCommand) Run() error {
 		home.WhileSeed(ctx, take)
 		return ctx.Err() == nil
 	})
+}
+
+type hostTryCommand struct {
+	Home string `arg:"" help:"Its folder in the host's state."`
+}
+
+func (c hostTryCommand) Run() error {
+	text, err := io.ReadAll(os.Stdin)
+	if err != nil {
+		return err
+	}
+	settings, err := hostagent.Home(c.Home).ForTrial(text)
+	if err == nil {
+		_, err = server.New(settings, version(), io.Discard)
+	}
+	return err
 }

@@ -101,6 +101,9 @@ func hostTroubles(v directory.View, h healing.Host) (lines []string) {
 		if c.Trouble != "" {
 			lines = append(lines, h.Name+", pair "+pair+": "+c.Trouble)
 		}
+		if c.Refuses.Why != "" {
+			lines = append(lines, h.Name+", pair "+pair+": it keeps its last settings, as it could not start with the latest: "+c.Refuses.Why)
+		}
 		if p, isHosted := v.Pairs[pair]; isHosted && (c.State == healing.Dead || c.Broken) && !p.Order.Entrusts(h.Name) {
 			lines = append(lines, fmt.Sprintf("%s, pair %s: its former machine doesn't run, or lacks a volume, and so gives no receipt: mend it, or see `twinbox side discard`", h.Name, pair))
 		}

@@ -67,6 +67,18 @@ func ParseSettings(texts ...string) (Settings, error) {
 	return s, nil
 }
 
+// CheckOwnSettings refuses the keys that count only for a whole fleet.
+func CheckOwnSettings(text string) error {
+	var keys table
+	err := toml.Unmarshal([]byte(text), &keys)
+	for name := range keys {
+		if name = strings.ToLower(name); name == "grace" || name == "stand_in_quota" {
+			return fmt.Errorf("%s is the same for every pair: set it without --pair", name)
+		}
+	}
+	return err
+}
+
 // SettingsID tells some settings from others.
 func SettingsID(fleet, own string) string {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q%q", fleet, own))
@@ -140,6 +152,30 @@ func (s Settings) Render(own map[string]any) ([]byte, error) {
 		}
 		overlay(keys, value.(table), false)
 	}
+	return write(keys)
+}
+
+// WithStandIns returns a side's configuration with other stand-ins, and no other change.
+func WithStandIns(text []byte, standIns []string, last string) ([]byte, error) {
+	var keys table
+	if err := toml.Unmarshal(text, &keys); err != nil {
+		return nil, err
+	}
+	delete(keys, "stand_in")
+	delete(keys, "last_stand_in")
+	if len(standIns) > 0 {
+		keys["stand_in"] = standIns
+	}
+	if last != "" && !slices.Contains(standIns, last) {
+		keys["last_stand_in"] = last
+	}
+	return write(keys)
+}
+
+// Parse is Load, for the text that a file is to have.
+func Parse(path string, text []byte) (*Config, error) { return parse(path, text) }
+
+func write(keys table) ([]byte, error) {
 	text, err := toml.Marshal(keys)
 	if err != nil {
 		return nil, err

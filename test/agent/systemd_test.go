@@ -110,6 +110,12 @@ func TestEachSideOfAHostHasAUserOfItsOwn(t *testing.T) {
 		}
 	}
 
+	// Bug US2.
+	private := s.path("private")
+	must.Succeed(t, os.Mkdir(private, 0o700))
+	must.Succeed(t, os.WriteFile(filepath.Join(private, "masters"), nil, 0o644))
+	s.refuses("permission denied", "fleet", "settings", "--pair", "p1", s.write("settings", fmt.Sprintf("login.masters = '%s/masters'", private)))
+
 	pid := pidOf("p1")
 	h.agent.end(syscall.SIGKILL)
 	start()

@@ -82,7 +82,7 @@ func (f Folder) settle(ctx context.Context, c *directory.Client, allow config.Ne
 	for _, n := range allow {
 		networks = append(networks, strconv.Quote(n.String()))
 	}
-	return directory.Root{Client: c}.SetSettings(ctx, "", fmt.Sprintf("[lmtp]\nallow = [%[1]s]\n\n[admin]\nallow = [%[1]s]\noperators.fleet = %[2]q\n", strings.Join(networks, ", "), trust.KeyOfToken(token)))
+	return directory.Root{Client: c}.SetSettings(ctx, "", "", fmt.Sprintf("[lmtp]\nallow = [%[1]s]\n\n[admin]\nallow = [%[1]s]\noperators.fleet = %[2]q\n", strings.Join(networks, ", "), trust.KeyOfToken(token)))
 }
 
 func (f Folder) writeEnvironment(endpoints []string) error {

@@ -38,13 +38,17 @@ func ReadSettings(ctx context.Context, c *Client) (map[string]string, error) {
 	return all, err
 }
 
-// SetSettings replaces one of those.
-func (c Root) SetSettings(ctx context.Context, pair, text string) error {
-	op := etcd.OpPut(settingsKey+settingsOf(pair), text)
-	if text == "" {
-		op = etcd.OpDelete(settingsKey + settingsOf(pair))
+// SetSettings replaces one of those. It fails with ErrConflict unless that is still the last.
+func (c Root) SetSettings(ctx context.Context, pair, last, text string) error {
+	path := settingsKey + settingsOf(pair)
+	holds, op := etcd.Compare(etcd.Value(path), "=", last), etcd.OpPut(path, text)
+	if last == "" {
+		holds = absent(path)
 	}
-	_, err := c.Client.txn(ctx, nil, []etcd.Op{op})
+	if text == "" {
+		op = etcd.OpDelete(path)
+	}
+	_, err := guarded(ctx, c.Client, []Guard{{holds}}, op)
 	return err
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/ops/runner"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/textfile"
@@ -26,13 +27,13 @@ const adoptedSuffix = ".adopted"
 const adoptingSuffix = "+adopting"
 
 // Adopt gives a host a side that was set up by hand, and is stopped. Its mail stays where it is. After a crash, repeat it.
-func Adopt(ctx context.Context, dir, configPath string, force bool) (pair string, _ error) {
-	state, lock, err := openState(dir, false)
+func Adopt(ctx context.Context, o Options, configPath string, force bool) (pair string, _ error) {
+	state, lock, err := openState(o.State, false)
 	if err != nil {
 		return "", err
 	}
 	defer lock.Close()
-	m, err := openMachine(Options{}, state)
+	m, err := openMachine(o, state)
 	if err != nil {
 		return "", err
 	}
@@ -111,7 +112,10 @@ func (m *machine) draftAdopted(ctx context.Context, c *config.Config, draft Home
 	if p.Slot, _, err = m.survey(directory.View{}); err != nil {
 		return err
 	}
-	text, err := render(m.host, m.state.Home(c.Pair), p, c.StandIn, "", settings[""], settings[c.Pair])
+	text, err := render(m.host, m.state.Home(c.Pair), p, settings[""], settings[c.Pair])
+	if err == nil {
+		text, err = config.WithStandIns(text, c.StandIn, "")
+	}
 	if err != nil {
 		return err
 	}
@@ -144,6 +148,9 @@ func (m *machine) draftAdopted(ctx context.Context, c *config.Config, draft Home
 	}
 	if differ := c.SettingsThatDiffer(next); len(differ) > 0 && !force {
 		return fmt.Errorf("the side would get other values for %s: put its own in `twinbox fleet settings --pair %s`, or add --force", strings.Join(differ, ", "), c.Pair)
+	}
+	if err := new(trial).run(ctx, m.runner, runner.Process{Name: c.Pair}, m.state.Home(c.Pair), text); err != nil {
+		return fmt.Errorf("as a user of its own, in the group %s, the side could not start with the settings: %w", runner.SharedGroup, err)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ package agent
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -132,7 +133,9 @@ func Run(ctx context.Context, o Options) error {
 	begin(board.Run)
 	begin(m.notices.Run)
 	begin(keeper.run)
-	begin((&reporter{machine: m, installed: program, standIn: keeper}).run)
+	tests := &examiner{machine: m, as: keeper.process(), wake: newBell()}
+	begin(tests.run)
+	begin((&reporter{machine: m, installed: program, standIn: keeper, examiner: tests, id: rand.Text()}).run)
 	begin(func(ctx context.Context) { stop(m.serveKeys(ctx, port)) })
 	o.Log.Info("the agent runs", "host", m.host.Name, "copies", len(homes), "version", o.Version)
 
@@ -155,6 +158,9 @@ func Run(ctx context.Context, o Options) error {
 			begin(t.run)
 		}
 		keeper.wake.ring()
+		if noticed {
+			tests.wake.ring()
+		}
 		if wanted := now.Hosts[m.host.Name].Wish.Upgrade; wanted != "" && wanted != o.Version && wanted == program.version(ctx) {
 			o.Log.Info("restarting for an upgrade", "version", wanted)
 			return ErrUpgraded

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -25,7 +26,7 @@ func (p place) port(service string) int {
 // source is what a configuration was made from.
 type source struct{ settings, standInHost, standIn, lastStandIn string }
 
-// configure keeps a copy's file in step with the settings and its order. What a side can't reload waits for a restart.
+// configure keeps a copy's file in step with its order, and with any settings that it could start with. What a side can't reload waits for a restart.
 func (t *tender) configure(ctx context.Context, view directory.View) error {
 	fleet, own := t.notices.Settings(""), t.notices.Settings(t.pair)
 	order := view.Pairs[t.pair].Order
@@ -40,15 +41,43 @@ func (t *tender) configure(ctx context.Context, view directory.View) error {
 	} else if last, err := config.Load(t.home.Config()); err == nil {
 		standIns = last.StandIn // which may yet have the last copy of some change
 	}
-	text, err := render(t.host, t.home, t.place, standIns, from.lastStandIn, fleet, own)
-	if err != nil {
-		return fmt.Errorf("can't take the settings: %w", err)
+	text, err := render(t.host, t.home, t.place, fleet, own)
+	if err == nil && from.settings != t.configured.settings {
+		err = t.trial.run(ctx, t.runner, t.process(), t.home, text)
+	}
+	if no := refusalOf(from.settings, err); no != t.refuses {
+		if t.refuses = no; no.Why != "" {
+			t.Log.Error("a side could not start with the settings, and keeps its last", "pair", t.pair, "error", err)
+		}
+		t.wake.ring()
+	}
+	if err != nil { // the order still counts, and the settings are tried again
+		last, missing := os.ReadFile(t.home.Config())
+		if missing != nil {
+			return fmt.Errorf("can't take the settings: %w", err)
+		}
+		text, from.settings = last, ""
+	}
+	if text, err = config.WithStandIns(text, standIns, from.lastStandIn); err != nil {
+		return err
 	}
 	changed, err := update(t.home.Config(), text, forSide)
 	if t.unread = t.unread || changed; err == nil {
 		t.configured = from
 	}
 	return err
+}
+
+// checkStart comes before a side that runs is stopped for a restart.
+func (t *tender) checkStart(ctx context.Context) error {
+	text, err := os.ReadFile(t.home.Config())
+	if err == nil {
+		err = t.trial.run(ctx, t.runner, t.process(), t.home, text)
+	}
+	if err != nil {
+		return fmt.Errorf("it is not restarted, as it might not start: %w", err)
+	}
+	return nil
 }
 
 // reload is for a side that runs.
@@ -72,20 +101,18 @@ func standInAt(h healing.Host) string {
 	return ""
 }
 
-func render(h Host, home Home, p place, standIns []string, lastStandIn string, texts ...string) ([]byte, error) {
+// render returns a configuration with no stand-in, or a refusal.
+func render(h Host, home Home, p place, texts ...string) ([]byte, error) {
 	settings, err := config.ParseSettings(texts...)
 	if err != nil {
-		return nil, err
+		return nil, refusal{err}
 	}
 	pair := home.pair()
 	folders := p.folders(pair)
 	own := map[string]any{"side": p.Side.String(), "pair": pair, "host": h.Name, "host_address": h.Address, "data": folders[0],
 		"witness": filepath.Join(home.path(ownDir), witnessFile), "peer.key_file": home.path(pairKeyFile), "directory.endpoints": h.Endpoints,
 		"admin.hosts": []string{h.Address}}
-	if lastStandIn != "" && !slices.Contains(standIns, lastStandIn) {
-		own["last_stand_in"] = lastStandIn
-	}
-	lists := map[string][]string{"volumes": folders[1:], "stand_in": standIns}
+	lists := map[string][]string{"volumes": folders[1:]}
 	if p.Adopted != nil {
 		lists["volumes"], lists["cold_volumes"] = p.Adopted.Volumes, p.Adopted.Cold
 	} else if p.Hot {
@@ -99,8 +126,7 @@ func render(h Host, home Home, p place, standIns []string, lastStandIn string, t
 	if p.Adopted != nil && p.Adopted.Peer != "" { // until that has registered
 		own["peer.address"] = p.Adopted.Peer
 	}
-	ca := filepath.Join(filepath.Dir(filepath.Dir(string(home))), authority.CAFile)
-	if d := authority.Reach(h.Endpoints, ca, home.path(credentialFile)); d.CAFile != "" {
+	if d := authority.Reach(h.Endpoints, home.authority(), home.path(credentialFile)); d.CAFile != "" {
 		own["directory.ca_file"], own["directory.cert_file"], own["directory.key_file"] = d.CAFile, d.CertFile, d.KeyFile
 	}
 	for _, service := range services {
@@ -111,11 +137,24 @@ func render(h Host, home Home, p place, standIns []string, lastStandIn string, t
 	if h.Listen != "" && !config.IsLoopback(h.Listen) { // the agent calls from there
 		own["admin.allow"] = []string{h.Listen}
 	}
-	return settings.Render(own)
+	text, err := settings.Render(own)
+	if err != nil {
+		return nil, refusal{err}
+	}
+	return text, nil
 }
 
-// CheckSettings says why no side could have some.
-func CheckSettings(texts ...string) error {
-	_, err := render(Host{Name: "host", Address: "host", Port: DefaultPort, Endpoints: []string{"https://etcd:2379"}}, State("/state").Home("pair"), place{Volume: "/volume"}, nil, "", texts...)
-	return err
+// authority returns the path of the fleet's certificate.
+func (h Home) authority() string {
+	return filepath.Join(filepath.Dir(filepath.Dir(string(h))), authority.CAFile)
+}
+
+// Sample returns the configuration that some settings would give a side, or why no side could have them.
+func Sample(texts ...string) (*config.Config, error) {
+	home := State("/state").Home("pair")
+	text, err := render(Host{Name: "host", Address: "host", Port: DefaultPort, Endpoints: []string{"https://etcd:2379"}}, home, place{Volume: "/volume"}, texts...)
+	if err != nil {
+		return nil, err
+	}
+	return config.Parse(home.Config(), text)
 }

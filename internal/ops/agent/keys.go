@@ -105,6 +105,9 @@ func (t *tender) rotate(ctx context.Context, view directory.View) error {
 
 // dropOldKey restarts the side, as its link and its connections to etcd would outlive that key.
 func (t *tender) dropOldKey(ctx context.Context, order healing.Order) error {
+	if err := t.checkStart(ctx); err != nil {
+		return err
+	}
 	if err := t.stop(ctx); err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func (t *tender) create(ctx context.Context, view directory.View, task healing.T
 		return err
 	}
 	t.Log.Info("making a copy", "pair", t.pair, "side", task.Side, "volume", p.Volume, "seed", task.Do == healing.Follow)
-	t.certified, t.configured, t.probe.bytes = "", source{}, 0
+	t.certified, t.configured, t.refuses, t.probe.bytes = "", source{}, healing.Refusal{}, 0
 	t.refusal.Store(nil)
 	t.probe.restart()
 	t.wake.ring()

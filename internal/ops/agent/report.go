@@ -35,6 +35,8 @@ type reporter struct {
 	*machine
 	installed *installed
 	standIn   *standIn
+	examiner  *examiner
+	id        string // of this run
 }
 
 // A survey is one look at a volume.
@@ -112,8 +114,9 @@ func withoutBytes(r healing.Report) healing.Report {
 
 // gather is not whole until each copy that was found at the start, and each volume, has been looked at.
 func (r *reporter) gather(ctx context.Context, view directory.View) (report healing.Report, whole bool) {
-	report = healing.Report{Site: r.host.Site, Address: r.host.reach(0), Version: r.Version, Installed: r.installed.version(ctx),
+	report = healing.Report{Site: r.host.Site, Address: r.host.reach(0), Version: r.Version, Run: r.id, Installed: r.installed.version(ctx),
 		Slots: r.host.Sides, Trouble: r.standIn.trouble(), Copies: map[string]healing.Copy{}}
+	r.examiner.tell(&report)
 	whole = true
 	r.mu.Lock()
 	for name, t := range r.tenders {

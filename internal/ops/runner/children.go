@@ -74,6 +74,11 @@ type child struct {
 // Prepare implements Runner.
 func (*Children) Prepare(context.Context, Process) error { return nil }
 
+// Command implements Runner.
+func (r *Children) Command(ctx context.Context, _ Process, args ...string) (*exec.Cmd, error) {
+	return exec.CommandContext(ctx, r.Program, args...), nil
+}
+
 // Remove implements Runner.
 func (*Children) Remove(context.Context, Process) error { return nil }
 

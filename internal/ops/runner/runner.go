@@ -1,7 +1,10 @@
 // Package runner keeps the processes of a host running: as systemd's units, or as children.
 package runner
 
-import "context"
+import (
+	"context"
+	"os/exec"
+)
 
 // A Process is one run of this program that is to go on for good.
 type Process struct {
@@ -19,6 +22,8 @@ type Process struct {
 type Runner interface {
 	// Prepare lets the process, and no other, read the files that its Home has or gets, and write in its Folders. All those must exist.
 	Prepare(context.Context, Process) error
+	// Command returns one that runs the program once, as the process's user.
+	Command(_ context.Context, _ Process, args ...string) (*exec.Cmd, error)
 	// Start has it run until Stop, whatever ends it.
 	Start(context.Context, Process) error
 	// Stop returns once it has ended.

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -72,6 +73,23 @@ func (r *Systemd) user(ctx context.Context, name string) (uid, gid int, err erro
 	uid, err = strconv.Atoi(u.Uid)
 	gid, gidErr := strconv.Atoi(u.Gid)
 	return uid, gid, errors.Join(err, gidErr)
+}
+
+// Command implements Runner. It has the agent's confinement, which hides the same folders as the unit's.
+func (r *Systemd) Command(ctx context.Context, p Process, args ...string) (*exec.Cmd, error) {
+	uid, gid, err := r.user(ctx, UserOf(p))
+	if err != nil {
+		return nil, err
+	}
+	as := &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
+	groups, err := (&user.User{Username: UserOf(p), Gid: strconv.Itoa(gid)}).GroupIds()
+	for _, group := range groups {
+		id, badID := strconv.ParseUint(group, 10, 32)
+		as.Groups, err = append(as.Groups, uint32(id)), errors.Join(err, badID)
+	}
+	cmd := exec.CommandContext(ctx, r.Program, args...)
+	cmd.Dir, cmd.SysProcAttr = "/", &syscall.SysProcAttr{Credential: as}
+	return cmd, err
 }
 
 // Prepare implements Runner.
