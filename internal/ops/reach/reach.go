@@ -32,9 +32,14 @@ func EitherSide(ctx context.Context, find Finder, account, pair string) (transfe
 // ErrOnlyDeletedLeft is InStep's for a pair whose live mail is on both sides.
 var ErrOnlyDeletedLeft = errors.New("the pair is catching up on deleted mail")
 
-// InStep returns an error unless a server is linked and caught up. Only then does it hold all of its pair's mail.
+// InStep returns an error unless a server is linked and caught up, and no stand-in may have more. Only then does it hold all of its pair's mail.
 func InStep(ctx context.Context, server transfer.Client) error {
 	p, err := admin.Client(server).Status(ctx)
+	for _, side := range p.Sides {
+		if side.StandIn != nil && side.StandIn.Unread != "" {
+			return fmt.Errorf("on side %s %s", side.Side, side.StandIn.Unread)
+		}
+	}
 	switch {
 	case err != nil:
 		return err

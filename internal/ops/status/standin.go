@@ -29,11 +29,12 @@ func standInFindings(s lodging.Status) (all []Finding) {
 				k.StandIn, k.Machine, amount.Count(k.Changes, "change"), amount.Count(k.Messages, "message"))
 		}
 	}
+	const meanwhile = "Meanwhile nothing is erased or expired, and bounces wait for up to a day"
 	if len(s.Unheard) > 0 {
-		add("stand-in-unread", Warning, "it has yet to read what the peer's lost disk may have lodged with %s", strings.Join(s.Unheard, " and "))
-	}
-	if len(s.Unchecked) > 0 {
-		add("stand-in-unread", Warning, "it can't reach %s, to make sure that no lost disk's changes are left there", strings.Join(s.Unchecked, " and "))
+		add("stand-in-unread", Warning, "it has yet to read what a lost disk may have lodged with %s. %s. If a stand-in doesn't answer, %s",
+			strings.Join(s.Unheard, " and "), meanwhile, lodging.WayOut)
+	} else if s.Unread != "" && len(s.Kept) == 0 {
+		add("stand-in-unread", Warning, "%s. %s", s.Unread, meanwhile)
 	}
 	if s.Exposed && len(s.Places) > 0 {
 		add("one-disk", Warning, "it has answered changes that neither the peer nor a stand-in has yet")

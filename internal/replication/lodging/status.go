@@ -24,8 +24,8 @@ type Status struct {
 	Exposed bool `json:"exposed"`
 	// Unheard names the stand-ins that may have a lost disk's changes, and have yet to be read.
 	Unheard []string `json:"unheard,omitempty"`
-	// Unchecked names the other third machines that this run has failed to read since the pair last lost a disk. An earlier run may have.
-	Unchecked []string `json:"unchecked,omitempty"`
+	// Unread says why nothing is destroyed or called complete, if that is so: see Allows.
+	Unread string `json:"unread,omitempty"`
 	// Unreached says that a third machine has not been read since the sides last met or parted, though no loss may be known.
 	Unreached bool   `json:"-"`
 	Kept      []Kept `json:"kept,omitempty"`
@@ -76,12 +76,11 @@ func (l *Lodger) Status() Status {
 	}
 	standing := l.side.Standing()
 	for _, r := range l.readers {
-		r.mu.Lock()
-		if r.reading || r.followsLoss(standing) && r.heard != r.occasionOf(standing) {
+		var f findings
+		if r.addObstacles(&f, standing); f.in[beingRead] || f.in[notHeard] {
 			s.Unheard = append(s.Unheard, r.name())
-		} else if r.isUnchecked(standing) {
-			s.Unchecked = append(s.Unchecked, r.name())
 		}
+		r.mu.Lock()
 		s.Unreached = s.Unreached || r.NameNow != nil && r.heard != r.occasionOf(standing)
 		r.silent.addTo(&s, standing)
 		for _, f := range r.found {
@@ -91,32 +90,11 @@ func (l *Lodger) Status() Status {
 		}
 		r.mu.Unlock()
 	}
+	if err := l.Allows(Vouch); err != nil {
+		s.Unread = err.Error()
+	}
 	slices.SortFunc(s.Kept, func(a, b Kept) int { return cmp.Or(a.Written.Compare(b.Written), cmp.Compare(a.StandIn, b.StandIn)) })
 	return s
-}
-
-func (r *reader) followsLoss(s Standing) bool {
-	return r.name() != "" && (s.PeerGone || s.PeerBirth != r.peerBirth.Load())
-}
-
-// isUnchecked needs the reader's lock. No disk records that a stand-in has been read, so followsLoss knows only of this run's losses.
-func (r *reader) isUnchecked(s Standing) bool {
-	name := r.name()
-	isSince := func(o occasion) bool {
-		return o.serves && o.place == name && o.birth == s.Birth && o.peerBirth == s.PeerBirth
-	}
-	isThird := name != "" && !r.overLink && (r.writer == nil || !r.writer.local)
-	return isThird && max(s.Birth, s.PeerBirth) > 0 && isSince(r.tried) && !isSince(r.heard)
-}
-
-// Reading reports whether a lost disk's changes may be about to come. A stand-in that is away doesn't count.
-func (l *Lodger) Reading() bool {
-	standing := l.side.Standing()
-	return slices.ContainsFunc(l.readers, func(r *reader) bool {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		return r.reading || r.followsLoss(standing) && r.tried != r.occasionOf(standing)
-	})
 }
 
 // IsOn reports whether this side has any stand-in.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/lodging"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/volume"
 )
@@ -33,10 +34,13 @@ func (r *Machines) Wipe() Wipe {
 	if s.Service != protocol.Replaced {
 		return Wipe{}
 	}
-	d, keep := r.store.Disk(), r.opts.StandIns.Undone()
-	switch {
+	var keep string
+	d := r.store.Disk()
+	switch lodged := r.opts.StandIns.Allows(lodging.Wipe); {
 	case r.outlasts.Load():
 		keep = PairWentBack
+	case lodged != nil:
+		keep = lodged.Error()
 	case d.Awaits != 0:
 		keep = "its data folder is empty though it has had mail: mount the disk, and start it again to hand that over"
 	case d.Gaps.Incomplete:

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 
-	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
 
@@ -44,7 +43,7 @@ func (f *lodgedFirst) answer(ctx context.Context) error {
 		return err
 	}
 	f.l.r.lodger.AwaitRead(ctx.Done(), f.l.Done())
-	return f.l.r.awaitBacklog(ctx, func(l *ledger.Ledger, own uint64) bool { return l.Stored >= own })
+	return lodgingSide{f.l.r}.AwaitCrossed(ctx)
 }
 
 func (f *lodgedFirst) awaitOpen(ctx context.Context) error {

@@ -9,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/lodging"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
@@ -112,7 +113,7 @@ func (r *Replica) Status() Status {
 	status.RegistrarTrouble = r.petitions.lastTrouble()
 	status.LateMail = r.counts.lateMail.Load()
 	var owed Debt
-	if r.forwards.due.Load() > 0 || r.lodger.Reading() {
+	if r.forwards.due.Load() > 0 || r.lodger.Allows(lodging.CatchUp) != nil {
 		owed = OwesRecords
 	}
 	if s.current && !s.safe {

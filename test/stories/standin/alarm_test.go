@@ -125,7 +125,7 @@ func TestARestartDoesNotHideThatTheLastStandInIsUnread(t *testing.T) {
 		s.AwaitLink()
 		s.Settle()
 		time.Sleep(rig.Bound)
-		if st := s.status(b); len(st.Unheard)+len(st.Unchecked) != 1 {
+		if st := s.status(b); len(st.Unheard) != 1 {
 			s.T.Errorf("b has %q, and says %+v", s.mailOf(b).names(), st)
 		}
 		s.thirds[0].away.Store(false)
@@ -135,7 +135,7 @@ func TestARestartDoesNotHideThatTheLastStandInIsUnread(t *testing.T) {
 		s.Restart(a, s.kill(a))
 		s.AwaitLink()
 		time.Sleep(rig.Bound)
-		if st := s.status(b); len(st.Unchecked) > 0 {
+		if st := s.status(b); len(st.Unheard) > 0 {
 			s.T.Errorf("b has read it, and says %+v", st)
 		}
 	}, setup{machines: 2})

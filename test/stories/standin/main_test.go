@@ -223,6 +223,9 @@ func (s *story) rest() {
 		if len(st.Unheard)+len(st.Kept) > 0 || st.Exposed || slices.ContainsFunc(st.Places, func(p lodging.PlaceStatus) bool { return p.Trouble != "" }) {
 			s.T.Errorf("side %d is not at rest: %+v", side, st)
 		}
+		if err := s.Sides[side].StandIn().Allows(lodging.GiveUp); err != nil {
+			s.T.Errorf("side %d is not at rest: %v", side, err)
+		}
 	}
 }
 

@@ -27,7 +27,7 @@ func TestAMachineWithAnUnreadStreamNeitherRetiresNorMayBeWiped(t *testing.T) {
 		s.Restart(a, old)
 		s.Await("it to be told", s.Sides[a].Replaced)
 		time.Sleep(time.Minute)
-		if why := s.Sides[a].StandIn().Undone(); !strings.Contains(why, "an earlier disk's changes") || s.Sides[a].Wipe().Keep == "" {
+		if why := s.Sides[a].Wipe().Keep; !strings.Contains(why, "an earlier disk's changes") {
 			s.T.Errorf("it says %q, and %+v", why, s.Sides[a].Wipe())
 		}
 	}, byDefault)
