@@ -6,7 +6,6 @@ FUZZTIME ?= 5s
 # But every pair sets aside 400 MB of disk, and a server stalls for seconds when its threads queue for cores.
 AT_ONCE ?= $(shell test "$$(nproc)" -gt 5 && echo "-p 7 -parallel 5")
 THREADS ?= $(shell test "$$(nproc)" -gt 5 && echo GOMAXPROCS=6)
-SIDE_BY_SIDE ?= $(shell test "$$(nproc)" -gt 23 && echo -j 2)
 
 VERSION ?= $(shell sed -n 's/^## \([0-9][^ ]*\).*/\1/p' CHANGELOG.md | head -n 1)
 ARCHES ?= $(shell $(GO) env GOHOSTARCH)
@@ -14,7 +13,7 @@ ARCHES ?= $(shell $(GO) env GOHOSTARCH)
 RELEASE_GO ?= go1.27.3
 STATIC ?= bin/twinbox
 
-.PHONY: build static release quick test test-all race-real race-stories race-simulated timed check package known fuzz mutations lint lint-python bug-lists clean
+.PHONY: build static release quick test unit stories test-all race-real race-stories timed healing seeds soak check package known fuzz mutations lint lint-python bug-lists clean
 
 # Both programs, into bin/.
 build:
@@ -29,12 +28,17 @@ release:
 	GOTOOLCHAIN=$(RELEASE_GO) GO=$(GO) packaging/release.sh $(VERSION) $(ARCHES)
 
 # Lint has run all of vet. On two cores, or a busy machine, a package can take longer than Go's default of ten minutes.
-GOTEST = $(GO) test -vet=off -timeout 40m
+# A cached pass would make a second run a retry of the first one's failures.
+GOTEST = $(GO) test -vet=off -timeout 40m -count 1
+
+# Makes some targets one after another, and goes on after a failure, so that one run names them all.
+IN_TURN = @failed=; for stage in $(1); do began=$$(date +%s); $(MAKE) --no-print-directory $$stage || failed="$$failed $$stage"; \
+	echo "== $$stage took $$(($$(date +%s) - began)) s"; done; test -z "$$failed" || { echo "== FAILED:$$failed"; exit 1; }
 
 # The stories on a fake clock, the longest first.
 STORIES = $(addprefix ./test/stories/,damage rebuild sessions durability link ...)
 
-# These use no real time, so they can have the cores that the stories leave.
+# These use no real time either.
 SIMULATED = ./internal/lab/sim/... ./internal/core/merge ./internal/core/protocol
 
 # These fail if a server is kept waiting, so they get the machine to themselves. TIMED_IN must have each one's package.
@@ -42,38 +46,54 @@ TIMED_IN = ./test/healing ./internal/lab/bench ./internal/lab/scenario ./interna
 TIMED = TestHealing|TestAFleetIsRoutedWhileAccountsMove|TestAFleetsLoadIsSplitAndMerged|TestAFullLineWithAShortQueueIsNotTakenForABadOne
 TIMED := $(TIMED)|TestBackPressureIsNotSilenceAndSparesControl|TestSomeStuckConnectionsDoNotPassForAQueue|TestAFailedSyncStopsTheServer
 
-# These start no server process.
-IN_PROCESS = $(STORIES) ./internal/lab/sim/... $$($(GO) list ./internal/... | grep -v /lab/) ./test/layout
+# Lists the packages of some patterns, in their order, but for those on a fake clock or none.
+ON_REAL_CLOCK = $$($(GO) list $(1) | grep -vxF "$$($(GO) list $(STORIES) $(SIMULATED))")
 
 # Less than test: no lint, and not the longest stories.
 quick:
-	GOGC=300 $(GOTEST) -short -skip '$(TIMED)' $(IN_PROCESS)
+	$(call IN_TURN,"unit SHORT=-short" "stories SHORT=-short")
 
-# All that needs only Go, make and a C compiler. GOGC trades memory for a fifth to a third of a step's time.
-test: lint
-	GOGC=300 $(GOTEST) -skip '$(TIMED)' $(IN_PROCESS)
-	CGO_ENABLED=0 $(GOTEST) ./internal/storage/segment
+# All that needs only Go, make and a C compiler.
+test:
+	$(call IN_TURN,lint unit stories)
+
+# These start no server process. They use the real clock, so the stories, which take every core, don't run beside them.
+unit:
+	$(THREADS) $(GOTEST) $(SHORT) $(AT_ONCE) -skip '$(TIMED)' $$(echo "$(call ON_REAL_CLOCK,./internal/storage/... ./internal/...)" | grep -v /lab/) ./test/layout
+	CGO_ENABLED=0 $(GOTEST) $(SHORT) ./internal/storage/segment
+
+# GOGC trades memory for a fifth to a third of a step's time.
+stories:
+	GOGC=300 $(GOTEST) $(SHORT) -skip '$(TIMED)' $(STORIES) $(SIMULATED)
 
 # Adds the race detector, real processes and faults, other programs, old releases, more seeds and the package. .ci/run installs what it needs.
-test-all: test lint-python
-	$(MAKE) race-real
-	$(MAKE) -k $(SIDE_BY_SIDE) race-stories race-simulated
-	$(MAKE) timed
-	GOGC=1600 $(GOTEST) ./internal/lab/sim -run Seeds -seeds 3000
-	$(MAKE) check
-	$(MAKE) package
+test-all:
+	$(call IN_TURN,lint lint-python unit stories race-real race-stories timed healing seeds check package)
 
+# The longest come first.
 race-real:
-	$(THREADS) $(GOTEST) -race $(AT_ONCE) -skip '$(TIMED)' $$($(GO) list ./cmd/... ./test/... ./... | grep -vxF "$$($(GO) list $(STORIES) $(SIMULATED))")
+	TWINBOX_LONG=1 $(THREADS) $(GOTEST) -race $(AT_ONCE) -skip '$(TIMED)' $(call ON_REAL_CLOCK,./cmd/twinbox ./internal/storage/store ./internal/storage/body ./test/... ./...)
 
 race-stories:
-	$(THREADS) GO=$(GO) SKIP='$(TIMED)' test/stories/race.sh $(STORIES)
-
-race-simulated:
-	$(THREADS) nice $(GOTEST) -race $(AT_ONCE) -skip '$(TIMED)' $(SIMULATED)
+	$(THREADS) GO=$(GO) FLAGS=-race SKIP='$(TIMED)' test/apart.sh $(SIMULATED) $(STORIES)
 
 timed:
 	$(THREADS) $(GOTEST) -race -run '$(TIMED)' $(TIMED_IN)
+
+# With the stories that take a minute or more each.
+healing:
+	$(THREADS) $(GOTEST) ./test/healing -long
+
+seeds:
+	GOGC=1600 $(GOTEST) ./internal/lab/sim -run Seeds -seeds 3000
+
+# Each story is a random trial, as the scheduler is real. This plays those that RUN matches 200 times, or else those in the files that have changed
+# since BASE. Run it before you merge. Every failure is a bug, and no pass cancels one.
+BASE ?= origin/main
+RUN ?= ^($(shell git diff --name-only --diff-filter=AM $(BASE) -- 'test/stories/*_test.go' | xargs -r sed -n 's/^func \(Test[A-Za-z0-9_]*\).*/\1/p' | paste -sd '|'))$$
+TIMES ?= 200
+soak:
+	GOGC=300 $(THREADS) GO=$(GO) ONLY='$(RUN)' SKIP='$(TIMED)' TIMES=$(TIMES) test/apart.sh $(STORIES)
 
 # Installs the .deb for this machine, and runs a pair from it. It needs root.
 package:
@@ -88,7 +108,7 @@ check: build
 # Shows each open bug on real servers. It needs root. BUGS is a pattern for the scripts' names.
 known: build
 	$(GO) build -C test/known/etcd -o "$(CURDIR)/bin/" tool && mv bin/server bin/etcd
-	TWINBOX_PROGRAMS="$(CURDIR)/bin" $(GOTEST) ./test/known -count 1 -parallel 6 -run '/^$(BUGS)' $(if $(BUGS),-v)
+	TWINBOX_PROGRAMS="$(CURDIR)/bin" $(GOTEST) ./test/known -parallel 6 -run '/^$(BUGS)' $(if $(BUGS),-v)
 
 # Gives every fuzzer in the tree fresh inputs for FUZZTIME. One that fails leaves its input under testdata/fuzz, where it becomes a test.
 # Go now and then reports the end of that time itself as a failure, by a race in internal/fuzz, and with no other word.
