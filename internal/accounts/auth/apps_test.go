@@ -1,7 +1,9 @@
 package auth
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -57,5 +59,29 @@ func TestALineWithAMistakeTakesRules(t *testing.T) {
 	}
 	if WithRules("", changes) != "" {
 		t.Error("a line has come from nothing")
+	}
+}
+
+// Bug K291.
+func TestASpoiltHashLetsNoAppPasswordIn(t *testing.T) {
+	salted, argon := must.Value(Hash("SSHA", "own")), must.Value(Hash("ARGON2ID", "own"))
+	for password, opens := range map[string]bool{
+		salted: true, "": true, "*": true, "{PLAIN}!own": true,
+		"!" + salted:                          false,
+		strings.Replace(salted, "}", "}!", 1): false,
+		strings.Replace(salted, "}", "}*", 1): false,
+		strings.Replace(argon, "}", "}!", 1):  false,
+		strings.Replace(must.Value(Hash("BLF-CRYPT", "own")), "}", "}*LK*", 1): false,
+		salted + "-LOCKED": false,
+	} {
+		r := Record{Account: Account{Name: "ann@x"}}
+		typed, stored := NewAppPassword()
+		must.Succeed(t, errors.Join(r.SetPassword(password), Settings{Rules: ChangeApp("phone", stored)}.Apply(&r, nil)))
+		if _, err := New(onlyRecord(r)).For(IMAP).Login(t.Context(), nil, r.Name, "", typed); (err == nil) != opens {
+			t.Errorf("beside %q, an app password gets %v", password, err)
+		}
+		if _, err := New(onlyRecord(r)).For(IMAP).Login(t.Context(), nil, r.Name, "", "own"); err == nil && !opens {
+			t.Errorf("%q takes the password", password)
+		}
 	}
 }

@@ -95,7 +95,7 @@ func admit(find func(name string) (Record, error), name, user string, from netip
 	if holder = r; err == nil && user != r.Name {
 		holder, err = member(find, r, user)
 	}
-	if err == nil && (r.refuses(from, service) || holder.refuses(from, service) || holder.Locked) {
+	if err == nil && (r.refuses(from, service) || holder.refuses(from, service) || holder.shutOut()) {
 		err = ErrDenied
 	}
 	return r.Account, holder, err
@@ -119,8 +119,11 @@ func member(find func(name string) (Record, error), shared Record, name string) 
 	return r, err
 }
 
-// shutOut reports whether a user can't log in by any means.
-func (r Record) shutOut() bool { return r.Disabled || r.Locked }
+// shutOut reports whether a user can't log in by any means. A hash that no password can match counts as a lock,
+// as directories lock an entry by spoiling its hash, each in its own way.
+func (r Record) shutOut() bool {
+	return r.Disabled || r.Locked || r.Password != "" && CheckHash(r.Password) != nil
+}
 
 // localNet stands for a client that has no address, as in Dovecot.
 const localNet = "local"

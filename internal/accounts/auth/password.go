@@ -34,15 +34,16 @@ type scheme struct {
 	parse  func(data string) (storedHash, error)
 	hash   func(password, salt string) (string, error) // nil if it is too weak for new passwords
 	binary bool                                        // parse takes base64, and not text
+	plain  bool                                        // the data is the password itself
 	// anyCrypt says that the data names the algorithm, as Dovecot hands it to crypt(3).
 	anyCrypt bool
 }
 
 // schemes has all that `doveadm pw -l` lists, but for OTP, PLAIN-TRUNC and PLAIN-MD4, and one of our own.
 var schemes = map[string]scheme{
-	"PLAIN":         {parse: parsePlain, hash: hashPlain},
-	"CLEAR":         {parse: parsePlain, hash: hashPlain},
-	"CLEARTEXT":     {parse: parsePlain, hash: hashPlain},
+	"PLAIN":         {parse: parsePlain, hash: hashPlain, plain: true},
+	"CLEAR":         {parse: parsePlain, hash: hashPlain, plain: true},
+	"CLEARTEXT":     {parse: parsePlain, hash: hashPlain, plain: true},
 	"ARGON2ID":      {parse: parseArgon2, hash: hashArgon2id},
 	"ARGON2I":       {parse: parseArgon2},
 	"ARGON2":        {parse: parseArgon2},
@@ -165,6 +166,9 @@ func parseHash(stored string) (storedHash, error) {
 	s, data, err := findScheme(stored)
 	if err != nil {
 		return storedHash{}, err
+	}
+	if !s.plain && strings.IndexByte(data, '$') > 0 { // the library would pass over a lock's mark before a crypt string
+		return storedHash{}, errDamagedHash
 	}
 	h, err := s.parse(data)
 	if err != nil && !errors.Is(err, ErrTooCostly) {
