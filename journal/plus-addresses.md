@@ -21,5 +21,11 @@ We took the last. Two things had to be added to it.
 
 A denial is never used while the database answers: that would bring [F14](bugs/F14-plus-in-a-name.md) back.
 
-**What is left.** A row that is added just before an outage, for an address that was Smith's detail before, or whose detail is a folder of his. Its mail goes on to Smith until the database is back.
+**What is left.** A row that is added just before an outage, for an address that was Smith's detail before. Its mail goes on to Smith until the database is back.
 The sides don't share denials, so a tag that only the other side has seen waits.
+
+## The folder was a hole, and etcd had the same one
+The third row's exception stayed in 1.3.0 beside the denials. But Smith chooses his folders, so it gave him Jones's mail ([K115](bugs/K115-a-folders-name-stood-for-the-databases-word.md)). It bought only the first mail for a folder's tag in an outage, and is deleted.
+
+A fleet's side without etcd still had the first row ([KL11](bugs/KL11-without-etcd-a-new-plus-account-was-a-detail.md)). It has the last now, with denials of its own, as either etcd or the database may be the one that is away.
+We weighed having `account add` wait for the word of the pair that owns the shorter name, as a lone pair's sides do. That would defer no mail, but rows of a database pass no command, and one cut-off pair would stop the command.

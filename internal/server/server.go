@@ -315,7 +315,7 @@ func (s *Server) lmtpServer(n *node.Node) *lmtp.Server {
 		store, recipients = s.mover.Store(), s.mover
 	}
 	return lmtp.NewServer(lmtp.Options{
-		Store: store, Recipients: s.recipients(n, recipients), Quota: s.quota(n), Hostname: hostname(), TLS: s.tls, Log: s.log, MailLog: s.mailLog, Answered: s.monitor.Answered,
+		Store: store, Recipients: s.newAccounts(recipients), Quota: s.quota(n), Hostname: hostname(), TLS: s.tls, Log: s.log, MailLog: s.mailLog, Answered: s.monitor.Answered,
 		MaxConnections: c.LMTP.MaxConnections, MaxRecipients: c.LMTP.MaxRecipients, MaxAccountMessages: c.MaxAccountMessages, Fairness: s.fairness,
 		MaxMessageSize: int64(c.MaxMessageSize), IdleTimeout: c.LMTP.IdleTimeout.Duration, IgnoreDetails: !c.LMTP.FileByDetail,
 	})

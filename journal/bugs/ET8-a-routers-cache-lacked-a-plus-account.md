@@ -7,5 +7,5 @@
 - **Cause:** the places were saved once a minute at most.
 - **Fix:** a name or alias with a `+` ends that pause.
 - **Cost:** while many such names change, saving takes up to a fifth of a core.
-- **Left:** a router that never heard of the name takes it for a detail, as the manual says.
+- **Later:** [KL11](KL11-without-etcd-a-new-plus-account-was-a-detail.md), for a router that never heard of the name.
 - **Test:** `TestARouterSavesANameWithAPlusAtOnce`.

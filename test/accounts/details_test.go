@@ -17,11 +17,13 @@ func TestANewRowWithAPlusIsNobodysDetailWhileTheDatabaseIsAway(t *testing.T) {
 	s.answers("smith+shop@x", 250)
 	session := must.Get(authenticate(t, s.A, sasl.NewPlainClient("", "smith@x", "s")))(t)
 	must.Succeed(t, session.Create("Lists", nil).Wait())
+	must.Succeed(t, session.Create("jones", nil).Wait())
+	s.answers("smith+Lists@x", 250)
 	s.db.put(person{id: 3, name: "smith+jones@x", password: "j"})
 
 	onlyKnownOnesPass := func() {
 		t.Helper()
-		s.answers("smith+jones@x", 451)
+		s.answers("smith+jones@x", 451) // bug K115: though Smith has such a folder
 		s.answers("smith+jones+Lists@x", 451)
 		s.answers("smith@x", 250)
 		s.answers("smith+shop@x", 250)

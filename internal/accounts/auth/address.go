@@ -2,22 +2,15 @@ package auth
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 )
 
 // Claimer is a Source whose names may have a "+". Its Find can't be asked about those, as it may wait, or be in doubt, for any that it lacks.
 type Claimer interface {
 	// Claims reports whether a canonical address is known to be an account's name or alias, here or elsewhere, or to have been one's name.
-	// It fails with ErrBusy, or ErrNoWord.
+	// It fails with ErrBusy if it can neither ask, nor has ever been told that the address is nobody's.
 	Claims(address string) (bool, error)
 }
-
-// ErrNoWord is the ErrBusy of a Claimer whose database doesn't answer, and has never said whether it has the address.
-var ErrNoWord = fmt.Errorf("%w (the database has not said whose the address is)", ErrBusy)
-
-// KnowFolders lets a detail that names one of an account's folders stand without a database's word. Call it before any Lookup.
-func (a *Accounts) KnowFolders(has func(key, name string) bool) { a.hasFolder = has }
 
 // reading is one way to split an address into a name and the detail of RFC 5233.
 type reading struct{ name, detail string }
@@ -72,19 +65,15 @@ func (a *Accounts) Lookup(address string) (_ Account, detail string, _ error) {
 
 func (a *Accounts) lookUpAsSpelled(address string) (_ Account, detail string, _ error) {
 	plain, plussed := readingsOf(address)
-	read := a.read
 	for _, r := range plussed {
-		switch claimed, err := a.claimed(r.name); {
-		case errors.Is(err, ErrNoWord):
-			read = a.readIfFolder
-		case err != nil:
+		if claimed, err := a.claimed(r.name); err != nil {
 			return Account{}, "", err
-		case claimed:
-			return read(r)
+		} else if claimed {
+			return a.read(r)
 		}
 	}
-	account, detail, err := read(plain)
-	if err == nil || errors.Is(err, ErrNoWord) {
+	account, detail, err := a.read(plain)
+	if err == nil {
 		return account, detail, err
 	}
 	for _, r := range plussed { // Find may know of a name that is a moment old
@@ -101,15 +90,6 @@ func (a *Accounts) read(r reading) (_ Account, detail string, _ error) {
 		return Account{}, "", err
 	}
 	return record.Account, r.detail, nil
-}
-
-// readIfFolder is read, where a longer name may be somebody else's.
-func (a *Accounts) readIfFolder(r reading) (_ Account, detail string, _ error) {
-	account, detail, err := a.read(r)
-	if err == nil && (a.hasFolder == nil || !a.hasFolder(account.Key(), detail)) {
-		return Account{}, "", ErrNoWord
-	}
-	return account, detail, err
 }
 
 func (a *Accounts) claimed(name string) (bool, error) {

@@ -93,17 +93,16 @@ func Canonical(name string) string { return strings.ToLower(name) }
 
 // Accounts answers logins and recipients from a Source. It is safe for concurrent use.
 type Accounts struct {
-	source    Source
-	verifier  *verifier
-	throttle  *throttle
-	quota     int64    // of accounts that have none of their own
-	service   Services // that logins are for
-	domain    DefaultDomain
-	noted     func(key string, service Services) // may be nil
-	binds     Binds
-	masters   Masters
-	hasFolder func(key, name string) bool // may be nil
-	tokens    Tokens                      // nil if none are taken
+	source   Source
+	verifier *verifier
+	throttle *throttle
+	quota    int64    // of accounts that have none of their own
+	service  Services // that logins are for
+	domain   DefaultDomain
+	noted    func(key string, service Services) // may be nil
+	binds    Binds
+	masters  Masters
+	tokens   Tokens // nil if none are taken
 }
 
 // New returns the accounts of a source.

@@ -63,9 +63,9 @@ func (db *DB) withTargets(names []string, alias string) ([]string, error) {
 }
 
 // Claims is an auth.Claimer's, for an address that the copy lacks. A question that fails is no denial. Beside a database that is
-// away, or too slow for any question, its last word on the address stands. If it has had none, Claims fails with auth.ErrNoWord.
+// away, or too slow for any question, its last word on the address stands. If it has had none, Claims fails with errNoWord.
 func (db *DB) Claims(address string) (bool, error) {
-	err := auth.ErrNoWord
+	err := errNoWord
 	select {
 	case answer := <-db.claiming.DoChan(address, func() (any, error) { return nil, db.renewClaim(address) }):
 		err = answer.Err
@@ -75,10 +75,10 @@ func (db *DB) Claims(address string) (bool, error) {
 		}
 	}
 	_, claimed := db.claimed.Load(address)
-	if !errors.Is(err, auth.ErrNoWord) {
+	if !errors.Is(err, errNoWord) {
 		return claimed, err
 	}
-	if claimed || db.denied.has(address) {
+	if claimed || db.denied.Has(address) {
 		return claimed, nil
 	}
 	db.denied.noteUnanswered(address)
@@ -99,14 +99,14 @@ func (db *DB) renewClaim(address string) error {
 		switch {
 		case claimed:
 			db.claimed.Store(address, true)
-			db.denied.withdraw(address)
+			db.denied.Withdraw(address)
 			return nil
 		case err == nil, errors.Is(err, errReferred): // no listing follows a referral, so no account here comes from one
-			db.denied.add(address)
+			db.denied.Add(address)
 			db.claimed.Delete(address)
 			return nil
 		case onlySlow, db.foundAway(context.Background()):
-			return auth.ErrNoWord
+			return errNoWord
 		}
 		failure = err
 		if !errors.Is(err, errAway) {

@@ -37,7 +37,7 @@ func TestASlowDatabaseDefersNoDetailThatItHasDenied(t *testing.T) {
 			t.Errorf("a new row: got %v and %v", claimed, err)
 		}
 		for _, address := range []string{"smith+a", "smith+b", "smith+c", "smith+d"} {
-			db.denied.add(address)
+			db.denied.Add(address)
 			go func() {
 				if claimed, err := db.Claims(address); claimed || err != nil {
 					t.Errorf("%s: got %v and %v", address, claimed, err)
@@ -106,7 +106,7 @@ func TestASlowOrFailingQuestionGivesNobodyAnothersMail(t *testing.T) {
 		claimed bool
 		err     error
 	}{
-		"silence":                    {[]turn{hangs}, false, auth.ErrNoWord},
+		"silence":                    {[]turn{hangs}, false, errNoWord},
 		"a no, and then silence":     {[]turn{no, hangs}, false, nil},
 		"a no, a yes, and silence":   {[]turn{no, yes, hangs}, true, nil},
 		"a late yes":                 {[]turn{{after: patience * 9 / 10, has: true}}, true, nil},
@@ -136,7 +136,7 @@ func TestASlowOrFailingQuestionGivesNobodyAnothersMail(t *testing.T) {
 func TestADeliveryThatSharesASlowQuestionIsNotDeferred(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db := watched(t, &scriptedDriver{turns: []turn{{after: time.Hour}}})
-		db.denied.add("smith+jones")
+		db.denied.Add("smith+jones")
 		for range 10 {
 			if claimed, err := db.Claims("smith+jones"); claimed || err != nil {
 				t.Errorf("got %v and %v", claimed, err)
@@ -158,7 +158,7 @@ func (lockedDriver) rows(ctx context.Context, _ string) (result, error) {
 func TestADatabaseThatFailsSlowlyHoldsNoDetailUpForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db, began := watched(t, lockedDriver{}), time.Now()
-		db.denied.add("smith+a")
+		db.denied.Add("smith+a")
 		if claimed, err := db.Claims("smith+a"); claimed || err != nil || time.Since(began) >= 3*time.Second {
 			t.Errorf("got %v and %v after %v", claimed, err, time.Since(began))
 		}

@@ -302,6 +302,7 @@ func TestADirectoryThatHangsHoldsUpOneDetailAndNotEach(t *testing.T) {
 	t.Cleanup(far.Close)
 	f := follow(t, &far, "")
 	f.awaitAnswer(t, "nobody", auth.ErrUnknown)
+	must.Get(f.Claims("anne+lists"))(t)
 
 	network.Silence()
 	const recipients = 20 // each would wait a second
@@ -315,7 +316,7 @@ func TestADirectoryThatHangsHoldsUpOneDetailAndNotEach(t *testing.T) {
 		t.Errorf("%d recipients took %v", recipients, took)
 	}
 	network.Heal()
-	must.Await(t, "the directory is asked again", func() bool { return must.Get(f.Claims("anne+own"))(t) })
+	must.Await(t, "the directory is asked again", func() bool { claimed, _ := f.Claims("anne+own"); return claimed })
 }
 
 // Bug F2. Nothing but the pair's own machines knows of its erased names.
@@ -512,5 +513,23 @@ func TestASealOfAnEarlierRemovalIsNotHeldAgainstTheNext(t *testing.T) {
 	must.Succeed(t, restore())
 	if a := must.Get(d.Account(ctx, "ann"))(t); a.Password != "{PLAIN}new" {
 		t.Errorf("the account has come back as %+v", a)
+	}
+}
+
+// Bug KL11. Another pair may have been given that name meanwhile.
+func TestWithoutTheDirectoryOnlyADetailThatItHasDeniedIsOne(t *testing.T) {
+	d, path := start(t), filepath.Join(t.TempDir(), "share")
+	add(t, d, "anne", "p")
+	f := follow(t, d, path)
+	f.awaitAnswer(t, "nobody", auth.ErrUnknown)
+	_, _, err := auth.New(f.Portion).Lookup("anne+shop")
+	must.Succeed(t, errors.Join(err, f.Wait(t.Context(), 1)))
+	d.Stop()
+	for name, portion := range map[string]*directory.Portion{"running": f.Portion, "restarted": follow(t, d, path).Portion} {
+		for address, want := range map[string]error{"anne": nil, "anne+shop": nil, "anne+jones": auth.ErrBusy, "anne+shop+x": auth.ErrBusy} {
+			if a, _, err := auth.New(portion).Lookup(address); !errors.Is(err, want) {
+				t.Errorf("on a side that is %s, %s goes to %q (%v), want %v", name, address, a.Name, err, want)
+			}
+		}
 	}
 }

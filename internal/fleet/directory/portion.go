@@ -29,6 +29,7 @@ type Portion struct {
 	costly  map[string]string   // by name, what status says of its hash
 	plussed map[string]bool     // the names that have a "+"
 
+	denied          auth.Denials // by the directory
 	absences        absences
 	silent, probing atomic.Bool // see askUnlessSilent
 
@@ -44,6 +45,9 @@ const anyKey = "*"
 func (c *Client) Portion(pair, path string, log *slog.Logger) *Portion {
 	s := &Portion{pair: pair, aliases: map[string][]string{}, renamed: map[string]string{}, held: map[string]bool{}, plussed: map[string]bool{}}
 	s.costly = map[string]string{}
+	if path != "" {
+		s.denied.Keep(path+".details", log)
+	}
 	s.copy = c.mirror(portionOf(pair), path, 20*time.Millisecond, s.index, log)
 	if !s.Loaded() {
 		s.copy.lost[anyKey] = time.Now().UnixNano()
@@ -237,7 +241,7 @@ func (s *Portion) Claims(address string) (bool, error) {
 }
 
 // knows is Claims, without the database. Another pair's account is known only to the directory,
-// and while that is away the portion goes by the addresses that it has had itself.
+// and while that is away its last word on the address stands.
 func (s *Portion) knows(address string) (bool, error) {
 	if err := s.AwaitNews(address); err != nil {
 		return false, err
@@ -252,11 +256,20 @@ func (s *Portion) knows(address string) (bool, error) {
 		if !known && (unread != nil || len(without(k.mayKnowMore(b, s.copy.at()-restoreJump), s.pair)) > 0) {
 			return false, auth.ErrBusy
 		}
+		if known {
+			s.denied.Withdraw(address)
+		} else {
+			s.denied.Add(address)
+		}
 		return known, nil
 	}
 	s.copy.mu.RLock()
 	defer s.copy.mu.RUnlock()
-	return s.plussed[address] || len(s.aliases[address]) > 0 || s.copy.reserve.vanished[address] != 0, nil
+	had := s.plussed[address] || len(s.aliases[address]) > 0 || s.copy.reserve.vanished[address] != 0
+	if !had && !s.denied.Has(address) {
+		return false, auth.ErrBusy
+	}
+	return had, nil
 }
 
 // askUnlessSilent lets a directory that hangs hold up one lookup, and not each until the connection is given up.
