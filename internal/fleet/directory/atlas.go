@@ -17,7 +17,7 @@ type Atlas struct {
 	Keyring *Keyring
 
 	pairs, places *mirror
-	domains       map[string]map[string]bool // that have ever had an account, and on which pairs; under the lock of places
+	domains       map[string]map[string]bool // that have ever had an account, in either form, and on which pairs; under the lock of places
 
 	decoded   map[string]Pair // for the one caller of Pairs
 	decodedAt [2]int64        // the revisions of the pairs and of their records
@@ -38,6 +38,9 @@ func (c *Client) Atlas(dir string, log *slog.Logger) *Atlas {
 		domain := domainOf(name)
 		if a.domains[domain] == nil {
 			a.domains[domain] = map[string]bool{}
+			if other := auth.OtherForm(name); other != "" {
+				a.domains[domainOf(other)] = a.domains[domain]
+			}
 		}
 		if !strings.HasPrefix(name, aliasMark) {
 			a.domains[domain][readPlace(value).pair] = true

@@ -100,10 +100,16 @@ func TestAnswers(t *testing.T) {
 	must.Succeed(t, d.AddPair(t.Context(), p, false))
 	_, err := d.Add(t.Context(), auth.Record{Account: auth.Account{Name: ann}}, "")
 	must.Succeed(t, err)
+	for _, name := range []string{"ann@bücher.example", "ann@xn--mller-kva.example"} {
+		must.Get(d.Add(t.Context(), auth.Record{Account: auth.Account{Name: name}}, ""))(t)
+	}
 	const usual, failedOver = "OK lmtp:inet:192.0.2.0:24, 192.0.2.1:24", "OK lmtp:inet:192.0.2.1:24, 192.0.2.0:24"
 
 	r := run(t, d, cache)
 	r.await(r.postfix, "transport Ann+Lists@example.org", usual)
+	for _, otherForm := range []string{"ann@xn--bcher-kva.example", "Ann+Lists@MÜLLER.example"} { // bug FD1
+		r.await(r.postfix, "transport "+otherForm, "OK lmtp:")
+	}
 	r.await(r.postfix, "mailbox "+ann, "OK")
 	r.await(r.postfix, "mailbox bob@example.org", "NOTFOUND")
 	r.await(r.postfix, "other "+ann, "PERM")
