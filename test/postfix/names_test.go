@@ -49,3 +49,17 @@ func TestPostfixFindsASideThatOnlyTheHostsFileKnows(t *testing.T) {
 		t.Error("the message was not delivered")
 	}
 }
+
+// Bug FD2. With IPv4 only, the second name is not found, and no name server is asked.
+func TestMailWaitsIfASidesNameIsGone(t *testing.T) {
+	postfixtest.Need(t)
+	t.Parallel()
+	p := pairtest.Start(t, pair.Options{Users: 1})
+	mta := postfixtest.Start(t, p, "virtual_transport = lmtp:inet:"+p.A.LMTP+", [::1]:24\n")
+	must.Succeed(t, p.A.Stop())
+	must.Succeed(t, mta.Submit(pair.User(0), mail.NewSource(1, 1<<10).Message(0)))
+	mta.AwaitLogged(t, "status=", 1)
+	if mta.Count("dsn=4.4.4, status=deferred") == 0 || mta.Count("status=bounced") > 0 {
+		t.Error("the message doesn't wait")
+	}
+}
