@@ -25,17 +25,25 @@ func RenameFolders(source string, rename func(string) string) (renamed string, c
 			}
 		}
 	}
-	slices.SortFunc(names, func(x, y literal) int { return x.start - y.start })
-	var out strings.Builder
-	copied := 0
+	var changed []literal
 	for _, name := range names {
-		text := f.renameAround(name.text, rename)
-		if text != name.text && text != mailbox.FolderName(name.text) {
-			out.WriteString(source[copied:name.start] + `"` + quotePairs.Replace(text) + `"`)
-			copied = name.end
+		if text := f.renameAround(name.text, rename); text != name.text && text != mailbox.FolderName(name.text) {
+			changed = append(changed, literal{text, name.extent})
 		}
 	}
-	return out.String() + source[copied:], computed, nil
+	return withLiterals(source, changed), computed, nil
+}
+
+// withLiterals returns a script with other texts in the places of some of its strings.
+func withLiterals(source string, changed []literal) string {
+	slices.SortFunc(changed, func(x, y literal) int { return x.start - y.start })
+	var out strings.Builder
+	copied := 0
+	for _, l := range changed {
+		out.WriteString(source[copied:l.start] + `"` + quotePairs.Replace(l.text) + `"`)
+		copied = l.end
+	}
+	return out.String() + source[copied:]
 }
 
 // literal is a string of a script, and its place there.

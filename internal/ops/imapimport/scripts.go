@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -42,7 +43,7 @@ func (j *job) scripts(ctx context.Context, s Source, l Login, t tree, have *merg
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(set.Texts)) {
-		set.Texts[name] = j.followFolders(name, set.Texts[name], t)
+		set.Texts[name] = j.keepMeaning(name, j.followFolders(name, set.Texts[name], t), c.Capabilities["IMPLEMENTATION"])
 	}
 	gone := map[string]string{}
 	for _, n := range have.Scripts {
@@ -122,4 +123,21 @@ func (j *job) followFolders(script, text string, t tree) string {
 		j.notef("the script %q now has the names that its folders have here", script)
 	}
 	return renamed
+}
+
+// keepMeaning returns a script whose regular expressions match no mail here that they didn't on a source with that implementation.
+func (j *job) keepMeaning(script, text, implementation string) string {
+	same, unsure, _ := sieve.FromPigeonhole(text) // the server says why a script can't be read
+	switch {
+	case implementation == "Twinbox":
+		return text
+	case !strings.Contains(implementation, "Pigeonhole"): // whose library may well be Perl's
+		same, unsure = text, unsure || same != text
+	case same != text:
+		j.notef("the script %q has had regular expressions rewritten, to match here what they did on the source", script)
+	}
+	if unsure {
+		j.notef("check the script %q: a regular expression may match other mail here than on the source; see docs/sieve.md", script)
+	}
+	return same
 }
