@@ -10,4 +10,4 @@
 - **Test:** `TestAQuitChangesNoMailThatHasYetToLeaveTheServer` (`stories`).
 - **Again:** an independent test of the known limits cut a slow line after 6 KB of 300. The kernel had taken the rest, so the message was deleted. We had thought that a server can't tell.
   It can: QUIT now waits for [a receipt](../receipts.md). The test is `TestAPipelinedQuitDeletesOnlyMailThatHasArrived`.
-- **Left:** behind a proxy, the receipt is the proxy's.
+- **Later:** [KL5](KL5-a-proxys-receipt-passed-for-the-clients.md), behind a proxy.

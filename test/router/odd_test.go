@@ -85,7 +85,12 @@ func TestOnlyALoadBalancerCanSayWhoTheClientIs(t *testing.T) {
 	expect(t, "ID", dial(t, elsewhere, s.at["imap"]).say(`i ID ("x-originating-ip" "`+desk+`")`+"\r\n"+attempt, "a "), "a NO [AUTHENTICATIONFAILED]")
 
 	s.deliver(0, mailOf(100<<10))
-	through(desk, "pop3s").secure().say("USER "+pair.User(0)+"\r\nPASS "+pair.Password+"\r\nRETR 1\r\nDELE 1\r\nQUIT", "+OK Goodbye")
+	// Bug KL5. The balancer's receipt is not the client's, so only a QUIT that has waited for the mail deletes it.
+	download := "USER " + pair.User(0) + "\r\nPASS " + pair.Password + "\r\nRETR 1"
+	through(desk, "pop3s").secure().say(download+"\r\nDELE 1\r\nQUIT", "-ERR [SYS/TEMP] No message was removed")
+	patient := through(desk, "pop3s").secure()
+	patient.say(download, ".\r\n")
+	patient.say("DELE 1\r\nQUIT", "+OK Goodbye")
 }
 
 // Bug FD7. A server of 1.2.0 can prove nothing on those ports.

@@ -18,3 +18,6 @@ func hopOf(c net.Conn) net.Conn {
 	}
 	return c
 }
+
+// Proxied reports whether a connection comes from a proxy that speaks for its clients.
+func Proxied(c net.Conn) bool { return hopOf(c) != c }

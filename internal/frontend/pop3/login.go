@@ -29,7 +29,10 @@ func (s *session) private() bool {
 // capabilities is CAPA (RFC 2449).
 func (s *session) capabilities() {
 	s.ok("Capabilities follow")
-	s.out.WriteString("TOP\r\nUIDL\r\nRESP-CODES\r\nAUTH-RESP-CODE\r\nPIPELINING\r\n")
+	s.out.WriteString("TOP\r\nUIDL\r\nRESP-CODES\r\nAUTH-RESP-CODE\r\n")
+	if !s.behindProxy() {
+		s.out.WriteString("PIPELINING\r\n")
+	}
 	if s.offersTLS() {
 		s.out.WriteString("STLS\r\n")
 	}
@@ -50,6 +53,10 @@ func (s *session) executeAnonymous(name, argument string) error {
 		return s.startTLS()
 	case name == proxy.PairTLS && s.srv.opts.Identity != nil && !s.encrypted():
 		return s.startPairTLS()
+	case name == dialect.Proxied && s.routed:
+		s.proxied = true
+		s.ok("Noted")
+		return nil
 	case name != "USER" && name != "PASS" && name != "AUTH":
 		return refusal("Log in first")
 	case !s.private():

@@ -330,3 +330,64 @@ func TestAClientThatHasItsMailNeedNotWaitForItsQuit(t *testing.T) {
 		must.Await(t, "it is deleted", func() bool { return must.Get(account.Status(t.Context(), mailbox.Inbox))(t).Messages == 0 })
 	}
 }
+
+// balanced passes each connection off as a proxy's.
+type balanced struct{ net.Listener }
+
+type fromProxy struct{ net.Conn }
+
+func (c fromProxy) Raw() net.Conn { return c.Conn }
+
+func (l balanced) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return fromProxy{conn}, err
+}
+
+// Bug KL5. The proxy's machine takes all at once, as this client's does.
+func TestBehindAProxyOnlyAQuitThatHasWaitedForTheMailDeletes(t *testing.T) {
+	t.Parallel()
+	a, _ := nodetest.Pair(t)
+	s := serve(t, a, func(l net.Listener) net.Listener { return balanced{l} })
+	s.deliver("\r\nonly copy\r\n")
+	mail, tooSoon := []string{"+OK", "", "only copy", "."}, "-ERR [SYS/TEMP]"
+
+	c := s.login()
+	c.do("CAPA", "+OK", "TOP", "UIDL", "RESP-CODES", "AUTH-RESP-CODE", "USER")
+	c = s.login()
+	c.do("RETR 1\r\nDELE 1\r\nQUIT", append(mail, "+OK", tooSoon)...)
+	s.holds(1, 1)
+
+	// Each command is a record of its own, and TLS reads ahead.
+	c = s.dial()
+	c.do("STLS", "+OK")
+	held := &corked{Conn: c.Conn}
+	c.Conn = tls.Client(held, &tls.Config{InsecureSkipVerify: true})
+	c.in = bufio.NewReader(c.Conn)
+	c.do("USER ann\r\nPASS a secret", "+OK", "+OK")
+	held.cork = true
+	c.do("RETR 1")
+	c.do("DELE 1")
+	held.cork = false
+	c.do("QUIT", append(mail, "+OK", tooSoon)...)
+	s.holds(1, 1)
+
+	c = s.login()
+	c.do("RETR 1", mail...)
+	c.do("DELE 1\r\nQUIT", "+OK", "+OK Goodbye")
+	s.holds(0, 0)
+}
+
+// corked keeps what is written until the cork is out.
+type corked struct {
+	net.Conn
+	cork bool
+	kept []byte
+}
+
+func (c *corked) Write(p []byte) (_ int, err error) {
+	if c.kept = append(c.kept, p...); !c.cork {
+		_, err = c.Conn.Write(c.kept)
+		c.kept = nil
+	}
+	return len(p), err
+}

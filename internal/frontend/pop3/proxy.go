@@ -4,13 +4,14 @@ import (
 	"strconv"
 	"strings"
 
+	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/proxy"
 )
 
 // What a session does as a router's (see package proxy), and what it does for one.
 
 var dialect = &proxy.Dialect{
-	Service: "pop3", Harmless: "CAPA", Greets: true,
+	Service: "pop3", Harmless: "CAPA", Proxied: "XPROXIED", Greets: true,
 	Authenticate: func(mechanism, response string) string { return "AUTH " + mechanism + " " + response },
 	Commits: func(line string) bool {
 		name, argument := splitCommand(withoutEnd(line))
@@ -59,6 +60,10 @@ func (s *session) startPairTLS() error {
 	s.routed, s.written = true, 0
 	return s.handshake(s.srv.opts.Identity().ServerTLS())
 }
+
+// behindProxy reports whether all receipts are a proxy's, which say nothing of its client. Only a command that
+// has waited for the mail can then show that this has arrived, so the client is not invited to pipeline.
+func (s *session) behindProxy() bool { return s.proxied || !s.routed && listen.Proxied(s.raw) }
 
 // awaitRoutersReceipt is awaitReceipt behind a router, which sends nothing else once it has passed a QUIT on.
 func (s *session) awaitRoutersReceipt() error {

@@ -50,6 +50,7 @@ type session struct {
 	user       string // from USER
 
 	routed     bool        // the client is a router
+	proxied    bool        // the router has said that its client is a proxy
 	written    int64       // since it has said so
 	keepOpen   func() bool // lets the connection outlast the session, unless that is too late
 	handedOver bool        // to a router's relay
@@ -112,8 +113,13 @@ func (s *session) release() {
 
 // readLine sends what has been written first, unless the client has sent another command already.
 func (s *session) readLine() (string, error) {
-	if waiting, _ := s.in.Peek(s.in.Buffered()); bytes.IndexByte(waiting, '\n') < 0 && s.out.Flush() != nil {
-		return "", errHangUp
+	if waiting, _ := s.in.Peek(s.in.Buffered()); bytes.IndexByte(waiting, '\n') < 0 {
+		if d := s.drop; d != nil && d.unawaited { // asked before the mail's last line leaves
+			d.unawaited = s.hasInput()
+		}
+		if s.out.Flush() != nil {
+			return "", errHangUp
+		}
 	}
 	if s.drop != nil {
 		s.raw.SetReadDeadline(time.Now().Add(s.srv.opts.IdleTimeout))
@@ -132,6 +138,14 @@ func (s *session) readLine() (string, error) {
 		d.inFlight = !listen.HasReceipt(s.raw)
 	}
 	return withoutEnd(string(line)), nil
+}
+
+// hasInput reports whether the client has sent more: to the kernel, or to any buffer on the way here.
+func (s *session) hasInput() bool {
+	s.raw.SetReadDeadline(time.Now())
+	_, err := s.in.Peek(1)
+	s.raw.SetReadDeadline(time.Time{})
+	return err == nil || listen.HasInput(s.raw)
 }
 
 func withoutEnd(line string) string { return strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r") }

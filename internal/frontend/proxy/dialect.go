@@ -26,6 +26,8 @@ type Dialect struct {
 	Greets, GreetsAgain bool
 	// Commits, if set, recognises the last command of a session, which needs Receipts. Clients' input must be all lines.
 	Commits func(line string) bool
+	// Proxied, if set, is a command that says that the Receipts will only be those of another proxy.
+	Proxied string
 	// Read takes a line of the server's, without its end.
 	Read func(line string) Reply
 }

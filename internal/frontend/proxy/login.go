@@ -39,6 +39,11 @@ func (s *Session) logIn(server Server, client net.Conn, c Credentials) (Reply, e
 	if err := s.secure(server); err != nil {
 		return Reply{}, err
 	}
+	if s.dialect.Proxied != "" && listen.Proxied(client) {
+		if _, err := s.ask(s.dialect.Proxied); err != nil { // 1.3.0 refuses it, and goes on
+			return Reply{}, err
+		}
+	}
 	reply, err := s.ask(s.dialect.Authenticate(c.Mechanism, base64.StdEncoding.EncodeToString([]byte(c.Response))))
 	if _, referred := ownerIn(reply); err != nil || reply.Kind != Later || referred {
 		return reply, err
