@@ -133,6 +133,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | entry | |
 | --- | --- |
 | [Keeping deleted mail](deleted-mail.md) | A bin that no rule reads, how it gives way, what returns, and the legal hold. |
+| [Putting mail back](putting-mail-back.md) | One rule about a folder's readers for four commands, and taking back just one restore. |
 | [Deleted mail on both disks](deleted-mail-on-both-disks.md) | And purged mail on neither. |
 | [The tail of a catch-up](the-tail-of-a-catch-up.md) | Deleted mail, last logins and hand-overs, with no round trip for each account. |
 | [Deleted bodies cross with their neighbours](deleted-bodies-cross-with-their-neighbours.md) | Why a working day was safe long after it was current, and what a fast link now sends along. |

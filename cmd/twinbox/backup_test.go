@@ -52,8 +52,12 @@ func restoreHalf(t *testing.T) halfRestored {
 		t.Fatal(missing, err)
 	}
 	h.inbox, h.work = missing[0].Deleted, missing[1].Deleted
-	must.Succeed(t, h.from.Return(t.Context(), h.server, mailbox.Inbox, h.inbox))
+	h.bring(t, mailbox.Inbox, h.inbox)
 	return h
+}
+
+func (h halfRestored) bring(t *testing.T, folder string, entries []mailbox.Entry) {
+	must.Get(h.from.Return(t.Context(), h.server, backup.Missing{Folder: folder, Deleted: entries}))(t)
 }
 
 // Bug J19.
@@ -61,7 +65,7 @@ func TestAUsersCopyIsNotTakenForAnotherRestores(t *testing.T) {
 	t.Parallel()
 	h := restoreHalf(t)
 	h.do("SELECT INBOX", "COPY 1 Sent")
-	must.Succeed(t, h.from.Return(t.Context(), h.server, "Work", h.work))
+	h.bring(t, "Work", h.work)
 }
 
 // Bug J19. The check holds the account. It once compared each copy with each UIDL, for each entry, which takes minutes for this batch. Only the last entry fails it.
@@ -77,12 +81,12 @@ func TestManyCopiesOfOneMessageAreCheckedAtOnce(t *testing.T) {
 		copies[i].Message = mailbox.ID{1, byte(i)}
 		known = append(known, copies[i].Message.String())
 	}
-	must.Succeed(t, h.from.Return(t.Context(), h.server, mailbox.Inbox, copies))
+	h.bring(t, mailbox.Inbox, copies)
 	known = append(known, h.inbox[0].Message.UIDL(h.inbox[0].UIDL))
 	batch := append(slices.Repeat(h.work[:1], 10_000), h.work[1])
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	err := h.server.Append(ctx, pair.User(0), "Work", batch, nil, known, func(*transfer.Writer) error { return nil })
+	_, err := h.server.Append(ctx, transfer.Append{Account: pair.User(0), Folder: "Work", Entries: batch, Except: known}, func(*transfer.Writer) error { return nil })
 	if err == nil || !strings.Contains(err.Error(), "coming back already") {
 		t.Errorf("the batch got %v, want a refusal for the message that another restore has brought", err)
 	}
@@ -170,5 +174,16 @@ func TestTheNewestBackupIsTheLastThatWasTaken(t *testing.T) {
 				t.Errorf("the last backup has 2 messages, and the restored inbox %d: %s", n, out)
 			}
 		})
+	}
+}
+
+// Bug KL12.
+func TestARestorePutsNoMailInAFolderThatIsSharedWhileItRuns(t *testing.T) {
+	t.Parallel()
+	h := restoreHalf(t)
+	h.do("CREATE Team", "SETACL Team "+pair.User(1)+" lr", "RENAME Team Work")
+	folders := must.Get(h.from.Return(t.Context(), h.server, backup.Missing{Folder: "Work", To: "Work", Deleted: h.work}))(t)
+	if !slices.Equal(folders, []string{"Work (recovered)"}) {
+		t.Errorf("the mail went to %q", folders)
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 type quarantineCommand struct {
 	List    quarantineListCommand    `cmd:"" help:"List an account's messages in quarantine."`
-	Release quarantineReleaseCommand `cmd:"" help:"Give them to the user, as new mail."`
+	Release quarantineReleaseCommand `cmd:"" help:"Give them to the user, as new mail. They go to a private folder if theirs has new guests."`
 	Discard quarantineDiscardCommand `cmd:"" help:"Delete them for good."`
 }
 

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
+	"time"
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -75,8 +77,8 @@ type restoreAccountCommand struct {
 	Account string   `arg:"" account:"" help:"The account."`
 	Folder  []string `sep:"none" placeholder:"NAME" help:"Only the mail that was in this folder or its subfolders: a name, a special use ('\\Sent'), or a beginning and a '*'. It may be repeated."`
 	Key     string   `help:"Take the mail of the account that had this key, such as one that has been erased. A key is the account's first name, with *1 for that name's second owner, and so on."`
-	Into    string   `xor:"undo" placeholder:"NAME" help:"Put it all in this folder, and not where it was."`
-	Undo    bool     `xor:"undo" help:"Take back this backup's mail that a restore or an undelete has returned. Unlike a deletion, that spares the originals on a side that comes back."`
+	Into    string   `placeholder:"NAME" help:"Put it all in this folder, and not where it was."`
+	Undo    bool     `help:"Take back the last restore from this backup, and nothing else. Unlike a deletion, that spares the originals on a side that comes back."`
 	DryRun  bool     `help:"Count the messages, and change nothing."`
 	// Alone brings mail back during an outage. The gain was not measured. It is off because mail that has not crossed looks deleted, and
 	// is doubled. Use it if the peer is down and the user can't wait. See journal/import-and-backup.md.
@@ -127,6 +129,7 @@ func (c restoreAccountCommand) Run() (err error) {
 	}
 	defer then.Close()
 	then.GiveTo(key)
+	then.Into, then.Place = c.Into, c.place(then.Dir)
 	return c.withOwner(c.Account, key, func(ctx context.Context, find finder) error {
 		server, err := reach.EitherSide(ctx, find, key, "")
 		if err != nil {
@@ -157,7 +160,8 @@ func (c restoreAccountCommand) Run() (err error) {
 				fmt.Fprintf(os.Stderr, "%s: the backup has no sound copy of %s, id %s\n", m.Folder, which, e.Content.Name())
 			}
 			lacking += len(m.Lacking)
-			if err := c.restore(ctx, then, server, m); err != nil {
+			folders, err := c.restore(ctx, then, server, m)
+			if err != nil {
 				failures = errors.Join(failures, fmt.Errorf("restoring %s: %w; running the command again adds only the rest", m.Folder, err))
 				if ctx.Err() != nil {
 					return failures
@@ -170,8 +174,10 @@ func (c restoreAccountCommand) Run() (err error) {
 			if len(m.Deleted) > 0 {
 				fmt.Printf("%s: %s\n", m.Folder, amount.Count(len(m.Deleted), "message"))
 			}
-			if len(m.Deleted) > 0 && c.Into == "" && m.To != m.Folder {
-				fmt.Printf("note: a folder of that name may have guests who could not read them, so they go to %s\n", m.To)
+			for _, to := range folders {
+				if wanted := cmp.Or(c.Into, m.Folder); len(m.Deleted) > 0 && to != wanted {
+					fmt.Printf("note: %s may have guests who could not read them, so they go to %s\n", wanted, to)
+				}
 			}
 			if len(m.Deleted) > 0 && len(m.Shared) > 0 {
 				fmt.Printf("note: %s was shared with %s; a restore changes no rights: see `twinbox acl`\n", m.Folder, strings.Join(m.Shared, ", "))
@@ -188,8 +194,19 @@ func (c restoreAccountCommand) Run() (err error) {
 	})
 }
 
+// place returns how the record of a restore names the backup, which is at a path unless it is an off-site copy.
+func (c restoreAccountCommand) place(path string) string {
+	if offsite.Holds(c.Backup) {
+		path = c.Backup
+	}
+	if real, err := filepath.EvalSymlinks(path); err == nil {
+		path, _ = filepath.Abs(real) // it fails only with no working folder, where the path would not have been found
+	}
+	return strings.TrimSuffix(path, "/")
+}
+
 func (c restoreAccountCommand) undo(ctx context.Context, then *backup.Account, server transfer.Client) error {
-	taken, err := then.Undo(ctx, server, c.DryRun, c.Folder...)
+	undone, err := then.Undo(ctx, server, c.place(c.Backup), c.DryRun, c.Folder...)
 	if err != nil {
 		return fmt.Errorf("taking back restored mail: %w; running the command again takes only the rest", err)
 	}
@@ -197,18 +214,27 @@ func (c restoreAccountCommand) undo(ctx context.Context, then *backup.Account, s
 	if c.DryRun {
 		verb = "would be taken back"
 	}
-	fmt.Printf("%s %s\n", amount.Count(taken, "restored message"), verb)
+	fmt.Printf("%s %s\n", amount.Count(undone.Taken, "restored message"), verb)
+	switch {
+	case len(undone.Batches) > 0:
+		first := undone.Batches[0]
+		fmt.Printf("note: that is the restore of %s UTC, from %s\n", time.Unix(first.First.Unix(), 0).UTC().Format(time.DateTime), first.Backup)
+	case len(undone.Others) > 0:
+		return fmt.Errorf("the account has had no such restore from %s; to take back another, name its backup: %s", c.Backup, strings.Join(undone.Others, ", "))
+	default:
+		fmt.Println("note: the account has no record of such a restore; one by 1.3.0 has left none, and its mail is for `twinbox mail expunge`")
+	}
 	return nil
 }
 
-func (c restoreAccountCommand) restore(ctx context.Context, then *backup.Account, server transfer.Client, m backup.Missing) error {
+func (c restoreAccountCommand) restore(ctx context.Context, then *backup.Account, server transfer.Client, m backup.Missing) (folders []string, _ error) {
 	if c.DryRun {
-		return nil
+		return []string{m.To}, nil
 	}
 	if err := then.Supply(ctx, server, m.Lost); err != nil {
-		return err
+		return nil, err
 	}
-	return then.Return(ctx, server, cmp.Or(c.Into, m.To), m.Deleted)
+	return then.Return(ctx, server, m)
 }
 
 func (c restoreAccountCommand) restoreScripts(ctx context.Context, then *backup.Account, server transfer.Client, key, verb string) error {

@@ -16,3 +16,25 @@ func TestARestoreIsTakenBackWhereverItsMailIs(t *testing.T) {
 	expect(t, d.A, restore+" --undo", 0, "1 restored message taken back")
 	d.holds(d.B, "Work")
 }
+
+// Bug OT2.
+func TestAnUndoTakesOnlyWhatTheLastRestoreHasBrought(t *testing.T) {
+	t.Parallel()
+	p, ann := startWithMail(t, "", "undeleted", "wanted", "spam")
+	awaitInStep(t, p)
+	root, other := t.TempDir(), t.TempDir()
+	expect(t, p.A, "backup "+root, 0)
+	expect(t, p.A, "backup "+other, 0)
+	restore := "restore account " + root + " " + ann
+	for _, step := range [][2]string{{"undeleted", "undelete " + ann}, {"wanted", restore}, {"spam", restore + " --into Found"}} {
+		expect(t, p.A, "mail expunge "+ann+" --folder INBOX --subject "+step[0], 0)
+		awaitInStep(t, p)
+		expect(t, p.A, step[1], 0, "1 message")
+	}
+	awaitInStep(t, p)
+	expect(t, p.A, "backup "+root, 0)
+	expect(t, p.A, "restore account "+other+" "+ann+" --undo", 1, "no such restore")
+	expect(t, p.A, restore+" --into Found --undo", 0, "1 restored message taken back")
+	expect(t, p.A, restore+" --undo", 0, "0 restored messages")
+	expectFolders(t, p, ann, map[string]uint32{"INBOX": 2, "Found": 0})
+}

@@ -158,3 +158,26 @@ func TestALaterImportSharesNoMailOfADefaultFolder(t *testing.T) {
 	guest.hasRights("Shared/"+user+"/Plans", "")
 	guest.hasRights("Shared/"+user+"/Sent", "")
 }
+
+// Bug K290.
+func TestAnImportPutsNoPrivateMailInAFolderThatIsSharedHere(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, withACL), operated(t, stayLinked)
+	old, now := login(t, source, user), login(t, p.A, user)
+	for _, name := range []string{"Private", "Team"} {
+		old.do("CREATE %s", name)
+		old.append(name, "", "first of "+name)
+		now.do("CREATE %s", name)
+		now.do("SETACL %s %s lr", name, bob)
+	}
+	old.do("SETACL Team %s lr", bob)
+	t.Log(importFrom(t, source, p))
+	old.append("Private", "", "second")
+	for range 2 {
+		t.Log(importFrom(t, source, p))
+	}
+	folders := converged(t, p, user)
+	expect(t, "the shared folder", folders["Private"].contents())
+	expect(t, "the private one", folders["Private (recovered)"].contents(), "first of Private", "second")
+	expect(t, "the one that is shared there too", folders["Team"].contents(), "first of Team")
+}

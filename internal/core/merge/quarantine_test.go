@@ -34,6 +34,11 @@ func (r race) shows(folder string, messages uint32, quarantined int) {
 	}
 }
 
+func (r race) release(on *merge.Account, into string) {
+	_, err := on.Returner(merge.AllKnown).Release(on.Quarantined(), into)
+	r.must(err)
+}
+
 // Bug K1.
 func TestMailThatAFormat4DiskBringsLateWaitsForTheOperator(t *testing.T) {
 	for _, take := range []func(*merge.Account, []merge.Change){(*merge.Account).MergeLate, (*merge.Account).Inherit} {
@@ -45,7 +50,7 @@ func TestMailThatAFormat4DiskBringsLateWaitsForTheOperator(t *testing.T) {
 
 		r.deliver(r.b, 1, "") // the MTA's retry
 		r.shows(mailbox.Inbox, 1, 2)
-		r.must(r.a.Release(r.a.Quarantined(), "Found"))
+		r.release(r.a, "Found")
 		r.shows("Found", 1, 0)
 
 		take(r.b, log)
@@ -133,7 +138,7 @@ func cloneDeletes(t *testing.T, how mailbox.Disposal) {
 		}
 		r.a.Retell()
 		r.shows(mailbox.Inbox, 0, 1)
-		r.must(r.b.Release(r.b.Quarantined(), ""))
+		r.release(r.b, "")
 		r.shows(mailbox.Inbox, 1, 0)
 	}
 }
@@ -157,7 +162,7 @@ func TestAPurgeTakesTheCopiesInQuarantine(t *testing.T) {
 		} else if left := len(r.a.Quarantined()); left != 1 {
 			t.Errorf("the purge left %d in quarantine", left)
 		}
-		r.must(r.a.Release(r.a.Quarantined(), ""))
+		r.release(r.a, "")
 		if all := r.a.Ledger.MessagesWhere(func(m *ledger.Message) bool { return !m.Gone }); len(all) != 1 || all[0].Content[0] != 2 {
 			t.Errorf("%d messages were released; want only the one that was not purged", len(all))
 		}

@@ -153,22 +153,6 @@ func (a *Account) followDeletedCopy(original *ledger.Message) {
 	}
 }
 
-// Unrestore takes back the copies that restores have made of some entries of a backup, and returns how many. It spares those for which
-// inBackup holds. Unlike a user's deletion, that takes nothing from an original which turns up later.
-func (a *Account) Unrestore(entries []mailbox.Entry, inBackup func(mailbox.ID) bool, dryRun bool) (taken int) {
-	for _, e := range entries {
-		for _, k := range a.restoredCopies(&mailbox.Message{ID: e.Message, UIDL: e.UIDL, Content: e.Content, Date: e.Date}) {
-			if k.Restored == 0 || inBackup(k.ID) {
-				continue
-			}
-			if taken++; !dryRun {
-				a.buryAs(k, mailbox.Doubled)
-			}
-		}
-	}
-	return taken
-}
-
 // dropStandIn drops a copy that an operator has brought back, as its mail has come in another way.
 func (a *Account) dropStandIn(double, kept *ledger.Message) {
 	if a.OwesResupply() { // the peer may have only the double, so the drop must not get ahead of what is kept

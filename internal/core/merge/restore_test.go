@@ -87,9 +87,9 @@ func TestRestoredMailOutlastsItsOriginalsDeletion(t *testing.T) {
 func TestUndoingARestoreSparesAnOriginalThatTurnsUp(t *testing.T) {
 	r := newRace(t)
 	r.deliver(r.a, 'x', "")
-	r.restore(r.b, 'x', mailbox.Inbox)
-	backup := []mailbox.Entry{{Message: mailbox.ID{'x'}}}
-	if taken := r.b.Unrestore(backup, func(mailbox.ID) bool { return false }, false); taken != 1 || r.b.Ledger.Messages != 0 {
+	r.restoreBatch(r.b, mailbox.Inbox, merge.Provenance{}, 'x')
+	returner := r.b.Returner(merge.AllKnown)
+	if taken, _, _ := returner.Unrestore(returner.Batches(), mailbox.ID{}, math.MaxInt, false); taken != 1 || r.b.Ledger.Messages != 0 {
 		t.Fatalf("it took %d, and left %d", taken, r.b.Ledger.Messages)
 	}
 	r.endsWithCopies(1)

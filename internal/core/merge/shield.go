@@ -36,7 +36,7 @@ func (a *Account) shield(m *ledger.Message, audience *mailbox.Audience) {
 	if !slices.ContainsFunc(a.readersOf(m.Folder), func(who string) bool { return !slices.Contains(audience.Readers, who) }) {
 		return
 	}
-	name := a.SharedFolders().Avoid(0, a.Ledger.Folder(m.Folder).Fact.Name+Recovered, nil)
+	name := a.SharedFolders().private(a.Ledger.Folder(m.Folder).Fact.Name + Recovered)
 	private := a.FolderNamed(name)
 	if private == 0 {
 		// Nobody could be told of a refusal, so the limits on clients' folders don't apply. Nor do the guests of the folder above.

@@ -95,11 +95,8 @@ func (s mail) setHold(ctx context.Context, r Reader, _ *Writer) error {
 	access.Describe(ctx, "legal hold")
 	access.Note(ctx, "account", request.Account)
 	access.Note(ctx, "held", request.Held)
-	change, unknown := s.replica.Change, s.check(request.Account)
-	if unknown != nil || request.Remains {
-		change = s.replica.ChangeUngated
-	}
-	err := change(ctx, request.Account, func(a replica.Editor) error {
+	unknown := s.check(request.Account)
+	set := func(a replica.Editor) error {
 		if unknown != nil && !a.Overview().Held && !a.HasMail() {
 			return unknown
 		}
@@ -108,7 +105,13 @@ func (s mail) setHold(ctx context.Context, r Reader, _ *Writer) error {
 		}
 		a.SetLegalHold(request.Held)
 		return nil
-	})
+	}
+	var err error
+	if unknown != nil || request.Remains {
+		err = s.replica.ChangeUngated(ctx, request.Account, set)
+	} else {
+		err = s.replica.Change(ctx, request.Account, set)
+	}
 	if err == nil && !s.replica.Status().Linked {
 		return errors.New("this side has made the change, but its peer is away: run this again once `twinbox status` says OK")
 	}

@@ -23,7 +23,7 @@ const (
 
 // Quarantined is one such message.
 type Quarantined struct {
-	Folder     string
+	Folder     string // where it was, or has been released to
 	Date, Size int64
 }
 
@@ -66,7 +66,14 @@ func (s mail) quarantine(ctx context.Context, r Reader, w *Writer) error {
 	}
 	switch request.Ruling {
 	case Release:
-		err = s.replica.Amend(ctx, request.Account, func(a replica.Editor) error { return a.Release(list(a), request.Into) })
+		knows := s.knows()
+		err = s.replica.Amend(ctx, request.Account, func(a replica.Editor) error {
+			folders, err := a.Returner(knows).Release(list(a), request.Into)
+			for i, name := range folders {
+				listed[i].Folder = name
+			}
+			return err
+		})
 	case Discard:
 		err = s.replica.Amend(ctx, request.Account, func(a replica.Editor) error { return a.DiscardQuarantined(list(a)) })
 	default:

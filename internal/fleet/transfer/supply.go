@@ -17,11 +17,15 @@ type Inventory struct {
 	Shared        merge.SharedFolders // nor any of these
 	// Alone is set by a side whose peer may have folders that it lacks. It has the names of its own.
 	Alone map[string]bool
+	Knows merge.Knowledge // 1.3.0 leaves it to Alone
 }
 
 // Inventory has the server read all of an account's mail, and repair what it can from its peer.
 func (c Client) Inventory(ctx context.Context, account string) (in Inventory, err error) {
 	err = c.Call(ctx, "inventory", func(w *Writer) error { return w.Record(account) }, func(r Reader) error { return r.Read(&in, nil) })
+	if in.Alone != nil {
+		in.Knows = max(in.Knows, merge.PeerUnknown)
+	}
 	return in, err
 }
 
@@ -37,7 +41,7 @@ func (s mail) inventory(ctx context.Context, r Reader, w *Writer) (err error) {
 	if in.Returned, err = s.replica.Returned(ctx, account); err != nil {
 		return err
 	}
-	if s.replica.SpeaksForPair() != nil {
+	if in.Knows = s.knows(); in.Knows != merge.AllKnown {
 		in.Alone = map[string]bool{mailbox.Inbox: true}
 	}
 	if err := s.replica.Look(ctx, account, in.noteFolders); err != nil {

@@ -2,47 +2,64 @@ package transfer
 
 import (
 	"context"
-	"slices"
+	"errors"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
-// Unrestore asks for the copies that restores have made of a backup's mail to be taken back.
-type Unrestore struct {
-	Account string
-	Entries []mailbox.Entry
-	// Others are the backup's messages that are not among them. None of either is taken, though an earlier restore may have made it.
-	Others []mailbox.ID
-	DryRun bool
+// RestoreBatches returns what restores have brought an account, oldest first.
+func (c Client) RestoreBatches(ctx context.Context, account string) (all []merge.RestoreBatch, err error) {
+	err = c.Ask(ctx, "restore-batches", account, &all)
+	return all, err
 }
 
-// Unrestore returns how many it took.
-func (c Client) Unrestore(ctx context.Context, u Unrestore) (taken int, err error) {
-	err = c.Call(ctx, "unrestore", func(w *Writer) error { return w.Record(u) }, func(r Reader) error { return r.Read(&taken, nil) })
+func (s mail) restoreBatches(ctx context.Context, r Reader, w *Writer) error {
+	var account string
+	if err := r.Read(&account, nil); err != nil {
+		return err
+	}
+	if err := s.check(account); err != nil {
+		return err
+	}
+	var all []merge.RestoreBatch
+	if err := s.replica.Look(ctx, account, func(a replica.Reader) { all = a.Returns(merge.AllKnown).Batches() }); err != nil {
+		return err
+	}
+	return w.Record(all)
+}
+
+type unrestoreRequest struct {
+	Account string
+	Batches []merge.RestoreBatch
+	DryRun  bool
+}
+
+// Unrestore takes back the messages that some of those have made, and returns how many.
+func (c Client) Unrestore(ctx context.Context, account string, batches []merge.RestoreBatch, dryRun bool) (taken int, err error) {
+	err = c.Ask(ctx, "unrestore", unrestoreRequest{account, batches, dryRun}, &taken)
 	return taken, err
 }
 
 func (s mail) unrestore(ctx context.Context, r Reader, w *Writer) error {
-	var u Unrestore
+	var u unrestoreRequest
 	if err := r.Read(&u, nil); err != nil {
 		return err
 	}
 	if err := s.check(u.Account); err != nil {
 		return err
 	}
-	inBackup := map[mailbox.ID]bool{}
-	for _, id := range u.Others {
-		inBackup[id] = true
-	}
-	for _, e := range u.Entries {
-		inBackup[e.Message] = true
+	if len(u.Batches) == 0 {
+		return errors.New("the command doesn't say which restore to take back, as it is from an earlier release: upgrade it")
 	}
 	const perStep = 512 // so that the account's clients wait for no more
 	var taken int
-	for some := range slices.Chunk(u.Entries, perStep) {
+	for next, more := (mailbox.ID{}), true; more; {
 		err := s.replica.Change(ctx, u.Account, func(a replica.Editor) error {
-			taken += a.Unrestore(some, func(id mailbox.ID) bool { return inBackup[id] }, u.DryRun)
+			var some int
+			some, next, more = a.Returner(merge.AllKnown).Unrestore(u.Batches, next, perStep, u.DryRun)
+			taken += some
 			return nil
 		})
 		if err != nil {

@@ -283,8 +283,6 @@ type NewMessage struct {
 	Date  time.Time
 	UIDL  string      // if POP3 clients know it already
 	From  mailbox.UID // if it is a copy from another account
-	// Restores is the identity that it has in a backup, if it comes from one. That lifts the limits on its keywords, and its folder's.
-	Restores mailbox.ID
 }
 
 // Placed tells where messages went, for APPENDUID and COPYUID (RFC 4315). From and To

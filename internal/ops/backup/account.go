@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -21,7 +22,13 @@ import (
 
 // Account is an account in a backup.
 type Account struct {
-	Dir    string
+	Dir string
+	// Place names the backup in the record of a restore. Into is the folder for all that comes back, or "".
+	Place, Into string
+	// run tells this restore from others, and left is how many messages it has yet to bring.
+	run  uint64
+	left int
+
 	name   string
 	parcel *merge.Parcel
 	// hidden is the messages that the parcel leaves out, as their bodies were lost. They have no UIDs.
@@ -51,7 +58,7 @@ type Fetcher interface {
 
 // NewAccount returns the account with some key, as the backup at some place has it.
 func NewAccount(place, key string, then merge.Restorable, bodies Bodies, close func() error) *Account {
-	return &Account{Dir: place, name: key, parcel: then.Parcel, hidden: then.Hidden, deleted: then.Deleted, peersDeleted: then.PeersDeleted,
+	return &Account{Dir: place, run: rand.Uint64(), name: key, parcel: then.Parcel, hidden: then.Hidden, deleted: then.Deleted, peersDeleted: then.PeersDeleted,
 		returned: map[mailbox.ContentID]bool{}, bodies: bodies, close: close}
 }
 
@@ -95,12 +102,15 @@ func (b *Backup) without(unwanted func(name string, f file) bool) *Backup {
 // Missing is the messages of a folder in the backup that an account no longer has whole.
 type Missing struct {
 	Folder  string
-	To      string // where its deleted mail returns to: another folder, if that name has new guests
+	To      string // where its deleted mail would return to: another folder, if that name has new guests
 	Deleted []mailbox.Entry
 	Lost    []mailbox.Entry // these are still in the account, but neither disk has their bytes
 	Lacking []mailbox.Entry // more of either kind, whose bytes the backup lacks too, or has damaged
 	// Shared is who had which rights to the folder. A restore gives none back, as they may have been revoked since.
 	Shared []string
+
+	use string
+	was merge.Provenance
 }
 
 // Missing compares the account, or only the folders that some patterns take, with its present state. A message counts as present if any
@@ -130,12 +140,8 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client, only ...s
 		if len(entries) > 0 {
 			names, unmatched = append(names, f.LastName), slices.DeleteFunc(unmatched, takes)
 		}
-		couldRead := func(who string, _ mailbox.Stamp) bool { return a.couldRead(who, f.ID) }
-		m := Missing{Folder: f.LastName, To: f.LastName}
-		if now.Alone != nil && !now.Alone[m.To] { // the peer may have a shared folder of that name
-			m.To += merge.Recovered
-		}
-		m.To = now.Shared.Avoid(f.ID, m.To, couldRead)
+		m := Missing{Folder: f.LastName, use: f.Use, was: a.provenance(f.ID)}
+		m.To = now.Shared.Avoid(now.Knows.Wanted(a.Into, f.LastName, now.Alone[f.LastName]), m.was)
 		for _, e := range entries {
 			delete(neverSeen, e.Content)
 			present := used[e.Content]
@@ -156,7 +162,7 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client, only ...s
 			}
 		}
 		if len(m.Deleted)+len(m.Lost)+len(m.Lacking) > 0 {
-			m.Shared = a.shared(f.ID)
+			m.Shared, a.left = a.shared(f.ID), a.left+len(m.Deleted)
 			missing = append(missing, m)
 		}
 	}
@@ -170,11 +176,15 @@ func (a *Account) Missing(ctx context.Context, server transfer.Client, only ...s
 	return missing, len(neverSeen), nil
 }
 
-// couldRead reports whether a guest had that right to a folder when the backup was made.
-func (a *Account) couldRead(who string, folder mailbox.FolderID) bool {
-	return slices.ContainsFunc(a.parcel.Access, func(e mailbox.Access) bool {
-		return e.Folder == folder && e.Who == who && e.Rights.Has(mailbox.MayRead)
-	})
+// provenance returns who could read a folder when the backup was made.
+func (a *Account) provenance(folder mailbox.FolderID) merge.Provenance {
+	was := merge.Provenance{Folder: folder}
+	for _, e := range a.parcel.Access {
+		if e.Folder == folder && merge.Reads(e.Rights) {
+			was.Readers = append(was.Readers, e.Who)
+		}
+	}
+	return was
 }
 
 // fetch tells a Fetcher of the bodies that are lost, and those in some folders that the account may no longer have.
@@ -317,29 +327,31 @@ func (a *Account) Supply(ctx context.Context, server transfer.Client, entries []
 	return nil
 }
 
-// Return adds deleted messages to a folder, as new ones: their old UIDs can't be used again.
-func (a *Account) Return(ctx context.Context, server transfer.Client, folder string, entries []mailbox.Entry) error {
-	for batch := range slices.Chunk(entries, batchSize) {
-		var absent []mailbox.ContentID
-		var except []string
+// Return adds a folder's deleted messages as new ones: their old UIDs can't be used again. It returns the folders that the server has chosen.
+func (a *Account) Return(ctx context.Context, server transfer.Client, m Missing) (folders []string, _ error) {
+	for batch := range slices.Chunk(m.Deleted, batchSize) {
+		request := transfer.Append{Account: a.name, Entries: batch, Was: m.was, Into: a.Into, Folder: m.To,
+			Batch: merge.RestoreBatch{Backup: a.Place, Run: a.run, Folder: m.Folder, Use: m.use, Left: a.left - len(batch)}}
 		seen := map[mailbox.ContentID]bool{}
 		for _, e := range batch {
 			if seen[e.Content] {
 				continue
 			}
-			seen[e.Content], except = true, append(except, a.earlier[e.Content]...)
+			seen[e.Content], request.Except = true, append(request.Except, a.earlier[e.Content]...)
 			if !a.returned[e.Content] {
-				absent = append(absent, e.Content)
+				request.Absent = append(request.Absent, e.Content)
 			}
 		}
-		if err := server.Append(ctx, a.name, folder, batch, absent, except, a.writing(batch)); err != nil {
-			return err
+		folder, err := server.Append(ctx, request, a.writing(batch))
+		if err != nil {
+			return folders, err
 		}
+		a.left, folders = request.Batch.Left, slices.Compact(append(folders, folder))
 		for _, e := range batch {
 			a.returned[e.Content], a.earlier[e.Content] = true, append(a.earlier[e.Content], e.Message.UIDL(e.UIDL))
 		}
 	}
-	return nil
+	return folders, nil
 }
 
 // writing returns a function that writes the entries' bytes.

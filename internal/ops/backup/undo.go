@@ -2,24 +2,64 @@ package backup
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 )
 
-// Undo takes back the mail that has been restored from this backup, or only from the folders that some patterns take, wherever it is now.
-// It returns how many messages that is.
-func (a *Account) Undo(ctx context.Context, server transfer.Client, dryRun bool, only ...string) (int, error) {
-	u := transfer.Unrestore{Account: a.name, DryRun: dryRun}
-	for _, f := range a.parcel.Folders {
-		entries := slices.Concat(f.Entries, a.hidden[f.ID])
-		if len(only) == 0 || slices.ContainsFunc(only, func(pattern string) bool { return a.takes(pattern, &f) }) {
-			u.Entries = append(u.Entries, entries...)
-			continue
-		}
-		for _, e := range entries {
-			u.Others = append(u.Others, e.Message)
+// Undone is what Undo has found.
+type Undone struct {
+	Taken int
+	// Batches are those of the restore that it has taken back, or none if there has been no such.
+	Batches []merge.RestoreBatch
+	// Others are the backups, as Account.Place has them, of the account's other restores.
+	Others []string
+}
+
+// Undo takes back the last restore from a place, or from a backup in that folder, wherever its mail is now.
+// If there are patterns, it goes by the folders that those take. A second call takes only what the first has left.
+func (a *Account) Undo(ctx context.Context, server transfer.Client, place string, dryRun bool, only ...string) (u Undone, _ error) {
+	all, err := server.RestoreBatches(ctx, a.name)
+	if err != nil {
+		return u, err
+	}
+	isFromThere := func(b merge.RestoreBatch) bool { return b.Backup == place || filepath.Dir(b.Backup) == place }
+	for _, b := range all {
+		if b.Backup != "" && !isFromThere(b) && !slices.Contains(u.Others, b.Backup) {
+			u.Others = append(u.Others, b.Backup)
 		}
 	}
-	return server.Unrestore(ctx, u)
+	u.Batches = lastRestore(all, func(b merge.RestoreBatch) bool {
+		takes := func(pattern string) bool { return a.takes(pattern, &merge.Packed{LastName: b.Folder, Use: b.Use}) }
+		return isFromThere(b) && (len(only) == 0 || slices.ContainsFunc(only, takes))
+	})
+	if len(u.Batches) > 0 {
+		u.Taken, err = server.Unrestore(ctx, a.name, u.Batches, dryRun)
+	}
+	return u, err
+}
+
+// lastRestore returns the wanted batches of the last run that has any. A run that broke off is one with the next from that backup, which adds the rest.
+func lastRestore(all []merge.RestoreBatch, wanted func(merge.RestoreBatch) bool) []merge.RestoreBatch {
+	restoreOf := map[uint64]uint64{}          // each run's first
+	latest := map[string]merge.RestoreBatch{} // of each backup
+	var last uint64
+	for _, b := range all {
+		if _, begun := restoreOf[b.Run]; !begun {
+			restoreOf[b.Run] = b.Run
+			if before := latest[b.Backup]; before.Left > 0 && !hasEnded(all, before.Run) {
+				restoreOf[b.Run] = restoreOf[before.Run]
+			}
+		}
+		if latest[b.Backup] = b; wanted(b) {
+			last = restoreOf[b.Run]
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(b merge.RestoreBatch) bool { return !wanted(b) || restoreOf[b.Run] != last })
+}
+
+func hasEnded(all []merge.RestoreBatch, run uint64) bool {
+	return slices.ContainsFunc(all, func(b merge.RestoreBatch) bool { return b.Run == run && b.Left == 0 })
 }

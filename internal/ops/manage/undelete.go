@@ -15,7 +15,6 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -32,7 +31,6 @@ type undeletion struct {
 	owner   auth.Account
 	account backend.Account
 	filings filings
-	alone   bool // the peer may have changes that this side lacks
 
 	// What the account has. A message that has been brought back stands only for itself, and any other for all with its bytes.
 	lineages map[ledger.Lineage]bool
@@ -80,7 +78,7 @@ func (j job) undelete(ctx context.Context, owner auth.Account) error {
 	if err != nil && !(j.Apart && errors.Is(err, replica.ErrApart)) {
 		return err
 	}
-	u := &undeletion{job: j, owner: owner, account: j.Node.Open(owner.Key()), filings: findFilings(deleted), alone: j.Node.SpeaksForPair() != nil}
+	u := &undeletion{job: j, owner: owner, account: j.Node.Open(owner.Key()), filings: findFilings(deleted)}
 	defer u.account.Close()
 	if err := j.Node.Look(ctx, owner.Key(), u.takeStock); err != nil {
 		return err
@@ -244,25 +242,23 @@ func (u *undeletion) complain(m *ledger.Binned, err error) {
 	u.tell(Line{Problem: fmt.Sprintf("%s, folder %s, message %s: %v", u.owner.Name, m.Folder, m.Content.Name(), err)})
 }
 
-// chooseFolders runs in the change itself, as the user may rename or share a folder at any time.
-func (u *undeletion) chooseFolders(a replica.Reader, chosen []choice) {
-	shared := a.SharedFolders()
-	for _, c := range chosen {
-		c.result.Folder = cmp.Or(mailbox.FolderName(u.Into), shared.Avoid(c.FolderID, a.FolderToReturnTo(&c.Binned, u.alone), merge.CouldRead(&c.Binned)))
-	}
-}
-
 // file makes one change of them all. A folder that can't be made stops only its own mail.
 func (u *undeletion) file(ctx context.Context, chosen []choice) error {
 	var err error
+	into, knows := mailbox.FolderName(u.Into), u.Node.Knowledge()
 	if u.DryRun {
-		err = u.Node.Look(ctx, u.owner.Key(), func(a replica.Reader) { u.chooseFolders(a, chosen) })
+		err = u.Node.Look(ctx, u.owner.Key(), func(a replica.Reader) {
+			returns := a.Returns(knows)
+			for _, c := range chosen {
+				c.result.Folder = returns.FolderFor(&c.Binned, into)
+			}
+		})
 	} else if len(chosen) > 0 {
 		err = u.Node.Change(ctx, u.owner.Key(), func(a replica.Editor) error {
-			u.chooseFolders(a, chosen)
+			returner := a.Returner(knows)
 			for i := range chosen {
 				c := &chosen[i]
-				c.isNew, c.refusal = a.Undelete(&c.Binned, c.result.Folder)
+				c.result.Folder, c.isNew, c.refusal = returner.Undelete(&c.Binned, into)
 			}
 			return nil
 		})

@@ -6,6 +6,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/storage/body"
 )
 
 // ChangeWhere runs a change on those of a folder's entries that meet a condition at that very moment.
@@ -27,9 +28,9 @@ func (r *Replica) ChangeWhere(ctx context.Context, account string, ref mailbox.R
 	return sifted, err
 }
 
-// Change runs a rule that needs no bodies, as a client's command would.
-func (r *Replica) Change(ctx context.Context, name string, change func(Editor) error) error {
-	return r.change(ctx, name, false, func(a *merge.Account) error { return change(a) })
+// Change runs a rule as a client's command would. brought is the bodies that have come for it to make messages of.
+func (r *Replica) Change(ctx context.Context, name string, change func(Editor) error, brought ...*body.Pin) error {
+	return r.change(ctx, name, false, func(a *merge.Account) error { return change(a) }, brought...)
 }
 
 // ChangeUngated is Change, whether or not the gate is open.
@@ -37,13 +38,24 @@ func (r *Replica) ChangeUngated(ctx context.Context, name string, change func(Ed
 	return r.change(ctx, name, true, func(a *merge.Account) error { return change(a) })
 }
 
-func (r *Replica) change(ctx context.Context, name string, ungated bool, change func(*merge.Account) error) error {
+func (r *Replica) change(ctx context.Context, name string, ungated bool, change func(*merge.Account) error, brought ...*body.Pin) error {
 	a := r.acquire(name)
 	defer a.release()
 	c := a.call(ctx, nil)
 	c.ungated = ungated
-	if _, err := c.change(protocol.ToChange, func() error { return change(a.rules) }); err != nil {
+	_, err := c.change(protocol.ToChange, func() error {
+		before := a.ledger.Backlog.Messages
+		err := change(a.rules)
+		for _, pin := range brought {
+			a.noteUnsent(pin, before)
+		}
 		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, pin := range brought {
+		c.brought = append(c.brought, pin.Content())
 	}
 	return c.read(nothing)
 }

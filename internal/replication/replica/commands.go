@@ -95,7 +95,7 @@ func (h *Session) add(ctx context.Context, name string, quota mailbox.Quota, mes
 	mail, brought := make([]merge.Mail, len(messages)), make([]mailbox.ContentID, len(messages))
 	for i, m := range messages {
 		mail[i] = mailOf(m.Body, m.Date, m.Flags)
-		mail[i].UIDL, mail[i].Foreign, mail[i].Restores = m.UIDL, m.From != 0, m.Restores
+		mail[i].UIDL, mail[i].Foreign = m.UIDL, m.From != 0
 		brought[i] = m.Body.Content()
 	}
 	p, err = h.Place(ctx, func() (folder mailbox.FolderID, _ []merge.Sent, err error) {

@@ -23,7 +23,7 @@ type Reader interface {
 	FolderName(mailbox.FolderID) string
 	Jotted(name string) string
 	FolderNamed(string) mailbox.FolderID
-	FolderToReturnTo(b *ledger.Binned, alone bool) string
+	Returns(merge.Knowledge) merge.Returns
 	SharedFolders() merge.SharedFolders
 	InboxValidity() uint32
 	AllAccess() []mailbox.Access
@@ -54,15 +54,12 @@ type Reader interface {
 // Editor is an account as Change and Amend lend it. It changes only facts, which either side may.
 type Editor interface {
 	Reader
-	Recreate(folder string) error
-	Undelete(b *ledger.Binned, folder string) (returned bool, err error)
-	Unrestore(entries []mailbox.Entry, inBackup func(mailbox.ID) bool, dryRun bool) (taken int)
+	Returner(merge.Knowledge) merge.Returner
 	Move(mailbox.Ref, []mailbox.UID, string) (mailbox.FolderID, []merge.Sent, error)
 	Remove(mailbox.Ref, []mailbox.UID) error
 	Purge(mailbox.Ref, []mailbox.UID) error
 	SetLegalHold(held bool)
 	Jot(name, text string, until int64)
-	Release(quarantined []merge.Handed, into string) error
 	DiscardQuarantined([]merge.Handed) error
 	RevokeFrom(who string, before mailbox.Stamp) (folders int)
 

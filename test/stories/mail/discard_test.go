@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/frontend/sieve/filter"
 	"twinbox.dev/twinbox/internal/lab/must"
@@ -42,7 +43,7 @@ func TestADuplicateIsKeptAsDeletedMailAndForgottenAfterTheSitesPeriod(t *testing
 
 func undeleting(deleted []ledger.Binned) func(replica.Editor) error {
 	return func(account replica.Editor) error {
-		_, err := account.Undelete(&deleted[0], deleted[0].Folder)
+		_, _, err := account.Returner(merge.AllKnown).Undelete(&deleted[0], "")
 		return err
 	}
 }
