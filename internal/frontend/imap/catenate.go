@@ -91,10 +91,14 @@ func (c *catenation) nextPart() error {
 // claimUpload raises the command's claim, as nobody knows a message's size before its last part.
 func (c *catenation) claimUpload() error {
 	all := c.bytes + c.size
+	more := mailbox.Usage{Bytes: all, Messages: int64(len(c.messages) + 1)}
+	var room int64
+	var err error
 	if _, needed := c.turn.Account().UploadClaim(all, c.bytes+c.room); c.upload.Try(needed) {
-		return nil
+		room, err = c.roomFor(more) // others may have come and gone since the last part
+	} else {
+		room, err = c.awaitUpload(all, more)
 	}
-	room, err := c.awaitUpload(all, mailbox.Usage{Bytes: all, Messages: int64(len(c.messages) + 1)})
 	c.room = room - c.bytes
 	return err
 }

@@ -405,3 +405,17 @@ func TestACatenateClaimsOnlyWhatItsPartsTake(t *testing.T) {
 	slow.await("t OK")
 	other.await("t NO [OVERQUOTA]")
 }
+
+// Bug CL15.
+func TestACatenateIsNotInvitedToUseRoomThatHasGoneSinceItBegan(t *testing.T) {
+	t.Parallel()
+	s := startPair(t, testLimits()).sides[0]
+	slow, other := s.selected(t, "small"), s.selected(t, "small")
+	slow.send("t APPEND INBOX CATENATE (TEXT {1}")
+	slow.await("+")
+	other.do("APPEND INBOX {600+}\r\n"+strings.Repeat("x", 600), "OK")
+	slow.send("x TEXT {600}")
+	if line, err := slow.read(); !strings.HasPrefix(line, "t NO [OVERQUOTA]") {
+		t.Errorf("it gets %q, %v", line, err)
+	}
+}
