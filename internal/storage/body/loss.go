@@ -152,20 +152,27 @@ func (s *Store) Losses(ctx context.Context, visit func([]Loss) error) error {
 }
 
 func (s *Store) lossesFrom(from []byte) (page []Loss, err error) {
-	err = s.withView(func(v view) error {
-		list, err := s.db.NewIter(meta.Span{From: from, To: []byte{meta.LossKey + 1}})
-		if err != nil {
-			return err
-		}
-		for list.First(); list.Valid() && err == nil && len(page) < lossPage; list.Next() {
-			var loss Loss
-			loss, err = v.describe(mailbox.ContentID(list.Key()[1:]))
-			loss.PeerToo = len(list.Value()) > 0
-			page = append(page, loss)
-		}
-		return errors.Join(err, list.Close())
-	})
-	return page, err
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	// A body is marked before it is listed. So the list is opened first, or one that has just been both would pass for repaired.
+	list, err := s.db.NewIter(meta.Span{From: from, To: []byte{meta.LossKey + 1}})
+	if err != nil {
+		return nil, err
+	}
+	v, err := s.view()
+	if err != nil {
+		return nil, errors.Join(err, list.Close())
+	}
+	defer v.Close()
+	for list.First(); list.Valid() && err == nil && len(page) < lossPage; list.Next() {
+		var loss Loss
+		loss, err = v.describe(mailbox.ContentID(list.Key()[1:]))
+		loss.PeerToo = len(list.Value()) > 0
+		page = append(page, loss)
+	}
+	return page, errors.Join(err, list.Close())
 }
 
 // ForgetLoss takes a body off the list if it is still repaired, or unused. Its summaries go too, as they may be of the wrong bytes.
