@@ -20,6 +20,7 @@ const (
 type Version struct {
 	Moved, Restored mailbox.Stamp
 	Moves           [2]mailbox.Stamp
+	Rivals          []mailbox.Move
 	BackAsOf        mailbox.Stamp
 	Left            mailbox.Number
 	Poured          []mailbox.FolderID
@@ -39,11 +40,12 @@ func (v *Version) Code(c *codec.Coder) {
 	codec.List(c, 7, &v.Flags)
 	codec.Int(c, 8, &v.Abridged)
 	codec.Int(c, 9, &v.BackAsOf)
+	codec.List(c, 10, &v.Rivals)
 }
 
 // VersionOf returns that of a fact which has been merged.
 func (l *Ledger) VersionOf(m *mailbox.Message) *Version {
-	v := &Version{Moved: m.Moved, Restored: m.Restored, Moves: m.Moves, BackAsOf: m.BackAsOf, Left: m.Left, Poured: m.Poured, Flags: m.Flags}
+	v := &Version{Moved: m.Moved, Restored: m.Restored, Moves: m.Moves, Rivals: m.Rivals, BackAsOf: m.BackAsOf, Left: m.Left, Poured: m.Poured, Flags: m.Flags}
 	if m.KeywordBytes() > maxLoggedKeywords {
 		v.Flags, v.Abridged = nil, l.Clock
 		for _, f := range m.Flags {
@@ -70,7 +72,7 @@ func (v *Version) Rewind(m mailbox.Message, folder mailbox.FolderID) *mailbox.Me
 		}
 	}
 	m.Folder, m.Moved, m.Moves, m.BackAsOf, m.Left, m.Poured = folder, v.Moved, v.Moves, v.BackAsOf, v.Left, v.Poured
-	m.Restored, m.Flags = v.Restored, flags
+	m.Rivals, m.Restored, m.Flags = v.Rivals, v.Restored, flags
 	return &m
 }
 

@@ -266,12 +266,13 @@ func TestALodgedMoveAndDeletionTakeNoMailThatWeHaveMoved(t *testing.T) {
 
 // Bug SD4. Side b's last move leaves the message where it is, and a link brings the move that beats it.
 func TestALodgedDeletionKnowsWhereAMoveThatALinkOverruledHadGone(t *testing.T) {
-	for deletedIn, want := range map[string]string{"Sent": "", "Junk": "Sent", mailbox.Inbox: "Sent"} {
+	for deletedIn, want := range map[string]string{"Trash": "", "Junk": "Trash", mailbox.Inbox: "Trash"} {
 		t.Run(deletedIn, func(t *testing.T) {
 			o := newOutage(t)
 			o.moveAll(o.a, mailbox.Inbox, "Sent")
 			handOver(o.a, o.b)
-			o.moveAll(o.b, "Sent", "Sent")
+			o.moveAll(o.b, "Sent", "Trash")
+			o.moveAll(o.b, "Trash", "Trash")
 			o.moveAll(o.a, "Sent", "Drafts")
 			o.moveAll(o.a, "Drafts", deletedIn)
 			handOver(o.a, o.b)

@@ -126,7 +126,10 @@ func inSteadOf(line *ledger.Change, m *ledger.Message) (ch Change, needed bool) 
 	case line.Creates || line.Deletes && line.From != 0: // any other only retells a tombstone
 		ch.Omits = &ledger.Omission{Message: m.ID, Creates: line.Creates && !line.Deletes, Deletes: line.Deletes}
 	case line.Moves && line.From != line.To:
-		ch.Passage = &Passage{m.ID, line.From, line.To, m.Moves, m.Date}
+		ch.Passage = &Passage{Message: m.ID, From: line.From, To: line.To, Moves: m.Moves, Date: m.Date}
+		if v := line.Version; v != nil {
+			ch.Passage.At = max(v.Moves[mailbox.A], v.Moves[mailbox.B])
+		}
 	}
 	return ch, ch.Omits != nil || ch.Passage != nil
 }
@@ -138,6 +141,7 @@ type Passage struct {
 	From, To mailbox.FolderID
 	Moves    [2]mailbox.Stamp // those that the deletion knew of
 	Date     int64            // of a delivery; 1.1.0 sends none
+	At       mailbox.Stamp    // its LastMove after this one; 1.3.0 sends none
 }
 
 // Code implements codec.Record.
@@ -148,6 +152,7 @@ func (p *Passage) Code(c *codec.Coder) {
 	codec.Int(c, 4, &p.Moves[mailbox.A])
 	codec.Int(c, 5, &p.Moves[mailbox.B])
 	codec.Int(c, 6, &p.Date)
+	codec.Int(c, 7, &p.At)
 }
 
 // mergePassage leaves alone a message that a move of ours may rescue from that deletion.
@@ -166,6 +171,10 @@ func (a *Account) mergePassage(p *Passage) {
 	fact := m.Message
 	fact.Folder, fact.Moved, fact.Left = p.To, a.justAbove(m.Moved), mailbox.Number{}
 	fact.MaybeMoved = fact.MaybeMoved || p.Moves != [2]mailbox.Stamp{}
+	if p.At > m.LastMove() { // a client that takes it out of there has seen that move
+		fact.Moves[p.At.Side()], fact.Rivals, fact.BackAsOf = p.At, nil, 0
+		a.passStampsOf(&fact)
+	}
 	a.recordMessage(fact, false, theirs)
 }
 

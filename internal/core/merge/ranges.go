@@ -299,7 +299,7 @@ func (rg Ranger) mergeFlags(id mailbox.ID, flags []mailbox.Flag, unheardMove mai
 	case m.Gone && m.Escape != nil && !m.Escape.LastCopy:
 		fact := m.Escape.Message
 		fact.Flags, _ = mailbox.LaterFlags(fact.Flags, flags)
-		a.meetTombstone(m, &fact, a.Ledger.Renewed, false)
+		rescuer{a}.meetTombstone(m, &fact, a.Ledger.Renewed, false)
 	case m.Gone:
 		a.forwardFlags(m, &mailbox.Message{Flags: flags})
 	default:

@@ -18,15 +18,18 @@ func (a *Account) deleteReturned(ch *Change) {
 	if !ch.Deletes || told.Disposal != mailbox.Ordinary || left == nil || left.Went == nil {
 		return
 	}
-	if told.Parting == 0 || told.Parting != left.Parting || escapes(&left.Message, told) {
+	if told.Parting == 0 || told.Parting != left.Parting {
 		return
 	}
 	if left.Delivered && !a.withinWindow(left.Date, told.Date) { // they may be two deliveries; see repeats.go
 		return
 	}
+	side := a.Self.Side
+	stops := append(slices.Clip(left.Stops), mailbox.Stop{Folder: left.Folder, Since: left.LastMove()})
 	for _, m := range a.withUIDL(left.ID.UIDL(left.Went.UIDL)) {
 		wasHere := slices.ContainsFunc(m.Former, func(u mailbox.FormerUIDL) bool { return u.UIDL == m.UIDL })
-		if wasHere && m.In(left.Folder) && m.Origin > left.DeletionAt {
+		back := mailbox.Move{To: m.Folder, After: left.Followed(side)}
+		if wasHere && m.Origin > left.DeletionAt && m.Moves[side.Peer()] == 0 && told.Reaches(side, back, stops) {
 			a.buryAs(m, mailbox.Doubled) // the peer keeps the original for undelete
 		}
 	}

@@ -2,6 +2,12 @@ package sim
 
 import "twinbox.dev/twinbox/internal/lab/sim/judge"
 
+const (
+	refugeFile = "core/mailbox/refuge.go"
+	rescueFile = "core/merge/rescue.go"
+	alikeTest  = "TestTheSameStepsEndAlikeHoweverTheyCross"
+)
+
 // The rules for repeats, and for moves that cross other moves or deletions.
 func init() {
 	seen := func(rule string, caughtBy judge.Promise, file, old, new string) {
@@ -11,8 +17,8 @@ func init() {
 	}
 	seen("the pair's time", judge.Lost, "core/merge/repeats.go", "(byAges || byPairsTime)", "(byAges || byPairsTime && false)")
 	seen("quarantine for a doubtful repeat", judge.Lost, "core/merge/repeats.go", "		a.keepDoubtfulRepeat(own.Message, told.Message)\n", "")
-	seen("a deletion after the same move", judge.Undeleted, "core/merge/facts.go", " || movedAlike(m, tombstone)", "")
-	seen("a deletion after another move", judge.Lost, "core/merge/facts.go", "slices.Contains(tombstone.Via, m.Folder)", "len(tombstone.Via) > 0")
+	seen("a deletion after the same move", judge.Undeleted, refugeFile, "s.Since >= parted", "s.Since == parted && len(m.Via) == 0")
+	seen("a deletion after another move", judge.Lost, refugeFile, "s.Folder == move.To && ", "")
 	seen("passing over a spare", judge.Lost, "core/merge/handoff.go", "m.Arrived < a.Ledger.Renewed {", "false {")
 	seen("deleting mail that has come back", judge.Undeleted, "core/merge/facts.go", "		a.deleteReturned(ch)\n", "")
 	seen("sparing it after a link", judge.Lost, "core/merge/returned.go", " || told.Parting != left.Parting", "")
@@ -26,6 +32,13 @@ func init() {
 		row.rule, row.caughtBy, row.edits = rule, caughtBy, []edit{{file, old, new}}
 		rareMutations = append(rareMutations, row)
 	}
+	tested("a stop that the sides had left together", alikeTest, refugeFile, " && s.Since >= parted", " && parted >= 0")
+	tested("a trip that the peer has only stored", alikeTest, "core/ledger/trip.go", "if m.trip.Line <= l.Covered {\n\t\treturn nil", "if m.trip.Line > 0 {\n\t\treturn nil")
+	tested("a move that another has won over", alikeTest, refugeFile, "[...]Side{last, last.Peer()}", "[...]Side{last}")
+	tested("taking a rescued copy back", alikeTest, rescueFile, "a.buryAs(made, mailbox.Doubled)", "")
+	tested("a line that has crossed as its tombstone", alikeTest, "core/merge/lodge.go", "rescuer{a}.rehear(fact)", "_ = fact")
+	tested("looking ahead in a stream", "TestAStreamShowsNoMailThatItGoesOnToTakeBack", "core/merge/facts.go", " || ch.superseded", "")
+	tested("a RENAME that a DELETE has missed", "TestADeleteSparesAFolderThatTheOtherSideHasRenamed", refugeFile, "r.Of != 0 &&", "false &&")
 	tested("an only copy's identity", "TestADeletedRetryTakesItsFirstAttempt", "core/merge/filing.go", "if only && ", "if only && false && ")
 	tested("an unfiltered alias's copy", "TestAnUnfilteredAliasStillGetsItsCopyInINBOX", "core/merge/deliver.go", "m != nil && m.Filed != 0", "false")
 	tested("ending a doubt", "TestARepeatOnASideThatNeverHeardOfTheFirstIsNewMail", "core/merge/repeats.go", "doubtful != nil && !doubtful.Gone", "false")

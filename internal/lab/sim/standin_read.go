@@ -83,11 +83,20 @@ func (r *reading) unfinished(st *lodgedStream) bool {
 
 // inheritStream passes over some entries for now, as a stand-in that withholds them would have it.
 func (s *server) inheritStream(st *lodgedStream, r *reading) {
-	for _, e := range st.entries {
+	gathered, index := map[*account][]merge.Lodgment{}, make([]int, len(st.entries))
+	for i, e := range st.entries {
+		if e.acc != nil && !r.taken[e.at] {
+			index[i], gathered[e.acc] = len(gathered[e.acc]), append(gathered[e.acc], e.lodgment())
+		}
+	}
+	for _, lodgments := range gathered {
+		merge.LookAhead(lodgments)
+	}
+	for i, e := range st.entries {
 		if e.acc == nil || r.taken[e.at] || s.w.chance(0.03) {
 			continue
 		}
-		l := e.lodgment()
+		l := gathered[e.acc][index[i]]
 		s.step(e.acc, func(a *protocol.Account) {
 			s.storeBodies(e)
 			before := a.Ledger.Seq

@@ -192,6 +192,7 @@ func (in *intake) flush() error {
 		return err
 	}
 	for _, account := range slices.Sorted(maps.Keys(in.gathered)) {
+		merge.LookAhead(in.gathered[account])
 		for _, l := range in.gathered[account] {
 			if err := errors.Join(in.l.ctx.Err(), in.l.store.Admit()); err != nil {
 				return err

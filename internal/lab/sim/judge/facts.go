@@ -23,7 +23,8 @@ type Change struct {
 	due    Tick // see InSilence
 	lost   bool // perhaps, with a disk
 
-	HandsOff bool // its deletions are a MOVE to another account
+	HandsOff   bool // its deletions are a MOVE to another account
+	WithFolder bool // or a DELETE of their folder
 
 	cover Cover
 	swept Tick // when it was lodged, if that was after its answer

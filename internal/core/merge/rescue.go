@@ -1,0 +1,253 @@
+package merge
+
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
+// mailbox.Message.Refuge says whether a message outlives a deletion. This file says who acts on that, and when.
+// The tombstone stays final, so the message lives on as a copy, which is new mail.
+//
+//   - The mover makes the copy, in the step that stores the tombstone.
+//   - If its disk is lost first, the deleting side does, by the last word that it has had: over the link, from a stand-in, or in a hand-over.
+//     A later word corrects that, for as long as no client has moved the copy.
+
+// rescuer keeps the mail that a deletion doesn't reach.
+type rescuer struct{ of *Account }
+
+// survivor returns a message as the move left it by which it outlives a deletion. Another restore saves it too, as it is.
+func survivor(m mailbox.Message, tombstone *mailbox.Message) (_ mailbox.Message, survives bool) {
+	move, found := m.Refuge(tombstone)
+	if found && move.At != m.LastMove() { // the deleting side's own move had won over it
+		side := move.At.Side()
+		m.Folder, m.Moved, m.Moves[side.Peer()] = move.To, move.At, move.After
+		m.Poured, m.Rivals, m.BackAsOf, m.Flags = nil, nil, 0, withoutDeleted(m.Flags)
+	}
+	return m, found || restoredAgain(&m, tombstone)
+}
+
+// escapes reports whether there is a survivor.
+func escapes(m, tombstone *mailbox.Message) bool {
+	_, survives := survivor(*m, tombstone)
+	return survives
+}
+
+// restoredAgain reports whether a deletion was of an earlier restore's copy. A side that has heard of neither gives its own the same identity.
+func restoredAgain(m, tombstone *mailbox.Message) bool {
+	return tombstone.Restored != 0 && m.Restored > tombstone.Restored
+}
+
+// rescue makes the copy, if one is due. It is pinned if a lost disk may make it again.
+func (r rescuer) rescue(m, tombstone mailbox.Message, pinned bool) {
+	a := r.of
+	if outlivesLoss(&m, &tombstone) || a.livesApart(&m, &tombstone) { // those are filed anew
+		return
+	}
+	kept, survives := survivor(m, &tombstone)
+	if !survives {
+		kept, survives = r.inRenamedFolder(m, &tombstone)
+	}
+	if survives {
+		a.keepAsNew(kept, pinned || tombstone.Unheard != 0 || restoredAgain(&m, &tombstone))
+	}
+}
+
+// inRenamedFolder is survivor for mail that has gone with its folder. A RENAME that makes a folder anew gives it another id.
+func (r rescuer) inRenamedFolder(m mailbox.Message, tombstone *mailbox.Message) (_ mailbox.Message, survives bool) {
+	if tombstone.Removal == nil {
+		return m, false
+	}
+	heir := r.of.successor(tombstone.Folder)
+	if heir != tombstone.Folder && m.Folder == heir {
+		return m, true
+	}
+	if m.Folder != tombstone.Folder {
+		m.Folder, m.Poured = tombstone.Folder, nil
+	}
+	return m, r.of.Ledger.Folder(tombstone.Folder).Fact.Outlives(*tombstone.Removal)
+}
+
+// meetTombstone follows a change to a message that is deleted here.
+// renewed is the last rebuild that the sender had seen. A disk that was lost before a later one rescues nothing, even if its clock was ahead.
+func (r rescuer) meetTombstone(m *ledger.Message, fact *mailbox.Message, renewed mailbox.Stamp, late bool) {
+	a := r.of
+	defer r.hear(m, fact, fact.Gone)
+	a.forwardFlags(m, fact)
+	if late && fact.Gone {
+		r.deleteRescued(m, fact)
+	}
+	if !late && !fact.Gone && escapes(fact, &m.Message) && !a.livesApart(fact, &m.Message) && a.Ledger.Message(m.ID.Rescued()) == nil {
+		a.Ledger.NoteEscape(m, ledger.Escape{Message: *fact, Held: a.holds(fact.Content)})
+	}
+	if !late { // we may be the old disk, whose move had crossed, and so wasn't handed over
+		old := a.Ledger.Doubted(m.ID)
+		if old == nil {
+			return
+		}
+		fact, renewed = new(old.Message), a.Ledger.Renewed
+		fact.Flags = withoutDeleted(fact.Flags) // the pair may have rescued it already, and its user have taken the mark off that copy
+	}
+	// A stream's moves count even against a deletion that its disk had stored: that may have made the copy, with no answer to lodge it.
+	counts := a.lodged || m.Unheard != 0 && min(fact.LastMove(), renewed+1) >= m.Unheard
+	switch {
+	case fact.Gone || !counts && !restoredAgain(fact, &m.Message):
+	case late:
+		r.actForLostDisk(m, fact)
+	case !isSuperseded(fact, &m.Message):
+		r.rescue(*fact, m.Message, false)
+		r.flagRescued(fact)
+	}
+}
+
+// meetDeletion follows the merge of a tombstone with a message that we had.
+func (r rescuer) meetDeletion(held, tombstone mailbox.Message) {
+	r.rescue(held, tombstone, r.of.lodged)
+	r.hear(r.of.Ledger.Message(held.ID), &held, r.of.Ledger.Message(held.ID.Rescued()) == nil)
+}
+
+// hear notes in a tombstone the moves that it knew nothing of. They are void if their side has dropped the message after them.
+func (r rescuer) hear(m *ledger.Message, fact *mailbox.Message, void bool) {
+	tombstone := m.Message
+	for side, move := range fact.Moves {
+		if move > m.Moves[side] && void {
+			move++
+		}
+		if heard := max(move, fact.MovesSince[side]); heard > m.Moves[side] {
+			tombstone.MovesSince[side] = max(m.MovesSince[side], heard)
+		}
+	}
+	if tombstone.MovesSince != m.MovesSince {
+		r.of.Ledger.PutFact(tombstone, r.of.Self.Age)
+	}
+}
+
+// isSuperseded reports whether we have heard of what came after a fact's move. A backup may end before that.
+func isSuperseded(fact, tombstone *mailbox.Message) bool {
+	for side, move := range fact.Moves {
+		if move > tombstone.Moves[side] && move < tombstone.MovesSince[side] {
+			return !restoredAgain(fact, tombstone)
+		}
+	}
+	return false
+}
+
+// copyOf returns the copy that was made of a deleted message, or nil. It passes over any that a later word has taken back.
+func (r rescuer) copyOf(id mailbox.ID) (made *ledger.Message, parent mailbox.ID) {
+	made = r.of.Ledger.Message(id.Rescued())
+	if made != nil && made.Gone && made.Disposal == mailbox.Doubled && made.DroppedFor == (mailbox.ID{}) && made.LastMove() != 0 {
+		return r.copyOf(made.ID)
+	}
+	return made, id
+}
+
+// isAsRescued reports whether a copy is where the last word put it. One that a client has moved since stays, whatever the lost disk's clock said.
+func isAsRescued(made *ledger.Message, tombstone *mailbox.Message) bool {
+	return !made.Gone && made.LastMove() != 0 && slices.Contains(tombstone.MovesSince[:], made.LastMove())
+}
+
+// actForLostDisk makes, changes or takes back the copy, as that disk would have if a fact were its last.
+func (r rescuer) actForLostDisk(deleted *ledger.Message, fact *mailbox.Message) {
+	a := r.of
+	if isSuperseded(fact, &deleted.Message) {
+		return
+	}
+	made, parent := r.copyOf(deleted.ID)
+	kept, survives := survivor(*fact, &deleted.Message)
+	switch {
+	case parent == deleted.ID && made == nil, restoredAgain(fact, &deleted.Message):
+		r.rescue(*fact, deleted.Message, true)
+	case made == nil && survives:
+		kept.ID, kept.UIDL = parent, kept.ID.UIDL(kept.UIDL)
+		a.keepAsNew(kept, true)
+	case made == nil || made.Gone:
+	case survives && (made.LastMove() == kept.LastMove() || isAsRescued(made, &deleted.Message)):
+		r.follow(made, &kept)
+	case !survives && isAsRescued(made, &deleted.Message) && fact.Moves[made.LastMove().Side()] > made.LastMove():
+		a.buryAs(made, mailbox.Doubled) // the original is kept for undelete
+	}
+	a.lookForRescued(parent)
+}
+
+// rehear is for a stream's line that the link has brought too. Its rescue would wait for the rebuild. Or it would never come:
+// a line of a message that was deleted by then has crossed as the tombstone, and the link may have ended before the copy did.
+func (r rescuer) rehear(fact *mailbox.Message) {
+	deleted := r.of.Ledger.Message(fact.ID)
+	if deleted == nil || !deleted.Gone {
+		return
+	}
+	if e := deleted.Escape; e != nil && !e.LastCopy && e.LastMove() >= fact.LastMove() {
+		fact = new(e.Message)
+	}
+	r.actForLostDisk(deleted, fact)
+	r.hear(deleted, fact, false)
+}
+
+// follow gives a copy the later moves and flags of its original.
+func (r rescuer) follow(made *ledger.Message, fact *mailbox.Message) {
+	later := made.Message
+	later.Flags = fact.Flags
+	if fact.LastMove() > made.LastMove() {
+		later.Folder, later.Moved, later.Moves, later.Rivals = fact.Folder, fact.Moved, fact.Moves, fact.Rivals
+		later.BackAsOf, later.Poured = fact.BackAsOf, fact.Poured
+	}
+	if merged, changed := mergeMessage(made.Message, later); changed {
+		r.of.recordMessage(merged, false, ours)
+	}
+}
+
+// flagRescued is for an old disk that finds its move rescued already. Its flags would have been merged had the peer's copy come second, and the order mustn't matter.
+func (r rescuer) flagRescued(ourFact *mailbox.Message) {
+	if made := r.of.Ledger.Message(ourFact.ID.Rescued()); made != nil && !made.Gone && made.Moves == ourFact.Moves {
+		r.follow(made, ourFact)
+	}
+}
+
+// deleteRescued is for a late disk that had gone on to delete or drop a message which it had moved, and which we have since rescued.
+func (r rescuer) deleteRescued(deleted *ledger.Message, told *mailbox.Message) {
+	made, _ := r.copyOf(deleted.ID)
+	if made == nil || made.Gone || made.LastMove() == 0 {
+		return
+	}
+	move := made.LastMove()
+	seen := told.Moves[move.Side()]
+	if since := told.MovesSince[move.Side()]; since.Side() != move.Side() { // the moves before it are void
+		seen = max(seen, since)
+	}
+	var taken bool
+	if seen == move { // a double is rescued though the deletion knew of its moves, and told may only retell that
+		taken = deleted.Moves[move.Side()] < move || told.Folder != deleted.Folder
+	} else { // it had moved it on first
+		taken = seen > move && (isAsRescued(made, &deleted.Message) || move < r.of.Ledger.Renewed)
+	}
+	if taken {
+		r.of.recordMessage(made.Tombstone(), false, ours)
+	}
+}
+
+// rescueEscaped does what the peer's lost disk was to do, for the moves that it had told us of.
+// It comes after an old disk has handed over its log, which may have undone them.
+func (r rescuer) rescueEscaped() {
+	a := r.of
+	var deleted []mailbox.ID
+	a.Ledger.Log(a.Ledger.Covered, func(ch *ledger.Change) bool {
+		if ch.Deletes {
+			deleted = append(deleted, ch.Message)
+		}
+		return true
+	})
+	for _, id := range deleted {
+		m := a.Ledger.Message(id)
+		if m == nil || m.Escape == nil {
+			continue
+		}
+		if fact := m.Escape.Message; !m.Escape.LastCopy {
+			r.actForLostDisk(m, &fact)
+		} else if a.Ledger.Message(id.Rescued()) == nil {
+			a.keepAsNew(fact, true)
+			a.lookForRescued(id)
+		}
+		a.Ledger.DropEscape(m)
+	}
+}
