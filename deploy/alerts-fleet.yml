@@ -32,7 +32,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} pairs stay on one copy until you act ({{ $labels.cause }}). See twinbox fleet plan."
+          summary: "{{ $value }} pairs may have only one good copy until you act ({{ $labels.cause }}). See twinbox fleet plan."
       - alert: TwinboxHealingSlow
         expr: sum(fleet:pairs{state=~"healing|catching up"}) > 0
         for: 12h

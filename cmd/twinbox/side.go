@@ -13,7 +13,7 @@ import (
 
 type sideCommand struct {
 	Move    sideMoveCommand    `cmd:"" help:"Move one side of a pair to another host, with no change of UIDs."`
-	Discard sideDiscardCommand `cmd:"" help:"Wipe a former machine that can't hand over its mail, as its disk has died."`
+	Discard sideDiscardCommand `cmd:"" help:"Wipe a former machine that can't hand over its mail, as its disk has died; or a seed that is kept."`
 }
 
 type sideMoveCommand struct {

@@ -27,12 +27,16 @@ func (f Fleet) AgainstStop(host string, now time.Time) (reasons []string) {
 
 func (c *patient) againstStop(host string) string {
 	s := slices.Index(c.Order.Hosts[:], host)
-	if s < 0 {
-		switch isSeed := c.Order.Seed.Host == host; {
-		case isSeed && (!c.isSafe() || c.Order.Seed.Retire != 0):
+	if a, b := c.sides[mailbox.A], c.sides[mailbox.B]; s < 0 {
+		switch lodges := c.Order.LodgesAt(host); {
+		case c.Order.Seed.Host == host && (!c.isSafe() || c.Order.Seed.Retire != 0):
 			return "it is waiting for the seed on this host"
-		case !isSeed && !c.isSafe() && c.sides[mailbox.A].up != c.sides[mailbox.B].up:
+		case lodges && a.up != b.up:
 			return "a side is away, and this host stands in for it"
+		case lodges && c.isUnread() && c.p.Hosts[host].Pulse == Alive:
+			return "it has yet to read what this host keeps for it"
+		case lodges && a.up && c.isOnOneDisk():
+			return "its sides are apart or behind, and this host stands in for them"
 		case c.Order.StandIn == host && (c.sides[mailbox.A].host.IsStopping(c.p.now) || c.sides[mailbox.B].host.IsStopping(c.p.now)):
 			return "a side's host is being stopped, and this host stands in for it"
 		}
@@ -48,6 +52,8 @@ func (c *patient) againstStop(host string) string {
 		return "a side is retiring"
 	case (own.up || other.copy.Peer >= CopyOnly || c.Entry.Awaits(mailbox.Side(s))) && !c.isSafe():
 		return "some of its mail is on one disk only"
+	case own.up && c.needs(mailbox.Side(s)) != "":
+		return c.needs(mailbox.Side(s))
 	case own.up && c.p.Hosts[c.Order.StandIn].IsStopping(c.p.now):
 		return "its stand-in is on " + c.Order.StandIn + ", which is being stopped"
 	}

@@ -141,5 +141,11 @@ func (f Fleet) Task(pair, host string, c Copy) Task {
 	if ended := f.Ended[pair]; c.State == Running && c.Machine != 0 && ended[c.Side] == c.Machine {
 		return Task{Do: Wipe, Side: c.Side}
 	}
-	return f.Pairs[pair].Task(host, c)
+	t := f.Pairs[pair].Task(host, c)
+	if t.Do == Wipe && c.MayWipe && !f.Pairs[pair].discards(host) { // its seeds go first, on its receipt
+		if _, found := f.find(pair, func(seed Copy) bool { return seed.isSeedOf(c) }); found {
+			t.Do = Serve
+		}
+	}
+	return t
 }

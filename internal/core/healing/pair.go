@@ -31,9 +31,10 @@ func (p *planner) examine(pair Pair) *patient {
 		own := h.Report.Copies[pair.Name]
 		seated := own.State == Running && pair.Entry.Has(s, own.Machine)
 		another := !seat.Vacant() && (own.State == None || own.State == Running && own.Machine != 0 && !seated)
-		c.sides[s] = side{host: h, copy: own, up: h.Pulse == Alive && seated && !own.Retired}
+		hung := own.Ails == Hung && own.Chronic && own.Peer < Linked
+		c.sides[s] = side{host: h, copy: own, up: h.Pulse == Alive && seated && !own.Retired && !hung}
 		c.sides[s].absent = p.isGone(h) || seated && own.Retired || seat.Vacant() && seat.Host != h.Name ||
-			h.Pulse == Alive && !h.isExcused(p.now) && (own.State == Dead || another)
+			h.Pulse == Alive && !h.isExcused(p.now) && (own.State == Dead || another || hung)
 		if !seat.Vacant() && seat.Host != "" && seat.Host != h.Name { // and reconcile can't follow
 			c.sides[s].absent = p.Hosts[seat.Host].Pulse != Away
 		}
@@ -69,13 +70,17 @@ func (c *patient) isAsked(s mailbox.Side) bool {
 // isDown reports whether both the directory and the other side have given a side up. A person's word spares the grace, but not that.
 func (c *patient) isDown(s mailbox.Side) bool {
 	heard := c.sides[s.Peer()].copy.Peer
-	return c.hasRetired(s) && heard < CopyOnly || c.sides[s].absent && (heard == Unheard || heard == Apart && c.isAsked(s))
+	if c.hasRetired(s) {
+		return heard < CopyOnly
+	}
+	isAboutToTell := heard == Apart && c.sides[s].copy.Retired && !c.sides[s].host.isLost() // a successor that came first would cost UIDs
+	return !isAboutToTell && c.sides[s].absent && (heard == Unheard || heard == Apart && c.isAsked(s))
 }
 
 // isBroken reports whether a side that is linked will never be a whole copy again, and its peer is one.
 func (c *patient) isBroken(s mailbox.Side) bool {
 	own, other := c.sides[s], c.sides[s.Peer()].copy
-	return own.up && own.copy.Broken && !other.Broken && other.Peer >= Linked
+	return own.up && (own.copy.Broken || c.mustGo(s)) && !other.Broken && other.Peer >= Linked
 }
 
 // treat adds the pair's step and its page, if it needs either.
@@ -99,7 +104,7 @@ func (c *patient) treat() Condition {
 		record.Gone = 0
 		c.write(next, seating.ToRegister, record, "end the declaration, as the pair is safe")
 		return CatchingUp
-	case c.isSafe():
+	case c.isSafe() && !c.isBroken(mailbox.A) && !c.isBroken(mailbox.B):
 		return c.tend()
 	}
 	next.Drop = nil
@@ -166,7 +171,13 @@ func (c *patient) heal(next Order) Condition {
 	case !a.up && a.copy.Trouble != "" && c.Entry.Awaits(mailbox.A), !b.up && b.copy.Trouble != "" && c.Entry.Awaits(mailbox.B):
 		return c.page(Failing)
 	case (a.up || c.isStarting(mailbox.A)) && (b.up || c.isStarting(mailbox.B)):
+		if c.isAiling(Seed{}) {
+			return c.page(Ailing)
+		}
 		return CatchingUp
+	}
+	if c.isOverdue() {
+		return c.page(Overdue)
 	}
 	return Waiting
 }
@@ -177,7 +188,7 @@ func (c *patient) isStarting(s mailbox.Side) bool {
 
 // replace is for a side that is down or broken, beside a survivor.
 func (c *patient) replace(s mailbox.Side, next Order) Condition {
-	if next.Seed.Side != s || !c.keepsSeed() {
+	if to := c.wanted(s); next.Seed.Side != s || !c.keepsSeed() || to != "" && to != next.Seed.Host && c.seedFails() {
 		next.Seed = Seed{}
 	}
 	condition := Healing
@@ -193,8 +204,10 @@ func (c *patient) replace(s mailbox.Side, next Order) Condition {
 			condition = c.page(NoRoom)
 		}
 	case !c.isSeeded():
-		if c.p.Hosts[next.Seed.Host].Report.Copies[c.Name].Trouble != "" {
+		if c.seedFails() {
 			condition = c.page(Failing)
+		} else if c.sides[s.Peer()].copy.Chronic {
+			condition = c.page(Ailing)
 		}
 	case c.isBroken(s) && c.sides[s].copy.Trouble == "": // or else it has refused for the whole grace
 		next.Seed.Retire = c.Entry.Seats[s].Machine
@@ -232,6 +245,10 @@ func (c *patient) keepsSeed() bool {
 	seed := h.Report.Copies[c.Name]
 	fits := seed.State == None || seed.State.IsSeed() && seed.Side == c.Order.Seed.Side // an agent may have acted on an earlier order
 	return found && !h.isLost() && h.Pulse != Silent && !h.Wish.Drain && h.Report.Trouble == "" && fits
+}
+
+func (c *patient) seedFails() bool {
+	return c.p.Hosts[c.Order.Seed.Host].Report.Copies[c.Name].Trouble != ""
 }
 
 func (c *patient) isSeeded() bool {
@@ -295,11 +312,11 @@ func (c *patient) sharesSite() bool {
 // tend is for a pair that is safe: planned moves, and tidying.
 func (c *patient) tend() Condition {
 	next, what := c.Order, "tidy up"
-	if seed := next.Seed; seed.Host != "" && (!c.keepsSeed() || !c.isWorthMoving(seed)) {
+	if seed := next.Seed; seed.Host != "" && (!c.keepsSeed() || !c.isWorthMoving(seed) || !c.mayLeave(seed.Side) && c.leaves(seed.Side.Peer())) {
 		next.Seed, what = Seed{}, "give up the seed on "+seed.Host
 	}
 	for s := range mailbox.Side(2) {
-		if next.Seed.Host == "" && c.Order.Seed.Host == "" && (c.leaves(s) || c.sharesSite() && c.p.loads.sites > 1) {
+		if next.Seed.Host == "" && c.Order.Seed.Host == "" && c.mayLeave(s) && (c.leaves(s) || c.sharesSite() && c.p.loads.sites > 1) {
 			if host, _ := c.p.place(c, s, c.wanted(s), true); host != "" {
 				next.Seed, what = Seed{Host: host, Side: s}, fmt.Sprintf("move side %v from %s: seed it on %s", s, next.Hosts[s], host)
 			}
@@ -307,7 +324,7 @@ func (c *patient) tend() Condition {
 	}
 	if s := next.Seed.Side; next.Seed.Host != "" && next.Seed == c.Order.Seed {
 		next.Seed.Retire = 0
-		if c.isSeeded() && !c.sides[s.Peer()].host.IsStopping(c.p.now) && !c.p.Hosts[next.Seed.Host].IsStopping(c.p.now) {
+		if c.isSeeded() && c.mayLeave(s) && !c.sides[s.Peer()].host.IsStopping(c.p.now) && !c.p.Hosts[next.Seed.Host].IsStopping(c.p.now) {
 			next.Seed.Retire = c.Entry.Seats[s].Machine
 		}
 		if next.Seed.Retire != 0 && c.Order.Seed.Retire == 0 {
@@ -315,9 +332,13 @@ func (c *patient) tend() Condition {
 		}
 	}
 	next.Drop = slices.DeleteFunc(slices.Clone(c.p.spares[c.Name]), next.Entrusts)
+	next.Drop = c.withoutOrphans(next.Drop)
 	c.tendStandIn(&next)
 	if !next.Equal(c.Order) {
 		c.order(next, what)
+	}
+	if c.isAiling(next.Seed) {
+		return c.page(Ailing)
 	}
 	if next.Seed.Host != "" || c.leaves(mailbox.A) || c.leaves(mailbox.B) {
 		return Moving

@@ -135,7 +135,7 @@ func (p *planner) place(c *patient, s mailbox.Side, only string, planned bool) (
 	source := p.loads.byName[c.Order.Hosts[s.Peer()]]
 	resumes := func(l *load) bool {
 		seed := l.Report.Copies[c.Name]
-		return seed.State.IsSeed() && seed.Side == s && !slices.Contains(c.Order.Drop, l.Name)
+		return seed.State.IsSeed() && seed.Side == s && !c.outlives(seed) && !slices.Contains(c.Order.Drop, l.Name)
 	}
 	var near, far []*load
 	for _, l := range p.loads.all {
@@ -227,7 +227,7 @@ func (f Fleet) Weights(accounts map[string]int, now time.Time) map[string]int {
 		if pair, isHosted := f.Pairs[name]; isHosted {
 			c := p.examine(pair)
 			bytes[name], allBytes, allAccounts = float64(c.bytes), allBytes+float64(c.bytes), allAccounts+float64(n)
-			ailing[name] = !c.isSafe() || full[name]
+			ailing[name] = !c.isWell() || full[name]
 		}
 	}
 	weights := map[string]int{}

@@ -51,6 +51,9 @@ const (
 	Relapsing  Cause = "relapsing"
 	Parted     Cause = "parted"
 	Failing    Cause = "failing"
+	Ailing     Cause = "ailing"
+	Overdue    Cause = "overdue"
+	SeedKept   Cause = "seed_kept"
 )
 
 // Causes has each, with what it means and what to do.
@@ -61,6 +64,9 @@ var Causes = map[Cause]string{
 	Unsettled:  "the directory was restored, and a side has not confirmed its record since: bring that back, or run `twinbox host lost --force`, or `twinbox pair vacate --force`",
 	Parted:     "both sides run, and have not heard each other for the whole grace: mend the network between their hosts",
 	Failing:    "it is on one copy, and the agent can't make another: see `twinbox host list`",
+	Ailing:     "a side runs, but could not serve alone: see `twinbox status`, and mend it or drain its host",
+	Overdue:    "it has been on one copy for twice the grace, and its other side is neither back nor given up: see `twinbox host list`, or run `twinbox host lost`",
+	SeedKept:   "a seed is of a disk that it has lost since, and may have the last copy of some mail: restore from it, or run `twinbox side discard`",
 	Relapsing:  "it has had two new sides within a day, and needs a third: find out why, and run `twinbox side move` or `twinbox host lost`",
 }
 
@@ -128,7 +134,7 @@ func (f Fleet) planner(now time.Time) *planner {
 // holdBack finds the sites whose silence is more likely the network's or the power's than their disks'.
 // Hosts that have just come back still count, or the last two of a site to return would be replaced.
 func (p *planner) holdBack() {
-	type tally struct{ hosts, troubled, silent int }
+	type tally struct{ hosts, troubled, silent, stopped int }
 	sites := map[string]tally{}
 	for _, l := range p.loads.all {
 		emptied := l.seats == 0 && (len(l.Report.Copies) > 0 || l.Wish.Drain) // one that was only a spare still says something of its site
@@ -142,13 +148,15 @@ func (p *planner) holdBack() {
 			if l.Pulse == Silent {
 				t.silent++
 			}
+		} else if l.Pulse != Alive { // which is no sign that the site is there
+			t.stopped++
 		}
 		sites[l.Report.Site] = t
 	}
 	p.held = map[string]bool{}
 	for _, site := range slices.Sorted(maps.Keys(sites)) {
 		t := sites[site]
-		if p.held[site] = t.troubled > mostSilent || t.troubled == t.hosts && t.hosts > 1; p.held[site] && t.silent > 0 {
+		if p.held[site] = t.troubled > mostSilent || t.troubled > 0 && t.troubled+t.stopped == t.hosts && t.hosts > 1; p.held[site] && t.silent > 0 {
 			p.Pages = append(p.Pages, Page{SiteSilent, site})
 		}
 	}

@@ -35,7 +35,7 @@ func (f Fleet) NextRotation(pair string, r Rotation, now time.Time) (Rotation, e
 	}
 	a, b := c.sides[mailbox.A].copy, c.sides[mailbox.B].copy
 	switch {
-	case !c.isSafe():
+	case !c.isWell():
 		return r, errors.New("it does not have all its mail on two sides that run")
 	case c.Order.Seed.Host != "":
 		return r, errors.New("a side of it is being moved")

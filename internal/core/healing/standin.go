@@ -52,7 +52,7 @@ func (f Fleet) CountsOn(host string, now time.Time) (pair string) {
 		if !one.Order.LodgesAt(host) || pair != "" && pair < name {
 			continue
 		}
-		if c := p.examine(one); !c.isSafe() || !c.hasFollowed() || c.isUnread() {
+		if c := p.examine(one); c.isOnOneDisk() || !c.hasFollowed() || c.isUnread() {
 			pair = name
 		}
 	}

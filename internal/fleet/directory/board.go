@@ -136,7 +136,8 @@ func (b *Board) host(name string, outdated bool) healing.Host {
 	h := healing.Host{Name: name, Outdated: outdated, Back: has(backLeaf),
 		Report: decodedOnce(b, b.hosts, name+"/"+reportLeaf, decodeReport), Wish: decodedOnce(b, b.wishes, "host/"+name, decodeOrZero[healing.Wish])}
 	wished := b.written[wishKey+"host/"+name]
-	h.Restarted = b.written[hostKey+name+"/"+aliveLeaf] > wished
+	isSameRun := h.Report.Run != "" && h.Report.Run == h.Wish.Run // new leases alone don't show a restart
+	h.Restarted, h.Wish.Run = !isSameRun && b.written[hostKey+name+"/"+aliveLeaf] > wished, ""
 	h.Wish.Lost = h.Wish.Lost && b.written[hostKey+name+"/"+reportLeaf] < wished
 	switch {
 	case has(aliveLeaf) && !outdated && h.Report.Site != "":

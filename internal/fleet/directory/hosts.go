@@ -50,7 +50,7 @@ func (p Post) Report(ctx context.Context, r healing.Report) error {
 	return err
 }
 
-// Pulse tells the directory that the host is there, until ctx ends. It comes after the first Report, or an old one would pass for new.
+// Pulse tells the directory that the host is there, and that its last Report still holds, until ctx ends.
 // It calls renewed each time that it has had to begin anew: the directory may have been restored, so Report again, whether changed or not.
 func (p Post) Pulse(ctx context.Context, grace time.Duration, renewed func(), failed func(error)) {
 	short := min(max(leastAlive, grace/2), mostAlive, grace)
@@ -89,11 +89,18 @@ func (p Post) beginPulse(ctx context.Context, short, grace time.Duration) (lease
 	return [2]etcd.LeaseID(granted[:2]), err
 }
 
-func (p Post) beat(ctx context.Context, leases [2]etcd.LeaseID, within time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, within)
-	defer cancel()
+// beat tries again well within the short lease, and so at another member: one that is frozen holds a renewal for good.
+func (p Post) beat(ctx context.Context, leases [2]etcd.LeaseID, short time.Duration) (err error) {
 	for _, lease := range leases {
-		if _, err := p.Client.etcd.KeepAliveOnce(ctx, lease); err != nil {
+		for within := short / 4; within <= short; within *= 2 {
+			try, cancel := context.WithTimeout(ctx, within)
+			_, err = p.Client.etcd.KeepAliveOnce(try, lease)
+			late := try.Err() != nil
+			if cancel(); err == nil || !late {
+				break
+			}
+		}
+		if err != nil {
 			return p.Client.explain(err)
 		}
 	}

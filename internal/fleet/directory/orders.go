@@ -75,6 +75,7 @@ func noneSince(prefix string, revision int64) Guard {
 func (v View) Wish(ctx context.Context, wishes map[string]healing.Wish) error {
 	var ops []etcd.Op
 	for host, w := range wishes {
+		w.Run = v.Hosts[host].Report.Run
 		ops = append(ops, etcd.OpPut(wishKey+"host/"+host, encode(w)))
 	}
 	_, err := guarded(ctx, v.client, []Guard{noneSince(wishKey, v.wishesAt)}, ops...)
@@ -118,6 +119,9 @@ func endOrders(ctx context.Context, c *Client, pair string, gone bool) ([]etcd.O
 	p := v.Pairs[pair]
 	if state := v.Plan(time.Now()).Pairs[pair]; state != healing.Whole {
 		return nil, fmt.Errorf("pair %s is %s: wait until `twinbox fleet plan` leaves it out", pair, state)
+	}
+	if why := v.AgainstRemoval(pair); why != "" {
+		return nil, fmt.Errorf("pair %s: %s", pair, why)
 	}
 	for name, h := range v.Hosts {
 		if _, has := h.Report.Copies[pair]; has && !p.Order.Entrusts(name) && !h.Wish.Lost {

@@ -33,7 +33,7 @@ func (w *world) view() healing.Fleet {
 		switch silence := w.now.Sub(h.beat); {
 		case silence < aliveFor && !h.outdated:
 			seen.Pulse = healing.Alive
-		case silence < grace:
+		case silence < grace || w.now.Sub(h.renewed) < grace:
 			seen.Pulse = healing.Away
 		default:
 			h.wasSilent = true
@@ -103,6 +103,7 @@ func (w *world) checkStep(p *pair, step healing.Step) {
 				w.fail(Abandoned, "%s", p.name)
 			case !w.byName[step.Order.Hosts[s]].hasSeeded[p]:
 				w.fail(Unseeded, "%s", p.name)
+			case old != nil && old.ails != "" && (old.ails == healing.Hung || old.ails == healing.Diskless || from.wish.Drain):
 			case !asked && (!other.wasAlone || !from.wasSilent && !from.hadDeadSide):
 				w.fail(Hasty, "%s", p.name)
 			}

@@ -23,6 +23,7 @@ type host struct {
 	report              healing.Report
 	wish                healing.Wish
 	beat, backUntil     time.Time
+	renewed             time.Time // by an election, in place of the last beat
 	outdated, restarted bool
 	pulsing             bool
 
@@ -92,7 +93,12 @@ func (w *world) runAgent(h *host) {
 			h.known[p] = p.asRead()
 		}
 		if known, has := h.known[p]; has && works {
-			w.work(h, p, known.Task(h.name, w.copyOf(h.copies[p])))
+			own := w.copyOf(h.copies[p])
+			task := known.Task(h.name, own)
+			if own.MayWipe { // the only time that other hosts count, and they are dear to read
+				task = healing.Fleet{Hosts: w.view().Hosts, Pairs: map[string]healing.Pair{p.name: known}}.Task(p.name, h.name, own)
+			}
+			w.work(h, p, task)
 		}
 	}
 	if !h.speaks() {
@@ -144,6 +150,9 @@ func (w *world) work(h *host, p *pair, t healing.Task) {
 		m.standIn = o.StandIn
 	}
 	m.following, m.from = t.Do == healing.Follow, w.byName[t.From]
+	if t.Do != healing.Retire {
+		m.refusedAt = time.Time{}
+	}
 	switch t.Do {
 	case healing.Start:
 		w.machines++
@@ -152,7 +161,12 @@ func (w *world) work(h *host, p *pair, t healing.Task) {
 		p.all = append(p.all, m)
 		w.log("%s starts side %v of %s, as machine %d", h.name, m.side, p.name, m.id)
 	case healing.Retire:
-		if peer := m.link; peer != nil && m.sound && peer.sound {
+		if peer := m.link; peer != nil && (!peer.stores() || !m.stores() && w.contact(m) != healing.Safe) {
+			if m.refusedAt.IsZero() {
+				m.refusedAt = w.now
+			}
+		} else if peer != nil && m.sound && peer.sound {
+			w.checkSpared(m, peer)
 			w.log("machine %d retires", m.id)
 			w.part(m)
 			w.counts["retirements"]++
@@ -176,7 +190,7 @@ func (w *world) wipe(m *machine) {
 	switch lost := m.mail &^ p.onDisks() &^ p.doubled; {
 	case m.isSeed && m.needed:
 		w.fail(SpareWiped, "%s on %s", p.name, m.host.name)
-	case !m.isSeed && lost != 0 && !m.discarded, p.Has(m.side, m.id) && m.sound && !p.Doubted:
+	case (!m.isSeed || m.source != 0) && lost != 0 && !m.discarded, p.Has(m.side, m.id) && m.sound && !p.Doubted:
 		w.fail(LastCopy, "%s on %s", p.name, m.host.name)
 	}
 }
@@ -190,11 +204,13 @@ func (w *world) copySeeds(d time.Duration) {
 			if !m.isSeed || !m.following || m.host.mute || m.from == nil || !m.host.reaches(m.from) {
 				continue
 			}
-			if source := m.from.copies[p]; source != nil && source.runs() && source.sound && source.side != m.side {
+			if source := m.from.copies[p]; source != nil && source.talks() && source.ails != healing.Diskless && source.sound && source.side != m.side {
 				if m.mail = source.mail; m.bytes < p.bytes {
 					running = append(running, m)
 					in[m.host]++
 					out[m.from]++
+				} else {
+					m.source = source.id
 				}
 			}
 		}
@@ -203,7 +219,7 @@ func (w *world) copySeeds(d time.Duration) {
 		rate := min(seedRate, lineRate/float64(max(in[m.host], out[m.from])))
 		w.counts["most incoming"] = max(w.counts["most incoming"], in[m.host])
 		if m.bytes = min(m.pair.bytes, m.bytes+int64(rate*d.Seconds())); m.bytes == m.pair.bytes {
-			m.host.hasSeeded[m.pair] = true
+			m.host.hasSeeded[m.pair], m.source = true, m.from.copies[m.pair].id
 			w.log("the seed of %s on %s is ready", m.pair.name, m.host.name)
 		}
 	}
@@ -215,6 +231,9 @@ func (w *world) copyOf(m *machine) healing.Copy {
 		return healing.Copy{}
 	}
 	c := healing.Copy{Side: m.side, Bytes: m.bytes}
+	if m.isSeed {
+		c.Born = uint32(m.source)
+	}
 	switch {
 	case m.isSeed && m.following && m.bytes == m.pair.bytes:
 		c.State = healing.Seeded
@@ -227,6 +246,12 @@ func (w *world) copyOf(m *machine) healing.Copy {
 	default:
 		c.State, c.Peer, c.Broken = healing.Running, w.contact(m), m.lame
 		c.LongApart, c.StandIn = c.Peer == healing.Unheard, m.standIn
+		c.Overdue, c.Born = c.LongApart && w.now.Sub(m.parted) >= 2*grace, uint32(m.id)
+		c.Ails, c.Chronic = m.ails, m.ails != "" && w.now.Sub(m.ailsAt) >= grace
+		c.Ahead = m.link != nil && !m.link.stores() && m.mail&^m.link.mail != 0
+		if !m.refusedAt.IsZero() && w.now.Sub(m.refusedAt) >= grace {
+			c.Trouble = "it has not retired"
+		}
 		c.Unreached = m.standIn != "" && w.byName[m.standIn].off
 		c.PeerGone, c.Retired, c.PeerRetired, c.MayWipe = m.peerGone, m.retired, m.peerRetired, m.receipt
 		if m.held.Term != 0 {
@@ -241,6 +266,8 @@ func (w *world) copyOf(m *machine) healing.Copy {
 
 func (w *world) contact(m *machine) healing.Contact {
 	switch {
+	case m.link != nil && (m.ails == healing.Diskless || !m.caughtUp && !(m.stores() && m.link.stores())):
+		return healing.Linked
 	case m.link != nil && m.sound && m.link.sound && !m.lame:
 		return healing.Safe
 	case m.link != nil:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/seating"
 )
@@ -51,13 +52,25 @@ type machine struct {
 	brokeAt                        time.Time
 	lodged                         mail // with a stand-in, which outlasts it
 	lodgedAt                       time.Time
-	standIn                        string // the last that its agent gave it
-	stuck                          bool   // and it takes no other
+	ails                           healing.Ailment
+	ailsAt, refusedAt              time.Time // the latter of a retirement
+	caughtUp                       bool      // on this link
+	source                         uint64    // the machine that a whole seed is of
+	standIn                        string    // the last that its agent gave it
+	stuck                          bool      // and it takes no other
 
 	wasAlone, hasLodged, hasDeclared, discarded bool // ever
 }
 
 func (m *machine) runs() bool { return !m.isSeed && !m.host.off && !m.broken }
+
+// stores reports whether its disk takes mail.
+func (m *machine) stores() bool {
+	return m.ails != healing.Hung && m.ails != healing.Diskless && m.ails != healing.Full
+}
+
+// talks reports whether it can link, or hand over.
+func (m *machine) talks() bool { return m.runs() && m.ails != healing.Hung }
 
 func (p *pair) machine(id uint64) *machine {
 	if i := slices.IndexFunc(p.all, func(m *machine) bool { return m.id == id }); i >= 0 {
@@ -68,7 +81,7 @@ func (p *pair) machine(id uint64) *machine {
 
 func (p *pair) isWhole() bool {
 	a, b := p.last[mailbox.A], p.last[mailbox.B]
-	return a != nil && a.link == b && a.sound && b.sound && !a.lame && !b.lame
+	return a != nil && a.link == b && a.sound && b.sound && !a.lame && !b.lame && a.stores() && b.stores()
 }
 
 func (p *pair) onDisks() (all mail) {
@@ -84,19 +97,20 @@ func (w *world) part(m *machine) {
 	if peer := m.link; peer != nil {
 		w.log("machines %d and %d part", m.id, peer.id)
 		m.link, peer.link, m.parted, peer.parted = nil, nil, w.now, w.now
+		m.caughtUp, peer.caughtUp = false, false
 	}
 }
 
 // deliver gives a message to any machine that takes itself for a side.
 func (w *world) deliver(m *machine) {
 	p := m.pair
-	if !m.runs() || !m.active || m.peer == nil || p.taken == 64 {
+	if !m.runs() || !m.stores() || !m.active || m.peer == nil || p.taken == 64 {
 		return
 	}
 	message := mail(1) << p.taken
 	p.taken++
 	w.log("machine %d takes message %d", m.id, p.taken)
-	if m.mail |= message; m.link != nil {
+	if m.mail |= message; m.link != nil && m.link.stores() {
 		m.link.mail |= message
 	} else if !m.host.cut || !m.host.deaf {
 		m.lodged, m.lodgedAt, m.hasLodged = m.lodged|message, w.now, true
@@ -105,12 +119,12 @@ func (w *world) deliver(m *machine) {
 
 func (w *world) runPair(p *pair, d time.Duration) {
 	for _, m := range p.copies {
-		if m.link != nil && (!m.runs() || !m.link.runs() || !m.host.reaches(m.link.host)) {
+		if m.link != nil && (!m.talks() || !m.link.talks() || !m.host.reaches(m.link.host)) {
 			w.part(m)
 		}
 	}
 	for _, m := range p.copies {
-		if !m.runs() {
+		if !m.talks() {
 			continue
 		}
 		if !m.host.deaf && w.acts() {
@@ -118,11 +132,11 @@ func (w *world) runPair(p *pair, d time.Duration) {
 		}
 		m.receipt = false
 		for _, other := range p.copies {
-			if m.link == nil && other.side != m.side && other.runs() && m.host.reaches(other.host) && w.acts() {
+			if m.link == nil && other.side != m.side && other.talks() && m.host.reaches(other.host) && w.acts() {
 				w.visit(m, other)
 			}
 		}
-		if m.link != nil && !m.sound {
+		if m.link != nil && !m.sound && m.stores() {
 			if m.rebuild -= d; m.rebuild <= 0 {
 				w.log("machine %d is rebuilt", m.id)
 				m.sound, m.bytes = true, p.bytes
@@ -131,7 +145,7 @@ func (w *world) runPair(p *pair, d time.Duration) {
 	}
 	if p.isWhole() {
 		a, b := p.last[mailbox.A], p.last[mailbox.B]
-		a.mail |= b.mail
+		a.mail, a.caughtUp, b.caughtUp = a.mail|b.mail, true, true
 		b.mail, p.doubled, a.lodged, b.lodged = a.mail, p.doubled|a.mail, 0, 0
 		for _, m := range p.copies {
 			m.needed = false
@@ -194,7 +208,7 @@ func (w *world) visit(m, host *machine) {
 		w.changed, host.peerRetired = w.changed || !host.peerRetired, true
 	case host.held.IsFormer(m.id) && m.peer != nil:
 		if host.peerRetired = host.peerRetired || m.retired && host.peer == m; host.sound {
-			m.receipt = !m.lame && host.link != nil && host.link.sound && m.mail&^(host.mail&host.link.mail) == 0
+			m.receipt = !m.lame && m.ails != healing.Diskless && host.link != nil && host.link.sound && m.mail&^(host.mail&host.link.mail) == 0
 			w.changed = w.changed || m.active || m.mail&^host.mail != 0
 			m.active, host.mail = false, host.mail|m.mail
 		}

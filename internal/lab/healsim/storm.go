@@ -146,7 +146,13 @@ func (s *storm) judgeWhole(p *pair) {
 		s.fail(Unhealed, "the order of %s names other hosts: %+v", p.name, p.order)
 	case p.last[mailbox.A].mail != p.onDisks():
 		s.fail(MissingMail, "%s", p.name)
-	case len(p.copies) > 2:
-		s.fail(Leftover, "%s has %d", p.name, len(p.copies))
+	}
+	for _, m := range p.copies {
+		isOrphan := m.isSeed && m.source != 0 && m.source != p.last[m.side.Peer()].id // only a person can tell whether it has a last copy
+		if isOrphan && slices.Contains(s.plan.Pages, healing.Page{Cause: healing.SeedKept, Subject: p.name}) {
+			s.counts["seeds kept"]++
+		} else if m != p.last[m.side] {
+			s.fail(Leftover, "%s has %d", p.name, len(p.copies))
+		}
 	}
 }

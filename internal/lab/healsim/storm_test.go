@@ -13,13 +13,22 @@ var (
 )
 
 func TestStorms(t *testing.T) {
+	play(t, Storm, "seatings", "declarations", "retirements", "wipes", "healed", "pages for no_survivor", "pages for unsettled")
+}
+
+// Bugs FH2, FH5, FH10, FH11, PB1, PB11, US10, US11 and XS4.
+func TestIllHosts(t *testing.T) {
+	play(t, Illness, "seatings", "retirements", "stops allowed", "pages for ailing", "pages for overdue")
+}
+
+func play(t *testing.T, one func(uint64, io.Writer) (map[string]int, *Failure), mustHave ...string) {
 	first, last, trace := uint64(1), *seeds, io.Writer(nil)
 	if *only != 0 {
 		first, last, trace = *only, *only, os.Stdout
 	}
 	total, broken := map[string]int{}, map[Promise]int{}
 	for seed := first; seed <= last; seed++ {
-		counts, failure := Storm(seed, trace)
+		counts, failure := one(seed, trace)
 		for name, n := range counts {
 			total[name] += n
 		}
@@ -30,7 +39,7 @@ func TestStorms(t *testing.T) {
 		}
 	}
 	t.Log(total, broken)
-	for _, name := range []string{"seatings", "declarations", "retirements", "wipes", "healed", "pages for no_survivor", "pages for unsettled"} {
+	for _, name := range mustHave {
 		if total[name] == 0 && *only == 0 {
 			t.Errorf("the storms had no %s", name)
 		}

@@ -1,5 +1,5 @@
 // Package healsim runs the real healer, agents' tasks and seating rules over modelled hosts and mail. Package sim has the rules
-// between disks, which this takes on trust. Storm is for safety, and Year for pages and hours. See journal/healer.md.
+// between disks, which this takes on trust. Storm is for safety, Illness for hosts that don't die, and Year for pages and hours. See journal/healer.md.
 package healsim
 
 import (
@@ -38,6 +38,7 @@ const (
 	Needless    Promise = "a side was declared gone for no reason"
 	Unhealed    Promise = "a pair lacks two copies, and nobody was paged"
 	Leftover    Promise = "a copy that nobody needs was kept"
+	OnlySide    Promise = "a pair's only working side was taken, or could be"
 	MissingMail Promise = "a pair lacks mail that a disk has"
 )
 
@@ -164,11 +165,14 @@ func (w *world) stride(end time.Time) time.Duration {
 			until(h.beat.Add(aliveFor))
 			until(h.beat.Add(grace))
 		}
+		until(h.renewed.Add(grace))
 		until(h.backUntil)
 		until(h.wish.StopUntil)
 	}
 	for _, p := range w.pairs {
 		for _, m := range p.copies {
+			until(m.ailsAt.Add(grace))
+			until(m.refusedAt.Add(grace))
 			switch {
 			case m.isSeed && m.following && m.bytes < p.bytes:
 				until(w.now.Add(max(time.Minute, time.Duration(float64(p.bytes-m.bytes)/seedRate*float64(time.Second)))))
@@ -176,6 +180,7 @@ func (w *world) stride(end time.Time) time.Duration {
 				until(w.now.Add(m.rebuild))
 			case m.link == nil:
 				until(m.parted.Add(grace))
+				until(m.parted.Add(2 * grace))
 				until(m.brokeAt.Add(grace))
 			}
 		}

@@ -10,6 +10,7 @@ const (
 	healingPlan    = "core/healing/plan.go"
 	healingTask    = "core/healing/order.go"
 	healingStandIn = "core/healing/standin.go"
+	healingSpare   = "core/healing/spare.go"
 	healingPlace   = "core/healing/place.go"
 )
 
@@ -29,7 +30,7 @@ var healingMutations = []struct {
 	{"the peer's silence", "had not been silent", []edit{{healingPair, "(heard == Unheard || heard == Apart && c.isAsked(s))", "true"}}},
 	{"the whole grace", "had not been silent", []edit{{healingPair, "heard == Apart && c.isAsked(s)", "heard == Apart"}}},
 	{"holding a site back", "TestThreeSilentHostsOfASiteAreHeldBackAndTwoAreNot", []edit{{healingPlan, "t.troubled > mostSilent || ", ""}}},
-	{"holding a small site back", "TestASilentSiteIsPagedOnceAndNotReplaced", []edit{{healingPlan, " || t.troubled == t.hosts && t.hosts > 1", ""}}},
+	{"holding a small site back", "TestASilentSiteIsPagedOnceAndNotReplaced", []edit{{healingPlan, " || t.troubled > 0 && t.troubled+t.stopped == t.hosts && t.hosts > 1", ""}}},
 	{"holding it back while it returns", "TestASilentSiteIsPagedOnceAndNotReplaced", []edit{{healingPlan, " || l.Back)", ")"}}},
 	{"not counting hosts that were replaced", "TestHostsThatDieOneAfterAnotherAreAllReplaced", []edit{{healingPlan, "l.Pulse != Alive && emptied", "false && emptied"}}},
 	{"waiting for a stopped host", "TestAStoppedHostIsWaitedFor", []edit{{healingPlan, "h.Pulse == Silent && !h.isExcused(p.now)", "h.Pulse == Silent"}}},
@@ -52,6 +53,12 @@ var healingMutations = []struct {
 	{"only kept seats", "has unseated its peer", []edit{{"core/seating/member.go", "case e.Hosted && (", "case false && ("}}},
 	{"retiring in a move", "TestADrainRetiresEverySideAndMovesTheStandIns", []edit{{healingPair, "			next.Seed.Retire = c.Entry.Seats[s].Machine\n", "c.seat(s, next)\nreturn Moving\n"}}},
 	{"replacing a side that lacks its volume", "TestASideThatHasLostItsVolumeRetires", []edit{{healingPair, "case c.isDown(s), c.isBroken(s):", "case c.isDown(s):"}}},
+	{"no stop beside an ill side", "TestIllHosts", []edit{{healingSpare, `case other.Ails != "" &&`, "case false &&"}}},
+	{"no stop of a side that is ahead", "TestIllHosts", []edit{{healingSpare, "case own.Ahead:", "case false:"}}},
+	{"a page for an ill side", "TestIllHosts", []edit{{healingSpare, "own.up && own.copy.Chronic &&", "false && own.up &&"}}},
+	{"a page whatever the leases say", "TestIllHosts", []edit{{healingPair, "if c.isOverdue() {", "if false {"}}},
+	{"the peer's word of a retirement", "TestASuccessorIsSeatedOnlyOnceThePeerHasHeardOfTheRetirement", []edit{{healingPair, "return !isAboutToTell &&", "return (true || isAboutToTell) &&"}}},
+	{"keeping a seed whose source is lost", "TestASeedThatOutlivesItsSourceIsKeptUntilThatHasAReceipt", []edit{{healingPair, "c.withoutOrphans(next.Drop)", "next.Drop[:]"}}},
 	{"two seeds a host", "TestAHostTakesTwoSeedsAtOnceAndNoPairEndsInOneSite", []edit{{healingPlace, " || l.incoming >= mostSeeds ||", " ||"}}},
 	{"another site", "TestAHostTakesTwoSeedsAtOnceAndNoPairEndsInOneSite", []edit{{healingPlace, "case l.Report.Site == source.Report.Site:", "case false:"}}},
 	{"keeping a host for a larger seed", "TestTheLargestSeedGetsAHostToItself", []edit{{healingPair, `c.p.place(c, s, "", false) //`, "//"}}},

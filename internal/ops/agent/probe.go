@@ -25,6 +25,8 @@ type probe struct {
 	side             admin.Client
 	keys             []string
 	heardAt, triedAt time.Time
+	ails             healing.Ailment
+	ailsSince        time.Time
 	bytes            int64
 	starts           bool // it has not answered since it was started
 }
@@ -52,6 +54,10 @@ func (p *probe) ask(ctx context.Context, t *tender) healing.Copy {
 		return p.silent(t.grace())
 	}
 	p.heardAt, p.starts, p.bytes, c.State = time.Now(), false, c.Bytes, healing.Running
+	if c.Ails != p.ails {
+		p.ails, p.ailsSince = c.Ails, time.Now()
+	}
+	c.Chronic = c.Ails != "" && time.Since(p.ailsSince) > t.grace()
 	return c
 }
 

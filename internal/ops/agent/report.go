@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"os"
 	"os/exec"
@@ -28,6 +29,9 @@ const (
 	bytesEvery = 30 * time.Second
 	// hangPatience is how long a volume or a tender may hang before the report gives it up.
 	hangPatience = 45 * time.Second
+	vouchFor     = 3 * lookEvery
+	// unshownPatience is how long the directory may show another's report, or none, before the agent begins again.
+	unshownPatience = 10 * time.Second
 )
 
 // A reporter tells the directory what the host has, and that it is there.
@@ -63,24 +67,36 @@ func (m *machine) beginSurveys(ctx context.Context) {
 
 func (r *reporter) run(ctx context.Context) {
 	var (
-		pulsing   sync.WaitGroup
-		stopPulse = func() {}
-		grace     time.Duration
-		again     atomic.Bool
-		sent      healing.Report
-		sentAt    time.Time
-		quiet     = rate.Sometimes{Interval: time.Minute}
+		again   atomic.Bool
+		sent    healing.Report
+		sentAt  time.Time
+		shownAt = time.Now()
+		quiet   = rate.Sometimes{Interval: time.Minute}
 	)
-	defer pulsing.Wait()
 	failed := func(err error) { quiet.Do(func() { r.Log.Warn("can't report to the directory", "error", err) }) }
+	heart := heart{beat: func(ctx context.Context, grace time.Duration) {
+		r.post.Pulse(ctx, grace, func() { again.Store(true); r.changed.ring() }, failed)
+	}}
+	defer heart.stop()
 	for r.changed.wait(ctx, lookEvery) {
 		view, current := r.current() // so it is the fleet's own directory, and its grace
 		report, whole := r.gather(ctx, view)
 		if !current || !whole {
 			continue
 		}
-		wanted := r.grace()
-		due := time.Since(sentAt) > min(bytesEvery, wanted/5) && !reflect.DeepEqual(report, sent)
+		// Leases can outlast their keys, as beside a clone, and their report, as in a restore. So what counts is what the directory shows.
+		grace, shown := r.grace(), view.Hosts[r.host.Name]
+		if sentAt.IsZero() || shown.Pulse == healing.Alive && shown.Report.Run == r.id {
+			shownAt = time.Now()
+		} else if time.Since(shownAt) > min(grace/2, unshownPatience) {
+			if shown.Pulse == healing.Alive {
+				failed(errors.New("another agent reports under this host's name: switch off any copy of this machine"))
+			}
+			heart.stop()
+			again.Store(true)
+			shownAt = time.Now()
+		}
+		due := time.Since(sentAt) > min(bytesEvery, grace/5) && !reflect.DeepEqual(report, sent)
 		if again.Swap(false) || due || !reflect.DeepEqual(withoutBytes(report), withoutBytes(sent)) {
 			if err := r.post.Report(ctx, report); err != nil {
 				if again.Store(true); ctx.Err() == nil {
@@ -90,13 +106,37 @@ func (r *reporter) run(ctx context.Context) {
 			}
 			sent, sentAt = report, time.Now()
 		}
-		if grace != wanted {
-			stopPulse()
-			pulsing.Wait()
-			pulse, stop := context.WithCancel(ctx)
-			grace, stopPulse = wanted, stop
-			pulsing.Go(func() { r.post.Pulse(pulse, wanted, func() { again.Store(true); r.changed.ring() }, failed) })
-		}
+		heart.vouch(ctx, grace)
+	}
+}
+
+// A heart beats only while the stored report is vouched for. So whatever keeps that from being current makes the host count as away.
+type heart struct {
+	beat func(context.Context, time.Duration)
+
+	grace   time.Duration
+	lapse   *time.Timer // nil unless it has begun
+	end     context.CancelFunc
+	beating sync.WaitGroup
+}
+
+// vouch counts for vouchFor.
+func (h *heart) vouch(ctx context.Context, grace time.Duration) {
+	if h.lapse != nil && h.grace == grace && h.lapse.Reset(vouchFor) {
+		return
+	}
+	h.stop()
+	ctx, h.end = context.WithCancel(ctx)
+	h.grace, h.lapse = grace, time.AfterFunc(vouchFor, h.end)
+	h.beating.Go(func() { h.beat(ctx, grace) })
+}
+
+func (h *heart) stop() {
+	if h.lapse != nil {
+		h.lapse.Stop()
+		h.end()
+		h.beating.Wait()
+		h.lapse = nil
 	}
 }
 

@@ -58,18 +58,29 @@ func (h Home) WhileSeed(ctx context.Context, take func(ctx context.Context, repo
 	}
 }
 
-// progress trusts nothing about a file that the side's user can replace.
-func (h Home) progress() (p seed.Progress, fresh bool) {
-	f, err := os.OpenFile(h.progressPath(), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+// readSidesFile trusts nothing about a file that a side's user can replace. It returns nil for any but a small and plain one.
+func readSidesFile(path string) (text []byte, written time.Time) {
+	f, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 	if err != nil {
-		return p, false
+		return nil, written
 	}
 	defer f.Close()
 	info, err := f.Stat()
-	if err != nil || !info.Mode().IsRegular() || json.NewDecoder(io.LimitReader(f, maxAnswer)).Decode(&p) != nil {
+	if err != nil || !info.Mode().IsRegular() {
+		return nil, written
+	}
+	if text, err = io.ReadAll(io.LimitReader(f, maxAnswer)); err != nil {
+		return nil, written
+	}
+	return text, info.ModTime()
+}
+
+func (h Home) progress() (p seed.Progress, fresh bool) {
+	text, written := readSidesFile(h.progressPath())
+	if json.Unmarshal(text, &p) != nil {
 		return seed.Progress{}, false
 	}
-	return p, time.Since(info.ModTime()).Abs() < staleAfter
+	return p, time.Since(written).Abs() < staleAfter
 }
 
 func (h Home) seedsState() healing.Copy {

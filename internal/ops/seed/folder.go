@@ -56,6 +56,18 @@ func Holds(root string) bool {
 	return err == nil
 }
 
+// StatePath returns the file that describes a data folder's seed.
+func StatePath(data string) string { return filepath.Join(rootOf(data), stateFile) }
+
+// Born takes that file's text. It returns one more than the birth of the disk that the seed is of, or 0 unless the seed is whole.
+func Born(text []byte) uint32 {
+	var s state
+	if json.Unmarshal(text, &s) != nil || s.Whole.IsZero() {
+		return 0
+	}
+	return s.Source.Birth + 1
+}
+
 func readState(root string) (s state, _ error) {
 	text, err := disk.ReadFile(vfs.Default, filepath.Join(root, stateFile))
 	if err == nil && text != nil {

@@ -29,7 +29,10 @@ func seatOf(d *protocol.Disk, s replica.Status) Seat {
 
 // Copy returns what a host's agent reports of a side that has answered it.
 func (m *Monitor) Copy(grace time.Duration) healing.Copy {
-	return m.Side(false).copy(grace, m.node.Status().Lease)
+	s := m.Side(false)
+	c := s.copy(grace, m.node.Status().Lease)
+	c.Born, c.Ails = m.node.Disk().Birth+1, s.ailment(m.node.WaitsForRoom())
+	return c
 }
 
 // leastToPage is more than a new machine takes to link, however short the grace.
@@ -51,11 +54,32 @@ func (s Side) copy(grace, lease time.Duration) healing.Copy {
 		c.Peer = healing.CopyOnly
 	case s.For >= seconds(grace-lease): // a link ends a lease after its last word
 		c.Peer, c.LongApart = healing.Unheard, s.For >= seconds(max(grace, leastToPage))
+		c.Overdue = s.For >= seconds(max(2*grace, leastToPage))
 	}
+	// A busy peer may lag for hours, by less than a stop hands over.
+	c.Ahead = s.Linked && (s.PeerBehind > seconds(lease) || s.Backlog.Messages > 0 && s.Backlog.Oldest > exposedAfter)
 	if in := s.StandIn; in != nil {
 		c.Lodges = slices.ContainsFunc(in.Places, func(p lodging.PlaceStatus) bool { return !p.Local })
 		c.Unread, c.Unreached = len(in.Unheard)+len(in.Kept) > 0, in.Unreached
 		c.Lacks, c.PeerWrites = in.PeerLodged, time.Since(in.PeerWrote) < grace/2
 	}
 	return c
+}
+
+func (s Side) ailment(waitsForRoom bool) healing.Ailment {
+	switch {
+	case s.DiskStalls() && !waitsForRoom:
+		return healing.Hung
+	case s.noVolume():
+		return healing.Diskless
+	case s.DiskFull, s.DiskStalls():
+		return healing.Full
+	case s.DamagedBodies > 0:
+		return healing.Damaged
+	case s.Unready != "":
+		return healing.Unready
+	case s.Finds("route"):
+		return healing.Unroutable
+	}
+	return ""
 }
