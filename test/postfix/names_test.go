@@ -59,7 +59,7 @@ func TestMailWaitsIfASidesNameIsGone(t *testing.T) {
 	must.Succeed(t, p.A.Stop())
 	must.Succeed(t, mta.Submit(pair.User(0), mail.NewSource(1, 1<<10).Message(0)))
 	mta.AwaitLogged(t, "status=", 1)
-	if mta.Count("dsn=4.4.4, status=deferred") == 0 || mta.Count("status=bounced") > 0 {
+	if mta.Count("status=deferred (unable to look up host") == 0 || mta.Count("status=bounced") > 0 {
 		t.Error("the message doesn't wait")
 	}
 }
