@@ -91,6 +91,10 @@ func TestOnlyALoadBalancerCanSayWhoTheClientIs(t *testing.T) {
 	patient := through(desk, "pop3s").secure()
 	patient.say(download, ".\r\n")
 	patient.say("DELE 1\r\nQUIT", "+OK Goodbye")
+	s.deliver(0, "Subject: two\r\n\r\n")
+	direct := dial(t, elsewhere, s.at["pop3s"]).secure()
+	expect(t, "without a balancer", direct.say("CAPA", "PIPELINING|."), "PIPELINING")
+	direct.say(download+"\r\nDELE 1\r\nQUIT", "+OK Goodbye")
 }
 
 // Bug FD7. A server of 1.2.0 can prove nothing on those ports.

@@ -3,6 +3,8 @@ package listen
 import (
 	"net"
 	"net/netip"
+
+	"github.com/pires/go-proxyproto"
 )
 
 // Sheltered reports whether a connection may carry passwords without TLS: its
@@ -20,4 +22,10 @@ func hopOf(c net.Conn) net.Conn {
 }
 
 // Proxied reports whether a connection comes from a proxy that speaks for its clients.
-func Proxied(c net.Conn) bool { return hopOf(c) != c }
+func Proxied(c net.Conn) bool {
+	if budgeted, ok := c.(*counted); ok {
+		c = budgeted.Conn
+	}
+	_, is := c.(*proxyproto.Conn)
+	return is
+}

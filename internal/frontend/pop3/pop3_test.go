@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pires/go-proxyproto"
+
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/frontend/fairness"
@@ -334,13 +336,12 @@ func TestAClientThatHasItsMailNeedNotWaitForItsQuit(t *testing.T) {
 // balanced passes each connection off as a proxy's.
 type balanced struct{ net.Listener }
 
-type fromProxy struct{ net.Conn }
-
-func (c fromProxy) Raw() net.Conn { return c.Conn }
-
 func (l balanced) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return fromProxy{conn}, err
+	if err != nil {
+		return nil, err
+	}
+	return proxyproto.NewConn(conn, proxyproto.WithPolicy(proxyproto.SKIP)), nil
 }
 
 // Bug KL5. The proxy's machine takes all at once, as this client's does.
