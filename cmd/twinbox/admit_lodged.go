@@ -13,7 +13,10 @@ import (
 
 const (
 	admitLodgedRisks = `This takes over the mail that machine %s had lodged with a stand-in, and its locks, legal holds and revoked rights.
-All else that was done there is dropped: deletions, moves, flags, Sieve scripts and granted rights.
+All else that was done there is dropped: deletions, moves, flags, Sieve scripts, granted rights and other account commands.
+`
+	keepLodgedRisks = `This takes over all that machine %s had lodged with a stand-in, in that run and in those before it: mail, deletions, moves,
+flags, Sieve scripts, rights and account commands, even an erasure. Mail that it has deleted waits in quarantine.
 `
 	discardLodgedRisks = "This drops all that machine %s had lodged with a stand-in. Mail that only it had taken is lost for good.\n"
 )
@@ -35,12 +38,14 @@ func (c admitCommand) admitLodged(ctx context.Context, server admin.Client, mach
 	if len(machines) != 1 {
 		return fmt.Errorf("a stand-in keeps the mail of %d such machines: name one of those in `twinbox status`", len(machines))
 	}
-	if !c.Discard && !c.DropChanges {
-		return errors.New("only its mail can be taken from a stand-in: add --drop-changes, or start that machine and admit it with --keep-changes")
-	}
 	risks, send := admitLodgedRisks, func(ctx context.Context, machine string) error { return server.Admit(ctx, machine, c.changes()) }
-	if c.Discard {
+	switch {
+	case c.Discard:
 		risks, send = discardLodgedRisks, server.Discard
+	case c.KeepChanges:
+		risks = keepLodgedRisks
+	case !c.DropChanges:
+		return errors.New("nothing is taken: add --keep-changes if that machine's changes are its users' and yours, or --drop-changes if they were a test")
 	}
 	fmt.Printf(risks, machines[0])
 	if err := c.ask(); err != nil {

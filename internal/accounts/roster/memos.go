@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"twinbox.dev/twinbox/internal/replication/lodging"
 )
 
 // A command that the peer has not heard of would be lost with this machine. So it is lodged with the stand-ins, as what
@@ -100,17 +102,46 @@ func (v *view) memosFor(peer *peerHistory) (memos [][]byte) {
 	return memos
 }
 
-// Take carries out a lost side's commands. Those of what may be a drill stay out of the pair, as a spare's do.
-func (m Memos) Take(ctx context.Context, memo []byte, doubted bool) error {
-	var a answer
-	if err := json.Unmarshal(memo, &a); err != nil {
-		return fmt.Errorf("reading an account command that was lodged: %w", err)
-	}
-	if doubted {
-		for _, e := range a.History { // all are of one name
-			m.log.Warn("an account command in a stream that may be a drill's is not carried out: repeat it if it was real", "account", e.Name)
-			break
+// gatherMemos makes one answer of many, with each name's latest. So they cost one edit of the files, as a round would.
+func gatherMemos(memos [][]byte) (all answer, lines map[string]listed, _ error) {
+	all.History, lines = history{}, map[string]listed{}
+	for _, memo := range memos {
+		var a answer
+		if err := json.Unmarshal(memo, &a); err != nil {
+			return all, nil, fmt.Errorf("reading an account command that was lodged: %w", err)
 		}
+		var isNews bool
+		for key, e := range a.History {
+			had, seen := all.History[key]
+			isNews = isNews || !seen || had.merged(e).shared() != had.shared()
+		}
+		if !isNews {
+			continue
+		}
+		for key, e := range a.History {
+			all.History[key] = e
+			delete(lines, e.Name)
+		}
+		for _, l := range a.Lines {
+			lines[l.Name] = l
+		}
+		all.New = all.New || a.New
+	}
+	return all, lines, nil
+}
+
+// Take carries out a lost side's commands. Those of what may be a drill stay out of the pair, as a spare's do, unless they only shut somebody out.
+func (m Memos) Take(ctx context.Context, memos [][]byte, trust lodging.Trust) error {
+	a, lines, err := gatherMemos(memos)
+	if err != nil || len(a.History) == 0 {
+		return err
+	}
+	if trust != lodging.TrustAll {
+		for _, e := range a.History {
+			m.log.Warn("an account command in a stream that may be a drill's is not carried out: admit that with its changes if it was real, or repeat it", "account", e.Name)
+		}
+	}
+	if trust == lodging.NoTrust {
 		return nil
 	}
 	select {
@@ -118,15 +149,15 @@ func (m Memos) Take(ctx context.Context, memo []byte, doubted bool) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	v, lines := m.review(), map[string]listed{}
-	for _, l := range a.Lines {
-		lines[l.Name] = l
+	if trust == lodging.TrustMail {
+		return m.takeRestrictions(a.History)
 	}
+	v := m.review()
 	maps.DeleteFunc(a.History, func(key string, e entry) bool { return a.New && e.mayReuseKeyOf(v.history[key]) })
 	m.reportReused(v, a.History)
 	markReused(v.history, a.History)
 	markOverruled(v.history, a.History, !v.compared)
-	err := m.follow(v, a.History, lines)
+	err = m.follow(v, a.History, lines)
 	maps.DeleteFunc(a.History, func(_ string, e entry) bool { return !e.gone() }) // a removal counts even if our files can't be written
 	if len(a.History) > 0 {
 		m.reviewWith(&news{history: a.History})

@@ -2,11 +2,15 @@ package roster
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/replication/lodging"
 )
 
 func unshared(r *Roster) [][]byte {
@@ -41,14 +45,13 @@ func TestALostSidesCommandsAreCarriedOutFromWhatItLodged(t *testing.T) {
 	restarted := must.Get(Open(a.files, slog.New(slog.DiscardHandler)))(t)
 	memos := unshared(restarted)
 
-	for _, memo := range memos {
-		must.Succeed(t, Memos{b}.Take(t.Context(), memo, true))
-	}
+	must.Succeed(t, Memos{b}.Take(t.Context(), memos, lodging.NoTrust))
+	must.Succeed(t, Memos{b}.Take(t.Context(), memos, lodging.TrustMail))
 	if got, _ := b.Current("ann"); got.Password != "{PLAIN}first" {
 		t.Fatalf("what may be a drill has set the password %q", got.Password)
 	}
-	for _, memo := range append(append(memos, early...), memos...) {
-		must.Succeed(t, Memos{b}.Take(t.Context(), memo, false))
+	for _, some := range [][][]byte{slices.Concat(early, memos, early), early, memos} {
+		must.Succeed(t, Memos{b}.Take(t.Context(), some, lodging.TrustAll))
 	}
 	for name, want := range map[string]string{"ann": "{PLAIN}third", "bob": "", "cy": "{PLAIN}later", "dee": "{PLAIN}shared", "eve": "{PLAIN}new"} {
 		if got, err := b.Current(name); got.Password != want {
@@ -70,5 +73,38 @@ func TestLinesThatDifferByHandLeaveNothingToLodge(t *testing.T) {
 	must.Succeed(t, sides[0].compare(t.Context()))
 	if memos := unshared(sides[0]); len(memos) > 0 {
 		t.Fatalf("it would lodge %q for ever", memos)
+	}
+}
+
+// Bug LG2.
+func TestAStreamThatIsAdmittedWithoutItsChangesBringsItsLocks(t *testing.T) {
+	t.Parallel()
+	sides := twoRosters(t, "ann:{PLAIN}first\nbob:{PLAIN}first\n")
+	a, b := sides[0], sides[1]
+	close(b.connected)
+	setRules(t, a, "ann", auth.ChangeLock(true))
+	must.Succeed(t, apart(a).SetPassword("bob", "{PLAIN}drill"))
+	must.Succeed(t, Memos{b}.Take(t.Context(), unshared(a), lodging.TrustMail))
+	if ann, bob := must.Get(b.Current("ann"))(t), must.Get(b.Current("bob"))(t); !ann.Rules.Lock || bob.Password != "{PLAIN}first" {
+		t.Errorf("ann is locked: %v; bob has the password %q", ann.Rules.Lock, bob.Password)
+	}
+}
+
+// Bug LG3.
+func TestAStreamsCommandsAreTakenInOneEdit(t *testing.T) {
+	t.Parallel()
+	sides := twoRosters(t, "")
+	a, b := sides[0], sides[1]
+	close(b.connected)
+	for i := range 20 {
+		must.Succeed(t, apart(a).Add(auth.Record{Account: auth.Account{Name: fmt.Sprint("user", i)}, Password: "{PLAIN}new"}, "new"))
+	}
+	b.review()
+	var edits atomic.Int32
+	b.link.Changed = func() { edits.Add(1) }
+	must.Succeed(t, Memos{b}.Take(t.Context(), unshared(a), lodging.TrustAll))
+	must.Get(b.Current("user19"))(t)
+	if edits.Load() != 1 {
+		t.Errorf("its accounts changed %d times", edits.Load())
 	}
 }

@@ -25,7 +25,8 @@ func standInFindings(s lodging.Status) (all []Finding) {
 		case lodging.WhyDamaged:
 			add("stand-in-kept", Critical, "the stand-in %s has lost part of what machine %s had lodged, so changes may be missing: "+choice, k.StandIn, k.Machine)
 		default:
-			add("stand-in-kept", Critical, "the stand-in %s keeps %[3]s, with %[4]s, that machine %[2]s made alone. That may have been a drill or an old disk: "+choice,
+			add("stand-in-kept", Critical, "the stand-in %s keeps %[3]s, with %[4]s, that machine %[2]s made alone. "+
+				"If it was serving your users, `twinbox admit --keep-changes %[2]s` takes all of that. If it was a drill, "+choice,
 				k.StandIn, k.Machine, amount.Count(k.Changes, "change"), amount.Count(k.Messages, "message"))
 		}
 	}

@@ -197,7 +197,7 @@ func (w *writer) stage(a *Answer, sweeps bool, cancel <-chan struct{}) (staged, 
 		}
 	}
 	if len(s.Lines.Changes) > 0 {
-		p.lines = appendRecord(nil, &record{account: a.Account, lines: s.Lines, cursor: s.Next})
+		p.lines = appendRecord(nil, &record{account: a.Account, lines: s.Lines, deleted: s.Deleted, cursor: s.Next})
 	}
 	if acc.cursor, acc.covers = s.Next, durable+1; s.More {
 		acc.covers = 0

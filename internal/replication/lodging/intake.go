@@ -1,13 +1,16 @@
 package lodging
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/storage/body"
 )
 
@@ -23,7 +26,11 @@ type intake struct {
 	l    *Lodger
 	r    *reader
 	s    *stream
-	take func(account string, l *merge.Lodgment) (taken bool, _ error)
+	take taker
+
+	room          room
+	deletedBodies map[mailbox.ContentID]bool // unless that is ample
+	passedOver    bool                       // the body whose parts are being read
 
 	// A later line may name any earlier body, so all are held to the end. The keeper's quota bounds them.
 	pins       []*body.Pin
@@ -35,32 +42,51 @@ type intake struct {
 	content    mailbox.ContentID
 
 	gathered map[string][]merge.Lodgment
+	deleted  map[string][]ledger.Binned
 	bytes    int
 	holes    map[string]bool // the accounts whose later lines must wait
 	changes  int
-	memos    int
-	doubted  bool
+	memos    [][]byte
+	doubted  bool // it is not taken unasked
+	trust    Trust
 }
 
-func newIntake(r *reader, s *stream, take func(string, *merge.Lodgment) (bool, error)) *intake {
-	return &intake{l: r.l, r: r, s: s, take: take, gathered: map[string][]merge.Lodgment{}, holes: map[string]bool{}}
+// A taker is given the records of the deleted mail that an account's lines leave out with the last of those lines.
+type taker func(account string, l *merge.Lodgment, leftOut []ledger.Binned) (taken bool, _ error)
+
+// takeIn reads a stream, again if that has crowded the disk. With no trust it stores nothing, and only passes the lines to take.
+func (r *reader) takeIn(s *stream, f *finding, doubted bool, trust Trust, take taker) (in *intake, err error) {
+	for {
+		in = &intake{l: r.l, r: r, s: s, take: take, room: f.room, doubted: doubted, trust: trust,
+			gathered: map[string][]merge.Lodgment{}, deleted: map[string][]ledger.Binned{}, holes: map[string]bool{}}
+		if f.room != ample && trust != NoTrust {
+			if in.deletedBodies, err = r.findDeleted(s); err != nil {
+				return in, err
+			}
+		}
+		if err = in.run(); errors.Is(err, backend.ErrDiskFull) {
+			f.room = full
+		}
+		if !errors.Is(err, errCrowded) {
+			return in, err
+		}
+		f.room = crowded
+	}
 }
 
-// run returns once all that it has taken is durable. Unless it stores, it only passes the lines to take.
-func (in *intake) run(stores, doubted bool) error {
-	l := in.l
-	in.doubted = doubted
+// run returns once all that it has taken is durable. The mail comes first, as clients wait for it.
+func (in *intake) run() error {
+	l, stores := in.l, in.trust != NoTrust
 	defer in.release()
 	err := read(l.ctx, in.r.Keeper, in.s.Stream, 1, func(r *record, size int) error {
 		switch {
 		case len(r.lines.Changes) > 0:
 			return in.gather(r, size)
-		case r.account != "" && !doubted: // a cursor: if the pair hasn't heard that far, an earlier stream is missing
+		case r.account != "" && !in.doubted: // a cursor: if the pair hasn't heard that far, an earlier stream is missing
 			r.lines = merge.Lodgment{After: r.cursor.Last}
 			return in.gather(r, size)
 		case len(r.memo) > 0 && l.opts.Memos != nil:
-			in.memos++
-			return l.opts.Memos.Take(l.ctx, r.memo, doubted)
+			in.memos = append(in.memos, bytes.Clone(r.memo))
 		case !stores:
 		case r.clock != nil:
 			return l.side.InheritClock(*r.clock)
@@ -80,6 +106,11 @@ func (in *intake) run(stores, doubted bool) error {
 			return err
 		}
 	}
+	if len(in.memos) > 0 {
+		if err := l.opts.Memos.Take(l.ctx, in.memos, in.trust); err != nil {
+			return err
+		}
+	}
 	if in.spoilt {
 		return codec.ErrMalformed
 	}
@@ -92,7 +123,13 @@ func (in *intake) release() {
 }
 
 // store takes a body even if its line has been heard: a lagging peer confirms lines before it has their bodies.
-func (in *intake) store(r *record) error {
+func (in *intake) store(r *record) (err error) {
+	if r.offset == 0 {
+		in.passedOver, err = in.passesOver(r.content)
+	}
+	if in.passedOver || err != nil {
+		return err
+	}
 	if r.offset == 0 && !r.more {
 		if pin, here := in.l.opts.Bodies.Pin(r.content); here { // if it is only away, retrieve sees to it
 			in.pins = append(in.pins, pin)
@@ -166,7 +203,11 @@ func (in *intake) closeSpool() {
 }
 
 // joins reports whether two stretches may be taken as one. The rules for moves and deletions go by where each ended.
-func joins(first, second *merge.Lodgment) bool {
+// A doubted stream is taken as one log, but not across a hole if its lines are to count as heard.
+func (in *intake) joins(first, second *merge.Lodgment) bool {
+	if in.doubted {
+		return in.trust != TrustAll || second.After == first.Last() || second.After == ledger.Position{}
+	}
 	movesOrDeletes := func(ch merge.Change) bool {
 		return ch.Message != nil && (ch.Message.Gone || ch.Message.LastMove() != 0) || ch.Deletes
 	}
@@ -176,11 +217,12 @@ func joins(first, second *merge.Lodgment) bool {
 
 func (in *intake) gather(r *record, size int) error {
 	all := in.gathered[r.account]
-	if n := len(all) - 1; n >= 0 && (in.doubted || joins(&all[n], &r.lines)) {
+	if n := len(all) - 1; n >= 0 && in.joins(&all[n], &r.lines) {
 		all[n].Changes = append(all[n].Changes, r.lines.Changes...)
 	} else {
 		in.gathered[r.account] = append(all, r.lines)
 	}
+	in.deleted[r.account] = append(in.deleted[r.account], r.deleted...)
 	if in.bytes += size; in.bytes < gatheredBytes {
 		return nil
 	}
@@ -193,11 +235,15 @@ func (in *intake) flush() error {
 	}
 	for _, account := range slices.Sorted(maps.Keys(in.gathered)) {
 		merge.LookAhead(in.gathered[account])
-		for _, l := range in.gathered[account] {
+		for i, l := range in.gathered[account] {
 			if err := errors.Join(in.l.ctx.Err(), in.l.store.Admit()); err != nil {
 				return err
 			}
-			taken, err := in.take(account, &l)
+			var leftOut []ledger.Binned
+			if i == len(in.gathered[account])-1 {
+				leftOut = in.deleted[account]
+			}
+			taken, err := in.take(account, &l, leftOut)
 			if err != nil {
 				return err
 			}
@@ -209,6 +255,7 @@ func (in *intake) flush() error {
 		}
 	}
 	clear(in.gathered)
+	clear(in.deleted)
 	in.bytes = 0
 	return nil
 }

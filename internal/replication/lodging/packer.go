@@ -34,11 +34,12 @@ type packer struct {
 	c    *chain
 	room atomic.Int64
 
-	waiting []*piece
-	buffer  *[]byte
-	cuts    []int // where its entries end
-	pieces  []*piece
-	hasMail bool
+	waiting  []*piece
+	buffer   *[]byte
+	cuts     []int // where its entries end
+	pieces   []*piece
+	hasMail  bool
+	hasMemos bool // the append that is being made
 
 	large         *body.Record // the one that is half sent
 	largeID       mailbox.ContentID
@@ -139,12 +140,12 @@ func (p *packer) next(index uint64, n *note) *flight {
 	}
 	p.listCursors(index, n)
 	p.cut(1)
-	f, from := &flight{pieces: p.pieces, buffer: p.buffer}, 0
+	f, from := &flight{pieces: p.pieces, hasMemos: p.hasMemos, buffer: p.buffer}, 0
 	for _, to := range p.cuts {
 		f.batch.Entries, from = append(f.batch.Entries, (*p.buffer)[from:to]), to
 	}
 	n.mail, n.lacks = n.mail || p.hasMail, p.c.lacks.Load()
-	p.buffer, p.cuts, p.pieces = emptyBuffer(), p.cuts[:0], nil
+	p.buffer, p.cuts, p.pieces, p.hasMemos = emptyBuffer(), p.cuts[:0], nil, false
 	return f
 }
 
@@ -191,6 +192,8 @@ func (p *packer) packLines(q *piece) {
 		p.cut(entryBytes)
 		if p.hasMail = true; q.account != memosAccount {
 			p.cursors[q.account] = q.cursor
+		} else {
+			p.hasMemos = true
 		}
 	}
 	q.packed, q.lines, q.bodies, q.before = true, nil, nil, nil

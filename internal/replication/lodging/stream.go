@@ -36,12 +36,13 @@ func (c *Cursor) Code(coder *codec.Coder) {
 
 // Stretch is a part of an account's log.
 type Stretch struct {
-	Lines  merge.Lodgment
-	Bodies []mailbox.ContentID
-	Next   Cursor
-	More   bool
-	Safe   bool         // the peer has all of the account
-	Ticket store.Ticket // nothing but the bodies may leave before this is durable
+	Lines   merge.Lodgment
+	Deleted []ledger.Binned // the mail that those leave out
+	Bodies  []mailbox.ContentID
+	Next    Cursor
+	More    bool
+	Safe    bool         // the peer has all of the account
+	Ticket  store.Ticket // nothing but the bodies may leave before this is durable
 }
 
 // record has one of these groups of fields.
@@ -49,6 +50,7 @@ type record struct {
 	account string
 	lines   merge.Lodgment
 	cursor  Cursor // what the stream and those before it have of the account, with these lines if there are any
+	deleted []ledger.Binned
 
 	content mailbox.ContentID
 	part    []byte // of the body's record in a segment
@@ -58,6 +60,8 @@ type record struct {
 	clock *clock.Record
 
 	memo []byte
+
+	entry uint64 // the one that it was read from; not coded
 }
 
 func (r *record) Code(c *codec.Coder) {
@@ -70,6 +74,7 @@ func (r *record) Code(c *codec.Coder) {
 	codec.Bool(c, 7, &r.more)
 	codec.Optional(c, 8, &r.clock)
 	codec.Bytes(c, 9, &r.memo)
+	codec.List(c, 10, &r.deleted)
 }
 
 const lengthBytes = 4
@@ -108,6 +113,7 @@ type note struct {
 	serial  uint64 // the stream's place among those of its run
 	written int64  // when, in Unix seconds
 	lacks   bool   // some bodies that its cursors cover are not in it
+	memos   uint64 // no entry from this one on has any; 0 in a stream of 1.3.0
 }
 
 func (n *note) Code(c *codec.Coder) {
@@ -118,6 +124,7 @@ func (n *note) Code(c *codec.Coder) {
 	codec.Int(c, 5, &n.serial)
 	codec.Int(c, 6, &n.written)
 	codec.Bool(c, 7, &n.lacks)
+	codec.Int(c, 8, &n.memos)
 }
 
 // headEpochs keeps a head within standin.MaxHead, however often a side has been started.

@@ -52,6 +52,7 @@ type writer struct {
 	stuck    bool          // an append is being tried again
 	oldest   time.Time     // when the append began that is being waited for
 	listed   listing
+	recalled map[string]bool // see recall
 }
 
 // chain is a stream that is being written. It has all that the peer lacks of each account, as far as its cursor.
@@ -98,7 +99,7 @@ type piece struct {
 
 func newWriter(l *Lodger, p Place, local bool) *writer {
 	w := &writer{Place: p, l: l, local: local, resumed: make(chan struct{}), toWrite: newBell(), toSweep: newBell(), retrieving: make(chan struct{}, 1),
-		sent: map[string]uint64{}, owed: map[string]struct{}{}, sweepDue: true, failed: make(chan struct{})}
+		sent: map[string]uint64{}, owed: map[string]struct{}{}, recalled: map[string]bool{}, sweepDue: true, failed: make(chan struct{})}
 	w.beginChain(l.store.Disk())
 	return w
 }
@@ -225,13 +226,14 @@ func (w *writer) keepWriting() {
 
 // flight is an append on its way.
 type flight struct {
-	batch  standin.Batch
-	seq    uint64
-	pieces []*piece
-	buffer *[]byte
-	began  time.Time
-	wait   func() error
-	cancel context.CancelFunc
+	batch    standin.Batch
+	seq      uint64
+	pieces   []*piece
+	hasMemos bool
+	buffer   *[]byte
+	began    time.Time
+	wait     func() error
+	cancel   context.CancelFunc
 }
 
 func (f *flight) weight() int64 { return min(int64(len(*f.buffer)), bytesInFlight) }
@@ -254,7 +256,7 @@ func (w *writer) write(c *chain) {
 	})
 	defer confirmer.Wait()
 	defer close(flights)
-	for n, length := (note{serial: c.serial}), uint64(0); c.ctx.Err() == nil; {
+	for n, length := (note{serial: c.serial, memos: noMemos}), uint64(0); c.ctx.Err() == nil; {
 		f := pack.next(length, &n)
 		if f == nil {
 			select {
@@ -272,8 +274,11 @@ func (w *writer) write(c *chain) {
 			f.batch.Entries = append([][]byte{encodeHead(d)}, f.batch.Entries...)
 		}
 		n.seq, n.highest, n.written = d.Position().Seq, d.Highest, time.Now().Unix()
-		f.seq, f.batch.Stream, f.batch.At, f.batch.Note = n.seq, c.name, length, codec.Append(nil, &n)
-		length += uint64(len(f.batch.Entries))
+		f.seq, f.batch.Stream, f.batch.At = n.seq, c.name, length
+		if length += uint64(len(f.batch.Entries)); f.hasMemos {
+			n.memos = length
+		}
+		f.batch.Note = codec.Append(nil, &n)
 		w.mu.Lock()
 		w.sent[c.name] = length
 		if w.oldest.IsZero() && w.chain == c {

@@ -10,6 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/lodging"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/amount"
@@ -41,9 +42,11 @@ type terms struct {
 // Admit is AdmitMachine on some terms. Unless they drop its changes, it waits until the machine has met them.
 func (r *Machines) Admit(ctx context.Context, machine string, changes Changes) error {
 	t := terms{changes, make(chan error, 1)}
-	var visits bool // of one that has only lodged with a stand-in, no changes can be kept
+	var visits bool // or else it has only lodged with a stand-in
 	r.withRefusal(machine, func(m *refusal) { m.terms, visits = t, true })
-	if !visits && changes != DropChanges {
+	if !visits && changes == KeepChanges && r.opts.StandIns.Admit(machine, lodging.TrustAll) {
+		return nil
+	} else if !visits && changes != DropChanges {
 		return ErrNotRefused
 	}
 	if err := r.AdmitMachine(machine); err != nil || changes == DropChanges {

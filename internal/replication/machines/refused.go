@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
+	"twinbox.dev/twinbox/internal/replication/lodging"
 	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
@@ -134,7 +135,7 @@ func (r *Machines) AdmitMachine(machine string) error {
 		}
 		return nil
 	}
-	if r.opts.StandIns.Admit(machine) {
+	if r.opts.StandIns.Admit(machine, lodging.TrustMail) {
 		return nil
 	}
 	return ErrNotRefused

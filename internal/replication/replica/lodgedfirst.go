@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 
 	"twinbox.dev/twinbox/internal/core/merge"
+	"twinbox.dev/twinbox/internal/mail/backend"
 )
 
 // lodgedFirst keeps a new disk from showing an account as it was before the changes that its predecessor had lodged.
@@ -46,6 +48,9 @@ func (f *lodgedFirst) answer(ctx context.Context) error {
 	return lodgingSide{f.l.r}.AwaitCrossed(ctx)
 }
 
+// lodgedLeases is how long a client waits for that, before it is told to try later.
+const lodgedLeases = 15
+
 func (f *lodgedFirst) awaitOpen(ctx context.Context) error {
 	if f.open == nil {
 		return nil
@@ -54,6 +59,11 @@ func (f *lodgedFirst) awaitOpen(ctx context.Context) error {
 	case <-f.open:
 		return nil
 	default:
-		return await(ctx, f.open)
 	}
+	limited, cancel := context.WithTimeout(ctx, lodgedLeases*f.l.r.timing.Lease)
+	defer cancel()
+	if await(limited, f.open) != nil {
+		return cmp.Or(ctx.Err(), backend.ErrUnavailable)
+	}
+	return nil
 }

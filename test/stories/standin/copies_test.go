@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/replication/lodging"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
 )
 
@@ -249,10 +250,14 @@ func (r *roster) Unshared() (all [][]byte) {
 	return all
 }
 
-func (r *roster) Take(_ context.Context, memo []byte, _ bool) error {
+func (r *roster) Take(_ context.Context, memos [][]byte, trust lodging.Trust) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.have = append(r.have, string(memo))
+	for _, memo := range memos {
+		if trust == lodging.TrustAll {
+			r.have = append(r.have, string(memo))
+		}
+	}
 	return nil
 }
 
