@@ -25,6 +25,8 @@ Beside 1.2.0 only the ages can prove a repeat. On real servers the rest was kept
 One case gets worse, by our reasoning. A machine that is paused for a week, and none of whose clocks counts that, dates a delivery too early by both measures. Its retry on the peer is then filed as new mail, if they are still apart.
 
 ## One identity for an only copy
+This was 1.3.0's design. It lost mail, and [has been replaced](a-copy-for-each-folder.md).
+
 A script's copy was named after its folder, so two attempts could be two messages (KN11, KN14, KN15). [One identity](one-delivery-one-identity.md#a-scripts-copies) had been undone only because it met CT2.
 Now a delivery's only copy has the delivery's identity, and its fact says where it was filed. Sides whose scripts differ end with one copy, in one of the two folders.
 

@@ -11,7 +11,8 @@ import (
 // If both sides take a delivery, one folder can get it under two identities:
 //
 //   - They have filed it in twins, which are then merged. The copy that was poured is the double.
-//   - It was for user+Folder@, and only one side ran a script. That side's copy is the double.
+//   - One attempt has the delivery's own identity, and the other is named after the folder; see copies.go. That one is the double.
+//   - A client has moved one attempt to the folder that the other was filed in. That other is the double.
 //   - The same mail had come before, and only one side had pruned its tombstone. So they took different identities of its chain.
 //   - An operator has brought it back on one side. That stand-in is the double.
 //
@@ -25,6 +26,7 @@ import (
 func (a *Account) dropDoublesIn(f *ledger.Folder) {
 	for _, m := range a.members(f) {
 		a.dropDoubles(m)
+		dropNamesakesOf(a, m)
 	}
 }
 

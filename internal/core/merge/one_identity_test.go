@@ -7,10 +7,10 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 )
 
-// newUpgradedRace has sides that both give a delivery's only copy the delivery's identity.
+// newUpgradedRace has sides that have met with this release.
 func newUpgradedRace(t *testing.T) race {
 	r := newRace(t)
-	r.a.Self.Peer15, r.b.Self.Peer15 = true, true
+	r.a.Self.Peer15, r.b.Self.Peer15, r.a.Self.Peer16, r.b.Self.Peer16 = true, true, true, true
 	return r
 }
 
@@ -75,7 +75,7 @@ func TestARetryAcrossTheUpgradeIsOneMessage(t *testing.T) {
 	}
 }
 
-// An alias's script adds a copy in INBOX to the one that has the delivery's identity elsewhere.
+// An alias's script adds a copy in INBOX to one elsewhere.
 func TestALaterCopyInINBOXIsNotTakenForTheOnlyOne(t *testing.T) {
 	r := newUpgradedRace(t)
 	r.fileByScript(r.a, "Junk", "")

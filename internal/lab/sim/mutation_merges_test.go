@@ -39,8 +39,10 @@ func init() {
 	tested("a line that has crossed as its tombstone", alikeTest, "core/merge/lodge.go", "rescuer{a}.rehear(fact)", "_ = fact")
 	tested("looking ahead in a stream", "TestAStreamShowsNoMailThatItGoesOnToTakeBack", "core/merge/facts.go", " || ch.superseded", "")
 	tested("a RENAME that a DELETE has missed", "TestADeleteSparesAFolderThatTheOtherSideHasRenamed", refugeFile, "r.Of != 0 &&", "false &&")
-	tested("an only copy's identity", "TestADeletedRetryTakesItsFirstAttempt", "core/merge/filing.go", "if only && ", "if only && false && ")
-	tested("an unfiltered alias's copy", "TestAnUnfilteredAliasStillGetsItsCopyInINBOX", "core/merge/deliver.go", "m != nil && m.Filed != 0", "false")
+	tested("the kept copy's identity", "TestADeletedRetryTakesItsFirstAttempt", "core/merge/copies.go", "folder == c.plain && !c.reserved", "folder == mailbox.InboxID")
+	tested("one name for a folder that is made again", "TestARetryIsOneMessageInATwinThatWasRenamedThereAndBack", "core/merge/copies.go", "case a.Self.Peer16:", "case false:")
+	tested("giving way to a moved copy", "TestEachFolderThatAnAttemptChoseHasItsCopy", "core/merge/copies.go", "double.Origin > a.Ledger.Covered", "false")
+	tested("an unfiltered alias's copy", "TestAnOnlyCopyOfAnEarlierReleaseCountsForItsFolderAlone", "core/merge/copies.go", "cmp.Or(own.Filed, c.plain)", "c.plain")
 	tested("ending a doubt", "TestARepeatOnASideThatNeverHeardOfTheFirstIsNewMail", "core/merge/repeats.go", "doubtful != nil && !doubtful.Gone", "false")
 	tested("recalling a copy that is newer than a rebuild", "TestTheSameMoveOfMailFromBeforeARebuildIsOneMessage", "core/merge/handoff.go", " && (made != nil || !to.recent[m.ID])", "")
 }

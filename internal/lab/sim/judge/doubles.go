@@ -58,6 +58,11 @@ func (j *Account) doubles(m, kept *message) bool {
 	})
 }
 
+// Namesakes reports whether two folders were made under one name.
+func (j *Account) Namesakes(x, y mailbox.FolderID) bool {
+	return entry(j.folders, x).born == entry(j.folders, y).born
+}
+
 // knew reports whether the side of a drop must have known of any of the changes.
 func (drop placement) knew(changes []placement) bool {
 	return slices.ContainsFunc(changes, func(c placement) bool { return c.sure() && c.before(drop.Visit) })
@@ -65,14 +70,24 @@ func (drop placement) knew(changes []placement) bool {
 
 // dropsFor returns the drops of m that another copy justifies: no client had moved either, or deleted that one.
 // But a copy that was filed in the very folder of a deleted one goes, as any retry would.
+// So does one in a folder that the other side's client has moved another copy to.
 func (j *Account) dropsFor(m, kept *message) []placement {
-	if len(m.drops) == 0 || !j.doubles(m, kept) {
+	if len(m.drops) == 0 || m == kept || m.content != kept.content || m.round != kept.round {
 		return nil
+	}
+	givesWay := func(drop placement) bool {
+		arrives := func(w write[mailbox.FolderID]) bool {
+			return w.by.Side != drop.Side && w.by.ran < drop.ran && j.Namesakes(w.value, drop.folder)
+		}
+		return !drop.knew(m.moves) && len(kept.moves) > 0 && slices.ContainsFunc(kept.folder.writes, arrives)
+	}
+	if !j.doubles(m, kept) {
+		return slices.DeleteFunc(slices.Clone(m.drops), func(drop placement) bool { return j.doubles(kept, m) || !givesWay(drop) })
 	}
 	from := m.folder.initial[0]
 	retry := m.id == kept.id.CopiedTo(from) && slices.ContainsFunc(kept.deletions, func(d placement) bool { return d.folder == from })
 	return slices.DeleteFunc(slices.Clone(m.drops), func(drop placement) bool {
-		return !j.Waived(Changes) && (drop.knew(m.moves) || drop.knew(kept.moves) || drop.knew(kept.deletions) && !retry)
+		return !j.Waived(Changes) && !givesWay(drop) && (drop.knew(m.moves) || drop.knew(kept.moves) || drop.knew(kept.deletions) && !retry)
 	})
 }
 
