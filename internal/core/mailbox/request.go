@@ -48,6 +48,8 @@ type FlagChange struct {
 	Quota          int64 // bytes, which new keywords count against; 0 is no limit
 	// Lacks is the rights that the client lacks. The flags that they cover stay as they are.
 	Lacks Rights
+	// Asked is the follower's stamp, if it has left the change to the leader. See package protocol's ask.go.
+	Asked Stamp
 }
 
 // MakesRanges reports whether the change is of a kind that costs little for each message, if they are many. See package merge's ranges.go.
@@ -63,4 +65,5 @@ func (f *FlagChange) Code(c *codec.Coder) {
 	codec.Int(c, 4, &f.UnchangedSince)
 	codec.Int(c, 5, &f.Quota)
 	codec.Int(c, 6, &f.Lacks)
+	codec.Int(c, 7, &f.Asked)
 }

@@ -2,7 +2,8 @@ package protocol
 
 import "twinbox.dev/twinbox/internal/core/merge"
 
-// A follower leaves a conditional change to the leader.
+// A follower leaves a conditional change to the leader. It can't call a request back: it may go solo, or lose the link, and
+// then decide for itself while the request is still on its way. So the change has the follower's stamp, and undoes none of its later ones.
 
 // Decides reports whether a call that was admitted ToDecide may do so itself. If not, it must Ask the leader.
 func (a *Account) Decides() bool { return a.Rules.Stance != merge.Following }
@@ -25,6 +26,7 @@ func (a *Account) hearResults(results []Result) {
 // Ask sends the leader a conditional STORE, and returns its number.
 func (a *Account) Ask(r Request) uint64 {
 	a.requests++
+	r.Change = a.Rules.Asking(r.Change)
 	if r.ID = a.requests; a.results == nil {
 		a.results = map[uint64]asked{}
 	}
