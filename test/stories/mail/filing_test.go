@@ -237,9 +237,8 @@ func TestARetryToAnAliasIsKnownThoughItsFirstAttemptMetNoScript(t *testing.T) {
 	}
 }
 
-// An older server left no memo, and gave a script's only copy the delivery's own identity. Side b's delivery leaves just the same.
-// What is left of bug X6 is a limit.
-func TestARetryToAnAliasFromDiskFormat4FilesMovedMailOnceMore(t *testing.T) {
+// Bug X6. The first attempt has met no script, and left no memo.
+func TestAnAliasGetsNoSecondCopyForAFolderThatAClientHasMovedItFrom(t *testing.T) {
 	rig.Long(t)
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
@@ -257,7 +256,7 @@ func TestARetryToAnAliasFromDiskFormat4FilesMovedMailOnceMore(t *testing.T) {
 		must.Get(onB.Move(ctx, status.Ref, []mailbox.UID{messages[0].UID}, "Trash"))(r.T)
 		for range 2 {
 			offer(r, a, mailbox.Recipient{Alias: "sales", Detail: "Junk"})
-			wantFiled(r, map[string]int{"Trash": 1, "Junk": 1})
+			wantFiled(r, map[string]int{"Trash": 1, "Junk": 0})
 		}
 	})
 }
