@@ -20,8 +20,9 @@ import (
 
 type backupCommand struct {
 	adminFlags
+	etcdFlags
 	Dir      string           `arg:"" optional:"" name:"target" help:"The folder that holds this server's backups, each in a folder. With --follow, a folder or s3://BUCKET/FOLDER."`
-	Admin    []string         `placeholder:"HOST:PORT" help:"The server's admin port, if this runs on another machine; with --follow, both sides'. With --token-file and --certificate, no configuration is read."`
+	Admin    []string         `placeholder:"HOST:PORT" help:"The server's admin port, if this runs on another machine; with --follow, both sides', or a pair's name in the --directory. With --token-file and --certificate, no configuration is read."`
 	Follow   bool             `xor:"task" help:"Keep a copy of the whole pair, with its history, less than a minute behind. It runs until it is stopped."`
 	Keep     *config.Duration `placeholder:"DURATION" help:"How much history --follow keeps (14d)."`
 	Every    *config.Duration `placeholder:"DURATION" help:"How often --follow copies what is new (10s)."`

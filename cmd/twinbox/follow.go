@@ -5,26 +5,73 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/backup/offsite"
 	"twinbox.dev/twinbox/internal/ops/backup/target"
 	"twinbox.dev/twinbox/internal/server"
+	"twinbox.dev/twinbox/internal/support/sleep"
+	"twinbox.dev/twinbox/internal/support/trust"
 )
 
-func (c backupCommand) bothSides() (sides [2]transfer.Client, _ error) {
+// withSides calls use with the two servers. For a pair of a fleet, they follow the directory.
+func (c backupCommand) withSides(ctx context.Context, log *slog.Logger, use func(offsite.Options) error) error {
+	if len(c.Admin) == 1 && config.IsPairName(c.Admin[0]) {
+		return c.withPair(ctx, c.Admin[0], log, use)
+	}
 	all, err := c.sources()
 	if err != nil {
-		return sides, err
-	} else if len(all) != len(sides) || all[0].Address == all[1].Address {
-		return sides, errors.New("an off-site copy follows both sides: give --admin both their addresses, with a comma between")
+		return err
+	} else if len(all) != 2 || all[0].Address == all[1].Address {
+		return errors.New("an off-site copy follows both sides: give --admin both their addresses, with a comma between")
 	}
-	return [2]transfer.Client(all), nil
+	return use(offsite.Options{Servers: [2]transfer.Client(all)})
+}
+
+func (c backupCommand) withPair(ctx context.Context, name string, log *slog.Logger, use func(offsite.Options) error) error {
+	if len(c.Directory) == 0 || c.TokenFile == "" {
+		return errors.New("an off-site copy follows both sides: give --admin both their addresses, with a comma between, or a pair's name with --directory and --token-file")
+	}
+	tokens, err := c.tokens(nil)
+	if err != nil {
+		return err
+	}
+	d, err := directory.Open(c.where())
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	if _, err := d.Pair(ctx, name); err != nil {
+		return err
+	}
+	keyring := d.Keyring("", caller{we: trust.OfToken(tokens...)}.ends().We, log)
+	var following sync.WaitGroup
+	defer following.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	following.Go(func() { keyring.Run(ctx) })
+	soon, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	for _, found := keyring.Pair(name); !found || len(keyring.OfPair(name)) == 0; _, found = keyring.Pair(name) {
+		if !sleep.For(soon, 10*time.Millisecond) {
+			return fmt.Errorf("no side of pair %s has told the directory of its key", name)
+		}
+	}
+	names := [2]string{name + "/a", name + "/b"}
+	return use(offsite.Options{Servers: [2]transfer.Client{{Address: names[0], Via: keyring.Channel(name)}, {Address: names[1], Via: keyring.Channel(name)}},
+		Locate: func(side string) string {
+			p, _ := keyring.Pair(name) // one that has been removed has no address, which the log then says
+			return p.Admins()[slices.Index(names[:], side)]
+		}})
 }
 
 func (c backupCommand) follow(ctx context.Context, to backup.Recipients) error {
@@ -39,25 +86,21 @@ func (c backupCommand) follow(ctx context.Context, to backup.Recipients) error {
 	case keep < every:
 		return errors.New("--keep must be longer than --every")
 	}
-	sides, err := c.bothSides()
-	if err != nil {
-		return err
-	}
-	t, err := target.Open(c.Dir)
-	if err != nil {
-		return err
-	}
 	log, flush := serviceLog()
 	defer flush()
-	return offsite.Follow(ctx, offsite.Options{Target: t, Servers: sides, To: to, Every: every, Keep: keep, Log: log})
+	return c.withSides(ctx, log, func(o offsite.Options) (err error) {
+		if o.Target, err = target.Open(c.Dir); err != nil {
+			return err
+		}
+		o.To, o.Every, o.Keep, o.Log = to, every, keep, log
+		return offsite.Follow(ctx, o)
+	})
 }
 
 func (c backupCommand) unfollow(ctx context.Context) error {
-	sides, err := c.bothSides()
-	if err != nil {
-		return err
-	}
-	return errors.Join(offsite.Retire(ctx, sides[0]), offsite.Retire(ctx, sides[1]))
+	return c.withSides(ctx, slog.New(slog.DiscardHandler), func(o offsite.Options) error {
+		return errors.Join(offsite.Retire(ctx, o.Located(o.Servers[0])), offsite.Retire(ctx, o.Located(o.Servers[1])))
+	})
 }
 
 // instant is the time that --at names.

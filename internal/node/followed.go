@@ -20,8 +20,8 @@ import (
 )
 
 // followedFile, in the data folder, remembers about how far the off-site copy has got, so that a restart doesn't silence the alert.
-// Until a first copy is finished it has no time.
-const followedFile = "offsite"
+// Until a first copy is finished it has no time. Once the follower has been stopped for good it has unfollowed.
+const followedFile, unfollowed = "offsite", "retired"
 
 var errNotToFollow = errors.New("its data folder is empty, old or being rebuilt, or it is out of service")
 
@@ -34,12 +34,14 @@ type followed struct {
 	saving sync.Mutex
 	path   string
 	saved  time.Time
+	ended  bool // the operator has said so
 }
 
 func (n *Node) readFollowed(data string) {
 	n.followed.path = n.fs.PathJoin(data, followedFile)
 	text, _, _ := disk.GleanFile(n.fs, n.followed.path) // without it, nobody is known to follow
-	n.followed.begun.Store(len(text) > 0)
+	n.followed.ended = string(text) == unfollowed
+	n.followed.begun.Store(len(text) > 0 && !n.followed.ended)
 	until, err := time.Parse(time.RFC3339, string(text))
 	if err == nil {
 		n.followed.until.Store(&until)
@@ -77,11 +79,19 @@ func (n *Node) Feed(use func(Feed) error) error {
 }
 
 // Begun comes with each request for a copy, so that a first one which never ends is noticed.
-func (f Feed) Begun() {
+func (f Feed) Begun() { f.begin(true) }
+
+// IsFollowed reports whether a follower is expected.
+func (f Feed) IsFollowed() bool { return f.n.followed.begun.Load() }
+
+// PeerIsFollowed has this side expect that follower too, or two new disks would forget it. It undoes no `backup --unfollow`.
+func (f Feed) PeerIsFollowed() { f.begin(false) }
+
+func (f Feed) begin(hasCalled bool) {
 	w := &f.n.followed
 	w.saving.Lock()
 	defer w.saving.Unlock()
-	if !w.begun.Swap(true) {
+	if (hasCalled || !w.ended) && !w.begun.Swap(true) {
 		_ = disk.ReplaceFile(f.n.fs, w.path, "begun") // a full disk must not stop the copy
 	}
 }
@@ -89,15 +99,15 @@ func (f Feed) Begun() {
 // Copied sets CopiedUntil and CopyTrouble.
 func (f Feed) Copied(until *time.Time, trouble CopyTrouble) error {
 	w := &f.n.followed
+	w.saving.Lock()
+	defer w.saving.Unlock()
 	w.begun.Store(until != nil)
 	w.until.Store(until)
 	w.trouble.Store(&trouble)
-	w.saving.Lock()
-	defer w.saving.Unlock()
 	switch {
 	case until == nil:
-		w.saved = time.Time{}
-		return f.n.fs.RemoveAll(w.path)
+		w.saved, w.ended = time.Time{}, true
+		return disk.ReplaceFile(f.n.fs, w.path, unfollowed)
 	case time.Since(w.saved) < time.Minute:
 		return nil
 	}

@@ -29,6 +29,7 @@ type fetcher func(context.Context) (more bool, _ error)
 // getBriefed returns once this side has the peer's news, or has waited enough for them. It goes on fetching until stop is called.
 func (s *Server) getBriefed(ctx context.Context, n *node.Node) (stop func()) {
 	running, stop := context.WithCancel(context.Background())
+	shareFollowed(running, n)
 	var fetchers []fetcher
 	if s.tls != nil {
 		fetchers = append(fetchers, s.shareTickets(running, n))

@@ -22,10 +22,12 @@ import (
 type Options struct {
 	Target  target.Target
 	Servers [2]transfer.Client // in either order
-	To      backup.Recipients
-	Every   time.Duration // between a side's points
-	Keep    time.Duration
-	Log     *slog.Logger
+	// Locate, if set, says where the server of that Address is now.
+	Locate func(address string) string
+	To     backup.Recipients
+	Every  time.Duration // between a side's points
+	Keep   time.Duration
+	Log    *slog.Logger
 }
 
 type follower struct {
@@ -117,7 +119,7 @@ func (f *follower) meet(ctx context.Context) (stranger error) {
 	for i := 0; i < len(f.Servers) && f.pair != 0; i++ {
 		var pair uint64
 		soon, cancel := context.WithTimeout(ctx, silence/4)
-		err := call(soon, f.Servers[i], askPair, true, &pair, nil)
+		err := call(soon, f.Located(f.Servers[i]), askPair, true, &pair, nil)
 		cancel()
 		switch {
 		case err != nil: // its rounds will say why
@@ -129,6 +131,14 @@ func (f *follower) meet(ctx context.Context) (stranger error) {
 		}
 	}
 	return stranger
+}
+
+// Located returns one of Servers at its present address.
+func (o Options) Located(server transfer.Client) transfer.Client {
+	if o.Locate != nil {
+		server.Address = o.Locate(server.Address)
+	}
+	return server
 }
 
 func (f *follower) errOtherPair() error {

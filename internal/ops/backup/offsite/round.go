@@ -21,6 +21,7 @@ import (
 // A round writes one point of one side. If it fails, the side's trail is as it was.
 type round struct {
 	*follower
+	name          string // of the server, wherever that is
 	server, other transfer.Client
 	began         time.Time
 	needs         map[string]bool // guarded by follower.mu
@@ -37,7 +38,7 @@ type round struct {
 }
 
 func (f *follower) takeRound(ctx context.Context, server, other transfer.Client) error {
-	r := &round{follower: f, server: server, other: other, needs: map[string]bool{}, live: map[string]packUse{}}
+	r := &round{follower: f, name: server.Address, server: f.Located(server), other: f.Located(other), needs: map[string]bool{}, live: map[string]packUse{}}
 	request, first := r.begin()
 	defer r.end()
 	if first {
@@ -64,7 +65,7 @@ func (f *follower) takeRound(ctx context.Context, server, other transfer.Client)
 	if err := r.write(ctx, t); err != nil {
 		return err
 	}
-	return call(ctx, server, tellCopied, copiedReport{time.Since(r.began), r.trouble()}, nil, nil)
+	return call(ctx, r.server, tellCopied, copiedReport{time.Since(r.began), r.trouble()}, nil, nil)
 }
 
 func (r *round) trouble() node.CopyTrouble {
@@ -88,7 +89,7 @@ func (r *round) begin() (request nextRequest, first bool) {
 			continue
 		}
 		request.Since[side], request.Accounts[side] = t.cursor, t.accounts.stamp
-		if t.address == r.server.Address && t.cursor.Tap != 0 && !busy && r.wornOut(t) {
+		if t.address == r.name && t.cursor.Tap != 0 && !busy && r.wornOut(t) {
 			request.Since[side], r.renewing = snapshot.Cursor{}, true
 		}
 	}
@@ -136,9 +137,9 @@ func (r *round) trail() (trail, error) {
 	}
 	r.met = true
 	t := &r.sides[r.answer.Side]
-	t.address = cmp.Or(t.address, r.server.Address)
-	if t.address != r.server.Address {
-		return trail{}, refusal{fmt.Errorf("both %s and %s are side %v: give --admin an address of each side", t.address, r.server.Address, r.answer.Side)}
+	t.address = cmp.Or(t.address, r.name)
+	if t.address != r.name {
+		return trail{}, refusal{fmt.Errorf("both %s and %s are side %v: give --admin an address of each side", t.address, r.name, r.answer.Side)}
 	}
 	if t.breaks != r.breaksThen[r.answer.Side] {
 		return trail{address: t.address, breaks: r.breaksThen[r.answer.Side]}, nil
