@@ -61,6 +61,9 @@ func domainOf(name string) string {
 	return ""
 }
 
+// HasCopy reports whether it has ever had the places of the accounts.
+func (a *Atlas) HasCopy() bool { return a.places.at() > 0 }
+
 // Foreign reports whether there is a copy, and it has no account in the domain of an address.
 func (a *Atlas) Foreign(address string) bool {
 	a.places.mu.RLock()

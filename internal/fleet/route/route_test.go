@@ -100,7 +100,7 @@ func TestAnswers(t *testing.T) {
 	must.Succeed(t, d.AddPair(t.Context(), p, false))
 	_, err := d.Add(t.Context(), auth.Record{Account: auth.Account{Name: ann}}, "")
 	must.Succeed(t, err)
-	for _, name := range []string{"ann@bücher.example", "ann@xn--mller-kva.example"} {
+	for _, name := range []string{"admin", "ann@bücher.example", "ann@xn--mller-kva.example"} { // the first is for bug FD4
 		must.Get(d.Add(t.Context(), auth.Record{Account: auth.Account{Name: name}}, ""))(t)
 	}
 	const usual, failedOver = "OK lmtp:inet:192.0.2.0:24, 192.0.2.1:24", "OK lmtp:inet:192.0.2.1:24, 192.0.2.0:24"
@@ -121,8 +121,9 @@ func TestAnswers(t *testing.T) {
 	r = run(t, d, cache)
 	r.await(r.postfix, "transport "+ann, usual)
 	for question, want := range map[string]string{
-		"transport bob@example.org": "TEMP", "mailbox bob@example.org": "TEMP", "mailbox bob@new.example": "TEMP",
+		"mailbox bob@example.org": "TEMP", "mailbox bob@new.example": "TEMP",
 		"transport sender@elsewhere.example": "NOTFOUND", "transport *": "NOTFOUND",
+		"transport list@example.org": "NOTFOUND", // bug FR1: the MTA may have yet to expand it
 	} {
 		if got := r.postfix(question); !strings.HasPrefix(got, want) {
 			t.Errorf("with the directory away, %q gets %q, want %s", question, got, want)

@@ -75,20 +75,21 @@ func readNetstring(in *bufio.Reader) (string, error) {
 }
 
 // lookup answers for two tables: "mailbox" says whether an address exists, and "transport" where its mail goes.
+//
+// Postfix asks for a transport before it has expanded its own aliases and lists, and for every sender too. There NOTFOUND only means
+// "use the default": a pair, which defers what isn't its own. So that is the answer for any address that has no place, for whatever reason.
 func (r *Router) lookup(table, address string) string {
 	const notFound = "NOTFOUND "
 	switch {
 	case table != "transport" && table != "mailbox":
 		return `PERM the tables are "transport" and "mailbox"`
 	case table == "transport" && r.atlas.Foreign(address):
-		// Postfix asks this of every sender and every outgoing message too. They must not wait for
-		// the directory, and the answer only means "use the default", which bounces nothing.
-		return notFound
+		return notFound // without waiting for the directory
 	}
 	const tryLater = "TEMP the directory can't be asked now; try again later"
 	account, _, err := r.addresses.Lookup(address)
 	switch {
-	case errors.Is(err, auth.ErrUnknown):
+	case errors.Is(err, auth.ErrUnknown), err != nil && table == "transport" && r.atlas.HasCopy():
 		return notFound
 	case err != nil:
 		return tryLater
