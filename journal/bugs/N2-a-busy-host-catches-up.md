@@ -56,3 +56,16 @@ These are all the runs, in order. Every answer was right, and nothing was refuse
 | 704eb57a | 0 | 1.9 | 0.29 | 8.6 |
 | 50b7ed17 | **13** | 4.1 | 1.50 | 15.5 |
 | 704eb57a | 0 | 1.9 | 0.38 | 8.6 |
+
+## The syncs that nobody waits for
+`TestClientsWaitOnlyForTheirShare...` failed about one run in fifty, with 13.4 to 14.1 s against its 13. The hosts of that model are busy for the whole wait, so the wait is the number of calls.
+We counted them by caller. Of some 530 on one host, 129 to 162 were the witness's sync, and 41 to 80 that of the outbox's end: each offered every second, on a host where a call then takes a second.
+
+| | the longest first listing of twenty pairs, s | runs |
+| --- | --- | --- |
+| aa152845 | 11.5 to 12.1, and once 13.4 | 24 |
+| the outbox's end takes at most a fifth of the time | 11.0 to 11.4 | 12 |
+| the witness too (`lazySync`) | 9.0 to 9.6 | 12 |
+
+- **Cost:** where one sync takes over 250 ms, a power cut can take up to 4 s more of the witness's position, and of the outbox's end. Neither is waited for, and a write that would mislead is still synced at once.
+- The run of 13.4 s had one listing that needed a further round. We did not trace why.
