@@ -26,6 +26,7 @@ func TestAnAccountMovesFromAndToAPairWithTheLastRelease(t *testing.T) {
 	raw := must.Get(etcd.NewFromURLs([]string{s.fleet.Endpoint}))(t)
 	defer raw.Close()
 	must.Get(raw.Delete(s.ctx, "/twinbox/1/witness/"+fleet.PairName(1)+"/", etcd.WithPrefix()))(t)
+	s.run("pair", "vacate", fleet.PairName(1), "a", "b", "--force")
 	s.must(old.Start(s.ctx))
 	for range 2 {
 		s.arrives(s.account, s.start(s.account))
