@@ -120,8 +120,9 @@ type hostRevokeCommand struct{ hostArgument }
 func (c hostRevokeCommand) Run() error {
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
 		var pairs []string
+		var hasReport bool
 		err := wishFor(ctx, d, c.Name, func(v directory.View, w *healing.Wish) error {
-			w.Lost, pairs = true, nil
+			w.Lost, pairs, hasReport = true, nil, v.Hosts[c.Name].Report.Site != ""
 			for _, name := range slices.Sorted(maps.Keys(v.Pairs)) {
 				if v.Pairs[name].Order.Entrusts(c.Name) || v.Hosts[c.Name].Report.Copies[name].State != healing.None {
 					pairs = append(pairs, name)
@@ -136,6 +137,8 @@ func (c hostRevokeCommand) Run() error {
 			"If it may have the token, run `twinbox fleet token`.\n", c.Name)
 		if len(pairs) > 0 {
 			fmt.Printf("It has the keys of these pairs, and may have had others. Once they are healed, run `twinbox fleet rotate-keys`: %v\n", pairs)
+		} else if !hasReport {
+			fmt.Println("It has no report, so nothing shows which keys it has had. If its agent has ever run, run `twinbox fleet rotate-keys`.")
 		}
 		return nil
 	})

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,10 +42,23 @@ func hostIn(v directory.View, name string) (healing.Host, error) {
 	return h, nil
 }
 
+// joinedHost also finds one that has never reported, or has deleted its report.
+func joinedHost(ctx context.Context, v directory.View, name string) (healing.Host, error) {
+	h, unknown := hostIn(v, name)
+	if unknown == nil {
+		return h, nil
+	}
+	others, err := v.Unreported(ctx)
+	if h, found := others[name]; found {
+		return h, nil
+	}
+	return h, cmp.Or(err, unknown)
+}
+
 // wishFor changes the operator's wish for a host, unless change fails. That may be called again.
 func wishFor(ctx context.Context, d *directory.Client, name string, change func(directory.View, *healing.Wish) error) error {
 	return changeFleet(ctx, d, func(v directory.View) error {
-		h, err := hostIn(v, name)
+		h, err := joinedHost(ctx, v, name)
 		if err != nil {
 			return err
 		}
@@ -193,7 +207,7 @@ func (c hostLostCommand) Run() error {
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
 		asked := false
 		err := changeFleet(ctx, d, func(v directory.View) error {
-			wishes, err := c.wishes(v)
+			wishes, err := c.wishes(ctx, v)
 			if err != nil {
 				return err
 			}
@@ -237,7 +251,7 @@ func (c hostLostCommand) overrule(ctx context.Context, d *directory.Client) erro
 	return nil
 }
 
-func (c hostLostCommand) wishes(v directory.View) (map[string]healing.Wish, error) {
+func (c hostLostCommand) wishes(ctx context.Context, v directory.View) (map[string]healing.Wish, error) {
 	names, wishes := slices.Clone(c.Names), map[string]healing.Wish{}
 	for name, h := range v.Hosts {
 		if c.Site != "" && h.Report.Site == c.Site {
@@ -248,7 +262,7 @@ func (c hostLostCommand) wishes(v directory.View) (map[string]healing.Wish, erro
 		return nil, fmt.Errorf("no host is in site %s; see `twinbox host list`", c.Site)
 	}
 	for _, name := range names {
-		h, err := hostIn(v, name)
+		h, err := joinedHost(ctx, v, name)
 		if err != nil {
 			return nil, err
 		}
@@ -276,7 +290,7 @@ type hostRemoveCommand struct{ hostArgument }
 func (c hostRemoveCommand) Run() error {
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
 		return changeFleet(ctx, d, func(v directory.View) error {
-			h, err := hostIn(v, c.Name)
+			h, err := joinedHost(ctx, v, c.Name)
 			switch {
 			case err != nil:
 				return err

@@ -27,6 +27,11 @@ func (c hostListCommand) Run() error {
 		if err != nil {
 			return err
 		}
+		unreported, err := v.Unreported(ctx)
+		if err != nil && !directory.IsDenied(err) { // the healer's role reads no certificates
+			return err
+		}
+		maps.Copy(v.Hosts, unreported)
 		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 		if !c.JSON {
 			fmt.Fprintln(table, "HOST\tSITE\tSTATE\tSIDES\tSEEDS\tFORMER\tMAIL\tFREE\tVERSION")
@@ -89,10 +94,13 @@ func hostRow(v directory.View, h healing.Host) string {
 	if h.IsStopping(time.Now()) {
 		state = append(state, "stopped until "+h.Wish.StopUntil.Local().Format("Jan 2 15:04"))
 	}
-	return fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%s", h.Name, h.Report.Site, strings.Join(state, ", "), sides, seeds, former, amount.Size(mail), amount.Size(free), h.Report.Version)
+	return fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%s", h.Name, cmp.Or(h.Report.Site, "-"), strings.Join(state, ", "), sides, seeds, former, amount.Size(mail), amount.Size(free), h.Report.Version)
 }
 
 func hostTroubles(v directory.View, h healing.Host) (lines []string) {
+	if h.Report.Site == "" && !h.Wish.Lost {
+		lines = append(lines, h.Name+": it has joined, and has no report: start its agent, or see `twinbox host revoke`")
+	}
 	if h.Report.Trouble != "" {
 		lines = append(lines, h.Name+": "+h.Report.Trouble)
 	}

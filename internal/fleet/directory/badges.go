@@ -191,7 +191,7 @@ func (d Doorkeeper) admit(ctx context.Context, h Holder) error {
 	return err
 }
 
-// sweep revokes the certificates of pairs that have been removed, which would else open a later pair of the same name.
+// sweep revokes the certificates of pairs that have been taken off the hosts, or whose removal broke off.
 func (d Doorkeeper) sweep(ctx context.Context) error {
 	badges, err := d.Client.names(ctx, badgeKey+pairKind) // first, as an order comes before its badge
 	if err != nil {
@@ -204,7 +204,7 @@ func (d Doorkeeper) sweep(ctx context.Context) error {
 	})
 	for _, badge := range badges {
 		if pair, _, _ := strings.Cut(badge, "/"); err == nil && !ordered[pair] {
-			err = Root{d.Client}.RevokePair(ctx, pair, "")
+			err = Root{d.Client}.revokeBadges(ctx, pair, "")
 		}
 	}
 	return err
@@ -212,11 +212,17 @@ func (d Doorkeeper) sweep(ctx context.Context) error {
 
 // RevokePair shuts all of a pair's keys out of etcd, but for the one with an ID. So it does the user that it had before it was adopted.
 func (c Root) RevokePair(ctx context.Context, pair, except string) error {
-	prefix := pairRole(pair).name + ":"
 	isService := pair == RootUser || slices.ContainsFunc(serviceRoles, func(r role) bool { return r.name == pair })
-	err := c.deleteUsers(ctx, func(user string) bool {
-		return strings.HasPrefix(user, prefix) && user != prefix+except || user == pair && except != "" && !isService
-	})
+	if err := c.deleteUsers(ctx, func(user string) bool { return user == pair && !isService }); err != nil {
+		return err
+	}
+	return c.revokeBadges(ctx, pair, except)
+}
+
+// revokeBadges leaves a user that was made by hand, as the pair may run by hand.
+func (c Root) revokeBadges(ctx context.Context, pair, except string) error {
+	prefix := pairRole(pair).name + ":"
+	err := c.deleteUsers(ctx, func(user string) bool { return strings.HasPrefix(user, prefix) && user != prefix+except })
 	if err != nil {
 		return err
 	}
@@ -236,13 +242,36 @@ func (c Root) RevokeHost(ctx context.Context, host string) error {
 	if err := c.deleteUsers(ctx, func(user string) bool { return strings.HasPrefix(user, hostRole(host).name+":") }); err != nil {
 		return err
 	}
-	p := Post{Host: host}
-	return c.Client.each(ctx, []etcd.Op{etcd.OpDelete(askKey+joinKind+host+"/", etcd.WithPrefix()), etcd.OpDelete(badgeKey + hostKind + host),
-		etcd.OpDelete(p.path(aliveLeaf)), etcd.OpDelete(p.path(heardLeaf))})
+	own, report := Post{Host: host}.path(""), Post{Host: host}.path(reportLeaf) // which says what it has had
+	return c.Client.each(ctx, []etcd.Op{etcd.OpDelete(askKey+joinKind+host+"/", etcd.WithPrefix()), etcd.OpDelete(askKey+hostKind+host+"/", etcd.WithPrefix()),
+		etcd.OpDelete(badgeKey + hostKind + host), etcd.OpDelete(own, etcd.WithRange(report)), etcd.OpDelete(report+"\x00", etcd.WithRange(etcd.GetPrefixRangeEnd(own)))})
+}
+
+// Unreported returns the hosts that have a certificate or a wish, and no report. Only root writes those, so no host can hide from this.
+func (v View) Unreported(ctx context.Context) (map[string]healing.Host, error) {
+	hosts := map[string]healing.Host{}
+	names, err := v.client.names(ctx, badgeKey+hostKind)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		hosts[name] = healing.Host{Name: name}
+	}
+	_, err = v.client.scan(ctx, wishKey+"host/", func(name string, wish []byte, _ int64) error {
+		hosts[name] = healing.Host{Name: name, Wish: decodeOrZero[healing.Wish](wish)}
+		return nil
+	})
+	for name := range v.Hosts {
+		delete(hosts, name)
+	}
+	return hosts, err
 }
 
 // Entrust writes the first order of a pair that hosts run already, and lists it if need be. It fails with ErrConflict if there is one, or the record has changed.
 func (s Seats) Entrust(ctx context.Context, r Reading, o healing.Order) error {
+	if err := (Root{s.Client}).revokeBadges(ctx, s.Pair, ""); err != nil { // or the order would keep an earlier one's good
+		return err
+	}
 	ops := []etcd.Op{etcd.OpPut(orderKey+s.Pair, encode(storedOrder{o, r.Term != 0})), putNew(pairKey+s.Pair, encode(Pair{Name: s.Pair}))}
 	if next := r.Record; next.Term != 0 {
 		next.Hosted = true

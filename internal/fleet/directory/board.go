@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
@@ -89,7 +90,7 @@ func (b *Board) View() View {
 		v.Current = v.Current && now-m.revision < restoreJump
 	}
 	for path := range b.hosts.entries {
-		if name, isReport := strings.CutSuffix(path, "/"+reportLeaf); isReport {
+		if name, isReport := strings.CutSuffix(path, "/"+reportLeaf); isReport && config.IsHostName(name) { // a host can write anything below its name
 			v.Hosts[name] = b.host(name, now-b.written[hostKey+path] >= restoreJump)
 		}
 	}

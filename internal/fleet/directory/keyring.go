@@ -39,7 +39,7 @@ func (c *Client) Announce(ctx context.Context, pair string, side mailbox.Side, k
 // PublicKeys returns what a pair's sides have announced.
 func (c *Client) PublicKeys(ctx context.Context, pair string) (keys []trust.PublicKey, err error) {
 	_, err = c.scan(ctx, publicKey+pair+"/", func(name string, value []byte, _ int64) error {
-		if pair+"/"+name != recordName(pair) {
+		if name == mailbox.A.String() || name == mailbox.B.String() { // the pair can write anything here
 			keys = append(keys, decodeKeys(string(value))...)
 		}
 		return nil

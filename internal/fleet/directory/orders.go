@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
@@ -48,8 +49,8 @@ func (v View) Overrule(ctx context.Context, pair string, side mailbox.Side) erro
 // FoundPair adds a pair that is to run on hosts, with the step that healing.Fleet.Found has returned.
 // It fails with ErrConflict if any order has been written since the view, as the choice of hosts rests on them all.
 func (v View) FoundPair(ctx context.Context, step healing.Step) error {
-	if !config.IsPairName(step.Pair) {
-		return fmt.Errorf("%q: a pair's name %s", step.Pair, config.PairNameRule)
+	if !config.IsHostName(step.Pair) { // it names folders
+		return fmt.Errorf("%q: a pair's name %s or \".\"", step.Pair, config.PairNameRule)
 	}
 	ran, err := v.client.txn(ctx, nil, []etcd.Op{etcd.OpGet(pairKey+step.Pair, etcd.WithCountOnly()), etcd.OpGet(publicKey+step.Pair+"/", etcd.WithPrefix(), etcd.WithCountOnly())})
 	switch {
@@ -59,6 +60,9 @@ func (v View) FoundPair(ctx context.Context, step healing.Step) error {
 		return fmt.Errorf("pair %s exists already", step.Pair)
 	case ran.Responses[1].GetResponseRange().Count > 0:
 		return fmt.Errorf("servers have run as pair %s already: name their hosts, or choose another name", step.Pair)
+	}
+	if err := (Root{v.client}).RevokePair(ctx, step.Pair, ""); err != nil { // an earlier pair of that name must not open this one
+		return err
 	}
 	guards, ops := v.transaction(step)
 	guards = append(guards, Guard{absent(pairKey + step.Pair)}, noneSince(orderKey, v.ordersAt))
@@ -78,8 +82,15 @@ func (v View) Wish(ctx context.Context, wishes map[string]healing.Wish) error {
 		w.Run = v.Hosts[host].Report.Run
 		ops = append(ops, etcd.OpPut(wishKey+"host/"+host, encode(w)))
 	}
-	_, err := guarded(ctx, v.client, []Guard{noneSince(wishKey, v.wishesAt)}, ops...)
-	return err
+	last := v.wishesAt
+	for some := range slices.Chunk(ops, maxOps) {
+		r, err := guarded(ctx, v.client, []Guard{noneSince(wishKey, last)}, some...)
+		if err != nil {
+			return err
+		}
+		last = r.Header.Revision
+	}
+	return nil
 }
 
 // WishMove replaces any earlier one for that pair.
@@ -108,7 +119,8 @@ func endOrders(ctx context.Context, c *Client, pair string, gone bool) ([]etcd.O
 	if err != nil || order.Count == 0 {
 		return nil, err
 	}
-	ops := []etcd.Op{etcd.OpDelete(orderKey + pair), etcd.OpDelete(wishKey + "pair/" + pair), etcd.OpDelete(wishKey + "discard/" + pair)}
+	ops := []etcd.Op{etcd.OpDelete(orderKey + pair), etcd.OpDelete(wishKey + "pair/" + pair), etcd.OpDelete(wishKey + "discard/" + pair),
+		etcd.OpDelete(settingsKey + settingsOf(pair)), etcd.OpDelete(rotationKey + pair)}
 	if gone {
 		return ops, nil
 	}

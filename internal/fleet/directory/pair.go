@@ -128,7 +128,13 @@ func (c *Client) removePair(ctx context.Context, name string, gone bool) error {
 	if err == nil && !r.Succeeded {
 		return errInUse
 	}
-	return err
+	if err != nil || len(ops) == 0 {
+		return err
+	}
+	if err := (Root{c}).RevokePair(ctx, name, ""); err != nil {
+		return fmt.Errorf("pair %s is removed, but its certificates work until `twinbox fleet serve` revokes them: %w", name, err)
+	}
+	return nil
 }
 
 func (c *Client) checkHasNoMail(ctx context.Context, name string, gone bool) error {

@@ -293,3 +293,18 @@ func TestNewAccountsAvoidPairsThatAreHeavyOrLackACopy(t *testing.T) {
 		}
 	}
 }
+
+// Bug XS6.
+func TestALargeSiteIsWishedLostAtOnce(t *testing.T) {
+	t.Parallel()
+	d, wishes := directorytest.Start(t), map[string]healing.Wish{}
+	must.Succeed(t, directory.Root{Client: d.Client}.Found(t.Context()))
+	for i := range 300 {
+		wishes[fmt.Sprint("h", i)] = healing.Wish{Lost: true}
+	}
+	v := must.Get(d.ReadFleet(t.Context()))(t)
+	must.Succeed(t, v.Wish(t.Context(), wishes))
+	if got := must.Get(v.Unreported(t.Context()))(t); len(got) != len(wishes) {
+		t.Errorf("%d of the wishes are stored", len(got))
+	}
+}
