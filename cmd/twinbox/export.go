@@ -29,7 +29,7 @@ type exportCommand struct {
 	All     bool   `short:"A" help:"Write every account of the pair or the fleet, each in a folder of its name."`
 	// Apart gets the mail out during an outage. The gain was not measured. It is off because the export may be incomplete. Use it if it
 	// can't wait for the peer. No journal entry weighs this flag.
-	Apart bool `help:"With --all or a domain, go ahead though a side is away or behind, and may have mail that the export then lacks."`
+	Apart bool `help:"Count the export as whole though a side is away or behind, and may have mail that it then lacks. --all and a domain don't begin without it."`
 }
 
 func (c exportCommand) Run() error {
@@ -79,6 +79,7 @@ type leftOut struct {
 	named           []string
 	hidden          int // these have no UID
 	posts, handoffs int
+	oneSided        bool
 }
 
 func (l leftOut) Error() string {
@@ -92,6 +93,9 @@ func (l leftOut) Error() string {
 	}
 	if l.handoffs > 0 {
 		lines = append(lines, "the export lacks "+amount.Count(l.handoffs, "message")+" in quarantine, or on the way to another account: see `twinbox quarantine`, and export again")
+	}
+	if l.oneSided {
+		lines = append(lines, "the export may lack mail that only the other side, or a stand-in, has: export again once `twinbox status` says OK, or give --apart")
 	}
 	return strings.Join(lines, "\n  ")
 }
@@ -129,8 +133,8 @@ func (c exportCommand) export(ctx context.Context, server transfer.Client, key, 
 	for _, folder := range w.Shortened {
 		fmt.Fprintf(os.Stderr, "The name of the folder %q is too long for a file system, so it is in %s\n", folder[0], folder[1])
 	}
-	lacks := leftOut{w.Lacking, p.Hidden, p.Posts, p.Handoffs}
-	if messages -= len(lacks.named); len(lacks.named)+lacks.hidden+lacks.posts+lacks.handoffs == 0 {
+	lacks := leftOut{w.Lacking, p.Hidden, p.Posts, p.Handoffs, p.OneSided && !c.Apart}
+	if messages -= len(lacks.named); lacks.Error() == "" {
 		return messages, w.Finish("")
 	}
 	if err := w.Finish(lacks.Error()); err != nil {

@@ -34,5 +34,5 @@ func TestABackupPlacedByHandIsReadBeforeItCountsAsSafe(t *testing.T) {
 	start(t, p.A)
 	awaitStatus(t, p.B, "it is safe", func(s status.Pair) bool { return s.Sides[1].CaughtUp })
 	must.Succeed(t, p.A.Stop())
-	expect(t, p.B, "export "+pair.User(0)+" "+filepath.Join(t.TempDir(), "mail"), 0, "3 messages")
+	expect(t, p.B, "export --apart "+pair.User(0)+" "+filepath.Join(t.TempDir(), "mail"), 0, "3 messages")
 }

@@ -70,6 +70,9 @@ func (c verifyCommand) Run() error {
 		if s.UnrepairedBodies > 0 {
 			fmt.Printf("side %s: has no room to repair %s\n", s.Side, amount.Count(s.UnrepairedBodies, "body"))
 		}
+		if s.DamagedDeleted > 0 {
+			fmt.Printf("side %s: could not repair %s of deleted mail\n", s.Side, amount.Count(s.DamagedDeleted, "body"))
+		}
 		if s.AwaitedBodies > 0 {
 			fmt.Printf("side %s: lacks %s that only its peer has\n", s.Side, amount.Count(s.AwaitedBodies, "body"))
 		}
@@ -116,6 +119,9 @@ func judgeVerified(sides [2]admin.Verified) (status.Health, string) {
 		return status.Critical, "both copies may lack acknowledged changes that only a lost disk had; `twinbox loss` says more"
 	case a.UnrepairedBodies+b.UnrepairedBodies > 0:
 		return status.Critical, "some mail is damaged on a side that has no room to fetch its peer's copy, so give up neither disk; make room there, and run this again"
+	case a.DamagedDeleted+b.DamagedDeleted > 0:
+		return status.Critical, "some deleted mail is damaged, and the peer was away or has no good copy; run this again while the sides are linked, " +
+			"and keep your backups: it counts until keep_deleted ends"
 	case a.AwaitedBodies+b.AwaitedBodies > 0:
 		return status.Warning, "some mail is on one disk only, so give up neither; `twinbox status` says what keeps it from crossing"
 	case a.Error != "" || b.Error != "" || a.Skipped+b.Skipped > 0:

@@ -166,7 +166,8 @@ func TestMailThatHasNotCrossedIsNotTakenForDeleted(t *testing.T) {
 
 	out, _ := twinbox(t, other, "", "restore", "account", backups, user)
 	says(t, out, "apart", "--alone")
-	says(t, must.Get(twinbox(t, other, "", "export", user, t.TempDir()))(t), "Wrote 2 messages", "not linked", "apart", "may lack")
+	says(t, fails(t, other, "export", user, t.TempDir()), "Wrote 2 messages", "may lack mail that only the other side") // Bug K171.
+	says(t, must.Get(twinbox(t, other, "", "export", "--apart", user, t.TempDir()))(t), "Wrote 2 messages", "not linked", "apart", "may lack")
 	p.Wire.Heal()
 	expect(t, "INBOX", converged(t, p, user)["INBOX"].contents(), "deleted", "on one side")
 

@@ -66,7 +66,7 @@ func TestAnExportWorksAfterAFolderWasDeletedApart(t *testing.T) {
 	t.Parallel()
 	p, _ := deleteFolderAlone(t, "")
 	dir := t.TempDir() + "/mail"
-	if out, err := twinbox(t, p.A, "", "export", user, dir); err != nil {
+	if out, err := twinbox(t, p.A, "", "export", "--apart", user, dir); err != nil {
 		t.Errorf("the export fails: %s", out)
 	}
 	for _, name := range keptFolders {

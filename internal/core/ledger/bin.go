@@ -10,7 +10,7 @@ import (
 
 // The bin has the mail that was deleted from an account, in the order in which this side saw it go. It is no fact: it is in
 // no log, view or quota, and no merge rule or delivery reads it. It keeps its bodies from being collected, but doesn't use
-// them, so no scrub repairs or misses them. Only under a legal hold does it use them, as live mail does.
+// them, so only a scrub looks after them, and none is listed as lost. Only under a legal hold does it use them, as live mail does.
 
 // Binned is a deleted message.
 type Binned struct {

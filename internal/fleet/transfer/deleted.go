@@ -16,8 +16,11 @@ import (
 // packDeleted adds the deleted mail that either side keeps to a parcel, in folders that the account doesn't have, and its bodies to ids.
 func (s mail) packDeleted(ctx context.Context, account string, p *merge.Parcel, ids []mailbox.ContentID) ([]mailbox.ContentID, error) {
 	access.Note(ctx, "deleted", true)
-	deleted, err := s.bins.Reader(account).Read(ctx)
-	if err != nil && !errors.Is(err, replica.ErrApart) { // the caller warns of that, as for live mail
+	wasLinked := s.replica.Status().Linked
+	deleted, err := s.bins.ReadAll(ctx, account)
+	if errors.Is(err, replica.ErrApart) {
+		p.OneSided = p.OneSided || wasLinked || s.isCutOff()
+	} else if err != nil {
 		return nil, err
 	}
 	top := "Deleted mail"

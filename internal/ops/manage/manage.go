@@ -221,23 +221,39 @@ func (j job) forAccount(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	into := mailbox.FolderName(j.Into)
-	if j.Verb == Move && !slices.ContainsFunc(tree.Folders, func(f backend.Folder) bool { return f.Name == into }) {
+	if into := mailbox.FolderName(j.Into); j.Verb == Move && !slices.ContainsFunc(tree.Folders, func(f backend.Folder) bool { return f.Name == into }) {
 		return fmt.Errorf("there is no folder %q to move to", into)
 	}
-	folders := slices.DeleteFunc(tree.Folders, func(f backend.Folder) bool { return !j.Query.takesFolder(f.Name, f.Use) || f.Name == into })
+	folders := j.foldersAmong(tree.Folders)
 	if len(folders) == 0 && !j.Many() {
 		return errors.New("no folder matches --folder; see `twinbox folders`")
 	}
 	j.reportUnmatched(owner, folders)
+	fail := func(folder string, err error) {
+		j.emit(Line{Problem: fmt.Sprintf("%s, folder %s: %v", owner.Name, folder, err)})
+	}
+	each := j.forFolder
+	if j.Verb == Search || j.changes() {
+		if err := j.sweep(ctx, account, owner, folders, fail); err != nil {
+			return err
+		}
+		each = j.reportLost
+	}
 	for _, f := range folders {
-		if err := j.forFolder(ctx, account, owner, f); ctx.Err() != nil {
+		if err := each(ctx, account, owner, f); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
-			j.emit(Line{Problem: fmt.Sprintf("%s, folder %s: %v", owner.Name, f.Name, err)})
+			fail(f.Name, err)
 		}
 	}
 	return nil
+}
+
+// foldersAmong returns those that the request is about.
+func (j job) foldersAmong(all []backend.Folder) []backend.Folder {
+	return slices.DeleteFunc(all, func(f backend.Folder) bool {
+		return !j.Query.takesFolder(f.Name, f.Use) || f.Name == mailbox.FolderName(j.Into)
+	})
 }
 
 func (j job) showQuota(owner auth.Account) error {
@@ -254,76 +270,56 @@ func (j job) showQuota(owner auth.Account) error {
 }
 
 func (j job) forFolder(ctx context.Context, account backend.Account, of auth.Account, f backend.Folder) error {
-	owner := of.Name
-	switch j.Verb {
-	case ListRights, SetRights:
+	if j.Verb != ListFolders {
 		return j.rights(ctx, account, of, f.Name)
-	case ListFolders:
-		status, err := account.Status(ctx, f.Name)
-		if err == nil {
-			j.emit(Line{Folder: &Folder{owner, f.Name, f.Use, status.Messages, status.Unseen, status.Size}})
-		}
-		return err
 	}
-	matcher := j.Query.matcher()
-	var inquiries []backend.Inquiry
-	for _, term := range matcher.terms {
-		inquiries = append(inquiries, backend.Inquiry{Term: term, Turn: backend.Unpaced, Passing: j.Many()})
-	}
-	err := eachBatch(ctx, account, f.Name, inquiries, func(ref backend.Ref, entries []mailbox.Entry) error {
-		var found []*Message
-		var matching []mailbox.Entry
-		for _, e := range entries {
-			if m, err := matcher.match(ctx, account, e); err != nil {
-				j.emit(Line{Problem: fmt.Sprintf("%s, folder %s, UID %d: %v", owner, f.Name, e.UID, err)})
-			} else if m != nil {
-				m.Account, m.Folder = owner, f.Name
-				found, matching = append(found, m), append(matching, e)
-			}
-		}
-		if j.changes() && !j.DryRun && len(found) > 0 {
-			return j.foretold(ctx, account, of, ref, matching, func() error { return j.change(ctx, of, ref, matching, found) })
-		}
-		for _, m := range found {
-			j.emit(Line{Message: m})
-		}
-		return nil
-	})
-	return errors.Join(err, j.reportLost(of, f.Name))
-}
-
-// reportLost names the hidden messages that may meet the conditions. They come back if a copy turns up.
-func (j job) reportLost(of auth.Account, folder string) error {
-	lost, err := j.Node.LostIn(of.Key(), folder)
-	for _, e := range lost {
-		if j.Query.takesEntry(e) {
-			j.emit(Line{Problem: fmt.Sprintf("%s, folder %s: message %s is hidden, as it can't be read, and was left alone; see `twinbox loss`",
-				of.Name, folder, e.Content.Name())})
-		}
+	status, err := account.Status(ctx, f.Name)
+	if err == nil {
+		j.emit(Line{Folder: &Folder{of.Name, f.Name, f.Use, status.Messages, status.Unseen, status.Size}})
 	}
 	return err
 }
 
-// batchSize bounds one change, which all accounts' mail waits behind.
-const batchSize = 256
-
-// eachBatch visits the messages that a folder has now, in order of UID, until visit fails. It skips those that any of the inquiries rules out.
-func eachBatch(ctx context.Context, account backend.Account, folder string, inquiries []backend.Inquiry, visit func(backend.Ref, []mailbox.Entry) error) error {
-	status, index, err := account.Select(ctx, folder)
-	if err != nil {
-		return err
+// sweep lists, moves or expunges the messages that meet the conditions.
+func (j job) sweep(ctx context.Context, account backend.Account, of auth.Account, folders []backend.Folder, fail func(folder string, _ error)) error {
+	matcher, s := j.Query.matcher(), sweep{account: account}
+	for _, term := range matcher.terms {
+		s.inquiries = append(s.inquiries, backend.Inquiry{Term: term, Turn: backend.Unpaced, Passing: j.Many()})
 	}
-	for _, q := range inquiries {
-		index.All.AndNot(account.RuledOut(ctx, status.Ref, q))
-	}
-	for all := index.All.Iterator(); all.HasNext() && err == nil; {
-		var uids []mailbox.UID
-		for all.HasNext() && len(uids) < batchSize {
-			uids = append(uids, mailbox.UID(all.Next()))
+	listed := map[mailbox.ID]bool{}
+	s.visit = func(folder string, ref backend.Ref, entries []mailbox.Entry) (bool, error) {
+		var found []*Message
+		var matching []mailbox.Entry
+		for _, e := range entries {
+			if m, err := matcher.match(ctx, account, e); err != nil {
+				j.emit(Line{Problem: fmt.Sprintf("%s, folder %s, UID %d: %v", of.Name, folder, e.UID, err)})
+			} else if m != nil && !listed[e.Message] {
+				m.Account, m.Folder = of.Name, folder
+				found, matching = append(found, m), append(matching, e)
+			}
 		}
-		var entries []mailbox.Entry
-		if entries, err = account.Entries(ctx, status.Ref, uids); err == nil {
-			err = errors.Join(visit(status.Ref, entries), ctx.Err())
+		if j.changes() && !j.DryRun && len(found) > 0 {
+			return true, j.foretold(ctx, account, of, ref, matching, func() error { return j.change(ctx, of, ref, matching, found) })
+		}
+		for i, m := range found {
+			listed[matching[i].Message] = true
+			j.emit(Line{Message: m})
+		}
+		return false, nil
+	}
+	return s.run(ctx, folders, func() ([]backend.Folder, error) {
+		tree, err := account.Tree(ctx)
+		return j.foldersAmong(tree.Folders), err
+	}, fail)
+}
+
+// reportLost names the hidden messages that may meet the conditions. They come back if a copy turns up.
+func (j job) reportLost(_ context.Context, _ backend.Account, of auth.Account, f backend.Folder) error {
+	lost, err := j.Node.LostIn(of.Key(), f.Name)
+	for _, e := range lost {
+		if j.Query.takesEntry(e) {
+			j.emit(Line{Problem: fmt.Sprintf("%s, folder %s: message %s is hidden, as it can't be read, and was left alone; see `twinbox loss`",
+				of.Name, f.Name, e.Content.Name())})
 		}
 	}
 	return err

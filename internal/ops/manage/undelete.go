@@ -74,7 +74,7 @@ func (j job) undelete(ctx context.Context, owner auth.Account) error {
 	if !j.Apart && !j.Node.InStep() {
 		return errNotInStep
 	}
-	deleted, err := j.Node.Bins().Reader(owner.Key()).Read(ctx)
+	deleted, err := j.Node.Bins().ReadAll(ctx, owner.Key())
 	if err != nil && !(j.Apart && errors.Is(err, replica.ErrApart)) {
 		return err
 	}

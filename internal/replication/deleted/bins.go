@@ -136,7 +136,7 @@ type deletion struct {
 
 func deletionOf(m *ledger.Binned) deletion { return deletion{m.ID, m.Content} }
 
-// Pin pins the bodies of deleted messages. No scrub looks after those, so it reads each, and fetches
+// Pin pins the bodies of deleted messages. Only a scrub would have found their damage, so it reads each, and fetches
 // from the peer any that is missing or damaged. The pin of one that neither side can supply is nil.
 func (b *Bins) Pin(ctx context.Context, messages []ledger.Binned) ([]*body.Pin, error) {
 	bodies, ids := b.opts.Bodies, bodiesOfBinned(messages)
@@ -226,9 +226,9 @@ func naming(bodies []mailbox.ContentID) []ledger.Binned {
 }
 
 func (b *Bins) purge(_ context.Context, q binRequest) error {
-	b.drop(q, func(a replica.Account, _ *ledger.Binned) bool { return a.Rules.MayDestroy() == nil })
+	err := b.drop(q, func(a replica.Account, _ *ledger.Binned) bool { return a.Rules.MayDestroy() == nil })
 	b.lastPurge.Store(q.account, new(byte))
-	return b.store.Sync()
+	return cmp.Or(err, b.store.Sync())
 }
 
 // Tidy has each side drop its records of the messages with some bodies, if they have been undeleted and it has them whole.
@@ -237,10 +237,9 @@ func (b *Bins) Tidy(ctx context.Context, account string, bodies []mailbox.Conten
 }
 
 func (b *Bins) tidy(_ context.Context, q binRequest) error {
-	b.drop(q, func(a replica.Account, m *ledger.Binned) bool {
+	return b.drop(q, func(a replica.Account, m *ledger.Binned) bool {
 		return a.Rules.MayDestroy() == nil && a.Rules.HasUndeleted(m)
 	})
-	return nil
 }
 
 // GiveUp drops held messages whose body is lost, on the operator's word. A peer that is away keeps its own.
@@ -253,19 +252,19 @@ func (b *Bins) GiveUp(ctx context.Context, account string, lost mailbox.ContentI
 }
 
 func (b *Bins) dropLost(_ context.Context, q binRequest) error {
-	b.drop(q, func(a replica.Account, m *ledger.Binned) bool { return !a.Rules.Self.Holds(m.Content) })
-	return b.store.Sync()
+	err := b.drop(q, func(a replica.Account, m *ledger.Binned) bool { return !a.Rules.Self.Holds(m.Content) })
+	return cmp.Or(err, b.store.Sync())
 }
 
 // drop goes through the deleted messages that have a body of the request's.
-func (b *Bins) drop(q binRequest, goes func(replica.Account, *ledger.Binned) bool) {
+func (b *Bins) drop(q binRequest, goes func(replica.Account, *ledger.Binned) bool) (err error) {
 	named := map[mailbox.ContentID]bool{}
 	for _, m := range q.messages {
 		named[m.Content] = true
 	}
-	for read := binStep; read == binStep; {
+	for read := binStep; read == binStep && err == nil; {
 		read = 0
-		b.engine.Nudge(q.account, func(a replica.Account) {
+		_, err = b.engine.Step(q.account, func(a replica.Account) {
 			var dropped []*ledger.Binned
 			a.Ledger.EachBinned(q.after, func(m *ledger.Binned) bool {
 				if named[m.Content] && goes(a, m) {
@@ -277,6 +276,7 @@ func (b *Bins) drop(q binRequest, goes func(replica.Account, *ledger.Binned) boo
 			a.Ledger.Unbin(dropped...)
 		})
 	}
+	return err
 }
 
 // Adopt puts another pair's deleted messages on both disks. The caller holds their bodies.

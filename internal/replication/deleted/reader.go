@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -130,17 +131,28 @@ func (f Found) Each(ctx context.Context, atOnce int, visit func([]ledger.Binned)
 	return visit(some)
 }
 
-// Read returns all that Find finds. With ErrApart it returns only this side's.
-func (r *BinReader) Read(ctx context.Context) (all []ledger.Binned, _ error) {
-	found, err := r.Find(ctx)
-	if err != nil && !errors.Is(err, replica.ErrApart) {
-		return nil, err
-	}
-	unread := found.Each(ctx, binStep, func(some []ledger.Binned) error {
-		all = append(all, some...)
+// ReadAll returns an account's deleted messages, each once, whichever side has them. It reads each bin once, this side's first.
+// So with ErrApart it has all of this side's, whenever the link has ended.
+func (b *Bins) ReadAll(ctx context.Context, account string) (all []ledger.Binned, _ error) {
+	link, places := b.engine.Standing().Link, map[deletion]int{}
+	add := func(page []ledger.Binned) error {
+		for _, m := range page {
+			if i, again := places[deletionOf(&m)]; !again {
+				places[deletionOf(&m)], all = len(all), append(all, m)
+			} else if m.Supersedes(&all[i]) {
+				all[i] = m
+			}
+		}
 		return nil
-	})
-	return all, cmp.Or(unread, err)
+	}
+	if err := eachPage(ctx, b.page, account, new(uint64), add); err != nil {
+		return nil, fmt.Errorf("reading this side's deleted mail: %v", err) // which must not pass for ErrApart
+	}
+	err := eachPage(ctx, b.peerPage, account, new(uint64), add)
+	if ctx.Err() == nil && (link == nil || link.Err() != nil) { // on the next link the peer may have another disk, with other serials
+		err = replica.ErrApart
+	}
+	return all, err
 }
 
 // Compare takes what each side of another pair keeps, a page at a time, and returns the bodies that only that pair has. It follows the first Find.

@@ -31,6 +31,8 @@ type Findings struct {
 	LostDisk
 	// UnrepairedBodies are damaged here, and the peer is linked, but this side has no room for its copies.
 	UnrepairedBodies int64 `json:"unrepaired_bodies,omitempty"`
+	// DamagedDeleted are bodies of deleted mail that are damaged here, and that the peer has not replaced.
+	DamagedDeleted int64 `json:"damaged_deleted_bodies,omitempty"`
 	// Unsafe says that at the end of a verify that found nothing else amiss the pair was not caught up, or some mail was on one disk only.
 	Unsafe bool `json:"unsafe,omitempty"`
 	// LoneHolds names the accounts that are under a legal hold on this side only.
@@ -105,7 +107,7 @@ func (r *Repairer) scrub() {
 		case errors.Is(err, body.ErrAway):
 			at, pause = pass.at, min(time.Minute, interval/16)
 			continue
-		case err != nil || found.LostBodies+found.UnrepairedBodies > 0:
+		case err != nil || found.LostBodies+found.UnrepairedBodies+found.DamagedDeleted > 0:
 			r.log.Error("the scrub found trouble", "findings", found, "error", err)
 		default:
 			r.log.Info("scrubbed", "findings", found)

@@ -63,7 +63,7 @@ func (p *scrubPass) run(ctx context.Context) (Findings, error) {
 func (p *scrubPass) findings(ctx context.Context) (Findings, error) {
 	left, err := p.r.Review(ctx)
 	found := Findings{Accounts: p.at.Accounts, Skipped: p.at.Skipped, RepairedFolders: p.at.RepairedFolders,
-		RepairedBodies: p.at.RepairedBodies, AwaitedBodies: p.at.AwaitedBodies, LostBodies: left.Damaged + left.Lost}
+		RepairedBodies: p.at.RepairedBodies, AwaitedBodies: p.at.AwaitedBodies, DamagedDeleted: p.at.DamagedDeleted, LostBodies: left.Damaged + left.Lost}
 	if p.r.engine.Standing().Link != nil && p.r.opts.Bodies.Full() {
 		found.LostBodies, found.UnrepairedBodies = left.Lost, left.Damaged
 	}
@@ -161,8 +161,11 @@ func (p *scrubPass) readBodies(ctx context.Context) error {
 		rest = p.rest
 	}
 	return p.r.opts.Bodies.Scrub(ctx, p.at.Bodies, rest, func(reached body.ScrubPlace, id mailbox.ContentID, state body.Finding) {
-		if state != body.Fine {
+		switch state {
+		case body.Awaited, body.Spoilt:
 			p.repair(ctx, id, state)
+		case body.RetainedAbsent, body.RetainedSpoilt:
+			p.repairDeleted(ctx, id, state)
 		}
 		p.at.Bodies = reached
 		if reached.Indexed {
@@ -184,5 +187,19 @@ func (p *scrubPass) repair(ctx context.Context, id mailbox.ContentID, state body
 		}
 	case err != nil && p.r.awaits(id):
 		p.at.AwaitedBodies++
+	}
+}
+
+// repairDeleted is for a body that only deleted mail has. One that was never here is for a catch-up to bring, and gives way on a crowded disk.
+func (p *scrubPass) repairDeleted(ctx context.Context, id mailbox.ContentID, state body.Finding) {
+	bodies := p.r.opts.Bodies
+	if state == body.RetainedAbsent && (!p.r.engine.Standing().Safe || bodies.Excess() > 0) {
+		return
+	}
+	switch {
+	case p.r.engine.Obtain(ctx, id) == nil && bodies.Verify(id) == nil && p.r.store.Sync() == nil:
+		p.at.RepairedBodies++
+	case state == body.RetainedSpoilt && ctx.Err() == nil:
+		p.at.DamagedDeleted++
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/storage/volume"
 )
 
-// A body that is retained is not collected. That is all: unless it has a reference too, it is not repaired or missed.
+// A body that is retained is not collected. A scrub reports its damage, but unless it has a reference too it is never listed as lost.
 //
 //	'K' id owner
 

@@ -36,6 +36,9 @@ const (
 	Fine    Finding = iota // sound, or no longer wanted
 	Awaited                // wanted, but not stored here yet
 	Spoilt                 // wanted, and its copy here is damaged or gone
+	// These two are the same, for one that is only retained.
+	RetainedAbsent
+	RetainedSpoilt
 )
 
 type scrub struct {
@@ -48,7 +51,7 @@ type scrub struct {
 	spoilt map[mailbox.ContentID]bool
 }
 
-// Scrub checks that every referenced body is here, and then reads each against its content id, in the order of the disk. It tells checked of
+// Scrub checks that every referenced or retained body is here, and then reads each against its content id, in the order of the disk. It tells checked of
 // each, with where it has got to and what it found. After each it calls rest with what that cost. Without a rest it goes at full speed.
 func (s *Store) Scrub(ctx context.Context, from ScrubPlace, rest func(bytes int64), checked func(at ScrubPlace, id mailbox.ContentID, found Finding)) error {
 	c := &scrub{Store: s, at: from, rest: rest, readers: 1, checked: checked, spoilt: map[mailbox.ContentID]bool{}}
@@ -62,19 +65,12 @@ func (s *Store) Scrub(ctx context.Context, from ScrubPlace, rest func(bytes int6
 		if err := c.index(ctx); err != nil {
 			return err
 		}
+		if err := c.retainedIndex(ctx); err != nil {
+			return err
+		}
 		c.at = ScrubPlace{Indexed: true}
 	}
 	return c.readAll(ctx)
-}
-
-func finding(lacks, stored bool) Finding {
-	switch {
-	case !lacks:
-		return Fine
-	case stored:
-		return Spoilt
-	}
-	return Awaited
 }
 
 // index reads no sound body. It also finds whatever garbage the collector has lost track of.
@@ -85,14 +81,14 @@ func (c *scrub) index(ctx context.Context) error {
 		walk = c.eachBodyAhead
 	}
 	err := walk(ctx, c.at.ID, func(it item) (err error) {
-		var lacks bool
+		var found Finding
 		if live[it.Segment] += it.Length; !it.referenced {
 			err = c.suspect(it.id)
 		} else if !c.seemsSound(it) {
-			lacks, err = c.Lacks(it.id)
+			found, err = c.examine(it.id, it.stored)
 		}
 		c.at.ID, c.at.Share = it.id, float64(binary.BigEndian.Uint32(it.id[:]))/math.MaxUint32 // ids are hashes
-		c.checked(c.at, it.id, finding(lacks, it.stored))
+		c.checked(c.at, it.id, found)
 		c.rest(ScrubIndexCost)
 		return err
 	})
@@ -112,16 +108,19 @@ func (c *scrub) suspect(id mailbox.ContentID) error {
 	return c.db.Set(suspectKey(id, nil), nil)
 }
 
-// newlyLacks is Lacks, but for a body that is known to be damaged, and so was reported with the index.
-func (c *scrub) newlyLacks(l line) (bool, error) {
+// examineAnew is examine, but for a body that is known to be damaged, and so was reported with the index.
+func (c *scrub) examineAnew(l line) (Finding, error) {
 	var it item
+	var used, kept bool
 	if err := c.withView(func(v view) (err error) {
-		it, err = v.find(l.id)
+		if it, err = v.find(l.id); err == nil {
+			used, kept, err = v.wanted(l.id)
+		}
 		return err
-	}); err != nil || it.damaged || !it.referenced {
-		return false, err
+	}); err != nil || it.damaged || !used && !kept {
+		return Fine, err
 	}
-	return c.Lacks(l.id)
+	return c.examine(l.id, true)
 }
 
 // eachUsed is eachBody for those that have a reference.

@@ -106,17 +106,17 @@ func (c *scrub) report(ctx context.Context, run scrubRun) error {
 	}
 	c.at.Share = min(1, run.share)
 	for i, sound := range <-run.sound {
-		l, lacks := run.lines[i], false
+		l, found := run.lines[i], Fine
 		if !sound && !c.spoilt[l.id] {
 			var err error
-			lacks, err = c.newlyLacks(l)
+			found, err = c.examineAnew(l)
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
-			c.spoilt[l.id] = lacks
+			c.spoilt[l.id] = found != Fine
 		}
 		c.at.Offset = l.Offset + 1
-		c.checked(c.at, l.id, finding(lacks, true))
+		c.checked(c.at, l.id, found)
 		c.rest(l.Length + ScrubRecordCost)
 	}
 	return ctx.Err()

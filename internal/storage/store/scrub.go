@@ -31,6 +31,7 @@ type Scrub struct {
 	// The rest is for verify: its name on both sides, and what it has found so far.
 	Run                                                               int64
 	Accounts, Skipped, RepairedFolders, RepairedBodies, AwaitedBodies int64
+	DamagedDeleted                                                    int64
 }
 
 // Code implements codec.Record.
@@ -51,6 +52,7 @@ func (s *Scrub) Code(c *codec.Coder) {
 	codec.Int(c, 14, &s.RepairedFolders)
 	codec.Int(c, 15, &s.RepairedBodies)
 	codec.Int(c, 16, &s.AwaitedBodies)
+	codec.Int(c, 17, &s.DamagedDeleted)
 }
 
 // Scrub returns what was last saved.

@@ -61,8 +61,39 @@ func TestACommandTakesOnlyWhatMeetsItsConditionsAtThatMoment(t *testing.T) {
 				r.Must(err)
 				left = append(left, len(messages))
 			}
-			if len(listed) != 2 || len(problems) != 1 || !slices.Equal(left, []int{1, 1}) {
+			if len(listed) != 3 || len(problems) != 0 || !slices.Equal(left, []int{1, 0}) {
 				t.Errorf("%+v lists %d messages and %q, and leaves %v", request, len(listed), problems, left)
+			}
+		})
+	}
+}
+
+// Bug KL9. While the command reads INBOX, the user files mail in folders that it has passed, or has never listed.
+func TestACommandFindsMailThatIsMovedBehindIt(t *testing.T) {
+	t.Parallel()
+	for _, request := range []manage.Request{{Verb: manage.Search}, {Verb: manage.Expunge, Purge: true}, {Verb: manage.Move, Into: "Junk"}} {
+		rig.Story(t, func(r *rig.Rig) {
+			r.Pair()
+			for i := range 2 {
+				r.Must(r.Send(a, "u0", fmt.Sprint("payroll ", i), 100))
+			}
+			user := rig.RunCommands(r, a, "u0", "CREATE Archive", "CREATE Work", "MOVE 1:2 Work", "SELECT Work")
+			r.Part()
+			for i := range 4 {
+				r.Must(r.Send(b, "u0", fmt.Sprint("letter ", i), 500<<10))
+			}
+			r.Wire.Limit(100 << 10)
+			r.Rejoin()
+			go func() {
+				time.Sleep(2 * time.Second)
+				for _, command := range []string{"UID MOVE * Archive", "CREATE New", "UID MOVE * New"} {
+					r.Must(user.Do(command))
+				}
+			}()
+			request.Account, request.Query = "u0", manage.Query{Folders: []string{"*"}, Texts: []string{"payroll"}}
+			listed, problems := operate(r, a, request)
+			if len(listed) != 2 || len(problems) != 0 || listed[0].Folder != "Archive" || listed[1].Folder != "New" {
+				t.Errorf("%+v lists %d messages and %q", request, len(listed), problems)
 			}
 		})
 	}
