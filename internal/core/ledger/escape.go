@@ -8,12 +8,16 @@ import (
 // The peer may have moved a message while this side deleted it. The peer then rescues it, but its disk may be lost
 // first. So the tombstone keeps the peer's fact, and holds on to the body, until both sides have agreed on the deletion.
 
-// Escape is a deleted message as the peer last told of it.
+// The peer may also have renamed a folder that this side deletes, and tells nothing of its mail then. So those tombstones keep our own facts,
+// with no hold on their bodies. If the peer's disk is lost they stay, as its RENAME may turn up at any time.
+
+// Escape is a deleted message as the peer last told of it, or as a DELETE found it.
 type Escape struct {
 	mailbox.Message
 	Held bool // its body was still here
 	// LastCopy says that it was no move that took it out of reach: it is a double, and the peer has deleted the copy that it was dropped for.
 	LastCopy bool
+	Lasts    bool // beyond the agreement, for as long as its tombstone
 }
 
 // Code implements codec.Record.
@@ -21,6 +25,7 @@ func (e *Escape) Code(c *codec.Coder) {
 	codec.Nested(c, 1, &e.Message)
 	codec.Bool(c, 2, &e.Held)
 	codec.Bool(c, 48, &e.LastCopy)
+	codec.Bool(c, 49, &e.Lasts)
 }
 
 // escapeOwner is the identity under which an escape holds its body. It is neither the message's, nor that of its doubted fact.

@@ -138,20 +138,24 @@ func (m *Message) Reaches(mover Side, move Move, movers []Stop) bool {
 
 // Renaming is a client's RENAME.
 type Renaming struct {
-	At Stamp
-	To uint64 // a hash of the name
+	At    Stamp
+	To    uint64 // a hash of the name
+	Since Stamp  // the folder's Changed then
 }
 
 // Code implements codec.Record.
 func (r *Renaming) Code(c *codec.Coder) {
 	codec.Int(c, 1, &r.At)
 	codec.Int(c, 2, &r.To)
+	codec.Int(c, 3, &r.Since)
 }
 
 // Removal is a client's DELETE.
 type Removal struct {
 	Of   uint64   // a hash of the name; 0 if there was none, or 1.3.0 made it
 	Knew [2]Stamp // each side's last RENAME
+	// Ends, in a tombstone, is one more than the folder's Changed then. If new mail brings the folder back, a RENAME of that revives nothing.
+	Ends Stamp
 }
 
 // Code implements codec.Record.
@@ -159,6 +163,7 @@ func (r *Removal) Code(c *codec.Coder) {
 	codec.Int(c, 1, &r.Of)
 	codec.Int(c, 2, &r.Knew[A])
 	codec.Int(c, 3, &r.Knew[B])
+	codec.Int(c, 4, &r.Ends)
 }
 
 // KnownRenames returns the last of each side. If the name is from neither, as 1.3.0 lists none, that stands for all before it.
@@ -171,6 +176,9 @@ func (f *Folder) KnownRenames() [2]Stamp {
 
 // Outlives reports whether the folder has been given another name by a RENAME that a DELETE knew nothing of.
 func (f *Folder) Outlives(r Removal) bool {
-	missed := func(side Side) bool { return f.Renames[side].At > r.Knew[side] && f.Renames[side].To != r.Of }
+	missed := func(side Side) bool {
+		rename := f.Renames[side]
+		return rename.At > r.Knew[side] && rename.To != r.Of && (r.Ends == 0 || rename.Since < r.Ends)
+	}
 	return r.Of != 0 && (missed(A) || missed(B))
 }

@@ -414,6 +414,58 @@ func TestADeleteSparesAFolderThatARenameHasMadeAnew(t *testing.T) {
 	}
 }
 
+// Bug K280.
+func TestARenameOnALostDiskSavesTheFolder(t *testing.T) {
+	for name, c := range map[string]struct {
+		rebuiltFirst bool
+		names        []string
+		want         string
+	}{
+		"before the rebuild": {false, []string{"Work", "Archive"}, "Archive"},
+		"after it":           {true, []string{"Work", "Archive"}, "Archive"},
+		"there and back":     {false, []string{"Work", "Archive", "Work"}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := &outage{race: newRace(t)}
+			o.mailInWork()
+			o.agree(1)
+			for i, to := range c.names[1:] {
+				o.must(o.a.Rename(c.names[i], to))
+				o.answer()
+			}
+			o.must(o.b.Delete("Work"))
+			if o.b.NoteLostPeer(); c.rebuiltFirst {
+				o.b.Resupply(new(merge.Offering), math.MaxInt)
+				o.b.Ledger.Trim(o.b.Ledger.Seq, 0)
+			}
+			merge.LookAhead(o.stream)
+			o.read()
+			if o.wantIn('x', c.want); o.turned().ownFolders() != c.want {
+				t.Errorf("the folders are %q", o.turned().ownFolders())
+			}
+		})
+	}
+}
+
+// Side a's mail has brought the folder back, and b's DELETE has missed no RENAME of that.
+func TestARenameOfAFolderThatHasComeBackRevivesNoMail(t *testing.T) {
+	o := &outage{race: newRace(t)}
+	o.mailInWork()
+	o.agree(1)
+	o.deliver(o.a, 'y', "Work")
+	o.answer()
+	o.flagSole("Work", mailbox.AddFlags, mailbox.Seen)
+	o.must(o.b.Delete("Work"))
+	o.b.NoteLostPeer()
+	o.read()
+	o.must(o.b.Rename("Work", "Archive"))
+	o.answer()
+	o.read()
+	o.b.Resupply(new(merge.Offering), math.MaxInt)
+	o.wantIn('x', "")
+	o.wantIn('y', "Archive")
+}
+
 // ownFolders returns the names of those that clients have made, as a shows them.
 func (r race) ownFolders() string {
 	var names []string

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -66,7 +67,12 @@ func (r rescuer) inRenamedFolder(m mailbox.Message, tombstone *mailbox.Message) 
 	if m.Folder != tombstone.Folder {
 		m.Folder, m.Poured = tombstone.Folder, nil
 	}
-	return m, r.of.Ledger.Folder(tombstone.Folder).Fact.Outlives(*tombstone.Removal)
+	return m, r.missesRename(tombstone)
+}
+
+// missesRename reports whether a message has gone with a folder that outlives its DELETE.
+func (r rescuer) missesRename(tombstone *mailbox.Message) bool {
+	return tombstone.Removal != nil && r.of.Ledger.Folder(tombstone.Folder).Fact.Outlives(*tombstone.Removal)
 }
 
 // meetTombstone follows a change to a message that is deleted here.
@@ -226,7 +232,7 @@ func (r rescuer) deleteRescued(deleted *ledger.Message, told *mailbox.Message) {
 	}
 }
 
-// rescueEscaped does what the peer's lost disk was to do, for the moves that it had told us of.
+// rescueEscaped does what the peer's lost disk was to do, for the moves and renames that it had told us of.
 // It comes after an old disk has handed over its log, which may have undone them.
 func (r rescuer) rescueEscaped() {
 	a := r.of
@@ -248,6 +254,29 @@ func (r rescuer) rescueEscaped() {
 			a.keepAsNew(fact, true)
 			a.lookForRescued(id)
 		}
-		a.Ledger.DropEscape(m)
+		if m.Removal != nil && !m.Escape.LastCopy && a.Ledger.Message(id.Rescued()) == nil {
+			a.Ledger.NoteEscape(m, ledger.Escape{Message: m.Escape.Message, Lasts: true})
+		} else {
+			a.Ledger.DropEscape(m)
+		}
+	}
+}
+
+// rescueRenamed follows the merge of a lost disk's changes. If those rename a folder that we have deleted, it reads the whole account.
+func (r rescuer) rescueRenamed(changes []Change) {
+	l := r.of.Ledger
+	outlives := func(ch Change) bool {
+		return ch.Folder != nil && ch.Message == nil && !ch.superseded && ch.Folder.Outlives(l.Folder(ch.Folder.ID).Fact.Removal)
+	}
+	if !slices.ContainsFunc(changes, outlives) {
+		return
+	}
+	kept := l.MessagesWhere(func(m *ledger.Message) bool { return m.Escape != nil && !m.Escape.LastCopy && m.Removal != nil })
+	slices.SortFunc(kept, func(x, y *ledger.Message) int { return cmp.Compare(x.Escape.Arrived, y.Escape.Arrived) })
+	for _, m := range kept {
+		if r.missesRename(&m.Message) {
+			r.actForLostDisk(m, new(m.Escape.Message))
+			l.DropEscape(m)
+		}
 	}
 }

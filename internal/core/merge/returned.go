@@ -18,7 +18,7 @@ func (a *Account) deleteReturned(ch *Change) {
 	if !ch.Deletes || told.Disposal != mailbox.Ordinary || left == nil || left.Went == nil {
 		return
 	}
-	if told.Parting == 0 || told.Parting != left.Parting {
+	if told.Parting == 0 || told.Parting != left.Parting || (rescuer{a}).missesRename(told) {
 		return
 	}
 	if left.Delivered && !a.withinWindow(left.Date, told.Date) { // they may be two deliveries; see repeats.go
