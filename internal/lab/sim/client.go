@@ -383,7 +383,7 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 			change.WithFolder = a.Ledger.Message(ch.Message).Removal != nil
 			change.HandsOff = a.Ledger.Message(ch.Message).Disposal == mailbox.HandedOff
 		case ch.Moves && !c.renames:
-			change.Moved(ch.Message, ch.To)
+			change.MovedFrom(ch.Message, ch.From, ch.To)
 		case ch.Moves:
 			change.Carried(ch.Message, ch.To)
 		default:

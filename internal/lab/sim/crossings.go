@@ -68,6 +68,9 @@ func (s *server) noteTold(acc *account, changes []merge.Change) {
 		} else if m != nil {
 			acc.judge.Told(s.side, m.ID)
 		}
+		if ch.Passage != nil {
+			acc.judge.Passed(s.side, ch.Passage.Message)
+		}
 		if ch.Folder != nil {
 			acc.judge.ToldFolder(ch.Folder.ID)
 		}

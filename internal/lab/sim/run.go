@@ -43,6 +43,9 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 	if err == nil && seed%10 == 5 {
 		err = runTidying(seed, trace, w.stats)
 	}
+	if err == nil {
+		err = runAlike(seed, trace, w.stats)
+	}
 	if err == nil && seed%3 == 0 {
 		err = runFailovers(seed, trace, w.stats)
 	}

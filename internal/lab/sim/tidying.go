@@ -17,11 +17,7 @@ func runTidying(seed uint64, trace io.Writer, stats Stats) error {
 	w := newWorld(seed, trace, mailbox.Side(seed/10%2), mailbox.A)
 	defer w.close()
 	return w.guard(func() {
-		st := newStorm(w)
-		st.heal()
-		st.pace = pace{tick: st.tick, sync: 5 * time.Millisecond, delay: 5 * time.Millisecond}
-		td := &tidying{storm: st, own: w.accounts[0], shared: w.accounts[1], first: st.server()}
-		td.second = td.first.peer()
+		td := newTidying(w)
 		pick(w, []func(){td.moveAlike, td.spareAfterRebuild, td.thereAndBack, td.rivalReturns, td.repeatAfterOutage, td.deleteByPeersUID})()
 		w.converge()
 		stats["tidyings"] = w.stats["tidyings"]
@@ -34,6 +30,15 @@ type tidying struct {
 	first, second *server
 	l             letter
 	failed        bool // a command was refused, so the outcome says nothing
+}
+
+func newTidying(w *world) *tidying {
+	st := newStorm(w)
+	st.heal()
+	st.pace = pace{tick: st.tick, sync: 5 * time.Millisecond, delay: 5 * time.Millisecond}
+	td := &tidying{storm: st, own: w.accounts[0], shared: w.accounts[1], first: st.server()}
+	td.second = td.first.peer()
+	return td
 }
 
 func (td *tidying) deliverToBoth() {

@@ -150,6 +150,7 @@ type message struct {
 	moves    []placement // those writes of folder that were a client's MOVE
 	marks    []act       // the writes of \Deleted
 	told     [2]Tick     // when each side last told its peer of the message as alive
+	passed   [2]Tick     // or of a move without it
 	toldGone Tick        // and when either last told of it as deleted
 	original *message    // if this is a rescued copy
 	former   *message    // if it is back from another account

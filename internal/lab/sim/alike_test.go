@@ -1,0 +1,23 @@
+package sim
+
+import (
+	"flag"
+	"testing"
+)
+
+var alikeSeeds = flag.Uint64("alike", 600, "how many seeds TestTheSameStepsEndInTheSameMailboxes plays")
+
+// Bugs EL1, EL2, EL3, EL8, K280 and RQ3 to RQ6. These stories are short, so they get more seeds than TestSeeds gives them.
+func TestTheSameStepsEndInTheSameMailboxes(t *testing.T) {
+	var judged int
+	for seed := range *alikeSeeds {
+		stats := Stats{}
+		if err := runAlike(seed, nil, stats); err != nil {
+			t.Error(err)
+		}
+		judged += stats["ended_alike"]
+	}
+	if judged < int(*alikeSeeds)*9/10 {
+		t.Errorf("only %d stories were played to their end", judged)
+	}
+}
