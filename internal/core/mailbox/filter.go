@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"twinbox.dev/twinbox/internal/core/codec"
 )
@@ -102,6 +103,11 @@ type Filing struct {
 	Unverified bool
 }
 
+// Marks reports whether a copy is to have \Deleted, so that its user's next EXPUNGE takes it.
+func (f *Filing) Marks() bool {
+	return slices.ContainsFunc(f.Copies, func(c Copy) bool { return FindNames(c.Flags).Has(Deleted) })
+}
+
 // Recipient is how a delivery has named its account.
 type Recipient struct {
 	Alias  string // "" for the account's own name
@@ -115,7 +121,7 @@ type Stake uint8
 const (
 	NothingAtStake Stake = iota // the mail is in some folder, and only the operator's scripts send anything
 	ReplyAtStake                // a vacation reply that the user may have called off
-	MailAtStake                 // the mail would be discarded, rejected or forwarded
+	MailAtStake                 // the mail would be discarded, rejected, forwarded or marked \Deleted
 )
 
 // Copy asks for the mail in a folder. If there is no such folder it goes to INBOX.

@@ -42,3 +42,15 @@ func TestALoneSideKeepsOnlySoMuchDiscardedMail(t *testing.T) {
 		}
 	}
 }
+
+// Bug SH7.
+func TestALoneSideMarksOnlyMailThatAnExpungeWouldKeep(t *testing.T) {
+	for _, keeps := range []bool{false, true} {
+		r := newRace(t)
+		r.a.Self.Bin.Keeps = keeps
+		want := mailbox.Filing{Unverified: true, Copies: []mailbox.Copy{{Folder: mailbox.Inbox, Flags: []string{mailbox.Deleted}}}}
+		if _, err := r.a.FileOrSpare(mailbox.ID{1}, merge.Mail{}, want, mailbox.Quota{}); errors.Is(err, merge.ErrUnverified) == keeps {
+			t.Errorf("deleted mail is kept: %v; the delivery gets %v", keeps, err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package mail_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,6 +48,24 @@ func TestANewDiskFilesByTheAccountsScriptOrDefers(t *testing.T) {
 					t.Errorf("%s has %d copies", folder, got)
 				}
 			})
+		})
+	}
+}
+
+// Bug SH7.
+func TestAScriptThatWasReplacedMarksNoMailDeleted(t *testing.T) {
+	t.Parallel()
+	for _, rule := range []string{`addflag "\\Deleted";`, `keep :flags "\\deleted";`} {
+		old := map[string]string{"main": `require "imap4flags"; ` + rule}
+		staleScripts{old: old, current: map[string]string{"main": "keep;"}}.play(t, func(r *rig.Rig) {
+			if offerToStaleSide(r, "wanted") == nil {
+				t.Errorf("%s: the delivery should have been deferred", rule)
+			}
+		}, func(r *rig.Rig) {
+			r.Must(offerToStaleSide(r, "wanted"))
+			if got := rig.RunCommands(r, a, staleAccount, "SELECT INBOX", "EXPUNGE").Ask("FETCH 1 UID"); !strings.Contains(got, "(UID") {
+				t.Errorf("%s: the message has gone: %q", rule, got)
+			}
 		})
 	}
 }

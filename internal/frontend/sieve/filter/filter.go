@@ -145,6 +145,9 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 	} else if len(out.Copies)+len(out.Redirects) == 0 {
 		f.opts.Log.Info("a script has discarded a message", "account", c.Account, "sender", c.Sender)
 	}
+	if personal && out.Marks() {
+		out.Stake = mailbox.MailAtStake
+	}
 	return out.Filing, nil
 }
 
