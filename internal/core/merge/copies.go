@@ -176,6 +176,22 @@ func (c copies) giveWayTo(moved *ledger.Message) {
 	}
 }
 
+// isMarkedByScript reports whether a message has had \Deleted since it was filed. Any client's change has a stamp.
+func isMarkedByScript(m *mailbox.Message) bool {
+	mark := deletedMark(m)
+	return mark.On && mark.Changed == 0
+}
+
+// disputesMark comes before a change is merged. It reports whether that is another attempt at a copy that we have, and only
+// one of the two was filed with \Deleted. That mark must go: each of two duplicates may have it from one side.
+func disputesMark(held *ledger.Message, ch *Change) bool {
+	if held == nil || !ch.Creates || !held.Delivered || held.Arrived == ch.Message.Arrived {
+		return false
+	}
+	lacksMark := func(m *mailbox.Message) bool { return !m.Gone && deletedMark(m).Name == "" }
+	return isMarkedByScript(&held.Message) && lacksMark(ch.Message) || isMarkedByScript(ch.Message) && lacksMark(&held.Message)
+}
+
 // meetCopies follows a change of the peer's to a delivery's live copy.
 func meetCopies(a *Account, m *ledger.Message, ch *Change) {
 	switch {

@@ -294,3 +294,21 @@ func wantedCopies(desks [2]desk, user map[string]int) (least, most map[string]in
 	}
 	return least, most
 }
+
+// Bug SH3. One attempt is filed with the mark, and the other, on the peer or for another alias, without.
+func TestAScriptsDeletedMarkStaysOnlyIfEachAttemptSetsIt(t *testing.T) {
+	for bits := range 8 {
+		r := newDesk(t)
+		for i, on := range []*merge.Account{r.a, []*merge.Account{r.a, r.b}[bits>>2]} {
+			kept := mailbox.Copy{Folder: mailbox.Inbox, Flags: []string{mailbox.Deleted}[:bits>>i&1]}
+			_, err := on.File(mailbox.ID{'x'}, merge.Mail{}, mailbox.Filing{For: []mailbox.Recipient{sales, support}[i], Copies: []mailbox.Copy{kept}}, mailbox.Quota{})
+			r.must(err)
+		}
+		for _, meet := range []race{r, r.turned()} {
+			tell(meet.b, meet.a)
+			if marked := meet.a.Ledger.Message(mailbox.ID{'x'}).Has(mailbox.Deleted); marked != (bits&3 == 3) {
+				t.Errorf("case %03b: on side %v it is marked: %v", bits, meet.a.Self.Side, marked)
+			}
+		}
+	}
+}
