@@ -156,8 +156,10 @@ type Post struct {
 	Sole     bool   // no copy was filed, so one must be if the relay refuses it
 	Delivery ID     // which a copy in INBOX is known by; zero in an older server's posts
 	Charged  bool   // the text counts against the quota; that of an older server's posts doesn't
-	// These are set for a reply whose scripts may have been out of date: their digest, and the name of the reply's memo.
-	Scripts, Memo string
+	Memo     string // the name of a reply's, which tells it from another alias's
+	// These are set for a reply whose scripts may have been out of date: their digest, and the peer's last change of any that it knew.
+	Scripts string
+	Heard   Stamp
 }
 
 // Code implements codec.Record.
@@ -171,6 +173,7 @@ func (p *Post) Code(c *codec.Coder) {
 	codec.String(c, 7, &p.Memo)
 	codec.Bool(c, 8, &p.Charged)
 	codec.Array(c, 9, p.Delivery[:])
+	codec.Int(c, 10, &p.Heard)
 }
 
 // CopiedTo returns the identity of a delivery's copy in a folder, unless that has the delivery's own.
@@ -193,7 +196,7 @@ func (id ID) SecondCopy() ID { return id.derive("copy 1") }
 // Posted returns the identity of a post that a delivery gives rise to.
 func (id ID) Posted(p Post) ID {
 	if !p.Forwards {
-		return id.derive("reply")
+		return id.derive("reply " + p.Memo)
 	}
 	return id.derive("redirect " + p.To)
 }
