@@ -14,6 +14,9 @@ type Omission struct {
 	Message mailbox.ID
 	Creates bool
 	Deletes bool // an earlier line for its deletion than the one at which that crosses
+	// These are of the last move in those lines, if we lack the message: where it led, and the message's LastMove after it.
+	MovedTo mailbox.FolderID
+	MovedAt mailbox.Stamp
 }
 
 // Code implements codec.Record.
@@ -21,11 +24,13 @@ func (o *Omission) Code(c *codec.Coder) {
 	codec.Array(c, 1, o.Message[:])
 	codec.Bool(c, 2, &o.Deletes)
 	codec.Bool(c, 3, &o.Creates)
+	codec.Int(c, 4, &o.MovedTo)
+	codec.Int(c, 5, &o.MovedAt)
 }
 
 // Omitted reports whether a message is listed.
 func (l *Ledger) Omitted(id mailbox.ID) bool {
-	_, listed := l.omission(id)
+	_, listed := l.Omission(id)
 	return listed
 }
 
@@ -35,14 +40,17 @@ func (l *Ledger) HasAllThrough(p Position) bool { return l.HasHeard(p) && l.Omis
 // NoteOmission lists a message, unless the facts have what its lines would have brought.
 // A deletion finds no message if its tombstone has been pruned, and to list that would let a backup revive it.
 func (l *Ledger) NoteOmission(o Omission) {
-	was, listed := l.omission(o.Message)
+	was, listed := l.Omission(o.Message)
 	o.Creates, o.Deletes = o.Creates || was.Creates, o.Deletes || was.Deletes
+	if o.MovedTo == 0 {
+		o.MovedTo, o.MovedAt = was.MovedTo, was.MovedAt
+	}
 	l.relist(o, listed)
 }
 
 // settleOmission is for a message that has just come, or been deleted.
 func (l *Ledger) settleOmission(id mailbox.ID) {
-	o, listed := l.omission(id)
+	o, listed := l.Omission(id)
 	if listed {
 		l.relist(o, listed)
 	}
@@ -81,7 +89,8 @@ func (l *Ledger) flushOmissions() {
 	l.newOmissions = nil
 }
 
-func (l *Ledger) omission(id mailbox.ID) (_ Omission, listed bool) {
+// Omission returns what is listed for a message.
+func (l *Ledger) Omission(id mailbox.ID) (_ Omission, listed bool) {
 	if o, isNew := l.newOmissions[id]; isNew || l.Omissions <= int64(len(l.newOmissions)) {
 		return o, isNew
 	}

@@ -158,6 +158,9 @@ func (p *Passage) Code(c *codec.Coder) {
 // mergePassage leaves alone a message that a move of ours may rescue from that deletion.
 func (a *Account) mergePassage(p *Passage) {
 	m := a.Ledger.Message(p.Message)
+	if m == nil && a.Ledger.Omitted(p.Message) { // we may have its slip
+		a.Ledger.NoteOmission(ledger.Omission{Message: p.Message, MovedTo: p.To, MovedAt: p.At})
+	}
 	if m == nil || !m.In(p.From) || a.Ledger.Folder(p.To).Fact.Name == "" || m.Moves[mailbox.A] > p.Moves[mailbox.A] || m.Moves[mailbox.B] > p.Moves[mailbox.B] {
 		return
 	}

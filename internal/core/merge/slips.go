@@ -73,11 +73,18 @@ func (s Slip) File(a *Account) {
 	}
 }
 
+// fileCopy puts the mail where the lines that have overtaken its slip left it. Its first folder may have been shared or deleted since.
 func fileCopy(a *Account, ch *Change) {
+	omitted, _ := a.Ledger.Omission(ch.Message.ID)
 	if ch.Folder != nil && a.Ledger.Folder(ch.Folder.ID).Fact.Name == "" {
 		a.mergeFolder(*ch.Folder)
 	}
 	a.takeMessage(ch, false)
+	if omitted.MovedTo != 0 {
+		moves := [2]mailbox.Stamp{}
+		moves[omitted.MovedAt.Side()] = omitted.MovedAt
+		a.mergePassage(&Passage{Message: omitted.Message, From: ch.Message.Folder, To: omitted.MovedTo, Moves: moves, Date: ch.Message.Date, At: omitted.MovedAt})
+	}
 	adopt(a, ch.Message.ID, true, ch.Position)
 }
 
