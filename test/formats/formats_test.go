@@ -1,4 +1,4 @@
-// Package formats_test opens data folders that earlier releases have written. They are kept in
+// Package formats_test opens data folders, and copies of them, that earlier releases have written. They are kept in
 // testdata, so this needs neither those releases nor their source. record_test.go makes them.
 package formats_test
 
@@ -17,7 +17,6 @@ import (
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/storage/migrate"
-	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/client"
 )
 
@@ -83,22 +82,26 @@ func TestAStoredPairSendsItsBacklogAndKeepsItsUIDs(t *testing.T) {
 	})
 }
 
-func fixture(format int) string {
-	return filepath.Join("testdata", fmt.Sprintf("format%d.tar.gz", format))
+func fixture(kind string, format int) string {
+	return filepath.Join("testdata", fmt.Sprintf("%s%d.tar.gz", kind, format))
 }
 
 // seenFile, in a fixture, is what the release that wrote it showed last.
 const seenFile = "seen.json"
 
 func unpackPair(t *testing.T, format int, config string) (p *pair.Pair, seen map[string]account) {
+	p, seen = unpackInPair(t, fixture("format", format), config)
+	if labelled := formatOf(t, p.A); labelled != format {
+		t.Fatalf("the fixture has format %d", labelled)
+	}
+	return p, seen
+}
+
+func unpackInPair(t *testing.T, archive, config string) (p *pair.Pair, seen map[string]account) {
 	// However old the fixtures become, their deleted mail is kept.
 	p = pairtest.New(t, pair.Options{Config: config + "keep_deleted = '36500d'\n" + sieve})
 	root := filepath.Dir(p.A.Dir)
-	unpack(t, fixture(format), root)
-	label := must.Get(os.ReadFile(filepath.Join(p.A.Data, store.LabelFile)))(t)
-	if !strings.HasPrefix(string(label), fmt.Sprintf("twinbox format %d ", format)) {
-		t.Fatalf("the fixture's label is %q", label)
-	}
+	unpack(t, archive, root)
 	must.Succeed(t, json.Unmarshal(must.Get(os.ReadFile(filepath.Join(root, seenFile)))(t), &seen))
 	return p, seen
 }

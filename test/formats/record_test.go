@@ -28,6 +28,34 @@ var record = flag.String("record", "", "the `program` of an earlier release, wit
 //
 // Side b is stopped in good order. Side a then takes changes alone, and is killed, so those are only in its log and its outbox.
 func TestRecord(t *testing.T) {
+	p := stockedPair(t)
+	must.Succeed(t, p.B.Stop())
+	seen := changeAlone(t, p)
+	p.A.Kill()
+	pack(t, fixture("format", formatOf(t, p.A)), p, seen, p.A.Data, p.A.Witness, p.B.Data, p.B.Witness)
+}
+
+// The backup and the seed are of side a. The stream is all that is left of its data folder, beside a side b that lacks what is in it.
+func TestRecordCopies(t *testing.T) {
+	p := stockedPair(t)
+	format, seen := formatOf(t, p.A), map[string]account{}
+	for _, user := range users {
+		seen[user] = look(t, p.A, user)
+	}
+	command(t, p.A, "backup", backupOf(p))
+	pack(t, fixture("backup", format), p, seen, backupOf(p))
+
+	must.Succeed(t, errors.Join(p.B.Stop(), p.B.Snapshot("stopped"), p.B.Wipe()))
+	command(t, p.B, "seed")
+	pack(t, fixture("seed", format), p, seen, seedOf(p))
+
+	must.Succeed(t, p.B.Restore("stopped"))
+	seen = changeAlone(t, p)
+	p.A.Kill()
+	pack(t, fixture("stream", format), p, seen, p.A.Witness, p.A.Witness+".stand-in", filepath.Join(filepath.Dir(p.A.Dir), "pair.key"), p.B.Data, p.B.Witness)
+}
+
+func stockedPair(t *testing.T) *pair.Pair {
 	if *record == "" {
 		t.Skip("it is for making a fixture, with -record")
 	}
@@ -44,7 +72,11 @@ func TestRecord(t *testing.T) {
 	}
 	must.Succeed(t, p.Stop()) // a start moves the log into a table
 	pairtest.Link(t, p)
-	must.Succeed(t, p.B.Stop())
+	return p
+}
+
+// changeAlone returns what side a shows afterwards.
+func changeAlone(t *testing.T, p *pair.Pair) map[string]account {
 	seen := map[string]account{}
 	for _, user := range users {
 		deliver(t, p.A, user, "unconfirmed", "filed")
@@ -54,13 +86,12 @@ func TestRecord(t *testing.T) {
 			t.Fatalf("the recipe has left %+v", seen[user])
 		}
 	}
-	p.A.Kill()
+	return seen
+}
 
-	root := filepath.Dir(p.A.Dir)
-	must.Succeed(t, os.WriteFile(filepath.Join(root, seenFile), must.Get(json.Marshal(seen))(t), 0o600))
-	var format int
-	must.Get(fmt.Sscanf(string(must.Get(os.ReadFile(filepath.Join(p.A.Data, store.LabelFile)))(t)), "twinbox format %d", &format))(t)
-	pack(t, fixture(format), root, p.A.Data, p.A.Witness, p.B.Data, p.B.Witness, filepath.Join(root, seenFile))
+func formatOf(t *testing.T, s *pair.Server) (format int) {
+	must.Get(fmt.Sscanf(string(must.Get(os.ReadFile(filepath.Join(s.Data, store.LabelFile)))(t)), "twinbox format %d", &format))(t)
+	return format
 }
 
 func change(t *testing.T, s *pair.Server, user string, commands ...string) {
@@ -73,7 +104,10 @@ func change(t *testing.T, s *pair.Server, user string, commands ...string) {
 // onlyTakesRoom reports whether a file is one of those that keep blocks for a full disk. A start makes them again.
 func onlyTakesRoom(name string) bool { return name == "ballast" || strings.HasPrefix(name, "spare") }
 
-func pack(t *testing.T, archive, root string, paths ...string) {
+func pack(t *testing.T, archive string, p *pair.Pair, seen map[string]account, paths ...string) {
+	root := filepath.Dir(p.A.Dir)
+	paths = append(paths, filepath.Join(root, seenFile))
+	must.Succeed(t, os.WriteFile(filepath.Join(root, seenFile), must.Get(json.Marshal(seen))(t), 0o600))
 	file := must.Get(os.Create(archive))(t)
 	packed := must.Get(gzip.NewWriterLevel(file, gzip.BestCompression))(t)
 	w := tar.NewWriter(packed)
