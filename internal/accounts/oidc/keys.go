@@ -20,6 +20,8 @@ const (
 	patience = 5 * time.Second
 	// keysLast is how long a withdrawn key may still be believed, while the provider answers.
 	keysLast = 10 * time.Minute
+	// failureLasts is how long no login waits for a provider that has not answered.
+	failureLasts = time.Minute
 	// fetchEvery is the most that forged tokens cost the provider.
 	fetchEvery = time.Second
 	maxKeySet  = 1 << 20
@@ -28,6 +30,20 @@ const (
 type keys struct {
 	set     *oidc.StaticKeySet
 	fetched time.Time
+}
+
+// currentKeys returns nil before the first fetch. Old keys serve only beside a provider that has just failed to answer.
+func (p *Provider) currentKeys(ctx context.Context) (*keys, error) {
+	k := p.keys.Load()
+	if k == nil || time.Since(k.fetched) <= keysLast {
+		return k, nil
+	}
+	if failed := p.failed.Load(); failed != nil && time.Since(*failed) < failureLasts {
+		p.fetching.DoChan("", p.fetch)
+		return k, nil
+	}
+	k, _ = p.newerKeys(ctx) // after a failure those are the old ones
+	return k, ctx.Err()
 }
 
 // newerKeys is for a token that may be signed with a new key. All who wait share one fetch.
@@ -46,6 +62,7 @@ func (p *Provider) fetch() (any, error) {
 	sleep.For(ctx, fetchEvery-time.Since(p.tried))
 	set, err := download(ctx, p.config.Issuer)
 	if p.tried = time.Now(); err != nil {
+		p.failed.Store(new(p.tried))
 		p.quiet.Do(func() {
 			p.log.Warn("can't fetch the keys of the OAuth provider", "issuer", p.config.Issuer, "error", err)
 		})

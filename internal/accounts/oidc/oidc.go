@@ -30,7 +30,8 @@ type Provider struct {
 	quiet  rate.Sometimes
 
 	fetching singleflight.Group
-	tried    time.Time // by the one fetch that runs
+	tried    time.Time                 // by the one fetch that runs
+	failed   atomic.Pointer[time.Time] // when one last did
 	keys     atomic.Pointer[keys]
 }
 
@@ -41,9 +42,9 @@ func New(c config.OAuth, log *slog.Logger) *Provider {
 
 // Owner implements auth.Tokens.
 func (p *Provider) Owner(ctx context.Context, token string) (_ string, issued time.Time, _ error) {
-	k := p.keys.Load()
-	if k != nil && time.Since(k.fetched) > keysLast {
-		p.fetching.DoChan("", p.fetch) // the old keys serve meanwhile
+	k, err := p.currentKeys(ctx)
+	if err != nil {
+		return "", issued, auth.ErrBusy
 	}
 	verified, err := p.verify(ctx, k, token)
 	if errors.Is(err, errNoKey) {
