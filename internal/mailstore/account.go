@@ -51,11 +51,11 @@ func (h *account) Create(ctx context.Context, name, use string) error {
 }
 
 func (h *account) Delete(ctx context.Context, name string) error {
-	return h.Write(ctx, func() error { return h.Rules().Delete(name) }, nothing)
+	return h.Write(replica.Deleting(ctx), func() error { return h.Rules().Delete(name) }, nothing)
 }
 
 func (h *account) DeletePart(ctx context.Context, name string, ref backend.Ref, uids []mailbox.UID) error {
-	return h.WriteIn(ctx, ref, func() error { return h.Rules().DeletePart(name, ref, uids) })
+	return h.WriteIn(replica.Deleting(ctx), ref, func() error { return h.Rules().DeletePart(name, ref, uids) })
 }
 
 func (h *account) CreatePrivate(ctx context.Context, name string) error {
@@ -191,13 +191,13 @@ func (h *account) HiddenDeleted(ctx context.Context, ref backend.Ref) (found []m
 }
 
 func (h *account) Expunge(ctx context.Context, ref backend.Ref, uids []mailbox.UID) error {
-	return h.WriteIn(ctx, ref, func() error { return h.Rules().Expunge(ref, uids) })
+	return h.WriteIn(replica.Deleting(ctx), ref, func() error { return h.Rules().Expunge(ref, uids) })
 }
 
 func (h *account) Remove(ctx context.Context, ref backend.Ref, uids []mailbox.UID) error {
-	return h.WriteIn(ctx, ref, func() error { return h.Rules().Remove(ref, uids) })
+	return h.WriteIn(replica.Deleting(ctx), ref, func() error { return h.Rules().Remove(ref, uids) })
 }
 
 func (h *account) Copy(ctx context.Context, ref backend.Ref, uids []mailbox.UID, to string, quota mailbox.Quota) (backend.Placed, error) {
-	return h.Place(ctx, func() (mailbox.FolderID, []merge.Sent, error) { return h.Rules().Copy(ref, uids, to, quota) })
+	return h.Place(replica.Filing(ctx, to), func() (mailbox.FolderID, []merge.Sent, error) { return h.Rules().Copy(ref, uids, to, quota) })
 }

@@ -6,6 +6,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/mail/backend"
+	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
 // These implement backend.Guests, and the part of backend.Sharing that stays within one account.
@@ -41,6 +42,9 @@ func (h *account) SetRights(ctx context.Context, name, who string, c mailbox.Rig
 	}
 	if err != nil {
 		return err
+	}
+	if c.Grant == 0 {
+		ctx = replica.Unrationed(ctx)
 	}
 	return h.Write(ctx, func() error { return h.Rules().SetRights(name, who, c) }, nothing)
 }

@@ -15,7 +15,7 @@ func (r *Replica) ChangeWhere(ctx context.Context, account string, ref mailbox.R
 	h := Inside{r}.OpenSession(account, nil)
 	defer h.Close()
 	claimed := notYet(func() bool { return h.a.rounds.Claimed(ref, sifted.Taken) })
-	err := h.Write(ctx, func() error {
+	err := h.Write(Deleting(ctx), func() error {
 		if _, err := h.a.rules.Open(ref); err != nil {
 			return err
 		}
@@ -30,12 +30,15 @@ func (r *Replica) ChangeWhere(ctx context.Context, account string, ref mailbox.R
 
 // Change runs a rule as a client's command would. brought is the bodies that have come for it to make messages of.
 func (r *Replica) Change(ctx context.Context, name string, change func(Editor) error, brought ...*body.Pin) error {
+	if len(brought) == 0 { // such as a legal hold
+		ctx = Unrationed(ctx)
+	}
 	return r.change(ctx, name, false, func(a *merge.Account) error { return change(a) }, brought...)
 }
 
 // ChangeUngated is Change, whether or not the gate is open.
 func (r *Replica) ChangeUngated(ctx context.Context, name string, change func(Editor) error) error {
-	return r.change(ctx, name, true, func(a *merge.Account) error { return change(a) })
+	return r.change(Unrationed(ctx), name, true, func(a *merge.Account) error { return change(a) })
 }
 
 func (r *Replica) change(ctx context.Context, name string, ungated bool, change func(*merge.Account) error, brought ...*body.Pin) error {

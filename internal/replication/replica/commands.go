@@ -15,7 +15,7 @@ import (
 // Store implements backend.Account.
 func (h *Session) Store(ctx context.Context, ref backend.Ref, uids []mailbox.UID, change mailbox.FlagChange) ([]mailbox.UID, error) {
 	var unanswered bool
-	modified, err := h.store(ctx, ref, uids, change, &unanswered)
+	modified, err := h.store(flagging(ctx, change), ref, uids, change, &unanswered)
 	// The leader may have carried that request out. A later try then fails on our own change, and no refusal would be true.
 	if unanswered && (err != nil || len(modified) > 0) {
 		return nil, backend.ErrUnconfirmed
@@ -115,7 +115,7 @@ func (h *Session) add(ctx context.Context, name string, quota mailbox.Quota, mes
 // Move implements backend.Account.
 func (h *Session) Move(ctx context.Context, ref backend.Ref, uids []mailbox.UID, to string) (backend.Placed, error) {
 	claimed := notYet(func() bool { return h.a.rounds.Claimed(ref, uids) })
-	return h.Place(ctx, func() (mailbox.FolderID, []merge.Sent, error) {
+	return h.Place(Filing(ctx, to), func() (mailbox.FolderID, []merge.Sent, error) {
 		if claimed() {
 			return 0, nil, claimed
 		}

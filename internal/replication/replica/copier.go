@@ -18,6 +18,7 @@ type copier struct {
 	to             backend.Destination
 	batch          ledger.BatchID
 	committed      bool
+	claimed        int // the copies that have room set aside, and have yet to be made
 	// Between two accounts: the originals that are staged, and those whose copies have been filed.
 	originals map[mailbox.UID]mailbox.ID
 	copied    []merge.Copied
@@ -28,8 +29,15 @@ func (h *Session) BeginCopy(from backend.Ref, to backend.Destination) backend.Co
 	return &copier{source: h, target: sessionOf(to.Account), from: from, to: to, originals: map[mailbox.UID]mailbox.ID{}}
 }
 
+func (k *copier) claim(copies int) {
+	k.claimed += copies
+	k.target.a.r.opts.Bodies.Ration.Claim(copies)
+}
+
 func (k *copier) Add(ctx context.Context, uids []mailbox.UID) error {
 	a := k.target.a
+	k.claim(len(uids))
+	ctx = Filing(ctx, k.to.Name)
 	if k.source == k.target {
 		_, err := k.source.change(ctx, func() error {
 			entries, err := a.rules.Sources(k.from, uids, mailbox.MayRead)
@@ -58,7 +66,7 @@ func (k *copier) File(ctx context.Context) (p backend.Placed, more bool, err err
 	if k.source != k.target || k.target.guest != nil {
 		ctx = backend.WithWatcher(ctx, k.to.Watcher)
 	}
-	c := k.target.call(ctx)
+	c := k.target.call(Filing(ctx, k.to.Name))
 	c.committed = k.committed
 	if _, err = c.change(protocol.ToChange, func() (err error) {
 		folder, sent, more, err = c.rules.FilePage(k.batch)
@@ -67,6 +75,7 @@ func (k *copier) File(ctx context.Context) (p backend.Placed, more bool, err err
 	}); err != nil {
 		return p, false, err
 	}
+	k.claim(-len(sent))
 	for _, s := range sent {
 		if original, foreign := k.originals[s.From]; foreign {
 			k.copied = append(k.copied, merge.Copied{Original: original, Copy: s.ID})
@@ -77,6 +86,7 @@ func (k *copier) File(ctx context.Context) (p backend.Placed, more bool, err err
 }
 
 func (k *copier) Close() (committed bool) {
+	k.claim(-k.claimed)
 	// Each step drops a page. The client's next command must find the room that they took.
 	c := k.target.call(context.Background())
 	for left := true; left; {

@@ -121,7 +121,7 @@ func (r Inside) Obtain(ctx context.Context, id mailbox.ContentID) error {
 func (r Inside) Discard(ctx context.Context, name string, id mailbox.ID) error {
 	h := r.OpenSession(name, nil)
 	defer h.Close()
-	return h.Write(ctx, func() error {
+	return h.Write(Unrationed(ctx), func() error {
 		h.a.rules.Discard(id)
 		return nil
 	}, nothing)

@@ -74,6 +74,7 @@ type Options struct {
 // Store is safe for concurrent use.
 type Store struct {
 	Volumes Volumes
+	Ration  Ration
 
 	db        *meta.DB
 	log       *slog.Logger
@@ -134,6 +135,7 @@ func Open(o Options) (*Store, error) {
 	s.losses.grew = make(chan struct{}, 1)
 	s.losses.unchecked.Store(!s.filter.complete.Load()) // as it is for an empty index
 	s.space = newSpace(o, segments)
+	s.Ration.space = s.space
 	s.collector = newCollector(s, o)
 	s.Volumes.noteEarlierMishaps()
 	strays := &rescuer{store: s}
