@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -87,7 +88,15 @@ func TestARecoveryFromAnEarlierBuildsOutboxMakesMailNoYounger(t *testing.T) {
 
 // Bug EB5.
 func TestCopiesStandOnlyIfTheyHaveEveryLine(t *testing.T) {
-	l := ledger.Open(new(memkv.KV), 0)
+	kv := new(memkv.KV)
+	l := ledger.Open(kv, 0)
+	stand := func(copies []*ledger.Unconfirmed) bool {
+		var copied ledger.Copied
+		for _, u := range copies {
+			copied.Add(u)
+		}
+		return copied.IsAllOf(kv)
+	}
 	var copies []*ledger.Unconfirmed
 	for n := range byte(4) {
 		id := mailbox.ID{n + 1}
@@ -97,16 +106,63 @@ func TestCopiesStandOnlyIfTheyHaveEveryLine(t *testing.T) {
 		l.Flush()
 	}
 	l.Confirm(1)
-	if !l.IsCopiedIn(copies) {
+	l.Flush()
+	if !stand(copies) {
 		t.Error("copies that lack only a confirmation don't stand")
 	}
 	for lost := 1; lost < len(copies); lost++ {
-		if l.IsCopiedIn(slices.Concat(copies[:lost], copies[lost+1:])) {
+		if stand(slices.Concat(copies[:lost], copies[lost+1:])) {
 			t.Errorf("they stand without copy %d", lost)
 		}
 	}
 	copies[2].Lines[0].Epoch++
-	if l.IsCopiedIn(copies) {
+	if stand(copies) {
 		t.Error("they stand with a line of another log")
+	}
+}
+
+// Bug LX1.
+func TestACopyInPagesRecoversAllThatAWholeOneDoes(t *testing.T) {
+	const messages, confirmed = 5000, 700
+	kv := new(memkv.KV)
+	l := ledger.Open(kv, 0)
+	idOf := func(n int) mailbox.ID { return mailbox.ID{1, byte(n >> 8), byte(n)} }
+	for n := range messages {
+		l.PutFact(mailbox.Message{ID: idOf(n), Folder: mailbox.InboxID}, 0)
+		l.Append(ledger.Change{Own: n%7 != 0, Message: idOf(n), Creates: true, To: mailbox.InboxID}, 1)
+	}
+	l.Confirm(confirmed)
+	for n := 0; n < messages; n += 2 {
+		own := n%3 != 0
+		m := l.PutFact(mailbox.Message{ID: idOf(n), Gone: true, Deletion: new(mailbox.Deletion)}, 0)
+		l.Append(ledger.Change{Own: own, Message: m.ID, Deletes: true, From: mailbox.InboxID}, 1)
+		if l.PutBinned(ledger.Binned{ID: m.ID, At: int64(n)}); own {
+			l.NoteDeletion(m)
+		}
+	}
+	l.Flush()
+
+	var pages []*ledger.Unconfirmed
+	var copied ledger.Copied
+	ended := false
+	for u, last := range ledger.CopyInPages(kv) {
+		if n := len(u.Lines) + len(u.Binned); n > 1024 || ended {
+			t.Fatalf("page %d has %d records, and follows the last: %v", len(pages), n, ended)
+		}
+		pages, ended = append(pages, u), last
+		copied.Add(u)
+	}
+	if !ended || !copied.IsAllOf(kv) {
+		t.Error("the pages are not all of the backlog")
+	}
+	recovered := func(copies ...*ledger.Unconfirmed) (*ledger.Unconfirmed, int64) {
+		l := ledger.Open(new(memkv.KV), 0)
+		l.Recover(nil, copies, 0, 2)
+		return l.CopyAll(), l.Bin.Messages
+	}
+	got, gotBinned := recovered(pages...)
+	want, wantBinned := recovered(l.CopyAll())
+	if !reflect.DeepEqual(got, want) || gotBinned != wantBinned || wantBinned < 1024 {
+		t.Errorf("they recover %d lines and %d deleted messages, and not %d and %d", len(got.Lines), gotBinned, len(want.Lines), wantBinned)
 	}
 }

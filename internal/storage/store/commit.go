@@ -150,16 +150,20 @@ func (a *Account) endWrites() bool {
 	return true
 }
 
-// NeedsWholeCopy is protocol.Setting.CopyAll.
+// NeedsWholeCopy is protocol.Setting.CopyAll. It copies a long backlog itself, so it must come before the step's work.
 func (a *Account) NeedsWholeCopy() bool {
-	return !a.keptAll && !a.s.outbox.inStep.Load() && !a.s.outbox.stands(a.name)
+	if a.keptAll || a.s.outbox.inStep.Load() || a.s.outbox.stands(a.name) {
+		return false
+	}
+	a.keptAll = a.copyLongBacklog()
+	return !a.keptAll
 }
 
 func (a *Account) keepCopy(w protocol.Writes) {
 	if w.Copy == nil {
 		return
 	}
-	a.s.outbox.add(a.name, w.Copy, w.CopyDue)
+	a.s.outbox.add(accountCopy{account: a.name, Unconfirmed: w.Copy}, w.CopyDue)
 	a.keptAll = a.keptAll || w.Copy.After == 0
 	if w.CopyDue {
 		a.kept = a.s.journal.Ticket()

@@ -53,14 +53,15 @@ type replayed struct {
 }
 
 func (s *Store) replay() (replayed, error) {
-	r := replayed{copies: map[string][]*ledger.Unconfirmed{}}
+	all := newAllCopies()
+	r := replayed{copies: all.of}
 	whole, err := s.outbox.Replay(func(payload []byte) error {
 		var f frame
 		if err := codec.Decode(payload, &f); err != nil {
 			return err
 		}
 		for _, c := range f.copies {
-			r.copies[c.account] = append(r.copies[c.account], c.Unconfirmed)
+			all.add(c)
 		}
 		if f.at.Epoch != 0 && (f.at.Epoch != r.end.Epoch || f.at.Seq > r.end.Seq) { // a base ends later than the first changes
 			r.end = f.at

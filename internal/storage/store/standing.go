@@ -12,14 +12,18 @@ import (
 
 // findStanding comes before any step. After trouble none stand, which only takes room.
 func (s *Store) findStanding() {
-	found := map[string][]*ledger.Unconfirmed{}
+	found, unended := map[string]*ledger.Copied{}, map[string]bool{}
 	whole, err := s.outbox.Skim(func(payload []byte) error {
 		var f frame
 		if err := codec.Decode(payload, &f); err != nil {
 			return err
 		}
 		for _, c := range f.copies {
-			found[c.account] = append(found[c.account], &ledger.Unconfirmed{After: c.After, Stored: c.Stored, Lines: c.Lines})
+			if found[c.account] == nil {
+				found[c.account] = new(ledger.Copied)
+			}
+			found[c.account].Add(c.Unconfirmed)
+			unended[c.account] = c.more
 		}
 		return nil
 	})
@@ -27,10 +31,13 @@ func (s *Store) findStanding() {
 		return
 	}
 	for account, copies := range found {
+		if unended[account] {
+			continue
+		}
 		s.outbox.standing.Store(account, sync.OnceValue(func() bool {
 			kv, release := s.Account(account).Snapshot()
 			defer release()
-			return ledger.Open(kv, 0).IsCopiedIn(copies)
+			return copies.IsAllOf(kv)
 		}))
 	}
 }
