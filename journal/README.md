@@ -126,6 +126,8 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Hot and cold volumes](hot-and-cold.md) | A file's time is its age. Mail goes down in waves, account by account, and never comes back. |
 | [Slow disks](slow-disks.md) | A modelled spinning disk, and the scheduler that keeps its head in one place. |
 | [A full disk](full-disk.md) | Keeping a reserve that another program can't take, and cutting torn tails. |
+| [Rationing the reserve](rationing-the-reserve.md) | What a full side refuses, so that it can still delete and link. |
+| [The outbox in pages](the-outbox-in-pages.md) | Copying a long backlog at a start, in level memory. |
 | [Lost bodies](lost-bodies.md) | Loss that is known, kept and named, and backups that say what they lack. |
 | [Damaged metadata](damaged-metadata.md) | A second copy of unconfirmed changes, and the damage that Pebble opens without complaint. |
 

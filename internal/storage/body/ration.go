@@ -23,9 +23,9 @@ const (
 )
 
 const (
-	// A change is still taken below its line until the metadata has had this part of the reserve in writes.
-	// So a disk that another program fills for a while refuses only mail.
-	graceShare = 64
+	// A change is still taken below its line until the metadata has had this part of the reserve in writes, and
+	// at least a thousand changes' worth. So a disk that another program fills for a while refuses only mail.
+	graceShare, leastGrace = 64, 2 << 20
 	// copyBytes is what a copy of a message takes until the peer has confirmed it: in the log, the tables and the outbox.
 	copyBytes = 512
 )
@@ -56,21 +56,27 @@ func (r *Ration) Admit(p Purpose) error {
 	if m.free-claimed < 2*m.reserve {
 		m = r.space.current()
 	}
-	line, crossed := p.line(m.reserve), &r.crossed[p]
-	if m.free >= line && crossed.Load() != 0 {
-		crossed.Store(0)
-	}
-	if m.free-claimed >= line || m.total == 0 {
+	r.noteCrossings(m)
+	if m.free-claimed >= p.line(m.reserve) || m.total == 0 {
 		return nil
 	}
 	spent := claimed
-	if m.free < line {
-		now := r.space.db.Written() + 1
-		crossed.CompareAndSwap(0, now)
-		spent += now - crossed.Load()
+	if crossed := r.crossed[p].Load(); crossed != 0 {
+		spent += r.space.db.Written() + 1 - crossed
 	}
-	if spent > m.reserve/graceShare {
+	if spent > max(m.reserve/graceShare, leastGrace) {
 		return backend.ErrDiskFull
 	}
 	return nil
+}
+
+func (r *Ration) noteCrossings(m *measurement) {
+	for p := range Unrationed {
+		switch below, crossed := m.free < p.line(m.reserve), &r.crossed[p]; {
+		case below:
+			crossed.CompareAndSwap(0, r.space.db.Written()+1)
+		case crossed.Load() != 0:
+			crossed.Store(0)
+		}
+	}
 }

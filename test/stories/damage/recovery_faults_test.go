@@ -71,7 +71,7 @@ func TestARecoveryLosesNoMailToOneFailedRead(t *testing.T) {
 				var failed atomic.Bool
 				openUntilSound(r, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 					segment := op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, rig.Bodies) && !slices.Contains(old, op.Path)
-					base := op.Kind == errorfs.OpFileRead && strings.HasPrefix(path.Base(op.Path), "base-")
+					base := op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(path.Base(op.Path), "base-")
 					if (victim == "a segment" && segment || victim == "the outbox" && base) && !failed.Swap(true) {
 						return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
 					}

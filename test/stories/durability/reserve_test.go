@@ -15,7 +15,7 @@ import (
 )
 
 // reserve is that of a smallDisk.
-const reserve = 8 << 20
+const reserve = 32 << 20
 
 // smallDisk has as much free space as a story says.
 type smallDisk struct {
@@ -40,15 +40,24 @@ func onASmallDisk(r *rig.Rig) (_ *rig.Client, leave func(bytes uint64)) {
 	r.Pair()
 	c := r.LoginAt(b, "u0")
 	r.Must(c.Do("APPEND INBOX {1+}\r\nx"))
-	for range 10 {
-		r.Must(c.Do("NOOP"))
-		r.Must(c.Do("COPY 1:* INBOX"))
-	}
 	r.Must(c.Do("NOOP"))
+	double(r, c, 10)
 	return c, func(bytes uint64) {
 		free.Store(bytes)
 		time.Sleep(2 * time.Second)
 	}
+}
+
+func double(r *rig.Rig, c *rig.Client, times int) {
+	for range times {
+		r.Must(c.Do("COPY 1:* INBOX"))
+		r.Must(c.Do("NOOP"))
+	}
+}
+
+// spend has another user of b's write 60 KiB of metadata, unless that is refused.
+func spend(r *rig.Rig, n int) {
+	_ = r.Sides[b].PutScript(r.T.Context(), "u2", "s", fmt.Sprint("# ", n, strings.Repeat("x", 60<<10)))
 }
 
 func isFull(err error) bool { return err != nil && strings.Contains(err.Error(), "the disk is full") }
@@ -74,8 +83,9 @@ func TestChangesLeaveTheEndOfTheReserveForDeletions(t *testing.T) {
 					}
 					leave(reserve / 5)
 					var err error
-					for n := 0; err == nil && n < 400; n++ {
+					for n := 0; err == nil && n < 50; n++ {
 						err = c.Do(command(n))
+						spend(r, n)
 					}
 					if !isFull(err) {
 						t.Fatalf("with a fifth of the reserve left, the last command got %v", err)
@@ -98,15 +108,16 @@ func TestALargeCopyIsRefusedUnlessAllOfItFits(t *testing.T) {
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
 		c, leave := onASmallDisk(r)
-		leave(reserve/8*7 + 400<<10)
-		for range 3 { // what it had claimed is given back
+		double(r, c, 3)
+		leave(reserve/8*7 + 1<<20)
+		for range 2 { // what it had claimed is given back
 			if err := c.Do("COPY 1:* Junk"); !isFull(err) {
 				t.Fatalf("a COPY that does not fit got %v", err)
 			}
 			r.Must(c.Do("COPY 1:500 Drafts"))
 		}
 		r.Must(c.Do("COPY 1:* Trash"))
-		r.Must(c.Do("MOVE 1:* Trash"))
+		r.Must(c.Do("MOVE 1:500 Trash"))
 		r.Must(c.Do("SELECT Junk"))
 		if c.Do("FETCH 1 UID") == nil {
 			t.Error("a COPY that was refused has left copies")
@@ -119,10 +130,7 @@ func TestDeletionsThatThePeerLacksLeaveRoomForACatchUp(t *testing.T) {
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
 		c, leave := onASmallDisk(r)
-		for range 3 {
-			r.Must(c.Do("COPY 1:* INBOX"))
-			r.Must(c.Do("NOOP"))
-		}
+		double(r, c, 3)
 		r.Must(r.Send(b, "u1", "large", 1000))
 		r.Settle()
 		r.Part()
