@@ -118,3 +118,7 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [The router's proxy, read](the-front-door-read.md) | Odd input, addresses, old servers and the cache. Passwords could reach an impostor, and any router shared another's ports. |
 | [Pages and ranges, read](pages-and-ranges-read.md) | Real servers beside 1.2.0, a stand-in, and other suites with every STORE a range. It found FP1. |
 | [Late changes, read](late-changes-read.md) | Sealed segments, copies that are compared by their ends, and the checks and promises that changed. It found HL4. |
+| [A submission that did not land](a-submission-that-did-not-land.md) | What its note names, with ranks, and the causes of the tests that failed by chance. |
+| [The record of a healing fleet](record-of-a-healing-fleet.md) | 1.3.0 behind its routers, promise by promise. It found FR1 to FR9. |
+| [Shared folders and Sieve under faults](shared-folders-and-sieve-under-faults.md) | 1.3.0, by exact steps. It found SH1 to SH10. |
+| [Seeds, backups and upgrades](seeds-backups-and-upgrades.md) | 1.3.0, with S3 and encryption. It found BU1 to BU7. |
