@@ -96,6 +96,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Informed deliveries](informed-deliveries.md) | What a delivery may decide on a side that is behind. |
 | [One delivery, one identity](one-delivery-one-identity.md) | Knowing a retry of mail that was filed, restored or released. |
 | [Repeats in doubt](repeats-in-doubt.md) | The pair's time, quarantine when only the dates tell, and one identity for an only copy. |
+| [A copy for each folder](a-copy-for-each-folder.md) | How a delivery's copies are named, so that aliases and differing scripts lose none. |
 | [What follows a message to another account](mail-between-accounts.md) | Flags as forwards, a UIDL for each account, and an index made on demand. |
 
 ## Lost machines, spares and the stand-in

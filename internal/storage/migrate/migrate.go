@@ -21,6 +21,7 @@ import (
 //	7       keeps tombstones for a time               forget deletions that are relied on    none: the new fields start as zero
 //	        has a ring beside the metadata            leave out the last mail of a crash     DropTorn, which ends the old way
 //	8       counts losses until stand-ins are read    erase beside an unread stand-in        none: an earlier loss counts as unread
+//	        names copies after their folders          file an alias's copy a second time      none: 1.3.0's names are looked up too
 //	        copies a long backlog in a series         recover from the start of one          none
 //	        lodges mail that came and went            lose that with a disk                  none
 const (
