@@ -59,7 +59,7 @@ func (c lossListCommand) Run() error {
 	health, gaps, listed := status.OK, replica.AllGaps(sides[0].Gaps, sides[1].Gaps), sides[0].Count+sides[1].Count > 0
 	if listed || len(gaps) > 0 || sides[0].LostDisk.Any() || sides[1].LostDisk.Any() {
 		health = status.Critical
-	} else if sides[0].Error+sides[1].Error != "" {
+	} else if sides[0].Error+sides[1].Error+sides[0].Unread+sides[1].Unread != "" {
 		health = status.Warning
 	}
 	if c.JSON {
@@ -82,6 +82,9 @@ func (c lossListCommand) Run() error {
 	for _, s := range sides {
 		if s.LostDisk.Any() {
 			fmt.Printf("On side %s %s. Put that disk back if you can: see docs/runbook/replace-a-disk.md. If not, see `twinbox loss acknowledge`.\n", s.Side, s.LostDisk.Describe())
+		}
+		if s.Unread != "" {
+			fmt.Printf("On side %s %s. Nothing can be acknowledged until then.\n", s.Side, s.Unread)
 		}
 	}
 	if health == status.OK {

@@ -11,11 +11,8 @@ import (
 	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/lab/audit"
 	"twinbox.dev/twinbox/internal/lab/hosts"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 )
-
-const longRuns = "TWINBOX_LONG"
 
 var long = flag.Bool("long", false, "also run the slow tests")
 
@@ -57,12 +54,8 @@ func TestMailIsReadThatASideLodgedWithTheStandInOfAnEarlierOrder(t *testing.T) {
 
 // Bug HL6. Side b's agent can't write its configuration, so b never hears of the stand-in that a has lodged with.
 func TestStatusIsNotOKWhileTheSurvivorHasNotHeardOfAStandIn(t *testing.T) {
-	if !*long && os.Getenv(longRuns) == "" {
+	if !*long {
 		t.Skip("it takes most of a minute: use -long")
-	}
-	must.Succeed(t, os.Setenv(longRuns, "1")) // for the process in which it is run again
-	if isolate.KnownBug(t, "HL6", "status says OK, and the stand-in is unread") {
-		return
 	}
 	s := found(t, 6)
 	mail := s.addPair("p1")
@@ -92,9 +85,6 @@ func TestStatusIsNotOKWhileTheSurvivorHasNotHeardOfAStandIn(t *testing.T) {
 
 // Bug HL7.
 func TestAFormerStandInKeepsNothingOfAPair(t *testing.T) {
-	if isolate.KnownBug(t, "HL7", `it keeps \d+ bytes of the pair's`) {
-		return
-	}
 	s := found(t, 4)
 	mail := s.addPair("p1")
 	s.awaitOK("p1")

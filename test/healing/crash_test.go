@@ -8,7 +8,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/lab/hosts"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
@@ -116,12 +115,9 @@ func TestHealingLetsAFormerHostHandOverAfterAMoveAndARotation(t *testing.T) {
 }
 
 // The pair can't go back to b, which has lost its seat. A person goes on from its successor, and b hands over to the new a.
-// Bug HL1: of what a had taken alone, only the mail comes back from its stand-in.
+// Bug HL1. What a had taken alone comes back from its stand-in.
 func TestHealingPagesWhenTheSurvivorDiesInTheRebuild(t *testing.T) {
 	needsLong(t)
-	if isolate.KnownBug(t, "HL1", `\d+ lost \(0 of them messages\), 0 doubled, 0 wrong and 0 forked|p0000 side . has lost the (flag|deletion) `) {
-		return
-	}
 	s := begin(t, 8)
 	s.awaitStandIn()
 	s.fill(slowSeed)
@@ -144,10 +140,10 @@ func TestHealingPagesWhenTheSurvivorDiesInTheRebuild(t *testing.T) {
 	var machine []string
 	must.Await(t, "status to name a's stream", func() bool {
 		status, _ := s.Run(t.Context(), "", "status", "--pair", name, "--json") // it is critical
-		machine = regexp.MustCompile(`twinbox admit --drop-changes (\w+)`).FindStringSubmatch(status)
+		machine = regexp.MustCompile(`twinbox admit --keep-changes (\w+)`).FindStringSubmatch(status)
 		return machine != nil
 	})
-	must.Succeed(t, onC("admit", "--drop-changes", machine[1]))
+	must.Succeed(t, onC("admit", "--keep-changes", machine[1]))
 	must.Await(t, "the stream to be taken", func() bool {
 		status, _ := s.Run(t.Context(), "", "status", "--pair", name, "--json")
 		return status != "" && !strings.Contains(status, machine[0])

@@ -1,6 +1,9 @@
 package healing
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // A seed that outlives its source may have the last copy of some mail. It goes only on that source's receipt, or a person's word.
 
@@ -40,4 +43,28 @@ func (c *patient) withoutOrphans(spares []string) []string {
 		c.page(SeedKept)
 	}
 	return spares
+}
+
+// Unclaimed names the places that may have changes which a pair lacks, and of which its sides know nothing.
+func (f Fleet) Unclaimed(pair string) (places []string) {
+	p, isHosted := f.Pairs[pair]
+	if !isHosted {
+		return nil
+	}
+	c := (&planner{Fleet: f}).examine(p)
+	if p.Order.Unread && !c.hasFollowed() && c.isSafe() {
+		places = append(places, "a side has yet to hear of the stand-in on "+p.Order.StandIn+", which may have a lost disk's changes: see `twinbox host list`")
+	}
+	for _, name := range slices.Sorted(maps.Keys(f.Hosts)) {
+		h := f.Hosts[name]
+		switch left := h.Report.Copies[pair]; {
+		case left.State == None, p.Order.Entrusts(name), h.Pulse != Alive, p.discards(name), left.MayWipe:
+		case left.Owes:
+			places = append(places, "a former machine on "+name+" has not handed over, and its witness knows of changes that the pair may lack. "+
+				"Its data folder, or the folder beside that witness, may have the only copy: see docs/runbook/lose-a-host.md before you run `twinbox side discard`")
+		case c.outlives(left):
+			places = append(places, "a seed on "+name+" is of a disk that the pair has lost since: restore from it, or run `twinbox side discard`")
+		}
+	}
+	return places
 }

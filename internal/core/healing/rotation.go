@@ -43,6 +43,8 @@ func (f Fleet) NextRotation(pair string, r Rotation, now time.Time) (Rotation, e
 		return r, errors.New("one of its hosts is being stopped")
 	case c.isUnread():
 		return r, errors.New("its stand-in may have changes that it has yet to read: see `twinbox status`")
+	case r.Dropped == 0 && (a.OldKey || b.OldKey || c.Order.StandIn != "" && f.Hosts[c.Order.StandIn].Pulse != Alive):
+		return r, fmt.Errorf("its stand-in on %s must be reached with both keys, or what it keeps could not be read: bring that host back, or run `twinbox host lost`", c.Order.StandIn)
 	case r.From == "" && a.Key == b.Key && a.Key != "":
 		r.From = a.Key
 	case r.From == "":

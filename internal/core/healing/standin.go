@@ -24,14 +24,15 @@ func (c *patient) isUnread() bool {
 }
 
 // tendStandIn is for a pair that is safe. Each side reads wherever the other may lodge: so the last stand-in stays until both have
-// left it, and no change begins before that. Only `host lost` gives up one that is unread.
+// left it and emptied it, and no change begins before they have left. Only `host lost` gives up one that is unread.
 func (c *patient) tendStandIn(next *Order) {
 	isLeft := func(host string) bool {
 		h, found := c.p.Hosts[host]
 		return found && !h.isLost()
 	}
 	settled := c.hasFollowed() && !c.isUnread()
-	if next.Unread = next.Unread && !settled; !isLeft(next.LastStandIn) || settled && next.StandIn != "" {
+	isEmptied := !c.sides[mailbox.A].copy.Leaving && !c.sides[mailbox.B].copy.Leaving || c.p.Hosts[next.LastStandIn].Pulse != Alive
+	if next.Unread = next.Unread && !settled; !isLeft(next.LastStandIn) || settled && isEmptied && next.StandIn != "" {
 		next.LastStandIn = ""
 	}
 	was, h := next.StandIn, c.p.Hosts[next.StandIn]

@@ -40,6 +40,14 @@ func (l *Losses) start(d *Disk) {
 	l.kept = true
 }
 
+// meet is part of Meet. A side that has lost its witness may have lost its account file too, which is on the same disk.
+func (l *Losses) meet(ours, theirs *Disk, newBirth bool) {
+	lost := newBirth || ours.Finding == Unwitnessed || theirs.Finding == Unwitnessed
+	if lost && !succeedsWithoutLoss(ours, theirs) && !succeedsWithoutLoss(theirs, ours) {
+		l.Note(ours.Age)
+	}
+}
+
 // succeedsWithoutLoss reports whether a newcomer takes the place of a machine that has retired, and so has left nothing behind.
 func succeedsWithoutLoss(newcomer, sound *Disk) bool {
 	return sound.Retirement.excuses(newcomer) && sound.MayServe() && sound.Losses.kept && !sound.Losses.Unread()

@@ -8,6 +8,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/frontend/access"
+	"twinbox.dev/twinbox/internal/replication/lodging"
 	"twinbox.dev/twinbox/internal/replication/replica"
 )
 
@@ -75,6 +76,9 @@ func (s mail) quarantine(ctx context.Context, r Reader, w *Writer) error {
 			return err
 		})
 	case Discard:
+		if err := s.replica.StandIn().Allows(lodging.Destroy); err != nil {
+			return err
+		}
 		err = s.replica.Amend(ctx, request.Account, func(a replica.Editor) error { return a.DiscardQuarantined(list(a)) })
 	default:
 		err = look(ctx, request.Account, func(a replica.Reader) { list(a) })

@@ -130,6 +130,7 @@ func (k *standIn) admit(ctx context.Context, view directory.View) {
 		if !p.Order.LodgesAt(k.host.Name) {
 			if p.Order.StandIn != "" && sides[0].Peer == healing.Safe && sides[1].Peer == healing.Safe {
 				delete(k.guests, pair)
+				k.tidy(pair)
 			}
 			continue
 		}
@@ -138,6 +139,17 @@ func (k *standIn) admit(ctx context.Context, view directory.View) {
 				break
 			}
 		}
+	}
+}
+
+// tidy leaves nothing of a pair whose sides have dropped all their streams here. The folder is the stand-in's user's, so no link is followed out of it.
+func (k *standIn) tidy(pair string) {
+	root, err := os.OpenRoot(k.process().Folders[0])
+	if err == nil {
+		err = errors.Join(standin.ForgetDropped(root, pair), root.Close())
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		k.Log.Warn("can't remove what is left of a pair's streams", "pair", pair, "error", err)
 	}
 }
 

@@ -60,7 +60,8 @@ func (s Side) copy(grace, lease time.Duration) healing.Copy {
 	c.Ahead = s.Linked && (s.PeerBehind > seconds(lease) || s.Backlog.Messages > 0 && s.Backlog.Oldest > exposedAfter)
 	if in := s.StandIn; in != nil {
 		c.Lodges = slices.ContainsFunc(in.Places, func(p lodging.PlaceStatus) bool { return !p.Local })
-		c.Unread, c.Unreached = len(in.Unheard)+len(in.Kept) > 0, in.Unreached
+		c.Unread, c.Unreached = len(in.Unheard) > 0 || len(in.Kept) > 0 && in.Unread != "", in.Unreached
+		c.Leaving, c.OldKey = in.Leaving, slices.ContainsFunc(in.Places, func(p lodging.PlaceStatus) bool { return p.OldKey })
 		c.Lacks, c.PeerWrites = in.PeerLodged, time.Since(in.PeerWrote) < grace/2
 	}
 	return c

@@ -22,6 +22,9 @@ func standInFindings(s lodging.Status) (all []Finding) {
 		case lodging.WhyLocked:
 			add("stand-in-locked", Warning, "the stand-in %s has a stream that none of this side's keys opens: put the pair's earlier key back in the key file, "+
 				"or run `twinbox admit --discard %s` if no disk has been lost", k.StandIn, k.Machine)
+		case lodging.WhyCut:
+			add("stand-in-kept", Critical, "the stand-in %s was full while machine %[2]s answered alone, so acknowledged changes may be lost: "+
+				"start that machine if you can, so that it hands them over, and then run `twinbox admit --discard %[2]s`", k.StandIn, k.Machine)
 		case lodging.WhyDamaged:
 			add("stand-in-kept", Critical, "the stand-in %s has lost part of what machine %s had lodged, so changes may be missing: "+choice, k.StandIn, k.Machine)
 		default:
@@ -46,8 +49,9 @@ func standInFindings(s lodging.Status) (all []Finding) {
 			add("stand-in", Warning, "its stand-in %s is full: bring the peer back, or give the stand-in more room", p.Name)
 		case p.Trouble != "":
 			add("stand-in", Warning, "it is doing without its stand-in %s: %s", p.Name, p.Trouble)
-		case p.OldKey:
-			add("stand-in-old-key", OK, "its stand-in %s has a stream under an earlier key: keep that key until the sides have caught up", p.Name)
+		}
+		if p.OldKey {
+			add("stand-in-old-key", OK, "its stand-in %s may have a stream under an earlier key: keep that key until this note has gone", p.Name)
 		}
 	}
 	return all

@@ -2,6 +2,7 @@ package deleted
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -81,6 +82,9 @@ func (b *Bins) keepCaughtUp() {
 
 // AwaitPeerCopied implements replica.BinKeeper.
 func (b *Bins) AwaitPeerCopied(ctx context.Context) error {
+	if !b.offered.Load() {
+		return errors.New("the deleted mail has yet to be offered to the peer")
+	}
 	_, err := b.peerAwaitCopied(ctx, binRequest{})
 	return err
 }

@@ -10,6 +10,7 @@ import (
 
 // 1.1.0 lists no bin that is behind, and its tombstones tell of none. So a disk that it has written, or that has been
 // linked to it, offers its peer every bin, once, on the first link that copies them. Each side then reads the other's.
+// So does a disk that has filled a bin from a stand-in, as no line may tell its peer of that.
 
 func (b *Bins) loadOffered() {
 	offered, _ := b.store.BinsOffered() // then they are offered again
@@ -28,6 +29,12 @@ func (b *Bins) setOffered(offered bool) {
 	}
 }
 
+// OfferAgain implements replica.BinKeeper.
+func (b *Bins) OfferAgain() {
+	b.offersAsked.Add(1)
+	b.setOffered(false)
+}
+
 func (b *Bins) owesOffer(l *replica.Link) bool {
 	return l != nil && !b.offered.Load()
 }
@@ -36,6 +43,7 @@ func (b *Bins) offerAll(l *replica.Link) error {
 	if !b.owesOffer(l) {
 		return nil
 	}
+	asked := b.offersAsked.Load()
 	// In this order, one whose state changes meanwhile is not missed. The held ones are offered on every link.
 	for _, state := range []ledger.BinState{ledger.BinUnconfirmed, ledger.BinConfirmed, ledger.BinUnconfirmed} {
 		bins, err := b.store.Bins(state, math.MaxInt64)
@@ -49,7 +57,9 @@ func (b *Bins) offerAll(l *replica.Link) error {
 	if err := b.missOnBothSides(l.Context(), binRequest{}); err != nil {
 		return err
 	}
-	b.setOffered(true)
+	if b.setOffered(true); b.offersAsked.Load() != asked {
+		b.setOffered(false)
+	}
 	return nil
 }
 

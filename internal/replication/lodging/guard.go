@@ -46,7 +46,8 @@ const (
 	peerUnread                  // it has not said that it has read its own
 	witnessed                   // this side's last disk had lodged changes, and no stand-in has been seen to have them
 	undropped                   // or they have not been seen to reach both disks
-	inFolder                    // the folder on this machine has an earlier disk's stream
+	unlisted                    // the folder on this machine, in this run
+	inFolder                    // that has an earlier disk's stream
 	obstacles
 )
 
@@ -67,7 +68,7 @@ var waits = [...][obstacles]time.Duration{
 	GiveUpAlone: {beingRead: forever, keptStream: forever, notHeard: forever},
 	Repeat:      {beingRead: forever, notHeard: awayPatience, undropped: forever},
 	CatchUp:     {beingRead: forever, notTried: forever, peerUnasked: forever},
-	Wipe:        {beingRead: forever, keptStream: forever, inFolder: forever},
+	Wipe:        {beingRead: forever, keptStream: forever, unlisted: forever, inFolder: forever},
 }
 
 // ErrUnread is Allows' refusal.
@@ -112,7 +113,8 @@ func (l *Lodger) survey(s Standing) (f findings) {
 	f.in[witnessed] = f.in[undropped] && !missed.Found
 	for _, w := range l.writers {
 		if w.local {
-			f.note(inFolder, w.name(), !isClosed(w.resumed) || w.lastListing().orphans > 0)
+			f.note(unlisted, w.name(), !isClosed(w.resumed))
+			f.note(inFolder, w.name(), w.lastListing().orphans > 0)
 		}
 	}
 	return f
@@ -153,8 +155,11 @@ func (e *unreadError) Error() string {
 		why = "the peer has yet to say that it has read its stand-ins: see `twinbox status`"
 	case witnessed, undropped:
 		why = "this side's last disk had lodged some that have not been seen to reach both sides: see `twinbox loss`"
+	case unlisted:
+		why = "the stand-in folder " + e.standIn + " has yet to be listed"
 	case inFolder:
-		why = "the stand-in folder " + e.standIn + " has yet to be listed, or has an earlier disk's changes, which the pair has not taken"
+		why = "the stand-in folder " + e.standIn + " has an earlier disk's changes. The pair takes those only on a link: " +
+			"if this machine has a successor, stop that, and run `twinbox reinstate` here"
 	}
 	return fmt.Sprintf("%v, as %s", ErrUnread, why)
 }

@@ -30,7 +30,7 @@ func (w *writer) retrieve() error {
 	streams, err := list(w.l.ctx, w.Keeper, callPatience)
 	for _, s := range streams {
 		if err == nil && !s.Dropped && !s.Locked && (s.note.mail || s.head == nil) {
-			err = w.retrieveFrom(s.Stream)
+			err = w.l.retrieveFrom(w.Place, s.Stream)
 		}
 	}
 	if err == nil {
@@ -39,14 +39,14 @@ func (w *writer) retrieve() error {
 	return err
 }
 
-func (w *writer) retrieveFrom(stream string) error {
-	in := &intake{l: w.l}
+func (l *Lodger) retrieveFrom(p Place, stream string) error {
+	in := &intake{l: l}
 	defer in.release()
-	err := read(w.l.ctx, w.Keeper, stream, 1, func(r *record, _ int) error {
+	err := read(l.ctx, p.Keeper, stream, 1, func(r *record, _ int) error {
 		if len(r.part) == 0 {
 			return nil
 		}
-		if wanted, err := body.WantsBack(w.l.opts.Bodies, r.content); !wanted {
+		if wanted, err := body.WantsBack(l.opts.Bodies, r.content); !wanted {
 			return err
 		}
 		return in.write(r)
@@ -57,6 +57,6 @@ func (w *writer) retrieveFrom(stream string) error {
 	if err := in.storeSmall(); err != nil || len(in.pins) == 0 {
 		return err
 	}
-	w.l.log.Warn("got back from a stand-in some mail that can't be read here", "stand_in", w.name(), "bodies", len(in.pins))
-	return w.l.store.Sync()
+	l.log.Warn("got back from a stand-in some mail that can't be read here", "stand_in", p.name(), "bodies", len(in.pins))
+	return l.store.Sync()
 }

@@ -30,8 +30,10 @@ type News struct{ Messages, Deleted, Changes int }
 // finding is what has been made of one.
 type finding struct {
 	// It stands for as long as these do.
-	reading protocol.Reading
-	length  uint64
+	reading  protocol.Reading
+	length   uint64
+	lateMail int64     // if it is admitted with its changes
+	recount  time.Time // of one that is doubted, as its machine may hand all over itself
 
 	head  *protocol.Disk
 	kept  *Kept // nil if the pair has all of it that it wants
@@ -61,7 +63,23 @@ const (
 	WhyDoubtful = "doubtful"
 	WhyDamaged  = "damaged"
 	WhyLocked   = "locked"
+	WhyCut      = "cut"
 )
+
+// stands reports whether there is no need to read a stream again.
+func (f *finding) stands(was *finding, s *stream) bool {
+	switch {
+	case was.reading != f.reading || was.length != f.length:
+		return false
+	case f.kept == nil:
+		return f.admitted != TrustAll || was.lateMail == f.lateMail
+	case f.admitted != NoTrust && s.head != nil:
+		return false
+	case f.kept.Why == WhyDamaged: // another stream may have filled a hole
+		return f.reading.Fate != protocol.Orphaned || s.Damaged
+	}
+	return f.kept.Why != WhyDoubtful || time.Now().Before(f.recount)
+}
 
 // settle reads a stream, unless it has been read as it is.
 func (r *reader) settle(s *stream, f *finding) error {
@@ -69,10 +87,10 @@ func (r *reader) settle(s *stream, f *finding) error {
 	was := r.found[s.Stream]
 	if was != nil {
 		f.kept, f.taken, f.room, f.decision, f.decisions = was.kept, was.taken, was.room, was.decision, was.decisions
+		f.recount = was.recount
 	}
-	stands := was != nil && (f.kept == nil || f.kept.Why != WhyDamaged || f.reading.Fate != protocol.Orphaned || s.Damaged) && // another stream may have filled a hole
-		was.reading == f.reading && was.length == f.length && !(f.admitted != NoTrust && f.kept != nil && s.head != nil)
-	nothing := f.givenUp || f.reading.Fate == protocol.Spent || s.head != nil && !s.note.mail && !s.Damaged
+	stands := was != nil && f.stands(was, s)
+	nothing := f.givenUp || f.reading.Fate == protocol.Spent || s.head != nil && !s.note.mail && !s.note.cut && !s.Damaged
 	r.reading = r.reading || !stands && !nothing && f.kept == nil
 	r.mu.Unlock()
 	if nothing {
@@ -89,6 +107,12 @@ func (r *reader) settle(s *stream, f *finding) error {
 		return nil
 	}
 	kept.Written = time.Unix(s.note.written, 0).UTC()
+	if s.note.cut {
+		if f.kept, kept.Why = kept, WhyCut; f.admitted != NoTrust {
+			f.kept = nil
+		}
+		return nil
+	}
 	if f.reading.Fate == protocol.Orphaned {
 		if whole, err := r.takeOrphan(s, f); whole || err != nil {
 			return err
@@ -116,10 +140,13 @@ func (r *reader) takeOrphan(s *stream, f *finding) (whole bool, _ error) {
 // weigh is for a stream that can't be taken unasked, or not all of it.
 func (r *reader) weigh(s *stream, f *finding, kept *Kept) error {
 	log := r.l.log.With("stand_in", r.name(), "machine", kept.Machine)
+	began := time.Now()
 	news, whole, err := r.adopt(s, f, f.admitted)
 	if err != nil {
 		return err
 	}
+	const rest = 100 // times as long as that took
+	f.recount = time.Now().Add(r.l.opts.Lease + rest*time.Since(began))
 	kept.Messages, kept.Changes = news.Messages, news.Changes
 	ranTwice := s.head.Position().Epoch == new(r.l.store.Disk()).Position().Epoch // other lines have been heard under its positions
 	switch {

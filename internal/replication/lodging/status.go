@@ -27,8 +27,10 @@ type Status struct {
 	// Unread says why nothing is destroyed or called complete, if that is so: see Allows.
 	Unread string `json:"unread,omitempty"`
 	// Unreached says that a third machine has not been read since the sides last met or parted, though no loss may be known.
-	Unreached bool   `json:"-"`
-	Kept      []Kept `json:"kept,omitempty"`
+	Unreached bool `json:"-"`
+	// Leaving says that the last stand-in may have streams which this side is about to drop.
+	Leaving bool   `json:"-"`
+	Kept    []Kept `json:"kept,omitempty"`
 	// PeerLodged says that an absent peer has lodged changes which this side has not read. PeerWrote is when it was last seen to add any.
 	PeerLodged bool      `json:"peer_lodged,omitempty"`
 	PeerWrote  time.Time `json:"peer_wrote,omitzero"`
@@ -51,17 +53,18 @@ type PlaceStatus struct {
 	Trouble      string `json:"trouble,omitempty"` // why answers pass it by
 	Full         bool   `json:"full,omitempty"`
 	Bytes        int64  `json:"bytes"` // of this side's streams, as last listed
-	// OldKey says that some of those can be read only with an earlier key.
+	// OldKey says that some stream there may be readable only with an earlier key.
 	OldKey bool `json:"old_key,omitempty"`
 }
 
-// Status uses neither disk nor network.
+// Status uses no network.
 func (l *Lodger) Status() Status {
 	s := Status{SecondCopy: Nowhere, Places: []PlaceStatus{}, Lodged: l.lodged.Load(), OneDisk: l.unlodged.Load()}
 	s.Exposed = s.OneDisk > 0 && !l.isCovered()
 	for _, w := range l.writers {
+		oldKey := standin.MayNeedOldKey(w.Keeper)
 		w.mu.Lock()
-		p := PlaceStatus{Name: w.name(), Local: w.local, SharesDevice: w.local && l.opts.SharesDevice, Bytes: w.listed.bytes, OldKey: w.listed.oldKey}
+		p := PlaceStatus{Name: w.name(), Local: w.local, SharesDevice: w.local && l.opts.SharesDevice, Bytes: w.listed.bytes, OldKey: oldKey || w.listed.oldKey}
 		if w.trouble != nil {
 			p.Trouble, p.Full = w.trouble.Error(), errors.Is(w.trouble, standin.ErrFull)
 		}
@@ -82,6 +85,7 @@ func (l *Lodger) Status() Status {
 		}
 		r.mu.Lock()
 		s.Unreached = s.Unreached || r.NameNow != nil && r.heard != r.occasionOf(standing)
+		s.Leaving = s.Leaving || r.writer == nil && !r.overLink && r.name() != "" && (r.toDrop || r.tried != r.occasionOf(standing))
 		r.silent.addTo(&s, standing)
 		for _, f := range r.found {
 			if f.kept != nil && !f.givenUp {

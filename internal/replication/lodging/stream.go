@@ -114,6 +114,7 @@ type note struct {
 	written int64  // when, in Unix seconds
 	lacks   bool   // some bodies that its cursors cover are not in it
 	memos   uint64 // no entry from this one on has any; 0 in a stream of 1.3.0
+	cut     bool   // see cutshort.go
 }
 
 func (n *note) Code(c *codec.Coder) {
@@ -125,6 +126,7 @@ func (n *note) Code(c *codec.Coder) {
 	codec.Int(c, 6, &n.written)
 	codec.Bool(c, 7, &n.lacks)
 	codec.Int(c, 8, &n.memos)
+	codec.Bool(c, 9, &n.cut)
 }
 
 // headEpochs keeps a head within standin.MaxHead, however often a side has been started.

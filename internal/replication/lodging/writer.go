@@ -33,6 +33,7 @@ type writer struct {
 	toWrite, toSweep bell
 	vouchedAt        time.Time // only keepUp uses it
 	abandoned        int       // streams in a row; only confirm uses it
+	cut              cutMark
 
 	retrieving chan struct{} // a lock
 	retrieved  int64         // the body.Mishaps that have been seen to
@@ -52,7 +53,6 @@ type writer struct {
 	stuck    bool          // an append is being tried again
 	oldest   time.Time     // when the append began that is being waited for
 	listed   listing
-	recalled map[string]bool // see recall
 }
 
 // chain is a stream that is being written. It has all that the peer lacks of each account, as far as its cursor.
@@ -99,7 +99,7 @@ type piece struct {
 
 func newWriter(l *Lodger, p Place, local bool) *writer {
 	w := &writer{Place: p, l: l, local: local, resumed: make(chan struct{}), toWrite: newBell(), toSweep: newBell(), retrieving: make(chan struct{}, 1),
-		sent: map[string]uint64{}, owed: map[string]struct{}{}, recalled: map[string]bool{}, sweepDue: true, failed: make(chan struct{})}
+		sent: map[string]uint64{}, owed: map[string]struct{}{}, sweepDue: true, failed: make(chan struct{})}
 	w.beginChain(l.store.Disk())
 	return w
 }
@@ -327,9 +327,11 @@ func (w *writer) confirm(c *chain, f *flight) bool {
 		default:
 			w.skip(err)
 			w.noteFlight(c, f.began, true)
-			if !errors.Is(err, standin.ErrFull) && w.answers(c) {
-				refusals++
-			} else {
+			isFull := errors.Is(err, standin.ErrFull)
+			if isFull {
+				w.markCut(c)
+			}
+			if refusals++; isFull || !w.answers(c) {
 				refusals = 0
 			}
 			if w.l.rest(w.l.opts.Lease/2, nil, c.ctx.Done()); c.ctx.Err() != nil {

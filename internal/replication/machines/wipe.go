@@ -2,6 +2,7 @@ package machines
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/protocol"
@@ -20,6 +21,9 @@ const (
 // PairWentBack is the one reason to keep a disk that says that the pair lacks mail.
 const PairWentBack = "the other side has gone back to a snapshot, and may lack mail that this machine has: stop its successor, and run `twinbox reinstate` here"
 
+// FolderIsEmpty is the reason of a machine whose disk has died, or is not mounted.
+const FolderIsEmpty = "its data folder is empty though it has had mail: mount the disk, and start it again to hand that over"
+
 // Wipe says whether a machine's disks are still needed.
 type Wipe struct {
 	// MayWipe rests on nothing but this machine's own fresh receipt.
@@ -36,13 +40,11 @@ func (r *Machines) Wipe() Wipe {
 	}
 	var keep string
 	d := r.store.Disk()
-	switch lodged := r.opts.StandIns.Allows(lodging.Wipe); {
+	switch {
 	case r.outlasts.Load():
-		keep = PairWentBack
-	case lodged != nil:
-		keep = lodged.Error()
+		return Wipe{Keep: PairWentBack}
 	case d.Awaits != 0:
-		keep = "its data folder is empty though it has had mail: mount the disk, and start it again to hand that over"
+		keep = FolderIsEmpty
 	case d.Gaps.Incomplete:
 		keep = "it has lost some of its metadata, and so can't tell whether it holds mail that the pair lacks"
 	case slices.ContainsFunc(s.Bodies.Volumes, func(v body.VolumeStats) bool { return v.State == volume.Missing }):
@@ -53,6 +55,9 @@ func (r *Machines) Wipe() Wipe {
 		keep = "it can't read some mail that it was to hand over: see its log, check its disks and their owner, and start it again"
 	case r.opts.Accounts != nil && r.engine.Introduction().Commanded:
 		keep = "its account file may have commands that the pair never heard of: repeat them there"
+	}
+	if err := r.opts.StandIns.Allows(lodging.Wipe); err != nil {
+		keep = strings.TrimPrefix(keep+"; and "+err.Error(), "; and ")
 	}
 	return Wipe{keep == "" && s.HandedOver && d.Late == 0 && s.Backlog.Changes+s.Backlog.Messages == 0, keep}
 }

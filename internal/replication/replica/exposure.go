@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/replication/lodging"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
@@ -34,7 +35,7 @@ func (r Inside) ProvesSafe(ctx context.Context) bool {
 	const looks = 200
 	for range looks {
 		s := r.Status()
-		if s.crossed && s.Backlog.Lacking == 0 {
+		if s.crossed && s.Backlog.Lacking == 0 && r.lodger.Allows(lodging.Vouch) == nil {
 			return true
 		}
 		if !s.Linked || ctx.Err() != nil || !r.sleep(2*s.Lease/looks) {

@@ -56,6 +56,8 @@ type LossKeeper interface {
 type BinKeeper interface {
 	// AwaitPeerCopied returns nil once the peer has all the deleted mail that it was missing.
 	AwaitPeerCopied(context.Context) error
+	// OfferAgain has the peer look at every bin, once more.
+	OfferAgain()
 	// HeldAccounts returns those that are under a legal hold.
 	HeldAccounts() ([]string, error)
 	// BinChanged follows each step that has changed an account's bin. It is bound by the rules for a subscription.

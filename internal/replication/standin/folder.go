@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -30,7 +31,8 @@ const (
 	// Most streams are short, and never need more than the first.
 	firstRoom, roomStep = 64 << 10, 256 << 10
 	// A folder leaves a tenth of its disk to others, or this much if that is less.
-	mostLeftFree = 2 << 30
+	mostLeftFree  = 2 << 30
+	refusedLeeway = 8 * firstRoom
 )
 
 // A Folder is a Keeper on a disk, with a file for each stream. Only one may have a folder open.
@@ -134,13 +136,17 @@ func (f *Folder) makeRoom(s *stream, size int64) error {
 	if size <= firstRoom {
 		more = firstRoom - s.room
 	}
+	var leeway int64
+	if strings.HasSuffix(s.name, RefusedSuffix) && size <= firstRoom {
+		leeway = refusedLeeway
+	}
 	usage, err := f.fs.GetDiskUsage(f.dir)
-	if err == nil && usage.AvailBytes < uint64(more)+min(usage.TotalBytes/10, mostLeftFree) {
+	if err == nil && usage.AvailBytes+uint64(leeway) < uint64(more)+min(usage.TotalBytes/10, mostLeftFree) {
 		return fmt.Errorf("%w: the disk of %s has only %d MiB left", ErrFull, f.dir, usage.AvailBytes>>20)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.used+more > f.budget {
+	if f.used+more > f.budget+leeway {
 		return fmt.Errorf("%w: %s may hold %d MiB", ErrFull, f.dir, f.budget>>20)
 	}
 	s.mu.Lock()
@@ -345,6 +351,20 @@ func (f *Folder) Close() (err error) {
 	f.mu.Unlock()
 	for _, s := range f.all() {
 		err = errors.Join(err, s.still(context.Background(), func() error { return s.shut(ErrClosed) }))
+	}
+	return err
+}
+
+// ForgetDropped empties a folder that nobody uses any more, unless it has a stream that has not been dropped.
+func ForgetDropped(root *os.Root, dir string) error {
+	files, err := fs.ReadDir(root.FS(), dir)
+	if err != nil || slices.ContainsFunc(files, func(f fs.DirEntry) bool { return path.Ext(f.Name()) == liveSuffix }) {
+		return err
+	}
+	for _, f := range files {
+		if path.Ext(f.Name()) == droppedSuffix {
+			err = errors.Join(err, root.Remove(path.Join(dir, f.Name())))
+		}
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -251,4 +252,32 @@ func BenchmarkAppend(b *testing.B) {
 			})
 		}
 	}
+}
+
+// Bug XS8. Linux keeps the pages of a failed sync, and takes them for written. So a start can read them, and its own sync passes them over.
+func TestAStartWritesAgainWhatIsNotKnownToBeSynced(t *testing.T) {
+	mem := vfs.NewMem()
+	var fails atomic.Bool
+	f := open(t, watched(mem, func(op errorfs.Op) error {
+		if fails.Load() && isSync(op) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}), 1<<20)
+	must.Succeed(t, Append(t.Context(), f, batch("a-1", 0, "", "head", "synced")))
+	synced, _ := f.streams["a-1"].state()
+	if fails.Store(true); Append(t.Context(), f, batch("a-1", 2, "", "in the cache")) == nil {
+		t.Fatal("the sync did not fail")
+	}
+	var written []int64
+	after := open(t, watched(mem, func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt {
+			written = append(written, op.Offset)
+		}
+		return nil
+	}), 1<<20)
+	if !slices.Contains(written, synced.end) {
+		t.Errorf("it has written at %d, and not at %d", written, synced.end)
+	}
+	wantEntries(t, after, "a-1", 0, nil, "0:head", "1:synced", "2:in the cache")
 }

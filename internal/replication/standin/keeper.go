@@ -70,6 +70,9 @@ const (
 	maxPayload = MaxBatch + MaxNote + (MaxEntries+1)*(sealRoom+8)
 )
 
+// RefusedSuffix ends the name of a short stream in which a writer says that it has been refused. A few such may pass a full keeper's limits.
+const RefusedSuffix = "-refused"
+
 // What a keeper may answer.
 var (
 	ErrFull     = errors.New("the stand-in is full")

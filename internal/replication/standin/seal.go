@@ -31,6 +31,19 @@ type sealed struct {
 
 	mu      sync.Mutex
 	writing map[string]*seal // by stream; up to MaxStreams
+	heir    root             // the newest, when the keeper was last seen to have all the bequests that it needs
+}
+
+// MayNeedOldKey reports whether the pair's key is being changed, and a sealed keeper may have a stream that only the old one opens. A List sees to that.
+func MayNeedOldKey(k Keeper) bool {
+	s, isSealed := k.(*sealed)
+	if !isSealed {
+		return false
+	}
+	present, _ := s.keys.roots()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(present) > 1 && s.heir != present[0]
 }
 
 // A seal's nonces are random, as a batch that was refused may be followed by another at the same index.
@@ -112,6 +125,11 @@ func (k *sealed) survey(ctx context.Context) (list []Info, roots []root, lasting
 		} else { // the list says so, and the next tries again
 			passing = append(passing, old)
 		}
+	}
+	if len(passing) == 0 {
+		k.mu.Lock()
+		k.heir = present[0]
+		k.mu.Unlock()
 	}
 	lasting, roots = len(roots), withBequests(append(roots, passing...), list)
 	return slices.DeleteFunc(list, isBequest), roots, lasting, nil

@@ -128,7 +128,25 @@ func (s *stream) recover(file vfs.File, size int64) error {
 			return err
 		}
 	}
+	if err := writeAgain(file, synced, s.written.end); err != nil {
+		return err
+	}
 	return file.SyncData()
+}
+
+// writeAgain is for what is not known to have been synced. After a failed sync the kernel still shows that, but takes it for written.
+func writeAgain(file vfs.File, from, to int64) error {
+	part := make([]byte, min(roomStep, max(0, to-from)))
+	for ; from < to; from += roomStep {
+		part = part[:min(roomStep, to-from)]
+		if _, err := disk.Glean(file).ReadAt(part, from); err != nil {
+			return err
+		}
+		if _, err := file.WriteAt(part, from); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // write is called under writing.

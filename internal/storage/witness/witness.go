@@ -50,6 +50,11 @@ func Read(fsys vfs.FS, path string) (*protocol.Witness, error) {
 	if err != nil && !meta.IsDamage(err) {
 		return nil, fmt.Errorf("reading the witness: %w", err)
 	}
+	return Parse(data, path)
+}
+
+// Parse is Read for a file's bytes.
+func Parse(data []byte, path string) (*protocol.Witness, error) {
 	data, rest := data[:min(len(data), fileSize)], data[min(len(data), fileSize):]
 	sound := len(data) > headerSize && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[4:])
 	if sound && len(data) < fileSize { // its data folder may be merely unmounted

@@ -81,14 +81,11 @@ func TestASideTakesBackItsOwnCommandsIfOnlyItsAccountFileIsLost(t *testing.T) {
 	for name, away := range map[string]bool{"at its start": false, "from a stand-in that is late": true} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *story) {
-				lost, older := &roster{}, &roster{}
-				s.memos[a], s.memos[b] = lost, &roster{}
+				older := &roster{}
+				s.memos[a], s.memos[b] = &roster{}, &roster{}
 				s.alone()
 				s.deliverToAll(a, "before")
-				lost.mu.Lock()
-				lost.unshared = []string{"lock"}
-				lost.mu.Unlock()
-				s.Sides[a].StandIn().LodgeMemos()
+				s.command(a, "lock")
 				s.deliverToAll(a, "after")
 				s.memos[a] = older
 				s.thirds[0].away.Store(away)

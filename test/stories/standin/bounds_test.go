@@ -120,6 +120,7 @@ func TestAnErasedAccountsStreamThatIsPutBackRevivesNothing(t *testing.T) {
 		for home, u := range users {
 			s.Must(s.Sides[home].Install(s.T.Context(), u, rig.VacateAccount))
 		}
+		s.giveUp()
 		s.Settle()
 		s.thirds[0].boot(s.Rig, earlier)
 		time.Sleep(time.Minute)

@@ -48,6 +48,9 @@ func TestAThirdMachineGivesAwayARollbackInAnOutage(t *testing.T) {
 				if covered := s.machines > 0; after.reuses(before) == covered || strings.Contains(after.names(), "second") != covered {
 					s.T.Errorf("the pair had %v, and has %v", before.numbers, after.numbers)
 				}
+				if s.machines == 0 { // the control: nothing is left that knows of that mail
+					s.giveUp()
+				}
 			}, control, byDefault, third, both)
 		})
 	}

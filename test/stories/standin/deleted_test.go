@@ -114,6 +114,7 @@ func TestDeletedMailOutlastsTheDiskThatHasReadItFromTheStandIn(t *testing.T) {
 func TestAStreamWithMoreDeletedMailThanFitsIsRead(t *testing.T) {
 	tell(t, func(s *story) {
 		usual := s.Tweak
+		s.crowded = true
 		s.Tweak = func(o *node.Options) {
 			if usual(o); o.Side == b {
 				o.DiskBudget = 24 << 20

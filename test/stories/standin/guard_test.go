@@ -133,6 +133,9 @@ func TestNobodyRetiresOrGivesMailUpWhileAStandInIsUnread(t *testing.T) {
 				if _, err := server.Acknowledge(s.T.Context(), "", false); !errors.Is(err, lodging.ErrUnread) {
 					s.T.Errorf("%s, side %d takes an acknowledgement: %v", when, side, err)
 				}
+				if must.Get(server.LostMail(s.T.Context(), ""))(s.T).Unread == "" || !must.Get(server.Verify(s.T.Context()))(s.T).Unsafe {
+					s.T.Errorf("%s, side %d says that all is there", when, side)
+				}
 			}
 		})
 		s.bringBack()
@@ -209,6 +212,7 @@ func TestTheGuardEndsWhenTheStandInIsTakenOutOfTheSettings(t *testing.T) {
 		s.Pair()
 		s.loseUnread(func() { s.deliverToAll(a, "lodged") })
 		s.thirds = nil
+		s.giveUp()
 		s.RestartBoth()
 		s.wantAllowed("without it")
 	}, third)

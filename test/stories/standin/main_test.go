@@ -56,6 +56,9 @@ type story struct {
 	thirds []*machine
 	keys   atomic.Pointer[[]string]
 	memos  [2]lodging.Memos
+	// These are for the judge.
+	commands []string
+	crowded  bool // so deleted mail may give way
 }
 
 // tell runs a story with each of some setups.
@@ -63,7 +66,11 @@ func tell(t *testing.T, do func(s *story), setups ...setup) {
 	for _, set := range setups {
 		t.Run(set.String(), func(t *testing.T) {
 			t.Parallel()
-			rig.Story(t, func(r *rig.Rig) { do(newStory(r, set)) })
+			rig.Story(t, func(r *rig.Rig) {
+				s := newStory(r, set)
+				do(s)
+				s.judge()
+			})
 		})
 	}
 }
