@@ -66,7 +66,7 @@ In the run at 1.71 of the limit, four like seeds went to three hosts. The limit 
 | `fleet upgrade` straight after the package did nothing, and said that all was well. | | It waits for the agents |
 | [HL2](bugs/HL2-a-blip-of-etcd-makes-a-healing-jump-by-millions.md): a blip of etcd at the seating. | 3 storms in 48 left a gap of 33 million | 1 in 17, which was the next row |
 | The healer declared one side gone, and after a copy-only link the other too. The registrar then rightly refused to vouch. A declaration now lasts until the pair is safe. | Storm 23, twice | [HL3](bugs/HL3-going-on-from-a-side-that-was-declared-gone-jumps-by-millions.md) is **open** |
-| [HL1](bugs/HL1-a-survivor-that-dies-in-the-rebuild-loses-its-flags.md): the survivor dies in the rebuild. | | **Open** |
+| [HL1](bugs/HL1-a-survivor-that-dies-in-the-rebuild-loses-its-flags.md): the survivor dies in the rebuild. | | Fixed since |
 
 Wrong guesses. We first blamed the slow acks on the narrow link, and a trace of the window showed the flood. One delivery in an upgrade counted as deferred, but both sides' restarts had closed the lab's cached connections, which Postfix would have dialled again.
 That is read from the logs, which show a side up at the time. The lab's own etcd hung at its end on a dead host's connection, as gRPC can't close one on a port that it shares with HTTP.
