@@ -165,6 +165,19 @@ func TestKeepDeletedZeroKeepsNothing(t *testing.T) {
 	expect(t, p.A, "undelete "+ann, 0, "Brought back 0 messages")
 }
 
+// Bug K283.
+func TestNoSlipReleasesALegalHold(t *testing.T) {
+	t.Parallel()
+	p, ann := startWithMail(t, "", "evidence")
+	expect(t, p.A, "account set "+ann+" --legal-hold", 0)
+	for _, slip := range []string{"--legal-hold --release-legal-hold", "--release-legal-hold --legal-hold", "--legal-hold=false", "--release-legal-hold=false"} {
+		if out, err := p.A.Command(t.Context(), append([]string{"account", "set", ann}, strings.Fields(slip)...)...); err == nil {
+			t.Errorf("%s is taken: %s", slip, out)
+		}
+		expect(t, p.A, "quota "+ann, 0, "legal hold")
+	}
+}
+
 func TestALegalHoldKeepsAllUntilItIsReleased(t *testing.T) {
 	t.Parallel()
 	p, ann := startWithMail(t, "keep_deleted = 0", "evidence", "live")
