@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"twinbox.dev/twinbox/internal/config"
@@ -60,6 +61,14 @@ func (c seedCommand) Run() error {
 	if end.Gone > 0 {
 		fmt.Fprintf(os.Stderr, "Side %s lacks %s of mail: see `twinbox status` there.\n", settings.Side().Peer(), amount.Count(end.Gone, "file"))
 	}
+	switch peer := settings.Side().Peer(); {
+	case end.LastCopies:
+		return fmt.Errorf("side %s can't give some mail that the seed has from an earlier pass, so the seed stays as of %s, and may be the last copy: "+
+			"keep it, and see `twinbox status` there; starting this machine brings that mail to the pair", peer, end.AsOf.Format(time.RFC3339))
+	case end.Lacking > 0:
+		return fmt.Errorf("the seed lacks %s that side %s can't give, so give up no disk that may have that mail: see `twinbox status` there, "+
+			"and run this again; it may be started as it is", amount.Count(end.Lacking, "message"), peer)
+	}
 	if !c.JSON {
 		fmt.Printf("The seed has side %s's mail as of %s: %s, of which %s is new. Once no other machine is side %s, start this one.\n",
 			settings.Side().Peer(), end.AsOf.Format(time.RFC3339), amount.Size(end.Total), amount.Size(end.Copied), settings.Side())
@@ -108,14 +117,20 @@ func (c seedCommand) reporter() func(seed.Progress) {
 
 // restoreSeed is `twinbox restore server` for a seed.
 func restoreSeed(root string, to backup.Destination) error {
-	asOf, err := seed.Restore(root, to)
+	r, err := seed.Restore(context.Background(), root, to)
 	if err != nil {
 		return err
 	}
 	sayRestored(root, to.Volumes.Data)
-	if asOf.IsZero() {
+	switch lacking := amount.Count(r.Lacking, "message"); {
+	case len(r.Unfound) > 0:
+		return fmt.Errorf("the seed lacks %s, so some mail is missing. Part of it was in %s: if that is not lost, don't start the server, "+
+			"but mount it, move all but the seed out of the data folder and the volumes, and restore again", lacking, strings.Join(r.Unfound, " and "))
+	case r.AsOf.IsZero():
 		return errors.New("the seed had not got to its end, so some mail is missing: once the server runs, `twinbox loss` lists it")
+	case r.Lacking > 0:
+		return fmt.Errorf("the seed lacks %s, so some mail is missing: check that its volumes are mounted; once the server runs, `twinbox loss` lists it", lacking)
 	}
-	fmt.Printf("It has the mail as of %s.\n", asOf.Format(time.RFC3339))
+	fmt.Printf("It has the mail as of %s.\n", r.AsOf.Format(time.RFC3339))
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -340,10 +341,51 @@ func TestASeedEndsThoughTheSurvivorHasLostAFile(t *testing.T) {
 	p := seedPair(t, 3)
 	p.loseB()
 	must.Succeed(t, os.Remove(p.letterOnA()))
-	expect(t, p.B, "seed", 0, "The seed has")
+	expect(t, p.B, "seed", 1, "the seed lacks 1 message") // Bug BU5.
 	if got := len(p.largest(3)); got != 2 {
 		t.Errorf("it has %d letters", got)
 	}
+	p.restoreAsA(1, "the seed lacks 1 message")
+}
+
+// Bug OT3. The survivor's records name another file for that mail by then.
+func TestASeedKeepsTheLastCopyOfMailThatTheSurvivorLoses(t *testing.T) {
+	p := newSpreadPair(t, "one")
+	p.send()
+	p.awaitSafe()
+	must.Succeed(t, errors.Join(p.A.Stop(), p.A.Wipe()))
+	expect(t, p.A, "seed", 0)
+	letters := func(dir string) (files []string) {
+		return slices.DeleteFunc(must.Get(filepath.Glob(filepath.Join(dir, "*.seg")))(t), func(file string) bool { return must.Get(os.Stat(file))(t).Size() < letterSize/2 })
+	}
+	p.use("two")
+	must.Succeed(t, p.B.Start())
+	must.Await(t, "the mail to move", func() bool { return p.files("one") == 0 })
+	must.Succeed(t, p.B.Stop())
+	for _, file := range slices.Concat(letters(p.path("two/bodies")), letters(p.path("data/bodies"))) {
+		must.Succeed(t, os.Remove(file))
+	}
+	must.Succeed(t, errors.Join(p.B.Start(), p.B.WaitReady(t.Context())))
+	expect(t, p.A, "seed", 1, "may be the last copy")
+	must.Succeed(t, p.A.Start())
+	must.Await(t, "the mail to be back", func() bool {
+		_, err := p.B.Command(t.Context(), "verify")
+		return err == nil && inbox(p.B.IMAP, pair.User(0), pair.Password) == p.sent
+	})
+}
+
+// Bug BU3.
+func TestASeedIsRestoredFromVolumesThatAreMountedElsewhere(t *testing.T) {
+	p := seedPair(t, 5)
+	p.loseB("one", "two")
+	expect(t, p.B, "seed", 0)
+	p.A.Kill()
+	must.Succeed(t, errors.Join(os.Rename(p.path("one"), p.path("three")), os.Rename(p.path("two"), p.path("four"))))
+	must.Succeed(t, p.B.Configure(fmt.Sprintf("side = 'a'\nvolumes = [%q, %q]", p.path("three"), p.path("four"))))
+	expect(t, p.B, "restore server "+p.path("data/seed"), 0)
+	must.Succeed(t, errors.Join(p.B.Start(), p.B.WaitReady(t.Context())))
+	expect(t, p.B, "resume --yes", 0)
+	expect(t, p.B, "export "+pair.User(0)+" "+t.TempDir(), 0, "Wrote 5 messages")
 }
 
 func TestDeletedMailDoesNotCrossAgainAfterASeed(t *testing.T) {

@@ -78,7 +78,8 @@ func (s *seeder) Checkpoint(ctx context.Context, use func(*seeding.Listing) erro
 		return errManySeeds
 	}
 	defer s.seeds.Release(1)
-	if n.Filling(ctx) == Unfilled {
+	// With no link a rebuild may never get its last bodies, and a seed is then the way to a second disk.
+	if filling := n.Filling(ctx); filling == Unfilled || filling == Refilling && n.Status().Linked {
 		return errNothingToSeed
 	}
 	s.told.Do(func() { s.log.Info("a new machine is taking a seed of this side") })

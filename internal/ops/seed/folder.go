@@ -11,11 +11,13 @@
 package seed
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,6 +26,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/replication/seeding"
+	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/storage/volume"
@@ -119,23 +122,42 @@ func remove(volumes *volume.Set) (err error) {
 	return os.RemoveAll(folders[0])
 }
 
-// Restore fills the empty data folder of the side that a seed is of, if that is lost too. It may be the folder that has the seed, which is then used up.
-// The server finds out which mail had yet to be copied. asOf is zero unless a pass had got to its end.
-func Restore(root string, to backup.Destination) (asOf time.Time, _ error) {
+// Restored is what Restore has found.
+type Restored struct {
+	AsOf    time.Time // zero unless a pass had got to its end
+	Lacking int64     // messages' bodies
+	Unfound []string  // the folders that had a share of the seed, and aren't there; only if it lacks any
+}
+
+// Restore fills the empty data folder of the side that a seed is of, if that is lost too. It may be the folder that has the seed,
+// which is then used up, unless it lacks mail: a volume with the rest may yet be mounted. The server finds out which mail that is.
+func Restore(ctx context.Context, root string, to backup.Destination) (r Restored, _ error) {
 	s, err := readState(root)
 	if err != nil {
-		return asOf, err
+		return r, err
 	}
 	b, err := records(root)
 	if err != nil {
-		return asOf, fmt.Errorf("the seed had yet to copy the records: %w", err)
+		return r, fmt.Errorf("the seed had yet to copy the records: %w", err)
 	}
-	files, err := openShelf(root, append([]string{root}, s.Folders...))
+	files, err := openShelf(root, slices.Concat(foldersOn(to.Volumes), s.Folders, []string{root})) // its disks may be mounted elsewhere by now
 	if err != nil {
-		return asOf, err
+		return r, err
 	}
-	if err := b.Restore(to, files.paths()...); err != nil || !disk.Same(vfs.Default, root, rootOf(to.Volumes.Data)) {
-		return s.Whole, err
+	if err := withIndex(b.Dir, func(index body.Index) error {
+		l, err := files.lackOf(ctx, index, nil)
+		r = Restored{AsOf: s.Whole, Lacking: l.count}
+		return err
+	}); err != nil {
+		return r, err
 	}
-	return s.Whole, remove(to.Volumes)
+	for i, folder := range s.Folders {
+		if _, err := os.Stat(folder); err != nil && i > 0 && r.Lacking > 0 {
+			r.Unfound = append(r.Unfound, folder)
+		}
+	}
+	if err := b.Restore(to, files.paths()...); err != nil || r.Lacking > 0 || !disk.Same(vfs.Default, root, rootOf(to.Volumes.Data)) {
+		return r, err
+	}
+	return r, remove(to.Volumes)
 }

@@ -84,14 +84,50 @@ func (t *taking) pass(ctx context.Context) (mail int64, err error) {
 	used, mail, err := p.copyMail(ctx, hangUp)
 	if err = cmp.Or(err, t.shelf.sweep()); err == nil && p.overtaken.Load() {
 		err = errOvertaken
-	} else if err == nil && !early {
-		err = p.draft.Replace()
 	}
 	if err != nil {
 		return mail, err
 	}
+	lastCopies, err := p.compare(ctx, early)
+	if err != nil || lastCopies { // the old records and files stay
+		return mail, err
+	}
+	if !early {
+		if err := p.draft.Replace(); err != nil {
+			return mail, err
+		}
+	}
 	t.state.Whole = began.UTC().Truncate(time.Second)
 	return mail, cmp.Or(t.state.write(t.root), t.shelf.keepOnly(used))
+}
+
+// compare finds what the new records lack, and reports whether the old ones have any of that. It calls for another pass if it can't yet tell what is only late.
+func (p *pass) compare(ctx context.Context, replaced bool) (lastCopies bool, _ error) {
+	var now lack
+	err := withIndex(p.draft.Dir(), func(index body.Index) (err error) {
+		if now, err = p.shelf.lackOf(ctx, index, nil); err != nil || replaced || !now.any {
+			return err
+		}
+		old, err := records(p.root)
+		if err != nil {
+			return err
+		}
+		return withIndex(old.Dir, func(earlier body.Index) (err error) {
+			now, err = p.shelf.lackOf(ctx, index, &earlier)
+			return err
+		})
+	})
+	if err != nil {
+		return false, err
+	}
+	before := p.lack
+	if p.lack = &now; before == nil && now.count > 0 {
+		return false, errOvertaken
+	}
+	p.meter.update(func(progress *Progress) {
+		progress.Lacking, progress.LastCopies = now.lasting(*cmp.Or(before, &now)), now.lastCopies
+	})
+	return now.lastCopies, nil
 }
 
 func (p *pass) dial(ctx context.Context) (seeding.Client, error) {

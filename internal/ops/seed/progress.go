@@ -33,9 +33,12 @@ type Progress struct {
 	// AsOf is a time at which the survivor had no mail that the seed lacks, if there is one.
 	AsOf time.Time `json:"as_of,omitzero"`
 	// Damaged counts the bodies that failed their checksums, and Gone the files that the survivor didn't have in this pass. The rebuild asks for those again.
-	Damaged int64  `json:"damaged_bodies"`
-	Gone    int64  `json:"gone_files"`
-	Error   string `json:"error,omitempty"`
+	Damaged int64 `json:"damaged_bodies"`
+	Gone    int64 `json:"gone_files"`
+	// Lacking counts the messages' bodies that the survivor could not give. LastCopies says that the seed has some of those from an earlier pass, and so stays as of that.
+	Lacking    int64  `json:"lacking_bodies"`
+	LastCopies bool   `json:"has_last_copies,omitempty"`
+	Error      string `json:"error,omitempty"`
 }
 
 // A meter counts what crosses, and tells the caller.

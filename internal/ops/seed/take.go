@@ -64,6 +64,7 @@ type taking struct {
 	shelf *shelf
 	meter *meter
 	gone  sync.Map // of segment.ID: the files that the survivor was found not to have
+	lack  *lack    // of the last pass that got so far
 }
 
 // Take begins a seed in an empty data folder, or goes on with one, and returns once it is ready. It may be stopped or killed at any moment.

@@ -117,3 +117,32 @@ func copySpan(from *meta.DB, to *meta.TableWriter, keys meta.Span, keeps func(*m
 	}
 	return errors.Join(err, it.Close())
 }
+
+// An Absence is a body of which a copy of a store has no sound record.
+type Absence struct {
+	ID   mailbox.ContentID
+	At   segment.Location // zero unless the store had one
+	Used bool             // or else it is deleted mail, or garbage
+}
+
+// EachAbsent visits those of a checkpoint, several at once. here says which of its records the copy has.
+func (checkpoint Index) EachAbsent(ctx context.Context, here func(segment.Location) bool, visit func(Absence) error) error {
+	return (&Store{db: checkpoint.DB}).eachBodyAtOnce(ctx, func(it item) error {
+		switch {
+		case !it.stored || it.damaged:
+			return visit(Absence{ID: it.id, Used: it.referenced})
+		case !here(it.Location):
+			return visit(Absence{it.id, it.Location, it.referenced})
+		}
+		return nil
+	})
+}
+
+// Supplies reports whether a checkpoint knows of a sound record of a body that the copy has.
+func (checkpoint Index) Supplies(id mailbox.ContentID, here func(segment.Location) bool) (bool, error) {
+	e, err := (&Store{db: checkpoint.DB}).lookup(id)
+	if errors.Is(err, ErrMissing) {
+		return false, nil
+	}
+	return err == nil && !e.damaged && here(e.Location), err
+}
