@@ -12,7 +12,7 @@ import (
 // newCrew lists the features that run beside the replica's engine.
 func (n *Node) newCrew(engine replica.Inside, o Options) replica.Crew {
 	n.bins = deleted.New(deleted.Options{Engine: engine, Store: n.store, Bodies: n.bodies, KeepDeleted: o.KeepDeleted, MaxHeld: o.MaxHeld, Log: o.Log})
-	n.Repairer = repair.New(repair.Options{Engine: engine, Store: n.store, Bodies: n.bodies, Bins: n.bins, StandIns: n.StandIn(),
+	n.Repairer = repair.New(repair.Options{Engine: engine, Store: n.store, Bodies: n.bodies, Loans: &n.followed.loans, Bins: n.bins, StandIns: n.StandIn(),
 		Lease: o.Lease, ScrubInterval: o.ScrubInterval, Log: o.Log})
 	var accounts machines.Accounts
 	if o.Accounts != nil {

@@ -31,6 +31,8 @@ type followed struct {
 	until   atomic.Pointer[time.Time]
 	trouble atomic.Pointer[CopyTrouble]
 
+	loans body.Loans
+
 	saving sync.Mutex
 	path   string
 	saved  time.Time
@@ -65,7 +67,7 @@ type CopyTrouble struct {
 // CopyTrouble returns the follower's last word.
 func (n *Node) CopyTrouble() CopyTrouble { return *cmp.Or(n.followed.trouble.Load(), &CopyTrouble{}) }
 
-// A Feed is what a node gives the follower that keeps an off-site copy. It holds up neither mail nor collection.
+// A Feed is what a node gives the follower that keeps an off-site copy. It holds up no mail, and collection only by Reserve.
 type Feed struct{ n *Node }
 
 // Feed keeps the node open during use.
@@ -160,6 +162,11 @@ func (f Feed) InDiskOrder(ctx context.Context, from segment.Location, most int) 
 		return page, nil
 	}
 	return nil, err
+}
+
+// Reserve keeps some bodies for a while, even if their messages are deleted.
+func (f Feed) Reserve(ids []mailbox.ContentID, while time.Duration) {
+	f.n.followed.loans.Lend(f.n.bodies, ids, while)
 }
 
 // A RecordSink takes bodies' records, several at once.

@@ -200,3 +200,17 @@ func TestASideThatWasNeverCopiedShowsInItsPeersMetrics(t *testing.T) {
 		t.Error("a lone pair was taken for a fleet's")
 	}
 }
+
+// Bug K287.
+func TestACopyOfAnEmptiedAccountFileIsNotSound(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	s.deliver(s.A, 0, 1000)
+	s.follow()
+	s.awaitCopy(s.A, s.B)
+	must.Succeed(t, os.WriteFile(s.Accounts, nil, 0o600))
+	must.Await(t, "the check to fail", func() bool {
+		out, err := s.run(s.A, "backup", "--check", s.target)
+		return err != nil && strings.Contains(out, "had lost lines")
+	})
+}

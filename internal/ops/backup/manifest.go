@@ -14,19 +14,42 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinbox.dev/twinbox/internal/storage/migrate"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 const (
 	manifestFile = "manifest.json"
-	format       = 1
+	// format is the highest. It differs from 1 only in that 1.3.0 refuses it, which never looks at the format of the data.
+	format = 2
 )
+
+// FormatFor returns that of a backup, or an off-site point, of data that has a disk format.
+func FormatFor(dataFormat int) int {
+	const of1_3 = 7
+	if dataFormat <= of1_3 {
+		return 1
+	}
+	return format
+}
+
+// RefuseNewer fails for one that this release would misread.
+func RefuseNewer(name string, itsFormat, dataFormat int) error {
+	switch {
+	case itsFormat > format:
+		return fmt.Errorf("%s has format %d, and this release knows up to %d: run a newer release", name, itsFormat, format)
+	case dataFormat > migrate.Format:
+		return fmt.Errorf("%s has data of disk format %d, and this release knows up to %d: run a newer release", name, dataFormat, migrate.Format)
+	}
+	return nil
+}
 
 // manifest lists a backup's files. It is never encrypted.
 type manifest struct {
-	Format int             `json:"format"`
-	Files  map[string]file `json:"files"` // as the server had them
+	Format     int             `json:"format"`
+	DataFormat int             `json:"data_format,omitempty"` // the server's, if it has said
+	Files      map[string]file `json:"files"`                 // as the server had them
 	// Unfilled says that the server's disk did not hold all of the pair's accounts.
 	Unfilled bool `json:"unfilled,omitempty"`
 	// Doubted is the files that were copied with damaged mail or bad sectors in them, or could not be checked. The
@@ -91,8 +114,10 @@ func Find(path string) (*Backup, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("found no backup in %s: %w", path, err)
-	} else if b.Format > format {
-		return nil, fmt.Errorf("%s has format %d, and this release knows up to %d: run a newer release", b.Dir, b.Format, format)
+	}
+	label, _ := os.ReadFile(filepath.Join(b.Dir, store.LabelFile)) // it may be encrypted
+	if err := RefuseNewer(b.Dir, b.Format, max(b.DataFormat, store.FormatOf(label))); err != nil {
+		return nil, err
 	}
 	if err := store.RefuseOld(vfs.Default, b.Dir); err != nil {
 		return nil, err

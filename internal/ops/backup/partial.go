@@ -44,7 +44,7 @@ type partial struct {
 }
 
 func emptyBackup(dir string, to Recipients) Backup {
-	return Backup{Dir: dir, manifest: manifest{Format: format, Files: map[string]file{}, Recipients: to.names, Encrypted: map[string]file{}}}
+	return Backup{Dir: dir, manifest: manifest{Format: FormatFor(0), Files: map[string]file{}, Recipients: to.names, Encrypted: map[string]file{}}}
 }
 
 func (m manifest) enter(name string, plain, stored file) {

@@ -9,6 +9,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/storage/migrate"
 )
 
 // A request lists the files that the caller has. These names in it are none, and an earlier release passes over them.
@@ -21,10 +22,11 @@ const (
 
 // outcome ends the server's answer, after the files that it has sent.
 type outcome struct {
-	Same    []string // the files that the caller has
-	Lack    lack     // the server looks, as the caller may be unable to read what it has stored
-	Filling node.Filling
-	Doubted []string // for the manifest
+	Same       []string // the files that the caller has
+	Lack       lack     // the server looks, as the caller may be unable to read what it has stored
+	Filling    node.Filling
+	Doubted    []string // for the manifest
+	DataFormat int      // 0 from 1.3.0
 }
 
 // Path is that of the call which Serve serves.
@@ -33,7 +35,7 @@ const Path = transfer.Prefix + "backup"
 // Serve lets Take copy a node.
 func Serve(m *transfer.Mux, n *node.Node) {
 	m.Handle("backup", func(ctx context.Context, r transfer.Reader, w *transfer.Writer) error {
-		a := answer{to: w}
+		a := answer{to: w, end: outcome{DataFormat: migrate.Format}}
 		if err := r.Read(&a.has, nil); err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ func (r *Repairer) Scoured() (uint64, error) {
 
 // Scour takes the text and subjects of all mail that has gone out of this side's files, unless that has been done under the same mark.
 func (r *Repairer) Scour(mark uint64) (scoured bool, _ error) {
+	defer r.opts.Loans.Suspend()()
 	if !r.engine.Enlist() {
 		return false, store.ErrClosed
 	}

@@ -21,6 +21,14 @@ const (
 
 func (s *Store) labelPath() string { return s.path(labelFile) }
 
+// FormatOf returns the disk format that a label names, or 0 if it is damaged.
+func FormatOf(label []byte) (format int) {
+	if line, _, _ := strings.Cut(string(label), "\n"); string(label) == disk.WithChecksum(line+"\n") {
+		_, _ = fmt.Sscanf(line, labelText, &format, new(string), new(uint64)) // it comes first
+	}
+	return format
+}
+
 // RefuseOld fails for a data folder, or a backup of one, from before release 1.0.
 func RefuseOld(fsys vfs.FS, dir string) error {
 	data, _ := disk.ReadFile(fsys, fsys.PathJoin(dir, labelFile)) // any other trouble is for those who go on to read the folder

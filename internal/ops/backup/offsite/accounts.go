@@ -28,12 +28,12 @@ const NoAccounts = "this copy has the mail but not the accounts: a fleet's are i
 // mainFile is the name of the one file that a lone pair can't do without.
 const mainFile = "accounts"
 
-// errNoAccountFile is nil, unless the side's account file was not there when it was copied.
+// errNoAccountFile is nil, unless the side's account file was not there, or had lost lines, when it was copied.
 func (h header) errNoAccountFile(side mailbox.Side) error {
 	if !h.LacksAccountFile {
 		return nil
 	}
-	return fmt.Errorf("the account file was missing on side %v, so its copy has the mail but not the accounts: put that file back, or copy the other side's", side)
+	return fmt.Errorf("the account file was missing on side %v, or had lost lines, so its copy has the mail but not the accounts: put that file back, or copy the other side's", side)
 }
 
 // stamp changes whenever a file does.

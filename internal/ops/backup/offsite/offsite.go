@@ -41,8 +41,6 @@ import (
 )
 
 const (
-	format = 1
-
 	pointsDir   = "points"
 	partsDir    = "parts"
 	packsDir    = "packs"

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/backup/target"
 	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/snapshot"
@@ -56,6 +57,7 @@ func parsePoint(o target.Object) (p point, ok bool) {
 // header is the part of a point that is not encrypted.
 type header struct {
 	Format     int
+	DataFormat int
 	Pair       uint64
 	Validity   uint32 // the pair's first UIDVALIDITY, which changes whenever it goes on from a copy
 	Recipients []string
@@ -64,7 +66,7 @@ type header struct {
 	Lacking    int      // bodies that neither side could give
 	Needs      []string // objects, beyond those that its parent needs
 
-	LacksAccountFile bool // though its side should have had one
+	LacksAccountFile bool // or some lines of it, though its side should have had them
 }
 
 // payload is the rest.
@@ -104,8 +106,9 @@ func (p point) decode(t target.Target, data []byte) (h header, sealed []byte, _ 
 	head, sealed, whole := cutFramed(data)
 	if !whole || decode(head, &h) != nil {
 		return h, nil, damaged(t, p.Name)
-	} else if h.Format > format {
-		return h, nil, fmt.Errorf("%v has format %d, and this release knows up to %d: run a newer release", t, h.Format, format)
+	}
+	if err := backup.RefuseNewer(t.String(), h.Format, h.DataFormat); err != nil {
+		return h, nil, err
 	}
 	return h, sealed, nil
 }

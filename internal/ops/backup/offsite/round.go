@@ -14,8 +14,10 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/backup/target"
 	"twinbox.dev/twinbox/internal/storage/snapshot"
+	"twinbox.dev/twinbox/internal/storage/store"
 )
 
 // A round writes one point of one side. If it fails, the side's trail is as it was.
@@ -59,6 +61,7 @@ func (f *follower) takeRound(ctx context.Context, server, other transfer.Client)
 			return err
 		}
 	}
+	defer r.reserve(ctx)()
 	if err := r.fetchFor(ctx, &t); err != nil {
 		return err
 	}
@@ -217,9 +220,10 @@ func (r *round) write(ctx context.Context, t trail) (err error) {
 	if noAccounts {
 		r.remind.Do(func() { r.Log.Warn(NoAccounts) })
 	}
-	h := header{Format: format, NoAccounts: noAccounts, Pair: a.Pair, Validity: a.Validity, Recipients: r.To.Names(), Cursor: a.Cursor, Lacking: len(t.lacking), Needs: slices.Sorted(maps.Keys(r.needs))}
+	dataFormat := store.FormatOf([]byte(a.Label))
+	h := header{Format: backup.FormatFor(dataFormat), DataFormat: dataFormat, NoAccounts: noAccounts, Pair: a.Pair, Validity: a.Validity, Recipients: r.To.Names(), Cursor: a.Cursor, Lacking: len(t.lacking), Needs: slices.Sorted(maps.Keys(r.needs))}
 	_, hasFile := t.accounts.Pieces[mainFile]
-	h.LacksAccountFile = a.Lone && !hasFile
+	h.LacksAccountFile = a.Lone && (!hasFile || a.Missing > 0)
 	if p.Object, err = r.put(ctx, p.prefix(), encodePoint(h, sealed)); err != nil {
 		return err
 	}

@@ -32,6 +32,7 @@ const (
 	askNext     = "next"     // nextRequest -> nextAnswer, and a file for each part of a base
 	askStock    = "stock"    // segment.Location -> stockAnswer
 	askBodies   = "bodies"   // bodiesRequest -> files of records, and the ids that it uses but lacks
+	askReserve  = "reserve"  // idList -> nothing
 	tellCopied  = "copied"   // copiedReport -> nothing
 	tellRetire  = "retired"  // true -> nothing
 )
@@ -49,6 +50,7 @@ type nextAnswer struct {
 	Cursor   snapshot.Cursor
 	Changes  []snapshot.Part // if there are none, a base follows
 	Lone     bool            // it is in no fleet, so it should have an account file
+	Missing  int             // accounts whose lines have gone from that
 	Stamp    string
 	Accounts map[string][]byte // unless the caller has the stamp
 }
@@ -91,7 +93,8 @@ func (l idList) ids() (ids []mailbox.ContentID) {
 }
 
 // Handler lets Follow copy a node, and its account files. It asks for their paths each time, as a link may be replaced.
-func Handler(n *node.Node, paths func() AccountPaths) http.Handler {
+// missing counts the accounts that have lost their lines there.
+func Handler(n *node.Node, paths func() AccountPaths, missing func() int) http.Handler {
 	m := new(transfer.Mux)
 	handle(m, n, askNext, func(ctx context.Context, f node.Feed, r nextRequest, w *transfer.Writer) (err error) {
 		f.Begun()
@@ -107,6 +110,7 @@ func Handler(n *node.Node, paths func() AccountPaths) http.Handler {
 				return err
 			}
 		}
+		a.Missing = missing()
 		if err := w.Record(a); err != nil || len(a.Changes) > 0 {
 			return err
 		}
@@ -121,6 +125,11 @@ func Handler(n *node.Node, paths func() AccountPaths) http.Handler {
 	})
 	handle(m, n, askStock, serveStock)
 	handle(m, n, askBodies, serveBodies)
+	handle(m, n, askReserve, func(_ context.Context, f node.Feed, l idList, _ *transfer.Writer) error {
+		ids := l.ids()
+		f.Reserve(ids[:min(len(ids), mostReserved)], reserveFor)
+		return nil
+	})
 	handle(m, n, tellCopied, func(_ context.Context, f node.Feed, r copiedReport, _ *transfer.Writer) error {
 		return f.Copied(new(time.Now().Add(-max(0, r.Ago))), r.Trouble)
 	})

@@ -9,11 +9,13 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,7 +81,8 @@ type site struct {
 	options    Options
 	identities backup.Identities
 	follower   *follower
-	inbox      []string // the texts
+	inbox      []string     // the texts
+	reserves   atomic.Int32 // the calls of that verb that have ended
 }
 
 func newSite(t *testing.T, to target.Target) *site {
@@ -89,7 +92,12 @@ func newSite(t *testing.T, to target.Target) *site {
 	accounts := filepath.Join(t.TempDir(), mainFile)
 	must.Succeed(t, os.WriteFile(accounts, []byte(user), 0o600))
 	for side, n := range s.nodes {
-		server := httptest.NewServer(Handler(n, func() AccountPaths { return AccountPaths{mainFile: accounts} }))
+		calls := Handler(n, func() AccountPaths { return AccountPaths{mainFile: accounts} }, func() int { return 0 })
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if calls.ServeHTTP(w, r); r.URL.Path == Calls+askReserve {
+				s.reserves.Add(1)
+			}
+		}))
 		t.Cleanup(server.Close)
 		s.options.Servers[side].Address = server.Listener.Addr().String()
 	}
