@@ -73,6 +73,13 @@ func (c *cache[K, V]) isUnwritten(k K) bool {
 	return dirty
 }
 
+// letGo forgets a record that nobody else has, unless it has yet to be written.
+func (c *cache[K, V]) letGo(k K) {
+	if !c.isUnwritten(k) {
+		delete(c.items, k)
+	}
+}
+
 func (c *cache[K, V]) flush(write func(K, *V)) {
 	for _, k := range c.dirty {
 		write(k, c.items[k])

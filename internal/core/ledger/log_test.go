@@ -8,6 +8,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/ledger/memkv"
+	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // appendLines adds lines whose sizes are their positions.
@@ -94,5 +95,39 @@ func TestAPageThatComesBackRepeatsNoLine(t *testing.T) {
 	}
 	for after := range l.Seq {
 		checkLog(t, ledger.Open(kv, 0), after)
+	}
+}
+
+type countedKV struct {
+	ledger.KV
+	gets int
+}
+
+func (kv *countedKV) Get(key []byte) []byte {
+	kv.gets++
+	return kv.KV.Get(key)
+}
+
+// Bug LX4. Each record that a step has read stays in memory until its end.
+func TestTrimmingALongLogKeepsNoTombstoneInMemory(t *testing.T) {
+	const deleted = 5000
+	idOf := func(n int) mailbox.ID { return mailbox.ID{1, byte(n >> 8), byte(n)} }
+	kv := &countedKV{KV: new(memkv.KV)}
+	l := ledger.Open(kv, 0)
+	for n := range deleted {
+		l.PutFact(mailbox.Message{ID: idOf(n), Gone: true}, 0)
+		l.Append(ledger.Change{Own: true, Message: idOf(n), Deletes: true}, 0)
+	}
+	l.Flush()
+	l = ledger.Open(kv, 0)
+	l.Trim(l.Seq, 0)
+	kv.gets = 0
+	for n := range deleted {
+		if !l.Prunable(l.Message(idOf(n))) {
+			t.Fatalf("tombstone %d can't be pruned", n)
+		}
+	}
+	if kv.gets < deleted {
+		t.Errorf("it has kept %d of them", deleted-kv.gets)
 	}
 }
