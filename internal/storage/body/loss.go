@@ -293,6 +293,9 @@ func (s *Store) listMissing(ctx context.Context) error {
 
 // markMissing lists a body whose copy is not where its entry says, if it is in use.
 func (s *Store) markMissing(it item) (news bool, err error) {
+	if s.segments.IsStray(it.Location) {
+		return false, nil
+	}
 	shard := s.lock(it.id)
 	shard.early.take(it.id) // or Pin would vouch for it when its message comes
 	shard.Unlock()

@@ -19,7 +19,7 @@ import (
 // locate is lookup for an entry whose segment is here.
 func (s *Store) locate(id mailbox.ContentID) (entry, error) {
 	return s.follow(id, func(e entry) error {
-		if !s.segments.Has(e.Location) {
+		if !s.segments.Has(e.Location) && !s.segments.IsStray(e.Location) {
 			return fs.ErrNotExist
 		}
 		return nil
@@ -49,7 +49,7 @@ func (s *Store) follow(id mailbox.ContentID, use func(entry) error) (entry, erro
 // judge records what reading a whole copy, or failing to read a part of it, has shown.
 func (s *Store) judge(id mailbox.ContentID, e entry, result error) {
 	damaged := errors.Is(result, ErrDamaged)
-	if !damaged && (result != nil || !e.damaged) {
+	if !damaged && (result != nil || !e.damaged) || damaged && s.segments.IsStray(e.Location) {
 		return
 	}
 	if damaged && !e.damaged {
@@ -92,6 +92,9 @@ type Record struct {
 func (s *Store) openRecord(id mailbox.ContentID) (*Record, error) {
 	var file vfs.File
 	e, err := s.follow(id, func(e entry) (err error) {
+		if file = s.segments.OpenStray(e.Location); file != nil {
+			return nil
+		}
 		file, err = s.segments.Read(e.Segment)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrAway) && !passing(err) {
 			err = fmt.Errorf("%w: %w", ErrDamaged, err)

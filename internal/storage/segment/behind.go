@@ -46,6 +46,7 @@ type behind struct {
 
 	strays  []Stray // of an earlier run; only Rescue uses these two
 	adopted func() error
+	kept    atomic.Pointer[map[Location][]byte] // those strays' records, for readers; or nil
 }
 
 // WriteBehind leaves the syncs of the Live stream to a log. It comes before the first append.
@@ -53,6 +54,7 @@ func (d *Dir) WriteBehind(log Log) {
 	b := &behind{dir: d, log: log, making: make(chan struct{}, 1), flushing: make(chan struct{}, 1), due: map[*segment]int{}}
 	d.Live.behind = b
 	b.strays, b.adopted = log.Attach(b.flush, b.seeks)
+	b.keepStrays()
 }
 
 func (b *behind) seeks() bool {

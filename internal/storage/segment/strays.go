@@ -42,6 +42,47 @@ func appendStray(strays []Stray, at Location, record []byte) []Stray {
 	return append(strays, Stray{at, record})
 }
 
+func (b *behind) keepStrays() {
+	kept := map[Location][]byte{}
+	for _, s := range b.strays {
+		if s.Record != nil {
+			kept[s.At] = s.Record
+		}
+	}
+	if len(kept) > 0 {
+		b.kept.Store(&kept)
+	}
+}
+
+// OpenStray returns a file that has just one record, if that is an earlier run's stray; and otherwise nil.
+// What its segment has in that place says nothing of it.
+func (d *Dir) OpenStray(at Location) vfs.File {
+	if b := d.Live.behind; b != nil {
+		if kept := b.kept.Load(); kept != nil && (*kept)[at] != nil {
+			return strayFile{vfs.NewMemFile(nil), Stray{at, (*kept)[at]}}
+		}
+	}
+	return nil
+}
+
+// IsStray reports whether OpenStray has a record.
+func (d *Dir) IsStray(at Location) bool { return d.OpenStray(at) != nil }
+
+// strayFile has zeros around its record.
+type strayFile struct {
+	vfs.File
+	stray Stray
+}
+
+func (f strayFile) ReadAt(p []byte, offset int64) (int, error) {
+	clear(p)
+	at := f.stray.At
+	if from := max(offset, at.Offset); from < min(offset+int64(len(p)), at.Offset+at.Length) {
+		copy(p[from-offset:], f.stray.Record[from-at.Offset:])
+	}
+	return len(p), nil
+}
+
 // EndsInZeros reports whether a record may never have been written. One that can't be read is left to its readers.
 func (d *Dir) EndsInZeros(at Location) bool {
 	file, err := d.Read(at.Segment)
@@ -59,7 +100,9 @@ func (d *Dir) Rescue(adopt func([]Stray) error) error {
 	if b == nil {
 		return nil
 	}
-	if b.adopted != nil {
+	if b.adopted == nil {
+		b.kept.Store(nil) // a turn late, for a reader that has just looked up the old place
+	} else {
 		if err := adopt(b.strays); err != nil {
 			return err
 		}

@@ -98,6 +98,44 @@ func TestABodyThatWasReadBackOutlastsARefusedWriteAndAPowerCut(t *testing.T) {
 	})
 }
 
+// Bug WP4.
+func TestBodiesThatOnlyTheRingHasAreReadAfterARestart(t *testing.T) {
+	for name, length := range map[string]int64{"their file is short": 0, "it has zeros": 1 << 20} {
+		t.Run(name, func(t *testing.T) {
+			fakeclock.Test(t, func(t *testing.T) {
+				fs := vfs.NewCrashableMem()
+				s := openSide(t, fs)
+				synctest.Wait()
+				s.acknowledge("1")
+				time.Sleep(15 * time.Second)
+				s.acknowledge("2", "3")
+				killed := crash(fs, 100)
+				if length > 0 {
+					overwrite(t, killed, s.onlySegment(fs), length, make([]byte, 1))
+				}
+				var full atomic.Bool
+				full.Store(true)
+				s = openSide(t, withFault(killed, func(op errorfs.Op) error {
+					if full.Load() && writes(op, ".seg") {
+						return syscall.ENOSPC
+					}
+					return nil
+				}))
+				for range 2 {
+					time.Sleep(5 * time.Second)
+					must.Succeed(t, s.bodies.CheckFiles(t.Context()))
+					s.wantReadable("1", "2", "3")
+					if n := s.bodies.Stats().Damaged; n > 0 {
+						t.Fatalf("%d bodies count as damaged", n)
+					}
+					full.Store(false)
+				}
+				wantMail(t, crash(killed, 0), "1", "2", "3")
+			})
+		})
+	}
+}
+
 // Bug RN3. A start reads all of a ring into memory.
 func TestARingDoesNotGrowWhileItWaitsForRoom(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
