@@ -7,7 +7,7 @@ They were then fetched in the order of their hashes: 25 MB/s from a disk of 150,
 
 ## The rule
 A dead disk and an unmounted one look alike, so a missing volume is first only away. [`Absence.Fate`](../internal/storage/volume/fate.go) is the one rule by which it dies:
-it has been missing for 15 minutes, the peer is linked and current, and another volume takes mail.
+it has been missing for 15 minutes, the peer is linked and current, and another volume takes mail. Nor does it die [while the peer is being rebuilt](bugs/VT5-a-volume-dies-beside-a-peer-that-is-being-rebuilt.md).
 
 | | while it is missing | once it is dead |
 | --- | --- | --- |

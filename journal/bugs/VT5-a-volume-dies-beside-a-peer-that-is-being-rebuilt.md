@@ -1,12 +1,13 @@
-# VT5: a volume dies beside a peer that is being rebuilt
+# VT5: a volume died beside a peer that was being rebuilt
 
-**Open.**
+**Fixed.**
 
-- **You see:** A missing volume's mail is reported as lost. It returns under new UIDs when the volume does.
-- **When:** The volume is away for `volume_grace` while the peer is being rebuilt.
-- **What to do:** Mount it again.
 - **Found by:** [a reading](../checks/volumes-read.md).
-- **Cause:** `Absence.PeerCurrent` is true once the peer has the records, though it has none of those bodies.
-- **Why not simply wait:** the rebuild waits for that volume's bodies, and ends only when it is back or dead. With a disk that is really dead the pair would be "catching up" for good, for which the healer pages nobody.
-- **A lead:** `AwaitsOperator` for this case, with a page of its own.
-- **Test:** `TestAVolumeDoesNotDieBesideAPeerThatHasNoneOfItsMail`, which is expected to fail.
+- **Showed:** a volume was away for `volume_grace` during the peer's rebuild. Its mail was reported as lost, and returned under new UIDs when the volume did.
+- **Cause:** a volume died once the peer was current. That is as soon as it has the records, though it has none of those bodies.
+- **Fix:** a volume dies only beside a disk that has had all our bodies once. The disk's own state says "rebuilt" when the records have crossed, so the store keeps the birth of the last peer's disk beside which the pair was safe.
+  Until then the volume is `only_copy`, status is critical and names the way out, and a host's side is `ailing`, for which the healer pages.
+- **Rejected:** waiting whenever the peer lacks any body. One message of an outage would then keep a whole volume's mail on one disk until somebody came.
+- **Cost:** if the disk is really dead, the peer's rebuild ends only after `twinbox volume accept`. That takes two lost disks in one pair.
+- **Left:** volumes that are away on both sides at once still both die (PB10).
+- **Test:** `TestAVolumeDoesNotDieBesideAPeerThatHasNoneOfItsMail`, `TestAVolumeDiesBesideAPeerWhoseRebuildHasEnded`.

@@ -27,7 +27,7 @@ func linkedPair(ails [2]Ailment, drains [2]bool, contact Contact) Fleet {
 
 // A guard must not leave a pair with no way forward, and nobody told. Bugs FH2, PB1 and US10.
 func TestAnIllSideIsReplacedOrPagedForAndNeverLeftAlone(t *testing.T) {
-	all, now := []Ailment{"", Hung, Diskless, Full, Damaged, Unready, Unroutable}, time.Unix(1_800_000_000, 0)
+	all, now := []Ailment{"", Hung, Diskless, Full, Stranded, Damaged, Unready, Unroutable}, time.Unix(1_800_000_000, 0)
 	for n := range len(all) * len(all) * 8 {
 		ails, drains := [2]Ailment{all[n/8%len(all)], all[n/8/len(all)]}, [2]bool{n&1 != 0, n&2 != 0}
 		contact := Linked + Contact(n>>2&1)

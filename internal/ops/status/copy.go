@@ -75,6 +75,8 @@ func (s Side) ailment(waitsForRoom bool) healing.Ailment {
 		return healing.Diskless
 	case s.DiskFull, s.DiskStalls():
 		return healing.Full
+	case s.lacksOnlyCopy():
+		return healing.Stranded
 	case s.DamagedBodies > 0:
 		return healing.Damaged
 	case s.Unready != "":

@@ -15,6 +15,7 @@ func TestASideTellsItsAgentWhyItCouldNotServeAlone(t *testing.T) {
 		healing.Hung:       {Stalled: 60, DiskFull: true},
 		healing.Diskless:   {DiskFull: true, Volumes: []Volume{{State: volume.Missing}}},
 		healing.Full:       {DiskFull: true, Volumes: []Volume{{State: volume.Active}}},
+		healing.Stranded:   {Volumes: []Volume{{State: volume.Active}, {State: volume.Missing, OnlyCopy: true}}},
 		healing.Damaged:    {DamagedBodies: 1},
 		healing.Unready:    {Unready: "waiting"},
 		healing.Unroutable: {Findings: []Finding{{Kind: "route", Health: Warning}}},

@@ -18,6 +18,9 @@ func (s *Side) count(e replica.Exposure) {
 	if s.Linked && e.Damaged > 0 { // without a link they count as lost
 		s.Awaited, s.DamagedFor = s.Awaited+e.Damaged, seconds(time.Since(e.DamagedSince))
 	}
+	if s.Linked { // without a link they have a finding of their own
+		s.Awaited, s.DamagedFor = s.Awaited+s.RefillMessages, max(s.DamagedFor, s.RefillFor)
+	}
 }
 
 // agreeOnSafety is for two sides that have both answered. Only one of them may know that some mail is on one disk.

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -114,5 +115,43 @@ func TestDeletedMailOnOneDiskIsCriticalAfterAMinute(t *testing.T) {
 		}
 		r.Wire.Limit(1 << 20)
 		r.Await("the pair to be called safe", func() bool { return calledSafe(r) })
+	})
+}
+
+// Bugs ST2 and ST15.
+func TestADeadVolumesMailIsAwaitedUntilItIsRefilled(t *testing.T) {
+	const count = 90
+	rig.Story(t, func(r *rig.Rig) {
+		disk := r.Sides[rig.B].FS
+		use := func(volumes ...string) {
+			r.Must(disk.MkdirAll(volumes[len(volumes)-1], 0o700))
+			r.Tweak = func(o *node.Options) {
+				if o.Side == mailbox.B {
+					o.Volumes, o.VolumeGrace = volumes, time.Second
+				}
+			}
+		}
+		use("/doomed")
+		r.Pair()
+		for i := range count {
+			r.Must(r.Send(rig.A, "u0", fmt.Sprint("m", i), 100<<10))
+		}
+		r.Settle()
+		r.Stop(rig.B)
+		r.Must(errors.Join(disk.RemoveAll("/doomed"), disk.MkdirAll("/doomed", 0o700)))
+		use("/doomed", "/other")
+		r.Wire.Limit(60 << 10)
+		r.Start(rig.B)
+		m := NewMonitor(r.Sides[rig.B].Node, "")
+		r.Await("the refill to begin", func() bool { return m.Side(false).RefillBytes > 0 })
+		time.Sleep(70 * time.Second)
+		if b := m.Side(false); b.Awaited < count/4 || b.Awaited >= count || b.DamagedFor <= exposedAfter { // as the alert asks
+			r.T.Errorf("side b lacks %d bytes, and has awaited %d messages for %v", b.RefillBytes, b.Awaited, b.DamagedFor)
+		}
+		r.Wire.Limit(0)
+		r.Await("the pair to be called safe", func() bool { return calledSafe(r) })
+		if n := judged(r).Sides[rig.B].Awaited; n != 0 {
+			r.T.Errorf("it still awaits %d", n)
+		}
 	})
 }

@@ -98,7 +98,7 @@ func gauges(s Side) []value {
 		{"peer_keeps_up", bit(s.PeerKeepsUp), "1 while clients wait for the peer's disk, as it is less than peer.wait behind."},
 		{"peer_lags", bit(s.PeerLags), "1 from when the peer has not kept up for a whole lease, until it has for as long."},
 		{"bodies_awaited", float64(s.Awaited), "Messages that are listed here, and whose bodies are on the peer's disk only."},
-		{"damaged_for_seconds", float64(s.DamagedFor), "How long the side has been fetching damaged messages, which are on the peer's disk only."},
+		{"damaged_for_seconds", float64(s.DamagedFor), "How long the side has been fetching damaged messages, or a dead volume's, which are on the peer's disk only."},
 		{"deleted_for_seconds", float64(s.DeletedFor), "How long the side has been copying deleted mail that may be on the peer's disk only."},
 		{"accounts_ahead", float64(s.Ahead), "Accounts in which clients have seen numbers that the peer is not known to have stored."},
 		{"accounts_set_aside", float64(s.Aside), "Accounts that the sides could not join, and that refuse IMAP until a retry succeeds."},

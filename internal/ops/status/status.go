@@ -69,7 +69,7 @@ type Side struct {
 
 	// Awaited is the messages that are listed here, but whose bodies are on the peer's disk only.
 	Awaited int64 `json:"bodies_awaited"`
-	// DamagedFor is how long it has been fetching damaged ones, which are among those.
+	// DamagedFor is how long it has been fetching damaged ones, or a dead volume's, which are among those.
 	DamagedFor Seconds `json:"damaged_for_seconds"`
 	// Unfilled is the accounts that it can't serve without its peer, as their rebuild has yet to bring all their bodies.
 	Unfilled int64 `json:"accounts_unfilled"`
@@ -133,9 +133,10 @@ type Side struct {
 	// Volumes begins with the data folder. It is empty if all mail is there.
 	Volumes []Volume `json:"volumes,omitempty"`
 	// RefillBytes is what the peer has yet to send of a dead volume's mail. RefillStuck says that such mail has no volume, or no room, to go to.
-	RefillBytes int64   `json:"refill_bytes"`
-	RefillFor   Seconds `json:"refill_for_seconds"`
-	RefillStuck bool    `json:"refill_stuck"`
+	RefillBytes    int64   `json:"refill_bytes"`
+	RefillMessages int64   `json:"refill_messages"`
+	RefillFor      Seconds `json:"refill_for_seconds"`
+	RefillStuck    bool    `json:"refill_stuck"`
 
 	Deleted Deleted `json:"deleted_mail"`
 	Scrub   Scrub   `json:"scrub"`

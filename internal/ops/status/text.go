@@ -82,7 +82,7 @@ func (p Pair) Print(out io.Writer) {
 			either(b.Messages == 0, "", ", "+amount.Size(b.Bytes)+either(b.Oldest < 1, "", ", for up to "+b.Oldest.String())))
 	})
 	rowBySide("on the peer's disk only", func(side mailbox.Side) string { // a side awaits only the mail that it has heard of
-		live := max(p.Sides[side].Awaited, p.Sides[side.Peer()].Backlog.Messages)
+		live := max(0, p.Sides[side].Awaited-p.Sides[side].RefillMessages, p.Sides[side.Peer()].Backlog.Messages)
 		if deleted := p.deletedOnlyOn(side.Peer()); deleted != "" && live == 0 {
 			return p.Sides[side].besideRefill(0, deleted)
 		}

@@ -65,6 +65,10 @@ func (p *Pair) judgeVolumes(s Side) {
 		p.note(Critical, "side %s can't write to its volume %s, which may be read-only, or out of inodes or quota: see docs/runbook/volumes.md", s.Side, v.Path)
 	}
 	for _, v := range s.volumesThatAre(volume.Missing) {
+		if v.OnlyCopy {
+			p.note(Critical, "side %s's volume %s has gone, and the peer's rebuild needs its mail: mount it, or accept an empty one if it is lost; see docs/runbook/volumes.md", s.Side, v.Path)
+			continue
+		}
 		then := either(s.Linked, "its mail is read from the peer, and will be copied to the other volumes if it stays away", "its mail can't be read without the peer")
 		p.note(Critical, "side %s's volume %s has gone, and %s: mount it; see docs/runbook/volumes.md", s.Side, v.Path, then)
 	}
@@ -102,6 +106,11 @@ func (s Side) besideRefill(messages int64, count string) string {
 		return count
 	}
 	return either(messages == 0, "", count+"; ") + amount.Size(s.RefillBytes) + " of a lost volume's mail"
+}
+
+// lacksOnlyCopy reports whether a missing volume may have mail that is on no other disk.
+func (s Side) lacksOnlyCopy() bool {
+	return slices.ContainsFunc(s.Volumes, func(v Volume) bool { return v.OnlyCopy })
 }
 
 // lacksVolume reports whether some of its mail is on its peer's disks only for that reason.

@@ -42,12 +42,14 @@ type Standing struct {
 	Carrying      bool            // there is a link, if only one that copies
 	Replaced      bool            // this machine has been told that it has a successor
 	Late          uint64          // see merge.Births
+	PeerBirth     uint32          // likewise
 	Changed       <-chan struct{} // is closed when any of that may have
 }
 
 func (s *state) standing() Standing {
 	now := Standing{Current: s.current, Safe: s.safe, MayServe: s.mayServe, Fill: s.self.Fill, Changed: s.replaced}
 	now.Carrying, now.Replaced, now.Late = s.carrying() != nil, s.retired(), s.self.Late
+	now.PeerBirth = s.self.PeerBirth
 	if s.link != nil {
 		now.Link = s.link.lent
 	}

@@ -1,13 +1,16 @@
 package body
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/meta"
 	"twinbox.dev/twinbox/internal/storage/segment"
 	"twinbox.dev/twinbox/internal/storage/volume"
 )
@@ -22,12 +25,13 @@ import (
 type Volumes struct {
 	s *Store // nil in a backup, which has none
 
-	unrefilled atomic.Int64 // about how many bytes; see refill.go
-	counted    atomic.Bool  // those, since the last volume died
+	unrefilled, unrefilledBodies atomic.Int64 // about how many bytes, and bodies; see refill.go
+	counted                      atomic.Bool  // those, since the last volume died
 	// stranded says that some bodies are only in the ring, and settling that a volume is back whose files lack those.
 	stranded, settling atomic.Bool
 	relistedAt         atomic.Pointer[time.Time] // when one last came back
 	mishaps            atomic.Int64              // see Mishaps
+	onlyCopy           atomic.Bool               // the missing ones wait, as the peer has not had their mail
 }
 
 // away reports whether a segment that is nowhere may be back.
@@ -109,8 +113,26 @@ func (vs *Volumes) detach(v mount) {
 	}
 }
 
+// IsPeerUnfilled is volume.Peer's Unfilled. A disk takes a new birth whenever it is rebuilt, so this keeps that of the
+// last one beside which the pair was safe. A rebuild's records cross first, and nothing else remembers it through a restart.
+func (vs *Volumes) IsPeerUnfilled(birth uint32, safe bool) (bool, error) {
+	if err := vs.s.enter(); err != nil {
+		return true, err
+	}
+	defer vs.s.leave()
+	key, now := []byte{meta.FilledPeerKey}, binary.BigEndian.AppendUint32(nil, birth)
+	was, known, err := vs.s.db.Get(key, meta.Likely)
+	if err != nil || bytes.Equal(was, now) {
+		return false, err
+	} else if safe {
+		return false, vs.s.db.Set(key, now)
+	}
+	return known, nil
+}
+
 // GiveUp makes dead those that have been missing for too long, if their mail can be had again.
-func (vs *Volumes) GiveUp(peerCurrent bool) error {
+func (vs *Volumes) GiveUp(peer volume.Peer) error {
+	vs.onlyCopy.Store(peer.Unfilled)
 	if !vs.s.space.anyVolume(volume.Missing) {
 		return nil
 	}
@@ -123,7 +145,7 @@ func (vs *Volumes) GiveUp(peerCurrent bool) error {
 	}
 	vs.counted.Store(false)
 	vs.s.losses.unchecked.Store(true)
-	return vs.s.space.volumes.GiveUp(peerCurrent, vs.s.log)
+	return vs.s.space.volumes.GiveUp(peer, vs.s.log)
 }
 
 // Reclaim sees to the dead volumes that are mounted again. It copies from them the bodies that are wanted, and nowhere else here.

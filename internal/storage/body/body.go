@@ -220,7 +220,7 @@ func (s *Store) Stats() Stats {
 		Reclaimed: s.collector.reclaimed.Load(),
 		Rewritten: s.collector.rewritten.Load(),
 		Damaged:   s.damaged.Load(),
-		Volumes:   s.space.volumeStats(),
+		Volumes:   s.space.volumeStats(s.Volumes.onlyCopy.Load()),
 		Refill:    s.Volumes.refillStats(),
 
 		Unchecked:   s.losses.unchecked.Load() || !s.Volumes.Complete(), // first, as it ends only after the version has risen

@@ -19,16 +19,17 @@ var ErrNoRoom = errors.New("the other volumes are nearly full")
 
 // RefillStats is how the mail of missing and dead volumes stands.
 type RefillStats struct {
-	Bytes int64 // that the peer has yet to send; above 0 until the refill has ended
-	Stuck bool  // there is no volume, or no room, for that or for the mail of a missing one
+	Bytes  int64 // that the peer has yet to send; above 0 until the refill has ended
+	Bodies int64 // about how many those are; likewise
+	Stuck  bool  // there is no volume, or no room, for that or for the mail of a missing one
 }
 
 func (vs *Volumes) refillStats() (stats RefillStats) {
 	if vs.refills() {
-		stats.Bytes, stats.Stuck = max(1, vs.unrefilled.Load()), vs.crowded()
+		stats.Bytes, stats.Bodies, stats.Stuck = max(1, vs.unrefilled.Load()), max(1, vs.unrefilledBodies.Load()), vs.crowded()
 	}
 	for _, v := range vs.s.space.mounts {
-		stats.Stuck = stats.Stuck || v.State() == volume.Missing && vs.s.space.volumes.Absence(v.Volume, false).Fate() == volume.AwaitsOperator
+		stats.Stuck = stats.Stuck || v.State() == volume.Missing && vs.s.space.volumes.Absence(v.Volume, volume.Peer{}).Fate() == volume.AwaitsOperator
 	}
 	return stats
 }
@@ -46,18 +47,20 @@ func (vs *Volumes) nowhere() ([]line, error) {
 }
 
 func (vs *Volumes) countUnrefilled(ctx context.Context) error {
-	var total int64
+	var total, bodies int64
 	last, err := vs.nowhere()
 	for i := 0; i < len(last) && err == nil; i++ {
 		err = vs.s.eachLines(ctx, segment.Location{Segment: last[i].Segment}, func(lines []line) error {
 			for _, l := range lines {
 				total += l.Length
 			}
+			bodies += int64(len(lines))
 			return nil
 		})
 	}
 	if err == nil {
 		vs.unrefilled.Store(total)
+		vs.unrefilledBodies.Store(bodies)
 	}
 	return err
 }

@@ -131,10 +131,12 @@ type VolumeStats struct {
 	Cold   bool         `json:"cold,omitempty"`
 	// MissingSeconds is how long it has been missing while the server ran.
 	MissingSeconds int64 `json:"missing_seconds,omitempty"`
+	// OnlyCopy says of a missing one that the peer is being rebuilt, and may lack its mail. So it is not given up.
+	OnlyCopy bool `json:"only_copy,omitempty"`
 }
 
 // volumeStats goes by the last measurement. It returns nothing if all is in the data folder, and that takes mail.
-func (s *space) volumeStats() (all []VolumeStats) {
+func (s *space) volumeStats(onlyCopy bool) (all []VolumeStats) {
 	if len(s.mounts) == 1 && s.anyVolume(volume.Active) {
 		return nil
 	}
@@ -144,7 +146,7 @@ func (s *space) volumeStats() (all []VolumeStats) {
 			continue
 		}
 		all = append(all, VolumeStats{Path: v.Path, State: v.State(), Data: i == 0, Cold: v.Cold, Stored: v.segments.Bytes(), Size: c.total, Free: min(c.free, c.total),
-			Full: c.room() <= 0 && v.State().InUse(), MissingSeconds: int64(v.MissingFor() / time.Second)})
+			Full: c.room() <= 0 && v.State().InUse(), MissingSeconds: int64(v.MissingFor() / time.Second), OnlyCopy: onlyCopy && v.State() == volume.Missing})
 	}
 	return all
 }

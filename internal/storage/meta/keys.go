@@ -39,6 +39,7 @@ const (
 
 // Package body's keys.
 const (
+	FilledPeerKey  = 'B' // -> the birth of the last of the peer's disks to have had all our bodies
 	LineKey        = 'C' // segment, offset -> the body that lies there: see body/contents.go
 	SuspectKey     = 'G' // id, owner: the bodies that may be garbage
 	RetainedKey    = 'K' // id, owner: the bodies of deleted mail
@@ -56,7 +57,7 @@ const (
 // IsOfBodies reports whether a key is in the second list.
 func IsOfBodies(key []byte) bool {
 	switch key[0] {
-	case LineKey, SuspectKey, RetainedKey, SummaryKey, CountKey, UnlistedKey, SweptKey, UnreadKey, WhereaboutsKey, BodyKey, LossKey, OldSummaryKey:
+	case FilledPeerKey, LineKey, SuspectKey, RetainedKey, SummaryKey, CountKey, UnlistedKey, SweptKey, UnreadKey, WhereaboutsKey, BodyKey, LossKey, OldSummaryKey:
 		return true
 	}
 	return false

@@ -14,9 +14,9 @@ import (
 // So no copy of it is ever taken for a volume again, whatever has been erased since.
 
 // Absence describes a volume that is missing.
-func (s *Set) Absence(v *Volume, peerCurrent bool) Absence {
+func (s *Set) Absence(v *Volume, peer Peer) Absence {
 	takesItsMail := func(other *Volume) bool { return other.State() == Active && (other.Cold || !v.Cold || !s.Shared) }
-	return Absence{For: v.MissingFor(), Grace: cmp.Or(s.Grace, Grace), PeerCurrent: peerCurrent, Elsewhere: slices.ContainsFunc(s.All, takesItsMail), Data: v == s.All[0]}
+	return Absence{For: v.MissingFor(), Grace: cmp.Or(s.Grace, Grace), Peer: peer, Elsewhere: slices.ContainsFunc(s.All, takesItsMail), Data: v == s.All[0]}
 }
 
 // Any reports whether some volume is in a state.
@@ -25,8 +25,8 @@ func (s *Set) Any(state State) bool {
 }
 
 // GiveUp makes dead the missing volumes whose fate that is.
-func (s *Set) GiveUp(peerCurrent bool, log *slog.Logger) error {
-	dies := func(v *Volume) bool { return v.State() == Missing && s.Absence(v, peerCurrent).Fate() == Dies }
+func (s *Set) GiveUp(peer Peer, log *slog.Logger) error {
+	dies := func(v *Volume) bool { return v.State() == Missing && s.Absence(v, peer).Fate() == Dies }
 	if !slices.ContainsFunc(s.All, dies) {
 		return nil
 	}

@@ -35,12 +35,19 @@ const Grace = 15 * time.Minute
 // An Absence is all that the fate of a missing volume rests on.
 type Absence struct {
 	For, Grace time.Duration // of the server's running time, as a clock may jump
-	// PeerCurrent is whether the peer is linked, and both sides have all of each other's records.
-	PeerCurrent bool
+	Peer       Peer
 	// Elsewhere is whether another volume can take its mail.
 	Elsewhere bool
 	// Data is whether it is the data folder's own, without which a start is refused.
 	Data bool
+}
+
+// Peer is how the peer stands.
+type Peer struct {
+	// Current is whether it is linked, and both sides have all of each other's records.
+	Current bool
+	// Unfilled is whether its disk has been old or empty, and has not had all our bodies since.
+	Unfilled bool
 }
 
 // A Fate is what becomes of a missing volume for now.
@@ -51,6 +58,7 @@ const (
 	AwaitsVolume   Fate = iota // it may be back in a moment
 	AwaitsOperator             // its mail has nowhere to go
 	AwaitsPeer                 // its mail would be hidden and renumbered, and it may have the only copy
+	HasOnlyCopy                // the peer is being rebuilt, and waits for its mail: only an operator can say that this is lost
 	Dies
 )
 
@@ -61,8 +69,10 @@ func (a Absence) Fate() Fate {
 		return AwaitsVolume
 	case a.Data || !a.Elsewhere:
 		return AwaitsOperator
-	case !a.PeerCurrent:
+	case !a.Peer.Current:
 		return AwaitsPeer
+	case a.Peer.Unfilled:
+		return HasOnlyCopy
 	}
 	return Dies
 }

@@ -8,11 +8,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node"
+	"twinbox.dev/twinbox/internal/node/nodetest"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/storage/volume"
 )
 
@@ -105,7 +108,7 @@ func TestARebuildFromASideThatLacksAVolumeEndsWhenThatIsBack(t *testing.T) {
 				r.Await("it is back", func() bool { return hasVolume(r, volume.Active) })
 				r.AwaitLosses(a, 0, 0)
 				r.Converge()
-				if away < grace && r.Renumberings() > 0 {
+				if r.Renumberings() > 0 {
 					t.Error("a message was renumbered")
 				}
 				r.ConvergeApart()
@@ -117,9 +120,6 @@ func TestARebuildFromASideThatLacksAVolumeEndsWhenThatIsBack(t *testing.T) {
 // Bug VT5.
 func TestAVolumeDoesNotDieBesideAPeerThatHasNoneOfItsMail(t *testing.T) {
 	t.Parallel()
-	if isolate.KnownBug(t, "VT5", "the volume with the only copy was given up") {
-		return
-	}
 	rig.Story(t, func(r *rig.Rig) {
 		useVolumes(r, doomed)
 		rig.Stock(r)
@@ -130,8 +130,41 @@ func TestAVolumeDoesNotDieBesideAPeerThatHasNoneOfItsMail(t *testing.T) {
 		unmount(r, r.Sides[b].FS)
 		r.Await("it is missed", func() bool { return hasVolume(r, volume.Missing) })
 		r.Restart(a, vfs.NewCrashableMem())
-		if time.Sleep(2 * grace); hasVolume(r, volume.Dead) {
-			t.Error("the volume with the only copy was given up")
+		for range 2 { // the second link finds the records rebuilt
+			if time.Sleep(2 * grace); hasVolume(r, volume.Dead) {
+				t.Fatal("the volume with the only copy was given up")
+			}
+			s := r.Sides[b].Status()
+			if !slices.ContainsFunc(s.Bodies.Volumes, func(v body.VolumeStats) bool { return v.OnlyCopy }) || s.Losses.Lost+r.Sides[a].Status().Losses.Lost > 0 {
+				t.Errorf("its mail counts as lost, or status doesn't say why it waits: %+v", s.Bodies.Volumes)
+			}
+			r.Restart(b, r.Sides[b].FS)
 		}
+
+		r.Stop(b)
+		o := nodetest.Options(t, mailbox.B, r.Sides[b].FS)
+		volumes := must.Get(store.SurveyVolumes(store.Options{FS: o.FS, Dir: o.Data, Witness: o.Witness, Side: o.Side, Log: o.Log, Volumes: []string{doomed, "/one"}}))(t)
+		r.Must(volumes.Accept(doomed))
+		r.Start(b)
+		r.Await("the operator's word to end the rebuild", func() bool { s := r.Sides[a].Status(); return s.CaughtUp && s.Losses.Lost > 0 })
+	})
+}
+
+// Bug VT5.
+func TestAVolumeDiesBesideAPeerWhoseRebuildHasEnded(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		useVolumes(r, doomed)
+		rig.Stock(r)
+		useVolumes(r, doomed, "/one")
+		r.Restart(b, r.Sides[b].FS)
+		r.Settle()
+		r.Restart(a, vfs.NewCrashableMem())
+		r.Settle()
+		unmount(r, r.Sides[b].FS)
+		time.Sleep(grace)
+		r.Await("it is given up", func() bool { return hasVolume(r, volume.Dead) })
+		r.Converge()
+		r.AwaitLosses(b, 0, 0)
 	})
 }
