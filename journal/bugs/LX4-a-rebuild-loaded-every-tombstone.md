@@ -10,4 +10,4 @@
 - **Cause:** `Ledger.Trim` looks at each tombstone of the lines that it drops, and a step keeps every record that it has read.
 - **Fix:** it lets go of those that it has not changed. The same rebuild takes 408 and 402 MiB, and the delivery waits 2.6 s (one run each, on busy cores).
 - **Left:** it is still one step, which writes a reminder for each tombstone. So memory and the wait still grow with their number. The figure of a million is by extrapolation.
-- **Test:** `TestTrimmingALongLogKeepsNoTombstoneInMemory`.
+- **Test:** `TestTrimmingALongLogKeepsNoTombstoneInMemory`. `TestALongLogIsTrimmedInSlices` is expected to fail.

@@ -9,6 +9,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/ledger/memkv"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // appendLines adds lines whose sizes are their positions.
@@ -100,7 +101,7 @@ func TestAPageThatComesBackRepeatsNoLine(t *testing.T) {
 
 type countedKV struct {
 	ledger.KV
-	gets int
+	gets, reminders int
 }
 
 func (kv *countedKV) Get(key []byte) []byte {
@@ -108,26 +109,48 @@ func (kv *countedKV) Get(key []byte) []byte {
 	return kv.KV.Get(key)
 }
 
-// Bug LX4. Each record that a step has read stays in memory until its end.
-func TestTrimmingALongLogKeepsNoTombstoneInMemory(t *testing.T) {
-	const deleted = 5000
-	idOf := func(n int) mailbox.ID { return mailbox.ID{1, byte(n >> 8), byte(n)} }
+func (kv *countedKV) Remind(age ledger.Age, key []byte) {
+	kv.reminders++
+	kv.KV.Remind(age, key)
+}
+
+func tombstoneID(n int) mailbox.ID { return mailbox.ID{1, byte(n >> 8), byte(n)} }
+
+// trimDeletions trims a log of so many in one step.
+func trimDeletions(deleted int) (*ledger.Ledger, *countedKV) {
 	kv := &countedKV{KV: new(memkv.KV)}
 	l := ledger.Open(kv, 0)
 	for n := range deleted {
-		l.PutFact(mailbox.Message{ID: idOf(n), Gone: true}, 0)
-		l.Append(ledger.Change{Own: true, Message: idOf(n), Deletes: true}, 0)
+		l.PutFact(mailbox.Message{ID: tombstoneID(n), Gone: true}, 0)
+		l.Append(ledger.Change{Own: true, Message: tombstoneID(n), Deletes: true}, 0)
 	}
 	l.Flush()
 	l = ledger.Open(kv, 0)
 	l.Trim(l.Seq, 0)
+	return l, kv
+}
+
+// Bug LX4. Each record that a step has read stays in memory until its end.
+func TestTrimmingALongLogKeepsNoTombstoneInMemory(t *testing.T) {
+	const deleted = 5000
+	l, kv := trimDeletions(deleted)
 	kv.gets = 0
 	for n := range deleted {
-		if !l.Prunable(l.Message(idOf(n))) {
+		if !l.Prunable(l.Message(tombstoneID(n))) {
 			t.Fatalf("tombstone %d can't be pruned", n)
 		}
 	}
 	if kv.gets < deleted {
 		t.Errorf("it has kept %d of them", deleted-kv.gets)
+	}
+}
+
+// Bug LX4.
+func TestALongLogIsTrimmedInSlices(t *testing.T) {
+	if isolate.KnownBug(t, "LX4", "one step has written") {
+		return
+	}
+	if _, kv := trimDeletions(20_000); kv.reminders > 10_000 {
+		t.Errorf("one step has written %d reminders", kv.reminders)
 	}
 }
