@@ -53,11 +53,12 @@ type pairHealth struct {
 	vacant [2]bool // whatever answers at that side's address has lost its seat
 	stop   context.CancelFunc
 
-	said   [2]condition
-	asked  [2]bool // so that said counts
-	probed bool
-	well   [2]bool // fit for clients
-	inUse  [2]bool // given them
+	said    [2]condition
+	asked   [2]bool // so that said counts
+	probed  bool
+	well    [2]bool   // fit for clients
+	inUse   [2]bool   // given them
+	changed time.Time // inUse
 }
 
 // judge takes the sides' latest conditions.
@@ -119,6 +120,14 @@ func (h *health) pair(name string) (pairHealth, bool) {
 		return *p, true
 	}
 	return pairHealth{}, false
+}
+
+// awaitSide waits a little if a pair's last side has only just gone. We hear of a stop at once, and of a start only at the next probe.
+func (h *health) awaitSide(ctx context.Context, name string) {
+	await(ctx, secondSidePatience, func() bool {
+		p, _ := h.pair(name)
+		return p.inUse != [2]bool{} || time.Since(p.changed) > secondSidePatience
+	})
 }
 
 // watch probes every pair that list returns, until ctx ends.
@@ -183,6 +192,9 @@ func (h *health) note(name string, p *pairHealth, side int, c condition) {
 		p.judge(p.said)
 	}
 	now := p.inUse
+	if now != before {
+		p.changed = time.Now()
+	}
 	h.mu.Unlock()
 	if now != before {
 		h.log.Warn("the sides in use have changed", "pair", name, "a", now[0], "b", now[1])

@@ -48,6 +48,7 @@ func (r *Router) servers(ctx context.Context, service, user string) iter.Seq[pro
 		} else if err != nil {
 			return
 		}
+		r.health.awaitSide(ctx, pair)
 		sides, well, err := r.sidesOf(pair, key)
 		if err != nil || !well || !yield(r.server(service, pair, sides[0])) {
 			return
