@@ -45,6 +45,12 @@ groups:
         annotations:
           summary: "{{ $value }} hosts are silent. Mend or remove them in working hours: see twinbox host list."
 
+      - alert: TwinboxHostTrouble
+        expr: max by (fleet_host) (twinbox_fleet_host_troubles > 0 and on (instance) twinbox_fleet_current == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.fleet_host }} has a dead disk, a copy that can't run, or settings that it can't take. See twinbox host list."
       - alert: TwinboxHostDiskFails
         expr: count by (fleet_host) (twinbox_volumes_missing{fleet_host!=""} > 0 or twinbox_volumes_dead{fleet_host!=""} > 0)
         for: 1m

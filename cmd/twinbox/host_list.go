@@ -40,7 +40,7 @@ func (c hostListCommand) Run() error {
 		for _, h := range hostsInOrder(v) {
 			if !c.JSON {
 				fmt.Fprintln(table, hostRow(v, h))
-				troubles = append(troubles, hostTroubles(v, h)...)
+				troubles = append(troubles, v.Troubles(h)...)
 			} else if err := printJSON(struct {
 				Name  string       `json:"name"`
 				Pulse string       `json:"pulse"`
@@ -95,28 +95,6 @@ func hostRow(v directory.View, h healing.Host) string {
 		state = append(state, "stopped until "+h.Wish.StopUntil.Local().Format("Jan 2 15:04"))
 	}
 	return fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%s", h.Name, cmp.Or(h.Report.Site, "-"), strings.Join(state, ", "), sides, seeds, former, amount.Size(mail), amount.Size(free), h.Report.Version)
-}
-
-func hostTroubles(v directory.View, h healing.Host) (lines []string) {
-	if h.Report.Site == "" && !h.Wish.Lost {
-		lines = append(lines, h.Name+": it has joined, and has no report: start its agent, or see `twinbox host revoke`")
-	}
-	if h.Report.Trouble != "" {
-		lines = append(lines, h.Name+": "+h.Report.Trouble)
-	}
-	for _, pair := range slices.Sorted(maps.Keys(h.Report.Copies)) {
-		c := h.Report.Copies[pair]
-		if c.Trouble != "" {
-			lines = append(lines, h.Name+", pair "+pair+": "+c.Trouble)
-		}
-		if c.Refuses.Why != "" {
-			lines = append(lines, h.Name+", pair "+pair+": it keeps its last settings, as it could not start with the latest: "+c.Refuses.Why)
-		}
-		if p, isHosted := v.Pairs[pair]; isHosted && (c.State == healing.Dead || c.Broken) && !p.Order.Entrusts(h.Name) {
-			lines = append(lines, fmt.Sprintf("%s, pair %s: its former machine doesn't run, or lacks a volume, and so gives no receipt: mend it, or see `twinbox side discard`", h.Name, pair))
-		}
-	}
-	return lines
 }
 
 type fleetPlanCommand struct {

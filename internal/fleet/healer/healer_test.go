@@ -308,3 +308,20 @@ func TestALargeSiteIsWishedLostAtOnce(t *testing.T) {
 		t.Errorf("%d of the wishes are stored", len(got))
 	}
 }
+
+// Bug US4.
+func TestAHostsDeadDiskShowsInTheMetricsUntilItIsBack(t *testing.T) {
+	f := start(t, 4, 0)
+	for _, dead := range []bool{true, false} {
+		f.reports["h01"].Volumes[0].Dead = dead
+		must.Succeed(t, directory.Post{Client: f.Client, Host: "h01"}.Report(t.Context(), f.reports["h01"]))
+		must.Await(t, "the metric", func() bool {
+			for _, family := range must.Get(f.metrics[0].Gather())(t) {
+				if family.GetName() == "twinbox_fleet_host_troubles" && len(family.Metric) == 4 {
+					return family.Metric[0].Gauge.GetValue() == 0 && (family.Metric[1].Gauge.GetValue() == 1) == dead
+				}
+			}
+			return false
+		})
+	}
+}

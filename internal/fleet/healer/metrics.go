@@ -11,6 +11,8 @@ import (
 type metrics struct {
 	current             prometheus.Gauge
 	pages, pairs, hosts *prometheus.GaugeVec
+	troubles            *prometheus.GaugeVec
+	named               map[string]bool // the hosts that it has
 	steps, failures     prometheus.Counter
 }
 
@@ -24,6 +26,8 @@ func newMetrics(r prometheus.Registerer) metrics {
 		pages:    gauges("page", "1 for each site or pair that needs a person. `twinbox fleet plan` says what to do.", "cause", "subject"),
 		pairs:    gauges("pairs", "The pairs that run on hosts, by how they stand.", "state"),
 		hosts:    gauges("hosts", "The hosts, by how long the directory has not heard from them.", "pulse"),
+		troubles: gauges("host_troubles", "How many troubles `twinbox host list` names for a host that is alive, such as a dead disk.", "fleet_host"),
+		named:    map[string]bool{},
 		steps:    with.NewCounter(prometheus.CounterOpts{Name: "twinbox_fleet_steps_total", Help: "The orders that this healer has written."}),
 		failures: with.NewCounter(prometheus.CounterOpts{Name: "twinbox_fleet_failures_total", Help: "The times that the directory has not taken its orders."}),
 	}
@@ -36,6 +40,19 @@ func (m metrics) show(v directory.View, plan healing.Plan) {
 	}
 	for _, h := range v.Hosts {
 		hosts[h.Pulse]++
+	}
+	for name := range m.named {
+		if _, stays := v.Hosts[name]; !stays {
+			m.troubles.DeleteLabelValues(name)
+			delete(m.named, name)
+		}
+	}
+	for _, h := range v.Hosts {
+		var troubles []string
+		if m.named[h.Name] = true; h.Pulse == healing.Alive {
+			troubles = v.Troubles(h)
+		}
+		m.troubles.WithLabelValues(h.Name).Set(float64(len(troubles)))
 	}
 	for _, c := range healing.Conditions {
 		m.pairs.WithLabelValues(string(c)).Set(float64(pairs[c]))

@@ -20,6 +20,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 290m
         exp_samples: [{labels: '{alertname="TwinboxHostSilent"}', value: 1}, {labels: '{alertname="TwinboxHostDiskFails"}', value: 1}]
+  - name: a host's dead disk warns once, though its sides have been replaced
+    interval: 1m
+    input_series:
+      - {series: 'twinbox_fleet_current{instance="e1"}', values: 1x60}
+      - {series: 'twinbox_fleet_current{instance="e2"}', values: 1x60}
+      - {series: 'twinbox_fleet_host_troubles{instance="e1", fleet_host="h2"}', values: 2x60}
+      - {series: 'twinbox_fleet_host_troubles{instance="e2", fleet_host="h2"}', values: 2x60}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples: [{labels: '{alertname="TwinboxHostTrouble", severity="warning"}', value: 1}]
   - name: a silent site is one page, from two healers and many sides
     interval: 1m
     input_series:
