@@ -108,8 +108,9 @@ func (c fleetUpgradeCommand) upgrade(ctx context.Context, d *directory.Client, n
 			return err
 		}
 		err = wishFor(ctx, d, name, func(v directory.View, w *healing.Wish) error {
+			now := time.Now()
 			resumed := w.Upgrade == version
-			if w.Upgrade, w.StopUntil = version, time.Now().Add(c.Patience.Duration); resumed {
+			if *w = v.Hosts[name].WithUpgrade(version, now.Add(c.Patience.Duration), now); resumed {
 				return nil
 			}
 			return checkStop(v, name)
@@ -122,7 +123,7 @@ func (c fleetUpgradeCommand) upgrade(ctx context.Context, d *directory.Client, n
 		return err
 	}
 	return wishFor(ctx, d, name, func(_ directory.View, w *healing.Wish) error {
-		w.Upgrade, w.StopUntil = "", time.Time{}
+		*w = w.WithoutUpgrade()
 		return nil
 	})
 }

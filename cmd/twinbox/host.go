@@ -109,7 +109,7 @@ func (c hostStopCommand) Run() error {
 	return c.withDirectory(func(ctx context.Context, d *directory.Client) error {
 		until := time.Now().Add(c.For.Duration)
 		err := wishFor(ctx, d, c.Name, func(v directory.View, w *healing.Wish) error {
-			w.StopUntil = until
+			*w = w.WithStop(until, time.Now())
 			return checkStop(v, c.Name)
 		})
 		if err == nil {
@@ -176,7 +176,7 @@ func (c hostDrainCommand) progress() func(directory.View) (bool, error) {
 		case len(left) == 0 && !pending:
 			if guest != toldOf {
 				toldOf = guest
-				fmt.Printf("%s stands in for pair %s, until that is safe and has read it. The drain goes on if you end this.\n", c.Name, guest)
+				fmt.Printf("%s stands in for pair %s, until that is safe and has read it, and any former machine is quiet or `lost`. The drain goes on if you end this.\n", c.Name, guest)
 			}
 		case len(left) != told:
 			told = len(left)

@@ -79,6 +79,11 @@ func (c hostJoinCommand) Run() error {
 	if err := hostagent.Join(ctx, c.State, token, h); err != nil {
 		return err
 	}
+	for _, path := range append(c.Volume, h.Metadata) {
+		if path != "" && hostagent.State(c.State).SharesDisk(path) {
+			fmt.Fprintf(os.Stderr, "Warning: %s is on the same file system as %s, so its mail would lie beside the witnesses. If its disk is not mounted, mount it, and join again.\n", path, c.State)
+		}
+	}
 	next := "systemctl enable --now twinbox-host"
 	if c.Runner == hostagent.Children {
 		next = "twinbox host run --state " + c.State
@@ -145,7 +150,7 @@ func (c hostSideCommand) Run() error {
 	}
 	serve := serveCommand{configFlag: configFlag{home.Config()}, lifelineFlag: c.lifelineFlag, DiskWarning: c.DiskWarning}
 	return serve.run(func(ctx context.Context) bool {
-		home.WhileSeed(ctx, take)
+		home.WhileSeed(ctx, version(), take)
 		return ctx.Err() == nil
 	})
 }

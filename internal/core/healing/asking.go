@@ -92,10 +92,10 @@ func (f Fleet) Duties(host string) (n int) {
 	return n
 }
 
-// Runs reports whether the host's agent and all its running sides have a version, and the latest settings.
+// Runs reports whether the host's agent and all its running sides and seeds have a version, and the latest settings.
 func (h Host) Runs(version string) bool {
 	for _, c := range h.Report.Copies {
-		if c.State == Stopped || c.State == Running && (c.Version != version || c.Stale) {
+		if c.State == Stopped || c.State == Running && (c.Version != version || c.Stale) || c.State.IsSeed() && c.Version != "" && c.Version != version {
 			return false
 		}
 	}

@@ -98,7 +98,8 @@ type planner struct {
 	held  map[string]bool // the sites that are held back
 	loads loads
 	// spares has, for each pair, the hosts with a seed or an unused machine.
-	spares map[string][]string
+	spares  map[string][]string
+	formers map[string][]*load // those with a machine that has been replaced
 }
 
 // Plan decides. The time is only for wishes that run out, and for counting a day's seatings.
@@ -119,11 +120,13 @@ func (f Fleet) Plan(now time.Time) Plan {
 }
 
 func (f Fleet) planner(now time.Time) *planner {
-	p := &planner{Fleet: f, Plan: Plan{Pairs: make(map[string]Condition, len(f.Pairs))}, now: now, loads: f.loads(), spares: map[string][]string{}}
+	p := &planner{Fleet: f, Plan: Plan{Pairs: make(map[string]Condition, len(f.Pairs))}, now: now, loads: f.loads(), spares: map[string][]string{}, formers: map[string][]*load{}}
 	for _, l := range p.loads.all {
 		for pair, c := range l.Report.Copies {
 			if c.State.IsSeed() || c.Unused || f.Pairs[pair].discards(l.Name) {
 				p.spares[pair] = append(p.spares[pair], l.Name)
+			} else if c.State != None && !f.Pairs[pair].Order.Entrusts(l.Name) {
+				p.formers[pair] = append(p.formers[pair], l)
 			}
 		}
 	}

@@ -23,6 +23,28 @@ func (c *patient) isUnread() bool {
 	return a.Unread || b.Unread || c.Order.Unread && (a.Unreached || b.Unreached || !c.hasFollowed())
 }
 
+// hasStray reports whether a former machine may still be taking mail, and lodging it where it last knew.
+func (c *patient) hasStray() bool {
+	for _, l := range c.p.formers[c.Name] {
+		if left := l.Report.Copies[c.Name]; !left.Retired && !left.MayWipe && !l.isLost() && (l.Pulse != Alive || left.State == Running) {
+			return true
+		}
+	}
+	return false
+}
+
+// holdsLast reports whether the last stand-in stays for such a machine. As that may be dead, it makes way for a change once nothing is lodged there.
+func (c *patient) holdsLast() bool {
+	last := c.p.Hosts[c.Order.LastStandIn]
+	isInTheWay := last.Wish.Drain || c.mustChangeStandIn()
+	return last.Pulse == Alive && c.hasStray() && (!isInTheWay || slices.Contains(last.Report.Lodging, c.Name))
+}
+
+func (c *patient) mustChangeStandIn() bool {
+	h := c.p.Hosts[c.Order.StandIn]
+	return c.p.isGone(h) || h.Wish.Drain || slices.Contains(c.Order.Hosts[:], c.Order.StandIn)
+}
+
 // tendStandIn is for a pair that is safe. Each side reads wherever the other may lodge: so the last stand-in stays until both have
 // left it and emptied it, and no change begins before they have left. Only `host lost` gives up one that is unread.
 func (c *patient) tendStandIn(next *Order) {
@@ -32,11 +54,12 @@ func (c *patient) tendStandIn(next *Order) {
 	}
 	settled := c.hasFollowed() && !c.isUnread()
 	isEmptied := !c.sides[mailbox.A].copy.Leaving && !c.sides[mailbox.B].copy.Leaving || c.p.Hosts[next.LastStandIn].Pulse != Alive
-	if next.Unread = next.Unread && !settled; !isLeft(next.LastStandIn) || settled && isEmptied && next.StandIn != "" {
+	next.Unread, settled = next.Unread && !settled, settled && !c.holdsLast()
+	if !isLeft(next.LastStandIn) || settled && isEmptied && next.StandIn != "" {
 		next.LastStandIn = ""
 	}
-	was, h := next.StandIn, c.p.Hosts[next.StandIn]
-	if !isLeft(was) || settled && (c.p.isGone(h) || h.Wish.Drain || slices.Contains(next.Hosts[:], was)) {
+	was := next.StandIn
+	if !isLeft(was) || settled && c.mustChangeStandIn() {
 		next.StandIn = c.p.loads.standIn(*next, c.p.now)
 	}
 	if next.StandIn != was && isLeft(was) {
@@ -53,7 +76,7 @@ func (f Fleet) CountsOn(host string, now time.Time) (pair string) {
 		if !one.Order.LodgesAt(host) || pair != "" && pair < name {
 			continue
 		}
-		if c := p.examine(one); c.isOnOneDisk() || !c.hasFollowed() || c.isUnread() {
+		if c := p.examine(one); c.isOnOneDisk() || !c.hasFollowed() || c.isUnread() || c.holdsLast() {
 			pair = name
 		}
 	}

@@ -17,6 +17,7 @@ type host struct {
 	deaf, cut, mute bool
 	copies          map[*pair]*machine
 	known           map[*pair]healing.Pair // as its agent last read them
+	lodging         []string               // as its report is to have it
 	concerns        []*pair                // that have ever named it
 
 	// The directory's part.
@@ -118,7 +119,7 @@ func (w *world) runAgent(h *host) {
 }
 
 func (w *world) report(h *host) {
-	r := healing.Report{Site: h.site, Slots: 50, Copies: make(map[string]healing.Copy, len(h.copies))}
+	r := healing.Report{Site: h.site, Slots: 50, Lodging: h.lodging, Copies: make(map[string]healing.Copy, len(h.copies))}
 	free := w.capacity
 	for p, m := range h.copies {
 		r.Copies[p.name] = w.copyOf(m)

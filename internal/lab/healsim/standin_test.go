@@ -75,3 +75,34 @@ func TestASideAndItsStandInAreNotStoppedTogether(t *testing.T) {
 		}
 	}
 }
+
+// Bug FR8.
+func TestAStandInIsKeptForAFormerMachineThatMayLodgeThere(t *testing.T) {
+	for _, end := range []string{"a hand-over", "a loss", "a drain"} {
+		w := small(6, 1)
+		p := w.pairs[0]
+		first, former := w.byName[p.order.StandIn], w.hostOf(mailbox.B)
+		former.deaf, former.cut = true, true
+		w.pass(time.Hour)
+		first.wish.Drain, first.lodging = true, []string{p.name}
+		w.pass(time.Hour)
+		if p.order.LastStandIn != first.name || w.view().CountsOn(first.name, w.now) != p.name {
+			t.Fatalf("while mail is lodged there: %+v", p.order)
+		}
+		first.wish.Drain, first.lodging = false, nil
+		if w.pass(24 * time.Hour); p.order.LastStandIn != first.name {
+			t.Fatalf("while it is in nobody's way: %+v", p.order)
+		}
+		switch end {
+		case "a hand-over":
+			former.deaf, former.cut = false, false
+		case "a loss":
+			former.wish.Lost = true
+		default:
+			first.wish.Drain = true
+		}
+		if w.pass(time.Minute); w.view().Duties(first.name) > 0 {
+			t.Errorf("after %s: %+v", end, p.order)
+		}
+	}
+}

@@ -67,12 +67,13 @@ func (b bell) wait(ctx context.Context, longest time.Duration) bool {
 // machine is what the parts of an agent share.
 type machine struct {
 	Options
-	state   State
-	host    Host
-	we      trust.Identity
-	runner  runner.Runner
-	post    directory.Post
-	notices *directory.Notices
+	state     State
+	host      Host
+	we        trust.Identity
+	runner    runner.Runner
+	post      directory.Post
+	notices   *directory.Notices
+	installed *installed
 
 	view     atomic.Pointer[directory.View]  // nil unless the directory is there
 	settings atomic.Pointer[config.Settings] // the fleet's last good ones
@@ -129,13 +130,13 @@ func Run(ctx context.Context, o Options) error {
 	for _, home := range homes {
 		begin(m.addTender(home.pair()).run)
 	}
-	board, keeper, program := m.post.Client.Board(o.Log), &standIn{machine: m, wake: newBell()}, &installed{program: o.Program}
+	board, keeper := m.post.Client.Board(o.Log), &standIn{machine: m, wake: newBell()}
 	begin(board.Run)
 	begin(m.notices.Run)
 	begin(keeper.run)
 	tests := &examiner{machine: m, as: keeper.process(), wake: newBell()}
 	begin(tests.run)
-	begin((&reporter{machine: m, installed: program, standIn: keeper, examiner: tests, id: rand.Text()}).run)
+	begin((&reporter{machine: m, standIn: keeper, examiner: tests, id: rand.Text()}).run)
 	begin(func(ctx context.Context) { stop(m.serveKeys(ctx, port)) })
 	o.Log.Info("the agent runs", "host", m.host.Name, "copies", len(homes), "version", o.Version)
 
@@ -161,7 +162,7 @@ func Run(ctx context.Context, o Options) error {
 		if noticed {
 			tests.wake.ring()
 		}
-		if wanted := now.Hosts[m.host.Name].Wish.Upgrade; wanted != "" && wanted != o.Version && wanted == program.version(ctx) {
+		if wanted := now.Hosts[m.host.Name].Wish.Upgrades(time.Now()); wanted != "" && wanted != o.Version && wanted == m.installed.version(ctx) {
 			o.Log.Info("restarting for an upgrade", "version", wanted)
 			return ErrUpgraded
 		}
@@ -173,7 +174,7 @@ func Run(ctx context.Context, o Options) error {
 }
 
 func openMachine(o Options, state State) (m *machine, err error) {
-	m = &machine{Options: o, state: state, changed: newBell(), tenders: map[string]*tender{}}
+	m = &machine{Options: o, state: state, installed: &installed{program: o.Program}, changed: newBell(), tenders: map[string]*tender{}}
 	if m.host, err = state.Host(); err != nil {
 		return nil, err
 	}

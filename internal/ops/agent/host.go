@@ -15,9 +15,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/authority"
 	"twinbox.dev/twinbox/internal/fleet/directory"
+	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/support/memory"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
@@ -192,6 +195,11 @@ func Join(ctx context.Context, dir string, token authority.Token, h Host) error 
 	return writeJSON(state.path(hostFile), h)
 }
 
+// SharesDisk reports whether a folder is on the state's file system, as a bare mount point is.
+func (s State) SharesDisk(path string) bool {
+	return disk.Device(vfs.Default, path) == disk.Device(vfs.Default, string(s))
+}
+
 // checkChange refuses what would cut a host off from the sides that it has.
 func (s State) checkChange(next Host, token authority.Token) error {
 	last, err := s.Host()
@@ -206,6 +214,11 @@ func (s State) checkChange(next Host, token authority.Token) error {
 	if last.Name != next.Name {
 		return fmt.Errorf("%s is of the host %s, which can't be renamed", s, last.Name)
 	}
+	for _, path := range next.disks() {
+		if slices.Contains(last.disks(), path) && checkMounted(path, last.Name) != nil && s.SharesDisk(path) {
+			return fmt.Errorf("%s is on the system disk, and no longer the volume that was there: mount its disk, or leave it out", path)
+		}
+	}
 	homes, err := s.homes()
 	for _, home := range homes {
 		var p place
@@ -214,7 +227,9 @@ func (s State) checkChange(next Host, token authority.Token) error {
 			return err
 		case p.Slot >= next.Sides, last.Runner != next.Runner, last.Port != next.Port, last.Listen != next.Listen:
 			return fmt.Errorf("a side of %s is here: drain the host before you give it another runner, other ports, or fewer sides", home.pair())
-		case slices.ContainsFunc(p.disks(), func(path string) bool { return !slices.Contains(next.disks(), path) }):
+		case slices.ContainsFunc(p.disks(), func(path string) bool {
+			return !slices.Contains(next.disks(), path) && checkMounted(path, last.Name) == nil
+		}):
 			return fmt.Errorf("a side of %s is on %s: name that again, or drain the host first", home.pair(), strings.Join(p.disks(), " and "))
 		}
 	}

@@ -97,7 +97,7 @@ func (t *tender) rotate(ctx context.Context, view directory.View) error {
 			return errors.New(other + " lacks the pair's new key")
 		}
 		return t.home.writeKeys(keys[0], old)
-	case r.Dropped > int(side) && t.copy.NextKey == r.To && view.MayRestart(t.pair, t.copy, time.Now()):
+	case r.Dropped > int(side) && t.copy.NextKey == r.To && t.mayRestart(view):
 		return t.dropOldKey(ctx, order)
 	}
 	return nil

@@ -27,6 +27,7 @@ type probe struct {
 	heardAt, triedAt time.Time
 	ails             healing.Ailment
 	ailsSince        time.Time
+	safeAt           time.Time // when its pair became so; zero if it isn't
 	bytes            int64
 	starts           bool // it has not answered since it was started
 }
@@ -50,6 +51,11 @@ func (p *probe) ask(ctx context.Context, t *tender) healing.Copy {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
 	c, err := p.side.Copy(ctx, t.grace())
+	if err != nil || c.Peer != healing.Safe {
+		p.safeAt = time.Time{}
+	} else if p.safeAt.IsZero() {
+		p.safeAt = time.Now()
+	}
 	if err != nil {
 		return p.silent(t.grace())
 	}

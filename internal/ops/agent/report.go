@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"twinbox.dev/twinbox/internal/core/healing"
@@ -37,10 +38,9 @@ const (
 // A reporter tells the directory what the host has, and that it is there.
 type reporter struct {
 	*machine
-	installed *installed
-	standIn   *standIn
-	examiner  *examiner
-	id        string // of this run
+	standIn  *standIn
+	examiner *examiner
+	id       string // of this run
 }
 
 // A survey is one look at a volume.
@@ -157,7 +157,9 @@ func (r *reporter) gather(ctx context.Context, view directory.View) (report heal
 	report = healing.Report{Site: r.host.Site, Address: r.host.reach(0), Version: r.Version, Run: r.id, Installed: r.installed.version(ctx),
 		Slots: r.host.Sides, Trouble: r.standIn.trouble(), Copies: map[string]healing.Copy{}}
 	r.examiner.tell(&report)
-	whole = true
+	if lodging := r.standIn.lodging.Load(); lodging != nil {
+		report.Lodging, whole = *lodging, true
+	}
 	r.mu.Lock()
 	for name, t := range r.tenders {
 		if c := t.seen.Load(); c == nil {
@@ -200,7 +202,7 @@ func (m *machine) keepSurveying(ctx context.Context, i int, path string) {
 		if checkMounted(path, m.host.Name) == nil {
 			usage, err := vfs.Default.GetDiskUsage(path)
 			pairs, listErr := pairsIn(path)
-			s.Size, s.Free, s.strays, s.Dead = int64(usage.TotalBytes), int64(usage.AvailBytes), slices.DeleteFunc(pairs, isOwned), cmp.Or(err, listErr) != nil
+			s.Size, s.Free, s.strays, s.Dead = int64(usage.TotalBytes), int64(usage.AvailBytes), slices.DeleteFunc(pairs, isOwned), cmp.Or(err, listErr, unix.Access(path, unix.W_OK)) != nil // a write might hang for good
 		}
 		s.at = time.Now()
 		if m.surveys[i].Store(s); first {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -23,10 +24,16 @@ const (
 	markEvery  = 10 * time.Millisecond
 )
 
+// progress is the file's content.
+type progress struct {
+	seed.Progress
+	Version string `json:"version"`
+}
+
 func (h Home) progressPath() string { return filepath.Join(h.path(ownDir), progressFile) }
 
 // WhileSeed calls take again and again until the copy is to become a side. Its context ends then.
-func (h Home) WhileSeed(ctx context.Context, take func(ctx context.Context, report func(seed.Progress)) error) {
+func (h Home) WhileSeed(ctx context.Context, version string, take func(ctx context.Context, report func(seed.Progress)) error) {
 	if !h.isSeed() {
 		return
 	}
@@ -44,7 +51,7 @@ func (h Home) WhileSeed(ctx context.Context, take func(ctx context.Context, repo
 			p.Error = last.Error
 		}
 		last = p
-		text, _ := json.Marshal(p)                                        // it holds nothing that could be refused
+		text, _ := json.Marshal(progress{p, version})                     // it holds nothing that could be refused
 		if os.WriteFile(h.progressPath()+".draft", text, secret) == nil { // else the agent finds it stale
 			_ = os.Rename(h.progressPath()+".draft", h.progressPath())
 		}
@@ -75,10 +82,10 @@ func readSidesFile(path string) (text []byte, written time.Time) {
 	return text, info.ModTime()
 }
 
-func (h Home) progress() (p seed.Progress, fresh bool) {
+func (h Home) progress() (p progress, fresh bool) {
 	text, written := readSidesFile(h.progressPath())
 	if json.Unmarshal(text, &p) != nil {
-		return seed.Progress{}, false
+		return progress{}, false
 	}
 	return p, time.Since(written).Abs() < staleAfter
 }
@@ -88,7 +95,7 @@ func (h Home) seedsState() healing.Copy {
 	c := healing.Copy{State: healing.Seeding, Bytes: p.Total - p.Left, Trouble: p.Error}
 	if !fresh {
 		c.Trouble = "the seed is not running: see the log of twinbox@" + h.pair()
-	} else if p.Ready {
+	} else if c.Version = cmp.Or(p.Version, "1.3.0"); p.Ready {
 		c.State = healing.Seeded
 	}
 	return c

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/fleet/directory"
@@ -33,6 +35,7 @@ type standIn struct {
 	*machine
 	wake    bell
 	failure atomic.Pointer[string]
+	lodging atomic.Pointer[[]string]
 	guests  map[string]guest
 	started bool
 }
@@ -58,16 +61,37 @@ func (k *standIn) run(ctx context.Context) {
 	path := filepath.Join(k.process().Home, pairsFile)
 	text, _ := os.ReadFile(path) // the pairs' hosts can say it all again
 	k.guests = parseGuests(string(text))
+	looks := rate.Sometimes{Interval: lookEvery}
+	k.lodging.Store(new(k.lately()))
 	for ok := true; ok; ok = sleep.For(ctx, hurryEvery) && k.wake.wait(ctx, lookEvery) {
 		if view, current := k.current(); current {
 			k.admit(ctx, view)
 		}
+		looks.Do(func() { k.lodging.Store(new(k.lately())) })
 		if err := k.keep(ctx, path); err == nil {
 			k.failure.Store(nil)
 		} else if k.failure.Swap(new("its stand-in: "+err.Error())) == nil {
 			k.Log.Error("can't run the stand-in", "error", err)
 		}
 	}
+}
+
+// leastToRead is twice the usual pause between a side's readings of a stand-in.
+const leastToRead = time.Minute
+
+// lately returns the guests that have written within the grace.
+func (k *standIn) lately() (pairs []string) {
+	streams, since := os.DirFS(k.process().Folders[0]), time.Now().Add(-max(k.grace(), leastToRead))
+	for _, pair := range slices.Sorted(maps.Keys(k.guests)) {
+		files, _ := fs.ReadDir(streams, pair) // one that has never lodged has no folder
+		if slices.ContainsFunc(files, func(f fs.DirEntry) bool {
+			info, err := f.Info()
+			return err == nil && info.ModTime().After(since)
+		}) {
+			pairs = append(pairs, pair)
+		}
+	}
+	return pairs
 }
 
 func (k *standIn) keep(ctx context.Context, path string) error {

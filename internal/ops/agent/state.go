@@ -16,6 +16,7 @@ import (
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/disk"
+	"twinbox.dev/twinbox/internal/storage/store"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
 
@@ -73,6 +74,26 @@ type adopted struct {
 // disks returns those of the host's that it is on.
 func (p place) disks() []string {
 	return slices.DeleteFunc([]string{p.Metadata, p.Volume}, func(path string) bool { return path == "" })
+}
+
+func (p place) checkMounted(host string) (err error) {
+	for _, path := range p.disks() {
+		err = errors.Join(err, checkMounted(path, host))
+	}
+	if a := p.Adopted; a != nil && !p.Wiping && !store.HasBeenUsed(vfs.Default, a.Data) {
+		return fmt.Errorf("%s is empty: mount its disk", a.Data)
+	}
+	return err
+}
+
+// among leaves out the disks that the host has joined again without.
+func (p place) among(disks []string) place {
+	for _, path := range []*string{&p.Volume, &p.Metadata} {
+		if !slices.Contains(disks, *path) {
+			*path = ""
+		}
+	}
+	return p
 }
 
 // folders returns the data folder, and then any that have the bodies.

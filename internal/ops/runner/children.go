@@ -130,6 +130,11 @@ func openLog(ctx context.Context, p Process) (*os.File, error) {
 }
 
 func (r *Children) run(ctx context.Context, c *child, p Process) error {
+	if p.Mounted != nil {
+		if err := p.Mounted(); err != nil {
+			return err
+		}
+	}
 	log, err := openLog(ctx, p)
 	if err != nil {
 		return err

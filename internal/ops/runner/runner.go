@@ -16,6 +16,8 @@ type Process struct {
 	// Spare are more of those, which it can do without.
 	Spare  []string
 	Memory int64 // its share, in bytes
+	// Mounted, if set, must pass before each start. systemd knows that by itself.
+	Mounted func() error
 }
 
 // A Runner's methods may be repeated, and may be called at once for different processes.
