@@ -29,6 +29,7 @@ A client may also move one attempt's copy to where the other was filed (K210). T
 - We took the rename in KN14 for a matter of dropping doubles. A renamed twin is never merged, so only a shared identity cures it.
 - The random test found two mistakes in its first 1,650 seeds. Mail for the account's own name left no memo if an alias had come first, so its retry ran the scripts again; 1.3.0 has that too. And the search for a moved copy was skipped if the first filing had needed no memo.
 - At first a copy gave way to any that was moved into its folder, even to one that is named after that folder. The peer may be dropping that one for ours. 8 of 4,000 seeds failed, with the judge as it was.
+- A copy also gave way to a move that was taken back, and to one by a side that had both copies ([MV3](bugs/MV3-a-move-that-was-undone-dropped-another-copy.md)). Our random test never put two together.
 
 ## What is left
 - Beside 1.3.0, and for a backlog that it filed, an only copy still meets a copy in INBOX under one identity. Other attempts in one folder are doubles there: one is dropped, unless a client has moved or deleted it first.

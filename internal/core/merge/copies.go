@@ -159,7 +159,7 @@ func (c copies) dropNamesakes(folder mailbox.FolderID) {
 	}
 }
 
-// giveWayTo is for a copy that a client of the peer's has moved. If we have filed another in that folder meanwhile, which
+// giveWayTo is for a copy that the peer has filed, and its client has moved. If we alone have filed another in that folder, which
 // the sides have yet to agree on, ours is a double: had the move come first, we would have filed none.
 // Not so for a copy that is named after that very folder, which the peer may be dropping for ours.
 func (c copies) giveWayTo(moved *ledger.Message) {
@@ -170,7 +170,7 @@ func (c copies) giveWayTo(moved *ledger.Message) {
 		return
 	}
 	for _, double := range c.asFiledIn(moved.Folder) {
-		if double.Origin > a.Ledger.Covered {
+		if double.Origin > a.Ledger.Covered && !double.MadeByBoth {
 			a.dropFor(double, moved)
 		}
 	}
@@ -194,11 +194,17 @@ func disputesMark(held *ledger.Message, ch *Change) bool {
 
 // meetCopies follows a change of the peer's to a delivery's live copy.
 func meetCopies(a *Account, m *ledger.Message, ch *Change) {
-	switch {
-	case m.Gone || m.Folder == 0 || !a.mayMeetLate():
-	case m.LastMove() != 0 && m.LastMove().Side() != a.Self.Side && !ch.Outdated:
+	if m.Gone || m.Folder == 0 || !a.mayMeetLate() {
+		return
+	}
+	if ch.Creates && m.Origin > a.Ledger.Covered {
+		a.Ledger.NoteMadeByBoth(m)
+	}
+	// A creation may come with a later move, ahead of the peer's other copies. That move's own line is behind them.
+	isLastWord := !ch.Creates && !ch.Outdated && !ch.superseded
+	if isLastWord && m.LastMove() != 0 && m.LastMove().Side() != a.Self.Side && (m.Origin == 0 || m.MadeByBoth) {
 		copiesBeside(a, m).giveWayTo(m)
-	case ch.Creates || m.Moved != 0:
+	} else if ch.Creates || m.Moved != 0 {
 		dropNamesakesOf(a, m)
 	}
 }

@@ -90,6 +90,18 @@ func TestEachFolderThatAnAttemptChoseHasItsCopy(t *testing.T) {
 			r.attempt(r.b, itself)
 			return []string{mailbox.Inbox}
 		},
+		"both sides file two, and a client puts them together": func(r race) []string { // Bug MV3.
+			r.attempt(r.a, itself, "Sales", mailbox.Inbox)
+			r.attempt(r.b, itself, "Sales", mailbox.Inbox)
+			r.moveAll(r.a, "Sales", mailbox.Inbox)
+			return []string{mailbox.Inbox, mailbox.Inbox}
+		},
+		"one side files two, and the other's client puts them together": func(r race) []string { // Bug MV3.
+			r.attempt(r.b, itself, "Sales", mailbox.Inbox)
+			tell(r.b, r.a)
+			r.moveAll(r.a, "Sales", mailbox.Inbox)
+			return []string{mailbox.Inbox, mailbox.Inbox}
+		},
 		"one is moved to where the next alias's goes": func(r race) []string {
 			r.attempt(r.a, sales, "Sales")
 			r.moveAll(r.a, "Sales", "Support")
@@ -310,5 +322,30 @@ func TestAScriptsDeletedMarkStaysOnlyIfEachAttemptSetsIt(t *testing.T) {
 				t.Errorf("case %03b: on side %v it is marked: %v", bits, meet.a.Self.Side, marked)
 			}
 		}
+	}
+}
+
+// Bug MV3. A stand-in has each line as it was when it was the last.
+func TestALodgedMoveThatWasTakenBackDropsNoCopy(t *testing.T) {
+	r := newDesk(t)
+	r.attempt(r.b, itself, "Sales")
+	var stream []merge.Lodgment
+	through := r.a.Ledger.Own
+	for _, step := range []func(){
+		func() { r.attempt(r.a, itself) },
+		func() { r.moveAll(r.a, mailbox.Inbox, "Sales") },
+		func() { r.moveAll(r.a, "Sales", mailbox.Inbox) },
+	} {
+		step()
+		var l merge.Lodgment
+		l.Changes, through = r.a.ChangesAfter(through, 100)
+		stream = append(stream, l)
+	}
+	merge.LookAhead(stream)
+	for _, l := range stream {
+		r.b.Inherit(l.Changes)
+	}
+	if r.b.Ledger.Messages != 2 {
+		t.Errorf("the pair has %d copies, want 2", r.b.Ledger.Messages)
 	}
 }

@@ -70,17 +70,12 @@ func (drop placement) knew(changes []placement) bool {
 
 // dropsFor returns the drops of m that another copy justifies: no client had moved either, or deleted that one.
 // But a copy that was filed in the very folder of a deleted one goes, as any retry would.
-// So does one in a folder that the other side's client has moved another copy to.
+// So does one that gives way.
 func (j *Account) dropsFor(m, kept *message) []placement {
 	if len(m.drops) == 0 || m == kept || m.content != kept.content || m.round != kept.round {
 		return nil
 	}
-	givesWay := func(drop placement) bool {
-		arrives := func(w write[mailbox.FolderID]) bool {
-			return w.by.Side != drop.Side && w.by.ran < drop.ran && j.Namesakes(w.value, drop.folder)
-		}
-		return !drop.knew(m.moves) && len(kept.moves) > 0 && slices.ContainsFunc(kept.folder.writes, arrives)
-	}
+	givesWay := func(drop placement) bool { return j.givesWay(drop, m, kept) }
 	if !j.doubles(m, kept) {
 		return slices.DeleteFunc(slices.Clone(m.drops), func(drop placement) bool { return j.doubles(kept, m) || !givesWay(drop) })
 	}
@@ -89,6 +84,20 @@ func (j *Account) dropsFor(m, kept *message) []placement {
 	return slices.DeleteFunc(slices.Clone(m.drops), func(drop placement) bool {
 		return !j.Waived(Changes) && !givesWay(drop) && (drop.knew(m.moves) || drop.knew(kept.moves) || drop.knew(kept.deletions) && !retry)
 	})
+}
+
+// givesWay reports whether a dropped copy was one side's alone, and the other side had filed another and moved that to its folder, and not on.
+func (j *Account) givesWay(drop placement, m, kept *message) bool {
+	byPeer := func(c *Change) bool { return c.Side != drop.Side && c.ran < drop.ran }
+	if drop.knew(m.moves) || slices.ContainsFunc(m.acked, byPeer) || !slices.ContainsFunc(kept.acked, byPeer) {
+		return false
+	}
+	for _, w := range slices.Backward(kept.folder.writes) {
+		if byPeer(w.by) {
+			return j.Namesakes(w.value, drop.folder)
+		}
+	}
+	return false
 }
 
 // rightlyDropped reports whether another copy stands for a message that is in no folder.
