@@ -32,7 +32,7 @@ A client may also move one attempt's copy to where the other was filed (K210). T
 - A copy also gave way to a move that was taken back, and to one by a side that had both copies ([MV3](bugs/MV3-a-move-that-was-undone-dropped-another-copy.md)). Our random test never put two together.
 
 ## What is left
-- Beside 1.3.0, and for a backlog that it filed, an only copy still meets a copy in INBOX under one identity. Other attempts in one folder are doubles there: one is dropped, unless a client has moved or deleted it first.
+- Beside 1.3.0, and in a backlog from then, an only copy for the account's own name keeps the old identity, with its bugs: or any retry for Junk would outlive its deletion ([MV4](bugs/MV4-beside-1.3.0-a-scripts-retry-came-back.md)). An alias's attempts in one folder are doubles there: one is dropped, unless a client has moved or deleted it first.
 - Mail for `user+Folder@` that one side keeps in INBOX, for want of the folder, is one message with the other side's copy in that folder. So it is with no script.
 - One side may delete a folder and make it again, while the other renames it, and has a script that files there. Those two copies are one message, in the new folder.
 - If the moving side's disk is lost, its move may come after the sides have agreed on the other copy. Both then stay.

@@ -17,7 +17,8 @@ import (
 //   - Any other is named after its folder. A folder that was deleted and made again keeps that name, as the peer may still have the first.
 //
 // 1.3.0 gives a script's only copy the delivery's own identity wherever it goes, and says where in Filed. Such a copy counts for that
-// folder alone. doubles.go is for the cases in which one folder gets a delivery under two identities.
+// folder alone. Beside that release we do the same, but not for an alias, whose copy another's would swallow.
+// doubles.go is for the cases in which one folder gets a delivery under two identities.
 
 // copies are those of one delivery, as one attempt sees them.
 type copies struct {
@@ -107,8 +108,12 @@ func (c copies) movedTo(folder mailbox.FolderID) (id mailbox.ID, found bool) {
 	return id, false
 }
 
-// parts ends with the copy that has the delivery's own identity, as that usually makes a memo of the filing needless.
-func (c copies) parts(mail Mail, places []placement) []part {
+// parts follows the making of the folders. It ends with the copy that has the delivery's own identity, as that usually makes a memo of the filing needless.
+func (c copies) parts(to mailbox.Recipient, mail Mail, places []placement) []part {
+	c.plain = cmp.Or(c.account.FolderNamed(to.Detail), c.plain)
+	if self := &c.account.Self; self.Peer15 && !self.Peer16 && to.Alias == "" && len(places) == 1 && c.isFirst() {
+		c.plain, c.reserved = places[0].folder, false
+	}
 	var others, own []part
 	for _, p := range places {
 		mail.Flags = spellOrDrop(c.account.Ledger.Folder(p.folder), p.Flags)

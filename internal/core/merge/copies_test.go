@@ -349,3 +349,34 @@ func TestALodgedMoveThatWasTakenBackDropsNoCopy(t *testing.T) {
 		t.Errorf("the pair has %d copies, want 2", r.b.Ledger.Messages)
 	}
 }
+
+// Bugs MV2 and MV4. Both sides have one script, and a client moves or deletes either attempt.
+func TestOneScriptsAttemptsAreOneMessage(t *testing.T) {
+	for name, file := range map[string]func(race){
+		"only one makes the folder of the address": func(r race) {
+			r.must(r.b.Create("New", ""))
+			r.fileByScript(r.a, "New", "New")
+			r.fileByScript(r.b, "New", "New")
+		},
+		"one has 1.3.0": func(r race) {
+			r.a.Self.Peer16 = false
+			r.must(r.b.Create("New", ""))
+			r.fileByScript(r.a, "New", "")
+			r.fileAsOnlyCopy(r.b, "New")
+		},
+	} {
+		for bits := range 4 {
+			t.Run(fmt.Sprint(name, bits), func(t *testing.T) {
+				r := newDesk(t)
+				file(r)
+				on, fate := []*merge.Account{r.a, r.b}[bits&1], []string{"", "Done"}[bits>>1]
+				if fate == "" {
+					r.removeFirst(on, "New")
+				} else {
+					r.moveAll(on, "New", fate)
+				}
+				r.endsIn(fate)
+			})
+		}
+	}
+}
