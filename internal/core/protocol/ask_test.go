@@ -45,3 +45,21 @@ func TestARequestThatIsCarriedOutLateUndoesNoLaterChange(t *testing.T) {
 		}
 	}
 }
+
+// Bug MV6.
+func TestOnlyTheModSeqFailsARequest(t *testing.T) {
+	pair, home, away := unelected(true)
+	home.deliver(mailbox.ID{1})
+	exchange(pair, 1000, unheeded)
+	inbox, uids := home.account.Ledger.Folder(mailbox.InboxID).Ref(), []mailbox.UID{inboxOf(home.account)[0].UID}
+	asked := away.account.Rules.Asking(mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Flagged}, Conditional: true, UnchangedSince: 1 << 62})
+	home.self.Now = away.self.Now.Add(time.Second)
+	for _, change := range []mailbox.FlagChange{{Op: mailbox.AddFlags, Flags: []string{mailbox.Seen}}, asked} {
+		home.step(func() {
+			if modified, err := home.account.Rules.Store(inbox, uids, change); err != nil || len(modified) > 0 {
+				t.Errorf("%v fails for %v (%v)", change.Flags, modified, err)
+			}
+		})
+		exchange(pair, 1000, unheeded)
+	}
+}
