@@ -91,6 +91,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | --- | --- |
 | [Three UIDs](three-uids.md) | Mail that both sides numbered before the join, and the one case that can't be helped. |
 | [When changes cross](crossing-changes.md) | Moved mail against a deletion, two "New Folder"s, and the end of the retry window. |
+| [One rule for moves](one-rule-for-moves.md) | Whether a move or a rename outlives a deletion, however the facts arrive; the check that they end alike. |
 | [Moves that cross](crossed-moves.md) | A move beside a deletion, a spare, or a rival move; numbering the meetings. |
 | [Tombstones for a time](tombstones-for-a-time.md) | Remembering deletions for 30 days, what that costs, and what a rebuild pins. |
 | [Informed deliveries](informed-deliveries.md) | What a delivery may decide on a side that is behind. |

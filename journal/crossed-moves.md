@@ -1,5 +1,7 @@
 # Moves that cross
 
+[One rule for moves](one-rule-for-moves.md) has since replaced the rule of the first section.
+
 **The problem.** A deletion takes only what its side had seen, so mail that the other side has moved is kept. Four bugs were cases in which that rule, or "the same move is one message", misread what the users had done.
 
 One rule would have cured two of them: a deletion always wins. We rejected it, as a POP3 client on one side would then destroy mail that was filed on the other.

@@ -16,7 +16,7 @@ The numbers are the review's, and the mutations go by them. Those marked * have 
 | 4 | A body goes with the line that made it, and with the call that brought it. A sweep adds those that the peer has confirmed only the facts of. | `Lodge`, `BodiesAtRisk` |
 | 5-7 | An answer waits if the peer may lack what it changed or showed. A stand-in never moves `Stored` or `Safe`. | `RestsOnOneDisk` |
 | 8* | A stream is read only when its disk is known lost, and is not the peer's present one. | `Judge` |
-| 9* | Bodies first. Any lodged move that escapes a deletion rescues, and the copy follows later entries. | `InheritLodged` |
+| 9* | Bodies first. The last lodged move rescues, if it [outlives the deletion](one-rule-for-moves.md). | `InheritLodged` |
 | 10* | No entry is taken past a hole. If its run may have run twice, only a record proves that mail was here. | `TakeLodged` |
 | 11* | A stream that may be a copy's waits for `admit`, which takes its mail, holds and revocations. | `doubts`, `AdoptLodged` |
 | 12* | A moved message gives up its UID: at once if the peer is declared gone, and otherwise by a fact. | `withdrawNow`, `giveUpNumber` |

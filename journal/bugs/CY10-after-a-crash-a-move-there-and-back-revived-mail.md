@@ -7,5 +7,5 @@
 - **Cause:** CO5's fix knew only the folder in which a side's unconfirmed moves began. The crash lost the confirmation of the first, so that was INBOX, though the peer had the message in Work.
 - **Fix:** the record also keeps the next four folders that those moves have left. A return to one is no move to a deletion that knew of the message there, and of no later move.
 - **Cost:** up to 100 bytes in the record of a message that is moved several times while the peer has confirmed none.
-- **Left:** only the first stay in each folder counts. In other cases the message is kept.
+- **Since:** only the first stay in each folder counted, which is [KL10](KL10-a-second-stay-revived-deleted-mail.md).
 - **Test:** `TestMovesThatEndWhereTheyBeganRescueNothing`.

@@ -24,6 +24,7 @@ import (
 //	        names copies after their folders          file an alias's copy a second time      none: 1.3.0's names are looked up too
 //	        copies a long backlog in a series         recover from the start of one          none
 //	        lodges mail that came and went            lose that with a disk                  none
+//	        notes what each move and DELETE knew      let a deletion take what was saved     none: the new fields start as zero
 const (
 	// Oldest is the first that is opened.
 	Oldest = 4
