@@ -42,6 +42,14 @@ The check found two faults that no report had:
 - The mover stores the deletion and makes its copy. Its move's line then crosses *as the tombstone*, the link ends before the copy, and the disk is lost. The stream's line counted as heard, so the message was lost. `rehear` judges heard lines too.
 - A hand-over that has only a tombstone must take back a copy that its earlier move had caused. So a side that drops a message notes that its moves are void (11 stories in 6,000).
 
+## Mail that comes back from another account
+It has a new identity, so its whole trip counts as one move, to where it is now. A reader of the mover's stream must know that the mover had not heard of the deletion:
+a user who brings the message back after that wants it. We first left that case out, and a tester found it in 15 stories of 600 (MV8). Each such word now says
+how often its side had met the peer, and counts only if that is as at the deletion.
+
+One sequence can still take such mail wrongly, into the deleted mail. The mover restarts, links briefly, moves the returned message out of its folder before the tombstone
+comes and back after it, and loses its disk.
+
 ## A RENAME beside a DELETE
 A DELETE says which name it removed, and which renames it knew of. One that it missed keeps the folder, and the mail that went with it is rescued as moved mail is (K280).
 To keep the tombstones from crossing until the folder's fate is known would have kept the UIDs, but a large DELETE has parts, and a deletion is final.
@@ -53,13 +61,14 @@ The deleting side now keeps them. It holds no bodies for that, or a DELETE would
 - That a move's knowledge is the peer's last stamp. A move that lost on arrival was never shown to the client, so it must not count as where the sides parted.
 - That a passage needs no stamp. A user who takes the message out of Trash, where a passage has put it, would have lost it.
 - That the facts of a DELETE are needed only if the lost disk had not stored it. It may have stored it, and never sent its rescue (6 stories in 4,000).
-- That the rename is the lost disk's last word. Its user may go on to move or expunge that mail.
+- That the rename is the lost disk's last word. Its user may go on to move or expunge that mail (MV1).
+- That a parent's RENAME should save each child (MV5). The other user has deleted that child by name, and this one has said nothing of it.
 
 ## The judge
 It excused a loss whenever the deleting side's own move had crossed, which hid EL8, and let any unseen move to another folder rescue. It now does neither, where it knows what had crossed.
 After a lost disk it still allows a rescue by any move. The act `alike` demands the exact ending there.
 
 ## What is left
-- Mail that comes back from another account has a new identity, and only the mover's disk deletes that ([KC4](bugs/KC4-a-move-to-a-shared-folder-and-back-revives-deleted-mail.md)). The reader of its stream could, but can't tell whether
-  the mover had heard of the deletion before its user brought the message back. To guess would lose mail.
+- A link between a move to another account and the deletion keeps the returned message ([KC4](bugs/KC4-a-move-to-a-shared-folder-and-back-revives-deleted-mail.md)).
+  The deleting side would have to know, in one account's step, what it has stored of another.
 - Beside 1.3.0, that side's half of each rule is the old one. `BackAsOf` and `Via` are written and read for it, and can go when no release that needs them links.

@@ -136,11 +136,14 @@ func (m *Message) Reaches(mover Side, move Move, movers []Stop) bool {
 
 // A DELETE takes a folder only under the name that its side knew. If the other side had renamed it, it is kept with its mail.
 
-// Renaming is a client's RENAME.
+// Renaming is a side's last RENAME of a folder.
 type Renaming struct {
-	At    Stamp
-	To    uint64 // a hash of the name
-	Since Stamp  // the folder's Changed then
+	At Stamp // a parent's RENAME counts here, and no further: its user has said nothing of this folder
+	// The rest is of the last that named the folder itself.
+	Named    Stamp
+	From, To uint64 // hashes of the names
+	After    Stamp  // the other side's last, as far as this one knew
+	Since    Stamp  // the folder's Changed then
 }
 
 // Code implements codec.Record.
@@ -148,6 +151,9 @@ func (r *Renaming) Code(c *codec.Coder) {
 	codec.Int(c, 1, &r.At)
 	codec.Int(c, 2, &r.To)
 	codec.Int(c, 3, &r.Since)
+	codec.Int(c, 4, &r.Named)
+	codec.Int(c, 5, &r.From)
+	codec.Int(c, 6, &r.After)
 }
 
 // Removal is a client's DELETE.
@@ -175,10 +181,12 @@ func (f *Folder) KnownRenames() [2]Stamp {
 }
 
 // Outlives reports whether the folder has been given another name by a RENAME that a DELETE knew nothing of.
+// The name that it was deleted under doesn't count, nor the one that the deleting side had just taken from it, as on the way to Trash.
 func (f *Folder) Outlives(r Removal) bool {
 	missed := func(side Side) bool {
-		rename := f.Renames[side]
-		return rename.At > r.Knew[side] && rename.To != r.Of && (r.Ends == 0 || rename.Since < r.Ends)
+		rename, deleters := f.Renames[side], f.Renames[side.Peer()]
+		hadIt := rename.To == r.Of || rename.To == deleters.From && rename.After < deleters.Named && deleters.Named <= r.Knew[side.Peer()]
+		return rename.Named > r.Knew[side] && !hadIt && (r.Ends == 0 || rename.Since < r.Ends)
 	}
 	return r.Of != 0 && (missed(A) || missed(B))
 }

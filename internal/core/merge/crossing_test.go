@@ -354,6 +354,9 @@ func TestADeleteSparesAFolderThatTheOtherSideHasRenamed(t *testing.T) {
 		{"aArchive b? b", ""},
 		{"aArchive b? bBin b", ""},
 		{"aArchive a b", ""},
+		{"aArchive bArchive bBin b", ""}, // Bug MV5.
+		{"aArchive aWork bBin b", ""},
+		{"bBin a? aWork b", "Work"},
 	} {
 		for _, first := range []string{"a", "b"} {
 			for _, mail := range []bool{true, false} {
@@ -464,6 +467,40 @@ func TestARenameOfAFolderThatHasComeBackRevivesNoMail(t *testing.T) {
 	o.b.Resupply(new(merge.Offering), math.MaxInt)
 	o.wantIn('x', "")
 	o.wantIn('y', "Archive")
+}
+
+// Bug MV5.
+func TestAParentsRenameSavesNoFolderFromADelete(t *testing.T) {
+	r := newRace(t)
+	r.must(r.a.Create("Projects/Old", ""))
+	r.deliver(r.a, 'x', "Projects/Old")
+	r.agree(1)
+	r.must(r.a.Rename("Projects", "Work"))
+	r.must(r.b.Delete("Projects/Old"))
+	if r.endsWithCopies(0); r.ownFolders() != "" {
+		t.Errorf("the folders are %q", r.ownFolders())
+	}
+}
+
+// Bug MV1.
+func TestALostDisksRenameSavesNoMailThatItHasDeletedToo(t *testing.T) {
+	rename := func(o *outage) { o.must(o.a.Rename("Work", "Archive")) }
+	expunge := func(o *outage) { o.removeFirst(o.a, o.ownFolders()) }
+	remove := func(o *outage) { o.must(o.a.Delete("Archive")) }
+	for i, steps := range [][]func(*outage){{rename, remove}, {rename, expunge}, {expunge, rename}} {
+		o := &outage{race: newRace(t)}
+		o.mailInWork()
+		o.agree(1)
+		for _, step := range steps {
+			step(o)
+			o.answer()
+		}
+		o.must(o.b.Delete("Work"))
+		o.read()
+		if o.b.Resupply(new(merge.Offering), math.MaxInt); o.b.Ledger.Messages != 0 {
+			t.Errorf("story %d: the mail is back", i)
+		}
+	}
 }
 
 // ownFolders returns the names of those that clients have made, as a shows them.

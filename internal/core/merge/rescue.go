@@ -46,21 +46,17 @@ func (r rescuer) rescue(m, tombstone mailbox.Message, pinned bool) {
 	if outlivesLoss(&m, &tombstone) || a.livesApart(&m, &tombstone) { // those are filed anew
 		return
 	}
-	kept, survives := survivor(m, &tombstone)
-	if !survives {
-		kept, survives = r.inRenamedFolder(m, &tombstone)
-	}
-	if survives {
+	if kept, survives := r.survivor(m, &tombstone); survives {
 		a.keepAsNew(kept, pinned || tombstone.Unheard != 0 || restoredAgain(&m, &tombstone))
 	}
 }
 
-// inRenamedFolder is survivor for mail that has gone with its folder. A RENAME that makes a folder anew gives it another id.
-func (r rescuer) inRenamedFolder(m mailbox.Message, tombstone *mailbox.Message) (_ mailbox.Message, survives bool) {
-	if tombstone.Removal == nil {
-		return m, false
+// survivor also knows of mail that has gone with a folder which outlives its DELETE.
+func (r rescuer) survivor(m mailbox.Message, tombstone *mailbox.Message) (_ mailbox.Message, survives bool) {
+	if m, survives = survivor(m, tombstone); survives || tombstone.Removal == nil {
+		return m, survives
 	}
-	heir := r.of.successor(tombstone.Folder)
+	heir := r.of.successor(tombstone.Folder) // a RENAME that makes a folder anew gives it another id
 	if heir != tombstone.Folder && m.Folder == heir {
 		return m, true
 	}
@@ -84,6 +80,9 @@ func (r rescuer) meetTombstone(m *ledger.Message, fact *mailbox.Message, renewed
 	if late && fact.Gone {
 		r.deleteRescued(m, fact)
 	}
+	if e := m.Escape; e != nil && !e.LastCopy && deletesToo(fact, &m.Message) && !escapes(&e.Message, fact) {
+		a.Ledger.DropEscape(m)
+	}
 	if !late && !fact.Gone && escapes(fact, &m.Message) && !a.livesApart(fact, &m.Message) && a.Ledger.Message(m.ID.Rescued()) == nil {
 		a.Ledger.NoteEscape(m, ledger.Escape{Message: *fact, Held: a.holds(fact.Content)})
 	}
@@ -105,6 +104,11 @@ func (r rescuer) meetTombstone(m *ledger.Message, fact *mailbox.Message, renewed
 		r.rescue(*fact, m.Message, false)
 		r.flagRescued(fact)
 	}
+}
+
+// deletesToo reports whether a fact is the other side's own deletion of a message that has gone with its folder here.
+func deletesToo(fact, tombstone *mailbox.Message) bool {
+	return fact.Gone && tombstone.Removal != nil && (fact.Removal == nil || *fact.Removal != *tombstone.Removal)
 }
 
 // meetDeletion follows the merge of a tombstone with a message that we had.
@@ -150,7 +154,9 @@ func (r rescuer) copyOf(id mailbox.ID) (made *ledger.Message, parent mailbox.ID)
 
 // isAsRescued reports whether a copy is where the last word put it. One that a client has moved since stays, whatever the lost disk's clock said.
 func isAsRescued(made *ledger.Message, tombstone *mailbox.Message) bool {
-	return !made.Gone && made.LastMove() != 0 && slices.Contains(tombstone.MovesSince[:], made.LastMove())
+	byMove := made.LastMove() != 0 && slices.Contains(tombstone.MovesSince[:], made.LastMove())
+	byRename := tombstone.Removal != nil && made.Moves[mailbox.A] <= tombstone.Moves[mailbox.A] && made.Moves[mailbox.B] <= tombstone.Moves[mailbox.B]
+	return !made.Gone && (byMove || byRename)
 }
 
 // actForLostDisk makes, changes or takes back the copy, as that disk would have if a fact were its last.
@@ -160,7 +166,7 @@ func (r rescuer) actForLostDisk(deleted *ledger.Message, fact *mailbox.Message) 
 		return
 	}
 	made, parent := r.copyOf(deleted.ID)
-	kept, survives := survivor(*fact, &deleted.Message)
+	kept, survives := r.survivor(*fact, &deleted.Message)
 	switch {
 	case parent == deleted.ID && made == nil, restoredAgain(fact, &deleted.Message):
 		r.rescue(*fact, deleted.Message, true)
@@ -183,7 +189,7 @@ func (r rescuer) rehear(fact *mailbox.Message) {
 	if deleted == nil || !deleted.Gone {
 		return
 	}
-	if e := deleted.Escape; e != nil && !e.LastCopy && e.LastMove() >= fact.LastMove() {
+	if e := deleted.Escape; e != nil && !e.LastCopy && e.LastMove() >= fact.LastMove() && escapes(&e.Message, &deleted.Message) {
 		fact = new(e.Message)
 	}
 	r.actForLostDisk(deleted, fact)
@@ -213,7 +219,7 @@ func (r rescuer) flagRescued(ourFact *mailbox.Message) {
 // deleteRescued is for a late disk that had gone on to delete or drop a message which it had moved, and which we have since rescued.
 func (r rescuer) deleteRescued(deleted *ledger.Message, told *mailbox.Message) {
 	made, _ := r.copyOf(deleted.ID)
-	if made == nil || made.Gone || made.LastMove() == 0 {
+	if made == nil || made.Gone {
 		return
 	}
 	move := made.LastMove()
@@ -222,9 +228,13 @@ func (r rescuer) deleteRescued(deleted *ledger.Message, told *mailbox.Message) {
 		seen = max(seen, since)
 	}
 	var taken bool
-	if seen == move { // a double is rescued though the deletion knew of its moves, and told may only retell that
+	switch {
+	case r.missesRename(&deleted.Message) && move <= deleted.Moves[move.Side()]:
+		taken = deletesToo(told, &deleted.Message)
+	case move == 0:
+	case seen == move: // a double is rescued though the deletion knew of its moves, and told may only retell that
 		taken = deleted.Moves[move.Side()] < move || told.Folder != deleted.Folder
-	} else { // it had moved it on first
+	default: // it had moved it on first
 		taken = seen > move && (isAsRescued(made, &deleted.Message) || move < r.of.Ledger.Renewed)
 	}
 	if taken {
@@ -248,10 +258,10 @@ func (r rescuer) rescueEscaped() {
 		if m == nil || m.Escape == nil {
 			continue
 		}
-		if fact := m.Escape.Message; !m.Escape.LastCopy {
-			r.actForLostDisk(m, &fact)
+		if !m.Escape.LastCopy {
+			r.actOnEscape(m)
 		} else if a.Ledger.Message(id.Rescued()) == nil {
-			a.keepAsNew(fact, true)
+			a.keepAsNew(m.Escape.Message, true)
 			a.lookForRescued(id)
 		}
 		if m.Removal != nil && !m.Escape.LastCopy && a.Ledger.Message(id.Rescued()) == nil {
@@ -259,6 +269,18 @@ func (r rescuer) rescueEscaped() {
 		} else {
 			a.Ledger.DropEscape(m)
 		}
+	}
+}
+
+// actOnEscape makes the copy, if one is due. If only a RENAME saves the message, that copy has none of our moves, as the renaming side's wouldn't.
+func (r rescuer) actOnEscape(m *ledger.Message) {
+	fact := m.Escape.Message
+	if r.missesRename(&m.Message) && (isSuperseded(&fact, &m.Message) || !escapes(&fact, &m.Message)) {
+		fact.Moves, fact.Rivals = m.Moves, nil
+		fact.Moves[r.of.Self.Side] = 0
+	}
+	if r.of.Ledger.Message(m.ID.Rescued()) == nil {
+		r.actForLostDisk(m, &fact)
 	}
 }
 
@@ -275,7 +297,7 @@ func (r rescuer) rescueRenamed(changes []Change) {
 	slices.SortFunc(kept, func(x, y *ledger.Message) int { return cmp.Compare(x.Escape.Arrived, y.Escape.Arrived) })
 	for _, m := range kept {
 		if r.missesRename(&m.Message) {
-			r.actForLostDisk(m, new(m.Escape.Message))
+			r.actOnEscape(m)
 			l.DropEscape(m)
 		}
 	}

@@ -45,3 +45,19 @@ func TestABacklogLetsNoDeletionTakeMailThatCameBackToAnotherFolder(t *testing.T)
 	tell(ann.a, ann.b)
 	ann.endsWithCopies(1)
 }
+
+// Bug MV8. After a meeting, a may have heard of the deletion before its user brought the message back.
+func TestALostDisksTripByAnotherAccountSavesNothing(t *testing.T) {
+	for _, c := range []struct {
+		back     string
+		meetings uint32
+		left     int64
+	}{{mailbox.Inbox, 1, 0}, {"Junk", 1, 1}, {mailbox.Inbox, 2, 1}} {
+		o := &outage{race: byWayOfTheTeam(t, c.back)}
+		o.a.Self.Meetings = c.meetings
+		o.answer()
+		if o.read(); o.b.Ledger.Messages != c.left {
+			t.Errorf("%+v: %d messages are left", c, o.b.Ledger.Messages)
+		}
+	}
+}

@@ -14,8 +14,9 @@ import (
 // the other's move it and delete it. Promise 4 then says where it ends. The way in which the sides hear of that is drawn afterwards.
 
 const (
-	workFolder   = "Work"
-	sharedFolder = "shared" // stands for the other account's INBOX
+	workFolder    = "Work"
+	renamedFolder = "Archive"
+	sharedFolder  = "shared" // stands for the other account's INBOX
 )
 
 // runAlike plays one such story, in a world of its own.
@@ -62,16 +63,33 @@ func (al alike) play() {
 	if last != workFolder || al.chance(0.3) {
 		al.expunge(al.second, al.own, last)
 	} else if al.command(al.second, remove(workFolder)); !shared && al.chance(0.7) {
-		if al.command(al.first, rename(workFolder, "Archive")); want == "" {
-			want = "Archive"
-		}
+		want = al.renameAndGoOn(moved[len(moved)-1], deleted)
 	}
 
-	// Only the mover's own disk knows mail that has come back from another account for what it is; see KC4.
-	al.cross(!shared || want != "")
+	al.cross()
 	al.heal()
 	al.finishAllHandoffs()
 	al.endsIn(want)
+}
+
+// renameAndGoOn renames the folder that the other side has deleted. Its user may then move or delete the message. It returns where that must end.
+func (al alike) renameAndGoOn(in string, deleted []string) (want string) {
+	al.command(al.first, rename(workFolder, renamedFolder))
+	if in == workFolder {
+		in = renamedFolder
+	}
+	switch to := pick(al.world, []string{"", "", mailbox.Inbox, "Trash", "Junk"}); {
+	case to != "":
+		al.file(al.first, in, to)
+		in = to
+	case al.chance(0.4):
+		al.expunge(al.first, al.own, in)
+		return ""
+	}
+	if slices.Contains(deleted, in) {
+		return renamedFolder
+	}
+	return in
 }
 
 func (al alike) command(s *server, c command) {
@@ -108,7 +126,7 @@ func (al alike) step(s *server, path, folders []string) []string {
 }
 
 // cross leaves the changes to a plain link, or holds back one side's, or cuts links half way. It may then take a disk away.
-func (al alike) cross(mayLoseMover bool) {
+func (al alike) cross() {
 	loses := al.chance(0.5)
 	switch s := al.server(); al.rand.IntN(4) {
 	case 0:
@@ -120,7 +138,7 @@ func (al alike) cross(mayLoseMover bool) {
 			al.overhear()
 		}
 	}
-	if s := al.server(); loses && (s == al.second || mayLoseMover) {
+	if s := al.server(); loses {
 		s.loseDisk(backup{drive: s.emptyDrive()}, witnessKept)
 		s.start()
 	}
