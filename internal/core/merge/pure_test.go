@@ -14,7 +14,7 @@ import (
 // simulator drives. With any of them, a seed would no longer replay a failure.
 func TestPure(t *testing.T) {
 	pure := []string{"mailbox", "codec", "clock", "ledger", "merge", "seating", "protocol"}
-	imports := strings.Fields(`bytes cmp crypto/sha256 encoding/binary encoding/hex errors fmt maps math math/bits
+	imports := strings.Fields(`bytes cmp crypto/sha256 encoding/binary encoding/hex errors fmt hash/crc64 iter maps math math/bits
 		slices strconv strings sync sync/atomic time github.com/cespare/xxhash/v2 github.com/RoaringBitmap/roaring/v2 github.com/RoaringBitmap/roaring/v2/roaring64
 		google.golang.org/protobuf/encoding/protowire`)
 	for _, name := range pure {
@@ -24,6 +24,7 @@ func TestPure(t *testing.T) {
 	partly := map[string][]string{
 		"time": {"Time", "Duration", "Hour", "Minute", "Second", "Millisecond", "Microsecond"},
 		"fmt":  {"Errorf", "Sprintf", "Sprint"},
+		"iter": {"Seq", "Seq2"},
 		// In the simulator's one thread these never wait.
 		"sync":   {"Mutex"},
 		"atomic": {"Bool", "Int64"},
