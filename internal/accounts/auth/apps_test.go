@@ -62,7 +62,7 @@ func TestALineWithAMistakeTakesRules(t *testing.T) {
 	}
 }
 
-// Bug K291.
+// Bugs K291 and PV4.
 func TestASpoiltHashLetsNoAppPasswordIn(t *testing.T) {
 	salted, argon := must.Value(Hash("SSHA", "own")), must.Value(Hash("ARGON2ID", "own"))
 	for password, opens := range map[string]bool{
@@ -72,6 +72,9 @@ func TestASpoiltHashLetsNoAppPasswordIn(t *testing.T) {
 		strings.Replace(salted, "}", "}*", 1): false,
 		strings.Replace(argon, "}", "}!", 1):  false,
 		strings.Replace(must.Value(Hash("BLF-CRYPT", "own")), "}", "}*LK*", 1): false,
+		must.Value(Hash("SHA512-CRYPT", "own")):                                true,
+		must.Value(Hash("SHA512-CRYPT", "own")) + "-LOCKED":                    false,
+		must.Value(Hash("SHA256-CRYPT", "own")) + "!":                          false,
 		salted + "-LOCKED": false,
 	} {
 		r := Record{Account: Account{Name: "ann@x"}}

@@ -113,7 +113,10 @@ func parsePBKDF2(data string) (storedHash, error) {
 	if len(fields) != 5 || fields[1] != "1" {
 		return storedHash{}, errDamagedHash
 	}
-	key, _ := hex.DecodeString(fields[4]) // stretched checks its length
+	key, err := hex.DecodeString(fields[4]) // stretched checks its length
+	if err != nil {
+		return storedHash{}, errDamagedHash
+	}
 	return stretched(sha1.New, []byte(fields[2]), fields[3], key, func(key []byte) []byte { return key })
 }
 
@@ -126,7 +129,7 @@ func scram(newHash func() hash.Hash) scheme {
 		}
 		salt, saltErr := base64.StdEncoding.DecodeString(fields[1])
 		storedKey, keyErr := base64.StdEncoding.DecodeString(fields[2])
-		if saltErr != nil || keyErr != nil {
+		if _, err := base64.StdEncoding.DecodeString(fields[3]); err != nil || saltErr != nil || keyErr != nil {
 			return storedHash{}, errDamagedHash
 		}
 		return stretched(newHash, salt, fields[0], storedKey, func(saltedPassword []byte) []byte {

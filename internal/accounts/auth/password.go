@@ -162,12 +162,27 @@ func CheckHash(stored string) error {
 	return err
 }
 
+// cryptKeys has the length of the last field in some kinds of crypt string.
+var cryptKeys = map[string]int{"1": 22, "5": 43, "6": 86, "2a": 53, "2b": 53, "2y": 53}
+
+// hasMark reports whether a crypt string has something before it, or in its key, as a lock leaves. The library would take it for sound.
+func hasMark(data string) bool {
+	fields := strings.Split(data, "$")
+	if len(fields) == 1 || fields[0] != "" {
+		return len(fields) > 1
+	}
+	length, known := cryptKeys[fields[1]]
+	isPBKDF2 := fields[1] == "1" && len(fields) == 5
+	key := fields[len(fields)-1]
+	return known && !isPBKDF2 && (len(key) != length || strings.Trim(key, "./0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz") != "")
+}
+
 func parseHash(stored string) (storedHash, error) {
 	s, data, err := findScheme(stored)
 	if err != nil {
 		return storedHash{}, err
 	}
-	if !s.plain && strings.IndexByte(data, '$') > 0 { // the library would pass over a lock's mark before a crypt string
+	if !s.plain && hasMark(data) {
 		return storedHash{}, errDamagedHash
 	}
 	h, err := s.parse(data)
