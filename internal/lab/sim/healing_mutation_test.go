@@ -65,7 +65,7 @@ var healingMutations = []struct {
 	{"spreading a host's peers", "TestTwentySidesOfTenTerabytesAreHealedWithinFiveHours", []edit{{healingPlace, "cmp.Compare(a.peers[x.Name], a.peers[y.Name]), ", ""}}},
 }
 
-func TestHealingMutations(t *testing.T) {
+func TestTheHealersMutations(t *testing.T) {
 	for _, m := range healingMutations {
 		t.Run(m.rule, func(t *testing.T) {
 			edited := overlay(t, m.edits)
