@@ -83,6 +83,30 @@ func TestDeletedMailKeepsWhenItFirstCameThroughMoves(t *testing.T) {
 	}
 }
 
+// Bug KL8.
+func TestDeletedMailKeepsWhenItWasMarkedThroughAMove(t *testing.T) {
+	for _, copiedBefore := range []bool{false, true} {
+		r := newRace(t)
+		from, to := r.a, emptyAccount(2)
+		to.Self.Bin.Keeps, to.Self.Now = true, from.Self.Now
+		to.Vacate()
+		r.deliver(from, 'x', "")
+		if copiedBefore {
+			r.must(mirror(from, to))
+		}
+		ref, uids := r.sole(mailbox.Inbox)
+		_, err := from.Store(ref, uids, mailbox.FlagChange{Op: mailbox.AddFlags, Flags: []string{mailbox.Deleted}})
+		r.must(err)
+		marked := from.Ledger.Message(mailbox.ID{'x'}).Flags[0].Changed
+		to.Self.Now = from.Self.Now.Add(time.Hour)
+		r.must(mirror(from, to))
+		r.must(to.Remove(race{t, to, from}.sole(mailbox.Inbox)))
+		if kept := to.Ledger.AllBinned()[0].Marked; kept != marked {
+			t.Errorf("it was marked at %d, and the bin says %d", marked, kept)
+		}
+	}
+}
+
 // Bug TB3. The tombstones of 1.1.0 don't say when.
 func TestAPurgeSparesACopyWhoseUndatedDeletionComesLater(t *testing.T) {
 	r := newRace(t)

@@ -61,7 +61,7 @@ func (p *Parcel) InParts(room int) (parts []*Parcel) {
 		part.Folders, part.Delivered, part.Former, part.Purges = slices.Clone(p.Folders), nil, nil, nil
 		for i := range part.Folders {
 			f := &part.Folders[i]
-			f.Delta, f.Arrived = mailbox.Delta{}, nil
+			f.Delta, f.Arrived, f.Marks = mailbox.Delta{}, nil, nil
 		}
 	}
 	return parts
