@@ -238,6 +238,9 @@ func (a *Account) spareDoubles(ch *Change, late bool) {
 	}
 	if late && m.Restored > ch.Message.Restored { // it has taken the place of a restored copy, which that disk never knew of
 		a.keepAsNew(m.Message, true)
+		if isRestored := func(double mailbox.Message) bool { return double.Restored != 0 }; slices.ContainsFunc(m.Doubles, isRestored) {
+			a.Ledger.NoteDoubles(m, slices.DeleteFunc(slices.Clone(m.Doubles), isRestored)) // or that would be rescued too
+		}
 		return
 	}
 	for _, fact := range m.Doubles {

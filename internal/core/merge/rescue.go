@@ -176,10 +176,16 @@ func (r rescuer) actForLostDisk(deleted *ledger.Message, fact *mailbox.Message) 
 	case made == nil || made.Gone:
 	case survives && (made.LastMove() == kept.LastMove() || isAsRescued(made, &deleted.Message)):
 		r.follow(made, &kept)
-	case !survives && isAsRescued(made, &deleted.Message) && fact.Moves[made.LastMove().Side()] > made.LastMove():
+	case survives || !isAsRescued(made, &deleted.Message) || fact.Moves[made.LastMove().Side()] <= made.LastMove():
+	case made.Restored > fact.Restored: // it has taken the place of a restored copy
+		r.follow(made, fact)
+	default:
 		a.buryAs(made, mailbox.Doubled) // the original is kept for undelete
 	}
 	a.lookForRescued(parent)
+	if now := a.Ledger.Message(parent.Rescued()); made == nil && now != nil && !now.Gone { // as if that disk had made it
+		a.dropRestored(now)
+	}
 }
 
 // rehear is for a stream's line that the link has brought too. Its rescue would wait for the rebuild. Or it would never come:
@@ -219,7 +225,7 @@ func (r rescuer) flagRescued(ourFact *mailbox.Message) {
 // deleteRescued is for a late disk that had gone on to delete or drop a message which it had moved, and which we have since rescued.
 func (r rescuer) deleteRescued(deleted *ledger.Message, told *mailbox.Message) {
 	made, _ := r.copyOf(deleted.ID)
-	if made == nil || made.Gone {
+	if made == nil || made.Gone || made.Restored > told.Restored { // it stands for a restore, which that disk never knew of
 		return
 	}
 	move := made.LastMove()

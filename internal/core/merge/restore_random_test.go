@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
@@ -26,6 +27,7 @@ type restoreStory struct {
 	moves   bool // clients move it, and a copy that they have moved may stay
 	// The backup of a pair that an account has moved to doesn't say what a copy replaces.
 	movedPairs bool
+	lodged     bool // the lost disk turns up as a stand-in's stream
 	steps      []string
 }
 
@@ -45,8 +47,13 @@ func (s *restoreStory) cross(from, to *merge.Account, room int) {
 }
 
 func (s *restoreStory) turnUp(at *merge.Account) {
-	log, _ := s.lost.ChangesAfter(0, math.MaxInt)
-	at.Inherit(log)
+	if s.lodged {
+		stream, _ := s.lost.Lodge(ledger.Position{}, math.MaxInt)
+		at.InheritLodged(&stream)
+	} else {
+		log, _ := s.lost.ChangesAfter(0, math.MaxInt)
+		at.Inherit(log)
+	}
 	s.lost = nil
 }
 
@@ -99,10 +106,10 @@ func (s *restoreStory) meet() {
 
 // Bug T11.
 func TestAnyStoryOfRestoresLeavesOneCopy(t *testing.T) {
-	for story := range 2 * *restoreStories {
-		seed := story / 2
+	for story := range 4 * *restoreStories {
+		seed := story / 4
 		s := restoreStory{race: newRace(t), Rand: rand.New(rand.NewPCG(seed, 11)), lost: newRace(t).b, told: map[*merge.Account]uint64{}, wanted: true, moves: seed%3 == 0}
-		s.lost.Self.Epoch, s.movedPairs = 3, story%2 == 1
+		s.lost.Self.Epoch, s.movedPairs, s.lodged = 3, story%2 == 1, story%4 > 1
 		first := []*merge.Account{s.a, s.lost}[s.IntN(2)]
 		uidl := []string{"", "", "1.7", strings.Repeat("0", 32)}[seed%4] // the last two are those of imported mail
 		s.must(first.Deliver(mailbox.ID{'x'}, merge.Mail{UIDL: uidl}, "", mailbox.Quota{}))
