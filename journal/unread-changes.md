@@ -6,7 +6,7 @@ it bounced a new account's mail, forwarded by a script that was off, erased and 
 "Unread" had seven forms, each with its own callers, and all but one were forgotten at a restart.
 
 ## What was chosen
-**One record.** `protocol.Losses`, in the disk's record, counts each loss that the side learns of, and notes the count for which both sides have read all their stand-ins. A loss is a new birth,
+**One record.** `protocol.Losses`, in the disk's record, counts each loss that the side learns of, and notes the count for which both sides have read all their stand-ins. A loss is a new birth (unless the last disk had retired, or its witness says that it owed nothing),
 a declaration, a `resume`, a missing witness, or a stream that is kept for the operator. It changes in the same write as the births.
 
 **One question.** `Lodger.Allows(act)` has a table of acts against obstacles, with how long each waits. It takes 156 ns, and allocates nothing.
@@ -40,6 +40,8 @@ Making that list found four more callers: `quarantine discard`, a move's last st
 ## Wrong guesses
 - That a kept stream needed no record. It may be all that shows a rollback, only one side sees it, and only while the stand-in answers. So both sides count it as a loss.
 - That "caught up" could stay as it was. Status would then say OK for a moment while the guard was up, and a script's next command would be refused. So it waits for the peer's first answer.
+- That the witness's alarm could be an obstacle as it stood. It had a false case, which until then had stopped no mail ([GV1](bugs/GV1-the-guard-stuck-after-the-stream-was-dropped.md)), and the peer never heard of it ([GV4](bugs/GV4-the-survivor-passed-a-missing-stream.md)).
+- That `host lost` always brings another stand-in ([GV6](bugs/GV6-host-lost-did-not-end-the-guard.md)).
 - The first warning had the words "nothing is erased". Three tests took it for the warning about stray mail.
 
 ## Left

@@ -42,11 +42,34 @@ func (s *Server) connectStandIns() (places node.StandIns, limits replica.Limits,
 // moveStandIns follows the latest configuration. To the lodger that is as if a stand-in had been replaced by an empty one.
 func (s *Server) moveStandIns() {
 	latest := s.latest.Load()
-	if clients, addresses := s.standIns.Load(), append(slices.Clone(latest.StandIn), latest.LastStandIn); clients != nil && len(*clients) == len(addresses) {
-		for i, c := range slices.Backward(*clients) { // so the one that is left is read all the time
-			c.Move(addresses[i])
+	clients := s.standIns.Load()
+	if clients == nil || len(*clients) == 0 {
+		return
+	}
+	var present []string
+	for _, c := range (*clients)[:len(*clients)-1] {
+		present = append(present, c.Address())
+	}
+	addresses := append(standInsInPlaceOf(present, latest.StandIn), latest.LastStandIn)
+	for i, c := range slices.Backward(*clients) { // so the one that is left is read all the time
+		c.Move(addresses[i])
+	}
+}
+
+// standInsInPlaceOf returns an address for each present one, or "" for one that has only been taken out. Any other change of their number waits for a restart.
+func standInsInPlaceOf(present, latest []string) []string {
+	if len(latest) == len(present) {
+		return slices.Clone(latest)
+	}
+	next := slices.Clone(present)
+	if !slices.ContainsFunc(latest, func(address string) bool { return !slices.Contains(present, address) }) {
+		for i, address := range present {
+			if !slices.Contains(latest, address) {
+				next[i] = ""
+			}
 		}
 	}
+	return next
 }
 
 // lodgeAccountCommands has such a command end only once the peer has it, or the stand-ins have had their time.

@@ -149,3 +149,9 @@ func (f Fleet) Task(pair, host string, c Copy) Task {
 	}
 	return t
 }
+
+// HasGivenUp reports whether a host has been called lost, or removed.
+func (f Fleet) HasGivenUp(host string) bool {
+	h, found := f.Hosts[host]
+	return host != "" && (!found || h.isLost())
+}

@@ -13,6 +13,8 @@ type Losses struct {
 	Read  uint32     // what Known was when both sides had last read them all
 	At    ledger.Age // of the last
 	kept  bool       // false in the record of 1.3.0 or before
+	// owedNothing is the witness's word, at this start, that the machine had answered for nothing which its peer lacks.
+	owedNothing bool
 }
 
 // Code implements codec.Record.
@@ -21,6 +23,7 @@ func (l *Losses) Code(c *codec.Coder) {
 	codec.Int(c, 2, &l.Read)
 	codec.Int(c, 3, &l.At)
 	codec.Bool(c, 4, &l.kept)
+	codec.Bool(c, 5, &l.owedNothing)
 }
 
 // Unread reports whether a loss has yet to be followed by that reading.
@@ -33,11 +36,11 @@ func (l *Losses) Note(now ledger.Age) { l.Known, l.At = l.Known+1, now }
 func (l *Losses) NoteRead(began Losses) { l.Read = began.Known }
 
 // start is part of Disk.Start. An earlier release may or may not have read the stand-ins after its last loss.
-func (l *Losses) start(d *Disk) {
+func (l *Losses) start(d *Disk, w *Witness) {
 	if !l.kept && (d.Birth+d.PeerBirth > 0 || d.PeerGone) {
 		l.Note(d.Latest)
 	}
-	l.kept = true
+	l.kept, l.owedNothing = true, w.Own.Epoch == 0 && !w.Apart && !w.Missed.Any()
 }
 
 // meet is part of Meet. A side that has lost its witness may have lost its account file too, which is on the same disk.
@@ -48,7 +51,9 @@ func (l *Losses) meet(ours, theirs *Disk, newBirth bool) {
 	}
 }
 
-// succeedsWithoutLoss reports whether a newcomer takes the place of a machine that has retired, and so has left nothing behind.
+// succeedsWithoutLoss reports whether a newcomer takes the place of a disk that has left nothing behind: its machine
+// has retired, or its witness says so.
 func succeedsWithoutLoss(newcomer, sound *Disk) bool {
-	return sound.Retirement.excuses(newcomer) && sound.MayServe() && sound.Losses.kept && !sound.Losses.Unread()
+	leftNothing := sound.Retirement.excuses(newcomer) || newcomer.Losses.owedNothing && newcomer.witnessedFor(sound)
+	return leftNothing && sound.MayServe() && sound.Losses.kept && !sound.Losses.Unread()
 }

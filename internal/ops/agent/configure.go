@@ -24,22 +24,31 @@ func (p place) port(service string) int {
 }
 
 // source is what a configuration was made from.
-type source struct{ settings, standInHost, standIn, lastStandIn string }
+type source struct {
+	settings, standInHost, standIn, lastStandIn string
+	givenUp                                     bool // the stand-in
+}
 
 // configure keeps a copy's file in step with its order, and with any settings that it could start with. What a side can't reload waits for a restart.
 func (t *tender) configure(ctx context.Context, view directory.View) error {
 	fleet, own := t.notices.Settings(""), t.notices.Settings(t.pair)
 	order := view.Pairs[t.pair].Order
 	standIn := standInAt(view.Hosts[order.StandIn])
-	from := source{config.SettingsID(fleet, own), order.StandIn, standIn, standInAt(view.Hosts[order.LastStandIn])}
+	// An order keeps a lost one if there is no other. A side would wait for that for good, and one that is started with none needs a restart to get one.
+	givenUp := view.HasGivenUp(order.StandIn) && (t.copy.Peer == healing.Safe || t.configured.givenUp)
+	from := source{config.SettingsID(fleet, own), order.StandIn, standIn, standInAt(view.Hosts[order.LastStandIn]), givenUp}
 	if from == t.configured {
 		return nil
 	}
 	var standIns []string
-	if standIn != "" {
+	switch {
+	case givenUp:
+	case standIn != "":
 		standIns = []string{standIn}
-	} else if last, err := config.Load(t.home.Config()); err == nil {
-		standIns = last.StandIn // which may yet have the last copy of some change
+	default:
+		if last, err := config.Load(t.home.Config()); err == nil {
+			standIns = last.StandIn // which may yet have the last copy of some change
+		}
 	}
 	text, err := render(t.host, t.home, t.place, fleet, own)
 	if err == nil && from.settings != t.configured.settings {

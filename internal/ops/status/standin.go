@@ -33,7 +33,7 @@ func standInFindings(s lodging.Status) (all []Finding) {
 				k.StandIn, k.Machine, amount.Count(k.Changes, "change"), amount.Count(k.Messages, "message"))
 		}
 	}
-	const meanwhile = "Meanwhile erasures and expiry wait, and so do bounces, for up to a day"
+	const meanwhile = "Meanwhile erasures and expiry wait. So does mail that would be bounced, forwarded or discarded, for up to a day"
 	if len(s.Unheard) > 0 {
 		add("stand-in-unread", Warning, "it has yet to read what a lost disk may have lodged with %s. %s. If a stand-in doesn't answer, %s",
 			strings.Join(s.Unheard, " and "), meanwhile, lodging.WayOut)

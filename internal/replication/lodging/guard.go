@@ -44,6 +44,7 @@ const (
 	notHeard                    // the same, or it has failed to answer
 	peerUnasked                 // on this link, since a loss
 	peerUnread                  // it has not said that it has read its own
+	unsettled                   // the same, or the witness of either side misses a stream
 	witnessed                   // this side's last disk had lodged changes, and no stand-in has been seen to have them
 	undropped                   // or they have not been seen to reach both disks
 	unlisted                    // the folder on this machine, in this run
@@ -61,9 +62,9 @@ const (
 
 // waits says for how long after the last loss each obstacle holds each act up. GiveUp is what ends the witness's alarm, so it can't wait for that.
 var waits = [...][obstacles]time.Duration{
-	Destroy:     {beingRead: forever, keptStream: forever, notHeard: forever, peerUnread: forever, undropped: forever},
-	Vouch:       {beingRead: forever, keptStream: forever, notHeard: forever, peerUnread: forever, undropped: forever},
-	Bounce:      {beingRead: forever, keptStream: bouncePatience, notHeard: bouncePatience, peerUnread: bouncePatience, witnessed: bouncePatience},
+	Destroy:     {beingRead: forever, keptStream: forever, notHeard: forever, unsettled: forever, undropped: forever},
+	Vouch:       {beingRead: forever, keptStream: forever, notHeard: forever, unsettled: forever, undropped: forever},
+	Bounce:      {beingRead: forever, keptStream: bouncePatience, notHeard: bouncePatience, unsettled: bouncePatience, witnessed: bouncePatience},
 	GiveUp:      {beingRead: forever, keptStream: forever, notHeard: forever, peerUnread: forever},
 	GiveUpAlone: {beingRead: forever, keptStream: forever, notHeard: forever},
 	Repeat:      {beingRead: forever, notHeard: awayPatience, undropped: forever},
@@ -106,8 +107,10 @@ func (l *Lodger) survey(s Standing) (f findings) {
 	for _, r := range l.readers {
 		r.addObstacles(&f, s)
 	}
-	f.in[peerUnread] = s.Losses.Unread() && !s.isAlone()
-	f.in[peerUnasked] = s.Losses.Unread() && s.Link != 0 && !l.loss.hasAsked(s)
+	theirs, asked := l.loss.peersWord(s)
+	f.in[unsettled] = s.Losses.Unread() && !s.isAlone()
+	f.in[peerUnread] = f.in[unsettled] && theirs != HasRead && theirs != Misses
+	f.in[peerUnasked] = f.in[unsettled] && s.Link != 0 && !asked
 	missed := l.store.Missed()
 	f.in[undropped] = missed.Any() && missed.Lodged
 	f.in[witnessed] = f.in[undropped] && !missed.Found
@@ -153,6 +156,8 @@ func (e *unreadError) Error() string {
 		why = e.standIn + " has yet to be read: " + WayOut
 	case peerUnasked, peerUnread:
 		why = "the peer has yet to say that it has read its stand-ins: see `twinbox status`"
+	case unsettled:
+		why = "the sides have yet to agree that their stand-ins have brought all: see `twinbox status`"
 	case witnessed, undropped:
 		why = "this side's last disk had lodged some that have not been seen to reach both sides: see `twinbox loss`"
 	case unlisted:
@@ -165,4 +170,4 @@ func (e *unreadError) Error() string {
 }
 
 // WayOut is the advice for a stand-in that can't be read.
-const WayOut = "bring it back or, if it is gone for good, take it out of the settings of both sides (on hosts, run `twinbox host lost`)"
+const WayOut = "bring it back or, if it is gone for good, take it out of the settings of both sides, and reload them (on hosts, run `twinbox host lost`)"

@@ -7,7 +7,7 @@ import (
 
 func TestAStandInThatStaysAwayDefersBouncesForADayAndErasuresForGood(t *testing.T) {
 	var away findings
-	away.in[notHeard], away.in[peerUnread] = true, true
+	away.in[notHeard], away.in[peerUnread], away.in[unsettled] = true, true, true
 	for _, c := range []struct {
 		act     Act
 		since   time.Duration

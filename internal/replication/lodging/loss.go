@@ -16,6 +16,7 @@ const (
 	NotYet   Word = iota // it has yet to read one, or has not answered
 	HasRead              // and the peer has all that it has taken from them
 	Deciding             // it keeps a stream for the operator
+	Misses               // it has read them, and has not found a stream that its witness knows of
 )
 
 // lossKeeper keeps the disk's protocol.Losses. A loss counts as read once both sides have read all their stand-ins since, and keep no stream.
@@ -28,14 +29,18 @@ type lossKeeper struct {
 type asking struct {
 	link  int64
 	known uint32
+	word  Word
 }
 
 // isAlone reports whether the operator has said that there is no peer to ask.
 func (s Standing) isAlone() bool { return s.Link == 0 && (s.PeerGone || s.Fill == merge.Resumed) }
 
-func (k *lossKeeper) hasAsked(s Standing) bool {
-	last := k.asked.Load()
-	return last != nil && *last == asking{s.Link, s.Losses.Known}
+// peersWord returns the last that the peer has given on this link, since the last loss.
+func (k *lossKeeper) peersWord(s Standing) (_ Word, asked bool) {
+	if last := k.asked.Load(); last != nil && last.link == s.Link && last.known == s.Losses.Known {
+		return last.word, true
+	}
+	return NotYet, false
 }
 
 func (k *lossKeeper) run() {
@@ -47,14 +52,13 @@ func (k *lossKeeper) run() {
 		if err := k.update(s); err != nil {
 			k.l.log.Debug("can't record what the stand-ins have yet", "error", err)
 		}
-		k.asked.Store(&asking{s.Link, s.Losses.Known})
 		if !k.l.rest(pause, k.woken, s.Changed) {
 			return
 		}
 	}
 }
 
-// update also counts a kept stream as a loss. That may be all that shows one, and then only to one side, and only while the stand-in answers.
+// update also counts a kept or missing stream as a loss. That may be all that shows one, and then only to one side, and only while the stand-in answers.
 func (k *lossKeeper) update(s Standing) error {
 	ctx, cancel := context.WithTimeout(k.l.ctx, k.l.opts.Lease*listEvery)
 	defer cancel()
@@ -64,8 +68,9 @@ func (k *lossKeeper) update(s Standing) error {
 	} else if s.Link != 0 {
 		theirs = k.l.side.AskPeer(ctx)
 	}
+	defer k.asked.Store(&asking{s.Link, s.Losses.Known, theirs})
 	switch unread := s.Losses.Unread(); {
-	case !unread && (ours == Deciding || theirs == Deciding):
+	case !unread && max(ours, theirs) > HasRead:
 		return k.l.side.AmendLosses(func(l *protocol.Losses) { l.Note(k.l.store.Age()) })
 	case unread && ours == HasRead && theirs == HasRead:
 		return k.l.side.AmendLosses(func(l *protocol.Losses) { l.NoteRead(s.Losses) })
@@ -82,6 +87,8 @@ func (k *lossKeeper) word(ctx context.Context, s Standing) Word {
 		return Deciding
 	case f.in[beingRead], f.in[notHeard]:
 		return NotYet
+	case f.in[witnessed]:
+		return Misses
 	}
 	return HasRead
 }

@@ -64,7 +64,7 @@ func (l *Lodger) Status() Status {
 	for _, w := range l.writers {
 		oldKey := standin.MayNeedOldKey(w.Keeper)
 		w.mu.Lock()
-		p := PlaceStatus{Name: w.name(), Local: w.local, SharesDevice: w.local && l.opts.SharesDevice, Bytes: w.listed.bytes, OldKey: oldKey || w.listed.oldKey}
+		p := PlaceStatus{Name: cmp.Or(w.name(), w.Name), Local: w.local, SharesDevice: w.local && l.opts.SharesDevice, Bytes: w.listed.bytes, OldKey: oldKey || w.listed.oldKey}
 		if w.trouble != nil {
 			p.Trouble, p.Full = w.trouble.Error(), errors.Is(w.trouble, standin.ErrFull)
 		}
@@ -161,7 +161,11 @@ func (l *Lodger) restoreCover(unlodged int64) {
 }
 
 // watch follows a listing. It takes the youngest of a lost disk's streams, which the peer drops last, and so are listed for longest.
-func (l *Lodger) watch(orphans []stream, dropped []string) {
+// made has those that had all that disk's changes, and that the peer has dropped before this side could see them.
+func (l *Lodger) watch(orphans []stream, made, dropped []string) {
+	if len(made) > 0 && !l.store.Missed().Found {
+		_ = store.SeeMissed(l.store, made[:1], nil) // as below
+	}
 	slices.SortStableFunc(orphans, compareAge)
 	share := max(1, protocol.MostWatched/len(l.writers))
 	var kept []string

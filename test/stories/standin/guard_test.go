@@ -259,3 +259,88 @@ func TestAKeptStreamGuardsBothSidesThoughTheStandInGoesAway(t *testing.T) {
 		s.wantAllowed("once it is discarded")
 	}, third)
 }
+
+// loseDisk has a lodge some mail alone, and returns its machine with an empty data disk.
+func (s *story) loseDisk() *vfs.MemFS {
+	s.alone()
+	s.deliverToAll(a, "lodged")
+	next := s.kill(a)
+	s.Must(next.RemoveAll("/data"))
+	return next
+}
+
+// Bug GV1.
+func TestTheGuardEndsThoughTheNewDiskSeesItsStreamOnlyOnceThatIsDropped(t *testing.T) {
+	tell(t, func(s *story) {
+		next, usual := s.loseDisk(), s.Tweak
+		s.Tweak = func(o *node.Options) {
+			if usual(o); o.Side == a {
+				o.StandIns.Machines[0].Keeper = &way{&machine{}, &rig.Server{}}
+				o.StandIns.Machines[0].Keeper.(*way).away.Store(true)
+			}
+		}
+		s.boot(b)
+		s.Restart(a, next)
+		s.Await("b to read and drop it", func() bool { return s.Sides[b].Status().Safe && s.lodgedStreams() == 0 })
+		s.Tweak = usual
+		s.boot(a)
+		s.rest()
+		s.wantAllowed("once it has been listed")
+		if s.alarmed() {
+			s.T.Error("status says that changes may be lost")
+		}
+	}, third)
+}
+
+// Bug GV4.
+func TestTheSurvivorWaitsForAStreamThatOnlyItsPeersWitnessKnowsOf(t *testing.T) {
+	tell(t, func(s *story) {
+		next := s.loseDisk()
+		s.thirds[0].boot(s.Rig, vfs.NewCrashableMem())
+		s.boot(b)
+		s.Restart(a, next)
+		s.Settle()
+		s.beforeAndAfterRestarts(func(when string) {
+			if s.Sides[b].StandIn().Allows(lodging.Bounce) == nil || s.Sides[b].StandIn().Allows(lodging.Destroy) == nil {
+				s.T.Errorf("%s, b has no guard", when)
+			}
+		})
+		for _, side := range []int{b, a} {
+			must.Get(s.Sides[side].Acknowledge(s.T.Context(), "", false))(s.T)
+		}
+		s.giveUp()
+		s.rest()
+		s.wantAllowed("once that is acknowledged")
+	}, third)
+}
+
+// Bug GV3.
+func TestADiskThatOwedItsPeerNothingIsReplacedWithNoGuard(t *testing.T) {
+	tell(t, func(s *story) {
+		s.Pair()
+		s.deliverToAll(a, "one")
+		s.Settle()
+		s.thirds[0].away.Store(true)
+		s.Stop(a)
+		s.Must(s.Sides[a].FS.RemoveAll("/data"))
+		s.boot(a)
+		s.AwaitLink()
+		s.Settle()
+		s.beforeAndAfterRestarts(s.wantAllowed)
+	}, third)
+}
+
+// Bug GV5.
+func TestDeletedMailIsKeptWhileAHoldMayLieUnreadThoughNoneIsOtherwise(t *testing.T) {
+	tell(t, func(s *story) {
+		s.KeepDeleted = 0
+		s.Pair()
+		s.loseUnread(func() { s.SetHold(users[0], true) })
+		for _, u := range users {
+			s.SendAndDelete(b, u, "deleted", 2, 1000)
+		}
+		s.bringBack()
+		s.WantBinned("under the hold", users[0], 2, 2)
+		s.WantBinned("with no hold", users[1], 0, 0)
+	}, third)
+}
