@@ -106,6 +106,8 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [The stand-in inside a side](stand-in.md) | How an answer gets there, why the folder is only a fallback, and a read that cost half the rate. |
 | [The stand-in's storage and service](stand-in-service.md) | The folder, the sealing and the service on a third machine. |
 | [The stand-in's rules](stand-in-rules.md) | A lodgment is not a whole log; a strict judge, and what it found. |
+| [One guard for changes that lie unread](unread-changes.md) | What waits after a lost disk, for how long, and how a caller is made to ask. |
+| [What a stream must bring](all-of-a-stream.md) | Deleted mail, account commands, a doubted stream's changes, and a full stand-in's refusal. |
 | [Spares](spares.md) | Who may take a side's place, what an admitted machine hands over, and who obeys whom. |
 | [Harmless verdicts](harmless-verdicts.md) | A snapshot can't always be told from its machine, so no verdict destroys mail. |
 | [Admitting a machine's changes](admitting-changes.md) | Why `admit` refuses until it is told to keep or drop them. |
