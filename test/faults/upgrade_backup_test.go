@@ -37,8 +37,17 @@ func continueBackups(t *testing.T, old string) {
 
 	taken := must.Get(filepath.Glob(root + "/2*Z"))(t)
 	first := must.Get(filepath.Glob(taken[0] + "/bodies/*.seg"))(t)[0]
-	if !os.SameFile(must.Get(os.Stat(first))(t), must.Get(os.Stat(strings.Replace(first, taken[0], taken[4], 1)))(t)) {
-		t.Errorf("%s was copied again", first)
+	firstIn := func(backup int) os.FileInfo {
+		return must.Get(os.Stat(strings.Replace(first, taken[0], taken[backup], 1)))(t)
+	}
+	for _, shares := range [][2]int{{0, 1}, {0, 2}, {3, 4}} { // the old command shares nothing with a backup that it refuses
+		if !os.SameFile(firstIn(shares[0]), firstIn(shares[1])) {
+			t.Errorf("%s was copied again between the backups %v", first, shares)
+		}
+	}
+	run(old, "backup", "--check", taken[1])
+	if out, err := p.A.Command(t.Context(), "backup", "--check", taken[2]); err == nil || !strings.Contains(string(out), "run a newer release") { // Bug OT9.
+		t.Errorf("the old command reads a backup of newer data: %s", out)
 	}
 	for last, backup := range taken {
 		must.Succeed(t, errors.Join(p.A.Wipe(), p.B.Wipe(), os.Remove(p.A.Witness), os.Remove(p.B.Witness)))
