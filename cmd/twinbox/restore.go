@@ -129,7 +129,7 @@ func (c restoreAccountCommand) Run() (err error) {
 	}
 	defer then.Close()
 	then.GiveTo(key)
-	then.Into, then.Place = c.Into, c.place(then.Dir)
+	then.Into, then.Named, then.Read = c.Into, c.place(c.Backup), c.place(then.Dir)
 	return c.withOwner(c.Account, key, func(ctx context.Context, find finder) error {
 		server, err := reach.EitherSide(ctx, find, key, "")
 		if err != nil {
@@ -202,11 +202,17 @@ func (c restoreAccountCommand) place(path string) string {
 	if real, err := filepath.EvalSymlinks(path); err == nil {
 		path, _ = filepath.Abs(real) // it fails only with no working folder, where the path would not have been found
 	}
-	return strings.TrimSuffix(path, "/")
+	if path = strings.TrimSuffix(path, "/"); !c.At.IsZero() {
+		path += " --at " + c.At.UTC().Format(time.RFC3339Nano)
+	}
+	if c.Key != "" {
+		path += " --key " + c.Key
+	}
+	return path
 }
 
 func (c restoreAccountCommand) undo(ctx context.Context, then *backup.Account, server transfer.Client) error {
-	undone, err := then.Undo(ctx, server, c.place(c.Backup), c.DryRun, c.Folder...)
+	undone, err := then.Undo(ctx, server, c.DryRun, c.Folder...)
 	if err != nil {
 		return fmt.Errorf("taking back restored mail: %w; running the command again takes only the rest", err)
 	}
@@ -220,7 +226,7 @@ func (c restoreAccountCommand) undo(ctx context.Context, then *backup.Account, s
 		first := undone.Batches[0]
 		fmt.Printf("note: that is the restore of %s UTC, from %s\n", time.Unix(first.First.Unix(), 0).UTC().Format(time.DateTime), first.Backup)
 	case len(undone.Others) > 0:
-		return fmt.Errorf("the account has had no such restore from %s; to take back another, name its backup: %s", c.Backup, strings.Join(undone.Others, ", "))
+		return fmt.Errorf("the account has had no such restore from %s; to take back another, name its backup: %s", then.Named, strings.Join(undone.Others, ", "))
 	default:
 		fmt.Println("note: the account has no record of such a restore; one by 1.3.0 has left none, and its mail is for `twinbox mail expunge`")
 	}

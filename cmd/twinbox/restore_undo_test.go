@@ -1,6 +1,11 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/must"
+	"twinbox.dev/twinbox/internal/ops/backup"
+)
 
 // Bug OY7.
 func TestARestoreIsTakenBackWhereverItsMailIs(t *testing.T) {
@@ -37,4 +42,27 @@ func TestAnUndoTakesOnlyWhatTheLastRestoreHasBrought(t *testing.T) {
 	expect(t, p.A, restore+" --into Found --undo", 0, "1 restored message taken back")
 	expect(t, p.A, restore+" --undo", 0, "0 restored messages")
 	expectFolders(t, p, ann, map[string]uint32{"INBOX": 2, "Found": 0})
+}
+
+// Bug PV1.
+func TestAnUndoTakesTheRestoreThatNamedItsBackupAsItDoes(t *testing.T) {
+	t.Parallel()
+	p, ann := startWithMail(t, "", "contract")
+	root := t.TempDir()
+	backUpAndDelete := func() {
+		awaitInStep(t, p)
+		expect(t, p.A, "backup "+root, 0)
+		emptyFolder(t, p.A, ann, "INBOX")
+		awaitInStep(t, p)
+	}
+	backUpAndDelete()
+	older := must.Get(backup.Find(root))(t).Dir
+	must.Succeed(t, deliver(p.A.LMTP, ann, "spam"))
+	backUpAndDelete()
+	expect(t, p.A, "restore account "+root+" "+ann+" --into Junk", 0, "1 message restored")
+	awaitInStep(t, p)
+	expect(t, p.A, "restore account "+older+" "+ann, 0, "1 message restored")
+	expect(t, p.A, "restore account "+must.Get(backup.Find(root))(t).Dir+" "+ann+" --undo --dry-run", 0, "1 restored message would be")
+	expect(t, p.A, "restore account "+root+" "+ann+" --undo", 0, "1 restored message taken back")
+	expectFolders(t, p, ann, map[string]uint32{"INBOX": 1, "Junk": 0})
 }

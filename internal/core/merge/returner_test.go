@@ -241,3 +241,17 @@ func TestUndoingARestoreTakesOnlyWhatItAloneHasMade(t *testing.T) {
 		r.wantShownIn("Drafts", mailbox.Inbox, "Sent")
 	}
 }
+
+// Bug PV2.
+func TestARestoreIsTakenBackAfterItsAccountHasMoved(t *testing.T) {
+	r, to := newRace(t), emptyAccount(2)
+	r.deliver(r.a, 'k', "")
+	r.restoreBatch(r.a, mailbox.Inbox, merge.Provenance{}, 'x', 'y')
+	r.restore(r.a, 'u', mailbox.Inbox)
+	to.Vacate()
+	r.must(mirror(r.a, to))
+	returner := to.Returner(merge.AllKnown)
+	if taken, _, _ := returner.Unrestore(returner.Batches(), mailbox.ID{}, math.MaxInt, false); taken != 2 || to.Ledger.Messages != 2 {
+		t.Errorf("it took %d, and left %d", taken, to.Ledger.Messages)
+	}
+}

@@ -24,11 +24,12 @@ const (
 
 // RestoreBatch is one step of a restore.
 type RestoreBatch struct {
-	Backup      string // where that is
-	Run         uint64
-	Folder, Use string // in the backup
-	Left        int    // how many messages the run had yet to bring after these
-	First, Last mailbox.Stamp
+	// Backup is as the command named it, and Read the one that this came to, such as the newest in a folder. Into is the command's too.
+	Backup, Read, Into string
+	Run                uint64
+	Folder, Use        string // in the backup
+	Left               int    // how many messages the run had yet to bring after these
+	First, Last        mailbox.Stamp
 }
 
 // Code implements codec.Record.
@@ -40,11 +41,16 @@ func (b *RestoreBatch) Code(c *codec.Coder) {
 	codec.Int(c, 5, &b.Left)
 	codec.Int(c, 6, &b.First)
 	codec.Int(c, 7, &b.Last)
+	codec.String(c, 8, &b.Read)
+	codec.String(c, 9, &b.Into)
 }
 
 // made reports whether a message is the batch's alone. If the peer has brought it back too, one of its stamps is that side's.
 func (b *RestoreBatch) made(m *ledger.Message) bool {
 	isOurs := func(s mailbox.Stamp) bool { return s.Side() == b.First.Side() && b.First < s && s < b.Last }
+	if m.FirstArrived != 0 { // it has moved to this pair with no other stamp
+		return isOurs(m.FirstArrived)
+	}
 	return isOurs(m.Restored) && isOurs(m.Arrived)
 }
 
@@ -72,7 +78,7 @@ func (r Returner) Batches() (all []RestoreBatch) {
 func (r Returner) Unrestore(batches []RestoreBatch, first mailbox.ID, room int, dryRun bool) (taken int, next mailbox.ID, more bool) {
 	messages, next, more := r.a.Ledger.MessagesFrom(first, room)
 	for _, m := range messages {
-		if m.Gone || m.Folder == 0 || m.Restored == 0 || !slices.ContainsFunc(batches, func(b RestoreBatch) bool { return b.made(m) }) {
+		if m.Gone || m.Folder == 0 || m.Restored == 0 && m.FirstArrived == 0 || !slices.ContainsFunc(batches, func(b RestoreBatch) bool { return b.made(m) }) {
 			continue
 		}
 		if taken++; !dryRun {

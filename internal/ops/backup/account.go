@@ -23,8 +23,8 @@ import (
 // Account is an account in a backup.
 type Account struct {
 	Dir string
-	// Place names the backup in the record of a restore. Into is the folder for all that comes back, or "".
-	Place, Into string
+	// Named and Read name the backup in the record of a restore: see merge.RestoreBatch. Into is the folder for all that comes back, or "".
+	Named, Read, Into string
 	// run tells this restore from others, and left is how many messages it has yet to bring.
 	run  uint64
 	left int
@@ -331,7 +331,7 @@ func (a *Account) Supply(ctx context.Context, server transfer.Client, entries []
 func (a *Account) Return(ctx context.Context, server transfer.Client, m Missing) (folders []string, _ error) {
 	for batch := range slices.Chunk(m.Deleted, batchSize) {
 		request := transfer.Append{Account: a.name, Entries: batch, Was: m.was, Into: a.Into, Folder: m.To,
-			Batch: merge.RestoreBatch{Backup: a.Place, Run: a.run, Folder: m.Folder, Use: m.use, Left: a.left - len(batch)}}
+			Batch: merge.RestoreBatch{Backup: a.Named, Read: a.Read, Into: a.Into, Run: a.run, Folder: m.Folder, Use: m.use, Left: a.left - len(batch)}}
 		seen := map[mailbox.ContentID]bool{}
 		for _, e := range batch {
 			if seen[e.Content] {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"path/filepath"
 	"slices"
 
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -14,18 +13,21 @@ type Undone struct {
 	Taken int
 	// Batches are those of the restore that it has taken back, or none if there has been no such.
 	Batches []merge.RestoreBatch
-	// Others are the backups, as Account.Place has them, of the account's other restores.
+	// Others are the backups, as Account.Named has them, of the account's other restores.
 	Others []string
 }
 
-// Undo takes back the last restore from a place, or from a backup in that folder, wherever its mail is now.
-// If there are patterns, it goes by the folders that those take. A second call takes only what the first has left.
-func (a *Account) Undo(ctx context.Context, server transfer.Client, place string, dryRun bool, only ...string) (u Undone, _ error) {
+// Undo takes back the last restore that named the backup as this run does, and any Into, wherever its mail is now. If there is none,
+// it takes one that came to this backup by another name. If there are patterns, it goes by the folders that those take. A second call takes only what the first has left.
+func (a *Account) Undo(ctx context.Context, server transfer.Client, dryRun bool, only ...string) (u Undone, _ error) {
 	all, err := server.RestoreBatches(ctx, a.name)
 	if err != nil {
 		return u, err
 	}
-	isFromThere := func(b merge.RestoreBatch) bool { return b.Backup == place || filepath.Dir(b.Backup) == place }
+	isFromThere := func(b merge.RestoreBatch) bool { return b.Backup == a.Named }
+	if !slices.ContainsFunc(all, isFromThere) {
+		isFromThere = func(b merge.RestoreBatch) bool { return b.Read == a.Named }
+	}
 	for _, b := range all {
 		if b.Backup != "" && !isFromThere(b) && !slices.Contains(u.Others, b.Backup) {
 			u.Others = append(u.Others, b.Backup)
@@ -33,7 +35,7 @@ func (a *Account) Undo(ctx context.Context, server transfer.Client, place string
 	}
 	u.Batches = lastRestore(all, func(b merge.RestoreBatch) bool {
 		takes := func(pattern string) bool { return a.takes(pattern, &merge.Packed{LastName: b.Folder, Use: b.Use}) }
-		return isFromThere(b) && (len(only) == 0 || slices.ContainsFunc(only, takes))
+		return isFromThere(b) && (a.Into == "" || b.Into == a.Into) && (len(only) == 0 || slices.ContainsFunc(only, takes))
 	})
 	if len(u.Batches) > 0 {
 		u.Taken, err = server.Unrestore(ctx, a.name, u.Batches, dryRun)

@@ -33,7 +33,7 @@ func (h header) errNoAccountFile(side mailbox.Side) error {
 	if !h.LacksAccountFile {
 		return nil
 	}
-	return fmt.Errorf("the account file was missing on side %v, or had lost lines, so its copy has the mail but not the accounts: put that file back, or copy the other side's", side)
+	return fmt.Errorf("the account file was missing on side %v, or had lost lines, so its copy has the mail but lacks accounts: put that file back, or copy the other side's", side)
 }
 
 // stamp changes whenever a file does.
