@@ -63,6 +63,7 @@ The deleting side now keeps them. It holds no bodies for that, or a DELETE would
 - That the facts of a DELETE are needed only if the lost disk had not stored it. It may have stored it, and never sent its rescue (6 stories in 4,000).
 - That the rename is the lost disk's last word. Its user may go on to move or expunge that mail (MV1).
 - That a parent's RENAME should save each child (MV5). The other user has deleted that child by name, and this one has said nothing of it.
+- That any heard line of a stream may be judged again. After a move between pairs a tombstone has no moves, so an old line revived its message (1 seed in 8,000).
 
 ## The judge
 It excused a loss whenever the deleting side's own move had crossed, which hid EL8, and let any unseen move to another folder rescue. It now does neither, where it knows what had crossed.

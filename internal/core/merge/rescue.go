@@ -80,7 +80,7 @@ func (r rescuer) meetTombstone(m *ledger.Message, fact *mailbox.Message, renewed
 	if late && fact.Gone {
 		r.deleteRescued(m, fact)
 	}
-	if e := m.Escape; e != nil && !e.LastCopy && deletesToo(fact, &m.Message) && !escapes(&e.Message, fact) {
+	if e, peer := m.Escape, a.Self.Side.Peer(); e != nil && !e.LastCopy && deletesToo(fact, &m.Message) && e.Moves[peer] <= fact.Moves[peer] {
 		a.Ledger.DropEscape(m)
 	}
 	if !late && !fact.Gone && escapes(fact, &m.Message) && !a.livesApart(fact, &m.Message) && a.Ledger.Message(m.ID.Rescued()) == nil {
@@ -197,9 +197,10 @@ func (r rescuer) rehear(fact *mailbox.Message) {
 	}
 	if e := deleted.Escape; e != nil && !e.LastCopy && e.LastMove() >= fact.LastMove() && escapes(&e.Message, &deleted.Message) {
 		fact = new(e.Message)
+	} else if peer := r.of.Self.Side.Peer(); fact.Moves[peer] == 0 || fact.Moves[peer] != deleted.MovesSince[peer] {
+		return // it came before the deletion, which a tombstone that has been to another pair doesn't show
 	}
 	r.actForLostDisk(deleted, fact)
-	r.hear(deleted, fact, false)
 }
 
 // follow gives a copy the later moves and flags of its original.
@@ -270,7 +271,7 @@ func (r rescuer) rescueEscaped() {
 			a.keepAsNew(m.Escape.Message, true)
 			a.lookForRescued(id)
 		}
-		if m.Removal != nil && !m.Escape.LastCopy && a.Ledger.Message(id.Rescued()) == nil {
+		if m.Removal != nil && !m.Escape.LastCopy { // a later word may yet take its copy back
 			a.Ledger.NoteEscape(m, ledger.Escape{Message: m.Escape.Message, Lasts: true})
 		} else {
 			a.Ledger.DropEscape(m)
@@ -285,7 +286,7 @@ func (r rescuer) actOnEscape(m *ledger.Message) {
 		fact.Moves, fact.Rivals = m.Moves, nil
 		fact.Moves[r.of.Self.Side] = 0
 	}
-	if r.of.Ledger.Message(m.ID.Rescued()) == nil {
+	if made, _ := r.copyOf(m.ID); made == nil {
 		r.actForLostDisk(m, &fact)
 	}
 }

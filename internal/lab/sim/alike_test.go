@@ -21,3 +21,12 @@ func TestTheSameStepsEndInTheSameMailboxes(t *testing.T) {
 		t.Errorf("only %d stories were played to their end", judged)
 	}
 }
+
+// The renaming side has expunged the message in another folder.
+func TestADeletionThatHasCrossedEndsWhatARenameWouldSave(t *testing.T) { playSeed(t, 7400000216) }
+
+// The rebuild rescues the message for a move, and the stream takes that back before it brings the RENAME.
+func TestARenameSavesMailWhoseCopyWasTakenBack(t *testing.T) { playSeed(t, 7400003588) }
+
+// The account has been to another pair since, so its tombstone has no moves.
+func TestAStreamThatIsReadAgainRevivesNoMailThatItHadMoved(t *testing.T) { playSeed(t, 7400004336) }

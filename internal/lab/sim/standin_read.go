@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
 	"twinbox.dev/twinbox/internal/lab/sim/judge"
@@ -138,6 +139,10 @@ func (s *server) noteRescued(acc *account, a *protocol.Account, changes []merge.
 		}
 		if m := a.Ledger.Message(ch.Message.ID.Rescued()); m != nil {
 			acc.unsentRescues[m.ID] = true
+			if m.Gone && m.Disposal == mailbox.Doubled && m.DroppedFor == (mailbox.ID{}) && m.LastMove() != 0 {
+				acc.unsentRescues[m.ID.Rescued()] = true
+				acc.judge.TakenBack(ch.Message.ID)
+			}
 			if !ch.Message.Gone {
 				acc.judge.RescueFollowed(ch.Message.ID, ch.Message.Folder)
 			}

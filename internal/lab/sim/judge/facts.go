@@ -144,6 +144,7 @@ type message struct {
 	withdrawn   Tick
 	bodyLost    bool
 	quarantined bool
+	takenBack   bool // its first rescued copy
 	folder      register[mailbox.FolderID]
 	flags       map[string]*register[bool]
 

@@ -127,6 +127,13 @@ func (j *Account) RescueFollowed(id mailbox.ID, to mailbox.FolderID) {
 	}
 }
 
+// TakenBack notes that a stream's later word has ended a message's rescued copy. Any next one has the identity that follows.
+func (j *Account) TakenBack(id mailbox.ID) {
+	if m := j.messages[id]; m != nil {
+		j.rescuable[id.Rescued().Rescued()], m.takenBack = m, true
+	}
+}
+
 // MayBeDeleted reports whether a client may have deleted a message.
 func (j *Account) MayBeDeleted(id mailbox.ID) bool {
 	m := j.messages[id]
