@@ -12,6 +12,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/frontend/sieve"
 	"twinbox.dev/twinbox/internal/ops/backup"
@@ -252,14 +253,21 @@ func (c restoreAccountCommand) restoreScripts(ctx context.Context, then *backup.
 		return err
 	}
 	var warnings []string
+	var left merge.ScriptSet
 	if !c.DryRun {
-		if warnings, err = server.RestoreScripts(ctx, key, set); err != nil {
+		if warnings, err = server.RestoreScripts(ctx, key, set); err == nil {
+			left, err = then.MissingScripts(ctx, server)
+		}
+		if err != nil {
 			return fmt.Errorf("restoring the Sieve scripts: %w", err)
 		}
 	}
-	fmt.Printf("%s %s, and not made active\n", amount.Count(len(set.Texts), "Sieve script"), verb)
+	fmt.Printf("%s %s, and not made active\n", amount.Count(len(set.Texts)-len(left.Texts), "Sieve script"), verb)
 	for _, warning := range warnings {
 		fmt.Println("note:", warning)
+	}
+	if len(left.Texts) > 0 {
+		return fmt.Errorf("could not restore %s: the notes say why", amount.Count(len(left.Texts), "Sieve script"))
 	}
 	return nil
 }

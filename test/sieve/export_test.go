@@ -2,10 +2,12 @@ package sieve
 
 import (
 	"os/exec"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/lab/sink"
@@ -47,4 +49,22 @@ func TestTheScriptsOfAnAccountWithNoMailAreRestored(t *testing.T) {
 	sc.awaitSafe()
 	sc.twinbox("restore", "account", backups, user)
 	sc.wantScripts(sc.B, "rules")
+}
+
+// Bug K171.
+func TestARestoreThatLeavesOutAScriptFails(t *testing.T) {
+	sc, backups := start(t, stayLinked), t.TempDir()
+	c := sc.editor(sc.A)
+	must.Get(c.Do("PUTSCRIPT", "rules", "keep;"))(t)
+	sc.awaitSafe()
+	sc.twinbox("backup", backups)
+	must.Get(c.Do("DELETESCRIPT", "rules"))(t)
+	for i := range mailbox.MaxScripts {
+		must.Get(c.Do("PUTSCRIPT", strconv.Itoa(i), "keep;"))(t)
+	}
+	sc.awaitSafe()
+	out, err := exec.Command(pairtest.Program(t), "restore", "account", backups, user, "--config", sc.A.ConfigFile).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "could not restore 1 Sieve script") {
+		t.Errorf("got %v\n%s", err, out)
+	}
 }
