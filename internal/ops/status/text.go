@@ -100,10 +100,12 @@ func (p Pair) Print(out io.Writer) {
 		row("off-site copy", Side.offsite)
 	}
 	rowBySide("a new disk here", func(side mailbox.Side) string {
-		if peer := p.Sides[side.Peer()]; peer.DamagedBodies > 0 || peer.lacksVolume() {
+		own, peer := p.Sides[side], p.Sides[side.Peer()]
+		isRebuilding := peer.Refilling || own.Rebuilding && (peer.Awaited > 0 || own.Backlog.Messages > 0)
+		if peer.DamagedBodies > 0 || peer.lacksVolume() || isRebuilding {
 			return "would lose mail"
 		}
-		return either(p.Sides[side].WitnessClear, "keeps every UID", "may change recent UIDs")
+		return either(own.WitnessClear, "keeps every UID", "may change recent UIDs")
 	})
 	row("key", func(s Side) string { return strings.Join(s.Keys, ", replacing ") })
 	row("release", func(s Side) string { return fmt.Sprint(s.Version, ", up ", max(1, s.Uptime)) })
