@@ -74,6 +74,12 @@ func (s *Side) MayCopyOnly(id uint64, now Moment) {
 	}
 }
 
+// MetAnother comes before Met, if the peer is not the machine that it was. What was found of the path to that says nothing of this one.
+func (s *Side) MetAnother(now Moment) {
+	defer s.lockToChange(now)()
+	s.network, s.hearsay = network{}, 0
+}
+
 // SelfSufficient reports whether a disk that has just met its peer needs nothing of it but its changes.
 func (d *Disk) SelfSufficient() bool { return d.MayServe() && d.Fill == merge.Rebuilt }
 

@@ -200,3 +200,15 @@ func TestAnAccountThatHasNothingLeftToCopyIsNoLongerAside(t *testing.T) {
 		t.Error("it is still listed")
 	}
 }
+
+// Bug HL9.
+func TestANewMachineIsNotJudgedByThePathToTheLast(t *testing.T) {
+	survivor := copyingPair(t)[0]
+	survivor.Broken(survivor.id, survivor.now)
+	survivor.MetAnother(survivor.now)
+	pair := [2]*server{survivor, newServer(1)}
+	pair[1].now = survivor.now
+	if redial(pair, 0, 1); survivor.CopyOnly() != 0 {
+		t.Error("their link is copy-only")
+	}
+}
