@@ -49,11 +49,3 @@ def start_mta(pair, lines):
     if not within(20, answers):
         raise Broken("Postfix did not start")
     return port, home / "log"
-
-
-def lines_for(pair):
-    """deploy/postfix-main.cf, with the pair's ports."""
-    text = shipped("postfix-main.cf")
-    for side in SIDES:
-        text = text.replace(f"mail-{side}.example.org:24", f"127.0.0.1:{pair.ports[side]['lmtp']}")
-    return text.replace("= example.org", "= example.test, brand.test")
