@@ -18,6 +18,9 @@ const (
 	full         // none is
 )
 
+// smallStream is not worth reading twice, unless it has filled the disk.
+const smallStream = 16 << 20
+
 var errCrowded = errors.New("the disk is getting full")
 
 // findDeleted reads a stream's lines, and returns the bodies that only its deleted mail has, but for those under a legal hold.
@@ -61,7 +64,7 @@ func (r *reader) findDeleted(s *stream) (map[mailbox.ContentID]bool, error) {
 
 // passesOver reports whether a body is not to be stored. One that a message here is waiting for always is.
 func (in *intake) passesOver(id mailbox.ContentID) (bool, error) {
-	if in.room != full && in.l.opts.Bodies.Excess() == 0 {
+	if in.room != full && (in.s.Bytes <= smallStream || in.l.opts.Bodies.Excess() == 0) {
 		return false, nil
 	} else if in.room == ample {
 		return false, errCrowded
