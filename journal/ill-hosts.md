@@ -10,7 +10,7 @@ A side may be taken away only if its peer can serve alone, and is not behind. `n
 | a side | its peer may stop | the healer |
 | --- | --- | --- |
 | hangs, or has no volume | no | replaces it after the grace |
-| is full, has damaged mail, lets nobody in, or has no route | no | pages `ailing`; replaces it on a drain or a move |
+| is full, has damaged mail, lets nobody in, or has no route | no | pages `ailing`; moves it on a drain, and a full one even if it can't catch up |
 | has the same ailment as its peer | yes, or no disk could be enlarged | pages |
 | is away for two graces, whatever the leases say | no | pages `overdue` |
 

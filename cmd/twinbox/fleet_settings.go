@@ -108,10 +108,19 @@ func (c fleetSettingsCommand) checkChange(last, next allSettings) error {
 // replace puts the last settings back if a host refuses the next, or no healing could start a new side there.
 func (c fleetSettingsCommand) replace(ctx context.Context, d *directory.Client, last, next allSettings) error {
 	root := directory.Root{Client: d}
+	before, err := d.ReadFleet(ctx)
+	if err != nil {
+		return err
+	}
 	if err := root.SetSettings(ctx, c.Pair, last[c.Pair], next[c.Pair]); err != nil {
 		return fmt.Errorf("storing the settings: %w", err)
 	}
-	stale, refusal, err := c.await(ctx, d, next)
+	stale, refusal, err := c.await(ctx, d, next, before)
+	for _, h := range hostsInOrder(before) {
+		if h.Report.Refuses.Why != "" && h.Pulse == healing.Alive {
+			fmt.Fprintf(os.Stderr, "Warning: %s could not take the last settings, and gets no new sides until it can take these: see `twinbox host list`.\n", h.Name)
+		}
+	}
 	switch {
 	case refusal != nil && last[c.Pair] == next[c.Pair]:
 		return refusal
@@ -119,7 +128,7 @@ func (c fleetSettingsCommand) replace(ctx context.Context, d *directory.Client, 
 		if err := root.SetSettings(ctx, c.Pair, next[c.Pair], last[c.Pair]); err != nil {
 			return fmt.Errorf("%w\nThe last settings could not be put back: %w", refusal, err)
 		}
-		_, _, _ = c.await(ctx, d, last) // so that another try doesn't hear this refusal
+		_, _, _ = c.await(ctx, d, last, before) // so that another try doesn't hear this refusal
 		return fmt.Errorf("%w\nThe last settings have been put back", refusal)
 	case err != nil:
 		return fmt.Errorf("the settings are stored, but %w", err)
@@ -132,7 +141,8 @@ func (c fleetSettingsCommand) replace(ctx context.Context, d *directory.Client, 
 }
 
 // await returns once each host has tried them and each side that runs has read them, so that `fleet restart` can follow at once.
-func (c fleetSettingsCommand) await(ctx context.Context, d *directory.Client, all allSettings) (stale int, refusal, err error) {
+// A host that refused the last ones in the same words is no reason to go back to those.
+func (c fleetSettingsCommand) await(ctx context.Context, d *directory.Client, all allSettings, before directory.View) (stale int, refusal, err error) {
 	err = patienceFlag{config.Duration{Duration: time.Minute}}.await(ctx, d, func(v directory.View) (awaited error) {
 		stale = 0
 		for _, h := range hostsInOrder(v) {
@@ -141,6 +151,7 @@ func (c fleetSettingsCommand) await(ctx context.Context, d *directory.Client, al
 			}
 			switch id := config.SettingsID(all[""], ""); {
 			case c.Pair != "", h.Report.Run == "", h.Wish.Drain:
+			case h.Report.Refuses == healing.Refusal{Settings: id, Why: before.Hosts[h.Name].Report.Refuses.Why}:
 			case h.Report.Refuses.Settings == id:
 				refusal = fmt.Errorf("no side could start with them on %s: %s", h.Name, h.Report.Refuses.Why)
 			case h.Report.Settings != id:

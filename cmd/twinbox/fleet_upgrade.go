@@ -81,8 +81,8 @@ func (c fleetUpgradeCommand) outdated(v directory.View) (hosts []healing.Host, _
 	for _, h := range hostsInOrder(v) {
 		switch {
 		case len(named) > 0 && !named[h.Name], h.Pulse != healing.Alive && (h.Wish.Lost || v.Duties(h.Name) == 0):
-		case h.Pulse == healing.Alive && h.Report.Refuses.Why != "":
-			return nil, fmt.Errorf("%s: %s. Mend that first", h.Name, h.Report.Trouble)
+		case h.Pulse == healing.Alive && slices.ContainsFunc(slices.Collect(maps.Values(h.Report.Copies)), func(c healing.Copy) bool { return c.Refuses.Why != "" }):
+			return nil, fmt.Errorf("a side on %s could not start with the latest settings: see `twinbox host list`, and mend that first", h.Name)
 		case h.Wish.Upgrade != "":
 			hosts = append([]healing.Host{h}, hosts...)
 		case h.Pulse != healing.Alive:
@@ -133,7 +133,8 @@ func checkUpgraded(v directory.View, name, version string) error {
 		return fmt.Errorf("its agent and its sides don't all run %s, with the latest settings", version)
 	}
 	for pair, state := range v.Plan(time.Now()).Pairs {
-		if hosts := v.Pairs[pair].Order.Hosts; (hosts[0] == name || hosts[1] == name) && state != healing.Whole && state != healing.Moving {
+		if hosts := v.Pairs[pair].Order.Hosts; (hosts[0] == name || hosts[1] == name) && state != healing.Whole && state != healing.Moving &&
+			!(state == healing.Stuck && v.IsSafe(pair)) { // the next host's restart may be the cure
 			return fmt.Errorf("pair %s is %s", pair, state)
 		}
 	}

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -61,4 +62,19 @@ func TestASlipInTheSettingsStopsNothing(t *testing.T) {
 	if a.read("p1", "pid") != pid {
 		t.Error("a side was stopped that could not start again")
 	}
+}
+
+// Bug HV4.
+func TestAnEmptyHostThatLacksAFileStopsNoOtherChange(t *testing.T) {
+	s := found(t, 1)
+	text := fmt.Sprintf("login.masters = %q\n%s", s.path("masters"), s.do("fleet", "settings"))
+	must.Get(s.as(s.keys.Path("root.pem")).Put(t.Context(), root+"settings/fleet", text))(t)
+	s.await(func(f healing.Fleet) error {
+		if f.Hosts["h1"].Report.Trouble == "" {
+			return errors.New("h1 would be given sides")
+		}
+		return nil
+	})
+	s.do("fleet", "settings", s.write("next", "log_level = 'debug'\n"+text))
+	s.do("fleet", "restart")
 }

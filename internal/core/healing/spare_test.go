@@ -76,3 +76,25 @@ func TestAnAgentRestartsOnlyASideThatMayBeStopped(t *testing.T) {
 		}
 	}
 }
+
+// Bug HV1.
+func TestADrainWaitsForAFullSideToGiveWhatOnlyItHas(t *testing.T) {
+	for _, c := range []struct{ gives, awaits, replaced bool }{{false, false, true}, {true, false, false}, {false, true, false}} {
+		f := linkedPair([2]Ailment{Full, ""}, [2]bool{true, false}, Linked)
+		f.change("h0", func(_ *Host, side *Copy) { side.Gives = c.gives })
+		f.change("h1", func(_ *Host, side *Copy) { side.Awaits = c.awaits })
+		if plan := f.Plan(time.Unix(1_800_000_000, 0)); (plan.Pairs["p"] == Healing) != c.replaced {
+			t.Errorf("%+v: it is %s", c, plan.Pairs["p"])
+		}
+	}
+}
+
+// Bug HV2.
+func TestAPairThatPagesMayStillBeSafe(t *testing.T) {
+	for contact, want := range map[Contact]bool{Safe: true, Linked: false} {
+		f := linkedPair([2]Ailment{"", Full}, [2]bool{}, contact)
+		if state := f.Plan(time.Unix(1_800_000_000, 0)).Pairs["p"]; state != Stuck || f.IsSafe("p") != want {
+			t.Errorf("with contact %d it is %s, and safe: %v", contact, state, !want)
+		}
+	}
+}

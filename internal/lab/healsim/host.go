@@ -162,7 +162,7 @@ func (w *world) work(h *host, p *pair, t healing.Task) {
 		p.all = append(p.all, m)
 		w.log("%s starts side %v of %s, as machine %d", h.name, m.side, p.name, m.id)
 	case healing.Retire:
-		if peer := m.link; peer != nil && (!peer.stores() || !m.stores() && w.contact(m) != healing.Safe) {
+		if peer := m.link; peer != nil && (!peer.stores() && (peer.ails != healing.Full || m.ails != healing.Full) || !m.stores() && w.contact(m) != healing.Safe) {
 			if m.refusedAt.IsZero() {
 				m.refusedAt = w.now
 			}

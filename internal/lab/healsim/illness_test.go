@@ -113,3 +113,15 @@ func TestASeedThatOutlivesItsSourceIsKeptUntilThatHasAReceipt(t *testing.T) {
 		w.expect(t, nil)
 	}
 }
+
+// Bug HV3.
+func TestAPairThatIsFullOnBothSidesIsDrained(t *testing.T) {
+	w := small(6, 1)
+	for _, m := range w.pairs[0].last {
+		m.ails, m.ailsAt, m.host.wish.Drain = healing.Full, w.now, true
+	}
+	w.pass(3 * time.Hour)
+	if w.expectCounts(t, map[string]int{"seatings": 2}); !w.pairs[0].isWhole() {
+		t.Errorf("the pair is %s", w.plan.Pairs[w.pairs[0].name])
+	}
+}

@@ -56,6 +56,9 @@ func (s Side) copy(grace, lease time.Duration) healing.Copy {
 		c.Peer, c.LongApart = healing.Unheard, s.For >= seconds(max(grace, leastToPage))
 		c.Overdue = s.For >= seconds(max(2*grace, leastToPage))
 	}
+	if s.Linked && !s.CaughtUp {
+		c.Gives, c.Awaits = s.Backlog.Messages > 0, s.Awaited > 0
+	}
 	// A busy peer may lag for hours, by less than a stop hands over.
 	c.Ahead = s.Linked && (s.PeerBehind > seconds(lease) || s.Backlog.Messages > 0 && s.Backlog.Oldest > exposedAfter)
 	if in := s.StandIn; in != nil {
