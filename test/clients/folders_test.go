@@ -35,8 +35,8 @@ func merges() []merge {
 			want: map[string]string{"1": "y", "2": "y"}},
 		{name: "rename against rename", before: "CREATE x; PUT x 1", a: "RENAME x y; PUT y 2", b: "RENAME x z; PUT z 3",
 			want: map[string]string{"1": "z", "2": "z", "3": "z"}},
-		{name: "rename against delete", before: "CREATE x; PUT x 1", a: "RENAME x y; PUT y 2", b: "DELETE x",
-			want: map[string]string{"2": "x|y"}},
+		{name: "rename against delete", before: "CREATE x; PUT x 1", a: "RENAME x y; PUT y 2", b: "DELETE x", // Bug K280.
+			want: map[string]string{"1": "y", "2": "y"}},
 		{name: "two renames to one name", before: two, a: "RENAME x z", b: "RENAME y z",
 			want: map[string]string{"1": "z.*", "2": "z.*"}, apart: [2]string{"1", "2"}},
 		{name: "a swap against new mail", before: two, a: "RENAME x t; RENAME y x; RENAME t y", b: "PUT x 3; PUT y 4",
