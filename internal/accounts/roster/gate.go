@@ -3,6 +3,7 @@ package roster
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -187,7 +188,11 @@ func (e entry) admitsAs(later entry, line auth.Record) bool {
 }
 
 // about answers a question on one name. It takes no lock and reads no file, as the peer's clients are waiting.
+// Only a name with a "+" is denied by the file as it is now, since the peer then gives its mail to another account.
 func (r *Roster) about(q question) answer {
+	if strings.Contains(q.Name, "+") && !r.knows(q.Name) {
+		r.file.Look()
+	}
 	v := r.view.Load()
 	a := answer{History: history{}, New: !v.compared, Claimed: r.knows(q.Name)}
 	if ours, err := r.file.Resolve(q.Name); err == nil {

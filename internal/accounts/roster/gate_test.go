@@ -158,3 +158,12 @@ func TestASidesOwnPauseIsNoSilenceOfItsPeers(t *testing.T) {
 		must.Succeed(t, r.awaitNews("ann", forMail))
 	})
 }
+
+// Bug AC21.
+func TestAPeerIsToldOfANameWithAPlusThatHasOnlyJustBeenWrittenIn(t *testing.T) {
+	r := twoRosters(t, "first:*\n")[0]
+	must.Succeed(t, auth.Replace(r.files.Accounts, "first:*\nfirst+last:*\n", nil))
+	if !r.reply(question{Name: "first+last"}).Claimed {
+		t.Error("it is denied")
+	}
+}
