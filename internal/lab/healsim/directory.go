@@ -98,13 +98,16 @@ func (w *world) checkStep(p *pair, step healing.Step) {
 		if step.Duty == seating.ToBegin && step.Record.Term > p.Term && step.Record.Awaits(s) {
 			w.counts["seatings"]++
 			asked := from.wasLost || p.move.Machine != 0 || old != nil && old.retired || p.Seats[s].Vacant() && p.Seats[s].Host != from.name
+			asked = asked || old != nil && old.ails == healing.Full && from.wish.Drain
+			hasFailed := old != nil && (old.ails == healing.Hung || old.ails == healing.Diskless) && w.now.Sub(old.ailsAt) >= grace
 			switch {
 			case other == nil || !other.sound:
 				w.fail(Abandoned, "%s", p.name)
 			case !w.byName[step.Order.Hosts[s]].hasSeeded[p]:
 				w.fail(Unseeded, "%s", p.name)
-			case old != nil && old.ails != "" && (old.ails == healing.Hung || old.ails == healing.Diskless || from.wish.Drain):
-			case !asked && (!other.wasAlone || !from.wasSilent && !from.hadDeadSide):
+			case old != nil && old.ails == healing.Full && old.link != nil && old.mail&^other.mail != 0:
+				w.fail(OnlySide, "machine %d has the only copy of some mail", old.id)
+			case !asked && !hasFailed && (!other.wasAlone || !from.wasSilent && !from.hadDeadSide):
 				w.fail(Hasty, "%s", p.name)
 			}
 		}

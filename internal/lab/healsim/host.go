@@ -249,6 +249,7 @@ func (w *world) copyOf(m *machine) healing.Copy {
 		c.LongApart, c.StandIn = c.Peer == healing.Unheard, m.standIn
 		c.Overdue, c.Born = c.LongApart && w.now.Sub(m.parted) >= 2*grace, uint32(m.id)
 		c.Ails, c.Chronic = m.ails, m.ails != "" && w.now.Sub(m.ailsAt) >= grace
+		c.Gives = c.Peer == healing.Linked && m.ails == healing.Full && m.mail&^m.link.mail != 0
 		c.Ahead = m.link != nil && !m.link.stores() && m.mail&^m.link.mail != 0
 		if !m.refusedAt.IsZero() && w.now.Sub(m.refusedAt) >= grace {
 			c.Trouble = "it has not retired"

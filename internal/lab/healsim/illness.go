@@ -55,6 +55,10 @@ func (s *illness) strike() {
 		s.log("machine %d is to move", m.id)
 	case n < 10:
 		s.part(m)
+		if s.deliver(m); n == 9 {
+			m.ails, m.ailsAt = healing.Full, s.now
+			s.log("machine %d has filled up alone", m.id)
+		}
 	case n < 11:
 		s.switchOff(m.host)
 	default:

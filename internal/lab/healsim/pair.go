@@ -136,6 +136,9 @@ func (w *world) runPair(p *pair, d time.Duration) {
 				w.visit(m, other)
 			}
 		}
+		if m.link != nil && m.ails == healing.Full && m.link.stores() && w.now.Sub(m.parted) > 4*grace { // it still gives, over a slow line
+			m.link.mail |= m.mail
+		}
 		if m.link != nil && !m.sound && m.stores() {
 			if m.rebuild -= d; m.rebuild <= 0 {
 				w.log("machine %d is rebuilt", m.id)
