@@ -122,3 +122,7 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [The record of a healing fleet](record-of-a-healing-fleet.md) | 1.3.0 behind its routers, promise by promise. It found FR1 to FR9. |
 | [Shared folders and Sieve under faults](shared-folders-and-sieve-under-faults.md) | 1.3.0, by exact steps. It found SH1 to SH10. |
 | [Seeds, backups and upgrades](seeds-backups-and-upgrades.md) | 1.3.0, with S3 and encryption. It found BU1 to BU7. |
+| [The merge's new rules, tried](new-merge-rules-tried.md) | By somebody who didn't write them, with the judges that changed. It found MV1 to MV8. |
+| [The guard, tried](the-guard-tried.md) | Likewise: can it be passed, or made to stick? It found GV1 to GV6. |
+| [Commands and connectors, tried](commands-and-connectors-tried.md) | Putting mail back, locks, tags, Postfix, POP3 and Sieve. It found PV1 to PV8. |
+| [Ill hosts, tried](ill-hosts-tried.md) | Stops, drains, settings, and a fleet's upgrade from 1.3.0. It found HV1 to HV4. |
