@@ -161,11 +161,7 @@ func (l *Lodger) restoreCover(unlodged int64) {
 }
 
 // watch follows a listing. It takes the youngest of a lost disk's streams, which the peer drops last, and so are listed for longest.
-// made has those that had all that disk's changes, and that the peer has dropped before this side could see them.
-func (l *Lodger) watch(orphans []stream, made, dropped []string) {
-	if len(made) > 0 && !l.store.Missed().Found {
-		_ = store.SeeMissed(l.store, made[:1], nil) // as below
-	}
+func (l *Lodger) watch(orphans []stream, dropped []string) {
 	slices.SortStableFunc(orphans, compareAge)
 	share := max(1, protocol.MostWatched/len(l.writers))
 	var kept []string

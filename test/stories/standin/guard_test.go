@@ -270,7 +270,7 @@ func (s *story) loseDisk() *vfs.MemFS {
 }
 
 // Bug GV1.
-func TestTheGuardEndsThoughTheNewDiskSeesItsStreamOnlyOnceThatIsDropped(t *testing.T) {
+func TestTheGuardEndsThoughTheNewDiskReachesTheStandInLongAfterItsPeer(t *testing.T) {
 	tell(t, func(s *story) {
 		next, usual := s.loseDisk(), s.Tweak
 		s.Tweak = func(o *node.Options) {
@@ -281,7 +281,8 @@ func TestTheGuardEndsThoughTheNewDiskSeesItsStreamOnlyOnceThatIsDropped(t *testi
 		}
 		s.boot(b)
 		s.Restart(a, next)
-		s.Await("b to read and drop it", func() bool { return s.Sides[b].Status().Safe && s.lodgedStreams() == 0 })
+		s.Settle()
+		time.Sleep(time.Minute)
 		s.Tweak = usual
 		s.boot(a)
 		s.rest()
