@@ -115,7 +115,7 @@ type session struct {
 	results map[uint64]asked // our requests to a leader
 	words   words
 	sketch  sketch
-	garbled bool // a message made no sense, so none after it counts
+	garbled bool // a message made no sense or was passed over, so none after it counts
 
 	raisedAt uint64 // where the log stood when we last looked for raises that are due
 
@@ -281,6 +281,9 @@ func (a *Account) Receive(link uint64, m *Message) {
 	if a.garbled = !a.words.restore(m) || !a.keywords.restoreChanges(m) || !a.sketch.restore(m); a.garbled {
 		a.side.SetAside(a.name, a.place.now)
 		a.misheard = true
+		return
+	}
+	if a.garbled = a.place.partsBefore(a, m); a.garbled {
 		return
 	}
 	a.wanted, a.urgent, a.taken = true, a.urgent || m.Urgent, m.Number

@@ -141,3 +141,37 @@ func TestFiledMailWaitsForNewMailOnALinkThatWorks(t *testing.T) {
 		t.Error("it waits for a silent peer")
 	}
 }
+
+// Bug MU1.
+func TestOnlyASideThatMayGoSoloPassesOverMailWithoutItsBody(t *testing.T) {
+	for name, c := range map[string]struct {
+		but   func(*server)
+		taken bool
+	}{
+		"a silent peer":         {func(*server) {}, false},
+		"the body is here":      {func(s *server) { s.self.Holds = nil }, true},
+		"it has been noticed":   {func(s *server) { s.hearNotice(0) }, true},
+		"no client":             {func(s *server) { s.Interests.Closed("u") }, true},
+		"the peer has a client": {func(s *server) { _, _ = s.Hear(s.id, s.now, &Signal{Kind: Interest, Account: "u"}) }, true},
+		"the peer has answered": {func(s *server) { _, _ = s.Hear(s.id, s.now, &Signal{Kind: Receipt}) }, true},
+	} {
+		pair, s := outsets[0].begin(t)
+		peer, id := pair[s.self.Side.Peer()], mailbox.ID{1}
+		s.self.Holds = func(mailbox.ContentID) bool { return false }
+		s.Interests.Opened("u")
+		run(t, pair, time.Second)
+		c.but(s)
+		answers := s.receivesAll(append(peer.deliver(id), peer.bidsNow()...))
+		if taken := s.account.Ledger.Message(id) != nil; taken != c.taken {
+			t.Errorf("%s: it is taken: %v", name, taken)
+		}
+		run(t, pair, time.Second, 0, 1)
+		run(t, pair, time.Second) // a path that is only narrow may be silent again, and must still get on
+		for sent, trips := append(answers, s.bidsNow()...), 0; len(sent) > 0 && trips < 10; trips++ {
+			sent, _ = s.takeTogether(peer.receivesAll(sent))
+		}
+		if s.account.Ledger.Message(id) == nil || s.account.place.attempt > 1 {
+			t.Errorf("%s: it is passed over again", name)
+		}
+	}
+}

@@ -1,5 +1,11 @@
 package protocol
 
+import (
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
+
 // The peer's clients can't see an account that is in our sole use. So while the peer is silent, ours need not wait for its lease:
 // a leader goes ahead with no receipt for its notice. But only the peer can give a side the lead, or make a round with it.
 //
@@ -48,11 +54,24 @@ func (w *word) awaited(silent bool) uint64 {
 // mustPart reports whether a call that may go solo has to end the sitting first.
 func (p *Place) mustPart() bool { return p.link != 0 && !(p.word.parted && p.role == Unelected) }
 
-// part ends the sitting. The next step, which is due at once, begins the new one.
-func (s *Side) part(a *Account) {
+// partsBefore ends the sitting in place of taking a message, if that brings new mail without its body and our clients may go solo.
+// They would list that mail, and a peer that can't hear us would never send the rest. It sends the records again in the next sitting,
+// which takes them in any case. An account that no client is using is spared the new election.
+func (p *Place) partsBefore(a *Account, m *Message) bool {
+	sentAgain := p.word.parted && !a.settled
+	return p.silent && p.link != 0 && !sentAgain && p.maySolo(a, &Call{Need: ToLook}) &&
+		a.side.Interests.hasClient(a) && m.lacksBody(a.setting.Holds) && a.side.part(a)
+}
+
+func (m *Message) lacksBody(holds func(mailbox.ContentID) bool) bool {
+	return holds != nil && slices.ContainsFunc(m.Bodies(false), func(id mailbox.ContentID) bool { return !holds(id) })
+}
+
+// part ends the sitting, and reports whether it still could. The next step, which is due at once, begins the new one.
+func (s *Side) part(a *Account) (parted bool) {
 	a.unfinished = true
 	a.atSeat(func(_ *Side, old *seat) {
-		if !s.Interests.of(a.name).sole() {
+		if parted = s.Interests.of(a.name).sole(); !parted {
 			return
 		}
 		s.link.send(&Signal{Kind: Part, Account: a.name, Attempt: old.attempt})
@@ -60,6 +79,7 @@ func (s *Side) part(a *Account) {
 		t.parted, t.noticed, t.steering, t.late = true, old.noticed, old.steering, old.late
 		t.reached = reached{received: max(old.reached.received, a.received), settled: true}
 	})
+	return parted
 }
 
 // stillSolo reports whether a call that went solo may be answered. It needs its table's lock.

@@ -190,6 +190,14 @@ func (in *Interests) GiveUp(a *Account) {
 	}
 }
 
+// hasClient reports whether the account has a session here, or has had a command in about the last lease.
+func (in *Interests) hasClient(a *Account) bool {
+	t := in.side.tableOf(a.name).lock()
+	defer t.Unlock()
+	last := in.of(a.name).last
+	return t.sessions[a.name] > 0 || last != 0 && a.place.now < last+in.side.Lease
+}
+
 // showsOrChanges reports whether a call needs its side's interest to have been heeded.
 func (c *Call) showsOrChanges() bool { return c.Need != ToDeliver && !c.delivers }
 

@@ -11,23 +11,43 @@ import (
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
-// Bug MU1. Side b hears nothing, so it soon sends new mail's records without their bodies.
+// mailWithoutItsBody has b take some once it has heard nothing for so long that it sends only the records. Then a client of a's reads.
+func mailWithoutItsBody(r *rig.Rig, account string) {
+	time.Sleep(rig.Bound)
+	r.Wire.HoldUp(a, rig.Bound)
+	time.Sleep(soon)
+	r.Must(r.Send(b, "another", "whose body b never hears of again", 4000))
+	time.Sleep(2 * soon)
+	r.Must(r.Send(b, account, "new", 4000))
+	time.Sleep(roundTrip)
+	r.InTime(leaseGap, "a read on a", func() error { return r.Read(a, account) })
+	r.Converge()
+}
+
+// Bug MU1.
 func TestASideThatIsNotHeardHoldsUpNoReaderOfItsOwn(t *testing.T) {
+	rig.Long(t)
+	rig.AtEachHome(t, "a read on a", func(r *rig.Rig, account string) {
+		defer keepsTo(r, a, account)()
+		mailWithoutItsBody(r, account)
+	})
+	rig.AtEachHome(t, "with no election on this link", func(r *rig.Rig, account string) {
+		defer keepsTo(r, a, account)()
+		r.Restart(b, r.Sides[b].FS)
+		r.Settle()
+		mailWithoutItsBody(r, account)
+	})
+}
+
+// Bug MU1. The records come while the account has no client, and so are taken.
+func TestASideThatIsNotHeardHoldsUpNoReaderWhoHasJustCome(t *testing.T) {
 	rig.Long(t)
 	if isolate.KnownBug(t, "MU1", `a read on a at \S+ took \S+, with error `) {
 		return
 	}
 	rig.AtEachHome(t, "a read on a", func(r *rig.Rig, account string) {
-		defer keepsTo(r, a, account)()
-		time.Sleep(rig.Bound)
-		r.Wire.HoldUp(a, rig.Bound)
-		time.Sleep(soon)
-		r.Must(r.Send(b, "another", "whose body b never hears of again", 4000))
-		time.Sleep(2 * soon)
-		r.Must(r.Send(b, account, "new", 4000))
-		time.Sleep(roundTrip)
-		r.InTime(leaseGap, "a read on a", func() error { return r.Read(a, account) })
-		r.Converge()
+		keepsTo(r, a, account)()
+		mailWithoutItsBody(r, account)
 	})
 }
 
