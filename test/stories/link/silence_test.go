@@ -142,9 +142,12 @@ func TestStallsThatAreShorterThanALeaseEndNoLink(t *testing.T) {
 				for side := range r.Sides {
 					clients.Go(func() {
 						name := fmt.Sprint(side, " ", i)
+						mayLack[1-side].Store(name, time.Now().Add(time.Hour)) // or the other client could find it due before this one has noted the stall
 						r.Must(r.Send(side, account, name, 10))
 						if time.Now().Before(stalledUntil.Load().(time.Time)) {
 							mayLack[1-side].Store(name, time.Now().Add(2*time.Second))
+						} else {
+							mayLack[1-side].Delete(name)
 						}
 						if err := r.CurrentBut(side, account, func(name string) bool {
 							until, found := mayLack[side].Load(name)
