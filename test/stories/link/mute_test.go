@@ -59,7 +59,7 @@ func TestABusyPeerThatHearsNothingHoldsUpNoDelivery(t *testing.T) {
 	}
 	rig.AtEachHome(t, "a delivery on a", func(r *rig.Rig, account string) {
 		inUse(r, account, a, b)
-		const many = 300
+		const many = 1000 // a STORE of a few hundred is short
 		for i := range many {
 			r.Must(r.Send(b, "another", fmt.Sprint(i), 10))
 		}
