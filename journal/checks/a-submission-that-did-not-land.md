@@ -33,7 +33,7 @@ Both of the last two were races in the server. Neither showed in hundreds of rep
 | SD7 | 2 | A machine that started without its witness, and is then rolled back, can use UIDs again. A cure of one line had been tried on one seed. |
 | HL12 | 3 | Seeds crawl at 9 to 50 Mbit/s on hosts that are short of CPU time. With 600 pairs on 60 machines a healing took 1.68 and 4.26 times a plain copy. It was reproduced in the window's model. |
 | VT7 | 2 | A wrong answer that concerns volumes. No more is known. |
-| HL9 | 2 | A loss in a healing, which that work fixed. No more is known. |
+| its HL9 | 2 | A loss in a healing, which that work fixed. No more is known. The page of that id here is another bug's. |
 | HL10, HL11, SV1 | 2 | Two losses, and wrong bytes. Most such finds were in that work's own changes. |
 | seeds 9520008598, 9520010354, 9520010746, 9520009743 | 2 | They failed in its simulator, and lost no mail. The first two were probably the server's. A seed plays differently in this tree. |
 | no id | 2 | The migration panics at a batch that is cut short, with a right checksum. |
