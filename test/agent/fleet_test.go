@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -47,11 +47,13 @@ type site struct {
 
 func found(t *testing.T, machines int) *site {
 	t.Parallel()
-	s := &site{t: t, dir: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), hosts: map[string]*host{}}
+	directoryAt := must.Get(ports.Reserve())(t)
+	own := netip.MustParseAddrPort(directoryAt).Port() // which no other site has, as agents' ports are the same everywhere
+	s := &site{t: t, dir: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", own>>8, own&0xff), hosts: map[string]*host{}}
 	s.keys, s.env = authority.Folder(s.path("keys")), append(os.Environ(), "GORACE=atexit_sleep_ms=0", "TWINBOX_DISK_WARNING=0", "TWINBOX_FLEET="+s.path("keys"))
 	t.Cleanup(s.review)
 	s.do("fleet", "certificates", "127.0.0.1")
-	s.Member = embedded.Options{Dir: s.path("etcd"), Listen: must.Get(ports.Reserve())(t), TLS: transport.TLSInfo{ClientCertAuth: true,
+	s.Member = embedded.Options{Dir: s.path("etcd"), Listen: directoryAt, TLS: transport.TLSInfo{ClientCertAuth: true,
 		CertFile: s.keys.Path(authority.MemberFile), KeyFile: s.keys.Path(authority.MemberKeyFile), TrustedCAFile: s.keys.Path(authority.CAFile)}}
 	must.Succeed(t, s.StartDirectory())
 	t.Cleanup(s.StopDirectory)

@@ -147,10 +147,14 @@ func (t *trialOfStore) awaitResumed(ctx context.Context, account int) error {
 	})
 }
 
-// onNewMachine calls f with side b's data and witness put aside. The side must be down, and is left so.
+// onNewMachine calls f with side b's data, witness and stand-in folder put aside. The side must be down, and is left so.
 func (t *trialOfStore) onNewMachine(f func() error) (err error) {
 	b := t.pair.B
-	for _, path := range []string{b.Data, b.Witness} {
+	standIn := b.Witness + ".stand-in"
+	if err := os.MkdirAll(standIn, 0o700); err != nil { // an early release has none
+		return err
+	}
+	for _, path := range []string{b.Data, b.Witness, standIn} {
 		if err := os.Rename(path, path+".aside"); err != nil {
 			return err
 		}
