@@ -6,5 +6,5 @@
 - **Showed:** 9 of 20 messages were gone with their machine, and status said OK.
 - **Cause:** nothing recorded a refusal.
 - **Fix:** the writer leaves a short stream that says so, which may pass the quota by up to 512 KiB. It goes when the stand-in or the peer has caught up. A reader that finds one is critical until `admit --discard`.
-- **Left:** a stand-in with 1.3.0 takes the mark only if it has 64 KiB left. The alarm is also raised if only the data disk was lost, and the folder beside the witness had the rest.
+- **Left:** a stand-in with 1.3.0 takes the mark only if it has 64 KiB left. See also [GX1](GX1-a-full-stand-in-raised-a-false-loss.md).
 - **Test:** `TestAStreamThatAFullStandInHasCutShortDoesNotPassForWhole`.

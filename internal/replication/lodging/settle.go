@@ -90,7 +90,8 @@ func (r *reader) settle(s *stream, f *finding) error {
 		f.recount = was.recount
 	}
 	stands := was != nil && f.stands(was, s)
-	nothing := f.givenUp || f.reading.Fate == protocol.Spent || s.head != nil && !s.note.mail && !s.note.cut && !s.Damaged
+	cut := s.note.cut && !r.l.remainders.has(s.note.rest)
+	nothing := f.givenUp || f.reading.Fate == protocol.Spent || s.head != nil && !s.note.mail && !cut && !s.Damaged
 	r.reading = r.reading || !stands && !nothing && f.kept == nil
 	r.mu.Unlock()
 	if nothing {
@@ -133,6 +134,7 @@ func (r *reader) takeOrphan(s *stream, f *finding) (whole bool, _ error) {
 		return false, err
 	}
 	r.l.log.Warn("took over what a lost disk had lodged with a stand-in", "stand_in", r.name(), "machine", s.machine(), "changes", in.changes)
+	r.noteTaken(s, f)
 	f.kept = nil
 	return true, nil
 }

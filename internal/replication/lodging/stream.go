@@ -115,6 +115,7 @@ type note struct {
 	lacks   bool   // some bodies that its cursors cover are not in it
 	memos   uint64 // no entry from this one on has any; 0 in a stream of 1.3.0
 	cut     bool   // see cutshort.go
+	rest    remainder
 }
 
 func (n *note) Code(c *codec.Coder) {
@@ -127,6 +128,8 @@ func (n *note) Code(c *codec.Coder) {
 	codec.Bool(c, 7, &n.lacks)
 	codec.Int(c, 8, &n.memos)
 	codec.Bool(c, 9, &n.cut)
+	codec.String(c, 10, &n.rest.stream)
+	codec.Int(c, 11, &n.rest.length)
 }
 
 // headEpochs keeps a head within standin.MaxHead, however often a side has been started.

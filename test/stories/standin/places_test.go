@@ -68,6 +68,61 @@ func TestAFullStandInStillTellsARollback(t *testing.T) {
 	}, third)
 }
 
+// Bug GX1.
+func TestACutStreamIsNoLossOnceTheFolderHasBroughtTheRest(t *testing.T) {
+	for name, restarts := range map[string]int{"in the run that filled it": 0, "after more": 2} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *story) {
+				s.overfill()
+				for i := range restarts {
+					s.boot(a)
+					s.send(fmt.Sprint("later ", i), 1, 300_000, rig.Bound)
+					time.Sleep(rig.Bound)
+				}
+				next := s.kill(a)
+				s.Must(next.RemoveAll("/data"))
+				s.boot(b)
+				s.Restart(a, next)
+				s.rest()
+				if p := s.health(); p.Health != status.OK {
+					s.T.Errorf("status says %v", p.Problems)
+				}
+				s.Converge()
+			}, both)
+		})
+	}
+}
+
+func TestACutStreamIsALossIfTheFolderLacksSomeOfTheRest(t *testing.T) {
+	for name, lose := range map[string]func(s *story, earlier *vfs.MemFS) *vfs.MemFS{
+		"a new machine":  func(s *story, _ *vfs.MemFS) *vfs.MemFS { return s.destroy(a) },
+		"an old machine": func(s *story, earlier *vfs.MemFS) *vfs.MemFS { s.kill(a); return earlier },
+		"an old machine with a new disk": func(s *story, earlier *vfs.MemFS) *vfs.MemFS {
+			s.kill(a)
+			s.Must(earlier.RemoveAll("/data"))
+			return earlier
+		},
+		"a new disk and an empty folder": func(s *story, _ *vfs.MemFS) *vfs.MemFS {
+			left := s.kill(a)
+			s.Must(left.RemoveAll("/data"))
+			s.Must(left.RemoveAll(node.StandInDir("/state/witness")))
+			return left
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *story) {
+				s.overfill()
+				snapshot := s.Image(a, 100)
+				s.deliverToAll(a, "after the snapshot")
+				time.Sleep(rig.Bound)
+				s.Restart(a, lose(s, snapshot))
+				s.boot(b)
+				s.wantCutShort()
+			}, both)
+		})
+	}
+}
+
 func TestAStandInThatWasFullAndHasCaughtUpRaisesNoAlarm(t *testing.T) {
 	tell(t, func(s *story) {
 		s.overfill()
