@@ -195,11 +195,8 @@ func (c restoreAccountCommand) Run() (err error) {
 	})
 }
 
-// place returns how the record of a restore names the backup, which is at a path unless it is an off-site copy.
+// place returns how the record of a restore names a backup: by its path, or by an off-site copy's target or point.
 func (c restoreAccountCommand) place(path string) string {
-	if offsite.Holds(c.Backup) {
-		path = c.Backup
-	}
 	if real, err := filepath.EvalSymlinks(path); err == nil {
 		path, _ = filepath.Abs(real) // it fails only with no working folder, where the path would not have been found
 	}

@@ -43,19 +43,21 @@ func (a *Account) Undo(ctx context.Context, server transfer.Client, dryRun bool,
 	return u, err
 }
 
-// lastRestore returns the wanted batches of the last run that has any. A run that broke off is one with the next from that backup, which adds the rest.
+// lastRestore returns the wanted batches of the last run that has any. A run that broke off is one with the next that read that backup into that folder, which adds the rest.
 func lastRestore(all []merge.RestoreBatch, wanted func(merge.RestoreBatch) bool) []merge.RestoreBatch {
-	restoreOf := map[uint64]uint64{}          // each run's first
-	latest := map[string]merge.RestoreBatch{} // of each backup
+	type task struct{ read, into string }
+	restoreOf := map[uint64]uint64{} // each run's first
+	latest := map[task]merge.RestoreBatch{}
 	var last uint64
 	for _, b := range all {
+		its := task{b.Read, b.Into}
 		if _, begun := restoreOf[b.Run]; !begun {
 			restoreOf[b.Run] = b.Run
-			if before := latest[b.Backup]; before.Left > 0 && !hasEnded(all, before.Run) {
+			if before := latest[its]; before.Left > 0 && !hasEnded(all, before.Run) {
 				restoreOf[b.Run] = restoreOf[before.Run]
 			}
 		}
-		if latest[b.Backup] = b; wanted(b) {
+		if latest[its] = b; wanted(b) {
 			last = restoreOf[b.Run]
 		}
 	}

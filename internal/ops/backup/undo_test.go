@@ -10,7 +10,7 @@ import (
 // Bug OT2.
 func TestTheLastRestoreIsOneRunAndThoseThatItHasFinished(t *testing.T) {
 	batch := func(backup string, run uint64, left int) merge.RestoreBatch {
-		return merge.RestoreBatch{Backup: backup, Run: run, Left: left}
+		return merge.RestoreBatch{Backup: backup, Read: backup, Run: run, Left: left}
 	}
 	for name, c := range map[string]struct {
 		all  []merge.RestoreBatch
@@ -29,6 +29,20 @@ func TestTheLastRestoreIsOneRunAndThoseThatItHasFinished(t *testing.T) {
 		}
 		if !slices.Equal(runs, c.want) {
 			t.Errorf("%s: it takes batches of the runs %v, want %v", name, runs, c.want)
+		}
+	}
+}
+
+// Bug MX2. Both commands have named one folder of backups.
+func TestARunFinishesOnlyOneThatReadItsBackupIntoItsFolder(t *testing.T) {
+	brokenOff := merge.RestoreBatch{Backup: "all", Read: "all/old", Run: 1, Left: 5}
+	for _, next := range []merge.RestoreBatch{
+		{Backup: "all", Read: "all/new", Run: 2},
+		{Backup: "all", Read: "all/old", Into: "Found", Run: 2},
+	} {
+		got := lastRestore([]merge.RestoreBatch{brokenOff, next}, func(merge.RestoreBatch) bool { return true })
+		if !slices.Equal(got, []merge.RestoreBatch{next}) {
+			t.Errorf("it takes %+v, want only %+v", got, next)
 		}
 	}
 }
