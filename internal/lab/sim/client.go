@@ -353,7 +353,7 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 			if j.FolderChanged(ch.Folder.ID, ch.Folder.Name, old.Name == ""); old.Name != "" {
 				j.FolderChanged(ch.Folder.ID, old.Name, false)
 			}
-			if ch.Folder.First != 0 {
+			if ch.Folder.First != 0 && ch.Folder.First != ch.Folder.ID {
 				j.FolderRemade(ch.Folder.ID)
 			}
 			if !ch.Folder.Exists {
