@@ -189,8 +189,9 @@ func (s *space) growth(m *measurement) int64 { return s.segments.Bytes() - m.sto
 // free estimates the volumes' free space, the reserve included.
 func (s *space) free(m *measurement) int64 { return m.bodies.free - s.growth(m) }
 
+// full is also true wherever the Ration refuses changes, so that status tells of that, and clients are sent to the peer.
 func (s *space) full(m *measurement) bool {
-	return m.room <= max(0, s.growth(m)) || m.free < m.reserve/2 || s.budget > 0 && s.segments.Bytes() >= s.budget
+	return m.room <= max(0, s.growth(m)) || m.free < ToKeep.line(m.reserve) || s.budget > 0 && s.segments.Bytes() >= s.budget
 }
 
 // used is Stats.Used. It goes by the last measurement, and so never waits for the disk.

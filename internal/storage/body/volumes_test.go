@@ -115,6 +115,33 @@ func (d tightHome) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 100 << 30, UsedBytes: 100<<30 - free, AvailBytes: free}, nil
 }
 
+// smallHome has a roomy volume, and 1,100 MiB for the metadata.
+type smallHome struct{ tightHome }
+
+func (d smallHome) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	if free := d.free.Load(); strings.HasPrefix(dir, "/data") {
+		return vfs.DiskUsage{TotalBytes: 1100 << 20, UsedBytes: 1100<<20 - free, AvailBytes: free}, nil
+	}
+	return d.tightHome.GetDiskUsage(dir)
+}
+
+// Bug GX3.
+func TestAStoreIsFullWhereItRationsChanges(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		fs := smallHome{tightHome{vfs.NewMem(), new(atomic.Uint64)}}
+		fs.free.Store(1000 << 20)
+		s := onVolumes(t, fs.FS, fs, "/more")
+		s.Ration.Claim(5000) // more than the grace
+		for free := uint64(200); free > 0; free -= 10 {
+			fs.free.Store(free << 20)
+			time.Sleep(2 * time.Second)
+			if refusal := s.Ration.Admit(body.ToKeep); s.Full() != (refusal != nil) {
+				t.Errorf("with %d MiB free, full is %v, and a change gets %v", free, s.Full(), refusal)
+			}
+		}
+	})
+}
+
 func TestBodiesMakeWayForTheMetadata(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		fs := tightHome{vfs.NewMem(), new(atomic.Uint64)}
