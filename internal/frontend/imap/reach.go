@@ -21,6 +21,9 @@ const (
 	errExpunged  = no("[EXPUNGEISSUED] Some of the messages no longer exist")
 	errDisplaced = no("[EXPUNGEISSUED] Some of the messages no longer have those UIDs")
 	errUncopied  = no("[EXPUNGEISSUED] A message that is marked \\Deleted can't be read for now, and has not been copied")
+
+	// A full disk refuses a COPY sooner than the STORE and EXPUNGE that a client may have sent behind it, which would take the only copy.
+	errBehindCopy = no("[UNAVAILABLE] Nothing is deleted behind a COPY or MOVE that failed: the disk is full")
 )
 
 // unlisted returns the UIDs that a set spells out, and that the session doesn't list. A range that begins
@@ -167,6 +170,9 @@ func (s *session) undeleteHidden(hidden []mailbox.UID) error {
 // hiddenToExpunge returns the withdrawn UIDs that an EXPUNGE is to take; a nil set is the whole folder.
 // Just after a COPY that was refused for such mail it refuses too, as the client may not have waited for that answer.
 func (s *session) hiddenToExpunge(set *wire.Set) ([]mailbox.UID, error) {
+	if s.view.copyLacksRoom {
+		return nil, errBehindCopy
+	}
 	refused := s.view.copyRefused
 	s.view.copyRefused = false
 	hidden, err := s.hiddenDeleted()
@@ -180,6 +186,12 @@ func (s *session) hiddenToExpunge(set *wire.Set) ([]mailbox.UID, error) {
 		return nil, errUncopied
 	}
 	return hidden, nil
+}
+
+// noteTransfer remembers how a COPY or a MOVE has ended, for the commands that would delete its originals.
+func (v *view) noteTransfer(err error) {
+	v.copyRefused = v.copyRefused || lacksMail(err)
+	v.copyLacksRoom = v.copyLacksRoom || errors.Is(err, backend.ErrDiskFull)
 }
 
 // lacksMail reports whether a COPY or a MOVE was refused for a message that it could not have.

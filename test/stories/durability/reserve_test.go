@@ -125,6 +125,45 @@ func TestALargeCopyIsRefusedUnlessAllOfItFits(t *testing.T) {
 	})
 }
 
+// Bug GX2.
+func TestNothingIsDeletedBehindACopyThatFoundNoRoom(t *testing.T) {
+	t.Parallel()
+	const mark = `STORE 1:5 +FLAGS.SILENT (\Deleted)`
+	for name, behind := range map[string][]string{
+		"EXPUNGE":         {mark, "EXPUNGE"},
+		"UID EXPUNGE":     {mark, "NOOP", "UID EXPUNGE 1:*", "UID EXPUNGE 1:*"},
+		"CLOSE":           {mark, "CLOSE"},
+		"the marks alone": {mark, `STORE 6 FLAGS (\Deleted)`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			rig.Story(t, func(r *rig.Rig) {
+				c, leave := onASmallDisk(r)
+				r.Must(c.Do(`STORE 7 +FLAGS.SILENT (\Deleted)`))
+				leave(reserve / 5)
+				for n := range 50 {
+					spend(r, n)
+				}
+				fmt.Fprintf(c, "t COPY 1:7 Junk\r\nt %s\r\n", strings.Join(behind, "\r\nt "))
+				for _, command := range append([]string{"COPY"}, behind...) {
+					if err := c.Await("t ", "OK"); isFull(err) == (command == "NOOP") {
+						t.Errorf("%s got %v", command, err)
+					}
+				}
+				if got := c.Answer("SEARCH DELETED"); !strings.Contains(got, "* SEARCH 7\r\n") {
+					t.Errorf("the marked mail is %q", got)
+				}
+				// A client that has waited for the refusal means it.
+				if err := c.Do("COPY 1:7 Junk"); !isFull(err) {
+					t.Errorf("the COPY got %v", err)
+				}
+				r.Must(c.Do(mark))
+				r.Must(c.Do("EXPUNGE"))
+			})
+		})
+	}
+}
+
 // Bug LX6.
 func TestDeletionsThatThePeerLacksLeaveRoomForACatchUp(t *testing.T) {
 	t.Parallel()
