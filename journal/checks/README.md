@@ -126,3 +126,5 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [The guard, tried](the-guard-tried.md) | Likewise: can it be passed, or made to stick? It found GV1 to GV6. |
 | [Commands and connectors, tried](commands-and-connectors-tried.md) | Putting mail back, locks, tags, Postfix, POP3 and Sieve. It found PV1 to PV8. |
 | [Ill hosts, tried](ill-hosts-tried.md) | Stops, drains, settings, and a fleet's upgrade from 1.3.0. It found HV1 to HV4. |
+| [The merge's later fixes, tried](later-merge-fixes-tried.md) | Renames, grants, rescues and `--undo`. It found MX1 to MX4. |
+| [Later fixes to the guard and storage, tried](later-guard-and-storage-fixes-tried.md) | Cut streams, the reserve and paged copies. It found GX1 to GX3. |
