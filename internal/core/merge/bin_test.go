@@ -2,6 +2,7 @@ package merge_test
 
 import (
 	"errors"
+	"math"
 	"testing"
 	"time"
 
@@ -142,5 +143,28 @@ func TestAPurgeMovesWithItsAccountAndSparesLaterDeletions(t *testing.T) {
 			t.Errorf("after move %d it takes an old disk's copy: %v, and one that was deleted later: %v", epoch+1, takes, takesLater)
 		}
 		from = to
+	}
+}
+
+// Bug GX4.
+func TestHeldMailWhoseRecordHasOvertakenItsDeletionIsBinnedOnce(t *testing.T) {
+	r := newRace(t)
+	r.a.SetLegalHold(true)
+	r.deliver(r.a, 'x', "")
+	told, _ := r.a.ChangesAfter(0, math.MaxInt)
+	r.b.Merge(told)
+	crossed := r.a.Ledger.Seq
+	r.flagSole(mailbox.Inbox, mailbox.AddFlags, mailbox.Deleted)
+	ref, uids := r.sole(mailbox.Inbox)
+	r.must(r.a.Remove(ref, uids))
+	r.a.Ledger.EachBinned(0, func(m *ledger.Binned) bool {
+		copied := *m
+		copied.Line = 0
+		r.b.Ledger.PutBinned(copied)
+		return true
+	})
+	told, _ = r.a.ChangesAfter(crossed, math.MaxInt)
+	if r.b.Merge(told); r.b.Ledger.Messages != 0 || r.b.Ledger.Bin.Messages != 1 {
+		t.Errorf("the peer has %d messages, and keeps %d deleted ones", r.b.Ledger.Messages, r.b.Ledger.Bin.Messages)
 	}
 }
