@@ -46,6 +46,8 @@ func (s *Store) NoteOwnAnswer() error {
 	defer o.writing.Unlock()
 	if o.witnessed.Load() {
 		return nil
+	} else if err := s.Err(); err != nil { // the witness may be closed
+		return err
 	}
 	o.open.Store(true) // before the queue is read, or the commit that empties it might ask for no sync
 	if s.peerHasOwnChanges() {

@@ -30,8 +30,10 @@ func (s *story) dieBeforeAnswering() *vfs.MemFS {
 	if len(answered) > 0 {
 		s.T.Fatal("the delivery was answered")
 	}
+	s.Sides[a].Dead.Store(true)
+	left := s.Image(a, 0) // first, as the link's end lets the answers go
 	s.Wire.Cut()
-	left := s.kill(a)
+	s.kill(a)
 	s.Wire.HoldUpAllButSignals(a, 0)
 	s.Wire.SetRoundTrip(0)
 	s.Wire.Repair()
