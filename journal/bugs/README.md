@@ -37,6 +37,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [AC18](AC18-a-lock-missed-a-file-that-was-cut-short.md) | fixed | `account lock` silently missed a side whose file was cut short |
 | [AC19](AC19-a-tokens-session-outlasted-a-new-password.md) | fixed | a token's session outlasted a new password |
 | [AC20](AC20-an-accept-let-the-next-owner-in.md) | fixed | a repeated `account accept --keep-mail` let the name's next owner in |
+| [AC21](AC21-a-name-just-written-in-was-denied-to-the-peer.md) | fixed | a side told its peer that a name with a `+`, just written into its file, was nobody's |
 | [admit](admit-drops-acknowledged-changes.md) | fixed | admitting a machine undid its deletions, flags, revocations and locks |
 | [AH1](AH1-two-lists-of-holds-in-one-file.md) | fixed | with a database, a legal hold kept both servers from starting again |
 | [AT1](AT1-a-snapshot-that-outruns-its-first-run.md) | fixed | a snapshot with its memory lost APPENDs, and revived deleted mail |
@@ -89,6 +90,13 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [BK11](BK11-restarts-kept-dead-packs.md) | fixed | frequent restarts kept erased mail in the off-site copy for good |
 | [BK12](BK12-a-restore-doubled-the-volumes.md) | fixed | `restore server` from off-site wrote all mail to the volumes again |
 | [BK13](BK13-a-last-point-passed-for-in-step.md) | fixed | `restore account` ignored mail that only a dead side's copy had |
+| [BU1](BU1-an-upgrade-takes-a-stop-back.md) | fixed | `fleet upgrade` and `fleet restart` take an operator's `host stop` back |
+| [BU2](BU2-an-unfinished-upgrade-restarts-a-side-for-ever.md) | fixed | after a `fleet upgrade` that stopped, the agent restarts a healthy side for ever |
+| [BU3](BU3-a-seed-without-its-volume-is-restored-as-whole.md) | fixed | restoring a seed whose volume is mounted elsewhere deletes all its mail, and exits with 0 |
+| [BU4](BU4-mail-deleted-during-a-round-is-missing-from-its-point.md) | fixed | an off-site point lacks the mail that is deleted before its round has fetched the bodies |
+| [BU5](BU5-a-seed-is-taken-from-a-side-that-is-being-rebuilt.md) | fixed | `twinbox seed` takes a side that is 7% rebuilt for whole, and so does the restore of that seed |
+| [BU6](BU6-after-a-change-of-recipients-a-dead-sides-copy-is-passed-over.md) | open | after a change of `--encrypt-to`, `restore account` passes over a dead side's copy |
+| [BU7](BU7-an-upgrade-leaves-a-seed-on-the-old-release.md) | fixed | `fleet upgrade` passes over a running seed |
 | [BW1](BW1-a-pause-held-bodies-back-for-good.md) | fixed | after a pause in mid-burst, bodies gave way until the next burst |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
@@ -102,7 +110,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [C32](C32-countdown-stood-still.md) | fixed | the sender's count of mail on one disk stood still during a stream |
 | [C33](C33-whole-backlog-counted-as-lacking.md) | fixed | a side that was cut off in mid-stream said that it lacked the whole backlog |
 | [C34](C34-left-the-queue-before-it-was-safe.md) | fixed | an account could leave the queue before its mail was recorded as safe |
-| [CK1](CK1-a-retry-of-lost-mail-stayed-hidden.md) | open | a retry of lost mail got 250, and the message stays hidden for a while |
+| [CK1](CK1-a-retry-of-lost-mail-stayed-hidden.md) | fixed | a retry of lost mail got 250, and the message stayed hidden for a while |
 | [CK2](CK2-a-first-listing-apart-syncs-for-each-folder.md) | fixed | the first listing with STATUS while apart syncs once for each folder |
 | [CK3](CK3-a-folder-with-lost-mail-cannot-be-deleted.md) | fixed | DELETE of a folder with lost mail gets OK, and the folder stays |
 | [CL1](CL1-many-field-names-took-every-core.md) | fixed | a FETCH of many header fields kept every core busy after its client had gone |
@@ -119,6 +127,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CL12](CL12-list-waited-for-another-account.md) | fixed | every LIST waited 15 s for each other account that could not be served |
 | [CL13](CL13-message-global-in-rev2.md) | fixed | in IMAP4rev2 a `message/global` part had a structure outside the grammar, and empty sections |
 | [CL14](CL14-the-index-rebuilt-without-end.md) | fixed | one message kept the search index rebuilding for good |
+| [CL15](CL15-a-catenate-went-by-old-room.md) | fixed | a CATENATE was invited to send a part for which the quota had no room |
 | [CN1](CN1-an-alias-that-was-turned-took-no-mail.md) | fixed | an alias that was turned to a shared mailbox took no mail for 7 days |
 | [CN2](CN2-an-outage-gave-a-plus-alias-to-another.md) | fixed | while the database was away, mail for an alias with a `+` went to another person |
 | [CN3](CN3-a-wrong-database-bounced-indirect-aliases.md) | fixed | a wrong database bounced the aliases of shared mailboxes, and aliases of aliases |
@@ -205,6 +214,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [DS7](DS7-verify-calls-mail-lost-that-the-peer-has.md) | fixed | on a full side, `verify` calls mail lost that the peer has |
 | [DS8](DS8-a-replaced-machine-brings-back-mail-whose-purge-has-lapsed.md) | gone | a replaced machine brings back mail whose purge has lapsed |
 | [DS9](DS9-an-old-volume-passed-beside-a-lost-roster.md) | fixed | With a lost `volumes.json`, an old copy of a volume passed as safe |
+| [DV1](DV1-a-retry-with-one-copy-destroyed-one-of-several.md) | fixed | a retry that made one copy destroyed a copy of an attempt that made several |
+| [DV2](DV2-a-retry-with-one-copy-revived-a-deleted-one.md) | fixed | a retry that made one copy brought back one that was expunged |
+| [DV3](DV3-an-overtaken-slip-showed-private-mail-to-a-guest.md) | fixed | a slip that later lines had overtaken showed private mail to a guest |
+| [DV4](DV4-an-overtaken-slip-brought-back-a-deleted-folder.md) | fixed | a slip that later lines had overtaken brought back a deleted folder |
+| [DV5](DV5-a-refused-redirect-was-dropped-for-another-alias.md) | fixed | a refused redirect was dropped if another alias's copy had been deleted |
 | [DW1](DW1-the-operators-patterns-defer-an-honest-message-for-good.md) | fixed | five of the operator's patterns deferred an honest message for good |
 | [DW2](DW2-an-honest-table-voids-a-users-redirect.md) | fixed | an honest table voided a user's script, and its redirect was lost |
 | [DW3](DW3-a-spoilt-name-marks-the-inboxs-copy.md) | fixed | A spoilt folder name marked new mail in INBOX as read |
@@ -252,6 +266,14 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [EE2](EE2-a-revocation-takes-another-guests-right.md) | fixed | a revocation took another guest's right |
 | [EE3](EE3-a-boot-with-no-disks-drops-the-gap.md) | fixed | a boot with no disk mounted dropped the gap that kept a volume's bodies |
 | [EE4](EE4-a-pair-can-have-anothers-account-put-on-hold.md) | fixed | a pair that is broken into can have another's account put on hold |
+| [EL1](EL1-a-backlog-let-an-undone-move-revive-mail.md) | fixed | behind a backlog, a move that was taken back revived deleted mail |
+| [EL2](EL2-a-trip-by-a-shared-folder-revived-mail.md) | fixed | a move by way of another folder and a shared one, and back, revived deleted mail |
+| [EL3](EL3-a-backlog-let-a-deletion-take-filed-mail.md) | fixed | behind a backlog, a deletion in INBOX took mail that the other side had filed |
+| [EL4](EL4-a-linked-pair-dropped-one-aliass-copy.md) | fixed | a linked, healthy pair dropped the copy for one of two aliases |
+| [EL5](EL5-deleting-one-aliass-copy-deleted-the-other.md) | fixed | deleting one alias's copy deleted the other's, which that side never saw |
+| [EL6](EL6-a-conditional-store-was-carried-out-again.md) | fixed | a conditional STORE was carried out a second time, late, and undid a later change |
+| [EL7](EL7-a-retry-for-one-alias-removed-the-others-copy.md) | fixed | a retry for one alias removed the copy that the other alias had |
+| [EL8](EL8-an-undone-mark-turned-round-who-wins.md) | fixed | a `\Deleted` that was set and cleared turned round who wins, a move or a deletion |
 | [ET1](ET1-a-silent-member-kept-locks-from-servers.md) | fixed | one silent member of etcd kept a lock from the servers for 40 s |
 | [ET2](ET2-a-member-with-a-hung-disk-left-a-side-behind.md) | fixed | a member of etcd with a hung disk left a side with old accounts |
 | [ET3](ET3-the-fleet-waited-for-a-retired-pair.md) | fixed | after a restore of etcd, the fleet waited for a retired pair |
@@ -283,6 +305,15 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FB4](FB4-an-import-takes-a-real-folder-for-a-virtual-one.md) | fixed | an import takes a real folder for a virtual one, and leaves out mail that is nowhere else |
 | [FB5](FB5-an-import-gives-the-master-users-rights-to-a-namesake.md) | fixed | an import gives the master user's rights to an ordinary account of that name |
 | [FB6](FB6-a-filter-that-dies-on-every-call-loses-them-all.md) | fixed | a filter that dies on every call for a moment loses them all |
+| [FD1](FD1-the-other-form-of-a-domain-had-no-transport.md) | fixed | in a fleet, mail to the other form of an international domain was accepted, and never delivered |
+| [FD2](FD2-a-name-that-left-dns-bounced-mail.md) | fixed | with the shipped Postfix lines, mail bounced once a dead side's name was gone from DNS |
+| [FD3](FD3-a-token-with-no-name-fails-while-any-pair-is-down.md) | open | a token with no name fails at random while any pair of the fleet doesn't run |
+| [FD4](FD4-an-account-with-no-domain-stopped-outgoing-mail.md) | fixed | one account with no domain stopped all outgoing mail while etcd was away |
+| [FD5](FD5-a-router-multiplies-guesses-at-a-masters-password.md) | open | a router multiplies the guesses at a master's password by the number of sides |
+| [FD6](FD6-a-router-keeps-sending-logins-to-a-side-that-has-lost-etcd.md) | open | a router goes on giving logins to a side that has lost etcd, beside a peer that has not |
+| [FD7](FD7-pop3-through-a-router-to-an-old-server.md) | gone | with `--trust-old-servers`, POP3 deleted mail that had only reached the router |
+| [FD8](FD8-a-routers-restart-fails-senders-logins.md) | open | replacing a router fails one sender's login for each running smtpd |
+| [FD9](FD9-a-new-disk-filed-mail-without-its-script.md) | fixed | a new disk beside a healthy peer took a large account's mail without its script |
 | [FF1](FF1-a-new-pairs-first-side-stopped-all-new-accounts.md) | fixed | in a fleet that was ever restored, a new pair's first side stopped all new accounts |
 | [FF2](FF2-a-repeated-assume-lifted-a-hold.md) | fixed | after a restore of etcd, a repeated `--assume` lifted a legal hold |
 | [FF3](FF3-after-a-move-undelete-kept-mail-from-its-guests.md) | fixed | after a move to another pair, `undelete` put a shared folder's mail in a private one |
@@ -291,6 +322,24 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FF6](FF6-a-restore-did-not-say-how-to-get-an-abandoned-sides-mail.md) | fixed | `restore account` did not say how to get an abandoned side's mail |
 | [FF7](FF7-presumed-deletions-returned-to-a-shared-folder.md) | fixed | mail whose deletion a rebuild had presumed returned to a folder that was shared since |
 | [FG1](FG1-a-flapping-link-refused-mail-and-logins.md) | fixed | a healthy side refused mail and logins while its link flapped |
+| [FH1](FH1-a-dead-disks-folder-was-named-by-nobody.md) | partly fixed | on hosts, nothing named the stand-in folder of a side whose disk had died |
+| [FH2](FH2-host-stop-takes-the-only-side-with-room.md) | fixed | `host stop` takes the only side that has room |
+| [FH3](FH3-a-restore-of-etcd-forgets-the-stand-in.md) | open | a restore of etcd takes the real stand-in away from the survivor |
+| [FH4](FH4-pair-remove-gave-up-an-unread-stand-in.md) | fixed | on hosts, `pair remove` gave up a stand-in that was known to be unread |
+| [FH5](FH5-a-hung-side-is-never-replaced.md) | fixed | a side whose disk hangs is never replaced |
+| [FH6](FH6-an-old-stand-in-stopped-every-move.md) | fixed | a stand-in from before a change of keys stopped every move of a pair |
+| [FH7](FH7-host-stop-takes-a-parted-pairs-stand-in.md) | fixed | `host stop` takes the stand-in of a pair that is apart |
+| [FH8](FH8-a-side-is-started-on-the-empty-mount-point.md) | fixed | with `--runner children`, a side is started again on the empty mount point |
+| [FH9](FH9-side-move-leaves-a-failing-seed.md) | fixed | `side move --to` doesn't take a failing seed elsewhere |
+| [FH10](FH10-a-full-host-cannot-be-drained.md) | fixed | a full host can't be drained once its link has broken |
+| [FH11](FH11-a-rebooting-host-is-never-replaced.md) | fixed | a host that reboots more often than the grace is never replaced, and nothing pages |
+| [FH12](FH12-a-silent-site-with-a-stopped-host-is-replaced.md) | fixed | a silent site is replaced if one of its hosts had been stopped |
+| [FH13](FH13-idle-hosts-stay-away-after-a-restore.md) | fixed | after a quick restore of etcd, idle hosts are "away" for good |
+| [FH14](FH14-a-drain-wiped-a-kept-seed.md) | fixed | a drain wiped a kept seed, which had the only copy of the pair's mail |
+| [FH15](FH15-a-seed-with-the-only-copy-is-wiped.md) | fixed | the healer has a seed wiped that has the only copy of some mail |
+| [FH16](FH16-side-move-renumbers-mail.md) | fixed | `side move` makes UIDs jump, and renumbers mail |
+| [FH17](FH17-a-lost-host-with-an-old-key-was-silent.md) | partly fixed | after `rotate-keys`, a lost host that came back could not hand over, and nothing said so |
+| [FH18](FH18-keys-changed-beside-a-stopped-stand-in.md) | fixed | a change of keys beside a stopped stand-in stopped every move of a pair |
 | [FL0](FL0-a-rolled-back-pair-got-the-wrong-advice.md) | fixed | a move whose new pair was rolled back said that the pair had lost both disks |
 | [FL1](FL1-a-move-in-a-rebuild-parted-sharers.md) | fixed | a move during a rebuild left behind the owner of a guest's shared folders |
 | [FL2](FL2-a-joining-pair-forgot-its-removed-accounts.md) | fixed | a pair that joined a fleet forgot its removed accounts |
@@ -306,6 +355,15 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FL12](FL12-a-renamed-guest-on-another-pair.md) | fixed | a renamed guest on another pair was listed under their old name |
 | [FL13](FL13-a-replaced-machine-claimed-moved-accounts.md) | fixed | after a restore of etcd, a replaced machine claimed the accounts that had left its pair |
 | [FP1](FP1-a-range-that-waited-marked-moved-mail.md) | fixed | a range that had waited put `\Deleted` on mail that the peer had moved |
+| [FR1](FR1-a-router-deferred-a-lists-mail-for-good.md) | fixed | in a fleet with a database, a list whose members are rows of their own never got mail |
+| [FR2](FR2-a-withdrawn-key-opened-mail-on-a-quiet-side.md) | fixed | a signing key that the provider had withdrawn still opened mail on a quiet side |
+| [FR3](FR3-a-doubted-stream-was-never-counted-again.md) | partly fixed | a former machine's stream was doubted once the survivor had moved, and stayed critical after its hand-over |
+| [FR4](FR4-a-routers-sasl-port-tells-who-exists.md) | open | a router's SASL port tells a sender who exists |
+| [FR5](FR5-a-new-router-fails-logins-by-its-old-copy.md) | open | a router that replaces another fails logins by its old copy |
+| [FR6](FR6-a-rolling-restart-outruns-the-routers.md) | fixed | `fleet rotate-keys` and `fleet restart` outrun the routers |
+| [FR7](FR7-an-old-disk-from-the-outage-jumps-by-millions.md) | open | a data disk that goes back to a snapshot from an outage makes UIDs jump by 17 million, beside a registrar |
+| [FR8](FR8-a-stand-in-is-given-up-while-a-former-machine-lodges.md) | fixed | the healer gives up a stand-in at which a former machine still lodges |
+| [FR9](FR9-a-router-keeps-a-polling-client-on-a-replaced-side.md) | open | a router keeps a polling client on a side that has been replaced |
 | [G1](G1-stop-waits-for-room.md) | fixed | a stop never ended while a command waited for room on the disk |
 | [G2](G2-a-long-hello.md) | fixed | after very many starts, the sides never linked again on a narrow link |
 | [G3](G3-own-disk-blamed-on-the-peer.md) | fixed | a disk that couldn't read back a large message called it lost on both sides |
@@ -325,7 +383,31 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [G43](G43-counting-domains-pushed-accounts-out-of-memory.md) | fixed | counting the domains pushed clients' accounts out of memory |
 | [G50](G50-a-machine-out-of-service-let-senders-in.md) | fixed | a machine that is out of service let locked users send |
 | [G51](G51-a-line-with-a-mistake-missed-a-lock.md) | fixed | a line with a mistake missed a lock for good |
+| [GK1](GK1-a-host-without-a-report-cannot-be-revoked.md) | fixed | a host that has joined and not reported can't be listed, revoked or removed |
+| [GK2](GK2-a-host-that-deletes-its-report-cannot-be-revoked.md) | fixed | a stolen host that deletes its report can't be revoked |
+| [GK3](GK3-a-removed-pairs-certificate-opens-its-successor.md) | fixed | a removed pair's certificate opens a new pair of the same name |
+| [GK4](GK4-a-stand-in-keeps-account-names-in-clear-text.md) | open | the stand-in has accounts' names in clear text |
+| [GK5](GK5-status-names-an-account-without-a-token.md) | open | without a token, status names an account that has no domain |
+| [GK6](GK6-one-pair-fills-a-stand-in-past-its-quota.md) | open | one pair can fill a stand-in's disk past its quota |
+| [GK7](GK7-enrolling-again-does-not-bring-the-old-key-back.md) | open | enrolling a pair again does nothing if it has gone back to its old key |
+| [GK8](GK8-a-stray-entry-stops-a-change-of-keys.md) | fixed | a stray entry under a pair's keys stops `rotate-keys` |
+| [GK9](GK9-a-quick-change-of-keys-locked-a-stream.md) | fixed | a quick change of keys locked a lost machine's mail in the stand-in |
+| [GK10](GK10-a-pair-named-with-a-dot-never-starts.md) | fixed | a pair whose name begins with a dot is accepted, and never starts |
+| [GK11](GK11-replace-peer-gives-the-new-machine-the-survivors-address.md) | open | `replace-peer` gives the new machine the survivor's `host_address` |
+| [GK12](GK12-entries-below-a-host-pass-for-another.md) | fixed | entries below a host's name pass for another host, and outlast its revocation |
 | [GR1](GR1-a-restored-machine-quarantines-deleted-mail.md) | fixed | a machine that is restored from an outage quarantines deleted mail, if its peer no longer keeps that |
+| [GV1](GV1-the-guard-stuck-after-the-stream-was-dropped.md) | fixed | the guard stuck on a new disk whose peer had already read and dropped the stream |
+| [GV2](GV2-verify-said-whole-beside-an-unread-stand-in.md) | fixed | `verify` said "both copies are whole" beside an unread stand-in |
+| [GV3](GV3-a-planned-disk-swap-raised-the-guard.md) | fixed | with the stand-in down, a planned change of disk deferred forwarded mail for a day |
+| [GV4](GV4-the-survivor-passed-a-missing-stream.md) | fixed | the survivor lifted its guard, though its peer's witness knew of a missing stream |
+| [GV5](GV5-an-expunge-passed-the-guard.md) | fixed | with `keep_deleted = 0`, an expunge destroyed mail whose legal hold lay unread |
+| [GV6](GV6-host-lost-did-not-end-the-guard.md) | fixed | `host lost` did not end the guard if no host was left to stand in |
+| [GX1](GX1-a-full-stand-in-raised-a-false-loss.md) | fixed | a full stand-in raised a false loss and the guard, though the folder had brought everything |
+| [GX2](GX2-a-refused-copy-let-a-pipelined-expunge-take-the-mail.md) | fixed | a COPY that a full disk refused let the STORE and EXPUNGE behind it take the mail |
+| [GX3](GX3-a-side-that-was-not-full-refused-every-change.md) | fixed | with volumes and a small data disk, a side that was not full refused every flag, move and APPEND |
+| [GX4](GX4-discarded-mail-under-a-hold-was-kept-twice.md) | fixed | under a legal hold, the peer kept a discarded message twice among its deleted mail |
+| [GX5](GX5-the-peers-question-outlasted-the-store.md) | fixed | a side that was stopping could panic, if its peer asked about its stand-ins just then |
+| [GX6](GX6-an-answer-wrote-to-a-closed-witness.md) | fixed | an answer that outlasted its store wrote to the closed witness |
 | [H1](H1-late-move-after-a-round-trip.md) | fixed | a late disk's move was dropped if the account had been on another pair meanwhile |
 | [H2](H2-replaced-machine-without-its-disk.md) | fixed | a replaced machine that had booted without its disk said to switch it off |
 | [H3](H3-double-in-a-parted-twin.md) | fixed | a merge that was taken back showed a double, and deleting one copy took both |
@@ -333,17 +415,22 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [H5](H5-scripts-misread-untidy-mail.md) | fixed | a script discarded or rejected untidy mail that it keeps in Pigeonhole |
 | [H6](H6-a-reset-just-after-a-start.md) | fixed | on a long link, a reset just after a start made that side serve alone |
 | [H7](H7-two-moves-to-two-accounts.md) | fixed | a message that both sides move at once, to different accounts, ends in both folders |
-| [HL1](HL1-a-survivor-that-dies-in-the-rebuild-loses-its-flags.md) | open | a survivor that dies in the rebuild loses the flags and deletions that it took alone |
+| [HL1](HL1-a-survivor-that-dies-in-the-rebuild-loses-its-flags.md) | fixed | a survivor that dies in the rebuild loses the flags and deletions that it took alone |
 | [HL2](HL2-a-blip-of-etcd-makes-a-healing-jump-by-millions.md) | fixed | a blip of etcd makes a healing jump by millions |
 | [HL3](HL3-going-on-from-a-side-that-was-declared-gone-jumps-by-millions.md) | open | going on from a side that the healer had declared gone makes UIDs jump by millions |
 | [HL4](HL4-an-old-disk-waits-five-minutes-for-a-silent-directory.md) | open | on a fleet's hosts, an old disk waits five minutes for a silent directory |
 | [HL5](HL5-a-restart-hid-an-unread-stand-in.md) | fixed | after a restart, status said OK while a stand-in with a lost disk's mail was unread |
-| [HL6](HL6-status-is-ok-though-the-survivor-never-heard-of-a-stand-in.md) | open | status says OK though the survivor has never heard of the stand-in that has its peer's mail |
-| [HL7](HL7-a-former-stand-in-keeps-a-pairs-streams.md) | open | a former stand-in keeps a pair's streams for good |
+| [HL6](HL6-status-is-ok-though-the-survivor-never-heard-of-a-stand-in.md) | fixed | status says OK though the survivor has never heard of the stand-in that has its peer's mail |
+| [HL7](HL7-a-former-stand-in-keeps-a-pairs-streams.md) | fixed | a former stand-in keeps a pair's streams for good |
 | [HL8](HL8-a-side-and-its-stand-in-could-be-stopped-together.md) | fixed | `host stop` allowed a side and its stand-in together |
+| [HL9](HL9-a-successor-inherits-a-bad-network.md) | fixed | a successor's link is given up for its predecessor's bad network, and UIDs then jump by millions |
 | [HS1](HS1-any-user-could-make-status-warn.md) | fixed | any user could turn a fleet's status to WARNING, and its headline was false |
 | [HS2](HS2-status-was-ok-while-failover-was-broken.md) | fixed | status was OK while the directory had a replaced machine's address |
 | [HS3](HS3-replace-dropped-the-ports-not-repeated.md) | fixed | `pair add --replace` dropped the ports that were not repeated |
+| [HV1](HV1-a-drain-unseats-the-side-with-the-only-copy.md) | fixed | a drain unseats a full side that has the only copy of some mail |
+| [HV2](HV2-a-restart-stops-at-a-pair-that-it-would-cure.md) | fixed | `fleet restart` stops half way when it is to raise a full pair's budget |
+| [HV3](HV3-a-pair-that-is-full-on-both-sides-cannot-be-drained.md) | fixed | a pair that is full on both sides can't be drained |
+| [HV4](HV4-an-empty-host-stops-every-change-of-settings.md) | fixed | one spare host that lacks a file stops every change of settings, and every restart |
 | [I1](I1-strangers-who-do-not-read.md) | fixed | a stranger who didn't read escaped the limits on strangers, and could take every connection and file |
 | [I2](I2-seen-but-unsent.md) | fixed | FETCH marked mail `\Seen`, and then failed to send it |
 | [I3](I3-second-alias.md) | fixed | a second alias passed for a retry |
@@ -435,6 +522,35 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K86](K86-a-stale-bid-was-ceded-the-lead.md) | fixed | an account that had bid as stale was ceded the lead, and never joined |
 | [K87](K87-a-resumed-side-keeps-tombstones.md) | fixed | a resumed side kept some tombstones for good |
 | [K88](K88-an-admitted-machine-trusts-an-old-copy.md) | fixed | a machine that had just been admitted took an old copy of its peer for sound |
+| [K112](K112-a-lost-disk-between-imports-renumbers.md) | open | a machine that is replaced between two imports renumbers the later mail |
+| [K114](K114-rival-moves-apart-double-a-message.md) | a limit | rival moves apart double a message |
+| [K115](K115-a-folders-name-stood-for-the-databases-word.md) | fixed | with the database away, mail for a new `smith+jones@` went to Smith |
+| [K125](K125-a-fleet-cannot-lock-while-etcd-is-away.md) | open | a fleet can't lock an account while etcd is away |
+| [K167](K167-admit-took-only-a-streams-mail.md) | fixed | after a rollback, the flags, moves and deletions in a stand-in's stream could not be had |
+| [K168](K168-a-large-copy-fills-the-stand-in.md) | open | one user's COPY fills the stand-in, and others' new mail is lost with the disk |
+| [K171](K171-an-export-omits-deleted-mail-when-the-link-ends.md) | fixed | `export --deleted` writes nothing, and exits with 0, if the link ends as it starts |
+| [K184](K184-damaged-deleted-mail-is-neither-repaired-nor-reported.md) | fixed | damage to deleted mail passes `verify`, and is then lost |
+| [K190](K190-an-imported-rule-began-to-discard.md) | fixed | an imported Sieve rule began to discard mail |
+| [K194](K194-a-locked-account-goes-on-forwarding.md) | open | a locked account goes on forwarding and sharing |
+| [K203](K203-another-public-account-reuses-uids.md) | open | another public account shows other messages under the same UIDs |
+| [K209](K209-after-a-broken-catch-up-moved-mail-is-in-both-accounts.md) | a limit | after a broken catch-up, moved mail is in both accounts |
+| [K210](K210-a-retry-that-two-scripts-filed-apart-stayed-twice.md) | fixed | a retry that two scripts filed apart stayed twice |
+| [K237](K237-a-move-within-a-full-domain-is-refused.md) | open | a MOVE within a nearly full domain is refused |
+| [K280](K280-a-delete-took-a-renamed-folder.md) | fixed | a DELETE on one side took the folder that the other had renamed |
+| [K282](K282-pair-remove-gone-gives-up-a-held-account.md) | open | `pair remove --gone` gives up a held account while a side runs |
+| [K283](K283-both-flags-together-release-a-hold.md) | fixed | `--legal-hold --release-legal-hold` lifts the hold |
+| [K285](K285-a-late-disks-rename-after-a-move-and-back.md) | open | a late disk's RENAME is dropped if the account has moved away and back |
+| [K287](K287-an-emptied-account-file-is-restored-with-0.md) | fixed | an emptied account file is copied off-site, and restored with exit 0 |
+| [K289](K289-quarantine-release-shows-private-mail-to-a-new-guest.md) | fixed | `quarantine release` shows private mail to a new guest |
+| [K290](K290-an-import-puts-private-mail-in-a-shared-folder.md) | fixed | an import puts private mail in a folder that is shared here |
+| [K291](K291-a-spoilt-hash-locked-only-the-password.md) | fixed | a lock of the form `{SSHA}!...` stopped neither tokens nor app passwords |
+| [K292](K292-a-rename-on-a-stale-side-brings-back-an-old-password.md) | open | a rename brings a stolen password back to the side that had the new one |
+| [K305](K305-an-empty-real-folder-is-left-out-of-an-import.md) | open | an import leaves out a real, empty folder with `\Flagged` |
+| [K308](K308-the-only-sound-disk-keeps-every-uid.md) | fixed | in a rebuild, status says that the only sound disk "keeps every UID" |
+| [K309](K309-status-forgets-the-off-site-copy.md) | fixed | status forgets the off-site copy once both disks have been replaced |
+| [K310](K310-a-side-that-stores-no-mail-says-ready.md) | fixed | a side that can store no mail says that it is ready |
+| [K317](K317-accounts-that-forward-to-each-other-multiply-mail.md) | open | accounts that forward to each other multiply one message |
+| [K318](K318-discarded-mail-defers-other-users-mail.md) | open | discarded mail defers other users' mail |
 | [KC1](KC1-discarded-mail-under-a-hold-fills-both-disks-for-good.md) | fixed | discarded mail under a legal hold filled both disks for good |
 | [KC2](KC2-discarded-mail-fills-a-lone-sides-disk.md) | fixed | discarded mail filled a lone side's disk, whatever the quota |
 | [KC3](KC3-a-healthy-side-refuses-moves-to-a-shared-folder.md) | fixed | a healthy side refused moves to a shared folder while its peer was filled |
@@ -442,6 +558,20 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [KC5](KC5-rescued-mail-loses-the-deleting-sides-flags.md) | fixed | rescued mail loses the flags that the deleting side gave it |
 | [KC6](KC6-a-folders-mailboxid-changes-under-one-uidvalidity.md) | fixed | a folder's MAILBOXID changed under one UIDVALIDITY |
 | [KC7](KC7-refused-mail-pushes-out-deleted-mail.md) | fixed | refused mail pushed deleted mail off both disks |
+| [KL1](KL1-held-mail-expired-while-its-hold-lay-unread.md) | fixed | deleted mail expired while its legal hold lay in a stand-in |
+| [KL2](KL2-a-restart-let-a-survivor-retire.md) | fixed | a restart let a survivor retire beside an unread stand-in |
+| [KL3](KL3-deleted-mail-went-with-the-disk-that-read-it.md) | fixed | a lost machine's deleted mail went with the disk that had read it |
+| [KL4](KL4-erase-and-purge-passed-an-unread-hold.md) | fixed | `account erase` and `--purge` passed a legal hold that lay in a stand-in |
+| [KL5](KL5-a-proxys-receipt-passed-for-the-clients.md) | fixed | through HAProxy, a pipelined POP3 QUIT deleted mail that the client never got |
+| [KL6](KL6-a-sender-voids-the-operators-script-by-an-address.md) | open | a sender fails the operator's script through an address |
+| [KL7](KL7-an-unmarked-virtual-folder-doubles-the-account.md) | open | an unmarked virtual folder doubles an account |
+| [KL8](KL8-undelete-doubles-mail-that-was-marked-before-a-move.md) | fixed | `undelete` doubles filed mail that was marked before a move |
+| [KL9](KL9-a-purge-misses-mail-that-its-user-moves.md) | fixed | a purge exits with 0, and leaves mail that its user moved meanwhile |
+| [KL10](KL10-a-second-stay-revived-deleted-mail.md) | fixed | after a one-way cut, a move there and back revived deleted mail |
+| [KL11](KL11-without-etcd-a-new-plus-account-was-a-detail.md) | fixed | a site without etcd gave a new `+` account's mail to another |
+| [KL12](KL12-a-restore-puts-private-mail-in-a-folder-that-is-shared-meanwhile.md) | fixed | `restore account` puts private mail in a folder that is shared while it runs |
+| [KL13](KL13-erased-mail-stayed-in-the-last-stand-in.md) | fixed | erased mail stayed in the last stand-in |
+| [KL14](KL14-a-pair-was-drained-beside-an-unread-stand-in.md) | fixed | a pair was drained and removed beside an unread stand-in |
 | [KN1](KN1-a-new-quota-brings-a-member-back.md) | fixed | a new quota, set while apart, brought back a member whom the other side had removed |
 | [KN2](KN2-a-retry-bounced-at-rcpt.md) | fixed | with `at_rcpt` and 552, the retry of a message that had arrived bounced |
 | [KN3](KN3-an-old-ldap-password-in-an-outage.md) | fixed | a changed LDAP password worked again as soon as LDAP was down |
@@ -505,6 +635,23 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [LC1](LC1-an-unread-bulletin-counted-as-a-no.md) | fixed | An unread bulletin counted as "no such account" |
 | [LF1](LF1-an-add-with-the-current-password-locks-the-account.md) | fixed | an account that both sides had with one password was locked, if one side's first password was another |
 | [LF2](LF2-a-cut-in-a-rebuild-gives-old-mail-to-a-names-new-owner.md) | fixed | a cut in a restored pair's rebuild gave the old owner's mail to a name's new owner |
+| [LG1](LG1-discarded-mail-was-in-no-stream.md) | fixed | mail that a script discarded on a lone side was lost with its disk, even under a legal hold |
+| [LG2](LG2-admit-did-not-take-a-streams-locks.md) | fixed | `admit` said that it took a stream's locks, and did not |
+| [LG3](LG3-lodged-commands-stopped-a-new-machine.md) | fixed | one command for 3,000 accounts, in a stream, stopped IMAP on the new machine for minutes |
+| [LG4](LG4-admit-dropped-a-streams-held-mail.md) | fixed | `admit` dropped a stream's deleted mail, even under a legal hold |
+| [LG5](LG5-declare-gone-sent-redirects-again.md) | fixed | `declare-gone` sent redirects again that the lost side had sent |
+| [LG6](LG6-a-restart-in-a-catch-up-raises-a-false-alarm.md) | open | a restart in a catch-up makes a lost disk critical, though the stand-in brings everything back |
+| [LG7](LG7-accounts-added-after-a-wide-jump-begin-at-33-million.md) | open | after one wide jump, every account that is added begins at UID 33 million |
+| [LG8](LG8-a-new-accounts-mail-bounced-beside-an-unread-stand-in.md) | fixed | a new account's mail bounced while its `account add` lay in a stand-in |
+| [LG9](LG9-an-old-script-forwarded-beside-an-unread-stand-in.md) | fixed | scripts that had been switched off forwarded and rejected mail while a stand-in was read |
+| [LG10](LG10-loss-acknowledge-destroyed-what-a-stand-in-had.md) | fixed | `loss acknowledge` destroyed mail whose bodies a stand-in had |
+| [LG11](LG11-an-account-was-erased-while-its-hold-lay-unread.md) | fixed | an account was erased while its legal hold lay in a stand-in |
+| [LG12](LG12-a-reloaded-stand-in-stops-being-the-registrar.md) | open | a stand-in whose address is reloaded stops being the registrar at the next restart of one side |
+| [LG13](LG13-discarded-mail-was-answered-from-one-disk.md) | fixed | a linked side answered for discarded mail from one disk |
+| [LG14](LG14-a-lost-system-disk-undid-lodged-commands.md) | fixed | a lost system disk undid account commands that a third machine had |
+| [LG15](LG15-a-rollback-undid-lodged-commands.md) | fixed | a rollback undid lodged account commands, if no mail had changed since the snapshot |
+| [LG16](LG16-a-replaced-machine-did-not-name-its-folder.md) | partly fixed | a replaced machine whose disk had died did not name the changes in its stand-in folder |
+| [LG17](LG17-declare-gone-does-nothing-beside-a-retired-peer.md) | open | beside a retired peer `declare-gone` says "has noted that", and does nothing |
 | [limit3](limit3-a-rolled-back-machine-reused-a-uid.md) | fixed | a machine that was rolled back, or a copy that was resumed, used a UID again |
 | [LK1](LK1-one-move-on-both-sides-makes-two-copies.md) | partly fixed | one MOVE to another account, made on both sides, makes two copies |
 | [LM1](LM1-a-retry-was-dropped-after-a-loss.md) | fixed | after `loss acknowledge`, the MTA's retry got 250 and was thrown away |
@@ -532,6 +679,17 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [LR2](LR2-a-folder-wiped-while-it-is-read-ends-the-alarm.md) | fixed | the alarm about a lost disk ended if its stand-in's folder was wiped while the peer read it |
 | [LR3](LR3-shielded-mail-was-deleted-or-shared.md) | fixed | restored mail that had to leave a shared folder could be deleted, or shared again |
 | [LW1](LW1-a-deferred-recipient-held-up-the-others.md) | fixed | mail for INBOX waited 3 s for another recipient who had to be deferred |
+| [LX1](LX1-a-start-held-a-whole-backlog.md) | fixed | each start held one account's whole backlog in memory |
+| [LX2](LX2-a-stream-larger-than-the-disk-was-never-read.md) | fixed | a stream with more mail than the survivor had room for was never read, though nearly all was deleted |
+| [LX3](LX3-a-full-stand-in-vouched-for-a-rollback.md) | fixed | a full stand-in vouched for a machine that had been rolled back |
+| [LX4](LX4-a-rebuild-loaded-every-tombstone.md) | partly fixed | the end of a rebuild loaded every tombstone of an account in one step |
+| [LX5](LX5-a-raise-waits-behind-the-stand-ins-mail.md) | open | a raise waits behind the side's own appends, so a folder takes a new UIDVALIDITY beside a healthy registrar |
+| [LX6](LX6-an-outages-changes-took-the-reserve.md) | fixed | in an outage, users' changes took a full disk's reserve, and the side then refused the link that would free it |
+| [LX7](LX7-copies-took-a-full-pairs-reserves.md) | fixed | on a full pair, COPY took the reserves, and the sides parted for good |
+| [LX8](LX8-an-old-disk-loads-a-whole-account.md) | open | an old disk loads a whole account in one step, and takes none of its mail for half a minute |
+| [LX9](LX9-passing-the-allowance-stops-an-accounts-mail.md) | open | a folder that passes its allowance is numbered again in one step, which stops the account's mail |
+| [LX10](LX10-a-cut-stream-passed-for-whole.md) | fixed | a stream that a full stand-in had cut short passed for whole |
+| [LX11](LX11-the-stand-ins-folder-fills-the-data-disk.md) | open | a stand-in's folder on the data's own disk fills it, and mail is deferred for the rest of the outage |
 | [M1](M1-clock-behind-autoexpunge.md) | fixed | a clock that was behind made autoexpunge destroy fresh mail |
 | [M2](M2-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail |
 | [M3](M3-copies-by-rank.md) | fixed | a retry that Sieve filed differently lost a copy to a deletion in another folder |
@@ -550,8 +708,16 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [MR4](MR4-a-clones-move-to-trash-escapes-the-quarantine.md) | fixed | what a clone deleted by way of another account's Trash escaped the quarantine |
 | [MR5](MR5-a-stopped-sides-command-acts-on-its-peer-unsaid.md) | fixed | a stopped side's command acted on its peer, and didn't say so |
 | [MR6](MR6-a-retry-doubles-mail-that-was-given-up-and-restored.md) | fixed | A retry doubles a message that was given up and then restored |
-| [MU1](MU1-mail-without-its-body-in-a-one-way-cut.md) | open | a side that isn't heard lists mail whose body it can't get |
+| [MU1](MU1-mail-without-its-body-in-a-one-way-cut.md) | partly fixed | a side that isn't heard lists mail whose body it can't get |
 | [MU2](MU2-a-deaf-peers-backlog-passes-for-a-queue.md) | open | a peer that hears nothing is found silent late, if it sends backlog |
+| [MV1](MV1-a-lost-disks-rename-revived-mail.md) | fixed | a lost disk's RENAME revived mail that both sides had deleted |
+| [MV2](MV2-a-retry-for-a-new-tag-outlived-its-deletion.md) | fixed | with one script on both sides, a retry for a new tag outlived its deletion or move |
+| [MV3](MV3-a-move-that-was-undone-dropped-another-copy.md) | fixed | a move that was undone dropped a delivery's other copy |
+| [MV4](MV4-beside-1.3.0-a-scripts-retry-came-back.md) | fixed | beside 1.3.0, a retry that one script filed came back after its deletion or move |
+| [MV5](MV5-a-parents-rename-revived-a-folder.md) | fixed | a parent's RENAME revived a folder that the other side had deleted |
+| [MV6](MV6-a-followers-conditional-store-failed-for-no-reason.md) | fixed | a follower's conditional STORE got MODIFIED though its condition held |
+| [MV7](MV7-a-new-disk-beside-the-last-release-defers-plain-mail.md) | open | beside 1.3.0, a new disk defers all of a large account's mail, though it has no script |
+| [MV8](MV8-a-lost-disk-revived-returned-mail.md) | fixed | a lost disk revived mail that had gone to a shared folder and back |
 | [MW1](MW1-may-wipe-beside-a-snapshot.md) | fixed | a former machine could be wiped with the only copy of mail that a snapshot lacked |
 | [MW2](MW2-may-wipe-with-unread-mail.md) | fixed | a former machine could be wiped with mail that it could not read just then |
 | [MW3](MW3-deleted-mail-handed-over-only-once.md) | fixed | a former machine did not hand its deleted mail to a pair that had been restored |
@@ -560,6 +726,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [MW6](MW6-a-new-disk-blamed-the-record.md) | fixed | with the directory away, a new disk said that its machine had no seat |
 | [MW7](MW7-a-former-machine-exited-on-its-successors-word.md) | fixed | a former machine exited when the directory came back |
 | [MW8](MW8-may-wipe-on-an-older-folder-in-a-fleet.md) | fixed | in a fleet, a former machine could be wiped while it ran on an older data folder |
+| [MX1](MX1-a-renamed-inbox-took-the-peers-guests.md) | fixed | a RENAME of INBOX took the guests of the peer's folder of that name |
+| [MX2](MX2-an-undo-took-an-earlier-restore-that-broke-off.md) | fixed | `restore account --undo` also took an earlier restore that broke off, from another backup |
+| [MX3](MX3-a-lost-disks-rename-revives-mail-that-it-never-had.md) | open | after a lost disk, a RENAME revives mail that its side never had |
+| [MX4](MX4-a-long-stream-acts-on-steps-that-were-undone.md) | open | a long stream acts on steps that were undone later in it |
 | [N1](N1-a-huge-promotion-misses-the-minute.md) | fixed | a huge account's promotion misses the 60 s |
 | [N2](N2-a-busy-host-catches-up.md) | partly fixed | clients wait while all of a busy host's servers catch up |
 | [N3](N3-others-miss-their-100-ms.md) | fixed | under `spray`, `botnet` and `renames` other users missed their 100 ms, and `copies` worked on after its client had gone |
@@ -609,6 +779,15 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [OS6](OS6-an-upload-through-a-proxy-never-finished.md) | fixed | an upload through a buffering proxy never finished, with no warning |
 | [OS7](OS7-a-time-zone-changed-every-id.md) | fixed | a change of the machine's time zone changed every id that was a `timestamptz` |
 | [OS8](OS8-an-idle-was-ended.md) | fixed | an IDLE that was never renewed was ended, where Dovecot keeps it |
+| [OT1](OT1-a-restore-beside-a-stand-in-doubles-deleted-mail.md) | fixed | `restore account --alone` and a stand-in double a deleted message |
+| [OT2](OT2-an-undo-deletes-mail-that-the-restore-never-brought.md) | fixed | `restore account --undo` deletes mail that the restore never brought |
+| [OT3](OT3-a-seed-deletes-the-last-copy-of-a-missing-volumes-mail.md) | fixed | a seed deletes the last copy of a missing volume's mail, and still passes for whole |
+| [OT4](OT4-a-crash-in-a-backup-keeps-erased-records.md) | open | a crash in a backup keeps erased subjects on disk, and status says that the erasure has ended |
+| [OT5](OT5-a-restore-takes-a-bare-mount-point-for-a-new-volume.md) | open | with new metadata, an unmounted volume passes for a new one, and its mail goes to the root disk |
+| [OT6](OT6-an-undelete-and-a-lost-movers-disk-double-a-message.md) | fixed | `undelete --alone` doubles a message whose mover's disk is lost |
+| [OT7](OT7-a-dead-volumes-mail-is-not-taken-back-after-a-salvage.md) | open | after a salvage, a dead volume that returns no longer brings back the lost mail |
+| [OT8](OT8-a-returned-volumes-deleted-mail-stays-on-one-disk.md) | open | deleted mail from a returned volume stays on one disk, and status says OK |
+| [OT9](OT9-an-older-command-restores-a-newer-backup-without-its-flags.md) | fixed | an older `restore account` reads a newer backup, and drops the flags that lie in pages |
 | [OY1](OY1-mail-deleted-before-a-share-reached-the-guest.md) | fixed | `undelete` and `restore account` showed guests mail that was deleted before the folder was shared |
 | [OY2](OY2-a-dead-sides-copy-revived-purged-mail.md) | fixed | `restore account` from off-site revived mail that was purged or deleted before `--at` |
 | [OY3](OY3-export-all-left-out-an-account-whose-line-is-missing.md) | fixed | `export --all` left out an account whose line is missing, and exited with 0 |
@@ -630,6 +809,18 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [P70](P70-an-early-answer-costs-mail-its-uid.md) | fixed | an early answer costs mail its UID |
 | [P71](P71-a-rollback-by-one-proposal-goes-unnoticed.md) | fixed | a rollback by one proposal goes unnoticed |
 | [P80](P80-a-backups-copy-of-the-log-is-overtaken.md) | fixed | a backup's copy of the log is overtaken |
+| [PB1](PB1-host-stop-takes-the-only-side-that-routers-reach.md) | fixed | `host stop` takes the only side that routers can reach |
+| [PB2](PB2-a-clone-leaves-the-real-host-silent.md) | fixed | a clone that ran for seconds leaves the real host "silent" for good |
+| [PB3](PB3-settings-that-no-side-can-start-with.md) | fixed | settings with which no side can start are taken, and stop every side at its next start |
+| [PB4](PB4-a-pairs-own-grace-is-ignored.md) | fixed | a pair's own `grace` is "in force", and ignored |
+| [PB5](PB5-an-empty-settings-file-shuts-the-fleet.md) | fixed | an empty settings file shuts the whole fleet at once |
+| [PB6](PB6-swapped-disks-cost-a-host-its-sides.md) | open | two disks that swap their mount points cost a host its sides |
+| [PB7](PB7-a-router-shows-the-wrong-certificate-from-certbots-folder.md) | open | a router shows the wrong certificate from certbot's folder |
+| [PB8](PB8-a-host-joins-on-a-disk-that-is-not-mounted.md) | partly fixed | a host joins on a disk that is not mounted |
+| [PB9](PB9-a-token-with-a-byte-order-mark-is-not-whole.md) | open | a token with a byte order mark is "not a whole token" |
+| [PB10](PB10-cold-volumes-that-are-both-away-are-both-given-up.md) | open | cold volumes that are both away are both given up, and all old mail is hidden and renumbered |
+| [PB11](PB11-a-side-without-its-disk-is-never-replaced.md) | fixed | a side whose only disk is detached is never replaced |
+| [PB12](PB12-a-routers-restart-cuts-a-command-that-is-under-way.md) | open | a router's restart cuts a command that is under way |
 | [PC1](PC1-a-crash-hides-a-move-from-the-junk-hook.md) | fixed | After a crash, moves to Junk stand that the Junk hook never hears of |
 | [PC2](PC2-a-power-cut-after-init-empties-the-pairs-key.md) | fixed | A power cut soon after `twinbox init` leaves the pair's key and configuration empty |
 | [PC3](PC3-deleted-mail-goes-with-a-disk-in-a-catch-up.md) | fixed | deleted mail, held mail too, went with a disk that was lost in a catch-up, though a stand-in had it |
@@ -652,6 +843,12 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [PR16](PR16-a-frozen-side-held-up-incoming-mail.md) | fixed | with our Postfix lines, a frozen side held up each RCPT for 200 s |
 | [PR17](PR17-a-blocked-log-blinded-the-router.md) | fixed | a blocked log made the router send logins to a side that was down |
 | [PR18](PR18-an-unwritable-target.md) | fixed | a target that can't be written was blamed on another backup |
+| [PV1](PV1-an-undo-takes-back-another-restore.md) | fixed | `restore account --undo` deletes the mail of another restore |
+| [PV2](PV2-after-a-move-an-undo-takes-nothing.md) | fixed | after an account's move, `--undo` takes nothing, and exits with 0 |
+| [PV3](PV3-a-rewritten-script-could-not-go-back.md) | fixed | the import rewrote a Sieve script so that Pigeonhole refused all of it after going back |
+| [PV4](PV4-a-mark-after-a-hash-locked-only-the-password.md) | fixed | a mark in or after a crypt string stopped the password, and not the app password |
+| [PV7](PV7-a-domains-other-form-waits-while-etcd-is-away.md) | open | while etcd is away, mail to the other form of an international domain gets 451 |
+| [PV8](PV8-a-range-over-both-cases-had-no-note.md) | fixed | an imported rule with `[A-z]` began to discard, with no note |
 | [Q1](Q1-recovery-forgot-the-last-rebuild.md) | fixed | on a pair that had been rebuilt, damaged metadata still destroyed moved mail |
 | [Q2](Q2-refused-when-the-link-broke.md) | fixed | a client that had waited long on a link was refused when that link broke |
 | [Q3](Q3-a-snapshot-behind-many-starts.md) | fixed | snapshots of both machines, and then 65 starts of one, still had a right disk emptied |
@@ -758,6 +955,12 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RP9](RP9-mail-overtook-a-revocation.md) | fixed | mail crossed into a folder ahead of the revocation before it |
 | [RP10](RP10-a-mark-overtook-the-copy.md) | fixed | `\Deleted` crossed ahead of the COPY that was made first |
 | [RP11](RP11-vanished-uids-stayed-for-good.md) | fixed | a large folder that was emptied in an outage kept a record for each message |
+| [RQ1](RQ1-a-move-to-a-shared-folder-ends-going-solo.md) | open | after a MOVE to a shared folder, a user who has clients on one side only waits out the lease |
+| [RQ2](RQ2-mail-that-makes-a-folder-holds-up-its-reader.md) | open | after mail has made a folder, its user's next look waits out the lease |
+| [RQ3](RQ3-a-lost-deleters-disk-revived-mail.md) | fixed | when the deleting side's disk was lost, mail that had been moved and moved back returned |
+| [RQ4](RQ4-a-lost-movers-disk-revived-mail.md) | fixed | when the moving side's disk was lost, mail that it had moved and moved back returned |
+| [RQ5](RQ5-mail-that-both-sides-expunged-returned.md) | fixed | mail that both sides had expunged returned after a lost disk |
+| [RQ6](RQ6-the-same-move-saved-deleted-mail.md) | fixed | a move that both sides had made saved deleted mail after a lost disk |
 | [RS1](RS1-lock-in-a-doubtful-stream.md) | fixed | a locked account opened again, with status OK, if its stream was doubtful |
 | [RS2](RS2-peers-folder-never-read.md) | fixed | a side with no stand-in of its own never read its peer's folder |
 | [RS3](RS3-lodged-move-without-a-bin.md) | fixed | with no bin, a lost disk's move could not rescue what the peer had deleted |
@@ -833,6 +1036,16 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SF1](SF1-a-new-metadata-disk-saved-purged-mail.md) | fixed | a new metadata disk saved purged mail for good, if the pair had ever had a gap |
 | [SF2](SF2-one-select-spent-the-reserve-for-starts.md) | fixed | one SELECT spent the reserve for starts on a full disk |
 | [SF3](SF3-loss-names-mail-that-a-restore-brought-back.md) | fixed | `loss` names mail that a restore has brought back |
+| [SH1](SH1-a-renamed-folder-took-the-peers-guests.md) | fixed | a private folder that was renamed apart took the guests of the peer's folder of that name |
+| [SH2](SH2-a-grant-outlived-a-merge.md) | fixed | after a broken catch-up, a merged folder kept a right that only one of the two gave |
+| [SH3](SH3-both-copies-passed-for-the-duplicate.md) | fixed | after two retries, both copies of a message counted as the duplicate |
+| [SH4](SH4-an-aliass-vacation-reply-was-never-sent.md) | fixed | after one message for two aliases, the second alias's vacation reply was not sent |
+| [SH5](SH5-saving-any-script-dropped-a-waiting-reply.md) | fixed | saving any script dropped a vacation reply that was queued while the peer was silent |
+| [SH6](SH6-a-rename-of-inbox-doubles-a-moved-message.md) | open | on a linked pair, a RENAME of INBOX doubles a message that is being moved to a shared folder |
+| [SH7](SH7-a-replaced-script-marked-mail-deleted.md) | fixed | a side that was catching up marked new mail `\Deleted` by a script that had been replaced |
+| [SH8](SH8-a-move-to-a-shared-folder-drops-keywords.md) | open | a MOVE to another account's folder that has had 512 keywords drops all of the message's |
+| [SH9](SH9-an-own-folder-takes-a-public-folders-numbers.md) | open | a user's own folder takes the name and the numbers of a public folder whose account has been removed |
+| [SH10](SH10-rival-moves-by-an-old-uid-are-both-made.md) | open | on a linked pair, rival moves are both made if one names the message by its UID from before a promotion |
 | [SJ1](SJ1-a-lost-declarers-withdrawn-uid-comes-back.md) | partly fixed | a UID that `declare-gone` withdrew comes back if that side is lost |
 | [SL1](SL1-a-sealed-segment-kept-its-spare-room.md) | fixed | a segment that was sealed early kept its spare room until the next start |
 | [SLP1](SLP1-a-copy-lacked-mail-that-was-only-a-slip.md) | fixed | a copy of the peer lacked mail that it had only as a slip |
@@ -915,6 +1128,17 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [UP6](UP6-global-acl-entries-were-ignored.md) | fixed | an import gave the rights that Dovecot's global ACL file takes away |
 | [UP7](UP7-the-old-release-could-not-be-put-back.md) | fixed | the manual said to put the old release back, which by then refused its data folder |
 | [UP8](UP8-keep-removed-erased-a-held-account.md) | fixed | `keep_removed` erased a held account after a side had run 1.0.0 |
+| [US1](US1-the-off-site-copy-stops-when-both-sides-move.md) | fixed | after both sides have moved, the off-site copy stops, and status says OK |
+| [US2](US2-settings-name-a-file-that-no-side-may-read.md) | fixed | settings with a file that no side may read are taken |
+| [US3](US3-a-side-that-never-took-its-seat-stays-for-good.md) | open | a side that never took its seat is refused for good, and never wiped |
+| [US4](US4-a-hosts-dead-disk-raises-no-alert.md) | fixed | a host's dead disk raises no alert |
+| [US5](US5-a-pairs-own-stand-in-quota-is-ignored.md) | fixed | a pair's own `stand_in_quota` is "in force", and its stand-in fills |
+| [US6](US6-a-bare-mount-point-becomes-a-volume.md) | fixed | a dead disk's bare mount point becomes a volume, because `host join` asks for it |
+| [US7](US7-a-read-only-disk-stops-healings.md) | fixed | one read-only disk stops every healing that goes to its host |
+| [US8](US8-a-legal-hold-cannot-be-set-where-the-runbook-says-to-work.md) | open | a legal hold can't be set where the runbook says to run commands |
+| [US9](US9-after-a-restore-returned-hosts-keep-their-mail-unseen.md) | open | after a restore with no survivor, hosts that come back keep their mail, and nothing says so |
+| [US10](US10-host-stop-takes-the-only-side-that-has-the-mail.md) | fixed | `host stop` takes the only side that has the mail |
+| [US11](US11-a-full-host-cannot-be-drained.md) | fixed | a host whose disk is full can't be drained |
 | [V1](V1-an-earlier-build-served-newer-data.md) | fixed | nothing stopped a build from before the fixes serving a data folder from after them |
 | [V2](V2-a-busy-account-never-moved.md) | fixed | the move of a busy account, or an import into one, could wait for ever |
 | [V3](V3-one-backup-one-uidvalidity-twice.md) | fixed | a backup that was restored twice gave one UIDVALIDITY twice |
@@ -930,11 +1154,17 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [VT2](VT2-a-stand-in-never-got-a-missing-volumes-mail.md) | fixed | a stand-in never got the mail of a volume that had been missing |
 | [VT3](VT3-a-dead-cold-volume-filled-a-hosts-fast-disk.md) | fixed | a dead cold volume's mail was sent to the fast disk that a host's sides share |
 | [VT4](VT4-a-backup-that-lacked-a-file-crashed-its-check.md) | fixed | a backup that lacked a file crashed its check |
-| [VT5](VT5-a-volume-dies-beside-a-peer-that-is-being-rebuilt.md) | open | a volume dies beside a peer that is being rebuilt |
+| [VT5](VT5-a-volume-dies-beside-a-peer-that-is-being-rebuilt.md) | fixed | a volume died beside a peer that was being rebuilt |
 | [VT6](VT6-a-lost-metadata-disks-stream-is-not-read.md) | fixed | with volumes, a stand-in's copy of a lost metadata disk's changes is not read |
+| [VT8](VT8-a-body-that-was-being-listed-passed-for-repaired.md) | fixed | a body that was just being listed as damaged passed for repaired |
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [W2](W2-a-path-that-narrows.md) | a limit | a path that suddenly narrows a hundredfold can end the link |
 | [WA1](WA1-a-snapshot-dropped-flags-of-rescued-mail.md) | fixed | a rebuild from a snapshot dropped an old disk's flags on rescued mail |
+| [WP1](WP1-ranges-in-an-outage-cost-their-square.md) | open | in an outage, large STOREs on the same messages cost the square of their number |
+| [WP2](WP2-a-restart-hides-a-read-only-volumes-mail.md) | open | a volume that has turned read-only is served until the next start, and then counts as gone |
+| [WP3](WP3-ranges-fill-the-outbox-of-a-linked-pair.md) | open | ranges fill the outbox of a linked pair with hundreds of megabytes that the peer has confirmed |
+| [WP4](WP4-mail-in-the-ring-was-called-lost.md) | fixed | after a restart, mail that only the ring had was called lost |
+| [WP5](WP5-a-side-never-starts-beside-a-hung-volume.md) | open | a side never starts beside a volume that hangs |
 | [WS1](WS1-status-is-ok-after-a-machine-is-lost-with-announced-mail.md) | fixed | status says OK after a machine is lost with mail that it had given notice of |
 | [WS2](WS2-a-loss-is-reported-of-mail-that-was-never-acknowledged.md) | fixed | status reports the loss of mail that was never acknowledged |
 | [X1](X1-uncounted-scripts.md) | fixed | a script could run for minutes without counting as slow, and hold all of the MTA's connections |
@@ -950,5 +1180,13 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [X11](X11-a-race-as-ldap-began-tls.md) | fixed | a question to LDAP that timed out just as TLS began was a data race |
 | [X70](X70-old-summaries-stayed-after-the-upgrade.md) | fixed | 50b7ed17's summaries stayed after the upgrade, unused |
 | [X71](X71-costly-summaries-outran-their-share.md) | fixed | costly summaries took more than their eighth of a core |
+| [XS1](XS1-a-frozen-member-takes-a-stop-back.md) | fixed | one frozen etcd member takes a `host stop` back |
+| [XS2](XS2-a-full-etcd-leaves-old-reports-alive.md) | fixed | with etcd past its quota, hosts stay "alive" with old reports |
+| [XS3](XS3-a-missing-volume-cannot-be-mounted-again.md) | open | a missing volume can't be mounted again, as the server keeps its lock open |
+| [XS4](XS4-elections-begin-the-grace-again.md) | fixed | each election in etcd begins a dead host's grace again, and nothing warns |
+| [XS5](XS5-a-side-stays-down-after-its-volume-is-back.md) | fixed | under systemd, a side stays down for the whole grace after its volume is back |
+| [XS6](XS6-host-lost-fails-for-a-large-site.md) | fixed | `host lost --site` fails for a site of over 128 hosts |
+| [XS7](XS7-a-volume-that-the-agent-cannot-see.md) | fixed | a volume under /home is joined, and then never used, with no word why |
+| [XS8](XS8-a-stand-in-trusted-a-failed-sync.md) | fixed | a restarted stand-in vouched for what a failed sync had left in the page cache |
 | [Y4](Y4-second-renumbering.md) | a limit | hidden mail that a retry brings can get two new UIDs in one break |
 | [Z12](Z12-peer-whose-reads-hang.md) | fixed | a peer whose reads hung made the healthy side's clients wait for ever |
