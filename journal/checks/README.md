@@ -128,3 +128,4 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [Ill hosts, tried](ill-hosts-tried.md) | Stops, drains, settings, and a fleet's upgrade from 1.3.0. It found HV1 to HV4. |
 | [The merge's later fixes, tried](later-merge-fixes-tried.md) | Renames, grants, rescues and `--undo`. It found MX1 to MX4. |
 | [Later fixes to the guard and storage, tried](later-guard-and-storage-fixes-tried.md) | Cut streams, the reserve and paged copies. It found GX1 to GX3. |
+| [The checks that the late fixes changed](last-changed-checks-read.md) | Whether each is as strict as before. |
