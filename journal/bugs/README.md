@@ -1183,7 +1183,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [XS1](XS1-a-frozen-member-takes-a-stop-back.md) | fixed | one frozen etcd member takes a `host stop` back |
 | [XS2](XS2-a-full-etcd-leaves-old-reports-alive.md) | fixed | with etcd past its quota, hosts stay "alive" with old reports |
 | [XS3](XS3-a-missing-volume-cannot-be-mounted-again.md) | open | a missing volume can't be mounted again, as the server keeps its lock open |
-| [XS4](XS4-elections-begin-the-grace-again.md) | fixed | each election in etcd begins a dead host's grace again, and nothing warns |
+| [XS4](XS4-elections-begin-the-grace-again.md) | partly fixed | each election in etcd begins a dead host's grace again, and nothing warns |
 | [XS5](XS5-a-side-stays-down-after-its-volume-is-back.md) | fixed | under systemd, a side stays down for the whole grace after its volume is back |
 | [XS6](XS6-host-lost-fails-for-a-large-site.md) | fixed | `host lost --site` fails for a site of over 128 hosts |
 | [XS7](XS7-a-volume-that-the-agent-cannot-see.md) | fixed | a volume under /home is joined, and then never used, with no word why |
