@@ -1,7 +1,9 @@
-"""A host is destroyed, with a grace of 20 s. etcd changes its leader every 12 s. Each new leader gives every lease its whole life again,
-and the grace is a lease. So the host stays "away", its pair stays on one copy, and nothing pages or even warns. The control keeps one leader.
-With the default grace, that takes one election in each 15 minutes.
+"""A host is destroyed, with a grace of 20 s. etcd has changed its leader every 8 s since the host joined, and goes on so.
+Each new leader gives every lease its whole life again. So the host stays "away", its pair stays on one copy, and nothing pages.
+The control keeps one leader.
 """
+
+import threading
 
 from xs_lib import *
 
@@ -11,22 +13,31 @@ GRACE = 20
 def story(trigger):
     with Hosts() as fleet:
         fleet.up(settings=f'grace = "{GRACE}s"')
-        _, dead = fleet.add_pair("p1")
-        ids = [format(json.loads(fleet.etcdctl("endpoint", "status", "-w", "json", urls=[url]).stdout)[0]["Status"]["header"]["member_id"], "x") for url in fleet.urls]
-        fleet.switch_off(dead)
-        for _ in range(8):
-            if trigger and fleet.etcdctl("move-leader", ids[(fleet.leader() + 1) % 3]).returncode:
-                raise Broken("the leader did not change")
-            time.sleep(12)
-            metrics = {name: value for name, value in fleet.metrics().items() if value}
-            if replaced(fleet, dead) or any(name.startswith("twinbox_fleet_page") for name in metrics):
-                return
-        print(fleet.must("host", "list"), fleet.must("fleet", "plan"), metrics, sep="")
-        expect(False, f"96 s after {dead} died, with a grace of {GRACE} s, its side is not replaced, and nothing pages")
+        ended = threading.Event()
+        elections = threading.Thread(target=elect, args=(fleet, ended))
+        if trigger:
+            elections.start()
+        try:
+            _, dead = fleet.add_pair("p1")
+            fleet.switch_off(dead)
+            expect(within(96, lambda: noticed(fleet, dead)), f"96 s after {dead} died, with a grace of {GRACE} s, its side is not replaced, and nothing pages")
+        finally:
+            ended.set()
+            if trigger:
+                elections.join()
 
 
-def replaced(fleet, dead):
-    return dead not in json.loads(fleet.etcdctl("get", "--print-value-only", "/twinbox/1/order/p1").stdout)["hosts"]
+def elect(fleet, ended):
+    statuses = [json.loads(fleet.etcdctl("endpoint", "status", "-w", "json", urls=[url]).stdout) for url in fleet.urls]
+    members = [format(status[0]["Status"]["header"]["member_id"], "x") for status in statuses]
+    while not ended.is_set():
+        fleet.etcdctl("move-leader", members[(fleet.leader() + 1) % 3])
+        ended.wait(8)
+
+
+def noticed(fleet, dead):
+    hosts = json.loads(fleet.etcdctl("get", "--print-value-only", "/twinbox/1/order/p1").stdout)["hosts"]
+    return dead not in hosts or any(value and name.startswith("twinbox_fleet_page") for name, value in fleet.metrics().items())
 
 
 main(story)
