@@ -12,6 +12,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/chaos"
 	"twinbox.dev/twinbox/internal/lab/fleet"
 	"twinbox.dev/twinbox/internal/lab/mail"
+	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 	"twinbox.dev/twinbox/internal/lab/watch"
 	"twinbox.dev/twinbox/internal/support/client"
@@ -29,6 +30,14 @@ func (s *scene) exports(i int, message []byte) (found bool) {
 		found = found || bytes.Contains(text, message)
 	}
 	return found
+}
+
+// acknowledgeLoss gives up what a side's lost disk alone had. No account leaves the pair before that.
+func (s *scene) acknowledgeLoss(side *pair.Server) {
+	s.eventually("the loss to be acknowledged", func() bool {
+		_, err := s.fleet.Run(s.ctx, "", "loss", "acknowledge", "--yes", "--config", side.ConfigFile)
+		return err == nil
+	})
 }
 
 // Bug L5.
@@ -49,6 +58,7 @@ func TestADiskThatTurnsUpInAMovesLastPhasesLosesNothing(t *testing.T) {
 			s.must(errors.Join(p.B.Snapshot("first"), p.B.Wipe(), p.B.WipeStandIn()))
 			p.Wire.Heal()
 			start()
+			s.acknowledgeLoss(p.B)
 
 			putBack, _ := s.catch(phase, func(int, int) chaos.Repair {
 				p.B.Kill()
@@ -82,6 +92,7 @@ func TestAMoveBackSaysThatALateDiskHoldsItUp(t *testing.T) {
 	s.must(errors.Join(p.B.Snapshot("first"), p.B.Wipe(), p.B.WipeStandIn()))
 	p.Wire.Heal()
 	start()
+	s.acknowledgeLoss(p.B)
 	s.arrives(s.account, s.start(s.account))
 	p.B.Kill()
 	s.must(p.B.Restore("first"))

@@ -28,6 +28,7 @@ func TestMailThatALateDiskBringsToAnEmptiedPairIsNotGivenUp(t *testing.T) {
 	s.must(errors.Join(p.B.Snapshot("first"), p.B.Wipe(), p.B.WipeStandIn()))
 	p.Wire.Heal()
 	start()
+	s.acknowledgeLoss(p.B)
 	for _, account := range s.Accounts {
 		s.arrives(account, s.start(account))
 	}
