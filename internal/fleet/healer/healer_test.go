@@ -84,6 +84,8 @@ func (f *fleet) found(name string, machine uint64) {
 		step = must.Get(v.Found(name, time.Now()))(f.T)
 		return v.FoundPair(f.Context(), step) == nil
 	})
+	// By a view that lags, the next pair would go to the same hosts, and hear would pass this one over.
+	f.await("its order", func(v directory.View) bool { return v.Pairs[name].Order.Hosts == step.Order.Hosts })
 	seats, record := directory.Seats{Client: f.Client, Pair: name}, step.Record
 	record.Pair, record.Term = machine, 3
 	for s := range mailbox.Side(2) {
