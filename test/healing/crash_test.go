@@ -1,8 +1,9 @@
 package healing_test
 
 import (
+	"encoding/json"
+	"errors"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -137,16 +138,36 @@ func TestHealingPagesWhenTheSurvivorDiesInTheRebuild(t *testing.T) {
 	}
 	must.Succeed(t, onC("resume"))
 	s.await(hosts.AllSafe(s.a.Name, s.b.Name))
-	var machine []string
+	// The new a may name b's stream meanwhile.
+	keptByC := func() (machines []struct{ Machine string }, err error) {
+		var status struct {
+			Sides [2]struct {
+				StandIn struct{ Kept []struct{ Machine string } } `json:"stand_in"`
+			}
+		}
+		out, _ := s.Run(t.Context(), "", "status", "--pair", name, "--json") // it is critical
+		err = json.Unmarshal([]byte(out), &status)
+		return status.Sides[1].StandIn.Kept, err
+	}
+	var machine string
 	must.Await(t, "status to name a's stream", func() bool {
-		status, _ := s.Run(t.Context(), "", "status", "--pair", name, "--json") // it is critical
-		machine = regexp.MustCompile(`twinbox admit --keep-changes (\w+)`).FindStringSubmatch(status)
-		return machine != nil
-	})
-	must.Succeed(t, onC("admit", "--keep-changes", machine[1]))
-	must.Await(t, "the stream to be taken", func() bool {
+		kept, _ := keptByC()
 		status, _ := s.Run(t.Context(), "", "status", "--pair", name, "--json")
-		return status != "" && !strings.Contains(status, machine[0])
+		if len(kept) > 0 {
+			machine = kept[0].Machine
+		}
+		return machine != "" && strings.Contains(status, "twinbox admit --keep-changes "+machine)
+	})
+	must.Succeed(t, onC("admit", "--keep-changes", machine))
+	must.Await(t, "the stream to be taken", func() bool {
+		kept, err := keptByC()
+		return err == nil && len(kept) == 0
+	})
+	// The stream is taken again within a lease of b's hand-over, and end would cut its stand-in off before that.
+	s.rest()
+	must.Eventually(t, func() error {
+		v, err := s.book.Check(hosts.IMAPOf(s.pair()), true)
+		return errors.Join(err, v.Err())
 	})
 	s.end()
 }
