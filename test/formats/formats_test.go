@@ -98,8 +98,8 @@ func unpackPair(t *testing.T, format int, config string) (p *pair.Pair, seen map
 }
 
 func unpackInPair(t *testing.T, archive, config string) (p *pair.Pair, seen map[string]account) {
-	// However old the fixtures become, their deleted mail is kept.
-	p = pairtest.New(t, pair.Options{Config: config + "keep_deleted = '36500d'\n" + sieve})
+	// However old the fixtures become, and however full this machine's disk is, their deleted mail is kept.
+	p = pairtest.New(t, pair.Options{Config: config + "keep_deleted = '36500d'\ndisk_budget = '1GiB'\n" + sieve})
 	root := filepath.Dir(p.A.Dir)
 	unpack(t, archive, root)
 	must.Succeed(t, json.Unmarshal(must.Get(os.ReadFile(filepath.Join(root, seenFile)))(t), &seen))
