@@ -97,6 +97,10 @@ type Bin struct {
 	Refilling   bool
 	MissedFrom  int64 // the earliest time that they named
 	ShedThrough int64 // the latest At of a message that has expired or given way
+	// CopiedThrough is the latest At of a record that has come in another way than with its deletion.
+	CopiedThrough int64
+	// Awaits counts the steps that have left bodies to be looked for, since the account was opened.
+	Awaits uint64
 
 	// Of the first message.
 	first, line uint64
@@ -115,6 +119,7 @@ func (b *Bin) Code(c *codec.Coder) {
 	codec.Bool(c, 8, &b.Refilling)
 	codec.Int(c, 9, &b.ShedThrough)
 	codec.Int(c, 10, &b.MissedFrom)
+	codec.Int(c, 11, &b.CopiedThrough)
 }
 
 func (b *Bin) beginWith(m *Binned) { b.first, b.line, b.age = m.Serial, m.Line, m.Age }
@@ -150,6 +155,10 @@ func (h *Head) binSummary() BinSummary {
 }
 
 func (l *Ledger) flushBin() {
+	if len(l.awaitedBin) > 0 {
+		l.kv.AwaitBinned(l.awaitedBin)
+		l.awaitedBin, l.Bin.Awaits = nil, l.Bin.Awaits+1
+	}
 	if now := l.binSummary(); now != l.savedBin {
 		l.kv.ListBin(l.savedBin, now)
 		l.savedBin = now
@@ -158,10 +167,17 @@ func (l *Ledger) flushBin() {
 
 const maxNewBinned = 1024
 
-// PutBinned adds a message to the end of the bin, unless it has been purged.
+// PutBinned is BinTraffic.Put for a record from another bin.
 func (l *Ledger) PutBinned(b Binned) {
+	l.Bin.CopiedThrough = max(l.Bin.CopiedThrough, b.At)
+	BinTraffic{l}.Put(b)
+}
+
+// Put adds a message to the end of the bin, unless it has been purged. It returns its serial, or 0.
+func (t BinTraffic) Put(b Binned) (serial uint64) {
+	l := t.Of
 	if l.IsPurged(&b) {
-		return
+		return 0
 	}
 	l.linkHeld()
 	l.Bin.Last++
@@ -178,6 +194,7 @@ func (l *Ledger) PutBinned(b Binned) {
 	if l.Bin.Held {
 		l.kv.Link(b.Content, binOwner(b.Serial))
 	}
+	return b.Serial
 }
 
 // binOwner is the identity under which the bin has a body. No message's begins with zeros, as no epoch is zero.

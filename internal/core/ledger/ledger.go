@@ -41,6 +41,8 @@ type KV interface {
 	ListBin(was, now BinSummary)
 	// ListBinBehind has the server read the peer's bin.
 	ListBinBehind(listed bool)
+	// AwaitBinned has the server look for some bodies of deleted mail, once the peer has offered its backlog's.
+	AwaitBinned([]mailbox.ContentID)
 	// ListImporting keeps the list of the accounts that are UnderImport.
 	ListImporting(listed bool)
 	// Post records whether a message is waiting for the relay.
@@ -332,6 +334,7 @@ type Ledger struct {
 	coder       codec.Coder
 
 	newBinned    []Binned                // the first of ours since the last copy; see copyBinned
+	awaitedBin   []mailbox.ContentID     // see BinTraffic.Take
 	newOmissions map[mailbox.ID]Omission // not stored yet
 }
 

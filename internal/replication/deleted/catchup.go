@@ -108,6 +108,9 @@ func (b *Bins) catchUpAll(l *replica.Link) error {
 	if err := b.offerAll(l); err != nil {
 		return err
 	}
+	if err := b.gatherAwaited(l); err != nil {
+		return err
+	}
 	return b.fetchAll(l, b.store.BinsBehind, fetchKind{
 		cursors: &b.missed.cursors, begin: b.beginCatchUp, pick: b.worthKeeping, pin: b.gather, mendsOurs: true, end: endCatchUp,
 	})
@@ -135,13 +138,16 @@ func (b *Bins) worthKeeping(bin ledger.Bin, page []ledger.Binned) []ledger.Binne
 	switch {
 	case bin.Held:
 		return page
-	case opts.Bodies.Excess() > 0, opts.Bodies.Full():
+	case b.isCrowded():
 		return nil
 	}
 	return slices.DeleteFunc(page, func(m ledger.Binned) bool {
 		return m.At <= bin.ShedThrough || time.Duration(-m.Age)*time.Second >= opts.KeepDeleted
 	})
 }
+
+// isCrowded reports whether deleted mail is giving way on this side.
+func (b *Bins) isCrowded() bool { return b.opts.Bodies.Excess() > 0 || b.opts.Bodies.Full() }
 
 // gather pins the messages' bodies, and fetches those that aren't here. Unlike Pin it reads none.
 func (b *Bins) gather(l *replica.Link, messages []ledger.Binned) ([]*body.Pin, error) {

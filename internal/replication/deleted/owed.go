@@ -83,7 +83,7 @@ func (b *Bins) BinChanged(a replica.Account, was ledger.Bin) {
 		b.holds.note(a.Name, a.Ledger.HoldNote())
 	}
 	switch {
-	case now.Missed <= was.Missed:
+	case now.Missed <= was.Missed && now.Awaits <= was.Awaits:
 	case now.Refilling, !a.Standing.Safe:
 		b.missed.note(longAgo)
 	default:

@@ -2,7 +2,10 @@ package body
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -102,4 +105,28 @@ func (s *Store) NeededExcess(ctx context.Context) (int64, error) {
 	err := s.Squeeze(ctx)
 	left := before - max(0, gained()-gainedBefore)
 	return max(0, min(left, s.Excess())), err
+}
+
+// MissingRetained returns those of some bodies that are retained, and not here. It reorders the slice.
+func MissingRetained(s *Store, ids []mailbox.ContentID) (missing []mailbox.ContentID, _ error) {
+	slices.SortFunc(ids, func(a, b mailbox.ContentID) int { return bytes.Compare(a[:], b[:]) })
+	ids = slices.Compact(ids)
+	absent, err := s.WhichAbsent(ids)
+	if err != nil || len(absent) == 0 {
+		return nil, err
+	}
+	err = s.withView(func(v view) error {
+		kept, err := v.retained()
+		if err != nil {
+			return err
+		}
+		for _, i := range absent {
+			wanted, findErr := kept.has(ids[i])
+			if err = cmp.Or(err, findErr); wanted {
+				missing = append(missing, ids[i])
+			}
+		}
+		return errors.Join(err, kept.Close())
+	})
+	return missing, err
 }

@@ -9,6 +9,7 @@ const (
 	ShelfKey      = 'A' // shelf, account, 0, the ledger's key: see store/shelf.go
 	BinBehindKey  = 'D' // 0, account, 0: the accounts whose bins may lack what the peer's have
 	ScouredKey    = 'E' // -> the mark of the last Scour
+	AwaitedBinKey = 'F' // a hash of the value -> bodies of deleted mail that nobody has looked for
 	OwnerKey      = 'I' // account -> its id in a database
 	ReleaseKey    = 'R' // see store/release.go
 	SlipKey       = 'P' // number -> protocol.Message: the peer's slips

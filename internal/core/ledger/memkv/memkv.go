@@ -18,16 +18,17 @@ import (
 // Links, the queue and reminders are kept as keys too, so that a crash undoes
 // them with the rest. The ledger's own keys start with a small letter.
 const (
-	binKey      = "B" // -> BinSummary
-	behindKey   = "D"
-	retainedKey = "K" // identity, content
-	guestKey    = "G" // who, folder
-	handoffKey  = "H" // identity
-	importKey   = "I"
-	linkKey     = "L" // identity -> content
-	postKey     = "P" // identity
-	queueKey    = "Q" // -> Backlog
-	reminderKey = "R" // age, key
+	binKey        = "B" // -> BinSummary
+	behindKey     = "D"
+	awaitedBinKey = "F" // content
+	retainedKey   = "K" // identity, content
+	guestKey      = "G" // who, folder
+	handoffKey    = "H" // identity
+	importKey     = "I"
+	linkKey       = "L" // identity -> content
+	postKey       = "P" // identity
+	queueKey      = "Q" // -> Backlog
+	reminderKey   = "R" // age, key
 )
 
 // KV is one account's keys. The zero value is empty.
@@ -149,6 +150,18 @@ func (kv *KV) ListImporting(listed bool) { kv.list(importKey, listed) }
 
 // ListBinBehind implements ledger.KV.
 func (kv *KV) ListBinBehind(listed bool) { kv.list(behindKey, listed) }
+
+// AwaitBinned implements ledger.KV.
+func (kv *KV) AwaitBinned(bodies []mailbox.ContentID) {
+	for _, content := range bodies {
+		kv.write(awaitedBinKey+string(content[:]), []byte{})
+	}
+}
+
+// AwaitsBinned reports whether that has been called for a body.
+func (kv *KV) AwaitsBinned(content mailbox.ContentID) bool {
+	return kv.Get([]byte(awaitedBinKey+string(content[:]))) != nil
+}
 
 // ListBin implements ledger.KV.
 func (kv *KV) ListBin(was, now ledger.BinSummary) {

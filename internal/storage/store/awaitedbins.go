@@ -1,0 +1,56 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/storage/meta"
+)
+
+const contentSize = len(mailbox.ContentID{})
+
+// AwaitBinned implements ledger.KV. The list names no account, so no erasure has to find it.
+func (a *Account) AwaitBinned(bodies []mailbox.ContentID) {
+	value := make([]byte, 0, len(bodies)*contentSize)
+	for i := range bodies {
+		value = append(value, bodies[i][:]...)
+	}
+	hash := sha256.Sum256(value)
+	a.check(a.writer().Set(append([]byte{meta.AwaitedBinKey}, hash[:16]...), value))
+}
+
+// AwaitedBins is those lists.
+type AwaitedBins struct{ Of *Store }
+
+// Any reports whether there is one.
+func (w AwaitedBins) Any() (bool, error) { return w.Of.db.HasAny(meta.Under(meta.AwaitedBinKey)) }
+
+// Take passes their bodies to find, about so many at a time, and drops the lists for which that succeeds.
+// A sync makes that durable, and with it the bodies that find has stored.
+func (w AwaitedBins) Take(atOnce int, find func([]mailbox.ContentID) error) error {
+	for rest := meta.Under(meta.AwaitedBinKey); ; {
+		var bodies []mailbox.ContentID
+		done := w.Of.db.NewBatch()
+		err := w.Of.db.Scan(rest, func(it *meta.Iterator) {
+			for it.First(); it.Valid() && len(bodies) < atOnce; it.Next() {
+				for id := range slices.Chunk(it.Value()[:len(it.Value())/contentSize*contentSize], contentSize) {
+					bodies = append(bodies, mailbox.ContentID(id))
+				}
+				_ = done.Delete(it.Key()) // can't fail without an index
+				rest.From = append(bytes.Clone(it.Key()), 0)
+			}
+		})
+		if err != nil || done.Empty() {
+			return errors.Join(err, done.Close())
+		}
+		if err = find(bodies); err == nil {
+			err = w.Of.db.Apply(done)
+		}
+		if err = errors.Join(err, done.Close()); err != nil {
+			return err
+		}
+	}
+}
