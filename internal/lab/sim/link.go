@@ -238,8 +238,11 @@ func (s *server) noteStanding() {
 		return
 	}
 	s.log("link %d is up, %+v", e.number, s.disk.Births)
-	if peer := s.peer(); s.disk.Fill != merge.Rebuilt && peer.process != nil && peer.link == e.far && e.far.standing.Link != 0 {
-		s.w.rehearse()
+	if peer := s.peer(); peer.process != nil && peer.link == e.far && e.far.standing.Link != 0 {
+		if s.disk.Fill != merge.Rebuilt {
+			s.w.rehearse()
+		}
+		rehearseCatchUp(s.w)
 	}
 	s.outruns = nil
 	s.slipper.stepDue()

@@ -82,7 +82,12 @@ type understudy struct {
 // The clocks stand still in a rehearsal.
 const rehearsalTime = time.Second
 
-func (w *world) rebuildCopies(acc *account, snapshots bool) (pair [2]*understudy) {
+func (w *world) rebuildCopies(acc *account, snapshots bool) [2]*understudy {
+	return joinCopies(w, acc, snapshots, func(*protocol.Message) {})
+}
+
+// joinCopies has each message pass through inTransit.
+func joinCopies(w *world, acc *account, snapshots bool, inTransit func(*protocol.Message)) (pair [2]*understudy) {
 	var due []func() // in order
 	for side, s := range w.servers {
 		u := &understudy{Side: protocol.NewSide(timing, 1, rehearsalTime), name: acc.name, kv: copyKV(s.kvs[acc.index]), was: s.kvs[acc.index]}
@@ -99,6 +104,7 @@ func (w *world) rebuildCopies(acc *account, snapshots bool) (pair [2]*understudy
 	step = func(side int, work func(*protocol.Account)) {
 		peer := pair[1-side]
 		for _, m := range pair[side].step(work) {
+			inTransit(m)
 			due = append(due, func() {
 				for _, m := range peer.Heard(peer.link, rehearsalTime, m) {
 					step(1-side, func(a *protocol.Account) { a.Receive(peer.link, m) })

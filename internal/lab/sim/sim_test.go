@@ -23,7 +23,7 @@ func TestSeeds(t *testing.T) {
 	})
 	for _, name := range append([]string{"deliveries", "commands", "swaps", "linked_reads", "alone_reads", "partings", "interests_given_up", "reads_beside_a_silent_peer", "deliveries_in_silence", "cuts", "crashes", "lost_disks", "unearthed_disks", "twins", "watermarks", "bodies_left_out",
 		"unmounted_disks", "harmless_losses", "declarations", "replaced_machines", "crossings", "repeats", "filters", "posts",
-		"reads_ahead", "withdrawals", "lost_bodies", "limping_disks", "late_disks", "disks_lost_in_moves", "gaps", "doubles", "long_chains", "prefixes", "shared_twins", "drafted_verdicts", "outbox_recoveries", "suspends", "flags_followed", "same_moves", "tidyings", "ended_alike", "imports", "abandoned_links", "copy_only_links", "drills", "admitted_spares", "snapshots", "long_snapshots", "oversized_snapshots", "rehearsed_rebuilds", "slips", "receipted_deliveries", "filed_slips", "loaded_slips",
+		"reads_ahead", "withdrawals", "lost_bodies", "limping_disks", "late_disks", "disks_lost_in_moves", "gaps", "doubles", "long_chains", "prefixes", "shared_twins", "drafted_verdicts", "outbox_recoveries", "suspends", "flags_followed", "same_moves", "tidyings", "ended_alike", "imports", "abandoned_links", "copy_only_links", "drills", "admitted_spares", "snapshots", "long_snapshots", "oversized_snapshots", "rehearsed_rebuilds", "bin_records_crossed", "slips", "receipted_deliveries", "filed_slips", "loaded_slips",
 		"raises", "registered_raises", "outrun_folders", "fences_granted", "fences_refuted", "fences_silent", "upgrades"}, slices.Concat(standInStats, seatStats, recordStats)...) {
 		if total[name] == 0 && !t.Failed() {
 			t.Errorf("the runs had no %s", name)
