@@ -8,15 +8,19 @@ import (
 
 // A change to a message is read again by each step of its round. An account keeps a few hundred records for that.
 // One that is Roomy keeps enough for the parts of a large command that are on their way, until that is over.
+// Any other keeps enough for the join of a day's backlog.
 const (
 	maxCached       = 256
 	maxCachedChunks = 4
+	joinLines       = 2048
+	joinBytes       = 1 << 20 // of records that are read and written
 	roomyLines      = 8192
 	tailPositions   = 64 << 10 // which bounds the ranges among those lines
 	roomyBytes      = 3 << 20  // of records that are read and written; it keeps up to twice that
 
 	// fewRecords are not worth reading together.
 	fewRecords = 32
+	fewInAJoin = 3 // which finds little in Pebble's cache
 )
 
 // cache holds decoded records, and knows which have to be written.
@@ -101,6 +105,7 @@ func (l *Ledger) trimCaches() {
 			l.entries.older, l.entries.items = l.entries.items, make(map[Place]*mailbox.Entry, len(l.entries.items))
 			l.cachedBytes = 0
 		}
+	case large && !l.Roomy && l.Dirty() && l.cachedBytes <= joinBytes:
 	case large || !l.Dirty():
 		l.dropCaches()
 	}
@@ -115,7 +120,7 @@ func (l *Ledger) trimCaches() {
 
 // InLargeChange reports whether the account is keeping the records of a large command, and the sides are agreeing on its parts.
 func (l *Ledger) InLargeChange() bool {
-	return l.entries.items != nil && l.Dirty() && l.Seq-l.Covered <= roomyLines
+	return l.Roomy && l.entries.items != nil && l.Dirty() && l.Seq-l.Covered <= roomyLines
 }
 
 func (l *Ledger) dropCaches() {
@@ -126,7 +131,7 @@ func (l *Ledger) dropCaches() {
 // LoadEntries prepares for a change to n entries, one by one. If they are many, it reads them all at
 // once, and keeps them and those that are written. A UID need not be in use.
 func (l *Ledger) LoadEntries(f *Folder, n int, uidOf func(i int) mailbox.UID) {
-	if n <= fewRecords {
+	if n <= fewRecords && (l.Roomy || n <= fewInAJoin) {
 		return
 	}
 	if l.entries.items == nil {
@@ -142,33 +147,6 @@ func (l *Ledger) LoadEntries(f *Folder, n int, uidOf func(i int) mailbox.UID) {
 	}
 	slices.Sort(missing)
 	l.records().findStored(f, slices.Compact(missing))
-}
-
-// LoadMessages prepares for the use of n messages, one by one. If they are many, it reads them all at once. Any may be unknown.
-func (l *Ledger) LoadMessages(n int, idOf func(i int) mailbox.ID) {
-	if n <= fewRecords || !l.Roomy {
-		return
-	}
-	const size = 1 + len(mailbox.ID{})
-	keys, all := make([][]byte, 0, n), make([]byte, 0, n*size)
-	for i := range n {
-		if id := idOf(i); id != (mailbox.ID{}) {
-			if _, cached := l.messages.find(id); !cached {
-				all = append(all, l.messageKey(id)...)
-				keys = append(keys, all[len(all)-size:])
-			}
-		}
-	}
-	if len(keys) <= fewRecords {
-		return
-	}
-	for i, value := range l.kv.GetAll(keys) {
-		var m *Message
-		if value != nil {
-			m = l.decodeMessage(keys[i], value)
-		}
-		l.messages.keep(mailbox.ID(keys[i][1:]), m)
-	}
 }
 
 // noteEntry says what a place now has. An entry is never changed where it lies.

@@ -112,10 +112,11 @@ type session struct {
 	arrivals
 	claims
 	term
-	results map[uint64]asked // our requests to a leader
-	words   words
-	sketch  sketch
-	garbled bool // a message made no sense or was passed over, so none after it counts
+	results   map[uint64]asked // our requests to a leader
+	words     words
+	sketch    sketch
+	preloaded bool
+	garbled   bool // a message made no sense or was passed over, so none after it counts
 
 	raisedAt uint64 // where the log stood when we last looked for raises that are due
 
@@ -373,6 +374,10 @@ func (a *Account) advance() {
 	}
 	if a.place.link == 0 || a.place.aside || !a.wanted || a.unfinished {
 		return
+	}
+	if !a.preloaded && !a.settled {
+		a.preloaded = true
+		ledger.Preload{Of: a.Ledger}.Backlog()
 	}
 	if !a.spoken {
 		if a.bid(false); !a.spoken {

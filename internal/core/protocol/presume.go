@@ -17,7 +17,7 @@ type presumption struct {
 
 // begin is for our bid, which has yet to leave.
 func (p *presumption) begin(a *Account) {
-	short := a.Ledger.Backlog.Changes <= int64(a.sizes().chunk) // a longer one takes several round trips anyway
+	short := a.Ledger.Backlog.Changes <= int64(a.sizes().window) // a longer one takes several round trips anyway
 	if !a.ours.Takes || !a.bothSound() || !a.Trusted() || !short {
 		return
 	}

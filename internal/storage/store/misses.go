@@ -7,7 +7,7 @@ package store
 type misses [256]uint8
 
 const (
-	worthAScan = 6
+	worthAScan = 2
 	hasNone    = worthAScan + 1
 	hasSome    = worthAScan + 2
 )
