@@ -25,6 +25,7 @@ type Sieve struct {
 	store   *Store
 	due     atomic.Int64             // after how many more bodies it reads the lists
 	doubted atomic.Pointer[[]uint32] // how their ids begin, in order; nil until then
+	kept    atomic.Pointer[[]uint64] // the same for the retained ones that have a sound entry
 }
 
 // Sieve returns a new one.
@@ -64,12 +65,12 @@ func (v *Sieve) sift(page []Placed, longestRetained int64) (used []Placed, err e
 		}
 		left := v.due.Add(-int64(len(page)))
 		if left < 0 && left+int64(len(page)) >= 0 {
-			err = v.readDoubts(lists)
+			err = v.readDoubts(lists, index)
 		}
 		var unsure []Placed
 		used = make([]Placed, 0, len(page))
 		for _, p := range page {
-			if !p.unvetted && !v.doubts(p.ID) && hasLine(lists, p) {
+			if !p.unvetted && (!v.doubts(p.ID) || p.At.Length <= longestRetained && v.keeps(p.ID)) && hasLine(lists, p) {
 				used = append(used, p)
 			} else {
 				unsure = append(unsure, p)
@@ -114,13 +115,32 @@ func (v *Sieve) doubts(id mailbox.ContentID) bool {
 	return found
 }
 
+func (v *Sieve) keeps(id mailbox.ContentID) bool {
+	kept := v.kept.Load()
+	if kept == nil {
+		return false
+	}
+	_, found := slices.BinarySearch(*kept, binary.BigEndian.Uint64(id[:]))
+	return found
+}
+
 // readDoubts is due again once it has cost each body one key.
-func (v *Sieve) readDoubts(lists *meta.Iterator) error {
+func (v *Sieve) readDoubts(lists *meta.Iterator, index view) error {
 	var doubted []uint32
+	var kept []uint64
 	for _, list := range doubts {
 		lists.SetSpan(meta.Under(list))
 		for lists.First(); lists.Valid(); lists.Next() {
 			doubted = append(doubted, binary.BigEndian.Uint32(lists.Key()[1:]))
+			if list != meta.RetainedKey {
+				continue
+			}
+			it, err := index.find(mailbox.ContentID(lists.Key()[1:keySize])) // only its entry says that such a body is damaged
+			if err != nil {
+				return err
+			} else if it.stored && !it.damaged {
+				kept = append(kept, binary.BigEndian.Uint64(it.id[:]))
+			}
 		}
 		if err := lists.Error(); err != nil {
 			return err
@@ -129,6 +149,7 @@ func (v *Sieve) readDoubts(lists *meta.Iterator) error {
 	lists.SetSpan(meta.Span{})
 	slices.Sort(doubted)
 	v.doubted.Store(&doubted)
-	v.due.Store(lists.Passed())
+	v.kept.Store(&kept)
+	v.due.Store(lists.Passed() + index.Passed())
 	return nil
 }
