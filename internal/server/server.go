@@ -39,6 +39,7 @@ import (
 	"twinbox.dev/twinbox/internal/replication/standin"
 	"twinbox.dev/twinbox/internal/support/contention"
 	"twinbox.dev/twinbox/internal/support/logqueue"
+	"twinbox.dev/twinbox/internal/support/memory"
 	"twinbox.dev/twinbox/internal/support/uptime"
 )
 
@@ -152,7 +153,7 @@ func (s *Server) Run(ctx context.Context) error {
 	standIns, limits, closeStandIns := s.connectStandIns()
 	defer closeStandIns()
 	options := node.Options{
-		Uptime: uptime.Read, HostCrowded: new(contention.Gauge).Crowded,
+		Uptime: uptime.Read, HostCrowded: new(contention.Gauge).Crowded, Burst: memory.Burst,
 		Side: c.Side(), FS: vfs.Default, Data: c.Data, Witness: c.Witness, Testimony: testimony, Gate: s.gate(),
 		Keys: s.pairKeys, PeerListener: ports.peer, LocatePeer: s.peerAddress, Lease: c.Peer.Lease.Duration, Wait: c.Peer.Wait.Duration,
 		RetryWindow: c.RetryWindow.Duration, KeepTombstones: c.KeepTombstones.Duration, ScrubInterval: c.ScrubInterval.Duration,
