@@ -96,17 +96,17 @@ func newLink(conns [streamCount]conn, version int64, opts Options) *Link {
 		context.AfterFunc(l.ctx, func() { close(done) })
 		s := &Stream{
 			name: name, index: index, limit: limit, link: l, conn: conns[index], done: done,
-			frames: make(chan []byte, ahead), wake: make(chan struct{}, 1),
+			frames: make(chan []byte, ahead), serve: make(chan server), wake: make(chan struct{}, 1),
 		}
 		l.streams = append(l.streams, s)
 		return s
 	}
 	l.Control = add(controlStream, "control", MaxFrame, 0)
-	l.Rounds = add(roundsStream, "rounds", MaxRoundsFrame, readAhead)
+	l.Rounds = add(roundsStream, "rounds", MaxRoundsFrame, crowdAhead)
 	l.Rounds.flow = new(flow)
 	l.Long = newQueue(add(longStream, "long", MaxRoundsFrame, 0), Awaited)
 	l.Backlog = newQueue(add(backlogStream, "backlog", MaxRoundsFrame, readAhead), Facts)
-	l.Asks = add(asksStream, "asks", MaxFrame, readAhead)
+	l.Asks = add(asksStream, "asks", MaxFrame, crowdAhead)
 	l.Urgent = add(urgentStream, "urgent", MaxFrame, readAhead)
 	l.Calls = newCalls(add(callsStream, "calls", MaxFrame, 0))
 	for i := firstBulkStream; i < paceStream; i++ {

@@ -13,6 +13,8 @@ const (
 	// A busy stream reads this many frames ahead of Receive. With none, every
 	// frame waits for a goroutine to wake, which allows only some 13,000 a second.
 	readAhead = 64
+	// Short frames that clients wait for may come by the thousand while a goroutine waits for a processor.
+	crowdAhead = 1024
 )
 
 // A Stream carries frames both ways, in order, over one connection of a Link.
@@ -24,6 +26,7 @@ type Stream struct {
 	link   *Link
 	conn   conn
 	frames chan []byte   // short, so that a slow receiver slows the sender
+	serve  chan server   // see Serve
 	wake   chan struct{} // tells the writer that the queue has bytes
 	// done is the link's, but for this stream alone: a select locks its channels, and all the streams would fight over one.
 	done  <-chan struct{}
@@ -67,6 +70,24 @@ func (s *Stream) Receive() ([]byte, error) {
 		return frame, nil
 	case <-s.done:
 		return nil, s.link.Err()
+	}
+}
+
+// server is a call of Serve.
+type server struct {
+	take  func(frame []byte) error
+	ended chan error
+}
+
+// Serve passes take all further frames, on the goroutine that reads them, until take fails or the link ends. It returns why.
+// On a busy machine a frame that has to wake another goroutine takes a quarter of a millisecond. No frame may be read ahead.
+func (s *Stream) Serve(take func(frame []byte) error) error {
+	ended := make(chan error, 1)
+	select {
+	case s.serve <- server{take, ended}:
+		return <-ended
+	case <-s.done:
+		return s.link.Err()
 	}
 }
 
@@ -163,20 +184,37 @@ func (s *Stream) read() {
 	if s.index == controlStream {
 		in.detour = s.link.takeDetour
 	}
-	for {
-		frame, err := in.frame()
-		if err == ErrGoodbye && s.index != controlStream {
-			s.link.noteAbandoned()
-			return
-		}
-		if err != nil {
-			s.fail(err)
-			return
-		}
+	for frame, ok := s.next(in); ok; frame, ok = s.next(in) {
 		select {
 		case s.frames <- frame:
+		case to := <-s.serve:
+			to.ended <- s.passOn(in, frame, to.take)
 		case <-s.done:
 			return
 		}
 	}
+}
+
+// passOn is the reader's part of Serve.
+func (s *Stream) passOn(in reader, frame []byte, take func([]byte) error) error {
+	for ok := true; ok && s.link.Err() == nil; frame, ok = s.next(in) {
+		if err := take(frame); err != nil {
+			return err
+		}
+	}
+	return s.link.Err()
+}
+
+// next reports false if the stream has ended.
+func (s *Stream) next(in reader) (frame []byte, ok bool) {
+	if s.link.Err() != nil {
+		return nil, false
+	}
+	frame, err := in.frame()
+	if err == ErrGoodbye && s.index != controlStream {
+		s.link.noteAbandoned()
+	} else if err != nil {
+		s.fail(err)
+	}
+	return frame, err == nil
 }
