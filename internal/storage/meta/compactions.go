@@ -50,6 +50,7 @@ type compactions struct {
 	running int
 	flushed time.Time
 	piling  bool
+	opened  bool // Pebble's opening would wait for any that had begun
 }
 
 func depth(db *pebble.DB) int32 { return db.Metrics().Levels[0].Sublevels }
@@ -71,6 +72,14 @@ func (c *compactions) Register(_ int, db pebble.DBForCompaction) {
 			c.grant()
 		}
 	})
+}
+
+// begin follows the opening.
+func (c *compactions) begin() {
+	c.mu.Lock()
+	c.opened = true
+	c.mu.Unlock()
+	c.nudge()
 }
 
 func (c *compactions) Unregister() {
@@ -106,7 +115,7 @@ func (c *compactions) grant() {
 func (c *compactions) reserve() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.piling || c.running >= c.db.GetAllowedWithoutPermission() {
+	if !c.opened || c.piling || c.running >= c.db.GetAllowedWithoutPermission() {
 		return false
 	}
 	c.running++

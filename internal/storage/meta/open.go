@@ -114,6 +114,7 @@ func (db *DB) open(p *pebble.Options) (_ *DB, err error) {
 		return nil, err
 	}
 	db.Reader = Reader{db.pebble}
+	db.compactions.begin()
 	return db, nil
 }
 
