@@ -2,6 +2,7 @@ package deleted
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,16 +16,16 @@ import (
 
 // These bound memory, and pace nothing.
 const (
-	awaitedAtOnce = 1 << 17
-	bodiesPerPull = 1024
-	pullsAtOnce   = 8
+	awaitedPerCall = 1 << 16
+	bodiesPerPull  = 1024
+	pullsAtOnce    = 2 // of each call
 )
 
 // gatherAwaited fetches the rest.
 func (b *Bins) gatherAwaited(l *replica.Link) error {
-	found := false
-	err := store.AwaitedBins{Of: b.store}.Take(awaitedAtOnce, func(ids []mailbox.ContentID) error {
-		found = true
+	var found atomic.Bool
+	err := store.AwaitedBins{Of: b.store}.Take(awaitedPerCall, func(ids []mailbox.ContentID) error {
+		found.Store(true)
 		missing, err := body.MissingRetained(b.opts.Bodies, ids)
 		if err != nil {
 			return err
@@ -43,7 +44,7 @@ func (b *Bins) gatherAwaited(l *replica.Link) error {
 		}
 		return pulls.Wait()
 	})
-	if err != nil || !found {
+	if err != nil || !found.Load() {
 		return err
 	}
 	return b.store.Sync()

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/storage/meta"
 )
@@ -28,10 +30,24 @@ type AwaitedBins struct{ Of *Store }
 // Any reports whether there is one.
 func (w AwaitedBins) Any() (bool, error) { return w.Of.db.HasAny(meta.Under(meta.AwaitedBinKey)) }
 
-// Take passes their bodies to find, about so many at a time, and drops the lists for which that succeeds.
+// Take passes their bodies to find, about so many to a call and several calls at once, and drops the lists for which that succeeds.
 // A sync makes that durable, and with it the bodies that find has stored.
-func (w AwaitedBins) Take(atOnce int, find func([]mailbox.ContentID) error) error {
-	for rest := meta.Under(meta.AwaitedBinKey); ; {
+func (w AwaitedBins) Take(perCall int, find func([]mailbox.ContentID) error) error {
+	const parts = 8
+	var takers errgroup.Group
+	for part := range parts {
+		keys := meta.Under(meta.AwaitedBinKey)
+		keys.From = []byte{meta.AwaitedBinKey, byte(256 * part / parts)}
+		if part+1 < parts {
+			keys.To = []byte{meta.AwaitedBinKey, byte(256 * (part + 1) / parts)}
+		}
+		takers.Go(func() error { return w.take(keys, perCall, find) })
+	}
+	return takers.Wait()
+}
+
+func (w AwaitedBins) take(rest meta.Span, atOnce int, find func([]mailbox.ContentID) error) error {
+	for {
 		var bodies []mailbox.ContentID
 		done := w.Of.db.NewBatch()
 		err := w.Of.db.Scan(rest, func(it *meta.Iterator) {
