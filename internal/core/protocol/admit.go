@@ -251,6 +251,13 @@ func (a *Account) stance(c *Call, w way) merge.Stance {
 	return merge.Joined
 }
 
+// BeginsJoin reports whether Admit would hold back a call that is no MTA's, and ask for a join that no client waits for yet. It changes nothing, so the call may as well come later.
+func (c *Call) BeginsJoin(a *Account) bool {
+	trial := *c
+	trial.Command = new(*c.Command)
+	return !c.delivers && a.place.link != 0 && !a.Urgent() && a.way(&trial) == waiting && !a.wayOnLink(&trial).needsNoJoin()
+}
+
 // press is for a call that has to wait.
 func (a *Account) press(c *Call) {
 	p := &a.place

@@ -30,6 +30,9 @@ func (l *link) takeTurn(a *account, hurry <-chan struct{}) (done func()) {
 	if a == nil || hurry != nil {
 		l.pauseForHost(hurry)
 	}
+	if a == nil {
+		l.line.GiveWay()
+	}
 	if hurry == nil {
 		l.r.store.GiveWay(l.ctx)
 	}
