@@ -6,6 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/lab/mail"
 	"twinbox.dev/twinbox/internal/lab/pair"
@@ -21,14 +24,19 @@ func (r *rig) checkDeleted(ctx context.Context) error {
 		return nil
 	}
 	r.say("checking %d deleted messages on each side alone", len(want))
-	wrong := 0
+	var sides errgroup.Group
+	var found atomic.Int64
 	for _, s := range r.servers() {
-		n, err := wronglyKept(ctx, s, want)
-		if err != nil {
+		sides.Go(func() error {
+			n, err := wronglyKept(ctx, s, want)
+			found.Add(int64(n))
 			return err
-		}
-		wrong += n
+		})
 	}
+	if err := sides.Wait(); err != nil {
+		return err
+	}
+	wrong := int(found.Load())
 	r.figures.add("deleted_messages", len(want))
 	r.figures.add("wrong_deleted", wrong)
 	if wrong > 0 {
