@@ -43,6 +43,39 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
+func TestAServedStreamLosesNoFrameAsItsReadersChange(t *testing.T) {
+	a, b := newRig(t).link()
+	const frames = 200
+	for i := range frames {
+		a.Control.Send([]byte{byte(i)})
+	}
+	enough := errors.New("enough")
+	for next := 0; next < frames; {
+		expect(t, b.Control, []byte{byte(next)})
+		next++
+		err := b.Control.Serve(func(frame []byte) error {
+			if !bytes.Equal(frame, []byte{byte(next)}) {
+				t.Errorf("got %v in place of %d", frame, next)
+			}
+			if next++; next%10 == 0 {
+				return enough
+			}
+			return nil
+		})
+		if err != enough {
+			t.Fatal(err)
+		}
+	}
+	a.Control.Send([]byte{0})
+	err := b.Control.Serve(func([]byte) error {
+		b.Close(enough)
+		return nil
+	})
+	if !errors.Is(err, enough) {
+		t.Errorf("the link's end gave %v", err)
+	}
+}
+
 func TestAQueueSendsLongFramesWholeAndTheLowestRankFirst(t *testing.T) {
 	r := newRig(t)
 	a, b := r.link()

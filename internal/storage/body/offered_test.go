@@ -20,20 +20,28 @@ func TestOfDeletedMailOnlySmallBodiesThatAreKeptGoAlong(t *testing.T) {
 	s.Pause()
 	live, purged := s.Deliver(bodytest.Noise(10)), s.Deliver(bodytest.Noise(10))
 	small, large := s.Deliver(bodytest.Noise(10)), s.Deliver(bodytest.Noise(64<<10))
+	rotten := bodytest.Noise(100)
+	damaged := s.Deliver(rotten)
 	batch := s.Options.DB.NewBatch()
+	body.Retain(batch, damaged, []byte("bin"))
 	body.Retain(batch, small, []byte("bin"))
 	body.Retain(batch, large, []byte("bin"))
 	must.Succeed(t, errors.Join(s.Options.DB.Apply(batch), s.Options.DB.Sync()))
-	for _, id := range []mailbox.ContentID{purged, small, large} {
+	for _, id := range []mailbox.ContentID{purged, small, large, damaged} {
 		s.Delete(bodytest.Sync, id)
 	}
-	page, sieve := listFrom(t, s, segment.Location{}), must.Get(s.Sieve())(t)
-	offered := map[mailbox.ContentID]bool{}
-	for _, p := range must.Get(sieve.InUseOrKept(page))(t) {
-		offered[p.ID] = true
+	if s.Flip(rotten); s.Verify(damaged) == nil {
+		t.Fatal("the damage was not found")
 	}
-	if len(offered) != 2 || !offered[live] || !offered[small] {
-		t.Errorf("%v are offered, and not just %v and %v", offered, live, small)
+	page, sieve := listFrom(t, s, segment.Location{}), must.Get(s.Sieve())(t)
+	for range 10 { // at first it looks each up, and later it goes by the lists
+		offered := map[mailbox.ContentID]bool{}
+		for _, p := range must.Get(sieve.InUseOrKept(page))(t) {
+			offered[p.ID] = true
+		}
+		if len(offered) != 2 || !offered[live] || !offered[small] {
+			t.Errorf("%v are offered, and not just %v and %v", offered, live, small)
+		}
 	}
 }
 

@@ -48,3 +48,11 @@ func TestSessionsAreAsManyAsFit(t *testing.T) {
 		}
 	}
 }
+
+func TestABurstTakesOnlyMemoryThatIsAmple(t *testing.T) {
+	for _, c := range []struct{ total, live, want int64 }{{512, 100, 100}, {8192, 200, 100}, {32 << 10, 300, 300}, {1 << 20, 1024, 300}, {1 << 20, 4096, 100}, {1 << 20, 0, 800}} {
+		if got := burstPercent(c.total*mib, c.live*mib); int64(got) != c.want {
+			t.Errorf("%+v MiB: got %d%%", c, got)
+		}
+	}
+}

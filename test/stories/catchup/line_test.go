@@ -1,0 +1,41 @@
+package catchup_test
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/lab/rig"
+)
+
+// More clients come than may begin their accounts' joins at once.
+func TestACrowdOnTheReturningSideIsAnsweredInTimeThoughThePeerFallsSilent(t *testing.T) {
+	rig.Long(t)
+	for _, silent := range []bool{false, true} {
+		t.Run(fmt.Sprint("silent ", silent), func(t *testing.T) {
+			t.Parallel()
+			rig.Story(t, func(r *rig.Rig) {
+				c := crowd{r, 400 + 8*runtime.GOMAXPROCS(0)}
+				c.Pair()
+				c.Part()
+				c.each(func(account string) { c.Must(c.Send(a, account, "to "+account, 20)) })
+				c.Wire.SetRoundTrip(20 * time.Millisecond)
+				c.Rejoin()
+				if silent {
+					c.Wire.HoldUp(a, 10*time.Second)
+				}
+				began := time.Now()
+				c.each(func(account string) {
+					view, err := c.Look(b, account)
+					if took := time.Since(began); err != nil || took > 3*time.Second || !silent && len(view.Listed) != 1 {
+						c.T.Errorf("%s had %d messages after %v (%v)", account, len(view.Listed), took, err)
+					}
+				})
+				c.AwaitLink()
+				c.awaitSafe()
+				c.expectAlone(b, 1, 0)
+			})
+		})
+	}
+}
