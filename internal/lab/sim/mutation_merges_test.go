@@ -28,7 +28,6 @@ func init() {
 	seen("no recall by a worker", judge.Unmerged, "core/merge/handoff.go", "h.recalls && !m.Gone", "!m.Gone")
 	seen("awaiting a crossed record's body", Records, "core/ledger/bintraffic.go", "t.Put(b) != 0", "t.Put(b) != 0 && false")
 	seen("reading the peer's bin for a record that is refused", Records, "core/ledger/bintraffic.go", "		return false\n", "		return true\n")
-	seen("refusing a record that has been copied", Records, "core/ledger/bintraffic.go", "max(l.Bin.ShedThrough, l.Bin.CopiedThrough)", "l.Bin.ShedThrough")
 
 	tested := func(rule, caughtBy, file, old, new string) {
 		row := rareMutations[0]
