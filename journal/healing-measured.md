@@ -88,3 +88,6 @@ To silence a side's alerts only while the healer says that it has the pair in ha
 - When a site returns, all its pairs catch up at once, and for 1.5 s acks took up to 350 ms here.
 - The console with hosts is only `twinbox up`'s. A side may not read the hosts' reports, so a real fleet's would belong to `fleet serve`.
 - A lock needs etcd's majority. To lock on a server alone would need a rule for when that ends.
+
+## A pair of ten million messages
+**The question for a machine of its own:** the fleet's pairs held under 1 GB. With ten million messages in one, does any step of a healing outlast a timeout, stall the survivor's clients or lose anything? Filling it takes all of 32 cores for twenty minutes.
