@@ -11,14 +11,14 @@ import (
 // take as long as all together, and so would every delivery. So they begin in order, just enough at a time. See journal/the-line-for-joins.md.
 
 const (
-	placesPerCore = 4
-	timePerPlace  = 150 * time.Microsecond // of the round trip
-	// A join that takes longer than this and a few round trips is large, or waits for a disk or a narrow link. It makes way.
-	placeLasts = 200 * time.Millisecond
+	leastPlaces, placesPerCore = 256, 8
+	// Joins may be slow for a narrow link or a disk, which a line doesn't help. So places lapse, and it never takes longer than this for each client.
+	timePerClient = 500 * time.Microsecond
 )
 
 func (l *link) openLine() {
-	l.line.Open(placesPerCore*runtime.GOMAXPROCS(0)+int(l.roundTrip/timePerPlace), placeLasts+4*l.roundTrip)
+	places := max(leastPlaces, placesPerCore*runtime.GOMAXPROCS(0))
+	l.line.Open(places+int(l.roundTrip/timePerClient), leastPlaces*timePerClient+l.roundTrip)
 }
 
 // lining is a call's part in that.

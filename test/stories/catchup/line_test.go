@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -38,4 +40,32 @@ func TestACrowdOnTheReturningSideIsAnsweredInTimeThoughThePeerFallsSilent(t *tes
 			})
 		})
 	}
+}
+
+// Bug DB3.
+func TestJoinsThatWaitForADiskHoldUpNobodyInTheLine(t *testing.T) {
+	rig.Long(t)
+	rig.Story(t, func(r *rig.Rig) {
+		c := crowd{r, 2000}
+		c.Pair()
+		c.Part()
+		c.each(func(account string) { c.Must(c.Send(a, account, "to "+account, 20)) })
+		c.Inject(func(_ int, op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt && rig.Touches(op, "witness") { // each sync ends with that
+				time.Sleep(100 * time.Millisecond)
+			}
+			return nil
+		})
+		c.Wire.SetRoundTrip(4 * time.Millisecond)
+		c.Rejoin()
+		began := time.Now()
+		c.each(func(account string) {
+			if view, err := c.Look(b, account); err != nil || len(view.Listed) != 1 {
+				c.T.Errorf("%s has %d messages (%v)", account, len(view.Listed), err)
+			}
+		})
+		if took := time.Since(began); took > 3*time.Second {
+			t.Errorf("the last was answered after %v", took)
+		}
+	})
 }
