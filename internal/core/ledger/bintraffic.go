@@ -1,10 +1,18 @@
 package ledger
 
+import "twinbox.dev/twinbox/internal/core/mailbox"
+
 // Mail that comes and goes in an outage never crosses as mail. Its record in the bin crosses with the line of its deletion, and
 // its body in the backlog's stream. That is a short cut: the receiver lists any other such deletion, and reads the peer's bin later.
 
 // BinTraffic is the records that come with deletions.
 type BinTraffic struct{ Of *Ledger }
+
+// AwaitedBody is that of such a record. The other fields are the record's.
+type AwaitedBody struct {
+	Content    mailbox.ContentID
+	At, Charge int64
+}
 
 // Take adds the peer's record of a message that this side never had, unless it may be here already, or may have to go at once.
 // Nobody has looked for its body.
@@ -14,9 +22,18 @@ func (t BinTraffic) Take(b Binned) (taken bool) {
 		return false
 	}
 	if t.Put(b) != 0 {
-		l.awaitedBin = append(l.awaitedBin, b.Content)
+		l.awaitedBin = append(l.awaitedBin, AwaitedBody{b.Content, b.At, b.Charge()})
 	}
 	return true
+}
+
+// TakeBack is for a body that has not come, and one of its owners. If that is the record that Take has added, it goes the long way after all.
+func (t BinTraffic) TakeBack(lacking AwaitedBody, owner mailbox.ID) {
+	l := t.Of
+	if b := l.BinnedAs(owner); b != nil && !l.Bin.Held && b.Content == lacking.Content && b.At == lacking.At {
+		l.Unbin(b)
+		l.MissBinned(b.At)
+	}
 }
 
 // BinReader finds the records of our deletions, which lie in the order of their lines. The bin must not change meanwhile.

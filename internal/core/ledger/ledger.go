@@ -42,7 +42,7 @@ type KV interface {
 	// ListBinBehind has the server read the peer's bin.
 	ListBinBehind(listed bool)
 	// AwaitBinned has the server look for some bodies of deleted mail, once the peer has offered its backlog's.
-	AwaitBinned([]mailbox.ContentID)
+	AwaitBinned([]AwaitedBody)
 	// ListImporting keeps the list of the accounts that are UnderImport.
 	ListImporting(listed bool)
 	// Post records whether a message is waiting for the relay.
@@ -334,7 +334,7 @@ type Ledger struct {
 	coder       codec.Coder
 
 	newBinned    []Binned                // the first of ours since the last copy; see copyBinned
-	awaitedBin   []mailbox.ContentID     // see BinTraffic.Take
+	awaitedBin   []AwaitedBody           // see BinTraffic.Take
 	newOmissions map[mailbox.ID]Omission // not stored yet
 }
 

@@ -1,11 +1,13 @@
 package deleted
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -21,26 +23,37 @@ const (
 	pullsAtOnce    = 2 // of each call
 )
 
+// bodiless counts the records whose bodies are being fetched. Status leaves them out, as this disk doesn't have that mail.
+type bodiless struct{ messages, bytes atomic.Int64 }
+
+func (t *bodiless) add(all []lackingBody, sign int64) {
+	for _, b := range all {
+		t.messages.Add(sign)
+		t.bytes.Add(sign * b.Charge)
+	}
+}
+
+type lackingBody struct {
+	ledger.AwaitedBody
+	owners []store.User
+}
+
 // gatherAwaited fetches the rest.
 func (b *Bins) gatherAwaited(l *replica.Link) error {
+	b.bodiless.messages.Store(0)
+	b.bodiless.bytes.Store(0)
 	var found atomic.Bool
-	err := store.AwaitedBins{Of: b.store}.Take(awaitedPerCall, func(ids []mailbox.ContentID) error {
+	err := store.AwaitedBins{Of: b.store}.Take(awaitedPerCall, func(all []ledger.AwaitedBody) error {
 		found.Store(true)
-		missing, err := body.MissingRetained(b.opts.Bodies, ids)
+		lacking, err := b.whichLack(all)
 		if err != nil {
 			return err
 		}
+		b.bodiless.add(lacking, +1)
 		var pulls errgroup.Group
 		pulls.SetLimit(pullsAtOnce)
-		for some := range slices.Chunk(missing, bodiesPerPull) {
-			pulls.Go(func() error {
-				if b.isCrowded() {
-					return nil
-				}
-				pins, err := l.Pull(l.Context(), some)
-				body.ReleaseAll(pins)
-				return err
-			})
+		for some := range slices.Chunk(lacking, bodiesPerPull) {
+			pulls.Go(func() error { return b.pullOrTakeBack(l, some) })
 		}
 		return pulls.Wait()
 	})
@@ -48,4 +61,56 @@ func (b *Bins) gatherAwaited(l *replica.Link) error {
 		return err
 	}
 	return b.store.Sync()
+}
+
+func (b *Bins) whichLack(all []ledger.AwaitedBody) (lacking []lackingBody, _ error) {
+	ids := make([]mailbox.ContentID, len(all))
+	for i := range all {
+		ids[i] = all[i].Content
+	}
+	owners, err := body.MissingRetained(b.opts.Bodies, ids)
+	for _, awaited := range all {
+		if found := owners[awaited.Content]; found != nil {
+			lacking = append(lacking, lackingBody{awaited, store.Users(found)})
+		}
+	}
+	return lacking, err
+}
+
+// pullOrTakeBack leaves no record without its body. The peer may have let one go since, or this disk may have no room for it.
+func (b *Bins) pullOrTakeBack(l *replica.Link, some []lackingBody) error {
+	came := map[mailbox.ContentID]bool{}
+	for _, lacking := range some {
+		came[lacking.Content] = false
+	}
+	if ids := slices.Collect(maps.Keys(came)); !b.isCrowded() {
+		pins, err := l.Pull(l.Context(), ids)
+		for i, pin := range pins {
+			came[ids[i]] = pin != nil
+		}
+		if body.ReleaseAll(pins); err != nil {
+			return err
+		}
+	}
+	for _, lacking := range some {
+		if came[lacking.Content] {
+			continue
+		}
+		if err := b.takeBack(lacking); err != nil {
+			return err
+		}
+	}
+	b.bodiless.add(some, -1)
+	return nil
+}
+
+func (b *Bins) takeBack(lacking lackingBody) error {
+	for _, u := range lacking.owners {
+		b.missed.cursors.Delete(u.Account)
+		_, err := b.engine.Step(u.Account, func(a replica.Account) { ledger.BinTraffic{Of: a.Ledger}.TakeBack(lacking.AwaitedBody, u.Message) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

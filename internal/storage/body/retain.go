@@ -107,26 +107,27 @@ func (s *Store) NeededExcess(ctx context.Context) (int64, error) {
 	return max(0, min(left, s.Excess())), err
 }
 
-// MissingRetained returns those of some bodies that are retained, and not here. It reorders the slice.
-func MissingRetained(s *Store, ids []mailbox.ContentID) (missing []mailbox.ContentID, _ error) {
+// MissingRetained returns the owners that retain each of some bodies that are not here. It reorders the slice.
+func MissingRetained(s *Store, ids []mailbox.ContentID) (map[mailbox.ContentID][][]byte, error) {
 	slices.SortFunc(ids, func(a, b mailbox.ContentID) int { return bytes.Compare(a[:], b[:]) })
 	ids = slices.Compact(ids)
 	absent, err := s.WhichAbsent(ids)
 	if err != nil || len(absent) == 0 {
 		return nil, err
 	}
-	err = s.withView(func(v view) error {
+	owners := map[mailbox.ContentID][][]byte{}
+	return owners, s.withView(func(v view) error {
 		kept, err := v.retained()
 		if err != nil {
 			return err
 		}
 		for _, i := range absent {
-			wanted, findErr := kept.has(ids[i])
-			if err = cmp.Or(err, findErr); wanted {
-				missing = append(missing, ids[i])
+			first := retainedKey(ids[i], nil)
+			for kept.SeekGE(first); kept.Valid() && bytes.HasPrefix(kept.Key(), first); kept.Next() {
+				owners[ids[i]] = append(owners[ids[i]], bytes.Clone(kept.Key()[keySize:]))
 			}
+			err = cmp.Or(err, kept.Error())
 		}
 		return errors.Join(err, kept.Close())
 	})
-	return missing, err
 }

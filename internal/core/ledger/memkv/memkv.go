@@ -152,9 +152,9 @@ func (kv *KV) ListImporting(listed bool) { kv.list(importKey, listed) }
 func (kv *KV) ListBinBehind(listed bool) { kv.list(behindKey, listed) }
 
 // AwaitBinned implements ledger.KV.
-func (kv *KV) AwaitBinned(bodies []mailbox.ContentID) {
-	for _, content := range bodies {
-		kv.write(awaitedBinKey+string(content[:]), []byte{})
+func (kv *KV) AwaitBinned(bodies []ledger.AwaitedBody) {
+	for _, b := range bodies {
+		kv.write(awaitedBinKey+string(b.Content[:]), []byte{})
 	}
 }
 
