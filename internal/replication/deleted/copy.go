@@ -154,7 +154,8 @@ func (b *Bins) copyHeld(names []string) error {
 		pin: func(l *replica.Link, messages []ledger.Binned) ([]*body.Pin, error) {
 			return b.Pin(l.Context(), messages)
 		},
-		end: func(*binFetch, replica.Account) bool { return true },
+		listsLost: true,
+		end:       func(*binFetch, replica.Account) bool { return true },
 	})
 }
 

@@ -58,6 +58,8 @@ type fetchKind struct {
 	pin  func(*replica.Link, []ledger.Binned) ([]*body.Pin, error)
 	// mendsOurs says that our own records may lack their bodies.
 	mendsOurs bool
+	// listsLost says that a body which neither side has is a loss. It is asked for again once it has its record, and is listed then.
+	listsLost bool
 	// end runs in an account's last step, and reports whether to keep its cursor.
 	end func(*binFetch, replica.Account) (keep bool)
 }
@@ -65,10 +67,11 @@ type fetchKind struct {
 // load is a part on its way into the bins.
 type load struct {
 	binPart
-	ours   bool // it needs only its bodies
-	pins   []*body.Pin
-	err    error
-	pinned chan struct{}
+	messages []ledger.Binned
+	ours     bool // it needs only its bodies
+	pins     []*body.Pin
+	err      error
+	pinned   chan struct{}
 }
 
 func (b *Bins) fetch(l *replica.Link, names []string, k fetchKind) error {
@@ -88,7 +91,7 @@ func (b *Bins) fetch(l *replica.Link, names []string, k fetchKind) error {
 	var storing errgroup.Group
 	storing.Go(func() error { return b.storeLoads(l, fetches, loads, k) })
 	start := func(next *load, messages []ledger.Binned) error {
-		next.pinned = make(chan struct{})
+		next.messages, next.pinned = messages, make(chan struct{})
 		loads <- next
 		go func() {
 			defer close(next.pinned)
@@ -149,6 +152,11 @@ func (b *Bins) storeLoads(l *replica.Link, fetches []*binFetch, loads <-chan *lo
 		if broken = cmp.Or(broken, next.err); broken == nil && !next.ours {
 			failure = cmp.Or(failure, b.storePart(l, fetches, done, next.binPart, k))
 			done = next.done
+			if k.listsLost && slices.Contains(next.pins, nil) {
+				var again []*body.Pin
+				again, broken = k.pin(l, next.messages)
+				body.ReleaseAll(again)
+			}
 		}
 		body.ReleaseAll(next.pins)
 	}

@@ -34,6 +34,35 @@ func TestDeletedMailOutlastsADiskThatIsLostWhileThePeerCatchesUp(t *testing.T) {
 	}
 }
 
+// Bug DB4. The new disk has copied the records before the stream brings their bodies.
+func TestDeletedMailFromALateStreamGetsToBothDisks(t *testing.T) {
+	// A record whose body doesn't come is taken back, but not under a hold.
+	for _, held := range []bool{false, true} {
+		t.Run(fmt.Sprint("held ", held), func(t *testing.T) {
+			tell(t, func(s *story) {
+				s.KeepDeleted = time.Hour
+				s.Pair()
+				s.Part()
+				s.SendAndDelete(a, users[0], "deleted", 10, 200_000)
+				s.Wire.Limit(20 << 10)
+				s.Rejoin()
+				time.Sleep(5 * time.Second)
+				s.SetHold(users[0], held)
+				time.Sleep(time.Second)
+				s.thirds[0].away.Store(true)
+				next := s.destroy(a)
+				s.Wire.Limit(0)
+				s.Restart(a, next)
+				time.Sleep(30 * time.Second)
+				s.thirds[0].away.Store(false)
+				s.rest()
+				s.WantBinned("after the loss", users[0], 10, 10)
+				s.WantBinsReadable(users[0])
+			}, third)
+		})
+	}
+}
+
 // Bug LG1.
 func TestMailThatAScriptDiscardsOutlastsALoneSidesDisk(t *testing.T) {
 	tell(t, func(s *story) {
