@@ -188,6 +188,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [DA7](DA7-an-upgrade-forgot-undated-passwords.md) | fixed | an upgrade forgot the LDAP passwords that were older than the directory's policy |
 | [DA8](DA8-a-second-owners-token-opened-a-restored-account.md) | fixed | a name's second owner's token opened the first owner's restored account |
 | [DA9](DA9-a-list-skipped-a-member-who-waited.md) | fixed | a list got 250, and skipped a member who waited for `account accept` |
+| [DB1](DB1-status-counted-records-without-bodies.md) | fixed | status stayed at WARNING while deleted mail was on one disk for minutes |
+| [DB2](DB2-expired-mail-came-as-records-without-bodies.md) | fixed | mail that had expired came to the returning side as records without bodies |
+| [DB3](DB3-the-line-for-joins-slowed-a-narrow-link.md) | fixed | the line for joins made clients wait four times as long on a full link |
+| [DB4](DB4-a-late-streams-deleted-mail-stayed-on-one-disk.md) | fixed | deleted mail from a stand-in stayed on one disk, and status said OK |
 | [DC1](DC1-a-bounded-gap-deferred-honest-mail.md) | fixed | One pattern with a bounded gap deferred an honest message for good |
 | [DC2](DC2-an-upgrade-leaves-two-mailboxids-for-a-folder.md) | fixed | after an upgrade the sides gave a folder two MAILBOXIDs |
 | [DC3](DC3-a-repeats-deletion-puts-the-other-message-in-trash.md) | fixed | new mail went to Trash, where another delivery of the same bytes had been deleted |

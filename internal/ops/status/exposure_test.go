@@ -98,7 +98,7 @@ func TestStatusSaysWhenOnlyDeletedMailHasYetToCross(t *testing.T) {
 	})
 }
 
-// Bug TB6.
+// Bugs TB6 and DB1.
 func TestDeletedMailOnOneDiskIsCriticalAfterAMinute(t *testing.T) {
 	rig.Story(t, func(r *rig.Rig) {
 		r.Pair()

@@ -106,11 +106,33 @@ func (b *Bins) pullOrTakeBack(l *replica.Link, some []lackingBody) error {
 
 func (b *Bins) takeBack(lacking lackingBody) error {
 	for _, u := range lacking.owners {
-		b.missed.cursors.Delete(u.Account)
-		_, err := b.engine.Step(u.Account, func(a replica.Account) { ledger.BinTraffic{Of: a.Ledger}.TakeBack(lacking.AwaitedBody, u.Message) })
+		b.missed.restarts.Add(1)
+		_, err := b.engine.Step(u.Account, func(a replica.Account) {
+			if !a.Rules.Self.Holds(lacking.Content) { // or a stream has just brought it, and counts on the record
+				ledger.BinTraffic{Of: a.Ledger}.TakeBack(lacking.AwaitedBody, u.Message)
+			}
+		})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// withoutAwaited leaves out of a page of our bin the records that may yet be taken back. Nothing would take back a copy of one.
+func (b *Bins) withoutAwaited(bin ledger.Bin, page []ledger.Binned) []ledger.Binned {
+	if len(page) == 0 || bin.Held {
+		return page
+	}
+	if awaits, err := (store.AwaitedBins{Of: b.store}).Any(); err == nil && !awaits {
+		return page
+	}
+	pins, here := b.opts.Bodies.PinAll(bodiesOfBinned(page)), page[:0]
+	defer body.ReleaseAll(pins)
+	for i, pin := range pins {
+		if pin != nil {
+			here = append(here, page[i])
+		}
+	}
+	return here
 }

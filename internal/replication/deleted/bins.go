@@ -107,7 +107,7 @@ func (b *Bins) read(l *ledger.Ledger, q *binRequest, room int) (page []ledger.Bi
 		q.after, room = m.Serial, room-1
 		return room > 0
 	})
-	return page, room
+	return b.withoutAwaited(l.Bin, page), room
 }
 
 // deletedBefore is never true of the time 0.

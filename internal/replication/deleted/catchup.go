@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
@@ -22,7 +23,8 @@ type missedBins struct {
 	mu             sync.Mutex
 	taken, waiting time.Time // the oldest that the running pass covers, and that it doesn't
 	more           waits.Bell
-	cursors        sync.Map // account -> *binFetch, for large bins
+	cursors        sync.Map     // account -> *binFetch, for large bins
+	restarts       atomic.Int64 // adding to it ends them all, and those that a pass is using too
 }
 
 // longAgo dates what a catch-up or a rebuild has left, which gets no moment to cross before the pair counts as unsafe.
@@ -117,8 +119,8 @@ func (b *Bins) catchUpAll(l *replica.Link) error {
 }
 
 func (b *Bins) beginCatchUp(f *binFetch, l *replica.Link, name string, bin ledger.Bin) *binFetch {
-	if f == nil || f.link != l || bin.MissedFrom < f.from {
-		f = &binFetch{binCopy: b.newCopy(name), link: l}
+	if restarts := b.missed.restarts.Load(); f == nil || f.link != l || f.restarts != restarts || bin.MissedFrom < f.from {
+		f = &binFetch{binCopy: b.newCopy(name), link: l, restarts: restarts}
 		f.unless = isSettled
 	}
 	f.from = bin.MissedFrom

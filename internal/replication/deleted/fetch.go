@@ -29,6 +29,7 @@ type binFetch struct {
 	gathered uint64     // ours have their bodies up to this serial
 	bin      ledger.Bin // as it was before the peer was asked
 	failed   bool
+	restarts int64 // see missedBins
 }
 
 // fetchAll copies the bins of the accounts that list returns, a page at a time, and syncs. One that fails holds up no other.

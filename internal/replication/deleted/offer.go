@@ -75,7 +75,7 @@ func (b *Bins) miss(_ context.Context, q binRequest) error {
 	if q.account == "" {
 		return b.store.Sync()
 	}
-	b.missed.cursors.Delete(q.account)
+	b.missed.restarts.Add(1)
 	_, err := b.engine.Step(q.account, func(a replica.Account) { a.Ledger.MissBinned(0) })
 	b.missed.note(longAgo)
 	return err

@@ -25,6 +25,7 @@ import (
 //	        copies a long backlog in a series         recover from the start of one          none
 //	        lodges mail that came and went            lose that with a disk                  none
 //	        notes what each move and DELETE knew      let a deletion take what was saved     none: the new fields start as zero
+//	        lists deleted bodies that are awaited     never fetch them                       none: the list starts empty
 const (
 	// Oldest is the first that is opened.
 	Oldest = 4
