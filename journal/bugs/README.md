@@ -193,11 +193,16 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [DB3](DB3-the-line-for-joins-slowed-a-narrow-link.md) | fixed | the line for joins made clients wait four times as long on a full link |
 | [DB4](DB4-a-late-streams-deleted-mail-stayed-on-one-disk.md) | fixed | deleted mail from a stand-in stayed on one disk, and status said OK |
 | [DC1](DC1-a-bounded-gap-deferred-honest-mail.md) | fixed | One pattern with a bounded gap deferred an honest message for good |
+| [DC1](DC1-a-second-stream-skipped-records-that-were-taken-back.md) | fixed | a stand-in's second stream skipped deleted mail whose records had been taken back |
+| [DC2](DC2-an-offer-during-a-pass-was-lost.md) | fixed | a large bin that was offered again during a pass was not read again |
 | [DC2](DC2-an-upgrade-leaves-two-mailboxids-for-a-folder.md) | fixed | after an upgrade the sides gave a folder two MAILBOXIDs |
+| [DC3](DC3-a-disk-that-is-put-back-keeps-its-deleted-mail.md) | open | deleted mail on a disk that is put back stays on that disk, and status says OK |
 | [DC3](DC3-a-repeats-deletion-puts-the-other-message-in-trash.md) | fixed | new mail went to Trash, where another delivery of the same bytes had been deleted |
 | [DC4](DC4-beside-1.1.0-a-moved-repeat-is-doubled.md) | gone | beside 1.1.0, a repeat that was moved was doubled |
+| [DC4](DC4-records-without-bodies-escaped-to-a-new-disk.md) | fixed | a new disk copied records whose bodies had gone with the old one |
 | [DC5](DC5-a-list-id-voided-the-operators-script.md) | fixed | A sender's List-Id voided the operator's script |
 | [DC6](DC6-patterns-with-a-variable-deferred-a-circular.md) | fixed | Ten patterns with a variable deferred a small message to 500 people |
+| [DD1](DD1-retries-kept-a-large-account-from-healing.md) | fixed | retried deliveries kept a large account from being healed |
 | [DF1](DF1-redoing-a-rename-gave-anothers-mail.md) | fixed | redoing a rename after a restore of etcd gave a user another's mail |
 | [DF2](DF2-a-lost-plus-accounts-mail-went-to-another.md) | fixed | after a restore of etcd, a lost `+` account's mail went to another person |
 | [DF3](DF3-an-old-restore-held-up-an-upgrade.md) | fixed | a restore of etcd from long ago held up an upgrade |

@@ -129,3 +129,5 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [The merge's later fixes, tried](later-merge-fixes-tried.md) | Renames, grants, rescues and `--undo`. It found MX1 to MX4. |
 | [Later fixes to the guard and storage, tried](later-guard-and-storage-fixes-tried.md) | Cut streams, the reserve and paged copies. It found GX1 to GX3. |
 | [The checks that the late fixes changed](last-changed-checks-read.md) | Whether each is as strict as before. |
+| [The quicker catch-up, tried](quicker-catch-up-tried.md) | Records that cross before their bodies, and the line for joins. It found DB1 to DB4. |
+| [The same, tried again](quicker-catch-up-tried-again.md) | Those fixes, beside streams, seeds, backups and moves. It found DC1 to DC4. |
