@@ -25,6 +25,8 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Waits behind a backlog](waits.md) | A reader that missed acknowledged mail, and what stood in front of small accounts. **Partly superseded by** [The second design](second-design.md). |
 | [Catching up beside a plain copy](as-fast-as-a-copy.md) | What a catch-up costs beyond its bytes, and what did and did not help. |
 | [Joining in batches](joining-in-batches.md) | What neighbouring accounts share in a catch-up, why there is no second protocol, and trials that gained nothing. |
+| [A backlog is read once](a-backlog-is-read-once.md) | Fewer lookups and less garbage in a working day's catch-up, and why no rows are written blind. |
+| [The line for joins](the-line-for-joins.md) | Why a crowd on the returning side waited ten seconds, and now goes in order. |
 | [Workers follow the acks](workers-follow-the-acks.md) | A catch-up does less at once while deliveries are late, what that gains and costs, and where its CPU goes. |
 | [Joins first](joins-first.md) | Work that no client waits for, why more workers don't help, and a rebuild's empty searches. |
 | [One election for a whole side](one-election.md) | A roll of each queue, polls that need no join, and a join in one round trip; the model, and what gained nothing. |
@@ -144,6 +146,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [The tail of a catch-up](the-tail-of-a-catch-up.md) | Deleted mail, last logins and hand-overs, with no round trip for each account. |
 | [Deleted bodies cross with their neighbours](deleted-bodies-cross-with-their-neighbours.md) | Why a working day was safe long after it was current, and what a fast link now sends along. |
 | [Joins that resume](joins-that-resume.md) | A new link only names the bytes that crossed on the last. |
+| [The bin's records cross with their deletions](bin-records-cross-with-deletions.md) | A catch-up with almost no tail, and the bugs of a record that has no body yet. |
 | [What a script discards](discarded-mail.md) | Keeping it as deleted mail, and the periods of `duplicate`. |
 | [One guard before destruction](one-guard-before-destruction.md) | Where a legal hold is asked about. |
 | [Erasing in bounded memory](erasing-in-bounded-memory.md) | Erasing an account of any size. |

@@ -69,7 +69,7 @@ func TestNoRecordOutlastsTheOnlyBodyOfItsMail(t *testing.T) {
 
 // Bug DC3.
 func TestADiskThatIsPutBackHandsOverItsDeletedMail(t *testing.T) {
-	if isolate.KnownBug(t, "DC3", `the sides keep 10 and \d deleted messages`) {
+	if isolate.KnownBug(t, "DC3", `with the old disk, the sides keep 10 and \d deleted messages`) {
 		return
 	}
 	tell(t, func(s *story) {
@@ -83,8 +83,8 @@ func TestADiskThatIsPutBackHandsOverItsDeletedMail(t *testing.T) {
 		s.Restart(a, vfs.NewCrashableMem())
 		s.Settle()
 		time.Sleep(time.Minute)
-		s.Stop(a)
-		s.Restart(a, old)
+		s.Restore(a, old)
+		s.boot(a)
 		s.Settle()
 		time.Sleep(time.Minute)
 		s.WantBinned("with the old disk", users[0], 10, 10)
