@@ -90,4 +90,25 @@ To silence a side's alerts only while the healer says that it has the pair in ha
 - A lock needs etcd's majority. To lock on a server alone would need a rule for when that ends.
 
 ## A pair of ten million messages
-**The question for a machine of its own:** the fleet's pairs held under 1 GB. With ten million messages in one, does any step of a healing outlast a timeout, stall the survivor's clients or lose anything? Filling it takes all of 32 cores for twenty minutes.
+**The question for a machine of its own:** the fleet's pairs held under 1 GB. With ten million messages in one, does any step of a healing outlast a timeout, stall the survivor's clients or lose anything? Filling it takes all of 32 cores for a quarter of an hour.
+
+`twinlab bench heal --hosts 4 --pairs 1 --host-mib 6800 --mean 600 --rate 200 --sessions 40 --link-mbit 1000`, with the lab changed to fill 2,000 accounts and check them side by side. The busiest got about an eighth of the mail.
+All ran on one virtual machine of 32 cores. **The stores were in memory,** as its disk was too small, so this says nothing of disks.
+
+The first run had not healed after eight minutes, and was stopped: [DD1](bugs/DD1-retries-kept-a-large-account-from-healing.md). With that fixed, in one run:
+
+| | |
+| --- | --- |
+| messages lost, doubled or wrong, of 10.1 million | 0; nobody was paged |
+| seed; seating; rebuild; until safe, s | 89; 4; 167; 2 |
+| that, over a plain copy of the 5,157 MiB in 45 s | **5.9** |
+| a delivery: typical; p99; longest | 41 ms; **60 s; 66 s** |
+| deliveries that one side refused; that neither took at once | **2,117; 264**, of 53,782 |
+| commands over 3 s; that failed | **29; 27**, of 41,366 |
+| the widest gap in UIDs | **4.9 million**, against the lab's bound of one million |
+| a side's memory | 1.7 GiB at most |
+
+**The figures in bold are not traced, and have no page or test yet.** What the logs of both runs show:
+- The few accounts of 300,000 messages and more were "too large to hold in memory", and were rebuilt message by message. We think that is most of the 167 s.
+- The refusals and timeouts that we saw were the largest account's. The new side asks its peer about scripts for each delivery, and the answer waits for the account's lock.
+- The gap may be right: a busy folder's allowance grows with its recent mail, and that one had taken a million messages in thirteen minutes.

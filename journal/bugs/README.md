@@ -203,6 +203,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [DC5](DC5-a-list-id-voided-the-operators-script.md) | fixed | A sender's List-Id voided the operator's script |
 | [DC6](DC6-patterns-with-a-variable-deferred-a-circular.md) | fixed | Ten patterns with a variable deferred a small message to 500 people |
 | [DD1](DD1-retries-kept-a-large-account-from-healing.md) | fixed | retried deliveries kept a large account from being healed |
+| [DD2](DD2-a-crowd-waits-for-its-joins.md) | partly fixed | a crowd on the returning side waits over 3 s for its accounts to join |
 | [DF1](DF1-redoing-a-rename-gave-anothers-mail.md) | fixed | redoing a rename after a restore of etcd gave a user another's mail |
 | [DF2](DF2-a-lost-plus-accounts-mail-went-to-another.md) | fixed | after a restore of etcd, a lost `+` account's mail went to another person |
 | [DF3](DF3-an-old-restore-held-up-an-upgrade.md) | fixed | a restore of etcd from long ago held up an upgrade |

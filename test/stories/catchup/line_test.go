@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"twinbox.dev/twinbox/internal/lab/isolate"
 	"twinbox.dev/twinbox/internal/lab/rig"
 )
 
@@ -45,8 +46,20 @@ func TestACrowdOnTheReturningSideIsAnsweredInTimeThoughThePeerFallsSilent(t *tes
 // Bug DB3.
 func TestJoinsThatWaitForADiskHoldUpNobodyInTheLine(t *testing.T) {
 	rig.Long(t)
+	rushAtSlowJoins(t, 2000, 0)
+}
+
+// Bug DD2. It is a model: the link bounds how many join in a second, as the cores do.
+func TestTheLastOfALargeCrowdIsAnsweredInTime(t *testing.T) {
+	rig.Long(t)
+	if !isolate.KnownBug(t, "DD2", `the last was answered after`) {
+		rushAtSlowJoins(t, 7500, 512<<10)
+	}
+}
+
+func rushAtSlowJoins(t *testing.T, accounts, rate int) {
 	rig.Story(t, func(r *rig.Rig) {
-		c := crowd{r, 2000}
+		c := crowd{r, accounts}
 		c.Pair()
 		c.Part()
 		c.each(func(account string) { c.Must(c.Send(a, account, "to "+account, 20)) })
@@ -57,6 +70,7 @@ func TestJoinsThatWaitForADiskHoldUpNobodyInTheLine(t *testing.T) {
 			return nil
 		})
 		c.Wire.SetRoundTrip(4 * time.Millisecond)
+		c.Wire.Limit(rate)
 		c.Rejoin()
 		began := time.Now()
 		c.each(func(account string) {
