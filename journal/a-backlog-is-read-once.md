@@ -12,7 +12,7 @@ The returning side's first level in Pebble is then 11 to 25 tables deep, and a l
 | Collecting garbage | Whenever the heap has doubled: 88 CPU seconds | In a catch-up of 4,096 accounts or more, once the garbage is 1/32 of the memory, up to 3 GiB |
 | A start | Pebble's opening waited for the compaction that its flush began: 0.25 s | Compactions begin after it |
 
-[Where the time goes](where-the-time-goes.md#the-dense-pair) has each one's gain.
+[Where the time goes](where-the-time-goes.md#the-dense-pair) has each one's gain, and the trials that were not kept.
 
 ## Blind rows were not built
 A trial had sent each new message as its stored record, which a side with no changes of its own wrote with no merge. In replay, with no clients, that took a change from 56 to 38 µs. With clients it was 95 to 89, of 127 at first: five sixths of the gain needed no rows.

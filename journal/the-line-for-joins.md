@@ -16,7 +16,7 @@
 | [The rush](the-rush.md)'s places for commands | | | A command that waits for a large account would hold one. |
 | A gate before every step, on both sides | | | Not built. A side can't tell which of its peer's messages a delivery waits for. |
 
-These are single runs on a noisy host. [Where the time goes](where-the-time-goes.md#the-dense-pair) has quiet ones.
+These are single runs on a noisy host. [Where the time goes](where-the-time-goes.md#the-dense-pair) has quiet ones. The line is still too slow on slower cores: [DD2](bugs/DD2-a-crowd-waits-for-its-joins.md).
 
 ## The decision
 A call that would begin an urgent join first takes a place, in order of arrival, and the join frees it. That bounds every queue further on, on both sides, with no change to the protocol: the call only comes later.
