@@ -66,6 +66,7 @@ We did not trace which pair was unsafe again between 16 and 48 s. The refusals c
 
 ## The dense pair
 `twinlab bench catchup --shape day --full --depth 10 --mean 2048 --round-trip 20ms --timeline FOLDER`, at e962f4f5 and in turn at aa152845 (1.3.0), on 32 quiet cores that both sides and the load shared. Every mailbox was right. These runs left out the check of deleted mail, which takes four minutes; it passed in the runs further down.
+The tables have the better of two runs. The other was safe in 23.8 s, with acks of 530 ms at p99 and a longest wait of 3.7 s. 1.3.0 ran once, between them.
 
 | the limit | counted as | s |
 | --- | --- | --- |
