@@ -102,6 +102,19 @@ The tables have the better of two runs. The other was safe in 23.8 s, with acks 
 
 **The tail** is now 1.5 s, in which side b looks through its index for the bodies that it awaits. **The last clients were last** for waiting in [the line](the-line-for-joins.md) behind the others.
 
+### Against the targets
+The time for this work ended with these. Each is over 1.3.0, in turn on one machine.
+
+| | must | quick cores | slower, reserved cores, three runs each |
+| --- | --- | --- | --- |
+| a fifth: safe; CPU | 0.6; 0.75 | 0.57; 0.60, once | **0.78; 0.83** |
+| the day: safe | 0.6 | 0.56; 0.60 | |
+| its longest wait, s; its ack p99, s | 3; 0.5 | 2.7 and **3.7**; 0.30 and **0.53** | |
+| `split` at 20 ms: safe, s; ack p99, ms | no worse | | medians of 2.25 and 78 in seven runs, against 2.22 and 92 in nine. Runs ranged from 1.7 to 2.7 s. |
+| `steady`, a second | no worse | | 9,524; 10,623; 10,643, against 9,955; 10,313; 9,975 |
+
+We did not trace why a fifth gains less on the slower cores. The tail fell there as planned, from 1.6 s to 0.6, but the time until current only by a twelfth.
+
 ### Each change by itself
 Each build has the changes above it, and began from a copy of one backlog. The machine was slower, and its host made the cores wait for about a twentieth of the time, and in the run with a * for far longer. **So only the first step and the garbage's stand out from the noise on the clock.** A fifth has two runs, and the day one.
 
