@@ -1,11 +1,10 @@
 # K292: a rename brings a stolen password back to the side that had the new one
 
-**Open.** Rank 2. No fix has been tried.
+**Fixed.**
 
-- **You see:** An old password works again, until that side reaches LDAP.
-- **When:** `account rename` ran on a side that had missed the change, and both have lost LDAP.
-- **What to do:** Rename only while LDAP answers. Meanwhile, lock the account.
 - **Found by:** a trial of the journal's suspected bugs on real processes.
-- **Cause:** `carryOut` (internal/accounts/roster/follow.go) takes the peer's whole line of a database's account.
-- **A lead:** change only the name.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** side b had obeyed a new password from LDAP. After `account rename` on side a, which had missed that, the stolen one worked on b again.
+- **Cause:** `carryOut` took the peer's whole line of a database's account. `account restore` and `account accept` did the same.
+- **Fix:** `lineAfter` takes the command's name, hold or accepted row, and nothing that lets anybody in. That comes only from the side's own listing.
+- **Cost:** a side that has the account on hold, and can't reach the database, keeps it on hold until it can.
+- **Test:** `TestACommandOnASideWithAnOldListingBringsNoOldPasswordBack`.

@@ -47,6 +47,17 @@ func (r *Record) ForgetID() {
 	}
 }
 
+// AcceptedFor returns the account as ForgetID would have left it for a row that the peer has already let in.
+func (r Record) AcceptedFor(row Record) Record {
+	why := OtherID
+	if row.ID == "" {
+		why = OtherPassword
+	}
+	r = r.OnHold(why, row)
+	r.ID, r.LastPassword, r.Claimant, r.FormerIDs = "", "", row.asClaimant(), row.FormerIDs
+	return r
+}
+
 // Accepted reports whether the account is as ForgetID has left it.
 func (r Record) Accepted() bool { return r.Held.AwaitsAccept() && r.ID == "" && r.LastPassword == "" }
 

@@ -159,6 +159,15 @@ func Restored(line string, dates ...time.Time) string {
 	return strings.Join(fields, ":") + "\n"
 }
 
+// RestoredLike returns a line with the dates that another has from Restored.
+func RestoredLike(line, other string) string {
+	for id := range strings.FieldsSeq(RestoredIn(other)) {
+		nanoseconds, _ := strconv.ParseInt(id, 10, 64) // a damaged one names no removal either way
+		line = Restored(line, time.Unix(0, nanoseconds))
+	}
+	return line
+}
+
 func dateID(date time.Time) string { return strconv.FormatInt(date.UnixNano(), 10) }
 
 // RestoredIn returns the dates in a line that Restored has made, with spaces between, or "".

@@ -108,13 +108,29 @@ func (b book) carryOut(e entry, theirs listed) entry {
 			b.Delete(e.Name)
 		}
 	case theirs.Key != e.Key || theirs.Line == "": // the line has gone missing there since
-	case have && ours.FromDatabase: // which nobody edits by hand
-		b.Put(auth.WithPassword(theirs.Line, auth.PasswordIn(theirs.Line)))
+	case have && ours.FromDatabase:
+		b.Put(lineAfter(e, line, theirs.Line))
 	case have: // see choosePassword
 	case line == "" || b.history[ours.Key()].gone():
-		b.Put(auth.WithPassword(theirs.Line, auth.PasswordIn(theirs.Line))) // which ends it with a line break
+		b.Put(lineAfter(e, b.history[e.Key].Line, theirs.Line))
 	}
 	return e
+}
+
+// lineAfter returns an account's line after the peer's command. That is the peer's, unless we have our own from a database.
+// A command doesn't say whose listing is the later, so it brings no password, nor anything else that lets somebody in.
+func lineAfter(e entry, ourLine, theirLine string) string {
+	ours, _, _ := auth.ParseLine(ourLine)
+	theirs, _, _ := auth.ParseLine(theirLine)
+	if !ours.FromDatabase || !theirs.FromDatabase || theirs.Held != "" {
+		return auth.WithPassword(theirLine, auth.PasswordIn(theirLine)) // which ends it with a line break
+	}
+	ours.Name, ours.AssignedKey = theirs.Name, theirs.AssignedKey
+	accepted := e.At.After(e.Began) // any other command on such an account gives it its name
+	if ours.ID != theirs.ID || ours.ID == "" && accepted && ours.Password != theirs.Password {
+		ours = ours.AcceptedFor(theirs)
+	}
+	return auth.RestoredLike(ours.Line(), theirLine)
 }
 
 // linesOf returns each side's line of the account that the peer's entry is for, from its file or its history. One that is missing is "".

@@ -127,7 +127,7 @@ func (b book) lacksLine(e entry, listing listed) bool {
 	return listing.Line != "" && !theirs.FromDatabase
 }
 
-// putRules changes an account's line. A database's may just have been replaced by the peer's, and nobody edits it, so it takes every ruling.
+// putRules changes an account's line. A database's may just have been replaced, and nobody edits it, so it takes every ruling.
 func (b book) putRules(key string, news auth.RuleChanges) {
 	e := b.history[key]
 	if e.Rules == "" || e.gone() {
