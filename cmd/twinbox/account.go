@@ -19,7 +19,7 @@ type accountCommand struct {
 	Add     accountAddCommand     `cmd:"" help:"Add an account. The password is asked for, or read from standard input."`
 	Passwd  accountPasswdCommand  `cmd:"" help:"Change an account's password, and end its sessions."`
 	Set     accountSetCommand     `cmd:"" help:"Change an account's quota or the services that it may use, or a shared mailbox's members."`
-	Lock    accountLockCommand    `cmd:"" help:"Refuse an account's logins and end its sessions, even if it comes from a database. It still takes mail."`
+	Lock    accountLockCommand    `cmd:"" help:"Refuse an account's logins, end its sessions and stop its forwards, even if it comes from a database. It still takes mail."`
 	Unlock  accountUnlockCommand  `cmd:"" help:"Lift that lock."`
 	App     accountAppCommand     `cmd:"" name:"app-password" help:"Add or revoke a password for one app or device."`
 	Remove  accountRemoveCommand  `cmd:"" help:"Stop an account's logins and deliveries, and end its sessions. Its mail is erased after keep_removed (30 days)."`

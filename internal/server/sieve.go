@@ -32,6 +32,8 @@ func (s *Server) openFilter() (err error) {
 		Site: s.sieveSite(), Before: c.Before, After: c.After, Global: c.Global, Fairness: s.fairness, Log: s.log,
 		Keys:    func() []string { return s.keys.Keys().Link },
 		Foreign: func(key, folder string) bool { return sharing().Foreign(s.accounts.NameNow(key), folder) },
+
+		StopsForwards: func(key string) (bool, error) { return s.accounts.StopsForwards(key) },
 	})
 	return err
 }

@@ -1,11 +1,10 @@
 # KL6: a sender fails the operator's script through an address
 
-**Open.** Rank 2. No fix has been tried.
+**Fixed.**
 
-- **You see:** A message skips the operator's script, and reaches INBOX.
-- **When:** The script redirects to an address that is made from the sender's text.
-- **What to do:** Redirect only to fixed addresses.
 - **Found by:** a trial of the journal's suspected bugs on real processes.
-- **Cause:** a comment in From spoils `redirect :copy "archive+${2}@..."`, which fails the whole script. It is what DC5 left.
-- **A lead:** leave out only that action, or have `config check` name such a script.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** a comment in From spoilt `redirect :copy "archive+${2}@..."`, and the spam reached INBOX in place of Junk.
+- **Cause:** a variable that was unfit for its use failed the whole script. DC5 had cured that only for folders' names.
+- **Fix:** in the operator's scripts, `checkedInRun` does without any such value, and the log says so. A redirect is left out, a pattern, zone or date matches nothing, and a reply comes from the user's own address. Mail that only that redirect would have taken is kept. Users' scripts fail as Pigeonhole's do.
+- **Left:** that message doesn't reach the archive, as no address was made for it. To defer it would bounce ordinary mail in the end.
+- **Test:** `TestAValueThatTheSenderHasSpoiltVoidsNoScriptOfTheOperators`.

@@ -141,7 +141,7 @@ func TestALockNamesTheSidesThatHaveNotHeardOfIt(t *testing.T) {
 	s := newScene(t)
 	awaitOutput := func(fits func(string) bool) {
 		must.Eventually(t, func() error {
-			out := string(must.Get(s.fleet.Command(s.ctx, "account", "lock", s.account).CombinedOutput())(t))
+			out := string(must.Get(s.fleet.Command(s.ctx, "account", "lock", s.account, "--config", s.fleet.Pairs[0].A.ConfigFile).CombinedOutput())(t))
 			if !fits(out) {
 				return errors.New("the command says: " + out)
 			}

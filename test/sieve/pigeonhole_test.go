@@ -60,8 +60,9 @@ func (l library) Include(name string, _ bool) (*sieve.Script, error) {
 	return nil, nil
 }
 
-func (library) HasFolder(name, use string) bool { return name == mailbox.Inbox && use == "" }
-func (library) Remembers(string) bool           { return false }
+func (library) HasFolder(name, use string) bool   { return name == mailbox.Inbox && use == "" }
+func (library) Remembers(string) bool             { return false }
+func (library) ForwardsAreStopped() (bool, error) { return false, nil }
 
 // plan is what is to be done: the flags for each folder, and other actions with none. A script that fails has only failed.
 type plan map[string][]string

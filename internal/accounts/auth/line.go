@@ -107,7 +107,7 @@ func (r *Record) parseField(pair string) error {
 		r.Nets = strings.Split(value, ",")
 	case noLoginKey:
 		r.Disabled = true
-	case lockKey, denyKey, appsKey:
+	case lockKey, noForwardsKey, denyKey, appsKey:
 		return r.Rules.parseField(key, value)
 	case listedPrefix + denyKey, listedPrefix + appsKey, listedPrefix + changedKey, listedPrefix + noAppsKey:
 		return r.Listed.parseField(strings.TrimPrefix(key, listedPrefix), value)

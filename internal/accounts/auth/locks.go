@@ -1,6 +1,9 @@
 package auth
 
-import "strings"
+import (
+	"maps"
+	"strings"
+)
 
 // An account is locked by its name, or with its whole domain, and unlocking a domain lifts only the second kind.
 // Both are the one field "lock", so a server with 1.1.0 obeys either.
@@ -11,6 +14,25 @@ const (
 	NameLockPart   = "lock/name"
 	DomainLockPart = "lock/domain"
 )
+
+// forwardsPart is Rules.NoForwards. Only a command that locks sets it, so it goes with whichever lock wins.
+const forwardsPart = "lock/forwards"
+
+// WithForwards returns the changes of a lock, which is to let the account's own redirects go on, or not.
+func (changes RuleChanges) WithForwards(keep bool) RuleChanges {
+	changes = maps.Clone(changes)
+	changes[forwardsPart] = onOrOff[!keep]
+	return changes
+}
+
+// StopsForwards reports whether an account's lock stops the redirects of its own scripts.
+func (a *Accounts) StopsForwards(key string) (bool, error) {
+	r, err := a.find(a.NameNow(key))
+	if err != nil || r.Key() != key {
+		return false, ErrBusy
+	}
+	return r.Rules.Lock && r.Rules.NoForwards, nil
+}
 
 // byDomain is the value of a lock that only its domain's has set.
 const byDomain = "domain"

@@ -31,6 +31,7 @@ func (d *digests) total() (sum uint64) {
 func digestOf(r auth.Record) uint64 {
 	r.LastPassword, r.Claimant = "", ""
 	r.Rules.ByDomain, r.Listed.Changed, r.Listed.NoApps = false, "", false // which a peer with 1.1.0 doesn't keep
+	r.Rules.NoForwards = false                                             // nor one with 1.3.0 this
 	if r.FromDatabase {
 		r.Quota, r.MessageQuota = auth.OwnLimit(r.Quota), auth.OwnLimit(r.MessageQuota)
 	}

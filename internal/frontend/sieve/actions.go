@@ -98,20 +98,42 @@ func (a *arguments) redirect() command {
 	return func(r *run) {
 		r.accept()
 		r.implicitKeep = r.implicitKeep && copies
-		to := target(r).Address
-		if r.cameBack() {
-			r.looped, r.out.Looped = true, true // no failure, or later scripts would not run
-			return
-		}
+		address := target(r)
 		switch {
-		case slices.ContainsFunc(r.out.Redirects, func(p mailbox.Post) bool { return strings.EqualFold(p.To, to) }):
+		case address == nil:
+			r.unsent = r.unsent || !copies
+		case slices.ContainsFunc(r.out.Redirects, func(p mailbox.Post) bool { return strings.EqualFold(p.To, address.Address) }):
+		case r.withholds(address.Address):
+			r.unsent = true // no failure, or later scripts would not run
 		case len(r.out.Redirects) >= r.MaxRedirects:
 			r.fail("redirect: more than %d addresses for one message", r.MaxRedirects)
 		default:
 			fields := forwardedBy + ": " + r.Owner + crlf + sealedBy + ": " + r.seal() + crlf
-			r.out.Redirects = append(r.out.Redirects, mailbox.Post{From: r.From, To: to, Text: fields, Forwards: true})
+			r.out.Redirects = append(r.out.Redirects, mailbox.Post{From: r.From, To: address.Address, Text: fields, Forwards: true})
+			r.noteRedirect(address.Address)
 		}
 	}
+}
+
+// withholds reports whether a redirect must be left out, and notes why.
+func (r *run) withholds(to string) bool {
+	switch {
+	case !r.inOperatorsScript() && r.forwardsAreStopped():
+		r.out.Withheld = "the account is locked"
+	case r.cameBack():
+		r.out.Withheld = "its header says that it was redirected from here before"
+	case r.wentBefore(to):
+		r.out.Withheld = "it came by another forward too, and was redirected then"
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *run) forwardsAreStopped() bool {
+	stopped, err := r.Account.ForwardsAreStopped()
+	r.check(err)
+	return stopped
 }
 
 // parseAddress follows RFC 5228, section 2.4.2.3.

@@ -1,6 +1,9 @@
 package sieve
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // arguments is what is left to compile of one node.
 type arguments struct {
@@ -111,15 +114,22 @@ func checked[T any](a *arguments, t text, check func(string) (T, error)) func(*r
 	return checkedInRun(a, t, check)
 }
 
-// checkedInRun fails only the runs that come to use the string.
+// checkedInRun fails only the runs that come to use the string. But a sender may have chosen a variable's value, and must
+// not void the operator's script by that. There it returns the zero value, and the caller does without.
 func checkedInRun[T any](a *arguments, t text, check func(string) (T, error)) func(*run) T {
 	name := a.name
 	return func(r *run) T {
 		value, err := check(t.in(r))
-		if err != nil { // which would put words from the mail in the log
-			r.fail("%s: %.64q has a value that won't do there", name, t.source)
+		if err == nil {
+			return value
 		}
-		return value
+		problem := fmt.Sprintf("%s: %.64q has a value that won't do there", name, t.source) // err would put words from the mail in the log
+		if t.pieces == nil || !r.inOperatorsScript() {
+			r.fail("%s", problem)
+		}
+		r.out.Unfit = &Error{Line: r.line, Problem: problem}
+		var none T
+		return none
 	}
 }
 

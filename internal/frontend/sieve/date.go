@@ -39,10 +39,11 @@ func (a *arguments) date() test {
 				return m.any(r)
 			}
 		}
+		where, format := t.Location(), part(r)
 		if zone != nil {
-			t = t.In(zone(r))
+			where = zone(r)
 		}
-		return m.any(r, part(r)(t))
+		return where != nil && format != nil && m.any(r, format(t.In(where)))
 	}
 }
 

@@ -1,6 +1,7 @@
 package sieve
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -31,7 +32,7 @@ func (a *arguments) regex(key text, anyCase bool) func(*run) *regex {
 	compiled := checked(a, key, func(pattern string) (*regex, error) { return compileRegex(pattern, anyCase) })
 	if key.pieces != nil {
 		return func(r *run) *regex {
-			re := compiled(r)
+			re := cmp.Or(compiled(r), matchesNothing)
 			r.spend(re.compileEffort())
 			return re
 		}
@@ -41,6 +42,8 @@ func (a *arguments) regex(key text, anyCase bool) func(*run) *regex {
 	}
 	return compiled
 }
+
+var matchesNothing, _ = compileRegex(`(.^)`, false)
 
 func (re *regex) compileEffort() int {
 	return lookupEffort + 512*(max(re.size, len(re.String()))+re.folding)

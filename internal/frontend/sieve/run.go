@@ -29,7 +29,7 @@ type run struct {
 	implicitKeep bool
 	accepted     bool // an action has been taken that can't go with a rejection
 	vacationed   bool
-	looped       bool // a redirect was left out, so the message must stay somewhere
+	unsent       bool // a redirect was left out, so the message must stay somewhere
 
 	flags    []string // imap4flags' internal variable
 	globals  map[string]string
@@ -56,10 +56,15 @@ func newRun(d *Delivery, before Outcome) *run {
 }
 
 func (r *run) finish() Outcome {
-	if (r.implicitKeep || r.looped && len(r.out.Copies) == 0) && !r.out.Keep { // RFC 5228, section 2.10.2
+	if (r.implicitKeep || r.unsent && len(r.out.Copies) == 0) && !r.out.Keep { // RFC 5228, section 2.10.2
 		r.out.Keep, r.out.Flags = true, r.flags
 	}
 	return r.out
+}
+
+// inOperatorsScript is false in a script of the account's, even if the operator's includes it.
+func (r *run) inOperatorsScript() bool {
+	return r.ByOperator && !slices.ContainsFunc(r.stack, func(i inclusion) bool { return !i.global })
 }
 
 func (r *run) fail(format string, args ...any) { fail(r.line, format, args...) }

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
 // A loop of redirects is noticed by a field in the header (RFC 5228, section 4.2). Any sender can add forwardedBy,
@@ -72,6 +74,28 @@ func (r *run) cameBack() bool {
 		r.check(ErrLoop)
 	}
 	return false
+}
+
+// Seals end each path that a message takes, but accounts that forward to each other give it very many. So an account
+// remembers where it has sent mail that came by a forward, and sends that there only once. Other mail costs no memo.
+func (r *run) redirectMemo(to string) (_ mailbox.Remembrance, needed bool) {
+	defer r.readMail()()
+	if len(r.named(sealedBy, forwardedBy)) == 0 {
+		return mailbox.Remembrance{}, false
+	}
+	return mailbox.Remembrance{Name: memoName("redirect", r.mailDigest(), lower(to)), Seconds: day}, true
+}
+
+func (r *run) wentBefore(to string) bool {
+	memo, needed := r.redirectMemo(to)
+	return needed && r.Account.Remembers(memo.Name)
+}
+
+func (r *run) noteRedirect(to string) {
+	if memo, needed := r.redirectMemo(to); needed {
+		r.out.Remember = append(r.out.Remember, memo)
+		r.out.redirectMemos++
+	}
 }
 
 // mailDigest covers what a reader sees, and none of the fields that servers add on the way.

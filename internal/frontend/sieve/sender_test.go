@@ -61,15 +61,14 @@ const archives = `redirect :copy "archive@example.net";`
 
 // Bug N7.
 func TestACopiedSealKeepsNothingOutOfTheArchive(t *testing.T) {
-	a := &account{operator: true}
-	seal := outcomeOf(t, a, archives, "", letter).Redirects[0].Text
+	seal := outcomeOf(t, &account{operator: true}, archives, "", letter).Redirects[0].Text
 	for text, want := range map[string]int{
 		"Received: by the archive\r\n" + seal + letter:  0,
 		seal + letter + "More.\r\n":                     1,
 		"Subject: other\r\n" + seal + letter:            1,
 		strings.Repeat(seal, 50) + letter + "More.\r\n": 1,
 	} {
-		if out := outcomeOf(t, a, archives, "", text); len(out.Redirects) != want || !out.Keep {
+		if out := outcomeOf(t, &account{operator: true}, archives, "", text); len(out.Redirects) != want || !out.Keep {
 			t.Errorf("%d redirects of %q", len(out.Redirects), text)
 		}
 	}
@@ -173,6 +172,30 @@ func TestACopyWhoseNameIsSpoiltGivesTheInboxNoFlags(t *testing.T) {
 		out := outcomeOf(t, new(account), before+`set "tag" "CI/"; fileinto :copy :flags "\\Seen" "Archive/${tag}";`, "", letter)
 		if len(out.Flags) > 0 || len(out.Copies) != 1 || len(out.Copies[0].Flags) > 0 {
 			t.Errorf("after %q, got %+v", before, out)
+		}
+	}
+}
+
+// Bug KL6.
+func TestAValueThatTheSenderHasSpoiltVoidsNoScriptOfTheOperators(t *testing.T) {
+	const spoilt, rules = "X-Word: a b (\r\n" + letter, `if header :matches "X-Word" "*" { set "word" "${1}"; } %s discard;`
+	for use, kept := range map[string]bool{
+		`redirect :copy "archive+${word}@example.net";`:    false,
+		`redirect "archive+${word}@example.net";`:          true, // or it would be nowhere
+		`vacation :from "${word}" "Away.";`:                false,
+		`fileinto :specialuse "${word}" "Junk";`:           false,
+		`if header :regex "Subject" "${word}" { keep; }`:   false,
+		`if currentdate "${word}" "1" { keep; }`:           false,
+		`if currentdate :zone "${word}" "day" "1" {keep;}`: false,
+		`if envelope "${word}" "1" { keep; }`:              false,
+		`if specialuse_exists "${word}" { keep; }`:         false,
+	} {
+		script := fmt.Sprintf(rules, use)
+		if out := outcomeOf(t, &account{operator: true}, script, "ann@example.org", spoilt); out.Keep != kept || out.Unfit == nil || len(out.Redirects) > 0 {
+			t.Errorf("%s: got %+v", use, out)
+		}
+		if _, err := new(account).run(requireAll+script, "ann@example.org", spoilt); err == nil {
+			t.Errorf("%s: a user's script went on, as Pigeonhole's doesn't", use)
 		}
 	}
 }

@@ -144,6 +144,8 @@ type Account interface {
 	HasFolder(name, use string) bool
 	// Remembers reports whether an earlier delivery has left a memo of that name.
 	Remembers(name string) bool
+	// ForwardsAreStopped reports whether the account's own scripts may send no mail on.
+	ForwardsAreStopped() (bool, error)
 }
 
 // Outcome is what the scripts so far want done.
@@ -153,9 +155,12 @@ type Outcome struct {
 	Keep  bool
 	Flags []string
 
-	Looped   bool // a redirect was left out, as the message has been forwarded from here before
+	Withheld string // why a redirect was left out, if one was
+	Unfit    *Error // the last value that an operator's script had to do without
 	Rejected bool
 	Reason   string
+
+	redirectMemos int // of Remember
 }
 
 // Run runs the script, and adds to what those before it want. After an *Error the message

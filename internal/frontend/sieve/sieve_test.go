@@ -31,7 +31,10 @@ type account struct {
 	source   string
 	memos    []string
 	operator bool // the script is the operator's
+	locked   bool
 }
+
+func (a *account) ForwardsAreStopped() (bool, error) { return a.locked, nil }
 
 func (a *account) Include(string, bool) (*Script, error) { return Compile(a.source, site) }
 func (a *account) Remembers(name string) bool            { return slices.Contains(a.memos, name) }

@@ -205,7 +205,10 @@ func (a *arguments) specialUseExists() test {
 		uses = append(uses, checked(a, use, specialUse))
 	}
 	return func(r *run) bool {
-		return !slices.ContainsFunc(uses, func(use func(*run) string) bool { return !r.hasFolder(folder.in(r), use(r)) })
+		return !slices.ContainsFunc(uses, func(useIn func(*run) string) bool {
+			use := useIn(r)
+			return use == "" || !r.hasFolder(folder.in(r), use)
+		})
 	}
 }
 
@@ -252,7 +255,7 @@ func (a *arguments) duplicate() test {
 		memo := mailbox.Remembrance{Name: memoName("duplicate", handle.in(r), id), Seconds: seconds}
 		seen := seconds > 0 && r.Account.Remembers(memo.Name)
 		if (!seen || last) && !slices.Contains(r.out.Remember, memo) {
-			if r.out.Remember = append(r.out.Remember, memo); len(r.out.Remember) > maxMemos {
+			if r.out.Remember = append(r.out.Remember, memo); len(r.out.Remember)-r.out.redirectMemos > maxMemos {
 				r.fail("duplicate: more than %d identities are tracked for one message", maxMemos)
 			}
 		}

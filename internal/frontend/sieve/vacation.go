@@ -127,7 +127,7 @@ func (v *vacation) compose(r *run, own string) string {
 	}
 	from := &mail.Address{Address: own}
 	if v.from != nil {
-		from = v.from(r)
+		from = cmp.Or(v.from(r), from)
 	}
 	_, domain := splitAddress(from.Address)
 	id := messageIDs(r.first("Message-ID"))

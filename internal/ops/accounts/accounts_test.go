@@ -40,7 +40,7 @@ func TestEachCommandSaysThatANameIsUnknown(t *testing.T) {
 		unknown(s.Set(s.ctx, "bob@x", quota, true))
 		unknown(s.Set(s.ctx, "*@y", quota, false))
 		unknown(s.Set(s.ctx, "ann@x", auth.Settings{Add: []string{"bob@x"}}, false))
-		unknown(s.SetLock(s.ctx, "bob@x", true))
+		unknown(s.Lock(s.ctx, "bob@x", false))
 		unknown(s.Rename(s.ctx, "bob@x", "rob@x"))
 		unknown(s.Remove(s.ctx, "bob@x"))
 		unknown(s.Accept(s.ctx, "bob@x", true))
@@ -50,7 +50,7 @@ func TestEachCommandSaysThatANameIsUnknown(t *testing.T) {
 			s.fails(accounts.ErrNotRemoved)(s.Erase(s.ctx, name, "", false))
 			s.fails(accounts.ErrNothingToAccept)(s.Accept(s.ctx, name, false))
 		}
-		s.fails(accounts.ErrInvalid)(s.SetLock(s.ctx, "a*@x", true))
+		s.fails(accounts.ErrInvalid)(s.Lock(s.ctx, "a*@x", false))
 		s.fails(accounts.ErrInvalid)(s.RevokeApp(s.ctx, "*@x", "phone"))
 	})
 }
@@ -84,15 +84,15 @@ func TestALockByNameOutlastsItsDomains(t *testing.T) {
 	onBothStores(t, func(t *testing.T, s *site) {
 		s.add("ann@x", "bob@x")
 		ann, bob := s.logsIn("ann@x", "ann@x"), s.logsIn("bob@x", "bob@x")
-		s.done(s.SetLock(s.ctx, "ann@x", true))
+		s.done(s.Lock(s.ctx, "ann@x", false))
 		s.end(ann)
-		s.done(s.SetLock(s.ctx, "*@x", true))
+		s.done(s.Lock(s.ctx, "*@x", false))
 		s.end(bob)
-		if got := s.done(s.SetLock(s.ctx, "*@x", false)).Accounts; !got[0].Rules.Lock || got[1].Rules.Lock {
+		if got := s.done(s.Unlock(s.ctx, "*@x")).Accounts; !got[0].Rules.Lock || got[1].Rules.Lock {
 			t.Errorf("got %+v", got)
 		}
 		s.logsIn("bob@x", "bob@x")
-		s.done(s.SetLock(s.ctx, "ann@x", false))
+		s.done(s.Unlock(s.ctx, "ann@x"))
 		s.logsIn("ann@x", "ann@x")
 	})
 }
@@ -265,7 +265,7 @@ func TestALoneSideThatCannotReachItsPeerWarnsOrRefuses(t *testing.T) {
 		}
 	}
 	warns(accounts.Unheard)(s.tryAdd("cy@x", "c"))
-	warns(accounts.Unheard)(s.SetLock(s.ctx, "ann@x", true))
+	warns(accounts.Unheard)(s.Lock(s.ctx, "ann@x", false))
 	warns(accounts.WouldRefuse)(s.Erase(s.ctx, "bob@x", "", true))
 	s.fails(roster.Renaming)(s.Rename(s.ctx, "ann@x", "anne@x"))
 	s.fails(roster.Reusing)(s.tryAdd("bob@x", "new"))

@@ -25,16 +25,21 @@ func (c Commands) Set(ctx context.Context, pattern string, s auth.Settings, dryR
 	return Result{Accounts: tried}, err
 }
 
-// SetLock refuses logins and ends sessions, or lifts that. An account that was locked by its name is unlocked only by its name.
-func (c Commands) SetLock(ctx context.Context, pattern string, lock bool) (Result, error) {
-	verb, change := "unlock", auth.ChangeLock(lock)
-	if lock {
-		verb = "lock"
-	}
+// Lock refuses logins and ends sessions. It stops the redirects of the account's own scripts too, unless those are to be kept.
+func (c Commands) Lock(ctx context.Context, pattern string, keepForwards bool) (Result, error) {
+	return c.apply(ctx, "lock", pattern, auth.Settings{Rules: changeLock(pattern, true).WithForwards(keepForwards)})
+}
+
+// Unlock lifts that. An account that was locked by its name is unlocked only by its name.
+func (c Commands) Unlock(ctx context.Context, pattern string) (Result, error) {
+	return c.apply(ctx, "unlock", pattern, auth.Settings{Rules: changeLock(pattern, false)})
+}
+
+func changeLock(pattern string, lock bool) auth.RuleChanges {
 	if isDomain(pattern) {
-		change = auth.ChangeDomainLock(lock)
+		return auth.ChangeDomainLock(lock)
 	}
-	return c.apply(ctx, verb, pattern, auth.Settings{Rules: change})
+	return auth.ChangeLock(lock)
 }
 
 const verbAddApp = "app-password add"

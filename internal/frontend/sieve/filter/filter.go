@@ -33,6 +33,8 @@ type Options struct {
 	Keys func() []string
 	// Foreign, if set, reports whether a name stands for a folder of another account than the key's. No script creates one such, as it would hide that.
 	Foreign func(key, folder string) bool
+	// StopsForwards, if set, reports whether an account has a lock that stops its own scripts' redirects.
+	StopsForwards func(key string) (bool, error)
 }
 
 // Filter implements backend.Filter.
@@ -84,7 +86,7 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 	if c.Script.Exists {
 		own = []named{{c.Script.Name, f.compiled.get(c.Script.Text)}}
 	}
-	asker := &account{Lookups: c.Lookups, operator: o, compiled: &f.compiled}
+	asker := &account{Lookups: c.Lookups, operator: o, compiled: &f.compiled, key: c.Account, stopsForwards: f.opts.StopsForwards}
 	d := &sieve.Delivery{
 		Site: f.opts.Site, Mail: message.New(c.Mail, c.Body.Size()), Size: c.Body.Size(), Now: time.Now(),
 		From: c.Sender, To: c.Recipient, Owner: auth.Addressee(c.Recipient, c.Detail), AccountKey: c.Account, Account: asker, Keys: f.opts.Keys,
@@ -116,6 +118,9 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 		} else if err != nil {
 			return mailbox.Filing{}, fmt.Errorf("running a script: %w", err)
 		}
+		if next.Unfit != out.Unfit && next.Unfit != nil {
+			f.opts.Log.Warn("left out a redirect or a test of your script", "account", c.Account, "script", s.name, "sender", c.Sender, "error", next.Unfit)
+		}
 		if asker.asked {
 			stake = max(stake, stakeOfPosts(out, next))
 		}
@@ -125,8 +130,8 @@ func (f *Filter) Run(ctx context.Context, c backend.Case) (mailbox.Filing, error
 			break
 		}
 	}
-	if out.Looped {
-		f.opts.Log.Info("did not redirect a message, as its header says that it was redirected from here before", "account", c.Account, "sender", c.Sender)
+	if out.Withheld != "" {
+		f.opts.Log.Info("did not redirect a message, as "+out.Withheld, "account", c.Account, "sender", c.Sender)
 	}
 	if personal && (out.Rejected || !out.Keep && len(out.Copies) == 0) {
 		stake = mailbox.MailAtStake
@@ -181,6 +186,16 @@ type account struct {
 	operator *operator
 	compiled *cache
 	asked    bool // the running script is the account's, or has gone by its scripts or its folders
+
+	key           string
+	stopsForwards func(key string) (bool, error)
+}
+
+func (a *account) ForwardsAreStopped() (bool, error) {
+	if a.stopsForwards == nil {
+		return false, nil
+	}
+	return a.stopsForwards(a.key)
 }
 
 func (a *account) HasFolder(name, use string) bool {

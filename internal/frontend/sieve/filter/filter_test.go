@@ -36,6 +36,10 @@ func BenchmarkTypicalScript(b *testing.B) {
 	}
 }
 
+type noMemos struct{ backend.Lookups }
+
+func (noMemos) Remembers(string) bool { return false }
+
 // Bug CY8.
 func TestMailThatComesBackIsKeptUnderAnyAddressOfItsAccount(t *testing.T) {
 	f := must.Value(New(Options{Log: slog.New(slog.DiscardHandler), Site: sieve.Site{Relay: true, MaxRedirects: 1}, Keys: func() []string { return []string{"key"} }}))
@@ -44,6 +48,7 @@ func TestMailThatComesBackIsKeptUnderAnyAddressOfItsAccount(t *testing.T) {
 			Delivery: backend.Delivery{Account: account, Sender: mail.Sender, Recipient: recipient, Body: sized{size: len(text)}},
 			Script:   mailbox.Note{Exists: true, Text: `redirect "far@example.org";`},
 			Mail:     strings.NewReader(text),
+			Lookups:  noMemos{},
 		}))(t).Redirects
 	}
 	const ann, bob, letter = "ann@example.test", "bob@example.test", "Subject: one\r\n\r\n"
