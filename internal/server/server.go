@@ -36,7 +36,6 @@ import (
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/backup"
 	"twinbox.dev/twinbox/internal/ops/status"
-	"twinbox.dev/twinbox/internal/replication/standin"
 	"twinbox.dev/twinbox/internal/support/contention"
 	"twinbox.dev/twinbox/internal/support/logqueue"
 	"twinbox.dev/twinbox/internal/support/memory"
@@ -87,7 +86,7 @@ type Server struct {
 	recordTaken    bell
 	warnings       *quota.Warnings
 	reloading      sync.Mutex
-	standIns       atomic.Pointer[[]*standin.Client]
+	standIns       atomic.Pointer[standInClients]
 	reweighed      quota.Changes
 
 	roster       *roster.Roster              // nil in a fleet

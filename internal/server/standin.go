@@ -30,28 +30,35 @@ func (s *Server) connectStandIns() (places node.StandIns, limits replica.Limits,
 		c := standin.NewClient(standin.ClientOptions{Address: s.config.LastStandIn, Keys: s.pairKeys, Log: s.log})
 		all, places.Last = append(all, c), lodging.Place{NameNow: c.Address, Moved: c.Moved, Keeper: standin.Seal(c, s.pairKeys)}
 	}
-	s.standIns.Store(&all)
+	limits, registrars := s.limits()
+	s.standIns.Store(&standInClients{all, registrars})
 	s.moveStandIns()
-	return places, s.limits(clients), func() {
-		for _, c := range all {
+	return places, limits, func() {
+		for _, c := range slices.Concat(all, registrars) {
 			c.Close()
 		}
 	}
 }
 
+// standInClients has one for each of stand_in, in each list. The keepers end with the last stand-in's, and a fleet has no registrars.
+type standInClients struct{ keepers, registrars []*standin.Client }
+
 // moveStandIns follows the latest configuration. To the lodger that is as if a stand-in had been replaced by an empty one.
 func (s *Server) moveStandIns() {
 	latest := s.latest.Load()
 	clients := s.standIns.Load()
-	if clients == nil || len(*clients) == 0 {
+	if clients == nil || len(clients.keepers) == 0 {
 		return
 	}
 	var present []string
-	for _, c := range (*clients)[:len(*clients)-1] {
+	for _, c := range clients.keepers[:len(clients.keepers)-1] {
 		present = append(present, c.Address())
 	}
 	addresses := append(standInsInPlaceOf(present, latest.StandIn), latest.LastStandIn)
-	for i, c := range slices.Backward(*clients) { // so the one that is left is read all the time
+	for i, c := range slices.Backward(clients.keepers) { // so the one that is left is read all the time
+		c.Move(addresses[i])
+	}
+	for i, c := range clients.registrars {
 		c.Move(addresses[i])
 	}
 }

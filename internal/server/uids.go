@@ -20,23 +20,29 @@ import (
 // directoryBlip outlasts an election or a restart of etcd. A healing takes hours, and a wide jump stops some clients for good.
 const directoryBlip = 5 * time.Minute
 
-// limits offers a fleet's directory as the registrar, or else the stand-ins on third machines. It takes a client for each of stand_in.
-func (s *Server) limits(standIns []*standin.Client) replica.Limits {
+// limits offers a fleet's directory as the registrar, or else the stand-ins on third machines. It has a client of its own for each of those.
+func (s *Server) limits() (l replica.Limits, clients []*standin.Client) {
 	c := s.config
-	l := replica.Limits{LeastAllowance: uint64(c.UIDs.LeastAllowance)}
+	l = replica.Limits{LeastAllowance: uint64(c.UIDs.LeastAllowance)}
 	if s.directory != nil {
 		l.Registrars = []registrar.Offer{{Name: "the directory", Registrar: directory.Registrar{Client: s.directory, Pair: c.Pair}}}
 		if c.HostAddress != "" { // as an agent gives it
 			l.Insist = directoryBlip
 		}
-		return l
+		return l, nil
 	}
-	for i, address := range c.StandIn {
-		if isThirdMachine(address, c.Peer.Address) {
-			l.Registrars = append(l.Registrars, registrar.Offer{Name: address, Registrar: registrar.StandIn(standIns[i].Call)})
+	nameOf := func(address string) string {
+		if !isThirdMachine(address, c.Peer.Address) {
+			return ""
 		}
+		return address
 	}
-	return l
+	for _, address := range c.StandIn {
+		client := standin.NewClient(standin.ClientOptions{Address: address, Keys: s.pairKeys})
+		clients, l.Registrars = append(clients, client), append(l.Registrars, registrar.Offer{
+			Name: nameOf(address), NameNow: func() string { return nameOf(client.Address()) }, Registrar: standin.Registrar(client, s.pairKeys)})
+	}
+	return l, clients
 }
 
 // isThirdMachine rules out a stand-in that would be lost with the peer, which rules out ours in turn. On loopback each side

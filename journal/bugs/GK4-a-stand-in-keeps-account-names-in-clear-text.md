@@ -1,11 +1,16 @@
 # GK4: the stand-in has accounts' names in clear text
 
-**Open.** Rank 2. No fix has been tried.
+**Fixed.**
 
-- **You see:** An account's address is in clear text on the stand-in.
-- **When:** One of its folders got some 16,000 messages during an outage.
-- **What to do:** Keep the stand-in on a machine that you trust.
 - **Found by:** an independent test of the guards that were new in 1.3.0.
-- **Cause:** `registrar.StandIn.Ask` sends the petition unsealed, and `merge.Raise` has the account's key. By reading, the file has only an unkeyed SHA-256, so the stand-in can also change a raise.
-- **A lead:** name accounts there by a keyed hash.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** after a COPY of 16,000 messages in an outage, the account's address was in the stand-in's file `registers`.
+- **Cause:** petitions were not sealed. So the stand-in could also change a raise.
+- **Fix:** `registrar.Sealed` seals each raise whole, and sends it as the name of an empty one, so a service of 1.3.0 keeps it too. A raise that no key opens counts as silence, and the jump is wide. While there are two keys the older seals, as the peer has that one or its bequest.
+- **Cost:** the registrar can't merge a folder's raises, so its 2,048 places are for raises and not folders. A folder needs about ten to reach 4 million messages.
+- **Left:** raises stay in clear text while the peer runs 1.3.0, which would read a sealed one as another account's, and jump too short. A stand-in can withhold a raise, as it can a stream.
+- **Tests:** `TestAStandInCannotReadARaise`, `TestARaiseThatNoSideHasSealedIsNotTaken`, and their neighbours.
+
+| option | verdict |
+| --- | --- |
+| Name accounts by a keyed hash. | No. The survivor would have to hash every account to find one, and the bounds could still be changed. |
+| A new field for a proof, beside bounds in clear. | No. A service of 1.3.0 drops it. |

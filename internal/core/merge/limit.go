@@ -189,13 +189,14 @@ func (r *Raise) Code(c *codec.Coder) {
 
 // WithRaises returns a list that has some more, and each view once.
 func WithRaises(have, more []Raise) []Raise {
-	all := slices.Clone(have)
-	for _, r := range more {
-		i := slices.IndexFunc(all, func(o Raise) bool { return o.Account == r.Account && o.Folder == r.Folder && o.Era == r.Era })
-		if i < 0 {
-			all = append(all, r)
-		} else {
+	var all []Raise
+	places := map[Raise]int{}
+	for _, r := range slices.Concat(have, more) {
+		view := Raise{Account: r.Account, Folder: r.Folder, Era: r.Era}
+		if i, listed := places[view]; listed {
 			all[i].Bounds = all[i].Bounds.Max(r.Bounds)
+		} else {
+			places[view], all = len(all), append(all, r)
 		}
 	}
 	return all

@@ -29,6 +29,8 @@ type Petition struct {
 	Oldest, Newest uint64
 	Runs           History // the disk's latest, by which it knows its own fence
 	Raises         []merge.Raise
+	// Sealed says that both sides seal the raises that they leave with a stand-in. It is not sent.
+	Sealed bool
 }
 
 // Code implements codec.Record.
@@ -72,8 +74,16 @@ func (r *Reply) Code(c *codec.Coder) {
 	codec.List(c, 3, &r.Raises)
 }
 
-// MaxRaises is how many folders of one pair a register has room for, in one outage.
-const MaxRaises = 2048
+// MaxRaises is how many of one pair's a register has room for, in one outage, and MaxRaiseBytes how long their names may be in all.
+const MaxRaises, MaxRaiseBytes = 2048, 768 << 10
+
+func fitRegister(raises []merge.Raise) bool {
+	size := 0
+	for _, r := range raises {
+		size += len(r.Account)
+	}
+	return len(raises) <= MaxRaises && size <= MaxRaiseBytes
+}
 
 // Register is all that a registrar keeps of a pair. The zero value is that of an unknown one.
 type Register struct {
@@ -106,7 +116,7 @@ func (r *Register) Serve(p Petition) (reply Reply, changed bool) {
 	switch p.Errand {
 	case ToRaise:
 		raises := merge.WithRaises(r.Raises, p.Raises)
-		if len(raises) > MaxRaises {
+		if !fitRegister(raises) {
 			return Reply{Ruling: Declined, Term: r.Term}, false
 		}
 		r.Raises = raises
@@ -134,7 +144,7 @@ func (r *Register) admit(p Petition) Ruling {
 
 func (d *Disk) petition(errand Errand) (p Petition, ok bool) {
 	runs := slices.Clone(d.Epochs[max(0, len(d.Epochs)-maxWitnessed):])
-	return Petition{Errand: errand, Pair: d.Pair, Oldest: d.Limits.Oldest, Newest: d.Limits.Newest, Runs: runs}, d.Limits.Registrar != ""
+	return Petition{Errand: errand, Pair: d.Pair, Oldest: d.Limits.Oldest, Newest: d.Limits.Newest, Runs: runs, Sealed: d.PeerProtocol16}, d.Limits.Registrar != ""
 }
 
 // Renewal is only for as long as the sides are caught up, as both disks then hold every raise. Repeating it enrols the pair at an emptied registrar.

@@ -22,6 +22,8 @@ const (
 	fileName = "registers"
 	// maxRegisters leaves room for the pairs that one key has founded, as after both disks and witnesses were lost.
 	maxRegisters = 8
+	// maxBytes bounds a petition, and the registers of one key, which no quota counts. The largest register fits.
+	maxBytes = 1 << 20
 )
 
 // StandIn is the Registrar at the far end of a stand-in's calls.
@@ -41,6 +43,9 @@ func (call StandIn) Ask(ctx context.Context, p protocol.Petition) (reply protoco
 
 // Answer serves a petition from a file in a pair's folder. Its calls for one folder must come one at a time.
 func Answer(fsys vfs.FS, dir string, request []byte) ([]byte, error) {
+	if len(request) > maxBytes {
+		return codec.Append(nil, &protocol.Reply{Ruling: protocol.Declined}), nil
+	}
 	var p protocol.Petition
 	if err := codec.Decode(request, &p); err != nil {
 		return nil, err
@@ -56,7 +61,10 @@ func Answer(fsys vfs.FS, dir string, request []byte) ([]byte, error) {
 	}
 	reply, changed := e.Serve(p)
 	if changed {
-		f.entries = append(f.entries[max(0, len(f.entries)+1-maxRegisters):], e)
+		f.entries = append(f.entries, e)
+		for len(f.entries) > maxRegisters || len(f.entries) > 1 && len(codec.Append(nil, &f)) > maxBytes {
+			f.entries = f.entries[1:] // its pair finds that it has been forgotten
+		}
 		err = write(fsys, path, f)
 	}
 	if err == nil { // also with no change: an earlier call may have failed just here

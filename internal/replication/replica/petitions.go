@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -31,7 +32,10 @@ var ErrRefuted = errors.New("the registrar says that the other side has gone on 
 var ErrRegistrarSilent = errors.New("the registrar doesn't answer, and without it UIDs would jump by millions, so nothing was changed: " +
 	"if it stays away, repeat this for a few minutes, and it goes ahead")
 
-var errNotListed = errors.New("it is no longer in this side's configuration")
+var (
+	errNotListed   = errors.New("it is no longer in this side's configuration")
+	errOtherOffers = errors.New("stand_in has changed, so the sides meet again to choose their registrar")
+)
 
 // Limits is what a side's configuration says of its folders' limits.
 type Limits struct {
@@ -44,8 +48,9 @@ type Limits struct {
 
 // petitioner takes a side's errands to the registrar that its disk records.
 type petitioner struct {
-	r    *Replica
-	wake chan struct{}
+	r       *Replica
+	wake    chan struct{}
+	offered atomic.Pointer[[]string] // in the last hello
 	// consulting is held from a fence until the disk has its outcome. A hello waits for that.
 	consulting waits.Lock
 	// Under that: the first and the last of a run of fences that got no answer.
@@ -66,20 +71,26 @@ func startPetitioner(r *Replica) *petitioner {
 func (p *petitioner) offer() protocol.Offer {
 	p.consulting.Lock()
 	defer p.consulting.Unlock()
-	offer := protocol.Offer{Least: p.r.opts.Limits.LeastAllowance}
-	for _, o := range p.r.opts.Limits.Registrars {
-		offer.Registrars = append(offer.Registrars, o.Name)
+	names := registrar.Names(p.r.opts.Limits.Registrars)
+	p.offered.Store(&names)
+	return protocol.Offer{Registrars: names, Least: p.r.opts.Limits.LeastAllowance}
+}
+
+// followOffers ends the link once a reload has changed what its hello offered, as only a meeting chooses the registrar.
+func (p *petitioner) followOffers() {
+	l, offered := p.r.conn.Load(), p.offered.Load()
+	if l != nil && offered != nil && !slices.Equal(*offered, registrar.Names(p.r.opts.Limits.Registrars)) {
+		l.leave(errOtherOffers)
 	}
-	return offer
 }
 
 // ask returns the zero reply if none comes in time.
 func (p *petitioner) ask(ctx context.Context, name string, petition protocol.Petition) (reply protocol.Reply) {
 	patience, cancel := context.WithTimeout(ctx, registrarPatience)
 	defer cancel()
-	offers, err := p.r.opts.Limits.Registrars, errNotListed
-	if i := slices.IndexFunc(offers, func(o registrar.Offer) bool { return o.Name == name }); i >= 0 {
-		reply, err = offers[i].Ask(patience, petition)
+	err := errNotListed
+	if to := registrar.Find(p.r.opts.Limits.Registrars, name, petition.Errand); to != nil {
+		reply, err = to.Ask(patience, petition)
 	}
 	switch {
 	case err != nil:
@@ -89,7 +100,7 @@ func (p *petitioner) ask(ctx context.Context, name string, petition protocol.Pet
 	case reply.Ruling == protocol.Refuted:
 		err = errors.New("it says that another machine has gone on without this one")
 	case reply.Ruling != protocol.Granted:
-		err = fmt.Errorf("it has room for only %d folders", protocol.MaxRaises)
+		err = fmt.Errorf("it has room for only %d raises", protocol.MaxRaises)
 	}
 	if ctx.Err() == nil {
 		p.note(name, err)
@@ -137,6 +148,7 @@ func (p *petitioner) run() {
 		case <-p.wake:
 			p.sendRaises()
 		case <-retry.C:
+			p.followOffers()
 			if disk := p.r.store.Disk(); disk.OwesFence() {
 				_ = p.consult((*protocol.Disk).OwesFence) // the next tick tries again
 			}
