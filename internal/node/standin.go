@@ -5,6 +5,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/replication/lodging"
 	"twinbox.dev/twinbox/internal/replication/standin"
+	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
 
@@ -22,15 +23,19 @@ type StandIns struct {
 func StandInDir(witness string) string { return witness + ".stand-in" }
 
 // openStandIns comes after the store has made the witness's folder.
-func openStandIns(o Options) (_ lodging.Places, closeAll func()) {
+func openStandIns(o Options, bodies *body.Store) (_ lodging.Places, closeAll func()) {
 	places := lodging.Places{Machines: o.StandIns.Machines, Last: o.StandIns.Last}
 	if o.StandIns.FolderBudget == 0 {
 		return places, func() {}
 	}
 	dir := StandInDir(o.Witness)
-	folder := lodging.OpenFolder(o.FS, dir, o.StandIns.FolderBudget)
-	places.Folder = lodging.Place{Name: dir, Keeper: standin.Seal(folder, o.Keys)}
 	device := disk.Device(o.FS, o.Data)
 	places.SharesDevice = device != 0 && device == disk.Device(o.FS, o.FS.PathDir(o.Witness))
+	var reserve func() int64
+	if places.SharesDevice { // it must be full well before new mail is deferred
+		reserve = func() int64 { return bodies.Stats().Reserve }
+	}
+	folder := lodging.OpenFolder(o.FS, dir, o.StandIns.FolderBudget, reserve)
+	places.Folder = lodging.Place{Name: dir, Keeper: standin.Seal(folder, o.Keys)}
 	return places, folder.Close
 }

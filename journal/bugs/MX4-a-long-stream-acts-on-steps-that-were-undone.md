@@ -1,11 +1,11 @@
 # MX4: a long stream acts on steps that were undone later in it
 
-**Open.** Rank 2. No fix has been tried.
+**Fixed.**
 
-- **You see:** One of a delivery's two copies is gone, or a deleted folder is back. Status is OK.
-- **When:** In a busy split brain, a client undid a move or a RENAME, and its side's disk was then lost.
-- **What to do:** Copy the message again, or delete the folder again.
 - **Found by:** an independent test of the fixes to the merge.
-- **Cause:** by reading: `intake.flush` (replication/lodging) calls `merge.LookAhead` for each 16 MB of lines. A line on one side of that boundary is not superseded by one beyond it. The simulator looks over the whole stream, so it can't find this. It is what MV1 and MV3 left.
-- **A lead:** put off `giveWayTo` and a RENAME's rescue until the stream has been read. Let the simulator flush at random.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** apart, a client moved a delivery's copy and renamed a folder, and undid both 400,000 messages later. After the loss of that disk the other side's copy was gone, and a deleted folder was back. A restart between the steps does the same.
+- **Cause:** the reader looked ahead only within each 16 MB of one stream's lines.
+- **Fix:** before it takes a move, or a change of a folder, it reads the lines of the rest of that stream, and of the same disk's later streams. `merge.Foresight` keeps only the last word on each moved or deleted message, and goes by positions, as a later stream may repeat lines. It stops at damage: a step must not be passed over for one that is never taken.
+- **Cost:** what lies beyond the first 16 MB of lines, or in a later run's stream, is then read twice. A single stream of under some 50,000 changes is read once.
+- **Left, by reading:** a step that is undone in a stream of another stand-in, while the first was away.
+- **Test:** `TestARenameThatIsUndoneMuchLaterSavesNoFolder`.

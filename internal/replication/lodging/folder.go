@@ -15,9 +15,16 @@ type Folder struct {
 	opened chan *standin.Folder // holds it, or nil, while nobody is opening it
 }
 
-// OpenFolder doesn't touch the disk.
-func OpenFolder(fsys vfs.FS, dir string, budget int64) *Folder {
-	f := &Folder{func() (*standin.Folder, error) { return standin.OpenFolder(fsys, dir, budget) }, make(chan *standin.Folder, 1)}
+// OpenFolder doesn't touch the disk. neighbour is for standin.Folder.ShareDisk, and may be nil.
+func OpenFolder(fsys vfs.FS, dir string, budget int64, neighbour func() int64) *Folder {
+	open := func() (*standin.Folder, error) {
+		folder, err := standin.OpenFolder(fsys, dir, budget)
+		if err == nil {
+			folder.ShareDisk(neighbour)
+		}
+		return folder, err
+	}
+	f := &Folder{open, make(chan *standin.Folder, 1)}
 	f.opened <- nil
 	return f
 }
@@ -71,6 +78,15 @@ func (f *Folder) Drop(ctx context.Context, stream string, length uint64) error {
 		return err
 	}
 	return folder.Drop(ctx, stream, length)
+}
+
+// Room is for standin.RoomOf.
+func (f *Folder) Room(ctx context.Context) (int64, error) {
+	folder, err := f.get(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return folder.Room(ctx)
 }
 
 // Close comes after its last use.

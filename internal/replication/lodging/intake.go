@@ -43,6 +43,7 @@ type intake struct {
 
 	gathered map[string][]merge.Lodgment
 	deleted  map[string][]ledger.Binned
+	ahead    ahead
 	bytes    int
 	holes    map[string]bool // the accounts whose later lines must wait
 	changes  int
@@ -57,7 +58,7 @@ type taker func(account string, l *merge.Lodgment, leftOut []ledger.Binned) (tak
 // takeIn reads a stream, again if that has crowded the disk. With no trust it stores nothing, and only passes the lines to take.
 func (r *reader) takeIn(s *stream, f *finding, doubted bool, trust Trust, take taker) (in *intake, err error) {
 	for {
-		in = &intake{l: r.l, r: r, s: s, take: take, room: f.room, doubted: doubted, trust: trust,
+		in = &intake{l: r.l, r: r, s: s, take: take, room: f.room, doubted: doubted, trust: trust, ahead: ahead{sequels: f.sequels},
 			gathered: map[string][]merge.Lodgment{}, deleted: map[string][]ledger.Binned{}, holes: map[string]bool{}}
 		if f.room != ample && trust != NoTrust {
 			if in.deletedBodies, err = r.findDeleted(s); err != nil {
@@ -98,7 +99,10 @@ func (in *intake) run() error {
 	if err != nil && !isDamage(err) {
 		return err
 	}
-	if err := in.flush(); err != nil {
+	if err != nil { // so the later runs' lines may have a hole before them
+		in.ahead.sequels = nil
+	}
+	if err := in.flush(0); err != nil {
 		return err
 	}
 	if stores {
@@ -226,15 +230,18 @@ func (in *intake) gather(r *record, size int) error {
 	if in.bytes += size; in.bytes < gatheredBytes {
 		return nil
 	}
-	return in.flush()
+	return in.flush(r.entry)
 }
 
-func (in *intake) flush() error {
+// flush takes the lines that have gathered. unread is the first entry that may have more, or 0 at the stream's end.
+func (in *intake) flush(unread uint64) error {
 	if err := in.storeSmall(); err != nil {
 		return err
 	}
 	for _, account := range slices.Sorted(maps.Keys(in.gathered)) {
-		merge.LookAhead(in.gathered[account])
+		if err := in.ahead.mark(in, account, in.gathered[account], unread); err != nil {
+			return err
+		}
 		for i, l := range in.gathered[account] {
 			if err := errors.Join(in.l.ctx.Err(), in.l.store.Admit()); err != nil {
 				return err

@@ -45,6 +45,7 @@ type packer struct {
 	largeID       mailbox.ContentID
 	offset        int64
 	recent, older map[mailbox.ContentID]struct{}
+	thirdCopies   thirdCopies
 	clock         *clock.Record
 
 	cursors      map[string]Cursor // of what has been packed
@@ -55,6 +56,7 @@ type packer struct {
 
 func newPacker(w *writer, c *chain) *packer {
 	p := &packer{w: w, c: c, buffer: emptyBuffer(), recent: map[mailbox.ContentID]struct{}{}}
+	p.thirdCopies.byAccount = map[string]*accountsCopies{}
 	p.room.Store(mostRoom / 4)
 	return p
 }
@@ -212,6 +214,11 @@ func (p *packer) packSmall(q *piece) error {
 	if p.w.l.fresh.take(id, pack) {
 		return p.endBody(q, nil)
 	}
+	if q.weighed != id && p.thirdCopies.leavesOut(p.w, q.account, id) {
+		q.bodies = q.bodies[1:]
+		return nil
+	}
+	q.weighed = id
 	return p.endBody(q, p.w.l.opts.Bodies.Load(id, pack))
 }
 

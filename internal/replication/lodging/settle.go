@@ -35,10 +35,11 @@ type finding struct {
 	lateMail int64     // if it is admitted with its changes
 	recount  time.Time // of one that is doubted, as its machine may hand all over itself
 
-	head  *protocol.Disk
-	kept  *Kept // nil if the pair has all of it that it wants
-	taken bool  // this run has merged some of it
-	room  room
+	head    *protocol.Disk
+	sequels []stream
+	kept    *Kept // nil if the pair has all of it that it wants
+	taken   bool  // this run has merged some of it
+	room    room
 	decision
 	decisions int // how many the operator has made
 }

@@ -34,6 +34,7 @@ type writer struct {
 	vouchedAt        time.Time // only keepUp uses it
 	abandoned        int       // streams in a row; only confirm uses it
 	cut              cutMark
+	room             atomic.Int64 // that the keeper last had left
 
 	retrieving chan struct{} // a lock
 	retrieved  int64         // the body.Mishaps that have been seen to
@@ -91,10 +92,11 @@ type piece struct {
 	done    chan struct{}
 
 	// These are the packer's, once it is queued.
-	lines  []byte
-	bodies []mailbox.ContentID
-	before *piece // the account's last
-	packed bool
+	lines   []byte
+	bodies  []mailbox.ContentID
+	weighed mailbox.ContentID // the last of those that thirdCopies has let in
+	before  *piece            // the account's last
+	packed  bool
 }
 
 func newWriter(l *Lodger, p Place, local bool) *writer {

@@ -37,8 +37,9 @@ const (
 
 // A Folder is a Keeper on a disk, with a file for each stream. Only one may have a folder open.
 type Folder struct {
-	fs  vfs.FS
-	dir string
+	fs        vfs.FS
+	dir       string
+	neighbour func() int64 // see ShareDisk
 
 	mu           sync.Mutex
 	streams      map[string]*stream
@@ -140,9 +141,8 @@ func (f *Folder) makeRoom(s *stream, size int64) error {
 	if strings.HasSuffix(s.name, RefusedSuffix) && size <= firstRoom {
 		leeway = refusedLeeway
 	}
-	usage, err := f.fs.GetDiskUsage(f.dir)
-	if err == nil && usage.AvailBytes+uint64(leeway) < uint64(more)+min(usage.TotalBytes/10, mostLeftFree) {
-		return fmt.Errorf("%w: the disk of %s has only %d MiB left", ErrFull, f.dir, usage.AvailBytes>>20)
+	if f.roomOnDisk()+leeway < more {
+		return fmt.Errorf("%w: the disk of %s has only the room left that others need", ErrFull, f.dir)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -192,6 +192,18 @@ func TestAFolderLeavesATenthOfItsDisk(t *testing.T) {
 	must.Succeed(t, Append(t.Context(), f, batch("a-1", 0, "", "head", strings.Repeat("x", 1<<19))))
 }
 
+// Bug LX11.
+func TestAFolderAlsoLeavesWhatItsNeighbourNeeds(t *testing.T) {
+	const needs = 128 << 20
+	f := open(t, &nearlyFull{vfs.NewMem(), 1<<30/10 + needs + 1<<20}, 1<<40)
+	f.ShareDisk(func() int64 { return needs })
+	if room := must.Get(RoomOf(t.Context(), Seal(f, having("key"))))(t); room != 1<<20 {
+		t.Errorf("it has room for %d bytes", room)
+	}
+	wantError(t, Append(t.Context(), f, batch("a-1", 0, "", "head", strings.Repeat("x", 2<<20))), ErrFull)
+	must.Succeed(t, Append(t.Context(), f, batch("a-1", 0, "", "head", strings.Repeat("x", 1<<19))))
+}
+
 func TestOneSidesDroppedStreamsNeverCrowdOutTheOthers(t *testing.T) {
 	fs := vfs.NewMem()
 	f := open(t, fs, 1<<20)

@@ -27,6 +27,7 @@ const (
 	askDrop   kind = 4 // a stream and its length
 	askCall   kind = 5 // a Handler's name, and one entry each way
 	askHello  kind = 6 // the client's id for a name, and its codes
+	askRoom   kind = 7 // nothing; the bytes that the keeper would take
 )
 
 // The answers. All but the first have the error's text for their note.
@@ -151,6 +152,9 @@ func answer(ctx context.Context, k Keeper, q message) (a message) {
 		return listPage(ctx, k, q.name)
 	case askRead:
 		return readPage(ctx, k, q.name, q.number)
+	case askRoom:
+		room, err := RoomOf(ctx, k)
+		return message{number: uint64(room)}.withError(err)
 	}
 	return a.withError(fmt.Errorf("%w: it is of kind %d, which a later release may know", ErrInvalid, q.kind))
 }

@@ -201,6 +201,7 @@ type Stats struct {
 	Bytes     int64 // in all segments, garbage included
 	Full      bool
 	Used      float64 // the share of the disk, or of the budget if that is more; negative if there is no telling
+	Reserve   int64   // the bytes that it needs free on the metadata's disk, to take mail
 	Reclaimed int64   // bytes of the segments that collection has removed
 	Rewritten int64   // bytes that it copied to do so
 	Damaged   int64   // copies that a read found damaged
@@ -217,6 +218,7 @@ func (s *Store) Stats() Stats {
 		Bytes:     s.segments.Bytes(),
 		Full:      s.Full(),
 		Used:      s.space.used(),
+		Reserve:   s.space.last.Load().reserve,
 		Reclaimed: s.collector.reclaimed.Load(),
 		Rewritten: s.collector.rewritten.Load(),
 		Damaged:   s.damaged.Load(),

@@ -1,0 +1,72 @@
+package standin_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/rig"
+)
+
+// Bug MX4. The other side has deleted the folder, which only a RENAME that stands would save.
+func TestARenameThatIsUndoneMuchLaterSavesNoFolder(t *testing.T) {
+	for name, between := range map[string]func(s *story){
+		"in the next run": func(s *story) { s.boot(a) },
+		"after several":   func(s *story) { s.boot(a); s.send("between", 2, 1000, rig.Bound); s.boot(a) },
+		"in a long stream": func(s *story) {
+			rig.Long(s.T.(*testing.T))
+			s.Must(s.Send(a, users[1], "many", 1000))
+			for i := range 20 { // so that few lines are enough
+				s.run(a, users[1], fmt.Sprintf("STORE 1 +FLAGS (k%040d)", i))
+			}
+			s.Multiply(users[1], 15)
+			s.awaitWhole(a)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *story) {
+				s.Pair()
+				s.Must(s.Send(a, users[0], "old", 1000))
+				s.run(a, users[0], "CREATE Work", "COPY 1 Work")
+				s.Settle()
+				s.Part()
+				time.Sleep(rig.Bound)
+				s.run(b, users[0], "DELETE Work")
+				s.run(a, users[0], "RENAME Work Kept")
+				between(s)
+				s.run(a, users[0], "RENAME Kept Work")
+				s.Restart(a, s.destroy(a))
+				s.Wire.Repair()
+				s.rest()
+				for _, folder := range []string{"Work", "Kept"} {
+					if _, shown, err := rig.ReadFolder(s.T.Context(), s.Sides[b].Node, users[0], folder); !errors.Is(err, mailbox.ErrNoFolder) {
+						s.T.Errorf("%s is back, with %d messages: %v", folder, len(shown), err)
+					}
+				}
+			}, byDefault)
+		})
+	}
+}
+
+// Bug LG6.
+func TestARestartInACatchUpLeavesNoAlarmForALostDisk(t *testing.T) {
+	tell(t, func(s *story) {
+		s.alone()
+		s.send("lodged", 20, 200_000, instant)
+		s.Wire.Limit(50 << 10)
+		s.boot(b)
+		s.AwaitLink()
+		s.boot(a)
+		time.Sleep(15 * time.Second)
+		next := s.kill(a)
+		s.Must(next.RemoveAll("/data"))
+		s.Wire.Limit(0)
+		s.Restart(a, next)
+		s.rest()
+		if s.Converge(); s.Sides[a].LostDisk().Any() {
+			s.T.Error("the alarm is on")
+		}
+	}, byDefault, third)
+}
