@@ -209,6 +209,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [One record for each pair](pair-record.md) | Which machines are a pair: the survivor seats a newcomer by compare-and-swap, and what a healer will need. |
 | [Healing, measured and checked](healing-measured.md) | Hosts in namespaces, a ledger and a plain copy; where a healing's time goes, and what stories and storms found. |
 | [The agent of a host](agent.md) | Steps that survive a kill, the two runners, where a healing's fixed seconds went, and twenty sides on a host. |
+| [Last copies](last-copies.md) | How a former machine with an old key, a forgotten stand-in, and the folder of a dead disk reach their pair. |
 | [Hosts that are ill](ill-hosts.md) | One rule for who may be taken away, what a lease says, and the drafts that the checks refused. |
 | [Settings on trial](settings-on-trial.md) | Why an agent tries them as the side's own user, and what it keeps if they fail. |
 | [Keys and roles of a fleet of hosts](hosts-keys.md) | Joining with a token, handing a pair's key to its next host, and what each thief gets. |

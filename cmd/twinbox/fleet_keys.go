@@ -48,6 +48,11 @@ func (c fleetRotateKeysCommand) Run() error {
 			if !hosted {
 				return fmt.Errorf("no pair %s runs on hosts: see docs/runbook/keys.md for one that was set up by hand", pair)
 			}
+			for _, host := range p.Order.Former {
+				if v.Hosts[host].Wish.Lost {
+					fmt.Printf("%s is lost, and had a side of %s. Unless it is revoked or removed, it gets the new key if it comes back, to hand over its mail.\n", host, pair)
+				}
+			}
 			if steps[pair].Done && c.Anew {
 				if err := root.SetRotation(ctx, pair, steps[pair], healing.Rotation{}); err != nil {
 					return err

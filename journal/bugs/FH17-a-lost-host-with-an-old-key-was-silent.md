@@ -1,13 +1,11 @@
 # FH17: after `rotate-keys`, a lost host that came back could not hand over, and nothing said so
 
-**Partly fixed.** Rank 2. Status tells of it, but the mail doesn't come back by itself.
+**Fixed.**
 
-- **You see:** A lost host comes back, and hands over none of its mail. Status warns of it.
-- **When:** `fleet rotate-keys` ran while it was away.
-- **What to do:** Export its mail there, and keep clients from it.
 - **Found by:** an independent reading of the healer, shown on real hosts.
-- **Showed:** ten messages never came, and status said OK.
-- **Cause:** its side reaches neither etcd nor the pair.
-- **Fix:** [FH1](FH1-a-dead-disks-folder-was-named-by-nobody.md)'s warning.
-- **Left:** it still can't hand over, and serves whoever has its address. Its mail can be exported there.
-- **Test:** FH1's. Its script in test/known requires that the mail comes back, and is expected to fail.
+- **Showed:** `fleet rotate-keys` ran while a host was `lost`. When that came back, its ten messages never came, and status said OK.
+- **Cause:** with the old key its side reaches neither etcd nor the pair.
+- **Fix:** the healer's order names the hosts that have had a side, until they report none. Such a host's agent fetches the pair's present key, and restarts the side, which hands over. See [last copies](../last-copies.md).
+- **Cost:** a change of keys shuts out a lost host only with `host revoke` or `host remove`. The command names each.
+- **Left:** an order of 1.3.0 names no former host, so status only warns of one that was replaced before the upgrade.
+- **Test:** `TestAFormerMachineHandsOverAfterAChangeOfKeys`, `TestOnlyAHostThatHasHadASideAndMayStillHaveItIsFormer`.

@@ -2,6 +2,7 @@ package healing
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
@@ -24,6 +25,11 @@ func (f Fleet) Adopt(name string, e seating.Entry, hosts [2]string, now time.Tim
 			return o, fmt.Errorf("%s does not run side %v of %s: run `twinbox host adopt` there", h.Name, side, name)
 		case c.Peer != Safe || e.Term != 0 && e.Seats[side].Host != h.Name:
 			return o, fmt.Errorf("side %v has yet to catch up, and to register as %s: wait until status says OK", side, h.Name)
+		}
+	}
+	for _, former := range e.Former { // the pair can write its record, so the host must have said the same
+		if f.Hosts[former.Host].Report.Copies[name].State != None && !o.Entrusts(former.Host) && !slices.Contains(o.Former, former.Host) {
+			o.Former = append(o.Former, former.Host)
 		}
 	}
 	loads := f.loads()

@@ -3,6 +3,7 @@ package healing
 import (
 	"maps"
 	"slices"
+	"strings"
 )
 
 // A seed that outlives its source may have the last copy of some mail. It goes only on that source's receipt, or a person's word.
@@ -53,10 +54,13 @@ func (f Fleet) Unclaimed(pair string) (places []string) {
 	}
 	c := (&planner{Fleet: f}).examine(p)
 	if p.Order.Unread && !c.hasFollowed() && c.isSafe() {
-		places = append(places, "a side has yet to hear of the stand-in on "+p.Order.StandIn+", which may have a lost disk's changes: see `twinbox host list`")
+		places = append(places, "a side has yet to hear of the stand-in on "+strings.TrimSuffix(p.Order.StandIn+" or "+p.Order.LastStandIn, " or ")+", which may have a lost disk's changes: see `twinbox host list`")
 	}
 	for _, name := range slices.Sorted(maps.Keys(f.Hosts)) {
 		h := f.Hosts[name]
+		if h.keepsUnasked(p) {
+			places = append(places, "a former stand-in on "+name+" has streams that the sides have yet to read: see `twinbox fleet plan`")
+		}
 		switch left := h.Report.Copies[pair]; {
 		case left.State == None, p.Order.Entrusts(name), h.Pulse != Alive, p.discards(name), left.MayWipe:
 		case left.Owes:

@@ -87,9 +87,13 @@ func (c *patient) isBroken(s mailbox.Side) bool {
 func (c *patient) treat() Condition {
 	next := c.Order
 	c.reconcile(&next)
+	recalled := c.withKeeper()
 	switch {
 	case !next.Equal(c.Order):
 		c.order(next, "follow the record")
+		return CatchingUp
+	case !recalled.Equal(c.Order):
+		c.order(recalled, "read what the stand-in on "+recalled.LastStandIn+" has kept")
 		return CatchingUp
 	case c.Entry.Doubted && c.Entry.Settled():
 		c.write(next, seating.ToBegin, c.confirmed(), "both sides have confirmed the record since the restore")
@@ -165,7 +169,7 @@ func (c *patient) heal(next Order) Condition {
 		c.order(next, "call the retirement off, as the seed is not ready")
 	}
 	switch {
-	case a.host.Pulse != Alive || b.host.Pulse != Alive:
+	case a.host.Pulse != Alive || b.host.Pulse != Alive, c.isBelied(mailbox.A), c.isBelied(mailbox.B):
 	case a.copy.LongApart && b.copy.LongApart:
 		return c.page(Parted)
 	case !a.up && a.copy.Trouble != "" && c.Entry.Awaits(mailbox.A), !b.up && b.copy.Trouble != "" && c.Entry.Awaits(mailbox.B):
@@ -333,6 +337,7 @@ func (c *patient) tend() Condition {
 	}
 	next.Drop = slices.DeleteFunc(slices.Clone(c.p.spares[c.Name]), next.Entrusts)
 	next.Drop = c.withoutOrphans(next.Drop)
+	next.Former = c.formerHosts(next)
 	c.tendStandIn(&next)
 	if !next.Equal(c.Order) {
 		c.order(next, what)
@@ -356,6 +361,7 @@ func (c *patient) isWorthMoving(seed Seed) bool {
 func (c *patient) order(next Order, what string) { c.write(next, seating.None, seating.Record{}, what) }
 
 func (c *patient) write(next Order, duty seating.Duty, r seating.Record, what string) {
+	next.Former = c.formerHosts(next)
 	c.p.Steps = append(c.p.Steps, Step{Pair: c.Name, What: what, Order: next, Duty: duty, Record: r})
 }
 

@@ -100,6 +100,7 @@ type planner struct {
 	// spares has, for each pair, the hosts with a seed or an unused machine.
 	spares  map[string][]string
 	formers map[string][]*load // those with a machine that has been replaced
+	keepers map[string][]*load // those whose report Keeps it
 }
 
 // Plan decides. The time is only for wishes that run out, and for counting a day's seatings.
@@ -120,8 +121,12 @@ func (f Fleet) Plan(now time.Time) Plan {
 }
 
 func (f Fleet) planner(now time.Time) *planner {
-	p := &planner{Fleet: f, Plan: Plan{Pairs: make(map[string]Condition, len(f.Pairs))}, now: now, loads: f.loads(), spares: map[string][]string{}, formers: map[string][]*load{}}
+	p := &planner{Fleet: f, Plan: Plan{Pairs: make(map[string]Condition, len(f.Pairs))}, now: now, loads: f.loads(), spares: map[string][]string{},
+		formers: map[string][]*load{}, keepers: map[string][]*load{}}
 	for _, l := range p.loads.all {
+		for _, pair := range l.Report.Keeps {
+			p.keepers[pair] = append(p.keepers[pair], l)
+		}
 		for pair, c := range l.Report.Copies {
 			if c.State.IsSeed() || c.Unused || f.Pairs[pair].discards(l.Name) {
 				p.spares[pair] = append(p.spares[pair], l.Name)

@@ -24,7 +24,7 @@ type Rotation struct {
 }
 
 // NextRotation returns a pair's next step, or why there is none yet. Each step needs a pair that can do without either side.
-// The old key is needed for a hand-over and for what stand-ins keep, so it waits for those too.
+// What stand-ins keep needs the old key, and so does a hand-over that has begun, so it waits for those too.
 func (f Fleet) NextRotation(pair string, r Rotation, now time.Time) (Rotation, error) {
 	c := f.planner(now).examine(f.Pairs[pair])
 	for _, name := range slices.Sorted(maps.Keys(f.Hosts)) {

@@ -98,3 +98,15 @@ func TestAPairThatPagesMayStillBeSafe(t *testing.T) {
 		}
 	}
 }
+
+// Bug XS4. Side a has heard nothing for two graces, and b's last report says that they are linked.
+func TestADeadHostIsPagedForThoughElectionsKeepItAlive(t *testing.T) {
+	for reported, want := range map[int64]Condition{1: Stuck, 3: CatchingUp} {
+		f := linkedPair([2]Ailment{}, [2]bool{}, Safe)
+		f.change("h0", func(h *Host, c *Copy) { h.Reported, c.Peer, c.LongApart, c.Overdue = 2, Unheard, true, true })
+		f.change("h1", func(h *Host, _ *Copy) { h.Reported, h.Back = reported, true })
+		if got := f.Plan(time.Unix(1_800_000_000, 0)).Pairs["p"]; got != want {
+			t.Errorf("with b's report from revision %d the pair is %s", reported, got)
+		}
+	}
+}

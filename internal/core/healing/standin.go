@@ -12,9 +12,36 @@ func (o Order) LodgesAt(host string) bool {
 	return host != "" && (o.StandIn == host || o.LastStandIn == host)
 }
 
-// hasFollowed reports whether both sides use the order's stand-in.
+// hasFollowed reports whether both sides use the order's stand-in, and read its last.
 func (c *patient) hasFollowed() bool {
-	return c.sides[mailbox.A].copy.StandIn == c.Order.StandIn && c.sides[mailbox.B].copy.StandIn == c.Order.StandIn
+	return !slices.ContainsFunc(c.sides[:], func(s side) bool {
+		return s.copy.StandIn != c.Order.StandIn || c.Order.LastStandIn != "" && s.copy.LastStandIn != c.Order.LastStandIn && s.host.Report.Run != ""
+	})
+}
+
+// keepsUnasked reports whether a host has streams of a pair, of which its order doesn't know: that has been restored, or has given the host up.
+func (h Host) keepsUnasked(p Pair) bool {
+	return h.Pulse == Alive && slices.Contains(h.Report.Keeps, p.Name) && !p.Order.LodgesAt(h.Name)
+}
+
+// withKeeper returns the order by which the sides read such a host, as their last stand-in, once they have no other.
+func (c *patient) withKeeper() Order {
+	next := c.Order
+	for _, l := range c.p.keepers[c.Name] {
+		if next.LastStandIn == "" && l.keepsUnasked(c.Pair) {
+			next.LastStandIn, next.Unread = l.Name, true
+		}
+	}
+	return next
+}
+
+// MustRead reports whether a side is to go on reading a stand-in that it has had, though its order doesn't name that.
+func (f Fleet) MustRead(pair string, own Copy, host string) bool {
+	p, h := f.Pairs[pair], f.Hosts[host]
+	if host == "" || p.Order.LodgesAt(host) || f.HasGivenUp(host) || h.Pulse == Alive && !h.keepsUnasked(p) {
+		return false
+	}
+	return p.Entry.Doubted || own.Peer != Safe || own.Unread || p.Order.Unread && own.Unreached
 }
 
 // isUnread reports whether a stand-in may have the last copy of some change, though the pair is safe.

@@ -51,7 +51,7 @@ func TestTheLastStandInStaysUntilTheSidesHaveEmptiedIt(t *testing.T) {
 	}
 }
 
-// Bug FH1. Bug FH17.
+// Bug FH1.
 func TestAFormerMachineThatOwesThePairChangesIsNamed(t *testing.T) {
 	for left, named := range map[Copy]bool{
 		{State: Dead, Owes: true}: true, {State: Running, Owes: true}: true,

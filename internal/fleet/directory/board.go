@@ -134,7 +134,7 @@ func (b *Board) host(name string, outdated bool) healing.Host {
 		_, found := b.hosts.entries[name+"/"+leaf]
 		return found
 	}
-	h := healing.Host{Name: name, Outdated: outdated, Back: has(backLeaf),
+	h := healing.Host{Name: name, Outdated: outdated, Back: has(backLeaf), Reported: b.written[hostKey+name+"/"+reportLeaf],
 		Report: decodedOnce(b, b.hosts, name+"/"+reportLeaf, decodeReport), Wish: decodedOnce(b, b.wishes, "host/"+name, decodeOrZero[healing.Wish])}
 	wished := b.written[wishKey+"host/"+name]
 	isSameRun := h.Report.Run != "" && h.Report.Run == h.Wish.Run // new leases alone don't show a restart

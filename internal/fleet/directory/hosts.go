@@ -59,8 +59,10 @@ func (p Post) Pulse(ctx context.Context, grace time.Duration, renewed func(), fa
 		if err == nil {
 			renewed()
 		}
-		for err == nil && sleep.For(ctx, short/5) {
-			err = p.beat(ctx, leases, short)
+		for began, back := time.Now(), true; err == nil && sleep.For(ctx, short/5); {
+			if err = p.beat(ctx, leases, short); err == nil && back && time.Since(began) > grace {
+				back = p.endBack(ctx, short/5) != nil
+			}
 		}
 		if err != nil && ctx.Err() == nil && !errors.Is(err, rpctypes.ErrLeaseNotFound) {
 			failed(err)
@@ -87,6 +89,14 @@ func (p Post) beginPulse(ctx context.Context, short, grace time.Duration) (lease
 	wasSilent := []etcd.Cmp{absent(p.path(heardLeaf)), etcd.Compare(etcd.Version(p.path(reportLeaf)), ">", 1)}
 	_, err := p.Client.txn(ctx, wasSilent, []etcd.Op{put(aliveLeaf, 0), put(heardLeaf, 1), put(backLeaf, 2)}, put(aliveLeaf, 0), put(heardLeaf, 1))
 	return [2]etcd.LeaseID(granted[:2]), err
+}
+
+// endBack does what the lease would, but each election in etcd renews that.
+func (p Post) endBack(ctx context.Context, within time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	_, err := p.Client.txn(ctx, nil, []etcd.Op{etcd.OpDelete(p.path(backLeaf))})
+	return err
 }
 
 // beat tries again well within the short lease, and so at another member: one that is frozen holds a renewal for good.

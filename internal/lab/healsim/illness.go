@@ -77,6 +77,9 @@ func (s *illness) endure(d time.Duration) {
 			if s.elects && (s.now.Sub(h.beat) < grace || s.now.Sub(h.renewed) < grace) {
 				h.renewed = s.now
 			}
+			if s.elects && h.off && s.now.Before(h.backUntil) { // an agent that runs ends that mark itself
+				h.backUntil = s.now.Add(grace)
+			}
 		}
 		s.deliver(pick(s.world, pick(s.world, s.pairs).last[:]))
 		s.pass(aliveFor)

@@ -125,3 +125,21 @@ func TestAPairThatIsFullOnBothSidesIsDrained(t *testing.T) {
 		t.Errorf("the pair is %s", w.plan.Pairs[w.pairs[0].name])
 	}
 }
+
+// Bug XS4.
+func TestAHostThatDiesSoonAfterItsReturnIsPagedForThoughElectionsRenewItsLeases(t *testing.T) {
+	for _, wholeSite := range []bool{false, true} {
+		w := small(8, 1)
+		dead := []*host{w.hostOf(mailbox.B)}
+		if wholeSite {
+			dead = w.site(dead[0].site)
+		}
+		for _, h := range dead {
+			h.backUntil = w.now.Add(grace)
+			w.switchOff(h)
+		}
+		pages := w.pages()
+		(&illness{world: w, elects: true}).endure(3 * grace)
+		expectPages(t, pages, healing.Page{Cause: healing.Overdue, Subject: w.pairs[0].name})
+	}
+}

@@ -25,8 +25,8 @@ func (p place) port(service string) int {
 
 // source is what a configuration was made from.
 type source struct {
-	settings, standInHost, standIn, lastStandIn string
-	givenUp                                     bool // the stand-in
+	settings, standInHost, standIn, lastHost, lastStandIn string
+	givenUp                                               bool // the stand-in
 }
 
 // configure keeps a copy's file in step with its order, and with any settings that it could start with. What a side can't reload waits for a restart.
@@ -36,7 +36,8 @@ func (t *tender) configure(ctx context.Context, view directory.View) error {
 	standIn := standInAt(view.Hosts[order.StandIn])
 	// An order keeps a lost one if there is no other. A side would wait for that for good, and one that is started with none needs a restart to get one.
 	givenUp := view.HasGivenUp(order.StandIn) && (t.copy.Peer == healing.Safe || t.configured.givenUp)
-	from := source{config.SettingsID(fleet, own), order.StandIn, standIn, standInAt(view.Hosts[order.LastStandIn]), givenUp}
+	last := t.lastStandIn(view)
+	from := source{config.SettingsID(fleet, own), order.StandIn, standIn, last, standInAt(view.Hosts[last]), givenUp}
 	if from == t.configured {
 		return nil
 	}
@@ -75,6 +76,31 @@ func (t *tender) configure(ctx context.Context, view directory.View) error {
 		t.configured = from
 	}
 	return err
+}
+
+// lastStandIn returns the order's, unless the side has had one that a restore has taken out of that.
+func (t *tender) lastStandIn(view directory.View) string {
+	had := []string{t.configured.standInHost, t.configured.lastHost}
+	if t.configured == (source{}) {
+		if file, err := config.Load(t.home.Config()); err == nil {
+			had = hostsAt(view, append(file.StandIn, file.LastStandIn))
+		}
+	}
+	if i := slices.IndexFunc(had, func(host string) bool { return view.MustRead(t.pair, t.copy, host) }); i >= 0 {
+		return had[i]
+	}
+	return view.Pairs[t.pair].Order.LastStandIn
+}
+
+func hostsAt(view directory.View, standIns []string) (hosts []string) {
+	for _, address := range standIns {
+		for name, h := range view.Hosts {
+			if address != "" && standInAt(h) == address {
+				hosts = append(hosts, name)
+			}
+		}
+	}
+	return hosts
 }
 
 // checkStart comes before a side that runs is stopped for a restart.

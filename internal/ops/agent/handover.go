@@ -36,7 +36,7 @@ var errPort = errors.New("the agent's port has failed")
 
 // mayHave is all that stands between a host and a pair's secrets. The pair's own record, which a thief of its key could write, has no say.
 func mayHave(o healing.Order, host, what string) bool {
-	return what == keysWord && o.Entrusts(host) || what == codeWord && o.LodgesAt(host)
+	return what == keysWord && (o.Entrusts(host) || slices.Contains(o.Former, host)) || what == codeWord && o.LodgesAt(host)
 }
 
 // serveKeys answers other agents until ctx ends.

@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -54,9 +56,10 @@ func (h Home) writeKeys(keys ...string) error {
 	return nil
 }
 
-// certify asks for the certificates that the directory lacks, and stores that of the key in use.
+// certify asks for the certificates that the directory lacks, and stores that of the oldest key that has one.
 func (t *tender) certify(ctx context.Context, order healing.Order) error {
-	for i, key := range slices.Backward(t.keys) {
+	stored := false
+	for _, key := range slices.Backward(t.keys) {
 		holder := holderOf(t.pair, key)
 		switch badge := t.notices.Badge(holder); {
 		case badge == nil && order.Entrusts(t.host.Name) && (time.Since(t.askedAt) > askEvery || t.askedFor != holder):
@@ -64,15 +67,50 @@ func (t *tender) certify(ctx context.Context, order healing.Order) error {
 			return cmp.Or(t.post.Ask(ctx, holder), directory.ErrNoDoorkeeper)
 		case badge == nil && order.Entrusts(t.host.Name):
 			return directory.ErrNoDoorkeeper
-		case badge != nil && i == len(t.keys)-1 && t.certified != string(badge):
-			credential := authority.Credential(badge, trust.OfToken(directoryToken(key)).Certificate.PrivateKey)
-			if _, err := update(t.home.path(credentialFile), credential, forSide); err != nil {
+		case badge != nil && !stored:
+			if err := t.storeCredential(ctx, badge, key, order); err != nil {
 				return err
 			}
-			t.certified = string(badge)
+			stored = true
 		}
 	}
 	return nil
+}
+
+// storeCredential restarts a former machine, as its connection to etcd would outlive the certificate that has been revoked.
+func (t *tender) storeCredential(ctx context.Context, badge []byte, key string, order healing.Order) error {
+	if t.certified == string(badge) {
+		return nil
+	}
+	path, credential := t.home.path(credentialFile), authority.Credential(badge, trust.OfToken(directoryToken(key)).Certificate.PrivateKey)
+	if last, err := os.ReadFile(path); err == nil && !bytes.Equal(last, credential) && slices.Contains(order.Former, t.host.Name) {
+		if err := t.stop(ctx); err != nil {
+			return err
+		}
+	}
+	_, err := update(path, credential, forSide)
+	if err == nil {
+		t.certified = string(badge)
+	}
+	return err
+}
+
+// rekey gives a former machine the key that its pair has got since. It keeps its own too, which has sealed its stand-in folder.
+func (t *tender) rekey(ctx context.Context, view directory.View) (err error) {
+	order, wanted := view.Pairs[t.pair].Order, view.KeyOf(t.pair)
+	isWanted := func(key string) bool { return keyID(key) == wanted }
+	if !slices.Contains(order.Former, t.host.Name) || wanted == "" || slices.ContainsFunc(t.keys, isWanted) {
+		return nil
+	}
+	for _, from := range order.Hosts {
+		var keys []string
+		if keys, err = t.fetch(ctx, view, from, keysWord, t.pair); err == nil && isWanted(keys[len(keys)-1]) {
+			t.Log.Info("a former machine takes the pair's new key, to hand over", "pair", t.pair)
+			t.wake.ring()
+			return t.home.writeKeys(keys[len(keys)-1], t.keys[0])
+		}
+	}
+	return err
 }
 
 // rotate takes a side's part in a change of keys. A seed takes none: it catches up as a side.

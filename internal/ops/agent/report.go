@@ -158,7 +158,7 @@ func (r *reporter) gather(ctx context.Context, view directory.View) (report heal
 		Slots: r.host.Sides, Trouble: r.standIn.trouble(), Copies: map[string]healing.Copy{}}
 	r.examiner.tell(&report)
 	if lodging := r.standIn.lodging.Load(); lodging != nil {
-		report.Lodging, whole = *lodging, true
+		report.Lodging, report.Keeps, whole = *lodging, *r.standIn.keeps.Load(), true
 	}
 	r.mu.Lock()
 	for name, t := range r.tenders {

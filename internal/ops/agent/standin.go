@@ -36,7 +36,10 @@ type standIn struct {
 	wake    bell
 	failure atomic.Pointer[string]
 	lodging atomic.Pointer[[]string]
+	keeps   atomic.Pointer[[]string]
 	guests  map[string]guest
+	// named has the pairs whose orders have named this host since the directory was last away or restored. Such an order lets it go only once it is read.
+	named   map[string]bool
 	started bool
 }
 
@@ -62,10 +65,15 @@ func (k *standIn) run(ctx context.Context) {
 	text, _ := os.ReadFile(path) // the pairs' hosts can say it all again
 	k.guests = parseGuests(string(text))
 	looks := rate.Sometimes{Interval: lookEvery}
+	k.named = map[string]bool{}
+	k.keeps.Store(new(k.unreleased(directory.View{})))
 	k.lodging.Store(new(k.lately()))
 	for ok := true; ok; ok = sleep.For(ctx, hurryEvery) && k.wake.wait(ctx, lookEvery) {
 		if view, current := k.current(); current {
+			k.keeps.Store(new(k.unreleased(view)))
 			k.admit(ctx, view)
+		} else {
+			clear(k.named)
 		}
 		looks.Do(func() { k.lodging.Store(new(k.lately())) })
 		if err := k.keep(ctx, path); err == nil {
@@ -88,6 +96,19 @@ func (k *standIn) lately() (pairs []string) {
 			info, err := f.Info()
 			return err == nil && info.ModTime().After(since)
 		}) {
+			pairs = append(pairs, pair)
+		}
+	}
+	return pairs
+}
+
+// unreleased returns the guests that may not know of their streams here. Those of an earlier key nobody could read.
+func (k *standIn) unreleased(view directory.View) (pairs []string) {
+	for _, pair := range slices.Sorted(maps.Keys(k.guests)) {
+		p, isHosted := view.Pairs[pair]
+		lodges, key := p.Order.LodgesAt(k.host.Name), view.KeyOf(pair)
+		k.named[pair] = lodges || k.named[pair] && !p.Entry.Doubted
+		if !k.named[pair] && isHosted == view.Current && (key == "" || key == k.guests[pair].keyID) && standin.HasStreams(k.process().Folders[0], pair) {
 			pairs = append(pairs, pair)
 		}
 	}
@@ -152,8 +173,9 @@ func (k *standIn) admit(ctx context.Context, view directory.View) {
 			}
 		}
 		if !p.Order.LodgesAt(k.host.Name) {
-			if p.Order.StandIn != "" && sides[0].Peer == healing.Safe && sides[1].Peer == healing.Safe {
+			if p.Order.StandIn != "" && sides[0].Peer == healing.Safe && sides[1].Peer == healing.Safe && !slices.Contains(*k.keeps.Load(), pair) {
 				delete(k.guests, pair)
+				delete(k.named, pair)
 				k.tidy(pair)
 			}
 			continue

@@ -1,0 +1,70 @@
+package agent_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/healing"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/lab/audit"
+	"twinbox.dev/twinbox/internal/lab/hosts"
+	"twinbox.dev/twinbox/internal/lab/must"
+)
+
+// fillAlone stops some hosts, of which the first is side b's, and gives side a mail.
+func (l *ledger) fillAlone(a *host, away ...*host) {
+	for _, h := range away {
+		h.stop()
+	}
+	l.awaitCopy(a, l.Pair, func(c healing.Copy) bool { return c.Peer < healing.CopyOnly })
+	must.Succeed(l.t, l.Fill(l.t.Context(), audit.Direct{LMTPAddress: l.board.View().Pairs[l.Pair].Entry.Seats[mailbox.A].Services.LMTP}, 50_000))
+}
+
+// Bug FH17. Bug US9.
+func TestAFormerMachineHandsOverAfterAChangeOfKeys(t *testing.T) {
+	s := found(t, 6)
+	mail := s.addPair("p1")
+	s.awaitOK("p1")
+	a, b := s.sidesOf("p1")
+	standIn := s.hosts[s.order("p1").StandIn]
+	mail.fillAlone(a, b, standIn)
+	a.lose()
+	standIn.lose()
+	b.start()
+	s.await(hosts.AllSafe(a.name))
+	s.awaitOK("p1")
+	if said := s.do("fleet", "rotate-keys", "--pause", "0s"); !strings.Contains(said, a.name+" is lost") {
+		t.Errorf("the change of keys says %q", said)
+	}
+	a.start()
+	s.awaitCopy(a, "p1", func(c healing.Copy) bool { return c.State == healing.None })
+	mail.check()
+	must.Await(t, "the host to lose its right to the key", func() bool { return len(s.order("p1").Former) == 0 })
+}
+
+// Bug FH3.
+func TestAStandInThatARestoreHasTakenOutOfTheOrderIsRead(t *testing.T) {
+	s := found(t, 6)
+	mail := s.addPair("p1")
+	s.awaitOK("p1")
+	a, b := s.sidesOf("p1")
+	first := s.order("p1").StandIn
+	must.Succeed(t, s.SnapshotDirectory())
+	s.do("host", "drain", first)
+	must.Await(t, "another stand-in", func() bool { return !s.order("p1").LodgesAt(first) })
+	s.awaitOK("p1")
+	second := s.hosts[s.order("p1").StandIn]
+	mail.fillAlone(a, b)
+	must.Await(t, "mail at the stand-in", func() bool { return sizeOf(filepath.Join(second.state, "stand-in", "own")) > 50_000 })
+	a.stop()
+	must.Succeed(t, s.RestoreDirectory())
+	b.start()
+	must.Await(t, "the restored order", func() bool { return s.order("p1").StandIn == first })
+	must.Eventually(t, func() error { // it passes too soon if side b has yet to report
+		_ = s.command("host", "lost", "--force", "--yes", a.name).Run()
+		return hosts.AllSafe(a.name)(s.board.View().Fleet)
+	})
+	must.Await(t, "it to be read", func() bool { return !s.order("p1").Unread })
+	mail.check()
+}
