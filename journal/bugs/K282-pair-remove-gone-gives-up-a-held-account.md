@@ -1,11 +1,10 @@
 # K282: `pair remove --gone` gives up a held account while a side runs
 
-**Open.** Rank 2. No fix has been tried.
+**Fixed.**
 
-- **You see:** A removed account that is under a legal hold is forgotten, with no word.
-- **When:** `pair remove --gone` is run while one side is down, and the other runs.
-- **What to do:** Give `--gone` only if both sides are lost.
 - **Found by:** a trial of the journal's suspected bugs on real processes.
-- **Cause:** `checkHasNoMail` (internal/fleet/directory/pair.go) takes a lone side's silence for a lost pair.
-- **A lead:** let that side refuse.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** with one side down, `pair remove --gone` forgot a removed account that was under a legal hold.
+- **Cause:** a side that is alone can't consent, and said nothing. That passed for a pair that is gone.
+- **Fix:** it refuses if it has any mail, or a stand-in that is unread.
+- **Left:** a side that can't reach etcd can't be told from one that is gone.
+- **Test:** `TestAPairIsNotGoneWhileOneSideRunsWithMail`.

@@ -51,6 +51,22 @@ func TestAPairThatDoesNotAnswerIsRemovedOnlyIfItIsGone(t *testing.T) {
 	must.Get(f.Run(t.Context(), "", "pair", "remove", "--gone", fleet.PairName(1)))(t)
 }
 
+// Bug K282.
+func TestAPairIsNotGoneWhileOneSideRunsWithMail(t *testing.T) {
+	t.Parallel()
+	f := fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: 1}})
+	own, user := f.Pairs[0], pair.User(0)
+	must.Succeed(t, watch.AwaitSafe(t.Context(), own.A.Admin))
+	must.Succeed(t, delivers(own.A, user, 250))
+	for _, line := range []string{"account set --legal-hold --config " + own.A.ConfigFile + " " + user, "account remove " + user, "pair drain " + fleet.PairName(0)} {
+		must.Get(f.Run(t.Context(), "", strings.Fields(line)...))(t)
+	}
+	must.Succeed(t, own.B.Stop())
+	if out, err := f.Run(t.Context(), "", "pair", "remove", "--gone", fleet.PairName(0)); err == nil || !strings.Contains(out, "still has mail of") {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}
+
 // strandCopy gives an account that has mail on the first pair to the second, and returns how to run commands on it.
 func strandCopy(t *testing.T, config string, heldFirst bool) (f *fleet.Fleet, on func(pair int, line string) (string, error)) {
 	f = fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: 1, Config: config}})
