@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -84,4 +85,9 @@ func isHostAndPort(address string) bool {
 	_, port, _ := net.SplitHostPort(address)
 	_, err := strconv.ParseUint(port, 10, 16)
 	return err == nil
+}
+
+// Loopback returns this machine's own networks.
+func Loopback() Networks {
+	return Networks{{netip.MustParsePrefix("127.0.0.0/8")}, {netip.MustParsePrefix("::1/128")}}
 }

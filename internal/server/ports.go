@@ -58,7 +58,12 @@ func (s *Server) ports() ports {
 		sasl:   s.port("sasl.listen", func(c *config.Config) config.Listener { return c.SASL.Listener }),
 		policy: s.port("quota.listen", func(c *config.Config) config.Listener { return c.Quota.Listener }),
 		sieve:  s.port("sieve.listen", func(c *config.Config) config.Listener { return c.Sieve.Listener }),
-		admin:  s.port("admin.listen", func(c *config.Config) config.Listener { return c.Admin.Listener }),
+		// Commands come from loopback even where that is not trusted, and prove their key.
+		admin: s.port("admin.listen", func(c *config.Config) config.Listener {
+			rules := c.Admin.Listener
+			rules.Allow = slices.Concat(rules.Allow, config.Loopback())
+			return rules
+		}),
 		// The key guards this one, wherever the peer or a forwarder connects from.
 		peer: s.port("peer.listen", func(c *config.Config) config.Listener {
 			return config.Listener{Listen: c.Peer.Listen, Allow: config.Everyone()}

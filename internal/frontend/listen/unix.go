@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -61,5 +62,8 @@ func IsLocal(c net.Conn) bool { return isLoopback(c.RemoteAddr()) && isLoopback(
 
 func isLoopback(client net.Addr) bool {
 	_, socket := client.(*net.UnixAddr)
-	return socket || ipOf(client).IsLoopback()
+	return socket || trustsLoopback && ipOf(client).IsLoopback()
 }
+
+// trustsLoopback is false in our container image. Some runtimes forward a published port from loopback, so that may be anybody.
+var trustsLoopback = slices.Contains([]string{"", "trusted"}, os.Getenv("TWINBOX_LOOPBACK"))
