@@ -1,11 +1,10 @@
 # PV7: while etcd is away, mail to the other form of an international domain gets 451
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** Mail for an international domain gets 451.
-- **When:** etcd is away, and the sender writes `xn--` where the account has Unicode, or the reverse.
-- **What to do:** Bring etcd back. Nothing bounces.
 - **Found by:** an independent test of the fixes to restores, accounts and connectors.
-- **Cause:** `Accounts.Lookup` (accounts/auth/address.go) tries the other form only after `ErrUnknown`, and without etcd the first form is `ErrBusy`. By reading, a lone pair that is apart, or whose database is away, does the same.
-- **A lead:** after `ErrBusy`, take the other form if the copy has it, with a rule that the two forms can't be two accounts.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** with etcd away, mail to `ann@xn--bcher-kva.test` got 451, though the account is `ann@bücher.test`.
+- **Cause:** `Accounts.Lookup` tried the other form only after `ErrUnknown`, and without etcd no name is unknown.
+- **Fix:** in doubt it tries the other form too, unless the copy knows of the first, as an account that is on hold, elsewhere or removed. Only a success counts, so nothing bounces.
+- **Left:** if a file or a database has given the two forms to two people on different pairs, a server that lacks etcd can't know of the other. A router does, and never sends it that mail.
+- **Test:** `TestBothFormsOfADomainTakeMailWhileNoNameIsUnknown`.

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"errors"
+	"slices"
 	"strings"
 )
 
@@ -54,13 +55,29 @@ func Addressee(address, detail string) string {
 // No address is unknown before the other form of its domain has been tried.
 func (a *Accounts) Lookup(address string) (_ Account, detail string, _ error) {
 	account, detail, err := a.lookUpAsSpelled(address)
-	if !errors.Is(err, ErrUnknown) {
-		return account, detail, err
+	if err == nil {
+		return account, detail, nil
 	}
-	if other := OtherForm(address); other != "" {
+	switch other := OtherForm(address); {
+	case other == "":
+	case errors.Is(err, ErrUnknown):
 		return a.lookUpAsSpelled(other)
+	case !a.knowsOf(address): // the doubt is only that no name can be called unknown now
+		if account, detail, err := a.lookUpAsSpelled(other); err == nil {
+			return account, detail, nil
+		}
 	}
 	return Account{}, "", err
+}
+
+// knowsOf reports whether any reading of an address is, or was, an account's name or alias, as far as is known here.
+func (a *Accounts) knowsOf(address string) bool {
+	plain, plussed := readingsOf(address)
+	return slices.ContainsFunc(append(plussed, plain), func(r reading) bool {
+		_, err := a.current(r.name)
+		claimed, _ := a.claimed(r.name) // in doubt it is false
+		return err == nil || claimed
+	})
 }
 
 func (a *Accounts) lookUpAsSpelled(address string) (_ Account, detail string, _ error) {

@@ -50,3 +50,28 @@ func TestBothFormsOfADomainTakeMail(t *testing.T) {
 		}
 	}
 }
+
+// inDoubt is a source that can call no name unknown.
+type inDoubt struct{ Source }
+
+func (s inDoubt) Find(name string) (Record, error) {
+	r, err := s.Source.Find(name)
+	if err != nil {
+		err = ErrBusy
+	}
+	return r, err
+}
+
+// Bug PV7.
+func TestBothFormsOfADomainTakeMailWhileNoNameIsUnknown(t *testing.T) {
+	sure, _ := open(t, "ann@bücher.test:*\nbob@bücher.test:*\nbob@xn--bcher-kva.test:*::::::held=unlisted\n")
+	a := New(inDoubt{sure.source})
+	if account, _, err := a.Lookup("ann@xn--bcher-kva.test"); account.Name != "ann@bücher.test" {
+		t.Errorf("got %q, %v", account.Name, err)
+	}
+	for _, address := range []string{"bob@xn--bcher-kva.test", "bob+x@xn--bcher-kva.test", "nobody@bücher.test"} {
+		if account, _, err := a.Lookup(address); !errors.Is(err, ErrBusy) {
+			t.Errorf("%s: got %q, %v", address, account.Name, err)
+		}
+	}
+}
