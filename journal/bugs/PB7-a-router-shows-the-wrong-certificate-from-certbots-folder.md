@@ -1,11 +1,9 @@
 # PB7: a router shows the wrong certificate from certbot's folder
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** A client gets a router's default certificate, and refuses it.
-- **When:** Its own is in `--certs`, in a folder that has another of its names.
-- **What to do:** Link that folder under each name.
 - **Found by:** an independent test of other projects' bug reports against this one.
-- **Cause:** `SetNamesIn` (frontend/listen/tls.go) goes by the folders' names. Certbot's are only labels.
-- **A lead:** go by the names in the certificates, and prefer one that is valid now.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** a client that asked for a certificate's second name got the router's default one.
+- **Cause:** `SetNamesIn` went by the folders' names, which for certbot are only labels.
+- **Fix:** each certificate also serves the names that it has. Of several, one that is valid now and has the name comes first.
+- **Test:** `TestACertificateInCertbotsFolderServesAllOfItsNames`.

@@ -1,11 +1,9 @@
 # PB9: a token with a byte order mark is "not a whole token"
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** `host join` says "not a whole token".
-- **When:** The file has a byte order mark, or spaces around its line breaks.
-- **What to do:** Take those out.
 - **Found by:** an independent test of other projects' bug reports against this one.
-- **Cause:** `hostJoinCommand.Run` uses `os.ReadFile`, and not `textfile.Read`.
-- **A lead:** use that, for standard input too.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** `host join` said "not a whole token" of one with a byte order mark, or with spaces around its line breaks.
+- **Cause:** `ParseToken` took out only the space at its ends.
+- **Fix:** it takes out all space and marks, from a file or from standard input, and names UTF-16.
+- **Test:** `TestATokenExpiresAndIsNoGoodForAServer`.

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/directory"
@@ -199,7 +200,11 @@ func (t Token) Credential() []byte {
 // ParseToken refuses one that has expired, of which etcd would say only that it can't be reached.
 func ParseToken(text string, now time.Time) (t Token, _ error) {
 	errMalformed := errors.New("that is not a whole token, as `twinbox fleet token` prints")
-	coded, found := strings.CutPrefix(strings.TrimSpace(text), tokenPrefix)
+	if strings.HasPrefix(text, "\xff\xfe") || strings.HasPrefix(text, "\xfe\xff") {
+		return Token{}, errors.New("the token is in UTF-16; save it as UTF-8")
+	}
+	pieces := strings.FieldsFunc(text, func(c rune) bool { return unicode.IsSpace(c) || c == '\ufeff' }) // as an editor or a mail has left it
+	coded, found := strings.CutPrefix(strings.Join(pieces, ""), tokenPrefix)
 	plain, err := base64.RawURLEncoding.DecodeString(coded)
 	if !found || err != nil || json.Unmarshal(plain, &t) != nil || checkEndpoints(t.Endpoints) != nil {
 		return Token{}, errMalformed

@@ -19,6 +19,7 @@ func someToken(t testing.TB) Token {
 func TestATokenExpiresAndIsNoGoodForAServer(t *testing.T) {
 	token := someToken(t)
 	must.Get(ParseToken(token.String()+"\n", time.Now()))(t)
+	must.Get(ParseToken("\ufeff"+token.String()[:40]+" \r\n  "+token.String()[40:], time.Now()))(t) // Bug PB9.
 	if _, err := ParseToken(token.String(), time.Now().Add(2*time.Hour)); err == nil || !strings.Contains(err.Error(), "expired") {
 		t.Errorf("an old token: %v", err)
 	}

@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/support/domain"
@@ -23,7 +26,7 @@ type Certificates struct {
 	Config *tls.Config
 
 	main  *certificate
-	named atomic.Pointer[map[string]*certificate]
+	named atomic.Pointer[map[string][]*certificate]
 }
 
 // TLS reads them all.
@@ -37,38 +40,64 @@ func TLS(files config.TLS, log *slog.Logger) (*Certificates, error) {
 }
 
 // SetNames replaces those that clients ask for by name, unless one of them can't be read.
-func (cs *Certificates) SetNames(names map[string]config.Certificate) (problems error) {
-	named := map[string]*certificate{}
-	for name, files := range names {
-		named[name] = &certificate{files: files, log: cs.main.log}
-		problems = errors.Join(problems, named[name].reload())
-	}
-	if problems == nil {
+func (cs *Certificates) SetNames(names map[string]config.Certificate) error {
+	named, err := cs.read(names)
+	if err == nil {
 		cs.named.Store(&named)
 	}
-	return problems
+	return err
 }
 
-// SetNamesIn is SetNames for a folder like certbot's, with NAME/fullchain.pem and NAME/privkey.pem.
+func (cs *Certificates) read(names map[string]config.Certificate) (_ map[string][]*certificate, problems error) {
+	named := map[string][]*certificate{}
+	for name, files := range names {
+		c := &certificate{files: files, log: cs.main.log}
+		named[name], problems = []*certificate{c}, errors.Join(problems, c.reload())
+	}
+	return named, problems
+}
+
+// SetNamesIn is SetNames for a folder like certbot's, with NAME/fullchain.pem and NAME/privkey.pem. Each also serves the other names that it has.
 func (cs *Certificates) SetNamesIn(dir string) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return err
 	}
-	names := map[string]config.Certificate{}
+	folders := map[string]config.Certificate{}
 	for _, e := range entries {
 		if in := filepath.Join(dir, e.Name()); !e.Type().IsRegular() && !strings.HasPrefix(e.Name(), ".") {
-			names[strings.ToLower(e.Name())] = config.Certificate{CertFile: filepath.Join(in, "fullchain.pem"), KeyFile: filepath.Join(in, "privkey.pem")}
+			folders[strings.ToLower(e.Name())] = config.Certificate{CertFile: filepath.Join(in, "fullchain.pem"), KeyFile: filepath.Join(in, "privkey.pem")}
 		}
 	}
-	return cs.SetNames(names)
+	named, err := cs.read(folders)
+	if err != nil {
+		return err
+	}
+	for _, folder := range slices.Sorted(maps.Keys(folders)) {
+		c := named[folder][0]
+		for _, name := range c.current.Leaf.DNSNames {
+			if name = strings.ToLower(name); name != folder {
+				named[name] = append(named[name], c)
+			}
+		}
+	}
+	cs.named.Store(&named)
+	return nil
 }
 
-// choose goes by the name that the client asks for (RFC 6066, section 3).
+// choose goes by the name that the client asks for (RFC 6066, section 3), and prefers one that the client will take.
 func (cs *Certificates) choose(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	name, named := strings.ToLower(hello.ServerName), *cs.named.Load()
 	_, parent, _ := strings.Cut(name, ".")
-	return cmp.Or(named[name], named[domain.OtherForm(name)], named["*."+parent], named["*."+domain.OtherForm(parent)], cs.main).get(), nil
+	candidates := slices.Concat(named[name], named[domain.OtherForm(name)], named["*."+parent], named["*."+domain.OtherForm(parent)], []*certificate{cs.main})
+	if len(candidates) > 1 {
+		for _, candidate := range candidates {
+			if c, now := candidate.get(), time.Now(); now.After(c.Leaf.NotBefore) && now.Before(c.Leaf.NotAfter) && c.Leaf.VerifyHostname(name) == nil {
+				return c, nil
+			}
+		}
+	}
+	return candidates[0].get(), nil
 }
 
 type certificate struct {
