@@ -22,7 +22,6 @@ import (
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/route"
 	"twinbox.dev/twinbox/internal/frontend/listen"
-	"twinbox.dev/twinbox/internal/frontend/postfix"
 )
 
 type routeCommand struct {
@@ -44,6 +43,10 @@ type routeCommand struct {
 	ProxyFrom []config.Network `placeholder:"NET" help:"Load balancers, which must begin each client's connection with a PROXY header."`
 	OAuth     bool             `name:"oauth" aliases:"sasl-oauth" help:"Offer OAUTHBEARER and XOAUTH2 too. Use it if the servers have an [oauth] table."`
 	Drain     time.Duration    `default:"30s" help:"How long clients may stay after SIGTERM (${default})."`
+
+	MaxFailures        int `default:"5" placeholder:"N" help:"As the servers' login.max_failures, over all that this router passes on (${default})."`
+	MaxAddressFailures int `default:"100" placeholder:"N" help:"As login.max_address_failures (${default})."`
+	MaxAccountFailures int `default:"20" placeholder:"N" help:"As login.max_account_failures (${default})."`
 
 	Database      string        `placeholder:"FILE" help:"If the accounts come from a database, its settings. Without them, mail for unknown names is deferred."`
 	Cache         string        `placeholder:"DIR" help:"Where to keep a copy of the directory, for a restart while that is away (under ~/.cache/twinbox)."`
@@ -91,30 +94,19 @@ func (c routeCommand) Run() error {
 			return l
 		}
 		private, public := config.Listener{Allow: c.Allow}, config.Listener{Allow: config.Everyone(), ProxyFrom: c.ProxyFrom}
-		socketmap, web, senders := open("socketmap", c.Socketmap, private), open("http", c.HTTP, private), open("sasl", c.SASL, private)
+		socketmap, web := open("socketmap", c.Socketmap, private), open("http", c.HTTP, private)
 		router.Quota = open("quota", c.Quota, private)
 		router.Doors = route.Doors{IMAP: open("imap", c.IMAP, public), IMAPS: open("imaps", c.IMAPS, public),
 			POP3: open("pop3", c.POP3, public), POP3S: open("pop3s", c.POP3S, public), Sieve: open("sieve", c.Sieve, public),
+			SASL: open("sasl", c.SASL, private), Failures: auth.FailureLimits{NameAndAddress: c.MaxFailures, Address: c.MaxAddressFailures, Name: c.MaxAccountFailures},
 			TLS: certificates.Config, OAuth: c.OAuth, Version: version(), Drain: c.Drain}
 		if problems != nil {
 			return problems
-		}
-		if senders != nil {
-			go c.sasl(router, log).Serve(ctx, senders)
 		}
 		log.Info("routing", "socketmap", socketmap.Addr().String(), "http", web.Addr().String(), "cache", cache)
 		router.Run(ctx, socketmap, web)
 		return nil
 	})
-}
-
-func (c routeCommand) sasl(router *route.Router, log *slog.Logger) *postfix.SASL {
-	relay := postfix.NewRelay(router.SASLServers, log)
-	sasl := &postfix.SASL{Login: relay.Login}
-	if c.OAuth {
-		sasl.LoginWithToken = relay.LoginWithToken
-	}
-	return sasl
 }
 
 // cache returns the folder for the copy of a directory. A router that can make none runs all the same.

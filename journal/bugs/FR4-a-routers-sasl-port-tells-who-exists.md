@@ -1,11 +1,10 @@
 # FR4: a router's SASL port tells a sender who exists
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** A guesser can tell which names exist, by how long refusals take.
-- **When:** Postfix asks a router for passwords.
-- **What to do:** Ban guessers with fail2ban.
 - **Found by:** [an independent test of a healing fleet](../checks/record-of-a-healing-fleet.md).
-- **Cause:** `Relay.pass` (frontend/postfix/relay.go) answers an unknown name itself, always after `FailureDelay`. A real name goes to its server, whose throttle makes that longer after five failures.
-- **A lead:** send unknown names to `Atlas.Decoy`, as the proxy does.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** the eighth refusal took 2 s for a name that exists, and 1 s for one that doesn't.
+- **Cause:** `Relay.pass` answered an unknown name itself, and a real one went through its server's throttle.
+- **Fix:** both go to a server, by the proxy's `placeOfLogin`.
+- **Left:** by reading, the answer to nginx for an unknown name is still the router's own, after 1 s.
+- **Test:** `TestASenderWhomNobodyKnowsIsRefusedByAServer`.

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 var (
@@ -132,9 +130,7 @@ func (a *Accounts) Has(key string) bool {
 // for a member or a master user the one named by authzid, or by a user of the form account*user.
 // It fails with ErrBusy or, after a delay, with ErrDenied. See throttle.go for the delays.
 func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, password string) (Grant, error) {
-	if shared, member, ok := strings.Cut(user, "*"); ok && (authzid == "" || authzid == user) {
-		authzid, user = shared, member
-	}
+	user, authzid = splitLogin(user, authzid)
 	given, from := Canonical(user), addressOf(remote)
 	user, authzid = a.complete(user), a.complete(authzid)
 	return a.throttled(ctx, remote, user, func(try *attempt) (Grant, error) {
@@ -147,32 +143,26 @@ func (a *Accounts) Login(ctx context.Context, remote net.Addr, user, authzid, pa
 	})
 }
 
-func (a *Accounts) throttled(ctx context.Context, remote net.Addr, user string, login func(try *attempt) (Grant, error)) (Grant, error) {
-	try := a.throttle.enter(ctx, Origin(remote), user)
-	if try == nil {
-		return Grant{}, ErrBusy
+// splitLogin returns the name whose password a login gives, and the account to open if that is another.
+func splitLogin(user, authzid string) (holder, account string) {
+	if shared, member, ok := strings.Cut(user, "*"); ok && (authzid == "" || authzid == user) {
+		return member, shared
 	}
-	// Counting the delays from here hides whether there was a hash to check.
-	start := time.Now()
-	grant, err := login(try)
-	denied := errors.Is(err, ErrDenied) || errors.Is(err, ErrUnknown)
-	if denied || err == nil || try.missed {
-		a.throttle.judge(try, err == nil)
+	return user, authzid
+}
+
+func (a *Accounts) throttled(ctx context.Context, remote net.Addr, user string, login func(try *attempt) (Grant, error)) (grant Grant, _ error) {
+	err := a.throttle.run(ctx, remote, user, func(try *attempt) (err error) {
+		grant, err = login(try)
+		return err
+	})
+	if err != nil {
+		return Grant{}, err
 	}
-	if try.suspect && !sleep.For(ctx, suspectDelay-time.Since(start)) {
-		time.AfterFunc(suspectDelay-time.Since(start), func() { a.throttle.leave(try) }) // hanging up frees no place
-		return Grant{}, ErrBusy
-	}
-	// Before the answer, or a guesser's next attempt would be the newest, and pass those who wait.
-	a.throttle.leave(try)
-	if denied {
-		sleep.For(ctx, FailureDelay-time.Since(start))
-		return Grant{}, ErrDenied
-	}
-	if err == nil && grant.by != byMaster && a.noted != nil {
+	if grant.by != byMaster && a.noted != nil {
 		a.noted(grant.Key(), a.service)
 	}
-	return grant, err
+	return grant, nil
 }
 
 func (a *Accounts) login(ctx context.Context, try *attempt, from netip.Addr, name, user, password string) (Grant, error) {

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"errors"
 	"hash/maphash"
 	"maps"
 	"net"
 	"net/netip"
 	"sync"
 	"time"
+
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // Guessing is throttled before the verdict. An attempt passes three gates: one for its name from its address,
@@ -120,6 +123,32 @@ func originOf(ip netip.Addr) netip.Addr {
 		return netip.PrefixFrom(ip, 64).Masked().Addr()
 	}
 	return ip
+}
+
+// run takes a login through the gates, and fails as Accounts.Login does.
+func (t *throttle) run(ctx context.Context, remote net.Addr, user string, login func(try *attempt) error) error {
+	try := t.enter(ctx, Origin(remote), user)
+	if try == nil {
+		return ErrBusy
+	}
+	// Counting the delays from here hides whether there was a hash to check.
+	start := time.Now()
+	err := login(try)
+	denied := errors.Is(err, ErrDenied) || errors.Is(err, ErrUnknown)
+	if denied || err == nil || try.missed {
+		t.judge(try, err == nil)
+	}
+	if try.suspect && !sleep.For(ctx, suspectDelay-time.Since(start)) {
+		time.AfterFunc(suspectDelay-time.Since(start), func() { t.leave(try) }) // hanging up frees no place
+		return ErrBusy
+	}
+	// Before the answer, or a guesser's next attempt would be the newest, and pass those who wait.
+	t.leave(try)
+	if denied {
+		sleep.For(ctx, FailureDelay-time.Since(start))
+		return ErrDenied
+	}
+	return err
 }
 
 // enter waits until an attempt may go on. Unless it returns nil, call leave.

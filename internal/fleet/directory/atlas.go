@@ -19,6 +19,8 @@ type Atlas struct {
 	pairs, places *mirror
 	domains       map[string]map[string]bool // that have ever had an account, in either form, and on which pairs; under the lock of places
 
+	read time.Time // when the places were read from a file, if they were
+
 	decoded   map[string]Pair // for the one caller of Pairs
 	decodedAt [2]int64        // the revisions of the pairs and of their records
 }
@@ -51,6 +53,9 @@ func (c *Client) Atlas(dir string, log *slog.Logger) *Atlas {
 	}, log)
 	a.places.urgent = urgent
 	a.Keyring.pairs, a.places.strict, a.places.reloading = a.pairs, true, a.noteReload
+	if a.HasCopy() {
+		a.read = time.Now()
+	}
 	return a
 }
 
@@ -116,7 +121,7 @@ func (a *Atlas) Place(name string) (pair, key string, err error) {
 }
 
 func (a *Atlas) place(name string) (pair, key string, err error) {
-	p, found := a.live(name)
+	p, found := a.latest(name)
 	if owner, isAlias := a.places.get(aliasMark + name); isAlias && !found {
 		if p, found = a.live(owner); !found {
 			return "", "", auth.ErrBusy // until the alias follows a rename or a removal
@@ -138,6 +143,20 @@ func (a *Atlas) Claims(address string) bool {
 	_, isName := a.places.get(address)
 	_, isAlias := a.places.get(aliasMark + address)
 	return isName || isAlias || a.places.hasVanished(address, finding{}, new(bulletin))
+}
+
+// latest is live. But the file may be a minute old, so while its copy catches up the directory is asked, if it is there.
+func (a *Atlas) latest(name string) (place, bool) {
+	const toConnect, toCatchUp = time.Second, 5 * time.Second
+	if time.Since(a.read) < toCatchUp {
+		ctx, cancel := context.WithDeadline(context.Background(), a.read.Add(toConnect))
+		defer cancel()
+		_ = a.places.wait(ctx, func() bool { return a.places.following }) // ask says if it isn't
+		if f, _, err := a.places.ask(name); err == nil && f.pair != "" {
+			return f.place, true
+		}
+	}
+	return a.live(name)
 }
 
 func (a *Atlas) live(name string) (place, bool) {

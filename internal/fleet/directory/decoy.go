@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"crypto/rand"
 	"hash/crc32"
 	"maps"
 	"slices"
@@ -10,11 +9,9 @@ import (
 )
 
 // Decoy returns the pair to which a login goes whose name nobody has: one of those that have accounts of its domain, and always
-// the same, so that its guesses are counted in one place. For no name at all it is any. It returns "" if there are no pairs.
+// the same, so that its guesses are counted in one place. It returns "" if there are no pairs.
 func (a *Atlas) Decoy(name string) string {
-	if name = auth.Canonical(name); name == "" {
-		name = rand.Text()
-	}
+	name = auth.Canonical(name)
 	a.places.mu.RLock()
 	pairs := slices.Collect(maps.Keys(a.domains[domainOf(name)]))
 	a.places.mu.RUnlock()

@@ -187,3 +187,6 @@ func (m *mirror) hasLatest(ctx context.Context, name string) bool {
 	ours, _ := m.get(name)
 	return err == nil && len(now.Kvs) == 1 && string(now.Kvs[0].Value) == ours
 }
+
+// MayBeOld reports whether the copy has not followed the directory for longer than an election takes.
+func (s *Portion) MayBeOld() bool { return len(s.copy.troubles()) > 0 }

@@ -13,6 +13,8 @@ import (
 	"twinbox.dev/twinbox/internal/frontend/imap"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/frontend/pop3"
+	"twinbox.dev/twinbox/internal/frontend/postfix"
+	"twinbox.dev/twinbox/internal/frontend/proxy"
 	"twinbox.dev/twinbox/internal/frontend/sieve/manage"
 	"twinbox.dev/twinbox/internal/support/openfiles"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -24,10 +26,14 @@ const loginGrace = 5 * time.Second
 // Doors are the ports on which a router takes mail clients itself. Any may be nil.
 type Doors struct {
 	IMAP, IMAPS, POP3, POP3S, Sieve net.Listener
+	// SASL is where Postfix has senders' passwords checked.
+	SASL net.Listener
 
 	TLS     *tls.Config
 	OAuth   bool   // list its mechanisms
 	Version string // shown by ID
+	// Failures are counted over all of those.
+	Failures auth.FailureLimits
 	// Drain is how long sessions may go on once the router is to stop.
 	Drain time.Duration
 }
@@ -35,7 +41,7 @@ type Doors struct {
 // serveDoors runs the servers' own code as proxies, until stopping ends and the clients have left.
 func (r *Router) serveDoors(stopping context.Context) {
 	d := r.Doors
-	r.proxy.OffersTokens = d.OAuth
+	r.proxy.OffersTokens, r.proxy.Guesses = d.OAuth, auth.NewGuesses(d.Failures, r.DefaultDomain)
 	// Here strangers are all the work that takes turns, and they get two thirds of a pool.
 	pool := fairness.NewPool(fairness.Limits{Cores: runtime.GOMAXPROCS(0) * 3 / 2})
 	imapServer := imap.NewServer(imap.Options{Proxy: r.proxy, Fairness: pool, TLS: d.TLS, Log: r.log, Version: d.Version})
@@ -57,6 +63,9 @@ func (r *Router) serveDoors(stopping context.Context) {
 	serve(d.POP3, pop3Server.Serve)
 	serve(d.POP3S, pop3Server.ServeTLS)
 	serve(d.Sieve, func(l net.Listener) error { sieveServer.Serve(open, l); return nil })
+	if d.SASL != nil {
+		accepting.Go(func() { _ = r.sasl().Serve(stopping, d.SASL) })
+	}
 
 	<-stopping.Done()
 	began := time.Now()
@@ -75,7 +84,17 @@ func (r *Router) serveDoors(stopping context.Context) {
 	}
 }
 
-// shedAll ends the quiet sessions that are due, if all are to have left in so long. It returns how many there were.
+func (r *Router) sasl() *postfix.SASL {
+	relay := postfix.NewRelay(r.saslServers, r.proxy.Guesses, r.log)
+	sasl := &postfix.SASL{Login: relay.Login}
+	if r.Doors.OAuth {
+		sasl.LoginWithToken = relay.LoginWithToken
+	}
+	return sasl
+}
+
+// shedAll has the sessions leave that are due, if all are to have left in so long. It returns how many there were.
+// Those that are never quiet go in the second half of the drain, which leaves time for their commands.
 func (r *Router) shedAll(within time.Duration) (sessions int) {
 	sides := r.proxy.Sides()
 	for _, n := range sides {
@@ -84,7 +103,7 @@ func (r *Router) shedAll(within time.Duration) (sessions int) {
 	due := max(shedAtOnce, int(float64(sessions)*watchEvery.Seconds()/max(within, watchEvery).Seconds()))
 	for side, n := range sides {
 		if due > 0 {
-			due -= r.proxy.Shed(side, 1+due*n/sessions)
+			due -= r.proxy.Shed(side, proxy.Farewell{Most: 1 + due*n/sessions, Busy: within < r.Doors.Drain/2, Patience: within})
 		}
 	}
 	return sessions

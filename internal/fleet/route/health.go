@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -35,6 +36,7 @@ const (
 	hindered           // it refuses changes, or answers only very slowly
 	alone
 	catchingUp // linked, but some of its mailboxes lack what the peer has
+	uninformed // current, but it can't follow the directory, so its accounts and passwords may be old
 	current
 	ahead // current, and its peer has been lagging behind it
 )
@@ -69,11 +71,11 @@ type pairHealth struct {
 //
 // A side that is hung, partial or hindered is used only while the other is no better.
 //
-// Of two sides that are well, one that lags behind the other is not used. The servers say so only when it lasts, so nobody is moved for a moment's load.
+// Of two sides that are well, one that lags behind the other, or is uninformed, is not used. The servers say so only when it lasts, so nobody is moved for a moment's load.
 func (p *pairHealth) judge(now [2]condition) {
 	for side, c := range now {
-		returning := !p.probed && c == catchingUp && now[1-side] >= current // as far as a router that has just started can tell
-		p.well[side] = p.well[side] && c >= alone && !returning || c >= current
+		returning := !p.probed && c == catchingUp && now[1-side] >= uninformed // as far as a router that has just started can tell
+		p.well[side] = p.well[side] && c >= alone && !returning || c >= uninformed
 	}
 	for side, c := range now {
 		if c != down && !p.well[1-side] && c >= min(now[1-side], alone) {
@@ -81,7 +83,7 @@ func (p *pairHealth) judge(now [2]condition) {
 		}
 	}
 	for side, c := range now {
-		lags := now[1-side] == ahead && c != ahead
+		lags := now[1-side] == ahead && c != ahead || now[1-side] == current && c == uninformed
 		p.inUse[side] = p.well[side] && !lags
 	}
 	p.probed = true
@@ -120,6 +122,27 @@ func (h *health) pair(name string) (pairHealth, bool) {
 		return *p, true
 	}
 	return pairHealth{}, false
+}
+
+// A member is a side of a pair.
+type member struct {
+	pair string
+	side directory.Side
+}
+
+// shuffled returns the sides that are in use, in a new order each time.
+func (h *health) shuffled() (all []member) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	for name, p := range h.pairs {
+		for i, side := range p.sides {
+			if p.inUse[i] && !p.vacant[i] {
+				all = append(all, member{name, side})
+			}
+		}
+	}
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all
 }
 
 // awaitSide waits a little if a pair's last side has only just gone. We hear of a stop at once, and of a start only at the next probe.
@@ -239,6 +262,8 @@ func conditionOf(line string) condition {
 		return hindered
 	case strings.Contains(line, "peer lags"):
 		return ahead
+	case strings.Contains(line, "can't follow the directory"):
+		return uninformed
 	case strings.Contains(line, "linked"):
 		return current
 	case strings.Contains(line, "catching up"):

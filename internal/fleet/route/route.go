@@ -115,18 +115,27 @@ func (r *Router) sideForLogin(user string) (directory.Side, error) {
 	return sides[0], err
 }
 
-// SASLServers is a postfix.Finder. A side that isn't well may still know a password, so it names both.
-func (r *Router) SASLServers(user string) ([2]string, []trust.PublicKey, error) {
-	account := r.accountIn(user)
-	sides, _, err := r.sides(account)
+// saslServers is a postfix.Finder. A side that isn't well may still know a password, so it names both.
+func (r *Router) saslServers(user string) ([2]string, []trust.PublicKey, error) {
+	pair, key, err := r.placeOfLogin(r.accountIn(user))
 	if err != nil {
 		return [2]string{}, nil, err
 	}
-	pair, _, err := r.atlas.Place(account)
+	sides, _, err := r.sidesOf(pair, key)
 	if err == nil && sides[0].SASL == "" {
 		err = fmt.Errorf("pair %s has no port for that: run `twinbox pair add` for it with --sasl and --replace", pair)
 	}
 	return [...]string{sides[0].SASL, sides[1].SASL}, r.atlas.Keyring.OfPair(pair), err
+}
+
+// placeOfLogin gives a name that doesn't exist to a pair that could have had it, whose
+// refusal, delays and outages are then the same as for one that does.
+func (r *Router) placeOfLogin(account string) (pair, key string, err error) {
+	pair, key, err = r.atlas.Place(account)
+	if errors.Is(err, auth.ErrUnknown) {
+		return r.atlas.Decoy(account), auth.Canonical(account), nil
+	}
+	return pair, key, err
 }
 
 // accountIn returns the account that decides where a login goes: of shared*member, the mailbox.

@@ -210,3 +210,16 @@ func TestTheRouterPrefersASlowSideToOneThatRefusesAccounts(t *testing.T) {
 		{[2]condition{lacking, hung}, [2]bool{true, false}},
 	})
 }
+
+// Bug FD6.
+func TestASideThatHasLostTheDirectoryIsUsedOnlyIfTheOtherIsNoBetter(t *testing.T) {
+	lost := conditionOf("ready, linked; it can't follow the directory")
+	expectInUse(t, []probed{
+		{[2]condition{lost, current}, [2]bool{false, true}},
+		{[2]condition{lost, lost}, [2]bool{true, true}}, // it is the directory
+		{[2]condition{ahead, lost}, [2]bool{true, false}},
+		{[2]condition{down, lost}, [2]bool{false, true}},
+		{[2]condition{lost, lost}, [2]bool{true, true}},
+		{[2]condition{lost, catchingUp}, [2]bool{true, true}},
+	})
+}

@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/frontend/proxy"
 	"twinbox.dev/twinbox/internal/support/sleep"
@@ -27,25 +26,25 @@ const (
 	signOfLife = time.Second
 	// ownFarewell is how long a side that runs, but isn't ready, is left to send its clients away by itself.
 	ownFarewell = time.Minute
+	// A session that must leave a side has quietPatience to become quiet, and then answerPatience for its last commands.
+	quietPatience, answerPatience = 5 * time.Second, 30 * time.Second
 	// secondSidePatience is how long a login whose side has failed waits for the other to be put in use.
 	secondSidePatience = 4 * time.Second
 	// loadPatience is how long one waits for a router that has just started.
 	loadPatience = 10 * time.Second
 )
 
-// servers is a proxy.Finder. A name that doesn't exist goes to a pair that could have had it, whose
-// refusal, delays and outages are then the same as for one that does.
+// servers is a proxy.Finder.
 func (r *Router) servers(ctx context.Context, service, user string) iter.Seq[proxy.Server] {
 	return func(yield func(proxy.Server) bool) {
 		await(ctx, loadPatience, r.health.loaded)
 		account := r.accountIn(user)
-		pair, key, err := "", account, auth.ErrUnknown
-		if account != "" {
-			pair, key, err = r.atlas.Place(account)
+		if account == "" {
+			r.anyServers(service, yield)
+			return
 		}
-		if errors.Is(err, auth.ErrUnknown) {
-			pair, key = r.atlas.Decoy(account), auth.Canonical(account)
-		} else if err != nil {
+		pair, key, err := r.placeOfLogin(account)
+		if err != nil {
 			return
 		}
 		r.health.awaitSide(ctx, pair)
@@ -70,6 +69,21 @@ func (r *Router) servers(ctx context.Context, service, user string) iter.Seq[pro
 	}
 }
 
+// anyServers is for a token with no name, whose owner any side can tell.
+func (r *Router) anyServers(service string, yield func(proxy.Server) bool) {
+	const most = 8
+	tried := 0
+	for _, in := range r.health.shuffled() {
+		server := r.server(service, in.pair, in.side)
+		if server.Address == "" {
+			continue
+		}
+		if tried++; tried > most || !yield(server) {
+			return
+		}
+	}
+}
+
 func await(ctx context.Context, patience time.Duration, condition func() bool) bool {
 	for began := time.Now(); !condition(); {
 		if time.Since(began) > patience || !sleep.For(ctx, watchEvery) {
@@ -88,10 +102,25 @@ func (r *Router) server(service, pair string, at directory.Side) proxy.Server {
 type plight int
 
 const (
-	none    plight = iota
-	unready        // it may be dead, or only stopping
-	unfit          // it has lost its seat, or its disk hangs while the other side is well
+	none     plight = iota
+	unready         // it may be dead, or only stopping
+	unseated        // it has been replaced
+	stuck           // its disk hangs, while the other side is well
 )
+
+// farewell says who leaves a side that has been in a plight for so long.
+func (p plight) farewell(lasted time.Duration) proxy.Farewell {
+	if p == unready {
+		if lasted -= ownFarewell; lasted < 0 {
+			return proxy.Farewell{}
+		}
+	}
+	f := proxy.Farewell{Most: shedAtOnce, Busy: lasted > quietPatience, Patience: answerPatience}
+	if p == stuck { // no answer will come
+		f.Patience = 0
+	}
+	return f
+}
 
 func (r *Router) plightOf(side proxy.Side) plight {
 	p, _ := r.health.pair(side.Pair)
@@ -101,12 +130,12 @@ func (r *Router) plightOf(side proxy.Side) plight {
 		case p.asked[i] && p.said[i] == down:
 			return unready
 		case p.said[i] == hung && !p.inUse[i]:
-			return unfit
+			return stuck
 		default:
 			return none
 		}
 	}
-	return unfit
+	return unseated
 }
 
 // watchSessions keeps clients from idling at a side that can tell them nothing, until ctx ends.
@@ -145,9 +174,7 @@ func (r *Router) attend(ctx context.Context, side proxy.Side) {
 			return
 		}
 		for range 5 {
-			if plight == unfit || time.Since(began) > ownFarewell {
-				r.proxy.Shed(side, shedAtOnce)
-			}
+			r.proxy.Shed(side, plight.farewell(time.Since(began)))
 			sleep.For(ctx, watchEvery)
 		}
 	}

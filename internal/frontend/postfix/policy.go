@@ -25,7 +25,7 @@ func (p *Policy) Serve(ctx context.Context, l net.Listener) error { return serve
 func (p *Policy) converse(ctx context.Context, c lines) {
 	var recipient string
 	var size uint64
-	for line, ok := c.next(); ok; line, ok = c.next() {
+	for line, ok := c.read(true); ok; line, ok = c.read(line == "") {
 		switch key, value, _ := strings.Cut(line, "="); key {
 		case "recipient":
 			recipient = value

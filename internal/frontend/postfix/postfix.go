@@ -9,6 +9,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"twinbox.dev/twinbox/internal/frontend/listen"
 )
 
 const (
@@ -20,35 +22,51 @@ const (
 	idleTimeout = 24 * time.Hour
 )
 
+// When a service stops, a connection is reset once it has been idle for lastCall, and at the latest after stopPatience.
+// After an orderly close Postfix's next write would succeed, and that sender would get a 454. After a reset it connects again.
+const lastCall, stopPatience = 100 * time.Millisecond, 5 * time.Second
+
 // lines is a connection in either protocol.
 type lines struct {
-	conn net.Conn
-	in   *bufio.Scanner
+	conn     net.Conn
+	in       *bufio.Scanner
+	stopping context.Context
 }
 
-func newLines(conn net.Conn) lines {
+func newLines(stopping context.Context, conn net.Conn) lines {
 	in := bufio.NewScanner(conn)
 	in.Buffer(nil, maxLine)
-	return lines{conn, in}
+	return lines{conn, in, stopping}
 }
 
 // next returns false at the connection's end, and after a line that is too long.
-func (l lines) next() (string, bool) {
+func (l lines) next() (string, bool) { return l.read(false) }
+
+// read is next. Between requests, the connection is idle.
+func (l lines) read(idle bool) (string, bool) {
 	_ = l.conn.SetDeadline(time.Now().Add(idleTimeout))
-	ok := l.in.Scan()
+	if idle {
+		defer context.AfterFunc(l.stopping, func() { _ = l.conn.SetReadDeadline(time.Now().Add(lastCall)) })()
+	}
+	ok := l.in.Scan() && l.in.Err() == nil // or it is half a line
 	return l.in.Text(), ok
 }
 
 // send leaves it to next to find a broken connection.
 func (l lines) send(format string, args ...any) { _, _ = fmt.Fprintf(l.conn, format+"\n", args...) }
 
-// serve runs converse for each connection. Once ctx has ended it waits for them, and returns nil.
+// serve runs converse for each connection. Once ctx has ended it lets them finish their requests, and returns nil.
 func serve(ctx context.Context, l net.Listener, converse func(context.Context, lines)) error {
+	open, closeAll := context.WithCancel(context.WithoutCancel(ctx))
+	defer closeAll()
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
-	open, closeAll := context.WithCancel(ctx)
-	defer closeAll()
-	context.AfterFunc(open, func() { l.Close() })
+	stopping, stop := context.WithCancel(ctx)
+	defer stop()
+	context.AfterFunc(stopping, func() {
+		l.Close()
+		time.AfterFunc(stopPatience, closeAll)
+	})
 	for slots := make(chan struct{}, maxConnections); ; {
 		conn, err := l.Accept()
 		if ctx.Err() != nil && err != nil {
@@ -65,8 +83,11 @@ func serve(ctx context.Context, l net.Listener, converse func(context.Context, l
 		sessions.Go(func() {
 			defer func() { <-slots }()
 			defer conn.Close()
-			defer context.AfterFunc(open, func() { conn.Close() })()
-			converse(open, newLines(conn))
+			defer context.AfterFunc(open, func() { listen.Reset(conn) })()
+			converse(open, newLines(stopping, conn))
+			if stopping.Err() != nil {
+				listen.Reset(conn)
+			}
 		})
 	}
 }

@@ -20,7 +20,7 @@ func talk(converse func(context.Context, lines), input string) string {
 	ours, theirs := net.Pipe()
 	go func() {
 		defer ours.Close()
-		converse(context.Background(), lines{ours, bufio.NewScanner(strings.NewReader(input))})
+		converse(context.Background(), lines{ours, bufio.NewScanner(strings.NewReader(input)), context.Background()})
 	}()
 	said, _ := io.ReadAll(theirs)
 	return string(said)
@@ -74,5 +74,32 @@ func TestTryAgainResetsTheConnection(t *testing.T) {
 	must.Get(io.WriteString(c, "AUTH\t1\tPLAIN\tresp="+base64.StdEncoding.EncodeToString([]byte("\x00busy\x00pw"))+"\n"))(t)
 	if _, err := io.ReadAll(c); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the connection ends with %v, so the next write would succeed", err)
+	}
+}
+
+// Bug FD8.
+func TestAStopFinishesALoginAndResetsTheConnections(t *testing.T) {
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	go (&SASL{Login: fromOffice}).Serve(ctx, l)
+	dial := func(request, answer string) (net.Conn, *bufio.Reader) {
+		c := must.Get(net.Dial("tcp", l.Addr().String()))(t)
+		t.Cleanup(func() { c.Close() })
+		must.Get(io.WriteString(c, request))(t)
+		in := bufio.NewReader(c)
+		for !strings.HasPrefix(must.Get(in.ReadString('\n'))(t), answer) {
+		}
+		return c, in
+	}
+	_, idle := dial("", "DONE")
+	sender, busy := dial("AUTH\t1\tLOGIN\trip=192.0.2.1\tresp=YW5u\n", "CONT")
+	stop()
+	if _, err := io.ReadAll(idle); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("an idle connection ends with %v, so the next write would succeed", err)
+	}
+	must.Get(io.WriteString(sender, "CONT\t1\tcHc=\n"))(t)
+	if said, err := io.ReadAll(busy); !strings.HasPrefix(string(said), "OK") || !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the login that was under way gets %q, and then %v", said, err)
 	}
 }

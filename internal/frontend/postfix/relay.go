@@ -17,7 +17,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/frontend/proxy"
-	"twinbox.dev/twinbox/internal/support/sleep"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
 
@@ -28,17 +27,19 @@ const sidePatience = time.Second
 
 // Relay has a login judged by the SASL port of the account's own pair. It checks and keeps no password.
 type Relay struct {
-	find  Finder
-	log   *slog.Logger
-	quiet rate.Sometimes
+	find    Finder
+	guesses *auth.Guesses
+	log     *slog.Logger
+	quiet   rate.Sometimes
 }
 
-// A Finder returns the addresses of the two sides for a login name, the better first, and their pair's keys. Or it fails with auth.ErrUnknown, or in doubt.
+// A Finder returns the addresses of the two sides for a login name, the better first, and their pair's keys.
+// It must treat a name that doesn't exist like one that does.
 type Finder func(name string) ([2]string, []trust.PublicKey, error)
 
 // NewRelay returns one whose methods suit a SASL.
-func NewRelay(find Finder, log *slog.Logger) *Relay {
-	return &Relay{find: find, log: log, quiet: rate.Sometimes{Interval: 10 * time.Second}}
+func NewRelay(find Finder, guesses *auth.Guesses, log *slog.Logger) *Relay {
+	return &Relay{find: find, guesses: guesses, log: log, quiet: rate.Sometimes{Interval: 10 * time.Second}}
 }
 
 // Login is as in auth.Accounts, but its grant has only a name.
@@ -53,14 +54,7 @@ func (r *Relay) LoginWithToken(ctx context.Context, client net.Addr, name, token
 
 // pass sends the credentials to one side only, so that a guess which its throttle puts off gets no second try.
 func (r *Relay) pass(ctx context.Context, client net.Addr, account, mechanism, credentials string) (grant auth.Grant, _ error) {
-	ip, _, _ := net.SplitHostPort(client.String()) // without one, the server takes us for the client
 	sides, keys, err := r.find(account)
-	if errors.Is(err, auth.ErrUnknown) {
-		// All as after a server's own refusal, or a sender could tell who exists.
-		r.log.Info("login failed", "service", "smtp", "client", ip, "session", "router")
-		sleep.For(ctx, auth.FailureDelay)
-		return grant, auth.ErrDenied
-	}
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	var server lines
@@ -71,17 +65,26 @@ func (r *Relay) pass(ctx context.Context, client net.Addr, account, mechanism, c
 		r.quiet.Do(func() { r.log.Warn("can't pass a sender's login on", "error", err) })
 		return grant, auth.ErrBusy
 	}
+	err = r.guesses.Try(ctx, client, mechanism, credentials, func() (err error) {
+		grant.Name, err = ask(server, client, mechanism, credentials)
+		return err
+	})
+	return grant, err
+}
+
+// ask returns the name of the account that a server has let in.
+func ask(server lines, client net.Addr, mechanism, credentials string) (name string, _ error) {
+	ip, _, _ := net.SplitHostPort(client.String()) // without one, the server takes us for the client
 	server.send("AUTH\t1\t%s\trip=%s\tresp=%s", mechanism, escape.Replace(ip), base64.StdEncoding.EncodeToString([]byte(credentials)))
 	verdict, _ := server.next()
 	name, accepted := strings.CutPrefix(verdict, "OK\t1\tuser=")
 	switch {
 	case accepted:
-		grant.Name = unescape.Replace(name)
-		return grant, nil
+		return unescape.Replace(name), nil
 	case strings.HasPrefix(verdict, "FAIL\t"), strings.HasPrefix(verdict, "CONT\t"): // a challenge refuses a token
-		return grant, auth.ErrDenied
+		return "", auth.ErrDenied
 	}
-	return grant, auth.ErrBusy
+	return "", auth.ErrBusy
 }
 
 // callEither returns the first side to prove itself. The second is called only if the first fails or is slow.
@@ -122,12 +125,12 @@ func call(ctx context.Context, address string, keys []trust.PublicKey) (lines, e
 		return lines{}, err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	plain := newLines(conn)
+	plain := newLines(ctx, conn)
 	plain.send(pairTLS)
 	for line, ok := plain.next(); ok; line, ok = plain.next() {
 		if line == pairTLS { // after the greeting
 			secure := tls.Client(conn, trust.ClientTLS(keys))
-			return newLines(secure), secure.Handshake()
+			return newLines(ctx, secure), secure.Handshake()
 		}
 	}
 	return lines{}, cmp.Or(ctx.Err(), io.ErrUnexpectedEOF)

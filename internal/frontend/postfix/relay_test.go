@@ -28,7 +28,7 @@ func TestAPasswordIsRelayedOnlyToASideThatProvesItself(t *testing.T) {
 	}
 	login := func(sides ...string) (auth.Grant, error) {
 		find := func(string) ([2]string, []trust.PublicKey, error) { return [2]string(sides), ours.Keys, nil }
-		return NewRelay(find, slog.New(slog.DiscardHandler)).Login(t.Context(), &net.TCPAddr{}, "ann", "", "secret")
+		return NewRelay(find, auth.NewGuesses(auth.FailureLimits{}, ""), slog.New(slog.DiscardHandler)).Login(t.Context(), &net.TCPAddr{}, "ann", "", "secret")
 	}
 	silent := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer silent.Close()

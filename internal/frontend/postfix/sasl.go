@@ -70,12 +70,12 @@ func (s *SASL) converse(ctx context.Context, c lines) {
 	c.send("VERSION\t1\t2\n%s\nSPID\t%d\nCUID\t%d\nCOOKIE\t%x\nDONE", mechanisms, os.Getpid(), s.connections.Add(1), rand.Text()[:16])
 	var open *exchange // an MTA doesn't say when its client cancels, so a new one replaces it
 	var secured bool
-	for line, ok := c.next(); ok && !s.shut(); line, ok = c.next() {
+	for line, ok := c.read(true); ok && !s.shut(); line, ok = c.read(open == nil) {
 		switch fields := strings.Split(line, "\t"); {
 		case fields[0] == "VERSION" && len(fields) > 1 && fields[1] == "1", fields[0] == "CPID", fields[0] == "CANCEL":
 		case line == pairTLS && s.Identity != nil && !secured:
 			c.send(pairTLS)
-			c, secured = newLines(tls.Server(c.conn, s.Identity().ServerTLS())), true
+			c, secured = newLines(c.stopping, tls.Server(c.conn, s.Identity().ServerTLS())), true
 		case fields[0] == "AUTH" && len(fields) > 2 && isID(fields[1]):
 			open = s.advance(ctx, c, begin(fields[1], fields[2], fields[3:], c.conn.RemoteAddr()))
 		case fields[0] == "CONT" && len(fields) > 2 && open != nil && fields[1] == open.id:

@@ -16,6 +16,7 @@ import (
 
 	"github.com/pires/go-proxyproto"
 
+	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/frontend/listen"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
@@ -29,7 +30,7 @@ const (
 )
 
 // logIn returns the server's answer to a login, or else why the next server should be tried.
-func (s *Session) logIn(server Server, client net.Conn, c Credentials) (Reply, error) {
+func (s *Session) logIn(ctx context.Context, server Server, client net.Conn, c Credentials) (Reply, error) {
 	if err := s.dial(server.Address); err != nil {
 		return Reply{}, err
 	}
@@ -44,7 +45,7 @@ func (s *Session) logIn(server Server, client net.Conn, c Credentials) (Reply, e
 			return Reply{}, err
 		}
 	}
-	reply, err := s.ask(s.dialect.Authenticate(c.Mechanism, base64.StdEncoding.EncodeToString([]byte(c.Response))))
+	reply, err := s.authenticate(ctx, client, c)
 	if _, referred := ownerIn(reply); err != nil || reply.Kind != Later || referred {
 		return reply, err
 	}
@@ -54,6 +55,22 @@ func (s *Session) logIn(server Server, client net.Conn, c Credentials) (Reply, e
 	}
 	return reply, nil
 }
+
+// authenticate enters the throttle only now, so that a side which is slow to connect holds up no login for another.
+func (s *Session) authenticate(ctx context.Context, client net.Conn, c Credentials) (reply Reply, err error) {
+	var verdict error
+	throttled := s.proxy.Guesses.Try(ctx, client.RemoteAddr(), c.Mechanism, c.Response, func() error {
+		reply, err = s.ask(s.dialect.Authenticate(c.Mechanism, base64.StdEncoding.EncodeToString([]byte(c.Response))))
+		verdict = cmp.Or(err, verdicts[reply.Kind])
+		return verdict
+	})
+	if throttled != verdict {
+		return Reply{Kind: Later}, nil
+	}
+	return reply, err
+}
+
+var verdicts = map[Kind]error{Refusal: auth.ErrDenied, Challenge: auth.ErrDenied, Later: auth.ErrBusy}
 
 func (s *Session) dial(address string) error {
 	release := listen.TakeFile()

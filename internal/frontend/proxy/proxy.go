@@ -40,6 +40,8 @@ type Finder func(ctx context.Context, service, name string) iter.Seq[Server]
 type Proxy struct {
 	// OffersTokens, if set before any use, has IMAP and POP3 list the OAuth mechanisms. They pass such logins on in any case.
 	OffersTokens bool
+	// Guesses may be replaced likewise.
+	Guesses *auth.Guesses
 
 	find  Finder
 	log   *slog.Logger
@@ -58,7 +60,7 @@ func New(find Finder, metrics prometheus.Registerer, log *slog.Logger) *Proxy {
 	counters := func(name, help string, labels ...string) *prometheus.CounterVec {
 		return with.NewCounterVec(prometheus.CounterOpts{Name: "twinbox_route_" + name + "_total", Help: help}, labels)
 	}
-	return &Proxy{find: find, log: log, quiet: rate.Sometimes{Interval: 10 * time.Second}, sessions: map[Side]map[*Session]struct{}{},
+	return &Proxy{Guesses: auth.NewGuesses(auth.FailureLimits{}, ""), find: find, log: log, quiet: rate.Sometimes{Interval: 10 * time.Second}, sessions: map[Side]map[*Session]struct{}{},
 		logins:   counters("logins", "Logins, by how they were answered.", "service", "result"),
 		failures: counters("server_failures", "The times that a side could not be given a login, or broke off in it.", "pair"),
 		bytes:    counters("bytes", "What has been relayed.", "to"),
@@ -106,7 +108,7 @@ func (p *Proxy) tryEach(ctx context.Context, d *Dialect, client net.Conn, c Cred
 	for server := range p.find(ctx, d.Service, c.account()) {
 		s := p.newSession(d, server.Side)
 		detach := context.AfterFunc(ctx, s.Close)
-		reply, err := s.logIn(server, client, c)
+		reply, err := s.logIn(ctx, server, client, c)
 		if !detach() {
 			break
 		}
@@ -131,7 +133,6 @@ func (p *Proxy) tryEach(ctx context.Context, d *Dialect, client net.Conn, c Cred
 func (p *Proxy) newSession(d *Dialect, side Side) *Session {
 	s := &Session{proxy: p, dialect: d, side: side}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.stirred[toClient].Store(busy)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.sessions[side] == nil {
@@ -164,21 +165,30 @@ func (p *Proxy) Sides() map[Side]int {
 // Cut ends a side's sessions, and sends the logins that wait for it to the next. It returns how many there were.
 // Clients hear no last word, as that could land in the middle of a response, or of a compressed stream.
 func (p *Proxy) Cut(side Side) int {
-	return p.end(side, "cut", func(*Session) bool { return true })
+	return p.end(side, "cut", func(*Session) bool { return true }, (*Session).Close)
 }
 
-// Shed ends at most so many of a side's sessions, of those that have been quiet for a while. It returns how many.
-func (p *Proxy) Shed(side Side, most int) int {
-	return p.end(side, "shed", func(s *Session) bool {
-		if most == 0 || !s.isQuiet() {
+// A Farewell says which sessions are to leave.
+type Farewell struct {
+	Most int
+	Busy bool // even those that have not been quiet
+	// Patience is how long the server may take over the commands that it already has.
+	Patience time.Duration
+}
+
+// Shed has some of a side's sessions end after their present commands. It returns how many.
+func (p *Proxy) Shed(side Side, f Farewell) int {
+	chosen := func(s *Session) bool {
+		if f.Most == 0 || !f.Busy && !s.isQuiet() || !s.staying.CompareAndSwap(true, false) {
 			return false
 		}
-		most--
+		f.Most--
 		return true
-	})
+	}
+	return p.end(side, "shed", chosen, func(s *Session) { s.leave(f.Patience) })
 }
 
-func (p *Proxy) end(side Side, how string, chosen func(*Session) bool) int {
+func (p *Proxy) end(side Side, how string, chosen func(*Session) bool, end func(*Session)) int {
 	var leaving []*Session
 	p.mu.Lock()
 	for s := range p.sessions[side] {
@@ -188,7 +198,7 @@ func (p *Proxy) end(side Side, how string, chosen func(*Session) bool) int {
 	}
 	p.mu.Unlock()
 	for _, s := range leaving {
-		s.Close()
+		end(s)
 	}
 	p.ended.WithLabelValues(how).Add(float64(len(leaving)))
 	return len(leaving)

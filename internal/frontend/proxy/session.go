@@ -23,7 +23,7 @@ import (
 const (
 	// writeTimeout is for either end to take one buffer, as at a server. How long a client may be silent is left to that.
 	writeTimeout = 5 * time.Minute
-	// quietAfter is how long a session must have carried nothing to count as between commands.
+	// quietAfter is how long a session must have carried nothing to be among the first to leave. It may be waiting for an answer all the same.
 	quietAfter = 2 * time.Second
 	busy       = math.MaxInt64
 
@@ -62,12 +62,26 @@ type Session struct {
 	passed  atomic.Int64    // the server's bytes since the handshake that we are done with
 	stirred [2]atomic.Int64 // by direction: when something last went, since started, or busy
 	over    atomic.Bool     // the server has said all
+	staying atomic.Bool     // it is being relayed, and has not been told to leave
 }
 
 // Close ends the session at once.
 func (s *Session) Close() {
 	s.cancel()
 	s.proxy.forget(s)
+}
+
+// leave passes no more commands on. Only the server knows when it has answered those that it has, and it then hangs up.
+func (s *Session) leave(patience time.Duration) {
+	late := time.AfterFunc(patience, s.Close)
+	context.AfterFunc(s.ctx, func() { late.Stop() })
+	go s.endInput() // which waits for a write that is under way
+}
+
+func (s *Session) endInput() {
+	for _, c := range []net.Conn{s.server.stream, s.server.raw} {
+		_ = c.(interface{ CloseWrite() error }).CloseWrite()
+	}
 }
 
 func (s *Session) isQuiet() bool {
@@ -84,6 +98,7 @@ func (s *Session) Relay(raw, stream net.Conn, pipelined []byte) {
 	fromServer, fromClient := s.source(s.server, early), s.source(s.client, pipelined)
 	s.in = nil
 	s.stirred[toClient].Store(int64(time.Since(started)))
+	s.staying.Store(true)
 
 	count := s.proxy.relayed.WithLabelValues(s.dialect.Service)
 	count.Inc()
@@ -119,9 +134,7 @@ func (s *Session) hear(ctx context.Context, from *source) {
 	case from.failed:
 		s.Close()
 	default: // the server may still owe answers
-		for _, c := range []net.Conn{s.server.stream, s.server.raw} {
-			_ = c.(interface{ CloseWrite() error }).CloseWrite()
-		}
+		s.endInput()
 	}
 }
 
