@@ -221,6 +221,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [A silent member](a-silent-member.md) | One member of etcd that doesn't answer, or answers from the past. |
 | [A crowd at the directory](a-crowd-at-the-directory.md) | 1,200 servers that kept etcd overloaded, as each slow answer made them read again. |
 | [One front door](the-front-door.md) | The router as an IMAP and POP3 proxy, beside nginx; and keeping a domain on one pair. |
+| [Leaving a router](leaving-a-router.md) | Ending a session between commands that the router can't see, and where it counts guesses. |
 | [Senders' passwords in a fleet](senders-in-a-fleet.md) | The router passes a login to the pair's own SASL port; two wrong guesses about HAProxy. |
 
 ## Imports and backups
