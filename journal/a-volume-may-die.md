@@ -20,7 +20,7 @@ it has been missing for 15 minutes, the peer is linked and current, and another 
 
 **Without the peer it never dies.** It may have the only copy, and nothing is gained. The price is that a client's sync stops at the first such message until either is back, or the operator accepts the loss.
 **Time is the server's own,** added up in the roster. The time of day could jump, and a count from each start would never end on a host that keeps rebooting.
-**If both sides lose one,** both die, and what was on both is reported as lost. To wait would have left all the rest on one disk.
+**If both sides lose one,** [neither dies](away-is-not-gone.md). At first both did, as to wait leaves all the rest on one disk.
 **What a stand-in has is stored again at once,** as the peer may lack it ([VT1](bugs/VT1-a-stand-in-had-what-a-volume-lost.md)). **On a host, cold mail goes only to a cold volume** ([VT3](bugs/VT3-a-dead-cold-volume-filled-a-hosts-fast-disk.md)).
 **While any volume is missing the refill waits,** as no location names a volume, and a start can't tell whose files it lacks. That costs a second failure 15 minutes.
 **With damaged, old or new metadata a start still needs every volume.** The index would not know its files, and they would come back as garbage.
@@ -66,7 +66,7 @@ A first version polled for the link once a second, and looked for its own end a 
 
 ## A dead volume that returns
 It stays in the roster, and in the other volumes' labels, which outlast the metadata. Its files never count as segments again, so no scan can find erased mail there.
-Only the places that the index still names for wanted bodies are read. It is emptied once the pair is safe and nothing is lost, so that erased mail does not lie on a mounted disk for good, and then takes mail as a new volume.
+Only wanted bodies are copied from it. It is emptied once the pair is safe and nothing is lost, so that erased mail does not lie on a mounted disk for good, and then takes mail as a new volume.
 
 `volume accept` stays, for lost metadata and for a new disk. In a container a bare mount point looks just like a new disk, and would fill the host's root.
 

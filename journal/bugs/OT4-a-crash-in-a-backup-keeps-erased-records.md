@@ -1,11 +1,9 @@
-# OT4: a crash in a backup keeps erased subjects on disk, and status says that the erasure has ended
+# OT4: a crash in a backup kept erased subjects on disk, and status said that the erasure had ended
 
-**Open.** Rank 2. No fix has been tried.
+**Fixed.**
 
-- **You see:** An erased account's subjects stay in the data folder's `checkpoint`.
-- **When:** That side crashed during a backup.
-- **What to do:** Back that side up again.
 - **Found by:** an independent test of the operator's tools.
-- **Cause:** `Backup` (node/backup.go) removes the checkpoint in a `defer`, or else the next backup does. No start or scour does.
-- **A lead:** remove `checkpoint` at the start too.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** an erased account's subjects stayed in the data folder's `checkpoint`, until the next backup.
+- **Cause:** only a backup removed that folder.
+- **Fix:** each start does. And the note of a pending erasure stays while `meta-damaged`, which no scour rewrites, is in the data folder.
+- **Test:** `TestAStartRemovesTheCheckpointOfABackupThatBrokeOff`. The note for `meta-damaged` has none.

@@ -1,11 +1,11 @@
-# OT5: with new metadata, an unmounted volume passes for a new one, and its mail goes to the root disk
+# OT5: with new metadata, an unmounted volume passed for a new one, and its mail went to the root disk
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** Mail is written to the root disk, and status says OK.
-- **When:** A volume is not mounted during `restore server` or `volume accept`.
-- **What to do:** Mount every volume first.
 - **Found by:** an independent test of the operator's tools.
-- **Cause:** only `volumes.json` lists the living volumes, and it went with the metadata. So `judgeUnlabelled` (volume/volume.go) takes any empty folder.
-- **A lead:** list the living volumes in each label too. Or, if there is no roster and some volume has a label, have the operator accept each one that has none.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** `restore server` labelled a bare mount point and wrote mail there, and status said OK.
+- **Cause:** only `volumes.json` lists the living volumes, and it went with the metadata.
+- **Fix:** where the labels show that the roster is lost or old, each empty volume needs `twinbox volume accept` (`doubtBlanks`). A restore takes that word too.
+- **Rejected:** listing the living in each label. It is more to store and to keep in step, and a replaced disk would need the same command.
+- **Left:** if no volume at all is mounted, nothing tells that from a new machine.
+- **Test:** `TestWithNewMetadataABareMountPointIsNoNewVolume`.

@@ -1,11 +1,11 @@
-# OT7: after a salvage, a dead volume that returns no longer brings back the lost mail
+# OT7: after a salvage, a dead volume that returned did not bring back the lost mail
 
-**Open.** Rank 2. No fix has been tried.
+**Fixed.**
 
-- **You see:** Mail stays lost, though its volume is mounted again.
-- **When:** The volume had been given up, and that side's metadata was then damaged.
-- **What to do:** Copy the volume before `loss acknowledge`, which empties it.
 - **Found by:** an independent test of the operator's tools.
-- **Cause:** by reading: `salvage` (body/away.go) reads only the places that the index names for segments that are nowhere. A recovered index is made from the volumes in use, and has no such lines.
-- **A lead:** while anything is listed as lost, scan a returned volume's files for those ids, as `Reindex` does. `Renew` should not run before that scan.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** mail stayed "lost on both sides" though its volume was mounted again, and `loss acknowledge` would have emptied that.
+- **Cause:** only the places that the index named were read. An index that is made while the volume is dead names none.
+- **Fix:** while anything is listed as lost, the files of a returned volume are read whole, and what is wanted and absent is copied (body/reclaim.go).
+  `loss acknowledge` refuses, on both sides, until that search has ended or the volume is unmounted.
+- **Cost:** mail that is really lost has such a volume read once in each run, and again after each further loss.
+- **Test:** `TestADeadVolumeBringsLostMailBackAfterARecovery`.

@@ -1,11 +1,10 @@
-# PB10: cold volumes that are both away are both given up, and all old mail is hidden and renumbered
+# PB10: cold volumes that were both away were both given up, and all old mail was hidden and renumbered
 
-**Open.** Rank 2. No fix has been tried.
+**Fixed.**
 
-- **You see:** All old mail is reported as lost, and returns under new UIDs.
-- **When:** Both sides' cold volumes are away for `volume_grace`.
-- **What to do:** Mount them again. **Don't acknowledge the loss:** that empties both.
 - **Found by:** an independent test of other projects' bug reports against this one.
-- **Cause:** `Absence.Fate` (storage/volume/fate.go) doesn't ask whether the peer lacks a volume too.
-- **A lead:** fetch what the peer has, and go on waiting for what it is itself waiting for. Let status say that mounting a dead volume brings lost mail back.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** with both sides' cold volumes away for `volume_grace`, INBOX had none of its old mail, which returned under new UIDs.
+- **Cause:** `Absence.Fate` didn't ask whether the peer lacks a volume too.
+- **Fix:** a side with a missing volume asks its peer. While that has one missing, or one still to refill, ours doesn't die. It is `only_copy`, as [beside a rebuild](VT5-a-volume-dies-beside-a-peer-that-is-being-rebuilt.md). See [the decision](../away-is-not-gone.md).
+- **Cost:** if each side really loses a volume within one grace and refill, the operator must run `twinbox volume accept`. A 1.3.0 peer is not asked.
+- **Test:** `TestVolumesThatAreAwayOnBothSidesCostNoUID`.

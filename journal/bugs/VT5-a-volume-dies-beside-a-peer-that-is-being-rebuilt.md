@@ -9,5 +9,4 @@
   Until then the volume is `only_copy`, status is critical and names the way out, and a host's side is `ailing`, for which the healer pages.
 - **Rejected:** waiting whenever the peer lacks any body. One message of an outage would then keep a whole volume's mail on one disk until somebody came.
 - **Cost:** if the disk is really dead, the peer's rebuild ends only after `twinbox volume accept`. That takes two lost disks in one pair.
-- **Left:** volumes that are away on both sides at once still both die (PB10).
 - **Test:** `TestAVolumeDoesNotDieBesideAPeerThatHasNoneOfItsMail`, `TestAVolumeDiesBesideAPeerWhoseRebuildHasEnded`.

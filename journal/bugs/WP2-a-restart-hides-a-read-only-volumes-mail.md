@@ -1,11 +1,9 @@
-# WP2: a volume that has turned read-only is served until the next start, and then counts as gone
+# WP2: a volume that had turned read-only was served until the next start, and then counted as gone
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** Status says that a mounted volume "has gone", and its mail isn't read.
-- **When:** It turned read-only, and the side has restarted.
-- **What to do:** Repair it, and mount it writable within `volume_grace`.
 - **Found by:** an independent test of the write path and storage.
-- **Cause:** `Set.lock` (volume/mount.go) opens the lock file for writing, `hasFailed` takes `EROFS` for a dead disk, and `goOnWithout` makes it missing.
-- **A lead:** on `EROFS` lock it through a read-only descriptor, and start with it as unwritable.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** after a restart every FETCH of its mail got BYE, and status said that it "has gone".
+- **Cause:** its lock was opened for writing, and `EROFS` passed for a dead disk. A start also synced its folders, and stopped if that failed.
+- **Fix:** a read-only volume gets a shared lock. Any change that a start can do without only makes the volume suspect, and the usual probe finds it unwritable.
+- **Test:** `TestAReadOnlyVolumeIsReadAfterAStart`.

@@ -1,11 +1,10 @@
-# WP5: a side never starts beside a volume that hangs
+# WP5: a side never started beside a volume that hung
 
-**Open.** Rank 2. No fix has been tried.
+**Fixed.**
 
-- **You see:** A side opens no port, and logs no reason.
-- **When:** One of its volumes hangs as it starts.
-- **What to do:** Unmount that volume, and start the side again.
 - **Found by:** an independent test of the write path and storage.
-- **Cause:** `Set.lock` (volume/mount.go) calls Pebble's `Lock`, which holds one mutex for the whole process while it opens the file. The call is given up after a minute, but keeps the mutex, and `pebble.Open` waits for it with no limit.
-- **A lead:** lock volumes with a `flock` of our own. By reading, `ring.PutBack` also writes to volumes with no limit on the wait.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** with one volume frozen, a side had opened no port after 150 s, and logged no reason.
+- **Cause:** Pebble's `Lock` holds one mutex for the whole process while it opens the file. The call was given up after a minute, but kept the mutex. The ring was put back past the gate, too.
+- **Fix:** `disk.Lock` takes a lock of the open file, with no mutex, which conflicts with 1.3.0's as well. The ring's bodies go back through the gate.
+- **Left:** each volume that hangs costs a start a minute.
+- **Test:** `TestASideStartsBesideAFrozenVolume`, `TestALockKeepsOutItsOwnKindAndPebbles`.

@@ -1,11 +1,9 @@
-# XS3: a missing volume can't be mounted again, as the server keeps its lock open
+# XS3: a missing volume could not be mounted again
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** Status says to mount a volume, and `umount` says that it is busy.
-- **When:** Its file system has shut down after an error.
-- **What to do:** Stop that side, mount the volume again, and start it.
 - **Found by:** an independent test of what is assumed of etcd, systemd and Linux.
-- **Cause:** `miss` (volume/mount.go) leaves `bodies/lock` open. Only `GiveUp` closes it.
-- **A lead:** unlock when the volume goes missing. `takeBack` locks it again anyway.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** after a file system had shut down, status said to mount it, and `umount` said that it was busy.
+- **Cause:** its lock stayed open. Behind that lay a second bug: a volume that came back without one of its files stayed missing, as the gate answered "away" for that file.
+- **Fix:** a missing volume is unlocked. While one is being taken back, the gate goes by its label, and not by its state.
+- **Test:** `TestAMissingVolumeIsNotKeptLocked`, `TestAVolumeThatHasLostAFileIsTakenBack`.

@@ -57,7 +57,11 @@ func (k *Keeper) erasures() uint64 {
 // Findings has a note from an erasure until this side's files have been scoured of it.
 func (k *Keeper) Findings() []status.Finding {
 	digest, underWay := k.digest()
-	if scoured := k.scoured.Load(); !underWay && (digest == 0 || scoured != nil && *scoured == digest) {
+	switch scoured := k.scoured.Load(); {
+	case underWay, digest != 0 && (scoured == nil || *scoured != digest):
+	case digest != 0 && k.node.HasSetAside():
+		return []status.Finding{{Kind: "erasure", Text: "an erasure is pending: the subjects of erased mail may be in `meta-damaged`, until you delete that"}}
+	default:
 		return nil
 	}
 	return []status.Finding{{Kind: "erasure", Text: "an erasure is pending: erased mail is still in the files, until they have been rewritten; " +

@@ -66,14 +66,15 @@ func (p *Pair) judgeVolumes(s Side) {
 	}
 	for _, v := range s.volumesThatAre(volume.Missing) {
 		if v.OnlyCopy {
-			p.note(Critical, "side %s's volume %s has gone, and the peer's rebuild needs its mail: mount it, or accept an empty one if it is lost; see docs/runbook/volumes.md", s.Side, v.Path)
+			p.note(Critical, "side %s's volume %s has gone, and the peer needs its mail, as it is being rebuilt or lacks a volume too: mount it, or accept an empty one if it is lost; see docs/runbook/volumes.md", s.Side, v.Path)
 			continue
 		}
 		then := either(s.Linked, "its mail is read from the peer, and will be copied to the other volumes if it stays away", "its mail can't be read without the peer")
 		p.note(Critical, "side %s's volume %s has gone, and %s: mount it; see docs/runbook/volumes.md", s.Side, v.Path, then)
 	}
 	for _, v := range s.volumesThatAre(volume.Dead) {
-		p.note(Warning, "side %s's volume %s is dead: replace it, or take it out of `volumes`; see docs/runbook/volumes.md", s.Side, v.Path)
+		then := either(s.LostBodies > 0, "mount it if you can, which brings back the lost mail that it has", "replace it, or take it out of `volumes`")
+		p.note(Warning, "side %s's volume %s is dead: %s; see docs/runbook/volumes.md", s.Side, v.Path, then)
 	}
 	switch left := amount.Size(s.RefillBytes); {
 	case s.RefillStuck:

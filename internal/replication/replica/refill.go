@@ -12,6 +12,9 @@ import (
 
 var errLacksVolume = errors.New("a volume is missing, or its mail is being refilled")
 
+// TellsOfVolumes reports whether the peer can be asked how its volumes stand.
+func (l *Link) TellsOfVolumes() bool { return l.l.Version >= 16 }
+
 // OfferAll implements body.Source.
 func (l *Link) OfferAll(ctx context.Context) error {
 	_, err := l.l.Calls.Call(ctx, []byte{callOfferAll})

@@ -2,10 +2,8 @@ package body
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
-	"errors"
-	"io/fs"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +29,8 @@ type Volumes struct {
 	stranded, settling atomic.Bool
 	relistedAt         atomic.Pointer[time.Time] // when one last came back
 	mishaps            atomic.Int64              // see Mishaps
-	onlyCopy           atomic.Bool               // the missing ones wait, as the peer has not had their mail
+	onlyCopy           atomic.Bool               // the missing ones wait, as the peer may lack their mail
+	searches           sync.Map                  // of *volume.Volume to *search, for the dead ones that have returned
 }
 
 // away reports whether a segment that is nowhere may be back.
@@ -40,6 +39,9 @@ func (vs *Volumes) away() bool {
 }
 
 func (vs *Volumes) refills() bool { return vs.s != nil && vs.s.space.volumes.Refills() }
+
+// AnyMissing reports whether some volume is.
+func (vs *Volumes) AnyMissing() bool { return vs.s.space.anyVolume(volume.Missing) }
 
 // Complete reports whether no volume is missing, and none has yet to be refilled.
 func (vs *Volumes) Complete() bool { return !vs.away() && !vs.refills() }
@@ -132,8 +134,8 @@ func (vs *Volumes) IsPeerUnfilled(birth uint32, safe bool) (bool, error) {
 
 // GiveUp makes dead those that have been missing for too long, if their mail can be had again.
 func (vs *Volumes) GiveUp(peer volume.Peer) error {
-	vs.onlyCopy.Store(peer.Unfilled)
-	if !vs.s.space.anyVolume(volume.Missing) {
+	vs.onlyCopy.Store(peer.MayLack())
+	if !vs.AnyMissing() {
 		return nil
 	}
 	vs.s.space.tending <- struct{}{}
@@ -146,54 +148,4 @@ func (vs *Volumes) GiveUp(peer volume.Peer) error {
 	vs.counted.Store(false)
 	vs.s.losses.unchecked.Store(true)
 	return vs.s.space.volumes.GiveUp(peer, vs.s.log)
-}
-
-// Reclaim sees to the dead volumes that are mounted again. It copies from them the bodies that are wanted, and nowhere else here.
-// Nothing else of theirs is ever read. Once the caller knows that no mail is lacking anywhere, they are emptied and take mail again.
-func (vs *Volumes) Reclaim(ctx context.Context, peerCurrent bool, nothingLacks func() bool) error {
-	if vs.refills() && (peerCurrent || vs.crowded()) { // the refill goes first, as such a disk may be failing
-		return nil
-	}
-	for _, v := range vs.s.space.mounts {
-		if v.State() != volume.Dead || !vs.s.space.volumes.Returned(v.Volume) {
-			continue
-		}
-		err := vs.salvage(ctx, v)
-		if err != nil || !vs.Complete() || vs.s.collector.keepAll != nil && vs.s.collector.keepAll() || !nothingLacks() {
-			return err
-		}
-		if err := vs.s.Sync(); err != nil {
-			return err
-		}
-		vs.s.space.tending <- struct{}{}
-		err = vs.s.space.volumes.Renew(v.Volume, func() error { return vs.s.segments.Attach(v.segments) })
-		if <-vs.s.space.tending; err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (vs *Volumes) salvage(ctx context.Context, from mount) error {
-	return vs.eachUnrefilled(ctx, func(items []item) error {
-		if vs.refills() && vs.crowded() {
-			return ErrNoRoom
-		}
-		if len(items) == 0 {
-			return nil
-		}
-		file, err := vs.s.segments.ReadDetached(from.segments, items[0].Segment)
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		defer file.Close()
-		for _, it := range items {
-			if err := vs.importFrom(file, it); err != nil && !errors.Is(err, ErrDamaged) {
-				return err
-			}
-		}
-		return nil
-	})
 }

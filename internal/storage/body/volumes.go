@@ -131,7 +131,7 @@ type VolumeStats struct {
 	Cold   bool         `json:"cold,omitempty"`
 	// MissingSeconds is how long it has been missing while the server ran.
 	MissingSeconds int64 `json:"missing_seconds,omitempty"`
-	// OnlyCopy says of a missing one that the peer is being rebuilt, and may lack its mail. So it is not given up.
+	// OnlyCopy says of a missing one that the peer may lack its mail, as it is being rebuilt or lacks a volume too. So it is not given up.
 	OnlyCopy bool `json:"only_copy,omitempty"`
 }
 

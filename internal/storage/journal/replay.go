@@ -19,6 +19,7 @@ import (
 type Files struct {
 	Metadata string
 	Volumes  []string
+	VolumeFS vfs.FS // on which no call to those hangs
 	// MarkDamaged has the metadata recovered, as it would be for a log that can't be read.
 	MarkDamaged func() error
 	// MarkTorn records that the last frame's commits are left out. It comes before the ring goes.
@@ -73,7 +74,7 @@ func (r *replayed) putBack(name string, to *Files, log *slog.Logger) error {
 	case contents.Damaged:
 		log.Warn("part of the last changes can't be read: the peer will make up for that, but check the disk", "file", r.fsys.PathJoin(r.dir, name))
 	}
-	r.strays = append(r.strays, segment.PutBack(r.fsys, to.Volumes, contents)...)
+	r.strays = append(r.strays, segment.PutBack(to.VolumeFS, to.Volumes, contents)...)
 	for number, pieces := range ring.ByFile(contents.Pieces, ring.OfLog) {
 		// A log that is gone has been flushed. If it is damaged or older instead, the opening finds that.
 		_, err := ring.PutBack(r.fsys, r.fsys.PathJoin(to.Metadata, meta.LogName(number)), pieces)

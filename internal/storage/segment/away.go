@@ -69,5 +69,16 @@ func (d *Dir) Attach(v *Volume) error {
 // ReadDetached opens a file that no longer counts as a segment.
 func (d *Dir) ReadDetached(v *Volume, id ID) (vfs.File, error) { return d.fs.Open(d.nameOn(v, id)) }
 
+// ListDetached returns the files that ReadDetached can open.
+func (d *Dir) ListDetached(v *Volume) (ids []ID, _ error) {
+	names, err := d.fs.List(v.path)
+	for _, name := range names {
+		if id, ok := parseID(name); ok {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
 // Knows reports whether a segment is here.
 func (d *Dir) Knows(id ID) bool { return d.find(id) != nil }

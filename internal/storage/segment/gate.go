@@ -107,7 +107,8 @@ func (g *Gate) giveUp(ended <-chan struct{}, result func() any) {
 	}()
 }
 
-func (g *Gate) close(file io.Closer) error {
+// Close closes a file, now or once no call hangs.
+func (g *Gate) Close(file io.Closer) error {
 	g.mu.Lock()
 	stuck := g.stuck > 0
 	if stuck {
@@ -194,10 +195,6 @@ func (f gatedFS) MkdirAll(dir string, perm os.FileMode) error {
 	return f.do(dir, func() error { return f.FS.MkdirAll(dir, perm) })
 }
 
-func (f gatedFS) Lock(name string) (io.Closer, error) {
-	return passAt(f, name, func() (io.Closer, error) { return f.FS.Lock(name) })
-}
-
 func (f gatedFS) List(dir string) ([]string, error) {
 	return passAt(f, dir, func() ([]string, error) { return f.FS.List(dir) })
 }
@@ -265,7 +262,7 @@ func (f gatedFile) WriteAt(p []byte, at int64) (int, error) {
 func (f gatedFile) Stat() (vfs.FileInfo, error) { return pass(f.gate, f.File.Stat) }
 func (f gatedFile) Sync() error                 { return f.gate.Do(f.File.Sync) }
 func (f gatedFile) SyncData() error             { return f.gate.Do(f.File.SyncData) }
-func (f gatedFile) Close() error                { return f.gate.close(f.File) }
+func (f gatedFile) Close() error                { return f.gate.Close(f.File) }
 
 func (f gatedFile) SyncTo(length int64) (bool, error) {
 	return pass(f.gate, func() (bool, error) { return f.File.SyncTo(length) })

@@ -206,13 +206,22 @@ func (d *Dir) openVolume(v *Volume, atStart bool) error {
 		}
 	}
 	if !slices.Contains(names, formatFile) {
-		if err := d.mark(v); err != nil {
+		if err := v.unlessUnwritable(d.mark(v)); err != nil {
 			return err
 		}
 	}
-	err = errors.Join(d.syncDir(v, path), d.syncDir(v, d.fs.PathDir(path)))
+	err = v.unlessUnwritable(errors.Join(d.syncDir(v, path), d.syncDir(v, d.fs.PathDir(path))))
 	v.opened = err == nil
 	return err
+}
+
+// unlessUnwritable passes over the failure of a change that can wait, on a volume that the server can go on reading.
+func (v *Volume) unlessUnwritable(err error) error {
+	if v.gate == nil || errors.Is(err, ErrAway) {
+		return err
+	}
+	_ = v.changed(err)
+	return nil
 }
 
 // mark records the format in a file's name, where neither a torn write nor a flipped bit can change it.
@@ -226,7 +235,7 @@ func (d *Dir) mark(v *Volume) error {
 
 func (d *Dir) load(v *Volume, name string, atStart bool) error {
 	if strings.HasSuffix(name, suffix+movingSuffix) {
-		return d.fs.Remove(d.fs.PathJoin(v.path, name))
+		return v.unlessUnwritable(d.fs.Remove(d.fs.PathJoin(v.path, name)))
 	}
 	id, ok := parseID(name)
 	if !ok {
@@ -241,7 +250,7 @@ func (d *Dir) load(v *Volume, name string, atStart bool) error {
 	case twin.volume.Load() == v: // an earlier try has got this far
 		return nil
 	case !atStart && info.Size() <= twin.size.Load(): // a crash in a move has left it
-		return d.fs.Remove(d.nameOn(v, id))
+		return v.unlessUnwritable(d.fs.Remove(d.nameOn(v, id)))
 	case !atStart:
 		return nil
 	default:

@@ -17,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/storage/store"
+	"twinbox.dev/twinbox/internal/storage/volume"
 )
 
 const roster = "/data/volumes.json"
@@ -113,4 +114,37 @@ func TestALostRosterHidesNoOtherFault(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug OT5.
+func TestWithNewMetadataABareMountPointIsNoNewVolume(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		fs, segment := stoppedWithMail(t)
+		bare := "/one"
+		if strings.HasPrefix(segment, bare) {
+			bare = "/two"
+		}
+		must.Succeed(t, cmp.Or(fs.RemoveAll(bare+"/bodies"), fs.RemoveAll("/data"), disk.MakeDir(fs, "/data")))
+		survey := func() *volume.Set { return must.Get(store.SurveyVolumes(withVolumes(fs)))(t) }
+		must.Succeed(t, survey().Accept("/data"))
+		if err := survey().Err(); err == nil || !strings.Contains(err.Error(), "volume accept "+bare) {
+			t.Fatalf("the start says: %v", err)
+		}
+		must.Succeed(t, survey().Accept(bare))
+		must.Succeed(t, survey().Err())
+	})
+}
+
+// Bug OT4.
+func TestAStartRemovesTheCheckpointOfABackupThatBrokeOff(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		fs, _ := stoppedWithMail(t)
+		s := openSide(t, fs)
+		checkpoint := must.Get(s.meta.Checkpoint())(t)
+		s.close()
+		openSide(t, fs)
+		if must.Get(disk.Exists(fs, checkpoint))(t) {
+			t.Error("it is still there, with records that may be erased later")
+		}
+	})
 }

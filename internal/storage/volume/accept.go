@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
 )
@@ -45,6 +46,15 @@ func (s *Set) NeedAll() {
 	}
 }
 
+// doubtBlanks is for a roster that is lost or old. Only that could tell a new volume from the mount point of one that has mail.
+func (s *Set) doubtBlanks() {
+	for _, v := range s.InUse()[1:] {
+		if v.recorded == nil && v.Blank() {
+			s.doubt(fmt.Sprintf("volume %s is empty, and the others have been used: mount it. If its disk is new", v.Path), v.Path)
+		}
+	}
+}
+
 func (s *Set) doubtMissing(path string) {
 	name := s.nameOf(path)
 	s.doubt(fmt.Sprintf("the volume that was at %s is missing: mount it. If it is lost, the peer can send its mail again", name), name)
@@ -58,6 +68,9 @@ const (
 	markerPrefix = "volumes-"
 	oldMarker    = markerPrefix + "are-newer"
 )
+
+// IsMarker reports whether a file in a data folder is one.
+func IsMarker(name string) bool { return strings.HasPrefix(name, markerPrefix) }
 
 func marker(path string) string {
 	return fmt.Sprintf("%saccept-%.8x", markerPrefix, sha256.Sum256([]byte(filepath.Clean(path))))

@@ -45,7 +45,7 @@ func (s *Set) GiveUp(peer Peer, log *slog.Logger) error {
 		v.state.Store(Dead)
 		v.known.Store(nil)
 		v.recorded, v.label = nil, nil
-		_ = s.unlock(v) // so that it can be unmounted
+		_ = s.unlock(v) // it may have gone since the last Review
 		log.Error("a volume has been given up: the peer sends its mail again, to the other volumes", "volume", v.Path)
 	}
 	return nil
@@ -100,7 +100,7 @@ func (s *Set) Renew(v *Volume, open func() error) error {
 	if !s.Returned(v) {
 		return nil
 	}
-	lock, err := s.FS.Lock(s.FS.PathJoin(v.Dir, lockFile))
+	lock, err := s.openLock(v)
 	if err != nil {
 		return err
 	}
@@ -110,7 +110,7 @@ func (s *Set) Renew(v *Volume, open func() error) error {
 			err = s.FS.Remove(s.FS.PathJoin(v.Dir, name))
 		}
 	}
-	if err := errors.Join(cmp.Or(err, disk.SyncDir(s.FS, v.Dir)), lock.Close()); err != nil {
+	if err := errors.Join(cmp.Or(err, disk.SyncDir(s.FS, v.Dir)), v.gate.Close(lock)); err != nil {
 		return err
 	}
 	defer s.takeTurn()()

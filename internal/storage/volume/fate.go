@@ -48,7 +48,12 @@ type Peer struct {
 	Current bool
 	// Unfilled is whether its disk has been old or empty, and has not had all our bodies since.
 	Unfilled bool
+	// LacksVolume is whether one of its own is missing, or has yet to be refilled. It may be the one with the same mail.
+	LacksVolume bool
 }
+
+// MayLack reports whether a volume of ours may have the only copy of some mail that the peer once had, or should have.
+func (p Peer) MayLack() bool { return p.Unfilled || p.LacksVolume }
 
 // A Fate is what becomes of a missing volume for now.
 type Fate int
@@ -58,7 +63,7 @@ const (
 	AwaitsVolume   Fate = iota // it may be back in a moment
 	AwaitsOperator             // its mail has nowhere to go
 	AwaitsPeer                 // its mail would be hidden and renumbered, and it may have the only copy
-	HasOnlyCopy                // the peer is being rebuilt, and waits for its mail: only an operator can say that this is lost
+	HasOnlyCopy                // the peer may lack its mail: only an operator can say that this is lost
 	Dies
 )
 
@@ -71,7 +76,7 @@ func (a Absence) Fate() Fate {
 		return AwaitsOperator
 	case !a.Peer.Current:
 		return AwaitsPeer
-	case a.Peer.Unfilled:
+	case a.Peer.MayLack():
 		return HasOnlyCopy
 	}
 	return Dies

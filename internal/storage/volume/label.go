@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"strings"
 	"time"
 
 	"twinbox.dev/twinbox/internal/storage/disk"
@@ -62,7 +61,7 @@ func (s *Set) readRoster() error {
 		return err
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, markerPrefix) {
+		if IsMarker(name) {
 			s.markers = append(s.markers, name)
 		}
 	}

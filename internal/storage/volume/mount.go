@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"strings"
 	"syscall"
@@ -51,6 +52,9 @@ func (v *Volume) Gate() *segment.Gate { return v.gate }
 
 func (s *Set) addGate(v *Volume) {
 	v.gate = &segment.Gate{Gone: func(hung bool) bool {
+		if v.returning.Load() && !hung {
+			return s.isGone(v)
+		}
 		if v.known.Load() != nil && (hung || v.State().InUse() && s.isGone(v)) {
 			v.miss()
 		}
@@ -166,6 +170,7 @@ func (s *Set) takeBack(v *Volume) error {
 		return errOtherDisk
 	}
 	v.label = l
+	v.Suspect() // it may have come back read-only
 	return s.lock(v)
 }
 
@@ -191,7 +196,7 @@ func (s *Set) Lock() error {
 	return nil
 }
 
-// hasFailed reports whether an error is that of a whole disk. A file system that meets errors makes itself read-only.
+// hasFailed reports whether an error is that of a whole disk.
 func hasFailed(err error) bool {
 	return disk.Unreadable(err) || errors.Is(err, segment.ErrAway) || errors.Is(err, syscall.EROFS) ||
 		errors.Is(err, syscall.ENODEV) || errors.Is(err, syscall.ENXIO) || errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOTCONN)
@@ -199,8 +204,7 @@ func hasFailed(err error) bool {
 
 func (s *Set) lock(v *Volume) (err error) {
 	_ = s.unlock(v) // it may be that of a file system that has gone
-	if v.lock, err = s.FS.Lock(s.FS.PathJoin(v.Dir, lockFile)); err != nil {
-		v.lock = nil
+	if v.lock, err = s.openLock(v); err != nil {
 		return fmt.Errorf("volume %s is in use by another process, or can't be locked: %w", v.Path, err)
 	}
 	if v.folder, err = s.folderOf(v); err != nil {
@@ -208,6 +212,10 @@ func (s *Set) lock(v *Volume) (err error) {
 	}
 	v.sight()
 	return nil
+}
+
+func (s *Set) openLock(v *Volume) (io.Closer, error) {
+	return ask(s, v, func() (io.Closer, error) { return disk.Lock(s.bare, s.bare.PathJoin(v.Dir, lockFile)) })
 }
 
 // sight follows a change of its lock or its label.
@@ -222,8 +230,8 @@ func (s *Set) unlock(v *Volume) error {
 	if v.lock = nil; lock == nil {
 		return nil
 	}
-	_, err := ask(s, v, func() (struct{}, error) { return struct{}{}, lock.Close() })
-	return err
+	defer s.writes.End(s.writes.Begin())
+	return v.gate.Close(lock)
 }
 
 // Unlock may follow a Lock that has failed.

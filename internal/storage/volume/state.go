@@ -38,6 +38,7 @@ func (s *Set) Review(v *Volume, mail Contents, log *slog.Logger) {
 	now, err := s.review(v, was, mail)
 	if now == Missing {
 		v.miss()
+		_ = s.unlock(v) // a file system that has shut down comes back only by being unmounted
 	} else if v.state.CompareAndSwap(was, now) { // or else a call has just found it gone
 		v.missedAt.Store(nil)
 	}
@@ -66,7 +67,9 @@ func (s *Set) review(v *Volume, was State, mail Contents) (now State, err error)
 		return was, nil
 	case was == Missing:
 		if err = s.takeBack(v); err == nil {
+			v.returning.Store(true)
 			err = mail.Relist()
+			v.returning.Store(false)
 		}
 	case v.recorded != nil:
 		err = s.checkMount(v, v.suspect.Load())

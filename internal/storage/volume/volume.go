@@ -50,6 +50,7 @@ type Volume struct {
 	listed    bool // in the configuration
 	state     atomic.Value
 	suspect   atomic.Bool
+	returning atomic.Bool              // it still counts as missing, but a file that isn't there is gone
 	known     atomic.Pointer[sighting] // nil until it has a lock and a label
 	checked   atomic.Pointer[version]  // of the label, when it was last read
 	missedAt  atomic.Pointer[time.Time]
@@ -128,6 +129,7 @@ func Survey(l Layout) (*Set, error) {
 	}
 	if slices.ContainsFunc(s.All, func(v *Volume) bool { return v.recorded != nil && v.recorded.Unindexed }) {
 		s.NeedAll()
+		s.doubtBlanks()
 	}
 	return s, nil
 }

@@ -260,17 +260,17 @@ func TestWhatBothSidesLoseIsReportedAndComesBackWithEitherVolume(t *testing.T) {
 	rig.Story(t, func(r *rig.Rig) {
 		stockDoomed(r)
 		mount := unmount(r, rig.B)
-		time.Sleep(grace / 2)
 		unmount(r, rig.A)
-		awaitState(r, rig.B, volume.Dead)
+		giveUpByHand(r, rig.B)
 		time.Sleep(grace / 4)
 		if s := r.Sides[rig.B].Status(); s.Losses.Lost > 0 || s.Safe {
 			t.Errorf("while the peer's volume may only be away: %+v", s)
 		}
-		awaitState(r, rig.A, volume.Dead)
+		giveUpByHand(r, rig.A)
 		r.AwaitLosses(rig.A, 0, letters, "u0")
 		r.AwaitLosses(rig.B, 0, letters, "u0")
 		mount()
+		r.Restart(rig.B, r.Sides[rig.B].FS) // with that volume listed again
 		awaitState(r, rig.B, volume.Active)
 		r.AwaitLosses(rig.A, 0, 0)
 		rig.ExpectMessages(r, "in the end", "u0", letters)
