@@ -72,9 +72,10 @@ func (s *Server) uidFindings(n *node.Node, wide renumber.Summary) (all []status.
 		for _, f := range wide.Some {
 			names = append(names, f.Folder+" of "+s.accounts.NameNow(f.Account))
 		}
-		all = append(all, status.Finding{Kind: "wide-uid-gaps", Text: fmt.Sprintf(
+		some := amount.Some(names, wide.Folders, "folder")
+		all = append(all, status.Finding{Kind: "wide-uid-gaps", Names: some, Text: fmt.Sprintf(
 			"a jump has left millions of UIDs unused in %s, which stops some webmail: %s; see `twinbox renumber --list`",
-			amount.Count(wide.Folders, "folder"), amount.Some(names, wide.Folders, "folder"))})
+			amount.Count(wide.Folders, "folder"), some)})
 	}
 	if trouble := n.Status().RegistrarTrouble; trouble != nil && disk.Limits.Registrar != "" {
 		all = append(all, status.Finding{Kind: "registrar", Text: fmt.Sprintf(

@@ -19,8 +19,11 @@ func hideNames(s *status.Side) {
 	for j := range s.Refused {
 		s.Refused[j].Address = ""
 	}
-	for j := range s.Findings {
-		s.Findings[j].Text = withoutNames(s.Findings[j].Text)
+	for j, f := range s.Findings {
+		if f.Names != "" {
+			f.Text = strings.ReplaceAll(f.Text, f.Names, "(ask with a token)")
+		}
+		s.Findings[j].Text, s.Findings[j].Names = withoutNames(f.Text), ""
 	}
 	for j := range s.Accounts {
 		s.Accounts[j].Example, s.Accounts[j].What = "", withoutNames(s.Accounts[j].What)

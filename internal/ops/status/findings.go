@@ -13,6 +13,8 @@ type Finding struct {
 	// Health is OK for a note, which leaves the pair's level as it is.
 	Health Health `json:"health"`
 	Text   string `json:"text"` // what is wrong, and what to do; it follows "side a: "
+	// Names is the part of the text that names accounts or folders, which only a caller with a token may see.
+	Names string `json:"names,omitempty"`
 }
 
 // AddFindings has the monitor ask a source whenever it is asked itself. So that must be quick, and use neither disk nor network.
@@ -41,7 +43,7 @@ const (
 // reported returns the side's findings, and its account troubles in the same form.
 func (s Side) reported() (all []Finding) {
 	for _, t := range s.Accounts {
-		f := Finding{accountTrouble, Warning, t.String()}
+		f := Finding{Kind: accountTrouble, Health: Warning, Text: t.String()}
 		if t.Critical {
 			f.Health = Critical
 		} else if t.Note {

@@ -14,7 +14,7 @@ import (
 // standInFindings are what a side's use of its stand-ins needs an operator for.
 func standInFindings(s lodging.Status) (all []Finding) {
 	add := func(kind string, health Health, format string, args ...any) {
-		all = append(all, Finding{kind, health, fmt.Sprintf(format, args...)})
+		all = append(all, Finding{Kind: kind, Health: health, Text: fmt.Sprintf(format, args...)})
 	}
 	for _, k := range s.Kept {
 		const choice = "`twinbox admit --drop-changes %[2]s` takes its mail, and `twinbox admit --discard %[2]s` drops it"
