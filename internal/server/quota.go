@@ -14,7 +14,12 @@ import (
 )
 
 func (s *Server) quotaRules() quota.Rules {
-	return quota.Rules{Domains: &s.domains, Warnings: s.warnings, Grace: s.config.Quota.Grace, Extra: s.config.Quota.Extra}
+	return quota.Rules{Domains: &s.domains, Warnings: s.warnings, Grace: s.config.Quota.Grace, Extra: s.config.Quota.Extra, PeerKeepsUp: s.peerKeepsUp}
+}
+
+func (s *Server) peerKeepsUp() bool {
+	side := s.monitor.Side(false)
+	return side.Linked && !side.PeerLags
 }
 
 // filling is node.Options' Filling. A side that starts may finish a MOVE before its warnings are ready.

@@ -99,14 +99,24 @@ func TestAMoveCannotOverfillItsDomain(t *testing.T) {
 	t.Parallel()
 	p := pairtest.Start(t, pair.Options{Users: 2, Config: "quota.domains = {'*' = '100KiB'}"})
 	ann, bob := login(t, p.A, pair.User(0)), login(t, p.A, pair.User(1))
-	must.Get(bob.Do("SETACL INBOX %s lri", pair.User(0)))(t)
+	must.Get(bob.Do("SETACL INBOX %s lrite", pair.User(0)))(t)
 	must.Get(ann.Append("INBOX", "", sized("large", 60)))(t)
 	must.Get(ann.Do("SELECT INBOX"))(t)
-	must.Await(t, "the domain is counted", func() bool {
+	used := func() string {
 		r := must.Get(bob.Do("GETQUOTAROOT INBOX"))(t)
-		return fmt.Sprint(r.Untagged[len(r.Untagged)-1].Fields.At(1).List.At(1)) == "60"
-	})
-	to := "Shared/" + pair.User(1) + "/INBOX"
-	_, err := ann.Do("MOVE 1 %s", to)
+		return fmt.Sprint(r.Untagged[len(r.Untagged)-1].Fields.At(1).List.At(1))
+	}
+	must.Await(t, "the domain is counted", func() bool { return used() == "60" })
+	shared := "Shared/" + pair.User(1) + "/INBOX"
+	_, err := ann.Do("COPY 1 %s", shared)
+	says(t, fmt.Sprint(err), "OVERQUOTA")
+
+	// Bug K237. A MOVE adds nothing, once the peer has it.
+	must.Get(ann.Do("MOVE 1 %s", shared))(t)
+	must.Await(t, "the mail counts once", func() bool { return used() == "60" })
+
+	must.Succeed(t, p.B.Stop())
+	must.Get(ann.Do("SELECT %s", shared))(t)
+	_, err = ann.Do("MOVE 1 INBOX")
 	says(t, fmt.Sprint(err), "OVERQUOTA")
 }
