@@ -20,10 +20,12 @@ func TestAFleetsHeadlineCountsWhatItSaysAndNotesLeaveItsLevel(t *testing.T) {
 	scripts := auth.Tally{}
 	scripts.Note("a broken script", "ann")
 	noted := soundPair("p1", func(a, b *Side) {
-		a.Accounts, b.Accounts, b.Findings = scripts.Troubles(), scripts.Troubles(), []Finding{{"erasure", OK, "pending"}}
+		a.Accounts, b.Accounts, b.Findings = scripts.Troubles(), scripts.Troubles(), []Finding{{Kind: "erasure", Health: OK, Text: "pending"}}
 	})
 	warned := soundPair("p2", func(a, _ *Side) { a.Accounts = []auth.Trouble{{What: "files differ"}} })
-	apart := soundPair("p3", func(a, b *Side) { a.Linked, b.Linked, b.Findings = false, false, []Finding{{"x", Critical, "broken"}} })
+	apart := soundPair("p3", func(a, b *Side) {
+		a.Linked, b.Linked, b.Findings = false, false, []Finding{{Kind: "x", Health: Critical, Text: "broken"}}
+	})
 	const notes = "NOTE p1: ann: a broken script\nNOTE p1: pending\n"
 	for want, pairs := range map[string][]Pair{
 		"OK: 1 of 1 pair linked and caught up\n" + notes: {noted},
