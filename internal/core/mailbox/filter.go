@@ -62,6 +62,7 @@ type Note struct {
 	// Imported says that an import made the last change, so another may make the next.
 	Imported bool
 	Grant    *Grant // only of the kind Granted
+	Brought  Brought
 }
 
 // Code implements codec.Record.
@@ -73,6 +74,7 @@ func (n *Note) Code(c *codec.Coder) {
 	codec.Int(c, 5, &n.Until)
 	codec.Bool(c, 6, &n.Imported)
 	codec.Optional(c, 7, &n.Grant)
+	codec.Nested(c, 410, &n.Brought)
 }
 
 // With returns the note with what another of its name adds, and whether that is anything.

@@ -156,12 +156,16 @@ func (a *Account) RenameScript(from, to string) error {
 func (a *Account) mirrorNotes(notes []mailbox.Note) {
 	for _, fact := range notes {
 		if held := a.Ledger.Note(fact.NoteKey); held.Changed == 0 || !sameNote(held, fact) {
-			a.writeNote(fact)
+			a.Ledger.Clock = max(a.Ledger.Clock, held.Changed)
+			asOf := fact.Brought.Original(fact.Changed)
+			fact.Changed = a.stamp()
+			fact.Brought = mailbox.Brought{At: fact.Changed, AsOf: asOf}
+			a.recordNote(fact, ours)
 		}
 	}
 }
 
 func sameNote(x, y mailbox.Note) bool {
-	x.Changed = y.Changed
+	x.Changed, x.Brought = y.Changed, y.Brought
 	return x == y
 }
