@@ -63,7 +63,14 @@ func (h *account) CreatePrivate(ctx context.Context, name string) error {
 }
 
 func (h *account) Rename(ctx context.Context, from, to string) error {
-	return h.Write(ctx, func() error { return h.Rules().Rename(from, to) }, nothing)
+	return h.Write(ctx, func() error {
+		if from == mailbox.Inbox { // which moves its mail
+			if err := h.MayMove(backend.Ref{Folder: mailbox.InboxID}, nil); err != nil {
+				return err
+			}
+		}
+		return h.Rules().Rename(from, to)
+	}, nothing)
 }
 
 func (h *account) RenameWith(ctx context.Context, from, to string, children map[string]bool) error {

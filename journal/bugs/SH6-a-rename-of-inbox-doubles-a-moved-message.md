@@ -1,11 +1,9 @@
-# SH6: on a linked pair, a RENAME of INBOX doubles a message that is being moved to a shared folder
+# SH6: on a linked pair, a RENAME of INBOX doubled a message that was being moved to a shared folder
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** A message is in a shared folder, and in the renamed INBOX too.
-- **When:** It is moved on one side just as INBOX is renamed on the other.
-- **What to do:** Delete one copy.
 - **Found by:** [an independent test of shared folders](../checks/shared-folders-and-sieve-under-faults.md).
-- **Cause:** `renameInbox` (internal/core/merge/folders.go) moves mail without asking `Claimed` or `Contested`, as `Session.Move` does. That move then rescues the message from the handoff's tombstone.
-- **A lead:** have a RENAME of INBOX wait while the peer holds any claim in that folder.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** the message was in the shared folder, and in the renamed INBOX too.
+- **Cause:** a RENAME of INBOX moves mail, but did not ask whether the peer had claimed any. That move then rescued the message from the handoff's tombstone.
+- **Fix:** both pass `Session.MayMove`. The RENAME waits while the peer holds any claim in INBOX.
+- **Test:** `TestARenameOfInboxDoublesNoMessageThatIsGoingToAnotherAccount`.

@@ -1,11 +1,9 @@
-# SH8: a MOVE to another account's folder that has had 512 keywords drops all of the message's
+# SH8: a MOVE to another account's folder that had had 512 keywords dropped all of the message's
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** A moved message has lost all its keywords.
-- **When:** It went to another account's folder that has had 512 keywords, with one more.
-- **What to do:** Move such mail to a new folder.
 - **Found by:** [an independent test of shared folders](../checks/shared-folders-and-sieve-under-faults.md).
-- **Cause:** `Take` (internal/core/merge/handoff.go) calls `spellOrDrop`, which drops every keyword if one doesn't fit. `Welcome` checks the quota before the mail leaves, but not the keywords.
-- **A lead:** let moved mail keep its keywords, as it does within an account. Or refuse with `[LIMIT]` in `Welcome`.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** the MOVE got OK, and the message had none of its keywords, even those that the folder knew.
+- **Cause:** `Welcome` checked the quota before the mail left, but not the keywords. `Take` can refuse nothing, and dropped them all.
+- **Fix:** the MOVE gets `NO [LIMIT]`, as a COPY does. Mail that can't be refused, such as a script's, loses only the keywords that are new to the folder.
+- **Test:** `TestAMoveToAnotherAccountsFolderThatHasNoRoomForAKeywordIsRefused`.

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"twinbox.dev/twinbox/internal/core/codec"
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
@@ -77,6 +78,7 @@ func (a *Account) cleared(w wait) bool { return w.heard && a.received >= w.posit
 func (a *Account) over(w wait) bool    { return a.cleared(w) || a.place.now >= w.lapses }
 
 // Claimed reports whether a MOVE has to wait, as the peer is moving one of the messages to another account.
+// With no UIDs and no UIDVALIDITY it is for all of a folder's, as in a RENAME of INBOX.
 func (a *Account) Claimed(folder mailbox.Ref, uids []mailbox.UID) bool {
 	return a.held(folder, uids, a.over)
 }
@@ -87,12 +89,34 @@ func (a *Account) Contested(folder mailbox.Ref, uids []mailbox.UID) bool {
 }
 
 func (a *Account) held(folder mailbox.Ref, uids []mailbox.UID, ended func(wait) bool) bool {
+	whole := uids == nil && folder.Validity == 0
 	return slices.ContainsFunc(a.holds, func(h hold) bool {
-		return h.Folder == folder && !ended(h.wait) && slices.ContainsFunc(uids, func(uid mailbox.UID) bool {
+		if whole || ended(h.wait) {
+			return h.Folder.Folder == folder.Folder && !ended(h.wait)
+		}
+		return h.Folder == folder && slices.ContainsFunc(withPromoted(a.Ledger, folder, uids), func(uid mailbox.UID) bool {
 			_, found := slices.BinarySearch(h.UIDs, uid)
 			return found
 		})
 	})
+}
+
+// withPromoted adds the present UIDs of the messages that a session names by withdrawn ones, in a new list.
+func withPromoted(l *ledger.Ledger, folder mailbox.Ref, uids []mailbox.UID) []mailbox.UID {
+	all := slices.Clone(uids)
+	if folder.Folder == 0 { // they are memos
+		return all
+	}
+	f := l.Folder(folder.Folder)
+	if len(l.Find(f, uids)) == len(uids) {
+		return all
+	}
+	for _, uid := range uids {
+		if m := l.Promoted(f, uid); m != nil && m.UIDIn(f.ID()) != 0 {
+			all = append(all, m.UIDIn(f.ID()))
+		}
+	}
+	return all
 }
 
 // TakeTurn reports whether a MOVE to another account has done its waiting, and claims the messages if that is due. EndTurn must follow either way.
@@ -108,7 +132,7 @@ func (a *Account) TakeTurn(t *Turn, folder mailbox.Ref, uids []mailbox.UID) bool
 			t.lapses = p.now + p.patience
 		}
 		a.turns = append(a.turns, t)
-		a.next.Claims, a.due = append(a.next.Claims, Claim{t.id, folder, slices.Sorted(slices.Values(uids))}), true
+		a.next.Claims, a.due = append(a.next.Claims, Claim{t.id, folder, slices.Sorted(slices.Values(withPromoted(a.Ledger, folder, uids)))}), true
 		a.Want(true)
 	}
 	return !a.AwaitsTurn(t, folder, uids)

@@ -114,14 +114,21 @@ func (h *Session) add(ctx context.Context, name string, quota mailbox.Quota, mes
 
 // Move implements backend.Account.
 func (h *Session) Move(ctx context.Context, ref backend.Ref, uids []mailbox.UID, to string) (backend.Placed, error) {
-	claimed := notYet(func() bool { return h.a.rounds.Claimed(ref, uids) })
 	return h.Place(Filing(ctx, to), func() (mailbox.FolderID, []merge.Sent, error) {
-		if claimed() {
-			return 0, nil, claimed
-		}
-		if h.a.rounds.Contested(ref, uids) {
-			return 0, nil, mailbox.ErrInUse
+		if err := h.MayMove(ref, uids); err != nil {
+			return 0, nil, err
 		}
 		return h.a.rules.Move(ref, uids, to)
 	})
+}
+
+// MayMove comes first in any change that moves mail within the account, which must return its error. The arguments are protocol.Account's Claimed's.
+func (h *Session) MayMove(ref backend.Ref, uids []mailbox.UID) error {
+	if claimed := notYet(func() bool { return h.a.rounds.Claimed(ref, uids) }); claimed() {
+		return claimed
+	}
+	if h.a.rounds.Contested(ref, uids) {
+		return mailbox.ErrInUse
+	}
+	return nil
 }
