@@ -1,11 +1,9 @@
-# K305: an import leaves out a real, empty folder with `\Flagged`
+# K305: an import left out a real, empty folder with `\Flagged`
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** An import calls a real folder virtual, and leaves it out.
-- **When:** It is empty, and has the special use `\Flagged`.
-- **What to do:** Create it by hand.
 - **Found by:** a trial of the journal's suspected bugs on real processes.
-- **Cause:** not traced. The rule that finds virtual folders is in internal/ops/imapimport/virtual.go.
-- **A lead:** take no empty folder for a virtual one by its special use alone.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** Work/Starred was called virtual, and was missing here.
+- **Cause:** an empty folder can't show whose mail it has, and later runs would have followed one that was imported. So each empty one with such a mark was left out.
+- **Fix:** an empty one is left out only if it is also under a prefix of the server's own. A folder is judged again at each run until it has brought mail.
+- **Test:** `TestAFolderIsVirtualByWhatItShowsAndNotByItsMarks`.

@@ -1,11 +1,10 @@
-# KL7: an unmarked virtual folder doubles an account
+# KL7: an unmarked virtual folder doubled an account
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.** It is what [UP4](UP4-virtual-folders-doubled-the-mail.md) had left.
 
-- **You see:** An imported account has its mail twice, and may be over its quota.
-- **When:** The source has a virtual folder with no special use.
-- **What to do:** Turn those off at the source, or delete the folder here.
 - **Found by:** a trial of the journal's suspected bugs on real processes.
-- **Cause:** the import knows a virtual folder only by its marks. It is what UP4 left.
-- **A lead:** in internal/ops/imapimport/virtual.go, name any folder under a second personal namespace whose mail is all in others.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** Search/Everything was imported, the account was over its quota, and its mail got 452.
+- **Cause:** the import knew a virtual folder only by its special use, or by the prefix `virtual`.
+- **Fix:** it asks each folder of a second personal namespace where its first message really is, which Dovecot can say. The rest of the rule is as before.
+- **Cost:** two commands to the source for each such folder, at each run.
+- **Test:** `TestAFolderIsVirtualByWhatItShowsAndNotByItsMarks`.

@@ -49,6 +49,30 @@ func TestAVirtualFolderIsImportedOnlyIfItHasMailOfItsOwn(t *testing.T) {
 	says(t, importFrom(t, source, p), "4 new messages")
 }
 
+// Bugs KL7 and K305. An empty folder can't show that it is virtual, so it is judged again once it has mail.
+func TestAFolderIsVirtualByWhatItShowsAndNotByItsMarks(t *testing.T) {
+	t.Parallel()
+	views := must.Get(os.MkdirTemp("", "views"))(t) // Dovecot's user can't enter the test's own folder
+	t.Cleanup(func() { os.RemoveAll(views) })
+	must.Succeed(t, os.Chmod(views, 0o755))
+	for name, rule := range map[string]string{"Everything": "INBOX\nKept/Old\n  all\n", "Answered": "INBOX\n  answered\n"} {
+		must.Succeed(t, errors.Join(os.Mkdir(views+"/"+name, 0o755), os.WriteFile(views+"/"+name+"/dovecot-virtual", []byte(rule), 0o644)))
+	}
+	source := dovecot(t, "mail_plugins = virtual\n"+
+		"namespace views {\nprefix = Search/\nseparator = /\nlocation = virtual:"+views+":INDEX=~/views\n}\n"+
+		"namespace kept {\nprefix = Kept/\nseparator = /\nlocation = maildir:~/kept\n}\n"+
+		"namespace inbox {\nmailbox Work/Starred {\nspecial_use = \\Flagged\n}\n}\n")
+	old, p := login(t, source, user), operated(t, stayLinked)
+	old.do("CREATE Kept/Old")
+	old.do("CREATE Work/Starred")
+	old.append("INBOX", "", "one")
+	old.append("Kept/Old", "", "two")
+	says(t, importFrom(t, source, p), "2 new messages", "left out the virtual folder Search/Everything")
+	login(t, p.A, user).do("EXAMINE Work/Starred")
+	old.append("INBOX", `\Answered`, "three")
+	says(t, importFrom(t, source, p), "1 new message", "left out the virtual folder Search/Answered")
+}
+
 // Bug FB4.
 func TestARealFolderIsNotTakenForAVirtualOne(t *testing.T) {
 	t.Parallel()

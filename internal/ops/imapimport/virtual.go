@@ -33,15 +33,25 @@ func (all namespaces) keepsApart(l line) bool {
 		len(all.personal) > 1 && slices.ContainsFunc(all.personal, func(s space) bool { return s.prefix != "" && strings.HasPrefix(l.name, s.prefix) })
 }
 
-// showsOthersMail asks where the examined folder's first message really is. Only Dovecot can say, so for any other server the folder's place decides.
-func (j *job) showsOthersMail(f folder) bool {
+// markVirtual finds those that have no mark. Dovecot keeps them in a namespace of their own.
+func (j *job) markVirtual(folders []folder) {
+	for i, f := range folders {
+		if f.exists && f.keptApart && !f.mayBeVirtual {
+			status, err := j.source.examine(f.there) // its import reports any error
+			folders[i].mayBeVirtual = err == nil && status.Messages > 0 && j.showsOthersMail(f, false)
+		}
+	}
+}
+
+// showsOthersMail asks where the examined folder's first message really is. Only Dovecot can say.
+func (j *job) showsOthersMail(f folder, ifUnknown bool) bool {
 	answers, _ := j.source.ask("FETCH", "FETCH 1 (X-MAILBOX)")
 	for _, fields := range answers {
 		if home := fields.At(0).List.Get("X-MAILBOX").String(); home != "" {
 			return home != f.there
 		}
 	}
-	return f.keptApart
+	return ifUnknown
 }
 
 // A look tells messages apart. Size and date can show that two differ, but only the content that they are the same.
@@ -50,9 +60,9 @@ type look struct {
 	content    mailbox.ContentID
 }
 
-// isVirtual reports whether a folder that has never been imported has only mail that the source's real ones have too.
+// isVirtual reports whether a folder of which no mail has been imported has only mail that the source's real ones have too.
 func (j *job) isVirtual(f folder, all []folder, have *merge.Parcel) (bool, error) {
-	if !f.mayBeVirtual || find(have, f.here).last.Validity != 0 {
+	if here := find(have, f.here); !f.mayBeVirtual || here.last.Validity != 0 && here.Messages > 0 {
 		return false, nil
 	}
 	sizes := map[int64]bool{} // that f has had
@@ -69,8 +79,9 @@ func (j *job) isVirtual(f folder, all []folder, have *merge.Parcel) (bool, error
 	if !alike { // so no mail need be read
 		return false, err
 	}
-	// An empty one can't say. If it were imported, later runs would follow it.
-	if status, err := j.source.examine(f.there); err != nil || status.Messages > 0 && !j.showsOthersMail(f) {
+	// Where the source can't say, as for an empty one, the folder's place decides.
+	status, err := j.source.examine(f.there)
+	if err != nil || status.Messages == 0 && !f.keptApart || status.Messages > 0 && !j.showsOthersMail(f, f.keptApart) {
 		return false, err
 	}
 	return isAllElsewhere(f, all, func(in folder) ([]mailbox.Entry, error) {
