@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,7 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/backup"
+	"twinbox.dev/twinbox/internal/ops/renumber"
 	"twinbox.dev/twinbox/internal/ops/status"
 	"twinbox.dev/twinbox/internal/support/contention"
 	"twinbox.dev/twinbox/internal/support/logqueue"
@@ -80,6 +82,7 @@ type Server struct {
 	certificates  *listen.Certificates
 	proofsInDoubt bell
 	lastLogins    *lastlogin.Book
+	publics       renumber.Publics
 
 	domains        quota.Domains
 	domainsInDoubt bell
@@ -201,6 +204,7 @@ func (s *Server) Run(ctx context.Context) error {
 	stopMailLog := s.keepMailLog(n)
 	defer stopMailLog()
 
+	s.publics.Open(s.watchUIDs(n), filepath.Join(s.config.Data, "public-accounts"), s.log)
 	imapServer, lmtpServer := s.imapServer(n), s.lmtpServer(n)
 	defer s.followAccounts(n, imapServer)()
 	s.lodgeAccountCommands(n)

@@ -26,7 +26,7 @@ var irreversible = strings.Fields(`
 // reversible are the other methods that change an account from outside.
 var reversible = strings.Fields(`
 	Move Remove SetLegalHold Jot RevokeFrom Announce BeginImporting EndImporting ImportRights ImportScripts RestoreScripts
-	Seal SealCopy OutrankSeals Unseal Import Mirror CloseGaps Reopen`)
+	Seal SealCopy OutrankSeals Unseal Import Mirror CloseGaps Outbid Reopen`)
 
 // guards ask it, or return what it has said.
 var guards = []string{"Allows()", "Unread", "Unread()", "unread", "knows()", "Knowledge()", "reach.InStep()"}

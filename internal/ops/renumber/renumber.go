@@ -29,6 +29,7 @@ type request struct {
 	Account string
 	Folder  mailbox.FolderID
 	Least   uint64
+	Above   uint32 // if set, it is for each folder whose UIDVALIDITY is no higher
 }
 
 // New starts answering the peer. Summary needs Run.
@@ -46,12 +47,16 @@ func (r *Renumberer) Folders(account string) (all []replica.Spacing, err error) 
 
 // Close is merge.Account's CloseGaps, on either side. It returns once both have the new numbers.
 func (r *Renumberer) Close(ctx context.Context, account string, folder mailbox.FolderID, least uint64) (unused uint64, err error) {
+	return r.atHome(ctx, request{Account: account, Folder: folder, Least: least})
+}
+
+func (r *Renumberer) atHome(ctx context.Context, q request) (unused uint64, err error) {
 	disk := r.node.Disk()
 	if !disk.PeerProtocol15 {
 		return 0, ErrApart
 	}
-	q, home, other := request{account, folder, least}, r.do, r.askPeer
-	if mailbox.Home(account) != disk.Side {
+	home, other := r.do, r.askPeer
+	if mailbox.Home(q.Account) != disk.Side {
 		home, other = other, home
 	}
 	if unused, err = home(ctx, q); errors.Is(err, replica.ErrApart) {
@@ -65,6 +70,9 @@ func (r *Renumberer) Close(ctx context.Context, account string, folder mailbox.F
 
 func (r *Renumberer) do(ctx context.Context, q request) (unused uint64, err error) {
 	err = r.node.Import(ctx, q.Account, func(a replica.Installer) (err error) {
+		if q.Above != 0 {
+			return a.Outbid(q.Above)
+		}
 		unused, err = a.CloseGaps(q.Folder, q.Least)
 		return err
 	})

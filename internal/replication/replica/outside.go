@@ -26,6 +26,7 @@ type Reader interface {
 	Returns(merge.Knowledge) merge.Returns
 	SharedFolders() merge.SharedFolders
 	InboxValidity() uint32
+	Outbids(validity uint32) bool
 	AllAccess() []mailbox.Access
 	ScriptsInUse() merge.ScriptSet
 	Quarantined() []merge.Handed
@@ -82,6 +83,7 @@ type Installer interface {
 	Import(*merge.Import) (merge.Imported, error)
 	Mirror(*merge.Parcel) error
 	CloseGaps(folder mailbox.FolderID, least uint64) (unused uint64, err error)
+	Outbid(validity uint32) error
 	Vacate()
 	Erase() error
 	DiscardCopy(ownersHold mailbox.Stamp) error
