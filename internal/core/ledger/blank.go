@@ -18,6 +18,12 @@ func isEmpty(kv KV) bool {
 	return empty
 }
 
+// isStillBlank reports whether nothing has been written since.
+func isStillBlank(kv KV) bool {
+	b, was := kv.(*blank)
+	return was && !slices.Contains(b.written[:], true)
+}
+
 func (b *blank) Set(key, value []byte) {
 	b.written[key[0]] = true
 	b.KV.Set(key, value)

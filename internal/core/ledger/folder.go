@@ -74,27 +74,6 @@ const (
 	SharedLane    = 2
 )
 
-// defaultValidity is in a's lane, below all that a will issue.
-func (l *Ledger) defaultValidity(id mailbox.FolderID) uint32 {
-	return (l.Base/ValidityLanes + uint32(id)) * ValidityLanes
-}
-
-func isDefault(id mailbox.FolderID) bool {
-	return id > 0 && id <= mailbox.LastDefaultID
-}
-
-// IsUntouchedDefault reports whether a default folder's view is as every account starts with it.
-func (l *Ledger) IsUntouchedDefault(f *Folder) bool {
-	return isDefault(f.ID()) && f.Validity == l.defaultValidity(f.ID()) && f.Era == 0 && f.Next == 1
-}
-
-// fillDefault completes a default folder that took mail before the pair was formed.
-func (l *Ledger) fillDefault(f *Folder) {
-	if isDefault(f.ID()) && f.Name != "" && f.Validity == 0 && l.Base != 0 {
-		f.Validity = l.defaultValidity(f.ID())
-	}
-}
-
 // Folder returns a folder. One that is unknown has no name, and doesn't exist.
 func (l *Ledger) Folder(id mailbox.FolderID) *Folder {
 	if f := l.folders.items[id]; f != nil {
@@ -117,7 +96,7 @@ func (l *Ledger) loaded(f *Folder) *Folder {
 	if _, touched := slices.BinarySearch(l.Touched, f.ID()); touched {
 		f.Revision = l.revision
 	}
-	l.fillDefault(f)
+	defaults{l}.fill(f)
 	f.ForgetRecent()
 	return l.folders.keep(f.ID(), f)
 }
@@ -209,7 +188,7 @@ func (l *Ledger) Name(name string) *Name {
 	for _, f := range mailbox.DefaultFolders() {
 		if f.Name == name {
 			n.shows, n.Fact.Subscribed = f.ID, f.ID != mailbox.InboxID
-			n.Fact.Highest = mailbox.Ref{Folder: f.ID, Validity: l.defaultValidity(f.ID)}
+			n.Fact.Highest = mailbox.Ref{Folder: f.ID, Validity: defaults{l}.validity(f.ID)}
 			return l.names.keep(name, n)
 		}
 	}

@@ -362,21 +362,6 @@ func Open(kv KV, base uint32) *Ledger {
 // Revision counts the changes of views since the account was opened.
 func (l *Ledger) Revision() uint64 { return l.revision }
 
-// SetBase gives the default folders their UIDVALIDITYs, unless they have them.
-func (l *Ledger) SetBase(base uint32) {
-	if l.Base != 0 || base == 0 {
-		return
-	}
-	l.Base = base
-	l.Floor = max(l.Floor, l.defaultValidity(mailbox.LastDefaultID))
-	l.Counter = max(l.Counter, l.Floor)
-	l.AgreedCounter = l.Counter
-	for _, f := range l.folders.items {
-		l.fillDefault(f)
-	}
-	l.names = cache[string, Name]{}
-}
-
 // Flush writes what has changed.
 func (l *Ledger) Flush() {
 	l.linkHeld()
