@@ -20,6 +20,8 @@ type Move struct {
 	To FolderID
 	// After is the other side's last move that had taken effect where this one was made.
 	After Stamp
+	// Carried is when a RENAME or a merge of folders last took the message on, to To. It is 0 if none has.
+	Carried Stamp
 }
 
 // Code implements codec.Record.
@@ -27,6 +29,7 @@ func (m *Move) Code(c *codec.Coder) {
 	codec.Int(c, 1, &m.At)
 	codec.Int(c, 2, &m.To)
 	codec.Int(c, 3, &m.After)
+	codec.Int(c, 4, &m.Carried)
 }
 
 // Stop is a folder that a message has been in.
@@ -48,10 +51,15 @@ func (m *Message) MoveBy(side Side) (move Move, known bool) {
 	switch {
 	case at == 0:
 		return Move{}, false
-	case at == m.LastMove() && i >= 0:
-		return Move{at, m.Folder, m.Rivals[i].After}, true
 	case at == m.LastMove():
-		return Move{at, m.Folder, m.Moves[side.Peer()]}, true
+		move = Move{At: at, To: m.Folder, After: m.Moves[side.Peer()]}
+		if i >= 0 {
+			move.After = m.Rivals[i].After
+		}
+		if m.Moved > at {
+			move.Carried = m.Moved
+		}
+		return move, true
 	case i >= 0:
 		return m.Rivals[i], true
 	}
@@ -86,7 +94,9 @@ func RivalsOf(moves [2]Stamp, x, y *Message) []Move {
 				found = append(found, move)
 			}
 		}
-		slices.SortFunc(found, func(p, q Move) int { return cmp.Or(cmp.Compare(p.After, q.After), cmp.Compare(p.To, q.To)) })
+		slices.SortFunc(found, func(p, q Move) int {
+			return cmp.Or(cmp.Compare(p.After, q.After), cmp.Compare(q.Carried, p.Carried), cmp.Compare(p.To, q.To))
+		})
 		return found[:min(1, len(found))]
 	}
 	winner := max(moves[A], moves[B]).Side()
@@ -94,7 +104,7 @@ func RivalsOf(moves [2]Stamp, x, y *Message) []Move {
 	if len(won) == 0 || won[0].After >= moves[winner.Peer()] {
 		return nil
 	}
-	won[0].To = 0 // that is the message's Folder
+	won[0].To, won[0].Carried = 0, 0 // those are the message's Folder and Moved
 	return append(won, lastBy(winner.Peer())...)
 }
 
