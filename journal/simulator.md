@@ -126,6 +126,8 @@ Its own judge (`judge/lineage.go`) demands that nothing is lost which a returned
 - After a rollback that neither witness nor peer can know of, only convergence is checked. A peer that could have known must notice.
 - After injected damage, numbers are not checked, but facts and convergence are.
 
+An excuse for numbers or for a new UIDVALIDITY ends when the pair is at rest again. [The seeds after 1.3](checks/seeds-after-1.3.md#the-excuses-that-stay) has the limit that each stands for.
+
 ## The checks can fail
 Each rule is taken out by an edit that `go build -overlay` applies, so the server has no switches. These are failing seeds of 10,000 under the second design, at 839e659.
 Seed 7323 is not counted, as it then failed with no edit at all.

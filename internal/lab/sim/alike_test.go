@@ -5,14 +5,17 @@ import (
 	"testing"
 )
 
-var alikeSeeds = flag.Uint64("alike", 600, "how many seeds TestTheSameStepsEndInTheSameMailboxes plays")
+var (
+	alikeSeeds = flag.Uint64("alike", 600, "how many seeds TestTheSameStepsEndInTheSameMailboxes plays")
+	firstSeed  = flag.Uint64("first", 0, "the first seed of that test, and of TestSeats")
+)
 
 // Bugs EL1, EL2, EL3, EL8, K280 and RQ3 to RQ6. These stories are short, so they get more seeds than TestSeeds gives them.
 func TestTheSameStepsEndInTheSameMailboxes(t *testing.T) {
 	var judged int
 	for seed := range *alikeSeeds {
 		stats := Stats{}
-		if err := runAlike(seed, nil, stats); err != nil {
+		if err := runAlike(*firstSeed+seed, nil, stats); err != nil {
 			t.Error(err)
 		}
 		judged += stats["ended_alike"]

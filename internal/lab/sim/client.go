@@ -374,7 +374,7 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 			m := a.Ledger.Message(ch.Message)
 			change.Created(m.ID, m.Content, m.Folder, m.FlagsOn())
 		case c.uids != nil && !named:
-			if !j.Waived(judge.Numbers) {
+			if !j.Doubts(c.session.View) {
 				r.w.fail(Misapplied, "%s changed %s", c.text, judge.Short(ch.Message))
 			}
 			j.Waive(judge.Changes | judge.Mail)
@@ -399,7 +399,7 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 		// A withdrawn number works for as long as the retry window.
 		inTime := r.disk.Age < c.session.age+r.w.window()
 		if m, ok := before[id]; ok && err == nil && c.hits != nil && m.In(c.session.Folder) && c.hits(m) && !hit[id] &&
-			inTime && j.Stayed(id) && !withheld(a, id) && !j.Waived(judge.Numbers|judge.Changes) {
+			inTime && j.Stayed(id) && !withheld(a, id) && !j.Doubts(c.session.View) && !j.Waived(judge.Changes) {
 			r.w.fail(Misapplied, "%s missed %s", c.text, judge.Short(id))
 		}
 	}

@@ -81,6 +81,8 @@ func (w *world) converge() {
 				w.settle()
 			}
 		}
+		acc.unscrubbed = false
+		w.noteRest()
 		w.checkFiltering(acc)
 		if w.failure == nil && w.seed%3 == 0 && len(ledger.Open(w.servers[0].kvs[acc.index], 0).AllLost()) == 0 {
 			w.move(acc)

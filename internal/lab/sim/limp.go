@@ -17,23 +17,37 @@ func (st *storm) limp() {
 	st.pace, slow.slowness = pace{tick: 20 * time.Millisecond}, leaseLength*3/4
 	st.folders = []string{mailbox.Inbox}
 	const prompt = 600 * time.Millisecond
+	marked := map[*account]time.Duration{} // when the slow side's mark was last live
+	pass := func(limit time.Duration, done func() bool) {
+		st.until(limit, func() bool {
+			for _, acc := range st.accounts {
+				if slow.kvs[acc.index].Marked() {
+					marked[acc] = st.now
+				}
+			}
+			return done()
+		})
+	}
 	for range 20 {
 		s, acc := st.server(), st.account()
 		st.spawn(func(t *task) {
-			began := st.now
+			began, limit := st.now, prompt
 			var err error
 			if st.chance(0.5) {
 				err = t.deliver(s, acc, st.letter(acc))
 			} else {
 				_, err = t.selectFolder(s, acc, mailbox.Inbox, nil)
+				if marked[acc] > began { // a reader waits for UIDs that the slow side has shown (docs/limits.md, 4)
+					limit += slow.slowness
+				}
 			}
-			if took := st.now - began; s != slow && (err != nil || took > prompt) {
+			if took := st.now - began; s != slow && (err != nil || took > limit) {
 				st.fail(Disturbed, "%s on %v took %v: %v", acc.name, s.side, took, err)
 			}
 		})
-		st.sleep(st.upTo(300 * time.Millisecond))
+		pass(st.upTo(300*time.Millisecond), func() bool { return false })
 	}
-	st.until(time.Minute, func() bool { return len(st.tasks) == 0 })
+	pass(time.Minute, func() bool { return len(st.tasks) == 0 })
 	if slow.slowness = 0; st.links != links {
 		st.fail(Disturbed, "%d links ended", st.links-links)
 	}

@@ -371,6 +371,9 @@ func (s *server) meet(theirs protocol.Hello) {
 	}
 	reborn := met.Birth != s.disk.Birth
 	s.disk, s.doubted = met, false
+	if peer := s.peer(); peer.process != nil && peer.link == e.far {
+		peer.likeAClone = false
+	}
 	s.forgetLimits()
 	s.notePeerHeard()
 	s.sync()

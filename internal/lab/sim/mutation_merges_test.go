@@ -45,6 +45,8 @@ func init() {
 	tested("one name for a folder that is made again", "TestARetryIsOneMessageInATwinThatWasRenamedThereAndBack", "core/merge/copies.go", "case a.Self.Peer16:", "case false:")
 	tested("giving way to a moved copy", "TestEachFolderThatAnAttemptChoseHasItsCopy", "core/merge/copies.go", "double.Origin > a.Ledger.Covered", "false")
 	tested("an unfiltered alias's copy", "TestAnOnlyCopyOfAnEarlierReleaseCountsForItsFolderAlone", "core/merge/copies.go", "cmp.Or(own.Filed, c.plain)", "c.plain")
+	tested("an open account following the pair's base", "TestScenarios", "core/ledger/defaults.go", " && isStillBlank(l.kv)", " && false")
+	tested("a new disk taking an account's base", "TestANewDiskRaisesNoUIDValidityThatHasOutlastedAGap", "core/ledger/defaults.go", "peers != 0 &&", "false &&")
 	tested("ending a doubt", "TestARepeatOnASideThatNeverHeardOfTheFirstIsNewMail", "core/merge/repeats.go", "doubtful != nil && !doubtful.Gone", "false")
 	tested("recalling a copy that is newer than a rebuild", "TestTheSameMoveOfMailFromBeforeARebuildIsOneMessage", "core/merge/handoff.go", " && (made != nil || !to.recent[m.ID])", "")
 }

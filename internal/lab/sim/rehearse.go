@@ -225,6 +225,9 @@ func (u *understudy) records(passing map[mailbox.ID]*ledger.Message) (all []reco
 		add("name", n.Fact, l.Lookup(n.Fact.Name) != nil)
 	}
 	for _, n := range l.AllNotes() {
+		if n.Kind == mailbox.Granted && !n.Exists { // a side forgets an entry that a revocation from all covers, and its stamp with it
+			n.Changed = 0
+		}
 		add("note", encoded(&n))
 	}
 	for _, m := range l.Recount() {

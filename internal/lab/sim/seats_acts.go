@@ -176,10 +176,21 @@ func (h *hall) mend() bool {
 			h.order = draft{duty: seating.ToBegin, revision: h.revision}
 			h.order.record, _ = h.Overrule(map[mailbox.Side]string{side.Peer(): ""}, 1000)
 			h.write("the operator", &h.order)
+			h.writeOff(survivor)
 		}
 		return h.join(survivor, h.build(protocol.Disk{Side: side.Peer()}))
 	}
 	return false
+}
+
+// writeOff is for an operator who overrules a restored record, and so may go back to a machine that was replaced (docs/limits.md, 5).
+// That is no fork only if no disk is left that could serve for the couples since.
+func (h *hall) writeOff(survivor *box) {
+	for since := range h.linked {
+		if !slices.ContainsFunc(h.boxes, func(m *box) bool { return m.stems[since] && m.disk.MayServe() }) {
+			survivor.stems[since] = true
+		}
+	}
 }
 
 // race has a successor call while its predecessor is still linked. Its seat is kept for it, and it needs no admission.

@@ -26,7 +26,7 @@ func (s *server) admit() {
 	s.w.stats["admitted_spares"]++
 	s.unlink("it was turned away")
 	host.unlink("it has turned a spare away")
-	if !s.doubted && !s.resumed {
+	if !s.doubted && !s.resumed && !(s.likeAClone && s.disk.Used.Epoch != 0) {
 		s.w.fail(Stuck, "%v is turned away, though it was neither rolled back nor resumed", s.side)
 	}
 	all, doubtful := s.disk.MayHaveMoreThan(&host.disk), s.disk.MayOnlyLagBehind(&host.disk)
@@ -55,7 +55,7 @@ func (s *server) admit() {
 	}
 	host.sync()
 	s.disk.Yield(&host.disk, s.w.rand.Uint64()|1, protocol.Admitted)
-	s.doubted = false
+	s.doubted, s.likeAClone = false, false
 }
 
 // adopt takes what it picks of the mail that its peer offers, with the bodies.

@@ -18,7 +18,7 @@ const (
 )
 
 var standInStats = []string{"lodgments", "missed_lodgments", "inherited_lodgments", "admitted_streams", "dropped_streams",
-	"rollbacks_seen_by_stand_ins", "losses_in_outages", "clones_that_lodge", "streams_put_back"}
+	"rollbacks_seen_by_stand_ins", "losses_in_outages", "clones_that_lodge", "reused_drills", "streams_put_back"}
 
 // runWithStandIns plays a seed again, with stand-ins. A run without them stays as it was, as any of them may be away.
 func runWithStandIns(seed uint64, trace io.Writer, stats Stats) error {
@@ -397,11 +397,25 @@ func (st *storm) replaceDeclared(s *server) {
 			return m.Escape != nil && !survivor.kvs[acc.index].Linked(m.ID.Rescued())
 		})) > 0
 	})
+	outbid := survivor.outbid()
 	s.start()
 	st.heal()
 	if st.broughtBack() == brought && !rescueDue {
-		st.expectSame(before, st.server(), true)
+		st.expectSame(before, st.server(), true, outbid...)
 	}
+}
+
+// outbid returns the folders that the peer has made too, under a higher UIDVALIDITY. The next link gives them a new one (docs/imap.md).
+func (s *server) outbid() (folders []mailbox.Ref) {
+	for _, acc := range s.w.accounts {
+		l := s.facts(acc)
+		for _, f := range l.Folders() {
+			if highest := l.Name(f.Name).Fact.Highest; f.Fact.Made == mailbox.Both && highest.Folder == f.ID() && highest.Validity > f.Validity {
+				folders = append(folders, f.Ref())
+			}
+		}
+	}
+	return folders
 }
 
 // rollBackAfterALook has a machine show its folders alone, change nothing, and go back to a snapshot.

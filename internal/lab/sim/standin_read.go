@@ -146,7 +146,7 @@ func (s *server) noteRescued(acc *account, a *protocol.Account, changes []merge.
 			if !ch.Message.Gone {
 				acc.judge.RescueFollowed(ch.Message.ID, ch.Message.Folder)
 			}
-			if !m.Gone && !s.bodies[m.Content] {
+			if !m.Gone && !s.bodies[m.Content] && s.collected[m.Content] {
 				acc.judge.Collected(s.side.Peer(), ch.Message.ID)
 			}
 		}

@@ -159,7 +159,8 @@ func (st *storm) raises() {
 		st.lossy = [2]bool{true, true}
 		st.until(time.Minute, func() bool { return s.link != nil && s.link.copyOnly && s.peer().link != nil && s.peer().link.copyOnly })
 		st.lossy = [2]bool{}
-		st.sleep(leaseLength)
+		st.sleep(leaseLength) // the last heartbeats to be held up may yet end it
+		st.until(time.Minute, func() bool { return s.carries() && s.peer().carries() && s.link.far == s.peer().link })
 	}
 	st.pace.tick = 10 * time.Millisecond
 	for links := st.links; st.links == links && st.mail < 40 && st.failure == nil; {

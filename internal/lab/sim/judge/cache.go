@@ -12,6 +12,7 @@ type Cache struct {
 	// Trusting clients keep the marks that they saw last, and the others the highest.
 	Trusting bool
 
+	begun     Tick // under this UIDVALIDITY
 	validity  uint32
 	highWater mailbox.HighWater
 	byUID     map[mailbox.UID]mailbox.Entry // fetches only above its UIDNEXT, and forgets what is missing
@@ -30,7 +31,7 @@ func (c *Cache) Since(validity uint32) mailbox.ModSeq {
 // its modseq lay below the horizon, so that the client is told of every absent UID.
 func (c *Cache) Sync(v *View, changes mailbox.Delta, tooOld bool) {
 	if v.Validity != c.validity {
-		*c = Cache{c.Trusting, v.Validity, mailbox.HighWater{}, map[mailbox.UID]mailbox.Entry{}, map[mailbox.UID]mailbox.Entry{}}
+		*c = Cache{c.Trusting, v.ran, v.Validity, mailbox.HighWater{}, map[mailbox.UID]mailbox.Entry{}, map[mailbox.UID]mailbox.Entry{}}
 	}
 	absent := func(uid mailbox.UID, _ mailbox.Entry) bool {
 		_, ok := v.Entry(uid)
@@ -61,13 +62,13 @@ func (c *Cache) Sync(v *View, changes mailbox.Delta, tooOld bool) {
 func (j *Account) CheckCache(c *Cache, v *View) {
 	for _, e := range v.Entries {
 		if c.byUID[e.UID].Message != e.Message && !j.unsettled(e.Message) {
-			j.fail(Numbers, WrongCache, "the client that follows UIDNEXT lacks UID %d of %v", e.UID, v)
+			j.failSince(c.begun, WrongCache, "the client that follows UIDNEXT lacks UID %d of %v", e.UID, v)
 		}
 		if got := c.bySeq[e.UID]; got.Message != e.Message || !slices.Equal(got.Flags, e.Flags) {
-			j.fail(Numbers, WrongCache, "the client that follows modseqs has UID %d wrong in %v", e.UID, v)
+			j.failSince(c.begun, WrongCache, "the client that follows modseqs has UID %d wrong in %v", e.UID, v)
 		}
 	}
 	if len(c.bySeq) > len(v.Entries) {
-		j.fail(Numbers, WrongCache, "the client that follows modseqs has %v for %v", slices.Sorted(maps.Keys(c.bySeq)), v)
+		j.failSince(c.begun, WrongCache, "the client that follows modseqs has %v for %v", slices.Sorted(maps.Keys(c.bySeq)), v)
 	}
 }

@@ -36,7 +36,11 @@ func (j *Account) lastCopyRefuges(m *message) (folders []mailbox.FolderID) {
 				return !d.before(drop.Visit) && !drop.before(d.Visit) && (d.Side != drop.Side || drop.lost)
 			})
 		}
-		if slices.ContainsFunc(j.dropsFor(m, kept), crossed) && (len(m.preferred)+len(m.moves)+len(kept.moves) > 0 || j.mayMerge(m)) {
+		if !slices.ContainsFunc(j.dropsFor(m, kept), crossed) {
+			continue
+		}
+		filedApart := slices.Min(kept.folder.initial) != slices.Max(kept.folder.initial) // so the deleting side had both
+		if len(m.preferred)+len(m.moves)+len(kept.moves) > 0 || j.mayMerge(m) || filedApart {
 			folders = slices.Concat(folders, m.folder.initial, kept.folder.initial)
 			for _, w := range m.folder.writes {
 				folders = append(folders, w.value)
@@ -119,7 +123,8 @@ func (j *Account) movedFromDrops(m *message) bool {
 	back := func(w write[mailbox.FolderID]) bool {
 		return entry(j.folders, w.value).born == entry(j.folders, m.folder.initial[0]).born
 	}
-	return !j.Waived(Changes) && slices.ContainsFunc(m.moves, func(move placement) bool { return move.sure() }) &&
+	leaves := func(move placement) bool { return move.sure() && move.left != move.folder }
+	return !j.Waived(Changes) && slices.ContainsFunc(m.moves, leaves) &&
 		!slices.ContainsFunc(m.folder.writes, back)
 }
 

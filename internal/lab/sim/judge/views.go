@@ -60,8 +60,9 @@ func (v *View) Entry(uid mailbox.UID) (e mailbox.Entry, ok bool) {
 type name struct {
 	views      []*View // the last few
 	meant      map[number]meaning
+	meantAt    map[number]Tick    // when each was last shown
 	created    []mailbox.FolderID // the folders that were created under it
-	churned    bool               // a command gave cause for a new UIDVALIDITY
+	churned    excuse             // a command gave cause for a new UIDVALIDITY
 	subscribed register[bool]
 }
 
@@ -78,7 +79,7 @@ type meaning struct {
 type folder struct {
 	born    string
 	made    bool // by a client
-	churned bool
+	churned excuse
 	deleted bool // by a client, at any time
 	name    register[string]
 	told    bool    // by either side to its peer
@@ -98,15 +99,18 @@ func (j *Account) Served(v Visit, id mailbox.FolderID) {
 // FolderChanged notes that a folder was created under a name, or else renamed or deleted.
 func (j *Account) FolderChanged(id mailbox.FolderID, text string, created bool) {
 	n, f := entry(j.names, text), entry(j.folders, id)
-	n.churned = n.churned || !created || len(n.created) > 0
-	f.churned = f.churned || !created
+	if !created {
+		j.excuse(&n.churned, &f.churned)
+	} else if len(n.created) > 0 {
+		j.excuse(&n.churned)
+	}
 	if created && !slices.Contains(n.created, id) {
 		f.born, f.made, n.created = text, true, append(n.created, id)
 	}
 }
 
 // FolderRemade notes that a new folder comes of a RENAME, which is a cause for a new UIDVALIDITY like any other.
-func (j *Account) FolderRemade(id mailbox.FolderID) { entry(j.folders, id).churned = true }
+func (j *Account) FolderRemade(id mailbox.FolderID) { j.excuse(&entry(j.folders, id).churned) }
 
 // FolderDeleted notes a client's DELETE.
 func (j *Account) FolderDeleted(id mailbox.FolderID) { entry(j.folders, id).deleted = true }
@@ -149,6 +153,9 @@ const suffix = " (conflict"
 // suffixed reports whether a server may give a folder this name by itself, when renames collide.
 func suffixed(name string) bool { return strings.Contains(name, suffix) }
 
+// FewLeft is the UIDNEXT above which a folder may run out of UIDs, and so take a new UIDVALIDITY (docs/limits.md, 3).
+const FewLeft = mailbox.MaxUID / 2
+
 // history is how many earlier views of a name each new one is compared with.
 const history = 24
 
@@ -158,7 +165,7 @@ func (j *Account) Shown(v *View) {
 	j.checkFresh(v)
 	n := entry(j.names, v.Name)
 	if n.meant == nil {
-		n.meant = map[number]meaning{}
+		n.meant, n.meantAt = map[number]meaning{}, map[number]Tick{}
 	}
 	if v.Validity == 0 || v.Next > mailbox.MaxUID || v.ModSeq > mailbox.MaxModSeq {
 		j.fail(0, Backwards, "out of range: %v", v)
@@ -166,11 +173,15 @@ func (j *Account) Shown(v *View) {
 	for _, e := range v.Entries {
 		key, now := number{v.Validity, e.UID}, meaning{e.Message, e.Date}
 		if was, ok := n.meant[key]; ok && was != now {
-			j.fail(Numbers, WrongMessage, "%s UID %d was %s, and is %s", v.Name, e.UID, Short(was.message), Short(e.Message))
+			j.failSince(n.meantAt[key], WrongMessage, "%s UID %d was %s, and is %s", v.Name, e.UID, Short(was.message), Short(e.Message))
 		}
-		if n.meant[key] = now; e.UID >= v.Next || e.ModSeq > v.ModSeq {
-			j.fail(Numbers, Backwards, "an entry lies above the high water: %v", v)
+		n.meant[key], n.meantAt[key] = now, v.ran
+		if e.UID >= v.Next || e.ModSeq > v.ModSeq {
+			j.failSince(v.ran, Backwards, "an entry lies above the high water: %v", v)
 		}
+	}
+	if v.Next > FewLeft {
+		j.FolderRemade(v.Folder)
 	}
 	j.countUIDs(v)
 	for _, earlier := range n.views {
@@ -222,13 +233,13 @@ func (j *Account) countUIDs(v *View) {
 		bothTook := slices.ContainsFunc(m.acked, func(c *Change) bool { return c.Side != m.acked[0].Side })
 		oneValidity := !slices.ContainsFunc(n.numbers, func(o number) bool { return o.validity != now.validity })
 		if len(n.numbers) > most && oneValidity && n.private > max(j.parted[0], j.parted[1], j.diskLost) && !j.repairing && !bothTook && j.Stayed(m.id) {
-			j.fail(Numbers, ThirdUID, "%s has had %v in %v", Short(m.id), n.numbers, v)
+			j.failSince(n.private, ThirdUID, "%s has had %v in %v", Short(m.id), n.numbers, v)
 		}
 	}
 }
 
 // NameRaised notes that a spare has given a name a new UIDVALIDITY.
-func (j *Account) NameRaised(text string) { entry(j.names, text).churned = true }
+func (j *Account) NameRaised(text string) { j.excuse(&entry(j.names, text).churned) }
 
 // ImportForsaken notes that a side serves an account alone during its import, as it has declared its peer gone. A delivery's UID then takes a new UIDVALIDITY.
 func (j *Account) ImportForsaken() {
@@ -240,37 +251,37 @@ func (j *Account) ImportForsaken() {
 // checkFollows compares a view with one that a client could have cached before it asked.
 func (j *Account) checkFollows(n *name, old, v *View) {
 	lostDisk := j.repairing || j.diskLost > old.ran
-	cause := suffixed(v.Name) || n.churned || entry(j.folders, v.Folder).churned || j.Waived(Validities)
+	cause := suffixed(v.Name) || n.churned.covers(old.ran) || entry(j.folders, v.Folder).churned.covers(old.ran) || j.validities.covers(old.ran)
 	switch {
 	case v.Validity < old.Validity:
 		if !cause || !lostDisk || !old.Marked { // else the cause was lost with the disk
-			j.fail(Numbers, Backwards, "%v after %v", v, old)
+			j.failSince(old.ran, Backwards, "%v after %v", v, old)
 		}
 		return
 	case v.Validity > old.Validity:
 		if !cause && !(lostDisk && (old.Marked || j.losses > 1) && entry(j.folders, v.Folder).made) { // else a lost disk numbered it too
-			j.fail(Numbers, NewValidity, "%v after %v", v, old)
+			j.failSince(old.ran, NewValidity, "%v after %v", v, old)
 		}
 		return
 	case v.Next < old.Next || v.ModSeq < old.ModSeq:
-		j.fail(Numbers, Backwards, "%v after %v", v, old)
+		j.failSince(old.ran, Backwards, "%v after %v", v, old)
 	}
 	for _, e := range v.Entries {
 		was, kept := old.Entry(e.UID)
 		if kept {
 			if !slices.Equal(e.Flags, was.Flags) && e.ModSeq <= old.ModSeq {
-				j.fail(Numbers, LowModSeq, "UID %d in %v after %v", e.UID, v, old)
+				j.failSince(old.ran, LowModSeq, "UID %d in %v after %v", e.UID, v, old)
 			}
 			continue
 		}
 		if e.UID < old.Next && !j.unsettled(e.Message) {
-			j.fail(Numbers, LowNumber, "UID %d in %v after %v", e.UID, v, old)
+			j.failSince(old.ran, LowNumber, "UID %d in %v after %v", e.UID, v, old)
 		}
 		// A number that was shown while linked is final, so a break renumbers a message at most once.
 		bothAlone := old.Marked && j.split(old.Visit) && entry(j.folders, old.Folder).served[old.Side.Peer()] > min(old.joined[0], old.joined[1])
 		if m := j.messages[e.Message]; !bothAlone && !lostDisk && m != nil && !m.mayHide(old.Visit) && j.stayed(m) &&
 			slices.ContainsFunc(old.Entries, func(o mailbox.Entry) bool { return o.Message == e.Message }) {
-			j.fail(Numbers, Renumbered, "%s in %v after %v", Short(m.id), v, old)
+			j.failSince(old.ran, Renumbered, "%s in %v after %v", Short(m.id), v, old)
 		}
 	}
 }

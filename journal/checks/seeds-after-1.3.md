@@ -1,0 +1,3 @@
+# Seeds after 1.3
+
+## The excuses that stay
