@@ -138,10 +138,20 @@ func (r *Round) unwarned(read, made *Event) bool {
 	if made.Op != "deliver" || made.Side == read.Side || read.Start >= made.End+lease || r.safeAt(made) < read.Start {
 		return false
 	}
+	meanwhile := func(f *Event) bool { return overlaps(f, made.Start, made.End) }
 	silenced := func(f *Event) bool {
-		return (f.Text == brokenLink || f.Text == down && f.Side == read.Side) && overlaps(f, made.Start, made.End)
+		return (f.Text == brokenLink || f.Text == down && f.On && f.Side == read.Side) && meanwhile(f)
 	}
-	return slices.ContainsFunc(r.faults, silenced) || slices.ContainsFunc(r.stalls, func(f *Event) bool { return overlaps(f, made.Start, made.End) })
+	return slices.ContainsFunc(r.faults, silenced) || slices.ContainsFunc(r.measured, meanwhile) || r.busy && r.wasHeldUp(made, read)
+}
+
+// wasHeldUp stands for a stall of one server, which this program doesn't notice. A side that wakes with mail unread has
+// kept somebody waiting for as long as makes a silence, if only the sender or the reader.
+func (r *Round) wasHeldUp(made, read *Event) bool {
+	const leastSilence = second / 20
+	return slices.ContainsFunc(r.of("deliver", "append", "look", "status"), func(e *Event) bool {
+		return e.End-e.Start >= leastSilence && overlaps(e, made.Start-second/4, max(made.End, read.Start))
+	})
 }
 
 // mayHide reports whether the reader's side may have been apart, without the message's body.

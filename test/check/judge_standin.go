@@ -77,14 +77,19 @@ func (r *Round) judgeLosses(all map[key]*Message, ends map[key][]string, end *Ev
 			r.want(told && e.Count == 2, "L1", e, "status has health %d, and tells of a loss: %t; but %v is in no folder", e.Count, told, missing)
 		} else if missing == nil && r.stalls == nil && !slices.ContainsFunc(losses, func(f *Event) bool { return !f.Lodged }) {
 			r.want(!e.On, "L1", e, "status still tells of a loss that a stand-in has made good")
-			r.want(e.Flag != rotten || slices.ContainsFunc(losses, r.cutShort), "L1", e, "status tells of lost bodies, though the loss left no new mail unanswered")
+			unanswered := r.cutShort(losses)
+			r.want(e.Unseen <= unanswered, "L1", e, "status tells of %d lost bodies, though the loss left only %d messages unanswered", e.Unseen, unanswered)
 		}
 	}
 }
 
-// cutShort reports whether a lost side was taking mail that it never answered for. Its peer may have heard of that, and no stand-in need have the body.
-func (r *Round) cutShort(loss *Event) bool {
-	return slices.ContainsFunc(r.of("deliver", "append"), func(e *Event) bool {
-		return e.Side == loss.Side && e.Outcome == unknown && overlaps(e, loss.Start-second/4, loss.Start)
-	})
+// cutShort counts the messages that lost sides were taking, and never answered for. A peer may have heard of those, and no stand-in need have their bodies.
+func (r *Round) cutShort(losses []*Event) (messages int) {
+	for _, e := range r.of("deliver", "append") {
+		interrupts := func(loss *Event) bool { return e.Side == loss.Side && overlaps(e, loss.Start-second/4, loss.Start) }
+		if e.Outcome == unknown && slices.ContainsFunc(losses, interrupts) {
+			messages += max(1, len(e.Mail))
+		}
+	}
+	return messages
 }

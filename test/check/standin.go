@@ -204,7 +204,7 @@ func (r *Run) noteAlarm(earlier Status) {
 		r.want(cleared, "L1", 0, 0, "a loss that was acknowledged is still reported: %.300s", out)
 	}
 	if earlier.Sides[0].Lost+earlier.Sides[1].Lost > 0 {
-		e.Flag, e.Count = rotten, earlier.Health
+		e.Flag, e.Count, e.Unseen = rotten, earlier.Health, max(earlier.Sides[0].Lost, earlier.Sides[1].Lost)
 	}
 	r.add(e)
 }

@@ -32,7 +32,7 @@ func (l *Lab) Slow(side history.Side, iops int) Repair {
 // Hang makes a side's disk answer nothing.
 func (l *Lab) Hang(side history.Side) Repair {
 	disk := l.Server(side).Volume
-	return l.inject(&history.Event{Fault: history.BadDisk, Side: side},
+	return l.inject(&history.Event{Fault: history.BadDisk, Side: side, Hung: true},
 		func() error { return disk.Hang(true) }, func() error { return disk.Hang(false) })
 }
 

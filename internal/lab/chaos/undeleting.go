@@ -180,7 +180,7 @@ func (u *Undeleting) mayBeUnkept(name string, faults []history.Event) bool {
 func (u *Undeleting) harms(f history.Event, delivery, deletion attempt) bool {
 	switch f.Fault {
 	case history.LoseDisk, history.BadMetadata, history.BadDisk:
-		return !u.safeBetween(f.End, deletion.Start)
+		return !f.Hung && !u.safeBetween(f.End, deletion.Start)
 	case history.Damage: // it may not have been found while the message was there
 		return delivery.Start < f.End
 	}

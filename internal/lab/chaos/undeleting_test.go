@@ -16,6 +16,9 @@ func TestTheCheckOfDeletedMailKnowsWhatMayReturn(t *testing.T) {
 		return history.Survey{Inbox: {Entries: slices.Repeat([]history.Entry{{Message: "m"}}, copies)}}
 	}
 	lost := []history.Event{{Fault: history.LoseDisk, Side: history.A, Span: at(60)}, {Fault: history.LoseDisk, Side: history.B, Span: at(70)}}
+	bad := func(hung bool) []history.Event {
+		return []history.Event{{Fault: history.BadDisk, Side: history.A, Span: at(60), Hung: hung}, {Fault: history.BadDisk, Side: history.B, Span: at(70), Hung: hung}}
+	}
 	for name, c := range map[string]struct {
 		before, after int
 		returns       []attempt
@@ -27,6 +30,8 @@ func TestTheCheckOfDeletedMailKnowsWhatMayReturn(t *testing.T) {
 		"not asked for":               {1, 1, nil, lost, "unasked"},
 		"asked for before it went":    {1, 1, acked(15), nil, "unasked"},
 		"doubled":                     {0, 2, nil, lost, "twice"},
+		"gone from two full disks":    {0, 0, nil, bad(false), "<nil>"},
+		"gone from two hung disks":    {0, 0, nil, bad(true), "can't be brought back"},
 		"gone with one disk":          {0, 0, nil, lost[:1], "can't be brought back"},
 		"gone with each disk in turn": {0, 0, nil, lost, "<nil>"},
 	} {

@@ -161,6 +161,8 @@ type Event struct {
 	AsOf    Time  `json:"as_of,omitempty"`
 	// Lodged says that a stand-in outlived the disk, which excuses the loss of no change that was acknowledged.
 	Lodged bool `json:"lodged,omitempty"`
+	// Hung says that a bad disk was not full, so that its side had no cause to give up deleted mail.
+	Hung bool `json:"hung,omitempty"`
 }
 
 // Number is a UID with its UIDVALIDITY.

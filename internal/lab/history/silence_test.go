@@ -15,7 +15,15 @@ func TestOnlyMailThatIsAcknowledgedInASilenceMayBeMissingAndOnlyForALease(t *tes
 			e.Start, e.Account = start, ""
 		}
 	}
-	pause := func(s *story, meanwhile func()) { s.fault(Pause, B, meanwhile) }
+	pauseOf := func(before time.Duration) func(*story, func()) {
+		return func(s *story, meanwhile func()) {
+			s.fault(Pause, B, func() {
+				s.pass(before)
+				meanwhile()
+			})
+		}
+	}
+	pause := pauseOf(PeerWait)
 	for name, c := range map[string]struct {
 		silence func(*story, func())
 		standIn bool
@@ -27,6 +35,7 @@ func TestOnlyMailThatIsAcknowledgedInASilenceMayBeMissingAndOnlyForALease(t *tes
 		"a hiccup":                {hiccup(PeerWait), false, Deliver, 0, B, nil},
 		"a short one, third host": {hiccup(MailWait), true, Deliver, 0, B, nil},
 		"a pause":                 {pause, false, Deliver, 0, B, nil},
+		"as a pause begins":       {pauseOf(0), false, Deliver, 0, B, only(Visible)},
 		"a short one":             {hiccup(MailWait), false, Deliver, 0, B, only(Visible)},
 		"a lease after a hiccup":  {hiccup(PeerWait), false, Deliver, Lease, B, only(Visible)},
 		"a lease after a pause":   {pause, false, Deliver, Lease, B, only(Visible)},
