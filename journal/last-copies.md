@@ -27,3 +27,16 @@ A restore of etcd brings an earlier order back, and `host lost` gives a stand-in
 
 A host that names every pair of which it has a stream would be read, let go, and read again for good, if the sides can't drop one. So it names only those that it has not seen let it go.
 It leaves out a pair whose key has changed since. Those streams can't be opened, and would make status critical each time that an idle stand-in came back late.
+
+## The folder of a dead disk
+The folder beside a witness was read only over a link, so only if a new disk went into the same machine.
+
+| option | |
+| --- | --- |
+| Copy its streams to the third machine | A lone pair may have none. |
+| Copy them into the other side's folder | That may be full. Its reader might take half a stream, and drop it. |
+| Turn them into a hand-over of logs | A second way to judge a stream, and to keep a doubtful one for the operator. |
+| **Let the other side read the folder in place** | Chosen. It is one more reader, whose keeper is a visit. Judging, `admit`, the guard, and dropping only what both disks have, are those of any stand-in. |
+
+On hosts, the side could have been started on an empty folder. That writes the witness, and a disk that was only unmounted must still hand over later. So a process of its own lends the folder, as the side's user, with no volume in its unit.
+It is another command, and no mode of the side's: a unit that lacks the volume's mount must never start a side.

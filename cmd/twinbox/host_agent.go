@@ -15,11 +15,16 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
 	"twinbox.dev/twinbox/internal/config"
 	"twinbox.dev/twinbox/internal/fleet/authority"
+	"twinbox.dev/twinbox/internal/node"
 	hostagent "twinbox.dev/twinbox/internal/ops/agent"
 	"twinbox.dev/twinbox/internal/ops/seed"
 	"twinbox.dev/twinbox/internal/server"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // hostAgentCommands are those that run on the host itself.
@@ -28,6 +33,7 @@ type hostAgentCommands struct {
 	Run   hostRunCommand   `cmd:"" help:"Run this machine's agent in the foreground."`
 	Adopt hostAdoptCommand `cmd:"" help:"Give this host a side that was set up by hand. Stop both it and the agent first."`
 	Side  hostSideCommand  `cmd:"" hidden:"" help:"Run one of this machine's copies: as a seed, and then as a side."`
+	Lend  hostLendCommand  `cmd:"" hidden:"" help:"Let a pair read the stand-in folder of a former machine that can't run."`
 	Try   hostTryCommand   `cmd:"" hidden:"" help:"Fail if a copy could not start with the configuration on standard input."`
 }
 
@@ -153,6 +159,44 @@ func (c hostSideCommand) Run() error {
 		home.WhileSeed(ctx, version(), take)
 		return ctx.Err() == nil
 	})
+}
+
+type hostLendCommand struct {
+	lifelineFlag
+	Home string `arg:"" help:"Its folder in the host's state."`
+}
+
+func (c hostLendCommand) Run() error {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // each try reads the configuration
+	log, flush := serviceLog()
+	defer flush()
+	ctx, stop := untilSignal()
+	defer stop()
+	c.atEOF(stop)
+	complaints, home := rate.Sometimes{Interval: time.Minute}, hostagent.Home(c.Home)
+	for ok := true; ok; ok = sleep.For(ctx, seedPatience) {
+		if err := lend(ctx, home); err != nil && ctx.Err() == nil {
+			complaints.Do(func() { log.Warn("can't lend the stand-in folder to the pair yet", "error", err) })
+		}
+	}
+	return nil
+}
+
+func lend(ctx context.Context, home hostagent.Home) error {
+	if !home.HasStreams() {
+		return nil
+	}
+	settings, err := config.Load(home.Config())
+	if err != nil {
+		return err
+	}
+	keys, err := settings.Peer.Keys()
+	if err != nil {
+		return err
+	}
+	peer, _ := locatePeer(ctx, settings)
+	return node.LendStandIn(ctx, node.Options{Side: settings.Side(), FS: vfs.Default, Witness: settings.Witness, Keys: func() []string { return keys },
+		PeerAddress: peer, StandIns: node.StandIns{FolderBudget: int64(settings.StandInFolderSize)}})
 }
 
 type hostTryCommand struct {

@@ -96,7 +96,7 @@ func (c sideDiscardCommand) Run() error {
 		if _, has := h.Report.Copies[c.Pair]; !has || !isHosted || p.Order.Entrusts(c.Host) {
 			return fmt.Errorf("%s has no former machine of a pair %s; see `twinbox host list`", c.Host, c.Pair)
 		}
-		fmt.Printf("This deletes what %s has of pair %s, once that is safe. Any mail that only this machine has is then lost.\n", c.Host, c.Pair)
+		fmt.Printf("This deletes what %s has of pair %s, once that is safe and has read the folder beside the witness. Any mail that only its data folder has is then lost.\n", c.Host, c.Pair)
 		if err := c.ask(); err != nil {
 			return err
 		}

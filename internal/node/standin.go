@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"twinbox.dev/twinbox/internal/replication/lodging"
+	"twinbox.dev/twinbox/internal/replication/peer"
 	"twinbox.dev/twinbox/internal/replication/standin"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
@@ -38,4 +40,12 @@ func openStandIns(o Options, bodies *body.Store) (_ lodging.Places, closeAll fun
 	folder := lodging.OpenFolder(o.FS, dir, o.StandIns.FolderBudget, reserve)
 	places.Folder = lodging.Place{Name: dir, Keeper: standin.Seal(folder, o.Keys)}
 	return places, folder.Close
+}
+
+// LendStandIn is lodging.Lend, for a former machine that can't run. It uses only Side, FS, Witness, Keys, PeerAddress and StandIns.
+func LendStandIn(ctx context.Context, o Options) error {
+	folder := lodging.OpenFolder(o.FS, StandInDir(o.Witness), o.StandIns.FolderBudget, nil)
+	defer folder.Close()
+	caller := peer.Caller(peer.Options{Side: o.Side, Keys: o.Keys, Address: o.PeerAddress})
+	return lodging.Lend(ctx, standin.Seal(folder, o.Keys), caller, func() bool { return true })
 }

@@ -1,13 +1,10 @@
-# LG16: a replaced machine whose disk had died did not name the changes in its stand-in folder
+# LG16: a replaced machine whose disk had died did not hand over the changes in its stand-in folder
 
-**Partly fixed.** Rank 2. Status tells of it, but the mail doesn't come back by itself.
+**Fixed.**
 
-- **You see:** An outage's last changes are missing, and only the old machine's status says so.
-- **When:** Its data disk died, with no third machine, and the whole machine was replaced.
-- **What to do:** Stop its successor, and run `twinbox reinstate` there. A new disk in the old machine avoids it.
 - **Found by:** an independent reading of what a lone pair does after a lost disk, shown on real processes.
-- **Showed:** its status said to mount the dead disk, or to acknowledge the loss.
-- **Cause:** the empty data folder's reason took the place of the other.
-- **Fix:** status gives both, and names `twinbox reinstate`, which brings those changes back.
-- **Left:** the folder is still read only on a link, so the successor must be stopped for that.
-- **Test:** `TestAReplacedMachineWhoseDiskHasDiedNamesItsFolder`. Its script in test/known requires that the mail comes back, and is expected to fail.
+- **Showed:** a data disk died in the peer's outage, and the whole machine was replaced. The old one booted, and handed nothing over. A delivery and a deletion stayed in its stand-in folder.
+- **Cause:** the peer read that folder only over a link, and a replaced machine only visits.
+- **Fix:** it lends the folder at a visit, and the other side reads that as any stand-in. See [last copies](../last-copies.md#the-folder-of-a-dead-disk).
+- **Left:** a side of 1.3.0 takes no such visit. The old machine's status names the folder until then.
+- **Test:** `TestAReplacedMachineWhoseDiskHasDiedHandsOverItsFolder`.

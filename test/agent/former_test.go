@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -66,5 +67,24 @@ func TestAStandInThatARestoreHasTakenOutOfTheOrderIsRead(t *testing.T) {
 		return hosts.AllSafe(a.name)(s.board.View().Fleet)
 	})
 	must.Await(t, "it to be read", func() bool { return !s.order("p1").Unread })
+	mail.check()
+}
+
+// Bug FH1.
+func TestTheFolderOfAFormerMachineWhoseDiskHasDiedIsReadBeforeItIsDiscarded(t *testing.T) {
+	s := found(t, 5)
+	mail := s.addPair("p1")
+	s.awaitOK("p1")
+	a, b := s.sidesOf("p1")
+	standIn := s.hosts[s.order("p1").StandIn]
+	mail.fillAlone(a, b, standIn)
+	a.lose()
+	must.Succeed(t, os.RemoveAll(filepath.Join(a.volume, "p1")))
+	b.start()
+	standIn.start()
+	s.await(hosts.AllSafe(a.name))
+	s.do("side", "discard", "--yes", "p1", a.name)
+	a.start()
+	s.awaitCopy(a, "p1", func(c healing.Copy) bool { return c.State == healing.None })
 	mail.check()
 }

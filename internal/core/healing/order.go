@@ -99,7 +99,7 @@ func (p Pair) Task(host string, c Copy) Task {
 	if c.State != None && !c.State.IsSeed() {
 		t := Task{Do: Serve, Side: c.Side}
 		switch seated := r.Has(c.Side, c.Machine); {
-		case dropped && p.discards(host):
+		case dropped && p.discards(host) && !c.Lends:
 			t.Do = Wipe
 		case c.State != Running:
 		case c.MayWipe && r.IsFormer(c.Machine), c.Unused && dropped && !seated:

@@ -62,10 +62,13 @@ func (f Fleet) Unclaimed(pair string) (places []string) {
 			places = append(places, "a former stand-in on "+name+" has streams that the sides have yet to read: see `twinbox fleet plan`")
 		}
 		switch left := h.Report.Copies[pair]; {
-		case left.State == None, p.Order.Entrusts(name), h.Pulse != Alive, p.discards(name), left.MayWipe:
+		case left.State == None, p.Order.Entrusts(name), h.Pulse != Alive, left.MayWipe:
+		case left.Lends:
+			places = append(places, "a former machine on "+name+" has changes in the folder beside its witness, which the pair has yet to take: see docs/runbook/lose-a-host.md if this lasts")
+		case p.discards(name):
 		case left.Owes:
 			places = append(places, "a former machine on "+name+" has not handed over, and its witness knows of changes that the pair may lack. "+
-				"Its data folder, or the folder beside that witness, may have the only copy: see docs/runbook/lose-a-host.md before you run `twinbox side discard`")
+				"Unless a stand-in had those, its data folder has the only copy: see docs/runbook/lose-a-host.md before you run `twinbox side discard`")
 		case c.outlives(left):
 			places = append(places, "a seed on "+name+" is of a disk that the pair has lost since: restore from it, or run `twinbox side discard`")
 		}

@@ -42,6 +42,7 @@ const (
 	placeFile      = "place.json"
 	witnessFile    = "witness"
 	seedingFile    = "seeding" // is there until the copy becomes a side
+	lendingFile    = "lending" // is there while a lender runs in the side's place
 	ownDir         = "own"     // has the witness, and a seed's progress
 )
 

@@ -163,8 +163,7 @@ func (e *unreadError) Error() string {
 	case unlisted:
 		why = "the stand-in folder " + e.standIn + " has yet to be listed"
 	case inFolder:
-		why = "the stand-in folder " + e.standIn + " has an earlier disk's changes. The pair takes those only on a link: " +
-			"if this machine has a successor, stop that, and run `twinbox reinstate` here"
+		why = "the stand-in folder " + e.standIn + " has an earlier disk's changes, which the pair has yet to take: keep this machine running, and see `twinbox status` on the other side"
 	}
 	return fmt.Sprintf("%v, as %s", ErrUnread, why)
 }

@@ -3,7 +3,6 @@ package peer
 import (
 	"cmp"
 	"context"
-	"net"
 	"time"
 )
 
@@ -21,16 +20,9 @@ func newPipe(v *Visit) *Pipe {
 	return &Pipe{v}
 }
 
-// DialSeed connects to the other side without listening. It uses only Side, Keys, Address and Dial. The pipe ends with ctx at the latest.
+// DialSeed connects to the other side as a Caller. The pipe ends with ctx at the latest.
 func DialSeed(ctx context.Context, opts Options) (*Pipe, error) {
-	if opts.Dial == nil {
-		opts.Dial = new(net.Dialer).DialContext
-	}
-	c := &Connector{opts: opts}
-	id, err := newIdentity(opts.Side, opts.Keys(), spoken)
-	c.identity.Store(id)
-	c.unusable = err
-	v, err := c.visit(ctx, toSeed)
+	v, err := Caller(opts).visit(ctx, toSeed)
 	if err != nil {
 		return nil, err
 	}

@@ -185,7 +185,7 @@ func TestASideDropsItsStreamsAtTheLastStandIn(t *testing.T) {
 }
 
 // Bug LG16.
-func TestAReplacedMachineWhoseDiskHasDiedNamesItsFolder(t *testing.T) {
+func TestAReplacedMachineWhoseDiskHasDiedHandsOverItsFolder(t *testing.T) {
 	tell(t, func(s *story) {
 		s.alone()
 		s.send("lodged", 4, 1000, instant)
@@ -193,12 +193,11 @@ func TestAReplacedMachineWhoseDiskHasDiedNamesItsFolder(t *testing.T) {
 		s.boot(b)
 		s.Restart(a, vfs.NewCrashableMem())
 		s.Settle()
-		s.Restart(a, old)
-		s.Await("it to be told", s.Sides[a].Replaced)
-		time.Sleep(rig.Bound)
-		if said := fmt.Sprint(s.health().Problems); !strings.Contains(said, ".stand-in has an earlier disk's changes") || !strings.Contains(said, "twinbox reinstate") {
-			s.T.Errorf("status says %s", said)
-		}
+		former, _ := s.StartThird(a, old)
+		s.Await("it to be told", former.Replaced)
+		s.Await("its folder to be emptied", func() bool { return former.StandIn().Allows(lodging.Wipe) == nil })
+		s.rest()
+		s.Converge()
 	}, byDefault)
 }
 
