@@ -40,13 +40,28 @@ func (c accountLockCommand) Run() error {
 	})
 	sayLockedByName(c.Name, result)
 	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("%w\nA lock needs most of the directory's members, so don't count on the lock, and repeat this when they are back. "+
-			"Meanwhile `twinbox sessions end` works on a server, but keeps nobody from logging in again", err)
+		return fmt.Errorf("%w\n%s\nThe directory needs most of its members, so don't count on the lock anywhere else, and repeat this when they are back. "+
+			"`twinbox sessions end` still reaches the shared mailboxes of other pairs", err, c.lockOnThisPair())
 	}
 	if err == nil {
 		c.sayWhatStays(result.Accounts)
 	}
 	return err
+}
+
+// lockOnThisPair is for when the directory is away, and returns what came of it.
+func (c accountLockCommand) lockOnThisPair() string {
+	own, err := c.mail().local()
+	if err != nil || strings.Contains(c.Name, "*") {
+		return "Meanwhile a pair can lock its own accounts: run this on one of its servers, for each by its name."
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
+	defer cancel()
+	said, err := own.Lock(ctx, c.Name, c.KeepForwards)
+	if err != nil {
+		return "This server could not lock it by itself either: " + err.Error()
+	}
+	return strings.Join(said, "\n")
 }
 
 func sayLockedByName(pattern string, result accounts.Result) {

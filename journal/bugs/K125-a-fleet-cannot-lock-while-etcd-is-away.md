@@ -1,11 +1,10 @@
 # K125: a fleet can't lock an account while etcd is away
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** `account lock` fails, and the password goes on working.
-- **When:** etcd is away.
-- **What to do:** Bring etcd back, or block the client at the firewall.
 - **Found by:** a trial of the journal's suspected bugs on real processes.
-- **Cause:** a lock lives only in the directory.
-- **A lead:** let a side keep one of its own until etcd is back.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** with etcd away, `account lock` failed, and the password went on working.
+- **Cause:** a lock lived only in the directory.
+- **Fix:** when the directory doesn't answer, the command has both sides of its own pair keep a stopgap lock, in `<witness>.share.locks`. It still exits with 1, as the directory lacks the lock. A stopgap ends only once the directory has a lock by name for that account, and status warns until then. To end it when etcd is back, or at any change of the account, would let the thief in unasked.
+- **Left:** it doesn't reach a shared mailbox on another pair, a new machine, or the account's next pair. A side that is down for both the repeated lock and the unlock keeps it, and says so. `account passwd` and revocations still need etcd.
+- **Test:** `TestAPairLocksAnAccountWhileTheDirectoryIsAway`.

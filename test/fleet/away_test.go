@@ -60,3 +60,48 @@ func TestCommandsOnAServerDoWhatTheyCanWithoutTheDirectory(t *testing.T) {
 	expect(restarted, "status --fleet", true, "UNKNOWN", "only pair "+fleet.PairName(1))
 	commands.Wait()
 }
+
+// Bug K125.
+func TestAPairLocksAnAccountWhileTheDirectoryIsAway(t *testing.T) {
+	t.Parallel()
+	f := fleettest.Start(t, fleet.Options{Pairs: 1, Options: pair.Options{Users: 2}})
+	p, ann, bob := f.Pairs[0], pair.User(0), pair.User(1)
+	logIn := func(s *pair.Server, user string) error {
+		c := must.Get(client.DialIMAP(s.IMAP, time.Minute))(t)
+		defer c.Close()
+		return c.Login(user, pair.Password)
+	}
+	wantLocked := func(when string) {
+		for _, s := range p.Servers() {
+			must.Eventually(t, func() error { return logIn(s, bob) })
+			if err := logIn(s, ann); err == nil || !strings.Contains(err.Error(), "AUTHENTICATIONFAILED") {
+				t.Errorf("%s, side %v answers %v", when, s.Side, err)
+			}
+		}
+	}
+	for _, s := range p.Servers() {
+		must.Eventually(t, func() error { return logIn(s, ann) })
+	}
+	f.StopDirectory()
+	if out, err := p.A.Command(t.Context(), "account", "lock", ann); err == nil {
+		t.Errorf("the command takes its job for done: %s", out)
+	}
+	restart(t, p.B)
+	wantLocked("without the directory")
+
+	must.Succeed(t, f.StartDirectory())
+	must.Get(f.Run(t.Context(), "", "account", "set", ann, "--quota", "1GiB"))(t)
+	wantLocked("after another change")
+
+	must.Get(f.Run(t.Context(), "", "account", "lock", ann))(t)
+	for _, s := range p.Servers() {
+		must.Await(t, "the directory's lock to take over", func() bool {
+			out, _ := s.Command(t.Context(), "status")
+			return !strings.Contains(strings.Join(strings.Fields(string(out)), " "), "locked only here")
+		})
+	}
+	must.Get(f.Run(t.Context(), "", "account", "unlock", ann))(t)
+	for _, s := range p.Servers() {
+		must.Eventually(t, func() error { return logIn(s, ann) })
+	}
+}

@@ -19,6 +19,8 @@ import (
 // Portion is a server's durable copy of its pair's accounts, and of those that are moving in or out.
 // It implements auth.Source.
 type Portion struct {
+	Stopgaps Stopgaps
+
 	pair string
 	copy *mirror
 
@@ -45,9 +47,12 @@ const anyKey = "*"
 func (c *Client) Portion(pair, path string, log *slog.Logger) *Portion {
 	s := &Portion{pair: pair, aliases: map[string][]string{}, renamed: map[string]string{}, held: map[string]bool{}, plussed: map[string]bool{}}
 	s.costly = map[string]string{}
+	s.Stopgaps.portion, s.Stopgaps.log = s, log
 	if path != "" {
 		s.denied.Keep(path+".details", log)
+		s.Stopgaps.path = path + ".locks"
 	}
+	s.Stopgaps.read()
 	s.copy = c.mirror(portionOf(pair), path, 20*time.Millisecond, s.index, log)
 	if !s.Loaded() {
 		s.copy.lost[anyKey] = time.Now().UnixNano()
@@ -65,6 +70,7 @@ func (c *Client) Portion(pair, path string, log *slog.Logger) *Portion {
 	s.copy.named = func(name, record string) {
 		s.index(name, record)
 		s.settleOwner(name, record)
+		s.Stopgaps.settle(name, record)
 	}
 	s.absences.bell, s.copy.reached = make(chan struct{}, 1), s.absences.note
 	s.copy.reloading, s.copy.strict = s.noteReload, true
@@ -138,7 +144,7 @@ func (s *Portion) Troubles() []auth.Trouble {
 		a, _ := s.Account(name)
 		holds.Note(a.Held.Advice(), name)
 	}
-	return slices.Concat(s.copy.troubles(), holds.Troubles(), s.restoreTroubles())
+	return slices.Concat(s.copy.troubles(), holds.Troubles(), s.Stopgaps.troubles(), s.restoreTroubles())
 }
 
 // WithAddress returns the account that has a canonical name, or else that has it as an alias or has lately lost it.
@@ -301,7 +307,7 @@ func (s *Portion) Current(name string) (auth.Record, error) {
 	if !found {
 		return auth.Record{}, auth.ErrUnknown
 	}
-	return a.Record(), nil
+	return s.Stopgaps.on(a), nil
 }
 
 // Changed returns the copy's revision, once that is beyond after.
@@ -329,7 +335,7 @@ func (s *Portion) find(name string) (auth.Record, error) {
 		if s.Withheld(a.Key()) != nil {
 			return auth.Record{}, auth.ErrBusy
 		}
-		return a.Record().At(name), nil
+		return s.Stopgaps.on(a).At(name), nil
 	}
 	p, revision, err := s.copy.place(name)
 	if err == nil && p.pair == "" && len(s.withAlias(name)) < 2 {
@@ -340,7 +346,7 @@ func (s *Portion) find(name string) (auth.Record, error) {
 		defer cancel()
 		_ = s.copy.wait(ctx, func() bool { return s.copy.revision >= revision })
 		if a, found := s.Account(name); found && a.Pair == s.pair && s.Withheld(a.Key()) == nil {
-			return a.Record(), nil
+			return s.Stopgaps.on(a), nil
 		}
 	}
 	return auth.Record{}, auth.ErrBusy

@@ -27,6 +27,7 @@ type question struct {
 	Inspect  inspect.Request
 	Account  string // its key
 	Sessions SessionFilter
+	Lock     stopgap
 	Run      int64 // names a verify
 }
 
@@ -43,6 +44,7 @@ const (
 
 	sessionsVerb    verb = "sessions"
 	endSessionsVerb verb = "end sessions"
+	lockVerb        verb = "lock"
 )
 
 func (s *server) answerSelf(ctx context.Context, q question) (any, error) {
@@ -59,6 +61,8 @@ func (s *server) answerSelf(ctx context.Context, q question) (any, error) {
 		return s.Node.VerifyRun(ctx, q.Run)
 	case sessionsVerb, endSessionsVerb:
 		return s.ownSessions(q.Sessions, q.Verb == endSessionsVerb), nil
+	case lockVerb:
+		return s.lockHere(q.Lock)
 	case lossVerb:
 		return s.Node.LostMail(ctx, q.Account)
 	case acknowledgeVerb:
