@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,6 +18,8 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
+	"twinbox.dev/twinbox/internal/lab/ports"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 func TestAutoexpungeTakesOnlyWhatBothSidesFindDue(t *testing.T) {
@@ -169,5 +172,32 @@ func TestTheJunkHookOutlastsAFilterThatDiesOnEveryMessage(t *testing.T) {
 		must.Succeed(t, deliver(p.A.LMTP, ann, subject))
 	}
 	imapSession(t, p.A, ann, "SELECT INBOX", "MOVE 1:2 Junk")
+	f.await(t, "it has learned both", func() bool { return len(f.learned) == 2 })
+}
+
+// Bug LM5.
+func TestTheJunkHookGoesOnPastAMessageThatEndsTheFilter(t *testing.T) {
+	t.Parallel()
+	f, address := new(filter), must.Get(ports.Reserve())(t)
+	go func() { // as its supervisor would
+		for running := true; running; running = sleep.For(t.Context(), time.Second) {
+			web := &http.Server{Addr: address}
+			web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/ham" && r.Method == http.MethodPost {
+					web.Close()
+				} else if r.Method == http.MethodPost {
+					f.ServeHTTP(w, r)
+				}
+			})
+			context.AfterFunc(t.Context(), func() { web.Close() })
+			web.ListenAndServe()
+		}
+	}()
+	p, ann := pairtest.Start(t, pair.Options{Config: fmt.Sprintf("junk = {spam_url = 'http://%s/spam', ham_url = 'http://%[1]s/ham'}", address)}), pair.User(0)
+	awaitLink(t, p)
+	for _, subject := range []string{"pills", "loans"} {
+		must.Succeed(t, deliver(p.A.LMTP, ann, subject))
+	}
+	imapSession(t, p.A, ann, "SELECT INBOX", "MOVE 1 Junk", "SELECT Junk", "COPY 1 Sent", "SELECT INBOX", "MOVE 1 Junk")
 	f.await(t, "it has learned both", func() bool { return len(f.learned) == 2 })
 }

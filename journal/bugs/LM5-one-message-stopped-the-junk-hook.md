@@ -8,4 +8,5 @@
 - **Fix:** after such a call the hook sends HEAD to the same URL. If that is answered, the call is [put aside](FB6-a-filter-that-dies-on-every-call-loses-them-all.md). To count every failure after a connection would have dropped all calls while a filter hangs, or is down behind a TCP proxy.
 - **Cost:** one more request after each call that gets no answer.
 - **Test:** `TestTheJunkHookGivesUpOnlyTheMessageThatTheFilterDiesOn`.
-- **Left:** a message that takes the whole filter down, for longer than the moment until that request, still looks like an outage.
+- **Later:** a message that ended the filter's whole process looked like an outage. A call that was taken, after which the port refuses connections, is put aside too: `TestTheJunkHookGoesOnPastAMessageThatEndsTheFilter`.
+- **Left:** behind a proxy, such a message can't be told from an outage.

@@ -22,6 +22,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -186,8 +187,10 @@ func (h *Hook) post(ctx context.Context, account string, c call, key string) err
 	response, err := ask(ctx, http.MethodPost, h.url(c.Spam), header, message)
 	switch {
 	case err != nil:
-		// If the filter answers without the message, that may be what it hangs or dies on.
-		if probe, silent := ask(ctx, http.MethodHead, h.url(c.Spam), http.Header{}, nil); silent != nil || saysAway(probe) {
+		// If the filter answers without the message, or has ended since it took the call, that may be what it hangs or dies on.
+		probe, silent := ask(ctx, http.MethodHead, h.url(c.Spam), http.Header{}, nil)
+		died := errors.Is(silent, syscall.ECONNREFUSED) && !errors.Is(err, syscall.ECONNREFUSED)
+		if !died && (silent != nil || saysAway(probe)) {
 			return fmt.Errorf("%w: %w", errAway, err)
 		}
 		return fmt.Errorf("%w: %w", errUnanswered, err)
