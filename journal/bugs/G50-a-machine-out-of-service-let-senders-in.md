@@ -8,5 +8,5 @@
 - **Cause:** the other services are refused as they open the mailbox. A sender opens none, so only the machine's own account file had a say.
 - **Fix:** such a machine hangs up on `sasl.listen`, also on connections from before. A side that has lost only its disk still has its accounts, and goes on. So does one after `twinbox resume`, and a fleet's, which follows the directory.
 - **Not taken:** answering each login with 454. HAProxy would go on sending all of them to a new side a, though b could check them.
-- **Left:** a replaced machine that can't reach its peer takes itself for a side that is apart, and serves as one.
+- **Left:** a replaced machine that can't reach its peer takes itself for a side that is apart, and serves as one. That is a limit. Its disk, its witness and its silent peer are just what they would be in a partition, in which it must go on serving. So no rule on a lone pair's machine can refuse the one and not the other.
 - **Tests:** `TestANewMachineChecksNoSenderUntilItHasHeardItsPeer` and `TestAReplacedMachineChecksNoSender`.

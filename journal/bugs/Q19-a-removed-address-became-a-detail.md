@@ -8,4 +8,4 @@
 - **Fix:** so does a name that a command has taken from an account, on a lone pair, in a fleet and at the router. It gets 550.
 - **Cost:** such an address never becomes a detail again. If smith is to have its mail, make it an alias.
 - **Test:** the tests marked `Bug Q19` (`cmd/twinbox`, `directory`).
-- **Limits:** as in F14, a pair that can't reach the directory knows only the addresses that it has had itself.
+- **Later:** a pair that can't reach the directory defers each such address that the directory has not denied ([KL11](KL11-without-etcd-a-new-plus-account-was-a-detail.md)).

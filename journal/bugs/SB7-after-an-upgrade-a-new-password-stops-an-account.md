@@ -9,3 +9,4 @@
 - **1.1.0** takes the new password.
 - **Idea for a fix:** have status warn from the first listing without ids, and name the setting in the upgrade's page and the changelog. The script passes once status warns.
 - **Outcome:** that a database without ids needs `names_never_reused` was decided with L41. The changelog now has the step, and what happens without it. Status has no warning until the first hold, which it names with its cure.
+- **Why no cure:** without ids, a listing after a new password is byte for byte that after a row was made again for somebody else. To let the first in lets the second read the old owner's mail. Only the operator knows which it can be, and `names_never_reused` is that word. Nothing is lost: the mail is deferred.
