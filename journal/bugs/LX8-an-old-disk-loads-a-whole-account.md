@@ -1,11 +1,10 @@
-# LX8: an old disk loads a whole account in one step, and takes none of its mail for half a minute
+# LX8: an old disk loaded a whole account in one step, and took none of its mail for half a minute
 
-**Open.** Rank 2. No fix has been tried.
+**Fixed.**
 
-- **You see:** A side outgrows its memory, and one account's mail waits half a minute.
-- **When:** It starts from an old disk or a backup, with an account of 400,000 messages in 512 MiB.
-- **What to do:** Give it more memory, or an empty disk.
 - **Found by:** an independent test at the limits of memory, disks and lines.
-- **Cause:** by reading: `Empty` (merge/rebuild.go) runs once the snapshot is refused as too large. Its `Ledger.Recount` loads every message and tombstone.
-- **A lead:** doubt the messages in slices, as `Resupply` offers them. `retell`, `offerAll`, `Salvage` and `pourBack` call `Recount` too.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** a side with 512 MiB started from an old copy, with an account of 400,000 messages. It took 820 MiB, and that account's deliveries waited 27 to 38 s.
+- **Cause:** `Empty` doubted every message in one step, and the verdict that ends the rebuild went through them all again.
+- **Fix:** `Emptying` doubts them 1,024 a step, while the account is still stale. A doubted fact goes as soon as the peer's says the same. The same rebuild takes 306 MiB, and a delivery waits 1 s (one run, on busy cores). See [the decision](../a-rebuild-in-slices.md).
+- **Left:** these still take one step: messages whose UIDs the old disk had never agreed on, those that the peer has deleted since, and a whole account when no disk is sound (`Salvage`, `resume`).
+- **Test:** `TestAnOldDiskSetsALargeAccountAsideInSlices`. The simulator's small slices play it too.

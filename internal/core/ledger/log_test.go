@@ -9,7 +9,6 @@ import (
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/ledger/memkv"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // appendLines adds lines whose sizes are their positions.
@@ -101,7 +100,8 @@ func TestAPageThatComesBackRepeatsNoLine(t *testing.T) {
 
 type countedKV struct {
 	ledger.KV
-	gets, reminders int
+	gets      int
+	reminders [][]byte
 }
 
 func (kv *countedKV) Get(key []byte) []byte {
@@ -110,7 +110,7 @@ func (kv *countedKV) Get(key []byte) []byte {
 }
 
 func (kv *countedKV) Remind(age ledger.Age, key []byte) {
-	kv.reminders++
+	kv.reminders = append(kv.reminders, slices.Clone(key))
 	kv.KV.Remind(age, key)
 }
 
@@ -147,10 +147,27 @@ func TestTrimmingALongLogKeepsNoTombstoneInMemory(t *testing.T) {
 
 // Bug LX4.
 func TestALongLogIsTrimmedInSlices(t *testing.T) {
-	if isolate.KnownBug(t, "LX4", "one step has written") {
-		return
+	const deleted, atOnce = 20_000, 2000
+	l, kv := trimDeletions(deleted)
+	later := mailbox.ID{1, 0, 0, 1} // its reminder is due a long time after theirs
+	l.PutFact(mailbox.Message{ID: later, Gone: true}, 0)
+	l.Append(ledger.Change{Own: true, Message: later, Deletes: true}, 0)
+	if len(kv.reminders) > atOnce {
+		t.Fatalf("one step has written %d reminders", len(kv.reminders))
 	}
-	if _, kv := trimDeletions(20_000); kv.reminders > 10_000 {
-		t.Errorf("one step has written %d reminders", kv.reminders)
+	due := kv.reminders
+	l.Trim(l.Seq, 100)
+	for left := deleted + 1; len(due) > 0; {
+		kv.reminders = nil
+		l.Expire(due[0], 1)
+		l.Flush()
+		due = append(due[1:], kv.reminders...)
+		was := left
+		if left = len(ledger.Open(kv, 0).Recount()); was-left > atOnce {
+			t.Fatalf("one step has dropped %d tombstones", was-left)
+		}
+	}
+	if left := l.Recount(); len(left) != 1 || left[0].ID != later {
+		t.Errorf("%d tombstones are left, and not just the later one", len(left))
 	}
 }

@@ -104,6 +104,7 @@ type session struct {
 	next        Message // what End will add to
 	due         bool    // next has to be sent
 	offering    merge.Offering
+	emptying    merge.Emptying
 	supply      supply
 	refill      refill
 	clientWaits bool   // for the account to be rebuilt, on either side
@@ -443,6 +444,9 @@ func (a *Account) rebuild() {
 		a.prepareSnapshot()
 		return
 	case stale && a.handedOver():
+		if a.unfinished = !a.emptying.Advance(&a.Rules, a.peer.Fresh, a.sizes().slice); a.unfinished {
+			return
+		}
 		a.Rules.Empty(a.peer.Fresh)
 	case !stale && a.Rules.OwesResupply() && peer != merge.Stale:
 		a.Rules.Resupply(&a.offering, a.sizes().slice)

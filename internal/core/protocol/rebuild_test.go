@@ -132,3 +132,38 @@ func TestAMeetingThatOnlyTheRestoredSideHasStoredCanBeRepeated(t *testing.T) {
 		}
 	}
 }
+
+// Bug LX8.
+func TestAnOldDiskSetsALargeAccountAsideInSlices(t *testing.T) {
+	const messages, atOnce = 5000, 1100
+	idOf := func(n int) mailbox.ID { return mailbox.ID{1, byte(n >> 8), byte(n)} }
+	pair := [2]*server{newServer(0), newServer(1)}
+	old, sound := pair[0], pair[1]
+	old.alone(func() {
+		for n := range messages {
+			_ = old.account.Rules.Deliver(idOf(n), merge.Mail{}, "", mailbox.Quota{})
+		}
+	})
+	exchange(pair, 1000, func(int, []byte) {})
+	old.self.Births, sound.self.Births = merge.Births{Birth: 1}, merge.Births{PeerBirth: 1, Fill: merge.Whole}
+	sound.byLog, sound.peerWhole, old.peerWhole = true, true, true
+
+	doubted, most := 0, 0
+	old.stepped = func() {
+		was := doubted
+		doubted = 0
+		for n := range messages {
+			if old.account.Ledger.Doubted(idOf(n)) != nil {
+				doubted++
+			}
+		}
+		if most = max(most, doubted); max(doubted-was, was-doubted) > atOnce {
+			t.Errorf("in one step, %d doubted facts have become %d", was, doubted)
+		}
+	}
+	exchange(pair, 1000, func(int, []byte) {})
+	inbox := old.account.Ledger.Folder(mailbox.InboxID)
+	if old.account.Rules.Health() != merge.Sound || most != messages || inbox.Messages != messages || !old.account.Ledger.Sound(inbox) {
+		t.Errorf("it has doubted %d of %d messages, and ends with %d", most, messages, inbox.Messages)
+	}
+}

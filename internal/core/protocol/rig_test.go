@@ -26,6 +26,8 @@ type server struct {
 	hurried   bool      // its clients have waited too long for a draft
 	signals   []*Signal // that it has sent, and that have yet to arrive
 	peerWhole bool
+	byLog     bool   // it offers no snapshot
+	stepped   func() // if set, follows each step
 
 	lingering [][]byte // see Message.Lingers
 }
@@ -43,13 +45,16 @@ func newServer(side int) *server {
 func (s *server) step(do func()) (sent [][]byte) {
 	a := s.account
 	a.Begin(s.Place("u", s.now), Setting{Self: s.self, Trusted: true, Synced: 1, PeerWhole: s.peerWhole, Small: s.small,
-		Snapshots: bySnapshot, Room: true, Frozen: s.frozen, MaxGathered: 1 << 30})
+		Snapshots: bySnapshot && !s.byLog, Room: true, Frozen: s.frozen, MaxGathered: 1 << 30})
 	do()
 	if s.hurried {
 		a.urgent, a.draftBegan = true, s.now-s.longestQueue()-1
 	}
 	rd := a.End()
 	a.Committed(&rd, 1)
+	if s.stepped != nil {
+		s.stepped()
+	}
 	s.Slips.Drop(rd.Spent)
 	s.freeze()
 	for _, m := range append(rd.Early, rd.Messages...) {
