@@ -185,7 +185,7 @@ func (c restoreAccountCommand) Run() (err error) {
 			}
 			total += len(m.Lost) + len(m.Deleted)
 		}
-		failures = errors.Join(failures, c.restoreScripts(ctx, then, server, key, verb), then.CheckHeld(ctx, server))
+		failures = errors.Join(failures, c.restoreScripts(ctx, then, server, key, verb), then.CheckHeld(ctx, server), then.Unread)
 		fmt.Printf("%s %s from %s\n", amount.Count(total, "message"), verb, then.Dir)
 		if lacking > 0 {
 			return errors.Join(failures,

@@ -217,3 +217,25 @@ func TestARestoreNamesTheHeldMailThatOnlyALostSidesCopyHas(t *testing.T) {
 	s.awaitCopy(s.A)
 	s.refuses("1 deleted message under its legal hold", s.A, "restore", "account", "--alone", s.target, pair.User(0))
 }
+
+// Bug BU6.
+func TestALostSidesCopyIsReadUnderItsOwnKeys(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	s.encrypt()
+	first := s.reading
+	s.deliver(s.A, 0, 1000)
+	f := s.follow()
+	pairtest.Part(t, s.Pair)
+	s.deliver(s.B, 0, 1000)
+	s.awaitCopy(s.A, s.B)
+	s.B.Kill()
+	f.kill()
+
+	s.encrypt()
+	s.follow()
+	s.awaitCopy(s.A)
+	s.refuses("side b's last copy", s.A, "restore", "account", "--alone", s.target, pair.User(0), "--identity", s.reading[1])
+	both := s.file(string(must.Get(os.ReadFile(first[1]))(t)) + "\n" + string(must.Get(os.ReadFile(s.reading[1]))(t)))
+	says(t, s.do(s.A, "restore", "account", "--alone", s.target, pair.User(0), "--identity", both), "1 message restored")
+}

@@ -25,6 +25,8 @@ type Account struct {
 	Dir string
 	// Named and Read name the backup in the record of a restore: see merge.RestoreBatch. Into is the folder for all that comes back, or "".
 	Named, Read, Into string
+	// Unread says why a part of the backup that may have more of its mail has been left out. The rest can still be restored.
+	Unread error
 	// run tells this restore from others, and left is how many messages it has yet to bring.
 	run  uint64
 	left int

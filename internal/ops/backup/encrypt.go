@@ -155,8 +155,14 @@ func (b *Backup) errLocked() error { return LockedError(b.Dir, b.Recipients) }
 
 // LockedError asks the operator for the right key.
 func LockedError(backup string, recipients []string) error {
-	return fmt.Errorf("%s is encrypted to %s: name the file with the private key, with --identity", backup, strings.Join(recipients, " and "))
+	return lockedError(fmt.Sprintf("%s is encrypted to %s: name the file with the private key, with --identity", backup, strings.Join(recipients, " and ")))
 }
+
+// A lockedError is an ErrWrongKey.
+type lockedError string
+
+func (e lockedError) Error() string      { return string(e) }
+func (lockedError) Is(target error) bool { return target == ErrWrongKey }
 
 // open returns a file as the server had it.
 func (b *Backup) open(name string) (vfs.File, error) {

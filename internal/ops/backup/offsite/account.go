@@ -6,6 +6,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -33,45 +34,53 @@ func (c *Copy) OpenAccount(ctx context.Context, key string) (*backup.Account, er
 	if err := records.Err(); err != nil {
 		return nil, err
 	}
-	from, err := m.addPeersMail(ctx, key, records, &then)
-	if isDamage(err) {
-		from = fmt.Sprintf("%v; the other side's copy may have had more, but is damaged", m)
-	} else if err != nil {
-		return nil, err
+	sources := []*moment{m}
+	from, theirs, unread := m.addPeersMail(ctx, key, records, &then)
+	switch {
+	case isDamage(unread), errors.Is(unread, backup.ErrWrongKey):
+		last := m.points[m.point.side.Peer()].last()
+		from, unread = m.String(), fmt.Errorf("side %v's last copy, of %s, may have more of the account's mail, but can't be read: %w", last.side, TimeText(last.at), unread)
+	case unread != nil:
+		return nil, unread
+	case theirs != nil && !slices.Equal(theirs.header.Recipients, m.header.Recipients): // each set of keys has its own packs
+		sources = append(sources, theirs)
 	}
-	s, err := newShelf(m)
+	s, err := newShelf(sources)
 	if err != nil {
 		return nil, err
 	}
-	return backup.NewAccount(from, key, then, s, s.file.Close), nil
+	account := backup.NewAccount(from, key, then, s, s.file.Close)
+	account.Unread = unread
+	return account, nil
 }
 
-// addPeersMail adds what only the other side may have had, which can have been lost long before. It says where the mail is then from.
-func (m *moment) addPeersMail(ctx context.Context, key string, ours store.Assembly, to *merge.Restorable) (from string, _ error) {
+// addPeersMail adds what only the other side may have had, which can have been lost long before. It says where the mail
+// is then from, and returns that side's moment if it has added any.
+func (m *moment) addPeersMail(ctx context.Context, key string, ours store.Assembly, to *merge.Restorable) (from string, _ *moment, _ error) {
 	last := m.points[m.point.side.Peer()].last()
 	if last.at.IsZero() {
-		return m.String(), nil
+		return m.String(), nil, nil
 	}
 	h, err := last.header(ctx, m.Target)
-	if err != nil || !slices.Equal(h.Recipients, m.header.Recipients) {
-		return m.String(), err
+	if err != nil {
+		return "", nil, err
 	}
 	if h.Validity != m.header.Validity { // even the key may have been another person's then
-		return fmt.Sprintf("%v (side %v's copy is from before the pair was restored: for its mail, give an --at just after %s)", m, last.side, TimeText(last.at)), nil
+		return fmt.Sprintf("%v (side %v's copy is from before the pair was restored: for its mail, give an --at just after %s)", m, last.side, TimeText(last.at)), nil, nil
 	}
-	_, theirs, err := m.readAccount(ctx, last, key)
+	peers, theirs, err := m.readAccount(ctx, last, key)
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
 	defer theirs.Close()
 	heard, err := hasHeardAll(ours, theirs, key)
 	if heard || err != nil {
-		return m.String(), err
+		return m.String(), nil, err
 	}
 	more := merge.ReadOlderBackup(theirs.Account(key), ours.Account(key))
 	addMail(*to, more)
 	to.PeersDeleted = more.Deleted
-	return fmt.Sprintf("%v, and side %v at %s", m, last.side, TimeText(last.at)), cmp.Or(theirs.Err(), ours.Err())
+	return fmt.Sprintf("%v, and side %v at %s", m, last.side, TimeText(last.at)), peers, cmp.Or(theirs.Err(), ours.Err())
 }
 
 func (c *Copy) readAccount(ctx context.Context, p point, key string) (*moment, store.Assembly, error) {
@@ -112,16 +121,17 @@ func addMail(to, more merge.Restorable) {
 // A shelf holds the records that have been fetched for an account. They may be too many
 // for memory, so they are in a file without a name, under a key that is only in memory.
 type shelf struct {
-	*moment
-	file *os.File
-	key  cipher.Block
+	*Copy
+	sources []*moment
+	file    *os.File
+	key     cipher.Block
 
 	mu      sync.Mutex
 	size    int64
 	records map[shortID]*io.SectionReader
 }
 
-func newShelf(m *moment) (*shelf, error) {
+func newShelf(sources []*moment) (*shelf, error) {
 	file, err := os.CreateTemp("", "twinbox")
 	if err != nil {
 		return nil, err
@@ -129,15 +139,11 @@ func newShelf(m *moment) (*shelf, error) {
 	secret := make([]byte, 32)
 	rand.Read(secret)
 	key, _ := aes.NewCipher(secret) // the length is right
-	return &shelf{moment: m, file: file, key: key, records: map[shortID]*io.SectionReader{}}, os.Remove(file.Name())
+	return &shelf{Copy: sources[0].Copy, sources: sources, file: file, key: key, records: map[shortID]*io.SectionReader{}}, os.Remove(file.Name())
 }
 
 // Fetch implements backup.Fetcher.
 func (s *shelf) Fetch(ctx context.Context, ids []mailbox.ContentID) error {
-	x, err := s.index(ctx)
-	if err != nil {
-		return err
-	}
 	wanted := wants{ids: map[shortID]wish{}}
 	for _, id := range ids {
 		wanted.ids[short(id)] = forAMessage
@@ -148,14 +154,27 @@ func (s *shelf) Fetch(ctx context.Context, ids []mailbox.ContentID) error {
 		}
 		return s.put(short(id), record)
 	}
-	if err := s.pick(ctx, x, &wanted, keep); err != nil || len(wanted.ids) == 0 {
+	for _, m := range s.sources {
+		if err := m.fetch(ctx, &wanted, keep); err != nil || len(wanted.ids) == 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *moment) fetch(ctx context.Context, wanted *wants, keep func(mailbox.ContentID, []byte) error) error {
+	x, err := m.index(ctx)
+	if err != nil {
 		return err
 	}
-	unlisted := maps.Clone(s.needs) // a catalog may be damaged
+	if err := m.pick(ctx, x, wanted, keep); err != nil || len(wanted.ids) == 0 {
+		return err
+	}
+	unlisted := maps.Clone(m.needs) // a catalog may be damaged
 	for _, pack := range x.packs {
 		delete(unlisted, pack.name)
 	}
-	return s.eachPack(ctx, unlisted, func(pack []byte) error { return eachRecord(pack, keep) })
+	return m.eachPack(ctx, unlisted, func(pack []byte) error { return eachRecord(pack, keep) })
 }
 
 func (s *shelf) crypt(id shortID, record []byte) []byte {
