@@ -1,11 +1,11 @@
-# K318: discarded mail defers other users' mail
+# K318: discarded mail deferred other users' mail
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** Some deliveries get 452.
-- **When:** A script discards megabytes a second on a side with little room.
-- **What to do:** Nothing: the MTA tries again.
 - **Found by:** a trial of the journal's suspected bugs on real processes.
-- **Cause:** discarded mail is kept as deleted mail, and gives way more slowly than it comes. That was not traced further.
-- **A lead:** let deleted mail give way sooner while it grows fast.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** a script discarded 6 MB a second on a side with a budget of 100 MiB, and another user's deliveries got 452.
+- **Cause:** discarded mail is kept as deleted mail, which began to give way at 75%. Room comes back only after one to three passes of collection, each with its grace of 3 s.
+- **Fix:** if mail is being deleted as it comes, fast enough to fill the disk within 12 s, as much gives way as has come (deleted/inflow.go). That spares each bin that is under a quarter of the largest.
+- **A wrong guess:** without that quarter the level sank by rounding, and took a modest account's mail too.
+- **Left:** a flood that fills all the free room within some 5 s is still deferred.
+- **Test:** `TestMailThatIsDeletedAsFastAsItComesDefersNoOther`.

@@ -69,6 +69,21 @@ func TestTheLargestAccountsDeletedMailGivesWayBeforeMailIsDeferred(t *testing.T)
 	})
 }
 
+// Bug K318.
+func TestMailThatIsDeletedAsFastAsItComesDefersNoOther(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		r.Tweak = func(o *node.Options) { o.DiskBudget = 1 << 20 }
+		r.Pair()
+		r.SendAndDelete(a, "modest", "oldest", 2, 10<<10)
+		for i := range 120 { // the disk, each 14 s
+			r.SendAndDelete(a, "greedy", fmt.Sprint("loop ", i), 1, 36<<10)
+			time.Sleep(time.Second / 2)
+		}
+		r.WantBinned("after another account's churn", "modest", 2, 2)
+	})
+}
+
 func TestDeletedCopiesThatFreeNothingFlushNoOtherAccount(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{100 << 10, 130 << 10, 170 << 10} {
