@@ -1,11 +1,10 @@
 # WP1: in an outage, large STOREs on the same messages cost the square of their number
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** A catch-up takes minutes.
-- **When:** During the outage, a client set and cleared a flag on the same 65 or more messages, hundreds of times.
-- **What to do:** Wait.
 - **Found by:** an independent test of the write path and storage.
-- **Cause:** by reading: `Pages.applyChange` (ledger/page.go) adds a version to the message for each range that is still in the log. To spell out one range, `loadRange` decodes every record with all its versions.
-- **A lead:** make no range for a message that has more than a few such versions, or none while the sides are apart.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** apart, a client set and cleared a flag on 600 messages, 1,500 times. After 60 s the catch-up was a quarter done.
+- **Cause:** a message's record has a version for each range of ours that is in the log, and is read whole to spell out each.
+- **Fix:** a STORE makes no range if one of eight samples of its messages is in eight already. It then logs a line for each message, as for a keyword.
+- **Cost:** the ninth large STORE on the same mail in one outage is as slow as a keyword's. With no backlog nothing more is read.
+- **Test:** `TestRecordsDoNotGrowWithTheRangesOfAnOutage`.

@@ -1,11 +1,10 @@
-# WP3: ranges fill the outbox of a linked pair with hundreds of megabytes that the peer has confirmed
+# WP3: ranges filled the outbox of a linked pair with hundreds of megabytes that the peer had confirmed
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** The outbox takes up to 500 MB of the disk.
-- **When:** A client flags thousands of messages, thousands of times.
-- **What to do:** Leave that much room.
 - **Found by:** an independent test of the write path and storage.
-- **Cause:** by reading: `copier.add` (store/outbox.go) counts a range of 60 KB as one line, and `worthRenewing` waits for 16,384 lines.
-- **A lead:** count bytes, or a range's positions.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** after 4,000 STOREs on 3,800 messages the outbox kept 257 MB.
+- **Cause:** a range of 60 KB counted as one line, and the outbox is renewed after 16,384.
+- **Fix:** sixteen of a range's messages count for a line.
+- **Cost:** under such STOREs it is renewed after each 4 MB, at most once a second.
+- **Test:** `TestTheOutboxIsRenewedBeforeConfirmedRangesOutgrowIt`.

@@ -118,6 +118,24 @@ func (ch *Change) Unspelled(m *Message) *Range {
 	return &Range{Flags: r.Flags, IDs: r.IDs[i : i+1], UIDs: r.UIDs[i : i+1]}
 }
 
+// mostRanged is how many ranges in the log may be about one message. Its record has a version for each, and is read to spell out each.
+const mostRanged = 8
+
+// Crowded reports whether some of a folder's entries, by a sample, are in so many of our ranges that the sides have yet to agree on.
+func (ps Pages) Crowded(entries []mailbox.Entry) bool {
+	const samples = 8
+	l := ps.of
+	if l.Seq-l.Covered < mostRanged*uint64(len(entries))/samples { // as while the peer keeps up
+		return false
+	}
+	for i := 0; i < len(entries); i += 1 + len(entries)/samples {
+		if m := l.Message(entries[i].Message); m != nil && len(m.ranged) >= mostRanged && m.ranged[len(m.ranged)-mostRanged].line > l.Covered {
+			return true
+		}
+	}
+	return false
+}
+
 // MayPage reports whether ranges may be put. 1.1.0's lines need their messages as those were; see keepForOldLines.
 func (ps Pages) MayPage() bool {
 	l := ps.of

@@ -75,6 +75,9 @@ func (rg Ranger) planRanges(f *ledger.Folder, uids []mailbox.UID, c mailbox.Flag
 		return nil, uids
 	}
 	entries := l.Pages().FindForRange(f, uids)
+	if l.Pages().Crowded(entries) {
+		return nil, uids
+	}
 	var flags []mailbox.Flag
 	for _, uid := range uids {
 		if len(entries) == 0 || entries[0].UID != uid {

@@ -322,3 +322,22 @@ func TestARangeThatHasWaitedMarksNothingThatThePeerHasMoved(t *testing.T) {
 		}
 	}
 }
+
+// Bug WP1.
+func TestRecordsDoNotGrowWithTheRangesOfAnOutage(t *testing.T) {
+	s := flaggers(merge.FewestInRange)[0]
+	s.add(t, 100)
+	largest := func(stores int) (size int) {
+		for i := range stores {
+			s.store(t, s.uids(), []mailbox.FlagOp{mailbox.AddFlags, mailbox.RemoveFlags}[i%2], mailbox.Seen)
+			s.reopen()
+		}
+		for _, m := range s.Ledger.Recount() {
+			size = max(size, len(codec.Append(nil, m)))
+		}
+		return size
+	}
+	if early, late := largest(20), largest(100); late > 2*early {
+		t.Errorf("a message's record has grown from %d bytes to %d", early, late)
+	}
+}

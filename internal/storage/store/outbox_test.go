@@ -1,6 +1,11 @@
 package store
 
-import "testing"
+import (
+	"testing"
+
+	"twinbox.dev/twinbox/internal/core/ledger"
+	"twinbox.dev/twinbox/internal/core/mailbox"
+)
 
 func TestTheOutboxIsNotRenewedWhileABacklogDrains(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -14,6 +19,22 @@ func TestTheOutboxIsNotRenewedWhileABacklogDrains(t *testing.T) {
 	} {
 		if worthRenewing(1_000_000, c.unconfirmed, c.before) != c.want {
 			t.Errorf("%s: want %v", name, c.want)
+		}
+	}
+}
+
+// Bug WP3.
+func TestTheOutboxIsRenewedBeforeConfirmedRangesOutgrowIt(t *testing.T) {
+	const most = 16 << 20
+	var c copier
+	r := new(ledger.Range)
+	for uid := range mailbox.UID(3800) {
+		r.Add(uid+1, mailbox.ID{1})
+	}
+	for !worthRenewing(c.lines.Load(), 0, 0) {
+		c.add(accountCopy{account: "u", Unconfirmed: &ledger.Unconfirmed{Lines: []ledger.Change{{Range: r}}}}, false)
+		if len(c.gather) > most {
+			t.Fatalf("it has %d bytes, which count for %d lines", len(c.gather), c.lines.Load())
 		}
 	}
 }
