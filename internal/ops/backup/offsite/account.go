@@ -45,7 +45,7 @@ func (c *Copy) OpenAccount(ctx context.Context, key string) (*backup.Account, er
 	case theirs != nil && !slices.Equal(theirs.header.Recipients, m.header.Recipients): // each set of keys has its own packs
 		sources = append(sources, theirs)
 	}
-	s, err := newShelf(sources)
+	s, err := newShelf(sources...)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ type shelf struct {
 	records map[shortID]*io.SectionReader
 }
 
-func newShelf(sources []*moment) (*shelf, error) {
+func newShelf(sources ...*moment) (*shelf, error) {
 	file, err := os.CreateTemp("", "twinbox")
 	if err != nil {
 		return nil, err
