@@ -22,7 +22,7 @@ func (f *inflow) pressing(b *Bins) int64 {
 	if was.at.IsZero() || came <= 0 {
 		return 0
 	}
-	if perSecond := float64(came) / max(f.at.Sub(was.at), time.Second).Seconds(); !b.opts.Bodies.Crowds(int64(perSecond * givingWayTakes.Seconds())) {
+	if perSecond := float64(came) / max(f.at.Sub(was.at), time.Second).Seconds(); !b.opts.Bodies.Volumes.Crowds(int64(perSecond * givingWayTakes.Seconds())) {
 		return 0
 	}
 	return came

@@ -54,12 +54,12 @@ func (s *Store) Excess() int64 {
 	return s.space.excess()
 }
 
-// Crowds reports whether so many more bytes would fill the store. It is false whenever Excess is 0 for those reasons.
-func (s *Store) Crowds(bytes int64) bool {
-	space := s.space
-	m := space.current()
-	full := space.free(m)-m.bodies.reserve < bytes || space.budget > 0 && space.budget-s.segments.Bytes() < bytes
-	return full && s.collector.givesBack()
+// Crowds reports whether so many more bytes would fill those that take mail. It is false whenever Excess is 0 for those reasons.
+func (vs *Volumes) Crowds(bytes int64) bool {
+	s := vs.s.space
+	m := s.current()
+	full := s.free(m)-m.bodies.reserve < bytes || s.budget > 0 && s.budget-s.segments.Bytes() < bytes
+	return full && vs.s.collector.givesBack()
 }
 
 func (c *collector) givesBack() bool {
