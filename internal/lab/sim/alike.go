@@ -21,6 +21,10 @@ const (
 
 // runAlike plays one such story, in a world of its own.
 func runAlike(seed uint64, trace io.Writer, stats Stats) error {
+	return playAlike(seed, trace, stats, alike.play)
+}
+
+func playAlike(seed uint64, trace io.Writer, stats Stats, story func(alike)) error {
 	w := newWorld(seed, trace, mailbox.Side(seed/10%2), mailbox.A)
 	defer w.close()
 	w.standIns = &standIns{folders: [2]*keeper{{}, {}}}
@@ -28,9 +32,9 @@ func runAlike(seed uint64, trace io.Writer, stats Stats) error {
 		w.standIns.machines = []*keeper{{}}
 	}
 	return w.guard(func() {
-		alike{newTidying(w)}.play()
+		story(alike{newTidying(w)})
 		w.converge()
-		stats["ended_alike"] = w.stats["ended_alike"]
+		stats["ended_alike"] += w.stats["ended_alike"]
 	})
 }
 
@@ -144,8 +148,8 @@ func (al alike) cross() {
 	}
 }
 
-func (al alike) endsIn(want string) {
-	var found []string
+// foldersWithMail names one for each message.
+func (al alike) foldersWithMail() (found []string) {
 	for _, acc := range al.accounts {
 		name := map[*account]string{al.shared: sharedFolder}[acc]
 		al.do(func(t *task) {
@@ -156,7 +160,11 @@ func (al alike) endsIn(want string) {
 			}
 		})
 	}
-	switch {
+	return found
+}
+
+func (al alike) endsIn(want string) {
+	switch found := al.foldersWithMail(); {
 	case al.failed:
 	case want != "" && len(found) == 0:
 		al.fail(judge.Lost, "%s is in no folder, and should be in %s", judge.Short(al.l.id), want)

@@ -6,8 +6,8 @@ import (
 )
 
 var (
-	alikeSeeds = flag.Uint64("alike", 600, "how many seeds TestTheSameStepsEndInTheSameMailboxes plays")
-	firstSeed  = flag.Uint64("first", 0, "the first seed of that test, and of TestSeats")
+	alikeSeeds = flag.Uint64("alike", 600, "how many seeds the tests of the same steps play")
+	firstSeed  = flag.Uint64("first", 0, "the first seed of those, and of TestSeats")
 )
 
 // Bugs EL1, EL2, EL3, EL8, K280 and RQ3 to RQ6. These stories are short, so they get more seeds than TestSeeds gives them.
@@ -21,6 +21,19 @@ func TestTheSameStepsEndInTheSameMailboxes(t *testing.T) {
 		judged += stats["ended_alike"]
 	}
 	if judged < int(*alikeSeeds)*9/10 {
+		t.Errorf("only %d stories were played to their end", judged)
+	}
+}
+
+// Bugs EL4, EL5, EL7, DV1 and DV2.
+func TestTheSameAttemptsEndInTheSameFolders(t *testing.T) {
+	stats := Stats{}
+	for seed := range *alikeSeeds {
+		if err := runAttempts(2*(*firstSeed+seed), nil, stats); err != nil {
+			t.Error(err)
+		}
+	}
+	if judged := stats["ended_alike"]; judged < int(*alikeSeeds)*9/10 {
 		t.Errorf("only %d stories were played to their end", judged)
 	}
 }

@@ -46,6 +46,9 @@ func Run(seed uint64, trace io.Writer) (Stats, error) {
 	if err == nil {
 		err = runAlike(seed, trace, w.stats)
 	}
+	if err == nil {
+		err = runAttempts(seed, trace, w.stats)
+	}
 	if err == nil && seed%3 == 0 {
 		err = runFailovers(seed, trace, w.stats)
 	}
