@@ -111,7 +111,7 @@ func (w *world) checkStep(p *pair, step healing.Step) {
 				w.fail(Hasty, "%s", p.name)
 			}
 		}
-		if step.Record.Gone != p.Gone && p.Has(s, step.Record.Gone) && !(p.Doubted && other.hasDeclared) { // which only puts back what a restore has lost
+		if step.Record.Gone != p.Gone && p.Has(s, step.Record.Gone) && !(p.Doubted && other.declared == step.Record.Gone) { // which only puts back what a restore has lost
 			if w.counts["declarations"]++; (other.peer == nil || !other.peer.hasLodged) && !old.hasLodged && !from.wasLost {
 				w.fail(Needless, "%s", p.name)
 			}

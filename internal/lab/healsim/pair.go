@@ -59,7 +59,8 @@ type machine struct {
 	standIn                        string    // the last that its agent gave it
 	stuck                          bool      // and it takes no other
 
-	wasAlone, hasLodged, hasDeclared, discarded bool // ever
+	wasAlone, hasLodged, discarded bool   // ever
+	declared                       uint64 // the record's Gone, when it last declared its peer gone
 }
 
 func (m *machine) runs() bool { return !m.isSeed && !m.host.off && !m.broken }
@@ -185,7 +186,7 @@ func (w *world) usher(m *machine) {
 	case seating.None:
 		if member.Declares(p.Entry) && m.sound && !m.peerRetired {
 			w.log("machine %d declares %d gone", m.id, m.peer.id)
-			if m.peerGone, m.hasDeclared, m.mail = true, true, m.mail|m.peer.lodged; m.peer.peerGone && m.peer.peer == m {
+			if m.peerGone, m.declared, m.mail = true, p.Gone, m.mail|m.peer.lodged; m.peer.peerGone && m.peer.peer == m {
 				w.fail(BothGone, "%s", p.name)
 			}
 		}
