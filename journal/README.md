@@ -115,6 +115,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Admitting a machine's changes](admitting-changes.md) | Why `admit` refuses until it is told to keep or drop them. |
 | [How far to jump](how-far-to-jump.md) | Two jumps from the same UIDs must not land in one place. **Partly superseded by** [Small jumps](small-jumps.md). |
 | [Small jumps](small-jumps.md) | A limit for each folder, so that a loss leaves a gap that clients can bear; the registrar; what is weaker for it. |
+| [Signs of a rollback](signs-of-a-rollback.md) | What a start can tell of a restored machine, and why a burst before a snapshot's return stays out of reach. |
 | [The registrar](the-registrar.md) | Why a survivor can't vouch for itself, how a restore is told, and the command that leaves no step to forget. |
 | [Closing old gaps](closing-old-gaps.md) | `twinbox renumber`, and a count for status that reads no entry. |
 | [Retirement](retirement.md) | How a side changes its machine with no jump, and when the old one may be wiped. |

@@ -57,6 +57,7 @@ A model of the first five, with no lanes or rollbacks, held in 112 million state
 - The new act also found [SJ1](bugs/SJ1-a-lost-declarers-withdrawn-uid-comes-back.md), which wide jumps have too. [An independent reading](checks/attack-small-jumps.md) found [RG1](bugs/RG1-a-jump-misses-a-renamed-folders-import.md).
 
 ## What is left
+[Signs of a rollback](signs-of-a-rollback.md) has since narrowed these.
 The figures are messages in one quiet folder. A busy one's grow with its allowance, and `uids.least_allowance` raises them for all, with the gap.
 
 | faults | 1.2.0 | with a registrar | without |

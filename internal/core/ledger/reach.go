@@ -15,6 +15,8 @@ type Reach struct {
 	Upper mailbox.UID
 	// Unsent says that the peer can't have this view at all.
 	Unsent bool
+	// Weighed names the last start without the peer whose signs of a rollback have been weighed for it; or 0.
+	Weighed uint32
 }
 
 // code adds to a folder's record.
@@ -24,4 +26,5 @@ func (r *Reach) code(c *codec.Coder) {
 	codec.Nested(c, 222, &r.Stored)
 	codec.Int(c, 223, &r.Upper)
 	codec.Bool(c, 224, &r.Unsent)
+	codec.Int(c, 225, &r.Weighed)
 }

@@ -31,7 +31,8 @@ type Limits struct {
 	// Early is the least allowance by which the last declaration went, or 0 if its jump was wide.
 	Early uint64
 	// Afresh is when the operator overrode a disk that has every account, until the next meeting. Its folders take new UIDVALIDITYs.
-	Afresh uint32
+	Afresh  uint32
+	Absence Absence
 	// Term is the registrar's, if that takes raises. It is not stored.
 	Term uint64
 }

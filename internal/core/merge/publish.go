@@ -62,6 +62,10 @@ func (a *Account) publish(f *ledger.Folder, ids []mailbox.ID, ranges ...ledger.C
 		a.passImport(f)
 		a.EndImporting()
 		passLanding(f)
+		if a.Self.Limits.Absence.outrunsSkip(a, f) {
+			a.renumber(f, ids)
+			return
+		}
 		a.skipUnheard(f)
 		a.noteUse(f, len(fresh))
 		modseq = f.ModSeq + 1
@@ -111,8 +115,9 @@ func (a *Account) saveDate(m *ledger.Message) int64 {
 // renumber starts a folder again from UID 1 under a new UIDVALIDITY, with the
 // messages that belong in it: those that it shows or is due to, and these.
 func (a *Account) renumber(f *ledger.Folder, also []mailbox.ID) {
+	weighed := f.Reach.Weighed
 	messages := slices.DeleteFunc(a.belonging(f, slices.Concat(also, a.unnumbered(f), a.Ledger.Clear(f))), (*ledger.Message).Lost)
-	f.Validity = a.newValidity()
+	f.Validity, f.Reach.Weighed = a.newValidity(), weighed
 	f.Era, f.Reach.Unsent = f.Validity, a.Self.Peer15 // an earlier release may take the value from the name's fact
 	a.number(f, messages, f.ModSeq+1)
 	if f.Name == f.Fact.Name {

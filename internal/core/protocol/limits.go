@@ -60,6 +60,7 @@ func (l *Limits) Code(c *codec.Coder) {
 	codec.Int(c, 12, &l.Newest)
 	codec.Int(c, 13, &l.Foreign)
 	codec.Bool(c, 14, &l.Fenced)
+	codec.Nested(c, 15, &l.Absence)
 }
 
 // codeLimits adds to a hello what the disk doesn't store.
@@ -90,6 +91,23 @@ func (d *Disk) RelyOnLimits() bool {
 	return *l != was
 }
 
+// longAbsence, in seconds, is more than any restart takes.
+const longAbsence = 60 * 60
+
+// NoteAbsence follows Start, with its witness. The disk has lain unused for so many seconds, or 0 if a third machine says that no other run had.
+func (l *Limits) NoteAbsence(w *Witness, seconds, now uint32) {
+	copied := w != nil && w.Copied
+	if b := &l.Absence; l.Obeys != 0 && (copied || seconds >= longAbsence) {
+		b.Found, b.Seconds, b.Copied = max(now, b.Found+1), min(b.Seconds+min(seconds, 1<<30), 1<<30), b.Copied || copied
+	}
+}
+
+// MayBeOld reports whether only the peer's own witness can vouch for this disk. An operator can't tell how far a first run, or a successor, has got.
+// A registrar knows of a successor, and of a first run that has met the peer.
+func (l *Limits) MayBeOld() bool {
+	return l.Absence.Copied || l.Absence.Found != 0 && l.Registrar == ""
+}
+
 // unbind goes back to wide jumps.
 func (l *Limits) unbind() { l.Obeys, l.Relies, l.Kept = 0, 0, false }
 
@@ -98,6 +116,7 @@ func (d *Disk) meetLimits(ours, theirs *Hello) error {
 	l, our, their := &d.Limits, &ours.Limits, &theirs.Limits
 	l.Passed, l.Spared, l.Unspared = max(our.Passed, their.Passed), max(our.Spared, their.Spared), max(our.Unspared, their.Unspared)
 	l.Afresh, l.Fenced, l.Ruling, l.RuledAt, l.Superseded = 0, false, Silent, 0, false
+	l.Absence = merge.Absence{}
 	if !ours.Protocol15 || !theirs.Protocol15 {
 		l.unbind()
 		l.Least, l.Unspared, l.Registrar, l.Oldest = 0, l.Spared, "", 0
@@ -170,6 +189,9 @@ func (d *Disk) sizeJump(we, they party) error {
 	// A witness or an old disk says whether its side has kept to its limits. A new machine knows nothing of that.
 	kept := lost.Limits.Kept || lost.Pair == 0 && lost.Finding != Vouched
 	small := sound.sound() && sound.MayServe() && sound.Limits.Relies != 0 && kept && lost.Harmful <= sound.Harmful
+	if sound.Limits.MayBeOld() && lost.Protocol16 && !lost.witnessedFor(&sound.Disk) { // 1.3.0 would come to another jump
+		small = false
+	}
 	if small && sound.Limits.Registrar != "" {
 		ruling, fresh := sound.Limits.ruling(sound.Clock)
 		if !fresh {
@@ -204,7 +226,7 @@ func (h *Hello) superseded(peer *Hello) bool {
 // declare sizes the jump of a declaration.
 func (l *Limits) declare(now uint32) {
 	ruling, _ := l.ruling(now)
-	if l.Relies == 0 || l.Registrar != "" && ruling != Granted {
+	if l.Relies == 0 || l.MayBeOld() || l.Registrar != "" && ruling != Granted {
 		l.unbind()
 	}
 	l.Early = l.Relies

@@ -102,6 +102,7 @@ type limited struct {
 	t        *testing.T
 	machines [2]*machine
 	servers  [2]*server
+	kvs      [2]*pagedKV
 	offer    Offer
 	register Register
 	silent   bool
@@ -128,13 +129,18 @@ func newLimited(t *testing.T, registrar bool, shrink int) *limited {
 func (p *limited) replace(side int, witness *Witness) {
 	p.machines[side], p.servers[side] = &machine{disk: Disk{Side: mailbox.Side(side)}, witness: witness}, newServer(side)
 	s := p.servers[side]
-	s.account = Open("u", &pagedKV{pages: [][]string{nil}, items: map[string][]byte{}}, 0, s.Side)
+	p.kvs[side] = &pagedKV{pages: [][]string{nil}, items: map[string][]byte{}}
+	s.account = Open("u", p.kvs[side], 0, s.Side)
 	p.restart(side)
 }
 
-func (p *limited) restart(side int) {
+func (p *limited) restart(side int) { p.restartAfter(side, 0) }
+
+func (p *limited) restartAfter(side int, unused uint32) {
 	p.starts++
+	witness := p.machines[side].witness
 	p.machines[side] = p.machines[side].boot(p.t, p.starts)
+	p.machines[side].disk.Limits.NoteAbsence(witness, unused, p.now)
 	p.machines[side].disk.SkipUnheard(p.now)
 	p.pass(0)
 }

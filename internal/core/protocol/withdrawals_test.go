@@ -17,6 +17,7 @@ func TestAFullWitnessFitsInASector(t *testing.T) {
 	w.Withdrawals, w.Unsent, w.FileSystems = 1<<16, syncs, 4096/2 // witness.MaxWithdrawals; a file system for each part of the longest path
 	w.Peer, w.KeepsBodies, w.Own, w.Missed = w.Epochs[0], true, w.Epochs[0], Missed{Messages: syncs, Changes: true, In: w.Epochs[0]}
 	w.Lodged, w.Missed.Lodged, w.Missed.Found, w.Kept, w.Retired, w.Apart = true, true, true, true, true, true
+	w.Birthmark = math.MaxUint32
 	w.Term = 30_000_000_000 // it may be the revision of a directory that was restored 30 times
 	for i := range w.Missed.Watched {
 		w.Missed.Watched[i] = math.MaxUint8

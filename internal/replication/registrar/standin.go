@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"twinbox.dev/twinbox/internal/core/codec"
 	"twinbox.dev/twinbox/internal/core/protocol"
@@ -75,13 +74,13 @@ func Answer(fsys vfs.FS, dir string, request []byte) ([]byte, error) {
 
 // file has the registers, the latest last.
 type file struct {
-	inode   inode // that it was written to; a copy that is put back has another
+	inode   disk.Inode // that it was written to; a copy that is put back has another
 	entries []entry
 }
 
 func (f *file) Code(c *codec.Coder) {
-	codec.Int(c, 1, &f.inode.number)
-	codec.Int(c, 2, &f.inode.born)
+	codec.Int(c, 1, &f.inode.Number)
+	codec.Int(c, 2, &f.inode.Born)
 	codec.List(c, 3, &f.entries)
 }
 
@@ -95,18 +94,6 @@ func (e *entry) Code(c *codec.Coder) {
 	codec.Nested(c, 2, &e.Register)
 }
 
-// inode is zero on a disk in memory. born is zero where the file system doesn't keep it.
-type inode struct{ number, born uint64 }
-
-func inodeOf(f vfs.File) (inode, error) {
-	if f.Fd() == vfs.InvalidFd {
-		return inode{}, nil
-	}
-	var s unix.Statx_t
-	err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &s)
-	return inode{s.Ino, uint64(s.Btime.Sec)*1e9 + uint64(s.Btime.Nsec)}, err
-}
-
 // read takes a file that is damaged, or is a copy, for none. The pair then finds that it has been forgotten.
 func read(fsys vfs.FS, path string) (f file, _ error) {
 	from, err := fsys.Open(path)
@@ -117,7 +104,7 @@ func read(fsys vfs.FS, path string) (f file, _ error) {
 	}
 	defer from.Close()
 	data, readErr := io.ReadAll(disk.Insistent{File: from})
-	at, statErr := inodeOf(from)
+	at, statErr := disk.InodeOf(from)
 	if err := errors.Join(readErr, statErr); err != nil {
 		return f, err
 	}
@@ -133,7 +120,7 @@ func write(fsys vfs.FS, path string, f file) error {
 	if err != nil {
 		return err
 	}
-	if f.inode, err = inodeOf(to); err == nil {
+	if f.inode, err = disk.InodeOf(to); err == nil {
 		data := codec.Append(nil, &f)
 		sum := sha256.Sum256(data)
 		_, err = to.Write(append(data, sum[:]...))

@@ -267,6 +267,6 @@ func (p *petitioner) keepEnrolled(l *link) {
 }
 
 func (a *account) reportOutrun(e protocol.Events) {
-	a.r.log.Warn("a folder has used all the UIDs that it may without the peer or a registrar: it has a new UIDVALIDITY, and clients fetch it again",
+	a.r.log.Warn("a folder has used all the UIDs that it may without the peer or a registrar, or may have before a rollback: it has a new UIDVALIDITY, and clients fetch it again",
 		"account", a.name, "folders", e.Outrun)
 }

@@ -26,6 +26,7 @@ import (
 //	        lodges mail that came and went            lose that with a disk                  none
 //	        notes what each move and DELETE knew      let a deletion take what was saved     none: the new fields start as zero
 //	        lists deleted bodies that are awaited     never fetch them                       none: the list starts empty
+//	        notes signs of a rollback at a start      use UIDs again                         none: the new fields start as zero
 const (
 	// Oldest is the first that is opened.
 	Oldest = 4

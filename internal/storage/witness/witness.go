@@ -37,11 +37,12 @@ const MaxWithdrawals = 1 << 16
 
 // File is a witness that is being kept up to date. The caller makes one Write at a time.
 type File struct {
-	file     vfs.File
-	path     string
-	last     protocol.Witness
-	unsynced atomic.Bool
-	writes   disk.Watch // those that a sync of the store waits for
+	file      vfs.File
+	path      string
+	birthmark uint32
+	last      protocol.Witness
+	unsynced  atomic.Bool
+	writes    disk.Watch // those that a sync of the store waits for
 }
 
 // Read returns nil if there is none. One that is damaged is as good as none.
@@ -50,7 +51,24 @@ func Read(fsys vfs.FS, path string) (*protocol.Witness, error) {
 	if err != nil && !meta.IsDamage(err) {
 		return nil, fmt.Errorf("reading the witness: %w", err)
 	}
-	return Parse(data, path)
+	w, err := Parse(data, path)
+	if w != nil && w.Birthmark != 0 {
+		if file, err := fsys.Open(path); err == nil {
+			defer file.Close()
+			found := birthmark(file)
+			w.Copied = found != 0 && found != w.Birthmark
+		}
+	}
+	return w, err
+}
+
+// birthmark goes only by when a file was made, as some file systems give their inodes other numbers at each mount. It is 0 if that is not known.
+func birthmark(file vfs.File) uint32 {
+	inode, err := disk.InodeOf(file)
+	if err != nil || inode.Born == 0 {
+		return 0
+	}
+	return 1 + uint32(inode.Born%(1<<28-1))
 }
 
 // Parse is Read for a file's bytes.
@@ -86,7 +104,7 @@ func Open(fsys vfs.FS, path string, atStart *protocol.Witness) (*File, error) {
 		if atStart != nil && disk.CopiesOnWrite(w.file) {
 			_ = w.remake(fsys) // without it, writes find their own room
 		}
-		err = disk.SyncDir(fsys, fsys.PathDir(path))
+		w.birthmark, err = birthmark(w.file), disk.SyncDir(fsys, fsys.PathDir(path))
 	}
 	return w, w.explain(err)
 }
@@ -138,6 +156,7 @@ func (w *File) explain(err error) error {
 
 // Write leaves the sync for later, except where a witness that was behind would mislead.
 func (w *File) Write(seen protocol.Witness) error {
+	seen.Birthmark, seen.Copied = w.birthmark, false
 	if reflect.DeepEqual(seen, w.last) {
 		return nil
 	}
