@@ -70,3 +70,24 @@ func TestARestartInACatchUpLeavesNoAlarmForALostDisk(t *testing.T) {
 		}
 	}, byDefault, third)
 }
+
+// Bug MX3.
+func TestALostDisksRenameRevivesOnlyTheMailThatItHad(t *testing.T) {
+	tell(t, func(s *story) {
+		s.Pair()
+		s.Must(s.Send(a, users[0], "shared", 1000))
+		s.Must(s.Send(a, users[0], "unwanted", 1000))
+		s.run(a, users[0], "CREATE Work", "COPY 1 Work")
+		s.Settle()
+		s.Part()
+		time.Sleep(rig.Bound)
+		s.run(a, users[0], "RENAME Work Kept")
+		s.run(b, users[0], "COPY 2 Work", "DELETE Work")
+		s.Restart(a, s.destroy(a))
+		s.Wire.Repair()
+		s.rest()
+		if _, shown, err := rig.ReadFolder(s.T.Context(), s.Sides[b].Node, users[0], "Kept"); err != nil || len(shown) != 1 || rig.NameOf(shown[0].Text) != "shared" {
+			s.T.Errorf("the renamed folder has %d messages: %v", len(shown), err)
+		}
+	}, byDefault, third)
+}
