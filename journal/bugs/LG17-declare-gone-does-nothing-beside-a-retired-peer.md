@@ -1,11 +1,10 @@
 # LG17: beside a retired peer `declare-gone` says "has noted that", and does nothing
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** Unknown names and rejected mail get 451, even after `declare-gone`.
-- **When:** The peer was retired, and its successor has not come.
-- **What to do:** Start the successor.
 - **Found by:** an independent test of a lone pair that loses a disk or a machine.
-- **Cause:** a declaration is skipped beside a retired peer, to spare the jump. `findRecipient`, `filtering.run`, `FileOrSpare` and `DuePost` ask only for `PeerGone`.
-- **A lead:** let `PeerRetired` count there too. That peer has no news.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** after `retire` and `declare-gone`, unknown names and rejected mail still got 451.
+- **Cause:** a declaration was skipped beside a retired peer, to spare the jump.
+- **Fix:** it is stored as `PeerDismissed`, which makes no jump. Names, scripts and posts go by `PeerWrittenOff`, which is either. Retirement alone doesn't count, as the successor is mostly minutes away, and a bounce is for good.
+- **Left:** erasing, and the like, still wait for the successor.
+- **Test:** `TestDeclaringARetiredPeerGoneEndsTheWaitForItsScriptsAndMakesNoJump`.
