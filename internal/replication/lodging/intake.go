@@ -53,7 +53,8 @@ type intake struct {
 }
 
 // A taker is given the records of the deleted mail that an account's lines leave out with the last of those lines.
-type taker func(account string, l *merge.Lodgment, leftOut []ledger.Binned) (taken bool, _ error)
+// It returns how many it has taken before a hole.
+type taker func(account string, some []merge.Lodgment, leftOut []ledger.Binned) (taken int, _ error)
 
 // takeIn reads a stream, again if that has crowded the disk. With no trust it stores nothing, and only passes the lines to take.
 func (r *reader) takeIn(s *stream, f *finding, doubted bool, trust Trust, take taker) (in *intake, err error) {
@@ -242,27 +243,43 @@ func (in *intake) flush(unread uint64) error {
 		if err := in.ahead.mark(in, account, in.gathered[account], unread); err != nil {
 			return err
 		}
-		for i, l := range in.gathered[account] {
-			if err := errors.Join(in.l.ctx.Err(), in.l.store.Admit()); err != nil {
-				return err
-			}
-			var leftOut []ledger.Binned
-			if i == len(in.gathered[account])-1 {
-				leftOut = in.deleted[account]
-			}
-			taken, err := in.take(account, &l, leftOut)
-			if err != nil {
-				return err
-			}
-			if taken {
-				in.changes += len(l.Changes)
-			} else {
-				in.holes[account] = true
-			}
+		if err := in.takeAll(account); err != nil {
+			return err
 		}
 	}
 	clear(in.gathered)
 	clear(in.deleted)
 	in.bytes = 0
+	return nil
+}
+
+// takeAll takes an account's gathered lines in as few steps as it may. Each step of an account that has joined settles its
+// tree, and a state that the next lodgment ends would then revive a folder, or rename one for a conflict.
+func (in *intake) takeAll(account string) error {
+	for left := in.gathered[account]; len(left) > 0; {
+		if err := errors.Join(in.l.ctx.Err(), in.l.store.Admit()); err != nil {
+			return err
+		}
+		n := 1
+		for lines := len(left[0].Changes); !in.doubted && n < len(left) && lines+len(left[n].Changes) <= changesPerStep; n++ {
+			lines += len(left[n].Changes)
+		}
+		var leftOut []ledger.Binned
+		if n == len(left) {
+			leftOut = in.deleted[account]
+		}
+		taken, err := in.take(account, left[:n], leftOut)
+		if err != nil {
+			return err
+		}
+		for _, l := range left[:taken] {
+			in.changes += len(l.Changes)
+		}
+		if taken < n {
+			in.holes[account] = true
+			taken++
+		}
+		left = left[taken:]
+	}
 	return nil
 }

@@ -126,8 +126,8 @@ func (r *reader) settle(s *stream, f *finding) error {
 
 func (r *reader) takeOrphan(s *stream, f *finding) (whole bool, _ error) {
 	f.taken = true
-	in, err := r.takeIn(s, f, false, TrustAll, func(account string, l *merge.Lodgment, leftOut []ledger.Binned) (bool, error) {
-		return r.l.side.Take(account, f.reading, l, leftOut)
+	in, err := r.takeIn(s, f, false, TrustAll, func(account string, some []merge.Lodgment, leftOut []ledger.Binned) (int, error) {
+		return r.l.side.Take(account, f.reading, some, leftOut)
 	})
 	if damaged := isDamage(err) || s.Damaged; damaged {
 		return false, nil
@@ -176,8 +176,11 @@ func (r *reader) weigh(s *stream, f *finding, kept *Kept) error {
 
 func (r *reader) adopt(s *stream, f *finding, trust Trust) (news News, whole bool, _ error) {
 	f.taken = f.taken || trust != NoTrust
-	in, err := r.takeIn(s, f, true, trust, func(account string, l *merge.Lodgment, leftOut []ledger.Binned) (bool, error) {
-		return r.l.side.Adopt(account, f.reading, l, leftOut, trust, &news)
+	in, err := r.takeIn(s, f, true, trust, func(account string, one []merge.Lodgment, leftOut []ledger.Binned) (int, error) {
+		if taken, err := r.l.side.Adopt(account, f.reading, &one[0], leftOut, trust, &news); !taken || err != nil {
+			return 0, err
+		}
+		return 1, nil
 	})
 	if err != nil && !isDamage(err) {
 		return news, false, err

@@ -3,6 +3,7 @@ package standin_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -90,4 +91,41 @@ func TestALostDisksRenameRevivesOnlyTheMailThatItHad(t *testing.T) {
 			s.T.Errorf("the renamed folder has %d messages: %v", len(shown), err)
 		}
 	}, byDefault, third)
+}
+
+// Bug RD5.
+func TestALateStreamsPassingStatesChangeNoFolder(t *testing.T) {
+	for name, c := range map[string]struct{ onA, onB, want []string }{
+		"a revival":  {[]string{"MOVE 1 Work", "DELETE Work"}, []string{"DELETE Work"}, []string{"Tmp"}},
+		"a conflict": {[]string{"RENAME Tmp Done", "MOVE 1 Trash", "RENAME Done Kept"}, []string{"RENAME Work Done"}, []string{"Done", "Kept"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *story) {
+				s.Pair()
+				s.Must(s.Send(a, users[0], "one", 1000))
+				s.Note(users[0], "one", func(f *rig.Fate) { f.Doomed, f.Gone = true, true }) // from INBOX
+				s.run(a, users[0], "CREATE Work", "CREATE Tmp")
+				s.Settle()
+				s.Part()
+				time.Sleep(rig.Bound)
+				s.run(a, users[0], c.onA...)
+				s.run(b, users[0], c.onB...)
+				s.thirds[0].away.Store(true)
+				s.Restart(a, s.destroy(a))
+				s.Wire.Repair()
+				time.Sleep(10 * time.Second)
+				s.thirds[0].away.Store(false)
+				s.rest()
+				var found []string
+				for _, folder := range []string{"Done", "Done (conflict)", "Kept", "Tmp", "Work"} {
+					if _, _, err := rig.ReadFolder(s.T.Context(), s.Sides[b].Node, users[0], folder); err == nil {
+						found = append(found, folder)
+					}
+				}
+				if !slices.Equal(found, c.want) {
+					s.T.Errorf("the folders are %q, want %q", found, c.want)
+				}
+			}, third)
+		})
+	}
 }
