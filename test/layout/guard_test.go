@@ -21,7 +21,7 @@ import (
 // irreversible are the methods by which that is done, or by which a side takes itself to have the pair's last word.
 var irreversible = strings.Fields(`
 	Erase() Purge() DiscardQuarantined() DiscardCopy() Vacate() Shed() Volumes.Reclaim() RetireDisk() GiveUpMissed() AcknowledgeGaps() Returner()
-	SpeaksForPair() InStep InStep() PeerGone PeerGone() CaughtUp MayWipe`)
+	SpeaksForPair() InStep InStep() PeerGone PeerGone() PeerWrittenOff() CaughtUp MayWipe`)
 
 // reversible are the other methods that change an account from outside.
 var reversible = strings.Fields(`
