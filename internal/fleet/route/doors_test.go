@@ -211,6 +211,7 @@ func TestAClientThatIsNeverQuietLeavesAReplacedSide(t *testing.T) {
 		p.Sides[i].Admin = strings.Replace(p.Sides[i].Admin, "127.0.0.1", "[::ffff:127.0.0.1]", 1)
 	}
 	must.Succeed(t, f.directory.AddPair(t.Context(), p, true))
+	c.SetDeadline(time.Time{}) // which would pass for the end
 	must.Await(t, "the session to end", func() bool { return c.ask("NOOP") == "" })
 }
 
