@@ -16,4 +16,5 @@
 | K109: the registrar's machine is rolled back within an outage, and the side that had raised is lost. | As it was. Nobody who is left differs from a story with no raise. |
 | K110: `declare-gone` on a replaced machine, without a registrar. | Wide if that machine was off for an hour. One that was only cut off is like a survivor whose peer has died. |
 | K177: an old witness says that UIDs needn't jump. | Not if it is a copy. |
+| K301: a snapshot from between a retirement and the successor, which is then lost. | Wide after a copy, or an hour without a registrar. |
 | K207: a copied witness makes twins. | The copy gives new mail a new UIDVALIDITY until it links. If it links in the original's place, both may still issue the same UIDs. |

@@ -7,5 +7,4 @@
 - **Cause:** a stream was read only once the metadata's disk was known to be lost.
 - **Fix:** whenever a body may have become unreadable, a side reads its stand-ins' streams, and stores again what it wants and can't read. It does so before it drops its own, too. It doesn't wait for a missing volume to die: the peer may be waiting for that mail, which so keeps its UIDs.
 - **Cost:** one reading of the streams after each mishap, with ten times as long a rest, up to a minute.
-- **Left:** a stream is read only as far as its first damage.
-- **Tests:** `TestWhatADeadVolumeHadAnsweredAloneComesBack`, `TestAStandInThatIsAwayWhenAVolumeDiesBringsItsMailLater`, `TestAStandInMendsDamagedMailThatThePeerNeverHad`.
+- **Tests:** `TestWhatADeadVolumeHadAnsweredAloneComesBack`, `TestAStandInThatIsAwayWhenAVolumeDiesBringsItsMailLater`, `TestAStandInMendsDamagedMailThatThePeerNeverHad`, `TestAStandInMendsMailThatLiesBeyondDamageToItsStream`.

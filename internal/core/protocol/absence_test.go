@@ -156,3 +156,29 @@ func TestARollbackOverABurstUsesNoUIDAgain(t *testing.T) {
 		t.Errorf("clients saw UIDNEXT %d, and then %d", seen.Next, now.Next)
 	}
 }
+
+// Bug K301.
+func TestASnapshotFromBetweenTwoMachinesCountsOnNoRetirement(t *testing.T) {
+	for _, rolledBack := range []bool{false, true} {
+		p := newLimited(t, false, *shrink)
+		p.take(0, 1)
+		p.link()
+		p.machines[0].disk.Retirement.PeerRetired = true
+		rollBack := p.snapshot(false)
+		p.replace(1, nil)
+		p.link()
+		p.take(0, 5)
+		p.link()
+		seen := p.inbox(0)
+		if seen.Next > 2*mailbox.BlockUIDs {
+			t.Fatalf("the successor has cost a jump, to %d", seen.Next)
+		}
+		if p.pass(2 * hour); rolledBack {
+			rollBack()
+		}
+		p.replace(1, nil)
+		if p.link(); p.inbox(0).Next < seen.Next {
+			t.Errorf("clients saw %+v, and then %+v", seen, p.inbox(0))
+		}
+	}
+}

@@ -96,8 +96,9 @@ func TestALostDisksRenameRevivesOnlyTheMailThatItHad(t *testing.T) {
 // Bug RD5.
 func TestALateStreamsPassingStatesChangeNoFolder(t *testing.T) {
 	for name, c := range map[string]struct{ onA, onB, want []string }{
-		"a revival":  {[]string{"MOVE 1 Work", "DELETE Work"}, []string{"DELETE Work"}, []string{"Tmp"}},
-		"a conflict": {[]string{"RENAME Tmp Done", "MOVE 1 Trash", "RENAME Done Kept"}, []string{"RENAME Work Done"}, []string{"Done", "Kept"}},
+		"a revival":            {[]string{"MOVE 1 Work", "DELETE Work"}, []string{"DELETE Work"}, []string{"Tmp"}},
+		"mail that went again": {[]string{"COPY 1 Work", "MOVE 1 Trash", "DELETE Work"}, []string{"DELETE Work"}, []string{"Tmp"}}, // Bug CR4.
+		"a conflict":           {[]string{"RENAME Tmp Done", "MOVE 1 Trash", "RENAME Done Kept"}, []string{"RENAME Work Done"}, []string{"Done", "Kept"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *story) {

@@ -1,12 +1,14 @@
 package standin_test
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"twinbox.dev/twinbox/internal/lab/rig"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/storage/disk"
@@ -104,6 +106,31 @@ func TestAStandInMendsDamagedMailThatThePeerNeverHad(t *testing.T) {
 		s.AwaitLosses(b, 0, 0)
 		s.Converge()
 	}, byDefault, third)
+}
+
+// Bug VT1.
+func TestAStandInMendsMailThatLiesBeyondDamageToItsStream(t *testing.T) {
+	tell(t, func(s *story) {
+		s.alone()
+		s.send("lodged", 20, 3000, instant)
+		s.AwaitEmptyRing(a)
+		m := s.thirds[0]
+		image := m.image()
+		for _, file := range s.Files(image, "/stand-in/a-*.stream") {
+			s.Spoil(image, file, func(data []byte) []byte { return rig.FlipAt(10)(bytes.TrimRight(data, "\x00")) })
+		}
+		m.away.Store(true)
+		s.DamageBody(a, users[0], "lodged 18")
+		s.Stop(a)
+		m.boot(s.Rig, image)
+		m.away.Store(false)
+		s.boot(a)
+		s.boot(b)
+		s.rest()
+		s.AwaitLosses(a, 0, 0)
+		s.AwaitLosses(b, 0, 0)
+		s.Converge()
+	}, third)
 }
 
 // Bug VT2.
