@@ -147,6 +147,9 @@ func (s *Store) fillDraft(last *frame, seen *protocol.Witness) error {
 			return err
 		}
 	}
+	if err := damaged.copySlips(s.db); err != nil {
+		return err
+	}
 	omission, whole := damaged.omission(saved.end, seen)
 	if !whole && saved.whole {
 		omission = max(omission, recovery.OmitsConfirmed)

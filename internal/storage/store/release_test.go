@@ -133,3 +133,46 @@ func TestACrashInALargeWipeLeavesAllOrNothing(t *testing.T) {
 		}
 	})
 }
+
+// A start works off only the last epoch's lists, so it must do that before its own epoch is on disk.
+func TestASecondCrashInTheStartAfterALargeWipeLeavesNoReference(t *testing.T) {
+	// crashes returns an image for some of the writes of some work.
+	crashes := func(t *testing.T, fs *vfs.MemFS, every int, prepare, work func(side)) (images []*vfs.MemFS) {
+		var mu sync.Mutex
+		writes, counting := 0, prepare == nil
+		s := openSide(t, withFault(fs, func(op errorfs.Op) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if counting && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileSyncData) {
+				if writes++; writes%every == 0 {
+					images = append(images, crash(fs, 100*(writes/every%2)))
+				}
+			}
+			return nil
+		}))
+		if prepare != nil {
+			prepare(s)
+			mu.Lock()
+			counting = true
+			mu.Unlock()
+		}
+		work(s)
+		s.close()
+		return images
+	}
+	fakeclock.Test(t, func(t *testing.T) {
+		stock, wipe := func(s side) { s.stock(7000) }, func(s side) { s.step((*ledger.Ledger).Wipe) }
+		starts := 0
+		for _, first := range crashes(t, vfs.NewCrashableMem(), 23, stock, wipe) {
+			for _, second := range crashes(t, first, 7, nil, func(side) {}) {
+				s := openSide(t, second)
+				s.wantReferencesInStep()
+				s.close()
+				starts++
+			}
+		}
+		if starts < 5 {
+			t.Errorf("only %d pairs of crashes were tried", starts)
+		}
+	})
+}

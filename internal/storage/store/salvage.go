@@ -151,6 +151,17 @@ func (s salvage) accounts() map[string][]byte {
 	return found
 }
 
+// copySlips keeps those that can be read. Each may be the second copy of an acknowledged delivery, and no outbox has it.
+func (s salvage) copySlips(to *meta.DB) (err error) {
+	if s.Store != nil {
+		s.around().Scan(meta.Under(meta.SlipKey), func(key, record []byte) bool {
+			err = to.Set(key, record)
+			return err == nil
+		})
+	}
+	return err
+}
+
 func (s salvage) around() recovery.Reader { return recovery.Reader{DB: s.db, Failed: s.failRead} }
 
 func (s salvage) account(name string, prefix []byte) ledger.KV {

@@ -213,3 +213,20 @@ func TestASlipFromAStalledDiskHoldsUpNoReader(t *testing.T) {
 		r.Converge()
 	})
 }
+
+// Bug K170.
+func TestMailThatThePeerHasOnlyAsASlipSurvivesItsRecoveryAndOurDisk(t *testing.T) {
+	t.Parallel()
+	eachRole(t, func(r *rig.Rig, account string) {
+		r.Must(r.Send(a, account, "new", 1000))
+		r.Wire.Cut()
+		image := r.Image(b, 0)
+		r.MarkDamaged(image)
+		r.Fault.Store(nil) // a recovery syncs under Pebble's mutex, where the fake clock would stand still
+		r.Restart(b, image)
+		loseDisk(r)
+		if find(r, a, account, "new").UID == 0 {
+			r.T.Error("it is lost")
+		}
+	})
+}
