@@ -83,7 +83,12 @@ func (f folder) ReadAt(_ context.Context, name string, p []byte, offset int64) e
 		return err
 	}
 	defer file.Close()
-	_, err = file.ReadAt(p, offset)
+	return readPastBadSectors(file, p, offset)
+}
+
+// readPastBadSectors gives zeros for those. The object then counts as damaged, and its sound records are still read.
+func readPastBadSectors(file io.ReaderAt, p []byte, offset int64) error {
+	_, err := disk.Glean(file).ReadAt(p, offset)
 	return err
 }
 
