@@ -22,6 +22,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 	"twinbox.dev/twinbox/internal/lab/rig"
+	"twinbox.dev/twinbox/internal/replication/repair"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body/bodytest"
 )
@@ -227,6 +228,33 @@ func breakOffImport(t *testing.T, crash, opened bool) {
 			} else if status.Validity != sourceValidity || len(uids) != 2 || uids[0] != 1 || uids[1] != 2 {
 				t.Errorf("side %d has UIDVALIDITY %d and the UIDs %v; the source has %d and [1 2]", side, status.Validity, uids, sourceValidity)
 			}
+		}
+	})
+}
+
+// Bug K180.
+func TestMailThatAnImportCouldFetchAgainIsNotGivenUp(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		ctx, account := r.T.Context(), rig.AccountAt(a)
+		r.Pair()
+		r.Must(r.Sides[a].Amend(ctx, account, func(e replica.Editor) error { e.BeginImporting(); return nil }))
+		r.Must(importOne(r, ctx, account, 123456))
+		r.Settle()
+		r.Part()
+		for side := range r.Sides {
+			r.AwaitEmptyRing(side)
+			r.HarmSegments(side, vfs.FS.Remove)
+		}
+		r.Rejoin()
+		r.AwaitLosses(a, 0, 1, account)
+		if _, err := r.Sides[a].Acknowledge(ctx, "", false); !errors.Is(err, repair.ErrImporting) {
+			t.Fatalf("the acknowledgement says: %v", err)
+		}
+		r.Must(r.Send(a, account, "the way out", 100))
+		r.Settle()
+		if lost, err := r.Sides[a].Acknowledge(ctx, "", false); err != nil || lost.Count != 1 {
+			t.Errorf("it has given up %d: %v", lost.Count, err)
 		}
 	})
 }
