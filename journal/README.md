@@ -130,6 +130,8 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [The upkeep of a large store](upkeep-of-a-large-store.md) | An idle server, the pace of the scrub, `verify`, the reserve, and a budget for collection. |
 | [Volumes](volumes.md) | No location names a volume. Labels tell the right disk from a bare mount point or an older copy. |
 | [A volume may die](a-volume-may-die.md) | A missing one is away, and then dead. Its segments' lines are the list of what to fetch, and the peer chooses the order. |
+| [Away is not gone](away-is-not-gone.md) | No volume dies while the peer lacks one too. |
+| [A rebuild in slices](a-rebuild-in-slices.md) | An old disk doubts its messages while it is still stale, and one reminder stands for the tombstones of a long log. |
 | [Hot and cold volumes](hot-and-cold.md) | A file's time is its age. Mail goes down in waves, account by account, and never comes back. |
 | [Slow disks](slow-disks.md) | A modelled spinning disk, and the scheduler that keeps its head in one place. |
 | [A full disk](full-disk.md) | Keeping a reserve that another program can't take, and cutting torn tails. |
