@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -114,6 +115,11 @@ func (s mail) setHold(ctx context.Context, r Reader, _ *Writer) error {
 		err = s.replica.ChangeUngated(ctx, request.Account, set)
 	} else {
 		err = s.replica.Change(ctx, request.Account, set)
+	}
+	if err == nil && request.Held {
+		if err := s.bins.ListHolds(); err != nil {
+			return fmt.Errorf("the hold is set, but a restore could lift it, as it can't be listed beside the witness: %w; put that right, and run this again", err)
+		}
 	}
 	if err == nil && !s.replica.Status().Linked {
 		return errors.New("this side has made the change, but its peer is away: run this again once `twinbox status` says OK")

@@ -19,6 +19,7 @@ type holdList struct {
 	mu         sync.Mutex
 	holds      store.Holds
 	unsaved    bool
+	saving     waits.Lock
 	changed    waits.Bell
 	reinstated atomic.Bool // until then the side is not current, and so destroys nothing
 }
@@ -28,7 +29,7 @@ func (h *holdList) load(b *Bins) {
 	if h.holds, err = b.store.Holds(); err != nil {
 		b.log.Error("can't read the list of legal holds, and makes it anew: if both sides have been restored, see `twinbox quota --all`", "error", err)
 	}
-	h.unsaved = err != nil
+	h.unsaved, h.saving = err != nil, waits.NewLock()
 	h.reinstated.Store(len(h.holds) == 0)
 }
 
@@ -62,6 +63,21 @@ func (h *holdList) swapUnsaved(now bool) (was bool) {
 	return was
 }
 
+// ListHolds returns nil once the list on disk has all the holds that have been set so far.
+func (b *Bins) ListHolds() error {
+	h := &b.holds
+	h.saving.Lock()
+	defer h.saving.Unlock()
+	if !h.swapUnsaved(false) {
+		return nil
+	}
+	err := b.store.SaveHolds(h.all())
+	if err != nil {
+		h.swapUnsaved(true)
+	}
+	return err
+}
+
 func (b *Bins) keepHoldsListed() {
 	h := &b.holds
 	for begun, told := false, false; ; {
@@ -70,15 +86,11 @@ func (b *Bins) keepHoldsListed() {
 		if status := b.engine.Status(); !begun && status.Ready && (s.Link == nil || s.Current) {
 			begun = b.reinstateHolds() == nil
 		}
-		if h.swapUnsaved(false) {
-			err := b.store.SaveHolds(h.all())
-			if err != nil && !told {
-				b.log.Error("can't list the legal holds beside the witness yet", "error", err)
-			}
-			if told = err != nil; told {
-				h.swapUnsaved(true)
-			}
+		err := b.ListHolds()
+		if err != nil && !told {
+			b.log.Error("can't list the legal holds beside the witness yet", "error", err)
 		}
+		told = err != nil
 		if b.engine.Pause(b.ctx, s.Changed, changed, time.Second) != nil {
 			return
 		}

@@ -30,19 +30,26 @@ import (
 // importOne brings a source's INBOX with one message to side a, as the importer does.
 func importOne(r *rig.Rig, ctx context.Context, account string, validity uint32) error {
 	text := []byte("old mail\n")
-	var request, record bytes.Buffer
-	r.Must(gob.NewEncoder(&record).Encode(struct {
+	return callSideA(r, ctx, "import", struct {
 		Account string
 		merge.Import
 	}{account, merge.Import{Name: mailbox.Inbox, Validity: validity, HighWater: mailbox.HighWater{Next: 2}, From: 1, Through: 2,
-		Entries: []mailbox.Entry{{UID: 1, Content: bodytest.ID(text), Size: int64(len(text))}}}}))
+		Entries: []mailbox.Entry{{UID: 1, Content: bodytest.ID(text), Size: int64(len(text))}}}}, text)
+}
+
+// callSideA makes a call of an operator's command, with some messages.
+func callSideA(r *rig.Rig, ctx context.Context, call string, question any, messages ...[]byte) error {
+	var request, record bytes.Buffer
+	r.Must(gob.NewEncoder(&record).Encode(question))
 	w := tar.NewWriter(&request)
 	item := func(name string, data []byte) {
 		r.Must(w.WriteHeader(&tar.Header{Name: name, Size: int64(len(data))}))
 		_, err := w.Write(data)
 		r.Must(err)
 	}
-	item("message", text)
+	for _, text := range messages {
+		item("message", text)
+	}
 	item(".record", record.Bytes())
 	item(".end", nil)
 	r.Must(w.Close())
@@ -50,7 +57,7 @@ func importOne(r *rig.Rig, ctx context.Context, account string, validity uint32)
 	var mux transfer.Mux
 	transfer.ServeMail(&mux, r.Sides[a].Node, auth.New(rig.Anybody{}))
 	answer := httptest.NewRecorder()
-	mux.ServeHTTP(answer, httptest.NewRequestWithContext(ctx, http.MethodPost, transfer.Prefix+"import", &request))
+	mux.ServeHTTP(answer, httptest.NewRequestWithContext(ctx, http.MethodPost, transfer.Prefix+call, &request))
 	for items := tar.NewReader(answer.Body); ; {
 		item, err := items.Next()
 		if err != nil {
