@@ -103,8 +103,12 @@ func (a *arguments) redirect() command {
 		case address == nil:
 			r.unsent = r.unsent || !copies
 		case slices.ContainsFunc(r.out.Redirects, func(p mailbox.Post) bool { return strings.EqualFold(p.To, address.Address) }):
-		case r.withholds(address.Address):
+		case r.withholds():
 			r.unsent = true // no failure, or later scripts would not run
+		case r.wentBefore(address.Address):
+			// That counts as done. But with no Message-ID it may only look the same, and a user's mail must not vanish for that.
+			r.out.Withheld = "it came by another forward too, and was redirected then"
+			r.unsent = r.unsent || !copies && !r.inOperatorsScript() && r.first("Message-ID") == ""
 		case len(r.out.Redirects) >= r.MaxRedirects:
 			r.fail("redirect: more than %d addresses for one message", r.MaxRedirects)
 		default:
@@ -116,14 +120,12 @@ func (a *arguments) redirect() command {
 }
 
 // withholds reports whether a redirect must be left out, and notes why.
-func (r *run) withholds(to string) bool {
+func (r *run) withholds() bool {
 	switch {
 	case !r.inOperatorsScript() && r.forwardsAreStopped():
 		r.out.Withheld = "the account is locked"
 	case r.cameBack():
 		r.out.Withheld = "its header says that it was redirected from here before"
-	case r.wentBefore(to):
-		r.out.Withheld = "it came by another forward too, and was redirected then"
 	default:
 		return false
 	}

@@ -199,3 +199,26 @@ func TestAValueThatTheSenderHasSpoiltVoidsNoScriptOfTheOperators(t *testing.T) {
 		}
 	}
 }
+
+// Bug AV1.
+func TestASecondCopyOfForwardedMailFaresAsTheFirst(t *testing.T) {
+	const forwarded = forwardedBy + ": x@example.org\r\n"
+	for _, script := range []string{`redirect "quarantine@example.net"; stop;`, archives + "discard;"} {
+		for _, c := range []struct {
+			operator bool
+			text     string
+			kept     bool
+		}{
+			{true, letter, false},
+			{true, "Subject: no id\r\n\r\n", false},
+			{false, letter, false},
+			{false, "Subject: no id\r\n\r\n", !strings.Contains(script, "discard")},
+		} {
+			a := &account{operator: c.operator}
+			first, second := outcomeOf(t, a, script, "", forwarded+c.text), outcomeOf(t, a, script, "", forwarded+c.text)
+			if len(first.Redirects) != 1 || first.Keep || len(second.Redirects) != 0 || second.Keep != c.kept {
+				t.Errorf("%s, %+v: got %+v, and then %+v", script, c, first, second)
+			}
+		}
+	}
+}

@@ -1,0 +1,9 @@
+# AV1: a second copy got past the operator's redirect to a quarantine
+
+**Fixed.** No release had it.
+
+- **Found by:** an independent test of the fix of K317, on real processes.
+- **Showed:** a sender added `X-Sieve-Redirected-From`, and sent spam twice. The second copy was in INBOX.
+- **Cause:** a redirect that had been made before was treated as one that is left out, which keeps the message.
+- **Fix:** it counts as made. Only a user's mail with no Message-ID is kept, as that may be another message which looks the same.
+- **Test:** `TestASecondCopyOfForwardedMailFaresAsTheFirst`.
