@@ -21,7 +21,10 @@ func NewGuesses(limits FailureLimits, domain DefaultDomain) *Guesses {
 // Try calls ask once the throttle lets a SASL response through, and delays its outcome as a server would.
 // ask returns nil, ErrDenied, ErrBusy if the server has put the login off, or an error if it gave no answer.
 func (g *Guesses) Try(ctx context.Context, remote net.Addr, mechanism, response string, ask func() error) error {
-	return g.throttle.run(ctx, remote, g.holderIn(remote, mechanism, response), func(try *attempt) error {
+	if mechanism != "PLAIN" { // nobody can guess a token, and a webmail server's have no name to tell them apart
+		return ask()
+	}
+	return g.throttle.run(ctx, remote, g.holderIn(response), func(try *attempt) error {
 		err := ask()
 		// A right password is answered at once, so a guesser needn't stay for the refusal.
 		try.missed = err != nil && errors.Is(ctx.Err(), context.Canceled)
@@ -30,11 +33,7 @@ func (g *Guesses) Try(ctx context.Context, remote net.Addr, mechanism, response 
 }
 
 // holderIn returns the name whose password is tried, in one of its spellings.
-func (g *Guesses) holderIn(remote net.Addr, mechanism, response string) string {
-	if mechanism != "PLAIN" {
-		name, _ := ParseBearer(mechanism, response)
-		return tokenClaim(remote, name)
-	}
+func (g *Guesses) holderIn(response string) string {
 	plain, _ := ParsePlain(response)
 	holder, _ := splitLogin(plain.Name, plain.Identity)
 	holder = g.domain.Complete(holder)

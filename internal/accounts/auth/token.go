@@ -71,7 +71,10 @@ func ParseBearer(mechanism, response string) (user, token string) {
 // own, which may be left out, or a shared mailbox, with or without *member.
 func (a *Accounts) LoginWithToken(ctx context.Context, remote net.Addr, name, token string) (Grant, error) {
 	name, _, _ = strings.Cut(Canonical(name), "*")
-	return a.throttled(ctx, remote, tokenClaim(remote, name), func(*attempt) (Grant, error) {
+	// Until the token is checked the name is only a claim, which may be empty. So it must not count for or against
+	// a password, whose names have no capitals, nor against clients elsewhere.
+	claim := fmt.Sprint("TOKEN ", Origin(remote), " ", name)
+	return a.throttled(ctx, remote, claim, func(*attempt) (Grant, error) {
 		if a.tokens == nil || token == "" {
 			return Grant{}, ErrDenied
 		}
@@ -128,11 +131,4 @@ func (a *Accounts) inOwnForm(claimed string) string {
 func passesForAnother(c rune) bool {
 	lower := unicode.ToLower(c)
 	return lower != c && unicode.ToUpper(lower) != c
-}
-
-// tokenClaim is what the throttle knows a token's login by. Until the token is checked the name is only a claim, which may
-// be empty. So it must not count for or against a password, whose names have no capitals, nor against clients elsewhere.
-func tokenClaim(remote net.Addr, name string) string {
-	name, _, _ = strings.Cut(Canonical(name), "*")
-	return fmt.Sprint("TOKEN ", Origin(remote), " ", name)
 }
