@@ -11,6 +11,7 @@ That cut a long COPY which was then made (PB12), and never moved a client that p
 | **End the session's input.** | Chosen. Servers already answer all that they have before they obey a half-close, and carry out no command that is cut short. |
 
 So silence only decides who goes first. The others go after 5 s at a replaced side, and in the second half of a drain.
+The first build ended their input at once, which cut uploads (AV2). So it waits until the server has spoken last.
 A server gets 30 s for its last answers, or the rest of the drain. One whose disk hangs gets none.
 
 ## Guesses

@@ -22,6 +22,7 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/fleet/directory/directorytest"
+	"twinbox.dev/twinbox/internal/frontend/proxy"
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/support/trust"
 )
@@ -31,6 +32,7 @@ type frontDoor struct {
 	*testing.T
 	directory *directorytest.Directory
 	guesses   atomic.Int64  // wrong passwords that any side has been given
+	uploads   atomic.Int64  // that have begun
 	copying   chan struct{} // a side has got a COPY, and answers it once its input has ended
 }
 
@@ -80,7 +82,14 @@ func (f *frontDoor) playSide(conn net.Conn, identity trust.Identity, pair string
 	}
 	io.WriteString(conn, "* OK\r\nr OK\r\nr OK\r\n")
 	secured := tls.Server(conn, identity.ServerTLS())
-	for in := bufio.NewScanner(secured); in.Scan(); {
+	in := bufio.NewScanner(secured)
+	in.Split(func(data []byte, _ bool) (int, []byte, error) { // half a line is no command
+		if string(data) == "a APPEND " {
+			f.uploads.Add(1)
+		}
+		return bufio.ScanLines(data, false)
+	})
+	for in.Scan() {
 		words := strings.Fields(in.Text())
 		response, _ := base64.StdEncoding.DecodeString(words[len(words)-1])
 		switch {
@@ -236,5 +245,25 @@ func TestARouterThatHasJustStartedDoesNotGoByAnOldCopy(t *testing.T) {
 	following.Go(func() { atlas.Run(t.Context()) })
 	if pair, _, err := atlas.Place(ann); pair != "new" {
 		t.Errorf("the account is on %q (%v)", pair, err)
+	}
+}
+
+// Bug AV2.
+func TestARouterThatStopsLetsAClientFinishItsUpload(t *testing.T) {
+	f := newFrontDoor(t)
+	f.addPair("p", "ready, linked", "ann@example.org")
+	router, _, _ := f.start("", Doors{})
+	c := f.logIn(router, "LOGIN ann@example.org secret", "p")
+	fmt.Fprint(c, "a APPEND ")
+	must.Await(t, "the upload to begin", func() bool { return f.uploads.Load() > 0 })
+	for side := range router.proxy.Sides() {
+		router.proxy.Shed(side, proxy.Farewell{Most: 1, Busy: true, Patience: time.Minute})
+	}
+	for range 100 {
+		fmt.Fprint(c, "x")
+		time.Sleep(time.Millisecond) // a slow line
+	}
+	if answer := c.ask("end"); !strings.HasPrefix(answer, "a OK") {
+		t.Errorf("the APPEND gets %q", answer)
 	}
 }

@@ -59,10 +59,11 @@ type Session struct {
 	client, server end
 	in             *bufio.Reader // from the server, until the relay begins
 
-	passed  atomic.Int64    // the server's bytes since the handshake that we are done with
-	stirred [2]atomic.Int64 // by direction: when something last went, since started, or busy
-	over    atomic.Bool     // the server has said all
-	staying atomic.Bool     // it is being relayed, and has not been told to leave
+	passed   atomic.Int64    // the server's bytes since the handshake that we are done with
+	stirred  [2]atomic.Int64 // by direction: when something last went, since started, or busy
+	over     atomic.Bool     // the server has said all
+	staying  atomic.Bool     // it is being relayed, and has not been told to leave
+	prompted atomic.Bool     // the server's last words may have asked for the rest of a command
 }
 
 // Close ends the session at once.
@@ -75,7 +76,17 @@ func (s *Session) Close() {
 func (s *Session) leave(patience time.Duration) {
 	late := time.AfterFunc(patience, s.Close)
 	context.AfterFunc(s.ctx, func() { late.Stop() })
-	go s.endInput() // which waits for a write that is under way
+	go func() {
+		for s.mayBeSending() && sleep.For(s.ctx, 20*time.Millisecond) {
+		}
+		s.endInput()
+	}()
+}
+
+// mayBeSending reports whether the client may be in the middle of a command, such as an upload.
+func (s *Session) mayBeSending() bool {
+	sent, answered := s.stirred[toServer].Load(), s.stirred[toClient].Load()
+	return (sent > answered || s.prompted.Load()) && !s.isQuiet()
 }
 
 func (s *Session) endInput() {
@@ -202,6 +213,9 @@ func (s *Session) sink(way direction) io.Writer {
 
 func (k *sink) Write(p []byte) (int, error) {
 	s := k.session
+	if k.way == toClient {
+		s.prompted.Store(bytes.HasPrefix(p, []byte("+ ")))
+	}
 	s.stirred[k.way].Store(busy)
 	k.to.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
 	n, err := k.to.stream.Write(p)
