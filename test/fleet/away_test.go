@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -64,7 +65,7 @@ func TestCommandsOnAServerDoWhatTheyCanWithoutTheDirectory(t *testing.T) {
 // Bug K125.
 func TestAPairLocksAnAccountWhileTheDirectoryIsAway(t *testing.T) {
 	t.Parallel()
-	f := fleettest.Start(t, fleet.Options{Pairs: 1, Options: pair.Options{Users: 2}})
+	f := fleettest.Start(t, fleet.Options{Pairs: 2, Options: pair.Options{Users: 2}})
 	p, ann, bob := f.Pairs[0], pair.User(0), pair.User(1)
 	logIn := func(s *pair.Server, user string) error {
 		c := must.Get(client.DialIMAP(s.IMAP, time.Minute))(t)
@@ -93,13 +94,17 @@ func TestAPairLocksAnAccountWhileTheDirectoryIsAway(t *testing.T) {
 	must.Get(f.Run(t.Context(), "", "account", "set", ann, "--quota", "1GiB"))(t)
 	wantLocked("after another change")
 
+	// Bug AV4.
+	move := f.Command(t.Context(), "account", "move", ann, fleet.PairName(1))
+	must.Succeed(t, move.Start())
+	must.Await(t, "the move to wait for the lock", func() bool {
+		return regexp.MustCompile(`a move is waiting.*locked only here`).MatchString(p.A.Log() + p.B.Log())
+	})
+
 	must.Get(f.Run(t.Context(), "", "account", "lock", ann))(t)
-	for _, s := range p.Servers() {
-		must.Await(t, "the directory's lock to take over", func() bool {
-			out, _ := s.Command(t.Context(), "status")
-			return !strings.Contains(strings.Join(strings.Fields(string(out)), " "), "locked only here")
-		})
-	}
+	must.Succeed(t, move.Wait())
+	must.Get(f.Run(t.Context(), "", "account", "move", ann, fleet.PairName(0)))(t)
+	wantLocked("by the directory")
 	must.Get(f.Run(t.Context(), "", "account", "unlock", ann))(t)
 	for _, s := range p.Servers() {
 		must.Eventually(t, func() error { return logIn(s, ann) })

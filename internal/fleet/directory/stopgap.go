@@ -82,6 +82,16 @@ func (g *Stopgaps) Lock(name string, keepForwards bool) error {
 	return err
 }
 
+const repeatLock = "is locked only here, as the directory was away: once that is back, run `twinbox account lock` again, also before you unlock it"
+
+// LetsGo fails for an account that would leave its stopgap behind by moving.
+func (g *Stopgaps) LetsGo(a Account) error {
+	if g.of(a.Key()) == "" || a.Pair != g.portion.pair || a.In(Freeing) || a.In(Reopening) {
+		return nil
+	}
+	return fmt.Errorf("%s %s", a.Name, repeatLock)
+}
+
 func (g *Stopgaps) none() bool { return len(*g.locks.Load()) == 0 }
 
 func (g *Stopgaps) of(key string) stopgap { return (*g.locks.Load())[auth.HashID(key)] }
@@ -129,7 +139,7 @@ func (g *Stopgaps) troubles() []auth.Trouble {
 	tally := auth.Tally{}
 	for _, name := range names {
 		if a, _ := g.portion.Account(name); g.of(a.Key()) != "" && a.Pair == g.portion.pair {
-			tally.Count("is locked only here, as the directory was away: once that is back, run `twinbox account lock` again, also before you unlock it", name)
+			tally.Count(repeatLock, name)
 		}
 	}
 	return tally.Troubles()
