@@ -43,7 +43,7 @@ func (h *account) SetRights(ctx context.Context, name, who string, c mailbox.Rig
 	if err != nil {
 		return err
 	}
-	if c.Grant == 0 {
+	if c.Grant == 0 || slices.ContainsFunc(acl, func(e mailbox.Access) bool { return e.Who == who && e.Rights.Has(c.Grant) }) { // it adds no right
 		ctx = replica.Unrationed(ctx)
 	}
 	return h.Write(ctx, func() error { return h.Rules().SetRights(name, who, c) }, nothing)

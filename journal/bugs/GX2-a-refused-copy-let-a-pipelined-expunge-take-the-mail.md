@@ -8,5 +8,5 @@
 - **Fix:** after a COPY or MOVE that finds the disk full, the session marks nothing `\Deleted` and expunges nothing in that folder until it has answered all that the client has sent.
   To refuse only one EXPUNGE would leave the marks for the next. To refuse a client that has waited for the NO would keep it from making room.
 - **Cost:** a deletion of other mail in the same pipeline gets `NO [UNAVAILABLE]` too, and must be sent again. That departs from answering each pipelined command as it would be alone.
-- **Left:** a command that is still on its way when the last answer leaves can't be told from one that was sent after it, and is carried out.
+- **Left:** [OG5](OG5-three-writes-deleted-behind-a-refused-copy.md).
 - **Test:** `TestNothingIsDeletedBehindACopyThatFoundNoRoom`.

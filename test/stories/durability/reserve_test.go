@@ -164,6 +164,40 @@ func TestNothingIsDeletedBehindACopyThatFoundNoRoom(t *testing.T) {
 	}
 }
 
+// Bug OG5.
+func TestNothingIsDeletedBehindARefusalThatItsClientHasNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	for name, ahead := range map[string][]string{
+		"a COPY":              {"COPY 1:7 Junk"},
+		"a COPY and a SELECT": {"COPY 1:7 Junk", "SELECT INBOX"},
+		"a CREATE and a COPY": {"CREATE New", "COPY 1:7 New"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			rig.Story(t, func(r *rig.Rig) {
+				c, leave := onASmallDisk(r)
+				leave(reserve / 5)
+				for n := range 50 {
+					spend(r, n)
+				}
+				go func() {
+					for _, command := range append(ahead, `STORE 1:7 +FLAGS.SILENT (\Deleted)`) {
+						fmt.Fprintf(c, "t %s\r\n", command)
+						time.Sleep(300 * time.Millisecond)
+					}
+				}()
+				for range ahead {
+					_ = c.Await("t ", "OK")
+				}
+				if err := c.Await("t ", "OK"); !isFull(err) {
+					t.Errorf("the STORE got %v", err)
+				}
+				time.Sleep(time.Second)
+			})
+		})
+	}
+}
+
 // Bug LX6.
 func TestDeletionsThatThePeerLacksLeaveRoomForACatchUp(t *testing.T) {
 	t.Parallel()
@@ -181,5 +215,22 @@ func TestDeletionsThatThePeerLacksLeaveRoomForACatchUp(t *testing.T) {
 		r.Must(r.Mark(b, "u1", "large", mailbox.Deleted))
 		r.Rejoin()
 		r.Must(c.Do("EXPUNGE"))
+	})
+}
+
+// Bug OG6.
+func TestAFullSideTakesRightsAwayHoweverThatIsPut(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		_, leave := onASmallDisk(r)
+		owner := rig.RunCommands(r, b, "u0", "SETACL INBOX team lrs")
+		leave(reserve / 5)
+		for n := range 50 {
+			spend(r, n)
+		}
+		if err := owner.Do("SETACL INBOX team lrsw"); !isFull(err) {
+			t.Errorf("a grant got %v", err)
+		}
+		r.Must(owner.Do("SETACL INBOX team l"))
 	})
 }
