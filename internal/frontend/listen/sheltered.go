@@ -10,7 +10,12 @@ import (
 // Sheltered reports whether a connection may carry passwords without TLS: its
 // client is on this machine, or it comes from a proxy that plainFrom, if that is set, names.
 func Sheltered(c net.Conn, plainFrom func(netip.Addr) bool) bool {
-	return IsLocal(c) || plainFrom != nil && plainFrom(ipOf(hopOf(c).RemoteAddr()))
+	return IsLocal(c) || PlainProxy(c, plainFrom)
+}
+
+// PlainProxy reports whether a connection comes from a proxy that plainFrom, if that is set, names.
+func PlainProxy(c net.Conn, plainFrom func(netip.Addr) bool) bool {
+	return plainFrom != nil && plainFrom(ipOf(hopOf(c).RemoteAddr()))
 }
 
 // hopOf returns the connection under any PROXY protocol, whose RemoteAddr is the proxy's and not its client's.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -61,7 +62,7 @@ func serve(t *testing.T, store backend.Store, wrap func(net.Listener) net.Listen
 	certificate := must.Get(tls.LoadX509KeyPair(pairtest.Certificate(t)))(t)
 	s, l := &server{T: t, store: store}, nodetest.Listen(t)
 	s.Server = pop3.NewServer(pop3.Options{Store: store, Auth: &s.passwords, Fairness: fairness.NewPool(fairness.Limits{}),
-		TLS: &tls.Config{Certificates: []tls.Certificate{certificate}}, AccountConnections: 3})
+		TLS: &tls.Config{Certificates: []tls.Certificate{certificate}}, AccountConnections: 3, PlainFrom: func(from netip.Addr) bool { return from == plainProxy.Addr() }})
 	t.Cleanup(func() { s.Shutdown(context.Background()) })
 	if s.address = l.Addr().String(); wrap != nil {
 		l = wrap(l)
@@ -376,6 +377,30 @@ func TestBehindAProxyOnlyAQuitThatHasWaitedForTheMailDeletes(t *testing.T) {
 	c.do("RETR 1", mail...)
 	c.do("DELE 1\r\nQUIT", "+OK", "+OK Goodbye")
 	s.holds(0, 0)
+}
+
+var plainProxy = netip.MustParseAddrPort("192.0.2.77:4000")
+
+// viaPlainProxy makes each connection seem to come from a proxy that sends no header.
+type viaPlainProxy struct{ net.Listener }
+
+type fromPlainProxy struct{ net.Conn }
+
+func (fromPlainProxy) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(plainProxy) }
+
+func (l viaPlainProxy) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return fromPlainProxy{conn}, err
+}
+
+// Bug OG9.
+func TestAHopThatMaySendPlainPasswordsCountsAsAProxy(t *testing.T) {
+	t.Parallel()
+	a, _ := nodetest.Pair(t)
+	s := serve(t, a, func(l net.Listener) net.Listener { return viaPlainProxy{l} })
+	s.deliver("\r\nonly copy\r\n")
+	s.login().do("RETR 1\r\nDELE 1\r\nQUIT", "+OK", "", "only copy", ".", "+OK", "-ERR [SYS/TEMP]")
+	s.holds(1, 1)
 }
 
 // corked keeps what is written until the cork is out.

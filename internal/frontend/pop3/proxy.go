@@ -63,7 +63,9 @@ func (s *session) startPairTLS() error {
 
 // behindProxy reports whether all receipts are a proxy's, which say nothing of its client. Only a command that
 // has waited for the mail can then show that this has arrived, so the client is not invited to pipeline.
-func (s *session) behindProxy() bool { return s.proxied || !s.routed && listen.Proxied(s.raw) }
+func (s *session) behindProxy() bool {
+	return s.proxied || !s.routed && (listen.Proxied(s.raw) || listen.PlainProxy(s.raw, s.srv.opts.PlainFrom))
+}
 
 // awaitRoutersReceipt is awaitReceipt behind a router, which sends nothing else once it has passed a QUIT on.
 func (s *session) awaitRoutersReceipt() error {
