@@ -143,6 +143,11 @@ func (c restoreAccountCommand) Run() (err error) {
 			return fmt.Errorf("%w, so mail that has yet to cross could look deleted, and come back twice: wait until `twinbox status` says OK; "+
 				"or, if one side is down and this is a backup of the other, add --alone", err)
 		}
+		if !c.DryRun {
+			if err := then.Begin(ctx, server); err != nil {
+				return err
+			}
+		}
 		missing, lacking, err := then.Missing(ctx, server, c.Folder...)
 		if err != nil {
 			return err

@@ -66,3 +66,22 @@ func TestAnUndoTakesTheRestoreThatNamedItsBackupAsItDoes(t *testing.T) {
 	expect(t, p.A, "restore account "+root+" "+ann+" --undo", 0, "1 restored message taken back")
 	expectFolders(t, p, ann, map[string]uint32{"INBOX": 1, "Junk": 0})
 }
+
+// Bug OG8.
+func TestTheUndoOfARestoreThatBroughtNothingTakesNothing(t *testing.T) {
+	t.Parallel()
+	p, ann := startWithMail(t, "", "contract")
+	root := t.TempDir()
+	awaitInStep(t, p)
+	expect(t, p.A, "backup "+root, 0)
+	emptyFolder(t, p.A, ann, "INBOX")
+	awaitInStep(t, p)
+	expect(t, p.A, "restore account "+root+" "+ann, 0, "1 message restored")
+	awaitInStep(t, p)
+	expect(t, p.A, "backup "+root, 0)
+	expect(t, p.A, "restore account "+root+" "+ann, 0, "0 messages restored")
+	for _, only := range []string{"", " --folder INBOX"} {
+		expect(t, p.A, "restore account "+root+" "+ann+" --undo"+only, 0, "0 restored messages taken back")
+	}
+	expectFolders(t, p, ann, map[string]uint32{"INBOX": 1})
+}

@@ -27,7 +27,7 @@ type RestoreBatch struct {
 	// Backup is as the command named it, and Read the one that this came to, such as the newest in a folder. Into is the command's too.
 	Backup, Read, Into string
 	Run                uint64
-	Folder, Use        string // in the backup
+	Folder, Use        string // in the backup; "" in the record of a run's beginning
 	Left               int    // how many messages the run had yet to bring after these
 	First, Last        mailbox.Stamp
 }
@@ -56,6 +56,17 @@ func (b *RestoreBatch) made(m *ledger.Message) bool {
 
 func (r Returner) record(b *RestoreBatch) {
 	r.a.Jot(fmt.Sprint(restoreMemo, uint64(b.First)), hex.EncodeToString(codec.Append(nil, b)), r.a.Self.Now.Add(RestoresAreKept).Unix())
+}
+
+// Begin comes before a run. If that reads another backup than the last one under its name, it leaves a record with no mail,
+// so that its undoing takes nothing of the last one's.
+func (r Returner) Begin(run RestoreBatch) {
+	same := slices.DeleteFunc(r.Batches(), func(b RestoreBatch) bool { return b.Backup != run.Backup })
+	if len(same) > 0 && same[len(same)-1].Read != run.Read {
+		run.First = r.a.stamp()
+		run.Last, run.Left = run.First, 1
+		r.record(&run)
+	}
 }
 
 // Batches returns those of the account's restores, oldest first.

@@ -57,6 +57,12 @@ func (s *appender) append(ctx context.Context, r Reader, w *Writer) error {
 	if err := s.receive(ctx, r, &bodies, &request, &request.Account); err != nil {
 		return err
 	}
+	if len(request.Entries) == 0 { // the run begins
+		return s.replica.Change(ctx, request.Account, func(a replica.Editor) error {
+			a.Returner(s.knows()).Begin(request.Batch)
+			return nil
+		})
+	}
 	access.Note(ctx, "folder", request.Folder)
 	access.Note(ctx, "messages", len(request.Entries))
 	if _, busy := s.busy.LoadOrStore(request.Account, true); busy {

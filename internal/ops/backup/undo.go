@@ -17,6 +17,12 @@ type Undone struct {
 	Others []string
 }
 
+// Begin comes before a restore changes anything.
+func (a *Account) Begin(ctx context.Context, server transfer.Client) error {
+	_, err := server.Append(ctx, transfer.Append{Account: a.name, Batch: merge.RestoreBatch{Backup: a.Named, Read: a.Read, Into: a.Into, Run: a.run}}, a.writing(nil))
+	return err
+}
+
 // Undo takes back the last restore that named the backup as this run does, and any Into, wherever its mail is now. If there is none,
 // it takes one that came to this backup by another name. If there are patterns, it goes by the folders that those take. A second call takes only what the first has left.
 func (a *Account) Undo(ctx context.Context, server transfer.Client, dryRun bool, only ...string) (u Undone, _ error) {
@@ -35,7 +41,7 @@ func (a *Account) Undo(ctx context.Context, server transfer.Client, dryRun bool,
 	}
 	u.Batches = lastRestore(all, func(b merge.RestoreBatch) bool {
 		takes := func(pattern string) bool { return a.takes(pattern, &merge.Packed{LastName: b.Folder, Use: b.Use}) }
-		return isFromThere(b) && (a.Into == "" || b.Into == a.Into) && (len(only) == 0 || slices.ContainsFunc(only, takes))
+		return isFromThere(b) && (a.Into == "" || b.Into == a.Into) && (len(only) == 0 || b.Folder == "" || slices.ContainsFunc(only, takes))
 	})
 	if len(u.Batches) > 0 {
 		u.Taken, err = server.Unrestore(ctx, a.name, u.Batches, dryRun)
