@@ -17,6 +17,7 @@ import (
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/node"
 	"twinbox.dev/twinbox/internal/ops/renumber"
+	"twinbox.dev/twinbox/internal/replication/lodging"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/domain"
 )
@@ -176,6 +177,9 @@ func (j job) chosen(names []string) []string {
 }
 
 func (j job) run(ctx context.Context, names []string) {
+	if err := j.Node.StandIn().Allows(lodging.Vouch); err != nil && !j.Apart && (j.Verb == Search || j.Verb == Undelete || j.changes()) {
+		defer j.emit(Line{Problem: fmt.Sprintf("mail may have been missed, so run this again later: %v", err)})
+	}
 	if j.Verb == Expunge && j.Apart && j.WhileEmptying != nil {
 		j.WhileEmptying(func() { j.forEach(ctx, names) })
 	} else {
