@@ -1,11 +1,10 @@
-# DC3: deleted mail on a disk that is put back stays on that disk, and status says OK
+# DC3: deleted mail on a disk that was put back stayed on that disk, and status said OK
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.** Rank 3.
 
-- **You see:** After a lost disk, `undelete` lacks some mail that only that disk had.
-- **When:** It came and was deleted during an outage. The disk was replaced in the catch-up, and later it or its backup was put back.
-- **What to do:** Back that side up once it has caught up.
 - **Found by:** an independent test of the quicker catch-up, on real processes. It is older than that.
-- **Cause:** by reading: a rebuild has the old disk read its peer's bin (`binDoubted`). The peer reads the old disk's only for a tombstone that is new to it, and it has them all.
-- **A lead:** call `OfferAgain` when an old disk with deleted mail ends its rebuild. `offerAll` takes a round trip for each account, so it must be mended first.
-- **Test:** `TestADiskThatIsPutBackHandsOverItsDeletedMail`, which is expected to fail.
+- **Showed:** mail came and was deleted in an outage, and that disk was replaced in the catch-up. When it was put back, only it had that mail.
+- **Cause:** a peer reads an old disk's bin only for a tombstone that is new to it, and it had them all.
+- **Fix:** a disk that is found old, and has deleted mail, offers its peer every bin once it is safe. The offers go 32 at a time, where each took a round trip.
+- **Cost:** after such a rebuild each side reads the other's bins once.
+- **Test:** `TestADiskThatIsPutBackHandsOverItsDeletedMail`.

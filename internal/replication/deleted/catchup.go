@@ -10,6 +10,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/support/waits"
@@ -66,8 +67,12 @@ func (m *missedBins) pass(copyAll func() error) error {
 }
 
 func (b *Bins) keepCaughtUp() {
-	for told := ""; ; {
+	for told, wasOld := "", false; ; {
 		more, s := b.missed.more.Listen(), b.engine.Standing()
+		if s.Fill == merge.Old && !wasOld && !b.allEmpty() {
+			b.OfferAgain()
+		}
+		wasOld = s.Fill == merge.Old
 		if s.Link != nil && s.Safe && (!b.missed.since().IsZero() || b.owesOffer(s.Link)) {
 			err := b.missed.pass(func() error { return b.catchUpAll(s.Link) })
 			if err != nil && s.Link.Err() == nil && b.ctx.Err() == nil && err.Error() != told {

@@ -1,8 +1,11 @@
 package deleted
 
 import (
+	"cmp"
 	"context"
 	"math"
+
+	"golang.org/x/sync/errgroup"
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/replication/replica"
@@ -10,17 +13,23 @@ import (
 
 // 1.1.0 lists no bin that is behind, and its tombstones tell of none. So a disk that it has written, or that has been
 // linked to it, offers its peer every bin, once, on the first link that copies them. Each side then reads the other's.
-// So does a disk that has filled a bin from a stand-in, as no line may tell its peer of that.
+// So does a disk that has filled a bin from a stand-in, and an old one, as no line may tell its peer of what those have.
 
 func (b *Bins) loadOffered() {
 	offered, _ := b.store.BinsOffered() // then they are offered again
 	b.offered.Store(offered)
+	if b.allEmpty() {
+		b.setOffered(true)
+	}
+}
+
+func (b *Bins) allEmpty() bool {
 	for _, total := range b.store.BinTotals() {
 		if total.Messages > 0 {
-			return
+			return false
 		}
 	}
-	b.setOffered(true)
+	return true
 }
 
 func (b *Bins) setOffered(offered bool) {
@@ -39,6 +48,9 @@ func (b *Bins) owesOffer(l *replica.Link) bool {
 	return l != nil && !b.offered.Load()
 }
 
+// offersAtOnce share a round trip.
+const offersAtOnce = 32
+
 func (b *Bins) offerAll(l *replica.Link) error {
 	if !b.owesOffer(l) {
 		return nil
@@ -47,10 +59,15 @@ func (b *Bins) offerAll(l *replica.Link) error {
 	// In this order, one whose state changes meanwhile is not missed. The held ones are offered on every link.
 	for _, state := range []ledger.BinState{ledger.BinUnconfirmed, ledger.BinConfirmed, ledger.BinUnconfirmed} {
 		bins, err := b.store.Bins(state, math.MaxInt64)
-		for i := 0; err == nil && i < len(bins); i++ {
-			err = b.missOnBothSides(l.Context(), binRequest{account: bins[i].Account})
-		}
 		if err != nil {
+			return err
+		}
+		offers, ctx := errgroup.WithContext(l.Context())
+		offers.SetLimit(offersAtOnce)
+		for i := 0; i < len(bins) && ctx.Err() == nil; i++ {
+			offers.Go(func() error { return b.missOnBothSides(ctx, binRequest{account: bins[i].Account}) })
+		}
+		if err := cmp.Or(offers.Wait(), l.Context().Err()); err != nil {
 			return err
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"twinbox.dev/twinbox/internal/lab/isolate"
 )
 
 // recordsCross leaves b with the records of a's deleted mail, and few of the bodies.
@@ -69,9 +68,6 @@ func TestNoRecordOutlastsTheOnlyBodyOfItsMail(t *testing.T) {
 
 // Bug DC3.
 func TestADiskThatIsPutBackHandsOverItsDeletedMail(t *testing.T) {
-	if isolate.KnownBug(t, "DC3", `with the old disk, the sides keep 10 and \d deleted messages`) {
-		return
-	}
 	tell(t, func(s *story) {
 		s.KeepDeleted = time.Hour
 		s.Pair()
