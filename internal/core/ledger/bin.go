@@ -34,6 +34,9 @@ type Binned struct {
 	Deleted mailbox.Stamp
 	// Presumed says that a rebuild found it gone, with no tombstone. At is then the rebuild's time, and the rest is the old disk's.
 	Presumed bool
+	// These are its Deletion's.
+	Apart   bool
+	Granted [2]mailbox.Stamp
 }
 
 // Code implements codec.Record.
@@ -56,6 +59,9 @@ func (b *Binned) Code(c *codec.Coder) {
 	codec.Int(c, 16, &b.Marked)
 	codec.Int(c, 17, &b.Deleted)
 	codec.Bool(c, 18, &b.Presumed)
+	codec.Bool(c, 19, &b.Apart)
+	codec.Int(c, 20, &b.Granted[mailbox.A])
+	codec.Int(c, 21, &b.Granted[mailbox.B])
 }
 
 // Entry returns the message as a folder would list it, but with no UID.

@@ -36,9 +36,9 @@ func escapeOwner(id mailbox.ID) mailbox.ID {
 	return id
 }
 
-// NoteEscape replaces a tombstone's escape. It does nothing if the deletion is agreed already.
+// NoteEscape replaces a tombstone's escape. It does nothing if the deletion is agreed already, unless the escape outlasts that.
 func (l *Ledger) NoteEscape(m *Message, e Escape) {
-	if m.buried <= l.Covered {
+	if m.buried <= l.Covered && !e.Lasts {
 		return
 	}
 	l.DropEscape(m)

@@ -26,16 +26,17 @@ func (t *trip) Code(c *codec.Coder) {
 }
 
 // ExtendTrip comes just before a move of a side's own is logged. It returns the message's new BackAsOf.
-func (l *Ledger) ExtendTrip(m *Message, side mailbox.Side, to mailbox.FolderID) (backAsOf mailbox.Stamp) {
+// lasts says that no agreement ends a trip, as a disk that is no party to it has yet to be heard.
+func (l *Ledger) ExtendTrip(m *Message, side mailbox.Side, to mailbox.FolderID, lasts bool) (backAsOf mailbox.Stamp) {
 	here := mailbox.Stop{Folder: m.Folder, Since: m.LastMove()}
-	if m.trip.Line <= l.Covered {
+	if l.tripIsOver(m, lasts) {
 		m.trip = trip{First: here}
 	} else {
 		others := slices.DeleteFunc(slices.Clone(m.trip.Later), func(s mailbox.Stop) bool { return s.Folder == here.Folder })
 		m.trip.Later = append(others[max(0, len(others)+1-maxStops):], here)
 	}
 	m.trip.Line = l.Seq + 1
-	for _, s := range l.Stops(m) {
+	for _, s := range l.Stops(m, lasts) {
 		if s.Folder == to && s.Since >= m.Followed(side) {
 			return s.Since + 1
 		}
@@ -44,9 +45,13 @@ func (l *Ledger) ExtendTrip(m *Message, side mailbox.Side, to mailbox.FolderID) 
 }
 
 // Stops returns those of a message's trip, oldest first.
-func (l *Ledger) Stops(m *Message) []mailbox.Stop {
-	if m.trip.Line <= l.Covered {
+func (l *Ledger) Stops(m *Message, lasts bool) []mailbox.Stop {
+	if l.tripIsOver(m, lasts) {
 		return nil
 	}
 	return append([]mailbox.Stop{m.trip.First}, m.trip.Later...)
+}
+
+func (l *Ledger) tripIsOver(m *Message, lasts bool) bool {
+	return m.trip.Line == 0 || m.trip.Line <= l.Covered && !lasts
 }

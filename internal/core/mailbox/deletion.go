@@ -8,6 +8,9 @@ type Deletion struct {
 	Stamp  Stamp    // of that time, or of a later purge of its body that it knew of
 	Marked Stamp    // when it got \Deleted, if it had that
 	Flags  []string // the others
+	// Apart says that its side could not hear its peer. Granted then has each side's last change to the folder's rights that it knew of.
+	Apart   bool
+	Granted [2]Stamp
 }
 
 // Code implements codec.Record.
@@ -16,4 +19,7 @@ func (d *Deletion) Code(c *codec.Coder) {
 	codec.Int(c, 2, &d.Stamp)
 	codec.Int(c, 3, &d.Marked)
 	codec.Strings(c, 4, &d.Flags)
+	codec.Bool(c, 5, &d.Apart)
+	codec.Int(c, 6, &d.Granted[A])
+	codec.Int(c, 7, &d.Granted[B])
 }

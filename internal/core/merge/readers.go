@@ -22,13 +22,32 @@ type Provenance struct {
 	Readers []string
 	// Left is when it was last there, if that is known. Rights that are older were in force then.
 	Left mailbox.Stamp
+	// Heard, unless it is nil, has each side's last grant that the deleting side knew of. On the peer the mail may have left before any later one.
+	Heard *[2]mailbox.Stamp
+}
+
+// wasOpenTo reports whether rights that were set at some time have let their guest read the mail.
+func (p Provenance) wasOpenTo(since mailbox.Stamp) bool {
+	return since < p.Left && (p.Heard == nil || since <= p.Heard[since.Side()])
 }
 
 func provenanceOf(b *ledger.Binned) Provenance {
-	if b.Presumed {
-		return Provenance{Folder: b.FolderID}
+	was := Provenance{Folder: b.FolderID}
+	if neverShown := b.Arrived >= mailbox.StampAt(b.At); b.Presumed || neverShown { // as what a script has discarded
+		return was
 	}
-	return Provenance{Folder: b.FolderID, Left: cmp.Or(b.Deleted, mailbox.StampAt(b.At))}
+	if was.Left = cmp.Or(b.Deleted, mailbox.StampAt(b.At)); b.Apart {
+		was.Heard = &b.Granted
+	}
+	return was
+}
+
+// lastGrants returns each side's last change to a folder's rights.
+func lastGrants(l *ledger.Ledger, folder mailbox.FolderID) (last [2]mailbox.Stamp) {
+	for _, n := range l.GrantsTo(folder) {
+		last[n.Changed.Side()] = max(last[n.Changed.Side()], n.Changed)
+	}
+	return last
 }
 
 // readingRights are those with which a guest can read a folder, or allow itself to.
@@ -105,7 +124,7 @@ func (s SharedFolders) withID(id mailbox.FolderID) SharedFolder {
 // admits reports whether each of a folder's readers reads some mail's own folder, and did while the mail was there.
 func (f SharedFolder) admits(was Provenance, own SharedFolder) bool {
 	for who := range f.Readers {
-		if since, reads := own.Readers[who]; !reads || since >= was.Left && !slices.Contains(was.Readers, who) {
+		if since, reads := own.Readers[who]; !reads || !was.wasOpenTo(since) && !slices.Contains(was.Readers, who) {
 			return false
 		}
 	}

@@ -63,7 +63,8 @@ func (r rescuer) survivor(m mailbox.Message, tombstone *mailbox.Message) (_ mail
 	if m.Folder != tombstone.Folder {
 		m.Folder, m.Poured = tombstone.Folder, nil
 	}
-	return m, r.missesRename(tombstone)
+	f := &r.of.Ledger.Folder(tombstone.Folder).Fact
+	return m, r.missesRename(tombstone) && (f.Exists || f.Heir != 0 || f.Outlives(f.Removal)) // unless that side has deleted it too
 }
 
 // missesRename reports whether a message has gone with a folder that outlives its DELETE.
@@ -82,6 +83,11 @@ func (r rescuer) meetTombstone(m *ledger.Message, fact *mailbox.Message, renewed
 	}
 	if e, peer := m.Escape, a.Self.Side.Peer(); e != nil && !e.LastCopy && deletesToo(fact, &m.Message) && e.Moves[peer] <= fact.Moves[peer] {
 		a.Ledger.DropEscape(m)
+	}
+	if e := m.Escape; late && e != nil && !e.LastCopy && m.Removal != nil && !fact.Gone { // a RENAME may yet follow
+		flagged := *e
+		flagged.Flags, _ = mailbox.LaterFlags(e.Flags, withoutDeleted(fact.Flags))
+		a.Ledger.NoteEscape(m, flagged)
 	}
 	if !late && !fact.Gone && escapes(fact, &m.Message) && !a.livesApart(fact, &m.Message) && a.Ledger.Message(m.ID.Rescued()) == nil {
 		a.Ledger.NoteEscape(m, ledger.Escape{Message: *fact, Held: a.holds(fact.Content)})
@@ -114,6 +120,11 @@ func deletesToo(fact, tombstone *mailbox.Message) bool {
 // meetDeletion follows the merge of a tombstone with a message that we had.
 func (r rescuer) meetDeletion(held, tombstone mailbox.Message) {
 	r.rescue(held, tombstone, r.of.lodged)
+	if l := r.of.Ledger; r.of.Self.Unread && !r.of.late && tombstone.Removal != nil && l.Message(held.ID.Rescued()) == nil {
+		was := held
+		was.Flags = withoutDeleted(was.Flags)
+		l.NoteEscape(l.Message(held.ID), ledger.Escape{Message: was, Lasts: true}) // as in buryWithFolder: it may be we who read a RENAME
+	}
 	r.hear(r.of.Ledger.Message(held.ID), &held, r.of.Ledger.Message(held.ID.Rescued()) == nil)
 }
 

@@ -28,10 +28,10 @@ const (
 
 // Wanted returns the name to try first for mail whose folder has one, or had if it doesn't exist here. into is the one that the operator has named, or "".
 func (k Knowledge) Wanted(into, name string, exists bool) string {
-	if k == GuestsUnknown || k == PeerUnknown && !exists {
+	if name = cmp.Or(into, name); k == GuestsUnknown || k == PeerUnknown && !exists && into == "" {
 		name += Recovered
 	}
-	return cmp.Or(into, name)
+	return name
 }
 
 // Returner returns one.

@@ -7,13 +7,13 @@ import (
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
-// A side that is alone returns deleted mail to its folder, which the user may have shared on the peer meanwhile. Guests must read
+// A side that is alone returns deleted mail to its folder, which the user may have shared on the peer meanwhile, or on a lost disk. Guests must read
 // no mail that was never shared with them. So such a message names the readers that its side knew of. Whichever side
 // sees it meet another reader moves it to a private folder, in that step, and so before any client is shown both.
 
 // audienceOf is for mail that is being restored to a folder.
 func (a *Account) audienceOf(f mailbox.FolderID) *mailbox.Audience {
-	if a.Stance != Apart {
+	if a.Stance != Apart && !a.Self.Unread {
 		return nil
 	}
 	return &mailbox.Audience{Readers: a.readersOf(f)}
@@ -21,7 +21,7 @@ func (a *Account) audienceOf(f mailbox.FolderID) *mailbox.Audience {
 
 func (a *Account) readersOf(f mailbox.FolderID) (readers []string) {
 	for _, n := range a.Ledger.GrantsTo(f) {
-		if entry := n.Access(); a.Ledger.RightsOf(f, entry.Who).Has(mailbox.MayRead) {
+		if entry := n.Access(); Reads(a.Ledger.RightsOf(f, entry.Who)) {
 			readers = append(readers, entry.Who)
 		}
 	}
@@ -52,6 +52,14 @@ func (a *Account) shieldOurs(grant *mailbox.Note) {
 		return
 	}
 	folder := grant.Access().Folder
+	if a.late || a.Self.Unread { // that the peer has the mail says nothing of the grant's maker
+		who := grant.Access().Who
+		for _, m := range a.members(a.Ledger.Folder(folder)) {
+			if m.Audience != nil && Reads(a.Ledger.RightsOf(folder, who)) && !slices.Contains(m.Audience.Readers, who) {
+				a.shield(m, m.Audience)
+			}
+		}
+	}
 	var made []mailbox.ID
 	a.Ledger.Log(a.Ledger.Covered, func(ch *ledger.Change) bool {
 		if ch.Own && ch.Creates && ch.To == folder {

@@ -67,7 +67,7 @@ type Editor interface {
 	Announce(*merge.Import) error
 	BeginImporting()
 	EndImporting()
-	ImportRights(map[string]map[string]mailbox.Rights) (refused []error)
+	ImportRights(lists map[string]map[string]mailbox.Rights, inUse ...string) (refused []error)
 	ImportScripts(merge.ScriptSet) (refused []error)
 	RestoreScripts(merge.ScriptSet) (refused []error)
 

@@ -1,0 +1,10 @@
+# OG11: a repeated import gave a new guest the mail that the source had taken out first
+
+**Fixed.** Rank 1. 1.3.0 has it too.
+
+- **Found by:** [an independent test of the guards](../checks/guards-and-tools-tried.md), on real processes.
+- **Showed:** a message was read here. At the source a private one was moved out of that folder, which was then shared. The next run kept that message, and carried the right.
+- **Cause:** new rights were withheld only from a folder that had had other mail at its first import, and not from one that stopped following the source later.
+- **Fix:** a run gives no new reader to a folder that it finds changed here, and names the right that it has left out.
+- **Cost:** that goes for any change, even one that leaves the same mail. `twinbox acl set` gives the right.
+- **Test:** `TestAnImportGivesAFolderThatIsInUseNoNewReader`.
