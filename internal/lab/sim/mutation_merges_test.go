@@ -35,7 +35,7 @@ func init() {
 		rareMutations = append(rareMutations, row)
 	}
 	tested("a stop that the sides had left together", alikeTest, refugeFile, " && s.Since >= parted", " && parted >= 0")
-	tested("a trip that the peer has only stored", alikeTest, "core/ledger/trip.go", "if m.trip.Line <= l.Covered {\n\t\treturn nil", "if m.trip.Line > 0 {\n\t\treturn nil")
+	tested("a trip that the peer has only stored", alikeTest, "core/ledger/trip.go", "if l.tripIsOver(m, lasts) {\n\t\treturn nil", "if m.trip.Line > 0 || l.tripIsOver(m, lasts) {\n\t\treturn nil")
 	tested("a move that another has won over", alikeTest, refugeFile, "[...]Side{last, last.Peer()}", "[...]Side{last}")
 	tested("taking a rescued copy back", alikeTest, rescueFile, "a.buryAs(made, mailbox.Doubled)", "")
 	tested("a line that has crossed as its tombstone", alikeTest, "core/merge/lodge.go", "rescuer{a}.rehear(fact)", "_ = fact")
