@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 )
 
 // recordsCross leaves b with the records of a's deleted mail, and few of the bodies.
