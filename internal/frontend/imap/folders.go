@@ -120,7 +120,7 @@ func (s *session) create(c command.Create) (code string, err error) {
 		use = uses[i]
 	}
 	if err := s.account.Create(s.ctx, name, use); err != nil {
-		s.copyLacksRoom = s.copyLacksRoom || errors.Is(err, backend.ErrDiskFull) // a COPY behind it finds no folder
+		s.copyLacksRoom.note(err) // a COPY behind it finds no folder
 		return "", err
 	}
 	if id, _, err := s.account.MyRights(s.ctx, name); err == nil { // the folder was created, even if its id can't be had now

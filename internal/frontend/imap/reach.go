@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -171,7 +170,7 @@ func (s *session) undeleteHidden(hidden []mailbox.UID) error {
 // hiddenToExpunge returns the withdrawn UIDs that an EXPUNGE is to take; a nil set is the whole folder.
 // Just after a COPY that was refused for such mail it refuses too, as the client may not have waited for that answer.
 func (s *session) hiddenToExpunge(set *wire.Set) ([]mailbox.UID, error) {
-	if s.copyLacksRoom {
+	if s.copyLacksRoom.up {
 		return nil, errBehindCopy
 	}
 	refused := s.view.copyRefused
@@ -190,18 +189,7 @@ func (s *session) hiddenToExpunge(set *wire.Set) ([]mailbox.UID, error) {
 }
 
 // noteTransfer remembers how a COPY or a MOVE has ended, for the commands that would delete its originals.
-func (s *session) noteTransfer(err error) {
-	s.view.copyRefused = s.view.copyRefused || lacksMail(err)
-	s.copyLacksRoom = s.copyLacksRoom || errors.Is(err, backend.ErrDiskFull)
-}
-
-// nextIsOnItsWay keeps an answer back for as long as a command takes that was sent behind the last.
-// TCP holds a small write until the one before it is acknowledged, which may take a round trip and 200 ms.
-func (s *session) nextIsOnItsWay() bool {
-	s.conn.grace = 750 * time.Millisecond
-	defer func() { s.conn.grace = 0 }()
-	return s.nextHasCome() || s.pipelined()
-}
+func (v *view) noteTransfer(err error) { v.copyRefused = v.copyRefused || lacksMail(err) }
 
 // lacksMail reports whether a COPY or a MOVE was refused for a message that it could not have.
 func lacksMail(err error) bool {
