@@ -26,7 +26,7 @@ type ackedChange struct {
 
 // toldOf is the last notice that a side has had.
 type toldOf struct {
-	by       *process
+	by, from *process
 	link     uint64
 	position uint64
 }
@@ -72,7 +72,7 @@ func (r *request) watchFiling() func(a *protocol.Account, seq uint64, retry bool
 			steers := ch.steers != 0 && !a.Ledger.HasHeard(ledger.Position{Epoch: ch.Epoch, Seq: ch.steers})
 			recent := came < ch.at+leaseLength
 			switch {
-			case steers && !alone && told.by == r.of && told.link == r.w.links && ch.Seq <= told.position:
+			case steers && !alone && told.by == r.of && told.from == ch.by && told.link == r.w.links && ch.Seq <= told.position:
 				r.w.fail(Uninformed, "%s: without line %d, of which it had notice", r.acc.name, ch.Seq)
 			case link == 0 || link != a.Link():
 			case ch.unwarned && recent:

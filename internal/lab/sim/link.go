@@ -18,6 +18,7 @@ type end struct {
 	w      *world
 	side   mailbox.Side
 	far    *end
+	of     *process
 	number uint64 // among the world's links
 	id     uint64 // as its side knows it; 0 until our hello has left
 	opened judge.Tick
@@ -117,7 +118,7 @@ func (w *world) dial() {
 	ends, opened := [2]end{}, w.clock.Tick()
 	for i, s := range w.servers {
 		e := &ends[i]
-		*e = end{w: w, side: s.side, far: &ends[1-i], number: w.links, opened: opened, lingering: map[*account]frame{}, sampled: w.now}
+		*e = end{w: w, side: s.side, far: &ends[1-i], of: s.process, number: w.links, opened: opened, lingering: map[*account]frame{}, sampled: w.now}
 		s.link, e.knew = e, s.heard
 	}
 	for _, s := range w.servers {

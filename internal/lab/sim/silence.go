@@ -73,6 +73,6 @@ func (w *world) endExcuses() {
 func noteNotice(s *server, g *protocol.Signal) {
 	if g.Kind == protocol.Notice && s.linked() {
 		acc := s.w.account(g.Account)
-		acc.told[s.side] = toldOf{s.process, s.link.number, g.Position}
+		acc.told[s.side] = toldOf{s.process, s.link.far.of, s.link.number, g.Position}
 	}
 }
