@@ -62,12 +62,12 @@ func (l *Lodger) Status() Status {
 	s := Status{SecondCopy: Nowhere, Places: []PlaceStatus{}, Lodged: l.lodged.Load(), OneDisk: l.unlodged.Load()}
 	s.Exposed = s.OneDisk > 0 && !l.isCovered()
 	for _, w := range l.writers {
-		if w.name() == "" { // a reload has taken it out
+		if w.name() == "" && !l.store.Disk().Record.Hosted { // its operator has taken it out, and not a healer that has no other
 			continue
 		}
 		oldKey := standin.MayNeedOldKey(w.Keeper)
 		w.mu.Lock()
-		p := PlaceStatus{Name: w.name(), Local: w.local, SharesDevice: w.local && l.opts.SharesDevice, Bytes: w.listed.bytes, OldKey: oldKey || w.listed.oldKey}
+		p := PlaceStatus{Name: cmp.Or(w.name(), w.Name), Local: w.local, SharesDevice: w.local && l.opts.SharesDevice, Bytes: w.listed.bytes, OldKey: oldKey || w.listed.oldKey}
 		if w.trouble != nil {
 			p.Trouble, p.Full = w.trouble.Error(), errors.Is(w.trouble, standin.ErrFull)
 		}
