@@ -84,6 +84,33 @@ func (p Preload) lookUp(ids []mailbox.ID) {
 	}
 }
 
+// Each visits some messages once, in any order, with nil for one that is unknown. It reorders the slice.
+// However many they are, it keeps in memory only a page, and those that were there before.
+func (p Preload) Each(ids []mailbox.ID, visit func(*Message)) {
+	const pageSize = 1024
+	l := p.Of
+	slices.SortFunc(ids, func(x, y mailbox.ID) int { return bytes.Compare(x[:], y[:]) })
+	for page := range slices.Chunk(slices.Compact(ids), pageSize) {
+		var unread []mailbox.ID
+		if len(ids) > pageSize {
+			unread = slices.DeleteFunc(slices.Clone(page), func(id mailbox.ID) bool {
+				_, cached := l.messages.find(id)
+				return cached
+			})
+			p.lookUp(unread)
+		}
+		for _, id := range page {
+			visit(l.Message(id))
+		}
+		if len(unread) > 0 {
+			l.flushMessages()
+		}
+		for _, id := range unread {
+			l.messages.letGo(id)
+		}
+	}
+}
+
 // Backlog is for a join, which reads the log and its messages three times: to send, to number and to trim it.
 func (p Preload) Backlog() {
 	if l := p.Of; l.Seq > l.Covered && l.Seq-l.Covered <= joinLines {

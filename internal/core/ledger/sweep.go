@@ -1,9 +1,6 @@
 package ledger
 
 import (
-	"bytes"
-	"slices"
-
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
 
@@ -32,30 +29,13 @@ func (s sweep) remind() {
 // escapesUntilAgreed takes nil too.
 func (m *Message) escapesUntilAgreed() bool { return m != nil && m.Escape != nil && !m.Escape.Lasts }
 
-// begin drops the tombstones' escapes, which can't wait. It keeps none of them in memory.
+// begin drops the tombstones' escapes, which can't wait.
 func (s sweep) begin(buried []mailbox.ID) {
-	l := s.of
-	slices.SortFunc(buried, func(x, y mailbox.ID) int { return bytes.Compare(x[:], y[:]) })
-	l.flushMessages()
-	for ids := range slices.Chunk(slices.Compact(buried), tombstonesAtOnce) {
-		ids = slices.DeleteFunc(ids, func(id mailbox.ID) bool { // somebody may hold those that are cached
-			m, cached := l.messages.find(id)
-			if m.escapesUntilAgreed() {
-				l.DropEscape(m)
-			}
-			return cached
-		})
-		Preload{l}.lookUp(ids)
-		for _, id := range ids {
-			if m := l.Message(id); m.escapesUntilAgreed() {
-				l.DropEscape(m)
-			}
+	Preload{s.of}.Each(buried, func(m *Message) {
+		if m.escapesUntilAgreed() {
+			s.of.DropEscape(m)
 		}
-		l.flushMessages()
-		for _, id := range ids {
-			l.messages.letGo(id)
-		}
-	}
+	})
 	s.remind()
 }
 

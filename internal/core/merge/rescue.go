@@ -262,14 +262,17 @@ func (r rescuer) deleteRescued(deleted *ledger.Message, told *mailbox.Message) {
 
 // rescueEscaped does what the peer's lost disk was to do, for the moves and renames that it had told us of.
 // It comes after an old disk has handed over its log, which may have undone them.
-func (r rescuer) rescueEscaped() {
+// It sees to so many deletions above a position of the log, and returns how far it got, and whether that is the end.
+func (r rescuer) rescueEscaped(after uint64, room int) (through uint64, all bool) {
 	a := r.of
 	var deleted []mailbox.ID
-	a.Ledger.Log(a.Ledger.Covered, func(ch *ledger.Change) bool {
-		if ch.Deletes {
+	all = true
+	a.Ledger.Log(after, func(ch *ledger.Change) bool {
+		if through = ch.Seq; ch.Deletes {
 			deleted = append(deleted, ch.Message)
 		}
-		return true
+		all = len(deleted) < room
+		return all
 	})
 	for _, id := range deleted {
 		m := a.Ledger.Message(id)
@@ -288,6 +291,7 @@ func (r rescuer) rescueEscaped() {
 			a.Ledger.DropEscape(m)
 		}
 	}
+	return through, all
 }
 
 // actOnEscape makes the copy, if one is due. If only a RENAME saves the message, that copy has none of our moves, as the renaming side's wouldn't.

@@ -57,8 +57,8 @@ func (a *Account) StandDown(peerBase uint32) *Views {
 
 // Prepare is Resupply for a peer that has asked for a snapshot. It may take several calls, each for so many messages.
 func (a *Account) Prepare(o *Offering, report *Views, peerBase uint32, room int) (done bool) {
-	if !o.begun {
-		a.beginResupply(o)
+	if !o.begun && !a.beginResupply(o, room) {
+		return false
 	}
 	honour := func(m *ledger.Message) {
 		had := len(m.Places)

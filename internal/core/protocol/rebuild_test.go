@@ -167,3 +167,41 @@ func TestAnOldDiskSetsALargeAccountAsideInSlices(t *testing.T) {
 		t.Errorf("it has doubted %d of %d messages, and ends with %d", most, messages, inbox.Messages)
 	}
 }
+
+// Bug CR6.
+func TestASurvivorSeesToALargeDeleteInSlices(t *testing.T) {
+	const messages, atOnce = 5000, 1100
+	pair := [2]*server{newServer(0), newServer(1)}
+	sound := pair[0]
+	var sent []merge.Sent
+	sound.alone(func() {
+		_ = sound.account.Rules.Create("Large", "")
+		_, sent, _ = sound.account.Rules.AddAll("Large", make([]merge.Mail, messages), mailbox.Quota{})
+	})
+	exchange(pair, 1000, func(int, []byte) {})
+	sound.alone(func() {
+		sound.account.Rules.OpenName("Large")
+		_ = sound.account.Rules.Delete("Large")
+	})
+	pair[1] = newServer(1)
+	pair[1].self.Births, sound.self.Births = merge.Births{Birth: 1}, merge.Births{PeerBirth: 1, Fill: merge.Whole}
+	sound.peerWhole, pair[1].peerWhole = true, true
+
+	kept := 0 // for a RENAME of the lost disk's that may yet turn up
+	sound.stepped = func() {
+		was := kept
+		kept = 0
+		for _, s := range sent {
+			if m := sound.account.Ledger.Message(s.ID); m.Escape != nil && m.Escape.Lasts && m.Unheard != 0 {
+				kept++
+			}
+		}
+		if kept-was > atOnce {
+			t.Errorf("one step has seen to %d tombstones", kept-was)
+		}
+	}
+	exchange(pair, 1000, func(int, []byte) {})
+	if health := pair[1].account.Rules.Health(); health != merge.Sound || kept != messages {
+		t.Errorf("the rebuild ends as %v, with %d of %d tombstones seen to", health, kept, messages)
+	}
+}
