@@ -28,7 +28,7 @@ etcd holds only public keys and certificates.
 | with | can | can't |
 | --- | --- | --- |
 | The token, until it expires | Join a host under an unused name. That may then be given sides, and their mail. | Pose as a host that has joined, or read a hash. |
-| A host | Read and change the mail of the pairs that it runs. Lie in its reports, say to draw seeds. | Get the key or hashes of a pair that no order has sent to it, or write an order or another host's entry. |
+| A host | Read and change the mail of the pairs that it runs. Lie in its reports, and so draw up to twice its share of new sides. | Get the key or hashes of a pair that no order has sent to it, or write an order or another host's entry. |
 | A pair's key | That pair's mail and record, and so a false receipt for that pair. | Make an agent start or hand over anything: those need an order. |
 | The healer's key | Send seeds to any host that has joined, and vacate seats. | Read mail without a host too, or wipe a disk that has given no receipt. |
 
@@ -40,6 +40,18 @@ etcd holds only public keys and certificates.
 
 ## After the attack
 [A second reader](checks/attack-hosts-keys.md) found 13 things in the first draft. Its 1 to 7, 9 and 12 are mended, and `test/agent` or a unit test has most. These stand:
-- A host that lies about its room draws seeds, and so keys (8). The answer is `host revoke`, and then a change of every pair's key.
 - etcd checks a watch's rights only when it is made (10), so a thief's open watch lasts until its member restarts. We have not tried that. The manual says to restart them.
 - The token, or any host, can fill etcd's quota, and the token can take a name first (11). It can't overwrite another's request, which has its key in its path, but can delete it.
+
+## A host that lies
+A report is a host's own word. One that claimed to be huge and empty got all 200 of 200 new pairs, on 20 hosts. Nobody can tell a thief that tells the truth, so its fair share is the floor.
+
+| option | |
+| --- | --- |
+| Place at random among the hosts that claim room | It bounds the thief best. But seeds would pile up on some hosts, which lengthens every healing, and a new host would fill no faster than a full one. |
+| Count the sides that the orders give it | It takes the key, fails at the seed, and is empty again. |
+| Compare it with the whole fleet | Two hosts of a small site rightly have far more than the mean. |
+| **Count the keys that it has been given, against its site's other hosts, for its size** | Chosen. An order remembers the last three hosts that it has dropped. The thief got up to 47 keys, where the others had 22. |
+
+The rule is a filter before the usual choice, so it changes nothing while hosts are within twice each other's shares.
+A host that named a site of its own would be the only candidate for every pair that has lost its other site. So the site, like the size, comes from the request to join, which takes the token. For a host that joined under 1.3.0, its first report after the upgrade is believed, once.

@@ -1,6 +1,10 @@
 package config
 
-import "strings"
+import (
+	"net/url"
+	"slices"
+	"strings"
+)
 
 // Directory is the [directory] table: how to reach a fleet's etcd cluster.
 // With it many pairs share one list of accounts, and can move them. journal/fleet.md has the figures for 600 pairs. It is off
@@ -10,6 +14,19 @@ type Directory struct {
 	CAFile    string   `toml:"ca_file"`
 	CertFile  string   `toml:"cert_file"`
 	KeyFile   string   `toml:"key_file"`
+}
+
+// IsLocal reports whether all of it is on loopback, as in a trial. Any other must have TLS and roles.
+func (d Directory) IsLocal() bool {
+	return !slices.ContainsFunc(d.Endpoints, func(endpoint string) bool { return !isOnLoopback(endpoint) })
+}
+
+func isOnLoopback(endpoint string) bool {
+	if !strings.Contains(endpoint, "://") {
+		endpoint = "//" + endpoint
+	}
+	u, err := url.Parse(endpoint)
+	return err == nil && (u.Scheme == "unix" || IsLoopback(u.Hostname()))
 }
 
 // InFleet reports whether the accounts come from a directory, and not from a file.
@@ -46,8 +63,8 @@ func (k *checker) fleet(c *Config) {
 	d := c.Directory
 	k.want((d.CertFile == "") == (d.KeyFile == ""), "directory.cert_file", "and directory.key_file go together")
 	for _, endpoint := range d.Endpoints {
-		plain := strings.HasPrefix(endpoint, "http://") && d.CAFile == "" && d.CertFile == ""
+		plain := strings.HasPrefix(endpoint, "http://") && d.CAFile == "" && d.CertFile == "" && isOnLoopback(endpoint)
 		k.want(plain || strings.HasPrefix(endpoint, "https://"), "directory.endpoints",
-			`must be like "https://etcd1.example.org:2379"; "http://" will do only if no certificates are named`)
+			`must be like "https://etcd1.example.org:2379"; "http://" will do only on loopback, and if no certificates are named`)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -119,11 +118,6 @@ func (c *Config) Exposures() (found []string) {
 	}
 	if key, _ := readKey(c.Peer.KeyFile); strings.HasPrefix(key, "\ufeff") { // it counts, as sides that both have it are linked by it
 		found = append(found, "the pair's key begins with a byte order mark, so it differs from the same text without one: save it without that on both sides")
-	}
-	for _, endpoint := range c.Directory.Endpoints {
-		if u, err := url.Parse(endpoint); err == nil && u.Scheme == "http" && !IsLoopback(u.Hostname()) {
-			return append(found, "the directory is reached without TLS, so password hashes cross in clear text and anybody can pose as it: see docs/fleet.md")
-		}
 	}
 	return found
 }

@@ -73,3 +73,21 @@ func TestAPairsCertificateEndsWithItsKeyAndWithThePair(t *testing.T) {
 		t.Errorf("the new pair has the settings %q", own)
 	}
 }
+
+// Bug K126.
+func TestOnlyTheTokenChangesAHostsSite(t *testing.T) {
+	s := found(t, 1)
+	h := s.hosts["h1"]
+	h.stop()
+	thief := s.as(filepath.Join(h.state, "directory.pem"))
+	must.Get(thief.Put(t.Context(), root+"host/h1/report", `{"site":"elsewhere"}`))(t)
+	if _, err := thief.Delete(t.Context(), root+"wish/terms/h1"); !directory.IsDenied(err) {
+		t.Errorf("it can drop its terms: %v", err)
+	}
+	if list := s.do("host", "list"); !strings.Contains(list, h.place) || strings.Contains(list, "elsewhere") {
+		t.Errorf("its report is believed:\n%s", list)
+	}
+	h.place = "north"
+	s.do(h.joining("--runner", "children")...)
+	must.Await(t, "its new site", func() bool { return strings.Contains(s.do("host", "list"), "north") })
+}

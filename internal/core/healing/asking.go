@@ -56,6 +56,8 @@ func (c *patient) againstStop(host string) string {
 		return c.needs(mailbox.Side(s))
 	case own.up && c.p.Hosts[c.Order.StandIn].IsStopping(c.p.now):
 		return "its stand-in is on " + c.Order.StandIn + ", which is being stopped"
+	case own.up && c.Order.StandIn != "" && c.p.Hosts[c.Order.StandIn].Pulse != Alive && !c.p.HasGivenUp(c.Order.StandIn):
+		return "its stand-in is on " + c.Order.StandIn + ", which is away: bring that back, or run `twinbox host lost` for it"
 	}
 	return ""
 }

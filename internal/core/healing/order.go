@@ -35,6 +35,8 @@ type Order struct {
 	Unread bool `json:"unread,omitempty"`
 	// Former names the hosts that had a side by an earlier order, and may still have it. Each may have the pair's present key, to hand over.
 	Former []string `json:"former,omitempty"`
+	// Told names the last few hosts that were given the key, and are entrusted no more. It counts against their share.
+	Told []string `json:"told,omitempty"`
 	// Drop names hosts whose seed, or unused or discarded machine, the pair was safe without.
 	Drop []string `json:"drop,omitempty"`
 	// Healed has the times of the last two seatings that no person asked for, the later one last.
@@ -52,7 +54,8 @@ type Seed struct {
 // Equal reports whether two orders don't differ.
 func (o Order) Equal(other Order) bool {
 	return o.Hosts == other.Hosts && o.Seed == other.Seed && o.StandIn == other.StandIn && o.LastStandIn == other.LastStandIn && o.Unread == other.Unread &&
-		slices.Equal(o.Former, other.Former) && slices.Equal(o.Drop, other.Drop) && o.Healed[0].Equal(other.Healed[0]) && o.Healed[1].Equal(other.Healed[1])
+		slices.Equal(o.Former, other.Former) && slices.Equal(o.Told, other.Told) &&
+		slices.Equal(o.Drop, other.Drop) && o.Healed[0].Equal(other.Healed[0]) && o.Healed[1].Equal(other.Healed[1])
 }
 
 // Entrusts reports whether a host may be given the pair's key and its credential for the directory.

@@ -148,6 +148,8 @@ func (c *patient) heal(next Order) Condition {
 	a, b := c.sides[mailbox.A], c.sides[mailbox.B]
 	if !c.survives(mailbox.A) && !c.survives(mailbox.B) {
 		switch {
+		case c.Entry.Term == 1 && c.Entry.Pair == 0 && a.host.Pulse == Alive && b.host.Pulse == Alive && c.isAbsent(): // it has had no mail to survive
+			c.page(Failing)
 		case c.isAbsent(), a.host.Pulse == Silent && !a.host.isExcused(c.p.now), b.host.Pulse == Silent && !b.host.isExcused(c.p.now):
 			c.page(NoSurvivor)
 		case c.Entry.Pair == 0: // it has yet to have any mail
@@ -361,7 +363,7 @@ func (c *patient) isWorthMoving(seed Seed) bool {
 func (c *patient) order(next Order, what string) { c.write(next, seating.None, seating.Record{}, what) }
 
 func (c *patient) write(next Order, duty seating.Duty, r seating.Record, what string) {
-	next.Former = c.formerHosts(next)
+	next.Former, next.Told = c.formerHosts(next), c.told(next)
 	c.p.Steps = append(c.p.Steps, Step{Pair: c.Name, What: what, Order: next, Duty: duty, Record: r})
 }
 

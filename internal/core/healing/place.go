@@ -22,6 +22,7 @@ var ErrNoHosts = errors.New("the fleet has no two hosts, in two sites if it has 
 type load struct {
 	Host
 	seats, copies, standIns int
+	keys                    int   // of so many pairs, by their orders
 	incoming, outgoing      int   // seeds that have much left
 	arriving                int64 // their bytes
 	size, mail              int64
@@ -73,10 +74,16 @@ func (ls loads) addPair(name string, o Order) {
 	for s, host := range o.Hosts {
 		if l := ls.byName[host]; l != nil {
 			l.seats++
+			l.keys++
 			l.peers[o.Hosts[1-s]]++
 			if _, has := l.Report.Copies[name]; !has {
 				l.copies++
 			}
+		}
+	}
+	for _, host := range o.Told {
+		if l := ls.byName[host]; l != nil {
+			l.keys++
 		}
 	}
 	if l := ls.byName[o.StandIn]; l != nil {
@@ -89,6 +96,7 @@ func (ls loads) addSeed(pair, to, from string, bytes int64) {
 	if l == nil || source == nil {
 		return
 	}
+	l.keys++
 	l.peers[from]++
 	source.peers[to]++
 	seed, has := l.Report.Copies[pair]
@@ -153,7 +161,7 @@ func (p *planner) place(c *patient, s mailbox.Side, only string, planned bool) (
 		far = near
 	}
 	waits = len(far) > 0
-	far = slices.DeleteFunc(far, func(l *load) bool {
+	far = slices.DeleteFunc(p.loads.withinShares(far), func(l *load) bool {
 		return !l.isReady(p.now) || l.incoming >= mostSeeds || planned && (l.incoming >= mostSeeds-1 || source.outgoing >= mostSeeds)
 	})
 	if len(far) == 0 {
@@ -205,12 +213,12 @@ func (f Fleet) Found(name string, now time.Time) (Step, error) {
 	if len(open) == 0 {
 		return Step{}, ErrNoHosts
 	}
-	a := slices.MinFunc(open, emptier)
+	a := slices.MinFunc(ls.withinShares(open), emptier)
 	open = slices.DeleteFunc(open, func(l *load) bool { return l == a || ls.sites > 1 && l.Report.Site == a.Report.Site })
 	if len(open) == 0 {
 		return Step{}, ErrNoHosts
 	}
-	b := slices.MinFunc(open, func(x, y *load) int { return cmp.Or(cmp.Compare(a.peers[x.Name], a.peers[y.Name]), emptier(x, y)) })
+	b := slices.MinFunc(ls.withinShares(open), func(x, y *load) int { return cmp.Or(cmp.Compare(a.peers[x.Name], a.peers[y.Name]), emptier(x, y)) })
 	step := Step{Pair: name, What: "found it on " + a.Name + " and " + b.Name, Order: Order{Hosts: [2]string{a.Name, b.Name}}, Duty: seating.ToBegin,
 		Record: seating.Record{Term: 1, Hosted: true, Seats: [2]seating.Seat{{Host: a.Name}, {Host: b.Name}}}}
 	step.Order.StandIn = ls.standIn(step.Order, now)

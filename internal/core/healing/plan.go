@@ -63,7 +63,7 @@ var Causes = map[Cause]string{
 	NoRoom:     "it is on one copy, and no host has room for another: add one",
 	Unsettled:  "the directory was restored, and a side has not confirmed its record since: bring that back, or run `twinbox host lost --force`, or `twinbox pair vacate --force`",
 	Parted:     "both sides run, and have not heard each other for the whole grace: mend the network between their hosts",
-	Failing:    "it is on one copy, and the agent can't make another: see `twinbox host list`",
+	Failing:    "it lacks a copy, and the agent can't make one: see `twinbox host list`",
 	Ailing:     "a side runs, but could not serve alone: see `twinbox status`, and mend it or drain its host",
 	Overdue:    "it has been on one copy for twice the grace, and its other side is neither back nor given up: see `twinbox host list`, or run `twinbox host lost`",
 	SeedKept:   "a seed is of a disk that it has lost since, and may have the last copy of some mail: restore from it, or run `twinbox side discard`",

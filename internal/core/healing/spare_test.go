@@ -110,3 +110,38 @@ func TestADeadHostIsPagedForThoughElectionsKeepItAlive(t *testing.T) {
 		}
 	}
 }
+
+// Bug OG10.
+func TestASideIsNotStoppedBesideOneThatHasItsAilmentAndAnother(t *testing.T) {
+	f, now := linkedPair([2]Ailment{Full, Full}, [2]bool{}, Safe), time.Unix(1_800_000_000, 0)
+	f.change("h1", func(_ *Host, c *Copy) { c.SetAilments(map[Ailment]bool{Full: true, Unroutable: true}) })
+	if len(f.AgainstStop("h0", now)) == 0 || f.MayRestart("p", f.Hosts["h0"].Report.Copies["p"], now) {
+		t.Error("the only side that routers reach may go")
+	}
+	if reasons := f.AgainstStop("h1", now); len(reasons) > 0 {
+		t.Errorf("the other may not: %q", reasons)
+	}
+}
+
+// Bug HL8.
+func TestASideIsNotStoppedWhileItsStandInIsAway(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		f := linkedPair([2]Ailment{}, [2]bool{}, Safe)
+		f.change("h2", func(h *Host, _ *Copy) { h.Pulse, h.Wish.Lost = Away, lost })
+		if reasons := f.AgainstStop("h0", time.Unix(1_800_000_000, 0)); (len(reasons) == 0) != lost {
+			t.Errorf("lost: %v: %q", lost, reasons)
+		}
+	}
+}
+
+// Bug K243.
+func TestANewPairThatCannotStartIsNotSaidToHaveNoSurvivor(t *testing.T) {
+	f := linkedPair([2]Ailment{}, [2]bool{}, Apart)
+	f.changePair(func(p *Pair) { p.Entry.Pair, p.Entry.Seats = 0, [2]seating.Seat{{Host: "h0"}, {Host: "h1"}} })
+	for _, host := range []string{"h0", "h1"} {
+		f.change(host, func(_ *Host, c *Copy) { *c = Copy{Side: c.Side, State: Dead, Trouble: "no certificate"} })
+	}
+	if pages := f.Plan(time.Unix(1_800_000_000, 0)).Pages; len(pages) != 1 || pages[0].Cause != Failing {
+		t.Errorf("%v", pages)
+	}
+}

@@ -177,6 +177,9 @@ func (f Folder) NewToken(ctx context.Context, life time.Duration) (t Token, _ er
 		return t, err
 	}
 	defer c.Close()
+	if err := f.checkPeerPorts(ctx, directory.Root{Client: c}); err != nil {
+		return t, err
+	}
 	key := trust.KeyOfToken(t.Secret)
 	user, err := directory.Root{Client: c}.AllowJoining(ctx, key.ID(), isOpen(t.Endpoints))
 	if err != nil {

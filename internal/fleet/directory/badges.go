@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -22,7 +23,7 @@ import (
 // See journal/hosts-keys.md.
 const (
 	badgeKey = root + "badge/" // hostKind, host; or pairKind, pair, "/", the key's ID -> a certificate
-	askKey   = root + "ask/"   // joinKind, host, "/", a public key; or hostKind, host, "/", pair, "/", a public key -> nothing, until it is answered
+	askKey   = root + "ask/"   // joinKind, host, "/", a public key; or hostKind, host, "/", pair, "/", a public key -> a host's terms, until it is answered
 
 	hostKind, pairKind, joinKind = "host/", "pair/", "join/"
 )
@@ -64,8 +65,8 @@ func (h Holder) read(ctx context.Context, c *Client) ([]byte, error) {
 var ErrNoDoorkeeper = errors.New("nobody has signed its certificate: is `twinbox fleet serve` running?")
 
 // Join asks for a host's certificate, with a token's credential, and returns the one that its name then has.
-func (h Holder) Join(ctx context.Context, c *Client, within time.Duration) ([]byte, error) {
-	asked, err := c.txn(ctx, nil, []etcd.Op{etcd.OpPut(askKey+joinKind+h.Name+"/"+string(h.Key), "")})
+func (h Holder) Join(ctx context.Context, c *Client, terms healing.Terms, within time.Duration) ([]byte, error) {
+	asked, err := c.txn(ctx, nil, []etcd.Op{etcd.OpPut(askKey+joinKind+h.Name+"/"+string(h.Key), encode(terms))})
 	if err != nil {
 		return nil, err
 	}
@@ -119,12 +120,12 @@ func (d Doorkeeper) Run(ctx context.Context) {
 	var swept time.Time
 	for ctx.Err() == nil {
 		var trouble error
-		revision, err := d.Client.scan(ctx, askKey, func(request string, _ []byte, _ int64) error {
-			trouble = errors.Join(trouble, d.answer(ctx, request))
+		revision, err := d.Client.scan(ctx, askKey, func(request string, terms []byte, _ int64) error {
+			trouble = errors.Join(trouble, d.answer(ctx, request, terms))
 			return nil
 		})
 		if time.Since(swept) > sweepEvery {
-			swept, trouble = time.Now(), errors.Join(trouble, d.sweep(ctx))
+			swept, trouble = time.Now(), errors.Join(trouble, d.sweep(ctx), d.believeOnce(ctx))
 		}
 		if err = errors.Join(err, trouble); err == nil {
 			d.Client.awaitEvent(ctx, doorkeeperRest, askKey, etcd.WithPrefix(), etcd.WithRev(revision+1), etcd.WithFilterDelete())
@@ -148,7 +149,7 @@ func parseAsk(request string) (h Holder, host string, ok bool) {
 	return h, "", false
 }
 
-func (d Doorkeeper) answer(ctx context.Context, request string) error {
+func (d Doorkeeper) answer(ctx context.Context, request string, terms []byte) error {
 	h, host, allowed := parseAsk(request)
 	if allowed && h.IsPair {
 		order, badge, err := Post{d.Client, host}.Warrant(ctx, h.Name)
@@ -159,7 +160,7 @@ func (d Doorkeeper) answer(ctx context.Context, request string) error {
 	}
 	if !allowed {
 		d.Log.Warn("refused a certificate", "request", fmt.Sprintf("%.200s", request))
-	} else if err := d.admit(ctx, h); err != nil {
+	} else if err := d.admit(ctx, h, terms); err != nil {
 		return err
 	}
 	_, err := d.Client.txn(ctx, nil, []etcd.Op{etcd.OpDelete(askKey + request)})
@@ -167,12 +168,16 @@ func (d Doorkeeper) answer(ctx context.Context, request string) error {
 }
 
 // admit publishes the certificate last, so that it works at once. Of two hosts that ask for one name, the loser's user is of no use without one.
-func (d Doorkeeper) admit(ctx context.Context, h Holder) error {
+func (d Doorkeeper) admit(ctx context.Context, h Holder, terms []byte) error {
 	c, root := d.Client, Root{d.Client}
-	if badge, err := h.read(ctx, c); err != nil || badge != nil {
+	badge, err := h.read(ctx, c)
+	if err == nil && !h.IsPair && (badge == nil || KeyOfBadge(badge) == h.Key) {
+		err = d.noteTerms(ctx, h.Name, terms)
+	}
+	if err != nil || badge != nil {
 		return err
 	}
-	badge, err := d.Sign(h.user(), h.Key)
+	badge, err = d.Sign(h.user(), h.Key)
 	if err == nil && !d.Open {
 		err = root.addRole(ctx, h.role())
 		if err == nil {
@@ -279,4 +284,13 @@ func (s Seats) Entrust(ctx context.Context, r Reading, o healing.Order) error {
 	}
 	_, err := guarded(ctx, s.Client, []Guard{s.guard(r), {absent(orderKey + s.Pair)}}, ops...)
 	return err
+}
+
+// KeyOfBadge returns the key that a certificate is for, or "".
+func KeyOfBadge(badge []byte) trust.PublicKey {
+	certificate, err := x509.ParseCertificate(badge)
+	if err != nil {
+		return ""
+	}
+	return trust.KeyOf(certificate)
 }

@@ -136,6 +136,9 @@ func (b *Board) host(name string, outdated bool) healing.Host {
 	}
 	h := healing.Host{Name: name, Outdated: outdated, Back: has(backLeaf), Reported: b.written[hostKey+name+"/"+reportLeaf],
 		Report: decodedOnce(b, b.hosts, name+"/"+reportLeaf, decodeReport), Wish: decodedOnce(b, b.wishes, "host/"+name, decodeOrZero[healing.Wish])}
+	if h.Terms = decodedOnce(b, b.wishes, termsKind+name, decodeOrZero[healing.Terms]); h.Terms.Site != "" && h.Report.Site != "" {
+		h.Report.Site = h.Terms.Site
+	}
 	wished := b.written[wishKey+"host/"+name]
 	isSameRun := h.Report.Run != "" && h.Report.Run == h.Wish.Run // new leases alone don't show a restart
 	h.Restarted, h.Wish.Run = !isSameRun && b.written[hostKey+name+"/"+aliveLeaf] > wished, ""

@@ -63,6 +63,7 @@ var ErrConflict = errors.New("the record in the directory has changed meanwhile"
 type Client struct {
 	etcd     *etcd.Client
 	members  *members
+	guarded  atomic.Bool // it is on loopback, or has been seen to enforce roles
 	pageSize int64
 	database *userdb.DB              // nil if the accounts come from none
 	keyring  atomic.Pointer[Keyring] // that of a server or a router
@@ -73,6 +74,9 @@ type Client struct {
 
 // Open does not wait for the directory, and succeeds while that is away.
 func Open(c config.Directory) (*Client, error) {
+	if i := slices.IndexFunc(c.Endpoints, func(e string) bool { return !strings.HasPrefix(e, "https://") }); i >= 0 && !c.IsLocal() {
+		return nil, fmt.Errorf(`%q must be like "https://etcd1.example.org:2379": without TLS anybody on the network could set any password`, c.Endpoints[i])
+	}
 	retry := backoff.DefaultConfig
 	retry.MaxDelay = 5 * time.Second
 	options := etcd.Config{
@@ -94,13 +98,15 @@ func Open(c config.Directory) (*Client, error) {
 	}
 	members := newMembers(options)
 	options.DialOptions = append(slices.Clone(options.DialOptions),
-		grpc.WithStatsHandler(addressing{}), grpc.WithChainUnaryInterceptor(members.call, callWithLeader), grpc.WithChainStreamInterceptor(streamWithLeader))
+		grpc.WithStatsHandler(addressing{}), grpc.WithChainUnaryInterceptor(members.callVetted, members.call, callWithLeader), grpc.WithChainStreamInterceptor(streamWithLeader))
 	client, err := etcd.New(options)
 	if err != nil {
 		return nil, fmt.Errorf("the directory: %w", err)
 	}
 	go members.choose(client)
-	return &Client{etcd: client, members: members, pageSize: pageSize}, nil
+	opened := &Client{etcd: client, members: members, pageSize: pageSize}
+	opened.guarded.Store(c.IsLocal())
+	return opened, nil
 }
 
 // Close ends the connections.

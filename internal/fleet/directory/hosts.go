@@ -22,7 +22,7 @@ import (
 const (
 	hostKey  = root + "host/"  // host, "/", one of the leaves below
 	orderKey = root + "order/" // pair -> healing.Order. Only a pair that runs on hosts has one
-	wishKey  = root + "wish/"  // "host/", host -> healing.Wish; "pair/", pair -> healing.Move; "discard/", pair -> healing.Discard; "ended/", pair -> two machines
+	wishKey  = root + "wish/"  // "host/", host -> healing.Wish; "pair/", pair -> healing.Move; "discard/", pair -> healing.Discard; "ended/", pair -> two machines; "terms/", host -> healing.Terms
 
 	reportLeaf = "report" // -> healing.Report
 	aliveLeaf  = "alive"  // -> nothing, under a short lease

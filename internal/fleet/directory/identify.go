@@ -31,7 +31,15 @@ func (m *mirror) identify(ctx context.Context) (string, int64, error) {
 		id, revision = cmp.Or(m.elder.id, id), max(m.elder.revision, revision)
 		m.elder.mu.RUnlock()
 	}
-	r, err := m.client.get(ctx, idKey)
+	if err := checkGuarded(ctx, m.client); err != nil {
+		return "", 0, err
+	}
+	r, err := m.client.get(ofAnyCluster(ctx), idKey)
+	for range m.client.members.options.Endpoints[1:] { // the next may be the right one
+		if err == nil && (len(r.Kvs) == 0 || id != "" && id != string(r.Kvs[0].Value)) {
+			r, err = m.client.get(ofAnyCluster(ctx), idKey)
+		}
+	}
 	switch {
 	case err != nil:
 		return "", 0, err
@@ -44,6 +52,9 @@ func (m *mirror) identify(ctx context.Context) (string, int64, error) {
 		return "", 0, fmt.Errorf("%w: it is older than the copy; see docs/fleet.md on restoring etcd", errRefused)
 	case m.elder != nil && m.elder.hasSeenFork():
 		return "", 0, errRefused
+	}
+	if m.runs { // or nothing would identify it anew
+		m.client.members.cluster.id.Store(r.Header.ClusterId)
 	}
 	return string(r.Kvs[0].Value), r.Header.Revision, nil
 }

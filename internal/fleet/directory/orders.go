@@ -108,7 +108,7 @@ func (v View) WishDiscard(ctx context.Context, pair string, d healing.Discard) e
 // ForgetHost deletes a host's report and wish. It fails with ErrConflict if any order has been written since the view, or the host is back.
 func (v View) ForgetHost(ctx context.Context, host string) error {
 	_, err := guarded(ctx, v.client, []Guard{noneSince(orderKey, v.ordersAt), {absent(Post{Host: host}.path(aliveLeaf))}},
-		etcd.OpDelete(hostKey+host+"/", etcd.WithPrefix()), etcd.OpDelete(wishKey+"host/"+host))
+		etcd.OpDelete(hostKey+host+"/", etcd.WithPrefix()), etcd.OpDelete(wishKey+"host/"+host), etcd.OpDelete(wishKey+termsKind+host))
 	return err
 }
 

@@ -61,6 +61,11 @@ func (c *Client) AddPair(ctx context.Context, p Pair, replace bool) error {
 	if err := p.check(); err != nil {
 		return err
 	}
+	if err := checkGuarded(ctx, c); errors.Is(err, ErrUnguarded) {
+		return fmt.Errorf("the directory: %w", ErrUnguarded)
+	} else if err != nil {
+		return err
+	}
 	if err := c.found(ctx); err != nil {
 		return err
 	}
@@ -239,7 +244,7 @@ func decodePair(name string, value []byte) (p Pair, err error) {
 	return p, nil
 }
 
-func encode[T Pair | Account | Step | removal | departure | seal | request | storedRecord | seating.Report | storedOrder | healing.Wish | healing.Move | healing.Discard | [2]uint64](record T) string {
+func encode[T Pair | Account | Step | removal | departure | seal | request | storedRecord | seating.Report | storedOrder | healing.Wish | healing.Move | healing.Discard | healing.Terms | [2]uint64](record T) string {
 	text, _ := json.Marshal(record) // these hold nothing that it could refuse
 	return string(text)
 }

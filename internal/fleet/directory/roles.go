@@ -48,6 +48,32 @@ func pairRole(pair string) role {
 // IsDenied reports whether etcd's roles have refused a request.
 func IsDenied(err error) bool { return errors.Is(err, rpctypes.ErrPermissionDenied) }
 
+// ErrUnguarded is for an etcd that lets every client do everything.
+var ErrUnguarded = errors.New("its authentication is off, so any of its clients could set any password: give it roles, as docs/fleet.md says")
+
+// checkGuarded passes an etcd on loopback. It first tries a read that no role allows, as only root may ask, and each asking is a write to etcd's log.
+func checkGuarded(ctx context.Context, c *Client) error {
+	if c.guarded.Load() {
+		return nil
+	}
+	_, err := c.get(ofAnyCluster(ctx), root, etcd.WithCountOnly())
+	if err == nil {
+		var status *etcd.AuthStatusResponse
+		err = Root{c}.manage(ctx, func(ctx context.Context) (_ any, err error) {
+			status, err = c.etcd.AuthStatus(ctx)
+			return status, err
+		})
+		if err == nil && !status.Enabled {
+			return fmt.Errorf("%w: %w", errRefused, ErrUnguarded)
+		}
+	}
+	if err != nil && !IsDenied(err) {
+		return err
+	}
+	c.guarded.Store(true)
+	return nil
+}
+
 // manage makes one call about users and roles. It takes some errors for a sign that this was done before.
 func (c Root) manage(ctx context.Context, call func(context.Context) (any, error), done ...error) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -108,6 +134,20 @@ func (c Root) deleteUsers(ctx context.Context, which func(user string) bool) err
 		}
 	}
 	return err
+}
+
+// PeerURLs returns those at which etcd's members reach each other.
+func (c Root) PeerURLs(ctx context.Context) (urls []string, _ error) {
+	err := c.manage(ctx, func(ctx context.Context) (any, error) {
+		r, err := c.Client.etcd.MemberList(ctx)
+		if err == nil {
+			for _, member := range r.Members {
+				urls = append(urls, member.PeerURLs...)
+			}
+		}
+		return r, err
+	})
+	return urls, err
 }
 
 // Found gives a new directory its id.

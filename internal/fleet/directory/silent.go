@@ -36,6 +36,7 @@ const (
 type members struct {
 	options etcd.Config // with all of them
 	doubt   chan struct{}
+	cluster cluster
 
 	slowAt atomic.Pointer[time.Time]
 	uses   sync.Map // of *use
@@ -148,7 +149,7 @@ func (m *members) leaveOutSilent(client *etcd.Client) {
 	}
 	var before []string
 	for ctx := client.Ctx(); ; {
-		call := rollCallOf(ctx, probes)
+		call := rollCallOf(ctx, probes, &m.cluster)
 		silent := call.silent
 		if len(call.answered) == 0 {
 			silent = nil
@@ -177,12 +178,12 @@ func (m *members) leaveOutSilent(client *etcd.Client) {
 
 // rollCall is how the members have answered one question. One that refuses isn't silent, as the client passes over it anyway.
 type rollCall struct {
-	silent   []string      // endpoints
+	silent   []string      // endpoints, and those of another cluster
 	answered []string      // addresses
 	lag      time.Duration // how long the others were waited for, at most, after the first answer
 }
 
-func rollCallOf(ctx context.Context, probes map[string]etcdserverpb.KVClient) rollCall {
+func rollCallOf(ctx context.Context, probes map[string]etcdserverpb.KVClient, home *cluster) rollCall {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	call, began, limit := rollCall{lag: slowAfter}, time.Now(), time.AfterFunc(silenceLimit, cancel)
@@ -192,10 +193,12 @@ func rollCallOf(ctx context.Context, probes map[string]etcdserverpb.KVClient) ro
 	for endpoint, probe := range probes {
 		asking.Go(func() {
 			var member peer.Peer
-			_, err := probe.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(idKey)}, grpc.Peer(&member))
+			r, err := probe.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(idKey)}, grpc.Peer(&member))
 			mu.Lock()
 			defer mu.Unlock()
 			switch {
+			case err == nil && home.isForeign(r.Header):
+				call.silent = append(call.silent, endpoint)
 			case err == nil:
 				if call.answered = append(call.answered, member.Addr.String()); len(call.answered) == 1 {
 					call.lag = min(max(slowAfter, lagFactor*time.Since(began)), patience)

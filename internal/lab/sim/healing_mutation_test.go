@@ -53,7 +53,7 @@ var healingMutations = []struct {
 	{"only kept seats", "has unseated its peer", []edit{{"core/seating/member.go", "case e.Hosted && (", "case false && ("}}},
 	{"retiring in a move", "TestADrainRetiresEverySideAndMovesTheStandIns", []edit{{healingPair, "			next.Seed.Retire = c.Entry.Seats[s].Machine\n", "c.seat(s, next)\nreturn Moving\n"}}},
 	{"replacing a side that lacks its volume", "TestASideThatHasLostItsVolumeRetires", []edit{{healingPair, "case c.isDown(s), c.isBroken(s):", "case c.isDown(s):"}}},
-	{"no stop beside an ill side", "TestIllHosts", []edit{{healingSpare, `case other.Ails != "" &&`, "case false &&"}}},
+	{"no stop beside an ill side", "TestIllHosts", []edit{{healingSpare, `case other.ailsBeyond(own) != "":`, "case false:"}}},
 	{"no stop of a side that is ahead", "TestIllHosts", []edit{{healingSpare, "case own.Ahead:", "case false:"}}},
 	{"a page for an ill side", "TestIllHosts", []edit{{healingSpare, "own.up && own.copy.Chronic &&", "false && own.up &&"}}},
 	{"a page whatever the leases say", "TestIllHosts", []edit{{healingPair, "if c.isOverdue() {", "if false {"}}},

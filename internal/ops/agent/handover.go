@@ -62,14 +62,14 @@ func (m *machine) serveKeys(ctx context.Context, port net.Listener) error {
 func (m *machine) handOver(r *http.Request) ([]string, error) {
 	ctx, what, pair, caller := r.Context(), r.PathValue("what"), r.PathValue("pair"), directory.Holder{Name: r.PathValue("host")}
 	errStranger := errors.New("the caller has not proved that it is that host")
-	if !isHostable(pair) || !config.IsHostName(caller.Name) || !trust.Proves(r.TLS.PeerCertificates, keyOf(m.notices.Badge(caller))) {
+	if !isHostable(pair) || !config.IsHostName(caller.Name) || !trust.Proves(r.TLS.PeerCertificates, directory.KeyOfBadge(m.notices.Badge(caller))) {
 		return nil, errStranger
 	}
 	order, badge, err := directory.Post{Client: m.post.Client, Host: caller.Name}.Warrant(ctx, pair)
 	switch {
 	case err != nil:
 		return nil, err
-	case !trust.Proves(r.TLS.PeerCertificates, keyOf(badge)):
+	case !trust.Proves(r.TLS.PeerCertificates, directory.KeyOfBadge(badge)):
 		return nil, errStranger
 	case !mayHave(order, caller.Name, what) || !slices.Contains(order.Hosts[:], m.host.Name):
 		m.Log.Warn("refused a host a pair's secret", "pair", pair, "host", caller.Name)
@@ -95,7 +95,7 @@ func (m *machine) fetch(ctx context.Context, view directory.View, from, what, pa
 	}()
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	they := keyOf(m.notices.Badge(directory.Holder{Name: from}))
+	they := directory.KeyOfBadge(m.notices.Badge(directory.Holder{Name: from}))
 	via := trust.NewChannel(trust.Ends{We: func() trust.Identity { return m.we }, They: func() []trust.PublicKey { return []trust.PublicKey{they} }})
 	defer via.Close()
 	body, err := admin.Client{Address: view.Hosts[from].Report.Address, Via: via}.Open(ctx, http.MethodGet, "/"+what+"/"+pair+"/"+m.host.Name, nil)

@@ -3,7 +3,6 @@ package agent
 import (
 	"cmp"
 	"context"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,11 +17,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinbox.dev/twinbox/internal/config"
+	"twinbox.dev/twinbox/internal/core/healing"
 	"twinbox.dev/twinbox/internal/fleet/authority"
 	"twinbox.dev/twinbox/internal/fleet/directory"
 	"twinbox.dev/twinbox/internal/storage/disk"
 	"twinbox.dev/twinbox/internal/support/memory"
-	"twinbox.dev/twinbox/internal/support/trust"
 )
 
 // The runners.
@@ -180,7 +179,12 @@ func Join(ctx context.Context, dir string, token authority.Token, h Host) error 
 	if err != nil {
 		return err
 	}
-	badge, err := state.askToJoin(ctx, token, directory.Holder{Name: h.Name, Key: we.Keys[0]})
+	terms := healing.Terms{Site: h.Site}
+	for _, path := range h.Volumes {
+		usage, _ := vfs.Default.GetDiskUsage(path) // one that fails counts for nothing
+		terms.Size += int64(usage.TotalBytes)
+	}
+	badge, err := state.askToJoin(ctx, token, directory.Holder{Name: h.Name, Key: we.Keys[0]}, terms)
 	if err != nil {
 		return err
 	}
@@ -236,7 +240,7 @@ func (s State) checkChange(next Host, token authority.Token) error {
 	return err
 }
 
-func (s State) askToJoin(ctx context.Context, token authority.Token, we directory.Holder) ([]byte, error) {
+func (s State) askToJoin(ctx context.Context, token authority.Token, we directory.Holder, terms healing.Terms) ([]byte, error) {
 	credential := s.path("token.pem")
 	defer os.Remove(credential)
 	if err := errors.Join(writeFile(s.path(authority.CAFile), []byte(token.CA), public), writeFile(credential, token.Credential(), secret)); err != nil {
@@ -247,23 +251,14 @@ func (s State) askToJoin(ctx context.Context, token authority.Token, we director
 		return nil, err
 	}
 	defer c.Close()
-	badge, err := we.Join(ctx, c, joinPatience)
+	badge, err := we.Join(ctx, c, terms, joinPatience)
 	switch {
 	case directory.IsDenied(err):
 		return nil, fmt.Errorf("a later token has replaced this one: %w", err)
 	case err != nil:
 		return nil, fmt.Errorf("joining as %s: %w", we.Name, err)
-	case keyOf(badge) != we.Key:
+	case directory.KeyOfBadge(badge) != we.Key:
 		return nil, fmt.Errorf("another machine has joined as %s: choose another name, or if that one is gone, run `twinbox host remove %[1]s`", we.Name)
 	}
 	return badge, nil
-}
-
-// keyOf returns the key that a certificate is for, or "".
-func keyOf(badge []byte) trust.PublicKey {
-	certificate, err := x509.ParseCertificate(badge)
-	if err != nil {
-		return ""
-	}
-	return trust.KeyOf(certificate)
 }

@@ -31,7 +31,8 @@ func seatOf(d *protocol.Disk, s replica.Status) Seat {
 func (m *Monitor) Copy(grace time.Duration) healing.Copy {
 	s := m.Side(false)
 	c := s.copy(grace, m.node.Status().Lease)
-	c.Born, c.Ails = m.node.Disk().Birth+1, s.ailment(m.node.WaitsForRoom())
+	c.Born = m.node.Disk().Birth + 1
+	c.SetAilments(s.ailments(m.node.WaitsForRoom()))
 	return c
 }
 
@@ -70,22 +71,14 @@ func (s Side) copy(grace, lease time.Duration) healing.Copy {
 	return c
 }
 
-func (s Side) ailment(waitsForRoom bool) healing.Ailment {
-	switch {
-	case s.DiskStalls() && !waitsForRoom:
-		return healing.Hung
-	case s.noVolume():
-		return healing.Diskless
-	case s.DiskFull, s.DiskStalls():
-		return healing.Full
-	case s.lacksOnlyCopy():
-		return healing.Stranded
-	case s.DamagedBodies > 0:
-		return healing.Damaged
-	case s.Unready != "":
-		return healing.Unready
-	case s.Finds("route"):
-		return healing.Unroutable
+func (s Side) ailments(waitsForRoom bool) map[healing.Ailment]bool {
+	return map[healing.Ailment]bool{
+		healing.Hung:       s.DiskStalls() && !waitsForRoom,
+		healing.Diskless:   s.noVolume(),
+		healing.Full:       s.DiskFull || s.DiskStalls() && waitsForRoom,
+		healing.Stranded:   s.lacksOnlyCopy(),
+		healing.Damaged:    s.DamagedBodies > 0,
+		healing.Unready:    s.Unready != "",
+		healing.Unroutable: s.Finds("route"),
 	}
-	return ""
 }

@@ -8,6 +8,12 @@ import (
 	"twinbox.dev/twinbox/internal/storage/volume"
 )
 
+func gravest(s Side, waitsForRoom bool) healing.Ailment {
+	var c healing.Copy
+	c.SetAilments(s.ailments(waitsForRoom))
+	return c.Ails
+}
+
 // Bugs FH2, FH5, PB1, PB11 and US10.
 func TestASideTellsItsAgentWhyItCouldNotServeAlone(t *testing.T) {
 	for want, s := range map[healing.Ailment]Side{
@@ -20,11 +26,11 @@ func TestASideTellsItsAgentWhyItCouldNotServeAlone(t *testing.T) {
 		healing.Unready:    {Unready: "waiting"},
 		healing.Unroutable: {Findings: []Finding{{Kind: "route", Health: Warning}}},
 	} {
-		if got := s.ailment(false); got != want {
+		if got := gravest(s, false); got != want {
 			t.Errorf("%q, not %q", got, want)
 		}
 	}
-	if got := (Side{Stalled: 60}).ailment(true); got != healing.Full {
+	if got := gravest(Side{Stalled: 60}, true); got != healing.Full {
 		t.Errorf("a sync that waits for room: %q", got)
 	}
 	for behind, want := range map[Seconds]bool{0.5: false, 5: true} {

@@ -19,6 +19,7 @@ type Options struct {
 	Dir    string
 	Listen string            // a host and a port
 	TLS    transport.TLSInfo // empty for none
+	Token  string            // from which a new cluster gets its number
 }
 
 // Server is a running member.
@@ -35,6 +36,7 @@ func Start(o Options) (*Server, error) {
 	}
 	c := embed.NewConfig()
 	c.Dir, c.ClientTLSInfo = o.Dir, o.TLS
+	c.InitialClusterToken += o.Token
 	c.ListenClientUrls, c.AdvertiseClientUrls = []url.URL{address}, []url.URL{address}
 	if !o.TLS.Empty() { // on a port that it shares with HTTP, gRPC can't end a connection, and Close waits for a client that has died
 		c.ListenClientHttpUrls = []url.URL{{Scheme: "https", Host: "127.0.0.1:0"}}
