@@ -1,8 +1,10 @@
 package standinhost
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"twinbox.dev/twinbox/internal/config"
@@ -18,8 +20,11 @@ func Line(name, pairKey string, quota config.Size) (string, error) {
 	if !standin.ValidName(name) {
 		return "", badName(name)
 	}
-	return fmt.Sprintf("%s %s %v\n", name, standin.CodeOf(pairKey), quota), nil
+	return fmt.Sprintf("%s %s %v # enrolment %s\n", name, standin.CodeOf(pairKey), quota, rand.Text()[:8]), nil
 }
+
+// enrolmentMark is in a comment, which a stand-in of 1.3.0 passes over.
+var enrolmentMark = regexp.MustCompile(`^ *enrolment ([A-Z2-7]{8})\b`)
 
 func badName(name string) error {
 	return fmt.Errorf("%.70q is no name for a pair: use up to 64 letters, digits, dots, hyphens and underscores", name)
@@ -40,12 +45,15 @@ func (path PairsFile) Pairs() ([]standin.Pair, error) {
 func parsePairs(path, text string) (pairs []standin.Pair, problems error) {
 	places := map[string]int{}
 	for i, line := range strings.Split(text, "\n") {
-		line, _, _ = strings.Cut(line, "#")
+		line, comment, _ := strings.Cut(line, "#")
 		fields := strings.Fields(line)
 		if len(fields) == 0 {
 			continue
 		}
 		p, err := parseLine(fields)
+		if mark := enrolmentMark.FindStringSubmatch(comment); mark != nil {
+			p.Enrolment = mark[1]
+		}
 		if err != nil {
 			problems = errors.Join(problems, fmt.Errorf("%s, line %d: %w", path, i+1, err))
 		} else if place, again := places[p.Name]; again {

@@ -13,6 +13,7 @@ func TestTheFileOfPairs(t *testing.T) {
 	code := string(standin.CodeOf("key"))
 	text := "# ours\r\n" + must.Get(Line("one", "old", 1<<20))(t) + "two " + code + " # no quota\r\n\n" + must.Get(Line("one", "new", 3<<30))(t)
 	want := []standin.Pair{{Name: "one", Code: standin.CodeOf("new"), Quota: 3 << 30}, {Name: "two", Code: standin.Code(code), Quota: int64(DefaultQuota)}}
+	want[0].Enrolment = strings.TrimSpace(text[strings.LastIndex(text, " "):])
 	if got := must.Get(parsePairs("pairs", text))(t); !slices.Equal(got, want) {
 		t.Fatalf("got %v, want %v", got, want)
 	}

@@ -249,7 +249,7 @@ func BenchmarkAppend(b *testing.B) {
 			b.Run(fmt.Sprint(where, "/", size), func(b *testing.B) {
 				var k Keeper = must.Get(OpenFolder(vfs.Default, b.TempDir(), 1<<40))(b)
 				if where == "service" {
-					k = startServiceIn(b, vfs.Default, b.TempDir(), Pair{"p", CodeOf("key"), 1 << 40}).client(having("key"))
+					k = startServiceIn(b, vfs.Default, b.TempDir(), Pair{Name: "p", Code: CodeOf("key"), Quota: 1 << 40}).client(having("key"))
 				}
 				if where != "folder" {
 					k = Seal(k, having("key"))

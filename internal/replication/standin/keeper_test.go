@@ -27,7 +27,7 @@ var keepers = map[string]func(t *testing.T, budget int64) Keeper{
 		})
 	},
 	"service": func(t *testing.T, budget int64) Keeper {
-		return Seal(startService(t, vfs.NewMem(), Pair{"p", CodeOf("key"), budget}).client(having("key")), having("key"))
+		return Seal(startService(t, vfs.NewMem(), Pair{Name: "p", Code: CodeOf("key"), Quota: budget}).client(having("key")), having("key"))
 	},
 }
 

@@ -34,6 +34,8 @@ type Pair struct {
 	Name  string // of its folder: see ValidName
 	Code  Code
 	Quota int64 // in bytes
+	// Enrolment, unless it is "", differs each time that the operator enrols it. Only its Code then counts, though its sides have changed that.
+	Enrolment string
 }
 
 var pairName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,63}$`)
@@ -114,8 +116,14 @@ func (s *Service) enrol(p Pair) error {
 		t = &tenant{Tenant: Tenant{p.Name, s.o.FS, s.o.FS.PathJoin(s.o.Dir, p.Name)}, turn: make(lock, 1), guests: map[*guest]bool{}}
 		s.tenants[p.Name] = t
 	}
-	isNew := t.enrolled.Code != p.Code
+	isAgain := p.Enrolment != "" && p.Enrolment != t.enrolled.Enrolment
+	isNew := t.enrolled.Code != p.Code || isAgain
 	s.mu.Unlock()
+	if isAgain {
+		if err := t.noteEnrolment(s.ctx, p); err != nil {
+			return err
+		}
+	}
 	codes, err := t.codesOf(p.Code)
 	if err != nil {
 		return err

@@ -70,7 +70,7 @@ func awaitAnswer(t *testing.T, k Keeper, want error) {
 }
 
 func TestAServiceKeepsItsPairsApartAndAdmitsNoOthers(t *testing.T) {
-	one, two := Pair{"one", CodeOf("key 1"), 1 << 20}, Pair{"two", CodeOf("key 2"), 0}
+	one, two := Pair{Name: "one", Code: CodeOf("key 1"), Quota: 1 << 20}, Pair{Name: "two", Code: CodeOf("key 2"), Quota: 0}
 	s := startService(t, vfs.NewMem(), one, two)
 	first, second, stranger := s.client(having("key 1")), s.client(having("key 2")), s.client(having("key 3"))
 	must.Succeed(t, Append(t.Context(), first, batch("a-1", 0, "n", "head")))
@@ -83,7 +83,7 @@ func TestAServiceKeepsItsPairsApartAndAdmitsNoOthers(t *testing.T) {
 	}
 
 	two.Quota = 1 << 20
-	must.Succeed(t, s.Admit([]Pair{two, {"three", CodeOf("key 3"), 1 << 20}}))
+	must.Succeed(t, s.Admit([]Pair{two, {Name: "three", Code: CodeOf("key 3"), Quota: 1 << 20}}))
 	must.Succeed(t, Append(t.Context(), second, batch("a-1", 0, "n", "another")))
 	awaitAnswer(t, first, ErrNotAdmitted)
 	awaitAnswer(t, stranger, nil)
@@ -96,7 +96,7 @@ func TestAServiceKeepsItsPairsApartAndAdmitsNoOthers(t *testing.T) {
 func TestACodeDoesNotMakeASideAndItsPublicHalfDoesNotMakeAStandIn(t *testing.T) {
 	code := CodeOf("key")
 	side, secret := code.parts()
-	s := startService(t, vfs.NewMem(), Pair{"p", code, 1 << 20})
+	s := startService(t, vfs.NewMem(), Pair{Name: "p", Code: code, Quota: 1 << 20})
 	config := clientTLS([]string{"key"})
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return new(trust.OfToken(secret).Certificate), nil
@@ -120,7 +120,7 @@ func TestACodeDoesNotMakeASideAndItsPublicHalfDoesNotMakeAStandIn(t *testing.T) 
 }
 
 func TestAServiceFollowsAChangeOfKey(t *testing.T) {
-	enrolled := Pair{"p", CodeOf("old"), 1 << 20}
+	enrolled := Pair{Name: "p", Code: CodeOf("old"), Quota: 1 << 20}
 	s := startService(t, vfs.NewMem(), enrolled)
 	var keys atomic.Value
 	keys.Store([]string{"old"})
@@ -139,13 +139,29 @@ func TestAServiceFollowsAChangeOfKey(t *testing.T) {
 	awaitAnswer(t, a, nil)
 	awaitAnswer(t, onlyOld, ErrNotAdmitted)
 
-	must.Succeed(t, s.Admit([]Pair{{"p", CodeOf("third"), 1 << 20}})) // the operator has the last word
+	must.Succeed(t, s.Admit([]Pair{{Name: "p", Code: CodeOf("third"), Quota: 1 << 20}})) // the operator has the last word
 	awaitAnswer(t, onlyNew, ErrNotAdmitted)
 	wantList(t, s.client(having("third")), "a-1 head n 2")
 }
 
+// Bug GK7.
+func TestEnrollingAgainTakesAChangeOfKeyBack(t *testing.T) {
+	enrolled := Pair{Name: "p", Code: CodeOf("old"), Quota: 1 << 20}
+	s := startService(t, vfs.NewMem(), enrolled)
+	for _, enrolment := range []string{"first", "second"} {
+		wantList(t, s.client(having("new", "old")))
+		wantList(t, s.client(having("new")))
+		s.restart(enrolled)
+		awaitAnswer(t, s.client(having("old")), ErrNotAdmitted)
+		enrolled.Enrolment = enrolment
+		must.Succeed(t, s.Admit([]Pair{enrolled}))
+		wantList(t, s.client(having("old")))
+		awaitAnswer(t, s.client(having("new")), ErrNotAdmitted)
+	}
+}
+
 func TestASideThatHasNotGotTheNewKeyYetIsStillAdmitted(t *testing.T) {
-	enrolled := Pair{"p", CodeOf("old"), 1 << 20}
+	enrolled := Pair{Name: "p", Code: CodeOf("old"), Quota: 1 << 20}
 	s := startService(t, vfs.NewMem(), enrolled)
 	wantList(t, s.client(having("new", "old")))
 	s.restart(enrolled)
@@ -162,7 +178,7 @@ func TestAHungDiskHoldsNobodyBeyondHisContext(t *testing.T) {
 			<-resume
 		}
 		return nil
-	}), Pair{"p", CodeOf("key"), 1 << 20})
+	}), Pair{Name: "p", Code: CodeOf("key"), Quota: 1 << 20})
 	release := sync.OnceFunc(func() { close(resume) })
 	defer release()
 	c := s.client(having("key"))
@@ -185,7 +201,7 @@ func init() {
 }
 
 func TestACallReachesItsHandlerThoughTheQuotaIsUsedUp(t *testing.T) {
-	c := startService(t, vfs.NewMem(), Pair{"p", CodeOf("key"), 0}).client(having("key"))
+	c := startService(t, vfs.NewMem(), Pair{Name: "p", Code: CodeOf("key"), Quota: 0}).client(having("key"))
 	if got := must.Get(c.Call(t.Context(), "test", []byte("hello")))(t); string(got) != "/stand-in/p hello" {
 		t.Fatalf("got %q", got)
 	}

@@ -15,6 +15,9 @@ import (
 // It counts only for as long as the pair is enrolled with that code, so an operator has the last word.
 const codesFile = "codes"
 
+// enrolmentFile holds the Enrolment under which that was written.
+const enrolmentFile = "enrolment"
+
 // A tenant is a pair that is admitted, or has been.
 type tenant struct {
 	Tenant
@@ -51,19 +54,38 @@ func (t *tenant) codesOf(enrolled Code) ([]Code, error) {
 	return codes[1:], err
 }
 
+// noteEnrolment forgets the codes that the sides have changed to under an earlier one. A stand-in of 1.3.0 has noted none.
+func (t *tenant) noteEnrolment(ctx context.Context, p Pair) error {
+	if err := t.turn.Lock(ctx); err != nil {
+		return err
+	}
+	defer t.turn.Unlock()
+	last, err := disk.ReadFile(t.FS, t.FS.PathJoin(t.Dir, enrolmentFile))
+	if err != nil || len(last) == 0 || string(last) == p.Enrolment+"\n" {
+		return err
+	}
+	return t.storeCodes(p, []Code{p.Code})
+}
+
 func allValid(codes []Code) bool {
 	return !slices.ContainsFunc(codes, func(c Code) bool { return !c.Valid() })
 }
 
-func (t *tenant) storeCodes(enrolled Code, codes []Code) error {
-	text := string(enrolled) + "\n"
+// storeCodes writes the enrolment last, so that a crash can't put earlier codes under a new one.
+func (t *tenant) storeCodes(enrolled Pair, codes []Code) error {
+	text := string(enrolled.Code) + "\n"
 	for _, c := range codes {
 		text += string(c) + "\n"
 	}
-	if err := disk.ReplaceFile(t.FS, t.FS.PathJoin(t.Dir, codesFile), text); err != nil {
-		return err
+	for _, file := range [][2]string{{codesFile, text}, {enrolmentFile, enrolled.Enrolment + "\n"}} {
+		if err := disk.ReplaceFile(t.FS, t.FS.PathJoin(t.Dir, file[0]), file[1]); err != nil {
+			return err
+		}
+		if err := disk.SyncDir(t.FS, t.Dir); err != nil {
+			return err
+		}
 	}
-	return disk.SyncDir(t.FS, t.Dir)
+	return nil
 }
 
 // open returns the pair's streams.
@@ -127,7 +149,7 @@ func (s *Service) greet(t *tenant, g *guest, hello message) error {
 	}
 	defer t.turn.Unlock()
 	s.mu.Lock()
-	enrolled, known := t.enrolled.Code, t.codes
+	enrolled, known := t.enrolled, t.codes
 	admitted := slices.Contains(known, g.code) && !slices.ContainsFunc(told, func(c Code) bool {
 		other := s.labels[c.label()]
 		return other != nil && other != t
@@ -145,7 +167,7 @@ func (s *Service) greet(t *tenant, g *guest, hello message) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if t.enrolled.Code != enrolled {
+	if t.enrolled.Code != enrolled.Code || t.enrolled.Enrolment != enrolled.Enrolment {
 		return ErrNotAdmitted
 	}
 	g.code = told[0]

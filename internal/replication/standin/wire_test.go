@@ -65,7 +65,7 @@ func overALine(t *testing.T, test func(*testing.T, *line, *Client)) {
 		l := &line{conns: make(chan net.Conn, 1), closed: make(chan struct{})}
 		s := must.Get(OpenService(ServiceOptions{FS: vfs.NewMem(), Dir: "/stand-in"}))(t)
 		defer s.Close()
-		must.Succeed(t, s.Admit([]Pair{{"p", CodeOf("key"), 1 << 30}}))
+		must.Succeed(t, s.Admit([]Pair{{Name: "p", Code: CodeOf("key"), Quota: 1 << 30}}))
 		go s.Serve(l)
 		c := NewClient(ClientOptions{Keys: having("key"), Dial: l.dial})
 		defer c.Close()
