@@ -48,12 +48,17 @@ func (c replacePeerCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	files := map[string][]byte{}
+	files, sources := map[string][]byte{}, map[string]string{}
 	for _, path := range []string{own.Peer.KeyFile, own.Accounts, own.TLS.CertFile, own.TLS.KeyFile} {
 		if path == "" {
 			continue
 		}
-		if files[filepath.Base(path)], err = os.ReadFile(path); err != nil {
+		name := filepath.Base(path)
+		if other, taken := sources[name]; taken && other != path {
+			name = filepath.Base(filepath.Dir(path)) + "-" + name
+		}
+		sources[name] = path
+		if files[name], err = os.ReadFile(path); err != nil {
 			return err
 		}
 	}

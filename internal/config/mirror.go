@@ -35,6 +35,7 @@ func Mirror(path, host, newHost string) ([]byte, error) {
 	}
 	keys["side"], peer["address"] = c.Side().Peer().String(), here(c.Peer.Listen)
 	delete(keys, "host")
+	delete(keys, "host_address")
 	delete(peer, "advertise")
 	if newHost != "" {
 		keys["host"] = newHost
