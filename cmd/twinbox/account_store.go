@@ -17,12 +17,13 @@ import (
 // accountFlags is how a command finds the accounts to work on.
 type accountFlags struct {
 	directoryFlags
-	File string `placeholder:"FILE" help:"An account file, in place of what the configuration names."`
+	File      string `placeholder:"FILE" help:"An account file, in place of what the configuration names."`
+	TokenFile string `placeholder:"FILE" env:"TWINBOX_TOKEN_FILE" help:"Your own token, in place of the pair's, for what takes the servers' word."`
 }
 
 // mail is how an account command reaches the servers.
 func (f accountFlags) mail() (m mailFlags) {
-	m.configFlag, m.etcdFlags = f.configFlag, f.etcdFlags
+	m.configFlag, m.etcdFlags, m.TokenFile = f.configFlag, f.etcdFlags, f.TokenFile
 	return m
 }
 

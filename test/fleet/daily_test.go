@@ -46,6 +46,8 @@ func TestDailyCommandsReachEveryPair(t *testing.T) {
 	}
 	expect("inspect "+bob, 0, "INBOX")
 	expect("mail search --all", 0, ann+"  INBOX", bob+"  INBOX")
+	expect("account set "+bob+" --legal-hold", 0, "under a legal hold") // Bug US8.
+	expect("account set "+bob+" --release-legal-hold", 0, "under no legal hold")
 	expect("account set "+ann+" --quota 1MiB --add-member "+bob, 0, "quota 1MiB  shared by "+bob)
 	must.Eventually(t, func() error { return holds(f.Pairs[0].B, ann+"*"+bob, pair.Password, 1) })
 	must.Await(t, "the quota counts", func() bool { return says("quota "+ann, 0, "of 1.0 MiB") })
