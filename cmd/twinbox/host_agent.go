@@ -54,6 +54,9 @@ type hostJoinCommand struct {
 	Ports     string      `placeholder:"FIRST-LAST" help:"Two, and eight for each side that it may have (7100-7293, for 24)."`
 	Memory    config.Size `placeholder:"SIZE" help:"For all its sides together, if not nine tenths of the machine's."`
 	Runner    string      `default:"systemd" enum:"systemd,children" help:"Run each side as a unit of systemd with its own user, or as children of the agent, which can read each other's keys (${default})."`
+	// SystemDisk lets a host with one disk join; it gains no speed. It is off because a bare mount point looks the same, and that disk's loss takes the witnesses too.
+	// See journal/bugs/PB8-a-host-joins-on-a-disk-that-is-not-mounted.md.
+	SystemDisk bool `help:"Take a volume that is on the state's file system."`
 }
 
 func (c hostJoinCommand) Run() error {
@@ -73,7 +76,7 @@ func (c hostJoinCommand) Run() error {
 	}
 	machine, _ := os.Hostname() // Join refuses an empty name
 	h := hostagent.Host{Name: cmp.Or(c.Name, strings.ToLower(machine)), Site: c.Site, Volumes: c.Volume, Runner: c.Runner,
-		Metadata: cmp.Or(c.Metadata, c.Hot), Hot: c.Hot != "", Address: c.Address, Listen: c.Listen, Memory: int64(c.Memory)}
+		Metadata: cmp.Or(c.Metadata, c.Hot), Hot: c.Hot != "", Address: c.Address, Listen: c.Listen, Memory: int64(c.Memory), SystemDisk: c.SystemDisk}
 	if c.Ports != "" {
 		from, to, _ := strings.Cut(c.Ports, "-")
 		first, err := strconv.Atoi(from)

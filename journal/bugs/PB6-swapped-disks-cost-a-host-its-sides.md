@@ -1,11 +1,10 @@
 # PB6: two disks that swap their mount points cost a host its sides
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** `host list` says that a side's folder "is gone", and the side is replaced.
-- **When:** Two of the host's disks have swapped their mount points.
-- **What to do:** Swap them back, and mount by UUID.
 - **Found by:** an independent test of other projects' bug reports against this one.
-- **Cause:** `labelVolume` (ops/agent) writes only the host's name, so `checkMounted` can't tell its disks apart.
-- **A lead:** give each volume an id, and follow it or say "swapped".
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** two of a host's disks swapped their mount points. The agent said that a side's folder was gone, and the side was replaced.
+- **Cause:** it looked only at the path that it had chosen.
+- **Fix:** if a copy's folder is gone from its volume, and lies on another of the host's, the agent follows it there. The side's witness still judges that folder.
+- **Left:** that needs the directory. A disk for metadata that swaps with a volume is not followed.
+- **Test:** `TestASideFollowsItsDiskToAnotherMountPoint`.

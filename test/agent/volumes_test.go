@@ -1,7 +1,9 @@
 package agent_test
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -12,7 +14,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/must"
 )
 
-// Bugs FH8 and US6.
+// Bugs FH8, PB8 and US6.
 func TestNoMailLandsOnABareMountPoint(t *testing.T) {
 	s := found(t, 4)
 	s.do("pair", "add", "p1")
@@ -33,6 +35,7 @@ func TestNoMailLandsOnABareMountPoint(t *testing.T) {
 	s.await(hosts.AllSafe(b.name))
 	s.refuses("mount its disk, or leave it out", b.joining("--runner", "children")...)
 	b.volume = t.TempDir()
+	s.refuses("add --system-disk", b.joining("--runner", "children", "--address", "h.example.test", "--listen", b.address)...)
 	if said := s.tell(b.joining("--runner", "children")...); !strings.Contains(said, "has joined") || !strings.Contains(said, "same file system") {
 		t.Fatal(said)
 	}
@@ -40,4 +43,21 @@ func TestNoMailLandsOnABareMountPoint(t *testing.T) {
 	s.await(hosts.AllAlive(4))
 	s.do("side", "discard", "--yes", "p1", b.name)
 	s.awaitCopy(b, "p1", func(c healing.Copy) bool { return c.State == healing.None })
+}
+
+// Bug PB6.
+func TestASideFollowsItsDiskToAnotherMountPoint(t *testing.T) {
+	s := found(t, 4)
+	mail := s.addPair("p1")
+	_, b := s.sidesOf("p1")
+	b.stop()
+	other := s.path(b.name, "other")
+	must.Succeed(t, os.Mkdir(other, 0o755))
+	s.do(b.joining("--runner", "children", "--volume", other)...)
+	must.Succeed(t, errors.Join(os.Rename(other, other+".swap"), os.Rename(b.volume, other), os.Rename(other+".swap", b.volume)))
+	b.start()
+	mail.check()
+	if there(filepath.Join(b.volume, "p1")) {
+		t.Error("it has made a new folder")
+	}
 }

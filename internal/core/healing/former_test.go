@@ -99,3 +99,16 @@ func TestASurvivorKeepsASilentStandInThatItsOrderHasLost(t *testing.T) {
 		}
 	}
 }
+
+// Bug US3.
+func TestASeedThatNeverTookItsSeatIsWipedUnlessItsSourceIsLost(t *testing.T) {
+	for born, want := range map[uint32]Action{2: Wipe, 1: Serve} {
+		f, left := linkedPair([2]Ailment{}, [2]bool{}, Safe), Copy{State: Running, Machine: 9, Unused: true, Unmet: true, Born: born}
+		f.change("h1", func(_ *Host, c *Copy) { c.Born = 2 })
+		f.change("h4", func(_ *Host, c *Copy) { *c = left })
+		f.changePair(func(p *Pair) { p.Order = f.nextOrder() })
+		if got := f.Task("p", "h4", left).Do; got != want {
+			t.Errorf("with Born %d it is to %v", born, got)
+		}
+	}
+}

@@ -11,11 +11,14 @@ import (
 // outlives reports whether a seed is of a disk that the pair no longer has.
 func (c *patient) outlives(seed Copy) bool {
 	seated := c.sides[seed.Side.Peer()].copy
-	return seed.State.IsSeed() && seed.Born != 0 && seated.Born != 0 && seed.Born != seated.Born
+	return seed.isOnlySeed() && seed.Born != 0 && seated.Born != 0 && seed.Born != seated.Born
 }
 
+// isOnlySeed also holds for one that was started as a side, and never took its seat.
+func (seed Copy) isOnlySeed() bool { return seed.State.IsSeed() || seed.Unused && seed.Unmet }
+
 func (seed Copy) isSeedOf(source Copy) bool {
-	return seed.State.IsSeed() && source.State == Running && seed.Born != 0 && seed.Born == source.Born && seed.Side != source.Side
+	return seed.isOnlySeed() && source.State == Running && seed.Born != 0 && seed.Born == source.Born && seed.Side != source.Side
 }
 
 // find returns the first copy of a pair that passes a test, on a host that is alive.

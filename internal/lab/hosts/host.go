@@ -35,7 +35,7 @@ func (f *Fleet) AddHost(ctx context.Context, site string) (_ *Host, err error) {
 		return nil, err
 	}
 	_, err = h.Run(ctx, h.fleet.opts.Program, "host", "join", "--token-file", f.path("token"), "--name", name, "--site", site,
-		"--state", h.State, "--volume", h.Volume, "--address", h.Address, "--runner", "children")
+		"--state", h.State, "--volume", h.Volume, "--address", h.Address, "--runner", "children", "--system-disk")
 	if err != nil {
 		return nil, err
 	}

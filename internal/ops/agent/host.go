@@ -46,6 +46,9 @@ type Host struct {
 	Sides  int   `json:"sides"`
 	Memory int64 `json:"memory,omitempty"` // for all of them; 0 follows the machine
 
+	// SystemDisk is the operator's word that a volume is meant to be on the state's file system. A host on loopback is a trial, and needs none.
+	SystemDisk bool `json:"-"`
+
 	Endpoints []string `json:"endpoints"` // the token's
 }
 
@@ -168,6 +171,9 @@ func Join(ctx context.Context, dir string, token authority.Token, h Host) error 
 	for _, path := range h.disks() {
 		if err := checkVolume(path, h.Name); err != nil {
 			return err
+		}
+		if state.SharesDisk(path) && checkMounted(path, h.Name) != nil && !h.SystemDisk && !config.IsLoopback(h.Address) {
+			return fmt.Errorf("%s is on the same file system as %s, so its mail would lie beside the witnesses: mount its disk, or if that is meant, add --system-disk", path, state)
 		}
 	}
 	if !exists(state.path(hostKeyFile)) {

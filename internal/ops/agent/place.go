@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,4 +103,28 @@ func (t *tender) choosePlace(view directory.View) (place, error) {
 		return p, errors.New("none of this host's volumes is there")
 	}
 	return p, nil
+}
+
+// followVolume finds a copy whose disk has come up at the mount point of another. The configuration is written first, as a side that started with the last would make a new folder.
+func (t *tender) followVolume(ctx context.Context, view directory.View) error {
+	was := t.place.Volume
+	if t.copy.State == healing.Running || t.copy.State == healing.None || was == "" || checkMounted(was, t.host.Name) != nil || exists(filepath.Join(was, t.pair)) {
+		return nil
+	}
+	for i, path := range t.host.Volumes {
+		if t.volume(i).Dead || !exists(filepath.Join(path, t.pair)) {
+			continue
+		}
+		if err := t.stop(ctx); err != nil {
+			return err
+		}
+		t.place.Volume, t.configured = path, source{}
+		if err := t.configure(ctx, view); err != nil || t.configured.settings == "" {
+			return cmp.Or(err, fmt.Errorf("its disk has swapped its mount point, %s for %s, and it can't take the settings for that", was, path))
+		}
+		t.Log.Warn("two volumes have swapped their mount points: following a copy", "pair", t.pair, "from", was, "to", path)
+		t.probe.restart()
+		return writeJSON(t.home.path(placeFile), t.place)
+	}
+	return nil
 }

@@ -82,6 +82,12 @@ func readSidesFile(path string) (text []byte, written time.Time) {
 	return text, info.ModTime()
 }
 
+// seedsBorn returns healing.Copy's Born for a whole seed that lies there, or 0.
+func (p place) seedsBorn(pair string) uint32 {
+	state, _ := readSidesFile(seed.StatePath(p.folders(pair)[0]))
+	return seed.Born(state)
+}
+
 func (h Home) progress() (p progress, fresh bool) {
 	text, written := readSidesFile(h.progressPath())
 	if json.Unmarshal(text, &p) != nil {

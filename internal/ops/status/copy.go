@@ -31,7 +31,8 @@ func seatOf(d *protocol.Disk, s replica.Status) Seat {
 func (m *Monitor) Copy(grace time.Duration) healing.Copy {
 	s := m.Side(false)
 	c := s.copy(grace, m.node.Status().Lease)
-	c.Born = m.node.Disk().Birth + 1
+	d := m.node.Disk()
+	c.Born, c.Unmet = d.Birth+1, d.Awaits != 0 && s.Backlog.Changes+s.Backlog.Messages == 0
 	c.SetAilments(s.ailments(m.node.WaitsForRoom()))
 	return c
 }
