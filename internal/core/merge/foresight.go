@@ -6,7 +6,12 @@ import "twinbox.dev/twinbox/internal/core/mailbox"
 // Whoever takes those lines then rescues, drops and shows no copy for a step that a later one takes back. The zero value has seen none.
 type Foresight struct {
 	messages map[mailbox.ID]lastWord
-	folders  map[mailbox.FolderID]uint64
+	folders  map[mailbox.FolderID]lastFact
+}
+
+type lastFact struct {
+	seq     uint64
+	renames [2]mailbox.Renaming
 }
 
 type lastWord struct {
@@ -38,12 +43,14 @@ func (l *Lodgment) MayBeSuperseded() bool {
 // See takes lines of one disk's log, in any order and however often.
 func (f *Foresight) See(l *Lodgment) {
 	if f.messages == nil {
-		f.messages, f.folders = map[mailbox.ID]lastWord{}, map[mailbox.FolderID]uint64{}
+		f.messages, f.folders = map[mailbox.ID]lastWord{}, map[mailbox.FolderID]lastFact{}
 	}
 	for i := range l.Changes {
 		switch ch := &l.Changes[i]; {
 		case isOfFolder(ch):
-			f.folders[ch.Folder.ID] = max(f.folders[ch.Folder.ID], ch.Seq)
+			if f.folders[ch.Folder.ID].seq <= ch.Seq {
+				f.folders[ch.Folder.ID] = lastFact{ch.Seq, ch.Folder.Renames}
+			}
 		case isOfMessage(ch):
 			was, seen := f.messages[ch.Message.ID]
 			if word := (lastWord{ch.Seq, ch.Message.LastMove(), ch.Deletes}); was.seq <= word.seq && (seen || word.move != 0 || word.deletes) {
@@ -54,7 +61,8 @@ func (f *Foresight) See(l *Lodgment) {
 }
 
 // LookAhead is for lodgments that are about to be taken. It sees them too. Then it marks each state of a message that
-// a later move or deletion replaces, and each of a folder but its last.
+// a later move or deletion replaces, and each of a folder but its last. Those get the last one's
+// RENAMEs, as any step that comes between may ask whether the folder outlives a DELETE.
 func (f *Foresight) LookAhead(lodgments []Lodgment) {
 	for i := range lodgments {
 		f.See(&lodgments[i])
@@ -63,7 +71,11 @@ func (f *Foresight) LookAhead(lodgments []Lodgment) {
 		for i := range l.Changes {
 			switch ch := &l.Changes[i]; {
 			case isOfFolder(ch):
-				ch.superseded = f.folders[ch.Folder.ID] > ch.Seq
+				last := f.folders[ch.Folder.ID]
+				if ch.superseded = last.seq > ch.Seq; ch.superseded {
+					ch.Folder = new(*ch.Folder)
+					ch.Folder.Renames = last.renames
+				}
 			case isOfMessage(ch) && hasMoved(ch.Message):
 				last := f.messages[ch.Message.ID]
 				ch.superseded = last.seq > ch.Seq && (last.deletes || last.move > ch.Message.LastMove())

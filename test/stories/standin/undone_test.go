@@ -95,10 +95,12 @@ func TestALostDisksRenameRevivesOnlyTheMailThatItHad(t *testing.T) {
 
 // Bug RD5.
 func TestALateStreamsPassingStatesChangeNoFolder(t *testing.T) {
+	const restart = "a restart"
 	for name, c := range map[string]struct{ onA, onB, want []string }{
-		"a revival":            {[]string{"MOVE 1 Work", "DELETE Work"}, []string{"DELETE Work"}, []string{"Tmp"}},
-		"mail that went again": {[]string{"COPY 1 Work", "MOVE 1 Trash", "DELETE Work"}, []string{"DELETE Work"}, []string{"Tmp"}}, // Bug CR4.
-		"a conflict":           {[]string{"RENAME Tmp Done", "MOVE 1 Trash", "RENAME Done Kept"}, []string{"RENAME Work Done"}, []string{"Done", "Kept"}},
+		"a revival":                         {[]string{"MOVE 1 Work", "DELETE Work"}, []string{"DELETE Work"}, []string{"Tmp"}},
+		"mail that went again":              {[]string{"COPY 1 Work", "MOVE 1 Trash", "DELETE Work"}, []string{"DELETE Work"}, []string{"Tmp"}},                    // Bug CR4.
+		"a RENAME that the next run undoes": {[]string{"MOVE 1 Trash", "RENAME Work Kept", restart, "RENAME Kept Work"}, []string{"DELETE Work"}, []string{"Tmp"}}, // Bug MX4.
+		"a conflict":                        {[]string{"RENAME Tmp Done", "MOVE 1 Trash", "RENAME Done Kept"}, []string{"RENAME Work Done"}, []string{"Done", "Kept"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *story) {
@@ -109,7 +111,13 @@ func TestALateStreamsPassingStatesChangeNoFolder(t *testing.T) {
 				s.Settle()
 				s.Part()
 				time.Sleep(rig.Bound)
-				s.run(a, users[0], c.onA...)
+				for _, step := range c.onA {
+					if step == restart {
+						s.boot(a)
+					} else {
+						s.run(a, users[0], step)
+					}
+				}
 				s.run(b, users[0], c.onB...)
 				s.thirds[0].away.Store(true)
 				s.Restart(a, s.destroy(a))
