@@ -1,11 +1,14 @@
 # CR6: mail that was deleted while a disk was dead took the survivor past its memory in the rebuild
 
-**Fixed.**
+**Partly fixed.**
 
+- **You see:** The sound side passes its limit on memory in a rebuild, and one account's mail waits for 20 s.
+- **When:** In the outage, the lost side had renamed a folder of over 100,000 messages, and a user deleted it on the other.
+- **What to do:** Give that side more memory until the pair is safe.
 - **Found by:** an independent test of the merge rules, on real processes with 512 MiB.
 - **Showed:** a user deleted a folder of 250,000 messages while the peer's disk was dead. As the new one linked, the survivor took 763 MiB, and a delivery waited 13 s.
 - **Cause:** two steps each loaded and rewrote every tombstone that the peer had not stored: `NoteLostPeer`, and `rescueEscaped`.
 - **Fix:** the second goes in slices. The first must come before the old disk's lines are merged, so it stays one step, but keeps only a page of records in memory.
   The same rebuild takes 421 MiB, and the delivery waits 3 s (one run, on busy cores).
-- **Left:** that step's batch and time still grow with the deletions. `rescueRenamed` makes all its copies in one step.
-- **Test:** `TestASurvivorSeesToALargeDeleteInSlices`.
+- **Left:** that step's batch and time still grow with the deletions. `rescueRenamed` makes all its copies in the step that merges the RENAME: 1,068 MiB and 22 s for 200,000. To slice that, the account must remember that copies are due. That was not tried.
+- **Test:** `TestASurvivorSeesToALargeDeleteInSlices`. For what is left, its script in test/known is expected to fail.
