@@ -25,7 +25,8 @@ A restore of etcd brings an earlier order back, and `host lost` gives a stand-in
 | The stand-in's host says what it keeps | While that host is down, nothing holds the guard up. |
 | **Both** | Chosen. |
 
-A host that names every pair of which it has a stream would be read, let go, and read again for good, if the sides can't drop one. So it names only those that it has not seen let it go.
+A host that names every pair of which it has a stream would be read, let go, and read again for good, if the sides can't drop one. So it leaves out those that it has seen let it go as their last stand-in, which they do only once they have read it.
+The first draft left out all that it had seen let it go. But an agent that was frozen, or cut off for seconds, sees the change as if it had been there ([BV3](bugs/BV3-a-frozen-stand-in-was-never-read.md)).
 It leaves out a pair whose key has changed since. Those streams can't be opened, and would make status critical each time that an idle stand-in came back late.
 
 ## The folder of a dead disk

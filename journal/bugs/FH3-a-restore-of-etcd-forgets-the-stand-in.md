@@ -5,7 +5,7 @@
 - **Found by:** an independent test of a fleet that heals itself.
 - **Showed:** etcd was restored from before a change of stand-in, and a host was lost with it. Ten messages stayed with the real stand-in, and status said OK.
 - **Cause:** the survivor's agent followed the restored order at once, and dropped the stand-in that it had.
-- **Fix:** a host reports the pairs whose streams it has, unless it has seen their orders let it go. The healer makes it their last stand-in, until they have read it. So does a `lost` stand-in that comes back.
+- **Fix:** a host reports the pairs whose streams it has, and whose orders don't name it. The healer makes it their last stand-in, until they have read it. So does a `lost` stand-in that comes back.
   While such a host is silent, an agent keeps it in its side's settings, so the guard holds until it is read or `lost`. See [last copies](../last-copies.md).
 - **Left:** nobody can read the streams of a `lost` stand-in once the pair's key has changed.
 - **Test:** `TestAStandInThatARestoreHasTakenOutOfTheOrderIsRead`, `TestAStandInThatKeepsStreamsUnaskedStaysInTheOrderUntilItIsRead`, `TestASurvivorKeepsASilentStandInThatItsOrderHasLost`.

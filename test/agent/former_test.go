@@ -1,9 +1,12 @@
 package agent_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/healing"
@@ -86,5 +89,30 @@ func TestTheFolderOfAFormerMachineWhoseDiskHasDiedIsReadBeforeItIsDiscarded(t *t
 	s.do("side", "discard", "--yes", "p1", a.name)
 	a.start()
 	s.awaitCopy(a, "p1", func(c healing.Copy) bool { return c.State == healing.None })
+	mail.check()
+}
+
+// Bug BV3. The agent is frozen, so its watch of the directory never breaks.
+func TestAStandInThatWasLostWhileItsAgentWasFrozenIsRead(t *testing.T) {
+	s := found(t, 6)
+	mail := s.addPair("p1")
+	s.awaitOK("p1")
+	a, b := s.sidesOf("p1")
+	standIn := s.hosts[s.order("p1").StandIn]
+	mail.fillAlone(a, b)
+	must.Await(t, "mail at the stand-in", func() bool { return sizeOf(filepath.Join(standIn.state, "stand-in", "own")) > 50_000 })
+	pid := must.Get(strconv.Atoi(strings.TrimSpace(string(must.Get(os.ReadFile(filepath.Join(standIn.state, "stand-in", "pid")))(t)))))(t)
+	signal := func(how syscall.Signal) error {
+		return errors.Join(standIn.agent.cmd.Process.Signal(how), syscall.Kill(pid, how))
+	}
+	must.Succeed(t, signal(syscall.SIGSTOP))
+	defer signal(syscall.SIGCONT)
+	a.lose()
+	must.Eventually(t, func() error { return s.command("host", "lost", "--yes", standIn.name).Run() })
+	b.start()
+	s.await(hosts.AllSafe(a.name))
+	must.Await(t, "it to be given up", func() bool { return !s.order("p1").LodgesAt(standIn.name) })
+	must.Succeed(t, signal(syscall.SIGCONT))
+	must.Await(t, "it to be read", func() bool { return sizeOf(filepath.Join(standIn.state, "stand-in", "own", "p1")) < 50_000 })
 	mail.check()
 }

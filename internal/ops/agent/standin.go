@@ -38,8 +38,9 @@ type standIn struct {
 	lodging atomic.Pointer[[]string]
 	keeps   atomic.Pointer[[]string]
 	guests  map[string]guest
-	// named has the pairs whose orders have named this host since the directory was last away or restored. Such an order lets it go only once it is read.
-	named   map[string]bool
+	// wasLast has the pairs whose orders have had this host as their last stand-in, with no break since. Such an order lets it go only once it is read.
+	wasLast map[string]bool
+	seenAt  time.Time
 	started bool
 }
 
@@ -65,7 +66,7 @@ func (k *standIn) run(ctx context.Context) {
 	text, _ := os.ReadFile(path) // the pairs' hosts can say it all again
 	k.guests = parseGuests(string(text))
 	looks := rate.Sometimes{Interval: lookEvery}
-	k.named = map[string]bool{}
+	k.wasLast = map[string]bool{}
 	k.keeps.Store(new(k.unreleased(directory.View{})))
 	k.lodging.Store(new(k.lately()))
 	for ok := true; ok; ok = sleep.For(ctx, hurryEvery) && k.wake.wait(ctx, lookEvery) {
@@ -73,7 +74,7 @@ func (k *standIn) run(ctx context.Context) {
 			k.keeps.Store(new(k.unreleased(view)))
 			k.admit(ctx, view)
 		} else {
-			clear(k.named)
+			clear(k.wasLast)
 		}
 		looks.Do(func() { k.lodging.Store(new(k.lately())) })
 		if err := k.keep(ctx, path); err == nil {
@@ -104,11 +105,16 @@ func (k *standIn) lately() (pairs []string) {
 
 // unreleased returns the guests that may not know of their streams here. Those of an earlier key nobody could read.
 func (k *standIn) unreleased(view directory.View) (pairs []string) {
+	if view.Hosts[k.host.Name].Pulse != healing.Alive || time.Since(k.seenAt) > unshownPatience { // it may have been given up meanwhile
+		clear(k.wasLast)
+	}
+	k.seenAt = time.Now()
 	for _, pair := range slices.Sorted(maps.Keys(k.guests)) {
 		p, isHosted := view.Pairs[pair]
-		lodges, key := p.Order.LodgesAt(k.host.Name), view.KeyOf(pair)
-		k.named[pair] = lodges || k.named[pair] && !p.Entry.Doubted
-		if !k.named[pair] && isHosted == view.Current && (key == "" || key == k.guests[pair].keyID) && standin.HasStreams(k.process().Folders[0], pair) {
+		k.wasLast[pair] = p.Order.LastStandIn == k.host.Name || k.wasLast[pair] && !p.Entry.Doubted && p.Order.StandIn != k.host.Name
+		switch key := view.KeyOf(pair); {
+		case p.Order.LodgesAt(k.host.Name), k.wasLast[pair], isHosted != view.Current, key != "" && key != k.guests[pair].keyID:
+		case standin.HasStreams(k.process().Folders[0], pair):
 			pairs = append(pairs, pair)
 		}
 	}
@@ -175,7 +181,7 @@ func (k *standIn) admit(ctx context.Context, view directory.View) {
 		if !p.Order.LodgesAt(k.host.Name) {
 			if p.Order.StandIn != "" && sides[0].Peer == healing.Safe && sides[1].Peer == healing.Safe && !slices.Contains(*k.keeps.Load(), pair) {
 				delete(k.guests, pair)
-				delete(k.named, pair)
+				delete(k.wasLast, pair)
 				k.tidy(pair)
 			}
 			continue
