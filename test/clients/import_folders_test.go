@@ -141,6 +141,25 @@ func TestAnImportSharesAFolderInUseThatHasOnlyTheSourcesMail(t *testing.T) {
 	guest.hasRights("Shared/"+user+"/Gone", "")
 }
 
+// Bug OG11.
+func TestALaterImportSharesNoMailThatHasLeftTheSourcesFolder(t *testing.T) {
+	t.Parallel()
+	source, p := dovecot(t, withACL), operated(t, stayLinked)
+	old := login(t, source, user)
+	old.do("CREATE Team")
+	old.append("Team", "", "salaries")
+	old.append("Team", "", "lunch")
+	importFrom(t, source, p)
+	now := login(t, p.A, user)
+	now.do("SELECT Team")
+	now.do(`STORE 2 +FLAGS (\Seen)`)
+	old.do("SELECT Team")
+	old.do("MOVE 1 INBOX")
+	old.do("SETACL Team %s lr", bob)
+	says(t, importFrom(t, source, p), "did not give "+bob+" more rights to Team")
+	login(t, p.B, bob).hasRights("Shared/"+user+"/Team", "")
+}
+
 // Bug EB2.
 func TestALaterImportSharesNoMailOfADefaultFolder(t *testing.T) {
 	t.Parallel()
