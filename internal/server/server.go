@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -204,7 +203,8 @@ func (s *Server) Run(ctx context.Context) error {
 	stopMailLog := s.keepMailLog(n)
 	defer stopMailLog()
 
-	s.publics.Open(s.watchUIDs(n), filepath.Join(s.config.Data, "public-accounts"), s.log)
+	stopPublics := s.followPublics(n)
+	defer stopPublics()
 	imapServer, lmtpServer := s.imapServer(n), s.lmtpServer(n)
 	defer s.followAccounts(n, imapServer)()
 	s.lodgeAccountCommands(n)

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -9,7 +10,7 @@ import (
 	"twinbox.dev/twinbox/internal/lab/pair/pairtest"
 )
 
-// Bugs K203 and SH9.
+// Bugs K203, SH9, AV3 and AV8.
 func TestAPublicNameNeverShowsOtherMailUnderOneUIDValidity(t *testing.T) {
 	t.Parallel()
 	const first, second = "u1@example.test", "u2@example.test"
@@ -39,11 +40,14 @@ func TestAPublicNameNeverShowsOtherMailUnderOneUIDValidity(t *testing.T) {
 		}
 		pairtest.Link(t, p)
 	}
-	want(first, true)
-	restartWith(first)
-	want(first, false)
+	last = must.Get(look(login(t, p.A, user).IMAP, "Public/News"))(t).UIDValidity // nobody looks on b
 	restartWith(second)
+	if f := must.Get(look(login(t, p.B, user).IMAP, "Public/News"))(t); f.UIDValidity <= last {
+		t.Fatalf("side b shows %v under %d, after %d", f.Mail, f.UIDValidity, last)
+	}
 	want(second, true)
+	restartWith(second)
+	want(second, false)
 	restartWith(first)
 	want(first, true)
 
@@ -52,5 +56,10 @@ func TestAPublicNameNeverShowsOtherMailUnderOneUIDValidity(t *testing.T) {
 		if _, err := login(t, p.A, user).Do("CREATE Public/News"); err == nil {
 			t.Errorf("with %q, a folder of the user's own has taken the name", none)
 		}
+	}
+	must.Succeed(t, errors.Join(p.Stop(), p.A.Configure(`sharing.between = "none"`), p.B.Configure(`sharing.between = "none"`)))
+	pairtest.Link(t, p)
+	if _, err := login(t, p.A, user).Do("CREATE Shared/%s/News", first); err == nil {
+		t.Error("with sharing off, a folder of the user's own has taken a shared one's name")
 	}
 }

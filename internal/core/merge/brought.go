@@ -35,7 +35,8 @@ func (l latecomer) redoFolder(told *mailbox.Folder) {
 	}
 	deletes := !told.Exists && told.Heir == 0 && told.Name == f.Fact.Name
 	if held := f.Fact; deletes && held.Exists && held.Brought.Hides(held.Changed, told.Brought.Original(told.Changed)) {
-		l.a.remove(f, 0) // any mail that it has brings it back
+		held.Exists, held.Changed, held.Removal = false, l.a.stamp(), removalOf(&held)
+		l.a.recordFolder(held, ours) // any mail that it has brings it back, and that disk's own lines revoke the rights
 	}
 }
 

@@ -27,6 +27,10 @@ func TestALateDisksChangesCountAfterAMoveAwayAndBack(t *testing.T) {
 	}{
 		"nothing has changed since": {late, func(race) {}, `[Newer Team] subscribed=false script="late" guests=0`},
 		"the disk has nothing new":  {func(race) {}, func(race) {}, `[Gone Old Team] subscribed=true script="first" guests=1`},
+		"a DELETE takes no later mail or rights": {late, func(r race) { // Bug AV9.
+			r.deliver(r.a, 'x', "Gone")
+			r.must(r.a.SetRights("Gone", "cy", mailbox.Exactly(reader)))
+		}, `[Gone Newer Team] subscribed=false script="late" guests=1`},
 		"later changes on the other pair win": {late, func(r race) {
 			r.must(r.a.Rename("Old", "Later"))
 			r.must(r.a.Rename("Gone", "Kept"))
@@ -77,4 +81,24 @@ func moveAccount(r race, from, to *merge.Account) {
 	parcel, _ := from.Pack(to.Outline())
 	r.must(to.Mirror(parcel))
 	from.Vacate()
+}
+
+// Bug AV5. Release 1.3.0 doesn't say when a folder was renamed.
+func TestALateRenameLosesToAMoveThatHasBroughtNoStamps(t *testing.T) {
+	r, other := newRace(t), newRace(t)
+	r.must(r.a.Create("Old", ""))
+	r.a.Tree()
+	tell(r.a, r.b)
+	r.must(r.b.Rename("Old", "Early"))
+	moveAccount(r, r.a, other.a)
+	other.must(other.a.Rename("Old", "Later"))
+	r.a.Self.Now = other.a.Self.Now.Add(time.Minute)
+	parcel, _ := other.a.Pack(r.a.Outline())
+	for i := range parcel.Folders {
+		parcel.Folders[i].AsOf = 0
+	}
+	r.must(r.a.Mirror(parcel))
+	if r.a.MergeLate(wholeLog(r.b)); r.a.FolderNamed("Later") == 0 {
+		t.Error("the later RENAME is undone")
+	}
 }

@@ -9,10 +9,12 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/support/domain"
+	"twinbox.dev/twinbox/internal/support/sleep"
 )
 
 // Publics remembers which account each domain's users have seen under Public/. All accounts of a pair count their UIDVALIDITYs from
@@ -55,28 +57,52 @@ func (p *Publics) Shown(user string) bool { return p.last(user) != "" }
 
 // Show comes before a user sees an account's folders as the public ones, and reports whether they may.
 func (p *Publics) Show(ctx context.Context, user, key string) bool {
-	last := p.last(user)
-	if last == key {
-		return true
+	err := p.settle(ctx, user, key)
+	if err != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if !p.warned[key] {
+			p.log.Warn("the public folders wait for new UIDVALIDITYs, as another account was the public one; link the sides, or name that one again",
+				"account", key, "was", p.keys[domain.Of(user)], "error", err)
+		}
+		p.warned[key] = true
 	}
-	var err error
-	if last != "" {
-		err = p.outbid(ctx, key, last)
+	return err == nil
+}
+
+func (p *Publics) settle(ctx context.Context, user, key string) error {
+	if last := p.last(user); last != key && last != "" {
+		if err := p.outbid(ctx, key, last); err != nil {
+			return err
+		}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if err != nil {
-		if !p.warned[key] {
-			p.log.Warn("the public folders wait for new UIDVALIDITYs, as another account was the public one; link the sides, or name that one again",
-				"account", key, "was", last, "error", err)
-		}
-		p.warned[key] = true
-		return false
-	}
 	if p.keys[domain.Of(user)] != key {
 		p.note(domain.Of(user), key)
 	}
-	return true
+	return nil
+}
+
+// Follow keeps up with the accounts until ctx ends, and once more then, as the peer may show what no client has asked this side for.
+// publicOf returns the key of a user's public account, if that is here.
+func (p *Publics) Follow(ctx context.Context, users func() []string, publicOf func(user string) (key string, here bool)) {
+	for last := false; ; {
+		pause, seen := time.Minute, map[string]bool{}
+		for _, user := range users() {
+			if seen[domain.Of(user)] {
+				continue
+			}
+			seen[domain.Of(user)] = true
+			if key, here := publicOf(user); here && p.settle(ctx, user, key) != nil {
+				pause = time.Second
+			}
+		}
+		if last {
+			return
+		}
+		last = !sleep.For(ctx, pause)
+	}
 }
 
 // note doesn't fail, as a full disk must still serve its mail.
@@ -94,6 +120,9 @@ func (p *Publics) note(domain, key string) {
 
 // outbid gives an account's folders UIDVALIDITYs above those of another, on both sides.
 func (r *Renumberer) outbid(ctx context.Context, account, other string) error {
+	if ctx.Err() != nil { // the store may have been closed
+		return ctx.Err()
+	}
 	q := request{Account: account}
 	// The margin is for an account that has been erased, or that the peer still shows.
 	if err := r.node.Consult(other, func(a replica.Reader) {
