@@ -154,6 +154,8 @@ type Head struct {
 
 	// Renewed is when either side last resupplied the other. All that the present disks have done since has a later stamp.
 	Renewed mailbox.Stamp
+	// LostLacks is the first line that the peer's last lost disk had not stored, or 0 if this disk has outlived none.
+	LostLacks uint64
 	// Resumed is when the operator had these records serve though they were old. The next rebuild clears it.
 	Resumed mailbox.Stamp
 
@@ -289,6 +291,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Int(c, 223, &h.AnnouncedLine)
 	codec.Int(c, 230, &h.Flagged)
 	codec.Bool(c, 231, &h.Paged)
+	codec.Int(c, 410, &h.LostLacks)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

@@ -52,10 +52,9 @@ func (a *Account) shieldOurs(grant *mailbox.Note) {
 		return
 	}
 	folder := grant.Access().Folder
-	if a.late || a.Self.Unread { // that the peer has the mail says nothing of the grant's maker
-		who := grant.Access().Who
+	if a.late && a.Ledger.LostLacks != 0 { // that the new disk has some mail says nothing of the grant's maker
 		for _, m := range a.members(a.Ledger.Folder(folder)) {
-			if m.Audience != nil && Reads(a.Ledger.RightsOf(folder, who)) && !slices.Contains(m.Audience.Readers, who) {
+			if m.Origin >= a.Ledger.LostLacks {
 				a.shield(m, m.Audience)
 			}
 		}

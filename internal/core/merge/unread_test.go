@@ -14,6 +14,7 @@ import (
 func (o *outage) unread() (agree func()) {
 	o.answer()
 	o.b.Self.Unread = true
+	o.b.NoteLostPeer()
 	return func() {
 		for _, f := range o.b.Tree() {
 			_, err := o.b.OpenName(f.Name)
@@ -225,5 +226,19 @@ func TestARenameSavesNoMailThatItsSideNeverHadOrHasDeletedTheFolderOf(t *testing
 				t.Errorf("%s, with lost=%v: %d are back", name, lost, n)
 			}
 		}
+	}
+}
+
+// Bug CV1.
+func TestALateGrantLeavesMailThatItsMakerKnewToBeBack(t *testing.T) {
+	o := newOutage(t)
+	o.removeFirst(o.b, mailbox.Inbox)
+	_, _, err := o.b.Returner(merge.PeerUnknown).Undelete(o.b.Ledger.AllBinned()[0], "")
+	o.must(err)
+	handOver(o.b, o.a)
+	o.share(o.a, mailbox.Inbox, mailbox.MayRead)
+	o.unread()()
+	if o.read(); o.b.Ledger.Folder(mailbox.InboxID).Holds != 1 {
+		t.Error("it has left the folder")
 	}
 }
