@@ -203,8 +203,7 @@ func (s *Server) Run(ctx context.Context) error {
 	stopMailLog := s.keepMailLog(n)
 	defer stopMailLog()
 
-	stopPublics := s.followPublics(n)
-	defer stopPublics()
+	defer s.watchUIDs(n)()
 	imapServer, lmtpServer := s.imapServer(n), s.lmtpServer(n)
 	defer s.followAccounts(n, imapServer)()
 	s.lodgeAccountCommands(n)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"path/filepath"
 	"time"
 
 	"twinbox.dev/twinbox/internal/config"
@@ -54,7 +55,8 @@ func isThirdMachine(standIn, peer string) bool {
 }
 
 // watchUIDs has status say what clients may meet in their folders' UIDs, until the node is closed.
-func (s *Server) watchUIDs(n *node.Node) *renumber.Renumberer {
+// Until it is stopped, it also follows which accounts are the public ones.
+func (s *Server) watchUIDs(n *node.Node) (stop func()) {
 	renumberer := renumber.New(n)
 	s.monitor.AddFindings(func() []status.Finding { return s.uidFindings(n, renumberer.Summary()) })
 	go func() {
@@ -62,7 +64,16 @@ func (s *Server) watchUIDs(n *node.Node) *renumber.Renumberer {
 		defer release()
 		renumberer.Run(ctx)
 	}()
-	return renumberer
+	s.publics.Open(renumberer, filepath.Join(s.config.Data, "public-accounts"), s.log)
+	if s.config.Sharing.Public == "" {
+		return func() {}
+	}
+	return inBackground(func(ctx context.Context) {
+		s.publics.Follow(ctx, s.manager(n).Names, func(user string) (string, bool) {
+			public, here := s.accounts.Here(s.config.Sharing.PublicOf(user))
+			return public.Key(), here
+		})
+	})
 }
 
 func (s *Server) uidFindings(n *node.Node, wide renumber.Summary) (all []status.Finding) {
