@@ -63,7 +63,7 @@ func (a *Account) retryOf(kept *ledger.Message, id mailbox.ID) *ledger.Message {
 	}
 	m := cmp.Or(a.Ledger.Repeat(id), a.Ledger.Message(id))
 	if m == nil || m.Arrived.Side() == kept.Arrived.Side() || max(m.Origin, kept.Origin) <= a.Ledger.Covered ||
-		!a.withinWindow(m.Date, kept.Date) {
+		!a.Self.withinWindow(m.Date, kept.Date) {
 		return nil
 	}
 	return m
@@ -108,7 +108,7 @@ func (a *Account) otherAttempt(ch *Change) *ledger.Message {
 	} else {
 		m = cmp.Or(a.Delivered(told.Repeats), a.Ledger.Repeat(told.Repeats), a.Ledger.Message(told.Repeats))
 	}
-	if m == nil || m.Gone || !isPlainDelivery(&m.Message) || m.Origin <= a.Ledger.Covered || !a.withinWindow(m.Date, told.Date) {
+	if m == nil || m.Gone || !isPlainDelivery(&m.Message) || m.Origin <= a.Ledger.Covered || !a.Self.withinWindow(m.Date, told.Date) {
 		return nil
 	}
 	held := a.Ledger.Message(told.ID)
@@ -126,7 +126,7 @@ func (a *Account) otherAttempt(ch *Change) *ledger.Message {
 func (a *Account) deletesRetry(ch *Change, m *ledger.Message) bool {
 	byUser := slices.Contains([]mailbox.Disposal{mailbox.Ordinary, mailbox.Purged, mailbox.HandedOff}, ch.Message.Disposal)
 	return ch.Deletes && byUser && m.Origin > a.Ledger.Stored && !escapes(&m.Message, ch.Message) &&
-		a.withinWindow(int64(m.Elapsed(a.Self.Age)), int64(ch.Elapsed))
+		a.Self.withinWindow(int64(m.Elapsed(a.Self.Age)), int64(ch.Elapsed))
 }
 
 // isPlainDelivery reports whether a message was delivered to a folder, and its fact has all that was done to it since.

@@ -150,7 +150,7 @@ func (a *Account) keepBothFilings(told mailbox.Note) {
 	switch m := a.Delivered(delivery); {
 	case !held.Exists && m != nil && m.Origin > a.Ledger.Covered: // ours needed no memo
 		loser.Text = withID("", delivery)
-	case !held.Exists, !a.withinWindow(held.Until, told.Until):
+	case !held.Exists, !a.Self.withinWindow(held.Until, told.Until):
 		return
 	case winner.Text == told.Text:
 		loser = held
@@ -164,7 +164,7 @@ func (a *Account) keepBothFilings(told mailbox.Note) {
 }
 
 // withinWindow reports whether two times, in Unix seconds, can be those of attempts at one delivery.
-func (a *Account) withinWindow(x, y int64) bool { return max(x-y, y-x) < int64(a.Self.RetryWindow) }
+func (s *Self) withinWindow(x, y int64) bool { return max(x-y, y-x) < int64(s.RetryWindow) }
 
 // Mail that an operator brings back has a new identity. If we have no record under its first, or have given that up, and the MTA may yet retry that, a memo names its stand-in.
 
@@ -175,7 +175,7 @@ func standInKey(original mailbox.ID) mailbox.NoteKey {
 // noteStandIn follows the making of one.
 func (a *Account) noteStandIn(original mailbox.ID, made *ledger.Message) {
 	record := a.Ledger.Message(original)
-	if original != (mailbox.ID{}) && (record == nil || record.GivenUp()) && a.withinWindow(made.Date, a.Self.Now.Unix()) {
+	if original != (mailbox.ID{}) && (record == nil || record.GivenUp()) && a.Self.withinWindow(made.Date, a.Self.Now.Unix()) {
 		a.writeNote(mailbox.Note{NoteKey: standInKey(original), Exists: true, Text: withID("", made.ID), Until: made.Date})
 	}
 }
@@ -186,7 +186,7 @@ func (a *Account) standIn(delivery mailbox.ID, attempted int64) *ledger.Message 
 		return nil
 	}
 	n := a.Ledger.Note(standInKey(delivery))
-	if !n.Exists || !a.withinWindow(n.Until, attempted) {
+	if !n.Exists || !a.Self.withinWindow(n.Until, attempted) {
 		return nil
 	}
 	_, id := cutID(n.Text)

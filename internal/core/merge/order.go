@@ -164,7 +164,7 @@ func (a *Account) mergePassage(p *Passage) {
 	if m == nil || !m.In(p.From) || a.Ledger.Folder(p.To).Fact.Name == "" || m.Moves[mailbox.A] > p.Moves[mailbox.A] || m.Moves[mailbox.B] > p.Moves[mailbox.B] {
 		return
 	}
-	if p.Date != 0 && !a.withinWindow(m.Date, p.Date) { // ours may be another delivery; see repeats.go
+	if p.Date != 0 && !a.Self.withinWindow(m.Date, p.Date) { // ours may be another delivery; see repeats.go
 		return
 	}
 	// With no date, only the deletion can tell. The message can wait for that in INBOX, which is never deleted.

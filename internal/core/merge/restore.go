@@ -37,9 +37,13 @@ func (a *Account) restore(f *ledger.Folder, mail Mail) *ledger.Message {
 	return made
 }
 
-// sameMail reports whether k is in a folder, and is like's mail. With another date it has been sent again, under an identity that had been forgotten.
-func sameMail(k *ledger.Message, like *mailbox.Message) bool {
-	return k != nil && !k.Gone && k.Folder != 0 && k.Content == like.Content && k.Date == like.Date && k.ID.UIDL(k.UIDL) == like.ID.UIDL(like.UIDL)
+// sameMail reports whether k is in a folder, and is like's mail. Each attempt at a delivery has a date of its own.
+// With one from beyond the retry window it has been sent again, under an identity that had been forgotten.
+func (s *Self) sameMail(k *ledger.Message, like *mailbox.Message) bool {
+	if k == nil || k.Gone || k.Folder == 0 || k.Content != like.Content || k.ID.UIDL(k.UIDL) != like.ID.UIDL(like.UIDL) {
+		return false
+	}
+	return k.Date == like.Date || s.withinWindow(k.Date, like.Date)
 }
 
 // withRescues returns the records of an identity and of the rescues that follow it. The first two may have been pruned.
@@ -57,7 +61,7 @@ func (a *Account) withRescues(id mailbox.ID) (records []*ledger.Message) {
 
 // restoredCopies returns the live ones of a message's mail, in the order of their chain.
 func (a *Account) restoredCopies(like *mailbox.Message) []*ledger.Message {
-	return slices.DeleteFunc(a.chainOfCopies(like), func(k *ledger.Message) bool { return !sameMail(k, like) })
+	return slices.DeleteFunc(a.chainOfCopies(like), func(k *ledger.Message) bool { return !a.Self.sameMail(k, like) })
 }
 
 // chainOfCopies has their tombstones too.
@@ -82,7 +86,7 @@ func (a *Account) storedLike(like *mailbox.Message) []*ledger.Message {
 	if like.UIDL == "" {
 		return nil
 	}
-	return slices.DeleteFunc(a.Ledger.WithStoredUIDL(like.UIDL), func(k *ledger.Message) bool { return !sameMail(k, like) })
+	return slices.DeleteFunc(a.Ledger.WithStoredUIDL(like.UIDL), func(k *ledger.Message) bool { return !a.Self.sameMail(k, like) })
 }
 
 // originalOf returns the live message that some copies stand for, or nil. One that has regained its UIDL,
@@ -96,7 +100,7 @@ func (a *Account) originalOf(m *ledger.Message, copies []*ledger.Message) *ledge
 		}
 	}
 	for _, k := range candidates {
-		if sameMail(k, &m.Message) && k.Replaces == (mailbox.ID{}) && !slices.Contains(copies, k) {
+		if a.Self.sameMail(k, &m.Message) && k.Replaces == (mailbox.ID{}) && !slices.Contains(copies, k) {
 			return k
 		}
 	}

@@ -351,3 +351,21 @@ func TestImportedMailThatIsRestoredBesideItsOriginalStays(t *testing.T) {
 	r.must(err)
 	r.endsWithCopies(2)
 }
+
+// Bug RD7. Both sides take one delivery. Side b files it, and a deletes it and brings it back.
+func TestUndeletingAnAttemptDoublesNoOther(t *testing.T) {
+	for later := range int64(3) {
+		for first := range 2 {
+			r := newRace(t)
+			r.a.Self.Bin.Keeps = true
+			for i, side := range []*merge.Account{r.a, r.b} {
+				r.must(side.Deliver(mailbox.ID{'x'}, merge.Mail{Date: 1000 + later*int64(i^first)}, "", mailbox.Quota{}))
+			}
+			r.moveAll(r.b, mailbox.Inbox, "Sent")
+			r.removeFirst(r.a, mailbox.Inbox)
+			_, _, err := r.a.Returner(merge.AllKnown).Undelete(r.a.Ledger.AllBinned()[0], "")
+			r.must(err)
+			r.endsWithCopies(1)
+		}
+	}
+}

@@ -40,7 +40,7 @@ func (r rescuer) deleteReturned(ch *Change) {
 // leftMeanwhile reports whether one side has moved a message to another account while the other deleted it, with no link in between.
 func (r rescuer) leftMeanwhile(left, deleted *mailbox.Message) bool {
 	return left.Went != nil && deleted.Disposal == mailbox.Ordinary && deleted.Parting != 0 && deleted.Parting == left.Parting &&
-		(!left.Delivered || r.of.withinWindow(left.Date, deleted.Date)) // or they may be two deliveries; see repeats.go
+		(!left.Delivered || r.of.Self.withinWindow(left.Date, deleted.Date)) // or they may be two deliveries; see repeats.go
 }
 
 // deleteIfReached takes a message's whole trip for one move, to where it is now.

@@ -52,7 +52,7 @@ func (a *Account) hasWhatItRestores(m *mailbox.Message) bool {
 		return false
 	}
 	forms := slices.Concat(a.withRescues(m.ID.First(m.UIDL, m.Content)), a.restoredCopies(m), a.storedLike(m))
-	return slices.ContainsFunc(forms, func(k *ledger.Message) bool { return sameMail(k, m) })
+	return slices.ContainsFunc(forms, func(k *ledger.Message) bool { return a.Self.sameMail(k, m) })
 }
 
 // Restrictions returns the notes that may hold some which the pair lacks, as changes with no position.

@@ -12,7 +12,7 @@ import (
 // returnOf returns the live message that a deleted one has come back as, or nil.
 func (a *Account) returnOf(b *ledger.Binned) *ledger.Message {
 	like := &mailbox.Message{ID: b.ID, UIDL: b.UIDL, Content: b.Content, Date: b.Date}
-	if m := a.Ledger.Message(b.Lineage().First.Restored()); sameMail(m, like) { // the usual case, in one lookup and not six
+	if m := a.Ledger.Message(b.Lineage().First.Restored()); a.Self.sameMail(m, like) { // the usual case, in one lookup and not six
 		return m
 	}
 	if copies := a.restoredCopies(like); len(copies) > 0 {
