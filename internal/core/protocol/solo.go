@@ -117,5 +117,5 @@ func (n *lateNotices) binding(t *seat, granted Moment) uint64 {
 // hasSoleUse reports whether a client's call is of an account that the peer's clients can't see. It needs its table's lock.
 func (s *Side) hasSoleUse(c *Call) bool {
 	sameLink := c.word != 0 && (s.after.link == c.word || s.contact == linked && s.link.id == c.word)
-	return c.showsOrChanges() && c.Need != ToLearn && !c.Need.installs() && sameLink && s.Interests.of(c.name).sole()
+	return c.showsOrChanges() && !c.Need.installs() && sameLink && s.Interests.of(c.name).sole()
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A side need warn its peer only about accounts that the peer's clients use. So a side shows or changes an account only once the peer has
-// heeded its interest in that. The answer comes behind all earlier notices. Deliveries need none, as they show nothing.
+// heeded its interest in that. The answer comes behind all earlier notices. Deliveries and workers need none, as they show nothing.
 // Each link begins with every account in the interest of its home alone. See solo.go, and journal/who-uses-an-account.md.
 //
 //	none     -> declared  a client has come
@@ -199,7 +199,7 @@ func (in *Interests) hasClient(a *Account) bool {
 }
 
 // showsOrChanges reports whether a call needs its side's interest to have been heeded.
-func (c *Call) showsOrChanges() bool { return c.Need != ToDeliver && !c.delivers }
+func (c *Call) showsOrChanges() bool { return c.Need != ToDeliver && c.Need != ToLearn }
 
 // entitled reports whether a call may go by what the peer has said of the account.
 func (w *word) entitled(c *Call) bool { return w.use.ours == heeded || !c.showsOrChanges() }
