@@ -108,7 +108,8 @@ The first run had not healed after eight minutes, and was stopped: [DD1](bugs/DD
 | the widest gap in UIDs | **4.9 million**, against the lab's bound of one million |
 | a side's memory | 1.7 GiB at most |
 
-**The figures in bold are not traced, and have no page or test yet.** What the logs of both runs show:
+**The figures in bold have not been measured again.** What the logs of both runs show:
 - The few accounts of 300,000 messages and more were "too large to hold in memory", and were rebuilt message by message. We think that is most of the 167 s.
 - The refusals and timeouts that we saw were the largest account's. The new side asks its peer about scripts for each delivery, and the answer waits for the account's lock.
+  One account of that size shows both on a smaller scale, for [DD5](bugs/DD5-each-delivery-did-a-slice-of-the-rebuild.md). The slow commands may be [CR8](bugs/CR8-a-survivors-poll-took-a-round-trip-for-each-thousand-messages.md).
 - The gap may be right: a busy folder's allowance grows with its recent mail, and that one had taken a million messages in thirteen minutes.

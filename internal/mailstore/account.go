@@ -3,6 +3,7 @@ package mailstore
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -100,7 +101,12 @@ func (h *account) named(ctx context.Context, name string, look func(*ledger.Fold
 }
 
 func (h *account) selected(ctx context.Context, ref backend.Ref, look func(*ledger.Folder)) error {
-	return h.inFolder(ctx, func() (*ledger.Folder, error) { return h.Rules().Open(ref) }, look)
+	return h.inFolder(ctx, func() (*ledger.Folder, error) { return h.Rules().Open(ref) }, func(f *ledger.Folder) {
+		if !h.IsGuest() { // who may be told its rights
+			h.Sees(f, math.MaxInt64)
+		}
+		look(f)
+	})
 }
 
 func (h *account) inFolder(ctx context.Context, open func() (*ledger.Folder, error), look func(*ledger.Folder)) error {
@@ -149,6 +155,7 @@ func (h *account) Changes(ctx context.Context, ref backend.Ref, since mailbox.Mo
 		shown := survey
 		err = h.selected(ctx, ref, func(f *ledger.Folder) {
 			if survey, done = h.Rules().Ledger.Survey(f, shown, surveyStep, most); !done {
+				h.Sees(f, 0) // the last look waits for all that these have found
 				return
 			}
 			if c = (backend.Changes{Status: h.statusOf(f), Entries: survey.Entries, Unread: survey.Unread, Apart: f.Served != 0}); since < f.Horizon {
@@ -179,8 +186,15 @@ func (h *account) Entries(ctx context.Context, ref backend.Ref, uids []mailbox.U
 		} else {
 			entries = h.Rules().Resolve(f, uids)
 		}
-		// If the peer holds the same there is nothing to wait for, or each part of a long FETCH would cost the leader a round trip.
-		if len(entries) == len(uids) && !slices.ContainsFunc(entries, func(e mailbox.Entry) bool { return e.ModSeq > f.Agreed.ModSeq }) {
+		if len(entries) != len(uids) { // it shows that some have gone
+			return
+		}
+		var newest mailbox.ModSeq
+		for i := range entries {
+			newest = max(newest, entries[i].ModSeq)
+		}
+		// If the peer holds the same, or has been warned of it, there is nothing to wait for. Or each part of a long FETCH would cost the leader a round trip.
+		if h.Sees(f, newest); newest <= f.Agreed.ModSeq {
 			h.Rules().Saw = 0
 		}
 	})

@@ -1,11 +1,10 @@
 # RQ2: after mail has made a folder, its user's next look waits out the lease
 
-**Open.** Rank 3. No fix has been tried.
+**Fixed.**
 
-- **You see:** A command waits 1.5 s as the peer fails.
-- **When:** A script or another session has just made or renamed a folder.
-- **What to do:** Nothing.
 - **Found by:** an independent check of clients' records against the promises.
-- **Cause:** by reading: `Admit` (protocol/admit.go) sets `steers` for any call, a look too, while a steering line is unconfirmed. `spares` then refuses it.
-- **A lead:** only the call that made the steering line, or that shows that folder, need wait.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** with the peer frozen, `fileinto :create` made a folder. The user's NOOP in INBOX waited 1.5 s. It takes 0.01 s now.
+- **Cause:** any call waited for the lease while the peer lacked a line about a name, a script or a right.
+- **Fix:** a line that a delivery or a look has made holds up nobody, as the delivery has had its answer. Nor does any such line hold up a look at the mail of its owner's selected folder (protocol/sight.go).
+- **Left:** a change that is the first command after that mail still waits, as it records the new folder's UIDVALIDITY. So does a SELECT or a STORE beside another session's unanswered change of folders.
+- **Test:** `TestALookWaitsOnlyForAnUnansweredChangeOfTheTreeThatItMayShow`.

@@ -71,10 +71,11 @@ func (m Manifest) All(visit func(mailbox.ContentID, mailbox.ID) bool) {
 	}
 }
 
-// awaiting is what a ledger has yet to write of all that.
+// awaiting is what a ledger has yet to write of all that, and how far HasAllAwaited has got.
 type awaiting struct {
 	manifest Manifest
 	queued   [Ways]awaitedLine
+	checked  mailbox.ID // no message before this one awaits a body that isn't here
 }
 
 type awaitedLine struct {
@@ -130,6 +131,9 @@ func (l *Ledger) PassWatermarks() {
 // await returns the count of the catch-up that is under way.
 func (l *Ledger) await(way Way) *Awaited {
 	w := &l.Awaited[way]
+	if way == In {
+		l.awaiting.checked = mailbox.ID{}
+	}
 	if w.CatchUp == 0 {
 		w.CatchUp = l.kv.Watermark(way) + 1
 	}
@@ -202,16 +206,21 @@ func (l *Ledger) ListAwaited(holds func(mailbox.ContentID) bool) {
 	}
 }
 
-// HasAllAwaited is the same search, but changes nothing, and stops at the first body that isn't here.
-func (l *Ledger) HasAllAwaited(holds func(mailbox.ContentID) bool) bool {
-	all := true
+// HasAllAwaited is the same search, but writes nothing. It stops at the first body that
+// isn't here, or reports that there is more after so many messages. The next call goes on from there.
+func (l *Ledger) HasAllAwaited(holds func(mailbox.ContentID) bool, room int) (all, more bool) {
+	if l.Awaited[In].Messages == 0 {
+		return true, false
+	}
+	all = true
 	l.flushMessages()
-	l.scan(l.key(MessageKey), 0, func(key, value []byte) bool {
+	l.scan(l.messageKey(l.awaiting.checked), 0, func(key, value []byte) bool {
 		m := l.decodeMessage(key, value)
-		all = !l.Awaits(m) || holds(m.Content)
+		l.awaiting.checked, more, room = m.ID, room == 0, room-1
+		all = !more && (!l.Awaits(m) || holds(m.Content))
 		return all
 	})
-	return all
+	return all, more
 }
 
 // NotePeerAwaits records how many bodies the peer says that it awaits.

@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"math"
+
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 )
@@ -39,7 +41,10 @@ func (a *Account) ListAwaited() {
 }
 
 // HasAllAwaited reports whether each of them is here.
-func (a *Account) HasAllAwaited() bool { return a.Ledger.HasAllAwaited(a.holds) }
+func (a *Account) HasAllAwaited() bool {
+	all, _ := a.Ledger.HasAllAwaited(a.holds, math.MaxInt)
+	return all
+}
 
 // EndAwaiting is for when each is known to be here, or is listed as lacking.
 func (a *Account) EndAwaiting() {

@@ -32,6 +32,12 @@ type Account struct {
 	uncopied uint64 // our log's last line whose copy was put off, or 0 once a later one has been due
 	requests uint64 // numbers ours
 
+	mailSteered mailSteered
+
+	// Brief may be set for a step while another is due that will go on with the account's long work. It then
+	// does no slice of a rebuild: if every delivery did one, a busy account's would queue for as long as those last.
+	Brief bool
+
 	// Audits counts finished comparisons of all digests, and Repairs the folders found broken.
 	Audits, Repairs int
 }
@@ -105,6 +111,7 @@ type session struct {
 	due         bool    // next has to be sent
 	offering    merge.Offering
 	emptying    merge.Emptying
+	midway      bool // the last slice of a rebuild has left more
 	supply      supply
 	refill      refill
 	clientWaits bool   // for the account to be rebuilt, on either side
@@ -385,7 +392,10 @@ func (a *Account) advance() {
 			return
 		}
 	}
-	a.rebuild()
+	if a.unfinished = a.midway && a.Brief; !a.unfinished {
+		a.rebuild()
+		a.midway = a.unfinished
+	}
 	switch a.place.role {
 	case Leading:
 		a.lead()

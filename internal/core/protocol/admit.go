@@ -139,9 +139,7 @@ func (a *Account) Admit(c *Call, work func()) bool {
 	if c.began == 0 {
 		c.began = p.now
 	}
-	if a.Ledger.Refilling && p.link == 0 && c.Need != ToDeliver {
-		a.Rules.LookForRefill()
-	}
+	looksOn := a.Ledger.Refilling && p.link == 0 && c.Need != ToDeliver && a.Rules.LookForRefill(a.sizes().slice)
 	w := a.way(c)
 	if w == alone && c.Need == ToLearn {
 		w = delivering // it shows nothing, so it needs no mark
@@ -169,7 +167,9 @@ func (a *Account) Admit(c *Call, work func()) bool {
 		a.press(c)
 		c.again = p.listenOut(a.side, c)
 		a.side.Interests.await(a, c)
-		c.again = min(c.again, a.nextLook(c))
+		if c.again = min(c.again, a.nextLook(c)); looksOn {
+			c.again = p.now
+		}
 		return false
 	}
 	if w == agreed && p.role == Unelected {
@@ -184,7 +184,11 @@ func (a *Account) Admit(c *Call, work func()) bool {
 		a.through, _ = a.Rules.Number(a.through, math.MaxInt)
 	}
 	a.Rules.AtLimit, a.Rules.Offers = a.atLimit(c), w == alone && p.slow
-	work()
+	c.sight = sight{}
+	steered := a.mailSteered.others(a.Ledger)
+	if work(); c.isMail() || c.Need == ToLook {
+		a.mailSteered = mailSteered{a.Ledger.LastSteering(), steered}
+	}
 	if a.Rules.Glance.FoundNews {
 		c.foundNews, a.Rules.Glance, a.Rules.AtLimit, a.Rules.Overran = true, merge.Glance{}, merge.Unseen, 0
 		return a.Admit(c, work)
@@ -202,9 +206,9 @@ func (a *Account) Admit(c *Call, work func()) bool {
 		a.Want(w != delivering || !a.behind())
 	}
 
-	c.onBoth = !a.behind()
+	c.onBoth, c.noNews = !a.behind(), c.seesNoNews()
 	switch {
-	case w == delivering && c.Need == ToDeliver && a.Ledger.Own > a.Ledger.Safe, c.Marked() && a.Ledger.Own > a.Ledger.Stored:
+	case w == delivering && c.Need == ToDeliver && a.Ledger.Own > a.Ledger.Safe, c.ShowsAhead() && a.Ledger.Own > a.Ledger.Stored:
 		c.own = a.Ledger.Own
 	case c.Need == ToLook && c.changed > a.Ledger.Safe:
 		c.own = c.changed
@@ -219,9 +223,8 @@ func (a *Account) Admit(c *Call, work func()) bool {
 	if restsOnOthers {
 		c.own = a.Ledger.Own
 	}
-	if c.steering = min(a.Ledger.LastSteering(), c.own); c.steering > a.Ledger.Stored {
-		c.steers = true
-	}
+	c.steering = min(a.Ledger.LastSteering(), c.own)
+	c.steers = min(a.mailSteered.others(a.Ledger), c.own) > a.Ledger.Stored && !c.onlyReadsMail()
 	if c.earlier.own, c.earlier.changed = c.asked.own, c.changed; changed || restsOnOthers {
 		c.asked.own, c.changed = a.Ledger.Own, a.Ledger.Own
 	}

@@ -138,3 +138,47 @@ func TestAnAccountStaysInTheQueueUntilItsMailIsSafe(t *testing.T) {
 		})
 	}
 }
+
+// Bug CR7.
+func TestANewDiskThatIsCutOffLooksForALargeAccountsBodiesInSlices(t *testing.T) {
+	const messages, atOnce = 5000, 1100
+	idOf := func(n int) mailbox.ID { return mailbox.ID{1, byte(n >> 8), byte(n)} }
+	contentOf := func(n int) mailbox.ContentID { return mailbox.ContentID{1, byte(n >> 8), byte(n)} }
+	pair := [2]*server{newServer(0), newServer(1)}
+	fresh, sound := pair[0], pair[1]
+	sound.alone(func() {
+		for n := range messages {
+			_ = sound.account.Rules.Deliver(idOf(n), merge.Mail{Content: contentOf(n)}, "", mailbox.Quota{})
+		}
+	})
+	noteOld(fresh, sound)
+	fresh.self.Streaming, fresh.self.Holds = true, func(mailbox.ContentID) bool { return false }
+	exchange(pair, 1000, unheeded)
+
+	missing, sought, inAll := contentOf(messages-1), 0, 0
+	fresh.self.Holds = func(id mailbox.ContentID) bool {
+		sought++
+		return id != missing
+	}
+	fresh.stepped = func() {
+		if sought > atOnce {
+			t.Errorf("one step has looked for %d bodies", sought)
+		}
+		sought, inAll = 0, inAll+sought
+	}
+	looks := func() (admitted bool) {
+		for c := aLook(); ; {
+			if fresh.step(func() { admitted = fresh.account.Admit(c, withoutAnyWork) }); admitted || c.LookAgain() > fresh.now {
+				return admitted
+			}
+		}
+	}
+	fresh.alone(withoutAnyWork)
+	first := looks()
+	if again := looks(); first || again || inAll < messages || inAll > messages+10 {
+		t.Errorf("with one body missing it has looked for %d of %d, and refills: %v", inAll, messages, fresh.account.Ledger.Refilling)
+	}
+	if missing = (mailbox.ContentID{}); !looks() {
+		t.Error("all bodies are here, and the client still waits")
+	}
+}

@@ -73,6 +73,7 @@ func (s *Side) confirm(c *Call, now Moment) (Outcome, Moment) {
 		return Again, 0
 	}
 	if c.Need == ToLook {
+		c.noteShown()
 		c.changed = 0
 	}
 	c.stored = c.own == 0 || t != nil && t.safe >= c.own

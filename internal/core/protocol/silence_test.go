@@ -175,3 +175,49 @@ func TestOnlyASideThatMayGoSoloPassesOverMailWithoutItsBody(t *testing.T) {
 		}
 	}
 }
+
+// Bug RQ1.
+func TestAWorkerDeclaresNoInterest(t *testing.T) {
+	s := joinedPair(t)[mailbox.Home("u").Peer()]
+	s.Interests.Declare(s.id, s.now, s.self.Side)
+	if learnt := s.takes(&Call{Command: new(Command), Need: ToLearn}, withoutAnyWork); !learnt || s.Interests.of("u").ours != none {
+		t.Errorf("it has learnt: %v, with the interest %v", learnt, s.Interests.of("u").ours)
+	}
+}
+
+// Bug RQ2.
+func TestALookWaitsOnlyForAnUnansweredChangeOfTheTreeThatItMayShow(t *testing.T) {
+	byMail := func(s *server, name string) {
+		s.takes(&Call{Command: &Command{delivers: true}, Need: ToDeliver}, func() { _ = s.account.Rules.Create(name, "") })
+	}
+	byClient := func(s *server, name string) {
+		s.takes(&Call{Command: new(Command), Need: ToChange}, func() { _ = s.account.Rules.Create(name, "") })
+	}
+	for name, c := range map[string]struct {
+		makers  []func(*server, string)
+		inInbox bool
+		want    Outcome
+	}{
+		"mail":                      {[]func(*server, string){byMail, byMail}, false, Answer},
+		"a client":                  {[]func(*server, string){byClient}, false, Wait},
+		"a client, and then mail":   {[]func(*server, string){byClient, byMail, byMail}, false, Wait},
+		"mail, and then a client":   {[]func(*server, string){byMail, byClient}, false, Wait},
+		"a client, but it is INBOX": {[]func(*server, string){byClient}, true, Answer},
+	} {
+		pair, s := outsets[0].begin(t)
+		s.keepMailBack()
+		run(t, pair, time.Second)
+		for i, makes := range c.makers {
+			makes(s, string(rune('F'+i)))
+		}
+		look := aLook()
+		admitted := s.takes(look, func() {
+			if inbox, _ := s.account.Rules.OpenName(mailbox.Inbox); c.inInbox {
+				look.Sees(inbox, inbox.ModSeq)
+			}
+		})
+		if got, _ := s.Confirm(look, s.now); !admitted || got != c.want {
+			t.Errorf("%s: the outcome is %v, not %v", name, got, c.want)
+		}
+	}
+}

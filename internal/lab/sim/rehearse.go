@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/hex"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -120,7 +121,7 @@ func joinCopies(w *world, acc *account, snapshots bool, inTransit func(*protocol
 	drain()
 	for side := range pair {
 		step(side, func(a *protocol.Account) {
-			a.Rules.LookForRefill()
+			a.Rules.LookForRefill(math.MaxInt)
 			a.Want(false)
 		})
 	}

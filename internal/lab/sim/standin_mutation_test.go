@@ -17,7 +17,7 @@ func init() {
 		{"stand-in 4: a body with its line", judge.Lost, []edit{{lodgeFile, "bodies = append(bodies, ch.Message.Content)", ""}}},
 		{"stand-in 4: the bodies that a call has brought", judge.Lost, []edit{{"lab/sim/standin.go", "r.write(k, r.acc, r.brought)", "r.write(k, r.acc, nil)"}}},
 		{"stand-in 5: lodging what the peer has not stored", judge.Lost, []edit{{lodgedFile, "!c.stored || c.retry || ", "c.retry || "}}},
-		{"stand-in 5: lodging what was only shown", Unwitnessed, []edit{{lodgedFile, " || c.Marked() }", " }"}}},
+		{"stand-in 5: lodging what was only shown", Unwitnessed, []edit{{lodgedFile, " || c.ShowsAhead() }", " }"}}},
 		{"stand-in 8: reading only a lost disk's stream", judge.ThirdUID, []edit{{lodgedFile, "return d.PeerGone || head.Birth", "return !linked || head.Birth"},
 			{lodgedFile, "alive, mayHaveRunTwice := !d.PeerGone &&", "alive, mayHaveRunTwice := linked &&"}}},
 		{"stand-in 8: reading a replaced disk's stream", Stuck, []edit{{lodgedFile, " || head.Birth < d.PeerBirth", ""}}},

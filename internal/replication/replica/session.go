@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/core/protocol"
@@ -70,6 +71,13 @@ func (h *Session) call(ctx context.Context) *call {
 // Look runs look on views that may be shown. It may run it more than once.
 func (h *Session) Look(ctx context.Context, look func() error) error {
 	return h.call(ctx).read(look)
+}
+
+// Sees is protocol.Command.Sees, for the work of a Look.
+func (h *Session) Sees(f *ledger.Folder, newest mailbox.ModSeq) {
+	if h.command != nil {
+		h.command.Sees(f, newest)
+	}
 }
 
 // Write runs change, and then look on views that reflect it.

@@ -160,7 +160,7 @@ func (a *account) longStep() error {
 	if l := a.r.state.Load().link; background && l != nil {
 		defer l.takeTurn(a, nil)()
 	}
-	_, err := a.step(func(*state) {})
+	_, err := a.step(func(*state) { a.rounds.Brief = false })
 	return err
 }
 

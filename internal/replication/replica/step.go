@@ -113,6 +113,7 @@ func (a *account) run(work func(*state)) (_ stepped, err error) {
 	setting := a.setting(s)
 	setting.Self.Meetings = meetings
 	a.rounds.Begin(place, setting)
+	a.rounds.Brief = a.going
 	work(s)
 	st := stepped{a, a.rounds.End()}
 	a.eventful = a.eventful || !st.ready.Quiet
