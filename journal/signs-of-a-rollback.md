@@ -49,3 +49,5 @@ These are by calculation. The tests play the first, second, fourth and fifth at 
 | Go by inode numbers. | No. ext4 gives a deleted file's number to the next, and some file systems change them at each mount. |
 
 **A wrong guess:** that one new UIDVALIDITY was the end of it. Renumbering resets a folder's record, which forgot that the start had been weighed, so its next message cost another.
+
+**Another:** that the time of day would do for the new UIDVALIDITY, as it does after `resume`. That went too far beyond the peer's counter, so CREATE was refused ([BV2](bugs/BV2-a-restored-machine-refused-new-folders.md)), and a RENAME still used the old counter. The counter skips instead, as UIDs do.

@@ -38,7 +38,16 @@ func (b Absence) outrunsSkip(a *Account, f *ledger.Folder) bool {
 	if !b.mayHaveUsed(f, uint64(to-min(to, f.Next))) {
 		return false
 	}
-	a.Ledger.Counter = max(Timed(a.Ledger.Counter, uint32(a.Self.Now.Unix())), a.Self.Base) // the first run has had the same counter
 	a.Outrun = append(a.Outrun, f.Name)
 	return true
+}
+
+// leastValidity returns what new UIDVALIDITYs must exceed, as a first run has had the same counter. It grows with the silence, as
+// a skip does, so that two restores differ. It counts from what the peer knows, and stays well within what checkValidities allows.
+func (b Absence) leastValidity(l *ledger.Ledger, skip uint64) uint32 {
+	const least = ValidityJump / 8
+	if b.Found == 0 {
+		return 0
+	}
+	return max(l.AgreedCounter, l.Floor) + least + uint32(least*min(skip, maxExtra)/maxExtra)
 }

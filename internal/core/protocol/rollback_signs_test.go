@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/lab/isolate"
+	"twinbox.dev/twinbox/internal/lab/must"
 )
 
 const hour = 60 * 60
@@ -180,5 +182,37 @@ func TestASnapshotFromBetweenTwoMachinesCountsOnNoRetirement(t *testing.T) {
 		if p.link(); p.inbox(0).Next < seen.Next {
 			t.Errorf("clients saw %+v, and then %+v", seen, p.inbox(0))
 		}
+	}
+}
+
+// rename returns the UIDVALIDITY that side 0's folder has under its new name. Any other of that name is deleted first.
+func (p *limited) rename(from, to string) (validity uint32) {
+	s := p.servers[0]
+	s.alone(func() {
+		_ = s.account.Rules.Delete(to)
+		must.Succeed(p.t, s.account.Rules.Rename(from, to))
+		validity = must.Get(s.account.Rules.OpenName(to))(p.t).Validity
+	})
+	return validity
+}
+
+// Bugs BV1 and BV2.
+func TestARestoredMachineRenamesFoldersUnderUIDValiditiesOfItsOwn(t *testing.T) {
+	p := newLimited(t, false, *shrink)
+	p.take(0, 1)
+	p.link()
+	p.pass(30 * 24 * hour)
+	p.rename("Trash", "X")
+	p.link()
+	rollBack := p.snapshot(true)
+	first := p.rename("Sent", "X")
+	rollBack()
+	if second := p.rename("Junk", "X"); second <= first {
+		t.Errorf("X had the UIDVALIDITY %d, and has %d", first, second)
+	}
+	p.take(0, 1)
+	p.lookAlone(0)
+	if last := p.rename("X", "Y"); last-first > merge.ValidityJump/2 {
+		t.Errorf("the counter has gone from %d to %d, which the peer's jump may not clear", first, last)
 	}
 }
