@@ -58,6 +58,7 @@ Where a page says L1 to L12, it means the first design's limits, and not [today'
 | [Steady load](steady-load.md) | Three syncs in a row, a profile with no peak, and the targets that we missed. |
 | [Fewer syncs in a row](proposals.md) | What a delivery and a STORE wait for, sending them before our own sync, and why only on a slow disk. |
 | [A cheaper delivery](a-cheaper-delivery.md) | The time line of a delivery on 64 connections, a padded log, fewer wake-ups, and what is left. |
+| [A second copy in memory](a-second-copy-in-memory.md) | A peer whose disk lags still gets each delivery, and files it if the link ends. |
 | [Agreed, but with the wrong disk](agreed-with-the-wrong-disk.md) | What the merge must not forget while a lost disk's stream is unread. |
 | [Slips](slips.md) | A delivery is answered once the peer has stored its lines beside the body, merged or not. They replace proposals. |
 | [The ring](the-ring.md) | One write and one sync hold new bodies and their commits. Segments and Pebble's log are written behind it. |

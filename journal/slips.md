@@ -32,10 +32,10 @@ The peer writes it under one key, in the frame that has the body, and sends a **
 | erasure, moves between pairs | Each is a step on both sides, behind the line, so the slip has gone. |
 | solo, use, the aftermath | They go by notices. |
 | a body that was not pushed | The peer pulls it for the slip, if it is of 2 MiB or less, the link is not crowded, and the delivery would have waited for the peer anyway. |
-| 1.2.0; a lagging or silent peer; a copy-only link | No slip. |
+| 1.2.0; a silent peer; a copy-only link | No slip. A lagging peer [has had them since](a-second-copy-in-memory.md). |
 | a body that the link has no room to push | A slip that pulls it, if the answer would wait for the peer anyway. Behind a backlog that fills the window, as on a link that is new or narrow, there is none, and the mail is lodged as before. |
 | backups | A backup, or a point of the off-site copy, first waits up to a lease for the slips' lines ([SLP1](bugs/SLP1-a-copy-lacked-mail-that-was-only-a-slip.md)). A backup has the slips that are left, and a start or `restore account` files them. |
-| bounds | The peer refuses slips beyond 256 for an account, or 16,384 in all, and says so at once. |
+| bounds | The peer refuses slips beyond 1,024 for an account, or 16,384 in all, and says so at once. |
 
 ### The options
 | | | |

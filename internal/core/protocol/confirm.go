@@ -58,6 +58,10 @@ func (s *Side) confirm(c *Call, now Moment) (Outcome, Moment) {
 	if overdue := s.givesUp(c, t); waitsForPeer && peerOwes && now < overdue && !s.spares(c, now) {
 		return Wait, overdue
 	}
+	if limit := c.synced + s.patience(); slip == slipPending && c.slip.unheard.Load() && s.on(c.link) && now < limit && !s.spares(c, now) {
+		s.warned(c, now) // so that the notice shares that round trip
+		return Wait, limit
+	}
 	// A notice now would make the peer's readers wait for our disk.
 	if s.contact.open() && t != nil && t.inOrder < c.own && c.own <= t.left {
 		return Wait, now + s.Glance()

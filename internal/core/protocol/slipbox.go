@@ -16,7 +16,7 @@ import (
 
 // Each step looks at all of its account's slips, and each holds a body.
 const (
-	mostSlipsOfAnAccount = 256
+	mostSlipsOfAnAccount = 1024
 	mostSlips            = 16384
 )
 
@@ -126,16 +126,21 @@ func (b *SlipBox) tell(link uint64, g *Signal) {
 }
 
 // Keep says that a slip has been written, and that its body is held. release undoes both, and is called at once if the slip is no longer wanted.
-// Otherwise the driver owes Receipt, once the write is durable.
-func (b *SlipBox) Keep(h *HeldSlip, release func()) (wanted bool) {
+// If its link lasts, the driver owes Receipt, once the write is durable. One that a slow disk has held up until after that
+// may have been answered for all the same, so it is late: the driver owes its account a step.
+func (b *SlipBox) Keep(h *HeldSlip, release func()) (onLink, late bool) {
 	t := b.side.tableOf(h.Account).lock()
-	if wanted = !h.dropped && b.side.on(h.link); wanted {
-		h.release = release
+	switch ended := !b.side.on(h.link); {
+	case !ended && !h.dropped:
+		h.release, onLink = release, true
+	case ended && h.synced:
+		b.add(t, &HeldSlip{Account: h.Account, Slip: h.Slip, synced: true, release: release})
+		late = true
 	}
-	if t.Unlock(); !wanted {
+	if t.Unlock(); !onLink && !late {
 		release()
 	}
-	return wanted
+	return onLink, late
 }
 
 // Receipt tells the peer of the slips with these numbers.

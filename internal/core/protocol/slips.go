@@ -14,6 +14,7 @@ import (
 //   - The answer needs our own sync, the peer's receipt, and the peer's echo of our sync. By that the peer can tell if our machine goes back.
 //   - The peer takes the slip for a notice once it has heard of that sync, and before it echoes it. So its readers never wait for our disk.
 //   - The step that hears the lines drops the slip. If the link ends first, the account's next step files it, before any other work.
+//   - A peer that lags gets slips too, and the answer then waits only for the echo. Its memory is the second copy.
 //   - No slip overtakes a script, a name or a right, unless the peer shows nothing before it has had all.
 //
 // This file has the sender's part, and slipbox.go the peer's.
@@ -40,6 +41,8 @@ type sentSlip struct {
 	link                  uint64
 	kept, refused, echoed bool
 	state                 atomic.Int64
+	// unheard is for a peer that lags, until the echo shows that it has the slip in memory.
+	unheard atomic.Bool
 }
 
 // How a call stands with its slip.
@@ -62,11 +65,12 @@ func (c *Call) Receipted() bool { return c.slip.standing() == slipReceipted && c
 // slipFor returns the slip of a delivery whose lines follow a position, or nil if it gets none.
 func slipFor(a *Account, c *Call, after uint64) *sentSlip {
 	p := &a.place
-	if p.link == 0 || c.SlipOn != p.link || p.aside || p.lagging || p.silent || p.now >= p.overdue {
+	if p.link == 0 || c.SlipOn != p.link || p.aside || p.silent {
 		return nil
 	}
 	// The link may be narrow. Only mail that would be waited for anyway is pulled, and a flood's in the order of the log.
-	if !c.Pushed && (!c.onBoth || a.Flooded()) {
+	lags := p.lagging || p.now >= p.overdue
+	if !c.Pushed && (!c.onBoth || a.Flooded() || lags) {
 		return nil
 	}
 	peerShowsNothing := !a.settled && (a.sound() && a.Rules.OwesResupply() || a.peer.health != merge.Sound)
@@ -79,6 +83,7 @@ func slipFor(a *Account, c *Call, after uint64) *sentSlip {
 	}
 	s := &sentSlip{message: Message{Account: a.name, Slip: &Slip{Lines: lines, Pull: !c.Pushed}}, link: p.link}
 	s.state.Store(slipPending)
+	s.unheard.Store(lags)
 	return s
 }
 
@@ -98,6 +103,9 @@ func (r *Receipts) expect(s *sentSlip, ticket Ticket) *Message {
 	r.numbered++
 	s.message.Slip.Number, s.message.Slip.Ticket = r.numbered, ticket
 	s.echoed = s.link == r.link && ticket <= r.echoed
+	if s.echoed {
+		s.unheard.Store(false)
+	}
 	if r.waiting == nil {
 		r.waiting = map[uint64]*sentSlip{}
 	}
@@ -128,6 +136,9 @@ func (r *Receipts) Hear(link uint64, g *Signal) (accounts []string) {
 			s.state.Store(unslipped)
 		case s.kept && s.echoed:
 			s.state.Store(slipReceipted)
+		case s.echoed && s.unheard.Swap(false):
+			accounts = append(accounts, s.message.Account)
+			return
 		default:
 			return
 		}

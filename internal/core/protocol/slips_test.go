@@ -81,6 +81,39 @@ func TestThePeerFilesASlipAsItsSenderDidAndKnowsItsRetry(t *testing.T) {
 	}
 }
 
+// Bug K101. The peer's disk stalls, so the body is stored only after the link has ended.
+func TestASlipThatWasOnlyInMemoryAsItsLinkEndedIsFiled(t *testing.T) {
+	for _, synced := range []bool{true, false} {
+		_, sender, peer := joinedWithWork()
+		m := sender.file(twoCopies)
+		held := peer.Slips.Take(peer.id, peer.now, m)
+		if synced {
+			peer.Slips.Echo(peer.id, peer.now, m.Slip.Ticket)
+		}
+		peer.alone(func() {})
+		onLink, late := peer.Slips.Keep(held, func() {})
+		if got := peer.shows(); onLink || late != synced || (len(got) == 2) != synced || peer.Slips.count.Load() > 0 {
+			t.Errorf("with synced=%v it is late: %v; the peer shows %q, and holds %d slips", synced, late, got, peer.Slips.count.Load())
+		}
+	}
+}
+
+// Bug K101.
+func TestBesideAPeerThatLagsAnAnswerWaitsUntilThatHasTheSlipInMemory(t *testing.T) {
+	_, sender, _ := joinedWithWork()
+	sender.link.peerLagging = true
+	m := sender.file(twoCopies)
+	if m == nil {
+		t.Fatal("there is no slip")
+	}
+	sent := sender.Receipts.waiting[m.Slip.Number]
+	waited := sent.unheard.Load()
+	woken := sender.Receipts.Hear(sender.id, &Signal{Kind: Echo, Position: uint64(m.Slip.Ticket)})
+	if !waited || sent.unheard.Load() || len(woken) != 1 || sent.standing() != slipPending {
+		t.Errorf("it waited: %v, and still does: %v; the echo wakes %q, and leaves the state %d", waited, sent.unheard.Load(), woken, sent.standing())
+	}
+}
+
 func TestASlipWhoseSyncWasNeverHeardOfIsDropped(t *testing.T) {
 	_, sender, peer := joinedWithWork()
 	peer.keepAndPart(sender.file(twoCopies), false)

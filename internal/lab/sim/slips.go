@@ -111,7 +111,7 @@ func (p *slipper) keep() {
 			}
 		}
 		p.written = append(p.written, stored)
-		if s.Slips.Keep(a.HeldSlip, p.releaser(stored)) {
+		if onLink, _ := s.Slips.Keep(a.HeldSlip, p.releaser(stored)); onLink { // tend steps for one that is late
 			s.whenDurable(func() { s.Slips.Receipt(a.link, []uint64{a.Number}) })
 		}
 		return true

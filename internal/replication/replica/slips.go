@@ -130,7 +130,10 @@ func (s *slips) keepAll(pin *body.Pin) {
 func (s *slips) keep(arrived arrivedSlip, pin *body.Pin) {
 	r := s.l.r
 	key, ticket := r.store.Slips.Put(arrived.record)
-	if !r.side.Slips.Keep(arrived.HeldSlip, releaseSlip(r, key, pin)) {
+	if onLink, late := r.side.Slips.Keep(arrived.HeldSlip, releaseSlip(r, key, pin)); !onLink {
+		if late {
+			r.nudge(arrived.Account, func(*account) {})
+		}
 		return
 	}
 	s.mu.Lock()
