@@ -144,7 +144,7 @@ func (c restoreAccountCommand) Run() (err error) {
 				"or, if one side is down and this is a backup of the other, add --alone", err)
 		}
 		if !c.DryRun {
-			if err := then.Begin(ctx, server); err != nil {
+			if err := then.Begin(ctx, server, c.Folder...); err != nil {
 				return err
 			}
 		}

@@ -67,7 +67,7 @@ func TestAnUndoTakesTheRestoreThatNamedItsBackupAsItDoes(t *testing.T) {
 	expectFolders(t, p, ann, map[string]uint32{"INBOX": 1, "Junk": 0})
 }
 
-// Bug OG8.
+// Bugs OG8 and CV3.
 func TestTheUndoOfARestoreThatBroughtNothingTakesNothing(t *testing.T) {
 	t.Parallel()
 	p, ann := startWithMail(t, "", "contract")
@@ -79,6 +79,8 @@ func TestTheUndoOfARestoreThatBroughtNothingTakesNothing(t *testing.T) {
 	expect(t, p.A, "restore account "+root+" "+ann, 0, "1 message restored")
 	awaitInStep(t, p)
 	expect(t, p.A, "backup "+root, 0)
+	expect(t, p.A, "restore account "+root+" "+ann+" --folder Sent", 1, "no mail in a folder")
+	expect(t, p.A, "restore account "+root+" "+ann+" --folder INBOX --undo --dry-run", 0, "1 restored message would be")
 	expect(t, p.A, "restore account "+root+" "+ann, 0, "0 messages restored")
 	for _, only := range []string{"", " --folder INBOX"} {
 		expect(t, p.A, "restore account "+root+" "+ann+" --undo"+only, 0, "0 restored messages taken back")

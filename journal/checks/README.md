@@ -136,3 +136,4 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [The merge and the catch-up, tried](merge-and-catch-up-tried.md) | Renames beside lost disks, and very large accounts. It found CR1 to CR8. |
 | [A record of dense catch-ups](record-of-dense-catch-ups.md) | 1.28 million commands, against every promise. It found RD1 to RD7. |
 | [The fixes to accounts and routers, tried](account-and-router-fixes-tried.md) | Locks, forwards, guesses and public folders. It found AV1 to AV9. |
+| [The fixes to storage and the merge, tried](storage-and-merge-fixes-tried.md) | Volumes, late streams, undone restores and a slow peer. It found the CV bugs. |

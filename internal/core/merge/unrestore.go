@@ -30,6 +30,7 @@ type RestoreBatch struct {
 	Folder, Use        string // in the backup; "" in the record of a run's beginning
 	Left               int    // how many messages the run had yet to bring after these
 	First, Last        mailbox.Stamp
+	Only               []string // in the record of a beginning, the run's patterns for folders
 }
 
 // Code implements codec.Record.
@@ -43,6 +44,7 @@ func (b *RestoreBatch) Code(c *codec.Coder) {
 	codec.Int(c, 7, &b.Last)
 	codec.String(c, 8, &b.Read)
 	codec.String(c, 9, &b.Into)
+	codec.Strings(c, 10, &b.Only)
 }
 
 // made reports whether a message is the batch's alone. If the peer has brought it back too, one of its stamps is that side's.
@@ -58,11 +60,17 @@ func (r Returner) record(b *RestoreBatch) {
 	r.a.Jot(fmt.Sprint(restoreMemo, uint64(b.First)), hex.EncodeToString(codec.Append(nil, b)), r.a.Self.Now.Add(RestoresAreKept).Unix())
 }
 
-// Begin comes before a run. If that reads another backup than the last one under its name, it leaves a record with no mail,
-// so that its undoing takes nothing of the last one's.
+// Begin comes before a run. If another backup has been read under its name, it leaves a record with no mail, so
+// that its undoing takes nothing of that restore. One that only repeats the last such run leaves none.
 func (r Returner) Begin(run RestoreBatch) {
-	same := slices.DeleteFunc(r.Batches(), func(b RestoreBatch) bool { return b.Backup != run.Backup })
-	if len(same) > 0 && same[len(same)-1].Read != run.Read {
+	var due bool
+	for _, b := range r.Batches() {
+		if b.Backup == run.Backup {
+			repeats := b.Folder == "" && b.Into == run.Into && slices.Equal(b.Only, run.Only)
+			due = b.Read != run.Read || due && !repeats
+		}
+	}
+	if due {
 		run.First = r.a.stamp()
 		run.Last, run.Left = run.First, 1
 		r.record(&run)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/fleet/transfer"
 )
@@ -17,9 +18,10 @@ type Undone struct {
 	Others []string
 }
 
-// Begin comes before a restore changes anything.
-func (a *Account) Begin(ctx context.Context, server transfer.Client) error {
-	_, err := server.Append(ctx, transfer.Append{Account: a.name, Batch: merge.RestoreBatch{Backup: a.Named, Read: a.Read, Into: a.Into, Run: a.run}}, a.writing(nil))
+// Begin comes before a restore, of the folders that some patterns take, changes anything.
+func (a *Account) Begin(ctx context.Context, server transfer.Client, only ...string) error {
+	run := merge.RestoreBatch{Backup: a.Named, Read: a.Read, Into: a.Into, Run: a.run, Only: only}
+	_, err := server.Append(ctx, transfer.Append{Account: a.name, Batch: run, Folder: mailbox.Inbox}, a.writing(nil)) // 1.3.0 adds nothing to that
 	return err
 }
 
@@ -40,8 +42,13 @@ func (a *Account) Undo(ctx context.Context, server transfer.Client, dryRun bool,
 		}
 	}
 	u.Batches = lastRestore(all, func(b merge.RestoreBatch) bool {
-		takes := func(pattern string) bool { return a.takes(pattern, &merge.Packed{LastName: b.Folder, Use: b.Use}) }
-		return isFromThere(b) && (a.Into == "" || b.Into == a.Into) && (len(only) == 0 || b.Folder == "" || slices.ContainsFunc(only, takes))
+		takes := func(pattern string) bool {
+			if b.Folder == "" {
+				return len(b.Only) == 0 || slices.Contains(b.Only, pattern)
+			}
+			return a.takes(pattern, &merge.Packed{LastName: b.Folder, Use: b.Use})
+		}
+		return isFromThere(b) && (a.Into == "" || b.Into == a.Into) && (len(only) == 0 || slices.ContainsFunc(only, takes))
 	})
 	if len(u.Batches) > 0 {
 		u.Taken, err = server.Unrestore(ctx, a.name, u.Batches, dryRun)

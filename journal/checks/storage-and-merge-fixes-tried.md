@@ -1,0 +1,1 @@
+# The fixes to storage and the merge, tried
