@@ -42,6 +42,15 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [AH1](AH1-two-lists-of-holds-in-one-file.md) | fixed | with a database, a legal hold kept both servers from starting again |
 | [AT1](AT1-a-snapshot-that-outruns-its-first-run.md) | fixed | a snapshot with its memory lost APPENDs, and revived deleted mail |
 | [AT2](AT2-an-admitted-machine-loses-its-own-mail.md) | fixed | an admitted machine lost the mail that it had handed over |
+| [AV1](AV1-a-second-copy-passed-the-operators-redirect.md) | fixed | a second copy got past the operator's redirect to a quarantine |
+| [AV2](AV2-a-routers-restart-cut-an-upload.md) | fixed | a router's restart cut an APPEND half way through the drain |
+| [AV3](AV3-a-side-that-had-shown-no-public-folders-reused-their-numbers.md) | fixed | a side that had shown no public folders showed a new public account under the old one's numbers |
+| [AV4](AV4-a-move-lifted-a-stopgap-lock.md) | fixed | a move lifted a lock that was set while etcd was away |
+| [AV5](AV5-a-late-rename-undid-one-made-on-the-last-release.md) | fixed | after a stay on a pair with 1.3.0, a late disk's RENAME undid a later one |
+| [AV6](AV6-expired-tokens-slowed-a-webmails-logins.md) | fixed | a few expired tokens slowed all of a webmail server's logins |
+| [AV7](AV7-a-survivor-shut-public-folders-for-an-old-change.md) | fixed | a survivor shut the public folders for a change of account that was long done |
+| [AV8](AV8-with-sharing-off-an-own-folder-took-a-shared-ones-numbers.md) | fixed | with sharing off, a user's own folder took a shared folder's name and numbers |
+| [AV9](AV9-a-late-delete-took-later-rights.md) | fixed | a late disk's DELETE, made again after a move, took away rights that were given later |
 | [B1](B1-quit-deletes-unsent-mail.md) | fixed | a pipelined POP3 QUIT deleted mail that had not left the server |
 | [B2](B2-managesieve-no-for-a-change.md) | fixed | ManageSieve said NO to a change that was made |
 | [B3](B3-saved-result-misses-promoted-mail.md) | fixed | a change to `$` said OK, and passed over promoted or hidden mail |
@@ -95,8 +104,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [BU3](BU3-a-seed-without-its-volume-is-restored-as-whole.md) | fixed | restoring a seed whose volume is mounted elsewhere deletes all its mail, and exits with 0 |
 | [BU4](BU4-mail-deleted-during-a-round-is-missing-from-its-point.md) | fixed | an off-site point lacks the mail that is deleted before its round has fetched the bodies |
 | [BU5](BU5-a-seed-is-taken-from-a-side-that-is-being-rebuilt.md) | fixed | `twinbox seed` takes a side that is 7% rebuilt for whole, and so does the restore of that seed |
-| [BU6](BU6-after-a-change-of-recipients-a-dead-sides-copy-is-passed-over.md) | open | after a change of `--encrypt-to`, `restore account` passes over a dead side's copy |
+| [BU6](BU6-after-a-change-of-recipients-a-dead-sides-copy-is-passed-over.md) | fixed | after a change of `--encrypt-to`, `restore account` passed over a dead side's copy |
 | [BU7](BU7-an-upgrade-leaves-a-seed-on-the-old-release.md) | fixed | `fleet upgrade` passes over a running seed |
+| [BV3](BV3-a-frozen-stand-in-was-never-read.md) | fixed | a stand-in that was lost while frozen was never read |
 | [BW1](BW1-a-pause-held-bodies-back-for-good.md) | fixed | after a pause in mid-burst, bodies gave way until the next burst |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
@@ -154,8 +164,18 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CO8](CO8-a-large-copy-brought-back-a-deleted-folder.md) | fixed | a folder that was deleted during a large COPY came back, with a part of the copies |
 | [CO9](CO9-an-old-disk-dropped-new-mail.md) | fixed | a restored side dropped new mail as a retry |
 | [CO10](CO10-a-forwarded-flag-hid-an-earlier-one.md) | fixed | a flag that had followed a message made its next MOVE drop an earlier one |
+| [CR1](CR1-mail-that-a-lost-disks-rename-saved-lost-its-flags.md) | fixed | mail that a lost disk's RENAME saved lost that disk's flag changes |
+| [CR2](CR2-a-lost-deleters-mail-returned-in-the-renamed-folder.md) | fixed | mail that a lost disk had got and deleted returned in the folder that its peer had renamed |
+| [CR5](CR5-a-partition-revived-a-copy-that-its-side-had-deleted.md) | fixed | a partition revived a copy that its side had deleted, and a folder that both had |
+| [CR6](CR6-mail-deleted-in-an-outage-took-the-survivor-past-its-memory.md) | partly fixed | mail that was deleted while a disk was dead took the survivor past its memory in the rebuild |
+| [CR7](CR7-a-client-on-a-cut-off-new-disk-stopped-an-accounts-mail.md) | fixed | a client on a new disk that was cut off stopped a large account's mail there |
+| [CR8](CR8-a-survivors-poll-took-a-round-trip-for-each-thousand-messages.md) | fixed | after a lost machine, a poll of a large, busy folder lasted most of the rebuild |
 | [CT1](CT1-a-filtered-repeat-was-lost-after-a-long-partition.md) | fixed | a repeat that a script had filed was lost after a long partition |
 | [CT2](CT2-a-repeat-is-lost-after-a-long-partition.md) | fixed | a repeat was lost if the sides were apart for over a retry window |
+| [CV1](CV1-a-late-grant-took-old-restored-mail-out-of-its-folder.md) | fixed | a lost disk's grant took mail that had been restored long ago out of its shared folder |
+| [CV2](CV2-the-new-command-restored-nothing-to-the-last-release.md) | fixed | the new command could restore no account to a server of 1.3.0 |
+| [CV3](CV3-an-undo-by-folder-took-nothing.md) | fixed | `--folder A --undo` took nothing once another folder had been restored from a later backup |
+| [CV4](CV4-a-late-stream-revives-mail-that-went-to-a-shared-folder-and-back.md) | open | a late stream revives mail that went to a shared folder and back |
 | [CW1](CW1-a-new-disk-was-current-too-soon.md) | partly fixed | a new disk was "current", and yet could not serve alone |
 | [CY1](CY1-a-missing-folders-flags-marked-the-inbox.md) | fixed | flags for a missing folder marked the copy in INBOX |
 | [CY2](CY2-a-repeated-move-revives-mail-deleted-by-way-of-trash.md) | fixed | the same MOVE on both sides revives mail that was then deleted by way of Trash |
@@ -196,7 +216,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [DC1](DC1-a-second-stream-skipped-records-that-were-taken-back.md) | fixed | a stand-in's second stream skipped deleted mail whose records had been taken back |
 | [DC2](DC2-an-offer-during-a-pass-was-lost.md) | fixed | a large bin that was offered again during a pass was not read again |
 | [DC2](DC2-an-upgrade-leaves-two-mailboxids-for-a-folder.md) | fixed | after an upgrade the sides gave a folder two MAILBOXIDs |
-| [DC3](DC3-a-disk-that-is-put-back-keeps-its-deleted-mail.md) | open | deleted mail on a disk that is put back stays on that disk, and status says OK |
+| [DC3](DC3-a-disk-that-is-put-back-keeps-its-deleted-mail.md) | fixed | deleted mail on a disk that was put back stayed on that disk, and status said OK |
 | [DC3](DC3-a-repeats-deletion-puts-the-other-message-in-trash.md) | fixed | new mail went to Trash, where another delivery of the same bytes had been deleted |
 | [DC4](DC4-beside-1.1.0-a-moved-repeat-is-doubled.md) | gone | beside 1.1.0, a repeat that was moved was doubled |
 | [DC4](DC4-records-without-bodies-escaped-to-a-new-disk.md) | fixed | a new disk copied records whose bodies had gone with the old one |
@@ -204,6 +224,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [DC6](DC6-patterns-with-a-variable-deferred-a-circular.md) | fixed | Ten patterns with a variable deferred a small message to 500 people |
 | [DD1](DD1-retries-kept-a-large-account-from-healing.md) | fixed | retried deliveries kept a large account from being healed |
 | [DD2](DD2-a-crowd-waits-for-its-joins.md) | partly fixed | a crowd on the returning side waits over 3 s for its accounts to join |
+| [DD5](DD5-each-delivery-did-a-slice-of-the-rebuild.md) | fixed | in a rebuild, each delivery to a large account did a slice of that work |
 | [DF1](DF1-redoing-a-rename-gave-anothers-mail.md) | fixed | redoing a rename after a restore of etcd gave a user another's mail |
 | [DF2](DF2-a-lost-plus-accounts-mail-went-to-another.md) | fixed | after a restore of etcd, a lost `+` account's mail went to another person |
 | [DF3](DF3-an-old-restore-held-up-an-upgrade.md) | fixed | a restore of etcd from long ago held up an upgrade |
@@ -317,12 +338,12 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FB6](FB6-a-filter-that-dies-on-every-call-loses-them-all.md) | fixed | a filter that dies on every call for a moment loses them all |
 | [FD1](FD1-the-other-form-of-a-domain-had-no-transport.md) | fixed | in a fleet, mail to the other form of an international domain was accepted, and never delivered |
 | [FD2](FD2-a-name-that-left-dns-bounced-mail.md) | fixed | with the shipped Postfix lines, mail bounced once a dead side's name was gone from DNS |
-| [FD3](FD3-a-token-with-no-name-fails-while-any-pair-is-down.md) | open | a token with no name fails at random while any pair of the fleet doesn't run |
+| [FD3](FD3-a-token-with-no-name-fails-while-any-pair-is-down.md) | fixed | a token with no name fails at random while any pair of the fleet doesn't run |
 | [FD4](FD4-an-account-with-no-domain-stopped-outgoing-mail.md) | fixed | one account with no domain stopped all outgoing mail while etcd was away |
-| [FD5](FD5-a-router-multiplies-guesses-at-a-masters-password.md) | open | a router multiplies the guesses at a master's password by the number of sides |
-| [FD6](FD6-a-router-keeps-sending-logins-to-a-side-that-has-lost-etcd.md) | open | a router goes on giving logins to a side that has lost etcd, beside a peer that has not |
+| [FD5](FD5-a-router-multiplies-guesses-at-a-masters-password.md) | fixed | a router multiplies the guesses at a master's password by the number of sides |
+| [FD6](FD6-a-router-keeps-sending-logins-to-a-side-that-has-lost-etcd.md) | fixed | a router goes on giving logins to a side that has lost etcd, beside a peer that has not |
 | [FD7](FD7-pop3-through-a-router-to-an-old-server.md) | gone | with `--trust-old-servers`, POP3 deleted mail that had only reached the router |
-| [FD8](FD8-a-routers-restart-fails-senders-logins.md) | open | replacing a router fails one sender's login for each running smtpd |
+| [FD8](FD8-a-routers-restart-fails-senders-logins.md) | fixed | replacing a router fails one sender's login for each running smtpd |
 | [FD9](FD9-a-new-disk-filed-mail-without-its-script.md) | fixed | a new disk beside a healthy peer took a large account's mail without its script |
 | [FF1](FF1-a-new-pairs-first-side-stopped-all-new-accounts.md) | fixed | in a fleet that was ever restored, a new pair's first side stopped all new accounts |
 | [FF2](FF2-a-repeated-assume-lifted-a-hold.md) | fixed | after a restore of etcd, a repeated `--assume` lifted a legal hold |
@@ -332,9 +353,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FF6](FF6-a-restore-did-not-say-how-to-get-an-abandoned-sides-mail.md) | fixed | `restore account` did not say how to get an abandoned side's mail |
 | [FF7](FF7-presumed-deletions-returned-to-a-shared-folder.md) | fixed | mail whose deletion a rebuild had presumed returned to a folder that was shared since |
 | [FG1](FG1-a-flapping-link-refused-mail-and-logins.md) | fixed | a healthy side refused mail and logins while its link flapped |
-| [FH1](FH1-a-dead-disks-folder-was-named-by-nobody.md) | partly fixed | on hosts, nothing named the stand-in folder of a side whose disk had died |
+| [FH1](FH1-a-dead-disks-folder-was-named-by-nobody.md) | fixed | on hosts, nothing read the stand-in folder of a side whose disk had died |
 | [FH2](FH2-host-stop-takes-the-only-side-with-room.md) | fixed | `host stop` takes the only side that has room |
-| [FH3](FH3-a-restore-of-etcd-forgets-the-stand-in.md) | open | a restore of etcd takes the real stand-in away from the survivor |
+| [FH3](FH3-a-restore-of-etcd-forgets-the-stand-in.md) | fixed | a restore of etcd takes the real stand-in away from the survivor |
 | [FH4](FH4-pair-remove-gave-up-an-unread-stand-in.md) | fixed | on hosts, `pair remove` gave up a stand-in that was known to be unread |
 | [FH5](FH5-a-hung-side-is-never-replaced.md) | fixed | a side whose disk hangs is never replaced |
 | [FH6](FH6-an-old-stand-in-stopped-every-move.md) | fixed | a stand-in from before a change of keys stopped every move of a pair |
@@ -348,7 +369,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FH14](FH14-a-drain-wiped-a-kept-seed.md) | fixed | a drain wiped a kept seed, which had the only copy of the pair's mail |
 | [FH15](FH15-a-seed-with-the-only-copy-is-wiped.md) | fixed | the healer has a seed wiped that has the only copy of some mail |
 | [FH16](FH16-side-move-renumbers-mail.md) | fixed | `side move` makes UIDs jump, and renumbers mail |
-| [FH17](FH17-a-lost-host-with-an-old-key-was-silent.md) | partly fixed | after `rotate-keys`, a lost host that came back could not hand over, and nothing said so |
+| [FH17](FH17-a-lost-host-with-an-old-key-was-silent.md) | fixed | after `rotate-keys`, a lost host that came back could not hand over, and nothing said so |
 | [FH18](FH18-keys-changed-beside-a-stopped-stand-in.md) | fixed | a change of keys beside a stopped stand-in stopped every move of a pair |
 | [FL0](FL0-a-rolled-back-pair-got-the-wrong-advice.md) | fixed | a move whose new pair was rolled back said that the pair had lost both disks |
 | [FL1](FL1-a-move-in-a-rebuild-parted-sharers.md) | fixed | a move during a rebuild left behind the owner of a guest's shared folders |
@@ -368,12 +389,12 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FR1](FR1-a-router-deferred-a-lists-mail-for-good.md) | fixed | in a fleet with a database, a list whose members are rows of their own never got mail |
 | [FR2](FR2-a-withdrawn-key-opened-mail-on-a-quiet-side.md) | fixed | a signing key that the provider had withdrawn still opened mail on a quiet side |
 | [FR3](FR3-a-doubted-stream-was-never-counted-again.md) | partly fixed | a former machine's stream was doubted once the survivor had moved, and stayed critical after its hand-over |
-| [FR4](FR4-a-routers-sasl-port-tells-who-exists.md) | open | a router's SASL port tells a sender who exists |
-| [FR5](FR5-a-new-router-fails-logins-by-its-old-copy.md) | open | a router that replaces another fails logins by its old copy |
+| [FR4](FR4-a-routers-sasl-port-tells-who-exists.md) | fixed | a router's SASL port tells a sender who exists |
+| [FR5](FR5-a-new-router-fails-logins-by-its-old-copy.md) | fixed | a router that replaces another fails logins by its old copy |
 | [FR6](FR6-a-rolling-restart-outruns-the-routers.md) | fixed | `fleet rotate-keys` and `fleet restart` outrun the routers |
-| [FR7](FR7-an-old-disk-from-the-outage-jumps-by-millions.md) | open | a data disk that goes back to a snapshot from an outage makes UIDs jump by 17 million, beside a registrar |
+| [FR7](FR7-an-old-disk-from-the-outage-jumps-by-millions.md) | fixed | a data disk that goes back to a snapshot from an outage makes UIDs jump by 17 million, beside a registrar |
 | [FR8](FR8-a-stand-in-is-given-up-while-a-former-machine-lodges.md) | fixed | the healer gives up a stand-in at which a former machine still lodges |
-| [FR9](FR9-a-router-keeps-a-polling-client-on-a-replaced-side.md) | open | a router keeps a polling client on a side that has been replaced |
+| [FR9](FR9-a-router-keeps-a-polling-client-on-a-replaced-side.md) | fixed | a router keeps a polling client on a side that has been replaced |
 | [G1](G1-stop-waits-for-room.md) | fixed | a stop never ended while a command waited for room on the disk |
 | [G2](G2-a-long-hello.md) | fixed | after very many starts, the sides never linked again on a narrow link |
 | [G3](G3-own-disk-blamed-on-the-peer.md) | fixed | a disk that couldn't read back a large message called it lost on both sides |
@@ -396,14 +417,14 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [GK1](GK1-a-host-without-a-report-cannot-be-revoked.md) | fixed | a host that has joined and not reported can't be listed, revoked or removed |
 | [GK2](GK2-a-host-that-deletes-its-report-cannot-be-revoked.md) | fixed | a stolen host that deletes its report can't be revoked |
 | [GK3](GK3-a-removed-pairs-certificate-opens-its-successor.md) | fixed | a removed pair's certificate opens a new pair of the same name |
-| [GK4](GK4-a-stand-in-keeps-account-names-in-clear-text.md) | open | the stand-in has accounts' names in clear text |
-| [GK5](GK5-status-names-an-account-without-a-token.md) | open | without a token, status names an account that has no domain |
-| [GK6](GK6-one-pair-fills-a-stand-in-past-its-quota.md) | open | one pair can fill a stand-in's disk past its quota |
-| [GK7](GK7-enrolling-again-does-not-bring-the-old-key-back.md) | open | enrolling a pair again does nothing if it has gone back to its old key |
+| [GK4](GK4-a-stand-in-keeps-account-names-in-clear-text.md) | fixed | the stand-in has accounts' names in clear text |
+| [GK5](GK5-status-names-an-account-without-a-token.md) | fixed | without a token, status names an account that has no domain |
+| [GK6](GK6-one-pair-fills-a-stand-in-past-its-quota.md) | fixed | one pair can fill a stand-in's disk past its quota |
+| [GK7](GK7-enrolling-again-does-not-bring-the-old-key-back.md) | fixed | enrolling a pair again does nothing if it has gone back to its old key |
 | [GK8](GK8-a-stray-entry-stops-a-change-of-keys.md) | fixed | a stray entry under a pair's keys stops `rotate-keys` |
 | [GK9](GK9-a-quick-change-of-keys-locked-a-stream.md) | fixed | a quick change of keys locked a lost machine's mail in the stand-in |
 | [GK10](GK10-a-pair-named-with-a-dot-never-starts.md) | fixed | a pair whose name begins with a dot is accepted, and never starts |
-| [GK11](GK11-replace-peer-gives-the-new-machine-the-survivors-address.md) | open | `replace-peer` gives the new machine the survivor's `host_address` |
+| [GK11](GK11-replace-peer-gives-the-new-machine-the-survivors-address.md) | fixed | `replace-peer` gives the new machine the survivor's `host_address` |
 | [GK12](GK12-entries-below-a-host-pass-for-another.md) | fixed | entries below a host's name pass for another host, and outlast its revocation |
 | [GR1](GR1-a-restored-machine-quarantines-deleted-mail.md) | fixed | a machine that is restored from an outage quarantines deleted mail, if its peer no longer keeps that |
 | [GV1](GV1-the-guard-stuck-after-the-stream-was-dropped.md) | fixed | the guard stuck on a new disk whose peer had already read and dropped the stream |
@@ -532,35 +553,51 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K86](K86-a-stale-bid-was-ceded-the-lead.md) | fixed | an account that had bid as stale was ceded the lead, and never joined |
 | [K87](K87-a-resumed-side-keeps-tombstones.md) | fixed | a resumed side kept some tombstones for good |
 | [K88](K88-an-admitted-machine-trusts-an-old-copy.md) | fixed | a machine that had just been admitted took an old copy of its peer for sound |
-| [K112](K112-a-lost-disk-between-imports-renumbers.md) | open | a machine that is replaced between two imports renumbers the later mail |
+| [K101](K101-a-peer-that-lagged-got-no-second-copy.md) | a limit | a linked peer that lagged got no second copy |
+| [K102](K102-what-a-stand-in-cannot-cover.md) | a limit | a stand-in that is away covers nothing, and one that is unread shows nothing |
+| [K107](K107-a-rollback-outruns-the-small-skip.md) | partly fixed | a rolled-back machine uses UIDs again after far less mail than in 1.2.0 |
+| [K112](K112-a-lost-disk-between-imports-renumbers.md) | a limit | a machine that is replaced between two imports renumbers the later mail |
 | [K114](K114-rival-moves-apart-double-a-message.md) | a limit | rival moves apart double a message |
 | [K115](K115-a-folders-name-stood-for-the-databases-word.md) | fixed | with the database away, mail for a new `smith+jones@` went to Smith |
-| [K125](K125-a-fleet-cannot-lock-while-etcd-is-away.md) | open | a fleet can't lock an account while etcd is away |
+| [K125](K125-a-fleet-cannot-lock-while-etcd-is-away.md) | fixed | a fleet can't lock an account while etcd is away |
+| [K126](K126-a-lying-host-drew-every-new-side.md) | fixed | a stolen host could draw every new side, by lying about its room |
+| [K130](K130-an-etcd-without-tls-or-roles-was-followed.md) | fixed | an etcd without TLS or roles only got a warning |
 | [K167](K167-admit-took-only-a-streams-mail.md) | fixed | after a rollback, the flags, moves and deletions in a stand-in's stream could not be had |
-| [K168](K168-a-large-copy-fills-the-stand-in.md) | open | one user's COPY fills the stand-in, and others' new mail is lost with the disk |
+| [K168](K168-a-large-copy-fills-the-stand-in.md) | fixed | one user's COPY fills the stand-in, and others' new mail is lost with the disk |
+| [K170](K170-a-recovery-dropped-the-slips.md) | fixed | a recovery of damaged metadata dropped the slips |
 | [K171](K171-an-export-omits-deleted-mail-when-the-link-ends.md) | fixed | `export --deleted` writes nothing, and exits with 0, if the link ends as it starts |
+| [K174](K174-ok-to-stop-goes-by-reports.md) | a limit | `host ok-to-stop` knows nothing of a death in the last seconds |
+| [K180](K180-an-acknowledgement-gave-up-what-an-import-could-fetch.md) | fixed | `loss acknowledge` gave up mail that an import could have fetched again |
 | [K184](K184-damaged-deleted-mail-is-neither-repaired-nor-reported.md) | fixed | damage to deleted mail passes `verify`, and is then lost |
 | [K190](K190-an-imported-rule-began-to-discard.md) | fixed | an imported Sieve rule began to discard mail |
-| [K194](K194-a-locked-account-goes-on-forwarding.md) | open | a locked account goes on forwarding and sharing |
-| [K203](K203-another-public-account-reuses-uids.md) | open | another public account shows other messages under the same UIDs |
+| [K191](K191-mail-that-a-script-cannot-get-through-bounces.md) | a limit | mail that a script can't get through is deferred until it bounces |
+| [K194](K194-a-locked-account-goes-on-forwarding.md) | fixed | a locked account goes on forwarding and sharing |
+| [K195](K195-in-a-container-every-client-was-loopback.md) | fixed | in a container with forwarded ports, every client passed for loopback |
+| [K196](K196-a-hosts-certificate-opened-etcds-own-port.md) | fixed | a host's certificate could open the port of etcd's members |
+| [K203](K203-another-public-account-reuses-uids.md) | fixed | another public account showed other messages under the same UIDs |
+| [K208](K208-a-row-that-is-renamed-apart-gets-two-mailboxes.md) | open | a row that is renamed while the sides are apart gets two mailboxes |
 | [K209](K209-after-a-broken-catch-up-moved-mail-is-in-both-accounts.md) | a limit | after a broken catch-up, moved mail is in both accounts |
 | [K210](K210-a-retry-that-two-scripts-filed-apart-stayed-twice.md) | fixed | a retry that two scripts filed apart stayed twice |
-| [K237](K237-a-move-within-a-full-domain-is-refused.md) | open | a MOVE within a nearly full domain is refused |
+| [K237](K237-a-move-within-a-full-domain-is-refused.md) | fixed | a MOVE within a nearly full domain is refused |
+| [K243](K243-new-pairs-paged-no-survivor.md) | fixed | new pairs that waited for their certificates paged `no_survivor` |
 | [K280](K280-a-delete-took-a-renamed-folder.md) | fixed | a DELETE on one side took the folder that the other had renamed |
-| [K282](K282-pair-remove-gone-gives-up-a-held-account.md) | open | `pair remove --gone` gives up a held account while a side runs |
+| [K282](K282-pair-remove-gone-gives-up-a-held-account.md) | fixed | `pair remove --gone` gives up a held account while a side runs |
 | [K283](K283-both-flags-together-release-a-hold.md) | fixed | `--legal-hold --release-legal-hold` lifts the hold |
-| [K285](K285-a-late-disks-rename-after-a-move-and-back.md) | open | a late disk's RENAME is dropped if the account has moved away and back |
+| [K285](K285-a-late-disks-rename-after-a-move-and-back.md) | fixed | a late disk's RENAME was dropped if the account had moved away and back |
 | [K287](K287-an-emptied-account-file-is-restored-with-0.md) | fixed | an emptied account file is copied off-site, and restored with exit 0 |
+| [K288](K288-a-bad-sector-in-a-folder-target-stopped-a-restore.md) | fixed | one bad sector in an off-site folder stopped a restore |
 | [K289](K289-quarantine-release-shows-private-mail-to-a-new-guest.md) | fixed | `quarantine release` shows private mail to a new guest |
 | [K290](K290-an-import-puts-private-mail-in-a-shared-folder.md) | fixed | an import puts private mail in a folder that is shared here |
 | [K291](K291-a-spoilt-hash-locked-only-the-password.md) | fixed | a lock of the form `{SSHA}!...` stopped neither tokens nor app passwords |
-| [K292](K292-a-rename-on-a-stale-side-brings-back-an-old-password.md) | open | a rename brings a stolen password back to the side that had the new one |
-| [K305](K305-an-empty-real-folder-is-left-out-of-an-import.md) | open | an import leaves out a real, empty folder with `\Flagged` |
+| [K292](K292-a-rename-on-a-stale-side-brings-back-an-old-password.md) | fixed | a rename brings a stolen password back to the side that had the new one |
+| [K295](K295-one-foreign-endpoint-was-believed.md) | fixed | one endpoint of an empty or foreign etcd was believed |
+| [K297](K297-without-etcd-a-login-tells-who-exists.md) | open | while etcd is away, a login tells who exists |
+| [K305](K305-an-empty-real-folder-is-left-out-of-an-import.md) | fixed | an import left out a real, empty folder with `\Flagged` |
 | [K308](K308-the-only-sound-disk-keeps-every-uid.md) | fixed | in a rebuild, status says that the only sound disk "keeps every UID" |
 | [K309](K309-status-forgets-the-off-site-copy.md) | fixed | status forgets the off-site copy once both disks have been replaced |
 | [K310](K310-a-side-that-stores-no-mail-says-ready.md) | fixed | a side that can store no mail says that it is ready |
-| [K317](K317-accounts-that-forward-to-each-other-multiply-mail.md) | open | accounts that forward to each other multiply one message |
-| [K318](K318-discarded-mail-defers-other-users-mail.md) | open | discarded mail defers other users' mail |
+| [K317](K317-accounts-that-forward-to-each-other-multiply-mail.md) | fixed | accounts that forward to each other multiply one message |
+| [K318](K318-discarded-mail-defers-other-users-mail.md) | fixed | discarded mail deferred other users' mail |
 | [KC1](KC1-discarded-mail-under-a-hold-fills-both-disks-for-good.md) | fixed | discarded mail under a legal hold filled both disks for good |
 | [KC2](KC2-discarded-mail-fills-a-lone-sides-disk.md) | fixed | discarded mail filled a lone side's disk, whatever the quota |
 | [KC3](KC3-a-healthy-side-refuses-moves-to-a-shared-folder.md) | fixed | a healthy side refused moves to a shared folder while its peer was filled |
@@ -573,8 +610,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [KL3](KL3-deleted-mail-went-with-the-disk-that-read-it.md) | fixed | a lost machine's deleted mail went with the disk that had read it |
 | [KL4](KL4-erase-and-purge-passed-an-unread-hold.md) | fixed | `account erase` and `--purge` passed a legal hold that lay in a stand-in |
 | [KL5](KL5-a-proxys-receipt-passed-for-the-clients.md) | fixed | through HAProxy, a pipelined POP3 QUIT deleted mail that the client never got |
-| [KL6](KL6-a-sender-voids-the-operators-script-by-an-address.md) | open | a sender fails the operator's script through an address |
-| [KL7](KL7-an-unmarked-virtual-folder-doubles-the-account.md) | open | an unmarked virtual folder doubles an account |
+| [KL6](KL6-a-sender-voids-the-operators-script-by-an-address.md) | fixed | a sender fails the operator's script through an address |
+| [KL7](KL7-an-unmarked-virtual-folder-doubles-the-account.md) | fixed | an unmarked virtual folder doubled an account |
 | [KL8](KL8-undelete-doubles-mail-that-was-marked-before-a-move.md) | fixed | `undelete` doubles filed mail that was marked before a move |
 | [KL9](KL9-a-purge-misses-mail-that-its-user-moves.md) | fixed | a purge exits with 0, and leaves mail that its user moved meanwhile |
 | [KL10](KL10-a-second-stay-revived-deleted-mail.md) | fixed | after a one-way cut, a move there and back revived deleted mail |
@@ -650,18 +687,18 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [LG3](LG3-lodged-commands-stopped-a-new-machine.md) | fixed | one command for 3,000 accounts, in a stream, stopped IMAP on the new machine for minutes |
 | [LG4](LG4-admit-dropped-a-streams-held-mail.md) | fixed | `admit` dropped a stream's deleted mail, even under a legal hold |
 | [LG5](LG5-declare-gone-sent-redirects-again.md) | fixed | `declare-gone` sent redirects again that the lost side had sent |
-| [LG6](LG6-a-restart-in-a-catch-up-raises-a-false-alarm.md) | open | a restart in a catch-up makes a lost disk critical, though the stand-in brings everything back |
+| [LG6](LG6-a-restart-in-a-catch-up-raises-a-false-alarm.md) | fixed | a restart in a catch-up makes a lost disk critical, though the stand-in brings everything back |
 | [LG7](LG7-accounts-added-after-a-wide-jump-begin-at-33-million.md) | open | after one wide jump, every account that is added begins at UID 33 million |
 | [LG8](LG8-a-new-accounts-mail-bounced-beside-an-unread-stand-in.md) | fixed | a new account's mail bounced while its `account add` lay in a stand-in |
 | [LG9](LG9-an-old-script-forwarded-beside-an-unread-stand-in.md) | fixed | scripts that had been switched off forwarded and rejected mail while a stand-in was read |
 | [LG10](LG10-loss-acknowledge-destroyed-what-a-stand-in-had.md) | fixed | `loss acknowledge` destroyed mail whose bodies a stand-in had |
 | [LG11](LG11-an-account-was-erased-while-its-hold-lay-unread.md) | fixed | an account was erased while its legal hold lay in a stand-in |
-| [LG12](LG12-a-reloaded-stand-in-stops-being-the-registrar.md) | open | a stand-in whose address is reloaded stops being the registrar at the next restart of one side |
+| [LG12](LG12-a-reloaded-stand-in-stops-being-the-registrar.md) | fixed | a stand-in whose address is reloaded stops being the registrar at the next restart of one side |
 | [LG13](LG13-discarded-mail-was-answered-from-one-disk.md) | fixed | a linked side answered for discarded mail from one disk |
 | [LG14](LG14-a-lost-system-disk-undid-lodged-commands.md) | fixed | a lost system disk undid account commands that a third machine had |
 | [LG15](LG15-a-rollback-undid-lodged-commands.md) | fixed | a rollback undid lodged account commands, if no mail had changed since the snapshot |
-| [LG16](LG16-a-replaced-machine-did-not-name-its-folder.md) | partly fixed | a replaced machine whose disk had died did not name the changes in its stand-in folder |
-| [LG17](LG17-declare-gone-does-nothing-beside-a-retired-peer.md) | open | beside a retired peer `declare-gone` says "has noted that", and does nothing |
+| [LG16](LG16-a-replaced-machine-did-not-name-its-folder.md) | fixed | a replaced machine whose disk had died did not hand over the changes in its stand-in folder |
+| [LG17](LG17-declare-gone-does-nothing-beside-a-retired-peer.md) | fixed | beside a retired peer `declare-gone` says "has noted that", and does nothing |
 | [limit3](limit3-a-rolled-back-machine-reused-a-uid.md) | fixed | a machine that was rolled back, or a copy that was resumed, used a UID again |
 | [LK1](LK1-one-move-on-both-sides-makes-two-copies.md) | partly fixed | one MOVE to another account, made on both sides, makes two copies |
 | [LM1](LM1-a-retry-was-dropped-after-a-loss.md) | fixed | after `loss acknowledge`, the MTA's retry got 250 and was thrown away |
@@ -692,14 +729,14 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [LX1](LX1-a-start-held-a-whole-backlog.md) | fixed | each start held one account's whole backlog in memory |
 | [LX2](LX2-a-stream-larger-than-the-disk-was-never-read.md) | fixed | a stream with more mail than the survivor had room for was never read, though nearly all was deleted |
 | [LX3](LX3-a-full-stand-in-vouched-for-a-rollback.md) | fixed | a full stand-in vouched for a machine that had been rolled back |
-| [LX4](LX4-a-rebuild-loaded-every-tombstone.md) | partly fixed | the end of a rebuild loaded every tombstone of an account in one step |
-| [LX5](LX5-a-raise-waits-behind-the-stand-ins-mail.md) | open | a raise waits behind the side's own appends, so a folder takes a new UIDVALIDITY beside a healthy registrar |
+| [LX4](LX4-a-rebuild-loaded-every-tombstone.md) | fixed | the end of a rebuild loaded every tombstone of an account in one step |
+| [LX5](LX5-a-raise-waits-behind-the-stand-ins-mail.md) | fixed | a raise waits behind the side's own appends, so a folder takes a new UIDVALIDITY beside a healthy registrar |
 | [LX6](LX6-an-outages-changes-took-the-reserve.md) | fixed | in an outage, users' changes took a full disk's reserve, and the side then refused the link that would free it |
 | [LX7](LX7-copies-took-a-full-pairs-reserves.md) | fixed | on a full pair, COPY took the reserves, and the sides parted for good |
-| [LX8](LX8-an-old-disk-loads-a-whole-account.md) | open | an old disk loads a whole account in one step, and takes none of its mail for half a minute |
+| [LX8](LX8-an-old-disk-loads-a-whole-account.md) | fixed | an old disk loaded a whole account in one step, and took none of its mail for half a minute |
 | [LX9](LX9-passing-the-allowance-stops-an-accounts-mail.md) | open | a folder that passes its allowance is numbered again in one step, which stops the account's mail |
 | [LX10](LX10-a-cut-stream-passed-for-whole.md) | fixed | a stream that a full stand-in had cut short passed for whole |
-| [LX11](LX11-the-stand-ins-folder-fills-the-data-disk.md) | open | a stand-in's folder on the data's own disk fills it, and mail is deferred for the rest of the outage |
+| [LX11](LX11-the-stand-ins-folder-fills-the-data-disk.md) | fixed | a stand-in's folder on the data's own disk fills it, and mail is deferred for the rest of the outage |
 | [M1](M1-clock-behind-autoexpunge.md) | fixed | a clock that was behind made autoexpunge destroy fresh mail |
 | [M2](M2-old-disk-keeps-deleted-mail.md) | fixed | an old disk that lacked a body kept deleted mail |
 | [M3](M3-copies-by-rank.md) | fixed | a retry that Sieve filed differently lost a copy to a deletion in another folder |
@@ -728,6 +765,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [MV6](MV6-a-followers-conditional-store-failed-for-no-reason.md) | fixed | a follower's conditional STORE got MODIFIED though its condition held |
 | [MV7](MV7-a-new-disk-beside-the-last-release-defers-plain-mail.md) | open | beside 1.3.0, a new disk defers all of a large account's mail, though it has no script |
 | [MV8](MV8-a-lost-disk-revived-returned-mail.md) | fixed | a lost disk revived mail that had gone to a shared folder and back |
+| [MV9](MV9-beside-1.3.0-an-aliass-retry-comes-back.md) | open | beside 1.3.0, an alias's retry that a script filed comes back after its deletion |
 | [MW1](MW1-may-wipe-beside-a-snapshot.md) | fixed | a former machine could be wiped with the only copy of mail that a snapshot lacked |
 | [MW2](MW2-may-wipe-with-unread-mail.md) | fixed | a former machine could be wiped with mail that it could not read just then |
 | [MW3](MW3-deleted-mail-handed-over-only-once.md) | fixed | a former machine did not hand its deleted mail to a pair that had been restored |
@@ -738,8 +776,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [MW8](MW8-may-wipe-on-an-older-folder-in-a-fleet.md) | fixed | in a fleet, a former machine could be wiped while it ran on an older data folder |
 | [MX1](MX1-a-renamed-inbox-took-the-peers-guests.md) | fixed | a RENAME of INBOX took the guests of the peer's folder of that name |
 | [MX2](MX2-an-undo-took-an-earlier-restore-that-broke-off.md) | fixed | `restore account --undo` also took an earlier restore that broke off, from another backup |
-| [MX3](MX3-a-lost-disks-rename-revives-mail-that-it-never-had.md) | open | after a lost disk, a RENAME revives mail that its side never had |
-| [MX4](MX4-a-long-stream-acts-on-steps-that-were-undone.md) | open | a long stream acts on steps that were undone later in it |
+| [MX3](MX3-a-lost-disks-rename-revives-mail-that-it-never-had.md) | fixed | after a lost disk, a RENAME revives mail that its side never had |
+| [MX4](MX4-a-long-stream-acts-on-steps-that-were-undone.md) | fixed | a long stream acts on steps that were undone later in it |
 | [N1](N1-a-huge-promotion-misses-the-minute.md) | fixed | a huge account's promotion misses the 60 s |
 | [N2](N2-a-busy-host-catches-up.md) | partly fixed | clients wait while all of a busy host's servers catch up |
 | [N3](N3-others-miss-their-100-ms.md) | fixed | under `spray`, `botnet` and `renames` other users missed their 100 ms, and `copies` worked on after its client had gone |
@@ -768,6 +806,20 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [O8](O8-hung-disk-is-ready.md) | fixed | A side whose disk hung stayed "ready", so nobody was failed over |
 | [O9](O9-right-disks-emptied.md) | fixed | both right disks were emptied after both sides had run on older copies |
 | [off-site](off-site-what-the-copy-left-out.md) | fixed | what the off-site copy left out, or kept quiet about |
+| [OG1](OG1-undelete-showed-a-guest-discarded-mail.md) | fixed | `undelete` showed a guest the mail that a script had discarded |
+| [OG2](OG2-into-passed-the-guard.md) | fixed | `--into` passed the guard, and a guest read private mail |
+| [OG3](OG3-a-second-deletion-apart-showed-mail-to-a-guest.md) | fixed | a second deletion, apart, let `undelete` show private mail to a guest |
+| [OG4](OG4-a-move-to-another-account-passed-an-unread-hold.md) | fixed | a MOVE to another account passed a legal hold that was unread |
+| [OG5](OG5-three-writes-deleted-behind-a-refused-copy.md) | fixed | a client that made three writes deleted mail behind a refused COPY |
+| [OG6](OG6-a-full-side-refused-to-narrow-rights.md) | fixed | a full side refused to narrow a guest's rights |
+| [OG7](OG7-mail-commands-said-done-beside-an-unread-stream.md) | fixed | `mail search` and `mail expunge` said that they had done all beside an unread stand-in |
+| [OG8](OG8-the-undo-of-an-empty-restore-took-an-earlier-ones-mail.md) | fixed | the undo of a restore that had brought nothing took an earlier restore's mail |
+| [OG9](OG9-pop3-behind-a-proxy-with-no-header.md) | fixed | behind a proxy with no PROXY header, POP3 deleted mail that never arrived |
+| [OG10](OG10-two-full-sides-hid-that-one-had-no-route.md) | fixed | two full sides hid that one had no route, and `host stop` took the other |
+| [OG11](OG11-an-import-shared-mail-that-the-source-had-taken-out.md) | fixed | a repeated import gave a new guest the mail that the source had taken out first |
+| [OG12](OG12-a-stand-in-that-only-the-lost-side-lists.md) | fixed | a stand-in that only the lost side listed was never read, and status said OK |
+| [OG13](OG13-a-stand-in-that-was-taken-out-left-a-warning.md) | fixed | a stand-in that a reload had taken out left a warning until both sides restarted |
+| [OG14](OG14-a-late-grant-passed-the-shield.md) | fixed | a grant that came late from a stand-in passed the shield of `undelete --alone` |
 | [OM1](OM1-a-rebuild-got-the-sound-side-killed.md) | fixed | in a container of 512 MiB, a rebuild got the sound side killed |
 | [OP1](OP1-acl-split-a-folders-name.md) | fixed | `acl set` and `acl remove` split a folder's name at its comma |
 | [OP2](OP2-an-impossible-keyword-expunged-everything.md) | fixed | `--no-flag` with an impossible keyword expunged a whole folder |
@@ -792,11 +844,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [OT1](OT1-a-restore-beside-a-stand-in-doubles-deleted-mail.md) | fixed | `restore account --alone` and a stand-in double a deleted message |
 | [OT2](OT2-an-undo-deletes-mail-that-the-restore-never-brought.md) | fixed | `restore account --undo` deletes mail that the restore never brought |
 | [OT3](OT3-a-seed-deletes-the-last-copy-of-a-missing-volumes-mail.md) | fixed | a seed deletes the last copy of a missing volume's mail, and still passes for whole |
-| [OT4](OT4-a-crash-in-a-backup-keeps-erased-records.md) | open | a crash in a backup keeps erased subjects on disk, and status says that the erasure has ended |
-| [OT5](OT5-a-restore-takes-a-bare-mount-point-for-a-new-volume.md) | open | with new metadata, an unmounted volume passes for a new one, and its mail goes to the root disk |
+| [OT4](OT4-a-crash-in-a-backup-keeps-erased-records.md) | fixed | a crash in a backup kept erased subjects on disk, and status said that the erasure had ended |
+| [OT5](OT5-a-restore-takes-a-bare-mount-point-for-a-new-volume.md) | fixed | with new metadata, an unmounted volume passed for a new one, and its mail went to the root disk |
 | [OT6](OT6-an-undelete-and-a-lost-movers-disk-double-a-message.md) | fixed | `undelete --alone` doubles a message whose mover's disk is lost |
-| [OT7](OT7-a-dead-volumes-mail-is-not-taken-back-after-a-salvage.md) | open | after a salvage, a dead volume that returns no longer brings back the lost mail |
-| [OT8](OT8-a-returned-volumes-deleted-mail-stays-on-one-disk.md) | open | deleted mail from a returned volume stays on one disk, and status says OK |
+| [OT7](OT7-a-dead-volumes-mail-is-not-taken-back-after-a-salvage.md) | fixed | after a salvage, a dead volume that returned did not bring back the lost mail |
+| [OT8](OT8-a-returned-volumes-deleted-mail-stays-on-one-disk.md) | fixed | deleted mail from a returned volume stayed on one disk, and status said OK |
 | [OT9](OT9-an-older-command-restores-a-newer-backup-without-its-flags.md) | fixed | an older `restore account` reads a newer backup, and drops the flags that lie in pages |
 | [OY1](OY1-mail-deleted-before-a-share-reached-the-guest.md) | fixed | `undelete` and `restore account` showed guests mail that was deleted before the folder was shared |
 | [OY2](OY2-a-dead-sides-copy-revived-purged-mail.md) | fixed | `restore account` from off-site revived mail that was purged or deleted before `--at` |
@@ -824,13 +876,13 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [PB3](PB3-settings-that-no-side-can-start-with.md) | fixed | settings with which no side can start are taken, and stop every side at its next start |
 | [PB4](PB4-a-pairs-own-grace-is-ignored.md) | fixed | a pair's own `grace` is "in force", and ignored |
 | [PB5](PB5-an-empty-settings-file-shuts-the-fleet.md) | fixed | an empty settings file shuts the whole fleet at once |
-| [PB6](PB6-swapped-disks-cost-a-host-its-sides.md) | open | two disks that swap their mount points cost a host its sides |
-| [PB7](PB7-a-router-shows-the-wrong-certificate-from-certbots-folder.md) | open | a router shows the wrong certificate from certbot's folder |
-| [PB8](PB8-a-host-joins-on-a-disk-that-is-not-mounted.md) | partly fixed | a host joins on a disk that is not mounted |
-| [PB9](PB9-a-token-with-a-byte-order-mark-is-not-whole.md) | open | a token with a byte order mark is "not a whole token" |
-| [PB10](PB10-cold-volumes-that-are-both-away-are-both-given-up.md) | open | cold volumes that are both away are both given up, and all old mail is hidden and renumbered |
+| [PB6](PB6-swapped-disks-cost-a-host-its-sides.md) | fixed | two disks that swap their mount points cost a host its sides |
+| [PB7](PB7-a-router-shows-the-wrong-certificate-from-certbots-folder.md) | fixed | a router shows the wrong certificate from certbot's folder |
+| [PB8](PB8-a-host-joins-on-a-disk-that-is-not-mounted.md) | fixed | a host joins on a disk that is not mounted |
+| [PB9](PB9-a-token-with-a-byte-order-mark-is-not-whole.md) | fixed | a token with a byte order mark is "not a whole token" |
+| [PB10](PB10-cold-volumes-that-are-both-away-are-both-given-up.md) | fixed | cold volumes that were both away were both given up, and all old mail was hidden and renumbered |
 | [PB11](PB11-a-side-without-its-disk-is-never-replaced.md) | fixed | a side whose only disk is detached is never replaced |
-| [PB12](PB12-a-routers-restart-cuts-a-command-that-is-under-way.md) | open | a router's restart cuts a command that is under way |
+| [PB12](PB12-a-routers-restart-cuts-a-command-that-is-under-way.md) | fixed | a router's restart cuts a command that is under way |
 | [PC1](PC1-a-crash-hides-a-move-from-the-junk-hook.md) | fixed | After a crash, moves to Junk stand that the Junk hook never hears of |
 | [PC2](PC2-a-power-cut-after-init-empties-the-pairs-key.md) | fixed | A power cut soon after `twinbox init` leaves the pair's key and configuration empty |
 | [PC3](PC3-deleted-mail-goes-with-a-disk-in-a-catch-up.md) | fixed | deleted mail, held mail too, went with a disk that was lost in a catch-up, though a stand-in had it |
@@ -857,7 +909,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [PV2](PV2-after-a-move-an-undo-takes-nothing.md) | fixed | after an account's move, `--undo` takes nothing, and exits with 0 |
 | [PV3](PV3-a-rewritten-script-could-not-go-back.md) | fixed | the import rewrote a Sieve script so that Pigeonhole refused all of it after going back |
 | [PV4](PV4-a-mark-after-a-hash-locked-only-the-password.md) | fixed | a mark in or after a crypt string stopped the password, and not the app password |
-| [PV7](PV7-a-domains-other-form-waits-while-etcd-is-away.md) | open | while etcd is away, mail to the other form of an international domain gets 451 |
+| [PV7](PV7-a-domains-other-form-waits-while-etcd-is-away.md) | fixed | while etcd is away, mail to the other form of an international domain gets 451 |
 | [PV8](PV8-a-range-over-both-cases-had-no-note.md) | fixed | an imported rule with `[A-z]` began to discard, with no note |
 | [Q1](Q1-recovery-forgot-the-last-rebuild.md) | fixed | on a pair that had been rebuilt, damaged metadata still destroyed moved mail |
 | [Q2](Q2-refused-when-the-link-broke.md) | fixed | a client that had waited long on a link was refused when that link broke |
@@ -934,6 +986,13 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RC8](RC8-a-lost-log-lost-held-mail.md) | fixed | one lost file lost held mail that came and went apart |
 | [RC9](RC9-declare-gone-in-a-partition-promotes-twice.md) | a limit | `declare-gone` in a partition gives a message two new UIDs |
 | [RC10](RC10-after-a-move-undelete-doubled-filed-mail.md) | fixed | after a move, `undelete` brought filed mail back twice |
+| [RD1](RD1-mail-that-a-late-stream-saved-lost-its-flags.md) | fixed | mail that a late stream's move saved lost the flags that the survivor had given it |
+| [RD2](RD2-mail-deleted-while-it-passed-for-lost-was-not-kept.md) | fixed | mail that was expunged while it passed for lost was not kept, even under a legal hold |
+| [RD3](RD3-a-delete-took-the-mail-of-a-folder-that-a-late-stream-renamed.md) | fixed | a DELETE took the mail of a folder that a late stream renamed |
+| [RD4](RD4-a-late-stream-revived-mail-that-both-sides-had-moved-alike.md) | fixed | a late stream revived mail that both sides had moved alike |
+| [RD5](RD5-a-late-stream-acted-on-passing-states.md) | fixed | a stream that was read after the rebuild acted on steps that were undone |
+| [RD6](RD6-unacknowledged-mail-is-called-damaged.md) | open | mail that was never acknowledged is reported as damaged on both sides |
+| [RD7](RD7-undelete-doubled-a-retried-delivery.md) | fixed | `undelete --alone` doubled mail that was retried on the other side |
 | [RE1](RE1-a-lone-side-is-stale-after-a-pause.md) | fixed | a side that is paused while alone answers from stale records as it wakes, though it can reach its peer |
 | [RE2](RE2-open-sessions-outlast-a-lock-after-a-pause.md) | fixed | on a side that was paused, a locked user's open sessions still read new mail and store a script |
 | [RE3](RE3-a-new-disk-counts-its-pause-as-silence.md) | fixed | a side with a new disk counts its own pause as its peer's silence, and lets a locked user in |
@@ -965,8 +1024,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RP9](RP9-mail-overtook-a-revocation.md) | fixed | mail crossed into a folder ahead of the revocation before it |
 | [RP10](RP10-a-mark-overtook-the-copy.md) | fixed | `\Deleted` crossed ahead of the COPY that was made first |
 | [RP11](RP11-vanished-uids-stayed-for-good.md) | fixed | a large folder that was emptied in an outage kept a record for each message |
-| [RQ1](RQ1-a-move-to-a-shared-folder-ends-going-solo.md) | open | after a MOVE to a shared folder, a user who has clients on one side only waits out the lease |
-| [RQ2](RQ2-mail-that-makes-a-folder-holds-up-its-reader.md) | open | after mail has made a folder, its user's next look waits out the lease |
+| [RQ1](RQ1-a-move-to-a-shared-folder-ends-going-solo.md) | fixed | after a MOVE to a shared folder, a user who has clients on one side only waits out the lease |
+| [RQ2](RQ2-mail-that-makes-a-folder-holds-up-its-reader.md) | fixed | after mail has made a folder, its user's next look waits out the lease |
 | [RQ3](RQ3-a-lost-deleters-disk-revived-mail.md) | fixed | when the deleting side's disk was lost, mail that had been moved and moved back returned |
 | [RQ4](RQ4-a-lost-movers-disk-revived-mail.md) | fixed | when the moving side's disk was lost, mail that it had moved and moved back returned |
 | [RQ5](RQ5-mail-that-both-sides-expunged-returned.md) | fixed | mail that both sides had expunged returned after a lost disk |
@@ -1043,6 +1102,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SD3](SD3-the-pairs-time-ran-fast.md) | fixed | the pair's time ran fast or leapt, and a retry was filed twice |
 | [SD4](SD4-a-lodged-deletion-is-undone-by-an-overruled-move.md) | fixed | a deletion that was read from a stand-in could leave the message in INBOX |
 | [SD5](SD5-a-stream-whose-birth-was-given-out-twice-is-never-read.md) | fixed | a lost disk's stream was never read, if its birth had been given out twice |
+| [SD6](SD6-a-waiting-client-kept-a-uidvalidity-through-two-old-disks.md) | fixed | a client that waited while two old disks met kept its account's UIDVALIDITY |
+| [SD7](SD7-a-second-run-that-stops-where-the-first-was-last-heard.md) | open | a snapshot with its memory passes for the present disk, if it stops just where its first run was last heard |
+| [SD8](SD8-a-new-disk-raised-a-uidvalidity-that-had-outlasted-a-gap.md) | fixed | a new disk changed the UIDVALIDITY of an account that had come through an earlier double loss |
+| [SD9](SD9-an-overruled-move-ended-in-a-folders-earlier-identity.md) | fixed | the sides could disagree on where an overruled move had ended |
 | [SF1](SF1-a-new-metadata-disk-saved-purged-mail.md) | fixed | a new metadata disk saved purged mail for good, if the pair had ever had a gap |
 | [SF2](SF2-one-select-spent-the-reserve-for-starts.md) | fixed | one SELECT spent the reserve for starts on a full disk |
 | [SF3](SF3-loss-names-mail-that-a-restore-brought-back.md) | fixed | `loss` names mail that a restore has brought back |
@@ -1051,11 +1114,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SH3](SH3-both-copies-passed-for-the-duplicate.md) | fixed | after two retries, both copies of a message counted as the duplicate |
 | [SH4](SH4-an-aliass-vacation-reply-was-never-sent.md) | fixed | after one message for two aliases, the second alias's vacation reply was not sent |
 | [SH5](SH5-saving-any-script-dropped-a-waiting-reply.md) | fixed | saving any script dropped a vacation reply that was queued while the peer was silent |
-| [SH6](SH6-a-rename-of-inbox-doubles-a-moved-message.md) | open | on a linked pair, a RENAME of INBOX doubles a message that is being moved to a shared folder |
+| [SH6](SH6-a-rename-of-inbox-doubles-a-moved-message.md) | fixed | on a linked pair, a RENAME of INBOX doubled a message that was being moved to a shared folder |
 | [SH7](SH7-a-replaced-script-marked-mail-deleted.md) | fixed | a side that was catching up marked new mail `\Deleted` by a script that had been replaced |
-| [SH8](SH8-a-move-to-a-shared-folder-drops-keywords.md) | open | a MOVE to another account's folder that has had 512 keywords drops all of the message's |
-| [SH9](SH9-an-own-folder-takes-a-public-folders-numbers.md) | open | a user's own folder takes the name and the numbers of a public folder whose account has been removed |
-| [SH10](SH10-rival-moves-by-an-old-uid-are-both-made.md) | open | on a linked pair, rival moves are both made if one names the message by its UID from before a promotion |
+| [SH8](SH8-a-move-to-a-shared-folder-drops-keywords.md) | fixed | a MOVE to another account's folder that had had 512 keywords dropped all of the message's |
+| [SH9](SH9-an-own-folder-takes-a-public-folders-numbers.md) | fixed | a user's own folder took the name and the numbers of a public folder whose account had been removed |
+| [SH10](SH10-rival-moves-by-an-old-uid-are-both-made.md) | fixed | on a linked pair, rival moves were both made if one named the message by its UID from before a promotion |
 | [SJ1](SJ1-a-lost-declarers-withdrawn-uid-comes-back.md) | partly fixed | a UID that `declare-gone` withdrew comes back if that side is lost |
 | [SL1](SL1-a-sealed-segment-kept-its-spare-room.md) | fixed | a segment that was sealed early kept its spare room until the next start |
 | [SLP1](SLP1-a-copy-lacked-mail-that-was-only-a-slip.md) | fixed | a copy of the peer lacked mail that it had only as a slip |
@@ -1140,13 +1203,13 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [UP8](UP8-keep-removed-erased-a-held-account.md) | fixed | `keep_removed` erased a held account after a side had run 1.0.0 |
 | [US1](US1-the-off-site-copy-stops-when-both-sides-move.md) | fixed | after both sides have moved, the off-site copy stops, and status says OK |
 | [US2](US2-settings-name-a-file-that-no-side-may-read.md) | fixed | settings with a file that no side may read are taken |
-| [US3](US3-a-side-that-never-took-its-seat-stays-for-good.md) | open | a side that never took its seat is refused for good, and never wiped |
+| [US3](US3-a-side-that-never-took-its-seat-stays-for-good.md) | fixed | a side that never took its seat is refused for good, and never wiped |
 | [US4](US4-a-hosts-dead-disk-raises-no-alert.md) | fixed | a host's dead disk raises no alert |
 | [US5](US5-a-pairs-own-stand-in-quota-is-ignored.md) | fixed | a pair's own `stand_in_quota` is "in force", and its stand-in fills |
 | [US6](US6-a-bare-mount-point-becomes-a-volume.md) | fixed | a dead disk's bare mount point becomes a volume, because `host join` asks for it |
 | [US7](US7-a-read-only-disk-stops-healings.md) | fixed | one read-only disk stops every healing that goes to its host |
-| [US8](US8-a-legal-hold-cannot-be-set-where-the-runbook-says-to-work.md) | open | a legal hold can't be set where the runbook says to run commands |
-| [US9](US9-after-a-restore-returned-hosts-keep-their-mail-unseen.md) | open | after a restore with no survivor, hosts that come back keep their mail, and nothing says so |
+| [US8](US8-a-legal-hold-cannot-be-set-where-the-runbook-says-to-work.md) | fixed | a legal hold can't be set where the runbook says to run commands |
+| [US9](US9-after-a-restore-returned-hosts-keep-their-mail-unseen.md) | fixed | after a restore with no survivor, hosts that come back keep their mail, and nothing says so |
 | [US10](US10-host-stop-takes-the-only-side-that-has-the-mail.md) | fixed | `host stop` takes the only side that has the mail |
 | [US11](US11-a-full-host-cannot-be-drained.md) | fixed | a host whose disk is full can't be drained |
 | [V1](V1-an-earlier-build-served-newer-data.md) | fixed | nothing stopped a build from before the fixes serving a data folder from after them |
@@ -1170,11 +1233,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [W1](W1-burst-on-a-narrow-link.md) | partly fixed | behind a burst on a narrow link, every account's clients wait |
 | [W2](W2-a-path-that-narrows.md) | a limit | a path that suddenly narrows a hundredfold can end the link |
 | [WA1](WA1-a-snapshot-dropped-flags-of-rescued-mail.md) | fixed | a rebuild from a snapshot dropped an old disk's flags on rescued mail |
-| [WP1](WP1-ranges-in-an-outage-cost-their-square.md) | open | in an outage, large STOREs on the same messages cost the square of their number |
-| [WP2](WP2-a-restart-hides-a-read-only-volumes-mail.md) | open | a volume that has turned read-only is served until the next start, and then counts as gone |
-| [WP3](WP3-ranges-fill-the-outbox-of-a-linked-pair.md) | open | ranges fill the outbox of a linked pair with hundreds of megabytes that the peer has confirmed |
+| [WP1](WP1-ranges-in-an-outage-cost-their-square.md) | fixed | in an outage, large STOREs on the same messages cost the square of their number |
+| [WP2](WP2-a-restart-hides-a-read-only-volumes-mail.md) | fixed | a volume that had turned read-only was served until the next start, and then counted as gone |
+| [WP3](WP3-ranges-fill-the-outbox-of-a-linked-pair.md) | fixed | ranges filled the outbox of a linked pair with hundreds of megabytes that the peer had confirmed |
 | [WP4](WP4-mail-in-the-ring-was-called-lost.md) | fixed | after a restart, mail that only the ring had was called lost |
-| [WP5](WP5-a-side-never-starts-beside-a-hung-volume.md) | open | a side never starts beside a volume that hangs |
+| [WP5](WP5-a-side-never-starts-beside-a-hung-volume.md) | fixed | a side never started beside a volume that hung |
 | [WS1](WS1-status-is-ok-after-a-machine-is-lost-with-announced-mail.md) | fixed | status says OK after a machine is lost with mail that it had given notice of |
 | [WS2](WS2-a-loss-is-reported-of-mail-that-was-never-acknowledged.md) | fixed | status reports the loss of mail that was never acknowledged |
 | [X1](X1-uncounted-scripts.md) | fixed | a script could run for minutes without counting as slow, and hold all of the MTA's connections |
@@ -1192,8 +1255,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [X71](X71-costly-summaries-outran-their-share.md) | fixed | costly summaries took more than their eighth of a core |
 | [XS1](XS1-a-frozen-member-takes-a-stop-back.md) | fixed | one frozen etcd member takes a `host stop` back |
 | [XS2](XS2-a-full-etcd-leaves-old-reports-alive.md) | fixed | with etcd past its quota, hosts stay "alive" with old reports |
-| [XS3](XS3-a-missing-volume-cannot-be-mounted-again.md) | open | a missing volume can't be mounted again, as the server keeps its lock open |
-| [XS4](XS4-elections-begin-the-grace-again.md) | partly fixed | each election in etcd begins a dead host's grace again, and nothing warns |
+| [XS3](XS3-a-missing-volume-cannot-be-mounted-again.md) | fixed | a missing volume could not be mounted again |
+| [XS4](XS4-elections-begin-the-grace-again.md) | fixed | each election in etcd begins a dead host's grace again, and nothing warns |
 | [XS5](XS5-a-side-stays-down-after-its-volume-is-back.md) | fixed | under systemd, a side stays down for the whole grace after its volume is back |
 | [XS6](XS6-host-lost-fails-for-a-large-site.md) | fixed | `host lost --site` fails for a site of over 128 hosts |
 | [XS7](XS7-a-volume-that-the-agent-cannot-see.md) | fixed | a volume under /home is joined, and then never used, with no word why |
