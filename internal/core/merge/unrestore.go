@@ -30,7 +30,7 @@ type RestoreBatch struct {
 	Folder, Use        string // in the backup; "" in the record of a run's beginning
 	Left               int    // how many messages the run had yet to bring after these
 	First, Last        mailbox.Stamp
-	Only               []string // in the record of a beginning, the run's patterns for folders
+	Only               string // in the record of a beginning, the run's patterns for folders, one in each line
 }
 
 // Code implements codec.Record.
@@ -44,7 +44,7 @@ func (b *RestoreBatch) Code(c *codec.Coder) {
 	codec.Int(c, 7, &b.Last)
 	codec.String(c, 8, &b.Read)
 	codec.String(c, 9, &b.Into)
-	codec.Strings(c, 10, &b.Only)
+	codec.String(c, 10, &b.Only)
 }
 
 // made reports whether a message is the batch's alone. If the peer has brought it back too, one of its stamps is that side's.
@@ -66,7 +66,7 @@ func (r Returner) Begin(run RestoreBatch) {
 	var due bool
 	for _, b := range r.Batches() {
 		if b.Backup == run.Backup {
-			repeats := b.Folder == "" && b.Into == run.Into && slices.Equal(b.Only, run.Only)
+			repeats := b.Folder == "" && b.Into == run.Into && b.Only == run.Only
 			due = b.Read != run.Read || due && !repeats
 		}
 	}

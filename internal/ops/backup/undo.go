@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -20,7 +21,7 @@ type Undone struct {
 
 // Begin comes before a restore, of the folders that some patterns take, changes anything.
 func (a *Account) Begin(ctx context.Context, server transfer.Client, only ...string) error {
-	run := merge.RestoreBatch{Backup: a.Named, Read: a.Read, Into: a.Into, Run: a.run, Only: only}
+	run := merge.RestoreBatch{Backup: a.Named, Read: a.Read, Into: a.Into, Run: a.run, Only: strings.Join(only, "\n")}
 	_, err := server.Append(ctx, transfer.Append{Account: a.name, Batch: run, Folder: mailbox.Inbox}, a.writing(nil)) // 1.3.0 adds nothing to that
 	return err
 }
@@ -44,7 +45,7 @@ func (a *Account) Undo(ctx context.Context, server transfer.Client, dryRun bool,
 	u.Batches = lastRestore(all, func(b merge.RestoreBatch) bool {
 		takes := func(pattern string) bool {
 			if b.Folder == "" {
-				return len(b.Only) == 0 || slices.Contains(b.Only, pattern)
+				return b.Only == "" || slices.Contains(strings.Split(b.Only, "\n"), pattern)
 			}
 			return a.takes(pattern, &merge.Packed{LastName: b.Folder, Use: b.Use})
 		}
