@@ -68,7 +68,7 @@ stories:
 
 # Adds the race detector, real processes and faults, other programs, old releases, more seeds and the package. .ci/run installs what it needs.
 test-all:
-	$(call IN_TURN,lint lint-python unit stories race-real race-stories timed healing seeds check package)
+	$(call IN_TURN,lint lint-python unit stories race-real race-stories timed healing seeds check known package)
 
 # The longest come first.
 race-real:
