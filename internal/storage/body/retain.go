@@ -48,27 +48,15 @@ func (r retained) has(id mailbox.ContentID) (bool, error) {
 // Excess returns by how many bytes the store is over three quarters full. It is 0 while no space would be given back,
 // and while a volume is missing or being refilled: its room may be back in a moment, and what has given way won't.
 func (s *Store) Excess() int64 {
-	if !s.collector.givesBack() {
+	s.collector.mu.Lock()
+	defer s.collector.mu.Unlock()
+	if s.collector.forbidden() || !s.Volumes.Complete() || !s.space.anyVolume(volume.Active) {
+		return 0
+	}
+	if s.space.anyVolume(volume.Unwritable) && time.Since(*s.space.writable.Load()) < unwritablePatience {
 		return 0
 	}
 	return s.space.excess()
-}
-
-// Crowds reports whether so many more bytes would fill those that take mail. It is false whenever Excess is 0 for those reasons.
-func (vs *Volumes) Crowds(bytes int64) bool {
-	s := vs.s.space
-	m := s.current()
-	full := s.free(m)-m.bodies.reserve < bytes || s.budget > 0 && s.budget-s.segments.Bytes() < bytes
-	return full && vs.s.collector.givesBack()
-}
-
-func (c *collector) givesBack() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.forbidden() || !c.Volumes.Complete() || !c.space.anyVolume(volume.Active) {
-		return false
-	}
-	return !c.space.anyVolume(volume.Unwritable) || time.Since(*c.space.writable.Load()) >= unwritablePatience
 }
 
 // unwritablePatience is how long a volume must have refused writes before deleted mail gives way for that.

@@ -69,18 +69,16 @@ func TestTheLargestAccountsDeletedMailGivesWayBeforeMailIsDeferred(t *testing.T)
 	})
 }
 
-// Bug K318.
-func TestMailThatIsDeletedAsFastAsItComesDefersNoOther(t *testing.T) {
+// Bug CV6.
+func TestNoDeletedMailGivesWayOnADiskWithRoom(t *testing.T) {
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
 		r.Tweak = func(o *node.Options) { o.DiskBudget = 1 << 20 }
 		r.Pair()
-		r.SendAndDelete(a, "modest", "oldest", 2, 10<<10)
-		for i := range 120 { // the disk, each 14 s
-			r.SendAndDelete(a, "greedy", fmt.Sprint("loop ", i), 1, 36<<10)
-			time.Sleep(time.Second / 2)
-		}
-		r.WantBinned("after another account's churn", "modest", 2, 2)
+		time.Sleep(3 * time.Second)
+		r.SendAndDelete(a, "u0", "a burst", 10, 20<<10)
+		time.Sleep(time.Minute)
+		r.WantBinned("with a fifth of the disk used", "u0", 10, 10)
 	})
 }
 
