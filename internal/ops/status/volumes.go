@@ -73,7 +73,7 @@ func (p *Pair) judgeVolumes(s Side) {
 		p.note(Critical, "side %s's volume %s has gone, and %s: mount it; see docs/runbook/volumes.md", s.Side, v.Path, then)
 	}
 	for _, v := range s.volumesThatAre(volume.Dead) {
-		then := either(s.LostBodies > 0, "mount it if you can, which brings back the lost mail that it has", "replace it, or take it out of `volumes`")
+		then := either(s.LostBodies+s.RefillBytes > 0, "mount it if you can, as it may have mail that is nowhere else", "replace it, or take it out of `volumes`")
 		p.note(Warning, "side %s's volume %s is dead: %s; see docs/runbook/volumes.md", s.Side, v.Path, then)
 	}
 	switch left := amount.Size(s.RefillBytes); {

@@ -15,6 +15,7 @@ import (
 
 // A Reclaimer is what Reclaim needs to know of the pair.
 type Reclaimer struct {
+	// PeerCurrent is whether the peer is, and lacks no volume itself.
 	PeerCurrent bool
 	// NothingLacks reports whether no mail is lacking on either side.
 	NothingLacks func() bool

@@ -244,3 +244,30 @@ func TestAVolumeThatHasLostAFileIsTakenBack(t *testing.T) {
 		r.ConvergeApart()
 	})
 }
+
+// Bug CV5.
+func TestADeadVolumeThatReturnsEndsARefillThatWaitsForThePeers(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		r.KeepDeleted = 0
+		stockDoomed(r)
+		mount := unmount(r, rig.B)
+		r.Must(r.Mark(rig.A, "u0", "old0", `\Deleted`)) // which leaves a body that nobody wants
+		r.Inject(func(side int, op errorfs.Op) error {
+			if side == rig.A && op.Kind == errorfs.OpOpen && rig.Touches(op, rig.Bodies) {
+				return syscall.EMFILE // which it waits out
+			}
+			return nil
+		})
+		r.Restart(rig.A, r.Sides[rig.A].FS)
+		awaitState(r, rig.B, volume.Dead)
+		unmount(r, rig.A)
+		awaitState(r, rig.A, volume.Missing)
+		r.Fault.Store(nil)
+		time.Sleep(10 * time.Second)
+		mount()
+		awaitState(r, rig.A, volume.Dead)
+		awaitSafe(r)
+		r.ConvergeWithin(0)
+		rig.ExpectMessages(r, "in the end", "u0", letters-1)
+	})
+}
