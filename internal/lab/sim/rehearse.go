@@ -231,7 +231,14 @@ func (u *understudy) records(passing map[mailbox.ID]*ledger.Message) (all []reco
 		}
 		add("note", encoded(&n))
 	}
+	rescued := map[mailbox.ID]bool{}
 	for _, m := range l.Recount() {
+		rescued[m.ID.Rescued()] = m.Gone
+	}
+	for _, m := range l.Recount() {
+		if rescued[m.ID] && m.LastMove() != 0 { // by the log the old disk rescues it too, from a record that may know of an overruled move
+			m.Moves[m.LastMove().Side().Peer()], m.Rivals = 0, nil
+		}
 		slices.SortFunc(m.Flags, func(x, y mailbox.Flag) int { return strings.Compare(x.Name, y.Name) })
 		add("weight", judge.Short(m.ID), m.KeywordBytes() <= l.Folder(m.Folder).Heaviest)
 		add("message", judge.Short(m.ID), encoded(&m.Message), m.Places, m.Withdrawn, m.Escape != nil, u.kv.Content(m.ID))
