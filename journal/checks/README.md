@@ -131,7 +131,7 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [The checks that the late fixes changed](last-changed-checks-read.md) | Whether each is as strict as before. |
 | [The quicker catch-up, tried](quicker-catch-up-tried.md) | Records that cross before their bodies, and the line for joins. It found DB1 to DB4. |
 | [The same, tried again](quicker-catch-up-tried-again.md) | Those fixes, beside streams, seeds, backups and moves. It found DC1 to DC4. |
-| [Seeds after 1.3](seeds-after-1.3.md) | Each failing seed, traced, and the excuses that the judges have lost. It found SD6 to SD9. |
+| [Seeds after 1.3](seeds-after-1.3.md) | Each failing seed, traced, and the excuses that the judges have lost. It found SD6 to SD10. |
 | [The guards and the operator's tools, tried](guards-and-tools-tried.md) | Putting mail back, the reserve, imports and stops. It found OG1 to OG14. |
 | [The merge and the catch-up, tried](merge-and-catch-up-tried.md) | Renames beside lost disks, and very large accounts. It found CR1 to CR8. |
 | [A record of dense catch-ups](record-of-dense-catch-ups.md) | 1.28 million commands, against every promise. It found RD1 to RD7. |

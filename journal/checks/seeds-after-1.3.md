@@ -1,7 +1,7 @@
 # Seeds after 1.3
 
 Every seed that was known to fail is traced here, and the judges' widest excuses are narrowed. Labels are model-labelled. Replay a seed with `twinlab sim --replay SEED`.
-**Two still fail,** by one open bug, [SD7](../bugs/SD7-a-second-run-that-stops-where-the-first-was-last-heard.md).
+**Three still fail,** by two open bugs: [SD7](../bugs/SD7-a-second-run-that-stops-where-the-first-was-last-heard.md) and [SD10](../bugs/SD10-a-returned-messages-deletion-went-with-a-lost-disk.md).
 
 ## What was played
 | what | first seed | played | failed |
@@ -11,7 +11,7 @@ Every seed that was known to fail is traced here, and the judges' widest excuses
 | `TestSeats` | 9700000000 | 100,000 | 0 |
 | Whole seeds, at b65d9ff1 | 9400000000 | 10,000 | 2 |
 | Whole seeds, with the narrower excuses | 9400010000 | 6,000 | 8 |
-| Whole seeds, with SD8's fix too, on later commits | 9400016000 | 10,000 | 0 |
+| Whole seeds, with SD8's fix too, on later commits | 9400016000 | 38,000 | 11 |
 
 The first two stories check that the same clients' steps end in the same mailboxes: on a plain link, behind a backlog, over links that are cut half way, or from a stand-in.
 The one of attempts is new. With the rules of 1.3.0, 24 of its first 200 seeds fail. Neither mixes a delivery's attempts with moves: only `TestAnyStoryOfAttemptsLeavesEachChosenFolderItsCopy` does, with no link.
@@ -23,6 +23,7 @@ The one of attempts is new. With the rules of 1.3.0, 24 of its first 200 seeds f
 | 2892, 9400012213, 9400012643, 9400012989, 9400013183, 9400013436, 9400014535 | [SD8](../bugs/SD8-a-new-disk-raised-a-uidvalidity-that-had-outlasted-a-gap.md), fixed. Likewise. We read the first. The others pass once both fixes are in. |
 | 9400000380 | [SD9](../bugs/SD9-an-overruled-move-ended-in-a-folders-earlier-identity.md), fixed. |
 | 7400006547, 9400012832 | SD7, open. |
+| 9400046832 | SD10, open. It is a story of the same steps, within a whole seed. |
 
 ## The checks' faults
 Seeds from 8100000000 to 8299999999 have changed course. So we made the same change to the judge at c382a87f, where they fail without it and pass with it.
@@ -39,6 +40,8 @@ Seeds from 8100000000 to 8299999999 have changed course. So we made the same cha
 | 9400001939, 8100030508, 8200021762, 8200074914 | A double was dropped while the other side deleted the copy that was kept. The double was rightly rescued. | It allows that for a delivery that was filed in two folders. |
 | 9400031314 | A side was rolled back, and numbered its lines anew. Its peer had a notice from the earlier run, on a link that was still draining. | A notice counts for the process that sent it. |
 | 9400040875, and by its description 5700143110 | By the log the old disk rescues a message too, from a record that knows of an overruled move. | That move is left out, for a rescued copy only. The sides must still end with the same moves. |
+| 9400046393, 9400048912, 9400050210, 9400051549 | A RENAME saved mail from a DELETE. The simulator took the DELETE for an EXPUNGE, as its last message had never crossed. We read the first two. | It goes by any of its messages. |
+| 9400045445, 9400051085 | A dropped double's tombstone is marked as made apart after one way to rebuild, and not after the other. That only makes `undelete` more careful. | The mark is left out, for doubles only. |
 | 8200052965 | A MOVE within one folder saves no double. | Such a move is no longer taken for one that does. |
 | 8100044923, 8100045744 | A backup had a deletion, and the judge gave it an earlier date. | Each backup has its own date. |
 | 9400011909, 8200023543, 8200080986, 8200098106 | A copy-only link opened while packets were still held up for a lease, and so lapsed just as the act began. | The act waits for a link. |

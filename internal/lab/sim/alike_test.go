@@ -3,6 +3,9 @@ package sim
 import (
 	"flag"
 	"testing"
+
+	"twinbox.dev/twinbox/internal/lab/isolate"
+	"twinbox.dev/twinbox/internal/lab/sim/judge"
 )
 
 var (
@@ -35,6 +38,16 @@ func TestTheSameAttemptsEndInTheSameFolders(t *testing.T) {
 	}
 	if judged := stats["ended_alike"]; judged < int(*alikeSeeds)*9/10 {
 		t.Errorf("only %d stories were played to their end", judged)
+	}
+}
+
+// Bug SD10.
+func TestAReturnedMessageStaysDeletedThoughTheMoversDiskIsLost(t *testing.T) {
+	if isolate.KnownBug(t, "SD10", `seed \d+: `+string(judge.Undeleted)) {
+		return
+	}
+	if err := runAlike(9400046832, nil, Stats{}); err != nil {
+		t.Error(err)
 	}
 }
 

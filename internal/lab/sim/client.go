@@ -380,7 +380,7 @@ func (r *request) record(a *protocol.Account, c command, change *judge.Change) e
 			j.Waive(judge.Changes | judge.Mail)
 		case ch.Deletes:
 			change.Deleted(ch.Message, ch.From)
-			change.WithFolder = a.Ledger.Message(ch.Message).Removal != nil
+			change.WithFolder = change.WithFolder || a.Ledger.Message(ch.Message).Removal != nil // mail that has not crossed has none
 			change.HandsOff = a.Ledger.Message(ch.Message).Disposal == mailbox.HandedOff
 		case ch.Moves && !c.renames:
 			change.MovedFrom(ch.Message, ch.From, ch.To)

@@ -239,6 +239,9 @@ func (u *understudy) records(passing map[mailbox.ID]*ledger.Message) (all []reco
 		if rescued[m.ID] && m.LastMove() != 0 { // by the log the old disk rescues it too, from a record that may know of an overruled move
 			m.Moves[m.LastMove().Side().Peer()], m.Rivals = 0, nil
 		}
+		if d := m.Deletion; d != nil && m.Disposal == mailbox.Doubled { // the rebuild may drop it within a merge, or after one
+			m.Deletion = &mailbox.Deletion{At: d.At, Stamp: d.Stamp, Marked: d.Marked, Flags: d.Flags}
+		}
 		slices.SortFunc(m.Flags, func(x, y mailbox.Flag) int { return strings.Compare(x.Name, y.Name) })
 		add("weight", judge.Short(m.ID), m.KeywordBytes() <= l.Folder(m.Folder).Heaviest)
 		add("message", judge.Short(m.ID), encoded(&m.Message), m.Places, m.Withdrawn, m.Escape != nil, u.kv.Content(m.ID))
