@@ -40,8 +40,8 @@ Seeds from 8100000000 to 8299999999 have changed course. So we made the same cha
 | 9400001939, 8100030508, 8200021762, 8200074914 | A double was dropped while the other side deleted the copy that was kept. The double was rightly rescued. | It allows that for a delivery that was filed in two folders. |
 | 9400031314 | A side was rolled back, and numbered its lines anew. Its peer had a notice from the earlier run, on a link that was still draining. | A notice counts for the process that sent it. |
 | 9400040875, and by its description 5700143110 | By the log the old disk rescues a message too, from a record that knows of an overruled move. | That move is left out, for a rescued copy only. The sides must still end with the same moves. |
-| 9400046393, 9400048912, 9400050210, 9400051549 | A RENAME saved mail from a DELETE. The simulator took the DELETE for an EXPUNGE, as its last message had never crossed. We read the first two. | It goes by any of its messages. |
-| 9400045445, 9400051085 | A dropped double's tombstone is marked as made apart after one way to rebuild, and not after the other. That only makes `undelete` more careful. | The mark is left out, for doubles only. |
+| 9400046393, 9400048912, 9400050210, 9400051549, 9400052854 | A RENAME saved mail from a DELETE. The simulator took the DELETE for an EXPUNGE, as its last message had never crossed. We read the first two. | It goes by any of its messages. |
+| 9400045445, 9400051085, 9400052365 | A dropped double's tombstone is marked as made apart after one way to rebuild, and not after the other. That only makes `undelete` more careful. | The mark is left out, for doubles only. Only the second still reached its case when we tried that. |
 | 8200052965 | A MOVE within one folder saves no double. | Such a move is no longer taken for one that does. |
 | 8100044923, 8100045744 | A backup had a deletion, and the judge gave it an earlier date. | Each backup has its own date. |
 | 9400011909, 8200023543, 8200080986, 8200098106 | A copy-only link opened while packets were still held up for a lease, and so lapsed just as the act began. | The act waits for a link. |
