@@ -7,5 +7,4 @@
 - **Cause:** with the old key its side reaches neither etcd nor the pair.
 - **Fix:** the healer's order names the hosts that have had a side, until they report none. Such a host's agent fetches the pair's present key, and restarts the side, which hands over. See [last copies](../last-copies.md).
 - **Cost:** a change of keys shuts out a lost host only with `host revoke` or `host remove`. The command names each.
-- **Left:** an order of 1.3.0 names no former host, so status only warns of one that was replaced before the upgrade.
 - **Test:** `TestAFormerMachineHandsOverAfterAChangeOfKeys`, `TestOnlyAHostThatHasHadASideAndMayStillHaveItIsFormer`.

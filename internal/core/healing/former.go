@@ -15,9 +15,16 @@ func (f Fleet) mayHaveSide(host, pair string) bool {
 	return found && (h.Pulse != Alive || left != None && !left.IsSeed())
 }
 
-// formerHosts returns Former for the pair's next order.
+// formerHosts returns Former for the pair's next order. An order of 1.3.0 has none. The pair can write its record, so a host
+// that only that names counts if it had reported a side before the operator called it lost.
 func (c *patient) formerHosts(next Order) []string {
-	hosts := slices.DeleteFunc(slices.Concat(c.Order.Former, c.Order.Hosts[:]), func(host string) bool {
+	hosts := slices.Concat(c.Order.Former, c.Order.Hosts[:])
+	for _, former := range c.Entry.Former {
+		if h := c.p.Hosts[former.Host]; h.isLost() && h.Report.Copies[c.Name].State > Seeded {
+			hosts = append(hosts, former.Host)
+		}
+	}
+	hosts = slices.DeleteFunc(hosts, func(host string) bool {
 		return slices.Contains(next.Hosts[:], host) || !c.p.mayHaveSide(host, c.Name)
 	})
 	return slices.Compact(slices.Sorted(slices.Values(hosts)))

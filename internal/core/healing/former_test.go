@@ -35,6 +35,20 @@ func TestOnlyAHostThatHasHadASideAndMayStillHaveItIsFormer(t *testing.T) {
 	}
 }
 
+// Bug BV4.
+func TestAHostThatWasLostUnderAnEarlierReleaseIsFormer(t *testing.T) {
+	f := linkedPair([2]Ailment{}, [2]bool{}, Safe)
+	f.changePair(func(p *Pair) {
+		p.Entry.Former = []seating.Former{{Machine: 7, Host: "h3"}, {Machine: 7, Host: "h4"}, {Machine: 7, Host: "h5"}}
+	})
+	f.change("h3", func(h *Host, c *Copy) { h.Pulse, h.Wish.Lost, c.State, c.Machine = Silent, true, Running, 7 })
+	f.change("h4", func(h *Host, c *Copy) { h.Pulse, c.State, c.Machine = Silent, Running, 7 })
+	f.change("h5", func(h *Host, _ *Copy) { h.Pulse, h.Wish.Lost = Silent, true })
+	if got := f.nextOrder().Former; !slices.Equal(got, []string{"h3"}) {
+		t.Errorf("the former hosts are %q", got)
+	}
+}
+
 // Bug US9.
 func TestAnAdoptedPairKnowsItsFormerHosts(t *testing.T) {
 	f := linkedPair([2]Ailment{}, [2]bool{}, Safe)
