@@ -30,7 +30,10 @@ func TestAnEndpointOfAnEmptyEtcdIsNotBelieved(t *testing.T) {
 	atlas := c.Atlas("", slog.New(slog.DiscardHandler))
 	following.Go(func() { atlas.Run(ctx) })
 	must.Await(t, "the pair", func() bool { return len(atlas.Pairs()) == 1 })
-	for range 20 {
+	for i := range 20 {
+		for range i % 2 { // or the endpoints, which take turns, would each get the same requests
+			_, _ = c.Counts(t.Context(), []directory.Pair{{Name: "p1"}})
+		}
 		if pairs, err := c.Pairs(t.Context()); err == nil && len(pairs) == 0 {
 			t.Fatal("the directory has no pair")
 		}

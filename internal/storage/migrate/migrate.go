@@ -27,6 +27,7 @@ import (
 //	        notes what each move and DELETE knew      let a deletion take what was saved     none: the new fields start as zero
 //	        lists deleted bodies that are awaited     never fetch them                       none: the list starts empty
 //	        notes signs of a rollback at a start      use UIDs again                         none: the new fields start as zero
+//	        notes former machines' last runs          doubt their streams                    none: the list starts empty
 const (
 	// Oldest is the first that is opened.
 	Oldest = 4

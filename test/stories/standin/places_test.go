@@ -220,18 +220,40 @@ func TestAMachineThatKeepsASeedMayNotBeWiped(t *testing.T) {
 }
 
 // Bug FR3.
+func TestAFormerMachinesStreamIsTakenByADiskThatIsNewerThanIt(t *testing.T) {
+	tell(t, func(s *story) {
+		s.Pair()
+		s.Part()
+		time.Sleep(rig.Bound)
+		s.send("lodged", 4, 1000, instant)
+		s.outliveBoth()
+		s.rest()
+		s.Converge()
+	}, third)
+}
+
+// outliveBoth replaces a, and then b, while the stand-in is away. It returns a's old machine.
+func (s *story) outliveBoth() *vfs.MemFS {
+	old := s.kill(a)
+	s.thirds[0].away.Store(true)
+	s.Wire.Repair()
+	s.boot(b)
+	s.Restart(a, vfs.NewCrashableMem())
+	s.Settle()
+	s.Restart(b, s.destroy(b))
+	s.Settle()
+	s.thirds[0].away.Store(false)
+	return old
+}
+
+// Bug FR3. The machine has restarted since it last linked, so its run may be a drill's.
 func TestAKeptStreamGoesOnceItsMachineHasHandedOver(t *testing.T) {
 	tell(t, func(s *story) {
 		s.alone()
+		s.boot(a)
+		time.Sleep(rig.Bound)
 		s.send("lodged", 4, 1000, instant)
-		old := s.kill(a)
-		s.thirds[0].away.Store(true)
-		s.boot(b)
-		s.Restart(a, vfs.NewCrashableMem())
-		s.Settle()
-		s.Restart(b, s.destroy(b))
-		s.Settle()
-		s.thirds[0].away.Store(false)
+		old := s.outliveBoth()
 		s.Await("b to doubt it", func() bool {
 			return slices.ContainsFunc(s.status(b).Kept, func(k lodging.Kept) bool { return k.Messages == 4 })
 		})
