@@ -21,6 +21,6 @@ func TestALostStandInIsNotWaitedForThoughNoHostCanTakeItsPlace(t *testing.T) {
 	s.await(hosts.AllSafe(a.name))
 	must.Await(t, "the guard to end", func() bool {
 		said := s.tell("status", "--pair", "p1")
-		return strings.Count(said, "linked for") == 2 && !strings.Contains(said, "Meanwhile erasures")
+		return strings.Contains(said, "doing without its stand-in") && !strings.Contains(said, "Meanwhile erasures")
 	})
 }
