@@ -126,3 +126,12 @@ func TestASeedThatNeverTookItsSeatIsWipedUnlessItsSourceIsLost(t *testing.T) {
 		}
 	}
 }
+
+// Bug BV6.
+func TestAStandInWhoseStreamsNobodyCanOpenIsNamedAndNotRead(t *testing.T) {
+	f := linkedPair([2]Ailment{}, [2]bool{}, Safe)
+	f.change("h3", func(h *Host, _ *Copy) { h.Report.Locked = []string{"p"} })
+	if places, next := f.Unclaimed("p"), f.nextOrder(); len(places) != 1 || next.LodgesAt("h3") {
+		t.Errorf("%q, %+v", places, next)
+	}
+}

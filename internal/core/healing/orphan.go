@@ -64,6 +64,10 @@ func (f Fleet) Unclaimed(pair string) (places []string) {
 		if h.keepsUnasked(p) {
 			places = append(places, "a former stand-in on "+name+" has streams that the sides have yet to read: see `twinbox fleet plan`")
 		}
+		if h.Pulse == Alive && slices.Contains(h.Report.Locked, pair) {
+			places = append(places, "a former stand-in on "+name+" has streams that the pair's present key can't open. If a side was lost with that host, its last changes may be missing. "+
+				"To end this, delete stand-in/own/"+pair+" in that host's state")
+		}
 		switch left := h.Report.Copies[pair]; {
 		case left.State == None, p.Order.Entrusts(name), h.Pulse != Alive, left.MayWipe:
 		case left.Lends:

@@ -158,7 +158,8 @@ func (r *reporter) gather(ctx context.Context, view directory.View) (report heal
 		Slots: r.host.Sides, Trouble: r.standIn.trouble(), Copies: map[string]healing.Copy{}}
 	r.examiner.tell(&report)
 	if lodging := r.standIn.lodging.Load(); lodging != nil {
-		report.Lodging, report.Keeps, whole = *lodging, *r.standIn.keeps.Load(), true
+		left := r.standIn.keeps.Load()
+		report.Lodging, report.Keeps, report.Locked, whole = *lodging, left.keeps, left.locked, true
 	}
 	r.mu.Lock()
 	for name, t := range r.tenders {

@@ -36,13 +36,16 @@ type standIn struct {
 	wake    bell
 	failure atomic.Pointer[string]
 	lodging atomic.Pointer[[]string]
-	keeps   atomic.Pointer[[]string]
+	keeps   atomic.Pointer[leftovers]
 	guests  map[string]guest
 	// wasLast has the pairs whose orders have had this host as their last stand-in, with no break since. Such an order lets it go only once it is read.
 	wasLast map[string]bool
 	seenAt  time.Time
 	started bool
 }
+
+// leftovers are healing.Report's Keeps and Locked.
+type leftovers struct{ keeps, locked []string }
 
 // A guest is a line in the file of pairs.
 type guest struct{ code, keyID string }
@@ -103,8 +106,8 @@ func (k *standIn) lately() (pairs []string) {
 	return pairs
 }
 
-// unreleased returns the guests that may not know of their streams here. Those of an earlier key nobody could read.
-func (k *standIn) unreleased(view directory.View) (pairs []string) {
+// unreleased returns the guests that may not know of their streams here.
+func (k *standIn) unreleased(view directory.View) (left leftovers) {
 	if view.Hosts[k.host.Name].Pulse != healing.Alive || time.Since(k.seenAt) > unshownPatience { // it may have been given up meanwhile
 		clear(k.wasLast)
 	}
@@ -113,12 +116,14 @@ func (k *standIn) unreleased(view directory.View) (pairs []string) {
 		p, isHosted := view.Pairs[pair]
 		k.wasLast[pair] = p.Order.LastStandIn == k.host.Name || k.wasLast[pair] && !p.Entry.Doubted && p.Order.StandIn != k.host.Name
 		switch key := view.KeyOf(pair); {
-		case p.Order.LodgesAt(k.host.Name), k.wasLast[pair], isHosted != view.Current, key != "" && key != k.guests[pair].keyID:
-		case standin.HasStreams(k.process().Folders[0], pair):
-			pairs = append(pairs, pair)
+		case p.Order.LodgesAt(k.host.Name), k.wasLast[pair], isHosted != view.Current, !standin.HasStreams(k.process().Folders[0], pair):
+		case key != "" && key != k.guests[pair].keyID:
+			left.locked = append(left.locked, pair)
+		default:
+			left.keeps = append(left.keeps, pair)
 		}
 	}
-	return pairs
+	return left
 }
 
 func (k *standIn) keep(ctx context.Context, path string) error {
@@ -179,7 +184,8 @@ func (k *standIn) admit(ctx context.Context, view directory.View) {
 			}
 		}
 		if !p.Order.LodgesAt(k.host.Name) {
-			if p.Order.StandIn != "" && sides[0].Peer == healing.Safe && sides[1].Peer == healing.Safe && !slices.Contains(*k.keeps.Load(), pair) {
+			left := k.keeps.Load()
+			if p.Order.StandIn != "" && sides[0].Peer == healing.Safe && sides[1].Peer == healing.Safe && !slices.Contains(slices.Concat(left.keeps, left.locked), pair) {
 				delete(k.guests, pair)
 				delete(k.wasLast, pair)
 				k.tidy(pair)
