@@ -8,7 +8,8 @@
 - **Found by:** an independent test of the merge rules, on real processes with 512 MiB.
 - **Showed:** a user deleted a folder of 250,000 messages while the peer's disk was dead. As the new one linked, the survivor took 763 MiB, and a delivery waited 13 s.
 - **Cause:** two steps each loaded and rewrote every tombstone that the peer had not stored: `NoteLostPeer`, and `rescueEscaped`.
-- **Fix:** the second goes in slices. The first must come before the old disk's lines are merged, so it stays one step, but keeps only a page of records in memory.
-  The same rebuild takes 421 MiB, and the delivery waits 3 s (one run, on busy cores).
-- **Left:** that step's batch and time still grow with the deletions. `rescueRenamed` makes all its copies in the step that merges the RENAME: 1,068 MiB and 22 s for 200,000. To slice that, the account must remember that copies are due. That was not tried.
+- **Fix:** the second goes in slices. The first must come before the old disk's lines are merged, so the head notes their stretch of the log, and slices write the marks later (ledger/unheard.go).
+  The same rebuild takes 353 MiB, and the delivery waits 1 s (one run, on busy cores). See [the decision](../a-rebuild-in-slices.md#marking-an-outages-deletions).
+- **Left:** with 750,000 deletions it takes 433 MiB, and a delivery still waits 5 s. That is not traced, but may be [LX4](LX4-a-rebuild-loaded-every-tombstone.md)'s last step.
+  `rescueRenamed` makes all its copies in the step that merges the RENAME: 1,068 MiB and 22 s for 200,000. To slice that, the account must remember that copies are due. That was not tried.
 - **Test:** `TestASurvivorSeesToALargeDeleteInSlices`. For what is left, its script in test/known is expected to fail.

@@ -162,6 +162,7 @@ type Head struct {
 	// WaryUntil is set if the account came from a pair that had just lost a disk. See package merge's pinned.go.
 	WaryUntil Age
 	Pins      Pins
+	Unmarked  Stretch // see unheard.go
 
 	// Importing is that of INBOX's name. It last changed at a line of the log. See package merge's importing.go.
 	Importing     mailbox.Importing
@@ -291,6 +292,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Int(c, 223, &h.AnnouncedLine)
 	codec.Int(c, 230, &h.Flagged)
 	codec.Bool(c, 231, &h.Paged)
+	codec.Nested(c, 236, &h.Unmarked)
 	codec.Int(c, 410, &h.LostLacks)
 }
 

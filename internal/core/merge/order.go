@@ -113,12 +113,6 @@ func (a *Account) deleteAgain(m *ledger.Message) {
 	}
 }
 
-// crossesAt reports whether a line is the one at which a deletion of ours crosses. The peer may have confirmed the earlier ones without it.
-func (a *Account) crossesAt(line *ledger.Change) bool {
-	m := a.Ledger.Message(line.Message)
-	return m != nil && m.DeletionAt == line.Seq
-}
-
 // inSteadOf returns what crosses for a line whose message is deleted by a later one.
 func inSteadOf(line *ledger.Change, m *ledger.Message) (ch Change, needed bool) {
 	ch = Change{Position: line.Position, Moving: line.Moving}

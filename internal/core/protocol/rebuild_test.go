@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
 )
@@ -187,21 +188,44 @@ func TestASurvivorSeesToALargeDeleteInSlices(t *testing.T) {
 	pair[1].self.Births, sound.self.Births = merge.Births{Birth: 1}, merge.Births{PeerBirth: 1, Fill: merge.Whole}
 	sound.peerWhole, pair[1].peerWhole = true, true
 
-	kept := 0 // for a RENAME of the lost disk's that may yet turn up
-	sound.stepped = func() {
-		was := kept
-		kept = 0
-		for _, s := range sent {
-			if m := sound.account.Ledger.Message(s.ID); m.Escape != nil && m.Escape.Lasts && m.Unheard != 0 {
-				kept++
+	records := make([]string, messages)
+	rewritten := func() (n int) {
+		for i, s := range sent {
+			if now := string(sound.kv.Get(append([]byte{ledger.MessageKey}, s.ID[:]...))); now != records[i] {
+				records[i], n = now, n+1
 			}
 		}
+		return n
+	}
+	count := func(l *ledger.Ledger, test func(*ledger.Message) bool) (n int) {
+		for _, s := range sent {
+			if test(l.Message(s.ID)) {
+				n++
+			}
+		}
+		return n
+	}
+	unheard := func(m *ledger.Message) bool { return m.Unheard != 0 }
+	kept := 0 // for a RENAME of the lost disk's that may yet turn up
+	rewritten()
+	sound.stepped = func() {
+		was := kept
+		kept = count(sound.account.Ledger, func(m *ledger.Message) bool { return m.Escape != nil && m.Escape.Lasts && unheard(m) })
 		if kept-was > atOnce {
 			t.Errorf("one step has seen to %d tombstones", kept-was)
 		}
+		if !sound.account.Ledger.PeerNeedsAll {
+			return
+		}
+		if n := rewritten(); n > 2*atOnce { // the last slice of those, and the first that is retold
+			t.Errorf("one step has written %d tombstones", n)
+		}
+		if n := count(ledger.Open(sound.kv, 0), unheard); n != messages {
+			t.Errorf("after a restart, only %d would count as unheard", n)
+		}
 	}
 	exchange(pair, 1000, func(int, []byte) {})
-	if health := pair[1].account.Rules.Health(); health != merge.Sound || kept != messages {
+	if health := pair[1].account.Rules.Health(); health != merge.Sound || kept != messages || count(pair[1].account.Ledger, unheard) != messages {
 		t.Errorf("the rebuild ends as %v, with %d of %d tombstones seen to", health, kept, messages)
 	}
 }

@@ -28,6 +28,7 @@ import (
 //	        lists deleted bodies that are awaited     never fetch them                       none: the list starts empty
 //	        notes signs of a rollback at a start      use UIDs again                         none: the new fields start as zero
 //	        notes former machines' last runs          doubt their streams                    none: the list starts empty
+//	        notes which deletions a lost disk lacked  let those take what it had moved       none: the new field starts as zero
 const (
 	// Oldest is the first that is opened.
 	Oldest = 4
