@@ -68,8 +68,8 @@ func (s *Set) review(v *Volume, was State, mail Contents) (now State, err error)
 	case was == Missing:
 		if err = s.takeBack(v); err == nil {
 			v.returning.Store(true)
+			defer v.returning.Store(false) // after the probe
 			err = mail.Relist()
-			v.returning.Store(false)
 		}
 	case v.recorded != nil:
 		err = s.checkMount(v, v.suspect.Load())

@@ -271,3 +271,22 @@ func TestADeadVolumeThatReturnsEndsARefillThatWaitsForThePeers(t *testing.T) {
 		rig.ExpectMessages(r, "in the end", "u0", letters-1)
 	})
 }
+
+// Bug CV9.
+func TestAMissingVolumeThatIsMountedReadOnlyIsReadAgain(t *testing.T) {
+	rig.Story(t, func(r *rig.Rig) {
+		stockDoomed(r)
+		r.Part()
+		mount := unmount(r, rig.B)
+		awaitState(r, rig.B, volume.Missing)
+		r.Inject(func(side int, op errorfs.Op) error {
+			if changes(side, op) {
+				return syscall.EROFS
+			}
+			return nil
+		})
+		mount()
+		awaitState(r, rig.B, volume.Unwritable)
+		r.Await("its mail can be read", func() bool { return r.Read(rig.B, "u0") == nil })
+	})
+}
