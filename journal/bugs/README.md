@@ -106,7 +106,10 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [BU5](BU5-a-seed-is-taken-from-a-side-that-is-being-rebuilt.md) | fixed | `twinbox seed` takes a side that is 7% rebuilt for whole, and so does the restore of that seed |
 | [BU6](BU6-after-a-change-of-recipients-a-dead-sides-copy-is-passed-over.md) | fixed | after a change of `--encrypt-to`, `restore account` passed over a dead side's copy |
 | [BU7](BU7-an-upgrade-leaves-a-seed-on-the-old-release.md) | fixed | `fleet upgrade` passes over a running seed |
+| [BV2](BV2-a-restored-machine-refused-new-folders.md) | fixed | a machine whose witness was a copy refused CREATE and RENAME until it met its peer |
 | [BV3](BV3-a-frozen-stand-in-was-never-read.md) | fixed | a stand-in that was lost while frozen was never read |
+| [BV4](BV4-a-host-that-was-lost-before-the-upgrade-got-no-key.md) | fixed | a host that was lost before the upgrade got no new key |
+| [BV6](BV6-a-lost-stand-ins-streams-are-locked-by-a-change-of-keys.md) | partly fixed | a change of keys locks the streams of a stand-in that is lost |
 | [BW1](BW1-a-pause-held-bodies-back-for-good.md) | fixed | after a pause in mid-burst, bodies gave way until the next burst |
 | [C1](C1-import-misses-part-of-a-namespace.md) | fixed | an import left out a public namespace's root, and any namespace with `list = no`, with exit 0 |
 | [C2](C2-inbox-imported-twice.md) | fixed | an import brought the inbox twice from a Dovecot with `prefix = Mail/` |
@@ -176,6 +179,14 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [CV2](CV2-the-new-command-restored-nothing-to-the-last-release.md) | fixed | the new command could restore no account to a server of 1.3.0 |
 | [CV3](CV3-an-undo-by-folder-took-nothing.md) | fixed | `--folder A --undo` took nothing once another folder had been restored from a later backup |
 | [CV4](CV4-a-late-stream-revives-mail-that-went-to-a-shared-folder-and-back.md) | open | a late stream revives mail that went to a shared folder and back |
+| [CV5](CV5-a-returned-volume-was-not-read-while-the-peers-was-missing.md) | fixed | a dead volume that was back was never read while the peer's was missing |
+| [CV6](CV6-one-large-delivery-dropped-anothers-deleted-mail.md) | fixed | one large delivery dropped another user's deleted mail, on a disk that was nearly empty |
+| [CV7](CV7-a-deletion-on-the-new-disk-takes-what-the-lost-one-had-filed.md) | partly fixed | a new disk's moves pass for knowledge of the lost disk's |
+| [CV8](CV8-a-stream-read-apart-revived-mail-where-it-only-passed.md) | fixed | a stream that was read apart revived expunged mail, in a folder that it had only passed through |
+| [CV9](CV9-a-volume-that-came-back-read-only-stayed-missing.md) | fixed | a missing volume that was mounted again read-only stayed missing |
+| [CV10](CV10-a-second-lost-disk-took-restored-mail-out-of-its-folder.md) | fixed | after a second lost disk, a late grant took restored mail out of its folder |
+| [CV11](CV11-a-compressed-client-deleted-behind-a-refused-copy.md) | fixed | a client with COMPRESS, or a DELETE, still deleted behind a refused COPY |
+| [CV12](CV12-a-second-new-disk-let-a-late-grant-pass-the-shield.md) | fixed | a second new disk let a late grant pass the shield |
 | [CW1](CW1-a-new-disk-was-current-too-soon.md) | partly fixed | a new disk was "current", and yet could not serve alone |
 | [CY1](CY1-a-missing-folders-flags-marked-the-inbox.md) | fixed | flags for a missing folder marked the copy in INBOX |
 | [CY2](CY2-a-repeated-move-revives-mail-deleted-by-way-of-trash.md) | fixed | the same MOVE on both sides revives mail that was then deleted by way of Trash |
@@ -316,6 +327,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [ET9](ET9-a-new-authority-for-etcd-was-never-read.md) | fixed | a new authority for etcd was never read |
 | [ET10](ET10-etcd-went-again-as-it-returned.md) | fixed | if etcd went again just as it returned, a side deferred all mail for 15 s |
 | [ET11](ET11-with-roles-a-leftover-never-fell-due.md) | fixed | with etcd's roles, `keep_removed` never erased a move's leftover copy |
+| [EV1](EV1-mail-for-two-who-forward-to-each-other-vanished.md) | fixed | mail for two users who forward to each other ended in no mailbox |
 | [F1](F1-key-of-a-renamed-account.md) | fixed | in a fleet, `account add` could give out a key that a renamed account had |
 | [F2](F2-keys-after-joining-a-fleet.md) | fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
 | [F3](F3-aliases-in-a-fleet.md) | fixed | in a fleet, aliases got 550 or NOTFOUND |
@@ -388,7 +400,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [FP1](FP1-a-range-that-waited-marked-moved-mail.md) | fixed | a range that had waited put `\Deleted` on mail that the peer had moved |
 | [FR1](FR1-a-router-deferred-a-lists-mail-for-good.md) | fixed | in a fleet with a database, a list whose members are rows of their own never got mail |
 | [FR2](FR2-a-withdrawn-key-opened-mail-on-a-quiet-side.md) | fixed | a signing key that the provider had withdrawn still opened mail on a quiet side |
-| [FR3](FR3-a-doubted-stream-was-never-counted-again.md) | partly fixed | a former machine's stream was doubted once the survivor had moved, and stayed critical after its hand-over |
+| [FR3](FR3-a-doubted-stream-was-never-counted-again.md) | fixed | a former machine's stream was doubted once the survivor had moved, and stayed critical after its hand-over |
 | [FR4](FR4-a-routers-sasl-port-tells-who-exists.md) | fixed | a router's SASL port tells a sender who exists |
 | [FR5](FR5-a-new-router-fails-logins-by-its-old-copy.md) | fixed | a router that replaces another fails logins by its old copy |
 | [FR6](FR6-a-rolling-restart-outruns-the-routers.md) | fixed | `fleet rotate-keys` and `fleet restart` outrun the routers |
@@ -597,7 +609,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K309](K309-status-forgets-the-off-site-copy.md) | fixed | status forgets the off-site copy once both disks have been replaced |
 | [K310](K310-a-side-that-stores-no-mail-says-ready.md) | fixed | a side that can store no mail says that it is ready |
 | [K317](K317-accounts-that-forward-to-each-other-multiply-mail.md) | fixed | accounts that forward to each other multiply one message |
-| [K318](K318-discarded-mail-defers-other-users-mail.md) | fixed | discarded mail deferred other users' mail |
+| [K318](K318-discarded-mail-defers-other-users-mail.md) | open | discarded mail defers other users' mail |
 | [KC1](KC1-discarded-mail-under-a-hold-fills-both-disks-for-good.md) | fixed | discarded mail under a legal hold filled both disks for good |
 | [KC2](KC2-discarded-mail-fills-a-lone-sides-disk.md) | fixed | discarded mail filled a lone side's disk, whatever the quota |
 | [KC3](KC3-a-healthy-side-refuses-moves-to-a-shared-folder.md) | fixed | a healthy side refused moves to a shared folder while its peer was filled |
@@ -1106,6 +1118,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [SD7](SD7-a-second-run-that-stops-where-the-first-was-last-heard.md) | open | a snapshot with its memory passes for the present disk, if it stops just where its first run was last heard |
 | [SD8](SD8-a-new-disk-raised-a-uidvalidity-that-had-outlasted-a-gap.md) | fixed | a new disk changed the UIDVALIDITY of an account that had come through an earlier double loss |
 | [SD9](SD9-an-overruled-move-ended-in-a-folders-earlier-identity.md) | fixed | the sides could disagree on where an overruled move had ended |
+| [SD10](SD10-a-returned-messages-deletion-went-with-a-lost-disk.md) | open | mail that was moved to a shared folder and back outlives its deletion, if the mover's disk is lost just as the sides meet |
 | [SF1](SF1-a-new-metadata-disk-saved-purged-mail.md) | fixed | a new metadata disk saved purged mail for good, if the pair had ever had a gap |
 | [SF2](SF2-one-select-spent-the-reserve-for-starts.md) | fixed | one SELECT spent the reserve for starts on a full disk |
 | [SF3](SF3-loss-names-mail-that-a-restore-brought-back.md) | fixed | `loss` names mail that a restore has brought back |

@@ -137,3 +137,5 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [A record of dense catch-ups](record-of-dense-catch-ups.md) | 1.28 million commands, against every promise. It found RD1 to RD7. |
 | [The fixes to accounts and routers, tried](account-and-router-fixes-tried.md) | Locks, forwards, guesses and public folders. It found AV1 to AV9. |
 | [The fixes to storage and the merge, tried](storage-and-merge-fixes-tried.md) | Volumes, late streams, undone restores and a slow peer. It found the CV bugs. |
+| [The fixes to stand-ins and hosts, tried](stand-in-and-host-fixes-tried.md) | Rollbacks, last copies, upgrades, and the changed judges. It found BV1 to BV5. |
+| [The later fixes to waits and forwards, tried](later-fixes-to-waits-and-forwards-tried.md) | Who waits for whom, and rings of forwards. It found the EV bugs. |

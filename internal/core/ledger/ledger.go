@@ -154,8 +154,8 @@ type Head struct {
 
 	// Renewed is when either side last resupplied the other. All that the present disks have done since has a later stamp.
 	Renewed mailbox.Stamp
-	// LostLacks is the first line that the peer's last lost disk had not stored, or 0 if this disk has outlived none.
-	LostLacks uint64
+	// LostLacks is the first line that the peer's last lost disk had not stored, or 0 if this disk has outlived none. LostAs is that loss's number.
+	LostLacks, LostAs uint64
 	// Resumed is when the operator had these records serve though they were old. The next rebuild clears it.
 	Resumed mailbox.Stamp
 
@@ -294,6 +294,7 @@ func (h *Head) Code(c *codec.Coder) {
 	codec.Bool(c, 231, &h.Paged)
 	codec.Nested(c, 236, &h.Unmarked)
 	codec.Int(c, 410, &h.LostLacks)
+	codec.Int(c, 411, &h.LostAs)
 }
 
 // Ledger is an open account. It is not safe for concurrent use.

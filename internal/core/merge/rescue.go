@@ -76,6 +76,9 @@ func (r rescuer) missesRename(tombstone *mailbox.Message) bool {
 // renewed is the last rebuild that the sender had seen. A disk that was lost before a later one rescues nothing, even if its clock was ahead.
 func (r rescuer) meetTombstone(m *ledger.Message, fact *mailbox.Message, renewed mailbox.Stamp, late bool) {
 	a := r.of
+	if a.lodged && !fact.Gone {
+		r.forgetSuccessorsMoves(m, fact)
+	}
 	defer r.hear(m, fact, fact.Gone)
 	a.forwardFlags(m, fact)
 	if late && fact.Gone {
@@ -112,6 +115,29 @@ func (r rescuer) meetTombstone(m *ledger.Message, fact *mailbox.Message, renewed
 	}
 }
 
+// forgetSuccessorsMoves is for a lost disk's move. Its successor stamps moves as the same side,
+// so a deletion that followed one of those would seem to have known of it. The tombstone's stops show what it did know.
+func (r rescuer) forgetSuccessorsMoves(m *ledger.Message, fact *mailbox.Message) {
+	side, renewed := r.of.Self.Side.Peer(), r.of.Ledger.Renewed
+	if move := fact.Moves[side]; move == 0 || move > renewed || m.Moves[side] <= renewed || len(m.Stops) == 0 {
+		return
+	}
+	tombstone := m.Message
+	tombstone.Moves[side] = 0
+	for _, stop := range m.Stops {
+		switch {
+		case stop.Since > renewed:
+		case stop.Since >= fact.Moves[side]:
+			return
+		case stop.Since.Side() == side:
+			tombstone.Moves[side] = max(tombstone.Moves[side], stop.Since)
+		}
+	}
+	if m.Stops[0].Since <= renewed {
+		r.of.Ledger.PutFact(tombstone, r.of.Self.Age)
+	}
+}
+
 // deletesToo reports whether a fact is the other side's own deletion of a message that has gone with its folder here.
 func deletesToo(fact, tombstone *mailbox.Message) bool {
 	return fact.Gone && tombstone.Removal != nil && (fact.Removal == nil || *fact.Removal != *tombstone.Removal)
@@ -119,7 +145,9 @@ func deletesToo(fact, tombstone *mailbox.Message) bool {
 
 // meetDeletion follows the merge of a tombstone with a message that we had.
 func (r rescuer) meetDeletion(held, tombstone mailbox.Message) {
-	r.rescue(held, tombstone, r.of.lodged)
+	if r.of.late || !isSuperseded(&held, &tombstone) { // or the peer has moved it on, and judged by that
+		r.rescue(held, tombstone, r.of.lodged)
+	}
 	if l := r.of.Ledger; r.of.Self.Unread && !r.of.late && tombstone.Removal != nil && l.Message(held.ID.Rescued()) == nil {
 		was := held
 		was.Flags = withoutDeleted(was.Flags)

@@ -52,7 +52,7 @@ func (a *Account) shieldOurs(grant *mailbox.Note) {
 		return
 	}
 	folder := grant.Access().Folder
-	if a.late && a.Ledger.LostLacks != 0 { // that the new disk has some mail says nothing of the grant's maker
+	if a.late && a.Ledger.LostLacks != 0 && (a.Ledger.LostAs == a.Self.Losses || a.Ledger.LostAs > a.Self.LossesRead) { // that the new disk has some mail says nothing of the grant's maker
 		for _, m := range a.members(a.Ledger.Folder(folder)) {
 			if m.Origin >= a.Ledger.LostLacks {
 				a.shield(m, m.Audience)

@@ -3,6 +3,7 @@ package merge_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"twinbox.dev/twinbox/internal/core/mailbox"
 	"twinbox.dev/twinbox/internal/core/merge"
@@ -111,7 +112,7 @@ func TestMailThatLeavesForAnotherAccountIsKeptWhileAHoldMayLieUnread(t *testing.
 	}
 }
 
-// Bugs OG2 and OG14.
+// Bugs OG2, OG14 and CV12. The new disk is lost too.
 func TestALateStreamsGrantShowsNoMailThatHasBeenPutBack(t *testing.T) {
 	for _, rights := range []mailbox.Rights{mailbox.MayRead, mailbox.MayAdminister} {
 		for _, knows := range []merge.Knowledge{merge.PeerUnknown, merge.GuestsUnknown} {
@@ -121,6 +122,7 @@ func TestALateStreamsGrantShowsNoMailThatHasBeenPutBack(t *testing.T) {
 			o.must(o.a.Create("Old", ""))
 			handOver(o.a, o.b)
 			o.share(o.a, "Old", rights)
+			o.b.Self.Losses++
 			agree := o.unread()
 			if o.b.Self.Unread = knows == merge.GuestsUnknown; o.b.Self.Unread {
 				o.b.Stance = merge.Joined
@@ -128,6 +130,8 @@ func TestALateStreamsGrantShowsNoMailThatHasBeenPutBack(t *testing.T) {
 			_, _, err := o.b.Returner(knows).Undelete(o.b.Ledger.AllBinned()[0], "Old")
 			o.must(err)
 			agree()
+			o.b.Self.Losses++
+			o.b.NoteLostPeer()
 			o.read()
 			if o.b.Ledger.Folder(o.b.FolderNamed("Old")).Holds > 0 || o.b.Ledger.Folder(o.b.FolderNamed("Old"+merge.Recovered)).Holds != 1 {
 				t.Errorf("with %q and knowledge %d, a guest can read it", rights, knows)
@@ -229,16 +233,69 @@ func TestARenameSavesNoMailThatItsSideNeverHadOrHasDeletedTheFolderOf(t *testing
 	}
 }
 
-// Bug CV1.
+// Bugs CV1 and CV10. In the second, the stream is read before the account has heard of the new disk.
 func TestALateGrantLeavesMailThatItsMakerKnewToBeBack(t *testing.T) {
+	for _, lostBefore := range []bool{false, true} {
+		o := newOutage(t)
+		if lostBefore {
+			o.b.NoteLostPeer()
+		}
+		o.removeFirst(o.b, mailbox.Inbox)
+		_, _, err := o.b.Returner(merge.PeerUnknown).Undelete(o.b.Ledger.AllBinned()[0], "")
+		o.must(err)
+		handOver(o.b, o.a)
+		o.b.Ledger.Trim(o.b.Ledger.Seq, 0)
+		o.share(o.a, mailbox.Inbox, mailbox.MayRead)
+		if o.b.Self.Losses++; lostBefore {
+			o.answer()
+		} else {
+			o.unread()()
+		}
+		if o.read(); o.b.Ledger.Folder(mailbox.InboxID).Holds != 1 {
+			t.Errorf("with lostBefore=%v, it has left the folder", lostBefore)
+		}
+	}
+}
+
+// successor returns a's new disk, which has all that b has.
+func (o *outage) successor() *merge.Account {
+	next := newRace(o.T).a
+	next.Self.Epoch, next.Self.Now, next.Self.Unread = 9, o.b.Self.Now.Add(time.Minute), true
+	o.must(next.Deliver(mailbox.ID{'x'}, merge.Mail{Content: mailbox.ContentID{'x'}}, "", mailbox.Quota{}))
+	handOver(next, o.b)
+	o.b.Ledger.Renewed = mailbox.StampAt(o.b.Self.Now.Add(time.Second).UnixMicro())
+	return next
+}
+
+// Bug CV7.
+func TestALostDisksMoveSavesMailThatItsSuccessorHasMovedAndDeleted(t *testing.T) {
+	for to, want := range map[string]string{"Sent": "Sent", "Trash": ""} {
+		o := newOutage(t)
+		o.move(o.a, mailbox.Inbox, to)
+		agree := o.unread()
+		next := o.successor()
+		o.move(next, mailbox.Inbox, "Trash")
+		handOver(next, o.b)
+		o.removeFirst(next, "Trash")
+		handOver(next, o.b)
+		agree()
+		o.read()
+		o.wantIn('x', want)
+	}
+}
+
+// Bug CV8.
+func TestMailThatAStreamHasDeletedIsNotSavedWhereItOnlyPassed(t *testing.T) {
 	o := newOutage(t)
-	o.removeFirst(o.b, mailbox.Inbox)
-	_, _, err := o.b.Returner(merge.PeerUnknown).Undelete(o.b.Ledger.AllBinned()[0], "")
-	o.must(err)
-	handOver(o.b, o.a)
-	o.share(o.a, mailbox.Inbox, mailbox.MayRead)
-	o.unread()()
-	if o.read(); o.b.Ledger.Folder(mailbox.InboxID).Holds != 1 {
-		t.Error("it has left the folder")
+	o.removeFirst(o.a, mailbox.Inbox)
+	o.unread()
+	next := o.successor()
+	o.move(o.b, mailbox.Inbox, "Sent")
+	handOver(o.b, next)
+	o.move(o.b, "Sent", mailbox.Inbox)
+	o.read()
+	o.wantIn('x', "")
+	if handOver(o.b, next); next.Ledger.Messages != 0 {
+		t.Error("the new disk has brought it back")
 	}
 }

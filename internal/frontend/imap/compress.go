@@ -98,11 +98,15 @@ func (s *session) nextIsCompressed() bool {
 	s.conn.impatient = true
 	defer func() { s.conn.impatient = false }()
 	in := s.conn.inflater.compressed
-	if _, err := in.Peek(flushBytes + 1); err != nil {
-		return false
+	isMore := func(b byte) bool { return b != 0 && b != 0xff }
+	for next := flushBytes + 1; ; next = in.Buffered() + 1 {
+		if _, err := in.Peek(next); err != nil {
+			return false
+		}
+		if rest, _ := in.Peek(in.Buffered()); slices.ContainsFunc(rest[flushBytes:], isMore) {
+			return true
+		}
 	}
-	rest, _ := in.Peek(in.Buffered())
-	return slices.ContainsFunc(rest[flushBytes:], func(b byte) bool { return b != 0 && b != 0xff })
 }
 
 // pipelined reports whether the client has already sent more than the current command.

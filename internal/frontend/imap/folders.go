@@ -130,6 +130,9 @@ func (s *session) create(c command.Create) (code string, err error) {
 }
 
 func (s *session) delete(c command.Folder) error {
+	if s.copyLacksRoom.up {
+		return errBehindCopy
+	}
 	name, err := s.decodeName(c.Name)
 	if err != nil {
 		return err

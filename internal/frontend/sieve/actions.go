@@ -106,9 +106,9 @@ func (a *arguments) redirect() command {
 		case r.withholds():
 			r.unsent = true // no failure, or later scripts would not run
 		case r.wentBefore(address.Address):
-			// That counts as done. But with no Message-ID it may only look the same, and a user's mail must not vanish for that.
+			// For the operator that counts as done. A user keeps it, as whoever got the first may have sent it here.
 			r.out.Withheld = "it came by another forward too, and was redirected then"
-			r.unsent = r.unsent || !copies && !r.inOperatorsScript() && r.first("Message-ID") == ""
+			r.unsent = r.unsent || !r.inOperatorsScript()
 		case len(r.out.Redirects) >= r.MaxRedirects:
 			r.fail("redirect: more than %d addresses for one message", r.MaxRedirects)
 		default:

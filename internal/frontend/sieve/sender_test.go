@@ -200,8 +200,8 @@ func TestAValueThatTheSenderHasSpoiltVoidsNoScriptOfTheOperators(t *testing.T) {
 	}
 }
 
-// Bug AV1.
-func TestASecondCopyOfForwardedMailFaresAsTheFirst(t *testing.T) {
+// Bugs AV1 and EV1. Two users who forward to each other each get such a copy, and it is the last.
+func TestASecondCopyOfForwardedMailPassesNoScriptOfTheOperatorsAndIsKeptForAUser(t *testing.T) {
 	const forwarded = forwardedBy + ": x@example.org\r\n"
 	for _, script := range []string{`redirect "quarantine@example.net"; stop;`, archives + "discard;"} {
 		for _, c := range []struct {
@@ -211,8 +211,8 @@ func TestASecondCopyOfForwardedMailFaresAsTheFirst(t *testing.T) {
 		}{
 			{true, letter, false},
 			{true, "Subject: no id\r\n\r\n", false},
-			{false, letter, false},
-			{false, "Subject: no id\r\n\r\n", !strings.Contains(script, "discard")},
+			{false, letter, true},
+			{false, "Subject: no id\r\n\r\n", true},
 		} {
 			a := &account{operator: c.operator}
 			first, second := outcomeOf(t, a, script, "", forwarded+c.text), outcomeOf(t, a, script, "", forwarded+c.text)

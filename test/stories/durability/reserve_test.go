@@ -133,6 +133,7 @@ func TestNothingIsDeletedBehindACopyThatFoundNoRoom(t *testing.T) {
 		"EXPUNGE":         {mark, "EXPUNGE"},
 		"UID EXPUNGE":     {mark, "NOOP", "UID EXPUNGE 1:*", "UID EXPUNGE 1:*"},
 		"CLOSE":           {mark, "CLOSE"},
+		"DELETE":          {"DELETE Junk"}, // Bug CV11.
 		"the marks alone": {mark, `STORE 6 FLAGS (\Deleted)`},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,1 @@
+# The later fixes to waits and forwards, tried
