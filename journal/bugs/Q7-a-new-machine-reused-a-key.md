@@ -1,7 +1,10 @@
 # Q7: a new machine gave a new account the key, and so the mail, of a renamed one
 
-**Fixed.**
+**Partly fixed.** What is left has rank 2.
 
+- **You see:** A new user reads another's drafts, and status says OK.
+- **When:** Apart, side b added a name. Side a declared b gone, added that name for somebody else, and renamed the account.
+- **What to do:** Add no accounts on a side that may have been declared gone.
 - **Found by:** whoever made [the attack on the operator's procedures](../checks/attack-operator.md).
 - **Showed:** ann was renamed to anne. Side b's machine was replaced as the runbook says, with the account file, and `account add ann` was run there before it had linked. After the meeting the new Ann's password opened Anne's mailbox,
   Anne's own did not, and the new Ann's mail was in it. Status said OK.
@@ -29,3 +32,4 @@
   Two `add`s with different hashes now leave the password `!added-twice`: mail but no logins, and a word in status, until `account passwd` (`TestANameThatBothSidesAddedWithTwoPasswords...`). The command no longer advises a second `add`.
   That alone would lock everybody out whom a script adds on both sides before they link. So `add` takes its salt from the pair's key and the name, and one password gives one hash. With `--file` there is no key.
   The two people's mail is still in one mailbox, and a side with 1.1.0 may merge the two before its peer sees them.
+- **Still open:** after `declare-gone`, two people who get one name share a mailbox, as [a trial of the known faults](../checks/known-faults-tried.md) has shown. The cause, by the manual and the journal: both `add`s give one key, and the rename hides the clash that would otherwise leave `!added-twice`. A lead: compare the two `add`s' hashes by key, also after a rename. Its script in test/known is expected to fail.

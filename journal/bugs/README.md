@@ -125,7 +125,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [C34](C34-left-the-queue-before-it-was-safe.md) | fixed | an account could leave the queue before its mail was recorded as safe |
 | [CK1](CK1-a-retry-of-lost-mail-stayed-hidden.md) | fixed | a retry of lost mail got 250, and the message stayed hidden for a while |
 | [CK2](CK2-a-first-listing-apart-syncs-for-each-folder.md) | fixed | the first listing with STATUS while apart syncs once for each folder |
-| [CK3](CK3-a-folder-with-lost-mail-cannot-be-deleted.md) | fixed | DELETE of a folder with lost mail gets OK, and the folder stays |
+| [CK3](CK3-a-folder-with-lost-mail-cannot-be-deleted.md) | partly fixed | DELETE of a folder with lost mail gets OK, and the folder stays |
 | [CL1](CL1-many-field-names-took-every-core.md) | fixed | a FETCH of many header fields kept every core busy after its client had gone |
 | [CL2](CL2-a-short-utf-32-body.md) | fixed | a body of three bytes broke every search and preview of its folder |
 | [CL3](CL3-begun-sections-held-uncounted-memory.md) | fixed | one short FETCH held 100 MB that no allowance counted |
@@ -459,7 +459,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [H6](H6-a-reset-just-after-a-start.md) | fixed | on a long link, a reset just after a start made that side serve alone |
 | [H7](H7-two-moves-to-two-accounts.md) | fixed | a message that both sides move at once, to different accounts, ends in both folders |
 | [HL1](HL1-a-survivor-that-dies-in-the-rebuild-loses-its-flags.md) | fixed | a survivor that dies in the rebuild loses the flags and deletions that it took alone |
-| [HL2](HL2-a-blip-of-etcd-makes-a-healing-jump-by-millions.md) | fixed | a blip of etcd makes a healing jump by millions |
+| [HL2](HL2-a-blip-of-etcd-makes-a-healing-jump-by-millions.md) | partly fixed | a blip of etcd makes a healing jump by millions |
 | [HL3](HL3-going-on-from-a-side-that-was-declared-gone-jumps-by-millions.md) | open | going on from a side that the healer had declared gone makes UIDs jump by millions |
 | [HL4](HL4-an-old-disk-waits-five-minutes-for-a-silent-directory.md) | open | on a fleet's hosts, an old disk waits five minutes for a silent directory |
 | [HL5](HL5-a-restart-hid-an-unread-stand-in.md) | fixed | after a restart, status said OK while a stand-in with a lost disk's mail was unread |
@@ -536,7 +536,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K1](K1-late-disk-dropped.md) | fixed | a disk that turned up late had its mail confirmed and dropped |
 | [K2](K2-move-on-an-old-disk.md) | a limit | damaged metadata destroyed mail that was moved away from a deletion |
 | [K3](K3-torn-log-after-a-power-cut.md) | fixed | a power cut that tore the log's end lost a change that the outbox held |
-| [K4](K4-stale-script.md) | fixed | a side that was behind discarded mail by a script that the user had replaced |
+| [K4](K4-stale-script.md) | partly fixed | a side that was behind discarded mail by a script that the user had replaced |
 | [K5](K5-copies-by-rank.md) | fixed | deleting the INBOX copy of a filtered message destroyed the Archive copy, and INBOX's came back |
 | [K6](K6-damaged-manifest.md) | fixed | one flipped bit while the other disk was being replaced destroyed all mail, in silence |
 | [K7](K7-bounce-while-apart.md) | fixed | a side that was apart answered 550 for an account that existed |
@@ -567,29 +567,43 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K88](K88-an-admitted-machine-trusts-an-old-copy.md) | fixed | a machine that had just been admitted took an old copy of its peer for sound |
 | [K101](K101-a-peer-that-lagged-got-no-second-copy.md) | a limit | a linked peer that lagged got no second copy |
 | [K102](K102-what-a-stand-in-cannot-cover.md) | a limit | a stand-in that is away covers nothing, and one that is unread shows nothing |
+| [K106](K106-a-folder-outgrows-its-allowance-apart.md) | open | a quiet folder that outgrows its allowance in an outage gets a new UIDVALIDITY |
 | [K107](K107-a-rollback-outruns-the-small-skip.md) | partly fixed | a rolled-back machine uses UIDs again after far less mail than in 1.2.0 |
+| [K111](K111-a-drills-deletion-counts.md) | open | a drill's deletion counts if its clone has the pair's key |
 | [K112](K112-a-lost-disk-between-imports-renumbers.md) | a limit | a machine that is replaced between two imports renumbers the later mail |
 | [K114](K114-rival-moves-apart-double-a-message.md) | a limit | rival moves apart double a message |
 | [K115](K115-a-folders-name-stood-for-the-databases-word.md) | fixed | with the database away, mail for a new `smith+jones@` went to Smith |
 | [K125](K125-a-fleet-cannot-lock-while-etcd-is-away.md) | fixed | a fleet can't lock an account while etcd is away |
 | [K126](K126-a-lying-host-drew-every-new-side.md) | fixed | a stolen host could draw every new side, by lying about its room |
 | [K130](K130-an-etcd-without-tls-or-roles-was-followed.md) | fixed | an etcd without TLS or roles only got a warning |
+| [K131](K131-a-plain-backup-needs-no-key.md) | open | a backup is unencrypted unless that is asked for |
+| [K133](K133-a-world-readable-key-starts.md) | open | a server serves with a key that every local user can read |
+| [K139](K139-an-import-lowers-a-uidvalidity.md) | open | an import lowers a folder's UIDVALIDITY |
 | [K167](K167-admit-took-only-a-streams-mail.md) | fixed | after a rollback, the flags, moves and deletions in a stand-in's stream could not be had |
 | [K168](K168-a-large-copy-fills-the-stand-in.md) | fixed | one user's COPY fills the stand-in, and others' new mail is lost with the disk |
 | [K170](K170-a-recovery-dropped-the-slips.md) | fixed | a recovery of damaged metadata dropped the slips |
 | [K171](K171-an-export-omits-deleted-mail-when-the-link-ends.md) | fixed | `export --deleted` writes nothing, and exits with 0, if the link ends as it starts |
 | [K174](K174-ok-to-stop-goes-by-reports.md) | a limit | `host ok-to-stop` knows nothing of a death in the last seconds |
+| [K178](K178-admit-on-the-snapshot-drops-the-pairs-deletions.md) | open | `admit` on an old snapshot undoes the pair's deletions and flags |
+| [K179](K179-admit-drops-changes-that-another-peer-has.md) | open | `admit --keep-changes` drops the changes that a machine has given to another peer |
 | [K180](K180-an-acknowledgement-gave-up-what-an-import-could-fetch.md) | fixed | `loss acknowledge` gave up mail that an import could have fetched again |
+| [K183](K183-the-off-site-copy-takes-nothing-from-an-old-side.md) | open | the off-site copy takes no mail from an old side whose peer is down |
 | [K184](K184-damaged-deleted-mail-is-neither-repaired-nor-reported.md) | fixed | damage to deleted mail passes `verify`, and is then lost |
 | [K190](K190-an-imported-rule-began-to-discard.md) | fixed | an imported Sieve rule began to discard mail |
 | [K191](K191-mail-that-a-script-cannot-get-through-bounces.md) | a limit | mail that a script can't get through is deferred until it bounces |
 | [K194](K194-a-locked-account-goes-on-forwarding.md) | fixed | a locked account goes on forwarding and sharing |
 | [K195](K195-in-a-container-every-client-was-loopback.md) | fixed | in a container with forwarded ports, every client passed for loopback |
 | [K196](K196-a-hosts-certificate-opened-etcds-own-port.md) | fixed | a host's certificate could open the port of etcd's members |
+| [K199](K199-a-link-outlives-its-key.md) | open | a link outlives its key |
+| [K201](K201-keep-removed-starts-again-on-a-new-machine.md) | open | in a fleet, `keep_removed` starts again on a new machine |
+| [K202](K202-an-old-disk-keeps-mail-that-was-moved-and-purged.md) | open | a restored side keeps mail that was moved to another account and purged |
 | [K203](K203-another-public-account-reuses-uids.md) | fixed | another public account showed other messages under the same UIDs |
+| [K205](K205-a-restore-of-etcd-removes-a-restored-account.md) | open | after a restore of etcd, an account that had been restored is erased |
+| [K206](K206-a-new-machine-leaves-a-gap-of-millions.md) | open | a new machine that just turns up leaves a gap of 33 million UIDs |
 | [K208](K208-a-row-that-is-renamed-apart-gets-two-mailboxes.md) | open | a row that is renamed while the sides are apart gets two mailboxes |
 | [K209](K209-after-a-broken-catch-up-moved-mail-is-in-both-accounts.md) | a limit | after a broken catch-up, moved mail is in both accounts |
 | [K210](K210-a-retry-that-two-scripts-filed-apart-stayed-twice.md) | fixed | a retry that two scripts filed apart stayed twice |
+| [K211](K211-a-promotion-undoes-a-clients-waiting-changes.md) | open | a promotion undoes the changes that a syncing client had yet to send |
 | [K237](K237-a-move-within-a-full-domain-is-refused.md) | fixed | a MOVE within a nearly full domain is refused |
 | [K243](K243-new-pairs-paged-no-survivor.md) | fixed | new pairs that waited for their certificates paged `no_survivor` |
 | [K280](K280-a-delete-took-a-renamed-folder.md) | fixed | a DELETE on one side took the folder that the other had renamed |
@@ -616,7 +630,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [KC4](KC4-a-move-to-a-shared-folder-and-back-revives-deleted-mail.md) | partly fixed | a move to a shared folder and back revives deleted mail |
 | [KC5](KC5-rescued-mail-loses-the-deleting-sides-flags.md) | fixed | rescued mail loses the flags that the deleting side gave it |
 | [KC6](KC6-a-folders-mailboxid-changes-under-one-uidvalidity.md) | fixed | a folder's MAILBOXID changed under one UIDVALIDITY |
-| [KC7](KC7-refused-mail-pushes-out-deleted-mail.md) | fixed | refused mail pushed deleted mail off both disks |
+| [KC7](KC7-refused-mail-pushes-out-deleted-mail.md) | partly fixed | refused mail pushed deleted mail off both disks |
 | [KL1](KL1-held-mail-expired-while-its-hold-lay-unread.md) | fixed | deleted mail expired while its legal hold lay in a stand-in |
 | [KL2](KL2-a-restart-let-a-survivor-retire.md) | fixed | a restart let a survivor retire beside an unread stand-in |
 | [KL3](KL3-deleted-mail-went-with-the-disk-that-read-it.md) | fixed | a lost machine's deleted mail went with the disk that had read it |
@@ -655,7 +669,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [L2](L2-renamed-folder-autoexpunge.md) | fixed | a folder that a client moved to Trash was emptied at once |
 | [L3](L3-accept-removes-a-renamed-account.md) | fixed | following status's first advice removed a renamed account's mailbox |
 | [L4](L4-restore-many-keywords.md) | fixed | `restore account` failed for good at a folder with over 512 keywords |
-| [L5](L5-late-mail-of-a-moved-account.md) | fixed | a late disk's mail for an account that had moved landed where nobody saw it |
+| [L5](L5-late-mail-of-a-moved-account.md) | partly fixed | a late disk's mail for an account that had moved landed where nobody saw it |
 | [L6](L6-replaced-machine-waits.md) | fixed | a replaced machine waited for ever if one of its accounts had moved or been removed |
 | [L7](L7-one-cancel.md) | fixed | one `--cancel` left all the mail on the old pair |
 | [L8](L8-refused-directory-erases.md) | fixed | a directory that the servers had refused still erased a live account |
@@ -766,7 +780,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [MR3](MR3-a-replaced-snapshot-says-switch-off-and-keeps-its-mail.md) | fixed | a replaced machine's snapshot said that it had handed over mail which the pair passed over |
 | [MR4](MR4-a-clones-move-to-trash-escapes-the-quarantine.md) | fixed | what a clone deleted by way of another account's Trash escaped the quarantine |
 | [MR5](MR5-a-stopped-sides-command-acts-on-its-peer-unsaid.md) | fixed | a stopped side's command acted on its peer, and didn't say so |
-| [MR6](MR6-a-retry-doubles-mail-that-was-given-up-and-restored.md) | fixed | A retry doubles a message that was given up and then restored |
+| [MR6](MR6-a-retry-doubles-mail-that-was-given-up-and-restored.md) | partly fixed | A retry doubles a message that was given up and then restored |
 | [MU1](MU1-mail-without-its-body-in-a-one-way-cut.md) | partly fixed | a side that isn't heard lists mail whose body it can't get |
 | [MU2](MU2-a-deaf-peers-backlog-passes-for-a-queue.md) | open | a peer that hears nothing is found silent late, if it sends backlog |
 | [MV1](MV1-a-lost-disks-rename-revived-mail.md) | fixed | a lost disk's RENAME revived mail that both sides had deleted |
@@ -839,7 +853,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [OP4](OP4-a-second-undelete-doubled-mail-from-trash.md) | fixed | a second `undelete` doubled mail from Trash |
 | [OP5](OP5-undelete-showed-private-mail-to-guests.md) | fixed | `undelete` put private mail in a shared folder |
 | [OP6](OP6-an-erasure-held-the-whole-account-in-memory.md) | fixed | an erasure held the whole account in memory, on both sides |
-| [OP7](OP7-a-retry-doubled-released-mail.md) | fixed | an MTA's retry doubled a message that had been released from quarantine |
+| [OP7](OP7-a-retry-doubled-released-mail.md) | partly fixed | an MTA's retry doubled a message that had been released from quarantine |
 | [OP8](OP8-a-removed-accounts-quarantine.md) | fixed | `twinbox quarantine` didn't know the removed account that status named |
 | [OP9](OP9-purged-mail-returned-with-a-side-that-was-declared-gone.md) | fixed | purged mail returned with a side that had been declared gone |
 | [OP10](OP10-a-command-reached-only-one-side.md) | fixed | a command that was run on both sides reached only one |
@@ -868,7 +882,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [OY4](OY4-a-restored-side-dated-old-deletions-today.md) | fixed | a restored side dated old deletions today |
 | [OY5](OY5-a-restore-alone-put-private-mail-in-a-shared-folder.md) | fixed | `restore account --alone` put private mail in a folder that the other side had shared |
 | [OY6](OY6-a-restore-took-mail-from-an-abandoned-copy.md) | fixed | `restore account` took mail from an abandoned copy, even for a name's new owner |
-| [OY7](OY7-a-dead-sides-restore-revives-deleted-mail.md) | fixed | restoring a dead side brings back mail whose restored copy was deleted |
+| [OY7](OY7-a-dead-sides-restore-revives-deleted-mail.md) | partly fixed | restoring a dead side brings back mail whose restored copy was deleted |
 | [OY8](OY8-a-purge-left-the-copy-in-quarantine.md) | fixed | a purge left the copy that waited in quarantine |
 | [OY9](OY9-undelete-took-the-older-deletion.md) | fixed | after an upgrade, `undelete` took the older of two deletions |
 | [OY10](OY10-a-restore-left-a-dead-sides-held-mail-and-scripts.md) | fixed | `restore account` left a dead side's held mail and scripts behind, and exited with 0 |
@@ -929,11 +943,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [Q4](Q4-a-recovery-miscounted-a-folder.md) | fixed | after damage to one side's metadata, sound folders got a new UIDVALIDITY |
 | [Q5](Q5-a-cancel-left-a-partner-waiting.md) | fixed | cancelling a move left the accounts that it was taking along waiting for ever |
 | [Q6](Q6-erased-while-in-use.md) | fixed | an account that was in use was erased, with its new mail and no warning |
-| [Q7](Q7-a-new-machine-reused-a-key.md) | fixed | a new machine gave a new account the key, and so the mail, of a renamed one |
+| [Q7](Q7-a-new-machine-reused-a-key.md) | partly fixed | a new machine gave a new account the key, and so the mail, of a renamed one |
 | [Q8](Q8-declared-and-then-lost.md) | fixed | UIDs were used again after the side that had run `declare-gone` was lost |
 | [Q9](Q9-loss-named-another-person.md) | fixed | `loss` and `status` named the wrong person for a renamed account's lost mail |
 | [Q10](Q10-an-old-line-at-a-start.md) | fixed | a side that had just started filed a new owner's mail with the name's old owner |
-| [Q11](Q11-mail-for-an-unknown-account.md) | fixed | a replaced machine's mail for an account that only it knew was hidden in silence |
+| [Q11](Q11-mail-for-an-unknown-account.md) | partly fixed | a replaced machine's mail for an account that only it knew was hidden in silence |
 | [Q12](Q12-a-line-between-two-renames.md) | fixed | a new machine kept the line of a name that its account had left |
 | [Q13](Q13-an-old-password-on-a-new-machine.md) | fixed | a new machine kept a renamed account's old password |
 | [Q14](Q14-a-session-outlived-a-rename.md) | fixed | a session under an account's old name outlived the command that had ended it |
@@ -993,7 +1007,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RC3](RC3-a-new-disk-replaced-a-folder.md) | fixed | on a new disk, `fileinto :create` took a folder's name, UIDVALIDITY and rights |
 | [RC4](RC4-a-retry-showed-one-hidden-copy.md) | fixed | a retry showed only one of a script's hidden copies again |
 | [RC5](RC5-mail-went-to-a-renamed-folder.md) | fixed | after a restart, `user+Scans@` went to the folder that used to have that name |
-| [RC6](RC6-deleted-mail-was-kept-on-one-disk.md) | fixed | mail that was deleted before it had crossed was kept on one disk |
+| [RC6](RC6-deleted-mail-was-kept-on-one-disk.md) | partly fixed | mail that was deleted before it had crossed was kept on one disk |
 | [RC7](RC7-a-bad-manifest-undid-a-rebuild.md) | fixed | one bad byte in the manifest undid a rebuild |
 | [RC8](RC8-a-lost-log-lost-held-mail.md) | fixed | one lost file lost held mail that came and went apart |
 | [RC9](RC9-declare-gone-in-a-partition-promotes-twice.md) | a limit | `declare-gone` in a partition gives a message two new UIDs |
@@ -1014,7 +1028,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [RG1](RG1-a-jump-misses-a-renamed-folders-import.md) | fixed | a small jump misses the UIDs of an imported folder that was renamed |
 | [RJ1](RJ1-a-restored-side-keeps-stale-records-of-deleted-mail.md) | fixed | a restored side kept deleted mail as its backup had it |
 | [RJ2](RJ2-purged-mail-returns-after-a-move-there-and-back.md) | fixed | purged mail returned after a move there and back |
-| [RJ3](RJ3-a-replaced-machine-keeps-its-deleted-mail.md) | fixed | a replaced machine didn't hand over its deleted mail |
+| [RJ3](RJ3-a-replaced-machine-keeps-its-deleted-mail.md) | partly fixed | a replaced machine didn't hand over its deleted mail |
 | [RJ4](RJ4-a-new-machine-is-safe-before-it-has-the-last-logins.md) | fixed | a new machine counted as safe before it had the last logins |
 | [RJ5](RJ5-a-move-blames-the-old-pair-for-the-new-pairs-recovery.md) | fixed | a move blamed the old pair for the new pair's recovery |
 | [RK1](RK1-an-import-shared-a-folders-other-mail.md) | fixed | an import shared mail that the source's folder never had |
@@ -1080,7 +1094,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S32](S32-a-move-kept-purged-mail.md) | fixed | a move kept mail that was purged between its passes, and could drop deleted mail |
 | [S33](S33-a-purge-apart-left-a-copy.md) | fixed | a purge while apart left a copy on the peer |
 | [S34](S34-a-discard-ignored-a-hold.md) | fixed | `quarantine discard` destroyed mail under a legal hold |
-| [S35](S35-an-old-disk-keeps-purged-mail.md) | fixed | a disk from before a purge let `undelete` bring that mail back |
+| [S35](S35-an-old-disk-keeps-purged-mail.md) | partly fixed | a disk from before a purge let `undelete` bring that mail back |
 | [S36](S36-a-hold-on-one-side-said-both.md) | fixed | a legal hold on one side was reported as on both |
 | [S50](S50-ingested-tables-without-the-manifest.md) | fixed | a recovery without the manifest undid a snapshot |
 | [S51](S51-a-snapshot-that-never-crosses.md) | fixed | a rebuild never ended on a link that kept breaking |

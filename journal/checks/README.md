@@ -139,3 +139,5 @@ What was checked, and what that found. Each page is true of the commit that it n
 | [The fixes to storage and the merge, tried](storage-and-merge-fixes-tried.md) | Volumes, late streams, undone restores and a slow peer. It found the CV bugs. |
 | [The fixes to stand-ins and hosts, tried](stand-in-and-host-fixes-tried.md) | Rollbacks, last copies, upgrades, and the changed judges. It found BV1 to BV5. |
 | [The later fixes to waits and forwards, tried](later-fixes-to-waits-and-forwards-tried.md) | Who waits for whom, and rings of forwards. It found the EV bugs. |
+| [The known faults, tried](known-faults-tried.md) | 72 cases that fixes and limits had left. 27 of them showed. |
+| [The known faults](known-faults.md) | A verdict on each suspected loss, leak or wrong answer of 1.3.0. |

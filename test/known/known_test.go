@@ -47,14 +47,15 @@ func nameThePrograms(t *testing.T) {
 	}
 	programs := os.Getenv("TWINBOX_PROGRAMS")
 	for name, value := range map[string]string{
-		done:             "yes",
-		"PATH":           programs + ":" + os.Getenv("PATH"),
-		"TWINBOX":        filepath.Join(programs, "twinbox"),
-		"TWINLAB":        filepath.Join(programs, "twinlab"),
-		"TWINBOX_DEPLOY": must.Get(filepath.Abs("../../deploy"))(t),
-		"TWINBOX_1_3":    pairtest.LastRelease(t),
-		"TWINBOX_1_1":    pairtest.Build(t, pairtest.Release1_1),
-		"TWINBOX_1_0":    pairtest.Build(t, pairtest.LastOfFormat5),
+		done:               "yes",
+		"PATH":             programs + ":" + os.Getenv("PATH"),
+		"TWINBOX":          filepath.Join(programs, "twinbox"),
+		"TWINLAB":          filepath.Join(programs, "twinlab"),
+		"TWINBOX_DEPLOY":   must.Get(filepath.Abs("../../deploy"))(t),
+		"TWINBOX_1_3":      pairtest.LastRelease(t),
+		"TWINBOX_1_1":      pairtest.Build(t, pairtest.Release1_1),
+		"TWINBOX_FORMAT_4": pairtest.Build(t, pairtest.LastOfFormat4),
+		"TWINBOX_1_0":      pairtest.Build(t, pairtest.LastOfFormat5),
 	} {
 		must.Succeed(t, os.Setenv(name, value))
 	}
