@@ -459,7 +459,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [H6](H6-a-reset-just-after-a-start.md) | fixed | on a long link, a reset just after a start made that side serve alone |
 | [H7](H7-two-moves-to-two-accounts.md) | fixed | a message that both sides move at once, to different accounts, ends in both folders |
 | [HL1](HL1-a-survivor-that-dies-in-the-rebuild-loses-its-flags.md) | fixed | a survivor that dies in the rebuild loses the flags and deletions that it took alone |
-| [HL2](HL2-a-blip-of-etcd-makes-a-healing-jump-by-millions.md) | partly fixed | a blip of etcd makes a healing jump by millions |
+| [HL2](HL2-a-blip-of-etcd-makes-a-healing-jump-by-millions.md) | a limit | a blip of etcd makes a healing jump by millions |
 | [HL3](HL3-going-on-from-a-side-that-was-declared-gone-jumps-by-millions.md) | open | going on from a side that the healer had declared gone makes UIDs jump by millions |
 | [HL4](HL4-an-old-disk-waits-five-minutes-for-a-silent-directory.md) | open | on a fleet's hosts, an old disk waits five minutes for a silent directory |
 | [HL5](HL5-a-restart-hid-an-unread-stand-in.md) | fixed | after a restart, status said OK while a stand-in with a lost disk's mail was unread |
@@ -536,7 +536,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K1](K1-late-disk-dropped.md) | fixed | a disk that turned up late had its mail confirmed and dropped |
 | [K2](K2-move-on-an-old-disk.md) | a limit | damaged metadata destroyed mail that was moved away from a deletion |
 | [K3](K3-torn-log-after-a-power-cut.md) | fixed | a power cut that tore the log's end lost a change that the outbox held |
-| [K4](K4-stale-script.md) | partly fixed | a side that was behind discarded mail by a script that the user had replaced |
+| [K4](K4-stale-script.md) | a limit | a side that was behind discarded mail by a script that the user had replaced |
 | [K5](K5-copies-by-rank.md) | fixed | deleting the INBOX copy of a filtered message destroyed the Archive copy, and INBOX's came back |
 | [K6](K6-damaged-manifest.md) | fixed | one flipped bit while the other disk was being replaced destroyed all mail, in silence |
 | [K7](K7-bounce-while-apart.md) | fixed | a side that was apart answered 550 for an account that existed |

@@ -3,7 +3,7 @@
 A reading of the journal and the manual of 1.3.0 listed 411 ways in which it fails or may fail. These are that list's losses, leaks and wrong answers of rank 1 or 2, its failing seeds and loosened checks, and any other row that has since been looked at.
 The groups are: A, open bugs; B, cases left on a fixed bug's page; C, limits with no proof; E, untraced sightings; F, loosened checks; G, leads. Ranks and verdicts are model-labelled.
 
-The verdicts: no time, 93; fixed, 64; open, 34; partly fixed, 31; a limit, 27; holds, 16; fixed in part, 4; no time for real processes, 1. "No time" means that a row was not settled, and it may well stand. Where a row has a page, that has the evidence.
+The verdicts: no time, 93; fixed, 64; open, 34; partly fixed, 29; a limit, 29; holds, 16; fixed in part, 4; no time for real processes, 1. "No time" means that a row was not settled, and it may well stand. Where a row has a page, that has the evidence.
 
 | id | group | rank | what was suspected | verdict | evidence |
 | --- | --- | --- | --- | --- | --- |
@@ -46,7 +46,7 @@ The verdicts: no time, 93; fixed, 64; open, 34; partly fixed, 31; a limit, 27; h
 | [DC5](../bugs/DC5-a-list-id-voided-the-operators-script.md) | B | 1 |  | fixed | By reading: KL6; the one unusable redirect is left out, and the script goes on. |
 | [ET8](../bugs/ET8-a-routers-cache-lacked-a-plus-account.md) | B | 1 |  | fixed | By reading: KL11; with only the router cut off, an earlier trial held. |
 | [OP3](../bugs/OP3-expunge-acted-on-an-outdated-list.md) | B | 1 |  | fixed | By reading: KL9. |
-| [K4](../bugs/K4-stale-script.md) | B | 1 |  | partly fixed | Apart, b answered 250 and forwarded by a redirect that a had taken out. |
+| [K4](../bugs/K4-stale-script.md) | B | 1 |  | a limit | Apart, b answered 250 and forwarded by a redirect that a had taken out. |
 | [CY10](../bugs/CY10-after-a-crash-a-move-there-and-back-revived-mail.md) | B | 1 |  | fixed | By reading: KL10; with a crash, an earlier trial held. |
 | [UP4](../bugs/UP4-virtual-folders-doubled-the-mail.md) | B | 1 |  | fixed | By reading: KL7, which asks a Dovecot source where the mail really is. |
 | [U11](../bugs/U11-one-bit-drops-the-log.md) | B | 2 | A damaged batch of the log is dropped; if no peer has it, a delivery or deletion is gone. | no time | Only its page was read. |
@@ -97,7 +97,7 @@ The verdicts: no time, 93; fixed, 64; open, 34; partly fixed, 31; a limit, 27; h
 | [OY2](../bugs/OY2-a-dead-sides-copy-revived-purged-mail.md) | B | 2 | A restore revives a deletion that both sides had forgotten by the later point. | no time | By reading, its page is unchanged, and has no proof. |
 | [OY7](../bugs/OY7-a-dead-sides-restore-revives-deleted-mail.md) | B | 2 |  | partly fixed | After a move to another pair and back, `restore server` revived a message whose restored copy had been deleted. |
 | [RC10](../bugs/RC10-after-a-move-undelete-doubled-filed-mail.md) | B | 2 |  | fixed | By reading: KL8, except for a move from a pair that still runs 1.3.0. |
-| [HL2](../bugs/HL2-a-blip-of-etcd-makes-a-healing-jump-by-millions.md) | B | 2 |  | partly fixed | With a stand-in restored from a copy as the registrar, a lost machine left the UIDs 1 and 33,566,722. |
+| [HL2](../bugs/HL2-a-blip-of-etcd-makes-a-healing-jump-by-millions.md) | B | 2 |  | a limit | With a stand-in restored from a copy as the registrar, a lost machine left the UIDs 1 and 33,566,722. |
 | [SM1](../bugs/SM1-a-refused-hello-hid-a-second-run.md) | B | 2 | A second run hides behind an unanswered hello, or beyond a disk's sixteen longest silences. | no time | It needs a virtual machine's snapshot with its memory; by reading, its page is unchanged. |
 | [LM5](../bugs/LM5-one-message-stopped-the-junk-hook.md) | B | 2 |  | fixed | Its page, and TestTheJunkHookGoesOnPastAMessageThatEndsTheFilter. Left: a filter that dies behind a proxy. |
 | [RS6](../bugs/RS6-missing-stream-ended-the-alarm.md) | B | 2 |  | a limit | The proof is on K102's page. By reading. |
