@@ -5,5 +5,5 @@
 - **Found by:** [an independent test of the later fixes](../checks/later-fixes-to-waits-and-forwards-tried.md), on real processes.
 - **Showed:** an account forwarded to two users, who forward to each other. Each hop got 250, and nobody had the message.
 - **Cause:** each user forwarded the first copy, and dropped the other's as forwarded already.
-- **Fix:** only the operator's script takes that for done, which is all that AV1 needed. A user keeps such a copy.
+- **Fix:** a user keeps such a copy.
 - **Test:** `TestASecondCopyOfForwardedMailPassesNoScriptOfTheOperatorsAndIsKeptForAUser`.

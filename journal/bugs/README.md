@@ -328,6 +328,9 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [ET10](ET10-etcd-went-again-as-it-returned.md) | fixed | if etcd went again just as it returned, a side deferred all mail for 15 s |
 | [ET11](ET11-with-roles-a-leftover-never-fell-due.md) | fixed | with etcd's roles, `keep_removed` never erased a move's leftover copy |
 | [EV1](EV1-mail-for-two-who-forward-to-each-other-vanished.md) | fixed | mail for two users who forward to each other ended in no mailbox |
+| [EV2](EV2-a-routers-restart-cuts-a-busy-clients-command.md) | open | a router that stops goes on passing a busy client's commands, and then cuts one |
+| [EV3](EV3-the-operators-forward-dropped-a-second-alert.md) | fixed | the operator's redirect dropped a second message that only looked the same |
+| [EV4](EV4-a-ring-of-the-operators-forwards-lost-mail.md) | fixed | a ring of the operator's forwards lost mail |
 | [F1](F1-key-of-a-renamed-account.md) | fixed | in a fleet, `account add` could give out a key that a renamed account had |
 | [F2](F2-keys-after-joining-a-fleet.md) | fixed | after a lone pair had joined a fleet, a name's next owner got the former owner's mail or rights |
 | [F3](F3-aliases-in-a-fleet.md) | fixed | in a fleet, aliases got 550 or NOTFOUND |

@@ -103,12 +103,8 @@ func (a *arguments) redirect() command {
 		case address == nil:
 			r.unsent = r.unsent || !copies
 		case slices.ContainsFunc(r.out.Redirects, func(p mailbox.Post) bool { return strings.EqualFold(p.To, address.Address) }):
-		case r.withholds():
+		case r.withholds(address.Address):
 			r.unsent = true // no failure, or later scripts would not run
-		case r.wentBefore(address.Address):
-			// For the operator that counts as done. A user keeps it, as whoever got the first may have sent it here.
-			r.out.Withheld = "it came by another forward too, and was redirected then"
-			r.unsent = r.unsent || !r.inOperatorsScript()
 		case len(r.out.Redirects) >= r.MaxRedirects:
 			r.fail("redirect: more than %d addresses for one message", r.MaxRedirects)
 		default:
@@ -120,12 +116,14 @@ func (a *arguments) redirect() command {
 }
 
 // withholds reports whether a redirect must be left out, and notes why.
-func (r *run) withholds() bool {
+func (r *run) withholds(to string) bool {
 	switch {
 	case !r.inOperatorsScript() && r.forwardsAreStopped():
 		r.out.Withheld = "the account is locked"
 	case r.cameBack():
 		r.out.Withheld = "its header says that it was redirected from here before"
+	case !r.inOperatorsScript() && r.wentBefore(to): // the operator's must neither be passed by a second copy, nor drop it
+		r.out.Withheld = "it came by another forward too, and was redirected then"
 	default:
 		return false
 	}

@@ -200,7 +200,7 @@ func TestAValueThatTheSenderHasSpoiltVoidsNoScriptOfTheOperators(t *testing.T) {
 	}
 }
 
-// Bugs AV1 and EV1. Two users who forward to each other each get such a copy, and it is the last.
+// Bugs AV1, EV1, EV3 and EV4. Two users who forward to each other each get such a copy, and it is the last.
 func TestASecondCopyOfForwardedMailPassesNoScriptOfTheOperatorsAndIsKeptForAUser(t *testing.T) {
 	const forwarded = forwardedBy + ": x@example.org\r\n"
 	for _, script := range []string{`redirect "quarantine@example.net"; stop;`, archives + "discard;"} {
@@ -216,7 +216,7 @@ func TestASecondCopyOfForwardedMailPassesNoScriptOfTheOperatorsAndIsKeptForAUser
 		} {
 			a := &account{operator: c.operator}
 			first, second := outcomeOf(t, a, script, "", forwarded+c.text), outcomeOf(t, a, script, "", forwarded+c.text)
-			if len(first.Redirects) != 1 || first.Keep || len(second.Redirects) != 0 || second.Keep != c.kept {
+			if len(first.Redirects) != 1 || first.Keep || (len(second.Redirects) == 0) != c.kept || second.Keep != c.kept {
 				t.Errorf("%s, %+v: got %+v, and then %+v", script, c, first, second)
 			}
 		}
