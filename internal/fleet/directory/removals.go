@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strconv"
@@ -113,6 +114,9 @@ func (r *Removals) Renamed() []auth.Removed {
 
 // Erase is that of Client, for a server.
 func (r *Removals) Erase(ctx context.Context, account auth.Removed) error {
+	if err := r.portion.checkNoneVanished(ctx); err != nil {
+		return fmt.Errorf("%s: %w", account.Name, err)
+	}
 	if err := r.copy.client.checkOwnerErased(ctx, r.portion.pair, account); err != nil {
 		return err
 	}

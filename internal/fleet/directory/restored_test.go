@@ -357,3 +357,27 @@ func TestEraseReachesACopyThatNoRecordLeadsTo(t *testing.T) {
 		})
 	}
 }
+
+// Bug K205.
+func TestNothingExpiresWhileARestoreHasTakenANameAway(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	add(t, d, "ann", "p")
+	add(t, d, "bob", "p")
+	must.Succeed(t, errors.Join(d.Remove(ctx, "ann"), d.Remove(ctx, "bob")))
+	ann, bob := must.Get(d.Removed(ctx, "ann"))(t)[0], must.Get(d.Removed(ctx, "bob"))(t)[0]
+	restore := snapshot(t, d)
+	must.Succeed(t, d.Restore(ctx, ann, "test"))
+	a := newMachine(t, "p", mailbox.A).run(t, d, directory.Linked)
+	a.awaitAnswer(t, "ann", nil)
+
+	restore(bump)
+	awaitKeys(t, d, "p/vanished/", func(n int64) bool { return n == 1 })
+	newcomer := newMachine(t, "p", mailbox.B).run(t, d, directory.Linked)
+	for _, m := range []*machine{a, newcomer} {
+		if err := m.Removals().Erase(ctx, ann); err == nil || !strings.Contains(err.Error(), "has taken away") {
+			t.Fatalf("side %v, erasing an account that had been restored: %v", m.side, err)
+		}
+	}
+	must.Succeed(t, d.Restore(ctx, ann, "test"))
+	must.Eventually(t, func() error { return a.Removals().Erase(ctx, bob) })
+}

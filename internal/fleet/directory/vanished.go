@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -130,6 +131,20 @@ func (s *Portion) tendVanished(ctx context.Context, b *bulletin) error {
 	s.vanished.Store(&trouble)
 	s.forgetVanished(settled)
 	return s.copy.client.each(ctx, ops)
+}
+
+var errMayBeLive = errors.New("it is not erased until the names that a restore of the directory has taken away are settled: see `twinbox status`")
+
+// checkNoneVanished comes before an expiry. Any removed account of the pair may have been restored since the snapshot, and renamed to such a name.
+func (s *Portion) checkNoneVanished(ctx context.Context) error {
+	if len(s.reserve().vanished) > 0 {
+		return errMayBeLive
+	}
+	told, err := s.copy.client.get(ctx, vanishedOf(s.pair), etcd.WithPrefix(), etcd.WithCountOnly()) // by the peer, or an earlier machine
+	if err == nil && told.Count > 0 {
+		return errMayBeLive
+	}
+	return err
 }
 
 // lastOwner returns the name of the account that last had an address as its alias, or else the address.
