@@ -12,7 +12,9 @@
 
 **`--keep-changes`** sends the log as a replaced machine's, and the account commands as a peer's. What it deletes waits in quarantine. A snapshot with its memory reuses positions, so lines that seem heard are merged all the same, and a deletion counts only if its eight bytes of hash are those of the pair's message.
 
+**What a spare has agreed with some other peer** is in no log (K178, K179). To refuse every machine that has met another peer would stop a plain use: the snapshot that the present pair admits has met one too, and has nothing to lose. To merge its records as if they were a log was not tried, as the merge goes by positions. So it sends the records that its log doesn't tell of, the host counts them as it does lines, and any that would change something need `--drop-changes`. The command waits for as long as that count gets further.
+
 ## Left
-- What a spare has agreed with some other peer is in no log. It is neither counted nor kept, but for its mail.
+- Those agreed changes can't be kept, and a deletion whose tombstone has expired isn't counted.
 - A spare with 1.2.0 can do neither, and so needs `--drop-changes`. So does a machine of which only a stand-in has anything.
 - The simulator admits only with the changes dropped.

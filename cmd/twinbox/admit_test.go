@@ -9,6 +9,7 @@ import (
 
 	"twinbox.dev/twinbox/internal/lab/must"
 	"twinbox.dev/twinbox/internal/lab/pair"
+	"twinbox.dev/twinbox/internal/lab/wire"
 	"twinbox.dev/twinbox/internal/ops/status"
 )
 
@@ -91,4 +92,33 @@ func TestAMachineThatHasOnlyTakenMailIsAdmittedWithNoChoice(t *testing.T) {
 	expect(t, d.B, "admit --yes", 0)
 	awaitStatus(t, spare, "it is side a", func(p status.Pair) bool { return p.Health == status.OK })
 	d.holds(d.B, "INBOX", "one", "two")
+}
+
+// Bugs K178 and K179.
+func TestChangesThatAMachineHasGivenAnotherPeerAreDroppedOnlyIfTheOperatorSaysSo(t *testing.T) {
+	d := newDrill(t)
+	must.Succeed(t, deliver(d.A.LMTP, "first@x", "flagged"))
+	awaitCalm(t, d.Pair)
+	expect(t, d.A, "backup "+d.backup, 0)
+	for _, s := range d.spares.Servers() {
+		d.aim(s, d.spares.Wire.Address(s.Side))
+	}
+	spare := d.restored()
+	d.spares.start(d.spares.B)
+	d.imap(spare, "CREATE Work", "SELECT INBOX", `STORE 2 +FLAGS (\Flagged)`)
+	d.expunge(spare)
+	awaitStatus(t, spare, "they are in no log", func(p status.Pair) bool { return p.Sides[0].Backlog.Accounts == 0 })
+	must.Succeed(t, d.spares.Stop())
+	d.A.Kill()
+	d.aim(spare, d.reach.Address(wire.A))
+	start(t, spare)
+	d.reach.Heal()
+	d.awaitNamed(spare)
+
+	for _, flag := range []string{"", " --keep-changes"} {
+		expect(t, d.B, "admit --yes"+flag, 1, "1 deletion, 1 flag change, 1 folder change", "--drop-changes")
+	}
+	expect(t, d.B, "admit --yes --drop-changes", 0)
+	awaitStatus(t, spare, "it is side a", func(p status.Pair) bool { return p.Sides[0].Linked && p.Sides[0].CaughtUp })
+	d.holds(spare, "INBOX", "flagged", "one")
 }

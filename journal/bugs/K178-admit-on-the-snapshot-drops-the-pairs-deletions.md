@@ -1,11 +1,11 @@
 # K178: `admit` on an old snapshot undoes the pair's deletions and flags
 
-**Open.** Rank 2. No fix has been tried.
+**Fixed.**
 
-- **You see:** Deleted mail is back, and flags are gone. `admit` had said that it refuses a machine with such changes, and exited with 0.
-- **When:** The pair moved to two new machines by a backup. An old machine booted, it and the present side refused each other, and `admit` was run on the old one.
-- **What to do:** Run `admit` only on the side that users have used.
 - **Found by:** [a trial of the known faults](../checks/known-faults-tried.md), on real processes.
-- **Cause:** by the manual and the journal: what the present side has agreed with its own peer is in no log, so `admit` counts no changes. It is K179's root.
-- **A lead:** refuse, unless `--drop-changes` is given, a machine that has been linked with another peer.
-- **Test:** its script in test/known, which is expected to fail.
+- **Showed:** the pair had moved to two new machines by a backup. An old machine booted, and `admit` was run there. It exited with 0, deleted mail was back, and flags were gone.
+- **Cause:** `admit` counted only the other machine's log, and what that had agreed with its own peer is in no log.
+- **Fix:** a machine that has met a peer other than the host [sends its records to be counted too](../admitting-changes.md), and `admit` refuses if they would change anything.
+- **Cost:** such an admission reads all of that machine's records once or twice more.
+- **Left:** a deletion that is older than `keep_tombstones` has no record, and so is not counted. Both machines need protocol 16.
+- **Test:** `TestChangesThatAMachineHasGivenAnotherPeerAreDroppedOnlyIfTheOperatorSaysSo`.

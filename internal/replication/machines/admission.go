@@ -36,12 +36,25 @@ var (
 // terms are those of one admission.
 type terms struct {
 	changes Changes
-	verdict chan error // has room for the first
+	verdict chan error    // has room for the first
+	busy    chan struct{} // the count has got further
+	counted int           // the most parts that one visit has brought
+}
+
+// noteCounted keeps Admit waiting for a long count, but not for one that begins again and again.
+func (t *terms) noteCounted(parts int) {
+	if parts > t.counted {
+		t.counted = parts
+		select {
+		case t.busy <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // Admit is AdmitMachine on some terms. Unless they drop its changes, it waits until the machine has met them.
 func (r *Machines) Admit(ctx context.Context, machine string, changes Changes) error {
-	t := terms{changes, make(chan error, 1)}
+	t := terms{changes: changes, verdict: make(chan error, 1), busy: make(chan struct{}, 1)}
 	var visits bool // or else it has only lodged with a stand-in
 	r.withRefusal(machine, func(m *refusal) { m.terms, visits = t, true })
 	if !visits && changes == KeepChanges && r.opts.StandIns.Admit(machine, lodging.TrustAll) {
@@ -52,11 +65,16 @@ func (r *Machines) Admit(ctx context.Context, machine string, changes Changes) e
 	if err := r.AdmitMachine(machine); err != nil || changes == DropChanges {
 		return err
 	}
-	select {
-	case err := <-t.verdict:
-		return err
-	case <-ctx.Done():
-	case <-time.After(4 * refusedLeases * r.opts.Lease):
+	for waits := true; waits; {
+		select {
+		case err := <-t.verdict:
+			return err
+		case <-t.busy:
+		case <-ctx.Done():
+			waits = false
+		case <-time.After(4 * refusedLeases * r.opts.Lease):
+			waits = false
+		}
 	}
 	r.judgeSpare(machine, errSpareIsSilent)
 	return errSpareIsSilent
@@ -90,11 +108,12 @@ func (r *Machines) stateTerms(spare *protocol.Disk, told *dismissal) {
 	machine := replica.MachineName(spare)
 	told.changes = RefuseChanges // if it has just dropped off the list
 	r.withRefusal(machine, func(m *refusal) { told.changes = m.terms.changes })
+	told.weighsAgreed = told.changes != DropChanges && spare.Protocol16 && spare.KnowsMoreOf(&told.host)
 	switch {
 	case told.changes != DropChanges && !spare.Protocol15:
 		told.admission = notAdmitted
 		r.judgeSpare(machine, errSpareIsOld)
-	case told.changes == KeepChanges:
+	case told.changes == KeepChanges && !told.weighsAgreed:
 		r.judgeSpare(machine, nil)
 	}
 }
@@ -103,9 +122,10 @@ func (r *Machines) stateTerms(spare *protocol.Disk, told *dismissal) {
 type reckoning struct {
 	merge.Dropped
 	commands int
+	parts    int
 }
 
-func (k reckoning) refusal() error {
+func (k reckoning) refusal(changes Changes) error {
 	var some []string
 	for _, kind := range []struct {
 		n    int
@@ -118,29 +138,35 @@ func (k reckoning) refusal() error {
 	}
 	if some == nil {
 		return nil
+	} else if changes == KeepChanges {
+		return fmt.Errorf("that machine is not admitted, as it has given another peer changes that this side lacks (%s), and those can't be kept: "+
+			"if it is the one that your users have used, run `twinbox admit` there instead; or else use --drop-changes", strings.Join(some, ", "))
 	}
 	return fmt.Errorf("that machine is not admitted, as it has acknowledged changes that this side lacks (%s): "+
 		"add --keep-changes if they are its users' and yours, or --drop-changes if they were a test", strings.Join(some, ", "))
 }
 
 // reckon is the host's end of askLeave.
-func (r *Machines) reckon(k *reckoning, b handOver, spare *protocol.Disk) (ok bool) {
+func (r *Machines) reckon(k *reckoning, b handOver, spare *protocol.Disk, changes Changes) (ok bool) {
 	if !b.asksLeave {
 		r.engine.Nudge(b.account, func(in replica.Account) {
 			ok = in.Rules.Health() == merge.Sound
 			in.Rules.CountDropped(&k.Dropped, b.weighed)
 		})
+		k.parts++
+		r.withRefusal(replica.MachineName(spare), func(m *refusal) { m.terms.noteCounted(k.parts) })
 		return ok
 	}
 	k.commands = b.commands
-	err := k.refusal()
+	err := k.refusal(changes)
 	r.judgeSpare(replica.MachineName(spare), err)
 	return err == nil
 }
 
-// askLeave has the host count what this spare would drop, if it is admitted only with nothing to drop. That changes nothing on either.
+// askLeave has the host count what this spare would drop, unless the operator has said to drop it. That changes nothing on either.
 func (r *Machines) askLeave(v visit, told *dismissal) (err error) {
-	if told.changes != RefuseChanges {
+	dropsLog := told.changes == RefuseChanges
+	if !dropsLog && !told.weighsAgreed {
 		return nil
 	}
 	ask := func(v *peer.Visit, b handOver) error {
@@ -149,11 +175,29 @@ func (r *Machines) askLeave(v visit, told *dismissal) (err error) {
 		}
 		return hearYes(v)
 	}
-	err = r.eachAccount(v, r.store.Dirty, func(v *peer.Visit, a *account) error {
-		return a.eachPartOfLog(func(log []merge.Change) error { return ask(v, handOver{account: a.name, weighed: log}) })
+	accounts := r.store.Dirty
+	if told.weighsAgreed {
+		accounts = r.store.Accounts
+	}
+	err = r.eachAccount(v, accounts, func(v *peer.Visit, a *account) error {
+		var agreed merge.AgreedFacts
+		weigh := func(part []merge.Change) error { return ask(v, handOver{account: a.name, weighed: part}) }
+		err := a.eachPartOfLog(func(log []merge.Change) error {
+			if agreed.LeaveOut(log); !dropsLog {
+				return nil
+			}
+			return weigh(log)
+		})
+		for more := told.weighsAgreed; more && err == nil; {
+			var part []merge.Change
+			if _, err = a.step(func(in replica.Account) { part, more = agreed.Next(in.Rules, changesAtOnce) }); err == nil && len(part) > 0 {
+				err = weigh(part)
+			}
+		}
+		return err
 	})
 	last := handOver{asksLeave: true}
-	if err == nil && r.opts.Accounts != nil {
+	if err == nil && dropsLog && r.opts.Accounts != nil {
 		last.commands, err = r.opts.Accounts.CountCommands(r.ctx)
 	}
 	if err != nil {

@@ -29,6 +29,8 @@ type dismissal struct {
 	held      []string  // those that it has under a legal hold
 	wantsBins bool      // only 1.2.0 reads it
 	forks     bool      // the host takes a visit in branches
+	// weighsAgreed asks a spare for its records too, as it has met a peer other than the host, and what they agreed is in no log.
+	weighsAgreed bool
 }
 
 func (d *dismissal) Code(c *codec.Coder) {
@@ -41,6 +43,7 @@ func (d *dismissal) Code(c *codec.Coder) {
 	codec.Bool(c, 21, &d.wantsBins)
 	codec.Int(c, 203, &d.changes)
 	codec.Bool(c, 204, &d.forks)
+	codec.Bool(c, 205, &d.weighsAgreed)
 }
 
 func say(v *peer.Visit, yes bool) error {
@@ -142,7 +145,7 @@ func (r *Machines) host(v *peer.Visit) {
 			if len(b.weighed) > 0 || b.asksLeave {
 				counting.Lock()
 				defer counting.Unlock()
-				return r.reckon(&count, b, &visitor), nil
+				return r.reckon(&count, b, &visitor, told.changes), nil
 			}
 			return r.takeFromSpare(v, b, told.admission, began)
 		})
