@@ -22,6 +22,7 @@ type conn struct {
 	socket *socket
 	// handshake is how long that took.
 	handshake time.Duration
+	identity  *identity // ours, in that handshake
 }
 
 // A socket lies under TLS. It counts bytes, notes how long a read has been

@@ -66,6 +66,8 @@ type Link struct {
 	ctx       context.Context
 	end       context.CancelCauseFunc
 
+	peerKeys atomic.Pointer[[]string] // its last keyMarks
+
 	sampler    sampler
 	abandoned  chan struct{}
 	abandoning sync.Once

@@ -226,8 +226,9 @@ func (q *Queue) sendPiece(frames [][]byte, unfinished bool) {
 type note struct {
 	ping    int64
 	taken   []int64
-	arrived int64 // when the ping did, in nanoseconds of the link's life
-	detours bool  // it only says that its sender takes those; to an older release it is a ping
+	arrived int64    // when the ping did, in nanoseconds of the link's life
+	detours bool     // it only says that its sender takes those; to an older release it is a ping
+	keys    []string // it only has its sender's keyMarks
 }
 
 // Code implements codec.Record.
@@ -236,6 +237,7 @@ func (n *note) Code(c *codec.Coder) {
 	codec.Ints(c, 2, &n.taken)
 	codec.Int(c, 3, &n.arrived)
 	codec.Bool(c, 4, &n.detours)
+	codec.Strings(c, 5, &n.keys)
 }
 
 func (l *Link) report(ping int64) {
@@ -276,6 +278,9 @@ func (l *Link) takeNote(frame []byte) error {
 	switch err := codec.Decode(frame, &n); {
 	case err != nil:
 		return err
+	case len(n.keys) > 0:
+		l.peerKeys.Store(new(n.keys))
+		return nil
 	case n.detours && l.detours:
 		l.askingDetours.Do(func() { go l.askForDetours() })
 		return nil
