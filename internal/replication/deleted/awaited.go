@@ -83,7 +83,7 @@ func (b *Bins) pullOrTakeBack(l *replica.Link, some []lackingBody) error {
 	for _, lacking := range some {
 		came[lacking.Content] = false
 	}
-	if ids := slices.Collect(maps.Keys(came)); !b.isCrowded() {
+	if ids := slices.Collect(maps.Keys(came)); !b.crowding.isCrowded(b.ctx) {
 		pins, err := l.Pull(l.Context(), ids)
 		for i, pin := range pins {
 			came[ids[i]] = pin != nil

@@ -145,16 +145,13 @@ func (b *Bins) worthKeeping(bin ledger.Bin, page []ledger.Binned) []ledger.Binne
 	switch {
 	case bin.Held:
 		return page
-	case b.isCrowded():
+	case b.crowding.isCrowded(b.ctx):
 		return nil
 	}
 	return slices.DeleteFunc(page, func(m ledger.Binned) bool {
 		return m.At <= bin.ShedThrough || time.Duration(-m.Age)*time.Second >= opts.KeepDeleted
 	})
 }
-
-// isCrowded reports whether deleted mail is giving way on this side.
-func (b *Bins) isCrowded() bool { return b.opts.Bodies.Excess() > 0 || b.opts.Bodies.Full() }
 
 // gather pins the messages' bodies, and fetches those that aren't here. Unlike Pin it reads none.
 func (b *Bins) gather(l *replica.Link, messages []ledger.Binned) ([]*body.Pin, error) {

@@ -123,6 +123,28 @@ func TestBodiesThatNoMessageUsesGiveWayBeforeDeletedMail(t *testing.T) {
 	})
 }
 
+// Bug KC7.
+func TestBodiesThatNoMessageUsesKeepNoDeletedMailFromCrossing(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		const budget = 4 << 20
+		r.Tweak = func(o *node.Options) { o.DiskBudget = budget }
+		r.Pair()
+		r.Part()
+		r.SendAndDelete(a, "u0", "dear", 6, 5<<10)
+		time.Sleep(time.Minute)
+		for i := 0; r.Sides[b].Status().Bodies.Bytes <= budget*77/100; i++ {
+			text := fmt.Append(bodytest.Noise(40<<10), i)
+			must.Get(r.Sides[b].Receive(r.T.Context(), bytes.NewReader(text)))(r.T).Release()
+		}
+		r.Rejoin()
+		r.Settle()
+		time.Sleep(time.Minute)
+		r.WantBinned("after a catch-up beside refused mail", "u0", 6, 6)
+		r.WantBinsReadable("u0")
+	})
+}
+
 func TestAnUnconfirmedDeletionGivesWayOnlyToNewMail(t *testing.T) {
 	t.Parallel()
 	rig.Story(t, func(r *rig.Rig) {
