@@ -115,7 +115,7 @@ func (r Returner) Restore(batch RestoreBatch, was Provenance, into string, entri
 }
 
 // Release files quarantined mail, and returns the name of each message's folder. into is the one that the operator has named, or "".
-// It passes over any that has been purged, or has come back in another way.
+// It passes over any that has been purged, or has come back in another way, even if that was a retry which has been deleted.
 func (r Returner) Release(all []Handed, into string) (folders []string, _ error) {
 	a := r.a
 	for _, h := range all {
@@ -123,7 +123,7 @@ func (r Returner) Release(all []Handed, into string) (folders []string, _ error)
 		was := Provenance{Folder: h.Handoff.From, Left: a.Ledger.Message(h.ID).Moved}
 		name := r.shared.Avoid(r.wanted(into, own.ID, own.Name), was)
 		isBack := slices.ContainsFunc(a.withUIDL(h.former[len(h.former)-1].UIDL), func(m *ledger.Message) bool { return m.Content == h.Content })
-		if !isBack && !a.isPurged(h) {
+		if !isBack && !a.isPurged(h) && !r.retryIsDeleted(h) {
 			f, err := r.open(name, own.Name, own.Use)
 			if err != nil {
 				return folders, err
@@ -135,6 +135,16 @@ func (r Returner) Release(all []Handed, into string) (folders []string, _ error)
 		folders = append(folders, name)
 	}
 	return folders, nil
+}
+
+// retryIsDeleted reports whether the MTA has delivered quarantined mail again, and a client has deleted that.
+// The tombstone of the same attempt proves nothing, nor does any for a copy that has left a folder: those may be a drill's.
+func (r Returner) retryIsDeleted(h Handed) bool {
+	kept, retry := r.a.Ledger.Message(h.ID), r.a.Ledger.Message(h.former[len(h.former)-1].Message)
+	if kept == nil || kept.Moved != 0 || retry == nil || !retry.Gone || !retry.Delivered || retry.Disposal != mailbox.Ordinary {
+		return false
+	}
+	return retry.Date != h.Date && r.a.Self.withinWindow(retry.Date, h.Date)
 }
 
 // SourceReaders is what the source of an import says of who may read a folder there.
