@@ -16,8 +16,11 @@ func PurgeOf(content mailbox.ContentID) mailbox.NoteKey {
 
 // IsPurged reports whether a purge takes a deleted message.
 func (l *Ledger) IsPurged(b *Binned) bool {
-	return !l.Bin.Held && l.Note(PurgeOf(b.Content)).Changed > max(b.Deleted, b.Arrived)
+	return !l.Bin.Held && b.Precedes(l.Note(PurgeOf(b.Content)).Changed)
 }
+
+// Precedes reports whether a message had come and gone before a purge of its body.
+func (b *Binned) Precedes(purge mailbox.Stamp) bool { return purge > max(b.Deleted, b.Arrived) }
 
 func (l *Ledger) notePurge(key mailbox.NoteKey) {
 	if l.newPurges == nil {

@@ -40,6 +40,7 @@ func (a *Account) Returner(k Knowledge) Returner { return Returner{a, a.SharedFo
 // Returns is the part of a Returner that changes nothing.
 type Returns interface {
 	FolderFor(b *ledger.Binned, into string) string
+	WasPurged(b *ledger.Binned) bool
 	Batches() []RestoreBatch
 }
 
@@ -49,6 +50,11 @@ func (a *Account) Returns(k Knowledge) Returns { return a.Returner(k) }
 // FolderFor returns the name of the folder that a deleted message goes to. into is the one that the operator has named, or "".
 func (r Returner) FolderFor(b *ledger.Binned, into string) string {
 	return r.shared.Avoid(r.wanted(into, b.FolderID, b.Folder), provenanceOf(b))
+}
+
+// WasPurged reports whether a purge covers a deleted message. A legal hold keeps such mail, but it must not go back to its user.
+func (r Returner) WasPurged(b *ledger.Binned) bool {
+	return b.Precedes(r.a.Ledger.Note(ledger.PurgeOf(b.Content)).Changed)
 }
 
 // wanted goes by the name that a folder has now, or had if it is gone.

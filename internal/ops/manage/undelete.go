@@ -15,6 +15,7 @@ import (
 	"twinbox.dev/twinbox/internal/accounts/auth"
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
+	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/mail/backend"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
@@ -80,7 +81,12 @@ func (j job) undelete(ctx context.Context, owner auth.Account) error {
 	}
 	u := &undeletion{job: j, owner: owner, account: j.Node.Open(owner.Key()), filings: findFilings(deleted)}
 	defer u.account.Close()
-	if err := j.Node.Look(ctx, owner.Key(), u.takeStock); err != nil {
+	err = j.Node.Look(ctx, owner.Key(), func(a replica.Reader) {
+		u.takeStock(a)
+		returns := a.Returns(merge.AllKnown)
+		deleted = slices.DeleteFunc(deleted, func(m ledger.Binned) bool { return returns.WasPurged(&m) })
+	})
+	if err != nil {
 		return err
 	}
 	ctx = backend.WithWatcher(ctx, j.MailLog.Acting(j.client, owner, j.operator).Did)

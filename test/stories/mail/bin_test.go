@@ -118,6 +118,33 @@ func TestAPurgeReachesTheBinOfASideThatWasAway(t *testing.T) {
 	}
 }
 
+// Bug S35.
+func TestALaterHoldKeepsAnOldDisksPurgedMailButNoUndeleteReturnsIt(t *testing.T) {
+	t.Parallel()
+	rig.Story(t, func(r *rig.Rig) {
+		r.Pair()
+		r.Must(r.Send(a, "u0", "payroll", 100))
+		rig.RunCommands(r, a, "u0", "COPY 1 Drafts", "COPY 1 Sent", markAll, "EXPUNGE")
+		r.Settle()
+		backup := r.Image(b, 100)
+		listed, problems := operate(r, a, manage.Request{Verb: manage.Expunge, Purge: true, Account: "u0", Query: manage.Query{Folders: []string{"Drafts"}, Every: true}})
+		if len(listed) != 1 || len(problems) > 0 {
+			t.Fatal(listed, problems)
+		}
+		r.SetHold("u0", true)
+		rig.RunCommands(r, a, "u0", "SELECT Sent", markAll, "EXPUNGE")
+		time.Sleep(time.Minute)
+		rig.PutBack(r, b, backup)
+		awaitSafe(r)
+		if kept := len(r.BinOf(b, "u0")); kept != 3 {
+			t.Errorf("the hold keeps %d of the old disk's 3 copies", kept)
+		}
+		if to := undelete(r, b, manage.Request{}); !slices.Equal(to, []string{"Sent"}) {
+			t.Errorf("it returns to %q", to)
+		}
+	})
+}
+
 // Bugs ST7 and RC8.
 func TestMailThatCameAndWentApartOutlastsALostLog(t *testing.T) {
 	t.Parallel()
