@@ -8,3 +8,4 @@
 - **Fix:** a disk that is found old, and has deleted mail, offers its peer every bin once it is safe. The offers go 32 at a time, where each took a round trip.
 - **Cost:** after such a rebuild each side reads the other's bins once.
 - **Test:** `TestADiskThatIsPutBackHandsOverItsDeletedMail`.
+- **A race in that fix:** the test failed 21 of 150 runs on two busy cores. The bins' totals are counted after the start, so a disk could be seen old and empty, and never offer. It now looks until its rebuild has ended, and 150 of 150 runs passed there. By reading, `loadOffered` trusts those totals too early as well.

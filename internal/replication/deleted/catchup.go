@@ -10,7 +10,6 @@ import (
 
 	"twinbox.dev/twinbox/internal/core/ledger"
 	"twinbox.dev/twinbox/internal/core/mailbox"
-	"twinbox.dev/twinbox/internal/core/merge"
 	"twinbox.dev/twinbox/internal/replication/replica"
 	"twinbox.dev/twinbox/internal/storage/body"
 	"twinbox.dev/twinbox/internal/support/waits"
@@ -67,12 +66,15 @@ func (m *missedBins) pass(copyAll func() error) error {
 }
 
 func (b *Bins) keepCaughtUp() {
-	for told, wasOld := "", false; ; {
+	for told, wasUnfilled, mayOffer := "", false, false; ; {
 		more, s := b.missed.more.Listen(), b.engine.Standing()
-		if s.Fill == merge.Old && !wasOld && !b.allEmpty() {
+		// An old disk offers its bins. Their totals may show only once its rebuild has begun, so it looks until that has ended.
+		unfilled := s.Fill.Unfilled()
+		if mayOffer = mayOffer || unfilled && !wasUnfilled; mayOffer && !b.allEmpty() {
 			b.OfferAgain()
+			mayOffer = false
 		}
-		wasOld = s.Fill == merge.Old
+		wasUnfilled, mayOffer = unfilled, mayOffer && unfilled
 		if s.Link != nil && s.Safe && (!b.missed.since().IsZero() || b.owesOffer(s.Link)) {
 			err := b.missed.pass(func() error { return b.catchUpAll(s.Link) })
 			if err != nil && s.Link.Err() == nil && b.ctx.Err() == nil && err.Error() != told {
