@@ -125,7 +125,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [C34](C34-left-the-queue-before-it-was-safe.md) | fixed | an account could leave the queue before its mail was recorded as safe |
 | [CK1](CK1-a-retry-of-lost-mail-stayed-hidden.md) | fixed | a retry of lost mail got 250, and the message stayed hidden for a while |
 | [CK2](CK2-a-first-listing-apart-syncs-for-each-folder.md) | fixed | the first listing with STATUS while apart syncs once for each folder |
-| [CK3](CK3-a-folder-with-lost-mail-cannot-be-deleted.md) | partly fixed | DELETE of a folder with lost mail gets OK, and the folder stays |
+| [CK3](CK3-a-folder-with-lost-mail-cannot-be-deleted.md) | fixed | DELETE of a folder with lost mail gets OK, and the folder stays |
 | [CL1](CL1-many-field-names-took-every-core.md) | fixed | a FETCH of many header fields kept every core busy after its client had gone |
 | [CL2](CL2-a-short-utf-32-body.md) | fixed | a body of three bytes broke every search and preview of its folder |
 | [CL3](CL3-begun-sections-held-uncounted-memory.md) | fixed | one short FETCH held 100 MB that no allowance counted |
@@ -587,8 +587,8 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K170](K170-a-recovery-dropped-the-slips.md) | fixed | a recovery of damaged metadata dropped the slips |
 | [K171](K171-an-export-omits-deleted-mail-when-the-link-ends.md) | fixed | `export --deleted` writes nothing, and exits with 0, if the link ends as it starts |
 | [K174](K174-ok-to-stop-goes-by-reports.md) | a limit | `host ok-to-stop` knows nothing of a death in the last seconds |
-| [K178](K178-admit-on-the-snapshot-drops-the-pairs-deletions.md) | open | `admit` on an old snapshot undoes the pair's deletions and flags |
-| [K179](K179-admit-drops-changes-that-another-peer-has.md) | open | `admit --keep-changes` drops the changes that a machine has given to another peer |
+| [K178](K178-admit-on-the-snapshot-drops-the-pairs-deletions.md) | fixed | `admit` on an old snapshot undoes the pair's deletions and flags |
+| [K179](K179-admit-drops-changes-that-another-peer-has.md) | fixed | `admit --keep-changes` drops the changes that a machine has given to another peer |
 | [K180](K180-an-acknowledgement-gave-up-what-an-import-could-fetch.md) | fixed | `loss acknowledge` gave up mail that an import could have fetched again |
 | [K183](K183-the-off-site-copy-takes-nothing-from-an-old-side.md) | open | the off-site copy takes no mail from an old side whose peer is down |
 | [K184](K184-damaged-deleted-mail-is-neither-repaired-nor-reported.md) | fixed | damage to deleted mail passes `verify`, and is then lost |
@@ -597,11 +597,11 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [K194](K194-a-locked-account-goes-on-forwarding.md) | fixed | a locked account goes on forwarding and sharing |
 | [K195](K195-in-a-container-every-client-was-loopback.md) | fixed | in a container with forwarded ports, every client passed for loopback |
 | [K196](K196-a-hosts-certificate-opened-etcds-own-port.md) | fixed | a host's certificate could open the port of etcd's members |
-| [K199](K199-a-link-outlives-its-key.md) | open | a link outlives its key |
+| [K199](K199-a-link-outlives-its-key.md) | fixed | a link outlives its key |
 | [K201](K201-keep-removed-starts-again-on-a-new-machine.md) | open | in a fleet, `keep_removed` starts again on a new machine |
 | [K202](K202-an-old-disk-keeps-mail-that-was-moved-and-purged.md) | open | a restored side keeps mail that was moved to another account and purged |
 | [K203](K203-another-public-account-reuses-uids.md) | fixed | another public account showed other messages under the same UIDs |
-| [K205](K205-a-restore-of-etcd-removes-a-restored-account.md) | open | after a restore of etcd, an account that had been restored is erased |
+| [K205](K205-a-restore-of-etcd-removes-a-restored-account.md) | fixed | after a restore of etcd, an account that had been restored is erased |
 | [K206](K206-a-new-machine-leaves-a-gap-of-millions.md) | open | a new machine that just turns up leaves a gap of 33 million UIDs |
 | [K208](K208-a-row-that-is-renamed-apart-gets-two-mailboxes.md) | open | a row that is renamed while the sides are apart gets two mailboxes |
 | [K209](K209-after-a-broken-catch-up-moved-mail-is-in-both-accounts.md) | a limit | after a broken catch-up, moved mail is in both accounts |
@@ -633,7 +633,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [KC4](KC4-a-move-to-a-shared-folder-and-back-revives-deleted-mail.md) | partly fixed | a move to a shared folder and back revives deleted mail |
 | [KC5](KC5-rescued-mail-loses-the-deleting-sides-flags.md) | fixed | rescued mail loses the flags that the deleting side gave it |
 | [KC6](KC6-a-folders-mailboxid-changes-under-one-uidvalidity.md) | fixed | a folder's MAILBOXID changed under one UIDVALIDITY |
-| [KC7](KC7-refused-mail-pushes-out-deleted-mail.md) | partly fixed | refused mail pushed deleted mail off both disks |
+| [KC7](KC7-refused-mail-pushes-out-deleted-mail.md) | fixed | refused mail pushed deleted mail off both disks |
 | [KL1](KL1-held-mail-expired-while-its-hold-lay-unread.md) | fixed | deleted mail expired while its legal hold lay in a stand-in |
 | [KL2](KL2-a-restart-let-a-survivor-retire.md) | fixed | a restart let a survivor retire beside an unread stand-in |
 | [KL3](KL3-deleted-mail-went-with-the-disk-that-read-it.md) | fixed | a lost machine's deleted mail went with the disk that had read it |
@@ -856,7 +856,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [OP4](OP4-a-second-undelete-doubled-mail-from-trash.md) | fixed | a second `undelete` doubled mail from Trash |
 | [OP5](OP5-undelete-showed-private-mail-to-guests.md) | fixed | `undelete` put private mail in a shared folder |
 | [OP6](OP6-an-erasure-held-the-whole-account-in-memory.md) | fixed | an erasure held the whole account in memory, on both sides |
-| [OP7](OP7-a-retry-doubled-released-mail.md) | partly fixed | an MTA's retry doubled a message that had been released from quarantine |
+| [OP7](OP7-a-retry-doubled-released-mail.md) | fixed | an MTA's retry doubled a message that had been released from quarantine |
 | [OP8](OP8-a-removed-accounts-quarantine.md) | fixed | `twinbox quarantine` didn't know the removed account that status named |
 | [OP9](OP9-purged-mail-returned-with-a-side-that-was-declared-gone.md) | fixed | purged mail returned with a side that had been declared gone |
 | [OP10](OP10-a-command-reached-only-one-side.md) | fixed | a command that was run on both sides reached only one |
@@ -1097,7 +1097,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [S32](S32-a-move-kept-purged-mail.md) | fixed | a move kept mail that was purged between its passes, and could drop deleted mail |
 | [S33](S33-a-purge-apart-left-a-copy.md) | fixed | a purge while apart left a copy on the peer |
 | [S34](S34-a-discard-ignored-a-hold.md) | fixed | `quarantine discard` destroyed mail under a legal hold |
-| [S35](S35-an-old-disk-keeps-purged-mail.md) | partly fixed | a disk from before a purge let `undelete` bring that mail back |
+| [S35](S35-an-old-disk-keeps-purged-mail.md) | fixed | a disk from before a purge let `undelete` bring that mail back |
 | [S36](S36-a-hold-on-one-side-said-both.md) | fixed | a legal hold on one side was reported as on both |
 | [S50](S50-ingested-tables-without-the-manifest.md) | fixed | a recovery without the manifest undid a snapshot |
 | [S51](S51-a-snapshot-that-never-crosses.md) | fixed | a rebuild never ended on a link that kept breaking |

@@ -3,7 +3,7 @@
 A reading of the journal and the manual of 1.3.0 listed 411 ways in which it fails or may fail. These are that list's losses, leaks and wrong answers of rank 1 or 2, its failing seeds and loosened checks, and any other row that has since been looked at.
 The groups are: A, open bugs; B, cases left on a fixed bug's page; C, limits with no proof; E, untraced sightings; F, loosened checks; G, leads. Ranks and verdicts are model-labelled.
 
-The verdicts: no time, 93; fixed, 64; open, 34; partly fixed, 29; a limit, 29; holds, 16; fixed in part, 4; no time for real processes, 1. "No time" means that a row was not settled, and it may well stand. Where a row has a page, that has the evidence.
+The verdicts: no time, 93; fixed, 72; open, 30; a limit, 29; partly fixed, 25; holds, 16; fixed in part, 4; no time for real processes, 1. "No time" means that a row was not settled, and it may well stand. Where a row has a page, that has the evidence.
 
 | id | group | rank | what was suspected | verdict | evidence |
 | --- | --- | --- | --- | --- | --- |
@@ -53,7 +53,7 @@ The verdicts: no time, 93; fixed, 64; open, 34; partly fixed, 29; a limit, 29; h
 | [VT1](../bugs/VT1-a-stand-in-had-what-a-volume-lost.md) | B | 2 |  | holds | A stream is read past damage: TestAStandInMendsMailThatLiesBeyondDamageToItsStream, a story on the fake clock and not real processes. |
 | [PC3](../bugs/PC3-deleted-mail-goes-with-a-disk-in-a-catch-up.md) | B | 2 |  | fixed | By LG1: its page, and TestAStandInThatCatchesUpGetsTheMailThatCameAndWentMeanwhile. |
 | [RC6](../bugs/RC6-deleted-mail-was-kept-on-one-disk.md) | B | 2 |  | partly fixed | Beside a side that was 78% full, status said OK, and after one lost disk `undelete` brought back 0 of 1. |
-| [KC7](../bugs/KC7-refused-mail-pushes-out-deleted-mail.md) | B | 2 |  | partly fixed | A flood of refused mail during the meeting kept deleted mail off a disk that was then 42% full, with status OK, and one lost disk lost it. |
+| [KC7](../bugs/KC7-refused-mail-pushes-out-deleted-mail.md) | B | 2 |  | fixed |  |
 | [ST7](../bugs/ST7-damaged-metadata-lost-held-mail.md) | B | 2 |  | holds | On real processes, with held bodies yet to cross, a cut log, or a restart and deleted tables, cost none of 20 held messages (five runs). |
 | [DR2](../bugs/DR2-a-snapshot-with-its-memory.md) | B | 2 | After a snapshot with its memory, a redirect that the second run had yet to send is dropped. | no time | It needs a virtual machine's snapshot with its memory; by reading, its page is unchanged. |
 | [AT1](../bugs/AT1-a-snapshot-that-outruns-its-first-run.md) | B | 2 |  | fixed |  |
@@ -78,7 +78,7 @@ The verdicts: no time, 93; fixed, 64; open, 34; partly fixed, 29; a limit, 29; h
 | [MW5](../bugs/MW5-an-early-successor-was-refused-after-a-retirement.md) | B | 2 | An unused drill machine that is left running takes a retired side's place. | no time | not run |
 | [G50](../bugs/G50-a-machine-out-of-service-let-senders-in.md) | B | 2 |  | a limit | The proof is on its page: such a machine sees just what a side in a partition sees. By reading. |
 | [FF5](../bugs/FF5-alone-mail-returns-to-a-folder-that-the-peer-has-shared.md) | B | 2 |  | fixed | By reading: FF5's fix is in 1.3.0, and this release links with nothing older. |
-| [S35](../bugs/S35-an-old-disk-keeps-purged-mail.md) | B | 2 |  | partly fixed | After a purge, a hold and a restored side, `undelete` brought the purged message back (the other half is K202). |
+| [S35](../bugs/S35-an-old-disk-keeps-purged-mail.md) | B | 2 |  | fixed |  |
 | [RJ3](../bugs/RJ3-a-replaced-machine-keeps-its-deleted-mail.md) | B | 2 |  | partly fixed | After the account's move, the former machine said to wipe it and its deleted mail was on no pair (1.1.0's purges were not tried). |
 | [J35](../bugs/J35-a-spare-spoke-to-the-directory.md) | B | 2 | A resumed clone, or two linked spares, speak for the side in the directory. | no time | not run |
 | [Q7](../bugs/Q7-a-new-machine-reused-a-key.md) | B | 2 |  | partly fixed | After `declare-gone` and a rename, one person read the other's draft with status OK (the resumed side was not tried). |
@@ -87,13 +87,13 @@ The verdicts: no time, 93; fixed, 64; open, 34; partly fixed, 29; a limit, 29; h
 | [DA1](../bugs/DA1-a-fleet-took-the-old-owners-token.md) | B | 2 |  | holds | By reading only, not tried: the time is in the account's record, which only 1.1.0 dropped, and the oldest peer is now 1.3.0. |
 | [Q19](../bugs/Q19-a-removed-address-became-a-detail.md) | B | 2 |  | fixed | By KL11: TestWithoutTheDirectoryOnlyADetailThatItHasDeniedIsOne. KL11's script holds on real processes. |
 | [KN7](../bugs/KN7-a-refused-etcd-was-followed-once-it-overtook.md) | B | 2 | A side that is away until a restored etcd has compacted doesn't notice the restore, and claims none of its accounts. | no time | its script holds on this build; the remainder in this row was not tried |
-| [CK3](../bugs/CK3-a-folder-with-lost-mail-cannot-be-deleted.md) | B | 2 |  | partly fixed | A lone side that hid a message said OK to DELETE, and LIST still had the folder. |
+| [CK3](../bugs/CK3-a-folder-with-lost-mail-cannot-be-deleted.md) | B | 2 |  | fixed |  |
 | [D84](../bugs/D84-two-quick-restores-shared-a-uidvalidity.md) | B | 2 | Two restores in quick succession, or at once, can share a UIDVALIDITY. | no time | Only its page was read. |
 | [RP6](../bugs/RP6-a-backup-from-mid-catch-up-renumbered-agreed-mail.md) | B | 2 |  | holds | On real processes the leader was backed up in a catch-up of 8,000 messages and restored, and no UID changed (two runs, which may have missed the moment). |
 | [limit3](../bugs/limit3-a-rolled-back-machine-reused-a-uid.md) | B | 2 |  | a limit | By reading: its page proves it for a snapshot with its memory; a clock that went back has no proof of its own, and was not tried (K107 is open). |
 | [SD3](../bugs/SD3-the-pairs-time-ran-fast.md) | B | 2 | Two attempts of one delivery that first meet over a window after a rebuild are doubled. | no time | It needs a clock that is a week wrong; by reading, its page gives a cost and no proof. |
 | [MR6](../bugs/MR6-a-retry-doubles-mail-that-was-given-up-and-restored.md) | B | 2 |  | partly fixed | A restore with `--alone` on a and the retry on b left two copies. |
-| [OP7](../bugs/OP7-a-retry-doubled-released-mail.md) | B | 2 |  | partly fixed | A release brought back a message whose retry had been expunged (the discard was not tried). |
+| [OP7](../bugs/OP7-a-retry-doubled-released-mail.md) | B | 2 |  | fixed |  |
 | [OY2](../bugs/OY2-a-dead-sides-copy-revived-purged-mail.md) | B | 2 | A restore revives a deletion that both sides had forgotten by the later point. | no time | By reading, its page is unchanged, and has no proof. |
 | [OY7](../bugs/OY7-a-dead-sides-restore-revives-deleted-mail.md) | B | 2 |  | partly fixed | After a move to another pair and back, `restore server` revived a message whose restored copy had been deleted. |
 | [RC10](../bugs/RC10-after-a-move-undelete-doubled-filed-mail.md) | B | 2 |  | fixed | By reading: KL8, except for a move from a pair that still runs 1.3.0. |
@@ -121,8 +121,8 @@ The verdicts: no time, 93; fixed, 64; open, 34; partly fixed, 29; a limit, 29; h
 | [K211](../bugs/K211-a-promotion-undoes-a-clients-waiting-changes.md) | C | 1 |  | open | A STORE by the old UID after the meeting got NO, and the message was unread under a new one (a scripted client). |
 | [K102](../bugs/K102-what-a-stand-in-cannot-cover.md) | C | 2 |  | a limit | The proof is on its page. By reading. |
 | K104 | C | 2 | All of an account is lost if the good disk goes in a rebuild; a stand-in doesn't cover it. | a limit | Old mail is docs/limits.md §5; on real processes with both disks lost, a stand-in's mail came back after `resume` and `admit --keep-changes`. |
-| [K178](../bugs/K178-admit-on-the-snapshot-drops-the-pairs-deletions.md) | C | 2 |  | open | A plain `admit` on the old machine exited with 0, revived a deleted message and dropped a flag. |
-| [K179](../bugs/K179-admit-drops-changes-that-another-peer-has.md) | C | 2 |  | open | `admit --keep-changes` exited with 0, and a deletion and a flag that a spare peer had confirmed were undone. |
+| [K178](../bugs/K178-admit-on-the-snapshot-drops-the-pairs-deletions.md) | C | 2 |  | fixed |  |
+| [K179](../bugs/K179-admit-drops-changes-that-another-peer-has.md) | C | 2 |  | fixed |  |
 | [K180](../bugs/K180-an-acknowledgement-gave-up-what-an-import-could-fetch.md) | C | 2 |  | fixed | Its page, and `TestMailThatAnImportCouldFetchAgainIsNotGivenUp`. Only while the account's import has not ended. A story; not run on real processes. |
 | K181 | C | 2 | `restore server` can miss that the other side has served since, and then repeats old deletions. | no time | Not read. |
 | K182 | C | 2 | Rot in a backup's shared file goes unseen for 60 runs. | no time | By reading, it stands: a run rereads a sixtieth. |
@@ -140,7 +140,7 @@ The verdicts: no time, 93; fixed, 64; open, 34; partly fixed, 29; a limit, 29; h
 | [K196](../bugs/K196-a-hosts-certificate-opened-etcds-own-port.md) | C | 2 |  | fixed | journal/bugs/K196-*, TestNoTokenIsGivenWhileAHostCouldPoseAsAMemberOfEtcd; also on a real etcd, with and without the option |
 | K197 | C | 2 | With `--runner children`, sides can read each other's keys; the systemd units' confinement has never run. | no time | By reading, journal/agent.md still admits both, and SECURITY.md doesn't name `--runner children`. |
 | K198 | C | 2 | After `host revoke` a thief's open watch lasts until etcd restarts, and a restore of etcd undoes the revocation. | no time | not run |
-| [K199](../bugs/K199-a-link-outlives-its-key.md) | C | 2 |  | open | 20 s after the old key was dropped, a peer with only that key still got new mail. |
+| [K199](../bugs/K199-a-link-outlives-its-key.md) | C | 2 |  | fixed |  |
 | K200 | C | 2 | Erased mail stays off-site for as long as it shares an object with live mail, in an import's saved copies, and in `unlisted`. | no time | Not read. |
 | [K201](../bugs/K201-keep-removed-starts-again-on-a-new-machine.md) | C | 2 |  | open | In a fleet an account was restored with its mail 60 s into a `keep_removed` of 40 s, after a new machine (a lone pair held; "may be missing" was not tried). |
 | [K202](../bugs/K202-an-old-disk-keeps-mail-that-was-moved-and-purged.md) | C | 2 |  | open | With `keep_tombstones` and `retry_window` at 5 s, `undelete` after a restored side brought back mail that was moved and purged. |
@@ -154,7 +154,7 @@ The verdicts: no time, 93; fixed, 64; open, 34; partly fixed, 29; a limit, 29; h
 | K120 | C | 2 | Sides that meet with no sound disk bring deleted mail back, and it may stay. | a limit | By reading: docs/limits.md §5, and O9's page, which shows why no record on the late disk can decide. |
 | [K139](../bugs/K139-an-import-lowers-a-uidvalidity.md) | C | 2 |  | open | An import took a UIDVALIDITY that a client had seen down by 3 (the third UIDVALIDITY was not tried). |
 | K177 | C | 2 | An old witness that came back with a snapshot can say that UIDs needn't jump when the disk is then lost, so they are used again. | open | Partly fixed, on K107's page: TestACopiedWitnessSparesNoJump. A block-level snapshot's witness still misleads, as in 1.2.0; no test of its own. |
-| [K205](../bugs/K205-a-restore-of-etcd-removes-a-restored-account.md) | C | 2 |  | open | With `keep_removed` at 20 s, a restored account was erased after a restore of etcd, while status said to restore it (its mail was deferred, not bounced). |
+| [K205](../bugs/K205-a-restore-of-etcd-removes-a-restored-account.md) | C | 2 |  | fixed |  |
 | K207 | C | 2 | A copied witness makes twins, which gave 95 reads a wrong message; only the runbook forbids it. | no time | The copy gives new mail a new UIDVALIDITY until it links (K107). Twins of which the copy has linked were not tried. |
 | [K208](../bugs/K208-a-row-that-is-renamed-apart-gets-two-mailboxes.md) | C | 2 |  | open | Shown on real processes, and its control holds. It has a page, and a script in test/known. The cause is RK2's. |
 | K212 | C | 2 | A witness lost with its disk, with no good peer, can lower a UIDVALIDITY. | no time | By reading, docs/runbook/spares.md still admits it, with no proof. |
