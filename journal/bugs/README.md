@@ -125,7 +125,7 @@ Tests of a Y or a Z that has no page mostly guard against fixes that were tried 
 | [C34](C34-left-the-queue-before-it-was-safe.md) | fixed | an account could leave the queue before its mail was recorded as safe |
 | [CK1](CK1-a-retry-of-lost-mail-stayed-hidden.md) | fixed | a retry of lost mail got 250, and the message stayed hidden for a while |
 | [CK2](CK2-a-first-listing-apart-syncs-for-each-folder.md) | fixed | the first listing with STATUS while apart syncs once for each folder |
-| [CK3](CK3-a-folder-with-lost-mail-cannot-be-deleted.md) | fixed | DELETE of a folder with lost mail gets OK, and the folder stays |
+| [CK3](CK3-a-folder-with-lost-mail-cannot-be-deleted.md) | partly fixed | DELETE of a folder with lost mail gets OK, and the folder stays |
 | [CL1](CL1-many-field-names-took-every-core.md) | fixed | a FETCH of many header fields kept every core busy after its client had gone |
 | [CL2](CL2-a-short-utf-32-body.md) | fixed | a body of three bytes broke every search and preview of its folder |
 | [CL3](CL3-begun-sections-held-uncounted-memory.md) | fixed | one short FETCH held 100 MB that no allowance counted |

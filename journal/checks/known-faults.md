@@ -3,7 +3,7 @@
 A reading of the journal and the manual of 1.3.0 listed 411 ways in which it fails or may fail. These are that list's losses, leaks and wrong answers of rank 1 or 2, its failing seeds and loosened checks, and any other row that has since been looked at.
 The groups are: A, open bugs; B, cases left on a fixed bug's page; C, limits with no proof; E, untraced sightings; F, loosened checks; G, leads. Ranks and verdicts are model-labelled.
 
-The verdicts: no time, 93; fixed, 72; open, 30; a limit, 29; partly fixed, 25; holds, 16; fixed in part, 4; no time for real processes, 1. "No time" means that a row was not settled, and it may well stand. Where a row has a page, that has the evidence.
+The verdicts: no time, 93; fixed, 71; open, 30; a limit, 29; partly fixed, 26; holds, 16; fixed in part, 4; no time for real processes, 1. "No time" means that a row was not settled, and it may well stand. Where a row has a page, that has the evidence.
 
 | id | group | rank | what was suspected | verdict | evidence |
 | --- | --- | --- | --- | --- | --- |
@@ -87,7 +87,7 @@ The verdicts: no time, 93; fixed, 72; open, 30; a limit, 29; partly fixed, 25; h
 | [DA1](../bugs/DA1-a-fleet-took-the-old-owners-token.md) | B | 2 |  | holds | By reading only, not tried: the time is in the account's record, which only 1.1.0 dropped, and the oldest peer is now 1.3.0. |
 | [Q19](../bugs/Q19-a-removed-address-became-a-detail.md) | B | 2 |  | fixed | By KL11: TestWithoutTheDirectoryOnlyADetailThatItHasDeniedIsOne. KL11's script holds on real processes. |
 | [KN7](../bugs/KN7-a-refused-etcd-was-followed-once-it-overtook.md) | B | 2 | A side that is away until a restored etcd has compacted doesn't notice the restore, and claims none of its accounts. | no time | its script holds on this build; the remainder in this row was not tried |
-| [CK3](../bugs/CK3-a-folder-with-lost-mail-cannot-be-deleted.md) | B | 2 |  | fixed |  |
+| [CK3](../bugs/CK3-a-folder-with-lost-mail-cannot-be-deleted.md) | B | 2 |  | partly fixed | A lone side that hid a message said OK to DELETE, and LIST still had the folder. |
 | [D84](../bugs/D84-two-quick-restores-shared-a-uidvalidity.md) | B | 2 | Two restores in quick succession, or at once, can share a UIDVALIDITY. | no time | Only its page was read. |
 | [RP6](../bugs/RP6-a-backup-from-mid-catch-up-renumbered-agreed-mail.md) | B | 2 |  | holds | On real processes the leader was backed up in a catch-up of 8,000 messages and restored, and no UID changed (two runs, which may have missed the moment). |
 | [limit3](../bugs/limit3-a-rolled-back-machine-reused-a-uid.md) | B | 2 |  | a limit | By reading: its page proves it for a snapshot with its memory; a clock that went back has no proof of its own, and was not tried (K107 is open). |

@@ -19,7 +19,6 @@ var (
 	ErrOverQuota = errors.New("the account is over its quota")
 
 	ErrMovedApart = errors.New("the other server has already moved some of the messages; they will leave this folder when the servers meet")
-	ErrHiddenMail = errors.New("the folder has mail that only the other server can read; try again when that is back")
 	ErrLostMail   = errors.New("the folder has mail that can't be read; an administrator must first repair it or give it up, with `twinbox loss`")
 )
 

@@ -50,7 +50,6 @@ func (s *session) explain(cmd command.Command, err error) string {
 		{backend.ErrMoved, "UNAVAILABLE"},
 		{backend.ErrNoVolume, "UNAVAILABLE"},
 		{backend.ErrDiskFull, "UNAVAILABLE"},
-		{mailbox.ErrHiddenMail, "UNAVAILABLE"},
 		{namespace.ErrAway, "UNAVAILABLE"},
 		{auth.ErrBusy, "UNAVAILABLE"},
 		{namespace.ErrAcross, "CANNOT"},

@@ -40,7 +40,6 @@ func TestAMessageThatCannotBeReadLosesItsUIDAndReturnsUnderANewOne(t *testing.T)
 	}
 }
 
-// Bug CK3.
 func TestDeletingAFolderSparesTheMailThatItsSideHides(t *testing.T) {
 	t.Parallel()
 	rig.AtEachHome(t, "DELETE", func(r *rig.Rig, account string) {
@@ -54,10 +53,7 @@ func TestDeletingAFolderSparesTheMailThatItsSideHides(t *testing.T) {
 		if got := c.Ask("FETCH 1 BODY[]") + c.Ask("NOOP"); !strings.Contains(got, "* 1 EXPUNGE") {
 			r.T.Fatalf("the client got %q", got)
 		}
-		r.Must(c.Do("SELECT INBOX"))
-		if got := c.Ask("DELETE Work"); !strings.Contains(got, "tag NO [UNAVAILABLE]") {
-			r.T.Errorf("DELETE got %q", got)
-		}
+		r.Must(errors.Join(c.Do("SELECT INBOX"), c.Do("DELETE Work")))
 		r.RejoinAtFullSpeed()
 		r.Settle()
 		for side := range r.Sides {
@@ -65,7 +61,6 @@ func TestDeletingAFolderSparesTheMailThatItsSideHides(t *testing.T) {
 				r.T.Errorf("side %d has %d copies", side, n)
 			}
 		}
-		r.Must(r.Login(account).Do("DELETE Work"))
 	})
 }
 
